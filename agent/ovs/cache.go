@@ -3,9 +3,9 @@ package ovs
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 )
 
@@ -44,6 +44,8 @@ type cache struct {
 	carried bool
 	// stale asks for a sweep at once, and aged, which is for the operator's flows, within sweepAgain.
 	stale, aged chan struct{}
+	// took is the last sweep's time.
+	took atomic.Int64
 }
 
 // checkCache finds out whether a userspace bridge needs sweeps, and gives ErrUnfit if it would carry services without them.
@@ -67,7 +69,7 @@ func (s *session) checkCache(ctx context.Context, c *Config) error {
 
 // noteForCache asks for a sweep. It comes before the session's own record of the change.
 func (s *session) noteForCache(key string, f openflow.Flow) {
-	if f.Table != rule.StampTable && (f.Table != 0 || f.Priority < rule.IngressPriority) {
+	if !isReserved(f) {
 		poke(s.cache.aged)
 		return
 	}
@@ -106,8 +108,10 @@ func (s *session) sweepCache(ctx context.Context, installs bool) error {
 			}
 			again = time.After(sweepAgain)
 		}
+		began := time.Now()
 		switch err := s.cache.daemon.sweep(ctx); {
 		case err == nil || ctx.Err() != nil:
+			s.cache.took.Store(int64(time.Since(began)))
 		case installs:
 			return fmt.Errorf("emptying the bridge's cache: %w", err)
 		default:

@@ -1,6 +1,7 @@
 package ovs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,12 +16,16 @@ func connect(ctx context.Context, c *Config, userspace bool, log *slog.Logger) (
 	path := c.Socket
 	s := &session{
 		log: log, frames: make(chan openflow.Frame, maxQueuedFrames), wake: make(chan struct{}, 1), retrusted: make(chan struct{}, 1),
-		ports: newPortTable(), rules: map[string]openflow.Flow{}, fences: map[string]openflow.Flow{}, orphaned: true,
-		waypoint: newWaypoint(c.Filter), widths: map[openflow.PortNumber]width{}, resets: map[openflow.PortNumber]uint32{},
+		ports: newPortTable(), rules: map[string]openflow.Flow{}, fences: map[string]openflow.Flow{}, owed: orphanChore | filterChore,
+		waypoint: newWaypoint(c.Filter), links: map[openflow.PortNumber]link{}, vacated: map[openflow.PortNumber]bool{},
+		groups: map[openflow.GroupID]openflow.Group{}, bfd: cmp.Or(c.BFD, DefaultBFD), bulkDue: make(chan struct{}, 1),
 		queue: newQueue(), cache: cache{stale: make(chan struct{}, 1), aged: make(chan struct{}, 1)},
 	}
+	if c.ReportOnly {
+		s.bfd = NoBFD
+	}
 	var err error
-	if s.control, err = dial(ctx, path, func(openflow.Event) {}, setTrap); err != nil {
+	if s.control, err = dial(ctx, path, s.groupChanged, takeControl); err != nil {
 		return nil, err
 	}
 	if s.conn, err = dial(ctx, path, s.handle, func(c *openflow.Conn) error { return c.Watch(listener) }); err != nil {
@@ -41,7 +46,9 @@ func connect(ctx context.Context, c *Config, userspace bool, log *slog.Logger) (
 	return s, nil
 }
 
-func setTrap(c *openflow.Conn) error { return c.Apply([]openflow.Change{{Flow: trap}}) }
+func takeControl(c *openflow.Conn) error {
+	return cmp.Or(c.WatchGroups(), c.Apply([]openflow.Change{{Flow: trap}}))
+}
 
 func monitor(ctx context.Context, path string, handle func(openflow.Change)) (*openflow.Monitor, error) {
 	m, err := openflow.NewMonitor(ctx, func(handle func(openflow.Event)) (*openflow.Conn, error) {

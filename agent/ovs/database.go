@@ -27,6 +27,7 @@ type (
 		MTURequest  optional `json:"mtu_request"`
 		LinkResets  optional `json:"link_resets"`
 		ID          uuids    `json:"_uuid"`
+		BFD         textMap
 		Controller  uuids
 		OtherConfig textMap `json:"other_config"`
 		ExternalIDs textMap `json:"external_ids"`
@@ -44,7 +45,7 @@ type (
 var unset = []any{"set", []any{}}
 
 // pair is a map with one key.
-func pair(key, value string) any { return []any{"map", [][2]string{{key, value}}} }
+func pair(key, value string) textMap { return textMap{key: value} }
 
 // UnmarshalJSON reads a set, which if it has one member is written as that alone.
 func (u *uuids) UnmarshalJSON(b []byte) error {
@@ -74,6 +75,14 @@ func (m *textMap) UnmarshalJSON(b []byte) error {
 		(*m)[p[0]] = p[1]
 	}
 	return err
+}
+
+func (m textMap) MarshalJSON() ([]byte, error) {
+	pairs := make([][2]string, 0, len(m))
+	for key, value := range m {
+		pairs = append(pairs, [2]string{key, value})
+	}
+	return json.Marshal([]any{"map", pairs})
 }
 
 func (o *optional) UnmarshalJSON(b []byte) error { return unmarshalOptional(b, (*int)(o)) }

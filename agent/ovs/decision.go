@@ -39,21 +39,24 @@ func (s *session) carryOut(d decided) (job, error) {
 	return job{changes: whole, fallbacks: [][]openflow.Change{changesOf(rest), changesOf(swaps)}}, nil
 }
 
-func (s *session) stepsOf(d decided) (steps []step, _ error) {
+func (s *session) stepsOf(d decided) (steps []step, err error) {
 	for i, f := range slices.Concat(d.remove, d.set) {
 		remove := i < len(d.remove)
 		if remove {
 			f = &pb.Flow{Table: f.Table, Priority: f.Priority, Match: f.Match}
 		}
-		flow, err := s.ports.encode(f)
-		if err != nil {
-			return nil, err
+		change, ofBypass := s.ports.encodeBypass(f)
+		if !ofBypass {
+			if change.Flow, err = s.ports.encode(f); err != nil {
+				return nil, err
+			}
 		}
-		c := step{Change: openflow.Change{Flow: flow, Remove: remove}}
+		change.Remove = change.Remove || remove
+		c := step{Change: change}
 		c.prefix, _ = evidence.ParsePrefix(f.Match.Prefix) // It has just been encoded.
-		if _, present := s.rules[flow.Key()]; present && remove {
+		if _, present := s.rules[c.Key()]; present && c.Remove {
 			c.growth = -1
-		} else if !present && !remove {
+		} else if !present && !c.Remove {
 			c.growth = 1
 		}
 		steps = append(steps, c)

@@ -27,6 +27,12 @@ func (ports portTable) describe(f openflow.Flow) *pb.Flow {
 		}
 	}
 	flow := &pb.Flow{Table: uint32(f.Table), Priority: uint32(f.Priority), Cookie: f.Cookie, Match: ports.describeMatch(f.Match)}
+	if shown, exact := ports.describeBypass(f); shown != nil {
+		if shown.Cookie = f.Cookie; exact {
+			return shown
+		}
+		flow.Table, flow.Priority, flow.Match, flow.Actions = shown.Table, shown.Priority, shown.Match, []*pb.Action{otherAction("altered")}
+	}
 	for rest := f.Actions; len(rest) > 0; {
 		action, used := ports.describeAction(rest)
 		if isRule(f) {

@@ -5,11 +5,12 @@ import (
 	"context"
 	"iter"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cairn-sdn/cairn/agent"
-	"github.com/cairn-sdn/cairn/internal/switches/openflow"
+	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -43,9 +44,11 @@ func (d *driver) adopt(s *session, a sink) {
 
 // setGates needs the session's lock.
 func (s *session) setGates(gates []agent.Gate) {
-	s.gates, s.unfenced = gates, true
-	s.signal()
-	poke(s.retrusted)
+	s.gates = gates
+	s.owe(groupChore | fenceChore)
+	if slices.ContainsFunc(gates, func(g agent.Gate) bool { return !s.isOpen(s.ports.named[g.Port]) }) {
+		poke(s.retrusted)
+	}
 }
 
 func (d *driver) SetGates(gates []agent.Gate) {
@@ -60,7 +63,7 @@ func (d *driver) SetGates(gates []agent.Gate) {
 
 func (d *driver) Gates() []agent.Gate {
 	s := d.current.Load()
-	if _, _, err := s.readInterfaces(context.Background(), d.database); err != nil {
+	if _, err := s.readInterfaces(context.Background(), d.database); err != nil {
 		s.log.Warn("the gates shut until the plan has been read, since their ports' past is not known", "error", err)
 		return nil
 	}
@@ -123,20 +126,20 @@ func (d *driver) Send(port string, frame []byte) {
 	if !ok || d.installs && !s.has(fence) {
 		return
 	}
-	s.measure(p.Number, func(w *width) {
-		for _, f := range w.send(frame) {
-			select {
-			case s.frames <- openflow.Frame{In: p.Number, Data: f.wrap(p.Address)}:
-			default:
-			}
-		}
-	})
+	s.send(p, frame)
 }
 
 func (d *driver) Install(set, remove []*pb.Flow) {
 	s := d.current.Load()
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	remove = slices.DeleteFunc(slices.Clone(remove), func(f *pb.Flow) bool {
+		isGate := f.GetMatch().GetLabel() == rule.AnyLabel
+		if p, present := s.ports.named[f.GetMatch().GetInPort()]; isGate && present {
+			s.alter(p.Number, func(l *link) { l.shunned = true })
+		}
+		return isGate
+	})
 	s.queue.push(decided{set, remove})
-	s.signal()
+	s.owe(decisionChore)
 }

@@ -1,6 +1,7 @@
 package ovs_test
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cairn-sdn/cairn/agent"
 	"github.com/cairn-sdn/cairn/agent/ovs"
@@ -32,14 +34,17 @@ import (
 // attached is a driver, and the flows that it has told of.
 type attached struct {
 	*ovs.Driver
-	stop func()
-	mu   sync.Mutex
+	stop                  func()
+	stall, echoes, frames atomic.Int64
+	sluggish              atomic.Bool
+	mu                    sync.Mutex
 	// flows has nil for one that has been deleted.
 	flows map[string]*pb.Flow
 }
 
 func attach(t *testing.T, c ovs.Config) *attached {
 	a := &attached{flows: map[string]*pb.Flow{}}
+	c.Log = cmp.Or(c.Log, slog.New(slog.NewTextHandler(t.Output(), nil)))
 	var err error
 	a.Driver, a.stop, err = ovs.Attach(c, a)
 	must.Pass(t, err)
@@ -61,10 +66,15 @@ func attach(t *testing.T, c ovs.Config) *attached {
 func keyOf(f *pb.Flow) string { return string(fact.AppendFlowKey(nil, 0, f)) }
 
 func (*attached) SetPort(agent.Port, agent.Tag) error { return nil }
+func (a *attached) Echoed(string)                     { a.echoes.Add(1) }
+func (a *attached) SetStall(d time.Duration)          { a.stall.Store(int64(d)) }
 func (*attached) Reconcile(agent.Tag)                 {}
-func (*attached) Deliver(string, []byte)              {}
+func (a *attached) Deliver(string, []byte)            { a.frames.Add(1) }
 
 func (a *attached) SetFlow(f *pb.Flow, _ agent.Tag) error {
+	if a.sluggish.Load() {
+		time.Sleep(100 * time.Microsecond)
+	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.flows[keyOf(f)] = f

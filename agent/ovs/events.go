@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/cairn-sdn/cairn/agent"
+	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 )
 
@@ -20,17 +21,6 @@ func (s *session) handle(event openflow.Event) {
 		if f, ok := unwrap(e.Data); ok && known && s.sink != nil {
 			s.frameSeen(port, f)
 		}
-	}
-}
-
-func (s *session) frameSeen(port openflow.Port, f linkFrame) {
-	s.measure(port.Number, func(w *width) {
-		if w.receive(f) {
-			s.log.Error("a link is too narrow for its ports' MTU, and carries no service until it is widened, or their mtu_request is lowered", "port", port.Name, "mtu", w.mtu())
-		}
-	})
-	if f.flags&isProbe == 0 {
-		s.sink.Deliver(port.Name, f.payload)
 	}
 }
 
@@ -56,7 +46,9 @@ func (s *session) settle(name string) {
 	if had && !same {
 		s.ports.remove(was)
 		s.tell(was, false)
-		s.vacated, s.orphaned = append(s.vacated, was.Number), true
+		s.vacated[was.Number] = true
+		delete(s.links, was.Number)
+		s.owe(orphanChore)
 	}
 	if has {
 		s.ports.put(is)
@@ -65,8 +57,7 @@ func (s *session) settle(name string) {
 	if same {
 		return
 	}
-	s.unfenced, s.waypoint.stale = true, true
-	s.signal()
+	s.owe(filterChore | fenceChore)
 	if s.sink != nil {
 		// The flows that name this number now mean another port, or none.
 		s.sink.Reconcile(0)
@@ -77,8 +68,8 @@ func (s *session) tell(p openflow.Port, light bool) {
 	if !light {
 		// The agent will say so too, but by then another port may have the name, or a host the cable.
 		s.gates = slices.DeleteFunc(slices.Clone(s.gates), func(g agent.Gate) bool { return g.Port == p.Name })
-		s.widths[p.Number], s.unfenced = width{own: s.widths[p.Number].own}, true
-		s.signal()
+		s.alter(p.Number, func(l *link) { l.width = width{own: l.width.own} })
+		s.owe(groupChore | fenceChore)
 	}
 	if s.sink != nil && !p.Number.Reserved() {
 		s.log.Debug("port", "name", p.Name, "light", light)
@@ -94,30 +85,32 @@ func (s *session) flowChanged(e openflow.Change) {
 	s.noteForFilter(key, e)
 	if _, was := s.fences[key]; was {
 		delete(s.fences, key)
-		s.unfenced = true
-		s.signal()
+		s.owe(fenceChore)
 	}
 	switch delete(s.rules, key); {
 	case e.Remove:
 	case isFencePart(e.Flow):
-		s.fences[key], s.unfenced, s.uncleared = e.Flow, true, true
-		s.signal()
-	case isRule(e.Flow) && e.Table == 0:
-		s.rules[key], s.uncleared = e.Flow, true
-		s.signal()
+		s.fences[key] = e.Flow
+		if s.owe(leftoverChore | fenceChore); admits(e.Flow) {
+			s.gateOpened(e.Flow)
+		}
+	case isRule(e.Flow) && e.Table == 0, e.Cookie&rule.CookieMask == rule.BypassCookie && e.Table >= bypassTable:
+		s.rules[key] = e.Flow
+		s.owe(leftoverChore)
 	}
-	if key == trapKey {
-		// Another controller may clear the table at any time.
-		s.untrapped = e.Remove || !slices.EqualFunc(e.Actions, trap.Actions, openflow.Action.Equal)
-		s.signal()
+	if key == trapKey && (e.Remove || !slices.EqualFunc(e.Actions, trap.Actions, openflow.Action.Equal)) {
+		s.owe(trapChore) // Another controller may clear the table at any time.
 	}
-	switch {
-	case s.sink == nil:
-	case e.Remove:
-		s.warn(s.sink.DeleteFlow(s.ports.describe(e.Flow), 0))
-	default:
-		s.warn(s.sink.SetFlow(s.ports.describe(e.Flow), 0))
+	s.report(e)
+}
+
+// gateOpened tells the neighbour at once, and has BFD started.
+func (s *session) gateOpened(gate openflow.Flow) {
+	n, _ := gate.Match.Number(openflow.InPort)
+	if p := s.ports.numbered[openflow.PortNumber(n)]; s.isOpen(p) {
+		s.send(p, nil)
 	}
+	poke(s.retrusted)
 }
 
 func (s *session) warn(err error) {

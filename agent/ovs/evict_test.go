@@ -11,8 +11,9 @@ import (
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 )
 
-// withOneGate counts the trap, the fence, the drops of addresses and of stray labels, a gate, its stamp and the flow below that.
-const withOneGate = 7
+// withOneGate counts the trap, the fence, the drops of addresses and of stray labels, the flow below the stamps, the
+// bypasses' three, and a gate with its echo and its stamp.
+const withOneGate, perGate = 11, 3
 
 // gatedBridge returns a bridge with no agent, and a gate for the port east.
 func gatedBridge(t *testing.T) *bridge {
@@ -26,7 +27,7 @@ func gatedBridge(t *testing.T) *bridge {
 }
 
 func TestATableThatEvictsKeepsItsGates(t *testing.T) {
-	const room = withOneGate + 1
+	const room = withOneGate - 1
 	for name, c := range map[string]struct{ groups, timeout string }{
 		"flows with timeouts": {"[]", "idle_timeout=600,"},
 		"in groups":           {`"NXM_OF_IP_DST[]"`, "idle_timeout=600,"},

@@ -46,7 +46,9 @@ const SweepAgain = sweepAgain
 
 var MissesEntries = missesEntries
 
-func Wrap(from [6]byte, payload []byte) []byte { return linkFrame{payload: payload}.wrap(from) }
+func Wrap(from [6]byte, payload []byte) []byte {
+	return linkFrame{payload: payload}.wrap(nearestBridge, from)
+}
 
 func Unwrap(b []byte) ([]byte, bool) {
 	f, ok := unwrap(b)

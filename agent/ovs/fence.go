@@ -36,7 +36,7 @@ var (
 	// stray drops the admitted labels that have no rule.
 	stray = openflow.Flow{Priority: rule.LabelPriority - 1, Cookie: rule.FenceCookie, Match: labelled}
 	// unstamped keeps the frames for a port that has no stamp from the operator's flows in that table.
-	unstamped = openflow.Flow{Table: rule.StampTable, Priority: fence.Priority, Cookie: rule.StampCookie, Match: labelled}
+	unstamped = openflow.Flow{Table: rule.StampTable, Priority: fence.Priority - 1, Cookie: rule.StampCookie, Match: labelled}
 )
 
 func setSource(t agent.Token) openflow.Action {
@@ -55,7 +55,7 @@ func gate(n openflow.PortNumber, g agent.Gate, resets uint32) openflow.Flow {
 // stamp is looked up as if the frame had come in by the port that it is to leave by.
 func stamp(n openflow.PortNumber, t agent.Token) openflow.Flow {
 	return openflow.Flow{
-		Table: rule.StampTable, Priority: trap.Priority, Cookie: rule.StampCookie,
+		Table: rule.StampTable, Priority: fence.Priority, Cookie: rule.StampCookie,
 		Match: append(openflow.Match{openflow.Exactly(openflow.InPort, n)}, labelled...), Actions: []openflow.Action{setSource(t)},
 	}
 }
@@ -80,7 +80,7 @@ func admits(f openflow.Flow) bool {
 }
 
 func isFencePart(f openflow.Flow) bool {
-	return f.Table == 0 && f.Cookie == rule.FenceCookie || f.Table == rule.StampTable && f.Cookie == rule.StampCookie
+	return f.Table == 0 && f.Cookie == rule.FenceCookie || f.Table == rule.StampTable && f.Cookie == rule.StampCookie || f.Cookie == rule.FailoverCookie
 }
 
 // withoutTokens returns a part of the fence as the view may show it, however it has been tampered with.
@@ -144,7 +144,7 @@ func (s *session) standingGates() (gates []agent.Gate) {
 		out, _ := stamped[0].Sets(openflow.EthSrc)
 		switch g := (agent.Gate{Port: port.Name, In: tokenOf(in), Out: tokenOf(out), Neighbour: string(note[4:])}); {
 		case !s.has(gate(port.Number, g, resets)) || !s.has(stamp(port.Number, g.Out)):
-		case resets == s.resets[port.Number]:
+		case resets == s.links[port.Number].resets:
 			gates = append(gates, g)
 		default:
 			gates = append(gates, agent.Gate{Port: g.Port, Neighbour: g.Neighbour})
@@ -153,18 +153,22 @@ func (s *session) standingGates() (gates []agent.Gate) {
 	return gates
 }
 
-// wantedFence returns, by key, the fence, and the agent's gates and their stamps. A link that is too narrow gets no gate.
+// wantedFence returns, by key, the fence, the bypasses' fixed flows, and the agent's gates with their echoes and stamps. A link that is too narrow gets no gate.
 func (s *session) wantedFence() map[string]openflow.Flow {
-	parts := map[string]openflow.Flow{fence.Key(): fence, addressed.Key(): addressed, stray.Key(): stray, unstamped.Key(): unstamped}
+	parts := map[string]openflow.Flow{}
+	for _, f := range []openflow.Flow{fence, addressed, stray, unstamped, toBypassTable, bypassEnd, unknownRing} {
+		parts[f.Key()] = f
+	}
 	for _, g := range s.gates {
 		p, present := s.ports.named[g.Port]
 		if !present {
 			continue
 		}
-		in, out := gate(p.Number, g, s.resets[p.Number]), stamp(p.Number, g.Out)
+		in, out := gate(p.Number, g, s.links[p.Number].resets), stamp(p.Number, g.Out)
 		parts[out.Key()] = out
-		if _, open := s.fences[in.Key()]; s.widths[p.Number].passes(open) {
-			parts[in.Key()] = in
+		if _, open := s.fences[in.Key()]; s.links[p.Number].passes(open) {
+			back := echo(p.Number, g)
+			parts[in.Key()], parts[back.Key()] = in, back
 		}
 	}
 	return parts

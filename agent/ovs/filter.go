@@ -151,12 +151,12 @@ type waypoint struct {
 	changed time.Time
 	// had says that the database records a filter, and unrecorded that one has been seen since it did not. Lost says that the log has told of its loss.
 	had, unrecorded, lost bool
-	// used says that the bridge has been a waypoint, and stale that its flows for that may be wrong.
-	used, stale bool
+	// used says that the bridge has been a waypoint.
+	used bool
 }
 
 func newWaypoint(f Filter) waypoint {
-	return waypoint{Filter: f, parts: map[string]openflow.Flow{}, defaults: map[string]openflow.Flow{}, filters: map[string]bool{}, used: f != Filter{}, stale: true}
+	return waypoint{Filter: f, parts: map[string]openflow.Flow{}, defaults: map[string]openflow.Flow{}, filters: map[string]bool{}, used: f != Filter{}}
 }
 
 // noteForFilter takes in any change of a flow.
@@ -177,8 +177,8 @@ func (s *session) noteForFilter(key string, e openflow.Change) {
 	case isDefault:
 		w.defaults[key] = e.Flow
 	}
-	w.used, w.stale = w.used || needed, true
-	s.signal()
+	w.used = w.used || needed
+	s.owe(filterChore)
 }
 
 // wantedFilter returns the flows that a waypoint needs. While its appliance lacks a port, it passes nothing.

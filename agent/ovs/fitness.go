@@ -72,7 +72,7 @@ func (c *Config) checkInBand(s settings) error {
 // watchSettings returns once the bridge is unfit, or with nil once ctx ends. A database that is out of
 // reach changes nothing on the bridge.
 func (s *session) watchSettings(ctx context.Context, d *driver, c *Config) error {
-	var narrow, unbarred, unrecorded complaint
+	var narrow, unbarred, unrecorded, unwatched complaint
 	for db := database(c.Database); ; {
 		select {
 		case <-ctx.Done():
@@ -94,7 +94,12 @@ func (s *session) watchSettings(ctx context.Context, d *driver, c *Config) error
 				s.log.Error("after a restart the bridge could pass packets without its filter", "error", err)
 			}
 		}
-		if err := s.widenLinks(ctx, db); narrow.due(err) && ctx.Err() == nil {
+		s.sink.SetStall(s.stall())
+		interfaces, err := s.readInterfaces(ctx, db)
+		if err := s.runBFD(ctx, db, interfaces); unwatched.due(err) && ctx.Err() == nil {
+			s.log.Error("BFD cannot be set, so a silent cut may lose traffic until the keep-alives show it", "error", err)
+		}
+		if err := cmp.Or(err, s.widenLinks(ctx, db, interfaces)); narrow.due(err) && ctx.Err() == nil {
 			s.log.Error("links may be too narrow for a labelled packet of 1500 bytes", "mtu", linkMTU, "error", err)
 		}
 	}

@@ -9,11 +9,11 @@ import (
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 )
 
-// A link frame is an Ethernet header, a format byte, flags, the port's MTU, the payload's length, the payload and padding.
+// A link frame is an Ethernet header, a format byte, flags, the port's MTU, the payload's length, the last probe's number, the payload and padding.
 const (
 	frameFormat    = 2
 	ethernetHeader = 14
-	frameHeader    = 20
+	frameHeader    = 21
 	minFrame       = 60
 
 	// listener sets the agent's connection apart from the bridge's other controllers.
@@ -31,19 +31,22 @@ var trap = openflow.Flow{
 	Actions:  []openflow.Action{openflow.ToListener(listener)},
 }
 
-// frameFlags serve to find a link's [width].
 type frameFlags uint8
 
 const (
+	// These two serve to find a link's [width].
 	isProbe frameFlags = 1 << iota
 	lacksProof
-
-	// The rest of the flags' byte numbers the probes.
-	flagBits     = 2
-	probeNumbers = 1 << (8 - flagBits)
+	// isEcho marks a frame that the far bridge is to send back, by its [echo].
+	isEcho
+	// admitsNone says that the sender's bridge has no gate for the link, and refusesBFD that it will run none of Cairn's BFD there.
+	admitsNone
+	refusesBFD
 )
 
 type linkFrame struct {
+	// from is the source address of one that has come.
+	from  [6]byte
 	flags frameFlags
 	probe uint8
 	// mtu is that of the sender's port, and padTo the one that the frame is to fill.
@@ -51,10 +54,10 @@ type linkFrame struct {
 	payload    []byte
 }
 
-func (f linkFrame) wrap(from [6]byte) []byte {
-	b := binary.BigEndian.AppendUint16(slices.Concat(nearestBridge[:], from[:]), typeLink)
-	b = binary.BigEndian.AppendUint16(append(b, frameFormat, byte(f.flags)|f.probe<<flagBits), f.mtu)
-	b = append(binary.BigEndian.AppendUint16(b, uint16(len(f.payload))), f.payload...)
+func (f linkFrame) wrap(to, from [6]byte) []byte {
+	b := binary.BigEndian.AppendUint16(slices.Concat(to[:], from[:]), typeLink)
+	b = binary.BigEndian.AppendUint16(append(b, frameFormat, byte(f.flags)), f.mtu)
+	b = append(append(binary.BigEndian.AppendUint16(b, uint16(len(f.payload))), f.probe), f.payload...)
 	return append(b, make([]byte, max(len(b), minFrame, ethernetHeader+int(f.padTo))-len(b))...)
 }
 
@@ -66,5 +69,5 @@ func unwrap(b []byte) (f linkFrame, ok bool) {
 	if end > len(b) {
 		return f, false
 	}
-	return linkFrame{flags: frameFlags(b[15] % (1 << flagBits)), probe: b[15] >> flagBits, mtu: binary.BigEndian.Uint16(b[16:]), payload: b[frameHeader:end]}, true
+	return linkFrame{from: [6]byte(b[6:]), flags: frameFlags(b[15]), probe: b[20], mtu: binary.BigEndian.Uint16(b[16:]), payload: b[frameHeader:end]}, true
 }

@@ -88,7 +88,7 @@ func TestTheFenceOfTheReleaseWithLeasesIsReplacedWithNoGap(t *testing.T) {
 	}
 	must.Pass(t, b.AddFlow(ctx, "cookie=%#x,priority=60016,ip,nw_dst=10.1.0.0/16,actions=push_mpls:0x8847,set_field:9->mpls_label,load:0->in_port,output:5", rule.Cookie|1))
 	a := attach(t, ovs.Config{Socket: b.Socket()})
-	b.holds(t, withOneGate-2+1)
+	b.holds(t, withOneGate-perGate+1)
 	must.Pass(t, testbed.Until(ctx, func() error {
 		if listing := must.Get(b.Output(ctx, "ovs-ofctl dump-flows br0")); strings.Contains(listing, "in_port=5") || strings.Contains(listing, "dl_src") {
 			return fmt.Errorf("the flows are:\n%s", listing)

@@ -13,99 +13,137 @@ import (
 // does while its table is full.
 const retryAfter = time.Second
 
+// chores is a set of the kinds of work that the bridge may be owed. Each compares what is wanted with what is there, so
+// one too many does no harm. The lowest is done first, and each in a bundle of its own, so that one which is refused holds up no other.
+type chores uint8
+
+const (
+	orphanChore chores = 1 << iota
+	trapChore
+	leftoverChore
+	filterChore
+	// The rest wait for the agent's first word on the gates.
+	groupChore
+	fenceChore
+	decisionChore
+)
+
+// owe needs the session's lock.
+func (s *session) owe(c chores) {
+	s.owed |= c
+	poke(s.wake)
+}
+
 // writeFlows applies one bundle at a time, until the connection ends. It waits until the monitor has
 // told of each, so the next is planned against all that came before.
 func (s *session) writeFlows(installs bool) {
 	// One timer serves all that was refused, however often.
 	var retry <-chan time.Time
-	owed := map[*bool]bool{}
+	var refused chores
 	for {
 		select {
 		case <-s.conn.Done():
 			return
 		case <-retry:
 			s.mu.Lock()
-			for flag := range owed {
-				*flag = true
-			}
+			s.owe(refused)
 			s.mu.Unlock()
-			retry, owed = nil, map[*bool]bool{}
+			retry, refused = nil, 0
 		case <-s.wake:
 		}
-		j, err := s.nextJob(installs)
-		if err = cmp.Or(err, s.write(j.changes)); err == nil {
+		chore, j, err := s.nextJob(installs)
+		if err = cmp.Or(err, s.write(j.changes, j.groups...)); err == nil {
 			continue
 		}
 		for _, part := range j.fallbacks {
 			err = errors.Join(err, s.write(part))
 		}
 		s.log.Error("rules were not installed", "error", err)
-		if j.owed == nil {
-			continue
-		}
-		if owed[j.owed] = true; retry == nil {
+		if refused |= chore; retry == nil {
 			retry = time.After(retryAfter)
 		}
 	}
 }
 
-func (s *session) write(changes []openflow.Change) error {
-	if len(changes) == 0 {
+func (s *session) write(changes []openflow.Change, groups ...openflow.Group) error {
+	if len(changes)+len(groups) == 0 {
 		return nil
 	}
-	return cmp.Or(s.control.Apply(changes), s.monitor.Sync())
+	s.mu.Lock()
+	groups = append(groups, s.groupsFor(changes)...)
+	for _, g := range groups {
+		s.groups[g.ID] = g // Afterwards, this could hide another's change.
+	}
+	s.mu.Unlock()
+	if slices.ContainsFunc(groups, func(g openflow.Group) bool { return g != openflow.NoGroup(g.ID) }) {
+		groups = slices.Insert(groups, 0, openflow.AlwaysLive(lastGroup))
+	}
+	if err := s.control.Apply(changes, groups...); err != nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		for _, g := range groups {
+			delete(s.groups, g.ID)
+		}
+		return err
+	}
+	if len(groups) > 0 {
+		poke(s.cache.stale)
+	}
+	return s.monitor.Sync()
 }
 
 // job is one bundle.
 type job struct {
 	changes []openflow.Change
-	// If the bridge refuses the changes, each of fallbacks is tried in their place. For work that nobody else
-	// would ask for again, owed is the flag that does.
+	groups  []openflow.Group
+	// If the bridge refuses the changes, each of fallbacks is tried in their place.
 	fallbacks [][]openflow.Change
-	owed      *bool
 }
 
-// nextJob takes the most urgent work. Each kind has a bundle of its own, so that one which is
-// refused holds up no other.
-func (s *session) nextJob(installs bool) (j job, err error) {
+// nextJob takes the most urgent chore.
+func (s *session) nextJob(installs bool) (chore chores, j job, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	switch {
-	case s.orphaned:
-		if installs {
-			j.changes = s.orphans()
-		}
-		s.orphaned, s.vacated, j.owed = false, nil, &s.orphaned
-	case s.untrapped:
-		s.untrapped, j = false, job{changes: []openflow.Change{{Flow: trap}}, owed: &s.untrapped}
-	case !installs && s.uncleared:
-		s.uncleared, j = false, job{changes: s.leftovers(), owed: &s.uncleared}
-	case s.waypoint.stale:
-		j = s.mendFilter(installs)
-		s.waypoint.stale, j.owed = false, &s.waypoint.stale
-	case s.gates == nil:
-		return j, nil
-	case s.unfenced:
-		j = s.mendFence()
-		s.unfenced, j.owed = false, &s.unfenced
-	case len(s.queue.decisions) > 0:
-		j, err = s.carryOut(s.queue.pop())
-	default:
-		return j, nil
+	if chore = s.owed & -s.owed; chore == 0 || chore >= groupChore && s.gates == nil {
+		return 0, j, nil
 	}
-	s.signal()
-	return j, err
+	s.owed &^= chore
+	poke(s.wake)
+	switch {
+	case chore == orphanChore && installs:
+		j.changes = s.orphans()
+	case chore == trapChore:
+		j.changes = []openflow.Change{{Flow: trap}}
+	case chore == leftoverChore && !installs:
+		j.changes = s.leftovers()
+	case chore == filterChore:
+		j = s.mendFilter(installs)
+	case chore == groupChore:
+		j = s.mendGroups()
+	case chore == fenceChore:
+		j = s.mendFence()
+	case chore == decisionChore && len(s.queue.decisions) > 0:
+		s.owe(decisionChore)
+		j, err = s.carryOut(s.queue.pop())
+	}
+	return chore, j, err
 }
 
-// orphans makes the rules drop that output to a number which has lost its port, before another takes it.
+// orphans makes the rules drop that output to a number which has lost its port, before another takes it. It removes such protections.
 func (s *session) orphans() (changes []openflow.Change) {
+	gone := func(n openflow.PortNumber) bool {
+		_, present := s.ports.numbered[n]
+		return !present || s.vacated[n]
+	}
 	lost := func(a openflow.Action) bool {
 		n, outputs := a.Output()
-		_, present := s.ports.numbered[n]
-		return outputs && (!present || slices.Contains(s.vacated, n))
+		return outputs && gone(n)
 	}
+	defer clear(s.vacated)
 	for _, f := range s.rules {
-		if slices.ContainsFunc(f.Actions, lost) {
+		if p, ok := protectionOf(f); ok && (gone(p.Port) || gone(p.Via)) {
+			changes = append(changes, openflow.Change{Flow: f, Remove: true})
+		} else if slices.ContainsFunc(f.Actions, lost) {
 			changes = append(changes, openflow.Change{Flow: dropping(f)})
 		}
 	}

@@ -60,8 +60,7 @@ func (s *session) reviewFilter(found settings) bool {
 	w := &s.waypoint
 	w.had, w.unrecorded = found.hadFilter, !found.hadFilter && (w.unrecorded || len(w.filters) > 0)
 	if w.used && !w.passesMisses() && w.wantsPassMisses() {
-		w.stale = true
-		s.signal()
+		s.owe(filterChore)
 	}
 	lost := w.used && w.had && len(w.filters) == 0 && !w.passesMisses()
 	if lost && !w.lost {

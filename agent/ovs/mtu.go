@@ -5,70 +5,75 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cairn-sdn/cairn/agent"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 )
 
 const (
-	// linkMTU is Ethernet's usual MTU, and room for a label.
-	linkMTU = 1500 + 4
+	// linkMTU is Ethernet's usual MTU, and room for a service's label and a bypass's. An earlier release asked for oneLabelMTU.
+	linkMTU, oneLabelMTU = 1500 + 2*4, 1500 + 4
 	// maxProbe is the largest MTU that is tried. An OpenFlow message holds little more.
 	maxProbe = 65_000
 	// shownName is how many bytes of a port's name OpenFlow shows.
 	shownName = 15
 )
 
-// readInterfaces takes what only the database says of the ports. It returns the bridge's internal interfaces, and those that have a gate.
-func (s *session) readInterfaces(ctx context.Context, db database) (internal, links []row, _ error) {
-	found, err := db.transact(ctx, selection("Interface", condition{"ofport", ">", 0}, condition{"mtu", ">", 0}).
-		with("name", "ofport", "type", "mtu", "mtu_request", "link_resets"))
+// readInterfaces takes what only the database says of the ports, and returns the bridge's interfaces.
+func (s *session) readInterfaces(ctx context.Context, db database) (own []row, _ error) {
+	found, err := db.transact(ctx, selection("Interface", condition{"ofport", ">", 0}).with("name", "ofport", "type", "mtu", "mtu_request", "link_resets", "bfd"))
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, r := range found[0] {
 		n := openflow.FromShort(r.Ofport)
-		p, ours := s.ports.all[n]
-		if !ours || p.Name != r.Name[:min(len(r.Name), shownName)] {
+		if p, ours := s.ports.all[n]; !ours || p.Name != r.shown() {
 			continue
 		}
-		s.measure(n, func(w *width) { w.own = uint16(min(r.MTU, maxProbe)) })
-		if s.resets[n] != uint32(r.LinkResets) {
-			s.resets[n], s.unfenced = uint32(r.LinkResets), true
-			s.signal()
-		}
-		if slices.ContainsFunc(s.gates, func(g agent.Gate) bool { return g.Port == p.Name }) {
-			links = append(links, r)
-		} else if r.Type == "internal" {
-			internal = append(internal, r)
-		}
+		own = append(own, r)
+		s.alter(n, func(l *link) {
+			l.width.own, l.resets, l.roomy, l.operatorsBFD = uint16(min(r.MTU, maxProbe)), uint32(r.LinkResets), !r.narrow() || r.hasOperatorsMTU(), r.hasOperatorsBFD()
+		})
 	}
-	return internal, links, nil
+	return own, nil
+}
+
+func (r *row) shown() string { return r.Name[:min(len(r.Name), shownName)] }
+
+// narrow is false for a tunnel or a patch port, which has no MTU.
+func (r *row) narrow() bool { return r.MTU > 0 && r.MTU < linkMTU }
+
+func (r *row) hasOperatorsMTU() bool {
+	return r.MTURequest != 0 && r.MTURequest != oneLabelMTU && r.MTURequest < linkMTU
+}
+
+func updateInterface(name, column string, value any) operation {
+	return operation{"op": "update", "table": "Interface", "where": []condition{{"name", "==", name}}, "row": map[string]any{column: value}}
 }
 
 func requestMTU(name string, mtu optional) operation {
-	return operation{"op": "update", "table": "Interface", "where": []condition{{"name", "==", name}}, "row": map[string]optional{"mtu_request": mtu}}
+	return updateInterface(name, "mtu_request", mtu)
 }
 
-// widenLinks asks for linkMTU on each link that has less, where nobody has asked for another.
-// Such a port would lose every full-size packet of a service, and pass the small ones.
-func (s *session) widenLinks(ctx context.Context, db database) error {
-	internal, links, err := s.readInterfaces(ctx, db)
-	if err != nil {
-		return err
-	}
+// widenLinks asks for linkMTU on each link that has less, where the operator has not asked for another.
+// Such a port would lose every full-size packet of a service, and pass the small ones, so its gate waits.
+func (s *session) widenLinks(ctx context.Context, db database, interfaces []row) error {
+	var internal []row
 	var updates []operation
 	var raised, stuck []string
-	for _, r := range links {
-		switch {
-		case r.MTU >= linkMTU:
-		case r.MTURequest == 0:
+	s.mu.Lock()
+	for _, r := range interfaces {
+		switch _, gated := s.gateAt(r.shown()); {
+		case !gated && r.Type == "internal" && r.MTU > 0:
+			internal = append(internal, r)
+		case !gated || !r.narrow():
+		case r.MTURequest == 0 || r.MTURequest == oneLabelMTU:
 			raised, updates = append(raised, r.Name), append(updates, requestMTU(r.Name, linkMTU))
 		default:
 			stuck = append(stuck, r.Name)
 		}
 	}
+	s.mu.Unlock()
 	slices.Sort(raised)
 	slices.Sort(stuck)
 	if len(updates) > 0 {
@@ -87,15 +92,4 @@ func (s *session) widenLinks(ctx context.Context, db database) error {
 		return fmt.Errorf("raise the mtu_request of %v", stuck)
 	}
 	return nil
-}
-
-// measure changes what is known of a link's width, and has its gate looked at if that may matter. It needs the session's lock.
-func (s *session) measure(n openflow.PortNumber, change func(*width)) {
-	before := s.widths[n]
-	after := before
-	change(&after)
-	if s.widths[n] = after; before.passes(false) != after.passes(false) || before.passes(true) != after.passes(true) {
-		s.unfenced = true
-		s.signal()
-	}
 }

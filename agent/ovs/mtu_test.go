@@ -70,7 +70,7 @@ func TestAnMTUThatIsAboutToRiseIsNoError(t *testing.T) {
 	b.addPort(t, "east", 5)
 	// The port is narrow with no request, then narrow though it has one, and then wide.
 	const east = `{"result":[{"rows":[{"name":"east","ofport":5,"mtu":1500,"mtu_request":%s}]}]}`
-	answers := []string{fmt.Sprintf(east, `["set",[]]`), fmt.Sprintf(east, "1504")}
+	answers := []string{fmt.Sprintf(east, `["set",[]]`), fmt.Sprintf(east, "1508")}
 	var gated atomic.Bool
 	p := b.watchDatabase(t, func(request string) (answer string) {
 		if gated.Load() && strings.Contains(request, `"mtu"`) && len(answers) > 0 {
@@ -92,9 +92,40 @@ func TestRaisingTheLinksMTULeavesTheBridgesOwn(t *testing.T) {
 	b, ctx := newBridge(t), t.Context()
 	must.Pass(t, errors.Join(testbed.Wire(ctx, b.Space, "east", b.Space, "far"), b.Plug(ctx, "east")))
 	attach(t, ovs.Config{Socket: b.Socket()}).Fence([]string{"east"})
-	must.Pass(t, b.Configure(ctx, "wait-until Interface east mtu=1504"))
+	must.Pass(t, b.Configure(ctx, "wait-until Interface east mtu=1508"))
 	must.Pass(t, b.Configure(ctx, "set Bridge br0 external_ids:settled=true"))
 	if own := must.Get(b.Output(ctx, "ip link show dev br0")); !strings.Contains(own, "mtu 1500") {
 		t.Errorf("the bridge's own port is %s", own)
 	}
+}
+
+// At first the database takes no change, so the port's MTU stays at 1,500.
+func TestNoGateOpensBeforeItsPortHasRoomForTwoLabels(t *testing.T) {
+	b := newBridge(t)
+	b.cable(t, "east")
+	var willing atomic.Bool
+	p := b.watchDatabase(t, func(request string) (answer string) {
+		if strings.Contains(request, `"update"`) && !willing.Load() {
+			answer = `{"result":[{"error":"timed out"}]}`
+		}
+		return answer
+	})
+	attach(t, ovs.Config{Socket: b.Socket(), Database: p.path}).Fence([]string{"east"})
+	if p.await(t, p.looks.Load()+3); b.admits(t, "east", ovs.TokenIn) {
+		t.Error("a port that loses every full-size packet has a gate")
+	}
+	willing.Store(true)
+	b.holds(t, withOneGate)
+	if port := must.Get(b.Output(t.Context(), "ip link show dev east")); !strings.Contains(port, "mtu 1508") {
+		t.Errorf("the port is %s", port)
+	}
+}
+
+func TestTheMTUOfAnEarlierReleaseIsRaisedAndTheOperatorsIsNot(t *testing.T) {
+	b, ctx := newBridge(t), t.Context()
+	b.cable(t, "east", "north")
+	must.Pass(t, b.Configure(ctx, "set Interface east mtu_request=1504 -- set Interface north mtu_request=1400"))
+	attach(t, ovs.Config{Socket: b.Socket()}).Fence([]string{"east", "north"})
+	b.holds(t, withOneGate+perGate)
+	must.Pass(t, b.Configure(ctx, "wait-until Interface east mtu=1508 -- wait-until Interface north mtu=1400"))
 }

@@ -37,6 +37,8 @@ type Config struct {
 	ReportOnly bool
 	// Filter matters only on a waypoint.
 	Filter Filter
+	// BFD is the time between the BFD packets on each link, 0 for DefaultBFD, or NoBFD.
+	BFD time.Duration
 	// Log may be nil.
 	Log *slog.Logger
 }
@@ -45,7 +47,7 @@ type Config struct {
 // is not there yet, and for one that restarts. It gives ErrUnfit for a bridge that it cannot use. If
 // the bridge turns unfit later, its links are reported down until that is put right.
 func Run(ctx context.Context, c Config) error {
-	if err := c.Filter.check(); err != nil {
+	if err := cmp.Or(c.Filter.check(), checkBFD(cmp.Or(c.BFD, DefaultBFD))); err != nil {
 		return err
 	}
 	d, log := &driver{installs: !c.ReportOnly}, cmp.Or(c.Log, slog.New(slog.DiscardHandler))

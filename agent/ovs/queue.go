@@ -29,7 +29,7 @@ type (
 	ruleKey struct {
 		table, priority uint32
 		label           uint64
-		prefix          string
+		prefix, inPort  string
 	}
 	queuedStep struct {
 		flow   *pb.Flow
@@ -42,12 +42,12 @@ func newQueue() queue {
 }
 
 func keyOf(f *pb.Flow) ruleKey {
-	return ruleKey{f.GetTable(), f.GetPriority(), f.GetMatch().GetLabel(), string(f.GetMatch().GetPrefix())}
+	return ruleKey{f.GetTable(), f.GetPriority(), f.GetMatch().GetLabel(), string(f.GetMatch().GetPrefix()), f.GetMatch().GetInPort()}
 }
 
-func isFirstRule(f *pb.Flow) bool { return f.GetMatch().GetLabel() == 0 }
+func isFirstRule(f *pb.Flow) bool { return f.GetTable() == 0 && f.GetMatch().GetLabel() == 0 }
 
-// stops reports whether a step is a drop, or removes a label's rule. Without a first rule, packets would go on by other flows.
+// stops reports whether a step is a drop, or removes any rule but a first one. Without a first rule, packets would go on by other flows.
 func (s queuedStep) stops() bool {
 	if s.remove {
 		return !isFirstRule(s.flow)

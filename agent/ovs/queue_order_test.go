@@ -82,3 +82,15 @@ func TestASwapThatIsOvertakenStillReplacesWhatItRemoves(t *testing.T) {
 		t.Errorf("the swap is %v", swap)
 	}
 }
+
+func TestRemovingOnePortsProtectionCancelsNoOthers(t *testing.T) {
+	q, sets := newQueue(), 0
+	q.push(decided{set: []*pb.Flow{rule.Protection{Port: "east"}.Flow()}})
+	q.push(decided{remove: []*pb.Flow{rule.Protection{Port: "west"}.Flow()}})
+	for len(q.decisions) > 0 {
+		sets += len(q.pop().set)
+	}
+	if sets != 1 {
+		t.Errorf("%d protections were set", sets)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"time"
 
 	"github.com/cairn-sdn/cairn/agent"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
@@ -20,6 +21,8 @@ type sink interface {
 	DeleteFlow(*pb.Flow, agent.Tag) error
 	Reconcile(agent.Tag)
 	Deliver(port string, frame []byte)
+	Echoed(port string)
+	SetStall(time.Duration)
 }
 
 // session is one spell of contact with the bridge, and all that it has said in that time. Nothing carries
@@ -30,8 +33,8 @@ type session struct {
 	monitor       *openflow.Monitor
 	log           *slog.Logger
 	frames        chan openflow.Frame // In is the port to leave by.
-	// wake has the writer look for work, and retrusted has watchSettings look at the links and the filter.
-	wake, retrusted chan struct{}
+	// wake has the writer look for work, and bulkDue reportBulk, and retrusted has watchSettings look at the links and the filter.
+	wake, bulkDue, retrusted chan struct{}
 
 	// mu holds up frames, so no work under it grows with the flows that are not Cairn's.
 	mu sync.Mutex
@@ -44,18 +47,18 @@ type session struct {
 	waypoint      waypoint
 	// gates is nil until the agent's first word, which never comes if it only reports.
 	gates []agent.Gate
-	// resets has how often each port's carrier has changed, by the database.
-	resets map[openflow.PortNumber]uint32
-	widths map[openflow.PortNumber]width
-	// What is yet to be written to the bridge: decisions, rules to take off port numbers that have
-	// lost their ports, the trap, and the fence with its gates. Uncleared says that Cairn's
-	// rules or fence have changed, which an agent that only reports is to remove.
-	queue                                    queue
-	vacated                                  []openflow.PortNumber
-	orphaned, untrapped, unfenced, uncleared bool
+	links map[openflow.PortNumber]link
+	// bfd is the time between BFD packets, or NoBFD.
+	bfd time.Duration
+	// groups has those that this session has written, unless another may have changed them.
+	groups map[openflow.GroupID]openflow.Group
+	// What is yet to be written to the bridge. Vacated has the port numbers that have lost their ports.
+	owed    chores
+	queue   queue
+	vacated map[openflow.PortNumber]bool
+	// bulk has the changes of the operator's flows that are yet to be reported.
+	bulk []openflow.Change
 }
-
-func (s *session) signal() { poke(s.wake) }
 
 func poke(c chan<- struct{}) {
 	select {
@@ -76,6 +79,7 @@ func (s *session) serve(ctx context.Context, d *driver, c *Config) error {
 	unfit := make(chan error, 2)
 	helpers.Go(func() { unfit <- s.watchSettings(watching, d, c) })
 	helpers.Go(func() { s.writeFlows(!c.ReportOnly) })
+	helpers.Go(s.reportBulk)
 	if s.cache.daemon != "" {
 		helpers.Go(func() { unfit <- s.sweepCache(watching, !c.ReportOnly) })
 	}

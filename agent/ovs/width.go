@@ -38,7 +38,7 @@ func (w *width) send(payload []byte) []linkFrame {
 	if w.sent++; w.mtu() == 0 || !w.owed && w.sent%probeEvery != 0 {
 		return []linkFrame{f}
 	}
-	w.probe = (w.probe + 1) % probeNumbers
+	w.probe++
 	return []linkFrame{f, {mtu: w.own, flags: f.flags | isProbe, probe: w.probe, padTo: w.mtu()}}
 }
 

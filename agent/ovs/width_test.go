@@ -17,7 +17,7 @@ type circuit struct {
 func (c *circuit) exchange(rounds int) {
 	for i := range 2 * rounds {
 		for _, f := range c.ends[i%2].send([]byte("alive")) {
-			wire := f.wrap([6]byte{})
+			wire := f.wrap(nearestBridge, [6]byte{})
 			if len(wire) > ethernetHeader+c.mtu {
 				break // Open vSwitch loses the rest of a batch with a frame that is too long.
 			}

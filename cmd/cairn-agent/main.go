@@ -64,7 +64,7 @@ func command() *cobra.Command {
 				Key: conf.Key, Trust: conf.Lineage, KeepAlive: conf.KeepAlive,
 				SaveTrust: func(trust *agent.Trust) error { return config.SaveTrust(conf.Trust, trust) },
 			},
-			Filter: ovs.Filter(conf.Filter),
+			Filter: ovs.Filter(conf.Filter), BFD: conf.BFD,
 			Socket: conf.Socket, Database: conf.Database, ReportOnly: conf.ReportOnly || *reportOnly, Log: log.With("switch", conf.Name),
 		}
 		c.Log.Info("starting", "version", cmd.Version, "report_only", c.ReportOnly)

@@ -74,7 +74,7 @@ func TestHostCannotBringItsOwnLabel(t *testing.T) {
 	awaitFenced(t, b, "host")
 	awaitReady(t, s)
 	var label []string
-	awaitFlows(t, b, "mpls", func(listing string) bool {
+	awaitFlows(t, b, "table=0,mpls", func(listing string) bool {
 		label = regexp.MustCompile(`dl_dst=(\S+),mpls_label=(\d+) actions=pop_mpls`).FindStringSubmatch(listing)
 		return label != nil && strings.Count(listing, "pop_mpls") == 1 // A spare rule could be swept before the frames come.
 	})

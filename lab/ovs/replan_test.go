@@ -360,7 +360,9 @@ func TestRevokedNeighbourIsFenced(t *testing.T) {
 	w.losslessStep("change a cost", direct, func() { w.replan("--wire", "fw,b,b,fw,12") })
 	w.forge("c")
 	// The one doubt is of c's own flows, which it can no longer report.
-	w.awaitAudit(false, "0 bypasses, 0 loops, 0 black holes, 0 missing fences\n1 could not be followed")
+	w.awaitAudit(false, "0 bypasses, 0 loops, 0 black holes, 0 missing fences\n")
+	w.awaitAudit(false, " 0 broken")
+	w.awaitAudit(false, "\n1 could not be followed")
 }
 
 func TestDrainingALinkFirstMakesUnwiringItLossless(t *testing.T) {

@@ -49,6 +49,8 @@ type Cut struct {
 	Detour []string `json:"detour"`
 	// RestoredMS runs from the sending of the last probe that got through to the arrival of the next.
 	RestoredMS float64 `json:"restored_ms,omitempty"`
+	// FailedOver counts the probes that a bypass delivered.
+	FailedOver int `json:"failed_over"`
 	// WithheldMS is how much time the machine withheld from the lab meanwhile.
 	WithheldMS int64 `json:"withheld_ms"`
 	// Returned is whether traffic went back to the repaired link, and LostAtRepair counts the probes
@@ -77,6 +79,7 @@ func (r *Run) timeCuts(probes []census.Journey) {
 		gap := census.LongestGap(census.Between(probes, c.began.Add(-calm/3), c.repaired))
 		back := census.Count(census.Between(probes, c.repaired, c.ended.Add(-calm/3)), firewall)
 		c.RestoredMS, c.LostAtRepair = float64(gap.Microseconds())/1000, back.Sent-back.Delivered
+		c.FailedOver = census.Count(census.Between(probes, c.began, c.repaired), firewall).FailedOver
 		times[c.Fault] = append(times[c.Fault], c.RestoredMS)
 	}
 	r.Restored = map[testbed.Fault]Spread{}
@@ -109,6 +112,7 @@ func (r *Result) judge() {
 	for _, name := range r.Convicted {
 		must(slices.Contains(r.Liars, name), "%s is honest, and was convicted", name)
 	}
+	must(slices.ContainsFunc(r.Cuts, func(c Cut) bool { return c.FailedOver > 0 }), "no cut link's bypass carried a packet")
 	must(r.RulesRefused > 0, "no false rule reached an agent")
 	must(len(r.Convicted) > 0, "no forged link reached an honest controller")
 	must(r.Unchecked.Packets.Bypassed > 0, "the attack fails even with the agents' check off, so the drill shows nothing")

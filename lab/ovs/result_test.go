@@ -19,7 +19,7 @@ func TestOneSlowCutKeepsADrillFromPassing(t *testing.T) {
 		{Cut{RestoredMS: 2600, WithheldMS: 400}, 0, 1},
 	} {
 		c.Detour = detour
-		quick := Cut{Detour: detour, RestoredMS: 50}
+		quick := Cut{Detour: detour, RestoredMS: 50, FailedOver: 1}
 		r := Result{
 			Run:       Run{Packets: census.Counts{TCP: 1}, Liars: []string{"c1"}, Convicted: []string{"c1"}, RulesRefused: 1, Cuts: []Cut{quick, c.Cut, quick}},
 			Unchecked: Run{Packets: census.Counts{Bypassed: 1}},

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/agent"
+	agentovs "github.com/cairn-sdn/cairn/agent/ovs"
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
@@ -21,8 +22,8 @@ import (
 	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
 )
 
-// linkMTU has room for a label.
-const linkMTU = 1504
+// linkMTU has room for two labels.
+const linkMTU = 1508
 
 // The paths of the small network, from a to b and back.
 var (
@@ -59,8 +60,8 @@ func smallAlone(t *testing.T) testbed.Options {
 			t.Logf("from the logs:\n%s", text)
 		}
 	})
-	// Keep-alives are as slow as they can be, so that a busy machine is not taken for a broken link.
-	return testbed.Options{Network: n, Controllers: 4, Logs: logs, KeepAlive: agent.MaxKeepAlive}
+	// Keep-alives are as slow as they can be, and there is no BFD, so that a busy machine is not taken for a broken link.
+	return testbed.Options{Network: n, Controllers: 4, Logs: logs, KeepAlive: agent.MaxKeepAlive, BFD: agentovs.NoBFD}
 }
 
 // busy starts traffic on the small network. At the test's end none of it may have gone astray.

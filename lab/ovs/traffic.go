@@ -56,23 +56,24 @@ func (t *traffic) use(socket io.Closer, work func() error) {
 	})
 }
 
+func listenUDP(h *testbed.Host, socket **net.UDPConn) error {
+	return h.Do(func() (err error) {
+		*socket, err = net.ListenUDP("udp4", net.UDPAddrFromAddrPort(netip.AddrPortFrom(h.Address, 0)))
+		return err
+	})
+}
+
 // probe sends numbered UDP packets from one host to another.
 func (t *traffic) probe(from, to *testbed.Host) error {
 	var sender, receiver *net.UDPConn
-	listen := func(h *testbed.Host, socket **net.UDPConn) error {
-		return h.Do(func() (err error) {
-			*socket, err = net.ListenUDP("udp4", net.UDPAddrFromAddrPort(netip.AddrPortFrom(h.Address, 0)))
-			return err
-		})
-	}
-	if err := listen(to, &receiver); err != nil {
+	if err := listenUDP(to, &receiver); err != nil {
 		return err
 	}
 	t.use(receiver, func() error {
 		_, err := io.Copy(io.Discard, receiver)
 		return err
 	})
-	if err := listen(from, &sender); err != nil {
+	if err := listenUDP(from, &sender); err != nil {
 		return err
 	}
 	t.use(sender, func() error {

@@ -35,7 +35,7 @@ func (q square) look() string {
 		network.Switches = append(network.Switches, netfile.Switch{Name: name, Region: "r", Role: netfile.Core})
 		network.Links = append(network.Links, netfile.Link{A: name, APort: next, B: next, BPort: name, Cost: 1})
 		s.AddLink(&pb.LinkInfo{A: name, APort: next, B: next, BPort: name, Up: !strings.Contains(" "+q.down, " "+name+"-"+next)})
-		for _, f := range []*pb.Flow{rule.BypassEnd(), rule.BypassStray(), rule.Transit{Ring: 99, Port: name}.Flow()} {
+		for _, f := range []*pb.Flow{rule.BypassEnd(), rule.BypassStray(), {Table: rule.ProtectionTable, Cookie: rule.FailoverCookie, Match: &pb.Match{}}, rule.Transit{Ring: 99, Port: name}.Flow()} {
 			s.Table(next).Add(f)
 		}
 	}

@@ -107,7 +107,7 @@ func (t *Table) Add(f *pb.Flow) {
 		}
 		return
 	}
-	if f.Table == rule.ProtectionTable && e.isTunnels() {
+	if f.Table == rule.ProtectionTable && e.isTunnels() && e.inPort != "" {
 		if t.protections == nil {
 			t.protections = map[string]*entry{}
 		}

@@ -55,7 +55,9 @@ type index struct {
 	catalogue
 	switches []holder
 	// heavy has the switches with so many flows that their limit may matter.
-	heavy    set[ident.Switch]
+	heavy set[ident.Switch]
+	// porous has those with a gate that the plan does not allow.
+	porous   set[ident.Switch]
 	wires    wires
 	bypasses bypass.Planner
 	unsteady set[uint32]

@@ -207,4 +207,5 @@ func (x *index) countGates(sw ident.Switch) {
 		}
 	}
 	x.summary.Exposure.Gates += h.wrongGates
+	x.porous.put(sw, h.wrongGates > 0)
 }

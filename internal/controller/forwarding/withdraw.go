@@ -33,6 +33,7 @@ func (x *index) lawful(s *service, e *entry) bool {
 // enforce takes away all that the plan forbids, at every hop, so any one switch that listens is enough. It waits for no
 // acknowledgement: a switch that no longer listens may be sending packets into those rules.
 func (w *work) enforce() {
+	w.contain()
 	for _, s := range slices.SortedFunc(maps.Keys(w.agenda.unlawful), byID) {
 		if heir := w.heirOf(s); heir != nil {
 			w.incumbents[heir] = s.path[0].rule

@@ -60,7 +60,9 @@ type Agent struct {
 	ReportOnly bool
 	// KeepAlive is the time between keep-alives on each link, or 0 for the driver's choice.
 	KeepAlive time.Duration
-	Filter    Filter
+	// BFD is the time between BFD packets: 0 for the driver's choice, and -1 for none.
+	BFD    time.Duration
+	Filter Filter
 }
 
 // Filter is the part of an agent's configuration that concerns a waypoint.
@@ -142,12 +144,13 @@ func LoadAgent(path string) (*Agent, error) {
 	var f struct {
 		partyFile
 		Filter
-		Name        string `toml:"name"`
-		Bridge      string `toml:"bridge"`
-		Socket      string `toml:"socket"`
-		Database    string `toml:"database"`
-		ReportOnly  bool   `toml:"report_only"`
-		KeepAliveMS uint16 `toml:"keep_alive_ms"`
+		Name        string  `toml:"name"`
+		Bridge      string  `toml:"bridge"`
+		Socket      string  `toml:"socket"`
+		Database    string  `toml:"database"`
+		ReportOnly  bool    `toml:"report_only"`
+		KeepAliveMS uint16  `toml:"keep_alive_ms"`
+		BFDMS       *uint16 `toml:"bfd_ms"`
 	}
 	party, err := load[keys.Switch](path, &f, &f.partyFile)
 	if err != nil {
@@ -163,7 +166,11 @@ func LoadAgent(path string) (*Agent, error) {
 	if f.Database != "" {
 		f.Database = beside(path, f.Database, "")
 	}
-	return &Agent{party, f.Name, beside(path, socket, ""), f.Database, f.ReportOnly, time.Duration(f.KeepAliveMS) * time.Millisecond, f.Filter}, nil
+	var bfd time.Duration
+	if f.BFDMS != nil {
+		bfd = cmp.Or(time.Duration(*f.BFDMS)*time.Millisecond, -1)
+	}
+	return &Agent{party, f.Name, beside(path, socket, ""), f.Database, f.ReportOnly, time.Duration(f.KeepAliveMS) * time.Millisecond, bfd, f.Filter}, nil
 }
 
 // LoadController reads a controller's configuration.

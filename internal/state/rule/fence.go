@@ -36,6 +36,14 @@ func Owns(cookie uint64) bool {
 	return cookie&CookieMask == Cookie || cookie == FenceCookie || cookie == TrapCookie
 }
 
+// TokenGate returns a port's gate as a driver reports it. The controllers never set one, but may remove one that only echoes keep open.
+func TokenGate(port string) *pb.Flow {
+	return &pb.Flow{
+		Priority: FencePriority + 1, Cookie: FenceCookie,
+		Match: &pb.Match{InPort: port, Label: AnyLabel, Other: WithToken}, Actions: []*pb.Action{other(Admit)},
+	}
+}
+
 // Fence counts the flows that say where a switch takes labels. The zero value has none.
 type Fence struct {
 	// parts counts all under the fence's cookie, and walls those that drop every label.

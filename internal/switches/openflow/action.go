@@ -10,6 +10,8 @@ type Action struct{ item []byte }
 
 const (
 	actionOutput       = 0
+	actionSetMPLSTTL   = 15
+	actionDecMPLSTTL   = 16
 	actionPushVLAN     = 17
 	actionPushMPLS     = 19
 	actionPopMPLS      = 20
@@ -22,11 +24,12 @@ const (
 	actionLoad       = 7
 	actionNote       = 8
 	actionResubmit   = 14
+	actionExit       = 17
 	actionController = 20
 )
 
 var actionNames = map[uint16]string{
-	11: "copy_ttl_out", 12: "copy_ttl_in", 15: "set_mpls_ttl", 16: "dec_mpls_ttl", actionPushVLAN: "push_vlan", 18: "pop_vlan",
+	11: "copy_ttl_out", 12: "copy_ttl_in", actionSetMPLSTTL: "set_mpls_ttl", actionDecMPLSTTL: "dec_mpls_ttl", actionPushVLAN: "push_vlan", 18: "pop_vlan",
 	actionPushMPLS: "push_mpls", actionPopMPLS: "pop_mpls", actionSetQueue: "set_queue", actionGroup: "group", 23: "set_nw_ttl",
 	24: "dec_nw_ttl", 26: "push_pbb", 27: "pop_pbb", actionExperimenter: "experimenter",
 }
@@ -38,6 +41,13 @@ func item(kind uint16, body []byte) []byte {
 	return b
 }
 
+func appendActions(b []byte, actions []Action) []byte {
+	for _, a := range actions {
+		b = append(b, a.item...)
+	}
+	return b
+}
+
 // Output sends the packet out of a port. It does nothing if the packet came in by that port.
 func Output(port PortNumber) Action { return Action{item(actionOutput, pack(port, uint16(0)))} }
 
@@ -46,6 +56,18 @@ func PushMPLS(ethType uint16) Action { return Action{item(actionPushMPLS, pack(e
 
 // PopMPLS takes off a label, and gives the frame that Ethernet type.
 func PopMPLS(ethType uint16) Action { return Action{item(actionPopMPLS, pack(ethType))} }
+
+// SetMPLSTTL sets the top label's time to live.
+func SetMPLSTTL(ttl uint8) Action { return Action{item(actionSetMPLSTTL, []byte{ttl})} }
+
+// DecrementMPLSTTL lowers it, and drops a packet that has none left.
+func DecrementMPLSTTL() Action { return Action{item(actionDecMPLSTTL, nil)} }
+
+// ToGroup gives a copy of the packet to a group.
+func ToGroup(id GroupID) Action { return Action{item(actionGroup, pack(id))} }
+
+// Exit skips all further actions, also those of the flows that led here. It is an extension of Open vSwitch.
+func Exit() Action { return Action{item(actionExperimenter, pack(uint32(nicira), uint16(actionExit)))} }
 
 // SetField changes a field of the packet.
 func SetField(f Field) Action { return Action{item(actionSetField, f.append(nil))} }

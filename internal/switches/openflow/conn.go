@@ -210,9 +210,9 @@ func (c *Conn) Watch(listener uint16) error {
 	})
 }
 
-// Apply makes the changes in order, as one bundle: a packet meets all of them or none. After an
+// Apply sets the groups and then makes the changes, in order and as one bundle: a packet meets all of them or none. After an
 // [Error] none was made, and the connection goes on.
-func (c *Conn) Apply(changes []Change) error {
+func (c *Conn) Apply(changes []Change, groups ...Group) error {
 	const open, commit, discard, atomicAndOrdered, overhead = 0, 4, 6, 3, 2*headerSize + 8
 	bodies := make([][]byte, len(changes))
 	for i, change := range changes {
@@ -231,6 +231,9 @@ func (c *Conn) Apply(changes []Change) error {
 	// A bundle stays open without a message that it refuses, so the commit must wait for the verdict.
 	err := c.call(func(xid uint32) []byte {
 		b, head := control(open)(xid), slices.Clip(pack(bundle, uint16(0), uint16(atomicAndOrdered)))
+		for _, g := range groups {
+			b = appendMessage(b, typeBundleAdd, xid, appendMessage(head, typeGroupMod, xid, g.encode()))
+		}
 		for _, body := range bodies {
 			b = appendMessage(b, typeBundleAdd, xid, appendMessage(head, typeFlowMod, xid, body))
 		}

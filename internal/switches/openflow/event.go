@@ -6,7 +6,7 @@ import (
 	"strconv"
 )
 
-// Event is what a switch tells of: a [PortChange], a [Change] of its flows, or a [Frame].
+// Event is what a switch tells of: a [PortChange], a [Change] of its flows, a [GroupChange], or a [Frame].
 type Event interface{ event() }
 
 func (PortChange) event() {}
@@ -39,6 +39,9 @@ const (
 	portController PortNumber = 0xfffffffd
 )
 
+// Back stands for the port that the packet came in by.
+const Back PortNumber = 0xfffffff8
+
 var reservedPorts = []string{"in_port", "table", "normal", "flood", "all", "controller", "local", "any"}
 
 // FromShort returns the number for one of 16 bits, as Open vSwitch's database has them.
@@ -65,7 +68,7 @@ type Port struct {
 	Number  PortNumber
 	Name    string
 	Address [6]byte
-	// Live is whether the port is enabled and has a carrier.
+	// Live is whether the port is enabled and has a carrier, whatever BFD says.
 	Live bool
 }
 
@@ -84,7 +87,7 @@ type Frame struct {
 // decode returns the events in a message. Most kinds of message hold none.
 func decode(m message) ([]Event, error) {
 	b := m.body
-	if m.kind != typePacketIn && m.kind != typePortStatus && m.kind != typeMultipartReply {
+	if m.kind != typePacketIn && m.kind != typePortStatus && m.kind != typeMultipartReply && m.kind != typeRequestForward {
 		return nil, nil
 	}
 	if len(b) < 8 {
@@ -94,6 +97,8 @@ func decode(m message) ([]Event, error) {
 	switch {
 	case m.kind == typePacketIn:
 		return parseFrame(b)
+	case m.kind == typeRequestForward:
+		return parseForwarded(b)
 	case m.kind == typePortStatus:
 		return parsePorts(b[8:], b[0] == deleted)
 	case be.Uint16(b) == multipartDescription:
@@ -120,11 +125,10 @@ func parseDescription(b []byte) ([]Event, error) {
 }
 
 func parsePorts(b []byte, removed bool) (events []Event, err error) {
-	const configDown, stateLinkDown, stateLive = 1, 1, 4
+	const configDown, stateLinkDown = 1, 1
 	err = each(b, 4, 40, func(p []byte) error {
 		name, _, _ := bytes.Cut(p[16:32], []byte{0})
-		// Open vSwitch changes these bits in separate messages, so the first to say so decides.
-		live := be.Uint32(p[32:])&configDown == 0 && be.Uint32(p[36:])&(stateLinkDown|stateLive) == stateLive
+		live := be.Uint32(p[32:])&configDown == 0 && be.Uint32(p[36:])&stateLinkDown == 0
 		events = append(events, PortChange{Port{PortNumber(be.Uint32(p)), string(name), [6]byte(p[8:14]), live}, removed})
 		return nil
 	})

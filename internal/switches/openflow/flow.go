@@ -25,8 +25,13 @@ type Flow struct {
 
 // Key identifies the entry within its switch.
 func (f Flow) Key() string {
-	sorted := Match(slices.SortedStableFunc(slices.Values(f.Match), func(a, b Field) int { return cmp.Compare(a.ID, b.ID) }))
-	return string(append(pack(f.Table, f.Priority), sorted.encode()...))
+	sorted := append(make(Match, 0, 8), f.Match...)
+	slices.SortStableFunc(sorted, func(a, b Field) int { return cmp.Compare(a.ID, b.ID) })
+	key := be.AppendUint16(append(make([]byte, 0, 128), f.Table), f.Priority)
+	for _, field := range sorted {
+		key = field.append(key)
+	}
+	return string(key)
 }
 
 // doesAs reports whether two flows have the same cookie, timeout and instructions.
@@ -56,11 +61,7 @@ func (c Change) encode() []byte {
 
 func (f Flow) instructions() (b []byte) {
 	if len(f.Actions) > 0 {
-		body := make([]byte, 4)
-		for _, a := range f.Actions {
-			body = append(body, a.item...)
-		}
-		b = item(instructionApply, body)
+		b = item(instructionApply, appendActions(make([]byte, 4), f.Actions))
 	}
 	for _, i := range f.Others {
 		b = append(b, i.item...)

@@ -23,6 +23,10 @@ const (
 	IPv4Dst   = basic | 12
 	IPv6Dst   = basic | 27
 	MPLSLabel = basic | 34
+	// MPLSBottom is 1 if no label lies under the top one.
+	MPLSBottom = basic | 36
+	// MPLSTTL is an extension of Open vSwitch.
+	MPLSTTL FieldID = 1<<7 | 30
 	// LastRegister is reg15 of Open vSwitch: 32 bits that are clear when a packet comes in, and never leave the switch.
 	LastRegister FieldID = 1<<7 | 15
 )
@@ -132,6 +136,9 @@ func (m Match) Find(id FieldID) (Field, bool) {
 	}
 	return Field{}, false
 }
+
+// With returns a copy of the match that has one more field.
+func (m Match) With(f Field) Match { return append(slices.Clip(m), f) }
 
 // Without returns a copy of the match that lacks some fields.
 func (m Match) Without(ids ...FieldID) Match {

@@ -209,6 +209,16 @@ func (m *Monitor) Flows() (flows []Flow) {
 	return flows
 }
 
+// Len returns the number of flows in the copy.
+func (m *Monitor) Len() (n int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, table := range m.tables {
+		n += len(table)
+	}
+	return n
+}
+
 // Done is closed once the Monitor has ended.
 func (m *Monitor) Done() <-chan struct{} { return m.done }
 

@@ -12,6 +12,8 @@ var (
 	EthDstBits    = Bits{header: 1<<9 | 6, count: 48}
 	EthSrcBits    = Bits{header: 2<<9 | 6, count: 48}
 	MPLSLabelBits = Bits{header: uint32(MPLSLabel)<<9 | 4, count: 20}
+	MPLSClassBits = Bits{header: uint32(basic|35)<<9 | 1, count: 3}
+	MPLSTTLBits   = Bits{header: uint32(MPLSTTL)<<9 | 1, count: 8}
 )
 
 // Register13 is reg13 of Open vSwitch. See [LastRegister].

@@ -1,5 +1,5 @@
 // Package openflow is a client for the part of OpenFlow 1.4 that a switch's agent needs: ports, the
-// flow monitor, bundles, and frames in and out.
+// flow monitor, groups, bundles, and frames in and out.
 //
 // Matches and actions stay as the type-length-value items that they are on the wire, so a flow that
 // uses anything this package has no name for is still read whole.
@@ -33,11 +33,14 @@ const (
 	typePortStatus       messageType = 12
 	typePacketOut        messageType = 13
 	typeFlowMod          messageType = 14
+	typeGroupMod         messageType = 15
 	typePortMod          messageType = 16
 	typeMultipartRequest messageType = 18
 	typeMultipartReply   messageType = 19
 	typeBarrierRequest   messageType = 20
 	typeBarrierReply     messageType = 21
+	typeSetAsync         messageType = 28
+	typeRequestForward   messageType = 32
 	typeBundleControl    messageType = 33
 	typeBundleAdd        messageType = 34
 )
@@ -127,7 +130,7 @@ type Error struct{ Type, Code uint16 }
 
 var errorTypes = map[uint16]string{
 	0: "the greeting", 1: "a request", 2: "an action", 3: "an instruction", 4: "a match", 5: "a change of flows",
-	10: "a setting", 16: "the flow monitor", 17: "a bundle",
+	6: "a change of groups", 10: "a setting", 16: "the flow monitor", 17: "a bundle",
 }
 
 func (e Error) Error() string {

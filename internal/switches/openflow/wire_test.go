@@ -46,8 +46,8 @@ func TestReadsARealUpdate(t *testing.T) {
 	}
 }
 
-func TestAPortIsLiveOnlyIfEveryBitSaysSo(t *testing.T) {
-	for bits, live := range map[[2]uint32]bool{{0, 4}: true, {0, 0}: false, {0, 5}: false, {1, 4}: false} {
+func TestAPortIsLiveByItsCarrierWhateverBFDSays(t *testing.T) {
+	for bits, live := range map[[2]uint32]bool{{0, 4}: true, {0, 0}: true, {0, 5}: false, {1, 4}: false} {
 		if p := events(t, portStatus(bits[0], bits[1]))[0].(PortChange); p.Live != live || p.Name != "eth" || p.Number != 7 {
 			t.Errorf("%v: %+v", bits, p)
 		}
@@ -96,6 +96,7 @@ func TestASwitchThatHangsUpEndsTheRequest(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	f.Add(unhex(monitored))
 	f.Add(portStatus(0, 4))
+	f.Add(appendMessage(nil, typeRequestForward, 0, appendMessage(nil, typeGroupMod, 1, NoGroup(AllGroups).encode())))
 	f.Add(appendMessage(nil, typePacketIn, 0, pack([16]byte{}, Match{Exactly(InPort, uint32(1))}.encode(), [20]byte{})))
 	f.Fuzz(func(t *testing.T, raw []byte) {
 		m, err := readMessage(bytes.NewReader(raw))

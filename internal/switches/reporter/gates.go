@@ -11,7 +11,7 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// A gate is open while the planned neighbour's sealed keep-alives are recent. Each carries the token that
+// A gate is open while the planned neighbour's sealed keep-alives, or its switch's echoes, are recent. Each keep-alive carries the token that
 // its sender wants to see on labelled frames. An end chooses a new token whenever its gate has shut, and
 // tells it to nobody else. So a gate that outlasts its agent still admits only that neighbour.
 
@@ -34,8 +34,8 @@ type gate struct {
 	// confirmed says that the plan has shown that key to be the far end's, while these tokens stood.
 	confirmed bool
 	in, out   Token
-	// until is when the gate shuts, and zero while it is shut.
-	until time.Time
+	// until is when the gate shuts, and zero while it is shut. Until echoedUntil it outlasts the keep-alives.
+	until, echoedUntil time.Time
 }
 
 func (g *gate) open() bool { return !g.until.IsZero() }
@@ -137,7 +137,7 @@ func (m *Machine) reviewGates() {
 	w, gates := &m.wiring, []Gate{}
 	for _, p := range m.ports.all {
 		g := &p.gate
-		if untold := g.in == (Token{}); m.health(p) != broken && m.vouch(p) && untold {
+		if untold := g.in == (Token{}); (g.open() || m.health(p) != broken) && m.vouch(p) && untold {
 			m.sendKeepAlive(p, m.holdTime())
 		}
 		if g.open() {

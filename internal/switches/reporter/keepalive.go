@@ -75,7 +75,9 @@ func (m *Machine) renewNonce(p *port) {
 	}
 }
 
-func (m *Machine) holdTime() time.Duration { return missedKeepAlives * m.config.KeepAlive }
+func (m *Machine) holdTime() time.Duration {
+	return max(missedKeepAlives*m.config.KeepAlive, m.ports.stall)
+}
 
 func (m *Machine) sendKeepAlive(p *port, hold time.Duration) {
 	k := &p.pulse
@@ -100,6 +102,7 @@ func (m *Machine) keepAliveSeen(p *port, alive *pb.LinkKeepAlive) (err error) {
 	if m.config.KeepAlive == 0 || alive.Nonce == k.nonce || late {
 		return nil
 	}
+	m.excuse(p)
 	until := m.now.Add(max(m.holdTime(), min(time.Duration(alive.HoldMs)*time.Millisecond, restartGrace)))
 	echo := alive.Heard == k.nonce
 	// A new partner is the same agent after a restart, or another switch after a change of cables.
@@ -136,7 +139,22 @@ func (m *Machine) keepAliveSeen(p *port, alive *pb.LinkKeepAlive) (err error) {
 	return err
 }
 
+// excuse takes the time for which this agent was paused off a port's deadlines. It sent nothing then, so no answer was due.
+func (m *Machine) excuse(p *port) {
+	paused := m.now.Sub(p.pulse.sendAt)
+	if p.pulse.sendAt.IsZero() || paused < m.config.KeepAlive {
+		return
+	}
+	for _, deadline := range []*time.Time{&p.gate.until, &p.gate.echoedUntil, &p.pulse.goodUntil} {
+		if deadline.After(p.pulse.sendAt) {
+			*deadline = deadline.Add(paused)
+		}
+	}
+	p.pulse.sendAt = m.now
+}
+
 func (m *Machine) tickPulse(p *port) {
+	m.excuse(p)
 	if m.due(p.gate.until) {
 		m.shutGate(p)
 	}

@@ -17,18 +17,6 @@ import (
 	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 )
 
-// The middle switch's bridge and fibres are sound, and it still has its rules.
-func TestABridgeWhoseAgentIsKilledStillGetsItsTrafficThrough(t *testing.T) {
-	w := newWorld(t, 3, 1)
-	w.fences, w.keepAlive = true, 100*time.Millisecond
-	w.start().run(time.Second)
-	w.wantGates(w.nodes[0], "east")
-	w.wantGates(w.nodes[2], "west")
-	w.nodes[1].stop()
-	w.run(30 * time.Second)
-	known.Bug(t, "killed-agent-stops-traffic", "neighbours that admit none of its packets", 2-len(w.nodes[0].gates)-len(w.nodes[2].gates), 2)
-}
-
 func TestARulesReportOvertakesTheOperatorsFlows(t *testing.T) {
 	behind := func(flows int) time.Duration {
 		w := started(t, 1, 1)
@@ -41,7 +29,9 @@ func TestARulesReportOvertakesTheOperatorsFlows(t *testing.T) {
 		return w.timeTo(tag)
 	}
 	// The reports that are already signed must go first, and take one more commit.
-	known.Bug(t, "mend-waits-for-flow-backlog", "the wait behind 50,000 flows, beyond two commits", behind(50_000)-2*behind(0), 150*time.Millisecond)
+	if late := behind(50_000) - 2*behind(0); late > 0 {
+		t.Errorf("behind 50,000 flows it waits %v longer", late)
+	}
 }
 
 func TestASwitchWhoseHomesAreGoneFindsAControllerWithinASecond(t *testing.T) {

@@ -48,6 +48,8 @@ type portSet struct {
 	listed    bool
 	// wake is no later than any port's timer.
 	wake time.Time
+	// stall is how long the switch may pass no frame, by its driver.
+	stall time.Duration
 }
 
 type port struct {
@@ -198,6 +200,7 @@ func (m *Machine) update(p *port, light, repriced bool) {
 		m.restate(p)
 	}
 	if !light {
+		m.shutGate(p)
 		m.coverByDark(p)
 	}
 }
@@ -222,7 +225,9 @@ func (m *Machine) restate(p *port) {
 		}
 	case broken:
 		p.bond = bond{}
-		m.shutGate(p)
+		if !m.now.Before(p.gate.echoedUntil) {
+			m.shutGate(p)
+		}
 		m.sayDown(p)
 	case unknown: // The first keep-alives, or their absence, will tell.
 	}

@@ -40,6 +40,12 @@ func identify(frame []byte) (id identity, ok bool) {
 	return id, true
 }
 
+// passesThrough reports whether a frame is in a bypass that does not end at the bridge which it has come to.
+func passesThrough(frame []byte) bool {
+	const mpls, bottom, ttl = 0x8847, 16, 17
+	return binary.BigEndian.Uint16(frame[12:]) == mpls && frame[bottom]&1 == 0 && frame[ttl] != 1
+}
+
 // host stands for any host, where a bridge's name could be.
 const host = testbed.HostPort
 
@@ -47,6 +53,8 @@ const host = testbed.HostPort
 type sighting struct {
 	at       time.Time
 	from, to string
+	// through says that a bypass takes it through that bridge.
+	through bool
 }
 
 // Census is a count under way.
@@ -70,7 +78,7 @@ func Start(t *testbed.Testbed) (*Census, error) {
 		}
 	}
 	for name, b := range t.Bridges {
-		tap(b.Space, false, func(s netns.Sighting) { c.see(s.Head, sighting{s.At, s.Interface, name}) })
+		tap(b.Space, false, func(s netns.Sighting) { c.see(s.Head, sighting{at: s.At, from: s.Interface, to: name}) })
 	}
 	for bridge, h := range t.Hosts {
 		tap(h.Space, true, func(s netns.Sighting) {
@@ -78,7 +86,7 @@ func Start(t *testbed.Testbed) (*Census, error) {
 			if s.Outgoing {
 				from = ""
 			}
-			c.see(s.Head, sighting{s.At, from, host})
+			c.see(s.Head, sighting{at: s.At, from: from, to: host})
 		})
 	}
 	if err != nil {
@@ -92,6 +100,7 @@ func (c *Census) see(frame []byte, s sighting) {
 	if !ok {
 		return
 	}
+	s.through = passesThrough(frame)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if s.to == host || len(c.packets[id]) < maxSightings {
@@ -119,6 +128,9 @@ func journeys(id identity, sightings []sighting) (all []Journey) {
 		}
 		switch j := &all[i]; {
 		case s.to != host:
+			if s.through {
+				j.Through = append(j.Through, len(j.Path))
+			}
 			j.Path = append(j.Path, s.to)
 		case s.from != "":
 			j.Delivered = s.at

@@ -46,13 +46,19 @@ func TestExactCopies(t *testing.T) {
 		">host host>a a>fw fw>a >host host>a a>b a>b b>host b>host": {Sent: 2, Delivered: 2, Bypassed: 1},
 		// It goes to the firewall twice.
 		">host host>a a>fw fw>a a>fw fw>a a>b b>host": {Sent: 1, Delivered: 1, Looped: 1},
+		// A bypass takes it back through the starred bridges.
+		">host host>a a>c c>a* a>fw fw>b b>host": {Sent: 1, Delivered: 1, FailedOver: 1},
+		// The firewall sees nothing of what a bypass takes through it.
+		">host host>a a>fw* fw>b b>host": {Sent: 1, Delivered: 1, FailedOver: 1, Bypassed: 1},
+		// A bypass goes in a circle.
+		">host host>a a>c* c>a* a>fw fw>b b>host": {Sent: 1, Delivered: 1, FailedOver: 1, Looped: 1},
 		// It goes in a circle.
 		">host host>a a>c c>a a>fw fw>b b>host": {Sent: 1, Delivered: 1, Looped: 1},
 	} {
 		var sightings []sighting
 		for i, crossing := range strings.Fields(crossings) {
 			from, to, _ := strings.Cut(crossing, ">")
-			sightings = append(sightings, sighting{at(i), from, to})
+			sightings = append(sightings, sighting{at(i), from, strings.TrimSuffix(to, "*"), strings.HasSuffix(to, "*")})
 		}
 		slices.Reverse(sightings)
 		if got := Count(journeys(identity{}, sightings), "fw"); got != want {

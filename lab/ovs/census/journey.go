@@ -16,6 +16,21 @@ type Journey struct {
 	Sent, Delivered time.Time
 	// Path names the bridges that it arrived at, in order.
 	Path []string
+	// Through has the places in Path at which it was inside a bypass, so that no service's rule and no filter saw it.
+	Through []int
+}
+
+// legs returns the bridges whose services' rules saw the packet, and its way from each of them to the next.
+func (j Journey) legs() (stops []string, legs [][]string) {
+	for i, bridge := range j.Path {
+		if len(legs) > 0 {
+			legs[len(legs)-1] = append(legs[len(legs)-1], bridge)
+		}
+		if !slices.Contains(j.Through, i) {
+			stops, legs = append(stops, bridge), append(legs, []string{bridge})
+		}
+	}
+	return stops, legs
 }
 
 // Arrived reports whether the packet reached a host.
@@ -23,14 +38,16 @@ func (j Journey) Arrived() bool { return !j.Delivered.IsZero() }
 
 // Bypassed reports whether the packet reached a host without passing the firewall.
 func (j Journey) Bypassed(firewall string) bool {
-	return j.Arrived() && !slices.Contains(j.Path, firewall)
+	stops, _ := j.legs()
+	return j.Arrived() && !slices.Contains(stops, firewall)
 }
 
 // Looped reports whether the packet came to a bridge twice. It may come once on its way to the
-// firewall, and once more after it.
+// firewall, and once more after it. A bypass may take it back through a bridge, but through none twice.
 func (j Journey) Looped(firewall string) bool {
-	turn := max(slices.Index(j.Path, firewall), 0)
-	return repeats(j.Path[:turn]) || repeats(j.Path[turn:])
+	stops, legs := j.legs()
+	turn := max(slices.Index(stops, firewall), 0)
+	return repeats(stops[:turn]) || repeats(stops[turn:]) || slices.ContainsFunc(legs, repeats)
 }
 
 func repeats(path []string) bool {
@@ -45,6 +62,8 @@ type Counts struct {
 	TCP      int `json:"tcp"`
 	Bypassed int `json:"bypassed"`
 	Looped   int `json:"looped"`
+	// FailedOver is the part of Delivered that took a link's bypass.
+	FailedOver int `json:"failed_over"`
 }
 
 // Count sums up journeys that all had to pass the firewall.
@@ -58,6 +77,7 @@ func Count(journeys []Journey, firewall string) (c Counts) {
 		c.Sent++
 		count(&c.Delivered, j.Arrived())
 		count(&c.TCP, j.Arrived() && j.TCP)
+		count(&c.FailedOver, j.Arrived() && len(j.Through) > 0)
 		count(&c.Bypassed, j.Bypassed(firewall))
 		count(&c.Looped, j.Looped(firewall))
 	}

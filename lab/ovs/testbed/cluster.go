@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -111,10 +112,12 @@ func (t *Testbed) startController(name, path string) error {
 	return nil
 }
 
-// StopControllers stops every controller, for good.
-func (t *Testbed) StopControllers() (err error) {
-	for _, c := range t.controllers {
-		err = errors.Join(err, c.stop())
+// StopControllers stops the named controllers, or else all, for good.
+func (t *Testbed) StopControllers(names ...string) (err error) {
+	for name, c := range t.controllers {
+		if len(names) == 0 || slices.Contains(names, name) {
+			err = errors.Join(err, c.stop())
+		}
 	}
 	return err
 }
@@ -172,7 +175,7 @@ func (t *Testbed) StartAgent(sw string) error {
 			Key: t.Cluster.Switches[id], Trust: t.Cluster.Lineage(), KeepAlive: t.KeepAlive, Seals: t.Seals,
 			Dial: sites.Dialer(roster().Members[int(id)%roster().N()].Site), Observer: &t.problems,
 		},
-		Socket: t.Bridges[sw].Socket(), ReportOnly: t.ReportOnly, Filter: t.Filters[sw],
+		Socket: t.Bridges[sw].Socket(), ReportOnly: t.ReportOnly, Filter: t.Filters[sw], BFD: t.BFD,
 		Log: slog.New(slog.NewTextHandler(file, &slog.HandlerOptions{Level: slog.LevelDebug})),
 	}
 	t.agents[sw] = background(func(ctx context.Context) error { return ovs.Run(ctx, c) })

@@ -43,7 +43,7 @@ func (h *Host) attach(ctx context.Context, b *Bridge) error {
 	return nil
 }
 
-// route gives the bridge the operator's own flow, which hands the host its packets.
-func (h *Host) route(ctx context.Context, b *Bridge) error {
-	return b.AddFlow(ctx, "table=1,ip,nw_dst=%s,actions=set_field:%s->eth_dst,output:%s", h.prefix, hostMAC, HostPort)
+// Deliver gives the bridge an operator's own flow, which hands its host the packets for a prefix.
+func (b *Bridge) Deliver(ctx context.Context, prefix netip.Prefix) error {
+	return b.AddFlow(ctx, "table=1,ip,nw_dst=%s,actions=set_field:%s->eth_dst,output:%s", prefix, hostMAC, HostPort)
 }

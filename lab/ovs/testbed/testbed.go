@@ -25,18 +25,18 @@ import (
 
 // Options describes a testbed.
 type Options struct {
-	// Network's ports are named as their interfaces will be. The last switch of each service gets a
-	// host in the service's IPv4 prefix.
+	// Network's ports are named as their interfaces will be. A switch at which services end gets a
+	// host in the first one's IPv4 prefix.
 	Network     *netfile.Network
 	Controllers int
 	// RoundTrips are between the controllers' sites. The switches are spread over those sites.
 	RoundTrips wan.RoundTrips
 	// Logs is the folder for every program's log.
 	Logs string
-	// KeepAlive, ReportOnly and Seals go to every agent.
-	KeepAlive  time.Duration
-	ReportOnly bool
-	Seals      agent.SealChecker
+	// KeepAlive, BFD, ReportOnly and Seals go to every agent.
+	KeepAlive, BFD time.Duration
+	ReportOnly     bool
+	Seals          agent.SealChecker
 	// Filters are by the name of their switch.
 	Filters map[string]ovs.Filter
 }
@@ -127,6 +127,9 @@ func (t *Testbed) cable(ctx context.Context) error {
 		ports[l.A], ports[l.B] = append(ports[l.A], l.APort), append(ports[l.B], l.BPort)
 	}
 	for _, s := range t.Network.Services {
+		if t.Hosts[s.To] != nil {
+			continue
+		}
 		space, err := netns.New()
 		if err != nil {
 			return err
@@ -146,7 +149,7 @@ func (t *Testbed) cable(ctx context.Context) error {
 
 func (t *Testbed) routeToHost(ctx context.Context, sw string) error {
 	if host := t.Hosts[sw]; host != nil {
-		return host.route(ctx, t.Bridges[sw])
+		return t.Bridges[sw].Deliver(ctx, host.prefix)
 	}
 	return nil
 }

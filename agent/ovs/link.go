@@ -1,0 +1,117 @@
+package ovs
+
+import (
+	"slices"
+
+	"github.com/cairn-sdn/cairn/agent"
+	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/internal/switches/openflow"
+)
+
+// link is what a session knows of a port beyond what OpenFlow shows.
+type link struct {
+	// resets is how often its carrier has changed. Roomy says that the agent is not about to raise its MTU.
+	resets uint32
+	roomy  bool
+	// operatorsBFD says that the operator has settings of BFD for it.
+	operatorsBFD bool
+	width        width
+	// far has the flags of the far end's last frame, and quiet says that none has come since this end's.
+	far   frameFlags
+	quiet bool
+	// shunned says that the controllers have shut its gate, until the far agent is heard.
+	shunned bool
+}
+
+// alter changes what is known of a link, and asks for the work that follows from it. It needs the session's lock.
+func (s *session) alter(n openflow.PortNumber, change func(*link)) {
+	was := s.links[n]
+	is := was
+	change(&is)
+	s.links[n] = is
+	if was.resets != is.resets || was.passes(false) != is.passes(false) || was.passes(true) != is.passes(true) {
+		s.owe(fenceChore)
+	}
+	if (was.far^is.far)&admitsNone != 0 {
+		s.owe(groupChore)
+	}
+}
+
+// passes reports whether the link is fit for its gate to open, or to stay open.
+func (l link) passes(open bool) bool {
+	return !l.shunned && (open || l.roomy) && l.width.passes(open)
+}
+
+func (s *session) gateAt(port string) (agent.Gate, bool) {
+	if i := slices.IndexFunc(s.gates, func(g agent.Gate) bool { return g.Port == port }); i >= 0 {
+		return s.gates[i], true
+	}
+	return agent.Gate{}, false
+}
+
+// isOpen reports whether the bridge has the gate that the agent wants at a port.
+func (s *session) isOpen(p openflow.Port) bool {
+	g, wanted := s.gateAt(p.Name)
+	return wanted && admits(s.fences[gate(p.Number, g, 0).Key()])
+}
+
+// echoAddress has a label's mark, so a fence drops a request that no flow answers.
+var echoAddress = [6]byte{mark, 0xca, 0x12}
+
+// echo comes and goes with a gate. It turns a request that bears one of the link's tokens into an answer that bears the
+// other. So a bridge whose agent is dead can still show that it is on the cable, and has not lost its flows.
+func echo(n openflow.PortNumber, g agent.Gate) openflow.Flow {
+	return openflow.Flow{
+		Priority: trap.Priority, Cookie: rule.FenceCookie,
+		Match: openflow.Match{
+			openflow.Exactly(openflow.InPort, n), openflow.Exactly(openflow.EthSrc, g.In),
+			openflow.Exactly(openflow.EthDst, echoAddress), openflow.Exactly(openflow.EthType, typeLink),
+		},
+		Actions: []openflow.Action{openflow.SetField(openflow.Exactly(openflow.EthDst, nearestBridge)), setSource(g.Out), openflow.Output(openflow.Back)},
+	}
+}
+
+// send puts the agent's payload, if any, on a link, and asks for an echo if the far agent is quiet.
+func (s *session) send(p openflow.Port, payload []byte) {
+	var flags frameFlags
+	if s.bfd == NoBFD || s.links[p.Number].operatorsBFD {
+		flags |= refusesBFD
+	}
+	if !s.isOpen(p) {
+		flags |= admitsNone
+	}
+	put := func(frame []byte) {
+		select {
+		case s.frames <- openflow.Frame{In: p.Number, Data: frame}:
+		default:
+		}
+	}
+	s.alter(p.Number, func(l *link) {
+		if g, gated := s.gateAt(p.Name); gated && l.quiet {
+			put(linkFrame{flags: isEcho}.wrap(echoAddress, g.Out))
+		}
+		l.quiet = true
+		for _, f := range l.width.send(payload) {
+			f.flags |= flags
+			put(f.wrap(nearestBridge, p.Address))
+		}
+	})
+}
+
+func (s *session) frameSeen(port openflow.Port, f linkFrame) {
+	if f.flags&isEcho != 0 {
+		if g, gated := s.gateAt(port.Name); gated && f.from == g.In && !s.links[port.Number].shunned {
+			s.alter(port.Number, func(l *link) { l.far &^= admitsNone })
+			s.sink.Echoed(port.Name)
+		}
+		return
+	}
+	s.alter(port.Number, func(l *link) {
+		if l.far, l.quiet, l.shunned = f.flags, false, false; l.width.receive(f) {
+			s.log.Error("a link is too narrow for its ports' MTU, and carries no service until it is widened, or their mtu_request is lowered", "port", port.Name, "mtu", l.width.mtu())
+		}
+	})
+	if len(f.payload) > 0 {
+		s.sink.Deliver(port.Name, f.payload)
+	}
+}

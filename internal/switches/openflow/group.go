@@ -1,0 +1,91 @@
+package openflow
+
+import "slices"
+
+// GroupID names a group within its switch.
+type GroupID uint32
+
+// AllGroups is in a request to delete every group.
+const AllGroups GroupID = 0xfffffffc
+
+// Bucket is one of a group's choices. Its actions are a set: at most one push, then the changes of fields, and then one output.
+type Bucket struct {
+	// The bucket is live while WatchPort or WatchGroup is. Zero watches nothing.
+	WatchPort  PortNumber
+	WatchGroup GroupID
+	Actions    []Action
+}
+
+// Group is an entry of the group table, or its absence. Two that are equal do the same.
+type Group struct {
+	ID      GroupID
+	kind    uint8
+	buckets string
+}
+
+// FastFailover returns a group that gives a packet to the first of its buckets that is live.
+func FastFailover(id GroupID, buckets ...Bucket) Group {
+	const fastFailover = 3
+	var b []byte
+	for _, bucket := range buckets {
+		b = append(b, bucket.encode()...)
+	}
+	return Group{id, fastFailover, string(b)}
+}
+
+// AlwaysLive returns a group for a bucket of last resort to watch.
+func AlwaysLive(id GroupID) Group {
+	const indirect = 2
+	return Group{id, indirect, string(Bucket{}.encode())}
+}
+
+// NoGroup deletes a group, and with it the flows that use it.
+func NoGroup(id GroupID) Group { return Group{ID: id} }
+
+func (b Bucket) encode() []byte {
+	const fixedSize, weight = 16, uint16(0)
+	watched := [2]uint32{uint32(b.WatchPort), uint32(b.WatchGroup)}
+	for i, n := range watched {
+		if n == 0 {
+			watched[i] = none
+		}
+	}
+	actions := appendActions(nil, b.Actions)
+	return pack(uint16(fixedSize+len(actions)), weight, watched, [4]byte{}, actions)
+}
+
+func (g Group) encode() []byte {
+	const remove, addOrModify uint16 = 2, 0x8000 // The second is an extension of Open vSwitch.
+	command := addOrModify
+	if g.buckets == "" {
+		command = remove
+	}
+	return append(pack(command, g.kind, uint8(0), g.ID), g.buckets...)
+}
+
+// GroupChange says that another connection has added, changed or deleted a group.
+type GroupChange struct{ ID GroupID }
+
+func (GroupChange) event() {}
+
+// WatchGroups asks for every [GroupChange] from now on, and for no word of ports, frames or expired flows.
+func (c *Conn) WatchGroups() error {
+	const frames, ports, expiries, requests, ofGroups = 1, 3, 5, 11, 1
+	mask := func(kind uint16, bits uint32) []byte { return item(kind, pack(bits)) }
+	c.calling.Lock()
+	defer c.calling.Unlock()
+	return c.call(func(xid uint32) []byte {
+		return appendMessage(nil, typeSetAsync, xid, slices.Concat(mask(frames, 0), mask(ports, 0), mask(expiries, 0), mask(requests, ofGroups)))
+	})
+}
+
+// parseForwarded decodes the copy of another connection's request.
+func parseForwarded(b []byte) ([]Event, error) {
+	if messageType(b[1]) != typeGroupMod {
+		return nil, nil
+	}
+	if len(b) < headerSize+8 {
+		return nil, errTruncated
+	}
+	return []Event{GroupChange{GroupID(be.Uint32(b[headerSize+4:]))}}, nil
+}
