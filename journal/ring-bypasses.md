@@ -46,8 +46,9 @@ The last keeps the operator's costs in charge wherever they are local. The worst
 
 ## Pace
 
-The planner may not remember what it has sent. So a backlog is worked at eight places in turn, and a place is visited every 320 ms, by when its changes are usually in the view. In the reference storm that came to 900 changes
+The planner may not remember what it has sent. So a backlog is worked at seven places in turn, and a place is visited every 280 ms, by when its changes are usually in the view. In the reference storm that came to 900 changes
 and 250 acknowledgements a second, with 99.7% of the ports protected at its end. The services stood still in that run.
+There were eight places at first, also for the figures here. Controllers that decided only every eighth round then saw one eighth of the network in a storm.
 
 ## Planted bugs
 

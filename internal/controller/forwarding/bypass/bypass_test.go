@@ -123,15 +123,48 @@ func TestABypassInUseIsMendedInTwoRoundsOfAStormAndThenRisksGiveWay(t *testing.T
 	}
 }
 
-func TestABypassLeavesADrainedOrUnsteadyLinkIfItCan(t *testing.T) {
-	for _, spoil := range []func(*world, port){(*world).drain, func(w *world, p port) {
+func (w *world) flap(p port) {
 		for range 4 {
 			w.Commit(w.down(p))
 			w.Pass(time.Second)
 			w.Commit(w.up(p))
 			w.Pass(time.Second)
 		}
-	}} {
+}
+
+func TestOnceItsLinkIsBackABypassLeavesItsDuctEvenForUnsteadyLinks(t *testing.T) {
+	w := protecting(t, "a-b a-b a-c c-b")
+	w.Commit(w.down(w.at("a b")), w.down(w.at("a c")))
+	w.run(tick)
+	w.want("b'")
+	for range 4 {
+		w.Commit(w.down(w.at("a c")), w.down(w.at("c b")))
+		w.Pass(time.Second)
+		w.Commit(w.up(w.at("a c")), w.up(w.at("c b")))
+		w.Pass(time.Second)
+	}
+	w.Commit(w.up(w.at("a b")))
+	w.run(4 * time.Second)
+	if w.want("c b"); len(w.View.Unsteady()) != 2 {
+		t.Errorf("the unsteady links are %v", w.View.Unsteady())
+	}
+}
+
+func TestControllersThatSkipRoundsReachEveryLinkInAStorm(t *testing.T) {
+	w := newWorld(t, viewtest.Ring(16, 1))
+	for _, p := range w.ports() {
+		w.carried[p] = true
+	}
+	w.storm = true
+	for range 21 {
+		w.run(tick)
+		w.Pass(7 * tick)
+	}
+	w.wantRules(32, 32)
+}
+
+func TestABypassLeavesADrainedOrUnsteadyLinkIfItCan(t *testing.T) {
+	for _, spoil := range []func(*world, port){(*world).drain, (*world).flap} {
 		for links, want := range map[string]string{"a-b a-c c-b a-d d-e e-b": "d e b", "a-b a-c c-b": "c b"} {
 			w := protecting(t, links)
 			spoil(w, w.at("c b"))

@@ -96,6 +96,7 @@ func (r *round) judge(g *guard) {
 			r.walk(g, protection)
 		}
 		if r.unneeded(g) {
+			g.flaws = unfit
 			r.spareHolders.add(uint32(r.near(g.arc)))
 		}
 	}

@@ -20,8 +20,8 @@ const (
 
 const (
 	// A backlog is worked at this many places in turn, so that what a round sends can be reported before a round comes back to it.
-	// That also holds work back while the switches do not keep up. Controllers that skip rounds come to some of the same places.
-	fronts = 8
+	// That also holds work back while the switches do not keep up. It is odd, since slow controllers decide only every second, fourth or eighth round.
+	fronts = 7
 	// The places move after this many ticks, so that switches which take no rules hold nobody up.
 	frontTicks = 192
 	// maxMends bounds a round's rules for traffic that is being lost.
