@@ -99,3 +99,19 @@ func TestABacklogOfAnHonestPeerIsNoOffence(t *testing.T) {
 	s.Nodes[6].Kill()
 	s.save(promise)
 }
+
+// Of six, a quorum can spare one more than may lie. The one that returns has begun to fetch a view that is gone by now.
+func TestAControllerGivesUpAnOldViewThatTheRestOfAQuorumLacks(t *testing.T) {
+	t.Parallel()
+	s := stage(t, Config{Seed: 1, Controllers: 6}).boot()
+	s.Load(50)
+	n := s.Nodes[5]
+	s.Network.Isolate(n)
+	s.run(promise)
+	n.Deliver(replica.Witnessed{Certificate: s.Oracle.Top.Certificate})
+	s.run(3 * time.Second)
+	s.Nodes[3].Pause()
+	s.Nodes[4].Pause()
+	s.Network.Heal()
+	s.awaitVote(n, promise)
+}

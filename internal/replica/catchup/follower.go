@@ -234,7 +234,8 @@ func (f *Follower) chooseWay(now time.Time, have durable.Head) {
 		return
 	}
 	stalled := now.Sub(f.gained) >= f.stall
-	stuck := stalled || f.left(func(p *peer) bool { return p.lacked }) <= f.servers.F()
+	// As many may be silent as a quorum can spare, which for some sizes is one more than may lie.
+	stuck := stalled || f.left(func(p *peer) bool { return p.lacked }) <= f.servers.N()-f.servers.Quorum()
 	if t == nil && f.PreferBlocks {
 		stuck = f.blocksAreGone(now)
 	}
