@@ -22,7 +22,9 @@ They get 780: each report is submitted 2.1 times, since the timer runs out in so
 |---|---|
 | A link-up took 750 to 810 ms to be certified at its countersigning end, if that one's carrier was dead | It asked only the carrier about the port until its second timer |
 | A controller that had been down for 3 s got back 3 of its 15 switches | A standby's receipt looked late, so it became the carrier. A dead carrier now keeps its place. |
-| A controller that had not heard of a recovery blamed a switch for its new number | One seed of 2,000 |
+| A controller that had not heard of a recovery blamed a switch for its new number | It judged the number by its own old plan. One seed of 2,000 showed it. |
+| Among six controllers, a switch whose homes were both stale never settled | Reports went on to the other controllers, but queries did not |
+| Among 6 or 12, one that returned while f+1 others were out took seconds to catch up | It waited for them to serve a view that all the rest had dropped. This was older, and the new schedules met it twice in 1,500. |
 
 ## What each rule gains
 
