@@ -1,5 +1,7 @@
 # Services' paths: ranked labels and shared detours
 
+The labels and the shared detours still hold. The cycle and the colours are superseded by [acknowledged sweeps](acknowledged-sweeps.md), and the agenda by [pacing](pacing-paths.md).
+
 ## The problem
 
 10,000 services must be mended within 500 ms of a cut, in a storm, by controllers that agree without talking about it. No

@@ -1,6 +1,6 @@
 # breaks-with-no-cut
 
-**Open. Found by** a tester of the released programs (a model), once. With 100,000 services on the reference network, in a storm with faults, the lab counted 6,730 breaks that began with a change of rules.
+**Found by** a tester of the released programs (a model), once. With 100,000 services on the reference network, in a storm with faults, the lab counted 6,730 breaks that began with a change of rules.
 
 **How it was traced.** I (a model) had the lab's replay print what a packet met at the start of each such break, in two drills of `demo` with round trips of 10 to 25 ms and no faults, on three busy cores. **All 1,357 began with a drop at the service's first switch.**
 None was a turn into a missing rule, or a removal of one in use.
@@ -17,8 +17,7 @@ None was a turn into a missing rule, or a removal of one in use.
 
 I inferred the second order of events from the times, and did not read it from the history. Both repeat in the deriver's test world. The large run was not played again, and with faults it may also have held [late turns](second-turn-finds-rules-swept.md).
 
-**For a redesign.** The first drop protects nothing: a path that meets its policy and ends at a dead link drops there by itself. Leaving it would end this cause, and most of the slow queue. It would cost the links before the cut their idle time, and the manual promises the drop, so it was not changed in passing.
-The second needs a decision that names the rule which it replaces, so that a switch skips it if that has changed. A drop that enforces a policy must never be skipped.
+**Fix.** A path with no route stays while its links are merely down: it loses its packets there by itself. It is still dropped at its first switch for a drain or a revocation. And each step names the rule that it replaces, so an agent skips one that is late. A drop that enforces a policy is never skipped.
 
 Draining a service's end also stops it with no warning, and nothing alerts on a service that is down.
 

@@ -20,5 +20,5 @@ services than it had, still needs room, and drops until then.
 **Not chosen.** The agent could have swapped by itself, taking any dropping rule that a refused one overlaps. But it cannot tell an old rule from that of a live service with no route, whose packets would then take the wider service's path.
 Sending the swap with no change to the agent is not safe either: after a refusal it wrote the removals alone.
 
-**Open.** A prefix that is split in a full table drops whole, though there is room for one of its parts. The swap is all or nothing, since the other part must not fall to a flow that knows of no policy.
-`TestHalfOfASplitPrefixIsCarriedInAFullTable` in internal/controller/forwarding shows it. A fix would have to keep room in the table in reserve.
+**A split prefix.** It dropped whole, though there was room for one of its parts. Now a switch that has refused the swap for 1.5 s is offered the first part alone, and the other falls to the operator's flows, as a new service does before its first rule is in.
+That is not done where a policy starts in the switch's region: one rule cannot both carry one part and drop the other. `TestHalfOfASplitPrefixIsCarriedInAFullTable` in internal/controller/forwarding.

@@ -1,6 +1,6 @@
 # services-left-out
 
-**Open. Found by** a tester of the released programs (a model), once, in a national hurricane with 200,000 services. 38,308 were still out 8 s after the last change, though only 1,904 had no route. Nothing said so.
+**Found by** a tester of the released programs (a model), once, in a national hurricane with 200,000 services. 38,308 were still out 8 s after the last change, though only 1,904 had no route. Nothing said so.
 
 **Cause.** A round mends 2,048 broken paths, but starts only 256 services that have none. That limit is meant for new services, so that adding thousands delays no repair. But a service that has been without a route for one round is made to drop at its
 first switch. It then has no path, and returns by the slow queue. So does one whose first switch lost power. It needs one visit to lay its rules, unless the old ones serve, and another to turn into them; after a power cut the drop is a third.
@@ -19,7 +19,6 @@ I did not play the hurricane again, so there may be further causes.
 
 **A wrong guess.** The review, which comes every 400 s at that size, was suspected. It has no part in this: a service that does not work is on every round's agenda.
 
-**For a redesign.** Do not give up a path because it has no route for a moment; that also causes [breaks-with-no-cut](breaks-with-no-cut.md). Let a service with no route cost nothing until a link returns, and put one that has carried traffic ahead of a new one.
-A round's share starts at its version times 256, so the visits come in no order, and a service waits twice for a lucky one. And nothing counts or alerts on services that are down.
+**Fix.** A path is kept while it has no route, so most return with their link and need no rule. The others go ahead of new services, and one that still has no route costs nothing; see [pacing](../pacing-paths.md).
 
-**Test.** `TestServicesReturnWithTheirLinkAsFastAsTheyAreMended` in internal/controller/forwarding: 2,048 services are mended in 120 ms, and return in 520.
+**Test.** `TestServicesReturnWithTheirLinkAsFastAsTheyAreMended` in internal/controller/forwarding. Before the fix, 2,048 services were mended in 120 ms, and returned in 520.

@@ -18,8 +18,9 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// backlog is how many of the newest rounds a controller that is behind chooses from.
-const backlog = 4
+// backlog is how many of the newest rounds a controller that is behind chooses from. The slower its rounds are, the more it
+// has to choose from, and the rarer a tick it takes. So all take the same few, until a round lasts half this many ticks.
+const backlog = 128
 
 // Config is what a Dispatcher needs.
 type Config struct {

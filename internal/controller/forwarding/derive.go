@@ -67,23 +67,23 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 	x.settle()
 	w.enforce()
 	share := uint16(r.Tick%arcs<<16/arcs + r.Tick/driftEvery*40503) // 65,536 over the golden ratio
-	repairs := w.serve(a.broken.from(share, len(x.switches)), repairWork, w.mend)
-	w.serve(a.unlaid.from(share, len(x.switches)), max(leastLayWork, layWork-8*repairs), w.mend)
-	moves := w.serve(a.moving.from(share, len(x.switches)), moveWork, w.moveOn)
-	w.serve(w.untidy(), moveWork, w.tidy)
-	w.serve(w.reviewed(), moveWork-moves, w.move)
+	repairs := w.serve(a.broken.from(share, len(x.switches)), repairWork, unpatchable, w.mend)
+	w.serve(a.unlaid.from(share, len(x.switches)), max(leastLayWork, layWork-8*repairs), unpatchable, w.mend)
+	moves := w.serve(a.moving.from(share, len(x.switches)), moveWork, w.underWay, w.moveOn)
+	w.serve(w.untidy(), moveWork, w.mayMove, w.tidy)
+	w.serve(w.reviewed(), moveWork-moves, (*service).entered, w.move)
 	for s, l := range w.parking {
 		l.park(s)
 	}
 	return w.out.decide(r)
 }
 
-// serve visits services until their work has reached a bound, and returns that work.
-func (w *work) serve(services iter.Seq[*service], bound int, visit func(*service)) (done int) {
+// serve visits services until their work has reached a bound, and returns that work. The routes of those that are likely to need them are found first.
+func (w *work) serve(services iter.Seq[*service], bound int, routed func(*service) bool, visit func(*service)) (done int) {
 	const together = 128
 	batch := make([]*service, 0, together)
 	flush := func() {
-		w.findRoutes(batch)
+		w.findRoutes(batch, routed)
 		for _, s := range batch {
 			before := w.out.steps
 			if done >= bound {
@@ -112,7 +112,7 @@ func (w *work) untidy() iter.Seq[*service] {
 	for phase := range w.phases(tidyEvery) {
 		due = append(due, w.agenda.untidy[phase]...)
 	}
-	return rotated(due, w.Tick/tidyEvery*moveWork/4, len(due))
+	return slices.Values(rotated(due, w.Tick/tidyEvery*moveWork/4))
 }
 
 // reviewed yields the services at rest whose paths are to be compared with their routes.
@@ -127,20 +127,18 @@ func (w *work) reviewed() iter.Seq[*service] {
 			due = append(due, w.agenda.reviews[phase]...)
 		}
 	}
-	due = slices.DeleteFunc(due, func(s *service) bool { return s.queue != nil || !s.works(0, len(s.path)) || s.hasSpare() || s.leaves() })
 	if !w.storm {
 		most = len(due)
 	}
-	return rotated(due, w.Tick/period*stormReviews, most)
+	return slices.Values(slices.DeleteFunc(rotated(due, w.Tick/period*stormReviews)[:min(most, len(due))], func(s *service) bool {
+		return s.settled == w.era || s.queue != nil || !s.works(0, len(s.path)) || s.hasSpare() || s.leaves()
+	}))
 }
 
-// rotated yields at most so many services, from a place in a list and round its end.
-func rotated(list []*service, start uint64, most int) iter.Seq[*service] {
-	if len(list) > 0 {
-		start %= uint64(len(list))
-		list = slices.Concat(list[start:], list[:start])
-	}
-	return slices.Values(list[:min(most, len(list))])
+// rotated returns a list from some place on, and round its end.
+func rotated(list []*service, start uint64) []*service {
+	start %= uint64(max(1, len(list)))
+	return slices.Concat(list[start:], list[:start])
 }
 
 // mend works on a service whose packets do not arrive. A new one starts with a drop, which keeps its packets from flows
@@ -168,22 +166,26 @@ func (w *work) stalls(s *service) bool {
 	return !carryAll(s.path) && !slices.ContainsFunc(s.path, func(h hop) bool { return h.wire != nil && h.wire.withheld })
 }
 
-// moveOn goes on with a move whose rules have not expired.
+// underWay reports whether a move has been started, and its rules have not expired.
+func (w *work) underWay(s *service) bool { return s.queue == &w.agenda.moving && w.fresh(s.spareLaid, w.now) }
+
 func (w *work) moveOn(s *service) {
-	if w.fresh(s.spareLaid, w.now) {
+	if w.underWay(s) {
 		w.move(s)
 	}
 }
 
 func (w *work) tidy(s *service) {
-	moving := s.queue == &w.agenda.moving && w.fresh(s.spareLaid, w.now)
-	if waits := w.sweep(s); !waits && !moving && s.works(0, len(s.path)) && w.mayMove(s) {
+	if waits := w.sweep(s); !waits && w.mayMove(s) {
 		w.move(s)
 	}
 }
 
 // mayMove gives the mending of a bypass its time, though the view may not show why that stalls. Other moves wait for a storm's end.
 func (w *work) mayMove(s *service) bool {
+	if w.underWay(s) || !s.works(0, len(s.path)) {
+		return false
+	}
 	if !s.leaves() {
 		return !w.storm
 	}

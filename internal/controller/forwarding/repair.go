@@ -69,6 +69,9 @@ func (s *service) roundGaps(stops []stop) []detour {
 	return s.fitted(stops, slices.DeleteFunc(s.detours(stops), func(d detour) bool { return s.works(d.fork, d.join) }))
 }
 
+// unpatchable reports whether a repair will need the whole route.
+func unpatchable(s *service) bool { return s.entered() && !s.arrives }
+
 // gap is a run of links that carry nothing, by the switches at its ends.
 type gap struct{ from, to ident.Switch }
 

@@ -56,10 +56,9 @@ func (w *work) findRoute(s *service) {
 }
 
 // findRoutes looks up, on all cores, the routes that visits to some services are likely to need.
-func (w *work) findRoutes(services []*service) {
+func (w *work) findRoutes(services []*service, routed func(*service) bool) {
 	services = slices.DeleteFunc(slices.Clone(services), func(s *service) bool {
-		patches, rests := s.arrives && s.queue == &w.agenda.broken, w.storm && s.arrives && !w.fresh(s.spareLaid, w.now)
-		return s.routed == w.era || s.settled == w.era || !s.entered() || patches || rests || w.island(s.From, s.To, nearby) != nil
+		return s.routed == w.era || s.settled == w.era || !routed(s) || w.island(s.From, s.To, nearby) != nil
 	})
 	var (
 		next    atomic.Int64

@@ -1,0 +1,48 @@
+package dispatch
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/controller/forwarding"
+	"github.com/cairn-sdn/cairn/internal/query/versions"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// Only three controllers are left, and each round takes each of them between 10 and 30 ticks.
+func TestSlowControllersDecideTheSameRounds(t *testing.T) {
+	network := viewtest.Ring(3, 1)
+	network.Services = []netfile.Service{{Name: "v", Prefix: netip.MustParsePrefix("10.0.0.0/8"), From: "s0", To: "s1"}}
+	n, rng := viewtest.New(t, network), rand.New(rand.NewPCG(1, 1))
+	ring := versions.NewRing(n.Plan, n.Lineage())
+	d, v := New(Config{Ring: ring}), n.View
+	var done, busyUntil [3]uint64
+	signers, sealed := map[uint64]int{}, uint64(0)
+	for version := uint64(1); version < 5000; version++ {
+		v = v.At(version, v.Time()+forwarding.Tick.Microseconds())
+		var header cert.Header
+		header.Height = version
+		ring.Add(time.UnixMicro(v.Time()), &versions.Version{View: v, Header: header, Block: new(pb.Block)})
+		for c := range done {
+			if version < busyUntil[c] {
+				continue
+			}
+			r, seen, ok := d.next(done[c])
+			if done[c] = seen; !ok {
+				continue
+			}
+			busyUntil[c] = version + 10 + rng.Uint64N(21)
+			if signers[r.Tick]++; signers[r.Tick] == len(done) {
+				sealed = version
+			}
+		}
+		if version-sealed > 128 {
+			t.Fatalf("no round has had all three signatures from tick %d to %d", sealed, version)
+		}
+	}
+}
