@@ -11,11 +11,13 @@ import (
 const (
 	// maxFlows bounds one switch's change, which has to fit in a message.
 	maxFlows = 4096
-	// shareEvery is how often less urgent work goes along with more urgent, which a switch may never report as done.
+	// shareEvery is how often all other work goes along with urgent, which a switch may never report as done.
 	shareEvery = 8
+	// A repair takes along routine work up to smallChange steps, which still fit in datagrams. In one round of aloneEvery it takes none.
+	smallChange, aloneEvery = 48, 5
 )
 
-// urgency sorts a switch's work. It is sent only the most urgent that it has, since it may refuse a change as a whole,
+// urgency sorts a switch's work. The most urgent is sent apart, since it may refuse a change as a whole,
 // and a small change comes sooner.
 type urgency int
 
@@ -93,18 +95,26 @@ func page(steps []step, turn uint64) []step {
 	return slices.Concat(steps[from:], steps[:from])[:maxFlows]
 }
 
+// others returns the steps that a switch with no urgent work is sent.
+func (o *orders) others(tick uint64) []step {
+	switch repairs := o.steps[repair]; {
+	case len(repairs) == 0:
+		return o.steps[routine]
+	case len(repairs) >= smallChange || tick%aloneEvery == 0:
+		return repairs
+	default:
+		return append(repairs, o.steps[routine][:min(smallChange-len(repairs), len(o.steps[routine]))]...)
+	}
+}
+
 // decide returns what each switch is sent in a round. A restored one is sent nothing.
 func (c *changes) decide(r Round) map[ident.Switch]*pb.RuleChange {
 	decided := make(map[ident.Switch]*pb.RuleChange, len(c.bySwitch))
 	for sw, o := range c.bySwitch {
 		forced := page(o.steps[urgent], r.Tick+uint64(sw)) // Any one hop stops a path, so they start at different pages.
-		var others []step
-		for _, steps := range o.steps[repair:] {
-			if taken := len(forced) + len(others); taken == 0 {
-				others = steps
-			} else if r.Tick%shareEvery == 0 && taken+len(steps) <= maxFlows {
-				others = append(others, steps...)
-			}
+		others := o.others(r.Tick)
+		if len(forced) > 0 && (r.Tick%shareEvery != 0 || len(forced)+len(others) > maxFlows) {
+			others = nil
 		}
 		if c.index.restored(sw) || len(forced)+len(others) == 0 && o.barrier == 0 {
 			continue

@@ -18,7 +18,7 @@ const (
 	repairWork = 16384
 	// Laying new services gives way to repairs, down to leastLayWork.
 	layWork, leastLayWork = 8192, 1024
-	moveWork              = 3072
+	moveWork              = 8192
 	// In a storm routes change faster than paths could follow them. So only these many are reviewed in a tick.
 	stormReviews = 4
 	// Past manyServices, each is reviewed less often.

@@ -119,7 +119,7 @@ func (w *work) build(u urgency, s *service, detours []detour) (awaited []ident.S
 	if len(awaited) > 0 {
 		return awaited
 	}
-	if w.due(s.ID, tidyEvery) { // A full table may refuse the turns with the additions that they are sent with.
+	if s.drops() && w.now-s.spareLaid > patience { // A full table may refuse the turns with the additions that they are sent with.
 		u = repair
 	}
 	for n, d := range slices.Backward(detours) {

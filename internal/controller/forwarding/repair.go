@@ -12,6 +12,8 @@ const (
 	// A repair gets one more rival for each patience that it has waited, up to maxRivals.
 	patience  = int64(750 * time.Millisecond / time.Microsecond)
 	maxRivals = 16
+	// One that waits for over maxDeaf switches is behind other work, which rivals would add to.
+	maxDeaf = 4
 )
 
 // repair takes the next step in getting a path to work, and reports whether there is a way to.
@@ -28,14 +30,17 @@ func (w *work) repair(u urgency, s *service) bool {
 		stops = w.stopsOf(s, r)
 	}
 	if awaited := w.build(u, s, s.roundGaps(stops)); w.due(s.ID, tidyEvery) {
-		w.layRivals(s, awaited)
+		w.layRivals(u, s, awaited)
 	}
 	return true
 }
 
 // layRivals lays routes that do without the switches that a repair waits for. The view does not show every
 // switch that takes no rules, as one whose table is full. Whichever way is ready first carries the packets.
-func (w *work) layRivals(s *service, awaited []ident.Switch) {
+func (w *work) layRivals(u urgency, s *service, awaited []ident.Switch) {
+	if len(awaited) > maxDeaf {
+		return
+	}
 	var shunned []uint32
 	since, dated := w.brokenSince(s)
 	rivals := min((w.now-since)/patience, maxRivals)
@@ -61,7 +66,7 @@ func (w *work) layRivals(s *service, awaited []ident.Switch) {
 		if w.out.steps += searchWork; !ok {
 			return
 		}
-		awaited = w.build(repair, s, s.roundGaps(w.stopsOf(s, r)))
+		awaited = w.build(u, s, s.roundGaps(w.stopsOf(s, r)))
 	}
 }
 
