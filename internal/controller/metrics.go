@@ -110,6 +110,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	gauge("cairn_switch_connections", "Open TLS streams from switches.", float64(census.Streams))
 	gauge("cairn_switch_contacts", "Switches that have lately spoken to this controller, and that it can push to.", float64(census.Contacts))
 	gauge("cairn_relayed_switches", "Switches that have reached this controller through their neighbours in the last minute.", float64(census.Relayed))
+	emit(prometheus.CounterValue, nil, "cairn_rejected_datagrams_total", "Datagrams that were false, or sealed under keys that this controller has lost.", float64(census.Rejected))
 	gauge("cairn_leader_deadline_seconds", "The time that the leader is given.", s.Deadline.Seconds())
 	gauge("cairn_signatures_accelerated", "1 if signatures are made and checked with AVX2 or AVX-512 IFMA.", number(keys.Accelerated() == nil))
 	used, mapped := arena.Usage()

@@ -41,6 +41,13 @@ type lent struct {
 	closing sync.Once
 }
 
+func (l *lent) Receive(b []byte) (int, transport.Ends, error) {
+	n, from, err := l.ReadFromUDPAddrPort(b)
+	return n, transport.Ends{Remote: from}, err
+}
+
+func (l *lent) Send(b []byte, ends transport.Ends) { _, _ = l.WriteToUDPAddrPort(b, ends.Remote) }
+
 func (l *lent) Close() error {
 	l.closing.Do(func() { _ = l.SetReadDeadline(time.Unix(1, 0)) })
 	return nil

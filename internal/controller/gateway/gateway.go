@@ -143,12 +143,15 @@ func (g *Gateway) Decide(sw ident.Switch, version uint64, prove func() *pb.Decis
 	g.carryOut(out)
 }
 
-// Census counts a controller's switches.
-type Census struct{ Streams, Contacts, Relayed int }
+// Census counts a controller's switches, and the datagrams that it could not open.
+type Census struct {
+	Streams, Contacts, Relayed int
+	Rejected                   uint64
+}
 
 // Census takes one.
 func (g *Gateway) Census() Census {
-	c := Census{Streams: g.streams.count(), Relayed: g.core.Relayed(time.Now())}
+	c := Census{Streams: g.streams.count(), Relayed: g.core.Relayed(time.Now()), Rejected: g.Datagrams.Rejected()}
 	g.core.Contacts(time.Now(), func(delivery.Contact) { c.Contacts++ })
 	return c
 }

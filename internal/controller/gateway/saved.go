@@ -79,7 +79,7 @@ func (g *Gateway) renewKeys(k *cookieKeys) {
 }
 
 // keepFiles restores the contacts, and then keeps both files up to date until ctx ends.
-func (g *Gateway) keepFiles(ctx context.Context, keys *cookieKeys, conn datagram.Conn) {
+func (g *Gateway) keepFiles(ctx context.Context, keys *cookieKeys, conn transport.UDPConn) {
 	g.restoreContacts(conn, g.readFile(contactsFile))
 	path := filepath.Join(g.config.DataDir, contactsFile)
 	_ = vfs.RemoveSpare(g.config.Disk, path)   // A failure is met again in saving.
@@ -125,7 +125,7 @@ func (g *Gateway) saveContacts(path string) (size int, err error) {
 	return size, err
 }
 
-func (g *Gateway) restoreContacts(conn datagram.Conn, raw []byte) {
+func (g *Gateway) restoreContacts(conn transport.UDPConn, raw []byte) {
 	for r := bytes.NewReader(raw); ; {
 		path, _ := transport.ReadFrame(r, maxContact)
 		said, err := transport.ReadFrame(r, maxContact)

@@ -40,6 +40,7 @@ type Link struct {
 	// last is the newest message, until the server is heard, and nonce that of the newest datagram.
 	last   []byte
 	nonce  [nonceSize]byte
+	runs   runs
 	joiner joiner
 }
 
@@ -48,7 +49,7 @@ func NewSocket(conn Conn) *Socket { return &Socket{conn: conn, links: map[associ
 
 // Run reads until the connection is closed. Several goroutines may call it.
 func (s *Socket) Run() error {
-	return readAll(s.conn, func(datagram []byte, _ netip.AddrPort) {
+	return readAll(s.conn.ReadFromUDPAddrPort, func(datagram []byte, _ netip.AddrPort) {
 		if len(datagram) < len(association{})+nonceSize {
 			return
 		}
@@ -80,7 +81,7 @@ func (s *Socket) Link(state tls.ConnectionState, cookie []byte, to netip.AddrPor
 	if !s.add(l) {
 		return nil, errCookie
 	}
-	part{data: make([]byte, 2*len(l.name))}.send(s.conn, to, l.aead, cookie)
+	part{data: make([]byte, 2*len(l.name))}.send(l.write, l.aead, cookie)
 	return l, nil
 }
 
@@ -115,7 +116,11 @@ func (l *Link) Send(message []byte) bool {
 }
 
 func (l *Link) send(message []byte) {
-	split(message, cookieSize, &l.next, func(content part) { l.nonce = content.send(l.socket.conn, l.to, l.aead, l.cookie[:]) })
+	split(message, cookieSize, &l.next, func(content part) { l.nonce = content.send(l.write, l.aead, l.cookie[:]) })
+}
+
+func (l *Link) write(datagram []byte) {
+	_, _ = l.socket.conn.WriteToUDPAddrPort(datagram, l.to) // A datagram may be lost.
 }
 
 func (l *Link) take(datagram []byte) (message []byte, refused bool) {
@@ -125,6 +130,7 @@ func (l *Link) take(datagram []byte) (message []byte, refused bool) {
 	switch {
 	case !ok:
 		return nil, string(datagram[len(l.name):]) == string(l.nonce[:]) && l.next > 1
+	case content.count > 0 && !l.runs.admit(content.number):
 	case content.count > 0:
 		l.last = nil
 		return l.joiner.add(content), false

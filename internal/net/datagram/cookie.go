@@ -18,7 +18,7 @@ const KeyLife = 24 * time.Hour
 // A cookie is the ID of a CookieKey, a nonce, and a sealed grant.
 const (
 	idSize, addressSize = 4, 16 + 2
-	cookieSize          = idSize + nonceSize + keySize + 32 + addressSize + chacha20poly1305.Overhead
+	cookieSize          = idSize + nonceSize + keySize + 32 + 8 + addressSize + chacha20poly1305.Overhead
 )
 
 // association names a client's key, so that many clients can share a socket. It is the start of each of its cookies' nonces.
@@ -39,10 +39,12 @@ func NewCookieKey() CookieKey {
 	return CookieKey{binary.BigEndian.Uint32(b[:]), [keySize]byte(b[idSize:])}
 }
 
-// grant is what a cookie says. The address is zero in a client's first.
+// grant is what a cookie says. The last two fields are zero in a client's first.
 type grant struct {
-	key     [keySize]byte
-	holder  transport.Key
+	key    [keySize]byte
+	holder transport.Key
+	// serial orders one holder's cookies.
+	serial  int64
 	address [addressSize]byte
 }
 
@@ -55,7 +57,7 @@ func (k *CookieKey) seal(name association, g grant) []byte {
 	nonce := make([]byte, nonceSize)
 	_, _ = rand.Read(nonce[copy(nonce, name[:]):]) // It never fails.
 	cookie := append(binary.BigEndian.AppendUint32(make([]byte, 0, cookieSize), k.ID), nonce...)
-	return newCipher(k.Secret[:]).Seal(cookie, nonce, slices.Concat(g.key[:], g.holder[:], g.address[:]), nil)
+	return newCipher(k.Secret[:]).Seal(cookie, nonce, slices.Concat(g.key[:], g.holder[:], binary.BigEndian.AppendUint64(nil, uint64(g.serial)), g.address[:]), nil)
 }
 
 func keyOf(keys []CookieKey, cookie []byte) *CookieKey {
@@ -76,5 +78,6 @@ func openCookie(keys []CookieKey, cookie []byte) (g grant, k *CookieKey) {
 	if err != nil {
 		return g, nil
 	}
-	return grant{[keySize]byte(plain), transport.Key(plain[keySize:]), [addressSize]byte(plain[len(plain)-addressSize:])}, k
+	rest := plain[keySize+len(g.holder):]
+	return grant{[keySize]byte(plain), transport.Key(plain[keySize:]), int64(binary.BigEndian.Uint64(rest)), [addressSize]byte(rest[8:])}, k
 }

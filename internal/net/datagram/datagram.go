@@ -12,8 +12,8 @@
 //
 // A cookie names the client's address. A datagram from any other is not acted on: it gets a smaller answer, which holds a
 // cookie for that address, sealed for the client alone. So a replay redirects nothing, and a new address costs one round trip.
-// A client's datagrams are numbered, and a server takes each once for as long as it remembers the client. A server's may be
-// replayed to the client, whose messages must bear that.
+// The same goes for a cookie that is older than another of its client's, since that may lead to where the client no longer is.
+// Datagrams are numbered, and each end takes each once. A server that has restarted may take one once more.
 //
 // # Forms
 //
@@ -52,16 +52,16 @@ const (
 	maxParts           = MaxMessage/(MaxDatagram-cookieSize-sealSize) + 1
 )
 
-// Conn is a socket, such as a *net.UDPConn.
+// Conn is the clients' socket, such as a *net.UDPConn.
 type Conn interface {
 	ReadFromUDPAddrPort(b []byte) (int, netip.AddrPort, error)
 	WriteToUDPAddrPort(b []byte, to netip.AddrPort) (int, error)
 }
 
 // readAll lends each datagram to take, until the socket is closed.
-func readAll(conn Conn, take func(datagram []byte, from netip.AddrPort)) error {
+func readAll[From any](read func([]byte) (int, From, error), take func(datagram []byte, from From)) error {
 	for buffer := make([]byte, MaxDatagram); ; {
-		n, from, err := conn.ReadFromUDPAddrPort(buffer)
+		n, from, err := read(buffer)
 		if errors.Is(err, net.ErrClosed) {
 			return nil
 		} else if err != nil {
@@ -89,8 +89,9 @@ type part struct {
 
 var buffers = sync.Pool{New: func() any { return new([MaxDatagram]byte) }}
 
-// send seals the part behind a prefix, and returns its nonce. The seal covers the prefix, whose length tells the two directions apart.
-func (p part) send(conn Conn, to netip.AddrPort, aead cipher.AEAD, prefix []byte) [nonceSize]byte {
+// send seals the part behind a prefix, lends the datagram to write, and returns its nonce. The seal covers the prefix, whose
+// length tells the two directions apart.
+func (p part) send(write func([]byte), aead cipher.AEAD, prefix []byte) [nonceSize]byte {
 	buffer := buffers.Get().(*[MaxDatagram]byte)
 	defer buffers.Put(buffer)
 	head := buffer[:copy(buffer[:], prefix)+nonceSize]
@@ -98,7 +99,7 @@ func (p part) send(conn Conn, to netip.AddrPort, aead cipher.AEAD, prefix []byte
 	_, _ = rand.Read(nonce) // It never fails.
 	plain := append(append(binary.BigEndian.AppendUint64(head[len(head):], p.number), p.index, p.count), p.data...)
 	sealed := aead.Seal(plain[:0], nonce, plain, prefix)
-	_, _ = conn.WriteToUDPAddrPort(buffer[:len(head)+len(sealed)], to) // A datagram may be lost.
+	write(buffer[:len(head)+len(sealed)])
 	return [nonceSize]byte(nonce)
 }
 

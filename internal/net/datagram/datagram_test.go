@@ -24,7 +24,22 @@ type packet struct {
 }
 
 // tray is a socket that seems closed whenever it is empty, so its reader returns.
-type tray struct{ in, out []packet }
+type tray struct {
+	in, out []packet
+	// called is the server's address in what comes, and answered in the last that it sent.
+	called, answered netip.Addr
+}
+
+func (t *tray) Receive(b []byte) (int, transport.Ends, error) {
+	n, from, err := t.ReadFromUDPAddrPort(b)
+	return n, transport.Ends{Remote: from, Local: t.called}, err
+}
+
+func (t *tray) Send(b []byte, ends transport.Ends) {
+	t.out, t.answered = append(t.out, packet{bytes.Clone(b), ends.Remote}), ends.Local
+}
+
+func (t *tray) Close() error { return nil }
 
 func (t *tray) ReadFromUDPAddrPort(b []byte) (int, netip.AddrPort, error) {
 	if len(t.in) == 0 {
@@ -48,6 +63,7 @@ func (t *tray) take() (out []packet) {
 // pair is a client and a server, with what each has been given.
 type pair struct {
 	key         datagram.CookieKey
+	identity    *transport.Identity
 	holder      transport.Key
 	server      *datagram.Server
 	socket      *datagram.Socket
@@ -65,21 +81,28 @@ func (p *pair) Message(m []byte) { p.down = append(p.down, m) }
 func (p *pair) Refused() { p.refusals++ }
 
 func newPair(t testing.TB) *pair {
-	sw, controller := keys.Generate[keys.Switch](), keys.Generate[keys.Controller]()
+	sw := keys.Generate[keys.Switch]()
+	p := &pair{key: datagram.NewCookieKey(), identity: transport.NewIdentity(sw), holder: sw.Public().Array()}
+	p.server, p.socket, p.far.called = datagram.NewServer(p.key), datagram.NewSocket(&p.near), there.Addr()
+	p.fetchKeys(t, here)
+	return p
+}
+
+// fetchKeys gives the client a new link.
+func (p *pair) fetchKeys(t testing.TB, from netip.AddrPort) {
+	controller := keys.Generate[keys.Controller]()
 	a, b := net.Pipe()
-	client := tls.Client(a, transport.NewIdentity(sw).Client(controller.Public().Array()))
+	client := tls.Client(a, p.identity.Client(controller.Public().Array()))
 	server := tls.Server(b, transport.NewIdentity(controller).Server(func(transport.Key) error { return nil }))
 	done := make(chan error)
 	go func() { done <- server.Handshake() }()
 	must.Pass(t, client.Handshake())
 	must.Pass(t, <-done)
 
-	p := &pair{key: datagram.NewCookieKey(), holder: sw.Public().Array(), state: client.ConnectionState()}
-	p.server, p.socket = datagram.NewServer(p.key), datagram.NewSocket(&p.near)
+	p.state = client.ConnectionState()
 	p.firstCookie = must.Get(p.server.Cookie(server.ConnectionState()))
 	p.link = must.Get(p.socket.Link(p.state, p.firstCookie, there, p))
-	p.toClient(p.toServer(p.near.take(), here))
-	return p
+	p.toClient(p.toServer(p.near.take(), from))
 }
 
 // toServer returns what the server sends at once.
@@ -140,8 +163,9 @@ func TestARestartedServerHearsAndPushesAtOnce(t *testing.T) {
 	if answers := p.toServer(p.sent(report), here); len(p.up) != 2 || len(answers) > 0 {
 		t.Errorf("%d messages came, and the server sent %d datagrams", len(p.up), len(answers))
 	}
+	p.far = tray{}
 	must.Get(datagram.NewServer(p.key).Restore(&p.far, saved)).Send(report)
-	if pushed := p.far.take(); pushed[0].address != here || len(p.toClient(pushed)) > 0 || len(p.down) != 1 {
+	if pushed := p.far.take(); pushed[0].address != here || p.far.answered != there.Addr() || len(p.toClient(pushed)) > 0 || len(p.down) != 1 {
 		t.Error("the push is lost")
 	}
 }

@@ -9,6 +9,10 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 )
@@ -16,10 +20,18 @@ import (
 // pathsPerHolder is how many of one identity's paths a server remembers. That bounds its memory.
 const pathsPerHolder = 4
 
+// A server answers only so many of the datagrams that it does not act on, since an answer costs more than all else that a false one
+// does. The burst is enough for every switch of the largest network to learn at once that the server's disk is lost.
+const answersPerSecond, answersAtOnce = 20_000, 1 << 17
+
 var errPath = errors.New("the saved path is malformed, or its cookie key is gone")
 
 // Server is a controller's end. It is safe for concurrent use.
 type Server struct {
+	// Anybody can draw a refusal, but only those who see true datagrams a new cookie, so each has its own limit.
+	refusals, rebinds *rate.Limiter
+	rejected          atomic.Uint64
+
 	mu   sync.RWMutex
 	keys []CookieKey
 	// paths spare it the opening of cookies, and stop replays. held lists each identity's, oldest first.
@@ -34,22 +46,25 @@ type pathName struct {
 
 // Path is the way back to one client at one address.
 type Path struct {
-	conn   Conn
-	to     netip.AddrPort
+	conn   transport.UDPConn
+	ends   transport.Ends
+	serial int64
 	cookie [cookieSize]byte
 	holder transport.Key
 	aead   cipher.AEAD
 
-	mu   sync.Mutex
-	next uint64
-	// newest is the highest number that has come, and bit i of seen says whether newest-i has.
-	newest, seen uint64
-	joiner       joiner
+	mu     sync.Mutex
+	next   uint64
+	window window
+	joiner joiner
 }
 
 // NewServer returns a server with at least one key, the newest first.
 func NewServer(keys ...CookieKey) *Server {
-	return &Server{keys: slices.Clone(keys), paths: map[pathName]*Path{}, held: map[transport.Key][]*Path{}}
+	return &Server{
+		refusals: rate.NewLimiter(answersPerSecond, answersAtOnce), rebinds: rate.NewLimiter(answersPerSecond, answersAtOnce),
+		keys: slices.Clone(keys), paths: map[pathName]*Path{}, held: map[transport.Key][]*Path{},
+	}
 }
 
 // SetKeys replaces the keys, and forgets the paths under those that are gone.
@@ -85,10 +100,15 @@ func (s *Server) Cookie(state tls.ConnectionState) ([]byte, error) {
 	return s.currentKeys()[0].seal(name, grant{key: [keySize]byte(key), holder: holder}), nil
 }
 
+// Rejected counts the datagrams that did not open: false ones, and those under a cookie key that is gone.
+func (s *Server) Rejected() uint64 { return s.rejected.Load() }
+
 // Serve reads one socket until it is closed. It passes each message to handle, which may keep it.
-func (s *Server) Serve(conn Conn, handle func(p *Path, message []byte)) error {
-	return readAll(conn, func(datagram []byte, from netip.AddrPort) {
-		if p, part := s.admit(conn, datagram, from); p != nil {
+func (s *Server) Serve(conn transport.UDPConn, handle func(p *Path, message []byte)) error {
+	return readAll(conn.Receive, func(datagram []byte, from transport.Ends) {
+		if p, part, opened := s.admit(conn, datagram, from); !opened {
+			s.rejected.Add(1)
+		} else if p != nil {
 			if message := p.take(part); message != nil {
 				handle(p, message)
 			}
@@ -96,50 +116,57 @@ func (s *Server) Serve(conn Conn, handle func(p *Path, message []byte)) error {
 	})
 }
 
-// admit opens a datagram. It returns no path for one that is not to be acted on.
-func (s *Server) admit(conn Conn, datagram []byte, from netip.AddrPort) (*Path, part) {
+// admit opens a datagram. It returns no path for a true one that is not to be acted on.
+func (s *Server) admit(conn transport.UDPConn, datagram []byte, from transport.Ends) (_ *Path, content part, opened bool) {
 	if len(datagram) < cookieSize+sealSize {
-		return nil, part{}
+		return nil, content, false
 	}
-	cookie, name := datagram[:cookieSize], pathName{associationOf(datagram), addressBytes(from)}
+	cookie, name := datagram[:cookieSize], pathName{associationOf(datagram), addressBytes(from.Remote)}
 	s.mu.RLock()
 	p, keys := s.paths[name], s.keys
 	s.mu.RUnlock()
 	if p != nil {
-		if content, ok := open(p.aead, datagram, cookieSize); ok {
-			return p, content
-		}
-		return nil, part{}
+		content, opened = open(p.aead, datagram, cookieSize)
+		return p, content, opened
 	}
 	prefix := cookie[idSize:][:len(name.association)]
 	g, key := openCookie(keys, cookie)
 	if key == nil {
-		_, _ = conn.WriteToUDPAddrPort(slices.Concat(prefix, datagram[cookieSize:][:nonceSize]), from) // A datagram may be lost.
-		return nil, part{}
+		if s.refusals.Allow() {
+			conn.Send(slices.Concat(prefix, datagram[cookieSize:][:nonceSize]), from)
+		}
+		return nil, content, false
 	}
 	aead := newCipher(g.key[:])
-	content, ok := open(aead, datagram, cookieSize)
-	switch {
-	case !ok:
-	case g.address != name.address:
-		g.address = name.address
-		rebind(conn, from, aead, content, key.seal(name.association, g))
-	default:
-		p = s.remember(conn, from, cookie, g)
+	if content, opened = open(aead, datagram, cookieSize); !opened {
+		return nil, content, false
 	}
-	return p, content
+	newest := s.newestSerial(g.holder)
+	if g.address == name.address && g.serial >= newest {
+		return s.remember(conn, from, cookie, g), content, true
+	}
+	// The client gets a cookie for where it is now, unless that would take more bytes than it sent.
+	if len(content.data) > len(prefix) && s.rebinds.Allow() {
+		g.address, g.serial = name.address, max(time.Now().UnixNano(), newest+1)
+		part{number: content.number, data: key.seal(name.association, g)}.send(func(b []byte) { conn.Send(b, from) }, aead, prefix)
+	}
+	return nil, content, true
 }
 
-// rebind gives a client the cookie for its address, unless that would take more bytes than it sent.
-func rebind(conn Conn, to netip.AddrPort, aead cipher.AEAD, asked part, cookie []byte) {
-	if name := associationOf(cookie); len(asked.data) > len(name) {
-		part{number: asked.number, data: cookie}.send(conn, to, aead, name[:])
+func (s *Server) newestSerial(holder transport.Key) (newest int64) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, p := range s.held[holder] {
+		newest = max(newest, p.serial)
 	}
+	return newest
 }
 
-func (s *Server) remember(conn Conn, to netip.AddrPort, cookie []byte, g grant) *Path {
-	// The numbers start anywhere, so that parts from before a restart join none from after it.
-	p := &Path{conn: conn, to: to, cookie: [cookieSize]byte(cookie), holder: g.holder, aead: newCipher(g.key[:]), next: mathrand.Uint64()}
+func (s *Server) remember(conn transport.UDPConn, ends transport.Ends, cookie []byte, g grant) *Path {
+	p := &Path{
+		conn: conn, ends: ends, serial: g.serial, cookie: [cookieSize]byte(cookie), holder: g.holder, aead: newCipher(g.key[:]),
+		next: mathrand.Uint64() << runShift,
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if known := s.paths[p.name()]; known != nil {
@@ -160,26 +187,33 @@ func (s *Server) forget(p *Path) {
 }
 
 // Restore returns the path that Marshal has described.
-func (s *Server) Restore(conn Conn, raw []byte) (*Path, error) {
-	var to netip.AddrPort
-	if len(raw) < cookieSize || to.UnmarshalBinary(raw[cookieSize:]) != nil || to.Port() == 0 {
+func (s *Server) Restore(conn transport.UDPConn, raw []byte) (*Path, error) {
+	const localSize = 16
+	var ends transport.Ends
+	if len(raw) < cookieSize+localSize || ends.Remote.UnmarshalBinary(raw[cookieSize+localSize:]) != nil || ends.Remote.Port() == 0 {
 		return nil, errPath
+	}
+	if local := netip.AddrFrom16([localSize]byte(raw[cookieSize:])); !local.IsUnspecified() {
+		ends.Local = local.Unmap()
 	}
 	g, key := openCookie(s.currentKeys(), raw[:cookieSize])
-	if key == nil || g.address != addressBytes(to) {
+	if key == nil || g.address != addressBytes(ends.Remote) {
 		return nil, errPath
 	}
-	return s.remember(conn, to, raw, g), nil
+	return s.remember(conn, ends, raw, g), nil
 }
 
-func (p *Path) name() pathName { return pathName{associationOf(p.cookie[:]), addressBytes(p.to)} }
+func (p *Path) name() pathName {
+	return pathName{associationOf(p.cookie[:]), addressBytes(p.ends.Remote)}
+}
 
 // Holder returns the identity that the client proved when it fetched its keys.
 func (p *Path) Holder() transport.Key { return p.holder }
 
 // Marshal describes the path. That is of no use without the cookie key.
 func (p *Path) Marshal() []byte {
-	raw, _ := p.to.AppendBinary(slices.Clone(p.cookie[:])) // It never fails.
+	local := p.ends.Local.As16()
+	raw, _ := p.ends.Remote.AppendBinary(slices.Concat(p.cookie[:], local[:])) // It never fails.
 	return raw
 }
 
@@ -191,21 +225,18 @@ func (p *Path) Send(message []byte) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	prefix := p.cookie[idSize:][:len(association{})]
-	split(message, len(prefix), &p.next, func(content part) { content.send(p.conn, p.to, p.aead, prefix) })
+	split(message, len(prefix), &p.next, func(content part) { content.send(p.write, p.aead, prefix) })
 	return true
 }
+
+func (p *Path) write(datagram []byte) { p.conn.Send(datagram, p.ends) }
 
 // take returns the message that a part completes, or nil. It takes no part twice.
 func (p *Path) take(content part) []byte {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if content.number > p.newest {
-		p.newest, p.seen = content.number, p.seen<<(content.number-p.newest)
-	}
-	bit := uint64(1) << (p.newest - content.number) // It is 0 for one that is too old to tell.
-	if bit&^p.seen == 0 {
+	if !p.window.admit(content.number) {
 		return nil
 	}
-	p.seen |= bit
 	return p.joiner.add(content)
 }

@@ -7,6 +7,8 @@ import (
 	"net/netip"
 	"syscall"
 
+	"golang.org/x/net/ipv4"
+	"golang.org/x/net/ipv6"
 	"golang.org/x/sys/unix"
 )
 
@@ -14,10 +16,19 @@ import (
 // socketBuffer, and gets what net.core.rmem_max allows. With Linux's default, maxSockets hold about 30,000.
 const burstBuffer, socketBuffer, maxSockets = 64 << 20, 4 << 20, 64
 
-// UDPConn is a socket, such as a *net.UDPConn.
+// Ends are a datagram's addresses. Local is known only to a socket that listens on all of the machine's. An answer has to
+// come from it, or a firewall or NAT on the way would drop that.
+type Ends struct {
+	Remote netip.AddrPort
+	Local  netip.Addr
+}
+
+// UDPConn is a server's socket.
 type UDPConn interface {
-	ReadFromUDPAddrPort(b []byte) (int, netip.AddrPort, error)
-	WriteToUDPAddrPort(b []byte, to netip.AddrPort) (int, error)
+	// Receive waits for a datagram. One goroutine at a time may call it.
+	Receive(b []byte) (int, Ends, error)
+	// Send reports no error, since any datagram may be lost.
+	Send(b []byte, ends Ends)
 	Close() error
 }
 
@@ -28,6 +39,7 @@ func (TCP) ListenUDP(addr string) (conns []UDPConn, _ error) {
 		closed := socket.Control(func(fd uintptr) {
 			err = errors.Join(
 				unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1),
+				unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_SNDBUF, socketBuffer),
 				unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF, socketBuffer))
 			size, _ := unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF) // It has just been set.
 			buffered += size
@@ -36,13 +48,59 @@ func (TCP) ListenUDP(addr string) (conns []UDPConn, _ error) {
 	}}
 	for buffered < burstBuffer && len(conns) < maxSockets {
 		conn, err := config.ListenPacket(context.Background(), "udp", addr)
+		if err == nil {
+			s := &udpSocket{UDPConn: conn.(*net.UDPConn)}
+			conns, err = append(conns, s), s.learnLocalEnds()
+		}
 		if err != nil {
 			for _, opened := range conns {
 				_ = opened.Close()
 			}
 			return nil, err
 		}
-		conns = append(conns, conn.(*net.UDPConn))
 	}
 	return conns, nil
+}
+
+type udpSocket struct {
+	*net.UDPConn
+	// control is room for what the kernel says of a datagram, and localEnd reads that.
+	control  []byte
+	localEnd func(control []byte) net.IP
+}
+
+// learnLocalEnds ignores errors in parsing, after which the kernel chooses where an answer comes from.
+func (s *udpSocket) learnLocalEnds() error {
+	switch at := s.LocalAddr().(*net.UDPAddr).IP; {
+	case !at.IsUnspecified():
+		s.localEnd = func([]byte) net.IP { return nil }
+		return nil
+	case at.To4() != nil:
+		var m ipv4.ControlMessage
+		s.control, s.localEnd = ipv4.NewControlMessage(ipv4.FlagDst), func(b []byte) net.IP { _ = m.Parse(b); return m.Dst }
+		return ipv4.NewPacketConn(s.UDPConn).SetControlMessage(ipv4.FlagDst, true)
+	default:
+		var m ipv6.ControlMessage
+		s.control, s.localEnd = ipv6.NewControlMessage(ipv6.FlagDst), func(b []byte) net.IP { _ = m.Parse(b); return m.Dst }
+		return ipv6.NewPacketConn(s.UDPConn).SetControlMessage(ipv6.FlagDst, true)
+	}
+}
+
+func (s *udpSocket) Receive(b []byte) (int, Ends, error) {
+	n, said, _, from, err := s.ReadMsgUDPAddrPort(b, s.control)
+	if err != nil {
+		return 0, Ends{}, err
+	}
+	local, _ := netip.AddrFromSlice(s.localEnd(s.control[:said]))
+	return n, Ends{from, local.Unmap()}, nil
+}
+
+func (s *udpSocket) Send(b []byte, ends Ends) {
+	var control []byte
+	if ends.Local.Is4() {
+		control = (&ipv4.ControlMessage{Src: ends.Local.AsSlice()}).Marshal()
+	} else if ends.Local.Is6() {
+		control = (&ipv6.ControlMessage{Src: ends.Local.AsSlice()}).Marshal()
+	}
+	_, _, _ = s.WriteMsgUDPAddrPort(b, control, ends.Remote)
 }
