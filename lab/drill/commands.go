@@ -37,6 +37,7 @@ func layoutFlags(flags *pflag.FlagSet, o *runfolder.Options) {
 	flags.IntVar(&o.SwitchesPerProcess, "switches-per-process", 0, "most switches in one process (default: 40,000)")
 	flags.Bool("shared-connections", false, "does nothing")
 	flags.Lookup("shared-connections").Hidden = true
+	flags.IntVar(&o.FalseDatagrams, "false-datagrams", 0, "send the drill's controllers this many made-up, changed and replayed datagrams a second, between them")
 	flags.Float64Var(&o.Loss, "loss", 0, "lose this percentage of the datagrams to and from switches, and repeat and reorder as many")
 	flags.DurationVar(&o.Stagger, "stagger", 0, "boot the switches one process at a time, this long apart (default: all at once)")
 	flags.BoolVar(&o.Copies, "copies", false, "have each site's reader also keep a local copy of the view, and ask linearizable questions")

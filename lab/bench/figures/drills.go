@@ -96,6 +96,9 @@ func drills() map[string]drill {
 		"grid-with-dc3": national("national-grid", 40, "5000,crash,dc3,", "32000,restart,all,"),
 		"no-services":   {gen: "--services 0"},
 
+		"lossy":           {flags: "--loss 1"},
+		"false-datagrams": {flags: "--false-datagrams 200000"},
+
 		"crashes":      everyBurst(aimed("crash", "restart")),
 		"pauses":       everyBurst(aimed("pause", "resume")),
 		"cuts":         everyBurst(aimed("isolate", "heal")),

@@ -154,6 +154,11 @@ func (f *Fleet) play(ctx context.Context, told <-chan time.Time) {
 	case zero = <-told:
 		f.record.Reach(zero, history.Stage_STAGE_ZERO)
 		f.zero.Store(&zero)
+		go func() {
+			if sent, err := f.access.Flood(ctx, f.share.FalseDatagrams); sent > 0 || err != nil {
+				slog.Info("sent false datagrams", "count", sent, "over", time.Since(zero), "error", err)
+			}
+		}()
 	case <-ctx.Done():
 		return
 	}

@@ -41,6 +41,8 @@ type Options struct {
 	SwitchesPerProcess int
 	// Loss is the percentage of the switches' datagrams that are lost. As many are repeated, and reordered.
 	Loss float64
+	// FalseDatagrams is how many of those are sent to the controllers each second, in all.
+	FalseDatagrams int
 	// Stagger is the time between the boots of one process's switches and the next one's.
 	Stagger time.Duration
 	// ReadRate is in questions a second, or AutoReadRate.
@@ -123,6 +125,8 @@ func (o Options) check(w *workload.Workload) error {
 		return fmt.Errorf("a process cannot have %d switches", o.SwitchesPerProcess)
 	case o.ReadRate < AutoReadRate:
 		return fmt.Errorf("readers cannot ask %d questions a second", o.ReadRate)
+	case o.FalseDatagrams < 0:
+		return fmt.Errorf("%d false datagrams a second are fewer than none", o.FalseDatagrams)
 	case !(o.Loss >= 0 && o.Loss <= 30):
 		return fmt.Errorf("a loss of %v%% is not from 0 to 30", o.Loss)
 	case len(o.ControllerHosts)+len(o.SwitchHosts) > 0 && len(o.ControllerHosts) < len(wan.Sites):
@@ -182,6 +186,7 @@ func (f *Folder) writeShares(w *workload.Workload, members [][]int, o Options) e
 	shares := make([]*Share, len(f.Shares))
 	for i, place := range f.Shares {
 		shares[i] = &Share{Number: i, Place: place, RoundTrips: f.RoundTrips, Loss: o.Loss, Neighbours: map[int]Place{}}
+		shares[i].FalseDatagrams = (o.FalseDatagrams + i) / len(shares)
 		shares[i].FailOver = len(w.Network.Services) > 0
 		shares[i].BootAfter = time.Duration(i) * o.Stagger
 	}

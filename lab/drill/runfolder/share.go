@@ -15,6 +15,8 @@ type Share struct {
 	RoundTrips wan.RoundTrips
 	// Loss is as in Options.
 	Loss float64
+	// FalseDatagrams is this share's part of those in Options.
+	FalseDatagrams int
 	// BootAfter is how long its process waits before it boots the switches.
 	BootAfter time.Duration
 	// Neighbours are the other shares that its links lead to.

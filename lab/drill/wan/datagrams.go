@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
@@ -18,6 +19,8 @@ const (
 	lineLength = 1 << 14
 	// overtakenBy is how much longer a datagram takes that is reordered.
 	overtakenBy = 10 * time.Millisecond
+	// maxPayload is what an MTU of 1,500 leaves under IPv6. A larger datagram is lost.
+	maxPayload = 1500 - 40 - 8
 )
 
 // ListenUDP opens sockets that neither take nor send anything while the host is cut off or has vanished.
@@ -35,11 +38,10 @@ type hostSocket struct {
 	cut func() bool
 }
 
-func (s hostSocket) WriteToUDPAddrPort(b []byte, to netip.AddrPort) (int, error) {
-	if s.cut() {
-		return len(b), nil
+func (s hostSocket) Send(b []byte, ends transport.Ends) {
+	if !s.cut() {
+		s.UDPConn.Send(b, ends)
 	}
-	return s.UDPConn.WriteToUDPAddrPort(b, to)
 }
 
 // Access is the network of some switches in one site.
@@ -51,6 +53,8 @@ type Access struct {
 
 	// delays has the one-way delay to each address that was dialled, as a switch does for its keys before it sends a datagram.
 	delays sync.Map
+	// overheard is the last datagram that a switch sent.
+	overheard atomic.Pointer[datagram]
 }
 
 // Dial connects to a controller.
@@ -124,7 +128,9 @@ func (s *Socket) ReadFromUDPAddrPort(b []byte) (int, netip.AddrPort, error) {
 
 // WriteToUDPAddrPort sends a datagram on its way.
 func (s *Socket) WriteToUDPAddrPort(b []byte, to netip.AddrPort) (int, error) {
-	s.launch(datagram{data: bytes.Clone(b), peer: to, outgoing: true})
+	d := datagram{data: bytes.Clone(b), peer: to, outgoing: true}
+	s.access.overheard.Store(&d)
+	s.launch(d)
 	return len(b), nil
 }
 
@@ -132,7 +138,7 @@ func (s *Socket) launch(d datagram) {
 	known, _ := s.access.delays.Load(unmapped(d.peer))
 	delay, _ := known.(time.Duration)
 	switch luck, loss := rand.Float64(), s.access.Loss; {
-	case luck < loss:
+	case luck < loss || len(d.data) > maxPayload:
 	case luck < 2*loss:
 		s.delay(d, delay+overtakenBy)
 	case luck < 3*loss:

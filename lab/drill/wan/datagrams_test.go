@@ -21,11 +21,11 @@ func echoing(t *testing.T, a *Access, echo func(h *Host, said byte, answer func(
 		t.Cleanup(func() { _ = c.Close() })
 		go func() {
 			for b := make([]byte, 1); ; {
-				_, from, err := c.ReadFromUDPAddrPort(b)
+				_, from, err := c.Receive(b)
 				if err != nil {
 					return
 				}
-				echo(h, b[0], func(b byte) { _, _ = c.WriteToUDPAddrPort([]byte{b}, from) })
+				echo(h, b[0], func(b byte) { c.Send([]byte{b}, from) })
 			}
 		}()
 	}
