@@ -127,12 +127,32 @@ func (w *work) reviewed() iter.Seq[*service] {
 			due = append(due, w.agenda.reviews[phase]...)
 		}
 	}
-	if !w.storm {
-		most = len(due)
+	if due = rotated(due, w.Tick/period*stormReviews); w.storm {
+		due = w.neediest(due, most)
 	}
-	return slices.Values(slices.DeleteFunc(rotated(due, w.Tick/period*stormReviews)[:min(most, len(due))], func(s *service) bool {
+	return slices.Values(slices.DeleteFunc(due, func(s *service) bool {
 		return s.settled == w.era || s.queue != nil || !s.works(0, len(s.path)) || s.hasSpare() || s.leaves()
 	}))
+}
+
+// neediest chooses at most so many services. Those that have long been on a bypass come first, since they have no second one.
+func (w *work) neediest(services []*service, most int) []*service {
+	var first, others []*service
+	for _, s := range services {
+		since := w.now
+		if s.why == OnBypass {
+			since, _ = w.brokenSince(s)
+		}
+		if w.now-since > 3*window {
+			first = append(first, s)
+		} else if len(others) < most {
+			others = append(others, s)
+		}
+		if len(first) == most {
+			break
+		}
+	}
+	return append(first, others...)[:min(most, len(services))]
 }
 
 // rotated returns a list from some place on, and round its end.

@@ -39,19 +39,43 @@ func TestLayingManyServicesDelaysNoRepair(t *testing.T) {
 	}
 }
 
+// storm lasts for 2 s.
+func (w *world) storm() {
+	var downs []*pb.Observation
+	far := w.S[w.id("far")]
+	for port := range 600 {
+		downs = append(downs, far.Down(fmt.Sprint(port)))
+	}
+	w.Commit(far.Reports(downs)...)
+}
+
+// Reviews in turn would take 40 s.
+func TestALongStormLeavesNoServiceOnABypass(t *testing.T) {
+	w := wired(t, "w-e:1 w-x:2 x-e:2 e-far:1").failOver()
+	w.add(200, "w", "e")
+	w.add(4000, "e", "far")
+	w.settle()
+	w.cut(w.linkAt("w", "e"))
+	for range 14 {
+		w.storm()
+		w.checkPure(w.decide())
+		w.run(24)
+	}
+	w.deriver.Statuses(w.View, func(s *forwarding.Status) {
+		if s.Why == forwarding.OnBypass {
+			t.Fatalf("%s is still on it", s.Service.Name)
+		}
+	})
+}
+
 func TestAStormMovesNoMorePathsWhenThereAreMore(t *testing.T) {
 	moves := func(services int) (changed int) {
 		w := wired(t, "w-m:1 m-e:1 w-x:2 x-e:2 e-far:1")
 		w.add(services, "w", "e")
 		w.settle()
-		far := w.S[w.id("far")]
 		for round := range 64 {
 			if round%20 == 0 {
-				var downs []*pb.Observation
-				for port := range 600 {
-					downs = append(downs, far.Down(fmt.Sprint(port)))
-				}
-				w.Commit(far.Reports(downs)...)
+				w.storm()
 				w.raise(w.linkAt("w", "m"), 20)
 			}
 			changed += w.servicesChanged()

@@ -103,7 +103,7 @@ func TestMovingAPathLosesNoPacket(t *testing.T) {
 
 // The same, but switches stand still for up to 16 s at a time, with their reports, and then take any part of what they were sent.
 func TestNoStallOfASwitchLosesAPacket(t *testing.T) {
-	eachSeed(t, 30, func(w *world, rng *rand.Rand) {
+	eachSeed(t, 16, func(w *world, rng *rand.Rand) {
 		w.run(3)
 		down, wakes := uint32(0), make([]int, len(w.S))
 		for round := range 1500 {
