@@ -135,6 +135,9 @@ func (p *plan) entries() (entries []entry) {
 	for _, l := range p.links {
 		for i, at := range l.ends {
 			wiring[at.sw] = append(wiring[at.sw], wire{at.name, l.ends[1-i], l.floor})
+			if l.ducts != "" && at.sw < l.ends[1-i].sw {
+				add("x"+string(fourBytes(at.sw))+at.name, []byte(l.ducts))
+			}
 		}
 	}
 	for sw, wires := range wiring {

@@ -34,3 +34,13 @@ func TestCheckerAndViewAgreeOnLinksThatTakeThePlansCost(t *testing.T) {
 	out := d.write()
 	d.expectClean(must.Get(check.Run(filepath.Join(out, "history"), check.WithExports(filepath.Join(out, "export")))))
 }
+
+func TestCheckerAndViewAgreeOnDucts(t *testing.T) {
+	d := smallDrill(t, 1, 1)
+	d.commit(d.change(&pb.PlanEdit{Wire: []*pb.PlanLink{
+		{A: 0, APort: "p", B: 1, BPort: "q", Floor: 1, Ducts: "a"}, {A: 2, APort: "r", B: 1, BPort: "s", Floor: 1, Ducts: "a;b"},
+	}}))
+	d.commit(d.change(&pb.PlanEdit{Unwire: []*pb.PlanPort{{Switch: 1, Port: "q"}}}))
+	out := d.write()
+	d.expectClean(must.Get(check.Run(filepath.Join(out, "history"), check.WithExports(filepath.Join(out, "export")))))
+}

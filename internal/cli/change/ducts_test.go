@@ -61,7 +61,7 @@ func TestANewFloorKeepsALinksDucts(t *testing.T) {
 
 func TestAPlanRefusesBadDucts(t *testing.T) {
 	base := viewtest.New(t, line(2)).View.Plan()
-	for _, ducts := range []string{"a\nb", strings.Repeat("a", netfile.MaxName+1), strings.Repeat("a;", netfile.MaxDucts)} {
+	for _, ducts := range []string{"a\nb", "b;a", strings.Repeat("a", netfile.MaxName+1), strings.Repeat("a;", netfile.MaxDucts)} {
 		_, err := base.NewChange(&pb.PlanEdit{Wire: []*pb.PlanLink{{APort: "x", B: 1, BPort: "x", Floor: 1, Ducts: ducts}}}, "")
 		if err == nil || !strings.Contains(err.Error(), "duct") {
 			t.Errorf("%.20q: %v", ducts, err)

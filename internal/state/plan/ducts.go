@@ -69,6 +69,9 @@ func (p *Plan) editDucts(edit *pb.PlanEdit) error {
 			continue
 		}
 		ducts, err := netfile.ParseDucts(wire.Ducts)
+		if err == nil && string(ducts) != wire.Ducts {
+			err = errors.New("its names must be in order, each once, with no spaces round them")
+		}
 		if err != nil {
 			return fmt.Errorf("the duct of the link at port %.80q: %w", wire.APort, err)
 		}

@@ -124,12 +124,12 @@ func TestABypassInUseIsMendedInTwoRoundsOfAStormAndThenRisksGiveWay(t *testing.T
 }
 
 func (w *world) flap(p port) {
-		for range 4 {
-			w.Commit(w.down(p))
-			w.Pass(time.Second)
-			w.Commit(w.up(p))
-			w.Pass(time.Second)
-		}
+	for range 4 {
+		w.Commit(w.down(p))
+		w.Pass(time.Second)
+		w.Commit(w.up(p))
+		w.Pass(time.Second)
+	}
 }
 
 func TestOnceItsLinkIsBackABypassLeavesItsDuctEvenForUnsteadyLinks(t *testing.T) {
