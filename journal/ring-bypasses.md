@@ -50,6 +50,18 @@ The planner may not remember what it has sent. So a backlog is worked at seven p
 and 250 acknowledgements a second, with 99.7% of the ports protected at its end. The services stood still in that run.
 There were eight places at first, also for the figures here. Controllers that decided only every eighth round then saw one eighth of the network in a storm.
 
+## Ducts that the plan does not name
+
+In whole drills on the reference shape, about three hits in ten found their bypass dark. The first guess was that idle bypasses are mended too slowly. But most came at an instant when the generator cut a whole conduit, which its `links.csv` does not name.
+One run each, of the same events on a quarter of the reference network with 25,000 services:
+
+| `links.csv` | Hits bypassed | Others | Restored, p99 |
+|---|--:|--:|--:|
+| As generated | 16,508 | 7,438 | 268 ms |
+| With the conduits as ducts | 21,881 | 1,676 | 209 ms |
+
+The generator was left as it is, so that the preset stays as hard as it was. The second run failed its check of the roots, since the checker did not yet know the ducts' records.
+
 ## Planted bugs
 
 | Test | Bug | Seeds that failed |
