@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/switches/reporter"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
@@ -105,6 +106,25 @@ func TestASwitchWhoseHomesAreGoneFindsAControllerWithinASecond(t *testing.T) {
 			if took := w.timeTo(n.setFlow(1, "east")); took > time.Second {
 				t.Errorf("with only controller %d, and booted=%t, it took %v", survivor+1, booted, took)
 			}
+		}
+	}
+}
+
+// Nobody has told the removed home of the change, so it refuses everything as stale. The other two are gone.
+func TestASwitchDoesNotStayWithARemovedHome(t *testing.T) {
+	for removed := range 3 {
+		w := newWorld(t, 1, 1)
+		n := w.nodes[0]
+		for i, home := range reporter.Homes(w.Plan.Roster(), n.key.Public(), nil) {
+			w.down[home.ID], w.lies[home.ID] = i != removed, func(_ *conn, honest *pb.HomeMessage) []*pb.HomeMessage {
+				stale := refusal(evidence.Position{}, pb.RefusalReason_REFUSAL_REASON_STALE)
+				stale.Echo = honest.Echo
+				return []*pb.HomeMessage{stale}
+			}
+		}
+		n.start()
+		if took := w.timeTo(n.setFlow(1, "east")); took > time.Second {
+			t.Errorf("its first change took %v", took)
 		}
 	}
 }
