@@ -2,6 +2,7 @@ package reporter_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -172,6 +173,18 @@ func TestTwoLiarsGainLittleByStintingCredit(t *testing.T) {
 		if took := table(credit); took > honest+600*time.Millisecond {
 			t.Errorf("with a credit of %d a table takes %v, and %v with plenty", credit, took, honest)
 		}
+	}
+}
+
+func TestAFewLargeFlowsGoAsBulk(t *testing.T) {
+	w := newWorld(t, 1, 1)
+	n := w.nodes[0]
+	n.fill(0, 60, "east")
+	for _, f := range n.flows {
+		f.Actions = append(f.Actions, slices.Repeat([]*pb.Action{{Kind: &pb.Action_Other{Other: strings.Repeat("x", 250)}}}, 12)...)
+	}
+	if w.start(); len(n.signed) > 20 {
+		t.Errorf("180 KB of flows took %d reports", len(n.signed))
 	}
 }
 

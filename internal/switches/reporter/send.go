@@ -14,8 +14,6 @@ const (
 	// MaxSmall is the most bytes of reports in a message that goes by datagrams. A larger report is bulk, and goes by a
 	// stream to the carrier alone.
 	MaxSmall = RestingCredit
-	// changeSize is about what one change adds to a report.
-	changeSize = 48
 
 	// A switch's number is a measure of its network's size. So the first switches probe their homes every probeOften,
 	// and a controller that starts soon has witnesses, while a large network stays cheap both at rest and in an outage.
@@ -110,7 +108,7 @@ func (m *Machine) send(retry bool) {
 	c, o := &m.courier, &m.outbox
 	asked := o.backlog > 0
 	if o.backlog = 0; m.stream.booted && m.room() <= 0 {
-		o.backlog = m.waitingChanges() * changeSize
+		o.backlog = m.backlog()
 	}
 	if retry {
 		o.sent = 0

@@ -140,8 +140,8 @@ func (m *Machine) signReports(retry bool) {
 	s := &m.stream
 	late := m.late() && (!retry || m.courier.tries > 1 || s.downsUnderWay() >= lateDowns)
 	for s.booted && len(s.window) < evidence.Window {
-		room := m.room()
-		d := draft{bulk: room > MaxSmall && len(m.flows.queue) >= evidence.MaxObservations}
+		room, full := m.room(), len(m.flows.queue) >= evidence.MaxObservations || m.backlog() >= evidence.MaxReportSize
+		d := draft{bulk: room > MaxSmall && full}
 		switch {
 		case !late && room > 0:
 			m.draftPorts(&d)
@@ -150,7 +150,7 @@ func (m *Machine) signReports(retry bool) {
 			if m.draftPorts(&d); len(m.flows.queue) <= maxRiders {
 				m.draftFlows(&d)
 			}
-		case room > 0 && len(m.flows.queue) >= evidence.MaxObservations && m.roomForFlows(): // The report is full, and waiting would save none.
+		case room > 0 && full && m.roomForFlows(): // The report is full, and waiting would save none.
 			m.draftPorts(&d)
 			m.draftFlows(&d)
 		}
@@ -161,11 +161,19 @@ func (m *Machine) signReports(retry bool) {
 	}
 }
 
-func (m *Machine) waitingChanges() int {
-	if m.flows.idle() {
-		return len(m.ports.queue)
+// backlog returns about how many bytes of changes wait to be signed. It takes the first few flows of a queue for all.
+func (m *Machine) backlog() int {
+	const portSize, sample, most = 160, 8, 1 << 30
+	bytes := len(m.ports.queue) * portSize
+	for _, queue := range [][]*flowChange{m.flows.express, m.flows.queue} {
+		for _, c := range queue[:min(len(queue), sample)] {
+			bytes += int(c.room()) * len(queue) / min(len(queue), sample)
+		}
 	}
-	return len(m.ports.queue) + max(len(m.flows.queue), 1)
+	if m.flows.clear {
+		bytes += flowFraming
+	}
+	return min(bytes, most)
 }
 
 func (m *Machine) signDraft(d *draft) {
