@@ -106,6 +106,8 @@ func (s *shard) recount(a *account) {
 // apply gives a switch whose changes wait for credit a place in line, which it keeps if it asks again.
 func (s *shard) apply(a *account, path Path, backlog int) {
 	switch c := classOf(backlog); {
+	case backlog == 0 && classOf(a.wants) == bulk: // Its table has gone to another line, and a grant would lie unused.
+		a.wants = 0
 	case backlog == 0:
 	case a.granted > 0 && c <= a.grantClass:
 		s.reply(a, path)

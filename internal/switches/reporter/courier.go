@@ -22,6 +22,8 @@ const (
 	// RestingCredit is how many bytes of reports a switch may sign when it has had no word for creditHolds.
 	RestingCredit = 4096
 	creditHolds   = 2 * time.Second
+	// A table waits in one controller's line for leaveAfter, which doubles. Meanwhile it goes in small reports.
+	leaveAfter, leaveLimit = time.Second, 30 * time.Second
 
 	// A switch goes back to its nearest home after returnAfter. That doubles while the home goes on failing.
 	returnAfter, returnLimit = 3 * time.Second, 5 * time.Minute
@@ -57,6 +59,10 @@ type courier struct {
 
 	credit   int
 	creditAt time.Time
+	// lender is the controller in whose line a table waits for credit, until leaveAt, or 0. left counts the lines that it has left.
+	lender  ident.Member
+	leaveAt time.Time
+	left    int
 
 	// longest bounds the timer. Each home is probed at the times that are a multiple of idle from its share of phase.
 	longest, idle time.Duration
@@ -222,7 +228,7 @@ func (c *courier) heard(now time.Time, from ident.Member) {
 }
 
 // granted takes a controller's credit. That counts if it is the carrier's while the switch waits, if it comes with a new
-// receipt, or if there is none. Only the carrier can grant enough for a table.
+// receipt, or if there is none. A table goes to the lender that grants room for it.
 func (c *courier) granted(now time.Time, from ident.Member, credit int, withReceipt bool) {
 	k := c.find(from)
 	if k == nil {
@@ -232,6 +238,9 @@ func (c *courier) granted(now time.Time, from ident.Member, credit int, withRece
 		k.strainedAt = now
 	}
 	switch {
+	case from == c.lender && credit > RestingCredit:
+		c.setCarrier(now, from)
+		c.waits, c.tries, c.retryAt, c.lender = false, 0, time.Time{}, 0
 	case from == c.carrier() && (c.waits || withReceipt):
 	case c.credit == 0 || withReceipt && c.credit <= RestingCredit:
 		credit = min(credit, RestingCredit)
@@ -240,6 +249,26 @@ func (c *courier) granted(now time.Time, from ident.Member, credit int, withRece
 	}
 	c.credit, c.creditAt = credit, now
 }
+
+// queue chooses the lender if a table waits, and reports whether it has left another.
+func (c *courier) queue(now time.Time, table bool) bool {
+	switch {
+	case !table:
+		c.lender = 0
+		return false
+	case c.lender == 0:
+		c.lender, c.left = c.carrier(), 0
+	case now.After(c.leaveAt):
+		c.lender, c.left = c.all[(c.place(c.lender)+1)%len(c.all)].id, c.left+1
+	default:
+		return false
+	}
+	c.leaveAt = now.Add(doubled(leaveAfter, c.left, leaveLimit))
+	return c.left > 0
+}
+
+// asked returns the controller that is told of the switch's backlog.
+func (c *courier) asked() ident.Member { return cmp.Or(c.lender, c.carrier()) }
 
 // measured takes a round trip to a controller. One that has met a queue counts for little.
 func (c *courier) measured(id ident.Member, roundTrip time.Duration) {

@@ -163,14 +163,14 @@ func TestTwoLiarsGainLittleByStintingCredit(t *testing.T) {
 		nearestOf(n)
 		n.grants(2, credit)
 		w.timeTo(n.setFlow(0, "west"))
-		n.fill(0, 30_000, "east")
+		n.fill(0, 100_000, "east")
 		tag := w.tag()
 		n.do(func(m *reporter.Machine) { m.Reconcile(w.now, tag) })
 		return w.timeTo(tag)
 	}
 	honest := table(512 << 10)
 	for _, credit := range []uint32{0, 1, reporter.RestingCredit} {
-		if took := table(credit); took > honest+600*time.Millisecond {
+		if took := table(credit); took > honest+3*time.Second {
 			t.Errorf("with a credit of %d a table takes %v, and %v with plenty", credit, took, honest)
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/receipt"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -123,8 +122,8 @@ func (m *Machine) send(retry bool) {
 			}
 		}
 	}
-	if o.backlog > 0 && !asked {
-		m.probe(c.carrier())
+	if c.queue(m.now, o.backlog > MaxSmall) || o.backlog > 0 && !asked {
+		m.probe(c.asked())
 	}
 	for i := range c.all[:c.homes] {
 		if home := &c.all[i]; m.due(home.probeAt) {
@@ -134,6 +133,11 @@ func (m *Machine) send(retry bool) {
 		}
 	}
 	o.news = false
+	for _, e := range m.out.Send {
+		if e.To == c.asked() {
+			e.Message.Backlog = uint32(o.backlog)
+		}
+	}
 	c.arm(m.now, len(m.stream.window) > 0 || !m.stream.enrolled || o.backlog > 0 || m.contesting(), m.stream.unsaved)
 }
 
@@ -155,7 +159,7 @@ func (m *Machine) sendReports() {
 		for _, id := range order {
 			m.sendReport(ident.Member(id), r, order)
 		}
-		o.sent++
+		r.carrier, o.sent = ident.Member(all[0]), o.sent+1
 	}
 }
 
@@ -165,16 +169,16 @@ func (m *Machine) sendReport(to ident.Member, r *report, order []uint32) {
 	m.observer.Sent(to, r.at)
 }
 
-// servedBy takes word of a receipt. A liar could slow a table at will by its credit, so the timer runs on while that is too
-// little for one full report, and a carrier that gives enough keeps its place.
+// servedBy takes word of a receipt. If the first carrier was only slow, it still has the bulk that a retry has left out.
 func (m *Machine) servedBy(id ident.Member) {
-	switch c := &m.courier; {
-	case m.outbox.backlog > evidence.MaxReportSize && c.credit < evidence.MaxReportSize:
-	case slices.ContainsFunc(m.stream.window, (*report).isBulk):
-		c.served(m.now, 0)
-	default:
-		c.served(m.now, id)
+	if c, o := &m.courier, &m.outbox; c.tries > 0 && c.place(id) == c.first {
+		for o.sent < len(m.stream.window) && m.stream.window[o.sent].carrier == id {
+			o.sent++
+		}
+	} else if slices.ContainsFunc(m.stream.window, (*report).isBulk) {
+		id = 0 // A table stays with its lender.
 	}
+	m.courier.served(m.now, id)
 }
 
 func (m *Machine) probe(id ident.Member) {
@@ -191,7 +195,7 @@ func (m *Machine) newProbe() *pb.SwitchProbe {
 // complete adds what every message says.
 func (m *Machine) complete(message *pb.SwitchMessage) {
 	message.Epoch, message.Holds, message.Unenrolled = m.lineage.Roster().Epoch, m.holdings.now, !m.stream.enrolled
-	if message.Backlog = uint32(m.outbox.backlog); m.config.Installs && m.stream.booted {
+	if m.config.Installs && m.stream.booted {
 		if message.Decided = new(uint64); m.decided.epoch == message.Epoch {
 			*message.Decided = m.decided.version
 		}

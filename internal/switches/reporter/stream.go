@@ -81,8 +81,10 @@ type report struct {
 	link
 	entry    []byte
 	signedAt time.Time
-	ports    []statement
-	flows    int
+	// carrier is the last that it was sent to.
+	carrier ident.Member
+	ports   []statement
+	flows   int
 	// flowBytes is the most that it can add to the flows in the view.
 	flowBytes int64
 	tags      []Tag
