@@ -303,6 +303,15 @@ func (c *courier) lost(now time.Time, id ident.Member) {
 	}
 }
 
+// outsider returns a random controller that is no home if no home seems able to answer, and otherwise 0.
+func (c *courier) outsider(now time.Time) ident.Member {
+	able := func(k contact) bool { return k.inReach && now.Sub(k.strainedAt) > 2*c.idle }
+	if len(c.all) == c.homes || slices.ContainsFunc(c.all[:c.homes], able) {
+		return 0
+	}
+	return c.all[c.homes+c.random.IntN(len(c.all)-c.homes)].id
+}
+
 // alone reports whether every controller has been tried, and none has answered.
 func (c *courier) alone() bool { return c.unheard > 2 }
 

@@ -130,6 +130,17 @@ func TestASwitchDoesNotStayWithARemovedHome(t *testing.T) {
 	}
 }
 
+// With some sizes of cluster a quorum can leave out all of a switch's homes.
+func TestASwitchWhoseHomesAreAllStaleIsSurveyedByAnother(t *testing.T) {
+	w := started(t, 1, 1)
+	n := w.nodes[0]
+	for _, home := range n.homes {
+		w.lies[home.ID] = func(_ *conn, honest *pb.HomeMessage) []*pb.HomeMessage { return []*pb.HomeMessage{{Echo: honest.Echo}} }
+	}
+	n.do(func(m *reporter.Machine) { m.Reconcile(w.now, 0) })
+	w.settle()
+}
+
 // grants has a switch's first homes give only so much credit.
 func (n *node) grants(homes int, credit uint32) {
 	for _, home := range n.homes[:homes] {

@@ -223,6 +223,9 @@ func (m *Machine) ask(q *pb.RecordQuery, again bool) {
 	for _, id := range m.courier.order() {
 		m.query(ident.Member(id), q)
 	}
+	if other := m.courier.outsider(m.now); other != 0 {
+		m.query(other, q)
+	}
 }
 
 // askAll is for small answers that something waits for: the first good one counts.
