@@ -37,8 +37,12 @@ These are from lab/sim's `TestDelivery`, with 90 switches at the national round 
 
 - **Whoever gives the first receipt should be the carrier.** That was the old rule, and I kept it. A standby's receipt for a dead carrier then moved the switch, and a controller that had been down for 3 s had 3 of its 15 switches back.
   Sending to a dead carrier costs nothing once the standbys know. So only the timer moves a switch, or a standby's word that a carrier which seemed well has dropped a report.
-- **Progress should restart the timer.** A liar that grants one byte of credit then lets a table through at one small report a commit. The timer now runs on while a table has too little credit. The liar then won its
-  place back with each late receipt, and 30,000 flows took 1,080 ms for 80. So a receipt moves nothing while bulk is under way.
+- **The same timer will do for a table's credit.** A liar can grant just enough for one small report a commit, so I let the timer run on while a table waited. Every message also told all three homes of the backlog. In an honest
+  queue a switch then stood in every line, and most grants lay unused for a second. 300 switches that each rewrote 180 KB beside a slow disk took 19 to 23 s, where 4f6cd8d took 6 to 9. A table now stands in one line, and leaves it
+  after 1 s, doubling. That took 5 to 11 s, on a busy machine.
+- **A backlog can be counted in changes.** Those 180 KB are 60 flows, which never asked for bulk, and went at one a commit.
+- **Bulk can be sent again as soon as a link's report.** With very slow disks each report was then submitted 2.5 times, and 731 of a possible 1,000 were saved each second. Having the new carrier skip what another lane shows gave 737, and was
+  dropped. Bulk with nothing urgent behind it now waits longer.
 - **Changes can wait for a late receipt.** One waited 135 ms behind a slow commit, met a change of leader, and took 502 ms in all. What waits is now signed with the first retry.
 - **A port's query needs no standby.** With a dead carrier, a tagged link-up took 760 to 800 ms at its other end. The second query now goes to all homes.
 

@@ -16,8 +16,6 @@ const (
 	RetryAfter = 240 * time.Millisecond
 	// Later waits double from retryAgain up to retryLimit, and are cut by up to a quarter at random.
 	retryAgain, retryLimit = 280 * time.Millisecond, 800 * time.Millisecond
-	// perByte lengthens a wait by the time that bulk takes to send and to apply.
-	perByte = time.Microsecond
 
 	// RestingCredit is how many bytes of reports a switch may sign when it has had no word for creditHolds.
 	RestingCredit = 4096
@@ -51,6 +49,8 @@ type courier struct {
 	// retryAt is the timer. It runs while the switch waits to be served, or expects any answer at all.
 	retryAt        time.Time
 	waits, expects bool
+	// extra is the part of the wait that allows for the size of what is under way.
+	extra time.Duration
 	// since is when the present wait began, and first the place of its first carrier.
 	since time.Time
 	first int
@@ -168,19 +168,22 @@ func (c *courier) tick(now time.Time) (retry bool) {
 	return true
 }
 
-// arm starts or stops the timer, once all that is due has been sent. Unsaved is the size of the reports with no receipt.
-func (c *courier) arm(now time.Time, waits bool, unsaved int) {
+// arm starts or stops the timer, once all that is due has been sent.
+func (c *courier) arm(now time.Time, waits bool, extra time.Duration) {
 	if waits != c.waits || !waits && !c.expects {
 		c.waits, c.since, c.first, c.tries, c.retryAt = waits, now, c.place(c.carrier()), 0, time.Time{}
 	}
-	if !c.retryAt.IsZero() || !waits && !c.expects {
+	if !c.retryAt.IsZero() {
+		c.retryAt = c.retryAt.Add(extra - c.extra)
+	}
+	if c.extra = extra; !c.retryAt.IsZero() || !waits && !c.expects {
 		return
 	}
 	wait := RetryAfter
 	if c.tries > 0 {
 		wait = c.shortened(doubled(retryAgain, c.tries-1, c.longest))
 	}
-	c.retryAt = now.Add(wait + time.Duration(unsaved)*perByte)
+	c.retryAt = now.Add(wait + extra)
 }
 
 func (c *courier) shortened(d time.Duration) time.Duration {

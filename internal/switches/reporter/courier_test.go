@@ -138,7 +138,7 @@ func TestASwitchWhoseHomesAreAllStaleIsSurveyedByAnother(t *testing.T) {
 		w.lies[home.ID] = func(_ *conn, honest *pb.HomeMessage) []*pb.HomeMessage { return []*pb.HomeMessage{{Echo: honest.Echo}} }
 	}
 	n.do(func(m *reporter.Machine) { m.Reconcile(w.now, 0) })
-	w.settle()
+	w.within(5*time.Second, "the survey is over", func() bool { return n.machine.Status().Settled })
 }
 
 // grants has a switch's first homes give only so much credit.

@@ -138,7 +138,19 @@ func (m *Machine) send(retry bool) {
 			e.Message.Backlog = uint32(o.backlog)
 		}
 	}
-	c.arm(m.now, len(m.stream.window) > 0 || !m.stream.enrolled || o.backlog > 0 || m.contesting(), m.stream.unsaved)
+	c.arm(m.now, len(m.stream.window) > 0 || !m.stream.enrolled || o.backlog > 0 || m.contesting(), m.allowance())
+}
+
+// allowance returns how much longer than usual the reports under way may take. To send bulk again feeds an overload, so it
+// is given plenty unless a link or a repair waits behind it.
+func (m *Machine) allowance() time.Duration {
+	const perByte, slowFactor, longest = time.Microsecond, 30, 1500 * time.Millisecond
+	window, least := m.stream.window, time.Duration(m.stream.unsaved)*perByte
+	if !slices.ContainsFunc(window, (*report).isBulk) || len(m.ports.queue) > 0 || m.now.Sub(m.decidedAt) < busyFor ||
+		slices.ContainsFunc(window, func(r *report) bool { return len(r.ports) > 0 }) {
+		return least
+	}
+	return min(slowFactor*least, longest)
 }
 
 // sendReports sends those that have not gone out. Of bulk, a retry has only the first report, unless a link-down waits behind it.
