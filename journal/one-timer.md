@@ -42,7 +42,7 @@ These are from lab/sim's `TestDelivery`, with 90 switches at the national round 
   after 1 s, doubling. That took 5 to 11 s, on a busy machine.
 - **A backlog can be counted in changes.** Those 180 KB are 60 flows, which never asked for bulk, and went at one a commit.
 - **Bulk can be sent again as soon as a link's report.** With very slow disks each report was then submitted 2.5 times, and 731 of a possible 1,000 were saved each second. Having the new carrier skip what another lane shows gave 737, and was
-  dropped. Bulk with nothing urgent behind it now waits longer.
+  dropped. Bulk with nothing urgent behind it now waits longer, which gave 817.
 - **Changes can wait for a late receipt.** One waited 135 ms behind a slow commit, met a change of leader, and took 502 ms in all. What waits is now signed with the first retry.
 - **A port's query needs no standby.** With a dead carrier, a tagged link-up took 760 to 800 ms at its other end. The second query now goes to all homes.
 
