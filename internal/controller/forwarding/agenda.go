@@ -1,6 +1,7 @@
 package forwarding
 
 import (
+	"cmp"
 	"iter"
 	"math/bits"
 	"slices"
@@ -58,11 +59,18 @@ func (a *agenda) queueFor(s *service) *queue {
 	return &a.unlaid
 }
 
-// sorted is services by rising number.
+// sorted is services by rising key.
 type sorted []*service
 
+// key spreads the services' numbers evenly, and no two share one.
+func (s *service) key() uint32 { return s.ID * 0x9e3779b9 }
+
+func (l *sorted) search(key uint32) (int, bool) {
+	return slices.BinarySearchFunc(*l, key, func(s *service, key uint32) int { return cmp.Compare(s.key(), key) })
+}
+
 func (l *sorted) put(s *service, in bool) {
-	switch i, found := slices.BinarySearchFunc(*l, s, byID); {
+	switch i, found := l.search(s.key()); {
 	case in && !found:
 		*l = slices.Insert(*l, i, s)
 	case found && !in:
@@ -103,7 +111,8 @@ func (q *queue) put(s *service, in bool) {
 	}
 }
 
-// from yields all the services, starting at a share, in 65,536ths, of the way through a network and through each switch's services.
+// from yields all the services, starting at a share, in 65,536ths, of the way through a network and through each switch's keys.
+// The order must not depend on how many there are, since that varies with what this controller has parked.
 func (q *queue) from(share uint16, switches int) iter.Seq[*service] {
 	return func(yield func(*service) bool) {
 		start := int(share) * switches >> 16
@@ -114,8 +123,9 @@ func (q *queue) from(share uint16, switches int) iter.Seq[*service] {
 					continue
 				}
 				list := q.byFirst[ident.Switch(sw)]
+				first, _ := list.search(uint32(share) << 16)
 				for i := range list {
-					if !yield(list[(i+int(share)*len(list)>>16)%len(list)]) {
+					if !yield(list[(first+i)%len(list)]) {
 						return
 					}
 				}

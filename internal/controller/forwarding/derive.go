@@ -187,7 +187,9 @@ func (w *work) stalls(s *service) bool {
 }
 
 // underWay reports whether a move has been started, and its rules have not expired.
-func (w *work) underWay(s *service) bool { return s.queue == &w.agenda.moving && w.fresh(s.spareLaid, w.now) }
+func (w *work) underWay(s *service) bool {
+	return s.queue == &w.agenda.moving && w.fresh(s.spareLaid, w.now)
+}
 
 func (w *work) moveOn(s *service) {
 	if w.underWay(s) {

@@ -124,3 +124,16 @@ func TestSlowRoundsStillDoAllTheWork(t *testing.T) {
 		w.checkSettled()
 	}
 }
+
+// Only a controller that has been running knows that the services to cut have no route.
+func TestServicesWithNoRouteChangeNoOthersTurn(t *testing.T) {
+	w := wired(t, "w-m:1 m-e:1 w-x:2 x-e:2 w-cut:1")
+	w.add(7, "w", "cut")
+	w.add(7, "w", "e")
+	w.settle()
+	w.cut(w.linkAt("w", "cut"))
+	w.cut(w.linkAt("m", "e"))
+	for range 20 {
+		w.checkPure(w.decide())
+	}
+}
