@@ -45,6 +45,9 @@ These are from lab/sim's `TestDelivery`, with 90 switches at the national round 
   dropped. Bulk with nothing urgent behind it now waits longer, which gave 817.
 - **Changes can wait for a late receipt.** One waited 135 ms behind a slow commit, met a change of leader, and took 502 ms in all. What waits is now signed with the first retry.
 - **A port's query needs no standby.** With a dead carrier, a tagged link-up took 760 to 800 ms at its other end. The second query now goes to all homes.
+- **A recent receipt shows that a switch can carry its neighbours' polls.** A killed controller used to reset its connections, so all switches knew at once. Now they find out over seconds, and the last ones offered ways, which then
+  went round the mesh. With all seven crashed for 10 s on the reference network, relaying was about half of the switches' profile, and the backlog took 15 s on an overloaded machine. A carrier now needs a receipt from after it was asked.
+  In a row of 30 switches that cut 2,352 frames to under 300. The drill has not been timed again on an idle machine.
 
 ## What it costs
 

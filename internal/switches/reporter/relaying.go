@@ -47,6 +47,8 @@ type relaying struct {
 	known                 stamp
 	saved                 evidence.Position
 	provedAt, steadySince time.Time
+	// askedSince is since when some neighbour has wanted a way, or zero.
+	askedSince time.Time
 	// answeredAt is when a poll was last answered.
 	answeredAt time.Time
 	// signed is the newest report at the last look.
@@ -72,12 +74,21 @@ func (r *relaying) role() (relay.Role, time.Time) {
 		return relay.CutOff, time.Time{}
 	}
 	if r.queries, r.asked, r.answeredAt = nil, 0, (time.Time{}); !s.booted || r.steadySince.IsZero() || !r.node.Asked(m.now) {
+		r.askedSince = time.Time{}
 		return relay.Bystander, cutAt
+	}
+	// Only a later receipt shows that the asker is cut off, and not the controllers. If they have all died, a way that
+	// some switch offers on an older one goes round the network's loops until it has grown to relay.MaxHops.
+	if r.askedSince.IsZero() {
+		r.askedSince, r.provedAt = m.now, time.Time{}
 	}
 	if settled := r.steadySince.Add(min(time.Duration(s.id)*settlePerSwitch, settleLimit)); m.now.Before(settled) {
 		return relay.Bystander, earliest(cutAt, settled)
 	}
 	s.heartbeatAt = earliest(s.heartbeatAt, latest(r.provedAt, s.signedAt).Add(proofRenewal))
+	if s.signedAt.Before(r.askedSince) && r.provedAt.IsZero() {
+		s.heartbeatAt = m.now
+	}
 	if lapses := r.provedAt.Add(proofHolds); m.now.Before(lapses) {
 		return relay.Carrier, earliest(cutAt, lapses)
 	}

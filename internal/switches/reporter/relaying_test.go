@@ -187,7 +187,7 @@ func TestControllersThatDieStartNoStormOfRelaying(t *testing.T) {
 		polls, frames := w.polls, w.relayFrames()
 		w.run(160 * time.Second)
 		t.Logf("%d dead: %d polls and %d frames in 20 s, and %d and %d in the next 160", dead, polls, frames, w.polls-polls, w.relayFrames()-frames)
-		if dead == 2 && frames > 0 || polls > 3*switches || w.polls > polls || w.relayFrames()-frames > 2*switches*12 {
+		if dead == 2 && frames > 0 || frames > 2*switches*5 || polls > 3*switches || w.polls > polls || w.relayFrames()-frames > 2*switches*12 {
 			t.Errorf("that is too many")
 		}
 	}
