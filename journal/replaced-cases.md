@@ -1,0 +1,5 @@
+# Cases that a redesign outdated
+
+Each has a test in the project that is as strict.
+
+- `switch-stays-with-removed-home` finds the homes of a switch by its open TCP connections, and there are none now. With the homes worked out from the key, the rest of it passes. `TestASwitchDoesNotStayWithARemovedHome` in internal/switches/reporter allows 1 s where it allowed 45.
