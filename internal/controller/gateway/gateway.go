@@ -96,7 +96,7 @@ func (g *Gateway) Serve(ctx context.Context, sockets Sockets) error {
 	defer sockets.Close()
 	context.AfterFunc(ctx, sockets.Close)
 	cookieKeys := g.loadKeys()
-	group.Go(func() error { g.keepFiles(ctx, cookieKeys, sockets.Datagrams[0]); return nil })
+	group.Go(func() error { g.keepFiles(ctx, cookieKeys, sockets.Datagrams); return nil })
 	for _, conn := range sockets.Datagrams {
 		group.Go(func() error { return g.Datagrams.Serve(conn, g.takeDatagrams) })
 	}

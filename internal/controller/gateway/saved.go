@@ -79,8 +79,8 @@ func (g *Gateway) renewKeys(k *cookieKeys) {
 }
 
 // keepFiles restores the contacts, and then keeps both files up to date until ctx ends.
-func (g *Gateway) keepFiles(ctx context.Context, keys *cookieKeys, conn transport.UDPConn) {
-	g.restoreContacts(conn, g.readFile(contactsFile))
+func (g *Gateway) keepFiles(ctx context.Context, keys *cookieKeys, conns []transport.UDPConn) {
+	g.restoreContacts(conns, g.readFile(contactsFile))
 	path := filepath.Join(g.config.DataDir, contactsFile)
 	_ = vfs.RemoveSpare(g.config.Disk, path)   // A failure is met again in saving.
 	defer vfs.RemoveSpare(g.config.Disk, path) //nolint:errcheck // The next start tries again.
@@ -125,15 +125,15 @@ func (g *Gateway) saveContacts(path string) (size int, err error) {
 	return size, err
 }
 
-func (g *Gateway) restoreContacts(conn transport.UDPConn, raw []byte) {
-	for r := bytes.NewReader(raw); ; {
+func (g *Gateway) restoreContacts(conns []transport.UDPConn, raw []byte) {
+	for i, r := 0, bytes.NewReader(raw); ; i++ {
 		path, _ := transport.ReadFrame(r, maxContact)
 		said, err := transport.ReadFrame(r, maxContact)
 		m := new(pb.SwitchMessage)
 		if len(path) == 0 || err != nil || m.UnmarshalVTUnsafe(said) != nil {
 			return
 		}
-		p, err := g.Datagrams.Restore(conn, path)
+		p, err := g.Datagrams.Restore(conns[i%len(conns)], path) // A socket takes one writer at a time.
 		if err != nil {
 			continue
 		}

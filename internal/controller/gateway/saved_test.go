@@ -24,10 +24,10 @@ func TestACookieKeyIsKeptForTwoLivesAndThenErased(t *testing.T) {
 }
 
 func FuzzContactsFile(f *testing.F) {
-	f.Add(transport.AppendFrame(transport.AppendFrame(nil, make([]byte, 132)), []byte{8, 1}))
+	f.Add(transport.AppendFrame(transport.AppendFrame(nil, make([]byte, 164)), []byte{8, 1}))
 	f.Fuzz(func(t *testing.T, raw []byte) {
 		g := New(Config{})
-		if g.restoreContacts(nil, raw); g.Census().Contacts > 0 {
+		if g.restoreContacts(make([]transport.UDPConn, 1), raw); g.Census().Contacts > 0 {
 			t.Fatal("a contact was restored without its cookie key")
 		}
 	})

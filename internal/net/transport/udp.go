@@ -12,8 +12,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A burst waits in the kernel while the cores are busy, and burstBuffer holds about 70,000 reports. Each socket asks for
-// socketBuffer, and gets what net.core.rmem_max allows. With Linux's default, maxSockets hold about 30,000.
+// A burst waits in the kernel while the cores are busy, and burstBuffer holds about 50,000 reports. Each socket asks for
+// socketBuffer, and gets what net.core.rmem_max allows. With Linux's default, maxSockets hold about 21,000.
 const burstBuffer, socketBuffer, maxSockets = 64 << 20, 4 << 20, 64
 
 // Ends are a datagram's addresses. Local is known only to a socket that listens on all of the machine's. An answer has to
@@ -27,7 +27,7 @@ type Ends struct {
 type UDPConn interface {
 	// Receive waits for a datagram. One goroutine at a time may call it.
 	Receive(b []byte) (int, Ends, error)
-	// Send reports no error, since any datagram may be lost.
+	// Send never waits, and reports no error, since any datagram may be lost.
 	Send(b []byte, ends Ends)
 	Close() error
 }
@@ -49,7 +49,7 @@ func (TCP) ListenUDP(addr string) (conns []UDPConn, _ error) {
 	for buffered < burstBuffer && len(conns) < maxSockets {
 		conn, err := config.ListenPacket(context.Background(), "udp", addr)
 		if err == nil {
-			s := &udpSocket{UDPConn: conn.(*net.UDPConn)}
+			s := &udpSocket{UDPConn: conn.(*net.UDPConn), writer: ipv4.NewPacketConn(conn)}
 			conns, err = append(conns, s), s.learnLocalEnds()
 		}
 		if err != nil {
@@ -64,6 +64,8 @@ func (TCP) ListenUDP(addr string) (conns []UDPConn, _ error) {
 
 type udpSocket struct {
 	*net.UDPConn
+	// writer can pass flags to the kernel. It takes addresses of either family.
+	writer *ipv4.PacketConn
 	// control is room for what the kernel says of a datagram, and localEnd reads that.
 	control  []byte
 	localEnd func(control []byte) net.IP
@@ -78,7 +80,7 @@ func (s *udpSocket) learnLocalEnds() error {
 	case at.To4() != nil:
 		var m ipv4.ControlMessage
 		s.control, s.localEnd = ipv4.NewControlMessage(ipv4.FlagDst), func(b []byte) net.IP { _ = m.Parse(b); return m.Dst }
-		return ipv4.NewPacketConn(s.UDPConn).SetControlMessage(ipv4.FlagDst, true)
+		return s.writer.SetControlMessage(ipv4.FlagDst, true)
 	default:
 		var m ipv6.ControlMessage
 		s.control, s.localEnd = ipv6.NewControlMessage(ipv6.FlagDst), func(b []byte) net.IP { _ = m.Parse(b); return m.Dst }
@@ -102,5 +104,6 @@ func (s *udpSocket) Send(b []byte, ends Ends) {
 	} else if ends.Local.Is6() {
 		control = (&ipv6.ControlMessage{Src: ends.Local.AsSlice()}).Marshal()
 	}
-	_, _, _ = s.WriteMsgUDPAddrPort(b, control, ends.Remote)
+	// Datagrams to dead neighbours can fill the buffer for the seconds that ARP takes to give up.
+	_, _ = s.writer.WriteBatch([]ipv4.Message{{Buffers: [][]byte{b}, OOB: control, Addr: net.UDPAddrFromAddrPort(ends.Remote)}}, unix.MSG_DONTWAIT)
 }

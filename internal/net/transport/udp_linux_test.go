@@ -3,10 +3,15 @@ package transport_test
 import (
 	"net"
 	"net/netip"
+	"os/exec"
+	"strings"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
+	"github.com/cairn-sdn/cairn/lab/ovs/netns"
 )
 
 // All of 127/8 is this machine's, and left alone the kernel would answer from 127.0.0.1.
@@ -28,4 +33,35 @@ func TestASocketOnAllAddressesAnswersFromTheOneThatWasCalled(t *testing.T) {
 	if _, from, err := client.ReadFromUDPAddrPort(make([]byte, 1)); err != nil || from != called {
 		t.Errorf("a call to %v is answered from %v: %v", called, from, err)
 	}
+}
+
+// The kernel charges a socket for datagrams to a dead neighbour until ARP gives up, which here it never does.
+func TestSendingToDeadNeighboursNeverWaits(t *testing.T) {
+	space, err := netns.New()
+	if _, missing := exec.LookPath("ip"); err != nil || missing != nil {
+		t.Skip("it needs a network namespace and ip:", err, missing)
+	}
+	defer space.Close()
+	setUp := exec.Command("ip", "-batch", "-")
+	setUp.Stdin = strings.NewReader(`link add near type veth peer name far
+		address add 192.0.2.1/24 dev near
+		ntable change name arp_cache dev near retrans 3600000
+		link set near up
+		link set far up
+	`)
+	must.Get(space.Run(setUp))
+	var conns []transport.UDPConn
+	must.Pass(t, space.Do(func() (err error) { conns, err = transport.TCP{}.ListenUDP("192.0.2.1:7401"); return err }))
+	for _, c := range conns {
+		defer c.Close()
+	}
+	for i := range 20_000 {
+		dead := netip.AddrFrom4([4]byte{192, 0, 2, byte(2 + i%100)})
+		conns[0].Send(make([]byte, 1400), transport.Ends{Remote: netip.AddrPortFrom(dead, 1)})
+	}
+	transport.WithSocket(conns[0], func(fd int) {
+		if held, room := must.Get(unix.IoctlGetInt(fd, unix.SIOCOUTQ)), must.Get(unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF)); held < room/2 {
+			t.Errorf("the socket holds only %d bytes of %d, so it had no cause to wait", held, room)
+		}
+	})
 }

@@ -154,11 +154,12 @@ func (f *Fleet) play(ctx context.Context, told <-chan time.Time) {
 	case zero = <-told:
 		f.record.Reach(zero, history.Stage_STAGE_ZERO)
 		f.zero.Store(&zero)
-		go func() {
+		f.agents.Go(func() {
+			clock.Until(ctx, zero)
 			if sent, err := f.access.Flood(ctx, f.share.FalseDatagrams); sent > 0 || err != nil {
 				slog.Info("sent false datagrams", "count", sent, "over", time.Since(zero), "error", err)
 			}
-		}()
+		})
 	case <-ctx.Done():
 		return
 	}
