@@ -20,3 +20,32 @@ The right-hand column is the old code or an idea, and the parts were not timed o
 
 Some work still grows with the network. A rewiring looks up every port that carries a path. A change of a policy, role or region reads again the services of the regions concerned. Reviews look up every route
 once a period if any cost has changed, since nothing cheaper tells which routes a cheaper link improves.
+
+## Figures
+
+`meridian` with 30 s of storm and `--rtt 10,20,25`, one run each. All controllers and switches shared 11 cores of a 32-core machine whose other cores were busy. The full network needs about 28, so its latencies say little.
+"Quarter" has 3,000 switches and 1,250 updates a second (seed 32); "full" has seed 31. Only the first full run had 2,000 reads a second, and the others 500. Laying counts from when the network was certified.
+
+| Network, services | Code | Controllers | Laid in | Commits, p99 | Restored, p99 | Changes an update | Broken by a change | Settled after |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| Full, 100,000 | 35ea1100 | 7 | 52 s | 482 ms | 3,369 ms | 0.75 | 0 | not judged |
+| Full, 100,000 | A | 4 | 44 s | 902 ms | 3,369 ms | 0.97 | 0 | 42 s |
+| Full, 100,000 | B | 4 | 37 s | 381 ms | 3,369 ms | 0.99 | 0 | 34 s |
+| Quarter, 25,000 | A | 7 | 8 s | 65 ms | 374 ms | 0.73 | 0 | not judged |
+| Quarter, 25,000 | 747f9cc8 | 7 | 11 s | 187 ms | 816 ms | 0.77 | 0 | 19 s |
+| Quarter, 50,000 | 747f9cc8 | 7 | 18 s | 162 ms | 732 ms | 1.12 | 0 | 25 s |
+
+A is 35ea1100 with the longer choice of rounds. B is 03c0e3ad, and from there on the switches use datagrams, so the rows differ by more than this work. The two runs that were not judged had a checker that overlooked
+some bypasses. No run left a service out, or off its route.
+
+**Missed:** 400 ms at p99; 30 s to settle on the full network; at most a fifth more changes with twice the services (45% more on the quarter, not traced); and 200,000 services in 30 s, which needs over twice the pace of B.
+
+## What the runs showed
+
+- **The p99 is a firewall that is cut off.** It is the same in all three full runs, since it is the time for which one firewall had neither of its links. About 9,300 services passed it. A label names its firewall, so each was laid again whole,
+  which took 3 to 7 s. No bypass can help. The cure would be a label that lets a path change its firewall and keep the rest, and that costs the proof from [each rule alone](naming-the-waypoint.md).
+- In B, 73% of the hits were taken by a bypass, and a third of the others ended within 300 ms.
+- **A wrong guess: that a repair should travel alone.** Routine work went along in one round of eight. But a busy switch nearly always has a repair, and the rivals of new paths counted as repairs. B lets up to 48 steps ride along.
+  It also raised the bound on moves from 3,072 to 8,192, so neither has a figure of its own.
+- A second wrong guess was that the lab's checker would not mind dates on rules. It works out the root itself, and failed every drill with services until it knew of them.
+- In B's load, a controller spent 20 s in rounds, of which 9 on reading the tree's changes, and 14 s more on routes, out of 130 s of CPU. Reading the changes is the part to spread over cores next.
