@@ -295,3 +295,17 @@ func TestTablesHoldUpNoLinkDown(t *testing.T) {
 		t.Error("that is too long")
 	}
 }
+
+// Of six, a quorum can leave out both of a switch's homes. They still answer, but can prove nothing new.
+func TestASwitchSettlesWhileAllItsHomesAreStale(t *testing.T) {
+	t.Parallel()
+	s := stage(t, Config{Seed: 1, Controllers: 6, Agents: true}).boot()
+	sw := s.Switches[1]
+	s.Network.Isolate(sw.Homes()...)
+	s.run(time.Second)
+	for _, p := range slices.Concat(sw.ports, sw.ports) { // It reports one link-up, and has to ask about the other.
+		p.toggle()
+		s.converge(2 * time.Second)
+		s.run(4 * time.Second)
+	}
+}
