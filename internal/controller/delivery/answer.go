@@ -3,6 +3,7 @@ package delivery
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/replica"
@@ -43,10 +44,15 @@ func (s *shard) receive(a *account, path Path, m *pb.SwitchMessage, relayed *pb.
 		return err
 	}
 	s.note(a, path, m)
-	if err := s.takeReports(a, path, m); err != nil {
+	before := m.Order[:max(slices.Index(m.Order, uint32(s.core.self)), 0)]
+	if err := s.takeReports(a, path, m, before); err != nil {
 		return err
 	}
-	s.apply(a, path, int(m.Backlog))
+	if m.Backlog > 0 && s.ableAmong(before) == 0 {
+		s.apply(a, path, int(m.Backlog))
+	} else {
+		s.withdraw(a)
+	}
 	s.update(a, path)
 	if !s.writable(s.now) && len(m.Reports) == 0 && (m.Unenrolled || m.Backlog > 0) {
 		s.refuseAsStale(a, path, evidence.Position{})

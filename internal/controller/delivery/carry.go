@@ -39,8 +39,7 @@ type awaited struct {
 }
 
 // takeReports gives the receipt of those reports that are saved. It carries the others, or holds them if that is not its turn.
-func (s *shard) takeReports(a *account, path Path, m *pb.SwitchMessage) error {
-	before := m.Order[:max(slices.Index(m.Order, uint32(s.core.self)), 0)]
+func (s *shard) takeReports(a *account, path Path, m *pb.SwitchMessage, before []uint32) error {
 	for _, raw := range m.Reports {
 		sw, at := peek(raw)
 		switch {

@@ -106,9 +106,6 @@ func (s *shard) recount(a *account) {
 // apply gives a switch whose changes wait for credit a place in line, which it keeps if it asks again.
 func (s *shard) apply(a *account, path Path, backlog int) {
 	switch c := classOf(backlog); {
-	case backlog == 0 && classOf(a.wants) == bulk: // Its table has gone to another line, and a grant would lie unused.
-		a.wants = 0
-	case backlog == 0:
 	case a.granted > 0 && c <= a.grantClass:
 		s.reply(a, path)
 	default:
@@ -118,6 +115,14 @@ func (s *shard) apply(a *account, path Path, backlog int) {
 		if s.grant(); a.wants > 0 && s.writable(s.now) {
 			s.out.Deferred++
 		}
+	}
+}
+
+// withdraw frees the place and the room of a switch that has no more to send here. Its backlog was only an estimate.
+func (s *shard) withdraw(a *account) {
+	if a.wants = 0; a.granted > 0 {
+		a.granted = 0
+		s.recount(a)
 	}
 }
 

@@ -79,3 +79,18 @@ func TestOneSwitchCannotTakeAllTheCredit(t *testing.T) {
 		t.Fatal("another switch has to wait")
 	}
 }
+
+// A switch only estimates its backlog, and tells its standbys of it too.
+func TestNoRoomIsKeptForWhatWillNotCome(t *testing.T) {
+	const switches, table = 100, 100_000
+	o := newOffice(t, 2*switches)
+	for sw := range ident.Switch(switches) {
+		other := switches + sw
+		o.send(other, &pb.SwitchMessage{Backlog: table, Reports: [][]byte{o.sign(other, other, 1, 0)}, Order: []uint32{2, self}})
+		o.wantNothing(other)
+		if o.send(sw, &pb.SwitchMessage{Backlog: table}); o.only(sw).Credit < table {
+			t.Fatalf("switch %d has to wait", sw)
+		}
+		o.report(sw, 0)
+	}
+}
