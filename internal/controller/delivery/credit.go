@@ -16,7 +16,7 @@ const (
 	// expressRoom is about 7,000 reports of a link. The window never closes further than leastRoom.
 	expressRoom, leastRoom = 1 << 20, 64 << 10
 	// bulkRoom fits in the controller's lane with room to spare, so that tables wait at their switches, and links' reports pass.
-	bulkRoom = 512 << 10
+	bulkRoom = 256 << 10
 	// spareRoom is about 900 reports: all that a carrier drops in a storm, and a small part of a burst.
 	spareRoom = 128 << 10
 )

@@ -56,7 +56,7 @@ func TestTablesTakeTurnsAndLeaveRoomForLinks(t *testing.T) {
 	for sw := range ident.Switch(switches) {
 		o.send(sw, &pb.SwitchMessage{Backlog: table})
 	}
-	if first := granted(); !slices.Equal(first, []ident.Switch{0, 1, 2, 3, 4, 5}) {
+	if first := granted(); !slices.Equal(first, []ident.Switch{0, 1, 2, 3}) {
 		t.Fatalf("the first turns go to %v", first)
 	}
 	o.report(switches, 0)
@@ -64,7 +64,7 @@ func TestTablesTakeTurnsAndLeaveRoomForLinks(t *testing.T) {
 		t.Fatal("the tables take the credit of small reports")
 	}
 	// Those switches never send their tables.
-	if o.run(1300 * time.Millisecond); !slices.Equal(granted(), []ident.Switch{6, 7, 8, 9, 10, 11}) {
+	if o.run(1300 * time.Millisecond); !slices.Equal(granted(), []ident.Switch{4, 5, 6, 7}) {
 		t.Fatal("the turns do not pass on in order")
 	}
 }
