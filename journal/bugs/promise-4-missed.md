@@ -19,4 +19,6 @@ The regression since 8d4d74e was not traced. The simulated switches ran 0.8 to 2
 
 **What would fix it.** A transport with no session to lose, so that any switch can use any controller at once. Three orders of calls have been tried, and each only moved the wait.
 
-**Test.** `TestARestartedHomeHasItsSwitchesBackBeforeTheNextCrash` in internal/controller/gateway counts the handshakes on a fake clock. It shows neither the p99 nor the regression; only the drills do.
+**Since then** the sessions have gone: see [carriers-and-standbys](../carriers-and-standbys.md). What is known to remain is the lane's window. A burst of 29,000 reports at one home takes 1.1 s at the national round trips, with free CPU.
+
+**Test.** `TestABurstThatFallsOnOneHomeIsTakenWhole` in lab/sim.

@@ -56,7 +56,7 @@ func (s *shard) takeReports(a *account, path Path, m *pb.SwitchMessage, before [
 			s.refuseAsStale(a, path, at)
 		case s.ableAmong(before) > 0:
 			s.hold(a, path, report{raw, at}, before)
-		case s.carry(a, path, report{raw, at}, classOf(len(raw))) && len(before) > 0:
+		case s.carry(a, path, report{raw, at}, a.classFor(len(raw))) && len(before) > 0:
 			s.out.TakenUp++
 		}
 	}

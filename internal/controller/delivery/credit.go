@@ -59,6 +59,14 @@ type share struct {
 	inLine  [spare]bool
 }
 
+// classFor returns the class of the switch's next report. A table that is sent in small reports is still a table.
+func (s *share) classFor(size int) class {
+	if s.granted > 0 {
+		return max(s.grantClass, classOf(size))
+	}
+	return classOf(size)
+}
+
 func (s *shard) hasRoom(c class) bool {
 	room := [classes]int{express: expressRoom - s.credit.window.closed, bulk: bulkRoom, spare: spareRoom}
 	return s.credit.used[c] < s.part(room[c])
