@@ -37,6 +37,11 @@ type monitor struct {
 
 func (r *Replica) deadline() time.Duration { return r.monitor.judge.Deadline(r.monitor.least) }
 
+// patience is the deadline for a peer that says nothing at all.
+func (r *Replica) patience() time.Duration {
+	return r.monitor.judge.Deadline(r.monitor.least - r.limits.Flight)
+}
+
 func (r *Replica) monitorTerm() {
 	w := &r.monitor
 	w.least = max(w.least, r.limits.Deadline)
@@ -92,7 +97,9 @@ func (r *Replica) leaderWrittenOff() bool {
 	if r.core.Complainers() <= r.roster().F() {
 		return false
 	}
-	quiet := slices.DeleteFunc(slices.Clone(r.core.Others()), func(id ident.Member) bool { return r.awake-r.peer(id).heardAwake <= r.limits.Deadline })
+	quiet := slices.DeleteFunc(slices.Clone(r.core.Others()), func(id ident.Member) bool {
+		return r.awake-r.peer(id).heardAwake <= r.limits.Deadline-r.limits.Flight
+	})
 	return len(quiet) >= r.roster().F() && slices.Contains(quiet, r.core.Leader())
 }
 
@@ -121,6 +128,9 @@ func (r *Replica) complaint() pace.ComplaintReason {
 		return pace.Mistimed
 	}
 	owed := max(w.owed, w.excused+r.limits.Heartbeat)
+	if leader != r.self.ID { // One that has also fallen silent is late sooner.
+		owed = min(owed, max(owed, r.peer(leader).heardAwake)+r.patience()-r.deadline())
+	}
 	if at := owed + r.deadline(); at > r.awake {
 		r.wakeWhen(at)
 	}
@@ -160,7 +170,7 @@ func (r *Replica) lied(p *peer) bool { return r.convicted(p.id) || r.banned(p) }
 // silent reports whether standbys should take up a peer's reports. While the leader is overdue half the
 // usual wait is enough, so that those are in the lanes by the time that another has taken over.
 func (r *Replica) silent(p *peer) bool {
-	quiet, deadline := r.awake-p.heardAwake, r.deadline()
+	quiet, deadline := r.awake-p.heardAwake, r.patience()
 	return p.gone || quiet > deadline || min(quiet, r.awake-r.monitor.owed) > deadline/2
 }
 

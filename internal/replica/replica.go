@@ -193,8 +193,8 @@ func (r *Replica) tick(now time.Time) {
 }
 
 func (r *Replica) setLimits() {
-	promise, rate := r.head.View.Plan().Promise()
-	if r.limits = lanes.NewLimits(promise, rate, r.roster().N()); r.status.Surge {
+	plan := r.head.View.Plan().Head()
+	if r.limits = lanes.NewLimits(plan.Latency, plan.Rate, r.roster().N()).Across(plan.RoundTrip()); r.status.Surge {
 		r.limits = r.limits.InSurge()
 	}
 	if r.lanes != nil {

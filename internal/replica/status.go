@@ -51,8 +51,8 @@ func (r *Replica) phase() (Phase, string) {
 	case r.head.Header.Time > r.wall().Add(blocktime.MaxSkew).UnixMicro():
 		return Voting, fmt.Sprintf("its clock is over %v behind the certified blocks, and it prepares none from that far ahead", blocktime.MaxSkew)
 	case r.monitor.trip > r.limits.RoundTrip*3/2:
-		return Voting, fmt.Sprintf("a quorum answers it in %v, and the promise of %v allows round trips of %v",
-			r.monitor.trip.Round(time.Millisecond), r.limits.Promise, r.limits.RoundTrip)
+		return Voting, fmt.Sprintf("a quorum answers it in %v, and the plan allows round trips of %v",
+			r.monitor.trip.Round(time.Millisecond), r.limits.RoundTrip)
 	}
 	return Voting, ""
 }

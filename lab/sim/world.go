@@ -80,7 +80,11 @@ func New(config Config) (*World, error) {
 		config.Switches = 6
 	}
 	config.RoundTrips = cmp.Or(config.RoundTrips, Reference)
-	cluster, err := bootstrap.New(viewtest.Ring(config.Switches, 1), bootstrap.Options{N: config.Controllers, Rate: config.Rate, Seed: config.Seed%16 + 1})
+	options := bootstrap.Options{N: config.Controllers, Rate: config.Rate, Seed: config.Seed%16 + 1}
+	if config.RoundTrips != Reference {
+		options.RoundTrip = slices.Max(config.RoundTrips[:])
+	}
+	cluster, err := bootstrap.New(viewtest.Ring(config.Switches, 1), options)
 	if err != nil {
 		return nil, err
 	}

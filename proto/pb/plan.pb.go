@@ -874,9 +874,11 @@ func (x *PlanEdit) GetWithdrawal() *PlanWithdrawal {
 
 // PlanPromise is the latency that the cluster promises, and up to what rate.
 type PlanPromise struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	LatencyMs     uint32                 `protobuf:"varint,1,opt,name=latency_ms,json=latencyMs,proto3" json:"latency_ms,omitempty"`
-	Rate          uint32                 `protobuf:"varint,2,opt,name=rate,proto3" json:"rate,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	LatencyMs uint32                 `protobuf:"varint,1,opt,name=latency_ms,json=latencyMs,proto3" json:"latency_ms,omitempty"`
+	Rate      uint32                 `protobuf:"varint,2,opt,name=rate,proto3" json:"rate,omitempty"`
+	// The longest round trip between controllers for which it holds, or 0 for a twentieth of the latency.
+	RoundTripMs   uint32 `protobuf:"varint,3,opt,name=round_trip_ms,json=roundTripMs,proto3" json:"round_trip_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -921,6 +923,13 @@ func (x *PlanPromise) GetLatencyMs() uint32 {
 func (x *PlanPromise) GetRate() uint32 {
 	if x != nil {
 		return x.Rate
+	}
+	return 0
+}
+
+func (x *PlanPromise) GetRoundTripMs() uint32 {
+	if x != nil {
+		return x.RoundTripMs
 	}
 	return 0
 }
@@ -1862,11 +1871,12 @@ const file_cairn_v1_plan_proto_rawDesc = "" +
 	"\brenumber\x18\f \x01(\bR\brenumber\x128\n" +
 	"\n" +
 	"withdrawal\x18\r \x01(\v2\x18.cairn.v1.PlanWithdrawalR\n" +
-	"withdrawal\"@\n" +
+	"withdrawal\"d\n" +
 	"\vPlanPromise\x12\x1d\n" +
 	"\n" +
 	"latency_ms\x18\x01 \x01(\rR\tlatencyMs\x12\x12\n" +
-	"\x04rate\x18\x02 \x01(\rR\x04rate\"\xae\x01\n" +
+	"\x04rate\x18\x02 \x01(\rR\x04rate\x12\"\n" +
+	"\rround_trip_ms\x18\x03 \x01(\rR\vroundTripMs\"\xae\x01\n" +
 	"\x0ePlanSwitchEdit\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x12\n" +

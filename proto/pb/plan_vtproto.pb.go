@@ -821,6 +821,11 @@ func (m *PlanPromise) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RoundTripMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoundTripMs))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Rate != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Rate))
 		i--
@@ -1924,6 +1929,9 @@ func (m *PlanPromise) SizeVT() (n int) {
 	}
 	if m.Rate != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Rate))
+	}
+	if m.RoundTripMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RoundTripMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4428,6 +4436,25 @@ func (m *PlanPromise) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Rate |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoundTripMs", wireType)
+			}
+			m.RoundTripMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RoundTripMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8625,6 +8652,25 @@ func (m *PlanPromise) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Rate |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoundTripMs", wireType)
+			}
+			m.RoundTripMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RoundTripMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -38,7 +38,7 @@ func line(size int) *netfile.Network {
 
 func setRate(c *bootstrap.Cluster, base *plan.Plan, rate int) *change.Proposal {
 	d := change.NewDraft(base)
-	d.SetPromise(0, rate)
+	d.SetPromise(0, rate, 0)
 	p := must.Get(d.Finish(""))
 	for _, key := range c.Operators {
 		p.Change.Sign(key)

@@ -94,6 +94,9 @@ func (d *describer) roster() {
 	if was, is := d.old.Head(), d.next.Head(); was.Latency != is.Latency || was.Rate != is.Rate {
 		d.add(Altered, "promise", "%v at %d/s -> %v at %d/s", was.Latency, was.Rate, is.Latency, is.Rate)
 	}
+	if was, is := d.old.Head(), d.next.Head(); was.StatedRoundTrip != is.StatedRoundTrip {
+		d.add(Altered, "promise", "across round trips of %v -> %v", was.RoundTrip(), is.RoundTrip())
+	}
 }
 
 // AccessText describes a reader's or on-call key.

@@ -110,11 +110,11 @@ func (d *Draft) RemoveKey(textOrName string) {
 	}
 }
 
-// SetPromise changes the promised latency and rate. A zero leaves that one as it is.
-func (d *Draft) SetPromise(latency time.Duration, rate int) {
-	oldLatency, oldRate := d.base.Promise()
-	latency, rate = cmp.Or(latency, oldLatency), cmp.Or(rate, oldRate)
-	if d.edit.Promise = nil; latency != oldLatency || rate != oldRate {
-		d.edit.Promise = plan.WirePromise(latency, rate)
+// SetPromise changes the promised latency and rate, and the round trip that they allow for. A zero leaves that one as it is.
+func (d *Draft) SetPromise(latency time.Duration, rate int, roundTrip time.Duration) {
+	old := d.base.Head()
+	latency, rate, roundTrip = cmp.Or(latency, old.Latency), cmp.Or(rate, old.Rate), cmp.Or(roundTrip, old.StatedRoundTrip)
+	if d.edit.Promise = nil; latency != old.Latency || rate != old.Rate || roundTrip != old.StatedRoundTrip {
+		d.edit.Promise = plan.WirePromiseAcross(latency, rate, roundTrip)
 	}
 }

@@ -181,20 +181,26 @@ func CheckVoters(p *Proposal, voting func(staying []string) []string) error {
 		next.Quorum(), len(left), strings.Join(left, " "), strings.Join(others, " "))
 }
 
-// ShortensPromise reports whether the change lowers the promised latency.
-func (p *Proposal) ShortensPromise() bool { return p.Next.Head().Latency < p.Base.Head().Latency }
+// ShortensPromise reports whether the change lowers the promised latency, or the round trip that it allows for.
+func (p *Proposal) ShortensPromise() bool {
+	was, is := p.Base.Head(), p.Next.Head()
+	return is.Latency < was.Latency || is.RoundTrip() < was.RoundTrip()
+}
 
 // CheckPromise objects to a promised latency that is too short for the controllers' speed. One that cannot
 // certify a version within the promise is stale, and takes from no reader the change that would mend that.
 func CheckPromise(p *Proposal, speed health.Speed) error {
-	// The controllers' limits allow for twenty round trips, and a measured one may be half as long again, as in their status.
+	// A measured round trip may be half as long again as the plan's, as in the controllers' status.
 	// Staying fresh takes a commit, and a ping and a sync besides.
-	const trips, commits = 20, 3
+	const trips, commits = plan.DefaultTrips, 3
 	const risk = "writes might stop, and the change could then be taken back only on a controller's machine"
-	switch promise := p.Next.Head().Latency; {
+	head := p.Next.Head()
+	switch promise, tooFar := head.Latency, speed.RoundTrip > head.RoundTrip()*3/2; {
 	case speed.RoundTrip == 0:
 		return objectf("%s: too few controllers have told their round trips", risk)
-	case speed.RoundTrip > promise/trips*3/2:
+	case tooFar && head.StatedRoundTrip > 0:
+		return objectf("%s: a quorum answers in %v, and --round-trip allows for %v", risk, speed.RoundTrip.Round(100*time.Microsecond), head.StatedRoundTrip)
+	case tooFar:
 		return objectf("%s: a quorum answers in %v, which needs a promise of %v, not %v",
 			risk, speed.RoundTrip.Round(100*time.Microsecond), (trips * speed.RoundTrip).Round(time.Millisecond), promise)
 	case speed.Commit > promise/commits:

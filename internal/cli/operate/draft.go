@@ -138,6 +138,8 @@ be repeated. A change may add, remove, replace or move one controller at most.`,
 	threshold := flags.Int("threshold", 0, "how many operators must sign later changes")
 	latency := flags.Duration("latency", 0, "the promised commit latency")
 	rate := flags.Int("rate", 0, "the updates a second up to which the promise holds")
+	var roundTrip time.Duration
+	roundTripFlag(flags, &roundTrip)
 	note := flags.String("note", "", "a line of `TEXT` for the signers and the log")
 	life := flags.Duration("expires", 24*time.Hour, "how long the change may wait to be signed and applied")
 	overrule := forcing(cmd, "draft it even if a folder may undo newer changes, the new wiring ends a drain, a region looks mistyped, a port is named like 12.0, or a column of the services or policies is not read")
@@ -183,7 +185,7 @@ be repeated. A change may add, remove, replace or move one controller at most.`,
 			objections = append(objections, change.CheckCards(base, path, set))
 		}
 		d.Add(added)
-		d.SetPromise(*latency, *rate)
+		d.SetPromise(*latency, *rate, roundTrip)
 		if flags.Changed("threshold") {
 			d.SetThreshold(*threshold)
 		}

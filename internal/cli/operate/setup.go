@@ -122,6 +122,7 @@ ready to start, which suits a trial: whoever holds DIR can speak for everyone.`,
 	flags.IntVar(&f.Threshold, "threshold", 0, "how many operators must sign a change (default a majority)")
 	flags.DurationVar(&f.Latency, "latency", plan.DefaultLatency, "the promised commit latency")
 	flags.IntVar(&f.Rate, "rate", plan.DefaultRate, "the updates a second up to which the promise holds")
+	roundTripFlag(flags, &f.RoundTrip)
 	cmd.MarkFlagsMutuallyExclusive("keys", "controllers", "at")
 	cmd.MarkFlagsMutuallyExclusive("keys", "operators")
 	return cmd
@@ -146,7 +147,7 @@ func (f *founding) trial(network *netfile.Network, dir string) (p *plan.Plan, ne
 }
 
 func (f *founding) fromCards(network *netfile.Network, dir string) (p *plan.Plan, next string, err error) {
-	spec := bootstrap.Spec{Network: network, Threshold: f.Threshold, Latency: f.Latency, Rate: f.Rate, Founded: time.Now()}
+	spec := bootstrap.Spec{Network: network, Threshold: f.Threshold, Latency: f.Latency, Rate: f.Rate, RoundTrip: f.RoundTrip, Founded: time.Now()}
 	_, _ = rand.Read(spec.Nonce[:]) // It never fails.
 	if spec.Keys, err = card.Read(f.cards...); err != nil {
 		return nil, "", err

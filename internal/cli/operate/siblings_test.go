@@ -78,3 +78,11 @@ func TestAChangeIsSignedThroughALink(t *testing.T) {
 	s.says("cairnctl plan sign link --key run/operators/operator1.key")
 	s.says("cairnctl plan check change", "1 of the 2")
 }
+
+func TestTheRoundTripIsSetApartFromThePromise(t *testing.T) {
+	s := founded(t)
+	far := farApart{&s.cluster, 45 * time.Millisecond, 0}
+	must.Pass(t, far.apply(t, s.signed("--round-trip 60ms --latency 1s")))
+	must.Pass(t, far.apply(t, s.signed("--latency 500ms")))
+	s.holds("a shorter one", fmt.Sprint(far.apply(t, s.signed("--round-trip 20ms"))), []string{"answers in 45ms", "allows for 20ms", "--force"})
+}

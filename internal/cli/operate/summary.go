@@ -23,6 +23,7 @@ type summary struct {
 	Access      []listedKey   `json:"access"`
 	LatencyMS   int64         `json:"latency_ms"`
 	Rate        int           `json:"rate"`
+	RoundTripMS int64         `json:"round_trip_ms,omitempty"`
 	Switches    int           `json:"switches"`
 	Revoked     []string      `json:"revoked"`
 	Links       int           `json:"links"`
@@ -70,7 +71,7 @@ func summarize(p *plan.Plan, now time.Time) summary {
 	r, head := p.Roster(), p.Head()
 	s := summary{
 		Cluster: p.Cluster().String(), Epoch: r.Epoch, Changes: head.Latest.Serial, F: r.F(), Quorum: r.Quorum(),
-		FatalSites: placement.Of(r).Fatal(), Threshold: r.Threshold, LatencyMS: head.Latency.Milliseconds(), Rate: head.Rate,
+		FatalSites: placement.Of(r).Fatal(), Threshold: r.Threshold, LatencyMS: head.Latency.Milliseconds(), Rate: head.Rate, RoundTripMS: head.StatedRoundTrip.Milliseconds(),
 		Switches: p.NumSwitches(), Links: p.NumLinks(), Policies: len(p.Policies()), Services: len(p.Services()),
 		Revoked: []string{}, Drains: []drain{}, PolicyList: []policy{}, Uncovered: p.Uncovered(), plan: p,
 	}
@@ -108,6 +109,9 @@ func (s summary) print(line printer) {
 	line("epoch %d; changes since the founding: %d", s.Epoch, s.Changes)
 	line("switches %d, links %d, policies %d, services %d", s.Switches, s.Links, s.Policies, s.Services)
 	line("promise %d ms at %d updates a second", s.LatencyMS, s.Rate)
+	if s.RoundTripMS > 0 {
+		line("round trips of up to %d ms", s.RoundTripMS)
+	}
 	for _, m := range s.plan.Roster().Members {
 		line("controller %s", change.MemberText(m))
 	}

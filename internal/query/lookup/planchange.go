@@ -96,6 +96,9 @@ func (w *editWriter) trust(edit *pb.PlanEdit) {
 	}
 	if p := edit.Promise; p != nil {
 		w.add("promise %d ms at up to %d updates a second", p.LatencyMs, p.Rate)
+		if p.RoundTripMs > 0 {
+			w.add("allow for round trips of %d ms", p.RoundTripMs)
+		}
 	}
 	for _, a := range edit.Access {
 		switch a.Role {

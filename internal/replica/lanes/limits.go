@@ -68,6 +68,9 @@ type Limits struct {
 	// Deadline is T, the time from a batch falling due to the confirmation of a cut that names it. It allows
 	// four hops (acks, echoes, the cut, its acks), the wait before each of them, and a stall of the host.
 	Deadline time.Duration
+	// Flight is the part of Deadline that is there only because the sites are unusually far apart. Distance delays
+	// messages and leaves no gaps between them, so a peer that says nothing at all is not given this time.
+	Flight time.Duration
 
 	// idle is how long after a cut the next is owed, if no batch falls due. No report waits meanwhile, so there is
 	// a heartbeat to spare. With more, two slow leaders in a row could turn an idle cluster's answers stale.
@@ -93,6 +96,14 @@ func (l Limits) InSurge() Limits {
 	return l
 }
 
+// Across returns the limits for another round trip than the usual twentieth of the promise.
+func (l Limits) Across(roundTrip time.Duration) Limits {
+	l.Flight, l.RoundTrip = 2*max(roundTrip-l.RoundTrip, 0), roundTrip
+	l.Deadline = l.deadline()
+	l.savedCuts = freeLength * evidence.Work(l.Deadline/l.Interval)
+	return l
+}
+
 func (l *Limits) deadline() time.Duration {
 	const stall = 16 * time.Millisecond
 	return 2*l.RoundTrip + 2*l.Tick + l.Interval + stall
@@ -108,9 +119,8 @@ func NewLimits(promise time.Duration, rate, n int) Limits {
 		RoundTrip: promise / 20, Heartbeat: promise / 10, Pulse: min(promise/10, longestPulse),
 		acks: 2 * n * heldWindows * WindowBatches, horizon: uint64(n+2) * WindowBatches,
 	}
-	l.Deadline = l.deadline()
 	l.idle = 2 * l.Heartbeat
 	l.topRate = max(4*l.Rate, leastTopRate)
-	l.cutRate, l.savedCuts = freeLength*evidence.Work(time.Second*5/4/l.Interval), freeLength*evidence.Work(l.Deadline/l.Interval)
-	return l
+	l.cutRate = freeLength * evidence.Work(time.Second*5/4/l.Interval)
+	return l.Across(l.RoundTrip)
 }

@@ -28,9 +28,9 @@ type Options struct {
 	N           int
 	// Threshold of the Operators must sign a change. It is a majority unless set.
 	Operators, Threshold int
-	// Latency and Rate are the promise.
-	Latency time.Duration
-	Rate    int
+	// Latency, RoundTrip and Rate are the promise.
+	Latency, RoundTrip time.Duration
+	Rate               int
 	// Founded is the time of version 0. Unless set it is now, or with a Seed the start of 2020.
 	Founded time.Time
 	// Seed, unless 0, determines every key. Such keys are no secret: use it in tests only.
@@ -75,7 +75,7 @@ func New(net *netfile.Network, opts Options) (*Cluster, error) {
 		Switches:    generate[keys.Switch](random, len(net.Switches)),
 	}
 	spec := Spec{
-		Network: net, Threshold: opts.Threshold, Latency: opts.Latency, Rate: opts.Rate, Founded: founded,
+		Network: net, Threshold: opts.Threshold, Latency: opts.Latency, Rate: opts.Rate, RoundTrip: opts.RoundTrip, Founded: founded,
 		Keys: Keys{
 			Switches: make(map[string]keys.Public[keys.Switch], len(net.Switches)),
 			Readers:  map[string]keys.Public[keys.Reader]{"reader": c.Reader.Public()},

@@ -84,10 +84,10 @@ type Spec struct {
 	Keys
 	// Threshold is a majority of the operators unless set.
 	Threshold int
-	// Latency and Rate are the plan's defaults unless set.
-	Latency time.Duration
-	Rate    int
-	Founded time.Time
+	// Latency, RoundTrip and Rate are the plan's defaults unless set.
+	Latency, RoundTrip time.Duration
+	Rate               int
+	Founded            time.Time
 	// Nonce must be random, so that no two clusters have one name.
 	Nonce [16]byte
 }
@@ -114,7 +114,7 @@ func draft(spec Spec, opts Options) (*plan.Genesis, error) {
 	if edit.Roster, err = roster.MarshalVT(); err != nil {
 		return nil, err
 	}
-	edit.Promise = plan.WirePromise(cmp.Or(spec.Latency, plan.DefaultLatency), cmp.Or(spec.Rate, plan.DefaultRate))
+	edit.Promise = plan.WirePromiseAcross(cmp.Or(spec.Latency, plan.DefaultLatency), cmp.Or(spec.Rate, plan.DefaultRate), spec.RoundTrip)
 	edit.Access, edit.Renumber = spec.Access(), opts.Seed == 0
 	g, err := plan.NewGenesis(&pb.PlanGenesis{Nonce: spec.Nonce[:], Founded: spec.Founded.UnixMicro(), Edit: edit})
 	if err != nil {

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -21,6 +22,8 @@ type Head struct {
 	Roster       *cert.Roster
 	Latency      time.Duration
 	Rate         int
+	// StatedRoundTrip is 0 unless the operators have set one.
+	StatedRoundTrip time.Duration
 	// Pardons is ordered by member, and Drains by switch and port.
 	Pardons []Pardon
 	Drains  []Drain
@@ -56,7 +59,7 @@ func (h *Head) record() []byte {
 	wire := &pb.PlanHead{
 		Format: format, Cluster: h.Cluster[:], Founded: h.Founded, Latest: h.Latest.wire(), Base: h.Base.wire(),
 		Roster: h.Roster.Raw, LastService: h.lastService,
-		Promise: WirePromise(h.Latency, h.Rate),
+		Promise: WirePromiseAcross(h.Latency, h.Rate, h.StatedRoundTrip),
 	}
 	for _, p := range h.Pardons {
 		wire.Pardons = append(wire.Pardons, &pb.PlanPardon{Member: uint32(p.Member), Nonce: p.Nonce})
@@ -122,12 +125,25 @@ func (h *Head) setPromise(p *pb.PlanPromise) error {
 	if h.Rate < minRate || h.Rate > maxRate {
 		return fmt.Errorf("the promised rate is %d updates a second; it must be from %d to %d", h.Rate, minRate, maxRate)
 	}
+	if h.StatedRoundTrip = time.Duration(p.GetRoundTripMs()) * time.Millisecond; h.StatedRoundTrip > h.Latency/LeastTrips {
+		return fmt.Errorf("a round trip of %v needs a promised latency of at least %v, not %v", h.StatedRoundTrip, LeastTrips*h.StatedRoundTrip, h.Latency)
+	}
 	return nil
 }
+
+// RoundTrip returns the longest round trip between two controllers for which the promise holds.
+func (h *Head) RoundTrip() time.Duration { return cmp.Or(h.StatedRoundTrip, h.Latency/DefaultTrips) }
 
 // WirePromise returns a promise as an edit lists it.
 func WirePromise(latency time.Duration, rate int) *pb.PlanPromise {
 	return &pb.PlanPromise{LatencyMs: WireCount(latency.Milliseconds()), Rate: WireCount(rate)}
+}
+
+// WirePromiseAcross is WirePromise with a stated round trip, which it rounds up.
+func WirePromiseAcross(latency time.Duration, rate int, roundTrip time.Duration) *pb.PlanPromise {
+	p := WirePromise(latency, rate)
+	p.RoundTripMs = WireCount(roundTrip.Milliseconds() + min(int64(roundTrip%time.Millisecond), 1))
+	return p
 }
 
 // WireCount narrows a number for an edit, so that one out of range cannot wrap into range.

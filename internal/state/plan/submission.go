@@ -73,7 +73,7 @@ func (p *Plan) admitInTime(c *Change, next *Plan, now int64) error {
 func (p *Plan) onlyLetsReadersIn(c *Change, next *Plan) bool {
 	edit, err := c.Edit()
 	return err == nil && (&pb.PlanEdit{Access: edit.Access, Promise: edit.Promise}).SizeVT() == edit.SizeVT() &&
-		next.head.Latency >= p.head.Latency && next.head.Rate == p.head.Rate &&
+		next.head.Latency >= p.head.Latency && next.head.Rate == p.head.Rate && next.head.StatedRoundTrip == p.head.StatedRoundTrip &&
 		!slices.ContainsFunc(edit.Access, func(a *pb.PlanAccess) bool { return a.Role != Reader }) &&
 		!slices.ContainsFunc(p.access, func(a Access) bool { return next.roleOf(a.Key) != a.Role })
 }

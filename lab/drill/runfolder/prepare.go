@@ -99,7 +99,7 @@ func (d Dir) Prepare(w *workload.Workload, o Options) (*Folder, error) {
 	}
 	var group errgroup.Group
 	group.Go(func() error {
-		cluster, err := bootstrap.New(w.Network, bootstrap.Options{Controllers: f.Controllers})
+		cluster, err := bootstrap.New(w.Network, bootstrap.Options{Controllers: f.Controllers, RoundTrip: statedRoundTrip(o.RoundTrips), Rate: promisedRate(w)})
 		if err != nil {
 			return err
 		}
