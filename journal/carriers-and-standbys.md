@@ -52,6 +52,9 @@ Single runs of the reference network, before the fix to grants, with all control
 | `storm+crashes` | p99 369 ms, worst 5 s 382 | 72 ms |
 | `long-outage` | drained in 2.6 s. The aim of 1 s is **missed** there; the simulator takes 0.7 to 0.8 s. | 344 ms |
 
+The fix to grants did not cure either. One more run of that outage, profiled, loaded in 32 s with no idle core, and drained in 3.2 s with the switches 487 ms late. It had 114,000 TCP connections and 3.7 million datagrams in all, and no buffer overflowed.
+Two leaders were deposed during the load, and one a second into the drain. None of that is traced.
+
 No national drill was played for this entry.
 
 ## What is left

@@ -50,6 +50,6 @@ the switches 51,000 reports and copies, and the homes 46,000 records, all to sav
 | A home tells the switches whose nearest it is first, and the others once its gate is calm | 2.7, 1.8, 2.9 | 2.9, 2.1, 1.9 | It saved a third of the copies, and no time that showed |
 
 **Fix.** A switch now needs no handshake after an outage, and a stale controller holds what it refuses and takes it up once it is fresh: see [carriers-and-standbys](../carriers-and-standbys.md).
-In the simulator the backlog of 10 s drains in 0.7 to 0.8 s. **That is not yet shown on real processes.** One run of `long-outage` on 11 cores of a busy machine took 2.6 s, with the simulated switches 344 ms late at p99.
+In the simulator the backlog of 10 s drains in 0.7 to 0.8 s. **That is not yet shown on real processes.** Two runs of `long-outage` on 11 cores of a busy machine took 2.6 and 3.2 s, with the simulated switches 344 and 487 ms late at p99.
 
 **Test.** `TestAnOutageRefusesWritesAndItsBacklogDrainsInASecond` in lab/sim.
