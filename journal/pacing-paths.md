@@ -40,6 +40,9 @@ some bypasses. No run left a service out, or off its route.
 
 **Missed:** 400 ms at p99; 30 s to settle on the full network; at most a fifth more changes with twice the services (45% more on the quarter, not traced); and 200,000 services in 30 s, which needs over twice the pace of B.
 
+**The national shape,** at a twentieth (6,000 switches, 10,000 services, 1,000 updates a second, seed 33, `--rtt 25,45,60`, four controllers on overloaded cores, 5d4dfefd): restored in 1,170 ms at p99, mostly in the hurricane,
+with 2.27 changes an update, no path broken, and settled after 17 s. A run at a fifth gave no figures: it met [dated-page-refused](bugs/dated-page-refused.md), and was not played again.
+
 ## What the runs showed
 
 - **The p99 is a firewall that is cut off.** It is the same in all three full runs, since it is the time for which one firewall had neither of its links. About 9,300 services passed it. A label names its firewall, so each was laid again whole,

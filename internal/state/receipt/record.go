@@ -101,7 +101,8 @@ func AppendProof(dst []byte, tree merkle.Tree, sw ident.Switch, scope *pb.Record
 		keys.From = slices.Concat(keys.From, flows.From)
 		var page pageSize
 		for key, value := range tree.Scan(keys) {
-			if page.add(len(key) + len(value)); page.full() {
+			f, _ := fact.DecodeFlow(key, value) // The view wrote it.
+			if page.add(f); page.full() {
 				break
 			}
 		}
@@ -127,10 +128,8 @@ func Verify(root ident.Hash, sw ident.Switch, scope *pb.RecordScope, proof []byt
 	}
 	// A home that answered first, with true pages of one flow each, would slow a survey at will.
 	var page pageSize
-	var record []byte
 	for _, f := range facts.Flows.Items {
-		record = fact.AppendFlow(fact.AppendFlowKey(record[:0], sw, f), f)
-		page.add(len(record))
+		page.add(f)
 	}
 	if !page.full() {
 		return Facts{}, fmt.Errorf("a page of flows is cut short at %d", page.flows)
@@ -139,9 +138,16 @@ func Verify(root ident.Hash, sw ident.Switch, scope *pb.RecordScope, proof []byt
 }
 
 // pageSize measures a page of flows. Every page but the last is full.
-type pageSize struct{ flows, bytes int }
+type pageSize struct {
+	flows, bytes int
+	record       []byte
+}
 
-func (p *pageSize) add(bytes int) { p.flows, p.bytes = p.flows+1, p.bytes+bytes }
+// add leaves out the flow's date, which a switch does not read.
+func (p *pageSize) add(f *pb.Flow) {
+	p.record = fact.AppendFlow(fact.AppendFlowKey(p.record[:0], 0, f), f)
+	p.flows, p.bytes = p.flows+1, p.bytes+len(p.record)
+}
 
 func (p *pageSize) full() bool { return p.flows >= flowsPerPage || p.bytes >= bytesPerPage }
 
