@@ -10,7 +10,7 @@ import (
 const (
 	// bulkPerTurn bounds the reports of the operator's flows that a rule or a frame may wait for.
 	bulkPerTurn = 512
-	// stallPerFlow is twice the most that a bridge was seen to take to list a flow or write it again. It passes no frame meanwhile.
+	// stallPerFlow is more than a bridge was seen to take to list a flow or write it again. It passes no frame meanwhile.
 	stallPerFlow = 5 * time.Microsecond
 )
 

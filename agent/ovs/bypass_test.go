@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -101,11 +102,21 @@ func TestABridgeThatLosesAllItsBFDSessionsDropsNothing(t *testing.T) {
 	t.Parallel()
 	b, a := protected(t)
 	a.stop()
-	a = attach(t, ovs.Config{Socket: b.Socket()})
+	a = attach(t, ovs.Config{Socket: b.Socket(), BFD: time.Second})
 	a.Fence([]string{"east", "north"})
 	must.Pass(t, b.Configure(t.Context(), "wait-until Interface east bfd_status:state=down -- wait-until Interface north bfd_status:state=down"))
 	b.sends(t, servicePacket, leavesEast)
 	a.Fence([]string{"north"})
+	b.sends(t, servicePacket, leavesByNorth)
+}
+
+func TestAFalseAlarmOnTheBypassDoesNotHideALaterCut(t *testing.T) {
+	t.Parallel()
+	b, _ := protected(t)
+	for _, port := range []string{"north", "east"} {
+		b.sends(t, servicePacket, leavesEast)
+		must.Pass(t, b.Configure(t.Context(), "set Interface %s bfd:enable=true", port))
+	}
 	b.sends(t, servicePacket, leavesByNorth)
 }
 

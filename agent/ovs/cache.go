@@ -79,6 +79,14 @@ func (s *session) noteForCache(key string, f openflow.Flow) {
 	poke(s.cache.stale)
 }
 
+// hastenFailover asks for a sweep, which holds packets up where the bridge's own pass over its cache would lose them. One that
+// outlasted BFD's patience would cause the next failover.
+func (s *session) hastenFailover(n openflow.PortNumber) {
+	if _, protected := s.rules[protection{Port: n}.flow().Key()]; protected && time.Duration(s.cache.took.Load()) < missedBFD*s.bfd {
+		poke(s.cache.stale)
+	}
+}
+
 // sweepCache sweeps whenever that is asked for, until ctx ends. If the agent installs, it returns as soon as a sweep fails.
 func (s *session) sweepCache(ctx context.Context, installs bool) error {
 	var again <-chan time.Time

@@ -2,6 +2,7 @@ package ovs
 
 import (
 	"slices"
+	"time"
 
 	"github.com/cairn-sdn/cairn/agent"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
@@ -55,6 +56,11 @@ func (s *session) settle(name string) {
 		s.tell(is, is.Live)
 	}
 	if same {
+		if was.Chosen && !is.Chosen {
+			s.alter(is.Number, func(l *link) { l.alarmed = time.Now() })
+			s.hastenFailover(is.Number)
+		}
+		s.owe(groupChore)
 		return
 	}
 	s.owe(filterChore | fenceChore)

@@ -22,9 +22,11 @@ func (s *session) group(p protection) openflow.Group {
 			setSource(viaToken), openflow.Output(p.Via),
 		}},
 	}
+	// A false alarm lasts for seconds, and a cut would have shut the gate by then. So of two alarms the later is believed.
+	later := !s.ports.numbered[p.Port].Chosen && !s.ports.numbered[p.Via].Chosen && s.links[p.Port].alarmed.Sub(s.links[p.Via].alarmed) > missedBFD*s.bfd
 	if !round {
 		ways = ways[:1]
-	} else if !direct {
+	} else if !direct || later {
 		ways = ways[1:]
 	}
 	return openflow.FastFailover(groupOf(p.Port), append(ways, openflow.Bucket{WatchGroup: lastGroup, Actions: ways[0].Actions})...)

@@ -2,6 +2,7 @@ package ovs
 
 import (
 	"slices"
+	"time"
 
 	"github.com/cairn-sdn/cairn/agent"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
@@ -21,6 +22,8 @@ type link struct {
 	quiet bool
 	// shunned says that the controllers have shut its gate, until the far agent is heard.
 	shunned bool
+	// alarmed is when it last lost BFD.
+	alarmed time.Time
 }
 
 // alter changes what is known of a link, and asks for the work that follows from it. It needs the session's lock.

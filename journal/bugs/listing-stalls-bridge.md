@@ -8,7 +8,7 @@ The operator's `ovs-ofctl dump-flows` held the bridge up for 269 to 451 ms, and 
 **Cause.** Open vSwitch carries keep-alives on the thread that lists and changes flows. An echo on a connection of its own shows the stall, in which the agent has no part. But the agent brought some on.
 It has to read flows again when their condition on a VLAN priority [cannot be described](vlan-masks-collapse.md), and when [a deletion is lost](ghost-flows.md), and it read far more than was in doubt.
 
-**Fixed in part.** A first fix listed only the flows that want a tag, or only those that want none. The second replaced that with three rules.
+**Fewer listings.** A first fix listed only the flows that want a tag, or only those that want none. The second replaced that with three rules.
 
 - The flow that has no such condition is listed only if it may have changed. One connection hears of every change, and the other only of flows with such a condition, so equal counts mean that it has not.
 - The flows in doubt are cut up by bits of their addresses and by other fields, until the conditions that a part has in common select at most 16,384 flows of the agent's copy.
@@ -30,7 +30,7 @@ and fails if the counts are ignored, or if changes are trusted while the second 
 **Cost.** A lost deletion in such a table is mended in 5 to 6 s, where it took 2, and the cutting up takes one turn of 3 to 5 s. If the parts do not show it, the whole listing still follows: 10 to 17 s in all,
 and 73 s in place of 34 where every flow has a VLAN priority. A change of a flow with a VLAN priority takes two more round trips, and fewer listings.
 
-**Open.** `TestALostDeletionOfAFlowWithNoConditionCostsNoListingOfItsTable` shows what is left, and is expected to fail. A request selects the flows that have *at least* some conditions, so whatever selects a flow with no
+**What is left of them.** A request selects the flows that have *at least* some conditions, so whatever selects a flow with no
 condition selects them all. The agent still makes one large listing:
 
 - when the lost deletion is of a flow whose conditions a large part of the table shares, or the table's flows differ only in priority or in a field that takes no mask;
@@ -40,6 +40,10 @@ condition selects them all. The agent still makes one large listing:
 Where every one of the 400,000 has a VLAN priority, the whole listing is a turn of 24 to 26 s, and was 33 before. That is longer than a lease, so the gates would shut meanwhile.
 
 Nor can the agent foresee the operator's requests. With `keep_alive_ms = 500` the link stayed up through those.
+
+**Fix.** Both ends now hold a link for 5 µs for each of the bridge's flows, plus four times its last sweep. The objection to that, below, has gone: tokens keep the gate safe, and BFD moves the traffic. With 400,000 flows, three listings and
+a rewrite of the table, with stalls of up to 1.3 s, shut no gate (one run). The view of so large a bridge shows a silent cut after 2 s. One bundle that makes a small table huge can still outlast the hold.
+`TestASwitchThatStallsNoLongerThanItSaidLosesNoLink` is in internal/switches/reporter.
 
 **Tried, and wrong guesses.**
 

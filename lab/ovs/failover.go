@@ -33,6 +33,7 @@ func failoverCommand() *cobra.Command {
 	services := cmd.Flags().Uint16("services", 5000, "how many services have traffic")
 	rate := cmd.Flags().Uint16("rate", 20_000, "packets a second, over all services")
 	cuts := cmd.Flags().Uint8("cuts", 3, "how many cuts of each kind")
+	noAgents := cmd.Flags().Bool("no-agents", false, "stop the agents too, so that none sweeps a cache")
 	_ = cmd.MarkFlagRequired("out") // The flag exists.
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if *services == 0 || *rate == 0 {
@@ -41,7 +42,7 @@ func failoverCommand() *cobra.Command {
 		if err := testbed.Available(); err != nil {
 			return err
 		}
-		f := failover{out: cmd.OutOrStdout()}
+		f := failover{out: cmd.OutOrStdout(), noAgents: *noAgents}
 		o.Network, f.addresses = failoverNetwork(int(*services))
 		if f.Testbed, err = testbed.New(cmd.Context(), o); err != nil {
 			return err
@@ -74,6 +75,7 @@ type failover struct {
 	out       io.Writer
 	addresses []netip.Addr
 	spray     *spray
+	noAgents  bool
 }
 
 func (f *failover) run(ctx context.Context, rate, cuts int) (err error) {
@@ -87,6 +89,13 @@ func (f *failover) run(ctx context.Context, rate, cuts int) (err error) {
 	}
 	if err := cmp.Or(testbed.Until(ctx, func() error { return f.ready(ctx) }), f.StopControllers("c1", "c2", "c3")); err != nil {
 		return err
+	}
+	for sw := range f.Bridges {
+		if f.noAgents {
+			if err := f.StopAgent(sw); err != nil {
+				return err
+			}
+		}
 	}
 	fmt.Fprintf(f.out, "%d services, %d packets a second, and no quorum:\n", len(f.addresses), rate)
 	for _, fault := range []testbed.Fault{testbed.Dark, testbed.OneWay} {

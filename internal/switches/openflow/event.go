@@ -70,6 +70,8 @@ type Port struct {
 	Address [6]byte
 	// Live is whether the port is enabled and has a carrier, whatever BFD says.
 	Live bool
+	// Chosen is whether a group may choose the port. That takes BFD too, if the port has any.
+	Chosen bool
 }
 
 // PortChange gives a port's state, or says that it is gone.
@@ -125,11 +127,11 @@ func parseDescription(b []byte) ([]Event, error) {
 }
 
 func parsePorts(b []byte, removed bool) (events []Event, err error) {
-	const configDown, stateLinkDown = 1, 1
+	const configDown, stateLinkDown, stateLive = 1, 1, 4
 	err = each(b, 4, 40, func(p []byte) error {
 		name, _, _ := bytes.Cut(p[16:32], []byte{0})
 		live := be.Uint32(p[32:])&configDown == 0 && be.Uint32(p[36:])&stateLinkDown == 0
-		events = append(events, PortChange{Port{PortNumber(be.Uint32(p)), string(name), [6]byte(p[8:14]), live}, removed})
+		events = append(events, PortChange{Port{PortNumber(be.Uint32(p)), string(name), [6]byte(p[8:14]), live, be.Uint32(p[36:])&stateLive != 0}, removed})
 		return nil
 	})
 	return events, err

@@ -48,7 +48,7 @@ func TestReadsARealUpdate(t *testing.T) {
 
 func TestAPortIsLiveByItsCarrierWhateverBFDSays(t *testing.T) {
 	for bits, live := range map[[2]uint32]bool{{0, 4}: true, {0, 0}: true, {0, 5}: false, {1, 4}: false} {
-		if p := events(t, portStatus(bits[0], bits[1]))[0].(PortChange); p.Live != live || p.Name != "eth" || p.Number != 7 {
+		if p := events(t, portStatus(bits[0], bits[1]))[0].(PortChange); p.Live != live || p.Chosen != (bits[1] >= 4) || p.Name != "eth" || p.Number != 7 {
 			t.Errorf("%v: %+v", bits, p)
 		}
 	}

@@ -97,7 +97,7 @@ func Start(t *testbed.Testbed) (*Census, error) {
 
 func (c *Census) see(frame []byte, s sighting) {
 	id, ok := identify(frame)
-	if !ok {
+	if !ok || id.to().IsLinkLocalUnicast() { // That is BFD.
 		return
 	}
 	s.through = passesThrough(frame)
