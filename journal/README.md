@@ -54,6 +54,8 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [homes](homes.md) and [se
 - [decisions](decisions.md): The controllers sign one root a round, and send changes in place of tables.
 - [waypoint-names](waypoint-names.md): A label names its firewall by its key. **Supersedes** the numbers of [naming-the-waypoint](naming-the-waypoint.md).
 - [filter-step](filter-step.md): A waypoint hands packets to the operator's filter.
+- [failover-groups](failover-groups.md): How a bridge takes a bypass by itself, and why fresh cache entries took 500 ms.
+- [dead-agents](dead-agents.md): A bridge echoes its tokens, so its gates outlast its agent.
 - [flap-damping](flap-damping.md): Each port counts its falls, and paths keep off it for a time.
 - [service-status](service-status.md), [judging-services](judging-services.md): How operators, and the lab, learn whether services are carried and protected.
 - [open-vswitch](open-vswitch.md): How the agent drives a bridge.
