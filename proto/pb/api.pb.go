@@ -3509,8 +3509,10 @@ func (x *RouteAnswers) GetServices() *ServicesInfo {
 type SignedAnswers struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded RouteAnswers.
-	Answers       []byte `protobuf:"bytes,1,opt,name=answers,proto3" json:"answers,omitempty"`
-	Signature     []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	Answers   []byte `protobuf:"bytes,1,opt,name=answers,proto3" json:"answers,omitempty"`
+	Signature []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	// The server is stale, so a quorum may not have the version on disk yet.
+	Stale         bool `protobuf:"varint,3,opt,name=stale,proto3" json:"stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3557,6 +3559,13 @@ func (x *SignedAnswers) GetSignature() []byte {
 		return x.Signature
 	}
 	return nil
+}
+
+func (x *SignedAnswers) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
 }
 
 // ProveRequest names a lookup in the view. Its proof is a chain of Merkle
@@ -4458,10 +4467,11 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"instead_of\x18\x05 \x01(\x04R\tinsteadOf\x12G\n" +
 	"\x11services_question\x18\x06 \x01(\v2\x1a.cairn.v1.ServicesQuestionR\x10servicesQuestion\x122\n" +
-	"\bservices\x18\a \x01(\v2\x16.cairn.v1.ServicesInfoR\bservices\"G\n" +
+	"\bservices\x18\a \x01(\v2\x16.cairn.v1.ServicesInfoR\bservices\"]\n" +
 	"\rSignedAnswers\x12\x18\n" +
 	"\aanswers\x18\x01 \x01(\fR\aanswers\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x9e\x02\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x14\n" +
+	"\x05stale\x18\x03 \x01(\bR\x05stale\"\x9e\x02\n" +
 	"\fProveRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x19\n" +
 	"\bor_later\x18\n" +

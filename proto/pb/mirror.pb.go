@@ -1018,9 +1018,12 @@ func (x *HistoryResponse) GetAsOf() *AsOf {
 
 // VersionRange is the versions from first to last, both included.
 type VersionRange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
-	Last          uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	First uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last  uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	// The archive has their blocks, but no view to replay them on. The events show
+	// their reports on the port, or their changes of the plan, and no other cause.
+	BlocksOnly    bool `protobuf:"varint,3,opt,name=blocks_only,json=blocksOnly,proto3" json:"blocks_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1069,6 +1072,13 @@ func (x *VersionRange) GetLast() uint64 {
 	return 0
 }
 
+func (x *VersionRange) GetBlocksOnly() bool {
+	if x != nil {
+		return x.BlocksOnly
+	}
+	return false
+}
+
 // LinkEvent is a change of a link, or with no link of the plan, and what caused it.
 type LinkEvent struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1079,8 +1089,11 @@ type LinkEvent struct {
 	// The block's entries that speak of the link. There are none if a drain ran out.
 	Evidence []*LinkEvidence `protobuf:"bytes,4,rep,name=evidence,proto3" json:"evidence,omitempty"`
 	// The block is final, or a recovery has folded it into this version, and these are the ids of all its entries.
-	Proof         *VersionProof `protobuf:"bytes,5,opt,name=proof,proto3" json:"proof,omitempty"`
-	EntryIds      [][]byte      `protobuf:"bytes,6,rep,name=entry_ids,json=entryIds,proto3" json:"entry_ids,omitempty"`
+	Proof    *VersionProof `protobuf:"bytes,5,opt,name=proof,proto3" json:"proof,omitempty"`
+	EntryIds [][]byte      `protobuf:"bytes,6,rep,name=entry_ids,json=entryIds,proto3" json:"entry_ids,omitempty"`
+	// The archive has no view of this version, so only the link's ends are set,
+	// and the evidence may have changed nothing.
+	StateUnknown  bool `protobuf:"varint,7,opt,name=state_unknown,json=stateUnknown,proto3" json:"state_unknown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1155,6 +1168,13 @@ func (x *LinkEvent) GetEntryIds() [][]byte {
 		return x.EntryIds
 	}
 	return nil
+}
+
+func (x *LinkEvent) GetStateUnknown() bool {
+	if x != nil {
+		return x.StateUnknown
+	}
+	return false
 }
 
 // LinkEvidence is a switch's report or a change of the plan.
@@ -1645,17 +1665,20 @@ const file_cairn_v1_mirror_proto_rawDesc = "" +
 	"\x06events\x18\x01 \x03(\v2\x13.cairn.v1.LinkEventR\x06events\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x120\n" +
 	"\amissing\x18\x03 \x03(\v2\x16.cairn.v1.VersionRangeR\amissing\x12#\n" +
-	"\x05as_of\x18\x04 \x01(\v2\x0e.cairn.v1.AsOfR\x04asOf\"8\n" +
+	"\x05as_of\x18\x04 \x01(\v2\x0e.cairn.v1.AsOfR\x04asOf\"Y\n" +
 	"\fVersionRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last\"\xfc\x01\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\x12\x1f\n" +
+	"\vblocks_only\x18\x03 \x01(\bR\n" +
+	"blocksOnly\"\xa1\x02\n" +
 	"\tLinkEvent\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12&\n" +
 	"\x04link\x18\x03 \x01(\v2\x12.cairn.v1.LinkInfoR\x04link\x122\n" +
 	"\bevidence\x18\x04 \x03(\v2\x16.cairn.v1.LinkEvidenceR\bevidence\x12,\n" +
 	"\x05proof\x18\x05 \x01(\v2\x16.cairn.v1.VersionProofR\x05proof\x12\x1b\n" +
-	"\tentry_ids\x18\x06 \x03(\fR\bentryIds\"j\n" +
+	"\tentry_ids\x18\x06 \x03(\fR\bentryIds\x12#\n" +
+	"\rstate_unknown\x18\a \x01(\bR\fstateUnknown\"j\n" +
 	"\fLinkEvidence\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12\x12\n" +
 	"\x04what\x18\x02 \x01(\tR\x04what\x120\n" +
