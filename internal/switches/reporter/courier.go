@@ -25,6 +25,8 @@ const (
 
 	// A switch goes back to its nearest home after returnAfter. That doubles while the home goes on failing.
 	returnAfter, returnLimit = 3 * time.Second, 5 * time.Minute
+	// A carrier that has let the timer run out cannot claim the place again for distrustFor.
+	distrustFor = 30 * time.Second
 	// A home that has not answered a probe gets another after probeAgain, which doubles.
 	probeAgain, probeLimit = 500 * time.Millisecond, 8 * time.Second
 
@@ -63,6 +65,8 @@ type courier struct {
 	lender  ident.Member
 	leaveAt time.Time
 	left    int
+	// excused says that the last delay of bulk was put down to chance. The next is not.
+	excused bool
 
 	// longest bounds the timer. Each home is probed at the times that are a multiple of idle from its share of phase.
 	longest, idle time.Duration
@@ -78,6 +82,8 @@ type contact struct {
 	distance   time.Duration
 	// probeAt is when a home is next probed. strainedAt is when it last gave no credit, and shownAt when it was last shown proof.
 	probeAt, strainedAt, shownAt time.Time
+	// failedAt is when the timer last ran out while it was the carrier.
+	failedAt time.Time
 }
 
 // setControllers takes all that may be used, with the homes first.
@@ -163,13 +169,14 @@ func (c *courier) tick(now time.Time) (retry bool) {
 	}
 	c.retryAt, c.tries, c.unheard = time.Time{}, c.tries+1, c.unheard+1
 	if c.waits {
+		c.find(c.carrier()).failedAt = now
 		c.setCarrier(now, c.all[(c.first+c.tries)%len(c.all)].id)
 	}
 	return true
 }
 
-// arm starts or stops the timer, once all that is due has been sent.
-func (c *courier) arm(now time.Time, waits bool, extra time.Duration) {
+// arm starts or stops the timer, once all that is due has been sent. A first wait is cut by what has been spent of it.
+func (c *courier) arm(now time.Time, waits bool, extra, spent time.Duration) {
 	if waits != c.waits || !waits && !c.expects {
 		c.waits, c.since, c.first, c.tries, c.retryAt = waits, now, c.place(c.carrier()), 0, time.Time{}
 	}
@@ -179,11 +186,11 @@ func (c *courier) arm(now time.Time, waits bool, extra time.Duration) {
 	if c.extra = extra; !c.retryAt.IsZero() || !waits && !c.expects {
 		return
 	}
-	wait := RetryAfter
+	wait := max(RetryAfter+extra-spent, RetryAfter/16)
 	if c.tries > 0 {
-		wait = c.shortened(doubled(retryAgain, c.tries-1, c.longest))
+		wait = c.shortened(doubled(retryAgain, c.tries-1, c.longest)) + extra
 	}
-	c.retryAt = now.Add(wait + extra)
+	c.retryAt = now.Add(wait)
 }
 
 func (c *courier) shortened(d time.Duration) time.Duration {
@@ -215,7 +222,7 @@ func (c *courier) served(now time.Time, by ident.Member) {
 // dropped takes a standby's word that the carrier has dropped a report. A carrier that is merely dead keeps its place, since
 // the standbys then lose no time, and it has its share again as soon as it is back.
 func (c *courier) dropped(now time.Time, says ident.Member) {
-	if c.suspect != 0 && says != c.suspect && c.find(says) != nil {
+	if k := c.find(says); c.suspect != 0 && says != c.suspect && k != nil && now.Sub(k.failedAt) > distrustFor {
 		c.setCarrier(now, says)
 	}
 }
@@ -231,8 +238,8 @@ func (c *courier) heard(now time.Time, from ident.Member) {
 }
 
 // granted takes a controller's credit. That counts if it is the carrier's while the switch waits, if it comes with a new
-// receipt, or if there is none. A table goes to the lender that grants room for it.
-func (c *courier) granted(now time.Time, from ident.Member, credit int, withReceipt bool) {
+// receipt, or if there is none. A table goes to the lender that grants room for it. That ends no wait for a receipt.
+func (c *courier) granted(now time.Time, from ident.Member, credit int, withReceipt, owed bool) {
 	k := c.find(from)
 	if k == nil {
 		return
@@ -243,7 +250,9 @@ func (c *courier) granted(now time.Time, from ident.Member, credit int, withRece
 	switch {
 	case from == c.lender && credit > RestingCredit:
 		c.setCarrier(now, from)
-		c.waits, c.tries, c.retryAt, c.lender = false, 0, time.Time{}, 0
+		if c.lender = 0; !owed {
+			c.waits, c.tries, c.retryAt = false, 0, time.Time{}
+		}
 	case from == c.carrier() && (c.waits || withReceipt):
 	case c.credit == 0 || withReceipt && c.credit <= RestingCredit:
 		credit = min(credit, RestingCredit)
@@ -268,6 +277,13 @@ func (c *courier) queue(now time.Time, table bool) bool {
 	}
 	c.leaveAt = now.Add(doubled(leaveAfter, c.left, leaveLimit))
 	return c.left > 0
+}
+
+// bulkIsLate takes a first retry of bulk. One may be chance, but a lender must not keep a table by granting what it then drops.
+func (c *courier) bulkIsLate() {
+	if c.excused = !c.excused; !c.excused {
+		c.lender = 0
+	}
 }
 
 // asked returns the controller that is told of the switch's backlog.

@@ -28,7 +28,7 @@ func (m *Machine) Receive(now time.Time, from ident.Member, message *pb.HomeMess
 		m.courier.giveUpOn(now, from)
 		return err
 	}
-	m.courier.granted(now, from, int(min(message.Credit, math.MaxInt32)), saved != m.stream.saved.Position)
+	m.courier.granted(now, from, int(min(message.Credit, math.MaxInt32)), saved != m.stream.saved.Position, len(m.stream.window) > 0)
 	if message.Dropped {
 		m.courier.dropped(now, from)
 	}

@@ -29,6 +29,9 @@ type outbox struct {
 	backlog int
 	// news says that the homes have yet to be told what the switch holds.
 	news bool
+	// second, unless 0, is to carry these reports too. The last one was retried there, and the first carrier, which gave the
+	// receipt, may have dropped it. The changes that have waited meanwhile must not wait out the timer again.
+	second ident.Member
 }
 
 func (m *Machine) chooseHomes() {
@@ -110,9 +113,12 @@ func (m *Machine) send(retry bool) {
 		o.backlog = m.backlog()
 	}
 	if retry {
-		o.sent = 0
+		if o.sent = 0; c.tries == 1 && slices.ContainsFunc(m.stream.window, (*report).isBulk) {
+			c.bulkIsLate()
+		}
 	}
 	m.sendReports()
+	o.second = 0
 	if contest := m.contestDue(retry); retry || contest != nil {
 		for i, id := range c.order() {
 			m.to(ident.Member(id), false, 0).Contest = contest
@@ -138,7 +144,18 @@ func (m *Machine) send(retry bool) {
 			e.Message.Backlog = uint32(o.backlog)
 		}
 	}
-	c.arm(m.now, len(m.stream.window) > 0 || !m.stream.enrolled || o.backlog > 0 || m.contesting(), m.allowance())
+	c.arm(m.now, len(m.stream.window) > 0 || !m.stream.enrolled || o.backlog > 0 || m.contesting(), m.allowance(), m.spent())
+}
+
+// spent returns how long the oldest report that is timed has waited. Receipts for those before it give it no new wait, or a liar
+// would hand them out one by one.
+func (m *Machine) spent() time.Duration {
+	for _, r := range m.stream.window {
+		if !r.timedFrom.IsZero() {
+			return m.now.Sub(r.timedFrom)
+		}
+	}
+	return 0
 }
 
 // allowance returns how much longer than usual the reports under way may take. To send bulk again feeds an overload, so it
@@ -171,26 +188,36 @@ func (m *Machine) sendReports() {
 		for _, id := range order {
 			m.sendReport(ident.Member(id), r, order)
 		}
+		if r.saysDown() || !slices.ContainsFunc(s.window[:o.sent+1], (*report).isBulk) {
+			r.timedFrom = m.now
+		}
 		r.carrier, o.sent = ident.Member(all[0]), o.sent+1
 	}
 }
 
 func (m *Machine) sendReport(to ident.Member, r *report, order []uint32) {
 	message := m.to(to, r.isBulk(), len(r.entry))
+	if to == m.outbox.second {
+		order = []uint32{uint32(to)}
+	}
 	message.Reports, message.Order = append(message.Reports, r.entry), order
 	m.observer.Sent(to, r.at)
 }
 
 // servedBy takes word of a receipt. If the first carrier was only slow, it still has the bulk that a retry has left out.
 func (m *Machine) servedBy(id ident.Member) {
-	if c, o := &m.courier, &m.outbox; c.tries > 0 && c.place(id) == c.first {
+	c, o, bulk := &m.courier, &m.outbox, slices.ContainsFunc(m.stream.window, (*report).isBulk)
+	if c.tries > 0 && c.place(id) == c.first && (!bulk || c.excused) {
+		if c.tries == 1 {
+			o.second = c.carrier()
+		}
 		for o.sent < len(m.stream.window) && m.stream.window[o.sent].carrier == id {
 			o.sent++
 		}
-	} else if slices.ContainsFunc(m.stream.window, (*report).isBulk) {
+	} else if bulk {
 		id = 0 // A table stays with its lender.
 	}
-	m.courier.served(m.now, id)
+	c.served(m.now, id)
 }
 
 func (m *Machine) probe(id ident.Member) {

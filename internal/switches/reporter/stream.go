@@ -83,8 +83,10 @@ type report struct {
 	signedAt time.Time
 	// carrier is the last that it was sent to.
 	carrier ident.Member
-	ports   []statement
-	flows   int
+	// timedFrom is when it was last sent, or zero if it may take as long as bulk does.
+	timedFrom time.Time
+	ports     []statement
+	flows     int
 	// flowBytes is the most that it can add to the flows in the view.
 	flowBytes int64
 	tags      []Tag

@@ -64,6 +64,8 @@ type world struct {
 	// The polls that neighbours carry are lost unless answersPolls is set. polls counts them.
 	answersPolls bool
 	polls        int
+	// slowness is how long a carrier takes to submit a report. Its lane shows the report at once, even if it is a liar's.
+	slowness time.Duration
 	// onCommit sees every version.
 	onCommit  func(*view.View)
 	lastTag   reporter.Tag
