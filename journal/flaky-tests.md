@@ -206,3 +206,11 @@ faults that swapped places is not judged either.
   The drills of `cmd/cairn-lab` stay in, and run real controllers.
 - Go's fuzzer has no flag for a seed, but heeds `GODEBUG=fuzzseed`. With one worker and an empty corpus, runs are alike. 10,000 inputs for each of 57 targets found nothing, and one target of the client
   took 455 s of them, so CI tries 2,000.
+
+## Three more, after CI had failed by chance
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestACardThatCannotBeRenewedSaysSo` | A real [race in the page](bugs/card-answered-before-state.md) | The page |
+| `TestTheConsoleShowsNoRawError…` | It looked for `502` anywhere on the page, and one random cluster's name had those digits | It looks for the number as a word |
+| `TestDrillWithAStolenSwitchKey`, under the race detector at a load of 300 | A reader waited 2 s for controllers that the detector had slowed, while the test's own beat was on time | `starved` judges no timed claim under the detector. The same tests are judged without it, in the stage before. |

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime/debug"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -50,15 +52,19 @@ func (m *Machine) Saw(wait time.Duration) {
 	}
 }
 
-// Errorf fails the test, unless the machine has stalled. The test then goes on, and ends as skipped if nothing else fails.
+// Errorf fails the test, unless the machine has stalled or the race detector is on. The test then goes on, and ends as skipped if nothing else fails.
 func (m *Machine) Errorf(format string, args ...any) {
 	m.tb.Helper()
 	longest := time.Duration(m.longest.Load())
-	if longest <= stall {
-		m.tb.Errorf(format, args...)
-		return
+	build, _ := debug.ReadBuildInfo()
+	switch what := fmt.Sprintf(format, args...); {
+	case longest > stall:
+		NotJudged(m.tb, fmt.Sprintf("the machine stalled for %v, and %s", longest, what))
+	case slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}):
+		NotJudged(m.tb, "the race detector slows the programs past their timers, and "+what)
+	default:
+		m.tb.Errorf("%s", what)
 	}
-	NotJudged(m.tb, fmt.Sprintf("the machine stalled for %v, and %s", longest, fmt.Sprintf(format, args...)))
 }
 
 // NotJudged has the test end as skipped, if nothing fails.
