@@ -24,6 +24,7 @@ type Whole interface {
 	Ports(ident.Switch) iter.Seq[fact.Port]
 	LastReport(ident.Switch) int64
 	IsContested(ident.Switch) bool
+	HoldsEnding(other int64) iter.Seq[fact.Port]
 }
 
 // Differences yields what differs between two versions: the plan and its policies, new convictions, flows
@@ -76,6 +77,9 @@ func (s *Series) Next(before, after Whole, flows bool) iter.Seq[*pb.Difference] 
 		for c := range merkle.Diff(before.Tree(), after.Tree(), AbsentRange()) {
 			sw, _ := fact.AbsentSwitch(c.Key)
 			touched.addSwitch(sw)
+		}
+		for port := range after.HoldsEnding(before.Time()) {
+			touched.addPort(after.Plan(), port)
 		}
 		s.silences.turned(before, after, func(sw ident.Switch) { touched.switches[sw] = true })
 		touched.addReplanned()

@@ -34,9 +34,11 @@ func (ed *Editor) rehold(old, next *fact.Port) {
 	}
 }
 
-func (v *View) heldLink(key []byte) (uint32, bool) {
-	return v.plan.LinkAt(ident.Switch(binary.BigEndian.Uint32(key[8:])), string(key[12:]))
+func heldPort(key []byte) (ident.Switch, string) {
+	return ident.Switch(binary.BigEndian.Uint32(key[8:])), string(key[12:])
 }
+
+func (v *View) heldLink(key []byte) (uint32, bool) { return v.plan.LinkAt(heldPort(key)) }
 
 // held yields the planned link at each port whose hold is in a range.
 func (v *View) held(r merkle.Range) iter.Seq[uint32] {
@@ -73,6 +75,21 @@ func (v *View) UnsteadyChanges(other *View) iter.Seq[uint32] {
 				return
 			}
 		}
-		v.held(merkle.Range{From: holdsFrom(min(v.time, other.time) + 1), To: holdsFrom(max(v.time, other.time) + 1)})(yield)
+		v.held(v.endingBy(other.time))(yield)
+	}
+}
+
+func (v *View) endingBy(other int64) merkle.Range {
+	return merkle.Range{From: holdsFrom(min(v.time, other) + 1), To: holdsFrom(max(v.time, other) + 1)}
+}
+
+// HoldsEnding yields the ports whose holds end between the view's time and another.
+func (v *View) HoldsEnding(other int64) iter.Seq[fact.Port] {
+	return func(yield func(fact.Port) bool) {
+		for key := range v.linked().holds.Scan(v.endingBy(other)) {
+			if !yield(v.Port(heldPort(key))) {
+				return
+			}
+		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/query/lookup"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	vt "github.com/cairn-sdn/cairn/lab/kit/viewtest"
 )
@@ -52,6 +53,24 @@ func TestHowLongALinkIsUnsteady(t *testing.T) {
 		if got := n.View.Costs().Weight(0); got != vt.Floor+1 {
 			t.Errorf("%s: routes weigh the link at %d", c.name, got)
 		}
+	}
+}
+
+func TestTheEndOfAHoldIsADifference(t *testing.T) {
+	n := ring(t)
+	for range 2 {
+		cutLink(n, 0)
+		raiseLink(n, 0, vt.Floor)
+	}
+	before, links := n.View, 0
+	n.Pass(13 * time.Second)
+	for d := range lookup.Differences(before, n.View, false) {
+		if l := d.GetLink(); l != nil && l.Before.UnsteadyUntil != nil && l.After.UnsteadyUntil == nil {
+			links++
+		}
+	}
+	if links != 1 {
+		t.Errorf("a watcher is told that %d links are steady again, not one", links)
 	}
 }
 
