@@ -2,9 +2,7 @@ package agent
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
-	"net"
 	"net/netip"
 	"slices"
 	"sync"
@@ -21,11 +19,7 @@ const (
 	maxFetches = 64
 	// Keys that nothing waits for are fetched one at a time, after pauses that grow with the switch's number, and so with the network.
 	leisure, leisurePerSwitch = time.Second, 5 * time.Millisecond
-	// deafAfter is how long a home that has given keys may answer no datagram before the observer is told.
-	deafAfter = 10 * time.Second
 )
-
-var errDeaf = errors.New("it gives keys over TCP, but answers no datagram; allow UDP to the same port")
 
 // DatagramConn is a UDP socket that is not connected, such as a *net.UDPConn.
 type DatagramConn = datagram.Conn
@@ -53,6 +47,9 @@ type keying struct {
 	// link is nil until the first keys have come. It is used until others replace it, which is due at renewAt.
 	link    *datagram.Link
 	renewAt time.Time
+	// to is where it leads, and probedAt since when its probes have had no answer.
+	to       netip.AddrPort
+	probedAt time.Time
 	// fetch is the connection that is fetching keys, or nil, and fetchedAt when the last began or brought some.
 	fetch     *stream
 	fetchedAt time.Time
@@ -69,8 +66,8 @@ func (u *uplink) sendDatagrams(now time.Time, e reporter.Envelope) bool {
 	if u.link == nil {
 		return true
 	}
-	if u.home && !u.heard && e.Message.Unenrolled && now.Sub(u.fetchedAt) > deafAfter {
-		u.complain(now, &u.failedAt, errDeaf)
+	if e.Message.Probe != nil {
+		u.probed(now)
 	}
 	raw, _ := e.Message.MarshalVT() // It never fails.
 	return u.link.Send(raw)
@@ -79,7 +76,8 @@ func (u *uplink) sendDatagrams(now time.Time, e reporter.Envelope) bool {
 // Message implements datagram.Receiver.
 func (u *uplink) Message(message []byte) {
 	u.runner.agent.post(false, func(_ *reporter.Machine, now time.Time) {
-		if u.heard, u.refused = true, false; u.ahead(now) <= 0 {
+		u.heard, u.refused, u.probedAt = true, false, time.Time{}
+		if u.ahead(now) <= 0 {
 			u.receive(now, message)
 		}
 	})
@@ -168,11 +166,11 @@ func (u *uplink) shake(ctx context.Context, s *stream) (*datagram.Link, error) {
 	if err != nil {
 		return nil, err
 	}
-	to, err := net.ResolveUDPAddr("udp", u.member.SwitchAddress)
+	all, err := resolve(ctx, u.member.SwitchAddress)
 	if err != nil {
 		return nil, err
 	}
-	return a.config.Datagrams.socket.Link(conn.ConnectionState(), cookie, netip.AddrPortFrom(to.AddrPort().Addr().Unmap(), to.AddrPort().Port()), u)
+	return a.config.Datagrams.socket.Link(conn.ConnectionState(), cookie, answering(all, conn.RemoteAddr()), u)
 }
 
 func (u *uplink) fetched(m *reporter.Machine, now time.Time, link *datagram.Link, err error) {
@@ -188,6 +186,6 @@ func (u *uplink) fetched(m *reporter.Machine, now time.Time, link *datagram.Link
 		if u.home || u.missed {
 			m.Reached(now, u.member.ID)
 		}
-		u.keying = keying{link: link, fetchedAt: now, renewAt: now.Add(datagram.KeyLife/4 + rand.N(datagram.KeyLife/2))}
+		u.keying = keying{link: link, to: link.To(), fetchedAt: now, renewAt: now.Add(datagram.KeyLife/4 + rand.N(datagram.KeyLife/2))}
 	}
 }

@@ -148,16 +148,24 @@ func (s *stream) connect(ctx context.Context, dial transport.DialFunc, address s
 
 // read writes what waits, and then passes on each frame that comes. It returns why the stream has ended.
 func (s *stream) read(ctx context.Context, conn *tls.Conn, receive func(frame []byte)) error {
+	s.mu.Lock()
+	s.conn = conn
+	s.flush()
+	s.mu.Unlock()
 	for {
-		s.mu.Lock()
-		s.conn, s.asked = conn, false
-		s.timer.Reset(s.linger)
-		s.flush()
-		s.mu.Unlock()
-		frame, err := transport.ReadFrame(conn, receipt.MaxHomeMessage)
+		frame, err := transport.ReadFrame(s, receipt.MaxHomeMessage)
 		if err != nil {
 			return cmp.Or(context.Cause(ctx), err)
 		}
 		receive(frame)
 	}
+}
+
+// Read takes any bytes for a sign of life, since a slow line may need seconds for one frame.
+func (s *stream) Read(b []byte) (int, error) {
+	s.mu.Lock()
+	s.asked = false
+	s.timer.Reset(s.linger)
+	s.mu.Unlock()
+	return s.conn.Read(b)
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/agent"
 	"github.com/cairn-sdn/cairn/agent/ovs"
+	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/process/program"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 )
@@ -67,7 +68,10 @@ func command() *cobra.Command {
 			Filter: ovs.Filter(conf.Filter), BFD: conf.BFD,
 			Socket: conf.Socket, Database: conf.Database, ReportOnly: conf.ReportOnly || *reportOnly, Log: log.With("switch", conf.Name),
 		}
-		c.Log.Info("starting", "version", cmd.Version, "report_only", c.ReportOnly)
+		if conf.TCPOnly {
+			c.Agent.Dial = transport.TCP{}.Dial
+		}
+		c.Log.Info("starting", "version", cmd.Version, "report_only", c.ReportOnly, "tcp_only", c.Agent.Dial != nil)
 		return ovs.Run(cmd.Context(), c)
 	}
 	return cmd

@@ -42,7 +42,7 @@ func TestSecondAgentWithOneKeyFileDoesNotStart(t *testing.T) {
 	network := &netfile.Network{Switches: []netfile.Switch{{Name: "a", Region: "r", Role: netfile.Edge}}}
 	must.Pass(t, install.Trial(dir, must.Get(bootstrap.New(network, bootstrap.Options{N: 4, Seed: 1}))))
 	path := filepath.Join(dir, "a.toml")
-	must.Pass(t, os.WriteFile(path, fmt.Appendf(nil, "name = 'a'\nkey = %q\nsocket = 'absent'\n", install.SwitchKeyPath(dir, "a")), 0o600))
+	must.Pass(t, os.WriteFile(path, fmt.Appendf(nil, "name = 'a'\nkey = %q\nsocket = 'absent'\ntcp_only = true\n", install.SwitchKeyPath(dir, "a")), 0o600))
 	// An agent that is told to stop before it starts goes as far as any other, and then ends.
 	stopped, stop := context.WithCancel(t.Context())
 	stop()
@@ -60,7 +60,7 @@ func TestSecondAgentWithOneKeyFileDoesNotStart(t *testing.T) {
 	}
 	stop()
 	must.Pass(t, errors.Join(<-ended, logged.Close()))
-	if out, err := run(stopped, "--config", path); err != nil || !strings.Contains(out, "starting") {
+	if out, err := run(stopped, "--config", path); err != nil || !strings.Contains(out, "starting") || !strings.Contains(out, "tcp_only=true") {
 		t.Errorf("an agent that follows the first gives %v\n%s", err, out)
 	}
 }

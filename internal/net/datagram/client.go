@@ -96,6 +96,9 @@ func (s *Socket) add(l *Link) bool {
 	return true
 }
 
+// To returns the server's address.
+func (l *Link) To() netip.AddrPort { return l.to }
+
 // Close ends the link. Call it once.
 func (l *Link) Close() {
 	l.socket.mu.Lock()

@@ -58,6 +58,8 @@ type Agent struct {
 	Database string
 	// ReportOnly installs no rules.
 	ReportOnly bool
+	// TCPOnly sends no datagrams.
+	TCPOnly bool
 	// KeepAlive is the time between keep-alives on each link, or 0 for the driver's choice.
 	KeepAlive time.Duration
 	// BFD is the time between BFD packets: 0 for the driver's choice, and -1 for none.
@@ -149,6 +151,7 @@ func LoadAgent(path string) (*Agent, error) {
 		Socket      string  `toml:"socket"`
 		Database    string  `toml:"database"`
 		ReportOnly  bool    `toml:"report_only"`
+		TCPOnly     bool    `toml:"tcp_only"`
 		KeepAliveMS uint16  `toml:"keep_alive_ms"`
 		BFDMS       *uint16 `toml:"bfd_ms"`
 	}
@@ -170,7 +173,7 @@ func LoadAgent(path string) (*Agent, error) {
 	if f.BFDMS != nil {
 		bfd = cmp.Or(time.Duration(*f.BFDMS)*time.Millisecond, -1)
 	}
-	return &Agent{party, f.Name, beside(path, socket, ""), f.Database, f.ReportOnly, time.Duration(f.KeepAliveMS) * time.Millisecond, bfd, f.Filter}, nil
+	return &Agent{party, f.Name, beside(path, socket, ""), f.Database, f.ReportOnly, f.TCPOnly, time.Duration(f.KeepAliveMS) * time.Millisecond, bfd, f.Filter}, nil
 }
 
 // LoadController reads a controller's configuration.

@@ -57,6 +57,9 @@ func AgentText(name string) []byte {
 # Report ports and flows, and install no rules.
 # report_only = true
 
+# Only where the management network bars UDP. It is slower when a controller restarts.
+# tcp_only = true
+
 # On a firewall: the ports of an appliance that is to see the traffic, and whether to drop what no flow of table 1 takes.
 # to_appliance = "eth8"
 # from_appliance = "eth9"
