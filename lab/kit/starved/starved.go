@@ -23,6 +23,7 @@ const (
 type Machine struct {
 	tb      testing.TB
 	longest atomic.Int64
+	slowed  bool
 }
 
 // Watch starts watching.
@@ -31,7 +32,8 @@ func Watch(tb testing.TB) *Machine {
 	if err != nil {
 		tb.Fatal(err)
 	}
-	m := &Machine{tb: tb}
+	build, _ := debug.ReadBuildInfo()
+	m := &Machine{tb: tb, slowed: slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"})}
 	go func() {
 		defer file.Close()
 		for tb.Context().Err() == nil {
@@ -56,11 +58,10 @@ func (m *Machine) Saw(wait time.Duration) {
 func (m *Machine) Errorf(format string, args ...any) {
 	m.tb.Helper()
 	longest := time.Duration(m.longest.Load())
-	build, _ := debug.ReadBuildInfo()
 	switch what := fmt.Sprintf(format, args...); {
 	case longest > stall:
 		NotJudged(m.tb, fmt.Sprintf("the machine stalled for %v, and %s", longest, what))
-	case slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}):
+	case m.slowed:
 		NotJudged(m.tb, "the race detector slows the programs past their timers, and "+what)
 	default:
 		m.tb.Errorf("%s", what)
