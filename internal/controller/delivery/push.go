@@ -51,6 +51,9 @@ type contact struct {
 // note takes what a message says of its sender. A stream replaces datagrams as its path only for a new boot, which may have none.
 func (s *shard) note(a *account, path Path, m *pb.SwitchMessage) {
 	said := claimsOf(m)
+	if !s.reaches(a) {
+		s.round.moves++
+	}
 	if path != a.path && (!path.Stream || a.path.Stream || !s.reaches(a) || said.boot > a.boot || said.unenrolled) {
 		if a.boot != 0 && said.boot != a.boot {
 			a.former = new(a.contact)

@@ -108,3 +108,28 @@ func TestASwitchIsToldOfAnotherHoldersBootAndMayContestItsKey(t *testing.T) {
 	}
 	o.wantSubmitted(1)
 }
+
+func TestWhatOnlyAnotherHomeToldOfIsUndone(t *testing.T) {
+	o := newOffice(t, 3)
+	none, other := ident.Hash{}, ident.Hash{1}
+	o.send(2, &pb.SwitchMessage{Holds: &pb.Holdings{Wiring: none[:]}})
+	o.wantNothing(2)
+	o.send(2, &pb.SwitchMessage{Holds: &pb.Holdings{Wiring: other[:]}})
+	if wires := o.facts(o.only(2).Records[0]).Wires; wires == nil || len(wires) > 0 {
+		t.Fatalf("a switch that holds a link which has left the plan is told %v", wires)
+	}
+	if o.send(2, &pb.SwitchMessage{Holds: &pb.Holdings{Convicted: []uint32{3}}}); !o.only(2).Records[0].Scope.Standings {
+		t.Fatal("a switch keeps a conviction which no longer stands")
+	}
+}
+
+// It was left out of whatever was saved meanwhile.
+func TestASwitchThatReturnsAfterALongSilenceIsSavedAgain(t *testing.T) {
+	o := newOffice(t, 3)
+	o.send(0, new(pb.SwitchMessage))
+	moves := o.core.Moves()
+	o.now = o.now.Add(time.Hour)
+	if o.send(0, new(pb.SwitchMessage)); o.core.Moves() == moves {
+		t.Fatal("nothing calls for the contacts to be saved")
+	}
+}

@@ -98,3 +98,20 @@ func TestALyingLeaderAndALyingHomeTogetherKeepNoChangePastThePromise(t *testing.
 		}
 	}
 }
+
+// The defences above must not take a slow cluster for a liar.
+func TestASlowClusterGetsFewCopies(t *testing.T) {
+	for slowness, sends := range map[time.Duration]float64{200 * time.Millisecond: 1, 400 * time.Millisecond: 2.1} {
+		w := started(t, 1, 1)
+		n := w.nodes[0]
+		nearestOf(n)
+		w.slowness, n.signed, n.sent = slowness, nil, 0
+		for i := range 500 {
+			n.setFlow(i, "east")
+			w.run(30 * time.Millisecond)
+		}
+		if w.settle(); float64(n.sent) > sends*float64(len(n.homes)*len(n.signed)) {
+			t.Errorf("with commits of %v, %d reports are sent %d times", slowness, len(n.signed), n.sent)
+		}
+	}
+}
