@@ -14,3 +14,5 @@ The first fix, that of [only-silent-homes](only-silent-homes.md), made one more 
 **Cost.** Up to two more dials for each home after an outage.
 
 **Not measured.** The run at ten times the network needs several machines, and has not been repeated. On one machine it has, and got worse: see [promise-4-missed](promise-4-missed.md). [cost-of-fixes.md](../cost-of-fixes.md) has two kills in every burst on the reference network.
+
+**With no sessions.** The calls and their tests are gone, since a restart needs no handshake. `TestARestartedControllerCarriesItsShareAtOnce` in lab/sim and `TestASwitchWhoseHomesAreGoneFindsAControllerWithinASecond` in internal/switches/reporter hold the outcome.

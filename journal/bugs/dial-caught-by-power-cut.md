@@ -33,3 +33,5 @@ A switch that is booting waits 5 s.
 
 **What failed.** At first a switch scouted while all three homes refused it as busy, and `TestBusyHomesGetFewerAndFullerReports` counted the extra sends. Refusals by f+1 homes now put the scout off.
 At full size, scouts after 2 s of a boot, and scouts that were redialled through an outage, [slowed both](backlog-after-outage.md), although few were let in: the dials themselves cost the simulated switches too much.
+
+**With no sessions.** The tests are `TestASwitchWhoseHomesAreGoneFindsAControllerWithinASecond` in internal/switches/reporter, and `TestASwitchWhoseConnectionsAreAllHeldReportsThroughAnotherController` in agent.

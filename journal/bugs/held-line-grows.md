@@ -8,3 +8,5 @@ was never called, the line grew for as long as the gate had no room.
 **Fix.** Void places are swept out whenever the line's array is full, which costs a constant for each receipt on average.
 
 **Test.** `TestTheLineStaysShortBehindASwitchThatIsNeverCalled`.
+
+**With no sessions.** A switch has at most one place in each line for credit, so there are no void places, and the test is gone.

@@ -18,3 +18,5 @@
 The cost is that a carrier whose large answer meets a spent allowance waits long at that home: 4 s for a page of a survey, and a minute at worst. It has two other homes.
 
 **Test.** `TestLiarThatFloodsThroughEveryNeighbourSpoilsNoOtherCarrier` in internal/controller/poll.
+
+**With no sessions.** The test is `TestLiarThatFloodsThroughEveryNeighbourSpoilsNoOther` in internal/controller/delivery.

@@ -20,3 +20,5 @@ With `swamp` in place of the pauses the p99 can still be over 500 ms. In one cou
 nearly stood still for 0.4 s on full cores. A home makes 1,200 handshakes a second, so this is the limit of [backlog-after-outage](backlog-after-outage.md) again.
 
 With backup calls, one run of that drill had a p99 of 253 ms, 343 in its worst 5 s, and a longest wait of 489 ms.
+
+**With no sessions.** The calls and their tests are gone, since a restart needs no handshake. `TestARestartedControllerCarriesItsShareAtOnce` in lab/sim and `TestASwitchWhoseHomesAreGoneFindsAControllerWithinASecond` in internal/switches/reporter hold the outcome.

@@ -45,3 +45,5 @@ No scouts at all while two homes are stale: 1.6 s, no better, and liars could us
 
 **Tests.** These count work: `TestAnOutageAndItsBacklogCostASwitchOneScout` in `reporter`, `TestAScoutIsDialledOnceWhereAHomeIsDialledAgainAndAgain` in `agent`, and `TestBackupCallsWaitOutTheStartOfABacklog` in `gateway`.
 None shows the gap that is left.
+
+**With no sessions.** Scouts and their tests are gone. `TestAnOutageRefusesWritesAndItsBacklogDrainsInASecond` in lab/sim holds the outcome.

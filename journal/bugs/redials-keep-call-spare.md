@@ -12,3 +12,5 @@ round of failing and being dialled again, it never ended. A connection that open
 **Test.** `TestAHomeThatKeepsHangingUpHoldsUpNoOtherCall` in `agent`.
 
 **Fix.** At first, only a wait's first pressing call and first connection started the grace again. That left one wait in five fields. There is now no grace, since [the homes put the backups off](../backup-calls.md).
+
+**With no sessions.** The calls and their tests are gone, since a restart needs no handshake. `TestARestartedControllerCarriesItsShareAtOnce` in lab/sim and `TestASwitchWhoseHomesAreGoneFindsAControllerWithinASecond` in internal/switches/reporter hold the outcome.

@@ -21,3 +21,5 @@ A switch that knew only one controller of the new list met that one as a scout, 
 **Fix.** A home passes over a report under another number if its boot is from before the last recovery. A second reader (a model) noted the cost: any bytes that claim such a number and boot are dropped unread, and not held against their sender, like the replay of one of its own reports.
 
 **Test.** `TestAReportUnderANumberFromBeforeARecoveryEndsNoConnection` in internal/controller/gateway.
+
+**With no sessions.** The last test is `TestAReportUnderANumberFromBeforeARecoveryIsNoOffence` in internal/controller/delivery.

@@ -22,3 +22,5 @@ in reach has refused counts as late too: there was no unconfirmed report then, s
 **Cost.** A timer and two socket options on connections that would have stayed idle, only while a receipt is over 100 ms late.
 
 **Not taken.** A query to the refusing home would show its death too, but would load a controller that is catching up. The kernel answers a probe by itself.
+
+**With no sessions.** A refusal pauses nothing. The tests are `TestStaleHomesAreTriedAtASteadyRateAndAreUsedAsSoonAsTheyAreFresh` in internal/switches/reporter, and `TestADeadConnectionIsGivenUpWhateverWrapsIt` in agent.

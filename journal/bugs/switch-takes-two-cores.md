@@ -12,3 +12,5 @@ two-byte queries, took 17% of a core where a tenth is promised.
 **Test.** `TestAMessagePaysForItsPartsBeforeItIsDecoded` in `gateway`. In the tester's script the home then used 8% of a core with the switch, and 7% without.
 
 **Cost.** Copies of reports and queries are walked once more. A bare report, the usual message, is not. One switch may send about 2,200 queries a second, where it could send 4,000.
+
+**With no sessions.** [replaced-cases](../replaced-cases.md) names the tests.

@@ -14,3 +14,5 @@ Rules are derived again in each round until the view shows them. Neighbours' key
 **Tests.** `TestWhatOnlyAnotherHomeToldOfIsUndone` in internal/controller/gateway; `TestHomesAreToldWhatAnotherHasProved` in internal/switches/reporter.
 
 **Cost.** One small message to each home for each boot and each change.
+
+**With no sessions.** The first test is in internal/controller/delivery.

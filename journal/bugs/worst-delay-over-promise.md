@@ -55,3 +55,5 @@ at 144 combinations of moments and places in the roster, and the longest wait wa
 **Found on the way.** A window of forgeries cost far more than the bound allows for it: see [unsigned-batch-searched-for-proof](unsigned-batch-searched-for-proof.md). That is fixed.
 
 **Test.** `TestLiarsThatLeadInTurnDelayNoReportPastThePromise` in lab/sim shows the 652 ms, with 19 controllers.
+
+**With no sessions.** The test was deleted, and the double wait came back. Both are mended: see [liar-holds-back-timer](liar-holds-back-timer.md).

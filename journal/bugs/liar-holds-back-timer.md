@@ -1,0 +1,18 @@
+# liar-holds-back-timer
+
+**Found by** the tester of the transport (a model), by listing each place where an unproved word of a controller moves the switch's timer or its carrier. All five were shown on the fake clock, with one liar. The lab has no lie for the first four.
+
+| The liar | Before | Cause | Fix |
+|---|---|---|---|
+| Drops a table's bulk, and grants 4,097 bytes every 50 ms | A link-down waited 96 s, until the stream was given up as stuck | Each grant of the lender stopped the timer. Bulk has no standby, and reports commit in order. | A grant stops the timer only if no receipt is owed. |
+| Lets one bulk report commit every 200 ms | A link-down waited 3.0 s | Each receipt began a whole new wait for all that followed. | A link-down, or a small report with no bulk before it, is timed from when it was sent. |
+| Drops bulk, and is first with the receipt of each retry, as `censor` is | 512 flows every 1.75 s | Whoever gave the receipt was taken to have carried the report, and to hold the rest. | That is believed every second time only. Otherwise the table stays with the new carrier, which also becomes its lender. |
+| Says that the carrier has dropped a report, and then withholds receipts | 69 of 300 reports waited out the timer | The word counted whenever the last commit had taken over 60 ms, and a failure was not remembered. | It is ignored for 30 s from a controller that has let the timer run out. |
+| Shows reports in a lane that never commits, while commits take 175 ms | A change waited 552 ms | [worst-delay-over-promise](worst-delay-over-promise.md) again: a change waited out one report's timer, and then its own. | After one retry whose receipt comes from the first carrier, what is signed at that moment has two carriers. |
+
+The first, second and last are now within 500 ms. The table of 50,000 flows is saved within 5 s, and at most 5 of the 300 reports wait.
+
+**Tests.** Those of internal/switches/reporter/cunning_test.go. `TestASlowClusterGetsFewCopies` bounds the cost.
+
+**What is left.** A lender that grants little, and serves each report just before the timer runs out, still slows a table. A liar that shows small reports, lets them lapse and is first with the
+receipts keeps its place, so most of them wait 240 ms. Nothing that a switch sees tells that from a slow cluster. To move on in both cases would send switches to far carriers at each slow spell, so I did not.
