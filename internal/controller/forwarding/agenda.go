@@ -40,10 +40,21 @@ func (x *index) file(s *service) {
 		s.enqueue(&a.moving)
 	default:
 		s.enqueue(nil)
-		s.route, s.routed, leaves = nil, 0, s.leaves()
+		x.rest(s)
+		leaves = s.leaves()
 	}
 	a.untidy[s.ID%tidyEvery].put(s, s.planned && (leaves || s.hasSpare()))
 	x.recount(s)
+}
+
+// rest spares a path that has just been put on its route a second search, and a third after its sweep.
+func (x *index) rest(s *service) {
+	if s.routed == x.era && s.route != nil && s.crosses(s.route.Links) && !x.shaky(s.route.Links) {
+		s.settled = x.era
+	}
+	if s.settled != x.era || !s.hasSpare() {
+		s.route, s.routed = nil, 0
+	}
 }
 
 // leaves reports whether a path is on a link that it should not wait for its review to leave.

@@ -45,6 +45,8 @@ type work struct {
 	out    changes
 
 	ways map[gap]route.Route
+	// answers has the routes of the services in hand.
+	answers map[*service]answer
 	// incumbents has the ingress rules that stay until their heirs' paths are ready, and entering the services whose own is seen to.
 	incumbents map[*service]*entry
 	entering   set[*service]
@@ -61,14 +63,14 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 	w := &work{
 		Round: r, index: x, router: router, now: r.View.Time(), storm: x.weather.storm(r.View.Time()),
 		out:  changes{index: x, bySwitch: map[ident.Switch]*orders{}},
-		ways: map[gap]route.Route{}, incumbents: map[*service]*entry{}, parking: map[*service]*lot{},
+		ways: map[gap]route.Route{}, answers: map[*service]answer{}, incumbents: map[*service]*entry{}, parking: map[*service]*lot{},
 	}
 	x.protect(r.Tick, &w.out)
 	x.settle()
 	w.enforce()
 	share := uint16(r.Tick%arcs<<16/arcs + r.Tick/driftEvery*40503) // 65,536 over the golden ratio
-	repairs := w.serve(a.broken.from(share, len(x.switches)), repairWork, unpatchable, w.mend)
-	w.serve(a.unlaid.from(share, len(x.switches)), max(leastLayWork, layWork-8*repairs), unpatchable, w.mend)
+	repairs := w.serve(a.broken.from(share, len(x.switches)), repairWork, w.unpatchable, w.mend)
+	w.serve(a.unlaid.from(share, len(x.switches)), max(leastLayWork, layWork-8*repairs), w.unpatchable, w.mend)
 	moves := w.serve(a.moving.from(share, len(x.switches)), moveWork, w.underWay, w.moveOn)
 	w.serve(w.untidy(), moveWork, w.mayMove, w.tidy)
 	w.serve(w.reviewed(), moveWork-moves, (*service).entered, w.move)

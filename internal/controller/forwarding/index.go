@@ -7,13 +7,11 @@ import (
 	"github.com/cairn-sdn/cairn/internal/controller/forwarding/bypass"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/costs"
-	"github.com/cairn-sdn/cairn/internal/state/decision"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/internal/state/merkle"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/state/view"
-	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // A switch may report this many flows under Cairn's cookies, and so many more for each service that the
@@ -85,13 +83,6 @@ type holder struct {
 	rule.Fence
 }
 
-// report is one of Cairn's flows that has come, or with a delta of -1 gone.
-type report struct {
-	flow  *pb.Flow
-	date  int64
-	delta int
-}
-
 // advance moves to another version, at a cost that follows what differs. It leaves the services for settle to file.
 func (x *index) advance(v *view.View) {
 	var was merkle.Tree
@@ -120,6 +111,7 @@ func (x *index) advance(v *view.View) {
 		x.refence(sw)
 	}
 	x.refenced = nil
+	x.sortTouched()
 	for _, s := range x.touched {
 		x.follow(s)
 	}
@@ -132,6 +124,18 @@ func (x *index) advance(v *view.View) {
 		}
 	}
 	x.wires.shifted = nil
+}
+
+// sortTouched does on all cores the part of following a service that touches no other.
+func (x *index) sortTouched() {
+	parts := slices.Collect(slices.Chunk(x.touched, 128))
+	spread(len(parts), 2, func(i int) {
+		for _, s := range parts[i] {
+			if s.unsorted {
+				s.sort()
+			}
+		}
+	})
 }
 
 // settle files the services whose rules or links have changed.
@@ -173,25 +177,16 @@ func (x *index) readAll() {
 }
 
 func (x *index) readChanges(was merkle.Tree) {
-	var reports []report
-	at, begun := ident.Switch(0), false
-	for change := range merkle.Diff(was, x.view.Tree(), merkle.Range{From: fact.AppendStreamKey(nil, 0)}) {
-		sw, part, _ := fact.Owner(change.Key)
-		if begun && sw != at {
-			x.take(at, was, reports)
-			reports = reports[:0]
-		}
-		switch at, begun = sw, true; part {
-		case fact.PartFlow:
-			reports = appendOwn(appendOwn(reports, change.Key, change.Old, -1), change.Key, change.New, +1)
-		case fact.PartPort:
+	for _, n := range compare(was, x.view.Tree(), len(x.switches)) {
+		for _, change := range n.ports {
 			x.notePort(change.Key, change.Old, -1)
 			x.notePort(change.Key, change.New, +1)
-		case fact.PartStream:
 		}
-	}
-	if begun {
-		x.take(at, was, reports)
+		start := 0
+		for _, c := range n.switches {
+			x.take(c.sw, was, n.reports[start:c.end])
+			start = c.end
+		}
 	}
 	for change := range merkle.Diff(was, x.view.Tree(), merkle.Prefix(fact.AbsentPrefix())) {
 		sw, _ := fact.AbsentSwitch(change.Key)
@@ -231,38 +226,6 @@ func (x *index) followLinks(before *view.View) {
 			x.agenda.wakeAt(l.A, l.B)
 		}
 	}
-}
-
-// ownSpans returns the keys of a switch's flows in the tables and at the priorities that are Cairn's.
-func ownSpans(sw ident.Switch) [2]merkle.Range {
-	key := func(table, priority uint32) []byte {
-		return fact.AppendFlowKey(nil, sw, &pb.Flow{Table: table, Priority: priority})
-	}
-	return [...]merkle.Range{
-		{From: key(0, rule.IngressPriority), To: key(1, 0)},
-		{From: key(rule.ProtectionTable, rule.IngressPriority), To: key(rule.ProtectionTable+1, 0)},
-	}
-}
-
-func ownFlows(tree merkle.Tree, sw ident.Switch, delta int) (all []report) {
-	for _, span := range ownSpans(sw) {
-		for key, value := range tree.Scan(span) {
-			all = appendOwn(all, key, value, delta)
-		}
-	}
-	return all
-}
-
-// appendOwn appends the flow in a record, if it is among Cairn's own.
-func appendOwn(to []report, key, value []byte, delta int) []report {
-	if value == nil || fact.FlowPriority(key) < rule.IngressPriority {
-		return to
-	}
-	f, date, _ := fact.DecodeDatedFlow(key, value) // The view wrote it.
-	if f.Table != 0 && f.Table != rule.ProtectionTable || !fact.Cairns(f.Cookie) {
-		return to
-	}
-	return append(to, report{f, date, delta})
 }
 
 func (x *index) limit() int { return flowsPerSwitch + flowsPerService*x.plan.ServicesEver() }
@@ -314,33 +277,23 @@ func (x *index) listen(sw ident.Switch) {
 func (x *index) deaf(sw ident.Switch) bool { return x.switches[sw].deaf }
 
 func (x *index) note(sw ident.Switch, r report) {
-	switch cookie := r.flow.Cookie; {
-	case cookie&rule.CookieMask == rule.Cookie:
-		x.noteRule(sw, r)
+	switch cookie := r.flow.GetCookie(); {
+	case r.flow == nil:
+		x.noteRule(r)
 	case cookie == rule.FenceCookie || cookie == rule.TrapCookie:
 		x.switches[sw].Count(r.flow, r.delta)
 		x.refenced.put(sw, true)
 	case cookie&rule.CookieMask == rule.BypassCookie || cookie == rule.FailoverCookie:
-		x.bypasses.Note(sw, r.flow, r.date, r.delta)
+		x.bypasses.Note(sw, r.flow, r.rule.date, r.delta)
 	}
 }
 
-func (x *index) noteRule(sw ident.Switch, r report) {
-	match, ok := rule.MatchOf(r.flow)
-	if !ok {
-		return
-	}
-	s, e := x.service(uint32(r.flow.Cookie)), entry{place: place{sw, match.Label}}
-	if r.delta > 0 {
-		e.Action, e.date, e.print = foreign, r.date, decision.Fingerprint(r.flow)
-		if parsed, ok := rule.Parse(r.flow); ok {
-			e.Action = parsed.Action
-		}
-	}
-	if s.unsorted = true; match.Label == 0 {
-		s.ingresses = append(s.ingresses, ingress{e, match.Prefix})
+func (x *index) noteRule(r report) {
+	s := x.service(r.service)
+	if s.unsorted = true; r.rule.label == 0 {
+		s.ingresses = append(s.ingresses, r.rule)
 	} else {
-		s.rules = append(s.rules, e)
+		s.rules = append(s.rules, r.rule.entry)
 	}
 }
 

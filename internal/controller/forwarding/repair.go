@@ -21,14 +21,13 @@ func (w *work) repair(u urgency, s *service) bool {
 	if w.island(s.From, s.To, nearby) != nil {
 		return false
 	}
-	stops, ok := w.patched(s)
+	r, ok := w.patched(s)
 	if !ok {
-		r, routed := w.routeFor(s, nil)
-		if !routed {
+		if r, ok = w.routeFor(s, nil); !ok {
 			return false
 		}
-		stops = w.stopsOf(s, r)
 	}
+	stops := straighten(w.stopsOf(s, r))
 	if awaited := w.build(u, s, s.roundGaps(stops)); w.due(s.ID, tidyEvery) {
 		w.layRivals(u, s, awaited)
 	}
@@ -75,7 +74,13 @@ func (s *service) roundGaps(stops []stop) []detour {
 }
 
 // unpatchable reports whether a repair will need the whole route.
-func unpatchable(s *service) bool { return s.entered() && !s.arrives }
+func (w *work) unpatchable(s *service) bool {
+	if !s.entered() || w.cutOff(s) {
+		return false
+	}
+	_, ok := w.patched(s)
+	return !ok
+}
 
 // gap is a run of links that carry nothing, by the switches at its ends.
 type gap struct{ from, to ident.Switch }
@@ -83,9 +88,9 @@ type gap struct{ from, to ident.Switch }
 // patched returns a service's path with the cheapest way round each gap in it, or false if the path lacks
 // rules too, or a gap has no way round that every switch can be told of. The thousand services that a
 // backbone link may carry share one search.
-func (w *work) patched(s *service) ([]stop, bool) {
+func (w *work) patched(s *service) (route.Route, bool) {
 	if !s.arrives {
-		return nil, false
+		return route.Route{}, false
 	}
 	r := route.Route{Switches: append(make([]uint32, 0, len(s.path)+8), uint32(s.From)), Links: make([]uint32, 0, len(s.path)+8)}
 	for i := 0; i < len(s.path); {
@@ -102,11 +107,11 @@ func (w *work) patched(s *service) ([]stop, bool) {
 		}
 		way := w.wayRound(gap{s.path[i].sw, s.path[end].sw})
 		if way.Switches == nil || slices.ContainsFunc(way.Switches, func(sw uint32) bool { return w.shuns(s, ident.Switch(sw)) }) {
-			return nil, false
+			return route.Route{}, false
 		}
 		r.Links, r.Switches, i = append(r.Links, way.Links...), append(r.Switches, way.Switches[1:]...), end
 	}
-	return straighten(w.stopsOf(s, r)), true
+	return r, true
 }
 
 func (w *work) wayRound(g gap) route.Route {

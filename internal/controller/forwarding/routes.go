@@ -2,10 +2,7 @@ package forwarding
 
 import (
 	"slices"
-	"sync"
-	"sync/atomic"
 
-	"github.com/cairn-sdn/cairn/internal/process/cores"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/route"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
@@ -25,14 +22,37 @@ func (w *work) shuns(s *service, sw ident.Switch) bool {
 	return sw != s.From && sw != s.To && w.deaf(sw)
 }
 
-func (w *work) shaky(links []uint32) bool { return slices.ContainsFunc(links, w.unsteady.has) }
+func (x *index) shaky(links []uint32) bool { return slices.ContainsFunc(links, x.unsteady.has) }
+
+// answer is what routeFor returns.
+type answer struct {
+	route.Route
+	ok bool
+}
 
 // routeFor returns the route that a service should take, without some switches.
 func (w *work) routeFor(s *service, without []uint32) (route.Route, bool) {
+	if a, known := w.answers[s]; known && without == nil {
+		return a.Route, a.ok
+	}
+	if w.cutOff(s) {
+		return route.Route{}, false
+	}
+	return w.lookUp(s, without)
+}
+
+// cutOff reports whether a service is known to have no route, without a search.
+func (w *work) cutOff(s *service) bool {
+	if s.routed != w.era && w.island(s.From, s.To, nearby) != nil {
+		s.route, s.routed = nil, w.era
+	}
+	return s.routed == w.era && s.route == nil
+}
+
+// lookUp is the part of routeFor that changes only its own service.
+func (w *work) lookUp(s *service, without []uint32) (route.Route, bool) {
 	if s.routed != w.era {
-		if s.route, s.routed = nil, w.era; w.island(s.From, s.To, nearby) == nil {
-			w.findRoute(s)
-		}
+		w.findRoute(s)
 	}
 	if s.route == nil {
 		return route.Route{}, false
@@ -57,21 +77,13 @@ func (w *work) findRoute(s *service) {
 
 // findRoutes looks up, on all cores, the routes that visits to some services are likely to need.
 func (w *work) findRoutes(services []*service, routed func(*service) bool) {
-	services = slices.DeleteFunc(slices.Clone(services), func(s *service) bool {
-		return s.routed == w.era || s.settled == w.era || !routed(s) || w.island(s.From, s.To, nearby) != nil
-	})
-	var (
-		next    atomic.Int64
-		workers sync.WaitGroup
-	)
-	for range min(cores.Count(), len(services)/routesPerCore) {
-		workers.Go(func() {
-			for i := next.Add(1); int(i) <= len(services); i = next.Add(1) {
-				w.findRoute(services[i-1])
-			}
-		})
+	services = slices.DeleteFunc(slices.Clone(services), func(s *service) bool { return s.settled == w.era || !routed(s) || w.cutOff(s) })
+	found := make([]answer, len(services))
+	spread(len(services), routesPerCore, func(i int) { found[i].Route, found[i].ok = w.lookUp(services[i], nil) })
+	clear(w.answers)
+	for i, s := range services {
+		w.answers[s] = found[i]
 	}
-	workers.Wait()
 }
 
 // refine turns the router's answer into a route that comes to no shut gate, and to none of the barred switches. Where it can,

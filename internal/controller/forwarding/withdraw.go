@@ -116,14 +116,17 @@ func (w *work) thin(sw ident.Switch) {
 	if w.switches[sw].flows <= w.limit() || w.plan.Switch(sw).Revoked || w.plan.HadServices() && !w.due(uint32(sw), reviewEvery) {
 		return
 	}
+	var rd reader
 	read, removed := 0, 0
 	for key, value := range w.View.Tree().Scan(ownSpans(sw)[0]) {
 		if read++; read > w.limit() || removed == maxFlows {
 			return
 		}
-		for _, r := range appendOwn(nil, key, value, -1) {
-			if match, ok := rule.MatchOf(r.flow); ok && r.flow.Cookie&rule.CookieMask == rule.Cookie && w.byEntrance[entrance{sw, match.Prefix}] == nil {
-				w.out.remove(routine, uint32(r.flow.Cookie), sw, match)
+		rd.reports = rd.reports[:0]
+		rd.read(sw, key, value, -1)
+		for _, r := range rd.reports {
+			if r.flow == nil && w.byEntrance[r.rule.entrance()] == nil {
+				w.out.remove(routine, r.service, sw, rule.Match{Prefix: r.rule.prefix, Label: r.rule.label})
 				removed++
 			}
 		}

@@ -94,13 +94,27 @@ func DecodeFlow(key, value []byte) (*pb.Flow, error) {
 }
 
 // DecodeDatedFlow is DecodeFlow, and also returns the record's date, or 0 if it has none.
-func DecodeDatedFlow(key, value []byte) (_ *pb.Flow, date int64, _ error) {
+func DecodeDatedFlow(key, value []byte) (*pb.Flow, int64, error) {
+	f := new(pb.Flow)
+	date, err := DecodeFlowInto(f, key, value)
+	if err != nil {
+		return nil, 0, err
+	}
+	return f, date, nil
+}
+
+// DecodeFlowInto is DecodeDatedFlow for a reader of many records. It overwrites f, and the match and actions that it last gave f.
+func DecodeFlowInto(f *pb.Flow, key, value []byte) (date int64, _ error) {
 	const fixed = switchKeySize + 1 + 4
 	if _, part, _ := Owner(key); part != PartFlow || len(key) < fixed {
-		return nil, 0, ErrRecord
+		return 0, ErrRecord
 	}
 	k, d := decoder{rest: key[fixed:]}, decoder{rest: value}
-	f := &pb.Flow{Table: uint32(key[switchKeySize]), Priority: FlowPriority(key), Match: &pb.Match{}}
+	if f.Match == nil {
+		f.Match = new(pb.Match)
+	}
+	spare := f.Actions
+	f.Table, f.Priority, f.Actions, *f.Match = uint32(key[switchKeySize]), FlowPriority(key), spare[:0], pb.Match{}
 	if prefix := k.bytes(); len(prefix) > 0 {
 		f.Match.Prefix = prefix
 	}
@@ -109,7 +123,7 @@ func DecodeDatedFlow(key, value []byte) (_ *pb.Flow, date int64, _ error) {
 	}
 	f.Cookie = d.number()
 	for len(d.rest) > 0 {
-		a := new(pb.Action)
+		var a pb.Action
 		switch d.number() {
 		case actionOutput:
 			a.Kind = &pb.Action_Output{Output: string(d.bytes())}
@@ -127,14 +141,18 @@ func DecodeDatedFlow(key, value []byte) (_ *pb.Flow, date int64, _ error) {
 			date = int64(d.number())
 			continue
 		default:
-			return nil, 0, ErrRecord
+			return 0, ErrRecord
 		}
-		f.Actions = append(f.Actions, a)
+		if i := len(f.Actions); i < len(spare) {
+			spare[i].Kind, f.Actions = a.Kind, spare[:i+1]
+		} else {
+			f.Actions = append(f.Actions, &pb.Action{Kind: a.Kind})
+		}
 	}
 	if k.short || d.short {
-		return nil, 0, ErrRecord
+		return 0, ErrRecord
 	}
-	return f, date, nil
+	return date, nil
 }
 
 // FlowsOf asks for a page of a switch's flows, by rising table, priority and prefix.

@@ -17,7 +17,6 @@ package rule
 
 import (
 	"net/netip"
-	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -109,19 +108,20 @@ func Parse(f *pb.Flow) (Rule, bool) {
 	if !ok || f.Cookie&CookieMask != Cookie || r.Label != 0 && r.Label.Service() != r.Service {
 		return Rule{}, false
 	}
-	if len(f.Actions) > 0 {
-		first, last := f.Actions[0], f.Actions[len(f.Actions)-1]
-		r.Action = Action{last.GetOutput(), Label(first.GetPushLabel() | first.GetSetLabel()), last.GetGotoTable() == LocalTable, last.GetGotoTable() == FilterTable}
+	if len(f.Actions) == 0 {
+		return r, true
 	}
-	return r, slices.EqualFunc(f.Actions, r.Flow().Actions, sameAction)
-}
-
-func sameAction(a, b *pb.Action) bool {
-	switch b.Kind.(type) {
-	case *pb.Action_PushLabel:
-		return a.GetPushLabel() == b.GetPushLabel() && a.GetPushLabel() != 0
-	case *pb.Action_SetLabel:
-		return a.GetSetLabel() == b.GetSetLabel() && a.GetSetLabel() != 0
+	first, last, pair := f.Actions[0], f.Actions[len(f.Actions)-1], len(f.Actions) == 2
+	r.Action = Action{last.GetOutput(), Label(first.GetPushLabel() | first.GetSetLabel()), last.GetGotoTable() == LocalTable, last.GetGotoTable() == FilterTable}
+	switch labelled := r.Label != 0; {
+	case r.Deliver && labelled:
+		return r, pair && first.GetPopLabel()
+	case r.Deliver:
+		return r, len(f.Actions) == 1
+	case r.Port == "" && !r.Filter:
+		return r, false
+	case labelled:
+		return r, pair && first.GetSetLabel() != 0
 	}
-	return a.GetOutput() == b.GetOutput() && a.GetPopLabel() == b.GetPopLabel() && a.GetGotoTable() == b.GetGotoTable()
+	return r, pair && first.GetPushLabel() != 0
 }

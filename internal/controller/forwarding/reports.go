@@ -1,0 +1,120 @@
+package forwarding
+
+import (
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/decision"
+	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/internal/state/merkle"
+	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// The trees are compared in up to maxSpans parts side by side, each of at least switchesPerSpan switches.
+const maxSpans, switchesPerSpan, spansPerCore = 32, 4, 4
+
+// report is one of Cairn's flows that has come, or with a delta of -1 gone.
+type report struct {
+	delta int
+	// flow is nil if it has the cookie and the match of a service's rule, as nearly all do. Otherwise rule has only a switch and a date.
+	flow    *pb.Flow
+	service uint32
+	rule    ingress
+}
+
+// reader turns records into reports. Its zero value is ready for use.
+type reader struct {
+	reports []report
+	scratch *pb.Flow
+}
+
+// read adds the flow in a record, if it is among Cairn's own.
+func (rd *reader) read(sw ident.Switch, key, value []byte, delta int) {
+	if value == nil || fact.FlowPriority(key) < rule.IngressPriority {
+		return
+	}
+	if rd.scratch == nil {
+		rd.scratch = new(pb.Flow)
+	}
+	f := rd.scratch
+	date, _ := fact.DecodeFlowInto(f, key, value) // The view wrote it.
+	if f.Table != 0 && f.Table != rule.ProtectionTable || !fact.Cairns(f.Cookie) {
+		return
+	}
+	r := report{delta: delta, rule: ingress{entry: entry{place: place{sw: sw}, date: date}}}
+	if match, ok := rule.MatchOf(f); !ok || f.Cookie&rule.CookieMask != rule.Cookie {
+		r.flow, rd.scratch = f, nil
+	} else if r.service, r.rule.label, r.rule.prefix = uint32(f.Cookie), match.Label, match.Prefix; delta > 0 {
+		r.rule.Action, r.rule.print = foreign, decision.Fingerprint(f)
+		if parsed, ok := rule.Parse(f); ok {
+			r.rule.Action = parsed.Action
+		}
+	}
+	rd.reports = append(rd.reports, r)
+}
+
+// ownSpans returns the keys of a switch's flows in the tables and at the priorities that are Cairn's.
+func ownSpans(sw ident.Switch) [2]merkle.Range {
+	key := func(table, priority uint32) []byte {
+		return fact.AppendFlowKey(nil, sw, &pb.Flow{Table: table, Priority: priority})
+	}
+	return [...]merkle.Range{
+		{From: key(0, rule.IngressPriority), To: key(1, 0)},
+		{From: key(rule.ProtectionTable, rule.IngressPriority), To: key(rule.ProtectionTable+1, 0)},
+	}
+}
+
+func ownFlows(tree merkle.Tree, sw ident.Switch, delta int) []report {
+	var rd reader
+	for _, span := range ownSpans(sw) {
+		for key, value := range tree.Scan(span) {
+			rd.read(sw, key, value, delta)
+		}
+	}
+	return rd.reports
+}
+
+// news is how the records of a span of switches differ between two trees.
+type news struct {
+	reader
+	switches []changedSwitch
+	ports    []merkle.Change
+}
+
+// changedSwitch is one whose reports end at that place in the list. It may have none.
+type changedSwitch struct {
+	sw  ident.Switch
+	end int
+}
+
+// compare returns the news of all switches, in their order.
+func compare(was, is merkle.Tree, switches int) []news {
+	all := make([]news, max(1, min(maxSpans, switches/switchesPerSpan)))
+	start := func(i int) []byte {
+		if i == len(all) {
+			return nil
+		}
+		return fact.AppendStreamKey(nil, ident.Switch(i*switches/len(all))) // That is a switch's first key.
+	}
+	spread(len(all), spansPerCore, func(i int) {
+		for change := range merkle.Diff(was, is, merkle.Range{From: start(i), To: start(i + 1)}) {
+			all[i].add(change)
+		}
+	})
+	return all
+}
+
+func (n *news) add(change merkle.Change) {
+	sw, part, _ := fact.Owner(change.Key)
+	switch part {
+	case fact.PartFlow:
+		n.read(sw, change.Key, change.Old, -1)
+		n.read(sw, change.Key, change.New, +1)
+	case fact.PartPort:
+		n.ports = append(n.ports, change)
+	case fact.PartStream:
+	}
+	if last := len(n.switches) - 1; last >= 0 && n.switches[last].sw == sw {
+		n.switches = n.switches[:last]
+	}
+	n.switches = append(n.switches, changedSwitch{sw, len(n.reports)})
+}
