@@ -16,6 +16,8 @@ type agenda struct {
 	// A planned service is in one of these at most: if its path has stopped working, if it has had none, or if
 	// it works and rules have since been laid beside it.
 	broken, unlaid, moving queue
+	// ripe has those of the first two that seem to lack only their turns.
+	ripe sorted
 	// untidy has those with spare rules or on a link that they should soon leave, and reviews all, by their numbers.
 	untidy  [tidyEvery]sorted
 	reviews [slowReviewEvery]sorted
@@ -43,6 +45,7 @@ func (x *index) file(s *service) {
 		x.rest(s)
 		leaves = s.leaves()
 	}
+	a.ripe.put(s, s.queue != nil && s.queue != &a.moving && s.ripe())
 	a.untidy[s.ID%tidyEvery].put(s, s.planned && (leaves || s.hasSpare()))
 	x.recount(s)
 }
@@ -89,6 +92,17 @@ func (l *sorted) put(s *service, in bool) {
 	}
 }
 
+// from yields all the services, starting at a share, in 65,536ths, of the way through the keys.
+func (l *sorted) from(share uint16, yield func(*service) bool) bool {
+	first, _ := l.search(uint32(share) << 16)
+	for i := range *l {
+		if !yield((*l)[(first+i)%len(*l)]) {
+			return false
+		}
+	}
+	return true
+}
+
 // queue holds services in the order of their first switches, so those that a round takes have switches in common.
 type queue struct {
 	byFirst map[ident.Switch]sorted
@@ -133,12 +147,8 @@ func (q *queue) from(share uint16, switches int) iter.Seq[*service] {
 					sw += min(bits.TrailingZeros64(word), 64-sw%64) - 1
 					continue
 				}
-				list := q.byFirst[ident.Switch(sw)]
-				first, _ := list.search(uint32(share) << 16)
-				for i := range list {
-					if !yield(list[(first+i)%len(list)]) {
-						return
-					}
+				if list := q.byFirst[ident.Switch(sw)]; !list.from(share, yield) {
+					return
 				}
 			}
 		}

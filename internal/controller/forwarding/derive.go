@@ -16,6 +16,8 @@ import (
 const (
 	visitWork  = 2
 	repairWork = 16384
+	// Up to turnWork of that goes first to finishing what is laid, new services included.
+	turnWork = repairWork / 2
 	// Laying new services gives way to repairs, down to leastLayWork.
 	layWork, leastLayWork = 8192, 1024
 	moveWork              = 8192
@@ -50,6 +52,8 @@ type work struct {
 	// incumbents has the ingress rules that stay until their heirs' paths are ready, and entering the services whose own is seen to.
 	incumbents map[*service]*entry
 	entering   set[*service]
+	// finished has the services that were visited ahead of their queues.
+	finished set[*service]
 	// parking has the services that leave their queues at the round's end.
 	parking map[*service]*lot
 }
@@ -69,8 +73,9 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 	x.settle()
 	w.enforce()
 	share := uint16(r.Tick%arcs<<16/arcs + r.Tick/driftEvery*40503) // 65,536 over the golden ratio
-	repairs := w.serve(a.broken.from(share, len(x.switches)), repairWork, w.unpatchable, w.mend)
-	w.serve(a.unlaid.from(share, len(x.switches)), max(leastLayWork, layWork-8*repairs), w.unpatchable, w.mend)
+	turns := w.serve(w.ripened(share), turnWork, w.unpatchable, w.finish)
+	repairs := w.serve(w.waiting(&a.broken, share), repairWork-turns, w.unpatchable, w.mend)
+	w.serve(w.waiting(&a.unlaid, share), max(leastLayWork, layWork-8*repairs), w.unpatchable, w.mend)
 	moves := w.serve(a.moving.from(share, len(x.switches)), moveWork, w.underWay, w.moveOn)
 	w.serve(w.untidy(), moveWork, w.mayMove, w.tidy)
 	w.serve(w.reviewed(), moveWork-moves, (*service).entered, w.move)
@@ -107,6 +112,26 @@ func (w *work) serve(services iter.Seq[*service], bound int, routed func(*servic
 	}
 	flush()
 	return done
+}
+
+// ripened yields the services that a step or two may put to work. They do not wait for a round to come back to their
+// place in a queue, which takes as many rounds as there are places, however slow those are.
+func (w *work) ripened(share uint16) iter.Seq[*service] {
+	return func(yield func(*service) bool) {
+		w.agenda.ripe.from(share, func(s *service) bool { return s.parked || !w.fresh(s.spareLaid, w.now) || yield(s) })
+	}
+}
+
+func (w *work) finish(s *service) {
+	w.finished.put(s, true)
+	w.mend(s)
+}
+
+// waiting yields the rest of a queue.
+func (w *work) waiting(q *queue, share uint16) iter.Seq[*service] {
+	return func(yield func(*service) bool) {
+		q.from(share, len(w.switches))(func(s *service) bool { return w.finished.has(s) || yield(s) })
+	}
 }
 
 func (w *work) untidy() iter.Seq[*service] {

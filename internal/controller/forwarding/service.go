@@ -191,6 +191,18 @@ func (s *service) spare() iter.Seq[*entry] {
 	}
 }
 
+// ripe reports whether rules have been laid beside the path, and each leads to another or delivers. It is a guess that
+// they are a whole detour, which only sets the order of a round's work.
+func (s *service) ripe() bool {
+	const maxRules = 128 // The test is quadratic.
+	if s.spareLaid <= s.laid || len(s.rules) > maxRules {
+		return false
+	}
+	return !slices.ContainsFunc(s.rules, func(e entry) bool {
+		return e.date > max(s.laid, s.spareLaid-window) && !e.Deliver && !slices.ContainsFunc(s.rules, func(next entry) bool { return next.label == e.Next })
+	})
+}
+
 // crosses reports whether the path arrives, over those links.
 func (s *service) crosses(links []uint32) bool {
 	for _, h := range s.path {

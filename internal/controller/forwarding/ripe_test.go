@@ -1,0 +1,30 @@
+package forwarding_test
+
+import (
+	"testing"
+
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// It takes several rounds to lay all the new paths. Those of the first must not wait for the rest.
+func TestAPathThatIsLaidIsTurnedIntoInTheNextRound(t *testing.T) {
+	const services = 6000
+	w := wired(t, "w-m:1 m-fw:1 fw-n:1 n-e:1 m-x:2 x-n:2")
+	w.cast("x", "firewall")
+	w.Commit(w.Change(&pb.PlanEdit{Policies: firewalled}))
+	w.add(services, "w", "e")
+	w.settle()
+	w.cut(w.linkAt("m", "fw"))
+	w.cut(w.linkAt("n", "fw"))
+	laid := len(w.decide()[w.id("x")].GetSet()) / 2
+	if laid == 0 || laid > services/2 {
+		t.Fatalf("the first round lays %d paths", laid)
+	}
+	w.deliver()
+	w.checkPure(w.decide())
+	w.deliver()
+	w.checkPure(w.decide())
+	if back := services + 1 - w.deriver.Summary().Down; back < laid {
+		t.Errorf("%d of the first round's %d paths carry packets after the second", back, laid)
+	}
+}
