@@ -32,7 +32,7 @@ type agenda struct {
 // file puts a service where rounds will find it.
 func (x *index) file(s *service) {
 	a, leaves := &x.agenda, false
-	a.unlawful.put(s, x.services[s.ID] == s && (!s.planned || x.forbidden(s) || x.suspect(s)))
+	a.unlawful.put(s, s.planned && (x.forbidden(s) || x.suspect(s)) || !s.planned && x.services[s.ID] == s)
 	switch {
 	case !s.planned || x.forbidden(s):
 		s.enqueue(nil)
@@ -45,8 +45,8 @@ func (x *index) file(s *service) {
 		x.rest(s)
 		leaves = s.leaves()
 	}
-	a.ripe.put(s, s.queue != nil && s.queue != &a.moving && s.ripe())
-	a.untidy[s.ID%tidyEvery].put(s, s.planned && (leaves || s.hasSpare()))
+	a.ripe.keep(s, &s.inRipe, s.queue != nil && s.queue != &a.moving && s.ripe())
+	a.untidy[s.ID%tidyEvery].keep(s, &s.inUntidy, s.planned && (leaves || s.hasSpare()))
 	x.recount(s)
 }
 
@@ -89,6 +89,14 @@ func (l *sorted) put(s *service, in bool) {
 		*l = slices.Insert(*l, i, s)
 	case found && !in:
 		*l = slices.Delete(*l, i, i+1)
+	}
+}
+
+// keep is put for a list whose members bear a mark, which spares most calls their search.
+func (l *sorted) keep(s *service, mark *bool, in bool) {
+	if *mark != in {
+		*mark = in
+		l.put(s, in)
 	}
 }
 

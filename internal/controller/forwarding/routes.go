@@ -14,7 +14,7 @@ const (
 	// searchWork is what a search that no other round or service shares counts for, in steps.
 	searchWork = 64
 	// routesPerCore is the fewest that repay waking another core.
-	routesPerCore = 16
+	routesPerCore = 4
 )
 
 // shuns reports whether a switch is deaf, and a service might do without it.

@@ -86,11 +86,11 @@ type service struct {
 	// packet past the plan's waypoint, as when the policy is newer than the path.
 	arrives, evades bool
 	// laid is the newest date on the path, and spareLaid that off it.
-	laid, spareLaid int64
-	state           State
-	why             Reason
-	queue           *queue
-	parked          bool
+	laid, spareLaid          int64
+	state                    State
+	why                      Reason
+	queue                    *queue
+	parked, inRipe, inUntidy bool
 
 	// route is the router's answer in the era routed. In the era settled, the path was found to need no move.
 	route           *route.Route
