@@ -19,6 +19,8 @@ type word struct {
 	from    *peer
 	digest  ident.Hash
 	answers []byte
+	// stale says that it is no word for the version's being on a quorum's disks.
+	stale bool
 }
 
 // timeFor returns what a controller is allowed for working out the answers.
@@ -46,9 +48,12 @@ func (c *Client) wordOf(ctx context.Context, h head, p *peer, request *pb.AskReq
 	if err != nil {
 		return word{}, p.failed(err)
 	}
-	w := word{p, ident.Sum(reply.Answers), reply.Answers}
+	w := word{p, ident.Sum(reply.Answers), reply.Answers, reply.Stale}
 	if p != c.mirror && !p.Key.Verify(keys.Answer, h.lineage.Cluster(), w.digest, reply.Signature) {
 		return w, c.caught(p, errors.New("its answer does not carry its signature"))
+	}
+	if w.stale && h.hearsay {
+		return w, fmt.Errorf("%s is stale, and cannot vouch for version %d", p.Name, h.version)
 	}
 	return w, nil
 }

@@ -69,3 +69,25 @@ func TestWhateverIsOlderThanAReadIsStale(t *testing.T) {
 		}
 	})
 }
+
+func TestWhatAStaleReadGaveIsFreshOnlyOnceItIsBacked(t *testing.T) {
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		for _, s := range cluster.Servers[1:] {
+			s.Frozen = true
+		}
+		cluster.PortDown("w", "1")
+		for _, s := range cluster.Servers {
+			s.Ring.SetFreshUntil(time.Time{})
+		}
+		c := open(t, cluster)
+		for range 2 {
+			if asOf := must.Get(c.Version(t.Context())); asOf.Version != 2 || !asOf.Stale {
+				t.Errorf("one controller has version 2, and the read gave %+v", asOf)
+			}
+			for _, s := range cluster.Servers[1:] {
+				s.Ring.SetFreshUntil(time.Now().Add(time.Hour))
+			}
+			time.Sleep(time.Second)
+		}
+	})
+}

@@ -306,24 +306,25 @@ func (c *Client) askHead(ctx context.Context, m *members, p *peer, req *pb.HeadR
 	return headReply{HeadResponse: reply, from: p}
 }
 
-// judge picks the version from the replies so far. An honest controller has
-// reached the (f+1)-th highest, so liars cannot make one up. It is fresh if
-// f+1 controllers call it, or an older one, fresh, since one of those is honest.
+// judge picks the version from the replies so far. An honest controller has reached the (f+1)-th highest, so liars cannot
+// make one up. A fresh version is picked from the fresh replies alone, since a stale controller also shows what a quorum
+// lacks on disk. f+1 of those must be of that version or an older one, so that one is honest.
 func (h *head) judge(replies []*pb.HeadResponse, f, quorum int) {
-	trusted := min(f, len(replies)-1)
 	slices.SortFunc(replies, func(a, b *pb.HeadResponse) int { return cmp.Compare(b.Version, a.Version) })
-	h.version = replies[trusted].Version
+	h.version, h.stale = replies[min(f, len(replies)-1)].Version, true
+	fresh := slices.DeleteFunc(slices.Clone(replies), (*pb.HeadResponse).GetStale)
+	if len(replies) < quorum || len(fresh) <= f {
+		return
+	}
 	var leases []time.Duration
-	for _, r := range replies {
-		if !r.Stale && r.Version <= h.version {
+	for _, r := range fresh {
+		if r.Version <= fresh[f].Version {
 			leases = append(leases, r.FreshFor.AsDuration())
 		}
 	}
-	if h.stale = len(replies) < quorum || len(leases) <= f; h.stale {
-		return
+	if slices.Sort(leases); len(leases) > f {
+		h.version, h.stale, h.lease = fresh[f].Version, false, leases[len(leases)-1-f]
 	}
-	slices.Sort(leases)
-	h.lease = leases[len(leases)-1-f]
 }
 
 func count[T any](list []T, counts func(T) bool) (n int) {

@@ -14,7 +14,6 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/cairn-sdn/cairn/lab/kit/chain"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -42,8 +41,13 @@ func TestJudgeTrustsNoLiar(t *testing.T) {
 			if len(replies) > f && !slices.ContainsFunc(honest, func(r *pb.HeadResponse) bool { return r.Version >= h.version }) {
 				t.Fatalf("version %d was made up: %v", h.version, replies)
 			}
-			if h.stale {
+			if h.stale && count(honest, func(r *pb.HeadResponse) bool { return !r.Stale }) >= quorum {
+				t.Fatalf("a fresh quorum passed for stale: %v", replies)
+			} else if h.stale {
 				continue
+			}
+			if !slices.ContainsFunc(honest, func(r *pb.HeadResponse) bool { return !r.Stale && r.Version >= h.version }) {
+				t.Fatalf("version %d is not backed: %v", h.version, replies)
 			}
 			freshOutcomes++
 			if len(replies) < quorum || !slices.ContainsFunc(honest, func(r *pb.HeadResponse) bool { return !r.Stale && r.Version <= h.version }) {
@@ -61,10 +65,9 @@ func TestAFreshPollNamesOnlyAVersionThatIsBacked(t *testing.T) {
 	const backed = 9
 	replies := []*pb.HeadResponse{{Version: backed + 1, Stale: true}, {Version: backed + 1}, {Version: backed + 1}, {Version: backed}, {Version: backed}, {Version: backed}}
 	var h head
-	if h.judge(replies, 2, 5); h.stale {
-		t.Fatal("three fresh controllers do not make the poll fresh")
+	if h.judge(replies, 2, 5); h.stale || h.version != backed {
+		t.Errorf("got %+v", h)
 	}
-	known.Bug(t, "unbacked-read-fresh", "versions past the newest that a quorum has on disk", int(h.version)-backed, 1)
 }
 
 func TestLiarsCannotLengthenALease(t *testing.T) {

@@ -24,14 +24,18 @@ func (c *Client) askNearby(ctx context.Context, questions []*pb.RouteQuestion, a
 	if !ok || h.backlog(questions) > 0 {
 		return nil, AsOf{}, false
 	}
-	h.version, h.brisk = max(h.version, c.floor.Load(), atLeast), true
+	floor := c.floor.Load()
+	if floor > h.version && c.floor.inDoubt(floor) {
+		return nil, AsOf{}, false
+	}
+	h.version, h.brisk = max(h.version, floor, atLeast), true
 	order := h.inOrder(quickQueue, timeFor(questions))
 	lead := c.askLead(ctx, h, order, questions)
-	if version := lead.version(); lead != nil && version >= h.version {
+	if version := lead.version(); lead != nil && (version == h.version || version > h.version && !lead.stale) {
 		h.hearsay = version > h.version
 		h.version, order = version, slices.DeleteFunc(order, func(p *peer) bool { return p == lead.from })
 	} else if lead != nil && version != 0 {
-		lead = nil // It is behind, and can be asked again for the version in hand.
+		lead = nil // It is behind or stale, and can be asked again for the version in hand.
 	} else {
 		return nil, AsOf{}, false
 	}

@@ -93,3 +93,19 @@ func offersOnly(version uint64) standin.Behaviour {
 		})
 	}
 }
+
+// The three nearest are ahead of a quorum's disks. One is stale, and says so. The other two may be lying.
+func TestTheNearestCannotPassOffAnUnbackedVersionAsFresh(t *testing.T) {
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		for _, s := range cluster.Servers[3:] {
+			s.Behave(slowPolls(10*time.Millisecond, new(atomic.Int64)))
+			s.Frozen = true
+		}
+		cluster.PortDown("w", "1")
+		cluster.Servers[0].Ring.SetFreshUntil(time.Time{})
+		c := open(t, cluster)
+		for range 8 {
+			wantRoute(t, c, 8, 1, false)
+		}
+	})
+}

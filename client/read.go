@@ -109,6 +109,9 @@ func (c *Client) read(ctx context.Context, o readOptions, fetch fetcher) (AsOf, 
 		}
 		if err == nil || errors.Is(err, ErrNotFound) {
 			if o.from == "" {
+				if h.stale {
+					c.floor.doubt(of.version)
+				}
 				c.floor.raise(of.version)
 			}
 			h.stale = h.stale || of.version < floor // Only a named version or controller can give such a one.
@@ -146,6 +149,7 @@ func (c *Client) choose(ctx context.Context, o readOptions) (h head, err error) 
 		h.oldest = o.atLeast
 	default:
 		h.oldest = max(o.atLeast, c.floor.Load())
+		h.stale = h.stale || h.oldest > h.version && c.floor.inDoubt(h.oldest)
 	}
 	if h.version = max(h.version, h.oldest); h.version > 0 {
 		return h, nil

@@ -62,6 +62,8 @@ func (s *service) Ask(ctx context.Context, req *pb.AskRequest) (*pb.SignedAnswer
 	if err != nil {
 		return nil, err
 	}
+	// A controller that has shown a version early is not fresh again until a quorum has that on disk.
+	fresh, _ := s.Ring.Fresh()
 	// The answers come last, so each is encoded as it is found, and leaves no garbage.
 	head := &pb.RouteAnswers{Version: v.View.Version(), Root: v.Header.Root[:], Time: v.Header.Time}
 	if req.Version != head.Version {
@@ -83,7 +85,7 @@ func (s *service) Ask(ctx context.Context, req *pb.AskRequest) (*pb.SignedAnswer
 	if err := readerOf(ctx).charge(ctx, len(encoded)/tableBytesPerRequest); err != nil {
 		return nil, err
 	}
-	signed := &pb.SignedAnswers{Answers: encoded}
+	signed := &pb.SignedAnswers{Answers: encoded, Stale: !fresh}
 	if s.Signer != nil {
 		signed.Signature = s.Signer.Key.Sign(keys.Answer, s.Signer.Cluster, ident.Sum(encoded))
 	}
