@@ -113,6 +113,7 @@ type controller struct {
 	unfed     []replica.Commit
 	blocks    *blocklog.Log
 	keeper    *keeper.Keeper
+	unsettled chan *pb.Certificate
 	rules     *dispatch.Dispatcher
 	status    atomic.Pointer[status]
 	tally     *tally
@@ -206,7 +207,7 @@ func (c *controller) assemble(parts Parts, disk *store.Store, mark *watermark.Fi
 	c.machine = parts.Machine(time.Now(), settings, state)
 	c.pool = newPool(settings.Workers, c.post, c.bring)
 	c.rules = c.newDispatcher()
-	c.keeper = c.newKeeper()
+	c.keeper, c.unsettled = c.newKeeper(), make(chan *pb.Certificate, maxUnsettled)
 	c.metrics.registry.MustRegister(collector{c}, c.keeper)
 }
 
@@ -223,6 +224,7 @@ func (c *controller) serve(ctx context.Context, parts Parts, sockets *listeners,
 	group.Go(func() error { return c.writer.run(running, group) })
 	group.Go(func() error { return c.blocks.Run(running) })
 	group.Go(func() error { return c.keeper.Run(running) })
+	group.Go(func() error { return c.recall(running) })
 	group.Go(func() error { return c.heedVouchers(running, parts.Disk) })
 	group.Go(func() error { return c.chores.await(running) })
 	group.Go(func() error { return c.canvass(running, parts.Network) })

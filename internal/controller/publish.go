@@ -42,6 +42,7 @@ func (c *controller) publish(now time.Time, e *replica.Effects) {
 	c.ring.Add(now, prove(e.Shown)...)
 	c.ring.SetFreshUntil(e.Status.FreshUntil)
 	c.gateway.Follow(e)
+	c.queueUnsettled(e.Unsettled)
 }
 
 // prove gives each commit a proof: its own certificate, or a later one and the headers between.

@@ -58,10 +58,14 @@ func (c *cluster) hangDisk() *remote.Server {
 		}
 		return nil
 	})
+	return c.remote("c4")
+}
 
+// remote returns one controller's API, as a reader has it.
+func (c *cluster) remote(name string) *remote.Server {
 	reader, err := config.LoadClient(filepath.Join(c.Dir, config.ClientFile))
 	c.must(err)
-	server := remote.Controller(transport.NewIdentity(reader.Key), transport.TCP{}.Dial, c.Plan.Roster().Named("c4"))
+	server := remote.Controller(transport.NewIdentity(reader.Key), transport.TCP{}.Dial, c.Plan.Roster().Named(name))
 	c.t.Cleanup(server.Close)
 	return server
 }

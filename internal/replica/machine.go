@@ -63,6 +63,10 @@ type Introduced struct{ Change *pb.EpochChange }
 // Witnessed is the newest certificate of a switch or a reader, unverified.
 type Witnessed struct{ Certificate *pb.Certificate }
 
+// Recalled is the next certificate in the controller's kept blocks from the height of one of Effects.Unsettled, whose block
+// is not the kept one. Neither is verified.
+type Recalled struct{ Kept, Shown *pb.Certificate }
+
 // Vouched says that the data folder is no old copy, on the word of an operator or of the command that has just made it.
 type Vouched struct{}
 
@@ -86,6 +90,7 @@ func (HungUp) event()        {}
 func (Abused) event()        {}
 func (Introduced) event()    {}
 func (Witnessed) event()     {}
+func (Recalled) event()      {}
 func (Vouched) event()       {}
 func (Insisted) event()      {}
 func (Submitted) event()     {}
@@ -115,6 +120,8 @@ type Effects struct {
 	Offences      []Offence
 	// Carried lists the reports that have been verified in peers' lanes.
 	Carried [][]Carried
+	// Unsettled are witnesses' certificates, unverified, that only the kept blocks can tell from a fork. Recalled may follow.
+	Unsettled []*pb.Certificate
 	// Status is the replica's state after these commits.
 	Status Status
 	// Wake is when to call Flush if nothing happens sooner.

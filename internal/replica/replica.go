@@ -126,6 +126,8 @@ func (r *Replica) Step(now time.Time, event Event) {
 		r.offence(e.From, e.Err)
 	case Witnessed:
 		r.witnessed(e.Certificate)
+	case Recalled:
+		_ = r.judgeFork(&pb.Fork{One: e.Kept, Other: cert.Bare(e.Shown)}) // A witness may show anything.
 	case Testified:
 		r.testified(e.Testimony)
 	case Vouched:

@@ -52,6 +52,12 @@ func (s spine) rival(c *certified) *certified {
 	return nil
 }
 
+// settles reports whether c's having no rival shows that it is of this log.
+func (s spine) settles(c *certified) bool {
+	i, _ := s.find(c)
+	return i < len(s) && s[i].header.Height <= c.header.Height+1
+}
+
 // add takes a certificate that has no rival.
 func (s *spine) add(c *certified) {
 	if i, held := s.find(c); !held {

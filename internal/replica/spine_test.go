@@ -4,10 +4,9 @@ import (
 	"testing"
 
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 )
 
-func TestAnOldCertificateOfAnotherBranchShowsAFork(t *testing.T) {
+func TestASpineSettlesOnlyTheHeightsAtWhichItWouldSeeAFork(t *testing.T) {
 	const length = 2 * spineLength
 	var s spine
 	head := cert.Header{Term: 1}
@@ -15,11 +14,10 @@ func TestAnOldCertificateOfAnotherBranchShowsAFork(t *testing.T) {
 		head = cert.Header{Term: 1, Height: head.Height + 1, Parent: head.Hash()}
 		s.add(&certified{header: head})
 	}
-	missed := 0
 	for height := uint64(1); height <= length; height++ {
-		if s.rival(&certified{header: cert.Header{Term: 1, Height: height, Time: 1}}) == nil {
-			missed++
+		other := &certified{header: cert.Header{Term: 1, Height: height, Time: 1}}
+		if seen := s.rival(other) != nil; s.settles(other) && !seen || height > length-spineLength/2 && !s.settles(other) {
+			t.Fatalf("at height %d: seen %v, settled %v", height, seen, s.settles(other))
 		}
 	}
-	known.Bug(t, "old-fork-unnoticed", "heights at which a fork is missed", missed, length-spineLength/2)
 }

@@ -38,6 +38,9 @@ func (r *Replica) witnessed(shown *pb.Certificate) {
 		}
 		return
 	}
+	if c.header.Height < r.head.Header.Height && !r.ownSpine().settles(c) {
+		r.out.Unsettled = append(r.out.Unsettled, shown)
+	}
 	_, known := r.ownSpine().find(c)
 	_, target := r.core.Target()
 	news := !known && c.header.Height > r.head.Header.Height && (c.header.Term != target.Term || c.header.Height > target.Height)
@@ -91,8 +94,13 @@ func (r *Replica) onFork(p *peer, fork *pb.Fork) error {
 		p.nextTestimony = r.awake + r.limits.Pulse
 		r.testified(fork.GetVoids())
 	}
+	return r.judgeFork(fork)
+}
+
+// judgeFork halts the controller if two certificates hold, and conflict.
+func (r *Replica) judgeFork(fork *pb.Fork) error {
 	one, other := r.ofThisEpoch(fork.GetOne()), r.ofThisEpoch(fork.GetOther())
-	if one == nil || other == nil {
+	if one == nil || other == nil || r.halted() {
 		return nil // The peer may be in another epoch.
 	}
 	if !conflict(one, other) {
