@@ -25,7 +25,8 @@ const stuckRest = 10 * time.Minute
 // filler fills the archive's gaps, beside the follower and at its own pace.
 type filler struct {
 	*Mirror
-	fetcher backfill.Fetcher
+	// gleaner takes a gap's later blocks, when fetcher cannot get its first.
+	fetcher, gleaner backfill.Fetcher
 	// lineage is that of the present pass.
 	lineage *cert.Lineage
 	// stuck has the work that has failed for a reason of the archive's own, such as the lack of a view to start
@@ -35,7 +36,7 @@ type filler struct {
 
 // fill runs until ctx ends.
 func (m *Mirror) fill(ctx context.Context) {
-	f := filler{Mirror: m, fetcher: backfill.Fetcher{Caught: m.caught}, stuck: map[any]time.Time{}}
+	f := filler{Mirror: m, fetcher: backfill.Fetcher{Caught: m.caught}, gleaner: backfill.Fetcher{Caught: m.caught, Skip: true}, stuck: map[any]time.Time{}}
 	for rest := time.Duration(0); ; {
 		select {
 		case <-ctx.Done():
@@ -93,10 +94,15 @@ func (f *filler) pass(ctx context.Context, gaps archive.Gaps) (gained bool) {
 			changes(gap)
 		}
 	}
+	if !gained {
+		for _, gap := range gaps.Blocks.Minus(gaps.Loose) {
+			try(looseIn(gap), func() (bool, error) { return f.keepLoose(ctx, gap) })
+		}
+	}
 	return gained
 }
 
-// sources returns the controllers, and the archive itself, which may have sound blocks beyond damage.
+// sources returns the archive itself, which may have loose blocks or sound ones beyond damage, and then the controllers.
 func (f *filler) sources() []backfill.Source {
 	sources := []backfill.Source{{Name: "this archive", Ask: func(_ context.Context, r *pb.CatchupRequest) (*pb.CatchupReply, error) {
 		return f.archive.Answer(f.lineage, r)
@@ -136,6 +142,33 @@ func (f *filler) patch(ctx context.Context, gap backfill.Span) (gained bool, err
 		}
 	}
 	f.log.Info("filled a gap in the archive", "first", first, "last", min(gap.After, gap.Last))
+	return true, nil
+}
+
+// looseIn names the work of keepLoose.
+type looseIn backfill.Span
+
+// keepLoose saves whatever blocks the controllers have of a gap that cannot be replayed, so that they need not keep them.
+func (f *filler) keepLoose(ctx context.Context, gap backfill.Span) (gained bool, err error) {
+	controllers := f.sources()[1:]
+	run := f.gleaner.Fetch(ctx, controllers, f.lineage, gap)
+	if run == nil {
+		return false, nil
+	}
+	patch, err := f.archive.Patch(gap.Start())
+	if err != nil {
+		return false, err
+	}
+	defer func() { err = errors.Join(err, patch.Close()) }()
+	for ; run != nil; gained = true {
+		kept, err := patch.KeepLoose(run)
+		if err != nil {
+			return gained, err
+		}
+		if gap.After, run = kept.Last, nil; gap.After < gap.Last {
+			run = f.gleaner.Fetch(ctx, controllers, f.lineage, gap)
+		}
+	}
 	return true, nil
 }
 

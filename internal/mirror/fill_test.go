@@ -1,6 +1,7 @@
 package mirror_test
 
 import (
+	"fmt"
 	"math"
 	"os"
 	"path/filepath"
@@ -17,7 +18,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/storage/blocklog"
 	"github.com/cairn-sdn/cairn/internal/storage/vfs"
 	"github.com/cairn-sdn/cairn/lab/kit/chain"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -64,17 +64,41 @@ func TestAnArchiveTakesTheRestOfAGapWhoseStartIsLost(t *testing.T) {
 	cluster := sample(t)
 	m := follow(t, cluster, true)
 	m.stop()
-	cluster.Commit() // Nobody keeps version 2.
-	keepOnDisk(t, cluster, true, cluster.Commit(), unseen(cluster), cluster.Commit())
+	lost := cluster.Commit()
+	keepOnDisk(t, cluster, true, cluster.UnseenPortDown("hub", "1"), unseen(cluster), cluster.Commit())
 	cluster.Certify()
 	m.start()
 	m.await(6, false)
-	m.mustHavePlanHistory([]uint64{4}, 2) // So the filler has been round.
-	missing := -1
-	for _, gap := range must.Get(m.History(t.Context(), "hub", "1", 0, 10)).Missing {
-		missing += int(gap.Last - gap.First + 1)
-	}
-	known.Bug(t, "lost-start-spoils-gap", "versions that the archive lacks though a controller has their blocks", missing, 4)
+	m.awaitLinkHistory("3 unknown=true; 3-6 blocks=true; 2-2 blocks=false; ")
+	m.mustHavePlanHistory([]uint64{4}, 1)
+
+	// The start turns up after all, when the controllers have let the rest go.
+	m.stop()
+	keepOnDisk(t, cluster, true, lost)
+	m.start()
+	m.mustReadAll(6)
+	m.awaitLinkHistory("3 unknown=false; ")
+}
+
+// awaitLinkHistory waits for the events at the hub's first port, each with its report, and the versions that are missing.
+func (m *running) awaitLinkHistory(want string) {
+	m.t.Helper()
+	must.Eventually(m.t, func() error {
+		h, err := m.History(m.t.Context(), "hub", "1", 0, 10)
+		var got []byte
+		for _, e := range h.Events {
+			if e.Version > 1 && len(e.Evidence) == 1 {
+				got = fmt.Appendf(got, "%d unknown=%v; ", e.Version, e.StateUnknown)
+			}
+		}
+		for _, gap := range h.Missing {
+			got = fmt.Appendf(got, "%d-%d blocks=%v; ", gap.First, gap.Last, gap.BlocksOnly)
+		}
+		if err == nil && string(got) != want {
+			err = fmt.Errorf("the history is %s", got)
+		}
+		return err
+	})
 }
 
 func TestAnArchiveThatWasLongAwayLeapsAndFillsAfterwards(t *testing.T) {

@@ -64,7 +64,11 @@ func (r historyReport) print(p *printer) {
 		printEvidence(p, e)
 	}
 	for _, m := range r.Missing {
-		p.line("NOT SEARCHED: the archive lacks versions %d to %d", m.of.First, m.of.Last)
+		if m.of.BlocksOnly {
+			p.line("NOT SEARCHED but for the ports' reports: the archive cannot replay versions %d to %d", m.of.First, m.of.Last)
+		} else {
+			p.line("NOT SEARCHED: the archive lacks versions %d to %d", m.of.First, m.of.Last)
+		}
 	}
 	if r.Next != 0 {
 		p.line("for older changes, add --before %d", r.Next)

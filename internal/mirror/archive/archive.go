@@ -30,10 +30,10 @@ const (
 	// fullFrame bounds what a search must decode to see one version.
 	fullFrame = 1 << 20
 
-	viewKind, logKind, planKind, recoveryKind = ".view", ".log", ".plan", ".recovery"
+	viewKind, logKind, planKind, recoveryKind, looseKind = ".view", ".log", ".plan", ".recovery", ".loose"
 )
 
-var kinds = []string{viewKind, logKind, planKind, recoveryKind}
+var kinds = []string{viewKind, logKind, planKind, recoveryKind, looseKind}
 
 // ErrMissing means that the archive does not hold a version.
 var ErrMissing = errors.New("the archive does not hold the version")
@@ -212,7 +212,7 @@ func (a *Archive) Flush() error {
 		for ; n < len(queue) && queue[n].view == nil && size < fullFrame; n++ {
 			size += queue[n].run.SizeVT()
 		}
-		a.failure, queue = a.explain(a.end.write(queue[:n])), queue[n:]
+		a.failure, queue = a.explain(a.end.write(logKind, queue[:n])), queue[n:]
 	}
 	return a.failure
 }

@@ -21,6 +21,8 @@
 // A NUMBER-VERSION.plan file is a log of one frame, for a change of the plan that the mirror leapt over.
 // Its run has that block, and only the headers of those that lead on to the certificate.
 //
+// A NUMBER-VERSION.loose file is a log of blocks in a gap that no view leads to. It lists no links, and counts only where no log has the version.
+//
 // A NUMBER-VERSION.recovery file is a log of one frame too, for the version that a recovery made, whose view is the next
 // file. Its last run is that version's header alone. A run before that has the blocks that the recovery folded into
 // the version. They and their links keep the numbers that they had.

@@ -14,7 +14,8 @@ import (
 type Gaps struct {
 	// Newest is the last block on the disk, or zero.
 	Newest durable.Place
-	Blocks backfill.Spans
+	// Blocks are those that no replay reaches, and Loose those that are kept without a view.
+	Blocks, Loose backfill.Spans
 	// Recoveries are those whose own version is missing, oldest first.
 	Recoveries []backfill.Recovery
 	// Views are the versions whose stored views are damaged.
@@ -30,8 +31,11 @@ func (a *Archive) Gaps(l *cert.Lineage) (Gaps, error) {
 	if err != nil {
 		return g, err
 	}
-	held, err := a.held(files, l)
+	held, err := a.held(files, l, logKind)
 	if err != nil {
+		return g, err
+	}
+	if g.Loose, err = a.held(files, l, looseKind); err != nil {
 		return g, err
 	}
 	oldest, views, crossed := uint64(newest), map[uint64]bool{}, map[uint64]bool{}
@@ -59,21 +63,21 @@ func (a *Archive) Gaps(l *cert.Lineage) (Gaps, error) {
 	return g, nil
 }
 
-// Wanted returns all the blocks that would fill the gaps.
+// Wanted returns all the blocks that others must give to fill the gaps.
 func (g Gaps) Wanted() backfill.Spans {
-	spans := slices.Clone(g.Blocks)
+	spans := g.Blocks.Minus(g.Loose)
 	for _, r := range g.Recoveries {
 		spans = append(spans, r.Folded)
 	}
 	return backfill.Union(spans...)
 }
 
-// held returns the blocks of the cluster's history that a replay can reach in the logs.
-func (a *Archive) held(files []file, l *cert.Lineage) (backfill.Spans, error) {
+// held returns the blocks of the cluster's history that some kinds of file have before any damage.
+func (a *Archive) held(files []file, l *cert.Lineage, in ...string) (backfill.Spans, error) {
 	var spans []backfill.Span
 	extents := backfill.Extents(l)
 	for _, f := range files {
-		if f.kind != logKind && f.kind != recoveryKind {
+		if !slices.Contains(in, f.kind) && f.kind != recoveryKind {
 			continue
 		}
 		h, err := a.holding(f)
@@ -81,7 +85,7 @@ func (a *Archive) held(files []file, l *cert.Lineage) (backfill.Spans, error) {
 			return nil, err
 		}
 		for _, e := range extents {
-			if f.kind == logKind && h.epoch != 0 {
+			if f.kind != recoveryKind && h.epoch != 0 {
 				spans = append(spans, backfill.Span{Epoch: e.Epoch, After: max(e.After, f.version), Last: min(e.Last, h.sound, l.LastKept(h.epoch))})
 			}
 		}
@@ -99,7 +103,7 @@ func (a *Archive) Answer(l *cert.Lineage, request *pb.CatchupRequest) (*pb.Catch
 	if err != nil {
 		return nil, err
 	}
-	held, err := a.held(files, l)
+	held, err := a.held(files, l, logKind, looseKind)
 	if err != nil {
 		return nil, err
 	}
@@ -108,7 +112,7 @@ func (a *Archive) Answer(l *cert.Lineage, request *pb.CatchupRequest) (*pb.Catch
 		at.Height = max(at.Height, later[0].After)
 	}
 	for _, f := range slices.Backward(files) {
-		if h, _ := a.survey.of(f); f.kind != logKind || at.Height < f.version || at.Height >= h.end {
+		if h, _ := a.survey.of(f); f.kind != logKind && f.kind != looseKind || at.Height < f.version || at.Height >= h.end {
 			continue
 		}
 		var run catchup.Run

@@ -34,12 +34,16 @@ func (a *Archive) History(ctx context.Context, p *plan.Plan, l *cert.Lineage, re
 	for _, f := range files {
 		if f.kind == planKind && req.Plan {
 			s.changes = append(s.changes, f)
+		} else if f.kind == looseKind {
+			s.loose = append(s.loose, f)
 		}
 	}
-	slices.SortStableFunc(s.changes, func(a, b file) int { return cmp.Compare(a.version, b.version) })
+	for _, list := range [][]file{s.changes, s.loose} {
+		slices.SortStableFunc(list, func(a, b file) int { return cmp.Compare(a.version, b.version) })
+	}
 	for _, f := range slices.Backward(files) {
 		if f.kind == logKind || f.kind == recoveryKind {
-			if err := s.search(ctx, f); err != nil || s.page.Next != 0 {
+			if err := s.search(ctx, f, 0); err != nil || s.page.Next != 0 {
 				return s.page, err
 			}
 		}
@@ -54,16 +58,16 @@ type search struct {
 	lineage *cert.Lineage
 	req     *pb.HistoryRequest
 	limit   int
-	// changes are the files that hold single changes of the plan, by version. They count only in a gap.
-	changes []file
+	// changes are the files that hold single changes of the plan, and loose those of blocks with no view, by version. They count only in a gap.
+	changes, loose []file
 
 	start, below uint64
 	page         *pb.HistoryResponse
 	size         int
 }
 
-// search searches a file, until the page is full.
-func (s *search) search(ctx context.Context, in file) error {
+// search searches a file's versions after one, until the page is full.
+func (s *search) search(ctx context.Context, in file, after uint64) error {
 	if in.version+1 >= s.below {
 		return nil
 	}
@@ -72,7 +76,7 @@ func (s *search) search(ctx context.Context, in file) error {
 		for _, f := range slices.Backward(r.frames) {
 			if s.below < s.start && ctx.Err() != nil {
 				s.page.Next = s.below
-			} else if err := unlessDamaged(s.visit(ctx, r, f, min(f.Last, s.lineage.LastKept(h.epoch)))); err != nil {
+			} else if err := unlessDamaged(s.visit(ctx, r, f, in.kind == looseKind, max(f.First, after+1), min(f.Last, s.lineage.LastKept(h.epoch)))); err != nil {
 				return err
 			}
 			if s.page.Next != 0 {
@@ -85,10 +89,19 @@ func (s *search) search(ctx context.Context, in file) error {
 
 // skipTo deals with the versions after last, which no log has.
 func (s *search) skipTo(ctx context.Context, last uint64) error {
+	for i := len(s.loose) - 1; i >= 0 && last+1 < s.below; i-- {
+		h, err := s.archive.holding(s.loose[i])
+		if err == nil && h.end > last {
+			err = s.search(ctx, s.loose[i], last)
+		}
+		if err != nil || s.page.Next != 0 {
+			return err
+		}
+	}
 	for n := len(s.changes); n > 0 && s.changes[n-1].version >= last; n = len(s.changes) {
 		change := s.changes[n-1]
 		s.changes = s.changes[:n-1]
-		if err := s.search(ctx, change); err != nil || s.page.Next != 0 {
+		if err := s.search(ctx, change, 0); err != nil || s.page.Next != 0 {
 			return err
 		}
 	}
@@ -107,21 +120,28 @@ func (s *search) skipTo(ctx context.Context, last uint64) error {
 	return nil
 }
 
-// visit searches a frame, up to a version.
-func (s *search) visit(ctx context.Context, r logReader, f frame, last uint64) error {
-	if f.First >= s.below || f.First > last {
+// visit searches some of a frame's versions.
+func (s *search) visit(ctx context.Context, r logReader, f frame, loose bool, first, last uint64) error {
+	if first >= s.below || first > last {
 		return nil
 	}
-	changes, c, err := s.changesIn(r, f)
+	find, viewless := s.changesIn, loose && !s.req.Plan
+	if viewless {
+		find = s.reportsIn
+	}
+	changes, c, err := find(r, f)
 	if err != nil {
 		return err
 	}
 	if err := s.skipTo(ctx, last); err != nil || s.page.Next != 0 {
 		return err
 	}
+	if viewless {
+		defer func(below uint64) { s.searchedInPart(max(first, s.page.Next), below-1) }(s.below)
+	}
 	for _, change := range slices.Backward(changes) {
 		b, found := c.find(change.Version)
-		if !found || b.made >= s.below {
+		if !found || b.made >= s.below || b.made < first {
 			continue
 		}
 		// A page never ends between two changes of one version.
@@ -130,12 +150,12 @@ func (s *search) visit(ctx context.Context, r logReader, f frame, last uint64) e
 			return nil
 		}
 		event := b.event(change.Link, s.plan)
-		if !s.req.Plan || !s.req.AllEdits {
+		if event.StateUnknown = viewless; !s.req.Plan || !s.req.AllEdits {
 			event = shorten(event)
 		}
 		s.page.Events, s.size = append(s.page.Events, event), s.size+event.SizeVT()
 	}
-	s.below = f.First
+	s.below = first
 	return nil
 }
 

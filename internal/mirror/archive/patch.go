@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/cairn-sdn/cairn/internal/query/backfill"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -64,7 +65,17 @@ func (p *Patch) Append(s Step) error {
 		q.view, p.sinceView = snapshotOf(s.From, s.Lineage), 0
 	}
 	p.sinceView += int64(size)
-	return p.fail(p.write([]queued{q}))
+	return p.fail(p.write(logKind, []queued{q}))
+}
+
+// KeepLoose writes a checked run that cannot be replayed, for want of the view before it. A patch takes either these or steps.
+func (p *Patch) KeepLoose(run *pb.CertifiedRun) (kept backfill.Span, _ error) {
+	first, _ := cert.ParseHeader(run.Blocks[0].Header) // Both have been checked.
+	last, _ := cert.ParseHeader(run.Certificate.Header)
+	if kept = (backfill.Span{Epoch: last.Epoch, After: first.Height - 1, Last: last.Version()}); kept.After >= kept.Last {
+		return kept, ErrMissing // Blocks that only close an epoch make no version.
+	}
+	return kept, p.fail(p.write(looseKind, []queued{{epoch: kept.Epoch, after: kept.After, last: kept.Last, run: run}}))
 }
 
 // AppendRecovery writes the version that a recovery made, s.To. The step's run, if any, has the blocks that were folded into it.

@@ -126,9 +126,15 @@ func (a *Archive) loadView(f file) (snapshot.Snapshot, error) {
 func (a *Archive) Scrub(ctx context.Context, failed func(error)) {
 	for rest := time.Duration(0); elapsed.Pause(ctx, rest); rest = scrubRest {
 		files, _ := a.files() // Gaps meets the same failure.
-		for i, f := range slices.Backward(files) {
+		recovered := map[uint64]bool{}
+		for _, f := range files {
+			if f.kind == recoveryKind {
+				recovered[f.version+1] = true
+			}
+		}
+		for _, f := range slices.Backward(files) {
 			// Any other view can be made from the one before it, and loading it would take as much memory again.
-			if f.kind == viewKind && f.version > 0 && (i == 0 || files[i-1].kind != recoveryKind) {
+			if f.kind == viewKind && f.version > 0 && !recovered[f.version] {
 				continue
 			}
 			began := time.Now()

@@ -143,7 +143,7 @@ func (w *walk) show(s Stop) error {
 }
 
 func (a *Archive) walkFile(ctx context.Context, w *walk, f file) error {
-	if f.kind == planKind {
+	if f.kind == planKind || f.kind == looseKind {
 		return nil
 	}
 	if f.kind == recoveryKind {

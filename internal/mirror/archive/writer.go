@@ -76,8 +76,8 @@ func (w *writer) next(kind string, version uint64) (string, error) {
 	return w.path(w.newest), w.closeLog()
 }
 
-// write writes steps as one frame. Only the first may have a view, and then it need not have blocks.
-func (w *writer) write(steps []queued) error {
+// write writes steps as one frame of a log, or of loose blocks. Only the first may have a view, and then it need not have blocks.
+func (w *writer) write(kind string, steps []queued) error {
 	if view := steps[0].view; view != nil {
 		if err := w.writeView(view); err != nil {
 			return err
@@ -93,7 +93,7 @@ func (w *writer) write(steps []queued) error {
 		return nil
 	}
 	if known, _ := w.survey.of(w.newest); w.log == nil || known.sound != after || !w.logIsThere() { // No replay gets past damage.
-		if err := w.startLog(after, steps[len(steps)-1].epoch); err != nil {
+		if err := w.startLog(kind, after, steps[len(steps)-1].epoch); err != nil {
 			return err
 		}
 	}
@@ -135,8 +135,8 @@ func (w *writer) writeAlone(kind string, version uint64, body *pb.ArchiveFrame) 
 	return vfs.WriteBytes(w.disk, path, append(preface(), encodeFrame(version, version, body)...))
 }
 
-func (w *writer) startLog(after, epoch uint64) error {
-	path, err := w.next(logKind, after)
+func (w *writer) startLog(kind string, after, epoch uint64) error {
+	path, err := w.next(kind, after)
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/lab/kit/chain"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -73,6 +74,13 @@ func (c *Cluster) Contest(sw string) {
 
 // PortDown certifies that a port is down.
 func (c *Cluster) PortDown(sw, port string) { c.report(c.named(sw), c.named(sw).Down(port)) }
+
+// UnseenPortDown commits a port's failure, and gives the version to no server.
+func (c *Cluster) UnseenPortDown(sw, port string) chain.Step {
+	s := c.named(sw)
+	s.At = c.Head.View.Position(s.ID)
+	return c.Commit(s.Report(s.Down(port)).Raw)
+}
 
 // AddFlows certifies n flows, for 10.0.0.0/32 and the addresses after it, out of port 1.
 func (c *Cluster) AddFlows(sw string, n int) {

@@ -1,0 +1,39 @@
+package archive
+
+import (
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// reportsIn is changesIn for loose blocks, which have no index. It returns those with a report on the port, or on the one
+// that the plan now wires it to.
+func (s *search) reportsIn(r logReader, f frame) (reported []*pb.ArchivedLink, _ content, _ error) {
+	link := &pb.LinkInfo{A: s.req.Switch, APort: s.req.Port, Why: "state unknown"}
+	if sw, named := s.plan.Named(s.req.Switch); named {
+		if id, wired := s.plan.LinkAt(sw, s.req.Port); wired {
+			row := s.plan.LinkRow(s.plan.Link(id))
+			link.A, link.APort, link.B, link.BPort = row.A, row.APort, row.B, row.BPort
+		}
+	}
+	c, err := r.content(f)
+	for _, b := range c.blocks {
+		if slices.ContainsFunc(b.Entries, func(raw []byte) bool {
+			e, err := evidence.Parse(raw)
+			return err == nil && e.Report != nil && says(e.Report, link, s.plan) != ""
+		}) {
+			reported = append(reported, &pb.ArchivedLink{Version: b.header.Version(), Link: link})
+		}
+	}
+	return reported, c, err
+}
+
+// searchedInPart notes versions of which only the reports were searched. A restart or a drain may have changed the link too.
+func (s *search) searchedInPart(first, last uint64) {
+	if n := len(s.page.Missing) - 1; n >= 0 && s.page.Missing[n].BlocksOnly && s.page.Missing[n].First == last+1 {
+		s.page.Missing[n].First = first
+	} else if first <= last {
+		s.page.Missing = append(s.page.Missing, &pb.VersionRange{First: first, Last: last, BlocksOnly: true})
+	}
+}
