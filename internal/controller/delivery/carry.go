@@ -36,6 +36,8 @@ type awaited struct {
 	since, sentAt time.Time
 	size          int
 	class         class
+	// copied says that another lane had it first, so its time here says nothing of the queue.
+	copied bool
 }
 
 // takeReports gives the receipt of those reports that are saved. It carries the others, or holds them if that is not its turn.
@@ -64,6 +66,7 @@ func (s *shard) takeReports(a *account, path Path, m *pb.SwitchMessage, before [
 }
 
 // carry submits a report, unless it is malformed. It does so each time that it is sent, since the replica may have had no room.
+// But where all are sent again for slowness, the first copy of one that another lane has is only owed its receipt.
 func (s *shard) carry(a *account, path Path, r report, c class) bool {
 	e, err := evidence.Parse(r.raw)
 	if err == nil && (e.Report.Switch != a.sw || e.Report.Position != r.at) {
@@ -74,17 +77,28 @@ func (s *shard) carry(a *account, path Path, r report, c class) bool {
 		return false
 	}
 	s.charge(a, e.Work())
-	s.out.Submit, a.replyTo = append(s.out.Submit, e), path
-	if i := slices.IndexFunc(a.awaited, func(o awaited) bool { return o.at == r.at }); i >= 0 {
+	i := slices.IndexFunc(a.awaited, func(o awaited) bool { return o.at == r.at })
+	copied := r.at.Compare(s.shown[s.slot(a.sw)]) <= 0
+	if a.replyTo = path; i >= 0 || !copied || !s.swamped() || slices.ContainsFunc(e.Report.Observations(), saysDown) {
+		s.out.Submit = append(s.out.Submit, e)
+	}
+	if i >= 0 {
 		a.awaited[i].sentAt = s.now
 		return true
 	}
 	if len(a.awaited) == maxAwaited {
 		a.awaited = slices.Delete(a.awaited, 0, 1)
 	}
-	a.awaited = append(a.awaited, awaited{r.at, s.now, s.now, len(r.raw), c})
+	a.awaited = append(a.awaited, awaited{r.at, s.now, s.now, len(r.raw), c, copied})
 	s.spend(a, len(r.raw))
 	return true
+}
+
+func saysDown(o *pb.Observation) bool { return o.GetPortDown() != nil }
+
+// swamped reports whether the queue alone outlasts the switches' timers.
+func (s *shard) swamped() bool {
+	return s.credit.window.standing() && s.credit.window.quickest > s.promise()/2
 }
 
 // settle gives a switch its receipt, if a report that is carried here has been saved.
@@ -100,7 +114,7 @@ func (s *shard) settle(a *account) {
 		}
 		took := s.now.Sub(r.since)
 		dropped = dropped || r.class == spare
-		if s.out.Took = append(s.out.Took, took); r.class == express {
+		if s.out.Took = append(s.out.Took, took); r.class == express && !r.copied {
 			s.credit.window.took(took, r.size)
 		}
 		return true

@@ -231,3 +231,29 @@ func FuzzSwitchMessage(f *testing.F) {
 		}
 	})
 }
+
+// Commits take 400 ms, so every switch's timer runs out. Other carriers' reports come here when they are all but saved.
+func TestInAnOverloadCopiesAreNotSubmittedAndDoNotHideTheQueue(t *testing.T) {
+	const ticks, queue = 150, 40
+	o := newOffice(t, 2*ticks+1)
+	for own := range ident.Switch(ticks) {
+		other := ticks + own
+		o.show(other)
+		o.run(tick)
+		o.report(own, 0)
+		o.submitted = nil
+		if o.report(other, 0); own > 100 {
+			o.wantSubmitted(0)
+			o.wantReceipt(other - 1)
+		}
+		must.Pass(t, o.Submit(o.sign(other, other, 1, 0)))
+		if own >= queue {
+			must.Pass(t, o.Submit(o.sign(own-queue, own-queue, 1, 0)))
+		}
+	}
+	o.show(2 * ticks) // This lane lets its report lapse.
+	o.run(tick)
+	o.report(2*ticks, 0)
+	o.report(2*ticks, 0)
+	o.wantSubmitted(1)
+}
