@@ -9,7 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cairn-sdn/cairn/lab/kit/known"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/standin"
+	"github.com/cairn-sdn/cairn/proto/pb"
 	"github.com/cairn-sdn/cairn/proto/pb/pbconnect"
 )
 
@@ -108,4 +111,30 @@ func TestTheNearestCannotPassOffAnUnbackedVersionAsFresh(t *testing.T) {
 			wantRoute(t, c, 8, 1, false)
 		}
 	})
+}
+
+// The nearest answers as if it had let the polled version go.
+func TestALiarCannotPassOffAnUnbackedVersionAsAStandIn(t *testing.T) {
+	early := 0
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		for _, s := range cluster.Servers[1:] {
+			s.Behave(slowPolls(50*time.Millisecond, new(atomic.Int64)))
+			s.Frozen = true
+		}
+		cluster.PortDown("w", "1")
+		cluster.Servers[0].Behave(func(honest http.Handler) http.Handler {
+			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if ask := new(pb.ProveRequest); r.URL.Path == pbconnect.ViewServiceProveProcedure && ask.UnmarshalVT(must.Get(io.ReadAll(r.Body))) == nil {
+					ask.Version = 2
+					body, _ := ask.MarshalVT()
+					r.Body, r.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+				}
+				honest.ServeHTTP(w, r)
+			})
+		})
+		if asOf := must.Get(open(t, cluster).Version(t.Context())); !asOf.Stale {
+			early = int(asOf.Version) - 1
+		}
+	})
+	known.Bug(t, "unbacked-read-fresh", "versions past the newest that a quorum has on disk", early, 1)
 }
