@@ -117,8 +117,10 @@ func (m *Machine) send(retry bool) {
 			c.bulkIsLate()
 		}
 	}
-	m.sendReports()
-	o.second = 0
+	// While more receipts are late, those changes have yet to be signed.
+	if m.sendReports(); retry || !m.late() {
+		o.second = 0
+	}
 	if contest := m.contestDue(retry); retry || contest != nil {
 		for i, id := range c.order() {
 			m.to(ident.Member(id), false, 0).Contest = contest
