@@ -3,9 +3,13 @@ package controller_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cairn-sdn/cairn/internal/controller"
+	"github.com/cairn-sdn/cairn/internal/replica"
+	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
@@ -24,7 +28,7 @@ func (c *cluster) rival(of *pb.Certificate) *pb.Certificate {
 	return other
 }
 
-// All controllers have started from later checkpoints, so only their kept blocks can show the fork.
+// c1 starts as it does from a later checkpoint, so only its kept blocks can show the fork.
 func TestAnOldCertificateOfAnotherBranchShowsAFork(t *testing.T) {
 	c := newCluster(t, 4)
 	c.start(c.Names...)
@@ -32,8 +36,13 @@ func TestAnOldCertificateOfAnotherBranchShowsAFork(t *testing.T) {
 	server, request := c.remote("c1"), &pb.HeadRequest{Epoch: c.Plan.Roster().Epoch, Certificate: true}
 	old := must.Get(server.Head(t.Context(), request))
 	must.Await(t, "the log moves on", func() bool { return must.Get(server.Head(t.Context(), request)).Version > old.Version+3 })
-	c.stop(c.Names...)
-	c.start(c.Names...)
+	c.stop("c1")
+	c.startWith("c1", func(p *controller.Parts) {
+		p.Machine = func(now time.Time, config replica.Config, s durable.State) replica.Machine {
+			config.Replayed = nil
+			return replica.New(now, config, s)
+		}
+	})
 	c.AwaitReady(c.Names...)
 
 	request.Newest = c.rival(old.Certificate)
