@@ -41,6 +41,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [homes](homes.md) and [se
 - [gateway](gateway.md), [holding-back](holding-back.md), [backup-calls](backup-calls.md): Who waits in an overload. **Supersedes** part of [overload](overload.md). It [does not scale](bugs/promise-4-missed.md) to 120,000 switches.
 - [small-receipts](small-receipts.md): A receipt is the usual proof, packed into one datagram. A tree for each block lost.
 - [delivery-in-the-simulator](delivery-in-the-simulator.md): Real agents run in the simulator, which shows what standbys, credit and the timer each gain.
+- [second-reading-of-delivery](second-reading-of-delivery.md): A verdict on each fault test that changed with the transport. Two had hidden a bug.
 - [link-handshake](link-handshake.md), [bonds](bonds.md), [boot](boot.md): Both ends sign a link up, and a reboot takes one commit.
 - [link-tokens](link-tokens.md): A gate admits only its neighbour's token. **Supersedes** the gates' leases in [bonds](bonds.md).
 - [silence](silence.md), [relaying](relaying.md): A silent switch is timed out, unless its neighbours can carry its reports.

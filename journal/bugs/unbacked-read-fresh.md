@@ -1,11 +1,22 @@
 # unbacked-read-fresh
 
-**Open.** It is what was left of [copy-ahead-of-disks](copy-ahead-of-disks.md).
+**Narrowed, and open.** It is what was left of [copy-ahead-of-disks](copy-ahead-of-disks.md).
 
-**How it shows.** A stale controller shows all that its own disk has. A `Client` without a local copy reads at the third highest version that is claimed, and calls that fresh if three others vouch for an older one.
+**How it showed.** A stale controller shows all that its own disk has. A `Client` without a local copy reads at the third highest version that is claimed, and calls that fresh if three others vouch for an older one.
 So with three that are stale or lie, a fresh answer can be of a version that fewer than five have on disk. That version is certified, and is never lost. But if all then crash and only three return, those may not show it until five are back.
 
-**Why it is not fixed.** A poll could go by each controller's newest backed version. But a read also takes a later version from the controller that leads a route question, from one that has let the polled version go,
-and from the client's own floor. A fact's proof needs one controller only, and a certificate does not say whether its version is backed. Each of these would need the word of three, which is another round trip for every read.
+**Fix** (a tester, a model). There were four ways to such a version. Three are closed, with no request added while all are fresh.
 
-**Test.** `TestAFreshPollNamesOnlyAVersionThatIsBacked` in client, marked as a known issue.
+| Way | Now | Test, in client |
+|---|---|---|
+| The poll | A fresh version is the third highest of the fresh replies. Five fresh honest ones always decide it. | `TestAFreshPollNamesOnlyAVersionThatIsBacked`, `TestJudgeTrustsNoLiar` |
+| The lead of a route question | Signed answers say whether their server is stale. Its word counts for no version past the poll's. | `TestTheNearestCannotPassOffAnUnbackedVersionAsFresh` |
+| The client's floor | What a stale read gave first stays stale until a poll has reached it. | `TestWhatAStaleReadGaveIsFreshOnlyOnceItIsBacked` |
+
+**Cost.** A read that used to rest on a stale controller's word now waits for another reply, or is tagged stale. That is as if that controller were behind. Nothing was timed.
+
+**Left.** A controller that has let the polled version go may prove a fact at a later one, and a certificate does not say whether its version is backed. So one liar can give the newest that it has.
+A poll after each such answer would close that, but would add a round trip to honest reads in an overload. A rule of time would not do, since a large burst ends a version's stay within the promise.
+Also, a version that the caller names, or that a stale copy gave, is taken on the caller's word. And a stale controller's stand-in for routes is not checked, though it is never its newest version.
+
+**Test.** `TestALiarCannotPassOffAnUnbackedVersionAsAStandIn`, marked as a known issue.

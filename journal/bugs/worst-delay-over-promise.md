@@ -57,3 +57,7 @@ at 144 combinations of moments and places in the roster, and the longest wait wa
 **Test.** `TestLiarsThatLeadInTurnDelayNoReportPastThePromise` in lab/sim shows the 652 ms, with 19 controllers.
 
 **With no sessions.** The test was deleted, and the double wait came back. Both are mended: see [liar-holds-back-timer](liar-holds-back-timer.md).
+
+## With one timer
+
+The test of a lying leader and a lying home is now in lab/sim, with real agents. While the leader keeps its term no change waits past 500 ms. One that met both a home's delays and the leader's fall waited for 519 ms, at the national round trips.
