@@ -13,12 +13,13 @@ These are from the load of `TestOverloadOfVerySlowDisksKeepsTheRate`, run for 6 
 
 | | Saved a second, over 2 s | Over 6 s | Submitted for each report |
 |---|--:|--:|--:|
-| Before | 774 to 801 | 848 to 873 | 1.97 to 2.12 |
-| Copies do not time the queue | 795 to 834 | 847 to 898 | 1.86 to 1.99 |
-| **And the first is skipped in a long queue** | 777 to 843 | 887 to 912 | 1.60 to 1.69 |
+| Without the fix | 770 to 796 | 844 to 891 | 2.07 to 2.35 |
+| **With it** | 772 to 829 | 841 to 907 | 1.65 to 1.81 |
+| Only: copies do not time the queue | 795 to 834 | 847 to 898 | 1.86 to 1.99 |
 | No copy is ever submitted, which a liar could use | 796 to 852 | 878 to 901 | 1.25 to 1.35 |
 
-The first row is also from before a change to the switch's timer that landed meanwhile. The test itself gives 772, where it gave 780. The first second is slower, at 450 to 610 from 620 to 750.
+The last two rows are from before [another fix](receipts-one-by-one-double-wait.md), when the second row was 777 to 843, 887 to 912, and 1.60 to 1.69.
+So a quarter less is submitted, and the rate is the same within the spread of seeds. The test itself gives 772, and 770 without the fix.
 
 **A wrong guess.** I took the copies for the cause of the low rate. The last row shows that they cost a few percent. The rate rises with the length of the run, so most of the rest seems to be what is still under way at its end.
 
