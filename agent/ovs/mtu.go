@@ -11,6 +11,8 @@ import (
 const (
 	// linkMTU is Ethernet's usual MTU, and room for a service's label and a bypass's. An earlier release asked for oneLabelMTU.
 	linkMTU, oneLabelMTU = 1500 + 2*4, 1500 + 4
+	// keepMTUKey marks a request for oneLabelMTU as the operator's own.
+	keepMTUKey = "cairn-keep-mtu"
 	// maxProbe is the largest MTU that is tried. An OpenFlow message holds little more.
 	maxProbe = 65_000
 	// shownName is how many bytes of a port's name OpenFlow shows.
@@ -19,7 +21,7 @@ const (
 
 // readInterfaces takes what only the database says of the ports, and returns the bridge's interfaces.
 func (s *session) readInterfaces(ctx context.Context, db database) (own []row, _ error) {
-	found, err := db.transact(ctx, selection("Interface", condition{"ofport", ">", 0}).with("name", "ofport", "type", "mtu", "mtu_request", "link_resets", "bfd"))
+	found, err := db.transact(ctx, selection("Interface", condition{"ofport", ">", 0}).with("name", "ofport", "type", "mtu", "mtu_request", "link_resets", "bfd", "external_ids"))
 	if err != nil {
 		return nil, err
 	}
@@ -44,7 +46,7 @@ func (r *row) shown() string { return r.Name[:min(len(r.Name), shownName)] }
 func (r *row) narrow() bool { return r.MTU > 0 && r.MTU < linkMTU }
 
 func (r *row) hasOperatorsMTU() bool {
-	return r.MTURequest != 0 && r.MTURequest != oneLabelMTU && r.MTURequest < linkMTU
+	return r.MTURequest != 0 && (r.MTURequest != oneLabelMTU || r.ExternalIDs[keepMTUKey] == "true") && r.MTURequest < linkMTU
 }
 
 func updateInterface(name, column string, value any) operation {
@@ -67,7 +69,7 @@ func (s *session) widenLinks(ctx context.Context, db database, interfaces []row)
 		case !gated && r.Type == "internal" && r.MTU > 0:
 			internal = append(internal, r)
 		case !gated || !r.narrow():
-		case r.MTURequest == 0 || r.MTURequest == oneLabelMTU:
+		case r.MTURequest < linkMTU && !r.hasOperatorsMTU():
 			raised, updates = append(raised, r.Name), append(updates, requestMTU(r.Name, linkMTU))
 		default:
 			stuck = append(stuck, r.Name)

@@ -123,9 +123,10 @@ func TestNoGateOpensBeforeItsPortHasRoomForTwoLabels(t *testing.T) {
 
 func TestTheMTUOfAnEarlierReleaseIsRaisedAndTheOperatorsIsNot(t *testing.T) {
 	b, ctx := newBridge(t), t.Context()
-	b.cable(t, "east", "north")
+	b.cable(t, "east", "north", "south")
+	must.Pass(t, b.Configure(ctx, "set Interface south mtu_request=1504 external_ids:cairn-keep-mtu=true"))
 	must.Pass(t, b.Configure(ctx, "set Interface east mtu_request=1504 -- set Interface north mtu_request=1400"))
-	attach(t, ovs.Config{Socket: b.Socket()}).Fence([]string{"east", "north"})
-	b.holds(t, withOneGate+perGate)
-	must.Pass(t, b.Configure(ctx, "wait-until Interface east mtu=1508 -- wait-until Interface north mtu=1400"))
+	attach(t, ovs.Config{Socket: b.Socket()}).Fence([]string{"east", "north", "south"})
+	b.holds(t, withOneGate+2*perGate)
+	must.Pass(t, b.Configure(ctx, "wait-until Interface east mtu=1508 -- wait-until Interface north mtu=1400 -- wait-until Interface south mtu=1504"))
 }
