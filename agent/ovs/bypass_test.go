@@ -110,16 +110,6 @@ func TestABridgeThatLosesAllItsBFDSessionsDropsNothing(t *testing.T) {
 	b.sends(t, servicePacket, leavesByNorth)
 }
 
-func TestAFalseAlarmOnTheBypassDoesNotHideALaterCut(t *testing.T) {
-	t.Parallel()
-	b, _ := protected(t)
-	for _, port := range []string{"north", "east"} {
-		b.sends(t, servicePacket, leavesEast)
-		must.Pass(t, b.Configure(t.Context(), "set Interface %s bfd:enable=true", port))
-	}
-	b.sends(t, servicePacket, leavesByNorth)
-}
-
 func TestABypassMayLeaveByThePortThatThePacketCameInByAndChangesNoCachedMatch(t *testing.T) {
 	t.Parallel()
 	b, a := protected(t)

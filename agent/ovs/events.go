@@ -2,7 +2,6 @@ package ovs
 
 import (
 	"slices"
-	"time"
 
 	"github.com/cairn-sdn/cairn/agent"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
@@ -57,7 +56,7 @@ func (s *session) settle(name string) {
 	}
 	if same {
 		if was.Chosen && !is.Chosen {
-			s.alter(is.Number, func(l *link) { l.alarmed = time.Now() })
+			poke(s.alarm)
 			s.hastenFailover(is.Number)
 		}
 		s.owe(groupChore)

@@ -16,17 +16,15 @@ func (s *session) group(p protection) openflow.Group {
 	token, direct := s.wayOut(p.Port)
 	viaToken, round := s.wayOut(p.Via)
 	ways := []openflow.Bucket{
-		{WatchPort: p.Port, Actions: []openflow.Action{setSource(token), openflow.Output(p.Port)}},
-		{WatchPort: p.Via, Actions: []openflow.Action{
+		s.watching(p.Port, setSource(token), openflow.Output(p.Port)),
+		s.watching(p.Via,
 			openflow.PushMPLS(typeMPLS), openflow.SetField(openflow.Exactly(openflow.MPLSLabel, uint32(p.Ring))), openflow.SetMPLSTTL(p.Hops),
 			setSource(viaToken), openflow.Output(p.Via),
-		}},
+		),
 	}
-	// A false alarm lasts for seconds, and a cut would have shut the gate by then. So of two alarms the later is believed.
-	later := !s.ports.numbered[p.Port].Chosen && !s.ports.numbered[p.Via].Chosen && s.links[p.Port].alarmed.Sub(s.links[p.Via].alarmed) > missedBFD*s.bfd
 	if !round {
 		ways = ways[:1]
-	} else if !direct || later {
+	} else if !direct {
 		ways = ways[1:]
 	}
 	return openflow.FastFailover(groupOf(p.Port), append(ways, openflow.Bucket{WatchGroup: lastGroup, Actions: ways[0].Actions})...)

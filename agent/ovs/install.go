@@ -2,6 +2,7 @@ package ovs
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 	"time"
@@ -25,6 +26,7 @@ const (
 	// The rest wait for the agent's first word on the gates.
 	groupChore
 	fenceChore
+	alarmChore
 	decisionChore
 )
 
@@ -34,15 +36,20 @@ func (s *session) owe(c chores) {
 	poke(s.wake)
 }
 
-// writeFlows applies one bundle at a time, until the connection ends. It waits until the monitor has
+// writeFlows applies one bundle at a time, until the connection or ctx ends. It waits until the monitor has
 // told of each, so the next is planned against all that came before.
-func (s *session) writeFlows(installs bool) {
+func (s *session) writeFlows(ctx context.Context, installs bool) {
 	// One timer serves all that was refused, however often.
 	var retry <-chan time.Time
 	var refused chores
 	for {
 		select {
 		case <-s.conn.Done():
+			return
+		case <-ctx.Done():
+			if err := s.write(s.leaveToBFD()); err != nil {
+				s.log.Error("a port may not fail over until the agent is back", "error", err)
+			}
 			return
 		case <-retry:
 			s.mu.Lock()
@@ -52,11 +59,11 @@ func (s *session) writeFlows(installs bool) {
 		case <-s.wake:
 		}
 		chore, j, err := s.nextJob(installs)
-		if err = cmp.Or(err, s.write(j.changes, j.groups...)); err == nil {
+		if err = cmp.Or(err, s.write(j)); err == nil {
 			continue
 		}
 		for _, part := range j.fallbacks {
-			err = errors.Join(err, s.write(part))
+			err = errors.Join(err, s.write(job{changes: part}))
 		}
 		s.log.Error("rules were not installed", "error", err)
 		if refused |= chore; retry == nil {
@@ -65,7 +72,8 @@ func (s *session) writeFlows(installs bool) {
 	}
 }
 
-func (s *session) write(changes []openflow.Change, groups ...openflow.Group) error {
+func (s *session) write(j job) error {
+	changes, groups := j.changes, j.groups
 	if len(changes)+len(groups) == 0 {
 		return nil
 	}
@@ -86,7 +94,7 @@ func (s *session) write(changes []openflow.Change, groups ...openflow.Group) err
 		}
 		return err
 	}
-	if len(groups) > 0 {
+	if len(groups) > 0 && !j.unswept {
 		poke(s.cache.stale)
 	}
 	return s.monitor.Sync()
@@ -96,6 +104,8 @@ func (s *session) write(changes []openflow.Change, groups ...openflow.Group) err
 type job struct {
 	changes []openflow.Change
 	groups  []openflow.Group
+	// unswept is for the answer to an alarm, since a sweep could raise the next.
+	unswept bool
 	// If the bridge refuses the changes, each of fallbacks is tried in their place.
 	fallbacks [][]openflow.Change
 }
@@ -120,6 +130,9 @@ func (s *session) nextJob(installs bool) (chore chores, j job, err error) {
 		j = s.mendFilter(installs)
 	case chore == groupChore:
 		j = s.mendGroups()
+		poke(s.alarm) // A gate may be new at a port whose session was down already.
+	case chore == alarmChore:
+		j = job{groups: s.mendGroups().groups, unswept: true}
 	case chore == fenceChore:
 		j = s.mendFence()
 	case chore == decisionChore && len(s.queue.decisions) > 0:

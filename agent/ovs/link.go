@@ -2,7 +2,6 @@ package ovs
 
 import (
 	"slices"
-	"time"
 
 	"github.com/cairn-sdn/cairn/agent"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
@@ -22,8 +21,9 @@ type link struct {
 	quiet bool
 	// shunned says that the controllers have shut its gate, until the far agent is heard.
 	shunned bool
-	// alarmed is when it last lost BFD.
-	alarmed time.Time
+	// echoing says that it works though its BFD is down, and unanswered counts the requests since that was last shown.
+	echoing    bool
+	unanswered int
 }
 
 // alter changes what is known of a link, and asks for the work that follows from it. It needs the session's lock.
@@ -37,6 +37,9 @@ func (s *session) alter(n openflow.PortNumber, change func(*link)) {
 	}
 	if (was.far^is.far)&admitsNone != 0 {
 		s.owe(groupChore)
+	}
+	if was.echoing != is.echoing {
+		s.owe(alarmChore)
 	}
 }
 
@@ -83,27 +86,33 @@ func (s *session) send(p openflow.Port, payload []byte) {
 	if !s.isOpen(p) {
 		flags |= admitsNone
 	}
-	put := func(frame []byte) {
-		select {
-		case s.frames <- openflow.Frame{In: p.Number, Data: frame}:
-		default:
-		}
-	}
 	s.alter(p.Number, func(l *link) {
 		if g, gated := s.gateAt(p.Name); gated && l.quiet {
-			put(linkFrame{flags: isEcho}.wrap(echoAddress, g.Out))
+			s.put(p.Number, linkFrame{flags: isEcho}.wrap(echoAddress, g.Out))
 		}
 		l.quiet = true
 		for _, f := range l.width.send(payload) {
 			f.flags |= flags
-			put(f.wrap(nearestBridge, p.Address))
+			s.put(p.Number, f.wrap(nearestBridge, p.Address))
 		}
 	})
 }
 
+func (s *session) put(n openflow.PortNumber, frame []byte) {
+	select {
+	case s.frames <- openflow.Frame{In: n, Data: frame}:
+	default:
+	}
+}
+
 func (s *session) frameSeen(port openflow.Port, f linkFrame) {
 	if f.flags&isEcho != 0 {
-		if g, gated := s.gateAt(port.Name); gated && f.from == g.In && !s.links[port.Number].shunned {
+		switch g, gated := s.gateAt(port.Name); {
+		case !gated || f.from != g.In || s.links[port.Number].shunned:
+		case f.flags&isProbe != 0:
+			s.alter(port.Number, func(l *link) { l.echoing, l.unanswered = !port.Chosen, 0 })
+			poke(s.alarm)
+		default:
 			s.alter(port.Number, func(l *link) { l.far &^= admitsNone })
 			s.sink.Echoed(port.Name)
 		}

@@ -35,6 +35,8 @@ type session struct {
 	frames        chan openflow.Frame // In is the port to leave by.
 	// wake has the writer look for work, and bulkDue reportBulk, and retrusted has watchSettings look at the links and the filter.
 	wake, bulkDue, retrusted chan struct{}
+	// alarm wakes standInForBFD.
+	alarm chan struct{}
 
 	// mu holds up frames, so no work under it grows with the flows that are not Cairn's.
 	mu sync.Mutex
@@ -78,7 +80,14 @@ func (s *session) serve(ctx context.Context, d *driver, c *Config) error {
 	defer stop()
 	unfit := make(chan error, 2)
 	helpers.Go(func() { unfit <- s.watchSettings(watching, d, c) })
-	helpers.Go(func() { s.writeFlows(!c.ReportOnly) })
+	written := make(chan struct{})
+	helpers.Go(func() {
+		defer close(written)
+		s.writeFlows(ctx, !c.ReportOnly)
+	})
+	if s.bfd != NoBFD {
+		helpers.Go(func() { s.standInForBFD(watching) })
+	}
 	helpers.Go(s.reportBulk)
 	if s.cache.daemon != "" {
 		helpers.Go(func() { unfit <- s.sweepCache(watching, !c.ReportOnly) })
@@ -101,6 +110,7 @@ func (s *session) serve(ctx context.Context, d *driver, c *Config) error {
 				f := <-s.frames
 				_ = s.conn.Send(f.In, f.Data)
 			}
+			<-written
 			return s.conn.Sync()
 		}
 	}
