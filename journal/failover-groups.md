@@ -41,5 +41,5 @@ A failure of BFD now asks for one too, unless sweeps take so long that they woul
 ## What is missed
 
 - With no sweep, lost carrier takes more than 50 ms on three cores. That is so with no agent, and probably on later releases and the kernel datapath, which were not tried.
-- A session takes a second or two to return after a false alarm. The logs of the 446 and the 398 ms have one on the bypass's port, so the last bucket kept to the dead link. The agent now believes the later of two alarms.
-  But a link whose own session is down gives no second alarm, and its cut waits for the keep-alives. That is the likely cause of the 389 ms, which was not traced.
+- A session takes a second or two to return after a false alarm. The logs of the 446 and the 398 ms have one on the bypass's port, so the last bucket kept to the dead link. Believing the later of two alarms did not cure that, since a session that is down gives no second one.
+  [Echoes now stand in](bugs/false-alarm-blinds-failover.md) for such a session.
