@@ -16,6 +16,6 @@ The second is the worse: one cut breaks every other bypass of a ring, so protect
 **Fix.** While a port has a gate and no session, the agent asks the far bridge for echoes at BFD's pace. While they come, the port's buckets count as live. This replaces the guess that the later of two alarms is the true one.
 These changes of a group ask for no sweep of the cache, since a long sweep would raise the next alarm. An agent that stops hands the groups back to BFD.
 
-**What is left.** Packets that are sent into a broken bypass while the far bridge stalls are lost. A bridge with no agent behaves as before. An agent that is killed while it stands in leaves that port's bucket always live until it returns.
+**What is left.** Packets that are sent into a broken bypass while the far bridge stalls are lost. A bridge with no agent behaves as before. The fix brought a rarer bug, [killed-during-alarm](killed-during-alarm.md).
 
 **Test.** `TestWhileBFDIsDownTrafficTakesTheWayThatEchoes` in agent/ovs. Its first step is what `TestAFalseAlarmOnTheBypassDoesNotHideALaterCut` checked.
