@@ -12,13 +12,14 @@ const MaxDucts = 4096
 // Ducts names the ducts, or other shared risk groups, that a link lies in: in order, each once, and with semicolons between.
 type Ducts string
 
-// ParseDucts takes names in any order, with any spaces round them.
+// ParseDucts takes names in any order, with any spaces round them. A list that was read as one name would hide a shared
+// risk, so commas, bars and line breaks part names as semicolons do.
 func ParseDucts(text string) (Ducts, error) {
 	if len(text) > MaxDucts {
 		return "", fmt.Errorf("%.80q is longer than %d bytes", text, MaxDucts)
 	}
 	var names []string
-	for name := range strings.SplitSeq(text, ";") {
+	for name := range strings.FieldsFuncSeq(text, func(c rune) bool { return strings.ContainsRune(";,|\n", c) }) {
 		if name = strings.TrimSpace(name); name == "" {
 			continue
 		}
@@ -29,6 +30,21 @@ func ParseDucts(text string) (Ducts, error) {
 	}
 	slices.Sort(names)
 	return Ducts(strings.Join(slices.Compact(names), ";")), nil
+}
+
+// ductSpellings has the first spelling of each duct, by its name in lower case.
+type ductSpellings map[string]string
+
+// add refuses a name that differs from an earlier one only in case. As two ducts, they could protect each other.
+func (seen ductSpellings) add(d Ducts) error {
+	for name := range strings.SplitSeq(string(d), ";") {
+		key := strings.ToLower(name)
+		if first, known := seen[key]; known && first != name {
+			return fmt.Errorf("%q differs from the duct %q only in case; spell them alike, or rename one", name, first)
+		}
+		seen[key] = name
+	}
+	return nil
 }
 
 // Meets reports whether two lists have a name in common.

@@ -82,13 +82,14 @@ func IsQuarantined(why string) bool { return strings.HasPrefix(why, "quarantined
 
 func (n *Network) readLinks(path string) error {
 	const a, aPort, b, bPort, cost, why, floor, duct = 0, 1, 2, 3, 4, 5, 6, 7
-	index, seen := n.Index(), firstLines[Port]{}
+	index, seen, spellings := n.Index(), firstLines[Port]{}, ductSpellings{}
 	return ReadTable(path, linksSchema, n.notingUnread(LinksFile, func(r *Row) {
 		if IsQuarantined(r.Text(why)) {
 			r.Failf("the export marks this link as %q, and this row would put it to use; delete the row, or to accept the link at this cost, empty its cell under why", r.Text(why))
 		}
 		ducts, err := ParseDucts(r.Text(duct))
 		r.Check(duct, err)
+		r.Check(duct, spellings.add(ducts))
 		l := Link{r.Switch(a, index), r.Label(aPort), r.Switch(b, index), r.Label(bPort), r.Uint(cost, 1, MaxCost), ducts}
 		for _, end := range l.Ends() {
 			if line, taken := seen.claim(r, end); taken {
