@@ -122,4 +122,7 @@ func (r *round) judge(g *guard) {
 func (p *Planner) failed(g *guard) bool { return !p.grades[g.arc].passes }
 
 // unneeded is also true of a bypass that was laid in its link's own duct for want of a better, once the link is back.
-func (p *Planner) unneeded(g *guard) bool { return !g.carries || g.risky && !p.failed(g) }
+// One that lacks a rule may not show that, so it goes if the wiring leaves no way to replace it.
+func (p *Planner) unneeded(g *guard) bool {
+	return !g.carries || !p.failed(g) && (g.risky || !g.ends && p.Spur(g.arc.link()))
+}

@@ -10,10 +10,14 @@ import (
 // maxSalts bounds the labels that are tried for a ring.
 const maxSalts = 64
 
+// maxRivals bounds the other ways that are laid for a bypass which does not get its rules.
+const maxRivals = 2
+
 // mend lays the bypasses that traffic is waiting for.
 func (r *round) mend() {
 	for a := range r.take(&r.urgent, len(r.guards), maxMends, true) {
-		r.spend(r.lay(r.guards[a], r.guards[a].mend))
+		changes, _ := r.lay(r.guards[a], r.guards[a].mend)
+		r.spend(changes)
 	}
 }
 
@@ -25,7 +29,11 @@ func (r *round) protect() {
 			within = anyOpen
 		}
 		if found := r.search(g.arc, within); found.arcs != nil && found.flaws < g.flaws {
-			r.spend(r.lay(g, found.arcs))
+			changes, missing := r.lay(g, found.arcs)
+			if r.rivals && r.overdue(g) {
+				changes += r.layRivals(g, within, missing)
+			}
+			r.spend(changes)
 		} else {
 			r.watch(g, found.read)
 			r.wanting.remove(a)
@@ -33,9 +41,46 @@ func (r *round) protect() {
 	}
 }
 
-// lay takes the next step in giving a guard a way, and counts the rules that it sets. The label comes from the
+// overdue reports whether a bypass that needs replacing has been as it is for longer than that should take.
+func (r *round) overdue(g *guard) bool {
+	has := r.protectionOf(g.arc)
+	if has == nil {
+		return false
+	}
+	changed := max(r.past(has.date), r.past(r.view.Port(r.near(g.arc), has.Via).Time))
+	for _, t := range g.rules {
+		changed = max(changed, r.past(t.date), r.past(r.view.Port(t.sw, t.Port).Time))
+	}
+	return changed+youth <= r.view.Time()
+}
+
+// layRivals lays ways that do without the switches whose rules are missing. The view does not show every switch that takes
+// no rules, as one whose table is full. The first way to be whole is used, and the others are swept.
+func (r *round) layRivals(g *guard, within scope, missing []arc) (changes int) {
+	var shunned []ident.Switch
+	for range maxRivals {
+		known := len(shunned)
+		for _, a := range missing {
+			if r.near(a) != r.near(g.arc) {
+				shunned = append(shunned, r.near(a))
+			}
+		}
+		if len(shunned) == known {
+			break
+		}
+		found := r.search(g.arc, within, shunned...)
+		if found.arcs == nil || found.flaws >= g.flaws {
+			break
+		}
+		set, lacks := r.lay(g, found.arcs)
+		changes, missing = changes+set, lacks
+	}
+	return changes
+}
+
+// lay takes the next step in giving a guard a way. It counts the rules that it sets, and returns the arcs that they are for. The label comes from the
 // ring's switches, so the ring's other links arrive at the same. A mend passes over a label that it would have to wait for.
-func (r *round) lay(g *guard, arcs []arc) int {
+func (r *round) lay(g *guard, arcs []arc) (int, []arc) {
 	name := hashOfHop(r.far(g.arc), r.near(g.arc))
 	for _, a := range arcs {
 		name += hashOfHop(r.near(a), r.far(a))
@@ -46,12 +91,12 @@ func (r *round) lay(g *guard, arcs []arc) int {
 		switch {
 		case !fits, len(old) > 0 && g.state == Mendable:
 		case len(old) > 0 && !r.mayJoin(old):
-			return 0
+			return 0, nil
 		default:
-			return r.build(g, arcs, label, missing)
+			return r.build(g, arcs, label, missing), missing
 		}
 	}
-	return 0
+	return 0, nil
 }
 
 // survey returns the arcs of a way that have no rule for a label, and the rules that a sweep could be about to take. The
@@ -74,7 +119,7 @@ func (r *round) survey(g *guard, arcs []arc, label rule.Ring) (missing []arc, ol
 		if t.Port != r.port(a) {
 			return nil, nil, false
 		}
-		if named = named || t.Head == head; t.date+youth <= r.view.Time() && !slices.Contains(g.rules, t) {
+		if named = named || t.Head == head; r.past(t.date)+youth <= r.view.Time() && !slices.Contains(g.rules, t) {
 			old = append(old, t)
 		}
 	}

@@ -38,6 +38,8 @@ type schedule struct {
 	// sweeping says whose turn it is, and since when.
 	sweeping bool
 	since    int64
+	// rivals says that an overdue bypass may try other ways. That is seldom so, since it may have waited only for its place in a backlog.
+	rivals bool
 	// The rules that the round may set for traffic that is not being lost, and those that it may remove.
 	mayLay, maySweep int
 	// left is what remains of the budget for the backlog in hand.
@@ -49,6 +51,7 @@ func scheduleAt(v *view.View, tick uint64, storm bool) schedule {
 	if s.sweeping = v.Time() >= s.since+joinTime; s.sweeping {
 		s.since += joinTime
 	}
+	s.rivals = !storm && v.Time()%(2*(joinTime+sweepTime)) < joinTime/2
 	_, rate := v.Plan().Promise()
 	promised := max(rate, plan.DefaultRate) / ticksPerSecond
 	if s.mayLay, s.maySweep = 4*promised, 4*promised; storm {

@@ -69,11 +69,11 @@ const (
 
 // search finds the cheapest bypass for an arc. For a long-haul link that would take a look at the whole region round each
 // end, so it gets the one with the fewest hops.
-func (p *Planner) search(protected arc, within scope) way {
+func (p *Planner) search(protected arc, within scope, shunned ...ident.Switch) way {
 	p.read = p.read[:0]
-	found := p.lightest(protected, within, 0, looksByCost)
+	found := p.lightest(protected, within, shunned, 0, looksByCost)
 	if p.sides[0].looks+p.sides[1].looks >= looksByCost {
-		if other := p.lightest(protected, within, netfile.MaxCost<<floorShift, looksByHops); other.arcs != nil {
+		if other := p.lightest(protected, within, shunned, netfile.MaxCost<<floorShift, looksByHops); other.arcs != nil {
 			found = other
 		}
 	}
@@ -83,7 +83,7 @@ func (p *Planner) search(protected arc, within scope) way {
 
 // lightest is Dijkstra's method from both ends. Each does as much work as the other, so a spur or a broken ring costs
 // no more than its own size. It adds to p.read.
-func (p *Planner) lightest(protected arc, within scope, perHop uint64, maxLooks int) way {
+func (p *Planner) lightest(protected arc, within scope, shunned []ident.Switch, perHop uint64, maxLooks int) way {
 	sides, best, meeting := &p.sides, uint64(math.MaxUint64), protected
 	sides[0].start(p.near(protected))
 	sides[1].start(p.far(protected))
@@ -100,7 +100,7 @@ func (p *Planner) lightest(protected arc, within scope, perHop uint64, maxLooks 
 				continue
 			}
 			flaws, to := p.flawsOf(out^back, protected), p.far(out)
-			if flaws >= riskFlaws && within != anyOpen || from.hops == rule.MaxHops {
+			if flaws >= riskFlaws && within != anyOpen || from.hops == rule.MaxHops || slices.Contains(shunned, to) {
 				continue
 			}
 			if within == wired {

@@ -40,7 +40,15 @@ func (r *round) remove(sw ident.Switch, f *pb.Flow) {
 	r.out.Remove(sw, f)
 }
 
-func (r *round) spare(t *transit) bool { return t.users == 0 && t.date+youth <= r.since }
+// past returns a date, or 0 for one that is ahead because block time has been set back.
+func (r *round) past(date int64) int64 {
+	if date > r.view.Time()+youth {
+		return 0
+	}
+	return date
+}
+
+func (r *round) spare(t *transit) bool { return t.users == 0 && r.past(t.date)+youth <= r.since }
 
 // maySweepRing reports whether a ring has spare rules, and nothing that is on its way can put them to use. A protection that
 // lacks a rule hides which others it needs.
@@ -73,7 +81,7 @@ func (r *round) sweepProtections() {
 				continue
 			}
 			protection, removed := r.holders[sw].protections[port], 0
-			if max(protection.date, r.view.Port(sw, port).Time)+linger <= r.view.Time() && !r.env.Deaf(sw) {
+			if max(r.past(protection.date), r.past(r.view.Port(sw, port).Time))+linger <= r.view.Time() && !r.env.Deaf(sw) {
 				r.remove(sw, protection.Flow())
 				removed++
 			}
