@@ -70,3 +70,16 @@ func TestABypassThatLacksARuleIsRemovedOnceItsLinkIsASpur(t *testing.T) {
 	w.wantStatus(forwarding.Carrying, forwarding.Spur)
 	w.checkAllProtected()
 }
+
+// The path leaves an island by a bypass over a drained link. Only a new deriver has that island in its cache.
+func TestARepairDoesNotDependOnWhichIslandsAreKnown(t *testing.T) {
+	w := wired(t, "w-a:1 w-d:2 d-a:2 a-e:1 a-b:2 b-e:2").failOver()
+	w.settle()
+	drain := func(sw, port string) *pb.PlanDrain {
+		return &pb.PlanDrain{Target: &pb.PlanPort{Switch: uint32(w.id(sw)), Port: port}, Until: w.View.Time() + time.Hour.Microseconds()}
+	}
+	w.Commit(w.Change(&pb.PlanEdit{Drains: []*pb.PlanDrain{drain("w", "d"), drain("a", "e")}}))
+	w.checkPure(w.decide())
+	w.cut(w.linkAt("w", "a"))
+	w.checkPure(w.decide())
+}

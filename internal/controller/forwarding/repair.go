@@ -100,6 +100,10 @@ func (w *work) patched(s *service) (route.Route, bool) {
 		}
 		if end == i {
 			if wire := s.path[i].wire; wire != nil {
+				// A patch must join its ends by usable links too, or the islands that this controller knows of would decide.
+				if wire.state != sound && w.wayRound(gap{wire.sw, wire.far.sw}).Switches == nil {
+					return route.Route{}, false
+				}
 				r.Links, r.Switches = append(r.Links, wire.link), append(r.Switches, uint32(wire.far.sw))
 			}
 			i++

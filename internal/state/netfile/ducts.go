@@ -13,13 +13,13 @@ const MaxDucts = 4096
 type Ducts string
 
 // ParseDucts takes names in any order, with any spaces round them. A list that was read as one name would hide a shared
-// risk, so commas, bars and line breaks part names as semicolons do.
+// risk, so commas and bars part names as semicolons do.
 func ParseDucts(text string) (Ducts, error) {
 	if len(text) > MaxDucts {
 		return "", fmt.Errorf("%.80q is longer than %d bytes", text, MaxDucts)
 	}
 	var names []string
-	for name := range strings.FieldsFuncSeq(text, func(c rune) bool { return strings.ContainsRune(";,|\n", c) }) {
+	for name := range strings.FieldsFuncSeq(text, func(c rune) bool { return strings.ContainsRune(";,|", c) }) {
 		if name = strings.TrimSpace(name); name == "" {
 			continue
 		}

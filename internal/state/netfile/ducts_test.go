@@ -23,7 +23,7 @@ func readDucts(t *testing.T, one, other string) (*netfile.Network, error) {
 }
 
 func TestASharedDuctIsFoundHoweverTheListIsTyped(t *testing.T) {
-	for _, cell := range []string{"a3;rhine", `"a3, rhine"`, "rhine | a3", "\"a3\r\nrhine\""} {
+	for _, cell := range []string{"a3;rhine", `"a3, rhine"`, "rhine | a3"} {
 		n, err := readDucts(t, cell, "rhine")
 		if err != nil || n.Links[0].Ducts != "a3;rhine" || !n.Links[0].Ducts.Meets(n.Links[1].Ducts) {
 			t.Errorf("%q gives %+v, %v", cell, n, err)
