@@ -14,15 +14,18 @@ import (
 // A round's work is counted in steps, which set or remove a rule. A service that gets any counts for visitWork more.
 // What is over these bounds waits for a later round. No withdrawal waits.
 const (
-	visitWork  = 2
-	repairWork = 16384
-	// Up to turnWork of that goes first to finishing what is laid, new services included.
-	turnWork = repairWork / 2
+	visitWork = 2
+	// Every repair waits for the round before its own. This is 100,000 steps a second, if rounds keep up.
+	repairWork = 4096
+	// turnWork comes first, and finishes what is laid, new services included.
+	turnWork = 4096
 	// Laying new services gives way to repairs, down to leastLayWork.
 	layWork, leastLayWork = 8192, 1024
 	moveWork              = 8192
 	// In a storm routes change faster than paths could follow them. So only these many are reviewed in a tick.
 	stormReviews = 4
+	// And a round goes on with only these many moves. A repair that a link's return has overtaken looks like one, and there may be thousands.
+	stormMoves = 128
 	// Past manyServices, each is reviewed less often.
 	manyServices = 20_000
 
@@ -73,10 +76,10 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 	x.settle()
 	w.enforce()
 	share := uint16(r.Tick%arcs<<16/arcs + r.Tick/driftEvery*40503) // 65,536 over the golden ratio
-	turns := w.serve(w.ripened(share), turnWork, w.unpatchable, w.finish)
-	repairs := w.serve(w.waiting(&a.broken, share), repairWork-turns, w.unpatchable, w.mend)
+	w.serve(w.ripened(share), turnWork, w.unpatchable, w.finish)
+	repairs := w.serve(w.waiting(&a.broken, share), repairWork, w.unpatchable, w.mend)
 	w.serve(w.waiting(&a.unlaid, share), max(leastLayWork, layWork-8*repairs), w.unpatchable, w.mend)
-	moves := w.serve(a.moving.from(share, len(x.switches)), moveWork, w.underWay, w.moveOn)
+	moves := w.serve(w.moves(share), moveWork, w.underWay, w.move)
 	w.serve(w.untidy(), moveWork, w.mayMove, w.tidy)
 	w.serve(w.reviewed(), moveWork-moves, (*service).entered, w.move)
 	for s, l := range w.parking {
@@ -218,9 +221,18 @@ func (w *work) underWay(s *service) bool {
 	return s.queue == &w.agenda.moving && w.fresh(s.spareLaid, w.now)
 }
 
-func (w *work) moveOn(s *service) {
-	if w.underWay(s) {
-		w.move(s)
+// moves yields the services whose moves are to go on.
+func (w *work) moves(share uint16) iter.Seq[*service] {
+	return func(yield func(*service) bool) {
+		n := 0
+		for s := range w.agenda.moving.from(share, len(w.switches)) {
+			if !w.underWay(s) {
+				continue
+			}
+			if n++; w.storm && n > stormMoves || !yield(s) {
+				return
+			}
+		}
 	}
 }
 

@@ -28,3 +28,19 @@ func TestAPathThatIsLaidIsTurnedIntoInTheNextRound(t *testing.T) {
 		t.Errorf("%d of the first round's %d paths carry packets after the second", back, laid)
 	}
 }
+
+func TestOvertakenRepairsAreNotAllMovedAtOnceInAStorm(t *testing.T) {
+	w := wired(t, "w-m:1 m-e:1 w-x:2 x-e:2 e-far:1")
+	w.add(600, "w", "e")
+	w.settle()
+	w.storm()
+	w.cut(w.linkAt("m", "e"))
+	w.step()
+	w.raise(w.linkAt("m", "e"), 20)
+	if moved := w.servicesChanged(); moved == 0 || moved > 200 {
+		t.Errorf("a round moves %d", moved)
+	}
+	w.checkPure(w.decide())
+	w.settle()
+	w.checkSettled()
+}
