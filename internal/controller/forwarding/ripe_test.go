@@ -3,6 +3,7 @@ package forwarding_test
 import (
 	"testing"
 
+	"github.com/cairn-sdn/cairn/internal/cli/trace"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -41,6 +42,21 @@ func TestOvertakenRepairsAreNotAllMovedAtOnceInAStorm(t *testing.T) {
 		t.Errorf("a round moves %d", moved)
 	}
 	w.checkPure(w.decide())
+	w.settle()
+	w.checkSettled()
+}
+
+// The route is by y, and takes a search for each service. All that passed fw between m and n share the way by x.
+func TestAFirewallThatIsCutOffIsReplacedWhereItWas(t *testing.T) {
+	w := wired(t, "w-m:1 m-fw:1 fw-n:1 n-e:1 m-x:3 x-n:3 w-y:3 y-e:4")
+	w.cast("x", "firewall")
+	w.cast("y", "firewall")
+	w.Commit(w.Change(&pb.PlanEdit{Policies: firewalled}))
+	w.settle()
+	w.cut(w.linkAt("m", "fw"))
+	w.cut(w.linkAt("n", "fw"))
+	w.run(2)
+	w.want("w m x n e", trace.Delivered)
 	w.settle()
 	w.checkSettled()
 }
