@@ -97,6 +97,9 @@ type Node struct {
 	// memory is what the streams held at the last Flush.
 	memory   int
 	polledAt time.Time
+	// restUntil is set while the node has no way and no parcel. Until then only a port that has opened could give it work.
+	// wake is what the last Flush before that returned.
+	restUntil, wake time.Time
 }
 
 type link struct {
@@ -161,7 +164,13 @@ func (n *Node) Deliver(now time.Time, port string, f *pb.RelayFrame) {
 		}
 		if way.Asks {
 			l.askedAt, l.owed = now, l.said != 0
+		} else if way.Hops == 1 { // It is served again.
+			l.askedAt = time.Time{}
 		}
+	}
+	// When all controllers are down every neighbour asks, and each word must not cost a look at every link.
+	if n.role == Carrier || l.hops > 0 || f.SizeVT() > (&pb.RelayFrame{Way: f.Way}).SizeVT() {
+		n.restUntil = time.Time{}
 	}
 	p := &l.polls
 	if f.Answers {
@@ -188,6 +197,7 @@ func (n *Node) full(p *pipe) bool { return n.memory > maxMemory && p.size() > sm
 
 func (n *Node) queue(p *pipe, parcel *pb.RelayParcel) {
 	room := backlog
+	n.restUntil = time.Time{}
 	if len(parcel.Content) <= smallParcel {
 		room += p.in.largest
 	}
@@ -258,6 +268,12 @@ func (n *Node) Flush(now time.Time, role Role, pollEvery time.Duration) (wake ti
 			wake = t
 		}
 	}
+	if role == n.role && now.Before(n.restUntil) {
+		if role != CutOff {
+			return n.wake
+		}
+		return n.restUntil
+	}
 	n.review(now, role)
 	if role == CutOff {
 		soon(n.poll(now, pollEvery))
@@ -277,6 +293,11 @@ func (n *Node) Flush(now time.Time, role Role, pollEvery time.Duration) (wake ti
 			}
 			soon(p.out.resendAt)
 			n.memory += p.size()
+		}
+	}
+	if n.wake, n.restUntil = wake, (time.Time{}); best == nil && n.memory == 0 && len(n.links) > 0 {
+		if n.restUntil = now.Add(sayAgain); due(n.restUntil, wake) && !wake.IsZero() {
+			n.restUntil = wake
 		}
 	}
 	return wake

@@ -35,6 +35,8 @@ type box struct {
 	// drops makes it a carrier that hands nothing on.
 	drops           bool
 	handed, answers int
+	// looks counts the calls of Open.
+	looks int
 }
 
 func newMesh(size int, cables ...[2]int) *mesh {
@@ -73,7 +75,10 @@ func (m *mesh) run(d time.Duration, eachStep ...func()) {
 
 func (b *box) Ports() iter.Seq[string] { return slices.Values(slices.Sorted(maps.Keys(b.cables))) }
 
-func (b *box) Open(port string) bool { return b.cables[port] != nil }
+func (b *box) Open(port string) bool {
+	b.looks++
+	return b.cables[port] != nil
+}
 
 func (b *box) Poll() []byte { return []byte{byte(b.id)} }
 
@@ -143,6 +148,40 @@ func TestLoopThatLosesItsWayKnowsIt(t *testing.T) {
 	}
 }
 
+func star(neighbours int) *mesh {
+	var cables [][2]int
+	for i := range neighbours {
+		cables = append(cables, [2]int{0, i + 1})
+	}
+	return newMesh(neighbours+1, cables...)
+}
+
+func TestWithNoWayAWordCostsNoLookAtEveryLinkAndANewPortStillAsks(t *testing.T) {
+	const neighbours = 30
+	m := star(neighbours)
+	hub, late := m.boxes[0], m.boxes[1]
+	hub.role, late.role = CutOff, Carrier
+	delete(hub.cables, "1")
+	m.run(time.Second, func() { m.boxes[2].Send("0", &pb.RelayFrame{Way: &pb.RelayWay{Asks: true}}) })
+	if hub.looks > 1000+10*neighbours {
+		t.Errorf("1000 words cost %d looks", hub.looks)
+	}
+	hub.cables["1"] = late
+	if m.run(2 * sayAgain); hub.answers == 0 {
+		t.Error("the new port's way is not used")
+	}
+}
+
+func TestNeighboursThatAreServedAgainAreToldOfNoMoreWays(t *testing.T) {
+	m := row(2)
+	m.boxes[0].role = CutOff
+	m.run(time.Second)
+	m.boxes[0].role, m.boxes[1].role = Carrier, Bystander
+	if m.run(time.Second); m.boxes[1].node.Asked(m.now) {
+		t.Error("a carrier still counts as asking")
+	}
+}
+
 func TestFloodIsBoundedAndStarvesNoSwitchOnItsWay(t *testing.T) {
 	m := row(4)
 	m.run(time.Second)
@@ -165,11 +204,7 @@ func TestFloodIsBoundedAndStarvesNoSwitchOnItsWay(t *testing.T) {
 
 func TestNeighboursThatTakeNothingFillBoundedMemory(t *testing.T) {
 	const neighbours = 64
-	var cables [][2]int
-	for i := range neighbours {
-		cables = append(cables, [2]int{0, i + 1})
-	}
-	m := newMesh(neighbours+1, cables...)
+	m := star(neighbours)
 	m.run(100 * time.Millisecond)
 	m.loss = 1
 	carrier, content := m.boxes[0].node, make([]byte, receipt.MaxAnswer)

@@ -82,7 +82,7 @@ func (r *relaying) role() (relay.Role, time.Time) {
 	if r.askedSince.IsZero() {
 		r.askedSince, r.provedAt = m.now, time.Time{}
 	}
-	if settled := r.steadySince.Add(min(time.Duration(s.id)*settlePerSwitch, settleLimit)); m.now.Before(settled) {
+	if settled := r.steadySince.Add(min(retryLimit+time.Duration(s.id)*settlePerSwitch, settleLimit)); m.now.Before(settled) {
 		return relay.Bystander, earliest(cutAt, settled)
 	}
 	s.heartbeatAt = earliest(s.heartbeatAt, latest(r.provedAt, s.signedAt).Add(proofRenewal))
