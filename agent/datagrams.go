@@ -15,10 +15,15 @@ import (
 )
 
 const (
-	// maxFetches is how many of one socket's agents fetch keys from one controller at once.
-	maxFetches = 64
+	// maxFetches is how many of one socket's agents fetch keys from one controller at once. More only queue for
+	// the process's cores, where they hold up the others' receipts.
+	maxFetches = 4
 	// Keys that nothing waits for are fetched one at a time, after pauses that grow with the switch's number, and so with the network.
-	leisure, leisurePerSwitch = time.Second, 5 * time.Millisecond
+	leisure, leisurePerSwitch, leisureLimit = time.Second, 25 * time.Millisecond, 20 * time.Minute
+	// So are those of a controller that is tried beside the homes. Most likely the cluster is slow or down, and all switches try at once.
+	strayPerSwitch, strayLimit = 10 * time.Millisecond, 30 * time.Second
+	// firstAnswerWithin is how long a home that has given its first keys has to answer, before others are asked for theirs.
+	firstAnswerWithin = 2 * time.Second
 )
 
 // DatagramConn is a UDP socket that is not connected, such as a *net.UDPConn.
@@ -60,8 +65,9 @@ type keying struct {
 // sendDatagrams reports whether the message is dealt with. With no keys it is lost, and the machine is told when they come.
 func (u *uplink) sendDatagrams(now time.Time, e reporter.Envelope) bool {
 	if u.link == nil || u.refused {
-		u.missed = true
-		u.fetchKeys(now)
+		if u.missed = true; u.home || u.refused || u.fetch != nil || u.runner.mayStray(now, u.runner.agent.Status()) {
+			u.fetchKeys(now)
+		}
 	}
 	if u.link == nil {
 		return true
@@ -99,7 +105,7 @@ func (r *runner) renewKeys(now time.Time, s Status) {
 	if r.agent.config.Datagrams == nil || !s.Booted || s.Late || now.Before(r.leisureAt) {
 		return
 	}
-	first, pause := r.leisureAt.IsZero(), leisure+time.Duration(s.Switch)*leisurePerSwitch
+	first, pause := r.leisureAt.IsZero(), min(leisure+time.Duration(s.Switch)*leisurePerSwitch, leisureLimit)
 	if r.leisureAt = now.Add(pause/2 + rand.N(pause)); first {
 		return
 	}
@@ -114,10 +120,27 @@ func (r *runner) renewKeys(now time.Time, s Status) {
 	}
 }
 
-// inLine reports whether the controller is a home that is in reach, and has yet to give its first keys. Then a whole
+// mayStray reports whether the first keys of a controller that is no home may be fetched for a message.
+func (r *runner) mayStray(now time.Time, s Status) bool {
+	pause := min(time.Duration(s.Switch)*strayPerSwitch, strayLimit)
+	if pause < reporter.RetryAfter {
+		return true
+	}
+	if now.Before(r.strayAt) {
+		return false
+	}
+	waited := now.Sub(r.strayAt) < strayLimit
+	r.strayAt = now.Add(pause/2 + rand.N(pause/2))
+	return waited
+}
+
+// inLine reports whether the controller is a home that is in reach, and has yet to give its first keys or answer. Then a whole
 // network may be booting, and the other controllers have their own switches to serve.
-func (u *uplink) inLine() bool {
-	return u.home && u.link == nil && u.failedAt.IsZero() && u.fetch != nil && !u.fetch.dialling.Load()
+func (u *uplink) inLine(now time.Time) bool {
+	if u.link != nil {
+		return u.home && !u.heard && now.Sub(u.fetchedAt) < firstAnswerWithin
+	}
+	return u.home && u.failedAt.IsZero() && u.fetch != nil && !u.fetch.dialling.Load()
 }
 
 func (u *uplink) fetchKeys(now time.Time) {
@@ -126,7 +149,7 @@ func (u *uplink) fetchKeys(now time.Time) {
 		u.fetch.keep(0)
 		return
 	}
-	if now.Sub(u.fetchedAt) < redialAfter || !u.home && slices.ContainsFunc(r.uplinks, (*uplink).inLine) {
+	if now.Sub(u.fetchedAt) < redialAfter || !u.home && slices.ContainsFunc(r.uplinks, func(o *uplink) bool { return o.inLine(now) }) {
 		return
 	}
 	ctx, cancel := context.WithCancelCause(r.ctx)

@@ -28,8 +28,8 @@ type runner struct {
 	timer     *time.Timer
 	alarm     time.Time
 	ended     bool
-	// leisureAt is when keys that nothing waits for may next be fetched.
-	leisureAt time.Time
+	// leisureAt is when keys that nothing waits for may next be fetched, and strayAt those of a controller that is tried beside the homes.
+	leisureAt, strayAt time.Time
 	// lies paces the complaints of false answers.
 	lies rate.Sometimes
 

@@ -136,24 +136,40 @@ func (c *courier) setCarrier(now time.Time, id ident.Member) {
 	c.substitute = id
 }
 
-// order returns the carrier and its standbys. Those are homes until the second retry, and then all controllers in turn.
-// A switch that has by then heard from nobody tries them all at once.
+// order returns the carrier and its standbys. At the second retry those are no homes, and a switch that has by then heard from
+// nobody tries all at once. Later retries give one place to each such controller in turn, since the switch may lack their keys.
 func (c *courier) order() []uint32 {
-	size, next := c.homes, c.tries
-	if c.unheard == 2 {
-		size = len(c.all)
-	}
-	ring := c.all[:size]
-	if c.tries > 1 {
-		ring, next = c.all, c.homes+(c.tries-2)*(c.homes-1)
-	}
-	order := append(make([]uint32, 0, size), uint32(c.carrier()))
-	for ; len(order) < size; next++ {
-		if id := ring[next%len(ring)].id; id != c.carrier() {
-			order = append(order, uint32(id))
+	order := append(make([]uint32, 0, c.homes), uint32(c.carrier()))
+	fill := func(size int, ring []contact, from int) {
+		for i := range ring {
+			if id := uint32(ring[(from+i)%len(ring)].id); len(order) < size && !slices.Contains(order, id) {
+				order = append(order, id)
+			}
 		}
 	}
+	homes, others := c.all[:c.homes], c.all[c.homes:]
+	switch {
+	case c.unheard == 2:
+		fill(len(c.all), c.all, c.homes)
+	case c.tries > 2:
+		fill(c.homes-1, homes, c.tries)
+		fallthrough
+	case c.tries == 2:
+		fill(c.homes, others, c.tries-2)
+	}
+	fill(c.homes, homes, c.tries)
 	return order
+}
+
+// after returns whose turn follows a controller's. One that is no home has a turn only once it has answered, as the switch may lack its keys.
+func (c *courier) after(id ident.Member) ident.Member {
+	from := c.place(id)
+	for step := range c.all {
+		if i := (from + 1 + step) % len(c.all); i < c.homes || c.all[i].inReach {
+			return c.all[i].id
+		}
+	}
+	return id
 }
 
 // tick reports whether the timer has run out. If the switch waits, the next controller is then its carrier.
@@ -170,7 +186,7 @@ func (c *courier) tick(now time.Time) (retry bool) {
 	c.retryAt, c.tries, c.unheard = time.Time{}, c.tries+1, c.unheard+1
 	if c.waits {
 		c.find(c.carrier()).failedAt = now
-		c.setCarrier(now, c.all[(c.first+c.tries)%len(c.all)].id)
+		c.setCarrier(now, c.after(c.carrier()))
 	}
 	return true
 }
@@ -271,7 +287,7 @@ func (c *courier) queue(now time.Time, table bool) bool {
 	case c.lender == 0:
 		c.lender, c.left = c.carrier(), 0
 	case now.After(c.leaveAt):
-		c.lender, c.left = c.all[(c.place(c.lender)+1)%len(c.all)].id, c.left+1
+		c.lender, c.left = c.after(c.lender), c.left+1
 	default:
 		return false
 	}

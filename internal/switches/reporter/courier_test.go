@@ -93,6 +93,29 @@ func TestAReportIsSavedWithinASecondOfTheEndOfAnyOutage(t *testing.T) {
 	}
 }
 
+// Just after a boot a switch has only its homes' keys, and one of those may stay down.
+func TestEveryLateRetryReachesTwoHomes(t *testing.T) {
+	for seed := range uint64(20) {
+		w := started(t, 1, seed)
+		n := w.nodes[0]
+		for id := range ident.Member(7) {
+			w.down[id+1] = id+1 != n.homes[seed%3].ID && id+1 != n.homes[(seed+1)%3].ID
+		}
+		setOffline(true, n)
+		n.setFlow(1, "east")
+		w.run(time.Duration(4+seed) * 500 * time.Millisecond)
+		heard := false
+		for _, home := range n.homes {
+			w.lies[home.ID] = func(_ *conn, honest *pb.HomeMessage) []*pb.HomeMessage {
+				heard = true
+				return []*pb.HomeMessage{honest}
+			}
+		}
+		setOffline(false, n)
+		w.within(800*time.Millisecond+toReceipt, "a home answers", func() bool { return heard })
+	}
+}
+
 func TestASwitchWhoseHomesAreGoneFindsAControllerWithinASecond(t *testing.T) {
 	for survivor := range ident.Member(7) {
 		for _, booted := range []bool{false, true} {
