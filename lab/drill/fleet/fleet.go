@@ -35,7 +35,8 @@ const playEvery = 250 * time.Microsecond
 const burialsPerSecond, burialsAtOnce = 10_000, 20
 
 // The switches share sockets, but enough of them to buffer a burst, and to be spread over each controller's.
-const switchesPerSocket, maxSockets = 500, 32
+// Only one goroutine at a time can write to a socket, so there are more of them than workers.
+const switchesPerSocket, maxSockets = 125, 64
 
 // heapPerSwitch is about the most that a usual switch adds to the heap, garbage included.
 const heapPerSwitch = 800 << 10
