@@ -8,7 +8,8 @@
 //
 // A switch that is cut off asks on every link how many hops the neighbour is from a controller, other than by that link. It
 // sends its own polls on each link that has a way, in turn, so a liar's claim to be near wins it nothing. It hands
-// on those of others by the shortest way, and some of them by any. While nobody asks, nothing is sent.
+// on those of others by the shortest way, and some of them by any. While nobody asks, nothing is sent. A switch that is
+// served again declines a carrier's way, which ends its asking.
 //
 // # Bounds
 //
@@ -164,8 +165,10 @@ func (n *Node) Deliver(now time.Time, port string, f *pb.RelayFrame) {
 		}
 		if way.Asks {
 			l.askedAt, l.owed = now, l.said != 0
-		} else if way.Hops == 1 { // It is served again.
-			l.askedAt = time.Time{}
+		} else if way.Hops <= 1 { // Only a switch that is not cut off says that.
+			if l.askedAt = (time.Time{}); way.Hops == 1 && n.role != CutOff {
+				n.sw.Send(port, &pb.RelayFrame{Way: new(pb.RelayWay)})
+			}
 		}
 	}
 	// When all controllers are down every neighbour asks, and each word must not cost a look at every link.
@@ -355,7 +358,7 @@ func (n *Node) say(now time.Time, l *link, hops uint32) time.Time {
 	}
 	if due(now, next()) {
 		// A reply asks for none, or two switches that are cut off would never stop.
-		reply := l.owed && l.says > 0 && now.Sub(l.saidAt) < sayLimit
+		reply := l.owed && hops > 0 && l.says > 0 && now.Sub(l.saidAt) < sayLimit
 		n.sw.Send(l.port, &pb.RelayFrame{Way: &pb.RelayWay{Hops: hops, Asks: n.role == CutOff && !reply}})
 		l.saidAt, l.says, l.owed = now, l.says+1, false
 	}

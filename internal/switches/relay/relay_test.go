@@ -177,8 +177,8 @@ func TestNeighboursThatAreServedAgainAreToldOfNoMoreWays(t *testing.T) {
 	m.boxes[0].role = CutOff
 	m.run(time.Second)
 	m.boxes[0].role, m.boxes[1].role = Carrier, Bystander
-	if m.run(time.Second); m.boxes[1].node.Asked(m.now) {
-		t.Error("a carrier still counts as asking")
+	if m.run(time.Second); m.boxes[0].node.Asked(m.now) || m.boxes[1].node.Asked(m.now) {
+		t.Error("one of them still counts as asking")
 	}
 }
 

@@ -246,6 +246,13 @@ func (c *courier) dropped(now time.Time, says ident.Member) {
 // heard takes any message of a controller.
 func (c *courier) heard(now time.Time, from ident.Member) {
 	if k := c.find(from); k != nil {
+		if c.alone() { // The other homes may be back too, and until they are heard the switch counts as cut off.
+			for i := range c.all[:c.homes] {
+				if home := &c.all[i]; home != k {
+					home.unanswered, home.probeAt = 0, earliest(home.probeAt, now.Add(RetryAfter))
+				}
+			}
+		}
 		k.inReach, k.unanswered, c.expects, c.unheard = true, 0, false, 0
 		if c.inReach(c.homes) == 0 && !c.find(c.carrier()).inReach {
 			c.setCarrier(now, from)
