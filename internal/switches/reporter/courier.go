@@ -16,6 +16,8 @@ const (
 	RetryAfter = 240 * time.Millisecond
 	// Later waits double from retryAgain up to retryLimit, and are cut by up to a quarter at random.
 	retryAgain, retryLimit = 280 * time.Millisecond, 800 * time.Millisecond
+	// While no controller can serve, a carrier stays for stayFor retries. Each that has had the place will submit the reports.
+	stayFor = 8
 
 	// RestingCredit is how many bytes of reports a switch may sign when it has had no word for creditHolds.
 	RestingCredit = 4096
@@ -58,6 +60,8 @@ type courier struct {
 	first int
 	// tries counts the times that the timer has run out in this wait, and unheard those since any controller was heard.
 	tries, unheard int
+	// offered says that some controller has had credit to give since the timer last ran out.
+	offered bool
 
 	credit   int
 	creditAt time.Time
@@ -184,7 +188,8 @@ func (c *courier) tick(now time.Time) (retry bool) {
 		return false
 	}
 	c.retryAt, c.tries, c.unheard = time.Time{}, c.tries+1, c.unheard+1
-	if c.waits {
+	offered := c.offered
+	if c.offered = false; c.waits && (offered || c.tries <= c.homes || c.tries%stayFor == 0) {
 		c.find(c.carrier()).failedAt = now
 		c.setCarrier(now, c.after(c.carrier()))
 	}
@@ -267,7 +272,7 @@ func (c *courier) granted(now time.Time, from ident.Member, credit int, withRece
 	if k == nil {
 		return
 	}
-	if credit == 0 {
+	if c.offered = c.offered || credit > 0; credit == 0 {
 		k.strainedAt = now
 	}
 	switch {

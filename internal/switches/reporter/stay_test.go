@@ -1,0 +1,27 @@
+package reporter
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+)
+
+func TestCarriersChangeSeldomWhileNobodyHasCredit(t *testing.T) {
+	for credit, want := range map[int]int{0: 3 + 40/stayFor, RestingCredit: 40} {
+		now, c, changes := time.Unix(1e9, 0), courier{random: rand.New(rand.NewPCG(1, 1)), longest: retryLimit}, 0
+		c.setControllers(now, []ident.Member{1, 2, 3, 4, 5, 6, 7}, 3)
+		for range 40 {
+			c.arm(now, true, 0, 0)
+			c.granted(now, 2, credit, false, true)
+			was := c.carrier()
+			if now = c.retryAt; c.tick(now) && c.carrier() != was {
+				changes++
+			}
+		}
+		if changes != want {
+			t.Errorf("with a credit of %d, 40 retries changed the carrier %d times", credit, changes)
+		}
+	}
+}
