@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/cli/trace"
 	"github.com/cairn-sdn/cairn/internal/controller/forwarding"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -82,4 +83,22 @@ func TestARepairDoesNotDependOnWhichIslandsAreKnown(t *testing.T) {
 	w.checkPure(w.decide())
 	w.cut(w.linkAt("w", "a"))
 	w.checkPure(w.decide())
+}
+
+func TestAServiceWithNoWayOffADrainedLinkIsDropped(t *testing.T) {
+	w := spur(t)
+	drain := &pb.PlanDrain{Target: &pb.PlanPort{Switch: uint32(w.id("a")), Port: "e"}, Until: w.View.Time() + time.Hour.Microseconds()}
+	w.Commit(w.Change(&pb.PlanEdit{Drains: []*pb.PlanDrain{drain}}))
+	w.step()
+	w.want("w", trace.Dropped)
+}
+
+func TestAnOldPathDoesNotStandInUnderAnotherPolicy(t *testing.T) {
+	w := spur(t)
+	w.Commit(w.Change(&pb.PlanEdit{Services: []*pb.PlanService{w.service("web", prefix, "w", "a")}}))
+	w.settle()
+	w.want("w hub a", trace.Delivered)
+	w.Commit(w.Change(&pb.PlanEdit{Services: []*pb.PlanService{w.service("web", prefix, "w", "e")}}))
+	w.step()
+	w.want("w", trace.Dropped)
 }

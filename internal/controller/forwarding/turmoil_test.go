@@ -14,6 +14,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -222,4 +223,41 @@ func (w *world) checkAllProtected() {
 			}
 		}
 	}
+}
+
+// One switch reports flows that it lacks, under the labels of real rings, and acknowledges times to come.
+func TestFalseBypassesEndWithTheirSwitchsRevocation(t *testing.T) {
+	eachSeed(t, 4, func(w *world, rng *rand.Rand) {
+		w.failOver().settle()
+		// The router still has a route from a revoked switch to itself, which nobody can lay.
+		thief := slices.DeleteFunc(rng.Perm(len(w.S)), func(sw int) bool {
+			return slices.ContainsFunc(w.View.Plan().Services(), func(s plan.Service) bool { return int(s.From) == sw && s.To == s.From })
+		})[0]
+		rings, links := []rule.Ring{rule.MaxRing}, w.View.Plan().LinksOf(ident.Switch(thief))
+		for _, d := range w.devices {
+			for _, f := range d.flows {
+				if transit, ok := rule.ParseTransit(f); ok {
+					rings = append(rings, transit.Ring)
+				}
+			}
+		}
+		slices.Sort(rings)
+		port := func() string { return w.View.Plan().Link(links[rng.IntN(len(links))]).From(ident.Switch(thief)).Port }
+		for range 200 {
+			ring := rings[rng.IntN(len(rings))]
+			w.Commit(w.S[thief].Report(
+				viewtest.Set(rule.Transit{Ring: ring, Port: port(), Head: ident.Switch(rng.Uint32() >> rng.IntN(32))}.Flow()),
+				viewtest.Set(rule.Protection{Port: port(), Via: port(), Ring: ring, Hops: uint8(rng.IntN(256))}.Flow()),
+				&pb.Observation{Kind: &pb.Observation_Acknowledged{Acknowledged: w.View.Time() + rng.Int64N(2)<<40}},
+			))
+			w.checkPure(w.decide())
+			w.deliver()
+			w.forbid(trace.Loop, trace.Bypass, trace.BlackHole)
+		}
+		w.Revoke(w.S[thief])
+		w.devices[thief] = &device{deaf: true}
+		w.run(1200)
+		w.checkSettled()
+		w.checkPure(w.decide())
+	})
 }

@@ -195,3 +195,22 @@ func TestOnlyTimeWithARouteIsCounted(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyARecentLossOfPowerExcusesATurnIntoNothing(t *testing.T) {
+	spare := rule.NewLabel(1, false, 0, 4, 0)
+	for _, c := range []struct {
+		name    string
+		later   reports
+		excused int
+	}{
+		{"a second after the loss", reports{door(11, "w0", spare)}, 1},
+		{"three seconds after it", reports{door(13, "w0", spare)}, 0},
+		{"into a rule that was never there", reports{door(11, "w0", spare+1)}, 0},
+	} {
+		power := events{event(10, workload.SwitchDown, "s3", ""), event(10, workload.SwitchUp, "s3", "")}
+		got := measure(guarded(4, 1), power, append(reports{swap(1, 3, spare, rule.Action{Port: "w0", Next: first}), boot(10, 3)}, c.later...))
+		if got.Overtaken != c.excused || len(got.Unprovoked) != 1-c.excused {
+			t.Errorf("a turn %s: %d overtaken, and unprovoked %v", c.name, got.Overtaken, got.Unprovoked)
+		}
+	}
+}
