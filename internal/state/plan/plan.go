@@ -28,7 +28,10 @@ const (
 
 // The promised latency is DefaultTrips round trips between controllers, unless the plan states its own. It is never under
 // LeastTrips: a commit takes up to four, and so does replacing a leader.
-const DefaultTrips, LeastTrips = 20, 8
+const (
+	DefaultTrips = 20
+	LeastTrips   = 8
+)
 
 // Role is what a switch is for.
 type Role = netfile.Role

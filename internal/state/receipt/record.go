@@ -17,7 +17,10 @@ import (
 
 // The application protocols of a stream. A controller chooses SwitchProtocol. A switch offers SpareProtocol before it if
 // nothing waits for the stream, and its handshake then goes last.
-const SwitchProtocol, SpareProtocol = "cairn-switch", "cairn-spare"
+const (
+	SwitchProtocol = "cairn-switch"
+	SpareProtocol  = "cairn-spare"
+)
 
 // Limits of the messages between a switch and a home.
 const (
