@@ -48,6 +48,11 @@ type account struct {
 	// awaited are the reports that are carried here, and replyTo is where the newest came from.
 	awaited []awaited
 	replyTo Path
+	// stoodBy is the newest report that has been left to another carrier, and stoodAt when that first came.
+	stoodBy evidence.Position
+	stoodAt time.Time
+	// retriedAt is when such a report was last taken up for having come again.
+	retriedAt time.Time
 	// savedAt is when its stream last moved.
 	savedAt time.Time
 	share

@@ -64,7 +64,25 @@ func (st *state) turn() time.Duration {
 	return st.promise()/8 + min(st.trip, st.promise()/8)
 }
 
+// takesRetry carries a report that comes here again after a turn, and those that have waited behind it, if there is room.
+// The second carrier may be a liar too, and another wait would break the promise.
+func (s *shard) takesRetry(a *account, path Path, r report) bool {
+	if r.at.Compare(a.stoodBy) > 0 && s.now.Sub(a.retriedAt) > s.promise()/2 {
+		a.stoodBy, a.stoodAt = r.at, s.now
+	}
+	if s.now.Sub(a.stoodAt) < s.turn() || s.credit.window.standing() || !s.hasRoom(spare) || !s.carry(a, path, r, spare) {
+		return false
+	}
+	if s.out.TakenUp++; r.at.Compare(a.stoodBy) <= 0 {
+		a.retriedAt = s.now
+	}
+	return true
+}
+
 func (s *shard) hold(a *account, path Path, r report, before []uint32) {
+	if len(before) > 0 && s.writable(s.now) && s.takesRetry(a, path, r) {
+		return
+	}
 	if b := &s.standby; b.bytes < s.part(heldRoom) {
 		b.held, b.bytes = append(b.held, held{r, a, path, before, s.now}), b.bytes+len(r.raw)+heldOverhead
 	}
