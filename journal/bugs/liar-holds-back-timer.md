@@ -16,3 +16,11 @@ The first, second and last are now within 500 ms. The table of 50,000 flows is s
 
 **What is left.** A lender that grants little, and serves each report just before the timer runs out, still slows a table. A liar that shows small reports, lets them lapse and is first with the
 receipts keeps its place, so most of them wait 240 ms. Nothing that a switch sees tells that from a slow cluster. To move on in both cases would send switches to far carriers at each slow spell, so I did not.
+
+## Two such homes
+
+A drill then had c1 and c4 tell `creep` and `rival`, with 1% of the datagrams lost. The p99 of those 5 s was 637 ms, although neither led. A switch with both as its nearest homes waited out the timer twice, since its honest home saw each report in a lane.
+
+A standby now takes up a report that comes to it a second time, and what follows within half the promise. That comes out of its small room for reports that no lane shows. To have all homes carry each retry would have been simpler, but would
+triple a whole slow burst. In four seeds of the simulator, at the national round trips, the longest wait fell from 600 to 452 ms, and a report was submitted 1.49 times where it had been 1.41.
+The tests are `TestAStandbyTakesUpARetryButNotAWholeSlowBurstOfThem` in internal/controller/delivery, and a trial of `TestDelivery` in lab/sim.

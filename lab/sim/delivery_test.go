@@ -120,6 +120,7 @@ func deliveryTrials() []trial {
 		{"liars prove false versions", twoLiars(workload.BadRoute, "/receipt"), oneWait, 3.75, 1.25},
 		{"liars censor", twoLiars(workload.Censor, ""), oneWait, 3.75, 1.25},
 		{"liars carry all", twoLiars(workload.Grab, ""), oneWait, 3.1, 2},
+		{"liars show what they never commit", twoLiars(workload.Rival, ""), kept, 4.5, 2},
 		{"a hundredth is lost", func(s scene) {
 			s.Network.Access = Access{Loss: 0.01, Duplication: 0.01, Jitter: 10 * ms}
 			s.allReport()
