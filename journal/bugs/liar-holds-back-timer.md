@@ -24,3 +24,4 @@ A drill then had c1 and c4 tell `creep` and `rival`, with 1% of the datagrams lo
 A standby now takes up a report that comes to it a second time, and what follows within half the promise. That comes out of its small room for reports that no lane shows. To have all homes carry each retry would have been simpler, but would
 triple a whole slow burst. In four seeds of the simulator, at the national round trips, the longest wait fell from 600 to 452 ms, and a report was submitted 1.49 times where it had been 1.41.
 The tests are `TestAStandbyTakesUpARetryButNotAWholeSlowBurstOfThem` in internal/controller/delivery, and a trial of `TestDelivery` in lab/sim.
+In one drill each on cores of their own, with c1 leading and no loss, the p99 was 710 ms without this, 354 with it, and 265 with the sessions of 8e4a8c52. The longest waits were 1,216, 612 and 369 ms.
