@@ -32,6 +32,8 @@ type standby struct {
 	// freshSince is when the controller last turned writable, or zero while it is not.
 	freshSince time.Time
 	parked     []parked
+	// slow says that its own reports last took long enough to be retried, so that a retry shows no fault of the carrier.
+	slow bool
 }
 
 type held struct {
@@ -70,7 +72,7 @@ func (s *shard) takesRetry(a *account, path Path, r report) bool {
 	if r.at.Compare(a.stoodBy) > 0 && s.now.Sub(a.retriedAt) > s.promise()/2 {
 		a.stoodBy, a.stoodAt = r.at, s.now
 	}
-	if s.now.Sub(a.stoodAt) < s.turn() || s.credit.window.standing() || !s.hasRoom(spare) || !s.carry(a, path, r, spare) {
+	if s.now.Sub(a.stoodAt) < s.turn() || s.standby.slow || s.credit.window.standing() || !s.hasRoom(spare) || !s.carry(a, path, r, spare) {
 		return false
 	}
 	if s.out.TakenUp++; r.at.Compare(a.stoodBy) <= 0 {
@@ -109,6 +111,9 @@ func (s *shard) standBy() (wait time.Duration) {
 	b, life := &s.standby, 2*s.promise()
 	b.parked = slices.DeleteFunc(b.parked, func(p parked) bool { return s.query(p.from, p.path, p.query) || s.now.Sub(p.since) > life })
 	b.expire(s.now.Add(-life))
+	if len(s.out.Took) > 0 {
+		b.slow = slices.Max(s.out.Took) > s.promise()/2
+	}
 	if !s.writable(s.now) {
 		b.freshSince = time.Time{}
 		return life
