@@ -10,7 +10,7 @@ Drills had round trips of 10, 20 and 25 ms, and 120 switches unless stated.
 | Outages with two liars, and all seven crashing; evictions; each with 1% loss | Nothing lost, no violation |
 | Pairs of the lies to switches, 1% loss, *quiet* | Nothing lost, no violation. p99 366 ms, but 637 under `creep` and `rival`, which was then [mended](bugs/liar-holds-back-timer.md#two-such-homes). |
 | Cuts 5 s after all seven had crashed, 1,200 idle switches | Repairs took 319 ms at most |
-| 40,000 updates a second for 20 s, 1,200 switches, one core for each controller, *quiet* | Nothing lost, 289 MiB at most. Link-downs were **no quicker** than the rest: p99 1,240 ms against 1,237. |
+| 40,000 updates a second for 20 s, 1,200 switches, one core for each controller, *quiet* | Nothing lost, 289 MiB at most. Link-downs were **no quicker** than the rest: p99 1,240 ms against 1,237. It certified 7,925 reports a second. With the sessions of 8e4a8c52 that was 27,766, at a p99 of 353 ms. **That loss is not explained.** |
 | An outside record of switches on streams, readers and a mirror, through 26 episodes of faults of processes, disks and links | All 22 rules held. Its checker had to learn that a vote names its roster. I also gave its agents keep-alives of 2.5 s, since its first run, whose harness stood still for up to 5.8 s, saw links down that it had not cut. |
 | A stolen key floods one home with 2,400 to 4,200 datagrams a second: link-downs with no credit, forgeries, reports to hold, queries to park | That home took 9 to 33% of a core more, and 13 MiB. Another switch's reports took 6 ms at most. A controller bounds a switch's work, and neither its credit nor its link-downs for each port. |
 | A revocation and a new key; recoveries | Held |

@@ -25,3 +25,4 @@ A standby now takes up a report that comes to it a second time, and what follows
 triple a whole slow burst. In four seeds of the simulator, at the national round trips, the longest wait fell from 600 to 452 ms, and a report was submitted 1.49 times where it had been 1.41.
 The tests are `TestAStandbyTakesUpARetryButNotAWholeSlowBurstOfThem` in internal/controller/delivery, and a trial of `TestDelivery` in lab/sim.
 In one drill each on cores of their own, with c1 leading and no loss, the p99 was 710 ms without this, 354 with it, and 265 with the sessions of 8e4a8c52. The longest waits were 1,216, 612 and 369 ms.
+The copies took a simulated cluster with very slow disks down to 732 reports a second, under its test's 750. So a standby whose own reports are slow takes up no retry, which gave 771. The drill was played before that rule.
