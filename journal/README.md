@@ -52,6 +52,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [homes](homes.md) and [se
 - [service-paths](service-paths.md): Ranked labels rule out loops, and a repair is a detour. Most [open bugs](../docs/known-issues.md#lost-packets) are here.
 - [acknowledged-sweeps](acknowledged-sweeps.md): Old rules go on evidence. **Supersedes** the colours of [service-paths](service-paths.md).
 - [pacing-paths](pacing-paths.md): What a round works on, and the figures with 100,000 services.
+- [repair-speed](repair-speed.md): What bounds a repair when a firewall is cut off, and what each change gained.
 - [ring-bypasses](ring-bypasses.md): A bypass's label names a ring, whose links share its rules. [shared-trees](shared-trees.md) counts the design that lost.
 - [label-layout](label-layout.md): The service's label stays, and how tenants, several waypoints and reused numbers fit in it.
 - [decisions](decisions.md): The controllers sign one root a round, and send changes in place of tables.

@@ -1,5 +1,7 @@
 # What a round works on
 
+[repair-speed](repair-speed.md) has later changes and figures.
+
 ## The problem
 
 With 100,000 services on the reference network, a cut reached a new path in 7.8 s at p99, and the rules' own reports were 2.7 for each update offered. Laying 200,000 took 436 s.

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/cairn-sdn/cairn/internal/cli/trace"
+	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -59,4 +60,21 @@ func TestAFirewallThatIsCutOffIsReplacedWhereItWas(t *testing.T) {
 	w.want("w m x n e", trace.Delivered)
 	w.settle()
 	w.checkSettled()
+}
+
+func TestAPathThatLosesItsFirewallKeepsItsRulesElsewhere(t *testing.T) {
+	w := wired(t, "w-a:1 a-m:1 m-fw:1 fw-n:1 n-b:1 b-e:1 m-x:3 x-n:3")
+	w.cast("x", "firewall")
+	w.Commit(w.Change(&pb.PlanEdit{Policies: firewalled}))
+	w.settle()
+	w.cut(w.linkAt("m", "fw"))
+	w.cut(w.linkAt("n", "fw"))
+	changes, again := w.decide(), 0
+	for _, sw := range []string{"a", "b", "e"} {
+		again += len(changes[w.id(sw)].GetSet())
+	}
+	w.deliver()
+	w.step()
+	w.want("w a m x n b e", trace.Delivered)
+	known.Bug(t, "lost-firewall-slow", "rules laid again on switches that are far from the firewall", again, 3)
 }

@@ -1,0 +1,11 @@
+# lost-firewall-slow
+
+**Found by** the drill with 100,000 services on the reference network.
+
+**How it shows.** A firewall that 9,300 services pass loses both of its links. The last of them is back after several seconds, and other repairs are slower meanwhile. The target is 400 ms at p99.
+
+**Cause.** No bypass may skip a waypoint, and every label [names its firewall](../naming-the-waypoint.md). So each of those paths is laid again from end to end.
+
+**Test.** `TestAPathThatLosesItsFirewallKeepsItsRulesElsewhere` in internal/controller/forwarding counts the rules that are laid again far from the firewall.
+
+**Open.** [What bounds a repair](../repair-speed.md) has the figures, what was made faster, and why a path does not keep its rules.
