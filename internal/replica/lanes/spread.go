@@ -28,6 +28,8 @@ type ownLane[P any] struct {
 	// proven is set once one of this process's batches has become final. Until then it has only one
 	// out, or a controller that keeps restarting could fill its room at the others with dead branches.
 	proven bool
+	// offeredAt is when the newest was offered.
+	offeredAt time.Duration
 }
 
 type heirloom[P any] struct {
@@ -50,9 +52,18 @@ func (t *Term[P]) Room() evidence.Work {
 	return Window - evidence.Work(t.tip().End-t.lanes[t.self].final.End)
 }
 
+// NextBatch returns when the controller should add to its lane again. While nothing becomes final, short batches would use up
+// the window's count, and all after them would wait for one more commit. So the second half of the count is spent more slowly.
+func (t *Term[P]) NextBatch() time.Duration {
+	if out := len(t.own.batches); out < WindowBatches/2 || t.own.batches[out-1].Length > BatchLength/2 {
+		return 0
+	}
+	return t.own.offeredAt + t.limits.Interval
+}
+
 // Offer adds a signed batch to the controller's lane, which has Room for it.
 func (t *Term[P]) Offer(now time.Duration, wire *pb.Batch, length evidence.Work, record P) {
-	t.now = now
+	t.now, t.own.offeredAt = now, now
 	t.place(&content[P]{wire, length, record}, Digest(wire, length), 0)
 }
 
