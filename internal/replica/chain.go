@@ -74,11 +74,15 @@ func (r *Replica) makeBlocks() {
 // checked takes a check of peers' batches that has run.
 func (r *Replica) checked(job *derive.Job) {
 	r.chargeFlaws(r.chain.checker.Done(job))
-	r.countLoad(job.Verified())
+	for p := range job.Verified() {
+		r.countLoad(p)
+	}
 	carried := make([]Carried, 0, job.Len())
-	for e := range job.Verified() {
-		if e.Report != nil {
-			carried = append(carried, Carried{e.Report.Switch, e.Report.Position})
+	for p := range job.Verified() {
+		for _, e := range p.Entries() {
+			if e.Report != nil {
+				carried = append(carried, Carried{e.Report.Switch, e.Report.Position})
+			}
 		}
 	}
 	if len(carried) > 0 {

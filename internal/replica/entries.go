@@ -68,9 +68,9 @@ func (r *Replica) fillLane() {
 		if entries == nil {
 			break
 		}
-		r.countLoad(slices.Values(entries))
-		b := r.signBatch(entries)
-		r.lanes.Offer(r.awake, b, length, derive.Own(b, entries))
+		p := derive.Own(r.signBatch(entries), entries)
+		r.countLoad(p)
+		r.lanes.Offer(r.awake, p.Batch, length, p)
 	}
 	for {
 		job, again := r.home.Next(r.awake, r.limits.Tick)

@@ -115,6 +115,8 @@ func (h laneHost) Unpack(b *pb.Batch, length evidence.Work) *derive.Parcel {
 	return h.arrived(derive.NewParcel(b, length))
 }
 
+func (h laneHost) Earned(p *derive.Parcel) evidence.Work { return p.Earned }
+
 func (h laneHost) CheckOpening(c *lanes.Cut) (int64, error) {
 	return h.core.CheckOpening(&pb.Opening{Handovers: c.Wire.Handovers, Lock: c.Wire.Lock}, c.Parent, c.Wire.Height-1)
 }

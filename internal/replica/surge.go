@@ -1,16 +1,19 @@
 package replica
 
 import (
-	"iter"
-
+	"github.com/cairn-sdn/cairn/internal/replica/derive"
+	"github.com/cairn-sdn/cairn/internal/replica/lanes"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 )
 
-// countLoad takes verified entries. They show a surge well before commits would, which it slows.
-func (r *Replica) countLoad(entries iter.Seq[*evidence.Entry]) {
-	for e := range entries {
-		if e.Report != nil {
-			r.surge.Count(r.awake, e.Report, e.Work())
+// countLoad takes a verified batch. Those show a surge well before commits would, which it slows.
+func (r *Replica) countLoad(p *derive.Parcel) {
+	for _, e := range p.Entries() {
+		if e.Report == nil {
+			continue
+		}
+		if n := r.surge.Count(r.awake, e.Report, e.Work()); n > 0 { // It is rounded down.
+			p.Earned += min(lanes.Length(e), evidence.Work(n+1)*evidence.ReportWork)
 		}
 	}
 }

@@ -8,11 +8,24 @@ import (
 	"github.com/cairn-sdn/cairn/lab/kit/known"
 )
 
-// The home has room for all of it, but its lane takes one window for each commit.
+// The home has room for all of it, but at the default rate its lane takes one window for each commit.
 func TestABurstThatFallsOnOneHomeIsTakenWhole(t *testing.T) {
 	t.Parallel()
-	const switches, each = 1000, 29
-	s := stage(t, Config{Seed: 1, Switches: switches, RoundTrips: National}).boot()
+	known.Bug(t, "promise-4-missed", "the burst's time beyond the promise", burstAtOneHome(t, 0, 29)-promise, 800*time.Millisecond)
+}
+
+func TestABurstWithinALanesReachPaysForOneCommit(t *testing.T) {
+	t.Parallel()
+	if small, large := burstAtOneHome(t, 20_000, 1), burstAtOneHome(t, 20_000, 9); large > 2*small {
+		t.Errorf("it took %v, and a small one %v", large, small)
+	}
+}
+
+// burstAtOneHome returns how long one of five controllers takes to commit so many reports of each switch, under a promised rate.
+func burstAtOneHome(t *testing.T, rate, each int) time.Duration {
+	t.Helper()
+	const switches = 1000
+	s := stage(t, Config{Seed: 1, Switches: switches, RoundTrips: National, Rate: rate}).boot()
 	s.Nodes[4].Kill()
 	s.Nodes[5].Kill()
 	s.run(promise)
@@ -29,5 +42,5 @@ func TestABurstThatFallsOnOneHomeIsTakenWhole(t *testing.T) {
 		last := s.Switches[switches-1]
 		return home.Status.Pending == 0 && s.Oracle.Top.View.Position(last.ID) == last.signed
 	})
-	known.Bug(t, "promise-4-missed", "the burst's time beyond the promise", s.Now()-began-promise, 800*time.Millisecond)
+	return s.Now() - began
 }

@@ -183,17 +183,13 @@ func (j *Job) Run() {
 	}
 }
 
-// Verified yields the entries of the batches in which a job that has run found no bad signature.
-// They are good until the next Retire.
-func (j *Job) Verified() iter.Seq[*evidence.Entry] {
-	return func(yield func(*evidence.Entry) bool) {
+// Verified yields the batches in which a job that has run found no bad signature.
+// Their entries are good until the next Retire.
+func (j *Job) Verified() iter.Seq[*Parcel] {
+	return func(yield func(*Parcel) bool) {
 		for i := range j.inspections {
-			if in := &j.inspections[i]; in.Batch != nil && len(in.refuted) == 0 {
-				for _, e := range in.entries {
-					if !yield(e) {
-						return
-					}
-				}
+			if in := &j.inspections[i]; in.Batch != nil && len(in.refuted) == 0 && !yield(in.Parcel) {
+				return
 			}
 		}
 	}

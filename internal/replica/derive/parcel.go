@@ -39,7 +39,9 @@ type Parcel struct {
 	// Batch is nil for a part of a block.
 	Batch *pb.Batch
 	// Epoch is the one in which the batch arrived. Its check may come much later.
-	Epoch  uint64
+	Epoch uint64
+	// Earned is the length of its reports that have counted as load. The caller keeps it.
+	Earned evidence.Work
 	raw    [][]byte
 	length evidence.Work
 	stage  stage
@@ -100,7 +102,7 @@ func Retire(parcels []*Parcel) {
 	for _, p := range parcels {
 		if p.stage == checked && p.readers == 0 && p.raw != nil {
 			p.store.Release()
-			p.stage, p.spent, p.entries, p.refuted = idle, true, nil, nil
+			p.stage, p.spent, p.entries, p.refuted, p.Earned = idle, true, nil, nil, 0
 		}
 	}
 }

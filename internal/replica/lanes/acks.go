@@ -123,7 +123,7 @@ func (t *Term[P]) rate(l *lane[P]) evidence.Work {
 
 // charge returns what a batch takes of that rate. The promised rate always pays for a short batch in every tick.
 func (t *Term[P]) charge(b *batch[P]) evidence.Work {
-	return max(b.Length, min(leastCharge, t.limits.Rate/evidence.Work(time.Second/t.limits.Tick)))
+	return max(b.Length-t.earned(b), min(leastCharge, t.limits.Rate/evidence.Work(time.Second/t.limits.Tick)))
 }
 
 // ackHeld acks the batches that have arrived from a lane's owner and continue the lane, as far as its window
@@ -132,13 +132,16 @@ func (t *Term[P]) ackHeld(l *lane[P]) {
 	if !l.stirred {
 		return
 	}
-	rate, short := t.rate(l), false
+	rate, short, mayEarn := t.rate(l), false, false
 	l.unacked = slices.DeleteFunc(l.unacked, func(b *batch[P]) bool {
 		switch {
 		case b.holders.has(t.self):
 			return true
 		case b.ackers.has(t.self):
-		case short || !b.within(l.final, 1) || b.From != l.final && l.acked[b.From] == nil:
+		case short || !b.reaches(l.final, WindowBatches, t.limits.Reach) || b.From != l.final && l.acked[b.From] == nil:
+			return false
+		case !b.within(l.final, 1) && !b.reaches(l.final, WindowBatches, t.window(l, b.From)):
+			mayEarn = true
 			return false
 		case !t.reached(l.tokens.readyAt(t.now, t.charge(b), Window, rate)):
 			short = true
@@ -148,7 +151,7 @@ func (t *Term[P]) ackHeld(l *lane[P]) {
 		t.out.Acked = append(t.out.Acked, b.content.record)
 		return true
 	})
-	l.stirred = short
+	l.stirred = short || mayEarn
 }
 
 // repeatAcks says again what it has said of each batch that is slow to become final.

@@ -8,8 +8,8 @@
 // The numbers are for seven controllers: five is a quorum, and three is f+1.
 //
 //  1. Lanes. Each controller sends its own batches to everyone. They form a chain, its lane, which may
-//     reach a window past the lane's final position. A lying or restarted owner may fork its lane. That
-//     is no offence: the cuts choose one branch, and an owner whose branch loses starts again from there.
+//     reach a window past the lane's final position, and further by what it has earned (earn.go). A lying or restarted
+//     owner may fork its lane. That is no offence: the cuts choose one branch, and an owner whose branch loses starts again from there.
 //     A short batch goes at once only to the leader, and to the others with its owner's next ack, within an interval.
 //  2. Acks. A controller acks a batch that it holds, within the window. It also acks any id that three
 //     have acked, so five acks anywhere become five everywhere within two hops. A batch with five acks is
@@ -33,7 +33,7 @@
 //
 // # Bounds
 //
-// A controller holds two windows of each owner's batches and one that came a term late, a fixed number of acks from each peer for each
+// A controller holds twice [Limits.Reach] of each owner's batches and once that of those which came a term late, a fixed number of acks from each peer for each
 // lane, and one cut for each height up to a horizon, of which about a megabyte from each peer may wait to be admitted.
 // Errors from Receive are things that no honest peer does.
 package lanes

@@ -43,7 +43,12 @@ func (id *ID) end() uint64 { return id.From.End + uint64(id.Length) }
 
 // within reports whether the batch lies in the first of so many parts of the window after a position.
 func (id *ID) within(final Position, parts uint64) bool {
-	return id.From.Count-final.Count < WindowBatches/parts && id.end()-final.End <= uint64(Window)/parts
+	return id.reaches(final, WindowBatches/parts, Window/evidence.Work(parts))
+}
+
+// reaches reports whether the batch lies within that many batches, and that length, of a position.
+func (id *ID) reaches(final Position, batches uint64, length evidence.Work) bool {
+	return id.From.Count-final.Count < batches && id.end()-final.End <= uint64(length)
 }
 
 // compare orders one lane's ids, with those that follow the same position side by side.

@@ -39,6 +39,8 @@ type content[P any] struct {
 	wire   *pb.Batch
 	length evidence.Work
 	record P
+	// walk tells which sum of earnings it was last counted in.
+	walk walk
 }
 
 // lane is all that lies past one owner's final position.
@@ -104,8 +106,8 @@ func (l *lane[P]) next(at *Position) (first *batch[P]) {
 	return first
 }
 
-func (l *lane[P]) hasRoom(id *ID) bool {
-	return l.heldCount < heldWindows*WindowBatches && l.heldLength+id.Length <= MostHeld
+func (l *lane[P]) hasRoom(id *ID, reach evidence.Work) bool {
+	return l.heldCount < heldWindows*WindowBatches && l.heldLength+id.Length <= heldWindows*reach
 }
 
 // joint is a position without its End. Anyone can make up an id that leads from a false End into the true branch,
@@ -146,7 +148,7 @@ func (l *lane[P]) sweep() {
 // dropStrays gives an owner back the room of batches that have long been unfit for an ack, if it has used more than a
 // window. They most likely follow nothing, and would stop the lane for the rest of the term. If not, the owner sends them again.
 func (t *Term[P]) dropStrays(l *lane[P]) {
-	if l.heldCount <= WindowBatches && l.heldLength <= Window {
+	if l.heldCount <= WindowBatches && l.heldLength <= t.limits.Reach {
 		return
 	}
 	l.unacked = slices.DeleteFunc(l.unacked, func(b *batch[P]) bool {

@@ -19,11 +19,13 @@ const (
 	// Window is how far a lane may reach past its final position: about 2,500 reports. It holds a
 	// plan change behind a block of reports, and one home's share of a burst four times over.
 	Window = 2 * BlockLength
+	// longestReach is about 20,000 reports, which full batches hold in half of WindowBatches.
+	longestReach = 16 * BlockLength
 	// WindowBatches bounds the same in batches. At one a tick they last for half the default promise.
 	WindowBatches = 128
 	// heldWindows leaves room for a restarted owner's second branch, or for a voter that hears late of a certificate.
 	heldWindows = 2
-	// MostHeld is the length of all that a voter holds of one lane.
+	// MostHeld is the length of one lane that may wait for its check.
 	MostHeld = heldWindows * Window
 	// freeLength is the shortest cut that costs no tokens. Each block costs votes, so a shorter one pays for the
 	// difference. A longer one earns it, which pays for the short cut that had to make way for it.
@@ -56,6 +58,8 @@ type Limits struct {
 	// least a window in each promise, so that what one switch puts in a lane delays the rest by a small part of it.
 	Promise time.Duration
 	Rate    evidence.Work
+	// Reach is how far a lane may run past its final position if all but a Window of that is earned: a promise's worth of the rate.
+	Reach evidence.Work
 	// Tick spaces a controller's batches, and its acks. Interval spaces the cuts that are not full. Both
 	// grow with the cluster, as each costs every controller a message from every other.
 	Tick, Interval time.Duration
@@ -123,6 +127,7 @@ func NewLimits(promise time.Duration, rate, n int) Limits {
 		members: n, acks: 2 * n * heldWindows * WindowBatches, horizon: uint64(n+2) * WindowBatches,
 	}
 	l.space(1)
+	l.Reach = min(max(evidence.Work(float64(l.Rate)*promise.Seconds()), Window), longestReach)
 	l.idle = 2 * l.Heartbeat
 	l.topRate = max(4*l.Rate, leastTopRate)
 	l.cutRate = freeLength * evidence.Work(time.Second*5/4/l.Interval)

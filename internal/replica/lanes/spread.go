@@ -49,7 +49,8 @@ func (t *Term[P]) Room() evidence.Work {
 	if out := len(t.own.batches); t.self < 0 || t.config.Term == 0 || out == WindowBatches || out > 0 && !t.own.proven {
 		return 0
 	}
-	return Window - evidence.Work(t.tip().End-t.lanes[t.self].final.End)
+	l := &t.lanes[t.self]
+	return max(t.window(l, t.tip())-evidence.Work(t.tip().End-l.final.End), 0)
 }
 
 // NextBatch returns when the controller should add to its lane again. While nothing becomes final, short batches would use up
@@ -64,7 +65,7 @@ func (t *Term[P]) NextBatch() time.Duration {
 // Offer adds a signed batch to the controller's lane, which has Room for it.
 func (t *Term[P]) Offer(now time.Duration, wire *pb.Batch, length evidence.Work, record P) {
 	t.now, t.own.offeredAt = now, now
-	t.place(&content[P]{wire, length, record}, Digest(wire, length), 0)
+	t.place(&content[P]{wire: wire, length: length, record: record}, Digest(wire, length), 0)
 }
 
 // place puts a batch at the tip. Those that held it before, or have it coming, are sent only its new id.
@@ -184,7 +185,7 @@ func (t *Term[P]) lagging() (set members) {
 func (t *Term[P]) onLateBatch(peer int, m *pb.LaneBatch) error {
 	l := &t.lanes[peer]
 	id, err := parseID(m.GetId())
-	if err != nil || m.GetBatch() == nil || id.Owner != l.owner || t.heirloom(&id) != nil || l.lateCount == WindowBatches || l.lateLength+id.Length > Window {
+	if err != nil || m.GetBatch() == nil || id.Owner != l.owner || t.heirloom(&id) != nil || l.lateCount == WindowBatches || l.lateLength+id.Length > t.limits.Reach {
 		return nil //nolint:nilerr // Nothing else of an earlier term is looked at.
 	}
 	c, err := t.unpack(&id, m.Batch)
@@ -222,7 +223,7 @@ func (t *Term[P]) unpack(id *ID, b *pb.Batch) (*content[P], error) {
 		return nil, err
 	}
 	b = bare(b)
-	return &content[P]{b, id.Length, t.config.Host.Unpack(b, id.Length)}, nil
+	return &content[P]{wire: b, length: id.Length, record: t.config.Host.Unpack(b, id.Length)}, nil
 }
 
 // onBatch takes a batch from its owner while that has room, and from anyone if an admitted cut names it.
@@ -234,7 +235,7 @@ func (t *Term[P]) onBatch(peer int, m *pb.LaneBatch) error {
 	}
 	b := l.find(id)
 	named := b != nil && b.named
-	if b != nil && b.content != nil || !named && (l != &t.lanes[peer] || l.passed(&id) || !l.hasRoom(&id)) {
+	if b != nil && b.content != nil || !named && (l != &t.lanes[peer] || l.passed(&id) || !l.hasRoom(&id, t.limits.Reach)) {
 		return nil
 	}
 	c, err := t.unpack(&id, m.Batch)
@@ -308,7 +309,7 @@ func (t *Term[P]) fetch() {
 
 // onFetch sends a peer each batch unless it may be on its way already, and in a heartbeat as much as the liars can have kept from it.
 func (t *Term[P]) onFetch(peer int, ids []byte) error {
-	most := evidence.Work(t.weak-1) * max(Window, t.limits.topRate/evidence.Work(max(time.Second/t.limits.Heartbeat, 1)))
+	most := evidence.Work(t.weak-1) * max(t.limits.Reach, t.limits.topRate/evidence.Work(max(time.Second/t.limits.Heartbeat, 1)))
 	return eachID(ids, func(id ID) {
 		l := t.laneOf(id.Owner)
 		if l == nil {

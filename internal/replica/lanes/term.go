@@ -21,6 +21,8 @@ const Never = time.Duration(math.MaxInt64)
 type Host[P any] interface {
 	// Unpack is called once for each batch that arrives.
 	Unpack(batch *pb.Batch, length evidence.Work) P
+	// Earned returns how much of a batch is known to be the switches' own load, which liars cannot add to: true reports, seen here first.
+	Earned(P) evidence.Work
 	// CheckOpening checks the handovers and the lock of a term's first cut, and returns the locked block's time.
 	CheckOpening(*Cut) (int64, error)
 	// Timely reports whether a cut may have that time, given its parent's.
@@ -94,8 +96,8 @@ type Term[P any] struct {
 	// served is the length that each peer has fetched since the last retry.
 	served []evidence.Work
 	// inherited holds batches of earlier terms by digest, until their owners have had time to put them back.
-	inherited map[ident.Hash]heirloom[P]
-	retries   int
+	inherited      map[ident.Hash]heirloom[P]
+	retries, walks int
 	// lags are those of the last retry.
 	lags lag.Lags
 	out  Output[P]

@@ -41,6 +41,7 @@ type voter struct {
 	convicted              ident.Member
 	behind, untimely, fake bool
 	unpacked               int
+	earnings               map[string]evidence.Work
 	lags                   lag.Lags
 }
 
@@ -59,6 +60,8 @@ func (v *voter) Unpack(b *pb.Batch, _ evidence.Work) *pb.Batch {
 	v.unpacked++
 	return b
 }
+
+func (v *voter) Earned(b *pb.Batch) evidence.Work { return v.earnings[string(b.Entries[0])] }
 
 func (v *voter) CheckOpening(*Cut) (int64, error) {
 	if v.fake {

@@ -33,17 +33,18 @@ type counted struct {
 	paid time.Duration
 }
 
-// Count takes a report whose signature holds. A long one counts for as many typical ones as its work would pay for.
-func (s *Surge) Count(now time.Duration, r *evidence.Report, work evidence.Work) {
+// Count takes a report whose signature holds, and returns what it counts for. A long one counts for as many typical ones as its work would pay for.
+func (s *Surge) Count(now time.Duration, r *evidence.Report, work evidence.Work) (n int) {
 	if short := int(r.Switch) + 1 - len(s.newest); short > 0 {
 		s.newest = append(s.newest, make([]counted, short)...)
 	}
 	if c := &s.newest[r.Switch]; now >= c.paid && r.Compare(c.Position) > 0 {
 		from := max(c.paid, now-savedFor)
-		n := min(max(int(work/evidence.ReportWork), 1), 1+int((now-from)/countEvery))
+		n = min(max(int(work/evidence.ReportWork), 1), 1+int((now-from)/countEvery))
 		*c = counted{r.Position, from + time.Duration(n)*countEvery}
 		s.level, s.recent = s.level+float64(n), s.recent+float64(n)
 	}
+	return n
 }
 
 // Rate returns the reports a second that have counted lately, as of the last call of Advance.

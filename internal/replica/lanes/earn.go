@@ -1,0 +1,30 @@
+package lanes
+
+import "github.com/cairn-sdn/cairn/internal/signed/evidence"
+
+// walk names one pass over a branch.
+type walk struct {
+	term   uint64
+	serial int
+}
+
+// window returns how far the branch that leads to a position may run past the final one. A Window bounds what a liar can
+// put ahead of honest reports: forgeries, copies and a stolen key's reports. The switches' own load has to be applied whoever
+// carries it, so it is left out once it has been checked, and a burst does not pay a commit for each Window.
+func (t *Term[P]) window(l *lane[P], at Position) evidence.Work {
+	t.walks++
+	this, length := walk{t.config.Term, t.walks}, Window
+	for b := l.acked[at]; b != nil && length < t.limits.Reach; b = l.acked[b.From] {
+		if c := b.content; c != nil && c.walk != this { // An owner can put one batch of an earlier term in many places.
+			c.walk, length = this, length+t.earned(b)
+		}
+	}
+	return min(length, t.limits.Reach)
+}
+
+func (t *Term[P]) earned(b *batch[P]) evidence.Work {
+	if b.content == nil {
+		return 0
+	}
+	return min(t.config.Host.Earned(b.content.record), b.Length, t.limits.Reach-Window)
+}
