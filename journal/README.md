@@ -74,6 +74,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [homes](homes.md) and [se
 ## Speed
 
 - [signature-lanes](signature-lanes.md), [signatures-without-avx512](signatures-without-avx512.md): Cairn checks signatures with its own vector code.
+- [national-failover](national-failover.md): The round trip as a setting, windows that hold a burst, and why the national drill still misses.
 - [runtime](runtime.md): Leave Go's runtime alone. **Supersedes** the earlier tuning of it, as in [block-cost](block-cost.md), [highest-rate](highest-rate.md) and [collector-threads](collector-threads.md).
 - [baseline](baseline.md), [separate-machines](separate-machines.md), [peers](peers.md), [growth](growth.md), [tenfold](tenfold.md), [cost-of-fixes](cost-of-fixes.md): Measurements, and what each changed.
 

@@ -19,6 +19,6 @@ The regression since 8d4d74e was not traced. The simulated switches ran 0.8 to 2
 
 **What would fix it.** A transport with no session to lose, so that any switch can use any controller at once. Three orders of calls have been tried, and each only moved the wait.
 
-**Since then** the sessions have gone: see [carriers-and-standbys](../carriers-and-standbys.md). What is known to remain is the lane's window. A burst of 29,000 reports at one home takes 1.1 s at the national round trips, with free CPU.
+**Since then** the sessions have gone: see [carriers-and-standbys](../carriers-and-standbys.md). The national drill's p99 was then 4.6 and 10.8 s, on a machine that was full: see [national-failover](../national-failover.md). With free CPU, a burst of 29,000 reports at one home takes 1.1 s at the default rate, and 0.4 s at a promised rate of 20,000.
 
 **Test.** `TestABurstThatFallsOnOneHomeIsTakenWhole` in lab/sim.
