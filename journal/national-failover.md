@@ -20,7 +20,7 @@ What a liar can add is still W. The whole is bounded by the promised rate times 
 The owner keeps to the same rule. Otherwise the switches' retries, which earn nothing, would fill its lane with copies that voters take one W at a time.
 A lying standby can show a burst's reports first, so that the honest lane earns nothing. That should only bring the old slices back; no lie plays it at this size.
 
-Simulator, promised rate 20,000, single runs, in ms:
+Simulator, promised rate 20,000, single runs, in ms. "After" had the spacing below too, which is its cost in the first row.
 
 | Reports at one home, two others dead | Before | After |
 |--:|--:|--:|
@@ -30,7 +30,7 @@ Simulator, promised rate 20,000, single runs, in ms:
 
 With real agents, 10,000 changes a second, and c1 and c2 crashing 10 ms into a burst; the 90th and 99th percentiles of that half second:
 
-| Burst | R alone | And spacing | And earning (kept) | Earning without spacing | Kept, and first retry at 400 ms |
+| Burst | R alone | And spacing | And earning | Earning without spacing (kept) | All three, and first retry at 400 ms |
 |---|---|---|---|---|---|
 | 14,400, even | 277, 392 | 297, 396 | 269, 336 | 267, 300 | 268, 331 |
 | 14,400 in the leader's site | 380, 443 | 384, 472 | 275, 422 | 274, 342 | 276, 414 |
@@ -38,14 +38,14 @@ With real agents, 10,000 changes a second, and c1 and c2 crashing 10 ms into a b
 | 28,800, even | 389, 509 | 392, 512 | 266, 309 | 269, 304 | 267, 301 |
 | Copies sent for each report of that one | 5.3 | 5.3 | 5.3 | 5.3 | 3.0 |
 
-**Spacing** doubles the tick and the interval at long round trips, and spends the second half of a lane's 128 batches more slowly. I expected that count to run out in a change of leader, and
-the table does not bear that out: with free CPU it only costs. It stays because it halves the blocks, whose fixed cost is a large part of a controller's CPU. That saving was not measured by itself.
+**Spacing** (the commit "Space batches so that a lane's count outlasts a change of leader", reverted) doubled the tick and the interval at long round trips, and spent the second half of a lane's 128 batches more slowly. I expected that count to run out in a change of leader, and
+the table does not bear that out: with free CPU it only costs. It also lengthened T by 9 ms, which the test of a lying leader with a lying home caught. It should halve the blocks' fixed cost in CPU, but that was not measured by itself.
 
 **A later first retry** saves two fifths of the datagrams, but gives the time to a carrier that withholds receipts. It was not taken.
 
 ## Real processes
 
-The first 30 s of `national+no-services+crashes`, seed 4, with all three changes. The full size ran on a 32-core AMD EPYC virtual machine, and the smaller on 11 cores. No run lost an update, failed a read or broke a rule.
+The first 30 s of `national+no-services+crashes`, seed 4, with all three changes, so also with the spacing that has since gone. The full size ran on a 32-core AMD EPYC virtual machine, and the smaller on 11 cores. No run lost an update, failed a read or broke a rule.
 
 | | 36,000 switches at 7,000 a second | Full | Full, profiled |
 |---|--:|--:|--:|

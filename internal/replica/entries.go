@@ -60,10 +60,6 @@ func (r *Replica) fillLane() {
 		return applied
 	})
 	for !r.behind() && r.home.Len() > 0 {
-		if at := r.lanes.NextBatch(); at > r.awake {
-			r.wakeWhen(at)
-			break
-		}
 		entries, length := r.home.Fill(r.lanes.Room())
 		if entries == nil {
 			break

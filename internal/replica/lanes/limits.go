@@ -76,7 +76,6 @@ type Limits struct {
 	// messages and leaves no gaps between them, so a peer that says nothing at all is not given this time.
 	Flight time.Duration
 
-	members int
 	// idle is how long after a cut the next is owed, if no batch falls due. No report waits meanwhile, so there is
 	// a heartbeat to spare. With more, two slow leaders in a row could turn an idle cluster's answers stale.
 	idle time.Duration
@@ -95,38 +94,35 @@ type Limits struct {
 // InSurge returns the limits for a load far past the promised rate. Each batch, ack and block has a fixed cost in packets,
 // signatures and syncs, so they are spaced out. The deadline allows for those longer waits, and for nothing else.
 func (l Limits) InSurge() Limits {
-	l.space(3)
+	const spacing = 3
+	l.Tick, l.Interval = spacing*l.Tick, spacing*l.Interval
+	l.Deadline = l.deadline()
 	return l
 }
 
-// Across returns the limits for another round trip than the usual twentieth of the promise. A longer one has more
-// batches and blocks in flight, and a few milliseconds count for less, so they are spaced up to twice as far.
+// Across returns the limits for another round trip than the usual twentieth of the promise.
 func (l Limits) Across(roundTrip time.Duration) Limits {
-	usual := l
-	l.RoundTrip = roundTrip
-	l.space(min(max(float64(roundTrip)/float64(usual.RoundTrip), 1), 2))
-	l.Flight = max(l.Deadline-usual.Deadline, 0)
+	l.Flight, l.RoundTrip = 2*max(roundTrip-l.RoundTrip, 0), roundTrip
+	l.Deadline = l.deadline()
 	l.savedCuts = freeLength * evidence.Work(l.Deadline/l.Interval)
 	return l
 }
 
-// space sets the tick and the interval to so many times their least, and the deadline to match.
-func (l *Limits) space(times float64) {
-	const tickPerMember, intervalPerMember, stall = 300 * time.Microsecond, 700 * time.Microsecond, 16 * time.Millisecond
-	times *= float64(l.members)
-	l.Tick, l.Interval = time.Duration(times*float64(tickPerMember)), time.Duration(times*float64(intervalPerMember))
-	l.Deadline = 2*l.RoundTrip + 2*l.Tick + l.Interval + stall
+func (l *Limits) deadline() time.Duration {
+	const stall = 16 * time.Millisecond
+	return 2*l.RoundTrip + 2*l.Tick + l.Interval + stall
 }
 
 // NewLimits returns the limits for n controllers that promise a latency at so many reports a second.
 func NewLimits(promise time.Duration, rate, n int) Limits {
+	const tickPerMember, intervalPerMember = 300 * time.Microsecond, 700 * time.Microsecond
 	const longestPulse = 250 * time.Millisecond
 	l := Limits{
 		Promise: promise, Rate: max(evidence.Work(rate)*evidence.ReportWork, evidence.Work(time.Duration(Window)*time.Second/promise)),
+		Tick: time.Duration(n) * tickPerMember, Interval: time.Duration(n) * intervalPerMember,
 		RoundTrip: promise / 20, Heartbeat: promise / 10, Pulse: min(promise/10, longestPulse),
-		members: n, acks: 2 * n * heldWindows * WindowBatches, horizon: uint64(n+2) * WindowBatches,
+		acks: 2 * n * heldWindows * WindowBatches, horizon: uint64(n+2) * WindowBatches,
 	}
-	l.space(1)
 	l.Reach = min(max(evidence.Work(float64(l.Rate)*promise.Seconds()), Window), longestReach)
 	l.idle = 2 * l.Heartbeat
 	l.topRate = max(4*l.Rate, leastTopRate)

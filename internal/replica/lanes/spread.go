@@ -28,8 +28,6 @@ type ownLane[P any] struct {
 	// proven is set once one of this process's batches has become final. Until then it has only one
 	// out, or a controller that keeps restarting could fill its room at the others with dead branches.
 	proven bool
-	// offeredAt is when the newest was offered.
-	offeredAt time.Duration
 }
 
 type heirloom[P any] struct {
@@ -53,18 +51,9 @@ func (t *Term[P]) Room() evidence.Work {
 	return max(t.window(l, t.tip())-evidence.Work(t.tip().End-l.final.End), 0)
 }
 
-// NextBatch returns when the controller should add to its lane again. While nothing becomes final, short batches would use up
-// the window's count, and all after them would wait for one more commit. So the second half of the count is spent more slowly.
-func (t *Term[P]) NextBatch() time.Duration {
-	if out := len(t.own.batches); out < WindowBatches/2 || t.own.batches[out-1].Length > BatchLength/2 {
-		return 0
-	}
-	return t.own.offeredAt + t.limits.Interval
-}
-
 // Offer adds a signed batch to the controller's lane, which has Room for it.
 func (t *Term[P]) Offer(now time.Duration, wire *pb.Batch, length evidence.Work, record P) {
-	t.now, t.own.offeredAt = now, now
+	t.now = now
 	t.place(&content[P]{wire: wire, length: length, record: record}, Digest(wire, length), 0)
 }
 

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// The deadline alone is 154 ms at these distances.
+// The deadline alone is 145 ms at these distances.
 func TestALongRoundTripGivesADeadLeaderNoMoreTime(t *testing.T) {
 	t.Parallel()
 	s := stage(t, Config{Seed: 1, Switches: 30, RoundTrips: National}).boot()
