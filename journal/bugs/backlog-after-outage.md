@@ -49,7 +49,9 @@ the switches 51,000 reports and copies, and the homes 46,000 records, all to sav
 | No copies for 2 s after a home is fresh again, which bounds what any such rule can gain | 1.4 and 1.6; after a cut, 1.3 | 2.3; after a cut, 1.3 | It is still far from 500 ms, and a lying home would hold a report for the 2 s |
 | A home tells the switches whose nearest it is first, and the others once its gate is calm | 2.7, 1.8, 2.9 | 2.9, 2.1, 1.9 | It saved a third of the copies, and no time that showed |
 
-**Fix.** A switch now needs no handshake after an outage, and a stale controller holds what it refuses and takes it up once it is fresh: see [carriers-and-standbys](../carriers-and-standbys.md).
-In the simulator the backlog of 10 s drains in 0.7 to 0.8 s. **That is not yet shown on real processes.** Two runs of `long-outage` on 11 cores of a busy machine took 2.6 and 3.2 s, with the simulated switches 344 and 487 ms late at p99.
+**With datagrams.** A switch now needs no handshake after an outage, and a stale controller holds what it refuses and takes it up once it is fresh: see [carriers-and-standbys](../carriers-and-standbys.md).
+In the simulator the backlog of 10 s drains in 0.7 to 0.8 s.
 
-**Test.** `TestAnOutageRefusesWritesAndItsBacklogDrainsInASecond` in lab/sim.
+**Still open.** On real processes and 32 idle cores it takes 2.5 s after a cut and 4.0 s after a crash of all, where 4f6cd8d takes 1.6 and, after a kill, 3.7. [crowds](../crowds.md) has the runs and the causes.
+
+**Test.** `TestABacklogIsSavedWithinASecondOfTheControllersRestart` in internal/switches/reporter is expected to fail. It shows only the timer's part.

@@ -29,6 +29,8 @@ const (
 	// A switch polls every pollSoon while it waits, and for busyFor after a decision. Otherwise it polls every pollForRules
 	// if it takes decisions, and else every pollIdle.
 	pollSoon, busyFor, pollForRules, pollIdle = 100 * time.Millisecond, 2 * time.Second, 500 * time.Millisecond, 4 * time.Second
+	// drainWithin is how long after an outage the last switches may take to be served.
+	drainWithin = 3 * time.Second
 	// answerHolds is how long after an answer changes are signed. With no way they wait, and merge.
 	answerHolds = 20 * time.Second
 )
@@ -66,7 +68,10 @@ func (r *relaying) role() (relay.Role, time.Time) {
 		r.provedAt = m.now
 	}
 	r.known, r.saved = s.newest, s.saved.Position
-	if r.cutOff || r.steadySince.IsZero() {
+	if r.cutOff && r.answeredAt.IsZero() {
+		// No neighbour had a way either, so the controllers were out. A way offered before their backlog has gone floods the network.
+		r.steadySince = m.now.Add(drainWithin)
+	} else if r.cutOff || r.steadySince.IsZero() {
 		r.steadySince = m.now
 	}
 	cutAt := r.cutOffAt()
@@ -82,7 +87,7 @@ func (r *relaying) role() (relay.Role, time.Time) {
 	if r.askedSince.IsZero() {
 		r.askedSince, r.provedAt = m.now, time.Time{}
 	}
-	if settled := r.steadySince.Add(min(retryLimit+time.Duration(s.id)*settlePerSwitch, settleLimit)); m.now.Before(settled) {
+	if settled := r.steadySince.Add(min(time.Duration(s.id)*settlePerSwitch, settleLimit)); m.now.Before(settled) {
 		return relay.Bystander, earliest(cutAt, settled)
 	}
 	s.heartbeatAt = earliest(s.heartbeatAt, latest(r.provedAt, s.signedAt).Add(proofRenewal))

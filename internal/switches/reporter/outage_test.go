@@ -1,0 +1,49 @@
+package reporter_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cairn-sdn/cairn/lab/kit/known"
+)
+
+// This shows only the timer's part. The rest is CPU time, and needs real processes.
+func TestABacklogIsSavedWithinASecondOfTheControllersRestart(t *testing.T) {
+	const start = 550 * time.Millisecond
+	var worst time.Duration
+	for seed := range uint64(20) {
+		w := started(t, 1, seed)
+		n := w.nodes[0]
+		setOffline(true, n)
+		tag := n.setFlow(1, "east")
+		w.run(10*time.Second + start)
+		setOffline(false, n)
+		worst = max(worst, start+w.timeTo(tag))
+	}
+	known.Bug(t, "backlog-after-outage", "the time beyond a second", worst-time.Second, 400*time.Millisecond)
+}
+
+func TestTheFirstSwitchToBeServedAfterAnOutageWaitsBeforeItCarries(t *testing.T) {
+	w := relayingWorld(t, 3, 1)
+	setOffline(true, w.nodes...)
+	for i, n := range w.nodes {
+		n.setFlow(i, "a")
+	}
+	w.run(10 * time.Second)
+	setOffline(false, w.nodes[0])
+	if w.run(2500 * time.Millisecond); w.polls > 0 {
+		t.Errorf("%d polls while a backlog may be draining", w.polls)
+	}
+	w.within(2*time.Second, "those that stay cut off are carried", func() bool { return w.polls > 0 })
+}
+
+func TestAnIdleSwitchSoonHearsAllItsHomesAfterAnOutage(t *testing.T) {
+	for seed := range uint64(10) {
+		w := started(t, 1, seed)
+		n := w.nodes[0]
+		setOffline(true, n)
+		w.run(20 * time.Second)
+		setOffline(false, n)
+		w.within(1200*time.Millisecond, "all answer", func() bool { return n.machine.Status().Connected == len(n.homes) })
+	}
+}
