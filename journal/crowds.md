@@ -42,7 +42,7 @@ Few have a figure of their own. "A third" is `meridian --switches 4000 --rate 17
 | Four times as many sockets in the lab (54f988b4). | **None shown.** I guessed that writers queued for the sockets' locks. The lag fell by one step of its histogram, and the switches' CPU rose. |
 | A served switch declines a way, and one that hears a controller again probes its other homes (ed6fbcd8). | With the next, and the sockets: a third drained in 3.8 s after the crash, from 6.0, and in 1.7 s after the cut, as before. |
 | A carrier stays while nobody has credit (e0387643). On a third, each report had been put in a lane about twice. | In the simulator, 1.20 submissions a report, from 1.35. |
-| A switch that had no way at all carries nothing for 3 s after it is served. | SETTLE |
+| A switch that had no way at all carries nothing for 3 s after it is served. | Not timed in a drill, and in no figure above. In a row of three switches, 12 polls during the backlog became none. |
 
 Sending each late retry to all homes and one other controller was built first. It sent a third more than the tests allow, and found a live controller 100 ms too late when all homes were gone.
 
