@@ -12,7 +12,7 @@ A scratch build logged each round's queues, steps and times. **The thread that d
 - Every other repair waited behind those rounds. After the firewall's return, thousands of overtaken repairs went on as moves.
 
 **The quarter's 816 ms** is the same kind of event. A firewall with 331 services is cut off in a burst. They are 1.1% of the hits, so they alone set the p99. The suspects were fetched decisions and credit.
-Both occur in the storm, and their delay was not timed. But in a run that took 691 ms, the four rounds after the cut took 579 ms, of which 447 went on the repairs. No change to the transport was needed to get under 400.
+Both occur in the storm, and their delay was not timed. But in a run that took 691 ms, the four rounds after the cut took 579 ms, of which 447 went on the repairs. Change 4 got under 400 with no change to the transport.
 
 ## The changes
 
@@ -21,7 +21,7 @@ Both occur in the storm, and their delay was not timed. But in a run that took 6
 | 1 | 008bbd26 | The trees are compared on all cores, with fewer allocations. So are the routes of repairs searched, and the ways round unsteady links. A path that has just been moved is not searched again. |
 | 2 | 3a955682, 4c177287 | Paths whose new rules seem whole are visited first in every round. Filing a service is cheaper. |
 | 3 | 44e19dee | A round's repairs are bounded at 4,096 steps, down from 16,384. In a storm it goes on with 128 moves at most. |
-| 4 | d8f92c74 | Paths that lose a firewall between the same two switches share one search for a way through another. The bound is 8,192. |
+| 4 | d8f92c74 | Paths that lose a firewall between the same two switches share one search for a way through another. The bound is 8,192. **Taken back.** |
 
 `BenchmarkFirewallCutOff` has 40,000 services on 1,200 switches, of which 6,927 lose their firewall. The five builds ran side by side, once, on a busy machine. The counts of rounds do not depend on its speed.
 
@@ -33,7 +33,7 @@ Both occur in the storm, and their delay was not timed. But in a run that took 6
 | 3 | 1,743 ms | 38.8 | 475 ms | 11.8 |
 | 4 | 1,715 ms | 38.8 | 541 ms | 7.5 |
 
-So **3 and 4 lose here**, where no cost changes and each route is searched once. Controllers that kept up with every tick would repair sooner with the old bound. Both were kept for what the drills show.
+So **3 and 4 lose here**, where no cost changes and each route is searched once. Controllers that kept up with every tick would repair sooner with the old bound. Change 3 was kept for what the full drill shows.
 
 The drills are those of pacing-paths, one run each with the logging on. The full network had four controllers and the quarter seven, on 11 cores. The load on the machine's other cores varied threefold, and it shows: small differences mean nothing.
 
@@ -42,6 +42,7 @@ The drills are those of pacing-paths, one run each with the logging on. The full
 | Full, 100,000 | none | 36 s | 827 ms | 3,369 ms | 5,942 ms | 0.97 | 46 s |
 | Full, 100,000 | 2 | 27 s | 485 ms | 3,369 ms | 5,754 ms | 1.11 | 33 s |
 | Full, 100,000 | 3 | 33 s | 264 ms | 3,369 ms | 4,328 ms | 1.15 | 37 s |
+| Full, 100,000 | 4 | 38 s | 354 ms | 3,369 ms | 4,563 ms | 1.60 | 39 s |
 | Quarter, 25,000 | 3 | 15 s | 154 ms | 691 ms | 718 ms | 0.75 | 24 s |
 | Quarter, 25,000 | 4 | 7 s | 97 ms | 359 ms | under 400 ms | 0.78 | 20 s |
 | Quarter, 50,000 | 3 | 21 s | 276 ms | 875 ms | 1,617 ms | 1.22 | 25 s |
@@ -49,8 +50,10 @@ The drills are those of pacing-paths, one run each with the logging on. The full
 
 No run had a violation, or a working path that a change of rules broke.
 
-**Still missed:** 400 ms and 30 s to settle on the full network; 200,000 services in 30 s, which was not run; and a fifth more changes with twice the services. That is now 72%, and was 45%.
-The last run also changed its leader eight times while it loaded, and the quarter laid 50,000 services more slowly than the 18 s in pacing-paths. Neither was traced. Rounds on all cores may take time from commits where cores are short.
+Change 4 met 400 ms on the smallest drill. On the full network it gained nothing, and took the changes past their target of 1.35, probably since its paths are longer. So the code is that of change 3.
+
+**Still missed:** 400 ms; 30 s to settle on the full network; 200,000 services in 30 s, which was not run; and a fifth more changes with twice the services. That is now 63%, and was 45%.
+The two runs with 50,000 services changed their leader four and eight times, and laid them more slowly than the 18 s in pacing-paths. Neither was traced. Rounds on all cores may take time from commits where cores are short.
 
 ## What was not built
 

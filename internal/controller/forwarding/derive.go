@@ -15,8 +15,8 @@ import (
 // What is over these bounds waits for a later round. No withdrawal waits.
 const (
 	visitWork = 2
-	// Every repair waits for the round before its own, so rounds must be short.
-	repairWork = 8192
+	// Every repair waits for the round before its own. This is 100,000 steps a second, if rounds keep up.
+	repairWork = 4096
 	// turnWork comes first, and finishes what is laid, new services included.
 	turnWork = 4096
 	// Laying new services gives way to repairs, down to leastLayWork.

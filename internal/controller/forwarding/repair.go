@@ -5,9 +5,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
-	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/route"
-	"github.com/cairn-sdn/cairn/internal/state/rule"
 )
 
 const (
@@ -85,11 +83,7 @@ func (w *work) unpatchable(s *service) bool {
 }
 
 // gap is a run of links that carry nothing, by the switches at its ends.
-type gap struct {
-	from, to ident.Switch
-	// role is that of a waypoint within it, or empty.
-	role plan.Role
-}
+type gap struct{ from, to ident.Switch }
 
 // patched returns a service's path with the cheapest way round each gap in it, or false if the path lacks
 // rules too, or a gap has no way round that every switch can be told of. The thousand services that a
@@ -107,7 +101,7 @@ func (w *work) patched(s *service) (route.Route, bool) {
 		if end == i {
 			if wire := s.path[i].wire; wire != nil {
 				// A patch must join its ends by usable links too, or the islands that this controller knows of would decide.
-				if wire.state != sound && w.wayRound(s, gap{from: wire.sw, to: wire.far.sw}).Switches == nil {
+				if wire.state != sound && w.wayRound(gap{wire.sw, wire.far.sw}).Switches == nil {
 					return route.Route{}, false
 				}
 				r.Links, r.Switches = append(r.Links, wire.link), append(r.Switches, uint32(wire.far.sw))
@@ -115,39 +109,19 @@ func (w *work) patched(s *service) (route.Route, bool) {
 			i++
 			continue
 		}
-		way := w.wayRound(s, gap{from: s.path[i].sw, to: s.path[end].sw})
-		if past := s.pastWaypoint(end); way.Switches == nil && past > 0 {
-			way, end = w.wayRound(s, gap{s.path[i].sw, s.path[past].sw, s.role}), past
-		}
+		way := w.wayRound(gap{s.path[i].sw, s.path[end].sw})
 		if way.Switches == nil || slices.ContainsFunc(way.Switches, func(sw uint32) bool { return w.shuns(s, ident.Switch(sw)) }) {
 			return route.Route{}, false
 		}
 		r.Links, r.Switches, i = append(r.Links, way.Links...), append(r.Switches, way.Switches[1:]...), end
 	}
-	return r, s.role == "" || w.waypointOn(s, r.Switches) != rule.NoWaypoint
+	return r, true
 }
 
-// pastWaypoint returns the hop after the path's last gap, if the waypoint lies between some hop and that. Otherwise it returns 0.
-func (s *service) pastWaypoint(from int) (past int) {
-	filtered := false
-	for i, h := range s.path[from:] {
-		if filtered = filtered || h.rule.Filter; filtered && !h.carries() {
-			past = from + i + 1
-		}
-	}
-	return past
-}
-
-// wayRound gives one answer to all services with a gap.
-func (w *work) wayRound(s *service, g gap) route.Route {
+func (w *work) wayRound(g gap) route.Route {
 	way, known := w.ways[g]
 	if !known {
-		search := func(router *route.Router) (route.Route, bool) {
-			if g.role != "" {
-				return router.Stretch(uint32(s.From), uint32(s.To), uint32(g.from), uint32(g.to))
-			}
-			return router.Segment(uint32(g.from), uint32(g.to))
-		}
+		search := func(router *route.Router) (route.Route, bool) { return router.Segment(uint32(g.from), uint32(g.to)) }
 		if w.island(g.from, g.to, nearby) == nil {
 			if best, ok := search(w.router); ok {
 				way, _ = w.refine(best, search, nil, func(sw ident.Switch) bool { return sw != g.from && sw != g.to && w.deaf(sw) })

@@ -47,21 +47,6 @@ func TestOvertakenRepairsAreNotAllMovedAtOnceInAStorm(t *testing.T) {
 	w.checkSettled()
 }
 
-// The route is by y, and takes a search for each service. All that passed fw between m and n share the way by x.
-func TestAFirewallThatIsCutOffIsReplacedWhereItWas(t *testing.T) {
-	w := wired(t, "w-m:1 m-fw:1 fw-n:1 n-e:1 m-x:3 x-n:3 w-y:3 y-e:4")
-	w.cast("x", "firewall")
-	w.cast("y", "firewall")
-	w.Commit(w.Change(&pb.PlanEdit{Policies: firewalled}))
-	w.settle()
-	w.cut(w.linkAt("m", "fw"))
-	w.cut(w.linkAt("n", "fw"))
-	w.run(2)
-	w.want("w m x n e", trace.Delivered)
-	w.settle()
-	w.checkSettled()
-}
-
 func TestAPathThatLosesItsFirewallKeepsItsRulesElsewhere(t *testing.T) {
 	w := wired(t, "w-a:1 a-m:1 m-fw:1 fw-n:1 n-b:1 b-e:1 m-x:3 x-n:3")
 	w.cast("x", "firewall")

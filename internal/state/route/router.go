@@ -58,12 +58,6 @@ func (r *Router) Route(src, dst uint32) (Route, bool) {
 	return r.find(question{src, dst, via, covered})
 }
 
-// Stretch returns the cheapest way between two switches that by itself meets the policy from src to dst.
-func (r *Router) Stretch(src, dst, from, to uint32) (Route, bool) {
-	via, covered := r.graph.Policy(src, dst)
-	return r.find(question{from, to, via, covered})
-}
-
 // Segment returns the cheapest path from a switch to a segment's target, with
 // no regard to policies, or false if there is none. Every tail of a segment of
 // a Route is the Segment from that switch.
