@@ -3,7 +3,7 @@
 The [manual](../README.md#documentation) says what Cairn does now. These files say why: the problem, the options that were tried with their figures, and the wrong guesses.
 Each was true when it was written. [bugs/](bugs) has a file for each bug, and [known issues](../docs/known-issues.md) lists those that are open.
 
-Start with [protocol](protocol.md), [lanes](lanes.md), [homes](homes.md) and [service-paths](service-paths.md).
+Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](carriers-and-standbys.md) and [service-paths](service-paths.md).
 
 ## Agreement
 
@@ -36,6 +36,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [homes](homes.md) and [se
 ## Switches
 
 - [homes](homes.md), [agent-trust](agent-trust.md), [lying-homes](lying-homes.md): A switch has f+1 homes, and liars among them can neither mislead it nor hold it up for long.
+- [sealed-datagrams](sealed-datagrams.md): Keys that outlast a restart, what replays and floods can do, and what a datagram costs.
 - [one-timer](one-timer.md): A switch has no sessions, one timer, and credit. **Supersedes** the hedges and scouts of [homes](homes.md), and [backup-calls](backup-calls.md).
 - [transport-trial](transport-trial.md): What held when a tester tried the transport, and what did not.
 - [crowds](crowds.md): Boots, storms and outages on real processes with datagrams, and what is still slower.
@@ -63,6 +64,8 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [homes](homes.md) and [se
 - [failover-groups](failover-groups.md): How a bridge takes a bypass by itself, and why fresh cache entries took 500 ms.
 - [dead-agents](dead-agents.md): A bridge echoes its tokens, so its gates outlast its agent.
 - [flap-damping](flap-damping.md): Each port counts its falls, and paths keep off it for a time.
+- [services-trial](services-trial.md): What held when all faults of forwarding were mixed, and what did not.
+- [protection-trial](protection-trial.md): Local protection, tried with real packets.
 - [service-status](service-status.md), [judging-services](judging-services.md): How operators, and the lab, learn whether services are carried and protected.
 - [open-vswitch](open-vswitch.md): How the agent drives a bridge.
 

@@ -32,3 +32,6 @@ With the fence made to admit everything, both `TestHostCannotBringItsOwnLabel` a
 ## Not tried
 
 The kernel datapath, later releases, a circuit switched with no loss of carrier, and a returning link whose agent is dead and has BFD off.
+
+A second reader (a model) compared `TestWhileBFDIsDownTrafficTakesTheWayThatEchoes` with the test that it replaced. The old one wanted the bypass whenever both sessions were down. The new one wants that when only the bypass echoes,
+and adds the other cases. It no longer holds a bridge with no agent to the bypass there, and that bridge now keeps to its own link.
