@@ -79,7 +79,7 @@ func TestEachExportThatCanBeReadBackMarksARevokedSwitch(t *testing.T) {
 
 func TestEachExportThatCanBeReadBackKeepsDucts(t *testing.T) {
 	network := standin.Sample()
-	network.Links[1].Ducts = "=bridge;north, 7"
+	network.Links[1].Ducts = `=bridge;north "7"`
 	cluster, dir := standin.New(t, network), t.TempDir()
 	want(t, cluster, "export csv "+dir)
 	graph := must.Get(run(t, cluster, "export", "graphml", "-"))
