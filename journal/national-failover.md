@@ -65,4 +65,4 @@ The first full run was 4 s behind from its first second. In the second, the seco
   With its nearest home dead, such a switch pays four long round trips before its first report: TCP, TLS, the cookie and its enrolment. Sending the enrolment with the cookie would save one.
 - **Retries.** A failover outlasts the first wait of 240 ms, so most of a burst is sent again just when CPU is shortest.
 
-The controllers' profile is flat: datagrams 17%, signatures 9%, the collector 8%. Whether the aim is met with cores of their own needs separate machines.
+The controllers' profile is flat: datagrams 17%, signatures 9%, the collector 8%. With cores of their own the aim is [missed by much less](national-on-separate-machines.md).
