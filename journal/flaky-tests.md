@@ -214,3 +214,6 @@ faults that swapped places is not judged either.
 | `TestACardThatCannotBeRenewedSaysSo` | A real [race in the page](bugs/card-answered-before-state.md) | The page |
 | `TestTheConsoleShowsNoRawError…` | It looked for `502` anywhere on the page, and one random cluster's name had those digits | It looks for the number as a word |
 | `TestDrillWithAStolenSwitchKey`, under the race detector at a load of 300 | A reader waited 2 s for controllers that the detector had slowed, while the test's own beat was on time | `starved` judges no timed claim under the detector. The same tests are judged without it, in the stage before. |
+
+A fourth came with the archive's loose blocks. `TestChangesOfThePlanOutliveALeap` looked at a gap before the filler had gleaned its later blocks, and failed if it looked after. Its controllers now keep only the changes, and what it demands is the same.
+A pause of 2.5 s after each wait for a version made it fail every time, and no other test of gaps. `TestAWatcherSeesNoGap…` had the same weakness by reading, and now counts adjacent ranges as one gap.

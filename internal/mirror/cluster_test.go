@@ -131,7 +131,14 @@ func TestAWatcherSeesNoGapOrIsToldToStartAgain(t *testing.T) {
 	m.awaitMetric("cairn_mirror_leaps_total 1")
 	m.await(1, false)
 	must.Pass(t, m.watch().catchUp(c))
-	if h, err := m.History(t.Context(), "w1", "1", 0, 100); err != nil || len(h.Events) == 0 || len(h.Missing) != 1 {
+	h, err := m.History(t.Context(), "w1", "1", 0, 100)
+	gaps := 0
+	for i, r := range h.Missing {
+		if i == 0 || r.Last+1 != h.Missing[i-1].First { // Loose blocks may have split one gap by now.
+			gaps++
+		}
+	}
+	if err != nil || len(h.Events) == 0 || gaps != 1 {
 		t.Errorf("the history has the events %v and the gaps %v: %v", h.Events, h.Missing, err)
 	}
 }

@@ -145,8 +145,15 @@ func TestChangesOfThePlanOutliveALeap(t *testing.T) {
 	m.stop()
 	cluster.Commit() // Nobody keeps this block.
 	log := keepOnDisk(t, cluster, true, unseen(cluster), cluster.Commit(), unseen(cluster), cluster.Commit())
+	onlyChanges := api.Older(func(r *pb.CatchupRequest, head durable.Place) (reply *pb.CatchupReply, err error) {
+		if r.GetRun() == nil { // The other blocks have gone too, or the archive would keep them loose.
+			reply, err = log.Answer(r, head)
+		}
+		return reply, err
+	})
+	cluster.Servers[6].Older.Store(&onlyChanges)
 	cluster.Servers[0].Older.Store(new(api.Older(func(r *pb.CatchupRequest, head durable.Place) (*pb.CatchupReply, error) {
-		reply, err := log.Answer(r, head)
+		reply, err := onlyChanges(r, head)
 		if run := reply.GetRun(); run != nil {
 			run.Blocks[0].Entries = append(run.Blocks[0].Entries, run.Blocks[0].Entries...)
 		}
