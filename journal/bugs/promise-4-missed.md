@@ -1,6 +1,6 @@
 # promise-4-missed
 
-**Open.** The 500 ms is missed when controllers keep crashing, by seconds on a large network. Every figure is from one 32-core machine, which also ran the simulated switches.
+**Open.** The 500 ms is missed when controllers keep crashing, by seconds on a large network. The figures in this table are from one 32-core machine, which also ran the simulated switches.
 
 | Drill | p99 |
 |---|---|
@@ -20,5 +20,7 @@ The regression since 8d4d74e was not traced. The simulated switches ran 0.8 to 2
 **What would fix it.** A transport with no session to lose, so that any switch can use any controller at once. Three orders of calls have been tried, and each only moved the wait.
 
 **Since then** the sessions have gone: see [carriers-and-standbys](../carriers-and-standbys.md). The national drill's p99 was then 4.6 and 10.8 s, on a machine that was full: see [national-failover](../national-failover.md). With free CPU, a burst of 29,000 reports at one home takes 1.1 s at the default rate, and 0.4 s at a promised rate of 20,000.
+
+On [separate machines](../national-on-separate-machines.md) it was 545 to 738 ms.
 
 **Test.** `TestABurstThatFallsOnOneHomeIsTakenWhole` in lab/sim.
