@@ -37,6 +37,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 
 - [homes](homes.md), [agent-trust](agent-trust.md), [lying-homes](lying-homes.md): A switch has f+1 homes, and liars among them can neither mislead it nor hold it up for long.
 - [sealed-datagrams](sealed-datagrams.md): Keys that outlast a restart, what replays and floods can do, and what a datagram costs.
+- [datagrams-against-the-release](datagrams-against-the-release.md): What the transport gains and costs, run by run.
 - [one-timer](one-timer.md): A switch has no sessions, one timer, and credit. **Supersedes** the hedges and scouts of [homes](homes.md), and [backup-calls](backup-calls.md).
 - [transport-trial](transport-trial.md): What held when a tester tried the transport, and what did not.
 - [crowds](crowds.md): Boots, storms and outages on real processes with datagrams, and what is still slower.
