@@ -27,6 +27,17 @@ The cores waited for 448 to 1,697 s in every run, so these compare nothing.
 | `storm+seconds-20` | 4,907; 536; 551 | 1,565; 605; 196 |
 | With `crashes` | timed out in its check; 472; 280 | 267; 1,106; 636 |
 
+It was then played in turn with the unchanged 4f6cd8d on an idle 32-core Xeon, at d2a72430 and with seed 47:
+
+| | Release | Datagrams |
+|---|---|---|
+| p50 | 29.2; 29.2; 29.1 | 29.3; 29.0; 28.8 |
+| p99 | 53; 58; 57 | 63; 61; 57 |
+| Load, s | 5.2; 5.0; 4.8 | 12.2; 12.1; 9.7 |
+| A controller's cores | 1.21; 1.23; 1.18 | 1.43; 1.34; 1.25 |
+
+On that machine, beside other tests, the storm took 170, and with crashes 497 and 207. The worse of those had 552 in its worst 5 s.
+
 ## Next
 
 Relays were to be built too if datagrams missed their targets. They missed, and relays have not been built. On [separate machines](national-on-separate-machines.md) most of a burst's wait is now the change of leader, which no transport would shorten.
