@@ -84,3 +84,13 @@ The simulated switches spent 23% in the scheduler and 20% sending datagrams.
 **The tunnels were not saturated, but the machines were not quiet.** No UDP buffer overflowed. Small probes between all machines took 0 to 7 ms more than the set round trip at the median, and 12 to 33 more at p99, by machine and run.
 The hypervisor stole up to 3.5 of a controller's 8 cores, and checkpoints took up to 12 s. With all seven up a quorum leaves the two slowest out, and with two down it cannot. The three runs worsen in the order of their stolen time.
 So quiet machines may do better than 615 ms, but that was not measured. Nor were services, another seed, or a real loss of power.
+
+# The second question: services, liars, and each round of changes
+
+The whole national drill needs about 3 cores for each of seven controllers and 10 for the switches even without services, and twice that in a burst. On 32 cores its tail is a wait for a core, which hides what the design costs.
+So these can be asked only on the same thirteen machines, now with an MTU of 1,500:
+
+1. Does the drill run with its 200,000 services, and where do its time and CPU go?
+2. What do two liars cost?
+3. How much does TCP's slow start between the sites add to a burst? The lab's own delays lie above TCP, and cannot show it.
+4. After each round of changes, what is the next bottleneck?

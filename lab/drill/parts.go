@@ -67,6 +67,7 @@ func prepareCommand() *cobra.Command {
 	requiredFolder(cmd, &run, "run", "folder to write, and then to copy to every machine")
 	cmd.Flags().StringSliceVar(&o.ControllerHosts, "controller-hosts", nil, "the machines of c1, c2 and so on, over which another number of --controllers is spread (default: all on this one)")
 	cmd.Flags().StringSliceVar(&switchHosts, "switch-hosts", nil, "the machines for each site's switches, as SITE=HOST")
+	cmd.Flags().Var(&o.RealTrips, "real-rtt", "round trips that the network has between the sites, in the form of --rtt; the plan allows for them")
 	cmd.Flags().IntVar(&o.Port, "port", bootstrap.DefaultPort, "the first port to use on each named machine")
 	return cmd
 }
@@ -176,6 +177,9 @@ func (p *part) switches(ctx context.Context, places []string) error {
 			if clock.Poll(ctx, 50*time.Millisecond, func() bool { return c.total().Stage >= stage.Stage }) {
 				if stage.Stage == history.Stage_STAGE_SETTLED {
 					c.awaitCalm(ctx)
+				} else if p.folder.Services > 0 {
+					p.say("certified" + p.start.since())
+					c.awaitRules(ctx, servicesPatience, p.folder.Services)
 				}
 				p.say(stage.word + p.start.since())
 			}

@@ -47,6 +47,8 @@ type trial struct {
 	name, lab string
 }
 
+func (t trial) roundTrips() string { return cmp.Or(t.rtt, "10,20,25") }
+
 func run(ctx context.Context, args []string, out io.Writer) error {
 	var m apart.Machine
 	flags := pflag.NewFlagSet("figures", pflag.ContinueOnError)
@@ -145,7 +147,7 @@ func playHere(ctx context.Context, trials []trial, to *table) error {
 		if err := t.write(ctx, network); err != nil {
 			return err
 		}
-		if to.add(t, out, nil, t.call(ctx, fmt.Sprint("--rtt ", cmp.Or(t.rtt, "10,20,25"), " --controllers ", cmp.Or(t.controllers, 7), " ", t.flags, " ", t.alone), "drill", "--out", out, network)) {
+		if to.add(t, out, nil, t.call(ctx, fmt.Sprint("--rtt ", t.roundTrips(), " --controllers ", cmp.Or(t.controllers, 7), " ", t.flags, " ", t.alone), "drill", "--out", out, network)) {
 			if err := os.RemoveAll(dir); err != nil {
 				return err
 			}
@@ -158,7 +160,7 @@ func playApart(ctx context.Context, m *apart.Machine, trials []trial, to *table)
 	var series []apart.Drill
 	for _, t := range trials {
 		series = append(series, apart.Drill{
-			Lab: t.lab, Size: t.controllers, LeastLoad: t.load, Layout: strings.Fields(t.flags),
+			Lab: t.lab, Size: t.controllers, LeastLoad: t.load, Layout: append(strings.Fields(t.flags), "--real-rtt", t.roundTrips()),
 			Workload: func(dir string) error { return t.write(ctx, dir) },
 		})
 	}

@@ -100,6 +100,8 @@ func (r *record) ofSwitch(h *history.Record) {
 			j := &journey{at: [moments]int64{signed: h.Time}}
 			r.journeys[e.ID], r.waiting[e.Report.Switch] = j, append(r.waiting[e.Report.Switch], pending{e.Report.Position, j})
 		}
+	case *history.Record_Power:
+		delete(r.waiting, ident.Switch(k.Power.Switch))
 	case *history.Record_Receipt:
 		sw, saved := ident.Switch(k.Receipt.Switch), evidence.Position{Boot: k.Receipt.Boot, Seq: k.Receipt.Seq}
 		r.waiting[sw] = slices.DeleteFunc(r.waiting[sw], func(p pending) bool {

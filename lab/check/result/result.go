@@ -42,6 +42,10 @@ type Result struct {
 	Minutes []Period `json:"minutes"`
 	Promise Promise  `json:"promise_4"`
 
+	// ByEvent and BySecond show where the slow updates are.
+	ByEvent  map[workload.Kind]Spread `json:"latency_by_event_ms"`
+	BySecond []float64                `json:"p99_by_second_ms"`
+
 	// Series and Marks are what the report draws.
 	Series []Slice `json:"-"`
 	Marks  []Mark  `json:"-"`
@@ -151,7 +155,7 @@ func Measure(dir string, w *workload.Workload) (*Result, error) {
 	span := w.Span()
 	r := &Result{Format: 1, DurationS: seconds(span), LoadS: seconds(rec.loadTime()), Violations: []string{}}
 	r.countUpdates(books, w.Events, span)
-	r.timeUpdates(books.Updates)
+	r.timeUpdates(books.Updates, w.Events)
 	r.measureLog(log, rec)
 	r.measureReads(rec, w.Events, span)
 	r.measureCopies(rec, span)

@@ -110,6 +110,8 @@ func testMeasure(t *testing.T, recovered bool) {
 	must(err)
 	for name, pair := range map[string][2]any{
 		"updates":        {r.Updates, Updates{Offered: 2, Certified: 2, PerReport: 1, PerS: 1}},
+		"by event":       {r.ByEvent[workload.LinkDown].Max, 1100.0},
+		"by second":      {slices.Max(r.BySecond), 1100.0},
 		"latency":        {r.Latency, Latency{Spread{30, 1100, 1100}, 1100, 1100}},
 		"cut to route":   {r.CutToRoute, CutToRoute{Spread: Spread{60, 60, 60}, Probes: 1}},
 		"longest gap":    {r.LongestGapMS, 1070.0},

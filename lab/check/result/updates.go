@@ -72,7 +72,7 @@ func latencyOf(updates []ledger.Update) (l Latency, worstAt time.Duration) {
 	return l, time.Duration(slices.Index(windows, l.WorstWindowP99)) * windowStep
 }
 
-func (r *Result) timeUpdates(updates []ledger.Update) {
+func (r *Result) timeUpdates(updates []ledger.Update, events []workload.Event) {
 	if len(updates) == 0 {
 		return
 	}
@@ -82,6 +82,18 @@ func (r *Result) timeUpdates(updates []ledger.Update) {
 	for from := time.Duration(0); from <= last; from += width {
 		within := between(updates, from, from+width)
 		r.Series = append(r.Series, Slice{At: from, PerS: float64(len(within)) / width.Seconds(), Spread: spread(waits(within))})
+	}
+	for from := time.Duration(0); from <= last; from += time.Second {
+		r.BySecond = append(r.BySecond, spread(waits(between(updates, from, from+time.Second))).P99)
+	}
+	caused := map[workload.Kind][]ledger.Update{}
+	for _, u := range updates {
+		kind := events[u.Event].Kind
+		caused[kind] = append(caused[kind], u)
+	}
+	r.ByEvent = map[workload.Kind]Spread{}
+	for kind, list := range caused {
+		r.ByEvent[kind] = spread(waits(list))
 	}
 }
 

@@ -32,6 +32,7 @@ type Folder struct {
 	Dir        Dir `json:"-"`
 	Format     int
 	RoundTrips wan.RoundTrips
+	Services   int
 	// Large says that the switches' processes must be sparing with memory.
 	Large bool
 	// Cores is as in Options.

@@ -37,6 +37,8 @@ type Options struct {
 	// Cores pins each controller to that many cores of its own, unless it is 0.
 	Cores      int
 	RoundTrips wan.RoundTrips
+	// RealTrips are those that the network between the hosts has. The lab adds nothing for them.
+	RealTrips wan.RoundTrips
 	// SwitchesPerProcess is switchesPerProcess if it is 0.
 	SwitchesPerProcess int
 	// Loss is the percentage of the switches' datagrams that are lost. As many are repeated, and reordered.
@@ -90,6 +92,7 @@ func (d Dir) Prepare(w *workload.Workload, o Options) (*Folder, error) {
 		return nil, err
 	}
 	f := &Folder{Dir: d, Format: format, Cores: o.Cores, RoundTrips: o.RoundTrips, Large: len(w.Network.Switches) > switchesPerProcess, Faults: w.Faults, Span: w.Span()}
+	f.Services = len(w.Network.Services)
 	members, err := f.layOut(w, o)
 	if err != nil {
 		return nil, err
@@ -99,7 +102,7 @@ func (d Dir) Prepare(w *workload.Workload, o Options) (*Folder, error) {
 	}
 	var group errgroup.Group
 	group.Go(func() error {
-		cluster, err := bootstrap.New(w.Network, bootstrap.Options{Controllers: f.Controllers, RoundTrip: statedRoundTrip(o.RoundTrips), Rate: promisedRate(w)})
+		cluster, err := bootstrap.New(w.Network, bootstrap.Options{Controllers: f.Controllers, RoundTrip: max(statedRoundTrip(o.RoundTrips), statedRoundTrip(o.RealTrips)), Rate: promisedRate(w)})
 		if err != nil {
 			return err
 		}
@@ -144,7 +147,7 @@ func (f *Folder) layOut(w *workload.Workload, o Options) (members [][]int, err e
 	perProcess := cmp.Or(o.SwitchesPerProcess, switchesPerProcess)
 	var sites []string
 	for i, switches := range bySite(w.Network) {
-		for _, share := range divide(switches, (len(switches)+perProcess-1)/perProcess) {
+		for _, share := range divide(switches, max((len(switches)+perProcess-1)/perProcess, min(len(switches), len(o.hostsIn(wan.Sites[i]))))) {
 			members, sites = append(members, share), append(sites, wan.Sites[i])
 		}
 	}
@@ -169,7 +172,7 @@ func (f *Folder) layOut(w *workload.Workload, o Options) (members [][]int, err e
 		f.Controllers = append(f.Controllers, bootstrap.At(c.Name, c.Site, o.ControllerHosts[i], take(o.ControllerHosts[i], portsEach)))
 	}
 	for i, site := range sites {
-		hosts := slices.DeleteFunc(slices.Clone(o.SwitchHosts), func(h Host) bool { return h.Site != site })
+		hosts := o.hostsIn(site)
 		if len(hosts) == 0 {
 			return nil, fmt.Errorf("no host is named for the switches of %s", site)
 		}
@@ -177,6 +180,10 @@ func (f *Folder) layOut(w *workload.Workload, o Options) (members [][]int, err e
 		f.Shares = append(f.Shares, Place{site, address(host, take(host, 1))})
 	}
 	return members, nil
+}
+
+func (o Options) hostsIn(site string) []Host {
+	return slices.DeleteFunc(slices.Clone(o.SwitchHosts), func(h Host) bool { return h.Site != site })
 }
 
 func (f *Folder) writeShares(w *workload.Workload, members [][]int, o Options) error {

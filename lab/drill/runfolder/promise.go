@@ -24,6 +24,10 @@ func promisedRate(w *workload.Workload) int {
 	if len(w.Events) == 0 {
 		return plan.DefaultRate
 	}
-	mean := len(w.Events) / int(w.Events[len(w.Events)-1].At/time.Second+1)
+	updates, network := 0, workload.NewState(w.Network)
+	for _, e := range w.Events {
+		updates += network.Apply(e)
+	}
+	mean := updates / int(w.Events[len(w.Events)-1].At/time.Second+1)
 	return max(plan.DefaultRate, min(mean, len(w.Network.Switches)/5))
 }
