@@ -747,6 +747,7 @@ type PlanEdit struct {
 	// given another end takes the next number, as it now always does.
 	Renumber      bool            `protobuf:"varint,12,opt,name=renumber,proto3" json:"renumber,omitempty"`
 	Withdrawal    *PlanWithdrawal `protobuf:"bytes,13,opt,name=withdrawal,proto3" json:"withdrawal,omitempty"`
+	Grants        []*PlanGrant    `protobuf:"bytes,14,rep,name=grants,proto3" json:"grants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -868,6 +869,13 @@ func (x *PlanEdit) GetRenumber() bool {
 func (x *PlanEdit) GetWithdrawal() *PlanWithdrawal {
 	if x != nil {
 		return x.Withdrawal
+	}
+	return nil
+}
+
+func (x *PlanEdit) GetGrants() []*PlanGrant {
+	if x != nil {
+		return x.Grants
 	}
 	return nil
 }
@@ -1214,10 +1222,12 @@ func (x *PlanLink) GetDucts() string {
 
 // PlanPolicy sends routes between two regions through a switch of some role.
 type PlanPolicy struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FromRegion    string                 `protobuf:"bytes,1,opt,name=from_region,json=fromRegion,proto3" json:"from_region,omitempty"`
-	ToRegion      string                 `protobuf:"bytes,2,opt,name=to_region,json=toRegion,proto3" json:"to_region,omitempty"`
-	ViaRole       string                 `protobuf:"bytes,3,opt,name=via_role,json=viaRole,proto3" json:"via_role,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	FromRegion string                 `protobuf:"bytes,1,opt,name=from_region,json=fromRegion,proto3" json:"from_region,omitempty"`
+	ToRegion   string                 `protobuf:"bytes,2,opt,name=to_region,json=toRegion,proto3" json:"to_region,omitempty"`
+	ViaRole    string                 `protobuf:"bytes,3,opt,name=via_role,json=viaRole,proto3" json:"via_role,omitempty"`
+	// Further roles, to be passed in this order after via_role.
+	ThenRoles     []string `protobuf:"bytes,4,rep,name=then_roles,json=thenRoles,proto3" json:"then_roles,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1273,6 +1283,13 @@ func (x *PlanPolicy) GetViaRole() string {
 	return ""
 }
 
+func (x *PlanPolicy) GetThenRoles() []string {
+	if x != nil {
+		return x.ThenRoles
+	}
+	return nil
+}
+
 // PlanService carries the traffic for a prefix from one switch to another.
 type PlanService struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1282,7 +1299,18 @@ type PlanService struct {
 	From   uint32 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
 	To     uint32 `protobuf:"varint,4,opt,name=to,proto3" json:"to,omitempty"`
 	// Set in records only.
-	Id            uint32 `protobuf:"varint,5,opt,name=id,proto3" json:"id,omitempty"`
+	Id uint32 `protobuf:"varint,5,opt,name=id,proto3" json:"id,omitempty"`
+	// As in ServiceEnd.
+	FromPort    string              `protobuf:"bytes,6,opt,name=from_port,json=fromPort,proto3" json:"from_port,omitempty"`
+	FromVlan    uint32              `protobuf:"varint,7,opt,name=from_vlan,json=fromVlan,proto3" json:"from_vlan,omitempty"`
+	ToPort      string              `protobuf:"bytes,8,opt,name=to_port,json=toPort,proto3" json:"to_port,omitempty"`
+	ToVlan      uint32              `protobuf:"varint,9,opt,name=to_vlan,json=toVlan,proto3" json:"to_vlan,omitempty"`
+	Constraints *ServiceConstraints `protobuf:"bytes,10,opt,name=constraints,proto3" json:"constraints,omitempty"`
+	// Set in the records of applications' services only.
+	Owner    uint32 `protobuf:"varint,11,opt,name=owner,proto3" json:"owner,omitempty"`
+	Revision uint64 `protobuf:"varint,12,opt,name=revision,proto3" json:"revision,omitempty"`
+	// As in ServiceSpec, in 6 bytes.
+	ToMac         []byte `protobuf:"bytes,13,opt,name=to_mac,json=toMac,proto3" json:"to_mac,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1352,6 +1380,248 @@ func (x *PlanService) GetId() uint32 {
 	return 0
 }
 
+func (x *PlanService) GetFromPort() string {
+	if x != nil {
+		return x.FromPort
+	}
+	return ""
+}
+
+func (x *PlanService) GetFromVlan() uint32 {
+	if x != nil {
+		return x.FromVlan
+	}
+	return 0
+}
+
+func (x *PlanService) GetToPort() string {
+	if x != nil {
+		return x.ToPort
+	}
+	return ""
+}
+
+func (x *PlanService) GetToVlan() uint32 {
+	if x != nil {
+		return x.ToVlan
+	}
+	return 0
+}
+
+func (x *PlanService) GetConstraints() *ServiceConstraints {
+	if x != nil {
+		return x.Constraints
+	}
+	return nil
+}
+
+func (x *PlanService) GetOwner() uint32 {
+	if x != nil {
+		return x.Owner
+	}
+	return 0
+}
+
+func (x *PlanService) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *PlanService) GetToMac() []byte {
+	if x != nil {
+		return x.ToMac
+	}
+	return nil
+}
+
+// PlanGrant restates what an application may do. An unknown name takes the next number, from 1.
+type PlanGrant struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// In an edit, if set, the key of the next generation, which ends a revocation.
+	// In a record, the 32-byte key of each generation, from the first.
+	Key []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// The key writes no more. The application's services stay.
+	Revoked bool `protobuf:"varint,3,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	// Each end of a service must lie in one of these. With none, it may be anywhere.
+	Sites []*PlanSite `protobuf:"bytes,4,rep,name=sites,proto3" json:"sites,omitempty"`
+	// As in Match. One of them must cover a service's prefix. With none, it may have any.
+	Prefixes [][]byte `protobuf:"bytes,5,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	// The quota: services in all, services with an end at one switch, and operations a second.
+	// In an edit, 0 gives the default.
+	Services          uint32 `protobuf:"varint,6,opt,name=services,proto3" json:"services,omitempty"`
+	ServicesPerSwitch uint32 `protobuf:"varint,7,opt,name=services_per_switch,json=servicesPerSwitch,proto3" json:"services_per_switch,omitempty"`
+	Rate              uint32 `protobuf:"varint,8,opt,name=rate,proto3" json:"rate,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *PlanGrant) Reset() {
+	*x = PlanGrant{}
+	mi := &file_cairn_v1_plan_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanGrant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanGrant) ProtoMessage() {}
+
+func (x *PlanGrant) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_plan_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanGrant.ProtoReflect.Descriptor instead.
+func (*PlanGrant) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *PlanGrant) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PlanGrant) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *PlanGrant) GetRevoked() bool {
+	if x != nil {
+		return x.Revoked
+	}
+	return false
+}
+
+func (x *PlanGrant) GetSites() []*PlanSite {
+	if x != nil {
+		return x.Sites
+	}
+	return nil
+}
+
+func (x *PlanGrant) GetPrefixes() [][]byte {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
+}
+
+func (x *PlanGrant) GetServices() uint32 {
+	if x != nil {
+		return x.Services
+	}
+	return 0
+}
+
+func (x *PlanGrant) GetServicesPerSwitch() uint32 {
+	if x != nil {
+		return x.ServicesPerSwitch
+	}
+	return 0
+}
+
+func (x *PlanGrant) GetRate() uint32 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
+// PlanSite is a part of an application's scope. An empty field allows any.
+type PlanSite struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Region string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	Switch string                 `protobuf:"bytes,2,opt,name=switch,proto3" json:"switch,omitempty"`
+	Port   string                 `protobuf:"bytes,3,opt,name=port,proto3" json:"port,omitempty"`
+	// A range of VLANs, with both ends included.
+	FirstVlan     uint32 `protobuf:"varint,4,opt,name=first_vlan,json=firstVlan,proto3" json:"first_vlan,omitempty"`
+	LastVlan      uint32 `protobuf:"varint,5,opt,name=last_vlan,json=lastVlan,proto3" json:"last_vlan,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlanSite) Reset() {
+	*x = PlanSite{}
+	mi := &file_cairn_v1_plan_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanSite) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanSite) ProtoMessage() {}
+
+func (x *PlanSite) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_plan_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanSite.ProtoReflect.Descriptor instead.
+func (*PlanSite) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *PlanSite) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *PlanSite) GetSwitch() string {
+	if x != nil {
+		return x.Switch
+	}
+	return ""
+}
+
+func (x *PlanSite) GetPort() string {
+	if x != nil {
+		return x.Port
+	}
+	return ""
+}
+
+func (x *PlanSite) GetFirstVlan() uint32 {
+	if x != nil {
+		return x.FirstVlan
+	}
+	return 0
+}
+
+func (x *PlanSite) GetLastVlan() uint32 {
+	if x != nil {
+		return x.LastVlan
+	}
+	return 0
+}
+
 // PlanAccess lists a reader's key or an on-call key.
 type PlanAccess struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1364,7 +1634,7 @@ type PlanAccess struct {
 
 func (x *PlanAccess) Reset() {
 	*x = PlanAccess{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[17]
+	mi := &file_cairn_v1_plan_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1646,7 @@ func (x *PlanAccess) String() string {
 func (*PlanAccess) ProtoMessage() {}
 
 func (x *PlanAccess) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[17]
+	mi := &file_cairn_v1_plan_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1659,7 @@ func (x *PlanAccess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanAccess.ProtoReflect.Descriptor instead.
 func (*PlanAccess) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{17}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PlanAccess) GetKey() []byte {
@@ -1426,7 +1696,7 @@ type PlanDrain struct {
 
 func (x *PlanDrain) Reset() {
 	*x = PlanDrain{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[18]
+	mi := &file_cairn_v1_plan_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1708,7 @@ func (x *PlanDrain) String() string {
 func (*PlanDrain) ProtoMessage() {}
 
 func (x *PlanDrain) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[18]
+	mi := &file_cairn_v1_plan_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1721,7 @@ func (x *PlanDrain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanDrain.ProtoReflect.Descriptor instead.
 func (*PlanDrain) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{18}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PlanDrain) GetTarget() *PlanPort {
@@ -1499,7 +1769,7 @@ type PlanHead struct {
 
 func (x *PlanHead) Reset() {
 	*x = PlanHead{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[19]
+	mi := &file_cairn_v1_plan_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1781,7 @@ func (x *PlanHead) String() string {
 func (*PlanHead) ProtoMessage() {}
 
 func (x *PlanHead) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[19]
+	mi := &file_cairn_v1_plan_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +1794,7 @@ func (x *PlanHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanHead.ProtoReflect.Descriptor instead.
 func (*PlanHead) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{19}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PlanHead) GetFormat() uint32 {
@@ -1615,7 +1885,7 @@ type PlanPardon struct {
 
 func (x *PlanPardon) Reset() {
 	*x = PlanPardon{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[20]
+	mi := &file_cairn_v1_plan_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1627,7 +1897,7 @@ func (x *PlanPardon) String() string {
 func (*PlanPardon) ProtoMessage() {}
 
 func (x *PlanPardon) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[20]
+	mi := &file_cairn_v1_plan_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1640,7 +1910,7 @@ func (x *PlanPardon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanPardon.ProtoReflect.Descriptor instead.
 func (*PlanPardon) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{20}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PlanPardon) GetMember() uint32 {
@@ -1673,7 +1943,7 @@ type PlanSwitch struct {
 
 func (x *PlanSwitch) Reset() {
 	*x = PlanSwitch{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[21]
+	mi := &file_cairn_v1_plan_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1685,7 +1955,7 @@ func (x *PlanSwitch) String() string {
 func (*PlanSwitch) ProtoMessage() {}
 
 func (x *PlanSwitch) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[21]
+	mi := &file_cairn_v1_plan_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1698,7 +1968,7 @@ func (x *PlanSwitch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanSwitch.ProtoReflect.Descriptor instead.
 func (*PlanSwitch) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{21}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PlanSwitch) GetName() string {
@@ -1754,7 +2024,7 @@ type PlanController struct {
 
 func (x *PlanController) Reset() {
 	*x = PlanController{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[22]
+	mi := &file_cairn_v1_plan_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1766,7 +2036,7 @@ func (x *PlanController) String() string {
 func (*PlanController) ProtoMessage() {}
 
 func (x *PlanController) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[22]
+	mi := &file_cairn_v1_plan_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1779,7 +2049,7 @@ func (x *PlanController) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanController.ProtoReflect.Descriptor instead.
 func (*PlanController) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{22}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PlanController) GetName() string {
@@ -1800,7 +2070,7 @@ var File_cairn_v1_plan_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_plan_proto_rawDesc = "" +
 	"\n" +
-	"\x13cairn/v1/plan.proto\x12\bcairn.v1\"\xaa\x01\n" +
+	"\x13cairn/v1/plan.proto\x12\bcairn.v1\x1a\x1acairn/v1/application.proto\"\xaa\x01\n" +
 	"\n" +
 	"SignedPlan\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
@@ -1854,7 +2124,7 @@ const file_cairn_v1_plan_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"6\n" +
 	"\bPlanMark\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xbb\x04\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xe8\x04\n" +
 	"\bPlanEdit\x12\x16\n" +
 	"\x06roster\x18\x01 \x01(\fR\x06roster\x12\x18\n" +
 	"\apardons\x18\x02 \x03(\rR\apardons\x12/\n" +
@@ -1871,7 +2141,8 @@ const file_cairn_v1_plan_proto_rawDesc = "" +
 	"\brenumber\x18\f \x01(\bR\brenumber\x128\n" +
 	"\n" +
 	"withdrawal\x18\r \x01(\v2\x18.cairn.v1.PlanWithdrawalR\n" +
-	"withdrawal\"d\n" +
+	"withdrawal\x12+\n" +
+	"\x06grants\x18\x0e \x03(\v2\x13.cairn.v1.PlanGrantR\x06grants\"d\n" +
 	"\vPlanPromise\x12\x1d\n" +
 	"\n" +
 	"latency_ms\x18\x01 \x01(\rR\tlatencyMs\x12\x12\n" +
@@ -1896,19 +2167,46 @@ const file_cairn_v1_plan_proto_rawDesc = "" +
 	"\x01b\x18\x03 \x01(\rR\x01b\x12\x15\n" +
 	"\x06b_port\x18\x04 \x01(\tR\x05bPort\x12\x14\n" +
 	"\x05floor\x18\x05 \x01(\rR\x05floor\x12\x14\n" +
-	"\x05ducts\x18\x06 \x01(\tR\x05ducts\"e\n" +
+	"\x05ducts\x18\x06 \x01(\tR\x05ducts\"\x84\x01\n" +
 	"\n" +
 	"PlanPolicy\x12\x1f\n" +
 	"\vfrom_region\x18\x01 \x01(\tR\n" +
 	"fromRegion\x12\x1b\n" +
 	"\tto_region\x18\x02 \x01(\tR\btoRegion\x12\x19\n" +
-	"\bvia_role\x18\x03 \x01(\tR\aviaRole\"m\n" +
+	"\bvia_role\x18\x03 \x01(\tR\aviaRole\x12\x1d\n" +
+	"\n" +
+	"then_roles\x18\x04 \x03(\tR\tthenRoles\"\xe2\x02\n" +
 	"\vPlanService\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\rR\x04from\x12\x0e\n" +
 	"\x02to\x18\x04 \x01(\rR\x02to\x12\x0e\n" +
-	"\x02id\x18\x05 \x01(\rR\x02id\"`\n" +
+	"\x02id\x18\x05 \x01(\rR\x02id\x12\x1b\n" +
+	"\tfrom_port\x18\x06 \x01(\tR\bfromPort\x12\x1b\n" +
+	"\tfrom_vlan\x18\a \x01(\rR\bfromVlan\x12\x17\n" +
+	"\ato_port\x18\b \x01(\tR\x06toPort\x12\x17\n" +
+	"\ato_vlan\x18\t \x01(\rR\x06toVlan\x12>\n" +
+	"\vconstraints\x18\n" +
+	" \x01(\v2\x1c.cairn.v1.ServiceConstraintsR\vconstraints\x12\x14\n" +
+	"\x05owner\x18\v \x01(\rR\x05owner\x12\x1a\n" +
+	"\brevision\x18\f \x01(\x04R\brevision\x12\x15\n" +
+	"\x06to_mac\x18\r \x01(\fR\x05toMac\"\xf1\x01\n" +
+	"\tPlanGrant\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
+	"\arevoked\x18\x03 \x01(\bR\arevoked\x12(\n" +
+	"\x05sites\x18\x04 \x03(\v2\x12.cairn.v1.PlanSiteR\x05sites\x12\x1a\n" +
+	"\bprefixes\x18\x05 \x03(\fR\bprefixes\x12\x1a\n" +
+	"\bservices\x18\x06 \x01(\rR\bservices\x12.\n" +
+	"\x13services_per_switch\x18\a \x01(\rR\x11servicesPerSwitch\x12\x12\n" +
+	"\x04rate\x18\b \x01(\rR\x04rate\"\x8a\x01\n" +
+	"\bPlanSite\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\tR\x06region\x12\x16\n" +
+	"\x06switch\x18\x02 \x01(\tR\x06switch\x12\x12\n" +
+	"\x04port\x18\x03 \x01(\tR\x04port\x12\x1d\n" +
+	"\n" +
+	"first_vlan\x18\x04 \x01(\rR\tfirstVlan\x12\x1b\n" +
+	"\tlast_vlan\x18\x05 \x01(\rR\blastVlan\"`\n" +
 	"\n" +
 	"PlanAccess\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12,\n" +
@@ -1964,38 +2262,41 @@ func file_cairn_v1_plan_proto_rawDescGZIP() []byte {
 }
 
 var file_cairn_v1_plan_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cairn_v1_plan_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_cairn_v1_plan_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_cairn_v1_plan_proto_goTypes = []any{
-	(PlanAccessRole)(0),    // 0: cairn.v1.PlanAccessRole
-	(*SignedPlan)(nil),     // 1: cairn.v1.SignedPlan
-	(*PlanSubmission)(nil), // 2: cairn.v1.PlanSubmission
-	(*PlanWithdrawal)(nil), // 3: cairn.v1.PlanWithdrawal
-	(*PlanGenesis)(nil),    // 4: cairn.v1.PlanGenesis
-	(*PlanChange)(nil),     // 5: cairn.v1.PlanChange
-	(*PlanProposal)(nil),   // 6: cairn.v1.PlanProposal
-	(*PlanCabling)(nil),    // 7: cairn.v1.PlanCabling
-	(*PlanRecord)(nil),     // 8: cairn.v1.PlanRecord
-	(*PlanMark)(nil),       // 9: cairn.v1.PlanMark
-	(*PlanEdit)(nil),       // 10: cairn.v1.PlanEdit
-	(*PlanPromise)(nil),    // 11: cairn.v1.PlanPromise
-	(*PlanSwitchEdit)(nil), // 12: cairn.v1.PlanSwitchEdit
-	(*PlanPosition)(nil),   // 13: cairn.v1.PlanPosition
-	(*PlanPort)(nil),       // 14: cairn.v1.PlanPort
-	(*PlanLink)(nil),       // 15: cairn.v1.PlanLink
-	(*PlanPolicy)(nil),     // 16: cairn.v1.PlanPolicy
-	(*PlanService)(nil),    // 17: cairn.v1.PlanService
-	(*PlanAccess)(nil),     // 18: cairn.v1.PlanAccess
-	(*PlanDrain)(nil),      // 19: cairn.v1.PlanDrain
-	(*PlanHead)(nil),       // 20: cairn.v1.PlanHead
-	(*PlanPardon)(nil),     // 21: cairn.v1.PlanPardon
-	(*PlanSwitch)(nil),     // 22: cairn.v1.PlanSwitch
-	(*PlanController)(nil), // 23: cairn.v1.PlanController
+	(PlanAccessRole)(0),        // 0: cairn.v1.PlanAccessRole
+	(*SignedPlan)(nil),         // 1: cairn.v1.SignedPlan
+	(*PlanSubmission)(nil),     // 2: cairn.v1.PlanSubmission
+	(*PlanWithdrawal)(nil),     // 3: cairn.v1.PlanWithdrawal
+	(*PlanGenesis)(nil),        // 4: cairn.v1.PlanGenesis
+	(*PlanChange)(nil),         // 5: cairn.v1.PlanChange
+	(*PlanProposal)(nil),       // 6: cairn.v1.PlanProposal
+	(*PlanCabling)(nil),        // 7: cairn.v1.PlanCabling
+	(*PlanRecord)(nil),         // 8: cairn.v1.PlanRecord
+	(*PlanMark)(nil),           // 9: cairn.v1.PlanMark
+	(*PlanEdit)(nil),           // 10: cairn.v1.PlanEdit
+	(*PlanPromise)(nil),        // 11: cairn.v1.PlanPromise
+	(*PlanSwitchEdit)(nil),     // 12: cairn.v1.PlanSwitchEdit
+	(*PlanPosition)(nil),       // 13: cairn.v1.PlanPosition
+	(*PlanPort)(nil),           // 14: cairn.v1.PlanPort
+	(*PlanLink)(nil),           // 15: cairn.v1.PlanLink
+	(*PlanPolicy)(nil),         // 16: cairn.v1.PlanPolicy
+	(*PlanService)(nil),        // 17: cairn.v1.PlanService
+	(*PlanGrant)(nil),          // 18: cairn.v1.PlanGrant
+	(*PlanSite)(nil),           // 19: cairn.v1.PlanSite
+	(*PlanAccess)(nil),         // 20: cairn.v1.PlanAccess
+	(*PlanDrain)(nil),          // 21: cairn.v1.PlanDrain
+	(*PlanHead)(nil),           // 22: cairn.v1.PlanHead
+	(*PlanPardon)(nil),         // 23: cairn.v1.PlanPardon
+	(*PlanSwitch)(nil),         // 24: cairn.v1.PlanSwitch
+	(*PlanController)(nil),     // 25: cairn.v1.PlanController
+	(*ServiceConstraints)(nil), // 26: cairn.v1.ServiceConstraints
 }
 var file_cairn_v1_plan_proto_depIdxs = []int32{
 	2,  // 0: cairn.v1.SignedPlan.submission:type_name -> cairn.v1.PlanSubmission
 	10, // 1: cairn.v1.PlanGenesis.edit:type_name -> cairn.v1.PlanEdit
 	9,  // 2: cairn.v1.PlanChange.follows:type_name -> cairn.v1.PlanMark
-	19, // 3: cairn.v1.PlanChange.ends:type_name -> cairn.v1.PlanDrain
+	21, // 3: cairn.v1.PlanChange.ends:type_name -> cairn.v1.PlanDrain
 	8,  // 4: cairn.v1.PlanProposal.records:type_name -> cairn.v1.PlanRecord
 	7,  // 5: cairn.v1.PlanProposal.cabling:type_name -> cairn.v1.PlanCabling
 	3,  // 6: cairn.v1.PlanProposal.withdrawal:type_name -> cairn.v1.PlanWithdrawal
@@ -2007,25 +2308,28 @@ var file_cairn_v1_plan_proto_depIdxs = []int32{
 	15, // 12: cairn.v1.PlanEdit.wire:type_name -> cairn.v1.PlanLink
 	16, // 13: cairn.v1.PlanEdit.policies:type_name -> cairn.v1.PlanPolicy
 	17, // 14: cairn.v1.PlanEdit.services:type_name -> cairn.v1.PlanService
-	18, // 15: cairn.v1.PlanEdit.access:type_name -> cairn.v1.PlanAccess
+	20, // 15: cairn.v1.PlanEdit.access:type_name -> cairn.v1.PlanAccess
 	14, // 16: cairn.v1.PlanEdit.undrain:type_name -> cairn.v1.PlanPort
-	19, // 17: cairn.v1.PlanEdit.drains:type_name -> cairn.v1.PlanDrain
+	21, // 17: cairn.v1.PlanEdit.drains:type_name -> cairn.v1.PlanDrain
 	3,  // 18: cairn.v1.PlanEdit.withdrawal:type_name -> cairn.v1.PlanWithdrawal
-	13, // 19: cairn.v1.PlanSwitchEdit.position:type_name -> cairn.v1.PlanPosition
-	0,  // 20: cairn.v1.PlanAccess.role:type_name -> cairn.v1.PlanAccessRole
-	14, // 21: cairn.v1.PlanDrain.target:type_name -> cairn.v1.PlanPort
-	9,  // 22: cairn.v1.PlanHead.latest:type_name -> cairn.v1.PlanMark
-	9,  // 23: cairn.v1.PlanHead.base:type_name -> cairn.v1.PlanMark
-	11, // 24: cairn.v1.PlanHead.promise:type_name -> cairn.v1.PlanPromise
-	21, // 25: cairn.v1.PlanHead.pardons:type_name -> cairn.v1.PlanPardon
-	19, // 26: cairn.v1.PlanHead.drains:type_name -> cairn.v1.PlanDrain
-	3,  // 27: cairn.v1.PlanHead.withdrawals:type_name -> cairn.v1.PlanWithdrawal
-	13, // 28: cairn.v1.PlanSwitch.position:type_name -> cairn.v1.PlanPosition
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	18, // 19: cairn.v1.PlanEdit.grants:type_name -> cairn.v1.PlanGrant
+	13, // 20: cairn.v1.PlanSwitchEdit.position:type_name -> cairn.v1.PlanPosition
+	26, // 21: cairn.v1.PlanService.constraints:type_name -> cairn.v1.ServiceConstraints
+	19, // 22: cairn.v1.PlanGrant.sites:type_name -> cairn.v1.PlanSite
+	0,  // 23: cairn.v1.PlanAccess.role:type_name -> cairn.v1.PlanAccessRole
+	14, // 24: cairn.v1.PlanDrain.target:type_name -> cairn.v1.PlanPort
+	9,  // 25: cairn.v1.PlanHead.latest:type_name -> cairn.v1.PlanMark
+	9,  // 26: cairn.v1.PlanHead.base:type_name -> cairn.v1.PlanMark
+	11, // 27: cairn.v1.PlanHead.promise:type_name -> cairn.v1.PlanPromise
+	23, // 28: cairn.v1.PlanHead.pardons:type_name -> cairn.v1.PlanPardon
+	21, // 29: cairn.v1.PlanHead.drains:type_name -> cairn.v1.PlanDrain
+	3,  // 30: cairn.v1.PlanHead.withdrawals:type_name -> cairn.v1.PlanWithdrawal
+	13, // 31: cairn.v1.PlanSwitch.position:type_name -> cairn.v1.PlanPosition
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_plan_proto_init() }
@@ -2033,13 +2337,14 @@ func file_cairn_v1_plan_proto_init() {
 	if File_cairn_v1_plan_proto != nil {
 		return
 	}
+	file_cairn_v1_application_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_plan_proto_rawDesc), len(file_cairn_v1_plan_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -32,6 +32,8 @@ const (
 	KindRules
 	// KindContest says that a switch's key has two holders.
 	KindContest
+	// KindWrite is an application's change of its services.
+	KindWrite
 )
 
 // Limits on the size of an entry, in bytes.

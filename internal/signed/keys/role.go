@@ -11,7 +11,7 @@ package keys
 
 // Role is the kind of party that holds a key.
 type Role interface {
-	Switch | Controller | Operator | OnCall | Reader
+	Switch | Controller | Operator | OnCall | Reader | Application
 	prefix() string
 }
 
@@ -27,13 +27,16 @@ type (
 	OnCall struct{}
 	// Reader keys sign TLS handshakes, tokens for mirrors, and archives' claims.
 	Reader struct{}
+	// Application keys sign writes of services.
+	Application struct{}
 )
 
-func (Switch) prefix() string     { return "switch" }
-func (Controller) prefix() string { return "controller" }
-func (Operator) prefix() string   { return "operator" }
-func (OnCall) prefix() string     { return "oncall" }
-func (Reader) prefix() string     { return "reader" }
+func (Switch) prefix() string      { return "switch" }
+func (Controller) prefix() string  { return "controller" }
+func (Operator) prefix() string    { return "operator" }
+func (OnCall) prefix() string      { return "oncall" }
+func (Reader) prefix() string      { return "reader" }
+func (Application) prefix() string { return "application" }
 
 func prefixOf[R Role]() string {
 	var r R
@@ -45,28 +48,29 @@ type Purpose[R Role] string
 
 // The purposes. No two are equal, and none holds a zero byte.
 const (
-	Report        Purpose[Switch]     = "cairn/1 report"
-	LinkStatement Purpose[Switch]     = "cairn/1 link statement"
-	LinkFrame     Purpose[Switch]     = "cairn/1 link frame"
-	Poll          Purpose[Switch]     = "cairn/1 poll"
-	Contest       Purpose[Switch]     = "cairn/1 contest"
-	Proposal      Purpose[Controller] = "cairn/1 proposal"
-	Prepare       Purpose[Controller] = "cairn/1 prepare"
-	Commit        Purpose[Controller] = "cairn/1 commit"
-	Complaint     Purpose[Controller] = "cairn/1 complaint"
-	Handover      Purpose[Controller] = "cairn/1 handover"
-	Forward       Purpose[Controller] = "cairn/1 batch"
-	Seal          Purpose[Controller] = "cairn/1 place in a lane"
-	Rejoin        Purpose[Controller] = "cairn/1 rejoin"
-	Answer        Purpose[Controller] = "cairn/1 answer"
-	Decision      Purpose[Controller] = "cairn/1 decision"
-	Genesis       Purpose[Operator]   = "cairn/1 founding plan"
-	PlanChange    Purpose[Operator]   = "cairn/1 plan change"
-	Recovery      Purpose[Operator]   = "cairn/1 recovery"
-	Withdrawal    Purpose[Operator]   = "cairn/1 withdrawal"
-	Submission    Purpose[Reader]     = "cairn/1 submission"
-	Promise       Purpose[Controller] = "cairn/1 sealed for an order"
-	Drain         Purpose[OnCall]     = "cairn/1 drain"
-	Claim         Purpose[Reader]     = "cairn/1 archive's claim"
-	Token         Purpose[Reader]     = "cairn/1 mirror token"
+	Report        Purpose[Switch]      = "cairn/1 report"
+	LinkStatement Purpose[Switch]      = "cairn/1 link statement"
+	LinkFrame     Purpose[Switch]      = "cairn/1 link frame"
+	Poll          Purpose[Switch]      = "cairn/1 poll"
+	Contest       Purpose[Switch]      = "cairn/1 contest"
+	Proposal      Purpose[Controller]  = "cairn/1 proposal"
+	Prepare       Purpose[Controller]  = "cairn/1 prepare"
+	Commit        Purpose[Controller]  = "cairn/1 commit"
+	Complaint     Purpose[Controller]  = "cairn/1 complaint"
+	Handover      Purpose[Controller]  = "cairn/1 handover"
+	Forward       Purpose[Controller]  = "cairn/1 batch"
+	Seal          Purpose[Controller]  = "cairn/1 place in a lane"
+	Rejoin        Purpose[Controller]  = "cairn/1 rejoin"
+	Answer        Purpose[Controller]  = "cairn/1 answer"
+	Decision      Purpose[Controller]  = "cairn/1 decision"
+	Genesis       Purpose[Operator]    = "cairn/1 founding plan"
+	PlanChange    Purpose[Operator]    = "cairn/1 plan change"
+	Recovery      Purpose[Operator]    = "cairn/1 recovery"
+	Withdrawal    Purpose[Operator]    = "cairn/1 withdrawal"
+	Submission    Purpose[Reader]      = "cairn/1 submission"
+	Promise       Purpose[Controller]  = "cairn/1 sealed for an order"
+	Drain         Purpose[OnCall]      = "cairn/1 drain"
+	Claim         Purpose[Reader]      = "cairn/1 archive's claim"
+	Token         Purpose[Reader]      = "cairn/1 mirror token"
+	Write         Purpose[Application] = "cairn/1 write"
 )

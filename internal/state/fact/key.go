@@ -7,18 +7,23 @@ import (
 )
 
 const (
-	areaRules      = 0x00
-	areaPlan       = 0x01
-	areaController = 0x02
-	areaConviction = 0x03
-	areaRollCall   = 0x04
-	areaAbsent     = 0x05
-	areaBarrier    = 0x08
-	areaSwitch     = 0x80
+	areaRules       = 0x00
+	areaPlan        = 0x01
+	areaController  = 0x02
+	areaConviction  = 0x03
+	areaRollCall    = 0x04
+	areaAbsent      = 0x05
+	areaBarrier     = 0x08
+	areaApplication = 0x10
+	areaService     = 0x11
+	areaSwitch      = 0x80
 
 	partStream = 0x00
 	partPorts  = 0x80
 	partFlows  = 0xc0
+
+	partWriter   = 0x00
+	partOutcomes = 0x01
 
 	switchKeySize = SwitchPrefixSize + 1
 )

@@ -312,7 +312,7 @@ func (p *Plan) edit(edit *pb.PlanEdit) error {
 		}
 	}
 	for _, step := range []func(*pb.PlanEdit) error{
-		p.editRoster, p.editSwitches, p.editWiring, p.editPolicies, p.editServices, p.editAccess, p.editDrains, p.editWithdrawals,
+		p.editRoster, p.editSwitches, p.editWiring, p.editPolicies, p.editServices, p.editAccess, p.editDrains, p.editWithdrawals, p.editGrants,
 	} {
 		if err := step(edit); err != nil {
 			return err

@@ -39,14 +39,24 @@ func Diff(old, next *Plan) iter.Seq2[[]byte, []byte] {
 				names[is.Name] = id
 			}
 		}
+		for _, g := range next.grants {
+			if g != old.Grant(g.ID) {
+				put(GrantKey(g.ID), g.record())
+			}
+		}
 		put(HeadKey(), next.head.record())
+		for _, name := range slices.Sorted(maps.Keys(next.granted)) {
+			if old.GrantNamed(name) == nil {
+				put(GrantNameKey(name), binary.BigEndian.AppendUint32(nil, uint32(next.granted[name])))
+			}
+		}
 		for _, name := range slices.Sorted(maps.Keys(names)) {
 			put(NameKey(name), binary.BigEndian.AppendUint32(nil, uint32(names[name])))
 		}
 		diffSorted(old.policies, next.policies, comparePolicies, policyRecord, put,
 			func(x Policy) []byte { return append([]byte{policyTag}, x.FromRegion+"\x00"+x.ToRegion...) })
-		diffSorted(old.services, next.services, compareServices, Service.record, put,
-			func(s Service) []byte { return append([]byte{serviceTag}, s.Name...) })
+		diffSorted(old.services, next.services, compareServices, Service.Record, put,
+			func(s Service) []byte { return ServiceKey(s.Name) })
 		for _, id := range rewired(old, next) {
 			put(WiringKey(id), next.wiring.appendRecord(nil, id))
 		}

@@ -63,7 +63,10 @@ func (p *Plan) Content() ident.Hash {
 		put(enrolmentTag, s.record())
 	}
 	for _, s := range p.services {
-		put(serviceTag, s.record())
+		put(serviceTag, s.Record())
+	}
+	for _, g := range p.grants {
+		put(grantTag, g.record())
 	}
 	for _, a := range p.access {
 		put(accessTag, a.record())

@@ -1,5 +1,5 @@
 // Package plan is what the operators have signed: controllers, keys, switches, wiring, cost floors,
-// policies, services and drains.
+// policies, their own services, applications' grants and drains.
 //
 // A Plan is immutable. [ParseGenesis] makes the first, and [Plan.Apply] each later one, sharing
 // whatever did not change. The founding plan is an edit of the empty plan, so one set of rules
@@ -57,6 +57,8 @@ type parts struct {
 	ducts       []ducted // They change only with the wiring.
 	policies    []Policy
 	services    []Service
+	grants      []*Grant // Application a is at a-1.
+	granted     map[string]ident.Application
 	access      []Access
 	layout      *layout
 }

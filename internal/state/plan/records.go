@@ -16,7 +16,9 @@ const (
 	accessTag    = 'a' // key: pb.PlanAccess
 	memberTag    = 'c' // number: pb.PlanController
 	enrolmentTag = 'e' // number: pb.PlanSwitch
+	grantTag     = 'g' // number: pb.PlanGrant
 	headTag      = 'h' // pb.PlanHead
+	grantNameTag = 'm' // name: the application's number
 	nameTag      = 'n' // name: the switch's number
 	policyTag    = 'p' // region, 0, region: pb.PlanPolicy
 	serviceTag   = 's' // name: pb.PlanService
@@ -41,6 +43,18 @@ func WiringKey(id ident.Switch) []byte { return numbered(wiringTag, uint32(id)) 
 
 // MemberKey returns the key of the record that DecodeController reads.
 func MemberKey(id ident.Member) []byte { return numbered(memberTag, uint32(id)) }
+
+// ServiceKey returns the key of the record that DecodeService reads. With no name, that is the start of them all.
+func ServiceKey(name string) []byte { return append([]byte{serviceTag}, name...) }
+
+// GrantKey returns the key of the record that DecodeGrant reads.
+func GrantKey(id ident.Application) []byte { return numbered(grantTag, uint32(id)) }
+
+// GrantsKey returns the start of every GrantKey.
+func GrantsKey() []byte { return []byte{grantTag} }
+
+// GrantNameKey returns the key of an application's number, which DecodeName reads.
+func GrantNameKey(name string) []byte { return append([]byte{grantNameTag}, name...) }
 
 func numbered(tag byte, n uint32) []byte { return binary.BigEndian.AppendUint32([]byte{tag}, n) }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -15,12 +16,51 @@ import (
 
 // Service carries the traffic for a prefix from one switch to another.
 type Service struct {
-	// ID is never 0, and is never used again. It stands for a name and two ends, so a service that moves takes
-	// another. Rules bear it, and so none that was laid for other ends can pass for one of this service.
-	ID       uint32
+	// ID stands for a name and two ends, so a service that moves takes another. Rules bear it, and so none that
+	// was laid for other ends can pass for one of this service. It is 0 only in a service that is Displaced.
+	ID uint32
+	// Owner is 0 for the operators, whose services are those of the plan. Each owner has its own names.
+	Owner    ident.Application
 	Name     string
 	Prefix   netip.Prefix
 	From, To ident.Switch
+	// In is where From takes the packets, and Out where To hands them over.
+	In, Out Attachment
+	// ToMAC is the Ethernet address to which frames leave by Out. Zero stands for none.
+	ToMAC       [6]byte
+	Constraints Constraints
+	// Revision is the number of the owner's write that last changed the service. The operators' have none.
+	Revision uint64
+}
+
+// MaxVLAN is the highest VLAN id.
+const MaxVLAN = 4094
+
+// Attachment is a port of a switch, and a VLAN on it or 0 for its untagged frames. The zero Attachment is the whole switch.
+type Attachment struct {
+	Port string
+	VLAN uint16
+}
+
+func parseAttachment(port string, vlan uint32) (Attachment, error) {
+	switch {
+	case vlan > MaxVLAN:
+		return Attachment{}, fmt.Errorf("a VLAN is from 1 to %d, not %d", MaxVLAN, vlan)
+	case port != "":
+		return Attachment{port, uint16(vlan)}, evidence.CheckPort(port)
+	case vlan != 0:
+		return Attachment{}, fmt.Errorf("VLAN %d needs a port", vlan)
+	}
+	return Attachment{}, nil
+}
+
+// Displaced reports whether the operators have taken the traffic of an application's service. It then
+// has no rules, until its owner puts it again.
+func (s Service) Displaced() bool { return s.ID == 0 }
+
+// SameEnds reports whether two services of one name may have one number.
+func (s Service) SameEnds(other Service) bool {
+	return s.From == other.From && s.To == other.To && s.In == other.In && s.Out == other.Out && s.ToMAC == other.ToMAC
 }
 
 func compareServices(a, b Service) int { return cmp.Compare(a.Name, b.Name) }
@@ -82,7 +122,7 @@ func (p *Plan) editServices(edit *pb.PlanEdit) error {
 		}
 		old, known := p.Service(s.Name)
 		switch {
-		case known && (!edit.Renumber || !p.moves(wire)):
+		case known && (!edit.Renumber || !s.Prefix.IsValid() || s.SameEnds(old)):
 			s.ID = old.ID
 		case s.Prefix.IsValid():
 			p.head.lastService++
@@ -95,11 +135,12 @@ func (p *Plan) editServices(edit *pb.PlanEdit) error {
 	p.services = upsert(p.services, edits, compareServices, func(s Service) bool { return !s.Prefix.IsValid() })
 	type traffic struct {
 		from   ident.Switch
+		in     Attachment
 		prefix netip.Prefix
 	}
 	claimed := make(map[traffic]string, len(p.services))
 	for _, s := range p.services {
-		t := traffic{s.From, s.Prefix}
+		t := traffic{s.From, s.In, s.Prefix}
 		if other, ok := claimed[t]; ok {
 			return fmt.Errorf("the services %s and %s both take %s at %s", other, s.Name, s.Prefix, p.Switch(s.From).Name)
 		}
@@ -108,17 +149,13 @@ func (p *Plan) editServices(edit *pb.PlanEdit) error {
 	return nil
 }
 
-// moves reports whether an edit gives one of p's services another end.
-func (p *Plan) moves(edit *pb.PlanService) bool {
-	old, known := p.Service(edit.Name)
-	return known && len(edit.Prefix) > 0 && (old.From != ident.Switch(edit.From) || old.To != ident.Switch(edit.To))
-}
-
 func (p *Plan) parseService(wire *pb.PlanService) (Service, error) {
-	prefix, err := evidence.ParsePrefix(wire.Prefix)
-	s := Service{wire.Id, wire.Name, prefix, ident.Switch(wire.From), ident.Switch(wire.To)}
+	s, err := parseService(wire)
 	if p.Switch(s.From) == nil || p.Switch(s.To) == nil {
 		err = errors.New("it names a switch that the plan lacks")
+	}
+	if s.Owner != 0 || s.Revision != 0 {
+		err = errors.New("only an application's has an owner or a revision")
 	}
 	if err = cmp.Or(err, netfile.CheckName(s.Name)); err != nil {
 		return Service{}, fmt.Errorf("service %.80q: %w", s.Name, err)
@@ -126,6 +163,57 @@ func (p *Plan) parseService(wire *pb.PlanService) (Service, error) {
 	return s, nil
 }
 
-func (s Service) record() []byte {
-	return encode(&pb.PlanService{Id: s.ID, Name: s.Name, Prefix: evidence.PrefixBytes(s.Prefix), From: uint32(s.From), To: uint32(s.To)})
+func parseService(wire *pb.PlanService) (Service, error) {
+	prefix, err := evidence.ParsePrefix(wire.Prefix)
+	in, inErr := parseAttachment(wire.FromPort, wire.FromVlan)
+	out, outErr := parseAttachment(wire.ToPort, wire.ToVlan)
+	mac, macErr := parseMAC(wire.ToMac, out)
+	return Service{
+		ID: wire.Id, Owner: ident.Application(wire.Owner), Name: wire.Name, Prefix: prefix, From: ident.Switch(wire.From), To: ident.Switch(wire.To),
+		In: in, Out: out, ToMAC: mac, Constraints: ConstraintsOf(wire.Constraints), Revision: wire.Revision,
+	}, cmp.Or(err, inErr, outErr, macErr)
+}
+
+func parseMAC(raw []byte, out Attachment) (mac [6]byte, _ error) {
+	switch copy(mac[:], raw); {
+	case len(raw) == 0:
+	case len(raw) != len(mac) || mac[0]&1 != 0 || mac == [6]byte{}:
+		return mac, errors.New("its to_mac must be the Ethernet address of one host")
+	case out.Port == "":
+		return mac, errors.New("its to_mac needs a last port")
+	}
+	return mac, nil
+}
+
+func (s Service) toMAC() []byte {
+	if s.ToMAC == [6]byte{} {
+		return nil
+	}
+	return slices.Clone(s.ToMAC[:])
+}
+
+// DecodeService decodes a service's Record.
+func DecodeService(value []byte) (Service, error) {
+	var wire pb.PlanService
+	if err := wire.UnmarshalVT(value); err != nil {
+		return Service{}, about("malformed service", err)
+	}
+	return parseService(&wire)
+}
+
+// Record returns the service as the view keeps it.
+func (s Service) Record() []byte {
+	return encode(&pb.PlanService{
+		Id: s.ID, Owner: uint32(s.Owner), Name: s.Name, Prefix: evidence.PrefixBytes(s.Prefix), Revision: s.Revision, Constraints: s.Constraints.Wire(),
+		From: uint32(s.From), FromPort: s.In.Port, FromVlan: uint32(s.In.VLAN), To: uint32(s.To), ToPort: s.Out.Port, ToVlan: uint32(s.Out.VLAN), ToMac: s.toMAC(),
+	})
+}
+
+// Spec returns a service as its owner would state it.
+func (p *Plan) Spec(s Service) *pb.ServiceSpec {
+	end := func(sw ident.Switch, at Attachment) *pb.ServiceEnd {
+		return &pb.ServiceEnd{Switch: p.Switch(sw).Name, Port: at.Port, Vlan: uint32(at.VLAN)}
+	}
+	mac := strings.ReplaceAll(fmt.Sprintf("% x", s.toMAC()), " ", ":")
+	return &pb.ServiceSpec{Name: s.Name, Prefix: s.Prefix.String(), From: end(s.From, s.In), To: end(s.To, s.Out), ToMac: mac, Constraints: s.Constraints.Wire()}
 }
