@@ -37,6 +37,14 @@ const (
 	NotPassed = "not passed"
 )
 
+// The operator's flows in FilterTable are the switch's ingress filter. While it has one, a driver keeps flows at ScreenPriority
+// that send there each IP packet that is NotScreened. What that sends to PassTable is looked up in table 0 again, by [LookAgain].
+const (
+	// ScreenPriority is above every first rule's.
+	ScreenPriority = 60600
+	NotScreened    = "not screened"
+)
+
 // These conditions tell in LocalTable a packet that is to be filtered from one that is to be delivered.
 const (
 	BeingFiltered  = "reg13=1"

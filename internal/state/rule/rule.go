@@ -8,6 +8,7 @@
 //	last switch    label   ->  pop_label, goto_table 1
 //
 // Table 1 is the operator's. It hands packets to hosts, and at a waypoint it filters them. See [FilterTable].
+// A service may instead start and end at a port and a VLAN. See [Attachment].
 //
 // Two things hold for every rule that is ever derived, at whatever version. It gives a packet a label
 // of lower rank than the one that it came with. And under a policy it gives on the name of the label's [Waypoint], and
@@ -17,6 +18,7 @@ package rule
 
 import (
 	"net/netip"
+	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -42,6 +44,8 @@ const (
 type Match struct {
 	Prefix netip.Prefix
 	Label  Label
+	// From narrows a prefix to one tenant's packets.
+	From Attachment
 }
 
 // Action is what a rule does. The zero Action drops.
@@ -49,10 +53,12 @@ type Action struct {
 	// Port is where the packet leaves, under the label Next.
 	Port string
 	Next Label
-	// Deliver hands the packet to LocalTable instead.
+	// Deliver hands the bare packet over instead: by Port, or with none to LocalTable. See [Exit].
 	Deliver bool
 	// Filter hands it to the switch's filter instead, from which it comes back under the label Next, if at all.
 	Filter bool
+	vlan   uint16
+	mac    MAC
 }
 
 // Rule is one of a service's flow entries.
@@ -65,29 +71,45 @@ type Rule struct {
 // Flow returns the rule as a flow entry.
 func (r Rule) Flow() *pb.Flow {
 	f := &pb.Flow{Priority: r.priority(), Cookie: Cookie | uint64(r.Service)}
-	f.Match = &pb.Match{Prefix: evidence.PrefixBytes(r.Prefix), Label: uint64(r.Label)}
-	output := &pb.Action{Kind: &pb.Action_Output{Output: r.Port}}
-	if r.Filter {
-		output.Kind = &pb.Action_GotoTable{GotoTable: FilterTable}
+	f.Match = &pb.Match{Prefix: evidence.PrefixBytes(r.Prefix), Label: uint64(r.Label), InPort: r.From.Port}
+	if r.From.Port != "" {
+		f.Match.Other = VLANCondition(r.From.VLAN)
 	}
 	switch labelled := r.Label != 0; {
+	case r.Deliver && labelled:
+		f.Actions = append([]*pb.Action{{Kind: &pb.Action_PopLabel{PopLabel: true}}}, r.Exit().actions()...)
 	case r.Deliver:
-		if labelled {
-			f.Actions = []*pb.Action{{Kind: &pb.Action_PopLabel{PopLabel: true}}}
-		}
-		f.Actions = append(f.Actions, &pb.Action{Kind: &pb.Action_GotoTable{GotoTable: LocalTable}})
+		f.Actions = r.Exit().actions()
 	case r.Port == "" && !r.Filter:
+		return f
 	case labelled:
-		f.Actions = []*pb.Action{{Kind: &pb.Action_SetLabel{SetLabel: uint64(r.Next)}}, output}
+		f.Actions = []*pb.Action{{Kind: &pb.Action_SetLabel{SetLabel: uint64(r.Next)}}, r.onward()}
 	default:
-		f.Actions = []*pb.Action{{Kind: &pb.Action_PushLabel{PushLabel: uint64(r.Next)}}, output}
+		f.Actions = []*pb.Action{{Kind: &pb.Action_PushLabel{PushLabel: uint64(r.Next)}}, r.onward()}
+	}
+	if r.From.VLAN != 0 {
+		f.Actions = slices.Insert(f.Actions, 0, other(PopVLAN))
 	}
 	return f
 }
 
+func (a Action) onward() *pb.Action {
+	if a.Filter {
+		return gotoTable(FilterTable)
+	}
+	return output(a.Port)
+}
+
+func gotoTable(table uint32) *pb.Action {
+	return &pb.Action{Kind: &pb.Action_GotoTable{GotoTable: table}}
+}
+
 func (m Match) priority() uint32 {
-	if m.Label != 0 {
+	switch {
+	case m.Label != 0:
 		return LabelPriority
+	case m.From.Port != "":
+		return AttachedPriority + uint32(m.Prefix.Bits())
 	}
 	return IngressPriority + uint32(m.Prefix.Bits())
 }
@@ -96,9 +118,12 @@ func (m Match) priority() uint32 {
 func MatchOf(f *pb.Flow) (Match, bool) {
 	given := f.GetMatch()
 	prefix, err := evidence.ParsePrefix(given.GetPrefix())
-	m := Match{prefix, Label(given.GetLabel())}
-	return m, err == nil && prefix.IsValid() == (m.Label == 0) &&
-		f.Table == 0 && f.Priority == m.priority() && given.InPort == "" && given.Other == ""
+	m, ok := Match{Prefix: prefix, Label: Label(given.GetLabel())}, given.GetInPort() == "" && given.GetOther() == ""
+	if m.Label == 0 && given.GetInPort() != "" {
+		m.From.Port = given.InPort
+		m.From.VLAN, ok = VLANOf(given.Other)
+	}
+	return m, ok && err == nil && prefix.IsValid() == (m.Label == 0) && f.Table == 0 && f.Priority == m.priority()
 }
 
 // Parse returns the rule that a flow entry is, if it is exactly one.
@@ -108,20 +133,32 @@ func Parse(f *pb.Flow) (Rule, bool) {
 	if !ok || f.Cookie&CookieMask != Cookie || r.Label != 0 && r.Label.Service() != r.Service {
 		return Rule{}, false
 	}
-	if len(f.Actions) == 0 {
+	actions := f.Actions
+	if len(actions) == 0 {
 		return r, true
 	}
-	first, last, pair := f.Actions[0], f.Actions[len(f.Actions)-1], len(f.Actions) == 2
-	r.Action = Action{last.GetOutput(), Label(first.GetPushLabel() | first.GetSetLabel()), last.GetGotoTable() == LocalTable, last.GetGotoTable() == FilterTable}
-	switch labelled := r.Label != 0; {
-	case r.Deliver && labelled:
-		return r, pair && first.GetPopLabel()
-	case r.Deliver:
-		return r, len(f.Actions) == 1
-	case r.Port == "" && !r.Filter:
-		return r, false
-	case labelled:
-		return r, pair && first.GetSetLabel() != 0
+	if r.From.VLAN != 0 {
+		if actions = actions[1:]; f.Actions[0].GetOther() != PopVLAN || len(actions) == 0 {
+			return r, false
+		}
 	}
-	return r, pair && first.GetPushLabel() != 0
+	r.Action, ok = actionOf(actions, r.Label != 0)
+	return r, ok
+}
+
+func actionOf(actions []*pb.Action, labelled bool) (Action, bool) {
+	first, last := actions[0], actions[len(actions)-1]
+	next := first.GetPushLabel()
+	if labelled {
+		next = first.GetSetLabel()
+	}
+	if next != 0 {
+		a := Action{Port: last.GetOutput(), Next: Label(next), Filter: last.GetGotoTable() == FilterTable}
+		return a, len(actions) == 2 && (a.Port != "" || a.Filter)
+	}
+	if labelled {
+		actions = actions[1:]
+	}
+	exit, ok := exitOf(actions)
+	return exit.Action(), ok && first.GetPopLabel() == labelled
 }

@@ -13,8 +13,13 @@ import (
 
 func samples() (all []rule.Rule) {
 	label := rule.Waypoint(3).Label(7, false, rule.Awaiting, 256, 1)
-	for _, match := range []rule.Match{{Prefix: netip.MustParsePrefix("0.0.0.0/0")}, {Prefix: netip.MustParsePrefix("2001:db8::1/128")}, {Label: label}} {
-		for _, action := range []rule.Action{{}, {Deliver: true}, {Port: "xe-0/0/1", Next: label - 1}, {Filter: true, Next: label - 1}} {
+	v4, v6 := netip.MustParsePrefix("0.0.0.0/0"), netip.MustParsePrefix("2001:db8::1/128")
+	untagged, tagged := rule.Attachment{Port: "eth1"}, rule.Attachment{Port: "eth1", VLAN: rule.MaxVLAN}
+	for _, match := range []rule.Match{{Prefix: v4}, {Prefix: v6}, {Label: label}, {Prefix: v4, From: untagged}, {Prefix: v6, From: tagged}} {
+		for _, action := range []rule.Action{
+			{}, {Deliver: true}, {Port: "xe-0/0/1", Next: label - 1}, {Filter: true, Next: label - 1},
+			rule.Exit{Attachment: untagged}.Action(), rule.Exit{Attachment: tagged, MAC: rule.MAC{6, 0, 0, 0, 0, 0xab}}.Action(),
+		} {
 			all = append(all, rule.Rule{Service: 7, Match: match, Action: action})
 		}
 	}
