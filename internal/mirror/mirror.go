@@ -15,6 +15,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/controller/forwarding"
 	"github.com/cairn-sdn/cairn/internal/mirror/archive"
+	"github.com/cairn-sdn/cairn/internal/mirror/bgpls"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/net/web"
 	"github.com/cairn-sdn/cairn/internal/query/census"
@@ -128,6 +129,12 @@ func (m *Mirror) Run(ctx context.Context) error {
 	go m.census.KeepReady(running, m.ring)
 	group.Go(func() error { return m.follower.Run(running) })
 	group.Go(func() error { return m.serve(running, m.listener, m.connections, m.handler()) })
+	for _, peer := range m.config.BGPPeers {
+		group.Go(func() error {
+			bgpls.New(peer, m.ring, m.metrics.registry, m.log).Run(running)
+			return nil
+		})
+	}
 	if m.monitoring != nil {
 		group.Go(func() error { return m.serve(running, m.monitoring, web.MonitoringConnections, m.monitor()) })
 	}

@@ -113,6 +113,8 @@ type Mirror struct {
 	Archive bool
 	// Hosts lists the names that it answers to, beside localhost and any IP address.
 	Hosts []string
+	// BGPPeers are sent the topology.
+	BGPPeers []BGPPeer
 }
 
 // DefaultMirrorAddress is where a mirror listens unless told otherwise.
@@ -211,16 +213,21 @@ func LoadNewController(path string) (*Controller, error) {
 func LoadMirror(path string) (*Mirror, error) {
 	var f struct {
 		serverFile
-		Listen  string   `toml:"listen"`
-		Archive bool     `toml:"archive"`
-		Hosts   []string `toml:"hosts"`
+		Listen  string    `toml:"listen"`
+		Archive bool      `toml:"archive"`
+		Hosts   []string  `toml:"hosts"`
+		BGP     []bgpFile `toml:"bgp_ls"`
 	}
 	party, err := load[keys.Reader](path, &f, &f.partyFile)
 	if err != nil {
 		return nil, err
 	}
+	peers, err := bgpPeers(path, f.BGP)
+	if err != nil {
+		return nil, err
+	}
 	listen := cmp.Or(f.Listen, DefaultMirrorAddress)
-	return &Mirror{party, beside(path, f.Data, ArchiveFolder), beside(path, f.Plan, GenesisFile), listen, f.Metrics, f.Archive, f.Hosts}, nil
+	return &Mirror{party, beside(path, f.Data, ArchiveFolder), beside(path, f.Plan, GenesisFile), listen, f.Metrics, f.Archive, f.Hosts, peers}, nil
 }
 
 // load decodes the file at path into whole, and then reads the files that part of it names.

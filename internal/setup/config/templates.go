@@ -43,6 +43,12 @@ listen = %q
 # Keep the whole log in the data folder, for link histories and past versions.
 archive = false
 data = %q
+
+# Send the topology to a BGP-LS peer. Repeat this for each, at the end of the file.
+# [[bgp_ls]]
+# peer = "192.0.2.7"
+# router_id = "192.0.2.1"
+# local_as = 65000
 `, GenesisFile, DefaultMirrorAddress, ArchiveFolder)
 }
 
