@@ -52,7 +52,7 @@ func (c *Client) wordOf(ctx context.Context, h head, p *peer, request *pb.AskReq
 	if p != c.mirror && !p.Key.Verify(keys.Answer, h.lineage.Cluster(), w.digest, reply.Signature) {
 		return w, c.caught(p, errors.New("its answer does not carry its signature"))
 	}
-	if w.stale && h.hearsay {
+	if w.stale && (h.hearsay || !c.mayStandIn(ctx, h, w.version())) {
 		return w, fmt.Errorf("%s is stale, and cannot vouch for version %d", p.Name, h.version)
 	}
 	return w, nil

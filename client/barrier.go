@@ -27,7 +27,7 @@ func (c *Client) barrier(ctx context.Context, from string) (head, error) {
 // pollBarrier has all of m pass a barrier, of whom f may lie. It waits for 2f+1 and takes the middle
 // version: an honest controller has reached it, and an honest one has vouched for it or an older one.
 func (c *Client) pollBarrier(m *members, f, _ int) (head, error) {
-	ctx, cancel := context.WithTimeout(c.ctx, headTimeout)
+	ctx, cancel := c.forBarrier()
 	defer func() { time.AfterFunc(headLinger, cancel) }()
 	h := head{members: m, need: f + 1, began: time.Now()}
 	incoming := make(chan headReply, len(m.peers))
@@ -49,4 +49,21 @@ func (c *Client) pollBarrier(m *members, f, _ int) (head, error) {
 	slices.SortFunc(passed, func(a, b *pb.HeadResponse) int { return cmp.Compare(a.Version, b.Version) })
 	h.version, h.took = passed[f].Version, time.Since(h.began)
 	return h, nil
+}
+
+// forBarrier returns a context that ends after headTimeout. If a poll meanwhile finds the cluster fresh for longer, as
+// under a long promise, it lasts for that long.
+func (c *Client) forBarrier() (context.Context, func()) {
+	ctx, cancel := context.WithCancelCause(c.ctx)
+	end := time.AfterFunc(headTimeout, func() { cancel(context.DeadlineExceeded) })
+	extend := time.AfterFunc(headTimeout/3, func() {
+		if h, err := c.currentHead(ctx); err == nil && h.lease > headTimeout {
+			end.Reset(min(h.lease, mirrorTimeout))
+		}
+	})
+	return ctx, func() {
+		end.Stop()
+		extend.Stop()
+		cancel(nil)
+	}
 }

@@ -62,3 +62,20 @@ func TestALinearizableReadFailsRatherThanGuess(t *testing.T) {
 		}
 	})
 }
+
+// A promise of a minute allows round trips of 2.9 s, and a barrier takes two.
+func TestALinearizableReadWaitsAsLongAsThePromiseAllows(t *testing.T) {
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		cluster.Change(&pb.PlanEdit{Promise: &pb.PlanPromise{LatencyMs: 60_000, Rate: 5000}})
+		for _, s := range cluster.Servers {
+			s.BarrierTakes = 5800 * time.Millisecond
+		}
+		c := open(t, cluster)
+		wantRoute(t, c, 8, 2, false, client.Linearizable())
+		local := must.Get(c.Copy(t.Context()))
+		defer local.Close()
+		if _, err := local.Sync(t.Context()); err != nil {
+			t.Error(err)
+		}
+	})
+}

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/standin"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -115,7 +114,6 @@ func TestTheNearestCannotPassOffAnUnbackedVersionAsFresh(t *testing.T) {
 
 // The nearest answers as if it had let the polled version go.
 func TestALiarCannotPassOffAnUnbackedVersionAsAStandIn(t *testing.T) {
-	early := 0
 	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
 		for _, s := range cluster.Servers[1:] {
 			s.Behave(slowPolls(50*time.Millisecond, new(atomic.Int64)))
@@ -132,9 +130,8 @@ func TestALiarCannotPassOffAnUnbackedVersionAsAStandIn(t *testing.T) {
 				honest.ServeHTTP(w, r)
 			})
 		})
-		if asOf := must.Get(open(t, cluster).Version(t.Context())); !asOf.Stale {
-			early = int(asOf.Version) - 1
+		if asOf := must.Get(open(t, cluster).Version(t.Context())); asOf.Stale || asOf.Version != 1 {
+			t.Errorf("got %+v; a quorum has version 1", asOf)
 		}
 	})
-	known.Bug(t, "unbacked-read-fresh", "versions past the newest that a quorum has on disk", early, 1)
 }

@@ -75,6 +75,9 @@ func prove[T any](ctx context.Context, c *Client, h head, q question[T]) (result
 				return got, c.caught(p, err)
 			}
 			c.witness.See(reply.Version.GetCertificate())
+			if !c.mayStandIn(ctx, h, got.stamp.version) {
+				return got, fmt.Errorf("%s answered from version %d, which no quorum has vouched for", p.Name, got.stamp.version)
+			}
 			return got, nil
 		},
 		take: func(_ *peer, got proved[T]) int {
@@ -83,6 +86,16 @@ func prove[T any](ctx context.Context, c *Client, h head, q question[T]) (result
 		},
 	}.run(ctx)
 	return result, err
+}
+
+// mayStandIn reports whether one controller's answer of a version may bear h's tag. A certificate does not show that a quorum
+// has the version on disk, so a later one than h's is fresh only once a poll has reached it. A lone server is taken at its word.
+func (c *Client) mayStandIn(ctx context.Context, h head, version uint64) bool {
+	if h.stale || version == h.version || h.need == 1 {
+		return true
+	}
+	now, err := c.currentHead(ctx)
+	return err == nil && !now.stale && now.version >= version
 }
 
 func (q question[T]) check(lineage *cert.Lineage, h head, reply *pb.ProveResponse) (got proved[T], err error) {

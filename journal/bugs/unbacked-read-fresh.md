@@ -1,6 +1,6 @@
 # unbacked-read-fresh
 
-**Narrowed, and open.** It is what was left of [copy-ahead-of-disks](copy-ahead-of-disks.md).
+It is what was left of [copy-ahead-of-disks](copy-ahead-of-disks.md).
 
 **How it showed.** A stale controller shows all that its own disk has. A `Client` without a local copy reads at the third highest version that is claimed, and calls that fresh if three others vouch for an older one.
 So with three that are stale or lie, a fresh answer can be of a version that fewer than five have on disk. That version is certified, and is never lost. But if all then crash and only three return, those may not show it until five are back.
@@ -15,8 +15,12 @@ So with three that are stale or lie, a fresh answer can be of a version that few
 
 **Cost.** A read that used to rest on a stale controller's word now waits for another reply, or is tagged stale. That is as if that controller were behind. Nothing was timed.
 
-**Left.** A controller that has let the polled version go may prove a fact at a later one, and a certificate does not say whether its version is backed. So one liar can give the newest that it has.
-A poll after each such answer would close that, but would add a round trip to honest reads in an overload. A rule of time would not do, since a large burst ends a version's stay within the promise.
-Also, a version that the caller names, or that a stale copy gave, is taken on the caller's word. And a stale controller's stand-in for routes is not checked, though it is never its newest version.
+**The fourth way** (the lead engineer, a model). A controller that has let the polled version go may prove a fact at a later one, and a certificate does not say whether its version is backed. So one liar could give the newest that it had.
+A stale controller's stand-in for routes was not checked either. A rule of time would not do, since a large burst ends a version's stay within the promise.
 
-**Test.** `TestALiarCannotPassOffAnUnbackedVersionAsAStandIn`, marked as a known issue.
+Such an answer now counts only once a fresh poll has reached its version. Otherwise the next controller is asked. The tester had shrunk from that, since it adds a round trip to honest reads in an overload.
+But only a read that has already outwaited its version pays it, and that has taken a second. The cost was not timed.
+
+A version that the caller names is still taken on the caller's word.
+
+**Test.** `TestALiarCannotPassOffAnUnbackedVersionAsAStandIn`. `TestAReadSurvivesALongOverload` shows that honest stand-ins still count.

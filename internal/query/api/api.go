@@ -99,7 +99,7 @@ func New(config Config) http.Handler {
 	if config.Pressed != nil {
 		slots /= 2
 	}
-	s := &service{Config: config, turns: newScheduler(max(1, slots)), held: holds{ring: config.Ring}}
+	s := &service{Config: config, turns: newScheduler(max(1, slots)), held: holds{ring: config.Ring, anonymous: config.Anonymous}}
 	s.turns.pressed = config.Pressed
 	_, handler := pbconnect.NewViewServiceHandler(s, web.CallOptions(maxChangeRequest))
 	return web.Speaking(s.guard(handler))

@@ -38,6 +38,8 @@ type scheduler struct {
 	door      *turnQueue
 	pressed   func() bool
 	pressedAt atomic.Pointer[time.Time]
+	// meter runs work, and says what it cost.
+	meter func(work func()) time.Duration
 
 	mu      sync.Mutex
 	readers map[string]*reader
@@ -55,7 +57,7 @@ type reader struct {
 func newScheduler(slots int) *scheduler {
 	return &scheduler{
 		quick: newTurnQueue(slots, quickShare, quickBurst), bulk: newTurnQueue(slots, bulkShare, bulkBurst),
-		door: newTurnQueue(slots, 1, requestBurst*requestCost), readers: map[string]*reader{},
+		door: newTurnQueue(slots, 1, requestBurst*requestCost), readers: map[string]*reader{}, meter: cpuSpent,
 	}
 }
 
@@ -134,9 +136,10 @@ func (r *reader) run(ctx context.Context, in *turnQueue, work func()) error {
 		return err
 	}
 	defer in.release()
-	began := time.Now()
-	if work(); r.givingWay() {
-		in.rest(time.Since(began))
+	if r.givingWay() {
+		in.rest(r.meter(work))
+	} else {
+		work()
 	}
 	return nil
 }

@@ -100,6 +100,10 @@ func TestReadsGiveWayWhileCommitsArePressed(t *testing.T) {
 		for _, pressed := range []bool{false, true} {
 			s := newScheduler(1)
 			s.pressed = func() bool { return pressed }
+			s.meter = func(work func()) time.Duration {
+				work()
+				return turn
+			}
 			r := admit(t, s, "a")
 			var working sync.WaitGroup
 			for in, share := range map[*turnQueue]float64{s.quick: quickShare, s.bulk: bulkShare} {
@@ -200,6 +204,22 @@ func TestSwampedControllersAnswerTheSameRequestsInTime(t *testing.T) {
 		}
 		if agreed < requests/3*8/10 {
 			t.Errorf("%d requests were answered in time by all three; there was time for %d", agreed, requests/3)
+		}
+	})
+}
+
+// Each read needs next to no CPU, and loses its core for a second, as on a machine that is short of them.
+func TestAReadIsNotChargedForItsWaitForACore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const reads = 100
+		s := newScheduler(1)
+		s.pressed, s.bulk = func() bool { return true }, newTurnQueue(1, 0.5, time.Second)
+		r, start := admit(t, s, "a"), time.Now()
+		for range reads {
+			_ = r.run(t.Context(), s.bulk, func() { time.Sleep(time.Second) })
+		}
+		if rested := time.Since(start) - reads*time.Second; rested > 0 {
+			t.Errorf("the reads rested for %v", rested)
 		}
 	})
 }

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// A held version may keep a whole copy of the view alive, so there are few.
+	// A held version may keep a whole copy of the view alive, so there are few. An enrolled reader's first is taken even past maxHolds.
 	maxHolds, maxHoldsPerReader = 8, 4
 	// maxHolders bounds one reader's holds of one version.
 	maxHolders = 256
@@ -23,6 +23,8 @@ const (
 // holds keeps the versions that readers have asked for, after the ring has let them go.
 type holds struct {
 	ring *versions.Ring
+	// anonymous says that readers go by their addresses, of which there can be any number.
+	anonymous bool
 
 	mu   sync.Mutex
 	list []*hold
@@ -77,8 +79,8 @@ func (hs *holds) room(reader string, h *hold) error {
 	switch {
 	case own == maxHoldsPerReader:
 		return noRoom("this reader holds %d versions already", own)
-	case h == nil && len(hs.list) == maxHolds:
-		return noRoom("readers hold %d versions already", maxHolds)
+	case h == nil && len(hs.list) >= maxHolds && (own > 0 || hs.anonymous):
+		return noRoom("readers hold %d versions already", len(hs.list))
 	}
 	return nil
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// barrierTimeout outlasts a change of leader, and leaves a reader time for the answer.
+// barrierTimeout outlasts a change of leader, and leaves a reader time for the answer. A longer promise takes its place.
 const barrierTimeout = 2 * time.Second
 
 // ErrNoQuorum means that too few controllers could show which version holds everything saved.
@@ -19,7 +19,7 @@ var ErrNoQuorum = errors.New("too few controllers have confirmed with a quorum t
 // Barrier returns once the newest version holds everything that was saved before the call, and is fresh.
 func (f *Follower) Barrier(ctx context.Context) error {
 	_, err := f.barriers.Do(ctx, func() (struct{}, error) {
-		ctx, cancel := context.WithTimeout(context.Background(), barrierTimeout)
+		ctx, cancel := context.WithTimeout(context.Background(), max(barrierTimeout, f.promise()))
 		defer cancel()
 		for !f.confirm(ctx) {
 			if ctx.Err() != nil {

@@ -21,6 +21,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/query/api"
 	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/internal/replica/catchup"
@@ -57,6 +58,8 @@ type Server struct {
 	Signer cert.Signer
 	// Frozen keeps Publish from giving it newer versions.
 	Frozen bool
+	// BarrierTakes is how long a quorum needs to confirm its version.
+	BarrierTakes time.Duration
 	// Older, if set, answers for the blocks that Feed lacks.
 	Older atomic.Pointer[api.Older]
 	// Requests counts the requests that have reached it, and Changes the plan changes that it took.
@@ -125,8 +128,8 @@ func (s *Server) start(name string) {
 	s.honest = api.New(api.Config{
 		Ring: s.Ring, Feed: s.Feed, Signer: &s.Signer,
 		Status: func() *pb.ServerStatus { return &pb.ServerStatus{Name: name, Phase: "voting", Term: 1, Leader: "c1"} },
-		Barrier: func(context.Context) error {
-			if fresh, _ := s.Ring.Fresh(); !fresh {
+		Barrier: func(ctx context.Context) error {
+			if fresh, _ := s.Ring.Fresh(); !fresh || !elapsed.Pause(ctx, s.BarrierTakes) {
 				return context.DeadlineExceeded
 			}
 			return nil
