@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/cairn-sdn/cairn/internal/query/versions"
+	"github.com/cairn-sdn/cairn/internal/state/costs"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 	"github.com/cairn-sdn/cairn/lab/workload"
@@ -48,22 +49,20 @@ func BenchmarkReferenceStorm(b *testing.B) {
 
 	var delays []float64
 	for events := storm.Events; len(events) > 0; {
-		old, changed := n.View.Costs(), map[uint32]bool{}
+		old := n.View.Costs()
 		for end := events[0].At + 50*time.Millisecond; len(events) > 0 && events[0].At < end; events = events[1:] {
 			sw, _ := n.Plan.Named(events[0].Switch)
 			switch id, _ := n.Plan.LinkAt(sw, events[0].Port); {
 			case events[0].Kind == workload.LinkDown:
 				setLink(n, id, 0)
-				changed[id] = true
 			case events[0].Kind == workload.LinkUp, events[0].Kind == workload.LinkCost && n.View.Costs().At(id) != 0:
 				setLink(n, id, cmp.Or(events[0].Cost, n.Plan.Link(id).Floor))
-				changed[id] = true
 			}
 		}
 		p.send(bgp.NewBGPKeepAliveMessage())
 		published := time.Now()
 		ring.Add(published, &versions.Version{View: n.View})
-		for id := range changed {
+		for id := range costs.Diff(old, n.View.Costs()) {
 			for i := 0; i < 2 && old.Weight(id) != n.View.Costs().Weight(id); i++ {
 				if p.take(await[*bgp.BGPUpdate](p)) {
 					delays = append(delays, time.Since(published).Seconds()*1000)
