@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/cairn-sdn/cairn/agent/internal/frame"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 )
 
@@ -48,7 +49,7 @@ func (s *session) checkAlarms() (found bool) {
 		})
 		if alarmed {
 			found = true
-			s.put(n, linkFrame{flags: isEcho | isProbe}.wrap(echoAddress, g.Out))
+			s.put(n, frame.Frame{Flags: frame.IsEcho | frame.IsProbe}.Wrap(echoAddress, g.Out))
 		}
 	}
 	return found

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/cairn-sdn/cairn/agent/internal/frame"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 )
 
@@ -49,7 +50,7 @@ func (s *session) runBFD(ctx context.Context, db database, interfaces []row) err
 	s.mu.Lock()
 	for _, r := range interfaces {
 		n, want := openflow.FromShort(r.Ofport), textMap{}
-		if l := s.links[n]; s.bfd != NoBFD && l.far&refusesBFD == 0 && s.isOpen(s.ports.numbered[n]) {
+		if l := s.links[n]; s.bfd != NoBFD && l.far&frame.RefusesBFD == 0 && s.isOpen(s.ports.numbered[n]) {
 			want = bfdSettings(s.bfd)
 		}
 		if told := s.gates != nil || s.bfd == NoBFD; told && !r.hasOperatorsBFD() && !maps.Equal(r.BFD, want) {

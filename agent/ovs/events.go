@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/cairn-sdn/cairn/agent"
+	"github.com/cairn-sdn/cairn/agent/internal/frame"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 )
@@ -18,7 +19,7 @@ func (s *session) handle(event openflow.Event) {
 		s.portChanged(e)
 	case openflow.Frame:
 		port, known := s.ports.numbered[e.In]
-		if f, ok := unwrap(e.Data); ok && known && s.sink != nil {
+		if f, ok := frame.Unwrap(e.Data); ok && known && s.sink != nil {
 			s.frameSeen(port, f)
 		}
 	}

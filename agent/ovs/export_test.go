@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 
 	"github.com/cairn-sdn/cairn/agent"
+	"github.com/cairn-sdn/cairn/agent/internal/frame"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -47,12 +48,12 @@ const SweepAgain = sweepAgain
 var MissesEntries = missesEntries
 
 func Wrap(from [6]byte, payload []byte) []byte {
-	return linkFrame{payload: payload}.wrap(nearestBridge, from)
+	return frame.Frame{Payload: payload}.Wrap(frame.NearestBridge, from)
 }
 
 func Unwrap(b []byte) ([]byte, bool) {
-	f, ok := unwrap(b)
-	return f.payload, ok
+	f, ok := frame.Unwrap(b)
+	return f.Payload, ok
 }
 
 // The tokens of each gate that Fence opens.

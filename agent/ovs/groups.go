@@ -2,6 +2,7 @@ package ovs
 
 import (
 	"github.com/cairn-sdn/cairn/agent"
+	"github.com/cairn-sdn/cairn/agent/internal/frame"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 )
 
@@ -36,7 +37,7 @@ func (s *session) wayOut(n openflow.PortNumber) (_ agent.Token, admitted bool) {
 	if !ok {
 		return noToken, false
 	}
-	return g.Out, s.links[n].far&admitsNone == 0
+	return g.Out, s.links[n].far&frame.AdmitsNone == 0
 }
 
 // mendGroups returns the groups that are not as their protections call for.

@@ -19,8 +19,6 @@ const (
 	typeIPv4 uint16 = 0x0800
 	typeIPv6 uint16 = 0x86dd
 	typeMPLS uint16 = 0x8847
-	// typeLink is IEEE 802's first local experimental type.
-	typeLink uint16 = 0x88b5
 )
 
 // labelFields returns the fields that hold a label.

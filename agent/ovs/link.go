@@ -1,12 +1,25 @@
 package ovs
 
 import (
+	"math"
 	"slices"
 
 	"github.com/cairn-sdn/cairn/agent"
+	"github.com/cairn-sdn/cairn/agent/internal/frame"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 )
+
+// listener sets the agent's connection apart from the bridge's other controllers.
+const listener = 0xca12
+
+// trap is the flow that hands link frames to the agent.
+var trap = openflow.Flow{
+	Priority: math.MaxUint16,
+	Cookie:   rule.TrapCookie,
+	Match:    openflow.Match{openflow.Exactly(openflow.EthDst, frame.NearestBridge), openflow.Exactly(openflow.EthType, frame.EthType)},
+	Actions:  []openflow.Action{openflow.ToListener(listener)},
+}
 
 // link is what a session knows of a port beyond what OpenFlow shows.
 type link struct {
@@ -17,7 +30,7 @@ type link struct {
 	operatorsBFD bool
 	width        width
 	// far has the flags of the far end's last frame, and quiet says that none has come since this end's.
-	far   frameFlags
+	far   frame.Flags
 	quiet bool
 	// shunned says that the controllers have shut its gate, until the far agent is heard.
 	shunned bool
@@ -35,7 +48,7 @@ func (s *session) alter(n openflow.PortNumber, change func(*link)) {
 	if was.resets != is.resets || was.passes(false) != is.passes(false) || was.passes(true) != is.passes(true) {
 		s.owe(fenceChore)
 	}
-	if (was.far^is.far)&admitsNone != 0 {
+	if (was.far^is.far)&frame.AdmitsNone != 0 {
 		s.owe(groupChore)
 	}
 	if was.echoing != is.echoing {
@@ -71,59 +84,59 @@ func echo(n openflow.PortNumber, g agent.Gate) openflow.Flow {
 		Priority: trap.Priority, Cookie: rule.FenceCookie,
 		Match: openflow.Match{
 			openflow.Exactly(openflow.InPort, n), openflow.Exactly(openflow.EthSrc, g.In),
-			openflow.Exactly(openflow.EthDst, echoAddress), openflow.Exactly(openflow.EthType, typeLink),
+			openflow.Exactly(openflow.EthDst, echoAddress), openflow.Exactly(openflow.EthType, frame.EthType),
 		},
-		Actions: []openflow.Action{openflow.SetField(openflow.Exactly(openflow.EthDst, nearestBridge)), setSource(g.Out), openflow.Output(openflow.Back)},
+		Actions: []openflow.Action{openflow.SetField(openflow.Exactly(openflow.EthDst, frame.NearestBridge)), setSource(g.Out), openflow.Output(openflow.Back)},
 	}
 }
 
 // send puts the agent's payload, if any, on a link, and asks for an echo if the far agent is quiet.
 func (s *session) send(p openflow.Port, payload []byte) {
-	var flags frameFlags
+	var flags frame.Flags
 	if s.bfd == NoBFD || s.links[p.Number].operatorsBFD {
-		flags |= refusesBFD
+		flags |= frame.RefusesBFD
 	}
 	if !s.isOpen(p) {
-		flags |= admitsNone
+		flags |= frame.AdmitsNone
 	}
 	s.alter(p.Number, func(l *link) {
 		if g, gated := s.gateAt(p.Name); gated && l.quiet {
-			s.put(p.Number, linkFrame{flags: isEcho}.wrap(echoAddress, g.Out))
+			s.put(p.Number, frame.Frame{Flags: frame.IsEcho}.Wrap(echoAddress, g.Out))
 		}
 		l.quiet = true
 		for _, f := range l.width.send(payload) {
-			f.flags |= flags
-			s.put(p.Number, f.wrap(nearestBridge, p.Address))
+			f.Flags |= flags
+			s.put(p.Number, f.Wrap(frame.NearestBridge, p.Address))
 		}
 	})
 }
 
-func (s *session) put(n openflow.PortNumber, frame []byte) {
+func (s *session) put(n openflow.PortNumber, data []byte) {
 	select {
-	case s.frames <- openflow.Frame{In: n, Data: frame}:
+	case s.frames <- openflow.Frame{In: n, Data: data}:
 	default:
 	}
 }
 
-func (s *session) frameSeen(port openflow.Port, f linkFrame) {
-	if f.flags&isEcho != 0 {
+func (s *session) frameSeen(port openflow.Port, f frame.Frame) {
+	if f.Flags&frame.IsEcho != 0 {
 		switch g, gated := s.gateAt(port.Name); {
-		case !gated || f.from != g.In || s.links[port.Number].shunned:
-		case f.flags&isProbe != 0:
+		case !gated || f.From != g.In || s.links[port.Number].shunned:
+		case f.Flags&frame.IsProbe != 0:
 			s.alter(port.Number, func(l *link) { l.echoing, l.unanswered = !port.Chosen, 0 })
 			poke(s.alarm)
 		default:
-			s.alter(port.Number, func(l *link) { l.far &^= admitsNone })
+			s.alter(port.Number, func(l *link) { l.far &^= frame.AdmitsNone })
 			s.sink.Echoed(port.Name)
 		}
 		return
 	}
 	s.alter(port.Number, func(l *link) {
-		if l.far, l.quiet, l.shunned = f.flags, false, false; l.width.receive(f) {
+		if l.far, l.quiet, l.shunned = f.Flags, false, false; l.width.receive(f) {
 			s.log.Error("a link is too narrow for its ports' MTU, and carries no service until it is widened, or their mtu_request is lowered", "port", port.Name, "mtu", l.width.mtu())
 		}
 	})
-	if len(f.payload) > 0 {
-		s.sink.Deliver(port.Name, f.payload)
+	if len(f.Payload) > 0 {
+		s.sink.Deliver(port.Name, f.Payload)
 	}
 }

@@ -1,5 +1,7 @@
 package ovs
 
+import "github.com/cairn-sdn/cairn/agent/internal/frame"
+
 // A circuit between two ports may pass less than they do, and then loses every full-size packet and no keep-alive. So the
 // agents send each other probes that are padded to the lesser of the two ports' MTUs, as IS-IS pads its hellos. Every frame
 // bears the number of the last probe, which makes a lost one plain with no clock. A probe goes last, since a
@@ -30,29 +32,29 @@ func (w width) passes(open bool) bool {
 }
 
 // send returns the frames that carry a payload.
-func (w *width) send(payload []byte) []linkFrame {
-	f := linkFrame{mtu: w.own, probe: w.probe, payload: payload}
+func (w *width) send(payload []byte) []frame.Frame {
+	f := frame.Frame{MTU: w.own, Probe: w.probe, Payload: payload}
 	if !w.proved {
-		f.flags |= lacksProof
+		f.Flags |= frame.LacksProof
 	}
 	if w.sent++; w.mtu() == 0 || !w.owed && w.sent%probeEvery != 0 {
-		return []linkFrame{f}
+		return []frame.Frame{f}
 	}
 	w.probe++
-	return []linkFrame{f, {mtu: w.own, flags: f.flags | isProbe, probe: w.probe, padTo: w.mtu()}}
+	return []frame.Frame{f, {MTU: w.own, Flags: f.Flags | frame.IsProbe, Probe: w.probe, PadTo: w.mtu()}}
 }
 
 // receive takes a frame, and reports whether it has just shown the link to be narrow.
-func (w *width) receive(f linkFrame) (narrow bool) {
-	w.far, w.owed = f.mtu, f.flags&lacksProof != 0
+func (w *width) receive(f frame.Frame) (narrow bool) {
+	w.far, w.owed = f.MTU, f.Flags&frame.LacksProof != 0
 	switch {
-	case f.flags&isProbe != 0:
+	case f.Flags&frame.IsProbe != 0:
 		w.proved, w.lost = true, 0
-	case f.probe != w.farProbe && w.lost < narrowAfter:
+	case f.Probe != w.farProbe && w.lost < narrowAfter:
 		w.lost++ // An outage counts as one.
 		narrow = w.lost == narrowAfter
 		w.proved = w.proved && !narrow
 	}
-	w.farProbe = f.probe
+	w.farProbe = f.Probe
 	return narrow
 }

@@ -3,6 +3,8 @@ package ovs
 import (
 	"math/rand/v2"
 	"testing"
+
+	"github.com/cairn-sdn/cairn/agent/internal/frame"
 )
 
 // circuit joins two ports, and passes frames up to an MTU.
@@ -17,11 +19,11 @@ type circuit struct {
 func (c *circuit) exchange(rounds int) {
 	for i := range 2 * rounds {
 		for _, f := range c.ends[i%2].send([]byte("alive")) {
-			wire := f.wrap(nearestBridge, [6]byte{})
-			if len(wire) > ethernetHeader+c.mtu {
+			wire := f.Wrap(frame.NearestBridge, [6]byte{})
+			if len(wire) > frame.EthernetHeader+c.mtu {
 				break // Open vSwitch loses the rest of a batch with a frame that is too long.
 			}
-			if f, _ = unwrap(wire); (c.loses == nil || !c.loses()) && c.ends[1-i%2].receive(f) {
+			if f, _ = frame.Unwrap(wire); (c.loses == nil || !c.loses()) && c.ends[1-i%2].receive(f) {
 				c.complaints++
 			}
 		}
