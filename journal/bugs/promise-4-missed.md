@@ -23,4 +23,6 @@ The regression since 8d4d74e was not traced. The simulated switches ran 0.8 to 2
 
 On [separate machines](../national-on-separate-machines.md) it was 545 to 738 ms.
 
-**Test.** `TestABurstThatFallsOnOneHomeIsTakenWhole` in lab/sim.
+**The burst at one home is mended.** It takes 0.2 s at the default rate: see [bursts-in-one-commit](../bursts-in-one-commit.md).
+
+**Test.** `TestABurstThatFallsOnOneHomePaysForOneCommit` in lab/sim. Only a drill shows the rest.

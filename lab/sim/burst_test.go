@@ -5,27 +5,21 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/replica"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 )
 
 // The home has room for all of it, but at the default rate its lane takes one window for each commit.
-func TestABurstThatFallsOnOneHomeIsTakenWhole(t *testing.T) {
+func TestABurstThatFallsOnOneHomePaysForOneCommit(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "promise-4-missed", "the burst's time beyond the promise", burstAtOneHome(t, 0, 29)-promise, 800*time.Millisecond)
-}
-
-func TestABurstWithinALanesReachPaysForOneCommit(t *testing.T) {
-	t.Parallel()
-	if small, large := burstAtOneHome(t, 20_000, 1), burstAtOneHome(t, 20_000, 9); large > 2*small {
+	if small, large := burstAtOneHome(t, 1), burstAtOneHome(t, 29); large >= 2*small {
 		t.Errorf("it took %v, and a small one %v", large, small)
 	}
 }
 
-// burstAtOneHome returns how long one of five controllers takes to commit so many reports of each switch, under a promised rate.
-func burstAtOneHome(t *testing.T, rate, each int) time.Duration {
+// burstAtOneHome returns how long one of five controllers takes to commit so many reports of each switch, at the plan's defaults.
+func burstAtOneHome(t *testing.T, each int) time.Duration {
 	t.Helper()
 	const switches = 1000
-	s := stage(t, Config{Seed: 1, Switches: switches, RoundTrips: National, Rate: rate}).boot()
+	s := stage(t, Config{Seed: 1, Switches: switches, RoundTrips: National}).boot()
 	s.Nodes[4].Kill()
 	s.Nodes[5].Kill()
 	s.run(promise)

@@ -293,11 +293,14 @@ func TestVerificationsStartATickApartUnlessManyEntriesWait(t *testing.T) {
 	if job, again := b.Next(0, tick); first == nil || job != nil || again != tick {
 		t.Fatalf("the second may start at %v", again)
 	}
-	for _, s := range b.net.S {
-		b.submit(s.Report())
+	many := func() {
+		for i := range minJob {
+			b.submit(b.net.S[i%len(b.net.S)].Report())
+		}
 	}
+	many()
 	second, _ := b.Next(0, tick)
-	b.submit(reports(b.net.S[1], minJob, 0)...)
+	many()
 	if third, _ := b.Next(0, tick); second == nil || third != nil {
 		t.Error("both workers, and no more, must have a job")
 	}

@@ -8,8 +8,8 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/view"
 )
 
-// A job is worth a core of its own at about minJob entries. maxJob fill a batch.
-const minJob, maxJob = 48, int(lanes.BatchLength / evidence.ReportWork)
+// maxJob entries fill a batch. Fewer than minJob wait for a tick, or a burst would use up the lane's count of batches before its reach.
+const minJob, maxJob = maxJob / 2, int(lanes.BatchLength / evidence.ReportWork)
 
 // verifier queues the entries whose signatures have not been checked.
 type verifier struct {

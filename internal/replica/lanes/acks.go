@@ -12,7 +12,7 @@ import (
 
 const (
 	// leastCharge is the least that a batch takes of its lane's rate, as it costs an ack from everyone to everyone.
-	leastCharge = Window / (4 * WindowBatches)
+	leastCharge = Window / (2 * WindowBatches)
 	// mostIDs bounds the ids that are sent in one message.
 	mostIDs = 2048
 )
@@ -78,7 +78,8 @@ func (t *Term[P]) ack(l *lane[P], b *batch[P], holds bool) {
 	if !b.ackers.has(t.self) {
 		l.acked[b.to], l.stirred = b, true
 		// Echoes are charged too, or an owner could draw on each voter's tokens with other batches.
-		l.tokens.spend(t.now, t.charge(b), Window, t.rate(l))
+		b.paid = t.charge(b)
+		l.tokens.spend(t.now, b.paid, Window, t.rate(l))
 	}
 	if b.seal != nil {
 		t.lead.ripe += b.Length
@@ -132,13 +133,14 @@ func (t *Term[P]) ackHeld(l *lane[P]) {
 	if !l.stirred {
 		return
 	}
+	t.repay(l)
 	rate, short, mayEarn := t.rate(l), false, false
 	l.unacked = slices.DeleteFunc(l.unacked, func(b *batch[P]) bool {
 		switch {
 		case b.holders.has(t.self):
 			return true
 		case b.ackers.has(t.self):
-		case short || !b.reaches(l.final, WindowBatches, t.limits.Reach) || b.From != l.final && l.acked[b.From] == nil:
+		case short || !b.reaches(l.final, WindowBatches, Reach) || b.From != l.final && l.acked[b.From] == nil:
 			return false
 		case !b.within(l.final, 1) && !b.reaches(l.final, WindowBatches, t.window(l, b.From)):
 			mayEarn = true

@@ -33,7 +33,7 @@
 //
 // # Bounds
 //
-// A controller holds twice [Limits.Reach] of each owner's batches and once that of those which came a term late, a fixed number of acks from each peer for each
+// A controller holds a [Reach] and a [Window] of each owner's batches and a Reach of those which came a term late, a fixed number of acks from each peer for each
 // lane, and one cut for each height up to a horizon, of which about a megabyte from each peer may wait to be admitted.
 // Errors from Receive are things that no honest peer does.
 package lanes

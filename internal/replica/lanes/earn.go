@@ -14,17 +14,32 @@ type walk struct {
 func (t *Term[P]) window(l *lane[P], at Position) evidence.Work {
 	t.walks++
 	this, length := walk{t.config.Term, t.walks}, Window
-	for b := l.acked[at]; b != nil && length < t.limits.Reach; b = l.acked[b.From] {
+	for b := l.acked[at]; b != nil && length < Reach; b = l.acked[b.From] {
 		if c := b.content; c != nil && c.walk != this { // An owner can put one batch of an earlier term in many places.
 			c.walk, length = this, length+t.earned(b)
 		}
 	}
-	return min(length, t.limits.Reach)
+	return min(length, Reach)
+}
+
+// repay gives a lane back the tokens for what its batches have earned since they were acked, which is before their check.
+// So its rate too holds back only what a liar can add.
+func (t *Term[P]) repay(l *lane[P]) {
+	var back evidence.Work
+	for _, b := range l.batches {
+		if b.paid > leastCharge {
+			owed := min(t.charge(b), b.paid)
+			back, b.paid = back+b.paid-owed, owed
+		}
+	}
+	if back > 0 {
+		l.tokens.spend(t.now, -back, Window, t.rate(l))
+	}
 }
 
 func (t *Term[P]) earned(b *batch[P]) evidence.Work {
 	if b.content == nil {
 		return 0
 	}
-	return min(t.config.Host.Earned(b.content.record), b.Length, t.limits.Reach-Window)
+	return min(t.config.Host.Earned(b.content.record), b.Length, Reach-Window)
 }

@@ -9,10 +9,9 @@ import (
 
 func TestOnlyWhatALaneHasEarnedRunsPastItsWindow(t *testing.T) {
 	const window = int(Window / BatchLength)
-	for _, c := range []struct{ rate, earning, fit int }{{20_000, 0, window}, {20_000, 3, window + 3}, {20_000, 100, 31}, {5000, 100, window}} {
+	for _, c := range []struct{ earning, fit int }{{0, window}, {3, window + 3}, {200, int(Reach / BatchLength)}} {
 		v, _ := opened(t)
-		v.SetLimits(NewLimits(500*ms, c.rate, 7))
-		lane := chain(c2, 100, BatchLength, "a")
+		lane := chain(c2, 200, BatchLength, "a")
 		v.give(lane...)
 		if v.wait(time.Second); v.ackedPrefix(lane) != window {
 			t.Errorf("%+v: it acked %d batches before any was checked", c, v.ackedPrefix(lane))
@@ -21,7 +20,7 @@ func TestOnlyWhatALaneHasEarnedRunsPastItsWindow(t *testing.T) {
 		for _, b := range lane[:c.earning] {
 			v.earnings[string(b.wire.Entries[0])] = b.Length
 		}
-		if v.wait(time.Second); v.ackedPrefix(lane) != c.fit {
+		if v.wait(limits.Interval); v.ackedPrefix(lane) != c.fit { // The lane's rate alone would take seconds.
 			t.Errorf("%+v: it acked %d batches", c, v.ackedPrefix(lane))
 		}
 	}
@@ -29,7 +28,6 @@ func TestOnlyWhatALaneHasEarnedRunsPastItsWindow(t *testing.T) {
 
 func TestAnOwnerKeepsToWhatItHasEarned(t *testing.T) {
 	v, _ := opened(t)
-	v.SetLimits(NewLimits(500*ms, 20_000, 7))
 	v.own.proven, v.earnings = true, map[string]evidence.Work{"new": BatchLength}
 	for _, text := range []string{"new", "a copy"} {
 		v.Offer(v.time, makeBatch(v.config.Signer.ID, Position{}, BatchLength, text).wire, BatchLength, makeBatch(c2, Position{}, BatchLength, text).wire)

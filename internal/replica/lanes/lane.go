@@ -23,6 +23,8 @@ type batch[P any] struct {
 	ackers, holders members
 	// charged is set if it takes up its owner's room, and named if an admitted cut names it.
 	charged, named bool
+	// paid is what it has taken of its lane's tokens.
+	paid evidence.Work
 	// dueAt is when it had a quorum of acks, or Never. askAt is when to fetch it next, if it is missing.
 	dueAt, askAt time.Duration
 	// seen is the number of retries when it was first heard of.
@@ -106,8 +108,8 @@ func (l *lane[P]) next(at *Position) (first *batch[P]) {
 	return first
 }
 
-func (l *lane[P]) hasRoom(id *ID, reach evidence.Work) bool {
-	return l.heldCount < heldWindows*WindowBatches && l.heldLength+id.Length <= heldWindows*reach
+func (l *lane[P]) hasRoom(id *ID) bool {
+	return l.heldCount < heldWindows*WindowBatches && l.heldLength+id.Length <= Reach+Window
 }
 
 // joint is a position without its End. Anyone can make up an id that leads from a false End into the true branch,
@@ -146,9 +148,9 @@ func (l *lane[P]) sweep() {
 }
 
 // dropStrays gives an owner back the room of batches that have long been unfit for an ack, if it has used more than a
-// window. They most likely follow nothing, and would stop the lane for the rest of the term. If not, the owner sends them again.
+// lane may. They most likely follow nothing, and would stop the lane for the rest of the term. If not, the owner sends them again.
 func (t *Term[P]) dropStrays(l *lane[P]) {
-	if l.heldCount <= WindowBatches && l.heldLength <= t.limits.Reach {
+	if l.heldCount <= WindowBatches && l.heldLength <= Reach {
 		return
 	}
 	l.unacked = slices.DeleteFunc(l.unacked, func(b *batch[P]) bool {

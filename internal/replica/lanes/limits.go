@@ -19,10 +19,10 @@ const (
 	// Window is how far a lane may reach past its final position: about 2,500 reports. It holds a
 	// plan change behind a block of reports, and one home's share of a burst four times over.
 	Window = 2 * BlockLength
-	// longestReach is about 20,000 reports, which full batches hold in half of WindowBatches.
-	longestReach = 16 * BlockLength
-	// WindowBatches bounds the same in batches. At one a tick they last for half the default promise.
-	WindowBatches = 128
+	// Reach is how far it may run if all but a Window of that is earned: about 40,000 reports, or all that a home holds.
+	Reach = 32 * BlockLength
+	// WindowBatches bounds the same in batches. At one a tick they last for the default promise, and half-full ones fill the Reach.
+	WindowBatches = 256
 	// heldWindows leaves room for a restarted owner's second branch, or for a voter that hears late of a certificate.
 	heldWindows = 2
 	// MostHeld is the length of one lane that may wait for its check.
@@ -58,8 +58,6 @@ type Limits struct {
 	// least a window in each promise, so that what one switch puts in a lane delays the rest by a small part of it.
 	Promise time.Duration
 	Rate    evidence.Work
-	// Reach is how far a lane may run past its final position if all but a Window of that is earned: a promise's worth of the rate.
-	Reach evidence.Work
 	// Tick spaces a controller's batches, and its acks. Interval spaces the cuts that are not full. Both
 	// grow with the cluster, as each costs every controller a message from every other.
 	Tick, Interval time.Duration
@@ -123,7 +121,6 @@ func NewLimits(promise time.Duration, rate, n int) Limits {
 		RoundTrip: promise / 20, Heartbeat: promise / 10, Pulse: min(promise/10, longestPulse),
 		acks: 2 * n * heldWindows * WindowBatches, horizon: uint64(n+2) * WindowBatches,
 	}
-	l.Reach = min(max(evidence.Work(float64(l.Rate)*promise.Seconds()), Window), longestReach)
 	l.idle = 2 * l.Heartbeat
 	l.topRate = max(4*l.Rate, leastTopRate)
 	l.cutRate = freeLength * evidence.Work(time.Second*5/4/l.Interval)

@@ -65,8 +65,8 @@ func TestANewTermSendsAPeerThatLagsOnlyTheIDBehindTheBatch(t *testing.T) {
 	}
 }
 
-func TestAWindowOfBatchesThatComeATermLateIsKept(t *testing.T) {
-	v, lane := newVoter(t, c7), chain(c2, 3, BlockLength, "a")
+func TestAReachOfBatchesThatComeATermLateIsKept(t *testing.T) {
+	v, lane := newVoter(t, c7), chain(c2, int(Reach/BlockLength)+1, BlockLength, "a")
 	v.enter(c7, 2)
 	if v.hear(BatchMessage(1, 1, lane[0].ID, lane[0].wire), c3); len(v.inherited) != 0 {
 		t.Error("it kept a batch that did not come from its owner")
@@ -80,7 +80,7 @@ func TestAWindowOfBatchesThatComeATermLateIsKept(t *testing.T) {
 		v.hear(BatchMessage(1, 2, b.ID, nil), c2)
 	}
 	if v.ackedPrefix(lane) != 2 || len(v.take(isFetch)) != 1 {
-		t.Error("it must know the first two, and ask for the third")
+		t.Error("it must ack a window of them, and ask only for the last")
 	}
 }
 

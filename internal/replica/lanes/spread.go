@@ -174,7 +174,7 @@ func (t *Term[P]) lagging() (set members) {
 func (t *Term[P]) onLateBatch(peer int, m *pb.LaneBatch) error {
 	l := &t.lanes[peer]
 	id, err := parseID(m.GetId())
-	if err != nil || m.GetBatch() == nil || id.Owner != l.owner || t.heirloom(&id) != nil || l.lateCount == WindowBatches || l.lateLength+id.Length > t.limits.Reach {
+	if err != nil || m.GetBatch() == nil || id.Owner != l.owner || t.heirloom(&id) != nil || l.lateCount == WindowBatches || l.lateLength+id.Length > Reach {
 		return nil //nolint:nilerr // Nothing else of an earlier term is looked at.
 	}
 	c, err := t.unpack(&id, m.Batch)
@@ -224,7 +224,7 @@ func (t *Term[P]) onBatch(peer int, m *pb.LaneBatch) error {
 	}
 	b := l.find(id)
 	named := b != nil && b.named
-	if b != nil && b.content != nil || !named && (l != &t.lanes[peer] || l.passed(&id) || !l.hasRoom(&id, t.limits.Reach)) {
+	if b != nil && b.content != nil || !named && (l != &t.lanes[peer] || l.passed(&id) || !l.hasRoom(&id)) {
 		return nil
 	}
 	c, err := t.unpack(&id, m.Batch)
@@ -296,16 +296,17 @@ func (t *Term[P]) fetch() {
 	}
 }
 
-// onFetch sends a peer each batch unless it may be on its way already, and in a heartbeat as much as the liars can have kept from it.
+// onFetch sends a peer each batch unless it may be on its way already, and in a heartbeat a quarter of what the liars can have kept from it.
+// It serves only what it has acked, so that one liar cannot park a whole Reach here for another to fetch.
 func (t *Term[P]) onFetch(peer int, ids []byte) error {
-	most := evidence.Work(t.weak-1) * max(t.limits.Reach, t.limits.topRate/evidence.Work(max(time.Second/t.limits.Heartbeat, 1)))
+	most := evidence.Work(t.weak-1) * Reach / 4
 	return eachID(ids, func(id ID) {
 		l := t.laneOf(id.Owner)
 		if l == nil {
 			return
 		}
 		b := l.find(id)
-		if b == nil || b.content == nil || t.served[peer] >= most {
+		if b == nil || b.content == nil || !b.holders.has(t.self) || t.served[peer] >= most {
 			return
 		}
 		if to := t.lanes[peer].owner; !b.served.Pending(to, t.retries, t.lags) {

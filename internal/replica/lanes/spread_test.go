@@ -72,16 +72,17 @@ func TestALaneIsAckedOnlyWithinItsWindow(t *testing.T) {
 	}
 }
 
-func TestAnOwnerHasRoomForTwoWindowsAndGetsBackThatOfABranchThatLost(t *testing.T) {
+func TestAnOwnerHasBoundedRoomAndGetsBackThatOfABranchThatLost(t *testing.T) {
+	const reach = int(Reach / BlockLength)
 	v, first := opened(t)
-	won, lost := chain(c2, 2, BlockLength, "a"), chain(c2, 2, BlockLength, "b")
+	won, lost := chain(c2, reach, BlockLength, "a"), chain(c2, 2, BlockLength, "b")
 	v.give(slices.Concat(won, lost, chain(c2, 1, MinLength, "c"))...)
-	if v.unpacked != 4 {
+	if v.unpacked != reach+2 {
 		t.Fatalf("it took %d batches", v.unpacked)
 	}
 	v.final(first.child(won[0]))
-	if v.give(chain(c2, 6, BlockLength, "a")[2:]...); v.unpacked != 4+3 {
-		t.Errorf("it took %d more", v.unpacked-4)
+	if v.give(chain(c2, reach+4, BlockLength, "a")[reach:]...); v.unpacked != reach+2+3 {
+		t.Errorf("it took %d more", v.unpacked-reach-2)
 	}
 	v = newVoter(t, c7)
 	if v.give(chain(c2, 3*WindowBatches, MinLength, "a")...); v.unpacked != 2*WindowBatches {
@@ -378,14 +379,19 @@ func TestAPeerIsServedABatchOnceInAHeartbeat(t *testing.T) {
 	}
 }
 
-func TestAPeerIsServedOnlyAFewWindowsInAHeartbeat(t *testing.T) {
-	v, all := newVoter(t, c7), slices.Concat(chain(c2, 4, BlockLength, "a"), chain(c3, 4, BlockLength, "a"))
+func TestAPeerIsServedOnlyWhatIsAckedAndOnlySoMuchInAHeartbeat(t *testing.T) {
+	const most = int(2 * Reach / 4 / BlockLength)
+	v, all := newVoter(t, c7), chain(c2, most+4, BlockLength, "a")
 	v.give(all...)
-	if v.hear(FetchMessage(1, 1, idsOf(all...)), c3); len(v.take(isBatch)) != 4 {
-		t.Error("it was not served one window for each liar that there may be")
+	if v.hear(FetchMessage(1, 1, idsOf(all...)), c4); len(v.take(isBatch)) != 2 {
+		t.Error("it was served past the window")
+	}
+	v.acked(all, c2, c5, c6)
+	if v.hear(FetchMessage(1, 1, idsOf(all...)), c3); len(v.take(isBatch)) != most {
+		t.Error("it was not served a share for each liar that there may be")
 	}
 	v.beats(1)
-	if v.hear(FetchMessage(1, 1, idsOf(all[4:]...)), c3); len(v.take(isBatch)) != 4 {
+	if v.hear(FetchMessage(1, 1, idsOf(all[most:]...)), c3); len(v.take(isBatch)) != 4 {
 		t.Error("it was not served the rest")
 	}
 }
