@@ -68,9 +68,10 @@ func (m *Mesh) converse(conn *tls.Conn, from *ear, p *peer, channel Channel) {
 	l, c := &p.lines[channel], &conversation{stopWriting, stop}
 	l.attach(c)
 	defer l.detach(c)
+	transport.SendAtOnce(eager(conn).Conn)
 	defer closeWith(ctx, conn.NetConn())()
 	m.tasks.Go(func() { p.out[channel].serve(writing, conn) })
-	m.tasks.Go(func() { beat(writing, p.out[channel], from, !m.calls(p, channel)) })
+	m.tasks.Go(func() { beat(writing, p.out[channel], from, channel, !m.calls(p, channel)) })
 	switch err := m.read(ctx, from, p, channel); {
 	case errors.Is(err, ErrMalformed) || errors.Is(err, transport.ErrFrameSize):
 		m.config.Offence(p.name, Abuse{p.id, err})

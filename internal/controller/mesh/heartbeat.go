@@ -17,15 +17,21 @@ var renew = []byte{0}
 
 const heartbeatSize = 1 + 8
 
+// TCP widens a connection's window only by using it, and takes five round trips over a first burst of 750 KB. So a new Bulk
+// connection's heartbeats are padded, each twice as much as the last, when they are in nothing's way.
+const firstPadding, lastPadding = 16 << 10, 512 << 10
+
 // origin is what heartbeats count their times from.
 var origin = time.Now()
 
 // beat shows the peer that the connection works. After their first, all connections beat at the same moments, so that one waking serves them all.
-func beat(ctx context.Context, out *outbox, e *ear, callee bool) {
-	for now := time.Now(); ; {
+func beat(ctx context.Context, out *outbox, e *ear, channel Channel, callee bool) {
+	for now, padding := time.Now(), firstPadding; ; {
 		frame := binary.BigEndian.AppendUint64([]byte{0}, uint64(now.Sub(origin))) //nolint:gosec // It is not negative.
 		if callee && (e.silence() >= silenceLimit || e.outdated.Load()) {
 			frame = renew
+		} else if channel == Bulk && padding <= lastPadding && out.queued() == 0 {
+			frame, padding = append(frame, make([]byte, padding)...), 2*padding
 		}
 		out.push(now, transport.AppendFrame(nil, frame))
 		out.flush()
@@ -48,6 +54,8 @@ type ear struct {
 	outdated atomic.Bool
 	spent    chan struct{}
 	delay    delay
+	// padding is how much has come with heartbeats.
+	padding int
 }
 
 func newEar(from io.Reader) *ear {
@@ -70,11 +78,12 @@ func (e *ear) silence() time.Duration {
 // hear takes each frame that is read, and returns it, or nil if it is no message. Bulk is never out of date, as a
 // catch-up may fill its connection.
 func (e *ear) hear(now time.Time, frame []byte, channel Channel) []byte {
-	switch {
+	switch padding := len(frame) - heartbeatSize; {
 	case bytes.Equal(frame, renew):
 		signal(e.spent)
 		return nil
-	case len(frame) == heartbeatSize && frame[0] == 0:
+	case (padding == 0 || padding > 0 && channel == Bulk && e.padding+padding <= 2*lastPadding) && frame[0] == 0:
+		e.padding += padding
 		e.delay.beat(now, time.Duration(binary.BigEndian.Uint64(frame[1:]))) //nolint:gosec // A false time costs only a handshake.
 		frame = nil
 	}

@@ -129,3 +129,25 @@ func TestDelayIgnoresTheClocksOffsetAndDrift(t *testing.T) {
 		t.Errorf("it is %v late once it has caught up, and %v with no heartbeat", late, d.at(now.Add(time.Second)))
 	}
 }
+
+func TestANewBulkConnectionOpensItsWindowWithPadding(t *testing.T) {
+	nodes := steady(t, 2)
+	for _, n := range nodes[:2] {
+		until(t, func() bool { return n.Links()[0].Received >= 2*lastPadding-firstPadding })
+		if n.Waiting() || len(n.offences) > 0 {
+			t.Error("the padding was taken for a message")
+		}
+	}
+}
+
+func TestPaddingIsBounded(t *testing.T) {
+	e, padded := newEar(nil), make([]byte, heartbeatSize+lastPadding)
+	for i, taken := range []bool{true, true, false} {
+		if (e.hear(origin, padded, Bulk) == nil) != taken {
+			t.Errorf("padded frame %d must be a heartbeat: %v", i, taken)
+		}
+	}
+	if newEar(nil).hear(origin, padded, Normal) == nil {
+		t.Error("it took padding among the votes")
+	}
+}
