@@ -34,7 +34,9 @@ func (c *checker) replay(at func(version uint64)) {
 				c.model.plan.facts.seat(r)
 				c.model.fence()
 				c.model.markAllAbsent()
-				if r.Terms != nil {
+				if r.Terms != nil && r.Format > 0 {
+					c.model.plan.facts.renumber(r.LastRecovery % 62)
+				} else if r.Terms != nil {
 					c.model.plan.facts.renumber(r.LastRecovery)
 				}
 			}

@@ -165,12 +165,12 @@ func (in *inspection) parse(head *view.View) {
 			in.note(i, errOthersPlace, true)
 		case in.Batch != nil && e.Kind == evidence.KindRules:
 			in.note(i, view.ErrRulesSent, true)
-		case e.Report != nil && e.Report.Compare(head.Position(e.Report.Switch)) <= 0:
+		case passed(head, e):
 			if in.noteUnfit(i, e, view.ErrReplayed); spotted && in.named == nil || in.Batch == nil {
 				continue
 			}
 			spotted, in.entries = true, append(in.entries, e)
-		case e.Report != nil && byRetiredKey(head, e.Report):
+		case byRetiredKey(head, e):
 			in.noteUnfit(i, e, head.Screen(e))
 			fallthrough
 		default:
@@ -195,13 +195,26 @@ func (p *Parcel) parsed(head *view.View) iter.Seq2[int, evidence.Parsed] {
 	}
 }
 
-// byRetiredKey reports whether a report names a key that may no longer speak. Its signature can still be true.
-func byRetiredKey(v *view.View, r *evidence.Report) bool {
-	sw := v.Plan().Switch(r.Switch)
-	return sw != nil && (sw.Revoked || r.Generation < sw.Generation)
+// passed reports whether an entry is a report or a write whose turn has passed.
+func passed(v *view.View, e *evidence.Entry) bool {
+	if r := e.Report; r != nil {
+		return r.Compare(v.Position(r.Switch)) <= 0
+	}
+	g := v.Plan().GrantNamed(e.Write.GetApplication())
+	return g != nil && e.Write.Number <= v.Writer(g.ID).Position
 }
 
-// noteUnfit looks at a report that the head refuses. Most are honest copies from a switch's second home, which
+// byRetiredKey reports whether a report or a write names a key that may no longer speak. Its signature can still be true.
+func byRetiredKey(v *view.View, e *evidence.Entry) bool {
+	if r := e.Report; r != nil {
+		sw := v.Plan().Switch(r.Switch)
+		return sw != nil && (sw.Revoked || r.Generation < sw.Generation)
+	}
+	g := v.Plan().GrantNamed(e.Write.GetApplication())
+	return g != nil && (g.Revoked || e.Write.Generation < g.Generation)
+}
+
+// noteUnfit looks at a report or a write that the head refuses. Most are honest copies from a switch's second home, which
 // has screened each under the view that its batch names.
 func (in *inspection) noteUnfit(index int, e *evidence.Entry, why error) {
 	if in.named == nil {
@@ -218,7 +231,7 @@ func (in *inspection) refute(head *view.View, i int, err error) {
 	in.refuted = append(in.refuted, e)
 	samePlan := in.named != nil && in.named.Plan().Hash() == head.Plan().Hash()
 	forged := errors.Is(err, view.ErrForged) || e.Kind == evidence.KindProof && !errors.Is(err, accuse.ErrStranger)
-	unfit := e.Report != nil && in.named != nil && in.named.Screen(e) != nil
+	unfit := (e.Report != nil || e.Write != nil) && in.named != nil && in.named.Screen(e) != nil
 	wasted := !forged && head.Screen(e) == nil // Whatever else Screen refuses costs no verifying.
 	if wasted {
 		in.flaw.Wasted += lanes.Length(e)

@@ -1,7 +1,7 @@
 // Package evidence defines the entries of the log and checks their form. Whether an entry is true,
 // and in its turn, is for the view to judge.
 //
-// An entry is one byte that gives its kind, and then a payload. The payload of a report, a rejoin or a contest
+// An entry is one byte that gives its kind, and then a payload. The payload of a report, a write, a rejoin or a contest
 // is a 64-byte signature followed by the signed message. Entries are stored and relayed as they
 // were signed, and never encoded again.
 package evidence
@@ -51,13 +51,14 @@ type Entry struct {
 	// ID is the hash of Raw.
 	ID   ident.Hash
 	Kind Kind
-	// Body is the signed message of a report, rejoin or contest, and the whole payload of other kinds.
+	// Body is the signed message of a report, write, rejoin or contest, and the whole payload of other kinds.
 	Body []byte
-	// Signature and Digest, the hash of Body, are set for those three.
+	// Signature and Digest, the hash of Body, are set for those four.
 	Signature []byte
 	Digest    ident.Hash
-	// Report, Rejoin or Contest is the decoded Body.
+	// Report, Write, Rejoin or Contest is the decoded Body.
 	Report  *Report
+	Write   *pb.Write
 	Rejoin  *pb.Rejoin
 	Contest *pb.Contest
 }
@@ -92,7 +93,7 @@ func (p *parser) parse(e *wholeEntry, raw []byte) error {
 		if len(e.Body) != 1 {
 			return fmt.Errorf("a version of the rules has one byte, not %d", len(e.Body))
 		}
-	case KindReport, KindRejoin, KindContest:
+	case KindReport, KindWrite, KindRejoin, KindContest:
 		if err := p.parseSigned(e); err != nil {
 			return err
 		}
@@ -104,7 +105,7 @@ func (p *parser) parse(e *wholeEntry, raw []byte) error {
 }
 
 func (p *parser) parseSigned(e *wholeEntry) error {
-	if len(e.Raw) > MaxReportSize {
+	if len(e.Raw) > MaxReportSize && e.Kind != KindWrite {
 		return fmt.Errorf("the report has %d bytes; the limit is %d", len(e.Raw), MaxReportSize)
 	}
 	if len(e.Body) < keys.SignatureSize {
@@ -115,6 +116,9 @@ func (p *parser) parseSigned(e *wholeEntry) error {
 	if e.Kind == KindReport {
 		e.Report, e.report.Statements, e.report.observations = &e.report, e.statement[:0], e.observation[:0]
 		return e.report.parse(e.Body, p)
+	}
+	if e.Kind == KindWrite {
+		return e.parseWrite()
 	}
 	if e.Kind == KindContest {
 		return e.parseContest()
@@ -158,6 +162,7 @@ type Work int
 const (
 	SignatureWork   Work = 16
 	observationWork Work = 2
+	operationWork   Work = 12
 	bytesPerWork         = 256
 	// ReportWork is the work of a typical report, for sizing queues.
 	ReportWork = 3*SignatureWork/2 + observationWork
@@ -172,6 +177,9 @@ func (e *Entry) Work() Work {
 	w := SignatureWork + Work(len(e.Raw)/bytesPerWork)
 	if r := e.Report; r != nil {
 		return w + SignatureWork*Work(len(r.Links)) + observationWork*Work(len(r.observations))
+	}
+	if e.Write != nil {
+		return w + operationWork*Work(len(e.Write.Operations))
 	}
 	return w + 4*SignatureWork
 }

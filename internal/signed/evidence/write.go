@@ -1,6 +1,11 @@
 package evidence
 
 import (
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -19,3 +24,28 @@ func SignWrite(cluster ident.Cluster, key keys.Private[keys.Application], w *pb.
 	body, _ := w.MarshalVT() // It never fails.
 	return Wrap(KindWrite, key.Sign(keys.Write, cluster, ident.Sum(body)), body)
 }
+
+func (e *Entry) parseWrite() error {
+	if len(e.Raw) > MaxWriteSize {
+		return fmt.Errorf("the write has %d bytes; the limit is %d", len(e.Raw), MaxWriteSize)
+	}
+	e.Write = new(pb.Write)
+	if err := e.Write.UnmarshalVT(e.Body); err != nil {
+		return fmt.Errorf("malformed write: %w", err)
+	}
+	if n := len(e.Write.Operations); n > MaxOperations {
+		return fmt.Errorf("a write has at most %d operations, not %d", MaxOperations, n)
+	}
+	// To skip a field would save a service other than the one that was signed.
+	if hasUnknownField(e.Write) || slices.ContainsFunc(e.Write.Operations, func(op *pb.Operation) bool {
+		return slices.ContainsFunc([]proto.Message{op, op.Put, op.Put.GetFrom(), op.Put.GetTo(), op.Put.GetConstraints()}, hasUnknownField)
+	}) {
+		return fmt.Errorf("%w of field in a write", ErrUnknownKind)
+	}
+	return nil
+}
+
+func hasUnknownField(m proto.Message) bool { return len(m.ProtoReflect().GetUnknown()) > 0 }
+
+// Charge returns how many operations a write counts for against its application's rate. One with none only takes up its number.
+func Charge(w *pb.Write) int { return max(len(w.Operations), 1) }

@@ -70,12 +70,12 @@ func findLie(at Prover, e *evidence.Entry, p *pb.BadEntryProof) bool {
 	return false
 }
 
-// signers counts the switches' signatures in an entry.
+// signers counts the signatures of switches or applications in an entry.
 func signers(e *evidence.Entry) uint32 {
 	switch {
 	case e.Report != nil:
 		return uint32(1 + len(e.Report.Links))
-	case e.Contest != nil:
+	case e.Contest != nil || e.Write != nil:
 		return 1
 	}
 	return 0
@@ -87,9 +87,12 @@ type finding struct {
 	detail string
 }
 
-// examine asks whether one signer's part of a report or a contest is a lie. A true signature
+// examine asks whether one signer's part of a report, a write or a contest is a lie. A true signature
 // by a key since retired or revoked is none.
 func examine(cluster ident.Cluster, e *evidence.Entry, signer uint32) fact.Query[finding] {
+	if e.Write != nil {
+		return examineWrite(cluster, e)
+	}
 	report := e.Report
 	sw, generation, purpose, digest, signature := ident.Switch(e.Contest.GetSwitch()), e.Contest.GetGeneration(), keys.Contest, e.Digest, e.Signature
 	what := "a contest of the key"
@@ -111,6 +114,22 @@ func examine(cluster ident.Cluster, e *evidence.Entry, signer uint32) fact.Query
 			return finding{Forged, fmt.Sprintf("%s of switch %s, which that switch did not sign", what, enrolled.Name)}
 		case signer == 0 && report != nil && report.Compare(r.Stream(sw).Position) <= 0:
 			return finding{Replayed, fmt.Sprintf("%s of switch %s, whose stream had already passed it", what, enrolled.Name)}
+		}
+		return finding{}
+	}
+}
+
+func examineWrite(cluster ident.Cluster, e *evidence.Entry) fact.Query[finding] {
+	w := e.Write
+	what := fmt.Sprintf("write %d of application %.80q", w.Number, w.Application)
+	return func(r *fact.Reader) finding {
+		switch g := r.Grant(w.Application); {
+		case g == nil:
+			return finding{Forged, what + ", which has no grant"}
+		case !g.Key(w.Generation).LibraryOnly().Verify(keys.Write, cluster, e.Digest, e.Signature):
+			return finding{Forged, what + ", which that application did not sign"}
+		case w.Number <= r.Writer(r.Head(), g.ID).Position:
+			return finding{Replayed, what + ", whose stream had already passed it"}
 		}
 		return finding{}
 	}

@@ -23,18 +23,18 @@ type Writer struct {
 	Operations uint64
 	// Searched counts the steps of its long searches for conflicts in one Second of block time.
 	Second, Searched uint64
-	// Swept is the number at which the sweep of its tombstones goes on.
-	Swept uint32
+	// Swept is the Place at which the sweep of its tombstones goes on.
+	Swept uint64
 }
 
 // Append appends the writer's record.
 func (w *Writer) Append(dst []byte) []byte {
-	return appendNumbers(dst, w.Position, w.Operations, w.Second, w.Searched, uint64(w.Swept))
+	return appendNumbers(dst, w.Position, w.Operations, w.Second, w.Searched, w.Swept)
 }
 
 func decodeWriter(value []byte) (Writer, error) {
 	d := decoder{rest: value}
-	w := Writer{d.number(), d.number(), d.number(), d.number(), uint32(d.number())}
+	w := Writer{d.number(), d.number(), d.number(), d.number(), d.number()}
 	return w, d.end()
 }
 
@@ -42,23 +42,30 @@ func decodeWriter(value []byte) (Writer, error) {
 type Outcome struct {
 	Number uint64
 	// Entry is the hash of the whole entry. If it is not the sender's, another holder of the key took that number.
-	Entry  ident.Hash
-	Result pb.WriteResult
-	// Operation is the index of the one for which the write was refused, and Reason says why.
+	Entry ident.Hash
+	// Refusal is 0 if the write was applied. Otherwise Operation is the index of the one at fault, and Detail
+	// may have the service's revision, or the service that takes its traffic.
+	Refusal   plan.Refusal
 	Operation int
-	Reason    string
+	Detail    string
+	// Result and Reason are not stored. DecodeOutcome derives them from those.
+	Result pb.WriteResult
+	Reason string
 }
 
 // Append appends the outcome's record.
 func (o *Outcome) Append(dst []byte) []byte {
-	return appendText(appendNumbers(append(dst, o.Entry[:]...), o.Number, uint64(o.Result), uint64(o.Operation)), o.Reason)
+	return appendText(appendNumbers(append(dst, o.Entry[:]...), o.Number, uint64(o.Refusal), uint64(o.Operation)), o.Detail)
 }
 
 // DecodeOutcome reads an outcome's record.
 func DecodeOutcome(value []byte) (o Outcome, err error) {
 	d := decoder{rest: value}
 	copy(o.Entry[:], d.take(uint64(len(o.Entry))))
-	o.Number, o.Result, o.Operation, o.Reason = d.number(), pb.WriteResult(d.number()), int(d.number()), string(d.bytes())
+	o.Number, o.Refusal, o.Operation, o.Detail = d.number(), plan.Refusal(d.number()), int(d.number()), string(d.bytes())
+	if o.Result, o.Reason = o.Refusal.Result(), o.Refusal.Error(); o.Detail != "" {
+		o.Reason += ": " + o.Detail
+	}
 	return o, d.end()
 }
 

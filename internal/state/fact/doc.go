@@ -9,6 +9,16 @@
 //	0x03, member, n               its n-th conviction
 //	0x04                          the state of the roll call
 //	0x05, switch                  the mark of an absent switch
+//	0x08, switch                  the time that a switch has acknowledged
+//	0x10, application, 0x00       how far an application's writes are saved
+//	0x10, application, 0x01, n    the outcome of one of its newest writes
+//	0x10, application, 0x02, sw   the tally of its services at a switch
+//	0x10, application, 0x03, age  the tombstone of one that it has removed
+//	0x11, application, name       one of its services; the operators' are in the plan
+//	0x12, claim                   the application's service that takes some traffic
+//	0x13                          the state of the ring of numbers
+//	0x14, number                  the mark of a number that is held
+//	0x15, switch                  the time that its tombstones want a switch to acknowledge
 //	0x80, switch, 0x00            a switch's stream
 //	0x80, switch, 0x80, name      its newest statement about a port
 //	0x80, switch, 0xc0, flow key  one of its flows

@@ -16,14 +16,20 @@ const (
 	areaBarrier     = 0x08
 	areaApplication = 0x10
 	areaService     = 0x11
+	areaClaim       = 0x12
+	areaRing        = 0x13
+	areaNumber      = 0x14
+	areaAwaited     = 0x15
 	areaSwitch      = 0x80
 
 	partStream = 0x00
 	partPorts  = 0x80
 	partFlows  = 0xc0
 
-	partWriter   = 0x00
-	partOutcomes = 0x01
+	partWriter     = 0x00
+	partOutcomes   = 0x01
+	partTallies    = 0x02
+	partTombstones = 0x03
 
 	switchKeySize = SwitchPrefixSize + 1
 )

@@ -1,8 +1,11 @@
 package plan
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -29,4 +32,78 @@ func (c Constraints) Wire() *pb.ServiceConstraints {
 	wire := new(pb.ServiceConstraints)
 	_ = wire.UnmarshalVT([]byte(c)) // ConstraintsOf encoded it.
 	return wire
+}
+
+// MaxAvoided bounds the switches, links and ducts that one service names.
+const MaxAvoided = 64
+
+// DiverseFrom returns the name of the service with which this one is to share no risk, if any.
+func (s Service) DiverseFrom() string { return s.Constraints.Wire().GetDiverseFrom() }
+
+// PairsWith reports whether two services of one owner name each other.
+func (s Service) PairsWith(other Service) bool {
+	return s.Name != other.Name && s.DiverseFrom() == other.Name && other.DiverseFrom() == s.Name
+}
+
+func (p *Plan) checkPair(s Service) error {
+	if name := s.DiverseFrom(); name != "" {
+		if other, _ := p.Service(name); !s.PairsWith(other) {
+			return Unpaired
+		}
+	}
+	return nil
+}
+
+// checkConstraints refuses a name that the plan lacks, since a misspelt one would avoid nothing without a word.
+func (p *Plan) checkConstraints(s Service) error {
+	c := s.Constraints.Wire()
+	switch {
+	case c == nil:
+		return nil
+	case len(c.AvoidSwitches)+len(c.AvoidLinks)+len(c.AvoidDucts) > MaxAvoided:
+		return fmt.Errorf("it avoids over %d switches, links and ducts", MaxAvoided)
+	case c.DiverseFrom != "" && netfile.CheckName(c.DiverseFrom) != nil:
+		return Unpaired
+	}
+	for _, name := range c.AvoidSwitches {
+		if sw, known := p.Named(name); !known {
+			return fmt.Errorf("there is no switch %.80q to avoid", name)
+		} else if sw == s.From || sw == s.To {
+			return fmt.Errorf("it cannot avoid its own end, %s", name)
+		}
+	}
+	for _, end := range c.AvoidLinks {
+		if _, known := p.linkNamed(end); !known {
+			return fmt.Errorf("there is no link at %.80q to avoid; name either end, as SWITCH:PORT", end)
+		}
+	}
+	for _, name := range c.AvoidDucts {
+		if len(p.LinksIn(name)) == 0 {
+			return fmt.Errorf("there is no duct %.80q to avoid", name)
+		}
+	}
+	return nil
+}
+
+func (p *Plan) linkNamed(end string) (uint32, bool) {
+	name, port, _ := strings.Cut(end, ":")
+	if sw, known := p.Named(name); known {
+		return p.LinkAt(sw, port)
+	}
+	return 0, false
+}
+
+// LinksIn returns the ids of the links that lie in a duct.
+func (p *Plan) LinksIn(duct string) []uint32 {
+	w := p.wiring
+	w.ducting.Do(func() {
+		w.ducted = map[string][]uint32{}
+		for _, d := range p.ducts {
+			link, _ := p.LinkAt(d.sw, d.port)
+			for name := range strings.SplitSeq(string(d.ducts), ";") {
+				w.ducted[name] = append(w.ducted[name], link)
+			}
+		}
+	})
+	return w.ducted[duct]
 }

@@ -57,7 +57,7 @@ func newGenesis(signed *Signed, wire *pb.PlanGenesis) (*Genesis, error) {
 			Cluster: ident.Cluster(mark.Hash), Founded: wire.Founded, Latest: mark, Base: mark,
 			Latency: DefaultLatency, Rate: DefaultRate,
 		},
-		switches: new(switchTable), wiring: new(wiring), layout: new(layout),
+		switches: new(switchTable), wiring: new(wiring), layout: new(layout), claims: new(claimIndex),
 	}}
 	if wire.Edit.Renumber {
 		p.head.startRun(0)

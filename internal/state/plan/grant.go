@@ -160,6 +160,9 @@ func (p *Plan) editGrants(edit *pb.PlanEdit) error {
 	if len(edit.Grants) == 0 {
 		return nil
 	}
+	if len(p.grants) == 0 && p.usesRing() {
+		return errors.New("an earlier release's recovery gave the plan the numbers that applications need; recover the cluster again, and add the later services anew")
+	}
 	p.grants, p.granted = slices.Clone(p.grants), maps.Collect(maps.All(p.granted))
 	for _, wire := range edit.Grants {
 		if err := p.editGrant(wire); err != nil {

@@ -17,7 +17,7 @@ import (
 // FromRecords rebuilds a plan from its Records, in their order, and keeps no reference to them.
 // They must come from under a certified root: it checks their form, not who signed them.
 func FromRecords(records iter.Seq2[[]byte, []byte]) (*Plan, error) {
-	l := loader{plan: &Plan{parts: parts{layout: new(layout), granted: map[string]ident.Application{}}}, links: newWiringBuilder(0)}
+	l := loader{plan: &Plan{parts: parts{layout: new(layout), claims: new(claimIndex), granted: map[string]ident.Application{}}}, links: newWiringBuilder(0)}
 	l.enrol = sync.OnceValue(l.loadSwitches)
 	var previous []byte
 	for key, value := range records {

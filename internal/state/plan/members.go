@@ -43,7 +43,11 @@ func (p *Plan) Recover(roster []byte) (*Plan, error) {
 	if err := next.setRoster(roster); err != nil {
 		return nil, err
 	}
-	if r := next.Roster(); r.Terms != nil { // The orders of earlier releases have none, and must give the roots that they name.
+	switch r := next.Roster(); { // The orders of earlier releases must give the roots that they name.
+	case r.Terms == nil:
+	case r.Format > 0:
+		next.head.startRun(r.LastRecovery % planRuns)
+	default:
 		next.head.startRun(r.LastRecovery)
 	}
 	if err := next.head.checkSize(); err != nil {

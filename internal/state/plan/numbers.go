@@ -1,6 +1,9 @@
 package plan
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"slices"
+)
 
 // A switch that is out of reach keeps its rules, and they bear their service's number. So a plan must not give out a number
 // that another has: one that a recovery lost, or an earlier cluster's. It takes them from a run that starts at a place
@@ -8,6 +11,29 @@ import "encoding/binary"
 //
 // Numbers have the 27 bits that a label has room for. Earlier releases counted from 1, so no run starts below runLength.
 const runLength, runs = 1 << 20, 126
+
+// The plan keeps to the first planRuns from its cluster's place on. The others are the ring of applications' services.
+const (
+	planRuns = 62
+	// RingSize is how many numbers that has.
+	RingSize = (runs - planRuns) * runLength
+	// ringLeap is the golden section of the ring, so that the places of several epochs lie far apart.
+	ringLeap = RingSize * 618034 / 1000000
+)
+
+// RingNumber returns the number that is next for an application's service, after so many. Each recovery leaps ahead.
+func (h *Head) RingNumber(passed uint64) uint32 {
+	place := uint32((passed + h.Roster.LastRecovery*ringLeap) % RingSize)
+	return runLength + (h.firstRun()+planRuns*runLength+place)%(runs*runLength)
+}
+
+// usesRing reports whether the plan has numbers of the ring, as it can only after an earlier release's recovery into a late epoch.
+func (p *Plan) usesRing() bool {
+	inRing := func(number uint32) bool {
+		return number >= runLength && (number+(runs-1)*runLength-p.head.firstRun())%(runs*runLength) >= planRuns*runLength
+	}
+	return inRing(p.head.lastService) || slices.ContainsFunc(p.services, func(s Service) bool { return inRing(s.ID) })
+}
 
 // HadServices reports whether the plan has, or ever had, a service.
 func (p *Plan) HadServices() bool { return p.ServicesEver() > 0 }

@@ -57,7 +57,8 @@ type parts struct {
 	ducts       []ducted // They change only with the wiring.
 	policies    []Policy
 	services    []Service
-	grants      []*Grant // Application a is at a-1.
+	claims      *claimIndex // It changes only with the services.
+	grants      []*Grant    // Application a is at a-1.
 	granted     map[string]ident.Application
 	access      []Access
 	layout      *layout

@@ -133,6 +133,12 @@ func (p *Plan) editServices(edit *pb.PlanEdit) error {
 		edits = append(edits, s)
 	}
 	p.services = upsert(p.services, edits, compareServices, func(s Service) bool { return !s.Prefix.IsValid() })
+	p.claims = new(claimIndex)
+	for _, s := range edits {
+		if err := cmp.Or(p.checkConstraints(s), p.checkPair(s)); err != nil && s.Prefix.IsValid() {
+			return fmt.Errorf("service %s: %w", s.Name, err)
+		}
+	}
 	type traffic struct {
 		from   ident.Switch
 		in     Attachment

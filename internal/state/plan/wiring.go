@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
@@ -51,6 +52,9 @@ type wiring struct {
 	first, adjacent []uint32
 	// tags has a hash of the port's name beside each of adjacent, so that finding a port seldom reads another's link.
 	tags []byte
+	// ducted has the links of each duct, once that is asked for.
+	ducted  map[string][]uint32
+	ducting sync.Once
 }
 
 // packedLink names ports by their place in a list.

@@ -30,6 +30,9 @@ func (s *state) Screen(e *evidence.Entry) error {
 	switch e.Kind {
 	case evidence.KindReport:
 		return s.screenReport(e.Report, s.progress.at(e.Report.Switch))
+	case evidence.KindWrite:
+		_, _, err := s.screenWrite(e.Write)
+		return err
 	case evidence.KindRejoin:
 		return s.screenRejoin(e.Rejoin)
 	case evidence.KindContest:
@@ -155,6 +158,8 @@ func (v *View) verify(entries []*evidence.Entry, verdicts []error) {
 
 func (v *View) verifyOther(e *evidence.Entry) error {
 	switch e.Kind {
+	case evidence.KindWrite:
+		return v.verifyWrite(e)
 	case evidence.KindContest:
 		return v.verifyContest(e)
 	case evidence.KindRejoin:

@@ -47,8 +47,11 @@ func (ed *Editor) keepsLinks() bool { return ed.costs != nil }
 // of that time. After an error nothing has changed, and the editor may go on.
 func (ed *Editor) Apply(e *evidence.Entry, time int64) error {
 	ed.last = nil
-	if e.Kind == evidence.KindReport {
+	switch e.Kind {
+	case evidence.KindReport:
 		return ed.applyReport(e, time)
+	case evidence.KindWrite:
+		return ed.applyWrite(e, time)
 	}
 	ed.flush()
 	switch e.Kind {
@@ -61,9 +64,10 @@ func (ed *Editor) Apply(e *evidence.Entry, time int64) error {
 	case evidence.KindProof:
 		return ed.applyProof(e, time)
 	default:
-		enrolled := ed.plan.NumSwitches()
+		old := ed.plan
 		err := ed.applyChange(e.Body)
-		ed.fenceStreams(enrolled)
+		ed.fenceStreams(old.NumSwitches())
+		ed.displace(old, time)
 		return err
 	}
 }

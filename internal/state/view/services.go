@@ -55,3 +55,9 @@ func (v *View) ServiceChanges(since merkle.Tree) iter.Seq2[plan.Service, plan.Se
 func (s *state) Writer(app ident.Application) fact.Writer {
 	return fact.Read(s.tree, func(r *fact.Reader) fact.Writer { return r.Writer(s.plan.Head(), app) })
 }
+
+// Partner returns the service with which one is to share no risk, if the two name each other.
+func (s *state) Partner(of plan.Service) (plan.Service, bool) {
+	other, found := s.Service(of.Owner, of.DiverseFrom())
+	return other, found && of.PairsWith(other)
+}

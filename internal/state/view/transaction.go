@@ -1,0 +1,215 @@
+package view
+
+import (
+	"bytes"
+	"slices"
+	"strconv"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/internal/state/merkle"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// A search for conflicts may take freeSteps, which is enough unless the prefix covers many of the application's own services, or the
+// service has no port where many have one. Longer ones share stepsPerSecond, so that a stolen key cannot make blocks slow.
+const freeSteps, stepsPerSecond = 32, 1 << 15
+
+// transaction applies the operations of one write, all or none.
+type transaction struct {
+	*Editor
+	grant  *plan.Grant
+	writer fact.Writer
+	now    int64
+	// undo has each record as it was before each change.
+	undo []merkle.Entry
+	// detail goes with a refusal.
+	detail string
+}
+
+// set changes a record, whose value was old.
+func (t *transaction) set(key, old, value []byte) {
+	t.undo = append(t.undo, merkle.Entry{Key: key, Value: old})
+	t.store(key, value)
+}
+
+func (t *transaction) run(operations []*pb.Operation) fact.Outcome {
+	for _, pass := range [...]func(*pb.Operation) plan.Refusal{t.operate, t.checkPair} {
+		for i, op := range operations {
+			if refusal := pass(op); refusal != 0 {
+				for _, was := range slices.Backward(t.undo) {
+					t.store(was.Key, was.Value)
+				}
+				return fact.Outcome{Refusal: refusal, Operation: i, Detail: t.detail}
+			}
+		}
+	}
+	return fact.Outcome{}
+}
+
+func (t *transaction) operate(op *pb.Operation) plan.Refusal {
+	name := op.Put.GetName() + op.Remove
+	switch {
+	case (op.Put == nil) == (op.Remove == ""):
+		return plan.BadOperation
+	case netfile.CheckName(name) != nil:
+		return plan.BadName
+	}
+	key := fact.ServiceKey(t.grant.ID, name)
+	record := t.record(key)
+	old := must(plan.DecodeService(record))
+	if op.IfRevision != nil && *op.IfRevision != old.Revision {
+		t.detail = strconv.FormatUint(old.Revision, 10)
+		return plan.WrongRevision
+	}
+	if op.Put == nil {
+		t.withdraw(old)
+		t.set(key, record, nil)
+		return 0
+	}
+
+	s, refusal := t.plan.FromSpec(t.grant, op.Put)
+	s.ID, s.Revision = old.ID, old.Revision
+	switch g := t.grant; {
+	case refusal != 0 || s == old && !old.Displaced():
+		return refusal
+	case record == nil && t.count(fact.ServiceKey(g.ID, "")) >= g.Quota.Services:
+		return plan.TooManyServices
+	// A tombstone knows of one first rule only, so another prefix takes another number too.
+	case old.Displaced() || !s.SameEnds(old) || s.Prefix != old.Prefix:
+		t.withdraw(old)
+		s.ID, refusal = t.admit(s)
+	}
+	s.Revision = t.writer.Position
+	t.set(key, record, s.Record())
+	return refusal
+}
+
+// checkPair looks at a service once the whole write is applied.
+func (t *transaction) checkPair(op *pb.Operation) plan.Refusal {
+	if op.Put.GetConstraints().GetDiverseFrom() == "" {
+		return 0
+	}
+	s, _ := t.Service(t.grant.ID, op.Put.Name)
+	if _, paired := t.Partner(s); !paired && s.Revision == t.writer.Position {
+		return plan.Unpaired
+	}
+	return 0
+}
+
+func (s *state) count(prefix []byte) int { return s.tree.Count(merkle.Prefix(prefix)) }
+
+// admit gives a service its traffic, and returns its number.
+func (t *transaction) admit(s plan.Service) (uint32, plan.Refusal) {
+	first, most := t.tally(s, +1)
+	if most > t.grant.Quota.PerSwitch {
+		return 0, plan.TooManyAtSwitch
+	}
+	if refusal := t.findConflict(s, first.Starts-1); refusal != 0 {
+		return 0, refusal
+	}
+	t.set(fact.ClaimKey(s.Claim()), nil, fact.ServiceKey(s.Owner, s.Name))
+	return t.takeNumber()
+}
+
+// withdraw takes away what admit gave a service, if anything.
+func (t *transaction) withdraw(s plan.Service) {
+	if !s.Displaced() {
+		t.tally(s, -1)
+		t.set(fact.ClaimKey(s.Claim()), fact.ServiceKey(s.Owner, s.Name), nil)
+		t.bury(s)
+	}
+}
+
+// tally counts a service at its ends. It returns the tally of its first switch, and the greater count of ends.
+func (t *transaction) tally(s plan.Service, delta int) (first fact.Tally, most int) {
+	add := func(sw ident.Switch, starts int) fact.Tally {
+		key := fact.TallyKey(s.Owner, sw)
+		record := t.record(key)
+		was := fact.DecodeTally(record)
+		is := fact.Tally{Ends: was.Ends + delta, Starts: was.Starts + starts}
+		t.set(key, record, is.Record())
+		return is
+	}
+	if first = add(s.From, delta); s.To != s.From {
+		most = add(s.To, 0).Ends
+	}
+	return first, max(most, first.Ends)
+}
+
+// findConflict looks for a service with the same claim, or another owner's that has any packet in common with s. Among
+// one owner's, the most specific wins. The owner has so many others that start at that switch.
+func (t *transaction) findConflict(s plan.Service, own int) plan.Refusal {
+	steps := 0
+	step := func() bool {
+		if steps++; steps > freeSteps {
+			t.writer.Searched++
+		}
+		return steps <= freeSteps || t.writer.Searched <= stepsPerSecond
+	}
+	for rival := range metered(t.plan.Claims(s.From), step).Overlapping(s) {
+		t.detail = rival.Name
+		return plan.TrafficTaken
+	}
+	rival := t.record(fact.ClaimKey(s.Claim()))
+	if rival == nil && t.count(fact.ClaimKey(plan.ClaimsAt(s.From))) > own {
+		owner := fact.ServiceKey(s.Owner, "")
+		for key := range metered(t.claimFrom, step).Overlapping(s) {
+			if !bytes.HasPrefix(key, owner) {
+				rival = key
+				break
+			}
+		}
+	}
+	if rival != nil {
+		holder := must(plan.DecodeService(t.record(rival)))
+		t.detail = t.plan.Grant(holder.Owner).Name + "/" + holder.Name
+		return plan.TrafficTaken
+	}
+	if !step() {
+		return plan.TooManyOverlaps
+	}
+	return 0
+}
+
+// metered finds nothing once step says no.
+func metered[T any](seek plan.Claims[T], step func() bool) plan.Claims[T] {
+	return func(from plan.Claim) (_ plan.Claim, none T) {
+		if !step() {
+			return nil, none
+		}
+		return seek(from)
+	}
+}
+
+var claimsEnd = merkle.Prefix(fact.ClaimKey(nil)).To
+
+// claimFrom is the plan.Claims of the applications' services, which it gives by their keys.
+func (s *state) claimFrom(from plan.Claim) (plan.Claim, []byte) {
+	for key, holder := range s.tree.Scan(merkle.Range{From: fact.ClaimKey(from), To: claimsEnd}) {
+		return key[1:], holder
+	}
+	return nil, nil
+}
+
+// displace makes way for the services that the operators have added or changed since an earlier plan.
+func (ed *Editor) displace(old *plan.Plan, time int64) {
+	if old == ed.plan || ed.count(fact.ClaimKey(nil)) == 0 {
+		return
+	}
+	for key := range plan.Diff(old, ed.plan) {
+		name, isService := plan.ServiceOfKey(key)
+		taker, planned := ed.plan.Service(name)
+		if !isService || !planned {
+			continue
+		}
+		for holder := range plan.Claims[[]byte](ed.claimFrom).Overlapping(taker) {
+			s := must(plan.DecodeService(ed.record(holder)))
+			(&transaction{Editor: ed, now: time}).withdraw(s)
+			s.ID = 0
+			ed.store(holder, s.Record())
+		}
+	}
+}
