@@ -40,7 +40,7 @@ func (h *Home) next(sw ident.Switch) *item {
 }
 
 // Fill returns the entries of the next batch and their length, which is within the lane's room. All are valid
-// under the newest final view. Those that are not reports go first, and then each switch has a report in turn.
+// under the newest final view. The controllers' and operators' go first, then each switch has a report in turn, and writes go last.
 func (h *Home) Fill(room evidence.Work) (entries []*evidence.Entry, length evidence.Work) {
 	take := func(it *item) bool {
 		if length+it.length > room || length > 0 && length+it.length > lanes.BatchLength {
@@ -65,6 +65,9 @@ func (h *Home) Fill(room evidence.Work) (entries []*evidence.Entry, length evide
 		h.streams[h.turns.pop()].queued = false
 		h.offer(sw)
 	}
+	if h.turns.len() == 0 {
+		h.fillWrites(take)
+	}
 	return entries, length
 }
 
@@ -74,6 +77,8 @@ func (h *Home) Passed(entries []*evidence.Entry) {
 	for _, e := range entries {
 		switch it := h.find(e); {
 		case it == nil || it.stage != sent:
+		case e.Write != nil:
+			it.stage = verified
 		case e.Report == nil:
 			h.reverify(it)
 		default:

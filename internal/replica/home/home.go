@@ -1,4 +1,4 @@
-// Package home holds the entries that a controller has taken from its own switches and operators, until
+// Package home holds the entries that a controller has taken from its own switches, applications and operators, until
 // they are final. It has each verified, and
 // fills the batches of the controller's lane fairly. It is pure: its times are readings of the caller's clock.
 package home
@@ -72,10 +72,11 @@ type Home struct {
 	Surge bool
 
 	view *view.View
-	// streams is indexed by switch, and others holds the entries that are not reports.
+	// streams is indexed by switch, and others holds the entries that are neither reports nor writes.
 	streams []stream
+	writers writers
 	others  []item
-	// count and length are those of all that is held.
+	// count is that of all that is held, and length leaves out the writes.
 	count  int
 	length evidence.Work
 
@@ -88,7 +89,10 @@ type Home struct {
 
 // New returns an empty home over the newest final view. It runs that many verifications at once.
 func New(v *view.View, memo *view.Memo, workers int) *Home {
-	return &Home{view: v, streams: make([]stream, v.Plan().NumSwitches()), verifier: verifier{memo: memo, workers: max(workers, 1)}}
+	return &Home{
+		view: v, streams: make([]stream, v.Plan().NumSwitches()), writers: writers{byName: map[string]*writer{}},
+		verifier: verifier{memo: memo, workers: max(workers, 1)},
+	}
 }
 
 // Len returns the number of entries held.
@@ -101,6 +105,9 @@ func (h *Home) Submit(now time.Duration, e *evidence.Entry) error {
 		return err
 	}
 	it := item{Entry: e, since: now, length: lanes.Length(e)}
+	if e.Write != nil {
+		return h.submitWrite(it)
+	}
 	if e.Report == nil {
 		return h.submitOther(it)
 	}
@@ -153,6 +160,8 @@ func (h *Home) find(e *evidence.Entry) *item {
 		s := &h.streams[e.Report.Switch]
 		i, _ := s.search(e.Report.Position)
 		list = s.items[i:min(i+1, len(s.items))]
+	} else if e.Write != nil {
+		list = h.writeAt(e)
 	}
 	for i := range list {
 		if list[i].Entry == e {
@@ -164,6 +173,10 @@ func (h *Home) find(e *evidence.Entry) *item {
 
 // drop forgets an entry that is held. Unless its turn has merely passed, its sender is told why.
 func (h *Home) drop(e *evidence.Entry, why error) {
+	if e.Write != nil {
+		h.dropWrite(e, why)
+		return
+	}
 	if why != nil && !errors.Is(why, view.ErrReplayed) {
 		h.refusals = append(h.refusals, Refusal{e, why})
 	}
@@ -201,6 +214,7 @@ func (h *Home) Commit(v *view.View, switches []ident.Switch) {
 			h.offer(sw)
 		}
 	}
+	h.passWrites()
 	h.screen(h.others)
 }
 
@@ -218,6 +232,7 @@ func (h *Home) Jump(v *view.View) {
 		h.screen(h.streams[sw].items)
 		h.offer(ident.Switch(sw))
 	}
+	h.screenWrites()
 	h.screen(h.others)
 	// An operators' change outlives on-call changes, but may no longer apply after them.
 	for i := range h.others {
@@ -242,6 +257,11 @@ func (h *Home) Restart() {
 	for sw := range h.streams {
 		for i := range h.streams[sw].items {
 			h.reverify(&h.streams[sw].items[i])
+		}
+	}
+	for _, w := range h.writers.busy {
+		for i := range w.items {
+			h.reverify(&w.items[i])
 		}
 	}
 	for i := range h.others {

@@ -110,6 +110,15 @@ func (h *Home) dropWrites(test func(*writer, *item) error) {
 	})
 }
 
+func (h *Home) dropWrite(e *evidence.Entry, why error) {
+	h.dropWrites(func(_ *writer, it *item) error {
+		if it.Entry != e {
+			return nil
+		}
+		return why
+	})
+}
+
 // passWrites follows a move to a view with the same plan.
 func (h *Home) passWrites() {
 	for _, w := range h.writers.busy {
