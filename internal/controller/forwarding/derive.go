@@ -38,6 +38,8 @@ const (
 type Deriver struct {
 	mu    sync.Mutex
 	index index
+	// routes is over the usable links.
+	routes route.Hierarchy
 }
 
 // work is one round's derivation.
@@ -68,7 +70,7 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 	x, a := &d.index, &d.index.agenda
 	x.advance(r.View)
 	w := &work{
-		Round: r, index: x, router: router, now: r.View.Time(), storm: x.weather.storm(r.View.Time()),
+		Round: r, index: x, router: d.routes.Follow(router, nil), now: r.View.Time(), storm: x.weather.storm(r.View.Time()),
 		out:  changes{index: x, bySwitch: map[ident.Switch]*orders{}},
 		ways: map[gap]route.Route{}, answers: map[*service]answer{}, incumbents: map[*service]*entry{}, parking: map[*service]*lot{},
 	}

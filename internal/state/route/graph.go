@@ -19,12 +19,15 @@
 // when a link gets lighter, and built again when links that got heavier have made that worth while
 // (upkeep.go). A server has them built before anyone asks (prepare.go), and carries the landmarks over a
 // change of wiring (inherit.go). Bounds decide how long a search takes, never what it finds.
+//
+// A caller that follows one version at a time can do without searches, by a Hierarchy (hierarchy.go).
 package route
 
 import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/cairn-sdn/cairn/internal/state/costs"
 )
@@ -77,6 +80,8 @@ type Graph struct {
 
 	idle    idleSearches
 	metrics metrics
+	// contracted is first called by a Hierarchy.
+	contracted func() *contraction
 }
 
 // New lays out t, which must not change afterwards.
@@ -94,6 +99,7 @@ func New(t Topology) (*Graph, error) {
 			g.waypoints[sw.Role] = append(list, uint32(v))
 		}
 	}
+	g.contracted = sync.OnceValue(func() *contraction { return contract(g) })
 	return g, g.layOutArcs(t.Links)
 }
 

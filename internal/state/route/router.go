@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 
@@ -30,6 +31,9 @@ type Router struct {
 	// whole is the router that this one was made from by Avoiding, or itself.
 	whole     *Router
 	admission atomic.Pointer[admission]
+	// A router from Follow has a hierarchy, which may turn out nil, and leaves its searches to another.
+	hierarchy func() *Hierarchy
+	searching *Router
 }
 
 // At returns a Router for the given costs, which must cover every link of the graph.
@@ -72,13 +76,16 @@ func (r *Router) EqualSteps(at, target uint32) (steps []Step) {
 }
 
 func (r *Router) find(q question) (found Route, ok bool) {
+	if r.hierarchy != nil && r.hierarchy() != nil {
+		return r.hierarchy().find(q)
+	}
 	r.search(q, func(s *search) { found, ok = s.route(), true })
 	return found, ok
 }
 
 // search calls then if the question has an answer.
 func (r *Router) search(q question, then func(*search)) {
-	s := r.begin()
+	s := cmp.Or(r.searching, r).begin()
 	defer s.end()
 	if s.run(q) {
 		then(s)
