@@ -2,6 +2,7 @@ package ovs
 
 import (
 	"cmp"
+	"errors"
 	"net/netip"
 	"slices"
 
@@ -47,7 +48,9 @@ func (s *session) stepsOf(d decided) (steps []step, err error) {
 		}
 		change, ofBypass := s.ports.encodeBypass(f)
 		if !ofBypass {
-			if change.Flow, err = s.ports.encode(f); err != nil {
+			if change.Flow, err = s.ports.encode(f); errors.Is(err, errNoPort) {
+				continue
+			} else if err != nil {
 				return nil, err
 			}
 		}

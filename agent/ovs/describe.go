@@ -20,7 +20,7 @@ func (ports portTable) describe(f openflow.Flow) *pb.Flow {
 	if flow := ports.describeFilter(f); flow != nil {
 		return flow
 	}
-	if isFencePart(f) {
+	if isFencePart(f) && (len(f.Actions) > 0 || !f.Match.Equal(departed.Match)) {
 		f = withoutTokens(f)
 		if flow := ports.describeFence(f); flow != nil {
 			return flow
@@ -36,6 +36,10 @@ func (ports portTable) describe(f openflow.Flow) *pb.Flow {
 	for rest := f.Actions; len(rest) > 0; {
 		action, used := ports.describeAction(rest)
 		if isRule(f) {
+			if exit := ports.describeExit(rest); exit != nil {
+				flow.Actions = append(flow.Actions, exit...)
+				break
+			}
 			action, used = ports.describeRuleAction(rest, rule.Label(flow.Match.Label))
 		}
 		flow.Actions, rest = append(flow.Actions, action), rest[used:]

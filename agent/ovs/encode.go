@@ -18,13 +18,15 @@ import (
 func (ports portTable) encode(f *pb.Flow) (openflow.Flow, error) {
 	prefix, err := evidence.ParsePrefix(f.GetMatch().GetPrefix())
 	label := f.GetMatch().GetLabel()
+	match, attached := rule.MatchOf(f)
+	attached = attached && match.From.Port != ""
 	switch {
 	case err != nil:
 		return openflow.Flow{}, err
 	case f.Priority > math.MaxUint16:
 		return openflow.Flow{}, fmt.Errorf("priority %d is above OpenFlow's highest", f.Priority)
-	case prefix.IsValid() == (label != 0), f.Match.InPort != "", f.Match.Other != "":
-		return openflow.Flow{}, errors.New("a rule must match either a prefix or a label, and nothing else")
+	case prefix.IsValid() == (label != 0), !attached && (f.Match.InPort != "" || f.Match.Other != ""):
+		return openflow.Flow{}, errors.New("a rule must match either a prefix, perhaps at a port and VLAN, or a label")
 	}
 	flow := openflow.Flow{Table: uint8(f.Table), Priority: uint16(f.Priority), Cookie: f.Cookie}
 	if label != 0 {
@@ -32,7 +34,18 @@ func (ports portTable) encode(f *pb.Flow) (openflow.Flow, error) {
 	} else {
 		flow.Match = prefixMatch(prefix)
 	}
+	if attached {
+		in, present := ports.tenants(match.From.Port)
+		if !present {
+			return openflow.Flow{}, errNoPort
+		}
+		flow.Match = append(flow.Match, openflow.Exactly(openflow.InPort, in), openflow.InVLAN(match.From.VLAN))
+	}
 	for _, a := range f.Actions {
+		if a.GetOther() == rule.PopVLAN {
+			flow.Actions = append(flow.Actions, openflow.PopVLAN())
+			continue
+		}
 		switch kind := a.GetKind().(type) {
 		case *pb.Action_Output:
 			port, ok := ports.named[kind.Output]
@@ -49,6 +62,9 @@ func (ports portTable) encode(f *pb.Flow) (openflow.Flow, error) {
 		case *pb.Action_GotoTable:
 			flow.Goto = uint8(kind.GotoTable)
 		default:
+			if r, ok := rule.Parse(f); ok {
+				return ports.withExit(flow, r.Exit())
+			}
 			return openflow.Flow{}, fmt.Errorf("a rule cannot have the action %q", a.GetOther())
 		}
 	}

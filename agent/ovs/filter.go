@@ -4,7 +4,6 @@ import (
 	"errors"
 	"net/netip"
 	"slices"
-	"time"
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
@@ -60,6 +59,19 @@ func (p filterPart) does(shown string, actions ...openflow.Action) filterPart {
 	return p
 }
 
+func (p filterPart) goesTo(table uint8) filterPart {
+	p.Goto, p.shown.Actions = table, []*pb.Action{{Kind: &pb.Action_GotoTable{GotoTable: uint32(table)}}}
+	return p
+}
+
+// everywhere returns the prefix of all of a family's addresses.
+func everywhere(ipv6 bool) []byte {
+	if ipv6 {
+		return evidence.PrefixBytes(netip.PrefixFrom(netip.IPv6Unspecified(), 0))
+	}
+	return evidence.PrefixBytes(netip.PrefixFrom(netip.IPv4Unspecified(), 0))
+}
+
 // filteringAddress is the condition that a destination address hold a part of a label in the stage Filtering, for one family.
 func filteringAddress(ipv6 bool) openflow.Field {
 	value := rule.Filtering.Bits()
@@ -92,14 +104,10 @@ func toAppliance(ipv6 bool, port openflow.Port) filterPart {
 }
 
 func fromAppliance(ipv6 bool, port openflow.Port) filterPart {
-	everywhere := netip.IPv4Unspecified()
-	if ipv6 {
-		everywhere = netip.IPv6Unspecified()
-	}
 	match := openflow.Match{
 		openflow.Exactly(openflow.InPort, port.Number), filteringAddress(ipv6), openflow.Exactly(openflow.EthType, ipType(ipv6)), notFiltered,
 	}
-	shown := &pb.Match{InPort: port.Name, Prefix: evidence.PrefixBytes(netip.PrefixFrom(everywhere, 0)), Other: rule.GivenBack}
+	shown := &pb.Match{InPort: port.Name, Prefix: everywhere(ipv6), Other: rule.GivenBack}
 	return newPart(0, fence.Priority, match, shown).does(rule.ToFilter, append([]openflow.Action{openflow.EthDstBits.Push(), lowLabel.Push()}, toFilter...)...)
 }
 
@@ -114,9 +122,7 @@ func passed() filterPart {
 }
 
 func passMisses() filterPart {
-	p := newPart(rule.LocalTable, 0, openflow.Match{beingFiltered}, &pb.Match{Other: rule.BeingFiltered})
-	p.Goto, p.shown.Actions = rule.PassTable, []*pb.Action{{Kind: &pb.Action_GotoTable{GotoTable: rule.PassTable}}}
-	return p
+	return newPart(rule.LocalTable, 0, openflow.Match{beingFiltered}, &pb.Match{Other: rule.BeingFiltered}).goesTo(rule.PassTable)
 }
 
 // describeFilter returns the view's form of a flow that is exactly one of a waypoint's, or else nil.
@@ -129,7 +135,7 @@ func (ports portTable) describeFilter(f openflow.Flow) *pb.Flow {
 	if last := len(f.Actions) - 1; n == 0 && last >= 0 {
 		number, _ = f.Actions[last].Output()
 	}
-	parts := []filterPart{toTable(false), toTable(true), passed(), passMisses()}
+	parts := append(screening(), screenMisses(), toTable(false), toTable(true), passed(), passMisses())
 	if port, ok := ports.numbered[number]; ok {
 		parts = append(parts, toAppliance(false, port), toAppliance(true, port), fromAppliance(false, port), fromAppliance(true, port), nothingElse(port))
 	}
@@ -141,53 +147,69 @@ func (ports portTable) describeFilter(f openflow.Flow) *pb.Flow {
 	return nil
 }
 
-// waypoint is what a session knows of the bridge's filter. The session's lock guards it.
+// waypoint is what a session knows of the bridge's filters. The session's lock guards it.
 type waypoint struct {
 	Filter
-	// parts has the flows under the filter's cookie, by key. Defaults has the operator's at priority 0 of table 1.
-	parts, defaults map[string]openflow.Flow
-	// filters has the keys of the operator's flows that make a filter. Changed is when one came or went, or a default went.
-	filters map[string]bool
-	changed time.Time
-	// had says that the database records a filter, and unrecorded that one has been seen since it did not. Lost says that the log has told of its loss.
-	had, unrecorded, lost bool
+	// parts has the flows under the filter's cookie, by key.
+	parts map[string]openflow.Flow
+	// local filters for policies, and ingress what comes into the bridge.
+	local, ingress filterTable
 	// used says that the bridge has been a waypoint.
 	used bool
 }
 
 func newWaypoint(f Filter) waypoint {
-	return waypoint{Filter: f, parts: map[string]openflow.Flow{}, defaults: map[string]openflow.Flow{}, filters: map[string]bool{}, used: f != Filter{}}
+	return waypoint{
+		Filter: f, parts: map[string]openflow.Flow{}, used: f != Filter{},
+		local: newFilterTable(passMisses(), "cairn-had-filter"), ingress: newFilterTable(screenMisses(), "cairn-had-ingress-filter"),
+	}
 }
+
+func (w *waypoint) tables() [2]*filterTable { return [...]*filterTable{&w.local, &w.ingress} }
+
+// uses reports whether packets are to be sent to a table.
+func (w *waypoint) uses(t *filterTable) bool {
+	return t == &w.local && w.used || t == &w.ingress && w.screens()
+}
+
+var passedKey = passed().Key()
 
 // noteForFilter takes in any change of a flow.
 func (s *session) noteForFilter(key string, e openflow.Change) {
-	s.noteOperatorsFilter(key, e)
 	w := &s.waypoint
+	for _, t := range w.tables() {
+		if e.Table == t.misses.Table {
+			s.noteOperatorsFilter(t, key, e)
+		}
+	}
 	_, was := w.parts[key]
-	is, isDefault := e.Cookie == rule.FilterCookie, e.Table == rule.LocalTable && e.Priority == 0
-	needed := is || isRule(e.Flow) && e.Goto == rule.FilterTable
-	if !was && !is && !isDefault && (w.used || !needed) {
+	is := e.Cookie == rule.FilterCookie
+	needed := is && key == passedKey || isRule(e.Flow) && e.Goto == rule.FilterTable
+	if !was && !is && (w.used || !needed) {
 		return
 	}
-	delete(w.parts, key)
-	switch delete(w.defaults, key); {
-	case e.Remove:
-	case is:
+	if delete(w.parts, key); is && !e.Remove {
 		w.parts[key] = e.Flow
-	case isDefault:
-		w.defaults[key] = e.Flow
 	}
-	w.used = w.used || needed
+	w.used, w.ingress.open = w.used || needed, w.ingress.open && (e.Remove || e.Priority != rule.ScreenPriority)
 	s.owe(filterChore)
 }
 
-// wantedFilter returns the flows that a waypoint needs. While its appliance lacks a port, it passes nothing.
-func (s *session) wantedFilter() []filterPart {
-	w, parts := &s.waypoint, []filterPart{passed()}
-	if w.wantsPassMisses() {
-		parts = append(parts, passMisses())
+// wantedFilter returns the flows that the filters need. While a waypoint's appliance lacks a port, it passes nothing.
+func (s *session) wantedFilter() (parts []filterPart) {
+	w := &s.waypoint
+	for _, t := range w.tables() {
+		if w.uses(t) && w.wantsPassMisses(t) {
+			parts = append(parts, t.misses)
+		}
 	}
-	if w.ToAppliance == "" {
+	if w.screens() {
+		parts = append(parts, screening()...)
+	}
+	if !w.used {
+		return parts
+	}
+	if parts = append(parts, passed()); w.ToAppliance == "" {
 		return append(parts, toTable(false), toTable(true))
 	}
 	to, hasTo := s.ports.named[w.ToAppliance]
@@ -205,20 +227,10 @@ func (s *session) wantedFilter() []filterPart {
 	return append(parts, toAppliance(false, to), toAppliance(true, to), fromAppliance(false, from), fromAppliance(true, from))
 }
 
-// hasDefault reports whether the operator has a flow at priority 0 that may take a packet which is being filtered.
-func (w *waypoint) hasDefault() bool {
-	for _, f := range w.defaults {
-		if n, named := f.Match.Number(openflow.Register13); !named || n == 1 {
-			return true
-		}
-	}
-	return false
-}
-
 // mendFilter returns the way to the wanted flows. If a table is full, each change is tried by itself: any part passes no more than the whole.
 func (s *session) mendFilter(installs bool) (j job) {
 	wanted := map[string]openflow.Flow{}
-	if installs && s.waypoint.used {
+	if installs {
 		for _, p := range s.wantedFilter() {
 			wanted[p.Key()] = p.Flow
 		}

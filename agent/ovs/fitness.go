@@ -89,8 +89,8 @@ func (s *session) watchSettings(ctx context.Context, d *driver, c *Config) error
 				s.log.Error("a controller or manager that is set later could flood packets past their firewall", "error", err)
 			}
 		}
-		if err == nil && s.reviewFilter(found) && !c.ReportOnly {
-			if err := recordFilter(ctx, db, c.bridge()); unrecorded.due(err) && ctx.Err() == nil {
+		if err == nil && !c.ReportOnly {
+			if err := recordFilters(ctx, db, c.bridge(), s.reviewFilters(found)); unrecorded.due(err) && ctx.Err() == nil {
 				s.log.Error("after a restart the bridge could pass packets without its filter", "error", err)
 			}
 		}

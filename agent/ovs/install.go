@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 )
 
@@ -142,7 +143,8 @@ func (s *session) nextJob(installs bool) (chore chores, j job, err error) {
 	return chore, j, err
 }
 
-// orphans makes the rules drop that output to a number which has lost its port, before another takes it. It removes such protections.
+// orphans makes the rules drop that output to a number which has lost its port, before another takes it. It removes such
+// protections and last rules, and the first rules that take packets from that number.
 func (s *session) orphans() (changes []openflow.Change) {
 	gone := func(n openflow.PortNumber) bool {
 		_, present := s.ports.numbered[n]
@@ -154,10 +156,11 @@ func (s *session) orphans() (changes []openflow.Change) {
 	}
 	defer clear(s.vacated)
 	for _, f := range s.rules {
-		if p, ok := protectionOf(f); ok && (gone(p.Port) || gone(p.Via)) {
+		in, attached := f.Match.Number(openflow.InPort)
+		if p, ok := protectionOf(f); ok && gone(p.Via) || attached && gone(openflow.PortNumber(in)) {
 			changes = append(changes, openflow.Change{Flow: f, Remove: true})
 		} else if slices.ContainsFunc(f.Actions, lost) {
-			changes = append(changes, openflow.Change{Flow: dropping(f)})
+			changes = append(changes, openflow.Change{Flow: dropping(f), Remove: f.Priority == rule.LabelPriority && slices.ContainsFunc(f.Actions, untag.Equal)})
 		}
 	}
 	return changes

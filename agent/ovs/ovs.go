@@ -107,7 +107,7 @@ func (d *driver) await(ctx context.Context, c *Config, log *slog.Logger, fatal f
 			err, isolated = errors.Join(err, failure), failure == nil
 		}
 		if err == nil {
-			s.reviewFilter(found)
+			s.reviewFilters(found)
 			if err = s.rejoin(ctx, c, found); err != nil {
 				s.close()
 			}

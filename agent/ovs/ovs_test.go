@@ -39,11 +39,17 @@ func rules(t testing.TB, labels int) (flows []*pb.Flow, changes []openflow.Chang
 			matches = append(matches, rule.Match{Prefix: netip.PrefixFrom(addr, bits).Masked()})
 		}
 	}
+	east, tagged := rule.Attachment{Port: "east"}, rule.Attachment{Port: "east", VLAN: 4094}
+	for _, m := range slices.Clone(matches[20:40]) {
+		matches = append(matches, rule.Match{Prefix: m.Prefix, From: east}, rule.Match{Prefix: m.Prefix, From: tagged})
+	}
 	for range labels {
 		matches = append(matches, rule.Match{Label: label()})
 	}
 	for i, m := range matches {
-		f := rule.Rule{Service: 7, Match: m, Action: []rule.Action{{}, {Deliver: true}, {Port: "east", Next: label()}}[i%3]}.Flow()
+		f := rule.Rule{Service: 7, Match: m, Action: []rule.Action{
+			{}, {Deliver: true}, {Port: "east", Next: label()}, rule.Exit{Attachment: east}.Action(), rule.Exit{Attachment: tagged, MAC: rule.MAC{6, 5}}.Action(),
+		}[i%5]}.Flow()
 		flow, err := encode(f)
 		must.Pass(t, err)
 		flows, changes = append(flows, f), append(changes, openflow.Change{Flow: flow})

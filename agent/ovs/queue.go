@@ -27,9 +27,9 @@ type queue struct {
 
 type (
 	ruleKey struct {
-		table, priority uint32
-		label           uint64
-		prefix, inPort  string
+		table, priority       uint32
+		label                 uint64
+		prefix, inPort, other string
 	}
 	queuedStep struct {
 		flow   *pb.Flow
@@ -42,7 +42,8 @@ func newQueue() queue {
 }
 
 func keyOf(f *pb.Flow) ruleKey {
-	return ruleKey{f.GetTable(), f.GetPriority(), f.GetMatch().GetLabel(), string(f.GetMatch().GetPrefix()), f.GetMatch().GetInPort()}
+	m := f.GetMatch()
+	return ruleKey{f.GetTable(), f.GetPriority(), m.GetLabel(), string(m.GetPrefix()), m.GetInPort(), m.GetOther()}
 }
 
 func isFirstRule(f *pb.Flow) bool { return f.GetTable() == 0 && f.GetMatch().GetLabel() == 0 }

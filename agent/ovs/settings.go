@@ -19,8 +19,8 @@ type settings struct {
 	userspace bool
 	// isolated has the numbers of the ports that an agent has stopped.
 	isolated []string
-	// hadFilter says that an agent has seen a filter in table 1.
-	hadFilter bool
+	// externalIDs also records the filters that an agent has seen.
+	externalIDs map[string]string
 	hidden
 }
 
@@ -46,7 +46,7 @@ func readSettings(ctx context.Context, db database, bridge string) (settings, er
 	}
 	own := func(c row) bool { return len(c.ID) == 1 && slices.Contains(bridges[0].Controller, c.ID[0]) }
 	s := settings{secure: len(secure) > 0, inBandDisabled: strings.EqualFold(bridges[0].OtherConfig[noInBand], "true"), userspace: len(userspace) > 0}
-	s.isolated, s.hadFilter = strings.Fields(bridges[0].ExternalIDs[isolatedKey]), bridges[0].ExternalIDs[hadFilterKey] != ""
+	s.isolated, s.externalIDs = strings.Fields(bridges[0].ExternalIDs[isolatedKey]), bridges[0].ExternalIDs
 	for _, c := range all {
 		method, _, _ := strings.Cut(c.Target, ":")
 		calls, listens := slices.Contains([]string{"tcp", "ssl", "unix"}, method), slices.Contains([]string{"ptcp", "pssl", "punix"}, method)

@@ -13,6 +13,7 @@ const (
 	actionSetMPLSTTL   = 15
 	actionDecMPLSTTL   = 16
 	actionPushVLAN     = 17
+	actionPopVLAN      = 18
 	actionPushMPLS     = 19
 	actionPopMPLS      = 20
 	actionSetQueue     = 21
@@ -29,7 +30,7 @@ const (
 )
 
 var actionNames = map[uint16]string{
-	11: "copy_ttl_out", 12: "copy_ttl_in", actionSetMPLSTTL: "set_mpls_ttl", actionDecMPLSTTL: "dec_mpls_ttl", actionPushVLAN: "push_vlan", 18: "pop_vlan",
+	11: "copy_ttl_out", 12: "copy_ttl_in", actionSetMPLSTTL: "set_mpls_ttl", actionDecMPLSTTL: "dec_mpls_ttl", actionPushVLAN: "push_vlan", actionPopVLAN: "pop_vlan",
 	actionPushMPLS: "push_mpls", actionPopMPLS: "pop_mpls", actionSetQueue: "set_queue", actionGroup: "group", 23: "set_nw_ttl",
 	24: "dec_nw_ttl", 26: "push_pbb", 27: "pop_pbb", actionExperimenter: "experimenter",
 }
