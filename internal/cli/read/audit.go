@@ -21,6 +21,7 @@ type auditReport struct {
 	Packets       int             `json:"packets"`
 	Unfollowed    int             `json:"unfollowed"`
 	Bypasses      int             `json:"bypasses"`
+	Leaks         int             `json:"leaks"`
 	MissingFences int             `json:"missing_fences"`
 	Loops         int             `json:"loops"`
 	BlackHoles    int             `json:"black_holes"`
@@ -39,6 +40,7 @@ type findingReport struct {
 	Service string `json:"service"`
 	Switch  string `json:"switch"`
 	InPort  string `json:"in_port"`
+	VLAN    uint16 `json:"vlan,omitempty"`
 	Label   uint64 `json:"label,string"`
 	Address string `json:"address"`
 	// EthType is set for a frame that is not IP.
@@ -49,7 +51,7 @@ type findingReport struct {
 func (a app) audit() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "audit",
-		Short: "List the firewall bypasses, missing fences, loops and black holes in the certified flows",
+		Short: "List the firewall bypasses, leaks, missing fences, loops and black holes in the certified flows",
 		Long: "Audit follows packets for every service and every flow, whoever installed it. It lists the worst faults\n" +
 			"first, each with a packet that `cairnctl trace` can show, and exits with status 1 if there are any.\n" +
 			"If there are none but it could not follow everything, the status is 3. It also names the waypoints that have no filter.",
@@ -78,8 +80,8 @@ func (a app) audit() *cobra.Command {
 		r := auditReport{
 			tag: tagOf(asOf), Packets: coverage.Packets, Unfollowed: coverage.Unfollowed, Findings: tally.worst(),
 			Bypasses: tally.counts[trace.Bypass], Loops: tally.counts[trace.Loop], BlackHoles: tally.counts[trace.BlackHole],
-			MissingFences: tally.counts[trace.MissingFence],
-			Protections:   coverage.Protections, UnreadyProtections: coverage.Unready, BrokenProtections: tally.counts[trace.BrokenProtection],
+			MissingFences: tally.counts[trace.MissingFence], Leaks: tally.counts[trace.Leak],
+			Protections: coverage.Protections, UnreadyProtections: coverage.Unready, BrokenProtections: tally.counts[trace.BrokenProtection],
 		}
 		if r.Unfiltered, _, err = c.Unfiltered(c.ctx, c.options...); err != nil {
 			return nil, err
@@ -99,19 +101,19 @@ func (a app) audit() *cobra.Command {
 type auditTally struct {
 	limit  uint
 	counts map[trace.Fault]int
-	kept   [10][]findingReport
+	kept   [12][]findingReport
 }
 
 func (t *auditTally) add(f trace.Finding) {
 	t.counts[f.Fault]++
-	rank := 2 * slices.Index([]trace.Fault{trace.Bypass, trace.MissingFence, trace.Loop, trace.BlackHole, trace.BrokenProtection}, f.Fault)
+	rank := 2 * slices.Index([]trace.Fault{trace.Bypass, trace.Leak, trace.MissingFence, trace.Loop, trace.BlackHole, trace.BrokenProtection}, f.Fault)
 	if f.Service == "" {
 		rank++
 	}
 	if uint(len(t.kept[rank])) < t.limit {
 		address, _ := f.Packet.Dst.MarshalText() // It never fails, and is empty for a packet that is known by its label.
 		t.kept[rank] = append(t.kept[rank], findingReport{
-			f.Service, f.Packet.Switch, f.Packet.Port, f.Packet.Label, string(address), f.Packet.EthType, describeWay(f.Way, f.Fault),
+			f.Service, f.Packet.Switch, f.Packet.Port, f.Packet.Tag.VLAN, f.Packet.Label, string(address), f.Packet.EthType, describeWay(f.Way, f.Fault),
 		})
 	}
 }
@@ -134,6 +136,9 @@ func printUnfiltered(p *printer, names []string, most int) {
 func (r auditReport) print(p *printer) {
 	r.tag.print(p)
 	p.line("%d packets followed: %d bypasses, %d loops, %d black holes, %d missing fences", r.Packets, r.Bypasses, r.Loops, r.BlackHoles, r.MissingFences)
+	if r.Leaks > 0 {
+		p.line("%d leaks between tenants", r.Leaks)
+	}
 	if r.Protections > 0 {
 		p.line("%d protected ports: %d broken, %d not ready", r.Protections, r.BrokenProtections, r.UnreadyProtections)
 	}
@@ -151,9 +156,12 @@ func (r auditReport) print(p *printer) {
 		} else if f.EthType != "" {
 			packet = "eth_type:" + f.EthType
 		}
+		if f.VLAN != 0 {
+			packet += fmt.Sprint(",vlan:", f.VLAN)
+		}
 		p.row(f.Fault, orDash(f.Service), packet, orDash(f.InPort), f.Fate, strings.Join(f.Path, " "))
 	}
-	if more := r.Bypasses + r.MissingFences + r.Loops + r.BlackHoles - len(r.Findings); more > 0 {
+	if more := r.Bypasses + r.Leaks + r.MissingFences + r.Loops + r.BlackHoles - len(r.Findings); more > 0 {
 		p.line("and %d more; raise --limit to list them", more)
 	}
 }

@@ -16,11 +16,10 @@ func Bypassing(ctx context.Context, c *client.Client, p *plan.Plan, services []p
 	network := &lazyNetwork{Snapshot: trace.NewSnapshot(), call: call{Client: c, ctx: ctx}, read: map[string]bool{}}
 	doubted, judged := map[string]bool{}, 0
 	for i, s := range services {
-		dst, carries := judge.Address(s)
+		packet, carries := judge.Packet(s)
 		if !carries {
 			continue
 		}
-		packet := trace.Packet{End: trace.End{Switch: p.Switch(s.From).Name}, Dst: dst}
 		ways := trace.Follow(network, packet)
 		if network.err != nil {
 			return bypassing, append(doubtful, services[i:]...), network.err

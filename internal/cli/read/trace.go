@@ -58,6 +58,7 @@ func (a app) trace() *cobra.Command {
 		Args:    cobra.RangeArgs(1, 2),
 	}
 	cmd.Flags().StringVar(&packet.Port, "in-port", "", "the `PORT` on which the packet comes in")
+	cmd.Flags().Uint16Var(&packet.Tag.VLAN, "vlan", 0, "the VLAN that it is tagged with there, or 0 for none")
 	cmd.Flags().Uint64Var(&packet.Label, "label", 0, "the label that the packet bears")
 	cuts := cmd.Flags().StringArray("cut", nil, "suppose that the link at `SWITCH,PORT` has just failed; may be repeated")
 	protection := cmd.Flags().Bool("protection", false, "also follow the bypass of each link that a service's packet crosses")
@@ -67,7 +68,8 @@ func (a app) trace() *cobra.Command {
 			return nil, err
 		}
 		judge := trace.NewJudge(p)
-		if packet.Switch, packet.Dst, err = packetOf(p, judge, c.args); err != nil {
+		packet.Tag.Known = cmd.Flags().Changed("vlan")
+		if packet, err = complete(packet, p, judge, c.args); err != nil {
 			return nil, lookup.Tagged(err, asOf.Version, asOf.Stale, asOf.Age)
 		}
 		network := &lazyNetwork{Snapshot: trace.NewSnapshot(), call: c, read: map[string]bool{}}
@@ -78,7 +80,7 @@ func (a app) trace() *cobra.Command {
 			}
 			network.Cut(end)
 		}
-		service, _ := judge.Service(packet.Switch, packet.Dst)
+		service, _ := judge.Service(packet)
 		r := traceReport{tag: tagOf(asOf), Service: service.Name}
 		for _, w := range trace.Follow(network, packet) {
 			r.Ways = append(r.Ways, describeWay(w, judge.FaultFrom(network, packet, w)))
@@ -128,24 +130,36 @@ func (c *call) holdPlan() (*plan.Plan, client.AsOf, error) {
 	return p, asOf, err
 }
 
-func packetOf(p *plan.Plan, judge *trace.Judge, args []string) (sw string, dst netip.Addr, err error) {
+// complete adds what the arguments say to what the flags have said of a packet.
+func complete(packet trace.Packet, p *plan.Plan, judge *trace.Judge, args []string) (_ trace.Packet, err error) {
+	if packet.Tag.VLAN > plan.MaxVLAN {
+		return packet, fmt.Errorf("a VLAN is from 1 to %d, not %d", plan.MaxVLAN, packet.Tag.VLAN)
+	}
 	if len(args) == 1 {
 		s, ok := p.Service(args[0])
 		if !ok {
-			return "", dst, fmt.Errorf("there is no service %q; for a switch, give an address too", args[0])
+			return packet, fmt.Errorf("there is no service %q; for a switch, give an address too", args[0])
 		}
-		if dst, ok = judge.Address(s); !ok {
-			return "", dst, fmt.Errorf("the service %q carries nothing, since others with longer prefixes take all its addresses", s.Name)
+		own, ok := judge.Packet(s)
+		if !ok {
+			return packet, fmt.Errorf("the service %q carries nothing, since others with longer prefixes take all its addresses", s.Name)
 		}
-		return p.Switch(s.From).Name, dst, nil
+		own.Port, own.Tag, own.Label = cmp.Or(packet.Port, own.Port), cmp.Or(packet.Tag, own.Tag), packet.Label
+		return own, nil
 	}
 	if _, ok := p.Named(args[0]); !ok {
-		return "", dst, fmt.Errorf("there is no switch %q", args[0])
+		return packet, fmt.Errorf("there is no switch %q", args[0])
 	}
-	if dst, err = netip.ParseAddr(args[1]); err != nil {
-		return "", dst, fmt.Errorf("%q is not an IPv4 or IPv6 address", args[1])
+	if packet.Dst, err = netip.ParseAddr(args[1]); err != nil {
+		return packet, fmt.Errorf("%q is not an IPv4 or IPv6 address", args[1])
 	}
-	return args[0], dst, nil
+	packet.Switch = args[0]
+	untagged := packet
+	untagged.Tag.Known = true
+	if s, _ := judge.Service(untagged); s.In.Port != "" {
+		return untagged, nil
+	}
+	return packet, nil
 }
 
 // lazyNetwork reads a switch when a packet first comes to it, and keeps the first error.

@@ -36,7 +36,8 @@ type Coverage struct {
 // Audit sends packets from every switch, for each service that starts there and each entry that it has.
 // Wherever a table on the way tells packets of one kind apart, it tries each part. It calls found once for
 // each fault, prefix and last switch, and for each port that lacks its fence, in the order of the switches.
-func Audit(p *plan.Plan, n *Snapshot, found func(Finding)) (total Coverage) {
+// The others are the applications' services.
+func Audit(p *plan.Plan, n *Snapshot, found func(Finding), others ...plan.Service) (total Coverage) {
 	var sorting errgroup.Group
 	sorting.SetLimit(cores.Count())
 	for id := range ident.Switch(p.NumSwitches()) {
@@ -47,7 +48,7 @@ func Audit(p *plan.Plan, n *Snapshot, found func(Finding)) (total Coverage) {
 		})
 	}
 	_ = sorting.Wait() // From here on the snapshot is only read.
-	judge, audited := NewJudge(p), make(chan chan *auditor, 4*cores.Count())
+	judge, audited := NewJudge(p, others...), make(chan chan *auditor, 4*cores.Count())
 	go func() {
 		defer close(audited)
 		for id := range ident.Switch(p.NumSwitches()) {
@@ -93,7 +94,8 @@ type auditor struct {
 type sighting struct {
 	fault Fault
 	kind
-	last string
+	last    string
+	service uint32
 }
 
 func (a *auditor) origins(id ident.Switch) []origin {
@@ -102,7 +104,7 @@ func (a *auditor) origins(id ident.Switch) []origin {
 	entries := table.from(key{})
 	all := make([]origin, 0, len(entries)+len(a.services[id]))
 	for _, s := range a.services[id] {
-		all = append(all, origin{End{Switch: name}, kind{prefix: s.Prefix}})
+		all = append(all, a.originOf(s))
 	}
 	// The view does not list a bridge's host ports, but its flows name them.
 	var hosts []End
@@ -172,8 +174,8 @@ func (a *auditor) try(o origin, p Packet) []Way {
 		if fault == "" || doubtful {
 			continue
 		}
-		service, served := a.Service(p.Switch, p.Dst)
-		s := sighting{fault, o.kind, w.Last()}
+		service, served := a.Service(p)
+		s := sighting{fault, o.kind, w.Last(), service.ID}
 		if served {
 			s.prefix = service.Prefix
 		} else if first := w.Steps[0].entry; first != nil && first.prefix.Bits() > o.prefix.Bits() {

@@ -35,7 +35,7 @@ func (f *follower) fromFilter(steps []Step, at Step) {
 	f.look(steps, Step{End: at.End, wrapping: w, doubtful: at.doubtful, again: true})
 }
 
-// excludes reports whether an entry has a condition about the filter or a bypass that a packet does not meet.
+// excludes reports whether an entry has a condition about the filter, a bypass or a VLAN that a packet does not meet.
 func (e *entry) excludes(at *Step) bool {
 	if e.other == "" {
 		return e.isTunnels() && !at.inBypass()
@@ -62,13 +62,16 @@ func (s *Step) meets(condition string) (met, known bool) {
 		return s.inBypass() && s.hops == 1, !s.inBypass() || s.hops > 0
 	case rule.GivenBack:
 		return s.again && s.aside != 0, true
-	case rule.NotPassed:
+	case departedCondition:
+		return s.departed, true
+	case rule.NotPassed, rule.NotScreened:
 		return !s.again, true
 	}
-	return false, false
+	vlan, known := rule.VLANOf(condition)
+	return vlan == s.tag.VLAN, known && s.tag.Known
 }
 
 // inspects reports whether a step lets its switch decide on the packet, as a rule that only sends it on does not.
 func (s *Step) inspects() bool {
-	return s.aside != 0 || s.table == 0 && !s.inBypass() && (s.entry == nil || !s.entry.isRule())
+	return s.aside != 0 || s.table == 0 && !s.inBypass() && (s.entry == nil || !s.entry.isRule() && s.entry.other != rule.NotScreened)
 }

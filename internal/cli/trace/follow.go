@@ -36,7 +36,7 @@ func newAuditingFollower(n Network) *follower {
 // follow overwrites the ways that it returned before.
 func (f *follower) follow(p Packet) []Way {
 	f.packet, f.ways, f.ended = p, f.ways[:0], f.ended[:0]
-	first := Step{End: p.End}
+	first := Step{End: p.End, wrapping: wrapping{tag: p.Tag}}
 	if p.Label != 0 {
 		first.labels, first.addressed = []uint64{p.Label}, true
 	}
@@ -53,7 +53,7 @@ func (f *follower) end(steps []Step, fate Fate) {
 func (f *follower) look(steps []Step, at Step) {
 	switch {
 	case slices.ContainsFunc(steps, func(s Step) bool {
-		return s.End == at.End && s.table == at.table && s.aside == at.aside && slices.Equal(s.labels, at.labels)
+		return s.End == at.End && s.table == at.table && s.aside == at.aside && (s.again || !at.again) && slices.Equal(s.labels, at.labels)
 	}):
 		f.end(append(steps, at), Looped)
 		return
@@ -135,7 +135,7 @@ func top(labels []uint64) uint64 {
 func (f *follower) act(steps []Step) {
 	at := steps[len(steps)-1]
 	w, ways, fate, toAppliance := at.wrapping, len(f.ways), Dropped, false
-	if at.aside != 0 {
+	if at.aside != 0 || at.table == rule.FilterTable && len(at.labels) == 0 {
 		fate = Filtered
 	}
 	below := func() []uint64 { return slices.Clip(w.labels[:max(len(w.labels)-1, 0)]) }
@@ -184,9 +184,13 @@ func (f *follower) act(steps []Step) {
 			case setsAddress(text) && len(w.labels) == 0:
 				w.addressed, w.marked = true, false
 			case text == popVLAN:
-				w.unknown = w.unknown || f.packet.hasTwoTags()
+				w.unknown, w.tag = w.unknown || f.packet.hasTwoTags(), Tag{}
 			case strings.HasPrefix(text, pushVLAN):
-				w.tagged = true
+				w.tagged, w.tag = true, Tag{}
+			case strings.HasPrefix(text, rule.SetVLAN), strings.HasPrefix(text, "set_field:vlan_vid="):
+				w.tag = Tag{}
+			case strings.HasPrefix(text, rule.AddressTo):
+				w.addressed, w.departed = true, true
 			case !isHarmless(text, len(w.labels) > 0):
 				fate, w.marked = Unknown, false // It may have written the address.
 			case setsPartOfAddress(text):

@@ -1,7 +1,6 @@
 package trace
 
 import (
-	"net/netip"
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -15,6 +14,8 @@ type Fault string
 // The faults, worst first.
 const (
 	Bypass Fault = "bypass"
+	// Leak is a tenant's packet that is delivered elsewhere than at its service's port and VLAN, or another's that is delivered there.
+	Leak Fault = "leak"
 	// MissingFence is a port that takes services' labels, though no planned neighbour is on it.
 	MissingFence Fault = "missing fence"
 	Loop         Fault = "loop"
@@ -27,19 +28,27 @@ const (
 type Judge struct {
 	plan     *plan.Plan
 	policies map[[2]string]plan.Role
-	// services has those that start at each switch, the longest prefix first.
-	services map[ident.Switch][]plan.Service
-	numbered map[uint32]plan.Service
+	// services has those that start at each switch, and entrances those at each port and VLAN, the longest prefix first.
+	services  map[ident.Switch][]plan.Service
+	entrances map[entrance][]*plan.Service
+	numbered  map[uint32]plan.Service
 }
 
-// NewJudge returns the judge for a plan.
-func NewJudge(p *plan.Plan) *Judge {
-	j := &Judge{p, map[[2]string]plan.Role{}, map[ident.Switch][]plan.Service{}, map[uint32]plan.Service{}}
+type entrance struct {
+	sw ident.Switch
+	in plan.Attachment
+}
+
+// NewJudge returns the judge for a plan, and the applications' services of its version.
+func NewJudge(p *plan.Plan, others ...plan.Service) *Judge {
+	j := &Judge{p, map[[2]string]plan.Role{}, map[ident.Switch][]plan.Service{}, map[entrance][]*plan.Service{}, map[uint32]plan.Service{}}
 	for _, policy := range p.Policies() {
 		j.policies[[2]string{policy.FromRegion, policy.ToRegion}] = policy.Via
 	}
 	longestFirst := func(a, b plan.Service) int { return b.Prefix.Bits() - a.Prefix.Bits() }
-	for _, s := range slices.SortedStableFunc(slices.Values(p.Services()), longestFirst) {
+	for _, s := range slices.SortedStableFunc(slices.Values(slices.Concat(p.Services(), others)), longestFirst) {
+		at := entrance{s.From, s.In}
+		j.entrances[at] = append(j.entrances[at], &s)
 		j.services[s.From], j.numbered[s.ID] = append(j.services[s.From], s), s
 	}
 	return j
@@ -50,32 +59,42 @@ func (j *Judge) id(name string) ident.Switch {
 	return id
 }
 
-// Service returns the service that should carry a packet for dst from a switch, if any.
-func (j *Judge) Service(sw string, dst netip.Addr) (plan.Service, bool) {
-	for _, s := range j.services[j.id(sw)] {
-		if s.Prefix.Contains(dst) {
-			return s, true
+// Service returns the service that should carry a packet, if any. One for its port and VLAN comes before one for any port.
+func (j *Judge) Service(p Packet) (plan.Service, bool) {
+	ways := []plan.Attachment{{Port: p.Port, VLAN: p.Tag.VLAN}, {}}
+	if !p.Tag.Known {
+		ways = ways[1:]
+	}
+	for _, in := range ways {
+		for _, s := range j.entrances[entrance{j.id(p.Switch), in}] {
+			if s.Prefix.Contains(p.Dst) {
+				return *s, true
+			}
 		}
 	}
 	return plan.Service{}, false
 }
 
-// Address returns a service's first address that no longer prefix takes, if there is one.
-func (j *Judge) Address(s plan.Service) (netip.Addr, bool) {
-	for dst := s.Prefix.Addr(); s.Prefix.Contains(dst); {
-		taker, _ := j.Service(j.plan.Switch(s.From).Name, dst)
-		if taker.ID == s.ID {
-			return dst, true
+// Packet returns one for a service's first address that no longer prefix takes, if there is one.
+func (j *Judge) Packet(s plan.Service) (Packet, bool) {
+	for p := j.originOf(s).first(); s.Prefix.Contains(p.Dst); {
+		taker, served := j.Service(p)
+		if taker.ID == s.ID || !served {
+			return p, served
 		}
-		dst = after(taker.Prefix)
+		p.Dst = after(taker.Prefix)
 	}
-	return netip.Addr{}, false
+	return Packet{}, false
+}
+
+func (j *Judge) originOf(s plan.Service) origin {
+	return origin{End{j.plan.Switch(s.From).Name, s.In.Port}, kind{prefix: s.Prefix, tag: Tag{s.In.VLAN, s.In.Port != ""}}}
 }
 
 // Fault judges a way of a packet that comes into the network. A service's packet must be delivered at
 // its last switch. Any other may be dropped, or never taken, but not lost on its way.
 func (j *Judge) Fault(p Packet, w Way) Fault {
-	service, served := j.Service(p.Switch, p.Dst)
+	service, served := j.Service(p)
 	from, last := j.id(p.Switch), j.id(w.Last())
 	switch {
 	case w.Fate == Looped:
@@ -84,6 +103,8 @@ func (j *Judge) Fault(p Packet, w Way) Fault {
 		return ""
 	case w.handedOver() && j.misses(w, from, last):
 		return Bypass
+	case j.leaks(p, w):
+		return Leak
 	case p.EthType != "": // Few networks mean to carry such frames everywhere.
 		return ""
 	case served && (w.Fate != Delivered || last != service.To), w.Fate == LinkDown,
@@ -118,6 +139,6 @@ func (j *Judge) entrance(n Network, p Packet) bool {
 	if p.byLiveLink(n) || p.hasServiceLabel() {
 		return false // A service's label is the fence's matter.
 	}
-	_, served := j.Service(p.Switch, p.Dst)
+	_, served := j.Service(p)
 	return served || p.Port != "" || j.plan.Switch(j.id(p.Switch)).Role == netfile.Edge
 }

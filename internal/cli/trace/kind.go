@@ -15,6 +15,7 @@ type kind struct {
 	label   uint64
 	prefix  netip.Prefix
 	ethType string
+	tag     Tag
 }
 
 var everywhere = []kind{{prefix: netip.MustParsePrefix("0.0.0.0/0")}, {prefix: netip.MustParsePrefix("::/0")}}
@@ -27,7 +28,7 @@ func (e *entry) kinds() []kind {
 	case e.label != 0 && e.isRule(): // Only its service's packets bear that label.
 		return nil
 	case e.label != 0 || e.prefix.IsValid():
-		return []kind{{label: e.label, prefix: e.prefix}}
+		return []kind{{label: e.label, prefix: e.prefix, tag: e.tag()}}
 	case ethType == "":
 		return []kind{everywhere[0], everywhere[1], {}}
 	case isIP(ethType):
@@ -54,7 +55,7 @@ func (o origin) first() Packet {
 	if o.kind == (kind{}) {
 		return Packet{End: o.End, EthType: typeARP}
 	}
-	return Packet{o.End, o.label, o.prefix.Addr(), o.ethType}
+	return Packet{o.End, o.label, o.prefix.Addr(), o.ethType, o.tag}
 }
 
 // parts yields the packets of the kind at which a table starts or stops treating them alike.
@@ -63,7 +64,7 @@ func (o origin) parts(t *Table) iter.Seq[Packet] {
 		if o.prefix.IsValid() {
 			for part := range t.within(o.prefix) {
 				for _, dst := range []netip.Addr{part.Addr(), after(part)} {
-					if o.prefix.Contains(dst) && !yield(Packet{End: o.End, Label: o.label, Dst: dst}) {
+					if o.prefix.Contains(dst) && !yield(Packet{End: o.End, Label: o.label, Dst: dst, Tag: o.tag}) {
 						return
 					}
 				}

@@ -2,6 +2,7 @@ package trace
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
@@ -15,7 +16,7 @@ func (e *entry) isTunnels() bool {
 
 // port returns where the entry's last action sends packets, if anywhere.
 func (e *entry) port() string {
-	if len(e.actions) == 0 {
+	if len(e.actions) == 0 || slices.ContainsFunc(e.actions, func(a *pb.Action) bool { return strings.HasPrefix(a.GetOther(), rule.AddressTo) }) {
 		return ""
 	}
 	return e.actions[len(e.actions)-1].GetOutput()

@@ -180,10 +180,11 @@ func (t *Table) from(k key) []entry {
 func (t *Table) matching(at *Step, p *Packet) (found []*entry) {
 	table, inPort, label := at.table, at.Port, top(at.labels)
 	ethType, dst := p.typeUnder(label), p.Dst
+	noTenants := at.End == p.End && !p.Tag.Known
 	look := func(label uint64, prefix netip.Prefix) {
 		k := key{table, label, prefix}
 		for rest := t.from(k); len(rest) > 0 && rest[0].key == k; rest = rest[1:] {
-			if e := &rest[0]; (e.inPort == "" || e.inPort == inPort) && e.takesType(ethType) && !e.excludes(at) {
+			if e := &rest[0]; (e.inPort == "" || e.inPort == inPort) && e.takesType(ethType) && !e.excludes(at) && (!noTenants || !e.tag().Known) {
 				found = append(found, e)
 			}
 		}

@@ -31,6 +31,7 @@ type Packet struct {
 	Dst   netip.Addr
 	// EthType is set, as in "0x0806", for a frame that is not IP. Such a frame has no Dst.
 	EthType string
+	Tag     Tag
 }
 
 // typeUnder returns the packet's Ethernet type while that is its outermost label, or 0.
@@ -103,6 +104,9 @@ type wrapping struct {
 	marked bool
 	// tagged says that this switch has pushed a VLAN tag, which may be the packet's second.
 	tagged bool
+	tag    Tag
+	// departed says that a service has handed the packet to a port.
+	departed bool
 	// unknown says that a label or a tag has come off a frame that may hold anything.
 	unknown bool
 	// addressed says that the sender cannot have left a part of a service's label in the destination address:

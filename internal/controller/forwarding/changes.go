@@ -69,7 +69,7 @@ func (c *changes) set(u urgency, s *service, at place, action rule.Action, repla
 
 // drop has an ingress rule drop, whatever it does by then.
 func (c *changes) drop(service uint32, at entrance) {
-	c.add(urgent, at.sw, step{flow: rule.Rule{Service: service, Match: rule.Match{Prefix: at.prefix}}.Flow()})
+	c.add(urgent, at.sw, step{flow: rule.Rule{Service: service, Match: at.match()}.Flow()})
 }
 
 func (c *changes) remove(u urgency, service uint32, sw ident.Switch, match rule.Match) {

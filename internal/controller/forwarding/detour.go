@@ -24,9 +24,12 @@ type stop struct {
 	filter rule.Waypoint
 }
 
-func (at stop) action(next rule.Label) rule.Action {
+func (s *service) action(at stop, next rule.Label) rule.Action {
 	filter := at.filter != rule.NoWaypoint
-	return rule.Action{Port: at.port, Next: next, Filter: filter, Deliver: at.port == "" && !filter}
+	if at.port == "" && !filter {
+		return s.exit().Action()
+	}
+	return rule.Action{Port: at.port, Next: next, Filter: filter}
 }
 
 func (x *index) stopsOf(s *service, r route.Route) []stop {
@@ -107,14 +110,14 @@ func (w *work) build(u urgency, s *service, detours []detour) (awaited []ident.S
 			rank += fall
 			label := func(salt uint32) rule.Label { return d.via.Label(s.ID, s.Prefix.Addr().Is6(), stop.stage, rank, salt) }
 			var ready bool
-			if next, ready = w.lay(u, s, stop.sw, label, stop.action(next)); !ready {
+			if next, ready = w.lay(u, s, stop.sw, label, s.action(stop, next)); !ready {
 				awaited = append(awaited, stop.sw)
 			}
 			if next == 0 {
 				return awaited
 			}
 		}
-		turns[n] = d.stops[0].action(next)
+		turns[n] = s.action(d.stops[0], next)
 	}
 	if len(awaited) > 0 {
 		return awaited

@@ -27,7 +27,7 @@ func eachSeed(t *testing.T, seeds uint64, test func(*world, *rand.Rand)) {
 // The switches here are worse than agents: they install any change that was ever sent to them, in any
 // order and again and again, report late, and lose their tables.
 func TestNoOrderOfChangesLoopsOrBypasses(t *testing.T) {
-	eachSeed(t, 40, func(w *world, rng *rand.Rand) {
+	eachSeedWithTenants(t, 40, 30, func(w *world, rng *rand.Rand) {
 		w.run(rng.IntN(5))
 		for range 1500 {
 			sw, link := rng.IntN(len(w.S)), rng.Uint32N(uint32(w.View.Plan().NumLinks()))
@@ -62,7 +62,7 @@ func TestNoOrderOfChangesLoopsOrBypasses(t *testing.T) {
 func TestMovingAPathLosesNoPacket(t *testing.T) {
 	var steady atomic.Uint64
 	const seeds = 30
-	eachSeed(t, seeds, func(w *world, rng *rand.Rand) {
+	eachSeedWithTenants(t, seeds, 15, func(w *world, rng *rand.Rand) {
 		w.run(3)
 		changes, down, first := 0, uint32(0), w.routes()
 		rerouted, longest := 0, 0 // These count the rounds on end in which some route is not the first one.
@@ -103,7 +103,7 @@ func TestMovingAPathLosesNoPacket(t *testing.T) {
 
 // The same, but switches stand still for up to 16 s at a time, with their reports, and then take any part of what they were sent.
 func TestNoStallOfASwitchLosesAPacket(t *testing.T) {
-	eachSeed(t, 16, func(w *world, rng *rand.Rand) {
+	eachSeedWithTenants(t, 16, 6, func(w *world, rng *rand.Rand) {
 		w.run(3)
 		down, wakes := uint32(0), make([]int, len(w.S))
 		for round := range 1500 {
@@ -232,7 +232,9 @@ func TestNoOldRuleEvadesAPolicyPastASwitchThatListens(t *testing.T) {
 
 // The cluster is recovered from a backup, which in half of the runs is older than some paths. The switches come back one by
 // one, and survey some rounds after they boot. In half of the runs firewalls come and go meanwhile.
-func TestARecoveryKeepsWhatWorksAndStopsWhatEvades(t *testing.T) { eachSeed(t, 120, recovery(0)) }
+func TestARecoveryKeepsWhatWorksAndStopsWhatEvades(t *testing.T) {
+	eachSeedWithTenants(t, 120, 30, recovery(0))
+}
 
 func TestARecoveryThatLosesRolesStopsWhatEvades(t *testing.T) { eachSeed(t, 120, recovery(3)) }
 

@@ -100,6 +100,7 @@ func (x *index) rewire(old *plan.Plan, switches []ident.Switch) {
 				x.touchUsers(w)
 			}
 		}
+		x.touchRewiredExits(old)
 	}
 	for _, d := range slices.Concat(old.Drains(), x.plan.Drains()) {
 		x.refenced.put(d.Switch, true)
@@ -141,10 +142,12 @@ func (x *index) guessEnds(s *service) {
 	s.sort()
 	s.Service = plan.Service{ID: s.ID}
 	if len(s.ingresses) == 1 {
-		s.From, s.To, s.Prefix = s.ingresses[0].sw, s.ingresses[0].sw, s.ingresses[0].prefix
+		in := &s.ingresses[0]
+		s.From, s.To, s.Prefix, s.In = in.sw, in.sw, in.prefix, plan.Attachment(in.from)
+		s.guessExit(&in.entry)
 	}
 	if i := slices.IndexFunc(s.rules, func(e entry) bool { return e.Deliver }); i >= 0 {
-		s.To = s.rules[i].sw
+		s.guessExit(&s.rules[i])
 	}
 	s.role = x.via[regionsOf(x.plan, s)]
 }

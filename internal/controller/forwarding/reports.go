@@ -43,7 +43,7 @@ func (rd *reader) read(sw ident.Switch, key, value []byte, delta int) {
 	r := report{delta: delta, rule: ingress{entry: entry{place: place{sw: sw}, date: date}}}
 	if match, ok := rule.MatchOf(f); !ok || f.Cookie&rule.CookieMask != rule.Cookie {
 		r.flow, rd.scratch = f, nil
-	} else if r.service, r.rule.label, r.rule.prefix = uint32(f.Cookie), match.Label, match.Prefix; delta > 0 {
+	} else if r.service, r.rule.label, r.rule.prefix, r.rule.from = uint32(f.Cookie), match.Label, match.Prefix, match.From; delta > 0 {
 		r.rule.Action, r.rule.print = foreign, decision.Fingerprint(f)
 		if parsed, ok := rule.Parse(f); ok {
 			r.rule.Action = parsed.Action

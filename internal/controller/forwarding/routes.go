@@ -65,7 +65,7 @@ func (w *work) lookUp(s *service, without []uint32) (route.Route, bool) {
 
 func (w *work) search(router *route.Router, s *service) (route.Route, bool) {
 	r, ok := router.Route(uint32(s.From), uint32(s.To))
-	return r, ok && (s.role == "" || w.waypointOn(s, r.Switches) != rule.NoWaypoint)
+	return r, ok && !w.endsAtLink(s) && (s.role == "" || w.waypointOn(s, r.Switches) != rule.NoWaypoint)
 }
 
 func (w *work) findRoute(s *service) {

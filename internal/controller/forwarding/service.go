@@ -47,15 +47,19 @@ type entry struct {
 type ingress struct {
 	entry
 	prefix netip.Prefix
+	from   rule.Attachment
 }
 
 // entrance is where an ingress rule is.
 type entrance struct {
 	sw     ident.Switch
 	prefix netip.Prefix
+	from   rule.Attachment
 }
 
-func (in *ingress) entrance() entrance { return entrance{in.sw, in.prefix} }
+func (e entrance) match() rule.Match { return rule.Match{Prefix: e.prefix, From: e.from} }
+
+func (in *ingress) entrance() entrance { return entrance{in.sw, in.prefix, in.from} }
 
 // hop is a place on a path.
 type hop struct {
@@ -99,11 +103,11 @@ type service struct {
 
 func byID(a, b *service) int { return cmp.Compare(a.ID, b.ID) }
 
-func (s *service) entrance() entrance { return entrance{s.From, s.Prefix} }
+func (s *service) entrance() entrance { return entrance{s.From, s.Prefix, rule.Attachment(s.In)} }
 
 func (s *service) match(at place) rule.Match {
 	if at.label == 0 {
-		return rule.Match{Prefix: s.Prefix}
+		return s.entrance().match()
 	}
 	return rule.Match{Label: at.label}
 }
@@ -121,7 +125,8 @@ func (s *service) sort() {
 	s.unsorted = false
 	s.rules = latest(s.rules, func(a, b entry) int { return a.compare(b.place) }, func(e *entry) bool { return e.print != 0 })
 	s.ingresses = latest(s.ingresses, func(a, b ingress) int {
-		return cmp.Or(cmp.Compare(a.sw, b.sw), a.prefix.Addr().Compare(b.prefix.Addr()), cmp.Compare(a.prefix.Bits(), b.prefix.Bits()))
+		return cmp.Or(cmp.Compare(a.sw, b.sw), a.prefix.Addr().Compare(b.prefix.Addr()), cmp.Compare(a.prefix.Bits(), b.prefix.Bits()),
+			cmp.Compare(a.from.Port, b.from.Port), cmp.Compare(a.from.VLAN, b.from.VLAN))
 	}, func(in *ingress) bool { return in.print != 0 })
 }
 
@@ -258,7 +263,7 @@ func (x *index) walk(s *service) {
 func (x *index) onward(s *service, h *hop) (place, bool) {
 	next, kept := h.rule.Next, x.keepsStage(s, h.rule)
 	if h.rule.Deliver {
-		s.arrives, s.evades = kept, !kept
+		s.arrives, s.evades, h.wire = kept, !kept, nil
 		return place{}, false
 	}
 	// A path that still has a filter which its policy no longer asks for works until it is laid again.

@@ -35,6 +35,7 @@ const (
 	OnBypass
 	NoBypass
 	Spur
+	EndsAtLink
 )
 
 func (r Reason) String() string {
@@ -42,7 +43,7 @@ func (r Reason) String() string {
 		None: "", NotLaid: "its first switch has no rule for it", Dropped: "its first switch drops it", MissingRule: "a switch lacks its rule",
 		LinkDown: "a link is not usable", GateShut: "a link's far end takes no labels", Evades: "its path evades its policy",
 		Unknown: "a switch is not back from a recovery", OnBypass: "a link is down, and its bypass is in use",
-		NoBypass: "a link has no bypass", Spur: "a link can have no bypass",
+		NoBypass: "a link has no bypass", Spur: "a link can have no bypass", EndsAtLink: "its last port has a link to another switch",
 	}[r]
 }
 
@@ -130,6 +131,8 @@ func (x *index) status(s *service) Status {
 		}
 	}
 	switch last := (end{sw: s.last().sw}); {
+	case x.endsAtLink(s):
+		blame(Down, EndsAtLink, end{s.To, s.Out.Port})
 	case s.evades:
 		blame(Down, Evades, last)
 		status.Breach = x.breaches(s)

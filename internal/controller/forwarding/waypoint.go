@@ -86,7 +86,7 @@ func (x *index) keepsStage(s *service, e *entry) bool {
 		stage, via = s.stage(), action.Next.Waypoint()
 	}
 	if action.Deliver {
-		return at.sw == s.To && stage != rule.Awaiting
+		return at.sw == s.To && stage != rule.Awaiting && action == s.exit().Action() && !x.endsAtLink(s)
 	}
 	filter := stage == rule.Awaiting && x.names.of[at.sw] == via
 	return action.Filter == filter && action.Next.Stage() == stage.After(filter) && action.Next.Waypoint() == via && action.Next.WellFormed()

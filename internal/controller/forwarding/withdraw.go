@@ -63,7 +63,7 @@ func (w *work) enforce() {
 // It may if the view shows it whole, under the same policy as the new, with no rule that could evade that.
 func (w *work) heirOf(s *service) *service {
 	heir := w.byEntrance[s.entrance()]
-	if s.planned || heir == nil || !s.works(0, len(s.path)) || heir.role != s.role || w.suspect(s) || w.suspect(heir) {
+	if s.planned || heir == nil || !s.works(0, len(s.path)) || heir.role != s.role || !s.sameTenant(heir) || w.suspect(s) || w.suspect(heir) {
 		return nil
 	}
 	if _, routed := w.routeFor(heir, nil); !routed || slices.ContainsFunc([]ident.Switch{heir.From, heir.To}, w.deaf) {
@@ -81,11 +81,11 @@ func (w *work) retire(id uint32, in *ingress) {
 		return
 	}
 	heirs := slices.DeleteFunc(slices.Concat(w.agenda.broken.byFirst[in.sw], w.agenda.unlaid.byFirst[in.sw]), func(s *service) bool {
-		return s.entered() || !s.Prefix.Overlaps(in.prefix)
+		return s.entered() || !s.entrance().overlaps(in.entrance())
 	})
 	switch {
 	case len(heirs) == 0:
-		w.out.remove(urgent, id, in.sw, rule.Match{Prefix: in.prefix})
+		w.out.remove(urgent, id, in.sw, in.entrance().match())
 	case in.Action != rule.Action{}:
 		w.out.drop(id, in.entrance())
 	default:
@@ -107,7 +107,7 @@ func (w *work) swap(id uint32, in *ingress, heirs []*service) {
 		}
 		w.entering.put(s, true)
 	}
-	w.out.remove(repair, id, in.sw, rule.Match{Prefix: in.prefix})
+	w.out.remove(repair, id, in.sw, in.entrance().match())
 }
 
 // thin removes some of the rules of a switch that is over its limit. An honest one may hold those of an earlier cluster.
@@ -126,7 +126,7 @@ func (w *work) thin(sw ident.Switch) {
 		rd.read(sw, key, value, -1)
 		for _, r := range rd.reports {
 			if r.flow == nil && w.byEntrance[r.rule.entrance()] == nil {
-				w.out.remove(routine, r.service, sw, rule.Match{Prefix: r.rule.prefix, Label: r.rule.label})
+				w.out.remove(routine, r.service, sw, rule.Match{Prefix: r.rule.prefix, Label: r.rule.label, From: r.rule.from})
 				removed++
 			}
 		}

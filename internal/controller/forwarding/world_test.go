@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -241,7 +242,7 @@ func (w *world) Link(sw, port string) (far trace.End, up, ok bool) {
 	p := w.View.Plan()
 	link, ok := p.LinkAt(w.id(sw), port)
 	if !ok {
-		return far, false, true
+		return far, false, !strings.HasPrefix(port, "host")
 	}
 	l := p.Link(link)
 	if far = (trace.End{Switch: p.Switch(l.A).Name, Port: l.APort}); far.Switch == sw {
@@ -252,16 +253,17 @@ func (w *world) Link(sw, port string) (far trace.End, up, ok bool) {
 
 // send follows a packet of a service through what the switches really hold.
 func (w *world) send(s plan.Service) (trace.Way, trace.Fault) {
-	packet := trace.Packet{End: trace.End{Switch: w.View.Plan().Switch(s.From).Name}, Dst: s.Prefix.Addr()}
+	packet := trace.Packet{End: trace.End{Switch: w.View.Plan().Switch(s.From).Name, Port: s.In.Port}, Dst: s.Prefix.Addr()}
+	packet.Tag = trace.Tag{VLAN: s.In.VLAN, Known: true}
 	way := trace.Follow(w, packet)[0]
 	return way, trace.NewJudge(w.View.Plan()).Fault(packet, way)
 }
 
-// forbid fails the test if any service's packet meets one of the faults.
+// forbid fails the test if any service's packet meets one of the faults, or leaks.
 func (w *world) forbid(faults ...trace.Fault) {
 	w.t.Helper()
 	for _, s := range w.View.Plan().Services() {
-		if way, fault := w.send(s); slices.Contains(faults, fault) {
+		if way, fault := w.send(s); slices.Contains(faults, fault) || fault == trace.Leak {
 			w.t.Fatalf("%s: %s: %s after %v", s.Name, fault, way.Fate, way.Switches())
 		}
 	}
@@ -297,7 +299,7 @@ func (w *world) checkSettled() {
 		for _, sw := range r.Switches {
 			want = append(want, p.Switch(ident.Switch(sw)).Name)
 		}
-		if way, _ := w.send(s); way.Fate != trace.Delivered || !slices.Equal(way.Switches(), want) {
+		if way, _ := w.send(s); way.Fate != trace.Delivered || !slices.Equal(way.Switches(), want) || exitOf(way) != s.Out {
 			w.t.Fatalf("%s is %s after %v; want %v", s.Name, way.Fate, way.Switches(), want)
 		}
 		if spare[cookie] -= len(want); w.underPolicy(s) {

@@ -1,0 +1,132 @@
+package forwarding_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cairn-sdn/cairn/internal/cli/trace"
+	"github.com/cairn-sdn/cairn/internal/controller/forwarding"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// Each tenant shares a port or a VLAN with another.
+var tenants = []plan.Attachment{{Port: "host0"}, {Port: "host0", VLAN: 100}, {Port: "host1", VLAN: 100}}
+
+func (w *world) circuit(name, from string, in plan.Attachment, to string, out plan.Attachment) *pb.PlanService {
+	s := w.service(name, prefix, from, to)
+	s.FromPort, s.FromVlan, s.ToPort, s.ToVlan = in.Port, uint32(in.VLAN), out.Port, uint32(out.VLAN)
+	return s
+}
+
+func (w *world) put(services ...*pb.PlanService) {
+	w.Commit(w.Change(&pb.PlanEdit{Services: services}))
+}
+
+// letTo gives a tenant's entrance at s0 a service to any switch and tenant. All have one prefix.
+func (w *world) letTo(tenant int, rng *rand.Rand) {
+	w.put(w.circuit(fmt.Sprint("w", tenant), "s0", tenants[tenant], fmt.Sprint("s", rng.IntN(len(w.S))), tenants[rng.IntN(len(tenants))]))
+}
+
+// eachSeedWithTenants is eachSeed, and then as many more worlds that have tenants.
+func eachSeedWithTenants(t *testing.T, seeds, more uint64, test func(*world, *rand.Rand)) {
+	eachSeed(t, seeds, test)
+	for seed := range more {
+		t.Run(fmt.Sprint("tenants ", seed), func(t *testing.T) {
+			t.Parallel()
+			rng := rand.New(rand.NewPCG(seed, 3))
+			w := newWorld(t, randomNetwork(rng))
+			for tenant := range tenants {
+				w.letTo(tenant, rng)
+			}
+			test(w, rng)
+		})
+	}
+}
+
+func exitOf(way trace.Way) plan.Attachment {
+	last, _ := rule.Parse(way.Steps[len(way.Steps)-1].Flow())
+	return plan.Attachment(last.Exit().Attachment)
+}
+
+// Ports pass from one customer to another, while switches fall silent at any moment.
+func TestNoOldRuleJoinsTenantsPastASwitchThatListens(t *testing.T) {
+	eachSeedWithTenants(t, 0, 20, func(w *world, rng *rand.Rand) {
+		for range 400 {
+			switch rng.IntN(16) {
+			case 0:
+				w.letTo(rng.IntN(len(tenants)), rng)
+			case 1:
+				w.raise(rng.Uint32N(uint32(w.View.Plan().NumLinks())), rng.Uint32N(8))
+			}
+			changes := w.decide()
+			w.checkPure(changes)
+			for sw, d := range w.devices {
+				if change := changes[ident.Switch(sw)]; change != nil && !d.deaf {
+					d.install(change)
+				}
+				d.deaf = d.deaf != (rng.IntN(12) == 0)
+			}
+			for _, s := range w.View.Plan().Services() {
+				way, _ := w.send(s)
+				listens := slices.ContainsFunc(way.Switches(), func(sw string) bool { d := w.devices[w.id(sw)]; return !d.deaf && d.heard })
+				if s.In.Port != "" && way.Fate == trace.Delivered && listens && (w.id(way.Last()) != s.To || exitOf(way) != s.Out) {
+					w.t.Fatalf("%s is delivered to %v by %v", s.Name, exitOf(way), way.Switches())
+				}
+			}
+			for sw, d := range w.devices {
+				if d.heard, d.inbox = !d.deaf, nil; d.heard {
+					w.report(sw)
+				}
+			}
+		}
+		for _, d := range w.devices {
+			d.deaf = false
+		}
+		w.step()
+		w.settle()
+		w.checkSettled()
+	})
+}
+
+func TestANewAddressOfTheSameTenantLosesNoPacket(t *testing.T) {
+	w := wired(t, "w-m:1 m-e:1")
+	web := w.circuit("web", "w", tenants[1], "e", tenants[2])
+	w.put(web)
+	w.settle()
+	web.ToMac = []byte{6, 0, 0, 0, 0, 9}
+	w.put(web)
+	for range 8 {
+		w.step()
+		w.want("w m e", trace.Delivered)
+	}
+	way, _ := w.send(w.View.Plan().Services()[0])
+	if last, _ := rule.Parse(way.Steps[2].Flow()); last.Exit().MAC != rule.MAC(web.ToMac) {
+		t.Errorf("the last rule is %+v", last)
+	}
+}
+
+func TestAServiceIsDownWhileItsLastPortIsALink(t *testing.T) {
+	for _, last := range []string{"m", "w"} {
+		w := wired(t, "w-m:1 m-e:1")
+		w.put(w.circuit("web", "w", tenants[2], last, tenants[0]))
+		w.settle()
+		w.checkSettled()
+		w.Commit(w.Change(&pb.PlanEdit{Wire: []*pb.PlanLink{{A: uint32(w.id(last)), APort: "host0", B: uint32(w.id("e")), BPort: "new", Floor: 1}}}))
+		w.checkPure(w.decide())
+		w.deliver()
+		w.want("w", trace.Dropped)
+		w.settle()
+		var why forwarding.Reason
+		if w.deriver.Statuses(w.View, func(s *forwarding.Status) { why = s.Why }); why != forwarding.EndsAtLink {
+			t.Errorf("it is down because %q", why)
+		}
+		w.Commit(w.Change(&pb.PlanEdit{Unwire: []*pb.PlanPort{{Switch: uint32(w.id(last)), Port: "host0"}}}))
+		w.settle()
+		w.checkSettled()
+	}
+}
