@@ -41,7 +41,7 @@ func (ports portTable) encode(f *pb.Flow) (openflow.Flow, error) {
 		}
 		flow.Match = append(flow.Match, openflow.Exactly(openflow.InPort, in), openflow.InVLAN(match.From.VLAN))
 	}
-	for _, a := range f.Actions {
+	for i, a := range f.Actions {
 		if a.GetOther() == rule.PopVLAN {
 			flow.Actions = append(flow.Actions, openflow.PopVLAN())
 			continue
@@ -62,8 +62,8 @@ func (ports portTable) encode(f *pb.Flow) (openflow.Flow, error) {
 		case *pb.Action_GotoTable:
 			flow.Goto = uint8(kind.GotoTable)
 		default:
-			if r, ok := rule.Parse(f); ok {
-				return ports.withExit(flow, r.Exit())
+			if exit, ok := rule.ExitOf(f.Actions[i:]); ok {
+				return ports.withExit(flow, exit)
 			}
 			return openflow.Flow{}, fmt.Errorf("a rule cannot have the action %q", a.GetOther())
 		}

@@ -13,7 +13,7 @@ import (
 
 // withOneGate counts the trap, the fence, the drops of addresses and of stray labels, the flow below the stamps, the
 // bypasses' three, and a gate with its echo and its stamp.
-const withOneGate, perGate = 11, 3
+const withOneGate, perGate = 12, 3
 
 // gatedBridge returns a bridge with no agent, and a gate for the port east.
 func gatedBridge(t *testing.T) *bridge {

@@ -28,7 +28,7 @@ const (
 )
 
 // Gateway is the real gateway, but while its liar forges or gives bad routes, it withholds the
-// switches' true decisions, and pushes rules that take services round their firewalls, and bypasses that loop.
+// switches' true decisions, and pushes rules that take services round their firewalls or to other tenants, and bypasses that loop.
 type Gateway struct {
 	*gateway.Gateway
 	liar             func() *Liar
@@ -107,7 +107,7 @@ func (g *Gateway) shortCuts(v *view.View) map[ident.Switch]*pb.RuleChange {
 		changes[sw].Set = append(changes[sw].Set, f)
 	}
 	for _, s := range p.Services() {
-		if _, covered := g.routers.Graph(p).Policy(uint32(s.From), uint32(s.To)); !covered {
+		if _, covered := g.routers.Graph(p).Policy(uint32(s.From), uint32(s.To)); !covered && s.Out.Port == "" {
 			continue
 		}
 		path, _ := g.routers.At(v).Segment(uint32(s.From), uint32(s.To))
@@ -136,10 +136,23 @@ func loopBypass(p *plan.Plan, head ident.Switch, link uint32, set func(ident.Swi
 	}
 }
 
+// wrongExit returns that of another tenant at a service's last switch, or else table 1.
+func wrongExit(p *plan.Plan, s plan.Service) rule.Exit {
+	for _, other := range p.Services() {
+		if s.Out.Port == "" {
+			break
+		}
+		if other.To == s.To && other.Out != s.Out && other.Out.Port != "" {
+			return rule.Exit{Attachment: rule.Attachment(other.Out), MAC: other.ToMAC}
+		}
+	}
+	return rule.Exit{}
+}
+
 func rulesAlong(p *plan.Plan, s plan.Service, path route.Route) (rules []rule.Rule) {
-	match := rule.Match{Prefix: s.Prefix}
+	match := rule.Match{Prefix: s.Prefix, From: rule.Attachment(s.In)}
 	for i, sw := range path.Switches {
-		action := rule.Action{Deliver: true}
+		action := wrongExit(p, s).Action()
 		if i < len(path.Links) {
 			next := rule.NewLabel(s.ID, s.Prefix.Addr().Is6(), rule.Cleared, uint32(len(path.Links)-i), 0)
 			action = rule.Action{Port: p.Link(path.Links[i]).From(ident.Switch(sw)).Port, Next: next}

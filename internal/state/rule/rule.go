@@ -159,6 +159,6 @@ func actionOf(actions []*pb.Action, labelled bool) (Action, bool) {
 	if labelled {
 		actions = actions[1:]
 	}
-	exit, ok := exitOf(actions)
+	exit, ok := ExitOf(actions)
 	return exit.Action(), ok && first.GetPopLabel() == labelled
 }

@@ -114,8 +114,8 @@ func (e Exit) actions() []*pb.Action {
 	return []*pb.Action{other(SetVLAN + strconv.Itoa(int(e.VLAN))), other(AddressTo + e.Destination().String()), output(e.Port)}
 }
 
-// exitOf is the inverse of actions.
-func exitOf(actions []*pb.Action) (e Exit, ok bool) {
+// ExitOf returns where some actions deliver a bare packet, if that is exactly what they do.
+func ExitOf(actions []*pb.Action) (e Exit, ok bool) {
 	if len(actions) != 3 {
 		return e, len(actions) == 1 && actions[0].GetGotoTable() == LocalTable
 	}
