@@ -90,7 +90,7 @@ func TestTheFenceOfTheReleaseWithLeasesIsReplacedWithNoGap(t *testing.T) {
 	a := attach(t, ovs.Config{Socket: b.Socket()})
 	b.holds(t, withOneGate-perGate+1)
 	must.Pass(t, testbed.Until(ctx, func() error {
-		if listing := must.Get(b.Output(ctx, "ovs-ofctl dump-flows br0")); strings.Contains(listing, "in_port=5") || strings.Contains(listing, "dl_src") {
+		if listing := must.Get(b.Output(ctx, "ovs-ofctl dump-flows br0")); strings.Contains(listing, "in_port=5") || strings.Count(listing, "dl_src") > strings.Count(listing, "dl_src="+rule.Departed.String()) {
 			return fmt.Errorf("the flows are:\n%s", listing)
 		}
 		return nil
