@@ -16,8 +16,8 @@ import (
 // nothing, until a receipt's running hash shows that the whole claim is its own. At most one run
 // sees that. If two runs' claims mingle neither does, and they go on to the next number.
 //
-// A claim of two reports lets the second carry the switch's links, which then take one commit and not
-// two. All who try for a number must agree on the claim's length, so the view decides it: it is two
+// A claim of two reports lets the second carry the switch's links and the loss of its table, which then take one commit
+// and not two. All who try for a number must agree on the claim's length, so the view decides it: it is two
 // if the nonce of the boot before starts with claimMark, and otherwise one, as in a switch's first boot.
 const (
 	claimMark = "two:"
@@ -50,12 +50,31 @@ func (m *Machine) tickBoot() {
 			m.offerAll()
 		}
 	}
+	if m.due(s.claim.gatherUntil) && !m.late() && slices.ContainsFunc(m.ports.all, func(p *port) bool { return p.held != nil }) {
+		s.claim.gatherUntil = m.now.Add(gatherFor) // A neighbour has answered, and its key is on the way.
+	}
 	if until := s.claim.gatherUntil; !until.IsZero() && (m.due(until) || len(s.window) == 0 || !slices.ContainsFunc(m.ports.all, m.mayYetAgree)) {
 		d := draft{bulk: true}
+		m.draftLostTable(&d)
 		m.draftPorts(&d)
 		s.claim.gatherUntil = time.Time{}
 		m.signDraft(&d)
 	}
+}
+
+// draftLostTable replaces the view's flows with the few that a switch has after a loss of power, if they all fit.
+func (m *Machine) draftLostTable(d *draft) {
+	if n := len(m.flows.entries); n > maxRiders || int64(2*n) >= m.stream.saved.Flows {
+		return
+	}
+	table := *d
+	table.add(&pb.Observation{Kind: &pb.Observation_FlowsClear{FlowsClear: &pb.FlowsClear{}}})
+	for _, e := range m.flows.entries {
+		if !table.add((&flowChange{Flow: e.Flow}).observation()) {
+			return
+		}
+	}
+	*d = table
 }
 
 func (m *Machine) mayYetAgree(p *port) bool { return p.phase == offering || m.health(p) == unknown }

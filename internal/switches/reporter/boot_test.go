@@ -41,6 +41,46 @@ func TestARebootedSwitchReportsItsLinksWithoutWaitingForItsBoot(t *testing.T) {
 	}
 }
 
+func TestASwitchThatHasLostItsTableSaysSoWithoutWaitingForItsBoot(t *testing.T) {
+	for _, fixed := range []int{0, 2} {
+		w := started(t, 3, 1)
+		n := w.nodes[1]
+		for i := range 50 {
+			n.setFlow(i, "east")
+		}
+		w.settle()
+		n.setDead(true)
+		w.run(time.Second)
+		w.halted, n.dead = true, false
+		n.fill(49, 49+fixed, "west")
+		n.start()
+		w.run(50 * time.Millisecond)
+		if w.commit(); w.View().Stream(1).Flows != int64(fixed) {
+			t.Errorf("the view has %d flows, not %d", w.View().Stream(1).Flows, fixed)
+		}
+		w.halted = false
+		n.eachFibre(func(f *fibre, end int) { f.tell(1-end, 0) })
+		w.settle()
+	}
+}
+
+func TestABootsLinksWaitForKeysFromAFarController(t *testing.T) {
+	w := started(t, 3, 1)
+	n := w.nodes[1]
+	n.setDead(true)
+	w.run(time.Second)
+	w.fibres[0].short, w.fibres[1].short, w.halted, w.tellsNeighbours = true, true, true, true
+	n.far = 20 * time.Millisecond
+	n.setDead(false)
+	w.run(200 * time.Millisecond)
+	w.commit()
+	for i, f := range w.fibres {
+		if got := f.costIn(w.View()); got != f.cost {
+			t.Errorf("fibre %d has cost %d, not %d", i, got, f.cost)
+		}
+	}
+}
+
 func TestAClaimIsAllThatIsSignedBeforeItsReceipt(t *testing.T) {
 	for nonce, want := range map[string]int{"two:of this kind": 2, "without the mark": 1} {
 		w := started(t, 3, 1)

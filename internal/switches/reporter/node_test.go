@@ -48,6 +48,8 @@ type node struct {
 	portsOnly bool
 	// reportOnly keeps this switch from fencing in a world that does.
 	reportOnly bool
+	// far lengthens its ways to and from the controllers.
+	far time.Duration
 	// offline switches reach no home.
 	offline bool
 	// reachesOnly is the one controller in reach, or 0.
@@ -244,7 +246,7 @@ func (n *node) travel(id ident.Member, delay time.Duration, arrive func()) {
 			delay += time.Duration(w.random.Int64N(int64(w.jitter)))
 		}
 		if w.loss == 0 || w.random.Float64() >= w.loss {
-			w.after(delay, arrive)
+			w.after(delay+n.far, arrive)
 		}
 	}
 }

@@ -19,6 +19,8 @@ type peerSet struct {
 	keys map[ident.Switch]peerKey
 	// wanted lists the switches to ask about at the next Flush.
 	wanted []uint32
+	// asked is the controller that was last asked about all the neighbours.
+	asked ident.Member
 }
 
 type peerKey struct {
@@ -44,6 +46,16 @@ func (m *Machine) askAboutPeers() {
 		m.askAll(&pb.RecordQuery{Scope: &pb.RecordScope{Enrolments: ids}})
 	}
 	m.peers.wanted = nil
+}
+
+// askAboutNeighbours only saves a boot's handshakes a wait, so one controller is enough. It is 0 for the one that neighbours poll.
+func (m *Machine) askAboutNeighbours(id ident.Member) {
+	if q := (&pb.RecordQuery{Neighbours: true}); id == 0 {
+		m.relaying.ask(q)
+	} else if id != m.peers.asked {
+		m.query(id, q)
+	}
+	m.peers.asked = id
 }
 
 // peersSeen takes the keys in a record, and reports whether any is new.

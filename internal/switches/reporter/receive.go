@@ -178,8 +178,7 @@ func (m *Machine) enrol(from ident.Member, sw ident.Switch, enrolments []receipt
 	s.enrolled, s.id, s.generation = true, sw, enrolments[i].Generation
 	m.pace()
 	m.courier.served(m.now, from)
-	// This only saves the first handshakes a wait, so one controller is enough.
-	m.ask(&pb.RecordQuery{Neighbours: true}, false)
+	m.askAboutNeighbours(from)
 	return nil
 }
 

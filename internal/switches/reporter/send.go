@@ -70,7 +70,9 @@ func (m *Machine) Reached(now time.Time, id ident.Member) {
 			}
 		}
 	}
-	m.probe(id)
+	if m.probe(id); !m.stream.enrolled && m.peers.asked == 0 {
+		m.askAboutNeighbours(id)
+	}
 }
 
 // Lost says that the driver's way to a controller has failed. The machine would find that out in time.
