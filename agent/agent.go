@@ -89,7 +89,7 @@ func (a *Agent) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		a.config.Datagrams = NewDatagrams(conn)
+		a.config.Datagrams = NewDatagrams(UDP(conn))
 		read := make(chan error)
 		go func() {
 			err := a.config.Datagrams.Run()

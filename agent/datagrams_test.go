@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"net"
-	"net/netip"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,40 +15,46 @@ import (
 
 // socket loses every nth datagram that is sent, and repeats the one after.
 type socket struct {
-	*net.UDPConn
+	transport.UDPConn
 	nth  int32
 	sent atomic.Int32
 	// cookies says of the start of each whether it is to be spoilt, as if the controller had lost its key.
 	cookies sync.Map
+	// barred has the addresses that are out of reach.
+	barred sync.Map
 }
 
-func (s *socket) WriteToUDPAddrPort(b []byte, to netip.AddrPort) (int, error) {
+func (s *socket) Send(b []byte, to transport.Ends) {
 	if spoilt, _ := s.cookies.LoadOrStore(string(b[:12]), false); spoilt.(bool) {
 		b = bytes.Clone(b)
 		b[0]++
 		b[4]++
 	}
+	if _, barred := s.barred.Load(to.Remote.String()); barred {
+		return
+	}
 	switch s.sent.Add(1) % s.nth {
 	case 0:
-		return len(b), nil
+		return
 	case 1:
-		_, _ = s.UDPConn.WriteToUDPAddrPort(b, to)
+		s.UDPConn.Send(b, to)
 	}
-	return s.UDPConn.WriteToUDPAddrPort(b, to)
+	s.UDPConn.Send(b, to)
 }
 
-// ReadFromUDPAddrPort gives a refusal back the association that was spoilt.
-func (s *socket) ReadFromUDPAddrPort(b []byte) (int, netip.AddrPort, error) {
+// Serve gives a refusal back the association that was spoilt.
+func (s *socket) Serve(take func([]byte, transport.Ends)) error {
 	const refusalSize = 32
-	n, from, err := s.UDPConn.ReadFromUDPAddrPort(b)
-	if n == refusalSize {
-		b[0]--
-	}
-	return n, from, err
+	return s.UDPConn.Serve(func(b []byte, from transport.Ends) {
+		if len(b) == refusalSize {
+			b[0]--
+		}
+		take(b, from)
+	})
 }
 
 func (r *ring) shareSocket(losesEvery int32) *socket {
-	s := &socket{UDPConn: must.Get(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})), nth: losesEvery}
+	s := &socket{UDPConn: agent.UDP(must.Get(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))), nth: losesEvery}
 	r.datagrams = agent.NewDatagrams(s)
 	read := make(chan error)
 	go func() { read <- r.datagrams.Run() }()
@@ -80,32 +85,37 @@ func TestAgentsShareALossySocketAndUseStreamsForWhatIsLarge(t *testing.T) {
 	}
 }
 
-func TestASwitchWithKeysNeedsNoConnectionUntilTheyAreRefused(t *testing.T) {
+func TestASwitchNeedsNoConnectionEvenWhenItsKeysAreRefused(t *testing.T) {
 	t.Parallel()
 	r := newRing(t, 3, 1, 1)
 	b, s := r.boxes[0], r.shareSocket(1000)
-	var barred atomic.Bool
-	b.reachOnlyHomes(func(ctx context.Context, address string) (net.Conn, error) {
-		if barred.Load() {
-			return nil, net.ErrClosed
-		}
-		conn, err := transport.TCP{}.Dial(ctx, address)
-		return proxied{conn, &barred}, err
-	})
+	b.uplink = func(context.Context, string) (net.Conn, error) { return nil, net.ErrClosed }
 	r.start()
 	must.Await(t, "it has its homes' keys", func() bool { return b.agent.Load().Status().Connected == 3 })
-	barred.Store(true)
 	b.mute.Store(true)
 	b.change()
 	b.awaitSaved()
 
-	barred.Store(false)
 	for cookie := range s.cookies.Range {
 		s.cookies.Store(cookie, true)
 	}
 	b.change()
 	b.awaitSaved()
 	must.Await(t, "its homes answer", func() bool { return b.agent.Load().Status().Connected == 3 })
+}
+
+func TestASwitchWhoseHomesAreOutOfReachGetsOtherKeys(t *testing.T) {
+	t.Parallel()
+	r := newRing(t, 3, 1, 1)
+	b, s := r.boxes[0], r.shareSocket(1000)
+	for _, m := range r.Plan.Roster().Members {
+		if b.isHome(m.SwitchAddress) {
+			s.barred.Store(m.SwitchAddress, true)
+		}
+	}
+	b.start()
+	b.change()
+	b.awaitSaved()
 }
 
 func TestAnAgentWithNoDialOpensItsOwnSocket(t *testing.T) {

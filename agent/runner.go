@@ -17,6 +17,7 @@ import (
 type runner struct {
 	agent    *Agent
 	ctx      context.Context
+	started  time.Time
 	identity func() *transport.Identity
 
 	// mu is held through a turn.
@@ -41,7 +42,7 @@ type runner struct {
 }
 
 func newRunner(ctx context.Context, a *Agent, m *reporter.Machine) *runner {
-	r := &runner{agent: a, ctx: ctx, machine: m, lies: rate.Sometimes{Interval: time.Minute}}
+	r := &runner{agent: a, ctx: ctx, started: time.Now(), machine: m, lies: rate.Sometimes{Interval: time.Minute}}
 	r.identity = sync.OnceValue(func() *transport.Identity { return transport.NewIdentity(a.config.Key) })
 	r.timer = time.AfterFunc(time.Hour, a.poke)
 	return r

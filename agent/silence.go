@@ -13,7 +13,7 @@ import (
 const silentAfter = 10 * time.Second
 
 var (
-	errDeaf   = errors.New("it gives keys over TCP, but answers no datagram; allow UDP to the same port, in packets of up to 1,500 bytes")
+	errDeaf   = errors.New("it has answered no datagram; allow UDP to its port, in packets of up to 1,500 bytes")
 	errSilent = errors.New("it has stopped answering datagrams: it is down, UDP to it is barred, or the plan no longer has this switch's key")
 )
 
@@ -22,6 +22,13 @@ var (
 func (u *uplink) probed(now time.Time) {
 	if u.probedAt.IsZero() {
 		u.probedAt = now
+	}
+	r, to := u.runner, u.to
+	if now.Sub(u.probedAt) > silentAfter/2 && !slices.ContainsFunc(r.uplinks, func(o *uplink) bool { return o.link != nil || now.Sub(o.dialledAt) < time.Minute }) {
+		// Only TLS says why a switch is turned away, as for its key or its protocol.
+		if u.dial(now); u.stream != nil {
+			u.stream.keep(passingLinger)
+		}
 	}
 	if now.Sub(u.probedAt) <= silentAfter {
 		return
@@ -32,8 +39,7 @@ func (u *uplink) probed(now time.Time) {
 	case u.home:
 		u.complain(now, &u.failedAt, errDeaf)
 	}
-	r, to := u.runner, u.to
-	if to.String() == u.member.SwitchAddress {
+	if !to.IsValid() || to.String() == u.member.SwitchAddress {
 		return
 	}
 	r.aside.Go(func() {
@@ -58,9 +64,4 @@ func resolve(ctx context.Context, address string) (all []netip.AddrPort, err err
 		all = append(all, netip.AddrPortFrom(ip.Unmap(), uint16(port)))
 	}
 	return all, err
-}
-
-// answering returns the one of a name's addresses that a connection has reached, or the first if that went by a proxy.
-func answering(all []netip.AddrPort, reached net.Addr) netip.AddrPort {
-	return all[max(slices.IndexFunc(all, func(a netip.AddrPort) bool { return a.String() == reached.String() }), 0)]
 }

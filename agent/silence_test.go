@@ -3,11 +3,11 @@ package agent
 import (
 	"context"
 	"errors"
-	"net"
 	"net/netip"
 	"testing"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/net/datagram"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 )
 
@@ -25,6 +25,7 @@ func TestASilentHomeIsNamedAndItsKeysAreFetchedOnlyIfItsNameHasMoved(t *testing.
 		r := &runner{agent: a, ctx: context.Background()}
 		u := &uplink{runner: r, home: true, member: &cert.Member{SwitchAddress: "localhost:7401"}}
 		u.to, u.heard = netip.MustParseAddrPort(to), true
+		u.link, r.uplinks = new(datagram.Link), []*uplink{u}
 		now := time.Now()
 		u.probed(now)
 		if u.probed(now.Add(silentAfter)); told.last != nil {
@@ -33,15 +34,6 @@ func TestASilentHomeIsNamedAndItsKeysAreFetchedOnlyIfItsNameHasMoved(t *testing.
 		u.probed(now.Add(silentAfter + time.Second))
 		if r.aside.Wait(); !errors.Is(told.last, errSilent) || len(a.take(nil)) > 0 != moved {
 			t.Errorf("with keys for %s, the observer is told %v, or new keys are wanted amiss", to, told.last)
-		}
-	}
-}
-
-func TestDatagramsGoToTheAddressThatGaveTheKeys(t *testing.T) {
-	all := []netip.AddrPort{netip.MustParseAddrPort("127.0.0.1:7401"), netip.MustParseAddrPort("[::1]:7401")}
-	for _, reached := range all {
-		if to := answering(all, net.TCPAddrFromAddrPort(reached)); to != reached {
-			t.Errorf("they go to %v, and not to %v", to, reached)
 		}
 	}
 }

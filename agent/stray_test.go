@@ -25,3 +25,9 @@ func TestAnOutageSendsFewSwitchesAtOnceForOtherKeysAndEachInTheEnd(t *testing.T)
 		t.Errorf("%d switches fetch keys in the outage", early)
 	}
 }
+
+func TestASwitchThatLosesAllItsHomesTriesAnotherControllerAtOnce(t *testing.T) {
+	if !new(runner).mayStray(time.Now(), Status{Switch: 100_000, Booted: true, Starved: true}) {
+		t.Error("it waits to fetch keys")
+	}
+}

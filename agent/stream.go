@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
@@ -36,8 +35,7 @@ var (
 type stream struct {
 	cancel context.CancelCauseFunc
 	// urged says that there is more to send, which is the time to repeat a dial that hangs.
-	urged    chan struct{}
-	dialling atomic.Bool
+	urged chan struct{}
 
 	mu sync.Mutex
 	// conn is nil until the handshake is over.
@@ -123,7 +121,6 @@ func (s *stream) take() (frames []byte) {
 // connect dials and shakes hands. The connection lasts until ctx ends.
 func (s *stream) connect(ctx context.Context, dial transport.DialFunc, address string, config *tls.Config) (*tls.Conn, error) {
 	s.timer.Reset(connectWithin)
-	s.dialling.Store(true)
 	raw, err := transport.Insist(ctx, dial, address, func(ctx context.Context) {
 		select {
 		case <-time.After(3 * redialAfter):
@@ -134,7 +131,7 @@ func (s *stream) connect(ctx context.Context, dial transport.DialFunc, address s
 		case <-ctx.Done():
 		}
 	})
-	if s.dialling.Store(false); err != nil {
+	if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}
 	context.AfterFunc(ctx, func() { _ = raw.Close() }) // TLS's farewell could block.

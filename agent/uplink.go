@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"slices"
@@ -71,12 +70,8 @@ func (u *uplink) close() {
 	if u.stream != nil {
 		u.stream.cancel(errIdle)
 	}
-	if u.fetch != nil {
-		u.fetch.cancel(errIdle)
-	}
-	if u.link != nil {
-		u.link.Close()
-	}
+	u.next.Close()
+	u.link.Close()
 }
 
 func (r *runner) send(now time.Time, envelopes []reporter.Envelope) {
@@ -125,28 +120,18 @@ func (u *uplink) dial(now time.Time) {
 	})
 }
 
-// connect opens a stream's connection, outside the turns. The ticket may be nil.
-func (u *uplink) connect(ctx context.Context, s *stream, ticket *transport.Ticket, protocols ...string) (*tls.Conn, error) {
-	r := u.runner
-	config := r.identity().Client(u.member.Key.Public().Array())
-	if config.NextProtos = protocols; ticket != nil {
-		ticket.Use(config)
-	}
-	conn, err := s.connect(ctx, r.agent.config.Dial, u.member.SwitchAddress, config)
-	if err == nil {
-		distance := transport.RoundTrip(conn.NetConn())
-		r.agent.post(false, func(m *reporter.Machine, _ time.Time) { m.Measured(u.member.ID, distance) })
-	}
-	return conn, err
-}
-
 // serve runs a stream, outside the turns, and returns why it has ended.
 func (u *uplink) serve(ctx context.Context, s *stream) error {
 	r := u.runner
-	conn, err := u.connect(ctx, s, &u.ticket, receipt.SwitchProtocol)
+	config := r.identity().Client(u.member.Key.Public().Array())
+	config.NextProtos = []string{receipt.SwitchProtocol}
+	u.ticket.Use(config)
+	conn, err := s.connect(ctx, r.agent.config.Dial, u.member.SwitchAddress, config)
 	if err != nil {
 		return err
 	}
+	distance := transport.RoundTrip(conn.NetConn())
+	r.agent.post(false, func(m *reporter.Machine, _ time.Time) { m.Measured(u.member.ID, distance) })
 	defer conn.NetConn().Close()
 	return s.read(ctx, conn, func(frame []byte) {
 		// One message for each turn, so that a controller that floods cannot keep another's receipt waiting.

@@ -7,13 +7,14 @@ import (
 	"github.com/cairn-sdn/cairn/internal/controller/delivery"
 	"github.com/cairn-sdn/cairn/internal/net/datagram"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // Sockets are where switches call.
 type Sockets struct {
 	Streams   net.Listener
-	Datagrams []transport.UDPConn
+	Datagrams transport.UDPConn
 }
 
 // ListenForDatagrams opens UDP sockets at the address and port of the streams.
@@ -27,9 +28,17 @@ func (s Sockets) Close() {
 	if s.Streams != nil {
 		_ = s.Streams.Close()
 	}
-	for _, conn := range s.Datagrams {
-		_ = conn.Close()
+	if s.Datagrams != nil {
+		_ = s.Datagrams.Close()
 	}
+}
+
+func (g *Gateway) listed(key transport.Key) *keys.Verifier[keys.Switch] {
+	p := g.core.Plan()
+	if sw, ok := p.WithKey(key); ok {
+		return p.SwitchKey(sw, p.Switch(sw).Generation)
+	}
+	return nil
 }
 
 // takeDatagrams takes a message, unless its key has left the plan or its switch has had more than its share.

@@ -31,25 +31,19 @@ type site struct {
 	sockets gateway.Sockets
 	stop    func()
 	link    *datagram.Link
-	// heard gets nil for a refusal.
+	// heard gets nil for a welcome or a refusal.
 	heard chan *pb.HomeMessage
 }
 
 // lent is a socket that outlasts a gateway, so that nothing else can take its port.
 type lent struct {
-	*net.UDPConn
+	transport.UDPConn
+	port    *net.UDPConn
 	closing sync.Once
 }
 
-func (l *lent) Receive(b []byte) (int, transport.Ends, error) {
-	n, from, err := l.ReadFromUDPAddrPort(b)
-	return n, transport.Ends{Remote: from}, err
-}
-
-func (l *lent) Send(b []byte, ends transport.Ends) { _, _ = l.WriteToUDPAddrPort(b, ends.Remote) }
-
 func (l *lent) Close() error {
-	l.closing.Do(func() { _ = l.SetReadDeadline(time.Unix(1, 0)) })
+	l.closing.Do(func() { _ = l.port.SetReadDeadline(time.Unix(1, 0)) })
 	return nil
 }
 
@@ -62,20 +56,16 @@ func listenUDP(t *testing.T) *net.UDPConn {
 func newSite(t *testing.T, port *net.UDPConn) *site {
 	s := &site{T: t, homes: serve(t), folder: t.TempDir(), heard: make(chan *pb.HomeMessage, 1<<16)}
 	s.start(port)
-	socket := datagram.NewSocket(listenUDP(t))
+	socket := datagram.NewSocket(transport.PlainUDP(listenUDP(t)))
 	go func() { _ = socket.Run() }()
-	conn := s.dial(datagram.Protocol)
-	cookie := must.Get(transport.ReadFrame(conn, 1<<10))
-	s.link = must.Get(socket.Link(conn.ConnectionState(), cookie, netip.MustParseAddrPort(port.LocalAddr().String()), s))
-	must.Await(t, "the stream is listed", func() bool { return s.Census().Streams == 1 })
-	_ = conn.Close()
-	must.Await(t, "the stream has ended", func() bool { return s.Census().Streams == 0 })
+	s.link = socket.Link(s.homes.Plan.Cluster(), s.homes.Switches[0], s.homes.Plan.Roster().Members[0].Key, s)
+	s.link.Greet(netip.MustParseAddrPort(port.LocalAddr().String()))
+	<-s.heard
 	return s
 }
 
-func (s *site) dial(protocols ...string) *tls.Conn {
+func (s *site) dial() *tls.Conn {
 	config := transport.NewIdentity(s.homes.Switches[0]).Client(s.homes.Controllers[0].Public().Array())
-	config.NextProtos = protocols
 	return must.Get(tls.Dial("tcp", s.sockets.Streams.Addr().String(), config))
 }
 
@@ -86,7 +76,7 @@ func (s *site) start(port *net.UDPConn) {
 	})
 	g.Follow(s.homes.Effects(nil, time.Now().Add(time.Hour)))
 	must.Pass(s, port.SetReadDeadline(time.Time{}))
-	sockets := gateway.Sockets{Streams: must.Get(transport.TCP{}.Listen("127.0.0.1:0")), Datagrams: []transport.UDPConn{&lent{UDPConn: port}}}
+	sockets := gateway.Sockets{Streams: must.Get(transport.TCP{}.Listen("127.0.0.1:0")), Datagrams: &lent{UDPConn: transport.PlainUDP(port), port: port}}
 	ctx, cancel := context.WithCancel(s.Context())
 	var running sync.WaitGroup
 	running.Go(func() { _ = g.Serve(ctx, sockets) })
@@ -99,6 +89,8 @@ func (s *site) Message(raw []byte) {
 	_ = m.UnmarshalVT(raw)
 	s.heard <- m
 }
+
+func (s *site) Welcomed(*datagram.Link, time.Duration) { s.heard <- nil }
 
 func (s *site) Refused() { s.heard <- nil }
 

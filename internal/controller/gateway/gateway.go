@@ -79,7 +79,8 @@ type Gateway struct {
 
 // New returns a Gateway.
 func New(config Config) *Gateway {
-	g := &Gateway{Datagrams: datagram.NewServer(datagram.NewCookieKey()), config: config, streams: streams{open: map[transport.Key][]*stream{}}}
+	g := &Gateway{config: config, streams: streams{open: map[transport.Key][]*stream{}}}
+	g.Datagrams = datagram.NewServer(datagram.Host{Cluster: config.Lineage.Cluster(), Key: config.Key, Listed: g.listed}, datagram.NewCookieKey())
 	g.core = delivery.New(delivery.Config{Self: config.Self, Shards: min(max(cores.Count()/2, 1), maxShards), Plan: config.Plan, Lineage: config.Lineage})
 	for range g.core.Shards() {
 		g.due = append(g.due, make(chan struct{}, 1))
@@ -97,9 +98,7 @@ func (g *Gateway) Serve(ctx context.Context, sockets Sockets) error {
 	context.AfterFunc(ctx, sockets.Close)
 	cookieKeys := g.loadKeys()
 	group.Go(func() error { g.keepFiles(ctx, cookieKeys, sockets.Datagrams); return nil })
-	for _, conn := range sockets.Datagrams {
-		group.Go(func() error { return g.Datagrams.Serve(conn, g.takeDatagrams) })
-	}
+	group.Go(func() error { return g.Datagrams.Serve(sockets.Datagrams, g.takeDatagrams) })
 	group.Go(func() error { g.serveStreams(ctx, sockets.Streams); return nil })
 	return group.Wait()
 }

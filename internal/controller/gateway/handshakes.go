@@ -11,21 +11,15 @@ import (
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 )
 
-const (
-	// maxStrangers bounds the connections that have yet to show a key.
-	maxStrangers = 8192
-	// spareCost is how many turns a handshake takes that nothing waits for.
-	spareCost = 4
-)
+// maxStrangers bounds the connections that have yet to show a key.
+const maxStrangers = 8192
 
 // standing is how far a stranger has come. The lowest give way first.
 type standing int
 
 const (
-	// spare callers want a key for later, and pressing ones have something to say. Both wait for their turns.
-	spare standing = iota
-	// quiet ones are waited for: for their hello, or for the rest of their handshake.
-	quiet
+	// quiet callers are waited for: for their hello, or for the rest of their handshake. Pressing ones wait for their turns.
+	quiet standing = iota
 	pressing
 	standings
 )
@@ -104,9 +98,9 @@ func (h *handshakes) forget(conn net.Conn) {
 }
 
 // await returns nil once it is the turn of a caller whose hello has come.
-func (h *handshakes) await(ctx context.Context, conn net.Conn, isSpare bool) error {
+func (h *handshakes) await(ctx context.Context, conn net.Conn) error {
 	turn := make(chan struct{})
-	if !h.queue(conn, isSpare, turn) {
+	if !h.queue(conn, turn) {
 		return net.ErrClosed
 	}
 	select {
@@ -122,15 +116,12 @@ func (h *handshakes) await(ctx context.Context, conn net.Conn, isSpare bool) err
 	return nil
 }
 
-func (h *handshakes) queue(conn net.Conn, isSpare bool, turn chan struct{}) bool {
+func (h *handshakes) queue(conn net.Conn, turn chan struct{}) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	s, line := h.strangers[conn], pressing
-	if isSpare {
-		line = spare
-	}
+	s := h.strangers[conn]
 	if s != nil {
-		h.move(s, line)
+		h.move(s, pressing)
 		s.turn = turn
 		signal(h.knock)
 	}
@@ -155,10 +146,10 @@ func (h *handshakes) leave(conn net.Conn) {
 
 // run gives so many turns a second, until ctx ends.
 func (h *handshakes) run(ctx context.Context, perSecond int) {
-	pace := rate.NewLimiter(rate.Limit(perSecond), max(perSecond/100, spareCost))
+	pace := rate.NewLimiter(rate.Limit(perSecond), max(perSecond/100, 1))
 	for ctx.Err() == nil {
-		if cost := h.next(); cost > 0 {
-			_ = pace.WaitN(ctx, cost) // It fails only when ctx ends.
+		if h.next() {
+			_ = pace.Wait(ctx) // It fails only when ctx ends.
 			continue
 		}
 		select {
@@ -168,22 +159,19 @@ func (h *handshakes) run(ctx context.Context, perSecond int) {
 	}
 }
 
-// next gives a turn, and returns what it costs, or 0 if nobody waits. A caller that has hung up gets none.
-func (h *handshakes) next() (cost int) {
+// next gives a turn, unless nobody waits. A caller that has hung up gets none.
+func (h *handshakes) next() bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for {
 		place := h.lines[pressing].Back()
-		if cost = 1; place == nil {
-			place, cost = h.lines[spare].Back(), spareCost
-		}
 		if place == nil {
-			return 0
+			return false
 		}
 		s := place.Value.(*stranger)
 		if !transport.HungUp(s.conn) {
 			h.move(s, quiet)
-			return cost
+			return true
 		}
 		h.forget(s.conn)
 	}

@@ -19,7 +19,7 @@ func (c *fakeConn) Close() error {
 func (h *handshakes) call(at standing) *fakeConn {
 	c := &fakeConn{turn: make(chan struct{})}
 	if c.closed = !h.enter(c); at != quiet {
-		h.queue(c, at == spare, c.turn)
+		h.queue(c, c.turn)
 	}
 	return c
 }
@@ -33,26 +33,24 @@ func (c *fakeConn) hasTurn() bool {
 	}
 }
 
-func TestCallersWithSomethingToSayGoFirstAndSpareOnesCostMore(t *testing.T) {
+func TestTheNewestCallerGoesFirst(t *testing.T) {
 	h := newHandshakes(100)
-	old, recent, later := h.call(pressing), h.call(pressing), h.call(spare)
-	for i, c := range []*fakeConn{recent, old, later} {
-		if c.hasTurn() || h.next() != []int{1, 1, spareCost}[i] || !c.hasTurn() {
+	old, recent := h.call(pressing), h.call(pressing)
+	for i, c := range []*fakeConn{recent, old} {
+		if c.hasTurn() || !h.next() || !c.hasTurn() {
 			t.Fatalf("turn %d went wrong", i)
 		}
 	}
 }
 
 func TestSilentStrangersCannotKeepASwitchOut(t *testing.T) {
-	for _, crowd := range []standing{spare, quiet} {
-		h := newHandshakes(16)
-		c := h.call(pressing)
-		for range 100 {
-			h.call(crowd)
-		}
-		if h.next(); !c.hasTurn() || len(h.strangers) > 8 {
-			t.Errorf("%d strangers of standing %d are seated, or they have displaced a switch", len(h.strangers), crowd)
-		}
+	h := newHandshakes(16)
+	c := h.call(pressing)
+	for range 100 {
+		h.call(quiet)
+	}
+	if h.next(); !c.hasTurn() || len(h.strangers) > 8 {
+		t.Errorf("%d strangers are seated, or they have displaced a switch", len(h.strangers))
 	}
 }
 

@@ -16,7 +16,7 @@ func TestACallerThatHasHungUpGetsNoHandshake(t *testing.T) {
 	out, gone := must.Get(net.Dial("tcp", l.Addr().String())), must.Get(l.Accept())
 	defer gone.Close()
 	h.enter(gone)
-	h.queue(gone, false, make(chan struct{}))
+	h.queue(gone, make(chan struct{}))
 	must.Get(out.Write([]byte("the rest of its hello")))
 	must.Pass(t, out.Close())
 	must.Await(t, "the hang-up arrives", func() bool { return transport.HungUp(gone) })

@@ -23,7 +23,7 @@ const keysFile, contactsFile = "cookie-keys", "contacts"
 
 const (
 	// Contacts that have changed are saved every saveEvery, or more seldom if that would come to over saveRate bytes a second.
-	saveEvery, saveRate = time.Second, 4 << 20
+	saveEvery, saveRate = time.Second, 1 << 20
 	// maxContact is more than either part of a contact takes.
 	maxContact = 1 << 10
 )
@@ -79,8 +79,8 @@ func (g *Gateway) renewKeys(k *cookieKeys) {
 }
 
 // keepFiles restores the contacts, and then keeps both files up to date until ctx ends.
-func (g *Gateway) keepFiles(ctx context.Context, keys *cookieKeys, conns []transport.UDPConn) {
-	g.restoreContacts(conns, g.readFile(contactsFile))
+func (g *Gateway) keepFiles(ctx context.Context, keys *cookieKeys, conn transport.UDPConn) {
+	g.restoreContacts(conn, g.readFile(contactsFile))
 	path := filepath.Join(g.config.DataDir, contactsFile)
 	_ = vfs.RemoveSpare(g.config.Disk, path)   // A failure is met again in saving.
 	defer vfs.RemoveSpare(g.config.Disk, path) //nolint:errcheck // The next start tries again.
@@ -125,15 +125,15 @@ func (g *Gateway) saveContacts(path string) (size int, err error) {
 	return size, err
 }
 
-func (g *Gateway) restoreContacts(conns []transport.UDPConn, raw []byte) {
-	for i, r := 0, bytes.NewReader(raw); ; i++ {
+func (g *Gateway) restoreContacts(conn transport.UDPConn, raw []byte) {
+	for r := bytes.NewReader(raw); ; {
 		path, _ := transport.ReadFrame(r, maxContact)
 		said, err := transport.ReadFrame(r, maxContact)
 		m := new(pb.SwitchMessage)
 		if len(path) == 0 || err != nil || m.UnmarshalVTUnsafe(said) != nil {
 			return
 		}
-		p, err := g.Datagrams.Restore(conns[i%len(conns)], path) // A socket takes one writer at a time.
+		p, err := g.Datagrams.Restore(conn, path)
 		if err != nil {
 			continue
 		}

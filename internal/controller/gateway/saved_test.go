@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/controller/delivery"
 	"github.com/cairn-sdn/cairn/internal/net/datagram"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 )
@@ -26,8 +27,8 @@ func TestACookieKeyIsKeptForTwoLivesAndThenErased(t *testing.T) {
 func FuzzContactsFile(f *testing.F) {
 	f.Add(transport.AppendFrame(transport.AppendFrame(nil, make([]byte, 164)), []byte{8, 1}))
 	f.Fuzz(func(t *testing.T, raw []byte) {
-		g := New(Config{})
-		if g.restoreContacts(make([]transport.UDPConn, 1), raw); g.Census().Contacts > 0 {
+		g := &Gateway{Datagrams: datagram.NewServer(datagram.Host{}, datagram.NewCookieKey()), core: delivery.New(delivery.Config{})}
+		if g.restoreContacts(nil, raw); g.Census().Contacts > 0 {
 			t.Fatal("a contact was restored without its cookie key")
 		}
 	})

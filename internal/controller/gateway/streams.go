@@ -12,7 +12,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/cairn-sdn/cairn/internal/controller/delivery"
-	"github.com/cairn-sdn/cairn/internal/net/datagram"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/process/cores"
 	"github.com/cairn-sdn/cairn/internal/state/receipt"
@@ -44,9 +43,9 @@ func (g *Gateway) serveStreams(ctx context.Context, l net.Listener) {
 		}
 		return nil
 	})
-	config.NextProtos = []string{datagram.Protocol, receipt.SwitchProtocol}
+	config.NextProtos = []string{receipt.SwitchProtocol}
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		return nil, queue.await(hello.Context(), hello.Conn, slices.Contains(hello.SupportedProtos, receipt.SpareProtocol))
+		return nil, queue.await(hello.Context(), hello.Conn)
 	}
 	transport.IssueTickets(config, g.config.Key)
 	warn := rate.Sometimes{Interval: time.Minute}
@@ -87,14 +86,7 @@ func (g *Gateway) shake(ctx context.Context, conn *tls.Conn) *stream {
 		}
 		return nil
 	}
-	state := conn.ConnectionState()
-	key, err := transport.PeerKey(state)
-	if err == nil && state.NegotiatedProtocol == datagram.Protocol {
-		var cookie []byte
-		if cookie, err = g.Datagrams.Cookie(state); err == nil {
-			_, err = conn.Write(transport.AppendFrame(nil, cookie))
-		}
-	}
+	key, err := transport.PeerKey(conn.ConnectionState())
 	if err != nil {
 		return nil
 	}

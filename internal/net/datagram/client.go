@@ -2,23 +2,29 @@ package datagram
 
 import (
 	"crypto/cipher"
-	"crypto/tls"
-	"errors"
+	"crypto/rand"
+	"encoding/binary"
 	"net/netip"
+	"slices"
 	"sync"
-)
+	"time"
 
-var errCookie = errors.New("the cookie is malformed, or names an association that is in use")
+	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
+)
 
 // Socket is the clients' end. Any number of them may share one. It is safe for concurrent use.
 type Socket struct {
-	conn  Conn
+	conn  transport.UDPConn
 	mu    sync.RWMutex
 	links map[association]*Link
 }
 
-// Receiver hears from one server. Its methods are called by the socket's reader, and must not block.
+// Receiver hears from one server. Its methods are called by the socket's readers, and must not block.
 type Receiver interface {
+	// Welcomed says that a link has its keys. The round trip leaves out how busy either end was, and proves nothing.
+	Welcomed(l *Link, roundTrip time.Duration)
 	// Message gives a message, which the receiver may keep.
 	Message([]byte)
 	// Refused says that the server cannot open the cookie, as after the loss of its disk. Whoever sees the datagrams can forge that.
@@ -28,13 +34,15 @@ type Receiver interface {
 // Link is one client's way to one server.
 type Link struct {
 	socket   *Socket
-	to       netip.AddrPort
-	aead     cipher.AEAD
 	receiver Receiver
 	name     association
 
-	mu     sync.Mutex
-	cookie [cookieSize]byte
+	mu sync.Mutex
+	// greeting is nil once the link has been welcomed, and the rest is unset until then.
+	greeting *greeting
+	to       netip.AddrPort
+	aead     cipher.AEAD
+	cookie   [cookieSize]byte
 	// next numbers the datagrams, and boundAt is the first that went with this cookie.
 	next, boundAt uint64
 	// last is the newest message, until the server is heard, and nonce that of the newest datagram.
@@ -44,12 +52,23 @@ type Link struct {
 	joiner joiner
 }
 
-// NewSocket returns a socket that has yet to be run.
-func NewSocket(conn Conn) *Socket { return &Socket{conn: conn, links: map[association]*Link{}} }
+// greeting is a client's half of a handshake.
+type greeting struct {
+	hello
+	exchange
+	cluster ident.Cluster
+	server  *keys.Verifier[keys.Controller]
+	called  []netip.AddrPort
+}
 
-// Run reads until the connection is closed. Several goroutines may call it.
+// NewSocket returns a socket that has yet to be run.
+func NewSocket(conn transport.UDPConn) *Socket {
+	return &Socket{conn: conn, links: map[association]*Link{}}
+}
+
+// Run reads until the connection is closed.
 func (s *Socket) Run() error {
-	return readAll(s.conn.ReadFromUDPAddrPort, func(datagram []byte, _ netip.AddrPort) {
+	return s.conn.Serve(func(datagram []byte, from transport.Ends) {
 		if len(datagram) < len(association{})+nonceSize {
 			return
 		}
@@ -59,54 +78,59 @@ func (s *Socket) Run() error {
 		if l == nil {
 			return
 		}
-		if message, refused := l.take(datagram); refused {
+		switch message, news := l.take(datagram, from); {
+		case news == welcomed:
+			l.receiver.Welcomed(l, time.Duration(from.Arrived-int64(binary.BigEndian.Uint64(datagram[welcomeStamp:]))))
+		case news == refused:
 			l.receiver.Refused()
-		} else if message != nil {
+		case message != nil:
 			l.receiver.Message(message)
 		}
 	})
 }
 
-// Link returns the way to the server that has sent a cookie on a TLS connection. It asks at once for the cookie of this
-// socket's address, so that no later message need wait for that.
-func (s *Socket) Link(state tls.ConnectionState, cookie []byte, to netip.AddrPort, r Receiver) (*Link, error) {
-	key, err := exportKey(state)
-	if err != nil {
-		return nil, err
-	}
-	if len(cookie) != cookieSize {
-		return nil, errCookie
-	}
-	l := &Link{socket: s, to: to, aead: newCipher(key), receiver: r, name: associationOf(cookie), cookie: [cookieSize]byte(cookie), next: 1}
-	if !s.add(l) {
-		return nil, errCookie
-	}
-	part{data: make([]byte, 2*len(l.name))}.send(l.write, l.aead, cookie)
-	return l, nil
-}
-
-// add lets no server take over the association of another.
-func (s *Socket) add(l *Link) bool {
+// Link returns a way to a server, which has yet to be greeted.
+func (s *Socket) Link(cluster ident.Cluster, key keys.Private[keys.Switch], server *keys.Verifier[keys.Controller], r Receiver) *Link {
+	var random [shareSize + len(association{})]byte
+	_, _ = rand.Read(random[:]) // It never fails.
+	g := &greeting{exchange: newExchange([shareSize]byte(random[:])), cluster: cluster, server: server}
+	l := &Link{socket: s, receiver: r, name: association(random[shareSize:]), greeting: g, next: 1}
+	copy(g.hello[:], slices.Concat(binary.BigEndian.AppendUint32(nil, transport.Protocol), l.name[:], key.Public().Bytes(), g.share[:]))
+	copy(g.hello[helloSignature:], key.Sign(keys.Hello, cluster, g.digest(server.Public())))
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.links[l.name] != nil {
-		return false
-	}
 	s.links[l.name] = l
-	return true
+	return l
+}
+
+// Greet sends the hello to each of the server's addresses, unless it has been answered. The link then leads to the first that answers.
+func (l *Link) Greet(addresses ...netip.AddrPort) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for i := 0; i < len(addresses) && l.greeting != nil; i++ {
+		binary.BigEndian.PutUint64(l.greeting.hello[helloStamp:], uint64(time.Now().UnixNano()))
+		l.greeting.called, l.to = addresses, addresses[i]
+		l.write(l.greeting.hello[:])
+	}
 }
 
 // To returns the server's address.
-func (l *Link) To() netip.AddrPort { return l.to }
-
-// Close ends the link. Call it once.
-func (l *Link) Close() {
-	l.socket.mu.Lock()
-	defer l.socket.mu.Unlock()
-	delete(l.socket.links, l.name)
+func (l *Link) To() netip.AddrPort {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.to
 }
 
-// Send sends a message, unless it is over MaxMessage. It keeps the bytes.
+// Close ends the link, if there is one.
+func (l *Link) Close() {
+	if l != nil {
+		l.socket.mu.Lock()
+		defer l.socket.mu.Unlock()
+		delete(l.socket.links, l.name)
+	}
+}
+
+// Send sends a message by a link that has been welcomed, unless it is over MaxMessage. It keeps the bytes.
 func (l *Link) Send(message []byte) bool {
 	if len(message) > MaxMessage {
 		return false
@@ -123,24 +147,51 @@ func (l *Link) send(message []byte) {
 }
 
 func (l *Link) write(datagram []byte) {
-	_, _ = l.socket.conn.WriteToUDPAddrPort(datagram, l.to) // A datagram may be lost.
+	l.socket.conn.Send(datagram, transport.Ends{Remote: l.to, Socket: l.name[0]})
 }
 
-func (l *Link) take(datagram []byte) (message []byte, refused bool) {
-	content, ok := open(l.aead, datagram, len(l.name))
+// news is what a datagram says of the link itself.
+type news int
+
+const (
+	nothing news = iota
+	welcomed
+	refused
+)
+
+func (l *Link) take(datagram []byte, from transport.Ends) (message []byte, _ news) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	switch {
-	case !ok:
-		return nil, string(datagram[len(l.name):]) == string(l.nonce[:]) && l.next > 1
-	case content.count > 0 && !l.runs.admit(content.number):
+	if l.greeting != nil {
+		return nil, l.takeWelcome(datagram, from.Remote)
+	}
+	switch content, ok := open(l.aead, datagram, len(l.name)); {
+	case !ok && string(datagram[len(l.name):]) == string(l.nonce[:]) && l.next > 1:
+		return nil, refused
+	case !ok, content.count > 0 && !l.runs.admit(content.number):
 	case content.count > 0:
 		l.last = nil
-		return l.joiner.add(content), false
+		return l.joiner.add(content), nothing
 	case content.number >= l.boundAt && len(content.data) == cookieSize:
 		l.cookie, l.boundAt = [cookieSize]byte(content.data), l.next
 		l.send(l.last)
 		l.last = nil
 	}
-	return nil, false
+	return nil, nothing
+}
+
+func (l *Link) takeWelcome(welcome []byte, from netip.AddrPort) news {
+	g := l.greeting
+	digest := g.digest(g.server.Public())
+	if len(welcome) != welcomeSize || !g.server.Verify(keys.Welcome, g.cluster, welcomeDigest(digest, welcome), welcome[welcomeSignature:welcomeStamp]) {
+		return nothing
+	}
+	key, err := g.agree(welcome[welcomeShare:], digest)
+	if err != nil {
+		return nothing
+	}
+	if l.greeting, l.aead, l.cookie = nil, newCipher(key), [cookieSize]byte(welcome[welcomeCookie:]); slices.Contains(g.called, from) {
+		l.to = from
+	}
+	return welcomed
 }

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/crypto/chacha20poly1305"
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 )
 
 // KeyLife is how long a server makes cookies under one key. It opens them for as long again, and clients renew theirs sooner.
@@ -32,14 +33,27 @@ type CookieKey struct {
 	Secret [keySize]byte
 }
 
-// NewCookieKey returns a random key.
+// serverKey is a CookieKey, and the X25519 key that lasts as long.
+type serverKey struct {
+	CookieKey
+	exchange exchange
+}
+
+func serverKeys(keys []CookieKey) (all []serverKey) {
+	for _, k := range keys {
+		all = append(all, serverKey{k, newExchange(ident.Sum(append([]byte("cairn datagrams' exchange"), k.Secret[:]...)))})
+	}
+	return all
+}
+
+// NewCookieKey returns a random key. Its ID is no protocol's number, with which a hello begins.
 func NewCookieKey() CookieKey {
 	var b [idSize + keySize]byte
 	_, _ = rand.Read(b[:]) // It never fails.
-	return CookieKey{binary.BigEndian.Uint32(b[:]), [keySize]byte(b[idSize:])}
+	return CookieKey{binary.BigEndian.Uint32(b[:]) | 1<<31, [keySize]byte(b[idSize:])}
 }
 
-// grant is what a cookie says. The last two fields are zero in a client's first.
+// grant is what a cookie says.
 type grant struct {
 	key    [keySize]byte
 	holder transport.Key
@@ -47,6 +61,8 @@ type grant struct {
 	serial  int64
 	address [addressSize]byte
 }
+
+func nextSerial(newest int64) int64 { return max(time.Now().UnixNano(), newest+1) }
 
 func addressBytes(a netip.AddrPort) [addressSize]byte {
 	ip := a.Addr().As16()
@@ -60,7 +76,7 @@ func (k *CookieKey) seal(name association, g grant) []byte {
 	return newCipher(k.Secret[:]).Seal(cookie, nonce, slices.Concat(g.key[:], g.holder[:], binary.BigEndian.AppendUint64(nil, uint64(g.serial)), g.address[:]), nil)
 }
 
-func keyOf(keys []CookieKey, cookie []byte) *CookieKey {
+func keyOf(keys []serverKey, cookie []byte) *serverKey {
 	for i := range keys {
 		if keys[i].ID == binary.BigEndian.Uint32(cookie) {
 			return &keys[i]
@@ -70,7 +86,7 @@ func keyOf(keys []CookieKey, cookie []byte) *CookieKey {
 }
 
 // openCookie returns a cookie's grant and the key that sealed it, which is nil if none of them did.
-func openCookie(keys []CookieKey, cookie []byte) (g grant, k *CookieKey) {
+func openCookie(keys []serverKey, cookie []byte) (g grant, k *serverKey) {
 	if k = keyOf(keys, cookie); k == nil {
 		return g, nil
 	}

@@ -3,10 +3,12 @@
 //
 // # Keys
 //
-// As in Network Time Security (RFC 8915), a client makes one TLS handshake, and both ends take a key from TLS's exporter. The
-// server seals that and the client's identity into a cookie, which the client puts before each datagram. All sealing is by
-// XChaCha20-Poly1305 under random nonces, so no restart or old disk can repeat one. Once a cookie key is erased, and the
-// clients have renewed theirs, nobody can open what was sent under it.
+// A client's hello holds a new X25519 share, and is signed for one server. The server's welcome holds the share that goes with
+// its cookie key, and is signed together with the hello. So the keys take one round trip, and prove both ends.
+//
+// As in Network Time Security (RFC 8915), the server seals the key and the client's identity into a cookie, which the client puts
+// before each datagram. All sealing is by XChaCha20-Poly1305 under random nonces, so no restart or old disk can repeat one.
+// Once a cookie key is erased, and the clients have renewed theirs, nobody can open what was sent under it.
 //
 // # Replays
 //
@@ -14,9 +16,12 @@
 // cookie for that address, sealed for the client alone. So a replay redirects nothing, and a new address costs one round trip.
 // The same goes for a cookie that is older than another of its client's, since that may lead to where the client no longer is.
 // Datagrams are numbered, and each end takes each once. A server that has restarted may take one once more.
+// A hello that is replayed draws a welcome, which only its first sender can use.
 //
 // # Forms
 //
+//	a hello:       transport.Protocol, association, identity, share, signature, the time, padding
+//	a welcome:     association, share, cookie, signature, the hello's time plus its wait at the server
 //	to a server:   cookie, nonce, sealed(number, index, count, part)
 //	to a client:   association, nonce, sealed(number, index, count, part)
 //	a new cookie:  the same, with the number of the datagram that it answers, and a count of 0
@@ -27,53 +32,24 @@ import (
 	"bytes"
 	"crypto/cipher"
 	"crypto/rand"
-	"crypto/tls"
 	"encoding/binary"
-	"errors"
-	"net"
-	"net/netip"
 	"slices"
 	"sync"
 
 	"golang.org/x/crypto/chacha20poly1305"
+
+	"github.com/cairn-sdn/cairn/internal/net/transport"
 )
 
 const (
-	// Protocol is the application protocol of a TLS connection whose first frame is a cookie.
-	Protocol = "cairn-keys"
 	// MaxMessage bounds a message, which is split if it must be. It is lost if any part is.
 	MaxMessage = 12 << 10
-	// MaxDatagram fits an MTU of 1,500 under IPv6.
-	MaxDatagram = 1452
 
 	keySize, nonceSize = chacha20poly1305.KeySize, chacha20poly1305.NonceSizeX
 	headerSize         = 8 + 2
 	sealSize           = nonceSize + headerSize + chacha20poly1305.Overhead
-	maxParts           = MaxMessage/(MaxDatagram-cookieSize-sealSize) + 1
+	maxParts           = MaxMessage/(transport.MaxDatagram-cookieSize-sealSize) + 1
 )
-
-// Conn is the clients' socket, such as a *net.UDPConn.
-type Conn interface {
-	ReadFromUDPAddrPort(b []byte) (int, netip.AddrPort, error)
-	WriteToUDPAddrPort(b []byte, to netip.AddrPort) (int, error)
-}
-
-// readAll lends each datagram to take, until the socket is closed.
-func readAll[From any](read func([]byte) (int, From, error), take func(datagram []byte, from From)) error {
-	for buffer := make([]byte, MaxDatagram); ; {
-		n, from, err := read(buffer)
-		if errors.Is(err, net.ErrClosed) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		take(buffer[:n], from)
-	}
-}
-
-func exportKey(state tls.ConnectionState) ([]byte, error) {
-	return state.ExportKeyingMaterial("EXPORTER-cairn-datagrams", nil, keySize)
-}
 
 func newCipher(key []byte) cipher.AEAD {
 	aead, _ := chacha20poly1305.NewX(key) // Only a wrong length is an error.
@@ -87,12 +63,12 @@ type part struct {
 	data         []byte
 }
 
-var buffers = sync.Pool{New: func() any { return new([MaxDatagram]byte) }}
+var buffers = sync.Pool{New: func() any { return new([transport.MaxDatagram]byte) }}
 
 // send seals the part behind a prefix, lends the datagram to write, and returns its nonce. The seal covers the prefix, whose
 // length tells the two directions apart.
 func (p part) send(write func([]byte), aead cipher.AEAD, prefix []byte) [nonceSize]byte {
-	buffer := buffers.Get().(*[MaxDatagram]byte)
+	buffer := buffers.Get().(*[transport.MaxDatagram]byte)
 	defer buffers.Put(buffer)
 	head := buffer[:copy(buffer[:], prefix)+nonceSize]
 	nonce := head[len(prefix):]
@@ -117,7 +93,7 @@ func open(aead cipher.AEAD, datagram []byte, prefix int) (part, bool) {
 
 // split passes on the parts of a message, numbered from *next, for datagrams with a prefix of some length.
 func split(message []byte, prefix int, next *uint64, send func(part)) {
-	room := MaxDatagram - prefix - sealSize
+	room := transport.MaxDatagram - prefix - sealSize
 	p := part{count: uint8((len(message) + room - 1) / room)}
 	for p.data = range slices.Chunk(message, room) {
 		p.number = *next

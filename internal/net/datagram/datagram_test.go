@@ -2,12 +2,12 @@ package datagram_test
 
 import (
 	"bytes"
-	"crypto/tls"
 	"math/rand/v2"
-	"net"
 	"net/netip"
 	"slices"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/cairn-sdn/cairn/internal/net/datagram"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
@@ -25,35 +25,28 @@ type packet struct {
 
 // tray is a socket that seems closed whenever it is empty, so its reader returns.
 type tray struct {
+	mu      sync.Mutex
 	in, out []packet
+	// unread is how long each datagram has waited in the kernel.
+	unread time.Duration
 	// called is the server's address in what comes, and answered in the last that it sent.
 	called, answered netip.Addr
 }
 
-func (t *tray) Receive(b []byte) (int, transport.Ends, error) {
-	n, from, err := t.ReadFromUDPAddrPort(b)
-	return n, transport.Ends{Remote: from, Local: t.called}, err
+func (t *tray) Serve(take func([]byte, transport.Ends)) error {
+	for ; len(t.in) > 0; t.in = t.in[1:] {
+		take(t.in[0].data, transport.Ends{Remote: t.in[0].address, Local: t.called, Arrived: time.Now().Add(-t.unread).UnixNano()})
+	}
+	return nil
 }
 
 func (t *tray) Send(b []byte, ends transport.Ends) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	t.out, t.answered = append(t.out, packet{bytes.Clone(b), ends.Remote}), ends.Local
 }
 
 func (t *tray) Close() error { return nil }
-
-func (t *tray) ReadFromUDPAddrPort(b []byte) (int, netip.AddrPort, error) {
-	if len(t.in) == 0 {
-		return 0, netip.AddrPort{}, net.ErrClosed
-	}
-	p := t.in[0]
-	t.in = t.in[1:]
-	return copy(b, p.data), p.address, nil
-}
-
-func (t *tray) WriteToUDPAddrPort(b []byte, to netip.AddrPort) (int, error) {
-	t.out = append(t.out, packet{bytes.Clone(b), to})
-	return len(b), nil
-}
 
 func (t *tray) take() (out []packet) {
 	out, t.out = t.out, nil
@@ -62,18 +55,21 @@ func (t *tray) take() (out []packet) {
 
 // pair is a client and a server, with what each has been given.
 type pair struct {
-	key         datagram.CookieKey
-	identity    *transport.Identity
-	holder      transport.Key
-	server      *datagram.Server
-	socket      *datagram.Socket
-	link        *datagram.Link
-	path        *datagram.Path
-	near, far   tray
-	up, down    [][]byte
-	refusals    int
-	state       tls.ConnectionState
-	firstCookie []byte
+	key       datagram.CookieKey
+	sw        keys.Private[keys.Switch]
+	host      datagram.Host
+	server    *datagram.Server
+	socket    *datagram.Socket
+	link      *datagram.Link
+	path      *datagram.Path
+	near, far tray
+	up, down  [][]byte
+	refusals  int
+	roundTrip time.Duration
+}
+
+func (p *pair) Welcomed(l *datagram.Link, roundTrip time.Duration) {
+	p.link, p.roundTrip = l, roundTrip
 }
 
 func (p *pair) Message(m []byte) { p.down = append(p.down, m) }
@@ -81,28 +77,30 @@ func (p *pair) Message(m []byte) { p.down = append(p.down, m) }
 func (p *pair) Refused() { p.refusals++ }
 
 func newPair(t testing.TB) *pair {
-	sw := keys.Generate[keys.Switch]()
-	p := &pair{key: datagram.NewCookieKey(), identity: transport.NewIdentity(sw), holder: sw.Public().Array()}
-	p.server, p.socket, p.far.called = datagram.NewServer(p.key), datagram.NewSocket(&p.near), there.Addr()
+	p := &pair{key: datagram.NewCookieKey(), sw: keys.Generate[keys.Switch]()}
+	listed := map[transport.Key]*keys.Verifier[keys.Switch]{p.sw.Public().Array(): keys.NewVerifier(p.sw.Public())}
+	p.host = datagram.Host{Key: controller, Listed: func(k transport.Key) *keys.Verifier[keys.Switch] { return listed[k] }}
+	p.server, p.socket, p.far.called = datagram.NewServer(p.host, p.key), datagram.NewSocket(&p.near), there.Addr()
 	p.fetchKeys(t, here)
 	return p
 }
 
+var (
+	controller = keys.Generate[keys.Controller]()
+	verifier   = keys.NewVerifier(controller.Public())
+)
+
+func (p *pair) hello(key keys.Private[keys.Switch], server *keys.Verifier[keys.Controller]) []packet {
+	p.link = nil
+	p.socket.Link(p.host.Cluster, key, server, p).Greet(there)
+	return p.near.take()
+}
+
 // fetchKeys gives the client a new link.
 func (p *pair) fetchKeys(t testing.TB, from netip.AddrPort) {
-	controller := keys.Generate[keys.Controller]()
-	a, b := net.Pipe()
-	client := tls.Client(a, p.identity.Client(controller.Public().Array()))
-	server := tls.Server(b, transport.NewIdentity(controller).Server(func(transport.Key) error { return nil }))
-	done := make(chan error)
-	go func() { done <- server.Handshake() }()
-	must.Pass(t, client.Handshake())
-	must.Pass(t, <-done)
-
-	p.state = client.ConnectionState()
-	p.firstCookie = must.Get(p.server.Cookie(server.ConnectionState()))
-	p.link = must.Get(p.socket.Link(p.state, p.firstCookie, there, p))
-	p.toClient(p.toServer(p.near.take(), from))
+	if p.toClient(p.toServer(p.hello(p.sw, verifier), from)); p.link == nil {
+		t.Fatal("one round trip brings no keys")
+	}
 }
 
 // toServer returns what the server sends at once.
@@ -147,7 +145,7 @@ func TestMessagesOfEverySizeOutlastCopiesAndReordering(t *testing.T) {
 			t.Fatalf("of two messages of %d bytes, %d and %d came", size, len(p.up), len(p.down))
 		}
 	}
-	if large := make([]byte, datagram.MaxMessage+1); p.link.Send(large) || p.path.Send(large) || p.path.Holder() != p.holder {
+	if large := make([]byte, datagram.MaxMessage+1); p.link.Send(large) || p.path.Send(large) || p.path.Holder() != p.sw.Public().Array() {
 		t.Error("too large a message is sent, or the path is another's")
 	}
 	if p.path.Send(make([]byte, 1392)); len(p.far.out) != 1 {
@@ -159,12 +157,12 @@ func TestARestartedServerHearsAndPushesAtOnce(t *testing.T) {
 	p := newPair(t)
 	p.toServer(p.sent(report), here)
 	saved := p.path.Marshal()
-	p.server = datagram.NewServer(datagram.NewCookieKey(), p.key)
+	p.server = datagram.NewServer(p.host, datagram.NewCookieKey(), p.key)
 	if answers := p.toServer(p.sent(report), here); len(p.up) != 2 || len(answers) > 0 {
 		t.Errorf("%d messages came, and the server sent %d datagrams", len(p.up), len(answers))
 	}
 	p.far = tray{}
-	must.Get(datagram.NewServer(p.key).Restore(&p.far, saved)).Send(report)
+	must.Get(datagram.NewServer(p.host, p.key).Restore(&p.far, saved)).Send(report)
 	if pushed := p.far.take(); pushed[0].address != here || p.far.answered != there.Addr() || len(p.toClient(pushed)) > 0 || len(p.down) != 1 {
 		t.Error("the push is lost")
 	}
@@ -176,7 +174,7 @@ func TestAReplayIsNeitherRedirectedNorAmplified(t *testing.T) {
 			p := newPair(t)
 			sent := p.sent(report[:1+size])
 			if p.toServer(sent, here); restarted {
-				p.server = datagram.NewServer(p.key)
+				p.server = datagram.NewServer(p.host, p.key)
 			}
 			answers := p.toServer(sent, elsewhere)
 			if len(p.up) != 1 || len(answers) > 1 || len(answers) == 1 && len(answers[0].data) >= len(sent[0].data) {
@@ -200,7 +198,7 @@ func TestANewAddressCostsOneRoundTripAndAnOldCookieCannotBeForcedBack(t *testing
 	stray := p.toServer(p.sent(report), there)
 	p.toServer(p.toClient(p.toServer(p.sent(report), elsewhere)), elsewhere)
 	p.toClient(stray)
-	p.server = datagram.NewServer(p.key)
+	p.server = datagram.NewServer(p.host, p.key)
 	if p.toServer(p.sent(report), elsewhere); len(p.up) != 2 {
 		t.Errorf("%d of two messages came", len(p.up))
 	}
@@ -244,21 +242,15 @@ func TestNoChangedOrReflectedDatagramIsTaken(t *testing.T) {
 	}
 }
 
-func TestAServerCannotTakeOverAnothersAssociation(t *testing.T) {
-	p := newPair(t)
-	for _, cookie := range [][]byte{p.firstCookie, nil} {
-		if _, err := p.socket.Link(p.state, cookie, elsewhere, p); err == nil {
-			t.Errorf("a cookie of %d bytes is taken", len(cookie))
-		}
-	}
-}
-
 func FuzzDatagram(f *testing.F) {
 	other := newPair(f)
 	f.Add(other.sent(report)[0].data)
 	p := newPair(f)
-	f.Add(append(bytes.Clone(p.firstCookie), report...))
-	f.Add(append(bytes.Clone(p.firstCookie[4:12]), report...))
+	f.Add(append(p.sent(report)[0].data[:134], report...))
+	f.Add(append(p.sent(report)[0].data[4:12], report...))
+	hello := p.hello(p.sw, keys.NewVerifier(keys.Generate[keys.Controller]().Public()))[0].data
+	f.Add(hello)
+	f.Add(slices.Concat(hello[4:], report[:3])) // That has the form of its welcome.
 	f.Fuzz(func(t *testing.T, data []byte) {
 		answers := p.toServer([]packet{{data: data}}, here)
 		p.toClient([]packet{{data: data}})

@@ -2,19 +2,18 @@ package datagram
 
 import (
 	"crypto/cipher"
-	"crypto/rand"
-	"crypto/tls"
 	"errors"
 	mathrand "math/rand/v2"
 	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
 )
 
 // pathsPerHolder is how many of one identity's paths a server remembers. That bounds its memory.
@@ -26,14 +25,24 @@ const answersPerSecond, answersAtOnce = 20_000, 1 << 17
 
 var errPath = errors.New("the saved path is malformed, or its cookie key is gone")
 
+// Host is who a server is, and whom it serves.
+type Host struct {
+	Cluster ident.Cluster
+	Key     keys.Private[keys.Controller]
+	// Listed returns nil for a key that is no client's.
+	Listed func(transport.Key) *keys.Verifier[keys.Switch]
+}
+
 // Server is a controller's end. It is safe for concurrent use.
 type Server struct {
+	host  Host
+	lobby lobby
 	// Anybody can draw a refusal, but only those who see true datagrams a new cookie, so each has its own limit.
 	refusals, rebinds *rate.Limiter
 	rejected          atomic.Uint64
 
 	mu   sync.RWMutex
-	keys []CookieKey
+	keys []serverKey
 	// paths spare it the opening of cookies, and stop replays. held lists each identity's, oldest first.
 	paths map[pathName]*Path
 	held  map[transport.Key][]*Path
@@ -60,10 +69,10 @@ type Path struct {
 }
 
 // NewServer returns a server with at least one key, the newest first.
-func NewServer(keys ...CookieKey) *Server {
+func NewServer(host Host, keys ...CookieKey) *Server {
 	return &Server{
 		refusals: rate.NewLimiter(answersPerSecond, answersAtOnce), rebinds: rate.NewLimiter(answersPerSecond, answersAtOnce),
-		keys: slices.Clone(keys), paths: map[pathName]*Path{}, held: map[transport.Key][]*Path{},
+		host: host, keys: serverKeys(keys), paths: map[pathName]*Path{}, held: map[transport.Key][]*Path{},
 	}
 }
 
@@ -71,42 +80,30 @@ func NewServer(keys ...CookieKey) *Server {
 func (s *Server) SetKeys(keys ...CookieKey) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.keys = slices.Clone(keys)
+	s.keys = serverKeys(keys)
 	for _, p := range s.paths {
-		if keyOf(keys, p.cookie[:]) == nil {
+		if keyOf(s.keys, p.cookie[:]) == nil {
 			s.forget(p)
 		}
 	}
 }
 
-func (s *Server) currentKeys() []CookieKey {
+func (s *Server) currentKeys() []serverKey {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return s.keys
 }
 
-// Cookie returns the first cookie for the client of a TLS connection.
-func (s *Server) Cookie(state tls.ConnectionState) ([]byte, error) {
-	holder, err := transport.PeerKey(state)
-	if err != nil {
-		return nil, err
-	}
-	key, err := exportKey(state)
-	if err != nil {
-		return nil, err
-	}
-	var name association
-	_, _ = rand.Read(name[:]) // It never fails.
-	return s.currentKeys()[0].seal(name, grant{key: [keySize]byte(key), holder: holder}), nil
-}
-
 // Rejected counts the datagrams that did not open: false ones, and those under a cookie key that is gone.
 func (s *Server) Rejected() uint64 { return s.rejected.Load() }
 
-// Serve reads one socket until it is closed. It passes each message to handle, which may keep it.
+// Serve reads until the sockets are closed. It passes each message to handle, which may keep it.
 func (s *Server) Serve(conn transport.UDPConn, handle func(p *Path, message []byte)) error {
-	return readAll(conn.Receive, func(datagram []byte, from transport.Ends) {
-		if p, part, opened := s.admit(conn, datagram, from); !opened {
+	defer s.lobby.running.Wait()
+	return conn.Serve(func(datagram []byte, from transport.Ends) {
+		if isHello(datagram) && s.host.Listed((*hello)(datagram).holder()) != nil {
+			s.await(conn, &call{hello(datagram), from})
+		} else if p, part, opened := s.admit(conn, datagram, from); !opened {
 			s.rejected.Add(1)
 		} else if p != nil {
 			if message := p.take(part); message != nil {
@@ -147,7 +144,7 @@ func (s *Server) admit(conn transport.UDPConn, datagram []byte, from transport.E
 	}
 	// The client gets a cookie for where it is now, unless that would take more bytes than it sent.
 	if len(content.data) > len(prefix) && s.rebinds.Allow() {
-		g.address, g.serial = name.address, max(time.Now().UnixNano(), newest+1)
+		g.address, g.serial = name.address, nextSerial(newest)
 		part{number: content.number, data: key.seal(name.association, g)}.send(func(b []byte) { conn.Send(b, from) }, aead, prefix)
 	}
 	return nil, content, true
@@ -196,6 +193,7 @@ func (s *Server) Restore(conn transport.UDPConn, raw []byte) (*Path, error) {
 	if local := netip.AddrFrom16([localSize]byte(raw[cookieSize:])); !local.IsUnspecified() {
 		ends.Local = local.Unmap()
 	}
+	ends.Socket = associationOf(raw)[0]
 	g, key := openCookie(s.currentKeys(), raw[:cookieSize])
 	if key == nil || g.address != addressBytes(ends.Remote) {
 		return nil, errPath

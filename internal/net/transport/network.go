@@ -16,7 +16,7 @@ type DialFunc = func(ctx context.Context, addr string) (net.Conn, error)
 type Network interface {
 	Dial(ctx context.Context, addr string) (net.Conn, error)
 	Listen(addr string) (net.Listener, error)
-	ListenUDP(addr string) ([]UDPConn, error)
+	ListenUDP(addr string) (UDPConn, error)
 }
 
 // TCP is the real network.

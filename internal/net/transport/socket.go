@@ -20,8 +20,11 @@ func innermost(conn net.Conn) net.Conn {
 	}
 }
 
-// WithSocket calls do with the descriptor of a listener or connection, unless it is closed or has none.
+// WithSocket calls do with each descriptor of a listener, a connection or a UDPConn, unless it is closed or has none.
 func WithSocket(socket any, do func(fd int)) {
+	if several, ok := socket.(interface{ eachSocket(func(fd int)) }); ok {
+		several.eachSocket(do)
+	}
 	if conn, ok := socket.(net.Conn); ok {
 		socket = innermost(conn)
 	}

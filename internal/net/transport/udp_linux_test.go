@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -18,14 +19,9 @@ import (
 func TestASocketOnAllAddressesAnswersFromTheOneThatWasCalled(t *testing.T) {
 	l := must.Get(transport.TCP{}.Listen(":0"))
 	defer l.Close()
-	for _, c := range must.Get(transport.TCP{}.ListenUDP(l.Addr().String())) {
-		defer c.Close()
-		go func() {
-			if _, ends, err := c.Receive(make([]byte, 1)); err == nil {
-				c.Send([]byte{1}, ends)
-			}
-		}()
-	}
+	c := must.Get(transport.TCP{}.ListenUDP(l.Addr().String()))
+	defer c.Close()
+	go func() { _ = c.Serve(c.Send) }()
 	client := must.Get(net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
 	defer client.Close()
 	called := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.9"), l.Addr().(*net.TCPAddr).AddrPort().Port())
@@ -33,6 +29,36 @@ func TestASocketOnAllAddressesAnswersFromTheOneThatWasCalled(t *testing.T) {
 	if _, from, err := client.ReadFromUDPAddrPort(make([]byte, 1)); err != nil || from != called {
 		t.Errorf("a call to %v is answered from %v: %v", called, from, err)
 	}
+}
+
+func TestBurstsAndLoneDatagramsComeInOrderWithTheTimesOfTheirArrival(t *testing.T) {
+	c, peer := must.Get(transport.BusyUDP("127.0.0.1:0", 2, 0)), must.Get(net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	defer peer.Close()
+	c.Send([]byte{0}, transport.Ends{Remote: peer.LocalAddr().(*net.UDPAddr).AddrPort(), Socket: 1})
+	_, to, err := peer.ReadFromUDPAddrPort(make([]byte, 1))
+	must.Pass(t, err)
+	began, came, served := time.Now(), make(chan byte), make(chan error)
+	go func() {
+		served <- c.Serve(func(b []byte, from transport.Ends) {
+			if from.Socket != 1 || from.Remote.String() != peer.LocalAddr().String() || time.Unix(0, from.Arrived).Sub(began).Abs() > time.Hour {
+				t.Errorf("a datagram came from %+v", from)
+			}
+			came <- b[0]
+		})
+	}()
+	for _, burst := range []byte{1, 100, 1, 16, 17, 1} {
+		for i := range burst {
+			must.Get(peer.WriteToUDPAddrPort([]byte{i}, to))
+		}
+		for i := range burst {
+			if got := <-came; got != i {
+				t.Errorf("datagram %d of %d came in place %d", got, burst, i)
+			}
+		}
+		time.Sleep(5 * time.Millisecond) // The reader most likely stops polling.
+	}
+	must.Pass(t, c.Close())
+	must.Pass(t, <-served)
 }
 
 // The kernel charges a socket for datagrams to a dead neighbour until ARP gives up, which here it never does.
@@ -50,16 +76,14 @@ func TestSendingToDeadNeighboursNeverWaits(t *testing.T) {
 		link set far up
 	`)
 	must.Get(space.Run(setUp))
-	var conns []transport.UDPConn
-	must.Pass(t, space.Do(func() (err error) { conns, err = transport.TCP{}.ListenUDP("192.0.2.1:7401"); return err }))
-	for _, c := range conns {
-		defer c.Close()
-	}
+	var conn transport.UDPConn
+	must.Pass(t, space.Do(func() (err error) { conn, err = transport.BusyUDP("192.0.2.1:7401", 1, 0); return err }))
+	defer conn.Close()
 	for i := range 20_000 {
 		dead := netip.AddrFrom4([4]byte{192, 0, 2, byte(2 + i%100)})
-		conns[0].Send(make([]byte, 1400), transport.Ends{Remote: netip.AddrPortFrom(dead, 1)})
+		conn.Send(make([]byte, 1400), transport.Ends{Remote: netip.AddrPortFrom(dead, 1)})
 	}
-	transport.WithSocket(conns[0], func(fd int) {
+	transport.WithSocket(conn, func(fd int) {
 		if held, room := must.Get(unix.IoctlGetInt(fd, unix.SIOCOUTQ)), must.Get(unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF)); held < room/2 {
 			t.Errorf("the socket holds only %d bytes of %d, so it had no cause to wait", held, room)
 		}

@@ -53,6 +53,8 @@ const (
 	LinkFrame     Purpose[Switch]      = "cairn/1 link frame"
 	Poll          Purpose[Switch]      = "cairn/1 poll"
 	Contest       Purpose[Switch]      = "cairn/1 contest"
+	Hello         Purpose[Switch]      = "cairn/1 hello"
+	Welcome       Purpose[Controller]  = "cairn/1 welcome"
 	Proposal      Purpose[Controller]  = "cairn/1 proposal"
 	Prepare       Purpose[Controller]  = "cairn/1 prepare"
 	Commit        Purpose[Controller]  = "cairn/1 commit"

@@ -15,12 +15,8 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// The application protocols of a stream. A controller chooses SwitchProtocol. A switch offers SpareProtocol before it if
-// nothing waits for the stream, and its handshake then goes last.
-const (
-	SwitchProtocol = "cairn-switch"
-	SpareProtocol  = "cairn-spare"
-)
+// SwitchProtocol is the application protocol of a stream.
+const SwitchProtocol = "cairn-switch"
 
 // Limits of the messages between a switch and a home.
 const (

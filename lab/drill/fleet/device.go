@@ -121,7 +121,7 @@ func (d *device) boot(fleetCtx context.Context) {
 	plugged, unplug := context.WithCancel(ctx)
 	a, err := agent.New(agent.Config{
 		Key: d.key, Trust: f.sites.Lineage(), SaveTrust: f.sites.Follow, Certificates: &f.certificates,
-		Dial: f.access.Dial, Datagrams: f.sockets[int(d.id)%len(f.sockets)],
+		Dial: f.sites.Dialer(f.access.Site), Datagrams: f.datagrams,
 		Driver: driver{d, plugged.Err}, Installer: driver{d, plugged.Err}, Seals: &f.seals, Schedule: d.schedule, Observer: &observer{device: d},
 		KeepAlive: agent.LightOnly, // A simulated fibre fails only by going dark.
 	})

@@ -15,6 +15,7 @@ import (
 	"github.com/cairn-sdn/cairn/agent"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/setup/install"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/lab/check/history"
 	"github.com/cairn-sdn/cairn/lab/drill/child"
@@ -33,10 +34,6 @@ const playEvery = 250 * time.Microsecond
 
 // Ending an agent is work that a dead switch never does, so the agents of many that die together end in turn.
 const burialsPerSecond, burialsAtOnce = 10_000, 20
-
-// The switches share sockets, but enough of them to buffer a burst, and to be spread over each controller's.
-// Only one goroutine at a time can write to a socket, so there are more of them than workers.
-const switchesPerSocket, maxSockets = 125, 64
 
 // heapPerSwitch is about the most that a usual switch adds to the heap, garbage included.
 const heapPerSwitch = 800 << 10
@@ -67,7 +64,7 @@ type Fleet struct {
 
 	sites        *runfolder.Sites
 	access       wan.Access
-	sockets      []*agent.Datagrams
+	datagrams    *agent.Datagrams
 	certificates agent.CertificateCache
 	seals        agent.SealCache
 	carried      atomic.Int64
@@ -96,7 +93,8 @@ func New(dir runfolder.Dir, number int, record *history.Writer) (*Fleet, error) 
 	if f.sites, err = dir.Sites(share.RoundTrips); err != nil {
 		return nil, err
 	}
-	f.access = wan.Access{Map: f.sites.Map, Site: share.Place.Site, Loss: share.Loss / 100}
+	f.access = wan.Access{RoundTrips: share.RoundTrips, Site: share.Place.Site, Loss: share.Loss / 100}
+	f.access.Controllers = func() []cert.Member { return f.sites.Lineage().Roster().Members }
 	for i, sw := range share.Switches {
 		key, err := config.ReadKey[keys.Switch](install.SwitchKeyPath(string(dir), sw.Name))
 		if err != nil {
@@ -119,15 +117,12 @@ func (f *Fleet) Run(ctx context.Context, zero <-chan time.Time, tell func(Progre
 	if f.fibres, err = listen(ctx, f.share, func(to runfolder.End, frame []byte) { f.devices[to.Switch].receive(ctx, to.Port, frame) }); err != nil {
 		return fmt.Errorf("share %d: %w", f.share.Number, err)
 	}
-	for range 1 + min(len(f.devices)/switchesPerSocket, maxSockets-1) {
-		socket, err := f.access.Open(ctx)
-		if err != nil {
-			return err
-		}
-		datagrams := agent.NewDatagrams(socket)
-		f.sockets = append(f.sockets, datagrams)
-		go func() { _ = datagrams.Run() }() // The lab's socket fails only by closing.
+	socket, err := f.access.Open(ctx, len(f.devices))
+	if err != nil {
+		return err
 	}
+	f.datagrams = agent.NewDatagrams(socket)
+	go func() { _ = f.datagrams.Run() }() // The lab's socket fails only by closing.
 	f.record.Reach(time.Now(), history.Stage_STAGE_STARTED)
 	go f.record.RecordUsage(ctx, f.turns.handOverLags)
 	if !clock.Until(ctx, time.Now().Add(f.share.BootAfter)) {

@@ -11,26 +11,26 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
-	"github.com/cairn-sdn/cairn/lab/drill/clock"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
 )
 
 const (
-	// lineLength is how many datagrams may be on their way with one delay. More are lost.
-	lineLength = 1 << 14
 	// overtakenBy is how much longer a datagram takes that is reordered.
 	overtakenBy = 10 * time.Millisecond
-	// maxPayload is what an MTU of 1,500 leaves under IPv6. A larger datagram is lost.
-	maxPayload = 1500 - 40 - 8
+	// Delayed datagrams land together every landEvery, so they are up to that late. A crowd of them is shared among porters.
+	landEvery, crowd, porters = time.Millisecond, 64, 4
+	// ports is enough to spread the switches over each controller's sockets.
+	ports, switchesPerPort = 32, 125
 )
 
 // ListenUDP opens sockets that neither take nor send anything while the host is cut off or has vanished.
-func (h *Host) ListenUDP(addr string) ([]transport.UDPConn, error) {
-	conns, err := transport.TCP{}.ListenUDP(addr)
-	for i, c := range conns {
-		h.outside.Add(c)
-		conns[i] = hostSocket{c, h.cutFrom("")}
+func (h *Host) ListenUDP(addr string) (transport.UDPConn, error) {
+	conn, err := transport.TCP{}.ListenUDP(addr)
+	if err != nil {
+		return nil, err
 	}
-	return conns, err
+	h.outside.Add(conn)
+	return hostSocket{conn, h.cutFrom("")}, nil
 }
 
 type hostSocket struct {
@@ -46,99 +46,81 @@ func (s hostSocket) Send(b []byte, ends transport.Ends) {
 
 // Access is the network of some switches in one site.
 type Access struct {
-	Map  Map
-	Site string
+	Controllers func() []cert.Member
+	RoundTrips  RoundTrips
+	Site        string
 	// Loss is the chance that a datagram is lost. As many are repeated, and as many are overtaken.
 	Loss float64
 
-	// delays has the one-way delay to each address that was dialled, as a switch does for its keys before it sends a datagram.
+	// delays has the one-way delay to each address that has been used.
 	delays sync.Map
-	// overheard is the last datagram that a switch sent.
+	// overheard is a datagram that a switch has sent since Flood last took one.
 	overheard atomic.Pointer[datagram]
-}
-
-// Dial connects to a controller.
-func (a *Access) Dial(ctx context.Context, addr string) (net.Conn, error) {
-	c, err := a.Map.Dialer(a.Site)(ctx, addr)
-	if err == nil {
-		a.delays.Store(unmapped(c.RemoteAddr().(*net.TCPAddr).AddrPort()), a.Map.RoundTrips.Between(a.Site, a.Map.SiteOf(addr))/2)
-	}
-	return c, err
 }
 
 func unmapped(a netip.AddrPort) netip.AddrPort { return netip.AddrPortFrom(a.Addr().Unmap(), a.Port()) }
 
-// Socket is a switches' UDP socket, which delays both directions.
+func (a *Access) delayTo(peer netip.AddrPort) (delay time.Duration) {
+	if known, ok := a.delays.Load(peer); ok {
+		return known.(time.Duration)
+	}
+	for _, m := range a.Controllers() {
+		if at, err := net.ResolveUDPAddr("udp", m.SwitchAddress); err == nil && unmapped(at.AddrPort()) == peer {
+			delay = a.RoundTrips.Between(a.Site, m.Site) / 2
+		}
+	}
+	a.delays.Store(peer, delay)
+	return delay
+}
+
+// Socket is the switches' transport.UDPConn, which delays both directions.
 type Socket struct {
-	access  *Access
-	ctx     context.Context
-	raw     *net.UDPConn
-	arrived chan datagram
-	// lines has the datagrams that are on their way, either way, by their delay. It is only read.
-	lines map[time.Duration]chan datagram
+	transport.UDPConn
+	access *Access
+	take   func([]byte, transport.Ends)
+
+	mu sync.Mutex
+	// lines has the datagrams that are on their way, either way, by their delay. A goroutine conveys them while there are any.
+	lines map[time.Duration][]datagram
 }
 
 type datagram struct {
 	data     []byte
-	peer     netip.AddrPort
+	ends     transport.Ends
 	outgoing bool
 	due      time.Time
 }
 
-// Open returns a socket that is closed when ctx ends.
-func (a *Access) Open(ctx context.Context) (*Socket, error) {
-	raw, err := net.ListenUDP("udp", nil)
+// Open returns the socket of so many switches, which is closed when ctx ends.
+func (a *Access) Open(ctx context.Context, switches int) (*Socket, error) {
+	conn, err := transport.BusyUDP(":0", min(1+switches/switchesPerPort, ports), 0)
 	if err != nil {
 		return nil, err
 	}
-	context.AfterFunc(ctx, func() { _ = raw.Close() })
-	s := &Socket{a, ctx, raw, make(chan datagram, lineLength), map[time.Duration]chan datagram{}}
-	for _, site := range Sites {
-		usual := a.Map.RoundTrips.Between(a.Site, site) / 2
-		for _, delay := range []time.Duration{usual, usual + overtakenBy} {
-			if delay > 0 && s.lines[delay] == nil && (delay == usual || a.Loss > 0) {
-				s.lines[delay] = make(chan datagram, lineLength)
-				go s.convey(s.lines[delay])
-			}
-		}
-	}
-	go s.receive()
-	return s, raw.SetReadBuffer(4 << 20)
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	return &Socket{UDPConn: conn, access: a, lines: map[time.Duration][]datagram{}}, nil
 }
 
-func (s *Socket) receive() {
-	for buffer := make([]byte, 2048); ; {
-		n, from, err := s.raw.ReadFromUDPAddrPort(buffer)
-		if err != nil {
-			return
-		}
-		s.launch(datagram{data: bytes.Clone(buffer[:n]), peer: from})
-	}
+// Serve gives each datagram once it has come the whole way.
+func (s *Socket) Serve(take func([]byte, transport.Ends)) error {
+	s.take = take
+	return s.UDPConn.Serve(func(b []byte, from transport.Ends) { s.launch(datagram{data: b, ends: from}) })
 }
 
-// ReadFromUDPAddrPort returns the next datagram that has come the whole way.
-func (s *Socket) ReadFromUDPAddrPort(b []byte) (int, netip.AddrPort, error) {
-	select {
-	case d := <-s.arrived:
-		return copy(b, d.data), d.peer, nil
-	case <-s.ctx.Done():
-		return 0, netip.AddrPort{}, net.ErrClosed
+// Send sends a datagram on its way, unless it would not fit the MTU.
+func (s *Socket) Send(b []byte, to transport.Ends) {
+	if len(b) > transport.MaxDatagram {
+		return
 	}
-}
-
-// WriteToUDPAddrPort sends a datagram on its way.
-func (s *Socket) WriteToUDPAddrPort(b []byte, to netip.AddrPort) (int, error) {
-	d := datagram{data: bytes.Clone(b), peer: to, outgoing: true}
-	s.access.overheard.Store(&d)
-	s.launch(d)
-	return len(b), nil
+	if s.access.overheard.Load() == nil {
+		s.access.overheard.Store(&datagram{data: bytes.Clone(b), ends: to})
+	}
+	s.launch(datagram{data: b, ends: to, outgoing: true})
 }
 
 func (s *Socket) launch(d datagram) {
-	known, _ := s.access.delays.Load(unmapped(d.peer))
-	delay, _ := known.(time.Duration)
-	switch luck, loss := rand.Float64(), s.access.Loss; {
-	case luck < loss || len(d.data) > maxPayload:
+	switch luck, loss, delay := rand.Float64(), s.access.Loss, s.access.delayTo(d.ends.Remote); {
+	case luck < loss:
 	case luck < 2*loss:
 		s.delay(d, delay+overtakenBy)
 	case luck < 3*loss:
@@ -154,36 +136,59 @@ func (s *Socket) delay(d datagram, by time.Duration) {
 		s.land(d)
 		return
 	}
-	d.due = time.Now().Add(by)
-	offer(s.lines[by], d)
+	d.data, d.due, d.ends.Arrived = bytes.Clone(d.data), time.Now().Add(by), d.ends.Arrived+int64(by)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.lines) == 0 {
+		go s.convey()
+	}
+	s.lines[by] = append(s.lines[by], d)
 }
 
-func (s *Socket) convey(line <-chan datagram) {
-	for {
-		select {
-		case d := <-line:
-			if wait := time.Until(d.due); wait > 0 {
-				clock.WakeIn(wait)
-				time.Sleep(wait)
+func (s *Socket) convey() {
+	var due []datagram
+	for next := time.Now(); !next.IsZero(); {
+		time.Sleep(max(time.Until(next), landEvery))
+		due, next = s.takeDue(due[:0])
+		shares := min(1+len(due)/crowd, porters)
+		landShare := func(share int) {
+			for _, d := range due {
+				if int(d.ends.Socket)%ports%shares == share {
+					s.land(d)
+				}
 			}
-			s.land(d)
-		case <-s.ctx.Done():
-			return
+		}
+		var others sync.WaitGroup
+		for share := 1; share < shares; share++ {
+			others.Go(func() { landShare(share) })
+		}
+		landShare(0)
+		others.Wait()
+	}
+}
+
+// takeDue also returns when the next is due, or zero if none is left.
+func (s *Socket) takeDue(due []datagram) (_ []datagram, next time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := time.Now()
+	for delay, line := range s.lines {
+		for ; len(line) > 0 && passed(line[0].due, now); line = line[1:] {
+			due = append(due, line[0])
+		}
+		if s.lines[delay] = line; len(line) == 0 {
+			delete(s.lines, delay)
+		} else if !passed(next, line[0].due) {
+			next = line[0].due
 		}
 	}
+	return due, next
 }
 
 func (s *Socket) land(d datagram) {
 	if d.outgoing {
-		_, _ = s.raw.WriteToUDPAddrPort(d.data, d.peer) // Any datagram may be lost.
+		s.UDPConn.Send(d.data, d.ends)
 	} else {
-		offer(s.arrived, d)
-	}
-}
-
-func offer(queue chan<- datagram, d datagram) {
-	select {
-	case queue <- d:
-	default:
+		s.take(d.data, d.ends)
 	}
 }

@@ -1,6 +1,7 @@
 package wan
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"net"
@@ -27,9 +28,11 @@ func (a *Access) Flood(ctx context.Context, perSecond int) (sent int, _ error) {
 		sources[i] = source
 	}
 	var data []byte
+	var model *datagram
 	noise := rand.NewChaCha8([32]byte{})
 	for pace := rate.NewLimiter(rate.Limit(perSecond), floodBatch+perSecond/10); pace.WaitN(ctx, floodBatch) == nil; {
-		model, source := a.overheard.Load(), sources[rand.N(floodSockets)]
+		model = cmp.Or(a.overheard.Swap(nil), model)
+		source := sources[rand.N(floodSockets)]
 		for i := 0; model != nil && i < floodBatch; i++ {
 			switch data = append(data[:0], model.data...); i % 3 {
 			case 1:
@@ -37,7 +40,7 @@ func (a *Access) Flood(ctx context.Context, perSecond int) (sent int, _ error) {
 			case 2:
 				_, _ = noise.Read(data) // It never fails.
 			}
-			if _, err := source.WriteToUDPAddrPort(data, model.peer); err == nil {
+			if _, err := source.WriteToUDPAddrPort(data, model.ends.Remote); err == nil {
 				sent++
 			}
 		}

@@ -5,16 +5,18 @@ import (
 	"net"
 	"testing"
 
+	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 )
 
 func TestAFloodFollowsTheSwitchesAndNothingPassesTheMTU(t *testing.T) {
 	controller := must.Get(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
 	defer controller.Close()
-	a, b := new(Access), make([]byte, 2*maxPayload)
-	s := must.Get(a.Open(t.Context()))
+	const maxPayload = transport.MaxDatagram
+	a, b := &Access{Controllers: noControllers}, make([]byte, 2*maxPayload)
+	s := must.Get(a.Open(t.Context(), 1))
 	for _, size := range []int{maxPayload + 1, maxPayload} {
-		must.Get(s.WriteToUDPAddrPort(make([]byte, size), controller.LocalAddr().(*net.UDPAddr).AddrPort()))
+		s.Send(make([]byte, size), transport.Ends{Remote: controller.LocalAddr().(*net.UDPAddr).AddrPort()})
 	}
 	if n := must.Get(controller.Read(b)); n != maxPayload {
 		t.Fatalf("%d bytes came", n)
