@@ -21,6 +21,8 @@ const (
 	chaosTime = 1500 * time.Millisecond
 	// In one seed of scriptEvery the switches are scripted, and so can fill the lanes as no agent would.
 	scriptEvery = 3
+	// From this seed on, applications write too. The seeds below it are those that catch the planted bugs.
+	writesFrom = 4096
 	// recoveryTime is how long a bare quorum gets to save everything once it is connected. It allows
 	// for deadlines that the chaos has doubled, and for a pass through all the leaders.
 	recoveryTime = 30 * time.Second
@@ -69,6 +71,10 @@ func (c *chaos) play() {
 	}()
 	c.cast()
 	stop := c.Load(10 + c.Rand.IntN(50))
+	if c.config.Seed >= writesFrom {
+		c.Operators.Grant(1000, 100)
+		c.write()
+	}
 	// Each schedule draws on only some kinds of fault, so that each kind is sometimes common.
 	repertoire := slices.DeleteFunc(slices.Clone(strikes), func(strike) bool { return !c.oneIn(3) })
 	repertoire = append(repertoire, pick(c.World, strikes))
@@ -99,6 +105,12 @@ func (c *chaos) play() {
 	if c.err == nil && c.tally.Faults["recovery refused"] == 0 && c.config.Seed%relayEvery == 1 {
 		c.relay()
 	}
+}
+
+// write has the applications write until the chaos ends.
+func (c *chaos) write() {
+	pick(c.World, c.Applications).Write(c.Rand.IntN(4), c.oneIn(4), func() []*Node { return c.some(0.4) })
+	c.soon(c.write)
 }
 
 // cast picks the faulty members and their ways. They are often the first leaders, since a run is short.
@@ -239,9 +251,10 @@ func (c *chaos) demandProgress() bool {
 	}
 	healed, began := c.Oracle.Top.View.Version(), c.now
 	defer func() { c.tally.Resumed[spanOf(c.now-began)]++ }()
-	return c.demand("a connected quorum has not saved every report", func() bool {
+	return c.demand("a connected quorum has not saved every report and write", func() bool {
 		c.vouch(quorum)
-		return c.Saved() && !c.Operators.Busy() && c.all(quorum, func(n *Node) bool { return n.Fresh() && n.Head.View.Version() > healed })
+		written := !slices.ContainsFunc(c.Applications, func(a *Application) bool { return !a.Done() })
+		return c.Saved() && written && !c.Operators.Busy() && c.all(quorum, func(n *Node) bool { return n.Fresh() && n.Head.View.Version() > healed })
 	})
 }
 

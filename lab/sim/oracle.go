@@ -260,6 +260,9 @@ func (o *Oracle) advance(head durable.Head) {
 		}
 		s.follow(head.View)
 	}
+	for _, a := range w.Applications {
+		a.follow(head.View)
+	}
 }
 
 // checkFreshness checks that a node which will pass for fresh until some time has all that was committed

@@ -47,11 +47,12 @@ type Config struct {
 type World struct {
 	Cluster *bootstrap.Cluster
 	// Nodes[i] is founding member i+1. Twins and later members come after them.
-	Nodes    []*Node
-	Network  Network
-	Switches []*Switch
-	Oracle   Oracle
-	Rand     *rand.Rand
+	Nodes        []*Node
+	Network      Network
+	Switches     []*Switch
+	Applications []*Application
+	Oracle       Oracle
+	Rand         *rand.Rand
 	// Operators change the plan.
 	Operators Operators
 	Traffic   Traffic

@@ -13,7 +13,8 @@ import (
 
 // Limits on an application's writes.
 const (
-	MaxWriteSize  = 64 << 10
+	// MaxWriteSize lets a forged one fit in a proof.
+	MaxWriteSize  = MaxReportSize
 	MaxOperations = 256
 	// WriteWindow is how far past its newest saved write an application may send.
 	WriteWindow = 1024

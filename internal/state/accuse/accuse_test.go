@@ -50,6 +50,13 @@ func TestLiesInBlocksAndBatchesConvict(t *testing.T) {
 	shortCut, _ := vt.Handshake(n.S[0], "e0", &thief, "w0", 1)
 	altered := bytes.Clone(n.S[2].Report(n.S[2].Down("e0")).Raw)
 	altered[len(altered)-1]++
+	app := n.Grant(&pb.PlanGrant{Name: "a"})
+	saved := app.Sign()
+	n.Commit(saved)
+	write := func(name string, generation uint32) []byte {
+		return evidence.SignWrite(n.Plan.Cluster(), app.Secret, &pb.Write{Application: name, Generation: generation, Number: 2})
+	}
+	n.Grant(&pb.PlanGrant{Name: "b"})
 	for name, c := range map[string]struct {
 		entry []byte
 		lie   accuse.Lie
@@ -62,6 +69,10 @@ func TestLiesInBlocksAndBatchesConvict(t *testing.T) {
 		"replayed up":             {n.Blocks[1].Entries[0], accuse.Replayed},
 		"replayed boot":           {n.Blocks[0].Entries[1], accuse.Replayed},
 		"forged contest":          {evidence.SignContest(n.Plan.Cluster(), thief.Key, thief.ID, 1), accuse.Forged},
+		"another's write":         {write("b", 1), accuse.Forged},
+		"write with no grant":     {write("c", 1), accuse.Forged},
+		"write by no key":         {write("a", 2), accuse.Forged},
+		"replayed write":          {saved.Raw, accuse.Replayed},
 		"junk":                    {[]byte{1, 2, 3}, accuse.Malformed},
 		"empty":                   {nil, accuse.Malformed},
 	} {
@@ -97,11 +108,14 @@ func TestHonestSendersAreNeverConvicted(t *testing.T) {
 	up, _ := vt.Handshake(n.S[0], "e0", n.S[1], "w0", 1)
 	committed := n.S[0].Report(up)
 	n.S[2].Report()
-	entries := [][]byte{committed.Raw, n.S[2].Report().Raw, n.S[1].Report().Raw, n.S[3].Report().Raw, n.Change(&pb.PlanEdit{Promise: &pb.PlanPromise{LatencyMs: 500, Rate: 5001}}).Raw}
+	app := n.Grant(&pb.PlanGrant{Name: "a"})
+	refused := app.Sign(vt.Remove("no such name"))
+	entries := [][]byte{refused.Raw, app.Sign().Raw, committed.Raw, n.S[2].Report().Raw, n.S[1].Report().Raw, n.S[3].Report().Raw, n.Change(&pb.PlanEdit{Promise: &pb.PlanPromise{LatencyMs: 500, Rate: 5001}}).Raw}
 	sent, then := batch(n, entries...), n.View
 
 	// The batch arrives late: one report has committed, one key is retired and one revoked.
-	n.Commit(committed)
+	n.Commit(committed, refused)
+	n.Grant(&pb.PlanGrant{Name: "a"})
 	n.Rekey(n.S[1])
 	n.Revoke(n.S[3])
 	for i := range entries {

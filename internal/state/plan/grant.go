@@ -19,6 +19,9 @@ import (
 // MaxGrants bounds the applications that a plan has had.
 const MaxGrants = 4096
 
+// These bound a grant's record. The proof of a forged write holds it, and has room for the largest scope with some hundred keys.
+const maxScope, maxGenerations = 16 << 10, 2048
+
 // Quota bounds what an application, or a thief of its key, can take up.
 type Quota struct {
 	// Services bounds all of its services, and PerSwitch those with an end at one switch.
@@ -192,8 +195,10 @@ func (p *Plan) editGrant(wire *pb.PlanGrant) error {
 		return errors.New("that key has been granted before; make a new one")
 	case q.Services > MaxQuota.Services || q.PerSwitch > MaxQuota.PerSwitch || q.Rate > MaxQuota.Rate:
 		return fmt.Errorf("a quota is at most %d services, and %d operations a second", MaxQuota.Services, MaxQuota.Rate)
-	case len(g.record()) > MaxRecord:
-		return fmt.Errorf("its scope and keys take over %d bytes; name regions in place of switches", MaxRecord)
+	case (&pb.PlanGrant{Sites: wire.Sites, Prefixes: wire.Prefixes}).SizeVT() > maxScope:
+		return fmt.Errorf("its scope takes over %d bytes; name regions in place of switches", maxScope)
+	case g.Generation > maxGenerations:
+		return fmt.Errorf("an application has at most %d keys in its life", maxGenerations)
 	}
 	for _, site := range g.Sites {
 		// A region may have lost its last switch since. That must not keep the key from being revoked.

@@ -391,6 +391,9 @@ func FuzzApply(f *testing.F) {
 	up, _ := vt.Handshake(n.S[0], "e0", n.S[2], "x", 11)
 	f.Add(n.S[0].Report(up, n.S[0].Down("e1"), vt.Set(vt.Flow(1, "e0")), vt.Clear()).Raw)
 	f.Add(n.S[1].Boot().Raw)
+	n.Grant(&pb.PlanGrant{Name: "b"}).Write(put("x", "10.1.0.0/16", "s0", "s1"), atPort(put("y", "2001:db8::/32", "s0", "s1"), "p", 7))
+	a := n.Grant(&pb.PlanGrant{Name: "a"})
+	f.Add(a.Sign(constrained(put("x", "10.2.0.0/16", "s0", "s1"), &pb.ServiceConstraints{AvoidLinks: []string{"s0:e0"}}), ifRevision(remove("x"), 1)).Raw)
 	f.Add(n.Change(&pb.PlanEdit{Unwire: []*pb.PlanPort{{Switch: 1, Port: "e0"}}}).Raw)
 	f.Add(accuse.DoubleProposal(n.Propose(2, ident.Hash{1}), n.Propose(2, ident.Hash{2})).Raw)
 	f.Fuzz(func(t *testing.T, raw []byte) {
