@@ -126,3 +126,16 @@ func TestRoundsWithBypassesDependOnTheVersionAlone(t *testing.T) {
 		w.checkSettled()
 	})
 }
+
+// The neighbours report the paused agent's links as down, but all gates stay, and the bridges fail over by themselves.
+func TestALinkBesideAPausedAgentStillCountsAsProtected(t *testing.T) {
+	w := wired(t, "w-m:1 m-e:1 w-x:3 x-e:3").failOver()
+	for _, link := range [][2]string{{"w", "m"}, {"m", "w"}, {"m", "e"}, {"e", "m"}} {
+		w.write(link[0], &pb.RuleChange{Set: []*pb.Flow{rule.TokenGate(link[1])}})
+	}
+	w.settle()
+	for _, sw := range []string{"w", "e"} {
+		w.Commit(w.S[w.id(sw)].Report(w.S[w.id(sw)].Down("m")))
+	}
+	w.wantStatus(forwarding.Protected, forwarding.None)
+}

@@ -141,7 +141,7 @@ func (x *index) restate(w *wire) {
 			state, lacks = sound, x.lacks(w)
 		}
 	case x.admits(w.end) && x.admits(w.far):
-		state = unattended
+		state, lacks = unattended, x.lacks(w)
 	default:
 		state = x.bypassOf(w)
 	}
