@@ -63,10 +63,14 @@ func (d *Dispatcher) Run(ctx context.Context) error {
 	defer sealing.Wait()
 	sealing.Go(func() { d.seal(ctx) })
 
-	for done := uint64(0); ctx.Err() == nil; {
+	// The first round reads every rule in the view. It waits until the controller has caught up, so as not to delay its first vote.
+	for done, begun := uint64(0), false; ctx.Err() == nil; {
 		changed := d.config.Ring.Changed()
+		if !begun {
+			begun, _ = d.config.Ring.Fresh()
+		}
 		r, seen, ok := d.next(done)
-		if done = seen; ok {
+		if done = seen; ok && begun {
 			d.derive(r)
 			continue
 		}
@@ -115,7 +119,7 @@ func (d *Dispatcher) derive(r forwarding.Round) {
 	own := decision.Sign(d.config.Signer, roster.Epoch, r.View.Version(), set.Root())
 	d.config.Share(own)
 	d.mu.Lock()
-	d.open = keep(d.open, &round{set: set, roster: roster, own: own, signatures: own.Signatures, asked: map[ident.Member]bool{}})
+	d.open = keep(d.open, &round{set: set, roster: roster, trip: r.View.Plan().Head().RoundTrip(), own: own, signatures: own.Signatures, asked: map[ident.Member]bool{}})
 	d.mu.Unlock()
 	d.nudge()
 }

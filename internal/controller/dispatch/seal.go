@@ -21,8 +21,8 @@ const (
 	kept = 32
 	// maxShareSize is a little over the largest honest encoding.
 	maxShareSize = 96 + ed25519.SignatureSize
-	// resendAfter is how long a switch has to report a change before it is sent the same again.
-	resendAfter = 200 * time.Millisecond
+	// A switch has resendAfter and resendTrips round trips to report a change, before it is sent the same again.
+	resendAfter, resendTrips = 100 * time.Millisecond, 4
 )
 
 var errShare = errors.New("a decision's signature is malformed or false")
@@ -31,6 +31,7 @@ var errShare = errors.New("a decision's signature is malformed or false")
 type round struct {
 	set    *decision.Set
 	roster *cert.Roster
+	trip   time.Duration
 	own    *pb.DecisionSeal
 	// signatures are good. Asked has the peers whose signature has been checked, as each gets one try.
 	signatures []*pb.DecisionSignature
@@ -79,7 +80,7 @@ func (d *Dispatcher) seal(ctx context.Context) {
 				d.mu.Lock()
 				d.open = slices.Clone(d.open[slices.Index(d.open, r)+1:])
 				d.mu.Unlock()
-				d.send(r.set, seal, recent)
+				d.send(r, seal, recent)
 			}
 		}
 	}
@@ -115,13 +116,13 @@ type sending struct {
 	at     time.Time
 }
 
-func (d *Dispatcher) send(set *decision.Set, seal *pb.DecisionSeal, recent sent) {
+func (d *Dispatcher) send(r *round, seal *pb.DecisionSeal, recent sent) {
 	now := time.Now()
-	maps.DeleteFunc(recent, func(_ ident.Switch, s sending) bool { return now.Sub(s.at) > resendAfter })
-	for sw, change := range set.Changes() {
+	maps.DeleteFunc(recent, func(_ ident.Switch, s sending) bool { return now.Sub(s.at) > resendAfter+resendTrips*r.trip })
+	for sw, change := range r.set.Changes() {
 		if !bytes.Equal(recent[sw].change, change) {
 			recent[sw] = sending{change, now}
-			d.config.Decide(sw, seal.Version, func() *pb.Decision { return set.Prove(sw, seal) })
+			d.config.Decide(sw, seal.Version, func() *pb.Decision { return r.set.Prove(sw, seal) })
 		}
 	}
 }

@@ -8,7 +8,8 @@ import (
 )
 
 // spread calls do for each number below n, on one core for each perCore of them. The caller works too, and waits
-// only for calls that have begun, so it loses nothing when the other cores are busy.
+// only for calls that have begun, so it loses nothing when the other cores are busy. Half of the cores are left
+// to commits, since Go would make those wait their turn.
 func spread(n, perCore int, do func(int)) {
 	var (
 		next atomic.Int64
@@ -21,7 +22,7 @@ func spread(n, perCore int, do func(int)) {
 			left.Done()
 		}
 	}
-	for range min(cores.Count(), n/perCore) - 1 {
+	for range min((cores.Count()+1)/2, n/perCore) - 1 {
 		go work()
 	}
 	work()

@@ -206,3 +206,11 @@ func TestAnUnneededBypassGoes(t *testing.T) {
 	w.settle()
 	w.wantRules(0, 0)
 }
+
+func TestAStormSweepsSlowlyOnlyWhileFewRulesAreSpare(t *testing.T) {
+	p := wired(t, "a-b").View.Plan()
+	calm := bypass.MaySweep(p, false, 10, 1000)
+	if few, many := bypass.MaySweep(p, true, 250, 1000), bypass.MaySweep(p, true, 251, 1000); few == 0 || few > calm/100 || many != calm {
+		t.Errorf("a round may sweep %d of a few, %d of many, and %d in a calm", few, many, calm)
+	}
+}

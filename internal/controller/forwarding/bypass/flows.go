@@ -90,10 +90,10 @@ func (p *Planner) noteTransit(t *transit, present bool) {
 	r := p.ringOf(t.Ring)
 	i, found := slices.BinarySearchFunc(r.rules, t.sw, func(t *transit, sw ident.Switch) int { return cmp.Compare(t.sw, sw) })
 	if present {
-		r.rules = slices.Insert(r.rules, i, t)
+		r.rules, p.transits = slices.Insert(r.rules, i, t), p.transits+1
 		p.spareRings.add(uint32(t.Ring))
 	} else if found {
-		r.rules = slices.Delete(r.rules, i, i+1)
+		r.rules, p.transits = slices.Delete(r.rules, i, i+1), p.transits-1
 	}
 	p.soil(r)
 	p.tidy(t.Ring)

@@ -27,6 +27,7 @@ type link struct {
 	weight uint64
 	// spur holds once asked is set.
 	spur, asked bool
+	unsteady    bool
 }
 
 // graph is the wiring, as bypasses see it.
@@ -83,7 +84,7 @@ func (r *round) regrade(link uint32) {
 		var is grade
 		from := r.near(a)
 		if is.passes = r.holders[from].failsOver && r.holders[r.far(a)].failsOver && r.env.Forwards(from, link); is.passes {
-			is.usable, is.unsteady = r.view.Costs().At(link) != costs.Unusable, r.view.IsUnsteady(link)
+			is.usable, is.unsteady = r.view.Costs().At(link) != costs.Unusable, r.links[link].unsteady
 			is.open = is.usable && !r.env.Deaf(from)
 		}
 		if is != r.grades[a] {

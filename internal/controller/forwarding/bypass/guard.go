@@ -46,7 +46,9 @@ func (p *Planner) release(g *guard) {
 		return
 	}
 	for _, t := range g.rules {
-		t.users--
+		if t.users--; t.users == 0 {
+			p.used--
+		}
 	}
 	r := p.rings[g.ring]
 	i := slices.Index(r.users, g)
@@ -81,7 +83,9 @@ func (p *Planner) walk(g *guard, protection *protection) {
 		if t == nil {
 			return
 		}
-		t.users++
+		if t.users++; t.users == 1 {
+			p.used++
+		}
 		g.rules, port = append(g.rules, t), t.Port
 	}
 }

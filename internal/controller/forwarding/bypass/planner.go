@@ -59,6 +59,8 @@ type Planner struct {
 	holders []holder
 	guards  []*guard
 	rings   map[rule.Ring]*ring
+	// transits counts the rings' rules, and used those that a protection leads to.
+	transits, used int
 
 	// The links to grade again, and the arcs whose bypass is to be judged again.
 	touched, dirty bitset
@@ -83,6 +85,7 @@ func (p *Planner) Advance(v *view.View) (rewired bool) {
 		p.TouchLink(link)
 	}
 	for link := range v.UnsteadyChanges(before) {
+		p.links[link].unsteady = v.IsUnsteady(link)
 		p.TouchLink(link)
 	}
 	return false
@@ -94,8 +97,11 @@ func (p *Planner) rewire() {
 			p.release(g)
 		}
 	}
-	*p = Planner{view: p.view, plan: p.plan, holders: p.holders, rings: p.rings, spareRings: p.spareRings}
+	*p = Planner{view: p.view, plan: p.plan, holders: p.holders, rings: p.rings, transits: p.transits, spareRings: p.spareRings}
 	p.graph, p.guards = newGraph(p.plan), make([]*guard, 2*p.plan.NumLinks())
+	for _, link := range p.view.Unsteady() {
+		p.links[link].unsteady = p.view.IsUnsteady(link)
+	}
 	for sw := range ident.Switch(len(p.holders)) {
 		p.Touch(sw)
 		for port := range p.holders[sw].protections {

@@ -40,8 +40,8 @@ type schedule struct {
 	since    int64
 	// rivals says that an overdue bypass may try other ways. That is seldom so, since it may have waited only for its place in a backlog.
 	rivals bool
-	// The rules that the round may set for traffic that is not being lost, and those that it may remove.
-	mayLay, maySweep int
+	// mayLay is the rules that the round may set for traffic that is not being lost.
+	mayLay int
 	// left is what remains of the budget for the backlog in hand.
 	left int
 }
@@ -52,12 +52,25 @@ func scheduleAt(v *view.View, tick uint64, storm bool) schedule {
 		s.since += joinTime
 	}
 	s.rivals = !storm && v.Time()%(2*(joinTime+sweepTime)) < joinTime/2
-	_, rate := v.Plan().Promise()
-	promised := max(rate, plan.DefaultRate) / ticksPerSecond
-	if s.mayLay, s.maySweep = 4*promised, 4*promised; storm {
-		s.mayLay, s.maySweep = promised/4, promised/2
+	if s.mayLay = 4 * promised(v.Plan()); storm {
+		s.mayLay = promised(v.Plan()) / 4
 	}
 	return s
+}
+
+// promised returns the updates that a plan promises for each tick.
+func promised(p *plan.Plan) int {
+	_, rate := p.Promise()
+	return max(rate, plan.DefaultRate) / ticksPerSecond
+}
+
+// MaySweep returns how many of some spare rules a round may remove. Each costs about two reports, and no packet waits for it.
+// So a storm leaves nearly all of them for later, until they are a quarter as many as those in use.
+func MaySweep(p *plan.Plan, storm bool, spare, used int) int {
+	if storm && spare <= used/4 {
+		return promised(p) / 64
+	}
+	return 2 * promised(p)
 }
 
 // take yields a backlog's members, which are below size, from the round's place on, until a budget of changes is spent.

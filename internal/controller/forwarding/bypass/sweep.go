@@ -16,7 +16,7 @@ const linger = int64(30 * time.Second / time.Microsecond)
 // sweepRings removes the transit rules that no protection leads to.
 func (r *round) sweepRings() {
 	unused := func(t *transit) bool { return t.users == 0 }
-	for label := range r.take(&r.spareRings, int(rule.MaxRing)+1, r.maySweep, true) {
+	for label := range r.take(&r.spareRings, int(rule.MaxRing)+1, MaySweep(r.plan, r.storm, r.transits-r.used, r.used), true) {
 		ring, removed := r.rings[rule.Ring(label)], 0
 		if !slices.ContainsFunc(ring.rules, unused) {
 			r.spareRings.remove(label)
@@ -74,7 +74,7 @@ func (r *round) caughtUp(sw ident.Switch) bool {
 
 // sweepProtections removes those that no service needs.
 func (r *round) sweepProtections() {
-	for id := range r.take(&r.spareHolders, r.plan.NumSwitches(), r.mayLay, true) {
+	for id := range r.take(&r.spareHolders, r.plan.NumSwitches(), r.mayLay/8, true) {
 		sw, some := ident.Switch(id), false
 		for _, port := range slices.Sorted(maps.Keys(r.holders[sw].protections)) {
 			if link, planned := r.plan.LinkAt(sw, port); planned && !r.unneeded(r.guards[r.arcFrom(sw, link)]) {
