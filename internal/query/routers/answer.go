@@ -41,7 +41,11 @@ func (a *Answerer) Answer(q *pb.RouteQuestion) *pb.RouteAnswer {
 			answer.Route = a.route(r)
 		}
 	default:
-		hop, ok := router.NextHop(src, dst, at, q.PastWaypoint)
+		passed := 0
+		if q.PastWaypoint {
+			passed = route.AllPassed
+		}
+		hop, ok := router.NextHop(src, dst, at, passed)
 		if ok {
 			answer.Hop = a.hop(at, hop)
 		}

@@ -11,7 +11,7 @@ import (
 
 // lattice returns a square grid with every cost 10. Every 17th switch is a waypoint for routes within region 1.
 func lattice(t *testing.T, side uint32) (*Graph, costs.Table) {
-	topology := Topology{Switches: make([]Switch, side*side), Policies: []Policy{{1, 1, 1}}}
+	topology := Topology{Switches: make([]Switch, side*side), Policies: []Policy{{From: 1, To: 1, Via: 1}}}
 	for v := range side * side {
 		if v%17 == 0 {
 			topology.Switches[v].Role = 1

@@ -7,7 +7,7 @@
 //
 // Under a policy the search runs in two copies of the network, "before" and "after" the waypoint,
 // joined at every switch that has the policy's role. The same rule then picks the waypoint and both
-// segments at once.
+// segments at once. Each further role of a policy adds one more copy.
 //
 // A search has two steps. A* finds the weight of the route (search.go), and a walk from the source then
 // applies the rule for ties, without visiting every equal path (ties.go).
@@ -44,10 +44,11 @@ type Switch struct {
 // Link is a planned link.
 type Link struct{ A, B uint32 }
 
-// Policy sends the routes from one region to another through a switch with the role Via.
+// Policy sends the routes from one region to another through a switch with the role Via, and then through one of each further role.
 type Policy struct {
 	From, To uint32
 	Via      Role
+	Then     []Role
 }
 
 // Topology is a plan's wiring. The id of a switch or link is its index.
@@ -68,7 +69,9 @@ type Graph struct {
 	GiveWay func()
 
 	switches []Switch
-	policies map[regionPair]Role
+	// policies has the roles of each, in order, and mostRoles is the length of the longest.
+	policies  map[regionPair][]Role
+	mostRoles int
 	// waypoints lists the switches of each role that a policy names.
 	waypoints map[Role][]uint32
 
@@ -86,13 +89,16 @@ type Graph struct {
 
 // New lays out t, which must not change afterwards.
 func New(t Topology) (*Graph, error) {
-	g := &Graph{switches: t.Switches, policies: make(map[regionPair]Role, len(t.Policies)), waypoints: map[Role][]uint32{}}
+	g := &Graph{switches: t.Switches, policies: make(map[regionPair][]Role, len(t.Policies)), waypoints: map[Role][]uint32{}}
 	for _, p := range t.Policies {
-		pair := regionPair{p.From, p.To}
-		if role, ok := g.policies[pair]; ok && role != p.Via {
+		pair, roles := regionPair{p.From, p.To}, append([]Role{p.Via}, p.Then...)
+		if rival, ok := g.policies[pair]; ok && !slices.Equal(rival, roles) {
 			return nil, fmt.Errorf("two policies from region %d to region %d name different roles", p.From, p.To)
 		}
-		g.policies[pair], g.waypoints[p.Via] = p.Via, nil
+		g.policies[pair], g.mostRoles = roles, max(g.mostRoles, len(roles))
+		for _, role := range roles {
+			g.waypoints[role] = nil
+		}
 	}
 	for v, sw := range t.Switches {
 		if list, named := g.waypoints[sw.Role]; named {
@@ -154,8 +160,8 @@ func (g *Graph) layOutArcs(links []Link) error {
 	return nil
 }
 
-// Policy returns the role that routes from src to dst must pass through, if any.
-func (g *Graph) Policy(src, dst uint32) (via Role, ok bool) {
+// Policy returns the roles that routes from src to dst must pass through in order, if any.
+func (g *Graph) Policy(src, dst uint32) (via []Role, ok bool) {
 	via, ok = g.policies[regionPair{g.switches[src].Region, g.switches[dst].Region}]
 	return via, ok
 }

@@ -4,69 +4,72 @@ import "slices"
 
 // guide gives nodes their potentials, which along an arc change by no more than twice its weight.
 type guide interface {
-	// potentials takes some switches in one copy of the network, and that copy's labels.
-	potentials(labels []label, switches []uint32, afterWaypoint bool)
+	// potentials takes some switches in the copy of the network that is past so many waypoints, and that copy's labels.
+	potentials(labels []label, switches []uint32, passed int)
 }
 
 // hubGuide bounds the distance to one search's target by hub labels. The bound is so near the truth that
 // the forward half does all the work, and takes the whole potential.
 type hubGuide struct {
 	hubs *hubs
-	// plain is for a node with no waypoint ahead of it.
-	plain, crossed hubDistances
+	// ahead is by the number of waypoints that a node has ahead of it.
+	ahead []hubDistances
 	question
 	work int64
 }
 
 func (g *hubGuide) aim(h *hubs, q question) {
-	if g.plain == nil {
-		g.plain, g.crossed = h.newColumn().values, h.newColumn().values
+	for len(g.ahead) <= len(q.via) {
+		g.ahead = append(g.ahead, h.newColumn().values)
 	}
 	g.hubs, g.question, g.work = h, q, 0
-	g.plain.lower(h.lists[q.dst], 0)
-	for _, w := range g.waypoints() {
-		list := h.lists[w]
-		g.crossed.lower(list, g.plain.to(list))
-		g.work += int64(3 * len(list))
+	g.ahead[0].lower(h.lists[q.dst], 0)
+	for later := range q.via {
+		for _, w := range g.waypoints(later) {
+			list := h.lists[w]
+			g.ahead[later+1].lower(list, g.ahead[later].to(list))
+			g.work += int64(3 * len(list))
+		}
 	}
 }
 
-func (g *hubGuide) waypoints() []uint32 {
-	if !g.policy {
-		return nil
-	}
-	return g.hubs.waypoints[g.via]
-}
+// waypoints returns the switches of the role that has so many after it.
+func (g *hubGuide) waypoints(later int) []uint32 { return g.hubs.waypoints[g.via[len(g.via)-1-later]] }
 
 // release must come before the labels change.
 func (g *hubGuide) release() {
 	if g.hubs == nil {
 		return
 	}
-	g.plain.forget(g.hubs.lists[g.dst])
-	for _, w := range g.waypoints() {
-		g.crossed.forget(g.hubs.lists[w])
+	g.ahead[0].forget(g.hubs.lists[g.dst])
+	for later := range g.via {
+		for _, w := range g.waypoints(later) {
+			g.ahead[later+1].forget(g.hubs.lists[w])
+		}
 	}
 	g.hubs = nil
 }
 
-func (g *hubGuide) potentials(labels []label, switches []uint32, after bool) {
-	toHubs := g.plain
-	if g.policy && !after {
-		toHubs = g.crossed
-	}
+func (g *hubGuide) potentials(labels []label, switches []uint32, passed int) {
+	toHubs := g.ahead[len(g.via)-passed]
 	for _, v := range switches {
 		prefetchHubs(g.hubs.lists[v])
 	}
 	read := 0
 	for _, v := range switches {
 		list := g.hubs.lists[v]
-		labels[v].potential, read = 2*g.hubs.weight(toHubs.to(list)), read+len(list)
+		bound := toHubs.to(list)
+		if read += len(list); len(g.via) > 1 { // That is a sum of more distances than weight allows.
+			labels[v].potential = 2 * int64(bound)
+		} else {
+			labels[v].potential = 2 * g.hubs.weight(bound)
+		}
 	}
 	g.work += int64(read)
 }
 
 // landmarkGuide holds what one search needs in order to bound any node's distance to its two ends.
+// Of a policy's roles it knows only the first.
 type landmarkGuide struct {
 	over   *envelope
 	direct []int32
@@ -80,16 +83,16 @@ type landmarkGuide struct {
 
 func (c *landmarkGuide) aim(l *landmarks, q question) {
 	c.over, c.direct, c.crossing = nil, nil, crossing{}
-	if l == nil || l.weak && !q.policy {
+	if l == nil || l.weak && !q.policy() {
 		return
 	}
 	c.over, c.direct = l.envelope, l.direct
 	src, dst := rowOf(l.direct, q.src), rowOf(l.direct, q.dst)
-	if !q.policy {
+	if !q.policy() {
 		c.ends[0][0] = [2]row{*src, *dst}
 		return
 	}
-	c.crossing = l.via[slices.IndexFunc(l.via, func(c crossing) bool { return c.role == q.via })]
+	c.crossing = l.via[slices.IndexFunc(l.via, func(c crossing) bool { return c.role == q.via[0] })]
 	crossedSrc, crossedDst := rowOf(c.crossed, q.src), rowOf(c.crossed, q.dst)
 	c.ends = [2][2][2]row{{{*src, *crossedDst}, {*crossedSrc, *dst}}, {{*crossedSrc, *dst}, {*src, *crossedDst}}}
 	c.fromSrc, c.fromDst = c.nearest[q.src], c.nearest[q.dst]
@@ -97,7 +100,7 @@ func (c *landmarkGuide) aim(l *landmarks, q question) {
 
 // potentials sets the potential of some switches in one copy of the network: the bound to the target,
 // less the bound from the source. Taking many at once lets their cache misses overlap.
-func (c *landmarkGuide) potentials(labels []label, switches []uint32, after bool) {
+func (c *landmarkGuide) potentials(labels []label, switches []uint32, passed int) {
 	if c.direct == nil {
 		return
 	}
@@ -107,7 +110,7 @@ func (c *landmarkGuide) potentials(labels []label, switches []uint32, after bool
 		clear(gaps)
 	} else {
 		sign := int32(-1)
-		if after {
+		if passed > 0 {
 			sign, ends = 1, &c.ends[1]
 		}
 		// The distance from the nearest waypoint is one more coordinate: negative before it, and positive after.

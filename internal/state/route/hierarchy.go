@@ -98,15 +98,15 @@ func (h *Hierarchy) weigh(v uint32, scratch []int64) {
 	}
 }
 
-// descent is the working memory of one question. Its first layer has the distances to the target, and its second those by way of a waypoint.
-type descent struct{ layers [2]layer }
+// descent is the working memory of one question. Its first layer has the distances to the target, and each next those by way of one more waypoint.
+type descent struct{ layers []layer }
 
 func (h *Hierarchy) take() *descent {
 	select {
 	case d := <-h.idle:
 		return d
 	default:
-		d := new(descent)
+		d := &descent{make([]layer, 1+h.graph.mostRoles)}
 		for i := range d.layers {
 			d.layers[i] = layer{Hierarchy: h, dist: slices.Repeat([]int64{unreached}, len(h.rank)), exact: make([]bool, len(h.rank))}
 		}
@@ -167,7 +167,7 @@ func (l *layer) from(sw uint32) int64 {
 func (h *Hierarchy) find(q question) (Route, bool) {
 	d := h.take()
 	defer h.put(d)
-	after, before := &d.layers[0], &d.layers[1]
+	after := &d.layers[0]
 	after.dist[h.rank[q.dst]] = 0
 	for up := h.rank[q.dst : q.dst+1]; len(up) > 0; up = h.heads(up[0]) {
 		after.raise(up[0])
@@ -177,18 +177,24 @@ func (h *Hierarchy) find(q question) (Route, bool) {
 	}
 	const usualHops = 24
 	found := Route{Switches: append(make([]uint32, 0, usualHops), q.src), Links: make([]uint32, 0, usualHops), Waypoint: NoWaypoint}
-	if q.policy {
-		for _, w := range h.graph.waypoints[q.via] {
-			before.dist[h.rank[w]] = after.from(w)
+	for i, role := range slices.Backward(q.via) {
+		before, later := &d.layers[len(q.via)-i], &d.layers[len(q.via)-i-1]
+		for _, w := range h.graph.waypoints[role] {
+			before.dist[h.rank[w]] = later.from(w)
 		}
-		for _, v := range h.overWaypoints[q.via] {
+		for _, v := range h.overWaypoints[role] {
 			before.raise(v)
 		}
 		if before.from(q.src) == unreached {
 			return Route{}, false
 		}
-		before.walk(&found, func(sw uint32) bool { return h.graph.switches[sw].Role == q.via })
-		found.Waypoint = len(found.Links)
+	}
+	for i, role := range q.via {
+		if d.layers[len(q.via)-i].walk(&found, func(sw uint32) bool { return h.graph.switches[sw].Role == role }); i == 0 {
+			found.Waypoint = len(found.Links)
+		} else {
+			found.Further = append(found.Further, len(found.Links))
+		}
 	}
 	after.walk(&found, func(sw uint32) bool { return sw == q.dst })
 	return found, true

@@ -1,5 +1,7 @@
 package route
 
+import "slices"
+
 // islands are the connected parts of an envelope, as a union-find forest. They answer at once for a
 // switch that is cut off, where a search would cover a whole island before it gave up.
 type islands struct {
@@ -48,5 +50,5 @@ func (is *islands) join(a, b uint32) {
 // separate reports whether it is certain that no path answers q.
 func (is *islands) separate(q question) bool {
 	island := is.of(q.src)
-	return island != is.of(q.dst) || q.policy && is.roles[island]&q.via.bit() == 0
+	return island != is.of(q.dst) || slices.ContainsFunc(q.via, func(r Role) bool { return is.roles[island]&r.bit() == 0 })
 }

@@ -3,6 +3,7 @@ package route_test
 import (
 	"container/heap"
 	"math"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -92,23 +93,32 @@ func (o *oracle) route(src, dst uint32) (want route.Route, ok bool) {
 	i := slices.IndexFunc(o.Policies, func(p route.Policy) bool {
 		return p.From == o.Switches[src].Region && p.To == o.Switches[dst].Region
 	})
-	dist := o.to(dst)
+	var roles []route.Role
 	if i >= 0 {
+		roles = append([]route.Role{o.Policies[i].Via}, o.Policies[i].Then...)
+	}
+	dist, after := o.to(dst), make([][]uint64, len(roles))
+	for n, role := range slices.Backward(roles) {
 		var waypoints frontier
 		for w, sw := range o.Switches {
-			if sw.Role == o.Policies[i].Via {
+			if sw.Role == role {
 				waypoints = append(waypoints, reached{uint32(w), dist[w]})
 			}
 		}
-		dist = o.dijkstra(waypoints)
+		after[n], dist = dist, o.dijkstra(waypoints)
 	}
 	if dist[src] == unreachable {
 		return want, false
 	}
 	want = route.Route{Switches: []uint32{src}, Waypoint: route.NoWaypoint}
-	for at := src; ; {
-		if i >= 0 && want.Waypoint == route.NoWaypoint && o.Switches[at].Role == o.Policies[i].Via {
-			want.Waypoint, dist = len(want.Links), o.to(dst)
+	for at, passed := src, 0; ; {
+		if passed < len(roles) && o.Switches[at].Role == roles[passed] {
+			if passed == 0 {
+				want.Waypoint = len(want.Links)
+			} else {
+				want.Further = append(want.Further, len(want.Links))
+			}
+			dist, passed = after[passed], passed+1
 		}
 		if dist[at] == 0 {
 			return want, true
@@ -127,15 +137,19 @@ func (o *oracle) check(t testing.TB, r *route.Router, src, dst uint32) (want rou
 	t.Helper()
 	want, found = o.route(src, dst)
 	got, ok := r.Route(src, dst)
-	if ok != found || ok && (got.Cost != want.Cost || got.Waypoint != want.Waypoint || !slices.Equal(got.Links, want.Links) ||
+	if ok != found || ok && (got.Cost != want.Cost || got.Waypoint != want.Waypoint || !slices.Equal(got.Further, want.Further) || !slices.Equal(got.Links, want.Links) ||
 		!slices.Equal(got.Switches, want.Switches) || !slices.Equal(got.Unvouched, want.Unvouched)) {
 		t.Fatalf("%d to %d: got %+v, %v; want %+v, %v", src, dst, got, ok, want, found)
 	}
-	past := false
+	past := 0
 	for i, at := range want.Switches {
-		wanted := route.Hop{Arrived: i == len(want.Links), Target: dst, PastWaypoint: want.Waypoint != route.NoWaypoint && i >= want.Waypoint}
-		if i < want.Waypoint {
-			wanted.Target = want.Switches[want.Waypoint]
+		wanted := route.Hop{Arrived: i == len(want.Links), Target: dst, PastWaypoint: want.Waypoint != route.NoWaypoint}
+		for _, place := range slices.Backward(want.Waypoints()) {
+			if i < place {
+				wanted.Target, wanted.PastWaypoint = want.Switches[place], false
+			} else {
+				wanted.Passed++
+			}
 		}
 		if !wanted.Arrived {
 			wanted.Step = route.Step{Link: want.Links[i], Next: want.Switches[i+1]}
@@ -147,7 +161,7 @@ func (o *oracle) check(t testing.TB, r *route.Router, src, dst uint32) (want rou
 		if got, want := r.EqualSteps(at, wanted.Target), o.steps(at, o.to(wanted.Target)); !slices.Equal(got, want) {
 			t.Fatalf("from %d to %d the equal steps are %v; want %v", at, wanted.Target, got, want)
 		}
-		past = wanted.PastWaypoint
+		past = wanted.Passed
 	}
 	return want, found
 }
@@ -160,12 +174,17 @@ func checkTable(t testing.TB, r *route.Router, sw uint32, stride int) {
 		var want route.Entry
 		whole, _ := r.Route(sw, uint32(dst))
 		want.Cost = whole.Cost
-		want.Hop, want.Found = r.NextHop(sw, uint32(dst), sw, false)
+		want.Hop, want.Found = r.NextHop(sw, uint32(dst), sw, 0)
+		for _, place := range whole.Waypoints() {
+			if len(whole.Further) > 0 {
+				want.Waypoints = append(want.Waypoints, whole.Switches[place])
+			}
+		}
 		segment, ok := r.Segment(sw, uint32(dst))
 		if want.Reachable = ok; len(segment.Links) > 0 {
 			want.Transit = route.Step{Link: segment.Links[0], Next: segment.Switches[1]}
 		}
-		if table[dst] != want {
+		if !reflect.DeepEqual(table[dst], want) {
 			t.Fatalf("the table of %d has %+v for %d; want %+v", sw, table[dst], dst, want)
 		}
 	}

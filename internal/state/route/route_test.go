@@ -23,6 +23,7 @@ func randomNetwork(rng *rand.Rand, switches int) (route.Topology, costs.Table) {
 		t.Switches = append(t.Switches, sw)
 	}
 	t.Policies = []route.Policy{{From: 0, To: 1, Via: firewall}, {From: 2, To: 2, Via: firewall}, {From: 1, To: 2, Via: 0}}
+	t.Policies = append(t.Policies, route.Policy{From: 1, To: 0, Via: firewall, Then: []route.Role{1}}, route.Policy{From: 2, To: 0, Via: 2, Then: []route.Role{0, firewall, 1}})
 	highest := []uint32{1, 3, 100, 1<<23 - 1}[rng.IntN(4)]
 	reach := []int{3, switches}[rng.IntN(2)]
 	for range 1 + rng.IntN(4*switches) {

@@ -19,8 +19,18 @@ type Route struct {
 	// Waypoint is the index in Switches of the switch that satisfies the policy.
 	// The first segment ends there and the second begins.
 	Waypoint int
+	// Further has the same for each of the policy's later roles. Each ends one more segment.
+	Further []int
 	// Unvouched has the index in Links of each link that neither end vouches for. No route has fewer.
 	Unvouched []uint32
+}
+
+// Waypoints returns Waypoint and Further as one list, which is empty under no policy.
+func (r Route) Waypoints() []int {
+	if r.Waypoint == NoWaypoint {
+		return nil
+	}
+	return append([]int{r.Waypoint}, r.Further...)
 }
 
 // Router answers route questions at one version. It is safe for concurrent use.
@@ -58,8 +68,8 @@ func (r *Router) Avoiding(switches, links []uint32) *Router {
 
 // Route returns the route from src to dst under the plan's policies, or false if there is none.
 func (r *Router) Route(src, dst uint32) (Route, bool) {
-	via, covered := r.graph.Policy(src, dst)
-	return r.find(question{src, dst, via, covered})
+	via, _ := r.graph.Policy(src, dst)
+	return r.find(question{src, dst, via})
 }
 
 // Segment returns the cheapest path from a switch to a segment's target, with

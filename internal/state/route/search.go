@@ -7,26 +7,28 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/costs"
 )
 
-// question asks for a path from src to dst; under a policy, through a switch with the role via.
+// question asks for a path from src to dst, through a switch of each of some roles in order.
 //
-// A node is a switch in one copy of the network. Nodes below the number of switches are the copy before
-// the waypoint, which is the only one without a policy.
+// A node is a switch in one copy of the network. The copies are numbered by the roles that have been
+// passed, so nodes below the number of switches are the only ones without a policy.
 type question struct {
 	src, dst uint32
-	via      Role
-	policy   bool
+	via      []Role
 }
 
-func (q question) target(g *Graph) uint32 {
-	if q.policy {
-		return q.dst + g.size()
+func (q *question) policy() bool { return len(q.via) > 0 }
+
+func (q *question) target(g *Graph) uint32 { return q.dst + uint32(len(q.via))*g.size() }
+
+// turnsAt reports whether a route that comes to a node meets the next role of its policy there.
+func (q *question) turnsAt(g *Graph, node uint32) bool {
+	for _, role := range q.via {
+		if node < g.size() {
+			return g.switches[node].Role == role
+		}
+		node -= g.size()
 	}
-	return q.dst
-}
-
-// turnsAt reports whether a route that comes to a node meets its policy there.
-func (q question) turnsAt(g *Graph, node uint32) bool {
-	return q.policy && node < g.size() && g.switches[node].Role == q.via
+	return false
 }
 
 // unreached is more than any path weighs, and small enough that a few of them add up without overflow.
@@ -93,7 +95,7 @@ type search struct {
 }
 
 func newSearch(g *Graph) *search {
-	return &search{Graph: g, labels: slices.Repeat([]label{blank}, len(g.switches)*min(2, 1+len(g.waypoints)))}
+	return &search{Graph: g, labels: slices.Repeat([]label{blank}, len(g.switches)*(1+g.mostRoles))}
 }
 
 // start forgets the search before.
@@ -185,8 +187,8 @@ func (s *search) expand(half int, some uint32) {
 		s.reach(forward, node+n, dist)
 		return
 	}
-	if half == backward && base > 0 && s.turnsAt(s.Graph, v) {
-		s.reach(backward, v, dist)
+	if half == backward && base > 0 && s.turnsAt(s.Graph, node-n) {
+		s.reach(backward, node-n, dist)
 	}
 	first, end := s.firstArc[v]+f.next.done, s.firstArc[v+1]
 	// Each turn takes more, so that a node with no such arc needs few.
@@ -208,7 +210,7 @@ func (s *search) expand(half int, some uint32) {
 		}
 	}
 	s.fresh = fresh
-	s.guide.potentials(labels, fresh, base > 0)
+	s.guide.potentials(labels, fresh, int(base/n))
 	// Of equal keys the last goes first, and that should be the lowest link.
 	for _, i := range slices.Backward(nearer) {
 		a := arcs[i]
@@ -243,10 +245,10 @@ func findNearer(room []uint32, arcs []arc, labels []label, half int, dist int64)
 
 // place returns a node's switch, and the first node of its copy of the network.
 func (s *search) place(node uint32) (v, base uint32) {
-	if n := s.size(); node >= n {
-		return node - n, n
+	for n := s.size(); node-base >= n; {
+		base += n
 	}
-	return node, 0
+	return node - base, base
 }
 
 // weigh returns an arc's weight at the search's version, or unreached.
@@ -263,7 +265,7 @@ func (s *search) label(node uint32) *label {
 	if !l.touched {
 		v, base := s.place(node)
 		l.touched, s.touched, s.fresh = true, append(s.touched, node), append(s.fresh[:0], v)
-		s.guide.potentials(s.labels[base:], s.fresh, base > 0)
+		s.guide.potentials(s.labels[base:], s.fresh, int(base/s.size()))
 	}
 	return l
 }

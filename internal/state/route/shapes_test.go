@@ -17,6 +17,7 @@ import (
 var (
 	size   = flag.Int("switches", 0, "the size of each shape (default 480 in tests, and the preset's in benchmarks)")
 	seed   = flag.Uint64("seed", 1, "the seed of each shape")
+	nats   = flag.Int("nats", 0, "make so many switches NATs, which each policy asks for after its own role")
 	folder = flag.String("network", "", "a network folder to use instead of the shapes")
 )
 
@@ -107,6 +108,13 @@ func topologyOf(n *netfile.Network) (t route.Topology) {
 	}
 	for _, p := range n.Policies {
 		t.Policies = append(t.Policies, route.Policy{From: region(p.FromRegion), To: region(p.ToRegion), Via: role(p.Via)})
+	}
+	const nat = 4
+	for i := range *nats {
+		t.Switches[(2*i+1)*len(t.Switches)/(2**nats)].Role = nat
+		for p := range t.Policies {
+			t.Policies[p].Then = []route.Role{nat}
+		}
 	}
 	return t
 }

@@ -42,6 +42,9 @@ func (m *metric) suitsHubs(q question) bool {
 	}
 	// New landmarks serve a few searches first, to show what the labels have to beat. Under a policy the
 	// labels must first read every waypoint's list.
-	usual := m.landmarks.wear.usual()
-	return usual > 0 && (!q.policy || int64(len(h.waypoints[q.via])*h.listed/len(h.lists)) <= usual)
+	usual, waypoints := m.landmarks.wear.usual(), 0
+	for _, role := range q.via {
+		waypoints += len(h.waypoints[role])
+	}
+	return usual > 0 && int64(waypoints*h.listed/len(h.lists)) <= usual
 }

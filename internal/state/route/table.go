@@ -17,12 +17,14 @@ type Entry struct {
 	Found bool
 	Hop   Hop
 	Cost  uint64
+	// Waypoints has the switches of a policy of several roles, in order.
+	Waypoints []uint32
 }
 
 // Table returns a switch's entry for every destination, by id.
 func (r *Router) Table(sw uint32) []Entry {
 	g := r.graph
-	plain, byRole := r.treeFrom(question{src: sw}), map[Role][]branch{}
+	plain, byRoles := r.treeFrom(question{src: sw}), map[string][]branch{}
 	table := make([]Entry, len(g.switches))
 	for dst := range uint32(len(table)) {
 		e, b := &table[dst], plain[dst]
@@ -30,15 +32,14 @@ func (r *Router) Table(sw uint32) []Entry {
 			e.Transit = b.first
 		}
 		hop := Hop{Target: dst}
-		if role, covered := g.Policy(sw, dst); covered {
-			if byRole[role] == nil {
-				byRole[role] = r.treeFrom(question{src: sw, via: role, policy: true})[len(table):]
+		if roles, covered := g.Policy(sw, dst); covered {
+			if byRoles[string(roles)] == nil {
+				byRoles[string(roles)] = r.treeFrom(question{src: sw, via: roles})[len(roles)*len(table):]
 			}
-			if b = byRole[role][dst]; b.waypoint == sw {
-				hop.PastWaypoint = true
-			} else {
-				hop.Target = b.waypoint
+			if b = byRoles[string(roles)][dst]; len(roles) > 1 {
+				e.Waypoints = b.waypoints
 			}
+			hop = aim(b.waypoints, 0, sw, dst)
 		}
 		if b.reached {
 			hop.Arrived, hop.Step, hop.Unvouched = b.weight == 0, b.first, b.weight >= costs.Penalty
@@ -50,10 +51,10 @@ func (r *Router) Table(sw uint32) []Entry {
 
 // branch describes the route from the root of a tree to one node.
 type branch struct {
-	weight   int64
-	first    Step
-	waypoint uint32
-	reached  bool
+	weight    int64
+	first     Step
+	waypoints []uint32
+	reached   bool
 }
 
 // treeFrom finds the routes from a question's source to every node. The rule for ties picks the path
@@ -75,12 +76,12 @@ func (s *search) grow(tree []branch, node uint32, b branch) {
 	if tree[node].reached || b.weight != s.labels[node].dist[forward] {
 		return
 	}
+	v, base := s.place(node)
 	if tree[node] = b; s.turnsAt(s.Graph, node) {
-		b.waypoint = node
+		b.waypoints = append(slices.Clip(b.waypoints), v)
 		s.grow(tree, node+s.size(), b)
 		return
 	}
-	v, base := s.place(node)
 	mine := len(s.choices)
 	for i, a := range s.metric.arcsOf(v) {
 		if dist := s.labels[base+a.to].dist[forward]; b.weight+int64(a.bound()) <= dist {

@@ -59,8 +59,8 @@ func (s *search) markPromising() {
 		pending = pending[:len(pending)-1]
 		dist := s.labels[node].dist[forward]
 		v, base := s.place(node)
-		if base > 0 && s.turnsAt(s.Graph, v) && s.labels[v].dist[forward] == dist {
-			mark(v)
+		if before := node - s.size(); base > 0 && s.turnsAt(s.Graph, before) && s.labels[before].dist[forward] == dist {
+			mark(before)
 		}
 		for i, a := range s.metric.arcsOf(v) {
 			if before := s.labels[base+a.to].dist[forward]; before+int64(a.bound()) <= dist && before+s.weigh(s.firstArc[v]+uint32(i), a) == dist {
@@ -134,8 +134,10 @@ func (s *search) walk(node uint32, dist int64, found *Route) bool {
 	}
 	leads := false
 	if s.turnsAt(s.Graph, node) {
-		if leads = s.mayLead(s.label(node+s.size()), dist) && s.walk(node+s.size(), dist, found); leads {
+		if leads = s.mayLead(s.label(node+s.size()), dist) && s.walk(node+s.size(), dist, found); leads && node < s.size() {
 			found.Waypoint = len(found.Links)
+		} else if leads {
+			found.Further = slices.Insert(found.Further, 0, len(found.Links))
 		}
 	} else if step, ok := s.walkOn(node, dist, found); ok {
 		leads, found.Links, found.Switches = true, append(found.Links, step.Link), append(found.Switches, step.Next)
@@ -156,8 +158,11 @@ func (s *search) route() Route {
 	found.Switches = append(found.Switches, s.src)
 	slices.Reverse(found.Switches)
 	slices.Reverse(found.Links)
-	if s.policy {
+	if s.policy() {
 		found.Waypoint = len(found.Links) - found.Waypoint
+	}
+	for i, left := range found.Further {
+		found.Further[i] = len(found.Links) - left
 	}
 	for i, link := range found.Links {
 		if s.best >= costs.Penalty && s.costs.Unvouched(link) {
