@@ -26,7 +26,15 @@ require (
 	pgregory.net/rapid v1.3.0
 )
 
-require github.com/osrg/gobgp/v4 v4.13.0
+require (
+	github.com/mdlayher/netlink v1.11.2
+	github.com/osrg/gobgp/v4 v4.13.0
+)
+
+require (
+	github.com/google/go-cmp v0.7.0 // indirect
+	github.com/mdlayher/socket v0.6.0 // indirect
+)
 
 require (
 	github.com/beorn7/perks v1.0.1 // indirect

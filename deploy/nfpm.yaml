@@ -6,8 +6,8 @@ section: net
 maintainer: The Cairn authors
 description: |
   network view for SDN controllers that stays right when some of them lie
-  This package holds the controller, the mirror, the Open vSwitch agent and
-  cairnctl. No service starts until you enable it.
+  This package holds the controller, the mirror, cairnctl, and the agent for
+  Open vSwitch and Linux routers. No service starts until you enable it.
 depends: [systemd]
 umask: 0o022
 contents:
@@ -21,6 +21,8 @@ contents:
   - { src: deploy/systemd/hardening.conf, dst: /lib/systemd/system/cairn-controller.service.d/hardening.conf }
   - { src: deploy/systemd/hardening.conf, dst: /lib/systemd/system/cairn-mirror.service.d/hardening.conf }
   - { src: deploy/systemd/hardening.conf, dst: /lib/systemd/system/cairn-agent.service.d/hardening.conf }
+  - { src: deploy/systemd/hardening.conf, dst: /lib/systemd/system/cairn-router-agent.service.d/hardening.conf }
+  - { src: deploy/systemd/packets.conf, dst: /lib/systemd/system/cairn-router-agent.service.d/packets.conf }
   - { src: deploy/systemd/sysusers.conf, dst: /usr/lib/sysusers.d/cairn.conf }
   - { src: deploy/systemd/tmpfiles.conf, dst: /usr/lib/tmpfiles.d/cairn.conf }
   - { src: deploy/alerts.yml, dst: /usr/share/cairn/alerts.yml }

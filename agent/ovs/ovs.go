@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/agent"
+	"github.com/cairn-sdn/cairn/agent/internal/logging"
 )
 
 const (
@@ -57,7 +58,7 @@ func Run(ctx context.Context, c Config) error {
 	if c.ReportOnly {
 		c.Agent.Installer = nil
 	}
-	c.Agent.Observer = newLogger(log, c.Agent.Observer)
+	c.Agent.Observer = logging.Observer(log, c.Agent.Observer)
 	a, err := agent.New(c.Agent)
 	if err != nil {
 		return err

@@ -1,4 +1,4 @@
-// Command cairn-agent speaks for one Open vSwitch bridge.
+// Command cairn-agent speaks for one Open vSwitch bridge or Linux router.
 package main
 
 import (
@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cairn-sdn/cairn/agent"
+	"github.com/cairn-sdn/cairn/agent/linux"
 	"github.com/cairn-sdn/cairn/agent/ovs"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/process/program"
@@ -38,7 +39,7 @@ func lockKey(path string) (io.Closer, error) {
 func command() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:           "cairn-agent",
-		Short:         "Report an Open vSwitch bridge to Cairn, and install the rules that its controllers agree on",
+		Short:         "Report an Open vSwitch bridge or a Linux router to Cairn, and give a bridge the rules that the controllers agree on",
 		Example:       "  cairn-agent --config /etc/cairn/agent.toml --report-only",
 		Version:       program.Version(),
 		Args:          cobra.NoArgs,
@@ -66,12 +67,15 @@ func command() *cobra.Command {
 				SaveTrust: func(trust *agent.Trust) error { return config.SaveTrust(conf.Trust, trust) },
 			},
 			Filter: ovs.Filter(conf.Filter), BFD: conf.BFD,
-			Socket: conf.Socket, Database: conf.Database, ReportOnly: conf.ReportOnly || *reportOnly, Log: log.With("switch", conf.Name),
+			Socket: conf.Socket, Database: conf.Database, ReportOnly: conf.ReportOnly || *reportOnly || conf.Router, Log: log.With("switch", conf.Name),
 		}
 		if conf.TCPOnly {
 			c.Agent.Dial = transport.TCP{}.Dial
 		}
 		c.Log.Info("starting", "version", cmd.Version, "report_only", c.ReportOnly, "tcp_only", c.Agent.Dial != nil)
+		if conf.Router {
+			return linux.Run(cmd.Context(), linux.Config{Agent: c.Agent, Interfaces: conf.Interfaces, Log: c.Log})
+		}
 		return ovs.Run(cmd.Context(), c)
 	}
 	return cmd

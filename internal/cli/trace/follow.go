@@ -159,6 +159,8 @@ func (f *follower) act(steps []Step) {
 			switch {
 			case at.entry.isRule(), at.entry.isTunnels():
 				f.forward(steps, kind.Output, w)
+			case f.Table(at.Switch).router:
+				f.route(steps, kind.Output, w)
 			case kind.Output != at.Port:
 				f.send(steps, kind.Output, w)
 			case fate != Unknown:

@@ -67,6 +67,8 @@ type Table struct {
 	// trapped says that the switch is a bridge with an agent, and fenced that it has some of a fence.
 	trapped, fenced bool
 	fence           rule.Fence
+	// router says that the switch is an IP router, and its entries are routes.
+	router bool
 	// protections is by port. Cut has the ports that are only supposed to have failed.
 	protections map[string]*entry
 	cut         map[string]bool
@@ -96,6 +98,10 @@ func (t *Table) Add(f *pb.Flow) {
 	m := f.GetMatch()
 	prefix, _ := evidence.ParsePrefix(m.GetPrefix()) // The voters checked it.
 	e := entry{key{f.Table, m.GetLabel(), prefix}, f.Priority, t.detailsOf(f)}
+	if f.Cookie == rule.RouterCookie && proto.Equal(f, rule.Router()) {
+		t.router = true
+		return
+	}
 	if f.Cookie == rule.MissCookie {
 		if t.continues == nil {
 			t.continues = map[uint32]*entry{}

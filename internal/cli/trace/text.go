@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -21,7 +22,7 @@ const outputInPort = "output:in_port"
 // harmless has the names of the actions that send a packet nowhere, and change nothing that a trace follows.
 var harmless = []string{
 	"dec_nw_ttl", "set_nw_ttl", "dec_mpls_ttl", "set_mpls_ttl", "copy_ttl_in", "copy_ttl_out",
-	"set_queue", "meter", "write_metadata", "clear_actions",
+	"set_queue", "meter", "write_metadata", "clear_actions", rule.OnLink,
 }
 
 // unfollowedFields has the header fields of which the same holds when they are set. A flow that matches on

@@ -65,6 +65,9 @@ type Agent struct {
 	// BFD is the time between BFD packets: 0 for the driver's choice, and -1 for none.
 	BFD    time.Duration
 	Filter Filter
+	// Router says that the switch is a Linux router and no bridge. Interfaces then has the patterns of its ports' names, if any.
+	Router     bool
+	Interfaces []string
 }
 
 // Filter is the part of an agent's configuration that concerns a waypoint.
@@ -148,14 +151,16 @@ func LoadAgent(path string) (*Agent, error) {
 	var f struct {
 		partyFile
 		Filter
-		Name        string  `toml:"name"`
-		Bridge      string  `toml:"bridge"`
-		Socket      string  `toml:"socket"`
-		Database    string  `toml:"database"`
-		ReportOnly  bool    `toml:"report_only"`
-		TCPOnly     bool    `toml:"tcp_only"`
-		KeepAliveMS uint16  `toml:"keep_alive_ms"`
-		BFDMS       *uint16 `toml:"bfd_ms"`
+		Name        string   `toml:"name"`
+		Bridge      string   `toml:"bridge"`
+		Socket      string   `toml:"socket"`
+		Database    string   `toml:"database"`
+		ReportOnly  bool     `toml:"report_only"`
+		TCPOnly     bool     `toml:"tcp_only"`
+		KeepAliveMS uint16   `toml:"keep_alive_ms"`
+		BFDMS       *uint16  `toml:"bfd_ms"`
+		Driver      string   `toml:"driver"`
+		Interfaces  []string `toml:"interfaces"`
 	}
 	party, err := load[keys.Switch](path, &f, &f.partyFile)
 	if err != nil {
@@ -164,7 +169,15 @@ func LoadAgent(path string) (*Agent, error) {
 	if f.Name == "" {
 		return nil, fmt.Errorf(`%s does not name its switch; add name = "..."`, path)
 	}
-	if f.Bridge != "" && f.Socket != "" {
+	router := f.Driver == "linux"
+	switch {
+	case !router && cmp.Or(f.Driver, "ovs") != "ovs":
+		return nil, fmt.Errorf(`%s: the driver is "ovs" or "linux", not %.40q`, path, f.Driver)
+	case !router && f.Interfaces != nil:
+		return nil, fmt.Errorf(`%s lists interfaces, which needs driver = "linux"`, path)
+	case router && (f.Bridge+f.Socket+f.Database != "" || f.BFDMS != nil || f.Filter != Filter{}):
+		return nil, fmt.Errorf(`%s has driver = "linux", and settings of a bridge, its BFD or its filter; remove those`, path)
+	case f.Bridge != "" && f.Socket != "":
 		return nil, fmt.Errorf("%s gives both a bridge and a socket; keep one", path)
 	}
 	socket := cmp.Or(f.Socket, filepath.Join(bridgeSockets, cmp.Or(f.Bridge, "br0")+".mgmt"))
@@ -175,7 +188,7 @@ func LoadAgent(path string) (*Agent, error) {
 	if f.BFDMS != nil {
 		bfd = cmp.Or(time.Duration(*f.BFDMS)*time.Millisecond, -1)
 	}
-	return &Agent{party, f.Name, beside(path, socket, ""), f.Database, f.ReportOnly, f.TCPOnly, time.Duration(f.KeepAliveMS) * time.Millisecond, bfd, f.Filter}, nil
+	return &Agent{party, f.Name, beside(path, socket, ""), f.Database, f.ReportOnly, f.TCPOnly, time.Duration(f.KeepAliveMS) * time.Millisecond, bfd, f.Filter, router, f.Interfaces}, nil
 }
 
 // LoadController reads a controller's configuration.

@@ -60,6 +60,10 @@ func AgentText(name string) []byte {
 # bridge = "br0"
 # socket = "%s/br0.mgmt"
 
+# On a Linux router, which only reports: the driver, and where to look for neighbours if not on all interfaces.
+# driver = "linux"
+# interfaces = ["swp*"]
+
 # Report ports and flows, and install no rules.
 # report_only = true
 

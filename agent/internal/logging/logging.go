@@ -1,4 +1,5 @@
-package ovs
+// Package logging writes what an agent observes to a log.
+package logging
 
 import (
 	"errors"
@@ -21,7 +22,8 @@ type logger struct {
 	boot    uint64
 }
 
-func newLogger(log *slog.Logger, next agent.Observer) *logger {
+// Observer returns one that logs, and passes all on to next, which may be nil.
+func Observer(log *slog.Logger, next agent.Observer) agent.Observer {
 	if next == nil {
 		next = agent.NopObserver{}
 	}

@@ -1,0 +1,75 @@
+package linux
+
+import (
+	"encoding/binary"
+	"slices"
+	"strconv"
+
+	"github.com/mdlayher/netlink"
+	"golang.org/x/sys/unix"
+
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+)
+
+// plainKinds are the kinds of interface that put a packet on a wire as it is. Hardware has no kind.
+var plainKinds = []string{"", "bond", "bridge", "dsa", "dummy", "ipvlan", "macvlan", "team", "tun", "veth", "vlan"}
+
+// device is a network interface.
+type device struct {
+	index   uint32
+	name    string
+	address [6]byte
+	light   bool
+	// plain says that it is Ethernet and no tunnel, and enslaved that a bond or a bridge takes its packets.
+	plain, enslaved bool
+	loopback        bool
+}
+
+func parseDevice(message []byte) (d device, _ error) {
+	list, err := attributes(message, unix.SizeofIfInfomsg)
+	if err != nil {
+		return d, err
+	}
+	medium, flags, kind := binary.NativeEndian.Uint16(message[2:]), binary.NativeEndian.Uint32(message[8:]), ""
+	for list.Next() {
+		switch list.Type() {
+		case unix.IFLA_IFNAME:
+			d.name = portName(list.String())
+		case unix.IFLA_ADDRESS:
+			copy(d.address[:], list.Bytes())
+		case unix.IFLA_LINKINFO:
+			list.Nested(func(info *netlink.AttributeDecoder) error {
+				for info.Next() {
+					switch info.Type() {
+					case unix.IFLA_INFO_KIND:
+						kind = info.String()
+					case unix.IFLA_INFO_SLAVE_KIND:
+						d.enslaved = info.String() != "vrf"
+					}
+				}
+				return nil
+			})
+		}
+	}
+	d.index, d.light = binary.NativeEndian.Uint32(message[4:]), flags&unix.IFF_UP != 0 && flags&unix.IFF_LOWER_UP != 0
+	d.plain, d.loopback = medium == unix.ARPHRD_ETHER && slices.Contains(plainKinds, kind), medium == unix.ARPHRD_LOOPBACK
+	return d, list.Err()
+}
+
+// portName quotes an interface's name if it is not text. The kernel takes any bytes.
+func portName(name string) string {
+	if evidence.CheckPort(name) != nil {
+		return strconv.QuoteToASCII(name)
+	}
+	return name
+}
+
+// devices returns every interface by its index.
+func (k kernel) devices() (map[uint32]device, error) {
+	devices := map[uint32]device{}
+	return devices, k.dump(unix.RTM_GETLINK, unix.SizeofIfInfomsg, func(message []byte) error {
+		d, err := parseDevice(message)
+		devices[d.index] = d
+		return err
+	})
+}

@@ -1,0 +1,100 @@
+package linux
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/mdlayher/netlink"
+	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
+)
+
+const (
+	// eventBytes is the room asked for the events that wait. The kernel gives no more than net.core.rmem_max.
+	eventBytes = 8 << 20
+	// messageBytes is room for any message: no attribute has over 64 KiB, and the kernel fills 32 KiB at a time.
+	messageBytes = 128 << 10
+)
+
+var errShort = errors.New("a netlink message is cut short")
+
+// kernel is the way to a namespace's routing state.
+type kernel struct {
+	// space is the namespace's file descriptor, or 0 for the process's own.
+	space int
+	log   *slog.Logger
+}
+
+func (k kernel) dial(groups []uint32) (*netlink.Conn, error) {
+	config := netlink.Config{NetNS: k.space, MessageBufferSize: messageBytes}
+	for _, group := range groups {
+		config.Groups |= 1 << (group - 1)
+	}
+	return netlink.Dial(unix.NETLINK_ROUTE, &config)
+}
+
+// dump calls each with every object of a kind, in all address families.
+func (k kernel) dump(kind netlink.HeaderType, headerBytes int, each func([]byte) error) error {
+	conn, err := k.dial(nil)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	if _, err := conn.Send(netlink.Message{Header: netlink.Header{Type: kind, Flags: netlink.Request | netlink.Dump}, Data: make([]byte, headerBytes)}); err != nil {
+		return err
+	}
+	return receive(conn, func(m netlink.Message) error { return each(m.Data) })
+}
+
+func receive(conn *netlink.Conn, each func(netlink.Message) error) error {
+	for m, err := range conn.ReceiveIter() {
+		if err == nil {
+			err = each(m)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// watch passes on the events of some groups until ctx ends. It calls missed before the first, and whenever some were lost.
+// It then starts on a new socket, since the events that wait on the old one are older than what missed will read.
+func (k kernel) watch(ctx context.Context, groups []uint32, missed func() error, hear func(netlink.Message) error) error {
+	rarely := rate.Sometimes{Interval: time.Minute}
+	for ctx.Err() == nil {
+		if err := k.subscribe(ctx, groups, missed, hear); errors.Is(err, unix.ENOBUFS) {
+			rarely.Do(func() { k.log.Info("the kernel has dropped events, so its state is read again") })
+		} else if ctx.Err() == nil {
+			return fmt.Errorf("following the kernel: %w", err)
+		}
+	}
+	return nil
+}
+
+func (k kernel) subscribe(ctx context.Context, groups []uint32, missed func() error, hear func(netlink.Message) error) error {
+	conn, err := k.dial(groups)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	if err = conn.SetReadBuffer(eventBytes); err == nil {
+		err = missed()
+	}
+	for err == nil {
+		err = receive(conn, hear)
+	}
+	return err
+}
+
+// attributes returns those that follow a message's fixed header.
+func attributes(message []byte, headerBytes int) (*netlink.AttributeDecoder, error) {
+	if len(message) < headerBytes {
+		return nil, errShort
+	}
+	return netlink.NewAttributeDecoder(message[headerBytes:])
+}

@@ -1,0 +1,136 @@
+package linux
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"net/netip"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/cairn-sdn/cairn/agent"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// rankStep is above every prefix's length, and keeps a priority easy to read.
+const rankStep = 1000
+
+// policy is one of the kernel's routing rules. Each gives a flow for each route of its table, so that one look-up
+// in table 0 does what the kernel does in several.
+type policy struct {
+	// rank counts the later rules of its family. It is from the end, so that a new rule seldom moves the main table's flows.
+	rank uint32
+	// to is all of the family's addresses unless the rule names some.
+	to     netip.Prefix
+	inPort string
+	// condition names the rule if it asks for more than that.
+	condition string
+	// table is 0 if it looks in none. It then drops, or takes an action that no trace can follow.
+	table  uint32
+	action string
+}
+
+// labels stands for the look-up of MPLS packets, which has no rules.
+var labels = policy{condition: "eth_type=0x8847", table: unix.RT_TABLE_MAIN}
+
+// parsePolicy returns false for a rule that no forwarded packet meets.
+func parsePolicy(message []byte) (p policy, forwards bool, _ error) {
+	list, err := attributes(message, unix.SizeofRtMsg)
+	if err != nil {
+		return p, false, err
+	}
+	everywhere := netip.PrefixFrom(unspecified(message[0]), 0)
+	var number uint32
+	picky, own, vrf := message[3] != 0, false, false // That is the type of service.
+	for p.to = everywhere; list.Next(); {
+		switch list.Type() {
+		case unix.FRA_PRIORITY:
+			number = list.Uint32()
+		case unix.FRA_TABLE:
+			p.table = list.Uint32()
+		case unix.FRA_DST:
+			dst, _ := netip.AddrFromSlice(list.Bytes())
+			p.to = netip.PrefixFrom(dst, int(message[1])).Masked()
+		case unix.FRA_IIFNAME:
+			p.inPort = portName(list.String())
+			own = own || p.inPort == "lo"
+		case unix.FRA_OIFNAME:
+			own = true
+		case unix.FRA_L3MDEV:
+			picky, vrf = true, true
+		case unix.FRA_SUPPRESS_PREFIXLEN:
+			picky = picky || list.Uint32() != math.MaxUint32
+		case unix.FRA_PROTOCOL, unix.FRA_GOTO, unix.FRA_PAD:
+		default:
+			picky = true
+		}
+	}
+	if binary.NativeEndian.Uint32(message[8:])&unix.FIB_RULE_INVERT != 0 {
+		p.to, p.inPort, picky, own = everywhere, "", true, false
+	}
+	if picky {
+		p.condition = fmt.Sprint("ip rule ", number)
+	}
+	switch action := message[7]; {
+	case vrf:
+		p.table, p.action = 0, "vrf"
+	case action == unix.FR_ACT_GOTO:
+		p.table, p.action = 0, "goto"
+	case action != unix.FR_ACT_TO_TBL:
+		p.table = 0
+	}
+	return p, p.to.IsValid() && !own && message[7] != unix.FR_ACT_NOP, list.Err()
+}
+
+func (k kernel) policies(devices map[uint32]device) (all []policy, _ error) {
+	err := k.dump(unix.RTM_GETRULE, unix.SizeofRtMsg, func(message []byte) error {
+		p, forwards, err := parsePolicy(message)
+		if forwards {
+			all = append(all, p)
+		}
+		return err
+	})
+	later, virtual := map[int]uint32{}, map[string]bool{}
+	for _, d := range devices {
+		virtual[d.name] = !d.plain
+	}
+	for i, p := range slices.Backward(all) {
+		all[i].rank = later[p.to.Addr().BitLen()]
+		later[p.to.Addr().BitLen()]++
+		if virtual[p.inPort] { // A VRF stands for all of its ports.
+			all[i].inPort, all[i].condition = "", "from "+p.inPort
+		}
+	}
+	return append(all, labels), err
+}
+
+func (p policy) flow(prefix netip.Prefix, actions []*pb.Action) *pb.Flow {
+	match := &pb.Match{Prefix: agent.PrefixBytes(prefix), InPort: p.inPort, Other: p.condition}
+	return &pb.Flow{Priority: p.rank * rankStep, Match: match, Actions: actions}
+}
+
+// ownFlow is the flow of a rule that looks in no table.
+func (p policy) ownFlow() *pb.Flow {
+	if p.action == "" {
+		return p.flow(p.to, nil)
+	}
+	return p.flow(p.to, []*pb.Action{text(p.action)})
+}
+
+// routeFlow returns nil if the rule leads no packet to the route.
+func (p policy) routeFlow(t target, r route) *pb.Flow {
+	if p.table != t.table || !r.works() || p.to != t.prefix && !p.to.Overlaps(t.prefix) {
+		return nil
+	}
+	narrower := t.prefix
+	if p.to.Bits() > narrower.Bits() {
+		narrower = p.to
+	}
+	f := p.flow(narrower, r.actions())
+	if f.Priority += uint32(max(t.prefix.Bits(), 0)); t.partial {
+		f.Match.Other = strings.TrimPrefix(p.condition+",some sources or types of service", ",")
+	}
+	return f
+}

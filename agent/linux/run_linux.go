@@ -1,0 +1,57 @@
+package linux
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"path"
+
+	"github.com/mdlayher/netlink"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cairn-sdn/cairn/agent"
+	"github.com/cairn-sdn/cairn/agent/internal/logging"
+)
+
+// driver has two halves that share no socket, lock or goroutine, so a link never waits for routes.
+type driver struct {
+	*ports
+	*fib
+}
+
+// Run speaks for the process's network namespace until ctx ends.
+func Run(ctx context.Context, c Config) error {
+	for _, pattern := range c.Interfaces {
+		if _, err := path.Match(pattern, ""); err != nil {
+			return fmt.Errorf("the interfaces %q: %w", pattern, err)
+		}
+	}
+	log := cmp.Or(c.Log, slog.New(slog.DiscardHandler))
+	k := kernel{log: log}
+	d := driver{&ports{kernel: k, patterns: c.Interfaces, open: map[string]*port{}}, newFIB(k)}
+	c.Agent.Driver, c.Agent.Installer, c.Agent.Observer = d, nil, logging.Observer(log, c.Agent.Observer)
+	a, err := agent.New(c.Agent)
+	if err != nil {
+		return err
+	}
+	d.ports.agent, d.fib.agent = a, a
+	defer d.closeAll()
+
+	// An agent that started before it knew the router would report every link down, and every route gone.
+	if _, err := d.survey(); err != nil {
+		return err
+	}
+	if err := d.list(); err != nil {
+		return err
+	}
+	log.Info("read the kernel's state", "ports", len(d.open), "routes", len(d.routes))
+	group, running := errgroup.WithContext(ctx)
+	group.Go(func() error { return a.Run(running) })
+	group.Go(func() error { return k.watch(running, portGroups, d.list, d.ports.hear) })
+	group.Go(func() error {
+		return k.watch(running, fibGroups, func() error { d.doubt(); return nil }, func(m netlink.Message) error { d.fib.hear(m); return nil })
+	})
+	group.Go(func() error { return d.settle(running) })
+	return group.Wait()
+}
