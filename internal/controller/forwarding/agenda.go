@@ -34,7 +34,7 @@ func (x *index) file(s *service) {
 	a, leaves := &x.agenda, false
 	a.unlawful.put(s, s.planned && (x.forbidden(s) || x.suspect(s)) || !s.planned && x.services[s.ID] == s)
 	switch {
-	case !s.planned || x.forbidden(s):
+	case x.fileConstrained(s) || !s.planned || x.forbidden(s):
 		s.enqueue(nil)
 	case !s.works(0, len(s.path)):
 		s.enqueue(a.queueFor(s))

@@ -37,7 +37,7 @@ type Round struct {
 func RoundAt(v *view.View, before int64) (Round, bool) {
 	tick, since := uint64(v.Time()/Tick.Microseconds()), uint64(before/Tick.Microseconds())
 	r := Round{v, max(since, tick-min(tick, maxTicks)), tick}
-	if !v.Plan().HadServices() {
+	if !v.HadServices() {
 		return r, tick/idleEvery > since/idleEvery
 	}
 	return r, tick > since || v.Version()%everyVersions == 0

@@ -84,6 +84,8 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 	moves := w.serve(w.moves(share), moveWork, w.underWay, w.move)
 	w.serve(w.untidy(), moveWork, w.mayMove, w.tidy)
 	w.serve(w.reviewed(), moveWork-moves, (*service).entered, w.move)
+	w.conform()
+	w.askAwaited()
 	for s, l := range w.parking {
 		l.park(s)
 	}
@@ -258,7 +260,7 @@ func (w *work) mayMove(s *service) bool {
 
 // move takes the next step in moving a working path onto its route.
 func (w *work) move(s *service) {
-	if s.settled == w.era {
+	if s.settled == w.era || s.strays() {
 		return
 	}
 	r, ok := w.routeFor(s, nil)

@@ -1,4 +1,4 @@
-// Package forwarding turns the plan's services into changes of the switches' rules.
+// Package forwarding turns the view's services, the operators' and the applications' alike, into changes of the switches' rules.
 //
 // What it decides is a function of a version and of the time of the version before. A [Deriver] remembers only what
 // it could read again from the version, so a controller that has restarted, or skipped versions, agrees with the rest.

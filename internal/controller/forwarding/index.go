@@ -1,7 +1,6 @@
 package forwarding
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/controller/forwarding/bypass"
@@ -15,7 +14,7 @@ import (
 )
 
 // A switch may report this many flows under Cairn's cookies, and so many more for each service that the
-// plan has ever had. It is given none past half of that, so one that has more did not get them from us.
+// view counts in ServicesEver. It is given none past half of that, so one that has more did not get them from us.
 const flowsPerSwitch, flowsPerService = 1 << 14, 16
 
 // foreign stands for the actions of a flow that has a rule's cookie and match, but does what no rule
@@ -94,10 +93,7 @@ func (x *index) advance(v *view.View) {
 	before := x.view
 	x.view = v
 	x.bypasses.Advance(v)
-	var recheck []ident.Switch
-	if before == nil || x.plan.Hash() != v.Plan().Hash() {
-		recheck = slices.AppendSeq(x.replan(was), maps.Keys(x.heavy))
-	}
+	recheck := x.recatalogue(was)
 	if before == nil {
 		x.readAll()
 	} else {
@@ -153,6 +149,7 @@ func (x *index) settle() {
 func (x *index) touch(s *service) {
 	if !s.touched {
 		s.touched, s.settled, x.touched = true, 0, append(x.touched, s)
+		x.touchPartner(s)
 	}
 }
 
@@ -221,6 +218,7 @@ func (x *index) followLinks(before *view.View) {
 	for link := range costs.Diff(before.Costs(), x.view.Costs()) {
 		x.era++
 		x.doubt(link)
+		x.repriced(link)
 		x.agenda.wakeAt()
 		if l := x.plan.Link(link); before.Costs().At(link) == costs.Unusable {
 			x.agenda.wakeAt(l.A, l.B)
@@ -228,7 +226,7 @@ func (x *index) followLinks(before *view.View) {
 	}
 }
 
-func (x *index) limit() int { return flowsPerSwitch + flowsPerService*x.plan.ServicesEver() }
+func (x *index) limit() int { return flowsPerSwitch + flowsPerService*x.servicesEver }
 
 // crowded reports whether a switch is to be given no more labels.
 func (x *index) crowded(sw ident.Switch) bool { return x.switches[sw].flows > x.limit()/2 }
@@ -270,6 +268,7 @@ func (x *index) listen(sw ident.Switch) {
 	h := &x.switches[sw]
 	if deaf := x.view.Absent(sw) || x.restored(sw) || h.ReportsOnly() || x.crowded(sw); deaf != h.deaf {
 		h.deaf = deaf
+		x.era++
 		x.bypasses.Touch(sw)
 	}
 }

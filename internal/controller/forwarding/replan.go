@@ -1,6 +1,7 @@
 package forwarding
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -19,10 +20,38 @@ func regionsOf(p *plan.Plan, s *service) regions {
 
 // catalogue finds the planned services that a change of the plan touches.
 type catalogue struct {
-	byEntrance map[entrance]*service
-	byRegions  map[regions]set[*service]
-	via        map[regions]plan.Role
-	names      names
+	byEntrance   map[entrance]*service
+	byRegions    map[regions]set[*service]
+	via          map[regions]plan.Role
+	names        names
+	servicesEver int
+	constrained  constrained
+	// displaced has the applications' services whose traffic the operators have taken.
+	displaced set[plan.Service]
+}
+
+// recatalogue takes in the view's services and plan, by how they differ from a tree's. It returns the switches whose flows must be judged again.
+func (x *index) recatalogue(was merkle.Tree) (switches []ident.Switch) {
+	entering := x.view.Services()
+	if x.plan != nil {
+		var changed []plan.Service
+		for old, planned := range x.view.ServiceChanges(was) {
+			if x.strike(x.plan, old); planned.Name != "" {
+				changed = append(changed, planned)
+			}
+		}
+		entering = slices.Values(changed)
+	}
+	if x.plan == nil || x.plan.Hash() != x.view.Plan().Hash() {
+		switches = x.replan(was)
+	}
+	for planned := range entering {
+		x.enter(planned)
+	}
+	if ever := x.view.ServicesEver(); ever != x.servicesEver {
+		x.servicesEver, switches = ever, slices.AppendSeq(switches, maps.Keys(x.heavy))
+	}
+	return switches
 }
 
 // replan takes in the view's plan, by the records in which it differs from a tree's. It returns the switches that have changed.
@@ -37,31 +66,19 @@ func (x *index) replan(was merkle.Tree) (switches []ident.Switch) {
 		x.via[regions{policy.FromRegion, policy.ToRegion}] = policy.Via
 	}
 	if old == nil {
-		x.byEntrance, x.byRegions = make(map[entrance]*service, len(p.Services())), map[regions]set[*service]{}
-		for _, planned := range p.Services() {
-			x.enter(planned)
-		}
+		x.byEntrance, x.byRegions = make(map[entrance]*service, x.view.NumServices()), map[regions]set[*service]{}
+		x.constrained.byName = map[ownedName]*service{}
 		return nil
 	}
 
-	var names []string
 	for change := range merkle.Diff(was, x.view.Tree(), merkle.Prefix(prefix)) {
-		if name, ok := plan.ServiceOfKey(change.Key[len(prefix):]); ok {
-			names = append(names, name)
-		} else if sw, ok := plan.SwitchOfKey(change.Key[len(prefix):]); ok {
+		if sw, ok := plan.SwitchOfKey(change.Key[len(prefix):]); ok {
 			switches = append(switches, sw)
 		}
 	}
-	names = append(names, x.recast(old, former, switches)...)
-	for _, name := range names {
-		if planned, ok := old.Service(name); ok {
-			x.strike(old, planned)
-		}
-	}
-	for _, name := range names {
-		if planned, ok := p.Service(name); ok {
-			x.enter(planned)
-		}
+	for _, planned := range x.recast(old, former, switches) {
+		x.strike(old, planned)
+		x.enter(planned)
 	}
 	for s := range x.agenda.unlawful {
 		x.touch(s)
@@ -70,8 +87,8 @@ func (x *index) replan(was merkle.Tree) (switches []ident.Switch) {
 	return switches
 }
 
-// recast returns the names of the services whose policy may have changed, or the switches that can serve it.
-func (x *index) recast(old *plan.Plan, former map[regions]plan.Role, switches []ident.Switch) (names []string) {
+// recast returns the services whose policy may have changed, or the switches that can serve it.
+func (x *index) recast(old *plan.Plan, former map[regions]plan.Role, switches []ident.Switch) (recast []plan.Service) {
 	left, roles := map[string]bool{}, map[plan.Role]bool{}
 	for _, sw := range switches {
 		was, is := old.Switch(sw), x.plan.Switch(sw)
@@ -84,11 +101,11 @@ func (x *index) recast(old *plan.Plan, former map[regions]plan.Role, switches []
 	for pair, services := range x.byRegions {
 		if role := x.via[pair]; role != former[pair] || roles[role] || left[pair[0]] || left[pair[1]] {
 			for s := range services {
-				names = append(names, s.Name)
+				recast = append(recast, s.Service)
 			}
 		}
 	}
-	return names
+	return recast
 }
 
 // rewire takes in what a change of the plan has done to links.
@@ -101,6 +118,10 @@ func (x *index) rewire(old *plan.Plan, switches []ident.Switch) {
 			}
 		}
 		x.touchRewiredExits(old)
+		for _, s := range x.constrained.byName {
+			s.limits.Limits = x.plan.Limits(s.Constraints)
+			x.touch(s)
+		}
 	}
 	for _, d := range slices.Concat(old.Drains(), x.plan.Drains()) {
 		x.refenced.put(d.Switch, true)
@@ -114,7 +135,10 @@ func (x *index) rewire(old *plan.Plan, switches []ident.Switch) {
 }
 
 func (x *index) enter(planned plan.Service) {
-	if planned.ID > rule.MaxService {
+	if planned.Displaced() {
+		x.displaced.put(planned, true)
+	}
+	if planned.Displaced() || planned.ID > rule.MaxService {
 		return
 	}
 	s := x.service(planned.ID)
@@ -124,16 +148,20 @@ func (x *index) enter(planned plan.Service) {
 	peers.put(s, true)
 	s.role, x.byEntrance[s.entrance()], x.byRegions[pair] = x.via[pair], s, peers
 	x.agenda.reviews[s.ID%slowReviewEvery].put(s, true)
+	x.constrain(s)
 }
 
 func (x *index) strike(old *plan.Plan, planned plan.Service) {
-	if s := x.services[planned.ID]; s != nil && s.planned {
+	if planned.Displaced() {
+		x.displaced.put(planned, false)
+	} else if s := x.services[planned.ID]; s != nil && s.planned {
 		s.planned = false
 		x.touch(s)
 		delete(x.byEntrance, s.entrance())
 		delete(x.byRegions[regionsOf(old, s)], s)
 		x.agenda.reviews[s.ID%slowReviewEvery].put(s, false)
 		s.enqueue(nil)
+		x.constrain(s)
 	}
 }
 

@@ -57,6 +57,9 @@ func (w *work) lookUp(s *service, without []uint32) (route.Route, bool) {
 	if s.route == nil {
 		return route.Route{}, false
 	}
+	if s.partner() != nil {
+		return *s.route, without == nil
+	}
 	// A deaf switch need not be told of a path that stays as it is.
 	stays := s.crosses(s.route.Links) && carryAll(s.path) && !w.shaky(s.route.Links)
 	search := func(router *route.Router) (route.Route, bool) { return w.search(router, s) }
@@ -64,13 +67,17 @@ func (w *work) lookUp(s *service, without []uint32) (route.Route, bool) {
 }
 
 func (w *work) search(router *route.Router, s *service) (route.Route, bool) {
-	r, ok := router.Route(uint32(s.From), uint32(s.To))
+	r, ok := w.routeWithin(router, s)
 	return r, ok && !w.endsAtLink(s) && (s.role == "" || w.waypointOn(s, r.Switches) != rule.NoWaypoint)
 }
 
 func (w *work) findRoute(s *service) {
 	s.route, s.routed = nil, w.era
-	if r, ok := w.search(w.router, s); ok {
+	if s.partner() != nil {
+		if r, ok := w.pairedRoute(s); ok {
+			s.route = &r
+		}
+	} else if r, ok := w.search(w.router, s); ok {
 		s.route = &r
 	}
 }

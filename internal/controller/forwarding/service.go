@@ -78,6 +78,8 @@ type service struct {
 	planned bool
 	// role is the one that its policy asks for, or empty.
 	role plan.Role
+	// limits is nil unless it is planned, and has constraints.
+	limits *limits
 
 	// While unsorted is set, these two have each change at their ends, and the path's rules are void.
 	rules     []entry

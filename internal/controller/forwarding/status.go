@@ -36,6 +36,10 @@ const (
 	NoBypass
 	Spur
 	EndsAtLink
+	Displaced
+	Strays
+	Unmet
+	Unpaired
 )
 
 func (r Reason) String() string {
@@ -44,6 +48,8 @@ func (r Reason) String() string {
 		LinkDown: "a link is not usable", GateShut: "a link's far end takes no labels", Evades: "its path evades its policy",
 		Unknown: "a switch is not back from a recovery", OnBypass: "a link is down, and its bypass is in use",
 		NoBypass: "a link has no bypass", Spur: "a link can have no bypass", EndsAtLink: "its last port has a link to another switch",
+		Displaced: "one of the operators' services has taken its traffic", Strays: "its path breaks its constraints, and is being moved",
+		Unmet: "its first switch drops it until a path meets its constraints", Unpaired: "its first switch drops it until a path within its constraints shares no risk with its partner's",
 	}[r]
 }
 
@@ -98,12 +104,16 @@ func (d *Deriver) Statuses(v *view.View, visit func(*Status)) Summary {
 				visit(status)
 			}
 		}
+		for s := range x.displaced {
+			visit(&Status{Service: s, Why: Displaced, Switch: s.From})
+		}
 	}
 	return x.summarize()
 }
 
 func (x *index) summarize() Summary {
 	summary := x.summary
+	summary.Services, summary.Down = summary.Services+len(x.displaced), summary.Down+len(x.displaced)
 	for s := range x.agenda.unlawful {
 		if x.breaches(s) {
 			summary.Exposure.Services++
@@ -136,11 +146,17 @@ func (x *index) status(s *service) Status {
 	case s.evades:
 		blame(Down, Evades, last)
 		status.Breach = x.breaches(s)
+	case s.arrives && status.State != Down && status.Why != OnBypass && s.strays():
+		blame(Carrying, Strays, end{sw: s.From})
 	case s.arrives || status.State == Down:
 	case x.leadsOutOfSight(s):
 		blame(Down, Unknown, last)
 	case !s.entered():
 		blame(Down, NotLaid, last)
+	case s.drops() && s.partner() != nil:
+		blame(Down, Unpaired, last)
+	case s.drops() && s.limits != nil:
+		blame(Down, Unmet, last)
 	case s.drops():
 		blame(Down, Dropped, last)
 	default:

@@ -113,7 +113,7 @@ func (w *work) swap(id uint32, in *ingress, heirs []*service) {
 // thin removes some of the rules of a switch that is over its limit. An honest one may hold those of an earlier cluster.
 // The ingress rules come first.
 func (w *work) thin(sw ident.Switch) {
-	if w.switches[sw].flows <= w.limit() || w.plan.Switch(sw).Revoked || w.plan.HadServices() && !w.due(uint32(sw), reviewEvery) {
+	if w.switches[sw].flows <= w.limit() || w.plan.Switch(sw).Revoked || w.servicesEver > 0 && !w.due(uint32(sw), reviewEvery) {
 		return
 	}
 	var rd reader

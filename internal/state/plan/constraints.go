@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/internal/state/route"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -93,7 +94,7 @@ func (p *Plan) linkNamed(end string) (uint32, bool) {
 	return 0, false
 }
 
-// LinksIn returns the ids of the links that lie in a duct.
+// LinksIn returns the ids of the links that lie in a duct, in order.
 func (p *Plan) LinksIn(duct string) []uint32 {
 	w := p.wiring
 	w.ducting.Do(func() {
@@ -106,4 +107,51 @@ func (p *Plan) LinksIn(duct string) []uint32 {
 		}
 	})
 	return w.ducted[duct]
+}
+
+// Limits is a service's own constraints, by the ids of one wiring.
+type Limits struct {
+	Switches []uint32
+	// MaxCost is 0 if there is none.
+	MaxCost uint64
+
+	links []uint32
+	ducts []string
+}
+
+// Limits looks up what some constraints name. A link that has since been unwired needs no avoiding.
+func (p *Plan) Limits(constraints Constraints) Limits {
+	c := constraints.Wire()
+	l := Limits{MaxCost: c.GetMaxCost(), ducts: c.GetAvoidDucts()}
+	for _, name := range c.GetAvoidSwitches() {
+		sw, _ := p.Named(name) // No switch ever leaves a plan.
+		l.Switches = append(l.Switches, uint32(sw))
+	}
+	for _, end := range c.GetAvoidLinks() {
+		if link, wired := p.linkNamed(end); wired {
+			l.links = append(l.links, link)
+		}
+	}
+	return l
+}
+
+// AllLinks returns the links to avoid, with those of the ducts.
+func (l *Limits) AllLinks(p *Plan) []uint32 {
+	all := slices.Clip(l.links)
+	for _, duct := range l.ducts {
+		all = append(all, p.LinksIn(duct)...)
+	}
+	return all
+}
+
+// Allow reports whether a route is within the limits.
+func (l *Limits) Allow(p *Plan, r route.Route) bool {
+	avoided := func(link uint32) bool {
+		return slices.Contains(l.links, link) || slices.ContainsFunc(l.ducts, func(duct string) bool {
+			_, in := slices.BinarySearch(p.LinksIn(duct), link)
+			return in
+		})
+	}
+	return (l.MaxCost == 0 || r.Cost <= l.MaxCost) && !slices.ContainsFunc(r.Links, avoided) &&
+		!slices.ContainsFunc(r.Switches, func(sw uint32) bool { return slices.Contains(l.Switches, sw) })
 }

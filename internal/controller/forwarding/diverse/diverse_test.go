@@ -65,7 +65,10 @@ func everyRoute(p *plan.Plan, r route.Route, to uint32) (all []route.Route) {
 }
 
 func apart(p *plan.Plan, a, b route.Route) bool {
-	passes := func(r route.Route, sw uint32) bool { i := slices.Index(r.Switches, sw); return i > 0 && i < len(r.Switches)-1 }
+	passes := func(r route.Route, sw uint32) bool {
+		i := slices.Index(r.Switches, sw)
+		return i > 0 && i < len(r.Switches)-1
+	}
 	return !slices.ContainsFunc(a.Switches, func(sw uint32) bool { return slices.Contains(b.Switches, sw) && (passes(a, sw) || passes(b, sw)) }) &&
 		!slices.ContainsFunc(a.Links, func(x uint32) bool {
 			return slices.ContainsFunc(b.Links, func(y uint32) bool { one, other := p.Risk(x), p.Risk(y); return one.Shares(&other) })
