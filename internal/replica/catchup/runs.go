@@ -109,24 +109,30 @@ func (f *Follower) fetchRuns(now time.Time, have durable.Head) {
 	s := &f.runs
 	for s.applying == nil && len(s.offers) > 0 {
 		o := s.offers[0]
-		if s.offers = s.offers[1:]; o.end.Height > f.have.Height {
+		s.offers = s.offers[1:]
+		switch o.from.close(o.request); {
+		case o.request.earlier.after > f.have.Height: // It follows a run that turned out false.
+		case o.end.Height > f.have.Height:
 			f.applyRun(o, have)
-		} else {
-			o.from.close(o.request)
+		default:
 			o.from.delay += o.took + hedgeAfter
 		}
 	}
-	if s.applying != nil {
-		return
+	after := f.have.Height
+	if s.applying != nil { // The next run travels while this one is replayed.
+		after = s.applying.end.Height
+		if after >= f.target.Header.Height || slices.ContainsFunc(s.offers, func(o *offer) bool { return o.end.Height > after }) {
+			return
+		}
 	}
 	waiting := false
 	for _, p := range f.peers {
-		if p.stretch.after != f.have.Height {
+		if p.stretch.after != after {
 			p.stretch = stretch{}
 		}
 		begun := p.stretch.blocks != nil
 		if begun && p.idle(now) {
-			f.askRun(now, p, have)
+			f.askRun(now, p, after, have)
 		}
 		waiting = waiting || begun || len(p.open) > 0 && p.open[0].sent.Equal(s.asked)
 	}
@@ -144,25 +150,25 @@ func (f *Follower) fetchRuns(now time.Time, have durable.Head) {
 	if best == nil {
 		return
 	}
-	f.askRun(now, best, have)
+	f.askRun(now, best, after, have)
 	s.asked, s.wanted = now, f.target.Header.Height
 	f.wakeAt(now, now.Add(hedgeAfter))
 }
 
-// askRun asks a peer for the blocks after those that the follower has, and those that the peer has sent since.
-func (f *Follower) askRun(now time.Time, p *peer, have durable.Head) {
+// askRun asks a peer for the blocks after a height, and after those that the peer has sent since.
+func (f *Follower) askRun(now time.Time, p *peer, after uint64, have durable.Head) {
 	run, room := &pb.RunRequest{InParts: true}, MaxStretch
 	if !f.PreferBlocks {
 		run.Limit = uint64(backlogLimit(have.View.Tree()))
 		room = min(room, int(run.Limit))
 	}
-	p.stretch.after = f.have.Height
-	at := durable.Place{Epoch: f.have.Epoch, Height: f.have.Height + uint64(len(p.stretch.blocks))}
+	p.stretch.after = after
+	at := durable.Place{Epoch: f.have.Epoch, Height: after + uint64(len(p.stretch.blocks))}
 	f.ask(now, p, at, &request{earlier: p.stretch, room: room}, &pb.CatchupRequest{Kind: &pb.CatchupRequest_Run{Run: run}})
 }
 
 func (f *Follower) applyRun(o *offer, have durable.Head) {
-	f.runs.applying = o
+	f.runs.applying, f.runs.asked = o, time.Time{}
 	roster, each := f.roster, f.EachView
 	f.out.Jobs = append(f.out.Jobs, func() Result {
 		advance, lie, failure := Replay(roster, have, o.run, each)
@@ -173,8 +179,7 @@ func (f *Follower) applyRun(o *offer, have durable.Head) {
 			if f.runs.applying != o {
 				return
 			}
-			o.from.close(o.request)
-			f.runs.applying, f.runs.asked = nil, time.Time{}
+			f.runs.applying = nil
 			switch {
 			case failure != nil:
 				f.refuseRun(now, failure)

@@ -112,3 +112,21 @@ func TestAQuickRunNowAndThenBuysATrickleLittleTime(t *testing.T) {
 		t.Errorf("it leapt %d times, with %d of the liar's runs left", w.transfers, len(sizes))
 	}
 }
+
+func TestTheNextRunTravelsWhileOneIsReplayed(t *testing.T) {
+	const runs, length, step = 10, 10, 50 * time.Millisecond
+	w := newWorld(t, loaded, loaded+runs*length)
+	w.have, w.work = w.head(loaded), step
+	for id := range w.servers {
+		w.lies[id] = func(r *pb.CatchupRequest, _ *pb.CatchupReply) (*pb.CatchupReply, time.Duration) {
+			var blocks []*pb.Block
+			for _, s := range w.steps[r.Height:][:length] {
+				blocks = append(blocks, s.Block)
+			}
+			return Run(Keep(w.head(int(r.Height) + length).Finals(blocks))).Reply(r.Id), step - 2*oneWay
+		}
+	}
+	if w.catchUp((runs + 2) * step); w.lied != runs || len(w.blamed) > 0 {
+		t.Errorf("it asked %d times for %d runs, and blamed %v", w.lied, runs, w.blamed)
+	}
+}

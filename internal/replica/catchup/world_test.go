@@ -58,8 +58,9 @@ type world struct {
 	lies     map[ident.Member]lie
 	follower *Follower
 	have     durable.Head
-	height   int  // of the cluster
-	storm    bool // the cluster goes on committing
+	height   int           // of the cluster
+	work     time.Duration // of each job
+	storm    bool          // the cluster goes on committing
 
 	blamed                                 map[ident.Member]bool
 	lied, transfers, pieceBytes, throttled int
@@ -157,7 +158,7 @@ func (w *world) carryOut(out Output) {
 	for _, job := range out.Jobs {
 		w.after(w.jitter(), func() {
 			result := job()
-			w.after(w.jitter(), func() { w.follower.Done(w.now, result) })
+			w.after(w.work+w.jitter(), func() { w.follower.Done(w.now, result) })
 		})
 	}
 	for _, r := range out.Requests {

@@ -36,8 +36,8 @@ type change struct {
 	owner  owner
 	number uint64
 	undo   func() error
-	// held is a file that has lost its name, and is kept open for undo. It may be nil.
-	held *os.File
+	// forget frees what undo needs.
+	forget func()
 }
 
 // Crash undoes all that is not synced. Every later change or sync waits for ever.
@@ -76,8 +76,8 @@ func (d *Disk) sync(o owner, sync func() error) error {
 	defer d.mu.Unlock()
 	d.unsynced = slices.DeleteFunc(d.unsynced, func(c change) bool {
 		durable := c.owner == o && c.number <= covered
-		if durable && c.held != nil {
-			go c.held.Close() // Freeing its blocks is no part of this sync.
+		if durable {
+			c.forget()
 		}
 		return durable
 	})
@@ -96,7 +96,8 @@ func (d *Disk) replace(path string, do, vacate func() error) error {
 		_ = old.Close() // It may be nil.
 		return err
 	}
-	d.remember(change{owner: owner{folder: filepath.Dir(path)}, held: old, undo: func() error {
+	forget := func() { go old.Close() } // Freeing its blocks is no part of a sync.
+	d.remember(change{owner: owner{folder: filepath.Dir(path)}, forget: forget, undo: func() error {
 		if err := vacate(); err != nil || old == nil {
 			return err
 		}
@@ -171,6 +172,9 @@ func (d *Disk) watch(path string, open func(string) (vfs.File, error)) (vfs.File
 	return f, nil
 }
 
+// overwritten has room for the bytes that writes replace. They would be a fifth of a controller's garbage.
+var overwritten = sync.Pool{New: func() any { return new([]byte) }}
+
 func (f *file) WriteAt(p []byte, offset int64) (int, error) {
 	f.disk.power.RLock()
 	defer f.disk.power.RUnlock()
@@ -178,11 +182,13 @@ func (f *file) WriteAt(p []byte, offset int64) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	old, grows := make([]byte, min(int64(len(p)), max(0, size-offset))), offset+int64(len(p)) > size
+	room, length := overwritten.Get().(*[]byte), int(min(int64(len(p)), max(0, size-offset)))
+	*room = slices.Grow((*room)[:0], length)
+	old, grows := (*room)[:length], offset+int64(len(p)) > size
 	if _, err := f.ReadAt(old, offset); err != nil {
 		return 0, err
 	}
-	defer f.disk.remember(change{owner: f.owner, undo: func() error {
+	defer f.disk.remember(change{owner: f.owner, forget: func() { overwritten.Put(room) }, undo: func() error {
 		_, err := f.twin.WriteAt(old, offset)
 		if err != nil || !grows {
 			return err
