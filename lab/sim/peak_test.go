@@ -1,0 +1,157 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cairn-sdn/cairn/lab/workload"
+)
+
+var everyPeak = flag.Bool("every-peak", false, "play every pair of controllers and every lie at the peak, and not just the hardest")
+
+// The peak is a fortieth of the national storm.
+const peakRate, peakBurst = 500, 250
+
+// atPeak returns a cluster under that load, whose lanes are as wide as the whole storm's.
+func atPeak(t *testing.T, trips RoundTrips, controllers int, liars ...int) (scene, *Gang) {
+	t.Helper()
+	s := stage(t, Config{Seed: 1, Controllers: controllers, Switches: peakBurst, Agents: true, RoundTrips: trips, Rate: 20_000})
+	gang := NewGang(s.nodes(liars)...)
+	s.run(4 * time.Second)
+	s.await("the agents settle", time.Second, s.settled)
+	var next func()
+	next = func() {
+		pick(s.World, s.Switches).ReportFlows(0, 1)
+		s.After(s.Within(2*time.Second/peakRate), next)
+	}
+	next()
+	s.run(300 * ms)
+	return s, gang
+}
+
+func (s scene) nodes(places []int) (nodes []*Node) {
+	for _, i := range places {
+		nodes = append(nodes, s.Nodes[i])
+	}
+	return nodes
+}
+
+// burstP99 plays a burst and the time after it. It returns the p99 of the five seconds around, if their other reports are no slower.
+func (s scene) burstP99(length time.Duration) time.Duration {
+	s.t.Helper()
+	s.Waits = nil
+	for _, sw := range s.Switches {
+		s.After(s.Within(5*ms), func() { sw.ReportFlows(1, 1) })
+	}
+	s.run(length)
+	waits := s.Waits
+	for _, sw := range s.Switches {
+		for _, since := range sw.changed {
+			waits = append(waits, s.Now()-since)
+		}
+	}
+	slices.Sort(waits)
+	return waits[len(waits)-(5*peakRate+peakBurst)/100].Round(ms)
+}
+
+// stoppage is a way for controllers to fail together, and to come back.
+type stoppage struct {
+	name       string
+	fail, mend func(scene, []*Node)
+}
+
+func toEach(do func(*Node)) func(scene, []*Node) {
+	return func(_ scene, nodes []*Node) { each(nodes, do) }
+}
+
+var stoppages = []stoppage{
+	{"crash", toEach((*Node).CutPower), toEach((*Node).Start)},
+	{"pause", toEach((*Node).Pause), toEach((*Node).Resume)},
+	{"cut off", func(s scene, nodes []*Node) { s.Network.Isolate(nodes...) }, func(s scene, _ []*Node) { s.Network.Heal() }},
+}
+
+// lead has the leaders before one hang up and come back.
+func (s scene) lead(leader int) {
+	for _, n := range s.Nodes[:leader] {
+		n.Crash()
+		s.run(200 * ms)
+		n.Start()
+		s.awaitVote(n, 2*time.Second)
+	}
+	s.run(time.Duration(min(leader, 1)) * time.Second)
+	s.wantTerm(uint64(leader + 1))
+}
+
+// play has some controllers fail 10 ms into a burst. Another burst comes while they are away, and a third as they return.
+func (o stoppage) play(s scene, places []int, limit time.Duration) {
+	s.After(10*ms, func() { o.fail(s, s.nodes(places)) })
+	failing, away := s.burstP99(time.Second), s.burstP99(2*time.Second)
+	term := s.Oracle.Top.Header.Term
+	o.mend(s, s.nodes(places))
+	back := s.burstP99(1500 * ms)
+	if s.t.Logf("p99 %v as they fail, %v while they are away, %v as they return; term %d", failing, away, back, term); failing > limit || back > away+10*ms {
+		s.t.Errorf("the limit is %v, and their return must cost nothing", limit)
+	}
+	s.wantTerm(term)
+}
+
+func TestTwoControllersFailAtThePeak(t *testing.T) {
+	t.Parallel()
+	type who struct{ leader, a, b int }
+	cases := []who{{0, 0, 1}}
+	if *everyPeak {
+		cases = []who{{2, 2, 3}, {3, 3, 4}, {4, 4, 5}, {5, 5, 6}, {6, 6, 0}, {4, 4, 0}, {5, 5, 0}, {5, 0, 1}}
+		for b := range 7 {
+			for a := range b {
+				cases = append(cases, who{0, a, b})
+			}
+		}
+	}
+	for trips, limit := range map[RoundTrips]time.Duration{Reference: 140 * ms, National: 290 * ms} {
+		for _, o := range stoppages {
+			for _, c := range cases {
+				t.Run(fmt.Sprintf("%v/%s/c%d leads c%d c%d", trips[2], o.name, c.leader+1, c.a+1, c.b+1), func(t *testing.T) {
+					t.Parallel()
+					s, _ := atPeak(t, trips, 7)
+					s.lead(c.leader)
+					o.play(s, []int{c.a, c.b}, limit)
+				})
+			}
+		}
+	}
+}
+
+func TestASiteOfNineDiesAtThePeak(t *testing.T) {
+	t.Parallel()
+	for site := range 3 {
+		t.Run(fmt.Sprint("dc", site+1), func(t *testing.T) {
+			t.Parallel()
+			s, _ := atPeak(t, National, 9)
+			stoppages[0].play(s, []int{3 * site, 3*site + 1, 3*site + 2}, 300*ms)
+		})
+	}
+}
+
+func TestTwoControllersLieAtThePeak(t *testing.T) {
+	t.Parallel()
+	for trips, limit := range map[RoundTrips]time.Duration{Reference: 300 * ms, National: 450 * ms} {
+		for _, kind := range workload.LieKinds {
+			for _, pair := range [][]int{{0, 1}, {1, 3}} {
+				t.Run(fmt.Sprintf("%v/%s/c%d c%d", trips[2], kind, pair[0]+1, pair[1]+1), func(t *testing.T) {
+					t.Parallel()
+					s, gang := atPeak(t, trips, 7, pair...)
+					for _, n := range s.nodes(pair) {
+						gang.Lie(n, lieOf(kind))
+					}
+					first, later := s.burstP99(3*time.Second), s.burstP99(time.Second)
+					if t.Logf("p99 %v as they begin, and %v later; term %d", first, later, s.Oracle.Top.Header.Term); max(first, later) > limit {
+						t.Errorf("the limit is %v", limit)
+					}
+				})
+			}
+		}
+	}
+}
