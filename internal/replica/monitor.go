@@ -30,17 +30,13 @@ type monitor struct {
 	owed time.Duration
 	// excused is when the controller was last in no state to judge.
 	excused time.Duration
-	// complained is set once the controller has complained about this term, and passed if that took in
-	// the next. repeat is set at each heartbeat, when it may say again what it has said.
-	complained, passed, repeat bool
+	// complained is set once the controller has complained about this term, and passed counts the later ones that this
+	// took in. repeat is set at each heartbeat, when it may say again what it has said.
+	complained, repeat bool
+	passed             uint64
 }
 
 func (r *Replica) deadline() time.Duration { return r.monitor.judge.Deadline(r.monitor.least) }
-
-// patience is the deadline for a peer that says nothing at all.
-func (r *Replica) patience() time.Duration {
-	return r.monitor.judge.Deadline(r.monitor.least - r.limits.Flight)
-}
 
 func (r *Replica) monitorTerm() {
 	w := &r.monitor
@@ -82,25 +78,14 @@ func (r *Replica) review() {
 	w.judge.Relax(r.awake, w.least, w.owed, r.limits.Promise)
 	r.status.Complaint, r.status.Unable = r.complaint(), r.unablePeers()
 	if r.status.Complaint != "" {
-		if passes := r.passesNext(); !w.complained || w.repeat || passes && !w.passed {
+		if passes := r.passes(); !w.complained || w.repeat || passes > w.passed {
 			w.complained, w.passed = true, passes
 			r.core.Complain(passes)
 		}
 	}
 	w.repeat = false
+	r.awaitSilences()
 	r.wakeAt(r.now.Add(r.limits.Heartbeat / 4))
-}
-
-// leaderWrittenOff reports whether f+1 others complain and cannot do without this controller: f peers, the leader
-// among them, have said nothing for the least deadline.
-func (r *Replica) leaderWrittenOff() bool {
-	if r.core.Complainers() <= r.roster().F() {
-		return false
-	}
-	quiet := slices.DeleteFunc(slices.Clone(r.core.Others()), func(id ident.Member) bool {
-		return r.awake-r.peer(id).heardAwake <= r.limits.Deadline-r.limits.Flight
-	})
-	return len(quiet) >= r.roster().F() && slices.Contains(quiet, r.core.Leader())
 }
 
 func (r *Replica) complaint() pace.ComplaintReason {
@@ -128,6 +113,9 @@ func (r *Replica) complaint() pace.ComplaintReason {
 		return pace.Mistimed
 	}
 	owed := max(w.owed, w.excused+r.limits.Heartbeat)
+	if leader != r.self.ID && owed <= r.awake && r.fellTogether(r.peer(leader)) {
+		return pace.Fallen
+	}
 	if leader != r.self.ID { // One that has also fallen silent is late sooner.
 		owed = min(owed, max(owed, r.peer(leader).heardAwake)+r.patience()-r.deadline())
 	}
@@ -148,9 +136,6 @@ func (r *Replica) skips(leader ident.Member) pace.ComplaintReason {
 	if leader == r.self.ID && r.core.Barred() || leader != r.self.ID && r.core.Resigned() {
 		return pace.Resigned
 	}
-	if leader == r.self.ID && r.givesWay() {
-		return pace.Far
-	}
 	if leader == r.self.ID || !r.monitor.judge.Heeds() {
 		return ""
 	}
@@ -166,29 +151,6 @@ func (r *Replica) skips(leader ident.Member) pace.ComplaintReason {
 }
 
 func (r *Replica) lied(p *peer) bool { return r.convicted(p.id) || r.banned(p) }
-
-// silent reports whether standbys should take up a peer's reports. While the leader is overdue half the
-// usual wait is enough, so that those are in the lanes by the time that another has taken over.
-func (r *Replica) silent(p *peer) bool {
-	quiet, deadline := r.awake-p.heardAwake, r.patience()
-	return p.gone || quiet > deadline || min(quiet, r.awake-r.monitor.owed) > deadline/2
-}
-
-// deaf reports whether a peer has stopped answering, though it may still be heard. Its disk may hang.
-func (r *Replica) deaf(p *peer) bool {
-	return r.awake-p.answered > r.limits.Heartbeat+r.deadline()*2/3
-}
-
-// passesNext reports whether to complain about the next term along with this one, so that two dead leaders cost one deadline.
-func (r *Replica) passesNext() bool {
-	next := r.roster().Leader(r.core.Term() + 1)
-	if next == r.self.ID || r.core.Leader() == 0 || !r.monitor.judge.Heeds() {
-		return false
-	}
-	p := r.peer(next)
-	// One that runs pings at every heartbeat. If it stopped with the leader, it has not been silent for a whole deadline yet.
-	return r.lied(p) || p.gone || r.awake-p.heardAwake > r.limits.Heartbeat || r.deaf(p)
-}
 
 // assembled reports whether to open an epoch's first term. Controllers that have just started give
 // the others a moment to, so that the first leader is not passed over for being the last up.

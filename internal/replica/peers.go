@@ -26,6 +26,8 @@ type peers struct {
 	settled, settling cert.Mark
 	// witnessed is set while a peer's newest vote has not been stored.
 	witnessed bool
+	// spoke is when the controller last said something to everyone.
+	spoke time.Duration
 }
 
 type peer struct {
@@ -33,7 +35,8 @@ type peer struct {
 	heard time.Time
 	// heardAwake is the same by the awake clock, and answered is when it last answered a ping.
 	heardAwake, answered time.Duration
-	voting               bool
+	// voting and far are its own word.
+	voting, far bool
 	// gone is set from when it closes its connection until it is heard again.
 	gone bool
 	// budget pays for all that it has the controller do in vain, and finedConvicted says that it was convicted at its last offence.
@@ -180,7 +183,7 @@ func (r *Replica) onPing(from ident.Member, ping *pb.Ping) {
 		r.core.Update(from, ping.Term, r.peers.settled.After(theirs))
 	}
 	_, lock := r.core.Lock()
-	pong := &pb.Pong{Nonce: ping.GetNonce(), Lock: wireMark(lock), Voting: r.core.Voting(), QuorumTrip: r.monitor.claim}
+	pong := &pb.Pong{Nonce: ping.GetNonce(), Lock: wireMark(lock), Voting: r.core.Voting(), QuorumTrip: r.monitor.claim, Far: r.monitor.far}
 	m := &pb.PeerMessage{Kind: &pb.PeerMessage_Pong{Pong: pong}}
 	// A controller whose disk hangs cannot lead, and is passed over if it does not answer.
 	if r.awake-r.disk.moved > r.limits.Heartbeat {
@@ -195,7 +198,7 @@ func (r *Replica) onPong(from ident.Member, p *peer, pong *pb.Pong) {
 	if trip, ok := r.peers.freshness.Answer(r.now, r.awake, from, pong.GetNonce(), markOf(pong.GetLock()), pong.GetVoting()); ok {
 		r.peers.trips.Add(from, trip)
 		r.monitor.distances.Add(from, trip, time.Duration(pong.GetQuorumTrip())*time.Microsecond)
-		p.voting, p.answered = pong.GetVoting(), r.awake
+		p.voting, p.far, p.answered = pong.GetVoting(), pong.GetFar(), r.awake
 	}
 }
 

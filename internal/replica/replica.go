@@ -181,6 +181,7 @@ func (r *Replica) Flush(now time.Time) Effects {
 	r.followSpine()
 	r.persist()
 	r.show()
+	r.showLife()
 	r.wakeAt(r.heartbeat)
 
 	out := r.out

@@ -146,25 +146,16 @@ func TestWhatADeadHomeHadSpreadCommitsInTheNextTerm(t *testing.T) {
 	s.await("the report commits", 250*time.Millisecond, func() bool { return s.Oracle.Top.View.Position(sw.ID) == sw.signed })
 }
 
-func TestALeaderInTheFarSiteGivesWayOnceAllAreBack(t *testing.T) {
+func TestTheFarSiteIsPassedOverWhenATermEnds(t *testing.T) {
 	t.Parallel()
 	s := stage(t, Config{Seed: 1}).boot()
 	s.Load(20)
-	for term, n := range s.Nodes[:5] {
-		if s.run(promise); term == 3 {
-			s.run(4 * promise)
-		}
-		s.wantTerm(uint64(term + 1))
-		n.Crash()
-		if s.awaitTerm(uint64(term+2), promise); term < 4 {
-			n.Start()
-		}
-	}
-	s.run(5 * promise)
-	s.wantTerm(6)
+	s.lead(4)
+	s.Nodes[4].Crash()
+	s.run(promise)
+	s.wantTerm(8)
 	s.Nodes[4].Start()
-	s.awaitTerm(8, 8*promise)
-	s.run(5 * promise)
+	s.run(6 * promise)
 	s.wantTerm(8)
 	s.wantNoWaitOver(120 * time.Millisecond)
 }

@@ -103,7 +103,7 @@ func TestTwoControllersFailAtThePeak(t *testing.T) {
 	type who struct{ leader, a, b int }
 	cases := []who{{0, 0, 1}}
 	if *everyPeak {
-		cases = []who{{2, 2, 3}, {3, 3, 4}, {4, 4, 5}, {5, 5, 6}, {6, 6, 0}, {4, 4, 0}, {5, 5, 0}, {5, 0, 1}}
+		cases = []who{{2, 2, 3}, {3, 3, 4}, {4, 4, 5}, {4, 4, 0}, {4, 0, 1}}
 		for b := range 7 {
 			for a := range b {
 				cases = append(cases, who{0, a, b})

@@ -41,7 +41,7 @@
 // # Bounds
 //
 // Nothing that a peer sends is kept without limit: votes only within the horizon and a term either
-// side of the present one, and one complaint and one handover for each member. A block is taken from a peer
+// side of the present one or the lock's, and n complaints and one handover for each member. A block is taken from a peer
 // only if it was asked for, which takes a lock or f+1 prepare votes for it or a descendant. The host makes
 // blocks only a little past the lock, and in a full tree only each term's first, so that a certificate can
 // still be made, which clears the tree. Errors from Receive are things that no honest peer does.

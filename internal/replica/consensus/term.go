@@ -19,7 +19,7 @@ const complaintEcho = 2
 
 // turnover holds what it takes to end a term and start the next.
 type turnover struct {
-	// complaints are about the present term and the next, and older ones until they lapse.
+	// complaints are about the present term and the next n, and older ones until they lapse.
 	complaints map[grievance]*complaint
 	// own is the controller's handover for the present term.
 	own *pb.Handover
@@ -49,15 +49,14 @@ func (t *turnover) age() {
 	})
 }
 
-// Complain tells everyone that the present term should end, and with skipNext the next one too, which
-// saves a round of messages if its leader is not worth waiting for. The host calls it again at each
-// heartbeat for as long as it thinks so.
-func (c *Core[S]) Complain(skipNext bool) {
+// Complain tells everyone that the present term should end, and so many after it, fewer than n, whose leaders are
+// not worth waiting for. The host calls it again at each heartbeat for as long as it thinks so.
+func (c *Core[S]) Complain(skipped uint64) {
 	if c.roster.Member(c.signer.ID) == nil {
 		return
 	}
-	if skipNext {
-		c.complainAbout(c.term + 1)
+	for ; skipped > 0; skipped-- { // The last goes first, or a receiver would enter each in turn.
+		c.complainAbout(c.term + skipped)
 	}
 	c.complainAbout(c.term)
 	c.countComplaints()
@@ -89,7 +88,7 @@ func (c *Core[S]) Complainers() (count int) {
 }
 
 func (c *Core[S]) onComplaint(from ident.Member, v *pb.Vote) error {
-	if v.Term < c.term || v.Term > c.term+1 {
+	if v.Term < c.term || v.Term-c.term >= uint64(len(c.all)) {
 		return nil
 	}
 	if held := c.turnover.complaints[grievance{from, v.Term}]; held != nil {
@@ -105,7 +104,8 @@ func (c *Core[S]) onComplaint(from ident.Member, v *pb.Vote) error {
 }
 
 func (c *Core[S]) countComplaints() {
-	for _, term := range []uint64{c.term + 1, c.term} {
+	for ahead := uint64(len(c.all)); ahead > 0; ahead-- {
+		term := c.term + ahead - 1
 		var votes []*pb.Vote
 		for _, m := range c.all {
 			if held := c.turnover.complaints[grievance{m, term}]; held != nil {

@@ -74,7 +74,8 @@ func (c *Core[S]) onVote(from ident.Member, v *pb.Vote) error {
 
 func (c *Core[S]) relevant(r round) bool {
 	base := c.tree.base.Header.Height
-	if r.height <= base || r.term+1 < c.term || r.term > c.term+1 {
+	// The lock may yet get its certificate, however many terms have been passed over.
+	if r.height <= base || r.term+1 < c.term && r.term != c.lock.mark.Term || r.term > c.term+1 {
 		return false
 	}
 	if r.height <= base+horizon {

@@ -8,7 +8,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 )
 
-// Distances tells a leader whether others are nearer to a quorum than it is, and so would commit sooner.
+// Distances tells a controller whether others are nearer to a quorum than it is, and so would commit sooner as leaders.
 // It goes by the shortest round trips ever seen, which no load can lengthen. The zero value is empty.
 type Distances struct {
 	// shortest has the round trip to each peer, and claimed each peer's word on its own to a quorum.
@@ -20,11 +20,15 @@ func (d *Distances) Add(peer ident.Member, trip, claim time.Duration) {
 	if d.shortest == nil {
 		d.shortest, d.claimed = map[ident.Member]time.Duration{}, map[ident.Member]time.Duration{}
 	}
-	if old, known := d.shortest[peer]; !known || trip < old {
-		d.shortest[peer] = trip
+	lower(d.shortest, peer, trip)
+	if claim > 0 {
+		lower(d.claimed, peer, claim) // A liar cannot take it back, to have the verdict swing.
 	}
-	if delete(d.claimed, peer); claim > 0 {
-		d.claimed[peer] = claim
+}
+
+func lower(times map[ident.Member]time.Duration, peer ident.Member, to time.Duration) {
+	if old, known := times[peer]; !known || to < old {
+		times[peer] = to
 	}
 }
 

@@ -16,10 +16,10 @@ type ComplaintReason string
 // The reasons.
 const (
 	Resigned ComplaintReason = "the leader has resigned"
-	Far      ComplaintReason = "the leader gives way to one that is nearer to a quorum"
 	Lied     ComplaintReason = "the leader has lied"
 	Gone     ComplaintReason = "the leader has hung up"
 	Silent   ComplaintReason = "the leader is silent"
+	Fallen   ComplaintReason = "the leader and another controller have fallen silent together"
 	Late     ComplaintReason = "the leader has not had a cut confirmed in time"
 	Stalled  ComplaintReason = "no block was certified in time"
 	Voided   ComplaintReason = "the term's opening holds a handover from a replaced incarnation"

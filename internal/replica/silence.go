@@ -1,0 +1,77 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+)
+
+// showLife has the controller say something to everyone several times in a heartbeat. Under load it does so anyway.
+func (r *Replica) showLife() {
+	others, every := len(r.core.Others()), r.limits.Pulse*3/10
+	if slices.ContainsFunc(r.out.Send, func(e Envelope) bool { return len(e.To) == others && !e.Bulk }) {
+		r.peers.spoke = r.awake
+	} else if r.awake-r.peers.spoke >= every {
+		r.peers.spoke = r.awake
+		r.announceStored()
+	}
+	r.wakeWhen(r.peers.spoke + every)
+}
+
+func (r *Replica) quiet(p *peer) time.Duration { return r.awake - p.heardAwake }
+
+// patience is the deadline for a peer that says nothing at all.
+func (r *Replica) patience() time.Duration {
+	return r.monitor.judge.Deadline(r.monitor.least - r.limits.Flight)
+}
+
+// fellTogether reports whether a peer and another stopped at about one time, half the patience ago, while a quorum talks on.
+// One host stalls now and then, and gets all of the patience. Two seldom do so at once, unless their site has failed.
+func (r *Replica) fellTogether(p *peer) bool {
+	wait := r.patience() / 2
+	if r.quiet(p) < wait {
+		return false
+	}
+	missed, partnered := 0, false
+	for _, id := range r.core.Others() {
+		if q := r.peer(id); q.gone || r.quiet(q) >= wait {
+			missed++
+			partnered = partnered || q != p && (q.heardAwake-p.heardAwake).Abs() <= r.limits.Heartbeat
+		}
+	}
+	return partnered && r.roster().N()-missed >= r.roster().Quorum()
+}
+
+// awaitSilences has the replica woken when fellTogether may turn true.
+func (r *Replica) awaitSilences() {
+	for _, id := range r.core.Others() {
+		if at := r.peer(id).heardAwake + r.patience()/2; at > r.awake {
+			r.wakeWhen(at)
+		}
+	}
+}
+
+// silent reports whether standbys should take up a peer's reports. While the leader is overdue half the
+// usual wait is enough, so that those are in the lanes by the time that another has taken over.
+func (r *Replica) silent(p *peer) bool {
+	quiet, deadline := r.quiet(p), r.patience()
+	return p.gone || quiet > deadline || min(quiet, r.awake-r.monitor.owed) > deadline/2 || r.fellTogether(p)
+}
+
+// deaf reports whether a peer has stopped answering, though it may still be heard. Its disk may hang.
+func (r *Replica) deaf(p *peer) bool {
+	return r.awake-p.answered > r.limits.Heartbeat+r.deadline()*2/3
+}
+
+// leaderWrittenOff reports whether f+1 others complain and cannot do without this controller: f peers, the leader
+// among them, have said nothing for half the least patience.
+func (r *Replica) leaderWrittenOff() bool {
+	if r.core.Complainers() <= r.roster().F() {
+		return false
+	}
+	quiet := slices.DeleteFunc(slices.Clone(r.core.Others()), func(id ident.Member) bool {
+		return r.quiet(r.peer(id)) < (r.limits.Deadline-r.limits.Flight)/2
+	})
+	return len(quiet) >= r.roster().F() && slices.Contains(quiet, r.core.Leader())
+}

@@ -1,0 +1,44 @@
+package replica
+
+import "github.com/cairn-sdn/cairn/internal/signed/ident"
+
+// measure works out how near the controller is to a quorum.
+func (r *Replica) measure() {
+	w, roster := &r.monitor, r.roster()
+	w.trip = r.peers.trips.Quorum(r.core.Others(), roster.Quorum())
+	w.claim = uint32(w.distances.Claim(roster.Quorum()).Microseconds()) //nolint:gosec // An answer counts for a few promises at most.
+	w.far = w.distances.Far(roster.Quorum(), roster.F(), r.limits.RoundTrip/5)
+}
+
+// passes returns how many of the next terms to complain about along with this one, so that a row of dead leaders costs one
+// deadline. Those that call themselves far are passed over too, unless nobody else is left. No term ends for that reason.
+func (r *Replica) passes() uint64 {
+	if r.core.Leader() == 0 || !r.monitor.judge.Heeds() {
+		return 0
+	}
+	var fallback uint64
+	for passed, found := uint64(0), false; ; passed++ {
+		switch next := r.roster().Leader(r.core.Term() + 1 + passed); {
+		case next == r.core.Leader():
+			return fallback
+		case next != r.self.ID && r.unfit(r.peer(next)):
+		case !r.far(next):
+			return passed
+		case !found:
+			fallback, found = passed, true
+		}
+	}
+}
+
+// unfit reports whether a peer could not open a term. One that stopped with the leader may have spoken a little later.
+func (r *Replica) unfit(p *peer) bool {
+	return r.lied(p) || p.gone || !p.voting || r.quiet(p) > r.patience()/3 || r.deaf(p)
+}
+
+// far goes by a member's own word, so all agree on an honest one, and a liar can give up only its own turn.
+func (r *Replica) far(id ident.Member) bool {
+	if id == r.self.ID {
+		return r.monitor.far
+	}
+	return r.peer(id).far
+}
