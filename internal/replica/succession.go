@@ -1,6 +1,10 @@
 package replica
 
-import "github.com/cairn-sdn/cairn/internal/signed/ident"
+import (
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+)
 
 // measure works out how near the controller is to a quorum.
 func (r *Replica) measure() {
@@ -13,7 +17,9 @@ func (r *Replica) measure() {
 // passes returns how many of the next terms to complain about along with this one, so that a row of dead leaders costs one
 // deadline. Those that call themselves far are passed over too, unless nobody else is left. No term ends for that reason.
 func (r *Replica) passes() uint64 {
-	if r.core.Leader() == 0 || !r.monitor.judge.Heeds() {
+	unfit := slices.DeleteFunc(slices.Clone(r.core.Others()), func(id ident.Member) bool { return !r.unfit(r.peer(id)) })
+	// If no quorum is left, the fault is more likely here. Liars could keep such complaints, and use them later.
+	if r.core.Leader() == 0 || !r.monitor.judge.Heeds() || r.roster().N()-len(unfit) < r.roster().Quorum() {
 		return 0
 	}
 	var fallback uint64
@@ -21,7 +27,7 @@ func (r *Replica) passes() uint64 {
 		switch next := r.roster().Leader(r.core.Term() + 1 + passed); {
 		case next == r.core.Leader():
 			return fallback
-		case next != r.self.ID && r.unfit(r.peer(next)):
+		case slices.Contains(unfit, next):
 		case !r.far(next):
 			return passed
 		case !found:

@@ -10,22 +10,22 @@ import (
 	"github.com/cairn-sdn/cairn/lab/workload"
 )
 
-var everyPeak = flag.Bool("every-peak", false, "play every pair of controllers and every lie at the peak, and not just the hardest")
+var (
+	everyPeak = flag.Bool("every-peak", false, "play every pair of controllers and every lie at the peak, and not just the hardest")
+	peakBurst = flag.Int("peak-burst", 250, "the reports in a burst, and in half a second of the peak; the national storm has 10,000")
+)
 
-// The peak is a fortieth of the national storm.
-const peakRate, peakBurst = 500, 250
-
-// atPeak returns a cluster under that load, whose lanes are as wide as the whole storm's.
+// atPeak returns a cluster under a storm's load, whose lanes are as wide as the whole storm's.
 func atPeak(t *testing.T, trips RoundTrips, controllers int, liars ...int) (scene, *Gang) {
 	t.Helper()
-	s := stage(t, Config{Seed: 1, Controllers: controllers, Switches: peakBurst, Agents: true, RoundTrips: trips, Rate: 20_000})
+	s := stage(t, Config{Seed: 1, Controllers: controllers, Switches: *peakBurst, Agents: true, RoundTrips: trips, Rate: 20_000})
 	gang := NewGang(s.nodes(liars)...)
 	s.run(4 * time.Second)
 	s.await("the agents settle", time.Second, s.settled)
 	var next func()
 	next = func() {
 		pick(s.World, s.Switches).ReportFlows(0, 1)
-		s.After(s.Within(2*time.Second/peakRate), next)
+		s.After(s.Within(time.Second/time.Duration(*peakBurst)), next)
 	}
 	next()
 	s.run(300 * ms)
@@ -54,7 +54,7 @@ func (s scene) burstP99(length time.Duration) time.Duration {
 		}
 	}
 	slices.Sort(waits)
-	return waits[len(waits)-(5*peakRate+peakBurst)/100].Round(ms)
+	return waits[len(waits)-*peakBurst*11/100].Round(ms)
 }
 
 // stoppage is a way for controllers to fail together, and to come back.
@@ -88,6 +88,10 @@ func (s scene) lead(leader int) {
 // play has some controllers fail 10 ms into a burst. Another burst comes while they are away, and a third as they return.
 func (o stoppage) play(s scene, places []int, limit time.Duration) {
 	s.After(10*ms, func() { o.fail(s, s.nodes(places)) })
+	if testing.Short() {
+		s.t.Log(s.burstP99(promise))
+		return
+	}
 	failing, away := s.burstP99(time.Second), s.burstP99(2*time.Second)
 	term := s.Oracle.Top.Header.Term
 	o.mend(s, s.nodes(places))

@@ -50,8 +50,8 @@ type cuts[P any] struct {
 	// newest is the highest that is admitted, confirmed the highest of those with a quorum of acks, and final
 	// the highest that a certificate names. Each is nil until there is one.
 	newest, confirmed, final *heldCut[P]
-	// confirmedAt is when a cut was last confirmed, or the term began, and finalAt when one last became final.
-	confirmedAt, finalAt time.Duration
+	// confirmedAt is when a cut was last confirmed, or the term began. The others are when one last became the newest, and final.
+	confirmedAt, newestAt, finalAt time.Duration
 	// certified is the height of the highest certificate, and applied that of the newest final block.
 	certified, applied uint64
 	// awaited lists the newest certified cuts that had not been admitted.
@@ -74,6 +74,14 @@ func (c *heldCut[P]) height() uint64 {
 		return 0
 	}
 	return c.Wire.Height
+}
+
+// position returns where a lane stands after the cut, or at the start if there is none.
+func (c *heldCut[P]) position(lane int) Position {
+	if c == nil {
+		return Position{}
+	}
+	return c.To[lane]
 }
 
 func (t *Term[P]) leader() ident.Member { return t.config.Roster.Leader(t.config.Term) }
@@ -230,7 +238,10 @@ func (t *Term[P]) admit(c *heldCut[P]) {
 	c.enclosed = nil
 	c.stopWaiting()
 	if c.height() > s.newest.height() {
-		s.newest, t.out.Admitted = c, append(t.out.Admitted, c.Cut)
+		s.newest, s.newestAt, t.out.Admitted = c, t.now, append(t.out.Admitted, c.Cut)
+	}
+	if c.Opens() {
+		t.followOpening(c)
 	}
 	t.forward(c)
 	c.ackers.add(t.self)
@@ -289,6 +300,7 @@ func (t *Term[P]) finalize(c *heldCut[P]) {
 		t.lanes[i].advance(c.To[i])
 		t.dropStrays(&t.lanes[i])
 	}
+	t.passLocked(c.height())
 	t.followFinal(c.height())
 }
 

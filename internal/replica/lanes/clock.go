@@ -18,16 +18,9 @@ func (t *Term[P]) markConfirmed(c *heldCut[P]) {
 		return
 	}
 	for i := range t.lanes {
-		t.lanes[i].pass(t.now, t.confirmedPosition(i), c.To[i])
+		t.lanes[i].pass(t.now, s.confirmed.position(i), c.To[i])
 	}
 	s.confirmed, s.confirmedAt = c, t.now
-}
-
-func (t *Term[P]) confirmedPosition(lane int) Position {
-	if c := t.cuts.confirmed; c != nil {
-		return c.To[lane]
-	}
-	return Position{}
 }
 
 // pass notes when the batches between two positions fell due. The leader could not name a later one before
@@ -48,7 +41,7 @@ func (l *lane[P]) pass(now time.Duration, from, to Position) {
 func (t *Term[P]) Owed() time.Duration {
 	owed := t.cuts.confirmedAt + t.limits.idle
 	for i := range t.lanes {
-		l, at := &t.lanes[i], t.confirmedPosition(i)
+		l, at := &t.lanes[i], t.cuts.confirmed.position(i)
 		if b := l.next(&at); b != nil {
 			owed = min(owed, max(l.since, b.dueAt))
 		}

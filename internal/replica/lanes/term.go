@@ -44,6 +44,8 @@ type Config[P any] struct {
 	Term   uint64
 	Limits Limits
 	Host   Host[P]
+	// Locked is the cut of the block that the controller had locked when the term began.
+	Locked ident.Hash
 }
 
 // Output is what the host must do.
@@ -97,6 +99,7 @@ type Term[P any] struct {
 	served []evidence.Work
 	// inherited holds batches of earlier terms by digest, until their owners have had time to put them back.
 	inherited      map[ident.Hash]heirloom[P]
+	carried        carryOver[P]
 	retries, walks int
 	// lags are those of the last retry.
 	lags lag.Lags
@@ -126,7 +129,6 @@ func NewTerm[P any](now time.Duration, config Config[P], before *Term[P]) *Term[
 	}
 	t.acks.sent, t.acks.due, t.served = now-t.limits.Tick, Never, make([]evidence.Work, roster.N())
 	if before != nil {
-		t.inherit(before)
 		t.resume(before)
 	}
 	return t
@@ -145,7 +147,7 @@ func (t *Term[P]) Receive(now time.Duration, from ident.Member, m *pb.LaneMessag
 		return nil
 	}
 	if m.GetTerm() < t.config.Term {
-		return t.onLateBatch(peer, m.GetBatch())
+		return t.onEarlierTerm(peer, m)
 	}
 	t.now = now
 	switch k := m.Kind.(type) {
