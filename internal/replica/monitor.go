@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/replica/blocktime"
+	"github.com/cairn-sdn/cairn/internal/replica/lanes"
 	"github.com/cairn-sdn/cairn/internal/replica/pace"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 )
@@ -116,8 +117,12 @@ func (r *Replica) complaint() pace.ComplaintReason {
 	if leader != r.self.ID && owed <= r.awake && r.fellTogether(r.peer(leader)) {
 		return pace.Fallen
 	}
-	if leader != r.self.ID { // One that has also fallen silent is late sooner.
-		owed = min(owed, max(owed, r.peer(leader).heardAwake)+r.patience()-r.deadline())
+	if leader != r.self.ID { // One that has also fallen silent is late sooner, and so is one that sends no cut with a batch in it.
+		at := max(owed, r.peer(leader).heardAwake) + r.patience()
+		if ignored := r.lanes.Ignored(); ignored != lanes.Never {
+			at = min(at, max(owed, ignored)+max(r.patience(), w.judge.Deadline(w.least-r.limits.RoundTrip)))
+		}
+		owed = min(owed, at-r.deadline())
 	}
 	if at := owed + r.deadline(); at > r.awake {
 		r.wakeWhen(at)

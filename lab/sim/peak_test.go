@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/lab/workload"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 var (
@@ -139,11 +140,42 @@ func TestASiteOfNineDiesAtThePeak(t *testing.T) {
 	}
 }
 
+// Each talks on, and neither sends a cut. With no acks from the other, the first gets its whole deadline.
+func TestTwoLeadersInARowStallAtThePeak(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		withheld Kinds
+		limit    time.Duration
+	}{"they ack": {Cuts, 450 * ms}, "they only ping": {AllKinds &^ (Pings | Stores), 550 * ms}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, _ := atPeak(t, National, 7, 0, 1)
+			s.After(10*ms, func() {
+				s.Network.Filter = func(from, _ *Node, m *pb.PeerMessage) *pb.PeerMessage {
+					if from.Faulty && KindOf(m)&(c.withheld|Complaints) != 0 {
+						return &pb.PeerMessage{Kind: &pb.PeerMessage_Stored{Stored: &pb.Stored{}}}
+					}
+					return m
+				}
+			})
+			p99 := s.burstP99(time.Second)
+			if t.Log(p99); p99 > c.limit {
+				t.Errorf("the limit is %v", c.limit)
+			}
+			s.wantTerm(3)
+		})
+	}
+}
+
 func TestTwoControllersLieAtThePeak(t *testing.T) {
 	t.Parallel()
+	kinds, pairs := []workload.LieKind{workload.Outrun}, [][]int{{0, 1}}
+	if *everyPeak {
+		kinds, pairs = workload.LieKinds, append(pairs, []int{1, 3})
+	}
 	for trips, limit := range map[RoundTrips]time.Duration{Reference: 300 * ms, National: 450 * ms} {
-		for _, kind := range workload.LieKinds {
-			for _, pair := range [][]int{{0, 1}, {1, 3}} {
+		for _, kind := range kinds {
+			for _, pair := range pairs {
 				t.Run(fmt.Sprintf("%v/%s/c%d c%d", trips[2], kind, pair[0]+1, pair[1]+1), func(t *testing.T) {
 					t.Parallel()
 					s, gang := atPeak(t, trips, 7, pair...)

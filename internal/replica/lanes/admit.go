@@ -52,6 +52,9 @@ type cuts[P any] struct {
 	newest, confirmed, final *heldCut[P]
 	// confirmedAt is when a cut was last confirmed, or the term began. The others are when one last became the newest, and final.
 	confirmedAt, newestAt, finalAt time.Duration
+	// highest is the highest that has arrived, and ignoredAt is for Term.Ignored.
+	highest   *heldCut[P]
+	ignoredAt time.Duration
 	// certified is the height of the highest certificate, and applied that of the newest final block.
 	certified, applied uint64
 	// awaited lists the newest certified cuts that had not been admitted.
@@ -66,7 +69,7 @@ type cuts[P any] struct {
 }
 
 func newCuts[P any](now time.Duration, n int) cuts[P] {
-	return cuts[P]{byHeight: map[uint64]*heldCut[P]{}, byHash: map[ident.Hash]*heldCut[P]{}, confirmedAt: now, parsed: make([]int, n), waiting: make([]int, n)}
+	return cuts[P]{byHeight: map[uint64]*heldCut[P]{}, byHash: map[ident.Hash]*heldCut[P]{}, confirmedAt: now, ignoredAt: Never, parsed: make([]int, n), waiting: make([]int, n)}
 }
 
 func (c *heldCut[P]) height() uint64 {
@@ -175,6 +178,12 @@ func (c *heldCut[P]) stopWaiting() {
 func (s *cuts[P]) keep(c *heldCut[P]) {
 	if s.byHeight[c.height()], s.byHash[c.Hash] = c, c; c.Opens() {
 		s.opening = c
+	}
+	if c.height() > s.highest.height() {
+		if len(c.Batches) > 0 || !c.Opens() && c.height() > s.highest.height()+1 {
+			s.ignoredAt = Never
+		}
+		s.highest = c
 	}
 }
 

@@ -49,6 +49,29 @@ func (t *Term[P]) Owed() time.Duration {
 	return owed
 }
 
+// Ignored returns since when the leader has named no batch at all, though it needs no echo to find one due, or Never.
+// Its cut is then only two hops away.
+func (t *Term[P]) Ignored() time.Duration { return t.cuts.ignoredAt }
+
+// watchLeader starts that clock once all but the leader have acked a batch, as the honest ones among them make a quorum with it.
+// Early in a term the last leader is taken for one of the faulty. So it cannot buy a fellow time by withholding its ack.
+func (t *Term[P]) watchLeader() {
+	s, roster := &t.cuts, t.config.Roster
+	if s.ignoredAt != Never || t.leader() == 0 {
+		return
+	}
+	var excused members
+	if excused.add(indexOf(roster, t.leader())); t.carried.from > 0 && t.retries <= lingering {
+		excused.add(indexOf(roster, roster.Leader(t.carried.from)))
+	}
+	for i := range t.lanes {
+		at := s.highest.position(i)
+		if b := t.lanes[i].next(&at); b != nil && (b.ackers|excused).count() == len(t.lanes) {
+			s.ignoredAt = t.now
+		}
+	}
+}
+
 // Due yields the peers' batches that are due and held, and not final.
 func (t *Term[P]) Due() iter.Seq[P] {
 	return func(yield func(P) bool) {

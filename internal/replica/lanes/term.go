@@ -174,6 +174,7 @@ func (t *Term[P]) Flush(now time.Duration, sending bool) Output[P] {
 	}
 	t.admitNext()
 	t.propose()
+	t.watchLeader()
 	t.fetch()
 	t.sendAcks(sending || slices.ContainsFunc(t.out.Send, func(m Message) bool { return len(m.To) > 1 }))
 	out := t.out
