@@ -35,6 +35,9 @@ type monitor struct {
 	// took in. repeat is set at each heartbeat, when it may say again what it has said.
 	complained, repeat bool
 	passed             uint64
+	// fallen is set while it complains that the leader fell with another, which it has done since fallenAt.
+	fallen   bool
+	fallenAt time.Duration
 }
 
 func (r *Replica) deadline() time.Duration { return r.monitor.judge.Deadline(r.monitor.least) }
@@ -42,7 +45,7 @@ func (r *Replica) deadline() time.Duration { return r.monitor.judge.Deadline(r.m
 func (r *Replica) monitorTerm() {
 	w := &r.monitor
 	w.least = max(w.least, r.limits.Deadline)
-	w.began, w.complained, w.dates = r.awake, false, blocktime.Monitor{}
+	w.began, w.complained, w.fallen, w.dates = r.awake, false, false, blocktime.Monitor{}
 	if !r.quorumVotes() { // No leader could have saved the term that ends.
 		w.judge.Skip()
 	}
@@ -78,7 +81,8 @@ func (r *Replica) review() {
 	}
 	w.judge.Relax(r.awake, w.least, w.owed, r.limits.Promise)
 	r.status.Complaint, r.status.Unable = r.complaint(), r.unablePeers()
-	if r.status.Complaint != "" {
+	r.linger()
+	if r.status.Complaint != "" && r.core.Term() == r.lanes.Number() {
 		if passes := r.passes(); !w.complained || w.repeat || passes > w.passed {
 			w.complained, w.passed = true, passes
 			r.core.Complain(passes)
@@ -87,6 +91,21 @@ func (r *Replica) review() {
 	w.repeat = false
 	r.awaitSilences()
 	r.wakeAt(r.now.Add(r.limits.Heartbeat / 4))
+}
+
+// linger gives a fallen leader's last cuts up to a round trip to become final. Between far sites the
+// complaints can overtake their votes, and the next term starts sooner from a place that all know.
+func (r *Replica) linger() {
+	w := &r.monitor
+	if !w.fallen {
+		w.fallenAt = r.awake
+	}
+	w.fallen = r.status.Complaint == pace.Fallen
+	until := w.fallenAt + r.limits.RoundTrip
+	stays := w.fallen && r.awake < until && !r.lanes.Drained()
+	if r.core.Linger(stays); stays {
+		r.wakeWhen(until)
+	}
 }
 
 func (r *Replica) complaint() pace.ComplaintReason {

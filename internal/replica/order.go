@@ -32,9 +32,7 @@ func (r *Replica) followTerm() {
 }
 
 func (r *Replica) beginTerm() {
-	lock, _ := r.core.Lock()
-	locked, _ := cert.ParseHeader(lock.GetHeader()) // An anchor has no certificate, and no cut.
-	config := lanes.Config[*derive.Parcel]{Signer: r.self, Roster: r.roster(), Term: r.core.Term(), Limits: r.limits, Host: laneHost{r}, Locked: locked.Opening}
+	config := lanes.Config[*derive.Parcel]{Signer: r.self, Roster: r.roster(), Term: r.core.Term(), Limits: r.limits, Host: laneHost{r}, Lingered: r.monitor.fallen}
 	r.lanes = lanes.NewTerm(r.awake, config, r.lanes)
 	r.order.certified = cert.Mark{}
 	r.followCertificates()

@@ -113,6 +113,8 @@ func TestForgersVotesStillMakeAQuorum(t *testing.T) {
 	t.Parallel()
 	s, _ := attack(t, 3, 700*time.Millisecond, lieOf(workload.Forge), lieOf(workload.Accuse))
 	s.run(time.Second)
+	// A liar that all have fined is served no blocks until it has saved up again, and cannot vote meanwhile.
+	s.awaitVote(s.Nodes[4], 2*time.Second)
 	s.Nodes[5].Kill()
 	s.Nodes[6].Kill()
 	height := s.Oracle.Top.Header.Height

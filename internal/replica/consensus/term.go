@@ -21,6 +21,8 @@ const complaintEcho = 2
 type turnover struct {
 	// complaints are about the present term and the next n, and older ones until they lapse.
 	complaints map[grievance]*complaint
+	// lingering is set while a quorum of them is not acted on.
+	lingering bool
 	// own is the controller's handover for the present term.
 	own *pb.Handover
 	// shown is what Update has sent since the last retry.
@@ -103,7 +105,18 @@ func (c *Core[S]) onComplaint(from ident.Member, v *pb.Vote) error {
 	return nil
 }
 
+// Linger says whether to stay in the term although a quorum has complained. Another member's proof of its end still counts.
+func (c *Core[S]) Linger(on bool) {
+	if on != c.turnover.lingering {
+		c.turnover.lingering = on
+		c.countComplaints()
+	}
+}
+
 func (c *Core[S]) countComplaints() {
+	if c.turnover.lingering {
+		return
+	}
 	for ahead := uint64(len(c.all)); ahead > 0; ahead-- {
 		term := c.term + ahead - 1
 		var votes []*pb.Vote
@@ -132,17 +145,20 @@ func (c *Core[S]) EndTerm(end *pb.TermEnd) error {
 }
 
 // leave passes the complaints on before anything of the new term, so that nobody who hears of that
-// term from this controller is still in an older one.
+// term from this controller is still in an older one. The term's last certificate goes first, so that all resume from it.
 func (c *Core[S]) leave(end *pb.TermEnd) {
 	c.termEnd = end
 	c.store(&pb.Record{Kind: &pb.Record_TermEnd{TermEnd: end}})
+	if c.target.cert != nil && c.target.mark.Term == c.term {
+		c.send(c.others, certificateMessage(c.target.cert))
+	}
 	c.send(c.others, termEndMessage(end))
 	c.enter(end.Term + 1)
 }
 
 func (c *Core[S]) enter(term uint64) {
 	c.term, c.turnover.own, c.opened, c.tree.changed = term, nil, proven{}, true
-	c.office = office{barred: c.office.barred}
+	c.office, c.turnover.lingering = office{barred: c.office.barred}, false
 	c.dropTallies()
 	c.handOver()
 }

@@ -50,8 +50,8 @@ type cuts[P any] struct {
 	// newest is the highest that is admitted, confirmed the highest of those with a quorum of acks, and final
 	// the highest that a certificate names. Each is nil until there is one.
 	newest, confirmed, final *heldCut[P]
-	// confirmedAt is when a cut was last confirmed, or the term began. The others are when one last became the newest, and final.
-	confirmedAt, newestAt, finalAt time.Duration
+	// confirmedAt is when a cut was last confirmed, or the term began, and finalAt when one last became final.
+	confirmedAt, finalAt time.Duration
 	// highest is the highest that has arrived, and ignoredAt is for Term.Ignored.
 	highest   *heldCut[P]
 	ignoredAt time.Duration
@@ -247,10 +247,7 @@ func (t *Term[P]) admit(c *heldCut[P]) {
 	c.enclosed = nil
 	c.stopWaiting()
 	if c.height() > s.newest.height() {
-		s.newest, s.newestAt, t.out.Admitted = c, t.now, append(t.out.Admitted, c.Cut)
-	}
-	if c.Opens() {
-		t.followOpening(c)
+		s.newest, t.out.Admitted = c, append(t.out.Admitted, c.Cut)
 	}
 	t.forward(c)
 	c.ackers.add(t.self)
@@ -309,7 +306,6 @@ func (t *Term[P]) finalize(c *heldCut[P]) {
 		t.lanes[i].advance(c.To[i])
 		t.dropStrays(&t.lanes[i])
 	}
-	t.passLocked(c.height())
 	t.followFinal(c.height())
 }
 

@@ -44,8 +44,8 @@ type Config[P any] struct {
 	Term   uint64
 	Limits Limits
 	Host   Host[P]
-	// Locked is the cut of the block that the controller had locked when the term began.
-	Locked ident.Hash
+	// Lingered says that the voters put off the end of the term before, for its last certificate.
+	Lingered bool
 }
 
 // Output is what the host must do.
@@ -99,7 +99,7 @@ type Term[P any] struct {
 	served []evidence.Work
 	// inherited holds batches of earlier terms by digest, until their owners have had time to put them back.
 	inherited      map[ident.Hash]heirloom[P]
-	carried        carryOver[P]
+	carried        carryOver
 	retries, walks int
 	// lags are those of the last retry.
 	lags lag.Lags
@@ -129,6 +129,7 @@ func NewTerm[P any](now time.Duration, config Config[P], before *Term[P]) *Term[
 	}
 	t.acks.sent, t.acks.due, t.served = now-t.limits.Tick, Never, make([]evidence.Work, roster.N())
 	if before != nil {
+		t.inherit(before)
 		t.resume(before)
 	}
 	return t
