@@ -22,11 +22,11 @@
 //     ancestors regardless, so local tests cannot split the voters. Five acks confirm it: every honest
 //     voter can then make the block without the leader.
 //  5. The clock. The leader owes a confirmed cut from when a batch falls due, or two heartbeats after the last
-//     one. [Term.Owed] says since when.
+//     one. [Term.Owed] says since when. If all others have acked a batch, its cut must arrive sooner: see [Term.Ignored].
 //
 // Every lane starts empty in a new term, and each owner puts back the batches that are not final. So
-// nothing here is stored, and whatever was lost or stuck in one term is gone in the next. If the lanes
-// had stood still, voters ack those batches under the ids that they expect, as if the owners had sent them. A wrong
+// nothing here is stored, and whatever was lost or stuck in one term is gone in the next. If all can have
+// the last certificate, voters ack those batches under the ids that they expect, as if the owners had sent them. A wrong
 // guess is a fork under rule 1, so the rules above cover it.
 //
 // What is slow to become final is sent again, and what is missing is fetched, but no sooner than each peer's lag allows: see package lag.

@@ -65,20 +65,24 @@ func Spread(n, sites int) []int {
 	return counts
 }
 
-// String says in a sentence or two what the loss of a site would do.
+// String says what the loss of a site would do, and how to survive it.
 func (p Placement) String() string {
 	fatal := p.Fatal()
 	if len(fatal) == 0 {
 		return "Writes survive the loss of any one site."
 	}
 	var choices []string
+	advice := ""
 	for _, counts := range p.Safe() {
 		words := make([]string, len(counts))
 		for i, count := range counts {
 			words[i] = strconv.Itoa(count)
 		}
 		choices = append(choices, strings.Join(words, "+"))
+		if len(counts) == len(p) {
+			advice = fmt.Sprintf(" For %d sites, %s is recommended.", len(p), choices[len(choices)-1])
+		}
 	}
-	return fmt.Sprintf("Losing %s would stop writes. Controllers placed %s would survive the loss of any site.",
-		strings.Join(fatal, " or "), strings.Join(choices, " or "))
+	return fmt.Sprintf("Losing %s would stop writes. Controllers placed %s would survive the loss of any site.%s",
+		strings.Join(fatal, " or "), strings.Join(choices, " or "), advice)
 }

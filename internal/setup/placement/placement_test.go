@@ -14,7 +14,7 @@ func from(counts []int) Placement {
 }
 
 func TestSevenInThreeSites(t *testing.T) {
-	want := "Losing dc1 would stop writes. Controllers placed 2+2+2+1 or 3+3+3 would survive the loss of any site."
+	want := "Losing dc1 would stop writes. Controllers placed 2+2+2+1 or 3+3+3 would survive the loss of any site. For 3 sites, 3+3+3 is recommended."
 	if got := from([]int{3, 2, 2}).String(); got != want {
 		t.Fatal(got)
 	}
