@@ -115,6 +115,7 @@ func (r *Replica) dispatch(from ident.Member, p *peer, m *pb.PeerMessage) error 
 	case *pb.PeerMessage_Stored:
 		p.stored = durable.Place{Epoch: k.Stored.GetEpoch(), Height: k.Stored.GetHeight()}
 	case *pb.PeerMessage_Probe:
+		p.voting = false // It has just started, and its last pong was of an earlier life.
 		r.onProbe(from, p, k.Probe)
 	case *pb.PeerMessage_ProbeReply:
 		return r.onProbeReply(from, k.ProbeReply)

@@ -197,3 +197,25 @@ func (s scene) delayPongs(voters []*Node) {
 		s.t.Fatalf("its deadline is only %v", got)
 	}
 }
+
+func TestAControllerThatIsLongDeadDoesNotShortenALeadersHiccup(t *testing.T) {
+	t.Parallel()
+	s := storm(t)
+	s.Nodes[1].CutPower()
+	s.run(200 * ms)
+	s.Nodes[0].Pause()
+	s.run(60 * ms)
+	s.Nodes[0].Resume()
+	s.run(300 * ms)
+	s.wantTerm(1)
+}
+
+func TestASiteThatIsCutOffComplainsOfNoLaterTerm(t *testing.T) {
+	t.Parallel()
+	s := storm(t)
+	later := s.sent(Complaints, func(m *pb.PeerMessage) bool { return m.GetVote().Term > 1 })
+	s.Network.Isolate(s.Nodes[5:]...)
+	if s.run(promise); *later > 0 {
+		t.Errorf("%d such complaints", *later)
+	}
+}

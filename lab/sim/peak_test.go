@@ -97,8 +97,8 @@ func (o stoppage) play(s scene, places []int, limit time.Duration) {
 	term := s.Oracle.Top.Header.Term
 	o.mend(s, s.nodes(places))
 	back := s.burstP99(1500 * ms)
-	if s.t.Logf("p99 %v as they fail, %v while they are away, %v as they return; term %d", failing, away, back, term); failing > limit || back > away+10*ms {
-		s.t.Errorf("the limit is %v, and their return must cost nothing", limit)
+	if s.t.Logf("p99 %v as they fail, %v while they are away, %v as they return; term %d", failing, away, back, term); max(failing, away, back) > limit || o.name == "crash" && back > away+10*ms {
+		s.t.Errorf("the limit is %v, and a restart must cost nothing", limit)
 	}
 	s.wantTerm(term)
 }
