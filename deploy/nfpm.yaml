@@ -26,6 +26,7 @@ contents:
   - { src: deploy/systemd/sysusers.conf, dst: /usr/lib/sysusers.d/cairn.conf }
   - { src: deploy/systemd/tmpfiles.conf, dst: /usr/lib/tmpfiles.d/cairn.conf }
   - { src: deploy/alerts.yml, dst: /usr/share/cairn/alerts.yml }
+  - { src: deploy/dashboard.json, dst: /usr/share/cairn/dashboard.json }
   - { src: docs/*.md, dst: /usr/share/doc/cairn/ }
 scripts:
   postinstall: deploy/debian/postinst
