@@ -130,10 +130,13 @@ func signReports(cluster *bootstrap.Cluster, count int) [][]byte {
 		signing.Go(func() {
 			for i := w; i < count; i += workers {
 				sw, round := i*7919%benchSwitches, i/benchSwitches
-				reports[i] = evidence.SignReport(cluster.Plan.Cluster(), cluster.Switches[sw], &pb.Report{
-					Switch: uint32(sw), Generation: cluster.Plan.Switch(ident.Switch(sw)).Generation, Boot: 1, Seq: uint64(round + 1),
-					Observations: []*pb.Observation{viewtest.Set(viewtest.Flow(uint32(round), "e0"))},
-				})
+				r := &pb.Report{Switch: uint32(sw), Generation: cluster.Plan.Switch(ident.Switch(sw)).Generation, Boot: 1, Seq: uint64(round)}
+				if round == 0 {
+					r.Nonce = make([]byte, evidence.NonceSize)
+				} else {
+					r.Observations = []*pb.Observation{viewtest.Set(viewtest.Flow(uint32(round), "e0"))}
+				}
+				reports[i] = evidence.SignReport(cluster.Plan.Cluster(), cluster.Switches[sw], r)
 			}
 		})
 	}
@@ -207,6 +210,9 @@ func (f *feeder) await(most int) {
 }
 
 func (f *feeder) Follow(e *replica.Effects) {
+	if len(e.Refusals) > 0 {
+		panic(e.Refusals[0].Err) // Nobody would send it again.
+	}
 	if n := len(e.Backed); n > 0 {
 		f.open.Store(time.Now().Before(e.Status.WritableUntil))
 		f.saved(e.Backed[n-1].Head.View)
