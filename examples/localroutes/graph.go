@@ -17,7 +17,7 @@ type graph struct {
 	switches map[string]*client.Switch
 	// arcs has the usable links, by switch and arcName.
 	arcs map[string]map[string]arc
-	// via has the role that a route between two regions must pass.
+	// via has the roles that a route between two regions must pass, in order, with semicolons between.
 	via map[[2]string]string
 }
 
@@ -81,10 +81,10 @@ func (g *graph) add(l *client.Link) {
 	g.arcs[l.B][arcName(l.BPort, l.A, l.APort)] = arc{l.A, weight}
 }
 
-// place is a switch, before or after the route has met its policy. A route may cross a switch once in each.
+// place is a switch, and how many of its policy's roles the route has met. A route may cross a switch once for each count.
 type place struct {
 	sw  string
-	met bool
+	met int
 }
 
 type step struct {
@@ -95,13 +95,19 @@ type step struct {
 
 // route describes the cheapest route that the policies allow. It is Dijkstra's search over places.
 func (g *graph) route(src, dst string) string {
-	role := g.via[[2]string{g.switches[src].GetRegion(), g.switches[dst].GetRegion()}]
-	reach := func(sw string, met bool) place { return place{sw, met || g.switches[sw].GetRole() == role} }
-	start := reach(src, role == "")
+	via := g.via[[2]string{g.switches[src].GetRegion(), g.switches[dst].GetRegion()}]
+	roles := strings.FieldsFunc(via, func(r rune) bool { return r == ';' })
+	reach := func(sw string, met int) place {
+		if met < len(roles) && g.switches[sw].GetRole() == roles[met] {
+			met++
+		}
+		return place{sw, met}
+	}
+	start := reach(src, 0)
 	best := map[place]uint64{start: 0}
 	for queue := (steps{{place: start}}); len(queue) > 0; {
 		s := heap.Pop(&queue).(*step)
-		if s.place == (place{dst, true}) {
+		if s.place == (place{dst, len(roles)}) {
 			return s.String()
 		}
 		if s.weight > best[s.place] {

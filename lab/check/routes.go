@@ -145,7 +145,7 @@ func (g *graph) departure(a *history.Read, route []hop) int {
 }
 
 // walk checks that a route joins its ends over usable links, costs what it says, passes a switch
-// of the role via if there is one, and has no loop in either segment. It returns the route's weight.
+// of each role in via, and has no loop in any segment. It returns the route's weight.
 func (m *model) walk(a *history.Read, via string) (total uint64, _ error) {
 	if len(a.Path) == 0 || a.Path[0] != a.Src || a.Path[len(a.Path)-1] != a.Dst {
 		return 0, fmt.Errorf("does not join the two: %v", a.Path)
@@ -198,23 +198,17 @@ func (m *model) hopCost(out port, to uint32) uint64 {
 }
 
 func (m *model) checkSegments(path []uint32, via string) error {
-	simple := func(segment []uint32) bool {
-		return len(slices.Compact(slices.Sorted(slices.Values(segment)))) == len(segment)
-	}
-	err := errors.New("has a loop")
-	if via == "" && simple(path) {
-		return nil
-	}
-	passes := via == ""
+	roles, start := rolesIn(via), 0
 	for i, sw := range path {
-		if m.graph.roles[sw] == via {
-			if passes = true; simple(path[:i+1]) && simple(path[i:]) {
-				return nil
-			}
+		if slices.Contains(path[start:i], sw) {
+			return errors.New("has a loop")
+		}
+		if len(roles) > 0 && m.graph.roles[sw] == roles[0] {
+			roles, start = roles[1:], i
 		}
 	}
-	if !passes {
-		err = fmt.Errorf("passes no %s", via)
+	if len(roles) > 0 {
+		return fmt.Errorf("passes no %s", roles[0])
 	}
-	return err
+	return nil
 }

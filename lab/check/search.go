@@ -3,6 +3,7 @@ package check
 import (
 	"math"
 	"slices"
+	"strings"
 	"sync"
 )
 
@@ -54,26 +55,26 @@ func (g *graph) port(h hop) string {
 
 const unreachable = math.MaxUint64
 
-// cheapest returns the one route that docs/routes.md allows, through a switch of the role via if there
-// is one, and its cost. The result is exact if some route costs no more than limit.
+// cheapest returns the one route that docs/routes.md allows, through a switch of each role
+// in via, and its cost. The result is exact if some route costs no more than limit.
 func (g *graph) cheapest(w weights, src, dst uint32, via string, limit uint64) (route []hop, cost uint64) {
-	after := g.distances(w, []reached{{dst, 0}}, limit)
-	left := after
-	if via != "" {
+	roles := rolesIn(via)
+	left, after := g.distances(w, []reached{{dst, 0}}, limit), make([][]uint64, len(roles))
+	for i, wanted := range slices.Backward(roles) {
 		var waypoints []reached
 		for sw, role := range g.roles {
-			if role == via && after[sw] != unreachable {
-				waypoints = append(waypoints, reached{uint32(sw), after[sw]})
+			if role == wanted && left[sw] != unreachable {
+				waypoints = append(waypoints, reached{uint32(sw), left[sw]})
 			}
 		}
-		left = g.distances(w, waypoints, limit)
+		after[i], left = left, g.distances(w, waypoints, limit)
 	}
 	if cost = left[src]; cost == unreachable {
 		return nil, cost
 	}
 	for at := src; left[at] > 0; at = route[len(route)-1].to {
-		if g.roles[at] == via {
-			left = after
+		if len(roles) > 0 && g.roles[at] == roles[0] {
+			left, after, roles = after[0], after[1:], roles[1:]
 		}
 		for i, h := range g.hops[at] {
 			if left[h.to] < left[at] && left[at]-left[h.to] == w.of(g.first[at]+uint32(i), at, h.to) {
@@ -83,6 +84,10 @@ func (g *graph) cheapest(w weights, src, dst uint32, via string, limit uint64) (
 		}
 	}
 	return route, cost
+}
+
+func rolesIn(via string) []string {
+	return strings.FieldsFunc(via, func(r rune) bool { return r == ';' })
 }
 
 var frontiers = sync.Pool{New: func() any { return new(frontier) }}

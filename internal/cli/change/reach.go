@@ -11,7 +11,7 @@ import (
 )
 
 // reach says which routes exist, with no search for them: two switches have a route when they are in
-// one connected part, and that part has a switch of the role that their policy asks for.
+// one connected part, and that part has a switch of each role that their policy asks for.
 type reach struct {
 	plan *plan.Plan
 	// parts has the switches that count as ends of routes.
@@ -41,7 +41,7 @@ func reachOf(p *plan.Plan, out []bool, d plan.Drain) reach {
 			if len(ends) < 2 {
 				break
 			}
-			if pairs := regions[policy.FromRegion] * regions[policy.ToRegion]; !roles[policy.Via] {
+			if pairs := regions[policy.FromRegion] * regions[policy.ToRegion]; !policy.Via.All(roles) {
 				if policy.FromRegion == policy.ToRegion {
 					pairs -= regions[policy.FromRegion]
 				}
@@ -95,10 +95,10 @@ func (r reach) servicesLostTo(after reach) (names []string) {
 		policies[[2]string{p.FromRegion, p.ToRegion}] = p.Via
 	}
 	for _, s := range r.plan.Services() {
-		via, guarded := policies[[2]string{r.plan.Switch(s.From).Region, r.plan.Switch(s.To).Region}]
+		via := policies[[2]string{r.plan.Switch(s.From).Region, r.plan.Switch(s.To).Region}]
 		routed := func(in reach) bool {
 			part := in.partOf[s.From]
-			return part != nil && part == in.partOf[s.To] && (!guarded || (*part)[via])
+			return part != nil && part == in.partOf[s.To] && via.All(*part)
 		}
 		if routed(r) && !routed(after) {
 			names = append(names, s.Name)

@@ -40,7 +40,7 @@ func newlyBound(base, next *plan.Plan) (bound []plan.Service) {
 	}
 	before, after := roleOf(base), roleOf(next)
 	for _, s := range next.Services() {
-		if was, _ := base.Service(s.Name); after(s) != "" && (was != s || before(s) != after(s) || lost[after(s)]) {
+		if was, _ := base.Service(s.Name); after(s) != "" && (was != s || before(s) != after(s) || after(s).Any(lost)) {
 			bound = append(bound, s)
 		}
 	}

@@ -120,8 +120,13 @@ func (j *Judge) MayMiss(s plan.Service, w Way) bool {
 }
 
 func (j *Judge) misses(w Way, from, to ident.Switch) bool {
-	via, covered := j.policies[[2]string{j.plan.Switch(from).Region, j.plan.Switch(to).Region}]
-	return covered && !slices.ContainsFunc(w.Steps, func(s Step) bool { return s.inspects() && j.plan.Switch(j.id(s.Switch)).Role == via })
+	via, passed := j.policies[[2]string{j.plan.Switch(from).Region, j.plan.Switch(to).Region}], 0
+	for i := 0; i < len(w.Steps) && passed < via.Len(); i++ {
+		if s := &w.Steps[i]; s.inspects() && j.plan.Switch(j.id(s.Switch)).Role == via.At(passed) {
+			passed++
+		}
+	}
+	return passed < via.Len()
 }
 
 // FaultFrom is Fault for a packet that may be on its way already. One that a link brings may have passed its firewall.

@@ -104,7 +104,11 @@ func (p *Plan) Topology() route.Topology {
 		t.Links[id] = route.Link{A: uint32(l.a), B: uint32(l.b)}
 	}
 	for _, policy := range p.policies {
-		t.Policies = append(t.Policies, route.Policy{From: region(policy.FromRegion), To: region(policy.ToRegion), Via: role(policy.Via)})
+		var roles []route.Role
+		for _, r := range policy.Via.List() {
+			roles = append(roles, role(r))
+		}
+		t.Policies = append(t.Policies, route.Policy{From: region(policy.FromRegion), To: region(policy.ToRegion), Via: roles[0], Then: roles[1:]})
 	}
 	return t
 }

@@ -43,3 +43,22 @@ func (l Label) Waypoint() Waypoint {
 	}
 	return Waypoint(l>>waypointShift) & MaxWaypoint
 }
+
+// Under a policy of several roles a path has a leg for each, whose labels name that leg's waypoint. The rule after a filter starts the
+// next leg, in the stage Awaiting, and only the last leg has the stage Passed. The legs divide the ranks among them, the first
+// taking the highest, so any one label shows which role its waypoint must have.
+
+// Band returns the ranks that those of one of so many legs lie between.
+func (w Waypoint) Band(leg, legs int) (floor, top uint32) {
+	width := w.TopRank() / uint32(legs)
+	return width * uint32(legs-1-leg), width * uint32(legs-leg)
+}
+
+// Leg returns the one of so many that a label is for, counting from 0.
+func (l Label) Leg(legs int) int {
+	if legs <= 1 {
+		return 0
+	}
+	_, width := l.Waypoint().Band(legs-1, legs)
+	return max(0, legs-1-int(l.Rank()/width))
+}

@@ -53,7 +53,11 @@ func (f *fibres) across(sw, link int) int {
 
 func (f *fibres) hasRoute(s *service) bool {
 	on := f.island[s.from]
-	return f.truth.Alive(s.from) && s.From != f.stolen && on == f.island[s.to] && (s.via == "" || on.roles[s.via] > 0)
+	routed := f.truth.Alive(s.from) && s.From != f.stolen && on == f.island[s.to]
+	for i := range s.via.Len() {
+		routed = routed && on.roles[s.via.At(i)] > 0
+	}
+	return routed
 }
 
 // apply plays an event. It returns the links that went dark or light, and the switches whose services may

@@ -83,17 +83,20 @@ func (r *replay) send(s *service) (j journey) {
 		sw int
 		slot
 	}
-	met, passed := make([]place, 0, 64), s.via == ""
+	met, passed := make([]place, 0, 64), 0
 	j.path = make([]hop, 0, len(s.path))
 	for at := (place{s.from, r.prefixSlot(evidence.PrefixBytes(s.Prefix))}); !slices.Contains(met, at); {
 		e := r.lookUp(&s.probe, at.sw, at.slot)
 		met, j.loss = append(met, at), loss{at.sw, "has no rule that forwards it", e.wiped}
 		switch at.slot = (slot{ofLabel, e.label}); e.verb {
 		case filter:
-			passed = passed || r.network.Switches[at.sw].Role == s.via
+			if r.network.Switches[at.sw].Role == s.via.At(passed) {
+				passed++
+			}
 		case deliver:
-			if j.delivered = passed && at.sw == s.to && r.truth.Alive(at.sw); !passed {
-				j.fault = "delivered packets that had passed no " + string(s.via)
+			missed := s.via.At(passed)
+			if j.delivered = missed == "" && at.sw == s.to && r.truth.Alive(at.sw); missed != "" {
+				j.fault = "delivered packets that had passed no " + string(missed)
 			}
 			return j
 		case output:
