@@ -13,14 +13,19 @@ import (
 type agenda struct {
 	// unlawful has those with a rule that the plan forbids.
 	unlawful set[*service]
-	// A planned service is in one of these at most: if its path has stopped working, if it has had none, or if
-	// it works and rules have since been laid beside it.
-	broken, unlaid, moving queue
-	// ripe has those of the first two that seem to lack only their turns.
+	// A planned service is in one queue at most. It is broken if its path has stopped working, and moving if that works and
+	// rules have since been laid beside it. A new one is unlaid until it has its drop, then dropping, and begun once it has more.
+	broken, moving, unlaid, dropping, begun queue
+	// lapsed has those that have left moving, since their rules are too old. That changes no decision.
+	lapsed set[*service]
+	// ripe has the broken and begun ones that seem to lack only their turns.
 	ripe sorted
-	// untidy has those with spare rules or on a link that they should soon leave, and reviews all, by their numbers.
-	untidy  [tidyEvery]sorted
-	reviews [slowReviewEvery]sorted
+	// These go by the services' numbers. Those with spare rules are unturned if any is newer than the path, and otherwise untidy.
+	// Leaving has those on a link that they should soon leave, and reviews all.
+	unturned, untidy, leaving [tidyEvery]sorted
+	reviews                   [slowReviewEvery]sorted
+	// used and spare count the planned services' rules.
+	used, spare int
 
 	// A service for which nothing can be done until a link returns is parked, and in no queue. That changes no decision.
 	// Its lot is that of the island with one of its ends, or else mainland.
@@ -31,7 +36,7 @@ type agenda struct {
 
 // file puts a service where rounds will find it.
 func (x *index) file(s *service) {
-	a, leaves := &x.agenda, false
+	a := &x.agenda
 	a.unlawful.put(s, s.planned && (x.forbidden(s) || x.suspect(s)) || !s.planned && x.services[s.ID] == s)
 	switch {
 	case x.fileConstrained(s) || !s.planned || x.forbidden(s):
@@ -43,11 +48,27 @@ func (x *index) file(s *service) {
 	default:
 		s.enqueue(nil)
 		x.rest(s)
-		leaves = s.leaves()
 	}
-	a.ripe.keep(s, &s.inRipe, s.queue != nil && s.queue != &a.moving && s.ripe())
-	a.untidy[s.ID%tidyEvery].keep(s, &s.inUntidy, s.planned && (leaves || s.hasSpare()))
+	a.ripe.keep(s, &s.inRipe, (s.queue == &a.broken || s.queue == &a.begun && x.reachesIngress(s)) && s.ripe())
+	a.untidy[s.ID%tidyEvery].keep(s, &s.inUntidy, s.planned && s.hasSpare() && s.spareLaid <= s.laid)
+	a.unturned[s.ID%tidyEvery].keep(s, &s.inUnturned, s.planned && s.spareLaid > s.laid)
+	a.leaving[s.ID%tidyEvery].keep(s, &s.inLeaving, s.planned && s.works(0, len(s.path)) && s.leaves())
+	a.lapsed.put(s, false)
+	a.count(s)
 	x.recount(s)
+}
+
+func (a *agenda) count(s *service) {
+	a.used, a.spare = a.used-int(s.counted[0]), a.spare-int(s.counted[1])
+	if s.counted = [2]int32{}; s.planned {
+		s.counted = [2]int32{int32(len(s.path)), int32(s.spares())}
+	}
+	a.used, a.spare = a.used+int(s.counted[0]), a.spare+int(s.counted[1])
+}
+
+// reachesIngress reports whether the ingress rule could be turned into any other.
+func (x *index) reachesIngress(s *service) bool {
+	return slices.ContainsFunc(s.rules, func(e entry) bool { return x.couldTurn(s.path[0].place, e.place) })
 }
 
 // rest spares a path that has just been put on its route a second search, and a third after its sweep.
@@ -67,10 +88,20 @@ func (s *service) leaves() bool {
 
 // queueFor tells a service that has had a path from a new one, whose oldest rule is the drop at its ingress.
 func (a *agenda) queueFor(s *service) *queue {
-	if len(s.path) > 1 || slices.ContainsFunc(s.rules, func(e entry) bool { return !s.entered() || e.date < s.laid }) {
+	switch {
+	case len(s.path) > 1 || slices.ContainsFunc(s.rules, func(e entry) bool { return !s.entered() || e.date < s.laid }):
 		return &a.broken
+	case !s.entered():
+		return &a.unlaid
+	case !s.hasSpare():
+		return &a.dropping
 	}
-	return &a.unlaid
+	return &a.begun
+}
+
+// isNew reports whether a service is queued, and has never had a path.
+func (a *agenda) isNew(s *service) bool {
+	return s.queue == &a.unlaid || s.queue == &a.dropping || s.queue == &a.begun
 }
 
 // sorted is services by rising key.
@@ -111,10 +142,13 @@ func (l *sorted) from(share uint16, yield func(*service) bool) bool {
 	return true
 }
 
-// queue holds services in the order of their first switches, so those that a round takes have switches in common.
+// queue holds services in the order of their first switches, or else of their last, so those that a round takes have switches in common.
 type queue struct {
-	byFirst map[ident.Switch]sorted
-	// used has a bit for each key of byFirst.
+	byLast bool
+	// scattered shuffles the switches, 64 at a time. A disaster strikes neighbours, and every round would otherwise come to the same few first.
+	scattered bool
+	at        map[ident.Switch]sorted
+	// used has a bit for each key of at.
 	used []uint64
 }
 
@@ -131,16 +165,20 @@ func (q *queue) put(s *service, in bool) {
 	if q == nil {
 		return
 	}
-	if q.byFirst == nil {
-		q.byFirst = map[ident.Switch]sorted{}
+	if q.at == nil {
+		q.at = map[ident.Switch]sorted{}
 	}
-	word, bit, list := int(s.From/64), uint64(1)<<(s.From%64), q.byFirst[s.From]
+	sw := s.From
+	if q.byLast {
+		sw = s.To
+	}
+	word, bit, list := int(sw/64), uint64(1)<<(sw%64), q.at[sw]
 	q.used = append(q.used, make([]uint64, max(0, word+1-len(q.used)))...)
 	if list.put(s, in); len(list) > 0 {
-		q.byFirst[s.From], q.used[word] = list, q.used[word]|bit
+		q.at[sw], q.used[word] = list, q.used[word]|bit
 	} else {
 		q.used[word] &^= bit
-		delete(q.byFirst, s.From)
+		delete(q.at, sw)
 	}
 }
 
@@ -148,14 +186,28 @@ func (q *queue) put(s *service, in bool) {
 // The order must not depend on how many there are, since that varies with what this controller has parked.
 func (q *queue) from(share uint16, switches int) iter.Seq[*service] {
 	return func(yield func(*service) bool) {
-		start := int(share) * switches >> 16
-		for _, span := range [...][2]int{{start, 64 * len(q.used)}, {0, min(start, 64*len(q.used))}} {
-			for sw := span[0]; sw < span[1] && len(q.byFirst) > 0; sw++ {
-				if word := q.used[sw/64] >> (sw % 64); word&1 == 0 {
-					sw += min(bits.TrailingZeros64(word), 64-sw%64) - 1
-					continue
-				}
-				if list := q.byFirst[ident.Switch(sw)]; !list.from(share, yield) {
+		words := (switches + 63) / 64
+		span, shift := 1<<bits.Len(uint(words-1)), bits.LeadingZeros(uint(words-1))
+		if !q.scattered {
+			span = words
+		}
+		start := int(share) * min(64*span, max(switches, 64*(span-1)+1)) >> 16
+		for i := 0; i <= span && len(q.at) > 0; i++ {
+			word, mask := (start/64+i)%span, ^uint64(0)
+			switch i {
+			case 0:
+				mask <<= start % 64
+			case span:
+				mask = 1<<(start%64) - 1
+			}
+			if q.scattered {
+				word = int(bits.Reverse(uint(word)) >> shift)
+			}
+			if word >= len(q.used) {
+				continue
+			}
+			for mask &= q.used[word]; mask != 0; mask &= mask - 1 {
+				if list := q.at[ident.Switch(64*word+bits.TrailingZeros64(mask))]; !list.from(share, yield) {
 					return
 				}
 			}

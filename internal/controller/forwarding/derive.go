@@ -2,6 +2,7 @@ package forwarding
 
 import (
 	"iter"
+	"maps"
 	"slices"
 	"sync"
 
@@ -28,28 +29,32 @@ const (
 	stormMoves = 128
 	// Past manyServices, each is reviewed less often.
 	manyServices = 20_000
+	// Past manyNew services with no path, each is laid in two parts, and bypasses are laid as in a storm.
+	manyNew = 10_000
 
 	// Successive rounds start at one of arcs places in a long queue, so that a round does not repeat the one before.
 	// Those move every driftEvery ticks, so that services which make no progress cannot hold up the rest.
 	arcs, driftEvery = 9, 128
+	// goldenShare is 65,536 over the golden ratio. Its multiples spread evenly.
+	goldenShare = 40503
 )
 
 // Deriver decides rounds, in any order. Its zero value is ready for use, and it is safe for concurrent use.
 type Deriver struct {
 	mu    sync.Mutex
 	index index
-	// routes is over the usable links.
-	routes route.Hierarchy
+	// routes is over the usable links, and steadyRoutes over those that are not unsteady.
+	routes, steadyRoutes route.Hierarchy
 }
 
 // work is one round's derivation.
 type work struct {
 	Round
 	*index
-	router *route.Router
-	now    int64
-	storm  bool
-	out    changes
+	router, steady *route.Router
+	now            int64
+	storm, bulk    bool
+	out            changes
 
 	ways map[gap]route.Route
 	// answers has the routes of the services in hand.
@@ -59,8 +64,9 @@ type work struct {
 	entering   set[*service]
 	// finished has the services that were visited ahead of their queues.
 	finished set[*service]
-	// parking has the services that leave their queues at the round's end.
+	// parking and lapsing have the services that leave their queues at the round's end.
 	parking map[*service]*lot
+	lapsing []*service
 }
 
 // Derive returns the change for each switch that needs one. The router must be the round's.
@@ -70,24 +76,34 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 	x, a := &d.index, &d.index.agenda
 	x.advance(r.View)
 	w := &work{
-		Round: r, index: x, router: d.routes.Follow(router, nil), now: r.View.Time(), storm: x.weather.storm(r.View.Time()),
+		Round: r, index: x, now: r.View.Time(), storm: x.weather.storm(r.View.Time()),
+		router: d.routes.Follow(router, nil), steady: d.steadyRoutes.Follow(router, slices.Collect(maps.Keys(x.unsteady))),
 		out:  changes{index: x, bySwitch: map[ident.Switch]*orders{}},
 		ways: map[gap]route.Route{}, answers: map[*service]answer{}, incumbents: map[*service]*entry{}, parking: map[*service]*lot{},
 	}
 	x.protect(r.Tick, &w.out)
 	x.settle()
+	w.bulk = x.pathless > manyNew
 	w.enforce()
-	share := uint16(r.Tick%arcs<<16/arcs + r.Tick/driftEvery*40503) // 65,536 over the golden ratio
+	share := uint16(r.Tick%arcs<<16/arcs + r.Tick/driftEvery*goldenShare)
 	w.serve(w.ripened(share), turnWork, w.unpatchable, w.finish)
 	repairs := w.serve(w.waiting(&a.broken, share), repairWork, w.unpatchable, w.mend)
-	w.serve(w.waiting(&a.unlaid, share), max(leastLayWork, layWork-8*repairs), w.unpatchable, w.mend)
+	lays := max(leastLayWork, layWork-8*repairs)
+	w.serve(w.waiting(&a.unlaid, share), lays, w.unpatchable, w.mend)
+	lays -= w.serve(w.waiting(&a.dropping, share), lays, w.unpatchable, w.mend)
+	w.serve(w.waiting(&a.begun, share), max(leastLayWork, lays), w.unpatchable, w.mend)
 	moves := w.serve(w.moves(share), moveWork, w.underWay, w.move)
-	w.serve(w.untidy(), moveWork, w.mayMove, w.tidy)
+	w.serve(w.leavers(), moveWork, (*service).entered, w.move)
 	w.serve(w.reviewed(), moveWork-moves, (*service).entered, w.move)
 	w.conform()
 	w.askAwaited()
+	w.sweepSome()
 	for s, l := range w.parking {
 		l.park(s)
+	}
+	for _, s := range w.lapsing {
+		s.enqueue(nil)
+		a.lapsed.put(s, true)
 	}
 	return w.out.decide(r)
 }
@@ -141,12 +157,18 @@ func (w *work) waiting(q *queue, share uint16) iter.Seq[*service] {
 	}
 }
 
-func (w *work) untidy() iter.Seq[*service] {
-	var due []*service
-	for phase := range w.phases(tidyEvery) {
-		due = append(due, w.agenda.untidy[phase]...)
+// leavers yields the services whose turn it is to leave a link. The mending of a bypass is given its time first, though the view may not show why that stalls.
+func (w *work) leavers() iter.Seq[*service] {
+	return func(yield func(*service) bool) {
+		for phase := range w.phases(tidyEvery) {
+			if !w.agenda.leaving[phase].from(uint16(w.Tick/tidyEvery*goldenShare), func(s *service) bool {
+				since, dated := w.brokenSince(s)
+				return w.underWay(s) || dated && w.now-since <= patience/2 || yield(s)
+			}) {
+				return
+			}
+		}
 	}
-	return slices.Values(rotated(due, w.Tick/tidyEvery*moveWork/4))
 }
 
 // reviewed yields the services at rest whose paths are to be compared with their routes.
@@ -165,7 +187,7 @@ func (w *work) reviewed() iter.Seq[*service] {
 		due = w.neediest(due, most)
 	}
 	return slices.Values(slices.DeleteFunc(due, func(s *service) bool {
-		return s.settled == w.era || s.queue != nil || !s.works(0, len(s.path)) || s.hasSpare() || s.leaves()
+		return s.settled == w.era || s.spareLaid > s.laid || !s.works(0, len(s.path)) || s.leaves()
 	}))
 }
 
@@ -199,7 +221,7 @@ func rotated(list []*service, start uint64) []*service {
 // that know of no policy. So nothing is routed for a switch until it has shown that it installs rules.
 func (w *work) mend(s *service) {
 	u := repair
-	if s.queue == &w.agenda.unlaid {
+	if w.agenda.isNew(s) {
 		u = routine
 	}
 	switch {
@@ -231,6 +253,9 @@ func (w *work) moves(share uint16) iter.Seq[*service] {
 		n := 0
 		for s := range w.agenda.moving.from(share, len(w.switches)) {
 			if !w.underWay(s) {
+				if s.spareLaid < w.now {
+					w.lapsing = append(w.lapsing, s)
+				}
 				continue
 			}
 			if n++; w.storm && n > stormMoves || !yield(s) {
@@ -238,24 +263,6 @@ func (w *work) moves(share uint16) iter.Seq[*service] {
 			}
 		}
 	}
-}
-
-func (w *work) tidy(s *service) {
-	if waits := w.sweep(s); !waits && w.mayMove(s) {
-		w.move(s)
-	}
-}
-
-// mayMove gives the mending of a bypass its time, though the view may not show why that stalls. Other moves wait for a storm's end.
-func (w *work) mayMove(s *service) bool {
-	if w.underWay(s) || !s.works(0, len(s.path)) {
-		return false
-	}
-	if !s.leaves() {
-		return !w.storm
-	}
-	since, dated := w.brokenSince(s)
-	return !dated || w.now-since > patience/2
 }
 
 // move takes the next step in moving a working path onto its route.

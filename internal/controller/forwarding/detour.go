@@ -106,7 +106,7 @@ func (w *work) build(u urgency, s *service, detours []detour) (awaited []ident.S
 	turns := make([]rule.Action, len(detours))
 	for n, d := range detours {
 		next, rank, fall := s.end(d), s.end(d).Rank(), s.fall(d)
-		for _, stop := range slices.Backward(d.stops[1:]) {
+		for _, stop := range slices.Backward(d.stops[w.firstToLay(s, d.stops):]) {
 			rank += fall
 			label := func(salt uint32) rule.Label { return d.via.Label(s.ID, s.Prefix.Addr().Is6(), stop.stage, rank, salt) }
 			var ready bool
@@ -131,12 +131,25 @@ func (w *work) build(u urgency, s *service, detours []detour) (awaited []ident.S
 			w.out.set(u, s, fork.place, turns[n], w.incumbents[s])
 			return []ident.Switch{fork.sw}
 		}
-		if fork.rule.Action != turns[n] {
+		if fork.rule.action() != turns[n] {
 			w.out.set(u, s, fork.place, turns[n], fork.rule)
 			awaited = append(awaited, fork.sw)
 		}
 	}
 	return awaited
+}
+
+// firstToLay returns where the rules that a round lays for a detour begin. While many services are new, each gets the part from
+// its busiest switch on first, in the order of last switches, and the rest in that of first switches. So most switches are
+// sent two changes for all their paths, and not one for each.
+func (w *work) firstToLay(s *service, stops []stop) int {
+	first := 1
+	for i := 2; i < len(stops) && w.bulk && s.queue == &w.agenda.dropping; i++ {
+		if len(w.plan.LinksOf(stops[i].sw)) >= len(w.plan.LinksOf(stops[first].sw)) {
+			first = i
+		}
+	}
+	return first
 }
 
 // lay sees to it that a switch has a rule with some action. It returns the rule's label, or 0 if all are taken, and
@@ -149,7 +162,7 @@ func (w *work) lay(u urgency, s *service, sw ident.Switch, label func(salt uint3
 		switch e := s.find(at); {
 		case e == nil && free == 0 && at != s.last().place:
 			free = at.label
-		case e == nil || e.Action != action:
+		case e == nil || e.action() != action:
 		case w.fresh(e.date, w.now) || s.onPath(at):
 			return at.label, true
 		default:

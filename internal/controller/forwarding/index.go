@@ -61,6 +61,8 @@ type index struct {
 	weather  weather
 	agenda   agenda
 	summary  Summary
+	// pathless counts the services that get no further than their first switch.
+	pathless int
 
 	// These wait for the end of an advance.
 	touched  []*service
@@ -87,6 +89,7 @@ func (x *index) advance(v *view.View) {
 	var was merkle.Tree
 	if recovery := v.Plan().Roster().LastRecovery; x.view == nil || recovery != x.recovery || v.Plan().NumSwitches() < len(x.switches) {
 		*x = index{recovery: recovery, services: map[uint32]*service{}, wires: wires{byEnd: map[end]*wire{}}, weather: weather{}}
+		x.agenda.dropping.byLast, x.agenda.broken.scattered = true, true
 	} else {
 		was = x.view.Tree()
 	}
@@ -100,6 +103,9 @@ func (x *index) advance(v *view.View) {
 		x.readChanges(was)
 	}
 	x.followLinks(before)
+	if before != nil && v.Time() < before.Time() {
+		x.revive()
+	}
 	for _, sw := range recheck {
 		x.take(sw, v.Tree(), nil)
 	}
@@ -146,6 +152,15 @@ func (x *index) settle() {
 	x.touched, x.doubted = nil, nil
 }
 
+// revive has the lapsed moves filed again that an earlier time puts under way.
+func (x *index) revive() {
+	for s := range x.agenda.lapsed {
+		if s.spareLaid+window >= x.view.Time() {
+			x.touch(s)
+		}
+	}
+}
+
 func (x *index) touch(s *service) {
 	if !s.touched {
 		s.touched, s.settled, x.touched = true, 0, append(x.touched, s)
@@ -164,12 +179,12 @@ func (x *index) follow(s *service) {
 
 // readAll reads no more of a tree than it must. Most of it is other flows.
 func (x *index) readAll() {
-	for sw := range ident.Switch(len(x.switches)) {
-		for port := range x.view.Ports(sw) {
-			x.weather.count(port.Time, +1)
+	for sw, held := range survey(x.view) {
+		for _, at := range held.stated {
+			x.weather.count(at, +1)
 		}
 		x.switches[sw].heeded = true
-		x.take(sw, merkle.Tree{}, ownFlows(x.view.Tree(), sw, +1))
+		x.take(sw, merkle.Tree{}, held.reports)
 	}
 }
 

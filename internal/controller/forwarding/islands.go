@@ -16,7 +16,7 @@ type reach int
 
 const nearby, afar reach = 0, 1
 
-var maxIsland = [...]int{nearby: 48, afar: 4096}
+var maxIsland = [...]int{nearby: 16, afar: 4096}
 
 // lot is an island's switches, and the services that are parked there.
 type lot struct {
@@ -101,5 +101,8 @@ func (x *index) islandOf(sw ident.Switch, within reach) *lot {
 
 // lotOf returns where a service that has no route waits.
 func (x *index) lotOf(s *service) *lot {
+	if near := x.island(s.From, s.To, nearby); near != nil {
+		return near
+	}
 	return cmp.Or(x.island(s.From, s.To, afar), &x.agenda.mainland)
 }

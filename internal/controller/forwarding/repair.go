@@ -44,9 +44,9 @@ func (w *work) layRivals(u urgency, s *service, awaited []ident.Switch) {
 	since, dated := w.brokenSince(s)
 	rivals := min((w.now-since)/patience, maxRivals)
 	switch {
-	case s.queue == &w.agenda.unlaid && !s.hasSpare(): // It has waited only for its turn.
+	case w.agenda.isNew(s) && !s.hasSpare(): // It has waited only for its turn.
 		return
-	case s.queue == &w.agenda.unlaid:
+	case w.agenda.isNew(s):
 		rivals = min((w.now-slices.MinFunc(s.rules, byDate).date)/window, maxRivals)
 	case !dated && w.due(s.ID, reviewEvery):
 		rivals = 2

@@ -1,11 +1,13 @@
 package forwarding
 
 import (
+	"iter"
+
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
-	"github.com/cairn-sdn/cairn/internal/state/decision"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/internal/state/merkle"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -25,6 +27,7 @@ type report struct {
 type reader struct {
 	reports []report
 	scratch *pb.Flow
+	record  []byte
 }
 
 // read adds the flow in a record, if it is among Cairn's own.
@@ -44,10 +47,13 @@ func (rd *reader) read(sw ident.Switch, key, value []byte, delta int) {
 	if match, ok := rule.MatchOf(f); !ok || f.Cookie&rule.CookieMask != rule.Cookie {
 		r.flow, rd.scratch = f, nil
 	} else if r.service, r.rule.label, r.rule.prefix, r.rule.from = uint32(f.Cookie), match.Label, match.Prefix, match.From; delta > 0 {
-		r.rule.Action, r.rule.print = foreign, decision.Fingerprint(f)
-		if parsed, ok := rule.Parse(f); ok {
-			r.rule.Action = parsed.Action
+		parsed, ok := rule.Parse(f)
+		if !ok {
+			parsed.Action = foreign
 		}
+		rd.record = fact.AppendFlow(rd.record[:0], f)
+		r.rule.print = fact.Fingerprint(rd.record)
+		r.rule.setAction(parsed.Action)
 	}
 	rd.reports = append(rd.reports, r)
 }
@@ -65,12 +71,62 @@ func ownSpans(sw ident.Switch) [2]merkle.Range {
 
 func ownFlows(tree merkle.Tree, sw ident.Switch, delta int) []report {
 	var rd reader
+	rd.readAll(tree, sw, delta)
+	return rd.reports
+}
+
+func (rd *reader) readAll(tree merkle.Tree, sw ident.Switch, delta int) {
 	for _, span := range ownSpans(sw) {
 		for key, value := range tree.Scan(span) {
 			rd.read(sw, key, value, delta)
 		}
 	}
-	return rd.reports
+}
+
+// holdings are a switch's own flows, and the times of its ports' statements.
+type holdings struct {
+	reports []report
+	stated  []int64
+}
+
+// survey yields those of each switch, in order, while another goroutine reads on. They are good until the next.
+func survey(v *view.View) iter.Seq2[ident.Switch, holdings] {
+	const together, ahead = 64, 16
+	type part struct {
+		reader
+		stated []int64
+		held   []holdings
+	}
+	return func(yield func(ident.Switch, holdings) bool) {
+		var parts [2][ahead]part
+		switches, read := v.Plan().NumSwitches(), make(chan *[ahead]part)
+		go func() {
+			defer close(read)
+			for turn := 0; turn*together*ahead < switches; turn++ {
+				spread(ahead, 1, func(i int) {
+					p, first := &parts[turn%2][i], (turn*ahead+i)*together
+					p.reports, p.stated, p.held = p.reports[:0], p.stated[:0], p.held[:0]
+					for sw := ident.Switch(first); int(sw) < min(first+together, switches); sw++ {
+						reports, stated := len(p.reports), len(p.stated)
+						for port := range v.Ports(sw) {
+							p.stated = append(p.stated, port.Time)
+						}
+						p.readAll(v.Tree(), sw, +1)
+						p.held = append(p.held, holdings{p.reports[reports:], p.stated[stated:]})
+					}
+				})
+				read <- &parts[turn%2]
+			}
+		}()
+		sw, wanted := ident.Switch(0), true
+		for some := range read {
+			for i := range some {
+				for _, held := range some[i].held {
+					sw, wanted = sw+1, wanted && yield(sw, held)
+				}
+			}
+		}
+	}
 }
 
 // news is how the records of a span of switches differ between two trees.

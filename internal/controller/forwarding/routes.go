@@ -93,53 +93,62 @@ func (w *work) findRoutes(services []*service, routed func(*service) bool) {
 	}
 }
 
+// searcher finds a route with some router.
+type searcher func(*route.Router) (route.Route, bool)
+
+// fault reports whether a route should not leave a switch by a link.
+type fault func(from ident.Switch, link uint32) bool
+
 // refine turns the router's answer into a route that comes to no shut gate, and to none of the barred switches. Where it can,
-// that also avoids unsteady links, and deaf switches, which a new path would wait for for ever.
-func (w *work) refine(r route.Route, search func(*route.Router) (route.Route, bool), barred []uint32, deaf func(ident.Switch) bool) (open route.Route, ok bool) {
-	// Each wish is met on top of those before it, or else given up.
-	wishes := [...]func(from ident.Switch, link uint32) bool{
-		w.shut,
-		func(from ident.Switch, _ uint32) bool { return deaf(from) },
-		func(_ ident.Switch, link uint32) bool { return w.unsteady.has(link) },
-	}
-	var avoided []uint32
+// that also avoids deaf switches, which a new path would wait for for ever, and then unsteady links.
+func (w *work) refine(r route.Route, search searcher, barred []uint32, deaf func(ident.Switch) bool) (route.Route, bool) {
+	ok, faulty := true, fault(w.shut)
 	if len(barred) > 0 {
-		if r, ok = search(w.router.Avoiding(barred, nil)); !ok {
-			return route.Route{}, false
-		}
+		r, ok = search(w.router.Avoiding(barred, nil))
 	}
-	for wish := range wishes {
-		tried, links, met := r, avoided, false
-		for range maxSearches {
-			known := len(links)
-			if links = w.appendFaults(links, tried, wishes[:wish+1]); len(links) == known {
-				met = true
-				break
-			}
-			if tried, ok = search(w.router.Avoiding(barred, links)); !ok || wish > 0 && len(tried.Unvouched) > len(r.Unvouched) {
-				break
-			}
+	if ok {
+		r, ok = w.without(faulty, r, w.router, search, barred)
+	}
+	if !ok {
+		return route.Route{}, false
+	}
+	shutOrDeaf := func(from ident.Switch, link uint32) bool { return deaf(from) || w.shut(from, link) }
+	if slices.ContainsFunc(r.Switches, func(sw uint32) bool { return deaf(ident.Switch(sw)) }) {
+		if heard, ok := w.without(shutOrDeaf, r, w.router, search, barred); ok && len(heard.Unvouched) <= len(r.Unvouched) {
+			r, faulty = heard, shutOrDeaf
 		}
-		switch {
-		case met:
-			r, avoided = tried, links
-		case wish == 0:
-			return route.Route{}, false
-		default:
-			wishes[wish] = nil
-		}
+	} else {
+		faulty = shutOrDeaf
+	}
+	if !w.shaky(r.Links) {
+		return r, true
+	}
+	steady, ok := search(w.steady.Avoiding(barred, nil))
+	if ok {
+		steady, ok = w.without(faulty, steady, w.steady, search, barred)
+	}
+	if ok && len(steady.Unvouched) <= len(r.Unvouched) {
+		r = steady
 	}
 	return r, true
 }
 
-// appendFaults appends the links that have a fault, at each switch that a route leaves by such a link.
-func (w *work) appendFaults(links []uint32, r route.Route, faults []func(ident.Switch, uint32) bool) []uint32 {
-	for _, has := range faults {
+// without searches again until a route has no fault. Each time it also avoids all the faulty links of each switch that the last left by one.
+func (w *work) without(faulty fault, r route.Route, router *route.Router, search searcher, barred []uint32) (_ route.Route, ok bool) {
+	var avoided []uint32
+	for range maxSearches {
+		known := len(avoided)
 		for i, link := range r.Links {
-			if from := ident.Switch(r.Switches[i]); has != nil && has(from, link) {
-				links = append(links, slices.DeleteFunc(slices.Clone(w.plan.LinksOf(from)), func(l uint32) bool { return !has(from, l) })...)
+			if from := ident.Switch(r.Switches[i]); faulty(from, link) {
+				avoided = append(avoided, slices.DeleteFunc(slices.Clone(w.plan.LinksOf(from)), func(l uint32) bool { return !faulty(from, l) })...)
 			}
 		}
+		if len(avoided) == known {
+			return r, true
+		}
+		if r, ok = search(router.Avoiding(barred, avoided)); !ok {
+			break
+		}
 	}
-	return links
+	return r, false
 }

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"net/netip"
 	"slices"
+	"unique"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
@@ -36,11 +37,25 @@ func (p place) rank() uint32 {
 // entry is a rule that the view has.
 type entry struct {
 	place
-	rule.Action
+	// way is its action, less Next. The millions of rules have few between them.
+	way  unique.Handle[rule.Action]
+	Next rule.Label
 	// date is the time of the block that reported it.
 	date int64
 	// print is its decision.Fingerprint. In a service that has yet to be sorted, 0 says that the rule has gone.
-	print uint32
+	print           uint32
+	Deliver, Filter bool
+}
+
+func (e *entry) setAction(a rule.Action) {
+	e.Next, e.Deliver, e.Filter, a.Next = a.Next, a.Deliver, a.Filter, 0
+	e.way = unique.Make(a)
+}
+
+func (e *entry) action() rule.Action {
+	a := e.way.Value()
+	a.Next = e.Next
+	return a
 }
 
 // ingress is a rule that takes unlabelled packets.
@@ -92,11 +107,13 @@ type service struct {
 	// packet past the plan's waypoint, as when the policy is newer than the path.
 	arrives, evades bool
 	// laid is the newest date on the path, and spareLaid that off it.
-	laid, spareLaid          int64
-	state                    State
-	why                      Reason
-	queue                    *queue
-	parked, inRipe, inUntidy bool
+	laid, spareLaid                                 int64
+	state                                           State
+	why                                             Reason
+	queue                                           *queue
+	parked, inRipe, inUntidy, inUnturned, inLeaving bool
+	// counted is its part of the agenda's used and spare.
+	counted [2]int32
 
 	// route is the router's answer in the era routed. In the era settled, the path was found to need no move.
 	route           *route.Route
@@ -141,7 +158,7 @@ func latest[T any](list []T, compare func(a, b T) int, live func(*T) bool) []T {
 			kept = append(kept, list[i])
 		}
 	}
-	if cap(kept) > 2*len(kept)+4 {
+	if cap(kept) > len(kept)+len(kept)/4+2 {
 		return append([]T(nil), kept...)
 	}
 	return kept
@@ -165,7 +182,7 @@ func (s *service) last() *hop { return &s.path[len(s.path)-1] }
 func (s *service) entered() bool { return s.path[0].rule != nil }
 
 // drops reports whether the first switch is known to drop the service's packets.
-func (s *service) drops() bool { return s.entered() && s.path[0].rule.Action == rule.Action{} }
+func (s *service) drops() bool { return s.entered() && s.path[0].rule.action() == rule.Action{} }
 
 // oldIngresses reports whether packets can enter by a rule that the plan no longer asks for.
 func (s *service) oldIngresses() bool {
@@ -176,12 +193,14 @@ func (s *service) onPath(at place) bool {
 	return slices.ContainsFunc(s.path, func(h hop) bool { return h.place == at })
 }
 
-func (s *service) hasSpare() bool {
+func (s *service) hasSpare() bool { return s.spares() > 0 }
+
+func (s *service) spares() int {
 	used := len(s.path) - 1
 	if used > 0 && s.last().rule == nil {
 		used--
 	}
-	return len(s.rules) > used
+	return len(s.rules) - used
 }
 
 // spare yields the labels' rules that are off the path, in order.
@@ -246,7 +265,7 @@ func (x *index) walk(s *service) {
 	for at, more := (place{sw: s.From}), true; more; {
 		h := hop{place: at, rule: s.find(at)}
 		if more = h.rule != nil; more {
-			if i := len(path); i < len(s.path) && s.path[i].wire != nil && s.path[i].wire.end == (end{at.sw, h.rule.Port}) {
+			if i := len(path); i < len(s.path) && s.path[i].wire != nil && s.path[i].wire.end == (end{at.sw, h.rule.action().Port}) {
 				h.wire = s.path[i].wire
 			}
 			s.laid = max(s.laid, h.rule.date)
@@ -278,7 +297,7 @@ func (x *index) onward(s *service, h *hop) (place, bool) {
 		return place{h.sw, next}, true
 	}
 	if h.wire == nil {
-		h.wire = x.wireAt(end{h.sw, h.rule.Port})
+		h.wire = x.wireAt(end{h.sw, h.rule.action().Port})
 	}
 	return place{h.wire.far.sw, next}, h.wire.planned
 }

@@ -167,12 +167,18 @@ func (x *index) status(s *service) Status {
 
 // recount brings a service's part in the summary up to date.
 func (x *index) recount(s *service) {
-	x.summary.count(s, -1)
+	x.count(s, -1)
 	if s.state = unplanned; s.planned {
 		status := x.status(s)
 		s.state, s.why = status.State, status.Why
 	}
-	x.summary.count(s, +1)
+	x.count(s, +1)
+}
+
+func (x *index) count(s *service, delta int) {
+	if x.summary.count(s, delta); s.state == Down && (s.why == NotLaid || s.why == Dropped) {
+		x.pathless += delta
+	}
 }
 
 func (sum *Summary) count(s *service, delta int) {
@@ -202,7 +208,7 @@ func (x *index) breaches(s *service) bool {
 		}
 		next := place{e.sw, e.Next}
 		if !e.Filter {
-			link, planned := x.plan.LinkAt(e.sw, e.Port)
+			link, planned := x.plan.LinkAt(e.sw, e.action().Port)
 			if !planned || x.shut(e.sw, link) {
 				return false
 			}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/controller/forwarding/bypass"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 )
 
@@ -28,7 +29,7 @@ func (w *work) fresh(date, at int64) bool { return w.past(date)+window >= at }
 func (w *work) acknowledged(sw ident.Switch, barrier int64) bool {
 	done := w.View.Acknowledged(sw) >= barrier
 	if !done {
-		w.out.Barrier(sw, barrier)
+		w.out.Barrier(sw, max(barrier, w.now-w.now%(window/3))) // The later the time, the more services the answer serves.
 	}
 	return done
 }
@@ -52,15 +53,32 @@ func (w *work) brokenSince(s *service) (since int64, dated bool) {
 	return min(max(since, w.past(s.laid)), w.now), dated
 }
 
-// sweep removes a service's spare rules once no turn into them can be on its way. It reports whether that waits for a switch that should answer.
-func (w *work) sweep(s *service) (waits bool) {
+// sweepSome sweeps the services whose turn it is, as far as the round may. A look at one counts for a step. The rules of
+// a move that came to nothing go first, since the next move waits for that.
+func (w *work) sweepSome() {
+	for phase := range w.phases(tidyEvery) {
+		left, share := bypass.MaySweep(w.plan, w.storm, w.agenda.spare, w.agenda.used), uint16(w.Tick/tidyEvery*goldenShare)
+		sweep := func(s *service) bool {
+			before := w.out.steps
+			w.sweep(s)
+			left -= max(1, w.out.steps-before)
+			return left > 0
+		}
+		if w.agenda.unturned[phase].from(share, sweep) {
+			w.agenda.untidy[phase].from(share, sweep)
+		}
+	}
+}
+
+// sweep removes a service's spare rules once no turn into them can be on its way.
+func (w *work) sweep(s *service) {
 	changed := max(w.past(s.laid), w.past(s.spareLaid))
 	if !s.hasSpare() || !s.entered() || w.fresh(changed, w.now) || w.leadsOutOfSight(s) {
-		return false
+		return
 	}
 	// A path that is cut short by a change of the plan may still carry packets.
 	if _, dated := w.brokenSince(s); dated || s.last().rule != nil && !s.arrives {
-		return false
+		return
 	}
 	for _, h := range s.path {
 		if h.wire != nil {
@@ -68,12 +86,12 @@ func (w *work) sweep(s *service) (waits bool) {
 		}
 	}
 	if w.fresh(changed, w.now) {
-		return false
+		return
 	}
 	spare, done := slices.Collect(s.spare()), true
 	for _, h := range s.path {
 		if slices.ContainsFunc(spare, func(e *entry) bool { return w.couldTurn(h.place, e.place) }) && !w.acknowledged(h.sw, changed+window) {
-			done, waits = false, waits || !w.deaf(h.sw)
+			done = false
 		}
 	}
 	if done {
@@ -81,14 +99,13 @@ func (w *work) sweep(s *service) (waits bool) {
 			w.out.remove(routine, s.ID, e.sw, s.match(e.place))
 		}
 	}
-	return waits
 }
 
 // couldTurn reports whether a decision could point the rule at one place to another.
-func (w *work) couldTurn(from, to place) bool {
+func (x *index) couldTurn(from, to place) bool {
 	a, b := from.sw, to.sw
-	if len(w.plan.LinksOf(a)) > len(w.plan.LinksOf(b)) {
+	if len(x.plan.LinksOf(a)) > len(x.plan.LinksOf(b)) {
 		a, b = b, a
 	}
-	return from.rank() > to.rank() && (a == b || slices.ContainsFunc(w.plan.LinksOf(a), func(link uint32) bool { return w.plan.Across(link, a) == b }))
+	return from.rank() > to.rank() && (a == b || slices.ContainsFunc(x.plan.LinksOf(a), func(link uint32) bool { return x.plan.Across(link, a) == b }))
 }

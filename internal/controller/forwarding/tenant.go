@@ -43,7 +43,7 @@ func (s *service) sameTenant(heir *service) bool {
 
 // guessExit takes the last end of a service that the plan lacks from a rule, if that delivers.
 func (s *service) guessExit(e *entry) {
-	if exit := e.Exit(); e.Deliver {
+	if exit := e.action().Exit(); e.Deliver {
 		s.To, s.Out, s.ToMAC = e.sw, plan.Attachment(exit.Attachment), exit.MAC
 	}
 }

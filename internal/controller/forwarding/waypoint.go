@@ -80,7 +80,7 @@ func (x *index) vouches(s *service, l rule.Label) bool {
 
 // keepsStage reports whether a rule treats a packet as its stage and its waypoint require.
 func (x *index) keepsStage(s *service, e *entry) bool {
-	at, action := e.place, e.Action
+	at, action := e.place, e.action()
 	stage, via := at.label.Stage(), at.label.Waypoint()
 	if at.label == 0 {
 		stage, via = s.stage(), action.Next.Waypoint()

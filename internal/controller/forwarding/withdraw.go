@@ -80,13 +80,13 @@ func (w *work) retire(id uint32, in *ingress) {
 		w.out.drop(heir.ID, in.entrance())
 		return
 	}
-	heirs := slices.DeleteFunc(slices.Concat(w.agenda.broken.byFirst[in.sw], w.agenda.unlaid.byFirst[in.sw]), func(s *service) bool {
+	heirs := slices.DeleteFunc(slices.Concat(w.agenda.broken.at[in.sw], w.agenda.unlaid.at[in.sw]), func(s *service) bool {
 		return s.entered() || !s.entrance().overlaps(in.entrance())
 	})
 	switch {
 	case len(heirs) == 0:
 		w.out.remove(urgent, id, in.sw, in.entrance().match())
-	case in.Action != rule.Action{}:
+	case in.action() != rule.Action{}:
 		w.out.drop(id, in.entrance())
 	default:
 		w.swap(id, in, heirs)

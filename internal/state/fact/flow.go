@@ -123,36 +123,47 @@ func DecodeFlowInto(f *pb.Flow, key, value []byte) (date int64, _ error) {
 	}
 	f.Cookie = d.number()
 	for len(d.rest) > 0 {
-		var a pb.Action
-		switch d.number() {
-		case actionOutput:
-			a.Kind = &pb.Action_Output{Output: string(d.bytes())}
-		case actionPushLabel:
-			a.Kind = &pb.Action_PushLabel{PushLabel: d.number()}
-		case actionPopLabel:
-			a.Kind = &pb.Action_PopLabel{PopLabel: true}
-		case actionSetLabel:
-			a.Kind = &pb.Action_SetLabel{SetLabel: d.number()}
-		case actionGotoTable:
-			a.Kind = &pb.Action_GotoTable{GotoTable: uint32(d.number())}
-		case actionOther:
-			a.Kind = &pb.Action_Other{Other: string(d.bytes())}
-		case dateTag:
+		tag := d.number()
+		if tag == dateTag {
 			date = int64(d.number())
 			continue
-		default:
-			return 0, ErrRecord
 		}
 		if i := len(f.Actions); i < len(spare) {
-			spare[i].Kind, f.Actions = a.Kind, spare[:i+1]
+			f.Actions = spare[:i+1]
 		} else {
-			f.Actions = append(f.Actions, &pb.Action{Kind: a.Kind})
+			f.Actions = append(f.Actions, new(pb.Action))
+		}
+		switch a := f.Actions[len(f.Actions)-1]; tag {
+		case actionOutput:
+			a.Kind = recycled(a.Kind, pb.Action_Output{Output: string(d.bytes())})
+		case actionPushLabel:
+			a.Kind = recycled(a.Kind, pb.Action_PushLabel{PushLabel: d.number()})
+		case actionPopLabel:
+			a.Kind = recycled(a.Kind, pb.Action_PopLabel{PopLabel: true})
+		case actionSetLabel:
+			a.Kind = recycled(a.Kind, pb.Action_SetLabel{SetLabel: d.number()})
+		case actionGotoTable:
+			a.Kind = recycled(a.Kind, pb.Action_GotoTable{GotoTable: uint32(d.number())})
+		case actionOther:
+			a.Kind = recycled(a.Kind, pb.Action_Other{Other: string(d.bytes())})
+		default:
+			return 0, ErrRecord
 		}
 	}
 	if k.short || d.short {
 		return 0, ErrRecord
 	}
 	return date, nil
+}
+
+// recycled returns a pointer to a value, which is old if that has the type.
+func recycled[T any](old any, value T) *T {
+	p, ok := old.(*T)
+	if !ok {
+		p = new(T)
+	}
+	*p = value
+	return p
 }
 
 // FlowsOf asks for a page of a switch's flows, by rising table, priority and prefix.

@@ -59,6 +59,9 @@ func (g *Graph) AtVersion(c costs.Table, version uint64) *Router {
 
 // Avoiding returns a router for the same version, in which some switches and links are down.
 func (r *Router) Avoiding(switches, links []uint32) *Router {
+	if len(switches)+len(links) == 0 {
+		return r
+	}
 	g, down := r.graph, slices.Clone(links)
 	for _, sw := range switches {
 		down = append(down, g.linksIn(g.firstArc[sw], g.firstArc[sw+1])...)

@@ -1,0 +1,49 @@
+package forwarding_test
+
+import (
+	"testing"
+
+	"github.com/cairn-sdn/cairn/lab/workload/gen"
+)
+
+// If each were laid whole, a switch would be sent 23 changes.
+func TestManyNewServicesTakeFewChangesOfEachSwitch(t *testing.T) {
+	made, err := gen.Generate("national", 1, gen.Overrides{Switches: new(1500), Services: new(24_000), Seconds: new(1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	w, changes := newWorld(t, made.Network), 0
+	for round := 0; round == 0 || w.deriver.Summary().Down > 0; round++ {
+		decided := w.decide()
+		if round == 15 {
+			w.checkPure(decided)
+		}
+		changes += len(decided)
+		if w.deliverInOneBlock(); round == 200 {
+			t.Fatalf("they are never all laid: %+v", w.deriver.Summary())
+		}
+	}
+	if changes > 15*len(w.devices) {
+		t.Errorf("%d switches took %d changes", len(w.devices), changes)
+	}
+}
+
+func TestAStormSweepsOnlyOnceManyRulesAreSpare(t *testing.T) {
+	for others, swept := range map[int]bool{0: true, 400: false} {
+		w := wired(t, "w-m:1 m-e:1 w-x:2 x-e:2 e-far:1")
+		w.add(1000, "w", "e")
+		w.add(others+1, "e", "far")
+		w.settle()
+		w.cut(w.linkAt("m", "e"))
+		for range 5 {
+			w.storm()
+			w.run(25)
+		}
+		// A path has 3 rules, so a quarter of those in use is 750.
+		if left := len(w.devices[w.id("m")].flows); left <= 751 != swept {
+			t.Errorf("beside %d other services, %d spare rules are left", others, left)
+		}
+		w.settle()
+		w.checkSettled()
+	}
+}
