@@ -3,6 +3,7 @@ package bypass_test
 import (
 	"runtime"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -72,19 +73,27 @@ func atScale(b *testing.B, preset string, services int) {
 		w.storm = false
 		w.measure("afterwards", func(time.Duration) bool { return false })
 		var restarted controller
-		before := heap()
+		size, walk := heap()
 		restarted.derive(w)
-		b.Logf("a restart: %v, %d MiB", restarted.took, (heap()-before)>>20)
+		newSize, newWalk := heap()
+		b.Logf("a restart: %v, %d MiB, and %v more CPU for a collection", restarted.took, (newSize-size)>>20, newWalk-walk)
 		runtime.KeepAlive([]any{&restarted, w, router})
 	}
 }
 
-func heap() int64 {
+// heap returns the live bytes, and the least CPU time that a collection takes.
+func heap() (size int64, walk time.Duration) {
+	var walks []time.Duration
+	for range 5 {
+		var before, after syscall.Rusage
+		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &before) // It cannot fail for the process itself.
+		runtime.GC()
+		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &after)
+		walks = append(walks, time.Duration(after.Utime.Nano()-before.Utime.Nano()))
+	}
 	var m runtime.MemStats
-	runtime.GC()
-	runtime.GC()
 	runtime.ReadMemStats(&m)
-	return int64(m.HeapAlloc)
+	return int64(m.HeapAlloc), slices.Min(walks)
 }
 
 // measure runs rounds while more says so, and if it is calm, until the rules are at rest.
