@@ -98,12 +98,12 @@ func (r *round) regrade(link uint32) {
 
 // soilUsers marks an arc's own bypass, and those that cross it.
 func (p *Planner) soilUsers(a arc) {
-	if p.guards[a] != nil {
+	if p.guards[a].judgments > 0 {
 		p.dirty.add(uint32(a))
 	}
 	from, port := p.near(a), p.port(a)
-	for _, t := range p.holders[from].transits {
-		if t.Port == port {
+	for _, id := range p.holders[from].transits {
+		if t := &p.transits[id]; t.Port == port {
 			p.soil(p.rings[t.Ring])
 		}
 	}

@@ -13,13 +13,11 @@ type guard struct {
 	carries   bool
 	verdict
 	// ring is its protection's, or 0 if it has none. rules has those that it leads to, and ends says that it lacks none.
-	ring  rule.Ring
-	rules []*transit
 	ends  bool
+	ring  rule.Ring
+	rules []transitID
 	// flaws is what another way must have fewer of, to replace it.
 	flaws int
-	// mend is the way that is being laid while the state is Mendable.
-	mend []arc
 }
 
 type verdict struct {
@@ -31,27 +29,29 @@ type verdict struct {
 // unfit is the flaws of a bypass that any other should replace.
 const unfit = 1 << 20
 
-func (p *Planner) guardOf(a arc) *guard {
-	if p.guards[a] == nil {
-		p.guards[a] = &guard{arc: a}
+// protectionOf returns an arc's protection, which is good until the next Note, or nil.
+func (p *Planner) protectionOf(a arc) *protection {
+	h := &p.holders[p.near(a)]
+	if i, found := h.findProtection(p.port(a)); found {
+		return &h.protections[i]
 	}
-	return p.guards[a]
+	return nil
 }
-
-func (p *Planner) protectionOf(a arc) *protection { return p.holders[p.near(a)].protections[p.port(a)] }
 
 // release takes back a guard's use of its ring.
 func (p *Planner) release(g *guard) {
 	if g.ring == 0 {
 		return
 	}
-	for _, t := range g.rules {
+	for _, id := range g.rules {
+		t := &p.transits[id]
 		if t.users--; t.users == 0 {
 			p.used--
+			p.vacate(t)
 		}
 	}
 	r := p.rings[g.ring]
-	i := slices.Index(r.users, g)
+	i := slices.Index(r.users, g.arc)
 	r.users = slices.Delete(r.users, i, i+1)
 	p.spareRings.add(uint32(g.ring))
 	p.tidy(g.ring)
@@ -61,7 +61,7 @@ func (p *Planner) release(g *guard) {
 // walk follows a protection as its packets would, but goes on over links that are down.
 func (p *Planner) walk(g *guard, protection *protection) {
 	r := p.ringOf(protection.Ring)
-	g.ring, r.users = protection.Ring, append(r.users, g)
+	g.ring, r.users = protection.Ring, append(r.users, g.arc)
 	at, port, passes, flaws := p.near(g.arc), protection.Via, true, 0
 	for hops := protection.Hops; ; hops-- {
 		link, planned := p.plan.LinkAt(at, port)
@@ -79,14 +79,14 @@ func (p *Planner) walk(g *guard, protection *protection) {
 			}
 			return
 		}
-		t := p.holders[at].transits[g.ring]
+		t := p.transitAt(at, g.ring)
 		if t == nil {
 			return
 		}
 		if t.users++; t.users == 1 {
 			p.used++
 		}
-		g.rules, port = append(g.rules, t), t.Port
+		g.rules, port = append(g.rules, t.id), t.Port
 	}
 }
 
@@ -94,6 +94,9 @@ func (p *Planner) walk(g *guard, protection *protection) {
 func (r *round) judge(g *guard) {
 	before, id := g.verdict, uint32(g.arc)
 	r.release(g)
+	if g.state == Mendable {
+		delete(r.mends, g.arc)
+	}
 	*g = guard{arc: g.arc, judgments: g.judgments + 1, carries: g.carries, rules: g.rules, flaws: unfit}
 	if protection := r.protectionOf(g.arc); protection != nil {
 		if protection.malformed == nil {
@@ -113,7 +116,7 @@ func (r *round) judge(g *guard) {
 	default:
 		found := r.search(g.arc, anyOpen)
 		if r.watch(g, found.read); found.arcs != nil {
-			g.state, g.mend = Mendable, found.arcs
+			g.state, r.mends[g.arc] = Mendable, found.arcs
 			r.urgent.add(id)
 		}
 	}

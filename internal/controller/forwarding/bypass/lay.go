@@ -16,7 +16,7 @@ const maxRivals = 2
 // mend lays the bypasses that traffic is waiting for.
 func (r *round) mend() {
 	for a := range r.take(&r.urgent, len(r.guards), maxMends, true) {
-		changes, _ := r.lay(r.guards[a], r.guards[a].mend)
+		changes, _ := r.lay(&r.guards[a], r.mends[arc(a)])
 		r.spend(changes)
 	}
 }
@@ -24,7 +24,7 @@ func (r *round) mend() {
 // protect lays the other missing bypasses, and replaces those with flaws. One that it cannot better waits for a change nearby.
 func (r *round) protect() {
 	for a := range r.take(&r.wanting, len(r.guards), r.mayLay, !r.storm) {
-		g, within := r.guards[a], apart
+		g, within := &r.guards[a], apart
 		if r.failed(g) {
 			within = anyOpen
 		}
@@ -48,7 +48,8 @@ func (r *round) overdue(g *guard) bool {
 		return false
 	}
 	changed := max(r.past(has.date), r.past(r.view.Port(r.near(g.arc), has.Via).Time))
-	for _, t := range g.rules {
+	for _, id := range g.rules {
+		t := &r.transits[id]
 		changed = max(changed, r.past(t.date), r.past(r.view.Port(t.sw, t.Port).Time))
 	}
 	return changed+youth <= r.view.Time()
@@ -108,7 +109,7 @@ func (r *round) survey(g *guard, arcs []arc, label rule.Ring) (missing []arc, ol
 		if i == 0 && (named || len(missing) > 0) {
 			break
 		}
-		t := r.holders[r.near(a)].transits[label]
+		t := r.transitAt(r.near(a), label)
 		if t == nil {
 			if port, taken := r.laid[slot{r.near(a), label}]; taken && port != r.port(a) {
 				return nil, nil, false
@@ -119,7 +120,7 @@ func (r *round) survey(g *guard, arcs []arc, label rule.Ring) (missing []arc, ol
 		if t.Port != r.port(a) {
 			return nil, nil, false
 		}
-		if named = named || t.Head == head; r.past(t.date)+youth <= r.view.Time() && !slices.Contains(g.rules, t) {
+		if named = named || t.Head == head; r.past(t.date)+youth <= r.view.Time() && !slices.Contains(g.rules, t.id) {
 			old = append(old, t)
 		}
 	}

@@ -55,12 +55,17 @@ type Planner struct {
 	plan *plan.Plan
 
 	graph
-	// holders is by switch, and guards by arc. An arc has no guard until it has carried a service or had a protection.
+	// holders is by switch, and guards by arc.
 	holders []holder
-	guards  []*guard
+	guards  []guard
 	rings   map[rule.Ring]*ring
-	// transits counts the rings' rules, and used those that a protection leads to.
-	transits, used int
+	// transits has the rings' rules, and vacant its free places.
+	transits []transit
+	vacant   []transitID
+	// present counts those rules, and used those that a protection leads to.
+	present, used int
+	// mends has the way that is being laid for each arc that is Mendable.
+	mends map[arc][]arc
 
 	// The links to grade again, and the arcs whose bypass is to be judged again.
 	touched, dirty bitset
@@ -77,6 +82,9 @@ func (p *Planner) Advance(v *view.View) (rewired bool) {
 	if more := p.plan.NumSwitches() - len(p.holders); more > 0 {
 		p.holders = append(p.holders, make([]holder, more)...)
 	}
+	if before == nil {
+		p.rings = map[rule.Ring]*ring{}
+	}
 	if before == nil || !p.plan.SameWiring(before.Plan()) {
 		p.rewire()
 		return true
@@ -92,27 +100,29 @@ func (p *Planner) Advance(v *view.View) (rewired bool) {
 }
 
 func (p *Planner) rewire() {
-	for _, g := range p.guards {
-		if g != nil {
-			p.release(g)
-		}
+	for a := range p.guards {
+		p.release(&p.guards[a])
 	}
-	*p = Planner{view: p.view, plan: p.plan, holders: p.holders, rings: p.rings, transits: p.transits, spareRings: p.spareRings}
-	p.graph, p.guards = newGraph(p.plan), make([]*guard, 2*p.plan.NumLinks())
+	*p = Planner{view: p.view, plan: p.plan, holders: p.holders, rings: p.rings, transits: p.transits, vacant: p.vacant, present: p.present, spareRings: p.spareRings}
+	p.graph, p.guards = newGraph(p.plan), make([]guard, 2*p.plan.NumLinks())
+	p.mends = map[arc][]arc{}
+	for a := range p.guards {
+		p.guards[a].arc = arc(a)
+	}
 	for _, link := range p.view.Unsteady() {
 		p.links[link].unsteady = p.view.IsUnsteady(link)
 	}
 	for sw := range ident.Switch(len(p.holders)) {
 		p.Touch(sw)
-		for port := range p.holders[sw].protections {
-			p.protectionChanged(sw, port)
+		for _, protection := range p.holders[sw].protections {
+			p.protectionChanged(sw, protection.Port)
 		}
 	}
 }
 
 // Carry says whether any service's path leaves a switch by a link.
 func (p *Planner) Carry(from ident.Switch, link uint32, carries bool) {
-	if g := p.guardOf(p.arcFrom(from, link)); g.carries != carries {
+	if g := &p.guards[p.arcFrom(from, link)]; g.carries != carries {
 		g.carries = carries
 		p.dirty.add(uint32(g.arc))
 	}
@@ -136,7 +146,7 @@ func (p *Planner) Derive(tick uint64, env Env, out Out) {
 	}
 	p.changed = p.changed[:0]
 	for a := range p.dirty.drain() {
-		r.judge(p.guards[a])
+		r.judge(&p.guards[a])
 	}
 	r.mend()
 	r.protect()
@@ -165,10 +175,7 @@ func (p *Planner) Spur(link uint32) bool {
 }
 
 func (p *Planner) verdictOf(from ident.Switch, link uint32) verdict {
-	if g := p.guards[p.arcFrom(from, link)]; g != nil {
-		return g.verdict
-	}
-	return verdict{}
+	return p.guards[p.arcFrom(from, link)].verdict
 }
 
 // Changed yields the switches and links for which this round may have changed State or Protected.

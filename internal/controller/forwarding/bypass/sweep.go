@@ -1,7 +1,6 @@
 package bypass
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -15,16 +14,16 @@ const linger = int64(30 * time.Second / time.Microsecond)
 
 // sweepRings removes the transit rules that no protection leads to.
 func (r *round) sweepRings() {
-	unused := func(t *transit) bool { return t.users == 0 }
-	for label := range r.take(&r.spareRings, int(rule.MaxRing)+1, MaySweep(r.plan, r.storm, r.transits-r.used, r.used), true) {
+	unused := func(id transitID) bool { return r.transits[id].users == 0 }
+	for label := range r.take(&r.spareRings, int(rule.MaxRing)+1, MaySweep(r.plan, r.storm, r.present-r.used, r.used), true) {
 		ring, removed := r.rings[rule.Ring(label)], 0
 		if !slices.ContainsFunc(ring.rules, unused) {
 			r.spareRings.remove(label)
 			continue
 		}
 		if r.maySweepRing(ring) {
-			for _, t := range ring.rules {
-				if r.spare(t) {
+			for _, id := range ring.rules {
+				if t := &r.transits[id]; r.spare(id) {
 					r.remove(t.sw, t.Flow())
 					removed++
 				}
@@ -48,16 +47,20 @@ func (r *round) past(date int64) int64 {
 	return date
 }
 
-func (r *round) spare(t *transit) bool { return t.users == 0 && r.past(t.date)+youth <= r.since }
+func (r *round) spare(id transitID) bool {
+	t := &r.transits[id]
+	return t.users == 0 && r.past(t.date)+youth <= r.since
+}
 
 // maySweepRing reports whether a ring has spare rules, and nothing that is on its way can put them to use. A protection that
 // lacks a rule hides which others it needs.
 func (r *round) maySweepRing(ring *ring) bool {
-	if !slices.ContainsFunc(ring.rules, r.spare) || slices.ContainsFunc(ring.users, func(g *guard) bool { return !g.ends }) {
+	if !slices.ContainsFunc(ring.rules, r.spare) || slices.ContainsFunc(ring.users, func(a arc) bool { return !r.guards[a].ends }) {
 		return false
 	}
 	awaited := 0
-	for _, t := range ring.rules {
+	for _, id := range ring.rules {
+		t := &r.transits[id]
 		if here, head := r.caughtUp(t.sw), r.caughtUp(t.Head); !here || !head {
 			awaited++
 		}
@@ -76,11 +79,11 @@ func (r *round) caughtUp(sw ident.Switch) bool {
 func (r *round) sweepProtections() {
 	for id := range r.take(&r.spareHolders, r.plan.NumSwitches(), r.mayLay/8, true) {
 		sw, some := ident.Switch(id), false
-		for _, port := range slices.Sorted(maps.Keys(r.holders[sw].protections)) {
-			if link, planned := r.plan.LinkAt(sw, port); planned && !r.unneeded(r.guards[r.arcFrom(sw, link)]) {
+		for _, protection := range r.holders[sw].protections {
+			port, removed := protection.Port, 0
+			if link, planned := r.plan.LinkAt(sw, port); planned && !r.unneeded(&r.guards[r.arcFrom(sw, link)]) {
 				continue
 			}
-			protection, removed := r.holders[sw].protections[port], 0
 			if max(r.past(protection.date), r.past(r.view.Port(sw, port).Time))+linger <= r.view.Time() && !r.env.Deaf(sw) {
 				r.remove(sw, protection.Flow())
 				removed++
