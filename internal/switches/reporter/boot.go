@@ -64,13 +64,13 @@ func (m *Machine) tickBoot() {
 
 // draftLostTable replaces the view's flows with the few that a switch has after a loss of power, if they all fit.
 func (m *Machine) draftLostTable(d *draft) {
-	if n := len(m.flows.entries); n > maxRiders || int64(2*n) >= m.stream.saved.Flows {
+	if n := m.flows.entries.Len(); n > maxRiders || int64(2*n) >= m.stream.saved.Flows {
 		return
 	}
 	table := *d
 	table.add(&pb.Observation{Kind: &pb.Observation_FlowsClear{FlowsClear: &pb.FlowsClear{}}})
-	for _, e := range m.flows.entries {
-		if !table.add((&flowChange{Flow: e.Flow}).observation()) {
+	for i := range m.flows.entries.Len() {
+		if !table.add((&flowChange{Flow: m.flows.at(i).Flow}).observation()) {
 			return
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/mem/packed"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -45,9 +46,8 @@ func encodeFlow(f *pb.Flow) Flow {
 
 // flowTable is the switch's flows, and the changes to them that are not signed yet.
 type flowTable struct {
-	// entries is in no order, and index finds a flow in it by its key.
-	entries []flowEntry
-	index   map[string]int
+	// entries is in no order.
+	entries packed.Table[flowMarks]
 	// The queues are oldest first, and queued finds a flow's change in them. Express has the changes of
 	// Cairn's own flows, which repairs wait for, and goes first.
 	queue, express []*flowChange
@@ -61,8 +61,15 @@ type flowTable struct {
 	installs    installs
 }
 
+// flowEntry is good until the table changes.
 type flowEntry struct {
 	Flow
+	*flowMarks
+}
+
+type flowMarks struct {
+	// own is as Flow.cairns.
+	own bool
 	// listed is the last listing that had the flow, and surveyed the last survey that need not
 	// report it.
 	listed, surveyed uint32
@@ -80,41 +87,27 @@ type flowChange struct {
 
 func (t *flowTable) idle() bool { return len(t.queue)+len(t.express) == 0 && !t.clear }
 
-// find returns a flow's entry, which is good until the table changes, or nil.
-func (t *flowTable) find(f Flow) *flowEntry {
-	if i, ok := t.index[f.key]; ok {
-		return &t.entries[i]
+// find returns the entry with a flow's key.
+func (t *flowTable) find(f Flow) (e flowEntry, found bool) {
+	i, found := t.entries.Find(f.key)
+	if found {
+		e = t.at(i)
 	}
-	return nil
+	return e, found
 }
 
-func (t *flowTable) put(e flowEntry) {
-	if old := t.find(e.Flow); old != nil {
-		*old = e
-		return
-	}
-	t.index[e.key], t.entries = len(t.entries), append(t.entries, e)
-}
-
-// remove puts the last entry in the flow's place, and reports whether there was such a flow.
-func (t *flowTable) remove(f Flow) bool {
-	i, ok := t.index[f.key]
-	if ok {
-		last := len(t.entries) - 1
-		t.entries[i], t.index[t.entries[last].key] = t.entries[last], i
-		t.entries[last], t.entries = flowEntry{}, t.entries[:last]
-		delete(t.index, f.key)
-	}
-	return ok
+func (t *flowTable) at(i int) flowEntry {
+	key, value, marks := t.entries.Row(i)
+	return flowEntry{Flow{key, value, marks.own}, marks}
 }
 
 // walk visits up to flowsPerFlush of the first *left entries, the last first, and reports whether it is done.
 // A walk that is spread over many calls misses no entry that was there at its start, whatever is removed meanwhile.
 func (t *flowTable) walk(left *int, visit func(flowEntry)) (done bool) {
-	*left = min(*left, len(t.entries))
+	*left = min(*left, t.entries.Len())
 	for range min(*left, flowsPerFlush) {
 		*left--
-		visit(t.entries[*left])
+		visit(t.at(*left))
 	}
 	return *left == 0
 }
@@ -137,19 +130,19 @@ func (m *Machine) DeleteFlow(now time.Time, f Flow, tag Tag) {
 
 func (m *Machine) setFlow(f Flow, tag Tag) {
 	t := &m.flows
-	if e := t.find(f); e != nil && e.value == f.value && tag == 0 {
+	if e, found := t.find(f); found && e.value == f.value && tag == 0 {
 		e.listed = t.listing.number
 		return
 	}
-	t.put(flowEntry{f, t.listing.number, m.survey.number})
+	t.entries.Put(f.key, f.value, flowMarks{f.cairns, t.listing.number, m.survey.number})
 	m.queueFlow(f, false, tag)
 }
 
 func (m *Machine) deleteFlow(f Flow, tag Tag) {
-	if e := m.flows.find(f); e != nil {
+	if e, found := m.flows.find(f); found {
 		f.cairns = e.cairns
 	}
-	if m.flows.remove(f) || tag != 0 {
+	if m.flows.entries.Delete(f.key) || tag != 0 {
 		m.queueFlow(f, true, tag)
 	}
 }

@@ -52,21 +52,22 @@ func (m *Machine) Admit(now time.Time, change *pb.RuleChange) (set []*pb.Flow) {
 	}
 	m.answerBarrier()
 	for _, wire := range change.Remove {
-		if f := encodeFlow(wire); m.flows.find(f) != nil {
+		f := encodeFlow(wire)
+		if _, found := m.flows.find(f); found {
 			in.begin(now, f.key, "")
 		}
 	}
 	for i, wire := range change.Set {
 		f, has := encodeFlow(wire), uint32(0)
-		old := m.flows.find(f)
-		if old != nil {
+		old, found := m.flows.find(f)
+		if found {
 			has = fact.Fingerprint([]byte(old.value))
 		}
 		step, pending := in.pending[f.key]
 		if i < len(change.Expect) && (change.Expect[i] != has || pending && step.value != f.value) {
 			continue
 		}
-		if set = append(set, wire); old != nil && old.value != f.value {
+		if set = append(set, wire); found && old.value != f.value {
 			in.begin(now, f.key, f.value)
 		}
 	}

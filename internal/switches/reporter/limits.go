@@ -38,7 +38,7 @@ func (m *Machine) doubtFlows(before fact.Stream, saved []*report) {
 func (m *Machine) planRecheck() {
 	switch s, now := &m.survey, &m.stream.saved; {
 	case !s.doubtful:
-	case !now.FlowsFull() || now.Flows == int64(len(m.flows.entries)) && !s.foundMissing:
+	case !now.FlowsFull() || now.Flows == int64(m.flows.entries.Len()) && !s.foundMissing:
 		s.nextAt = earliest(s.nextAt, m.now.Add(recheckFlowsAfter))
 	case m.atMostEvery(surveyEvery, &s.warnedAt):
 		m.observer.Problem(0, errFlowLimit)

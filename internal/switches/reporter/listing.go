@@ -62,7 +62,7 @@ func (m *Machine) tickListing() time.Time {
 			}
 		}
 		if l.rest = l.rest[n:]; len(l.rest) == 0 {
-			l.stage, l.rest, l.overtaken, l.unswept = sweeping, nil, nil, len(t.entries)
+			l.stage, l.rest, l.overtaken, l.unswept = sweeping, nil, nil, t.entries.Len()
 		}
 	}
 	if l.stage == sweeping && t.walk(&l.unswept, m.sweep) {

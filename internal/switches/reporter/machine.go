@@ -105,7 +105,7 @@ func New(now time.Time, config Config) *Machine {
 	m.entropy = rand.NewChaCha8(config.Seed)
 	m.random = rand.New(m.entropy)
 	m.ports.named, m.peers.keys = map[string]*port{}, map[ident.Switch]peerKey{}
-	m.flows.index, m.flows.queued = map[string]int{}, map[string]*flowChange{}
+	m.flows.queued = map[string]*flowChange{}
 	m.courier = courier{random: m.random, credit: RestingCredit, phase: now.Add(-time.Duration(m.random.Int64N(int64(time.Hour))))}
 	m.pace()
 	m.relaying = relaying{m: m, node: relay.New(&m.relaying, m.random)}

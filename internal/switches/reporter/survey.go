@@ -91,7 +91,7 @@ func (m *Machine) surveyAfterBoot() {
 	m.startSurvey()
 	s, certified := &m.survey, m.stream.saved.Flows
 	s.portsRead = false
-	if certified == 0 || len(m.flows.entries) == 0 {
+	if certified == 0 || m.flows.entries.Len() == 0 {
 		m.flows.clear, s.scope.Flows = certified > 0, nil
 		m.finishFlows()
 	}
@@ -174,8 +174,8 @@ func (m *Machine) surveySeen(scope *pb.RecordScope, at stamp, facts *receipt.Fac
 }
 
 func (m *Machine) flowSeen(certified Flow) {
-	switch e := m.flows.find(certified); {
-	case e == nil:
+	switch e, found := m.flows.find(certified); {
+	case !found:
 		m.queueFlow(certified, true, 0)
 	case e.value == certified.value:
 		e.surveyed = m.survey.number
@@ -183,7 +183,9 @@ func (m *Machine) flowSeen(certified Flow) {
 }
 
 // finishFlows begins to report the flows that the record lacks or has wrong.
-func (m *Machine) finishFlows() { m.survey.finishing, m.survey.unsearched = true, len(m.flows.entries) }
+func (m *Machine) finishFlows() {
+	m.survey.finishing, m.survey.unsearched = true, m.flows.entries.Len()
+}
 
 func (m *Machine) reportMissingFlows() {
 	s, t := &m.survey, &m.flows
@@ -192,7 +194,7 @@ func (m *Machine) reportMissingFlows() {
 	}
 	s.finishing = !t.walk(&s.unsearched, func(e flowEntry) {
 		if e.surveyed != s.number {
-			t.find(e.Flow).surveyed, s.foundMissing = s.number, true
+			e.surveyed, s.foundMissing = s.number, true
 			m.queueFlow(e.Flow, false, 0)
 		}
 	})

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/agent"
+	"github.com/cairn-sdn/cairn/internal/mem/packed"
 	"github.com/cairn-sdn/cairn/lab/check/history"
 	"github.com/cairn-sdn/cairn/lab/drill/runfolder"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -46,8 +47,8 @@ type device struct {
 	// steps holds what has yet to happen to it, in order.
 	steps []*runfolder.Step
 	flows map[flowKey]int32
-	// rules holds what the agent has installed, by its key in the view.
-	rules map[string]*pb.Flow
+	// rules holds what the agent has installed, as the view encodes it, and whether each takes unlabelled packets somewhere.
+	rules packed.Table[bool]
 	// agent is nil while the power is off. Unplug parts it from the device, stop ends it, and gone is closed once it has ended.
 	agent        *agent.Agent
 	unplug, stop func()
@@ -198,9 +199,9 @@ func (d driver) Ports() []agent.Port {
 func (d driver) Flows() iter.Seq[*pb.Flow] {
 	return func(yield func(*pb.Flow) bool) {
 		d.mu.Lock()
-		flows, rules := maps.Clone(d.flows), maps.Clone(d.rules)
+		flows, rules := maps.Clone(d.flows), d.listRules()
 		d.mu.Unlock()
-		for _, f := range slices.AppendSeq(d.fixedFlows(), maps.Values(rules)) {
+		for _, f := range slices.Concat(d.fixedFlows(), rules) {
 			if !yield(f) {
 				return
 			}

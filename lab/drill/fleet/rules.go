@@ -3,6 +3,7 @@ package fleet
 import (
 	"log/slog"
 
+	"github.com/cairn-sdn/cairn/internal/mem/packed"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -15,9 +16,6 @@ func (d driver) Install(set, remove []*pb.Flow) {
 	if d.dead() != nil {
 		return
 	}
-	if d.rules == nil {
-		d.rules = map[string]*pb.Flow{}
-	}
 	if len(set)+len(remove) > 0 {
 		d.fleet.installs.Add(1)
 	}
@@ -26,17 +24,17 @@ func (d driver) Install(set, remove []*pb.Flow) {
 			slog.Error("the agent refused its own rule", "switch", d.name, "err", err)
 		}
 	}
+	room := make([]byte, 0, 96)
 	for _, f := range remove {
-		key := string(fact.AppendFlowKey(nil, 0, f))
-		d.count(d.rules[key], -1)
-		delete(d.rules, key)
+		d.dropRule(string(fact.AppendFlowKey(room, 0, f)))
 		tell(d.agent.DeleteFlow(f, 0))
 	}
 	for _, f := range set {
-		key := string(fact.AppendFlowKey(nil, 0, f))
-		d.count(d.rules[key], -1)
-		d.count(f, +1)
-		d.rules[key] = f
+		key, carries := string(fact.AppendFlowKey(room, 0, f)), len(f.GetActions()) > 0 && len(f.GetMatch().GetPrefix()) > 0
+		d.dropRule(key)
+		if d.rules.Put(key, string(fact.AppendFlow(room, f)), carries); carries {
+			d.fleet.carried.Add(1)
+		}
 		tell(d.agent.SetFlow(f, 0))
 	}
 }
@@ -50,16 +48,31 @@ func (d *device) fixedFlows() []*pb.Flow {
 	return []*pb.Flow{rule.BypassEnd(), rule.BypassStray()}
 }
 
-func (d *device) loseRules() {
-	for _, f := range d.rules {
-		d.count(f, -1)
+func (d *device) listRules() []*pb.Flow {
+	rules := make([]*pb.Flow, d.rules.Len())
+	for i := range rules {
+		key, value, _ := d.rules.Row(i)
+		rules[i], _ = fact.DecodeFlow([]byte(key), []byte(value)) // Install encoded it.
 	}
-	d.rules = nil
+	return rules
 }
 
-// count keeps the number of rules that take unlabelled packets somewhere.
-func (d *device) count(f *pb.Flow, delta int64) {
-	if len(f.GetActions()) > 0 && len(f.GetMatch().GetPrefix()) > 0 {
-		d.fleet.carried.Add(delta)
+func (d *device) dropRule(key string) {
+	if i, found := d.rules.Find(key); found {
+		d.uncount(i)
+		d.rules.Delete(key)
+	}
+}
+
+func (d *device) loseRules() {
+	for i := range d.rules.Len() {
+		d.uncount(i)
+	}
+	d.rules = packed.Table[bool]{}
+}
+
+func (d *device) uncount(rule int) {
+	if _, _, carries := d.rules.Row(rule); *carries {
+		d.fleet.carried.Add(-1)
 	}
 }
