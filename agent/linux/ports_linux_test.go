@@ -1,0 +1,48 @@
+package linux
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/mdlayher/netlink"
+
+	"github.com/cairn-sdn/cairn/agent"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
+	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
+)
+
+func TestThePortsFollowTheInterfaces(t *testing.T) {
+	r, cluster := newRouter(t), viewtest.New(t, viewtest.Ring(3, 1))
+	ps := &ports{kernel: r.kernel, patterns: []string{"e*"}, open: map[string]*port{}}
+	ps.agent = must.Get(agent.New(agent.Config{Key: cluster.S[0].Key, Trust: cluster.Lineage(), Driver: driver{ports: ps}}))
+	ended := make(chan error)
+	go func() {
+		ended <- r.watch(t.Context(), portGroups, func() error { return r.Do(ps.list) }, func(m netlink.Message) error {
+			return r.Do(func() error { return ps.hear(m) })
+		})
+	}()
+	t.Cleanup(func() {
+		must.Pass(t, <-ended)
+		ps.closeAll()
+	})
+	for _, step := range [][2]string{
+		{"", "[e1 true e2 true]"},
+		{"link set f1 down", "[e1 false e2 true]"},
+		{"link set e1 down\nlink set e1 name e3", "[e2 true e3 false]"},
+		{"link set e3 name other", "[e2 true]"},
+		{"link add hub type bridge\nlink set e2 master hub", "[]"},
+		{"link set e2 nomaster", "[e2 true]"},
+		{"link del e2\nlink add evx up type vxlan id 1 dstport 4789\nlink add e2 type veth", "[e2 false]"},
+	} {
+		must.Pass(t, r.ip(step[0]))
+		must.Await(t, fmt.Sprintf("%q gives %s", step[0], step[1]), func() bool {
+			var got []string
+			for _, p := range ps.Ports() {
+				got = append(got, fmt.Sprint(p.Name, " ", p.Light))
+			}
+			slices.Sort(got)
+			return fmt.Sprint(got) == step[1]
+		})
+	}
+}
