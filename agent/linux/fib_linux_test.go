@@ -143,7 +143,7 @@ func randomCommand(random *rand.Rand) string {
 	return "route " + verb + " 10.9.0.0/16" + metric + pick(" via 10.0."+n+".2", " via 10.0."+n+".3", " nhid 1", " nexthop via 10.0.1.2 nexthop via 10.0.2.2", "", "")
 }
 
-// After each command the copy has its events, and one survey if they leave a doubt. None follows to mend a mistake.
+// After a few commands the copy has its events, and one survey if they leave a doubt. None follows to mend a mistake.
 func TestTheCopyEqualsTheKernelAfterAnyCommands(t *testing.T) {
 	routed := func(h *heard) map[string]string { // The kernel adds an interface's own routes in its own time.
 		flows := maps.Clone(h.flows)
@@ -155,12 +155,13 @@ func TestTheCopyEqualsTheKernelAfterAnyCommands(t *testing.T) {
 		events := must.Get(r.dial(fibGroups))
 		f, h := r.read()
 		var done []string
-		for range 60 {
-			command := randomCommand(random)
-			if r.ip(command+"\nroute add throw 10.1.0.0/24 table 99\nroute del throw 10.1.0.0/24 table 99") != nil {
-				continue
+		for range 40 {
+			for range 1 + random.IntN(4) {
+				if command := randomCommand(random); r.ip(command) == nil {
+					done = append(done, command)
+				}
 			}
-			done = append(done, command)
+			must.Pass(t, r.ip("route add throw 10.1.0.0/24 table 99\nroute del throw 10.1.0.0/24 table 99"))
 			for last := false; !last; {
 				for _, m := range must.Get(events.Receive()) {
 					f.hear(m)
@@ -181,6 +182,20 @@ func TestTheCopyEqualsTheKernelAfterAnyCommands(t *testing.T) {
 			}
 		}
 		must.Pass(t, events.Close())
+	}
+}
+
+func TestARouteThatIsMadeBeforeTheOldOneGoesLeavesNoGap(t *testing.T) {
+	r := newRouter(t)
+	must.Pass(t, r.ip("route add default via 10.0.1.2 metric 1"))
+	f, h := r.read()
+	events := must.Get(r.dial([]uint32{unix.RTNLGRP_IPV4_ROUTE}))
+	defer events.Close()
+	must.Pass(t, r.ip("route add default via 10.0.2.2 metric 2\nroute del default metric 1"))
+	for range 2 {
+		if f.hear(must.Get(events.Receive())[0]); h.flows["1000 0.0.0.0/0"] == "" {
+			t.Fatal("the agent was told that there is no route")
+		}
 	}
 }
 
