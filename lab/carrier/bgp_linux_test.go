@@ -16,14 +16,14 @@ import (
 )
 
 // startExaBGP returns the file in which it writes what it hears.
-func (s *site) startExaBGP(address, mirrorsAS string) string {
+func (s *site) startExaBGP(address, settings string) string {
 	heard := s.write(address+".json", "")
 	conf := s.write(address+".conf", `process sink { run %s; encoder json; }
 		neighbor 127.0.0.1 {
-			router-id 192.0.2.2; local-address %s; local-as 65000; peer-as %s; passive true;
+			router-id 192.0.2.2; local-address %s; local-as 65000; %s; passive true;
 			family { bgp-ls bgp-ls; }
 			api { processes [ sink ]; neighbor-changes; receive { parsed; update; } }
-		}`, s.write(address+".sh", "#!/bin/sh\ncat >>%s\nexit", heard), address, mirrorsAS)
+		}`, s.write(address+".sh", "#!/bin/sh\ncat >>%s\nexit", heard), address, settings)
 	s.start("env exabgp.daemon.user=root exabgp.api.cli=false exabgp.api.ack=false exabgp.tcp.bind=%s exabgp %s", address, conf)
 	return heard
 }
@@ -100,7 +100,7 @@ func TestExaBGPAndTsharkReadTheTopology(t *testing.T) {
 		_, err := net.Dial("tcp", "127.0.0.1:179")
 		return err != nil && strings.Contains(tshark.log(), "Dst Port: 179")
 	})
-	peers := []string{s.startExaBGP("127.0.0.2", "65000"), s.startExaBGP("127.0.0.3", "4200000000")}
+	peers := []string{s.startExaBGP("127.0.0.2", "peer-as 65000"), s.startExaBGP("127.0.0.3", "peer-as 4200000000; md5-password sesame")}
 	await := func(want []string) {
 		t.Helper()
 		for _, heard := range peers {

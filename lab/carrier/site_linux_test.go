@@ -111,7 +111,7 @@ func (s *site) awaitLinks(down ...int) {
 	}
 }
 
-// startMirror starts one with two BGP peers: 127.0.0.2 in its own AS, and 127.0.0.3 in another.
+// startMirror starts one with two BGP peers: 127.0.0.2 in its own AS, and 127.0.0.3 in another and with a password.
 func (s *site) startMirror() {
 	s.start("cairn mirror --config %s", s.write(config.MirrorFile, `%s
 		[[bgp_ls]]
@@ -123,5 +123,6 @@ func (s *site) startMirror() {
 		peer = "127.0.0.3"
 		router_id = "192.0.2.1"
 		local_as = 4200000000
-		peer_as = 65000`, config.MirrorText()))
+		peer_as = 65000
+		password_file = %q`, config.MirrorText(), s.write("password", "sesame\n")))
 }

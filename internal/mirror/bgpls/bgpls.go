@@ -6,9 +6,11 @@ package bgpls
 import (
 	"bufio"
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"net/netip"
+	"syscall"
 	"time"
 
 	"github.com/osrg/gobgp/v4/pkg/packet/bgp"
@@ -20,8 +22,9 @@ import (
 )
 
 const (
-	redial     = 2 * time.Second
-	staleCheck = 100 * time.Millisecond
+	redial      = 2 * time.Second
+	dialTimeout = 5 * time.Second
+	staleCheck  = 100 * time.Millisecond
 	// batchBytes and socketBytes bound what a withdrawal can find ahead of it on this machine.
 	batchBytes  = 32 << 10
 	socketBytes = 128 << 10
@@ -52,7 +55,14 @@ func New(peer config.BGPPeer, ring *versions.Ring, registry prometheus.Registere
 }
 
 func (s *Speaker) dialTCP(ctx context.Context) (net.Conn, netip.Addr, error) {
-	conn, err := (&net.Dialer{Timeout: holdTime}).DialTCP(ctx, "tcp", netip.AddrPortFrom(s.peer.LocalAddress, 0), s.peer.Address)
+	dialer := net.Dialer{Timeout: dialTimeout}
+	if s.peer.Password != "" {
+		dialer.Control = func(_, _ string, socket syscall.RawConn) (err error) {
+			failure := socket.Control(func(fd uintptr) { err = sign(fd, s.peer.Address.Addr(), s.peer.Password) })
+			return errors.Join(failure, err)
+		}
+	}
+	conn, err := dialer.DialTCP(ctx, "tcp", netip.AddrPortFrom(s.peer.LocalAddress, 0), s.peer.Address)
 	if err != nil {
 		return nil, netip.Addr{}, err
 	}

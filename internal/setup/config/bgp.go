@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -16,6 +17,8 @@ type BGPPeer struct {
 	LocalAddress    netip.Addr
 	RouterID        netip.Addr
 	LocalAS, PeerAS uint32
+	// Password, unless it is empty, is the key for TCP MD5 signatures.
+	Password string
 	// ProtocolID and InstanceID name the topology's source, as in RFC 9552.
 	ProtocolID uint8
 	InstanceID uint64
@@ -24,7 +27,8 @@ type BGPPeer struct {
 }
 
 const (
-	bgpPort = 179
+	bgpPort     = 179
+	maxPassword = 80
 	// defaultStaleSeconds outlasts a change of leader, after which a peer should not have to learn the whole network again.
 	defaultStaleSeconds = 5
 
@@ -38,12 +42,13 @@ type bgpFile struct {
 	RouterID     netip.Addr `toml:"router_id"`
 	LocalAS      uint32     `toml:"local_as"`
 	PeerAS       uint32     `toml:"peer_as"`
+	PasswordFile string     `toml:"password_file"`
 	ProtocolID   uint8      `toml:"protocol_id"`
 	InstanceID   uint64     `toml:"instance_id"`
 	StaleSeconds *uint32    `toml:"stale_seconds"`
 }
 
-func (f bgpFile) peer() (BGPPeer, error) {
+func (f bgpFile) peer(path string) (BGPPeer, error) {
 	p := BGPPeer{
 		Address: netip.AddrPortFrom(f.Peer, cmp.Or(f.Port, bgpPort)), LocalAddress: f.LocalAddress, RouterID: f.RouterID,
 		LocalAS: f.LocalAS, PeerAS: cmp.Or(f.PeerAS, f.LocalAS), ProtocolID: cmp.Or(f.ProtocolID, isisLevel2), InstanceID: f.InstanceID,
@@ -60,13 +65,19 @@ func (f bgpFile) peer() (BGPPeer, error) {
 		return p, errors.New("give this mirror's AS number, as in local_as = 65000")
 	case !slices.Contains([]uint8{isisLevel1, isisLevel2, direct, static}, p.ProtocolID):
 		return p, errors.New("protocol_id must be 1 or 2 (IS-IS), 4 (direct) or 5 (static)")
+	case f.PasswordFile == "":
+		return p, nil
 	}
-	return p, nil
+	text, err := readText(beside(path, f.PasswordFile, ""))
+	if p.Password = strings.TrimRight(string(text), "\r\n"); err == nil && (p.Password == "" || len(p.Password) > maxPassword) {
+		err = fmt.Errorf("the password in %s must have 1 to %d bytes", f.PasswordFile, maxPassword)
+	}
+	return p, err
 }
 
 func bgpPeers(path string, tables []bgpFile) (peers []BGPPeer, _ error) {
 	for i, table := range tables {
-		p, err := table.peer()
+		p, err := table.peer(path)
 		if err == nil && slices.ContainsFunc(peers, func(q BGPPeer) bool { return q.Address == p.Address }) {
 			err = fmt.Errorf("%s is listed twice", p.Address)
 		}

@@ -32,6 +32,7 @@ func TestBGPPeers(t *testing.T) {
 		good + good:                                    "number 2: 192.0.2.7:179 is listed twice",
 		good + "protocol_id = 3":                       "protocol_id must be",
 		good + "local_address = '::1'":                 "both be IPv4",
+		good + "password_file = '/dev/null'":           "1 to 80 bytes",
 		good + "port = 70000":                          "peers.toml:5",
 		"[[bgp_ls]]":                                   "the peer's IP address",
 		strings.Replace(good, "192.0.2.7", "pce", 1):   "peers.toml:2",
