@@ -1,6 +1,7 @@
 package forwarding
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/controller/forwarding/bypass"
@@ -16,6 +17,8 @@ import (
 // A switch may report this many flows under Cairn's cookies, and so many more for each service that the
 // view counts in ServicesEver. It is given none past half of that, so one that has more did not get them from us.
 const flowsPerSwitch, flowsPerService = 1 << 14, 16
+
+const servicesPerPart = 128
 
 // foreign stands for the actions of a flow that has a rule's cookie and match, but does what no rule
 // does. No port has that name, so a path ends there.
@@ -49,6 +52,8 @@ type index struct {
 	era uint64
 
 	services map[uint32]*service
+	// unused is the rest of the array that holds those of the first version, for the reason that a slab gives.
+	unused []service
 	catalogue
 	switches []holder
 	// heavy has the switches with so many flows that their limit may matter.
@@ -68,7 +73,9 @@ type index struct {
 	touched  []*service
 	doubted  []*wire
 	refenced set[ident.Switch]
-	scratch  []hop
+	notes    slab[note]
+	// news is memory that each advance uses again.
+	news []news
 }
 
 // holder is what the index knows of one switch.
@@ -88,7 +95,7 @@ type holder struct {
 func (x *index) advance(v *view.View) {
 	var was merkle.Tree
 	if recovery := v.Plan().Roster().LastRecovery; x.view == nil || recovery != x.recovery || v.Plan().NumSwitches() < len(x.switches) {
-		*x = index{recovery: recovery, services: map[uint32]*service{}, wires: wires{byEnd: map[end]*wire{}}, weather: weather{}}
+		*x = index{recovery: recovery, services: make(map[uint32]*service, v.NumServices()), unused: make([]service, v.NumServices()), wires: wires{byEnd: map[end]*wire{}}, weather: weather{}}
 		x.agenda.dropping.byLast, x.agenda.broken.scattered = true, true
 	} else {
 		was = x.view.Tree()
@@ -113,31 +120,38 @@ func (x *index) advance(v *view.View) {
 		x.refence(sw)
 	}
 	x.refenced = nil
-	x.sortTouched()
-	for _, s := range x.touched {
-		x.follow(s)
-	}
-	for _, w := range x.wires.shifted {
-		if x.doubted = append(x.doubted, w); len(w.users) == 0 {
-			delete(x.wires.byEnd, w.end)
-		}
-		if w.planned {
-			x.bypasses.Carry(w.sw, w.link, len(w.users) > 0)
-		}
-	}
-	x.wires.shifted = nil
+	x.followTouched()
+	x.dropUnused()
 }
 
-// sortTouched does on all cores the part of following a service that touches no other.
-func (x *index) sortTouched() {
-	parts := slices.Collect(slices.Chunk(x.touched, 128))
-	spread(len(parts), 2, func(i int) {
-		for _, s := range parts[i] {
-			if s.unsorted {
-				s.sort()
+// followTouched finds the paths of the touched services. It does on several cores the part that changes nothing but one service.
+func (x *index) followTouched() {
+	parts, paths, unknown := slices.Collect(slices.Chunk(x.touched, servicesPerPart)), make([][]hop, len(x.touched)), new(wire)
+	spread(len(parts), 2, func(part int) {
+		var scratch []hop
+		for i, s := range parts[part] {
+			if s.sort(); s.planned {
+				if scratch = x.walk(scratch[:0], s, func(at end) *wire { return cmp.Or(x.wires.byEnd[at], unknown) }); !s.retrace(scratch) {
+					paths[part*servicesPerPart+i] = slices.Clone(scratch)
+				}
 			}
 		}
 	})
+	x.notes = slab[note]{}
+	for i, s := range x.touched {
+		switch path := paths[i]; {
+		case !s.planned:
+			x.guessEnds(s)
+			if x.wires.move(s, x.walk(nil, s, x.wireAt)); len(s.rules)+len(s.ingresses) == 0 {
+				delete(x.services, s.ID)
+			}
+		case path == nil:
+		case path[len(path)-1].wire == unknown:
+			x.wires.move(s, slices.Clone(x.walk(path[:0], s, x.wireAt)))
+		default:
+			x.wires.move(s, path)
+		}
+	}
 }
 
 // settle files the services whose rules or links have changed.
@@ -168,15 +182,6 @@ func (x *index) touch(s *service) {
 	}
 }
 
-func (x *index) follow(s *service) {
-	if !s.planned {
-		x.guessEnds(s)
-	}
-	if x.walk(s); !s.planned && len(s.rules)+len(s.ingresses) == 0 {
-		delete(x.services, s.ID)
-	}
-}
-
 // readAll reads no more of a tree than it must. Most of it is other flows.
 func (x *index) readAll() {
 	for sw, held := range survey(x.view) {
@@ -185,11 +190,17 @@ func (x *index) readAll() {
 		}
 		x.switches[sw].heeded = true
 		x.take(sw, merkle.Tree{}, held.reports)
+		for i := range held.reports { // With their wires there, all paths can be followed side by side.
+			if e := &held.reports[i].rule; e.Next != 0 && !e.Filter && x.switches[sw].heeded {
+				x.wireAt(end{sw, e.action().Port})
+			}
+		}
 	}
 }
 
 func (x *index) readChanges(was merkle.Tree) {
-	for _, n := range compare(was, x.view.Tree(), len(x.switches)) {
+	x.news = compare(x.news, was, x.view.Tree(), len(x.switches))
+	for _, n := range x.news {
 		for _, change := range n.ports {
 			x.notePort(change.Key, change.Old, -1)
 			x.notePort(change.Key, change.New, +1)
@@ -255,8 +266,8 @@ func (x *index) restored(sw ident.Switch) bool {
 // nothing, one that is over its limit could fill every controller's memory, and a restored one may have quite others.
 func (x *index) take(sw ident.Switch, was merkle.Tree, reports []report) {
 	h := &x.switches[sw]
-	for _, r := range reports {
-		h.flows += r.delta
+	for i := range reports {
+		h.flows += reports[i].delta
 	}
 	trusted, overfull := !x.plan.Switch(sw).Revoked && !x.restored(sw), h.flows > x.limit()
 	x.heavy.put(sw, h.flows > flowsPerSwitch/2)
@@ -273,8 +284,8 @@ func (x *index) take(sw ident.Switch, was merkle.Tree, reports []report) {
 		h.heeded = !h.heeded
 		x.refenced.put(sw, true)
 	}
-	for _, r := range reports {
-		x.note(sw, r)
+	for i := range reports {
+		x.note(sw, &reports[i])
 	}
 }
 
@@ -290,7 +301,7 @@ func (x *index) listen(sw ident.Switch) {
 
 func (x *index) deaf(sw ident.Switch) bool { return x.switches[sw].deaf }
 
-func (x *index) note(sw ident.Switch, r report) {
+func (x *index) note(sw ident.Switch, r *report) {
 	switch cookie := r.flow.GetCookie(); {
 	case r.flow == nil:
 		x.noteRule(r)
@@ -302,12 +313,12 @@ func (x *index) note(sw ident.Switch, r report) {
 	}
 }
 
-func (x *index) noteRule(r report) {
+func (x *index) noteRule(r *report) {
 	s := x.service(r.service)
 	if s.unsorted = true; r.rule.label == 0 {
 		s.ingresses = append(s.ingresses, r.rule)
 	} else {
-		s.rules = append(s.rules, r.rule.entry)
+		s.notes = x.notes.add(note{r.rule.entry, s.notes})
 	}
 }
 
@@ -315,8 +326,11 @@ func (x *index) noteRule(r report) {
 func (x *index) service(id uint32) *service {
 	s := x.services[id]
 	if s == nil {
-		s = &service{Service: plan.Service{ID: id}, state: unplanned}
-		x.services[id] = s
+		if len(x.unused) == 0 {
+			x.unused = make([]service, 1)
+		}
+		s, x.unused = &x.unused[0], x.unused[1:]
+		s.ID, s.state, x.services[id] = id, unplanned, s
 	}
 	x.touch(s)
 	return s

@@ -142,9 +142,12 @@ type changedSwitch struct {
 	end int
 }
 
-// compare returns the news of all switches, in their order.
-func compare(was, is merkle.Tree, switches int) []news {
-	all := make([]news, max(1, min(maxSpans, switches/switchesPerSpan)))
+// compare returns the news of all switches, in their order. It may use the memory of earlier ones.
+func compare(all []news, was, is merkle.Tree, switches int) []news {
+	const keptReports = 8192
+	if spans := max(1, min(maxSpans, switches/switchesPerSpan)); len(all) != spans {
+		all = make([]news, spans)
+	}
 	start := func(i int) []byte {
 		if i == len(all) {
 			return nil
@@ -152,6 +155,11 @@ func compare(was, is merkle.Tree, switches int) []news {
 		return fact.AppendStreamKey(nil, ident.Switch(i*switches/len(all))) // That is a switch's first key.
 	}
 	spread(len(all), spansPerCore, func(i int) {
+		if n := &all[i]; max(cap(n.reports), cap(n.ports)) > keptReports {
+			*n = news{}
+		} else {
+			n.reports, n.switches, n.ports = n.reports[:0], n.switches[:0], n.ports[:0]
+		}
 		for change := range merkle.Diff(was, is, merkle.Range{From: start(i), To: start(i + 1)}) {
 			all[i].add(change)
 		}

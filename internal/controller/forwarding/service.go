@@ -45,6 +45,14 @@ type entry struct {
 	// print is its decision.Fingerprint. In a service that has yet to be sorted, 0 says that the rule has gone.
 	print           uint32
 	Deliver, Filter bool
+	// used says that it is on the path.
+	used bool
+}
+
+// note is a change of a service's rules, and those before it that have yet to be sorted in.
+type note struct {
+	entry
+	before *note
 }
 
 func (e *entry) setAction(a rule.Action) {
@@ -96,7 +104,8 @@ type service struct {
 	// limits is nil unless it is planned, and has constraints.
 	limits *limits
 
-	// While unsorted is set, these two have each change at their ends, and the path's rules are void.
+	// While unsorted is set, the changes are in notes and at the end of ingresses.
+	notes     *note
 	rules     []entry
 	ingresses []ingress
 	// touched says that all below is to be worked out again.
@@ -141,6 +150,20 @@ func (s *service) stage() rule.Stage {
 
 // sort takes in the changes. Making each in its place would be quadratic in what a stolen key can report.
 func (s *service) sort() {
+	if !s.unsorted {
+		return
+	}
+	noted := 0
+	for n := s.notes; n != nil; n = n.before {
+		noted++
+	}
+	if all := len(s.rules) + noted; all > cap(s.rules) {
+		s.rules = append(slices.Grow([]entry(nil), all), s.rules...)
+	}
+	for ; s.notes != nil; s.notes = s.notes.before {
+		s.rules = append(s.rules, s.notes.entry)
+	}
+	slices.Reverse(s.rules[len(s.rules)-noted:])
 	s.unsorted = false
 	s.rules = latest(s.rules, func(a, b entry) int { return a.compare(b.place) }, func(e *entry) bool { return e.print != 0 })
 	s.ingresses = latest(s.ingresses, func(a, b ingress) int {
@@ -210,7 +233,7 @@ func (s *service) spare() iter.Seq[*entry] {
 			return
 		}
 		for i := range s.rules {
-			if e := &s.rules[i]; !s.onPath(e.place) && !yield(e) {
+			if e := &s.rules[i]; !e.used && !yield(e) {
 				return
 			}
 		}
@@ -255,33 +278,42 @@ func (s *service) works(from, to int) bool {
 	return (to < len(s.path) || s.arrives) && carryAll(s.path[from:to])
 }
 
-// walk finds the path, and judges it. It goes on over links that are down, so that a detour can rejoin the path.
-func (x *index) walk(s *service) {
-	if s.unsorted {
-		s.sort()
-	}
-	path := x.scratch[:0]
+// walk appends the path, and judges it. It goes on over links that are down, so that a detour can rejoin the path.
+func (x *index) walk(path []hop, s *service, wireAt func(end) *wire) []hop {
 	s.arrives, s.evades, s.laid, s.spareLaid = false, false, 0, 0
+	for i := range s.rules {
+		s.rules[i].used = false
+	}
 	for at, more := (place{sw: s.From}), true; more; {
 		h := hop{place: at, rule: s.find(at)}
 		if more = h.rule != nil; more {
 			if i := len(path); i < len(s.path) && s.path[i].wire != nil && s.path[i].wire.end == (end{at.sw, h.rule.action().Port}) {
 				h.wire = s.path[i].wire
 			}
-			s.laid = max(s.laid, h.rule.date)
-			at, more = x.onward(s, &h)
+			s.laid, h.rule.used = max(s.laid, h.rule.date), true
+			at, more = x.onward(s, &h, wireAt)
 		}
 		path = append(path, h)
 	}
-	x.wires.move(s, path)
-	x.scratch = path
-	for e := range s.spare() {
-		s.spareLaid = max(s.spareLaid, e.date)
+	for i := range s.rules {
+		if e := &s.rules[i]; !e.used {
+			s.spareLaid = max(s.spareLaid, e.date)
+		}
 	}
+	return path
+}
+
+// retrace takes a copy of a path in place of its own, if that has the same wires.
+func (s *service) retrace(path []hop) bool {
+	same := slices.EqualFunc(s.path, path, func(a, b hop) bool { return a.wire == b.wire })
+	for i := 0; same && i < len(path); i++ {
+		s.path[i].place, s.path[i].rule = path[i].place, path[i].rule
+	}
+	return same
 }
 
 // onward judges a hop's rule, and returns where its packets come to, if the path goes on.
-func (x *index) onward(s *service, h *hop) (place, bool) {
+func (x *index) onward(s *service, h *hop, wireAt func(end) *wire) (place, bool) {
 	next, kept := h.rule.Next, x.keepsStage(s, h.rule)
 	if h.rule.Deliver {
 		s.arrives, s.evades, h.wire = kept, !kept, nil
@@ -297,7 +329,7 @@ func (x *index) onward(s *service, h *hop) (place, bool) {
 		return place{h.sw, next}, true
 	}
 	if h.wire == nil {
-		h.wire = x.wireAt(end{h.sw, h.rule.action().Port})
+		h.wire = wireAt(end{h.sw, h.rule.action().Port})
 	}
 	return place{h.wire.far.sw, next}, h.wire.planned
 }

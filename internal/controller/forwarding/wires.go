@@ -51,11 +51,12 @@ type user struct {
 
 type wires struct {
 	byEnd map[end]*wire
-	// shifted has those that have gained a first user or lost a last one.
+	// shifted has those that are new, or have gained a first user or lost a last one.
 	shifted []*wire
+	slab[wire]
 }
 
-// move gives a service a copy of a path.
+// move gives a service a path.
 func (ws *wires) move(s *service, path []hop) {
 	for i, h := range s.path {
 		if w := h.wire; w != nil && (i >= len(path) || path[i].wire != w) {
@@ -78,18 +79,32 @@ func (ws *wires) move(s *service, path []hop) {
 			}
 		}
 	}
-	s.path = append(s.path[:0], path...)
-	clear(s.path[len(path):cap(s.path)])
+	s.path = path
 }
 
 func (x *index) wireAt(at end) *wire {
 	w := x.wires.byEnd[at]
 	if w == nil {
-		w = &wire{end: at}
-		x.wires.byEnd[at] = w
+		w = x.wires.add(wire{end: at})
+		x.wires.byEnd[at], x.wires.shifted = w, append(x.wires.shifted, w)
 		x.trace(w)
 	}
 	return w
+}
+
+// dropUnused forgets the wires that have no user, and tells the planner of bypasses which links carry services.
+func (x *index) dropUnused() {
+	ws := &x.wires
+	for _, w := range ws.shifted {
+		if x.doubted = append(x.doubted, w); len(w.users) == 0 && ws.byEnd[w.end] == w {
+			delete(ws.byEnd, w.end)
+			ws.free = append(ws.free, w)
+		}
+		if w.planned {
+			x.bypasses.Carry(w.sw, w.link, len(w.users) > 0)
+		}
+	}
+	ws.shifted = nil
 }
 
 // trace looks a wire up in the plan, and reports whether it now leads elsewhere.

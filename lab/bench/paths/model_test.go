@@ -99,6 +99,12 @@ func (m *model) round() {
 			do()
 		}
 		delete(m.due, m.now)
+		const heartbeatEvery = int(time.Minute / time.Millisecond)
+		for i := int(m.now/time.Millisecond) % heartbeatEvery; i < len(m.byID); i += heartbeatEvery {
+			if d := m.byID[i]; d.flows != nil {
+				m.submit(d.Report(viewtest.Heartbeat()))
+			}
+		}
 	}
 	m.commitBlock()
 	r, _ := forwarding.RoundAt(m.View, m.View.Time()-forwarding.Tick.Microseconds())

@@ -80,7 +80,9 @@ func BenchmarkWorkload(b *testing.B) {
 		m.deriver = forwarding.Deriver{}
 		without := heapMiB()
 		m.phase("restart", func() { m.deriver.Derive(r, m.routers.At(m.View)) })
-		fmt.Println("a new index takes", heapMiB()-without, "MiB")
+		with, began := heapMiB(), cpu()
+		runtime.GC()
+		fmt.Println("a new index takes", with-without, "MiB, and a collection", cpu()-began)
 		m.phase("settle", func() { m.rest(10 * time.Second) })
 		m.phase("judge", func() {
 			record := m.judge(zero)
