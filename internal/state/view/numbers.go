@@ -87,9 +87,7 @@ func (t *transaction) sweep(count int) {
 }
 
 func (t *transaction) tombstoneFrom(place uint64) (fact.Tombstone, bool) {
-	keys := merkle.Prefix(fact.TombstonesPrefix(t.grant.ID))
-	keys.From = fact.TombstoneKey(t.grant.ID, place)
-	for key, value := range t.tree.Scan(keys) {
+	if key, value := t.tree.Seek(fact.TombstoneKey(t.grant.ID, place)); bytes.HasPrefix(key, fact.TombstonesPrefix(t.grant.ID)) {
 		return fact.DecodeTombstone(key, value), true
 	}
 	return fact.Tombstone{}, false

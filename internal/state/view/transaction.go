@@ -153,10 +153,12 @@ func (t *transaction) findConflict(s plan.Service, own int) plan.Refusal {
 		t.detail = rival.Name
 		return plan.TrafficTaken
 	}
-	rival := t.record(fact.ClaimKey(s.Claim()))
-	if rival == nil && t.count(fact.ClaimKey(plan.ClaimsAt(s.From))) > own {
+	atSwitch := merkle.Prefix(fact.ClaimKey(plan.ClaimsAt(s.From)))
+	near := t.tree.Near(atSwitch)
+	rival, _ := near.Get(fact.ClaimKey(s.Claim()))
+	if rival == nil && near.Count(atSwitch) > own {
 		owner := fact.ServiceKey(s.Owner, "")
-		for key := range metered(t.claimFrom, step).Overlapping(s) {
+		for key := range metered(claimsIn(&near), step).Overlapping(s) {
 			if !bytes.HasPrefix(key, owner) {
 				rival = key
 				break
@@ -184,14 +186,15 @@ func metered[T any](seek plan.Claims[T], step func() bool) plan.Claims[T] {
 	}
 }
 
-var claimsEnd = merkle.Prefix(fact.ClaimKey(nil)).To
-
-// claimFrom is the plan.Claims of the applications' services, which it gives by their keys.
-func (s *state) claimFrom(from plan.Claim) (plan.Claim, []byte) {
-	for key, holder := range s.tree.Scan(merkle.Range{From: fact.ClaimKey(from), To: claimsEnd}) {
-		return key[1:], holder
+// claimsIn returns those of the applications' services, which it gives by their keys.
+func claimsIn(tree *merkle.Tree) plan.Claims[[]byte] {
+	area := fact.ClaimKey(nil)
+	return func(from plan.Claim) (plan.Claim, []byte) {
+		if key, holder := tree.Seek(fact.ClaimKey(from)); bytes.HasPrefix(key, area) {
+			return key[len(area):], holder
+		}
+		return nil, nil
 	}
-	return nil, nil
 }
 
 // displace makes way for the services that the operators have added or changed since an earlier plan.
@@ -205,7 +208,7 @@ func (ed *Editor) displace(old *plan.Plan, time int64) {
 		if !isService || !planned {
 			continue
 		}
-		for holder := range plan.Claims[[]byte](ed.claimFrom).Overlapping(taker) {
+		for holder := range claimsIn(&ed.tree).Overlapping(taker) {
 			s := must(plan.DecodeService(ed.record(holder)))
 			(&transaction{Editor: ed, now: time}).withdraw(s)
 			s.ID = 0

@@ -48,6 +48,26 @@ func (ed *Editor) Expect(entries iter.Seq[*evidence.Entry]) {
 			ed.warmEnrolment(ident.Switch(r.Links[0].Peer.Switch))
 		}
 	}
+	if len(ed.plan.Grants()) > 0 {
+		ed.tree.Warm(func(hints *merkle.Hints) { ed.hintWrites(hints, entries) })
+	}
+}
+
+// hintWrites lists the scattered keys of the first operations.
+func (s *state) hintWrites(hints *merkle.Hints, entries iter.Seq[*evidence.Entry]) {
+	for e := range entries {
+		for _, op := range e.Write.GetOperations() {
+			g := s.plan.GrantNamed(e.Write.Application)
+			if g == nil || !hints.Add(fact.ServiceKey(g.ID, op.Put.GetName()+op.Remove)) {
+				return
+			}
+			from, _ := s.plan.Named(op.Put.GetFrom().GetSwitch())
+			to, _ := s.plan.Named(op.Put.GetTo().GetSwitch())
+			hints.Add(fact.TallyKey(g.ID, from))
+			hints.Add(fact.TallyKey(g.ID, to))
+			hints.Add(fact.ClaimKey(plan.ClaimsAt(from)))
+		}
+	}
 }
 
 func (s *state) warmSwitch(sw ident.Switch) {

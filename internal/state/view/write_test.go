@@ -316,9 +316,11 @@ func BenchmarkWrite(b *testing.B) {
 					for k := range ops {
 						ops[k] = next()
 					}
-					a.Write(ops...)
+					ed := n.View.Edit()
+					must.Pass(b, ed.Apply(a.Sign(ops...), n.View.Time()))
+					n.View = ed.Finish(n.View.Version()+1, n.View.Time())
 				}
-				apps, n.Blocks = append(apps, a), nil
+				apps = append(apps, a)
 			}
 			blocks := make([][]*evidence.Entry, 400)
 			for i := range blocks {
@@ -331,6 +333,7 @@ func BenchmarkWrite(b *testing.B) {
 			}
 			for i := 0; b.Loop(); i++ {
 				ed := n.View.Edit()
+				ed.Expect(slices.Values(blocks[i%len(blocks)]))
 				for _, e := range blocks[i%len(blocks)] {
 					must.Pass(b, ed.Apply(e, n.View.Time()))
 				}
