@@ -74,7 +74,9 @@ func (w weather) count(at int64, delta int) {
 	}
 }
 
-func (w weather) storm(now int64) bool {
+func (w weather) storm(now int64) bool { return w.lately(now) > stormPorts }
+
+func (w weather) lately(now int64) int {
 	second := now / time.Second.Microseconds()
-	return w[second]+w[second-1]+w[second-2] > stormPorts
+	return w[second] + w[second-1] + w[second-2]
 }

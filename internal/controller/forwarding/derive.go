@@ -22,6 +22,7 @@ const (
 	turnWork = 4096
 	// Laying new services gives way to repairs, down to leastLayWork.
 	layWork, leastLayWork = 8192, 1024
+	bootLayWork           = 128
 	moveWork              = 8192
 	// In a storm routes change faster than paths could follow them. So only these many are reviewed in a tick.
 	stormReviews = 4
@@ -88,10 +89,7 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 	share := uint16(r.Tick%arcs<<16/arcs + r.Tick/driftEvery*goldenShare)
 	w.serve(w.ripened(share), turnWork, w.unpatchable, w.finish)
 	repairs := w.serve(w.waiting(&a.broken, share), repairWork, w.unpatchable, w.mend)
-	lays := max(leastLayWork, layWork-8*repairs)
-	w.serve(w.waiting(&a.unlaid, share), lays, w.unpatchable, w.mend)
-	lays -= w.serve(w.waiting(&a.dropping, share), lays, w.unpatchable, w.mend)
-	w.serve(w.waiting(&a.begun, share), max(leastLayWork, lays), w.unpatchable, w.mend)
+	w.layNew(share, max(leastLayWork, layWork-8*repairs))
 	moves := w.serve(w.moves(share), moveWork, w.underWay, w.move)
 	w.serve(w.leavers(), moveWork, (*service).entered, w.move)
 	w.serve(w.reviewed(), moveWork-moves, (*service).entered, w.move)
@@ -106,6 +104,23 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 		a.lapsed.put(s, true)
 	}
 	return w.out.decide(r)
+}
+
+// layNew works on the services that have never had a path.
+func (w *work) layNew(share uint16, bound int) {
+	a := &w.agenda
+	if w.serve(w.waiting(&a.unlaid, share), bound, w.unpatchable, w.mend); w.booting() {
+		bound = bootLayWork
+	}
+	done := w.serve(w.waiting(&a.dropping, share), bound, w.unpatchable, w.mend)
+	w.serve(w.waiting(&a.begun, share), max(bound/8, bound-done), w.unpatchable, w.mend)
+}
+
+// booting reports whether a large network seems to be coming up for the first time. Its switches' own reports need the log, and
+// paths that were laid now would go round the links that are yet to come.
+func (w *work) booting() bool {
+	_, rate := w.plan.Promise()
+	return w.bulk && w.pathless > w.summary.Services/2 && w.weather.lately(w.now) > max(stormPorts, rate/2)
 }
 
 // serve visits services until their work has reached a bound, and returns that work. The routes of those that are likely to need them are found first.
