@@ -12,7 +12,7 @@ import (
 )
 
 // Unfiltered names the switches in use whose role a policy asks for, and that have neither an appliance nor a filter
-// in their own table. A plan that has never had a service has none, since its traffic does not go by Cairn's rules.
+// in their own table. A cluster that has never had a service has none, since its traffic does not go by Cairn's rules.
 func (c *Client) Unfiltered(ctx context.Context, options ...ReadOption) (names []string, asOf AsOf, err error) {
 	asOf, err = c.read(ctx, gatherOptions(options), func(ctx context.Context, h head) (stamp, error) {
 		names = nil
@@ -20,7 +20,11 @@ func (c *Client) Unfiltered(ctx context.Context, options ...ReadOption) (names [
 		if err != nil {
 			return of, err
 		}
-		if top, err := plan.DecodeHead(record); err != nil || !top.HadServices() {
+		written, _, err := c.scan(ctx, h, []merkle.Range{merkle.Prefix(fact.RingKey())})
+		if err != nil {
+			return of, err
+		}
+		if top, err := plan.DecodeHead(record); err != nil || !top.HadServices() && len(written) == 0 {
 			return of, err
 		}
 		defer c.keep(h)()

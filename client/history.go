@@ -8,9 +8,11 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -25,6 +27,12 @@ type RouteEvent = pb.RouteEvent
 // each change's edits, signers and note.
 func (c *Client) PlanHistory(ctx context.Context, before uint64, limit int) (History, error) {
 	return c.history(ctx, &pb.HistoryRequest{Plan: true, Before: before, AllEdits: true}, limit)
+}
+
+// WriteHistory is History for an application's saved writes, refused ones too, or only those that name a service.
+// The writes are proved, and their outcomes are the mirror's word.
+func (c *Client) WriteHistory(ctx context.Context, application, service string, before uint64, limit int) (History, error) {
+	return c.history(ctx, &pb.HistoryRequest{Application: application, Service: service, Before: before}, limit)
 }
 
 // RouteHistory asks an archiving mirror how a route changed in a span of up to an hour. It yields the route as
@@ -152,6 +160,11 @@ func checkEvent(lineage *cert.Lineage, event *LinkEvent) error {
 	for _, e := range event.Evidence {
 		if !slices.Contains(ids, ident.Sum(e.Entry)) {
 			return errors.New("its evidence is not in the block")
+		}
+		if e.Write != nil {
+			if signed, err := evidence.Parse(e.Entry); err != nil || !proto.Equal(signed.Write, e.Write) {
+				return errors.New("its write is not the one that was signed")
+			}
 		}
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/process/sealed"
@@ -16,8 +17,9 @@ import (
 
 // Cairn's own tools take the whole of a plan out of these.
 type (
-	sealedPlan = sealed.Box[*plan.Plan]
-	sealedHead = sealed.Box[*plan.Head]
+	sealedPlan     = sealed.Box[*plan.Plan]
+	sealedHead     = sealed.Box[*plan.Head]
+	sealedServices = sealed.Box[[]plan.Service]
 )
 
 // Plan is what the operators have signed. Its switches and wiring are in Network, beside their state.
@@ -44,7 +46,7 @@ func (p *Plan) Hash() [32]byte { return sealed.Open(p).Hash() }
 // Policies returns the policies, ordered by their regions.
 func (p *Plan) Policies() []*Policy { return lookup.Policies(sealed.Open(p)) }
 
-// Services returns the services, ordered by name.
+// Services returns the operators' own services, ordered by name.
 func (p *Plan) Services() (services []Service) {
 	whole := sealed.Open(p)
 	for _, s := range whole.Services() {
@@ -60,6 +62,27 @@ func (p *Plan) Drains() (drains []Drain) {
 		drains = append(drains, Drain{whole.Switch(d.Switch).Name, d.Port, d.End(), d.Reason})
 	}
 	return drains
+}
+
+// Written is every application's services, for Cairn's own tools. Other programs have ListServices.
+type Written struct{ sealedServices }
+
+// Written returns the proved records of the applications' services that are not displaced.
+func (c *Client) Written(ctx context.Context, options ...ReadOption) (*Written, AsOf, error) {
+	var services []plan.Service
+	asOf, err := c.read(ctx, gatherOptions(options), func(ctx context.Context, h head) (stamp, error) {
+		defer c.keep(h)()
+		entries, of, err := c.scan(ctx, h, []merkle.Range{merkle.Prefix(fact.ServicesPrefix())})
+		services = make([]plan.Service, len(entries))
+		for i := 0; i < len(entries) && err == nil; i++ {
+			services[i], err = plan.DecodeService(entries[i].Value)
+		}
+		return of, err
+	})
+	if err != nil {
+		return nil, asOf, err
+	}
+	return &Written{sealed.Seal(slices.DeleteFunc(services, plan.Service.Displaced))}, asOf, nil
 }
 
 // PlanHead says which plan is in force.

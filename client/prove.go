@@ -67,18 +67,11 @@ func prove[T any](ctx context.Context, c *Client, h head, q question[T]) (result
 			if err != nil {
 				return proved[T]{}, p.failed(err)
 			}
-			got, err := q.check(c.members.Load().lineage, h, reply)
-			switch {
-			case cert.Blameless(err):
-				return got, p.failed(err)
-			case err != nil:
-				return got, c.caught(p, err)
-			}
-			c.witness.See(reply.Version.GetCertificate())
-			if !c.mayStandIn(ctx, h, got.stamp.version) {
+			got, err := q.accept(c, h, p, reply)
+			if err == nil && !c.mayStandIn(ctx, h, got.stamp.version) {
 				return got, fmt.Errorf("%s answered from version %d, which no quorum has vouched for", p.Name, got.stamp.version)
 			}
-			return got, nil
+			return got, err
 		},
 		take: func(_ *peer, got proved[T]) int {
 			result = got
@@ -98,9 +91,22 @@ func (c *Client) mayStandIn(ctx context.Context, h head, version uint64) bool {
 	return err == nil && !now.stale && now.version >= version
 }
 
+// accept checks a controller's reply, and holds a false one against it.
+func (q question[T]) accept(c *Client, h head, p *peer, reply *pb.ProveResponse) (proved[T], error) {
+	got, err := q.check(c.members.Load().lineage, h, reply)
+	switch {
+	case cert.Blameless(err):
+		return got, p.failed(err)
+	case err != nil:
+		return got, c.caught(p, err)
+	}
+	c.witness.See(reply.Version.GetCertificate())
+	return got, nil
+}
+
 func (q question[T]) check(lineage *cert.Lineage, h head, reply *pb.ProveResponse) (got proved[T], err error) {
 	got.ProveResponse = reply
-	header, err := lineage.VerifyVersion(reply.Version)
+	header, err := lineage.VerifyVersion(reply.GetVersion())
 	if err != nil {
 		return got, fmt.Errorf("its certificate: %w", err)
 	}

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -13,27 +14,31 @@ import (
 )
 
 // timePerCensus is what a controller is allowed for the services' status before others are asked.
-const timePerCensus = 300 * time.Millisecond
+const timePerCensus, timePerListed = 300 * time.Millisecond, 20 * time.Microsecond
 
 type (
-	// Services counts the plan's services by how they stand, and lists the worst.
+	// Services counts all services by how they stand, and lists the worst.
 	Services = pb.ServicesInfo
 	// ServiceStatus is how one service stands, and why it is down or unprotected if it is.
 	ServiceStatus = pb.ServiceInfo
 )
 
-// Services returns the status of the plan's services. It lists up to limit of those that are not protected, or 100 for 0.
+// Services returns the status of all services. It lists up to limit of those that are not protected, or 100 for 0.
 // Like a route, it is what f+1 controllers signed alike.
 func (c *Client) Services(ctx context.Context, limit uint32, options ...ReadOption) (*Services, AsOf, error) {
 	return c.census(ctx, &pb.ServicesQuestion{Limit: limit}, options)
 }
 
-// ServiceStatus returns the status of the service with that name.
+// ServiceStatus returns the status of the service with that name. An application's is named APPLICATION/NAME.
 func (c *Client) ServiceStatus(ctx context.Context, name string, options ...ReadOption) (*ServiceStatus, AsOf, error) {
+	var application string
+	if owner, own, qualified := strings.Cut(name, "/"); qualified {
+		application, name = owner, own
+	}
 	if err := netfile.CheckName(name); err != nil {
 		return nil, AsOf{}, fmt.Errorf("%w: %w", ErrNotFound, err)
 	}
-	status, asOf, err := c.census(ctx, &pb.ServicesQuestion{Name: name}, options)
+	status, asOf, err := c.census(ctx, &pb.ServicesQuestion{Application: application, Name: name}, options)
 	if err != nil {
 		return nil, asOf, err
 	}
@@ -47,7 +52,8 @@ func (c *Client) census(ctx context.Context, q *pb.ServicesQuestion, options []R
 	asOf, err = c.read(ctx, gatherOptions(options), func(ctx context.Context, h head) (stamp, error) {
 		ctx, cancel := context.WithTimeout(ctx, c.proofTimeout(h))
 		defer cancel()
-		agreed, err := c.agreeOn(ctx, h.once(), h.inOrder(bulkQueue, 0), &pb.AskRequest{Services: q}, h.roundTrips()+timePerCensus, nil)
+		patience := h.roundTrips() + timePerCensus + time.Duration(q.Limit)*timePerListed
+		agreed, err := c.agreeOn(ctx, h.once(), h.inOrder(bulkQueue, 0), &pb.AskRequest{Services: q}, patience, nil)
 		if err != nil {
 			return stamp{}, err
 		}

@@ -215,7 +215,7 @@ func (c *controller) serve(ctx context.Context, parts Parts, sockets *listeners,
 	defer c.pool.close()
 	defer c.mesh.Close() // The peers hear of the end before the disk is closed.
 	handler := parts.API(api.Config{
-		Ring: c.ring, Routers: &c.routers, Feed: c.feed, Signer: &c.signer, Status: c.serverStatus, Submit: c.submitChange, Witnessed: c.witnessed, Pressed: c.pressed,
+		Ring: c.ring, Routers: &c.routers, Feed: c.feed, Signer: &c.signer, Status: c.serverStatus, Submit: c.submitChange, Offer: c.submitCall, Witnessed: c.witnessed, Pressed: c.pressed,
 		Census: census.New(c.rules.Deriver()),
 	})
 

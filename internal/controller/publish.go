@@ -126,6 +126,11 @@ func (c *controller) submitChange(change []byte) error {
 	if err != nil {
 		return err
 	}
+	return c.submitCall(e)
+}
+
+// submitCall is submit for an entry that came by the API.
+func (c *controller) submitCall(e *evidence.Entry) error {
 	if !c.submit(e) {
 		return replica.ErrBusy
 	}

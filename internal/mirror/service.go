@@ -143,10 +143,13 @@ func (s *service) enterArchive(ctx context.Context, switches ...string) (*pb.AsO
 
 func (s *service) History(ctx context.Context, req *pb.HistoryRequest) (*pb.HistoryResponse, error) {
 	var about []string
-	if !req.Plan {
+	switch link, writes := req.Switch+req.Port != "", req.Application+req.Service != ""; {
+	case link && writes || req.Plan && (link || writes):
+		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("ask for the history of only one thing: a link, an application or the plan"))
+	case writes && s.ring.Plan().GrantNamed(req.Application) == nil:
+		return nil, connect.NewError(connect.CodeNotFound, lookup.UnknownApplication(req.Application))
+	case !req.Plan && !writes:
 		about = []string{req.Switch}
-	} else if req.Switch+req.Port != "" {
-		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("ask for the history of a link or of the plan, not both"))
 	}
 	asOf, err := s.enterArchive(ctx, about...)
 	if err != nil {

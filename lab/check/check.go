@@ -104,6 +104,7 @@ func (c *checker) run(dir string) (err error) {
 		c.checkRoot(c.index(version))
 	})
 	beside.Go(c.checkRefusals)
+	beside.Go(c.checkWrites)
 	beside.Go(c.checkRejections)
 	c.checkReads()
 	return nil

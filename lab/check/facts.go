@@ -39,7 +39,7 @@ func (m *model) commonEntries() []entry {
 	if m.newRules {
 		rules = newRules[1:]
 	}
-	entries := slices.Concat([]entry{{key: []byte{formatArea}, value: rules}}, m.plan.entries(), m.convictions, m.roll.entries())
+	entries := slices.Concat([]entry{{key: []byte{formatArea}, value: rules}}, m.plan.entries(), m.convictions, m.roll.entries(), m.applicationEntries())
 	for sw, time := range m.acknowledged {
 		entries = append(entries, entry{key: numberedKey(barrierArea, sw), value: binary.BigEndian.AppendUint64(nil, uint64(time))})
 	}

@@ -48,7 +48,12 @@ type heldFlow struct {
 // would not fit in memory.
 func (m *model) flowsOf(sw uint32) map[flowKey]heldFlow {
 	table := map[flowKey]heldFlow{}
-	for _, report := range m.aboutFlows[sw] {
+	playFlows(table, m.aboutFlows[sw])
+	return table
+}
+
+func playFlows(table map[flowKey]heldFlow, reports []flowReport) {
+	for _, report := range reports {
 		var r pb.Report
 		_ = r.UnmarshalVTUnsafe(report.body) // It has been decoded before.
 		for _, o := range r.Observations {
@@ -66,7 +71,6 @@ func (m *model) flowsOf(sw uint32) map[flowKey]heldFlow {
 			}
 		}
 	}
-	return table
 }
 
 // eachSwitch calls visit for each switch of the plan, on all cores.

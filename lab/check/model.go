@@ -21,6 +21,7 @@ type model struct {
 	standings    map[uint32]standing
 	convictions  []entry
 	roll         *rollCall
+	book         book
 
 	// costs holds the cost of each hop of the graph, or 0 if its link is not usable. With graph it is
 	// worked out again after a plan change, or when a drain ends at the time expiry.
@@ -70,7 +71,7 @@ type linkUp struct {
 
 func newModel(p *plan) *model {
 	m := &model{plan: p, streams: map[uint32]stream{}, ports: map[port]statement{}, aboutFlows: map[uint32][]flowReport{}, acknowledged: map[uint32]int64{}}
-	m.standings = map[uint32]standing{}
+	m.standings, m.book = map[uint32]standing{}, newBook()
 	m.replan()
 	return m
 }

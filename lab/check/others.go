@@ -14,7 +14,7 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// others plays the entries that are not reports: plan changes, proofs, rejoins, contests and the move to new rules.
+// others plays the entries that are not reports: plan changes, proofs, rejoins, contests, writes and the move to new rules.
 type others struct {
 	*checker
 	changes map[hash]bool
@@ -41,6 +41,9 @@ func (o *others) play(b *block, entry []byte) {
 	case contestEntry:
 		o.count("contested keys", 1)
 		err = o.playContest(entry)
+	case writeEntry:
+		o.count("writes", 1)
+		err = o.playWrite(b, entry)
 	case rulesEntry:
 		err = o.playRules(entry)
 	default:
@@ -108,6 +111,7 @@ func (o *others) playChange(b *block, raw []byte) error {
 	if err := p.edit(&edit); err != nil {
 		return err
 	}
+	o.model.displace(edit.Services)
 	return p.facts.withdraw(digest, p.roster, edit.Withdrawal)
 }
 

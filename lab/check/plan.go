@@ -65,6 +65,11 @@ type plan struct {
 	// drains holds each drain by its target. A port with no name stands for its whole switch.
 	drains map[port]*pb.PlanDrain
 	facts  *planFacts
+
+	applications map[string]*application
+	// starting holds the services of all owners by their first switch, and firstSwitch that of each of the operators'.
+	starting    map[uint32]map[string]*service
+	firstSwitch map[string]uint32
 }
 
 // found reads the founding plan.
@@ -82,6 +87,8 @@ func (c *checker) found(dir string) error {
 		promise: defaultPromise, named: map[string]uint32{}, linkAt: map[port]int{},
 		policies: map[[2]string]string{}, onCall: map[string]bool{}, drains: map[port]*pb.PlanDrain{},
 		facts: newPlanFacts(digest, genesis.Founded),
+
+		applications: map[string]*application{}, starting: map[uint32]map[string]*service{}, firstSwitch: map[string]uint32{},
 	}
 	if len(genesis.Edit.GetRoster()) == 0 {
 		return errors.New("it lists no controllers")
@@ -142,6 +149,12 @@ func (p *plan) edit(e *pb.PlanEdit) (err error) {
 	}
 	for _, policy := range e.Policies {
 		p.policies[[2]string{policy.FromRegion, policy.ToRegion}] = policy.ViaRole
+	}
+	for _, g := range e.Grants {
+		p.grant(g)
+	}
+	for _, s := range e.Services {
+		p.serve(s)
 	}
 	for _, access := range e.Access {
 		p.onCall[string(access.Key)] = access.Role == pb.PlanAccessRole_PLAN_ACCESS_ROLE_ON_CALL

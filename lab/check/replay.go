@@ -16,6 +16,7 @@ const (
 	rejoinEntry
 	rulesEntry
 	contestEntry
+	writeEntry
 )
 
 const signatureSize = 64

@@ -11,7 +11,10 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/cairn-sdn/cairn/internal/setup/config"
+	"github.com/cairn-sdn/cairn/lab/check/history"
+	"github.com/cairn-sdn/cairn/lab/drill/readers"
 	"github.com/cairn-sdn/cairn/lab/drill/runfolder"
+	"github.com/cairn-sdn/cairn/lab/drill/writers"
 	"github.com/cairn-sdn/cairn/lab/workload"
 )
 
@@ -26,7 +29,7 @@ func Commands() []*cobra.Command {
 	return []*cobra.Command{
 		demoCommand(), drillCommand(), upCommand(),
 		prepareCommand(), partCommand(), exportCommand(), mergeCommand(),
-		controllerProcess(), switchesProcess(), readersProcess(),
+		controllerProcess(), switchesProcess(), clientsProcess(history.Readers, readers.Run), clientsProcess(history.Writers, writers.Run),
 	}
 }
 
@@ -41,6 +44,8 @@ func layoutFlags(flags *pflag.FlagSet, o *runfolder.Options) {
 	flags.Float64Var(&o.Loss, "loss", 0, "lose this percentage of the datagrams to and from switches, and repeat and reorder as many")
 	flags.DurationVar(&o.Stagger, "stagger", 0, "boot the switches one process at a time, this long apart (default: all at once)")
 	flags.BoolVar(&o.Copies, "copies", false, "have each site's reader also keep a local copy of the view, and ask linearizable questions")
+	flags.IntVar(&o.WriteRate, "writes", 0, "writes of services a second, by all applications together")
+	flags.IntVar(&o.Applications, "applications", 16, "how many applications make those writes")
 	flags.IntVar(&o.ReadRate, "reads", runfolder.AutoReadRate, "verified route questions a second; -1 is two for each switch, up to 2,000")
 }
 

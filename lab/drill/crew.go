@@ -67,8 +67,16 @@ func (c *crew) startSwitches(f *runfolder.Folder, shares []int, memory int64) er
 	return nil
 }
 
+// startReaders starts those of some sites, and any applications there.
 func (c *crew) startReaders(sites []string) error {
-	return c.start("readers", append([]string{"readers", string(c.run)}, sites...), min(runtime.GOMAXPROCS(0), 4), nil, func([]byte) {})
+	start := func(role history.Role) error {
+		return c.start(string(role), append([]string{string(role), string(c.run)}, sites...), min(runtime.GOMAXPROCS(0), 4), nil, func([]byte) {})
+	}
+	questions, err := c.run.Questions()
+	if err == nil && questions.Writes.Rate > 0 {
+		err = start(history.Writers)
+	}
+	return errors.Join(err, start(history.Readers))
 }
 
 func (c *crew) start(name string, args []string, threads int, env []string, hear func([]byte)) error {

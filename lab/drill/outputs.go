@@ -55,7 +55,7 @@ func (o out) folders(run runfolder.Dir, profile bool) folders {
 func (o out) clear() error {
 	for _, pattern := range []string{
 		"result.json", "report.html", "history/*.rec", "export/c[0-9]*/*.csv", "export/c[0-9]*/version", "export/c[0-9]*", "export/version",
-		"profiles/*.pprof", "logs/c[0-9]*.log", "logs/switches-*.log", "logs/readers.log", "logs/mirror.log",
+		"profiles/*.pprof", "logs/c[0-9]*.log", "logs/switches-*.log", "logs/readers.log", "logs/writers.log", "logs/mirror.log",
 	} {
 		names, _ := fs.Glob(os.DirFS(string(o)), pattern) // the patterns are well formed
 		for _, name := range names {

@@ -22,7 +22,6 @@ import (
 	"github.com/cairn-sdn/cairn/lab/drill/child"
 	"github.com/cairn-sdn/cairn/lab/drill/fleet"
 	"github.com/cairn-sdn/cairn/lab/drill/node"
-	"github.com/cairn-sdn/cairn/lab/drill/readers"
 	"github.com/cairn-sdn/cairn/lab/drill/recorder"
 	"github.com/cairn-sdn/cairn/lab/drill/runfolder"
 )
@@ -98,11 +97,12 @@ func switchesProcess() *cobra.Command {
 	return cmd
 }
 
-func readersProcess() *cobra.Command {
+// clientsProcess plays the readers or the applications of some sites.
+func clientsProcess(role history.Role, run func(context.Context, runfolder.Dir, []string, <-chan time.Time, *history.Writer) error) *cobra.Command {
 	name := func(args []string) string { return args[1] }
-	cmd := process("readers RUN SITE...", history.Readers, name, func(cmd *cobra.Command, args []string, record *history.Writer) error {
+	cmd := process(string(role)+" RUN SITE...", role, name, func(cmd *cobra.Command, args []string, record *history.Writer) error {
 		ctx, zero := obey(cmd)
-		return readers.Run(ctx, runfolder.Dir(args[0]), args[1:], zero, record)
+		return run(ctx, runfolder.Dir(args[0]), args[1:], zero, record)
 	})
 	cmd.Args = cobra.MinimumNArgs(2)
 	return cmd

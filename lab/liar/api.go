@@ -33,6 +33,9 @@ func (l *Liar) API(config api.Config) http.Handler {
 	})
 	misleading := badRoute{l, config}.handler(dated)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if l.swallows(r) {
+			return
+		}
 		if l.telling(workload.BadRoute) != nil {
 			misleading.ServeHTTP(w, r)
 			return

@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"slices"
 
+	"connectrpc.com/connect"
+
 	"github.com/cairn-sdn/cairn/internal/query/api"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
@@ -25,6 +27,7 @@ func (b badRoute) handler(next http.Handler) http.Handler {
 	intercept[pb.AskRequest](mux, pbconnect.ViewServiceAskProcedure, next, nil, b.signed)
 	intercept[pb.RouteRequest](mux, pbconnect.ViewServiceRouteProcedure, next, nil, func(r *pb.RouteResponse) { b.route(r.Route) })
 	intercept[pb.NextHopRequest](mux, pbconnect.ViewServiceNextHopProcedure, next, nil, func(r *pb.NextHopResponse) { b.hop(r.Hop) })
+	mux.Handle(pbconnect.ViewServiceWriteProcedure, connect.NewUnaryHandlerSimple(pbconnect.ViewServiceWriteProcedure, b.receipt))
 	return mux
 }
 

@@ -11,12 +11,16 @@ import (
 
 // forge makes "link up, cost 1" reports that join two regions which a policy keeps apart by a
 // firewall. They are right in all but their signatures: every other one is signed with a made-up
-// key, and the rest carry the signature of a true report.
+// key, and the rest carry the signature of a true report. Where applications write, it forges writes in turn with those.
 type forge struct{ made int }
 
 func (*forge) learn(*scene) {}
 
-func (f *forge) entry(s *scene, _ *view.View) []byte {
+func (f *forge) entry(s *scene, settled *view.View) []byte {
+	if write := s.hijack(settled); write != nil && (f.made+int(s.Signer.ID))%2 == 0 {
+		f.made++
+		return write
+	}
 	p := s.view.Plan()
 	if p.NumSwitches() < 2 {
 		return nil

@@ -1,6 +1,8 @@
 package liar
 
 import (
+	"errors"
+
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -8,7 +10,7 @@ import (
 
 const maxKept = 256
 
-// replay sends true reports again that have already committed. It likes best an "up" for a link
+// replay sends true reports and writes again that have already committed. It likes best an "up" for a link
 // that has since been cut.
 type replay struct {
 	kept []*evidence.Entry
@@ -22,10 +24,10 @@ func (r *replay) learn(s *scene) {
 	r.last = s.keepsake
 	for _, raw := range r.last.Entries[:min(len(r.last.Entries), 8)] {
 		switch e, err := evidence.Parse(raw); {
-		case err != nil || e.Report == nil:
+		case err != nil || e.Report == nil && e.Write == nil:
 		case len(r.kept) < maxKept:
 			r.kept = append(r.kept, e)
-		case len(e.Report.Links) > 0:
+		case e.Write != nil || len(e.Report.Links) > 0:
 			r.kept[s.rand.IntN(maxKept)] = e
 		}
 	}
@@ -34,6 +36,12 @@ func (r *replay) learn(s *scene) {
 func (r *replay) entry(s *scene, v *view.View) (raw []byte) {
 	for _, i := range s.rand.Perm(len(r.kept)) {
 		e := r.kept[i]
+		if e.Write != nil {
+			if errors.Is(v.Screen(e), view.ErrReplayed) {
+				return e.Raw
+			}
+			continue
+		}
 		if e.Report.Compare(v.Position(e.Report.Switch)) > 0 {
 			continue
 		}

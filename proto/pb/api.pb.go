@@ -1235,6 +1235,8 @@ type ServicesRequest struct {
 	// As in ServicesQuestion.
 	Limit         uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	Name          string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Application   string `protobuf:"bytes,4,opt,name=application,proto3" json:"application,omitempty"`
+	Page          string `protobuf:"bytes,5,opt,name=page,proto3" json:"page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1286,6 +1288,20 @@ func (x *ServicesRequest) GetLimit() uint32 {
 func (x *ServicesRequest) GetName() string {
 	if x != nil {
 		return x.Name
+	}
+	return ""
+}
+
+func (x *ServicesRequest) GetApplication() string {
+	if x != nil {
+		return x.Application
+	}
+	return ""
+}
+
+func (x *ServicesRequest) GetPage() string {
+	if x != nil {
+		return x.Page
 	}
 	return ""
 }
@@ -1347,7 +1363,11 @@ type ServicesQuestion struct {
 	// How many to list: 100 by default, and at most 10,000.
 	Limit uint32 `protobuf:"varint,1,opt,name=limit,proto3" json:"limit,omitempty"`
 	// List this service alone, even if it is protected.
-	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// List this application's services by name, protected ones too. Without it, name is one of the operators'.
+	Application string `protobuf:"bytes,3,opt,name=application,proto3" json:"application,omitempty"`
+	// With application: the next_page of the page before.
+	Page          string `protobuf:"bytes,4,opt,name=page,proto3" json:"page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1396,7 +1416,21 @@ func (x *ServicesQuestion) GetName() string {
 	return ""
 }
 
-// ServicesInfo is how the plan's services stand, by the flows and links that the switches have reported.
+func (x *ServicesQuestion) GetApplication() string {
+	if x != nil {
+		return x.Application
+	}
+	return ""
+}
+
+func (x *ServicesQuestion) GetPage() string {
+	if x != nil {
+		return x.Page
+	}
+	return ""
+}
+
+// ServicesInfo is how all services stand, by the flows and links that the switches have reported.
 type ServicesInfo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each is either carrying or down.
@@ -1414,7 +1448,9 @@ type ServicesInfo struct {
 	// Those in breach, down, unprotected and on spurs, in that order and then by name.
 	Listed []*ServiceInfo `protobuf:"bytes,8,rep,name=listed,proto3" json:"listed,omitempty"`
 	// How many more the limit left out.
-	Unlisted      uint32 `protobuf:"varint,9,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
+	Unlisted uint32 `protobuf:"varint,9,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
+	// In an application's list, the name at which the next page starts. Empty on the last.
+	NextPage      string `protobuf:"bytes,10,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1512,6 +1548,13 @@ func (x *ServicesInfo) GetUnlisted() uint32 {
 	return 0
 }
 
+func (x *ServicesInfo) GetNextPage() string {
+	if x != nil {
+		return x.NextPage
+	}
+	return ""
+}
+
 type ServiceInfo struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1521,9 +1564,19 @@ type ServiceInfo struct {
 	// One of "breach", "down", "unprotected", "spur" and "protected".
 	State string `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
 	// Why it is not protected, in words, and where that is. The port may be empty.
-	Why           string `protobuf:"bytes,6,opt,name=why,proto3" json:"why,omitempty"`
-	Switch        string `protobuf:"bytes,7,opt,name=switch,proto3" json:"switch,omitempty"`
-	Port          string `protobuf:"bytes,8,opt,name=port,proto3" json:"port,omitempty"`
+	Why    string `protobuf:"bytes,6,opt,name=why,proto3" json:"why,omitempty"`
+	Switch string `protobuf:"bytes,7,opt,name=switch,proto3" json:"switch,omitempty"`
+	Port   string `protobuf:"bytes,8,opt,name=port,proto3" json:"port,omitempty"`
+	// Its owner, and the number of the write that last changed it. The operators' have neither.
+	Application string `protobuf:"bytes,9,opt,name=application,proto3" json:"application,omitempty"`
+	Revision    uint64 `protobuf:"varint,10,opt,name=revision,proto3" json:"revision,omitempty"`
+	// As in ServiceSpec.
+	FromPort      string              `protobuf:"bytes,11,opt,name=from_port,json=fromPort,proto3" json:"from_port,omitempty"`
+	FromVlan      uint32              `protobuf:"varint,12,opt,name=from_vlan,json=fromVlan,proto3" json:"from_vlan,omitempty"`
+	ToPort        string              `protobuf:"bytes,13,opt,name=to_port,json=toPort,proto3" json:"to_port,omitempty"`
+	ToVlan        uint32              `protobuf:"varint,14,opt,name=to_vlan,json=toVlan,proto3" json:"to_vlan,omitempty"`
+	ToMac         string              `protobuf:"bytes,15,opt,name=to_mac,json=toMac,proto3" json:"to_mac,omitempty"`
+	Constraints   *ServiceConstraints `protobuf:"bytes,16,opt,name=constraints,proto3" json:"constraints,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1614,6 +1667,402 @@ func (x *ServiceInfo) GetPort() string {
 	return ""
 }
 
+func (x *ServiceInfo) GetApplication() string {
+	if x != nil {
+		return x.Application
+	}
+	return ""
+}
+
+func (x *ServiceInfo) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *ServiceInfo) GetFromPort() string {
+	if x != nil {
+		return x.FromPort
+	}
+	return ""
+}
+
+func (x *ServiceInfo) GetFromVlan() uint32 {
+	if x != nil {
+		return x.FromVlan
+	}
+	return 0
+}
+
+func (x *ServiceInfo) GetToPort() string {
+	if x != nil {
+		return x.ToPort
+	}
+	return ""
+}
+
+func (x *ServiceInfo) GetToVlan() uint32 {
+	if x != nil {
+		return x.ToVlan
+	}
+	return 0
+}
+
+func (x *ServiceInfo) GetToMac() string {
+	if x != nil {
+		return x.ToMac
+	}
+	return ""
+}
+
+func (x *ServiceInfo) GetConstraints() *ServiceConstraints {
+	if x != nil {
+		return x.Constraints
+	}
+	return nil
+}
+
+type ApplicationRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// Its name, or the text of its newest public key.
+	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ApplicationRequest) Reset() {
+	*x = ApplicationRequest{}
+	mi := &file_cairn_v1_api_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ApplicationRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ApplicationRequest) ProtoMessage() {}
+
+func (x *ApplicationRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_api_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ApplicationRequest.ProtoReflect.Descriptor instead.
+func (*ApplicationRequest) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ApplicationRequest) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ApplicationRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type ApplicationResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AsOf          *AsOf                  `protobuf:"bytes,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	Application   *ApplicationInfo       `protobuf:"bytes,2,opt,name=application,proto3" json:"application,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ApplicationResponse) Reset() {
+	*x = ApplicationResponse{}
+	mi := &file_cairn_v1_api_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ApplicationResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ApplicationResponse) ProtoMessage() {}
+
+func (x *ApplicationResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_api_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ApplicationResponse.ProtoReflect.Descriptor instead.
+func (*ApplicationResponse) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ApplicationResponse) GetAsOf() *AsOf {
+	if x != nil {
+		return x.AsOf
+	}
+	return nil
+}
+
+func (x *ApplicationResponse) GetApplication() *ApplicationInfo {
+	if x != nil {
+		return x.Application
+	}
+	return nil
+}
+
+// ApplicationInfo is an application's grant, and all that it needs to sign its next write.
+type ApplicationInfo struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Name       string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Id         uint32                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	Cluster    []byte                 `protobuf:"bytes,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Generation uint32                 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	NextNumber uint64                 `protobuf:"varint,5,opt,name=next_number,json=nextNumber,proto3" json:"next_number,omitempty"`
+	Revoked    bool                   `protobuf:"varint,6,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	// Its scope and quota, as 'cairnctl plan draft --grant' takes them.
+	Terms         string `protobuf:"bytes,7,opt,name=terms,proto3" json:"terms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ApplicationInfo) Reset() {
+	*x = ApplicationInfo{}
+	mi := &file_cairn_v1_api_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ApplicationInfo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ApplicationInfo) ProtoMessage() {}
+
+func (x *ApplicationInfo) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_api_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ApplicationInfo.ProtoReflect.Descriptor instead.
+func (*ApplicationInfo) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ApplicationInfo) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ApplicationInfo) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ApplicationInfo) GetCluster() []byte {
+	if x != nil {
+		return x.Cluster
+	}
+	return nil
+}
+
+func (x *ApplicationInfo) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *ApplicationInfo) GetNextNumber() uint64 {
+	if x != nil {
+		return x.NextNumber
+	}
+	return 0
+}
+
+func (x *ApplicationInfo) GetRevoked() bool {
+	if x != nil {
+		return x.Revoked
+	}
+	return false
+}
+
+func (x *ApplicationInfo) GetTerms() string {
+	if x != nil {
+		return x.Terms
+	}
+	return ""
+}
+
+type WriteRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An encoded Write.
+	Write []byte `protobuf:"bytes,1,opt,name=write,proto3" json:"write,omitempty"`
+	// Ed25519, of "cairn/1 write", a zero byte, the cluster, and the SHA-256 hash of write.
+	Signature     []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteRequest) Reset() {
+	*x = WriteRequest{}
+	mi := &file_cairn_v1_api_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteRequest) ProtoMessage() {}
+
+func (x *WriteRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_api_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteRequest.ProtoReflect.Descriptor instead.
+func (*WriteRequest) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *WriteRequest) GetWrite() []byte {
+	if x != nil {
+		return x.Write
+	}
+	return nil
+}
+
+func (x *WriteRequest) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+type WriteResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Another holder of the key took that number, so this write will never be saved. Sign it again with next_number.
+	Superseded bool   `protobuf:"varint,1,opt,name=superseded,proto3" json:"superseded,omitempty"`
+	NextNumber uint64 `protobuf:"varint,2,opt,name=next_number,json=nextNumber,proto3" json:"next_number,omitempty"`
+	// Otherwise, what came of it. If it was refused: for which operation, from 0, and why.
+	Result    WriteResult `protobuf:"varint,3,opt,name=result,proto3,enum=cairn.v1.WriteResult" json:"result,omitempty"`
+	Operation uint32      `protobuf:"varint,4,opt,name=operation,proto3" json:"operation,omitempty"`
+	Reason    string      `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	// A certificate, and the proof of all the above.
+	Receipt       *ProveResponse `protobuf:"bytes,6,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteResponse) Reset() {
+	*x = WriteResponse{}
+	mi := &file_cairn_v1_api_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteResponse) ProtoMessage() {}
+
+func (x *WriteResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_api_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
+func (*WriteResponse) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *WriteResponse) GetSuperseded() bool {
+	if x != nil {
+		return x.Superseded
+	}
+	return false
+}
+
+func (x *WriteResponse) GetNextNumber() uint64 {
+	if x != nil {
+		return x.NextNumber
+	}
+	return 0
+}
+
+func (x *WriteResponse) GetResult() WriteResult {
+	if x != nil {
+		return x.Result
+	}
+	return WriteResult_WRITE_RESULT_UNSPECIFIED
+}
+
+func (x *WriteResponse) GetOperation() uint32 {
+	if x != nil {
+		return x.Operation
+	}
+	return 0
+}
+
+func (x *WriteResponse) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *WriteResponse) GetReceipt() *ProveResponse {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
 type FlowsRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -1628,7 +2077,7 @@ type FlowsRequest struct {
 
 func (x *FlowsRequest) Reset() {
 	*x = FlowsRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[19]
+	mi := &file_cairn_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1640,7 +2089,7 @@ func (x *FlowsRequest) String() string {
 func (*FlowsRequest) ProtoMessage() {}
 
 func (x *FlowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[19]
+	mi := &file_cairn_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1653,7 +2102,7 @@ func (x *FlowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowsRequest.ProtoReflect.Descriptor instead.
 func (*FlowsRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FlowsRequest) GetVersion() uint64 {
@@ -1698,7 +2147,7 @@ type FlowsResponse struct {
 
 func (x *FlowsResponse) Reset() {
 	*x = FlowsResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[20]
+	mi := &file_cairn_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +2159,7 @@ func (x *FlowsResponse) String() string {
 func (*FlowsResponse) ProtoMessage() {}
 
 func (x *FlowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[20]
+	mi := &file_cairn_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +2172,7 @@ func (x *FlowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowsResponse.ProtoReflect.Descriptor instead.
 func (*FlowsResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FlowsResponse) GetAsOf() *AsOf {
@@ -1775,7 +2224,7 @@ type FlowInfo struct {
 
 func (x *FlowInfo) Reset() {
 	*x = FlowInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[21]
+	mi := &file_cairn_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1787,7 +2236,7 @@ func (x *FlowInfo) String() string {
 func (*FlowInfo) ProtoMessage() {}
 
 func (x *FlowInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[21]
+	mi := &file_cairn_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1800,7 +2249,7 @@ func (x *FlowInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowInfo.ProtoReflect.Descriptor instead.
 func (*FlowInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FlowInfo) GetTable() uint32 {
@@ -1875,7 +2324,7 @@ type AccusationsRequest struct {
 
 func (x *AccusationsRequest) Reset() {
 	*x = AccusationsRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[22]
+	mi := &file_cairn_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1887,7 +2336,7 @@ func (x *AccusationsRequest) String() string {
 func (*AccusationsRequest) ProtoMessage() {}
 
 func (x *AccusationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[22]
+	mi := &file_cairn_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1900,7 +2349,7 @@ func (x *AccusationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccusationsRequest.ProtoReflect.Descriptor instead.
 func (*AccusationsRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AccusationsRequest) GetVersion() uint64 {
@@ -1920,7 +2369,7 @@ type AccusationsResponse struct {
 
 func (x *AccusationsResponse) Reset() {
 	*x = AccusationsResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[23]
+	mi := &file_cairn_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1932,7 +2381,7 @@ func (x *AccusationsResponse) String() string {
 func (*AccusationsResponse) ProtoMessage() {}
 
 func (x *AccusationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[23]
+	mi := &file_cairn_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1945,7 +2394,7 @@ func (x *AccusationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccusationsResponse.ProtoReflect.Descriptor instead.
 func (*AccusationsResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AccusationsResponse) GetAsOf() *AsOf {
@@ -1980,7 +2429,7 @@ type AccusationInfo struct {
 
 func (x *AccusationInfo) Reset() {
 	*x = AccusationInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[24]
+	mi := &file_cairn_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1992,7 +2441,7 @@ func (x *AccusationInfo) String() string {
 func (*AccusationInfo) ProtoMessage() {}
 
 func (x *AccusationInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[24]
+	mi := &file_cairn_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2005,7 +2454,7 @@ func (x *AccusationInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccusationInfo.ProtoReflect.Descriptor instead.
 func (*AccusationInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AccusationInfo) GetController() string {
@@ -2059,7 +2508,7 @@ type PoliciesRequest struct {
 
 func (x *PoliciesRequest) Reset() {
 	*x = PoliciesRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[25]
+	mi := &file_cairn_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2071,7 +2520,7 @@ func (x *PoliciesRequest) String() string {
 func (*PoliciesRequest) ProtoMessage() {}
 
 func (x *PoliciesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[25]
+	mi := &file_cairn_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2084,7 +2533,7 @@ func (x *PoliciesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoliciesRequest.ProtoReflect.Descriptor instead.
 func (*PoliciesRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PoliciesRequest) GetVersion() uint64 {
@@ -2105,7 +2554,7 @@ type PoliciesResponse struct {
 
 func (x *PoliciesResponse) Reset() {
 	*x = PoliciesResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[26]
+	mi := &file_cairn_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2117,7 +2566,7 @@ func (x *PoliciesResponse) String() string {
 func (*PoliciesResponse) ProtoMessage() {}
 
 func (x *PoliciesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[26]
+	mi := &file_cairn_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2130,7 +2579,7 @@ func (x *PoliciesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoliciesResponse.ProtoReflect.Descriptor instead.
 func (*PoliciesResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PoliciesResponse) GetAsOf() *AsOf {
@@ -2160,7 +2609,7 @@ type PolicyInfo struct {
 
 func (x *PolicyInfo) Reset() {
 	*x = PolicyInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[27]
+	mi := &file_cairn_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2172,7 +2621,7 @@ func (x *PolicyInfo) String() string {
 func (*PolicyInfo) ProtoMessage() {}
 
 func (x *PolicyInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[27]
+	mi := &file_cairn_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2185,7 +2634,7 @@ func (x *PolicyInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyInfo.ProtoReflect.Descriptor instead.
 func (*PolicyInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PolicyInfo) GetFromRegion() string {
@@ -2221,7 +2670,7 @@ type RouteRequest struct {
 
 func (x *RouteRequest) Reset() {
 	*x = RouteRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[28]
+	mi := &file_cairn_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2233,7 +2682,7 @@ func (x *RouteRequest) String() string {
 func (*RouteRequest) ProtoMessage() {}
 
 func (x *RouteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[28]
+	mi := &file_cairn_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2246,7 +2695,7 @@ func (x *RouteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteRequest.ProtoReflect.Descriptor instead.
 func (*RouteRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RouteRequest) GetVersion() uint64 {
@@ -2289,7 +2738,7 @@ type Avoid struct {
 
 func (x *Avoid) Reset() {
 	*x = Avoid{}
-	mi := &file_cairn_v1_api_proto_msgTypes[29]
+	mi := &file_cairn_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2301,7 +2750,7 @@ func (x *Avoid) String() string {
 func (*Avoid) ProtoMessage() {}
 
 func (x *Avoid) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[29]
+	mi := &file_cairn_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2314,7 +2763,7 @@ func (x *Avoid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Avoid.ProtoReflect.Descriptor instead.
 func (*Avoid) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Avoid) GetSwitches() []string {
@@ -2342,7 +2791,7 @@ type RouteResponse struct {
 
 func (x *RouteResponse) Reset() {
 	*x = RouteResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[30]
+	mi := &file_cairn_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2354,7 +2803,7 @@ func (x *RouteResponse) String() string {
 func (*RouteResponse) ProtoMessage() {}
 
 func (x *RouteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[30]
+	mi := &file_cairn_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2367,7 +2816,7 @@ func (x *RouteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteResponse.ProtoReflect.Descriptor instead.
 func (*RouteResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RouteResponse) GetAsOf() *AsOf {
@@ -2402,7 +2851,7 @@ type RouteInfo struct {
 
 func (x *RouteInfo) Reset() {
 	*x = RouteInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[31]
+	mi := &file_cairn_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2414,7 +2863,7 @@ func (x *RouteInfo) String() string {
 func (*RouteInfo) ProtoMessage() {}
 
 func (x *RouteInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[31]
+	mi := &file_cairn_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2427,7 +2876,7 @@ func (x *RouteInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteInfo.ProtoReflect.Descriptor instead.
 func (*RouteInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RouteInfo) GetCost() uint64 {
@@ -2483,7 +2932,7 @@ type NextHopRequest struct {
 
 func (x *NextHopRequest) Reset() {
 	*x = NextHopRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[32]
+	mi := &file_cairn_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2495,7 +2944,7 @@ func (x *NextHopRequest) String() string {
 func (*NextHopRequest) ProtoMessage() {}
 
 func (x *NextHopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[32]
+	mi := &file_cairn_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2508,7 +2957,7 @@ func (x *NextHopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopRequest.ProtoReflect.Descriptor instead.
 func (*NextHopRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *NextHopRequest) GetVersion() uint64 {
@@ -2571,7 +3020,7 @@ type NextHopResponse struct {
 
 func (x *NextHopResponse) Reset() {
 	*x = NextHopResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[33]
+	mi := &file_cairn_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2583,7 +3032,7 @@ func (x *NextHopResponse) String() string {
 func (*NextHopResponse) ProtoMessage() {}
 
 func (x *NextHopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[33]
+	mi := &file_cairn_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2596,7 +3045,7 @@ func (x *NextHopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopResponse.ProtoReflect.Descriptor instead.
 func (*NextHopResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *NextHopResponse) GetAsOf() *AsOf {
@@ -2633,7 +3082,7 @@ type HopInfo struct {
 
 func (x *HopInfo) Reset() {
 	*x = HopInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[34]
+	mi := &file_cairn_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2645,7 +3094,7 @@ func (x *HopInfo) String() string {
 func (*HopInfo) ProtoMessage() {}
 
 func (x *HopInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[34]
+	mi := &file_cairn_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2658,7 +3107,7 @@ func (x *HopInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopInfo.ProtoReflect.Descriptor instead.
 func (*HopInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *HopInfo) GetPort() string {
@@ -2714,7 +3163,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_cairn_v1_api_proto_msgTypes[35]
+	mi := &file_cairn_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2726,7 +3175,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[35]
+	mi := &file_cairn_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2739,7 +3188,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Step) GetPort() string {
@@ -2767,7 +3216,7 @@ type NextHopTableRequest struct {
 
 func (x *NextHopTableRequest) Reset() {
 	*x = NextHopTableRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[36]
+	mi := &file_cairn_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2779,7 +3228,7 @@ func (x *NextHopTableRequest) String() string {
 func (*NextHopTableRequest) ProtoMessage() {}
 
 func (x *NextHopTableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[36]
+	mi := &file_cairn_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2792,7 +3241,7 @@ func (x *NextHopTableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopTableRequest.ProtoReflect.Descriptor instead.
 func (*NextHopTableRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *NextHopTableRequest) GetVersion() uint64 {
@@ -2827,7 +3276,7 @@ type NextHopTableResponse struct {
 
 func (x *NextHopTableResponse) Reset() {
 	*x = NextHopTableResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[37]
+	mi := &file_cairn_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2839,7 +3288,7 @@ func (x *NextHopTableResponse) String() string {
 func (*NextHopTableResponse) ProtoMessage() {}
 
 func (x *NextHopTableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[37]
+	mi := &file_cairn_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2852,7 +3301,7 @@ func (x *NextHopTableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopTableResponse.ProtoReflect.Descriptor instead.
 func (*NextHopTableResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *NextHopTableResponse) GetAsOf() *AsOf {
@@ -2885,7 +3334,7 @@ type TableEntry struct {
 
 func (x *TableEntry) Reset() {
 	*x = TableEntry{}
-	mi := &file_cairn_v1_api_proto_msgTypes[38]
+	mi := &file_cairn_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2897,7 +3346,7 @@ func (x *TableEntry) String() string {
 func (*TableEntry) ProtoMessage() {}
 
 func (x *TableEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[38]
+	mi := &file_cairn_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2910,7 +3359,7 @@ func (x *TableEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableEntry.ProtoReflect.Descriptor instead.
 func (*TableEntry) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *TableEntry) GetDst() string {
@@ -2968,7 +3417,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[39]
+	mi := &file_cairn_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2980,7 +3429,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[39]
+	mi := &file_cairn_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2993,7 +3442,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *HeadRequest) GetEpoch() uint64 {
@@ -3072,7 +3521,7 @@ type HeadResponse struct {
 
 func (x *HeadResponse) Reset() {
 	*x = HeadResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[40]
+	mi := &file_cairn_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3084,7 +3533,7 @@ func (x *HeadResponse) String() string {
 func (*HeadResponse) ProtoMessage() {}
 
 func (x *HeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[40]
+	mi := &file_cairn_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3097,7 +3546,7 @@ func (x *HeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadResponse.ProtoReflect.Descriptor instead.
 func (*HeadResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *HeadResponse) GetVersion() uint64 {
@@ -3174,7 +3623,7 @@ type RouteQuestion struct {
 
 func (x *RouteQuestion) Reset() {
 	*x = RouteQuestion{}
-	mi := &file_cairn_v1_api_proto_msgTypes[41]
+	mi := &file_cairn_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3186,7 +3635,7 @@ func (x *RouteQuestion) String() string {
 func (*RouteQuestion) ProtoMessage() {}
 
 func (x *RouteQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[41]
+	mi := &file_cairn_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3199,7 +3648,7 @@ func (x *RouteQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteQuestion.ProtoReflect.Descriptor instead.
 func (*RouteQuestion) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RouteQuestion) GetSrc() string {
@@ -3268,7 +3717,7 @@ type RouteAnswer struct {
 
 func (x *RouteAnswer) Reset() {
 	*x = RouteAnswer{}
-	mi := &file_cairn_v1_api_proto_msgTypes[42]
+	mi := &file_cairn_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3280,7 +3729,7 @@ func (x *RouteAnswer) String() string {
 func (*RouteAnswer) ProtoMessage() {}
 
 func (x *RouteAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[42]
+	mi := &file_cairn_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3293,7 +3742,7 @@ func (x *RouteAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteAnswer.ProtoReflect.Descriptor instead.
 func (*RouteAnswer) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RouteAnswer) GetQuestion() *RouteQuestion {
@@ -3353,7 +3802,7 @@ type AskRequest struct {
 
 func (x *AskRequest) Reset() {
 	*x = AskRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[43]
+	mi := &file_cairn_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3365,7 +3814,7 @@ func (x *AskRequest) String() string {
 func (*AskRequest) ProtoMessage() {}
 
 func (x *AskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[43]
+	mi := &file_cairn_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3378,7 +3827,7 @@ func (x *AskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskRequest.ProtoReflect.Descriptor instead.
 func (*AskRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *AskRequest) GetVersion() uint64 {
@@ -3428,7 +3877,7 @@ type RouteAnswers struct {
 
 func (x *RouteAnswers) Reset() {
 	*x = RouteAnswers{}
-	mi := &file_cairn_v1_api_proto_msgTypes[44]
+	mi := &file_cairn_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3440,7 +3889,7 @@ func (x *RouteAnswers) String() string {
 func (*RouteAnswers) ProtoMessage() {}
 
 func (x *RouteAnswers) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[44]
+	mi := &file_cairn_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3453,7 +3902,7 @@ func (x *RouteAnswers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteAnswers.ProtoReflect.Descriptor instead.
 func (*RouteAnswers) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *RouteAnswers) GetVersion() uint64 {
@@ -3519,7 +3968,7 @@ type SignedAnswers struct {
 
 func (x *SignedAnswers) Reset() {
 	*x = SignedAnswers{}
-	mi := &file_cairn_v1_api_proto_msgTypes[45]
+	mi := &file_cairn_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3531,7 +3980,7 @@ func (x *SignedAnswers) String() string {
 func (*SignedAnswers) ProtoMessage() {}
 
 func (x *SignedAnswers) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[45]
+	mi := &file_cairn_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3544,7 +3993,7 @@ func (x *SignedAnswers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedAnswers.ProtoReflect.Descriptor instead.
 func (*SignedAnswers) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *SignedAnswers) GetAnswers() []byte {
@@ -3583,6 +4032,7 @@ type ProveRequest struct {
 	//	*ProveRequest_Stream
 	//	*ProveRequest_Accusations
 	//	*ProveRequest_Scan
+	//	*ProveRequest_Application
 	Lookup        isProveRequest_Lookup `protobuf_oneof:"lookup"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3590,7 +4040,7 @@ type ProveRequest struct {
 
 func (x *ProveRequest) Reset() {
 	*x = ProveRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[46]
+	mi := &file_cairn_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3602,7 +4052,7 @@ func (x *ProveRequest) String() string {
 func (*ProveRequest) ProtoMessage() {}
 
 func (x *ProveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[46]
+	mi := &file_cairn_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3615,7 +4065,7 @@ func (x *ProveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveRequest.ProtoReflect.Descriptor instead.
 func (*ProveRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ProveRequest) GetVersion() uint64 {
@@ -3693,6 +4143,15 @@ func (x *ProveRequest) GetScan() *KeyRanges {
 	return nil
 }
 
+func (x *ProveRequest) GetApplication() string {
+	if x != nil {
+		if x, ok := x.Lookup.(*ProveRequest_Application); ok {
+			return x.Application
+		}
+	}
+	return ""
+}
+
 type isProveRequest_Lookup interface {
 	isProveRequest_Lookup()
 }
@@ -3725,6 +4184,11 @@ type ProveRequest_Scan struct {
 	Scan *KeyRanges `protobuf:"bytes,7,opt,name=scan,proto3,oneof"`
 }
 
+type ProveRequest_Application struct {
+	// As in ApplicationRequest, for its ApplicationInfo.
+	Application string `protobuf:"bytes,11,opt,name=application,proto3,oneof"`
+}
+
 func (*ProveRequest_Switch) isProveRequest_Lookup() {}
 
 func (*ProveRequest_Link) isProveRequest_Lookup() {}
@@ -3737,6 +4201,8 @@ func (*ProveRequest_Accusations) isProveRequest_Lookup() {}
 
 func (*ProveRequest_Scan) isProveRequest_Lookup() {}
 
+func (*ProveRequest_Application) isProveRequest_Lookup() {}
+
 // PortName names a port.
 type PortName struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3748,7 +4214,7 @@ type PortName struct {
 
 func (x *PortName) Reset() {
 	*x = PortName{}
-	mi := &file_cairn_v1_api_proto_msgTypes[47]
+	mi := &file_cairn_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3760,7 +4226,7 @@ func (x *PortName) String() string {
 func (*PortName) ProtoMessage() {}
 
 func (x *PortName) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[47]
+	mi := &file_cairn_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3773,7 +4239,7 @@ func (x *PortName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PortName.ProtoReflect.Descriptor instead.
 func (*PortName) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *PortName) GetSwitch() string {
@@ -3800,7 +4266,7 @@ type KeyRanges struct {
 
 func (x *KeyRanges) Reset() {
 	*x = KeyRanges{}
-	mi := &file_cairn_v1_api_proto_msgTypes[48]
+	mi := &file_cairn_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3812,7 +4278,7 @@ func (x *KeyRanges) String() string {
 func (*KeyRanges) ProtoMessage() {}
 
 func (x *KeyRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[48]
+	mi := &file_cairn_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3825,7 +4291,7 @@ func (x *KeyRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRanges.ProtoReflect.Descriptor instead.
 func (*KeyRanges) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *KeyRanges) GetRanges() []*KeyRange {
@@ -3846,7 +4312,7 @@ type KeyRange struct {
 
 func (x *KeyRange) Reset() {
 	*x = KeyRange{}
-	mi := &file_cairn_v1_api_proto_msgTypes[49]
+	mi := &file_cairn_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3858,7 +4324,7 @@ func (x *KeyRange) String() string {
 func (*KeyRange) ProtoMessage() {}
 
 func (x *KeyRange) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[49]
+	mi := &file_cairn_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3871,7 +4337,7 @@ func (x *KeyRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
 func (*KeyRange) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *KeyRange) GetFrom() []byte {
@@ -3898,7 +4364,7 @@ type ProveResponse struct {
 
 func (x *ProveResponse) Reset() {
 	*x = ProveResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[50]
+	mi := &file_cairn_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3910,7 +4376,7 @@ func (x *ProveResponse) String() string {
 func (*ProveResponse) ProtoMessage() {}
 
 func (x *ProveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[50]
+	mi := &file_cairn_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3923,7 +4389,7 @@ func (x *ProveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveResponse.ProtoReflect.Descriptor instead.
 func (*ProveResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ProveResponse) GetVersion() *VersionProof {
@@ -3956,7 +4422,7 @@ type Exhibit struct {
 
 func (x *Exhibit) Reset() {
 	*x = Exhibit{}
-	mi := &file_cairn_v1_api_proto_msgTypes[51]
+	mi := &file_cairn_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3968,7 +4434,7 @@ func (x *Exhibit) String() string {
 func (*Exhibit) ProtoMessage() {}
 
 func (x *Exhibit) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[51]
+	mi := &file_cairn_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3981,7 +4447,7 @@ func (x *Exhibit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exhibit.ProtoReflect.Descriptor instead.
 func (*Exhibit) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Exhibit) GetFormat() uint32 {
@@ -4045,7 +4511,7 @@ type ReceiptExhibit struct {
 
 func (x *ReceiptExhibit) Reset() {
 	*x = ReceiptExhibit{}
-	mi := &file_cairn_v1_api_proto_msgTypes[52]
+	mi := &file_cairn_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4057,7 +4523,7 @@ func (x *ReceiptExhibit) String() string {
 func (*ReceiptExhibit) ProtoMessage() {}
 
 func (x *ReceiptExhibit) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[52]
+	mi := &file_cairn_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4070,7 +4536,7 @@ func (x *ReceiptExhibit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptExhibit.ProtoReflect.Descriptor instead.
 func (*ReceiptExhibit) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ReceiptExhibit) GetVersion() *VersionProof {
@@ -4103,7 +4569,7 @@ type SubmitChangeRequest struct {
 
 func (x *SubmitChangeRequest) Reset() {
 	*x = SubmitChangeRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[53]
+	mi := &file_cairn_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4115,7 +4581,7 @@ func (x *SubmitChangeRequest) String() string {
 func (*SubmitChangeRequest) ProtoMessage() {}
 
 func (x *SubmitChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[53]
+	mi := &file_cairn_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4128,7 +4594,7 @@ func (x *SubmitChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitChangeRequest.ProtoReflect.Descriptor instead.
 func (*SubmitChangeRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *SubmitChangeRequest) GetChange() []byte {
@@ -4146,7 +4612,7 @@ type SubmitChangeResponse struct {
 
 func (x *SubmitChangeResponse) Reset() {
 	*x = SubmitChangeResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[54]
+	mi := &file_cairn_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4158,7 +4624,7 @@ func (x *SubmitChangeResponse) String() string {
 func (*SubmitChangeResponse) ProtoMessage() {}
 
 func (x *SubmitChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[54]
+	mi := &file_cairn_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4171,14 +4637,14 @@ func (x *SubmitChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitChangeResponse.ProtoReflect.Descriptor instead.
 func (*SubmitChangeResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 var File_cairn_v1_api_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x12cairn/v1/api.proto\x12\bcairn.v1\x1a\x16cairn/v1/catchup.proto\x1a\x13cairn/v1/cert.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x0f\n" +
+	"\x12cairn/v1/api.proto\x12\bcairn.v1\x1a\x1acairn/v1/application.proto\x1a\x16cairn/v1/catchup.proto\x1a\x13cairn/v1/cert.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x0f\n" +
 	"\rBackedRequest\"*\n" +
 	"\x0eBackedResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"\xa9\x01\n" +
@@ -4287,17 +4753,21 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"down_since\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\tdownSince\x12A\n" +
 	"\x0eunsteady_until\x18\x18 \x01(\v2\x1a.google.protobuf.TimestampR\runsteadyUntil\x12\x14\n" +
-	"\x05ducts\x18\x19 \x01(\tR\x05ducts\"U\n" +
+	"\x05ducts\x18\x19 \x01(\tR\x05ducts\"\x8b\x01\n" +
 	"\x0fServicesRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\tR\x04name\"g\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12 \n" +
+	"\vapplication\x18\x04 \x01(\tR\vapplication\x12\x12\n" +
+	"\x04page\x18\x05 \x01(\tR\x04page\"g\n" +
 	"\x10ServicesResponse\x12#\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x0e.cairn.v1.AsOfR\x04asOf\x12.\n" +
-	"\x06status\x18\x02 \x01(\v2\x16.cairn.v1.ServicesInfoR\x06status\"<\n" +
+	"\x06status\x18\x02 \x01(\v2\x16.cairn.v1.ServicesInfoR\x06status\"r\n" +
 	"\x10ServicesQuestion\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\rR\x05limit\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\x97\x02\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
+	"\vapplication\x18\x03 \x01(\tR\vapplication\x12\x12\n" +
+	"\x04page\x18\x04 \x01(\tR\x04page\"\xb4\x02\n" +
 	"\fServicesInfo\x12\x1a\n" +
 	"\bservices\x18\x01 \x01(\rR\bservices\x12\x1a\n" +
 	"\bcarrying\x18\x02 \x01(\rR\bcarrying\x12\x12\n" +
@@ -4307,7 +4777,9 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x05spurs\x18\x06 \x01(\rR\x05spurs\x12\x1a\n" +
 	"\bbreaches\x18\a \x01(\rR\bbreaches\x12-\n" +
 	"\x06listed\x18\b \x03(\v2\x15.cairn.v1.ServiceInfoR\x06listed\x12\x1a\n" +
-	"\bunlisted\x18\t \x01(\rR\bunlisted\"\xb1\x01\n" +
+	"\bunlisted\x18\t \x01(\rR\bunlisted\x12\x1b\n" +
+	"\tnext_page\x18\n" +
+	" \x01(\tR\bnextPage\"\xb2\x03\n" +
 	"\vServiceInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
@@ -4316,7 +4788,46 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x05state\x18\x05 \x01(\tR\x05state\x12\x10\n" +
 	"\x03why\x18\x06 \x01(\tR\x03why\x12\x16\n" +
 	"\x06switch\x18\a \x01(\tR\x06switch\x12\x12\n" +
-	"\x04port\x18\b \x01(\tR\x04port\"j\n" +
+	"\x04port\x18\b \x01(\tR\x04port\x12 \n" +
+	"\vapplication\x18\t \x01(\tR\vapplication\x12\x1a\n" +
+	"\brevision\x18\n" +
+	" \x01(\x04R\brevision\x12\x1b\n" +
+	"\tfrom_port\x18\v \x01(\tR\bfromPort\x12\x1b\n" +
+	"\tfrom_vlan\x18\f \x01(\rR\bfromVlan\x12\x17\n" +
+	"\ato_port\x18\r \x01(\tR\x06toPort\x12\x17\n" +
+	"\ato_vlan\x18\x0e \x01(\rR\x06toVlan\x12\x15\n" +
+	"\x06to_mac\x18\x0f \x01(\tR\x05toMac\x12>\n" +
+	"\vconstraints\x18\x10 \x01(\v2\x1c.cairn.v1.ServiceConstraintsR\vconstraints\"B\n" +
+	"\x12ApplicationRequest\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"w\n" +
+	"\x13ApplicationResponse\x12#\n" +
+	"\x05as_of\x18\x01 \x01(\v2\x0e.cairn.v1.AsOfR\x04asOf\x12;\n" +
+	"\vapplication\x18\x02 \x01(\v2\x19.cairn.v1.ApplicationInfoR\vapplication\"\xc0\x01\n" +
+	"\x0fApplicationInfo\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\rR\x02id\x12\x18\n" +
+	"\acluster\x18\x03 \x01(\fR\acluster\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x04 \x01(\rR\n" +
+	"generation\x12\x1f\n" +
+	"\vnext_number\x18\x05 \x01(\x04R\n" +
+	"nextNumber\x12\x18\n" +
+	"\arevoked\x18\x06 \x01(\bR\arevoked\x12\x14\n" +
+	"\x05terms\x18\a \x01(\tR\x05terms\"B\n" +
+	"\fWriteRequest\x12\x14\n" +
+	"\x05write\x18\x01 \x01(\fR\x05write\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xe8\x01\n" +
+	"\rWriteResponse\x12\x1e\n" +
+	"\n" +
+	"superseded\x18\x01 \x01(\bR\n" +
+	"superseded\x12\x1f\n" +
+	"\vnext_number\x18\x02 \x01(\x04R\n" +
+	"nextNumber\x12-\n" +
+	"\x06result\x18\x03 \x01(\x0e2\x15.cairn.v1.WriteResultR\x06result\x12\x1c\n" +
+	"\toperation\x18\x04 \x01(\rR\toperation\x12\x16\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\x121\n" +
+	"\areceipt\x18\x06 \x01(\v2\x17.cairn.v1.ProveResponseR\areceipt\"j\n" +
 	"\fFlowsRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06switch\x18\x02 \x01(\tR\x06switch\x12\x12\n" +
@@ -4471,7 +4982,7 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\rSignedAnswers\x12\x18\n" +
 	"\aanswers\x18\x01 \x01(\fR\aanswers\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x14\n" +
-	"\x05stale\x18\x03 \x01(\bR\x05stale\"\x9e\x02\n" +
+	"\x05stale\x18\x03 \x01(\bR\x05stale\"\xc2\x02\n" +
 	"\fProveRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x19\n" +
 	"\bor_later\x18\n" +
@@ -4481,7 +4992,8 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x05named\x18\x04 \x01(\tH\x00R\x05named\x12\x18\n" +
 	"\x06stream\x18\x05 \x01(\rH\x00R\x06stream\x12\"\n" +
 	"\vaccusations\x18\x06 \x01(\bH\x00R\vaccusations\x12)\n" +
-	"\x04scan\x18\a \x01(\v2\x13.cairn.v1.KeyRangesH\x00R\x04scanB\b\n" +
+	"\x04scan\x18\a \x01(\v2\x13.cairn.v1.KeyRangesH\x00R\x04scan\x12\"\n" +
+	"\vapplication\x18\v \x01(\tH\x00R\vapplicationB\b\n" +
 	"\x06lookupJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"\"6\n" +
 	"\bPortName\x12\x16\n" +
@@ -4508,7 +5020,8 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x06stream\x18\x03 \x01(\fR\x06stream\"-\n" +
 	"\x13SubmitChangeRequest\x12\x16\n" +
 	"\x06change\x18\x01 \x01(\fR\x06change\"\x16\n" +
-	"\x14SubmitChangeResponse2\xf2\b\n" +
+	"\x14SubmitChangeResponse2\x82\n" +
+	"\n" +
 	"\vViewService\x12>\n" +
 	"\x06Status\x12\x17.cairn.v1.StatusRequest\x1a\x16.cairn.v1.ServerStatus\"\x03\x90\x02\x01\x12@\n" +
 	"\x06Switch\x12\x17.cairn.v1.SwitchRequest\x1a\x18.cairn.v1.SwitchResponse\"\x03\x90\x02\x01\x12:\n" +
@@ -4519,7 +5032,9 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x05Route\x12\x16.cairn.v1.RouteRequest\x1a\x17.cairn.v1.RouteResponse\"\x03\x90\x02\x01\x12C\n" +
 	"\aNextHop\x12\x18.cairn.v1.NextHopRequest\x1a\x19.cairn.v1.NextHopResponse\"\x03\x90\x02\x01\x12R\n" +
 	"\fNextHopTable\x12\x1d.cairn.v1.NextHopTableRequest\x1a\x1e.cairn.v1.NextHopTableResponse\"\x03\x90\x02\x01\x12F\n" +
-	"\bServices\x12\x19.cairn.v1.ServicesRequest\x1a\x1a.cairn.v1.ServicesResponse\"\x03\x90\x02\x01\x125\n" +
+	"\bServices\x12\x19.cairn.v1.ServicesRequest\x1a\x1a.cairn.v1.ServicesResponse\"\x03\x90\x02\x01\x12O\n" +
+	"\vApplication\x12\x1c.cairn.v1.ApplicationRequest\x1a\x1d.cairn.v1.ApplicationResponse\"\x03\x90\x02\x01\x12=\n" +
+	"\x05Write\x12\x16.cairn.v1.WriteRequest\x1a\x17.cairn.v1.WriteResponse\"\x03\x90\x02\x02\x125\n" +
 	"\x04Head\x12\x15.cairn.v1.HeadRequest\x1a\x16.cairn.v1.HeadResponse\x124\n" +
 	"\x03Ask\x12\x14.cairn.v1.AskRequest\x1a\x17.cairn.v1.SignedAnswers\x128\n" +
 	"\x05Prove\x12\x16.cairn.v1.ProveRequest\x1a\x17.cairn.v1.ProveResponse\x12M\n" +
@@ -4540,7 +5055,7 @@ func file_cairn_v1_api_proto_rawDescGZIP() []byte {
 	return file_cairn_v1_api_proto_rawDescData
 }
 
-var file_cairn_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
+var file_cairn_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
 var file_cairn_v1_api_proto_goTypes = []any{
 	(*BackedRequest)(nil),         // 0: cairn.v1.BackedRequest
 	(*BackedResponse)(nil),        // 1: cairn.v1.BackedResponse
@@ -4561,156 +5076,172 @@ var file_cairn_v1_api_proto_goTypes = []any{
 	(*ServicesQuestion)(nil),      // 16: cairn.v1.ServicesQuestion
 	(*ServicesInfo)(nil),          // 17: cairn.v1.ServicesInfo
 	(*ServiceInfo)(nil),           // 18: cairn.v1.ServiceInfo
-	(*FlowsRequest)(nil),          // 19: cairn.v1.FlowsRequest
-	(*FlowsResponse)(nil),         // 20: cairn.v1.FlowsResponse
-	(*FlowInfo)(nil),              // 21: cairn.v1.FlowInfo
-	(*AccusationsRequest)(nil),    // 22: cairn.v1.AccusationsRequest
-	(*AccusationsResponse)(nil),   // 23: cairn.v1.AccusationsResponse
-	(*AccusationInfo)(nil),        // 24: cairn.v1.AccusationInfo
-	(*PoliciesRequest)(nil),       // 25: cairn.v1.PoliciesRequest
-	(*PoliciesResponse)(nil),      // 26: cairn.v1.PoliciesResponse
-	(*PolicyInfo)(nil),            // 27: cairn.v1.PolicyInfo
-	(*RouteRequest)(nil),          // 28: cairn.v1.RouteRequest
-	(*Avoid)(nil),                 // 29: cairn.v1.Avoid
-	(*RouteResponse)(nil),         // 30: cairn.v1.RouteResponse
-	(*RouteInfo)(nil),             // 31: cairn.v1.RouteInfo
-	(*NextHopRequest)(nil),        // 32: cairn.v1.NextHopRequest
-	(*NextHopResponse)(nil),       // 33: cairn.v1.NextHopResponse
-	(*HopInfo)(nil),               // 34: cairn.v1.HopInfo
-	(*Step)(nil),                  // 35: cairn.v1.Step
-	(*NextHopTableRequest)(nil),   // 36: cairn.v1.NextHopTableRequest
-	(*NextHopTableResponse)(nil),  // 37: cairn.v1.NextHopTableResponse
-	(*TableEntry)(nil),            // 38: cairn.v1.TableEntry
-	(*HeadRequest)(nil),           // 39: cairn.v1.HeadRequest
-	(*HeadResponse)(nil),          // 40: cairn.v1.HeadResponse
-	(*RouteQuestion)(nil),         // 41: cairn.v1.RouteQuestion
-	(*RouteAnswer)(nil),           // 42: cairn.v1.RouteAnswer
-	(*AskRequest)(nil),            // 43: cairn.v1.AskRequest
-	(*RouteAnswers)(nil),          // 44: cairn.v1.RouteAnswers
-	(*SignedAnswers)(nil),         // 45: cairn.v1.SignedAnswers
-	(*ProveRequest)(nil),          // 46: cairn.v1.ProveRequest
-	(*PortName)(nil),              // 47: cairn.v1.PortName
-	(*KeyRanges)(nil),             // 48: cairn.v1.KeyRanges
-	(*KeyRange)(nil),              // 49: cairn.v1.KeyRange
-	(*ProveResponse)(nil),         // 50: cairn.v1.ProveResponse
-	(*Exhibit)(nil),               // 51: cairn.v1.Exhibit
-	(*ReceiptExhibit)(nil),        // 52: cairn.v1.ReceiptExhibit
-	(*SubmitChangeRequest)(nil),   // 53: cairn.v1.SubmitChangeRequest
-	(*SubmitChangeResponse)(nil),  // 54: cairn.v1.SubmitChangeResponse
-	(*durationpb.Duration)(nil),   // 55: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 56: google.protobuf.Timestamp
-	(*VersionProof)(nil),          // 57: cairn.v1.VersionProof
-	(*Certificate)(nil),           // 58: cairn.v1.Certificate
-	(*EpochChange)(nil),           // 59: cairn.v1.EpochChange
-	(*CatchupRequest)(nil),        // 60: cairn.v1.CatchupRequest
-	(*FollowRequest)(nil),         // 61: cairn.v1.FollowRequest
-	(*CatchupReply)(nil),          // 62: cairn.v1.CatchupReply
-	(*CertifiedRun)(nil),          // 63: cairn.v1.CertifiedRun
+	(*ApplicationRequest)(nil),    // 19: cairn.v1.ApplicationRequest
+	(*ApplicationResponse)(nil),   // 20: cairn.v1.ApplicationResponse
+	(*ApplicationInfo)(nil),       // 21: cairn.v1.ApplicationInfo
+	(*WriteRequest)(nil),          // 22: cairn.v1.WriteRequest
+	(*WriteResponse)(nil),         // 23: cairn.v1.WriteResponse
+	(*FlowsRequest)(nil),          // 24: cairn.v1.FlowsRequest
+	(*FlowsResponse)(nil),         // 25: cairn.v1.FlowsResponse
+	(*FlowInfo)(nil),              // 26: cairn.v1.FlowInfo
+	(*AccusationsRequest)(nil),    // 27: cairn.v1.AccusationsRequest
+	(*AccusationsResponse)(nil),   // 28: cairn.v1.AccusationsResponse
+	(*AccusationInfo)(nil),        // 29: cairn.v1.AccusationInfo
+	(*PoliciesRequest)(nil),       // 30: cairn.v1.PoliciesRequest
+	(*PoliciesResponse)(nil),      // 31: cairn.v1.PoliciesResponse
+	(*PolicyInfo)(nil),            // 32: cairn.v1.PolicyInfo
+	(*RouteRequest)(nil),          // 33: cairn.v1.RouteRequest
+	(*Avoid)(nil),                 // 34: cairn.v1.Avoid
+	(*RouteResponse)(nil),         // 35: cairn.v1.RouteResponse
+	(*RouteInfo)(nil),             // 36: cairn.v1.RouteInfo
+	(*NextHopRequest)(nil),        // 37: cairn.v1.NextHopRequest
+	(*NextHopResponse)(nil),       // 38: cairn.v1.NextHopResponse
+	(*HopInfo)(nil),               // 39: cairn.v1.HopInfo
+	(*Step)(nil),                  // 40: cairn.v1.Step
+	(*NextHopTableRequest)(nil),   // 41: cairn.v1.NextHopTableRequest
+	(*NextHopTableResponse)(nil),  // 42: cairn.v1.NextHopTableResponse
+	(*TableEntry)(nil),            // 43: cairn.v1.TableEntry
+	(*HeadRequest)(nil),           // 44: cairn.v1.HeadRequest
+	(*HeadResponse)(nil),          // 45: cairn.v1.HeadResponse
+	(*RouteQuestion)(nil),         // 46: cairn.v1.RouteQuestion
+	(*RouteAnswer)(nil),           // 47: cairn.v1.RouteAnswer
+	(*AskRequest)(nil),            // 48: cairn.v1.AskRequest
+	(*RouteAnswers)(nil),          // 49: cairn.v1.RouteAnswers
+	(*SignedAnswers)(nil),         // 50: cairn.v1.SignedAnswers
+	(*ProveRequest)(nil),          // 51: cairn.v1.ProveRequest
+	(*PortName)(nil),              // 52: cairn.v1.PortName
+	(*KeyRanges)(nil),             // 53: cairn.v1.KeyRanges
+	(*KeyRange)(nil),              // 54: cairn.v1.KeyRange
+	(*ProveResponse)(nil),         // 55: cairn.v1.ProveResponse
+	(*Exhibit)(nil),               // 56: cairn.v1.Exhibit
+	(*ReceiptExhibit)(nil),        // 57: cairn.v1.ReceiptExhibit
+	(*SubmitChangeRequest)(nil),   // 58: cairn.v1.SubmitChangeRequest
+	(*SubmitChangeResponse)(nil),  // 59: cairn.v1.SubmitChangeResponse
+	(*durationpb.Duration)(nil),   // 60: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 61: google.protobuf.Timestamp
+	(*VersionProof)(nil),          // 62: cairn.v1.VersionProof
+	(*ServiceConstraints)(nil),    // 63: cairn.v1.ServiceConstraints
+	(WriteResult)(0),              // 64: cairn.v1.WriteResult
+	(*Certificate)(nil),           // 65: cairn.v1.Certificate
+	(*EpochChange)(nil),           // 66: cairn.v1.EpochChange
+	(*CatchupRequest)(nil),        // 67: cairn.v1.CatchupRequest
+	(*FollowRequest)(nil),         // 68: cairn.v1.FollowRequest
+	(*CatchupReply)(nil),          // 69: cairn.v1.CatchupReply
+	(*CertifiedRun)(nil),          // 70: cairn.v1.CertifiedRun
 }
 var file_cairn_v1_api_proto_depIdxs = []int32{
-	55, // 0: cairn.v1.AsOf.age:type_name -> google.protobuf.Duration
-	56, // 1: cairn.v1.AsOf.time:type_name -> google.protobuf.Timestamp
-	55, // 2: cairn.v1.ServerStatus.age:type_name -> google.protobuf.Duration
-	57, // 3: cairn.v1.ServerStatus.proof:type_name -> cairn.v1.VersionProof
-	55, // 4: cairn.v1.ServerStatus.deadline:type_name -> google.protobuf.Duration
+	60, // 0: cairn.v1.AsOf.age:type_name -> google.protobuf.Duration
+	61, // 1: cairn.v1.AsOf.time:type_name -> google.protobuf.Timestamp
+	60, // 2: cairn.v1.ServerStatus.age:type_name -> google.protobuf.Duration
+	62, // 3: cairn.v1.ServerStatus.proof:type_name -> cairn.v1.VersionProof
+	60, // 4: cairn.v1.ServerStatus.deadline:type_name -> google.protobuf.Duration
 	6,  // 5: cairn.v1.ServerStatus.peers:type_name -> cairn.v1.PeerStatus
 	7,  // 6: cairn.v1.ServerStatus.offences:type_name -> cairn.v1.OffenceRecord
 	5,  // 7: cairn.v1.ServerStatus.commit_latency:type_name -> cairn.v1.LatencyBucket
-	55, // 8: cairn.v1.PeerStatus.silent_for:type_name -> google.protobuf.Duration
-	55, // 9: cairn.v1.PeerStatus.round_trip:type_name -> google.protobuf.Duration
-	56, // 10: cairn.v1.OffenceRecord.time:type_name -> google.protobuf.Timestamp
+	60, // 8: cairn.v1.PeerStatus.silent_for:type_name -> google.protobuf.Duration
+	60, // 9: cairn.v1.PeerStatus.round_trip:type_name -> google.protobuf.Duration
+	61, // 10: cairn.v1.OffenceRecord.time:type_name -> google.protobuf.Timestamp
 	2,  // 11: cairn.v1.SwitchResponse.as_of:type_name -> cairn.v1.AsOf
 	10, // 12: cairn.v1.SwitchResponse.switch:type_name -> cairn.v1.SwitchInfo
-	56, // 13: cairn.v1.SwitchInfo.last_report:type_name -> google.protobuf.Timestamp
+	61, // 13: cairn.v1.SwitchInfo.last_report:type_name -> google.protobuf.Timestamp
 	13, // 14: cairn.v1.SwitchInfo.links:type_name -> cairn.v1.LinkInfo
 	2,  // 15: cairn.v1.LinkResponse.as_of:type_name -> cairn.v1.AsOf
 	13, // 16: cairn.v1.LinkResponse.link:type_name -> cairn.v1.LinkInfo
-	56, // 17: cairn.v1.LinkInfo.down_since:type_name -> google.protobuf.Timestamp
-	56, // 18: cairn.v1.LinkInfo.unsteady_until:type_name -> google.protobuf.Timestamp
+	61, // 17: cairn.v1.LinkInfo.down_since:type_name -> google.protobuf.Timestamp
+	61, // 18: cairn.v1.LinkInfo.unsteady_until:type_name -> google.protobuf.Timestamp
 	2,  // 19: cairn.v1.ServicesResponse.as_of:type_name -> cairn.v1.AsOf
 	17, // 20: cairn.v1.ServicesResponse.status:type_name -> cairn.v1.ServicesInfo
 	18, // 21: cairn.v1.ServicesInfo.listed:type_name -> cairn.v1.ServiceInfo
-	2,  // 22: cairn.v1.FlowsResponse.as_of:type_name -> cairn.v1.AsOf
-	21, // 23: cairn.v1.FlowsResponse.flows:type_name -> cairn.v1.FlowInfo
-	2,  // 24: cairn.v1.AccusationsResponse.as_of:type_name -> cairn.v1.AsOf
-	24, // 25: cairn.v1.AccusationsResponse.accusations:type_name -> cairn.v1.AccusationInfo
-	56, // 26: cairn.v1.AccusationInfo.time:type_name -> google.protobuf.Timestamp
-	2,  // 27: cairn.v1.PoliciesResponse.as_of:type_name -> cairn.v1.AsOf
-	27, // 28: cairn.v1.PoliciesResponse.policies:type_name -> cairn.v1.PolicyInfo
-	29, // 29: cairn.v1.RouteRequest.avoid:type_name -> cairn.v1.Avoid
-	47, // 30: cairn.v1.Avoid.links:type_name -> cairn.v1.PortName
-	2,  // 31: cairn.v1.RouteResponse.as_of:type_name -> cairn.v1.AsOf
-	31, // 32: cairn.v1.RouteResponse.route:type_name -> cairn.v1.RouteInfo
-	29, // 33: cairn.v1.NextHopRequest.avoid:type_name -> cairn.v1.Avoid
-	2,  // 34: cairn.v1.NextHopResponse.as_of:type_name -> cairn.v1.AsOf
-	34, // 35: cairn.v1.NextHopResponse.hop:type_name -> cairn.v1.HopInfo
-	35, // 36: cairn.v1.HopInfo.equal_cost:type_name -> cairn.v1.Step
-	29, // 37: cairn.v1.NextHopTableRequest.avoid:type_name -> cairn.v1.Avoid
-	2,  // 38: cairn.v1.NextHopTableResponse.as_of:type_name -> cairn.v1.AsOf
-	38, // 39: cairn.v1.NextHopTableResponse.entries:type_name -> cairn.v1.TableEntry
-	34, // 40: cairn.v1.TableEntry.hop:type_name -> cairn.v1.HopInfo
-	35, // 41: cairn.v1.TableEntry.transit:type_name -> cairn.v1.Step
-	58, // 42: cairn.v1.HeadRequest.newest:type_name -> cairn.v1.Certificate
-	55, // 43: cairn.v1.HeadResponse.age:type_name -> google.protobuf.Duration
-	59, // 44: cairn.v1.HeadResponse.changes:type_name -> cairn.v1.EpochChange
-	55, // 45: cairn.v1.HeadResponse.fresh_for:type_name -> google.protobuf.Duration
-	58, // 46: cairn.v1.HeadResponse.certificate:type_name -> cairn.v1.Certificate
-	29, // 47: cairn.v1.RouteQuestion.avoid:type_name -> cairn.v1.Avoid
-	41, // 48: cairn.v1.RouteAnswer.question:type_name -> cairn.v1.RouteQuestion
-	31, // 49: cairn.v1.RouteAnswer.route:type_name -> cairn.v1.RouteInfo
-	34, // 50: cairn.v1.RouteAnswer.hop:type_name -> cairn.v1.HopInfo
-	47, // 51: cairn.v1.RouteAnswer.unknown_link:type_name -> cairn.v1.PortName
-	38, // 52: cairn.v1.RouteAnswer.table:type_name -> cairn.v1.TableEntry
-	41, // 53: cairn.v1.AskRequest.questions:type_name -> cairn.v1.RouteQuestion
-	16, // 54: cairn.v1.AskRequest.services:type_name -> cairn.v1.ServicesQuestion
-	42, // 55: cairn.v1.RouteAnswers.answers:type_name -> cairn.v1.RouteAnswer
-	16, // 56: cairn.v1.RouteAnswers.services_question:type_name -> cairn.v1.ServicesQuestion
-	17, // 57: cairn.v1.RouteAnswers.services:type_name -> cairn.v1.ServicesInfo
-	47, // 58: cairn.v1.ProveRequest.link:type_name -> cairn.v1.PortName
-	48, // 59: cairn.v1.ProveRequest.scan:type_name -> cairn.v1.KeyRanges
-	49, // 60: cairn.v1.KeyRanges.ranges:type_name -> cairn.v1.KeyRange
-	57, // 61: cairn.v1.ProveResponse.version:type_name -> cairn.v1.VersionProof
-	52, // 62: cairn.v1.Exhibit.receipt:type_name -> cairn.v1.ReceiptExhibit
-	57, // 63: cairn.v1.ReceiptExhibit.version:type_name -> cairn.v1.VersionProof
-	3,  // 64: cairn.v1.ViewService.Status:input_type -> cairn.v1.StatusRequest
-	8,  // 65: cairn.v1.ViewService.Switch:input_type -> cairn.v1.SwitchRequest
-	11, // 66: cairn.v1.ViewService.Link:input_type -> cairn.v1.LinkRequest
-	19, // 67: cairn.v1.ViewService.Flows:input_type -> cairn.v1.FlowsRequest
-	22, // 68: cairn.v1.ViewService.Accusations:input_type -> cairn.v1.AccusationsRequest
-	25, // 69: cairn.v1.ViewService.Policies:input_type -> cairn.v1.PoliciesRequest
-	28, // 70: cairn.v1.ViewService.Route:input_type -> cairn.v1.RouteRequest
-	32, // 71: cairn.v1.ViewService.NextHop:input_type -> cairn.v1.NextHopRequest
-	36, // 72: cairn.v1.ViewService.NextHopTable:input_type -> cairn.v1.NextHopTableRequest
-	14, // 73: cairn.v1.ViewService.Services:input_type -> cairn.v1.ServicesRequest
-	39, // 74: cairn.v1.ViewService.Head:input_type -> cairn.v1.HeadRequest
-	43, // 75: cairn.v1.ViewService.Ask:input_type -> cairn.v1.AskRequest
-	46, // 76: cairn.v1.ViewService.Prove:input_type -> cairn.v1.ProveRequest
-	53, // 77: cairn.v1.ViewService.SubmitChange:input_type -> cairn.v1.SubmitChangeRequest
-	60, // 78: cairn.v1.ViewService.Catchup:input_type -> cairn.v1.CatchupRequest
-	61, // 79: cairn.v1.ViewService.Follow:input_type -> cairn.v1.FollowRequest
-	0,  // 80: cairn.v1.ViewService.Backed:input_type -> cairn.v1.BackedRequest
-	4,  // 81: cairn.v1.ViewService.Status:output_type -> cairn.v1.ServerStatus
-	9,  // 82: cairn.v1.ViewService.Switch:output_type -> cairn.v1.SwitchResponse
-	12, // 83: cairn.v1.ViewService.Link:output_type -> cairn.v1.LinkResponse
-	20, // 84: cairn.v1.ViewService.Flows:output_type -> cairn.v1.FlowsResponse
-	23, // 85: cairn.v1.ViewService.Accusations:output_type -> cairn.v1.AccusationsResponse
-	26, // 86: cairn.v1.ViewService.Policies:output_type -> cairn.v1.PoliciesResponse
-	30, // 87: cairn.v1.ViewService.Route:output_type -> cairn.v1.RouteResponse
-	33, // 88: cairn.v1.ViewService.NextHop:output_type -> cairn.v1.NextHopResponse
-	37, // 89: cairn.v1.ViewService.NextHopTable:output_type -> cairn.v1.NextHopTableResponse
-	15, // 90: cairn.v1.ViewService.Services:output_type -> cairn.v1.ServicesResponse
-	40, // 91: cairn.v1.ViewService.Head:output_type -> cairn.v1.HeadResponse
-	45, // 92: cairn.v1.ViewService.Ask:output_type -> cairn.v1.SignedAnswers
-	50, // 93: cairn.v1.ViewService.Prove:output_type -> cairn.v1.ProveResponse
-	54, // 94: cairn.v1.ViewService.SubmitChange:output_type -> cairn.v1.SubmitChangeResponse
-	62, // 95: cairn.v1.ViewService.Catchup:output_type -> cairn.v1.CatchupReply
-	63, // 96: cairn.v1.ViewService.Follow:output_type -> cairn.v1.CertifiedRun
-	1,  // 97: cairn.v1.ViewService.Backed:output_type -> cairn.v1.BackedResponse
-	81, // [81:98] is the sub-list for method output_type
-	64, // [64:81] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	63, // 22: cairn.v1.ServiceInfo.constraints:type_name -> cairn.v1.ServiceConstraints
+	2,  // 23: cairn.v1.ApplicationResponse.as_of:type_name -> cairn.v1.AsOf
+	21, // 24: cairn.v1.ApplicationResponse.application:type_name -> cairn.v1.ApplicationInfo
+	64, // 25: cairn.v1.WriteResponse.result:type_name -> cairn.v1.WriteResult
+	55, // 26: cairn.v1.WriteResponse.receipt:type_name -> cairn.v1.ProveResponse
+	2,  // 27: cairn.v1.FlowsResponse.as_of:type_name -> cairn.v1.AsOf
+	26, // 28: cairn.v1.FlowsResponse.flows:type_name -> cairn.v1.FlowInfo
+	2,  // 29: cairn.v1.AccusationsResponse.as_of:type_name -> cairn.v1.AsOf
+	29, // 30: cairn.v1.AccusationsResponse.accusations:type_name -> cairn.v1.AccusationInfo
+	61, // 31: cairn.v1.AccusationInfo.time:type_name -> google.protobuf.Timestamp
+	2,  // 32: cairn.v1.PoliciesResponse.as_of:type_name -> cairn.v1.AsOf
+	32, // 33: cairn.v1.PoliciesResponse.policies:type_name -> cairn.v1.PolicyInfo
+	34, // 34: cairn.v1.RouteRequest.avoid:type_name -> cairn.v1.Avoid
+	52, // 35: cairn.v1.Avoid.links:type_name -> cairn.v1.PortName
+	2,  // 36: cairn.v1.RouteResponse.as_of:type_name -> cairn.v1.AsOf
+	36, // 37: cairn.v1.RouteResponse.route:type_name -> cairn.v1.RouteInfo
+	34, // 38: cairn.v1.NextHopRequest.avoid:type_name -> cairn.v1.Avoid
+	2,  // 39: cairn.v1.NextHopResponse.as_of:type_name -> cairn.v1.AsOf
+	39, // 40: cairn.v1.NextHopResponse.hop:type_name -> cairn.v1.HopInfo
+	40, // 41: cairn.v1.HopInfo.equal_cost:type_name -> cairn.v1.Step
+	34, // 42: cairn.v1.NextHopTableRequest.avoid:type_name -> cairn.v1.Avoid
+	2,  // 43: cairn.v1.NextHopTableResponse.as_of:type_name -> cairn.v1.AsOf
+	43, // 44: cairn.v1.NextHopTableResponse.entries:type_name -> cairn.v1.TableEntry
+	39, // 45: cairn.v1.TableEntry.hop:type_name -> cairn.v1.HopInfo
+	40, // 46: cairn.v1.TableEntry.transit:type_name -> cairn.v1.Step
+	65, // 47: cairn.v1.HeadRequest.newest:type_name -> cairn.v1.Certificate
+	60, // 48: cairn.v1.HeadResponse.age:type_name -> google.protobuf.Duration
+	66, // 49: cairn.v1.HeadResponse.changes:type_name -> cairn.v1.EpochChange
+	60, // 50: cairn.v1.HeadResponse.fresh_for:type_name -> google.protobuf.Duration
+	65, // 51: cairn.v1.HeadResponse.certificate:type_name -> cairn.v1.Certificate
+	34, // 52: cairn.v1.RouteQuestion.avoid:type_name -> cairn.v1.Avoid
+	46, // 53: cairn.v1.RouteAnswer.question:type_name -> cairn.v1.RouteQuestion
+	36, // 54: cairn.v1.RouteAnswer.route:type_name -> cairn.v1.RouteInfo
+	39, // 55: cairn.v1.RouteAnswer.hop:type_name -> cairn.v1.HopInfo
+	52, // 56: cairn.v1.RouteAnswer.unknown_link:type_name -> cairn.v1.PortName
+	43, // 57: cairn.v1.RouteAnswer.table:type_name -> cairn.v1.TableEntry
+	46, // 58: cairn.v1.AskRequest.questions:type_name -> cairn.v1.RouteQuestion
+	16, // 59: cairn.v1.AskRequest.services:type_name -> cairn.v1.ServicesQuestion
+	47, // 60: cairn.v1.RouteAnswers.answers:type_name -> cairn.v1.RouteAnswer
+	16, // 61: cairn.v1.RouteAnswers.services_question:type_name -> cairn.v1.ServicesQuestion
+	17, // 62: cairn.v1.RouteAnswers.services:type_name -> cairn.v1.ServicesInfo
+	52, // 63: cairn.v1.ProveRequest.link:type_name -> cairn.v1.PortName
+	53, // 64: cairn.v1.ProveRequest.scan:type_name -> cairn.v1.KeyRanges
+	54, // 65: cairn.v1.KeyRanges.ranges:type_name -> cairn.v1.KeyRange
+	62, // 66: cairn.v1.ProveResponse.version:type_name -> cairn.v1.VersionProof
+	57, // 67: cairn.v1.Exhibit.receipt:type_name -> cairn.v1.ReceiptExhibit
+	62, // 68: cairn.v1.ReceiptExhibit.version:type_name -> cairn.v1.VersionProof
+	3,  // 69: cairn.v1.ViewService.Status:input_type -> cairn.v1.StatusRequest
+	8,  // 70: cairn.v1.ViewService.Switch:input_type -> cairn.v1.SwitchRequest
+	11, // 71: cairn.v1.ViewService.Link:input_type -> cairn.v1.LinkRequest
+	24, // 72: cairn.v1.ViewService.Flows:input_type -> cairn.v1.FlowsRequest
+	27, // 73: cairn.v1.ViewService.Accusations:input_type -> cairn.v1.AccusationsRequest
+	30, // 74: cairn.v1.ViewService.Policies:input_type -> cairn.v1.PoliciesRequest
+	33, // 75: cairn.v1.ViewService.Route:input_type -> cairn.v1.RouteRequest
+	37, // 76: cairn.v1.ViewService.NextHop:input_type -> cairn.v1.NextHopRequest
+	41, // 77: cairn.v1.ViewService.NextHopTable:input_type -> cairn.v1.NextHopTableRequest
+	14, // 78: cairn.v1.ViewService.Services:input_type -> cairn.v1.ServicesRequest
+	19, // 79: cairn.v1.ViewService.Application:input_type -> cairn.v1.ApplicationRequest
+	22, // 80: cairn.v1.ViewService.Write:input_type -> cairn.v1.WriteRequest
+	44, // 81: cairn.v1.ViewService.Head:input_type -> cairn.v1.HeadRequest
+	48, // 82: cairn.v1.ViewService.Ask:input_type -> cairn.v1.AskRequest
+	51, // 83: cairn.v1.ViewService.Prove:input_type -> cairn.v1.ProveRequest
+	58, // 84: cairn.v1.ViewService.SubmitChange:input_type -> cairn.v1.SubmitChangeRequest
+	67, // 85: cairn.v1.ViewService.Catchup:input_type -> cairn.v1.CatchupRequest
+	68, // 86: cairn.v1.ViewService.Follow:input_type -> cairn.v1.FollowRequest
+	0,  // 87: cairn.v1.ViewService.Backed:input_type -> cairn.v1.BackedRequest
+	4,  // 88: cairn.v1.ViewService.Status:output_type -> cairn.v1.ServerStatus
+	9,  // 89: cairn.v1.ViewService.Switch:output_type -> cairn.v1.SwitchResponse
+	12, // 90: cairn.v1.ViewService.Link:output_type -> cairn.v1.LinkResponse
+	25, // 91: cairn.v1.ViewService.Flows:output_type -> cairn.v1.FlowsResponse
+	28, // 92: cairn.v1.ViewService.Accusations:output_type -> cairn.v1.AccusationsResponse
+	31, // 93: cairn.v1.ViewService.Policies:output_type -> cairn.v1.PoliciesResponse
+	35, // 94: cairn.v1.ViewService.Route:output_type -> cairn.v1.RouteResponse
+	38, // 95: cairn.v1.ViewService.NextHop:output_type -> cairn.v1.NextHopResponse
+	42, // 96: cairn.v1.ViewService.NextHopTable:output_type -> cairn.v1.NextHopTableResponse
+	15, // 97: cairn.v1.ViewService.Services:output_type -> cairn.v1.ServicesResponse
+	20, // 98: cairn.v1.ViewService.Application:output_type -> cairn.v1.ApplicationResponse
+	23, // 99: cairn.v1.ViewService.Write:output_type -> cairn.v1.WriteResponse
+	45, // 100: cairn.v1.ViewService.Head:output_type -> cairn.v1.HeadResponse
+	50, // 101: cairn.v1.ViewService.Ask:output_type -> cairn.v1.SignedAnswers
+	55, // 102: cairn.v1.ViewService.Prove:output_type -> cairn.v1.ProveResponse
+	59, // 103: cairn.v1.ViewService.SubmitChange:output_type -> cairn.v1.SubmitChangeResponse
+	69, // 104: cairn.v1.ViewService.Catchup:output_type -> cairn.v1.CatchupReply
+	70, // 105: cairn.v1.ViewService.Follow:output_type -> cairn.v1.CertifiedRun
+	1,  // 106: cairn.v1.ViewService.Backed:output_type -> cairn.v1.BackedResponse
+	88, // [88:107] is the sub-list for method output_type
+	69, // [69:88] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_api_proto_init() }
@@ -4718,20 +5249,22 @@ func file_cairn_v1_api_proto_init() {
 	if File_cairn_v1_api_proto != nil {
 		return
 	}
+	file_cairn_v1_application_proto_init()
 	file_cairn_v1_catchup_proto_init()
 	file_cairn_v1_cert_proto_init()
 	file_cairn_v1_api_proto_msgTypes[10].OneofWrappers = []any{}
-	file_cairn_v1_api_proto_msgTypes[31].OneofWrappers = []any{}
-	file_cairn_v1_api_proto_msgTypes[42].OneofWrappers = []any{}
-	file_cairn_v1_api_proto_msgTypes[46].OneofWrappers = []any{
+	file_cairn_v1_api_proto_msgTypes[36].OneofWrappers = []any{}
+	file_cairn_v1_api_proto_msgTypes[47].OneofWrappers = []any{}
+	file_cairn_v1_api_proto_msgTypes[51].OneofWrappers = []any{
 		(*ProveRequest_Switch)(nil),
 		(*ProveRequest_Link)(nil),
 		(*ProveRequest_Named)(nil),
 		(*ProveRequest_Stream)(nil),
 		(*ProveRequest_Accusations)(nil),
 		(*ProveRequest_Scan)(nil),
+		(*ProveRequest_Application)(nil),
 	}
-	file_cairn_v1_api_proto_msgTypes[51].OneofWrappers = []any{
+	file_cairn_v1_api_proto_msgTypes[56].OneofWrappers = []any{
 		(*Exhibit_Accusation)(nil),
 		(*Exhibit_Receipt)(nil),
 	}
@@ -4741,7 +5274,7 @@ func file_cairn_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_api_proto_rawDesc), len(file_cairn_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   55,
+			NumMessages:   60,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

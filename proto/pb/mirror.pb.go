@@ -77,7 +77,7 @@ func (x RouteEvent_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RouteEvent_Kind.Descriptor instead.
 func (RouteEvent_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{18, 0}
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{20, 0}
 }
 
 type NetworkRequest struct {
@@ -215,6 +215,7 @@ type Difference struct {
 	//	*Difference_Conviction
 	//	*Difference_Policy
 	//	*Difference_Switch
+	//	*Difference_Service
 	Kind          isDifference_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -311,6 +312,15 @@ func (x *Difference) GetSwitch() *SwitchDifference {
 	return nil
 }
 
+func (x *Difference) GetService() *ServiceDifference {
+	if x != nil {
+		if x, ok := x.Kind.(*Difference_Service); ok {
+			return x.Service
+		}
+	}
+	return nil
+}
+
 type isDifference_Kind interface {
 	isDifference_Kind()
 }
@@ -340,6 +350,10 @@ type Difference_Switch struct {
 	Switch *SwitchDifference `protobuf:"bytes,6,opt,name=switch,proto3,oneof"`
 }
 
+type Difference_Service struct {
+	Service *ServiceDifference `protobuf:"bytes,7,opt,name=service,proto3,oneof"`
+}
+
 func (*Difference_Link) isDifference_Kind() {}
 
 func (*Difference_Flow) isDifference_Kind() {}
@@ -352,6 +366,88 @@ func (*Difference_Policy) isDifference_Kind() {}
 
 func (*Difference_Switch) isDifference_Kind() {}
 
+func (*Difference_Service) isDifference_Kind() {}
+
+// ServiceDifference has a service as its owner stated it at both versions. It is unset where there is none.
+type ServiceDifference struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for the operators.
+	Application string       `protobuf:"bytes,1,opt,name=application,proto3" json:"application,omitempty"`
+	Before      *ServiceSpec `protobuf:"bytes,2,opt,name=before,proto3" json:"before,omitempty"`
+	After       *ServiceSpec `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
+	// That of after.
+	Revision uint64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	// A service of the operators has taken its traffic.
+	Displaced     bool `protobuf:"varint,5,opt,name=displaced,proto3" json:"displaced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServiceDifference) Reset() {
+	*x = ServiceDifference{}
+	mi := &file_cairn_v1_mirror_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServiceDifference) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServiceDifference) ProtoMessage() {}
+
+func (x *ServiceDifference) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_mirror_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServiceDifference.ProtoReflect.Descriptor instead.
+func (*ServiceDifference) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ServiceDifference) GetApplication() string {
+	if x != nil {
+		return x.Application
+	}
+	return ""
+}
+
+func (x *ServiceDifference) GetBefore() *ServiceSpec {
+	if x != nil {
+		return x.Before
+	}
+	return nil
+}
+
+func (x *ServiceDifference) GetAfter() *ServiceSpec {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *ServiceDifference) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *ServiceDifference) GetDisplaced() bool {
+	if x != nil {
+		return x.Displaced
+	}
+	return false
+}
+
 // PolicyDifference has the policy between two regions at both versions. It is unset where there is none.
 type PolicyDifference struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -363,7 +459,7 @@ type PolicyDifference struct {
 
 func (x *PolicyDifference) Reset() {
 	*x = PolicyDifference{}
-	mi := &file_cairn_v1_mirror_proto_msgTypes[3]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -375,7 +471,7 @@ func (x *PolicyDifference) String() string {
 func (*PolicyDifference) ProtoMessage() {}
 
 func (x *PolicyDifference) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_mirror_proto_msgTypes[3]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -388,7 +484,7 @@ func (x *PolicyDifference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyDifference.ProtoReflect.Descriptor instead.
 func (*PolicyDifference) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{3}
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PolicyDifference) GetBefore() *PolicyInfo {
@@ -417,7 +513,7 @@ type SwitchDifference struct {
 
 func (x *SwitchDifference) Reset() {
 	*x = SwitchDifference{}
-	mi := &file_cairn_v1_mirror_proto_msgTypes[4]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +525,7 @@ func (x *SwitchDifference) String() string {
 func (*SwitchDifference) ProtoMessage() {}
 
 func (x *SwitchDifference) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_mirror_proto_msgTypes[4]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +538,7 @@ func (x *SwitchDifference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchDifference.ProtoReflect.Descriptor instead.
 func (*SwitchDifference) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{4}
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SwitchDifference) GetBefore() *SwitchInfo {
@@ -470,7 +566,7 @@ type LinkDifference struct {
 
 func (x *LinkDifference) Reset() {
 	*x = LinkDifference{}
-	mi := &file_cairn_v1_mirror_proto_msgTypes[5]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +578,7 @@ func (x *LinkDifference) String() string {
 func (*LinkDifference) ProtoMessage() {}
 
 func (x *LinkDifference) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_mirror_proto_msgTypes[5]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +591,7 @@ func (x *LinkDifference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkDifference.ProtoReflect.Descriptor instead.
 func (*LinkDifference) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{5}
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LinkDifference) GetBefore() *LinkInfo {
@@ -524,7 +620,7 @@ type FlowDifference struct {
 
 func (x *FlowDifference) Reset() {
 	*x = FlowDifference{}
-	mi := &file_cairn_v1_mirror_proto_msgTypes[6]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +632,7 @@ func (x *FlowDifference) String() string {
 func (*FlowDifference) ProtoMessage() {}
 
 func (x *FlowDifference) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_mirror_proto_msgTypes[6]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +645,7 @@ func (x *FlowDifference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowDifference.ProtoReflect.Descriptor instead.
 func (*FlowDifference) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{6}
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FlowDifference) GetSwitch() string {
@@ -586,7 +682,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_cairn_v1_mirror_proto_msgTypes[7]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +694,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_mirror_proto_msgTypes[7]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +707,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{7}
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WatchRequest) GetAfter() uint64 {
@@ -657,7 +753,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_cairn_v1_mirror_proto_msgTypes[8]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +765,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_mirror_proto_msgTypes[8]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +778,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{8}
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WatchResponse) GetAfter() uint64 {
@@ -739,7 +835,7 @@ type DiffRequest struct {
 
 func (x *DiffRequest) Reset() {
 	*x = DiffRequest{}
-	mi := &file_cairn_v1_mirror_proto_msgTypes[9]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +847,7 @@ func (x *DiffRequest) String() string {
 func (*DiffRequest) ProtoMessage() {}
 
 func (x *DiffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_mirror_proto_msgTypes[9]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +860,7 @@ func (x *DiffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRequest.ProtoReflect.Descriptor instead.
 func (*DiffRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{9}
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DiffRequest) GetFrom() uint64 {
@@ -801,7 +897,7 @@ type DiffResponse struct {
 
 func (x *DiffResponse) Reset() {
 	*x = DiffResponse{}
-	mi := &file_cairn_v1_mirror_proto_msgTypes[10]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +909,7 @@ func (x *DiffResponse) String() string {
 func (*DiffResponse) ProtoMessage() {}
 
 func (x *DiffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_mirror_proto_msgTypes[10]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +922,7 @@ func (x *DiffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffResponse.ProtoReflect.Descriptor instead.
 func (*DiffResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{10}
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DiffResponse) GetFrom() uint64 {
@@ -868,14 +964,18 @@ type HistoryRequest struct {
 	// List the changes of the plan, in place of a link's.
 	Plan bool `protobuf:"varint,5,opt,name=plan,proto3" json:"plan,omitempty"`
 	// With plan: list every edit of each change. A page may then pass the 4 MiB that gRPC's clients take by default.
-	AllEdits      bool `protobuf:"varint,6,opt,name=all_edits,json=allEdits,proto3" json:"all_edits,omitempty"`
+	AllEdits bool `protobuf:"varint,6,opt,name=all_edits,json=allEdits,proto3" json:"all_edits,omitempty"`
+	// List this application's saved writes, refused ones too, in place of a link's changes.
+	Application string `protobuf:"bytes,7,opt,name=application,proto3" json:"application,omitempty"`
+	// With application: only the writes that name this service.
+	Service       string `protobuf:"bytes,8,opt,name=service,proto3" json:"service,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_cairn_v1_mirror_proto_msgTypes[11]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +987,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_mirror_proto_msgTypes[11]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +1000,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{11}
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HistoryRequest) GetSwitch() string {
@@ -945,6 +1045,20 @@ func (x *HistoryRequest) GetAllEdits() bool {
 	return false
 }
 
+func (x *HistoryRequest) GetApplication() string {
+	if x != nil {
+		return x.Application
+	}
+	return ""
+}
+
+func (x *HistoryRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
 type HistoryResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Events []*LinkEvent           `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
@@ -960,7 +1074,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_cairn_v1_mirror_proto_msgTypes[12]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1086,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_mirror_proto_msgTypes[12]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1099,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{12}
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HistoryResponse) GetEvents() []*LinkEvent {
@@ -1030,7 +1144,7 @@ type VersionRange struct {
 
 func (x *VersionRange) Reset() {
 	*x = VersionRange{}
-	mi := &file_cairn_v1_mirror_proto_msgTypes[13]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1156,7 @@ func (x *VersionRange) String() string {
 func (*VersionRange) ProtoMessage() {}
 
 func (x *VersionRange) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_mirror_proto_msgTypes[13]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1169,7 @@ func (x *VersionRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionRange.ProtoReflect.Descriptor instead.
 func (*VersionRange) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{13}
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *VersionRange) GetFirst() uint64 {
@@ -1079,7 +1193,7 @@ func (x *VersionRange) GetBlocksOnly() bool {
 	return false
 }
 
-// LinkEvent is a change of a link, or with no link of the plan, and what caused it.
+// LinkEvent is a change of a link, or with no link of the plan or of services, and what caused it.
 type LinkEvent struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -1100,7 +1214,7 @@ type LinkEvent struct {
 
 func (x *LinkEvent) Reset() {
 	*x = LinkEvent{}
-	mi := &file_cairn_v1_mirror_proto_msgTypes[14]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1226,7 @@ func (x *LinkEvent) String() string {
 func (*LinkEvent) ProtoMessage() {}
 
 func (x *LinkEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_mirror_proto_msgTypes[14]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1239,7 @@ func (x *LinkEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkEvent.ProtoReflect.Descriptor instead.
 func (*LinkEvent) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{14}
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LinkEvent) GetVersion() uint64 {
@@ -1177,7 +1291,7 @@ func (x *LinkEvent) GetStateUnknown() bool {
 	return false
 }
 
-// LinkEvidence is a switch's report or a change of the plan.
+// LinkEvidence is a switch's report, a change of the plan, or an application's write.
 type LinkEvidence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As it was signed.
@@ -1185,14 +1299,18 @@ type LinkEvidence struct {
 	// Who signed it, and what it says of the link.
 	What string `protobuf:"bytes,2,opt,name=what,proto3" json:"what,omitempty"`
 	// Set if the entry is a change of the plan.
-	Change        *PlanChangeInfo `protobuf:"bytes,3,opt,name=change,proto3" json:"change,omitempty"`
+	Change *PlanChangeInfo `protobuf:"bytes,3,opt,name=change,proto3" json:"change,omitempty"`
+	// Set if the entry is a write.
+	Write *Write `protobuf:"bytes,4,opt,name=write,proto3" json:"write,omitempty"`
+	// What came of the write. Unset if the archive has no view of this version.
+	Outcome       *WriteOutcome `protobuf:"bytes,5,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LinkEvidence) Reset() {
 	*x = LinkEvidence{}
-	mi := &file_cairn_v1_mirror_proto_msgTypes[15]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1204,7 +1322,7 @@ func (x *LinkEvidence) String() string {
 func (*LinkEvidence) ProtoMessage() {}
 
 func (x *LinkEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_mirror_proto_msgTypes[15]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1217,7 +1335,7 @@ func (x *LinkEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkEvidence.ProtoReflect.Descriptor instead.
 func (*LinkEvidence) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{15}
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LinkEvidence) GetEntry() []byte {
@@ -1241,6 +1359,90 @@ func (x *LinkEvidence) GetChange() *PlanChangeInfo {
 	return nil
 }
 
+func (x *LinkEvidence) GetWrite() *Write {
+	if x != nil {
+		return x.Write
+	}
+	return nil
+}
+
+func (x *LinkEvidence) GetOutcome() *WriteOutcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return nil
+}
+
+// WriteOutcome is as in WriteResponse.
+type WriteOutcome struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The SHA-256 hash of the write's entry.
+	Entry         []byte      `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
+	Result        WriteResult `protobuf:"varint,2,opt,name=result,proto3,enum=cairn.v1.WriteResult" json:"result,omitempty"`
+	Operation     uint32      `protobuf:"varint,3,opt,name=operation,proto3" json:"operation,omitempty"`
+	Reason        string      `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteOutcome) Reset() {
+	*x = WriteOutcome{}
+	mi := &file_cairn_v1_mirror_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteOutcome) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteOutcome) ProtoMessage() {}
+
+func (x *WriteOutcome) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_mirror_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteOutcome.ProtoReflect.Descriptor instead.
+func (*WriteOutcome) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *WriteOutcome) GetEntry() []byte {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
+func (x *WriteOutcome) GetResult() WriteResult {
+	if x != nil {
+		return x.Result
+	}
+	return WriteResult_WRITE_RESULT_UNSPECIFIED
+}
+
+func (x *WriteOutcome) GetOperation() uint32 {
+	if x != nil {
+		return x.Operation
+	}
+	return 0
+}
+
+func (x *WriteOutcome) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 // PlanChangeInfo spells out a signed change of the plan.
 type PlanChangeInfo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1259,7 +1461,7 @@ type PlanChangeInfo struct {
 
 func (x *PlanChangeInfo) Reset() {
 	*x = PlanChangeInfo{}
-	mi := &file_cairn_v1_mirror_proto_msgTypes[16]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1473,7 @@ func (x *PlanChangeInfo) String() string {
 func (*PlanChangeInfo) ProtoMessage() {}
 
 func (x *PlanChangeInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_mirror_proto_msgTypes[16]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1486,7 @@ func (x *PlanChangeInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanChangeInfo.ProtoReflect.Descriptor instead.
 func (*PlanChangeInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{16}
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PlanChangeInfo) GetId() string {
@@ -1335,7 +1537,7 @@ type RouteHistoryRequest struct {
 
 func (x *RouteHistoryRequest) Reset() {
 	*x = RouteHistoryRequest{}
-	mi := &file_cairn_v1_mirror_proto_msgTypes[17]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1549,7 @@ func (x *RouteHistoryRequest) String() string {
 func (*RouteHistoryRequest) ProtoMessage() {}
 
 func (x *RouteHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_mirror_proto_msgTypes[17]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1562,7 @@ func (x *RouteHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteHistoryRequest.ProtoReflect.Descriptor instead.
 func (*RouteHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{17}
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RouteHistoryRequest) GetSrc() string {
@@ -1413,7 +1615,7 @@ type RouteEvent struct {
 
 func (x *RouteEvent) Reset() {
 	*x = RouteEvent{}
-	mi := &file_cairn_v1_mirror_proto_msgTypes[18]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1425,7 +1627,7 @@ func (x *RouteEvent) String() string {
 func (*RouteEvent) ProtoMessage() {}
 
 func (x *RouteEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_mirror_proto_msgTypes[18]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1640,7 @@ func (x *RouteEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteEvent.ProtoReflect.Descriptor instead.
 func (*RouteEvent) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{18}
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RouteEvent) GetKind() RouteEvent_Kind {
@@ -1495,13 +1697,14 @@ type ArchiveFrame struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Runs          []*CertifiedRun        `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
 	Links         []*ArchivedLink        `protobuf:"bytes,2,rep,name=links,proto3" json:"links,omitempty"`
+	Outcomes      []*WriteOutcome        `protobuf:"bytes,3,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchiveFrame) Reset() {
 	*x = ArchiveFrame{}
-	mi := &file_cairn_v1_mirror_proto_msgTypes[19]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1716,7 @@ func (x *ArchiveFrame) String() string {
 func (*ArchiveFrame) ProtoMessage() {}
 
 func (x *ArchiveFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_mirror_proto_msgTypes[19]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1729,7 @@ func (x *ArchiveFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveFrame.ProtoReflect.Descriptor instead.
 func (*ArchiveFrame) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{19}
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ArchiveFrame) GetRuns() []*CertifiedRun {
@@ -1543,6 +1746,13 @@ func (x *ArchiveFrame) GetLinks() []*ArchivedLink {
 	return nil
 }
 
+func (x *ArchiveFrame) GetOutcomes() []*WriteOutcome {
+	if x != nil {
+		return x.Outcomes
+	}
+	return nil
+}
+
 // ArchivedLink is a link as a version left it.
 type ArchivedLink struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1554,7 +1764,7 @@ type ArchivedLink struct {
 
 func (x *ArchivedLink) Reset() {
 	*x = ArchivedLink{}
-	mi := &file_cairn_v1_mirror_proto_msgTypes[20]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1566,7 +1776,7 @@ func (x *ArchivedLink) String() string {
 func (*ArchivedLink) ProtoMessage() {}
 
 func (x *ArchivedLink) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_mirror_proto_msgTypes[20]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,7 +1789,7 @@ func (x *ArchivedLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedLink.ProtoReflect.Descriptor instead.
 func (*ArchivedLink) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{20}
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ArchivedLink) GetVersion() uint64 {
@@ -1600,7 +1810,7 @@ var File_cairn_v1_mirror_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_mirror_proto_rawDesc = "" +
 	"\n" +
-	"\x15cairn/v1/mirror.proto\x12\bcairn.v1\x1a\x12cairn/v1/api.proto\x1a\x16cairn/v1/catchup.proto\x1a\x13cairn/v1/cert.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"*\n" +
+	"\x15cairn/v1/mirror.proto\x12\bcairn.v1\x1a\x12cairn/v1/api.proto\x1a\x1acairn/v1/application.proto\x1a\x16cairn/v1/catchup.proto\x1a\x13cairn/v1/cert.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"*\n" +
 	"\x0eNetworkRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"\xd8\x01\n" +
 	"\x0fNetworkResponse\x12#\n" +
@@ -1608,7 +1818,7 @@ const file_cairn_v1_mirror_proto_rawDesc = "" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x120\n" +
 	"\bpolicies\x18\x03 \x03(\v2\x14.cairn.v1.PolicyInfoR\bpolicies\x120\n" +
 	"\bswitches\x18\x04 \x03(\v2\x14.cairn.v1.SwitchInfoR\bswitches\x12(\n" +
-	"\x05links\x18\x05 \x03(\v2\x12.cairn.v1.LinkInfoR\x05links\"\xb2\x02\n" +
+	"\x05links\x18\x05 \x03(\v2\x12.cairn.v1.LinkInfoR\x05links\"\xeb\x02\n" +
 	"\n" +
 	"Difference\x12.\n" +
 	"\x04link\x18\x01 \x01(\v2\x18.cairn.v1.LinkDifferenceH\x00R\x04link\x12.\n" +
@@ -1618,8 +1828,15 @@ const file_cairn_v1_mirror_proto_rawDesc = "" +
 	"conviction\x18\x04 \x01(\v2\x18.cairn.v1.AccusationInfoH\x00R\n" +
 	"conviction\x124\n" +
 	"\x06policy\x18\x05 \x01(\v2\x1a.cairn.v1.PolicyDifferenceH\x00R\x06policy\x124\n" +
-	"\x06switch\x18\x06 \x01(\v2\x1a.cairn.v1.SwitchDifferenceH\x00R\x06switchB\x06\n" +
-	"\x04kind\"l\n" +
+	"\x06switch\x18\x06 \x01(\v2\x1a.cairn.v1.SwitchDifferenceH\x00R\x06switch\x127\n" +
+	"\aservice\x18\a \x01(\v2\x1b.cairn.v1.ServiceDifferenceH\x00R\aserviceB\x06\n" +
+	"\x04kind\"\xcb\x01\n" +
+	"\x11ServiceDifference\x12 \n" +
+	"\vapplication\x18\x01 \x01(\tR\vapplication\x12-\n" +
+	"\x06before\x18\x02 \x01(\v2\x15.cairn.v1.ServiceSpecR\x06before\x12+\n" +
+	"\x05after\x18\x03 \x01(\v2\x15.cairn.v1.ServiceSpecR\x05after\x12\x1a\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\x12\x1c\n" +
+	"\tdisplaced\x18\x05 \x01(\bR\tdisplaced\"l\n" +
 	"\x10PolicyDifference\x12,\n" +
 	"\x06before\x18\x01 \x01(\v2\x14.cairn.v1.PolicyInfoR\x06before\x12*\n" +
 	"\x05after\x18\x02 \x01(\v2\x14.cairn.v1.PolicyInfoR\x05after\"l\n" +
@@ -1653,14 +1870,16 @@ const file_cairn_v1_mirror_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x126\n" +
 	"\vdifferences\x18\x03 \x03(\v2\x14.cairn.v1.DifferenceR\vdifferences\x12#\n" +
-	"\x05as_of\x18\x04 \x01(\v2\x0e.cairn.v1.AsOfR\x04asOf\"\x9b\x01\n" +
+	"\x05as_of\x18\x04 \x01(\v2\x0e.cairn.v1.AsOfR\x04asOf\"\xd7\x01\n" +
 	"\x0eHistoryRequest\x12\x16\n" +
 	"\x06switch\x18\x01 \x01(\tR\x06switch\x12\x12\n" +
 	"\x04port\x18\x02 \x01(\tR\x04port\x12\x16\n" +
 	"\x06before\x18\x03 \x01(\x04R\x06before\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x12\n" +
 	"\x04plan\x18\x05 \x01(\bR\x04plan\x12\x1b\n" +
-	"\tall_edits\x18\x06 \x01(\bR\ballEdits\"\xa9\x01\n" +
+	"\tall_edits\x18\x06 \x01(\bR\ballEdits\x12 \n" +
+	"\vapplication\x18\a \x01(\tR\vapplication\x12\x18\n" +
+	"\aservice\x18\b \x01(\tR\aservice\"\xa9\x01\n" +
 	"\x0fHistoryResponse\x12+\n" +
 	"\x06events\x18\x01 \x03(\v2\x13.cairn.v1.LinkEventR\x06events\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x120\n" +
@@ -1678,11 +1897,18 @@ const file_cairn_v1_mirror_proto_rawDesc = "" +
 	"\bevidence\x18\x04 \x03(\v2\x16.cairn.v1.LinkEvidenceR\bevidence\x12,\n" +
 	"\x05proof\x18\x05 \x01(\v2\x16.cairn.v1.VersionProofR\x05proof\x12\x1b\n" +
 	"\tentry_ids\x18\x06 \x03(\fR\bentryIds\x12#\n" +
-	"\rstate_unknown\x18\a \x01(\bR\fstateUnknown\"j\n" +
+	"\rstate_unknown\x18\a \x01(\bR\fstateUnknown\"\xc3\x01\n" +
 	"\fLinkEvidence\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12\x12\n" +
 	"\x04what\x18\x02 \x01(\tR\x04what\x120\n" +
-	"\x06change\x18\x03 \x01(\v2\x18.cairn.v1.PlanChangeInfoR\x06change\"}\n" +
+	"\x06change\x18\x03 \x01(\v2\x18.cairn.v1.PlanChangeInfoR\x06change\x12%\n" +
+	"\x05write\x18\x04 \x01(\v2\x0f.cairn.v1.WriteR\x05write\x120\n" +
+	"\aoutcome\x18\x05 \x01(\v2\x16.cairn.v1.WriteOutcomeR\aoutcome\"\x89\x01\n" +
+	"\fWriteOutcome\x12\x14\n" +
+	"\x05entry\x18\x01 \x01(\fR\x05entry\x12-\n" +
+	"\x06result\x18\x02 \x01(\x0e2\x15.cairn.v1.WriteResultR\x06result\x12\x1c\n" +
+	"\toperation\x18\x03 \x01(\rR\toperation\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"}\n" +
 	"\x0ePlanChangeInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04note\x18\x02 \x01(\tR\x04note\x12\x17\n" +
@@ -1708,10 +1934,11 @@ const file_cairn_v1_mirror_proto_rawDesc = "" +
 	"\n" +
 	"KIND_FOUND\x10\x01\x12\x10\n" +
 	"\fKIND_CHANGED\x10\x02\x12\r\n" +
-	"\tKIND_LAST\x10\x03\"h\n" +
+	"\tKIND_LAST\x10\x03\"\x9c\x01\n" +
 	"\fArchiveFrame\x12*\n" +
 	"\x04runs\x18\x01 \x03(\v2\x16.cairn.v1.CertifiedRunR\x04runs\x12,\n" +
-	"\x05links\x18\x02 \x03(\v2\x16.cairn.v1.ArchivedLinkR\x05links\"P\n" +
+	"\x05links\x18\x02 \x03(\v2\x16.cairn.v1.ArchivedLinkR\x05links\x122\n" +
+	"\boutcomes\x18\x03 \x03(\v2\x16.cairn.v1.WriteOutcomeR\boutcomes\"P\n" +
 	"\fArchivedLink\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12&\n" +
 	"\x04link\x18\x02 \x01(\v2\x12.cairn.v1.LinkInfoR\x04link2\xd2\x02\n" +
@@ -1735,98 +1962,110 @@ func file_cairn_v1_mirror_proto_rawDescGZIP() []byte {
 }
 
 var file_cairn_v1_mirror_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cairn_v1_mirror_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_cairn_v1_mirror_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_cairn_v1_mirror_proto_goTypes = []any{
 	(RouteEvent_Kind)(0),          // 0: cairn.v1.RouteEvent.Kind
 	(*NetworkRequest)(nil),        // 1: cairn.v1.NetworkRequest
 	(*NetworkResponse)(nil),       // 2: cairn.v1.NetworkResponse
 	(*Difference)(nil),            // 3: cairn.v1.Difference
-	(*PolicyDifference)(nil),      // 4: cairn.v1.PolicyDifference
-	(*SwitchDifference)(nil),      // 5: cairn.v1.SwitchDifference
-	(*LinkDifference)(nil),        // 6: cairn.v1.LinkDifference
-	(*FlowDifference)(nil),        // 7: cairn.v1.FlowDifference
-	(*WatchRequest)(nil),          // 8: cairn.v1.WatchRequest
-	(*WatchResponse)(nil),         // 9: cairn.v1.WatchResponse
-	(*DiffRequest)(nil),           // 10: cairn.v1.DiffRequest
-	(*DiffResponse)(nil),          // 11: cairn.v1.DiffResponse
-	(*HistoryRequest)(nil),        // 12: cairn.v1.HistoryRequest
-	(*HistoryResponse)(nil),       // 13: cairn.v1.HistoryResponse
-	(*VersionRange)(nil),          // 14: cairn.v1.VersionRange
-	(*LinkEvent)(nil),             // 15: cairn.v1.LinkEvent
-	(*LinkEvidence)(nil),          // 16: cairn.v1.LinkEvidence
-	(*PlanChangeInfo)(nil),        // 17: cairn.v1.PlanChangeInfo
-	(*RouteHistoryRequest)(nil),   // 18: cairn.v1.RouteHistoryRequest
-	(*RouteEvent)(nil),            // 19: cairn.v1.RouteEvent
-	(*ArchiveFrame)(nil),          // 20: cairn.v1.ArchiveFrame
-	(*ArchivedLink)(nil),          // 21: cairn.v1.ArchivedLink
-	(*AsOf)(nil),                  // 22: cairn.v1.AsOf
-	(*PolicyInfo)(nil),            // 23: cairn.v1.PolicyInfo
-	(*SwitchInfo)(nil),            // 24: cairn.v1.SwitchInfo
-	(*LinkInfo)(nil),              // 25: cairn.v1.LinkInfo
-	(*AccusationInfo)(nil),        // 26: cairn.v1.AccusationInfo
-	(*FlowInfo)(nil),              // 27: cairn.v1.FlowInfo
-	(*durationpb.Duration)(nil),   // 28: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 29: google.protobuf.Timestamp
-	(*VersionProof)(nil),          // 30: cairn.v1.VersionProof
-	(*RouteInfo)(nil),             // 31: cairn.v1.RouteInfo
-	(*CertifiedRun)(nil),          // 32: cairn.v1.CertifiedRun
+	(*ServiceDifference)(nil),     // 4: cairn.v1.ServiceDifference
+	(*PolicyDifference)(nil),      // 5: cairn.v1.PolicyDifference
+	(*SwitchDifference)(nil),      // 6: cairn.v1.SwitchDifference
+	(*LinkDifference)(nil),        // 7: cairn.v1.LinkDifference
+	(*FlowDifference)(nil),        // 8: cairn.v1.FlowDifference
+	(*WatchRequest)(nil),          // 9: cairn.v1.WatchRequest
+	(*WatchResponse)(nil),         // 10: cairn.v1.WatchResponse
+	(*DiffRequest)(nil),           // 11: cairn.v1.DiffRequest
+	(*DiffResponse)(nil),          // 12: cairn.v1.DiffResponse
+	(*HistoryRequest)(nil),        // 13: cairn.v1.HistoryRequest
+	(*HistoryResponse)(nil),       // 14: cairn.v1.HistoryResponse
+	(*VersionRange)(nil),          // 15: cairn.v1.VersionRange
+	(*LinkEvent)(nil),             // 16: cairn.v1.LinkEvent
+	(*LinkEvidence)(nil),          // 17: cairn.v1.LinkEvidence
+	(*WriteOutcome)(nil),          // 18: cairn.v1.WriteOutcome
+	(*PlanChangeInfo)(nil),        // 19: cairn.v1.PlanChangeInfo
+	(*RouteHistoryRequest)(nil),   // 20: cairn.v1.RouteHistoryRequest
+	(*RouteEvent)(nil),            // 21: cairn.v1.RouteEvent
+	(*ArchiveFrame)(nil),          // 22: cairn.v1.ArchiveFrame
+	(*ArchivedLink)(nil),          // 23: cairn.v1.ArchivedLink
+	(*AsOf)(nil),                  // 24: cairn.v1.AsOf
+	(*PolicyInfo)(nil),            // 25: cairn.v1.PolicyInfo
+	(*SwitchInfo)(nil),            // 26: cairn.v1.SwitchInfo
+	(*LinkInfo)(nil),              // 27: cairn.v1.LinkInfo
+	(*AccusationInfo)(nil),        // 28: cairn.v1.AccusationInfo
+	(*ServiceSpec)(nil),           // 29: cairn.v1.ServiceSpec
+	(*FlowInfo)(nil),              // 30: cairn.v1.FlowInfo
+	(*durationpb.Duration)(nil),   // 31: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 32: google.protobuf.Timestamp
+	(*VersionProof)(nil),          // 33: cairn.v1.VersionProof
+	(*Write)(nil),                 // 34: cairn.v1.Write
+	(WriteResult)(0),              // 35: cairn.v1.WriteResult
+	(*RouteInfo)(nil),             // 36: cairn.v1.RouteInfo
+	(*CertifiedRun)(nil),          // 37: cairn.v1.CertifiedRun
 }
 var file_cairn_v1_mirror_proto_depIdxs = []int32{
-	22, // 0: cairn.v1.NetworkResponse.as_of:type_name -> cairn.v1.AsOf
-	23, // 1: cairn.v1.NetworkResponse.policies:type_name -> cairn.v1.PolicyInfo
-	24, // 2: cairn.v1.NetworkResponse.switches:type_name -> cairn.v1.SwitchInfo
-	25, // 3: cairn.v1.NetworkResponse.links:type_name -> cairn.v1.LinkInfo
-	6,  // 4: cairn.v1.Difference.link:type_name -> cairn.v1.LinkDifference
-	7,  // 5: cairn.v1.Difference.flow:type_name -> cairn.v1.FlowDifference
-	26, // 6: cairn.v1.Difference.conviction:type_name -> cairn.v1.AccusationInfo
-	4,  // 7: cairn.v1.Difference.policy:type_name -> cairn.v1.PolicyDifference
-	5,  // 8: cairn.v1.Difference.switch:type_name -> cairn.v1.SwitchDifference
-	23, // 9: cairn.v1.PolicyDifference.before:type_name -> cairn.v1.PolicyInfo
-	23, // 10: cairn.v1.PolicyDifference.after:type_name -> cairn.v1.PolicyInfo
-	24, // 11: cairn.v1.SwitchDifference.before:type_name -> cairn.v1.SwitchInfo
-	24, // 12: cairn.v1.SwitchDifference.after:type_name -> cairn.v1.SwitchInfo
-	25, // 13: cairn.v1.LinkDifference.before:type_name -> cairn.v1.LinkInfo
-	25, // 14: cairn.v1.LinkDifference.after:type_name -> cairn.v1.LinkInfo
-	27, // 15: cairn.v1.FlowDifference.before:type_name -> cairn.v1.FlowInfo
-	27, // 16: cairn.v1.FlowDifference.after:type_name -> cairn.v1.FlowInfo
-	22, // 17: cairn.v1.WatchResponse.as_of:type_name -> cairn.v1.AsOf
-	3,  // 18: cairn.v1.WatchResponse.differences:type_name -> cairn.v1.Difference
-	28, // 19: cairn.v1.WatchResponse.fresh_until:type_name -> google.protobuf.Duration
-	3,  // 20: cairn.v1.DiffResponse.differences:type_name -> cairn.v1.Difference
-	22, // 21: cairn.v1.DiffResponse.as_of:type_name -> cairn.v1.AsOf
-	15, // 22: cairn.v1.HistoryResponse.events:type_name -> cairn.v1.LinkEvent
-	14, // 23: cairn.v1.HistoryResponse.missing:type_name -> cairn.v1.VersionRange
-	22, // 24: cairn.v1.HistoryResponse.as_of:type_name -> cairn.v1.AsOf
-	29, // 25: cairn.v1.LinkEvent.time:type_name -> google.protobuf.Timestamp
-	25, // 26: cairn.v1.LinkEvent.link:type_name -> cairn.v1.LinkInfo
-	16, // 27: cairn.v1.LinkEvent.evidence:type_name -> cairn.v1.LinkEvidence
-	30, // 28: cairn.v1.LinkEvent.proof:type_name -> cairn.v1.VersionProof
-	17, // 29: cairn.v1.LinkEvidence.change:type_name -> cairn.v1.PlanChangeInfo
-	29, // 30: cairn.v1.RouteHistoryRequest.since:type_name -> google.protobuf.Timestamp
-	29, // 31: cairn.v1.RouteHistoryRequest.until:type_name -> google.protobuf.Timestamp
-	0,  // 32: cairn.v1.RouteEvent.kind:type_name -> cairn.v1.RouteEvent.Kind
-	29, // 33: cairn.v1.RouteEvent.time:type_name -> google.protobuf.Timestamp
-	31, // 34: cairn.v1.RouteEvent.route:type_name -> cairn.v1.RouteInfo
-	3,  // 35: cairn.v1.RouteEvent.causes:type_name -> cairn.v1.Difference
-	15, // 36: cairn.v1.RouteEvent.evidence:type_name -> cairn.v1.LinkEvent
-	32, // 37: cairn.v1.ArchiveFrame.runs:type_name -> cairn.v1.CertifiedRun
-	21, // 38: cairn.v1.ArchiveFrame.links:type_name -> cairn.v1.ArchivedLink
-	25, // 39: cairn.v1.ArchivedLink.link:type_name -> cairn.v1.LinkInfo
-	1,  // 40: cairn.v1.MirrorService.Network:input_type -> cairn.v1.NetworkRequest
-	8,  // 41: cairn.v1.MirrorService.Watch:input_type -> cairn.v1.WatchRequest
-	10, // 42: cairn.v1.MirrorService.Diff:input_type -> cairn.v1.DiffRequest
-	12, // 43: cairn.v1.MirrorService.History:input_type -> cairn.v1.HistoryRequest
-	18, // 44: cairn.v1.MirrorService.RouteHistory:input_type -> cairn.v1.RouteHistoryRequest
-	2,  // 45: cairn.v1.MirrorService.Network:output_type -> cairn.v1.NetworkResponse
-	9,  // 46: cairn.v1.MirrorService.Watch:output_type -> cairn.v1.WatchResponse
-	11, // 47: cairn.v1.MirrorService.Diff:output_type -> cairn.v1.DiffResponse
-	13, // 48: cairn.v1.MirrorService.History:output_type -> cairn.v1.HistoryResponse
-	19, // 49: cairn.v1.MirrorService.RouteHistory:output_type -> cairn.v1.RouteEvent
-	45, // [45:50] is the sub-list for method output_type
-	40, // [40:45] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	24, // 0: cairn.v1.NetworkResponse.as_of:type_name -> cairn.v1.AsOf
+	25, // 1: cairn.v1.NetworkResponse.policies:type_name -> cairn.v1.PolicyInfo
+	26, // 2: cairn.v1.NetworkResponse.switches:type_name -> cairn.v1.SwitchInfo
+	27, // 3: cairn.v1.NetworkResponse.links:type_name -> cairn.v1.LinkInfo
+	7,  // 4: cairn.v1.Difference.link:type_name -> cairn.v1.LinkDifference
+	8,  // 5: cairn.v1.Difference.flow:type_name -> cairn.v1.FlowDifference
+	28, // 6: cairn.v1.Difference.conviction:type_name -> cairn.v1.AccusationInfo
+	5,  // 7: cairn.v1.Difference.policy:type_name -> cairn.v1.PolicyDifference
+	6,  // 8: cairn.v1.Difference.switch:type_name -> cairn.v1.SwitchDifference
+	4,  // 9: cairn.v1.Difference.service:type_name -> cairn.v1.ServiceDifference
+	29, // 10: cairn.v1.ServiceDifference.before:type_name -> cairn.v1.ServiceSpec
+	29, // 11: cairn.v1.ServiceDifference.after:type_name -> cairn.v1.ServiceSpec
+	25, // 12: cairn.v1.PolicyDifference.before:type_name -> cairn.v1.PolicyInfo
+	25, // 13: cairn.v1.PolicyDifference.after:type_name -> cairn.v1.PolicyInfo
+	26, // 14: cairn.v1.SwitchDifference.before:type_name -> cairn.v1.SwitchInfo
+	26, // 15: cairn.v1.SwitchDifference.after:type_name -> cairn.v1.SwitchInfo
+	27, // 16: cairn.v1.LinkDifference.before:type_name -> cairn.v1.LinkInfo
+	27, // 17: cairn.v1.LinkDifference.after:type_name -> cairn.v1.LinkInfo
+	30, // 18: cairn.v1.FlowDifference.before:type_name -> cairn.v1.FlowInfo
+	30, // 19: cairn.v1.FlowDifference.after:type_name -> cairn.v1.FlowInfo
+	24, // 20: cairn.v1.WatchResponse.as_of:type_name -> cairn.v1.AsOf
+	3,  // 21: cairn.v1.WatchResponse.differences:type_name -> cairn.v1.Difference
+	31, // 22: cairn.v1.WatchResponse.fresh_until:type_name -> google.protobuf.Duration
+	3,  // 23: cairn.v1.DiffResponse.differences:type_name -> cairn.v1.Difference
+	24, // 24: cairn.v1.DiffResponse.as_of:type_name -> cairn.v1.AsOf
+	16, // 25: cairn.v1.HistoryResponse.events:type_name -> cairn.v1.LinkEvent
+	15, // 26: cairn.v1.HistoryResponse.missing:type_name -> cairn.v1.VersionRange
+	24, // 27: cairn.v1.HistoryResponse.as_of:type_name -> cairn.v1.AsOf
+	32, // 28: cairn.v1.LinkEvent.time:type_name -> google.protobuf.Timestamp
+	27, // 29: cairn.v1.LinkEvent.link:type_name -> cairn.v1.LinkInfo
+	17, // 30: cairn.v1.LinkEvent.evidence:type_name -> cairn.v1.LinkEvidence
+	33, // 31: cairn.v1.LinkEvent.proof:type_name -> cairn.v1.VersionProof
+	19, // 32: cairn.v1.LinkEvidence.change:type_name -> cairn.v1.PlanChangeInfo
+	34, // 33: cairn.v1.LinkEvidence.write:type_name -> cairn.v1.Write
+	18, // 34: cairn.v1.LinkEvidence.outcome:type_name -> cairn.v1.WriteOutcome
+	35, // 35: cairn.v1.WriteOutcome.result:type_name -> cairn.v1.WriteResult
+	32, // 36: cairn.v1.RouteHistoryRequest.since:type_name -> google.protobuf.Timestamp
+	32, // 37: cairn.v1.RouteHistoryRequest.until:type_name -> google.protobuf.Timestamp
+	0,  // 38: cairn.v1.RouteEvent.kind:type_name -> cairn.v1.RouteEvent.Kind
+	32, // 39: cairn.v1.RouteEvent.time:type_name -> google.protobuf.Timestamp
+	36, // 40: cairn.v1.RouteEvent.route:type_name -> cairn.v1.RouteInfo
+	3,  // 41: cairn.v1.RouteEvent.causes:type_name -> cairn.v1.Difference
+	16, // 42: cairn.v1.RouteEvent.evidence:type_name -> cairn.v1.LinkEvent
+	37, // 43: cairn.v1.ArchiveFrame.runs:type_name -> cairn.v1.CertifiedRun
+	23, // 44: cairn.v1.ArchiveFrame.links:type_name -> cairn.v1.ArchivedLink
+	18, // 45: cairn.v1.ArchiveFrame.outcomes:type_name -> cairn.v1.WriteOutcome
+	27, // 46: cairn.v1.ArchivedLink.link:type_name -> cairn.v1.LinkInfo
+	1,  // 47: cairn.v1.MirrorService.Network:input_type -> cairn.v1.NetworkRequest
+	9,  // 48: cairn.v1.MirrorService.Watch:input_type -> cairn.v1.WatchRequest
+	11, // 49: cairn.v1.MirrorService.Diff:input_type -> cairn.v1.DiffRequest
+	13, // 50: cairn.v1.MirrorService.History:input_type -> cairn.v1.HistoryRequest
+	20, // 51: cairn.v1.MirrorService.RouteHistory:input_type -> cairn.v1.RouteHistoryRequest
+	2,  // 52: cairn.v1.MirrorService.Network:output_type -> cairn.v1.NetworkResponse
+	10, // 53: cairn.v1.MirrorService.Watch:output_type -> cairn.v1.WatchResponse
+	12, // 54: cairn.v1.MirrorService.Diff:output_type -> cairn.v1.DiffResponse
+	14, // 55: cairn.v1.MirrorService.History:output_type -> cairn.v1.HistoryResponse
+	21, // 56: cairn.v1.MirrorService.RouteHistory:output_type -> cairn.v1.RouteEvent
+	52, // [52:57] is the sub-list for method output_type
+	47, // [47:52] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_mirror_proto_init() }
@@ -1835,6 +2074,7 @@ func file_cairn_v1_mirror_proto_init() {
 		return
 	}
 	file_cairn_v1_api_proto_init()
+	file_cairn_v1_application_proto_init()
 	file_cairn_v1_catchup_proto_init()
 	file_cairn_v1_cert_proto_init()
 	file_cairn_v1_mirror_proto_msgTypes[2].OneofWrappers = []any{
@@ -1844,6 +2084,7 @@ func file_cairn_v1_mirror_proto_init() {
 		(*Difference_Conviction)(nil),
 		(*Difference_Policy)(nil),
 		(*Difference_Switch)(nil),
+		(*Difference_Service)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1851,7 +2092,7 @@ func file_cairn_v1_mirror_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_mirror_proto_rawDesc), len(file_cairn_v1_mirror_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

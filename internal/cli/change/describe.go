@@ -26,7 +26,7 @@ const (
 // Line is one difference between two plans.
 type Line struct {
 	Op Op `json:"op"`
-	// Kind is controller, operator, threshold, promise, reader, on-call, switch, link,
+	// Kind is controller, operator, threshold, promise, reader, on-call, application, switch, link,
 	// policy, service, region or drain.
 	Kind string `json:"kind"`
 	Text string `json:"text"`
@@ -48,6 +48,7 @@ func Describe(p *Proposal) []Line {
 	d := &describer{old: p.Base, next: p.Next}
 	d.roster()
 	d.access()
+	d.grants()
 	d.switches()
 	d.stillRevoked()
 	d.traffic()
@@ -163,7 +164,7 @@ func (d *describer) stillRevoked() {
 func (d *describer) traffic() {
 	compare(d, d.old.Policies(), d.next.Policies(), itself, func(p plan.Policy) (string, string) { return "policy", PolicyText(p) })
 	compare(d, serviceRows(d.old), serviceRows(d.next), itself, func(s netfile.Service) (string, string) {
-		return "service", fmt.Sprintf("%s, %s from %s to %s", s.Name, s.Prefix, s.From, s.To)
+		return "service", s.Name + ", " + s.Text()
 	})
 }
 

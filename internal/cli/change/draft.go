@@ -32,6 +32,9 @@ type Draft struct {
 	network    *netfile.Network // Nil until a call needs it.
 	switchKeys map[string]keys.Public[keys.Switch]
 	revoked    map[string]bool
+
+	grants          map[string]*pb.PlanGrant
+	applicationKeys map[string]keys.Public[keys.Application]
 	// The switches and policies that a call has named, unlike those that only came with a network.
 	namedSwitches map[string]bool
 	namedPolicies map[[2]string]bool
@@ -42,6 +45,7 @@ func NewDraft(base *plan.Plan) *Draft {
 	return &Draft{
 		base: base, roster: base.NextRoster(), switchKeys: map[string]keys.Public[keys.Switch]{}, revoked: map[string]bool{},
 		namedSwitches: map[string]bool{}, namedPolicies: map[[2]string]bool{},
+		grants: map[string]*pb.PlanGrant{}, applicationKeys: map[string]keys.Public[keys.Application]{},
 	}
 }
 
@@ -53,7 +57,7 @@ func (d *Draft) Finish(note string) (*Proposal, error) {
 		return nil, d.err
 	}
 	edit := &pb.PlanEdit{Promise: d.edit.Promise, Access: d.edit.Access}
-	if err := cmp.Or(d.compareRoster(edit), d.compareNetwork(edit)); err != nil {
+	if err := cmp.Or(d.compareRoster(edit), d.compareNetwork(edit), d.compareGrants(edit)); err != nil {
 		return nil, err
 	}
 	if edit.SizeVT() == 0 {
@@ -71,10 +75,11 @@ func (d *Draft) Finish(note string) (*Proposal, error) {
 }
 
 // Add lists public keys: it adds controllers, operators, readers and on-call keys, and gives new
-// switches their first keys and others their next. Keys that the plan already lists are passed over,
+// switches and applications their first keys and others their next. Keys that the plan already lists are passed over,
 // even if this change removes them. A removed controller's is refused.
 func (d *Draft) Add(set bootstrap.Keys) {
 	maps.Copy(d.switchKeys, set.Switches)
+	maps.Copy(d.applicationKeys, set.Applications)
 	for _, m := range set.Members {
 		d.addController(m)
 	}

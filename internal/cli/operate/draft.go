@@ -15,6 +15,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/setup/card"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
 )
 
 // wish is a repeatable flag of "plan draft", whose value is one row of CSV.
@@ -36,6 +37,7 @@ var wishes = []wish{
 	named("remove-key", "remove a reader's or on-call key by name, or any such key or an operator's by its text", (*change.Draft).RemoveKey),
 	named("remove-service", "remove a service", (*change.Draft).RemoveService),
 	named("revoke", "revoke a switch, until --add gives it a new key", (*change.Draft).Revoke),
+	named("revoke-application", "refuse an application's writes, until --add gives it a new key; its services stay", (*change.Draft).RevokeApplication),
 	named("pardon", "replace a controller by its next key, which 'rekey' makes and --add gives", (*change.Draft).Pardon),
 	{"remove-policy", "FROM_REGION,TO_REGION", "remove a policy", func(d *change.Draft, c []string) error {
 		d.RemovePolicy(c[0], c[1])
@@ -66,13 +68,17 @@ var wishes = []wish{
 		d.SetPolicy(netfile.Policy{FromRegion: c[0], ToRegion: c[1], Via: role(c[2])})
 		return nil
 	}},
-	{"service", "NAME,PREFIX,FROM,TO", "add or replace a service", func(d *change.Draft, c []string) error {
-		prefix, err := netfile.ParsePrefix(c[1])
-		if err != nil {
-			return fmt.Errorf("%q %w", c[1], err)
+	{"service", "NAME,PREFIX,FROM,TO[,COLUMN=VALUE]...", "add or replace a service, with any other columns of services.csv", func(d *change.Draft, c []string) error {
+		s, err := netfile.ParseService(c)
+		d.SetService(s)
+		return err
+	}},
+	{"grant", "NAME,TERM[,TERM]...", "let an application (with --add) write services, or restate what it may; the terms are " + plan.TermsSyntax, func(d *change.Draft, c []string) error {
+		g, err := plan.ParseTerms(c[0], c[1:])
+		if err == nil {
+			d.Grant(g)
 		}
-		d.SetService(netfile.Service{Name: c[0], Prefix: prefix, From: c[2], To: c[3]})
-		return nil
+		return err
 	}},
 }
 
@@ -87,6 +93,8 @@ func settles(flag string, c []string) (things []string, outcome string) {
 		return []string{"the switch " + c[0]}, fmt.Sprint(c[1], " ", role(c[2]))
 	case "service", "controller":
 		return []string{fmt.Sprintf("the %s %s", kind, c[0])}, fmt.Sprintf("%q", c[1:])
+	case "grant", "revoke-application":
+		return []string{"the application " + c[0]}, fmt.Sprintf("%q", c[1:])
 	case "wire":
 		things = []string{fmt.Sprintf("port %s of %s", c[1], c[0]), fmt.Sprintf("port %s of %s", c[3], c[2])}
 		slices.Sort(things)
@@ -100,7 +108,8 @@ type settled map[string]struct{ flag, outcome string }
 
 func (w wish) grant(d *change.Draft, value string, earlier settled) error {
 	cells, err := csv.NewReader(strings.NewReader(value)).ReadAll()
-	if err != nil || len(cells) != 1 || len(cells[0]) != strings.Count(w.columns, ",")+1 {
+	required, _, more := strings.Cut(w.columns, "[,")
+	if least := strings.Count(required, ",") + 1; err != nil || len(cells) != 1 || len(cells[0]) < least || len(cells[0]) > least && !more {
 		return fmt.Errorf("--%s takes %s, not %q", w.flag, w.columns, value)
 	}
 	for i, cell := range cells[0] {

@@ -24,6 +24,7 @@ func keygenCommand() *cobra.Command {
 	var at string
 	makers := map[string]func(dir, name string) error{
 		"operator": install.NewOperator, "oncall": install.NewOnCall, "reader": install.NewReader, "switch": install.NewSwitch,
+		"application": install.NewApplication,
 		"controller": func(dir, name string) error {
 			c, err := parsePlace(name, at)
 			if err == nil {
@@ -38,7 +39,8 @@ func keygenCommand() *cobra.Command {
 		Short: "Make a key on the machine that will use it",
 		Long: `Keygen makes DIR/key, which never leaves this machine, and the card DIR/NAME.pub, which
 goes to the operators. A controller, reader or switch also gets its configuration.
-ROLE is controller, oncall, operator, reader or switch.`,
+An application gets a reader's key, and DIR/application.key to sign its writes.
+ROLE is application, controller, oncall, operator, reader or switch.`,
 		Example: "  cairnctl keygen operator ana ana\n  cairnctl keygen controller c1 /var/lib/cairn --at dc1=10.0.1.11",
 		Args: cobra.MatchAll(cobra.ExactArgs(3), func(_ *cobra.Command, args []string) error {
 			if makers[args[0]] == nil {
@@ -61,6 +63,9 @@ ROLE is controller, oncall, operator, reader or switch.`,
 				return err
 			}
 			return say(cmd, func(line printer) {
+				if args[0] == "application" {
+					line("Made %s, which signs the application's writes.", filepath.Join(dir, install.ApplicationKeyFile))
+				}
 				line("Made %s. Keep it here, and send the operators %s.", filepath.Join(dir, config.KeyFile), install.CardPath(dir, name))
 			})
 		},

@@ -32,6 +32,7 @@ type summary struct {
 	Drains      []drain       `json:"drains"`
 	PolicyList  []policy      `json:"policy_list"`
 	Uncovered   []plan.Region `json:"uncovered_regions"`
+	Grants      []grant       `json:"applications,omitempty"`
 
 	plan *plan.Plan
 }
@@ -49,6 +50,13 @@ type listedKey struct {
 	Role string `json:"role"`
 	Name string `json:"name"`
 	Key  string `json:"key"`
+}
+
+type grant struct {
+	Name    string `json:"name"`
+	Key     string `json:"key"`
+	Terms   string `json:"terms"`
+	Revoked bool   `json:"revoked"`
 }
 
 type policy struct {
@@ -91,6 +99,9 @@ func summarize(p *plan.Plan, now time.Time) summary {
 			}
 		}
 	}
+	for _, g := range p.Grants() {
+		s.Grants = append(s.Grants, grant{g.Name, g.Key(g.Generation).Public().String(), plan.Terms(g.Wire()), g.Revoked})
+	}
 	for id := range ident.Switch(p.NumSwitches()) {
 		if sw := p.Switch(id); sw.Revoked {
 			s.Revoked = append(s.Revoked, sw.Name)
@@ -120,6 +131,9 @@ func (s summary) print(line printer) {
 	}
 	for _, a := range s.Access {
 		line("%s %s, %s", a.Role, a.Name, a.Key)
+	}
+	for _, g := range s.plan.Grants() {
+		line("application %s", change.GrantText(g))
 	}
 	for _, p := range s.plan.Policies() {
 		line("policy %s", change.PolicyText(p))

@@ -2,10 +2,12 @@ package read
 
 import (
 	"errors"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -20,14 +22,15 @@ type historyReport struct {
 
 func (a app) history() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "history [SWITCH PORT]",
-		Short: "Show the changes of a link or of the plan, with their evidence, from a mirror's archive",
+		Use:   "history [SWITCH PORT | APPLICATION/[SERVICE]]",
+		Short: "Show the changes of a link, of services or of the plan, with their evidence, from a mirror's archive",
 		Long: `History lists the changes of the link at a port, newest first. With no port it lists the changes
-of the plan, each with its content, signers and note. It checks that each signed report or change was in
+of the plan, each with its content, signers and note. With APPLICATION/ it lists that application's writes,
+or those of one service, refused ones too. It checks that each signed entry was in
 a certified block of that version. With --json it gives them as they were signed, with their proofs.`,
 		Args: func(_ *cobra.Command, args []string) error {
-			if len(args) != 0 && len(args) != 2 {
-				return errors.New("name a switch and a port, or neither for the plan")
+			if len(args) > 2 || len(args) == 1 && !strings.Contains(args[0], "/") {
+				return errors.New("name a switch and a port, or neither for the plan, or APPLICATION/ and perhaps a service")
 			}
 			return nil
 		},
@@ -37,9 +40,13 @@ a certified block of that version. With --json it gives them as they were signed
 	return a.mirrored(cmd, func(c call) (report, error) {
 		var h client.History
 		var err error
-		if len(c.args) == 0 {
+		switch len(c.args) {
+		case 0:
 			h, err = c.PlanHistory(c.ctx, *before, int(*limit))
-		} else {
+		case 1:
+			application, service, _ := strings.Cut(c.args[0], "/")
+			h, err = c.WriteHistory(c.ctx, application, service, *before, int(*limit))
+		default:
 			h, err = c.History(c.ctx, c.args[0], c.args[1], *before, int(*limit))
 		}
 		if err != nil {
@@ -59,6 +66,8 @@ func (r historyReport) print(p *printer) {
 		what := "plan"
 		if e.Link != nil {
 			what = linkName(e.Link) + ": " + linkState(e.Link)
+		} else if len(e.Evidence) > 0 && e.Evidence[0].Write != nil {
+			what = "services"
 		}
 		p.line("%s %d %s", e.Time.AsTime().Format(preciseTime), e.Version, what)
 		printEvidence(p, e)
@@ -80,6 +89,7 @@ func printEvidence(p *printer, e *client.LinkEvent) {
 		change := evidence.Change
 		if change == nil {
 			p.line("    %s", evidence.What)
+			printWrite(p, evidence)
 			continue
 		}
 		p.line("    change %.16s of the plan", change.Id)
@@ -93,4 +103,27 @@ func printEvidence(p *printer, e *client.LinkEvent) {
 			p.line("        %s", edit)
 		}
 	}
+}
+
+func printWrite(p *printer, e *pb.LinkEvidence) {
+	for i, o := range e.Write.GetOperations() {
+		if o.Put != nil {
+			p.line("        put %s, %s", o.Put.Name, serviceState(o.Put))
+		} else {
+			p.line("        remove %s", o.Remove)
+		}
+		if reason := e.Outcome.GetReason(); reason != "" && int(e.Outcome.Operation) == i {
+			p.line("        REFUSED, and the whole write with it: %s", reason)
+		}
+	}
+	if e.Write != nil && e.Outcome == nil {
+		p.line("        the archive cannot tell whether it was refused")
+	}
+}
+
+func serviceState(s *client.ServiceSpec) string {
+	if s == nil {
+		return "absent"
+	}
+	return plan.SpecRow(s).Text()
 }

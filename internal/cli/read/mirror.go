@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"path"
 	"strconv"
 	"strings"
 
@@ -81,6 +82,9 @@ func describeDifference(d *client.Difference) string {
 	case *pb.Difference_Policy:
 		p := cmp.Or(kind.Policy.After, kind.Policy.Before)
 		return fmt.Sprintf("policy from %s to %s: was %s, now %s", p.GetFromRegion(), p.GetToRegion(), policyState(kind.Policy.Before), policyState(kind.Policy.After))
+	case *pb.Difference_Service:
+		s := kind.Service
+		return fmt.Sprintf("service %s: was %s, now %s", path.Join(s.Application, cmp.Or(s.After, s.Before).GetName()), serviceState(s.Before), serviceState(s.After))
 	case *pb.Difference_Plan:
 		return fmt.Sprintf("plan: now %.6x", kind.Plan)
 	case *pb.Difference_Conviction:

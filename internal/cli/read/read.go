@@ -91,7 +91,7 @@ func (a app) running(cmd *cobra.Command, run func(call) (report, error)) *cobra.
 		var alarms alarms
 		defer alarms.print(cmd.ErrOrStderr())
 		options := append([]client.Option{client.WithAlarm(alarms.add)}, a.options...)
-		if address := cmd.Flag(mirrorFlag).Value.String(); address != "" {
+		if address, _ := cmd.Flags().GetString(mirrorFlag); address != "" {
 			options = append(options, client.WithMirror(address))
 		}
 		c, err := client.Open(a.configPath(), options...)

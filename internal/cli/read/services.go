@@ -1,6 +1,10 @@
 package read
 
 import (
+	"fmt"
+	"path"
+	"slices"
+
 	"github.com/spf13/cobra"
 
 	"github.com/cairn-sdn/cairn/client"
@@ -8,14 +12,14 @@ import (
 )
 
 func (a app) service() *cobra.Command {
-	cmd := &cobra.Command{Use: "service", Short: "Show how the services stand", Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() }}
-	cmd.AddCommand(a.serviceStatus())
+	cmd := &cobra.Command{Use: "service", Short: "Show how the services stand, and write an application's", Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() }}
+	cmd.AddCommand(a.serviceStatus(), a.serviceList(), a.serviceWatch(), a.servicePut(), a.serviceRemove())
 	return cmd
 }
 
 func (a app) serviceStatus() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "status [NAME]",
+		Use:   "status [[APPLICATION/]NAME]",
 		Short: "Count the services that are carrying, protected or down, and say why any is down or unprotected",
 		Args:  cobra.MaximumNArgs(1),
 	}
@@ -81,9 +85,26 @@ func printServices(p *printer, services ...message[*client.ServiceStatus]) {
 		return
 	}
 	p.row()
-	p.row("SERVICE", "PREFIX", "FROM", "TO", "STATE", "AT", "PORT", "WHY")
+	columns := 8
+	if slices.ContainsFunc(services, func(s message[*client.ServiceStatus]) bool { return s.of.Application != "" }) {
+		columns++
+	}
+	p.row([]any{"SERVICE", "PREFIX", "FROM", "TO", "STATE", "AT", "PORT", "WHY", "REVISION"}[:columns]...)
 	for _, service := range services {
 		s := service.of
-		p.row(s.Name, s.Prefix, s.From, s.To, s.State, orDash(s.Switch), orDash(s.Port), orDash(s.Why))
+		p.row([]any{
+			path.Join(s.Application, s.Name), s.Prefix, endText(s.From, s.FromPort, s.FromVlan), endText(s.To, s.ToPort, s.ToVlan),
+			s.State, orDash(s.Switch), orDash(s.Port), orDash(s.Why), orDash(s.Revision),
+		}[:columns]...)
 	}
+}
+
+func endText(sw, port string, vlan uint32) string {
+	switch {
+	case vlan != 0:
+		return fmt.Sprintf("%s:%s@%d", sw, port, vlan)
+	case port != "":
+		return sw + ":" + port
+	}
+	return sw
 }

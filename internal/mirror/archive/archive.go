@@ -83,11 +83,12 @@ type queued struct {
 	epoch, after, last uint64
 	run                *pb.CertifiedRun
 	links              []*pb.ArchivedLink
+	outcomes           []*pb.WriteOutcome
 }
 
 func (s Step) queued() (_ queued, size int) {
-	q := queued{epoch: s.To.Header.Epoch, after: s.From.Header.Version(), last: s.To.Header.Version(), run: s.Run, links: s.Links}
-	return q, (&pb.ArchiveFrame{Runs: []*pb.CertifiedRun{s.Run}, Links: s.Links}).SizeVT()
+	q := queued{epoch: s.To.Header.Epoch, after: s.From.Header.Version(), last: s.To.Header.Version(), run: s.Run, links: s.Links, outcomes: outcomesOf(s.Run, s.To.View)}
+	return q, (&pb.ArchiveFrame{Runs: []*pb.CertifiedRun{s.Run}, Links: s.Links, Outcomes: q.outcomes}).SizeVT()
 }
 
 // snapshotOf leaves out the later epochs, since a snapshot that is loaded moves on to the newest if it can.

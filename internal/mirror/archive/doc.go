@@ -1,5 +1,5 @@
 // Package archive keeps a mirror's copy of the log on disk, and answers from it: the view at a past
-// version, the history of a link or of the plan, and the versions in a span of time.
+// version, the history of a link, an application or the plan, and the versions in a span of time.
 //
 // # Format, version 1
 //
@@ -12,7 +12,7 @@
 //	frame: first:8 last:8 index-size:4 body-size:4 index-checksum:4 body-checksum:4 checksum:4, index, body
 //
 // First and last are versions. The body is a pb.ArchiveFrame. The index has four bytes for each port
-// whose link the frame changes, so that a search reads few bodies. Four zero bytes may follow, which
+// whose link the frame changes, and eight for each operation in a write, so that a search reads few bodies. Four zero bytes may follow, which
 // say that the frame holds no change of the plan.
 //
 // A file that fills a gap is named NUMBER-VERSION-EPOCH-PART, with the number of the file before the gap. Such files come

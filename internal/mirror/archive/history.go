@@ -125,9 +125,11 @@ func (s *search) visit(ctx context.Context, r logReader, f frame, loose bool, fi
 	if first >= s.below || first > last {
 		return nil
 	}
-	find, viewless := s.changesIn, loose && !s.req.Plan
+	find, viewless := s.changesIn, loose && !s.req.Plan && s.req.Application == ""
 	if viewless {
 		find = s.reportsIn
+	} else if s.req.Application != "" {
+		find = s.writtenIn
 	}
 	changes, c, err := find(r, f)
 	if err != nil {
@@ -150,6 +152,9 @@ func (s *search) visit(ctx context.Context, r logReader, f frame, loose bool, fi
 			return nil
 		}
 		event := b.event(change.Link, s.plan)
+		if s.req.Application != "" {
+			event.Evidence = s.sought(b, c)
+		}
 		if event.StateUnknown = viewless; !s.req.Plan || !s.req.AllEdits {
 			event = shorten(event)
 		}

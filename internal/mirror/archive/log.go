@@ -51,6 +51,9 @@ func encodeFrame(first, last uint64, content *pb.ArchiveFrame) []byte {
 	for _, l := range content.Links {
 		index = le.AppendUint32(le.AppendUint32(index, portTag(l.Link.A, l.Link.APort)), portTag(l.Link.B, l.Link.BPort))
 	}
+	for _, run := range content.Runs {
+		index = appendServiceTags(index, run)
+	}
 	if !slices.ContainsFunc(content.Runs, func(run *pb.CertifiedRun) bool { return slices.ContainsFunc(run.Blocks, catchup.ChangesPlan) }) {
 		index = le.AppendUint32(index, 0)
 	}
@@ -137,8 +140,9 @@ func (r logReader) index(f frame) (tags []uint32, _ error) {
 
 // content is a frame's body, with its blocks in one list.
 type content struct {
-	blocks []block
-	links  []*pb.ArchivedLink
+	blocks   []block
+	links    []*pb.ArchivedLink
+	outcomes []*pb.WriteOutcome
 }
 
 // block is a block, and its place in the run that makes it final.
@@ -185,7 +189,7 @@ func (r logReader) content(f frame) (c content, err error) {
 			c.blocks = append(c.blocks, block{b, h, made, run, i})
 		}
 	}
-	c.links = body.Links
+	c.links, c.outcomes = body.Links, body.Outcomes
 	return c, nil
 }
 

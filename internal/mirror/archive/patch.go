@@ -82,6 +82,7 @@ func (p *Patch) KeepLoose(run *pb.CertifiedRun) (kept backfill.Span, _ error) {
 func (p *Patch) AppendRecovery(s Step) error {
 	anchor := s.To.Header
 	body := &pb.ArchiveFrame{Runs: []*pb.CertifiedRun{{Blocks: []*pb.Block{{Header: anchor.Bytes()}}, Certificate: cert.Ordered(anchor)}}, Links: s.Links}
+	body.Outcomes = outcomesOf(s.Run, s.To.View)
 	if s.Run != nil {
 		body.Runs = slices.Insert(body.Runs, 0, s.Run)
 	}

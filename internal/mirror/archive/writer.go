@@ -87,6 +87,7 @@ func (w *writer) write(kind string, steps []queued) error {
 	for _, s := range steps {
 		if s.run != nil {
 			body.Runs, body.Links = append(body.Runs, s.run), append(body.Links, s.links...)
+			body.Outcomes = append(body.Outcomes, s.outcomes...)
 		}
 	}
 	if body.Runs == nil {

@@ -60,6 +60,8 @@ type Config struct {
 	Status func() *pb.ServerStatus
 	// Submit takes a plan change that has been verified against the newest plan.
 	Submit func(change []byte) error
+	// Offer hands the home an application's write. It does not wait, and may be called again for the same one.
+	Offer func(*evidence.Entry) error
 	// Witnessed, unless nil, is given each certificate that a reader shows, unverified.
 	Witnessed func(*pb.Certificate)
 	// Pressed, unless nil, reports whether commits need the cores. Reads then slow down.

@@ -126,6 +126,8 @@ func proverOf(req *pb.ProveRequest) (prover, error) {
 		return proving(lookup.Timeless(fact.StreamOf(ident.Switch(l.Stream)))), nil
 	case *pb.ProveRequest_Accusations:
 		return proving(lookup.Accusations()), nil
+	case *pb.ProveRequest_Application:
+		return proving(lookup.Application(l.Application)), nil
 	case *pb.ProveRequest_Scan:
 		ranges, err := lookup.DecodeRanges(l.Scan)
 		return proving(lookup.Timeless(fact.Scan(ranges))), err

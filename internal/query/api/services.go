@@ -20,7 +20,10 @@ func (s *service) Services(ctx context.Context, req *pb.ServicesRequest) (*pb.Se
 	if err != nil {
 		return nil, err
 	}
-	q := &pb.ServicesQuestion{Limit: req.Limit, Name: req.Name}
+	q := &pb.ServicesQuestion{Limit: req.Limit, Name: req.Name, Application: req.Application, Page: req.Page}
+	if q.Application != "" && v.View.Plan().GrantNamed(q.Application) == nil {
+		return nil, NotFound(lookup.UnknownApplication(q.Application), asOf)
+	}
 	status, err := s.servicesAt(ctx, v, q)
 	if err != nil {
 		return nil, err
@@ -38,5 +41,9 @@ func (s *service) servicesAt(ctx context.Context, v *versions.Version, q *pb.Ser
 	if latest := s.Ring.Latest(); latest != nil && latest.Header.Time-v.Header.Time > censusReach.Microseconds() {
 		return nil, connect.NewError(connect.CodeOutOfRange, fmt.Errorf("the services' status is given only for the last %v of versions", censusReach))
 	}
-	return s.Census.Take(ctx, v.View, q)
+	status, err := s.Census.Take(ctx, v.View, q)
+	if err != nil {
+		return nil, err
+	}
+	return status, readerOf(ctx).charge(ctx, status.SizeVT()/proofBytesPerRequest)
 }

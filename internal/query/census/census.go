@@ -11,6 +11,9 @@ import (
 	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/query/lookup"
 	"github.com/cairn-sdn/cairn/internal/query/versions"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -35,7 +38,7 @@ func New(d *forwarding.Deriver) *Census { return &Census{d, make(chan struct{}, 
 // KeepReady keeps the index near the newest version until ctx ends, for a server that derives no rules.
 func (c *Census) KeepReady(ctx context.Context, ring *versions.Ring) {
 	for elapsed.Pause(ctx, followEvery) {
-		if v := ring.Latest(); v != nil && v.View.Plan().HadServices() {
+		if v := ring.Latest(); v != nil && v.View.HadServices() {
 			c.deriver.Statuses(v.View, nil)
 		}
 	}
@@ -43,36 +46,86 @@ func (c *Census) KeepReady(ctx context.Context, ring *versions.Ring) {
 
 // Take answers a question. The answer is a pure function of that and the version.
 func (c *Census) Take(ctx context.Context, v *view.View, q *pb.ServicesQuestion) (*pb.ServicesInfo, error) {
-	if len(v.Plan().Services()) == 0 {
+	if v.NumServices() == 0 {
 		return new(pb.ServicesInfo), nil
 	}
-	select {
-	case c.turn <- struct{}{}:
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	if q.Application != "" || q.Name != "" {
+		return c.list(ctx, v, q)
 	}
-	began := time.Now()
-	defer func() { time.AfterFunc(min(restFactor*time.Since(began), maxRest), func() { <-c.turn }) }()
-
-	worst := shortlist{limit: int(cmp.Or(q.Limit, lookup.UsualServices))}
-	sum := c.deriver.Statuses(v, func(s *forwarding.Status) {
-		if q.Name == "" || q.Name == s.Service.Name {
-			worst.offer(s)
-		}
-	})
-	if planned, ok := v.Plan().Service(q.Name); ok && worst.offered == 0 {
-		worst.offer(&forwarding.Status{Service: planned, State: forwarding.Protected})
+	worst := shortlist{limit: limitOf(q)}
+	var info *pb.ServicesInfo
+	if err := c.inTurn(ctx, func() { info = countsOf(c.deriver.Statuses(v, worst.offer)) }); err != nil {
+		return nil, err
 	}
 	worst.trim()
-	info := &pb.ServicesInfo{
-		Services: uint32(sum.Services), Carrying: uint32(sum.Carrying), Down: uint32(sum.Down), Breaches: uint32(sum.Exposure.Services),
-		Protected: uint32(sum.Protected), Spurs: uint32(sum.Spurs), Unprotected: uint32(unprotectedIn(sum)),
-		Unlisted: uint32(worst.offered - len(worst.kept)),
-	}
+	info.Unlisted = uint32(worst.offered - len(worst.kept))
 	for _, s := range worst.kept {
 		info.Listed = append(info.Listed, describe(v, s))
 	}
 	return info, nil
+}
+
+// list answers a question about one owner's services, at a cost that follows how many it lists.
+func (c *Census) list(ctx context.Context, v *view.View, q *pb.ServicesQuestion) (*pb.ServicesInfo, error) {
+	services, next := chosen(v, q)
+	var sum forwarding.Summary
+	var statuses []forwarding.Status
+	if err := c.inTurn(ctx, func() { sum, statuses = c.deriver.StatusOf(v, services) }); err != nil {
+		return nil, err
+	}
+	info := countsOf(sum)
+	info.NextPage = next
+	for i := range statuses {
+		info.Listed = append(info.Listed, describe(v, &statuses[i]))
+	}
+	return info, nil
+}
+
+// inTurn does work on the index.
+func (c *Census) inTurn(ctx context.Context, work func()) error {
+	select {
+	case c.turn <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	began := time.Now()
+	defer func() { time.AfterFunc(min(restFactor*time.Since(began), maxRest), func() { <-c.turn }) }()
+	work()
+	return nil
+}
+
+func limitOf(q *pb.ServicesQuestion) int { return int(cmp.Or(q.Limit, lookup.UsualServices)) }
+
+func countsOf(sum forwarding.Summary) *pb.ServicesInfo {
+	return &pb.ServicesInfo{
+		Services: uint32(sum.Services), Carrying: uint32(sum.Carrying), Down: uint32(sum.Down), Breaches: uint32(sum.Exposure.Services),
+		Protected: uint32(sum.Protected), Spurs: uint32(sum.Spurs), Unprotected: uint32(unprotectedIn(sum)),
+	}
+}
+
+// chosen returns the services that a question names or pages through, and the name of the next.
+func chosen(v *view.View, q *pb.ServicesQuestion) (services []plan.Service, next string) {
+	var owner ident.Application
+	if g := v.Plan().GrantNamed(q.Application); g != nil {
+		owner = g.ID
+	} else if q.Application != "" {
+		return nil, ""
+	}
+	if q.Name != "" {
+		if s, ok := v.Service(owner, q.Name); ok {
+			services = append(services, s)
+		}
+		return services, ""
+	}
+	for next = q.Page; len(services) < limitOf(q); {
+		page := fact.Read(v.Tree(), func(r *fact.Reader) fact.Page[plan.Service] {
+			return r.Services(owner, []byte(next), limitOf(q)-len(services))
+		})
+		if services, next = append(services, page.Items...), string(page.Next); next == "" {
+			break
+		}
+	}
+	return services, next
 }
 
 // grade is a service's state as readers see it, worst first.
@@ -110,8 +163,14 @@ func gradeOf(s *forwarding.Status) grade {
 }
 
 func describe(v *view.View, s *forwarding.Status) *pb.ServiceInfo {
-	row := v.Plan().ServiceRow(s.Service)
-	info := &pb.ServiceInfo{Name: row.Name, Prefix: row.Prefix.String(), From: row.From, To: row.To, State: gradeNames[gradeOf(s)]}
+	spec := v.Plan().Spec(s.Service)
+	info := &pb.ServiceInfo{
+		Name: spec.Name, Prefix: spec.Prefix, State: gradeNames[gradeOf(s)], Revision: s.Service.Revision, ToMac: spec.ToMac, Constraints: spec.Constraints,
+		From: spec.From.Switch, FromPort: spec.From.Port, FromVlan: spec.From.Vlan, To: spec.To.Switch, ToPort: spec.To.Port, ToVlan: spec.To.Vlan,
+	}
+	if g := v.Plan().Grant(s.Service.Owner); g != nil {
+		info.Application = g.Name
+	}
 	if gradeOf(s) != protected {
 		info.Why, info.Switch, info.Port = s.Why.String(), v.Plan().Switch(s.Switch).Name, s.Port
 	}
@@ -130,7 +189,7 @@ func compare(a, b *forwarding.Status) int {
 	if by := cmp.Compare(gradeOf(a), gradeOf(b)); by != 0 {
 		return by
 	}
-	return cmp.Compare(a.Service.Name, b.Service.Name)
+	return cmp.Or(cmp.Compare(a.Service.Name, b.Service.Name), cmp.Compare(a.Service.Owner, b.Service.Owner))
 }
 
 func (l *shortlist) offer(s *forwarding.Status) {

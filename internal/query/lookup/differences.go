@@ -25,9 +25,10 @@ type Whole interface {
 	LastReport(ident.Switch) int64
 	IsContested(ident.Switch) bool
 	HoldsEnding(other int64) iter.Seq[fact.Port]
+	ServiceChanges(since merkle.Tree) iter.Seq2[plan.Service, plan.Service]
 }
 
-// Differences yields what differs between two versions: the plan and its policies, new convictions, flows
+// Differences yields what differs between two versions: the plan and its policies, new convictions, services, flows
 // if asked for, switches, and links. Its cost follows the number of differences.
 func Differences(before, after Whole, flows bool) iter.Seq[*pb.Difference] {
 	return new(Series).Next(before, after, flows)
@@ -52,6 +53,11 @@ func (s *Series) Next(before, after Whole, flows bool) iter.Seq[*pb.Difference] 
 		}
 		for _, conviction := range newConvictions(before, after) {
 			if !yield(&pb.Difference{Kind: &pb.Difference_Conviction{Conviction: conviction}}) {
+				return
+			}
+		}
+		for was, is := range after.ServiceChanges(before.Tree()) {
+			if !yield(&pb.Difference{Kind: &pb.Difference_Service{Service: serviceDifference(before.Plan(), after.Plan(), was, is)}}) {
 				return
 			}
 		}

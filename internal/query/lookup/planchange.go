@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 
@@ -100,6 +101,16 @@ func (w *editWriter) trust(edit *pb.PlanEdit) {
 			w.add("allow for round trips of %d ms", p.RoundTripMs)
 		}
 	}
+	for _, g := range edit.Grants {
+		switch {
+		case g.Revoked:
+			w.add("revoke the application %s", g.Name)
+		case len(g.Key) > 0:
+			w.add("grant %s to the application %s, with %s", plan.Terms(g), g.Name, keyText[keys.Application](g.Key))
+		default:
+			w.add("grant %s to the application %s", plan.Terms(g), g.Name)
+		}
+	}
 	for _, a := range edit.Access {
 		switch a.Role {
 		case plan.Reader:
@@ -122,7 +133,7 @@ func (w *editWriter) traffic(edit *pb.PlanEdit) {
 	}
 	for _, s := range edit.Services {
 		if prefix, _ := evidence.ParsePrefix(s.Prefix); prefix.IsValid() {
-			w.add("carry %s as the service %s from %s to %s", prefix, s.Name, w.place(s.From, ""), w.place(s.To, ""))
+			w.add("carry %s as the service %s from %s to %s", prefix, s.Name, w.place(s.From, ""), strings.Join(append([]string{w.place(s.To, "")}, optionsOf(s)...), ", "))
 		} else {
 			w.add("remove the service %s", s.Name)
 		}
@@ -133,6 +144,13 @@ func (w *editWriter) traffic(edit *pb.PlanEdit) {
 	for _, d := range edit.Drains {
 		w.add("drain %s until %s: %s", w.place(d.Target.GetSwitch(), d.Target.GetPort()), timeText(d.Until), cmp.Or(d.Reason, "no reason given"))
 	}
+}
+
+func optionsOf(s *pb.PlanService) []string {
+	return plan.SpecRow(&pb.ServiceSpec{
+		From: &pb.ServiceEnd{Port: s.FromPort, Vlan: s.FromVlan}, To: &pb.ServiceEnd{Port: s.ToPort, Vlan: s.ToVlan},
+		ToMac: net.HardwareAddr(s.ToMac).String(), Constraints: s.Constraints,
+	}).Options()
 }
 
 func (w *editWriter) wiring(edit *pb.PlanEdit) {

@@ -1,8 +1,11 @@
 package lookup
 
 import (
+	"cmp"
 	"fmt"
 
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -17,13 +20,33 @@ func CheckServicesQuestion(q *pb.ServicesQuestion) error {
 	if q.Limit > MaxServices {
 		return fmt.Errorf("a status lists at most %d services, not %d", MaxServices, q.Limit)
 	}
+	if max(len(q.Name), len(q.Page)) > netfile.MaxName {
+		return fmt.Errorf("a service's name has at most %d bytes", netfile.MaxName)
+	}
 	return nil
 }
 
-// UnknownService returns an ErrNotFound if the question names a service that the plan lacks.
+// UnknownService returns an ErrNotFound if the question names a service that the view lacks.
 func UnknownService(q *pb.ServicesQuestion, answer *pb.ServicesInfo) error {
 	if q.Name != "" && len(answer.GetListed()) == 0 {
+		if q.Application != "" {
+			return fmt.Errorf("%w: the application %.80q has no service named %.80q", ErrNotFound, q.Application, q.Name)
+		}
 		return fmt.Errorf("%w: the plan has no service named %.80q", ErrNotFound, q.Name)
 	}
 	return nil
+}
+
+func serviceDifference(before, after *plan.Plan, was, is plan.Service) *pb.ServiceDifference {
+	d := &pb.ServiceDifference{Revision: is.Revision, Displaced: is.Name != "" && is.Displaced()}
+	if was.Name != "" {
+		d.Before = before.Spec(was)
+	}
+	if is.Name != "" {
+		d.After = after.Spec(is)
+	}
+	if g := cmp.Or(after.Grant(is.Owner), before.Grant(was.Owner)); g != nil {
+		d.Application = g.Name
+	}
+	return d
 }

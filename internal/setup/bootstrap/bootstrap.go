@@ -31,6 +31,8 @@ type Options struct {
 	// Latency, RoundTrip and Rate are the promise.
 	Latency, RoundTrip time.Duration
 	Rate               int
+	// Applications names those that may use the whole network, with the largest quota.
+	Applications []string
 	// Founded is the time of version 0. Unless set it is now, or with a Seed the start of 2020.
 	Founded time.Time
 	// Seed, unless 0, determines every key. Such keys are no secret: use it in tests only.
@@ -52,6 +54,15 @@ type Cluster struct {
 	Operators []keys.Private[keys.Operator]
 	OnCall    keys.Private[keys.OnCall]
 	Reader    keys.Private[keys.Reader]
+	// Applications is in the order of the options.
+	Applications []Application
+}
+
+// Application has a key to sign its writes, and one of its own to read with.
+type Application struct {
+	Name   string
+	Key    keys.Private[keys.Application]
+	Reader keys.Private[keys.Reader]
 }
 
 // New makes the keys and the signed founding plan of a cluster, in memory.
@@ -91,6 +102,12 @@ func New(net *netfile.Network, opts Options) (*Cluster, error) {
 	}
 	for i, s := range net.Switches {
 		spec.Switches[s.Name] = c.Switches[i].Public()
+	}
+	for _, name := range opts.Applications {
+		a, most := Application{name, generate[keys.Application](random, 1)[0], generate[keys.Reader](random, 1)[0]}, plan.Grant{Name: name, Quota: plan.MaxQuota}
+		grant := most.Wire()
+		grant.Key, spec.Readers[name] = a.Key.Public().Bytes(), a.Reader.Public()
+		c.Applications, spec.Grants = append(c.Applications, a), append(spec.Grants, grant)
 	}
 	genesis, err := draft(spec, opts)
 	if err != nil {

@@ -2,6 +2,7 @@ package bootstrap
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"net"
@@ -67,10 +68,11 @@ func (m Member) Wire(id ident.Member) *pb.Member {
 type Keys struct {
 	Members   []Member
 	Operators []keys.Public[keys.Operator]
-	// Switches, Readers and OnCall give keys by name.
-	Switches map[string]keys.Public[keys.Switch]
-	Readers  map[string]keys.Public[keys.Reader]
-	OnCall   map[string]keys.Public[keys.OnCall]
+	// These give keys by name.
+	Switches     map[string]keys.Public[keys.Switch]
+	Readers      map[string]keys.Public[keys.Reader]
+	OnCall       map[string]keys.Public[keys.OnCall]
+	Applications map[string]keys.Public[keys.Application]
 }
 
 // Access returns the readers' and on-call keys as an edit lists them.
@@ -82,6 +84,8 @@ func (k Keys) Access() []*pb.PlanAccess {
 type Spec struct {
 	Network *netfile.Network
 	Keys
+	// Grants are those of the applications that the cluster starts with, each with its key.
+	Grants []*pb.PlanGrant
 	// Threshold is a majority of the operators unless set.
 	Threshold int
 	// Latency, RoundTrip and Rate are the plan's defaults unless set.
@@ -97,6 +101,9 @@ type Spec struct {
 func Draft(spec Spec) (*plan.Genesis, error) { return draft(spec, Options{}) }
 
 func draft(spec Spec, opts Options) (*plan.Genesis, error) {
+	if len(spec.Applications) > 0 {
+		return nil, errors.New("an application's card needs a grant; leave it out, and add it later with 'cairnctl plan draft --grant'")
+	}
 	edit, err := networkEdit(spec.Network, spec.Switches)
 	if err != nil {
 		return nil, err
@@ -115,7 +122,7 @@ func draft(spec Spec, opts Options) (*plan.Genesis, error) {
 		return nil, err
 	}
 	edit.Promise = plan.WirePromiseAcross(cmp.Or(spec.Latency, plan.DefaultLatency), cmp.Or(spec.Rate, plan.DefaultRate), spec.RoundTrip)
-	edit.Access, edit.Renumber = spec.Access(), opts.Seed == 0
+	edit.Access, edit.Grants, edit.Renumber = spec.Access(), spec.Grants, opts.Seed == 0
 	g, err := plan.NewGenesis(&pb.PlanGenesis{Nonce: spec.Nonce[:], Founded: spec.Founded.UnixMicro(), Edit: edit})
 	if err != nil {
 		return nil, err

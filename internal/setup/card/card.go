@@ -65,6 +65,8 @@ func Read(paths ...string) (bootstrap.Keys, error) {
 		Switches: map[string]keys.Public[keys.Switch]{},
 		Readers:  map[string]keys.Public[keys.Reader]{},
 		OnCall:   map[string]keys.Public[keys.OnCall]{},
+
+		Applications: map[string]keys.Public[keys.Application]{},
 	}
 	operators := map[string]keys.Public[keys.Operator]{}
 	for _, path := range paths {
@@ -124,6 +126,8 @@ func readRow(set *bootstrap.Keys, operators map[string]keys.Public[keys.Operator
 		return readNamed(set.Readers, r)
 	case "oncall":
 		return readNamed(set.OnCall, r)
+	case "application":
+		return readNamed(set.Applications, r)
 	case "controller":
 		return readMember(set, r)
 	case "operator":
@@ -133,7 +137,7 @@ func readRow(set *bootstrap.Keys, operators map[string]keys.Public[keys.Operator
 		}
 		return err
 	}
-	return errors.New("expected a public key of a switch, controller, operator, on-call engineer or reader, as keygen writes it")
+	return errors.New("expected a public key of a switch, controller, operator, on-call engineer, application or reader, as keygen writes it")
 }
 
 func readNamed[R keys.Role](named map[string]keys.Public[R], r *netfile.Row) error {

@@ -41,6 +41,16 @@ func NewReader(dir, name string) error {
 	return newKey[keys.Reader](dir, name, file{config.ClientFile, config.ClientText()}, file{config.MirrorFile, config.MirrorText()})
 }
 
+// ApplicationKeyFile signs an application's writes. It lies beside the reader's key with which the application connects.
+const ApplicationKeyFile = "application.key"
+
+// NewApplication makes an application's two keys, their card and its configuration in dir.
+func NewApplication(dir, name string) error {
+	reader, writer := keys.Generate[keys.Reader](), keys.Generate[keys.Application]()
+	return createHome(dir, name, config.KeyText(reader), append(card.Of(name, reader.Public()), card.Of(name, writer.Public())...),
+		file{config.ClientFile, config.ClientText()}, file{ApplicationKeyFile, config.KeyText(writer)})
+}
+
 // NewSwitch makes a switch's key, card and configuration in dir.
 func NewSwitch(dir, name string) error {
 	return newKey[keys.Switch](dir, name, file{config.AgentFile, config.AgentText(name)})
@@ -89,7 +99,11 @@ func createHome(dir, name string, key, publicKey []byte, others ...file) error {
 	w := writer{cmp.Or(CheckUser(dir), claim(dir, names...))}
 	w.create(filepath.Join(dir, config.KeyFile), key, secret)
 	for _, f := range others {
-		w.create(filepath.Join(dir, f.name), f.content, public)
+		mode := os.FileMode(public)
+		if f.name == ApplicationKeyFile {
+			mode = secret
+		}
+		w.create(filepath.Join(dir, f.name), f.content, mode)
 	}
 	return w.err
 }

@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	operatorsFolder = "operators"
-	switchesFolder  = "switches"
+	operatorsFolder    = "operators"
+	switchesFolder     = "switches"
+	applicationsFolder = "applications"
 
 	secret, public, privateFolder = 0o600, 0o644, 0o700
 )
@@ -31,6 +32,11 @@ func SwitchKeyPath(dir, name string) string { return filepath.Join(dir, switches
 // OperatorKeyPath returns where Trial puts the key of operator i, from 1.
 func OperatorKeyPath(dir string, i int) string {
 	return filepath.Join(dir, operatorsFolder, fmt.Sprintf("operator%d.key", i))
+}
+
+// ApplicationKeyPaths returns where Trial puts the key that signs an application's writes, and its reader's key.
+func ApplicationKeyPaths(dir, name string) (writer, reader string) {
+	return filepath.Join(dir, applicationsFolder, name+".key"), filepath.Join(dir, applicationsFolder, name+".reader")
 }
 
 // OnCallKeyPath returns where Trial puts the on-call key.
@@ -44,6 +50,7 @@ func OnCallKeyPath(dir string) string { return filepath.Join(dir, operatorsFolde
 //	c1/ and so on             a controller: cairn.toml, key, trust, plan and data/
 //	operators/                operator1.key and so on, and oncall.key
 //	switches/                 NAME.key for each switch
+//	applications/             NAME.key and NAME.reader for any application
 func Trial(dir string, c *bootstrap.Cluster) error {
 	roster := c.Plan.Roster()
 	names := []string{config.ClientFile, config.MirrorFile, config.KeyFile, config.TrustFile, config.GenesisFile, operatorsFolder, switchesFolder}
@@ -64,6 +71,11 @@ func Trial(dir string, c *bootstrap.Cluster) error {
 	}
 	for i, key := range c.Operators {
 		w.create(OperatorKeyPath(dir, i+1), config.KeyText(key), secret)
+	}
+	for _, a := range c.Applications {
+		writer, reader := ApplicationKeyPaths(dir, a.Name)
+		w.create(writer, config.KeyText(a.Key), secret)
+		w.create(reader, config.KeyText(a.Reader), secret)
 	}
 	w.create(OnCallKeyPath(dir), config.KeyText(c.OnCall), secret)
 	w.do(func() error { return os.Mkdir(filepath.Join(dir, switchesFolder), privateFolder) })

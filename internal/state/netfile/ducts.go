@@ -2,7 +2,6 @@ package netfile
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 )
 
@@ -12,24 +11,13 @@ const MaxDucts = 4096
 // Ducts names the ducts, or other shared risk groups, that a link lies in: in order, each once, and with semicolons between.
 type Ducts string
 
-// ParseDucts takes names in any order, with any spaces round them. A list that was read as one name would hide a shared
-// risk, so commas and bars part names as semicolons do.
+// ParseDucts takes names in any order, parted by semicolons, commas or bars.
 func ParseDucts(text string) (Ducts, error) {
 	if len(text) > MaxDucts {
 		return "", fmt.Errorf("%.80q is longer than %d bytes", text, MaxDucts)
 	}
-	var names []string
-	for name := range strings.FieldsFuncSeq(text, func(c rune) bool { return strings.ContainsRune(";,|", c) }) {
-		if name = strings.TrimSpace(name); name == "" {
-			continue
-		}
-		if err := CheckLabel(name); err != nil {
-			return "", err
-		}
-		names = append(names, name)
-	}
-	slices.Sort(names)
-	return Ducts(strings.Join(slices.Compact(names), ";")), nil
+	names, err := splitList(text, CheckLabel)
+	return Ducts(names), err
 }
 
 // ductSpellings has the first spelling of each duct, by its name in lower case.

@@ -30,7 +30,7 @@ var (
 		Switches: []Switch{{"a", "North East", Core, &Position{50.125, -3.5}}, {"-b", "Süd", Firewall, nil}},
 		Links:    []Link{{"a", "1", "-b", "xe-0/0/1", 10, ""}, {"a", "2", "-b", "007", MaxCost, ""}},
 		Policies: []Policy{{"North East", "Süd", Firewall}},
-		Services: []Service{{"web", netip.MustParsePrefix("10.0.0.0/8"), "a", "-b"}},
+		Services: []Service{{Name: "web", Prefix: netip.MustParsePrefix("10.0.0.0/8"), From: "a", To: "-b"}},
 	}
 	cleanFlows = []Flow{{"a", 0, netip.MustParsePrefix("2001:db8::/32"), "1"}, {"-b", 0, netip.MustParsePrefix("2001:db8::/32"), "=up"}}
 )

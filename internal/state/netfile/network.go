@@ -121,14 +121,6 @@ type Policy struct {
 	Via                  Role
 }
 
-// Service is a row of services.csv: traffic for Prefix is carried from the
-// switch From to the switch To.
-type Service struct {
-	Name     string
-	Prefix   netip.Prefix
-	From, To string
-}
-
 // Position is a place on Earth, in degrees.
 type Position struct{ Lat, Lon float64 }
 

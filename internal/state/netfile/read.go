@@ -21,7 +21,6 @@ var (
 		Aliases:  map[string]string{"ducts": "duct"},
 	}
 	policiesSchema = Schema{Required: []string{"from_region", "to_region", "via_role"}}
-	servicesSchema = Schema{Required: []string{"name", "prefix", "from", "to"}}
 )
 
 // Read reads and checks the network in the folder dir. It leaves the flows,
@@ -150,16 +149,4 @@ func (n *Network) addPolicy(p Policy) {
 		n.Exempt = map[string]bool{}
 	}
 	n.Exempt[p.FromRegion], n.Exempt[p.ToRegion] = true, true
-}
-
-func (n *Network) readServices(path string) error {
-	const name, prefix, from, to = 0, 1, 2, 3
-	index, seen := n.Index(), firstLines[string]{}
-	return readWhole(path, servicesSchema, n.notingUnread(ServicesFile, func(r *Row) {
-		s := Service{r.Name(name), r.Prefix(prefix), r.Switch(from, index), r.Switch(to, index)}
-		if line, taken := seen.claim(r, s.Name); taken {
-			r.Failf("service %s is already on line %d", s.Name, line)
-		}
-		n.Services = append(n.Services, s)
-	}))
 }

@@ -16,11 +16,7 @@ func Write(dir string, n *Network) error {
 	if err := WritePolicies(dir, n); err != nil {
 		return err
 	}
-	return WriteTable(filepath.Join(dir, ServicesFile), servicesSchema.Required, func(t *TableWriter) {
-		for _, s := range n.Services {
-			t.Row(s.Name, s.Prefix.String(), s.From, s.To)
-		}
-	})
+	return WriteServices(filepath.Join(dir, ServicesFile), n.Services)
 }
 
 // WritePolicies is [Write] for policies.csv alone, in a folder that exists.

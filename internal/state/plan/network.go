@@ -1,8 +1,11 @@
 package plan
 
 import (
+	"cmp"
+	"encoding/hex"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -34,7 +37,42 @@ func (number Numbering) Link(l netfile.Link) (*pb.PlanLink, error) {
 // Service returns a row of a network folder as an edit lists it.
 func (number Numbering) Service(s netfile.Service) (*pb.PlanService, error) {
 	ids, err := number.Pair(s.From, s.To)
-	return &pb.PlanService{Name: s.Name, Prefix: evidence.PrefixBytes(s.Prefix), From: ids[0], To: ids[1]}, err
+	mac, macErr := hex.DecodeString(strings.ReplaceAll(s.ToMAC, ":", ""))
+	return &pb.PlanService{
+		Name: s.Name, Prefix: evidence.PrefixBytes(s.Prefix), ToMac: mac, Constraints: wireConstraints(s.Constraints),
+		From: ids[0], FromPort: s.FromPort, FromVlan: s.FromVLAN, To: ids[1], ToPort: s.ToPort, ToVlan: s.ToVLAN,
+	}, cmp.Or(err, macErr)
+}
+
+// WireSpec returns a row of a network folder as an application puts it.
+func WireSpec(s netfile.Service) *pb.ServiceSpec {
+	return &pb.ServiceSpec{
+		Name: s.Name, Prefix: s.Prefix.String(), ToMac: s.ToMAC, Constraints: wireConstraints(s.Constraints),
+		From: &pb.ServiceEnd{Switch: s.From, Port: s.FromPort, Vlan: s.FromVLAN}, To: &pb.ServiceEnd{Switch: s.To, Port: s.ToPort, Vlan: s.ToVLAN},
+	}
+}
+
+func wireConstraints(c netfile.Constraints) *pb.ServiceConstraints {
+	if c == (netfile.Constraints{}) {
+		return nil
+	}
+	return &pb.ServiceConstraints{
+		AvoidSwitches: c.AvoidSwitches.Items(), AvoidLinks: c.AvoidLinks.Items(), AvoidDucts: c.AvoidDucts.Items(), MaxCost: c.MaxCost, DiverseFrom: c.DiverseFrom,
+	}
+}
+
+// SpecRow is the inverse of WireSpec.
+func SpecRow(s *pb.ServiceSpec) netfile.Service {
+	prefix, _ := netfile.ParsePrefix(s.GetPrefix()) // A bad one stays invalid.
+	from, to, c := s.GetFrom(), s.GetTo(), s.GetConstraints()
+	return netfile.Service{
+		Name: s.GetName(), Prefix: prefix, ToMAC: s.GetToMac(),
+		From: from.GetSwitch(), FromPort: from.GetPort(), FromVLAN: from.GetVlan(), To: to.GetSwitch(), ToPort: to.GetPort(), ToVLAN: to.GetVlan(),
+		Constraints: netfile.Constraints{
+			AvoidSwitches: netfile.ListOf(c.GetAvoidSwitches()), AvoidLinks: netfile.ListOf(c.GetAvoidLinks()), AvoidDucts: netfile.ListOf(c.GetAvoidDucts()),
+			MaxCost: c.GetMaxCost(), DiverseFrom: c.GetDiverseFrom(),
+		},
+	}
 }
 
 // WireSwitch returns a row of a network folder as an edit lists it, with no key.
@@ -63,9 +101,7 @@ func (p *Plan) LinkText(l Link) string {
 }
 
 // ServiceRow returns a service as a network folder lists it.
-func (p *Plan) ServiceRow(s Service) netfile.Service {
-	return netfile.Service{Name: s.Name, Prefix: s.Prefix, From: p.Switch(s.From).Name, To: p.Switch(s.To).Name}
-}
+func (p *Plan) ServiceRow(s Service) netfile.Service { return SpecRow(p.Spec(s)) }
 
 // Network returns the plan as a network folder lists it. A revoked switch is left out, unless a
 // link, a service or a policy needs it.

@@ -9,6 +9,7 @@ package convergence
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -39,6 +40,8 @@ type Record struct {
 	// those that ended with the link's return instead, and Restarted those in which the service's own first or
 	// last switch was down.
 	Mended, Repaired, Restarted []time.Duration
+	// Laid has the wait from each put by an application until its packets would arrive, counted while a route existed.
+	Laid []time.Duration
 	// Unprovoked describes each time that a change of rules broke a working path. Overtaken counts those left
 	// out, since the change led into a failure that was less than newsTakes old.
 	Unprovoked []string
@@ -58,14 +61,14 @@ type service struct {
 	// path holds the links that its own rules last sent a packet to.
 	path []hop
 
-	works, faulty bool
-	outage        *outage
+	works, faulty, removed bool
+	outage                 *outage
 }
 
 // outage is a time in which a service that has worked does not.
 type outage struct {
-	since                 time.Duration
-	restarted, unprovoked bool
+	since                         time.Duration
+	restarted, unprovoked, unlaid bool
 	// routed says whether there has been a route since counted, and waited how long there was one before.
 	routed          bool
 	counted, waited time.Duration
@@ -91,14 +94,19 @@ type replay struct {
 	byEvent bool
 	// powerCut marks the switches that have lost power since their agents last booted.
 	powerCut []bool
+	policies map[[2]string]netfile.Role
+	// writes are yet to be played, and written has the applications' services by name.
+	writes  []Written
+	written map[string]*service
 }
 
-// Measure sorts the reports by time, and plays them with the workload's events.
-func Measure(w *workload.Workload, reports []Report) Record {
+// Measure sorts the reports by time, and plays them with the workload's events and any writes, which must be in order.
+func Measure(w *workload.Workload, reports []Report, writes ...Written) Record {
 	n := w.Network
 	r := &replay{
 		fibres: newFibres(n, workload.Stolen(w.Faults)), tables: newTables(len(n.Switches)),
 		byEnd: make([][]*service, len(n.Switches)), byLink: make([]watchers, len(n.Links)), powerCut: make([]bool, len(n.Switches)),
+		policies: map[[2]string]netfile.Role{}, writes: writes, written: map[string]*service{},
 	}
 	r.addServices()
 	slices.SortStableFunc(reports, func(a, b Report) int { return cmp.Compare(a.At, b.At) })
@@ -107,6 +115,7 @@ func Measure(w *workload.Workload, reports []Report) Record {
 		for ; len(reports) > 0 && reports[0].At < e.At; reports = reports[1:] {
 			r.hear(reports[0])
 		}
+		r.catchUp(e.At)
 		r.now, calm = e.At, e.At
 		if r.play(e); i+1 == len(w.Events) || w.Events[i+1].At > e.At {
 			r.review(true)
@@ -115,28 +124,35 @@ func Measure(w *workload.Workload, reports []Report) Record {
 	for ; len(reports) > 0 && reports[0].At < calm; reports = reports[1:] {
 		r.hear(reports[0])
 	}
+	r.catchUp(calm)
 	r.now, r.StormChanges = calm, r.Changes
 	bypasses := r.watchBypasses()
 	for _, report := range reports {
 		r.hear(report)
 	}
+	r.catchUp(math.MaxInt64)
+	r.services = slices.DeleteFunc(r.services, func(s *service) bool { return s.removed })
 	r.judgeEnd(bypasses, calm)
 	return r.Record
 }
 
 func (r *replay) addServices() {
-	n, policies := r.network, map[[2]string]netfile.Role{}
-	for _, p := range n.Policies {
-		policies[[2]string{p.FromRegion, p.ToRegion}] = p.Via
+	for _, p := range r.network.Policies {
+		r.policies[[2]string{p.FromRegion, p.ToRegion}] = p.Via
 	}
-	for _, planned := range n.Services {
-		s := &service{Service: planned, from: r.index[planned.From], to: r.index[planned.To]}
-		s.via = policies[[2]string{n.Switches[s.from].Region, n.Switches[s.to].Region}]
-		s.send = func() { r.follow(s) }
-		r.services, r.byEnd[s.from] = append(r.services, s), append(r.byEnd[s.from], s)
-		r.byEnd[s.to] = append(r.byEnd[s.to], s)
-		s.send()
+	for _, planned := range r.network.Services {
+		r.addService(planned)
 	}
+}
+
+func (r *replay) addService(planned netfile.Service) *service {
+	s := &service{Service: planned, from: r.index[planned.From], to: r.index[planned.To]}
+	s.via = r.policies[[2]string{r.network.Switches[s.from].Region, r.network.Switches[s.to].Region}]
+	s.send = func() { r.follow(s) }
+	r.services, r.byEnd[s.from] = append(r.services, s), append(r.byEnd[s.from], s)
+	r.byEnd[s.to] = append(r.byEnd[s.to], s)
+	s.send()
+	return s
 }
 
 func (r *replay) play(e workload.Event) {
@@ -166,6 +182,7 @@ func (r *replay) play(e workload.Event) {
 }
 
 func (r *replay) hear(report Report) {
+	r.catchUp(report.At)
 	sw := report.Switch
 	// An agent may sign a little after its switch has lost power. It also boots after a recovery, with its table whole.
 	if r.now = report.At; report.Boot && r.powerCut[sw] {
@@ -227,6 +244,10 @@ func (r *replay) begin(s *service, l loss) {
 
 func (r *replay) end(s *service) {
 	o := s.outage
+	if o.unlaid {
+		r.abandon(s)
+		return
+	}
 	if o.count(r.now, true); o.waited > 0 {
 		r.Waits = append(r.Waits, o.waited)
 	}

@@ -77,11 +77,7 @@ func (r *replay) judgeEnd(bypasses map[hop]*bypass, calm time.Duration) {
 			if r.Out++; r.hasRoute(s) {
 				leftOut = append(leftOut, fmt.Sprintf("%s (%s)", s.Name, r.explain(r.send(s).loss)))
 			}
-			if o := s.outage; o != nil {
-				if o.count(r.now, false); o.waited > 0 {
-					r.Waits = append(r.Waits, o.waited)
-				}
-			}
+			r.abandon(s)
 			continue
 		}
 		bare, exposed := false, false

@@ -41,6 +41,7 @@ type Role string
 const (
 	Switches   Role = "switches"
 	Readers    Role = "readers"
+	Writers    Role = "writers"
 	Controller Role = "controller"
 	Supervisor Role = "supervisor"
 )

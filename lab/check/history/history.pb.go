@@ -101,6 +101,7 @@ type Record struct {
 	//	*Record_Certified
 	//	*Record_Read
 	//	*Record_Copied
+	//	*Record_Wrote
 	//	*Record_Block
 	//	*Record_Vote
 	//	*Record_Lock
@@ -230,6 +231,15 @@ func (x *Record) GetCopied() *Copied {
 	if x != nil {
 		if x, ok := x.Kind.(*Record_Copied); ok {
 			return x.Copied
+		}
+	}
+	return nil
+}
+
+func (x *Record) GetWrote() *Wrote {
+	if x != nil {
+		if x, ok := x.Kind.(*Record_Wrote); ok {
+			return x.Wrote
 		}
 	}
 	return nil
@@ -391,6 +401,11 @@ type Record_Copied struct {
 	Copied *Copied `protobuf:"bytes,21,opt,name=copied,proto3,oneof"`
 }
 
+type Record_Wrote struct {
+	// By applications.
+	Wrote *Wrote `protobuf:"bytes,23,opt,name=wrote,proto3,oneof"`
+}
+
 type Record_Block struct {
 	// By controllers.
 	Block *Block `protobuf:"bytes,9,opt,name=block,proto3,oneof"`
@@ -463,6 +478,8 @@ func (*Record_Certified) isRecord_Kind() {}
 func (*Record_Read) isRecord_Kind() {}
 
 func (*Record_Copied) isRecord_Kind() {}
+
+func (*Record_Wrote) isRecord_Kind() {}
 
 func (*Record_Block) isRecord_Kind() {}
 
@@ -1087,6 +1104,103 @@ func (x *Copied) GetUsableCost() uint64 {
 	return 0
 }
 
+// Wrote is an application's call, and the receipt that its client verified. The
+// record's time is when the client returned.
+type Wrote struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// When the call was due.
+	Asked int64 `protobuf:"varint,1,opt,name=asked,proto3" json:"asked,omitempty"`
+	// Its number is the receipt's, and it has no generation.
+	Write   *pb.Write      `protobuf:"bytes,2,opt,name=write,proto3" json:"write,omitempty"`
+	Result  pb.WriteResult `protobuf:"varint,3,opt,name=result,proto3,enum=cairn.v1.WriteResult" json:"result,omitempty"`
+	Version uint64         `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	Root    []byte         `protobuf:"bytes,5,opt,name=root,proto3" json:"root,omitempty"`
+	// Why there is no receipt, and whether the write may be saved all the same.
+	Error         string `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
+	Unconfirmed   bool   `protobuf:"varint,7,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Wrote) Reset() {
+	*x = Wrote{}
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Wrote) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Wrote) ProtoMessage() {}
+
+func (x *Wrote) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Wrote.ProtoReflect.Descriptor instead.
+func (*Wrote) Descriptor() ([]byte, []int) {
+	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Wrote) GetAsked() int64 {
+	if x != nil {
+		return x.Asked
+	}
+	return 0
+}
+
+func (x *Wrote) GetWrite() *pb.Write {
+	if x != nil {
+		return x.Write
+	}
+	return nil
+}
+
+func (x *Wrote) GetResult() pb.WriteResult {
+	if x != nil {
+		return x.Result
+	}
+	return pb.WriteResult(0)
+}
+
+func (x *Wrote) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Wrote) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *Wrote) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+func (x *Wrote) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
+}
+
 // Block is a block that a controller stored. Reports
 // stand in it by id alone: their bytes are in the switches' Signed records.
 type Block struct {
@@ -1106,7 +1220,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[8]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1232,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[8]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1245,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{8}
+	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Block) GetHeader() []byte {
@@ -1184,7 +1298,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[9]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1196,7 +1310,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[9]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1209,7 +1323,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{9}
+	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Batch) GetEpoch() uint64 {
@@ -1255,7 +1369,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[10]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1381,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[10]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1394,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{10}
+	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Commit) GetHeader() []byte {
@@ -1314,7 +1428,7 @@ type Shown struct {
 
 func (x *Shown) Reset() {
 	*x = Shown{}
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[11]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1440,7 @@ func (x *Shown) String() string {
 func (*Shown) ProtoMessage() {}
 
 func (x *Shown) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[11]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1453,7 @@ func (x *Shown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shown.ProtoReflect.Descriptor instead.
 func (*Shown) Descriptor() ([]byte, []int) {
-	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{11}
+	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Shown) GetVersion() uint64 {
@@ -1368,7 +1482,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[12]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1380,7 +1494,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[12]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1393,7 +1507,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{12}
+	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Status) GetPhase() string {
@@ -1458,7 +1572,7 @@ type Offence struct {
 
 func (x *Offence) Reset() {
 	*x = Offence{}
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[13]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1470,7 +1584,7 @@ func (x *Offence) String() string {
 func (*Offence) ProtoMessage() {}
 
 func (x *Offence) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[13]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1483,7 +1597,7 @@ func (x *Offence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offence.ProtoReflect.Descriptor instead.
 func (*Offence) Descriptor() ([]byte, []int) {
-	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{13}
+	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Offence) GetMember() uint32 {
@@ -1523,7 +1637,7 @@ type Fault struct {
 
 func (x *Fault) Reset() {
 	*x = Fault{}
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[14]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1535,7 +1649,7 @@ func (x *Fault) String() string {
 func (*Fault) ProtoMessage() {}
 
 func (x *Fault) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[14]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1548,7 +1662,7 @@ func (x *Fault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fault.ProtoReflect.Descriptor instead.
 func (*Fault) Descriptor() ([]byte, []int) {
-	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{14}
+	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Fault) GetRow() uint32 {
@@ -1591,7 +1705,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[15]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1717,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[15]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1730,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{15}
+	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Change) GetEntry() []byte {
@@ -1652,7 +1766,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[16]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1778,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[16]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1791,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{16}
+	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Usage) GetCpuMicros() int64 {
@@ -1732,7 +1846,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[17]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1744,7 +1858,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[17]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1757,7 +1871,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{17}
+	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Milestone) GetStage() Stage {
@@ -1771,7 +1885,7 @@ var File_cairn_lab_v1_history_proto protoreflect.FileDescriptor
 
 const file_cairn_lab_v1_history_proto_rawDesc = "" +
 	"\n" +
-	"\x1acairn/lab/v1/history.proto\x12\fcairn.lab.v1\x1a\x13cairn/v1/cert.proto\"\x82\b\n" +
+	"\x1acairn/lab/v1/history.proto\x12\fcairn.lab.v1\x1a\x1acairn/v1/application.proto\x1a\x13cairn/v1/cert.proto\"\xaf\b\n" +
 	"\x06Record\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12.\n" +
 	"\x06signed\x18\x02 \x01(\v2\x14.cairn.lab.v1.SignedH\x00R\x06signed\x12(\n" +
@@ -1782,6 +1896,7 @@ const file_cairn_lab_v1_history_proto_rawDesc = "" +
 	"\tcertified\x18\a \x01(\v2\x16.cairn.v1.VersionProofH\x00R\tcertified\x12(\n" +
 	"\x04read\x18\b \x01(\v2\x12.cairn.lab.v1.ReadH\x00R\x04read\x12.\n" +
 	"\x06copied\x18\x15 \x01(\v2\x14.cairn.lab.v1.CopiedH\x00R\x06copied\x12+\n" +
+	"\x05wrote\x18\x17 \x01(\v2\x13.cairn.lab.v1.WroteH\x00R\x05wrote\x12+\n" +
 	"\x05block\x18\t \x01(\v2\x13.cairn.lab.v1.BlockH\x00R\x05block\x12$\n" +
 	"\x04vote\x18\n" +
 	" \x01(\v2\x0e.cairn.v1.VoteH\x00R\x04vote\x12+\n" +
@@ -1845,7 +1960,15 @@ const file_cairn_lab_v1_history_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04root\x18\x05 \x01(\fR\x04root\x12\x1f\n" +
 	"\vusable_cost\x18\x06 \x01(\x04R\n" +
-	"usableCost\"\x81\x01\n" +
+	"usableCost\"\xd9\x01\n" +
+	"\x05Wrote\x12\x14\n" +
+	"\x05asked\x18\x01 \x01(\x03R\x05asked\x12%\n" +
+	"\x05write\x18\x02 \x01(\v2\x0f.cairn.v1.WriteR\x05write\x12-\n" +
+	"\x06result\x18\x03 \x01(\x0e2\x15.cairn.v1.WriteResultR\x06result\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x12\n" +
+	"\x04root\x18\x05 \x01(\fR\x04root\x12\x14\n" +
+	"\x05error\x18\x06 \x01(\tR\x05error\x12 \n" +
+	"\vunconfirmed\x18\a \x01(\bR\vunconfirmed\"\x81\x01\n" +
 	"\x05Block\x12\x16\n" +
 	"\x06header\x18\x01 \x01(\fR\x06header\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x18\n" +
@@ -1920,7 +2043,7 @@ func file_cairn_lab_v1_history_proto_rawDescGZIP() []byte {
 }
 
 var file_cairn_lab_v1_history_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cairn_lab_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_cairn_lab_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_cairn_lab_v1_history_proto_goTypes = []any{
 	(Stage)(0),              // 0: cairn.lab.v1.Stage
 	(*Record)(nil),          // 1: cairn.lab.v1.Record
@@ -1931,20 +2054,23 @@ var file_cairn_lab_v1_history_proto_goTypes = []any{
 	(*Power)(nil),           // 6: cairn.lab.v1.Power
 	(*Read)(nil),            // 7: cairn.lab.v1.Read
 	(*Copied)(nil),          // 8: cairn.lab.v1.Copied
-	(*Block)(nil),           // 9: cairn.lab.v1.Block
-	(*Batch)(nil),           // 10: cairn.lab.v1.Batch
-	(*Commit)(nil),          // 11: cairn.lab.v1.Commit
-	(*Shown)(nil),           // 12: cairn.lab.v1.Shown
-	(*Status)(nil),          // 13: cairn.lab.v1.Status
-	(*Offence)(nil),         // 14: cairn.lab.v1.Offence
-	(*Fault)(nil),           // 15: cairn.lab.v1.Fault
-	(*Change)(nil),          // 16: cairn.lab.v1.Change
-	(*Usage)(nil),           // 17: cairn.lab.v1.Usage
-	(*Milestone)(nil),       // 18: cairn.lab.v1.Milestone
-	(*pb.VersionProof)(nil), // 19: cairn.v1.VersionProof
-	(*pb.Vote)(nil),         // 20: cairn.v1.Vote
-	(*pb.Certificate)(nil),  // 21: cairn.v1.Certificate
-	(*pb.EpochChange)(nil),  // 22: cairn.v1.EpochChange
+	(*Wrote)(nil),           // 9: cairn.lab.v1.Wrote
+	(*Block)(nil),           // 10: cairn.lab.v1.Block
+	(*Batch)(nil),           // 11: cairn.lab.v1.Batch
+	(*Commit)(nil),          // 12: cairn.lab.v1.Commit
+	(*Shown)(nil),           // 13: cairn.lab.v1.Shown
+	(*Status)(nil),          // 14: cairn.lab.v1.Status
+	(*Offence)(nil),         // 15: cairn.lab.v1.Offence
+	(*Fault)(nil),           // 16: cairn.lab.v1.Fault
+	(*Change)(nil),          // 17: cairn.lab.v1.Change
+	(*Usage)(nil),           // 18: cairn.lab.v1.Usage
+	(*Milestone)(nil),       // 19: cairn.lab.v1.Milestone
+	(*pb.VersionProof)(nil), // 20: cairn.v1.VersionProof
+	(*pb.Vote)(nil),         // 21: cairn.v1.Vote
+	(*pb.Certificate)(nil),  // 22: cairn.v1.Certificate
+	(*pb.EpochChange)(nil),  // 23: cairn.v1.EpochChange
+	(*pb.Write)(nil),        // 24: cairn.v1.Write
+	(pb.WriteResult)(0),     // 25: cairn.v1.WriteResult
 }
 var file_cairn_lab_v1_history_proto_depIdxs = []int32{
 	2,  // 0: cairn.lab.v1.Record.signed:type_name -> cairn.lab.v1.Signed
@@ -1952,29 +2078,32 @@ var file_cairn_lab_v1_history_proto_depIdxs = []int32{
 	4,  // 2: cairn.lab.v1.Record.receipt:type_name -> cairn.lab.v1.Receipt
 	5,  // 3: cairn.lab.v1.Record.refusal:type_name -> cairn.lab.v1.Refusal
 	6,  // 4: cairn.lab.v1.Record.power:type_name -> cairn.lab.v1.Power
-	19, // 5: cairn.lab.v1.Record.certified:type_name -> cairn.v1.VersionProof
+	20, // 5: cairn.lab.v1.Record.certified:type_name -> cairn.v1.VersionProof
 	7,  // 6: cairn.lab.v1.Record.read:type_name -> cairn.lab.v1.Read
 	8,  // 7: cairn.lab.v1.Record.copied:type_name -> cairn.lab.v1.Copied
-	9,  // 8: cairn.lab.v1.Record.block:type_name -> cairn.lab.v1.Block
-	20, // 9: cairn.lab.v1.Record.vote:type_name -> cairn.v1.Vote
-	21, // 10: cairn.lab.v1.Record.lock:type_name -> cairn.v1.Certificate
-	11, // 11: cairn.lab.v1.Record.commit:type_name -> cairn.lab.v1.Commit
-	22, // 12: cairn.lab.v1.Record.epoch:type_name -> cairn.v1.EpochChange
-	13, // 13: cairn.lab.v1.Record.status:type_name -> cairn.lab.v1.Status
-	14, // 14: cairn.lab.v1.Record.offence:type_name -> cairn.lab.v1.Offence
-	10, // 15: cairn.lab.v1.Record.batch:type_name -> cairn.lab.v1.Batch
-	12, // 16: cairn.lab.v1.Record.shown:type_name -> cairn.lab.v1.Shown
-	15, // 17: cairn.lab.v1.Record.fault:type_name -> cairn.lab.v1.Fault
-	16, // 18: cairn.lab.v1.Record.change:type_name -> cairn.lab.v1.Change
-	17, // 19: cairn.lab.v1.Record.usage:type_name -> cairn.lab.v1.Usage
-	18, // 20: cairn.lab.v1.Record.milestone:type_name -> cairn.lab.v1.Milestone
-	21, // 21: cairn.lab.v1.Commit.certificate:type_name -> cairn.v1.Certificate
-	0,  // 22: cairn.lab.v1.Milestone.stage:type_name -> cairn.lab.v1.Stage
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	9,  // 8: cairn.lab.v1.Record.wrote:type_name -> cairn.lab.v1.Wrote
+	10, // 9: cairn.lab.v1.Record.block:type_name -> cairn.lab.v1.Block
+	21, // 10: cairn.lab.v1.Record.vote:type_name -> cairn.v1.Vote
+	22, // 11: cairn.lab.v1.Record.lock:type_name -> cairn.v1.Certificate
+	12, // 12: cairn.lab.v1.Record.commit:type_name -> cairn.lab.v1.Commit
+	23, // 13: cairn.lab.v1.Record.epoch:type_name -> cairn.v1.EpochChange
+	14, // 14: cairn.lab.v1.Record.status:type_name -> cairn.lab.v1.Status
+	15, // 15: cairn.lab.v1.Record.offence:type_name -> cairn.lab.v1.Offence
+	11, // 16: cairn.lab.v1.Record.batch:type_name -> cairn.lab.v1.Batch
+	13, // 17: cairn.lab.v1.Record.shown:type_name -> cairn.lab.v1.Shown
+	16, // 18: cairn.lab.v1.Record.fault:type_name -> cairn.lab.v1.Fault
+	17, // 19: cairn.lab.v1.Record.change:type_name -> cairn.lab.v1.Change
+	18, // 20: cairn.lab.v1.Record.usage:type_name -> cairn.lab.v1.Usage
+	19, // 21: cairn.lab.v1.Record.milestone:type_name -> cairn.lab.v1.Milestone
+	24, // 22: cairn.lab.v1.Wrote.write:type_name -> cairn.v1.Write
+	25, // 23: cairn.lab.v1.Wrote.result:type_name -> cairn.v1.WriteResult
+	22, // 24: cairn.lab.v1.Commit.certificate:type_name -> cairn.v1.Certificate
+	0,  // 25: cairn.lab.v1.Milestone.stage:type_name -> cairn.lab.v1.Stage
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_cairn_lab_v1_history_proto_init() }
@@ -1991,6 +2120,7 @@ func file_cairn_lab_v1_history_proto_init() {
 		(*Record_Certified)(nil),
 		(*Record_Read)(nil),
 		(*Record_Copied)(nil),
+		(*Record_Wrote)(nil),
 		(*Record_Block)(nil),
 		(*Record_Vote)(nil),
 		(*Record_Lock)(nil),
@@ -2011,7 +2141,7 @@ func file_cairn_lab_v1_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_lab_v1_history_proto_rawDesc), len(file_cairn_lab_v1_history_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

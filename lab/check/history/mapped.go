@@ -39,6 +39,7 @@ const (
 	OfBatch
 	OfCopied
 	OfShown
+	OfWrote
 )
 
 // Raw is one record as its file holds it.

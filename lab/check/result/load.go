@@ -50,9 +50,9 @@ type height struct{ epoch, number uint64 }
 // life is what one file says about its own process.
 type life struct {
 	*history.Mapped
-	stages                          map[history.Stage]int64
-	usage, statuses, faults, copied []*history.Record
-	reads                           []read
+	stages                                 map[history.Stage]int64
+	usage, statuses, faults, copied, wrote []*history.Record
+	reads                                  []read
 }
 
 // read is a route question.
@@ -134,10 +134,10 @@ func (rec *records) scan(l *life) error {
 	awaiting := map[uint32][]*signedReport{}
 	for field, raw := range l.Records(
 		history.OfSigned, history.OfReceipt, history.OfPower, history.OfRead, history.OfStatus, history.OfFault, history.OfUsage,
-		history.OfMilestone, history.OfBlock, history.OfLock, history.OfCommit, history.OfEpoch, history.OfCopied,
+		history.OfMilestone, history.OfBlock, history.OfLock, history.OfCommit, history.OfEpoch, history.OfCopied, history.OfWrote,
 	) {
 		decode := raw.Decode
-		if field == history.OfFault || field == history.OfEpoch {
+		if field == history.OfFault || field == history.OfEpoch || field == history.OfWrote {
 			decode = raw.Copy // The result quotes their names.
 		}
 		r, err := decode()
@@ -175,6 +175,8 @@ func (rec *records) scan(l *life) error {
 			l.reads = append(l.reads, asked)
 		case *history.Record_Copied:
 			l.copied = append(l.copied, r)
+		case *history.Record_Wrote:
+			l.wrote = append(l.wrote, r)
 		case *history.Record_Status:
 			l.statuses = append(l.statuses, r)
 		case *history.Record_Fault:

@@ -21,6 +21,7 @@ type Result struct {
 	Latency       Latency    `json:"latency_ms"`
 	CutToRoute    CutToRoute `json:"cut_to_route_ms"`
 	Services      *Services  `json:"services,omitempty"`
+	Writes        *Writes    `json:"writes,omitempty"`
 	Copies        *Copies    `json:"copies,omitempty"`
 	RoutesPerS    float64    `json:"routes_per_s"`
 	Reads         Reads      `json:"reads"`
@@ -192,6 +193,9 @@ func (r *Result) Headline() string {
 	}
 	if r.Services != nil {
 		lines = append(lines, r.Services.headline())
+	}
+	if r.Writes != nil {
+		lines = append(lines, r.Writes.headline())
 	}
 	if r.Copies != nil {
 		lines = append(lines, r.Copies.headline())

@@ -50,7 +50,8 @@ func (s *Services) headline() string {
 }
 
 func (r *Result) measureServices(rec *records, w *workload.Workload) {
-	if len(w.Network.Services) == 0 {
+	written := r.measureWrites(rec)
+	if len(w.Network.Services)+len(written) == 0 {
 		return
 	}
 	var reports []convergence.Report
@@ -67,7 +68,10 @@ func (r *Result) measureServices(rec *records, w *workload.Workload) {
 			}})
 		}
 	}
-	m := convergence.Measure(w, reports)
+	m := convergence.Measure(w, reports, written...)
+	if r.Writes != nil {
+		r.Writes.ToCarrying = spread(m.Laid)
+	}
 	r.Violations = append(r.Violations, m.Violations...)
 	r.Services = &Services{
 		Planned:  len(w.Network.Services),

@@ -46,7 +46,7 @@ func (r *Result) measureUsage(rec *records, log *finalLog, span time.Duration) {
 		switch l.Role {
 		case history.Switches:
 			r.Harness.SwitchCores = rounded(r.Harness.SwitchCores + use.cores())
-		case history.Readers:
+		case history.Readers, history.Writers:
 			r.Harness.ReaderCores = rounded(r.Harness.ReaderCores + use.cores())
 		case history.Controller:
 			before := uses[l.Name]

@@ -49,6 +49,8 @@ type Options struct {
 	Stagger time.Duration
 	// ReadRate is in questions a second, or AutoReadRate.
 	ReadRate int
+	// WriteRate is the writes a second of so many Applications together.
+	WriteRate, Applications int
 	// Copies has each site's reader also keep a local copy of the view, and ask linearizable questions.
 	Copies bool
 	// ControllerHosts, as SpreadOver takes them, and SwitchHosts place the parts on other machines,
@@ -100,15 +102,16 @@ func (d Dir) Prepare(w *workload.Workload, o Options) (*Folder, error) {
 	if o.ReadRate == AutoReadRate {
 		o.ReadRate = min(fullReadRate, 2*len(w.Network.Switches))
 	}
+	questions := chooseQuestions(w, o)
 	var group errgroup.Group
 	group.Go(func() error {
-		cluster, err := bootstrap.New(w.Network, bootstrap.Options{Controllers: f.Controllers, RoundTrip: max(statedRoundTrip(o.RoundTrips), statedRoundTrip(o.RealTrips)), Rate: promisedRate(w)})
+		cluster, err := bootstrap.New(w.Network, bootstrap.Options{Controllers: f.Controllers, RoundTrip: max(statedRoundTrip(o.RoundTrips), statedRoundTrip(o.RealTrips)), Rate: promisedRate(w), Applications: append([]string{LabApplication}, questions.Writes.Applications...)})
 		if err != nil {
 			return err
 		}
 		return install.Trial(string(d), cluster)
 	})
-	group.Go(func() error { return save(d.Path(questionsFile), chooseQuestions(w, o)) })
+	group.Go(func() error { return save(d.Path(questionsFile), questions) })
 	group.Go(func() error { return f.writeShares(w, members, o) })
 	if err := group.Wait(); err != nil {
 		return nil, err
@@ -128,6 +131,8 @@ func (o Options) check(w *workload.Workload) error {
 		return fmt.Errorf("a process cannot have %d switches", o.SwitchesPerProcess)
 	case o.ReadRate < AutoReadRate:
 		return fmt.Errorf("readers cannot ask %d questions a second", o.ReadRate)
+	case o.WriteRate < 0 || o.WriteRate > 0 && (o.Applications < 1 || o.Applications > maxApplications):
+		return fmt.Errorf("%d applications cannot make %d writes a second; there may be 1 to %d", o.Applications, o.WriteRate, maxApplications)
 	case o.FalseDatagrams < 0:
 		return fmt.Errorf("%d false datagrams a second are fewer than none", o.FalseDatagrams)
 	case !(o.Loss >= 0 && o.Loss <= 30):
@@ -194,7 +199,7 @@ func (f *Folder) writeShares(w *workload.Workload, members [][]int, o Options) e
 	for i, place := range f.Shares {
 		shares[i] = &Share{Number: i, Place: place, RoundTrips: f.RoundTrips, Loss: o.Loss, Neighbours: map[int]Place{}}
 		shares[i].FalseDatagrams = (o.FalseDatagrams + i) / len(shares)
-		shares[i].FailOver = len(w.Network.Services) > 0
+		shares[i].FailOver = len(w.Network.Services)+o.WriteRate > 0
 		shares[i].BootAfter = time.Duration(i) * o.Stagger
 	}
 	deal(w, shares, members)

@@ -20,7 +20,7 @@ const (
 	madeUpQueries = 1000
 )
 
-// Questions is what the readers ask.
+// Questions is what the readers ask, and what the applications beside them write.
 type Questions struct {
 	RoundTrips wan.RoundTrips
 	Queries    []workload.Query
@@ -29,6 +29,7 @@ type Questions struct {
 	Probes []Probe
 	// Copies is as in Options.
 	Copies bool
+	Writes Writes
 }
 
 // Probe is a cut to be timed, by asking for the route between the link's ends.
@@ -40,7 +41,7 @@ type Probe struct {
 }
 
 func chooseQuestions(w *workload.Workload, o Options) *Questions {
-	q := &Questions{RoundTrips: o.RoundTrips, Queries: w.Queries, Rate: o.ReadRate, Copies: o.Copies}
+	q := &Questions{RoundTrips: o.RoundTrips, Queries: w.Queries, Rate: o.ReadRate, Copies: o.Copies, Writes: chooseWrites(w, o)}
 	rng := rand.New(rand.NewPCG(1, 1))
 	if switches := w.Network.Switches; len(q.Queries) == 0 && len(switches) > 0 {
 		for range madeUpQueries {

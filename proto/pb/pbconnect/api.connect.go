@@ -54,6 +54,10 @@ const (
 	ViewServiceNextHopTableProcedure = "/cairn.v1.ViewService/NextHopTable"
 	// ViewServiceServicesProcedure is the fully-qualified name of the ViewService's Services RPC.
 	ViewServiceServicesProcedure = "/cairn.v1.ViewService/Services"
+	// ViewServiceApplicationProcedure is the fully-qualified name of the ViewService's Application RPC.
+	ViewServiceApplicationProcedure = "/cairn.v1.ViewService/Application"
+	// ViewServiceWriteProcedure is the fully-qualified name of the ViewService's Write RPC.
+	ViewServiceWriteProcedure = "/cairn.v1.ViewService/Write"
 	// ViewServiceHeadProcedure is the fully-qualified name of the ViewService's Head RPC.
 	ViewServiceHeadProcedure = "/cairn.v1.ViewService/Head"
 	// ViewServiceAskProcedure is the fully-qualified name of the ViewService's Ask RPC.
@@ -83,6 +87,10 @@ type ViewServiceClient interface {
 	NextHop(context.Context, *pb.NextHopRequest) (*pb.NextHopResponse, error)
 	NextHopTable(context.Context, *pb.NextHopTableRequest) (*pb.NextHopTableResponse, error)
 	Services(context.Context, *pb.ServicesRequest) (*pb.ServicesResponse, error)
+	Application(context.Context, *pb.ApplicationRequest) (*pb.ApplicationResponse, error)
+	// Write hands a controller an application's signed write, and answers once a write with its
+	// number is saved. It may be sent again, to any controller, and takes effect at most once.
+	Write(context.Context, *pb.WriteRequest) (*pb.WriteResponse, error)
 	// Head says which version the server has, and whether it is fresh.
 	Head(context.Context, *pb.HeadRequest) (*pb.HeadResponse, error)
 	// Ask answers many route questions under one signature.
@@ -180,6 +188,20 @@ func NewViewServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		application: connect.NewClient[pb.ApplicationRequest, pb.ApplicationResponse](
+			httpClient,
+			baseURL+ViewServiceApplicationProcedure,
+			connect.WithSchema(viewServiceMethods.ByName("Application")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		write: connect.NewClient[pb.WriteRequest, pb.WriteResponse](
+			httpClient,
+			baseURL+ViewServiceWriteProcedure,
+			connect.WithSchema(viewServiceMethods.ByName("Write")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
 		head: connect.NewClient[pb.HeadRequest, pb.HeadResponse](
 			httpClient,
 			baseURL+ViewServiceHeadProcedure,
@@ -237,6 +259,8 @@ type viewServiceClient struct {
 	nextHop      *connect.Client[pb.NextHopRequest, pb.NextHopResponse]
 	nextHopTable *connect.Client[pb.NextHopTableRequest, pb.NextHopTableResponse]
 	services     *connect.Client[pb.ServicesRequest, pb.ServicesResponse]
+	application  *connect.Client[pb.ApplicationRequest, pb.ApplicationResponse]
+	write        *connect.Client[pb.WriteRequest, pb.WriteResponse]
 	head         *connect.Client[pb.HeadRequest, pb.HeadResponse]
 	ask          *connect.Client[pb.AskRequest, pb.SignedAnswers]
 	prove        *connect.Client[pb.ProveRequest, pb.ProveResponse]
@@ -336,6 +360,24 @@ func (c *viewServiceClient) Services(ctx context.Context, req *pb.ServicesReques
 	return nil, err
 }
 
+// Application calls cairn.v1.ViewService.Application.
+func (c *viewServiceClient) Application(ctx context.Context, req *pb.ApplicationRequest) (*pb.ApplicationResponse, error) {
+	response, err := c.application.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Write calls cairn.v1.ViewService.Write.
+func (c *viewServiceClient) Write(ctx context.Context, req *pb.WriteRequest) (*pb.WriteResponse, error) {
+	response, err := c.write.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Head calls cairn.v1.ViewService.Head.
 func (c *viewServiceClient) Head(ctx context.Context, req *pb.HeadRequest) (*pb.HeadResponse, error) {
 	response, err := c.head.CallUnary(ctx, connect.NewRequest(req))
@@ -403,6 +445,10 @@ type ViewServiceHandler interface {
 	NextHop(context.Context, *pb.NextHopRequest) (*pb.NextHopResponse, error)
 	NextHopTable(context.Context, *pb.NextHopTableRequest) (*pb.NextHopTableResponse, error)
 	Services(context.Context, *pb.ServicesRequest) (*pb.ServicesResponse, error)
+	Application(context.Context, *pb.ApplicationRequest) (*pb.ApplicationResponse, error)
+	// Write hands a controller an application's signed write, and answers once a write with its
+	// number is saved. It may be sent again, to any controller, and takes effect at most once.
+	Write(context.Context, *pb.WriteRequest) (*pb.WriteResponse, error)
 	// Head says which version the server has, and whether it is fresh.
 	Head(context.Context, *pb.HeadRequest) (*pb.HeadResponse, error)
 	// Ask answers many route questions under one signature.
@@ -496,6 +542,20 @@ func NewViewServiceHandler(svc ViewServiceHandler, opts ...connect.HandlerOption
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	viewServiceApplicationHandler := connect.NewUnaryHandlerSimple(
+		ViewServiceApplicationProcedure,
+		svc.Application,
+		connect.WithSchema(viewServiceMethods.ByName("Application")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	viewServiceWriteHandler := connect.NewUnaryHandlerSimple(
+		ViewServiceWriteProcedure,
+		svc.Write,
+		connect.WithSchema(viewServiceMethods.ByName("Write")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
 	viewServiceHeadHandler := connect.NewUnaryHandlerSimple(
 		ViewServiceHeadProcedure,
 		svc.Head,
@@ -560,6 +620,10 @@ func NewViewServiceHandler(svc ViewServiceHandler, opts ...connect.HandlerOption
 			viewServiceNextHopTableHandler.ServeHTTP(w, r)
 		case ViewServiceServicesProcedure:
 			viewServiceServicesHandler.ServeHTTP(w, r)
+		case ViewServiceApplicationProcedure:
+			viewServiceApplicationHandler.ServeHTTP(w, r)
+		case ViewServiceWriteProcedure:
+			viewServiceWriteHandler.ServeHTTP(w, r)
 		case ViewServiceHeadProcedure:
 			viewServiceHeadHandler.ServeHTTP(w, r)
 		case ViewServiceAskProcedure:
@@ -621,6 +685,14 @@ func (UnimplementedViewServiceHandler) NextHopTable(context.Context, *pb.NextHop
 
 func (UnimplementedViewServiceHandler) Services(context.Context, *pb.ServicesRequest) (*pb.ServicesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cairn.v1.ViewService.Services is not implemented"))
+}
+
+func (UnimplementedViewServiceHandler) Application(context.Context, *pb.ApplicationRequest) (*pb.ApplicationResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cairn.v1.ViewService.Application is not implemented"))
+}
+
+func (UnimplementedViewServiceHandler) Write(context.Context, *pb.WriteRequest) (*pb.WriteResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cairn.v1.ViewService.Write is not implemented"))
 }
 
 func (UnimplementedViewServiceHandler) Head(context.Context, *pb.HeadRequest) (*pb.HeadResponse, error) {

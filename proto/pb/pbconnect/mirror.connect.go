@@ -55,7 +55,7 @@ type MirrorServiceClient interface {
 	Watch(context.Context, *pb.WatchRequest) (*connect.ServerStreamForClient[pb.WatchResponse], error)
 	// Diff streams what differs between two versions.
 	Diff(context.Context, *pb.DiffRequest) (*connect.ServerStreamForClient[pb.DiffResponse], error)
-	// History lists the changes of the link at a port, or of the plan, newest first. It needs an archive.
+	// History lists the changes of the link at a port, of the plan, or by an application, newest first. It needs an archive.
 	History(context.Context, *pb.HistoryRequest) (*pb.HistoryResponse, error)
 	// RouteHistory streams the changes of a route in a span of time, and their causes. It needs an archive.
 	RouteHistory(context.Context, *pb.RouteHistoryRequest) (*connect.ServerStreamForClient[pb.RouteEvent], error)
@@ -153,7 +153,7 @@ type MirrorServiceHandler interface {
 	Watch(context.Context, *pb.WatchRequest, *connect.ServerStream[pb.WatchResponse]) error
 	// Diff streams what differs between two versions.
 	Diff(context.Context, *pb.DiffRequest, *connect.ServerStream[pb.DiffResponse]) error
-	// History lists the changes of the link at a port, or of the plan, newest first. It needs an archive.
+	// History lists the changes of the link at a port, of the plan, or by an application, newest first. It needs an archive.
 	History(context.Context, *pb.HistoryRequest) (*pb.HistoryResponse, error)
 	// RouteHistory streams the changes of a route in a span of time, and their causes. It needs an archive.
 	RouteHistory(context.Context, *pb.RouteHistoryRequest, *connect.ServerStream[pb.RouteEvent]) error

@@ -1,0 +1,195 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/cairn-sdn/cairn/internal/process/elapsed"
+	"github.com/cairn-sdn/cairn/internal/query/lookup"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+const (
+	// maxInFlight leaves a reader's key room for reads, among its requests in progress at one controller.
+	maxInFlight = 192
+	// After so long with no receipt, a writer asks for its next number again, which also shows whether there is a quorum.
+	numberKept = time.Second
+	// A carrier is allowed carrierPatience before others are sent the write too, and all of them confirmTimeout.
+	carrierPatience, confirmTimeout = 200 * time.Millisecond, 30 * time.Second
+)
+
+var errSuperseded = errors.New("another holder of the key took the number")
+
+// landing is how one signed write ended.
+type landing struct {
+	Saved
+	err error
+}
+
+// send signs operations with the next number, and has them carried.
+//
+// A rival with several writes in flight is always some numbers ahead. So a write that keeps losing its number leaps,
+// further each time, and fills the numbers between with empty writes in case the rival does not.
+func (a *Application) send(ctx context.Context, operations []*Operation, losses int) (<-chan landing, error) {
+	if err := checkOperations(operations); err != nil {
+		return nil, err
+	}
+	if err := enter(ctx, a.turn); err != nil {
+		return nil, err
+	}
+	defer func() { <-a.turn }()
+	if err := a.refresh(ctx); err != nil {
+		return nil, err
+	}
+	for range rand.N(1 << min(losses, 7)) {
+		if _, err := a.launch(ctx, nil); err != nil {
+			return nil, err
+		}
+	}
+	return a.launch(ctx, operations)
+}
+
+func enter(ctx context.Context, tokens chan<- struct{}) error {
+	if ctx.Err() == nil {
+		select {
+		case tokens <- struct{}{}:
+			return nil
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
+// refresh makes sure of the grant and the next number.
+func (a *Application) refresh(ctx context.Context) error {
+	a.mu.Lock()
+	recent := time.Since(a.heard) < numberKept
+	if a.mu.Unlock(); recent {
+		return nil
+	}
+	grant, asOf, err := a.client.Grant(ctx, a.key.Public().String())
+	if asOf.Stale { // A slow poll says that too.
+		grant, _, err = a.client.Grant(ctx, a.key.Public().String(), Linearizable())
+	}
+	switch {
+	case errors.Is(err, ErrNotFound):
+		return fmt.Errorf("%w: the plan has no grant for %s", ErrNotGranted, a.key.Public())
+	case err != nil:
+		return fmt.Errorf("nothing was sent: %w", err)
+	case grant.Revoked:
+		return fmt.Errorf("%w: the operators have revoked %s", ErrNotGranted, grant.Name)
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.grant, a.next, a.heard = grant, max(a.next, grant.NextNumber), time.Now()
+	return nil
+}
+
+// launch sees a write through even if its caller gives up, since those after it wait for its number.
+func (a *Application) launch(ctx context.Context, operations []*Operation) (<-chan landing, error) {
+	if err := enter(ctx, a.room); err != nil {
+		return nil, err
+	}
+	a.mu.Lock()
+	grant, number := a.grant, a.next
+	a.next++
+	a.mu.Unlock()
+	entry := evidence.SignWrite(a.client.cluster, a.key, &pb.Write{Application: grant.Name, Generation: grant.Generation, Number: number, Operations: operations})
+	landed := make(chan landing, 1)
+	go func() {
+		l := a.carry(entry, question[*pb.WriteResponse]{query: lookup.Timeless(lookup.Written(ident.Application(grant.Id), number, ident.Sum(entry)))})
+		if errors.Is(l.err, ErrUnconfirmed) || errors.Is(l.err, ErrNotGranted) { // The number may still be free.
+			a.mu.Lock()
+			a.next, a.heard = min(a.next, number), time.Time{}
+			a.mu.Unlock()
+		}
+		<-a.room
+		landed <- l
+	}()
+	return landed, nil
+}
+
+// carry sends an entry until a controller proves what came of its number, or 2f+1 say that none can.
+func (a *Application) carry(entry []byte, receipt question[*pb.WriteResponse]) landing {
+	c := a.client
+	ctx, cancel := context.WithTimeout(c.ctx, confirmTimeout)
+	defer cancel()
+	request := &pb.WriteRequest{Signature: entry[1 : 1+keys.SignatureSize], Write: entry[1+keys.SignatureSize:]}
+	for {
+		m := c.members.Load()
+		f := m.lineage.Roster().F()
+		h := head{members: m, need: f + 1, orLater: true}
+		var l landing
+		var denied, forgotten atomic.Int64
+		err := race[proved[*pb.WriteResponse]]{
+			head: h, order: a.order(h), first: 1, patience: carrierPatience,
+			ask: func(ctx context.Context, p *peer) (got proved[*pb.WriteResponse], _ error) {
+				reply, err := p.api.Write(ctx, request)
+				switch code := connect.CodeOf(err); {
+				case err == nil:
+					return receipt.accept(c, h, p, reply.Receipt)
+				case code == connect.CodePermissionDenied:
+					denied.Add(1)
+				case code == connect.CodeOutOfRange || code == connect.CodeInvalidArgument:
+					forgotten.Add(1)
+				}
+				return got, p.failed(err)
+			},
+			take: func(p *peer, got proved[*pb.WriteResponse]) int {
+				l = a.land(p, got)
+				return 0
+			},
+		}.run(ctx)
+		switch {
+		case err == nil:
+			return l
+		case denied.Load() > int64(2*f):
+			return landing{err: fmt.Errorf("%w: %w", ErrNotGranted, err)}
+		case forgotten.Load() > int64(2*f) || !elapsed.Pause(ctx, carrierPatience):
+			return landing{err: fmt.Errorf("%w: %w", ErrUnconfirmed, err)}
+		}
+		_, _ = c.currentHead(ctx) // It brings any new members.
+	}
+}
+
+// order gives every write the same carriers. Writes that went by different lanes could each wait for the one before to commit.
+func (a *Application) order(h head) []*peer {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.members != h.members {
+		h.began = a.heard.Add(-numberKept)
+		a.members, a.carriers = h.members, h.inOrder(quickQueue, 0)
+	}
+	return a.carriers
+}
+
+// land takes in a verified receipt. Whoever gave it carries the next writes.
+func (a *Application) land(from *peer, got proved[*pb.WriteResponse]) landing {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if i := slices.Index(a.carriers, from); i > 0 {
+		a.carriers = slices.Concat(a.carriers[i:], a.carriers[:i])
+	}
+	r := got.value
+	if a.next = max(a.next, r.NextNumber); !a.heard.IsZero() {
+		a.heard = time.Now()
+	}
+	switch saved := (Saved{r.NextNumber - 1, got.stamp.version, got.stamp.root}); {
+	case r.Superseded:
+		return landing{err: errSuperseded}
+	case r.Result != pb.WriteResult_WRITE_RESULT_APPLIED:
+		return landing{saved, &RefusedError{r.Result, int(r.Operation), r.Reason}}
+	default:
+		return landing{Saved: saved}
+	}
+}

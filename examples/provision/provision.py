@@ -1,0 +1,140 @@
+#!/usr/bin/env python3
+"""Add a service as an application, over plain HTTPS and JSON, and wait until it carries traffic.
+
+    cairnctl credentials reader.pem --json > cluster.json
+    provision.py cluster.json application.key NAME PREFIX FROM TO
+
+It needs the package cryptography. It believes only what f+1 controllers say alike, so f liars cannot mislead it.
+"""
+
+import base64
+import collections
+import concurrent.futures
+import contextlib
+import hashlib
+import http.client
+import json
+import pathlib
+import ssl
+import sys
+import time
+
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
+
+
+def b64(data):
+    return base64.b64encode(data).decode()
+
+
+def varint(n):
+    return bytes([n]) if n < 0x80 else bytes([n & 0x7F | 0x80]) + varint(n >> 7)
+
+
+def encode(*fields):
+    """Encode a message of application.proto, given its fields from number 1 on."""
+    out = b""
+    for number, value in enumerate(fields, 1):
+        if isinstance(value, int):
+            out += varint(number << 3) + varint(value)
+        else:
+            data = value.encode() if isinstance(value, str) else value
+            out += varint(number << 3 | 2) + varint(len(data)) + data
+    return out
+
+
+class Cluster:
+    def __init__(self, path):
+        credentials = json.loads(pathlib.Path(path).read_text())
+        self.controllers = credentials["controllers"]
+        self.f = (len(self.controllers) - 1) // 3
+        self.tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        self.tls.check_hostname, self.tls.verify_mode = False, ssl.CERT_NONE  # Each key is pinned instead.
+        self.tls.load_cert_chain(credentials["file"])
+        self.threads = concurrent.futures.ThreadPoolExecutor(100)
+
+    def call(self, controller, method, request):
+        address = controller["url"].removeprefix("https://")
+        with contextlib.closing(http.client.HTTPSConnection(address, context=self.tls, timeout=10)) as connection:
+            connection.connect()
+            key = x509.load_der_x509_certificate(connection.sock.getpeercert(True)).public_key()
+            pin = hashlib.sha256(key.public_bytes(Encoding.DER, PublicFormat.SubjectPublicKeyInfo)).digest()
+            if controller["pin"] != "sha256//" + b64(pin):
+                raise ConnectionError(f"{address} does not have the key of {controller['name']}")
+            connection.request("POST", "/cairn.v1.ViewService/" + method, json.dumps(request), {"Content-Type": "application/json"})
+            response = connection.getresponse()
+            answer = dict(json.loads(response.read(1 << 20)))
+            if response.status != 200:
+                answer = {"error": answer["code"]}
+            return answer
+
+    def answers(self, method, request):
+        calls = [self.threads.submit(self.call, c, method, request) for c in self.controllers]
+        return (c.result() for c in concurrent.futures.as_completed(calls) if not c.exception())
+
+    def version(self):
+        """Return a version that is no older than one honest controller's, and no newer than another's."""
+        versions = []
+        for status in self.answers("Status", {}):
+            if str(status.get("version")).isdecimal() and not status.get("stale"):
+                versions.append(int(str(status["version"])[:20]))
+            if len(versions) > 2 * self.f:
+                return sorted(versions)[self.f]
+        raise ConnectionError("too few controllers are in touch with a quorum")
+
+    def agreed(self, method, request):
+        """Return the answer that f+1 give. Every call is safe to repeat, a write too."""
+        for _ in range(30):
+            with contextlib.suppress(ConnectionError):
+                votes = collections.Counter()
+                for answer in self.answers(method, request if method == "Write" else {**request, "version": self.version()}):
+                    answer = {k: v for k, v in answer.items() if k not in ("asOf", "receipt", "nextNumber")}
+                    text = json.dumps(answer, sort_keys=True)
+                    votes[text] += 1
+                    if votes[text] > self.f and "error" not in answer:
+                        return answer
+                    if votes[text] > self.f and answer["error"] in ("not_found", "permission_denied", "invalid_argument"):
+                        sys.exit(f"{method} failed: {answer['error']}")
+            time.sleep(1)
+        sys.exit(f"too few controllers answered {method} alike; a write may yet be saved")
+
+
+def write(cluster, key, operation):
+    """Save one operation, and return the application's name and the write's number."""
+    public = base64.urlsafe_b64encode(key.public_key().public_bytes(Encoding.Raw, PublicFormat.Raw)).decode().rstrip("=")
+    while True:
+        app = cluster.agreed("Application", {"name": "application:" + public})["application"]
+        body = encode(app["name"], app["generation"], int(app["nextNumber"]), operation)
+        signature = key.sign(b"cairn/1 write\0" + base64.b64decode(app["cluster"]) + hashlib.sha256(body).digest())
+        outcome = cluster.agreed("Write", {"write": b64(body), "signature": b64(signature)})
+        if outcome.get("result") == "WRITE_RESULT_APPLIED":
+            return app["name"], app["nextNumber"]
+        if not outcome.get("superseded"):  # That is, by another process with this key.
+            sys.exit("refused: " + outcome["reason"])
+
+
+def main(credentials, key_path, name, prefix, first, last):
+    cluster = Cluster(credentials)
+    seed = pathlib.Path(key_path).read_text().strip().removeprefix("secret-application:")
+    key = Ed25519PrivateKey.from_private_bytes(base64.urlsafe_b64decode(seed + "="))
+    put = encode(encode(name, prefix, encode(first), encode(last)))
+    application, revision = write(cluster, key, put)
+    print(f"{name} is saved with revision {revision}", flush=True)
+    told, deadline = None, time.monotonic() + 60
+    while time.monotonic() < deadline:
+        service = cluster.agreed("Services", {"application": application, "name": name})["status"]["listed"][0]
+        if service["state"] not in ("down", "breach"):
+            print(f"{name} is carrying traffic")
+            return
+        if told != service["why"]:
+            told = service["why"]
+            print(f"{name} is down: {told}", flush=True)
+        time.sleep(0.1)
+    sys.exit(f"{name} stays saved, and will carry traffic once it can")
+
+
+if __name__ == "__main__":
+    if len(sys.argv) != 7:
+        sys.exit(__doc__)
+    main(*sys.argv[1:])

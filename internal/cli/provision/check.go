@@ -1,0 +1,71 @@
+package provision
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/internal/process/sealed"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+)
+
+// check finds whatever would be refused on the strength of the batch and the plan alone.
+func (b Batch) check(ctx context.Context, c *client.Client, key keys.Public[keys.Application]) error {
+	whole, _, err := c.Plan(ctx)
+	if err != nil {
+		return err
+	}
+	r := rehearsal{plan: sealed.Open(whole), partners: map[string]string{}, claims: map[string]string{}, ends: map[ident.Switch]int{}}
+	if r.grant = r.plan.GrantWithKey(key.Array()); r.grant == nil {
+		return fmt.Errorf("%w: the plan has no grant in force for %s", client.ErrNotGranted, key)
+	}
+	for _, item := range b {
+		if partner := item.Put.GetConstraints().GetDiverseFrom(); partner != "" {
+			r.partners[partner] = item.name()
+		}
+	}
+	for _, item := range b {
+		if refusal, detail := r.put(item.Put); refusal != 0 {
+			return item.blame(&client.RefusedError{Result: refusal.Result(), Reason: refusal.Error() + detail})
+		}
+	}
+	return nil
+}
+
+// rehearsal is what the batch's services have taken so far.
+type rehearsal struct {
+	plan  *plan.Plan
+	grant *plan.Grant
+	// partners has, for a name, a service that is to be diverse from it.
+	partners, claims map[string]string
+	ends             map[ident.Switch]int
+}
+
+func (r rehearsal) put(spec *client.ServiceSpec) (_ plan.Refusal, detail string) {
+	s, refusal := r.plan.FromSpec(r.grant, spec)
+	if refusal != 0 {
+		return refusal, ""
+	}
+	for rival := range r.plan.Claims(s.From).Overlapping(s) {
+		return plan.TrafficTaken, ": " + rival.Name
+	}
+	claim := string(s.Claim())
+	if rival, taken := r.claims[claim]; taken {
+		return plan.TrafficTaken, ": " + rival
+	}
+	r.claims[claim] = s.Name
+	if r.ends[s.From]++; s.To != s.From {
+		r.ends[s.To]++
+	}
+	switch g, partner := r.grant, r.partners[s.Name]; {
+	case len(r.claims) > g.Quota.Services:
+		return plan.TooManyServices, ""
+	case max(r.ends[s.From], r.ends[s.To]) > g.Quota.PerSwitch:
+		return plan.TooManyAtSwitch, ""
+	case partner == s.Name || partner != "" && partner != s.DiverseFrom():
+		return plan.Unpaired, ""
+	}
+	return 0, ""
+}

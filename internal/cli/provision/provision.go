@@ -1,0 +1,142 @@
+// Package provision saves any number of an application's operations, in as many writes as they need.
+package provision
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/internal/process/elapsed"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+)
+
+// ahead is how many writes are in flight.
+const ahead = 8
+
+// Item is an operation, and the place in a file that it came from, if any.
+type Item struct {
+	*client.Operation
+	File string
+	Line int
+}
+
+func (i Item) name() string { return cmp.Or(i.Put.GetName(), i.Remove) }
+
+func (i Item) blame(err error) error {
+	if err = fmt.Errorf("service %s: %w", i.name(), err); i.File == "" {
+		return err
+	}
+	return &netfile.Error{File: i.File, Line: i.Line, Err: err}
+}
+
+// Batch is either puts or removals, each of another service.
+type Batch []Item
+
+// Puts reads the text of a services.csv. Errors call it by name.
+func Puts(src io.Reader, name string) (Batch, error) {
+	rows, lines, err := netfile.ScanServices(src, name)
+	if err != nil {
+		return nil, err
+	}
+	batch := make(Batch, len(rows))
+	for i, row := range rows {
+		batch[i] = Item{&client.Operation{Put: plan.WireSpec(row)}, name, lines[i]}
+	}
+	return batch, nil
+}
+
+// Tally counts the items that were applied, and has the receipt of the last.
+type Tally struct {
+	Items int
+	client.Saved
+}
+
+// Save writes the batch. If that takes several writes it first checks them all against the plan, and stops at any that fails even so.
+func (b Batch) Save(ctx context.Context, c *client.Client, key keys.Private[keys.Application]) (tally Tally, failure error) {
+	app, err := c.Application(key.Secret())
+	parts := b.parts()
+	if err == nil && len(parts) > 1 && b[0].Put != nil {
+		err = b.check(ctx, c, key.Public())
+	}
+	if err != nil {
+		return tally, err
+	}
+	var waits []func() (client.Saved, error)
+	for i, part := range parts {
+		for failure == nil && len(waits) < min(i+ahead, len(parts)) {
+			waits = append(waits, app.Begin(ctx, parts[len(waits)].operations()...))
+		}
+		if i == len(waits) {
+			break
+		}
+		if saved, err := waits[i](); err == nil {
+			tally = Tally{tally.Items + len(part), saved}
+		} else if failure == nil {
+			failure = part.explain(err)
+		}
+	}
+	if tally.Items > 0 {
+		awaitReaders(ctx, c, tally.Version)
+	}
+	if failure != nil && tally.Items > 0 {
+		failure = fmt.Errorf("%w\n%d of the %d were saved; it is safe to run the command again", failure, tally.Items, len(b))
+	}
+	return tally, failure
+}
+
+// awaitReaders waits briefly until any reader would be given a version. A receipt can come a moment before that.
+func awaitReaders(ctx context.Context, c *client.Client, version uint64) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	for {
+		if asOf, _ := c.Version(ctx); asOf.Version >= version || !elapsed.Pause(ctx, 5*time.Millisecond) {
+			return
+		}
+	}
+}
+
+func (b Batch) operations() (operations []*client.Operation) {
+	for _, item := range b {
+		operations = append(operations, item.Operation)
+	}
+	return operations
+}
+
+// explain names the item for which a write was refused.
+func (b Batch) explain(err error) error {
+	if refused, ok := errors.AsType[*client.RefusedError](err); ok && refused.Operation < len(b) {
+		return b[refused.Operation].blame(err)
+	}
+	return err
+}
+
+// parts cuts the batch into writes. The two services of a diverse pair go in one.
+func (b Batch) parts() (parts []Batch) {
+	const framing = 4 // bytes round an operation
+	waiting := make(map[string]Item, len(b))
+	for _, item := range b {
+		waiting[item.name()] = item
+	}
+	room := 0
+	for _, item := range b {
+		var together Batch
+		size := 0
+		for _, name := range []string{item.name(), item.Put.GetConstraints().GetDiverseFrom()} {
+			if next, ok := waiting[name]; ok {
+				together, size = append(together, next), size+next.SizeVT()+framing
+				delete(waiting, name)
+			}
+		}
+		if size > room || len(parts[len(parts)-1])+len(together) > client.MaxOperations {
+			parts, room = append(parts, nil), client.MaxWriteSize
+		}
+		parts[len(parts)-1], room = append(parts[len(parts)-1], together...), max(room-size, 0)
+	}
+	return parts
+}

@@ -1,0 +1,93 @@
+package read
+
+import (
+	"encoding/json"
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/internal/setup/config"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
+)
+
+// owning gives cmd an argument and a flag, either of which says whose services are meant.
+func owning(cmd *cobra.Command) (application func(call) (string, error)) {
+	keyPath := cmd.Flags().String("key", "", "the application's key `FILE`, in place of its name")
+	cmd.Args = func(_ *cobra.Command, args []string) error {
+		if len(args) > 1 || (len(args) == 1) == (*keyPath != "") {
+			return errors.New("name one application, or give its --key")
+		}
+		return nil
+	}
+	return func(c call) (string, error) {
+		if len(c.args) == 1 {
+			return c.args[0], nil
+		}
+		key, err := config.ReadKey[keys.Application](*keyPath)
+		if err != nil {
+			return "", err
+		}
+		return key.Public().String(), nil
+	}
+}
+
+type listReport struct {
+	tag
+	Services []message[*client.ServiceStatus] `json:"services"`
+	Removed  []string                         `json:"removed,omitempty"`
+}
+
+func (r listReport) print(p *printer) {
+	r.tag.print(p)
+	printServices(p, r.Services...)
+	for _, name := range r.Removed {
+		p.line("%s is removed", name)
+	}
+}
+
+func (a app) serviceList() *cobra.Command {
+	cmd := &cobra.Command{Use: "list [APPLICATION]", Short: "List an application's saved services, and how each stands"}
+	application := owning(cmd)
+	return a.reading(cmd, func(c call) (report, error) {
+		owner, err := application(c)
+		if err != nil {
+			return nil, err
+		}
+		list, asOf, err := c.ListServices(c.ctx, owner, c.options...)
+		if err != nil {
+			return nil, err
+		}
+		return listReport{tag: tagOf(asOf), Services: messages(list)}, nil
+	})
+}
+
+func (a app) serviceWatch() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "watch [APPLICATION]",
+		Short: "List an application's services, and then each that changes, until interrupted",
+	}
+	application := owning(cmd)
+	cmd.Flags().String(mirrorFlag, "", "ask only the mirror at this `ADDRESS`")
+	return a.running(cmd, func(c call) (report, error) {
+		owner, err := application(c)
+		if err != nil {
+			return nil, err
+		}
+		for u, err := range c.WatchServices(c.ctx, owner) {
+			switch r := (listReport{tagOf(u.AsOf), messages(u.Changed), u.Removed}); {
+			case c.ctx.Err() != nil:
+				return nil, nil
+			case err != nil:
+			case c.asJSON:
+				err = json.NewEncoder(c.out).Encode(r)
+			default:
+				err = show(c.out, r, false)
+			}
+			if err != nil {
+				return nil, err
+			}
+		}
+		return nil, nil
+	})
+}

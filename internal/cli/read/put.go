@@ -1,0 +1,112 @@
+package read
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/internal/cli/provision"
+	"github.com/cairn-sdn/cairn/internal/setup/config"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
+)
+
+func (a app) servicePut() *cobra.Command {
+	return a.writing(&cobra.Command{
+		Use:   "put FILE --key KEY",
+		Short: "Add or replace an application's services",
+		Long: fmt.Sprintf(`Put saves the rows of a services.csv, or of standard input for -, and returns once it has verified the receipts.
+Up to %d rows hold or fail together. A longer file is checked whole, and then saved in parts.
+A row that changes nothing keeps its revision, so put can safely be run again.`, client.MaxOperations),
+		Args: cobra.ExactArgs(1),
+	}, "put", func(cmd *cobra.Command, args []string) (provision.Batch, error) {
+		name, read := args[0], os.ReadFile
+		if name == "-" {
+			name, read = "standard input", func(string) ([]byte, error) { return io.ReadAll(cmd.InOrStdin()) }
+		}
+		text, err := read(name)
+		if err != nil {
+			return nil, err
+		}
+		if bytes.HasPrefix(text, []byte("secret-")) { // An error about its header would quote it.
+			return nil, fmt.Errorf("%s holds a private key, and no services", name)
+		}
+		return provision.Puts(bytes.NewReader(text), name)
+	})
+}
+
+func (a app) serviceRemove() *cobra.Command {
+	return a.writing(&cobra.Command{
+		Use:   "remove NAME... --key KEY",
+		Short: "Remove an application's services",
+		Long:  "Remove makes sure that the application has no service with any of the names. It can safely be run again.",
+		Args:  cobra.MinimumNArgs(1),
+	}, "absent", func(_ *cobra.Command, names []string) (batch provision.Batch, _ error) {
+		for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+			if err := netfile.CheckName(name); err != nil {
+				return nil, fmt.Errorf("a service's name: %w", err)
+			}
+			batch = append(batch, provision.Item{Operation: &client.Operation{Remove: name}})
+		}
+		return batch, nil
+	})
+}
+
+// writing makes cmd save a batch as an application.
+func (a app) writing(cmd *cobra.Command, done string, gather func(*cobra.Command, []string) (provision.Batch, error)) *cobra.Command {
+	keyPath := cmd.Flags().String("key", "", "the application's key `FILE`")
+	revision := cmd.Flags().Uint64("if-revision", 0, "change nothing unless each service has this revision; 0 means that it must not exist")
+	_ = cmd.MarkFlagRequired("key") // The flag exists.
+	return a.running(cmd, func(c call) (report, error) {
+		key, err := config.ReadKey[keys.Application](*keyPath)
+		if err != nil {
+			return nil, err
+		}
+		batch, err := gather(cmd, c.args)
+		if err != nil {
+			return nil, err
+		}
+		if cmd.Flags().Changed("if-revision") {
+			for _, item := range batch {
+				item.IfRevision = revision
+			}
+		}
+		tally, err := batch.Save(c.ctx, c.Client, key)
+		r := writeReport{Result: "applied", Saved: tally.Items, Revision: tally.Revision, Version: tally.Version, done: done}
+		if refused, ok := errors.AsType[*client.RefusedError](err); ok && c.asJSON {
+			r.Result, r.Reason = resultText(refused.Result), refused.Reason
+		} else if err != nil {
+			return nil, err
+		}
+		return r, err
+	})
+}
+
+func resultText(result fmt.Stringer) string {
+	return strings.ToLower(strings.TrimPrefix(result.String(), "WRITE_RESULT_"))
+}
+
+type writeReport struct {
+	Result   string `json:"result"`
+	Reason   string `json:"reason,omitempty"`
+	Saved    int    `json:"saved"`
+	Revision uint64 `json:"revision"`
+	Version  uint64 `json:"version"`
+
+	done string
+}
+
+func (r writeReport) print(p *printer) {
+	if r.Saved == 0 {
+		p.line("no service is listed, so nothing was sent")
+		return
+	}
+	p.line("saved at version %d, revision %d; services %s: %d", r.Version, r.Revision, r.done, r.Saved)
+}

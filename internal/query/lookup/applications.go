@@ -1,0 +1,60 @@
+package lookup
+
+import (
+	"fmt"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// UnknownApplication returns the error for a name or key that has no grant.
+func UnknownApplication(nameOrKey string) error {
+	return fmt.Errorf("%w: the plan has no grant for %.80q", ErrNotFound, nameOrKey)
+}
+
+// Application looks up an application by its name, or by the text of its newest public key.
+func Application(nameOrKey string) Lookup[Result[*pb.ApplicationInfo]] {
+	return Timeless(func(r *fact.Reader) Result[*pb.ApplicationInfo] {
+		head, g := r.Head(), grantOf(r, nameOrKey)
+		if head == nil || g == nil {
+			return Result[*pb.ApplicationInfo]{Err: UnknownApplication(nameOrKey)}
+		}
+		cluster := head.Roster.Cluster
+		return Result[*pb.ApplicationInfo]{Value: &pb.ApplicationInfo{
+			Name: g.Name, Id: uint32(g.ID), Cluster: cluster[:], Generation: g.Generation, Revoked: g.Revoked,
+			NextNumber: r.Writer(head, g.ID).Position + 1, Terms: plan.Terms(g.Wire()),
+		}}
+	})
+}
+
+func grantOf(r *fact.Reader, nameOrKey string) *plan.Grant {
+	if netfile.CheckName(nameOrKey) == nil {
+		return r.Grant(nameOrKey)
+	}
+	if key, err := keys.ParsePublic[keys.Application](nameOrKey); err == nil {
+		for _, g := range r.Grants() {
+			if g.Key(g.Generation).Public() == key {
+				return g
+			}
+		}
+	}
+	return nil
+}
+
+// Written asks what came of the write with a number, whose entry has that hash. It gives nil if the view has no write with that number.
+func Written(app ident.Application, number uint64, entry ident.Hash) fact.Query[*pb.WriteResponse] {
+	return func(r *fact.Reader) *pb.WriteResponse {
+		switch o, saved := r.Outcome(app, number); {
+		case !saved:
+			return nil
+		case o.Entry != entry:
+			return &pb.WriteResponse{Superseded: true, NextNumber: r.Writer(r.Head(), app).Position + 1}
+		default:
+			return &pb.WriteResponse{NextNumber: number + 1, Result: o.Result, Operation: uint32(o.Operation), Reason: o.Reason}
+		}
+	}
+}

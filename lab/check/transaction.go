@@ -1,0 +1,272 @@
+package check
+
+import (
+	"bytes"
+	"encoding/hex"
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+	"strings"
+
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// refusal is why a write changed nothing, as docs/view.md numbers them. The model leaves out the bounds on tombstones
+// and on searches for conflicts, which no drill reaches. One that did would show as a wrong root.
+type refusal uint8
+
+const (
+	badOperation refusal = 1 + iota
+	badName
+	badPrefix
+	unknownSwitch
+	badAttachment
+	badMAC
+	badConstraint
+	unpaired
+	wrongRevision
+	trafficTaken
+	endOutOfScope
+	prefixOutOfScope
+	tooManyServices
+	tooManyAtSwitch
+)
+
+func (r refusal) result() pb.WriteResult {
+	switch {
+	case r == 0:
+		return pb.WriteResult_WRITE_RESULT_APPLIED
+	case r <= unpaired:
+		return pb.WriteResult_WRITE_RESULT_INVALID
+	case r == wrongRevision:
+		return pb.WriteResult_WRITE_RESULT_CONDITION_FAILED
+	case r == trafficTaken:
+		return pb.WriteResult_WRITE_RESULT_CONFLICT
+	case r <= prefixOutOfScope:
+		return pb.WriteResult_WRITE_RESULT_OUT_OF_SCOPE
+	}
+	return pb.WriteResult_WRITE_RESULT_OVER_QUOTA
+}
+
+// service is a record, with its prefix decoded, and the name by which a refusal calls it.
+type service struct {
+	*pb.PlanService
+	prefix netip.Prefix
+	title  string
+	owner  *application
+}
+
+func (s *service) claim() []byte {
+	address := s.prefix.Addr().As16()
+	return slices.Concat(fourBytes(s.From), text(s.FromPort), fourBytes(s.FromVlan)[2:], []byte{byte(s.prefix.Addr().BitLen())}, address[:], []byte{byte(s.prefix.Bits())})
+}
+
+// overlaps reports whether two services of one first switch have a packet in common.
+func (s *service) overlaps(o *service) bool {
+	return s.prefix.Overlaps(o.prefix) && (s.FromPort == "" || o.FromPort == "" || s.FromPort == o.FromPort && s.FromVlan == o.FromVlan)
+}
+
+// transact applies all of a write's operations, or none.
+func (m *model) transact(a *application, operations []*pb.Operation) (r refusal, operation int, detail string) {
+	defer func() { m.book.end(r == 0) }()
+	for i, o := range operations {
+		if r, detail := m.operate(a, o); r != 0 {
+			return r, i, detail
+		}
+	}
+	for i, o := range operations {
+		if s := a.services[o.Put.GetName()]; s != nil && s.Revision == a.position && o.Put.Constraints.GetDiverseFrom() != "" {
+			if partner := a.services[s.Constraints.GetDiverseFrom()]; partner == nil || partner == s || partner.Constraints.GetDiverseFrom() != s.Name {
+				return unpaired, i, ""
+			}
+		}
+	}
+	return 0, 0, ""
+}
+
+func (m *model) operate(a *application, o *pb.Operation) (_ refusal, detail string) {
+	name := o.Put.GetName() + o.Remove
+	old, exists := a.services[name]
+	if !exists {
+		old = new(service)
+	}
+	switch {
+	case (o.Put == nil) == (o.Remove == ""):
+		return badOperation, ""
+	case netfile.CheckName(name) != nil:
+		return badName, ""
+	case o.IfRevision != nil && *o.IfRevision != old.GetRevision():
+		return wrongRevision, fmt.Sprint(old.GetRevision())
+	case o.Put == nil:
+		m.withdraw(old)
+		assign(&m.book, a.services, name, nil, false)
+		return 0, ""
+	}
+	s, r := m.plan.serviceOf(o.Put)
+	s.Id, s.Owner, s.Revision, s.owner, s.title = old.GetId(), a.id, old.GetRevision(), a, a.Name+"/"+name
+	switch {
+	case r != 0:
+		return r, ""
+	case !a.reaches(m.plan.switches[s.From], s.FromPort, s.FromVlan) || !a.reaches(m.plan.switches[s.To], s.ToPort, s.ToVlan):
+		return endOutOfScope, ""
+	case !a.covers(s.prefix):
+		return prefixOutOfScope, ""
+	case s.Id != 0 && bytes.Equal(encoded(s), encoded(old)):
+		return 0, ""
+	case !exists && len(a.services) >= int(a.Services):
+		return tooManyServices, ""
+	}
+	if s.Revision = a.position; s.Id == 0 || s.traffic() != old.traffic() {
+		m.withdraw(old)
+		r, detail = m.admit(s)
+	}
+	assign(&m.book, a.services, name, s, true)
+	assign(&m.book, m.plan.startingAt(s.From), s.title, s, true)
+	return r, detail
+}
+
+// traffic is all that a service's number stands for.
+func (s *service) traffic() string {
+	return fmt.Sprintf("%q %d %q %d %q", s.claim(), s.To, s.ToPort, s.ToVlan, s.ToMac)
+}
+
+func (m *model) admit(s *service) (_ refusal, detail string) {
+	if m.countEnds(s, 1); max(s.owner.ends[s.From], s.owner.ends[s.To]) > s.owner.ServicesPerSwitch {
+		return tooManyAtSwitch, ""
+	}
+	rivals := map[string]string{} // A refusal names one of the operators' if it can, and next one with the same claim.
+	for _, o := range m.plan.startingAt(s.From) {
+		switch {
+		case !s.overlaps(o):
+		case o.owner == nil:
+			rivals["0"+string(o.claim())] = o.title
+		case bytes.Equal(o.claim(), s.claim()):
+			rivals["1"] = o.title
+		case o.owner != s.owner:
+			rivals["2"+string(o.claim())] = o.title
+		}
+	}
+	if len(rivals) > 0 {
+		return trafficTaken, rivals[slices.Min(slices.Collect(maps.Keys(rivals)))]
+	}
+	s.Id = m.takeNumber()
+	return 0, ""
+}
+
+func (m *model) withdraw(s *service) {
+	if s.GetId() != 0 {
+		m.countEnds(s, ^uint32(0))
+		assign(&m.book, m.plan.startingAt(s.From), s.title, nil, false)
+		m.bury(s)
+	}
+}
+
+func (m *model) countEnds(s *service, delta uint32) {
+	for _, sw := range slices.Compact([]uint32{s.From, s.To}) {
+		assign(&m.book, s.owner.ends, sw, s.owner.ends[sw]+delta, s.owner.ends[sw]+delta != 0)
+	}
+}
+
+func (p *plan) startingAt(sw uint32) map[string]*service {
+	if p.starting[sw] == nil {
+		p.starting[sw] = map[string]*service{}
+	}
+	return p.starting[sw]
+}
+
+// serve follows an edit of one of the operators' services.
+func (p *plan) serve(e *pb.PlanService) {
+	delete(p.starting[p.firstSwitch[e.Name]], e.Name)
+	if s := (&service{PlanService: e, title: e.Name}); s.prefix.UnmarshalBinary(e.Prefix) == nil && s.prefix.IsValid() {
+		p.startingAt(e.From)[e.Name], p.firstSwitch[e.Name] = s, e.From
+	}
+}
+
+// displace takes the numbers of the applications' services that overlap those in a change.
+func (m *model) displace(changed []*pb.PlanService) {
+	for _, e := range changed {
+		taker := m.plan.starting[e.From][e.Name]
+		for _, s := range m.plan.starting[e.From] {
+			if taker != nil && s.owner != nil && s.overlaps(taker) {
+				m.withdraw(s)
+				s.Id = 0
+			}
+		}
+	}
+	m.book.end(true)
+}
+
+func (a *application) reaches(sw *plannedSwitch, port string, vlan uint32) bool {
+	return len(a.Sites) == 0 || slices.ContainsFunc(a.Sites, func(site *pb.PlanSite) bool {
+		allows := func(allowed, given string) bool { return allowed == "" || allowed == given }
+		return allows(site.Region, sw.region) && allows(site.Switch, sw.name) && allows(site.Port, port) &&
+			(site.LastVlan == 0 || port != "" && vlan >= site.FirstVlan && vlan <= site.LastVlan)
+	})
+}
+
+func (a *application) covers(prefix netip.Prefix) bool {
+	return len(a.Prefixes) == 0 || slices.ContainsFunc(a.Prefixes, func(raw []byte) bool {
+		var allowed netip.Prefix
+		return allowed.UnmarshalBinary(raw) == nil && allowed.Overlaps(prefix) && prefix.Bits() >= allowed.Bits()
+	})
+}
+
+func (p *plan) serviceOf(spec *pb.ServiceSpec) (*service, refusal) {
+	prefix, _ := netip.ParsePrefix(spec.Prefix) // A bad one is not valid.
+	raw, _ := prefix.MarshalBinary()
+	from, fromKnown := p.named[spec.From.GetSwitch()]
+	to, toKnown := p.named[spec.To.GetSwitch()]
+	mac, macErr := hex.DecodeString(strings.ReplaceAll(spec.ToMac, ":", ""))
+	s := &service{prefix: prefix, PlanService: &pb.PlanService{
+		Name: spec.Name, Prefix: raw, ToMac: mac, Constraints: tidy(spec.Constraints),
+		From: from, FromPort: spec.From.GetPort(), FromVlan: spec.From.GetVlan(), To: to, ToPort: spec.To.GetPort(), ToVlan: spec.To.GetVlan(),
+	}}
+	attached := func(port string, vlan uint32) bool {
+		return port == "" && vlan == 0 || netfile.CheckLabel(port) == nil && vlan <= netfile.MaxVLAN
+	}
+	switch {
+	case !prefix.IsValid() || prefix != prefix.Masked() || prefix.Addr().Is4In6():
+		return s, badPrefix
+	case !fromKnown || !toKnown:
+		return s, unknownSwitch
+	case !attached(s.FromPort, s.FromVlan) || !attached(s.ToPort, s.ToVlan):
+		return s, badAttachment
+	case macErr != nil || len(mac) > 0 && (len(mac) != 6 || mac[0]%2 == 1 || slices.Max(mac) == 0 || s.ToPort == ""):
+		return s, badMAC
+	case s.Constraints != nil && !p.allows(s.Constraints, from, to):
+		return s, badConstraint
+	}
+	return s, 0
+}
+
+// tidy returns constraints as a record has them.
+func tidy(c *pb.ServiceConstraints) *pb.ServiceConstraints {
+	if c.SizeVT() == 0 {
+		return nil
+	}
+	lists := [][]string{c.AvoidSwitches, c.AvoidLinks, c.AvoidDucts}
+	for i := range lists {
+		lists[i] = slices.Compact(slices.Sorted(slices.Values(lists[i])))
+	}
+	return &pb.ServiceConstraints{AvoidSwitches: lists[0], AvoidLinks: lists[1], AvoidDucts: lists[2], MaxCost: c.MaxCost, DiverseFrom: c.DiverseFrom}
+}
+
+func (p *plan) allows(c *pb.ServiceConstraints, from, to uint32) bool {
+	ok := len(c.AvoidSwitches)+len(c.AvoidLinks)+len(c.AvoidDucts) <= 64 && (c.DiverseFrom == "" || netfile.CheckName(c.DiverseFrom) == nil)
+	for _, name := range c.AvoidSwitches {
+		sw, known := p.named[name]
+		ok = ok && known && sw != from && sw != to
+	}
+	for _, end := range c.AvoidLinks {
+		name, at, _ := strings.Cut(end, ":")
+		sw, known := p.named[name]
+		_, wired := p.linkAt[port{sw, at}]
+		ok = ok && known && wired
+	}
+	for _, duct := range c.AvoidDucts {
+		ok = ok && duct != "" && slices.ContainsFunc(p.links, func(l plannedLink) bool { return slices.Contains(strings.Split(l.ducts, ";"), duct) })
+	}
+	return ok
+}
