@@ -30,6 +30,8 @@ const (
 	MaxRelayHops   = 128
 	MaxPollQueries = 8
 	relayFraming   = 1 << 10
+	// RestingCredit is how many bytes of reports a switch at rest may sign.
+	RestingCredit = 4 << 10
 	// MaxEnrolments bounds the keys in one record.
 	MaxEnrolments = 128
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/receipt"
 )
 
 const (
@@ -20,7 +21,7 @@ const (
 	stayFor = 8
 
 	// RestingCredit is how many bytes of reports a switch may sign when it has had no word for creditHolds.
-	RestingCredit = 4096
+	RestingCredit = receipt.RestingCredit
 	creditHolds   = 2 * time.Second
 	// A table waits in one controller's line for leaveAfter, which doubles. Meanwhile it goes in small reports.
 	leaveAfter, leaveLimit = time.Second, 30 * time.Second
@@ -193,6 +194,10 @@ func (c *courier) tick(now time.Time) (retry bool) {
 		c.find(c.carrier()).failedAt = now
 		c.setCarrier(now, c.after(c.carrier()))
 	}
+	// In an outage, one that answers holds the reports, and submits them the moment that it has a quorum again.
+	for c.waits && !offered && c.tries >= c.homes && !c.find(c.carrier()).inReach && c.inReach(len(c.all)) > 0 {
+		c.setCarrier(now, c.after(c.carrier()))
+	}
 	return true
 }
 
@@ -267,7 +272,7 @@ func (c *courier) heard(now time.Time, from ident.Member) {
 
 // granted takes a controller's credit. That counts if it is the carrier's while the switch waits, if it comes with a new
 // receipt, or if there is none. A table goes to the lender that grants room for it. That ends no wait for a receipt.
-func (c *courier) granted(now time.Time, from ident.Member, credit int, withReceipt, owed bool) {
+func (c *courier) granted(now time.Time, from ident.Member, credit int, withReceipt, owed, stale bool) {
 	k := c.find(from)
 	if k == nil {
 		return
@@ -281,6 +286,8 @@ func (c *courier) granted(now time.Time, from ident.Member, credit int, withRece
 		if c.lender = 0; !owed {
 			c.waits, c.tries, c.retryAt = false, 0, time.Time{}
 		}
+	case stale && c.tries == 0: // Its standbys most likely have the report, and their credit is what counts.
+		return
 	case from == c.carrier() && (c.waits || withReceipt):
 	case c.credit == 0 || withReceipt && c.credit <= RestingCredit:
 		credit = min(credit, RestingCredit)

@@ -293,3 +293,17 @@ func TestEveryExchangeOutlastsLossCopiesAndReordering(t *testing.T) {
 		w.within(time.Minute, "the switch is contested", w.contested)
 	}
 }
+
+func TestACarrierThatIsCutOffFromItsPeersHoldsUpNoChange(t *testing.T) {
+	w := started(t, 1, 1)
+	n := w.nodes[0]
+	nearest := nearestOf(n)
+	n.signed = nil
+	n.setFlow(1, "east")
+	n.do(func(m *reporter.Machine) {
+		must.Pass(t, m.Receive(w.now, nearest, refusal(n.signed[0].Report.Position, pb.RefusalReason_REFUSAL_REASON_STALE)))
+	})
+	if n.setFlow(2, "east"); len(n.signed) != 2 {
+		t.Error("the second change waits for the first's receipt")
+	}
+}

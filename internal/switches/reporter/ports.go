@@ -375,6 +375,7 @@ func (m *Machine) tickPorts() {
 	}
 	m.ports.wake = time.Time{}
 	var span *pb.PortSpan
+	tagged := false
 	for _, p := range m.ports.all {
 		m.tickPulse(p)
 		m.tickBond(p)
@@ -389,13 +390,18 @@ func (m *Machine) tickPorts() {
 				m.repeatFrame(p)
 			}
 			m.retryPort(p, doubled(checkAfter, p.tries, checkLimit))
-			span = receipt.Widen(span, p.name)
+			span, tagged = receipt.Widen(span, p.name), tagged || len(p.waiting) > 0
 		}
 		m.ports.wake = earliest(m.ports.wake, p.retryAt, p.pulse.sendAt, p.pulse.goodUntil, p.bond.until, p.gate.until)
 	}
-	if span != nil && !m.late() {
+	if span != nil && !m.late() && (tagged || !m.strained()) {
 		m.askOne(&pb.RecordQuery{Scope: &pb.RecordScope{Ports: span}})
 	}
+}
+
+// strained reports whether the cluster has lately had no credit to give, so that a neighbour's report is likely to wait.
+func (m *Machine) strained() bool {
+	return m.outbox.backlog > 0 || m.courier.strainedSince(m.now.Add(-checkLimit))
 }
 
 // end returns this end of a port's link, with its newest counter.

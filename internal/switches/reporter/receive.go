@@ -28,7 +28,8 @@ func (m *Machine) Receive(now time.Time, from ident.Member, message *pb.HomeMess
 		m.courier.giveUpOn(now, from)
 		return err
 	}
-	m.courier.granted(now, from, int(min(message.Credit, math.MaxInt32)), saved != m.stream.saved.Position, len(m.stream.window) > 0)
+	stale := message.Refusal.GetReason() == pb.RefusalReason_REFUSAL_REASON_STALE
+	m.courier.granted(now, from, int(min(message.Credit, math.MaxInt32)), saved != m.stream.saved.Position, len(m.stream.window) > 0, stale)
 	if message.Dropped {
 		m.courier.dropped(now, from)
 	}

@@ -17,6 +17,8 @@ const (
 	// A switch's number is a measure of its network's size. So the first switches probe their homes every probeOften,
 	// and a controller that starts soon has witnesses, while a large network stays cheap both at rest and in an outage.
 	probeOften, probePerSwitch, retryPerSwitch = 1500 * time.Millisecond, 3 * time.Millisecond, 16 * time.Microsecond
+	// Past each witnesses of them, probePerSwitch counts once more.
+	witnesses = 256
 	// A switch that takes decisions keeps its way through a NAT open, which lasts for 30 s. Others have only news to miss.
 	probeForRules, probeSeldom = 21 * time.Second, time.Minute
 )
@@ -50,7 +52,7 @@ func (m *Machine) pace() {
 	if m.config.Installs {
 		seldom = probeForRules
 	}
-	m.courier.idle, m.courier.longest = min(probeOften+time.Duration(number)*probePerSwitch, seldom), max(retryLimit, time.Duration(number)*retryPerSwitch)
+	m.courier.idle, m.courier.longest = min(probeOften+time.Duration(number)*time.Duration(1+number/witnesses)*probePerSwitch, seldom), max(retryLimit, time.Duration(number)*retryPerSwitch)
 }
 
 // Measured gives a round trip to a controller that the driver has seen. The machine also measures them itself.

@@ -14,7 +14,7 @@ func TestCarriersChangeSeldomWhileNobodyHasCredit(t *testing.T) {
 		c.setControllers(now, []ident.Member{1, 2, 3, 4, 5, 6, 7}, 3)
 		for range 40 {
 			c.arm(now, true, 0, 0)
-			c.granted(now, 2, credit, false, true)
+			c.granted(now, 2, credit, false, true, false)
 			was := c.carrier()
 			if now = c.retryAt; c.tick(now) && c.carrier() != was {
 				changes++
@@ -22,6 +22,19 @@ func TestCarriersChangeSeldomWhileNobodyHasCredit(t *testing.T) {
 		}
 		if changes != want {
 			t.Errorf("with a credit of %d, 40 retries changed the carrier %d times", credit, changes)
+		}
+	}
+}
+
+func TestAnOutageIsWaitedOutWithACarrierThatAnswers(t *testing.T) {
+	now, c := time.Unix(1e9, 0), courier{random: rand.New(rand.NewPCG(1, 1)), longest: retryLimit}
+	c.setControllers(now, []ident.Member{1, 2, 3, 4, 5, 6, 7}, 3)
+	for try := range 20 {
+		c.arm(now, true, 0, 0)
+		c.heard(now, 2)
+		c.heard(now, 3)
+		if now = c.retryAt; c.tick(now) && try > 2 && c.carrier() == 1 {
+			t.Fatalf("after %d retries the carrier is the silent one", try+1)
 		}
 	}
 }
