@@ -40,9 +40,8 @@ type stream struct {
 	mu sync.Mutex
 	// conn is nil until the handshake is over.
 	conn     *tls.Conn
-	queued   []byte
+	outbox   transport.Outbox
 	queuedAt time.Time
-	writing  bool
 	// timer ends the stream: if it is not open in time, if it was asked for an answer and gives none, or after linger of idleness.
 	timer  *time.Timer
 	asked  bool
@@ -73,16 +72,14 @@ func (s *stream) send(now time.Time, m *pb.SwitchMessage) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.conn == nil && now.Sub(s.queuedAt) > queueLife {
-		s.queued, s.queuedAt = nil, now
+		s.outbox.Clear()
+		s.queuedAt = now
 	}
-	if len(s.queued) < maxQueued {
-		s.queued = transport.AppendMessage(s.queued, m)
-	}
+	s.outbox.Add(m, maxQueued)
 	if s.conn != nil && !s.asked && m.Probe != nil {
 		s.asked = true
 		s.timer.Reset(answerWithin)
 	}
-	s.flush()
 }
 
 // keep has the stream stay open for so long after its last use.
@@ -96,26 +93,6 @@ func (s *stream) keep(linger time.Duration) {
 	case s.urged <- struct{}{}:
 	default:
 	}
-}
-
-func (s *stream) flush() {
-	if s.conn != nil && s.queued != nil && !s.writing {
-		s.writing = true
-		go s.write(s.conn)
-	}
-}
-
-func (s *stream) write(conn *tls.Conn) {
-	for frames := s.take(); frames != nil; frames = s.take() {
-		_, _ = conn.Write(frames) // The reader meets the failure too, and knows more of it.
-	}
-}
-
-func (s *stream) take() (frames []byte) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	frames, s.queued, s.writing = s.queued, nil, s.queued != nil
-	return frames
 }
 
 // connect dials and shakes hands. The connection lasts until ctx ends.
@@ -147,7 +124,7 @@ func (s *stream) connect(ctx context.Context, dial transport.DialFunc, address s
 func (s *stream) read(ctx context.Context, conn *tls.Conn, receive func(frame []byte)) error {
 	s.mu.Lock()
 	s.conn = conn
-	s.flush()
+	s.outbox.Open(func(frames []byte) { _, _ = conn.Write(frames) }) // The reader meets the failure too, and knows more of it.
 	s.mu.Unlock()
 	for {
 		frame, err := transport.ReadFrame(s, receipt.MaxHomeMessage)

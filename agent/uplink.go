@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/state/receipt"
 	"github.com/cairn-sdn/cairn/internal/switches/reporter"
@@ -38,8 +39,9 @@ type uplink struct {
 	keying
 	// refusedAt is when it last had the switch fetch keys by refusing some.
 	refusedAt time.Time
-	// readUntil is when all that it has sent is paid for, failedAt when its failure was last told, and liedAt its lie.
-	dialledAt, readUntil, failedAt, liedAt time.Time
+	reading   elapsed.Allowance
+	// failedAt is when its failure was last told, and liedAt its lie.
+	dialledAt, failedAt, liedAt time.Time
 }
 
 // setHomes follows the machine's roster. A controller keeps its uplink for as long as it keeps its address and key.
@@ -146,14 +148,11 @@ func (u *uplink) serve(ctx context.Context, s *stream) error {
 
 // ahead returns for how long the controller has sent more than is read.
 func (u *uplink) ahead(now time.Time) time.Duration {
-	return u.readUntil.Add(-readBurst).Sub(now)
+	return u.reading.Ahead(now) - readBurst
 }
 
 func (u *uplink) receive(now time.Time, frame []byte) {
-	if u.readUntil.Before(now) {
-		u.readUntil = now
-	}
-	u.readUntil = u.readUntil.Add(time.Duration(max(len(frame), minMessage)) * time.Second / readRate)
+	u.reading.Spend(now, max(len(frame), minMessage), readRate)
 	err := u.runner.take(now, frame, func(m *pb.HomeMessage) error { return u.runner.machine.Receive(now, u.member.ID, m) })
 	if err != nil {
 		u.complain(now, &u.liedAt, fmt.Errorf("false or malformed message: %w", err))

@@ -94,9 +94,15 @@ func (s *shard) query(a *account, path Path, q *pb.RecordQuery) bool {
 	if !s.knows(a.sw) || q.GetMinVersion() > s.latest.Header.Version() {
 		return false
 	}
-	r := s.newReply(a, path)
-	r.Query, r.scopes = q, scopesOf(s.plan, a.sw, q)
-	s.charge(a, workOf(r.scopes))
+	all, together := scopesOf(s.plan, a.sw, q), 1
+	if len(all) > 0 && len(all[0].GetEnrolments()) > fittingKeys {
+		together = len(all)
+	}
+	for scopes := range slices.Chunk(all, together) {
+		r := s.newReply(a, path)
+		r.Query, r.scopes = q, scopes
+		s.charge(a, workOf(scopes))
+	}
 	return true
 }
 
@@ -108,7 +114,7 @@ func (s *shard) probed(answer *pb.HomeMessage, p *pb.SwitchProbe) {
 		answer.TestifySince = new(before.Roster().Epoch)
 	}
 	h, err := cert.ParseHeader(p.Header)
-	if err != nil || s.witnesses.ahead(s.now) > time.Second {
+	if err != nil || s.witnesses.Ahead(s.now) > time.Second {
 		return
 	}
 	rate := s.part(witnessRate)
@@ -117,7 +123,7 @@ func (s *shard) probed(answer *pb.HomeMessage, p *pb.SwitchProbe) {
 	} else if own := &s.latest.Header; h.Epoch == own.Epoch && h.Term == own.Term {
 		return
 	}
-	s.witnesses.spend(s.now, 1, rate)
+	s.witnesses.Spend(s.now, 1, rate)
 	answer.ShowNewest = true
 }
 

@@ -58,7 +58,7 @@ func (s *shard) takeReports(a *account, path Path, m *pb.SwitchMessage, before [
 			s.refuseAsStale(a, path, at)
 		case s.ableAmong(before) > 0:
 			s.hold(a, path, report{raw, at}, before)
-		case s.carry(a, path, report{raw, at}, a.classFor(len(raw))) && len(before) > 0:
+		case s.carry(a, path, report{raw, at}, a.classFor(len(raw)), s.standsBy(a, at)) && len(before) > 0:
 			s.out.TakenUp++
 		}
 	}
@@ -67,7 +67,8 @@ func (s *shard) takeReports(a *account, path Path, m *pb.SwitchMessage, before [
 
 // carry submits a report, unless it is malformed. It does so each time that it is sent, since the replica may have had no room.
 // But where all are sent again for slowness, the first copy of one that another lane has is only owed its receipt.
-func (s *shard) carry(a *account, path Path, r report, c class) bool {
+// Retried says that its first carrier still seems able.
+func (s *shard) carry(a *account, path Path, r report, c class, retried bool) bool {
 	e, err := evidence.Parse(r.raw)
 	if err == nil && (e.Report.Switch != a.sw || e.Report.Position != r.at) {
 		err = errors.New("the report's switch and position can be read in two ways")
@@ -79,7 +80,11 @@ func (s *shard) carry(a *account, path Path, r report, c class) bool {
 	s.charge(a, e.Work())
 	i := slices.IndexFunc(a.awaited, func(o awaited) bool { return o.at == r.at })
 	copied := r.at.Compare(s.shown[s.slot(a.sw)]) <= 0
-	if a.replyTo = path; i >= 0 || !copied || !s.swamped() || slices.ContainsFunc(e.Report.Observations(), saysDown) {
+	switch a.replyTo = path; {
+	case i < 0 && copied && s.swamped() && !slices.ContainsFunc(e.Report.Observations(), saysDown):
+	case i < 0 && copied && retried && s.crowded():
+		s.standby.copies = append(s.standby.copies, copyOf{e, a.stoodAt})
+	default:
 		s.out.Submit = append(s.out.Submit, e)
 	}
 	if i >= 0 {
@@ -116,6 +121,9 @@ func (s *shard) settle(a *account) {
 		dropped = dropped || r.class == spare
 		if s.out.Took = append(s.out.Took, took); r.class == express && !r.copied {
 			s.credit.window.took(took, r.size)
+			if r.since.After(s.standby.through) {
+				s.standby.through = r.since
+			}
 		}
 		return true
 	})

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
@@ -85,7 +86,7 @@ func New(config Config) *Core {
 		s := &c.shards[i]
 		s.core, s.index, s.decisions = c, i, map[ident.Switch]*decision{}
 	}
-	c.polls.carriers, c.polls.servedAt = map[ident.Switch]allowance{}, map[ident.Switch]time.Time{}
+	c.polls.carriers, c.polls.servedAt = map[ident.Switch]elapsed.Allowance{}, map[ident.Switch]time.Time{}
 	return c
 }
 

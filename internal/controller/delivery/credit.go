@@ -2,6 +2,8 @@ package delivery
 
 import (
 	"time"
+
+	"github.com/cairn-sdn/cairn/internal/state/receipt"
 )
 
 // Credit is in bytes of reports that have no receipt yet. A carrier takes whatever it is sent, and a switch at rest has
@@ -9,7 +11,7 @@ import (
 // unsigned, where they merge. Those switches say how much waits, and are granted that in turn.
 const (
 	// RestingCredit is what a switch is granted while there is room.
-	RestingCredit = 4 << 10
+	RestingCredit = receipt.RestingCredit
 	// maxGrant is the most that a switch is granted in one turn, and reportOverhead what a report takes besides its changes.
 	maxGrant, reportOverhead = 512 << 10, 128
 

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -31,8 +32,8 @@ const (
 // The work is charged to that neighbour, which is blamed for nothing, since it cannot check what it hands on.
 type polls struct {
 	mu       sync.Mutex
-	all      allowance
-	carriers map[ident.Switch]allowance
+	all      elapsed.Allowance
+	carriers map[ident.Switch]elapsed.Allowance
 	servedAt map[ident.Switch]time.Time
 }
 
@@ -152,16 +153,16 @@ func (p *polls) begins(now time.Time, sw ident.Switch) bool {
 func (p *polls) hasRoom(now time.Time, neighbour ident.Switch) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.carriers[neighbour].ahead(now) < time.Second && p.all.ahead(now) < time.Second
+	return p.carriers[neighbour].Ahead(now) < time.Second && p.all.Ahead(now) < time.Second
 }
 
 func (p *polls) charge(now time.Time, neighbour ident.Switch, work evidence.Work) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.all.spend(now, int(work), pollRate)
+	p.all.Spend(now, int(work), pollRate)
 	const half = time.Second / 2
-	price := max(1, float64(half)/float64(max(time.Second-p.all.ahead(now), half/maxPrice)))
+	price := max(1, float64(half)/float64(max(time.Second-p.all.Ahead(now), half/maxPrice)))
 	own := p.carriers[neighbour]
-	own.spend(now, int(price*float64(work)), neighbourRate)
+	own.Spend(now, int(price*float64(work)), neighbourRate)
 	p.carriers[neighbour] = own
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -93,7 +94,7 @@ type round struct {
 	passes  int
 	told    bool
 	againAt time.Time
-	pace    allowance
+	pace    elapsed.Allowance
 	// moves counts the changes of contacts.
 	moves uint64
 }
@@ -116,17 +117,17 @@ func (s *shard) announce() (wait time.Duration) {
 		if !s.reaches(a) || a.current == s.edition {
 			continue
 		}
-		if r.pace.ahead(s.now) > pushBurst {
+		if r.pace.Ahead(s.now) > pushBurst {
 			return pushBurst / 4
 		}
 		told := s.update(a, a.path)
 		switch r.told = r.told || told; {
 		case !told:
-			r.pace.spend(s.now, 1, s.part(lookRate))
+			r.pace.Spend(s.now, 1, s.part(lookRate))
 		case a.epoch < s.lineage.Roster().Epoch || !slices.Equal(a.convicted, s.latest.convicted):
-			r.pace.spend(s.now, broadCost, s.part(pushRate))
+			r.pace.Spend(s.now, broadCost, s.part(pushRate))
 		default:
-			r.pace.spend(s.now, 1, s.part(pushRate))
+			r.pace.Spend(s.now, 1, s.part(pushRate))
 		}
 	}
 	return pushAgain
@@ -177,13 +178,17 @@ type Contact struct {
 	claims claims
 }
 
-// Message returns one from which Restore learns all that the switch had said of itself.
-func (c *Contact) Message() *pb.SwitchMessage {
-	m := &pb.SwitchMessage{Epoch: c.claims.epoch, Holds: &pb.Holdings{Wiring: c.claims.wiring, Convicted: c.claims.convicted, Boot: c.claims.boot}}
-	if c.claims.installs {
+// Describe sets a message, which may have described another contact, to all that Restore needs of what the switch had said of itself.
+func (c *Contact) Describe(m *pb.SwitchMessage) {
+	if m.Holds == nil {
+		m.Holds = new(pb.Holdings)
+	}
+	m.Epoch, m.Holds.Wiring, m.Holds.Convicted, m.Holds.Boot = c.claims.epoch, c.claims.wiring, c.claims.convicted, c.claims.boot
+	if !c.claims.installs {
+		m.Decided = nil
+	} else if m.Decided == nil {
 		m.Decided = new(uint64)
 	}
-	return m
 }
 
 // Contacts calls visit, which must be quick, for each switch that has spoken lately.

@@ -47,7 +47,9 @@ func TestARestartedControllerPushesToASwitchThatHasNotSpokenSince(t *testing.T) 
 	o.core.Contacts(o.now, func(c delivery.Contact) { saved = append(saved, c) })
 	o.restart()
 	for _, c := range saved {
-		o.core.Restore(o.now, c.Switch, c.Path, c.Message())
+		said := new(pb.SwitchMessage)
+		c.Describe(said)
+		o.core.Restore(o.now, c.Switch, c.Path, said)
 	}
 	o.run(tick)
 	if o.decide(0, 5); o.only(0).Decision == nil {

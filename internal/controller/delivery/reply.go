@@ -159,13 +159,20 @@ func scopesOf(p *plan.Plan, sw ident.Switch, q *pb.RecordQuery) []*pb.RecordScop
 	return []*pb.RecordScope{own}
 }
 
+// A usual switch's neighbours come in a few records that each fit in datagrams. More would overflow its socket, and go by a stream.
+const fittingKeys, fewRecords = 16, 6
+
 func neighbours(p *plan.Plan, sw ident.Switch) (scopes []*pb.RecordScope) {
 	var peers []uint32
 	for _, id := range p.LinksOf(sw) {
 		peers = append(peers, uint32(p.Link(id).From(sw).Peer))
 	}
 	slices.Sort(peers)
-	for ids := range slices.Chunk(slices.Compact(peers), receipt.MaxEnrolments) {
+	size := receipt.MaxEnrolments
+	if peers = slices.Compact(peers); len(peers) <= fewRecords*fittingKeys {
+		size = fittingKeys
+	}
+	for ids := range slices.Chunk(peers, size) {
 		scopes = append(scopes, &pb.RecordScope{Enrolments: ids})
 	}
 	return scopes

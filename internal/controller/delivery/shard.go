@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 )
@@ -34,23 +35,24 @@ type shard struct {
 	round     round
 	decisions map[ident.Switch]*decision
 	// witnesses paces the requests for certificates.
-	witnesses allowance
+	witnesses elapsed.Allowance
 	swept     time.Time
 }
 
 // account is what is kept of one switch.
 type account struct {
 	sw   ident.Switch
-	work allowance
+	work elapsed.Allowance
 	contact
 	// former is the contact of an earlier boot, which may be another holder of the key, until it has been told of a later one.
 	former *contact
 	// awaited are the reports that are carried here, and replyTo is where the newest came from.
 	awaited []awaited
 	replyTo Path
-	// stoodBy is the newest report that has been left to another carrier, and stoodAt when that first came.
-	stoodBy evidence.Position
-	stoodAt time.Time
+	// stoodBy is the newest report that has been left to the carrier stoodFor, and stoodAt when that first came.
+	stoodFor uint32
+	stoodBy  evidence.Position
+	stoodAt  time.Time
 	// retriedAt is when such a report was last taken up for having come again.
 	retriedAt time.Time
 	// savedAt is when its stream last moved.

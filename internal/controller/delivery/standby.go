@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -32,6 +33,9 @@ type standby struct {
 	// freshSince is when the controller last turned writable, or zero while it is not.
 	freshSince time.Time
 	parked     []parked
+	copies     []copyOf
+	// through is when the newest report came that was carried here first, and has been saved.
+	through time.Time
 	// slow says that its own reports last took long enough to be retried, so that a retry shows no fault of the carrier.
 	slow bool
 }
@@ -42,6 +46,14 @@ type held struct {
 	path   Path
 	before []uint32
 	since  time.Time
+}
+
+// copyOf is a retry of a report that another lane shows, which came while a crowd waited here too, as in a change of leader.
+// It is submitted only if its report is left behind.
+type copyOf struct {
+	entry *evidence.Entry
+	// since is when the report first came.
+	since time.Time
 }
 
 type parked struct {
@@ -68,11 +80,11 @@ func (st *state) turn() time.Duration {
 
 // takesRetry carries a report that comes here again after a turn, and those that have waited behind it, if there is room.
 // The second carrier may be a liar too, and another wait would break the promise.
-func (s *shard) takesRetry(a *account, path Path, r report) bool {
+func (s *shard) takesRetry(a *account, path Path, r report, before []uint32) bool {
 	if r.at.Compare(a.stoodBy) > 0 && s.now.Sub(a.retriedAt) > s.promise()/2 {
-		a.stoodBy, a.stoodAt = r.at, s.now
+		a.stoodBy, a.stoodAt, a.stoodFor = r.at, s.now, before[0]
 	}
-	if s.now.Sub(a.stoodAt) < s.turn() || s.standby.slow || s.credit.window.standing() || !s.hasRoom(spare) || !s.carry(a, path, r, spare) {
+	if s.now.Sub(a.stoodAt) < s.turn() || s.standby.slow || s.credit.window.standing() || !s.hasRoom(spare) || !s.carry(a, path, r, spare, s.standsBy(a, r.at)) {
 		return false
 	}
 	if s.out.TakenUp++; r.at.Compare(a.stoodBy) <= 0 {
@@ -81,8 +93,27 @@ func (s *shard) takesRetry(a *account, path Path, r report) bool {
 	return true
 }
 
+// standsBy reports whether a report has been left to a carrier that is still able.
+func (s *shard) standsBy(a *account, at evidence.Position) bool {
+	return at.Compare(a.stoodBy) <= 0 && s.ableAmong([]uint32{a.stoodFor}) > 0
+}
+
+// crowded reports whether more reports wait here than could be copied at no cost.
+func (s *shard) crowded() bool { return s.credit.used[express] > s.part(spareRoom) }
+
+// submitCopies submits those that reports which came a round trip later have overtaken, or all once there is no cause to wait.
+func (s *shard) submitCopies(all bool) {
+	s.standby.copies = slices.DeleteFunc(s.standby.copies, func(c copyOf) bool {
+		due := all || s.standby.through.Sub(c.since) > s.trip || s.now.Sub(c.since) > s.promise()
+		if r := c.entry.Report; due && r.Compare(s.saved(r.Switch)) > 0 {
+			s.out.Submit = append(s.out.Submit, c.entry)
+		}
+		return due
+	})
+}
+
 func (s *shard) hold(a *account, path Path, r report, before []uint32) {
-	if len(before) > 0 && s.writable(s.now) && s.takesRetry(a, path, r) {
+	if len(before) > 0 && s.writable(s.now) && s.takesRetry(a, path, r, before) {
 		return
 	}
 	if b := &s.standby; b.bytes < s.part(heldRoom) {
@@ -125,6 +156,7 @@ func (s *shard) standBy() (wait time.Duration) {
 	if failed {
 		s.takeOrphans()
 	}
+	s.submitCopies(failed || !s.crowded())
 	wait = life
 	for k := range min(s.lineage.Roster().F(), len(b.judged)) {
 		wait = min(wait, s.takeUnshown(k+1))
@@ -186,7 +218,7 @@ func (s *shard) takeUnshown(turns int) (wait time.Duration) {
 // takeUp carries a held report, unless it is a copy of one that is carried already.
 func (s *shard) takeUp(h *held, c class) {
 	carried := slices.ContainsFunc(h.from.awaited, func(r awaited) bool { return r.at == h.at && r.sentAt.After(h.since) })
-	if !carried && s.carry(h.from, h.path, h.report, c) && len(h.before) > 0 {
+	if !carried && s.carry(h.from, h.path, h.report, c, false) && len(h.before) > 0 {
 		s.out.TakenUp++
 	}
 }

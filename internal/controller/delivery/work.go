@@ -19,21 +19,7 @@ const (
 // is a table of 100,000 flows.
 const switchRate, switchBurst = 100_000, 2560 * time.Millisecond
 
-// allowance is a token bucket, kept as the time at which it will be full again.
-type allowance struct{ fullAt time.Time }
-
-func (a *allowance) spend(now time.Time, tokens, perSecond int) {
-	a.fullAt = now.Add(a.ahead(now) + time.Duration(tokens)*time.Second/time.Duration(perSecond))
-}
-
-func (a allowance) ahead(now time.Time) time.Duration {
-	if !a.fullAt.After(now) {
-		return 0
-	}
-	return a.fullAt.Sub(now)
-}
-
-func (s *shard) charge(a *account, work evidence.Work) { a.work.spend(s.now, int(work), switchRate) }
+func (s *shard) charge(a *account, work evidence.Work) { a.work.Spend(s.now, int(work), switchRate) }
 
 // Admit charges a switch for a message of that size, which is about to be decoded. If the switch has had more than its
 // share it charges nothing, and returns how long the message must wait.
@@ -41,7 +27,7 @@ func (c *Core) Admit(now time.Time, sw ident.Switch, size int) (wait time.Durati
 	s := c.shardOf(sw)
 	defer s.enter(now, nil).leave()
 	a := s.account(sw)
-	if wait = a.work.ahead(s.now) - switchBurst; wait > 0 {
+	if wait = a.work.Ahead(s.now) - switchBurst; wait > 0 {
 		return wait
 	}
 	s.charge(a, messageWork+evidence.Work(size/16)) // At worst, every two bytes are a field.

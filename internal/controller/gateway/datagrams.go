@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"net"
+	"sync"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/controller/delivery"
@@ -54,6 +55,14 @@ type sealed struct{ *datagram.Path }
 func (s sealed) key() transport.Key { return s.Holder() }
 
 func (s sealed) send(m *pb.HomeMessage) bool {
-	raw, _ := m.MarshalVT() // It never fails.
-	return s.Send(raw)
+	size := m.SizeVT()
+	if size > datagram.MaxMessage {
+		return false
+	}
+	buffer := buffers.Get().(*[datagram.MaxMessage]byte)
+	defer buffers.Put(buffer)
+	_, _ = m.MarshalToSizedBufferVT(buffer[:size]) // It never fails.
+	return s.Send(buffer[:size])
 }
+
+var buffers = sync.Pool{New: func() any { return new([datagram.MaxMessage]byte) }}

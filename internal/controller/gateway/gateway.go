@@ -1,7 +1,7 @@
 // Package gateway joins package delivery, which decides, to the switches: by sealed datagrams (datagrams.go), and by TLS
 // streams (streams.go), whose handshakes wait their turn (handshakes.go). It saves its cookie keys and the ways back to the switches (saved.go).
 //
-// Whoever reads a message answers it. Each shard has a goroutine for all that is sent later, such as receipts.
+// Whoever reads a message answers it. One goroutine sees to all that is sent later, such as receipts.
 package gateway
 
 import (
@@ -32,6 +32,8 @@ const (
 	maxShards = 4
 	// warmTogether is how many receipts' proofs fit in the processor's cache.
 	warmTogether = 64
+	// leastPart is how many replies are worth a goroutine: a few milliseconds of work.
+	leastPart = 256
 	// Once decoded, a message may take weightPerByte times its size, and leastWeight. That is what its switch is charged for.
 	weightPerByte, leastWeight = 4, 16 << 10
 )
@@ -70,30 +72,24 @@ type Gateway struct {
 	// Datagrams gets the saved keys when Serve begins.
 	Datagrams *datagram.Server
 
-	config Config
-	core   *delivery.Core
-	// due has a signal for each shard.
-	due     []chan struct{}
+	config  Config
+	core    *delivery.Core
+	due     chan struct{}
 	streams streams
 }
 
 // New returns a Gateway.
 func New(config Config) *Gateway {
-	g := &Gateway{config: config, streams: streams{open: map[transport.Key][]*stream{}}}
+	g := &Gateway{config: config, due: make(chan struct{}, 1), streams: streams{open: map[transport.Key][]*stream{}}}
 	g.Datagrams = datagram.NewServer(datagram.Host{Cluster: config.Lineage.Cluster(), Key: config.Key, Listed: g.listed}, datagram.NewCookieKey())
 	g.core = delivery.New(delivery.Config{Self: config.Self, Shards: min(max(cores.Count()/2, 1), maxShards), Plan: config.Plan, Lineage: config.Lineage})
-	for range g.core.Shards() {
-		g.due = append(g.due, make(chan struct{}, 1))
-	}
 	return g
 }
 
 // Serve works until ctx ends, and returns once all connections are closed.
 func (g *Gateway) Serve(ctx context.Context, sockets Sockets) error {
 	group, ctx := errgroup.WithContext(ctx)
-	for shard := range g.due {
-		group.Go(func() error { g.advance(ctx, shard); return nil })
-	}
+	group.Go(func() error { g.advance(ctx); return nil })
 	defer sockets.Close()
 	context.AfterFunc(ctx, sockets.Close)
 	cookieKeys := g.loadKeys()
@@ -106,9 +102,7 @@ func (g *Gateway) Serve(ctx context.Context, sockets Sockets) error {
 // Follow takes the effects of each of the replica's flushes. It never waits.
 func (g *Gateway) Follow(e *replica.Effects) {
 	if g.core.Follow(e) {
-		for _, due := range g.due {
-			signal(due)
-		}
+		signal(g.due)
 	}
 }
 
@@ -119,16 +113,28 @@ func signal(c chan<- struct{}) {
 	}
 }
 
-func (g *Gateway) advance(ctx context.Context, shard int) {
+// advance takes the shards in turn, since to wake a goroutine for each would cost more than their usual work.
+func (g *Gateway) advance(ctx context.Context) {
 	timer := time.NewTimer(0)
-	for out := new(delivery.Output); ; g.carryOut(out) {
+	for {
 		select {
-		case <-g.due[shard]:
+		case <-g.due:
 		case <-timer.C:
 		case <-ctx.Done():
 			return
 		}
-		timer.Reset(time.Until(g.core.Advance(time.Now(), shard, out)))
+		var crowds sync.WaitGroup
+		wait := time.Second
+		for shard := range g.core.Shards() {
+			out := outputs.Get().(*delivery.Output)
+			if wait = min(wait, time.Until(g.core.Advance(time.Now(), shard, out))); len(out.Replies)+len(out.Submit) > warmTogether {
+				crowds.Go(func() { g.carryOut(out) })
+			} else {
+				g.carryOut(out)
+			}
+		}
+		timer.Reset(wait)
+		crowds.Wait()
 	}
 }
 
@@ -137,7 +143,6 @@ var outputs = sync.Pool{New: func() any { return new(delivery.Output) }}
 // Decide sends a switch its decision of a version. It calls prove, on any goroutine, only if the switch is to be sent that.
 func (g *Gateway) Decide(sw ident.Switch, version uint64, prove func() *pb.Decision) {
 	out := outputs.Get().(*delivery.Output)
-	defer outputs.Put(out)
 	g.core.Decide(time.Now(), sw, version, prove, out)
 	g.carryOut(out)
 }
@@ -172,7 +177,6 @@ func (g *Gateway) receive(sw ident.Switch, path delivery.Path, raw []byte) bool 
 		m = g.config.Filter.Hears(m)
 	}
 	out := outputs.Get().(*delivery.Output)
-	defer outputs.Put(out)
 	g.core.Receive(time.Now(), sw, path, m, out)
 	defer g.carryOut(out)
 	return len(out.Offences) == 0
@@ -185,18 +189,14 @@ func (g *Gateway) nameOf(sw ident.Switch) string {
 	return "switch" // A recovery has just taken its number back.
 }
 
-// carryOut empties an output.
+// carryOut empties an output, and returns it to the pool.
 func (g *Gateway) carryOut(out *delivery.Output) {
+	defer outputs.Put(out)
 	defer out.Reset()
 	for _, e := range out.Submit {
 		g.config.Submit(e) // If there is no room, a standby or the switch's timer makes up for it.
 	}
-	for replies := range slices.Chunk(out.Replies, warmTogether) {
-		delivery.Warm(replies)
-		for i := range replies {
-			g.send(&replies[i])
-		}
-	}
+	g.sendAll(out.Replies)
 	for _, event := range out.Events {
 		g.config.Post(event)
 	}
@@ -207,6 +207,27 @@ func (g *Gateway) carryOut(out *delivery.Output) {
 		g.config.Log.Warn("a switch reaches the controllers only through its neighbours", "switch", sw)
 	}
 	g.config.Count(out)
+}
+
+// sendAll gives one shard's part of a burst's receipts that shard's part of the cores.
+func (g *Gateway) sendAll(replies []delivery.Reply) {
+	inOrder := func(part []delivery.Reply) {
+		for few := range slices.Chunk(part, warmTogether) {
+			delivery.Warm(few)
+			for i := range few {
+				g.send(&few[i])
+			}
+		}
+	}
+	if len(replies) < 2*leastPart {
+		inOrder(replies)
+		return
+	}
+	var senders sync.WaitGroup
+	for part := range slices.Chunk(replies, max(leastPart, 1+len(replies)*g.core.Shards()/cores.Count())) {
+		senders.Go(func() { inOrder(part) })
+	}
+	senders.Wait()
 }
 
 // way leads back to the holder of a key.

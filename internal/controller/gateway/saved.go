@@ -109,13 +109,15 @@ func (g *Gateway) keepFiles(ctx context.Context, keys *cookieKeys, conn transpor
 
 // saveContacts writes two frames for each switch that is reached by datagrams, its path and a message, and then an empty frame.
 func (g *Gateway) saveContacts(path string) (size int, err error) {
-	var contacts []delivery.Contact
+	contacts := make([]delivery.Contact, 0, g.Census().Contacts)
 	g.core.Contacts(time.Now(), func(c delivery.Contact) { contacts = append(contacts, c) })
 	err = vfs.RewriteFile(g.config.Disk, path, func(file io.Writer) error {
 		w := bufio.NewWriterSize(file, 64<<10)
+		said, described := new(pb.SwitchMessage), make([]byte, 0, maxContact)
 		for _, c := range contacts {
+			c.Describe(said)
 			if way, ok := c.Path.Way.(sealed); ok {
-				n, _ := w.Write(transport.AppendMessage(transport.AppendFrame(w.AvailableBuffer(), way.Marshal()), c.Message())) // Flush tells.
+				n, _ := w.Write(transport.AppendMessage(transport.AppendFrame(w.AvailableBuffer(), way.Append(described)), said)) // Flush tells.
 				size += n
 			}
 		}

@@ -90,7 +90,13 @@ func (g *Gateway) shake(ctx context.Context, conn *tls.Conn) *stream {
 	if err != nil {
 		return nil
 	}
-	return &stream{holder: key, conn: conn}
+	s := &stream{holder: key, conn: conn}
+	s.outbox.Open(func(frames []byte) {
+		if _, err := conn.Write(frames); err != nil {
+			_ = conn.NetConn().Close()
+		}
+	})
+	return s
 }
 
 // read takes messages until the connection ends, the switch sends bad input, or its key leaves the plan.
@@ -124,9 +130,8 @@ type stream struct {
 
 	mu sync.Mutex
 	// conn is nil once it has ended, since a path may be kept for long after.
-	conn    *tls.Conn
-	queued  []byte
-	writing bool
+	conn   *tls.Conn
+	outbox transport.Outbox
 }
 
 func (s *stream) key() transport.Key { return s.holder }
@@ -135,29 +140,10 @@ func (s *stream) key() transport.Key { return s.holder }
 func (s *stream) send(m *pb.HomeMessage) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.conn == nil || len(s.queued) > receipt.MaxHomeMessage {
-		return true
-	}
-	if s.queued = transport.AppendMessage(s.queued, m); !s.writing {
-		s.writing = true
-		go s.write(s.conn)
+	if s.conn != nil {
+		s.outbox.Add(m, receipt.MaxHomeMessage)
 	}
 	return true
-}
-
-func (s *stream) write(conn *tls.Conn) {
-	for frames := s.take(); frames != nil; frames = s.take() {
-		if _, err := conn.Write(frames); err != nil {
-			_ = conn.NetConn().Close()
-		}
-	}
-}
-
-func (s *stream) take() (frames []byte) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	frames, s.queued, s.writing = s.queued, nil, s.queued != nil
-	return frames
 }
 
 // close has the reader end the stream. TLS's farewell could block.
@@ -172,7 +158,8 @@ func (s *stream) close() {
 func (s *stream) end() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.conn, s.queued = nil, nil
+	s.conn = nil
+	s.outbox.Clear()
 }
 
 // streams lists the open streams of each key, oldest first.

@@ -156,7 +156,7 @@ func TestMessagesOfEverySizeOutlastCopiesAndReordering(t *testing.T) {
 func TestARestartedServerHearsAndPushesAtOnce(t *testing.T) {
 	p := newPair(t)
 	p.toServer(p.sent(report), here)
-	saved := p.path.Marshal()
+	saved := p.path.Append(nil)
 	p.server = datagram.NewServer(p.host, datagram.NewCookieKey(), p.key)
 	if answers := p.toServer(p.sent(report), here); len(p.up) != 2 || len(answers) > 0 {
 		t.Errorf("%d messages came, and the server sent %d datagrams", len(p.up), len(answers))
@@ -217,7 +217,7 @@ func TestAServerWhoseKeyIsGoneSaysSoInFewerBytes(t *testing.T) {
 	if p.toClient(answers); p.refusals != 1 {
 		t.Error("an old refusal counts again")
 	}
-	if _, err := p.server.Restore(&p.far, p.path.Marshal()); err == nil {
+	if _, err := p.server.Restore(&p.far, p.path.Append(nil)); err == nil {
 		t.Error("a path outlasts its key")
 	}
 }

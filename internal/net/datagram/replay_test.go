@@ -19,7 +19,7 @@ func TestAReplayCannotBringBackAPathThatTheClientHasLeft(t *testing.T) {
 	p.toServer(p.sent(report), elsewhere)
 
 	p.server = datagram.NewServer(p.host, p.key)
-	must.Get(p.server.Restore(&p.far, p.path.Marshal()))
+	must.Get(p.server.Restore(&p.far, p.path.Append(nil)))
 	if p.toServer(recorded, here); len(p.up) != 2 {
 		t.Fatal("the replay is taken")
 	}
@@ -34,7 +34,7 @@ func TestAClientTakesEachDatagramOnceAcrossTheServersRestarts(t *testing.T) {
 	p.toServer(p.sent(report), here)
 	var recorded []packet
 	for range 10 {
-		path := must.Get(datagram.NewServer(p.host, p.key).Restore(&p.far, p.path.Marshal()))
+		path := must.Get(datagram.NewServer(p.host, p.key).Restore(&p.far, p.path.Append(nil)))
 		for range 100 {
 			path.Send(report)
 		}

@@ -183,7 +183,7 @@ func (s *Server) forget(p *Path) {
 	}
 }
 
-// Restore returns the path that Marshal has described.
+// Restore returns the path that Append has described.
 func (s *Server) Restore(conn transport.UDPConn, raw []byte) (*Path, error) {
 	const localSize = 16
 	var ends transport.Ends
@@ -208,10 +208,10 @@ func (p *Path) name() pathName {
 // Holder returns the identity that the client proved when it fetched its keys.
 func (p *Path) Holder() transport.Key { return p.holder }
 
-// Marshal describes the path. That is of no use without the cookie key.
-func (p *Path) Marshal() []byte {
+// Append describes the path. That is of no use without the cookie key.
+func (p *Path) Append(dst []byte) []byte {
 	local := p.ends.Local.As16()
-	raw, _ := p.ends.Remote.AppendBinary(slices.Concat(p.cookie[:], local[:])) // It never fails.
+	raw, _ := p.ends.Remote.AppendBinary(append(append(dst, p.cookie[:]...), local[:]...)) // It never fails.
 	return raw
 }
 
