@@ -16,7 +16,7 @@ import (
 // the rounds until no more of them come up, and the time of a round meanwhile and while a link's cost changes in each.
 func BenchmarkApplications(b *testing.B) {
 	const count = 2000
-	net := must.Get(gen.Generate("reference", 1, gen.Overrides{Services: new(count), Seconds: new(1)})).Network
+	net := must.Get(gen.Generate("meridian", 1, gen.Overrides{Services: new(count), Seconds: new(1)})).Network
 	rows := net.Services
 	net.Services = nil
 	for _, kind := range []string{"plain", "avoiding", "paired"} {
