@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/workload/gen"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -19,12 +20,12 @@ func BenchmarkApplications(b *testing.B) {
 	net := must.Get(gen.Generate("meridian", 1, gen.Overrides{Services: new(count), Seconds: new(1)})).Network
 	rows := net.Services
 	net.Services = nil
-	for _, kind := range []string{"plain", "avoiding", "paired"} {
+	for _, kind := range []string{"plain", "avoiding", "paired", "tight", "walled-in"} {
 		b.Run(kind, func(b *testing.B) {
 			for b.Loop() {
 				w := newWorld(b, net)
 				a := w.Grant(&pb.PlanGrant{Name: "a"})
-				for some := range slices.Chunk(w.putsOf(kind, rows), 200) {
+				for some := range slices.Chunk(w.putsOf(kind, rows), 20) {
 					if outcome := a.Write(some...); outcome.Refusal != 0 {
 						b.Fatal(outcome.Reason)
 					}
@@ -51,7 +52,7 @@ func BenchmarkApplications(b *testing.B) {
 				}
 				b.ReportMetric(float64(carrying), "carrying")
 				b.ReportMetric(float64(rounds), "rounds")
-				b.ReportMetric(median(laying[:rounds]), "ms/laying-round")
+				b.ReportMetric(median(laying[:rounds+1]), "ms/laying-round")
 				b.ReportMetric(median(after), "ms/later-round")
 			}
 		})
@@ -64,6 +65,15 @@ func (w *world) putsOf(kind string, rows []netfile.Service) (puts []*pb.Operatio
 		switch r, _ := w.routers.At(w.View).Route(uint32(w.id(row.From)), uint32(w.id(row.To))); {
 		case kind == "paired":
 			row, c = rows[i&^1], &pb.ServiceConstraints{DiverseFrom: fmt.Sprint(i ^ 1)}
+		case kind == "tight": // The second of the pair has no room for a way of its own.
+			r, _ = w.routers.At(w.View).Route(uint32(w.id(rows[i&^1].From)), uint32(w.id(rows[i&^1].To)))
+			row, c = rows[i&^1], &pb.ServiceConstraints{DiverseFrom: fmt.Sprint(i ^ 1), MaxCost: r.Cost + r.Cost/50}
+		case kind == "walled-in": // Every search fails.
+			c = new(pb.ServiceConstraints)
+			for _, link := range w.Plan.LinksOf(w.id(row.To)) {
+				c.AvoidLinks = append(c.AvoidLinks, row.To+":"+w.Plan.Link(link).From(w.id(row.To)).Port)
+			}
+			c.AvoidLinks = c.AvoidLinks[:min(len(c.AvoidLinks), plan.MaxAvoided)]
 		case kind == "avoiding" && len(r.Links) > 0:
 			l := w.Plan.Link(r.Links[len(r.Links)/2])
 			c = &pb.ServiceConstraints{AvoidLinks: []string{w.Plan.Switch(l.A).Name + ":" + l.APort}}

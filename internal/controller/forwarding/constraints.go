@@ -1,6 +1,7 @@
 package forwarding
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/controller/forwarding/diverse"
@@ -12,7 +13,12 @@ import (
 
 // A service with constraints shares no search with another, and its owner can make its searches long. So such services
 // wait in lists of their own, of which a round takes a bounded part, and the others' repairs never wait behind them.
-const constrainedRepairs, constrainedLays = 128, 64
+const (
+	// These count searches. One that fails may have covered the whole network, and counts for failedSearch.
+	repairSearches, laySearches, failedSearch = 256, 128, 8
+	// constrainedReviews bounds the services that are reviewed in a tick, and searchedTogether those that share the cores.
+	constrainedReviews, searchedTogether = 4, 8
+)
 
 // limits is what the index knows of a planned service with constraints.
 type limits struct {
@@ -21,6 +27,9 @@ type limits struct {
 	partner *service
 	// strays says that its path breaks a constraint.
 	strays bool
+	// searches counts those that finding the pair took, in the era searched.
+	searches int
+	searched uint64
 }
 
 type ownedName struct {
@@ -31,8 +40,25 @@ type ownedName struct {
 // constrained finds the planned services with constraints.
 type constrained struct {
 	byName map[ownedName]*service
-	// astray has those whose paths have failed or stray, and dropping those that have none.
-	astray, dropping sorted
+	// astray has those whose paths have failed or stray, and dropping those that have none. Ripe has those of either that seem to lack only their turns.
+	astray, dropping, ripe byOwner
+	// reviews has them all, in place of the agenda's.
+	reviews [slowReviewEvery]sorted
+}
+
+// byOwner has a list for each owner with any services in it, so that one's cannot crowd out another's.
+type byOwner map[ident.Application]sorted
+
+func (b *byOwner) put(s *service, in bool) {
+	list := (*b)[s.Owner]
+	switch list.put(s, in); {
+	case len(list) == 0:
+		delete(*b, s.Owner)
+	case *b == nil:
+		*b = byOwner{s.Owner: list}
+	default:
+		(*b)[s.Owner] = list
+	}
 }
 
 // constrain follows a service's entry into the plan, or its leaving.
@@ -46,10 +72,14 @@ func (x *index) constrain(s *service) {
 		delete(c.byName, name)
 		c.astray.put(s, false)
 		c.dropping.put(s, false)
+		c.ripe.put(s, false)
+		c.reviews[s.ID%slowReviewEvery].put(s, false)
 	}
 	if s.route, s.routed = nil, 0; !s.planned || s.Constraints == "" {
 		return
 	}
+	x.agenda.reviews[s.ID%slowReviewEvery].put(s, false)
+	c.reviews[s.ID%slowReviewEvery].put(s, true)
 	s.limits, c.byName[name] = &limits{Limits: x.plan.Limits(s.Constraints)}, s
 	if other := c.byName[ownedName{s.Owner, s.DiverseFrom()}]; other != nil && s.PairsWith(other.Service) {
 		s.limits.partner, other.limits.partner = other, s
@@ -101,6 +131,7 @@ func (x *index) fileConstrained(s *service) bool {
 	waits := s.entered() && !x.forbidden(s) && (s.limits.strays || !s.works(0, len(s.path)))
 	x.constrained.astray.put(s, waits && !s.drops())
 	x.constrained.dropping.put(s, waits && s.drops())
+	x.constrained.ripe.put(s, waits && s.ripe())
 	return waits
 }
 
@@ -168,8 +199,21 @@ func (w *work) pairedRoute(s *service) (route.Route, bool) {
 	if other.Name < s.Name {
 		side, both = 1, [2]*service{other, s}
 	}
-	pair := w.pairOf(both[0], both[1], w.routeUnder)
-	beside := func(s, other *service) (route.Route, bool) { return w.routeUnder(s, pair.Beside(w.taken(other))) }
+	s.limits.searches, s.limits.searched = 0, w.era
+	alone, ok := w.routeUnder(s, diverse.Ban{})
+	if !ok { // That counts for nothing, as a controller that knows of an island makes no search.
+		return alone, false
+	}
+	find := func(either *service, ban diverse.Ban) (route.Route, bool) {
+		if either == s && len(ban.Switches)+len(ban.Links) == 0 {
+			return alone, true
+		}
+		r, ok := w.routeUnder(either, ban)
+		s.limits.searches += searchesFor(ok)
+		return r, ok
+	}
+	pair := w.pairOf(both[0], both[1], find)
+	beside := func(s, other *service) (route.Route, bool) { return find(s, pair.Beside(w.taken(other))) }
 	// Of two fit paths that share a risk, the second gives way.
 	holds, yields := w.fit(s) && (!s.limits.strays || side == 0), w.fit(other) && (!other.limits.strays || side == 1)
 	switch {
@@ -196,35 +240,79 @@ func (w *work) pairedRoute(s *service) (route.Route, bool) {
 	case holds:
 		return w.taken(s), true
 	case side == 1: // There is no pair, and neither carries. The first goes alone if it can.
-		if _, ok := w.routeUnder(other, diverse.Ban{}); ok {
+		if _, ok := find(other, diverse.Ban{}); ok {
 			return route.Route{}, false
 		}
 	}
-	return w.routeUnder(s, diverse.Ban{})
+	return alone, true
 }
 
-// conform works on some of the services that wait for a path within their constraints.
-func (w *work) conform() {
-	for _, part := range [...]struct {
-		waiting sorted
-		most    int
-		urgency
-	}{{w.constrained.astray, constrainedRepairs, repair}, {w.constrained.dropping, constrainedLays, routine}} {
-		var some []*service
-		part.waiting.from(uint16(w.Tick*40503), func(s *service) bool {
-			some = append(some, s)
-			return len(some) < part.most
-		})
-		w.serve(slices.Values(some), repairWork, (*service).entered, func(s *service) { w.reroute(part.urgency, s) })
+func searchesFor(found bool) int {
+	if found {
+		return 1
 	}
+	return failedSearch
 }
 
-// reroute takes the next step in putting a service on its route. With none, a path that strays is stopped.
-func (w *work) reroute(u urgency, s *service) {
-	if !s.limits.strays && w.awaits(s) {
+// conform works on some of the services with constraints.
+func (w *work) conform() {
+	ripened := func(s *service) bool { return w.fresh(s.spareLaid, w.now) && s.ripe() }
+	unripe := func(s *service) bool { return !ripened(s) }
+	w.rerouteFairly(repair, w.constrained.ripe, repairSearches, ripened)
+	w.rerouteFairly(repair, w.constrained.astray, repairSearches, unripe)
+	w.rerouteFairly(routine, w.constrained.dropping, laySearches, unripe)
+	if w.storm {
 		return
 	}
-	switch r, ok := w.routeFor(s, nil); {
+	var due []*service
+	for phase := range w.phases(slowReviewEvery) {
+		all := rotated(w.constrained.reviews[phase], w.Tick/slowReviewEvery*constrainedReviews)
+		due = append(due, all[:min(len(all), constrainedReviews)]...)
+	}
+	busy := func(s *service) bool {
+		return s.spareLaid > s.laid || s.strays() || !s.works(0, len(s.path)) || s.leaves()
+	}
+	w.serve(slices.Values(slices.DeleteFunc(due, busy)), moveWork, (*service).entered, w.move)
+}
+
+// rerouteFairly divides some searches among the owners.
+func (w *work) rerouteFairly(u urgency, waiting byOwner, searches int, wanted func(*service) bool) {
+	owners, share := slices.Sorted(maps.Keys(waiting)), uint16(w.Tick*40503) // 65,536 over the golden ratio
+	for i := 0; i < len(owners) && searches > 0; i++ {
+		var next []*service
+		list, most := waiting[owners[(i+int(share)*len(owners)>>16)%len(owners)]], searches/(len(owners)-i)+1
+		// The step is another irrational share, or an owner whose turn is rare would always start at one place.
+		list.from(uint16(w.Tick*27145), func(s *service) bool {
+			if wanted(s) && (s.strays() || !w.awaits(s)) {
+				next = append(next, s)
+			}
+			return len(next) < most
+		})
+		searches -= w.rerouteSome(u, next, most)
+	}
+}
+
+// rerouteSome goes on until it has made so many searches, and returns how many it has. Those that an
+// earlier round made count too, or a controller that has just started would stop elsewhere.
+func (w *work) rerouteSome(u urgency, services []*service, most int) (searches int) {
+	for some := range slices.Chunk(services, searchedTogether) {
+		w.findRoutes(some, (*service).entered)
+		for _, s := range some {
+			if searches += searchesFor(w.reroute(u, s)); s.limits.searched == w.era {
+				searches += s.limits.searches
+			}
+		}
+		if searches >= most {
+			break
+		}
+	}
+	return searches
+}
+
+// reroute takes the next step in putting a service on its route, and reports whether it has one. With none, a path that strays is stopped.
+func (w *work) reroute(u urgency, s *service) bool {
+	r, ok := w.routeFor(s, nil)
+	switch {
 	case ok:
 		stops := w.stopsOf(s, r)
 		if awaited := w.build(u, s, s.fitted(stops, s.detours(stops))); w.due(s.ID, tidyEvery) && !s.limits.strays && s.partner() == nil {
@@ -233,6 +321,7 @@ func (w *work) reroute(u urgency, s *service) {
 	case s.limits.strays || !s.drops() && !w.stalls(s) && !w.leadsOutOfSight(s):
 		w.out.set(u, s, s.path[0].place, rule.Action{}, s.path[0].rule)
 	}
+	return ok
 }
 
 // askAwaited asks the switches, each in its turn, for the acknowledgements that free removed services' numbers.

@@ -90,6 +90,27 @@ func TestAPathKeepsToItsConstraintsOrIsDown(t *testing.T) {
 	}
 }
 
+func TestServicesThatCanHaveNoPathHoldUpNoOther(t *testing.T) {
+	w := newWorld(t, viewtest.Ring(6, 1))
+	a, thief := w.Grant(&pb.PlanGrant{Name: "a"}), w.Grant(&pb.PlanGrant{Name: "thief"})
+	a.Write(putWith("x", "11.0.0.0/8", "s0", "s2", &pb.ServiceConstraints{MaxCost: 1000}))
+	var hopeless []*pb.Operation
+	for i := range 250 {
+		hopeless = append(hopeless, putWith(fmt.Sprint(i), fmt.Sprintf("10.%d.0.0/16", i), "s0", fmt.Sprint("s", 1+i%3),
+			&pb.ServiceConstraints{DiverseFrom: fmt.Sprint(i ^ 1), MaxCost: 2 * viewtest.Floor}))
+	}
+	thief.Write(hopeless...)
+	w.settle()
+	w.cut(w.linkAt("s1", "e0"))
+	w.cut(w.linkAt("s1", "w0"))
+	for round := range 30 {
+		w.checkPure(w.decide())
+		if w.deliver(); round == 1 {
+			w.wantWay(a, "x", "s0 s5 s4 s3 s2")
+		}
+	}
+}
+
 // laid follows a service's own rules in the switches, over usable links.
 func (w *world) laid(s plan.Service) (r route.Route, delivered bool) {
 	p, at, match := w.View.Plan(), s.From, rule.Match{Prefix: s.Prefix}
@@ -182,6 +203,7 @@ func TestPairsComeToRestApartWhateverTheLinksDo(t *testing.T) {
 				w.checkPure(w.decide())
 				w.deliver()
 			}
+			w.run(400) // One of a pair may move only at the review after the other's.
 			w.settle()
 			for n := range 4 {
 				first, _ := w.View.Service(a.ID, fmt.Sprint("a", n))

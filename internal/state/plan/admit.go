@@ -38,7 +38,7 @@ func (p *Plan) Admit(body []byte, now int64) error {
 		return errors.New("the drains have changed since the change was judged")
 	}
 	if p.ServicesEver()+int(next.head.lastService-p.head.lastService) >= runLength {
-		return fmt.Errorf("a cluster can add or move services %d times in all", runLength-1)
+		return fmt.Errorf("the operators' changes can add or move services %d times in all; an application's writes have no such limit", runLength-1)
 	}
 	for _, d := range next.Drains() {
 		// Only the operators' changes move a drain to another link.

@@ -14,7 +14,7 @@ import (
 )
 
 // MaxSearches bounds those for one pair, so that no wiring can hold up a round.
-const MaxSearches = 1024
+const MaxSearches = 256
 
 // Ban is what a route must do without.
 type Ban struct{ Switches, Links []uint32 }
