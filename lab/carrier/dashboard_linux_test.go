@@ -44,7 +44,7 @@ func TestPrometheusAnswersEveryQueryOfTheDashboard(t *testing.T) {
 	must.Pass(t, json.Unmarshal(must.Get(os.ReadFile("../../deploy/dashboard.json")), &dashboard))
 	s := newSite(t)
 	s.startMirror()
-	s.start("prometheus --web.listen-address 127.0.0.1:9090 --config.file %s", s.write("prometheus.yml", `
+	s.start("prometheus --storage.tsdb.path metrics --web.listen-address 127.0.0.1:9090 --config.file %s", s.write("prometheus.yml", `
 global: { scrape_interval: 1s }
 scrape_configs:
   - { job_name: cairn, static_configs: [{ targets: %s }] }

@@ -104,8 +104,8 @@ func (m machine) start(format string, args ...any) daemon {
 	must.Pass(m.tb, d.Start())
 	m.tb.Cleanup(func() {
 		if d.stop(syscall.SIGKILL); m.tb.Failed() {
-			text := d.log()
-			m.tb.Logf("%s:\n%s", d, text[max(0, len(text)-1500):])
+			text, stacks, _ := strings.Cut(d.log(), "\ngoroutine ")
+			m.tb.Logf("%s:\n%s%.2500s", d, text[max(0, len(text)-1500):], stacks)
 		}
 	})
 	return d

@@ -188,7 +188,7 @@ func TestTheViewFollowsRoutersThatRunOSPF(t *testing.T) {
 	s.awaitRoute("to-e")
 }
 
-// BenchmarkHalfAMillionRoutes adds them to one router, and meanwhile cuts and mends one of its links. A link's return
+// BenchmarkHalfAMillionRoutes adds them to one router and flushes them, and meanwhile cuts and mends another link. A link's return
 // is timed since that needs both agents, whereas the far one alone can report a cut. Run it with -benchtime 1x.
 func BenchmarkHalfAMillionRoutes(b *testing.B) {
 	const routes = 500_000
@@ -203,21 +203,25 @@ func BenchmarkHalfAMillionRoutes(b *testing.B) {
 		return time.Since(start).Seconds() * 1000
 	}
 	b.ReportMetric(mend(), "idle-link-ms")
-	loader, start := w.start("ip -batch %s", w.write("routes", "%s", manyRoutes(routes, "to-e"))), time.Now()
-	var mends []float64
-	for count := int64(0); count < routes; time.Sleep(time.Second) {
-		mends = append(mends, mend())
-		if sw, _, err := s.client.Switch(b.Context(), "w"); err == nil {
-			count = int64(sw.FlowCount)
+	during := func(phase, command string, loaded bool) {
+		changer, start := w.start("ip %s", command), time.Now()
+		var mends []float64
+		for done := false; !done; {
+			time.Sleep(300 * time.Millisecond)
+			mends = append(mends, mend())
+			sw, _, err := s.client.Switch(b.Context(), "w")
+			done = err == nil && (loaded && sw.FlowCount > routes || !loaded && sw.FlowCount < 100)
 		}
+		b.ReportMetric(time.Since(start).Seconds(), phase+"-s")
+		must.Pass(b, changer.Wait())
+		must.Eventually(b, func() error { return s.viewIsKernel("w") })
+		slices.Sort(mends)
+		b.ReportMetric(float64(len(mends)), phase+"-links")
+		b.ReportMetric(mends[len(mends)/2], phase+"-median-link-ms")
+		b.ReportMetric(mends[len(mends)-1], phase+"-worst-link-ms")
 	}
-	b.ReportMetric(time.Since(start).Seconds()-1, "certified-s")
-	must.Pass(b, loader.Wait())
-	must.Eventually(b, func() error { return s.viewIsKernel("w") })
-	slices.Sort(mends)
-	b.ReportMetric(float64(len(mends)), "links")
-	b.ReportMetric(mends[len(mends)/2], "median-link-ms")
-	b.ReportMetric(mends[len(mends)-1], "worst-link-ms")
+	during("add", "-batch "+w.write("routes", "%s", manyRoutes(routes, "to-e")), true)
+	during("flush", "link set to-e down", false)
 	agent := must.Get(procfs.NewProc(s.agents["w"].Process.Pid))
 	b.ReportMetric(float64(must.Get(agent.NewStatus()).VmHWM>>20), "peak-MiB")
 	b.ReportMetric(must.Get(agent.Stat()).CPUTime(), "cpu-s")
