@@ -98,8 +98,10 @@ func (s *shard) standsBy(a *account, at evidence.Position) bool {
 	return at.Compare(a.stoodBy) <= 0 && s.ableAmong([]uint32{a.stoodFor}) > 0
 }
 
-// crowded reports whether more reports wait here than could be copied at no cost.
-func (s *shard) crowded() bool { return s.credit.used[express] > s.part(spareRoom) }
+// crowded reports whether more reports wait here than could be copied at no cost. A standing queue has its own rule: see swamped.
+func (s *shard) crowded() bool {
+	return !s.credit.window.standing() && s.credit.used[express] > s.part(spareRoom)
+}
 
 // submitCopies submits those that reports which came a round trip later have overtaken, or all once there is no cause to wait.
 func (s *shard) submitCopies(all bool) {
