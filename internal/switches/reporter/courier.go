@@ -15,8 +15,6 @@ const (
 	// RetryAfter is the timer's first wait. The standbys make up for a carrier that is dead or drops a report, so the timer is
 	// for a receipt that is lost or withheld. It outlasts the commits of most bursts, and leaves half of the promise for the second try.
 	RetryAfter = 240 * time.Millisecond
-	// It grows by twice what the farthest home is beyond nearBy, up to mostForDistance.
-	nearBy, mostForDistance = 25 * time.Millisecond, 40 * time.Millisecond
 	// Later waits double from retryAgain up to retryLimit, and are cut by up to a quarter at random.
 	retryAgain, retryLimit = 280 * time.Millisecond, 800 * time.Millisecond
 	// While no controller can serve, a carrier stays for stayFor retries. Each that has had the place will submit the reports.
@@ -219,17 +217,6 @@ func (c *courier) arm(now time.Time, waits bool, extra, spent time.Duration) {
 		wait = c.shortened(doubled(retryAgain, c.tries-1, c.longest)) + extra
 	}
 	c.retryAt = now.Add(wait)
-}
-
-// forDistance returns what a first wait for a receipt adds for the round trips between the sites.
-func (c *courier) forDistance() time.Duration {
-	farthest := nearBy
-	for _, home := range c.all[:c.homes] {
-		if home.distance != unmeasured {
-			farthest = max(farthest, home.distance)
-		}
-	}
-	return min(2*(farthest-nearBy), mostForDistance)
 }
 
 func (c *courier) shortened(d time.Duration) time.Duration {

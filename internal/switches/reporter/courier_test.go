@@ -307,18 +307,3 @@ func TestACarrierThatIsCutOffFromItsPeersHoldsUpNoChange(t *testing.T) {
 		t.Error("the second change waits for the first's receipt")
 	}
 }
-
-func TestTheFirstRetryAllowsForDistanceButNotForAllThatALiarClaims(t *testing.T) {
-	w := newWorld(t, 1, 1)
-	n := w.nodes[0]
-	n.far = 100 * time.Millisecond
-	w.start()
-	w.halted, n.sent = true, 0
-	n.setFlow(1, "east")
-	if w.run(275 * time.Millisecond); n.sent != 3 {
-		t.Errorf("%d sends before a far cluster could have changed its leader", n.sent)
-	}
-	if w.run(10 * time.Millisecond); n.sent != 6 {
-		t.Errorf("%d sends after that", n.sent)
-	}
-}

@@ -169,9 +169,6 @@ func (m *Machine) spent() time.Duration {
 func (m *Machine) allowance() time.Duration {
 	const perByte, slowFactor, longest = time.Microsecond, 30, 1500 * time.Millisecond
 	window, least := m.stream.window, time.Duration(m.stream.unsaved)*perByte
-	if len(window) > 0 && m.courier.tries == 0 {
-		least += m.courier.forDistance()
-	}
 	if !slices.ContainsFunc(window, (*report).isBulk) || len(m.ports.queue) > 0 || m.now.Sub(m.decidedAt) < busyFor ||
 		slices.ContainsFunc(window, func(r *report) bool { return len(r.ports) > 0 }) {
 		return least
