@@ -36,7 +36,7 @@ func (ports portTable) describe(f openflow.Flow) *pb.Flow {
 	for rest := f.Actions; len(rest) > 0; {
 		action, used := ports.describeAction(rest)
 		if isRule(f) {
-			if exit := ports.describeExit(rest); exit != nil {
+			if exit := ports.describeExit(f.Match, rest); exit != nil {
 				flow.Actions = append(flow.Actions, exit...)
 				break
 			}

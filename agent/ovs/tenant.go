@@ -19,8 +19,15 @@ var departed = openflow.Flow{
 
 // handOver returns the actions that give a bare packet to a tenant. A service that starts at any port
 // carries its sender's tags along, and those must not choose the VLAN.
-func handOver(e rule.Exit, n openflow.PortNumber) []openflow.Action {
-	return append(openflow.Retag(e.VLAN),
+//
+// A bridge that reads two tags applies what it has cached for a frame with one to a frame with two, and so leaves the inner.
+// So the tags are cleared twice, and the frame is parsed anew in between, which any use of the stack causes once a label has come off.
+func handOver(m openflow.Match, e rule.Exit, n openflow.PortNumber) (actions []openflow.Action) {
+	if ethType, _ := m.Number(openflow.EthType); uint16(ethType) != typeMPLS {
+		actions = append(actions, openflow.PushMPLS(typeMPLS), openflow.PopMPLS(uint16(ethType)))
+	}
+	actions = append(append(actions, untag, isAdmitted.Push()), openflow.Retag(e.VLAN)...)
+	return append(actions,
 		openflow.SetField(openflow.Exactly(openflow.EthSrc, rule.Departed)), openflow.SetField(openflow.Exactly(openflow.EthDst, e.Destination())),
 		openflow.ForgetInPort(), openflow.Output(n))
 }
@@ -35,7 +42,7 @@ func (ports portTable) tenants(name string) (openflow.PortNumber, bool) {
 func (ports portTable) withExit(flow openflow.Flow, e rule.Exit) (openflow.Flow, error) {
 	switch n, present := ports.tenants(e.Port); {
 	case present:
-		flow.Actions = append(flow.Actions, handOver(e, n)...)
+		flow.Actions = append(flow.Actions, handOver(flow.Match, e, n)...)
 		return flow, nil
 	case flow.Priority == rule.LabelPriority:
 		return openflow.Flow{}, errNoPort
@@ -43,12 +50,12 @@ func (ports portTable) withExit(flow openflow.Flow, e rule.Exit) (openflow.Flow,
 	return dropping(flow), nil
 }
 
-// untag is the first action of handOver.
+// untag is an action that only handOver has.
 var untag = openflow.Retag(0)[0]
 
 // describeExit returns the view's form of a list that handOver made, or else nil.
-func (ports portTable) describeExit(list []openflow.Action) []*pb.Action {
-	if !list[0].Equal(untag) {
+func (ports portTable) describeExit(m openflow.Match, list []openflow.Action) []*pb.Action {
+	if !slices.ContainsFunc(list, untag.Equal) {
 		return nil
 	}
 	n, _ := list[len(list)-1].Output()
@@ -60,7 +67,7 @@ func (ports portTable) describeExit(list []openflow.Action) []*pb.Action {
 			e.MAC = rule.MAC(tokenOf(address))
 		}
 	}
-	if e.Port == "" || !slices.EqualFunc(list, handOver(e, n), openflow.Action.Equal) {
+	if e.Port == "" || !slices.EqualFunc(list, handOver(m, e, n), openflow.Action.Equal) {
 		return nil
 	}
 	return rule.Rule{Action: e.Action()}.Flow().Actions
