@@ -18,31 +18,43 @@ const maxSalts = 8
 type stop struct {
 	sw ident.Switch
 	// stage is the one that packets arrive in. Port is where they leave, unless they are filtered or delivered.
-	stage rule.Stage
-	port  string
-	// filter is the switch's name, if they are filtered.
-	filter rule.Waypoint
+	stage  rule.Stage
+	filter bool
+	// via is the waypoint of the leg that they arrive in.
+	leg  uint8
+	via  rule.Waypoint
+	port string
 }
 
 func (s *service) action(at stop, next rule.Label) rule.Action {
-	filter := at.filter != rule.NoWaypoint
-	if at.port == "" && !filter {
+	if at.port == "" && !at.filter {
 		return s.exit().Action()
 	}
-	return rule.Action{Port: at.port, Next: next, Filter: filter}
+	return rule.Action{Port: at.port, Next: next, Filter: at.filter}
 }
 
+// like reports whether packets come to two stops in the same part of their way.
+func (at stop) like(o stop) bool {
+	return at.sw == o.sw && at.stage == o.stage && at.via == o.via && at.leg == o.leg
+}
+
+// stopsOf needs a route that meets the service's policy.
 func (x *index) stopsOf(s *service, r route.Route) []stop {
-	stops, stage, via := make([]stop, 0, len(r.Switches)+1), s.stage(), x.waypointOn(s, r.Switches)
+	legs, leg := s.role.Len(), 0
+	stops, stage := make([]stop, 0, len(r.Switches)+legs), s.stage()
+	via, _ := x.waypointsOn(s, r.Switches)
 	for i, id := range r.Switches {
-		at := stop{sw: ident.Switch(id), stage: stage}
-		if stage == rule.Awaiting && via != rule.NoWaypoint && via == x.names.of[id] {
-			stops, at.stage = append(stops, stop{sw: at.sw, stage: stage, filter: via}), rule.Filtering
+		at := stop{sw: ident.Switch(id), stage: stage, via: via[leg], leg: uint8(leg)}
+		if stage == rule.Awaiting && at.via == x.nameFor(s, at.sw) {
+			at.filter = true
+			stops, at.filter, at.stage = append(stops, at), false, rule.Filtering
 		}
 		if i < len(r.Links) {
 			at.port = x.plan.Link(r.Links[i]).From(at.sw).Port
 		}
-		stops, stage = append(stops, at), at.stage.After(false)
+		if stops, stage = append(stops, at), at.stage.After(false); stage == rule.Passed && leg < legs-1 {
+			stage, leg = rule.Awaiting, leg+1
+		}
 	}
 	return stops
 }
@@ -52,29 +64,27 @@ func (x *index) stopsOf(s *service, r route.Route) []stop {
 type detour struct {
 	stops      []stop
 	fork, join int
-	via        rule.Waypoint
 }
 
 // whole returns a route as one detour, which takes nothing from the path but its first rule's place.
 func (s *service) whole(stops []stop) []detour {
-	return []detour{{stops, 0, len(s.path), waypointOf(stops)}}
+	return []detour{{stops, 0, len(s.path)}}
 }
 
 // detours cuts a route wherever it meets the path further on than it last did. Labels that name another waypoint never meet the path's.
 func (s *service) detours(stops []stop) []detour {
-	via := waypointOf(stops)
-	if via != s.waypoint() {
-		return s.whole(stops)
-	}
-	all := make([]detour, 0, len(s.path))
+	all, legs := make([]detour, 0, len(s.path)), s.role.Len()
 	start, fork := 0, 0
 	for i := 1; i < len(stops); i++ {
-		if ahead := slices.IndexFunc(s.path[fork+1:], func(h hop) bool { return h.sw == stops[i].sw && h.label.Stage() == stops[i].stage }); ahead >= 0 {
-			all = append(all, detour{stops[start:i], fork, fork + 1 + ahead, via})
+		meets := func(h hop) bool {
+			return h.sw == stops[i].sw && stops[i].like(stop{sw: h.sw, stage: h.label.Stage(), via: h.label.Waypoint(), leg: uint8(h.label.Leg(legs))})
+		}
+		if ahead := slices.IndexFunc(s.path[fork+1:], meets); ahead >= 0 {
+			all = append(all, detour{stops[start:i], fork, fork + 1 + ahead})
 			start, fork = i, fork+1+ahead
 		}
 	}
-	return append(all, detour{stops[start:], fork, len(s.path), via})
+	return append(all, detour{stops[start:], fork, len(s.path)})
 }
 
 // end returns the label under which a detour comes back, or 0 if it does not.
@@ -85,17 +95,36 @@ func (s *service) end(d detour) rule.Label {
 	return s.path[d.join].label
 }
 
-// fall returns how far rank falls at each hop of a detour, or 0 if there is no room for it.
-func (s *service) fall(d detour) uint32 {
-	top := min(s.path[d.fork].rank(), d.via.TopRank())
-	return min(rankGap, (top-s.end(d).Rank())/uint32(len(d.stops)))
+// ranks returns the one that a detour's rules in a stop's leg are above, and how far it falls at each, or 0 if there is no room for them.
+func (s *service) ranks(d detour, in stop) (floor, fall uint32) {
+	floor, top := in.via.Band(int(in.leg), max(1, s.role.Len()))
+	floor, top = max(floor, s.end(d).Rank()), min(top, s.path[d.fork].rank())
+	steps := uint32(1)
+	for _, at := range d.stops[1:] {
+		if at.leg == in.leg {
+			steps++
+		}
+	}
+	return floor, min(rankGap, (max(top, floor)-floor)/steps)
+}
+
+func (s *service) cramped(d detour) bool {
+	for i, at := range d.stops[1:] {
+		if i > 0 && at.leg == d.stops[i].leg {
+			continue
+		}
+		if _, fall := s.ranks(d, at); fall == 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // fitted returns the detours, if the path has ranks to spare for them. Once detours within detours have used those up,
 // the whole path is laid again, unless it is longer than they allow.
 func (s *service) fitted(stops []stop, detours []detour) []detour {
-	if cramped := func(d detour) bool { return s.fall(d) == 0 }; slices.ContainsFunc(detours, cramped) {
-		return slices.DeleteFunc(s.whole(stops), cramped)
+	if slices.ContainsFunc(detours, s.cramped) {
+		return slices.DeleteFunc(s.whole(stops), s.cramped)
 	}
 	return detours
 }
@@ -105,10 +134,16 @@ func (s *service) fitted(stops []stop, detours []detour) []detour {
 func (w *work) build(u urgency, s *service, detours []detour) (awaited []ident.Switch) {
 	turns := make([]rule.Action, len(detours))
 	for n, d := range detours {
-		next, rank, fall := s.end(d), s.end(d).Rank(), s.fall(d)
+		next, leg, rank, fall := s.end(d), -1, uint32(0), uint32(0)
 		for _, stop := range slices.Backward(d.stops[w.firstToLay(s, d.stops):]) {
+			if leg != int(stop.leg) {
+				leg = int(stop.leg)
+				rank, fall = s.ranks(d, stop)
+			}
 			rank += fall
-			label := func(salt uint32) rule.Label { return d.via.Label(s.ID, s.Prefix.Addr().Is6(), stop.stage, rank, salt) }
+			label := func(salt uint32) rule.Label {
+				return stop.via.Label(s.ID, s.Prefix.Addr().Is6(), stop.stage, rank, salt)
+			}
 			var ready bool
 			if next, ready = w.lay(u, s, stop.sw, label, s.action(stop, next)); !ready {
 				awaited = append(awaited, stop.sw)

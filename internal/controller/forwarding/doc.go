@@ -29,7 +29,7 @@
 //
 // Under a policy, every label of a path names the switch whose filter its packets pass. So one test serves for each
 // rule: it stays only while the switch that it names has the role. That needs no knowledge of the other switches, nor of
-// the plan that the rule was laid under, which a recovery may have lost.
+// the plan that the rule was laid under, which a recovery may have lost. Under a policy of several roles, that holds for each leg.
 //
 // A path that fails the test, or is seen to evade its policy, is taken away at every hop at once, and none of the three
 // rules holds that up. So are an ingress rule that the plan has dropped, and a removed service's rules.

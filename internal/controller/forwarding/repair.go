@@ -136,7 +136,7 @@ func (w *work) wayRound(g gap) route.Route {
 func straighten(stops []stop) []stop {
 	straight := stops[:0]
 	for _, next := range stops {
-		if i := slices.IndexFunc(straight, func(s stop) bool { return s.sw == next.sw && s.stage == next.stage }); i >= 0 {
+		if i := slices.IndexFunc(straight, next.like); i >= 0 {
 			straight = straight[:i]
 		}
 		straight = append(straight, next)

@@ -99,7 +99,7 @@ func (x *index) recast(old *plan.Plan, former map[regions]plan.Role, switches []
 		roles[was.Role] = roles[was.Role] || was.Role != is.Role
 	}
 	for pair, services := range x.byRegions {
-		if role := x.via[pair]; role != former[pair] || roles[role] || left[pair[0]] || left[pair[1]] {
+		if role := x.via[pair]; role != former[pair] || role.Any(roles) || left[pair[0]] || left[pair[1]] {
 			for s := range services {
 				recast = append(recast, s.Service)
 			}

@@ -5,7 +5,6 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/route"
-	"github.com/cairn-sdn/cairn/internal/state/rule"
 )
 
 const (
@@ -68,7 +67,8 @@ func (w *work) lookUp(s *service, without []uint32) (route.Route, bool) {
 
 func (w *work) search(router *route.Router, s *service) (route.Route, bool) {
 	r, ok := w.routeWithin(router, s)
-	return r, ok && !w.endsAtLink(s) && (s.role == "" || w.waypointOn(s, r.Switches) != rule.NoWaypoint)
+	_, lawful := w.waypointsOn(s, r.Switches)
+	return r, ok && lawful && !w.endsAtLink(s)
 }
 
 func (w *work) findRoute(s *service) {

@@ -3,12 +3,10 @@ package forwarding_test
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"testing"
 
 	"github.com/cairn-sdn/cairn/internal/cli/trace"
 	"github.com/cairn-sdn/cairn/internal/controller/forwarding"
-	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -32,14 +30,18 @@ func (w *world) letTo(tenant int, rng *rand.Rand) {
 	w.put(w.circuit(fmt.Sprint("w", tenant), "s0", tenants[tenant], fmt.Sprint("s", rng.IntN(len(w.S))), tenants[rng.IntN(len(tenants))]))
 }
 
-// eachSeedWithTenants is eachSeed, and then as many more worlds that have tenants.
+// eachSeedWithTenants is eachSeed, and then so many more worlds that have tenants. In two of three, the policies name several roles.
 func eachSeedWithTenants(t *testing.T, seeds, more uint64, test func(*world, *rand.Rand)) {
 	eachSeed(t, seeds, test)
 	for seed := range more {
 		t.Run(fmt.Sprint("tenants ", seed), func(t *testing.T) {
 			t.Parallel()
 			rng := rand.New(rand.NewPCG(seed, 3))
-			w := newWorld(t, randomNetwork(rng))
+			network := randomNetwork(rng)
+			if seed%3 > 0 {
+				addRoles(network, rng)
+			}
+			w := newWorld(t, network)
 			for tenant := range tenants {
 				w.letTo(tenant, rng)
 			}
@@ -56,40 +58,7 @@ func exitOf(way trace.Way) plan.Attachment {
 // Ports pass from one customer to another, while switches fall silent at any moment.
 func TestNoOldRuleJoinsTenantsPastASwitchThatListens(t *testing.T) {
 	eachSeedWithTenants(t, 0, 20, func(w *world, rng *rand.Rand) {
-		for range 400 {
-			switch rng.IntN(16) {
-			case 0:
-				w.letTo(rng.IntN(len(tenants)), rng)
-			case 1:
-				w.raise(rng.Uint32N(uint32(w.View.Plan().NumLinks())), rng.Uint32N(8))
-			}
-			changes := w.decide()
-			w.checkPure(changes)
-			for sw, d := range w.devices {
-				if change := changes[ident.Switch(sw)]; change != nil && !d.deaf {
-					d.install(change)
-				}
-				d.deaf = d.deaf != (rng.IntN(12) == 0)
-			}
-			for _, s := range w.View.Plan().Services() {
-				way, _ := w.send(s)
-				listens := slices.ContainsFunc(way.Switches(), func(sw string) bool { d := w.devices[w.id(sw)]; return !d.deaf && d.heard })
-				if s.In.Port != "" && way.Fate == trace.Delivered && listens && (w.id(way.Last()) != s.To || exitOf(way) != s.Out) {
-					w.t.Fatalf("%s is delivered to %v by %v", s.Name, exitOf(way), way.Switches())
-				}
-			}
-			for sw, d := range w.devices {
-				if d.heard, d.inbox = !d.deaf, nil; d.heard {
-					w.report(sw)
-				}
-			}
-		}
-		for _, d := range w.devices {
-			d.deaf = false
-		}
-		w.step()
-		w.settle()
-		w.checkSettled()
+		w.whileSwitchesFallSilent(rng, func() { w.letTo(rng.IntN(len(tenants)), rng) }, trace.Way.Switches)
 	})
 }
 

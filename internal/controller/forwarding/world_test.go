@@ -302,9 +302,7 @@ func (w *world) checkSettled() {
 		if way, _ := w.send(s); way.Fate != trace.Delivered || !slices.Equal(way.Switches(), want) || exitOf(way) != s.Out {
 			w.t.Fatalf("%s is %s after %v; want %v", s.Name, way.Fate, way.Switches(), want)
 		}
-		if spare[cookie] -= len(want); w.underPolicy(s) {
-			spare[cookie]-- // The waypoint has a rule on each side of its filter.
-		}
+		spare[cookie] -= len(want) + len(r.Waypoints()) // A waypoint has a rule on each side of its filter.
 	}
 	for cookie, n := range spare {
 		if n != 0 {

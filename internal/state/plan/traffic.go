@@ -97,7 +97,7 @@ func (p *Plan) editPolicies(edit *pb.PlanEdit) error {
 				return fmt.Errorf("a policy names the region %.80q, which has no switch", region)
 			}
 		}
-		if err := checkRole(policy.Via); err != nil {
+		if err := netfile.CheckVia(policy.Via); err != nil {
 			return about("policy", err)
 		}
 	}

@@ -1,0 +1,165 @@
+package forwarding_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cairn-sdn/cairn/internal/cli/trace"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+var roleLists = []string{"firewall;core", "core;firewall", "firewall;core;aggregation", "aggregation;core;edge;firewall", "core", "firewall"}
+
+// addRoles gives a random network a switch of each role, and its policies several.
+func addRoles(n *netfile.Network, rng *rand.Rand) {
+	for i, sw := range rng.Perm(len(n.Switches))[:4] {
+		n.Switches[sw].Role = netfile.Roles[i]
+	}
+	for i := range n.Policies {
+		n.Policies[i].Via = netfile.Role(roleLists[rng.IntN(4)])
+	}
+}
+
+// filters returns the switches whose filters a packet was handed to.
+func filters(way trace.Way) (switches []string) {
+	for _, s := range way.Steps {
+		if r, _ := rule.Parse(s.Flow()); r.Filter {
+			switches = append(switches, s.Switch)
+		}
+	}
+	return switches
+}
+
+func (w *world) demand(roles string) {
+	w.Commit(w.Change(&pb.PlanEdit{Policies: []*pb.PlanPolicy{{FromRegion: "west", ToRegion: "east", ViaRole: roles}}}))
+}
+
+func (w *world) wantFilters(path, filtering string) {
+	w.t.Helper()
+	if w.want(path, trace.Delivered); strings.Join(filters(w.fromWest()), " ") != filtering {
+		w.t.Fatalf("the packet is filtered by %v; want %s", filters(w.fromWest()), filtering)
+	}
+}
+
+func TestAPathPassesItsRolesInOrder(t *testing.T) {
+	w := wired(t, "w-m:1 m-fw:1 fw-e:1 fw-x:4 x-e:4")
+	w.cast("m", "aggregation")
+	w.cast("x", "aggregation")
+	w.demand("aggregation;firewall")
+	w.settle()
+	w.wantFilters("w m fw e", "m fw")
+	w.demand("firewall;aggregation")
+	w.step()
+	w.want("w", trace.Dropped)
+	w.settle()
+	w.wantFilters("w m fw m fw e", "fw m")
+	w.cast("m", "edge")
+	w.step()
+	w.want("w", trace.Dropped)
+	w.settle()
+	w.wantFilters("w m fw x e", "fw x")
+	w.demand("")
+	for range 3 * 64 {
+		w.step()
+		w.forbid(trace.BlackHole)
+	}
+	w.wantFilters("w m fw e", "")
+}
+
+func TestTheLastSwitchStopsAPathWhoseFirstWaypointHasLostItsRole(t *testing.T) {
+	w := wired(t, "w-fw:1 fw-m:1 m-e:1")
+	w.cast("m", "aggregation")
+	w.demand("firewall;aggregation")
+	w.settle()
+	for _, sw := range []string{"w", "fw", "m"} {
+		w.devices[w.id(sw)].deaf = true
+	}
+	w.cast("fw", "edge")
+	w.step()
+	w.want("w fw m e", trace.Unmatched)
+}
+
+// Each list of roles is replaced by others, while switches fall silent at any moment, even before they have reported their last change.
+func TestNoOldRuleEvadesANewListOfRolesPastASwitchThatListens(t *testing.T) {
+	eachSeedWithTenants(t, 0, 24, func(w *world, rng *rand.Rand) {
+		w.whileSwitchesFallSilent(rng, func() {
+			w.Commit(w.Change(&pb.PlanEdit{Policies: []*pb.PlanPolicy{
+				{FromRegion: fmt.Sprint("r", rng.IntN(2)), ToRegion: fmt.Sprint("r", rng.IntN(2)), ViaRole: roleLists[rng.IntN(len(roleLists))]},
+			}}))
+		}, trace.Way.Switches)
+	})
+}
+
+// If the view does not show a path, its later legs cannot tell that an earlier waypoint has lost its role.
+func TestNoFormerWaypointFiltersPastASwitchOfItsLegThatListens(t *testing.T) {
+	eachSeedWithTenants(t, 0, 24, func(w *world, rng *rand.Rand) {
+		w.whileSwitchesFallSilent(rng, func() {
+			p := w.View.Plan()
+			pair := rng.Perm(len(w.S))
+			a, b := p.Switch(ident.Switch(pair[0])), p.Switch(ident.Switch(pair[1]))
+			w.Commit(w.Change(&pb.PlanEdit{Switches: []*pb.PlanSwitchEdit{
+				{Name: a.Name, Region: a.Region, Role: string(b.Role)}, {Name: b.Name, Region: b.Region, Role: string(a.Role)},
+			}}))
+		}, func(way trace.Way) (guards []string) {
+			p := w.View.Plan()
+			roles, _ := w.routers.Graph(p).Policy(uint32(w.id(way.Steps[0].Switch)), uint32(w.id(way.Last())))
+			filtering, leg := filters(way), 0
+			for _, s := range way.Steps {
+				if p.Switch(w.id(filtering[leg])).Role != netfile.Roles[roles[leg]] {
+					guards = append(guards, s.Switch)
+				}
+				if r, _ := rule.Parse(s.Flow()); r.Filter {
+					leg = min(leg+1, len(roles)-1)
+				}
+			}
+			return guards
+		})
+	})
+}
+
+// whileSwitchesFallSilent changes the plan now and then. No packet may loop, and none may leak or miss a waypoint while one of its guards listens.
+func (w *world) whileSwitchesFallSilent(rng *rand.Rand, replan func(), guards func(trace.Way) []string) {
+	listens := func(sw string) bool { d := w.devices[w.id(sw)]; return !d.deaf && d.heard }
+	for range 400 {
+		switch rng.IntN(16) {
+		case 0:
+			replan()
+		case 1:
+			w.raise(rng.Uint32N(uint32(w.View.Plan().NumLinks())), rng.Uint32N(8))
+		}
+		changes := w.decide()
+		w.checkPure(changes)
+		for sw, d := range w.devices {
+			if change := changes[ident.Switch(sw)]; change != nil && !d.deaf {
+				d.install(change)
+			}
+			d.deaf = d.deaf != (rng.IntN(12) == 0)
+		}
+		for _, s := range w.View.Plan().Services() {
+			way, fault := w.send(s)
+			if s.In.Port != "" && way.Fate == trace.Delivered && (w.id(way.Last()) != s.To || exitOf(way) != s.Out) {
+				fault = trace.Leak
+			}
+			if fault == trace.Loop || (fault == trace.Leak || fault == trace.Bypass) && slices.ContainsFunc(guards(way), listens) {
+				w.t.Fatalf("%s: %s by %v to %v", s.Name, fault, way.Switches(), exitOf(way))
+			}
+		}
+		for sw, d := range w.devices {
+			if d.heard, d.inbox = !d.deaf, nil; d.heard {
+				w.report(sw)
+			}
+		}
+	}
+	for _, d := range w.devices {
+		d.deaf = false
+	}
+	w.step()
+	w.settle()
+	w.checkSettled()
+}
