@@ -44,8 +44,11 @@ func (x *index) stopsOf(s *service, r route.Route) []stop {
 	stops, stage := make([]stop, 0, len(r.Switches)+legs), s.stage()
 	via, _ := x.waypointsOn(s, r.Switches)
 	for i, id := range r.Switches {
-		at := stop{sw: ident.Switch(id), stage: stage, via: via[leg], leg: uint8(leg)}
-		if stage == rule.Awaiting && at.via == x.nameFor(s, at.sw) {
+		at := stop{sw: ident.Switch(id), stage: stage, leg: uint8(leg)}
+		if legs > 0 {
+			at.via = x.nameFor(s, via[leg])
+		}
+		if stage == rule.Awaiting && at.sw == via[leg] {
 			at.filter = true
 			stops, at.filter, at.stage = append(stops, at), false, rule.Filtering
 		}

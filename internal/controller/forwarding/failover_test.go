@@ -24,7 +24,7 @@ func TestNoFailuresBypassesOrOldRulesLoopAPacketOrSpareItItsFirewall(t *testing.
 			t.Error("no packet took a bypass")
 		}
 	})
-	eachSeed(t, 40, func(w *world, rng *rand.Rand) {
+	eachSeedWithTenants(t, 40, 12, func(w *world, rng *rand.Rand) {
 		failOver := &pb.RuleChange{Set: []*pb.Flow{rule.BypassEnd(), rule.BypassStray()}}
 		for _, d := range w.devices {
 			d.force(failOver)
@@ -53,7 +53,7 @@ func TestNoFailuresBypassesOrOldRulesLoopAPacketOrSpareItItsFirewall(t *testing.
 				d.force(sent[rng.IntN(len(sent))])
 				for _, s := range w.View.Plan().Services() {
 					x := explorer{w, s, map[packet]bool{}, &tunnels}
-					x.follow(packet{sw: s.From, Match: rule.Match{Prefix: s.Prefix}})
+					x.follow(packet{sw: s.From, Match: rule.Match{Prefix: s.Prefix, From: rule.Attachment(s.In)}})
 				}
 			}
 		}
@@ -64,7 +64,8 @@ func TestNoFailuresBypassesOrOldRulesLoopAPacketOrSpareItItsFirewall(t *testing.
 type packet struct {
 	sw ident.Switch
 	rule.Match
-	filtered bool
+	// passed counts the roles of its policy whose filters have had it, in their order.
+	passed int
 }
 
 // explorer follows a service's packets on every way that they could take. It shares no code with package trace.
@@ -93,15 +94,20 @@ func (x explorer) follow(p packet) {
 	if p.Label != 0 && r.Next != 0 && r.Next.Rank() >= p.Label.Rank() {
 		x.t.Fatalf("the rank does not fall at %+v", r)
 	}
+	roles, _ := x.routers.Graph(x.View.Plan()).Policy(uint32(x.service.From), uint32(x.service.To))
 	switch x.onWay[p] = true; {
-	case r.Deliver && (p.sw != x.service.To || !p.filtered && x.underPolicy(x.service)):
+	case r.Deliver && (p.sw != x.service.To || p.passed < len(roles) || plan.Attachment(r.Exit().Attachment) != x.service.Out):
 		x.t.Fatalf("%s is delivered as %+v", x.service.Name, p)
 	case r.Filter:
-		x.follow(packet{p.sw, rule.Match{Label: r.Next}, p.filtered || x.View.Plan().Switch(p.sw).Role == netfile.Firewall})
-	case r.Port != "":
+		next := packet{p.sw, rule.Match{Label: r.Next}, p.passed}
+		if p.passed < len(roles) && x.View.Plan().Switch(p.sw).Role == netfile.Roles[roles[p.passed]] {
+			next.passed++
+		}
+		x.follow(next)
+	case r.Next != 0:
 		x.checkTunnel(p.sw, r.Port)
 		for anywhere := range ident.Switch(len(x.devices)) { // Old rules under a ring's label could lead there.
-			x.follow(packet{anywhere, rule.Match{Label: r.Next}, p.filtered})
+			x.follow(packet{anywhere, rule.Match{Label: r.Next}, p.passed})
 		}
 	}
 	x.onWay[p] = false

@@ -236,7 +236,9 @@ func TestARecoveryKeepsWhatWorksAndStopsWhatEvades(t *testing.T) {
 	eachSeedWithTenants(t, 120, 30, recovery(0))
 }
 
-func TestARecoveryThatLosesRolesStopsWhatEvades(t *testing.T) { eachSeed(t, 120, recovery(3)) }
+func TestARecoveryThatLosesRolesStopsWhatEvades(t *testing.T) {
+	eachSeedWithTenants(t, 120, 30, recovery(3))
+}
 
 func recovery(lostRoles int) func(*world, *rand.Rand) {
 	return func(w *world, rng *rand.Rand) {

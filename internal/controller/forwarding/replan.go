@@ -89,17 +89,17 @@ func (x *index) replan(was merkle.Tree) (switches []ident.Switch) {
 
 // recast returns the services whose policy may have changed, or the switches that can serve it.
 func (x *index) recast(old *plan.Plan, former map[regions]plan.Role, switches []ident.Switch) (recast []plan.Service) {
-	left, roles := map[string]bool{}, map[plan.Role]bool{}
+	left, roles, gained := map[string]bool{}, map[plan.Role]bool{}, map[plan.Role]bool{}
 	for _, sw := range switches {
 		was, is := old.Switch(sw), x.plan.Switch(sw)
-		if was == nil {
+		if gained[is.Role] = gained[is.Role] || was == nil || was.Role != is.Role; was == nil {
 			continue
 		}
 		left[was.Region] = left[was.Region] || was.Region != is.Region
 		roles[was.Role] = roles[was.Role] || was.Role != is.Role
 	}
 	for pair, services := range x.byRegions {
-		if role := x.via[pair]; role != former[pair] || role.Any(roles) || left[pair[0]] || left[pair[1]] {
+		if role := x.via[pair]; role != former[pair] || role.Any(roles) || role.Len() > 1 && role.Any(gained) || left[pair[0]] || left[pair[1]] {
 			for s := range services {
 				recast = append(recast, s.Service)
 			}

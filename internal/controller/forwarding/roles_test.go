@@ -85,6 +85,27 @@ func TestTheLastSwitchStopsAPathWhoseFirstWaypointHasLostItsRole(t *testing.T) {
 	w.want("w fw m e", trace.Unmatched)
 }
 
+// More are enrolled in all than old labels allow for.
+func TestEnrollingWaypointsLosesNoPacket(t *testing.T) {
+	w := wired(t, "w-fw:1 fw-m:1 m-e:1")
+	w.cast("m", "aggregation")
+	w.demand("firewall;aggregation")
+	w.settle()
+	for change := range 3 {
+		edit := new(pb.PlanEdit)
+		for i := range 8 {
+			name := fmt.Sprint("new", 8*change+i)
+			edit.Switches = append(edit.Switches, &pb.PlanSwitchEdit{Name: name, Region: "west", Role: "firewall", Key: keyOf(uint32(8*change + i)).Public().Bytes()})
+		}
+		w.Commit(w.Change(edit))
+		for range 3 * 64 {
+			w.checkPure(w.decide())
+			w.deliver()
+			w.wantFilters("w fw m e", "fw m")
+		}
+	}
+}
+
 // Each list of roles is replaced by others, while switches fall silent at any moment, even before they have reported their last change.
 func TestNoOldRuleEvadesANewListOfRolesPastASwitchThatListens(t *testing.T) {
 	eachSeedWithTenants(t, 0, 24, func(w *world, rng *rand.Rand) {
@@ -92,12 +113,12 @@ func TestNoOldRuleEvadesANewListOfRolesPastASwitchThatListens(t *testing.T) {
 			w.Commit(w.Change(&pb.PlanEdit{Policies: []*pb.PlanPolicy{
 				{FromRegion: fmt.Sprint("r", rng.IntN(2)), ToRegion: fmt.Sprint("r", rng.IntN(2)), ViaRole: roleLists[rng.IntN(len(roleLists))]},
 			}}))
-		}, trace.Way.Switches)
+		})
 	})
 }
 
-// If the view does not show a path, its later legs cannot tell that an earlier waypoint has lost its role.
-func TestNoFormerWaypointFiltersPastASwitchOfItsLegThatListens(t *testing.T) {
+// The same, while switches exchange their roles.
+func TestNoFormerWaypointFiltersPastASwitchThatListens(t *testing.T) {
 	eachSeedWithTenants(t, 0, 24, func(w *world, rng *rand.Rand) {
 		w.whileSwitchesFallSilent(rng, func() {
 			p := w.View.Plan()
@@ -106,25 +127,12 @@ func TestNoFormerWaypointFiltersPastASwitchOfItsLegThatListens(t *testing.T) {
 			w.Commit(w.Change(&pb.PlanEdit{Switches: []*pb.PlanSwitchEdit{
 				{Name: a.Name, Region: a.Region, Role: string(b.Role)}, {Name: b.Name, Region: b.Region, Role: string(a.Role)},
 			}}))
-		}, func(way trace.Way) (guards []string) {
-			p := w.View.Plan()
-			roles, _ := w.routers.Graph(p).Policy(uint32(w.id(way.Steps[0].Switch)), uint32(w.id(way.Last())))
-			filtering, leg := filters(way), 0
-			for _, s := range way.Steps {
-				if p.Switch(w.id(filtering[leg])).Role != netfile.Roles[roles[leg]] {
-					guards = append(guards, s.Switch)
-				}
-				if r, _ := rule.Parse(s.Flow()); r.Filter {
-					leg = min(leg+1, len(roles)-1)
-				}
-			}
-			return guards
 		})
 	})
 }
 
-// whileSwitchesFallSilent changes the plan now and then. No packet may loop, and none may leak or miss a waypoint while one of its guards listens.
-func (w *world) whileSwitchesFallSilent(rng *rand.Rand, replan func(), guards func(trace.Way) []string) {
+// whileSwitchesFallSilent changes the plan now and then. No packet may loop, and none may leak or miss a waypoint while a switch on its way listens.
+func (w *world) whileSwitchesFallSilent(rng *rand.Rand, replan func()) {
 	listens := func(sw string) bool { d := w.devices[w.id(sw)]; return !d.deaf && d.heard }
 	for range 400 {
 		switch rng.IntN(16) {
@@ -146,7 +154,7 @@ func (w *world) whileSwitchesFallSilent(rng *rand.Rand, replan func(), guards fu
 			if s.In.Port != "" && way.Fate == trace.Delivered && (w.id(way.Last()) != s.To || exitOf(way) != s.Out) {
 				fault = trace.Leak
 			}
-			if fault == trace.Loop || (fault == trace.Leak || fault == trace.Bypass) && slices.ContainsFunc(guards(way), listens) {
+			if fault == trace.Loop || (fault == trace.Leak || fault == trace.Bypass) && slices.ContainsFunc(way.Switches(), listens) {
 				w.t.Fatalf("%s: %s by %v to %v", s.Name, fault, way.Switches(), exitOf(way))
 			}
 		}

@@ -115,6 +115,8 @@ type service struct {
 	// arrives says that the path ends in delivery at the last switch, and evades that it may let a
 	// packet past the plan's waypoint, as when the policy is newer than the path.
 	arrives, evades bool
+	// outdated says that the path is to be laid again, though its route may be the same.
+	outdated bool
 	// laid is the newest date on the path, and spareLaid that off it.
 	laid, spareLaid                                 int64
 	state                                           State
@@ -263,7 +265,7 @@ func (s *service) crosses(links []uint32) bool {
 		}
 		links = links[1:]
 	}
-	return s.arrives && len(links) == 0
+	return s.arrives && !s.outdated && len(links) == 0
 }
 
 // carries reports whether packets get from a hop to the next, or will once a bypass is mended.
@@ -280,7 +282,7 @@ func (s *service) works(from, to int) bool {
 
 // walk appends the path, and judges it. It goes on over links that are down, so that a detour can rejoin the path.
 func (x *index) walk(path []hop, s *service, wireAt func(end) *wire) []hop {
-	s.arrives, s.evades, s.laid, s.spareLaid = false, false, 0, 0
+	s.arrives, s.evades, s.outdated, s.laid, s.spareLaid = false, false, false, 0, 0
 	for i := range s.rules {
 		s.rules[i].used = false
 	}
@@ -326,6 +328,7 @@ func (x *index) onward(s *service, h *hop, wireAt func(end) *wire) (place, bool)
 		return place{}, false
 	}
 	if h.rule.Filter {
+		s.outdated = s.outdated || next.Waypoint() != x.nameFor(s, h.sw)
 		return place{h.sw, next}, true
 	}
 	if h.wire == nil {

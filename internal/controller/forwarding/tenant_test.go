@@ -58,7 +58,7 @@ func exitOf(way trace.Way) plan.Attachment {
 // Ports pass from one customer to another, while switches fall silent at any moment.
 func TestNoOldRuleJoinsTenantsPastASwitchThatListens(t *testing.T) {
 	eachSeedWithTenants(t, 0, 20, func(w *world, rng *rand.Rand) {
-		w.whileSwitchesFallSilent(rng, func() { w.letTo(rng.IntN(len(tenants)), rng) }, trace.Way.Switches)
+		w.whileSwitchesFallSilent(rng, func() { w.letTo(rng.IntN(len(tenants)), rng) })
 	})
 }
 

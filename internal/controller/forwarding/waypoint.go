@@ -2,6 +2,7 @@ package forwarding
 
 import (
 	"encoding/binary"
+	"hash/crc32"
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -15,6 +16,8 @@ import (
 type names struct {
 	of      []rule.Waypoint
 	bearers map[rule.Waypoint]ident.Switch
+	// shifts has the digests of each list of several roles, the present one first.
+	shifts map[plan.Role][]uint32
 }
 
 // extend names the switches that a plan has gained. Any beyond the last name has none, and no packet passes it as a waypoint.
@@ -33,41 +36,84 @@ func (n *names) extend(p *plan.Plan) {
 		}
 		n.of = append(n.of, name)
 	}
+	n.shift(p)
 }
 
-// renamed returns what a policy's labels call a switch of that name, or with a sign of -1 undoes that. Each list of several
-// roles has names of its own. So the rules of a later leg, which do not show the earlier waypoints, pass for those of no other list.
-func renamed(name rule.Waypoint, roles plan.Role, sign int64) rule.Waypoint {
-	if roles.Len() <= 1 || name == rule.NoWaypoint {
+// A label has room for only its own leg's waypoint. So under a list of several roles, the names are shifted by a digest of the list, and of all
+// the switches that have its roles. If one of those loses its role, no label of any leg names a waypoint any more.
+//
+// The digests without the newest few such switches hold as well, so that enrolling those stops no path.
+const newcomers = 8
+
+// shift works out the digests for the plan's lists.
+func (n *names) shift(p *plan.Plan) {
+	n.shifts = map[plan.Role][]uint32{}
+	for _, policy := range p.Policies() {
+		if policy.Via.Len() < 2 || n.shifts[policy.Via] != nil {
+			continue
+		}
+		roles, sum := policy.Via.List(), crc32.ChecksumIEEE([]byte(policy.Via))
+		digests := []uint32{sum}
+		for sw := range ident.Switch(p.NumSwitches()) {
+			if i := slices.Index(roles, p.Switch(sw).Role); i >= 0 {
+				sum = crc32.Update(sum, crc32.IEEETable, binary.BigEndian.AppendUint32([]byte{byte(i)}, uint32(n.of[sw])))
+				digests = append(digests, sum)
+			}
+		}
+		slices.Reverse(digests)
+		n.shifts[policy.Via] = digests[:min(len(digests), 1+newcomers)]
+	}
+}
+
+const nameCount = uint32(rule.MaxWaypoint)
+
+func shifted(name rule.Waypoint, by uint32) rule.Waypoint {
+	if name == rule.NoWaypoint {
 		return name
 	}
-	const count = int64(rule.MaxWaypoint)
-	var shift int64
-	for _, c := range roles {
-		shift = (shift*131 + int64(c)) % count
+	return rule.Waypoint((uint32(name)-1+by%nameCount)%nameCount + 1)
+}
+
+var unshifted = []uint32{0}
+
+func (x *index) shiftsOf(s *service) []uint32 {
+	if len(x.names.shifts) > 0 && x.names.shifts[s.role] != nil {
+		return x.names.shifts[s.role]
 	}
-	return rule.Waypoint((int64(name)-1+count+sign*shift)%count + 1)
+	return unshifted
 }
 
+// nameFor returns what a service's new labels call a switch.
 func (x *index) nameFor(s *service, sw ident.Switch) rule.Waypoint {
-	return renamed(x.names.of[sw], s.role, +1)
+	return shifted(x.names.of[sw], x.shiftsOf(s)[0])
 }
 
-// serves reports whether a waypoint has the role that a service's policy asks for in a leg.
-func (x *index) serves(s *service, leg int, via rule.Waypoint) bool {
-	sw, named := x.names.bearers[renamed(via, s.role, -1)]
-	return named && x.plan.Switch(sw) != nil && x.plan.Switch(sw).Role == s.role.At(leg)
+// bearer returns the switch that a leg's label names, if it has the role that the policy asks for there.
+func (x *index) bearer(s *service, leg int, via rule.Waypoint) (ident.Switch, bool) {
+	for _, by := range x.shiftsOf(s) {
+		sw, named := x.names.bearers[shifted(via, nameCount-by%nameCount)]
+		if named && x.plan.Switch(sw) != nil && x.plan.Switch(sw).Role == s.role.At(leg) {
+			return sw, true
+		}
+	}
+	return 0, false
 }
 
-// waypoints has a name for each leg of a path.
-type waypoints [netfile.MaxRoles]rule.Waypoint
+// waypoints has a switch for each leg of a path.
+type waypoints [netfile.MaxRoles]ident.Switch
 
-// waypoints returns those that the path's labels name.
-func (s *service) waypoints() (own waypoints) {
-	legs := s.role.Len()
+// waypoints returns those that the path's labels name. The other legs get a number that no switch has.
+func (x *index) waypoints(s *service) (own waypoints) {
+	legs, known := s.role.Len(), 0
+	for leg := range own {
+		own[leg] = ident.Switch(len(x.switches))
+	}
 	for _, h := range s.path {
-		if h.rule != nil && h.rule.Next != 0 {
-			own[h.rule.Next.Leg(legs)] = h.rule.Next.Waypoint()
+		if known < legs && h.rule != nil && h.rule.Next.Leg(legs) == known {
+			if sw, serves := x.bearer(s, known, h.rule.Next.Waypoint()); serves {
+				own[known] = sw
+			}
+			known++
 		}
 	}
 	return own
@@ -96,24 +142,27 @@ func (x *index) waypointsOn(s *service, switches []uint32) (found waypoints, ok 
 			ends[leg], leg = i+1, leg-1
 		}
 	}
-	own, start := s.waypoints(), 0
+	own, start := x.waypoints(s), 0
 	for leg := range legs {
 		ahead, fit := switches[start:ends[leg]], fits(leg)
-		i := slices.IndexFunc(ahead, func(sw uint32) bool { return x.nameFor(s, ident.Switch(sw)) == own[leg] && fit(sw) })
+		i := slices.Index(ahead, uint32(own[leg]))
 		if i < 0 {
 			i = slices.IndexFunc(ahead, fit)
 		}
-		found[leg], start = x.nameFor(s, ident.Switch(ahead[i])), start+i
+		found[leg], start = ident.Switch(ahead[i]), start+i
 	}
 	return found, true
 }
 
 // vouches reports whether a label shows that its packets meet their policy, whatever the other rules on their way are.
-// Of several roles it shows that only for its own leg.
 func (x *index) vouches(s *service, l rule.Label) bool {
 	legs := s.role.Len()
 	leg := l.Leg(legs)
-	return l.WellFormed() && (legs == 0 || x.serves(s, leg, l.Waypoint()) && (l.Stage() != rule.Passed || leg == legs-1))
+	if legs == 0 {
+		return l.WellFormed()
+	}
+	_, serves := x.bearer(s, leg, l.Waypoint())
+	return serves && (l.Stage() != rule.Passed || leg == legs-1)
 }
 
 // keepsStage reports whether a rule treats a packet as its stage and its waypoint require.
@@ -129,6 +178,7 @@ func (x *index) keepsStage(s *service, e *entry) bool {
 	case stage == rule.Filtering && (!last || legs == 0 && next.Stage() == rule.Awaiting):
 		return !e.Filter && next.Stage() == rule.Awaiting && (legs == 0 || next.Leg(legs) == leg+1) && x.vouches(s, next)
 	}
-	filter := stage == rule.Awaiting && (x.nameFor(s, at.sw) == via || legs == 0 && e.Filter)
+	named := func(by uint32) bool { return shifted(x.names.of[at.sw], by) == via }
+	filter := stage == rule.Awaiting && (slices.ContainsFunc(x.shiftsOf(s), named) || legs == 0 && e.Filter)
 	return e.Filter == filter && next.Stage() == stage.After(filter) && next.Waypoint() == via && next.Leg(legs) == leg && next.WellFormed()
 }

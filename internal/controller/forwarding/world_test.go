@@ -269,11 +269,6 @@ func (w *world) forbid(faults ...trace.Fault) {
 	}
 }
 
-func (w *world) underPolicy(s plan.Service) bool {
-	_, covered := w.routers.Graph(w.View.Plan()).Policy(uint32(s.From), uint32(s.To))
-	return covered
-}
-
 // checkSettled checks that each service is on its route, and that the switches hold no other service's rule.
 // One that has no route may keep its rules, but they deliver nothing over the usable links.
 func (w *world) checkSettled() {
