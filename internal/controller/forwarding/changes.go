@@ -46,7 +46,8 @@ type orders struct {
 type changes struct {
 	index    *index
 	bySwitch map[ident.Switch]*orders
-	steps    int
+	// steps counts a switch's barrier once, and barriers each time that one is asked for.
+	steps, barriers int
 }
 
 func (c *changes) of(sw ident.Switch) *orders {

@@ -130,11 +130,11 @@ func (w *work) serve(services iter.Seq[*service], bound int, routed func(*servic
 	flush := func() {
 		w.findRoutes(batch, routed)
 		for _, s := range batch {
-			before := w.out.steps
+			before, barriers := w.out.steps, w.out.barriers
 			if done >= bound {
 				break
 			}
-			if visit(s); w.out.steps > before {
+			if visit(s); w.out.steps > before || w.out.barriers > barriers {
 				done += w.out.steps - before + visitWork
 			}
 		}

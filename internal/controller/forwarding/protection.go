@@ -68,6 +68,9 @@ func (c *changes) Remove(sw ident.Switch, flow *pb.Flow) {
 
 // Barrier has a switch acknowledge a block time.
 func (c *changes) Barrier(sw ident.Switch, barrier int64) {
-	c.steps++
-	c.of(sw).barrier = max(c.of(sw).barrier, barrier)
+	o := c.of(sw)
+	if c.barriers++; o.barrier == 0 {
+		c.steps++
+	}
+	o.barrier = max(o.barrier, barrier)
 }

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"container/heap"
 	"slices"
 )
@@ -46,6 +47,7 @@ func contract(g *Graph) *contraction {
 	}
 	n := g.size()
 	c := &contraction{rank: make([]uint32, n), firstUp: make([]uint32, n+1), firstBelow: make([]uint32, n+2), overWaypoints: map[Role][]uint32{}}
+	order = gathered(g, order, above)
 	for rank, v := range order {
 		c.rank[v] = uint32(rank)
 	}
@@ -101,6 +103,38 @@ func eliminate(g *Graph) (order []uint32, above [][]uint32) {
 		}
 	}
 	return order, above
+}
+
+// gathered returns another order with the same shortcuts, which suits the processor's cache. Each subtree lies together, and
+// the waypoints and their ancestors, which every route under a policy reads, come last.
+func gathered(g *Graph, order []uint32, above [][]uint32) []uint32 {
+	n := g.size()
+	rank, parent, size, top := make([]uint32, n), make([]uint32, n), make([]uint32, n+1), make([]bool, n+1)
+	for i, v := range order {
+		rank[v] = uint32(i)
+	}
+	for _, v := range order {
+		if parent[v] = n; len(above[v]) > 0 {
+			parent[v] = slices.MinFunc(above[v], func(a, b uint32) int { return cmp.Compare(rank[a], rank[b]) })
+		}
+		size[v], top[v] = size[v]+1, top[v] || g.waypoints[g.switches[v].Role] != nil
+		size[parent[v]], top[parent[v]] = size[parent[v]]+size[v], top[parent[v]] || top[v]
+	}
+	next, post := make([]uint32, n+1), make([]uint32, n)
+	for _, v := range slices.Backward(order) {
+		next[v] = next[parent[v]]
+		next[parent[v]] += size[v]
+		post[next[v]+size[v]-1] = v
+	}
+	var low, high []uint32
+	for _, v := range post {
+		if top[v] {
+			high = append(high, v)
+		} else {
+			low = append(low, v)
+		}
+	}
+	return append(low, high...)
 }
 
 func appendUnion(union, a, b []uint32) []uint32 {

@@ -141,9 +141,9 @@ func (l *layer) clear() {
 
 // raise passes a rank's distance up. The targets and their ancestors must all be raised, in order, before any distance is asked for.
 func (l *layer) raise(v uint32) {
-	dist, weights := l.dist[v], l.weight[l.firstUp[v]:]
+	dist, weights, all := l.dist[v], l.weight[l.firstUp[v]:], l.dist
 	for i, u := range l.heads(v) {
-		l.dist[u] = min(l.dist[u], dist+weights[i])
+		all[u] = min(all[u], dist+weights[i])
 	}
 	l.touched = append(l.touched, v)
 }
@@ -155,13 +155,18 @@ func (l *layer) from(sw uint32) int64 {
 		l.touched = append(l.touched, up[0])
 	}
 	for _, v := range slices.Backward(l.touched[known:]) {
-		dist, weights := l.dist[v], l.weight[l.firstUp[v]:]
-		for i, u := range l.heads(v) {
-			dist = min(dist, l.dist[u]+weights[i])
-		}
-		l.dist[v], l.exact[v] = dist, true
+		l.lower(v)
 	}
 	return l.dist[l.rank[sw]]
+}
+
+// lower makes a rank's distance exact, given that those of its ancestors are.
+func (l *layer) lower(v uint32) {
+	dist, weights, all := l.dist[v], l.weight[l.firstUp[v]:], l.dist
+	for i, u := range l.heads(v) {
+		dist = min(dist, all[u]+weights[i])
+	}
+	l.dist[v], l.exact[v] = dist, true
 }
 
 func (h *Hierarchy) find(q question) (Route, bool) {
@@ -179,8 +184,12 @@ func (h *Hierarchy) find(q question) (Route, bool) {
 	found := Route{Switches: append(make([]uint32, 0, usualHops), q.src), Links: make([]uint32, 0, usualHops), Waypoint: NoWaypoint}
 	for i, role := range slices.Backward(q.via) {
 		before, later := &d.layers[len(q.via)-i], &d.layers[len(q.via)-i-1]
+		later.touched = append(later.touched, h.overWaypoints[role]...)
+		for _, v := range slices.Backward(h.overWaypoints[role]) {
+			later.lower(v)
+		}
 		for _, w := range h.graph.waypoints[role] {
-			before.dist[h.rank[w]] = later.from(w)
+			before.dist[h.rank[w]] = later.dist[h.rank[w]]
 		}
 		for _, v := range h.overWaypoints[role] {
 			before.raise(v)
