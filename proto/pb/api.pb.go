@@ -2599,10 +2599,11 @@ func (x *PoliciesResponse) GetPolicies() []*PolicyInfo {
 // PolicyInfo says that every route from a switch in one region to a switch in
 // another, in that direction, must pass through a switch of some role.
 type PolicyInfo struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FromRegion    string                 `protobuf:"bytes,1,opt,name=from_region,json=fromRegion,proto3" json:"from_region,omitempty"`
-	ToRegion      string                 `protobuf:"bytes,2,opt,name=to_region,json=toRegion,proto3" json:"to_region,omitempty"`
-	ViaRole       string                 `protobuf:"bytes,3,opt,name=via_role,json=viaRole,proto3" json:"via_role,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	FromRegion string                 `protobuf:"bytes,1,opt,name=from_region,json=fromRegion,proto3" json:"from_region,omitempty"`
+	ToRegion   string                 `protobuf:"bytes,2,opt,name=to_region,json=toRegion,proto3" json:"to_region,omitempty"`
+	// Several roles have semicolons between them, and are passed in that order.
+	ViaRole       string `protobuf:"bytes,3,opt,name=via_role,json=viaRole,proto3" json:"via_role,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2844,9 +2845,11 @@ type RouteInfo struct {
 	Waypoint *uint32 `protobuf:"varint,4,opt,name=waypoint,proto3,oneof" json:"waypoint,omitempty"`
 	// The index in ports of each link whose two ends are absent. It may have been cut
 	// unnoticed, but there is no route with fewer such links.
-	Unvouched     []uint32 `protobuf:"varint,5,rep,packed,name=unvouched,proto3" json:"unvouched,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Unvouched []uint32 `protobuf:"varint,5,rep,packed,name=unvouched,proto3" json:"unvouched,omitempty"`
+	// Under a policy of several roles, waypoint is for the first, and these are for the others.
+	FurtherWaypoints []uint32 `protobuf:"varint,6,rep,packed,name=further_waypoints,json=furtherWaypoints,proto3" json:"further_waypoints,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RouteInfo) Reset() {
@@ -2914,6 +2917,13 @@ func (x *RouteInfo) GetUnvouched() []uint32 {
 	return nil
 }
 
+func (x *RouteInfo) GetFurtherWaypoints() []uint32 {
+	if x != nil {
+		return x.FurtherWaypoints
+	}
+	return nil
+}
+
 type NextHopRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -2925,7 +2935,10 @@ type NextHopRequest struct {
 	PastWaypoint bool   `protobuf:"varint,5,opt,name=past_waypoint,json=pastWaypoint,proto3" json:"past_waypoint,omitempty"`
 	Avoid        *Avoid `protobuf:"bytes,6,opt,name=avoid,proto3" json:"avoid,omitempty"`
 	// List all equal-cost next hops.
-	EqualCost     bool `protobuf:"varint,7,opt,name=equal_cost,json=equalCost,proto3" json:"equal_cost,omitempty"`
+	EqualCost bool `protobuf:"varint,7,opt,name=equal_cost,json=equalCost,proto3" json:"equal_cost,omitempty"`
+	// As the hop before gave it. Under a policy of several roles, a packet that has left src and
+	// has neither this nor past_waypoint has no route.
+	Segment       uint32 `protobuf:"varint,8,opt,name=segment,proto3" json:"segment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3009,6 +3022,13 @@ func (x *NextHopRequest) GetEqualCost() bool {
 	return false
 }
 
+func (x *NextHopRequest) GetSegment() uint32 {
+	if x != nil {
+		return x.Segment
+	}
+	return 0
+}
+
 type NextHopResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	AsOf  *AsOf                  `protobuf:"bytes,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
@@ -3075,7 +3095,10 @@ type HopInfo struct {
 	// The rest of the way crosses a link whose two ends are absent.
 	Unvouched bool `protobuf:"varint,5,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
 	// If asked for: every port that starts a cheapest path to the target, the one above first.
-	EqualCost     []*Step `protobuf:"bytes,6,rep,name=equal_cost,json=equalCost,proto3" json:"equal_cost,omitempty"`
+	EqualCost []*Step `protobuf:"bytes,6,rep,name=equal_cost,json=equalCost,proto3" json:"equal_cost,omitempty"`
+	// Under a policy of several roles, the one that the packet leaves in, counting from 1.
+	// Then past_waypoint is set only once it has passed them all.
+	Segment       uint32 `protobuf:"varint,7,opt,name=segment,proto3" json:"segment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3150,6 +3173,13 @@ func (x *HopInfo) GetEqualCost() []*Step {
 		return x.EqualCost
 	}
 	return nil
+}
+
+func (x *HopInfo) GetSegment() uint32 {
+	if x != nil {
+		return x.Segment
+	}
+	return 0
 }
 
 // Step is a port, and the switch that it leads to.
@@ -3327,7 +3357,9 @@ type TableEntry struct {
 	Hop  *HopInfo `protobuf:"bytes,2,opt,name=hop,proto3" json:"hop,omitempty"`
 	Cost uint64   `protobuf:"varint,3,opt,name=cost,proto3" json:"cost,omitempty"`
 	// For a packet that passes through, on a segment whose target is dst. Unset if dst is the switch itself.
-	Transit       *Step `protobuf:"bytes,4,opt,name=transit,proto3" json:"transit,omitempty"`
+	Transit *Step `protobuf:"bytes,4,opt,name=transit,proto3" json:"transit,omitempty"`
+	// Under a policy of several roles, hop is unset, and the packet is to go to each of these in turn, and then to dst.
+	Waypoints     []string `protobuf:"bytes,5,rep,name=waypoints,proto3" json:"waypoints,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3386,6 +3418,13 @@ func (x *TableEntry) GetCost() uint64 {
 func (x *TableEntry) GetTransit() *Step {
 	if x != nil {
 		return x.Transit
+	}
+	return nil
+}
+
+func (x *TableEntry) GetWaypoints() []string {
+	if x != nil {
+		return x.Waypoints
 	}
 	return nil
 }
@@ -3616,7 +3655,8 @@ type RouteQuestion struct {
 	// With at: list all equal-cost next hops.
 	EqualCost bool `protobuf:"varint,6,opt,name=equal_cost,json=equalCost,proto3" json:"equal_cost,omitempty"`
 	// Asks instead for the next-hop table of src. It must be the only question of its request.
-	Table         bool `protobuf:"varint,7,opt,name=table,proto3" json:"table,omitempty"`
+	Table         bool   `protobuf:"varint,7,opt,name=table,proto3" json:"table,omitempty"`
+	Segment       uint32 `protobuf:"varint,8,opt,name=segment,proto3" json:"segment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3698,6 +3738,13 @@ func (x *RouteQuestion) GetTable() bool {
 		return x.Table
 	}
 	return false
+}
+
+func (x *RouteQuestion) GetSegment() uint32 {
+	if x != nil {
+		return x.Segment
+	}
+	return 0
 }
 
 // RouteAnswer answers a RouteQuestion. With no result, there is no route.
@@ -4884,14 +4931,15 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x05links\x18\x02 \x03(\v2\x12.cairn.v1.PortNameR\x05links\"_\n" +
 	"\rRouteResponse\x12#\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x0e.cairn.v1.AsOfR\x04asOf\x12)\n" +
-	"\x05route\x18\x02 \x01(\v2\x13.cairn.v1.RouteInfoR\x05route\"\x95\x01\n" +
+	"\x05route\x18\x02 \x01(\v2\x13.cairn.v1.RouteInfoR\x05route\"\xc2\x01\n" +
 	"\tRouteInfo\x12\x12\n" +
 	"\x04cost\x18\x01 \x01(\x04R\x04cost\x12\x12\n" +
 	"\x04path\x18\x02 \x03(\tR\x04path\x12\x14\n" +
 	"\x05ports\x18\x03 \x03(\tR\x05ports\x12\x1f\n" +
 	"\bwaypoint\x18\x04 \x01(\rH\x00R\bwaypoint\x88\x01\x01\x12\x1c\n" +
-	"\tunvouched\x18\x05 \x03(\rR\tunvouchedB\v\n" +
-	"\t_waypoint\"\xc9\x01\n" +
+	"\tunvouched\x18\x05 \x03(\rR\tunvouched\x12+\n" +
+	"\x11further_waypoints\x18\x06 \x03(\rR\x10furtherWaypointsB\v\n" +
+	"\t_waypoint\"\xe3\x01\n" +
 	"\x0eNextHopRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x10\n" +
 	"\x03src\x18\x02 \x01(\tR\x03src\x12\x10\n" +
@@ -4900,10 +4948,11 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\rpast_waypoint\x18\x05 \x01(\bR\fpastWaypoint\x12%\n" +
 	"\x05avoid\x18\x06 \x01(\v2\x0f.cairn.v1.AvoidR\x05avoid\x12\x1d\n" +
 	"\n" +
-	"equal_cost\x18\a \x01(\bR\tequalCost\"[\n" +
+	"equal_cost\x18\a \x01(\bR\tequalCost\x12\x18\n" +
+	"\asegment\x18\b \x01(\rR\asegment\"[\n" +
 	"\x0fNextHopResponse\x12#\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x0e.cairn.v1.AsOfR\x04asOf\x12#\n" +
-	"\x03hop\x18\x02 \x01(\v2\x11.cairn.v1.HopInfoR\x03hop\"\xbb\x01\n" +
+	"\x03hop\x18\x02 \x01(\v2\x11.cairn.v1.HopInfoR\x03hop\"\xd5\x01\n" +
 	"\aHopInfo\x12\x12\n" +
 	"\x04port\x18\x01 \x01(\tR\x04port\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\x12\x16\n" +
@@ -4911,7 +4960,8 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\rpast_waypoint\x18\x04 \x01(\bR\fpastWaypoint\x12\x1c\n" +
 	"\tunvouched\x18\x05 \x01(\bR\tunvouched\x12-\n" +
 	"\n" +
-	"equal_cost\x18\x06 \x03(\v2\x0e.cairn.v1.StepR\tequalCost\".\n" +
+	"equal_cost\x18\x06 \x03(\v2\x0e.cairn.v1.StepR\tequalCost\x12\x18\n" +
+	"\asegment\x18\a \x01(\rR\asegment\".\n" +
 	"\x04Step\x12\x12\n" +
 	"\x04port\x18\x01 \x01(\tR\x04port\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\"n\n" +
@@ -4921,13 +4971,14 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x05avoid\x18\x03 \x01(\v2\x0f.cairn.v1.AvoidR\x05avoid\"k\n" +
 	"\x14NextHopTableResponse\x12#\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x0e.cairn.v1.AsOfR\x04asOf\x12.\n" +
-	"\aentries\x18\x02 \x03(\v2\x14.cairn.v1.TableEntryR\aentries\"\x81\x01\n" +
+	"\aentries\x18\x02 \x03(\v2\x14.cairn.v1.TableEntryR\aentries\"\x9f\x01\n" +
 	"\n" +
 	"TableEntry\x12\x10\n" +
 	"\x03dst\x18\x01 \x01(\tR\x03dst\x12#\n" +
 	"\x03hop\x18\x02 \x01(\v2\x11.cairn.v1.HopInfoR\x03hop\x12\x12\n" +
 	"\x04cost\x18\x03 \x01(\x04R\x04cost\x12(\n" +
-	"\atransit\x18\x04 \x01(\v2\x0e.cairn.v1.StepR\atransit\"\xea\x01\n" +
+	"\atransit\x18\x04 \x01(\v2\x0e.cairn.v1.StepR\atransit\x12\x1c\n" +
+	"\twaypoints\x18\x05 \x03(\tR\twaypoints\"\xea\x01\n" +
 	"\vHeadRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04hold\x18\x02 \x01(\x04R\x04hold\x12 \n" +
@@ -4945,7 +4996,7 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\tfresh_for\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\bfreshFor\x127\n" +
 	"\vcertificate\x18\x06 \x01(\v2\x15.cairn.v1.CertificateR\vcertificate\x12\x18\n" +
 	"\abarrier\x18\a \x01(\bR\abarrier\x12\x14\n" +
-	"\x05epoch\x18\b \x01(\x04R\x05epoch\"\xc4\x01\n" +
+	"\x05epoch\x18\b \x01(\x04R\x05epoch\"\xde\x01\n" +
 	"\rRouteQuestion\x12\x10\n" +
 	"\x03src\x18\x01 \x01(\tR\x03src\x12\x10\n" +
 	"\x03dst\x18\x02 \x01(\tR\x03dst\x12\x0e\n" +
@@ -4954,7 +5005,8 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x05avoid\x18\x05 \x01(\v2\x0f.cairn.v1.AvoidR\x05avoid\x12\x1d\n" +
 	"\n" +
 	"equal_cost\x18\x06 \x01(\bR\tequalCost\x12\x14\n" +
-	"\x05table\x18\a \x01(\bR\x05table\"\xa6\x02\n" +
+	"\x05table\x18\a \x01(\bR\x05table\x12\x18\n" +
+	"\asegment\x18\b \x01(\rR\asegment\"\xa6\x02\n" +
 	"\vRouteAnswer\x123\n" +
 	"\bquestion\x18\x01 \x01(\v2\x17.cairn.v1.RouteQuestionR\bquestion\x12)\n" +
 	"\x05route\x18\x02 \x01(\v2\x13.cairn.v1.RouteInfoR\x05route\x12#\n" +
