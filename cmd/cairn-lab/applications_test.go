@@ -120,6 +120,10 @@ func TestApplicationsWriteToARealCluster(t *testing.T) {
 		b.ctl(1, "service remove absent"+asShop, "revoked")
 		b.ctl(0, "service list shop", "shop/s0", "shop/s1")
 	})
+	part("the operators are shown what a change does to applications' services", func(b bench) {
+		b.ctl(0, "plan draft ~/take --service own,10.3.0.0/16,"+ends, "DISPLACED, so that they carry nothing: lab/w3-0\n")
+		b.ctl(0, "drain "+link[0]+" --dry-run --for 1h --reason test", "strand these services", "lab/w0-0")
+	})
 	part("the example in Python", func(b bench) {
 		b.write("cluster.json", b.ctl(0, "credentials ~/reader.pem --json"))
 		example := exec.CommandContext(b.Context(), python(b.T), filepath.Join("..", "..", "examples", "provision", "provision.py"),
@@ -132,7 +136,7 @@ func TestApplicationsWriteToARealCluster(t *testing.T) {
 }
 
 func TestADrillChecksWritesWhileTwoControllersLie(t *testing.T) {
-	b := newBench(t, 4, "0,lie,c1,censor", "0,lie,c4,bad-route", "1000,lie,c1,forge", "1000,lie,c4,replay")
+	b := newBench(t, 2, "0,lie,c1,censor", "0,lie,c4,bad-route", "1000,lie,c1,forge", "1000,lie,c4,replay")
 	b.judge("drill", "net", "--out", "out", "--writes", "60", "--applications", "3")
 	var r result.Result
 	must.Pass(t, json.Unmarshal(b.read("out/result.json"), &r))

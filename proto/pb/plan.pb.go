@@ -551,7 +551,9 @@ type PlanCabling struct {
 	// The switches that are marked absent.
 	Absent []uint32 `protobuf:"varint,3,rep,packed,name=absent,proto3" json:"absent,omitempty"`
 	// Those of up that carry no service, as a gate is shut or would be.
-	Shut          []*PlanLink `protobuf:"bytes,4,rep,name=shut,proto3" json:"shut,omitempty"`
+	Shut []*PlanLink `protobuf:"bytes,4,rep,name=shut,proto3" json:"shut,omitempty"`
+	// The records of the applications' services, each named APPLICATION/NAME.
+	Written       [][]byte `protobuf:"bytes,5,rep,name=written,proto3" json:"written,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -610,6 +612,13 @@ func (x *PlanCabling) GetAbsent() []uint32 {
 func (x *PlanCabling) GetShut() []*PlanLink {
 	if x != nil {
 		return x.Shut
+	}
+	return nil
+}
+
+func (x *PlanCabling) GetWritten() [][]byte {
+	if x != nil {
+		return x.Written
 	}
 	return nil
 }
@@ -2112,12 +2121,13 @@ const file_cairn_v1_plan_proto_rawDesc = "" +
 	"\acabling\x18\x06 \x01(\v2\x15.cairn.v1.PlanCablingR\acabling\x128\n" +
 	"\n" +
 	"withdrawal\x18\t \x01(\v2\x18.cairn.v1.PlanWithdrawalR\n" +
-	"withdrawal\"\x8b\x01\n" +
+	"withdrawal\"\xa5\x01\n" +
 	"\vPlanCabling\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\"\n" +
 	"\x02up\x18\x02 \x03(\v2\x12.cairn.v1.PlanLinkR\x02up\x12\x16\n" +
 	"\x06absent\x18\x03 \x03(\rR\x06absent\x12&\n" +
-	"\x04shut\x18\x04 \x03(\v2\x12.cairn.v1.PlanLinkR\x04shut\"4\n" +
+	"\x04shut\x18\x04 \x03(\v2\x12.cairn.v1.PlanLinkR\x04shut\x12\x18\n" +
+	"\awritten\x18\x05 \x03(\fR\awritten\"4\n" +
 	"\n" +
 	"PlanRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +

@@ -461,6 +461,15 @@ func (m *PlanCabling) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Written) > 0 {
+		for iNdEx := len(m.Written) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Written[iNdEx])
+			copy(dAtA[i:], m.Written[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Written[iNdEx])))
+			i--
+			dAtA[i] = 0x2a
+		}
+	}
 	if len(m.Shut) > 0 {
 		for iNdEx := len(m.Shut) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Shut[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2025,6 +2034,12 @@ func (m *PlanCabling) SizeVT() (n int) {
 	if len(m.Shut) > 0 {
 		for _, e := range m.Shut {
 			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Written) > 0 {
+		for _, b := range m.Written {
+			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -3941,6 +3956,38 @@ func (m *PlanCabling) UnmarshalVT(dAtA []byte) error {
 			if err := m.Shut[len(m.Shut)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Written", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Written = append(m.Written, make([]byte, postIndex-iNdEx))
+			copy(m.Written[len(m.Written)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -8890,6 +8937,37 @@ func (m *PlanCabling) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Shut[len(m.Shut)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Written", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Written = append(m.Written, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

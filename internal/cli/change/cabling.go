@@ -22,10 +22,12 @@ type Cabling struct {
 	up map[plan.Link]uint32
 	// shut has the links that carry no service.
 	shut map[plan.Link]bool
+	// written has the applications' services.
+	written []plan.Service
 }
 
-// CablingOf takes the network of some version with its fences, and a plan that numbers its switches.
-func CablingOf(p *plan.Plan, network client.Network, fences client.Fences, version uint64) *Cabling {
+// CablingOf takes the network of some version with its fences and its applications' services, and a plan that numbers its switches.
+func CablingOf(p *plan.Plan, network client.Network, fences client.Fences, version uint64, written ...plan.Service) *Cabling {
 	wire, shut := &pb.PlanCabling{Version: version}, map[netfile.Port]bool{}
 	for _, port := range fences.Shut {
 		shut[netfile.Port{Switch: port.Switch, Name: port.Port}] = true
@@ -52,6 +54,9 @@ func CablingOf(p *plan.Plan, network client.Network, fences client.Fences, versi
 			wire.Absent = append(wire.Absent, uint32(id))
 		}
 	}
+	for _, s := range written {
+		wire.Written = append(wire.Written, s.Record())
+	}
 	return parseCabling(wire)
 }
 
@@ -63,7 +68,12 @@ func parseCabling(wire *pb.PlanCabling) *Cabling {
 	if wire == nil {
 		return nil
 	}
-	c := &Cabling{wire, make(map[plan.Link]uint32, len(wire.Up)), map[plan.Link]bool{}}
+	c := &Cabling{wire, make(map[plan.Link]uint32, len(wire.Up)), map[plan.Link]bool{}, nil}
+	for _, record := range wire.Written {
+		if s, err := plan.DecodeService(record); err == nil {
+			c.written = append(c.written, s)
+		}
+	}
 	for _, l := range wire.Up {
 		c.up[linkOf(l)] = min(l.Floor, evidence.MaxCost)
 	}
@@ -101,6 +111,14 @@ func (c *Cabling) judge(p *plan.Plan, l plan.Link, now time.Time) fact.Link {
 		judged.A, judged.B = fact.Port{End: a, Cost: cost, Peer: b}, fact.Port{End: b, Cost: cost, Peer: a}
 	}
 	return judged
+}
+
+// services returns a plan's own services, and then the applications' whose ends it has.
+func (c *Cabling) services(p *plan.Plan) []plan.Service {
+	if c == nil {
+		return p.Services()
+	}
+	return slices.DeleteFunc(slices.Concat(p.Services(), c.written), func(s plan.Service) bool { return p.Switch(max(s.From, s.To)) == nil })
 }
 
 func (c *Cabling) absent(sw ident.Switch) bool {
@@ -162,7 +180,7 @@ func CheckGates(p *Proposal, cabling *Cabling, now time.Time) error {
 	}
 	was, is := before.ofServices(), after.ofServices()
 	var lost []string
-	for _, s := range p.Next.Services() {
+	for _, s := range cabling.services(p.Next) {
 		if ends := (pair{s.From, s.To}); !is.joins(ends) && after.joins(ends) && was.joins(ends) {
 			lost = append(lost, s.Name)
 		}

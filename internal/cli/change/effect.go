@@ -12,6 +12,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/process/cores"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
 )
 
 const (
@@ -28,9 +29,11 @@ type Effect struct {
 	// Pairs is over all ordered pairs of switches if Complete, and otherwise a random sample.
 	Pairs    Tally `json:"pairs"`
 	Complete bool  `json:"complete"`
-	// Services is over every service of the later plan, from the ends that it had to those that it has. One that
+	// Services is over every service of the later plan and of the applications, from the ends that it had to those that it has. One that
 	// is new counts as lost if it has no route, and otherwise as gained.
 	Services Tally `json:"services"`
+	// Displaced names the applications' services whose traffic one of the operators' would take.
+	Displaced []string `json:"displaced,omitempty"`
 	// CutOff names every unrevoked switch that the change parts from the bulk of those that it could reach.
 	CutOff []string `json:"cut_off"`
 	// Quarantined names the links that the change takes out of use, as their own cost is below the new floor, or as they are unwired while up.
@@ -91,7 +94,14 @@ func EffectOf(p *Proposal, now time.Time) (*Effect, error) {
 	e.Pairs = c.tally(pairs)
 	c.tally(c.nearby())
 	carried := comparison{before.ofServices(), after.ofServices(), c.changes} // Last, so that a service's loss is not overwritten.
-	e.Services = carried.services()
+	services := p.Cabling.services(p.Next)
+	e.Services = carried.services(services)
+	for _, s := range services[len(p.Next.Services()):] {
+		for range p.Next.Claims(s.From).Overlapping(s) {
+			e.Displaced = append(e.Displaced, s.Name)
+			break
+		}
+	}
 	e.CutOff = append(e.CutOff, cutOff(p.Next, before.parts(), after.parts())...)
 	for _, change := range c.changes {
 		e.Changes = append(e.Changes, change)
@@ -175,10 +185,12 @@ func (c *comparison) nearby() (pairs []pair) {
 // nowhere is the ends that a new service had.
 var nowhere = pair{math.MaxUint32, math.MaxUint32}
 
-func (c *comparison) services() Tally {
-	services := c.after.plan.Services()
+func (c *comparison) services(services []plan.Service) Tally {
 	return c.tallyMoving(len(services), func(i int) (was, is pair) {
 		is = pair{services[i].From, services[i].To}
+		if services[i].Owner != 0 {
+			return is, is
+		}
 		if old, ok := c.before.plan.Service(services[i].Name); ok {
 			return pair{old.From, old.To}, is
 		}

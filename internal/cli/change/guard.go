@@ -66,16 +66,17 @@ func CheckDrain(p *Proposal, now time.Time, down []netfile.Port) error {
 	for _, d := range p.cutShort(now) {
 		objections = append(objections, objectf("this would cut short the drain of %s", p.Base.DrainText(d)))
 	}
+	services := p.Cabling.services(p.Base)
 	for _, wire := range edit.Drains {
 		d := plan.ParseDrain(wire)
-		planned := checkRoutes(p.Base, d, now, nil)
+		planned := checkRoutes(p.Base, services, d, now, nil)
 		if planned != nil {
 			objections = append(objections, Objection{planned})
 		}
 		if len(down) == 0 {
 			continue
 		}
-		if err := checkRoutes(p.Base, d, now, down); err != nil && (planned == nil || err.Error() != planned.Error()) {
+		if err := checkRoutes(p.Base, services, d, now, down); err != nil && (planned == nil || err.Error() != planned.Error()) {
 			objections = append(objections, objectf("on the links that are up now, %w", err))
 		}
 	}
@@ -83,7 +84,7 @@ func CheckDrain(p *Proposal, now time.Time, down []netfile.Port) error {
 }
 
 // checkRoutes looks at the start of d, and at each moment within it when another drain ends.
-func checkRoutes(p *plan.Plan, d plan.Drain, now time.Time, down []netfile.Port) error {
+func checkRoutes(p *plan.Plan, services []plan.Service, d plan.Drain, now time.Time, down []netfile.Port) error {
 	moments := []int64{now.UnixMicro()}
 	for _, other := range p.Drains() {
 		if other.Holds(now.UnixMicro()) && d.Holds(other.Until) {
@@ -108,7 +109,7 @@ func checkRoutes(p *plan.Plan, d plan.Drain, now time.Time, down []netfile.Port)
 		}
 		before := reachOf(p, out, d)
 		markDrained(p, d, out)
-		if err := before.lossTo(reachOf(p, out, d)); err != nil {
+		if err := before.lossTo(reachOf(p, out, d), services); err != nil {
 			return err
 		}
 	}

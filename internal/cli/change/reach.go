@@ -75,12 +75,12 @@ func connectedParts(p *plan.Plan, usable func(link uint32) bool) (parts [][]iden
 }
 
 // lossTo says what is lost when some of r's links go, which leaves after.
-func (r reach) lossTo(after reach) error {
+func (r reach) lossTo(after reach, services []plan.Service) error {
 	var losses []string
 	if after.routes != r.routes {
 		losses = append(losses, r.routesLostTo(after))
 	}
-	if names := r.servicesLostTo(after); len(names) > 0 {
+	if names := r.servicesLostTo(after, services); len(names) > 0 {
 		losses = append(losses, "strand these services, and so drop their traffic: "+some(names, ", "))
 	}
 	if len(losses) == 0 {
@@ -89,12 +89,12 @@ func (r reach) lossTo(after reach) error {
 	return fmt.Errorf("the drain would %s", strings.Join(losses, "; and it would "))
 }
 
-func (r reach) servicesLostTo(after reach) (names []string) {
+func (r reach) servicesLostTo(after reach, services []plan.Service) (names []string) {
 	policies := map[[2]string]plan.Role{}
 	for _, p := range r.plan.Policies() {
 		policies[[2]string{p.FromRegion, p.ToRegion}] = p.Via
 	}
-	for _, s := range r.plan.Services() {
+	for _, s := range services {
 		via := policies[[2]string{r.plan.Switch(s.From).Region, r.plan.Switch(s.To).Region}]
 		routed := func(in reach) bool {
 			part := in.partOf[s.From]

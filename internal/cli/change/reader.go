@@ -34,3 +34,21 @@ func (r Reader) PlanHead(ctx context.Context, options ...client.ReadOption) (*pl
 	}
 	return sealed.Open(head), asOf, nil
 }
+
+// Written returns the services of the applications that a plan has, each named APPLICATION/NAME.
+func (r Reader) Written(ctx context.Context, p *plan.Plan) (services []plan.Service, _ error) {
+	if len(p.Grants()) == 0 {
+		return nil, nil
+	}
+	written, _, err := r.Client.Written(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, s := range sealed.Open(written) {
+		if g := p.Grant(s.Owner); g != nil && p.Switch(max(s.From, s.To)) != nil {
+			s.Name = g.Name + "/" + s.Name
+			services = append(services, s)
+		}
+	}
+	return services, nil
+}

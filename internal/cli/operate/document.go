@@ -176,6 +176,7 @@ func printEffect(line printer, e *change.Effect) {
 		}
 	}
 	idleLinks := func() {
+		list("DISPLACED, so that they carry nothing", ", ", e.Displaced)
 		list("QUARANTINED", "; ", e.Quarantined)
 		list("not up, so unused until it is", "; ", e.NotUp)
 	}

@@ -2,6 +2,7 @@ package operate
 
 import (
 	"context"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -24,7 +25,7 @@ type enforcement struct {
 }
 
 // newlyBound returns the services whose present paths may break the policies of the next plan.
-func newlyBound(base, next *plan.Plan) (bound []plan.Service) {
+func newlyBound(base, next *plan.Plan, written []plan.Service) (bound []plan.Service) {
 	roleOf := func(p *plan.Plan) func(plan.Service) plan.Role {
 		via := map[[2]string]plan.Role{}
 		for _, policy := range p.Policies() {
@@ -39,8 +40,8 @@ func newlyBound(base, next *plan.Plan) (bound []plan.Service) {
 		}
 	}
 	before, after := roleOf(base), roleOf(next)
-	for _, s := range next.Services() {
-		if was, _ := base.Service(s.Name); after(s) != "" && (was != s || before(s) != after(s) || after(s).Any(lost)) {
+	for _, s := range slices.Concat(next.Services(), written) {
+		if was, _ := base.Service(s.Name); after(s) != "" && (s.Owner == 0 && was != s || before(s) != after(s) || after(s).Any(lost)) {
 			bound = append(bound, s)
 		}
 	}
@@ -49,8 +50,13 @@ func newlyBound(base, next *plan.Plan) (bound []plan.Service) {
 
 // awaitEnforcement waits briefly for a certified change to be in force. It returns nil if the change binds no service.
 func awaitEnforcement(ctx context.Context, cluster Cluster, base, next *plan.Plan) *enforcement {
-	pending := newlyBound(base, next)
-	if len(pending) == 0 {
+	var written []plan.Service
+	var unread error
+	if len(next.Policies()) > 0 && !reflect.DeepEqual(base.Topology(), next.Topology()) {
+		written, unread = cluster.Written(ctx, next)
+	}
+	pending := newlyBound(base, next, written)
+	if len(pending) == 0 && unread == nil {
 		return nil
 	}
 	e := &enforcement{Bound: len(pending)}
@@ -68,6 +74,10 @@ func awaitEnforcement(ctx context.Context, cluster Cluster, base, next *plan.Pla
 			case <-ctx.Done():
 			}
 		}
+	}
+	if unread != nil {
+		const all = "those of the applications"
+		e.Bound, e.Pending, e.Doubtful = e.Bound+1, append(e.Pending, all), append(e.Doubtful, all)
 	}
 	return e
 }

@@ -120,13 +120,13 @@ func judgeDrain(ctx context.Context, cluster Cluster, p *change.Proposal) error 
 			down = append(down, netfile.Port{Switch: l.A, Name: l.APort})
 		}
 	}
-	objections := change.Together(change.CheckClock(asOf.Time, time.Now()), change.CheckDrain(p, asOf.Time, down))
-	if len(p.Next.Services()) == 0 {
-		return objections
+	var gates error
+	live := *p
+	if len(p.Next.Services())+len(p.Next.Grants()) > 0 {
+		if live.Cabling, err = cablingOf(ctx, cluster, p.Base, network, asOf); err != nil {
+			return err
+		}
+		gates = change.CheckGates(p, live.Cabling, asOf.Time)
 	}
-	cabling, err := cablingOf(ctx, cluster, p.Base, network, asOf)
-	if err != nil {
-		return err
-	}
-	return change.Together(objections, change.CheckGates(p, cabling, asOf.Time))
+	return change.Together(change.CheckClock(asOf.Time, time.Now()), change.CheckDrain(&live, asOf.Time, down), gates)
 }

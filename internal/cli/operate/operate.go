@@ -31,6 +31,7 @@ type Cluster interface {
 	Fences(context.Context, ...client.ReadOption) (client.Fences, client.AsOf, error)
 	Accusations(context.Context, ...client.ReadOption) ([]*client.Accusation, client.AsOf, error)
 	Controllers(context.Context) []client.Controller
+	Written(context.Context, *plan.Plan) ([]plan.Service, error)
 	// Bypassing is read.Bypassing.
 	Bypassing(context.Context, *plan.Plan, []plan.Service) (bypassing, doubtful []plan.Service, _ error)
 }

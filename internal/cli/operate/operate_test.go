@@ -89,6 +89,8 @@ func (c *cluster) HeadAt(context.Context, uint64) (*plan.Head, error) {
 	return nil, errors.New("the version has gone")
 }
 
+func (*cluster) Written(context.Context, *plan.Plan) ([]plan.Service, error) { return nil, nil }
+
 func (c *cluster) Fences(context.Context, ...client.ReadOption) (client.Fences, client.AsOf, error) {
 	return c.fences, client.AsOf{}, nil
 }

@@ -106,7 +106,7 @@ func liveCabling(ctx context.Context, cluster Cluster, p *plan.Plan, forServices
 	if err != nil {
 		return nil, err
 	}
-	if !forServices {
+	if !forServices && len(p.Grants()) == 0 {
 		return change.CablingOf(p, network, client.Fences{}, asOf.Version), nil
 	}
 	return cablingOf(ctx, cluster, p, network, asOf)
@@ -114,7 +114,11 @@ func liveCabling(ctx context.Context, cluster Cluster, p *plan.Plan, forServices
 
 func cablingOf(ctx context.Context, cluster Cluster, p *plan.Plan, network client.Network, asOf client.AsOf) (*change.Cabling, error) {
 	fences, _, err := cluster.Fences(ctx)
-	return change.CablingOf(p, network, fences, asOf.Version), err
+	if err != nil {
+		return nil, err
+	}
+	written, err := cluster.Written(ctx, p)
+	return change.CablingOf(p, network, fences, asOf.Version, written...), err
 }
 
 func (connect Connect) export() *cobra.Command {

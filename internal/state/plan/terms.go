@@ -34,7 +34,7 @@ func Terms(g *pb.PlanGrant) string {
 		if s.LastVlan != 0 {
 			term += fmt.Sprintf("@%d-%d", s.FirstVlan, s.LastVlan)
 		}
-		terms = append(terms, cmp.Or(strings.TrimSpace(term), anywhere))
+		terms = append(terms, cmp.Or(strings.TrimPrefix(term, " "), anywhere))
 	}
 	for _, raw := range g.Prefixes {
 		prefix, _ := evidence.ParsePrefix(raw) // A bad one prints as such.

@@ -48,7 +48,8 @@ type Cluster struct {
 
 	tb testing.TB
 	// net signs as the switches.
-	net *viewtest.Net
+	net    *viewtest.Net
+	offers offers
 }
 
 // Server is one controller's API.
@@ -95,7 +96,7 @@ func start(tb testing.TB, network *netfile.Network, dial transport.DialFunc, new
 			}
 			return nil, nil
 		})
-		s.start(controllers[i].Name)
+		s.start(controllers[i].Name, &c.offers)
 		tb.Cleanup(s.Stop)
 	}
 	dir := tb.TempDir()
@@ -123,10 +124,10 @@ func (c *Cluster) Publish(step chain.Step) {
 	}
 }
 
-func (s *Server) start(name string) {
+func (s *Server) start(name string, offers *offers) {
 	s.SetFresh(true)
 	s.honest = api.New(api.Config{
-		Ring: s.Ring, Feed: s.Feed, Signer: &s.Signer,
+		Ring: s.Ring, Feed: s.Feed, Signer: &s.Signer, Offer: offers.add,
 		Status: func() *pb.ServerStatus { return &pb.ServerStatus{Name: name, Phase: "voting", Term: 1, Leader: "c1"} },
 		Barrier: func(ctx context.Context) error {
 			if fresh, _ := s.Ring.Fresh(); !fresh || !elapsed.Pause(ctx, s.BarrierTakes) {
