@@ -1231,12 +1231,10 @@ func (x *PlanLink) GetDucts() string {
 
 // PlanPolicy sends routes between two regions through a switch of some role.
 type PlanPolicy struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	FromRegion string                 `protobuf:"bytes,1,opt,name=from_region,json=fromRegion,proto3" json:"from_region,omitempty"`
-	ToRegion   string                 `protobuf:"bytes,2,opt,name=to_region,json=toRegion,proto3" json:"to_region,omitempty"`
-	ViaRole    string                 `protobuf:"bytes,3,opt,name=via_role,json=viaRole,proto3" json:"via_role,omitempty"`
-	// Further roles, to be passed in this order after via_role.
-	ThenRoles     []string `protobuf:"bytes,4,rep,name=then_roles,json=thenRoles,proto3" json:"then_roles,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FromRegion    string                 `protobuf:"bytes,1,opt,name=from_region,json=fromRegion,proto3" json:"from_region,omitempty"`
+	ToRegion      string                 `protobuf:"bytes,2,opt,name=to_region,json=toRegion,proto3" json:"to_region,omitempty"`
+	ViaRole       string                 `protobuf:"bytes,3,opt,name=via_role,json=viaRole,proto3" json:"via_role,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1290,13 +1288,6 @@ func (x *PlanPolicy) GetViaRole() string {
 		return x.ViaRole
 	}
 	return ""
-}
-
-func (x *PlanPolicy) GetThenRoles() []string {
-	if x != nil {
-		return x.ThenRoles
-	}
-	return nil
 }
 
 // PlanService carries the traffic for a prefix from one switch to another.
@@ -2177,15 +2168,13 @@ const file_cairn_v1_plan_proto_rawDesc = "" +
 	"\x01b\x18\x03 \x01(\rR\x01b\x12\x15\n" +
 	"\x06b_port\x18\x04 \x01(\tR\x05bPort\x12\x14\n" +
 	"\x05floor\x18\x05 \x01(\rR\x05floor\x12\x14\n" +
-	"\x05ducts\x18\x06 \x01(\tR\x05ducts\"\x84\x01\n" +
+	"\x05ducts\x18\x06 \x01(\tR\x05ducts\"e\n" +
 	"\n" +
 	"PlanPolicy\x12\x1f\n" +
 	"\vfrom_region\x18\x01 \x01(\tR\n" +
 	"fromRegion\x12\x1b\n" +
 	"\tto_region\x18\x02 \x01(\tR\btoRegion\x12\x19\n" +
-	"\bvia_role\x18\x03 \x01(\tR\aviaRole\x12\x1d\n" +
-	"\n" +
-	"then_roles\x18\x04 \x03(\tR\tthenRoles\"\xe2\x02\n" +
+	"\bvia_role\x18\x03 \x01(\tR\aviaRole\"\xe2\x02\n" +
 	"\vPlanService\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12\x12\n" +
