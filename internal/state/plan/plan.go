@@ -125,15 +125,25 @@ func upsert[T any](list, edits []T, compare func(a, b T) int, gone func(T) bool)
 	if len(edits) == 0 {
 		return list
 	}
-	all := slices.Concat(list, edits)
-	slices.SortStableFunc(all, compare)
-	var out []T
-	for i, item := range all {
-		if last := i+1 == len(all) || compare(item, all[i+1]) != 0; last && !gone(item) {
-			out = append(out, item)
+	order := make([]int, len(edits)) // Services are large, and may be many.
+	for i := range order {
+		order[i] = i
+	}
+	slices.SortFunc(order, func(i, j int) int { return cmp.Or(compare(edits[i], edits[j]), j-i) })
+	out := make([]T, 0, len(list)+len(edits))
+	for _, i := range slices.CompactFunc(order, func(i, j int) bool { return compare(edits[i], edits[j]) == 0 }) {
+		before, replaces := slices.BinarySearchFunc(list, edits[i], compare)
+		if out, list = append(out, list[:before]...), list[before:]; replaces {
+			list = list[1:]
+		}
+		if !gone(edits[i]) {
+			out = append(out, edits[i])
 		}
 	}
-	return out
+	if len(out)+len(list) == 0 {
+		return nil
+	}
+	return append(out, list...)
 }
 
 func comparePolicies(a, b Policy) int {
