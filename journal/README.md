@@ -59,6 +59,9 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [repair-speed](repair-speed.md): What bounds a repair when a firewall is cut off, and what each change gained.
 - [ring-bypasses](ring-bypasses.md): A bypass's label names a ring, whose links share its rules. [shared-trees](shared-trees.md) counts the design that lost.
 - [label-layout](label-layout.md): The service's label stays, and how tenants, several waypoints and reused numbers fit in it.
+- [application-writes](application-writes.md): Applications write in streams of their own, and the operators' services stay in the plan.
+- [service-numbers](service-numbers.md): A ring of numbers, and what it takes to use one again.
+- [diverse-pairs](diverse-pairs.md): A search by conflicts finds the pairs, and a round bounds the searches by owner.
 - [decisions](decisions.md): The controllers sign one root a round, and send changes in place of tables.
 - [waypoint-names](waypoint-names.md): A label names its firewall by its key. **Supersedes** the numbers of [naming-the-waypoint](naming-the-waypoint.md).
 - [filter-step](filter-step.md): A waypoint hands packets to the operator's filter.

@@ -24,7 +24,7 @@ None of this is built yet.
 - **Several waypoints.** A label names the *next* waypoint, whose rule hands the packet to its filter and, after that, gives a label that awaits the one after. A policy of k roles divides the 511 ranks into k bands, so one rule still shows
   which role its waypoint must have. Three roles leave 170 ranks for each leg. A later leg does not show who filtered in an earlier one. So such a service takes a new number whenever its list of roles changes, or one of its waypoints loses its role.
 - **No limit on numbers.** The limit of 1,048,575 is the plan's way of counting, and not the label's. The 27 bits hold 134 million at once. A number may be given out again when the view has no rule that bears it, and the switches
-  that could have been sent one have acknowledged a later time. A recovery must still move on to numbers that the lost history cannot have used.
+  that could have been sent one have acknowledged a later time. A recovery must still move on to numbers that the lost history cannot have used. [service-numbers](service-numbers.md) has what was built.
 
 ## The upgrade
 
