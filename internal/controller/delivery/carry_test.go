@@ -1,14 +1,17 @@
 package delivery_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/controller/delivery"
+	"github.com/cairn-sdn/cairn/internal/net/datagram"
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/receipt"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -184,6 +187,23 @@ func TestAQueryWaitsForItsVersion(t *testing.T) {
 	o.wantNothing(0)
 	if o.run(5 * tick); o.facts(o.only(0).Records[0]).Keys[0].Switch != 2 {
 		t.Fatal("the answer proves another key")
+	}
+}
+
+func TestAUsualSwitchsNeighboursComeInDatagrams(t *testing.T) {
+	var links []netfile.Link
+	for i := 1; i <= 40; i++ {
+		links = append(links, netfile.Link{A: "s0", APort: fmt.Sprint(i), B: fmt.Sprint("s", 97*i), BPort: "1", Cost: 1})
+	}
+	o, proved := newOffice(t, 4000, links...), 0
+	o.send(0, &pb.SwitchMessage{Queries: []*pb.RecordQuery{{Neighbours: true}}})
+	for _, m := range o.heard(0) {
+		if proved += len(o.facts(m.Records[0]).Keys); m.SizeVT() > datagram.MaxMessage*3/4 { // A larger network has longer proofs.
+			t.Errorf("a message has %d bytes", m.SizeVT())
+		}
+	}
+	if proved != len(links) {
+		t.Errorf("%d keys came", proved)
 	}
 }
 

@@ -41,8 +41,8 @@ type office struct {
 	sent      map[delivery.Path][]*pb.HomeMessage
 }
 
-func newOffice(t testing.TB, switches int) *office {
-	network := new(netfile.Network)
+func newOffice(t testing.TB, switches int, links ...netfile.Link) *office {
+	network := &netfile.Network{Links: links}
 	for i := range switches {
 		network.Switches = append(network.Switches, netfile.Switch{Name: fmt.Sprint("s", i), Region: "r", Role: netfile.Core})
 	}
