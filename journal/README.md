@@ -37,6 +37,9 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 
 - [homes](homes.md), [agent-trust](agent-trust.md), [lying-homes](lying-homes.md): A switch has f+1 homes, and liars among them can neither mislead it nor hold it up for long.
 - [sealed-datagrams](sealed-datagrams.md): Keys that outlast a restart, what replays and floods can do, and what a datagram costs.
+- [hello](hello.md): Keys in one round trip, and what loading a network costs.
+- [polled-sockets](polled-sockets.md): Why nothing is woken for a datagram, and the roofline of a simulated switch.
+- [retried-bursts](retried-bursts.md): Why the timer stays at 240 ms, and what a change of leader no longer copies.
 - [datagrams-against-the-release](datagrams-against-the-release.md): What the transport gains and costs, run by run.
 - [one-timer](one-timer.md): A switch has no sessions, one timer, and credit. **Supersedes** the hedges and scouts of [homes](homes.md), and [backup-calls](backup-calls.md).
 - [transport-trial](transport-trial.md): What held when a tester tried the transport, and what did not.

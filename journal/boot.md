@@ -79,3 +79,20 @@ In the run of the table, report 1 was signed 2 to 3.5 ms after report 0, with al
 Links past the first 64, or with a round trip over 15 ms, still take two commits. So does the clearing of the old flows, which is one update a reboot.
 
 I looked for fixed waits in the agent and the gateway as well, and found none on a report's path: it is signed, written, read and answered with no timer.
+
+## The table, and far keys
+
+In a national hurricane switches that boot were 5% of the updates and about 40% of those over 500 ms. Listing each update's wait by its kind showed two second commits.
+
+- **The old flows were cleared only after the claim.** Report 1 now replaces the table if the switch has at most 16 flows, and under half of what the view holds. The argument above stands: report 1 is still a true
+  prefix of one run's history. The survey after the claim goes by what the view then has, so it needs no new state.
+- **With the nearest home down, the neighbours' keys came after the 15 ms**, and every link missed report 1. The switch now asks for them beside its enrolment, and gathers on while a neighbour has answered and only its key is missing.
+
+I had expected neighbours that boot together, and cannot countersign, to matter. They were 14 of 5,505 links, so nothing was done about them. Nor about links between sites, whose round trip is over 15 ms.
+
+A fifth of `national` (24,000 switches, 4,000 updates a second, seed 4, `--rtt 25,45,60`) on 14 cores, one run each. Both already had the [hello](hello.md). The first met a stall of 213 ms, so its tail says little.
+
+| Median and 90th percentile, ms | A boot's table | Its links | Any flow |
+|---|---|---|---|
+| Before, no faults | 150, 188 | 80, 147 | 72, 101 |
+| After, two controllers crash every 10 s | 74, 180 | 78, 219 | 105, 191 |

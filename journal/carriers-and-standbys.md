@@ -1,5 +1,7 @@
 # The controller's side of delivery, with no sessions
 
+The waste in a change of leader is mended in [retried-bursts](retried-bursts.md).
+
 ## The problem
 
 With 120,000 switches and two crashes at each burst the p99 was 2.8 to 7.7 s ([national-drills](national-drills.md)). A death destroyed up to 60,000 TLS sessions, and the survivors had to tell thousands of switches

@@ -1,5 +1,7 @@
 # Switches in a crowd
 
+The handshakes here are superseded by [hello](hello.md), and the costs by [polled-sockets](polled-sockets.md).
+
 ## The problem
 
 The [one timer](one-timer.md) was tuned in the simulator, with 90 switches and free CPU. On real processes the datagram transport was slower than 4f6cd8d at a boot, in a storm and after an outage. **It still is, by less.**

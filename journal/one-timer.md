@@ -1,5 +1,7 @@
 # A switch has one timer, and goes by credit
 
+[retried-bursts](retried-bursts.md) goes on from here.
+
 ## The problem
 
 A switch kept a TLS session with each of three homes, and sent a report to one of them. A controller's death cost each of its switches a wait and then a handshake. With 120,000 switches and two crashes at each

@@ -1,5 +1,7 @@
 # Sealed datagrams
 
+The keys no longer come by TLS: see [hello](hello.md). [polled-sockets](polled-sockets.md) has the present costs.
+
 ## The problem
 
 A restarted controller needed 35 to 50 s to take back the TLS sessions of 120,000 switches. It has to open any switch's first message with nothing but what is on its disk.

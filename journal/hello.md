@@ -1,0 +1,49 @@
+# Keys in one round trip
+
+## The problem
+
+A switch fetched each home's datagram keys by TLS. That took four round trips (TCP, TLS, the cookie, and a cookie for its address), a local port, and a dozen goroutines.
+In loading a fifth of `national` it was 39% of the switches' CPU and 27% of the controllers'. In the storm afterwards, boots and spare keys were still 8% of the switches'.
+A switch whose nearest home was down waited 100 to 240 ms before it could say anything, and its standbys always did.
+
+## Options
+
+Only the last was built.
+
+| Way | Judgement |
+|---|---|
+| Keep keys on the switch's disk across boots | No help in a load, and the agent keeps nothing there but its key and trust. |
+| One TLS handshake, whose controller vouches to the others | A liar could vouch for anybody. |
+| X25519 between the two identity keys | No round trip at all, but a stolen key opens all recorded traffic. That weakens the threat model. |
+| DTLS or QUIC | The same signatures through the slower standard library, and more round trips. |
+| **A signed X25519 share each way, in datagrams** | One round trip. The welcome's cookie already names the switch's address. |
+
+The controller's share lasts as long as its cookie key, and is derived from it. That saves a multiplication, and costs no secrecy, since the cookie key opens the traffic anyway.
+Its signature covers the hello, so an old welcome is of no use. The hello is signed for one controller, and is not fresh: a replay draws a cookie whose key only the first sender has.
+Unlike TLS it shows the switch's public key to an eavesdropper, and a sender with a false address can make a controller check a signature. So hellos wait for a third of the cores, the newest first, and a welcome is smaller than its hello.
+**Nobody but its author, a model, has reviewed this exchange.**
+
+## What TLS had also done
+
+- **It measured the distance**, by the kernel's count. A switch's carrier is its nearest home, and in a mass boot a hello can queue for seconds. So the kernel stamps each datagram, and the welcome gives back how long the hello was held.
+- **It said why a switch was refused**, for its key or its protocol. A switch that no controller has welcomed in 5 s now opens one stream, at most once a minute, and logs what that says.
+
+## Figures
+
+One run each, on 14 cores of a Xeon whose other cores were overloaded, with `--rtt 25,45,60` and profiling. The second row also has [polled sockets](polled-sockets.md), which were not timed apart.
+
+| Loading 24,000 switches | Time, s | CPU for keys: switches, controllers, s |
+|---|--:|---|
+| TLS (83f524e4) | 24.8 | 48, 41 |
+| Hello (2bccacbf), two runs | 13.0, 15.0 | 13, 16 |
+
+X25519 is 60% of what is left, and is the floor of this design. From that time I estimate 135,000 welcomes where 72,000 would do: the rest answer repeats, and switches that gave up on slow homes.
+
+**A wrong guess.** I took the reference network's boots to be free of TLS too. But a neighbour's key takes about 950 bytes to prove, so thirty did not fit in a message, and most switches opened a stream for them.
+My first fix, records of 16 keys, changed nothing, because I had not measured that size. They now come eight at a time.
+
+## What is left of a load
+
+While it lasts, every switch's timer runs out again and again. Counting by kind, a switch sent about 30 messages in a load of 17 s and 80 in one of 46 s, most of them probes, so a slow load feeds itself.
+Waits of up to 3 s while an honest controller answers would halve that. I did not build it, since a controller would have to hold reports and places for as long, and a liar could use the longer wait.
+A port no longer asks for its neighbour's report while the cluster gives no credit. That took one process's queries in the reference's load from about 75,000 to 25,000.

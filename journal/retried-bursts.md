@@ -1,0 +1,42 @@
+# A burst that is sent again
+
+## The problem
+
+A national failover takes 230 to 400 ms, and a switch's timer 240. So most of a burst was sent again just as the new leader began, and the next carrier put it in a second lane, for all seven to check.
+
+## A longer timer lost
+
+The first wait grew by twice the farthest home's distance beyond 25 ms (ea2853ef). These are from `TestDelivery` at the national round trips, one seed.
+
+| First wait, ms | Two crashes: sends, submissions for each report | Receipts withheld: p99, longest, ms |
+|---|---|---|
+| **240** | 4.31, 1.73 | 301, 301 |
+| 280 | 3.59, 1.15 | 341, 341 |
+| 300 | 3.00, 1.14 | 361, 483 |
+
+280 ms looked right. But with a lying leader and a lying home together, a change then waited 545 ms, against 458. The promise has no room for it, so the timer stays.
+
+## What was kept
+
+**The new carrier owes the receipt, and holds the copy back**, if a lane has shown the report, its first carrier is still able, and over 900 of the controller's own reports are waiting too.
+It submits the copy once that crowd has gone, or a report that came a round trip later has been saved, or a controller fails. With no crowd a copy costs nothing, so a liar that lets a report lapse gains no time then.
+In `TestABurstThatIsRetriedInAChangeOfLeaderIsCopiedOnlyWhereItIsLeftBehind`, 500 copies become one. It has no figure of its own from a drill. The switches still send the datagrams.
+
+At first copies were also held in a standing queue. `TestOverloadOfVerySlowDisksKeepsTheRate` then saved 730 reports a second, under its limit of 750. Three seeds of each variant:
+
+| | Reports a second |
+|---|---|
+| No copy is held | 775, 780, 756 |
+| Held in a standing queue too | 730, 804, 755 |
+| The same, and dropped after 500 ms | 686, 896, 832 |
+| **Not held in a standing queue** | 779, 788, 736 |
+
+So the seeds differ more than the variants, and that test's limit lies within its noise. The last was kept because such a queue already has a rule for copies.
+
+## Carriers that are stale or silent
+
+- **A carrier that is cut off from its peers cost more than a dead one**: a p99 of 266 ms against 185, in the simulator's national burst. Its refusal took the switch's credit, so a second change waited for the first one's receipt.
+  That credit now counts only after a retry, which gave 179.
+- **In an outage a carrier stayed for eight retries even if it never answered.** Nobody then held the report as its carrier when the quorum came back. A switch now waits with one that answers.
+  It showed no gain: the reference drained in 1.36 s before and 1.78 s after, in one run each on 14 disturbed cores, with dc1 cut off for 10 s. The second had one more change of leader. **The aim of 1 s is missed.**
+- After a restart of all seven the timer still costs up to 0.8 s, or 2 s at the national size. A word to the saved contacts was not built.
