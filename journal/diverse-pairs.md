@@ -25,7 +25,7 @@ A bypass belongs to a port, and cannot heed one service's constraints. Such a se
 ## Bounding a round
 
 The first form (1ebb6f45) took 128 repairs and 64 new services a round, and left reviews with all the others. These are 2,000 services put at once on the reference network, one run each on four busy cores.
-"Tight" pairs must both be within 2% of the least cost, which 350 of the 1,000 cannot.
+"Tight" pairs must both be within 2% of the least cost. For 350 of the 1,000 no such pair is found, with a bound of 256 searches or of 1,024.
 
 | Form | Pairs: rounds to lay; ms a later round | Tight pairs |
 |---|---|---|
@@ -38,4 +38,4 @@ With one list for all owners, 250 hopeless services also kept another owner's re
 
 The count must not depend on what a controller has cached, so a route that is known from an earlier round is charged again.
 
-It is still a bound on searches and not on time. Eight pairs that each take 256 can make one round long, and a thief could look for such pairs. None was found, and none was searched for.
+It is still a bound on searches and not on time. Eight pairs that each take 256 can make one round long, and a thief could look for such pairs. That has not been tried.

@@ -73,7 +73,7 @@ func (o *others) playWrite(b *block, entry []byte) error {
 		o.violate(Order, "version %d holds write %d of %s, right after write %d", b.version(), w.Number, a.Name, after)
 	}
 	a.position, a.operations, a.second = w.Number, a.operations+uint64(max(1, len(w.Operations))), uint64(m.time/1e6)
-	m.sweep(a, 2*len(w.Operations))
+	m.sweep(a, 2*max(1, len(w.Operations)))
 	refused, operation, detail := m.transact(a, w.Operations)
 	a.saved[w.Number] = savedWrite{contentOf(w), b.version(), refused}
 	id := sha256.Sum256(entry)
