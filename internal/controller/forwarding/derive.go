@@ -63,6 +63,8 @@ type work struct {
 	// incumbents has the ingress rules that stay until their heirs' paths are ready, and entering the services whose own is seen to.
 	incumbents map[*service]*entry
 	entering   set[*service]
+	// stalled lays the rivals of the repairs that may need some.
+	stalled []func()
 	// finished has the services that were visited ahead of their queues.
 	finished set[*service]
 	// parking and lapsing have the services that leave their queues at the round's end.
@@ -87,8 +89,8 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 	w.bulk = x.pathless > manyNew
 	w.enforce()
 	share := uint16(r.Tick%arcs<<16/arcs + r.Tick/driftEvery*goldenShare)
-	w.serve(w.ripened(share), turnWork, w.unpatchable, w.finish)
-	repairs := w.serve(w.waiting(&a.broken, share), repairWork, w.unpatchable, w.mend)
+	w.mendAll(w.ripened(share), turnWork, w.finish)
+	repairs := w.mendAll(w.waiting(&a.broken, share), repairWork, w.mend)
 	w.layNew(share, max(leastLayWork, layWork-8*repairs))
 	moves := w.serve(w.moves(share), moveWork, w.underWay, w.move)
 	w.serve(w.leavers(), moveWork, (*service).entered, w.move)
@@ -109,11 +111,11 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 // layNew works on the services that have never had a path.
 func (w *work) layNew(share uint16, bound int) {
 	a := &w.agenda
-	if w.serve(w.waiting(&a.unlaid, share), bound, w.unpatchable, w.mend); w.booting() {
+	if w.mendAll(w.waiting(&a.unlaid, share), bound, w.mend); w.booting() {
 		bound = bootLayWork
 	}
-	done := w.serve(w.waiting(&a.dropping, share), bound, w.unpatchable, w.mend)
-	w.serve(w.waiting(&a.begun, share), max(bound/8, bound-done), w.unpatchable, w.mend)
+	done := w.mendAll(w.waiting(&a.dropping, share), bound, w.mend)
+	w.mendAll(w.waiting(&a.begun, share), max(bound/8, bound-done), w.mend)
 }
 
 // booting reports whether a large network seems to be coming up for the first time. Its switches' own reports need the log, and

@@ -1,6 +1,7 @@
 package forwarding
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -13,7 +14,8 @@ const (
 	patience  = int64(750 * time.Millisecond / time.Microsecond)
 	maxRivals = 16
 	// One that waits for over maxDeaf switches is behind other work, which rivals would add to.
-	maxDeaf = 4
+	maxDeaf        = 4
+	leastRivalWork = 2 * searchWork
 )
 
 // repair takes the next step in getting a path to work, and reports whether there is a way to.
@@ -28,18 +30,28 @@ func (w *work) repair(u urgency, s *service) bool {
 		}
 	}
 	stops := straighten(w.stopsOf(s, r))
-	if awaited := w.build(u, s, s.roundGaps(stops)); w.due(s.ID, tidyEvery) {
-		w.layRivals(u, s, awaited)
+	if awaited := w.build(u, s, s.roundGaps(stops)); len(awaited) <= maxDeaf && w.due(s.ID, tidyEvery) {
+		w.stalled = append(w.stalled, func() { w.layRivals(u, s, awaited) })
 	}
 	return true
+}
+
+// mendAll serves a queue, and then lays rivals with the work that is left. In a backlog most have waited only for their turn, and get few.
+func (w *work) mendAll(services iter.Seq[*service], bound int, visit func(*service)) (done int) {
+	done = w.serve(services, bound, w.unpatchable, visit)
+	most := w.out.steps + max(bound-done, leastRivalWork)
+	for _, layRivals := range w.stalled {
+		if w.out.steps < most {
+			layRivals()
+		}
+	}
+	w.stalled = nil
+	return done
 }
 
 // layRivals lays routes that do without the switches that a repair waits for. The view does not show every
 // switch that takes no rules, as one whose table is full. Whichever way is ready first carries the packets.
 func (w *work) layRivals(u urgency, s *service, awaited []ident.Switch) {
-	if len(awaited) > maxDeaf {
-		return
-	}
 	var shunned []uint32
 	since, dated := w.brokenSince(s)
 	rivals := min((w.now-since)/patience, maxRivals)
@@ -123,7 +135,7 @@ func (w *work) wayRound(g gap) route.Route {
 	if !known {
 		search := func(router *route.Router) (route.Route, bool) { return router.Segment(uint32(g.from), uint32(g.to)) }
 		if w.island(g.from, g.to, nearby) == nil {
-			if best, ok := search(w.router); ok {
+			if best, ok := w.steadiest(search); ok {
 				way, _ = w.refine(best, search, nil, func(sw ident.Switch) bool { return sw != g.from && sw != g.to && w.deaf(sw) })
 			}
 		}

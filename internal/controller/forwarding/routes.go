@@ -77,9 +77,19 @@ func (w *work) findRoute(s *service) {
 		if r, ok := w.pairedRoute(s); ok {
 			s.route = &r
 		}
-	} else if r, ok := w.search(w.router, s); ok {
+	} else if r, ok := w.steadiest(func(router *route.Router) (route.Route, bool) { return w.search(router, s) }); ok {
 		s.route = &r
 	}
+}
+
+// steadiest searches without the unsteady links first, which in a storm spares many routes a second search.
+func (w *work) steadiest(search searcher) (route.Route, bool) {
+	if len(w.unsteady) > 0 {
+		if r, ok := search(w.steady); ok && len(r.Unvouched) == 0 {
+			return r, true
+		}
+	}
+	return search(w.router)
 }
 
 // findRoutes looks up, on all cores, the routes that visits to some services are likely to need.
