@@ -5,7 +5,6 @@ package dispatch
 
 import (
 	"context"
-	"math/bits"
 	"sync"
 	"time"
 
@@ -15,12 +14,16 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/decision"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // backlog is how many of the newest rounds a controller that is behind chooses from. The slower its rounds are, the more it
 // has to choose from, and the rarer a tick it takes. So all take the same few, until a round lasts half this many ticks.
 const backlog = 128
+
+// congestedRarity leaves one round in eight to a controller whose log is congested.
+const congestedRarity = 4
 
 // Config is what a Dispatcher needs.
 type Config struct {
@@ -31,6 +34,8 @@ type Config struct {
 	// Neither may block.
 	Share  func(*pb.DecisionSeal)
 	Decide func(sw ident.Switch, version uint64, prove func() *pb.Decision)
+	// Pending counts the reports that wait at this controller for their commit.
+	Pending func() int
 	// Offence records a peer's bad input.
 	Offence func(ident.Member, error)
 	// Derived is told how long each round took, and how the services then stood.
@@ -84,7 +89,7 @@ func (d *Dispatcher) Run(ctx context.Context) error {
 
 // next chooses a round after the version done, and says up to which version none is left to do.
 // Controllers that cannot keep up must skip the same rounds, or no f+1 would sign any one, so they
-// prefer the round whose tick is divisible by the highest power of two.
+// prefer the round with the tick that the highest power of two divides.
 func (d *Dispatcher) next(done uint64) (best forwarding.Round, seen uint64, ok bool) {
 	latest := d.config.Ring.Latest()
 	if latest == nil {
@@ -96,16 +101,22 @@ func (d *Dispatcher) next(done uint64) (best forwarding.Round, seen uint64, ok b
 			break
 		}
 		if r, is := forwarding.RoundAt(v, before.View.Time()); is {
-			if found++; !ok || bits.TrailingZeros64(r.Tick) > bits.TrailingZeros64(best.Tick) {
+			if found++; !ok || r.Rarity() > best.Rarity() {
 				best, ok = r, true
 			}
 		}
 		v = before.View
 	}
-	if ok {
+	if ok && (best.Rarity() >= congestedRarity || !d.congested(latest.View.Plan())) {
 		return best, best.View.Version(), true
 	}
 	return best, latest.View.Version(), false
+}
+
+// congested reports whether the reports that wait are half of what the plan promises to commit in time. Decisions only make more.
+func (d *Dispatcher) congested(p *plan.Plan) bool {
+	promise, rate := p.Promise()
+	return float64(d.config.Pending()*p.Roster().N()) > float64(max(rate, plan.DefaultRate))*promise.Seconds()/2
 }
 
 func (d *Dispatcher) derive(r forwarding.Round) {

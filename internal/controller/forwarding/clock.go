@@ -2,6 +2,7 @@ package forwarding
 
 import (
 	"iter"
+	"math/bits"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/state/view"
@@ -42,6 +43,9 @@ func RoundAt(v *view.View, before int64) (Round, bool) {
 	}
 	return r, tick > since || v.Version()%everyVersions == 0
 }
+
+// Rarity is k for about one round in 2^k.
+func (r Round) Rarity() int { return bits.Len64(r.since ^ r.Tick) }
 
 // phases yields the round's ticks, modulo a period.
 func (r Round) phases(period uint64) iter.Seq[uint64] {
