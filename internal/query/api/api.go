@@ -84,8 +84,9 @@ type Config struct {
 
 type service struct {
 	Config
-	turns *scheduler
-	held  holds
+	turns   *scheduler
+	held    holds
+	waiters waiters
 }
 
 // New returns the handler of the ViewService.

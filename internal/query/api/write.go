@@ -16,8 +16,8 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// A write is waited for so long. Meanwhile it is offered again at intervals, as the home may have been busy, or have dropped it.
-const writeTimeout, offerEvery = 5 * time.Second, 100 * time.Millisecond
+// A write is waited for so long. Meanwhile it is offered again at growing intervals, as the home may have been busy, or have dropped it.
+const writeTimeout, offerAgain = 5 * time.Second, 100 * time.Millisecond
 
 func (s *service) Application(ctx context.Context, req *pb.ApplicationRequest) (*pb.ApplicationResponse, error) {
 	return plain(ctx, s, req.Version, lookup.Application(req.Name), func(asOf *pb.AsOf, a *pb.ApplicationInfo) *pb.ApplicationResponse {
@@ -35,11 +35,9 @@ func (s *service) Write(ctx context.Context, req *pb.WriteRequest) (*pb.WriteRes
 	}
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
-	offers := time.NewTicker(offerEvery)
-	defer offers.Stop()
-	var refusal error
-	for due := true; ; {
-		changed := s.Ring.Changed()
+	saved, leave := s.waiters.add(s.Ring, w.Application, w.Number)
+	defer leave()
+	for pause := offerAgain; ; pause *= 2 {
 		fresh, _ := s.Ring.Fresh()
 		v, err := s.Version(ctx, 0, 0)
 		if err != nil {
@@ -51,14 +49,10 @@ func (s *service) Write(ctx context.Context, req *pb.WriteRequest) (*pb.WriteRes
 		if !fresh {
 			return nil, connect.NewError(connect.CodeUnavailable, errors.New("this controller is not in touch with a quorum"))
 		}
-		if due {
-			refusal = s.Offer(w.entry)
-		}
+		refusal := s.Offer(w.entry)
 		select {
-		case <-changed:
-			due = false
-		case <-offers.C:
-			due = true
+		case <-saved:
+		case <-time.After(pause):
 		case <-ctx.Done():
 			return nil, connect.NewError(connect.CodeUnavailable, errors.Join(fmt.Errorf("write %d is not saved yet; send it again, after any before it", w.Number), refusal))
 		}

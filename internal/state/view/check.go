@@ -127,10 +127,13 @@ func (v *View) verify(entries []*evidence.Entry, verdicts []error) {
 	cluster := v.plan.Cluster()
 	v.warmKeys(entries)
 	var batch keys.Batch[keys.Switch]
+	v.verifyWrites(entries, verdicts)
 	for i, e := range entries {
 		r := e.Report
 		if r == nil {
-			verdicts[i] = v.verifyOther(e)
+			if e.Write == nil {
+				verdicts[i] = v.verifyOther(e)
+			}
 			continue
 		}
 		if verdicts[i] = v.knowsSigners(r); verdicts[i] != nil {
@@ -158,8 +161,6 @@ func (v *View) verify(entries []*evidence.Entry, verdicts []error) {
 
 func (v *View) verifyOther(e *evidence.Entry) error {
 	switch e.Kind {
-	case evidence.KindWrite:
-		return v.verifyWrite(e)
 	case evidence.KindContest:
 		return v.verifyContest(e)
 	case evidence.KindRejoin:

@@ -2,6 +2,7 @@ package view
 
 import (
 	"crypto/subtle"
+	"encoding/binary"
 	"slices"
 	"sync"
 
@@ -13,7 +14,10 @@ import (
 // memoReports is how many of each switch's reports a Memo holds.
 const memoReports = 4
 
-// Memo remembers the last few reports of each switch whose signatures held. A late switch sends each report through
+// memoWrites is the slots that all applications share.
+const memoWrites = 1 << 13
+
+// Memo remembers the last few reports of each switch, and recent writes, whose signatures held. A late sender sends each through
 // three homes, and so would triple the work of a controller that is already slow. It is safe for concurrent
 // use, and the zero value is empty.
 type Memo struct {
@@ -65,7 +69,7 @@ var memoScratches = sync.Pool{New: func() any { return new(memoScratch) }}
 func (m *Memo) sift(v *View, entries []*evidence.Entry, places []int, patient bool) (unknown, later []int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if short := memoReports*v.plan.NumSwitches() - len(m.slots); short > 0 {
+	if short := memoWrites + memoReports*v.plan.NumSwitches() - len(m.slots); short > 0 {
 		m.slots = append(m.slots, make([]memoSlot, short)...)
 	}
 	for _, i := range places {
@@ -98,13 +102,16 @@ func (m *Memo) note(v *View, entries []*evidence.Entry, places []int, verdicts [
 	}
 }
 
-// slot returns an entry's slot. Only a report of a planned switch has one.
+// slot returns an entry's slot. Only a write, or a report of a planned switch, has one.
 func (m *Memo) slot(v *View, e *evidence.Entry) *memoSlot {
+	if e.Write != nil {
+		return &m.slots[binary.BigEndian.Uint16(e.ID[:])%memoWrites]
+	}
 	r := e.Report
 	if r == nil || int(r.Switch) >= v.plan.NumSwitches() {
 		return nil
 	}
-	return &m.slots[memoReports*int(r.Switch)+int(r.Seq%memoReports)]
+	return &m.slots[memoWrites+memoReports*int(r.Switch)+int(r.Seq%memoReports)]
 }
 
 // find returns an entry's slot and key.

@@ -33,14 +33,27 @@ func (s *state) screenWrite(w *pb.Write) (g *plan.Grant, at fact.Writer, err err
 	return g, at, err
 }
 
-func (s *state) verifyWrite(e *evidence.Entry) error {
-	switch key := s.plan.GrantNamed(e.Write.Application).Key(e.Write.Generation); {
-	case key == nil:
-		return writeError(e.Write, fmt.Errorf("it names key %d: %w", e.Write.Generation, ErrNotEnrolled))
-	case !key.Verify(keys.Write, s.plan.Cluster(), e.Digest, e.Signature):
-		return writeError(e.Write, ErrForged)
+// verifyWrites gives the verdicts of the writes among some entries.
+func (s *state) verifyWrites(entries []*evidence.Entry, verdicts []error) {
+	var batch keys.Batch[keys.Application]
+	var places []int
+	for i, e := range entries {
+		if e.Write == nil {
+			continue
+		}
+		key := s.plan.GrantNamed(e.Write.Application).Key(e.Write.Generation)
+		if key == nil {
+			verdicts[i] = writeError(e.Write, fmt.Errorf("it names key %d: %w", e.Write.Generation, ErrNotEnrolled))
+			continue
+		}
+		batch.Add(key, keys.Write, s.plan.Cluster(), e.Digest, e.Signature)
+		places = append(places, i)
 	}
-	return nil
+	for k, valid := range batch.Verify() {
+		if !valid {
+			verdicts[places[k]] = writeError(entries[places[k]].Write, ErrForged)
+		}
+	}
 }
 
 func (ed *Editor) applyWrite(e *evidence.Entry, time int64) error {
