@@ -76,7 +76,7 @@ func (r *Replica) review() {
 	w.reviewed, w.owed = r.awake, r.lanes.Owed()
 	// The leader's four hops are two round trips. Where even a quorum takes longer than the plan assumes, so may it.
 	// But once it is written off, the others must not wait for this controller's slow answers.
-	if w.least = r.limits.Deadline; !r.leaderWrittenOff() {
+	if w.least = r.plainDeadline(); !r.leaderWrittenOff() {
 		w.least = max(w.least, 2*r.peers.freshness.Slowest(r.awake, r.roster().Quorum(), r.limits.Promise/2))
 	}
 	w.judge.Relax(r.awake, w.least, w.owed, r.limits.Promise)
@@ -122,8 +122,8 @@ func (r *Replica) complaint() pace.ComplaintReason {
 		w.judge.Skip()
 		return reason
 	}
-	// The others judge the leader. It joins them if it agrees, as a bare quorum needs its complaint.
-	if leader == r.self.ID && r.core.Complainers() <= r.roster().F() {
+	// The others judge the leader. It joins them if it agrees, and only its complaint is missing.
+	if leader == r.self.ID && r.core.Complainers() < r.roster().Quorum()-1 {
 		return ""
 	}
 	switch {

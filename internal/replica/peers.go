@@ -19,6 +19,7 @@ type peers struct {
 	known     map[ident.Member]*peer
 	trips     pace.Trips
 	freshness pace.Freshness
+	stalls    pace.Stalls
 	// lags are the meter's readings at the last heartbeat.
 	meter lag.Meter
 	lags  lag.Lags
@@ -69,7 +70,7 @@ func (r *Replica) receive(from ident.Member, m *pb.PeerMessage) {
 	if !r.admit(p, m) {
 		return
 	}
-	p.heard, p.heardAwake, p.gone = r.now, r.awake, false
+	r.hear(p)
 	if r.halted() && !heedsWhenHalted(m) {
 		return
 	}

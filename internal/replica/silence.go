@@ -9,7 +9,7 @@ import (
 
 // showLife has the controller say something to everyone several times in a heartbeat. Under load it does so anyway.
 func (r *Replica) showLife() {
-	others, every := len(r.core.Others()), r.limits.Pulse*3/10
+	others, every := len(r.core.Others()), r.breath()
 	if slices.ContainsFunc(r.out.Send, func(e Envelope) bool { return len(e.To) == others && !e.Bulk }) {
 		r.peers.spoke = r.awake
 	} else if r.awake-r.peers.spoke >= every {
@@ -17,6 +17,23 @@ func (r *Replica) showLife() {
 		r.announceStored()
 	}
 	r.wakeWhen(r.peers.spoke + every)
+}
+
+// breath is the longest that a running controller says nothing.
+func (r *Replica) breath() time.Duration { return r.limits.Pulse * 3 / 10 }
+
+// hear notes a peer's message. A silence of over the promise was an outage, and no stall.
+func (r *Replica) hear(p *peer) {
+	if quiet := r.quiet(p); quiet < r.limits.Promise && p.voting && !p.gone {
+		r.peers.stalls.Add(p.id, quiet-r.breath())
+	}
+	p.heard, p.heardAwake, p.gone = r.now, r.awake, false
+}
+
+// plainDeadline is T, with room for a stall of the leader's host that is three times what is common just now.
+func (r *Replica) plainDeadline() time.Duration {
+	l := &r.limits
+	return max(l.Deadline, min(l.Flight+3*r.peers.stalls.Common(r.awake, l.Promise, r.roster().F()), l.Promise))
 }
 
 func (r *Replica) quiet(p *peer) time.Duration { return r.awake - p.heardAwake }
@@ -71,7 +88,7 @@ func (r *Replica) leaderWrittenOff() bool {
 		return false
 	}
 	quiet := slices.DeleteFunc(slices.Clone(r.core.Others()), func(id ident.Member) bool {
-		return r.quiet(r.peer(id)) < (r.limits.Deadline-r.limits.Flight)/2
+		return r.quiet(r.peer(id)) < (r.plainDeadline()-r.limits.Flight)/2
 	})
 	return len(quiet) >= r.roster().F() && slices.Contains(quiet, r.core.Leader())
 }

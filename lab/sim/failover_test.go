@@ -219,3 +219,19 @@ func TestASiteThatIsCutOffComplainsOfNoLaterTerm(t *testing.T) {
 		t.Errorf("%d such complaints", *later)
 	}
 }
+
+func TestALeaderKeepsItsTermWhileAllHostsStallByTurns(t *testing.T) {
+	t.Parallel()
+	s := storm(t)
+	stall := func(n *Node, length time.Duration) {
+		n.Pause()
+		s.run(length)
+		n.Resume()
+		s.run(200 * ms)
+	}
+	for _, n := range s.Nodes[1:] {
+		stall(n, 80*ms)
+	}
+	stall(s.Nodes[0], 160*ms)
+	s.wantTerm(1)
+}

@@ -171,7 +171,7 @@ func TestTwoControllersLieAtThePeak(t *testing.T) {
 	t.Parallel()
 	kinds, pairs := []workload.LieKind{workload.Outrun}, [][]int{{0, 1}}
 	if *everyPeak {
-		kinds, pairs = workload.LieKinds, append(pairs, []int{1, 3})
+		kinds, pairs = slices.Concat(workload.LieKinds, workload.DeliveryLies), append(pairs, []int{1, 3})
 	}
 	for trips, limit := range map[RoundTrips]time.Duration{Reference: 300 * ms, National: 450 * ms} {
 		for _, kind := range kinds {

@@ -10,9 +10,9 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// complaintLife is how many retries a complaint counts for after it was last sent. Without a limit,
-// rare and unrelated complaints would add up over hours and depose a good leader.
-const complaintLife = 20
+// complaintLife is how many retries a complaint counts for after it was last sent. A standing one is repeated at
+// each. With a longer life, complaints of unrelated hiccups add up and depose a good leader.
+const complaintLife = 4
 
 // complaintEcho is how many retries a complaint may age while its sender still repeats it.
 const complaintEcho = 2
