@@ -81,8 +81,10 @@ func (r *Replica) review() {
 	}
 	w.judge.Relax(r.awake, w.least, w.owed, r.limits.Promise)
 	r.status.Complaint, r.status.Unable = r.complaint(), r.unablePeers()
-	r.linger()
-	if r.status.Complaint != "" && r.core.Term() == r.lanes.Number() {
+	if r.linger(); r.core.Term() != r.lanes.Number() {
+		r.status.Complaint = ""
+	}
+	if r.status.Complaint != "" {
 		if passes := r.passes(); !w.complained || w.repeat || passes > w.passed {
 			w.complained, w.passed = true, passes
 			r.core.Complain(passes)
@@ -93,7 +95,7 @@ func (r *Replica) review() {
 	r.wakeAt(r.now.Add(r.limits.Heartbeat / 4))
 }
 
-// linger gives a fallen leader's last cuts up to a round trip to become final. Between far sites the
+// linger gives a fallen leader's last locked block up to a round trip to become final. Between far sites the
 // complaints can overtake their votes, and the next term starts sooner from a place that all know.
 func (r *Replica) linger() {
 	w := &r.monitor
@@ -102,7 +104,7 @@ func (r *Replica) linger() {
 	}
 	w.fallen = r.status.Complaint == pace.Fallen
 	until := w.fallenAt + r.limits.RoundTrip
-	stays := w.fallen && r.awake < until && !r.lanes.Drained()
+	stays := w.fallen && r.awake < until && !r.drained()
 	if r.core.Linger(stays); stays {
 		r.wakeWhen(until)
 	}

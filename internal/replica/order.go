@@ -32,12 +32,25 @@ func (r *Replica) followTerm() {
 }
 
 func (r *Replica) beginTerm() {
-	config := lanes.Config[*derive.Parcel]{Signer: r.self, Roster: r.roster(), Term: r.core.Term(), Limits: r.limits, Host: laneHost{r}, Lingered: r.monitor.fallen}
+	if _, target := r.core.Target(); r.lanes != nil && target.Term == r.lanes.Number() {
+		r.followCertificates() // The last may have come with the term's end.
+	}
+	config := lanes.Config[*derive.Parcel]{
+		Signer: r.self, Roster: r.roster(), Term: r.core.Term(), Limits: r.limits, Host: laneHost{r},
+		Drained: r.drained(), Lingered: r.monitor.fallen,
+	}
 	r.lanes = lanes.NewTerm(r.awake, config, r.lanes)
 	r.order.certified = cert.Mark{}
 	r.followCertificates()
 	r.monitorTerm()
 	r.wakeAt(r.now)
+}
+
+// drained reports whether the lock is final. No later certificate that needs this controller's vote can then be on its way.
+func (r *Replica) drained() bool {
+	_, lock := r.core.Lock()
+	_, target := r.core.Target()
+	return lock == target
 }
 
 // followCertificates tells the lanes how far the log has come, and reports whether there is a new certificate.

@@ -16,9 +16,6 @@ type carryOver struct {
 // seam is one place in a lane, by the numbering of the term before and of this one.
 type seam struct{ old, renewed Position }
 
-// Drained reports whether every cut that has been admitted is final.
-func (t *Term[P]) Drained() bool { return t.cuts.final == t.cuts.newest }
-
 // resume acks what the other owners are about to put back, without waiting for their word. That saves two hops at
 // a change of leader, and commits what a dead owner had already spread.
 //
@@ -28,7 +25,7 @@ func (t *Term[P]) Drained() bool { return t.cuts.final == t.cuts.newest }
 func (t *Term[P]) resume(before *Term[P]) {
 	t.carried = carryOver{before.config.Term, map[int]seam{}}
 	age := t.now - before.cuts.finalAt
-	shared := before.cuts.final == nil || age >= t.limits.RoundTrip || before.Drained() && (t.config.Lingered || age >= t.limits.RoundTrip/2)
+	shared := before.cuts.final == nil || age >= t.limits.RoundTrip || t.config.Drained && (t.config.Lingered || age >= t.limits.RoundTrip/2)
 	if !shared {
 		return
 	}

@@ -32,7 +32,7 @@ func TestANewTermAcksWhatOwnersWillPutBackOnceAllCanHaveTheCertificate(t *testin
 		}
 		v.wait(c.age)
 		config := v.config
-		config.Term, config.Lingered = 2, c.lingered
+		config.Term, config.Lingered, config.Drained = 2, c.lingered, !c.cutFurther
 		v.Term, v.sent = NewTerm(v.time, config, v.Term), nil
 		if v.flush(); v.ackedPrefix(renumbered(lane[1:])) != c.want {
 			t.Errorf("%s: it did not ack just %d batches", name, c.want)

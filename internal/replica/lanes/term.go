@@ -44,8 +44,8 @@ type Config[P any] struct {
 	Term   uint64
 	Limits Limits
 	Host   Host[P]
-	// Lingered says that the voters put off the end of the term before, for its last certificate.
-	Lingered bool
+	// Drained says that the controller's lock was final when the term began, and Lingered that the voters had waited for that.
+	Drained, Lingered bool
 }
 
 // Output is what the host must do.

@@ -1,0 +1,82 @@
+# A quicker failover
+
+## The problem
+
+With the leader and its successor crashing in a national burst, half of the burst was cut after 193 to 264 ms ([on separate machines](national-on-separate-machines.md)), and the aim for the whole wait is 350.
+
+Figures marked (sim) are from `TestTwoControllersFailAtThePeak`: real agents, free CPU, one seed, and the p99 of the 5 s around a burst. They are at a fortieth of the national storm, or at a fifth where it says so.
+**The small scale flatters a change of leader**, since the leader can enclose a small backlog and need not wait for its acks. I saw the second gain below only at a fifth.
+
+## The hops
+
+One way, the sites are 12.5, 22.5 and 30 ms apart. With c1 and c2 dead, a report paid for:
+
+| Step | Before, ms | Now |
+|---|--:|--:|
+| The leader's last word reaches the far site | 22 | 22 |
+| Silence | 75 | 38 |
+| Complaints, and handovers | 43 | 43 |
+| The ids of the batches that are put back, and their acks, beyond that | 40 | 0 |
+| The cut, prepare votes, commit votes, and word of the disks | 112 | 112 |
+
+The opening and the backlog's cuts already left together, and voters already verified during the gap.
+
+## What each change gained
+
+| p99, ms (sim) | c1 c2 | c1 c6 | c3 c4 | dc1 of nine | Reference, c1 c2 | Reference, c3 c4 |
+|---|--:|--:|--:|--:|--:|--:|
+| Before | 275 | 286 | 308 | 330 | 166 | 175 |
+| Half the silence, and any row of leaders skipped | 233 | 279 | 263 | 275 | 127 | 149 |
+| The same, at a fifth | 284 | 284 | 283 | 301 | 128 | 175 |
+| And resuming from the lock (dropped) | 240 | 271 | 253 | 273 | 129 | 133 |
+| Or lingering (kept) | 243 | 265 | 256 | 259 | 130 | 133 |
+
+**Silence.** A lone leader that stalls for 65 ms is meant to keep its term, so its 75 ms stay. Two hosts seldom stall at one moment while five run on, so they get half. That needs every controller to be heard
+every 15 ms, which under load it is anyway. An idle one fills in with its `Stored` message. Standbys go by the same rule, which took two dead followers from 103 ms to 66 on the reference.
+The odd result is that one dead leader is noticed later than two.
+
+**The guess was never made.** Voters renumber the old batches themselves only if nothing has become final for a round trip. At these distances the last certificates arrive just as the term ends, so the test always failed.
+
+| Design | Verdict |
+|---|---|
+| Owners and voters start from the lock, which all have by then | Built ("Resume the lanes from the lock"). If the opening leaves that lock out, the lane's later batches are named before the locked ones. No report is lost, but the checker's rule `lane` forbids it, and the simulator found a case. |
+| The lanes start from a position that hashes the opening's lock | No wrong guess could win. It changes the stored cut, and costs a hop whenever the leader's lock is the higher. Not built. |
+| **Stay in the old term until the lock is final, and send the certificate with the term's end** | Kept. It costs a few ms. It applies only to a leader that fell with another, so a liar can add at most about what that rule took off. |
+
+I first lingered until every admitted cut was final. On real processes a crash also loses what is on its way, so the leader's neighbour held cuts that nobody else would admit, and sat out its whole round trip.
+
+**A restart cost 25 ms in a burst** (132 against 108, dc3 of nine). Peers heard the new process and still believed its old life's "voting". Its first probe now clears that.
+
+## Not built
+
+| Idea | Gain | Why not |
+|---|--:|---|
+| A handover with the complaint | 20 ms | It cannot be taken back, and false complaints are common in a boot. Revocable ones came out as terms within terms. |
+| Far voters count the silence from when the leader spoke | up to 20 | With two liars complaining, three far voters would depose a leader after 25 ms. |
+| The leader names a batch at three acks | 30 in every round with two down | With two of the three from liars, voters must fetch it first, and an honest leader misses its deadline. |
+
+With two down, a quiet report pays six hops: batch, acks, cut, prepare, commit, disks. Each must reach all five, and the last is a promise. I found no wait between them.
+The slowest reports are now the dead homes' own. With c1 and c6 dead, a standby in dc2 misses c6 after 68 ms, and its receipt has 30 more to go.
+
+## Giving way
+
+A far leader used to resign after two seconds. Its successor was in the same site, so that took two changes, at any moment, and beside a liar it never happened.
+Now a far controller says so in its pongs, and is skipped when a term ends anyway. With c5 and c6 crashed that gave 268 ms in place of 328, and 163 in place of 230 while they were away (sim; the first includes the shorter silence).
+
+Voters could judge distance from the claims themselves. But liars could then split them, and three honest complaints about a term let liars end it whenever they like.
+For the same reason a controller that misses more peers than may fail complains of no later term. What is lost: a far controller that does lead, such as the first of the roster, stays.
+
+## Honest leaders in a boot
+
+With 12,000 switches booting on 14 cores, two leaders fell, both to the ordinary deadline. So did two in a national boot on separate machines, before any of this. The logs showed three causes:
+
+- Complaints of different hiccups added up over their life of a second. It is now four heartbeats.
+- A leader joined three complainers, and the rest then saw a resignation. It now joins only as the fifth.
+- T followed a quorum's answers over half a second, which hides the slowest two hosts. Now that all speak every 15 ms, a stall can be measured. T is at least three times the longest that f+1 peers have each had in three seconds.
+  The last half second does not count, or a burst would slow the failover in it.
+
+These three were not timed apart.
+
+## Real processes
+
+REAL
