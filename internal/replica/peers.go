@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/replica/consensus"
@@ -60,6 +61,10 @@ func (r *Replica) peer(id ident.Member) *peer {
 		r.peers.known[id] = p
 	}
 	return p
+}
+
+func (r *Replica) peersThat(test func(*peer) bool) []ident.Member {
+	return slices.DeleteFunc(slices.Clone(r.core.Others()), func(id ident.Member) bool { return !test(r.peer(id)) })
 }
 
 func (r *Replica) receive(from ident.Member, m *pb.PeerMessage) {
@@ -199,7 +204,7 @@ func (r *Replica) onPong(from ident.Member, p *peer, pong *pb.Pong) {
 	r.peers.meter.Pong(from, pong.GetNonce())
 	if trip, ok := r.peers.freshness.Answer(r.now, r.awake, from, pong.GetNonce(), markOf(pong.GetLock()), pong.GetVoting()); ok {
 		r.peers.trips.Add(from, trip)
-		r.monitor.distances.Add(from, trip, time.Duration(pong.GetQuorumTrip())*time.Microsecond)
+		r.monitor.distances.Add(from, r.peers.trips.To(from), time.Duration(pong.GetQuorumTrip())*time.Microsecond)
 		p.voting, p.far, p.answered = pong.GetVoting(), pong.GetFar(), r.awake
 	}
 }

@@ -3,8 +3,6 @@ package replica
 import (
 	"slices"
 	"time"
-
-	"github.com/cairn-sdn/cairn/internal/signed/ident"
 )
 
 // showLife has the controller say something to everyone several times in a heartbeat. Under load it does so anyway.
@@ -22,9 +20,12 @@ func (r *Replica) showLife() {
 // breath is the longest that a running controller says nothing.
 func (r *Replica) breath() time.Duration { return r.limits.Pulse * 3 / 10 }
 
-// hear notes a peer's message. A silence of over the promise was an outage, and no stall.
+// longestStall leaves time to replace a leader within the promise. A longer silence is a fault.
+func (r *Replica) longestStall() time.Duration { return r.limits.Promise * 2 / 5 }
+
+// hear notes a peer's message.
 func (r *Replica) hear(p *peer) {
-	if quiet := r.quiet(p); quiet < r.limits.Promise && p.voting && !p.gone {
+	if quiet := r.quiet(p); quiet < r.longestStall() && p.voting && !p.gone {
 		r.peers.stalls.Add(p.id, quiet-r.breath())
 	}
 	p.heard, p.heardAwake, p.gone = r.now, r.awake, false
@@ -33,7 +34,7 @@ func (r *Replica) hear(p *peer) {
 // plainDeadline is T, with room for a stall of the leader's host that is three times what is common just now.
 func (r *Replica) plainDeadline() time.Duration {
 	l := &r.limits
-	return max(l.Deadline, min(l.Flight+3*r.peers.stalls.Common(r.awake, l.Promise, r.roster().F()), l.Promise))
+	return max(l.Deadline, l.Flight+min(3*r.peers.stalls.Common(r.awake, l.Promise, r.roster().F()), r.longestStall()))
 }
 
 func (r *Replica) quiet(p *peer) time.Duration { return r.awake - p.heardAwake }
@@ -87,8 +88,6 @@ func (r *Replica) leaderWrittenOff() bool {
 	if r.core.Complainers() <= r.roster().F() {
 		return false
 	}
-	quiet := slices.DeleteFunc(slices.Clone(r.core.Others()), func(id ident.Member) bool {
-		return r.quiet(r.peer(id)) < (r.plainDeadline()-r.limits.Flight)/2
-	})
+	quiet := r.peersThat(func(p *peer) bool { return r.quiet(p) >= (r.plainDeadline()-r.limits.Flight)/2 })
 	return len(quiet) >= r.roster().F() && slices.Contains(quiet, r.core.Leader())
 }

@@ -17,7 +17,7 @@ func (r *Replica) measure() {
 // passes returns how many of the next terms to complain about along with this one, so that a row of dead leaders costs one
 // deadline. Those that call themselves far are passed over too, unless nobody else is left. No term ends for that reason.
 func (r *Replica) passes() uint64 {
-	unfit := slices.DeleteFunc(slices.Clone(r.core.Others()), func(id ident.Member) bool { return !r.unfit(r.peer(id)) })
+	unfit := r.peersThat(r.unfit)
 	// If no quorum is left, the fault is more likely here. Liars could keep such complaints, and use them later.
 	if r.core.Leader() == 0 || !r.monitor.judge.Heeds() || r.roster().N()-len(unfit) < r.roster().Quorum() {
 		return 0

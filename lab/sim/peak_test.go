@@ -7,19 +7,21 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/lab/workload"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 var (
 	everyPeak = flag.Bool("every-peak", false, "play every pair of controllers and every lie at the peak, and not just the hardest")
+	peakSeed  = flag.Uint64("peak-seed", 1, "the seed of each peak")
 	peakBurst = flag.Int("peak-burst", 250, "the reports in a burst, and in half a second of the peak; the national storm has 10,000")
 )
 
 // atPeak returns a cluster under a storm's load, whose lanes are as wide as the whole storm's.
 func atPeak(t *testing.T, trips RoundTrips, controllers int, liars ...int) (scene, *Gang) {
 	t.Helper()
-	s := stage(t, Config{Seed: 1, Controllers: controllers, Switches: *peakBurst, Agents: true, RoundTrips: trips, Rate: 20_000})
+	s := stage(t, Config{Seed: *peakSeed, Controllers: controllers, Switches: *peakBurst, Agents: true, RoundTrips: trips, Rate: 20_000})
 	gang := NewGang(s.nodes(liars)...)
 	s.run(4 * time.Second)
 	s.await("the agents settle", time.Second, s.settled)
@@ -72,6 +74,7 @@ var stoppages = []stoppage{
 	{"crash", toEach((*Node).CutPower), toEach((*Node).Start)},
 	{"pause", toEach((*Node).Pause), toEach((*Node).Resume)},
 	{"cut off", func(s scene, nodes []*Node) { s.Network.Isolate(nodes...) }, func(s scene, _ []*Node) { s.Network.Heal() }},
+	{"vanish", toEach((*Node).CutPower), toEach((*Node).Start)},
 }
 
 // lead has the leaders before one hang up and come back.
@@ -88,6 +91,17 @@ func (s scene) lead(leader int) {
 
 // play has some controllers fail 10 ms into a burst. Another burst comes while they are away, and a third as they return.
 func (o stoppage) play(s scene, places []int, limit time.Duration) {
+	if o.name == "vanish" { // What they had sent is lost with them.
+		s.Network.Filter = func(from, to *Node, m *pb.PeerMessage) *pb.PeerMessage {
+			s.After(s.Network.oneWay(s.Network.site(from), s.Network.site(to)), func() {
+				if from.Running() {
+					to.Deliver(replica.Received{From: from.Signer.ID, Message: m})
+				}
+			})
+			return nil
+		}
+		s.run(50 * ms)
+	}
 	s.After(10*ms, func() { o.fail(s, s.nodes(places)) })
 	if testing.Short() {
 		s.t.Log(s.burstP99(promise))
@@ -115,7 +129,7 @@ func TestTwoControllersFailAtThePeak(t *testing.T) {
 			}
 		}
 	}
-	for trips, limit := range map[RoundTrips]time.Duration{Reference: 145 * ms, National: 290 * ms} {
+	for trips, limit := range map[RoundTrips]time.Duration{Reference: 150 * ms, National: 270 * ms} {
 		for _, o := range stoppages {
 			for _, c := range cases {
 				t.Run(fmt.Sprintf("%v/%s/c%d leads c%d c%d", trips[2], o.name, c.leader+1, c.a+1, c.b+1), func(t *testing.T) {
@@ -146,7 +160,7 @@ func TestTwoLeadersInARowStallAtThePeak(t *testing.T) {
 	for name, c := range map[string]struct {
 		withheld Kinds
 		limit    time.Duration
-	}{"they ack": {Cuts, 380 * ms}, "they only ping": {AllKinds &^ (Pings | Stores), 450 * ms}} {
+	}{"they ack": {Cuts, 400 * ms}, "they only ping": {AllKinds &^ (Pings | Stores), promise}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s, _ := atPeak(t, National, 7, 0, 1)

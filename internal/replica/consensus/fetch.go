@@ -57,7 +57,8 @@ func newFetcher() fetcher {
 }
 
 func (f *fetcher) retry(lags lag.Lags) {
-	maps.DeleteFunc(f.asked, func(hash ident.Hash, _ request) bool { return f.wants[hash] == nil })
+	// An answer is still taken for a while. The want may have ended with its term, and come back with the next opening.
+	maps.DeleteFunc(f.asked, func(hash ident.Hash, r request) bool { return f.wants[hash] == nil && r.next < f.retries })
 	f.retries, f.lags = f.retries+1, lags
 }
 

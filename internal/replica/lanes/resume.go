@@ -25,9 +25,13 @@ type seam struct{ old, renewed Position }
 func (t *Term[P]) resume(before *Term[P]) {
 	t.carried = carryOver{before.config.Term, map[int]seam{}}
 	age := t.now - before.cuts.finalAt
-	shared := before.cuts.final == nil || age >= t.limits.RoundTrip || t.config.Drained && (t.config.Lingered || age >= t.limits.RoundTrip/2)
+	shared := before.cuts.final == nil || age >= t.limits.RoundTrip || t.config.Lingered || t.config.Drained && age >= t.limits.RoundTrip/2
 	if !shared {
 		return
+	}
+	var silent members
+	for _, id := range t.config.Silent {
+		silent.add(indexOf(t.config.Roster, id))
 	}
 	for i := range before.lanes {
 		if i == t.self {
@@ -36,6 +40,9 @@ func (t *Term[P]) resume(before *Term[P]) {
 		old := &before.lanes[i]
 		t.carried.seams[i] = seam{old: old.final}
 		for b := old.soleHeld(&old.final, t.self); b != nil; b = old.soleHeld(&b.to, t.self) {
+			if silent.has(i) && (b.holders&^silent).count() < t.quorum {
+				break // The whole backlog would wait while some fetch it, and standbys carry its reports anyway.
+			}
 			t.renumber(i, b.ID)
 		}
 	}

@@ -22,7 +22,7 @@ func TestANewTermAcksWhatOwnersWillPutBackOnceAllCanHaveTheCertificate(t *testin
 		want                 int
 	}{
 		"a hop old": {limits.RoundTrip / 2, false, false, 2}, "newer": {limits.RoundTrip/2 - ms, false, false, 0}, "awaited": {0, true, false, 2},
-		"perhaps not the last": {limits.RoundTrip - ms, true, true, 0}, "long the last": {limits.RoundTrip, false, true, 2},
+		"perhaps not the last": {limits.RoundTrip - ms, false, true, 0}, "long the last": {limits.RoundTrip, false, true, 2},
 	} {
 		v, first := opened(t)
 		lane := chain(c2, 3, 100, "a")

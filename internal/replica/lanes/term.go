@@ -46,6 +46,8 @@ type Config[P any] struct {
 	Host   Host[P]
 	// Drained says that the controller's lock was final when the term began, and Lingered that the voters had waited for that.
 	Drained, Lingered bool
+	// Silent lists the peers that seemed dead then.
+	Silent []ident.Member
 }
 
 // Output is what the host must do.
