@@ -1,5 +1,7 @@
 # Changing the leader in a burst
 
+[quicker-failover](quicker-failover.md) supersedes the timers and the giving way that this describes.
+
 ## The problem
 
 With the leader and its successor stopped 10 ms into each burst, the p99 on 4-core machines was 277 to 367 ms, against an aim of 180. A model on paper gave 134 to 169, and the

@@ -45,6 +45,9 @@ The odd result is that one dead leader is noticed later than two.
 
 I first lingered until every admitted cut was final. On real processes a crash also loses what is on its way, so the leader's neighbour held cuts that nobody else would admit, and sat out its whole round trip.
 
+The simulator's crash `vanish` now loses those too, and showed two more fetches on the way of the whole backlog. One was for a dead owner's batch that three voters had resumed (163 ms against 142, on the reference).
+The other was for a locked block that had come just after its term ended, and been dropped (286 against 250).
+
 **A restart cost 25 ms in a burst** (132 against 108, dc3 of nine). Peers heard the new process and still believed its old life's "voting". Its first probe now clears that.
 
 ## Not built
@@ -75,8 +78,9 @@ With 12,000 switches booting on 14 cores, two leaders fell, both to the ordinary
 - T followed a quorum's answers over half a second, which hides the slowest two hosts. Now that all speak every 15 ms, a stall can be measured. T is at least three times the longest that f+1 peers have each had in three seconds.
   The last half second does not count, or a burst would slow the failover in it.
 
-These three were not timed apart.
+These three were not timed apart. Together they left two complaints of over thirty, and no change of leader, in one boot each.
+My first version let that allowance reach the promise. Faults then passed for stalls, and 3 of 300 random schedules broke the promise. It now ends at 200 ms, and a longer silence does not count.
 
 ## Real processes
 
-REAL
+With the first two changes, three crashes of two gave a p99 of 166 ms in the reference storm, and 293 at an eighth of the national network. Each is one run on 14 cores.

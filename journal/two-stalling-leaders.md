@@ -15,7 +15,7 @@ A fellow can withhold its ack, but only for the first of the two. The second fol
 | `TestTwoLeadersInARowStallAtThePeak`, p99 of 5 s, ms | Before | After |
 |---|--:|--:|
 | Both ack | 461 | 358 |
-| Both only answer pings | 516 | 438 |
+| Both only answer pings | 516 | 438; 464 to 469 on three other seeds |
 
 "Before" also lacks the [other changes](quicker-failover.md). By itself the rule took two `outrun` liars from 443 ms to 349, and two `slow` ones from 313 to 245.
 

@@ -103,15 +103,18 @@ func (o stoppage) play(s scene, places []int, limit time.Duration) {
 		s.run(50 * ms)
 	}
 	s.After(10*ms, func() { o.fail(s, s.nodes(places)) })
-	if testing.Short() {
-		s.t.Log(s.burstP99(promise))
+	failing := s.burstP99(time.Second)
+	if s.t.Logf("p99 %v as they fail", failing); failing > limit {
+		s.t.Errorf("the limit is %v", limit)
+	}
+	if testing.Short() || !*everyPeak && o.name != "crash" {
 		return
 	}
-	failing, away := s.burstP99(time.Second), s.burstP99(2*time.Second)
+	away := s.burstP99(2 * time.Second)
 	term := s.Oracle.Top.Header.Term
 	o.mend(s, s.nodes(places))
 	back := s.burstP99(1500 * ms)
-	if s.t.Logf("p99 %v as they fail, %v while they are away, %v as they return; term %d", failing, away, back, term); max(failing, away, back) > limit || o.name == "crash" && back > away+10*ms {
+	if s.t.Logf("p99 %v while they are away, %v as they return; term %d", away, back, term); max(away, back) > limit || o.name == "crash" && back > away+10*ms {
 		s.t.Errorf("the limit is %v, and a restart must cost nothing", limit)
 	}
 	s.wantTerm(term)

@@ -27,3 +27,13 @@ func TestPeersThatLagAreAskedForABlockOneByOne(t *testing.T) {
 		t.Errorf("in three round trips it asked %v", asked)
 	}
 }
+
+func TestAnAnswerIsStillTakenJustAfterItsWantHasEnded(t *testing.T) {
+	f, hash := newFetcher(), ident.Sum(nil)
+	f.asked[hash] = request{next: 1}
+	for i, want := range []bool{true, true, false} {
+		if f.retry(nil); f.expects(hash) != want {
+			t.Errorf("after %d retries, it is expected: %t", i+1, !want)
+		}
+	}
+}

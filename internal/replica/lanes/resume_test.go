@@ -65,3 +65,16 @@ func TestANewTermGuessesNeitherBranchOfAFork(t *testing.T) {
 		t.Error("it must ack the batch before the fork, and no more")
 	}
 }
+
+func TestADeadOwnersBatchIsResumedOnlyIfALiveQuorumHoldsIt(t *testing.T) {
+	v, _ := opened(t)
+	lane := chain(c2, 2, 100, "a")
+	v.due(lane...)
+	v.acked(lane[:1], c6)
+	config := v.config
+	config.Term, config.Silent = 3, append(config.Silent, c1, c2)
+	v.Term, v.sent = NewTerm(v.time, config, v.Term), nil
+	if v.flush(); v.ackedPrefix(lane) != 1 {
+		t.Errorf("it acked %d", v.ackedPrefix(lane))
+	}
+}
