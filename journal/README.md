@@ -11,6 +11,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [lanes](lanes.md): Each controller spreads its own reports, and the leader only orders them. **Supersedes** [leader-window](leader-window.md) and [escalation](escalation.md).
 - [certificates](certificates.md): A certificate is a list of Ed25519 votes. BLS aggregates lost.
 - [changing-leader](changing-leader.md): What a change of leader costs in a burst.
+- [quicker-failover](quicker-failover.md), [two-stalling-leaders](two-stalling-leaders.md): Shorter deadlines where fewer hops are owed, and no deposals in a boot. **Supersedes** giving way to a nearer leader.
 - [one-budget](one-budget.md), [volume-is-no-offence](volume-is-no-offence.md): One budget polices each peer, and volume alone is never a lie.
 - [late-is-not-lost](late-is-not-lost.md): Resending on timers made congestion outlive its cause.
 - [block-time](block-time.md), [drains-and-clocks](drains-and-clocks.md): Block time can come back, and a lying leader cannot end a drain early.

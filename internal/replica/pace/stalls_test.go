@@ -7,7 +7,7 @@ import (
 
 func TestOnlyAnHonestPeersStallCountsAndOnlyForAWhile(t *testing.T) {
 	var s Stalls
-	common := func(second time.Duration) time.Duration { return s.Common(second*time.Second, time.Second, 2) }
+	common := func(second int) time.Duration { return s.Common(time.Duration(second)*time.Second, time.Second, 2) }
 	s.Add(1, time.Hour)
 	s.Add(2, time.Hour)
 	if got := common(0); got != 0 {
@@ -16,7 +16,7 @@ func TestOnlyAnHonestPeersStallCountsAndOnlyForAWhile(t *testing.T) {
 	if s.Add(3, time.Millisecond); common(0) != 0 {
 		t.Error("the present period counts")
 	}
-	for second := time.Duration(1); second < stallPeriods; second++ {
+	for second := 1; second < stallPeriods; second++ {
 		if got := common(second); got != time.Millisecond {
 			t.Errorf("after %d periods it is %v", second, got)
 		}
