@@ -32,11 +32,12 @@ func ticking(t *testing.T, pending int) (*Dispatcher, func()) {
 func TestACongestedControllerDecidesOneRoundInEight(t *testing.T) {
 	for pending, want := range map[int]int{100: 64, 1000: 8} {
 		d, tick := ticking(t, pending)
-		decided, done, ok := 0, uint64(0), false
+		decided, done := 0, uint64(0)
 		tick()
 		for range 64 {
 			tick()
-			if _, done, ok = d.next(done); ok {
+			_, seen, ok := d.next(done)
+			if done = seen; ok {
 				decided++
 			}
 		}
