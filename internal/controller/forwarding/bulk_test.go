@@ -3,6 +3,7 @@ package forwarding_test
 import (
 	"testing"
 
+	"github.com/cairn-sdn/cairn/internal/controller/forwarding"
 	"github.com/cairn-sdn/cairn/lab/workload/gen"
 )
 
@@ -46,4 +47,20 @@ func TestAStormSweepsOnlyOnceManyRulesAreSpare(t *testing.T) {
 		w.settle()
 		w.checkSettled()
 	}
+}
+
+// The repair's rules cannot be swept while a link of the path is down.
+func TestAnOvertakenRepairLeavesNoServiceOnABypass(t *testing.T) {
+	w := wired(t, "w-m:1 m-e:1 w-x:2 x-e:2 x-m:2").failOver()
+	w.settle()
+	for _, sw := range []string{"w", "x", "e"} {
+		w.cut(w.linkAt(sw, "m"))
+	}
+	w.step()
+	w.raise(w.linkAt("w", "m"), 0)
+	w.raise(w.linkAt("x", "m"), 0)
+	w.outlastFlaps()
+	w.wantStatus(forwarding.Carrying, forwarding.OnBypass)
+	w.settle()
+	w.checkSettled()
 }

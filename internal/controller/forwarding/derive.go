@@ -204,8 +204,13 @@ func (w *work) reviewed() iter.Seq[*service] {
 		due = w.neediest(due, most)
 	}
 	return slices.Values(slices.DeleteFunc(due, func(s *service) bool {
-		return s.settled == w.era || s.spareLaid > s.laid || !s.works(0, len(s.path)) || s.leaves()
+		return s.settled == w.era || w.underWay(s) || w.awaitsSweep(s) || !s.works(0, len(s.path)) || s.leaves()
 	}))
+}
+
+// awaitsSweep reports whether a service has the rules of a move that came to nothing, and those can be swept. Another move would add to them.
+func (w *work) awaitsSweep(s *service) bool {
+	return s.spareLaid > s.laid && !slices.ContainsFunc(s.path, func(h hop) bool { return w.deaf(h.sw) || h.wire != nil && h.wire.state != sound })
 }
 
 // neediest chooses at most so many services. Those that have long been on a bypass come first, since they have no second one.
