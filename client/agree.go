@@ -127,7 +127,7 @@ func parseAnswers(h head, encoded []byte, questions []*pb.RouteQuestion) (*pb.Ro
 
 // sameQuestion is proto.Equal, without its reflection for the usual question.
 func sameQuestion(a, b *pb.RouteQuestion) bool {
-	return a != nil && a.Src == b.Src && a.Dst == b.Dst && a.At == b.At && a.PastWaypoint == b.PastWaypoint &&
+	return a != nil && a.Src == b.Src && a.Dst == b.Dst && a.At == b.At && a.PastWaypoint == b.PastWaypoint && a.Segment == b.Segment &&
 		a.EqualCost == b.EqualCost && a.Table == b.Table && (a.Avoid == b.Avoid || proto.Equal(a.Avoid, b.Avoid))
 }
 

@@ -68,7 +68,9 @@ func (c *Client) waypoints(ctx context.Context, h head) (found []waypoint, _ err
 	asked := map[plan.Role]bool{}
 	err := scanMany(ctx, c, h, under(plan.PoliciesKey()), undecoded, func(e merkle.Entry) error {
 		policy, err := plan.DecodePolicy(e.Value)
-		asked[policy.Via] = true
+		for _, role := range policy.Via.List() {
+			asked[role] = true
+		}
 		return err
 	})
 	if err != nil || len(asked) == 0 {

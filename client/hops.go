@@ -33,14 +33,16 @@ type Packet struct {
 	Src, Dst string
 	// At is the switch that holds it; Src by default.
 	At string
-	// PastWaypoint says that it has been through the switch that its policy demands.
+	// PastWaypoint says that it has been through every switch that its policy demands.
 	PastWaypoint bool
 	// Avoid may be nil.
 	Avoid *Avoid
+	// Segment is that of the Hop that brought it. Under a policy of several roles, it has no route without that.
+	Segment int
 }
 
 func (p Packet) question() *pb.RouteQuestion {
-	return &pb.RouteQuestion{Src: p.Src, Dst: p.Dst, At: cmp.Or(p.At, p.Src), PastWaypoint: p.PastWaypoint, Avoid: p.Avoid.encode()}
+	return &pb.RouteQuestion{Src: p.Src, Dst: p.Dst, At: cmp.Or(p.At, p.Src), PastWaypoint: p.PastWaypoint, Avoid: p.Avoid.encode(), Segment: uint32(max(p.Segment, 0))}
 }
 
 // Hop is where a switch sends a Packet.
@@ -56,10 +58,12 @@ type Hop struct {
 	PastWaypoint bool
 	// Unvouched says that the rest of the way crosses a link whose two ends have fallen silent.
 	Unvouched bool
+	// Segment is also to be asked with. It counts from 1 under a policy of several roles, and is otherwise 0.
+	Segment int
 }
 
 func newHop(asOf AsOf, hop *pb.HopInfo) Hop {
-	return Hop{asOf, hop != nil, hop.GetPort(), hop.GetNext(), hop.GetTarget(), hop.GetPastWaypoint(), hop.GetUnvouched()}
+	return Hop{asOf, hop != nil, hop.GetPort(), hop.GetNext(), hop.GetTarget(), hop.GetPastWaypoint(), hop.GetUnvouched(), int(hop.GetSegment())}
 }
 
 // NextHop returns where the switch that holds a packet must send it.

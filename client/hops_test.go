@@ -6,7 +6,9 @@ import (
 	"testing"
 
 	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/standin"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 func TestRoutesAvoidWhatIsNamedAndKeepTheirPolicy(t *testing.T) {
@@ -52,6 +54,33 @@ func TestTablesAndEqualHopsAgreeWithNextHops(t *testing.T) {
 			if err != nil || hops.Port != e.Hop.Port || hops.Target != e.Hop.Target || e.Dst != "w" && hops.EqualCost[0] != (client.Step{Port: hops.Port, Next: hops.Next}) {
 				t.Errorf("the table has %v, and the next hops are %+v, %v", e, hops, err)
 			}
+		}
+	})
+}
+
+// The route crosses the hub before the firewall, but only its second visit counts.
+func TestHopsPassSeveralRolesInOrder(t *testing.T) {
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		cluster.Change(&pb.PlanEdit{Policies: []*pb.PlanPolicy{{FromRegion: "west", ToRegion: "east", ViaRole: "firewall;core"}}})
+		c := open(t, cluster)
+		route := must.Get(c.Route(t.Context(), "w", "e"))
+		if route.Waypoint != 2 || !slices.Equal(route.FurtherWaypoints, []int{3}) {
+			t.Fatalf("got %+v", route)
+		}
+		p := client.Packet{Src: "w", Dst: "e", At: "w"}
+		for i, segment := range []int{1, 1, 2, 3, 3} {
+			hop := must.Get(c.NextHop(t.Context(), p))
+			if p.At != route.Path[i] || hop.Segment != segment || hop.PastWaypoint != (segment == 3) {
+				t.Fatalf("%+v gets %+v", p, hop)
+			}
+			p.At, p.Segment, p.PastWaypoint = hop.Next, hop.Segment, hop.PastWaypoint
+		}
+		if hop := must.Get(c.NextHop(t.Context(), client.Packet{Src: "w", Dst: "e", At: "hub"})); hop.Found {
+			t.Errorf("an asker that counts no segments gets %+v", hop)
+		}
+		table, _, err := c.NextHopTable(t.Context(), "w", nil)
+		if err != nil || table[3].Hop != nil || !slices.Equal(table[3].Waypoints, []string{"fw", "hub"}) || table[3].Cost != route.Cost {
+			t.Errorf("got %v, %v", table, err)
 		}
 	})
 }

@@ -49,6 +49,8 @@ type Route struct {
 	// Unvouched has the index in Ports of each link whose two ends have fallen silent. It may have been
 	// cut unnoticed, but there is no route with fewer such links.
 	Unvouched []int
+	// Under a policy of several roles, Waypoint is for the first, and FurtherWaypoints for the others.
+	FurtherWaypoints []int
 }
 
 // Route returns the route from src to dst under the plan's policies.
@@ -86,7 +88,10 @@ func (c *Client) Routes(ctx context.Context, pairs []Pair, options ...ReadOption
 }
 
 func newRoute(asOf AsOf, r *pb.RouteInfo) Route {
-	route := Route{asOf, r != nil, r.GetCost(), r.GetPath(), r.GetPorts(), NoWaypoint, nil}
+	route := Route{asOf, r != nil, r.GetCost(), r.GetPath(), r.GetPorts(), NoWaypoint, nil, nil}
+	for _, i := range r.GetFurtherWaypoints() {
+		route.FurtherWaypoints = append(route.FurtherWaypoints, int(i))
+	}
 	for _, i := range r.GetUnvouched() {
 		route.Unvouched = append(route.Unvouched, int(i))
 	}

@@ -54,7 +54,7 @@ class Graph:
     def __init__(self):
         self.switches = {}
         self.arcs = collections.defaultdict(dict)  # switch -> (port, peer, peer's port) -> weight
-        self.via = {}  # (from region, to region) -> the role that a route must pass
+        self.via = {}  # (from region, to region) -> the roles that a route must pass, in order
 
     def change_switch(self, after=None, before=None):
         if after:
@@ -64,7 +64,7 @@ class Graph:
         if before:
             del self.via[before["fromRegion"], before["toRegion"]]
         if after:
-            self.via[after["fromRegion"], after["toRegion"]] = after["viaRole"]
+            self.via[after["fromRegion"], after["toRegion"]] = after["viaRole"].split(";")
 
     def change_link(self, after=None, before=None):
         for sw, arc in both_ways(before):
@@ -80,17 +80,18 @@ class Graph:
     def route(self, src, dst):
         """Describe the cheapest route that the policies allow.
 
-        It is Dijkstra's search over each switch twice: before the route has met its policy, and after.
+        It is Dijkstra's search over each switch, once for each number of the policy's roles that the route has met.
         """
         if src not in self.switches or dst not in self.switches:
             return "no route"
-        role = self.via.get((self.switches[src]["region"], self.switches[dst]["region"]))
-        queue, done = [(0, (src,), role is None)], set()
+        roles = self.via.get((self.switches[src]["region"], self.switches[dst]["region"]), [])
+        queue, done = [(0, (src,), 0)], set()
         while queue:
             weight, path, met = heapq.heappop(queue)
             sw = path[-1]
-            met = met or self.switches[sw]["role"] == role
-            if sw == dst and met:
+            if met < len(roles) and self.switches[sw]["role"] == roles[met]:
+                met += 1
+            if sw == dst and met == len(roles):
                 return f"cost {weight % UNVOUCHED} by {' '.join(path)}"
             if (sw, met) not in done:
                 done.add((sw, met))

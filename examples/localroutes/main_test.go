@@ -54,6 +54,9 @@ func stir(cluster *standin.Cluster, links []netfile.Link, rng *rand.Rand, step i
 	case 4:
 		from := rng.IntN(2)
 		policy := &pb.PlanPolicy{FromRegion: regions[from], ToRegion: regions[1-from], ViaRole: roles[1+rng.IntN(2)]}
+		if step%16 == 4 {
+			policy.ViaRole += ";edge"
+		}
 		if old := cluster.Head.View.Plan().Policies(); len(old) == 2 {
 			policy.ViaRole = ""
 		}

@@ -101,8 +101,8 @@ func (d *Draft) CheckPolicies() error {
 		if covered[was.Region] && row.Region != was.Region {
 			lifted = append(lifted, fmt.Sprintf("move %s out of the region %q, which a policy names", row.Name, was.Region))
 		}
-		if row.Role == netfile.Firewall && was.Role != netfile.Firewall {
-			lifted = append(lifted, fmt.Sprintf("count %s as a firewall", row.Name))
+		if row.Role.Middlebox() && was.Role != row.Role {
+			lifted = append(lifted, fmt.Sprintf("count %s as a %s", row.Name, row.Role))
 		}
 	}
 	if len(lifted) == 0 {

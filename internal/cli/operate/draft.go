@@ -82,7 +82,7 @@ var wishes = []wish{
 	}},
 }
 
-func role(text string) netfile.Role { return netfile.Role(strings.ToLower(text)) }
+func role(text string) netfile.Role { return netfile.TidyVia(text) }
 
 // settles returns the things that a flag decides, and what it makes of them. Removing a link decides nothing, since it frees the ports.
 func settles(flag string, c []string) (things []string, outcome string) {

@@ -75,8 +75,12 @@ func (a app) audit() *cobra.Command {
 		if err := c.readFlows("", snapshot); err != nil {
 			return nil, err
 		}
+		written, err := c.written(p)
+		if err != nil {
+			return nil, err
+		}
 		tally := auditTally{limit: *limit, counts: map[trace.Fault]int{}}
-		coverage := trace.Audit(p, snapshot, tally.add)
+		coverage := trace.Audit(p, snapshot, tally.add, written...)
 		r := auditReport{
 			tag: tagOf(asOf), Packets: coverage.Packets, Unfollowed: coverage.Unfollowed, Findings: tally.worst(),
 			Bypasses: tally.counts[trace.Bypass], Loops: tally.counts[trace.Loop], BlackHoles: tally.counts[trace.BlackHole],

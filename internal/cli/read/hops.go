@@ -2,6 +2,7 @@ package read
 
 import (
 	"cmp"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -16,6 +17,7 @@ type hopReport struct {
 	Next         string       `json:"next"`
 	Target       string       `json:"target"`
 	PastWaypoint bool         `json:"past_waypoint"`
+	Segment      int          `json:"segment,omitempty"`
 	Unvouched    bool         `json:"unvouched,omitempty"`
 	EqualCost    []portReport `json:"equal_cost,omitempty"`
 }
@@ -37,6 +39,7 @@ cross one switch twice, so the answer depends on whether the packet has passed i
 	packet := client.Packet{Avoid: avoidFlags(cmd)}
 	cmd.Flags().StringVar(&packet.At, "at", "", "the switch that holds the packet (default SRC)")
 	cmd.Flags().BoolVar(&packet.PastWaypoint, "past-waypoint", false, "the packet has been through the switch that its policy demands")
+	cmd.Flags().IntVar(&packet.Segment, "segment", 0, "under a policy of several roles, the one that the packet comes to --at in, counting from 1")
 	all := cmd.Flags().Bool("all", false, "list all equal-cost next hops")
 	return a.reading(cmd, func(c call) (_ report, err error) {
 		packet.Src, packet.Dst = c.args[0], c.args[1]
@@ -49,7 +52,7 @@ cross one switch twice, so the answer depends on whether the packet has passed i
 		if err != nil {
 			return nil, err
 		}
-		r := hopReport{tagOf(hop.AsOf), cmp.Or(packet.At, packet.Src), hop.Found, hop.Port, hop.Next, hop.Target, hop.PastWaypoint, hop.Unvouched, nil}
+		r := hopReport{tagOf(hop.AsOf), cmp.Or(packet.At, packet.Src), hop.Found, hop.Port, hop.Next, hop.Target, hop.PastWaypoint, hop.Segment, hop.Unvouched, nil}
 		for _, step := range hop.EqualCost {
 			r.EqualCost = append(r.EqualCost, portReport(step))
 		}
@@ -66,6 +69,9 @@ func (r hopReport) print(p *printer) {
 		p.line("the packet has arrived at %s", r.At)
 	default:
 		p.line("%s sends it out of port %s to %s, towards %s", r.At, r.Port, r.Next, r.Target)
+	}
+	if r.Segment > 0 && r.Next != "" {
+		p.line("ask there with --segment %d", r.Segment)
 	}
 	for i, step := range r.EqualCost {
 		if i > 0 {
@@ -109,6 +115,8 @@ func (r tableReport) print(p *printer) {
 	for _, entry := range r.Entries {
 		e, waypoint, note := entry.of, "", ""
 		switch hop := e.Hop; {
+		case len(e.Waypoints) > 0:
+			waypoint, note = strings.Join(e.Waypoints, ","), "by the transit port of each"
 		case hop == nil:
 			note = "no route meets the policy"
 		case hop.PastWaypoint:

@@ -2,6 +2,7 @@ package read
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -19,7 +20,8 @@ type routeReport struct {
 	Path  []string `json:"path"`
 	Ports []string `json:"ports"`
 	// Waypoint is the index in Path of the switch that meets the policy, if one applies.
-	Waypoint *int `json:"waypoint"`
+	Waypoint         *int  `json:"waypoint"`
+	FurtherWaypoints []int `json:"further_waypoints,omitempty"`
 	// Unvouched has the index in Ports of each link whose two ends are absent.
 	Unvouched []int `json:"unvouched,omitempty"`
 }
@@ -46,7 +48,7 @@ func (a app) route() *cobra.Command {
 			r.Cost = &route.Cost
 		}
 		if route.Waypoint != client.NoWaypoint {
-			r.Waypoint = &route.Waypoint
+			r.Waypoint, r.FurtherWaypoints = &route.Waypoint, route.FurtherWaypoints
 		}
 		return r, nil
 	})
@@ -64,8 +66,11 @@ func (r routeReport) print(p *printer) {
 		if i < len(r.Ports) {
 			step = "out " + r.Ports[i]
 		}
-		if r.Waypoint != nil && *r.Waypoint == i {
+		switch n, first := slices.Index(r.FurtherWaypoints, i), r.Waypoint != nil && *r.Waypoint == i; {
+		case first && len(r.FurtherWaypoints) == 0:
 			step += " (meets the policy)"
+		case first || n >= 0:
+			step += fmt.Sprintf(" (waypoint %d of %d)", n+2, 1+len(r.FurtherWaypoints))
 		}
 		if slices.Contains(r.Unvouched, i) {
 			step += " (UNVOUCHED: both ends of this link are silent)"

@@ -12,6 +12,7 @@ import (
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/cli/change"
 	"github.com/cairn-sdn/cairn/internal/cli/trace"
+	"github.com/cairn-sdn/cairn/internal/process/sealed"
 	"github.com/cairn-sdn/cairn/internal/query/lookup"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -67,7 +68,11 @@ func (a app) trace() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		judge := trace.NewJudge(p)
+		written, err := c.written(p)
+		if err != nil {
+			return nil, err
+		}
+		judge := trace.NewJudge(p, written...)
 		packet.Tag.Known = cmd.Flags().Changed("vlan")
 		if packet, err = complete(packet, p, judge, c.args); err != nil {
 			return nil, lookup.Tagged(err, asOf.Version, asOf.Stale, asOf.Age)
@@ -130,13 +135,29 @@ func (c *call) holdPlan() (*plan.Plan, client.AsOf, error) {
 	return p, asOf, err
 }
 
+// written returns the applications' services, each named APPLICATION/NAME.
+func (c *call) written(p *plan.Plan) ([]plan.Service, error) {
+	if len(p.Grants()) == 0 {
+		return nil, nil
+	}
+	written, _, err := c.Written(c.ctx, c.options...)
+	if err != nil {
+		return nil, err
+	}
+	services := sealed.Open(written)
+	for i, s := range services {
+		services[i].Name = p.Grant(s.Owner).Name + "/" + s.Name
+	}
+	return services, nil
+}
+
 // complete adds what the arguments say to what the flags have said of a packet.
 func complete(packet trace.Packet, p *plan.Plan, judge *trace.Judge, args []string) (_ trace.Packet, err error) {
 	if packet.Tag.VLAN > plan.MaxVLAN {
 		return packet, fmt.Errorf("a VLAN is from 1 to %d, not %d", plan.MaxVLAN, packet.Tag.VLAN)
 	}
 	if len(args) == 1 {
-		s, ok := p.Service(args[0])
+		s, ok := judge.Named(args[0])
 		if !ok {
 			return packet, fmt.Errorf("there is no service %q; for a switch, give an address too", args[0])
 		}

@@ -59,6 +59,16 @@ func (j *Judge) id(name string) ident.Switch {
 	return id
 }
 
+// Named returns the service that has a name.
+func (j *Judge) Named(name string) (plan.Service, bool) {
+	for _, s := range j.numbered {
+		if s.Name == name {
+			return s, true
+		}
+	}
+	return plan.Service{}, false
+}
+
 // Service returns the service that should carry a packet, if any. One for its port and VLAN comes before one for any port.
 func (j *Judge) Service(p Packet) (plan.Service, bool) {
 	ways := []plan.Attachment{{Port: p.Port, VLAN: p.Tag.VLAN}, {}}

@@ -45,7 +45,7 @@ func checkQuestions(questions []*pb.RouteQuestion) error {
 			return fmt.Errorf("a question avoids at most %d switches and links, not %d", lookup.MaxAvoided, avoided)
 		case q.Table && len(questions) > 1:
 			return errors.New("a question for a table must be alone in its request")
-		case q.Table && (q.Dst != "" || q.At != "" || q.PastWaypoint || q.EqualCost):
+		case q.Table && (q.Dst != "" || q.At != "" || q.PastWaypoint || q.Segment != 0 || q.EqualCost):
 			return errors.New("a question for a table names only src, and what to avoid")
 		case q.EqualCost && q.At == "":
 			return errors.New("a question for equal-cost hops must say which switch the packet is at")
@@ -105,7 +105,7 @@ func (s *service) Route(ctx context.Context, req *pb.RouteRequest) (*pb.RouteRes
 }
 
 func (s *service) NextHop(ctx context.Context, req *pb.NextHopRequest) (*pb.NextHopResponse, error) {
-	q := &pb.RouteQuestion{Src: req.Src, Dst: req.Dst, At: cmp.Or(req.At, req.Src), PastWaypoint: req.PastWaypoint, Avoid: req.Avoid, EqualCost: req.EqualCost}
+	q := &pb.RouteQuestion{Src: req.Src, Dst: req.Dst, At: cmp.Or(req.At, req.Src), PastWaypoint: req.PastWaypoint, Segment: req.Segment, Avoid: req.Avoid, EqualCost: req.EqualCost}
 	answer, asOf, err := s.answerPlainly(ctx, req.Version, q)
 	return &pb.NextHopResponse{AsOf: asOf, Hop: answer.GetHop()}, err
 }

@@ -41,21 +41,32 @@ func (a *Answerer) Answer(q *pb.RouteQuestion) *pb.RouteAnswer {
 			answer.Route = a.route(r)
 		}
 	default:
-		passed := 0
-		if q.PastWaypoint {
-			passed = route.AllPassed
-		}
-		hop, ok := router.NextHop(src, dst, at, passed)
-		if ok {
-			answer.Hop = a.hop(at, hop)
-		}
-		if ok && q.EqualCost {
-			for _, step := range router.EqualSteps(at, hop.Target) {
-				answer.Hop.EqualCost = append(answer.Hop.EqualCost, a.step(at, step))
-			}
-		}
+		answer.Hop = a.nextHop(router, q, src, dst, at)
 	}
 	return answer
+}
+
+func (a *Answerer) nextHop(router *route.Router, q *pb.RouteQuestion, src, dst, at uint32) *pb.HopInfo {
+	roles, passed := router.Roles(src, dst), int(min(max(q.Segment, 1)-1, route.AllPassed))
+	if q.PastWaypoint {
+		passed = route.AllPassed
+	} else if roles > 1 && q.Segment == 0 && at != src {
+		return nil // An asker that counts no segments would be sent back to the first waypoint for ever.
+	}
+	hop, ok := router.NextHop(src, dst, at, passed)
+	if !ok {
+		return nil
+	}
+	info := a.hop(at, hop)
+	if roles > 1 {
+		info.Segment = uint32(hop.Passed + 1)
+	}
+	if q.EqualCost {
+		for _, step := range router.EqualSteps(at, hop.Target) {
+			info.EqualCost = append(info.EqualCost, a.step(at, step))
+		}
+	}
+	return info
 }
 
 // id notes in the answer the first name that the plan lacks.
@@ -109,6 +120,9 @@ func (a *Answerer) route(r route.Route) *pb.RouteInfo {
 	if r.Waypoint != route.NoWaypoint {
 		info.Waypoint = new(uint32(r.Waypoint))
 	}
+	for _, i := range r.Further {
+		info.FurtherWaypoints = append(info.FurtherWaypoints, uint32(i))
+	}
 	return info
 }
 
@@ -130,7 +144,10 @@ func (a *Answerer) table(sw uint32, entries []route.Entry) (table []*pb.TableEnt
 			continue
 		}
 		entry := &pb.TableEntry{Dst: a.name(uint32(dst)), Cost: e.Cost}
-		if e.Found {
+		for _, waypoint := range e.Waypoints {
+			entry.Waypoints = append(entry.Waypoints, a.name(waypoint))
+		}
+		if e.Found && e.Waypoints == nil { // A reader that knows only the hop would go from its target straight to dst.
 			entry.Hop = a.hop(sw, e.Hop)
 		}
 		if uint32(dst) != sw {

@@ -43,10 +43,16 @@ const (
 	Aggregation Role = "aggregation"
 	Edge        Role = "edge"
 	Firewall    Role = "firewall"
+	NAT         Role = "nat"
+	IDS         Role = "ids"
+	Proxy       Role = "proxy"
 )
 
 // Roles lists every role.
-var Roles = []Role{Core, Aggregation, Edge, Firewall}
+var Roles = []Role{Core, Aggregation, Edge, Firewall, NAT, IDS, Proxy}
+
+// Middlebox reports whether a role is one that exists only for policies to name.
+func (r Role) Middlebox() bool { return r != Core && r != Aggregation && r != Edge }
 
 // Network is a folder's contents, flows aside, in the order of the files' rows.
 type Network struct {

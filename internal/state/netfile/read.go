@@ -126,7 +126,12 @@ func (n *Network) policyReader() func(*Row) {
 	}
 	roles := map[[2]string]Role{}
 	return func(r *Row) {
-		p := Policy{region(r, from), region(r, to), Keyword(r, via, append(slices.Clip(Roles), noRole))}
+		p := Policy{region(r, from), region(r, to), TidyVia(r.Text(via))}
+		if p.Via.Len() <= 1 {
+			p.Via = Keyword(r, via, append(slices.Clip(Roles), noRole))
+		} else if err := CheckVia(p.Via); err != nil {
+			r.reject(via, "is no list of roles: "+err.Error())
+		}
 		pair := [2]string{p.FromRegion, p.ToRegion}
 		if role, ok := roles[pair]; !ok {
 			roles[pair] = p.Via

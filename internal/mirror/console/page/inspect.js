@@ -188,15 +188,16 @@ export class Inspector {
   }
 
   /** @param {RouteInfo} route */
-  #route({ cost = "0", path, waypoint, unvouched = [] }) {
+  #route({ cost = "0", path, waypoint, furtherWaypoints = [], unvouched = [] }) {
     if (path.length === 1) return [element("p", "", `${path[0]} is both ends, so no link is crossed.`)];
-    const role = waypoint === undefined ? undefined : this.map.chart?.roles[this.map.ids.get(path[waypoint]) ?? -1];
+    const waypoints = waypoint === undefined ? [] : [waypoint, ...furtherWaypoints];
+    const stops = waypoints.map((i) => `${this.map.chart?.roles[this.map.ids.get(path[i]) ?? -1]} ${path[i]}`);
     return [
       element("p", "", element("b", "", `Cost ${count(Number(cost))}`), `, ${several(path.length - 1, "hop")}`,
-        waypoint !== undefined && element("span", "toned good", `, through ${role} ${path[waypoint]}`)),
+        waypoint !== undefined && element("span", "toned good", `, through ${stops.join(", then ")}`)),
       unvouched.length > 0 && element("p", "toned warn",
         `Unvouched: ${unvouched.map((i) => `${path[i]} to ${path[i + 1]}`).join(", ")}. Both ends are silent, so it may be cut, but there is no other way.`),
-      element("ol", "path dim", ...path.map((name, i) => element("li", "", this.#link(name, i === waypoint ? "toned good" : "")))),
+      element("ol", "path dim", ...path.map((name, i) => element("li", "", this.#link(name, waypoints.includes(i) ? "toned good" : "")))),
     ];
   }
 

@@ -25,7 +25,7 @@ interface State {
   accusations: Accusation[]; chart: string; links: Links;
 }
 
-interface RouteInfo { cost?: string; path: string[]; waypoint?: number; unvouched?: number[] }
+interface RouteInfo { cost?: string; path: string[]; waypoint?: number; furtherWaypoints?: number[]; unvouched?: number[] }
 interface LinkInfo {
   aPort: string; b: string; bPort: string; cost?: number; floor?: number;
   up?: boolean; usable?: boolean; unvouched?: boolean; quarantined?: boolean; why?: string; unsteadyUntil?: string;
