@@ -18,6 +18,9 @@ type Installer interface {
 	// A change is best made whole or not at all. Any part is safe, but that a flow for a prefix must not go
 	// before those of set that overlap it are in: its packets would fall to flows that know of no policy.
 	//
+	// A tenant's first flow also matches a port and a VLAN, and its last has the actions "set_vlan:" and "address_to:". A driver
+	// must leave out a flow that it cannot carry out in full, or tenants would mix.
+	//
 	// The driver tells of the result as of any other change, and only once the switch forwards by it,
 	// since the controllers take the report as leave to send traffic that way. A change that it has not told of
 	// within 15 s counts as lost.

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -230,6 +232,27 @@ func TestTenantsWithOnePrefixStayApartWhileTwoControllersLie(t *testing.T) {
 		must.Pass(t, b.Configure(ctx, "add-port br0 t1 -- set Interface t1 ofport_request=42 -- add-port br0 t2 -- set Interface t2 ofport_request=41"))
 		e.expect(probes...)
 	}
+}
+
+func TestAnApplicationHandsAPortToAnotherTenant(t *testing.T) {
+	e, dir := newEstate(t, small(t)), t.TempDir()
+	must.Get(e.cairnctl("keygen", "application", "shop", dir))
+	e.replan("--add", filepath.Join(dir, "shop.pub"), "--grant", "shop,anywhere")
+	put := func(rows string) {
+		file := filepath.Join(dir, "services.csv")
+		must.Pass(t, os.WriteFile(file, []byte("name,prefix,from,from_port,from_vlan,to,to_port,to_vlan,to_mac\n"+rows), 0o600))
+		must.Get(e.cairnctl("service", "put", file, "--key", filepath.Join(dir, "application.key")))
+	}
+	put("red,10.9.0.0/24,a,t1,100,b,t1,310,06:00:00:00:00:0a\nblue,10.9.0.0/24,a,t1,200,b,t2,,06:00:00:00:00:0b\n")
+	e.expect(probe{in: "a:t1:100", out: "b:t1:310"}, probe{in: "a:t1:200", out: "b:t2"})
+	e.says("trace shop/red", true, "service shop/red", "address_to:06:00:00:00:00:0a", "delivered at b")
+	put("red,10.9.0.0/24,a,t1,100,b,t2,7,\n")
+	e.expect(probe{in: "a:t1:100", out: "b:t2:7"}, probe{in: "a:t1:200", out: "b:t2"})
+	e.awaitAudit(true, "0 bypasses")
+
+	must.Pass(t, e.Bridges["a"].AddFlow(t.Context(), "priority=61000,in_port=t1,dl_vlan=100,ip,actions=output:t2"))
+	e.expect(probe{in: "a:t1:100", out: "a:t2:100"})
+	e.awaitAudit(false, "1 leaks between tenants")
 }
 
 func TestASendersTagsDoNotChooseTheLastVLAN(t *testing.T) {

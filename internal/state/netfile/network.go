@@ -44,12 +44,12 @@ const (
 	Edge        Role = "edge"
 	Firewall    Role = "firewall"
 	NAT         Role = "nat"
-	IDS         Role = "ids"
+	Inspection  Role = "ids"
 	Proxy       Role = "proxy"
 )
 
 // Roles lists every role.
-var Roles = []Role{Core, Aggregation, Edge, Firewall, NAT, IDS, Proxy}
+var Roles = []Role{Core, Aggregation, Edge, Firewall, NAT, Inspection, Proxy}
 
 // Middlebox reports whether a role is one that exists only for policies to name.
 func (r Role) Middlebox() bool { return r != Core && r != Aggregation && r != Edge }

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"time"
-
-	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 )
 
 // probe is a packet that is sent again whenever something that it met has changed.
@@ -85,7 +83,8 @@ func (r *replay) send(s *service) (j journey) {
 	}
 	met, passed := make([]place, 0, 64), 0
 	j.path = make([]hop, 0, len(s.path))
-	for at := (place{s.from, r.prefixSlot(evidence.PrefixBytes(s.Prefix))}); !slices.Contains(met, at); {
+	in, out := s.doors()
+	for at := (place{s.from, slot{ofPrefix, r.number(in)}}); !slices.Contains(met, at); {
 		e := r.lookUp(&s.probe, at.sw, at.slot)
 		met, j.loss = append(met, at), loss{at.sw, "has no rule that forwards it", e.wiped}
 		switch at.slot = (slot{ofLabel, e.label}); e.verb {
@@ -97,6 +96,8 @@ func (r *replay) send(s *service) (j journey) {
 			missed := s.via.At(passed)
 			if j.delivered = missed == "" && at.sw == s.to && r.truth.Alive(at.sw); missed != "" {
 				j.fault = "delivered packets that had passed no " + string(missed)
+			} else if e.label != r.number(out) {
+				j.delivered, j.fault = false, "delivered packets to another port or VLAN"
 			}
 			return j
 		case output:

@@ -2,11 +2,13 @@ package convergence
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -26,7 +28,7 @@ type slot struct {
 type slotKind uint64
 
 const (
-	ofPrefix   slotKind = iota // by its number in tables.prefixes
+	ofPrefix   slotKind = iota // by its number in tables.doors
 	ofLabel                    // a service's
 	ofRing                     // a bypass's label
 	ofDarkness                 // at a link
@@ -45,7 +47,7 @@ const (
 
 // action is what a flow does. The zero action drops, as a missing flow does.
 type action struct {
-	// label is pushed or set.
+	// label is pushed or set, or is the number of the door that it delivers by.
 	label uint64
 	link  int32
 	verb  verb
@@ -63,12 +65,12 @@ type entry struct {
 }
 
 type tables struct {
-	entries  []map[slot]*entry
-	prefixes map[string]uint64
+	entries []map[slot]*entry
+	doors   map[door]uint64
 }
 
 func newTables(switches int) tables {
-	return tables{make([]map[slot]*entry, switches), map[string]uint64{}}
+	return tables{make([]map[slot]*entry, switches), map[door]uint64{{}: 0}}
 }
 
 func (t *tables) entry(sw int, at slot) *entry {
@@ -82,13 +84,28 @@ func (t *tables) entry(sw int, at slot) *entry {
 	return e
 }
 
-func (t *tables) prefixSlot(prefix []byte) slot {
-	id, known := t.prefixes[string(prefix)]
+// number gives each way in or out of a service one of its own.
+func (t *tables) number(e door) uint64 {
+	id, known := t.doors[e]
 	if !known {
-		id = uint64(len(t.prefixes))
-		t.prefixes[string(prefix)] = id
+		id = uint64(len(t.doors))
+		t.doors[e] = id
 	}
-	return slot{ofPrefix, id}
+	return id
+}
+
+// door is a port, the view's text for a VLAN, and on the way in a prefix.
+type door struct{ port, vlan, prefix string }
+
+func (s *service) doors() (in, out door) {
+	in, out = door{s.FromPort, "", string(evidence.PrefixBytes(s.Prefix))}, door{port: s.ToPort}
+	if s.FromPort != "" {
+		in.vlan = fmt.Sprintf("vlan_vid=0x%04x", min(s.FromVLAN, 1)<<12|s.FromVLAN)
+	}
+	if s.ToPort != "" {
+		out.vlan = fmt.Sprint("set_vlan:", s.ToVLAN)
+	}
+	return in, out
 }
 
 // wipe empties a switch's table of rules. The driver's own flow is back when it starts, and is not reported again.
@@ -125,8 +142,8 @@ func (r *replay) slotOf(sw int, f *pb.Flow) (slot, bool) {
 		link, wired := r.linkAt(sw, match.GetInPort())
 		return slot{ofDarkness, uint64(link)}, wired
 	case f.GetTable() != 0:
-	case priority >= 60000 && priority <= 60128:
-		return r.prefixSlot(match.GetPrefix()), true
+	case priority >= 60000 && priority <= 60128, priority >= 60400 && priority <= 60528:
+		return slot{ofPrefix, r.number(door{match.GetInPort(), match.GetOther(), string(match.GetPrefix())})}, true
 	case priority == 60200:
 		return slot{ofLabel, match.GetLabel()}, true
 	case priority == 60300:
@@ -138,10 +155,15 @@ func (r *replay) slotOf(sw int, f *pb.Flow) (slot, bool) {
 }
 
 func (r *replay) actionOf(sw int, f *pb.Flow) (a action) {
+	var vlan string
 	for _, step := range f.GetActions() {
 		a.label |= step.GetPushLabel() | step.GetSetLabel()
 		ttl, setsTTL := strings.CutPrefix(step.GetOther(), "set_mpls_ttl:")
 		switch {
+		case strings.HasPrefix(step.GetOther(), "set_vlan:"):
+			vlan = step.GetOther()
+		case step.GetOutput() != "" && vlan != "":
+			a.verb, a.label = deliver, r.number(door{port: step.GetOutput(), vlan: vlan})
 		case step.GetOutput() != "":
 			if link, wired := r.linkAt(sw, step.GetOutput()); wired {
 				a.verb, a.link = output, int32(link)
