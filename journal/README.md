@@ -69,6 +69,8 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [decisions](decisions.md): The controllers sign one root a round, and send changes in place of tables.
 - [waypoint-names](waypoint-names.md): A label names its firewall by its key. **Supersedes** the numbers of [naming-the-waypoint](naming-the-waypoint.md).
 - [filter-step](filter-step.md): A waypoint hands packets to the operator's filter.
+- [tenants](tenants.md): A port and a VLAN on the first and last rules, and the operator's ingress filter.
+- [several-roles](several-roles.md): A leg of labels for each role, and the two designs that let a demoted waypoint hide.
 - [failover-groups](failover-groups.md): How a bridge takes a bypass by itself, and why fresh cache entries took 500 ms.
 - [dead-agents](dead-agents.md): A bridge echoes its tokens, so its gates outlast its agent.
 - [flap-damping](flap-damping.md): Each port counts its falls, and paths keep off it for a time.

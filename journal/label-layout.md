@@ -17,6 +17,8 @@ Neither of the first two was built.
 
 ## How each fits
 
+[tenants](tenants.md) and [several-roles](several-roles.md) say what was built. The second **supersedes** the new numbers for a changed list of roles.
+
 None of this is built yet.
 
 - **Tenants** need no bits. A port and a VLAN belong to the first and the last rule. In between, and in an appliance, the number tells services apart, whatever their prefixes.
