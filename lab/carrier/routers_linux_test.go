@@ -196,10 +196,10 @@ func BenchmarkHalfAMillionRoutes(b *testing.B) {
 	w := s.switches["w"]
 	mend := func() float64 {
 		s.switches["fw"].ip("link set to-w down")
-		s.awaitLinks(0)
+		s.awaitLink(0, false)
 		start := time.Now()
 		s.switches["fw"].ip("link set to-w up")
-		s.awaitLinks()
+		s.awaitLink(0, true)
 		return time.Since(start).Seconds() * 1000
 	}
 	b.ReportMetric(mend(), "idle-link-ms")

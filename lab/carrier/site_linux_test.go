@@ -100,15 +100,20 @@ func (s *site) startAgent(name string) {
 // awaitLinks waits until all links are usable but those that are listed.
 func (s *site) awaitLinks(down ...int) {
 	s.tb.Helper()
-	for i, planned := range network.Links {
-		must.Eventually(s.tb, func() error {
-			l, _, err := s.client.Link(s.tb.Context(), planned.A, planned.APort)
-			if err == nil && l.Usable == slices.Contains(down, i) {
-				err = fmt.Errorf("the link is %v", l)
-			}
-			return err
-		})
+	for i := range network.Links {
+		s.awaitLink(i, !slices.Contains(down, i))
 	}
+}
+
+func (s *site) awaitLink(i int, usable bool) {
+	s.tb.Helper()
+	must.Eventually(s.tb, func() error {
+		l, _, err := s.client.Link(s.tb.Context(), network.Links[i].A, network.Links[i].APort)
+		if err == nil && l.Usable != usable {
+			err = fmt.Errorf("the link is %v", l)
+		}
+		return err
+	})
 }
 
 // startMirror starts one with two BGP peers: 127.0.0.2 in its own AS, and 127.0.0.3 in another and with a password.
