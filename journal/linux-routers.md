@@ -1,0 +1,41 @@
+# A copy of a Linux router's routes
+
+## The problem
+
+The only driver was for Open vSwitch, so a carrier could attach nothing that it owns. A driver that only reports is enough for a view, `trace` and `audit`, if its flows really equal the kernel's routes.
+Netlink makes that hard. Routes go with a link, an address or a nexthop object, and no event tells of them. An event does not always say which of a prefix's routes it is about. Events are dropped when the socket is full, and a dump is no snapshot.
+
+## Options
+
+Only the last was built.
+
+| Way | Judgement |
+|---|---|
+| Apply every event, and work out the silent removals | That copies the kernel's code for two families, and a mistake stays in the view for good. |
+| Read all routes after any event | Simple, but a router with a full table gets events all day, and would never stop reading. |
+| **Apply the events about a prefix's only route. Read all routes after any other, and again a second later, until a reading finds nothing new.** | Ordinary BGP churn costs no reading. |
+
+A seeded test gives a real kernel random commands, and compares the copy with a new reading. It fails if the driver ignores links' and addresses' events, or believes a replacement among several routes.
+
+`mdlayher/netlink` was taken over `vishvananda/netlink`, since it shows every attribute. A rule's selector that the driver does not know has to become a doubt in `audit`, and a library that parses into fixed fields would drop it.
+
+## Routes as flows
+
+`trace` has no look-up that falls through to another table, and `audit` starts only from table 0. So each rule's routes are put in table 0, with the rule's rank and the prefix's length for a priority.
+Two things needed `trace` itself to know that a switch is a router. A router sends a packet back by its in-port, so a loop between two would have been called a black hole. And each unused address of a link's subnet would have been
+sent to and fro. An action on every flow could have said the first, but would take much of the view's 32 MiB for a switch. One marker flow says it.
+
+## Figures
+
+From `BenchmarkHalfAMillionRoutes` in `lab/carrier`, on 14 cores. A link is cut and mended 17 to 27 times in each phase, and is timed from the start of `ip` until a verified read shows it usable.
+
+| Run | Adding 500,000 routes | A link meanwhile: median, worst | Flushing them | A link meanwhile | The agent's CPU and peak memory |
+|---|---|---|---|---|---|
+| 1 | 9.8 s | 71, 291 ms | 8.6 s | 92, 576 ms | 18 s, 438 MiB |
+| 2 | 11.1 s | 72, 290 ms | 12.6 s | 109, 639 ms | 20 s, 416 MiB |
+| 3 | 9.9 s | 57, 270 ms | 11.0 s | 221, 428 ms | 17 s, 408 MiB |
+
+So a link does not wait for the ten seconds of routes, but is slower than its 17 ms at rest. The likely cause is the reports of routes that are already signed, which a switch's one stream has to commit first. That was not confirmed.
+On cores that were shared with much other work, the worst link took 1.8 s.
+
+A driver that carries services was not tried. Cairn's label has 64 bits and an MPLS route's key 20, and routes have no bundles.
