@@ -53,6 +53,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [link-handshake](link-handshake.md), [bonds](bonds.md), [boot](boot.md): Both ends sign a link up, and a reboot takes one commit.
 - [link-tokens](link-tokens.md): A gate admits only its neighbour's token. **Supersedes** the gates' leases in [bonds](bonds.md).
 - [silence](silence.md), [relaying](relaying.md): A silent switch is timed out, unless its neighbours can carry its reports.
+- [linux-routers](linux-routers.md): A router's driver applies plain route events, and reads all routes after any other.
 - [contested-keys](contested-keys.md): A key with two holders takes its switch out of use.
 
 ## Forwarding
@@ -84,6 +85,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [route-bounds](route-bounds.md): Searches are bounded by the true costs. **Supersedes** [route-search](route-search.md).
 - [verified-reads](verified-reads.md), [stale-reads](stale-reads.md), [linearizable-reads](linearizable-reads.md): Which version a read gets, and who vouches for it.
 - [mirror](mirror.md), [local-copy](local-copy.md), [mirror-token](mirror-token.md): Following without a vote, and who may read a mirror.
+- [bgp-ls](bgp-ls.md): A mirror keeps one metric a link for each peer, and no queue. gobgp's own server lost.
 - [filling-gaps](filling-gaps.md): An archive goes back for what it missed. **Supersedes** part of [kept-blocks](kept-blocks.md).
 
 ## Speed
