@@ -1,15 +1,22 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/query/lookup"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/internal/state/merkle"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -64,6 +71,30 @@ func (c *Client) Grant(ctx context.Context, application string, options ...ReadO
 	return look(ctx, c, options, question[lookup.Result[*Grant]]{
 		&pb.ProveRequest{Lookup: &pb.ProveRequest_Application{Application: application}}, lookup.Application(application),
 	})
+}
+
+// Revision returns the proved revision of an application's service, or ErrNotFound. For no application it looks among the operators', which all have 0.
+func (c *Client) Revision(ctx context.Context, application, name string, options ...ReadOption) (revision uint64, asOf AsOf, err error) {
+	grant := new(Grant)
+	if err := netfile.CheckName(name); err != nil {
+		return 0, asOf, fmt.Errorf("%w: %w", ErrNotFound, err)
+	}
+	if application != "" {
+		if grant, asOf, err = c.Grant(ctx, application, options...); err != nil {
+			return 0, asOf, err
+		}
+	}
+	key := fact.ServiceKey(ident.Application(grant.Id), name)
+	asOf, err = c.read(ctx, gatherOptions(options), func(ctx context.Context, h head) (stamp, error) {
+		entries, of, err := c.scan(ctx, h.once(), []merkle.Range{{From: key, To: append(slices.Clip(key), 0)}})
+		if len(entries) == 0 {
+			return of, cmp.Or(err, lookup.UnknownService(&pb.ServicesQuestion{Application: grant.Name, Name: name}, nil))
+		}
+		s, err := plan.DecodeService(entries[0].Value)
+		revision = s.Revision
+		return of, err
+	})
+	return revision, asOf, err
 }
 
 // Application writes services with one key. It is safe for concurrent use, and should be shared.

@@ -24,7 +24,7 @@ const (
 	maxInFlight = 192
 	// After so long with no receipt, a writer asks for its next number again, which also shows whether there is a quorum.
 	numberKept = time.Second
-	// A carrier is allowed carrierPatience before others are sent the write too, and all of them confirmTimeout.
+	// A carrier is allowed carrierPatience before others are sent the write too. It is given up once no write has had a receipt for confirmTimeout.
 	carrierPatience, confirmTimeout = 200 * time.Millisecond, 30 * time.Second
 )
 
@@ -72,9 +72,7 @@ func enter(ctx context.Context, tokens chan<- struct{}) error {
 
 // refresh makes sure of the grant and the next number.
 func (a *Application) refresh(ctx context.Context) error {
-	a.mu.Lock()
-	recent := time.Since(a.heard) < numberKept
-	if a.mu.Unlock(); recent {
+	if a.unheardFor() < numberKept {
 		return nil
 	}
 	grant, asOf, err := a.client.Grant(ctx, a.key.Public().String())
@@ -92,6 +90,9 @@ func (a *Application) refresh(ctx context.Context) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.grant, a.next, a.heard = grant, max(a.next, grant.NextNumber), time.Now()
+	if len(a.room) == 0 { // The nearest may be back.
+		a.members = nil
+	}
 	return nil
 }
 
@@ -122,7 +123,7 @@ func (a *Application) launch(ctx context.Context, operations []*Operation) (<-ch
 // carry sends an entry until a controller proves what came of its number, or 2f+1 say that none can.
 func (a *Application) carry(entry []byte, receipt question[*pb.WriteResponse]) landing {
 	c := a.client
-	ctx, cancel := context.WithTimeout(c.ctx, confirmTimeout)
+	ctx, cancel := a.whileMoving()
 	defer cancel()
 	request := &pb.WriteRequest{Signature: entry[1 : 1+keys.SignatureSize], Write: entry[1+keys.SignatureSize:]}
 	for {
@@ -160,6 +161,27 @@ func (a *Application) carry(entry []byte, receipt question[*pb.WriteResponse]) l
 		}
 		_, _ = c.currentHead(ctx) // It brings any new members.
 	}
+}
+
+// whileMoving returns a context that lasts for confirmTimeout, and then while receipts still come, as they do for writes that wait for the grant's rate.
+func (a *Application) whileMoving() (context.Context, func()) {
+	ctx, cancel := context.WithCancel(a.client.ctx)
+	late := time.AfterFunc(confirmTimeout, func() {
+		for ctx.Err() == nil && a.unheardFor() < confirmTimeout {
+			elapsed.Pause(ctx, time.Second)
+		}
+		cancel()
+	})
+	return ctx, func() {
+		late.Stop()
+		cancel()
+	}
+}
+
+func (a *Application) unheardFor() time.Duration {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return time.Since(a.heard)
 }
 
 // order gives every write the same carriers. Writes that went by different lanes could each wait for the one before to commit.

@@ -98,6 +98,7 @@ func TestApplicationsWriteToARealCluster(t *testing.T) {
 		b.ctl(0, "service status --json", `"services": 903`, `"carrying": 903`)
 		b.ctl(1, "service remove w2-0 --if-revision 0 --json"+asLab, `"condition_failed"`)
 		b.ctl(0, "service remove w2-0"+asLab)
+		b.ctl(0, "service remove w2-0"+asLab, "has no service named w2-0")
 		b.ctl(1, "service status lab/w2-0", "has no service named")
 		if n := strings.Count(b.ctl(0, "service list --linearizable"+asLab), "lab/w"); n != 902 {
 			b.Errorf("%d services are listed", n)
@@ -121,7 +122,9 @@ func TestApplicationsWriteToARealCluster(t *testing.T) {
 		b.ctl(0, "service list shop", "shop/s0", "shop/s1")
 	})
 	part("the operators are shown what a change does to applications' services", func(b bench) {
-		b.ctl(0, "plan draft ~/take --service own,10.3.0.0/16,"+ends, "DISPLACED, so that they carry nothing: lab/w3-0\n")
+		b.change("take", "--service own,10.3.0.0/16,"+ends, "DISPLACED, so that they carry nothing: lab/w3-0\n")
+		b.ctl(0, "service status lab/w3-0", "down", "operators")
+		b.ctl(1, "service remove own"+asLab, "a service of the operators")
 		b.ctl(0, "drain "+link[0]+" --dry-run --for 1h --reason test", "strand these services", "lab/w0-0")
 	})
 	part("the example in Python", func(b bench) {

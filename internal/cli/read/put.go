@@ -46,7 +46,7 @@ func (a app) serviceRemove() *cobra.Command {
 	return a.writing(&cobra.Command{
 		Use:   "remove NAME... --key KEY",
 		Short: "Remove an application's services",
-		Long:  "Remove makes sure that the application has no service with any of the names. It can safely be run again.",
+		Long:  "Remove makes sure that the application has no service with any of the names. It can safely be run again, so a name that it lacks gets only a warning.",
 		Args:  cobra.MinimumNArgs(1),
 	}, "absent", func(_ *cobra.Command, names []string) (batch provision.Batch, _ error) {
 		for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
@@ -73,6 +73,9 @@ func (a app) writing(cmd *cobra.Command, done string, gather func(*cobra.Command
 		if err != nil {
 			return nil, err
 		}
+		if err := c.checkRemovals(batch, key.Public()); err != nil {
+			return nil, err
+		}
 		if cmd.Flags().Changed("if-revision") {
 			for _, item := range batch {
 				item.IfRevision = revision
@@ -87,6 +90,24 @@ func (a app) writing(cmd *cobra.Command, done string, gather func(*cobra.Command
 		}
 		return r, err
 	})
+}
+
+// checkRemovals looks for slips in a list that is short enough to have been typed. To remove what is absent would succeed.
+func (c call) checkRemovals(batch provision.Batch, key keys.Public[keys.Application]) error {
+	const typed = 8
+	for _, item := range batch {
+		if item.Put != nil || len(batch) > typed {
+			break
+		}
+		if _, _, err := c.Revision(c.ctx, key.String(), item.Remove); !errors.Is(err, client.ErrNotFound) {
+			continue
+		}
+		if _, _, err := c.Revision(c.ctx, "", item.Remove); err == nil {
+			return fmt.Errorf("%s is a service of the operators, which only 'cairnctl plan draft --remove-service' removes; nothing was sent", item.Remove)
+		}
+		_, _ = fmt.Fprintln(c.progress, "warning: this key has no service named", item.Remove)
+	}
+	return nil
 }
 
 func resultText(result fmt.Stringer) string {
