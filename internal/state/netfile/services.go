@@ -168,6 +168,9 @@ func (r *Row) attachment(column int) (port string, vlan uint32) {
 	} else if vlan != 0 {
 		r.reject(column+1, "needs a "+r.names[column])
 	}
+	if digits, is := unformat(port); is {
+		r.reject(column, "looks like a number that a spreadsheet has formatted; write "+digits)
+	}
 	return port, vlan
 }
 

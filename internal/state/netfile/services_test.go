@@ -29,6 +29,7 @@ func TestEveryColumnOfAServiceIsKept(t *testing.T) {
 func TestARowThatWouldTakeMoreThanItSaysIsRefused(t *testing.T) {
 	for _, c := range [][3]string{
 		{"vlan", "100", `has no "vlan"`}, {"from_vlan", "100", "needs a from_port"}, {"to_port,to_vlan", "1,4095", "to 4094"},
+		{"from_port", "12.0", "write 12"},
 		{"avoid_links", "x", "SWITCH:PORT"}, {"avoid_switches", "x y", "only the letters"}, {"max_cost", "0", "from 1"}, {"to_mac", "02:00", "Ethernet address"},
 	} {
 		_, _, err := ScanServices(strings.NewReader("name,prefix,from,to,"+c[0]+"\na,10.0.0.0/8,w,e,"+c[1]+"\n"), "f")
