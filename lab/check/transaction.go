@@ -13,8 +13,8 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// refusal is why a write changed nothing, as docs/view.md numbers them. The model leaves out the bounds on tombstones
-// and on searches for conflicts, which no drill reaches. One that did would show as a wrong root.
+// refusal is why a write changed nothing, as an outcome's record numbers them. The model leaves out the bound on tombstones
+// and the count of long searches for conflicts, which no drill reaches. One that did would show as a wrong root.
 type refusal uint8
 
 const (
