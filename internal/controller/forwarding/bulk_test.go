@@ -64,3 +64,18 @@ func TestAnOvertakenRepairLeavesNoServiceOnABypass(t *testing.T) {
 	w.settle()
 	w.checkSettled()
 }
+
+// A switch gets its lost rule back while the view shows another link down for a moment. A drop at the first switch would then break the path.
+func TestAPathThatLacksARuleAndARouteIsLeftAlone(t *testing.T) {
+	w := wired(t, "w-m:1 m-e:1")
+	w.settle()
+	w.wipe(int(w.id("m")))
+	w.report(int(w.id("m")))
+	w.cut(w.linkAt("m", "e"))
+	if changes := w.decide(); len(changes) > 0 {
+		t.Errorf("the round decides %v", changes)
+	}
+	w.raise(w.linkAt("m", "e"), 0)
+	w.settle()
+	w.checkSettled()
+}

@@ -258,10 +258,12 @@ func (w *work) mend(s *service) {
 	}
 }
 
-// stalls reports whether a path with no way round is stopped only by links that are down. It is left as it is: it
-// loses its packets there, and carries them again as soon as the links do.
+// stalls reports whether a path with no way round is stopped only by links that are down, or by a lost rule. It is left as it is: it
+// loses its packets there, and carries them again as soon as the links do, or a repair that is on its way.
 func (w *work) stalls(s *service) bool {
-	return !carryAll(s.path) && !slices.ContainsFunc(s.path, func(h hop) bool { return h.wire != nil && h.wire.withheld })
+	elsewhere := func(e entry) bool { return e.label == s.last().label } // Then the link has been moved.
+	lost := s.entered() && s.last().rule == nil && !slices.ContainsFunc(s.rules, elsewhere)
+	return (lost || !carryAll(s.path)) && !slices.ContainsFunc(s.path, func(h hop) bool { return h.wire != nil && h.wire.withheld })
 }
 
 // underWay reports whether a move has been started, and its rules have not expired.
