@@ -19,8 +19,6 @@ Neither of the first two was built.
 
 [tenants](tenants.md) and [several-roles](several-roles.md) say what was built. The second **supersedes** the new numbers for a changed list of roles.
 
-None of this is built yet.
-
 - **Tenants** need no bits. A port and a VLAN belong to the first and the last rule. In between, and in an appliance, the number tells services apart, whatever their prefixes.
 - **A generation** is a new number. A service already takes one when its ends change.
 - **Several waypoints.** A label names the *next* waypoint, whose rule hands the packet to its filter and, after that, gives a label that awaits the one after. A policy of k roles divides the 511 ranks into k bands, so one rule still shows

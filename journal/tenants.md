@@ -15,7 +15,7 @@ As [label-layout](label-layout.md) foresaw, the label needed no new bits. The fl
 | A service from any port carries its sender's tag along. At an untagged last port, that tag would choose another tenant's VLAN. | Refuse such services; match only untagged frames at the last rule, which gives one label two keys on the bridge; clear the tags. | `load:0->vlan_tci`, which unlike `pop_vlan` needs no match on a tag. See below. |
 | A last port may be cabled to another switch, whose first rule takes the packet again. | Lower the TTL, which only bounds the loop. Refuse planned links, which misses unplanned cables and customers' bridges. Mark the source address, and drop the mark at every fence. | The mark, at the price of one more flow on every bridge. A planned link also holds the service down, since a neighbour that only reports has no fence. |
 | A removed service's path stays until its heir's is ready. If the port has passed to another customer, that is a leak. | Never keep it; keep it if the last end is the same. | The second. |
-| The driver writes a drop for a rule whose port is missing. | For a last rule the controllers would then try all eight salts, and sweep none while the path is broken, so it would stay down after the port came. | Such a rule is left out. This was found by reading, before it ran. |
+| The driver writes a drop for a rule whose port is missing. | For a last rule the controllers would then try all eight salts, and sweep none while the path is broken, so it would stay down after the port came. | Such a rule is left out. This was found by reading, before it ran. At first the controllers then sent it in every round, which an application could cause for its whole quota. So the driver reports the port as missing, and the service is parked. |
 
 Clearing the tags once was not enough. With `vlan-limit=2` on Open vSwitch 3.1, a frame with two tags lost both, unless one with a single tag had come first. The cached flow for that one matched no second tag,
 so the next frame kept its inner tag and came out in the VLAN of its sender's choice. The rule now clears the tags, has the frame parsed again, and clears them once more. That costs each packet one recirculation, as delivery by table 1 does.

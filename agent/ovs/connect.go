@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"time"
 
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 )
@@ -19,7 +20,7 @@ func connect(ctx context.Context, c *Config, userspace bool, log *slog.Logger) (
 		ports: newPortTable(), rules: map[string]openflow.Flow{}, fences: map[string]openflow.Flow{}, owed: orphanChore | filterChore,
 		waypoint: newWaypoint(c.Filter), links: map[openflow.PortNumber]link{}, vacated: map[openflow.PortNumber]bool{},
 		groups: map[openflow.GroupID]openflow.Group{}, bfd: cmp.Or(c.BFD, DefaultBFD), bulkDue: make(chan struct{}, 1), alarm: make(chan struct{}, 1),
-		queue: newQueue(), cache: cache{stale: make(chan struct{}, 1), aged: make(chan struct{}, 1)},
+		missing: map[string]time.Time{}, queue: newQueue(), cache: cache{stale: make(chan struct{}, 1), aged: make(chan struct{}, 1)},
 	}
 	if c.ReportOnly {
 		s.bfd = NoBFD

@@ -45,10 +45,12 @@ func (s *session) stepsOf(d decided) (steps []step, err error) {
 		remove := i < len(d.remove)
 		if remove {
 			f = &pb.Flow{Table: f.Table, Priority: f.Priority, Match: f.Match}
+		} else {
+			s.noteMissing(f)
 		}
 		change, ofBypass := s.ports.encodeBypass(f)
 		if !ofBypass {
-			if change.Flow, err = s.ports.encode(f); errors.Is(err, errNoPort) {
+			if change.Flow, err = s.ports.encode(f); errors.As(err, new(noPortError)) {
 				continue
 			} else if err != nil {
 				return nil, err

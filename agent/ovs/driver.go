@@ -103,6 +103,9 @@ func (d *driver) Flows() iter.Seq[*pb.Flow] {
 	defer s.mu.Unlock()
 	ports := portTable{numbered: maps.Clone(s.ports.numbered)}
 	standIns := cmp.Or(d.hidden.Load(), new(hidden)).standIns()
+	for port := range s.missing {
+		standIns = append(standIns, rule.NoPort(port))
+	}
 	return func(yield func(*pb.Flow) bool) {
 		for _, f := range standIns {
 			if !yield(f) {

@@ -37,7 +37,7 @@ func (ports portTable) encode(f *pb.Flow) (openflow.Flow, error) {
 	if attached {
 		in, present := ports.tenants(match.From.Port)
 		if !present {
-			return openflow.Flow{}, errNoPort
+			return openflow.Flow{}, noPortError(match.From.Port)
 		}
 		flow.Match = append(flow.Match, openflow.Exactly(openflow.InPort, in), openflow.InVLAN(match.From.VLAN))
 	}

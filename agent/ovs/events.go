@@ -53,6 +53,7 @@ func (s *session) settle(name string) {
 	}
 	if has {
 		s.ports.put(is)
+		s.forgetMissing(name)
 		s.tell(is, is.Live)
 	}
 	if same {

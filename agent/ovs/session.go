@@ -58,6 +58,9 @@ type session struct {
 	owed    chores
 	queue   queue
 	vacated map[openflow.PortNumber]bool
+	// missing has the tenants' ports that the bridge is reported to lack, and since when. Pruned is when room was last made there.
+	missing map[string]time.Time
+	pruned  time.Time
 	// bulk has the changes of the operator's flows that are yet to be reported.
 	bulk []openflow.Change
 }

@@ -1,16 +1,50 @@
 package ovs
 
 import (
-	"errors"
 	"slices"
+	"time"
 
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// errNoPort is about a rule for a tenant's port that the bridge lacks. It is left out, and sent again.
-var errNoPort = errors.New("the bridge lacks a tenant's port")
+// noPortError names a tenant's port that the bridge lacks. A rule for it is left out.
+type noPortError string
+
+func (e noPortError) Error() string { return "the bridge has no port " + string(e) }
+
+// The view is told of so many such ports. When there are more, those that it was told of long ago make room.
+const maxMissing, missingFor = 1024, 10 * time.Minute
+
+// noteMissing reports the ports that a rule names for its tenant and the bridge lacks, so that the rule is not sent in every round.
+func (s *session) noteMissing(f *pb.Flow) {
+	r, _ := rule.Parse(f)
+	for _, port := range [...]string{r.From.Port, r.Exit().Port} {
+		if _, present := s.ports.tenants(port); present || port == "" || !s.missing[port].IsZero() {
+			continue
+		}
+		if len(s.missing) == maxMissing && time.Since(s.pruned) > time.Minute {
+			s.pruned = time.Now()
+			for old, since := range s.missing {
+				if time.Since(since) > missingFor {
+					s.forgetMissing(old)
+				}
+			}
+		}
+		if len(s.missing) < maxMissing {
+			s.missing[port] = time.Now()
+			s.warn(s.sink.SetFlow(rule.NoPort(port), 0))
+		}
+	}
+}
+
+func (s *session) forgetMissing(port string) {
+	if !s.missing[port].IsZero() {
+		delete(s.missing, port)
+		s.warn(s.sink.DeleteFlow(rule.NoPort(port), 0))
+	}
+}
 
 // departed is the part of the fence that drops the frames which have left a service by a port.
 var departed = openflow.Flow{
@@ -45,7 +79,7 @@ func (ports portTable) withExit(flow openflow.Flow, e rule.Exit) (openflow.Flow,
 		flow.Actions = append(flow.Actions, handOver(flow.Match, e, n)...)
 		return flow, nil
 	case flow.Priority == rule.LabelPriority:
-		return openflow.Flow{}, errNoPort
+		return openflow.Flow{}, noPortError(e.Port)
 	}
 	return dropping(flow), nil
 }

@@ -95,6 +95,9 @@ type shape struct{ bits, of int }
 
 // Add takes a well-formed flow.
 func (t *Table) Add(f *pb.Flow) {
+	if f.Cookie == rule.NoPortCookie {
+		return
+	}
 	m := f.GetMatch()
 	prefix, _ := evidence.ParsePrefix(m.GetPrefix()) // The voters checked it.
 	e := entry{key{f.Table, m.GetLabel(), prefix}, f.Priority, t.detailsOf(f)}

@@ -247,7 +247,7 @@ func (w *work) mend(s *service) {
 		u = routine
 	}
 	switch {
-	case w.entering.has(s) || w.awaits(s):
+	case w.entering.has(s) || w.awaits(s) || w.awaitsPort(s):
 	case !s.entered() && w.incumbents[s] == nil:
 		w.out.set(u, s, s.path[0].place, rule.Action{}, nil)
 	case w.repair(u, s) || w.leadsOutOfSight(s):

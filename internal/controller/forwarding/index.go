@@ -57,7 +57,8 @@ type index struct {
 	catalogue
 	switches []holder
 	// heavy has the switches with so many flows that their limit may matter.
-	heavy set[ident.Switch]
+	heavy   set[ident.Switch]
+	missing map[end]*missingPort
 	// porous has those with a gate that the plan does not allow.
 	porous   set[ident.Switch]
 	wires    wires
@@ -308,6 +309,8 @@ func (x *index) note(sw ident.Switch, r *report) {
 	case cookie == rule.FenceCookie || cookie == rule.TrapCookie:
 		x.switches[sw].Count(r.flow, r.delta)
 		x.refenced.put(sw, true)
+	case cookie == rule.NoPortCookie:
+		x.noteMissing(end{sw, r.flow.Match.InPort}, r.delta)
 	case cookie&rule.CookieMask == rule.BypassCookie || cookie == rule.FailoverCookie:
 		x.bypasses.Note(sw, r.flow, r.rule.date, r.delta)
 	}

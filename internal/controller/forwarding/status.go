@@ -40,6 +40,7 @@ const (
 	Strays
 	Unmet
 	Unpaired
+	NoPort
 )
 
 func (r Reason) String() string {
@@ -48,6 +49,7 @@ func (r Reason) String() string {
 		LinkDown: "a link is not usable", GateShut: "a link's far end takes no labels", Evades: "its path evades its policy",
 		Unknown: "a switch is not back from a recovery", OnBypass: "a link is down, and its bypass is in use",
 		NoBypass: "a link has no bypass", Spur: "a link can have no bypass", EndsAtLink: "its last port has a link to another switch",
+		NoPort:    "a switch lacks its port",
 		Displaced: "one of the operators' services has taken its traffic", Strays: "its path breaks its constraints, and is being moved",
 		Unmet: "its first switch drops it until a path meets its constraints", Unpaired: "its first switch drops it until a path within its constraints shares no risk with its partner's",
 	}[r]
@@ -140,6 +142,7 @@ func (x *index) status(s *service) Status {
 			blame(Carrying, w.lacks, w.end)
 		}
 	}
+	port, lacks := x.lacksPort(s)
 	switch last := (end{sw: s.last().sw}); {
 	case x.endsAtLink(s):
 		blame(Down, EndsAtLink, end{s.To, s.Out.Port})
@@ -149,6 +152,8 @@ func (x *index) status(s *service) Status {
 	case s.arrives && status.State != Down && status.Why != OnBypass && s.strays():
 		blame(Carrying, Strays, end{sw: s.From})
 	case s.arrives || status.State == Down:
+	case lacks:
+		blame(Down, NoPort, port)
 	case x.leadsOutOfSight(s):
 		blame(Down, Unknown, last)
 	case !s.entered():

@@ -1,6 +1,9 @@
 package forwarding
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 )
@@ -33,6 +36,55 @@ func (x *index) touchRewiredExits(old *plan.Plan) {
 			x.touch(s)
 		}
 	}
+}
+
+// missingPort is a tenant's port that its switch says it lacks.
+type missingPort struct {
+	// standIns counts the flows that say so.
+	standIns int
+	parked   set[*service]
+	// room is the size at which parked is next cleared of removed services.
+	room int
+}
+
+func (x *index) noteMissing(at end, delta int) {
+	if x.missing == nil {
+		x.missing = map[end]*missingPort{}
+	}
+	if x.missing[at] == nil {
+		x.missing[at] = new(missingPort)
+	}
+	if m := x.missing[at]; m.standIns+delta == 0 {
+		delete(x.missing, at)
+		x.agenda.wake(&lot{parked: slices.Collect(maps.Keys(m.parked))})
+	} else {
+		m.standIns += delta
+	}
+}
+
+// lacksPort returns the port without which nothing more can be done for a service. Its first rule needs only the first.
+func (x *index) lacksPort(s *service) (end, bool) {
+	at := end{s.From, s.In.Port}
+	if s.entered() {
+		at = end{s.To, s.Out.Port}
+	}
+	return at, at.port != "" && !s.arrives && x.missing[at] != nil
+}
+
+// awaitsPort reports whether a service lacks a port, and then parks it until that comes.
+func (w *work) awaitsPort(s *service) bool {
+	at, lacks := w.lacksPort(s)
+	if !lacks {
+		return false
+	}
+	m := w.missing[at]
+	if len(m.parked) >= m.room {
+		maps.DeleteFunc(m.parked, func(s *service, _ struct{}) bool { return !s.planned })
+		m.room = 2*len(m.parked) + 8
+	}
+	m.parked.put(s, true)
+	w.parking[s] = new(lot)
+	return true
 }
 
 // sameTenant reports whether the packets of an heir to a service's entrance may go where that service's went. A port

@@ -79,6 +79,48 @@ func TestANewAddressOfTheSameTenantLosesNoPacket(t *testing.T) {
 	}
 }
 
+// A number that is given out again may still have such a rule.
+func TestALastRuleForAnotherTenantIsTakenAway(t *testing.T) {
+	w := wired(t, "w-m:1 m-e:1")
+	w.put(w.circuit("web", "w", tenants[2], "e", tenants[0]))
+	w.settle()
+	way, _ := w.send(w.View.Plan().Services()[0])
+	last, _ := rule.Parse(way.Steps[2].Flow())
+	last.Action = rule.Exit{Attachment: rule.Attachment(tenants[1])}.Action()
+	w.devices[w.id("e")].force(&pb.RuleChange{Set: []*pb.Flow{last.Flow()}})
+	w.report(int(w.id("e")))
+	w.step()
+	w.want("w", trace.Dropped)
+	w.settle()
+	w.checkSettled()
+}
+
+func TestAServiceWhosePortIsMissingCostsNothingUntilThatComes(t *testing.T) {
+	for sw, port := range map[string]string{"w": "host1", "e": "host0"} {
+		w := wired(t, "w-m:1 m-e:1")
+		w.put(w.circuit("web", "w", tenants[2], "e", tenants[0]))
+		d, standIn := w.devices[w.id(sw)], []*pb.Flow{rule.NoPort(port)}
+		d.deaf = true
+		w.run(3)
+		d.force(&pb.RuleChange{Set: standIn})
+		w.run(3)
+		for range 3 * 64 {
+			changes := w.decide()
+			if w.checkPure(changes); len(changes) > 0 {
+				t.Fatalf("%s lacks its port, and yet a round decides %v", sw, changes)
+			}
+		}
+		var status forwarding.Status
+		if w.deriver.Statuses(w.View, func(s *forwarding.Status) { status = *s }); status.Why != forwarding.NoPort || status.Port != port {
+			t.Errorf("the status is %+v", status)
+		}
+		d.deaf = false
+		d.force(&pb.RuleChange{Remove: standIn})
+		w.run(5)
+		w.want("w m e", trace.Delivered)
+	}
+}
+
 func TestAServiceIsDownWhileItsLastPortIsALink(t *testing.T) {
 	for _, last := range []string{"m", "w"} {
 		w := wired(t, "w-m:1 m-e:1")

@@ -127,3 +127,11 @@ func ExitOf(actions []*pb.Action) (e Exit, ok bool) {
 	e.Attachment = Attachment{actions[2].GetOutput(), uint16(vlan)}
 	return e, e.Port != "" && vlan <= MaxVLAN && tag == SetVLAN+strconv.Itoa(int(vlan)) && address == AddressTo+e.Destination().String()
 }
+
+// NoPortCookie marks the stand-in by which a driver says that it has left a rule out, since its switch lacks a tenant's port.
+const NoPortCookie = Cookie | 12<<32
+
+// NoPort returns that stand-in. The driver takes it back when the port comes.
+func NoPort(port string) *pb.Flow {
+	return &pb.Flow{Priority: AttachedPriority - 1, Cookie: NoPortCookie, Match: &pb.Match{InPort: port, Other: "no such port"}}
+}
