@@ -18,7 +18,7 @@ type system struct {
 }
 
 var systems = map[string]system{
-	"cairn":           {cairn.Run, load.Style{Checker: cairn.Checker, Standbys: true, Wait: reporter.RetryAfter}},
+	"cairn":           {cairn.Run, load.Style{Checker: cairn.Checker, Standbys: true, Datagrams: true, Wait: reporter.RetryAfter}},
 	"cometbft":        {comet.Run, load.Style{Checker: comet.Checker}},
 	"cometbft-shared": {comet.Run, load.Style{Checker: comet.Checker, Shared: true}},
 	"etcd":            {etcd.Run, load.Style{Checker: etcd.Checker}},

@@ -39,17 +39,17 @@ func (f *Fleet) listen(conn net.Conn, home ident.Member) error {
 		if err != nil {
 			return err
 		}
-		var m pb.HomeMessage
-		if err := m.UnmarshalVTUnsafe(frame); err != nil {
-			return err
-		}
-		if err := f.hear(&m, home); err != nil {
+		if err := f.hear(frame, home); err != nil {
 			return err
 		}
 	}
 }
 
-func (f *Fleet) hear(m *pb.HomeMessage, home ident.Member) error {
+func (f *Fleet) hear(raw []byte, home ident.Member) error {
+	var m pb.HomeMessage
+	if err := m.UnmarshalVTUnsafe(raw); err != nil {
+		return err
+	}
 	if len(m.Receipt) > 0 {
 		r, err := receipt.Unpack(f.lineage, m.Receipt)
 		if err != nil {

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cairn-sdn/cairn/internal/net/datagram"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/setup/install"
@@ -25,6 +26,7 @@ import (
 	"github.com/cairn-sdn/cairn/lab/bench/peers/front"
 	"github.com/cairn-sdn/cairn/lab/bench/peers/stage"
 	"github.com/cairn-sdn/cairn/lab/drill/wan"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // patience bounds the wait for a cluster to start, or to answer its backlog.
@@ -40,6 +42,8 @@ type Style struct {
 	Standbys bool
 	// Shared has all of a fleet's switches share one connection to each node.
 	Shared bool
+	// Datagrams has them send sealed datagrams instead, as the agent does.
+	Datagrams bool
 }
 
 // Fleet is some of one site's switches.
@@ -102,7 +106,7 @@ func (s *state) order() []uint32 {
 
 // line is a connection, and the round trip that it has shown.
 type line struct {
-	pipe     *front.Pipe
+	send     func(*pb.SwitchMessage)
 	distance time.Duration
 }
 
@@ -134,6 +138,13 @@ func (f *Fleet) Connect(ctx context.Context, style Style) error {
 	f.session = s
 	f.tape.extend(len(f.tape.switches))
 
+	var socket *datagram.Socket
+	if style.Datagrams {
+		var err error
+		if socket, err = f.openSocket(); err != nil {
+			return err
+		}
+	}
 	var dials errgroup.Group
 	dials.SetLimit(128)
 	shared := map[ident.Member]func() (line, error){}
@@ -141,7 +152,9 @@ func (f *Fleet) Connect(ctx context.Context, style Style) error {
 		id := sync.OnceValue(func() *transport.Identity { return transport.NewIdentity(f.tape.keys[sw]) })
 		state := &s.states[sw]
 		for _, member := range reporter.Homes(f.lineage.Roster(), f.tape.keys[sw].Public(), nil) {
-			if !style.Shared || shared[member.ID] == nil {
+			if style.Datagrams {
+				shared[member.ID] = func() (line, error) { return f.greet(socket, sw, member) }
+			} else if !style.Shared || shared[member.ID] == nil {
 				shared[member.ID] = sync.OnceValues(func() (line, error) { return f.dial(id(), member) })
 			}
 			open := shared[member.ID]
@@ -184,11 +197,11 @@ func (f *Fleet) dial(id *transport.Identity, home *cert.Member) (line, error) {
 	}
 }
 
-func (f *Fleet) open(conn, raw net.Conn, home *cert.Member) *front.Pipe {
+func (f *Fleet) open(conn, raw net.Conn, home *cert.Member) func(*pb.SwitchMessage) {
 	context.AfterFunc(f.ctx, func() { _ = raw.Close() })
 	pipe := front.NewPipe(conn)
 	f.busy.Go(func() { f.stop(fmt.Errorf("reading from %s: %w", home.Name, f.listen(conn, home.ID))) })
-	return pipe
+	return func(m *pb.SwitchMessage) { pipe.Send(m) }
 }
 
 // Disconnect closes the connections, if there are any.

@@ -109,7 +109,7 @@ func (f *Fleet) send(sw ident.Switch, now time.Time) {
 		for _, i := range state.waiting {
 			if h := &state.homes[place]; i >= h.next && (state.shared || place == state.first) {
 				h.next = i + 1
-				h.pipe.Send(&pb.SwitchMessage{Epoch: f.lineage.Roster().Epoch, Reports: [][]byte{f.tape.reports[i].raw}, Order: order})
+				h.send(&pb.SwitchMessage{Epoch: f.lineage.Roster().Epoch, Reports: [][]byte{f.tape.reports[i].raw}, Order: order})
 				f.noteSent(&f.fates[i], now)
 			}
 		}
