@@ -18,6 +18,8 @@ type ownLane struct {
 	at cert.Mark
 	// branch leads from that cut's position to the tip. It is empty until the term's first cut is seen.
 	branch []lanes.Position
+	// sent lists the batches that the replica has sent, until a cut passes them.
+	sent []lanes.ID
 }
 
 // batch is a signed batch, with the length that it declares.
@@ -32,19 +34,30 @@ func (s *scene) follow(m *pb.PeerMessage) {
 	if l.at.Epoch != s.roster.Epoch || l.at.Term != s.term() {
 		*l = ownLane{at: cert.Mark{Epoch: s.roster.Epoch, Term: s.term()}}
 	}
-	if id, ok := s.batchID(m); ok && id.Owner == s.Signer.ID && len(l.branch) > 0 && id.From == l.branch[len(l.branch)-1] {
-		l.branch = append(l.branch, id.To())
+	if id, ok := s.batchID(m); ok && id.Owner == s.Signer.ID && !slices.Contains(l.sent, id) {
+		l.sent = append(l.sent, id)
 	}
+	defer l.grow()
 	own := slices.IndexFunc(s.roster.Members, func(m cert.Member) bool { return m.ID == s.Signer.ID })
 	cut := s.cutIn(m)
 	if cut == nil || own < 0 || cut.Wire.Height <= l.at.Height {
 		return
 	}
 	l.at.Height = cut.Wire.Height
+	l.sent = slices.DeleteFunc(l.sent, func(id lanes.ID) bool { return id.From.Count < cut.To[own].Count })
 	if i := slices.Index(l.branch, cut.To[own]); i >= 0 {
 		l.branch = l.branch[i:]
 	} else {
 		l.branch = []lanes.Position{cut.To[own]}
+	}
+}
+
+// grow has the branch take in what the replica has sent from its tip. A lie that forked from before those would always lose.
+func (l *ownLane) grow() {
+	for i := 0; i < len(l.sent) && len(l.branch) > 0; i++ {
+		if l.sent[i].From == l.branch[len(l.branch)-1] {
+			l.branch = append(l.branch, l.sent[i].To())
+		}
 	}
 }
 
