@@ -58,7 +58,14 @@ func TestForgersSwitchesAreSentAwayAndItsVotesStillCount(t *testing.T) {
 	s.wantConvicted(forger)
 	s.Nodes[5].Kill()
 	s.Nodes[6].Kill()
-	s.save(200 * time.Millisecond)
+	for _, sw := range s.Switches {
+		sw.Slowest = 0
+		sw.Report()
+	}
+	// The load goes on, so there may be no moment at which nothing waits.
+	if s.run(400 * time.Millisecond); s.slowest() > 200*time.Millisecond {
+		t.Errorf("a report waited for %v", s.slowest())
+	}
 }
 
 // These lies leave dead branches, or batches that follow nothing, in the liar's lane. So does an owner that keeps restarting.
