@@ -45,9 +45,9 @@ type Stream struct {
 // The marks in a stream's record, whose byte is left out if there are none.
 const contestedMark, surveyedMark, inheritedMark, paddedMark = 1, 2, 4, 8
 
-// paddedSize is that of a page of the tree. A switch with fewer bytes of flows has its stream filled up with zeros, which a
+// StreamSize is the most that a stream takes, which is a page of the tree. A switch with fewer bytes of flows has its stream filled up with zeros, which a
 // receipt leaves out. Otherwise the stream would share a page with ports or other switches, and its receipt would have to carry them.
-const paddedSize = 512
+const StreamSize = 512
 
 // Restored reports whether the view's flows of the switch may be as old as the backup that a recovery started from,
 // or be those of the other holder of a former key.
@@ -87,7 +87,7 @@ func (s *Stream) Append(dst []byte) []byte {
 
 // padding returns the number of zeros that follow a record of that size.
 func (s *Stream) padding(size int) uint64 {
-	return paddedSize - min(uint64(s.FlowBytes)+uint64(size), paddedSize)
+	return StreamSize - min(uint64(s.FlowBytes)+uint64(size), StreamSize)
 }
 
 // DecodeStream reads a stream's record.

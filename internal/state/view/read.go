@@ -26,7 +26,7 @@ const keyRoom = 80
 func (s *state) Stream(sw ident.Switch) fact.Stream { return streamIn(s.tree, sw) }
 
 func streamIn(t merkle.Tree, sw ident.Switch) fact.Stream {
-	value, ok := t.GetInto(make([]byte, 0, 128), fact.AppendStreamKey(make([]byte, 0, keyRoom), sw))
+	value, ok := t.GetInto(make([]byte, 0, fact.StreamSize), fact.AppendStreamKey(make([]byte, 0, keyRoom), sw))
 	if !ok {
 		return fact.Stream{}
 	}

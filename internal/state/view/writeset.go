@@ -269,7 +269,7 @@ type writer struct {
 	stream *fact.Stream
 	// Scratch, large enough for all but unusual flows.
 	key   [keyRoom]byte
-	value [2 * keyRoom]byte
+	value [fact.StreamSize]byte
 }
 
 func (w *writer) report(t *task) {
