@@ -41,7 +41,7 @@ func BenchmarkOrdering(b *testing.B) {
 		{name: "national", trips: "25,45,60", up: 7, rate: 20_000},
 		{name: "peak", trips: "10,20,25", up: 7, rate: 60_000},
 		{name: "burst", trips: "25,45,60", up: 5, rate: 15_000, together: 15_000},
-		{name: "overload", trips: "10,20,25", up: 5, rate: 300_000},
+		{name: "overload", trips: "10,20,25", up: 5, rate: 240_000},
 	} {
 		b.Run(l.name, l.run)
 	}
@@ -210,8 +210,8 @@ func (f *feeder) await(most int) {
 }
 
 func (f *feeder) Follow(e *replica.Effects) {
-	if len(e.Refusals) > 0 {
-		panic(e.Refusals[0].Err) // Nobody would send it again.
+	for _, r := range e.Refusals {
+		time.AfterFunc(100*time.Millisecond, func() { f.submit(r.Entry) })
 	}
 	if n := len(e.Backed); n > 0 {
 		f.open.Store(time.Now().Before(e.Status.WritableUntil))

@@ -68,7 +68,7 @@ func (t *Term[P]) count(l *lane[P], b *batch[P], member int, holds bool) {
 	b.ackers.add(member)
 	l.acks[member]++
 	if b.ackers.count() == t.quorum {
-		b.dueAt, l.due = t.now, insert(l.due, b)
+		b.dueAt, l.due = t.timedFrom(b), insert(l.due, b)
 		t.lead.ripe += b.Length
 	}
 }

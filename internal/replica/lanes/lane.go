@@ -25,7 +25,7 @@ type batch[P any] struct {
 	charged, named bool
 	// paid is what it has taken of its lane's tokens.
 	paid evidence.Work
-	// dueAt is when it had a quorum of acks, or Never. askAt is when to fetch it next, if it is missing.
+	// dueAt is Never until it has a quorum of acks, and then the time from which it is owed a cut. askAt is when to fetch it next, if it is missing.
 	dueAt, askAt time.Duration
 	// seen is the number of retries when it was first heard of.
 	seen int

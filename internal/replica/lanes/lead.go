@@ -42,11 +42,11 @@ func (t *Term[P]) Open(now time.Duration, o Opening) {
 // Resign stops the controller from signing cuts in this term.
 func (t *Term[P]) Resign() { t.lead.resigned = true }
 
-// propose is the leader's whole duty: name what is due after an interval, or at once if it fills a block.
+// propose is the leader's whole duty: name what is due within an interval, or at once if it fills a block.
 func (t *Term[P]) propose() {
 	for l := &t.lead; l.last != nil && !l.resigned && l.last.Wire.Height < max(t.cuts.certified, t.cuts.opening.height())+t.limits.horizon; {
 		idle := t.reached(l.at + t.limits.Pulse)
-		timely := l.ripe > 0 && t.reached(l.at+t.limits.Interval)
+		timely := l.ripe > 0 && t.reached(t.nextCut())
 		if !idle && !timely && l.ripe <= BlockLength {
 			return
 		}

@@ -58,7 +58,7 @@ type Limits struct {
 	// least a window in each promise, so that what one switch puts in a lane delays the rest by a small part of it.
 	Promise time.Duration
 	Rate    evidence.Work
-	// Tick spaces a controller's batches, and its acks. Interval spaces the cuts that are not full. Both
+	// Tick is the least time between a controller's batches, or its acks, and Interval between cuts that are not full. Both
 	// grow with the cluster, as each costs every controller a message from every other.
 	Tick, Interval time.Duration
 	// RoundTrip must exceed the round trip between any two honest controllers.

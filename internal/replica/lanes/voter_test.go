@@ -54,6 +54,7 @@ func newVoter(tb testing.TB, self ident.Member) *voter {
 func (v *voter) enter(self ident.Member, term uint64) {
 	v.Term = NewTerm(v.time, Config[*pb.Batch]{Signer: cluster.Signer(self), Roster: roster, Term: term, Limits: limits, Host: v}, v.Term)
 	v.Certified(v.time, openingHeight-1, ident.Hash{})
+	v.SetLoad(3 * limits.Rate) // The cadence is then the interval.
 }
 
 func (v *voter) Unpack(b *pb.Batch, _ evidence.Work) *pb.Batch {
