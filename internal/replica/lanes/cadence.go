@@ -30,7 +30,7 @@ func (t *Term[P]) Spacing() time.Duration {
 	if s.confirmed == nil || len(s.confirmed.Batches) == 0 || t.now-s.confirmedAt > cadence+t.limits.Tick {
 		return t.limits.Tick
 	}
-	return min(t.limits.Tick*cadence/t.limits.Interval, 2*t.limits.Tick)
+	return min(t.limits.Tick*cadence/t.limits.Interval, 2*t.limits.Tick) //nolint:durationcheck // It scales by a ratio.
 }
 
 // timedFrom returns when the leader's time begins for a batch that has just fallen due. The deadline allows for one interval,
