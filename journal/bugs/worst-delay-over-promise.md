@@ -61,3 +61,4 @@ at 144 combinations of moments and places in the roster, and the longest wait wa
 ## With one timer
 
 The test of a lying leader and a lying home is now in lab/sim, with real agents. While the leader keeps its term no change waits past 500 ms. One that met both a home's delays and the leader's fall waited for 519 ms, at the national round trips.
+That too is now within the promise, and the test demands it. [Two stalling leaders](../two-stalling-leaders.md) cost less at those distances, and no leader gives way any more. The bound is unchanged.

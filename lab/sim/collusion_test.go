@@ -8,7 +8,6 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 )
 
 // sieve keeps some reports from a replica. The controller still owes their receipts, and gives them if others carry the reports.
@@ -79,8 +78,8 @@ func TestALyingLeaderAndALyingHomeTogetherKeepNoChangePastThePromise(t *testing.
 				if t.Logf("cuts were up to %v late, %d reports met the lie, and a change waited for %v", by, len(stopped), longest); longest > promise || len(stopped) == 0 {
 					t.FailNow()
 				}
-				if over := slices.Max(s.Waits) - promise; over > 0 {
-					known.Bug(t, "worst-delay-over-promise", "the wait beyond the promise of a change that also met the leader's fall", over, 50*ms)
+				if longest := slices.Max(s.Waits); longest > promise {
+					t.Errorf("a change that also met the leader's fall waited for %v", longest)
 				}
 			})
 		}
