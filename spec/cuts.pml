@@ -19,7 +19,7 @@
 #elif defined(WEAK_ECHO_EARLY)
 #define ECHO F
 #else
-#define ECHO (F + 1)
+#define ECHO (N - QUORUM + 1)
 #endif
 #ifdef WEAK_CONFIRM_EARLY
 #define CONFIRM (QUORUM - 1)

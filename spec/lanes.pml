@@ -22,8 +22,10 @@
 #define ECHO (NEEDED + 1)
 #elif defined(WEAK_NO_ECHO)
 #define ECHO (N + 1)
-#else
+#elif defined(WEAK_ECHO_SITE)
 #define ECHO (F + 1)
+#else
+#define ECHO (N - QUORUM + 1)
 #endif
 
 /* Batch 0 stands for the lane's start. A position is the batch that ends at it. */
@@ -90,8 +92,8 @@ inline check() {
 	resting = true;
 	EACH(i, 1, BATCHES)
 		count(i);
-		/* An honest voter can serve each batch that a cut may name, or has named above the certificate. */
-		assert(holders > 0 || !(MAY_BE_DUE && FOLLOWS(i, named) || FOLLOWS(named, i)) || FOLLOWS(final, i));
+		/* An honest voter, and one of any quorum, can serve each batch that a cut may name, or has named above the certificate. */
+		assert(holders > 0 && holders + LIARS > N - QUORUM || !(MAY_BE_DUE && FOLLOWS(i, named) || FOLLOWS(named, i)) || FOLLOWS(final, i));
 		EACH(j, 0, HONEST - 1) resting = resting && !OWES_ACK(j, i) && known[j] == final END(j);
 		resting = resting && !(acks >= QUORUM && before[i] == named)
 	END(i);

@@ -52,3 +52,18 @@ func TestSevenControllersSurviveTheLossOfASmallerSiteOnly(t *testing.T) {
 		}
 	}
 }
+
+// Long batches have a connection of their own, so their acks can outrun them.
+func TestNineControllersNameNoBatchThatOnlyOneSiteHolds(t *testing.T) {
+	t.Parallel()
+	s := stage(t, Config{Seed: 1, Controllers: 9}).boot()
+	s.Load(500)
+	s.run(promise)
+	site := s.Nodes[6:]
+	s.Network.Impose(Rule{Kinds: Batches, From: site, To: s.Nodes[:6], For: time.Hour})
+	s.run(15 * ms)
+	each(site, (*Node).CutPower)
+	s.run(promise)
+	s.wantTerm(1)
+	s.wantNoWaitOver(100 * ms)
+}

@@ -5,7 +5,7 @@
 //
 // # Rules
 //
-// The numbers are for seven controllers: five is a quorum, and three is f+1.
+// The numbers are for seven controllers: five is a quorum, and three is one more than a quorum can do without, which is at least f+1.
 //
 //  1. Lanes. Each controller sends its own batches to everyone. They form a chain, its lane, which may
 //     reach a window past the lane's final position, and further by what it has earned (earn.go). A lying or restarted

@@ -85,8 +85,9 @@ type Term[P any] struct {
 	config Config[P]
 	limits Limits
 	// self is the controller's place in the roster, and so its lane. It is -1 if it is not a member.
-	self         int
-	others       []ident.Member
+	self   int
+	others []ident.Member
+	// weak is one more than may be missing from a quorum. It is f+1 for seven, and one more than a site for nine.
 	weak, quorum int
 	now          time.Duration
 
@@ -119,7 +120,7 @@ func (m *members) add(i int)     { *m |= 1 << i }
 func NewTerm[P any](now time.Duration, config Config[P], before *Term[P]) *Term[P] {
 	roster := config.Roster
 	t := &Term[P]{
-		config: config, limits: config.Limits, self: indexOf(roster, config.Signer.ID), weak: roster.F() + 1, quorum: roster.Quorum(),
+		config: config, limits: config.Limits, self: indexOf(roster, config.Signer.ID), weak: roster.N() - roster.Quorum() + 1, quorum: roster.Quorum(),
 		now: now, lanes: make([]lane[P], roster.N()), cuts: newCuts[P](now, roster.N()), out: Output[P]{Wake: Never},
 		inherited: map[ident.Hash]heirloom[P]{},
 	}
