@@ -16,7 +16,7 @@ Times are in ms past the wire's 30, from one run each. The machine was busy, and
 | Reno | 346 | 65 | 15 to 27 |
 | The same, and 1 MB of padding at the start: BBR | 35 | 33 | 32 to 36 |
 | CUBIC | 21 | 15 | 15 to 18 |
-| **Reno** | **23** | **14** | **14 to 21** |
+| Reno | 23 | 14 | 14 to 21 |
 | 450 KB a second between, no padding: BBR | 184 | 39 | 21 to 25 |
 | CUBIC | 172 | 77 | 41 to 75 |
 | Reno | 155 | 22 | 15 to 16 |
@@ -26,8 +26,17 @@ Times are in ms past the wire's 30, from one run each. The machine was busy, and
   which holds a connection to four packets for 200 ms, at most every ten seconds; I did not trace it. With two controllers down, one such stall holds up every commit.
 - **`tcp_slow_start_after_idle=0`**, which I had meant the package to set, helped only CUBIC under steady traffic: 13 to 18 ms in the later bursts. I had expected Reno's window to decay too, and do not know why it did not. Another kernel may differ.
 
-## What was chosen
+## Reno was a mistake
 
-Peers' sockets choose Reno. It needs no privilege and no module, while CUBIC is not allowed to an ordinary user where BBR is the default. A new connection for batches pads its first six heartbeats, from 16 to 512 KiB.
+On that evidence I had peers' sockets choose Reno (11744765), with no trial on a path that loses packets. On thirteen machines the national network then did not load in ten minutes, where it had taken 40 s.
+The switches' boot fills each machine's link, which drops about 3% of all packets. Reno's window fell to 11 to 48 packets, votes queued, and there were 356 terms. That build had other changes too.
+A stall of 200 ms now and then is the lesser harm, so sockets again use the host's default. CUBIC also takes loss for congestion, and was not tried there.
 
-Not tried: a path with loss, where Reno regains its window more slowly than the others; and many connections to each peer, of which a first burst would need fifty.
+The same run showed a bug in the padding. A reader allowed each connection 1 MiB of it, and took any more for a malformed message. But an outbox outlives its connections, so a replacement also brought what
+had been queued for the last one, and honest peers blamed each other. Padding now only pays the connection's tokens. The test is `TestPaddingThatIsLeftOverIsNoOffence`.
+
+## What stays
+
+A connection for batches that has lasted 600 ms pads six of its heartbeats, from 16 to 512 KiB, at moments when it is idle. That helped all three controls alike.
+
+BBR's stalls are not dealt with. Sending each vote over two connections should hide them, and was not tried.

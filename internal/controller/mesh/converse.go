@@ -68,7 +68,6 @@ func (m *Mesh) converse(conn *tls.Conn, from *ear, p *peer, channel Channel) {
 	l, c := &p.lines[channel], &conversation{stopWriting, stop}
 	l.attach(c)
 	defer l.detach(c)
-	transport.SendAtOnce(eager(conn).Conn)
 	defer closeWith(ctx, conn.NetConn())()
 	m.tasks.Go(func() { p.out[channel].serve(writing, conn) })
 	m.tasks.Go(func() { beat(writing, p.out[channel], from, channel, !m.calls(p, channel)) })
@@ -102,7 +101,12 @@ func (m *Mesh) read(ctx context.Context, from *ear, p *peer, channel Channel) er
 		if channel == Normal && lag.tooLong(time.Now(), in) { // Bulk is only slowed, as a catch-up may fill it.
 			return errBacklog
 		}
-		if err := in.put(ctx, from.hear(time.Now(), frame, channel), channel); err != nil {
+		if len(from.hear(time.Now(), frame, channel)) == 0 {
+			err = in.pass(ctx, len(frame))
+		} else {
+			err = in.put(ctx, frame, channel)
+		}
+		if err != nil {
 			return err
 		}
 		// Messages that came together share a turn.

@@ -18,7 +18,8 @@ var renew = []byte{0}
 const heartbeatSize = 1 + 8
 
 // TCP widens a connection's window only by using it, and takes five round trips over a first burst of 750 KB. So a new Bulk
-// connection's heartbeats are padded, each twice as much as the last, when they are in nothing's way.
+// connection's heartbeats are padded, each twice as much as the last, when they are in nothing's way. That begins only once the
+// connection has lasted, or a congested path would get padding with each replacement.
 const firstPadding, lastPadding = 16 << 10, 512 << 10
 
 // origin is what heartbeats count their times from.
@@ -30,7 +31,7 @@ func beat(ctx context.Context, out *outbox, e *ear, channel Channel, callee bool
 		frame := binary.BigEndian.AppendUint64([]byte{0}, uint64(now.Sub(origin))) //nolint:gosec // It is not negative.
 		if callee && (e.silence() >= silenceLimit || e.outdated.Load()) {
 			frame = renew
-		} else if channel == Bulk && padding <= lastPadding && out.queued() == 0 {
+		} else if channel == Bulk && padding <= lastPadding && now.Sub(e.began) > silenceLimit && out.idle() {
 			frame, padding = append(frame, make([]byte, padding)...), 2*padding
 		}
 		out.push(now, transport.AppendFrame(nil, frame))
@@ -54,8 +55,6 @@ type ear struct {
 	outdated atomic.Bool
 	spent    chan struct{}
 	delay    delay
-	// padding is how much has come with heartbeats.
-	padding int
 }
 
 func newEar(from io.Reader) *ear {
@@ -82,8 +81,7 @@ func (e *ear) hear(now time.Time, frame []byte, channel Channel) []byte {
 	case bytes.Equal(frame, renew):
 		signal(e.spent)
 		return nil
-	case (padding == 0 || padding > 0 && channel == Bulk && e.padding+padding <= 2*lastPadding) && frame[0] == 0:
-		e.padding += padding
+	case (padding == 0 || padding > 0 && channel == Bulk && padding <= lastPadding) && frame[0] == 0:
 		e.delay.beat(now, time.Duration(binary.BigEndian.Uint64(frame[1:]))) //nolint:gosec // A false time costs only a handshake.
 		frame = nil
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -140,14 +141,16 @@ func TestANewBulkConnectionOpensItsWindowWithPadding(t *testing.T) {
 	}
 }
 
-func TestPaddingIsBounded(t *testing.T) {
-	e, padded := newEar(nil), make([]byte, heartbeatSize+lastPadding)
-	for i, taken := range []bool{true, true, false} {
-		if (e.hear(origin, padded, Bulk) == nil) != taken {
-			t.Errorf("padded frame %d must be a heartbeat: %v", i, taken)
-		}
+// An outbox outlives its connections, so one may bring the padding that was meant for those before it.
+func TestPaddingThatIsLeftOverIsNoOffence(t *testing.T) {
+	nodes := steady(t, 2)
+	for range 3 {
+		nodes[0].withID(2).out[Bulk].push(time.Now().Add(time.Hour), transport.AppendFrame(nil, make([]byte, heartbeatSize+lastPadding)))
 	}
-	if newEar(nil).hear(origin, padded, Normal) == nil {
-		t.Error("it took padding among the votes")
+	nodes[0].Send(time.Now().Add(time.Hour), []ident.Member{2}, Bulk, ping(1))
+	nodes[0].Flush()
+	until(t, func() bool { return nodes[1].Waiting() || len(nodes[1].offences) > 0 })
+	if len(nodes[1].offences) > 0 {
+		t.Error(<-nodes[1].offences)
 	}
 }

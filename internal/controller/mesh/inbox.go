@@ -68,14 +68,18 @@ func (l *lag) tooLong(now time.Time, in *inbox) bool {
 	return now.Sub(l.eased) > maxLag
 }
 
-// put decodes and queues a frame, waiting first until the peer's token bucket and queue have room. A heartbeat
-// only takes tokens.
+// pass takes the tokens for a heartbeat of that size.
+func (in *inbox) pass(ctx context.Context, size int) error {
+	return in.limiter.WaitN(ctx, max(size, leastCharge))
+}
+
+// put decodes and queues a frame, waiting first until the peer's token bucket and queue have room.
 func (in *inbox) put(ctx context.Context, frame []byte, channel Channel) error {
 	weight, err := weigh(frame)
 	if err != nil {
 		return err
 	}
-	if err := in.limiter.WaitN(ctx, max(weight, leastCharge)); err != nil || len(frame) == 0 {
+	if err := in.pass(ctx, weight); err != nil {
 		return err
 	}
 	if err := in.memory.Acquire(ctx, int64(weight)); err != nil {

@@ -111,8 +111,6 @@ type inTurn struct {
 	end func()
 }
 
-func (c inTurn) Inner() net.Conn { return c.Conn }
-
 func (c inTurn) Close() error {
 	defer c.end()
 	return c.Conn.Close()

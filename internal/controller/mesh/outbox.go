@@ -74,6 +74,15 @@ func (o *outbox) queued() int {
 	return o.size
 }
 
+// idle reports whether nothing is queued or being written.
+func (o *outbox) idle() bool {
+	if !o.writing.TryLock() {
+		return false
+	}
+	defer o.writing.Unlock()
+	return o.queued() == 0
+}
+
 // flush writes a few small frames itself, if that takes no waiting, and leaves all else to serve.
 func (o *outbox) flush() {
 	if size := o.queued(); size > 0 && (size > maxDirect || !o.writeDirectly()) {

@@ -26,7 +26,3 @@ func socketState(fd int) (s tcpState) {
 func setUserTimeout(fd int, limit time.Duration) {
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(limit.Milliseconds())) // It may be no TCP socket.
 }
-
-func useReno(fd int) {
-	_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno") // It may be no TCP socket.
-}

@@ -7,5 +7,3 @@ import "time"
 func socketState(int) tcpState { return tcpState{} }
 
 func setUserTimeout(int, time.Duration) {}
-
-func useReno(int) {}

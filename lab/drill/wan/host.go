@@ -70,13 +70,8 @@ func (h *Host) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	}
 	c := newConn(raw, delay, cut)
 	c.courier = &h.courier
-	return peerConn{c}, nil
+	return c, nil
 }
-
-// peerConn is a transport.Shell, so that its socket gets the options that it would without the lab.
-type peerConn struct{ *conn }
-
-func (c peerConn) Inner() net.Conn { return c.Conn }
 
 // Listen listens for peers, switches or readers.
 func (h *Host) Listen(addr string) (net.Listener, error) {
@@ -110,7 +105,7 @@ func (h *Host) admit(l *listener, raw net.Conn) {
 	}
 	cut := h.cutFrom(string(caller))
 	if !cut() {
-		l.pass(peerConn{newConn(raw, 0, cut)})
+		l.pass(newConn(raw, 0, cut))
 		return
 	}
 	// The kernel has accepted a connection that should not exist. It stays silent while the cut lasts.
