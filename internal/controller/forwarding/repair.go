@@ -36,10 +36,14 @@ func (w *work) repair(u urgency, s *service) bool {
 	return true
 }
 
-// mendAll serves a queue, and then lays rivals with the work that is left. In a backlog most have waited only for their turn, and get few.
+// mendAll serves a queue, and then lays rivals with the work that is left. In a backlog or a storm most have waited
+// only for their turn or for a route, and get few.
 func (w *work) mendAll(services iter.Seq[*service], bound int, visit func(*service)) (done int) {
 	done = w.serve(services, bound, w.unpatchable, visit)
-	most := w.out.steps + max(bound-done, leastRivalWork)
+	most := w.out.steps + leastRivalWork
+	if !w.storm {
+		most += max(0, bound-done)
+	}
 	for _, layRivals := range w.stalled {
 		if w.out.steps < most {
 			layRivals()
