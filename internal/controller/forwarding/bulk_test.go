@@ -1,10 +1,13 @@
 package forwarding_test
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/cairn-sdn/cairn/internal/controller/forwarding"
 	"github.com/cairn-sdn/cairn/lab/workload/gen"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // If each were laid whole, a switch would be sent 23 changes.
@@ -78,4 +81,44 @@ func TestAPathThatLacksARuleAndARouteIsLeftAlone(t *testing.T) {
 	w.raise(w.linkAt("m", "e"), 0)
 	w.settle()
 	w.checkSettled()
+}
+
+// tempest is a storm of the order that the plan provides for. It lasts for 2 s.
+func (w *world) tempest() {
+	for _, sw := range w.S {
+		var downs []*pb.Observation
+		for port := range 1 + 6000/len(w.S) {
+			downs = append(downs, sw.Down(fmt.Sprint(port)))
+		}
+		w.Commit(sw.Reports(downs)...)
+	}
+}
+
+func TestSlowControllersReviewAllInOnePeriodAfterAStorm(t *testing.T) {
+	w := wired(t, "w-m:1 m-e:1 w-x:2 x-e:2 e-a:1 a-b:1 b-c:1 c-d:1")
+	w.add(200, "w", "e")
+	w.settle()
+	w.tempest()
+	w.Pass(4 * time.Second)
+	w.raise(w.linkAt("w", "m"), 20)
+	for range 80 {
+		if (w.View.Time()/forwarding.Tick.Microseconds()+1)%4 == 0 {
+			w.round.View = w.View
+			w.step()
+		} else {
+			w.Pass(forwarding.Tick)
+		}
+	}
+	if moved := len(w.devices[w.id("x")].flows); moved != 201 {
+		t.Errorf("%d of 201 services have moved", moved)
+	}
+}
+
+func TestFewPathsAreLaidWhileANetworkFirstBoots(t *testing.T) {
+	w := wired(t, "w-m:1 m-e:1 e-a:1 a-b:1 b-c:1 c-d:1")
+	w.add(10_100, "w", "e")
+	w.tempest()
+	if w.run(8); len(w.devices[w.id("w")].flows) < 10_000 || len(w.devices[w.id("e")].flows) > 500 {
+		t.Errorf("%d services have their drops, and %d their last rules", len(w.devices[w.id("w")].flows), len(w.devices[w.id("e")].flows))
+	}
 }

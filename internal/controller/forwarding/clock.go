@@ -23,7 +23,7 @@ const (
 	idleEvery = 64
 
 	// A storm is over stormPorts changes of ports in this second of block time and the two before.
-	stormPorts = 512
+	stormPorts, stormSeconds, aftermathSeconds = 512, 3, 30
 )
 
 // Round is a version at which the controllers decide.
@@ -46,6 +46,12 @@ func RoundAt(v *view.View, before int64) (Round, bool) {
 
 // Rarity is k for about one round in 2^k.
 func (r Round) Rarity() int { return bits.Len64(r.since ^ r.Tick) }
+
+// widened returns the round with the ticks too that a slow controller would have skipped for it, up to three.
+func (r Round) widened() Round {
+	r.since = min(r.since, r.Tick-min(r.Tick, 1<<min(r.Rarity(), 3)/2))
+	return r
+}
 
 // phases yields the round's ticks, modulo a period.
 func (r Round) phases(period uint64) iter.Seq[uint64] {
@@ -78,9 +84,17 @@ func (w weather) count(at int64, delta int) {
 	}
 }
 
-func (w weather) storm(now int64) bool { return w.lately(now) > stormPorts }
+// ports counts those that were last stated in so many seconds, up to that of now.
+func (w weather) ports(now, seconds int64) (n int) {
+	for ago := range seconds {
+		n += w[now/time.Second.Microseconds()-ago]
+	}
+	return n
+}
 
-func (w weather) lately(now int64) int {
-	second := now / time.Second.Microseconds()
-	return w[second] + w[second-1] + w[second-2]
+func (w weather) storm(now int64) bool { return w.ports(now, stormSeconds) > stormPorts }
+
+// aftermath reports whether there has lately been a storm's worth of change, so that many paths may be off their routes.
+func (w weather) aftermath(now int64) bool {
+	return w.ports(now, aftermathSeconds) > stormPorts*aftermathSeconds/stormSeconds
 }

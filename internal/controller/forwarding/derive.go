@@ -52,10 +52,10 @@ type Deriver struct {
 type work struct {
 	Round
 	*index
-	router, steady *route.Router
-	now            int64
-	storm, bulk    bool
-	out            changes
+	router, steady         *route.Router
+	now                    int64
+	storm, aftermath, bulk bool
+	out                    changes
 
 	ways map[gap]route.Route
 	// answers has the routes of the services in hand.
@@ -86,7 +86,7 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 	}
 	x.protect(r.Tick, &w.out)
 	x.settle()
-	w.bulk = x.pathless > manyNew
+	w.bulk, w.aftermath = x.pathless > manyNew, !w.storm && x.weather.aftermath(w.now)
 	w.enforce()
 	share := uint16(r.Tick%arcs<<16/arcs + r.Tick/driftEvery*goldenShare)
 	w.mendAll(w.ripened(share), turnWork, w.finish)
@@ -121,8 +121,13 @@ func (w *work) layNew(share uint16, bound int) {
 // booting reports whether a large network seems to be coming up for the first time. Its switches' own reports need the log, and
 // paths that were laid now would go round the links that are yet to come.
 func (w *work) booting() bool {
+	return w.bulk && w.pathless > w.summary.Services/2 && w.severe()
+}
+
+// severe reports whether a storm is of the order that the plan provides for.
+func (w *work) severe() bool {
 	_, rate := w.plan.Promise()
-	return w.bulk && w.pathless > w.summary.Services/2 && w.weather.lately(w.now) > max(stormPorts, rate/2)
+	return w.weather.ports(w.now, stormSeconds) > max(stormPorts, rate/2)
 }
 
 // serve visits services until their work has reached a bound, and returns that work. The routes of those that are likely to need them are found first.
@@ -195,7 +200,11 @@ func (w *work) reviewed() iter.Seq[*service] {
 		period = slowReviewEvery
 	}
 	var due []*service
-	for phase := range w.phases(period) {
+	round := w.Round
+	if w.aftermath { // A skipped round would leave its services off their routes for another period.
+		round = round.widened()
+	}
+	for phase := range round.phases(period) {
 		for most += stormReviews; phase < slowReviewEvery; phase += period {
 			due = append(due, w.agenda.reviews[phase]...)
 		}
@@ -230,7 +239,10 @@ func (w *work) neediest(services []*service, most int) []*service {
 			break
 		}
 	}
-	return append(first, others...)[:min(most, len(services))]
+	if w.severe() { // Their routes will soon have changed again.
+		others = others[:min(len(others), most/stormReviews)]
+	}
+	return append(first, others...)[:min(most, len(first)+len(others))]
 }
 
 // rotated returns a list from some place on, and round its end.
@@ -261,7 +273,7 @@ func (w *work) mend(s *service) {
 // stalls reports whether a path with no way round is stopped only by links that are down, or by a lost rule. It is left as it is: it
 // loses its packets there, and carries them again as soon as the links do, or a repair that is on its way.
 func (w *work) stalls(s *service) bool {
-	elsewhere := func(e entry) bool { return e.label == s.last().label } // Then the link has been moved.
+	elsewhere := func(e entry) bool { return e.label == s.last().label && e.date <= s.laid } // Then the link has been moved.
 	lost := s.entered() && s.last().rule == nil && !slices.ContainsFunc(s.rules, elsewhere)
 	return (lost || !carryAll(s.path)) && !slices.ContainsFunc(s.path, func(h hop) bool { return h.wire != nil && h.wire.withheld })
 }

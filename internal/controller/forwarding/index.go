@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/controller/forwarding/bypass"
+	"github.com/cairn-sdn/cairn/internal/mem/prefetch"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/costs"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
@@ -160,11 +161,30 @@ func (x *index) settle() {
 	for _, w := range x.doubted {
 		x.restate(w)
 	}
-	for _, s := range x.touched {
+	for i, s := range x.touched {
+		warm(x.touched[i:])
 		s.touched = false
 		x.file(s)
 	}
 	x.touched, x.doubted = nil, nil
+}
+
+// warm fetches what filing the next few services will read, a level at a time, so that the cache misses overlap.
+func warm(next []*service) {
+	const ahead = 2
+	if len(next) <= 3*ahead {
+		return
+	}
+	prefetch.Value(&next[3*ahead].path)
+	prefetch.Value(&next[3*ahead].planned)
+	for i := range next[2*ahead].path {
+		prefetch.Value(&next[2*ahead].path[i])
+	}
+	for _, h := range next[ahead].path {
+		if h.wire != nil {
+			prefetch.Value(&h.wire.state)
+		}
+	}
 }
 
 // revive has the lapsed moves filed again that an earlier time puts under way.

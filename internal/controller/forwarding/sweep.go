@@ -53,20 +53,21 @@ func (w *work) brokenSince(s *service) (since int64, dated bool) {
 	return min(max(since, w.past(s.laid)), w.now), dated
 }
 
-// sweepSome sweeps the services whose turn it is, as far as the round may. A look at one counts for a step. The rules of
-// a move that came to nothing go first, since the next move waits for that.
+// sweepSome sweeps the services whose turn it is, as far as the round may. A look at one counts for a step. After a storm
+// the paths are moved first, so only the rules that a move waits for are swept quickly.
 func (w *work) sweepSome() {
-	for phase := range w.phases(tidyEvery) {
-		left, share := bypass.MaySweep(w.plan, w.storm, w.agenda.spare, w.agenda.used), uint16(w.Tick/tidyEvery*goldenShare)
-		sweep := func(s *service) bool {
+	sweepOf := func(services *sorted, slowly bool) {
+		left := bypass.MaySweep(w.plan, slowly, w.agenda.spare, w.agenda.used)
+		services.from(uint16(w.Tick/tidyEvery*goldenShare), func(s *service) bool {
 			before := w.out.steps
 			w.sweep(s)
 			left -= max(1, w.out.steps-before)
 			return left > 0
-		}
-		if w.agenda.unturned[phase].from(share, sweep) {
-			w.agenda.untidy[phase].from(share, sweep)
-		}
+		})
+	}
+	for phase := range w.phases(tidyEvery) {
+		sweepOf(&w.agenda.unturned[phase], w.storm)
+		sweepOf(&w.agenda.untidy[phase], w.storm || w.aftermath)
 	}
 }
 
