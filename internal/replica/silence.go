@@ -34,7 +34,8 @@ func (r *Replica) hear(p *peer) {
 // plainDeadline is T, with room for a stall of the leader's host that is three times what is common just now.
 func (r *Replica) plainDeadline() time.Duration {
 	l := &r.limits
-	return max(l.Deadline, l.Flight+min(3*r.peers.stalls.Common(r.awake, l.Promise, r.roster().F()), r.longestStall()))
+	room := min(3*r.peers.stalls.Common(r.awake, l.Promise, r.roster().F()), r.longestStall())
+	return max(l.Deadline, l.Flight+room/r.monitor.judge.Deadline(1)) // The judge's doubling must not take it past its limit.
 }
 
 func (r *Replica) quiet(p *peer) time.Duration { return r.awake - p.heardAwake }
