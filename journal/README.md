@@ -63,6 +63,8 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [pacing-paths](pacing-paths.md): What a round works on, and the figures with 100,000 services.
 - [repair-speed](repair-speed.md): What bounds a repair when a firewall is cut off, and what each change gained.
 - [ring-bypasses](ring-bypasses.md): A bypass's label names a ring, whose links share its rules. [shared-trees](shared-trees.md) counts the design that lost.
+- [national-services](national-services.md): What 200,000 services cost in the national storm, and what each change gained. **Supersedes** the figures of [repair-speed](repair-speed.md).
+- [route-hierarchy](route-hierarchy.md): The services' routes come from a contraction hierarchy, where the network has one.
 - [label-layout](label-layout.md): The service's label stays, and how tenants, several waypoints and reused numbers fit in it.
 - [application-writes](application-writes.md): Applications write in streams of their own, and the operators' services stay in the plan.
 - [service-numbers](service-numbers.md): A ring of numbers, and what it takes to use one again.

@@ -1,6 +1,6 @@
 # What a round works on
 
-[repair-speed](repair-speed.md) has later changes and figures.
+[repair-speed](repair-speed.md) and [national-services](national-services.md) have later changes and figures.
 
 ## The problem
 

@@ -25,7 +25,7 @@ With the fence made to admit everything, both `TestHostCannotBringItsOwnLabel` a
 ## What did not
 
 - [false-alarm-blinds-failover](bugs/false-alarm-blinds-failover.md), whose fix left [killed-during-alarm](bugs/killed-during-alarm.md), and [circuit-of-1504-unusable](bugs/circuit-of-1504-unusable.md).
-- With a paused agent on a path, `service status` says that a link has no bypass, while `audit` counts every protected port as ready.
+- With a paused agent on a path, `service status` says that a link has no bypass, while `audit` counts every protected port as ready: [status-overlooks-bypass](bugs/status-overlooks-bypass.md).
 - With six clusters on three cores the drill got an eighth of a core, and its traffic never started. A repair behind 200,000 flows then took 4.3 s, against 0.2 and 0.6 s beside one other cluster.
   A ring with one cut lost 8% of its packets there, to false alarms.
 

@@ -1,5 +1,7 @@
 # What bounds a repair
 
+[national-services](national-services.md) has later changes and figures.
+
 With 100,000 services, traffic was restored in 3,369 ms at p99, against a target of 400. [pacing-paths](pacing-paths.md) traced that to a firewall that is cut off.
 
 ## The bottleneck

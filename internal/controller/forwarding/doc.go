@@ -12,7 +12,8 @@
 //
 // A path is left alone while each of its links delivers, by itself or by its bypass. Otherwise it is repaired at once, by the
 // cheapest way round each gap, or failing that by its route. With no route it stays as it is, and costs nothing until a
-// link returns. A path that works is moved onto its route at its review. In a storm, few are reviewed.
+// link returns. A path that works is moved onto its route at its review. In a storm, few are reviewed, and
+// few spare rules are swept.
 //
 // # Late decisions
 //
