@@ -106,6 +106,19 @@ func TestABusyHolderOfTheKeyDoesNotStarveAnother(t *testing.T) {
 	})
 }
 
+func TestOfTwoHoldersWithOneConditionalWriteOnlyOneWins(t *testing.T) {
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		key := cluster.Grant("shop")
+		first, second := writer(t, cluster, key).Begin(t.Context(), create(1)), writer(t, cluster, key).Begin(t.Context(), create(1))
+		cluster.SaveWrites()
+		_, a := first()
+		_, b := second()
+		if _, refused := errors.AsType[*client.RefusedError](errors.Join(a, b)); !refused || a != nil && b != nil {
+			t.Errorf("they were told %v and %v", a, b)
+		}
+	})
+}
+
 func TestAnErrorSaysWhetherAWriteMayBeSaved(t *testing.T) {
 	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
 		app := writer(t, cluster, cluster.Grant("shop"))

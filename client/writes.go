@@ -105,7 +105,9 @@ func (a *Application) launch(ctx context.Context, operations []*Operation) (<-ch
 	grant, number := a.grant, a.next
 	a.next++
 	a.mu.Unlock()
-	entry := evidence.SignWrite(a.client.cluster, a.key, &pb.Write{Application: grant.Name, Generation: grant.Generation, Number: number, Operations: operations})
+	entry := evidence.SignWrite(a.client.cluster, a.key, &pb.Write{
+		Application: grant.Name, Generation: grant.Generation, Number: number, Operations: operations, Nonce: rand.Uint64(),
+	})
 	landed := make(chan landing, 1)
 	go func() {
 		l := a.carry(entry, question[*pb.WriteResponse]{query: lookup.Timeless(lookup.Written(ident.Application(grant.Id), number, ident.Sum(entry)))})

@@ -15,6 +15,7 @@ import hashlib
 import http.client
 import json
 import pathlib
+import secrets
 import ssl
 import sys
 import time
@@ -105,7 +106,7 @@ def write(cluster, key, operation):
     public = base64.urlsafe_b64encode(key.public_key().public_bytes(Encoding.Raw, PublicFormat.Raw)).decode().rstrip("=")
     while True:
         app = cluster.agreed("Application", {"name": "application:" + public})["application"]
-        body = encode(app["name"], app["generation"], int(app["nextNumber"]), operation)
+        body = encode(app["name"], app["generation"], int(app["nextNumber"]), operation, secrets.randbits(64))
         signature = key.sign(b"cairn/1 write\0" + base64.b64decode(app["cluster"]) + hashlib.sha256(body).digest())
         outcome = cluster.agreed("Write", {"write": b64(body), "signature": b64(signature)})
         if outcome.get("result") == "WRITE_RESULT_APPLIED":

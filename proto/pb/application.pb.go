@@ -95,8 +95,10 @@ type Write struct {
 	// The generation of the key that signs it, from 1.
 	Generation uint32 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	// One more than that of the application's write before.
-	Number        uint64       `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
-	Operations    []*Operation `protobuf:"bytes,4,rep,name=operations,proto3" json:"operations,omitempty"`
+	Number     uint64       `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	Operations []*Operation `protobuf:"bytes,4,rep,name=operations,proto3" json:"operations,omitempty"`
+	// Random. Two holders of the key that signed equal writes would both be given the one receipt, and so both win a condition.
+	Nonce         uint64 `protobuf:"varint,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -157,6 +159,13 @@ func (x *Write) GetOperations() []*Operation {
 		return x.Operations
 	}
 	return nil
+}
+
+func (x *Write) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
 }
 
 // Operation puts or removes one of the application's services. Exactly one of put and remove is set.
@@ -458,7 +467,7 @@ var File_cairn_v1_application_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_application_proto_rawDesc = "" +
 	"\n" +
-	"\x1acairn/v1/application.proto\x12\bcairn.v1\"\x96\x01\n" +
+	"\x1acairn/v1/application.proto\x12\bcairn.v1\"\xac\x01\n" +
 	"\x05Write\x12 \n" +
 	"\vapplication\x18\x01 \x01(\tR\vapplication\x12\x1e\n" +
 	"\n" +
@@ -467,7 +476,8 @@ const file_cairn_v1_application_proto_rawDesc = "" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x123\n" +
 	"\n" +
 	"operations\x18\x04 \x03(\v2\x13.cairn.v1.OperationR\n" +
-	"operations\"\x82\x01\n" +
+	"operations\x12\x14\n" +
+	"\x05nonce\x18\x05 \x01(\x04R\x05nonce\"\x82\x01\n" +
 	"\tOperation\x12'\n" +
 	"\x03put\x18\x01 \x01(\v2\x15.cairn.v1.ServiceSpecR\x03put\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\tR\x06remove\x12$\n" +
