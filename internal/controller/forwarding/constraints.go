@@ -18,6 +18,8 @@ const (
 	repairSearches, laySearches, failedSearch = 256, 128, 8
 	// constrainedReviews bounds the services that are reviewed in a tick, and searchedTogether those that share the cores.
 	constrainedReviews, searchedTogether = 4, 8
+	// maxSpare is how many of a service's unused rules a switch may keep, and two more for each waypoint.
+	maxSpare = 3
 )
 
 // limits is what the index knows of a planned service with constraints.
@@ -314,6 +316,7 @@ func (w *work) reroute(u urgency, s *service) bool {
 	r, ok := w.routeFor(s, nil)
 	switch {
 	case ok:
+		w.shed(s)
 		stops := w.stopsOf(s, r)
 		if awaited := w.build(u, s, s.fitted(stops, s.detours(stops))); w.due(s.ID, tidyEvery) && !s.limits.strays && s.partner() == nil {
 			w.layRivals(u, s, awaited)
@@ -322,6 +325,20 @@ func (w *work) reroute(u urgency, s *service) bool {
 		w.out.set(u, s, s.path[0].place, rule.Action{}, s.path[0].rule)
 	}
 	return ok
+}
+
+// shed removes the expired rules of a service wherever they pile up. A sweep waits for the service to rest, which an owner that keeps
+// changing its constraints never lets it. A late turn into such a rule loses only that service's packets, until it is repaired.
+func (w *work) shed(s *service) {
+	spare := map[ident.Switch]int{}
+	for e := range s.spare() {
+		spare[e.sw]++
+	}
+	for e := range s.spare() {
+		if spare[e.sw] > maxSpare+2*s.role.Len() && !w.fresh(e.date, w.now) {
+			w.out.remove(urgent, s.ID, e.sw, s.match(e.place))
+		}
+	}
 }
 
 // askAwaited asks the switches, each in its turn, for the acknowledgements that free removed services' numbers.

@@ -180,6 +180,13 @@ func TestPairsComeToRestApartWhateverTheLinksDo(t *testing.T) {
 				putWith(fmt.Sprint("a", n), fmt.Sprintf("10.%d.0.0/16", n), from, to, &pb.ServiceConstraints{DiverseFrom: fmt.Sprint("b", n), MaxCost: rng.Uint64N(2) * 9}),
 				putWith(fmt.Sprint("b", n), fmt.Sprintf("11.%d.0.0/16", n), from, []string{to, anywhere()}[n%2], &pb.ServiceConstraints{DiverseFrom: fmt.Sprint("a", n), AvoidDucts: []string{"0"}[:rng.IntN(2)]}))
 		}
+		checkPairs := func() {
+			for n := range 4 {
+				first, _ := w.View.Service(a.ID, fmt.Sprint("a", n))
+				second, _ := w.View.Partner(first)
+				outcomes[w.checkPair([2]plan.Service{first, second})]++
+			}
+		}
 		for n := range 4 {
 			putPair(n)
 		}
@@ -203,13 +210,10 @@ func TestPairsComeToRestApartWhateverTheLinksDo(t *testing.T) {
 				w.checkPure(w.decide())
 				w.deliver()
 			}
-			w.run(400) // One of a pair may move only at the review after the other's.
+			checkPairs()
+			w.run(400) // One of a pair may move to a cheaper route only at the review after the other's.
 			w.settle()
-			for n := range 4 {
-				first, _ := w.View.Service(a.ID, fmt.Sprint("a", n))
-				second, _ := w.View.Partner(first)
-				outcomes[w.checkPair([2]plan.Service{first, second})]++
-			}
+			checkPairs()
 		}
 	}
 	if slices.Min(outcomes[:]) == 0 {

@@ -61,9 +61,10 @@ func (w *work) enforce() {
 
 // heirOf returns the service that has taken over a removed one's prefix, if the old path may stay until the new is ready.
 // It may if the view shows it whole, under the same policy as the new, with no rule that could evade that.
+// A service with constraints inherits nothing: the old path may break them, and no bound would hold for its searches here.
 func (w *work) heirOf(s *service) *service {
 	heir := w.byEntrance[s.entrance()]
-	if s.planned || heir == nil || !s.works(0, len(s.path)) || heir.role != s.role || !s.sameTenant(heir) || w.suspect(s) || w.suspect(heir) {
+	if s.planned || heir == nil || heir.limits != nil || !s.works(0, len(s.path)) || heir.role != s.role || !s.sameTenant(heir) || w.suspect(s) || w.suspect(heir) {
 		return nil
 	}
 	if _, routed := w.routeFor(heir, nil); !routed || slices.ContainsFunc([]ident.Switch{heir.From, heir.To}, w.deaf) {
