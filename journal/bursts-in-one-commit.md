@@ -30,3 +30,20 @@ of honest reports is still one window, at the same rate. So the reach is simply 
 
 A liar can now have a controller hold 34 MiB of its batches, not 4, and 32 MiB that came a term late, not 2. None of that past the window is acked or checked.
 It could have been fetched by a second liar at every heartbeat, so a controller now serves only what it has acked. A peer may fetch 20,000 such reports in a heartbeat, as it could under a promised rate of 20,000.
+
+## The loop was not the limit
+
+The plan was to take each report's work off the loop next. `BenchmarkOrdering` in internal/controller runs real controllers in one process, with no switches or datagrams. Offered 240,000 reports a second,
+five of them on 14 Xeon cores backed 203,000, with 2.4 cores each. That is one profiled run, and includes parsing for the homes. In µs for each report, at each controller:
+
+| All | Signatures | Making blocks, on the goroutine that leads it | The loop | Of that: hashing batches | Counting the load | `home.Submit` | TLS writes |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 12.1 | 3.8 | 1.6 | 1.5 | 0.15 | 0.10 | 0.07 | 0.08 |
+
+The roofline is 9 in all, and 2 for a serial stage. The four items come to 6 ms for a burst of 15,000, and run beside the making of blocks. Moving them would need shared state outside the pure replica, so they stay.
+
+What the profile did show was garbage: a stream's record is padded to 512 bytes, and was read and written through buffers of 128 and 160. With room for it, a burst among switches with few flows allocates 1,760 bytes a report, not 2,670.
+Its CPU did not change, at 17.8 µs with the cadence.
+
+In a drill of a fifth of the national network, with the leader and its successor crashed in a burst, the median report took 125 ms from its cut to its receipt. The wire needs about 120. That burst had only 1,150 reports.
+At full size on separate machines the same way had taken over 200 ms before these changes. With services, the collector there took 35% of a controller's CPU, for the forwarding index's objects.
