@@ -7,17 +7,15 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/process/alarm"
-	"github.com/cairn-sdn/cairn/internal/replica/lanes"
 )
 
 const (
 	// submitWait is how long a report waits for a turn that something else brings about.
+	submitWait = 500 * time.Microsecond
 	// A goroutine with other duties begins no turn after helping for helpLimit, or after a turn of longTurn.
 	helpLimit = 200 * time.Microsecond
 	longTurn  = 2 * time.Millisecond
 )
-
-var submitWait = lanes.Trial("WAIT", 500*time.Microsecond)
 
 // loop decides who takes the next turn. Waking a thread costs more than most turns do, so whoever
 // brings a message or a finished sync takes it, if nobody else is taking one. The loop's own

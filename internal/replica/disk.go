@@ -16,7 +16,7 @@ type disk struct {
 	// asked and done number the newest syncs that were asked for and have finished.
 	asked, done uint64
 	// moved is when a sync last finished, or was asked of an idle disk.
-	moved, rideBy time.Duration
+	moved time.Duration
 	// dirty is set if records were stored since the last sync was asked for, and sync if one is wanted.
 	dirty, sync bool
 	held        []heldMessage
@@ -92,13 +92,7 @@ func (r *Replica) release(m consensus.Message) {
 // persist asks for the sync and the checkpoint that are due.
 func (r *Replica) persist() {
 	d := &r.disk
-	if d.rideBy != 0 {
-		if d.sync = d.sync || r.awake >= d.rideBy; !d.sync {
-			r.wakeWhen(d.rideBy)
-		}
-	}
 	if d.sync {
-		d.rideBy = 0
 		if d.done == d.asked {
 			d.moved = r.awake
 		}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
-	"github.com/cairn-sdn/cairn/internal/replica/lanes"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -55,10 +54,7 @@ type reach struct {
 // syncHead asks for the sync that makes a new head durable. The records that lead to it have been stored.
 func (r *Replica) syncHead() {
 	if d := &r.display; r.head.Place() != d.stored {
-		if r.disk.rideBy == 0 {
-			r.disk.rideBy = r.awake + lanes.TrialRide
-		}
-		d.syncing = append(d.syncing, syncingHead{r.head.Place(), r.disk.asked + 1})
+		r.disk.sync, d.syncing = true, append(d.syncing, syncingHead{r.head.Place(), r.disk.asked + 1})
 	}
 }
 

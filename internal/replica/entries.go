@@ -69,7 +69,7 @@ func (r *Replica) fillLane() {
 		r.lanes.Offer(r.awake, p.Batch, length, p)
 	}
 	for {
-		job, again := r.home.Next(r.awake, lanes.TrialTick)
+		job, again := r.home.Next(r.awake, r.lanes.Spacing())
 		if job == nil {
 			r.wakeWhen(again)
 			break

@@ -117,7 +117,7 @@ func NewLimits(promise time.Duration, rate, n int) Limits {
 	const longestPulse = 250 * time.Millisecond
 	l := Limits{
 		Promise: promise, Rate: max(evidence.Work(rate)*evidence.ReportWork, evidence.Work(time.Duration(Window)*time.Second/promise)),
-		Tick: time.Duration(n) * tickPerMember, Interval: Trial("INT", time.Duration(n)*intervalPerMember),
+		Tick: time.Duration(n) * tickPerMember, Interval: time.Duration(n) * intervalPerMember,
 		RoundTrip: promise / 20, Heartbeat: promise / 10, Pulse: min(promise/10, longestPulse),
 		acks: 2 * n * heldWindows * WindowBatches, horizon: uint64(n+2) * WindowBatches,
 	}
