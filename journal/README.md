@@ -96,6 +96,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [national-failover](national-failover.md): The round trip as a setting, windows that hold a burst, and why the national drill still misses.
 - [bursts-in-one-commit](bursts-in-one-commit.md): What held a burst to 20,000 reports a second. **Supersedes** the reach in [national-failover](national-failover.md).
 - [tcp-between-sites](tcp-between-sites.md): Slow start, the stalls of BBR, and why choosing Reno was a mistake.
+- [cadence](cadence.md): Fewer blocks under a light load, what that costs in noticing a failed leader, and why the stored certificate does not ride on a vote.
 - [national-on-separate-machines](national-on-separate-machines.md): The same drill on thirteen machines, where its worst 5 s have a p99 of 615 to 937 ms.
 - [runtime](runtime.md): Leave Go's runtime alone. **Supersedes** the earlier tuning of it, as in [block-cost](block-cost.md), [highest-rate](highest-rate.md) and [collector-threads](collector-threads.md).
 - [baseline](baseline.md), [separate-machines](separate-machines.md), [peers](peers.md), [growth](growth.md), [tenfold](tenfold.md), [cost-of-fixes](cost-of-fixes.md): Measurements, and what each changed.

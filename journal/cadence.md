@@ -7,7 +7,7 @@ A controller took a whole core at 800 reports a second, since it made 200 blocks
 ## What each lever gives
 
 Drills of 5 s on the `tenth` preset with no bursts, round trips of 10, 20 and 25 ms, and 2,000 route questions a second. Two ran at once on a 32-core AMD EPYC machine, which disturbs the latencies.
-The settings came from the environment, in a build that is not kept: its code was a timer before the sync in `syncHead`, and three constants. Cells are three runs: the controllers' mean cores, and the median in ms.
+The settings came from the environment, by the patch that 1dcfc3af keeps. It was timed on 63ae449d. Cells are three runs: the controllers' mean cores, and the median in ms.
 
 | 5,000 a second | Cores | Median |
 |---|---|---|
