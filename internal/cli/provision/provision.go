@@ -85,7 +85,7 @@ func (b Batch) Save(ctx context.Context, c *client.Client, key keys.Private[keys
 		awaitReaders(ctx, c, tally.Version)
 	}
 	if failure != nil && tally.Items > 0 {
-		failure = fmt.Errorf("%w\n%d of the %d were saved; it is safe to run the command again", failure, tally.Items, len(b))
+		failure = fmt.Errorf("%w\n%d of the %d are known to be saved; it is safe to run the command again", failure, tally.Items, len(b))
 	}
 	return tally, failure
 }

@@ -99,6 +99,7 @@ func (r *Router) find(q question) (found Route, ok bool) {
 // search calls then if the question has an answer.
 func (r *Router) search(q question, then func(*search)) {
 	s := cmp.Or(r.searching, r).begin()
+	s.usual = s.usual || r.searching != nil
 	defer s.end()
 	if s.run(q) {
 		then(s)
@@ -128,7 +129,7 @@ func (r *Router) begin() *search {
 		<-m.guided
 		s.metric = r.whole.hold()
 	}
-	if r != r.whole {
+	if s.usual = r == r.whole; !s.usual {
 		s.doubt = inexact
 	}
 	return s

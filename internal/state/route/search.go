@@ -75,7 +75,9 @@ type search struct {
 	metric *metric
 	costs  costs.Table
 	// doubt is inexact if no arc's bound may be taken for its weight, and otherwise 0.
-	doubt       uint32
+	doubt uint32
+	// usual says that many searches see the network as this one does, so that its work tells how the bounds serve.
+	usual       bool
 	guide       guide
 	unguided    bool
 	byLandmarks landmarkGuide

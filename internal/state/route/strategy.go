@@ -7,8 +7,7 @@ func (s *search) run(q question) bool {
 		return false
 	}
 	labelled := m.suitsHubs(q)
-	// A search that has to go round what its asker avoids says nothing about the bounds.
-	telling, work, done := s.doubt == 0, int64(0), false
+	telling, work, done := s.usual, int64(0), false
 	if labelled {
 		s.byHubs.aim(m.hubs, q)
 		s.start(q, &s.byHubs)
@@ -19,7 +18,7 @@ func (s *search) run(q question) bool {
 		s.byLandmarks.aim(m.landmarks, q)
 		s.start(q, &s.byLandmarks)
 		s.meet()
-		if work += s.work(); telling && m.landmarks != nil && s.best >= unreached {
+		if work += s.work(); s.doubt == 0 && m.landmarks != nil && s.best >= unreached {
 			m.chargeSplit(s.work())
 		} else if telling || m.landmarks == nil {
 			m.chargeLandmarks(s.work())
