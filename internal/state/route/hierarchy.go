@@ -26,11 +26,8 @@ type Hierarchy struct {
 
 // Follow returns a router that answers as r.Avoiding(nil, avoided) does. The one that it returned before must no longer be used.
 func (h *Hierarchy) Follow(r *Router, avoided []uint32) *Router {
-	searching := r
-	if len(avoided) > 0 {
-		searching = r.Avoiding(nil, avoided)
-	}
-	return &Router{graph: r.graph, costs: searching.costs, whole: r.whole, searching: searching, hierarchy: sync.OnceValue(func() *Hierarchy {
+	searching := r.Avoiding(nil, avoided)
+	return &Router{graph: r.graph, costs: searching.costs, whole: r.whole, doubts: searching.doubts, hierarchy: sync.OnceValue(func() *Hierarchy {
 		if h.graph != r.graph {
 			h.reset(r.graph)
 		}

@@ -1,7 +1,6 @@
 package route
 
 import (
-	"cmp"
 	"slices"
 	"sync/atomic"
 
@@ -40,10 +39,10 @@ type Router struct {
 	version uint64
 	// whole is the router that this one was made from by Avoiding, or itself.
 	whole     *Router
+	doubts    doubts
 	admission atomic.Pointer[admission]
-	// A router from Follow has a hierarchy, which may turn out nil, and leaves its searches to another.
+	// A router from Follow has a hierarchy, which may turn out nil.
 	hierarchy func() *Hierarchy
-	searching *Router
 }
 
 // At returns a Router for the given costs, which must cover every link of the graph.
@@ -66,7 +65,7 @@ func (r *Router) Avoiding(switches, links []uint32) *Router {
 	for _, sw := range switches {
 		down = append(down, g.linksIn(g.firstArc[sw], g.firstArc[sw+1])...)
 	}
-	return &Router{graph: g, costs: r.costs.Avoiding(down), whole: r.whole}
+	return &Router{graph: g, costs: r.costs.Avoiding(down), whole: r.whole, doubts: r.doubts.with(g, down)}
 }
 
 // Route returns the route from src to dst under the plan's policies, or false if there is none.
@@ -98,8 +97,7 @@ func (r *Router) find(q question) (found Route, ok bool) {
 
 // search calls then if the question has an answer.
 func (r *Router) search(q question, then func(*search)) {
-	s := cmp.Or(r.searching, r).begin()
-	s.usual = s.usual || r.searching != nil
+	s := r.begin()
 	defer s.end()
 	if s.run(q) {
 		then(s)
@@ -123,14 +121,11 @@ func (r *Router) hold() *metric {
 // begin returns a search that holds a metric still until its end.
 func (r *Router) begin() *search {
 	s := r.graph.idle.take(r.graph)
-	s.metric, s.costs, s.doubt = r.whole.hold(), r.costs, 0
+	s.metric, s.costs, s.doubts, s.usual = r.whole.hold(), r.costs, r.doubts, r == r.whole || r.hierarchy != nil
 	if m := s.metric; m.awaitsLandmarks() {
 		m.mu.RUnlock()
 		<-m.guided
 		s.metric = r.whole.hold()
-	}
-	if s.usual = r == r.whole; !s.usual {
-		s.doubt = inexact
 	}
 	return s
 }

@@ -74,8 +74,7 @@ type search struct {
 	question
 	metric *metric
 	costs  costs.Table
-	// doubt is inexact if no arc's bound may be taken for its weight, and otherwise 0.
-	doubt uint32
+	doubts doubts
 	// usual says that many searches see the network as this one does, so that its work tells how the bounds serve.
 	usual       bool
 	guide       guide
@@ -255,7 +254,7 @@ func (s *search) place(node uint32) (v, base uint32) {
 
 // weigh returns an arc's weight at the search's version, or unreached.
 func (s *search) weigh(i uint32, a arc) int64 {
-	if (a.least|s.doubt)&inexact == 0 {
+	if a.least&inexact == 0 && !s.doubts.has(i) {
 		return int64(a.least)
 	}
 	weight, _ := s.lightest(i, s.costs)

@@ -18,7 +18,7 @@ func (s *search) run(q question) bool {
 		s.byLandmarks.aim(m.landmarks, q)
 		s.start(q, &s.byLandmarks)
 		s.meet()
-		if work += s.work(); s.doubt == 0 && m.landmarks != nil && s.best >= unreached {
+		if work += s.work(); s.doubts == nil && m.landmarks != nil && s.best >= unreached {
 			m.chargeSplit(s.work())
 		} else if telling || m.landmarks == nil {
 			m.chargeLandmarks(s.work())
