@@ -66,6 +66,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [national-services](national-services.md): What 200,000 services cost in the national storm, and what each change gained. **Supersedes** the figures of [repair-speed](repair-speed.md).
 - [route-hierarchy](route-hierarchy.md): The services' routes come from a contraction hierarchy, where the network has one.
 - [label-layout](label-layout.md): The service's label stays, and how tenants, several waypoints and reused numbers fit in it.
+- [application-interfaces](application-interfaces.md): One call gives a write its receipt, a writer keeps to one carrier, and forwarding limits the rate.
 - [application-writes](application-writes.md): Applications write in streams of their own, and the operators' services stay in the plan.
 - [service-numbers](service-numbers.md): A ring of numbers, and what it takes to use one again.
 - [diverse-pairs](diverse-pairs.md): A search by conflicts finds the pairs, and a round bounds the searches by owner.
