@@ -30,6 +30,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 ## The view and the plan
 
 - [merkle](merkle.md), [view](view.md), [arena](arena.md): The tree under each root, its rules, and memory that the collector does not walk.
+- [flat-tables](flat-tables.md): Flows and bypasses in tables with few pointers.
 - [plan](plan.md), [plan-changes](plan-changes.md): One set of rules for every plan, signed offline, and how a change reaches running switches.
 - [changes-that-expire](changes-that-expire.md): A signed change expires, and can be withdrawn. **Supersedes** the end of [admitting-changes](admitting-changes.md).
 - [operator-slips](operator-slips.md), [reading-files](reading-files.md), [import-meaning](import-meaning.md): Refuse a harmful change or a doubtful file, and never guess.

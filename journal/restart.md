@@ -125,3 +125,10 @@ In the same drill, where seven controllers and all switches shared eleven cores,
 A mapped view could save half a second at best, and was not built. Writing the view whole more often would save up to 1.7 s of CPU at a start, and cost more than that in each minute of a storm.
 
 What did change: the keys' tables and the first bounds are now built on one core while the controller catches up. Before, the first burst paid for the tables, and the bounds began up to a second after the first vote.
+
+## Fetching while replaying
+
+On separate machines catching up took 1.1 to 2.3 s, as long as opening the folder. A follower asked for 2 MiB of blocks, replayed them, and only then asked for more. It now asks for the next run as it begins to replay one.
+On a simulated clock, ten runs that take 50 ms to come and 50 to replay are done in under 0.6 s, where they needed 1.
+
+**The real gain is not shown.** Six restarts after the change caught up in 1.1 to 1.6 s, and five before it in 1.1 to 2.3. Those machines' tunnels carry a few hundred Mbit/s, and the gap is about 20 MB, so the transfer may be the limit there.
