@@ -59,7 +59,12 @@ type greeting struct {
 	cluster ident.Cluster
 	server  *keys.Verifier[keys.Controller]
 	called  []netip.AddrPort
+	// checked counts the welcomes since the last hello.
+	checked int
 }
+
+// welcomesPerHello bounds the signatures that a lying server can have checked by the readers, which the other servers need too.
+const welcomesPerHello = 4
 
 // NewSocket returns a socket that has yet to be run.
 func NewSocket(conn transport.UDPConn) *Socket {
@@ -109,7 +114,7 @@ func (l *Link) Greet(addresses ...netip.AddrPort) {
 	defer l.mu.Unlock()
 	for i := 0; i < len(addresses) && l.greeting != nil; i++ {
 		binary.BigEndian.PutUint64(l.greeting.hello[helloStamp:], uint64(time.Now().UnixNano()))
-		l.greeting.called, l.to = addresses, addresses[i]
+		l.greeting.called, l.greeting.checked, l.to = addresses, 0, addresses[i]
 		l.write(l.greeting.hello[:])
 	}
 }
@@ -182,8 +187,12 @@ func (l *Link) take(datagram []byte, from transport.Ends) (message []byte, _ new
 
 func (l *Link) takeWelcome(welcome []byte, from netip.AddrPort) news {
 	g := l.greeting
+	if len(welcome) != welcomeSize || g.checked == welcomesPerHello {
+		return nothing
+	}
+	g.checked++
 	digest := g.digest(g.server.Public())
-	if len(welcome) != welcomeSize || !g.server.Verify(keys.Welcome, g.cluster, welcomeDigest(digest, welcome), welcome[welcomeSignature:welcomeStamp]) {
+	if !g.server.Verify(keys.Welcome, g.cluster, welcomeDigest(digest, welcome), welcome[welcomeSignature:welcomeStamp]) {
 		return nothing
 	}
 	key, err := g.agree(welcome[welcomeShare:], digest)

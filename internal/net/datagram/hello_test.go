@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/net/datagram"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 )
 
@@ -30,17 +31,43 @@ func TestOnlyAListedKeysHelloForThisServerIsWelcomed(t *testing.T) {
 
 func TestOnlyTheServersWelcomeOfThisHelloIsTaken(t *testing.T) {
 	p := newPair(t)
-	earlier, welcome := p.toServer(p.hello(p.sw, verifier), here)[0].data, p.toServer(p.hello(p.sw, verifier), here)[0].data
+	_, earlier := p.awaitWelcome()
+	link, welcome := p.awaitWelcome()
 	bad := []packet{{data: slices.Concat(welcome[:8], earlier[8:])}}
 	for i := range len(welcome) - 8 { // The time is only a hint.
 		bad = append(bad, packet{data: welcome[:i]}, packet{data: bytes.Clone(welcome)})
 		bad[len(bad)-1].data[i]++
 	}
-	if p.toClient(bad); p.link != nil {
-		t.Fatal("a false welcome is taken")
+	for _, b := range bad {
+		if p.toClient([]packet{b}); p.link != nil {
+			t.Fatal("a false welcome is taken")
+		}
+		link.Greet(there)
 	}
 	if p.toClient([]packet{{data: welcome}}); p.link == nil {
 		t.Fatal("the true one is not")
+	}
+}
+
+// awaitWelcome returns a new link, and the welcome that is on its way.
+func (p *pair) awaitWelcome() (*datagram.Link, []byte) {
+	p.link = nil
+	link := p.socket.Link(p.host.Cluster, p.sw, verifier, p)
+	link.Greet(there)
+	return link, p.toServer(p.near.take(), here)[0].data
+}
+
+func TestAHelloHasOnlyAFewWelcomesChecked(t *testing.T) {
+	p := newPair(t)
+	link, welcome := p.awaitWelcome()
+	forged := bytes.Clone(welcome)
+	forged[8]++
+	if p.toClient(append(slices.Repeat([]packet{{data: forged}}, 10), packet{data: welcome})); p.link != nil {
+		t.Fatal("a server can have any number of signatures checked")
+	}
+	link.Greet(there)
+	if p.toClient([]packet{{data: forged}, {data: welcome}}); p.link == nil {
+		t.Fatal("the next hello's welcome is not taken")
 	}
 }
 
