@@ -138,11 +138,18 @@ func (f *Follower) restart(now time.Time) {
 	}
 }
 
+// outageLag is more than a queue sheds in one heartbeat. Where it ends at once the peer was out of reach, and what it was asked is lost.
+const outageLag = 4
+
 // SetLags gives the peers' lags, in heartbeats of that length. A peer that lags has that much longer to answer, and is
 // that much later asked for what another has yet to send. Poll after it, at each heartbeat.
 func (f *Follower) SetLags(lags lag.Lags, heartbeat time.Duration) {
+	slack := func(l lag.Lag) time.Duration { return time.Duration(l.Patience()-1) * heartbeat }
 	for _, p := range f.peers {
-		p.slack = time.Duration(lags[p.id].Patience()-1) * heartbeat
+		before := p.slack
+		if p.slack = slack(lags[p.id]); p.slack == 0 && before >= slack(outageLag) {
+			p.abandon()
+		}
 	}
 }
 

@@ -28,3 +28,19 @@ func TestPeersThatLagAreNotAskedForWhatIsOnItsWay(t *testing.T) {
 		}
 	}
 }
+
+func TestRequestsThatWereLostInAnOutageAreRepeatedAsItEnds(t *testing.T) {
+	const heartbeat, outage = 50 * time.Millisecond, minStall + 50*time.Millisecond
+	w, lags := behind(t), lag.Lags{}
+	for id := range w.servers {
+		lags[id] = lag.Most
+		w.lies[id] = func(*pb.CatchupRequest, *pb.CatchupReply) (*pb.CatchupReply, time.Duration) { return nil, 0 }
+	}
+	w.tick()
+	w.follower.SetLags(lags, heartbeat)
+	w.after(outage, func() {
+		clear(w.lies)
+		w.follower.SetLags(nil, heartbeat)
+	})
+	w.catchUp(outage + minTimeout/2)
+}

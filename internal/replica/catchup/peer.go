@@ -98,6 +98,15 @@ func (p *peer) expire(now time.Time) {
 	}
 }
 
+// abandon gives up on all the requests that have had no answer.
+func (p *peer) abandon() {
+	for _, r := range slices.Clone(p.open) {
+		if !r.answered {
+			p.close(r)
+		}
+	}
+}
+
 // answered returns the open request with that id, if this is its first answer.
 func (p *peer) answered(id uint64) *request {
 	for _, r := range p.open {
