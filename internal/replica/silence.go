@@ -32,9 +32,13 @@ func (r *Replica) hear(p *peer) {
 }
 
 // plainDeadline is T, with room for a stall of the leader's host that is three times what is common just now.
+// A new leader has none at first, so that no report waits out the room of two liars.
 func (r *Replica) plainDeadline() time.Duration {
 	l := &r.limits
 	room := min(3*r.peers.stalls.Common(r.awake, l.Promise, r.roster().F()), r.longestStall())
+	if r.awake-r.monitor.began < r.longestStall()+l.Flight {
+		return l.Deadline
+	}
 	return max(l.Deadline, l.Flight+room/r.monitor.judge.Deadline(1)) // The judge's doubling must not take it past its limit.
 }
 

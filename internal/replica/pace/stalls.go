@@ -30,8 +30,8 @@ func (s *Stalls) Add(peer ident.Member, length time.Duration) {
 	}
 }
 
-// Common returns the longest that f+1 peers, and so an honest one, have each stalled for. It leaves out the present
-// period, so that a burst does not put off the end of a leader that dies in it. Call it often.
+// Common returns the longest that f+2 peers have each stalled for: liars can feign theirs, and one honest host's says nothing of
+// the others. It leaves out the present period, so that a burst does not put off the end of a leader that dies in it. Call it often.
 func (s *Stalls) Common(now, period time.Duration, f int) time.Duration {
 	if now < s.ends {
 		return s.common
@@ -44,8 +44,8 @@ func (s *Stalls) Common(now, period time.Duration, f int) time.Duration {
 			longest[peer] = max(longest[peer], length)
 		}
 	}
-	if len(longest) > f {
-		s.common = slices.Sorted(maps.Values(longest))[len(longest)-1-f]
+	if len(longest) > f+1 {
+		s.common = slices.Sorted(maps.Values(longest))[len(longest)-2-f]
 	}
 	return s.common
 }

@@ -5,13 +5,14 @@ import (
 	"time"
 )
 
-func TestOnlyAnHonestPeersStallCountsAndOnlyForAWhile(t *testing.T) {
+func TestOnlyTwoHonestPeersStallsCountAndOnlyForAWhile(t *testing.T) {
 	var s Stalls
 	common := func(second int) time.Duration { return s.Common(time.Duration(second)*time.Second, time.Second, 2) }
 	s.Add(1, time.Hour)
 	s.Add(2, time.Hour)
+	s.Add(4, time.Second)
 	if got := common(0); got != 0 {
-		t.Errorf("two liars make it %v", got)
+		t.Errorf("two liars and one honest peer make it %v", got)
 	}
 	if s.Add(3, time.Millisecond); common(0) != 0 {
 		t.Error("the present period counts")
