@@ -40,7 +40,7 @@ var bugs = []bug{
 	{"an enclosed batch that needs no seal", "internal/replica/lanes/enclose.go", "!e.fromOwner && !t.sealed(&c.Batches[i], e.seal) {", "false {", seed(320)},
 	{"padding that is kept", "internal/signed/cert/bare.go", "if padded(m) {", "if false {", seed(45)},
 	{"streams that a recovery sets back", "internal/state/view/view.go", "\ted.fenceStreams(0)\n", "", seed(49)},
-	{"a switch that is enrolled again from its first boot", "internal/state/view/editor.go", "ed.fenceStreams(enrolled)", "_ = enrolled", seed(49)},
+	{"a switch that is enrolled again from its first boot", "internal/state/view/editor.go", "ed.fenceStreams(old.NumSwitches())", "", seed(49)},
 	{"block time that cannot come back", "internal/replica/blocktime/blocktime.go", "if wary || ", "if true || ", seed(60)},
 }
 
