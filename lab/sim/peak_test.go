@@ -139,6 +139,10 @@ func TestTwoControllersFailAtThePeak(t *testing.T) {
 					t.Parallel()
 					s, _ := atPeak(t, trips, 7)
 					s.lead(c.leader)
+					limit := limit
+					if c != cases[0] { // The standbys of two sites, or a leader in the second, are farther off.
+						limit += trips[2] / 2
+					}
 					o.play(s, []int{c.a, c.b}, limit)
 				})
 			}
@@ -152,7 +156,7 @@ func TestASiteOfNineDiesAtThePeak(t *testing.T) {
 		t.Run(fmt.Sprint("dc", site+1), func(t *testing.T) {
 			t.Parallel()
 			s, _ := atPeak(t, National, 9)
-			stoppages[0].play(s, []int{3 * site, 3*site + 1, 3*site + 2}, 300*ms)
+			stoppages[3].play(s, []int{3 * site, 3*site + 1, 3*site + 2}, 300*ms)
 		})
 	}
 }

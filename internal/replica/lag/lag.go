@@ -66,6 +66,7 @@ type Search struct {
 
 // Next returns up to most of the holders, to be asked now. Call it once in a heartbeat. Those that lag are asked one by
 // one, a round trip apart. Even the first waits for one, as what is missing is then most likely in a queue.
+// A lag of one is not waited for, since distance alone gives that.
 func (s *Search) Next(now int, holders []ident.Member, most int, lags Lags) (ask []ident.Member) {
 	turn := 1
 	for peer := range s.asked {
@@ -78,7 +79,7 @@ func (s *Search) Next(now int, holders []ident.Member, most int, lags Lags) (ask
 			continue
 		}
 		if lag := int(lags[peer]); lag > 0 {
-			if now-s.Began < turn*(lag+1) || s.asked.Pending(peer, now, lags) {
+			if lag > 1 && now-s.Began < turn*(lag+1) || s.asked.Pending(peer, now, lags) {
 				continue
 			}
 			turn++
