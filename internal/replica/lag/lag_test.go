@@ -50,15 +50,16 @@ func TestLiarsCannotLengthenAQuorumsLag(t *testing.T) {
 	}
 }
 
-func TestHoldersThatLagAreAskedOneByOne(t *testing.T) {
-	var s Search
-	var asked [][]ident.Member
-	lags := Lags{1: 1, 2: 1, 3: 1}
-	for now := range 8 {
-		asked = append(asked, s.Next(now, []ident.Member{1, 2, 3}, 3, lags))
-	}
-	if !slices.EqualFunc(asked, [][]ident.Member{2: {1}, 4: {2}, 6: {3}, 7: nil}, slices.Equal) {
-		t.Errorf("it asked %v", asked)
+func TestHoldersThatLagByMoreThanDistanceAreAskedOneByOne(t *testing.T) {
+	for lag, want := range map[Lag][][]ident.Member{1: {0: {1, 2, 3}, 7: nil}, 2: {3: {1}, 6: {2}, 9: {3}, 10: nil}} {
+		var s Search
+		var asked [][]ident.Member
+		for now := range want {
+			asked = append(asked, s.Next(now, []ident.Member{1, 2, 3}, 3, Lags{1: lag, 2: lag, 3: lag}))
+		}
+		if !slices.EqualFunc(asked, want, slices.Equal) {
+			t.Errorf("at a lag of %d it asked %v", lag, asked)
+		}
 	}
 }
 
