@@ -48,13 +48,13 @@ func Audit(p *plan.Plan, n *Snapshot, found func(Finding), others ...plan.Servic
 		})
 	}
 	_ = sorting.Wait() // From here on the snapshot is only read.
-	judge, audited := NewJudge(p, others...), make(chan chan *auditor, 4*cores.Count())
+	judge, places, audited := NewJudge(p, others...), localities(p, n), make(chan chan *auditor, 4*cores.Count())
 	go func() {
 		defer close(audited)
 		for id := range ident.Switch(p.NumSwitches()) {
 			done := make(chan *auditor, 1)
 			audited <- done
-			go func() { done <- auditSwitch(judge, n, id) }()
+			go func() { done <- auditSwitch(judge, n, places, id) }()
 		}
 	}()
 	for done := range audited {
@@ -67,8 +67,8 @@ func Audit(p *plan.Plan, n *Snapshot, found func(Finding), others ...plan.Servic
 	return total
 }
 
-func auditSwitch(judge *Judge, n Network, id ident.Switch) *auditor {
-	a := &auditor{Judge: judge, follower: newAuditingFollower(n), seen: map[sighting]bool{}}
+func auditSwitch(judge *Judge, n Network, places []*locality, id ident.Switch) *auditor {
+	a := &auditor{Judge: judge, follower: newAuditingFollower(n), localities: places, seen: map[sighting]bool{}}
 	origins := a.origins(id)
 	tried := make(map[origin]bool, len(origins))
 	for _, o := range origins {
@@ -87,8 +87,9 @@ type auditor struct {
 	*Judge
 	Coverage
 	*follower
-	findings []Finding
-	seen     map[sighting]bool
+	localities []*locality
+	findings   []Finding
+	seen       map[sighting]bool
 }
 
 type sighting struct {
@@ -132,24 +133,30 @@ func (a *auditor) origins(id ident.Switch) []origin {
 // explore tries the first packet of a kind, and each one at which a table that is met starts or stops
 // treating packets alike.
 func (a *auditor) explore(o origin) {
-	probes, split := []Packet{o.first()}, map[string]bool{}
+	probes, met := []Packet{o.first()}, map[*Table]bool{}
 	known, complete := map[Packet]bool{probes[0]: true}, true
+	split := func(t *Table) {
+		if met[t] {
+			return
+		}
+		met[t] = true
+		for p := range o.parts(t) {
+			if len(probes) >= maxProbes {
+				complete = false
+				break
+			}
+			if !known[p] {
+				known[p], probes = true, append(probes, p)
+			}
+		}
+	}
 	for i := 0; i < len(probes); i++ {
 		for _, w := range a.try(o, probes[i]) {
 			for _, s := range w.Steps {
-				if split[s.Switch] {
-					continue
-				}
-				split[s.Switch] = true
-				for p := range o.parts(a.Table(s.Switch)) {
-					if len(probes) >= maxProbes {
-						complete = false
-						break
-					}
-					if !known[p] {
-						known[p], probes = true, append(probes, p)
-					}
-				}
+				split(a.Table(s.Switch))
+			}
+			for l := range a.barred(probes[i], w) {
+				split(&l.Table)
 			}
 		}
 	}
@@ -168,7 +175,7 @@ func (a *auditor) try(o origin, p Packet) []Way {
 			continue
 		}
 		doubtful := w.doubtful() || fault == Bypass && wired && !up
-		if w.Fate == Unknown || fault == Bypass && doubtful {
+		if w.Fate == Unknown || fault == Bypass && doubtful || fault == "" && a.mayBypassUnseen(p, w) {
 			a.Unfollowed++
 		}
 		if fault == "" || doubtful {

@@ -7,17 +7,28 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// Unclaimed packets are for the subnet between two routers, and for neither's address.
-const Unclaimed Fate = "nobody on the link has the address"
+const (
+	// Unclaimed packets are for the subnet between two routers, and for neither's address.
+	Unclaimed Fate = "nobody on the link has the address"
+	// PassedOn packets were given to a next hop, on a port that has no link.
+	PassedOn Fate = "passed to a next hop outside the view"
+)
 
 // route carries out a router's output, which may be to the in-port.
 func (f *follower) route(steps []Step, port string, w wrapping) {
 	at := steps[len(steps)-1]
-	if far, _, ok := f.Link(at.Switch, port); ok && !at.entry.hasGateway(port) && f.Table(far.Switch).disowns(far, &f.packet) {
+	switch far, _, linked := f.Link(at.Switch, port); {
+	case !linked && port != rule.OwnPort && at.entry.hasGateway(port):
+		f.end(steps, PassedOn)
+	case linked && !at.entry.hasGateway(port) && f.Table(far.Switch).disowns(far, &f.packet):
 		f.end(steps, Unclaimed)
-	} else {
+	default:
 		f.send(steps, port, w)
 	}
+}
+
+func (e *entry) isOnLink() bool {
+	return slices.ContainsFunc(e.actions, func(a *pb.Action) bool { return a.GetOther() == rule.OnLink })
 }
 
 func (e *entry) hasGateway(port string) bool {

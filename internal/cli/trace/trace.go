@@ -137,7 +137,7 @@ func (w Way) doubtful() bool { return w.Steps[len(w.Steps)-1].doubtful }
 func (w Way) handedOver() bool {
 	last := len(w.Steps) - 1
 	if w.Fate != Unmatched || w.Steps[last].table != rule.LocalTable {
-		return w.Fate == Delivered
+		return w.Fate == Delivered || w.Fate == PassedOn
 	}
 	before := w.Steps[last-1].entry
 	return before != nil && before.isRule()
