@@ -45,8 +45,8 @@ type fib struct {
 	devices  map[uint32]device
 	policies []policy
 	routes   map[target]route
-	// newer has the targets that events have changed during a survey, which leaves them alone.
-	newer map[target]bool
+	// newer has the targets that events have changed during a survey, which leaves them alone, and the last event's route.
+	newer map[target]route
 }
 
 func newFIB(k kernel) *fib {
@@ -114,6 +114,9 @@ func (f *fib) apply(m netlink.Message) bool {
 	if err != nil || t.table == 0 {
 		return err == nil
 	}
+	if _, mixed := f.routes[t.twin()]; mixed {
+		return false
+	}
 	old, known := f.routes[t]
 	replaces := m.Header.Flags&netlink.Replace != 0 && r.metric == old.metric && !old.rivals
 	repeats := r == old && (m.Header.Type == unix.RTM_DELROUTE || m.Header.Flags&netlink.Excl != 0)
@@ -122,12 +125,13 @@ func (f *fib) apply(m netlink.Message) bool {
 		f.routes[t] = old
 		return false
 	}
+	if f.newer != nil {
+		f.newer[t] = r
+	}
 	if m.Header.Type == unix.RTM_DELROUTE {
 		r = route{}
 	}
-	if f.set(t, r); f.newer != nil {
-		f.newer[t] = true
-	}
+	f.set(t, r)
 	return whole
 }
 
@@ -168,31 +172,26 @@ func (f *fib) survey() (changed bool, _ error) {
 		return false, err
 	}
 	f.mu.Lock()
-	f.devices, f.newer = devices, map[target]bool{}
-	found := make(map[target]route, len(f.routes))
+	f.devices, f.newer = devices, map[target]route{}
+	expected := len(f.routes)
 	f.mu.Unlock()
+	found, err := f.kernel.routes(devices, expected)
+	return err == nil && f.adopt(found, policies), err
+}
 
-	err = f.kernel.dump(unix.RTM_GETROUTE, unix.SizeofRtMsg, func(message []byte) error {
-		t, r, _, err := parseRoute(message, devices)
-		if earlier, ok := found[t]; ok && err == nil {
-			r = earlier.then(r, t)
-		}
-		if t.table != 0 {
-			found[t] = r
-		}
-		return err
-	})
-	if err != nil {
-		return false, err
-	}
-
+func (f *fib) adopt(found map[target]route, policies []policy) (changed bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for t, r := range found {
-		changed = !f.newer[t] && f.set(t, r) || changed
+		if told, overtaken := f.newer[t]; overtaken { // The event tells nothing of the target's other routes.
+			changed = changed || r.rivals || r.metric != told.metric
+		} else {
+			changed = f.set(t, r) || changed
+		}
 	}
 	for t := range f.routes {
-		if _, ok := found[t]; !ok && !f.newer[t] {
+		_, overtaken := f.newer[t]
+		if _, ok := found[t]; !ok && !overtaken {
 			changed = f.set(t, route{}) || changed
 		}
 	}
@@ -200,5 +199,5 @@ func (f *fib) survey() (changed bool, _ error) {
 	if f.policies, f.newer = policies, nil; old != nil && !slices.Equal(old, policies) {
 		f.agent.Reconcile(0)
 	}
-	return changed, nil
+	return changed
 }

@@ -80,8 +80,8 @@ func newRouter(tb testing.TB) *router {
 	return r
 }
 
-func (r *router) ip(commands string) error {
-	cmd := exec.Command("ip", "-batch", "-")
+func (r *router) ip(commands string, options ...string) error {
+	cmd := exec.Command("ip", append(options, "-batch", "-")...)
 	cmd.Stdin = strings.NewReader(commands)
 	_, err := r.Run(cmd)
 	return err
@@ -240,4 +240,25 @@ func FuzzKernelsMessages(f *testing.F) {
 			must.Pass(t, evidence.CheckFlow(flow))
 		}
 	})
+}
+
+// The backup's event was lost. A better route comes during the survey that would find it, and goes during the next.
+func TestAPrefixThatChangesDuringEachSurveyIsReadAgain(t *testing.T) {
+	r := newRouter(t)
+	f, h := r.read()
+	must.Pass(t, r.ip("route add default via 10.0.2.2 metric 2"))
+	events := must.Get(r.dial([]uint32{unix.RTNLGRP_IPV4_ROUTE}))
+	defer events.Close()
+	again := false
+	for _, verb := range []string{"add", "del"} {
+		f.newer = map[target]route{}
+		must.Pass(t, r.ip("route "+verb+" default via 10.0.1.2 metric 1"))
+		f.hear(must.Get(events.Receive())[0])
+		found := must.Get(r.routes(f.devices, 0))
+		maps.DeleteFunc(found, func(t target, _ route) bool { return t.prefix.Bits() > 0 }) // The kernel adds some in its own time.
+		again = f.adopt(found, f.policies)
+	}
+	if !again && h.flows["1000 0.0.0.0/0"] != "[e2]" {
+		t.Errorf("the surveys end with %v", h.flows)
+	}
 }

@@ -42,8 +42,9 @@ func parsePolicy(message []byte) (p policy, forwards bool, _ error) {
 		return p, false, err
 	}
 	everywhere := netip.PrefixFrom(unspecified(message[0]), 0)
-	var number uint32
-	picky, own, vrf := message[3] != 0, false, false // That is the type of service.
+	number, flags := uint32(0), binary.NativeEndian.Uint32(message[8:])
+	picky, vrf := message[3] != 0, false // That is the type of service.
+	unmet := flags&unix.FIB_RULE_IIF_DETACHED != 0
 	for p.to = everywhere; list.Next(); {
 		switch list.Type() {
 		case unix.FRA_PRIORITY:
@@ -55,9 +56,9 @@ func parsePolicy(message []byte) (p policy, forwards bool, _ error) {
 			p.to = netip.PrefixFrom(dst, int(message[1])).Masked()
 		case unix.FRA_IIFNAME:
 			p.inPort = portName(list.String())
-			own = own || p.inPort == "lo"
+			unmet = unmet || p.inPort == "lo"
 		case unix.FRA_OIFNAME:
-			own = true
+			unmet = true
 		case unix.FRA_L3MDEV:
 			picky, vrf = true, true
 		case unix.FRA_SUPPRESS_PREFIXLEN:
@@ -67,8 +68,8 @@ func parsePolicy(message []byte) (p policy, forwards bool, _ error) {
 			picky = true
 		}
 	}
-	if binary.NativeEndian.Uint32(message[8:])&unix.FIB_RULE_INVERT != 0 {
-		p.to, p.inPort, picky, own = everywhere, "", true, false
+	if flags&unix.FIB_RULE_INVERT != 0 {
+		p.to, p.inPort, picky, unmet = everywhere, "", true, false
 	}
 	if picky {
 		p.condition = fmt.Sprint("ip rule ", number)
@@ -81,7 +82,7 @@ func parsePolicy(message []byte) (p policy, forwards bool, _ error) {
 	case action != unix.FR_ACT_TO_TBL:
 		p.table = 0
 	}
-	return p, p.to.IsValid() && !own && message[7] != unix.FR_ACT_NOP, list.Err()
+	return p, p.to.IsValid() && !unmet && message[7] != unix.FR_ACT_NOP, list.Err()
 }
 
 func (k kernel) policies(devices map[uint32]device) (all []policy, _ error) {
@@ -92,14 +93,14 @@ func (k kernel) policies(devices map[uint32]device) (all []policy, _ error) {
 		}
 		return err
 	})
-	later, virtual := map[int]uint32{}, map[string]bool{}
+	later, plain := map[int]uint32{}, map[string]bool{}
 	for _, d := range devices {
-		virtual[d.name] = !d.plain
+		plain[d.name] = d.plain
 	}
 	for i, p := range slices.Backward(all) {
 		all[i].rank = later[p.to.Addr().BitLen()]
 		later[p.to.Addr().BitLen()]++
-		if virtual[p.inPort] { // A VRF stands for all of its ports.
+		if p.inPort != "" && !plain[p.inPort] { // A VRF stands for all of its ports, and a port may have further names.
 			all[i].inPort, all[i].condition = "", "from "+p.inPort
 		}
 	}

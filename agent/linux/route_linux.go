@@ -22,6 +22,9 @@ type target struct {
 	partial bool
 }
 
+// twin is the other target with the same prefix and table.
+func (t target) twin() target { return target{t.prefix, t.table, !t.partial} }
+
 // route is what the kernel does with a target's packets.
 type route struct {
 	// ways has the way of each next hop that works, in order, with a line for each. A route with none is passed over.
@@ -38,6 +41,31 @@ const (
 	unfollowed = "3"
 	dropped    = "4"
 )
+
+func (k kernel) routes(devices map[uint32]device, expected int) (map[target]route, error) {
+	found := make(map[target]route, expected)
+	var sourced []target
+	err := k.dump(unix.RTM_GETROUTE, unix.SizeofRtMsg, func(message []byte) error {
+		t, r, _, err := parseRoute(message, devices)
+		if earlier, ok := found[t]; ok && err == nil {
+			r = earlier.then(r, t)
+		}
+		if t.table != 0 {
+			found[t] = r
+		}
+		if t.partial && t.prefix.Addr().Is6() {
+			sourced = append(sourced, t)
+		}
+		return err
+	})
+	for _, t := range sourced { // Beside a route for some sources, IPv6 may pass over the prefix's route for all.
+		if r, ok := found[t.twin()]; ok {
+			found[t] = found[t].then(r, t)
+			delete(found, t.twin())
+		}
+	}
+	return found, err
+}
 
 // parseRoute gives a route whose table is 0 if it is not one by which packets are forwarded. Whole is false if it
 // leaves by an interface that is not among the devices.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"net/netip"
 	"slices"
 	"strings"
@@ -186,6 +187,23 @@ func TestTheViewFollowsRoutersThatRunOSPF(t *testing.T) {
 	s.startAgent("w")
 	s.awaitLinks(0)
 	s.awaitRoute("to-e")
+}
+
+func TestAnAuditDoubtsALANByWhichPacketsGoRoundTheFirewall(t *testing.T) {
+	s := newSite(t)
+	w, e := s.switches["w"], s.switches["e"]
+	e.ip("address add 10.3.0.1/32 dev lo")
+	w.ip("link add lan up type veth peer name lan netns %s\naddress add 10.9.0.1/24 dev lan\nroute add 10.3.0.0/16 via 10.9.0.3", e.Path())
+	e.ip("link set lan up\naddress add 10.9.0.3/24 dev lan")
+	must.Await(t, "e answers", func() bool {
+		return errors.Is(w.Do(func() error {
+			_, err := net.DialTimeout("tcp", "10.3.0.1:9", 5*time.Second)
+			return err
+		}), syscall.ECONNREFUSED)
+	})
+	s.awaitRoute("lan")
+	s.awaitCommand("trace w 10.3.0.1", 0, "passed to a next hop outside the view at w")
+	s.awaitCommand("audit", 3, "could not be followed")
 }
 
 // BenchmarkHalfAMillionRoutes adds them to one router and flushes them, and meanwhile cuts and mends another link. A link's return

@@ -77,6 +77,11 @@ func (f *follower) look(steps []Step, at Step) {
 		f.end(append(steps, at), Unknown) // The sender can make that rule's label of it.
 	}
 	found, sure := table.matching(&at, &f.packet), false
+	longer := table.insideOwn(found)
+	if len(longer) > 0 {
+		at.entry, found = found[0], longer
+		f.act(append(steps, at))
+	}
 	var followed []*entry
 	for i, e := range found {
 		if sure && e.priority < found[i-1].priority {
@@ -95,7 +100,7 @@ func (f *follower) look(steps []Step, at Step) {
 			followed = append(followed, e)
 		}
 	}
-	if !sure {
+	if !sure && len(longer) == 0 {
 		f.miss(steps, at, table)
 	}
 }

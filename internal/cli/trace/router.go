@@ -36,6 +36,15 @@ func (e *entry) hasGateway(port string) bool {
 	return first >= 0 && e.actions[first].GetOutput() == port
 }
 
+// insideOwn returns the longer routes that match, if the first is for a range of a router's own IPv4 addresses. Linux
+// prefers those until its rules are first changed, and does not show whether they ever were.
+func (t *Table) insideOwn(found []*entry) []*entry {
+	if !t.router || len(found) < 2 || !found[0].prefix.Addr().Is4() || found[0].other != "" || !found[0].hasGateway(rule.OwnPort) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(found), func(e *entry) bool { return e.prefix.Bits() <= found[0].prefix.Bits() })
+}
+
 // disowns reports whether the switch is a router that does not have a packet's destination for an address.
 func (t *Table) disowns(in End, p *Packet) bool {
 	return t.router && !slices.ContainsFunc(t.matching(&Step{End: in}, p), func(e *entry) bool { return e.hasGateway(rule.OwnPort) })
