@@ -45,7 +45,7 @@ func furnish() error {
 	return errors.Join(err,
 		syscall.Mount("proc", "/proc", "proc", 0, ""), syscall.Mount("tmpfs", "/var/tmp", "tmpfs", 0, ""), syscall.Mount("tmpfs", "/run", "tmpfs", 0, ""),
 		os.WriteFile(groups, []byte("root:x:0:\nfrrvty:x:1:root\n"), 0o644), syscall.Mount(groups, "/etc/group", "", syscall.MS_BIND, ""),
-		os.Setenv("LD_LIBRARY_PATH", strings.Join(libraries, ":")), os.Setenv("PATH", root+"/usr/bin:"+root+"/usr/lib/frr:"+os.Getenv("PATH")),
+		os.Setenv("LD_LIBRARY_PATH", strings.Join(libraries, ":")), os.Setenv("PATH", root+"/usr/bin:"+root+"/usr/lib/frr:"+os.Getenv("PATH")+":/usr/sbin"),
 		exec.Command("ip", "link", "set", "lo", "up").Run(), exec.Command("ip", "address", "add", office, "dev", "lo").Run(),
 	)
 }
