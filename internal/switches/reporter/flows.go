@@ -57,6 +57,7 @@ type flowTable struct {
 	clear bool
 	// unconfirmed counts the flow changes in the window.
 	unconfirmed int
+	depth       depth
 	listing     listing
 	installs    installs
 }
@@ -191,7 +192,7 @@ func (m *Machine) roomForFlows() bool {
 
 func (m *Machine) draftFlows(d *draft) {
 	t := &m.flows
-	bulk := m.roomForFlows()
+	bulk := m.roomForFlows() && t.depth.allows(t.unconfirmed)
 	express := len(m.stream.window) < flowWindow+expressWindow && (len(d.observations) == 0 || len(t.express) <= maxRiders)
 	if t.idle() || !express {
 		return

@@ -86,7 +86,8 @@ type report struct {
 	// timedFrom is when it was last sent, or zero if it may take as long as bulk does.
 	timedFrom time.Time
 	ports     []statement
-	flows     int
+	// flows counts its changes of flows, and depth those and the ones ahead of it when it was signed.
+	flows, depth int
 	// flowBytes is the most that it can add to the flows in the view.
 	flowBytes int64
 	tags      []Tag
@@ -194,6 +195,7 @@ func (m *Machine) sign(body *pb.Report, r *report) {
 	entry := evidence.SignReport(m.lineage.Cluster(), m.config.Key, body)
 	s.last.hash = evidence.Chain(s.last.hash, ident.Sum(entry[len(entry)-body.SizeVT():]))
 	r.link, r.entry, r.signedAt, s.unsaved = s.last, entry, m.now, s.unsaved+len(entry)
+	r.depth = m.flows.unconfirmed
 	if s.window = append(s.window, r); len(s.window) == 1 {
 		m.streamMoved()
 	}
@@ -243,6 +245,7 @@ func (m *Machine) streamSeen(seen fact.Stream, proof Receipt, blockTime int64) {
 // confirm retires the oldest n reports of the window.
 func (m *Machine) confirm(n int) {
 	s := &m.stream
+	m.flows.depth.saved(m.now.Sub(s.window[n-1].signedAt), s.window[n-1].depth)
 	for _, r := range s.window[:n] {
 		m.certifyFlows(r.tags)
 		m.flows.unconfirmed -= r.flows

@@ -1,0 +1,49 @@
+package reporter_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/switches/reporter"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
+)
+
+// slowTable has a switch begin a table, with controllers that take so long over each flow.
+func slowTable(t *testing.T, distance, perFlow time.Duration) (*world, reporter.Tag) {
+	w := newWorld(t, 2, 1)
+	n, tag := w.nodes[0], w.tag()
+	n.far = distance
+	w.start()
+	free, last := w.now, w.View().Position(n.id)
+	w.discard = func(r *evidence.Report) bool {
+		for _, e := range n.signed {
+			if r.Switch == n.id && e.Report.Compare(last) > 0 && e.Report.Compare(r.Position) <= 0 {
+				wait := max(free.Sub(w.now), 0) + time.Duration(len(e.Report.Observations()))*perFlow
+				free, last = w.now.Add(wait), e.Report.Position
+				w.after(wait, func() { must.Pass(t, w.Submit(e.Raw)) })
+			}
+		}
+		return r.Switch == n.id
+	}
+	n.fill(0, 40_000, "east")
+	n.do(func(m *reporter.Machine) { m.Reconcile(w.now, tag) })
+	return w, tag
+}
+
+func TestALinkWaitsLittleBehindATable(t *testing.T) {
+	w, _ := slowTable(t, 0, 25*time.Microsecond)
+	w.run(500 * time.Millisecond)
+	low, _ := w.fibres[0].setCut(true)
+	if took := w.timeTo(low); took > 100*time.Millisecond {
+		t.Errorf("the link-down took %v", took)
+	}
+	w.settle()
+}
+
+func TestAFarSwitchKeepsItsWholeWindowUnderWay(t *testing.T) {
+	w, table := slowTable(t, 50*time.Millisecond, 5*time.Microsecond)
+	if took := w.timeTo(table); took > time.Second {
+		t.Errorf("the table took %v", took)
+	}
+}
