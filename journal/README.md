@@ -55,6 +55,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [link-tokens](link-tokens.md): A gate admits only its neighbour's token. **Supersedes** the gates' leases in [bonds](bonds.md).
 - [silence](silence.md), [relaying](relaying.md): A silent switch is timed out, unless its neighbours can carry its reports.
 - [linux-routers](linux-routers.md): A router's driver applies plain route events, and reads all routes after any other.
+- [routers-trial](routers-trial.md): What held when a tester tried routers, BGP-LS and fetching ahead.
 - [contested-keys](contested-keys.md): A key with two holders takes its switch out of use.
 
 ## Forwarding
