@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -49,14 +50,56 @@ func BenchmarkReturn(b *testing.B) {
 	b.ReportMetric(float64(slices.Max(waits).Microseconds())/1000, "longest-ms")
 }
 
+// BenchmarkServing is one controller's share of 2,000 questions a second, for the last 12 s of a storm: 9 at each of 100 versions a second.
+// It reports the CPU time of a start and of a route, upkeep included, and how long the slowest versions' routes took.
+func BenchmarkServing(b *testing.B) {
+	const versions, each = 1200, 9
+	for _, shape := range append([]string{"national", "national-grid"}, shapes()...) {
+		b.Run(shape, func(b *testing.B) {
+			stride := 1
+			if strings.HasPrefix(shape, "national") {
+				stride = 3
+			}
+			s := benchStorm(b, shape, versions*stride)
+			for b.Loop() {
+				g, rng, n := layOut(b, s.Topology), rand.New(rand.NewPCG(*seed, 0)), uint32(len(s.Switches))
+				if *searched {
+					g.Searched()
+				}
+				runtime.GC()
+				began := cpuTime()
+				g.At(s.tables[0]).Prepare()
+				b.ReportMetric(float64((cpuTime() - began).Milliseconds()), "start-ms")
+				var took []time.Duration
+				began = cpuTime()
+				for version := 0; version < len(s.tables); version += stride {
+					asked, r := time.Now(), g.At(s.tables[version])
+					for range each {
+						r.Route(rng.Uint32N(n), rng.Uint32N(n))
+					}
+					took = append(took, time.Since(asked))
+				}
+				b.ReportMetric(float64((cpuTime()-began).Microseconds())/float64(each*len(took)), "cpu-µs/route")
+				slices.Sort(took)
+				b.ReportMetric(took[len(took)*99/100].Seconds()*1000, "p99-ms")
+				b.ReportMetric(took[len(took)-1].Seconds()*1000, "longest-ms")
+			}
+		})
+	}
+}
+
+func benchStorm(b *testing.B, shape string, versions int) storm {
+	o := gen.Overrides{Seconds: new(20), Services: new(0)}
+	if *size > 0 {
+		o.Switches = size
+	}
+	return stormOn(b, shape, o, versions)
+}
+
 func benchmarkShapes(b *testing.B, perVersion time.Duration) {
 	for _, shape := range shapes() {
 		b.Run(shape, func(b *testing.B) {
-			o := gen.Overrides{Seconds: new(20)}
-			if *size > 0 {
-				o.Switches = size
-			}
-			s := stormOn(b, shape, o, 1200)
+			s := benchStorm(b, shape, 1200)
 			g, rng, n := layOut(b, s.Topology), rand.New(rand.NewPCG(*seed, 0)), uint32(len(s.Switches))
 			r, version := g.At(s.tables[0]), 0
 			r.Prepare()

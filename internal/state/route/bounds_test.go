@@ -31,7 +31,7 @@ func lattice(t *testing.T, side uint32) (*Graph, costs.Table) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return g, table.Table()
+	return g.Searched(), table.Table()
 }
 
 // buildBounds gives a router bounds that have served no search.

@@ -2,51 +2,54 @@ package route
 
 import (
 	"cmp"
-	"container/heap"
 	"slices"
 )
 
-// A graph has no useful hierarchy if contracting it closes more triangles than this for each arc, beyond a few.
-const trianglesPerArc, fewTriangles = 24, 1 << 20
+// The price of a version's weights follows the triangles that contracting a graph closes. With more than these, a
+// graph has no useful hierarchy.
+func usefulTriangles(g *Graph) int { return 1<<20 + 24*len(g.neighbour) }
+
+// With no more than these it is thin, as rings, spurs and stars round a small core are. Weights then cost less than searches
+// even if only a few questions are asked at each version.
+func thinTriangles(g *Graph) int { return 1<<19 + min(6*len(g.neighbour), 3<<20) }
+
+// A route under a policy reads all the shortcuts over the waypoints. With more of those than this, a search is faster.
+const mostOverWaypoints = 1 << 16
+
+const noArc = ^uint32(0)
 
 // contraction is the part of a customizable contraction hierarchy that depends on the wiring alone (Dibbelt, Strasser and Wagner).
 // The switches are taken away one by one, and each time the neighbours that remain are joined by shortcuts. A switch's rank is
 // its place in that order. Every lightest path then has a like one whose ranks rise and then fall.
 type contraction struct {
-	rank []uint32 // by switch
+	graph *Graph
+	rank  []uint32 // by switch
 	// The shortcuts up from rank v are those from firstUp[v] to firstUp[v+1], by rising head. The first leads to v's
 	// parent, and all lead to its ancestors.
 	firstUp, head []uint32
-	// below has, in the same way, the shortcuts that lead up to a rank.
+	// along has the arc between each shortcut's ends, or noArc.
+	along []uint32
+	// below has the shortcuts that lead up to a rank, and are a side of some triangle with a higher one.
 	firstBelow []uint32
 	below      []rising
 	// overWaypoints has, for each role that a policy names, its switches and their ancestors, by rising rank.
 	overWaypoints map[Role][]uint32
+	// By link, lowEnd is the lower rank of its two switches, and bothEnds their exclusive or.
+	lowEnd, bothEnds []uint32
+	idle             chan *descent
 }
 
 type rising struct{ from, shortcut uint32 }
 
-// candidates is a heap of priorities, each with a switch in its lower half.
-type candidates []uint64
-
-func (c candidates) Len() int           { return len(c) }
-func (c candidates) Less(i, j int) bool { return c[i] < c[j] }
-func (c candidates) Swap(i, j int)      { c[i], c[j] = c[j], c[i] }
-func (c *candidates) Push(x any)        { *c = append(*c, x.(uint64)) }
-
-func (c *candidates) Pop() (last any) {
-	last, *c = (*c)[len(*c)-1], (*c)[:len(*c)-1]
-	return last
-}
-
-// contract returns nil if the graph has no useful hierarchy.
-func contract(g *Graph) *contraction {
-	order, above := eliminate(g)
+// contract returns nil if that takes more than so many triangles, or leaves too much over the waypoints.
+func contract(g *Graph, triangles int) *contraction {
+	const keptDescents = 16
+	order, above := eliminate(g, triangles)
 	if len(order) < len(g.switches) {
 		return nil
 	}
 	n := g.size()
-	c := &contraction{rank: make([]uint32, n), firstUp: make([]uint32, n+1), firstBelow: make([]uint32, n+2), overWaypoints: map[Role][]uint32{}}
+	c := &contraction{graph: g, rank: make([]uint32, n), firstUp: make([]uint32, n+1), overWaypoints: map[Role][]uint32{}, idle: make(chan *descent, keptDescents)}
 	order = gathered(g, order, above)
 	for rank, v := range order {
 		c.rank[v] = uint32(rank)
@@ -54,55 +57,124 @@ func contract(g *Graph) *contraction {
 	for rank, v := range order {
 		for _, u := range above[v] {
 			c.head = append(c.head, c.rank[u])
-			c.firstBelow[c.rank[u]+2]++
 		}
 		slices.Sort(c.head[c.firstUp[rank]:])
 		c.firstUp[rank+1] = uint32(len(c.head))
 	}
+	for role, waypoints := range g.waypoints {
+		c.overWaypoints[role] = c.ancestors(waypoints)
+		shortcuts := 0
+		for _, v := range c.overWaypoints[role] {
+			shortcuts += len(c.heads(v))
+		}
+		if shortcuts > mostOverWaypoints {
+			return nil
+		}
+	}
+	c.listBelow()
+	c.placeLinks()
+	return c
+}
+
+func (c *contraction) listBelow() {
+	n := c.graph.size()
+	c.firstBelow = make([]uint32, n+2)
+	for v := range n {
+		for i := c.firstUp[v]; i+1 < c.firstUp[v+1]; i++ {
+			c.firstBelow[c.head[i]+2]++
+		}
+	}
 	for v := range n {
 		c.firstBelow[v+2] += c.firstBelow[v+1]
 	}
-	c.below = make([]rising, len(c.head))
+	c.below = make([]rising, c.firstBelow[n+1])
 	for v := range n {
-		for i := c.firstUp[v]; i < c.firstUp[v+1]; i++ {
+		for i := c.firstUp[v]; i+1 < c.firstUp[v+1]; i++ {
 			c.below[c.firstBelow[c.head[i]+1]] = rising{v, i}
 			c.firstBelow[c.head[i]+1]++
 		}
 	}
-	for role, waypoints := range g.waypoints {
-		c.overWaypoints[role] = c.ancestors(waypoints)
+}
+
+func (c *contraction) placeLinks() {
+	links := c.graph.arcsAlong
+	c.along, c.lowEnd, c.bothEnds = slices.Repeat([]uint32{noArc}, len(c.head)), make([]uint32, len(links)), make([]uint32, len(links))
+	for link, arcs := range links {
+		ends := c.graph.ends(uint32(link))
+		low, high := min(c.rank[ends[0]], c.rank[ends[1]]), max(c.rank[ends[0]], c.rank[ends[1]])
+		c.lowEnd[link], c.bothEnds[link] = low, ends[0]^ends[1]
+		if i, found := slices.BinarySearch(c.heads(low), high); found {
+			c.along[c.firstUp[low]+uint32(i)] = arcs[0]
+		}
 	}
-	return c
 }
 
 // eliminate takes the switch with the fewest neighbours first, and among those the one with the lowest tree below it, so that a
-// ring's tree is shallow. It returns that order, as far as it got, and the neighbours that each had left.
-func eliminate(g *Graph) (order []uint32, above [][]uint32) {
-	above = make([][]uint32, g.size())
-	height, gone := make([]uint32, g.size()), make([]bool, g.size())
-	priority := func(v uint32) uint64 { return uint64(4*uint32(len(above[v]))+height[v])<<32 | uint64(v) }
-	queue := make(candidates, g.size())
-	for v := range g.size() {
-		above[v] = slices.DeleteFunc(slices.Clone(g.neighbour[g.firstArc[v]:g.firstArc[v+1]]), func(u uint32) bool { return u == v })
-		slices.Sort(above[v])
-		queue[v] = priority(v)
+// ring's tree is shallow. It returns that order, as far as so many triangles took it, and the neighbours that each had left.
+func eliminate(g *Graph, triangles int) (order []uint32, above [][]uint32) {
+	const priorities = 1 << 12
+	n := g.size()
+	above = make([][]uint32, n)
+	degree, height, gone := make([]int, n), make([]int, n), make([]bool, n)
+	priority := func(v uint32) int { return min(4*degree[v]+height[v], priorities-1) }
+	queues, least := make([][]uint32, priorities), 0
+	enqueue := func(v uint32) {
+		p := priority(v)
+		queues[p], least = append(queues[p], v), min(least, p)
 	}
-	heap.Init(&queue)
-	var joined []uint32
-	for budget := fewTriangles + trianglesPerArc*len(g.neighbour); len(queue) > 0 && budget > 0; {
-		next := heap.Pop(&queue).(uint64)
-		v := uint32(next)
-		if gone[v] || next != priority(v) {
+	prune := func(v uint32) {
+		above[v] = slices.DeleteFunc(above[v], func(u uint32) bool { return gone[u] || u == v })
+	}
+	neighbours := slices.Clone(g.neighbour)
+	for v := range n {
+		above[v] = slices.Clip(neighbours[g.firstArc[v]:g.firstArc[v+1]])
+		prune(v)
+		slices.Sort(above[v])
+		degree[v] = len(above[v])
+		enqueue(v)
+	}
+	for least < priorities && triangles > 0 {
+		last := len(queues[least]) - 1
+		if last < 0 {
+			least++
 			continue
 		}
-		gone[v], order, budget = true, append(order, v), budget-len(above[v])*len(above[v])/2
+		v := queues[least][last]
+		if queues[least] = queues[least][:last]; gone[v] || priority(v) != least {
+			continue
+		}
+		prune(v)
+		gone[v], order, triangles = true, append(order, v), triangles-degree[v]*degree[v]/2
 		for _, u := range above[v] {
-			joined = slices.DeleteFunc(appendUnion(joined[:0], above[u], above[v]), func(w uint32) bool { return w == u || w == v })
-			above[u], height[u] = append(above[u][:0], joined...), max(height[u], height[v]+1)
-			heap.Push(&queue, priority(u))
+			// A list keeps its gone switches until they are half of it, or else each spoke would cost a pass over its hub's.
+			if len(above[u]) > 2*degree[u] {
+				prune(u)
+			}
+			had := len(above[u])
+			above[u] = withAllBut(above[u], above[v], u)
+			degree[u], height[u] = degree[u]-1+len(above[u])-had, max(height[u], height[v]+1)
+			enqueue(u)
 		}
 	}
 	return order, above
+}
+
+// withAllBut adds all but one of a sorted set to another.
+func withAllBut(set, more []uint32, but uint32) []uint32 {
+	at := 0
+	for _, v := range more {
+		if v == but {
+			continue
+		}
+		if at == len(set) || set[at] != v {
+			ahead, found := slices.BinarySearch(set[at:], v)
+			if at += ahead; !found {
+				set = slices.Insert(set, at, v)
+			}
+		}
+		at++
+	}
+	return set
 }
 
 // gathered returns another order with the same shortcuts, which suits the processor's cache. Each subtree lies together, and
@@ -135,19 +207,6 @@ func gathered(g *Graph, order []uint32, above [][]uint32) []uint32 {
 		}
 	}
 	return append(low, high...)
-}
-
-func appendUnion(union, a, b []uint32) []uint32 {
-	for len(a) > 0 && len(b) > 0 {
-		least := min(a[0], b[0])
-		if union = append(union, least); a[0] == least {
-			a = a[1:]
-		}
-		if b[0] == least {
-			b = b[1:]
-		}
-	}
-	return append(append(union, a...), b...)
 }
 
 func (c *contraction) heads(v uint32) []uint32 { return c.head[c.firstUp[v]:c.firstUp[v+1]] }

@@ -9,6 +9,9 @@
 // joined at every switch that has the policy's role. The same rule then picks the waypoint and both
 // segments at once. Each further role of a policy adds one more copy.
 //
+// A thin graph, such as one of rings and spurs, is contracted into a hierarchy (contraction.go). Each version that is asked about
+// gets exact weights for that (hierarchy.go), from which a route is read off (descent.go). Other graphs are searched.
+//
 // A search has two steps. A* finds the weight of the route (search.go), and a walk from the source then
 // applies the rule for ties, without visiting every equal path (ties.go).
 //
@@ -19,8 +22,6 @@
 // when a link gets lighter, and built again when links that got heavier have made that worth while
 // (upkeep.go). A server has them built before anyone asks (prepare.go), and carries the landmarks over a
 // change of wiring (inherit.go). Bounds decide how long a search takes, never what it finds.
-//
-// A caller that follows one version at a time can do without searches, by a Hierarchy (hierarchy.go).
 package route
 
 import (
@@ -83,8 +84,9 @@ type Graph struct {
 
 	idle    idleSearches
 	metrics metrics
-	// contracted is first called by a Hierarchy.
-	contracted func() *contraction
+	// thin returns nil unless the graph is that, and contracted unless it has a useful hierarchy.
+	thin, contracted func() *contraction
+	recent           recentWeights
 }
 
 // New lays out t, which must not change afterwards.
@@ -105,7 +107,13 @@ func New(t Topology) (*Graph, error) {
 			g.waypoints[sw.Role] = append(list, uint32(v))
 		}
 	}
-	g.contracted = sync.OnceValue(func() *contraction { return contract(g) })
+	g.thin = sync.OnceValue(func() *contraction { return contract(g, thinTriangles(g)) })
+	g.contracted = sync.OnceValue(func() *contraction {
+		if c := g.thin(); c != nil {
+			return c
+		}
+		return contract(g, usefulTriangles(g))
+	})
 	return g, g.layOutArcs(t.Links)
 }
 
@@ -178,6 +186,8 @@ func (g *Graph) ends(link uint32) [2]uint32 {
 func (g *Graph) linksIn(from, to uint32) []uint32 {
 	return g.bundled[g.firstLink[from]:g.firstLink[to]]
 }
+
+func (g *Graph) linksOf(sw uint32) []uint32 { return g.linksIn(g.firstArc[sw], g.firstArc[sw+1]) }
 
 func (g *Graph) lowestLink(arc uint32) uint32 { return g.bundled[g.firstLink[arc]] }
 

@@ -12,6 +12,10 @@ import (
 
 // One hierarchy follows all the networks, and is not asked about every version.
 func TestAHierarchyMatchesDijkstraAtEachVersion(t *testing.T) {
+	byBothEngines(t, aHierarchyMatchesDijkstraAtEachVersion)
+}
+
+func aHierarchyMatchesDijkstraAtEachVersion(t *testing.T, layOut engine) {
 	var h route.Hierarchy
 	for seed := range uint64(120) {
 		rng := rand.New(rand.NewPCG(seed, 4))
@@ -42,7 +46,7 @@ func BenchmarkHierarchy(b *testing.B) {
 	for _, shape := range append([]string{"national"}, shapes()...) {
 		b.Run(shape, func(b *testing.B) {
 			s := stormOn(b, shape, gen.Overrides{Seconds: new(18), Services: new(0)}, 1200)
-			g, n := layOut(b, s.Topology), uint32(len(s.Switches))
+			g, n := layOut(b, s.Topology).Searched(), uint32(len(s.Switches))
 			g.At(s.tables[0]).Prepare()
 			h, began := new(route.Hierarchy), time.Now()
 			h.Follow(g.At(s.tables[0]), nil).Route(0, 0)

@@ -2,9 +2,12 @@ package route
 
 import "math/rand/v2"
 
-// Prepare does ahead of the first question what that would otherwise set off: it brings the lower bounds
-// up to this version, and builds those that have never been built. Searches go on meanwhile.
+// Prepare does ahead of the first question what that would otherwise set off: it brings the weights or the lower
+// bounds up to this version, and builds those that have never been built. Searches go on meanwhile.
 func (r *Router) Prepare() {
+	if r.whole.weights() != nil {
+		return
+	}
 	m := r.whole.hold()
 	u, admitted := &m.upkeep, m.admitted
 	unguided, unlabelled := m.landmarks == nil, m.hubs == nil && u.useless == 0

@@ -29,7 +29,7 @@ func trunked(t *testing.T) (g *Graph, table costs.Table, trunks []uint32) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return g, editor.Table(), trunks
+	return g.Searched(), editor.Table(), trunks
 }
 
 // workOf returns the work of so many searches, each of which waits for the builds that it sets off.

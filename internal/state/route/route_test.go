@@ -49,7 +49,21 @@ func layOut(tb testing.TB, t route.Topology) *route.Graph {
 	return g
 }
 
-func TestRoutesMatchDijkstra(t *testing.T) {
+type engine func(testing.TB, route.Topology) *route.Graph
+
+func byBothEngines(t *testing.T, test func(*testing.T, engine)) {
+	searched := func(tb testing.TB, t route.Topology) *route.Graph { return layOut(tb, t).Searched() }
+	for name, e := range map[string]engine{"as chosen": layOut, "searched": searched} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, e)
+		})
+	}
+}
+
+func TestRoutesMatchDijkstra(t *testing.T) { byBothEngines(t, routesMatchDijkstra) }
+
+func routesMatchDijkstra(t *testing.T, layOut engine) {
 	kinds := map[[3]bool]int{}
 	for seed := range uint64(400) {
 		rng := rand.New(rand.NewPCG(seed, 0))
@@ -75,6 +89,10 @@ func TestRoutesMatchDijkstra(t *testing.T) {
 
 // Versions that differ in a link or two are asked of in any order, and by several readers at once.
 func TestRoutesAtManyVersionsMatchDijkstra(t *testing.T) {
+	byBothEngines(t, routesAtManyVersionsMatchDijkstra)
+}
+
+func routesAtManyVersionsMatchDijkstra(t *testing.T, layOut engine) {
 	for seed := range uint64(80) {
 		rng := rand.New(rand.NewPCG(seed, 1))
 		switches := 2 + rng.Uint32N(40)
@@ -108,7 +126,9 @@ func TestRoutesAtManyVersionsMatchDijkstra(t *testing.T) {
 	}
 }
 
-func TestCostsBeyond32Bits(t *testing.T) {
+func TestCostsBeyond32Bits(t *testing.T) { byBothEngines(t, costsBeyond32Bits) }
+
+func costsBeyond32Bits(t *testing.T, layOut engine) {
 	const switches, cost = 600, 1<<24 - 1
 	topology := route.Topology{Switches: make([]route.Switch, switches), Policies: []route.Policy{{Via: firewall}}}
 	topology.Switches[switches-1].Role = firewall

@@ -2,6 +2,7 @@ package route
 
 import (
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cairn-sdn/cairn/internal/state/costs"
@@ -37,12 +38,15 @@ type Router struct {
 	graph   *Graph
 	costs   costs.Table
 	version uint64
-	// whole is the router that this one was made from by Avoiding, or itself.
-	whole     *Router
+	// whole is the router that this one was made from by leaving out the links avoided, or itself. Those are in order.
+	whole   *Router
+	avoided []uint32
+	// weights returns nil if the router searches.
+	weights   func() *weights
 	doubts    doubts
 	admission atomic.Pointer[admission]
-	// A router from Follow has a hierarchy, which may turn out nil.
-	hierarchy func() *Hierarchy
+	// followed says that it is from a Hierarchy.
+	followed bool
 }
 
 // At returns a Router for the given costs, which must cover every link of the graph.
@@ -52,7 +56,7 @@ func (g *Graph) At(c costs.Table) *Router { return g.AtVersion(c, 0) }
 // keeps the old from disturbing the bounds of the new, and has no effect on any answer.
 func (g *Graph) AtVersion(c costs.Table, version uint64) *Router {
 	r := &Router{graph: g, costs: c, version: version}
-	r.whole = r
+	r.whole, r.weights = r, sync.OnceValue(func() *weights { return g.recent.of(r) })
 	return r
 }
 
@@ -61,11 +65,29 @@ func (r *Router) Avoiding(switches, links []uint32) *Router {
 	if len(switches)+len(links) == 0 {
 		return r
 	}
-	g, down := r.graph, slices.Clone(links)
+	down := slices.Clone(links)
 	for _, sw := range switches {
-		down = append(down, g.linksIn(g.firstArc[sw], g.firstArc[sw+1])...)
+		down = append(down, r.graph.linksOf(sw)...)
 	}
-	return &Router{graph: g, costs: r.costs.Avoiding(down), whole: r.whole, doubts: r.doubts.with(g, down)}
+	a := r.without(down)
+	a.weights = sync.OnceValue(func() *weights {
+		if r.graph.thin() == nil {
+			return nil
+		}
+		return r.weights().derive(a, down)
+	})
+	return a
+}
+
+// without returns a router in which some more links are down, and which has yet to be given weights.
+func (r *Router) without(links []uint32) *Router {
+	a := &Router{graph: r.graph, costs: r.costs, whole: r.whole, avoided: r.avoided, doubts: r.doubts}
+	if len(links) > 0 {
+		all := slices.Concat(r.avoided, links)
+		slices.Sort(all)
+		a.costs, a.avoided, a.doubts = r.costs.Avoiding(links), slices.Compact(all), r.doubts.with(r.graph, links)
+	}
+	return a
 }
 
 // Route returns the route from src to dst under the plan's policies, or false if there is none.
@@ -83,13 +105,16 @@ func (r *Router) Segment(from, target uint32) (Route, bool) {
 
 // EqualSteps returns every step from a switch that starts a lightest path to a segment's target, by rising link.
 func (r *Router) EqualSteps(at, target uint32) (steps []Step) {
+	if w := r.weights(); w != nil {
+		return w.equalSteps(at, target, r.costs)
+	}
 	r.search(question{src: at, dst: target}, func(s *search) { steps = s.equalSteps() })
 	return steps
 }
 
 func (r *Router) find(q question) (found Route, ok bool) {
-	if r.hierarchy != nil && r.hierarchy() != nil {
-		return r.hierarchy().find(q)
+	if w := r.weights(); w != nil {
+		return w.find(q)
 	}
 	r.search(q, func(s *search) { found, ok = s.route(), true })
 	return found, ok
@@ -121,7 +146,7 @@ func (r *Router) hold() *metric {
 // begin returns a search that holds a metric still until its end.
 func (r *Router) begin() *search {
 	s := r.graph.idle.take(r.graph)
-	s.metric, s.costs, s.doubts, s.usual = r.whole.hold(), r.costs, r.doubts, r == r.whole || r.hierarchy != nil
+	s.metric, s.costs, s.doubts, s.usual = r.whole.hold(), r.costs, r.doubts, r == r.whole || r.followed
 	if m := s.metric; m.awaitsLandmarks() {
 		m.mu.RUnlock()
 		<-m.guided

@@ -15,10 +15,11 @@ import (
 )
 
 var (
-	size   = flag.Int("switches", 0, "the size of each shape (default 480 in tests, and the preset's in benchmarks)")
-	seed   = flag.Uint64("seed", 1, "the seed of each shape")
-	nats   = flag.Int("nats", 0, "make so many switches NATs, which each policy asks for after its own role")
-	folder = flag.String("network", "", "a network folder to use instead of the shapes")
+	size     = flag.Int("switches", 0, "the size of each shape (default 480 in tests, and the preset's in benchmarks)")
+	seed     = flag.Uint64("seed", 1, "the seed of each shape")
+	nats     = flag.Int("nats", 0, "make so many switches NATs, which each policy asks for after its own role")
+	searched = flag.Bool("searched", false, "have BenchmarkServing search thin networks too")
+	folder   = flag.String("network", "", "a network folder to use instead of the shapes")
 )
 
 // changesPerVersion makes 2,500 changes a second at 100 versions.
@@ -120,6 +121,10 @@ func topologyOf(n *netfile.Network) (t route.Topology) {
 }
 
 func TestEveryShapeMatchesDijkstraThroughAStorm(t *testing.T) {
+	byBothEngines(t, everyShapeMatchesDijkstraThroughAStorm)
+}
+
+func everyShapeMatchesDijkstraThroughAStorm(t *testing.T, layOut engine) {
 	for _, shape := range shapes() {
 		t.Run(shape, func(t *testing.T) {
 			t.Parallel()
@@ -149,7 +154,7 @@ func TestInheritedBoundsGiveTheRightRoutesAfterEachChangeOfWiring(t *testing.T) 
 	for _, shape := range []string{"meridian", "mesh", "split", "firewalls"} {
 		s := stormOn(t, shape, gen.Overrides{Switches: new(480), Seconds: new(1), Rate: new(1000)}, 1)
 		topology, table, rng := s.Topology, s.tables[0], rand.New(rand.NewPCG(*seed, 0))
-		old := layOut(t, topology)
+		old := layOut(t, topology).Searched()
 		old.At(table).Prepare()
 		for range 8 {
 			// A twentieth of the links go, and as many come, some of them to a new switch.
@@ -164,7 +169,7 @@ func TestInheritedBoundsGiveTheRightRoutesAfterEachChangeOfWiring(t *testing.T) 
 				next.Links = append(next.Links, l)
 			}
 			topology, table = next, edit.Table()
-			g := layOut(t, topology)
+			g := layOut(t, topology).Searched()
 			g.Inherit(old)
 			r, o := g.At(table), newOracle(topology, table)
 			for i := range 30 {
