@@ -48,9 +48,13 @@ type Reply struct {
 	state    *state
 	epoch    uint64 // the switch's
 	receipt  bool
+	greedy   bool
 	scopes   []*pb.RecordScope
 	decision func() *pb.Decision
 }
+
+// Greedy reports whether the reply has records for a switch that has just caused much work. Nobody else's should wait for it.
+func (r *Reply) Greedy() bool { return r.greedy && len(r.scopes) > 0 }
 
 // Message completes the message. Call it once.
 func (r *Reply) Message() *pb.HomeMessage {
@@ -107,7 +111,9 @@ func (s *shard) reply(a *account, path Path) *Reply {
 }
 
 func (s *shard) newReply(a *account, path Path) *Reply {
-	s.out.Replies = append(s.out.Replies, Reply{To: a.sw, Path: path, state: s.state, epoch: a.epoch, message: &pb.HomeMessage{Credit: s.creditOf(a)}})
+	s.out.Replies = append(s.out.Replies, Reply{
+		To: a.sw, Path: path, state: s.state, epoch: a.epoch, greedy: a.work.Ahead(s.now) > greedyAhead, message: &pb.HomeMessage{Credit: s.creditOf(a)},
+	})
 	return &s.out.Replies[len(s.out.Replies)-1]
 }
 

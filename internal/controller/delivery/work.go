@@ -19,6 +19,9 @@ const (
 // is a table of 100,000 flows.
 const switchRate, switchBurst = 100_000, 2560 * time.Millisecond
 
+// greedyAhead is how far ahead a switch is after a few pages at once.
+const greedyAhead = 50 * time.Millisecond
+
 func (s *shard) charge(a *account, work evidence.Work) { a.work.Spend(s.now, int(work), switchRate) }
 
 // Admit charges a switch for a message of that size, which is about to be decoded. If the switch has had more than its

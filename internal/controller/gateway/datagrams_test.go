@@ -8,7 +8,9 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -31,6 +33,7 @@ type site struct {
 	sockets gateway.Sockets
 	stop    func()
 	link    *datagram.Link
+	filter  gateway.Filter
 	// heard gets nil for a welcome or a refusal.
 	heard chan *pb.HomeMessage
 }
@@ -72,7 +75,7 @@ func (s *site) dial() *tls.Conn {
 func (s *site) start(port *net.UDPConn) {
 	g := gateway.New(gateway.Config{
 		Self: 1, Key: s.homes.Controllers[0], Plan: s.homes.Plan, Lineage: s.homes.Lineage(), Disk: vfs.OS{}, DataDir: s.folder,
-		Log: slog.New(slog.DiscardHandler), Count: func(*delivery.Output) {}, Connections: 16,
+		Log: slog.New(slog.DiscardHandler), Count: func(*delivery.Output) {}, Connections: 16, Filter: s.filter,
 	})
 	g.Follow(s.homes.Effects(nil, time.Now().Add(time.Hour)))
 	must.Pass(s, port.SetReadDeadline(time.Time{}))
@@ -149,4 +152,35 @@ func TestWhatIsTooLargeForDatagramsIsFetchedByAStream(t *testing.T) {
 	must.Await(t, "the stream is listed", func() bool { return s.Census().Streams == 1 })
 	s.decide(datagram.MaxMessage)
 	c.await(func(m *pb.HomeMessage) bool { return m.Decision != nil })
+}
+
+// lastRecord holds up the last of so many records, as if it took long to prove.
+type lastRecord struct {
+	left    atomic.Int32
+	release chan struct{}
+}
+
+func (*lastRecord) Hears(m *pb.SwitchMessage) *pb.SwitchMessage { return m }
+
+func (l *lastRecord) Tells(m *pb.HomeMessage) *pb.HomeMessage {
+	if len(m.Records) > 0 && l.left.Add(-1) == 0 {
+		<-l.release
+	}
+	return m
+}
+
+func TestASwitchThatAsksForManyPagesHoldsUpNoOtherMessage(t *testing.T) {
+	const pages = 16
+	port, slow := listenUDP(t), &lastRecord{release: make(chan struct{})}
+	defer close(slow.release)
+	slow.left.Store(pages)
+	s := newSite(t, port)
+	s.stop()
+	s.filter = slow
+	s.start(port)
+	page := &pb.RecordQuery{Scope: &pb.RecordScope{Flows: &pb.FlowSpan{}}}
+	s.link.Send(must.Get((&pb.SwitchMessage{Epoch: 1, Queries: slices.Repeat([]*pb.RecordQuery{page}, pages)}).MarshalVT()))
+	must.Await(t, "the last page is begun", func() bool { return slow.left.Load() == 0 })
+	s.link.Send(must.Get(probe().MarshalVT()))
+	must.Await(t, "the probe is answered", func() bool { return len(s.heard) > 0 && (<-s.heard).GetEcho() == 7 })
 }

@@ -1,7 +1,8 @@
 // Package gateway joins package delivery, which decides, to the switches: by sealed datagrams (datagrams.go), and by TLS
 // streams (streams.go), whose handshakes wait their turn (handshakes.go). It saves its cookie keys and the ways back to the switches (saved.go).
 //
-// Whoever reads a message answers it. One goroutine sees to all that is sent later, such as receipts.
+// Whoever reads a message answers it. One goroutine sees to all that is sent later, such as receipts, and another to
+// the records of switches that ask for many.
 package gateway
 
 import (
@@ -34,6 +35,8 @@ const (
 	warmTogether = 64
 	// leastPart is how many replies are worth a goroutine: a few milliseconds of work.
 	leastPart = 256
+	// maxGreedy is more replies than one switch's savings pay for.
+	maxGreedy = 4096
 	// Once decoded, a message may take weightPerByte times its size, and leastWeight. That is what its switch is charged for.
 	weightPerByte, leastWeight = 4, 16 << 10
 )
@@ -75,12 +78,13 @@ type Gateway struct {
 	config  Config
 	core    *delivery.Core
 	due     chan struct{}
+	greedy  chan *delivery.Reply
 	streams streams
 }
 
 // New returns a Gateway.
 func New(config Config) *Gateway {
-	g := &Gateway{config: config, due: make(chan struct{}, 1), streams: streams{open: map[transport.Key][]*stream{}}}
+	g := &Gateway{config: config, due: make(chan struct{}, 1), greedy: make(chan *delivery.Reply, maxGreedy), streams: streams{open: map[transport.Key][]*stream{}}}
 	g.Datagrams = datagram.NewServer(datagram.Host{Cluster: config.Lineage.Cluster(), Key: config.Key, Listed: g.listed}, datagram.NewCookieKey())
 	g.core = delivery.New(delivery.Config{Self: config.Self, Shards: min(max(cores.Count()/2, 1), maxShards), Plan: config.Plan, Lineage: config.Lineage})
 	return g
@@ -90,6 +94,7 @@ func New(config Config) *Gateway {
 func (g *Gateway) Serve(ctx context.Context, sockets Sockets) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { g.advance(ctx); return nil })
+	group.Go(func() error { g.serveGreedy(ctx); return nil })
 	defer sockets.Close()
 	context.AfterFunc(ctx, sockets.Close)
 	cookieKeys := g.loadKeys()
@@ -215,7 +220,9 @@ func (g *Gateway) sendAll(replies []delivery.Reply) {
 		for few := range slices.Chunk(part, warmTogether) {
 			delivery.Warm(few)
 			for i := range few {
-				g.send(&few[i])
+				if r := &few[i]; !r.Greedy() || !g.setAside(*r) {
+					g.send(r)
+				}
 			}
 		}
 	}
@@ -228,6 +235,27 @@ func (g *Gateway) sendAll(replies []delivery.Reply) {
 		senders.Go(func() { inOrder(part) })
 	}
 	senders.Wait()
+}
+
+// setAside reports whether serveGreedy has room for a reply.
+func (g *Gateway) setAside(r delivery.Reply) bool {
+	select {
+	case g.greedy <- &r:
+		return true
+	default:
+		return false
+	}
+}
+
+func (g *Gateway) serveGreedy(ctx context.Context) {
+	for {
+		select {
+		case r := <-g.greedy:
+			g.send(r)
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 // way leads back to the holder of a key.
