@@ -31,7 +31,7 @@ The settings came from the environment, by the patch that 1dcfc3af keeps. It was
 ## What the first design broke
 
 It waited for 48 reports, up to 20 ms, and for a sixth of R at long distances. In the full reference storm that gave 1.02 cores against 1.40, and a median of 43.2 ms against 36.7: one undisturbed pair of three, as the host stole time in the others.
-I had expected half the added wait at the median, and it was all of it, as [block-cost.md](block-cost.md) had found. So it now waits for 32.
+I had expected half the added wait at the median, and it was all of it, as [block-cost.md](block-cost.md) had found. So the next waited for 32.
 
 I had also thought that the wait could hide inside the leader's deadline. The simulator's fault tests showed that it cannot.
 
@@ -45,3 +45,14 @@ I had also thought that the wait could hide inside the leader's deadline. The si
 
 So the wait has to be paid for in the time to notice a failed leader: 10 ms on a quiet day, and 2 in the storm. Across long distances the promise has no such time to spare, so there the cadence stays the interval.
 That gives up what it would save in the national storm, which was 147 blocks a second against 205 in the simulator.
+
+## What it gains
+
+Drills of 4 s as above, but alone on 14 Xeon cores, with 9068f78d and c443ecc0 in turn. The latter waited for 32 reports.
+
+| | Cores before | After | Median before, ms | After |
+|---|---|---|---|---|
+| 800 a second | 0.72, 0.66, 0.68 | 0.54, 0.54, 0.53 | 37.8, 35.7, 37.0 | 39.5, 36.9, 38.7 |
+| 5,000 a second | 0.89, 0.90, 0.94 | 0.87, 0.89, 0.88 | 38.8, 40.3, 39.0 | 39.6, 41.5, 41.3 |
+
+In the storm, a thirtieth of a core is not worth 1.5 ms. So a block waits for 24 reports, which leaves the storm as it was, and 800 a second as measured here.

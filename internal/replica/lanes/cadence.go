@@ -8,7 +8,7 @@ import (
 
 const (
 	// worthBlock is the length that a block waits for. Its votes and syncs cost each controller more than these reports do.
-	worthBlock = 32 * evidence.ReportWork
+	worthBlock = 24 * evidence.ReportWork
 	// longestWait bounds that wait.
 	longestWait = 15 * time.Millisecond
 )

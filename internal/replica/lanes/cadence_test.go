@@ -14,7 +14,7 @@ func TestTheLeadersWaitFollowsTheLoadAndTheDistances(t *testing.T) {
 		roundTrip, wait time.Duration
 	}{
 		"a quiet day":        {200, 100, false, 25 * ms, 15 * ms},
-		"a storm":            {4000, 100, false, 25 * ms, 8 * ms},
+		"a busy day":         {3000, 100, false, 25 * ms, 8 * ms},
 		"a high rate":        {20_000, 100, false, 25 * ms, limits.Interval},
 		"far sites":          {200, 100, false, 60 * ms, limits.Interval},
 		"a short one is due": {200, 100, true, 25 * ms, 15 * ms},
