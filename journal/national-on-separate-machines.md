@@ -94,3 +94,29 @@ So these can be asked only on the same thirteen machines, now with an MTU of 1,5
 2. What do two liars cost?
 3. How much does TCP's slow start between the sites add to a burst? The lab's own delays lie above TCP, and cannot show it.
 4. After each round of changes, what is the next bottleneck?
+
+## What they showed
+
+These are all the runs that ended, once each, of seed 5, with profiles on. One more, with no faults, I stopped by mistake before its result. Times are in ms.
+
+| Commit | Drill | p50 | p99 | Worst 5 s | Load, s | First vote, s | Cores | MiB |
+|---|---|--:|--:|--:|--:|---|--:|--:|
+| e741fdf0 | no services, crashes | 214 | 774 | 1,218 | 41 | 2.1–4.5 | 3.3 | 1,814 |
+| e741fdf0 | no services; two forge, replay and hide blocks | 156 | 477 | 562 | 50 | | 3.4 | 1,901 |
+| e741fdf0 | **services**, crashes | 433 | 4,824 | 5,722 | 132 | 3.0–5.9 | 4.9 | 3,748 |
+| 28471455 | no services, crashes | 27,983 | 134,199 | 144,642 | **never** | | 3.3 | 2,006 |
+| 53c20d97, with BBR | the same | 216 | 1,096 | 1,624 | 42 | 2.0–3.0 | 2.9 | 2,010 |
+| b2d6f942 | the same | 202 | 679 | 1,159 | 41 | 2.2–4.9 | 2.8 | 1,950 |
+| b2d6f942 | **services**, crashes | 501 | 6,569 | 9,058 | 71 | 3.1–11.4 | 4.4 | 3,714 |
+
+The first run's clocks were 4.8 ms apart, over the lab's limit. With services, a failure with no bypass took 76 and then 48 s to mend at p99.
+
+**These machines found bugs, but did not answer the question of latency.** In the last run the hosts stole 3 to 4.7 of one controller's 8 cores, and 1.4 to 3.5 of another's, and with two down every round waits for those.
+I looked at that only after the last run, and should have after the first. At an MTU of 1,500 each machine's tunnel also fills one core in a boot, and then drops packets.
+
+| Finding | What followed |
+|---|---|
+| With two down, the p99 was over 500 in most seconds, and not only in the burst. Switches that boot set it. | A boot takes one commit, and its keys one datagram each way. Boots left the tail. |
+| The next cause showed only in single switches' timelines. Most of the slowest updates waited unsigned, with nothing under way, for credit. And about a third of the reports outlasted the first retry. | The switches' side of delivery changed again. |
+| With services the collector took 31% of a controller, and a restarted one needed over 11 s to decide rules again. | [Flat tables](flat-tables.md), and [a quicker index](national-services.md). The collector then took 17%. |
+| [Choosing Reno](tcp-between-sites.md) had won a trial with no loss. With 3% lost its window was 11 to 66 packets, and the cluster went through 356 terms and never loaded. Honest controllers also blamed each other for padding. | Both were undone. Slow start by itself was not timed here. |
