@@ -74,7 +74,7 @@ func TestCheckerAndViewAgreeOnWrites(t *testing.T) {
 	d, rng := smallDrill(t, 1, 1), rand.New(rand.NewPCG(1, 1))
 	d.grant(&pb.PlanGrant{Name: "a", Services: 4})
 	d.grant(&pb.PlanGrant{Name: "b", ServicesPerSwitch: 2, Prefixes: [][]byte{evidence.PrefixBytes(netip.MustParsePrefix("10.0.0.0/9"))}})
-	d.grant(&pb.PlanGrant{Name: "c", Sites: []*pb.PlanSite{{FirstVlan: 1, LastVlan: 1}, {Switch: d.Plan.Switch(0).Name}}})
+	d.grant(&pb.PlanGrant{Name: "c", Sites: []*pb.PlanSite{{FirstVlan: 1, LastVlan: 1}, {Switch: d.Plan.Switch(0).Name}, {Switch: d.Plan.Switch(1).Name, Port: "p"}}})
 	seen, swept, displaced := map[plan.Refusal]bool{}, false, false
 	held := func() int { return d.view.Tree().Count(merkle.Prefix(fact.NumbersPrefix())) }
 	for i := range 400 {
@@ -91,7 +91,7 @@ func TestCheckerAndViewAgreeOnWrites(t *testing.T) {
 			displaced = displaced || s.Displaced()
 		}
 	}
-	if d.expectClean(d.checkIn(d.write())); len(seen) != int(plan.TooManyAtSwitch)+1 || !swept || !displaced {
+	if d.expectClean(d.checkIn(d.write())); len(seen) != int(plan.TooManyAtSwitch)+2 || !swept || !displaced {
 		t.Errorf("the writes showed too little: %d outcomes, swept %v, displaced %v", len(seen), swept, displaced)
 	}
 }

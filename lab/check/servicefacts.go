@@ -11,8 +11,8 @@ import (
 
 // The first byte of the keys that applications' writes make, and the byte after an application's number.
 const (
-	applicationArea, serviceArea, claimArea, ringArea, numberArea, awaitedArea = 0x10, 0x11, 0x12, 0x13, 0x14, 0x15
-	writerPart, outcomePart, tallyPart, tombstonePart                          = 0, 1, 2, 3
+	applicationArea, serviceArea, claimArea, ringArea, numberArea, awaitedArea, circuitArea = 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16
+	writerPart, outcomePart, tallyPart, tombstonePart                                       = 0, 1, 2, 3
 )
 
 // book keeps the numbers of applications' services, and how to take back the write in progress.
@@ -151,12 +151,18 @@ func (m *model) applicationEntries() (entries []entry) {
 		if a.position > 0 {
 			add(numberedKey(applicationArea, a.id, writerPart), numbers(a.position, a.operations, a.second, 0, a.swept))
 		}
-		starts := map[uint32]uint64{}
+		starts, circuits := map[uint32]uint64{}, map[circuit]uint64{}
 		for name, s := range a.services {
 			if add(numberedKey(serviceArea, a.id, []byte(name)...), encoded(s)); s.Id != 0 {
 				add(append([]byte{claimArea}, s.claim()...), numberedKey(serviceArea, a.id, []byte(name)...))
 				starts[s.From]++
+				for _, c := range s.circuits() {
+					circuits[c]++
+				}
 			}
+		}
+		for c, ends := range circuits {
+			add(slices.Concat(numberedKey(circuitArea, c.sw), text(c.port), fourBytes(c.vlan)[2:], fourBytes(a.id)), numbers(ends, 0))
 		}
 		for sw, ends := range a.ends {
 			add(numberedKey(applicationArea, a.id, append([]byte{tallyPart}, fourBytes(sw)...)...), numbers(uint64(ends), starts[sw]))

@@ -32,6 +32,7 @@ const (
 	prefixOutOfScope
 	tooManyServices
 	tooManyAtSwitch
+	circuitTaken refusal = 18
 )
 
 func (r refusal) result() pb.WriteResult {
@@ -42,7 +43,7 @@ func (r refusal) result() pb.WriteResult {
 		return pb.WriteResult_WRITE_RESULT_INVALID
 	case r == wrongRevision:
 		return pb.WriteResult_WRITE_RESULT_CONDITION_FAILED
-	case r == trafficTaken:
+	case r == trafficTaken || r == circuitTaken:
 		return pb.WriteResult_WRITE_RESULT_CONFLICT
 	case r <= prefixOutOfScope:
 		return pb.WriteResult_WRITE_RESULT_OUT_OF_SCOPE
@@ -109,7 +110,7 @@ func (m *model) operate(a *application, o *pb.Operation) (_ refusal, detail stri
 	switch {
 	case r != 0:
 		return r, ""
-	case !a.reaches(m.plan.switches[s.From], s.FromPort, s.FromVlan) || !a.reaches(m.plan.switches[s.To], s.ToPort, s.ToVlan):
+	case !a.reaches(m.plan.switches[s.From], s.FromPort, s.FromVlan, false) || !a.reaches(m.plan.switches[s.To], s.ToPort, s.ToVlan, false):
 		return endOutOfScope, ""
 	case !a.covers(s.prefix):
 		return prefixOutOfScope, ""
@@ -151,8 +152,34 @@ func (m *model) admit(s *service) (_ refusal, detail string) {
 	if len(rivals) > 0 {
 		return trafficTaken, rivals[slices.Min(slices.Collect(maps.Keys(rivals)))]
 	}
+	for _, c := range s.circuits() {
+		if sw := m.plan.switches[c.sw]; m.plan.usedByOthers(c, s.owner) && !s.owner.reaches(sw, c.port, c.vlan, true) {
+			return circuitTaken, sw.name + ":" + c.port
+		}
+	}
 	s.Id = m.takeNumber()
 	return 0, ""
+}
+
+// circuit is a tenant's port and VLAN.
+type circuit struct {
+	sw, vlan uint32
+	port     string
+}
+
+func (s *service) circuits() []circuit {
+	return slices.DeleteFunc([]circuit{{s.From, s.FromVlan, s.FromPort}, {s.To, s.ToVlan, s.ToPort}}, func(c circuit) bool { return c.port == "" })
+}
+
+func (p *plan) usedByOthers(c circuit, owner *application) bool {
+	for _, services := range p.starting {
+		for _, o := range services {
+			if o.owner != owner && slices.Contains(o.circuits(), c) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (m *model) withdraw(s *service) {
@@ -198,10 +225,10 @@ func (m *model) displace(changed []*pb.PlanService) {
 	m.book.end(true)
 }
 
-func (a *application) reaches(sw *plannedSwitch, port string, vlan uint32) bool {
-	return len(a.Sites) == 0 || slices.ContainsFunc(a.Sites, func(site *pb.PlanSite) bool {
+func (a *application) reaches(sw *plannedSwitch, port string, vlan uint32, byName bool) bool {
+	return len(a.Sites) == 0 && !byName || slices.ContainsFunc(a.Sites, func(site *pb.PlanSite) bool {
 		allows := func(allowed, given string) bool { return allowed == "" || allowed == given }
-		return allows(site.Region, sw.region) && allows(site.Switch, sw.name) && allows(site.Port, port) &&
+		return allows(site.Region, sw.region) && allows(site.Switch, sw.name) && (site.Port == port || site.Port == "" && !byName) &&
 			(site.LastVlan == 0 || port != "" && vlan >= site.FirstVlan && vlan <= site.LastVlan)
 	})
 }

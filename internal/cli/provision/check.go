@@ -51,6 +51,11 @@ func (r rehearsal) put(spec *client.ServiceSpec) (_ plan.Refusal, detail string)
 	for rival := range r.plan.Claims(s.From).Overlapping(s) {
 		return plan.TrafficTaken, ": " + rival.Name
 	}
+	for _, c := range s.Circuits() {
+		if r.plan.Uses(c) && !r.grant.Shares(r.plan.Switch(c.Switch), c.Attachment) {
+			return plan.CircuitTaken, ""
+		}
+	}
 	claim := string(s.Claim())
 	if rival, taken := r.claims[claim]; taken {
 		return plan.TrafficTaken, ": " + rival

@@ -21,6 +21,13 @@ func TallyKey(app ident.Application, sw ident.Switch) []byte {
 	return binary.BigEndian.AppendUint32(applicationKey(app, partTallies), uint32(sw))
 }
 
+// CircuitKey returns the key of the Tally of an application's ends at a circuit, and the prefix of those of all applications.
+func CircuitKey(c plan.Circuit, app ident.Application) (key, prefix []byte) {
+	prefix = binary.BigEndian.AppendUint32(append(make([]byte, 0, 32), areaCircuit), uint32(c.Switch))
+	prefix = binary.BigEndian.AppendUint16(appendText(prefix, c.Port), c.VLAN)
+	return binary.BigEndian.AppendUint32(prefix, uint32(app)), slices.Clip(prefix)
+}
+
 // Record returns the tally's record. One of zero has none.
 func (t Tally) Record() []byte {
 	if t.Ends == 0 {

@@ -19,6 +19,7 @@
 //	0x13                          the state of the ring of numbers
 //	0x14, number                  the mark of a number that is held
 //	0x15, switch                  the time that its tombstones want a switch to acknowledge
+//	0x16, circuit, application    how many ends its services have at a switch's port and VLAN
 //	0x80, switch, 0x00            a switch's stream
 //	0x80, switch, 0x80, name      its newest statement about a port
 //	0x80, switch, 0xc0, flow key  one of its flows

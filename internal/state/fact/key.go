@@ -20,6 +20,7 @@ const (
 	areaRing        = 0x13
 	areaNumber      = 0x14
 	areaAwaited     = 0x15
+	areaCircuit     = 0x16
 	areaSwitch      = 0x80
 
 	partStream = 0x00

@@ -95,6 +95,9 @@ func (seek Claims[T]) within(in inlet, prefix netip.Prefix, yield func(T) bool) 
 type claimIndex struct {
 	once     sync.Once
 	bySwitch map[ident.Switch]*switchClaims
+
+	listing  sync.Once
+	circuits map[Circuit]bool
 }
 
 type switchClaims struct {

@@ -241,6 +241,11 @@ func (g *Grant) Reaches(sw *Switch, at Attachment) bool {
 	return len(g.Sites) == 0 || slices.ContainsFunc(g.Sites, func(s Site) bool { return s.holds(sw, at) })
 }
 
+// Shares reports whether the operators have named a place's port, which lets the application use it beside other owners.
+func (g *Grant) Shares(sw *Switch, at Attachment) bool {
+	return slices.ContainsFunc(g.Sites, func(s Site) bool { return s.Port != "" && s.holds(sw, at) })
+}
+
 // Covers reports whether a service of the application may have a prefix.
 func (g *Grant) Covers(prefix netip.Prefix) bool {
 	return len(g.Prefixes) == 0 || slices.ContainsFunc(g.Prefixes, func(p netip.Prefix) bool { return p.Bits() <= prefix.Bits() && p.Contains(prefix.Addr()) })

@@ -30,6 +30,7 @@ const (
 	TooManyRemoved
 	TooManyOverlaps
 	NoNumberLeft
+	CircuitTaken
 )
 
 var refusals = map[Refusal]struct {
@@ -54,6 +55,7 @@ var refusals = map[Refusal]struct {
 	TooManyRemoved:   {overQuota, "too many of the application's removed services wait for their first switches to confirm that; try again later"},
 	TooManyOverlaps:  {overQuota, "the application's writes of this second overlap too many services to search; try again later, or name a port or a longer prefix"},
 	NoNumberLeft:     {overQuota, "the cluster has as many services as a label has room for"},
+	CircuitTaken:     {pb.WriteResult_WRITE_RESULT_CONFLICT, "another owner's service uses the port and VLAN of an end, and the grant does not name that port"},
 }
 
 const invalid, overQuota = pb.WriteResult_WRITE_RESULT_INVALID, pb.WriteResult_WRITE_RESULT_OVER_QUOTA

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/internal/state/merkle"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
@@ -110,6 +109,14 @@ func (t *transaction) admit(s plan.Service) (uint32, plan.Refusal) {
 	if refusal := t.findConflict(s, first.Starts-1); refusal != 0 {
 		return 0, refusal
 	}
+	// Otherwise a stolen key could send packets to any tenant in its scope, and draw off what the tenant sends to other prefixes.
+	for _, c := range s.Circuits() {
+		sw := t.plan.Switch(c.Switch)
+		if _, owners := fact.CircuitKey(c, s.Owner); (t.count(owners) > 1 || t.plan.Uses(c)) && !t.grant.Shares(sw, c.Attachment) {
+			t.detail = sw.Name + ":" + c.Port
+			return 0, plan.CircuitTaken
+		}
+	}
 	t.set(fact.ClaimKey(s.Claim()), nil, fact.ServiceKey(s.Owner, s.Name))
 	return t.takeNumber()
 }
@@ -125,16 +132,19 @@ func (t *transaction) withdraw(s plan.Service) {
 
 // tally counts a service at its ends. It returns the tally of its first switch, and the greater count of ends.
 func (t *transaction) tally(s plan.Service, delta int) (first fact.Tally, most int) {
-	add := func(sw ident.Switch, starts int) fact.Tally {
-		key := fact.TallyKey(s.Owner, sw)
+	add := func(key []byte, starts int) fact.Tally {
 		record := t.record(key)
 		was := fact.DecodeTally(record)
 		is := fact.Tally{Ends: was.Ends + delta, Starts: was.Starts + starts}
 		t.set(key, record, is.Record())
 		return is
 	}
-	if first = add(s.From, delta); s.To != s.From {
-		most = add(s.To, 0).Ends
+	if first = add(fact.TallyKey(s.Owner, s.From), delta); s.To != s.From {
+		most = add(fact.TallyKey(s.Owner, s.To), 0).Ends
+	}
+	for _, c := range s.Circuits() {
+		key, _ := fact.CircuitKey(c, s.Owner)
+		add(key, 0)
 	}
 	return first, max(most, first.Ends)
 }

@@ -154,7 +154,8 @@ func overlap(a, b plan.Service) bool {
 // Two applications and the operators put and remove services at random. A list of all services is the judge.
 func TestNoOwnerTakesAnothersTraffic(t *testing.T) {
 	n, random := viewtest.New(t, viewtest.Ring(4, 1)).Boot(), rand.New(rand.NewPCG(1, 1))
-	apps := []*viewtest.Application{n.Grant(&pb.PlanGrant{Name: "a"}), n.Grant(&pb.PlanGrant{Name: "b"})}
+	shared := []*pb.PlanSite{{}, {Port: "p"}, {Port: "pp"}}
+	apps := []*viewtest.Application{n.Grant(&pb.PlanGrant{Name: "a", Sites: shared}), n.Grant(&pb.PlanGrant{Name: "b", Sites: shared})}
 	var refusals, displaced int
 	for range 4000 {
 		address := netip.AddrFrom4([4]byte{byte(random.Int()), byte(random.Int())})
@@ -199,6 +200,27 @@ func TestNoOwnerTakesAnothersTraffic(t *testing.T) {
 	if again := must.Get(view.FromTree(n.View.Tree(), 1, 1, nil)).Plan(); again.Content() != n.View.Plan().Content() || again.GrantNamed("b") == nil {
 		t.Error("the plan's records give another plan")
 	}
+}
+
+func TestNoOwnerUsesAnothersCircuitUnlessItsGrantNamesThePort(t *testing.T) {
+	n := viewtest.New(t, viewtest.Ring(4, 1))
+	a, thief := n.Grant(&pb.PlanGrant{Name: "a"}), n.Grant(&pb.PlanGrant{Name: "thief"})
+	from := func(sw string, vlan uint32) *pb.Operation { return atPort(put("x", "11.0.0.0/8", sw, "s3"), "p", vlan) }
+	into := func(sw string, vlan uint32) *pb.Operation {
+		return with(put("x", "11.0.0.0/8", "s3", sw), func(s *pb.ServiceSpec) { s.To.Port, s.To.Vlan = "p", vlan })
+	}
+	n.Commit(n.Change(&pb.PlanEdit{Services: []*pb.PlanService{{Name: "own", Prefix: []byte{10, 0, 0, 0, 8}, From: 3, To: 2, ToPort: "p", ToVlan: 7}}}))
+	writes(t, a, 0, with(into("s1", 7), func(s *pb.ServiceSpec) { s.Prefix, s.From = "10.0.0.0/8", from("s0", 7).Put.From }))
+	for _, sw := range []string{"s0", "s1", "s2"} {
+		writes(t, thief, plan.CircuitTaken, from(sw, 7))
+		writes(t, thief, plan.CircuitTaken, into(sw, 7))
+		writes(t, thief, 0, from(sw, 8), into(sw, 0), remove("x"))
+	}
+	guest := n.Grant(&pb.PlanGrant{Name: "guest", Sites: []*pb.PlanSite{{}, {Switch: "s1", Port: "p"}}})
+	writes(t, guest, plan.CircuitTaken, into("s0", 7))
+	writes(t, guest, 0, into("s1", 7), remove("x"))
+	writes(t, a, 0, remove("x"))
+	writes(t, thief, 0, into("s1", 7))
 }
 
 func TestLongSearchesForConflictsAreRationed(t *testing.T) {
