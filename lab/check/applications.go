@@ -72,8 +72,9 @@ func (o *others) playWrite(b *block, entry []byte) error {
 	if after := max(a.position, m.plan.roster.GetLastRecovery()*1e12); w.Number != after+1 {
 		o.violate(Order, "version %d holds write %d of %s, right after write %d", b.version(), w.Number, a.Name, after)
 	}
-	a.position, a.operations, a.second = w.Number, a.operations+uint64(max(1, len(w.Operations))), uint64(m.time/1e6)
-	m.sweep(a, 2*max(1, len(w.Operations)))
+	charge := max(1, len(w.Operations), len(entry)/256)
+	a.position, a.operations, a.second = w.Number, a.operations+uint64(charge), uint64(m.time/1e6)
+	m.sweep(a, 2*charge)
 	refused, operation, detail := m.transact(a, w.Operations)
 	a.saved[w.Number] = savedWrite{contentOf(w), b.version(), refused}
 	id := sha256.Sum256(entry)

@@ -57,7 +57,7 @@ func (d *drill) anyOperation(rng *rand.Rand) *pb.Operation {
 	s := &pb.ServiceSpec{Name: name(), Prefix: pick("10.0.0.0/8", "10.1.0.0/16", "10.1.1.0/24", "10.2.0.0/16", "10.3.0.0/16", "fd00::/8"), From: end(), To: end()}
 	o := &pb.Operation{Put: s}
 	twists := []func(){
-		func() { o.Remove = "both" }, func() { s.Name = "a b" }, func() { s.Prefix = "10.0.0.1/8" }, func() { s.To = nil }, func() { s.From.Vlan = 4095 },
+		func() { o.Remove = "both" }, func() { s.Name, s.Prefix = "a b", strings.Repeat("padding", 99) }, func() { s.Prefix = "10.0.0.1/8" }, func() { s.To = nil }, func() { s.From.Vlan = 4095 },
 		func() { s.ToMac = pick("02:00:00:00:00:01", "03:00:00:00:00:01") }, func() { o.IfRevision = new(rng.Uint64N(2)) },
 		func() { s.Constraints = &pb.ServiceConstraints{AvoidSwitches: []string{sw(), sw()}, MaxCost: 7} },
 		func() { s.Constraints = &pb.ServiceConstraints{DiverseFrom: name()} },

@@ -155,7 +155,7 @@ func (w *writer) unsent() (_ []item, length evidence.Work, charge int) {
 		if it.stage != sent || it.Write.Number != w.saved.Position+uint64(i)+1 {
 			return w.items[i:], length, charge
 		}
-		length, charge = length+it.length, charge+evidence.Charge(it.Write)
+		length, charge = length+it.length, charge+it.Charge()
 	}
 	return nil, length, charge
 }
@@ -178,7 +178,7 @@ func (h *Home) fillWrites(take func(*item) bool) {
 				turns = 0
 				break
 			}
-			number, out, left, charge = number+1, out+it.length, left-it.length, charge+evidence.Charge(it.Write)
+			number, out, left, charge = number+1, out+it.length, left-it.length, charge+it.Charge()
 		}
 		if left == had {
 			i++

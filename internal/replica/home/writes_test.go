@@ -3,6 +3,7 @@ package home
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -89,5 +90,21 @@ func TestAnApplicationGetsItsRateOnceFromAllHomes(t *testing.T) {
 	}
 	if got := one.net.View.Writer(a.ID).Operations; got < rate*seconds*9/10 || got > rate*seconds*11/10 {
 		t.Errorf("%d operations were saved in %d s at a rate of %d", got, seconds, rate)
+	}
+}
+
+func TestPaddedWritesUseUpTheRate(t *testing.T) {
+	b := newBench(t, 2)
+	a := b.net.Grant(&pb.PlanGrant{Name: "a"})
+	b.Jump(b.net.View)
+	for range 40 {
+		b.submit(a.Sign(vt.Remove(strings.Repeat("x", 32_000))))
+	}
+	for step := range 50 {
+		b.Sweep(time.Duration(step) * 20 * time.Millisecond)
+		b.commit(b.batch()...)
+	}
+	if got := b.net.View.Writer(a.ID).Position; got < 7 || got > 11 {
+		t.Errorf("%d of the largest writes were saved in a second", got)
 	}
 }

@@ -49,4 +49,7 @@ func (e *Entry) parseWrite() error {
 func hasUnknownField(m proto.Message) bool { return len(m.ProtoReflect().GetUnknown()) > 0 }
 
 // Charge returns how many operations a write counts for against its application's rate. One with none only takes up its number.
-func Charge(w *pb.Write) int { return max(len(w.Operations), 1) }
+// Its size counts too, since even a refused write is stored whole in every log and archive.
+func (e *Entry) Charge() int { return max(len(e.Write.Operations), len(e.Raw)/bytesPerOperation, 1) }
+
+const bytesPerOperation = 256

@@ -65,12 +65,12 @@ func (ed *Editor) applyWrite(e *evidence.Entry, time int64) error {
 	if w.Number != at.Position+1 {
 		return writeError(w, fmt.Errorf("%w, which is at write %d", ErrGap, at.Position))
 	}
-	at.Position, at.Operations = w.Number, at.Operations+uint64(evidence.Charge(w))
+	at.Position, at.Operations = w.Number, at.Operations+uint64(e.Charge())
 	if second := uint64(time / microseconds); second != at.Second {
 		at.Second, at.Searched = second, 0
 	}
 	t := transaction{Editor: ed, grant: g, writer: at, now: time}
-	t.sweep(sweptPerOperation * evidence.Charge(w))
+	t.sweep(sweptPerOperation * e.Charge())
 	outcome := t.run(w.Operations)
 	outcome.Number, outcome.Entry = w.Number, e.ID
 	ed.store(fact.OutcomeKey(g.ID, w.Number), outcome.Append(ed.value[:0]))
