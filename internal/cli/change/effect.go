@@ -34,6 +34,8 @@ type Effect struct {
 	Services Tally `json:"services"`
 	// Displaced names the applications' services whose traffic one of the operators' would take.
 	Displaced []string `json:"displaced,omitempty"`
+	// Sharing names those that use a port and VLAN which the operators' services would start to use.
+	Sharing []string `json:"sharing,omitempty"`
 	// CutOff names every unrevoked switch that the change parts from the bulk of those that it could reach.
 	CutOff []string `json:"cut_off"`
 	// Quarantined names the links that the change takes out of use, as their own cost is below the new floor, or as they are unwired while up.
@@ -100,6 +102,9 @@ func EffectOf(p *Proposal, now time.Time) (*Effect, error) {
 		for range p.Next.Claims(s.From).Overlapping(s) {
 			e.Displaced = append(e.Displaced, s.Name)
 			break
+		}
+		if slices.ContainsFunc(s.Circuits(), func(c plan.Circuit) bool { return p.Next.Uses(c) && !p.Base.Uses(c) }) {
+			e.Sharing = append(e.Sharing, s.Name)
 		}
 	}
 	e.CutOff = append(e.CutOff, cutOff(p.Next, before.parts(), after.parts())...)

@@ -177,6 +177,7 @@ func printEffect(line printer, e *change.Effect) {
 	}
 	idleLinks := func() {
 		list("DISPLACED, so that they carry nothing", ", ", e.Displaced)
+		list("ALREADY AT a port and VLAN that the change uses", ", ", e.Sharing)
 		list("QUARANTINED", "; ", e.Quarantined)
 		list("not up, so unused until it is", "; ", e.NotUp)
 	}
