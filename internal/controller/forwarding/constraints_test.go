@@ -165,10 +165,13 @@ func (w *world) checkPair(both [2]plan.Service) (carrying int) {
 func TestPairsComeToRestApartWhateverTheLinksDo(t *testing.T) {
 	t.Parallel()
 	var outcomes [3]int
-	for seed := range uint64(12) {
+	for seed := range uint64(16) {
 		rng := rand.New(rand.NewPCG(seed, 7))
 		net := randomNetwork(rng)
 		net.Services, net.Policies = nil, net.Policies[1:]
+		if seed >= 12 {
+			addRoles(net, rng)
+		}
 		for i := range net.Links {
 			net.Links[i].Ducts = netfile.Ducts(fmt.Sprint(i - rng.IntN(4)/3*rng.IntN(i+1)))
 		}
