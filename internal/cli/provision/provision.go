@@ -57,10 +57,13 @@ type Tally struct {
 	client.Saved
 }
 
-// Save writes the batch. If that takes several writes it first checks them all against the plan, and stops at any that fails even so.
+// Save writes the batch. If that takes several writes it first checks them all against the plan, and begins no more once one fails even so.
 func (b Batch) Save(ctx context.Context, c *client.Client, key keys.Private[keys.Application]) (tally Tally, failure error) {
 	app, err := c.Application(key.Secret())
 	parts := b.parts()
+	if len(parts) > 1 && b[0].IfRevision != nil {
+		return tally, fmt.Errorf("a condition holds only within one write, which has room for %d of these %d services; nothing was sent", len(parts[0]), len(b))
+	}
 	if err == nil && len(parts) > 1 && b[0].Put != nil {
 		err = b.check(ctx, c, key.Public())
 	}
