@@ -83,16 +83,16 @@ My first version let that allowance reach the promise. Faults then passed for st
 
 ## Real processes
 
-Each figure is one run of 28 s with three bursts, with the controllers and the switches on 14 cores of a machine whose other cores were busy. The runs of a row are of successive builds.
+Each figure is one run of 28 s with three bursts, with the controllers and the switches on 14 cores of a machine whose other cores were busy. The runs of a row are mostly of successive builds.
 "National" has its round trips, with 15,000 switches and 4,000 updates a second. No run broke a rule.
 
 | Drill | p99, ms | Worst 5 s |
 |---|---|---|
 | Reference, the leader and the next crash | 230, 166, 417, 178, 175 | 239, 176, 509, 248, 180 |
-| National, the same | 293, 301, 269 | 303, 306, 275 |
+| National, the same | 293, 301, 269, 267 | 303, 306, 275, 279 |
 | National, two of different sites cut off, paused, crashed | 298 | 312 |
 | National, c1 and c2 `slow`, then also `forge`, `replay`, `dark` and `mute` | 228 | 235 |
-| National, nine controllers, each site crashes | 1,701, 334 | 1,708, 365 |
+| National, nine controllers, each site crashes | 1,701, 334, 276, 280 | 1,708, 365, 282, 293 |
 
 **The reference misses its 140 ms.** Its bursts are cut at 90 to 105 ms, and the simulated switches ran 30 to 43 ms late. In the run of 417 one round of votes took 130 ms, which I did not trace.
 One of the four reference boots after the change above still lost a leader, which was about 200 ms late.
