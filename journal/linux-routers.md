@@ -35,7 +35,27 @@ From `BenchmarkHalfAMillionRoutes` in `lab/carrier`, on 14 cores. A link is cut 
 | 2 | 11.1 s | 72, 290 ms | 12.6 s | 109, 639 ms | 20 s, 416 MiB |
 | 3 | 9.9 s | 57, 270 ms | 11.0 s | 221, 428 ms | 17 s, 408 MiB |
 
-So a link does not wait for the ten seconds of routes, but is slower than its 17 ms at rest. The likely cause is the reports of routes that are already signed, which a switch's one stream has to commit first. That was not confirmed.
+So a link does not wait for the ten seconds of routes, but is slower than its 17 ms at rest. The likely cause is the reports of routes that are already signed, which a switch's one stream has to commit first.
 On cores that were shared with much other work, the worst link took 1.8 s.
+
+## A link behind a table
+
+A tester (a model) logged each report's signing and receipt, and confirmed that cause. With 8,192 flows under way a link's report took 200 to 300 ms. Its switch then counted as late, so the next one was not even signed.
+The agent's own turns were short. Each row is from the same benchmark, which times a link's return at 16 to 38 ms at rest.
+
+| Flows under way | Runs | Each phase | A link: medians | Worst |
+|---|---|---|---|---|
+| 8,192, by turns with the last two rows | 4 | 10.2 to 15.6 s | 35 to 293 ms | 764 ms |
+| 2,048 | 1 | 9.3 to 9.9 s | 37 to 38 ms | 115 ms |
+| 1,024 | 1 | 9.4 to 9.8 s | 35 to 37 ms | 99 ms |
+| Scaled at each receipt, to take twice the quickest receipt's time and 20 ms (f8ebe7d6) | 3 | 8.8 to 12.1 s | 36 to 75 ms | 344 ms |
+| **100 for each millisecond of the quickest receipt, from 2,048 to 8,192** | 3 | 9.5 to 10.2 s | 37 to 38 ms | 183 ms |
+
+A fixed 2,048 makes a far switch slow: in simulated time, with a round trip of over 100 ms, 40,000 flows took 2.4 s where they had taken under 1 s.
+Feedback looked the better design and lost, probably because controllers take a burst quickly and then pace the switch, so that each quick receipt opened the window again.
+
+What is left: a switch's first window is still whole, so a link may wait once as before. Far switches keep the whole window, and the wait. Cairn's own rules are not paced.
+
+## Not built
 
 A driver that carries services was not tried. Cairn's label has 64 bits and an MPLS route's key 20, and routes have no bundles.

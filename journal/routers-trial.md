@@ -14,6 +14,7 @@ The tester, a model, wrote none of these.
 |---|---|
 | The settings and the command in docs/bgp-ls.md, as written | ExaBGP printed the nodes, and the withdrawal of a cut link. |
 | A slow BGP-LS peer, while the view jumps 400 times among versions of four networks, as in recoveries | It had the view whenever its backlog was empty. |
+| The stage `carrier`: eight times on two shared cores, once more beside four busy loops, and once with programs built for the race detector | It passed each time. |
 | Catch-up with slow replays, two liars and two laggards, with 300 seeds | No wrong block, leap or false blame. Twelve runs that take 1.8 s to replay took 2.0 s at the median, and 4.1 s at worst. |
 
 The client's check of stand-ins, long barriers, the readers' holds, the charge for CPU time and the flat tables were read, and their tests run. No fault was found. Two things are worth knowing.
