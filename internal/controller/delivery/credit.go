@@ -17,6 +17,7 @@ const (
 
 	// expressRoom is about 7,000 reports of a link. The window never closes further than leastRoom.
 	expressRoom, leastRoom = 1 << 20, 64 << 10
+	usualReport            = 150
 	// bulkRoom fits in the controller's lane with room to spare, so that tables wait at their switches, and links' reports pass.
 	bulkRoom = 256 << 10
 	// spareRoom is about 900 reports: all that a carrier drops in a storm, and a small part of a burst.
@@ -142,8 +143,14 @@ func (s *shard) grant() {
 		s.credit.window = window{}
 		return
 	}
-	// A commit takes about three round trips, and the rest of the target is the queue that is put up with.
-	s.credit.window.adjust(s.now, max(s.promise()/4, s.promise()/8+3*min(s.trip, s.promise()/8)), len(s.core.shards))
+	// A commit takes about three round trips to a quorum, and the rest of the target is the queue that is put up with.
+	// With controllers down it takes nearly four of the longest.
+	head := s.plan.Head()
+	promise := head.Latency
+	target := max(promise/4, promise/8+3*min(s.trip, promise/8), 5*head.RoundTrip())
+	// However slow the commits, one home has room for half of the promised rate.
+	least := min(max(leastRoom, int(float64(head.Rate)*target.Seconds())*usualReport/2), expressRoom/2)
+	s.credit.window.adjust(s.now, target, least, len(s.core.shards))
 	for c := range spare {
 		for line := &s.credit.lines[c]; len(*line) > 0 && s.hasRoom(c); {
 			a := (*line)[0]
@@ -183,7 +190,7 @@ func (w *window) took(d time.Duration, size int) {
 }
 
 // adjust ends the interval if it has lasted as long as the target. The window is that of one shard among several.
-func (w *window) adjust(now time.Time, target time.Duration, shards int) {
+func (w *window) adjust(now time.Time, target time.Duration, least, shards int) {
 	length := now.Sub(w.since)
 	if length < target {
 		return
@@ -194,5 +201,5 @@ func (w *window) adjust(now time.Time, target time.Duration, shards int) {
 	} else if w.standing() { // What is saved within the target is all that need be in.
 		size = min(size*7/8, int(float64(w.done*shards)*target.Seconds()/length.Seconds()))
 	}
-	w.closed, w.done, w.since = expressRoom-min(max(size, leastRoom), expressRoom), 0, now
+	w.closed, w.done, w.since = expressRoom-min(max(size, least), expressRoom), 0, now
 }

@@ -7,6 +7,8 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/controller/delivery"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -92,5 +94,22 @@ func TestNoRoomIsKeptForWhatWillNotCome(t *testing.T) {
 			t.Fatalf("switch %d has to wait", sw)
 		}
 		o.report(sw, 0)
+	}
+}
+
+// With two controllers down a national commit takes 200 ms, and more while they restart. One home then has half of the storm.
+func TestSlowCommitsWithinThePromisedRateCostNoCredit(t *testing.T) {
+	const perTick, ticks, commit = 80, 100, 24
+	o := newOffice(t, perTick*ticks)
+	must.Pass(t, o.Change(&pb.PlanEdit{Promise: plan.WirePromiseAcross(500*time.Millisecond, 20_000, 60*time.Millisecond)}))
+	for i := range ticks {
+		for sw := range perTick {
+			o.report(ident.Switch(i*perTick+sw), 0)
+		}
+		if i < commit {
+			o.run(tick)
+		} else if o.save(perTick); o.wantReceipt(ident.Switch((i-commit)*perTick)).Credit == 0 {
+			t.Fatalf("there is no credit after %v", time.Duration(i)*tick)
+		}
 	}
 }

@@ -49,8 +49,8 @@ type account struct {
 	// awaited are the reports that are carried here, and replyTo is where the newest came from.
 	awaited []awaited
 	replyTo Path
-	// stoodBy is the newest report that has been left to the carrier stoodFor, and stoodAt when that first came.
-	stoodFor uint32
+	// stoodBy is the newest report that has been left to the controllers stoodFor, and stoodAt when that first came.
+	stoodFor []uint32
 	stoodBy  evidence.Position
 	stoodAt  time.Time
 	// retriedAt is when such a report was last taken up for having come again.

@@ -13,6 +13,8 @@ import (
 const (
 	// heldRoom bounds the bytes of the held reports, each of which counts for heldOverhead more. It is a second of a national storm four times over.
 	heldRoom, heldOverhead = 64 << 20, 512
+	// crowd is about 100 reports. Among so many, later ones soon show whether one has been left behind.
+	crowd = 100 * usualReport
 	// maxParked bounds the queries that wait for a version.
 	maxParked = 1 << 16
 )
@@ -82,7 +84,7 @@ func (st *state) turn() time.Duration {
 // The second carrier may be a liar too, and another wait would break the promise.
 func (s *shard) takesRetry(a *account, path Path, r report, before []uint32) bool {
 	if r.at.Compare(a.stoodBy) > 0 && s.now.Sub(a.retriedAt) > s.promise()/2 {
-		a.stoodBy, a.stoodAt, a.stoodFor = r.at, s.now, before[0]
+		a.stoodBy, a.stoodAt, a.stoodFor = r.at, s.now, before
 	}
 	if s.now.Sub(a.stoodAt) < s.turn() || s.standby.slow || s.credit.window.standing() || !s.hasRoom(spare) || !s.carry(a, path, r, spare, s.standsBy(a, r.at)) {
 		return false
@@ -95,18 +97,18 @@ func (s *shard) takesRetry(a *account, path Path, r report, before []uint32) boo
 
 // standsBy reports whether a report has been left to a carrier that is still able.
 func (s *shard) standsBy(a *account, at evidence.Position) bool {
-	return at.Compare(a.stoodBy) <= 0 && s.ableAmong([]uint32{a.stoodFor}) > 0
+	return at.Compare(a.stoodBy) <= 0 && s.ableAmong(a.stoodFor) > 0
 }
 
-// crowded reports whether more reports wait here than could be copied at no cost. A standing queue has its own rule: see swamped.
+// crowded reports whether a crowd of reports waits here. A standing queue has its own rule: see swamped.
 func (s *shard) crowded() bool {
-	return !s.credit.window.standing() && s.credit.used[express] > s.part(spareRoom)
+	return !s.credit.window.standing() && s.credit.used[express] > s.part(crowd)
 }
 
-// submitCopies submits those that reports which came a round trip later have overtaken, or all once there is no cause to wait.
+// submitCopies submits those that reports which came later have overtaken, or all once there is no cause to wait.
 func (s *shard) submitCopies(all bool) {
 	s.standby.copies = slices.DeleteFunc(s.standby.copies, func(c copyOf) bool {
-		due := all || s.standby.through.Sub(c.since) > s.trip || s.now.Sub(c.since) > s.promise()
+		due := all || s.standby.through.Sub(c.since) > s.promise()/32 || s.now.Sub(c.since) > s.promise()
 		if r := c.entry.Report; due && r.Compare(s.saved(r.Switch)) > 0 {
 			s.out.Submit = append(s.out.Submit, c.entry)
 		}

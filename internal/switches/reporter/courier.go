@@ -17,6 +17,8 @@ const (
 	RetryAfter = 240 * time.Millisecond
 	// Later waits double from retryAgain up to retryLimit, and are cut by up to a quarter at random.
 	retryAgain, retryLimit = 280 * time.Millisecond, 800 * time.Millisecond
+	// A switch that waits for its boot adds its longest wait once more for each bootPatience, up to mostPatience times.
+	bootPatience, mostPatience = 8 * time.Second, 8
 	// While no controller can serve, a carrier stays for stayFor retries. Each that has had the place will submit the reports.
 	stayFor = 8
 
@@ -66,6 +68,8 @@ type courier struct {
 
 	credit   int
 	creditAt time.Time
+	// creditor has given that credit. It may be a standby, while the carrier is dead.
+	creditor ident.Member
 	// lender is the controller in whose line a table waits for credit, until leaveAt, or 0. left counts the lines that it has left.
 	lender  ident.Member
 	leaveAt time.Time
@@ -73,6 +77,8 @@ type courier struct {
 	// excused says that the last delay of bulk was put down to chance. The next is not.
 	excused bool
 
+	// booting says that the switch has yet to have its first receipt.
+	booting bool
 	// longest bounds the timer. Each home is probed at the times that are a multiple of idle from its share of phase.
 	longest, idle time.Duration
 	phase         time.Time
@@ -214,9 +220,17 @@ func (c *courier) arm(now time.Time, waits bool, extra, spent time.Duration) {
 	}
 	wait := max(RetryAfter+extra-spent, RetryAfter/16)
 	if c.tries > 0 {
-		wait = c.shortened(doubled(retryAgain, c.tries-1, c.longest)) + extra
+		wait = c.shortened(doubled(retryAgain, c.tries-1, c.longestNow(now))) + extra
 	}
 	c.retryAt = now.Add(wait)
+}
+
+// longestNow grows while a switch waits for its boot, so that a network whose start has filled a link gives way.
+func (c *courier) longestNow(now time.Time) time.Duration {
+	if !c.booting {
+		return c.longest
+	}
+	return c.longest * time.Duration(min(1+int(now.Sub(c.since)/bootPatience), mostPatience))
 }
 
 func (c *courier) shortened(d time.Duration) time.Duration {
@@ -294,7 +308,7 @@ func (c *courier) granted(now time.Time, from ident.Member, credit int, withRece
 	default:
 		return
 	}
-	c.credit, c.creditAt = credit, now
+	c.credit, c.creditAt, c.creditor = credit, now, from
 }
 
 // queue chooses the lender if a table waits, and reports whether it has left another.

@@ -307,3 +307,31 @@ func TestACarrierThatIsCutOffFromItsPeersHoldsUpNoChange(t *testing.T) {
 		t.Error("the second change waits for the first's receipt")
 	}
 }
+
+func TestCreditThatAStandbyWithheldIsAskedOfItWhileTheCarrierIsDead(t *testing.T) {
+	w := started(t, 1, 1)
+	n := w.nodes[0]
+	nearest := nearestOf(n)
+	n.grants(1, 0)
+	w.timeTo(n.setFlow(1, "east"))
+	w.down[nearest] = true
+	n.do(func(m *reporter.Machine) { must.Pass(t, m.Receive(w.now, n.homes[1].ID, new(pb.HomeMessage))) })
+	if took := w.timeTo(n.setFlow(2, "east")); took >= reporter.RetryAfter {
+		t.Errorf("the next change took %v", took)
+	}
+}
+
+func TestASwitchThatCannotBootSendsEverLess(t *testing.T) {
+	w := newWorld(t, 1, 1)
+	w.run(time.Second)
+	n := w.nodes[0]
+	w.halted = true
+	n.start()
+	w.run(time.Minute)
+	n.sent = 0
+	if w.run(time.Minute); n.sent == 0 || n.sent > 40 {
+		t.Errorf("it sent its boot %d times in the second minute", n.sent)
+	}
+	w.halted = false
+	w.within(7*time.Second, "it boots", func() bool { return n.machine.Status().Booted })
+}

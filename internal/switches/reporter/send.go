@@ -137,6 +137,10 @@ func (m *Machine) send(retry bool) {
 	if c.queue(m.now, o.backlog > MaxSmall) || o.backlog > 0 && !asked {
 		m.probe(c.asked())
 	}
+	alsoCreditor := o.backlog > 0 && !asked && c.credit == 0 && c.lender == 0 && c.find(c.creditor) != nil
+	if alsoCreditor {
+		m.probe(c.creditor)
+	}
 	for i := range c.all[:c.homes] {
 		if home := &c.all[i]; m.due(home.probeAt) {
 			m.probe(home.id)
@@ -146,10 +150,11 @@ func (m *Machine) send(retry bool) {
 	}
 	o.news = false
 	for _, e := range m.out.Send {
-		if e.To == c.asked() {
+		if e.To == c.asked() || alsoCreditor && e.To == c.creditor {
 			e.Message.Backlog = uint32(o.backlog)
 		}
 	}
+	c.booting = m.stream.bootedAt.IsZero()
 	c.arm(m.now, len(m.stream.window) > 0 || !m.stream.enrolled || o.backlog > 0 || m.contesting(), m.allowance(), m.spent())
 }
 
