@@ -31,13 +31,18 @@ func timeFor(questions []*pb.RouteQuestion) time.Duration {
 	return timePerQuestion * time.Duration(len(questions))
 }
 
+// timeFor adds the way to the controller and back.
+func (p *peer) timeFor(questions []*pb.RouteQuestion) time.Duration {
+	return generous(p.distance()) + timeFor(questions)
+}
+
 func asksForTable(questions []*pb.RouteQuestion) bool {
 	return len(questions) == 1 && questions[0].Table
 }
 
 func (c *Client) wordOf(ctx context.Context, h head, p *peer, request *pb.AskRequest) (word, error) {
 	api := p.api.ViewServiceClient
-	if h.brisk {
+	if h.brisk && p.distance() < briskWithin {
 		api = p.api.Brisk
 	}
 	began := time.Now()
@@ -81,6 +86,9 @@ func (c *Client) agreeOn(ctx context.Context, h head, order []*peer, request *pb
 			}
 			return h.need - len(signers[best.digest])
 		},
+	}
+	if h.brisk {
+		r.allow = func(p *peer) time.Duration { return p.timeFor(request.Questions) }
 	}
 	if lead != nil {
 		r.held = h.need - r.take(lead.from, *lead)

@@ -17,6 +17,8 @@ type race[T any] struct {
 	held int
 	// patience is how long to wait before asking more.
 	patience time.Duration
+	// allow, unless nil, gives each controller a time of its own, after which one more is asked in its place.
+	allow func(*peer) time.Duration
 	// ask runs once for each controller asked, concurrently.
 	ask func(context.Context, *peer) (T, error)
 	// take is given each reply in turn, and returns how many more are needed at the least.
@@ -42,12 +44,15 @@ func (r race[T]) run(ctx context.Context) error {
 	defer cancel()
 	unasked := r.order
 	replies := make(chan reply, len(unasked))
-	waiting := map[*peer]bool{}
+	waiting, overdue := map[*peer]bool{}, make(chan *peer, len(unasked))
 	askMore := func(n int) {
 		for ; n > 0 && len(unasked) > 0; n, unasked = n-1, unasked[1:] {
 			p := unasked[0]
 			waiting[p] = true
 			go func() {
+				if r.allow != nil {
+					defer time.AfterFunc(r.allow(p), func() { overdue <- p }).Stop()
+				}
 				value, err := r.ask(ctx, p)
 				replies <- reply{p, value, err}
 			}()
@@ -66,6 +71,11 @@ func (r race[T]) run(ctx context.Context) error {
 				p.shun(shunLate)
 			}
 			askMore(max(missing, r.head.need-1))
+		case p := <-overdue:
+			if waiting[p] {
+				p.shun(shunLate)
+				askMore(1)
+			}
 		case got := <-replies:
 			delete(waiting, got.peer)
 			if got.err == nil {

@@ -15,6 +15,10 @@ import (
 // better asked of all the signers at once.
 const nearbyQuestions = 64
 
+// A brisk request needs a connection to itself, and a new one takes two more round trips. So controllers that are further
+// away than this are asked over the shared connection, which the polls keep open.
+const briskWithin = batchGap / 2
+
 // askNearby answers questions without waiting for a poll, if a recent one still vouches for freshness.
 // One of the nearest controllers leads: it answers at its newest version, and the next nearest are asked
 // for that one. A lying lead can hold the version back to the last honest lead's, or waste one attempt.
@@ -34,10 +38,9 @@ func (c *Client) askNearby(ctx context.Context, questions []*pb.RouteQuestion, a
 	if version := lead.version(); lead != nil && (version == h.version || version > h.version && !lead.stale) {
 		h.hearsay = version > h.version
 		h.version, order = version, slices.DeleteFunc(order, func(p *peer) bool { return p == lead.from })
-	} else if lead != nil && version != 0 {
-		lead = nil // It is behind or stale, and can be asked again for the version in hand.
 	} else {
-		return nil, AsOf{}, false
+		// It is late, behind or stale. The version in hand will do.
+		lead, order = nil, h.inOrder(quickQueue, timeFor(questions))
 	}
 	// There is time to ask others in place of those that are late, once.
 	limited, cancel := context.WithTimeout(ctx, 2*h.patience(questions))
@@ -59,7 +62,7 @@ func (c *Client) askLead(ctx context.Context, h head, order []*peer, questions [
 	if p == nil {
 		return nil
 	}
-	limited, cancel := context.WithTimeout(ctx, generous(p.distance())+timeFor(questions))
+	limited, cancel := context.WithTimeout(ctx, p.timeFor(questions))
 	defer cancel()
 	w, err := c.wordOf(limited, h, p, &pb.AskRequest{Questions: questions})
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/state/costs"
 	"github.com/cairn-sdn/cairn/lab/workload/gen"
 )
 
@@ -93,7 +94,22 @@ func benchStorm(b *testing.B, shape string, versions int) storm {
 	if *size > 0 {
 		o.Switches = size
 	}
-	return stormOn(b, shape, o, versions)
+	s := stormOn(b, shape, o, versions)
+	if !*silent {
+		return s
+	}
+	rest := s.tables[len(s.tables)/2:]
+	last, table := rest[0], rest[0].Edit()
+	for id, l := range s.Links {
+		table.SetUnvouched(uint32(id), s.Switches[l.A].Region%3+s.Switches[l.B].Region%3 == 0)
+	}
+	for i, next := range rest {
+		for link := range costs.Diff(last, next) {
+			table.Set(link, next.At(link))
+		}
+		last, rest[i] = next, table.Table()
+	}
+	return s
 }
 
 func benchmarkShapes(b *testing.B, perVersion time.Duration) {

@@ -11,7 +11,7 @@ func usefulTriangles(g *Graph) int { return 1<<20 + 24*len(g.neighbour) }
 
 // With no more than these it is thin, as rings, spurs and stars round a small core are. Weights then cost less than searches
 // even if only a few questions are asked at each version.
-func thinTriangles(g *Graph) int { return 1<<19 + min(6*len(g.neighbour), 3<<20) }
+func thinTriangles(g *Graph) int { return 1<<16 + min(6*len(g.neighbour), 3<<20) }
 
 // A route under a policy reads all the shortcuts over the waypoints. With more of those than this, a search is faster.
 const mostOverWaypoints = 1 << 16

@@ -19,6 +19,7 @@ var (
 	seed     = flag.Uint64("seed", 1, "the seed of each shape")
 	nats     = flag.Int("nats", 0, "make so many switches NATs, which each policy asks for after its own role")
 	searched = flag.Bool("searched", false, "have BenchmarkServing search thin networks too")
+	silent   = flag.Bool("silent", false, "have a third of the switches fall silent halfway through a benchmark's storm")
 	folder   = flag.String("network", "", "a network folder to use instead of the shapes")
 )
 
