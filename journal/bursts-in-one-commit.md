@@ -47,3 +47,8 @@ Its CPU did not change, at 17.8 µs with the cadence.
 
 In a drill of a fifth of the national network, with the leader and its successor crashed in a burst, the median report took 125 ms from its cut to its receipt. The wire needs about 120. That burst had only 1,150 reports.
 At full size on separate machines the same way had taken over 200 ms before these changes. With services, the collector there took 35% of a controller's CPU, for the forwarding index's objects.
+
+## The highest rate
+
+It was not measured with four cores for each controller. With seven controllers and all switches on 14 cores, `lab/bench/peers` held 54,500 reports a second for 3 s, and not 59,600. A controller took 1.5 cores there, or 27 µs a report, datagrams included.
+A drill of 40,000 updates a second overloads those cores. It lost nothing and changed no leader, with a p99 of 1.3 s. Each of these is one run.
