@@ -22,7 +22,7 @@ func TestFeignedStallsBuyLyingLeadersLittleTime(t *testing.T) {
 			}
 			for _, n := range s.Nodes[4:][:stalled] {
 				n.Pause()
-				s.run(80 * ms)
+				s.run(150 * ms)
 				n.Resume()
 			}
 			s.run(time.Second)
@@ -32,5 +32,21 @@ func TestFeignedStallsBuyLyingLeadersLittleTime(t *testing.T) {
 			s.wantTerm(3)
 			s.wantNoWaitOver(limit)
 		})
+	}
+}
+
+func TestLongPausesAreFaultsAndLengthenNoDeadline(t *testing.T) {
+	t.Parallel()
+	s := stage(t, Config{Seed: 1}).boot()
+	s.run(time.Second)
+	plain := s.Nodes[1].Status.Deadline
+	for _, n := range s.Nodes[2:] {
+		n.Pause()
+		s.run(250 * ms)
+		n.Resume()
+		s.run(50 * ms)
+	}
+	if s.run(time.Second); s.Nodes[1].Status.Deadline != plain {
+		t.Errorf("it went from %v to %v", plain, s.Nodes[1].Status.Deadline)
 	}
 }
