@@ -64,6 +64,15 @@ func TestTiesDoNotCostASearchOfAllEqualPaths(t *testing.T) {
 	}
 }
 
+func TestASearchDoesNotExpandAHubAtWhichItsHalvesMeet(t *testing.T) {
+	g, table := chains(t, 1000, 10)
+	work := int64(0)
+	g.At(table.Table()).search(question{src: 12, dst: 25}, func(s *search) { work = s.work() })
+	if work == 0 || work > 500 {
+		t.Errorf("a route of five hops took %d work", work)
+	}
+}
+
 func TestBoundsAreRenewedAfterACutMisleadsThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const side = 60

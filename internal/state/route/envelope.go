@@ -10,12 +10,16 @@ import (
 // still gives valid bounds, only weaker ones.
 const far = 1 << 29
 
+const dearFrom = heavy / 8
+
 // envelope gives each arc the least weight that it has had since the envelope was taken from a metric.
 // A distance over the envelope is thus a lower bound at every version that the metric has admitted
 // since. Only an arc that gets lighter than ever before calls for a repair, and a flapping link does not.
 type envelope struct {
 	*Graph
 	least []int32 // by arc
+	// shift is how many low bits have been dropped from each cost.
+	shift uint
 	// dear says that the costs in some distance have come so near to heavy that they could pass for an unvouched link.
 	dear bool
 	// Scratch for spread.
@@ -36,9 +40,31 @@ func (m *metric) envelope() *envelope {
 // unvouched link. A bound with only heavy for it is as valid, but cannot guide a search that must cross one.
 func (e *envelope) weight(bound int32) int64 {
 	if e.dear {
-		return int64(bound)
+		return int64(bound) << e.shift
 	}
-	return int64(bound) + (int64(bound)+heavy/2)/heavy*(costs.Penalty-heavy)
+	unvouched := (int64(bound) + heavy/2) / heavy
+	return unvouched*costs.Penalty + (int64(bound)-unvouched*heavy)<<e.shift
+}
+
+// coarse drops low bits from the cost in an arc's bound.
+func coarse(bound int32, shift uint) int32 { return bound&^(heavy-1) | bound&(heavy-1)>>shift }
+
+// coarsen halves the costs, and reports that it did, if that is the way to keep the bounds from being dear while many searches
+// must cross unvouched links. It judges by the distances from one switch, of which others are up to four times as long.
+func (e *envelope) coarsen(probe column) bool {
+	const many = 64
+	unvouched := 0
+	for _, bound := range e.least {
+		unvouched += int(bound / heavy & 1)
+	}
+	if unvouched*many < len(e.least) || !slices.ContainsFunc(probe.values, func(d int32) bool { return d%heavy >= dearFrom/4 }) {
+		return false
+	}
+	for i, bound := range e.least {
+		e.least[i] = coarse(bound, 1)
+	}
+	e.shift, e.dear = e.shift+1, false
+	return true
 }
 
 // shortcut says that the arcs between two switches may now weigh as little as least.
@@ -60,7 +86,7 @@ func (e *envelope) lower(s shortcut) bool {
 func (e *envelope) missed(m *metric) (shortcuts []shortcut) {
 	for v := range e.size() {
 		for i := e.firstArc[v]; i < e.firstArc[v+1]; i++ {
-			if a := m.arcs[i]; a.bound() < e.least[i] && v < a.to {
+			if a := m.arcs[i]; coarse(a.bound(), e.shift) < e.least[i] && v < a.to {
 				shortcuts = append(shortcuts, shortcut{[2]uint32{v, a.to}, e.arcsAlong[e.lowestLink(i)], a.bound()})
 			}
 		}
@@ -85,7 +111,7 @@ func (c column) at(v uint32) *int32 { return &c.values[v*c.stride] }
 
 func (e *envelope) offer(c column, v uint32, dist int32) {
 	if at := c.at(v); dist < *at {
-		*at, e.dear = dist, e.dear || dist%heavy >= heavy/8
+		*at, e.dear = dist, e.dear || dist%heavy >= dearFrom
 		e.open.push(entry{key: int64(dist), node: v})
 	}
 }

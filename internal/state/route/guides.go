@@ -60,7 +60,7 @@ func (g *hubGuide) potentials(labels []label, switches []uint32, passed int) {
 		list := g.hubs.lists[v]
 		bound := toHubs.to(list)
 		if read += len(list); len(g.via) > 1 { // That is a sum of more distances than weight allows.
-			labels[v].potential = 2 * int64(bound)
+			labels[v].potential = 2 * int64(bound) << g.hubs.shift
 		} else {
 			labels[v].potential = 2 * g.hubs.weight(bound)
 		}

@@ -66,6 +66,7 @@ func (d hubDistances) forget(list []hub) {
 
 func findHubs(e *envelope) *hubs {
 	n := len(e.switches)
+	(&landmarks{envelope: e, islands: findIslands(e)}).probe()
 	h := &hubs{envelope: e, order: byTransit(e), rank: make([]uint32, n), lists: make([][]hub, n), fromRoot: e.newColumn().values, dist: e.newColumn()}
 	for rank, v := range h.order {
 		h.rank[v] = uint32(rank)
@@ -150,6 +151,7 @@ func (h *hubs) repair(shortcuts []shortcut, work int64) bool {
 	limit := h.work + work
 	for h.pending = append(h.pending, shortcuts...); len(h.pending) > 0; h.pending, h.begun = h.pending[1:], false {
 		s := h.pending[0]
+		s.least = coarse(s.least, h.shift)
 		if h.begun = h.begun || h.lower(s) && h.between(s.ends[0], s.ends[1]) > s.least; h.begun && !h.extend(s, limit) {
 			return false
 		}

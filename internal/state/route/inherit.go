@@ -38,7 +38,7 @@ func (g *Graph) Inherit(old *Graph) {
 
 // over returns the envelope for another graph with the same switches, and perhaps more.
 func (e *envelope) over(g *Graph) *envelope {
-	to := &envelope{Graph: g, dear: e.dear, least: slices.Repeat([]int32{blocked}, len(g.neighbour))}
+	to := &envelope{Graph: g, shift: e.shift, dear: e.dear, least: slices.Repeat([]int32{blocked}, len(g.neighbour))}
 	byNeighbour := slices.Repeat([]int32{blocked}, len(g.switches))
 	for v := range e.size() {
 		before, was := e.around(v)

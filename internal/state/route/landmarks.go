@@ -41,6 +41,7 @@ func findLandmarks(e *envelope) *landmarks {
 	g := e.Graph
 	n := int(g.size())
 	l := &landmarks{envelope: e, islands: findIslands(e), direct: make([]int32, n*width)}
+	start, probe := l.probe()
 	for role, waypoints := range g.waypoints {
 		nearest := e.newColumn()
 		for _, w := range waypoints {
@@ -49,14 +50,12 @@ func findLandmarks(e *envelope) *landmarks {
 		l.spread(nearest)
 		l.via = append(l.via, crossing{role, make([]int32, n*width), nearest.values})
 	}
-	probe, scratch := e.newColumn(), e.newColumn()
+	scratch := e.newColumn()
 	keep := func(rows []int32, lane int) {
 		for v, d := range scratch.values {
 			rows[v*width+lane], scratch.values[v] = d, far
 		}
 	}
-	start := l.offerFarthest(probe, probe.values)
-	l.spread(probe)
 	apart := slices.Clone(probe.values)
 	for lane := range width {
 		l.offerFarthest(scratch, apart)
@@ -78,6 +77,17 @@ func findLandmarks(e *envelope) *landmarks {
 	l.weak = l.tightness(start, probe) < weakBelow
 	l.open, l.lowered = queue{}, nil
 	return l
+}
+
+// probe returns the distances from one switch of each island, and the first of those, once the envelope is coarse enough for them.
+func (l *landmarks) probe() (start uint32, dist column) {
+	for {
+		dist = l.newColumn()
+		start = l.offerFarthest(dist, dist.values)
+		if l.spread(dist); !l.coarsen(dist) {
+			return start, dist
+		}
+	}
 }
 
 // tightness returns the share of the distances from a switch that the bounds account for.
@@ -122,7 +132,7 @@ func (l *landmarks) offerFarthest(c column, apart []int32) (first uint32) {
 func (l *landmarks) repair(all []shortcut) {
 	var shortcuts []shortcut
 	for _, s := range all {
-		if l.lower(s) {
+		if s.least = coarse(s.least, l.shift); l.lower(s) {
 			l.islands.join(s.ends[0], s.ends[1])
 			shortcuts = append(shortcuts, s)
 		}

@@ -146,12 +146,18 @@ func (s *search) apart() bool {
 func (s *search) meet() {
 	for s.advanceBoth(); s.apart(); {
 		half := forward
-		if s.halves[backward].work < s.halves[forward].work {
+		if s.workAfter(backward) < s.workAfter(forward) {
 			half = backward
 		}
 		s.expand(half, allArcs)
 		s.advance(half)
 	}
+}
+
+// workAfter returns the most that a half will have done once it has expanded its next node. So two halves meet at a hub without expanding it.
+func (s *search) workAfter(half int) int64 {
+	v, _ := s.place(s.halves[half].next.node)
+	return s.halves[half].work + reachWork*int64(s.firstArc[v+1]-s.firstArc[v])
 }
 
 // bestKeys returns what the two keys of a node on the best path add up to.

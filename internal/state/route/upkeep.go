@@ -100,7 +100,7 @@ func (m *metric) snapshot(forHubs bool) (*envelope, uint64) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	if l := m.landmarks; forHubs && m.hubs == nil && l != nil {
-		return &envelope{Graph: m.graph, least: slices.Clone(l.least)}, l.wear.admitted
+		return &envelope{Graph: m.graph, least: slices.Clone(l.least), shift: l.shift}, l.wear.admitted
 	}
 	return m.envelope(), m.admitted
 }
