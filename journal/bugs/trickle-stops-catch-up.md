@@ -18,5 +18,7 @@ during which it gets every block.
 
 **Not chosen.** Letting old marks decide an immediate leap: two honest peers with different gaps would have caused one.
 
-**Open.** A liar that sends blocks a little faster than the log grows is followed, where a leap would be quicker. `TestALiarThatHoldsTheBlocksDelaysAMirrorNoMoreThanASilentOne` in internal/replica/catchup has a follower
-a second behind, which takes 2.6 s to catch up, against 1.2 if the liar is silent. Its answers are tagged stale meanwhile. An archive now [fills its gaps](../filling-gaps.md), so it could leap without a loss.
+**What that left.** A liar that sent blocks a little faster than the log grew was followed, where a leap would have been quicker. A follower a second behind took 2.6 s to catch up, against 1.2 with the liar silent.
+Since an archive now [fills its gaps](../filling-gaps.md), runs give patience back only while more than f peers have not said that they lack the blocks, so that one of them is honest.
+`TestALiarThatHoldsTheBlocksDelaysAMirrorNoMoreThanASilentOne` holds the two times together. The price: if only one or two honest controllers hold the blocks, and sending them takes over a second, the mirror
+leaps, its watchers start again, and its archive fetches the rest in the background.

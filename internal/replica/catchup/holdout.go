@@ -14,9 +14,13 @@ type holdout struct {
 }
 
 // credit takes a run that covers so much of the log's time. Runs keep the follower patient only while they come
-// somewhat faster than the log grows. The time that it took to replay them is not counted.
-func (h *holdout) credit(now time.Time, covered time.Duration) {
-	h.waited, h.polled = max(0, h.waited-max(0, covered)*4/5), now
+// somewhat faster than the log grows, and some honest peer may hold them. Liars alone would choose the pace.
+// The time that it took to replay them is not counted.
+func (f *Follower) credit(now time.Time, covered time.Duration) {
+	h := &f.runs.holdout
+	if h.polled = now; f.left(func(p *peer) bool { return p.lacked }) > f.servers.F() {
+		h.waited = max(0, h.waited-max(0, covered)*4/5)
+	}
 }
 
 // blocksAreGone reports whether to leap. Silence alone is no reason, since it would not bring pieces

@@ -214,7 +214,7 @@ func replayEach(v *view.View, blocks []*pb.Block) (last *view.View, views []*vie
 func (f *Follower) acceptRun(now time.Time, o *offer, advance *Advance) {
 	level := o.end.Height >= f.runs.wanted
 	f.reached, f.gained = advance, now
-	f.runs.holdout.credit(now, time.Duration(o.end.Time-f.have.Time)*time.Microsecond)
+	f.credit(now, time.Duration(o.end.Time-f.have.Time)*time.Microsecond)
 	for _, p := range f.peers {
 		p.saysGone, p.lacked = false, p.lacked && !level
 	}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/lab/kit/chain"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -43,5 +42,7 @@ func TestALiarThatHoldsTheBlocksDelaysAMirrorNoMoreThanASilentOne(t *testing.T) 
 		w.catchUp(8 * time.Second)
 		return w.now.Sub(start)
 	}
-	known.Bug(t, "trickle-stops-catch-up", "the added time for which the mirror is behind", catchUp(true)-catchUp(false), 1500*time.Millisecond)
+	if trickling, silent := catchUp(true), catchUp(false); trickling > silent+run*blockEvery {
+		t.Errorf("the mirror was behind for %v, and for %v with the liar silent", trickling, silent)
+	}
 }
