@@ -67,6 +67,8 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [ring-bypasses](ring-bypasses.md): A bypass's label names a ring, whose links share its rules. [shared-trees](shared-trees.md) counts the design that lost.
 - [national-services](national-services.md): What 200,000 services cost in the national storm, and what each change gained. **Supersedes** the figures of [repair-speed](repair-speed.md).
 - [route-hierarchy](route-hierarchy.md): The services' routes come from a contraction hierarchy, where the network has one.
+- [reads-off-the-hierarchy](reads-off-the-hierarchy.md): Readers of any version use the hierarchy too, on thin networks. The worst shapes for those that are still searched.
+- [reads-past-a-crash](reads-past-a-crash.md): What a crashed controller cost a verified read, and the three causes.
 - [label-layout](label-layout.md): The service's label stays, and how tenants, several waypoints and reused numbers fit in it.
 - [application-interfaces](application-interfaces.md): One call gives a write its receipt, a writer keeps to one carrier, and forwarding limits the rate.
 - [application-writes](application-writes.md): Applications write in streams of their own, and the operators' services stay in the plan.

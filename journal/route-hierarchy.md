@@ -8,7 +8,7 @@ and on rings a cut near either end sends a search to the landmarks. Nearly half 
 ## What was chosen
 
 Rounds ask about one version at a time, so they can have exact distances. `route.Hierarchy` is a customizable contraction hierarchy, in the order of least degree. It gives the same
-route as a search, by the same walk from the source. A deriver has two: over the usable links, and over those that are not unsteady. Readers still search.
+route as a search, by the same walk from the source. A deriver has two: over the usable links, and over those that are not unsteady. Readers still searched then; [reads-off-the-hierarchy](reads-off-the-hierarchy.md) supersedes that, and the last item below.
 
 `go test ./internal/state/route -run XX -bench Hierarchy -benchtime 1x`, single runs on a busy machine. A version has 300 changes.
 
