@@ -88,7 +88,7 @@ In a national hurricane switches that boot were 5% of the updates and about 40% 
   prefix of one run's history. The survey after the claim goes by what the view then has, so it needs no new state.
 - **With the nearest home down, the neighbours' keys came after the 15 ms**, and every link missed report 1. The switch now asks for them beside its enrolment, and gathers on while a neighbour has answered and only its key is missing.
 
-I had expected neighbours that boot together, and cannot countersign, to matter. They were 14 of 5,505 links, so nothing was done about them. Nor about links between sites, whose round trip is over 15 ms.
+I had expected neighbours that boot together, and cannot countersign, to matter. They were 14 of 5,505 links. In a fifth of `national-grid` they are a tenth, and take 132 ms against 63. Nothing was done about them. Nor about links between sites, whose round trip is over 15 ms.
 
 A fifth of `national` (24,000 switches, 4,000 updates a second, seed 4, `--rtt 25,45,60`) on 14 cores, one run each. Both already had the [hello](hello.md). The first met a stall of 213 ms, so its tail says little.
 

@@ -37,6 +37,17 @@ One run each, on 14 cores of a Xeon whose other cores were overloaded, with `--r
 | TLS (83f524e4) | 24.8 | 48, 41 |
 | Hello (2bccacbf), two runs | 13.0, 15.0 | 13, 16 |
 
+On 32 idle cores (AMD EPYC), 83f524e4 and cb17d553 were played in turn with seed 52. The second has much other work too. The host withheld CPU in the first pair.
+
+| | Before | After |
+|---|---|---|
+| Loading the reference, s | 42.5, 19.4, 13.6 | 7.9, 8.0, 6.8 |
+| Loading `national`, s. **The aim is 40.** | 131, 90, 100 | 57, 48, 45 |
+| Its hurricane with crashes: p99, ms | 24,375; 14,583; 13,831 | 6,936; 557; 476 |
+| The worst 5 s | 27,243; 17,403; 16,533 | 9,124; 761; 662 |
+| The switches' cores | 9.8, 10.0, 9.9 | 7.1, 6.3, 6.3 |
+| Their lag at p99, ms | 2,755; 2,755; 2,452 | 1,159; 144; 122 |
+
 X25519 is 60% of what is left, and is the floor of this design. From that time I estimate 135,000 welcomes where 72,000 would do: the rest answer repeats, and switches that gave up on slow homes.
 
 **A wrong guess.** I took the reference network's boots to be free of TLS too. But a neighbour's key takes about 950 bytes to prove, so thirty did not fit in a message, and most switches opened a stream for them.

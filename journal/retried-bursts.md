@@ -18,8 +18,8 @@ The first wait grew by twice the farthest home's distance beyond 25 ms (ea2853ef
 
 ## What was kept
 
-**The new carrier owes the receipt, and holds the copy back**, if a lane has shown the report, its first carrier is still able, and over 900 of the controller's own reports are waiting too.
-It submits the copy once that crowd has gone, or a report that came a round trip later has been saved, or a controller fails. With no crowd a copy costs nothing, so a liar that lets a report lapse gains no time then.
+**The new carrier owes the receipt, and holds the copy back**, if a lane has shown the report, one of those before it is still able, and over 100 of the controller's own reports are waiting too.
+It submits the copy once that crowd has gone, or a report that came later has been saved, or a controller fails. With no crowd a copy costs nothing, so a liar that lets a report lapse gains no time then.
 In `TestABurstThatIsRetriedInAChangeOfLeaderIsCopiedOnlyWhereItIsLeftBehind`, 500 copies become one. It has no figure of its own from a drill. The switches still send the datagrams.
 
 At first copies were also held in a standing queue. `TestOverloadOfVerySlowDisksKeepsTheRate` then saved 730 reports a second, under its limit of 750. Three seeds of each variant:
@@ -32,6 +32,16 @@ At first copies were also held in a standing queue. `TestOverloadOfVerySlowDisks
 | **Not held in a standing queue** | 779, 788, 736 |
 
 So the seeds differ more than the variants, and that test's limit lies within its noise. The last was kept because such a queue already has a rule for copies.
+
+## Credit closed with two controllers down
+
+On separate machines, 27 of 30 of the slowest updates had waited 300 to 1,100 ms unsigned, while the controllers used 2.8 of their 8 cores. Two down make a commit last 185 ms or more. The window's target went by the round trip
+to the nearest quorum, and could be 137, so it took distance for a queue and closed to 450 reports. A switch that got no credit with a standby's receipt then asked its dead carrier, and lost 240 ms more.
+
+The target is now at least five of the plan's round trips, the floor is half of the promised rate, and the switch also asks whoever withheld the credit (fb30081f). The crowd above was 900 until then, which such a second did not reach.
+Letting any idle switch send one report was not built: 120,000 of those are three times a home's room.
+
+A national load on a lossy network once never ended, and the switches did not back off meanwhile. One that cannot boot now sends an eighth as often after a minute. That load was not played again, and a booted switch still does not back off.
 
 ## Carriers that are stale or silent
 

@@ -53,6 +53,7 @@ the switches 51,000 reports and copies, and the homes 46,000 records, all to sav
 In the simulator the backlog of 10 s drains in 0.7 to 0.8 s.
 
 **Still open.** On real processes and 32 idle cores it takes 2.5 s after a cut and 4.0 s after a crash of all, where 4f6cd8d takes 1.6 and, after a kill, 3.7. [crowds](../crowds.md) has the runs and the causes.
+With [polled sockets](../polled-sockets.md) it took 1.4 and 1.8 s after a cut, on 14 cores. A crash of all was not timed again.
 
 The half second in which lanes stood empty is no longer seen, on the whole network or in the simulator, and its cause was not found. On 14 cores, once each, commits resumed 0.17 s after a cut and drained in 1.7 s.
 After a crash of all they resumed in 0.67 s and drained in 4.3 s, with the simulated switches up to 0.56 s late.
