@@ -17,8 +17,8 @@ type application struct {
 	id  uint32
 	key key
 
-	position, operations, second, swept uint64
-	services                            map[string]*service
+	position, operations, second, searched, swept uint64
+	services                                      map[string]*service
 	// ends counts its services at each switch, and tombstones has the places of its removed ones, in order.
 	ends       map[uint32]uint32
 	tombstones []uint64
@@ -73,6 +73,9 @@ func (o *others) playWrite(b *block, entry []byte) error {
 		o.violate(Order, "version %d holds write %d of %s, right after write %d", b.version(), w.Number, a.Name, after)
 	}
 	charge := max(1, len(w.Operations), len(entry)/256)
+	if a.second != uint64(m.time/1e6) {
+		a.searched = 0
+	}
 	a.position, a.operations, a.second = w.Number, a.operations+uint64(charge), uint64(m.time/1e6)
 	m.sweep(a, 2*charge)
 	refused, operation, detail := m.transact(a, w.Operations)

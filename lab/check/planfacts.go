@@ -103,13 +103,16 @@ func (f *planFacts) edit(e *pb.PlanEdit) {
 	for _, s := range e.Services {
 		was := new(pb.PlanService)
 		_ = was.UnmarshalVT(f.records["s"+s.Name]) // It was encoded below.
-		moved := len(s.Prefix) > 0 && (s.From != was.From || s.To != was.To)
+		moved := len(s.Prefix) > 0 && endsOf(s) != endsOf(was)
 		if was.Id == 0 || moved {
 			f.head.LastService++
 			f.numbered++
 			f.services[s.Name] = f.head.LastService
 		}
-		f.set("s"+s.Name, len(s.Prefix) > 0, encoded(&pb.PlanService{Id: f.services[s.Name], Name: s.Name, Prefix: s.Prefix, From: s.From, To: s.To}))
+		f.set("s"+s.Name, len(s.Prefix) > 0, encoded(&pb.PlanService{
+			Id: f.services[s.Name], Name: s.Name, Prefix: s.Prefix, Constraints: tidy(s.Constraints),
+			From: s.From, FromPort: s.FromPort, FromVlan: s.FromVlan, To: s.To, ToPort: s.ToPort, ToVlan: s.ToVlan, ToMac: s.ToMac,
+		}))
 	}
 }
 

@@ -149,7 +149,7 @@ func (m *model) applicationEntries() (entries []entry) {
 	}
 	for _, a := range m.plan.applications {
 		if a.position > 0 {
-			add(numberedKey(applicationArea, a.id, writerPart), numbers(a.position, a.operations, a.second, 0, a.swept))
+			add(numberedKey(applicationArea, a.id, writerPart), numbers(a.position, a.operations, a.second, a.searched, a.swept))
 		}
 		starts, circuits := map[uint32]uint64{}, map[circuit]uint64{}
 		for name, s := range a.services {

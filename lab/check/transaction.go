@@ -13,8 +13,7 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// refusal is why a write changed nothing, as an outcome's record numbers them. The model leaves out the bound on tombstones
-// and the count of long searches for conflicts, which no drill reaches. One that did would show as a wrong root.
+// refusal is why a write changed nothing, as an outcome's record numbers them. The model leaves out a full ring of numbers, which no drill reaches.
 type refusal uint8
 
 const (
@@ -32,7 +31,10 @@ const (
 	prefixOutOfScope
 	tooManyServices
 	tooManyAtSwitch
-	circuitTaken refusal = 18
+	tooManyRemoved
+	tooManyOverlaps
+	_
+	circuitTaken
 )
 
 func (r refusal) result() pb.WriteResult {
@@ -60,8 +62,7 @@ type service struct {
 }
 
 func (s *service) claim() []byte {
-	address := s.prefix.Addr().As16()
-	return slices.Concat(fourBytes(s.From), text(s.FromPort), fourBytes(s.FromVlan)[2:], []byte{byte(s.prefix.Addr().BitLen())}, address[:], []byte{byte(s.prefix.Bits())})
+	return claimOf(inlet(s.From, s.FromPort, s.FromVlan), s.prefix)
 }
 
 // overlaps reports whether two services of one first switch have a packet in common.
@@ -129,18 +130,22 @@ func (m *model) operate(a *application, o *pb.Operation) (_ refusal, detail stri
 }
 
 // traffic is all that a service's number stands for.
-func (s *service) traffic() string {
-	return fmt.Sprintf("%q %d %q %d %q", s.claim(), s.To, s.ToPort, s.ToVlan, s.ToMac)
+func (s *service) traffic() string { return s.prefix.String() + " " + endsOf(s.PlanService) }
+
+func endsOf(s *pb.PlanService) string {
+	return fmt.Sprintf("%d %q %d %d %q %d %q", s.From, s.FromPort, s.FromVlan, s.To, s.ToPort, s.ToVlan, s.ToMac)
 }
 
 func (m *model) admit(s *service) (_ refusal, detail string) {
 	if m.countEnds(s, 1); max(s.owner.ends[s.From], s.owner.ends[s.To]) > s.owner.ServicesPerSwitch {
 		return tooManyAtSwitch, ""
 	}
+	seeks := meter{put: s, reached: map[*service]bool{}}
+	seeks.search(m.plan.startingAt(s.From))
 	rivals := map[string]string{} // A refusal names one of the operators' if it can, and next one with the same claim.
 	for _, o := range m.plan.startingAt(s.From) {
 		switch {
-		case !s.overlaps(o):
+		case !s.overlaps(o) || seeks.spent && !seeks.reached[o]:
 		case o.owner == nil:
 			rivals["0"+string(o.claim())] = o.title
 		case bytes.Equal(o.claim(), s.claim()):
@@ -152,10 +157,16 @@ func (m *model) admit(s *service) (_ refusal, detail string) {
 	if len(rivals) > 0 {
 		return trafficTaken, rivals[slices.Min(slices.Collect(maps.Keys(rivals)))]
 	}
+	if seeks.spent {
+		return tooManyOverlaps, ""
+	}
 	for _, c := range s.circuits() {
 		if sw := m.plan.switches[c.sw]; m.plan.usedByOthers(c, s.owner) && !s.owner.reaches(sw, c.port, c.vlan, true) {
 			return circuitTaken, sw.name + ":" + c.port
 		}
+	}
+	if len(s.owner.tombstones) >= int(s.owner.Services)+128*int(s.owner.Rate) {
+		return tooManyRemoved, ""
 	}
 	s.Id = m.takeNumber()
 	return 0, ""

@@ -1,0 +1,49 @@
+package check_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+func TestCheckerAndViewAgreeOnLongSearches(t *testing.T) {
+	d, rng := smallDrill(t, 1, 1), rand.New(rand.NewPCG(1, 1))
+	d.grant(&pb.PlanGrant{Name: "a"})
+	d.grant(&pb.PlanGrant{Name: "b"})
+	d.commit(d.change(&pb.PlanEdit{Services: []*pb.PlanService{{Name: "own", Prefix: []byte{12, 0, 0, 0, 8}, To: 1, FromPort: "q"}}}))
+	put := func(name, prefix string, to int, vlan uint32) *pb.Operation {
+		o := viewtest.Put(name, prefix, d.Plan.Switch(0).Name, d.Plan.Switch(ident.Switch(to%4)).Name)
+		if vlan > 0 {
+			o.Put.From.Port, o.Put.From.Vlan = "p", vlan
+		}
+		return o
+	}
+	var small, wide []*pb.Operation
+	for i := range 250 {
+		small, wide = append(small, put(fmt.Sprint(i), fmt.Sprintf("10.%d.0.0/16", i), 1, rng.Uint32N(20))), append(wide, put("wide", "10.0.0.0/8", i, 0))
+	}
+	_, _ = d.call("b", put("x", "11.0.0.0/8", 1, 30))
+	_, _ = d.call("a", small...)
+	seen := map[plan.Refusal]bool{}
+	for i := range 120 {
+		switch i {
+		case 20, 100:
+			_, _ = d.call("a", wide...)
+		case 40:
+			d.wait(time.Second)
+		}
+		prefix := netip.PrefixFrom(netip.AddrFrom4([4]byte{10, byte(rng.Int())}), 4+rng.IntN(16)).Masked()
+		_, refusal := d.call(string("aab"[i%3]), put(fmt.Sprint("more", i), prefix.String(), 2, rng.Uint32N(2)*rng.Uint32N(20)))
+		seen[refusal] = true
+	}
+	if d.expectClean(d.checkIn(d.write())); !seen[0] || !seen[plan.TrafficTaken] || !seen[plan.TooManyOverlaps] || d.view.Writer(1).Searched == 0 {
+		t.Errorf("the writes showed too little: %v, and %+v", seen, d.view.Writer(1))
+	}
+}
