@@ -29,7 +29,7 @@ func (d driver) Install(set, remove []*pb.Flow) {
 		d.dropRule(string(fact.AppendFlowKey(room, 0, f)))
 		tell(d.agent.DeleteFlow(f, 0))
 	}
-	for _, f := range set {
+	for _, f := range append(d.fencesFor(set), set...) {
 		key, carries := string(fact.AppendFlowKey(room, 0, f)), len(f.GetActions()) > 0 && len(f.GetMatch().GetPrefix()) > 0
 		d.dropRule(key)
 		if d.rules.Put(key, string(fact.AppendFlow(room, f)), carries); carries {
@@ -37,6 +37,23 @@ func (d driver) Install(set, remove []*pb.Flow) {
 		}
 		tell(d.agent.SetFlow(f, 0))
 	}
+}
+
+// fencesFor drops labels at the tenants' ports that some rules name. Every other port has a planned neighbour, so a simulated switch needs no more of a fence.
+func (d *device) fencesFor(rules []*pb.Flow) (fences []*pb.Flow) {
+	fence := func(port string) {
+		if _, cabled := d.far[port]; port != "" && !cabled {
+			fences = append(fences, &pb.Flow{Priority: rule.FencePriority, Cookie: rule.FenceCookie, Match: &pb.Match{InPort: port, Label: rule.AnyLabel}})
+		}
+	}
+	for _, f := range rules {
+		if r, ok := rule.Parse(f); ok {
+			if fence(r.From.Port); r.Deliver {
+				fence(r.Exit().Port)
+			}
+		}
+	}
+	return fences
 }
 
 // fixedFlows are those by which a driver says that it fails over. No packet crosses a simulated switch,
