@@ -110,6 +110,8 @@ type Application struct {
 	grant *Grant
 	next  uint64
 	heard time.Time
+	// withheld counts the tokens in room that late writes have left there.
+	withheld int
 	// carriers is the order in which the members are asked.
 	carriers []*peer
 	members  *members

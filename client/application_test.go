@@ -189,3 +189,30 @@ func TestAWatchListsEveryPageAndThenTheChanges(t *testing.T) {
 		}
 	})
 }
+
+func TestLateWritesNarrowTheWindowAndTimelyOnesWidenIt(t *testing.T) {
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		app := writer(t, cluster, cluster.Grant("shop"))
+		// With nothing saved, all that are begun end up late.
+		window := func() int {
+			ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+			defer cancel()
+			begun := -1
+			for ; ctx.Err() == nil; begun++ {
+				app.Begin(ctx, create(0))
+			}
+			defer cluster.SaveWrites()()
+			time.Sleep(time.Second)
+			return begun
+		}
+		first, second := window(), window()
+		stop := cluster.SaveWrites()
+		for range 700 {
+			app.Begin(t.Context(), create(0))
+		}
+		time.Sleep(time.Second)
+		if stop(); first != 192 || second != 32 || window() != 192 {
+			t.Errorf("%d were in flight, and then %d, or the window did not widen again", first, second)
+		}
+	})
+}

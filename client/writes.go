@@ -22,6 +22,9 @@ import (
 const (
 	// maxInFlight leaves a reader's key room for reads, among its requests in progress at one controller.
 	maxInFlight = 192
+	// Each late write makes that one less, down to minInFlight, and one in regrowEvery that are on time adds one. So in an
+	// overload writes wait here, and not at the controllers, where each would be sent to all.
+	minInFlight, regrowEvery = 32, 4
 	// After so long with no receipt, a writer asks for its next number again, which also shows whether there is a quorum.
 	numberKept = time.Second
 	// A carrier is allowed carrierPatience before others are sent the write too. It is given up once no write has had a receipt for confirmTimeout.
@@ -90,7 +93,7 @@ func (a *Application) refresh(ctx context.Context) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.grant, a.next, a.heard = grant, max(a.next, grant.NextNumber), time.Now()
-	if len(a.room) == 0 { // The nearest may be back.
+	if len(a.room) == a.withheld { // The nearest may be back.
 		a.members = nil
 	}
 	return nil
@@ -110,16 +113,31 @@ func (a *Application) launch(ctx context.Context, operations []*Operation) (<-ch
 	})
 	landed := make(chan landing, 1)
 	go func() {
+		began := time.Now()
 		l := a.carry(entry, question[*pb.WriteResponse]{query: lookup.Timeless(lookup.Written(ident.Application(grant.Id), number, ident.Sum(entry)))})
 		if errors.Is(l.err, ErrUnconfirmed) || errors.Is(l.err, ErrNotGranted) { // The number may still be free.
 			a.mu.Lock()
 			a.next, a.heard = min(a.next, number), time.Time{}
 			a.mu.Unlock()
 		}
-		<-a.room
+		a.leave(number, time.Since(began) >= carrierPatience)
 		landed <- l
 	}()
 	return landed, nil
+}
+
+// leave ends a write's flight.
+func (a *Application) leave(number uint64, late bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if late && a.withheld < maxInFlight-minInFlight {
+		a.withheld++
+		return
+	}
+	if <-a.room; !late && a.withheld > 0 && number%regrowEvery == 0 {
+		a.withheld--
+		<-a.room
+	}
 }
 
 // carry sends an entry until a controller proves what came of its number, or 2f+1 say that none can.

@@ -97,6 +97,7 @@ type controller struct {
 	pacing     pacing
 	attendance health.Attendance
 
+	strain    strain
 	loop      *loop
 	events    mailbox[replica.Event]
 	submitted chan replica.Submitted
@@ -216,7 +217,7 @@ func (c *controller) serve(ctx context.Context, parts Parts, sockets *listeners,
 	defer c.mesh.Close() // The peers hear of the end before the disk is closed.
 	handler := parts.API(api.Config{
 		Ring: c.ring, Routers: &c.routers, Feed: c.feed, Signer: &c.signer, Status: c.serverStatus, Submit: c.submitChange, Offer: c.submitCall, Witnessed: c.witnessed, Pressed: c.pressed,
-		Census: census.New(c.rules.Deriver()),
+		Late: c.strain.isLate, Census: census.New(c.rules.Deriver()),
 	})
 
 	group, running := errgroup.WithContext(ctx)

@@ -100,6 +100,9 @@ func (c *controller) countDelivery(out *delivery.Output) {
 			c.metrics.late.Inc()
 		}
 	}
+	if len(out.Took) > 0 {
+		c.strain.note(out.Took, c.ring.Plan().Head().RoundTrip())
+	}
 	if out.TakenUp+out.Stale+out.Deferred > 0 {
 		c.metrics.takenUp.Add(float64(out.TakenUp))
 		c.metrics.refusals.WithLabelValues("stale").Add(float64(out.Stale))

@@ -24,6 +24,9 @@ type status struct {
 
 func (s *status) fresh() bool { return s.at.Before(s.FreshUntil) }
 
+// reports counts what is pending, less the writes. Those wait for their rates, or behind a gap, and show no lack of cores.
+func (s *status) reports() int { return s.Pending - s.PendingWrites }
+
 // setStatus publishes the replica's state, and logs what an operator would want to know of it.
 func (c *controller) setStatus(now time.Time, s replica.Status) {
 	if s.Unvouched {
@@ -109,11 +112,11 @@ func (c *controller) mismatched() string {
 	return strings.Join(names, ", ")
 }
 
-// pressedAt is a home's pending entries that show a burst. A steady 5,000 a second leave about a third as many.
+// pressedAt is a home's pending reports that show a burst. A steady 5,000 a second leave about a third as many.
 const pressedAt = 80
 
 // pressed reports whether the controller has a backlog that more CPU would help to commit.
 func (c *controller) pressed() bool {
 	s := c.status.Load()
-	return s.Pending > pressedAt && time.Now().Before(s.FreshUntil)
+	return s.reports() > pressedAt && time.Now().Before(s.FreshUntil)
 }

@@ -248,9 +248,9 @@ type Status struct {
 	Deadline time.Duration
 	// Surge is set while the switches send far more than the promised rate.
 	Surge bool
-	// Pending counts the entries that it has taken as a home, and that are not yet final.
-	Pending int
-	Peers   []Peer
+	// Pending counts the entries that it has taken as a home, and that are not yet final. PendingWrites of them are applications'.
+	Pending, PendingWrites int
+	Peers                  []Peer
 }
 
 // Peer is what a replica has heard from another.

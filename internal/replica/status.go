@@ -15,7 +15,7 @@ func (r *Replica) describe() Status {
 	s.Lineage, s.VoidOrder, s.Term, s.Leader = r.lineage, r.recovery.void, r.core.Term(), r.core.Leader()
 	s.Unvouched = s.Phase == Probing && r.quorumAnswered() && len(r.restart.answered) < r.answersNeeded()
 	s.Newest, _ = r.core.Target()
-	s.Deadline, s.Pending, s.QuorumTrip = r.deadline(), r.home.Len(), r.monitor.trip
+	s.Deadline, s.Pending, s.PendingWrites, s.QuorumTrip = r.deadline(), r.home.Len(), r.home.Writes(), r.monitor.trip
 	return *s
 }
 

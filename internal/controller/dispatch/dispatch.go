@@ -36,6 +36,8 @@ type Config struct {
 	Decide func(sw ident.Switch, version uint64, prove func() *pb.Decision)
 	// Pending counts the reports that wait at this controller for their commit.
 	Pending func() int
+	// Slow, unless nil, returns when reports were last slow to commit.
+	Slow func() time.Time
 	// Offence records a peer's bad input.
 	Offence func(ident.Member, error)
 	// Derived is told how long each round took, and how the services then stood.
@@ -47,6 +49,7 @@ type Dispatcher struct {
 	config  Config
 	wake    chan struct{}
 	deriver forwarding.Deriver
+	laying  laying
 
 	mu sync.Mutex
 	// open holds this controller's newest unsealed rounds, and shares each peer's newest signatures.
@@ -75,7 +78,7 @@ func (d *Dispatcher) Run(ctx context.Context) error {
 			begun, _ = d.config.Ring.Fresh()
 		}
 		r, seen, ok := d.next(done)
-		if done = seen; ok && begun {
+		if done = seen; ok && begun && d.affords(r) {
 			d.derive(r)
 			continue
 		}
@@ -111,6 +114,11 @@ func (d *Dispatcher) next(done uint64) (best forwarding.Round, seen uint64, ok b
 		return best, best.View.Version(), true
 	}
 	return best, latest.View.Version(), false
+}
+
+// affords reports whether there are cores for a round. A rare one is needed for its repairs.
+func (d *Dispatcher) affords(r forwarding.Round) bool {
+	return !r.Lays() || r.Rarity() >= congestedRarity || d.config.Slow == nil || !d.deriver.Backlogged() || d.laying.admits(r, time.Now(), d.config.Slow())
 }
 
 // congested reports whether the reports that wait are half of what the plan promises to commit in time. Decisions only make more.

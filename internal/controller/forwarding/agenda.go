@@ -14,11 +14,14 @@ type agenda struct {
 	// unlawful has those with a rule that the plan forbids.
 	unlawful set[*service]
 	// A planned service is in one queue at most. It is broken if its path has stopped working, and moving if that works and
-	// rules have since been laid beside it. A new one is unlaid until it has its drop, then dropping, and begun once it has more.
-	broken, moving, unlaid, dropping, begun queue
+	// rules have since been laid beside it.
+	broken, moving queue
+	// The operators' new ones are in intake, and the applications' in written.
+	intake
+	written intake
 	// lapsed has those that have left moving, since their rules are too old. That changes no decision.
 	lapsed set[*service]
-	// ripe has the broken and begun ones that seem to lack only their turns.
+	// ripe has the broken ones, and the operators' begun ones, that seem to lack only their turns.
 	ripe sorted
 	// These go by the services' numbers. Those with spare rules are unturned if any is newer than the path, and otherwise untidy.
 	// Leaving has those on a link that they should soon leave, and reviews all.
@@ -92,16 +95,16 @@ func (a *agenda) queueFor(s *service) *queue {
 	case len(s.path) > 1 || slices.ContainsFunc(s.rules, func(e entry) bool { return !s.entered() || e.date < s.laid }):
 		return &a.broken
 	case !s.entered():
-		return &a.unlaid
+		return &a.intakeOf(s).unlaid
 	case !s.hasSpare():
-		return &a.dropping
+		return &a.intakeOf(s).dropping
 	}
-	return &a.begun
+	return &a.intakeOf(s).begun
 }
 
 // isNew reports whether a service is queued, and has never had a path.
 func (a *agenda) isNew(s *service) bool {
-	return s.queue == &a.unlaid || s.queue == &a.dropping || s.queue == &a.begun
+	return s.queue != nil && s.queue != &a.broken && s.queue != &a.moving
 }
 
 // sorted is services by rising key.
@@ -150,6 +153,8 @@ type queue struct {
 	at        map[ident.Switch]sorted
 	// used has a bit for each key of at.
 	used []uint64
+	// size leaves out what this controller has parked, so no decision may go by it.
+	size int
 }
 
 // enqueue moves a service to a queue, or to none.
@@ -174,7 +179,8 @@ func (q *queue) put(s *service, in bool) {
 	}
 	word, bit, list := int(sw/64), uint64(1)<<(sw%64), q.at[sw]
 	q.used = append(q.used, make([]uint64, max(0, word+1-len(q.used)))...)
-	if list.put(s, in); len(list) > 0 {
+	list.put(s, in)
+	if q.size += len(list) - len(q.at[sw]); len(list) > 0 {
 		q.at[sw], q.used[word] = list, q.used[word]|bit
 	} else {
 		q.used[word] &^= bit

@@ -15,7 +15,7 @@ import (
 // wait in lists of their own, of which a round takes a bounded part, and the others' repairs never wait behind them.
 const (
 	// These count searches. One that fails may have covered the whole network, and counts for failedSearch.
-	repairSearches, laySearches, failedSearch = 256, 128, 8
+	repairSearches, laySearches, failedSearch = 256, 256, 8
 	// constrainedReviews bounds the services that are reviewed in a tick, and searchedTogether those that share the cores.
 	constrainedReviews, searchedTogether = 4, 8
 	// maxSpare is how many of a service's unused rules a switch may keep, and two more for each waypoint.
@@ -262,7 +262,11 @@ func (w *work) conform() {
 	unripe := func(s *service) bool { return !ripened(s) }
 	w.rerouteFairly(repair, w.constrained.ripe, repairSearches, ripened)
 	w.rerouteFairly(repair, w.constrained.astray, repairSearches, unripe)
-	w.rerouteFairly(routine, w.constrained.dropping, laySearches, unripe)
+	searches := searchedTogether
+	if w.laysMany() {
+		searches = laySearches
+	}
+	w.rerouteFairly(routine, w.constrained.dropping, searches, unripe)
 	if w.storm {
 		return
 	}

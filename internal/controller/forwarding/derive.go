@@ -92,6 +92,7 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 	w.mendAll(w.ripened(share), turnWork, w.finish)
 	repairs := w.mendAll(w.waiting(&a.broken, share), repairWork, w.mend)
 	w.layNew(share, max(leastLayWork, layWork-8*repairs))
+	w.layWritten(share)
 	moves := w.serve(w.moves(share), moveWork, w.underWay, w.move)
 	w.serve(w.leavers(), moveWork, (*service).entered, w.move)
 	w.serve(w.reviewed(), moveWork-moves, (*service).entered, w.move)
@@ -108,7 +109,7 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 	return w.out.decide(r)
 }
 
-// layNew works on the services that have never had a path.
+// layNew works on the operators' services that have never had a path.
 func (w *work) layNew(share uint16, bound int) {
 	a := &w.agenda
 	if w.mendAll(w.waiting(&a.unlaid, share), bound, w.mend); w.booting() {
@@ -132,7 +133,7 @@ func (w *work) severe() bool {
 
 // serve visits services until their work has reached a bound, and returns that work. The routes of those that are likely to need them are found first.
 func (w *work) serve(services iter.Seq[*service], bound int, routed func(*service) bool, visit func(*service)) (done int) {
-	const together = 128
+	together := min(max(bound/8, 8), 128)
 	batch := make([]*service, 0, together)
 	flush := func() {
 		w.findRoutes(batch, routed)

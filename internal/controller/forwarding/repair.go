@@ -91,7 +91,7 @@ func (s *service) roundGaps(stops []stop) []detour {
 
 // unpatchable reports whether a repair will need the whole route.
 func (w *work) unpatchable(s *service) bool {
-	if !s.entered() || w.cutOff(s) {
+	if !s.entered() && w.incumbents[s] == nil || w.cutOff(s) {
 		return false
 	}
 	_, ok := w.patched(s)

@@ -181,7 +181,7 @@ func (x *index) recount(s *service) {
 }
 
 func (x *index) count(s *service, delta int) {
-	if x.summary.count(s, delta); s.state == Down && (s.why == NotLaid || s.why == Dropped) {
+	if x.summary.count(s, delta); s.Owner == 0 && s.state == Down && (s.why == NotLaid || s.why == Dropped) {
 		x.pathless += delta
 	}
 }

@@ -67,10 +67,20 @@ func (w *work) heirOf(s *service) *service {
 	if s.planned || heir == nil || heir.limits != nil || !s.works(0, len(s.path)) || heir.role != s.role || !s.sameTenant(heir) || w.suspect(s) || w.suspect(heir) {
 		return nil
 	}
-	if _, routed := w.routeFor(heir, nil); !routed || slices.ContainsFunc([]ident.Switch{heir.From, heir.To}, w.deaf) {
+	if slices.ContainsFunc([]ident.Switch{heir.From, heir.To}, w.deaf) || w.seenUnroutable(heir) {
 		return nil
 	}
 	return heir
+}
+
+// seenUnroutable searches for only a few of the applications' heirs in a round, in turn, since thousands may be waiting.
+func (w *work) seenUnroutable(heir *service) bool {
+	const few = 8
+	if heir.Owner != 0 && !w.due(heir.ID, uint64(len(w.agenda.unlawful))/few|1) {
+		return false
+	}
+	_, routed := w.routeFor(heir, nil)
+	return !routed
 }
 
 // retire takes away a way in that the plan has dropped. While a service lacks its own for some of the same
@@ -81,7 +91,7 @@ func (w *work) retire(id uint32, in *ingress) {
 		w.out.drop(heir.ID, in.entrance())
 		return
 	}
-	heirs := slices.DeleteFunc(slices.Concat(w.agenda.broken.at[in.sw], w.agenda.unlaid.at[in.sw]), func(s *service) bool {
+	heirs := slices.DeleteFunc(slices.Concat(w.agenda.broken.at[in.sw], w.agenda.unlaid.at[in.sw], w.agenda.written.unlaid.at[in.sw]), func(s *service) bool {
 		return s.entered() || !s.entrance().overlaps(in.entrance())
 	})
 	switch {

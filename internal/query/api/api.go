@@ -66,6 +66,8 @@ type Config struct {
 	Witnessed func(*pb.Certificate)
 	// Pressed, unless nil, reports whether commits need the cores. Reads then slow down.
 	Pressed func() bool
+	// Late, unless nil, reports whether commits are late. Writes then slow down.
+	Late func() bool
 	// Routers may be shared with others who compute routes.
 	Routers *routers.Cache
 	// Census may share its index with the rounds that derive rules.
@@ -103,7 +105,7 @@ func New(config Config) http.Handler {
 		slots /= 2
 	}
 	s := &service{Config: config, turns: newScheduler(max(1, slots)), held: holds{ring: config.Ring, anonymous: config.Anonymous}}
-	s.turns.pressed = config.Pressed
+	s.turns.pressed, s.turns.late = config.Pressed, config.Late
 	_, handler := pbconnect.NewViewServiceHandler(s, web.CallOptions(maxChangeRequest))
 	return web.Speaking(s.guard(handler))
 }
@@ -124,7 +126,11 @@ func (s *service) guard(next http.Handler) http.Handler {
 			return
 		}
 		weight := max(1, weights[r.URL.Path])
-		reader, err := s.turns.admit(r.Context(), identity, weight)
+		admit := s.turns.admit
+		if r.URL.Path == pbconnect.ViewServiceWriteProcedure {
+			admit = s.turns.admitWrite
+		}
+		reader, err := admit(r.Context(), identity, weight)
 		if err != nil {
 			_ = refusals.Write(w, r, err)
 			return

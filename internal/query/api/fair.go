@@ -20,6 +20,8 @@ const (
 	// A request is taken to cost this much outside its turns, so a controller admits requestRate of them
 	// for each slot, from all readers together. While commits are pressed, it admits a pressedCharge-th.
 	requestCost, pressedCharge = time.Second / requestRate, 5
+	// Writes are admitted apart, at the same rate. While commits are late, a lateCharge-th are.
+	lateCharge = 20
 	// Pressure is taken to last this long after it was seen, as receipts go out once the backlog has gone.
 	pressedFor = 30 * time.Millisecond
 
@@ -38,6 +40,9 @@ type scheduler struct {
 	door      *turnQueue
 	pressed   func() bool
 	pressedAt atomic.Pointer[time.Time]
+	// writes is the door for those, so that they take nothing from reads.
+	writes *turnQueue
+	late   func() bool
 	// meter runs work, and says what it cost.
 	meter func(work func()) time.Duration
 
@@ -57,7 +62,8 @@ type reader struct {
 func newScheduler(slots int) *scheduler {
 	return &scheduler{
 		quick: newTurnQueue(slots, quickShare, quickBurst), bulk: newTurnQueue(slots, bulkShare, bulkBurst),
-		door: newTurnQueue(slots, 1, requestBurst*requestCost), readers: map[string]*reader{}, meter: cpuSpent,
+		door: newTurnQueue(slots, 1, requestBurst*requestCost), writes: newTurnQueue(slots, 1, requestBurst*requestCost),
+		readers: map[string]*reader{}, meter: cpuSpent,
 	}
 }
 
@@ -72,6 +78,14 @@ func (s *scheduler) givingWay() bool {
 
 // admit opens a request. The caller must call leave when it is over.
 func (s *scheduler) admit(ctx context.Context, identity string, weight int) (*reader, error) {
+	return s.admitBy(ctx, identity, weight, (*reader).passDoor)
+}
+
+func (s *scheduler) admitWrite(ctx context.Context, identity string, weight int) (*reader, error) {
+	return s.admitBy(ctx, identity, weight, (*reader).passWrites)
+}
+
+func (s *scheduler) admitBy(ctx context.Context, identity string, weight int, pass func(*reader, context.Context) error) (*reader, error) {
 	s.mu.Lock()
 	r := s.readers[identity]
 	if r == nil {
@@ -84,7 +98,7 @@ func (s *scheduler) admit(ctx context.Context, identity string, weight int) (*re
 		return nil, err
 	}
 	if err = r.charge(ctx, 1); err == nil && s.pressed != nil {
-		err = r.passDoor(ctx)
+		err = pass(r, ctx)
 	}
 	if err != nil {
 		r.leave(weight)
@@ -98,6 +112,13 @@ func (r *reader) passDoor(ctx context.Context) error {
 		return r.door.pass(ctx, r, pressedCharge*requestCost)
 	}
 	return r.door.pass(ctx, r, requestCost)
+}
+
+func (r *reader) passWrites(ctx context.Context) error {
+	if r.late != nil && r.late() {
+		return r.writes.pass(ctx, r, lateCharge*requestCost)
+	}
+	return r.writes.pass(ctx, r, requestCost)
 }
 
 // enter adds to the weight of the reader's requests in progress. It needs the scheduler's lock.

@@ -223,3 +223,20 @@ func TestAReadIsNotChargedForItsWaitForACore(t *testing.T) {
 		}
 	})
 }
+
+func TestWritesGiveWayOnlyToLateCommits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for late, want := range map[bool]int{false: requestRate, true: requestRate / lateCharge} {
+			s, admitted := newScheduler(1), 0
+			s.pressed, s.late = func() bool { return true }, func() bool { return late }
+			for start := time.Now(); time.Since(start) < time.Second; admitted++ {
+				if _, err := s.admitWrite(t.Context(), "a", 0); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if admitted < want || admitted > want*6/5 {
+				t.Errorf("with late=%t it admitted %d in a second, want %d", late, admitted, want)
+			}
+		}
+	})
+}

@@ -40,7 +40,7 @@ func (h *Home) next(sw ident.Switch) *item {
 }
 
 // Fill returns the entries of the next batch and their length, which is within the lane's room. All are valid
-// under the newest final view. The controllers' and operators' go first, then each switch has a report in turn, and writes go last.
+// under the newest final view. The controllers' and operators' go first, then each switch has a report in turn, and writes go last, unless they are starved.
 func (h *Home) Fill(room evidence.Work) (entries []*evidence.Entry, length evidence.Work) {
 	take := func(it *item) bool {
 		if length+it.length > room || length > 0 && length+it.length > lanes.BatchLength {
@@ -57,6 +57,10 @@ func (h *Home) Fill(room evidence.Work) (entries []*evidence.Entry, length evide
 			return entries, length // Reports wait, so that the lane makes room for it.
 		}
 	}
+	if before := length; h.writers.owed > 0 {
+		h.fillWrites(func(it *item) bool { return length-before < h.writers.owed && take(it) })
+		h.writers.owed -= length - before
+	}
 	for h.turns.len() > 0 {
 		sw := h.turns.first()
 		if it := h.next(sw); it != nil && !take(it) {
@@ -66,7 +70,10 @@ func (h *Home) Fill(room evidence.Work) (entries []*evidence.Entry, length evide
 		h.offer(sw)
 	}
 	if h.turns.len() == 0 {
+		h.writers.owed = 0
 		h.fillWrites(take)
+	} else {
+		h.writers.owed = min(h.writers.owed+(length+starvedShare-1)/starvedShare, lanes.BatchLength/starvedShare)
 	}
 	return entries, length
 }

@@ -19,6 +19,8 @@ const (
 	writerRoom, writesRoom = 4 * lanes.BlockLength, 32 * lanes.BlockLength
 	// writerShare is the most that one application may have in the lane, and writesShare the most for all.
 	writerShare, writesShare = lanes.BlockLength / 4, lanes.BlockLength / 2
+	// While reports alone would fill the lane, writes still get one part in starvedShare of it.
+	starvedShare = 32
 	// burst is how much of its rate an application may save up.
 	burst = 250 * time.Millisecond
 )
@@ -40,6 +42,16 @@ type writers struct {
 	// busy has those with any writes, in the order of their turns.
 	busy   []*writer
 	length evidence.Work
+	// owed is what the writes may take ahead of the reports. A long one leaves it below 0.
+	owed evidence.Work
+}
+
+// Writes returns how many of the entries held are writes.
+func (h *Home) Writes() (n int) {
+	for _, w := range h.writers.busy {
+		n += len(w.items)
+	}
+	return n
 }
 
 func (w *writer) search(number uint64) (int, bool) {

@@ -108,3 +108,32 @@ func TestPaddedWritesUseUpTheRate(t *testing.T) {
 		t.Errorf("%d of the largest writes were saved in a second", got)
 	}
 }
+
+func TestABacklogOfReportsLeavesWritesASmallShare(t *testing.T) {
+	b := newBench(t, 20)
+	a := b.net.Grant(&pb.PlanGrant{Name: "a"})
+	b.Jump(b.net.View)
+	b.submit(signWrites(a, 100, 1)...)
+	for _, s := range b.net.S {
+		b.submit(reports(s, 50, 1)...)
+	}
+	for b.verifier.waiting.len() > 0 {
+		b.now += tick
+		job, _ := b.Next(b.now, tick)
+		job.Run()
+		b.Done(job)
+	}
+	var all, written evidence.Work
+	for range 40 {
+		entries, length := b.Fill(400)
+		for _, e := range entries {
+			if e.Write != nil {
+				written += lanes.Length(e)
+			}
+		}
+		all += length
+	}
+	if b.turns.len() == 0 || written < all/40 || written > all/25 || b.Writes() != 100 {
+		t.Errorf("writes had %d of %d, and %d switches still wait", written, all, b.turns.len())
+	}
+}
