@@ -110,6 +110,9 @@ type Application struct {
 	grant *Grant
 	next  uint64
 	heard time.Time
+	// boarding is the convoy that has yet to leave, if any, and departed when the last one left.
+	boarding *convoy
+	departed time.Time
 	// withheld counts the tokens in room that late writes have left there.
 	withheld int
 	// carriers is the order in which the members are asked.

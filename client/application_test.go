@@ -7,11 +7,15 @@ import (
 	"iter"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/internal/query/lookup"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/standin"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -213,6 +217,53 @@ func TestLateWritesNarrowTheWindowAndTimelyOnesWidenIt(t *testing.T) {
 		time.Sleep(time.Second)
 		if stop(); first != 192 || second != 32 || window() != 192 {
 			t.Errorf("%d were in flight, and then %d, or the window did not widen again", first, second)
+		}
+	})
+}
+
+func TestWritesThatBeginTogetherShareCallsButNotFates(t *testing.T) {
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		app := writer(t, cluster, cluster.Grant("shop"))
+		var calls atomic.Int64
+		for _, s := range cluster.Servers {
+			s.Behave(standin.Tamper(pbconnect.ViewServiceWriteProcedure, func(*pb.WriteResponse) { calls.Add(1) }))
+		}
+		cluster.SaveWrites()
+		var waits []func() (client.Saved, error)
+		for i := range 100 {
+			waits = append(waits, app.Begin(t.Context(), create(i/2)))
+			time.Sleep(time.Millisecond)
+		}
+		for i, wait := range waits {
+			if saved, err := wait(); saved.Revision != uint64(i+1) || (err == nil) != (i%2 == 0) {
+				t.Fatalf("write %d: %+v, %v", i+1, saved, err)
+			}
+		}
+		if calls.Load() > 12 {
+			t.Errorf("they took %d calls", calls.Load())
+		}
+	})
+}
+
+func TestATrueProofThatAWriteIsAbsentIsNoReceipt(t *testing.T) {
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		app := writer(t, cluster, cluster.Grant("shop"))
+		cluster.SaveWrites()
+		var earlier atomic.Pointer[pb.ProveResponse]
+		var lies atomic.Int64
+		for _, s := range cluster.Servers {
+			s.Behave(standin.Tamper(pbconnect.ViewServiceWriteProcedure, func(r *pb.WriteResponse) {
+				if r.NextNumber == 2 {
+					_, proof := fact.Prove(cluster.Head.View.Tree(), lookup.Written(1, 2, ident.Hash{}))
+					earlier.Store(&pb.ProveResponse{Version: r.Receipt.Version, Proof: proof})
+				} else if lies.Add(1) <= 2 {
+					r.Receipt = earlier.Load()
+				}
+			}))
+		}
+		must.Get(app.Write(t.Context(), create(1)))
+		if saved, err := app.Write(t.Context(), create(2)); err != nil || saved.Revision != 2 || lies.Load() < 3 {
+			t.Errorf("got %+v, %v", saved, err)
 		}
 	})
 }

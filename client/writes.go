@@ -12,10 +12,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/cairn-sdn/cairn/internal/process/elapsed"
-	"github.com/cairn-sdn/cairn/internal/query/lookup"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
-	"github.com/cairn-sdn/cairn/internal/signed/ident"
-	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -32,6 +29,9 @@ const (
 )
 
 var errSuperseded = errors.New("another holder of the key took the number")
+
+// outcomes has what came of each write in a call.
+type outcomes = []*pb.WriteResponse
 
 // landing is how one signed write ended.
 type landing struct {
@@ -111,19 +111,7 @@ func (a *Application) launch(ctx context.Context, operations []*Operation) (<-ch
 	entry := evidence.SignWrite(a.client.cluster, a.key, &pb.Write{
 		Application: grant.Name, Generation: grant.Generation, Number: number, Operations: operations, Nonce: rand.Uint64(),
 	})
-	landed := make(chan landing, 1)
-	go func() {
-		began := time.Now()
-		l := a.carry(entry, question[*pb.WriteResponse]{query: lookup.Timeless(lookup.Written(ident.Application(grant.Id), number, ident.Sum(entry)))})
-		if errors.Is(l.err, ErrUnconfirmed) || errors.Is(l.err, ErrNotGranted) { // The number may still be free.
-			a.mu.Lock()
-			a.next, a.heard = min(a.next, number), time.Time{}
-			a.mu.Unlock()
-		}
-		a.leave(number, time.Since(began) >= carrierPatience)
-		landed <- l
-	}()
-	return landed, nil
+	return a.board(grant, number, entry), nil
 }
 
 // leave ends a write's flight.
@@ -140,25 +128,26 @@ func (a *Application) leave(number uint64, late bool) {
 	}
 }
 
-// carry sends an entry until a controller proves what came of its number, or 2f+1 say that none can.
-func (a *Application) carry(entry []byte, receipt question[*pb.WriteResponse]) landing {
+// carry sends some writes until a controller proves what came of their numbers, or 2f+1 say that none can.
+func (a *Application) carry(request *pb.WriteRequest, receipt question[outcomes]) (receipted proved[outcomes], _ error) {
 	c := a.client
 	ctx, cancel := a.whileMoving()
 	defer cancel()
-	request := &pb.WriteRequest{Signature: entry[1 : 1+keys.SignatureSize], Write: entry[1+keys.SignatureSize:]}
 	for {
 		m := c.members.Load()
 		f := m.lineage.Roster().F()
 		h := head{members: m, need: f + 1, orLater: true}
-		var l landing
 		var denied, forgotten atomic.Int64
-		err := race[proved[*pb.WriteResponse]]{
+		err := race[proved[outcomes]]{
 			head: h, order: a.order(h), first: 1, patience: carrierPatience,
-			ask: func(ctx context.Context, p *peer) (got proved[*pb.WriteResponse], _ error) {
+			ask: func(ctx context.Context, p *peer) (got proved[outcomes], _ error) {
 				reply, err := p.api.Write(ctx, request)
 				switch code := connect.CodeOf(err); {
 				case err == nil:
-					return receipt.accept(c, h, p, reply.Receipt)
+					if got, err = receipt.accept(c, h, p, reply.Receipt); err != nil || got.value != nil {
+						return got, err
+					}
+					err = errors.New("its receipt is of a version without the write")
 				case code == connect.CodePermissionDenied:
 					denied.Add(1)
 				case code == connect.CodeOutOfRange || code == connect.CodeInvalidArgument:
@@ -166,18 +155,19 @@ func (a *Application) carry(entry []byte, receipt question[*pb.WriteResponse]) l
 				}
 				return got, p.failed(err)
 			},
-			take: func(p *peer, got proved[*pb.WriteResponse]) int {
-				l = a.land(p, got)
+			take: func(p *peer, got proved[outcomes]) int {
+				receipted = got
+				a.land(p, got)
 				return 0
 			},
 		}.run(ctx)
 		switch {
 		case err == nil:
-			return l
+			return receipted, nil
 		case denied.Load() > int64(2*f):
-			return landing{err: fmt.Errorf("%w: %w", ErrNotGranted, err)}
+			return receipted, fmt.Errorf("%w: %w", ErrNotGranted, err)
 		case forgotten.Load() > int64(2*f) || !elapsed.Pause(ctx, carrierPatience):
-			return landing{err: fmt.Errorf("%w: %w", ErrUnconfirmed, err)}
+			return receipted, fmt.Errorf("%w: %w", ErrUnconfirmed, err)
 		}
 		_, _ = c.currentHead(ctx) // It brings any new members.
 	}
@@ -216,22 +206,16 @@ func (a *Application) order(h head) []*peer {
 }
 
 // land takes in a verified receipt. Whoever gave it carries the next writes.
-func (a *Application) land(from *peer, got proved[*pb.WriteResponse]) landing {
+func (a *Application) land(from *peer, got proved[outcomes]) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if i := slices.Index(a.carriers, from); i > 0 {
 		a.carriers = slices.Concat(a.carriers[i:], a.carriers[:i])
 	}
-	r := got.value
-	if a.next = max(a.next, r.NextNumber); !a.heard.IsZero() {
-		a.heard = time.Now()
+	for _, r := range got.value {
+		a.next = max(a.next, r.GetNextNumber())
 	}
-	switch saved := (Saved{r.NextNumber - 1, got.stamp.version, got.stamp.root}); {
-	case r.Superseded:
-		return landing{err: errSuperseded}
-	case r.Result != pb.WriteResult_WRITE_RESULT_APPLIED:
-		return landing{saved, &RefusedError{r.Result, int(r.Operation), r.Reason}}
-	default:
-		return landing{Saved: saved}
+	if !a.heard.IsZero() {
+		a.heard = time.Now()
 	}
 }

@@ -9,7 +9,7 @@ import (
 // A commit takes two or three of the plan's round trips, and nearly four with controllers down. Past slowTrips
 // the laying of applications' services gives way to it, and past lateTrips their writes do too, for lateFor.
 const (
-	slowTrips, lateTrips = 4, 6
+	slowTrips, lateTrips = 4, 5
 	lateFor              = 100 * time.Millisecond
 )
 

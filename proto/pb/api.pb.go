@@ -1927,7 +1927,9 @@ type WriteRequest struct {
 	// An encoded Write.
 	Write []byte `protobuf:"bytes,1,opt,name=write,proto3" json:"write,omitempty"`
 	// Ed25519, of "cairn/1 write", a zero byte, the cluster, and the SHA-256 hash of write.
-	Signature     []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	Signature []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	// Up to 31 more under the same key, with the next numbers. The call then waits for all, and its receipt proves what came of each.
+	Following     []*SignedWrite `protobuf:"bytes,3,rep,name=following,proto3" json:"following,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1976,6 +1978,66 @@ func (x *WriteRequest) GetSignature() []byte {
 	return nil
 }
 
+func (x *WriteRequest) GetFollowing() []*SignedWrite {
+	if x != nil {
+		return x.Following
+	}
+	return nil
+}
+
+// SignedWrite has the first two fields of a WriteRequest.
+type SignedWrite struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Write         []byte                 `protobuf:"bytes,1,opt,name=write,proto3" json:"write,omitempty"`
+	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignedWrite) Reset() {
+	*x = SignedWrite{}
+	mi := &file_cairn_v1_api_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignedWrite) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignedWrite) ProtoMessage() {}
+
+func (x *SignedWrite) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_api_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignedWrite.ProtoReflect.Descriptor instead.
+func (*SignedWrite) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *SignedWrite) GetWrite() []byte {
+	if x != nil {
+		return x.Write
+	}
+	return nil
+}
+
+func (x *SignedWrite) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 type WriteResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Another holder of the key took that number, so this write will never be saved. Sign it again with next_number.
@@ -1993,7 +2055,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[23]
+	mi := &file_cairn_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2005,7 +2067,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[23]
+	mi := &file_cairn_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2018,7 +2080,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WriteResponse) GetSuperseded() bool {
@@ -2077,7 +2139,7 @@ type FlowsRequest struct {
 
 func (x *FlowsRequest) Reset() {
 	*x = FlowsRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[24]
+	mi := &file_cairn_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2089,7 +2151,7 @@ func (x *FlowsRequest) String() string {
 func (*FlowsRequest) ProtoMessage() {}
 
 func (x *FlowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[24]
+	mi := &file_cairn_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2102,7 +2164,7 @@ func (x *FlowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowsRequest.ProtoReflect.Descriptor instead.
 func (*FlowsRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FlowsRequest) GetVersion() uint64 {
@@ -2147,7 +2209,7 @@ type FlowsResponse struct {
 
 func (x *FlowsResponse) Reset() {
 	*x = FlowsResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[25]
+	mi := &file_cairn_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2159,7 +2221,7 @@ func (x *FlowsResponse) String() string {
 func (*FlowsResponse) ProtoMessage() {}
 
 func (x *FlowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[25]
+	mi := &file_cairn_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2172,7 +2234,7 @@ func (x *FlowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowsResponse.ProtoReflect.Descriptor instead.
 func (*FlowsResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FlowsResponse) GetAsOf() *AsOf {
@@ -2224,7 +2286,7 @@ type FlowInfo struct {
 
 func (x *FlowInfo) Reset() {
 	*x = FlowInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[26]
+	mi := &file_cairn_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2236,7 +2298,7 @@ func (x *FlowInfo) String() string {
 func (*FlowInfo) ProtoMessage() {}
 
 func (x *FlowInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[26]
+	mi := &file_cairn_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2249,7 +2311,7 @@ func (x *FlowInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowInfo.ProtoReflect.Descriptor instead.
 func (*FlowInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FlowInfo) GetTable() uint32 {
@@ -2324,7 +2386,7 @@ type AccusationsRequest struct {
 
 func (x *AccusationsRequest) Reset() {
 	*x = AccusationsRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[27]
+	mi := &file_cairn_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2336,7 +2398,7 @@ func (x *AccusationsRequest) String() string {
 func (*AccusationsRequest) ProtoMessage() {}
 
 func (x *AccusationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[27]
+	mi := &file_cairn_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2349,7 +2411,7 @@ func (x *AccusationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccusationsRequest.ProtoReflect.Descriptor instead.
 func (*AccusationsRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AccusationsRequest) GetVersion() uint64 {
@@ -2369,7 +2431,7 @@ type AccusationsResponse struct {
 
 func (x *AccusationsResponse) Reset() {
 	*x = AccusationsResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[28]
+	mi := &file_cairn_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2381,7 +2443,7 @@ func (x *AccusationsResponse) String() string {
 func (*AccusationsResponse) ProtoMessage() {}
 
 func (x *AccusationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[28]
+	mi := &file_cairn_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2394,7 +2456,7 @@ func (x *AccusationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccusationsResponse.ProtoReflect.Descriptor instead.
 func (*AccusationsResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AccusationsResponse) GetAsOf() *AsOf {
@@ -2429,7 +2491,7 @@ type AccusationInfo struct {
 
 func (x *AccusationInfo) Reset() {
 	*x = AccusationInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[29]
+	mi := &file_cairn_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2441,7 +2503,7 @@ func (x *AccusationInfo) String() string {
 func (*AccusationInfo) ProtoMessage() {}
 
 func (x *AccusationInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[29]
+	mi := &file_cairn_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2454,7 +2516,7 @@ func (x *AccusationInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccusationInfo.ProtoReflect.Descriptor instead.
 func (*AccusationInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AccusationInfo) GetController() string {
@@ -2508,7 +2570,7 @@ type PoliciesRequest struct {
 
 func (x *PoliciesRequest) Reset() {
 	*x = PoliciesRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[30]
+	mi := &file_cairn_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2520,7 +2582,7 @@ func (x *PoliciesRequest) String() string {
 func (*PoliciesRequest) ProtoMessage() {}
 
 func (x *PoliciesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[30]
+	mi := &file_cairn_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2533,7 +2595,7 @@ func (x *PoliciesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoliciesRequest.ProtoReflect.Descriptor instead.
 func (*PoliciesRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PoliciesRequest) GetVersion() uint64 {
@@ -2554,7 +2616,7 @@ type PoliciesResponse struct {
 
 func (x *PoliciesResponse) Reset() {
 	*x = PoliciesResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[31]
+	mi := &file_cairn_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2566,7 +2628,7 @@ func (x *PoliciesResponse) String() string {
 func (*PoliciesResponse) ProtoMessage() {}
 
 func (x *PoliciesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[31]
+	mi := &file_cairn_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2579,7 +2641,7 @@ func (x *PoliciesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoliciesResponse.ProtoReflect.Descriptor instead.
 func (*PoliciesResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PoliciesResponse) GetAsOf() *AsOf {
@@ -2610,7 +2672,7 @@ type PolicyInfo struct {
 
 func (x *PolicyInfo) Reset() {
 	*x = PolicyInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[32]
+	mi := &file_cairn_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2622,7 +2684,7 @@ func (x *PolicyInfo) String() string {
 func (*PolicyInfo) ProtoMessage() {}
 
 func (x *PolicyInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[32]
+	mi := &file_cairn_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2635,7 +2697,7 @@ func (x *PolicyInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyInfo.ProtoReflect.Descriptor instead.
 func (*PolicyInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *PolicyInfo) GetFromRegion() string {
@@ -2671,7 +2733,7 @@ type RouteRequest struct {
 
 func (x *RouteRequest) Reset() {
 	*x = RouteRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[33]
+	mi := &file_cairn_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2683,7 +2745,7 @@ func (x *RouteRequest) String() string {
 func (*RouteRequest) ProtoMessage() {}
 
 func (x *RouteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[33]
+	mi := &file_cairn_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2696,7 +2758,7 @@ func (x *RouteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteRequest.ProtoReflect.Descriptor instead.
 func (*RouteRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RouteRequest) GetVersion() uint64 {
@@ -2739,7 +2801,7 @@ type Avoid struct {
 
 func (x *Avoid) Reset() {
 	*x = Avoid{}
-	mi := &file_cairn_v1_api_proto_msgTypes[34]
+	mi := &file_cairn_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2751,7 +2813,7 @@ func (x *Avoid) String() string {
 func (*Avoid) ProtoMessage() {}
 
 func (x *Avoid) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[34]
+	mi := &file_cairn_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2764,7 +2826,7 @@ func (x *Avoid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Avoid.ProtoReflect.Descriptor instead.
 func (*Avoid) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Avoid) GetSwitches() []string {
@@ -2792,7 +2854,7 @@ type RouteResponse struct {
 
 func (x *RouteResponse) Reset() {
 	*x = RouteResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[35]
+	mi := &file_cairn_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2804,7 +2866,7 @@ func (x *RouteResponse) String() string {
 func (*RouteResponse) ProtoMessage() {}
 
 func (x *RouteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[35]
+	mi := &file_cairn_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2817,7 +2879,7 @@ func (x *RouteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteResponse.ProtoReflect.Descriptor instead.
 func (*RouteResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RouteResponse) GetAsOf() *AsOf {
@@ -2854,7 +2916,7 @@ type RouteInfo struct {
 
 func (x *RouteInfo) Reset() {
 	*x = RouteInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[36]
+	mi := &file_cairn_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2866,7 +2928,7 @@ func (x *RouteInfo) String() string {
 func (*RouteInfo) ProtoMessage() {}
 
 func (x *RouteInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[36]
+	mi := &file_cairn_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2879,7 +2941,7 @@ func (x *RouteInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteInfo.ProtoReflect.Descriptor instead.
 func (*RouteInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RouteInfo) GetCost() uint64 {
@@ -2945,7 +3007,7 @@ type NextHopRequest struct {
 
 func (x *NextHopRequest) Reset() {
 	*x = NextHopRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[37]
+	mi := &file_cairn_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2957,7 +3019,7 @@ func (x *NextHopRequest) String() string {
 func (*NextHopRequest) ProtoMessage() {}
 
 func (x *NextHopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[37]
+	mi := &file_cairn_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2970,7 +3032,7 @@ func (x *NextHopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopRequest.ProtoReflect.Descriptor instead.
 func (*NextHopRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *NextHopRequest) GetVersion() uint64 {
@@ -3040,7 +3102,7 @@ type NextHopResponse struct {
 
 func (x *NextHopResponse) Reset() {
 	*x = NextHopResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[38]
+	mi := &file_cairn_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3052,7 +3114,7 @@ func (x *NextHopResponse) String() string {
 func (*NextHopResponse) ProtoMessage() {}
 
 func (x *NextHopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[38]
+	mi := &file_cairn_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3065,7 +3127,7 @@ func (x *NextHopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopResponse.ProtoReflect.Descriptor instead.
 func (*NextHopResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *NextHopResponse) GetAsOf() *AsOf {
@@ -3105,7 +3167,7 @@ type HopInfo struct {
 
 func (x *HopInfo) Reset() {
 	*x = HopInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[39]
+	mi := &file_cairn_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3117,7 +3179,7 @@ func (x *HopInfo) String() string {
 func (*HopInfo) ProtoMessage() {}
 
 func (x *HopInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[39]
+	mi := &file_cairn_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3130,7 +3192,7 @@ func (x *HopInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopInfo.ProtoReflect.Descriptor instead.
 func (*HopInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *HopInfo) GetPort() string {
@@ -3193,7 +3255,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_cairn_v1_api_proto_msgTypes[40]
+	mi := &file_cairn_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3205,7 +3267,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[40]
+	mi := &file_cairn_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3218,7 +3280,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Step) GetPort() string {
@@ -3246,7 +3308,7 @@ type NextHopTableRequest struct {
 
 func (x *NextHopTableRequest) Reset() {
 	*x = NextHopTableRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[41]
+	mi := &file_cairn_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3258,7 +3320,7 @@ func (x *NextHopTableRequest) String() string {
 func (*NextHopTableRequest) ProtoMessage() {}
 
 func (x *NextHopTableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[41]
+	mi := &file_cairn_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3271,7 +3333,7 @@ func (x *NextHopTableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopTableRequest.ProtoReflect.Descriptor instead.
 func (*NextHopTableRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *NextHopTableRequest) GetVersion() uint64 {
@@ -3306,7 +3368,7 @@ type NextHopTableResponse struct {
 
 func (x *NextHopTableResponse) Reset() {
 	*x = NextHopTableResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[42]
+	mi := &file_cairn_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3318,7 +3380,7 @@ func (x *NextHopTableResponse) String() string {
 func (*NextHopTableResponse) ProtoMessage() {}
 
 func (x *NextHopTableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[42]
+	mi := &file_cairn_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3331,7 +3393,7 @@ func (x *NextHopTableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopTableResponse.ProtoReflect.Descriptor instead.
 func (*NextHopTableResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *NextHopTableResponse) GetAsOf() *AsOf {
@@ -3366,7 +3428,7 @@ type TableEntry struct {
 
 func (x *TableEntry) Reset() {
 	*x = TableEntry{}
-	mi := &file_cairn_v1_api_proto_msgTypes[43]
+	mi := &file_cairn_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3378,7 +3440,7 @@ func (x *TableEntry) String() string {
 func (*TableEntry) ProtoMessage() {}
 
 func (x *TableEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[43]
+	mi := &file_cairn_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3391,7 +3453,7 @@ func (x *TableEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableEntry.ProtoReflect.Descriptor instead.
 func (*TableEntry) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *TableEntry) GetDst() string {
@@ -3456,7 +3518,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[44]
+	mi := &file_cairn_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3468,7 +3530,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[44]
+	mi := &file_cairn_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3481,7 +3543,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *HeadRequest) GetEpoch() uint64 {
@@ -3560,7 +3622,7 @@ type HeadResponse struct {
 
 func (x *HeadResponse) Reset() {
 	*x = HeadResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[45]
+	mi := &file_cairn_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3572,7 +3634,7 @@ func (x *HeadResponse) String() string {
 func (*HeadResponse) ProtoMessage() {}
 
 func (x *HeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[45]
+	mi := &file_cairn_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3585,7 +3647,7 @@ func (x *HeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadResponse.ProtoReflect.Descriptor instead.
 func (*HeadResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *HeadResponse) GetVersion() uint64 {
@@ -3663,7 +3725,7 @@ type RouteQuestion struct {
 
 func (x *RouteQuestion) Reset() {
 	*x = RouteQuestion{}
-	mi := &file_cairn_v1_api_proto_msgTypes[46]
+	mi := &file_cairn_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3675,7 +3737,7 @@ func (x *RouteQuestion) String() string {
 func (*RouteQuestion) ProtoMessage() {}
 
 func (x *RouteQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[46]
+	mi := &file_cairn_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3688,7 +3750,7 @@ func (x *RouteQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteQuestion.ProtoReflect.Descriptor instead.
 func (*RouteQuestion) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RouteQuestion) GetSrc() string {
@@ -3764,7 +3826,7 @@ type RouteAnswer struct {
 
 func (x *RouteAnswer) Reset() {
 	*x = RouteAnswer{}
-	mi := &file_cairn_v1_api_proto_msgTypes[47]
+	mi := &file_cairn_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3776,7 +3838,7 @@ func (x *RouteAnswer) String() string {
 func (*RouteAnswer) ProtoMessage() {}
 
 func (x *RouteAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[47]
+	mi := &file_cairn_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3789,7 +3851,7 @@ func (x *RouteAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteAnswer.ProtoReflect.Descriptor instead.
 func (*RouteAnswer) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RouteAnswer) GetQuestion() *RouteQuestion {
@@ -3849,7 +3911,7 @@ type AskRequest struct {
 
 func (x *AskRequest) Reset() {
 	*x = AskRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[48]
+	mi := &file_cairn_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3861,7 +3923,7 @@ func (x *AskRequest) String() string {
 func (*AskRequest) ProtoMessage() {}
 
 func (x *AskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[48]
+	mi := &file_cairn_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3874,7 +3936,7 @@ func (x *AskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskRequest.ProtoReflect.Descriptor instead.
 func (*AskRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *AskRequest) GetVersion() uint64 {
@@ -3924,7 +3986,7 @@ type RouteAnswers struct {
 
 func (x *RouteAnswers) Reset() {
 	*x = RouteAnswers{}
-	mi := &file_cairn_v1_api_proto_msgTypes[49]
+	mi := &file_cairn_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3936,7 +3998,7 @@ func (x *RouteAnswers) String() string {
 func (*RouteAnswers) ProtoMessage() {}
 
 func (x *RouteAnswers) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[49]
+	mi := &file_cairn_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3949,7 +4011,7 @@ func (x *RouteAnswers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteAnswers.ProtoReflect.Descriptor instead.
 func (*RouteAnswers) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *RouteAnswers) GetVersion() uint64 {
@@ -4015,7 +4077,7 @@ type SignedAnswers struct {
 
 func (x *SignedAnswers) Reset() {
 	*x = SignedAnswers{}
-	mi := &file_cairn_v1_api_proto_msgTypes[50]
+	mi := &file_cairn_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4027,7 +4089,7 @@ func (x *SignedAnswers) String() string {
 func (*SignedAnswers) ProtoMessage() {}
 
 func (x *SignedAnswers) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[50]
+	mi := &file_cairn_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4040,7 +4102,7 @@ func (x *SignedAnswers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedAnswers.ProtoReflect.Descriptor instead.
 func (*SignedAnswers) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *SignedAnswers) GetAnswers() []byte {
@@ -4087,7 +4149,7 @@ type ProveRequest struct {
 
 func (x *ProveRequest) Reset() {
 	*x = ProveRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[51]
+	mi := &file_cairn_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4099,7 +4161,7 @@ func (x *ProveRequest) String() string {
 func (*ProveRequest) ProtoMessage() {}
 
 func (x *ProveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[51]
+	mi := &file_cairn_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4112,7 +4174,7 @@ func (x *ProveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveRequest.ProtoReflect.Descriptor instead.
 func (*ProveRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ProveRequest) GetVersion() uint64 {
@@ -4261,7 +4323,7 @@ type PortName struct {
 
 func (x *PortName) Reset() {
 	*x = PortName{}
-	mi := &file_cairn_v1_api_proto_msgTypes[52]
+	mi := &file_cairn_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4273,7 +4335,7 @@ func (x *PortName) String() string {
 func (*PortName) ProtoMessage() {}
 
 func (x *PortName) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[52]
+	mi := &file_cairn_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4286,7 +4348,7 @@ func (x *PortName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PortName.ProtoReflect.Descriptor instead.
 func (*PortName) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *PortName) GetSwitch() string {
@@ -4313,7 +4375,7 @@ type KeyRanges struct {
 
 func (x *KeyRanges) Reset() {
 	*x = KeyRanges{}
-	mi := &file_cairn_v1_api_proto_msgTypes[53]
+	mi := &file_cairn_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4325,7 +4387,7 @@ func (x *KeyRanges) String() string {
 func (*KeyRanges) ProtoMessage() {}
 
 func (x *KeyRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[53]
+	mi := &file_cairn_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4338,7 +4400,7 @@ func (x *KeyRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRanges.ProtoReflect.Descriptor instead.
 func (*KeyRanges) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *KeyRanges) GetRanges() []*KeyRange {
@@ -4359,7 +4421,7 @@ type KeyRange struct {
 
 func (x *KeyRange) Reset() {
 	*x = KeyRange{}
-	mi := &file_cairn_v1_api_proto_msgTypes[54]
+	mi := &file_cairn_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4371,7 +4433,7 @@ func (x *KeyRange) String() string {
 func (*KeyRange) ProtoMessage() {}
 
 func (x *KeyRange) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[54]
+	mi := &file_cairn_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4384,7 +4446,7 @@ func (x *KeyRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
 func (*KeyRange) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *KeyRange) GetFrom() []byte {
@@ -4411,7 +4473,7 @@ type ProveResponse struct {
 
 func (x *ProveResponse) Reset() {
 	*x = ProveResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[55]
+	mi := &file_cairn_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4423,7 +4485,7 @@ func (x *ProveResponse) String() string {
 func (*ProveResponse) ProtoMessage() {}
 
 func (x *ProveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[55]
+	mi := &file_cairn_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4436,7 +4498,7 @@ func (x *ProveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveResponse.ProtoReflect.Descriptor instead.
 func (*ProveResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ProveResponse) GetVersion() *VersionProof {
@@ -4469,7 +4531,7 @@ type Exhibit struct {
 
 func (x *Exhibit) Reset() {
 	*x = Exhibit{}
-	mi := &file_cairn_v1_api_proto_msgTypes[56]
+	mi := &file_cairn_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4481,7 +4543,7 @@ func (x *Exhibit) String() string {
 func (*Exhibit) ProtoMessage() {}
 
 func (x *Exhibit) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[56]
+	mi := &file_cairn_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4494,7 +4556,7 @@ func (x *Exhibit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exhibit.ProtoReflect.Descriptor instead.
 func (*Exhibit) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Exhibit) GetFormat() uint32 {
@@ -4558,7 +4620,7 @@ type ReceiptExhibit struct {
 
 func (x *ReceiptExhibit) Reset() {
 	*x = ReceiptExhibit{}
-	mi := &file_cairn_v1_api_proto_msgTypes[57]
+	mi := &file_cairn_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4570,7 +4632,7 @@ func (x *ReceiptExhibit) String() string {
 func (*ReceiptExhibit) ProtoMessage() {}
 
 func (x *ReceiptExhibit) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[57]
+	mi := &file_cairn_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4583,7 +4645,7 @@ func (x *ReceiptExhibit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptExhibit.ProtoReflect.Descriptor instead.
 func (*ReceiptExhibit) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ReceiptExhibit) GetVersion() *VersionProof {
@@ -4616,7 +4678,7 @@ type SubmitChangeRequest struct {
 
 func (x *SubmitChangeRequest) Reset() {
 	*x = SubmitChangeRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[58]
+	mi := &file_cairn_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4628,7 +4690,7 @@ func (x *SubmitChangeRequest) String() string {
 func (*SubmitChangeRequest) ProtoMessage() {}
 
 func (x *SubmitChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[58]
+	mi := &file_cairn_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4641,7 +4703,7 @@ func (x *SubmitChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitChangeRequest.ProtoReflect.Descriptor instead.
 func (*SubmitChangeRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *SubmitChangeRequest) GetChange() []byte {
@@ -4659,7 +4721,7 @@ type SubmitChangeResponse struct {
 
 func (x *SubmitChangeResponse) Reset() {
 	*x = SubmitChangeResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[59]
+	mi := &file_cairn_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4671,7 +4733,7 @@ func (x *SubmitChangeResponse) String() string {
 func (*SubmitChangeResponse) ProtoMessage() {}
 
 func (x *SubmitChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[59]
+	mi := &file_cairn_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4684,7 +4746,7 @@ func (x *SubmitChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitChangeResponse.ProtoReflect.Descriptor instead.
 func (*SubmitChangeResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 var File_cairn_v1_api_proto protoreflect.FileDescriptor
@@ -4861,8 +4923,12 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\vnext_number\x18\x05 \x01(\x04R\n" +
 	"nextNumber\x12\x18\n" +
 	"\arevoked\x18\x06 \x01(\bR\arevoked\x12\x14\n" +
-	"\x05terms\x18\a \x01(\tR\x05terms\"B\n" +
+	"\x05terms\x18\a \x01(\tR\x05terms\"w\n" +
 	"\fWriteRequest\x12\x14\n" +
+	"\x05write\x18\x01 \x01(\fR\x05write\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\x123\n" +
+	"\tfollowing\x18\x03 \x03(\v2\x15.cairn.v1.SignedWriteR\tfollowing\"A\n" +
+	"\vSignedWrite\x12\x14\n" +
 	"\x05write\x18\x01 \x01(\fR\x05write\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xe8\x01\n" +
 	"\rWriteResponse\x12\x1e\n" +
@@ -5107,7 +5173,7 @@ func file_cairn_v1_api_proto_rawDescGZIP() []byte {
 	return file_cairn_v1_api_proto_rawDescData
 }
 
-var file_cairn_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
+var file_cairn_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
 var file_cairn_v1_api_proto_goTypes = []any{
 	(*BackedRequest)(nil),         // 0: cairn.v1.BackedRequest
 	(*BackedResponse)(nil),        // 1: cairn.v1.BackedResponse
@@ -5132,168 +5198,170 @@ var file_cairn_v1_api_proto_goTypes = []any{
 	(*ApplicationResponse)(nil),   // 20: cairn.v1.ApplicationResponse
 	(*ApplicationInfo)(nil),       // 21: cairn.v1.ApplicationInfo
 	(*WriteRequest)(nil),          // 22: cairn.v1.WriteRequest
-	(*WriteResponse)(nil),         // 23: cairn.v1.WriteResponse
-	(*FlowsRequest)(nil),          // 24: cairn.v1.FlowsRequest
-	(*FlowsResponse)(nil),         // 25: cairn.v1.FlowsResponse
-	(*FlowInfo)(nil),              // 26: cairn.v1.FlowInfo
-	(*AccusationsRequest)(nil),    // 27: cairn.v1.AccusationsRequest
-	(*AccusationsResponse)(nil),   // 28: cairn.v1.AccusationsResponse
-	(*AccusationInfo)(nil),        // 29: cairn.v1.AccusationInfo
-	(*PoliciesRequest)(nil),       // 30: cairn.v1.PoliciesRequest
-	(*PoliciesResponse)(nil),      // 31: cairn.v1.PoliciesResponse
-	(*PolicyInfo)(nil),            // 32: cairn.v1.PolicyInfo
-	(*RouteRequest)(nil),          // 33: cairn.v1.RouteRequest
-	(*Avoid)(nil),                 // 34: cairn.v1.Avoid
-	(*RouteResponse)(nil),         // 35: cairn.v1.RouteResponse
-	(*RouteInfo)(nil),             // 36: cairn.v1.RouteInfo
-	(*NextHopRequest)(nil),        // 37: cairn.v1.NextHopRequest
-	(*NextHopResponse)(nil),       // 38: cairn.v1.NextHopResponse
-	(*HopInfo)(nil),               // 39: cairn.v1.HopInfo
-	(*Step)(nil),                  // 40: cairn.v1.Step
-	(*NextHopTableRequest)(nil),   // 41: cairn.v1.NextHopTableRequest
-	(*NextHopTableResponse)(nil),  // 42: cairn.v1.NextHopTableResponse
-	(*TableEntry)(nil),            // 43: cairn.v1.TableEntry
-	(*HeadRequest)(nil),           // 44: cairn.v1.HeadRequest
-	(*HeadResponse)(nil),          // 45: cairn.v1.HeadResponse
-	(*RouteQuestion)(nil),         // 46: cairn.v1.RouteQuestion
-	(*RouteAnswer)(nil),           // 47: cairn.v1.RouteAnswer
-	(*AskRequest)(nil),            // 48: cairn.v1.AskRequest
-	(*RouteAnswers)(nil),          // 49: cairn.v1.RouteAnswers
-	(*SignedAnswers)(nil),         // 50: cairn.v1.SignedAnswers
-	(*ProveRequest)(nil),          // 51: cairn.v1.ProveRequest
-	(*PortName)(nil),              // 52: cairn.v1.PortName
-	(*KeyRanges)(nil),             // 53: cairn.v1.KeyRanges
-	(*KeyRange)(nil),              // 54: cairn.v1.KeyRange
-	(*ProveResponse)(nil),         // 55: cairn.v1.ProveResponse
-	(*Exhibit)(nil),               // 56: cairn.v1.Exhibit
-	(*ReceiptExhibit)(nil),        // 57: cairn.v1.ReceiptExhibit
-	(*SubmitChangeRequest)(nil),   // 58: cairn.v1.SubmitChangeRequest
-	(*SubmitChangeResponse)(nil),  // 59: cairn.v1.SubmitChangeResponse
-	(*durationpb.Duration)(nil),   // 60: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 61: google.protobuf.Timestamp
-	(*VersionProof)(nil),          // 62: cairn.v1.VersionProof
-	(*ServiceConstraints)(nil),    // 63: cairn.v1.ServiceConstraints
-	(WriteResult)(0),              // 64: cairn.v1.WriteResult
-	(*Certificate)(nil),           // 65: cairn.v1.Certificate
-	(*EpochChange)(nil),           // 66: cairn.v1.EpochChange
-	(*CatchupRequest)(nil),        // 67: cairn.v1.CatchupRequest
-	(*FollowRequest)(nil),         // 68: cairn.v1.FollowRequest
-	(*CatchupReply)(nil),          // 69: cairn.v1.CatchupReply
-	(*CertifiedRun)(nil),          // 70: cairn.v1.CertifiedRun
+	(*SignedWrite)(nil),           // 23: cairn.v1.SignedWrite
+	(*WriteResponse)(nil),         // 24: cairn.v1.WriteResponse
+	(*FlowsRequest)(nil),          // 25: cairn.v1.FlowsRequest
+	(*FlowsResponse)(nil),         // 26: cairn.v1.FlowsResponse
+	(*FlowInfo)(nil),              // 27: cairn.v1.FlowInfo
+	(*AccusationsRequest)(nil),    // 28: cairn.v1.AccusationsRequest
+	(*AccusationsResponse)(nil),   // 29: cairn.v1.AccusationsResponse
+	(*AccusationInfo)(nil),        // 30: cairn.v1.AccusationInfo
+	(*PoliciesRequest)(nil),       // 31: cairn.v1.PoliciesRequest
+	(*PoliciesResponse)(nil),      // 32: cairn.v1.PoliciesResponse
+	(*PolicyInfo)(nil),            // 33: cairn.v1.PolicyInfo
+	(*RouteRequest)(nil),          // 34: cairn.v1.RouteRequest
+	(*Avoid)(nil),                 // 35: cairn.v1.Avoid
+	(*RouteResponse)(nil),         // 36: cairn.v1.RouteResponse
+	(*RouteInfo)(nil),             // 37: cairn.v1.RouteInfo
+	(*NextHopRequest)(nil),        // 38: cairn.v1.NextHopRequest
+	(*NextHopResponse)(nil),       // 39: cairn.v1.NextHopResponse
+	(*HopInfo)(nil),               // 40: cairn.v1.HopInfo
+	(*Step)(nil),                  // 41: cairn.v1.Step
+	(*NextHopTableRequest)(nil),   // 42: cairn.v1.NextHopTableRequest
+	(*NextHopTableResponse)(nil),  // 43: cairn.v1.NextHopTableResponse
+	(*TableEntry)(nil),            // 44: cairn.v1.TableEntry
+	(*HeadRequest)(nil),           // 45: cairn.v1.HeadRequest
+	(*HeadResponse)(nil),          // 46: cairn.v1.HeadResponse
+	(*RouteQuestion)(nil),         // 47: cairn.v1.RouteQuestion
+	(*RouteAnswer)(nil),           // 48: cairn.v1.RouteAnswer
+	(*AskRequest)(nil),            // 49: cairn.v1.AskRequest
+	(*RouteAnswers)(nil),          // 50: cairn.v1.RouteAnswers
+	(*SignedAnswers)(nil),         // 51: cairn.v1.SignedAnswers
+	(*ProveRequest)(nil),          // 52: cairn.v1.ProveRequest
+	(*PortName)(nil),              // 53: cairn.v1.PortName
+	(*KeyRanges)(nil),             // 54: cairn.v1.KeyRanges
+	(*KeyRange)(nil),              // 55: cairn.v1.KeyRange
+	(*ProveResponse)(nil),         // 56: cairn.v1.ProveResponse
+	(*Exhibit)(nil),               // 57: cairn.v1.Exhibit
+	(*ReceiptExhibit)(nil),        // 58: cairn.v1.ReceiptExhibit
+	(*SubmitChangeRequest)(nil),   // 59: cairn.v1.SubmitChangeRequest
+	(*SubmitChangeResponse)(nil),  // 60: cairn.v1.SubmitChangeResponse
+	(*durationpb.Duration)(nil),   // 61: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 62: google.protobuf.Timestamp
+	(*VersionProof)(nil),          // 63: cairn.v1.VersionProof
+	(*ServiceConstraints)(nil),    // 64: cairn.v1.ServiceConstraints
+	(WriteResult)(0),              // 65: cairn.v1.WriteResult
+	(*Certificate)(nil),           // 66: cairn.v1.Certificate
+	(*EpochChange)(nil),           // 67: cairn.v1.EpochChange
+	(*CatchupRequest)(nil),        // 68: cairn.v1.CatchupRequest
+	(*FollowRequest)(nil),         // 69: cairn.v1.FollowRequest
+	(*CatchupReply)(nil),          // 70: cairn.v1.CatchupReply
+	(*CertifiedRun)(nil),          // 71: cairn.v1.CertifiedRun
 }
 var file_cairn_v1_api_proto_depIdxs = []int32{
-	60, // 0: cairn.v1.AsOf.age:type_name -> google.protobuf.Duration
-	61, // 1: cairn.v1.AsOf.time:type_name -> google.protobuf.Timestamp
-	60, // 2: cairn.v1.ServerStatus.age:type_name -> google.protobuf.Duration
-	62, // 3: cairn.v1.ServerStatus.proof:type_name -> cairn.v1.VersionProof
-	60, // 4: cairn.v1.ServerStatus.deadline:type_name -> google.protobuf.Duration
+	61, // 0: cairn.v1.AsOf.age:type_name -> google.protobuf.Duration
+	62, // 1: cairn.v1.AsOf.time:type_name -> google.protobuf.Timestamp
+	61, // 2: cairn.v1.ServerStatus.age:type_name -> google.protobuf.Duration
+	63, // 3: cairn.v1.ServerStatus.proof:type_name -> cairn.v1.VersionProof
+	61, // 4: cairn.v1.ServerStatus.deadline:type_name -> google.protobuf.Duration
 	6,  // 5: cairn.v1.ServerStatus.peers:type_name -> cairn.v1.PeerStatus
 	7,  // 6: cairn.v1.ServerStatus.offences:type_name -> cairn.v1.OffenceRecord
 	5,  // 7: cairn.v1.ServerStatus.commit_latency:type_name -> cairn.v1.LatencyBucket
-	60, // 8: cairn.v1.PeerStatus.silent_for:type_name -> google.protobuf.Duration
-	60, // 9: cairn.v1.PeerStatus.round_trip:type_name -> google.protobuf.Duration
-	61, // 10: cairn.v1.OffenceRecord.time:type_name -> google.protobuf.Timestamp
+	61, // 8: cairn.v1.PeerStatus.silent_for:type_name -> google.protobuf.Duration
+	61, // 9: cairn.v1.PeerStatus.round_trip:type_name -> google.protobuf.Duration
+	62, // 10: cairn.v1.OffenceRecord.time:type_name -> google.protobuf.Timestamp
 	2,  // 11: cairn.v1.SwitchResponse.as_of:type_name -> cairn.v1.AsOf
 	10, // 12: cairn.v1.SwitchResponse.switch:type_name -> cairn.v1.SwitchInfo
-	61, // 13: cairn.v1.SwitchInfo.last_report:type_name -> google.protobuf.Timestamp
+	62, // 13: cairn.v1.SwitchInfo.last_report:type_name -> google.protobuf.Timestamp
 	13, // 14: cairn.v1.SwitchInfo.links:type_name -> cairn.v1.LinkInfo
 	2,  // 15: cairn.v1.LinkResponse.as_of:type_name -> cairn.v1.AsOf
 	13, // 16: cairn.v1.LinkResponse.link:type_name -> cairn.v1.LinkInfo
-	61, // 17: cairn.v1.LinkInfo.down_since:type_name -> google.protobuf.Timestamp
-	61, // 18: cairn.v1.LinkInfo.unsteady_until:type_name -> google.protobuf.Timestamp
+	62, // 17: cairn.v1.LinkInfo.down_since:type_name -> google.protobuf.Timestamp
+	62, // 18: cairn.v1.LinkInfo.unsteady_until:type_name -> google.protobuf.Timestamp
 	2,  // 19: cairn.v1.ServicesResponse.as_of:type_name -> cairn.v1.AsOf
 	17, // 20: cairn.v1.ServicesResponse.status:type_name -> cairn.v1.ServicesInfo
 	18, // 21: cairn.v1.ServicesInfo.listed:type_name -> cairn.v1.ServiceInfo
-	63, // 22: cairn.v1.ServiceInfo.constraints:type_name -> cairn.v1.ServiceConstraints
+	64, // 22: cairn.v1.ServiceInfo.constraints:type_name -> cairn.v1.ServiceConstraints
 	2,  // 23: cairn.v1.ApplicationResponse.as_of:type_name -> cairn.v1.AsOf
 	21, // 24: cairn.v1.ApplicationResponse.application:type_name -> cairn.v1.ApplicationInfo
-	64, // 25: cairn.v1.WriteResponse.result:type_name -> cairn.v1.WriteResult
-	55, // 26: cairn.v1.WriteResponse.receipt:type_name -> cairn.v1.ProveResponse
-	2,  // 27: cairn.v1.FlowsResponse.as_of:type_name -> cairn.v1.AsOf
-	26, // 28: cairn.v1.FlowsResponse.flows:type_name -> cairn.v1.FlowInfo
-	2,  // 29: cairn.v1.AccusationsResponse.as_of:type_name -> cairn.v1.AsOf
-	29, // 30: cairn.v1.AccusationsResponse.accusations:type_name -> cairn.v1.AccusationInfo
-	61, // 31: cairn.v1.AccusationInfo.time:type_name -> google.protobuf.Timestamp
-	2,  // 32: cairn.v1.PoliciesResponse.as_of:type_name -> cairn.v1.AsOf
-	32, // 33: cairn.v1.PoliciesResponse.policies:type_name -> cairn.v1.PolicyInfo
-	34, // 34: cairn.v1.RouteRequest.avoid:type_name -> cairn.v1.Avoid
-	52, // 35: cairn.v1.Avoid.links:type_name -> cairn.v1.PortName
-	2,  // 36: cairn.v1.RouteResponse.as_of:type_name -> cairn.v1.AsOf
-	36, // 37: cairn.v1.RouteResponse.route:type_name -> cairn.v1.RouteInfo
-	34, // 38: cairn.v1.NextHopRequest.avoid:type_name -> cairn.v1.Avoid
-	2,  // 39: cairn.v1.NextHopResponse.as_of:type_name -> cairn.v1.AsOf
-	39, // 40: cairn.v1.NextHopResponse.hop:type_name -> cairn.v1.HopInfo
-	40, // 41: cairn.v1.HopInfo.equal_cost:type_name -> cairn.v1.Step
-	34, // 42: cairn.v1.NextHopTableRequest.avoid:type_name -> cairn.v1.Avoid
-	2,  // 43: cairn.v1.NextHopTableResponse.as_of:type_name -> cairn.v1.AsOf
-	43, // 44: cairn.v1.NextHopTableResponse.entries:type_name -> cairn.v1.TableEntry
-	39, // 45: cairn.v1.TableEntry.hop:type_name -> cairn.v1.HopInfo
-	40, // 46: cairn.v1.TableEntry.transit:type_name -> cairn.v1.Step
-	65, // 47: cairn.v1.HeadRequest.newest:type_name -> cairn.v1.Certificate
-	60, // 48: cairn.v1.HeadResponse.age:type_name -> google.protobuf.Duration
-	66, // 49: cairn.v1.HeadResponse.changes:type_name -> cairn.v1.EpochChange
-	60, // 50: cairn.v1.HeadResponse.fresh_for:type_name -> google.protobuf.Duration
-	65, // 51: cairn.v1.HeadResponse.certificate:type_name -> cairn.v1.Certificate
-	34, // 52: cairn.v1.RouteQuestion.avoid:type_name -> cairn.v1.Avoid
-	46, // 53: cairn.v1.RouteAnswer.question:type_name -> cairn.v1.RouteQuestion
-	36, // 54: cairn.v1.RouteAnswer.route:type_name -> cairn.v1.RouteInfo
-	39, // 55: cairn.v1.RouteAnswer.hop:type_name -> cairn.v1.HopInfo
-	52, // 56: cairn.v1.RouteAnswer.unknown_link:type_name -> cairn.v1.PortName
-	43, // 57: cairn.v1.RouteAnswer.table:type_name -> cairn.v1.TableEntry
-	46, // 58: cairn.v1.AskRequest.questions:type_name -> cairn.v1.RouteQuestion
-	16, // 59: cairn.v1.AskRequest.services:type_name -> cairn.v1.ServicesQuestion
-	47, // 60: cairn.v1.RouteAnswers.answers:type_name -> cairn.v1.RouteAnswer
-	16, // 61: cairn.v1.RouteAnswers.services_question:type_name -> cairn.v1.ServicesQuestion
-	17, // 62: cairn.v1.RouteAnswers.services:type_name -> cairn.v1.ServicesInfo
-	52, // 63: cairn.v1.ProveRequest.link:type_name -> cairn.v1.PortName
-	53, // 64: cairn.v1.ProveRequest.scan:type_name -> cairn.v1.KeyRanges
-	54, // 65: cairn.v1.KeyRanges.ranges:type_name -> cairn.v1.KeyRange
-	62, // 66: cairn.v1.ProveResponse.version:type_name -> cairn.v1.VersionProof
-	57, // 67: cairn.v1.Exhibit.receipt:type_name -> cairn.v1.ReceiptExhibit
-	62, // 68: cairn.v1.ReceiptExhibit.version:type_name -> cairn.v1.VersionProof
-	3,  // 69: cairn.v1.ViewService.Status:input_type -> cairn.v1.StatusRequest
-	8,  // 70: cairn.v1.ViewService.Switch:input_type -> cairn.v1.SwitchRequest
-	11, // 71: cairn.v1.ViewService.Link:input_type -> cairn.v1.LinkRequest
-	24, // 72: cairn.v1.ViewService.Flows:input_type -> cairn.v1.FlowsRequest
-	27, // 73: cairn.v1.ViewService.Accusations:input_type -> cairn.v1.AccusationsRequest
-	30, // 74: cairn.v1.ViewService.Policies:input_type -> cairn.v1.PoliciesRequest
-	33, // 75: cairn.v1.ViewService.Route:input_type -> cairn.v1.RouteRequest
-	37, // 76: cairn.v1.ViewService.NextHop:input_type -> cairn.v1.NextHopRequest
-	41, // 77: cairn.v1.ViewService.NextHopTable:input_type -> cairn.v1.NextHopTableRequest
-	14, // 78: cairn.v1.ViewService.Services:input_type -> cairn.v1.ServicesRequest
-	19, // 79: cairn.v1.ViewService.Application:input_type -> cairn.v1.ApplicationRequest
-	22, // 80: cairn.v1.ViewService.Write:input_type -> cairn.v1.WriteRequest
-	44, // 81: cairn.v1.ViewService.Head:input_type -> cairn.v1.HeadRequest
-	48, // 82: cairn.v1.ViewService.Ask:input_type -> cairn.v1.AskRequest
-	51, // 83: cairn.v1.ViewService.Prove:input_type -> cairn.v1.ProveRequest
-	58, // 84: cairn.v1.ViewService.SubmitChange:input_type -> cairn.v1.SubmitChangeRequest
-	67, // 85: cairn.v1.ViewService.Catchup:input_type -> cairn.v1.CatchupRequest
-	68, // 86: cairn.v1.ViewService.Follow:input_type -> cairn.v1.FollowRequest
-	0,  // 87: cairn.v1.ViewService.Backed:input_type -> cairn.v1.BackedRequest
-	4,  // 88: cairn.v1.ViewService.Status:output_type -> cairn.v1.ServerStatus
-	9,  // 89: cairn.v1.ViewService.Switch:output_type -> cairn.v1.SwitchResponse
-	12, // 90: cairn.v1.ViewService.Link:output_type -> cairn.v1.LinkResponse
-	25, // 91: cairn.v1.ViewService.Flows:output_type -> cairn.v1.FlowsResponse
-	28, // 92: cairn.v1.ViewService.Accusations:output_type -> cairn.v1.AccusationsResponse
-	31, // 93: cairn.v1.ViewService.Policies:output_type -> cairn.v1.PoliciesResponse
-	35, // 94: cairn.v1.ViewService.Route:output_type -> cairn.v1.RouteResponse
-	38, // 95: cairn.v1.ViewService.NextHop:output_type -> cairn.v1.NextHopResponse
-	42, // 96: cairn.v1.ViewService.NextHopTable:output_type -> cairn.v1.NextHopTableResponse
-	15, // 97: cairn.v1.ViewService.Services:output_type -> cairn.v1.ServicesResponse
-	20, // 98: cairn.v1.ViewService.Application:output_type -> cairn.v1.ApplicationResponse
-	23, // 99: cairn.v1.ViewService.Write:output_type -> cairn.v1.WriteResponse
-	45, // 100: cairn.v1.ViewService.Head:output_type -> cairn.v1.HeadResponse
-	50, // 101: cairn.v1.ViewService.Ask:output_type -> cairn.v1.SignedAnswers
-	55, // 102: cairn.v1.ViewService.Prove:output_type -> cairn.v1.ProveResponse
-	59, // 103: cairn.v1.ViewService.SubmitChange:output_type -> cairn.v1.SubmitChangeResponse
-	69, // 104: cairn.v1.ViewService.Catchup:output_type -> cairn.v1.CatchupReply
-	70, // 105: cairn.v1.ViewService.Follow:output_type -> cairn.v1.CertifiedRun
-	1,  // 106: cairn.v1.ViewService.Backed:output_type -> cairn.v1.BackedResponse
-	88, // [88:107] is the sub-list for method output_type
-	69, // [69:88] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	23, // 25: cairn.v1.WriteRequest.following:type_name -> cairn.v1.SignedWrite
+	65, // 26: cairn.v1.WriteResponse.result:type_name -> cairn.v1.WriteResult
+	56, // 27: cairn.v1.WriteResponse.receipt:type_name -> cairn.v1.ProveResponse
+	2,  // 28: cairn.v1.FlowsResponse.as_of:type_name -> cairn.v1.AsOf
+	27, // 29: cairn.v1.FlowsResponse.flows:type_name -> cairn.v1.FlowInfo
+	2,  // 30: cairn.v1.AccusationsResponse.as_of:type_name -> cairn.v1.AsOf
+	30, // 31: cairn.v1.AccusationsResponse.accusations:type_name -> cairn.v1.AccusationInfo
+	62, // 32: cairn.v1.AccusationInfo.time:type_name -> google.protobuf.Timestamp
+	2,  // 33: cairn.v1.PoliciesResponse.as_of:type_name -> cairn.v1.AsOf
+	33, // 34: cairn.v1.PoliciesResponse.policies:type_name -> cairn.v1.PolicyInfo
+	35, // 35: cairn.v1.RouteRequest.avoid:type_name -> cairn.v1.Avoid
+	53, // 36: cairn.v1.Avoid.links:type_name -> cairn.v1.PortName
+	2,  // 37: cairn.v1.RouteResponse.as_of:type_name -> cairn.v1.AsOf
+	37, // 38: cairn.v1.RouteResponse.route:type_name -> cairn.v1.RouteInfo
+	35, // 39: cairn.v1.NextHopRequest.avoid:type_name -> cairn.v1.Avoid
+	2,  // 40: cairn.v1.NextHopResponse.as_of:type_name -> cairn.v1.AsOf
+	40, // 41: cairn.v1.NextHopResponse.hop:type_name -> cairn.v1.HopInfo
+	41, // 42: cairn.v1.HopInfo.equal_cost:type_name -> cairn.v1.Step
+	35, // 43: cairn.v1.NextHopTableRequest.avoid:type_name -> cairn.v1.Avoid
+	2,  // 44: cairn.v1.NextHopTableResponse.as_of:type_name -> cairn.v1.AsOf
+	44, // 45: cairn.v1.NextHopTableResponse.entries:type_name -> cairn.v1.TableEntry
+	40, // 46: cairn.v1.TableEntry.hop:type_name -> cairn.v1.HopInfo
+	41, // 47: cairn.v1.TableEntry.transit:type_name -> cairn.v1.Step
+	66, // 48: cairn.v1.HeadRequest.newest:type_name -> cairn.v1.Certificate
+	61, // 49: cairn.v1.HeadResponse.age:type_name -> google.protobuf.Duration
+	67, // 50: cairn.v1.HeadResponse.changes:type_name -> cairn.v1.EpochChange
+	61, // 51: cairn.v1.HeadResponse.fresh_for:type_name -> google.protobuf.Duration
+	66, // 52: cairn.v1.HeadResponse.certificate:type_name -> cairn.v1.Certificate
+	35, // 53: cairn.v1.RouteQuestion.avoid:type_name -> cairn.v1.Avoid
+	47, // 54: cairn.v1.RouteAnswer.question:type_name -> cairn.v1.RouteQuestion
+	37, // 55: cairn.v1.RouteAnswer.route:type_name -> cairn.v1.RouteInfo
+	40, // 56: cairn.v1.RouteAnswer.hop:type_name -> cairn.v1.HopInfo
+	53, // 57: cairn.v1.RouteAnswer.unknown_link:type_name -> cairn.v1.PortName
+	44, // 58: cairn.v1.RouteAnswer.table:type_name -> cairn.v1.TableEntry
+	47, // 59: cairn.v1.AskRequest.questions:type_name -> cairn.v1.RouteQuestion
+	16, // 60: cairn.v1.AskRequest.services:type_name -> cairn.v1.ServicesQuestion
+	48, // 61: cairn.v1.RouteAnswers.answers:type_name -> cairn.v1.RouteAnswer
+	16, // 62: cairn.v1.RouteAnswers.services_question:type_name -> cairn.v1.ServicesQuestion
+	17, // 63: cairn.v1.RouteAnswers.services:type_name -> cairn.v1.ServicesInfo
+	53, // 64: cairn.v1.ProveRequest.link:type_name -> cairn.v1.PortName
+	54, // 65: cairn.v1.ProveRequest.scan:type_name -> cairn.v1.KeyRanges
+	55, // 66: cairn.v1.KeyRanges.ranges:type_name -> cairn.v1.KeyRange
+	63, // 67: cairn.v1.ProveResponse.version:type_name -> cairn.v1.VersionProof
+	58, // 68: cairn.v1.Exhibit.receipt:type_name -> cairn.v1.ReceiptExhibit
+	63, // 69: cairn.v1.ReceiptExhibit.version:type_name -> cairn.v1.VersionProof
+	3,  // 70: cairn.v1.ViewService.Status:input_type -> cairn.v1.StatusRequest
+	8,  // 71: cairn.v1.ViewService.Switch:input_type -> cairn.v1.SwitchRequest
+	11, // 72: cairn.v1.ViewService.Link:input_type -> cairn.v1.LinkRequest
+	25, // 73: cairn.v1.ViewService.Flows:input_type -> cairn.v1.FlowsRequest
+	28, // 74: cairn.v1.ViewService.Accusations:input_type -> cairn.v1.AccusationsRequest
+	31, // 75: cairn.v1.ViewService.Policies:input_type -> cairn.v1.PoliciesRequest
+	34, // 76: cairn.v1.ViewService.Route:input_type -> cairn.v1.RouteRequest
+	38, // 77: cairn.v1.ViewService.NextHop:input_type -> cairn.v1.NextHopRequest
+	42, // 78: cairn.v1.ViewService.NextHopTable:input_type -> cairn.v1.NextHopTableRequest
+	14, // 79: cairn.v1.ViewService.Services:input_type -> cairn.v1.ServicesRequest
+	19, // 80: cairn.v1.ViewService.Application:input_type -> cairn.v1.ApplicationRequest
+	22, // 81: cairn.v1.ViewService.Write:input_type -> cairn.v1.WriteRequest
+	45, // 82: cairn.v1.ViewService.Head:input_type -> cairn.v1.HeadRequest
+	49, // 83: cairn.v1.ViewService.Ask:input_type -> cairn.v1.AskRequest
+	52, // 84: cairn.v1.ViewService.Prove:input_type -> cairn.v1.ProveRequest
+	59, // 85: cairn.v1.ViewService.SubmitChange:input_type -> cairn.v1.SubmitChangeRequest
+	68, // 86: cairn.v1.ViewService.Catchup:input_type -> cairn.v1.CatchupRequest
+	69, // 87: cairn.v1.ViewService.Follow:input_type -> cairn.v1.FollowRequest
+	0,  // 88: cairn.v1.ViewService.Backed:input_type -> cairn.v1.BackedRequest
+	4,  // 89: cairn.v1.ViewService.Status:output_type -> cairn.v1.ServerStatus
+	9,  // 90: cairn.v1.ViewService.Switch:output_type -> cairn.v1.SwitchResponse
+	12, // 91: cairn.v1.ViewService.Link:output_type -> cairn.v1.LinkResponse
+	26, // 92: cairn.v1.ViewService.Flows:output_type -> cairn.v1.FlowsResponse
+	29, // 93: cairn.v1.ViewService.Accusations:output_type -> cairn.v1.AccusationsResponse
+	32, // 94: cairn.v1.ViewService.Policies:output_type -> cairn.v1.PoliciesResponse
+	36, // 95: cairn.v1.ViewService.Route:output_type -> cairn.v1.RouteResponse
+	39, // 96: cairn.v1.ViewService.NextHop:output_type -> cairn.v1.NextHopResponse
+	43, // 97: cairn.v1.ViewService.NextHopTable:output_type -> cairn.v1.NextHopTableResponse
+	15, // 98: cairn.v1.ViewService.Services:output_type -> cairn.v1.ServicesResponse
+	20, // 99: cairn.v1.ViewService.Application:output_type -> cairn.v1.ApplicationResponse
+	24, // 100: cairn.v1.ViewService.Write:output_type -> cairn.v1.WriteResponse
+	46, // 101: cairn.v1.ViewService.Head:output_type -> cairn.v1.HeadResponse
+	51, // 102: cairn.v1.ViewService.Ask:output_type -> cairn.v1.SignedAnswers
+	56, // 103: cairn.v1.ViewService.Prove:output_type -> cairn.v1.ProveResponse
+	60, // 104: cairn.v1.ViewService.SubmitChange:output_type -> cairn.v1.SubmitChangeResponse
+	70, // 105: cairn.v1.ViewService.Catchup:output_type -> cairn.v1.CatchupReply
+	71, // 106: cairn.v1.ViewService.Follow:output_type -> cairn.v1.CertifiedRun
+	1,  // 107: cairn.v1.ViewService.Backed:output_type -> cairn.v1.BackedResponse
+	89, // [89:108] is the sub-list for method output_type
+	70, // [70:89] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_api_proto_init() }
@@ -5305,9 +5373,9 @@ func file_cairn_v1_api_proto_init() {
 	file_cairn_v1_catchup_proto_init()
 	file_cairn_v1_cert_proto_init()
 	file_cairn_v1_api_proto_msgTypes[10].OneofWrappers = []any{}
-	file_cairn_v1_api_proto_msgTypes[36].OneofWrappers = []any{}
-	file_cairn_v1_api_proto_msgTypes[47].OneofWrappers = []any{}
-	file_cairn_v1_api_proto_msgTypes[51].OneofWrappers = []any{
+	file_cairn_v1_api_proto_msgTypes[37].OneofWrappers = []any{}
+	file_cairn_v1_api_proto_msgTypes[48].OneofWrappers = []any{}
+	file_cairn_v1_api_proto_msgTypes[52].OneofWrappers = []any{
 		(*ProveRequest_Switch)(nil),
 		(*ProveRequest_Link)(nil),
 		(*ProveRequest_Named)(nil),
@@ -5316,7 +5384,7 @@ func file_cairn_v1_api_proto_init() {
 		(*ProveRequest_Scan)(nil),
 		(*ProveRequest_Application)(nil),
 	}
-	file_cairn_v1_api_proto_msgTypes[56].OneofWrappers = []any{
+	file_cairn_v1_api_proto_msgTypes[57].OneofWrappers = []any{
 		(*Exhibit_Accusation)(nil),
 		(*Exhibit_Receipt)(nil),
 	}
@@ -5326,7 +5394,7 @@ func file_cairn_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_api_proto_rawDesc), len(file_cairn_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   60,
+			NumMessages:   61,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,8 +20,8 @@ const (
 	// A request is taken to cost this much outside its turns, so a controller admits requestRate of them
 	// for each slot, from all readers together. While commits are pressed, it admits a pressedCharge-th.
 	requestCost, pressedCharge = time.Second / requestRate, 5
-	// Writes are admitted apart, at the same rate. While commits are late, a lateCharge-th are.
-	lateCharge = 20
+	// Writes are admitted apart, at the same rate. While commits are late, only lateWrites a second are, whatever the slots: each costs all controllers.
+	lateWrites = 200
 	// Pressure is taken to last this long after it was seen, as receipts go out once the backlog has gone.
 	pressedFor = 30 * time.Millisecond
 
@@ -82,7 +82,7 @@ func (s *scheduler) admit(ctx context.Context, identity string, weight int) (*re
 }
 
 func (s *scheduler) admitWrite(ctx context.Context, identity string, weight int) (*reader, error) {
-	return s.admitBy(ctx, identity, weight, (*reader).passWrites)
+	return s.admitBy(ctx, identity, weight, func(r *reader, ctx context.Context) error { return r.passWrites(ctx, 1) })
 }
 
 func (s *scheduler) admitBy(ctx context.Context, identity string, weight int, pass func(*reader, context.Context) error) (*reader, error) {
@@ -114,11 +114,15 @@ func (r *reader) passDoor(ctx context.Context) error {
 	return r.door.pass(ctx, r, requestCost)
 }
 
-func (r *reader) passWrites(ctx context.Context) error {
-	if r.late != nil && r.late() {
-		return r.writes.pass(ctx, r, lateCharge*requestCost)
+func (r *reader) passWrites(ctx context.Context, count int) (err error) {
+	for ; count > 0 && err == nil; count-- {
+		cost := requestCost
+		if r.late != nil && r.late() {
+			cost = time.Duration(r.writes.bucket.Limit()) / lateWrites
+		}
+		err = r.writes.pass(ctx, r, cost)
 	}
-	return r.writes.pass(ctx, r, requestCost)
+	return err
 }
 
 // enter adds to the weight of the reader's requests in progress. It needs the scheduler's lock.

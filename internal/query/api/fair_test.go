@@ -226,7 +226,7 @@ func TestAReadIsNotChargedForItsWaitForACore(t *testing.T) {
 
 func TestWritesGiveWayOnlyToLateCommits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		for late, want := range map[bool]int{false: requestRate, true: requestRate / lateCharge} {
+		for late, want := range map[bool]int{false: requestRate, true: lateWrites} {
 			s, admitted := newScheduler(1), 0
 			s.pressed, s.late = func() bool { return true }, func() bool { return late }
 			for start := time.Now(); time.Since(start) < time.Second; admitted++ {

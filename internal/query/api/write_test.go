@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -26,6 +27,10 @@ func TestAWriteIsSavedOnceAndABadOneIsExplained(t *testing.T) {
 			return &pb.WriteRequest{Write: body, Signature: key.Sign(keys.Write, cluster.Plan.Cluster(), ident.Sum(body))}
 		}
 		const removeX = "\x22\x03\x12\x01x"
+		together := func(first, second *pb.WriteRequest) *pb.WriteRequest {
+			first.Following = []*pb.SignedWrite{{Write: second.Write, Signature: second.Signature}}
+			return first
+		}
 		for _, c := range []struct {
 			request *pb.WriteRequest
 			code    connect.Code
@@ -39,6 +44,10 @@ func TestAWriteIsSavedOnceAndABadOneIsExplained(t *testing.T) {
 			{signed("shop", 0, ""), connect.CodeOutOfRange, "next number is 1"},
 			{signed("shop", 5000, ""), connect.CodeFailedPrecondition, "next number is 1"},
 			{signed("shop", 3, ""), connect.CodeUnavailable, "not saved yet"},
+			{together(signed("shop", 1, ""), signed("shop", 3, "")), connect.CodeInvalidArgument, "next numbers"},
+			{together(signed("shop", 1, ""), signed("other", 2, "")), connect.CodeInvalidArgument, "same key"},
+			{together(signed("shop", 1, ""), &pb.WriteRequest{Write: signed("shop", 2, "").Write, Signature: make([]byte, 64)}), connect.CodePermissionDenied, "did not sign"},
+			{&pb.WriteRequest{Following: slices.Repeat([]*pb.SignedWrite{{}}, 32)}, connect.CodeInvalidArgument, "at most 32"},
 		} {
 			if _, err := server.Write(t.Context(), c.request); connect.CodeOf(err) != c.code || !strings.Contains(err.Error(), c.words) {
 				t.Errorf("want %v and %q, got %v", c.code, c.words, err)

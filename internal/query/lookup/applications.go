@@ -58,3 +58,27 @@ func Written(app ident.Application, number uint64, entry ident.Hash) fact.Query[
 		}
 	}
 }
+
+// MaxWritesTogether bounds the writes in one call.
+const MaxWritesTogether = 32
+
+// WrittenFrom is Written for one key's writes with consecutive numbers. It gives nil unless the fate of all is known.
+// If the key was withdrawn after some were saved, it has nil for each of the rest.
+func WrittenFrom(signer *pb.ApplicationInfo, first uint64, entries []ident.Hash) fact.Query[[]*pb.WriteResponse] {
+	return func(r *fact.Reader) (outcomes []*pb.WriteResponse) {
+		app := ident.Application(signer.Id)
+		barred := func(number uint64) bool {
+			head, g := r.Head(), r.Grant(signer.Name)
+			return head != nil && g != nil && (g.Revoked || g.Generation > signer.Generation) && r.Writer(head, app).Position < number
+		}
+		for i, entry := range entries {
+			number := first + uint64(i)
+			outcome := Written(app, number, entry)(r)
+			if outcome == nil && (i == 0 || !barred(number)) {
+				return nil
+			}
+			outcomes = append(outcomes, outcome)
+		}
+		return outcomes
+	}
+}
