@@ -207,6 +207,8 @@ func TestOwnerKeepsABatchThatOnlyARivalCutNamed(t *testing.T) {
 		return m
 	}
 	s.Network.Impose(Rule{Kinds: Cuts, From: s.Nodes[1:], To: s.Nodes[:1], For: time.Hour})
+	// Voters that held the batch would put it back themselves.
+	s.Network.Impose(Rule{Kinds: Batches, From: []*Node{owner}, To: s.Nodes[1:], For: 100 * time.Millisecond})
 	s.Load(500)
 	s.await("the next leader commits", time.Second, func() bool { return s.Oracle.Top.Header.Term > 1 })
 	s.run(200 * time.Millisecond)
