@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 )
 
 // No message begins with a zero byte. That byte alone is a callee's request for a new connection, which only the caller can
@@ -22,16 +23,23 @@ const heartbeatSize = 1 + 8
 // connection has lasted, or a congested path would get padding with each replacement.
 const firstPadding, lastPadding = 16 << 10, 512 << 10
 
+// paddingTurn returns when the connection between two members begins that. A member's connections take turns, since the padding
+// of all at once would fill a narrow link, and hold up the votes.
+func paddingTurn(a, b ident.Member) time.Duration {
+	const turns, paddedBeats = 9, 6
+	return silenceLimit + time.Duration((a+b)%turns)*paddedBeats*heartbeatEvery
+}
+
 // origin is what heartbeats count their times from.
 var origin = time.Now()
 
 // beat shows the peer that the connection works. After their first, all connections beat at the same moments, so that one waking serves them all.
-func beat(ctx context.Context, out *outbox, e *ear, channel Channel, callee bool) {
+func beat(ctx context.Context, out *outbox, e *ear, channel Channel, callee bool, padFrom time.Duration) {
 	for now, padding := time.Now(), firstPadding; ; {
 		frame := binary.BigEndian.AppendUint64([]byte{0}, uint64(now.Sub(origin))) //nolint:gosec // It is not negative.
 		if callee && (e.silence() >= silenceLimit || e.outdated.Load()) {
 			frame = renew
-		} else if channel == Bulk && padding <= lastPadding && now.Sub(e.began) > silenceLimit && out.idle() {
+		} else if channel == Bulk && padding <= lastPadding && now.Sub(e.began) > padFrom && out.idle() {
 			frame, padding = append(frame, make([]byte, padding)...), 2*padding
 		}
 		out.push(now, transport.AppendFrame(nil, frame))

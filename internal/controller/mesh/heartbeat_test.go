@@ -154,3 +154,19 @@ func TestPaddingThatIsLeftOverIsNoOffence(t *testing.T) {
 		t.Error(<-nodes[1].offences)
 	}
 }
+
+func TestAMembersConnectionsArePaddedOneAtATime(t *testing.T) {
+	var takes time.Duration
+	for size := firstPadding; size <= lastPadding; size *= 2 {
+		takes += heartbeatEvery
+	}
+	for self := range ident.Member(9) {
+		for a := range ident.Member(9) {
+			for b := range a {
+				if apart := (paddingTurn(self+1, a+1) - paddingTurn(b+1, self+1)).Abs(); apart < takes {
+					t.Fatalf("those of member %d to %d and %d begin %v apart", self+1, a+1, b+1, apart)
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,20 @@
+# padding-fills-narrow-links
+
+It came with the padding in [tcp-between-sites](../tcp-between-sites.md), and was never released. It is lessened, and not gone.
+
+**How it showed.** c4 was restarted behind a narrow link, and two others were then killed, so that every commit needed it. Each controller had a network namespace, and the load was 100 updates a second.
+
+| Worst second's p99, ms | 10 Mbit/s | 40 Mbit/s |
+|---|--:|--:|
+| No padding | 207 | 135 |
+| All connections padded at once | 4,386 | 469 |
+| **By turns** | 1,467 | 513; 274 |
+
+Each figure is one run on overloaded cores. The 513 came after the padding had ended, in seconds that were slow in a run beside it too. Until then that run's worst was 149.
+
+**Cause.** All connections beat at the same moments, so six peers sent their 512 KiB together. The votes queued behind them.
+
+**Fix.** Each connection of a controller has a turn of 1.2 s. So the last is ready after up to 11 s, where all were after 2.
+Padding still pays no heed to the link's rate, so a link of 10 Mbit/s is too narrow for it.
+
+**Test.** `TestAMembersConnectionsArePaddedOneAtATime` in internal/controller/mesh checks the turns. No test has a narrow link.
