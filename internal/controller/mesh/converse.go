@@ -70,7 +70,9 @@ func (m *Mesh) converse(conn *tls.Conn, from *ear, p *peer, channel Channel) {
 	defer l.detach(c)
 	defer closeWith(ctx, conn.NetConn())()
 	m.tasks.Go(func() { p.out[channel].serve(writing, conn) })
-	m.tasks.Go(func() { beat(writing, p.out[channel], from, channel, !m.calls(p, channel), paddingTurn(m.config.Self, p.id)) })
+	m.tasks.Go(func() {
+		beat(writing, p.out[channel], from, channel, !m.calls(p, channel), paddingTurn(m.config.Self, p.id))
+	})
 	switch err := m.read(ctx, from, p, channel); {
 	case errors.Is(err, ErrMalformed) || errors.Is(err, transport.ErrFrameSize):
 		m.config.Offence(p.name, Abuse{p.id, err})
