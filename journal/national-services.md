@@ -37,6 +37,31 @@ Three more have no figure of their own, since the model has no congestion: round
 - Letting moves pass the sweeps went wrong twice. A fork that never turned gathered the rules of eight ways. The cure for that left some services on a bypass for good, waiting for a sweep that waited for the link.
 - The model also found [drop-follows-repair](bugs/drop-follows-repair.md).
 
+## Drills
+
+Seven controllers and 30 s of storm. The reference (`gen meridian --services 100000 --seed 31`, `--rtt 10,20,25`) was played three times for each commit, in turn, on an idle 32-core EPYC.
+The commits also differ by much other work on ordering and delivery.
+
+| | 83f524e4 | ed843186 |
+|---|--:|--:|
+| Loaded in, s | 19.7, 22.5, 16.2 | 12.6, 16.5, 18.2 |
+| Then all have a path after, s | 17.5, 23.2, 20.5 | 15.4, 8.2, 5.7 |
+| And their bypasses too, s | 22.4, 28.7, 24.8 | 30.6, 21.4, 19.8 |
+| Commits, p99, ms | 398, 677, 242 | 170, 169, 227 |
+| A controller's cores | 2.5, 2.4, 2.6 | 2.1, 2.1, 2.2 |
+| Restored, p99, ms | 3,369 in each | 3,369 in each |
+| Changes an update | 1.04, 0.89, 1.45 | 1.04, 1.12, 1.10 |
+| Settled after, s | 35.4, 34.3, 31.2 | 32.1, 26.6, 24.6 |
+
+A fifth of the national hurricane (`--rtt 25,45,60`) ran once in each way, on 14 cores, before the last changes. Its paths were laid within the load.
+
+| Faults | Loaded in | Commits, p99 | Restored, p99 | Changes an update | Settled after | To the first vote |
+|---|--:|--:|--:|--:|--:|--:|
+| None | 28 s | 210 ms | 1,397 ms | 1.19 | never: three paths, probably those left on a bypass | |
+| Two crashes at each burst | 22 s | 413 ms | 2,188 ms | 1.22 | 19 s | 0.7 to 1.3 s |
+
+No run had a violation, or a path that a change of rules broke. The whole national drill is not among these.
+
 ## What was not kept, or not built
 
 | Idea | Why not |
@@ -44,10 +69,14 @@ Three more have no figure of their own, since the model has no congestion: round
 | Twice the repairs in a round | In the model the reference's p99 falls from 1,281 to 761 ms. But real rounds already outlast their tick then, and a round's reports would come in bursts of twice the size. |
 | Only one home sends a decision | It would save a sixth of a report's cost. But with two down and two reading their rules, over half of the switches would wait for a second try. |
 | A booted first switch gets its drop and its path in one round | It saves one commit of four for the slowest class. The view does not show since when the rule has been missing, which the use of old rules needs. |
+| Searches leave out a firewall that is cut off | I guessed that the stale bounds made those repairs slow. A route took 32 to 50 µs before, and 27 to 42 after. |
 | A second path through another firewall | It adds a quarter to the rules and to the time for laying. Turning 9,300 paths would still take about 400 ms. |
 
 ## Still missed
 
 - **Restoring.** Even the model takes 1.3 s at p99 in the hurricane. On the reference it takes 1.3 s over 30 s of storm, and 0.7 s over 120, both for [a lost firewall](bugs/lost-firewall-slow.md).
+  Real drills still take 3,369 ms, which is how long the firewall is away. In one on 14 cores, a round's rules came only every 300 ms, and no report had over 76 of them, which is a switch's resting credit.
+  Whether slow rounds, the congestion rule or that credit sets the pace was not traced.
+- **Commits** beside 100,000 services take 170 to 230 ms at p99, against a target of 65.
 - **Twice the services** make 75% more changes on the reference: 0.81 and 1.42 an update over 30 s. Each repair is for one service. Over 120 s, 100,000 services take 0.65.
 - **Settling** waits for the holds of unsteady links. After 120 s of the reference storm, 112 services kept off such links for over 50 s.

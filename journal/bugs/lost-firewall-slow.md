@@ -8,4 +8,4 @@
 
 **Test.** `TestAPathThatLosesItsFirewallKeepsItsRulesElsewhere` in internal/controller/forwarding counts the rules that are laid again far from the firewall.
 
-**Open.** [What bounds a repair](../repair-speed.md) has the figures, what was made faster, and why a path does not keep its rules.
+**Open.** [What bounds a repair](../repair-speed.md) has the figures, what was made faster, and why a path does not keep its rules. [Later work](../national-services.md) on the rounds left the drill's p99 as it was.
