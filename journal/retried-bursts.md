@@ -39,6 +39,7 @@ On separate machines, 27 of 30 of the slowest updates had waited 300 to 1,100 ms
 to the nearest quorum, and could be 137, so it took distance for a queue and closed to 450 reports. A switch that got no credit with a standby's receipt then asked its dead carrier, and lost 240 ms more.
 
 The target is now at least five of the plan's round trips, the floor is half of the promised rate, and the switch also asks whoever withheld the credit (fb30081f). The crowd above was 900 until then, which such a second did not reach.
+With 24,000 switches, 15,000 updates a second and two crashes, one pair of runs on 14 cores gave a p99 of 409 ms before and 360 after, and a longest wait of 719 and 508.
 Letting any idle switch send one report was not built: 120,000 of those are three times a home's room.
 
 A national load on a lossy network once never ended, and the switches did not back off meanwhile. One that cannot boot now sends an eighth as often after a minute. That load was not played again, and a booted switch still does not back off.
