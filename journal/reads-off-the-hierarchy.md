@@ -40,6 +40,8 @@ My first limit allowed any graph half a million more, on the guess that so few c
 One mutable hierarchy, moved to and fro under a lock, was not built. Two readers of distant versions would pay for the whole distance at every turn.
 
 The services pay for the copies: 300 changes on `national` took 0.39 ms for 0.25. In return their rivals and constraints are no longer searched there.
+`lab/bench/paths`, with 50,000 national services, gave the same counts of decisions, steps and changes with either engine, and took 101 CPU-seconds for 104.
+Its profile showed the sweep over the waypoints comparing first links at every shortcut. Leaving that to the walk took a national route from 64 to 68 µs to 46 to 59, in three pairs of runs on a busier machine.
 
 ## The worst of what is still searched
 

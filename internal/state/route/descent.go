@@ -47,13 +47,15 @@ func (w *weights) put(d *descent) {
 	}
 }
 
-// way is a switch's distance, and the lowest link that starts a path so light.
+// way is a switch's distance, and the lowest link that starts a falling path so light, or noLink.
 type way struct {
 	dist int64
 	link uint32
 	// exact says that paths by higher ranks have been counted too.
 	exact bool
 }
+
+const noLink = ^uint32(0)
 
 func (w *way) offer(dist int64, link uint32) {
 	if dist <= w.dist && (dist < w.dist || link < w.link) {
@@ -108,8 +110,8 @@ func (l *layer) raise(v uint32) {
 	l.touched = append(l.touched, v)
 }
 
-// from returns a switch's true way, whose distance may be unreached.
-func (l *layer) from(sw uint32) way {
+// from returns a switch's distance, or unreached.
+func (l *layer) from(sw uint32) int64 {
 	known := len(l.touched)
 	for up := l.rank[sw : sw+1]; len(up) > 0 && !l.ways[up[0]].exact; up = l.heads(up[0]) {
 		l.touched = append(l.touched, up[0])
@@ -117,29 +119,43 @@ func (l *layer) from(sw uint32) way {
 	for _, v := range slices.Backward(l.touched[known:]) {
 		l.lower(v)
 	}
-	return l.ways[l.rank[sw]]
+	return l.ways[l.rank[sw]].dist
 }
 
 // lower makes a rank's way exact, given that those of its ancestors are.
 func (l *layer) lower(v uint32) {
 	heads, all := l.heads(v), l.ways
-	best, spans := all[v], l.spans(v)[:len(heads)]
+	falling, spans := all[v], l.spans(v)[:len(heads)]
+	dist := falling.dist
 	for i, u := range heads {
-		best.offer(all[u].dist+spans[i].weight, spans[i].up)
+		dist = min(dist, all[u].dist+spans[i].weight)
 	}
-	all[v] = way{best.dist, best.link, true}
+	if dist < falling.dist {
+		falling.link = noLink
+	}
+	all[v] = way{dist, falling.link, true}
+}
+
+// firstLink returns the lowest link that starts a lightest path from a rank whose way is exact.
+func (l *layer) firstLink(v uint32) uint32 {
+	best, spans := l.ways[v], l.spans(v)
+	for i, u := range l.heads(v) {
+		best.offer(l.ways[u].dist+spans[i].weight, spans[i].up)
+	}
+	return best.link
 }
 
 // walk extends a route, each time by the lowest link that loses nothing, until it has arrived.
 func (l *layer) walk(r *Route, arrived func(sw uint32) bool) {
 	at := r.Switches[len(r.Links)]
 	for left := l.from(at); !arrived(at); {
-		at ^= l.bothEnds[left.link]
+		link := l.firstLink(l.rank[at])
+		at ^= l.bothEnds[link]
 		rest := l.from(at)
-		if left.dist-rest.dist >= costs.Penalty {
+		if left-rest >= costs.Penalty {
 			r.Unvouched = append(r.Unvouched, uint32(len(r.Links)))
 		}
-		r.Switches, r.Links, left = append(r.Switches, at), append(r.Links, left.link), rest
+		r.Switches, r.Links, left = append(r.Switches, at), append(r.Links, link), rest
 	}
 }
 
@@ -148,10 +164,10 @@ func (w *weights) find(q question) (Route, bool) {
 	defer w.put(d)
 	after := &d.layers[0]
 	after.aim(q.dst)
-	weight := after.from(q.src).dist
+	weight := after.from(q.src)
 	for i := 1; i <= len(q.via) && weight < unreached; i++ {
 		d.layers[i].aimThrough(q.via[len(q.via)-i], &d.layers[i-1])
-		weight = d.layers[i].from(q.src).dist
+		weight = d.layers[i].from(q.src)
 	}
 	if weight == unreached {
 		return Route{}, false
@@ -175,9 +191,9 @@ func (w *weights) equalSteps(at, target uint32, table costs.Table) (steps []Step
 	defer w.put(d)
 	l := &d.layers[0]
 	l.aim(target)
-	left := l.from(at).dist
+	left := l.from(at)
 	for _, link := range w.graph.linksOf(at) {
-		if weight, next := int64(table.Weight(link)), at^w.bothEnds[link]; weight != 0 && weight+l.from(next).dist == left {
+		if weight, next := int64(table.Weight(link)), at^w.bothEnds[link]; weight != 0 && weight+l.from(next) == left {
 			steps = append(steps, Step{link, next})
 		}
 	}
