@@ -24,12 +24,6 @@ func (u *uplink) probed(now time.Time) {
 		u.probedAt = now
 	}
 	r, to := u.runner, u.to
-	if now.Sub(u.probedAt) > silentAfter/2 && !slices.ContainsFunc(r.uplinks, func(o *uplink) bool { return o.link != nil || now.Sub(o.dialledAt) < time.Minute }) {
-		// Only TLS says why a switch is turned away, as for its key or its protocol.
-		if u.dial(now); u.stream != nil {
-			u.stream.keep(passingLinger)
-		}
-	}
 	if now.Sub(u.probedAt) <= silentAfter {
 		return
 	}
@@ -37,7 +31,8 @@ func (u *uplink) probed(now time.Time) {
 	case u.home && u.heard:
 		u.complain(now, &u.failedAt, errSilent)
 	case u.home:
-		u.complain(now, &u.failedAt, errDeaf)
+		u.complain(now, new(time.Time), errDeaf) // That leaves the stream's failure its turn.
+		u.askWhy(now)
 	}
 	if !to.IsValid() || to.String() == u.member.SwitchAddress {
 		return
@@ -47,6 +42,18 @@ func (u *uplink) probed(now time.Time) {
 			u.Refused()
 		}
 	})
+}
+
+// askWhy opens a stream, at most once a minute, for a switch that can neither get keys nor boot. Only TLS says why a switch
+// is turned away, as for its key or its protocol.
+func (u *uplink) askWhy(now time.Time) {
+	r := u.runner
+	if u.link != nil || r.agent.Status().Booted || slices.ContainsFunc(r.uplinks, func(o *uplink) bool { return now.Sub(o.dialledAt) < time.Minute }) {
+		return
+	}
+	if u.dial(now); u.stream != nil {
+		u.stream.keep(passingLinger)
+	}
 }
 
 // resolve returns at least one address.

@@ -26,7 +26,7 @@ Unlike TLS it shows the switch's public key to an eavesdropper, and a sender wit
 ## What TLS had also done
 
 - **It measured the distance**, by the kernel's count. A switch's carrier is its nearest home, and in a mass boot a hello can queue for seconds. So the kernel stamps each datagram, and the welcome gives back how long the hello was held.
-- **It said why a switch was refused**, for its key or its protocol. A switch that no controller has welcomed in 5 s now opens one stream, at most once a minute, and logs what that says.
+- **It said why a switch was refused**, for its key or its protocol. A switch that cannot boot, and has had no welcome from a home for 10 s, now opens one stream a minute and logs what that says. At first any one welcome prevented that, which the upgrade's test caught.
 
 ## Figures
 
