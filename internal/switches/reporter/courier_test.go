@@ -335,3 +335,24 @@ func TestASwitchThatCannotBootSendsEverLess(t *testing.T) {
 	w.halted = false
 	w.within(7*time.Second, "it boots", func() bool { return n.machine.Status().Booted })
 }
+
+func TestALinkUpDoesNotWaitForCreditThatFlowsHaveUsed(t *testing.T) {
+	w := started(t, 2, 1)
+	n := w.nodes[0]
+	n.grants(3, reporter.RestingCredit)
+	w.timeTo(n.setFlow(0, "west"))
+	w.halted, w.fibres[0].short = true, true
+	n.do(func(m *reporter.Machine) {
+		n.fill(0, 400, "east")
+		for i := range 400 {
+			m.SetFlow(w.now, must.Get(reporter.NewFlow(flow(i, "east"))), 0)
+		}
+	})
+	n.signed = nil
+	w.fibres[0].tell(0, 20)
+	if w.run(30 * time.Millisecond); observations(n.signed[max(len(n.signed)-1, 0):]) != 1 || n.signed[len(n.signed)-1].Report.Observations()[0].GetLinkUp() == nil {
+		t.Errorf("%d reports are signed, and the link-up has none of its own", len(n.signed))
+	}
+	w.halted = false
+	w.settle()
+}

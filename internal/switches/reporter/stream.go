@@ -148,6 +148,12 @@ func (m *Machine) signReports(retry bool) {
 		room, full := m.room(), len(m.flows.queue) >= evidence.MaxObservations || m.backlog() >= evidence.MaxReportSize
 		d := draft{bulk: room > MaxSmall && full}
 		switch {
+		case !late && m.courier.credit >= RestingCredit && len(m.ports.queue) > 0 && (room <= 0 || d.bulk):
+			// Links neither wait for the credit that flows have used, nor go with a table by a stream.
+			d.bulk = false
+			if m.draftPorts(&d); len(d.observations) == 0 { // The queue had only ports with nothing left to say.
+				continue
+			}
 		case !late && room > 0:
 			m.draftPorts(&d)
 			m.draftFlows(&d)
