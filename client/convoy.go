@@ -15,12 +15,12 @@ const convoyEvery, convoySize = 10 * time.Millisecond, 6 << 10
 
 // convoy is writes with consecutive numbers, which share a call and a proof. Each still holds or fails by itself.
 type convoy struct {
-	grant    *Grant
-	first    uint64
-	size     int
-	entries  []ident.Hash
-	signed   []*pb.SignedWrite
-	landed   []chan landing
+	grant   *Grant
+	first   uint64
+	size    int
+	entries []ident.Hash
+	signed  []*pb.SignedWrite
+	landed  []chan landing
 }
 
 // board puts a signed write in the convoy that is next to leave.

@@ -16,9 +16,12 @@ type agenda struct {
 	// A planned service is in one queue at most. It is broken if its path has stopped working, and moving if that works and
 	// rules have since been laid beside it.
 	broken, moving queue
-	// The operators' new ones are in intake, and the applications' in written.
+	// The operators' new ones are in intake, and each application's in written.
 	intake
-	written intake
+	written map[ident.Application]*intake
+	// shuffled has those in their order at the tick shuffledAt.
+	shuffled   []*intake
+	shuffledAt uint64
 	// lapsed has those that have left moving, since their rules are too old. That changes no decision.
 	lapsed set[*service]
 	// ripe has the broken ones, and the operators' begun ones, that seem to lack only their turns.

@@ -98,7 +98,7 @@ func (x *index) advance(v *view.View) {
 	var was merkle.Tree
 	if recovery := v.Plan().Roster().LastRecovery; x.view == nil || recovery != x.recovery || v.Plan().NumSwitches() < len(x.switches) {
 		*x = index{recovery: recovery, services: make(map[uint32]*service, v.NumServices()), unused: make([]service, v.NumServices()), wires: wires{byEnd: map[end]*wire{}}, weather: weather{}}
-		x.agenda.dropping.byLast, x.agenda.written.dropping.byLast, x.agenda.broken.scattered = true, true, true
+		x.agenda.dropping.byLast, x.agenda.broken.scattered, x.agenda.written = true, true, map[ident.Application]*intake{}
 	} else {
 		was = x.view.Tree()
 	}

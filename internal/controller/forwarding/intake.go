@@ -1,6 +1,14 @@
 package forwarding
 
-import "iter"
+import (
+	"cmp"
+	"iter"
+	"maps"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+)
 
 // Applications can ask for more services than there are cores to lay. A round's result cannot depend on a controller's load, but
 // whether the controller decides it can. So each round lays a trickle of them, and the rest are left to the rounds that Round.Lays names.
@@ -18,10 +26,25 @@ const (
 type intake struct{ unlaid, dropping, begun queue }
 
 func (a *agenda) intakeOf(s *service) *intake {
-	if s.Owner != 0 {
-		return &a.written
+	if s.Owner == 0 {
+		return &a.intake
 	}
-	return &a.intake
+	if a.written[s.Owner] == nil {
+		a.written[s.Owner] = &intake{dropping: queue{byLast: true}}
+	}
+	return a.written[s.Owner]
+}
+
+// intakes returns the applications' in an order that each tick shuffles. So one's backlog is ahead of another's in only half of the rounds.
+func (w *work) intakes() []*intake {
+	if a := &w.agenda; a.shuffledAt != w.Tick || len(a.shuffled) != len(a.written) {
+		lot := func(owner ident.Application) uint64 { return rand.NewPCG(w.Tick, uint64(owner)).Uint64() }
+		a.shuffled, a.shuffledAt = nil, w.Tick
+		for _, owner := range slices.SortedFunc(maps.Keys(a.written), func(p, q ident.Application) int { return cmp.Or(cmp.Compare(lot(p), lot(q)), cmp.Compare(p, q)) }) {
+			a.shuffled = append(a.shuffled, a.written[owner])
+		}
+	}
+	return w.agenda.shuffled
 }
 
 // Lays reports whether the round lays many of the applications' new services. It is among the first that a slow controller skips.
@@ -31,8 +54,10 @@ func (r Round) Lays() bool { return r.Tick%2 == 1 }
 func (d *Deriver) Backlogged() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	in := &d.index.agenda.written
-	waiting := in.unlaid.size + in.dropping.size + in.begun.size
+	waiting := 0
+	for _, in := range d.index.agenda.written {
+		waiting += in.unlaid.size + in.dropping.size + in.begun.size
+	}
 	for _, constrained := range d.index.constrained.dropping {
 		waiting += len(constrained)
 	}
@@ -44,14 +69,27 @@ func (w *work) laysMany() bool { return w.Lays() || !w.storm && w.Tick-w.since >
 
 // layWritten works on the applications' new services.
 func (w *work) layWritten(share uint16) {
-	in := &w.agenda.written
-	for _, q := range [...]*queue{&in.begun, &in.dropping, &in.unlaid} {
-		w.mendAll(w.waiting(q, share), trickleWork, w.finish)
+	all := func(of func(*intake) *queue) iter.Seq[*service] {
+		return func(yield func(*service) bool) {
+			for _, in := range w.intakes() {
+				for s := range w.waiting(of(in), share) {
+					if !yield(s) {
+						return
+					}
+				}
+			}
+		}
+	}
+	begun := all(func(in *intake) *queue { return &in.begun })
+	dropping := all(func(in *intake) *queue { return &in.dropping })
+	unlaid := all(func(in *intake) *queue { return &in.unlaid })
+	for _, services := range [...]iter.Seq[*service]{begun, dropping, unlaid} {
+		w.mendAll(services, trickleWork, w.finish)
 	}
 	if w.laysMany() {
-		w.mendAll(w.inTurn(w.waiting(&in.begun, share)), intakeWork, w.mend)
-		w.mendAll(w.inTurn(w.waiting(&in.dropping, share)), intakeWork, w.mend)
-		w.mendAll(w.waiting(&in.unlaid, share), intakeWork*2/3, w.mend)
+		w.mendAll(w.inTurn(begun), intakeWork, w.mend)
+		w.mendAll(w.inTurn(dropping), intakeWork, w.mend)
+		w.mendAll(unlaid, intakeWork*2/3, w.mend)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/cairn-sdn/cairn/internal/cli/trace"
+	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -63,4 +64,26 @@ func TestManyHeirsWithNoRouteAllLoseTheirOldPaths(t *testing.T) {
 			t.Fatalf("%s still goes to its old end", s.Name)
 		}
 	}
+}
+
+func TestOneApplicationsBacklogDoesNotHoldUpAnothersService(t *testing.T) {
+	w := wired(t, "w-m:1 m-e:1")
+	thief, honest := w.Grant(&pb.PlanGrant{Name: "a"}), w.Grant(&pb.PlanGrant{Name: "b"})
+	putMany(thief, 2000, "w", "e")
+	honest.Write(viewtest.Put("x", "13.0.0.0/8", "w", "e"))
+	w.runShortOfCores(25)
+	w.wantWay(honest, "x", "w m e")
+}
+
+func TestRemovalsGiveWayToReports(t *testing.T) {
+	w := wired(t, "w-m:1 m-e:1")
+	a := w.Grant(&pb.PlanGrant{Name: "a"})
+	putMany(a, 250, "w", "e")
+	w.settle()
+	var removals []*pb.Operation
+	for i := range 250 {
+		removals = append(removals, viewtest.Remove(fmt.Sprint(i)))
+	}
+	a.Write(removals...)
+	known.Bug(t, "removals-outrank-reports", "rules that one round changes, past 100", w.runShortOfCores(2)-100, 650)
 }

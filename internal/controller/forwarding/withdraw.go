@@ -91,7 +91,11 @@ func (w *work) retire(id uint32, in *ingress) {
 		w.out.drop(heir.ID, in.entrance())
 		return
 	}
-	heirs := slices.DeleteFunc(slices.Concat(w.agenda.broken.at[in.sw], w.agenda.unlaid.at[in.sw], w.agenda.written.unlaid.at[in.sw]), func(s *service) bool {
+	heirs := slices.Concat(w.agenda.broken.at[in.sw], w.agenda.unlaid.at[in.sw])
+	for _, written := range w.intakes() {
+		heirs = append(heirs, written.unlaid.at[in.sw]...)
+	}
+	heirs = slices.DeleteFunc(heirs, func(s *service) bool {
 		return s.entered() || !s.entrance().overlaps(in.entrance())
 	})
 	switch {
