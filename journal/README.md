@@ -84,6 +84,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [flap-damping](flap-damping.md): Each port counts its falls, and paths keep off it for a time.
 - [services-trial](services-trial.md): What held when all faults of forwarding were mixed, and what did not.
 - [protection-trial](protection-trial.md): Local protection, tried with real packets.
+- [writes-under-load](writes-under-load.md): What 5,000 writes a second cost, and what waits when cores are short.
 - [writes-trial](writes-trial.md): Applications' writes under faults, and what a stolen key could do.
 - [service-status](service-status.md), [judging-services](judging-services.md): How operators, and the lab, learn whether services are carried and protected.
 - [open-vswitch](open-vswitch.md): How the agent drives a bridge.

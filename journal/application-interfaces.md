@@ -3,6 +3,8 @@
 [application-writes](application-writes.md) has the view's side. This is the side that a provisioning system touches, and what it measured.
 Before, a writer held two operators' keys, and managed 0.9 changes a second.
 
+[Writes under load](writes-under-load.md) supersedes its drills, and has calls shared.
+
 ## Choices
 
 **One call sends a write and returns its receipt.** To submit and then poll, as a change of the plan does, costs a poll of five controllers for each write.

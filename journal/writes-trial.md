@@ -31,4 +31,6 @@ All six are fixed. None needed a fault. Three were a cost that the quota did not
 - A bypass heeds no constraint, and the checker does not model the count of long searches.
 - The lab's simulated switches have no fence, so there `audit` reports one as missing at each tenant's port.
 
+The starving, the checker's count and the simulated fences have since been fixed; see [writes under load](writes-under-load.md).
+
 I did not try a recovery that loses versions, a thief that has a lying controller's help, a full turn of the ring of numbers, or the kernel's datapath.
