@@ -6,6 +6,7 @@ import (
 	"math"
 	"os"
 	"runtime/debug"
+	"runtime/metrics"
 	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -21,6 +22,10 @@ const (
 	largeArena                = 768 << 20
 )
 
+// A server that starts on a large view builds tables of about its size. Growing into those by a quarter at a time took 70
+// collections. So until startingFor has passed, the heap may come within startingMargin of the arena at once.
+const startingFor, startingMargin = 30 * time.Second, 128 << 20
+
 // Tune sets the heap's growth until ctx ends, unless GOGC does. It also has the heap and the arena together
 // keep within GOMEMLIMIT and the limit of the process's cgroup, if there is either.
 func Tune(ctx context.Context) {
@@ -28,10 +33,16 @@ func Tune(ctx context.Context) {
 	total := totalLimit(debug.SetMemoryLimit(-1), container)
 	tick := time.NewTicker(100 * time.Millisecond)
 	defer tick.Stop()
+	began, live := time.Now(), []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	// Each setting stops the world for a moment, so it is made only when it changes.
 	for lastMapped, lastPercent := int64(-1), 0; ; {
 		_, mapped := arena.Usage()
-		if percent := growth(mapped); percent != lastPercent && os.Getenv("GOGC") == "" {
+		percent := growth(mapped)
+		if time.Since(began) < startingFor {
+			metrics.Read(live)
+			percent = max(percent, growthTo(mapped-startingMargin, int64(live[0].Value.Uint64())))
+		}
+		if percent != lastPercent && os.Getenv("GOGC") == "" {
 			lastPercent = percent
 			debug.SetGCPercent(percent)
 		}
@@ -52,6 +63,13 @@ func growth(mapped int64) (percent int) {
 		return largeGCPercent
 	}
 	return gcPercent
+}
+
+// growthTo returns the growth that takes a heap to at most a size. It is a multiple of gcPercent, and so seldom changes. It is
+// bounded, since it also holds for a moment after the next collection.
+func growthTo(size, live int64) (percent int) {
+	const most = 400
+	return int(min(100*(size-live)/max(live, 1), most)) / gcPercent * gcPercent
 }
 
 // totalLimit leaves a tenth of a container for the program's code and the kernel's buffers.

@@ -44,3 +44,11 @@ func TestTheHeapsLimitFallsAsTheArenaGrows(t *testing.T) {
 		}
 	})
 }
+
+func TestAStartingHeapNeverAimsPastItsSize(t *testing.T) {
+	for live, want := range map[int64]int{0: 400, 100: 400, 300: 200, 600: 50, 700: 0, 1200: 0} {
+		if got := growthTo(1000, live); got != want {
+			t.Errorf("a heap of %d may grow by %d%% on its way to 1000, want %d%%", live, got, want)
+		}
+	}
+}
