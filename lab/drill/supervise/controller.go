@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -154,7 +155,7 @@ func (c *controller) launch(paused bool) (err error) {
 	}
 	c.last.Store(new(wire.Event))
 	c.process, err = child.Start(child.Spec{
-		Args: args, Env: []string{"RUNTIME_DIRECTORY=" + c.path(runtimeFolder)},
+		Args: args, Env: []string{"RUNTIME_DIRECTORY=" + c.path(runtimeFolder), fmt.Sprint("GOMAXPROCS=", c.threads())},
 		Log: filepath.Join(c.s.Logs, c.name+".log"), CPUs: c.cpus, Hear: c.hear,
 	})
 	if err != nil {
@@ -246,4 +247,14 @@ func (c *controller) tell(order wire.Order) {
 		}
 		return nil
 	})
+}
+
+// threads gives a controller that shares its machine twice its part of the cores. If it took them all for its own,
+// each collection or start would hold up the other controllers.
+func (c *controller) threads() int {
+	if len(c.cpus) > 0 {
+		return len(c.cpus)
+	}
+	cores := runtime.GOMAXPROCS(0)
+	return min(cores, max(4, 2*cores/len(c.s.Names)))
 }
