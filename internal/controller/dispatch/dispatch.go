@@ -14,6 +14,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/decision"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -33,7 +34,9 @@ type Config struct {
 	// Neither may block.
 	Share  func(*pb.DecisionSeal)
 	Decide func(sw ident.Switch, version uint64, prove func() *pb.Decision)
-	// Slow returns when reports were last slow to commit.
+	// Pending counts the reports that wait at this controller for their commit.
+	Pending func() int
+	// Slow, unless nil, returns when reports were last slow to commit.
 	Slow func() time.Time
 	// Offence records a peer's bad input.
 	Offence func(ident.Member, error)
@@ -107,7 +110,7 @@ func (d *Dispatcher) next(done uint64) (best forwarding.Round, seen uint64, ok b
 		}
 		v = before.View
 	}
-	if ok && (best.Rarity() >= congestedRarity || !d.congested()) {
+	if ok && (best.Rarity() >= congestedRarity || !d.congested(latest.View.Plan())) {
 		return best, best.View.Version(), true
 	}
 	return best, latest.View.Version(), false
@@ -115,11 +118,14 @@ func (d *Dispatcher) next(done uint64) (best forwarding.Round, seen uint64, ok b
 
 // affords reports whether there are cores for a round. A rare one is needed for its repairs.
 func (d *Dispatcher) affords(r forwarding.Round) bool {
-	return !r.Lays() || r.Rarity() >= congestedRarity || !d.deriver.Backlogged() || d.laying.admits(r, time.Now(), d.config.Slow())
+	return !r.Lays() || r.Rarity() >= congestedRarity || d.config.Slow == nil || !d.deriver.Backlogged() || d.laying.admits(r, time.Now(), d.config.Slow())
 }
 
-// congested reports whether commits have just been slow. Decisions only make more reports.
-func (d *Dispatcher) congested() bool { return time.Since(d.config.Slow()) < layingPause }
+// congested reports whether the reports that wait are half of what the plan promises to commit in time. Decisions only make more.
+func (d *Dispatcher) congested(p *plan.Plan) bool {
+	promise, rate := p.Promise()
+	return float64(d.config.Pending()*p.Roster().N()) > float64(max(rate, plan.DefaultRate))*promise.Seconds()/2
+}
 
 func (d *Dispatcher) derive(r forwarding.Round) {
 	router, began := d.config.Routers.At(r.View), time.Now()

@@ -15,13 +15,13 @@ import (
 )
 
 // ticking returns a dispatcher, and a function that gives it the version of the next tick.
-func ticking(t *testing.T, slowAgo time.Duration) (*Dispatcher, func()) {
+func ticking(t *testing.T, pending int) (*Dispatcher, func()) {
 	network := viewtest.Ring(3, 1)
 	network.Services = []netfile.Service{{Name: "v", Prefix: netip.MustParsePrefix("10.0.0.0/8"), From: "s0", To: "s1"}}
 	n := viewtest.New(t, network)
 	ring := versions.NewRing(n.Plan, n.Lineage())
 	v := n.View
-	return New(Config{Ring: ring, Slow: func() time.Time { return time.Now().Add(-slowAgo) }}), func() {
+	return New(Config{Ring: ring, Pending: func() int { return pending }}), func() {
 		v = v.At(v.Version()+1, v.Time()+forwarding.Tick.Microseconds())
 		var header cert.Header
 		header.Height = v.Version()
@@ -30,8 +30,8 @@ func ticking(t *testing.T, slowAgo time.Duration) (*Dispatcher, func()) {
 }
 
 func TestACongestedControllerDecidesOneRoundInEight(t *testing.T) {
-	for slowAgo, want := range map[time.Duration]int{time.Second: 64, -time.Hour: 8} {
-		d, tick := ticking(t, slowAgo)
+	for pending, want := range map[int]int{100: 64, 1000: 8} {
+		d, tick := ticking(t, pending)
 		decided, done := 0, uint64(0)
 		tick()
 		for range 64 {
@@ -42,7 +42,7 @@ func TestACongestedControllerDecidesOneRoundInEight(t *testing.T) {
 			}
 		}
 		if decided != want {
-			t.Errorf("%v after a slow commit it decides %d rounds; want %d", slowAgo, decided, want)
+			t.Errorf("with %d reports waiting it decides %d rounds; want %d", pending, decided, want)
 		}
 	}
 }
@@ -50,7 +50,7 @@ func TestACongestedControllerDecidesOneRoundInEight(t *testing.T) {
 // Only three controllers are left, and each round takes each of them between 10 and 30 ticks.
 func TestSlowControllersDecideTheSameRounds(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 1))
-	d, tick := ticking(t, time.Hour)
+	d, tick := ticking(t, 0)
 	var done, busyUntil [3]uint64
 	signers, sealed := map[uint64]int{}, uint64(0)
 	for version := uint64(1); version < 5000; version++ {

@@ -89,9 +89,8 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 	w.bulk, w.aftermath = x.pathless > manyNew, !w.storm && x.weather.aftermath(w.now)
 	w.enforce()
 	share := uint16(r.Tick%arcs<<16/arcs + r.Tick/driftEvery*goldenShare)
-	times := min(max(r.Rarity()-1, 1), 2) // Slow controllers decide only the rare rounds.
-	w.mendAll(w.ripened(share), times*turnWork, w.finish)
-	repairs := w.mendAll(w.waiting(&a.broken, share), times*repairWork, w.mend)
+	w.mendAll(w.ripened(share), turnWork, w.finish)
+	repairs := w.mendAll(w.waiting(&a.broken, share), repairWork, w.mend)
 	w.layNew(share, max(leastLayWork, layWork-8*repairs))
 	w.layWritten(share)
 	moves := w.serve(w.moves(share), moveWork, w.underWay, w.move)
