@@ -40,7 +40,7 @@ None of those was built. Writes that begin within 10 ms now share a call and a p
 ## Measured
 
 `cairn-lab drill --rtt 10,20,25 --writes N`, on `meridian` with no services of the operators', and with the whole lab on the same cores. No run had a violation or a failed write.
-The changes were not timed one by one, except that the first 14-core row after the change has no shared calls. Applications did not yet take turns in any.
+The changes were not timed one by one, except that the first 14-core row after the change has no shared calls. Applications took turns only where it says so.
 
 | Run | Saved a second | Writes' p50; p99 | Reports' p99, ms | To carrying, p99 | Waited for the host's CPU |
 |---|--:|--:|--:|--:|--:|
@@ -51,6 +51,7 @@ The changes were not timed one by one, except that the first 14-core row after t
 | before | 1,340 | 14.3; 27.8 s | 1,702 | 34 s | 391 s |
 | after | 4,875 | 0.2; 2.1 s | 284 | 25 s | 237 s |
 | 14 cores, 15 s, after | 4,549 | 0.8; 5.7 s | 236 | 31 s | |
+| 14 cores, 10 s, with turns too, beside other work | 4,136 | 1.2; 3.4 s | 390 | 36 s | |
 | 14 cores, 10 s, one application at 1,000 | 991 | 80; 152 ms | 177 | 8 s | |
 | 14 cores, 10 s, no writes | | | 109 | | |
 
