@@ -132,3 +132,11 @@ On separate machines catching up took 1.1 to 2.3 s, as long as opening the folde
 On a simulated clock, ten runs that take 50 ms to come and 50 to replay are done in under 0.6 s, where they needed 1.
 
 **The real gain is not shown.** Six restarts after the change caught up in 1.1 to 1.6 s, and five before it in 1.1 to 2.3. Those machines' tunnels carry a few hundred Mbit/s, and the gap is about 20 MB, so the transfer may be the limit there.
+
+## With 200,000 services
+
+The view is then 590 MB, in a file of up to 950. On one 32-core machine, in the storm, opening took 2.5 to 4.1 s and catching up 1.1 to 2.6. With priority over all else, on nine threads, the folder opened in 1.8 s:
+0.6 for the tree, 0.65 on one core for the plan and the switches' positions, 0.1 to read the log and 0.43 to replay it. Decoding the plan beside the later layers would save about half a second, and was not built.
+
+A restarted controller made 64 to 76 collections in its first 12 to 22 s, since its heap grew from nothing by a quarter at a time. The heap may now grow to near the arena's size at once, for 30 s.
+In the next drill that made 26 to 38, with no more memory at the peak. The first vote came after 3.5 to 6.5 s against 4.8 to 6.8, but that is one run each, and the lab's threads had changed too.

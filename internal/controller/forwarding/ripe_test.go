@@ -2,6 +2,7 @@ package forwarding_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/cairn-sdn/cairn/internal/cli/trace"
 	"github.com/cairn-sdn/cairn/lab/kit/known"
@@ -62,4 +63,15 @@ func TestAPathThatLosesItsFirewallKeepsItsRulesElsewhere(t *testing.T) {
 	w.step()
 	w.want("w a m x n b e", trace.Delivered)
 	known.Bug(t, "lost-firewall-slow", "rules laid again on switches that are far from the firewall", again, 3)
+}
+
+// The controllers are so busy that this is their first round for a second.
+func TestARareRoundRepairsForThoseThatWereSkipped(t *testing.T) {
+	const services = 2000
+	w := wired(t, "w-m:1 m-e:1 w-x:2 x-e:2 e-far:1")
+	w.add(services, "w", "e")
+	w.settle()
+	w.cut(w.linkAt("m", "e"))
+	w.Pass(time.Second)
+	known.Bug(t, "repairs-lag-in-disaster", "services that wait for a later round", services-w.servicesChanged(), 700)
 }
