@@ -20,7 +20,10 @@ With two controllers crashing at each burst, a verified read had a p99 of 180 to
 | One of two | 217 to 450 | 128 to 130 |
 | Both of two | 134 to 150 | 86 to 90 |
 
+A drill of a fifth of the national network, with two crashes at each burst, was played once before and once after. A read's p99 went from 181 to 123 ms, and its median from 38 to 40.
+The second run's commits were slower, with a link-down's p99 at 453 ms for 297, and cut to route followed, at 517 for 317. Other code had changed between the two.
+
 ## Not done
 
 - With one controller left at its site, a reader's lead and one signer are both distant in two batches of three, which is two round trips. Letting only near controllers lead would let two liars hold every read back.
-- Shorter batches would take up to 6 ms off a read, for twice the requests. From a cut to a route, the p99 is set by the burst's commit, and reading adds only 10 to 20 ms to that of a link-down's receipt.
+- Shorter batches would take up to 6 ms off a read, for twice the requests. From a cut to a route, the p99 is set by the burst's commit, and in four drills it was 12 to 63 ms over that of a link-down's receipt.
