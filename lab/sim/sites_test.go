@@ -67,3 +67,17 @@ func TestNineControllersNameNoBatchThatOnlyOneSiteHolds(t *testing.T) {
 	s.wantTerm(1)
 	s.wantNoWaitOver(100 * ms)
 }
+
+// Three prepare votes have the others fetch a block, but among nine, three acks admit no cut.
+func TestVotersOfNineThatMissedCutsFindTheirPlaceByACertificate(t *testing.T) {
+	t.Parallel()
+	s := stage(t, Config{Seed: 1, Controllers: 9}).boot().settle()
+	s.Network.Impose(Rule{Kinds: Complaints, For: time.Hour})
+	s.Network.Impose(Rule{Kinds: Cuts, To: s.Nodes[3:], For: 300 * ms})
+	s.run(time.Second)
+	for _, n := range s.Nodes {
+		if n.Status.Complaint != "" {
+			t.Errorf("%s still finds that %s", n, n.Status.Complaint)
+		}
+	}
+}

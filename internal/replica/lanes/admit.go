@@ -288,11 +288,16 @@ func (t *Term[P]) Certified(now time.Duration, height uint64, cut ident.Hash) {
 		return
 	}
 	t.now, s.certified = now, height
-	if c := s.byHash[cut]; c != nil && c.admitted {
+	c := s.byHash[cut]
+	if c != nil && c.admitted {
 		t.finalize(c)
 		return
 	}
 	s.awaited = append(s.awaited[max(len(s.awaited)+1-keptCuts, 0):], cut)
+	// Voters that have missed a cut fetch the later blocks whole, so a certified cut may never get the acks that would admit it.
+	if c != nil {
+		t.admitWithAncestors(c)
+	}
 }
 
 // finalize moves the lanes' final positions to those after a cut.

@@ -18,7 +18,7 @@
 //     heartbeat without any, it signs an empty one. A short cut may also name batches that are not due yet,
 //     if the leader encloses them, which saves a hop.
 //  4. Admission. A voter admits the next cut once its batches are due or enclosed, its time is acceptable and a token
-//     pays for it. It then forwards the cut to everyone, which is its ack. Three acks admit a cut and its
+//     pays for it. It then forwards the cut to everyone, which is its ack. Three acks, or a certificate, admit a cut and its
 //     ancestors regardless, so local tests cannot split the voters. Five acks confirm it: every honest
 //     voter can then make the block without the leader.
 //  5. The clock. The leader owes a confirmed cut from when a batch falls due, or two heartbeats after the last

@@ -52,7 +52,7 @@ var subtle = []bug{
 	{"an epoch left without its last blocks", "internal/replica/epoch.go", "changes, memory := next.Since(r.roster().Epoch), old.Memory()", "changes, memory := next.Since(r.roster().Epoch), old.Memory()\nmemory.Blocks = nil", scenario("TestEvictionThatOnlyTheLiarsSeeCertifiedLosesNothing")},
 	{"a fetched block that need not match its header", "internal/replica/consensus/block.go", "n.matchBody(); err != nil", "n.matchBody(); false", scenario("TestReplicaRejectsEachAlteredField")},
 	{"a batch that need not match its id", "internal/replica/lanes/id.go", " || Digest(b, id.Length) != id.Digest", "", scenario("TestReplicaRejectsEachAlteredField")},
-	{"a rival cut taken for the certified one", "internal/replica/lanes/admit.go", "s.byHash[cut]; c != nil", "s.byHeight[height]; c != nil", scenario("TestOwnerKeepsABatchThatOnlyARivalCutNamed")},
+	{"a rival cut taken for the certified one", "internal/replica/lanes/admit.go", "c := s.byHash[cut]", "c := s.byHeight[height]", scenario("TestOwnerKeepsABatchThatOnlyARivalCutNamed")},
 	{"acks that are not echoed", "internal/replica/lanes/acks.go", "b.ackers.count() >= t.weak {", "false {", scenario("TestAStolenKeyDeposesNoHonestLeader")},
 	{"a clock that times only empty cuts", "internal/replica/lanes/clock.go", "owed = min(owed, max(l.since, b.dueAt))", "_ = b", scenario("TestABurstGivesAPausedLeaderNoMoreTime")},
 	{"batches that are never fetched", "internal/replica/lanes/term.go", "\tt.fetch()\n", "", scenario("TestAStolenKeyDeposesNoHonestLeader")},
