@@ -64,7 +64,7 @@ func awaitEnforcement(ctx context.Context, cluster Cluster, base, next *plan.Pla
 	defer cancel()
 	for looks := 0; len(pending) > 0 && (looks == 0 || ctx.Err() == nil); looks++ {
 		// A look that is cut short says less than the one before.
-		if bypassing, doubtful, err := cluster.Bypassing(ctx, next, pending); err == nil || looks == 0 {
+		if bypassing, doubtful, err := cluster.Bypassing(ctx, next, pending, written); err == nil || looks == 0 {
 			pending = slices.Concat(bypassing, doubtful)
 			e.Pending, e.Doubtful = namesOf(pending), namesOf(doubtful)
 		}

@@ -10,7 +10,7 @@ import (
 )
 
 // Bypassing stands for switches that obey at once, but those of the services named "deaf" and "mute".
-func (c *cluster) Bypassing(_ context.Context, _ *plan.Plan, services []plan.Service) (bypassing, doubtful []plan.Service, _ error) {
+func (c *cluster) Bypassing(_ context.Context, _ *plan.Plan, services, _ []plan.Service) (bypassing, doubtful []plan.Service, _ error) {
 	named := func(name string) []plan.Service {
 		return slices.DeleteFunc(slices.Clone(services), func(s plan.Service) bool { return s.Name != name })
 	}

@@ -33,13 +33,13 @@ type Cluster interface {
 	Controllers(context.Context) []client.Controller
 	Written(context.Context, *plan.Plan) ([]plan.Service, error)
 	// Bypassing is read.Bypassing.
-	Bypassing(context.Context, *plan.Plan, []plan.Service) (bypassing, doubtful []plan.Service, _ error)
+	Bypassing(_ context.Context, _ *plan.Plan, services, written []plan.Service) (bypassing, doubtful []plan.Service, _ error)
 }
 
 type liveCluster struct{ change.Reader }
 
-func (c liveCluster) Bypassing(ctx context.Context, p *plan.Plan, services []plan.Service) (bypassing, doubtful []plan.Service, _ error) {
-	return read.Bypassing(ctx, c.Client, p, services)
+func (c liveCluster) Bypassing(ctx context.Context, p *plan.Plan, services, written []plan.Service) (bypassing, doubtful []plan.Service, _ error) {
+	return read.Bypassing(ctx, c.Client, p, services, written...)
 }
 
 // Connection is an open cluster.

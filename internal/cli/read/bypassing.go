@@ -11,8 +11,9 @@ import (
 
 // Bypassing returns those of some services whose packets, by the newest certified flows, miss the waypoint that a plan
 // demands. It also returns those of which the flows cannot tell, and with an error, those that it has not followed.
-func Bypassing(ctx context.Context, c *client.Client, p *plan.Plan, services []plan.Service) (bypassing, doubtful []plan.Service, _ error) {
-	judge := trace.NewJudge(p)
+// It needs all of the applications' services, to choose a packet for each.
+func Bypassing(ctx context.Context, c *client.Client, p *plan.Plan, services []plan.Service, written ...plan.Service) (bypassing, doubtful []plan.Service, _ error) {
+	judge := trace.NewJudge(p, written...)
 	network := &lazyNetwork{Snapshot: trace.NewSnapshot(), call: call{Client: c, ctx: ctx}, read: map[string]bool{}}
 	doubted, judged := map[string]bool{}, 0
 	for i, s := range services {

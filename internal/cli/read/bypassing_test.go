@@ -9,6 +9,7 @@ import (
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/standin"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -70,4 +71,25 @@ func TestAServiceIsDoubtfulIfTheFlowsCannotTell(t *testing.T) {
 			must.Await(t, "it is in doubt", doubts(1))
 		})
 	}
+}
+
+func TestBypassingFollowsAnApplicationsService(t *testing.T) {
+	cluster := standin.New(t, standin.Sample())
+	c := must.Get(client.Open(cluster.Config, client.WithDial(cluster.Dial)))
+	defer c.Close()
+	w, _ := cluster.Plan.Named("w")
+	e, _ := cluster.Plan.Named("e")
+	// The second takes the first's lower half.
+	written := []plan.Service{
+		{ID: 1, Owner: 1, Prefix: netip.MustParsePrefix("10.0.0.0/23"), From: w, To: e},
+		{ID: 2, Owner: 1, Prefix: netip.MustParsePrefix("10.0.0.0/24"), From: w, To: w},
+	}
+	upper := &pb.Match{Prefix: evidence.PrefixBytes(netip.MustParsePrefix("10.0.1.0/24"))}
+	for sw, port := range map[string]string{"w": "1", "hub": "4", "e": "hosts"} {
+		cluster.SetFlow(sw, &pb.Flow{Priority: 100, Match: upper, Actions: []*pb.Action{{Kind: &pb.Action_Output{Output: port}}}})
+	}
+	must.Await(t, "it is seen to go round its waypoint", func() bool {
+		bypassing, _, err := Bypassing(t.Context(), c, cluster.Plan, written[:1], written...)
+		return err == nil && len(bypassing) == 1
+	})
 }
