@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"fmt"
 	"time"
 
@@ -47,7 +48,11 @@ func (a *Application) depart(c *convoy) {
 	}
 	a.mu.Unlock()
 	request := &pb.WriteRequest{Write: c.signed[0].Write, Signature: c.signed[0].Signature, Following: c.signed[1:]}
-	got, err := a.carry(request, question[outcomes]{query: lookup.Timeless(lookup.WrittenFrom(c.grant, c.first, c.entries))})
+	barred := func(ctx context.Context) bool {
+		now, _, err := a.client.Grant(ctx, c.grant.Name)
+		return err == nil && now.NextNumber <= c.first && (now.Generation > c.grant.Generation || now.Generation == c.grant.Generation && now.Revoked)
+	}
+	got, err := a.carry(request, question[outcomes]{query: lookup.Timeless(lookup.WrittenFrom(c.grant, c.first, c.entries))}, barred)
 	if err != nil { // The numbers may still be free.
 		a.mu.Lock()
 		a.next, a.heard = min(a.next, c.first), time.Time{}

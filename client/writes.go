@@ -129,7 +129,8 @@ func (a *Application) leave(number uint64, late bool) {
 }
 
 // carry sends some writes until a controller proves what came of their numbers, or 2f+1 say that none can.
-func (a *Application) carry(request *pb.WriteRequest, receipt question[outcomes]) (receipted proved[outcomes], _ error) {
+// Those may only lag behind a new grant, so the rest are waited for unless barred confirms it.
+func (a *Application) carry(request *pb.WriteRequest, receipt question[outcomes], barred func(context.Context) bool) (receipted proved[outcomes], _ error) {
 	c := a.client
 	ctx, cancel := a.whileMoving()
 	defer cancel()
@@ -149,7 +150,9 @@ func (a *Application) carry(request *pb.WriteRequest, receipt question[outcomes]
 					}
 					err = errors.New("its receipt is of a version without the write")
 				case code == connect.CodePermissionDenied:
-					denied.Add(1)
+					if denied.Add(1) > int64(2*f) && barred(ctx) {
+						cancel()
+					}
 				case code == connect.CodeOutOfRange || code == connect.CodeInvalidArgument:
 					forgotten.Add(1)
 				}

@@ -74,3 +74,6 @@ func (c *Cluster) dueWrites() (block [][]byte) {
 	})
 	return block
 }
+
+// SaveFirst certifies only so many of the writes that have been offered.
+func (c *Cluster) SaveFirst(n int) { c.Certify(c.dueWrites()[:n]...) }

@@ -1,0 +1,42 @@
+package client_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/lab/kit/standin"
+	"github.com/cairn-sdn/cairn/proto/pb"
+	"github.com/cairn-sdn/cairn/proto/pb/pbconnect"
+)
+
+func TestARevocationAmidASharedCallTellsEachWriteItsFateSoon(t *testing.T) {
+	for silent := range 3 {
+		t.Run(fmt.Sprint(silent, " silent"), func(t *testing.T) {
+			standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+				const begun, kept = 50, 7
+				app := writer(t, cluster, cluster.Grant("shop"))
+				for _, s := range cluster.Servers[:silent] {
+					s.Behave(standin.Hang(pbconnect.ViewServiceWriteProcedure))
+				}
+				var waits []func() (client.Saved, error)
+				for i := range begun {
+					waits = append(waits, app.Begin(t.Context(), create(i)))
+					time.Sleep(100 * time.Microsecond)
+				}
+				time.Sleep(time.Second)
+				cluster.SaveFirst(kept)
+				cluster.Change(&pb.PlanEdit{Grants: []*pb.PlanGrant{{Name: "shop", Revoked: true}}})
+				revoked := time.Now()
+				for i, wait := range waits {
+					saved, err := wait()
+					if i < kept && (err != nil || saved.Revision != uint64(i+1)) || i >= kept && !errors.Is(err, client.ErrNotGranted) || time.Since(revoked) > time.Second {
+						t.Fatalf("write %d, after %v: %+v, %v", i+1, time.Since(revoked), saved, err)
+					}
+				}
+			})
+		})
+	}
+}
