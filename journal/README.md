@@ -86,6 +86,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [protection-trial](protection-trial.md): Local protection, tried with real packets.
 - [writes-under-load](writes-under-load.md): What 5,000 writes a second cost, and what waits when cores are short.
 - [writes-trial](writes-trial.md): Applications' writes under faults, and what a stolen key could do.
+- [rounds-trial](rounds-trial.md): The hierarchy, paced rounds and shared calls, tried with new seeds and two controllers down.
 - [service-status](service-status.md), [judging-services](judging-services.md): How operators, and the lab, learn whether services are carried and protected.
 - [open-vswitch](open-vswitch.md): How the agent drives a bridge.
 
