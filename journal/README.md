@@ -45,6 +45,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [datagrams-against-the-release](datagrams-against-the-release.md): What the transport gains and costs, run by run.
 - [one-timer](one-timer.md): A switch has no sessions, one timer, and credit. **Supersedes** the hedges and scouts of [homes](homes.md), and [backup-calls](backup-calls.md).
 - [transport-trial](transport-trial.md): What held when a tester tried the transport, and what did not.
+- [trial-of-the-speed-work](trial-of-the-speed-work.md): What got weaker for speed, and which tests pass only by their seed.
 - [crowds](crowds.md): Boots, storms and outages on real processes with datagrams, and what is still slower.
 - [carriers-and-standbys](carriers-and-standbys.md): When a standby takes a report up, and how credit is granted. **Supersedes** [gateway](gateway.md), [holding-back](holding-back.md) and [switch-sockets](switch-sockets.md).
 - [gateway](gateway.md), [holding-back](holding-back.md), [backup-calls](backup-calls.md): Who waits in an overload. **Supersedes** part of [overload](overload.md). It [does not scale](bugs/promise-4-missed.md) to 120,000 switches.
