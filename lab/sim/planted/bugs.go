@@ -34,7 +34,7 @@ var bugs = []bug{
 	{"batches that are not put back in a new term", "internal/replica/lanes/spread.go", "t.place(b.content, b.Digest, b.holders|t.lagging())", "_ = b", seed(3)},
 	{"batches that are put back last first", "internal/replica/lanes/spread.go", "for _, b := range before.own.batches {", "for _, b := range slices.Backward(before.own.batches) {", seed(9)},
 	{"an owner that stays on a branch that lost", "internal/replica/lanes/spread.go", "n); n == 0 {", "n); false {", seed(168)},
-	{"acks that are never repeated", "internal/replica/lanes/term.go", "\tt.repeatAcks(a)\n", "", seed(3070)},
+	{"acks that are never repeated", "internal/replica/lanes/term.go", "\tt.repeatAcks(a)\n", "", scenario("TestLostAcksAreRepeatedAtTheNextHeartbeats")},
 	{"batches that are never sent again", "internal/replica/lanes/term.go", "\tt.resendBatches(a)\n", "", seed(2532)},
 	{"a lane's clock that never runs", "internal/replica/pace/judge.go", "case now-owed >= deadline:", "case false:", seed(56)},
 	{"an enclosed batch that needs no seal", "internal/replica/lanes/enclose.go", "!e.fromOwner && !t.sealed(&c.Batches[i], e.seal) {", "false {", seed(320)},
