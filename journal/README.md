@@ -30,6 +30,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 ## The view and the plan
 
 - [merkle](merkle.md), [view](view.md), [arena](arena.md): The tree under each root, its rules, and memory that the collector does not walk.
+- [national-on-one-machine](national-on-one-machine.md): The whole hurricane on 32 cores, and what still costs time.
 - [flat-tables](flat-tables.md): Flows and bypasses in tables with few pointers.
 - [plan](plan.md), [plan-changes](plan-changes.md): One set of rules for every plan, signed offline, and how a change reaches running switches.
 - [changes-that-expire](changes-that-expire.md): A signed change expires, and can be withdrawn. **Supersedes** the end of [admitting-changes](admitting-changes.md).

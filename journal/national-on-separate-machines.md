@@ -120,3 +120,13 @@ I looked at that only after the last run, and should have after the first. At an
 | The next cause showed only in single switches' timelines. Most of the slowest updates waited unsigned, with nothing under way, for credit. And about a third of the reports outlasted the first retry. | The switches' side of delivery changed again. |
 | With services the collector took 31% of a controller, and a restarted one needed over 11 s to decide rules again. | [Flat tables](flat-tables.md), and [a quicker index](national-services.md). The collector then took 17%. |
 | [Choosing Reno](tcp-between-sites.md) had won a trial with no loss. With 3% lost its window was 11 to 66 packets, and the cluster went through 356 terms and never loaded. Honest controllers also blamed each other for padding. | Both were undone. Slow start by itself was not timed here. |
+
+Three more runs were of 680a9127 and seed 8, with no services, no profiles, and an MTU of 60,000. In the first, the hosts again stole up to 4.7 of one controller's cores, and at times over 1 from five more. So I ended the series.
+
+| Drill | p50 | p99 | Worst 5 s | Load, s | First vote, s | Clocks' skew |
+|---|--:|--:|--:|--:|---|--:|
+| Crashes | 227 | 906 | 1,113 | 36 | 1.8–4.3 | 1.2 |
+| No faults | 110 | 227 | 248 | 30 | | **12.8** |
+| Nine controllers on the seven machines; a site dies at each burst | 178 | 663 | 699 | 35 | 2.3–5.2 | **29.6** |
+
+The lab refuses the last two for their skew. [One quiet machine](national-on-one-machine.md) now does better than these thirteen.
