@@ -25,6 +25,6 @@ On [separate machines](../national-on-separate-machines.md) it was 545 to 738 ms
 
 **The burst at one home is mended.** It takes 0.2 s at the default rate: see [bursts-in-one-commit](../bursts-in-one-commit.md).
 
-**Now**, [on one quiet machine](../national-on-one-machine.md), the worst 5 s have 433 and 526 ms with no services, and 741 with them.
+**Now**, [on one quiet machine](../national-on-one-machine.md), the worst 5 s have 433 and 526 ms with no services, and 741 with them. On a busier host and another seed they had 442 to 916 with no faults, and **7 to 8 s with two liars**.
 
 **Test.** `TestABurstThatFallsOnOneHomePaysForOneCommit` in lab/sim. Only a drill shows the rest.
