@@ -9,7 +9,7 @@ unfollowed. With a `goto_table` flow in place of the setting it reported the byp
 
 **Fix.** After a miss on a bridge, audit also looks in the next table that has flows. That way is in doubt, as is one over a link that is down, so a bypass on it counts as `unfollowed`.
 
-**Test.** `TestAuditCountsWhatMayGoRoundTheFlowsThatItFollows` in internal/cli/trace.
+**Test.** `TestAuditCountsWhatMayGoRoundTheFlowsThatItFollows` in internal/state/trace.
 
 **Cost.** One more look-up for each later table after a miss. A bridge whose tables drop their misses is counted too, if a later table would make a bypass; a flow that drops at priority 0 ends that.
 `trace` still ends at the miss, and a loop that needs the setting is not counted.

@@ -15,4 +15,4 @@ The converse is a push onto a packet that came with a tag, which hides it from t
 
 **Cost.** Audit does not read a flow's conditions on tags. So it doubts a push even in a flow that takes only untagged frames.
 
-**Tests.** `TestAuditDoubtsWhatIsUnderTwoVLANTags` and `TestAuditDoubtsAPushOfASecondVLANTag` fail without the fix. `TestAuditTrustsAPopOfAVLANTagFromAKnownType` guards against doubting too much. All are in internal/cli/trace.
+**Tests.** `TestAuditDoubtsWhatIsUnderTwoVLANTags` and `TestAuditDoubtsAPushOfASecondVLANTag` fail without the fix. `TestAuditTrustsAPopOfAVLANTagFromAKnownType` guards against doubting too much. All are in internal/state/trace.

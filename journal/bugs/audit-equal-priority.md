@@ -8,6 +8,6 @@
 
 **Fix.** It goes on through every flow of that priority.
 
-**Test.** The case "two of one priority" of `TestAuditFindsWhatOtherRulesDo` in internal/cli/trace, which fails on the code before.
+**Test.** The case "two of one priority" of `TestAuditFindsWhatOtherRulesDo` in internal/state/trace, which fails on the code before.
 
 **Cost.** `audit` may report a way that this bridge does not take today.

@@ -12,6 +12,6 @@ the view does not say what is plugged in there.
 
 `trace` had the opposite fault. It printed BYPASS for a packet that comes in from a link, and so may have passed its firewall. It now agrees with `audit`.
 
-**Test.** `TestAuditDoubtsWhatEntersWhereALinkIsDown` and `TestATraceFromALinkIsNoBypass` in internal/cli/trace.
+**Test.** `TestAuditDoubtsWhatEntersWhereALinkIsDown` and `TestATraceFromALinkIsNoBypass` in internal/state/trace.
 
 **Cost.** A flow that takes packets from a firewall's link counts as unfollowed while that link is down. Flows that name no port are not tried from such a port.

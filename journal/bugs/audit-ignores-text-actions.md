@@ -8,6 +8,6 @@
 
 **Fix.** It always does, unless it is on a short list of actions that neither send a packet nor change what a trace follows. So a rewritten destination counts too.
 
-**Test.** `TestAuditCountsWhatItCannotFollow` in internal/cli/trace, which fails on the code before.
+**Test.** `TestAuditCountsWhatItCannotFollow` in internal/state/trace, which fails on the code before.
 
 **Cost.** More is counted as unfollowed: any extension of Open vSwitch beside an output, even a harmless one such as loading a register.

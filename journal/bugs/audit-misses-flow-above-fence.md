@@ -9,7 +9,7 @@ passing the firewall. `audit` exited with 0 and counted nothing as unfollowed. A
 
 **Fix.** Another's flow counts as `unfollowed` if it may take MPLS frames at or above the fence's priority: in table 0 from an untrusted port, unless it drops them, and in the lease's table at all.
 
-**Test.** `TestAuditCountsWhatMayGoRoundTheFlowsThatItFollows` in internal/cli/trace.
+**Test.** `TestAuditCountsWhatMayGoRoundTheFlowsThatItFollows` in internal/state/trace.
 
 **Cost.** One comparison for each flow.
 

@@ -11,6 +11,6 @@ another Ethernet type is tried only with IP packets, which cannot match it, and 
 **Fix.** A plain label at a host port counts as entering the network. Audit also sends a frame of each Ethernet type that a flow names, and ARP for a flow
 that names none, and reports their loops and bypasses. A look-up after a label is popped, with no known address under it, is counted as unfollowed.
 
-**Test.** `TestAuditSeesWhatABridgeDoes` in internal/cli/trace, which fails on the code before.
+**Test.** `TestAuditSeesWhatABridgeDoes` in internal/state/trace, which fails on the code before.
 
 **Cost.** ARP that is carried between two regions without their firewall is now a bypass. `trace` cannot send such a frame, so the finding's own steps must do.

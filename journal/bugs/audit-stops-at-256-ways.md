@@ -8,6 +8,6 @@
 
 **Fix.** It ends a way as unknown there. And an audit follows only one of the flows of a look-up that act alike, so the 300 drops are one way and the bypass is found.
 
-**Test.** `TestAuditLooksBelowManyConditionalFlows` in internal/cli/trace, which fails on the code before.
+**Test.** `TestAuditLooksBelowManyConditionalFlows` in internal/state/trace, which fails on the code before.
 
 **Cost.** Each candidate flow is compared with those already followed, at most 256.

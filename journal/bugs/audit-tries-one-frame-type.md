@@ -7,10 +7,10 @@ and `audit` was clean with nothing unfollowed. So too without the ARP flow, if o
 
 **Cause.** One ARP frame stood for all that is not IP. Prefixes were split wherever a table on the way told their parts apart, but types and labels were not.
 
-**Fix.** One rule for all kinds (internal/cli/trace/kind.go): each table that is met adds the packets at which it starts or stops treating them alike. For frames those are
+**Fix.** One rule for all kinds (internal/state/trace/kind.go): each table that is met adds the packets at which it starts or stops treating them alike. For frames those are
 each plain label, each type that it names, and the next type.
 
-**Test.** Three rows of `TestAuditSeesWhatABridgeDoes` in internal/cli/trace.
+**Test.** Three rows of `TestAuditSeesWhatABridgeDoes` in internal/state/trace.
 
 **Cost.** One pass over each table that is met, for each port at which a flow takes any frame or any label.
 

@@ -19,7 +19,7 @@ Reading for the same mistake gave four more:
 `audit` now looks beyond a link that is down, and counts a bypass there as unfollowed.
 
 **Test.** `TestAnyOneSwitchOfAPathEnforcesANewPolicy` and `TestANewPolicyStopsAtOnceWhatNoPathShows` in internal/controller/forwarding,
-and `TestAuditSaysWhatALinkThatIsDownMayHide` in internal/cli/trace. Each fails on the code before.
+and `TestAuditSaysWhatALinkThatIsDownMayHide` in internal/state/trace. Each fails on the code before.
 
 **Cost.** A new policy sends a change to every hop of each path that it stops. Where nothing was seen to evade, this fix still left the old path until its
 sweep; [policy-waits-for-sweep](policy-waits-for-sweep.md) ends that.

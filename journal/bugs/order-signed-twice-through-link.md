@@ -10,7 +10,7 @@ Given a link, `plan sign`, `export --force`, `receipt` and a controller that rew
 **Fix.** `backup`'s way of following links is now internal/storage/replace, through which go exports, receipts, a network's tables and signed changes. The list of orders is beside the key's real file.
 One beside the link, as the fourth release wrote it, is still read when the key is named by that link.
 
-**Tests.** `TestAKeyHasOneListUnderAllItsNames` in internal/cli/signlog, `TestAChangeIsSignedThroughALink` in internal/cli/operate, and `TestAFileIsReplacedBehindItsLinkOrNotAtAll` in internal/storage/replace.
+**Tests.** `TestAKeyHasOneListUnderAllItsNames` in internal/rescue/signlog, `TestAChangeIsSignedThroughALink` in internal/cli/operate, and `TestAFileIsReplacedBehindItsLinkOrNotAtAll` in internal/storage/replace.
 
 **Cost.** A link's target must be in a folder that the user may write. A copy of a key, or a hard link, still has a list of its own.
 

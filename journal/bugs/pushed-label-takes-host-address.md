@@ -12,7 +12,7 @@ in the locally administered quadrant that IEEE 802c reserves, so ARP, IP multica
 
 The first fix was to `audit` alone, and the tester pointed out that all 20 packets still missed the firewall. That part stays, for other drivers: `audit` follows whether a flow has set the destination address. If none has, and a plain label comes to a switch that has a rule with those low 20 bits, it counts the way as unfollowed.
 
-**Test.** `TestAuditDoubtsAPushedLabelThatAHostCanComplete` in internal/cli/trace, also with another label and with the address set. As first written it pushed the label of a switch that
+**Test.** `TestAuditDoubtsAPushedLabelThatAHostCanComplete` in internal/state/trace, also with another label and with the address set. As first written it pushed the label of a switch that
 its packet never came to, so it could not have passed. It now pushes the label of the switch that it names.
 
 **Not chosen.** Widening the fence itself would save the flow, but would change the match by which an agent knows an earlier release's fence, so links could fall during an upgrade.

@@ -6,7 +6,7 @@
 
 **Cause.** The order's epoch comes from the files at hand, and only orders were noted beside an operator's key.
 
-**Fix.** `plan sign` notes a change of members there too (`internal/cli/signlog`). `recover sign` refuses an order for that epoch or an earlier one, and asks for a newer trust file.
+**Fix.** `plan sign` notes a change of members there too (`internal/rescue/signlog`). `recover sign` refuses an order for that epoch or an earlier one, and asks for a newer trust file.
 My first version would also have refused a plain recovery from a lost site after a change that was signed and never applied. An order now says whether the survivors showed that nothing
 is lost, in which case that change was never saved.
 

@@ -16,4 +16,4 @@ It does the same if a connected subnet holds the address of such a region's rout
 
 **What is left.** A way through a router with no agent, to a prefix that is itself behind a next hop with no agent, looks like a customer with two homes. The manual says so.
 
-**Tests.** `TestAWayBetweenRoutersThatTheViewCannotSeeIsNotCalledSound` in internal/cli/trace, and `TestAnAuditDoubtsALANByWhichPacketsGoRoundTheFirewall` in lab/carrier.
+**Tests.** `TestAWayBetweenRoutersThatTheViewCannotSeeIsNotCalledSound` in internal/state/trace, and `TestAnAuditDoubtsALANByWhichPacketsGoRoundTheFirewall` in lab/carrier.

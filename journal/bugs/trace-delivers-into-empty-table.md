@@ -9,6 +9,6 @@ None of 20 packets arrived, yet `trace` ended with "delivered" and `audit` exite
 
 **Fix.** On a switch that has the agent's trap, a miss in table 1 is a miss. Such a way is still judged for a bypass, as adding the flow would make it one.
 
-**Test.** `TestAuditSeesWhatABridgeDoes` in internal/cli/trace, which fails on the code before.
+**Test.** `TestAuditSeesWhatABridgeDoes` in internal/state/trace, which fails on the code before.
 
 **Cost.** If table 1 has flows for single hosts only, `audit` reports the rest of the service's prefix as a black hole.

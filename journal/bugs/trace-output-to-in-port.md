@@ -9,7 +9,7 @@
 **Fix.** Such an output is skipped, and a packet with no other way is lost by it. A service's rule may still turn back, and the driver now describes a flow
 as a rule only if it has that action. Other flows show it as `clear_in_port`, which the tracer follows, as it does `output:in_port`.
 
-**Test.** `TestTraceAndAudit` in internal/cli/read, and the case "an output to the in-port" of `TestAuditFindsWhatOtherRulesDo` in internal/cli/trace.
+**Test.** `TestTraceAndAudit` in internal/cli/read, and the case "an output to the in-port" of `TestAuditFindsWhatOtherRulesDo` in internal/state/trace.
 
 **Cost.** None measured.
 

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/cairn-sdn/cairn/client"
-	"github.com/cairn-sdn/cairn/internal/cli/trace"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/trace"
 )
 
 // Bypassing returns those of some services whose packets, by the newest certified flows, miss the waypoint that a plan

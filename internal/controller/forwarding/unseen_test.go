@@ -3,7 +3,7 @@ package forwarding_test
 import (
 	"testing"
 
-	"github.com/cairn-sdn/cairn/internal/cli/trace"
+	"github.com/cairn-sdn/cairn/internal/state/trace"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
