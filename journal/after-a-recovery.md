@@ -34,7 +34,7 @@ shrinks. `TestADeriverFollowsARecoveryThatShrinksThePlan` was written to show th
 
 ## Cost
 
-Every switch boots and surveys after every recovery. In `docs/promises/run.sh recovery 1 DIR tenth`, on 14 shared cores, the longest wait was 11.9 s before and 12.6 and
+Every switch boots and surveys after every recovery. In `lab/schedules/run.sh recovery 1 DIR tenth`, on 14 shared cores, the longest wait was 11.9 s before and 12.6 and
 12.8 s after, of which 10 s are the outage. It has not been run at full size. Boot numbers take five bytes after a recovery.
 
 That drill first showed 927 of 1,000 services out at the end, against none before. The fault was in the measure, which emptied a switch's table at each boot report.

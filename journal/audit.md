@@ -4,7 +4,7 @@
 
 Every part had been tested by whoever wrote it, and the drills cut nothing for real. The check had two halves: read the
 code against what it relies on, and run it on ten machines whose packets and unsynced writes are really lost. The latest
-results are in [docs/promises.md](../docs/promises.md).
+results are in [journal/runs/promises.md](runs/promises.md).
 
 ## What reading found
 
@@ -196,7 +196,7 @@ All are at full size on separate machines, and none has a violation or a lost up
 | `f1cc70b` | `outages.csv+copies` | 71314 | 90 | 5,520 | The switches' machines lagged by 3 s. |
 | `f1cc70b` | `islands+wipe` | 71313 | 63 | 263 | **Reads' p99 was 3,530, and 541 failed.** |
 
-[promises.md](../docs/promises.md) has the runs of `cbd1d79`. Later commits rename things, and the tests that it names ran at `cbd1d79`, under their former names.
+[promises.md](runs/promises.md) has the runs of `cbd1d79`. Later commits rename things, and the tests that it names ran at `cbd1d79`, under their former names.
 
 ### The mixed cluster, which is still open
 
@@ -305,7 +305,7 @@ The record also shows what a thief can do: the real switch did not get a boot in
 
 ### The final runs
 
-[promises.md](../docs/promises.md) has every run of `0efbb73`: 17 on separate machines and 5 on one, with seeds that nobody had used. None had a violation or a lost update. The ledger's mend came after, and makes no difference to them.
+[promises.md](runs/promises.md) has every run of `0efbb73`: 17 on separate machines and 5 on one, with seeds that nobody had used. None had a violation or a lost update. The ledger's mend came after, and makes no difference to them.
 Before the freeze, 23,000 seeds of the simulator and 25 searches for delays ran on five builds along the way, and none failed. Three rehearsals on separate machines passed too.
 
 One line of the controller changed afterwards, in `96e98b6`: of two equal batches, a new term now keeps the later, where a map's order had chosen. Both hold the same bytes, so it can change only whether one is verified again.

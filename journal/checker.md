@@ -266,7 +266,7 @@ search then took up to 15 ms. [route-search.md](route-search.md#cut-trunks) has 
 
 ## The check at e893127
 
-[promises.md](../docs/promises.md) has all 15 runs. `hosts/cuts` was left out for lack of time.
+[promises.md](runs/promises.md) has all 15 runs. `hosts/cuts` was left out for lack of time.
 
 **The stall is gone.** Seed 97007 ran three times, twice under `cuts` and once under `crashes`. No read failed, and the slowest took 522 ms. The first plan
 of `cuts` was not kept, so it was rebuilt from its record, which does not say which pairs were deaf and which cut off. Hence two runs, with the kinds changed.

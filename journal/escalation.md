@@ -288,4 +288,4 @@ leader after them, in the farthest site, entered its term 27 ms after the others
 time only with reports in flight, and a term's first block is empty.
 
 Doubling it for every new leader in a burst would hand the second liar 125 ms more. So only the leader that follows f deposed in a row gets it: if they were the
-liars it is honest, and if not, an honest leader has just been deposed in vain. [promises.md](../docs/promises.md) has the runs since.
+liars it is honest, and if not, an honest leader has just been deposed in vain. [promises.md](runs/promises.md) has the runs since.

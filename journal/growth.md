@@ -1,7 +1,7 @@
 # Growth: what broke with scale
 
 All runs here were on separate virtual machines in three sites, with 4 cores for each controller. Each figure is one run
-unless it says otherwise. The current figures are in docs/growth.md.
+unless it says otherwise. The current figures are in journal/runs/growth.md.
 
 ## More controllers
 

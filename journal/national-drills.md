@@ -8,7 +8,7 @@ the kernel resets every connection at once, and keeps every write.
 
 ## The network
 
-The presets are described in docs/workloads.md. What had to be decided:
+The presets are described in lab/docs/workloads.md. What had to be decided:
 
 - **A burst counts updates, and not reports.** Parallel links are cut together, so a switch reports about two in one report. A burst of 10,000 reaches about 4,500 switches.
 - **A hurricane is scattered.** My first thought was to kill the 6,000 switches nearest to a town. But a link whose ends die together needs no report, so that would have been a

@@ -19,7 +19,7 @@ one signed tape, and copies the agent's rule for choosing a home. That rule chan
 
 ## Tuning CometBFT
 
-The changes in `docs/peers.md` were made together, from reading its source, so none has a figure of its own. The main ones take
+The changes in `journal/runs/peers.md` were made together, from reading its source, so none has a figure of its own. The main ones take
 the work for each report out of its consensus goroutine: no mempool, one transaction a block, signatures verified ahead, and
 the view applied behind. These settings were then tried, at 5,000 a second, mostly with one run of 4 or 5 s each:
 
@@ -98,7 +98,7 @@ Past its limit it falls off faster: at 52,500 the p99 was 999 ms against 634. Th
 
 ## With the AVX2 verifier
 
-Three runs at 0efbb73, on a Zen 3. `docs/peers/trials.csv` has the trials. The virtual cores waited for the host's for 204 s in 7,560 s of work, and I have that only for the three together.
+Three runs at 0efbb73, on a Zen 3. `journal/runs/peers.csv` has the trials. The virtual cores waited for the host's for 204 s in 7,560 s of work, and I have that only for the three together.
 
 | Run | Highest rate: Cairn, CometBFT | Healthy p99, ms | Two stopped, ms |
 |---|---|---|---|

@@ -107,7 +107,7 @@ window's p99, and the longest gap between commits. Bold breaks the promise.
 `forge`, `replay` and `equivocate` ended with exactly the liars convicted, and no honest controller ever was.
 With two controllers out, the slowest of the other five sets the pace, and they carry all the switches. The four
 bold runs came before the last two changes to the leader's deadlines, and were not repeated on those machines;
-[promises.md](../docs/promises.md) has later runs there. The `replay` run there had no exports to check.
+[promises.md](runs/promises.md) has later runs there. The `replay` run there had no exports to check.
 
 ### Restarts
 

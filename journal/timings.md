@@ -1,6 +1,6 @@
 # Timing every call and command again
 
-The tables of docs/timings.md dated from before lanes. I measured them again to find anything that had become much slower: the calls and
+The tables of journal/runs/timings.md dated from before lanes. I measured them again to find anything that had become much slower: the calls and
 commands at 640ec8c, and the starts at cbd1d79. The old figures are of bc4ce38, on another day, and nobody noted whether that machine had
 AVX-512. This one did not. Rows that nobody had touched moved by up to a fifth or so, so only larger changes are listed.
 

@@ -2,7 +2,7 @@
 //
 // It is a second opinion, so it shares no logic with the controller. It decodes with the generated
 // schemas and the lab's file readers, and has its own code for headers, signatures, certificates,
-// the plan, links, flows and routes, each written the plain way. docs/checker.md lists the rules.
+// the plan, links, flows and routes, each written the plain way. lab/docs/checker.md lists the rules.
 package check
 
 import (

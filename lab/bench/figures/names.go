@@ -62,7 +62,7 @@ func lookup(name string) (whole drill, known bool) {
 }
 
 // schedules is the folder of the schedules that are named by their files.
-var schedules = filepath.Join("docs", "promises")
+var schedules = filepath.Join("lab", "schedules")
 
 // schedule returns a minute of the storm, with the faults of a file in the format of faults.csv.
 func schedule(file string) (d drill, known bool) {

@@ -1,5 +1,5 @@
 // Command peers measures Cairn beside CometBFT and etcd, on the same signed reports, cores, disks
-// and delays. It is a module of its own, so that Cairn depends on neither. See docs/peers.md.
+// and delays. It is a module of its own, so that Cairn depends on neither. See lab/docs/peers.md.
 package main
 
 import (

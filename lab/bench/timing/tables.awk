@@ -1,5 +1,4 @@
-# Reads figures (table, row, column, value) and then a page, and prints the page with the ranges of the figures in
-# the table that follows each line "<!-- TABLE -->", under a caption.
+# Reads figures (table, row, column, value), and prints each table with the ranges of its figures, under a caption.
 # In a column's name, a semicolon stands for a comma.
 
 function shown(x, text) {
@@ -21,7 +20,7 @@ function show(table, r, c, line, rule) {
 		rule = rule "---|"
 	}
 	gsub(";", ",", line)
-	print "\n" caption "\n\n" line "\n" rule
+	print "## " table "\n\n" caption "\n\n" line "\n" rule
 	for (r = 1; r <= rows[table]; r++) {
 		line = "| " row[table, r] " |"
 		for (c = 1; c <= columns[table]; c++) line = line " " cell(table SUBSEP row[table, r] SUBSEP column[table, c]) " |"
@@ -30,20 +29,13 @@ function show(table, r, c, line, rule) {
 	print ""
 }
 
-NR == FNR {
+{
+	if (!($1 in rows)) tables[++count] = $1
 	if (!hasRow[$1, $2]++) row[$1, ++rows[$1]] = $2
 	if (!hasColumn[$1, $3]++) column[$1, ++columns[$1]] = $3
 	key = $1 SUBSEP $2 SUBSEP $3
 	if (!(key in low) || $4 < low[key]) low[key] = $4 + 0
 	if (!(key in high) || $4 > high[key]) high[key] = $4 + 0
-	next
 }
 
-replacing && /^(\||Measured |$)/ { next }
-
-{
-	print
-	split($0, words, " ")
-	replacing = words[1] == "<!--" && words[2] in rows
-	if (replacing) show(words[2])
-}
+END { for (t = 1; t <= count; t++) show(tables[t]) }

@@ -1,5 +1,5 @@
 // Package history is the record of a drill: what switches, readers, controllers and operators sent
-// and got. It only stores and loads, and judges nothing. docs/history.md describes the format.
+// and got. It only stores and loads, and judges nothing. lab/docs/history.md describes the format.
 package history
 
 import (

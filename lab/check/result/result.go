@@ -1,5 +1,5 @@
 // Package result turns a drill's history into its figures, which are the contents of result.json.
-// docs/lab.md defines each one.
+// lab/README.md defines each one.
 package result
 
 import (

@@ -10,7 +10,7 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// Services says how the plan's services fared. docs/forwarding-drills.md defines each figure.
+// Services says how the plan's services fared. lab/docs/forwarding-drills.md defines each figure.
 type Services struct {
 	Planned    int    `json:"planned"`
 	Restored   Spread `json:"restored_ms"`

@@ -11,7 +11,7 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// Writes says how the applications' writes fared. docs/forwarding-drills.md defines each figure.
+// Writes says how the applications' writes fared. lab/docs/forwarding-drills.md defines each figure.
 type Writes struct {
 	Applied    int     `json:"applied"`
 	Refused    int     `json:"refused"`

@@ -29,7 +29,7 @@ func TestSides(t *testing.T) {
 }
 
 func TestTheSchedulesSplitBetweenKernelAndLab(t *testing.T) {
-	paths, _ := filepath.Glob("../../../docs/promises/hosts/*.csv")
+	paths, _ := filepath.Glob("../../schedules/hosts/*.csv")
 	if len(paths) == 0 {
 		t.Fatal("there are no schedules")
 	}

@@ -1,5 +1,5 @@
 // Package comet enters CometBFT in the comparison: the library's own node, with Cairn's evidence
-// checks and view as its application. docs/peers.md lists what it is spared.
+// checks and view as its application. lab/docs/peers.md lists what it is spared.
 package comet
 
 import (

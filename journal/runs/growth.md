@@ -1,11 +1,13 @@
 # Growth
 
+*This report was a page of the manual up to 4f6cd8d. The current figures are in [performance](../../docs/performance.md).*
+
 This page says how Cairn behaves with more controllers and on a larger network. In a storm of 5,000 updates a second, the promised p99 of 500 ms held with 4, 7, 13 and 31
-controllers. With more than seven, liars that lead one after another can [exceed it](protocol.md#the-worst-delay) for that stretch. At ten times the network it held with no fault, with a wiped controller, and with two controllers paused at each burst. **It did not hold there when two controllers were killed
+controllers. With more than seven, liars that lead one after another can [exceed it](../../docs/protocol.md#the-worst-delay) for that stretch. At ten times the network it held with no fault, with a wiped controller, and with two controllers paused at each burst. **It did not hold there when two controllers were killed
 and restarted every 10 s.** One cause of that has since been fixed, but the run has not been repeated. No run lost an update.
 
-All figures in the tables of results are of the fourth release (commit 0efbb73), and each controller had a virtual machine of 4 cores to itself. [performance.md](performance.md#method) describes the machines and the storm. It also shows how the
-highest [rate](performance.md#rates) grows with cores. Times are in ms unless a unit is given.
+All figures in the tables of results are of the fourth release (commit 0efbb73), and each controller had a virtual machine of 4 cores to itself. [performance.md](../../docs/performance.md#method) describes the machines and the storm. It also shows how the
+highest [rate](../../docs/performance.md#rates) grows with cores. Times are in ms unless a unit is given.
 
 ## More controllers
 
@@ -18,12 +20,12 @@ These are storms on the reference network: the drill `long` for 7 controllers, a
 | 13 | 3 | 57.0–59.7 | 126–129 | 133–136 | 1.26–1.31 | 475–509 | 8.6–9.2 |
 | 31 | 1 | 91.4 | 158: **missed** | 174 | 1.36 | 598 | 25.2 |
 
-![Latency, CPU and load time by the number of controllers](growth/controllers.svg)
+![Latency, CPU and load time by the number of controllers](controllers.svg)
 
-`lab/bench/plot` draws that from [controllers.csv](growth/controllers.csv).
+`lab/bench/plot` draws that from [controllers.csv](controllers.csv).
 
 No run changed its leader or failed a read, and a controller's CPU hardly depends on the size of the cluster. The median rises because a larger cluster cuts blocks less often, since each block costs
-every member two votes from every other. The p99 is set by the bursts, as it is with seven controllers; see [why targets are missed](performance.md#why-targets-are-missed). The misses with 4 and 31 were not profiled
+every member two votes from every other. The p99 is set by the bursts, as it is with seven controllers; see [why targets are missed](../../docs/performance.md#why-targets-are-missed). The misses with 4 and 31 were not profiled
 separately. Give each controller real cores, since several that share a small machine fall far behind a storm.
 
 ## Ten times the network
@@ -51,7 +53,7 @@ The checker passed the last three. It failed the first because the lab lost its 
 | All switches booted and certified | ≤ 90 s | 88–112 s: **missed** in three runs of four |
 | Peak memory | ≤ 2.5 GiB | 2.7–3.0 GiB: **missed** |
 
-[journal/tenfold.md](../journal/tenfold.md) has the profiles behind the next three sections, which come from slightly earlier builds, and the figures of each design that was tried.
+[journal/tenfold.md](../tenfold.md) has the profiles behind the next three sections, which come from slightly earlier builds, and the figures of each design that was tried.
 
 ### Why repeated kills broke the promise
 
@@ -59,8 +61,8 @@ The drill kills the leader and its successor every 10 s, and restarts them after
 
 - A controller takes 4 to 7 s from its start to its first vote. If it takes over 7 s, the next two kills end the quorum.
 - It takes back 1,200 sessions a second, and so needs 35 to 50 s for all of its switches. After a few rounds tens of thousands of switches have no home, and their reports wait for a handshake.
-- The longest waits, of 5 to 7 s, began at a restart and ended when that controller was up. Their [likely cause](../journal/bugs/call-waits-on-starting-home.md) is fixed.
-- A restarted controller needs 3 s to build its first bounds for [route searches](routes.md#how-routes-are-found), and about 40 s for the faster ones. When most controllers have just restarted, reads probably queue behind slow searches until they fail.
+- The longest waits, of 5 to 7 s, began at a restart and ended when that controller was up. Their [likely cause](../bugs/call-waits-on-starting-home.md) is fixed.
+- A restarted controller needs 3 s to build its first bounds for [route searches](../../docs/routes.md#how-routes-are-found), and about 40 s for the faster ones. When most controllers have just restarted, reads probably queue behind slow searches until they fail.
 
 ### Why the boot is late
 
@@ -95,5 +97,5 @@ These limits are reckoned from the figures above for 1.2 million switches, and a
 | Memory | A controller would need about 28 GiB, of which 12 is the view and 4 the sessions. One collection would take 11 s of CPU. | The same relays, and then a cluster for each region. |
 | Booting | It would take about 15 minutes. A table of 10 million flows alone needs 200 s, at the 50,000 a second that one switch may send. | Relays that also take the handshakes, and more reports under way for a booting switch. |
 | Heartbeats | One a minute from each switch would be 20,000 reports a second, which is four storms. | Lengthen the period with the network. |
-| Routes | A search takes about 20 µs on the reference network and 100 to 200 at ten times, so about 1 ms here. That is a whole core at the storm's rate of questions. The first bounds would take 25 s to build. | Routes from [mirrors](mirror.md) and local copies, and bounds for each region. |
+| Routes | A search takes about 20 µs on the reference network and 100 to 200 at ten times, so about 1 ms here. That is a whole core at the storm's rate of questions. The first bounds would take 25 s to build. | Routes from [mirrors](../../docs/mirror.md) and local copies, and bounds for each region. |
 | One log | Every controller checks and applies every update, and holds the whole view. | A cluster for each region, under one plan, with routes joined at the borders. |

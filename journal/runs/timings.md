@@ -1,5 +1,7 @@
 # Timings of reads, commands and start-up
 
+*This report was a page of the manual up to 4f6cd8d. The current figures are in [performance](../../docs/performance.md).*
+
 This page gives the time that each client call and each `cairnctl` command takes, how many routes a second a cluster answers, and how
 long controllers take to start. The scripts that measure them are in `lab/bench/timing`. They need the built programs on the
 `PATH`, `jq` and GNU `time`.
@@ -35,7 +37,7 @@ Measured on 32 cores (AMD EPYC, without AVX-512), with `--cores 3`.
 | verified | 46,255–48,062 |
 
 `lab/bench/timing/storm NETWORK OUT LOAD` adds such a reader to a reference storm of 20 s, on top of the drill's own 2,000 questions a
-second. The row `none` is the same drill with no added reader. [api.md](api.md#limits) gives the limits on reads.
+second. The row `none` is the same drill with no added reader. [api.md](../../docs/api.md#limits) gives the limits on reads.
 
 <!-- storms -->
 
@@ -49,7 +51,7 @@ Measured on 32 cores (AMD EPYC, without AVX-512), with no controller pinned to i
 
 Reading as fast as possible adds 7 to 16 ms, by the medians, to the commits' p99, which stays well within the promised 500 ms. Even with no added
 reader, the storm on this machine misses its target of 75 ms for a commit. It meets the 120 ms from a cut to a route in two runs of three.
-[performance.md](performance.md) has the figures for separate machines.
+[performance.md](../../docs/performance.md) has the figures for separate machines.
 
 ## Calls and commands
 
