@@ -67,8 +67,8 @@ count as survivors. This desk's own receipts are always read.`,
 		if reader, err := config.LoadClient(configPath()); err == nil && reader.Lineage.Cluster() == trusted.Cluster() { // With --trust, there may be no reader.
 			paths = slices.Concat(paths, desk.Of(reader).Paths())
 		}
-		found := &evidence{trusted: trusted, backups: map[string]snapshot.Snapshot{}}
-		if err := found.read(*rivals, paths); err != nil {
+		found := &rescue.Evidence{Trusted: trusted, Backups: map[string]snapshot.Snapshot{}}
+		if err := readEvidence(found, *rivals, paths); err != nil {
 			return err
 		}
 		if running {
@@ -76,13 +76,13 @@ count as survivors. This desk's own receipts are always read.`,
 				return err
 			}
 		}
-		if err := found.readArchives(paths); err != nil {
+		if err := readArchives(found, paths); err != nil {
 			return err
 		}
-		if len(found.backups) == 0 {
+		if len(found.Backups) == 0 {
 			return errors.New("there is nothing to draft from: no controller gave its evidence, and no backup or archive was named")
 		}
-		salvage, err := rescue.Gather(name, trusted, found.backups, found.receipts...)
+		salvage, err := rescue.Gather(name, trusted, found.Backups, found.Receipts...)
 		if err != nil {
 			return err
 		}
@@ -94,7 +94,7 @@ count as survivors. This desk's own receipts are always read.`,
 			}
 			return fmt.Errorf("%w; the evidence leads to epoch %d, whose controllers are %q", err, salvage.Lineage.Roster().Epoch, names)
 		}
-		for _, rival := range found.rivals {
+		for _, rival := range found.Rivals {
 			salvage.Supersede(rival)
 		}
 		salvage.Now = time.Now()

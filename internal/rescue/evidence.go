@@ -1,0 +1,55 @@
+package rescue
+
+import (
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/setup/desk"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
+)
+
+// Evidence is what a recovery is drafted from.
+type Evidence struct {
+	Trusted *cert.Lineage
+	// Rivals are the histories that the operators give up. What comes from one of them is passed over.
+	Rivals []*cert.Lineage
+	// Backups are by the name that errors give them.
+	Backups  map[string]snapshot.Snapshot
+	Receipts []desk.Receipt
+}
+
+func (e *Evidence) ofRival(l *cert.Lineage) bool {
+	roster := l.Roster().Hash[:]
+	return !e.Trusted.Knows(roster) && slices.ContainsFunc(e.Rivals, func(rival *cert.Lineage) bool { return rival.Knows(roster) })
+}
+
+// Add adds a backup, unless it is a rival's.
+func (e *Evidence) Add(name string, backup snapshot.Snapshot) {
+	if !e.ofRival(backup.Lineage) {
+		e.Backups[name] = backup
+	}
+}
+
+// AddReceipt adds a receipt, unless it is a rival's.
+func (e *Evidence) AddReceipt(r desk.Receipt) {
+	if !e.ofRival(r.Lineage) {
+		e.Receipts = append(e.Receipts, r)
+	}
+}
+
+// Newest returns the trusted lineage, as far as the evidence leads it on.
+func (e *Evidence) Newest() *cert.Lineage {
+	newest := e.Trusted
+	lead := func(other *cert.Lineage) {
+		if next, err := newest.Join(other); err == nil { // Gather deals with the rest.
+			newest = next
+		}
+	}
+	for _, backup := range e.Backups {
+		lead(backup.Lineage)
+	}
+	for _, r := range e.Receipts {
+		lead(r.Lineage)
+	}
+	return newest
+}
