@@ -1,6 +1,7 @@
 package layout
 
 import (
+	"go/ast"
 	"regexp"
 	"slices"
 	"strings"
@@ -78,4 +79,21 @@ func TestTheCheckerSharesOnlySchemasAndFileReaders(t *testing.T) {
 		}
 	}
 	s.forbid(t, []string{"lab/check"}, internal("replica/consensus signed/cert state/accuse state/fact state/merkle state/plan state/route state/view"))
+}
+
+// The linker drops Client.Copy from a program that never calls it, and with it all that only copy.go leads to.
+func TestOnlyAClientsLocalCopyLinksAReplicasParts(t *testing.T) {
+	s := readFiles(t, func(name string) bool { return !strings.HasSuffix(name, "_test.go") && name != "client/copy.go" })
+	for pkg, chain := range s.reach(t, "examples/router") {
+		if strings.HasPrefix(pkg, "internal/replica") || slices.Contains(internal("query/follow query/versions"), pkg) {
+			t.Error(chain)
+		}
+	}
+	for _, file := range s.files(t, "client") {
+		for node := range ast.Preorder(file) {
+			if name, ok := node.(*ast.Ident); ok && name.Name == "Copy" {
+				t.Error("the client names Copy outside copy.go")
+			}
+		}
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/costs"
 	"github.com/cairn-sdn/cairn/internal/state/view"
@@ -19,7 +18,7 @@ const (
 // KeepReady has the bounds for route searches follow the newest version, whether or not anyone asks, until
 // ctx ends. Readers turn to a server all at once, and searches without bounds are a hundred times slower.
 // A server that is behind catches up first.
-func (c *Cache) KeepReady(ctx context.Context, ring *versions.Ring) {
+func (c *Cache) KeepReady(ctx context.Context, ring interface{ FreshView() *view.View }) {
 	tick := time.NewTicker(prepareEvery)
 	defer tick.Stop()
 	var prepared ident.Hash
@@ -29,10 +28,10 @@ func (c *Cache) KeepReady(ctx context.Context, ring *versions.Ring) {
 			return
 		case <-tick.C:
 		}
-		if fresh, _ := ring.Fresh(); !fresh {
+		v := ring.FreshView()
+		if v == nil {
 			continue
 		}
-		v := ring.Latest().View
 		if layout := v.Plan().Layout(); layout != prepared {
 			prepared = layout
 			c.Prepare(v)

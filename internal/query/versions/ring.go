@@ -196,6 +196,14 @@ func (r *Ring) Fresh() (fresh bool, age time.Duration) {
 	return elapsed.Between(until, now) < 0, max(now.Sub(s.added), now.Sub(time.UnixMicro(s.Header.Time)), 0)
 }
 
+// FreshView returns the latest view, or nil if that is not known to be current.
+func (r *Ring) FreshView() *view.View {
+	if fresh, _ := r.Fresh(); !fresh {
+		return nil
+	}
+	return r.Latest().View
+}
+
 // Age returns how old a version is, given its block's time.
 func (r *Ring) Age(version uint64, proposed int64) time.Duration {
 	age := max(time.Since(time.UnixMicro(proposed)), 0)
