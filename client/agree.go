@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -19,8 +20,20 @@ type word struct {
 	from    *peer
 	digest  ident.Hash
 	answers []byte
+	// version is the one that the answers name, or 0.
+	version uint64
 	// stale says that it is no word for the version's being on a quorum's disks.
 	stale bool
+}
+
+// versionOf reads the first field of encoded answers. The rest is not decoded until others have signed it too.
+func versionOf(answers []byte) uint64 {
+	number, kind, n := protowire.ConsumeTag(answers)
+	if n < 0 || number != 1 || kind != protowire.VarintType {
+		return 0
+	}
+	version, _ := protowire.ConsumeVarint(answers[n:])
+	return version
 }
 
 // timeFor returns what a controller is allowed for working out the answers.
@@ -53,11 +66,11 @@ func (c *Client) wordOf(ctx context.Context, h head, p *peer, request *pb.AskReq
 	if err != nil {
 		return word{}, p.failed(err)
 	}
-	w := word{p, ident.Sum(reply.Answers), reply.Answers, reply.Stale}
+	w := word{p, ident.Sum(reply.Answers), reply.Answers, versionOf(reply.Answers), reply.Stale}
 	if p != c.mirror && !p.Key.Verify(keys.Answer, h.lineage.Cluster(), w.digest, reply.Signature) {
 		return w, c.caught(p, errors.New("its answer does not carry its signature"))
 	}
-	if w.stale && (h.hearsay || !c.mayStandIn(ctx, h, w.version())) {
+	if w.stale && (h.hearsay || !c.mayStandIn(ctx, h, w.version)) {
 		return w, fmt.Errorf("%s is stale, and cannot vouch for version %d", p.Name, h.version)
 	}
 	return w, nil
@@ -111,7 +124,7 @@ func (c *Client) agreeOn(ctx context.Context, h head, order []*peer, request *pb
 func (c *Client) judgeDissent(h head, w, agreed word) {
 	var said pb.RouteAnswers
 	err := said.UnmarshalVT(w.answers)
-	switch honest := err == nil && said.Version != agreed.version() && h.admits(said.Version); {
+	switch honest := err == nil && said.Version != agreed.version && h.admits(said.Version); {
 	case honest && said.Version == h.version:
 	case honest && said.InsteadOf == h.version:
 		w.from.shun(shunLate)

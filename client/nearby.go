@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -35,9 +33,9 @@ func (c *Client) askNearby(ctx context.Context, questions []*pb.RouteQuestion, a
 	h.version, h.brisk = max(h.version, floor, atLeast), true
 	order := h.inOrder(quickQueue, timeFor(questions))
 	lead := c.askLead(ctx, h, order, questions)
-	if version := lead.version(); lead != nil && (version == h.version || version > h.version && !lead.stale) {
-		h.hearsay = version > h.version
-		h.version, order = version, slices.DeleteFunc(order, func(p *peer) bool { return p == lead.from })
+	if lead != nil && (lead.version == h.version || lead.version > h.version && !lead.stale) {
+		h.hearsay = lead.version > h.version
+		h.version, order = lead.version, slices.DeleteFunc(order, func(p *peer) bool { return p == lead.from })
 	} else {
 		// It is late, behind or stale. The version in hand will do.
 		lead, order = nil, h.inOrder(quickQueue, timeFor(questions))
@@ -84,20 +82,6 @@ func (c *Client) nextLead(order []*peer, few int) *peer {
 	p := slices.MinFunc(fit[:min(few, len(fit))], func(a, b *peer) int { return cmp.Compare(a.lastLed.Load(), b.lastLed.Load()) })
 	p.lastLed.Store(c.leads.Add(1))
 	return p
-}
-
-// version returns the version that the answers name, or 0. It is their first field, and the
-// rest is not decoded until others have signed it too.
-func (w *word) version() uint64 {
-	if w == nil {
-		return 0
-	}
-	number, kind, n := protowire.ConsumeTag(w.answers)
-	if n < 0 || number != 1 || kind != protowire.VarintType {
-		return 0
-	}
-	version, _ := protowire.ConsumeVarint(w.answers[n:])
-	return version
 }
 
 // doubt bars a controller from leading if the others have still not reached a version that it named.

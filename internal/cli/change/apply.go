@@ -137,27 +137,6 @@ func (a *attempt) fate(ctx context.Context, tip plan.Mark, version uint64) error
 	return nil
 }
 
-// Commit drafts a change of the cluster's present plan, signs it with the operators' keys and applies
-// it. It suits a program that holds enough of those keys, such as a lab.
-func Commit(ctx context.Context, cluster Cluster, operators []keys.Private[keys.Operator], fill func(*Draft)) (client.AsOf, error) {
-	base, asOf, err := cluster.Plan(ctx)
-	if err != nil {
-		return asOf, err
-	}
-	d := NewDraft(base)
-	fill(d)
-	p, err := d.Finish("")
-	if err != nil {
-		return asOf, err
-	}
-	for _, key := range operators {
-		if err := p.Sign(key); err != nil {
-			return asOf, err
-		}
-	}
-	return Apply(ctx, cluster, p)
-}
-
 // Drafter drafts an on-call change, given the present plan and block time. See Drain and Undrain.
 type Drafter func(base *plan.Plan, now time.Time) (*Proposal, error)
 

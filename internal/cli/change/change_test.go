@@ -131,14 +131,20 @@ func TestApplyBelievesOnlyTheCertifiedPlan(t *testing.T) {
 	}
 }
 
-func TestCommitWaitsUntilTheTrustFileListsTheNewRoster(t *testing.T) {
+func TestApplyWaitsUntilTheTrustFileListsTheNewRoster(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := must.Get(bootstrap.New(line(3), bootstrap.Options{Seed: 1}))
 		c := &cluster{plan: f.Plan, unfollowed: 5}
 		c.submit = c.commit
-		must.Get(change.Commit(t.Context(), c, f.Operators, func(d *change.Draft) { d.RemoveController("c2") }))
+		d := change.NewDraft(f.Plan)
+		d.RemoveController("c2")
+		p := must.Get(d.Finish(""))
+		for _, key := range f.Operators {
+			must.Pass(t, p.Sign(key))
+		}
+		must.Get(change.Apply(t.Context(), c, p))
 		if c.Membership().Epoch != 2 || c.plan.Roster().Named("c2") != nil {
-			t.Error("Commit returned early")
+			t.Error("Apply returned early")
 		}
 	})
 }

@@ -42,9 +42,6 @@ var errTooLarge = fmt.Errorf("the file is larger than %d MiB", MaxFileSize>>20)
 
 // Import reads a topology, whose format it tells from the content. Errors call
 // it by name.
-func Import(src io.Reader, name string) (*Result, error) { return Options{}.Import(src, name) }
-
-// Import is the function [Import], with these options.
 func (o Options) Import(src io.Reader, name string) (*Result, error) {
 	raw, err := io.ReadAll(io.LimitReader(src, MaxFileSize+1))
 	if err != nil {

@@ -82,7 +82,7 @@ func TestEachFormat(t *testing.T) {
 }
 
 func TestNetBoxTableExport(t *testing.T) {
-	result, err := Import(strings.NewReader("ID;Device A;Termination A;Device B;Termination B;Type;Status\n1;a;e1;b;e2;CAT6;Connected\n2;a;PSU;pdu;1;Power;Connected\n"), "x")
+	result, err := Options{}.Import(strings.NewReader("ID;Device A;Termination A;Device B;Termination B;Type;Status\n1;a;e1;b;e2;CAT6;Connected\n2;a;PSU;pdu;1;Power;Connected\n"), "x")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -103,7 +103,7 @@ func TestUnevenCostsBecomeTheHigherOnRequest(t *testing.T) {
 }
 
 func TestFractionalMetricsKeepTheirOrder(t *testing.T) {
-	result, err := Import(strings.NewReader(`<graphml><key id="w" for="edge" attr.name="weight"><default>0.2</default></key><graph>
+	result, err := Options{}.Import(strings.NewReader(`<graphml><key id="w" for="edge" attr.name="weight"><default>0.2</default></key><graph>
 		<node id="a"><graph><node id="b"/></graph></node>
 		<edge source="a" target="b"/><edge source="a" target="b"><data key="w">0.4</data></edge></graph></graphml>`), "x")
 	if err != nil {
@@ -138,7 +138,7 @@ func TestErrorsNameTheCause(t *testing.T) {
 		pair + "edge [ source 1 target 2 cost -4 ] ]":    `the cost "-4"`,
 		pair + "edge [ source 1 target 2 cost 1e9 ] ]":   "above 16777215",
 	} {
-		if _, err := Import(strings.NewReader(input), "x"); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := (Options{}).Import(strings.NewReader(input), "x"); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%.60q: got %v, want %q", input, err, want)
 		}
 	}
@@ -171,7 +171,7 @@ func FuzzImport(f *testing.F) {
 	f.Add([]byte(onosLinks(onosLink("a", "[e1](1)", "b", "1", `,"annotations":{"metric":0.5}`))))
 	dir := f.TempDir()
 	f.Fuzz(func(t *testing.T, input []byte) {
-		result, err := Import(bytes.NewReader(input), "x")
+		result, err := Options{}.Import(bytes.NewReader(input), "x")
 		if err != nil {
 			return
 		}

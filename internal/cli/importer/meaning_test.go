@@ -98,7 +98,7 @@ func TestAnImportKeepsTheFilesMeaning(t *testing.T) {
 			importHeader + "r1,dcim.interface,e1,r2,dcim.interface,e1,40,km\nr1,dcim.interface,e2,r2,dcim.interface,e2,500,m\n", "r1 r2 r1:e1-r2:e1=40000 r1:e2-r2:e2=500", "",
 		},
 	} {
-		result, err := Import(strings.NewReader(c.input), "x")
+		result, err := Options{}.Import(strings.NewReader(c.input), "x")
 		if err != nil {
 			t.Errorf("%s: %v", name, err)
 		} else if got, notes := outline(result.Network), strings.Join(result.Notes, "\n"); got != c.want || !strings.Contains(notes, c.note) {
@@ -130,7 +130,7 @@ func TestWhatCannotBeKeptIsRefusedWithItsLine(t *testing.T) {
 		onosLinks(onosLink("a", "[e1](1)", "b", "1", ""), onosLink("b", "1", "a", "[e2](1)", "")): `line 3: port 1 of "a" is named both "e1" and "e2"`,
 		onosLinks(onosLink("a", "1", "b", "1", `,"annotations":{"metric":3}`), onosLink("b", "1", "a", "1", `,"annotations":{"metric":4}`)): "line 3: this link costs 4 here and 3 on line 2",
 	} {
-		if _, err := Import(strings.NewReader(input), "x"); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := (Options{}).Import(strings.NewReader(input), "x"); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q, from\n%s", err, want, input)
 		}
 	}
@@ -146,7 +146,7 @@ func TestCostsKeepTheirRatiosAtAnyMagnitude(t *testing.T) {
 			digits[i] = 1 + r.Uint64N(9999)
 			attrs[i] = fmt.Sprintf("%s %de%d", key, digits[i], exponent)
 		}
-		result, err := Import(strings.NewReader(sides(attrs[0], attrs[1], attrs[2])), "x")
+		result, err := Options{}.Import(strings.NewReader(sides(attrs[0], attrs[1], attrs[2])), "x")
 		if err != nil {
 			t.Fatal(attrs, err)
 		}
@@ -169,7 +169,7 @@ west,%s,firewall
 	if got := read(t, dir, netfile.PoliciesFile); !strings.Contains(got, "west,east,firewall") {
 		t.Errorf("got %s", got)
 	}
-	if _, err := Import(strings.NewReader(fmt.Sprintf(export, "north")), "x"); err == nil || !strings.Contains(err.Error(), `"north" is not the region`) {
+	if _, err := (Options{}).Import(strings.NewReader(fmt.Sprintf(export, "north")), "x"); err == nil || !strings.Contains(err.Error(), `"north" is not the region`) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -193,7 +193,7 @@ func TestJunkIsRefusedWithoutBeingStored(t *testing.T) {
 		runtime.ReadMemStats(&before)
 		_, _ = io.ReadAll(strings.NewReader(input)) // What this takes depends on the build: twice as much with the race detector.
 		runtime.ReadMemStats(&read)
-		_, err := Import(strings.NewReader(input), "x")
+		_, err := Options{}.Import(strings.NewReader(input), "x")
 		runtime.ReadMemStats(&after)
 		if took := after.TotalAlloc - read.TotalAlloc; err == nil || !strings.Contains(err.Error(), c.want) || took > read.TotalAlloc-before.TotalAlloc+size*5/2 {
 			t.Errorf("%s%s...: took %d MiB, and got %v", c.start, c.unit, took>>20, err)
@@ -206,7 +206,7 @@ func TestMoreNodesThanTheLimitAreRefused(t *testing.T) {
 	for i := range MaxNodes + 1 {
 		fmt.Fprintf(&input, "node [ id %d ]\n", i)
 	}
-	if _, err := Import(strings.NewReader("graph [ "+input.String()+"]"), "x"); err == nil || !strings.Contains(err.Error(), "line 250001: the file has more than 250000 nodes") {
+	if _, err := (Options{}).Import(strings.NewReader("graph [ "+input.String()+"]"), "x"); err == nil || !strings.Contains(err.Error(), "line 250001: the file has more than 250000 nodes") {
 		t.Errorf("got %v", err)
 	}
 }
@@ -217,7 +217,7 @@ func TestAnImportKeepsDucts(t *testing.T) {
 		onosLinks(onosLink("a", "1", "b", "1", `,"annotations":{"SRLG":"y"}`), onosLink("b", "1", "a", "1", `,"annotations":{"srlg":"x"}`)),
 		"Termination A,Termination B,Device A,Device B,Status,cf_duct\ne1,e1,r1,r2,Connected,x;y\n",
 	} {
-		if result, err := Import(strings.NewReader(input), "x"); err != nil || result.Network.Links[0].Ducts != "x;y" {
+		if result, err := (Options{}).Import(strings.NewReader(input), "x"); err != nil || result.Network.Links[0].Ducts != "x;y" {
 			t.Errorf("%s gives %v, %v", input, result, err)
 		}
 	}

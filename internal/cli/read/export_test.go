@@ -55,7 +55,7 @@ func TestRevokingBothEndsOfAQuarantinedLinkDoesNotGetItPlanned(t *testing.T) {
 				t.Errorf("reading the folder gives %v", err)
 			}
 			graph := must.Get(run(t, cluster, "export", "graphml", "-"))
-			if links := must.Get(importer.Import(strings.NewReader(graph), "export")).Network.Links; !slices.Equal(links, standin.Sample().Links) {
+			if links := must.Get(importer.Options{}.Import(strings.NewReader(graph), "export")).Network.Links; !slices.Equal(links, standin.Sample().Links) {
 				t.Errorf("the import has the links %v", links)
 			}
 		})
@@ -73,7 +73,7 @@ func TestEachExportThatCanBeReadBackMarksARevokedSwitch(t *testing.T) {
 	want(t, cluster, "export csv "+dir)
 	check("csv")
 	graph := must.Get(run(t, cluster, "export", "graphml", "-"))
-	must.Pass(t, netfile.WriteTopology(dir, must.Get(importer.Import(strings.NewReader(graph), "export")).Network))
+	must.Pass(t, netfile.WriteTopology(dir, must.Get(importer.Options{}.Import(strings.NewReader(graph), "export")).Network))
 	check("graphml")
 }
 
@@ -83,7 +83,7 @@ func TestEachExportThatCanBeReadBackKeepsDucts(t *testing.T) {
 	cluster, dir := standin.New(t, network), t.TempDir()
 	want(t, cluster, "export csv "+dir)
 	graph := must.Get(run(t, cluster, "export", "graphml", "-"))
-	for _, n := range []*netfile.Network{must.Get(netfile.Read(dir)), must.Get(importer.Import(strings.NewReader(graph), "export")).Network} {
+	for _, n := range []*netfile.Network{must.Get(netfile.Read(dir)), must.Get(importer.Options{}.Import(strings.NewReader(graph), "export")).Network} {
 		if !slices.Equal(n.Links, network.Links) {
 			t.Errorf("the links are %v", n.Links)
 		}

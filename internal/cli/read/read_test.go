@@ -221,7 +221,7 @@ func TestExportsReadBack(t *testing.T) {
 	want(t, cluster, "export csv --force --json "+dir, `"version": 5`)
 
 	graph, _ := run(t, cluster, "export", "graphml", "-")
-	imported, err := importer.Import(strings.NewReader(graph), "export")
+	imported, err := importer.Options{}.Import(strings.NewReader(graph), "export")
 	if err != nil || len(imported.Network.Links) != 5 || imported.Network.Links[4] != network.Links[4] || imported.Network.Switches[2].Role != netfile.Firewall {
 		t.Errorf("got %+v, %v from:\n%s", imported, err, graph)
 	}

@@ -13,7 +13,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
-	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/storage/store"
 	"github.com/cairn-sdn/cairn/internal/storage/vfs"
 )
@@ -90,20 +89,6 @@ func Trial(dir string, c *bootstrap.Cluster) error {
 	w.create(filepath.Join(dir, config.ClientFile), config.ClientText(), public)
 	w.create(filepath.Join(dir, config.MirrorFile), config.MirrorText(), public)
 	return w.err
-}
-
-// ReadOperators returns the operators' keys that Trial wrote under dir.
-func ReadOperators(dir string) ([]keys.Private[keys.Operator], error) {
-	var list []keys.Private[keys.Operator]
-	for {
-		key, err := config.ReadKey[keys.Operator](OperatorKeyPath(dir, len(list)+1))
-		if errors.Is(err, fs.ErrNotExist) && len(list) > 0 {
-			return list, nil
-		} else if err != nil {
-			return nil, err
-		}
-		list = append(list, key)
-	}
 }
 
 func createData(dir string, cluster ident.Cluster, m *cert.Member) error {

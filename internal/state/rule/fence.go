@@ -31,11 +31,6 @@ const (
 	WithToken = "any service's label, with the link's token"
 )
 
-// Owns reports whether a cookie is that of a rule, the fence or the trap.
-func Owns(cookie uint64) bool {
-	return cookie&CookieMask == Cookie || cookie == FenceCookie || cookie == TrapCookie
-}
-
 // TokenGate returns a port's gate as a driver reports it. The controllers never set one, but may remove one that only echoes keep open.
 func TokenGate(port string) *pb.Flow {
 	return &pb.Flow{

@@ -4,16 +4,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"strconv"
 	"time"
 
+	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/cli/change"
 	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/setup/install"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/lab/check/history"
 	"github.com/cairn-sdn/cairn/lab/drill/clock"
 	"github.com/cairn-sdn/cairn/lab/drill/runfolder"
@@ -40,16 +44,16 @@ func (w witnessed) SubmitChange(ctx context.Context, body []byte) error {
 
 // change has the operators sign a change, and send it no sooner than it is due. It reports whether the
 // change committed before the supervisor stopped.
-func (s *Supervisor) change(record *history.Writer, what string, due time.Time, fill func(*change.Draft)) bool {
+func (s *Supervisor) change(record *history.Writer, what string, due time.Time, fill func(*change.Draft, *plan.Plan)) bool {
 	s.signing.Lock()
 	defer s.signing.Unlock()
-	operators, err := install.ReadOperators(string(s.folder.Dir))
+	operators, err := readOperators(string(s.folder.Dir))
 	if err != nil {
 		s.cancel(err)
 		return false
 	}
 	return clock.Poll(s.ctx, tryAgain, func() bool {
-		asOf, err := change.Commit(s.ctx, witnessed{change.Reader{Client: s.client}, record, what, due}, operators, fill)
+		asOf, err := commit(s.ctx, witnessed{change.Reader{Client: s.client}, record, what, due}, operators, fill)
 		if err == nil {
 			s.Say(fmt.Sprintf("the operators' order to %s holds from version %d", what, asOf.Version))
 		} else if s.ctx.Err() == nil && !errors.Is(err, change.ErrEmpty) {
@@ -57,6 +61,40 @@ func (s *Supervisor) change(record *history.Writer, what string, due time.Time, 
 		}
 		return err == nil || errors.Is(err, change.ErrEmpty)
 	})
+}
+
+// commit drafts a change of the cluster's present plan, signs it with the operators' keys and applies it.
+func commit(ctx context.Context, cluster change.Cluster, operators []keys.Private[keys.Operator], fill func(*change.Draft, *plan.Plan)) (client.AsOf, error) {
+	base, asOf, err := cluster.Plan(ctx)
+	if err != nil {
+		return asOf, err
+	}
+	d := change.NewDraft(base)
+	fill(d, base)
+	p, err := d.Finish("")
+	if err != nil {
+		return asOf, err
+	}
+	for _, key := range operators {
+		if err := p.Sign(key); err != nil {
+			return asOf, err
+		}
+	}
+	return change.Apply(ctx, cluster, p)
+}
+
+// readOperators returns the operators' keys that install.Trial wrote under dir.
+func readOperators(dir string) ([]keys.Private[keys.Operator], error) {
+	var list []keys.Private[keys.Operator]
+	for {
+		key, err := config.ReadKey[keys.Operator](install.OperatorKeyPath(dir, len(list)+1))
+		if errors.Is(err, fs.ErrNotExist) && len(list) > 0 {
+			return list, nil
+		} else if err != nil {
+			return nil, err
+		}
+		list = append(list, key)
+	}
 }
 
 // evict gives the controller that was hit, if any, a successor on the same machine. The k-th eviction
@@ -89,7 +127,7 @@ func (s *Supervisor) replace(old *controller, place bootstrap.Controller) error 
 	if err != nil {
 		return err
 	}
-	replaced := s.change(old.record, fmt.Sprintf("replace %s by %s", old.name, place.Name), time.Time{}, func(d *change.Draft) {
+	replaced := s.change(old.record, fmt.Sprintf("replace %s by %s", old.name, place.Name), time.Time{}, func(d *change.Draft, _ *plan.Plan) {
 		d.RemoveController(old.name)
 		d.Add(bootstrap.Keys{Members: []bootstrap.Member{successor}})
 	})

@@ -11,6 +11,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/setup/install"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/lab/drill/clock"
 	"github.com/cairn-sdn/cairn/lab/workload"
 )
@@ -55,7 +56,7 @@ func (s *Supervisor) pardon(c *controller) {
 		now := lineage.Roster().Named(c.name)
 		return now != nil && now.Key.Public() != next.Key
 	}
-	applied := s.change(c.record, "pardon "+c.name, time.Time{}, func(d *change.Draft) {
+	applied := s.change(c.record, "pardon "+c.name, time.Time{}, func(d *change.Draft, _ *plan.Plan) {
 		if pending() {
 			d.Pardon(c.name)
 			d.Add(bootstrap.Keys{Members: []bootstrap.Member{next}})

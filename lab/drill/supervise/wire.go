@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/cli/change"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/lab/drill/clock"
 	"github.com/cairn-sdn/cairn/lab/workload"
 )
@@ -21,8 +22,8 @@ func (s *Supervisor) wire(row int, f workload.Fault, due time.Time) {
 		}
 		s.errands.Go(func() {
 			clock.Until(s.ctx, due.Add(-draftAhead))
-			s.change(m.own.record, fmt.Sprintf("plan %d more links", f.Links), due, func(d *change.Draft) {
-				n := d.Base().Network()
+			s.change(m.own.record, fmt.Sprintf("plan %d more links", f.Links), due, func(d *change.Draft, base *plan.Plan) {
+				n := base.Network()
 				planned := len(n.Links)
 				for i := 0; i < f.Links && planned > 0; i++ {
 					l := n.Links[i*planned/f.Links]
