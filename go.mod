@@ -29,6 +29,7 @@ require (
 require (
 	github.com/mdlayher/netlink v1.11.2
 	github.com/osrg/gobgp/v4 v4.13.0
+	go.yaml.in/yaml/v3 v3.0.5
 )
 
 require (

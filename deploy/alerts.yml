@@ -38,6 +38,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: One more failure would stop writes.
+          description: Run `cairnctl status` to see who is missing. Two controllers that are cut from each other count as one failure.
       - alert: CairnControllerConvicted
         expr: >
           count by (controller) (group by (controller, instance) (cairn_convicted{job="cairn"} == 1))
@@ -66,6 +67,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: The 99th percentile of commits is over the plan's promise.
+          description: More than f controllers say so. Look for slow disks, starved processors, packet loss, and more updates than the plan's rate.
       - alert: CairnControllerDown
         expr: min by (job, instance) (up{job="cairn"}) == 0
         for: 1m
@@ -93,7 +95,7 @@ groups:
         expr: quantile(0.5, max by (instance) (increase(cairn_term_changes_total{job="cairn"}[10m]))) > 10
         labels: {severity: ticket}
         annotations:
-          summary: Leaders are often replaced.
+          summary: The leader has changed more than 10 times in 10 minutes.
           description: Look for slow disks, starved processors and packet loss between sites.
       - alert: CairnBadInputFromController
         expr: >
@@ -104,12 +106,14 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: More controllers than may lie have refused bad input from {{ $labels.from }}.
+          description: Treat it as compromised, even if `cairnctl accusations` has no proof.
       - alert: CairnQuarantinedLinks
         expr: quantile(0.5, max by (instance) (cairn_quarantined_links{job="cairn"})) > 0
         for: 1m
         labels: {severity: ticket}
         annotations:
           summary: Links are up against the plan, and carry no routes.
+          description: Run `cairnctl links` to see which. Mend the cabling, or add them to the plan.
       - alert: CairnContestedSwitches
         expr: quantile(0.5, max by (instance) (cairn_contested_switches{job="cairn"})) > 0
         labels: {severity: page}
@@ -167,18 +171,21 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: Syncs on {{ $labels.instance }} are slow, and each commit waits for three.
+          description: One sync in a hundred takes over 25 ms. Give the controller a faster disk, or one of its own.
       - alert: CairnOverloaded
         expr: max by (job, instance) (rate(cairn_refusals_total{job="cairn", reason="busy"}[2m])) > 0
         for: 5m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} keeps pushing reports back to their switches."
+          description: Switches wait for credit there. Compare its load with its cores, and with the plan's rate.
       - alert: CairnFewFilesLeft
         expr: max by (job, instance) (process_open_fds{job="cairn"} / process_max_fds{job="cairn"}) > 0.7
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} is close to turning switches away. Raise its open-file limit."
+          summary: "{{ $labels.instance }} has used 70% of its open files, and may soon turn switches away."
+          description: Raise its open-file limit.
       - alert: CairnArchiveFallingBehind
         expr: >
           count by (archive) (group by (archive, instance) (
@@ -197,6 +204,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: The controllers are out of room, and delete blocks that an archive lacks.
+          description: Start that archive's mirror now, or free disk space on the controllers.
       - alert: CairnArchiveAway
         expr: >
           count by (archive) (group by (archive, instance) (cairn_archive_silent_seconds{job="cairn"} > 15 * 60))
@@ -223,7 +231,8 @@ groups:
         for: 1m
         labels: {severity: ticket}
         annotations:
-          summary: The mirror {{ $labels.instance }} tags its answers stale. Its /readyz says why.
+          summary: The mirror {{ $labels.instance }} tags its answers stale.
+          description: Its /readyz says why.
       - alert: CairnLiedToMirror
         expr: >
           max by (job, instance, from) (
@@ -233,3 +242,4 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.from }} gave the mirror {{ $labels.instance }} a false answer."
+          description: The mirror refused it, and its log has the details. Suspect that controller.

@@ -44,7 +44,7 @@ func newMetrics() *metrics {
 	}
 	return &metrics{
 		registry: registry,
-		commit: histogram("cairn_commit_seconds", "From a report's arrival here until its receipt.",
+		commit: histogram("cairn_commit_seconds", "From a report's arrival here until its receipt. It leaves out the trips to and from the switch, and a standby's wait.",
 			.005, .01, .02, .03, .045, .07, .1, .15, .2, .3, .5, 1, 2.5, 10),
 		sync: histogram("cairn_log_sync_seconds", "One write and sync of the log.",
 			.00025, .0005, .001, .002, .004, .008, .016, .025, .032, .064, .128, .256, .512, 1.024),
@@ -53,17 +53,17 @@ func newMetrics() *metrics {
 		round:      histogram("cairn_rule_round_seconds", "Deriving the services' rules at one version.", prometheus.ExponentialBuckets(.00025, 2, 13)...),
 		bypassing:  gauge("cairn_bypassing_services", "Services whose reported rules still deliver packets round their waypoint."),
 		wrongGates: gauge("cairn_wrong_gates", "Reported gates whose link has left the plan, or leads to a revoked switch."),
-		services:   auto.NewGaugeVec(prometheus.GaugeOpts{Name: "cairn_services", Help: "The plan's services, by what their reported rules do."}, []string{"state"}),
+		services:   auto.NewGaugeVec(prometheus.GaugeOpts{Name: "cairn_services", Help: "Services, by what their reported rules do: protected, spur, unprotected or down."}, []string{"state"}),
 		blocks:     counter("cairn_blocks_total", "Blocks that became final."),
 		entries:    counter("cairn_entries_total", "Reports and other entries that became final."),
-		late:       counter("cairn_late_commits_total", "Those of cairn_commit_seconds that took longer than the promise."),
-		terms:      counter("cairn_term_changes_total", "Changes of term."),
+		late:       counter("cairn_late_commits_total", "Commits that took longer than the plan's promise."),
+		terms:      counter("cairn_term_changes_total", "Changes of term, each of which brings another leader."),
 		pauses:     counter("cairn_pauses_total", "Times that the process was stopped or starved for 50 ms or more."),
 		outlived:   counter("cairn_outlived_total", "Proofs that the controllers which a recovery gave up have saved versions since."),
-		takenUp:    counter("cairn_taken_up_total", "Reports that this controller has carried as a standby."),
-		refusals:   counters("cairn_refusals_total", "Submitted entries that were not taken, and requests for credit that had to wait.", "reason"),
-		offences:   counters("cairn_offences_total", "Bad input, by the controller that sent it, or other.", "from"),
-		doubts:     counters("cairn_doubts_total", "Refused input that may only be late, by the controller that sent it.", "from"),
+		takenUp:    counter("cairn_taken_up_total", "Reports that this controller has carried as a standby. It rises while a peer is down, cut off from its switches, or drops reports."),
+		refusals:   counters("cairn_refusals_total", "Entries that were not taken: busy, stale, invalid, or committed for a harmless repeat. A wait for credit counts as busy.", "reason"),
+		offences:   counters("cairn_offences_total", "Bad input, by the controller that sent it. Anyone else counts as other.", "from"),
+		doubts:     counters("cairn_doubts_total", "Refused input that may only be late, by the controller that sent it. Look into a count that keeps rising for a fresh one.", "from"),
 	}
 }
 
@@ -110,12 +110,12 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	gauge("cairn_switch_connections", "Open TLS streams from switches.", float64(census.Streams))
 	gauge("cairn_switch_contacts", "Switches that have lately spoken to this controller, and that it can push to.", float64(census.Contacts))
 	gauge("cairn_relayed_switches", "Switches that have reached this controller through their neighbours in the last minute.", float64(census.Relayed))
-	emit(prometheus.CounterValue, nil, "cairn_rejected_datagrams_total", "Datagrams that were false, or sealed under keys that this controller has lost.", float64(census.Rejected))
-	gauge("cairn_leader_deadline_seconds", "The time that the leader is given.", s.Deadline.Seconds())
-	gauge("cairn_signatures_accelerated", "1 if signatures are made and checked with AVX2 or AVX-512 IFMA.", number(keys.Accelerated() == nil))
+	emit(prometheus.CounterValue, nil, "cairn_rejected_datagrams_total", "Datagrams that were false, or sealed under keys that this controller has lost. A steady rate is a flood.", float64(census.Rejected))
+	gauge("cairn_leader_deadline_seconds", "How long this controller waits before it asks for another leader. It rises after failed leaders, with slow peers, and in a surge.", s.Deadline.Seconds())
+	gauge("cairn_signatures_accelerated", "1 if signatures are made and checked with AVX2 or AVX-512 IFMA. If it is 0 on a processor that has either, suspect the machine.", number(keys.Accelerated() == nil))
 	used, mapped := arena.Usage()
 	gauge("cairn_view_used_bytes", "Memory in the nodes of all versions of the view that are held, or not yet freed.", float64(used))
-	gauge("cairn_view_memory_bytes", "Memory taken from the system for those nodes, outside Go's heap.", float64(mapped))
+	gauge("cairn_view_memory_bytes", "Memory taken from the system for the view's nodes, outside Go's heap.", float64(mapped))
 	gauge("cairn_promise_seconds", "The plan's promise for the 99th percentile of commits.", promise.Seconds())
 
 	latest := c.ring.Latest()
@@ -131,7 +131,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		for _, d := range p.Drains() {
 			if d.Holds(now) {
 				emit(prometheus.GaugeValue, prometheus.Labels{"switch": p.Switch(d.Switch).Name, "port": d.Port}, "cairn_drain_remaining_seconds",
-					"The block time until the drain runs out.", float64(d.Until-now)/1e6)
+					"The time until the drain runs out. The port is empty for a whole switch.", float64(d.Until-now)/1e6)
 			}
 		}
 		for _, m := range roster.Members {
@@ -148,7 +148,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	for _, l := range c.mesh.Links() {
 		peer := prometheus.Labels{"peer": l.Name}
 		emit(prometheus.GaugeValue, peer, "cairn_peer_connected", "1 if the connection to the peer works.", number(l.Connected))
-		emit(prometheus.GaugeValue, peer, "cairn_peer_banned", "1 if the peer is not read, for an offence.", number(l.Banned))
+		emit(prometheus.GaugeValue, peer, "cairn_peer_banned", "1 if the peer's connections are left unread, because it has sent too much bad input.", number(l.Banned))
 		emit(prometheus.CounterValue, peer, "cairn_peer_sent_bytes_total", "Bytes sent to the peer.", float64(l.Sent))
 		emit(prometheus.CounterValue, peer, "cairn_peer_received_bytes_total", "Bytes received from the peer.", float64(l.Received))
 		emit(prometheus.CounterValue, peer, "cairn_peer_dropped_total", "Messages dropped because the peer was dead or slow.", float64(l.Dropped))

@@ -50,7 +50,7 @@ func newMetrics(ring *versions.Ring) *metrics {
 	return &metrics{
 		registry: registry,
 		blocks:   counter("blocks_total", "Blocks that were checked and applied."),
-		entries:  counter("entries_total", "Reports and other entries in those blocks."),
+		entries:  counter("entries_total", "Reports and other entries that were checked and applied."),
 		leaps:    counter("leaps_total", "Times that the view was fetched without its blocks."),
 		missing:  auto.NewGauge(prometheus.GaugeOpts{Name: "missing_versions", Help: "Versions that the archive lacks, and is asking for."}),
 		offences: auto.NewCounterVec(prometheus.CounterOpts{Name: "offences_total", Help: "False answers, by controller."}, []string{"from"}),

@@ -38,7 +38,7 @@ var wishes = []wish{
 	named("remove-service", "remove a service", (*change.Draft).RemoveService),
 	named("revoke", "revoke a switch, until --add gives it a new key", (*change.Draft).Revoke),
 	named("revoke-application", "refuse an application's writes, until --add gives it a new key; its services stay", (*change.Draft).RevokeApplication),
-	named("pardon", "replace a controller by its next key, which 'rekey' makes and --add gives", (*change.Draft).Pardon),
+	named("pardon", "clear a controller's conviction under a new key, which 'rekey' makes and --add gives", (*change.Draft).Pardon),
 	{"remove-policy", "FROM_REGION,TO_REGION", "remove a policy", func(d *change.Draft, c []string) error {
 		d.RemovePolicy(c[0], c[1])
 		return nil
@@ -145,7 +145,7 @@ be repeated. A change may add, remove, replace or move one controller at most.`,
 	network := flags.String("network", "", "make the network that of the folder `DIR`; switches that it lacks are revoked")
 	cards := flags.StringArray("add", nil, "add the keys in the card, or folder of cards, at `PATH`; for a known switch, this re-keys it")
 	threshold := flags.Int("threshold", 0, "how many operators must sign later changes")
-	latency := flags.Duration("latency", 0, "the promised commit latency")
+	latency := flags.Duration("latency", 0, "the promised 99th percentile of commits, from 50ms to 1m; it scales the timers and queues")
 	rate := flags.Int("rate", 0, "the updates a second up to which the promise holds")
 	var roundTrip time.Duration
 	roundTripFlag(flags, &roundTrip)

@@ -8,7 +8,7 @@ import (
 )
 
 func roundTripFlag(flags *pflag.FlagSet, to *time.Duration) {
-	flags.Var((*positiveDuration)(to), "round-trip", "the longest round trip between controllers, up to an eighth of the latency (a twentieth of it until one is set)")
+	flags.Var((*positiveDuration)(to), "round-trip", "the longest round trip between controllers, which sets the leader's deadline; at most an eighth of the latency, and a twentieth until it is set")
 }
 
 type positiveDuration time.Duration

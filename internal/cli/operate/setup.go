@@ -125,7 +125,7 @@ ready to start, which suits a trial: whoever holds DIR can speak for everyone.`,
 	flags.StringArrayVar(&f.places, "at", nil, "the next controller's `"+placeSyntax+"` (repeat it for each)")
 	flags.IntVar(&f.Operators, "operators", 3, "how many operator keys to make")
 	flags.IntVar(&f.Threshold, "threshold", 0, "how many operators must sign a change (default a majority)")
-	flags.DurationVar(&f.Latency, "latency", plan.DefaultLatency, "the promised commit latency")
+	flags.DurationVar(&f.Latency, "latency", plan.DefaultLatency, "the promised 99th percentile of commits, from 50ms to 1m; it scales the timers and queues")
 	flags.IntVar(&f.Rate, "rate", plan.DefaultRate, "the updates a second up to which the promise holds")
 	roundTripFlag(flags, &f.RoundTrip)
 	cmd.MarkFlagsMutuallyExclusive("keys", "controllers", "at")

@@ -36,16 +36,26 @@ const (
 )
 
 type bgpFile struct {
-	Peer         netip.Addr `toml:"peer"`
-	Port         uint16     `toml:"port"`
+	// The IP address of a peer to send the topology to. Required.
+	Peer netip.Addr `toml:"peer"`
+	// Its TCP port. Default: 179
+	Port uint16 `toml:"port"`
+	// The address to call from, if not the kernel's choice.
 	LocalAddress netip.Addr `toml:"local_address"`
-	RouterID     netip.Addr `toml:"router_id"`
-	LocalAS      uint32     `toml:"local_as"`
-	PeerAS       uint32     `toml:"peer_as"`
-	PasswordFile string     `toml:"password_file"`
-	ProtocolID   uint8      `toml:"protocol_id"`
-	InstanceID   uint64     `toml:"instance_id"`
-	StaleSeconds *uint32    `toml:"stale_seconds"`
+	// This mirror's BGP identifier. Required.
+	RouterID netip.Addr `toml:"router_id"`
+	// This mirror's AS number. Required.
+	LocalAS uint32 `toml:"local_as"`
+	// The peer's AS number, if it differs.
+	PeerAS uint32 `toml:"peer_as"`
+	// A file with the key for TCP MD5 signatures, of up to 80 bytes.
+	PasswordFile string `toml:"password_file"`
+	// The source to name: 1 or 2 for a level of IS-IS, 4 for direct or 5 for static. Default: 2
+	ProtocolID uint8 `toml:"protocol_id"`
+	// Keeps this topology apart from that of an IGP. Default: 0
+	InstanceID uint64 `toml:"instance_id"`
+	// How long the view may be stale before the session ends and the peer drops its routes. Default: 5
+	StaleSeconds *uint32 `toml:"stale_seconds"`
 }
 
 func (f bgpFile) peer(path string) (BGPPeer, error) {

@@ -1,6 +1,6 @@
 // Package config reads and writes the small files that each program starts from: its TOML
 // configuration, its private key and its trust file. A path in a configuration is relative to the
-// configuration's own folder.
+// configuration's own folder. The comments on the TOML fields are the text of docs/reference/settings.md.
 package config
 
 import (
@@ -72,9 +72,12 @@ type Agent struct {
 
 // Filter is the part of an agent's configuration that concerns a waypoint.
 type Filter struct {
-	ToAppliance   string `toml:"to_appliance"`
+	// On a waypoint, the port that leads to an appliance which is to see the traffic.
+	ToAppliance string `toml:"to_appliance"`
+	// The port by which that traffic comes back.
 	FromAppliance string `toml:"from_appliance"`
-	DropMisses    bool   `toml:"drop_filter_misses"`
+	// On a waypoint, drop the packets that no flow of table 1 takes. Default: false
+	DropMisses bool `toml:"drop_filter_misses"`
 }
 
 // A bridge's socket is in this folder unless a configuration says otherwise.
@@ -100,9 +103,12 @@ const defaultKeptBlocksMiB = 512
 
 // Listen gives addresses to listen on. An empty one means the controller's address in the roster.
 type Listen struct {
-	Peer   string `toml:"peer"`
+	// Where to listen for other controllers, if not at this controller's address in the plan.
+	Peer string `toml:"peer"`
+	// The same for switches, on both UDP and TCP.
 	Switch string `toml:"switch"`
-	API    string `toml:"api"`
+	// The same for readers and applications.
+	API string `toml:"api"`
 }
 
 // Mirror configures a mirror, which follows the cluster with a reader's key.
@@ -124,15 +130,21 @@ type Mirror struct {
 const DefaultMirrorAddress = "127.0.0.1:7480"
 
 type partyFile struct {
-	Format int    `toml:"format"`
-	Key    string `toml:"key"`
-	Trust  string `toml:"trust"`
+	// The version of this file's format. Default: 1
+	Format int `toml:"format"`
+	// The file of the private key. Default: "key"
+	Key string `toml:"key"`
+	// The file that names the controllers. The program rewrites it when they change. Default: "trust"
+	Trust string `toml:"trust"`
 }
 
 type serverFile struct {
 	partyFile
-	Data    string `toml:"data"`
-	Plan    string `toml:"plan"`
+	// The data folder: "data" for a controller and "archive" for a mirror, unless it is set.
+	Data string `toml:"data"`
+	// The file of the founding plan. Default: "plan"
+	Plan string `toml:"plan"`
+	// An address at which to serve metrics and health checks, over plain HTTP and to anyone.
 	Metrics string `toml:"metrics"`
 }
 
@@ -151,16 +163,26 @@ func LoadAgent(path string) (*Agent, error) {
 	var f struct {
 		partyFile
 		Filter
-		Name        string   `toml:"name"`
-		Bridge      string   `toml:"bridge"`
-		Socket      string   `toml:"socket"`
-		Database    string   `toml:"database"`
-		ReportOnly  bool     `toml:"report_only"`
-		TCPOnly     bool     `toml:"tcp_only"`
-		KeepAliveMS uint16   `toml:"keep_alive_ms"`
-		BFDMS       *uint16  `toml:"bfd_ms"`
-		Driver      string   `toml:"driver"`
-		Interfaces  []string `toml:"interfaces"`
+		// The switch's name in the plan. Required.
+		Name string `toml:"name"`
+		// The Open vSwitch bridge, whose OpenFlow socket is in /var/run/openvswitch. Default: "br0"
+		Bridge string `toml:"bridge"`
+		// The path of the bridge's OpenFlow socket, in place of its name.
+		Socket string `toml:"socket"`
+		// The path of the OVSDB socket, if it is not db.sock beside the bridge's.
+		Database string `toml:"database"`
+		// Report ports and flows, and install no rules. Default: false
+		ReportOnly bool `toml:"report_only"`
+		// Use TLS streams alone, where UDP is barred. It is slower when a controller restarts. Default: false
+		TCPOnly bool `toml:"tcp_only"`
+		// The time between keep-alives, up to 2,500. Four missed take a link down. The slower end decides. Default: 100
+		KeepAliveMS uint16 `toml:"keep_alive_ms"`
+		// The time between BFD packets, up to 1,000, or 0 for none. Four missed move traffic to a bypass. Default: 10
+		BFDMS *uint16 `toml:"bfd_ms"`
+		// Either "ovs", or "linux" for a router, which only reports. Default: "ovs"
+		Driver string `toml:"driver"`
+		// On a router, patterns for the interfaces to look for neighbours on, such as ["swp*"], if not all.
+		Interfaces []string `toml:"interfaces"`
 	}
 	party, err := load[keys.Switch](path, &f, &f.partyFile)
 	if err != nil {
@@ -207,8 +229,11 @@ func LoadController(path string) (*Controller, error) {
 func LoadNewController(path string) (*Controller, error) {
 	var f struct {
 		serverFile
-		Name          string `toml:"name"`
-		Listen        Listen `toml:"listen"`
+		// The controller's name in the plan. Required.
+		Name   string `toml:"name"`
+		Listen Listen `toml:"listen"`
+		// The disk space for the newest blocks, which mirrors fetch after an outage. Those that an archive lacks
+		// are kept besides. With 0 nothing is kept. Default: 512
 		KeptBlocksMiB uint32 `toml:"kept_blocks_mib"`
 	}
 	f.KeptBlocksMiB = defaultKeptBlocksMiB
@@ -226,10 +251,13 @@ func LoadNewController(path string) (*Controller, error) {
 func LoadMirror(path string) (*Mirror, error) {
 	var f struct {
 		serverFile
-		Listen  string    `toml:"listen"`
-		Archive bool      `toml:"archive"`
-		Hosts   []string  `toml:"hosts"`
-		BGP     []bgpFile `toml:"bgp_ls"`
+		// Where to serve the API, the console and metrics, over plain HTTP. Default: "127.0.0.1:7480"
+		Listen string `toml:"listen"`
+		// Keep the whole log in the data folder, for histories and past versions. Default: false
+		Archive bool `toml:"archive"`
+		// The names that it answers to, beside localhost and IP addresses.
+		Hosts []string  `toml:"hosts"`
+		BGP   []bgpFile `toml:"bgp_ls"`
 	}
 	party, err := load[keys.Reader](path, &f, &f.partyFile)
 	if err != nil {
