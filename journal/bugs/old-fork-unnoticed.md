@@ -1,6 +1,6 @@
 # old-fork-unnoticed
 
-**Narrowed, and open.** Found by a tester of old disks (a model).
+Found by a tester of old disks (a model).
 
 **How it showed.** More than two faults have forked the log, and a switch or a reader later shows a certificate of the other branch. The controllers should halt. They do not if that certificate lies between two that they hold of the same term,
 and is over 512 certificates old; or if all of them have since started from a later checkpoint.
@@ -12,9 +12,13 @@ and is over 512 certificates old; or if all of them have since started from a la
 **Fix** (another tester, a model). The replica hands out the certificates that its memory cannot settle. The controller looks their heights up in its kept blocks, off the loop, and gives back the certificate that conflicts.
 Both are verified before anything halts. A look-up reads a whole file, so there are at most ten a second, with a rest of 100 times the work, up to 5 s. 64 may wait, and others are dropped.
 
-**Left.**
+That left a fresh controller asking no switch for a certificate of its own term, since every idle switch names one in each probe.
 
-- A fresh controller does not ask a switch for a certificate of its own term. Every idle switch names one in each probe, so to ask would never end.
-- A block that is no longer kept shows nothing, nor one that is kept with no certificate of its own or of the next block.
+**Second fix.** A switch that sees the log without a report that it has a receipt for shows the proof with each probe, unasked. That is so as soon as it gets any newer version.
+For those that stay idle, each controller samples one switch a second, and none twice in a minute. With w such witnesses among n switches, seven controllers take about n / 7w seconds, by arithmetic.
 
-**Tests.** `TestAnOldCertificateOfAnotherBranchShowsAFork` in internal/controller. `TestASwitchIsAskedForItsCertificateOfAnotherBranchOfThisTerm` is marked as known.
+A list of short hashes of all headers would settle each probe at once. But it grows with the log, and must be built again at each start.
+
+**The limit.** Two certificates of one term, far apart, contradict each other only through the blocks between them. So a block that no controller keeps shows nothing, nor one that is kept with no certificate of its own or of the next block.
+
+**Tests.** `TestAnOldCertificateOfAnotherBranchShowsAFork` in internal/controller, `TestEachSwitchIsAskedInTurnForItsCertificateOfAnotherBranchOfThisTerm` in its package delivery, and the reporter's `TestALostReceiptIsKeptAsProofAndIsNoTheft`.

@@ -22,6 +22,9 @@ const (
 	// witnessRate is how many switches a second are asked for their certificates. A stale controller, which may be on
 	// an old disk and has nothing else to do, asks staleFactor times as many.
 	witnessRate, staleFactor = 400, 8
+	// Every idle switch has an old certificate of the present term, and each costs a look-up on the disk. So one a second is
+	// sampled. A switch has one turn in resampleAfter, or it could take them all.
+	resampleAfter = time.Minute
 )
 
 var errOverfull = errors.New("the message has too many reports, or names too many controllers")
@@ -58,7 +61,7 @@ func (s *shard) receive(a *account, path Path, m *pb.SwitchMessage, relayed *pb.
 		s.refuseAsStale(a, path, evidence.Position{})
 	}
 	if m.Probe != nil {
-		s.probed(s.reply(a, path).message, m.Probe)
+		s.probed(a, s.reply(a, path).message, m.Probe)
 	}
 	s.offerDecision(a, path, m)
 	if relayed != nil {
@@ -106,25 +109,38 @@ func (s *shard) query(a *account, path Path, q *pb.RecordQuery) bool {
 	return true
 }
 
-// probed answers a probe. It asks for the switch's certificate unless that is of the controller's own term, since the branches
-// of a fork are soon in different terms. And it asks how the switch came by a roster that the epoch's recovery order knows nothing of.
-func (s *shard) probed(answer *pb.HomeMessage, p *pb.SwitchProbe) {
+// probed answers a probe. It asks how the switch came by a roster that the epoch's recovery order knows nothing of.
+func (s *shard) probed(a *account, answer *pb.HomeMessage, p *pb.SwitchProbe) {
 	answer.Echo = p.Sent
 	if before := s.lineage.BeforeOrder(); before != nil && len(p.Roster) > 0 && !s.lineage.Knows(p.Roster) {
 		answer.TestifySince = new(before.Roster().Epoch)
 	}
 	h, err := cert.ParseHeader(p.Header)
-	if err != nil || s.witnesses.Ahead(s.now) > time.Second {
-		return
-	}
+	answer.ShowNewest = err == nil && s.wantsCertificate(a, &h)
+}
+
+// wantsCertificate reports whether to ask a switch for the certificate that it names. The branches of a fork are soon in
+// different terms, so a fresh controller takes only a sample of its own term's.
+func (s *shard) wantsCertificate(a *account, h *cert.Header) bool {
 	rate := s.part(witnessRate)
 	if !s.writable(s.now) {
 		rate *= staleFactor
 	} else if own := &s.latest.Header; h.Epoch == own.Epoch && h.Term == own.Term {
-		return
+		return *h != *own && s.sample(a)
+	}
+	if s.witnesses.Ahead(s.now) > time.Second {
+		return false
 	}
 	s.witnesses.Spend(s.now, 1, rate)
-	answer.ShowNewest = true
+	return true
+}
+
+func (s *shard) sample(a *account) bool {
+	if s.now.Sub(s.sampledAt) < time.Duration(len(s.core.shards))*time.Second || s.now.Sub(a.sampledAt) < resampleAfter {
+		return false
+	}
+	s.sampledAt, a.sampledAt = s.now, s.now
+	return true
 }
 
 func (s *shard) witness(a *account, raw []byte) error {

@@ -34,8 +34,9 @@ type shard struct {
 	credit    credit
 	round     round
 	decisions map[ident.Switch]*decision
-	// witnesses paces the requests for certificates.
+	// witnesses and sampledAt pace the requests for certificates.
 	witnesses elapsed.Allowance
+	sampledAt time.Time
 	swept     time.Time
 }
 
@@ -55,8 +56,8 @@ type account struct {
 	stoodAt  time.Time
 	// retriedAt is when such a report was last taken up for having come again.
 	retriedAt time.Time
-	// savedAt is when its stream last moved.
-	savedAt time.Time
+	// savedAt is when its stream last moved, and sampledAt when its certificate was last sampled.
+	savedAt, sampledAt time.Time
 	share
 	busy bool
 }

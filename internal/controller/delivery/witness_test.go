@@ -2,17 +2,31 @@ package delivery_test
 
 import (
 	"testing"
+	"time"
 
-	"github.com/cairn-sdn/cairn/lab/kit/known"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-func TestASwitchIsAskedForItsCertificateOfAnotherBranchOfThisTerm(t *testing.T) {
-	o := newOffice(t, 1)
-	other, missed := o.Ring.Latest().Header, 0
+func TestEachSwitchIsAskedInTurnForItsCertificateOfAnotherBranchOfThisTerm(t *testing.T) {
+	const switches = 6
+	o := newOffice(t, switches)
+	other, asked := o.Ring.Latest().Header, map[ident.Switch]int{}
 	other.Root[0]++
-	if o.send(0, &pb.SwitchMessage{Probe: &pb.SwitchProbe{Sent: 1, Header: other.Bytes()}}); !o.only(0).ShowNewest {
-		missed++
+	for second := range switches {
+		for sw := range ident.Switch(switches) {
+			if o.send(sw, &pb.SwitchMessage{Probe: &pb.SwitchProbe{Sent: 1, Header: other.Bytes()}}); o.only(sw).ShowNewest {
+				asked[sw]++
+			}
+		}
+		if len(asked) > second+o.core.Shards() {
+			t.Fatalf("%d switches were asked in %d s", len(asked), second)
+		}
+		o.run(time.Second)
 	}
-	known.Bug(t, "old-fork-unnoticed", "witnesses that are not asked", missed, 1)
+	for sw := range ident.Switch(switches) {
+		if asked[sw] != 1 {
+			t.Errorf("switch %d was asked %d times", sw, asked[sw])
+		}
+	}
 }

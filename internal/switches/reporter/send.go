@@ -235,6 +235,7 @@ func (m *Machine) probe(id ident.Member) {
 	if message := m.to(id, false, 0); message.Probe == nil {
 		message.Probe = m.newProbe()
 		m.courier.probed(m.now, id)
+		m.bearWitness(id, &pb.HomeMessage{ShowNewest: m.stream.witness.lost}) // It knows of a fork, and waits for no turn.
 	}
 }
 

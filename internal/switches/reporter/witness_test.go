@@ -43,6 +43,9 @@ func TestALostReceiptIsKeptAsProofAndIsNoTheft(t *testing.T) {
 	if count(n.problems, reporter.ErrLostReceipt) != 1 || count(n.problems, reporter.ErrStolenKey) != 0 {
 		t.Errorf("problems: %v", n.problems)
 	}
+	if n.conn(n.homes[0].ID).shown == nil {
+		t.Error("it waits to be asked for the proof")
+	}
 	if shown := n.versionShown(); shown <= old.Version() || shown > last {
 		t.Errorf("it shows version %d, and versions %d to %d were lost", shown, old.Version()+1, last)
 	}
