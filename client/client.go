@@ -21,7 +21,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/net/remote"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
-	"github.com/cairn-sdn/cairn/internal/process/sealed"
+	"github.com/cairn-sdn/cairn/internal/process/opaque"
 	"github.com/cairn-sdn/cairn/internal/query/coalesce"
 	"github.com/cairn-sdn/cairn/internal/query/lookup"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
@@ -40,12 +40,12 @@ var (
 	ErrNotFound = lookup.ErrNotFound
 )
 
-// sealedWitness lets cairnctl keep the certificate of a change that it has seen.
-type sealedWitness = sealed.Box[*remote.Witness]
+// opaqueWitness lets cairnctl keep the certificate of a change that it has seen.
+type opaqueWitness = opaque.Box[*remote.Witness]
 
 // Client reads one cluster. It is safe for concurrent use.
 type Client struct {
-	sealedWitness
+	opaqueWitness
 	cluster   ident.Cluster
 	key       keys.Private[keys.Reader]
 	identity  *transport.Identity
@@ -145,7 +145,7 @@ func newClient(key keys.Private[keys.Reader], lineage *cert.Lineage, options []O
 		holds:     holds{of: map[uint64]*holding{}},
 		uses:      uses{told: map[uint64]time.Time{}},
 	}
-	c.sealedWitness = sealed.Seal(&c.witness)
+	c.opaqueWitness = opaque.Wrap(&c.witness)
 	for _, option := range options {
 		option(c)
 	}

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/process/sealed"
+	"github.com/cairn-sdn/cairn/internal/process/opaque"
 	"github.com/cairn-sdn/cairn/internal/query/lookup"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/internal/state/merkle"
@@ -17,13 +17,13 @@ import (
 
 // Cairn's own tools take the whole of a plan out of these.
 type (
-	sealedPlan     = sealed.Box[*plan.Plan]
-	sealedHead     = sealed.Box[*plan.Head]
-	sealedServices = sealed.Box[[]plan.Service]
+	opaquePlan     = opaque.Box[*plan.Plan]
+	opaqueHead     = opaque.Box[*plan.Head]
+	opaqueServices = opaque.Box[[]plan.Service]
 )
 
 // Plan is what the operators have signed. Its switches and wiring are in Network, beside their state.
-type Plan struct{ sealedPlan }
+type Plan struct{ opaquePlan }
 
 // Service carries the traffic for a prefix from one switch to another.
 type Service struct {
@@ -41,14 +41,14 @@ type Drain struct {
 }
 
 // Hash names the plan. Every change gives a new one.
-func (p *Plan) Hash() [32]byte { return sealed.Open(p).Hash() }
+func (p *Plan) Hash() [32]byte { return opaque.Open(p).Hash() }
 
 // Policies returns the policies, ordered by their regions.
-func (p *Plan) Policies() []*Policy { return lookup.Policies(sealed.Open(p)) }
+func (p *Plan) Policies() []*Policy { return lookup.Policies(opaque.Open(p)) }
 
 // Services returns the operators' own services, ordered by name.
 func (p *Plan) Services() (services []Service) {
-	whole := sealed.Open(p)
+	whole := opaque.Open(p)
 	for _, s := range whole.Services() {
 		services = append(services, Service{s.Name, s.Prefix, whole.Switch(s.From).Name, whole.Switch(s.To).Name})
 	}
@@ -57,7 +57,7 @@ func (p *Plan) Services() (services []Service) {
 
 // Drains returns the drains.
 func (p *Plan) Drains() (drains []Drain) {
-	whole := sealed.Open(p)
+	whole := opaque.Open(p)
 	for _, d := range whole.Drains() {
 		drains = append(drains, Drain{whole.Switch(d.Switch).Name, d.Port, d.End(), d.Reason})
 	}
@@ -65,7 +65,7 @@ func (p *Plan) Drains() (drains []Drain) {
 }
 
 // Written is every application's services, for Cairn's own tools. Other programs have ListServices.
-type Written struct{ sealedServices }
+type Written struct{ opaqueServices }
 
 // Written returns the proved records of the applications' services that are not displaced.
 func (c *Client) Written(ctx context.Context, options ...ReadOption) (*Written, AsOf, error) {
@@ -82,12 +82,12 @@ func (c *Client) Written(ctx context.Context, options ...ReadOption) (*Written, 
 	if err != nil {
 		return nil, asOf, err
 	}
-	return &Written{sealed.Seal(slices.DeleteFunc(services, plan.Service.Displaced))}, asOf, nil
+	return &Written{opaque.Wrap(slices.DeleteFunc(services, plan.Service.Displaced))}, asOf, nil
 }
 
 // PlanHead says which plan is in force.
 type PlanHead struct {
-	sealedHead
+	opaqueHead
 	// Hash is that of Plan.Hash, and Serial counts the changes since the cluster was founded.
 	Hash   [32]byte
 	Serial uint64
@@ -99,7 +99,7 @@ type PlanHead struct {
 // Plan returns what the operators have signed.
 func (c *Client) Plan(ctx context.Context, options ...ReadOption) (current *Plan, asOf AsOf, err error) {
 	asOf, err = c.aboutPlan(ctx, options, func(_ context.Context, _ head, p *plan.Plan, _ stamp) error {
-		current = &Plan{sealed.Seal(p)}
+		current = &Plan{opaque.Wrap(p)}
 		return nil
 	})
 	return current, asOf, err
@@ -114,7 +114,7 @@ func (c *Client) PlanHead(ctx context.Context, options ...ReadOption) (found *Pl
 		}
 		decoded, err := plan.DecodeHead(record)
 		if err == nil {
-			found = &PlanHead{sealed.Seal(decoded), decoded.Latest.Hash, decoded.Latest.Serial, decoded.Latency, decoded.Rate}
+			found = &PlanHead{opaque.Wrap(decoded), decoded.Latest.Hash, decoded.Latest.Serial, decoded.Latency, decoded.Rate}
 		}
 		return of, err
 	})

@@ -34,7 +34,7 @@ type route struct {
 	rivals bool
 }
 
-// A way is one of these marks, and then a port's name or an action's text. A flow's actions are in the marks' order.
+// A way is one of these signs, and then a port's name or an action's text. A flow's actions are in the signs' order.
 const (
 	toGateway  = "1"
 	toHost     = "2"
@@ -202,11 +202,11 @@ func (r route) then(next route, t target) route {
 func (r route) actions() (actions []*pb.Action) {
 	onLink := false
 	for _, way := range r.split() {
-		mark, rest := way[:1], way[1:]
-		if mark == toHost && !onLink {
+		sign, rest := way[:1], way[1:]
+		if sign == toHost && !onLink {
 			actions, onLink = append(actions, text(rule.OnLink)), true
 		}
-		switch mark {
+		switch sign {
 		case toGateway, toHost:
 			actions = append(actions, &pb.Action{Kind: &pb.Action_Output{Output: rest}})
 		case unfollowed:

@@ -41,8 +41,8 @@ func protected(t *testing.T) (*bridge, *attached) {
 	b.cable(t, "east", "north")
 	a := attach(t, ovs.Config{Socket: b.Socket(), BFD: ovs.NoBFD})
 	a.Fence([]string{"east", "north"})
-	a.Install([]*pb.Flow{door(1, "east"), eastByNorth.Flow()}, nil)
-	a.reports(t, eastByNorth.Flow(), door(1, "east"))
+	a.Install([]*pb.Flow{entrance(1, "east"), eastByNorth.Flow()}, nil)
+	a.reports(t, eastByNorth.Flow(), entrance(1, "east"))
 	b.sends(t, servicePacket, leavesEast)
 	return b, a
 }

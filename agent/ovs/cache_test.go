@@ -89,7 +89,7 @@ func overlapping(t *testing.T, forward func(*bridge, *attached)) (*bridge, *atta
 
 func overlappingRules(t *testing.T) (*bridge, *attached) {
 	return overlapping(t, func(_ *bridge, a *attached) {
-		a.Install([]*pb.Flow{door(2, "east"), door(3, "east")}, nil)
+		a.Install([]*pb.Flow{entrance(2, "east"), entrance(3, "east")}, nil)
 		a.await(t, rule.Cookie|2, ":2")
 	})
 }
@@ -119,7 +119,7 @@ func (b *bridge) stopsForwarding(t *testing.T) {
 
 func TestAFirstRuleThatDropsLeavesNoWayInTheCache(t *testing.T) {
 	b, a := overlappingRules(t)
-	a.Install([]*pb.Flow{door(2, ""), door(3, "")}, nil)
+	a.Install([]*pb.Flow{entrance(2, ""), entrance(3, "")}, nil)
 	b.stopsForwarding(t)
 }
 
@@ -132,7 +132,7 @@ func TestAnAgentThatOnlyReportsLeavesNoRuleInTheCache(t *testing.T) {
 func TestATableThatIsOverItsLimitLeavesNoWayInTheCache(t *testing.T) {
 	b, a := overlappingRules(t)
 	b.fill(t)
-	a.Install([]*pb.Flow{door(2, ""), door(3, "")}, nil)
+	a.Install([]*pb.Flow{entrance(2, ""), entrance(3, "")}, nil)
 	b.stopsForwarding(t)
 }
 
@@ -180,7 +180,7 @@ func TestAFailedSweepGivesTheBridgeUp(t *testing.T) {
 	c.Log = slog.New(slog.NewTextHandler(log, nil))
 	a := attach(t, c)
 	must.Pass(t, os.Remove(controlBeside(c)))
-	a.Install([]*pb.Flow{door(1, "")}, nil)
+	a.Install([]*pb.Flow{entrance(1, "")}, nil)
 	must.Pass(t, testbed.Until(t.Context(), func() error {
 		if text := string(must.Get(os.ReadFile(log.Name()))); !strings.Contains(text, `ended error="emptying the bridge's cache`) {
 			return fmt.Errorf("the log is %q", text)

@@ -72,28 +72,28 @@ func (s *session) stepsOf(d decided) (steps []step, err error) {
 // splitSwaps sets apart the first rules that are added and removed under one prefix. Such a removal alone
 // would let packets fall to a flow that knows of no policy. A swap that needs room is in neither result.
 func splitSwaps(steps []step) (swaps, rest []step) {
-	var doors []step
+	var entrances []step
 	for _, c := range steps {
 		if c.prefix.IsValid() && c.growth != 0 {
-			doors = append(doors, c)
+			entrances = append(entrances, c)
 		} else {
 			rest = append(rest, c)
 		}
 	}
-	slices.SortFunc(doors, func(a, b step) int {
+	slices.SortFunc(entrances, func(a, b step) int {
 		return cmp.Or(a.prefix.Addr().Compare(b.prefix.Addr()), cmp.Compare(a.prefix.Bits(), b.prefix.Bits()))
 	})
-	for len(doors) > 0 {
+	for len(entrances) > 0 {
 		size, growth := 0, 0
-		for ; size < len(doors) && doors[0].prefix.Overlaps(doors[size].prefix); size++ {
-			growth += doors[size].growth
+		for ; size < len(entrances) && entrances[0].prefix.Overlaps(entrances[size].prefix); size++ {
+			growth += entrances[size].growth
 		}
 		if growth == -size {
-			rest = append(rest, doors[:size]...)
+			rest = append(rest, entrances[:size]...)
 		} else if growth <= 0 {
-			swaps = append(swaps, doors[:size]...)
+			swaps = append(swaps, entrances[:size]...)
 		}
-		doors = doors[size:]
+		entrances = entrances[size:]
 	}
 	return swaps, rest
 }

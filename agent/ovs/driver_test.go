@@ -116,8 +116,8 @@ func (b *bridge) fill(t *testing.T) {
 	must.Pass(t, b.Configure(t.Context(), "-- --id=@t create Flow_Table flow_limit=1 overflow_policy=refuse -- set Bridge br0 flow_tables=0=@t"))
 }
 
-// door returns a service's first rule, which drops unless it is given a port.
-func door(service uint32, port string) *pb.Flow {
+// entrance returns a service's first rule, which drops unless it is given a port.
+func entrance(service uint32, port string) *pb.Flow {
 	r := rule.Rule{Service: service, Match: rule.Match{Prefix: netip.PrefixFrom(netip.AddrFrom4([4]byte{10, byte(service)}), 16)}}
 	if port != "" {
 		r.Action = rule.Action{Port: port, Next: rule.NewLabel(service, false, rule.Cleared, 9, 0)}
@@ -130,7 +130,7 @@ func carrying(t *testing.T) (*bridge, *attached) {
 	b := newBridge(t)
 	b.addPort(t, "east", 5)
 	a := attach(t, ovs.Config{Socket: b.Socket()})
-	a.Install([]*pb.Flow{door(1, "east")}, nil)
+	a.Install([]*pb.Flow{entrance(1, "east")}, nil)
 	a.await(t, rule.Cookie|1, ":2")
 	return b, a
 }
@@ -138,7 +138,7 @@ func carrying(t *testing.T) (*bridge, *attached) {
 func TestARefusedRuleKeepsNoDropOut(t *testing.T) {
 	b, a := carrying(t)
 	b.fill(t)
-	a.Install([]*pb.Flow{door(2, ""), door(1, "")}, nil)
+	a.Install([]*pb.Flow{entrance(2, ""), entrance(1, "")}, nil)
 	a.await(t, rule.Cookie|1, ":0")
 }
 
@@ -147,7 +147,7 @@ func TestABridgeWithNoRoomForItsFenceStillTakesADrop(t *testing.T) {
 	b.fill(t)
 	must.Pass(t, b.Exec(t.Context(), "ovs-ofctl del-flows br0 cookie=%#x/-1", rule.FenceCookie))
 	a.await(t, rule.FenceCookie)
-	a.Install([]*pb.Flow{door(1, "")}, nil)
+	a.Install([]*pb.Flow{entrance(1, "")}, nil)
 	a.await(t, rule.Cookie|1, ":0")
 }
 

@@ -119,8 +119,8 @@ func TestARuleOvertakesTheOperatorsFlowsWhichLengthenTheHold(t *testing.T) {
 	}
 	b.load(t, "-O OpenFlow14 --bundle", flows.String())
 	for _, port := range []string{"", "east"} {
-		a.Install([]*pb.Flow{door(1, port)}, nil)
-		a.reports(t, door(1, port))
+		a.Install([]*pb.Flow{entrance(1, port)}, nil)
+		a.reports(t, entrance(1, port))
 	}
 	a.mu.Lock()
 	told := len(a.flows)

@@ -90,18 +90,18 @@ func TestAChangeOfRulesHoldsUpNoFrame(t *testing.T) {
 	must.Pass(t, err)
 	t.Cleanup(l.stop)
 	l.Fence([]string{})
-	l.Install([]*pb.Flow{door(1, "east")}, nil)
+	l.Install([]*pb.Flow{entrance(1, "east")}, nil)
 	l.await(t, rule.Cookie|1, ":2")
 	l.echoes(t, "after a rule was added")
 	atStart := listings.Load()
 
-	l.Install([]*pb.Flow{door(1, ""), door(slowService, "")}, nil)
+	l.Install([]*pb.Flow{entrance(1, ""), entrance(slowService, "")}, nil)
 	must.Await(t, "the change is on its way", func() bool { return held.Load() > 0 })
 	l.echoes(t, "while a change was on its way")
 	write()
 	l.await(t, rule.Cookie|1, ":0")
 	l.echoes(t, "after a rule was replaced")
-	l.Install(nil, []*pb.Flow{door(1, "")})
+	l.Install(nil, []*pb.Flow{entrance(1, "")})
 	l.await(t, rule.Cookie|1)
 	l.echoes(t, "after a rule was removed")
 	if n := listings.Load() - atStart; n > 0 {
@@ -116,7 +116,7 @@ func TestAGateShutsBeforeALaterDecisionIsCarriedOut(t *testing.T) {
 	a := attach(t, ovs.Config{Socket: b.Socket()})
 	gateAfter := func(service uint32, trusted ...string) bool {
 		a.Fence(append([]string{}, trusted...))
-		a.Install([]*pb.Flow{door(service, "")}, nil)
+		a.Install([]*pb.Flow{entrance(service, "")}, nil)
 		a.await(t, rule.Cookie|uint64(service), ":0")
 		return strings.Contains(must.Get(b.Output(t.Context(), "ovs-ofctl --no-names dump-flows br0 table=0")), "in_port=5")
 	}

@@ -33,18 +33,18 @@ func TestAFirstRuleGoesOnlyWithThoseThatTakeItsPlace(t *testing.T) {
 		swapped bool
 	}{
 		"a full table":                     {limit(agentsOwn + installed), wider, true},
-		"beside rules that find no room":   {limit(agentsOwn + installed), append([]*pb.Flow{door(5, ""), door(6, "")}, wider...), true},
+		"beside rules that find no room":   {limit(agentsOwn + installed), append([]*pb.Flow{entrance(5, ""), entrance(6, "")}, wider...), true},
 		"too many take its place":          {limit(agentsOwn + installed), []*pb.Flow{successor("10.1.0.0/24"), successor("10.1.1.0/24"), successor("10.1.2.0/24")}, false},
 		"a table that is over its limit":   {limit(1), wider, false},
 		"a bridge that has lost its fence": {unfence, wider, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			b, a := carrying(t)
-			a.Install([]*pb.Flow{door(1, ""), door(8, ""), door(9, "")}, nil)
+			a.Install([]*pb.Flow{entrance(1, ""), entrance(8, ""), entrance(9, "")}, nil)
 			a.await(t, rule.Cookie|9, ":0")
 			c.prepare(t, b, a)
-			a.Install(c.set, []*pb.Flow{door(1, ""), door(9, "")})
-			a.Install(nil, []*pb.Flow{door(8, "")})
+			a.Install(c.set, []*pb.Flow{entrance(1, ""), entrance(9, "")})
+			a.Install(nil, []*pb.Flow{entrance(8, "")})
 			a.await(t, rule.Cookie|8)
 			a.await(t, rule.Cookie|9)
 			there, gone := uint64(1), uint64(2)

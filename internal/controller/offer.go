@@ -54,7 +54,7 @@ func (c *controller) offer(ctx context.Context, change []byte) {
 // logFate says what became of a change that the plan with that head can no longer take.
 func (c *controller) logFate(change *plan.Change, head *plan.Head) {
 	switch turn := change.Follows.Serial + 1; {
-	case head.Base == plan.Mark{Serial: turn, Hash: change.Digest()}:
+	case head.Base == plan.Revision{Serial: turn, Hash: change.Digest()}:
 		c.log.Info("done with the change that was given at the start: it is certified")
 	case head.Base.Serial > turn:
 		c.log.Error("the change that was given at the start can no longer commit, and the plan has changed too often to tell whether it did; " +

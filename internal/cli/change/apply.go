@@ -113,7 +113,7 @@ func (a *attempt) step(ctx context.Context) (asOf client.AsOf, done bool, err er
 
 // fate returns nil if the change committed, given the tip of a version at which its turn has passed. Only the tip
 // just after that turn tells, so it may have to search the versions since the turn was last seen open.
-func (a *attempt) fate(ctx context.Context, tip plan.Mark, version uint64) error {
+func (a *attempt) fate(ctx context.Context, tip plan.Revision, version uint64) error {
 	want := a.Next.Head().Tip(a.Change.OnCall)
 	for open := a.open; tip.Serial > want.Serial; {
 		if a.unseen && !a.sent {

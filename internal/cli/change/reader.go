@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/cairn-sdn/cairn/client"
-	"github.com/cairn-sdn/cairn/internal/process/sealed"
+	"github.com/cairn-sdn/cairn/internal/process/opaque"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 )
 
@@ -17,7 +17,7 @@ func (r Reader) Plan(ctx context.Context, options ...client.ReadOption) (*plan.P
 	if err != nil {
 		return nil, asOf, err
 	}
-	return sealed.Open(p), asOf, nil
+	return opaque.Open(p), asOf, nil
 }
 
 // HeadAt returns the plan's head at a version, if the controllers still have that.
@@ -32,7 +32,7 @@ func (r Reader) PlanHead(ctx context.Context, options ...client.ReadOption) (*pl
 	if err != nil {
 		return nil, asOf, err
 	}
-	return sealed.Open(head), asOf, nil
+	return opaque.Open(head), asOf, nil
 }
 
 // Written returns the services of the applications that a plan has, each named APPLICATION/NAME.
@@ -44,7 +44,7 @@ func (r Reader) Written(ctx context.Context, p *plan.Plan) (services []plan.Serv
 	if err != nil {
 		return nil, err
 	}
-	for _, s := range sealed.Open(written) {
+	for _, s := range opaque.Open(written) {
 		if g := p.Grant(s.Owner); g != nil && p.Switch(max(s.From, s.To)) != nil {
 			s.Name = g.Name + "/" + s.Name
 			services = append(services, s)

@@ -16,7 +16,7 @@ import (
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/cli/change"
 	"github.com/cairn-sdn/cairn/internal/cli/read"
-	"github.com/cairn-sdn/cairn/internal/process/sealed"
+	"github.com/cairn-sdn/cairn/internal/process/opaque"
 	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/setup/desk"
@@ -74,7 +74,7 @@ func Dial(configPath func() string) Connect {
 			return nil, err
 		}
 		keep := func(certified *plan.Change) error {
-			return desk.Of(loaded).Keep(c.Trust(), sealed.Open(c).Newest(), certified)
+			return desk.Of(loaded).Keep(c.Trust(), opaque.Open(c).Newest(), certified)
 		}
 		return &Connection{liveCluster{change.Reader{Client: c}}, loaded.Key.Public(), c.Close, keep}, nil
 	}

@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"github.com/cairn-sdn/cairn/client"
-	"github.com/cairn-sdn/cairn/internal/process/sealed"
+	"github.com/cairn-sdn/cairn/internal/process/opaque"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
@@ -17,7 +17,7 @@ func (b Batch) check(ctx context.Context, c *client.Client, key keys.Public[keys
 	if err != nil {
 		return err
 	}
-	r := rehearsal{plan: sealed.Open(whole), partners: map[string]string{}, claims: map[string]string{}, ends: map[ident.Switch]int{}}
+	r := rehearsal{plan: opaque.Open(whole), partners: map[string]string{}, claims: map[string]string{}, ends: map[ident.Switch]int{}}
 	if r.grant = r.plan.GrantWithKey(key.Array()); r.grant == nil {
 		return fmt.Errorf("%w: the plan has no grant in force for %s", client.ErrNotGranted, key)
 	}

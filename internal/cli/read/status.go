@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cairn-sdn/cairn/client"
-	"github.com/cairn-sdn/cairn/internal/process/sealed"
+	"github.com/cairn-sdn/cairn/internal/process/opaque"
 	"github.com/cairn-sdn/cairn/internal/query/health"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
@@ -123,7 +123,7 @@ func (c call) drains() ([]drainReport, error) {
 		return nil, err
 	}
 	drains := []drainReport{}
-	if !slices.ContainsFunc(sealed.Open(head).Drains, func(d plan.Drain) bool { return d.Holds(asOf.Time.UnixMicro()) }) {
+	if !slices.ContainsFunc(opaque.Open(head).Drains, func(d plan.Drain) bool { return d.Holds(asOf.Time.UnixMicro()) }) {
 		return drains, nil
 	}
 	p, asOf, err := c.Plan(c.ctx, c.options...)

@@ -11,7 +11,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/cli/change"
-	"github.com/cairn-sdn/cairn/internal/process/sealed"
+	"github.com/cairn-sdn/cairn/internal/process/opaque"
 	"github.com/cairn-sdn/cairn/internal/query/lookup"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/trace"
@@ -144,7 +144,7 @@ func (c *call) written(p *plan.Plan) ([]plan.Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	services := sealed.Open(written)
+	services := opaque.Open(written)
 	for i, s := range services {
 		services[i].Name = p.Grant(s.Owner).Name + "/" + s.Name
 	}

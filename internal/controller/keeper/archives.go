@@ -17,10 +17,10 @@ import (
 )
 
 const (
-	// A call is held for holdFor, in case there is something to ask. It counts against maxCalls for leastCall at least.
-	holdFor, leastCall = time.Second, 100 * time.Millisecond
-	maxCalls           = maxSharing + 1
-	callTimeout        = 10 * time.Second
+	// A call stays open for callLasts, in case there is something to ask. It counts against maxCalls for leastCall at least.
+	callLasts, leastCall = time.Second, 100 * time.Millisecond
+	maxCalls             = maxSharing + 1
+	callTimeout          = 10 * time.Second
 )
 
 type callerKey struct{}
@@ -80,7 +80,7 @@ func (s service) Exchange(ctx context.Context, m *pb.KeptMessage) (*pb.KeptMessa
 	select {
 	case request := <-l.queue:
 		return request, nil
-	case <-time.After(holdFor):
+	case <-time.After(callLasts):
 	case <-ctx.Done():
 	}
 	return new(pb.KeptMessage), nil

@@ -63,7 +63,7 @@ func (k *Keeper) sources(ctx context.Context, gap backfill.Span, archives bool) 
 	defer k.mu.Unlock()
 	for _, ofKey := range k.archives {
 		for _, a := range ofKey {
-			if archives && time.Since(a.heard) < 3*holdFor && a.claim.Epoch != 0 && len(backfill.Spans{gap}.Minus(backfill.Lacks(a.claim, k.Ring.Lineage()))) > 0 {
+			if archives && time.Since(a.heard) < 3*callLasts && a.claim.Epoch != 0 && len(backfill.Spans{gap}.Minus(backfill.Lacks(a.claim, k.Ring.Lineage()))) > 0 {
 				sources = append(sources, a.source(func(m *pb.KeptMessage) { offer(a.queue, m) }))
 			}
 		}

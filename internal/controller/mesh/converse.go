@@ -112,7 +112,7 @@ func (m *Mesh) read(ctx context.Context, from *ear, p *peer, channel Channel) er
 			return err
 		}
 		// Messages that came together share a turn.
-		if waiting := len(in.queue); waiting > 0 && !transport.HoldsFrame(frames) || waiting >= turnMessages {
+		if waiting := len(in.queue); waiting > 0 && !transport.FrameBuffered(frames) || waiting >= turnMessages {
 			m.config.Arrived()
 		}
 	}

@@ -57,7 +57,7 @@ type Archive struct {
 	queue    []queued
 	queued   int
 	// tip is the last version appended, and sinceView the bytes of log since a view.
-	tip       mark
+	tip       rootedVersion
 	tipPlace  durable.Place
 	sinceView int64
 
@@ -69,13 +69,13 @@ type Archive struct {
 	past   past
 }
 
-// mark names a version.
-type mark struct {
+// rootedVersion names a version.
+type rootedVersion struct {
 	version uint64
 	root    ident.Hash
 }
 
-func markOf(h durable.Head) mark { return mark{h.Header.Version(), h.Header.Root} }
+func versionOf(h durable.Head) rootedVersion { return rootedVersion{h.Header.Version(), h.Header.Root} }
 
 // queued is a step that waits for the disk. It keeps no view alive but the one to be saved before it.
 type queued struct {
@@ -158,7 +158,7 @@ func (a *Archive) load(lineage *cert.Lineage) (durable.Head, error) {
 	if head, a.sinceView, err = a.replay(context.Background(), head, files[first:], newest); err != nil {
 		return head, err
 	}
-	a.tip, a.tipPlace = markOf(head), head.Place()
+	a.tip, a.tipPlace = versionOf(head), head.Place()
 	if head.Certificate != nil && !lineage.GivenUp(head.Header) {
 		if certified, err := lineage.VerifyCommit(head.Certificate); err != nil || certified != head.Header {
 			return head, fmt.Errorf("the trust file does not vouch for its version %d: %w", head.Header.Version(), cmp.Or(err, errDamaged))
@@ -171,10 +171,10 @@ func (a *Archive) load(lineage *cert.Lineage) (durable.Head, error) {
 func (a *Archive) Append(s Step) error {
 	q, size := s.queued()
 	a.queueing.Lock()
-	if a.tip != markOf(s.From) || a.sinceView >= max(a.stretch, s.From.View.Tree().Size()) {
+	if a.tip != versionOf(s.From) || a.sinceView >= max(a.stretch, s.From.View.Tree().Size()) {
 		q.view, a.sinceView = snapshotOf(s.From, s.Lineage), 0
 	}
-	a.queue, a.tip, a.tipPlace = append(a.queue, q), markOf(s.To), s.To.Place()
+	a.queue, a.tip, a.tipPlace = append(a.queue, q), versionOf(s.To), s.To.Place()
 	a.queued, a.sinceView = a.queued+size, a.sinceView+int64(size)
 	full := a.queued > maxQueued
 	a.queueing.Unlock()
@@ -190,7 +190,7 @@ func (a *Archive) Leap(head durable.Head, l *cert.Lineage) {
 	a.queueing.Lock()
 	defer a.queueing.Unlock()
 	a.queue = append(a.queue, queued{view: snapshotOf(head, l), after: version, last: version})
-	a.tip, a.tipPlace, a.sinceView = markOf(head), head.Place(), 0
+	a.tip, a.tipPlace, a.sinceView = versionOf(head), head.Place(), 0
 }
 
 func (a *Archive) explain(err error) error {

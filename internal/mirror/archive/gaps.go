@@ -80,7 +80,7 @@ func (a *Archive) held(files []file, l *cert.Lineage, in ...string) (backfill.Sp
 		if !slices.Contains(in, f.kind) && f.kind != recoveryKind {
 			continue
 		}
-		h, err := a.holding(f)
+		h, err := a.extent(f)
 		if err != nil {
 			return nil, err
 		}

@@ -90,7 +90,7 @@ func (s *search) search(ctx context.Context, in file, after uint64) error {
 // skipTo deals with the versions after last, which no log has.
 func (s *search) skipTo(ctx context.Context, last uint64) error {
 	for i := len(s.loose) - 1; i >= 0 && last+1 < s.below; i-- {
-		h, err := s.archive.holding(s.loose[i])
+		h, err := s.archive.extent(s.loose[i])
 		if err == nil && h.end > last {
 			err = s.search(ctx, s.loose[i], last)
 		}

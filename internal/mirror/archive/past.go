@@ -136,7 +136,7 @@ func (a *Archive) rebuild(ctx context.Context, l *cert.Lineage, number uint64) (
 	if err != nil {
 		return nil, err
 	}
-	if markOf(head) != (mark{number, b.header.Root}) {
+	if versionOf(head) != (rootedVersion{number, b.header.Root}) {
 		return nil, ErrMissing
 	}
 	return &versions.Version{View: head.View, Header: b.header, Block: b.Block, Proof: b.proof()}, nil

@@ -41,9 +41,9 @@ func (a *Archive) Patch(at durable.Place) (*Patch, error) {
 	// Only a log tells its epoch. Any other file is before the gap if its version is, and the log before it.
 	before := true
 	for _, f := range files {
-		var h holding
+		var h extent
 		if f.kind == logKind {
-			if h, err = a.holding(f); err != nil {
+			if h, err = a.extent(f); err != nil {
 				return nil, err
 			}
 		}
@@ -111,7 +111,7 @@ func (p *Patch) KeepChanges(changes map[uint64]*pb.CertifiedRun) error {
 
 // isSound reports whether a file of one frame can be read.
 func (a *Archive) isSound(f file) bool {
-	h, err := a.holding(f)
+	h, err := a.extent(f)
 	return err == nil && h.epoch != 0 && h.sound > f.version
 }
 

@@ -18,8 +18,8 @@ const (
 	scrubRest = 5 * time.Second
 )
 
-// holding is what a log holds after the version in its name.
-type holding struct {
+// extent is what a log holds after the version in its name.
+type extent struct {
 	// epoch is that of a block near its start, or 0 if none can be read. No log spans a recovery.
 	epoch uint64
 	// sound is the last version before any damage that has been met, and end the last of all.
@@ -29,21 +29,21 @@ type holding struct {
 // survey remembers what has been seen of the files. Every read adds to it.
 type survey struct {
 	mu   sync.Mutex
-	logs map[file]holding
+	logs map[file]extent
 	// spoilt has the views that are damaged.
 	spoilt map[file]bool
 }
 
-func newSurvey() *survey { return &survey{logs: map[file]holding{}, spoilt: map[file]bool{}} }
+func newSurvey() *survey { return &survey{logs: map[file]extent{}, spoilt: map[file]bool{}} }
 
-func (s *survey) of(f file) (holding, bool) {
+func (s *survey) of(f file) (extent, bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	h, known := s.logs[f]
 	return h, known
 }
 
-func (s *survey) set(f file, h holding) {
+func (s *survey) set(f file, h extent) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.logs[f] = h
@@ -96,7 +96,7 @@ func (a *Archive) readLog(f file, visit func(logReader) error) error {
 			if err != nil {
 				return err
 			}
-			a.survey.set(f, holding{epoch, end, end})
+			a.survey.set(f, extent{epoch, end, end})
 		} else if end < before.end {
 			r.lose(end)
 		}
@@ -104,8 +104,8 @@ func (a *Archive) readLog(f file, visit func(logReader) error) error {
 	})
 }
 
-// holding returns what a log holds. The first call reads the headers of its frames.
-func (a *Archive) holding(f file) (h holding, err error) {
+// extent returns what a log holds. The first call reads the headers of its frames.
+func (a *Archive) extent(f file) (h extent, err error) {
 	if h, known := a.survey.of(f); known {
 		return h, nil
 	}

@@ -141,7 +141,7 @@ func (w *writer) startLog(kind string, after, epoch uint64) error {
 	if err != nil {
 		return err
 	}
-	w.survey.set(w.newest, holding{epoch, after, after})
+	w.survey.set(w.newest, extent{epoch, after, after})
 	if err := vfs.WriteBytes(w.disk, path, preface()); err != nil {
 		return err
 	}

@@ -85,8 +85,8 @@ func cutShort(err error, within bool) error {
 	return err
 }
 
-// HoldsFrame reports whether a whole frame can be read without waiting.
-func HoldsFrame(r *bufio.Reader) bool {
+// FrameBuffered reports whether a whole frame can be read without waiting.
+func FrameBuffered(r *bufio.Reader) bool {
 	rest := r.Buffered() - FrameHeaderSize
 	if rest < 0 {
 		return false

@@ -20,8 +20,8 @@ import (
 
 const seats = 8
 
-// door is a rationed server, as its callers see it.
-type door struct {
+// front is a rationed server, as its callers see it.
+type front struct {
 	*testing.T
 	address string
 	key     transport.Key
@@ -29,9 +29,9 @@ type door struct {
 	states *sync.Map
 }
 
-// doorTo takes a server that is not yet serving.
-func doorTo(t *testing.T, server *http.Server, l net.Listener) door {
-	d, follow := door{T: t, address: l.Addr().String(), states: new(sync.Map)}, server.ConnState
+// frontOf takes a server that is not yet serving.
+func frontOf(t *testing.T, server *http.Server, l net.Listener) front {
+	d, follow := front{T: t, address: l.Addr().String(), states: new(sync.Map)}, server.ConnState
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
 		follow(conn, state)
 		d.states.Store(conn.RemoteAddr().String(), state)
@@ -39,11 +39,11 @@ func doorTo(t *testing.T, server *http.Server, l net.Listener) door {
 	return d
 }
 
-func newDoor(t *testing.T) door {
+func newFront(t *testing.T) front {
 	key, l := keys.Generate[keys.Controller](), must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	server := NewServer(Check(func() error { return nil }), seats, slog.New(slog.DiscardHandler))
 	server.TLSConfig, server.ReadHeaderTimeout = transport.NewIdentity(key).Server(func(transport.Key) error { return nil }), 0
-	d := doorTo(t, server, l)
+	d := frontOf(t, server, l)
 	d.key = key.Public().Array()
 	go func() { _ = server.ServeTLS(l, "", "") }()
 	t.Cleanup(func() { _ = server.Close() })
@@ -52,13 +52,13 @@ func newDoor(t *testing.T) door {
 
 func newReader() *transport.Identity { return transport.NewIdentity(keys.Generate[keys.Reader]()) }
 
-func (d door) knock() net.Conn {
+func (d front) knock() net.Conn {
 	conn := must.Get(net.Dial("tcp", d.address))
 	d.Cleanup(func() { _ = conn.Close() })
 	return conn
 }
 
-func (d door) http1(as *transport.Identity) net.Conn {
+func (d front) http1(as *transport.Identity) net.Conn {
 	conn := tls.Client(d.knock(), as.Client(d.key))
 	if !d.answers(conn) {
 		d.Fatal("a new connection was not served")
@@ -67,7 +67,7 @@ func (d door) http1(as *transport.Identity) net.Conn {
 }
 
 // http2 returns once the server has taken the connection's settings, with the largest frame that it accepts.
-func (d door) http2(as *transport.Identity) (_ net.Conn, largest uint32) {
+func (d front) http2(as *transport.Identity) (_ net.Conn, largest uint32) {
 	config := as.Client(d.key)
 	config.NextProtos = []string{http2.NextProtoTLS}
 	conn := tls.Client(d.knock(), config)
@@ -84,7 +84,7 @@ func (d door) http2(as *transport.Identity) (_ net.Conn, largest uint32) {
 }
 
 // answers returns once the server counts the connection as idle again, which it does only after it has answered.
-func (d door) answers(conn net.Conn) bool {
+func (d front) answers(conn net.Conn) bool {
 	_, _ = io.WriteString(conn, "HEAD / HTTP/1.1\r\nHost: cairn\r\n\r\n")
 	response, err := http.ReadResponse(bufio.NewReader(conn), &http.Request{Method: http.MethodHead})
 	must.Await(d, "the connection is idle", func() bool {
@@ -96,16 +96,16 @@ func (d door) answers(conn net.Conn) bool {
 
 func TestNobodyKeepsAReaderOut(t *testing.T) {
 	greedy := newReader()
-	for name, occupy := range map[string]func(door) net.Conn{
-		"silent strangers":    door.knock,
-		"one key on HTTP/1.1": func(d door) net.Conn { return d.http1(greedy) },
-		"one key on HTTP/2": func(d door) net.Conn {
+	for name, occupy := range map[string]func(front) net.Conn{
+		"silent strangers":    front.knock,
+		"one key on HTTP/1.1": func(d front) net.Conn { return d.http1(greedy) },
+		"one key on HTTP/2": func(d front) net.Conn {
 			conn, _ := d.http2(greedy)
 			return conn
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			d := newDoor(t)
+			d := newFront(t)
 			early := d.http1(newReader())
 			var taken []net.Conn
 			for range 3 * seats {
@@ -124,7 +124,7 @@ func TestNobodyKeepsAReaderOut(t *testing.T) {
 
 // A connection keeps a buffer for the largest frame that it has been sent.
 func TestFramesAreSmall(t *testing.T) {
-	if _, largest := newDoor(t).http2(newReader()); largest != maxFrame {
+	if _, largest := newFront(t).http2(newReader()); largest != maxFrame {
 		t.Errorf("the server takes frames of %d bytes", largest)
 	}
 }
@@ -144,7 +144,7 @@ func TestTheIdleMakeRoomBeforeTheBusy(t *testing.T) {
 		protocols.SetHTTP1(!multiplexed)
 		server.Protocols = new(*protocols)
 		server.Protocols.SetHTTP1(true)
-		d := doorTo(t, server, l)
+		d := frontOf(t, server, l)
 		go func() { _ = server.Serve(l) }()
 		context.AfterFunc(t.Context(), func() { _ = server.Close() })
 

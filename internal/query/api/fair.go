@@ -36,11 +36,11 @@ var errBusy = errors.New("this reader has too many requests in progress")
 // their own, so that bulk work can all but stop while commits need the cores.
 type scheduler struct {
 	quick, bulk *turnQueue
-	// door paces the requests themselves. Only a server that commits has pressed, and uses it.
-	door      *turnQueue
+	// requests paces the requests themselves. Only a server that commits has pressed, and uses it.
+	requests  *turnQueue
 	pressed   func() bool
 	pressedAt atomic.Pointer[time.Time]
-	// writes is the door for those, so that they take nothing from reads.
+	// writes is the limiter for those, so that they take nothing from reads.
 	writes *turnQueue
 	late   func() bool
 	// meter runs work, and says what it cost.
@@ -62,7 +62,7 @@ type reader struct {
 func newScheduler(slots int) *scheduler {
 	return &scheduler{
 		quick: newTurnQueue(slots, quickShare, quickBurst), bulk: newTurnQueue(slots, bulkShare, bulkBurst),
-		door: newTurnQueue(slots, 1, requestBurst*requestCost), writes: newTurnQueue(slots, 1, requestBurst*requestCost),
+		requests: newTurnQueue(slots, 1, requestBurst*requestCost), writes: newTurnQueue(slots, 1, requestBurst*requestCost),
 		readers: map[string]*reader{}, meter: cpuSpent,
 	}
 }
@@ -78,7 +78,7 @@ func (s *scheduler) givingWay() bool {
 
 // admit opens a request. The caller must call leave when it is over.
 func (s *scheduler) admit(ctx context.Context, identity string, weight int) (*reader, error) {
-	return s.admitBy(ctx, identity, weight, (*reader).passDoor)
+	return s.admitBy(ctx, identity, weight, (*reader).passLimiter)
 }
 
 func (s *scheduler) admitWrite(ctx context.Context, identity string, weight int) (*reader, error) {
@@ -107,11 +107,11 @@ func (s *scheduler) admitBy(ctx context.Context, identity string, weight int, pa
 	return r, nil
 }
 
-func (r *reader) passDoor(ctx context.Context) error {
+func (r *reader) passLimiter(ctx context.Context) error {
 	if r.givingWay() {
-		return r.door.pass(ctx, r, pressedCharge*requestCost)
+		return r.requests.pass(ctx, r, pressedCharge*requestCost)
 	}
-	return r.door.pass(ctx, r, requestCost)
+	return r.requests.pass(ctx, r, requestCost)
 }
 
 func (r *reader) passWrites(ctx context.Context, count int) (err error) {

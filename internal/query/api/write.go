@@ -78,7 +78,7 @@ func (s *service) openWrite(ctx context.Context, req *pb.WriteRequest) (w write,
 	if len(req.Following) >= lookup.MaxWritesTogether {
 		return w, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("a call has at most %d writes", lookup.MaxWritesTogether))
 	}
-	if len(req.Following) > 0 { // The first was paid for at the door.
+	if len(req.Following) > 0 { // The first was paid for on admission.
 		if err := readerOf(ctx).passWrites(ctx, len(req.Following)); err != nil {
 			return w, err
 		}

@@ -31,7 +31,7 @@ func (f *Follower) adopt(a *catchup.Advance) error {
 	if a.Blocks == nil {
 		f.dropTail(f.tail, 0)
 		f.series = lookup.Series{}
-		f.hold(a.Head.Header, func() { f.leap(a.Head) })
+		f.postpone(a.Head.Header, func() { f.leap(a.Head) })
 		return f.config.Advanced(step)
 	}
 	step.Run = &pb.CertifiedRun{Blocks: a.Blocks, Certificate: a.Head.Certificate}
@@ -51,7 +51,7 @@ func (f *Follower) adopt(a *catchup.Advance) error {
 	if err := f.config.Advanced(step); err != nil {
 		return err
 	}
-	f.hold(a.Head.Header, func() {
+	f.postpone(a.Head.Header, func() {
 		f.Ring.Add(time.Now(), made...) // A watcher may read the version that it is told of.
 		for _, feed := range f.feeds {
 			feed.add(updates)

@@ -19,22 +19,22 @@ import (
 // backingGap keeps a liar's stream from filling the loop. An honest one is slower.
 const backingGap = time.Millisecond
 
-// heldStep is what readers and watchers are yet to be given.
-type heldStep struct {
+// postponedStep is what readers and watchers are yet to be given.
+type postponedStep struct {
 	to    cert.Header
 	since time.Time
 	show  func()
 }
 
-// hold queues a step, and shows those that are due.
-func (f *Follower) hold(to cert.Header, show func()) {
-	f.held = append(f.held, heldStep{to, time.Now(), show})
+// postpone queues a step, and shows those that are due.
+func (f *Follower) postpone(to cert.Header, show func()) {
+	f.postponed = append(f.postponed, postponedStep{to, time.Now(), show})
 	f.release()
 }
 
 // release shows the steps that are due, and returns how long the next may wait.
 func (f *Follower) release() time.Duration {
-	if len(f.held) == 0 {
+	if len(f.postponed) == 0 {
 		return maxSleep
 	}
 	sources := *f.sources.Load()
@@ -43,8 +43,8 @@ func (f *Follower) release() time.Duration {
 		said[i] = s.backed
 	}
 	slices.Sort(said)
-	for backed := said[len(said)-1-sources[0].roster.F()]; len(f.held) > 0; f.held = slices.Delete(f.held, 0, 1) {
-		next := &f.held[0]
+	for backed := said[len(said)-1-sources[0].roster.F()]; len(f.postponed) > 0; f.postponed = slices.Delete(f.postponed, 0, 1) {
+		next := &f.postponed[0]
 		if left := f.promise() - time.Since(next.since); next.to.Version() > backed && left > 0 {
 			return left
 		}

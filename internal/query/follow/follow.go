@@ -80,9 +80,9 @@ type Follower struct {
 	target  durable.Head // the highest certificate seen, without its view
 	series  lookup.Series
 	fresh   bool
-	// held waits to be shown, and shown is the newest version that has been.
-	held  []heldStep
-	shown uint64
+	// postponed waits to be shown, and shown is the newest version that has been.
+	postponed []postponedStep
+	shown     uint64
 
 	// These are also read by others.
 	sources  atomic.Pointer[[]*source]

@@ -24,7 +24,7 @@ type Whole interface {
 	Ports(ident.Switch) iter.Seq[fact.Port]
 	LastReport(ident.Switch) int64
 	IsContested(ident.Switch) bool
-	HoldsEnding(other int64) iter.Seq[fact.Port]
+	HoldDownsEnding(other int64) iter.Seq[fact.Port]
 	ServiceChanges(since merkle.Tree) iter.Seq2[plan.Service, plan.Service]
 }
 
@@ -84,7 +84,7 @@ func (s *Series) Next(before, after Whole, flows bool) iter.Seq[*pb.Difference] 
 			sw, _ := fact.AbsentSwitch(c.Key)
 			touched.addSwitch(sw)
 		}
-		for port := range after.HoldsEnding(before.Time()) {
+		for port := range after.HoldDownsEnding(before.Time()) {
 			touched.addPort(after.Plan(), port)
 		}
 		s.silences.turned(before, after, func(sw ident.Switch) { touched.switches[sw] = true })

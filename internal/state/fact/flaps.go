@@ -4,14 +4,14 @@ import "time"
 
 // Flap damping. A lossy link misses keep-alives now and then, so it shows as one that flaps.
 const (
-	// firstHold is how long a link is unsteady once it is back from its second fall.
-	firstHold = 12 * time.Second
-	// Each fall after patientFalls doubles the hold. A storm cuts few links so often.
+	// firstHoldDown is how long a link is unsteady once it is back from its second fall.
+	firstHoldDown = 12 * time.Second
+	// Each fall after patientFalls doubles the hold-down. A storm cuts few links so often.
 	patientFalls = 6
 	maxFalls     = patientFalls + 6
-	// A port that has been up for forgetAfter beyond its hold has a clean record.
+	// A port that has been up for forgetAfter beyond its hold-down has a clean record.
 	forgetAfter = time.Minute
-	// A fall within bounce of coming up does not lengthen a hold, so that one bad second costs little.
+	// A fall within bounce of coming up does not lengthen a hold-down, so that one bad second costs little.
 	bounce = time.Second
 )
 
@@ -23,31 +23,31 @@ type Flaps struct {
 	Rose int64
 }
 
-func (f Flaps) hold() time.Duration {
+func (f Flaps) holdDown() time.Duration {
 	if f.Falls < 2 {
 		return 0
 	}
-	return firstHold << (max(f.Falls, patientFalls) - patientFalls)
+	return firstHoldDown << (max(f.Falls, patientFalls) - patientFalls)
 }
 
-// Until returns the block time at which the port is steady again, or 0 if it is down or has no hold.
+// Until returns the block time at which the port is steady again, or 0 if it is down or has no hold-down.
 func (f Flaps) Until() int64 {
-	if f.Rose == 0 || f.hold() == 0 {
+	if f.Rose == 0 || f.holdDown() == 0 {
 		return 0
 	}
-	return f.Rose + f.hold().Microseconds()
+	return f.Rose + f.holdDown().Microseconds()
 }
 
 // Follow gives a statement the history of the one that it replaces.
 func (p *Port) Follow(old *Port) {
 	f := old.Flaps
 	upFor := time.Duration(p.Time-f.Rose) * time.Microsecond
-	if old.SaysUp() && upFor >= f.hold()+forgetAfter {
+	if old.SaysUp() && upFor >= f.holdDown()+forgetAfter {
 		f = Flaps{}
 	}
 	switch {
 	case old.SaysUp() && !p.SaysUp():
-		if f.Rose = 0; f.hold() == 0 || upFor >= bounce {
+		if f.Rose = 0; f.holdDown() == 0 || upFor >= bounce {
 			f.Falls = min(f.Falls+1, maxFalls)
 		}
 	case !old.SaysUp() && p.SaysUp() && f.Falls > 0:

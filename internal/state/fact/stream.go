@@ -42,8 +42,8 @@ type Stream struct {
 	Padded bool
 }
 
-// The marks in a stream's record, whose byte is left out if there are none.
-const contestedMark, surveyedMark, inheritedMark, paddedMark = 1, 2, 4, 8
+// The flags in a stream's record, whose byte is left out if there are none.
+const contestedFlag, surveyedFlag, inheritedFlag, paddedFlag = 1, 2, 4, 8
 
 // StreamSize is the most that a stream takes, which is a page of the tree. A switch with fewer bytes of flows has its stream filled up with zeros, which a
 // receipt leaves out. Otherwise the stream would share a page with ports or other switches, and its receipt would have to carry them.
@@ -62,21 +62,21 @@ func (s *Stream) FlowsFull() bool { return s.FlowBytes >= MaxFlowBytes }
 func (s *Stream) Append(dst []byte) []byte {
 	start := len(dst)
 	dst = appendNumbers(dst, s.Boot, s.Seq, uint64(s.Generation), uint64(s.Time), uint64(s.Flows), uint64(s.FlowBytes))
-	var marks byte
+	var flags byte
 	if s.Contested {
-		marks |= contestedMark
+		flags |= contestedFlag
 	}
 	if s.Surveyed {
-		marks |= surveyedMark
+		flags |= surveyedFlag
 	}
 	if s.Inherited {
-		marks |= inheritedMark
+		flags |= inheritedFlag
 	}
 	if s.Padded {
-		marks |= paddedMark
+		flags |= paddedFlag
 	}
-	if dst = append(append(dst, s.Nonce[:]...), s.Hash[:]...); marks != 0 {
-		dst = append(dst, marks)
+	if dst = append(append(dst, s.Nonce[:]...), s.Hash[:]...); flags != 0 {
+		dst = append(dst, flags)
 	}
 	if s.Padded {
 		dst = appendNumbers(dst, s.Lapsed)
@@ -97,10 +97,10 @@ func DecodeStream(value []byte) (s Stream, err error) {
 	s.Time, s.Flows, s.FlowBytes = int64(d.number()), int64(d.number()), int64(d.number())
 	copy(s.Nonce[:], d.take(evidence.NonceSize))
 	copy(s.Hash[:], d.take(uint64(len(s.Hash))))
-	if len(d.rest) > 0 && d.rest[0] > 0 && d.rest[0] <= contestedMark|surveyedMark|inheritedMark|paddedMark {
-		marks := d.take(1)[0]
-		s.Contested, s.Surveyed, s.Inherited = marks&contestedMark != 0, marks&surveyedMark != 0, marks&inheritedMark != 0
-		if s.Padded = marks&paddedMark != 0; s.Padded {
+	if len(d.rest) > 0 && d.rest[0] > 0 && d.rest[0] <= contestedFlag|surveyedFlag|inheritedFlag|paddedFlag {
+		flags := d.take(1)[0]
+		s.Contested, s.Surveyed, s.Inherited = flags&contestedFlag != 0, flags&surveyedFlag != 0, flags&inheritedFlag != 0
+		if s.Padded = flags&paddedFlag != 0; s.Padded {
 			s.Lapsed = d.number()
 			d.take(s.padding(len(value) - len(d.rest)))
 		}

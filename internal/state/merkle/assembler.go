@@ -108,12 +108,12 @@ func (a *Assembler) Add(w *Want, piece []byte) error {
 	for _, s := range holes {
 		stub := s.node()
 		if have := held[stub.fingerprint()]; have != 0 && have.node().hash == stub.hash {
-			shop.fill(s, have.hold())
+			shop.fill(s, have.retain())
 			continue
 		}
 		p := s.place()
 		if near := locate(a.base.root, p); near != 0 && near.node().hash == stub.hash {
-			shop.fill(s, near.hold())
+			shop.fill(s, near.retain())
 		} else {
 			wants = append(wants, &Want{place: p, hash: stub.hash, size: stub.size(), into: s, base: Tree{near, a.base.pin}})
 			gained -= stub.size()
@@ -126,9 +126,9 @@ func (a *Assembler) Add(w *Want, piece []byte) error {
 	case w.met:
 		return nil
 	case w.into.parent == nil:
-		a.tree = pinned(shown.hold())
+		a.tree = pinned(shown.retain())
 	default:
-		shop.fill(w.into, shown.hold())
+		shop.fill(w.into, shown.retain())
 	}
 	w.met, a.queue = true, append(a.queue, wants...)
 	a.missing += len(wants) - 1

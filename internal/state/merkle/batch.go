@@ -59,16 +59,16 @@ func (b *Batch) begin() *workshop {
 	}
 	if !b.drafting {
 		base := b.tree.pin
-		b.tree.pin, b.drafting = newPin(b.tree.root.hold()), true
+		b.tree.pin, b.drafting = newPin(b.tree.root.retain()), true
 		base.keep()
 	}
 	return takeWorkshop()
 }
 
-func (b *Batch) end(w *workshop, root ref, sealed ...ref) {
+func (b *Batch) end(w *workshop, root ref, hashed ...ref) {
 	b.edits, b.sought = b.edits+1, false
 	if b.tree.root = root; b.within == nil {
-		b.tree.pin.setDraft(root, sealed...)
+		b.tree.pin.setDraft(root, hashed...)
 		w.leave()
 	}
 }
@@ -114,7 +114,7 @@ func (b *Batch) Commit() Tree {
 	if b.drafting {
 		w := takeWorkshop()
 		defer w.leave()
-		b.tree.root = w.sealOn(b.tree.root, min(b.edits/editsPerWorker, 2*cores.Count()))
+		b.tree.root = w.hashDirtyOn(b.tree.root, min(b.edits/editsPerWorker, 2*cores.Count()))
 		b.tree.pin.settle(w, b.tree.root)
 		b.drafting, b.edits = false, 0
 	}

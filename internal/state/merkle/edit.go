@@ -34,7 +34,7 @@ func (s *spot) seek(r ref, key []byte) (value []byte, ok bool) {
 }
 
 // Each function from here on returns what becomes of a subtree. It changes dirty nodes in place or drops
-// them, and copies sealed ones.
+// them, and copies hashed ones.
 
 // edit replaces the entry at the spot that was sought last. An empty entry removes it, and then it
 // must be there.

@@ -78,7 +78,7 @@ func Read(r io.Reader, roots ...Hash) (Tree, error) {
 	return pinned(base), nil
 }
 
-// readChanges reads one stream. The caller is a holder of the result.
+// readChanges reads one stream. The caller owns a reference to the result.
 func (w *workshop) readChanges(r io.Reader, root Hash, base ref) (ref, error) {
 	pieces, err := readPieces(r, base)
 	defer func() { w.release(slices.Collect(maps.Values(pieces))...) }()
@@ -87,7 +87,7 @@ func (w *workshop) readChanges(r io.Reader, root Hash, base ref) (ref, error) {
 	}
 	top := pieces[root]
 	if delete(pieces, root); top == 0 && base != 0 && base.node().hash == root {
-		top = base.hold()
+		top = base.retain()
 	}
 	switch {
 	case root != (Hash{}) && (top == 0 || !w.link(top.node(), pieces)):
@@ -155,7 +155,7 @@ func (w *workshop) inherit(n *node, base ref) {
 		case child.now.node().kind() != kindStub:
 			w.inherit(child.now.node(), child.before)
 		case child.same():
-			w.fill(s, child.before.hold())
+			w.fill(s, child.before.retain())
 		}
 	}
 	n.total()

@@ -65,21 +65,21 @@ func (b *Batch) EditGroups(groups Groups, workers int) {
 		}
 	}
 	editRuns(groups, all, runs, workers, !b.hashLast)
-	var sealed []ref
+	var hashed []ref
 	if b.hashLast {
 		b.edits += count
 	} else {
-		sealed = make([]ref, len(runs))
+		hashed = make([]ref, len(runs))
 		for i, r := range runs {
-			sealed[i] = r.root
+			hashed[i] = r.root
 		}
 	}
-	b.end(w, w.join(w.top), sealed...)
+	b.end(w, w.join(w.top), hashed...)
 }
 
-// editRuns edits the runs, and may seal each while it is at hand. Each worker takes the next that is
+// editRuns edits the runs, and may hash each while it is at hand. Each worker takes the next that is
 // left, so one that gets its core late holds nothing up.
-func editRuns(groups Groups, all prefixes, runs []*part, workers int, seal bool) {
+func editRuns(groups Groups, all prefixes, runs []*part, workers int, hashDirty bool) {
 	var taken atomic.Int64
 	var left sync.WaitGroup
 	left.Add(len(runs))
@@ -88,8 +88,8 @@ func editRuns(groups Groups, all prefixes, runs []*part, workers int, seal bool)
 		defer w.leave()
 		for i := taken.Add(1) - 1; i < int64(len(runs)); i = taken.Add(1) - 1 {
 			r := runs[i]
-			if r.root = w.editRun(groups, all, *r); seal {
-				r.root = w.seal(r.root)
+			if r.root = w.editRun(groups, all, *r); hashDirty {
+				r.root = w.hashDirty(r.root)
 			}
 			left.Done()
 		}

@@ -113,7 +113,7 @@ func TestRunsEqualTheReferenceWhileOldVersionsAreRead(t *testing.T) {
 			if tree.Len()%2 == 1 {
 				b.HashLast()
 			}
-			for range 1 + rng.IntN(3) { // The later calls meet both dirty and sealed nodes.
+			for range 1 + rng.IntN(3) { // The later calls meet both dirty and hashed nodes.
 				var groups listedGroups
 				deleting := rng.IntN(4)
 				for prefix := rng.IntN(9); prefix < 400; prefix += 1 + rng.IntN(1<<rng.IntN(2+int(seed))) {

@@ -33,17 +33,17 @@ func (r ref) node() *node { return (*node)(r.pointer()) }
 // A node is a page, a branch or a stub. It is the first cache line of its cell.
 //
 // A node starts dirty: it has one parent, may change, and only the edit that made it can reach it.
-// Sealing hashes it, and from then on only holders changes.
+// Once it is hashed, only refs changes.
 type node struct {
 	hash Hash
 	// child is a branch's children. A page keeps the lines of its cell in child[0].
 	child [2]ref
-	// shape holds the size, the split position, the marks and the kind.
+	// shape holds the size, the split position, the flag bits and the kind.
 	shape uint64
 	// count is the entries below; 0 in and above a stub.
 	count uint32
-	// holders counts the sealed branches and the pins that lead to a sealed node.
-	holders int32
+	// refs counts the hashed branches and the pins that lead to a hashed node.
+	refs int32
 	// data is the start of a page's entries or a branch's pivot, which go on in the rest of the cell.
 	data [8]byte
 }
@@ -51,10 +51,10 @@ type node struct {
 const (
 	headBytes = int(unsafe.Offsetof(node{}.data))
 
-	kindMask  = 3
-	dirtyMark = 4
-	// roomyMark is on a dirty page whose cell is larger than it needs.
-	roomyMark = 8
+	kindMask = 3
+	dirtyBit = 4
+	// roomyBit is on a dirty page whose cell is larger than it needs.
+	roomyBit  = 8
 	bitShift  = 4
 	sizeShift = 16
 )
@@ -65,7 +65,7 @@ func (n *node) kind() kind { return kind(n.shape & kindMask) }
 
 func (n *node) isBranch() bool { return n.kind() == kindBranch }
 
-func (n *node) dirty() bool { return n.shape&dirtyMark != 0 }
+func (n *node) dirty() bool { return n.shape&dirtyBit != 0 }
 
 // size returns the bytes of all pages below.
 func (n *node) size() int64 { return int64(n.shape >> sizeShift) }
@@ -74,9 +74,9 @@ func (n *node) setSize(size int64) { n.shape = uint64(size)<<sizeShift | uint64(
 
 // setPageSize is setSize for a dirty page.
 func (n *node) setPageSize(size int) {
-	n.shape = uint64(size)<<sizeShift | uint64(kindPage) | dirtyMark
+	n.shape = uint64(size)<<sizeShift | uint64(kindPage) | dirtyBit
 	if int(n.child[0]) > linesFor(size) {
-		n.shape |= roomyMark
+		n.shape |= roomyBit
 	}
 }
 
@@ -122,9 +122,9 @@ func (n *node) total() {
 	}
 }
 
-// hold adds a holder to a sealed node, which the caller has reached through another.
-func (r ref) hold() ref {
-	if r != 0 && atomic.AddInt32(&r.node().holders, 1) <= 1 {
+// retain adds a reference to a hashed node, which the caller has reached through another.
+func (r ref) retain() ref {
+	if r != 0 && atomic.AddInt32(&r.node().refs, 1) <= 1 {
 		panic("merkle: a freed node was used")
 	}
 	return r

@@ -25,7 +25,7 @@ func appendPartial(dst []byte, n *node, open opener) []byte {
 	return dst
 }
 
-// decodePartial builds and hashes a partial tree. The caller is its holder.
+// decodePartial builds and hashes a partial tree. The caller owns a reference to it.
 func (w *workshop) decodePartial(data []byte) (ref, error) {
 	r := reader{rest: data}
 	root := w.decodeSubtree(&r, -1)
@@ -36,7 +36,7 @@ func (w *workshop) decodePartial(data []byte) (ref, error) {
 	case root.node().kind() == kindStub:
 		r.fail("it shows nothing")
 	default:
-		return w.seal(root), nil
+		return w.hashDirty(root), nil
 	}
 	w.dropAll(root)
 	return 0, r.err
@@ -86,7 +86,7 @@ type slot struct {
 
 func (s slot) node() *node { return s.parent.child[s.side].node() }
 
-// fill puts a subtree in the place of a stub, and takes over one holder of it.
+// fill puts a subtree in the place of a stub, and takes over one reference to it.
 func (w *workshop) fill(s slot, with ref) {
 	w.release(s.parent.child[s.side])
 	s.parent.child[s.side] = with

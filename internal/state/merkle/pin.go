@@ -13,35 +13,35 @@ import (
 //
 // That leaves two rules inside it. Code that reads nodes keeps their pin alive until it has finished, and
 // no slice of a node's bytes is handed to a caller.
-type pin struct{ *holding }
+type pin struct{ *pinnedRoots }
 
-// holding is the nodes that a pin stands for.
-type holding struct {
+// pinnedRoots is the nodes that a pin stands for.
+type pinnedRoots struct {
 	mu sync.Mutex
-	// draft is the root of a Batch's edits. Its dirty nodes are the pin's own. They are no holders of the
-	// sealed nodes below them, so each of those lies under one of the roots in sealed.
+	// draft is the root of a Batch's edits. Its dirty nodes are the pin's own. They count as no references to the
+	// hashed nodes below them, so each of those lies under one of the roots in hashed.
 	draft  ref
-	sealed []ref
+	hashed []ref
 	room   [1]ref
 }
 
-// newPin takes over one holder of root.
+// newPin takes over one reference to root.
 func newPin(root ref) *pin {
-	h := &holding{room: [1]ref{root}}
-	h.sealed = h.room[:]
+	h := &pinnedRoots{room: [1]ref{root}}
+	h.hashed = h.room[:]
 	p := &pin{h}
-	arena.Own(p, func(h *holding) {
+	arena.Own(p, func(h *pinnedRoots) {
 		w := takeWorkshop()
 		defer w.leave()
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		w.dropAll(h.draft)
-		w.release(h.sealed...)
+		w.release(h.hashed...)
 	}, h)
 	return p
 }
 
-// pinned returns the Tree that takes over one holder of root.
+// pinned returns the Tree that takes over one reference to root.
 func pinned(root ref) Tree {
 	if root == 0 {
 		return Tree{}
@@ -52,19 +52,19 @@ func pinned(root ref) Tree {
 // keep is deferred by whatever reads the pin's nodes.
 func (p *pin) keep() { runtime.KeepAlive(p) }
 
-// setDraft notes the root of a Batch's edits, and takes over one holder of each sealed root.
-func (p *pin) setDraft(draft ref, sealed ...ref) {
+// setDraft notes the root of a Batch's edits, and takes over one reference to each hashed root.
+func (p *pin) setDraft(draft ref, hashed ...ref) {
 	defer p.keep()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.draft, p.sealed = draft, append(p.sealed, sealed...)
+	p.draft, p.hashed = draft, append(p.hashed, hashed...)
 }
 
-// settle takes over one holder of root, and releases all else.
+// settle takes over one reference to root, and releases all else.
 func (p *pin) settle(w *workshop, root ref) {
 	defer p.keep()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	w.release(p.sealed...)
-	p.draft, p.room[0], p.sealed = 0, root, p.room[:]
+	w.release(p.hashed...)
+	p.draft, p.room[0], p.hashed = 0, root, p.room[:]
 }

@@ -28,15 +28,15 @@ func TestNodeIsOneCacheLine(t *testing.T) {
 	}
 }
 
-// awaitUsage collects until the arena holds just the nodes of the trees, each with its right count of holders.
+// awaitUsage collects until the arena holds just the nodes of the trees, each with its right count of references.
 func awaitUsage(t *testing.T, trees ...Tree) {
 	t.Helper()
 	defer runtime.KeepAlive(trees)
-	holders, pins := map[ref]int32{}, map[*pin]bool{}
+	refs, pins := map[ref]int32{}, map[*pin]bool{}
 	var want int64
 	var visit func(ref)
 	visit = func(r ref) {
-		if holders[r]++; holders[r] > 1 {
+		if refs[r]++; refs[r] > 1 {
 			return
 		}
 		if want += int64(arena.Rounded(r.node().lines())) * arena.Line; r.node().isBranch() {
@@ -59,8 +59,8 @@ func awaitUsage(t *testing.T, trees ...Tree) {
 		idle.Unlock()
 		used, _ := arena.Usage()
 		wrong := 0
-		for r, count := range holders {
-			if r.node().holders != count {
+		for r, count := range refs {
+			if r.node().refs != count {
 				wrong++
 			}
 		}
@@ -68,7 +68,7 @@ func awaitUsage(t *testing.T, trees ...Tree) {
 			return
 		}
 		if time.Now().After(deadline) {
-			t.Fatalf("%d bytes are in use, and the trees have %d; %d nodes miscount their holders", used, want, wrong)
+			t.Fatalf("%d bytes are in use, and the trees have %d; %d nodes miscount their references", used, want, wrong)
 		}
 	}
 }

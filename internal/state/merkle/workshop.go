@@ -13,7 +13,7 @@ import (
 // A workshop is what one goroutine needs to make, hash and free nodes.
 type workshop struct {
 	cells arena.Cache
-	sealer
+	pileHasher
 	// Scratch.
 	entry, overfull page
 	dying, orphans  []ref
@@ -40,7 +40,7 @@ func takeWorkshop() *workshop {
 	defer idle.Unlock()
 	last := len(idle.workshops) - 1
 	if last < 0 {
-		return &workshop{sealer: sealer{hasher: sha16.New()}}
+		return &workshop{pileHasher: pileHasher{hasher: sha16.New()}}
 	}
 	w := idle.workshops[last]
 	idle.workshops = idle.workshops[:last]
@@ -60,7 +60,7 @@ func (w *workshop) leave() {
 func (w *workshop) newNode(k kind, lines int) (ref, *node) {
 	r := ref(w.cells.Alloc(lines))
 	n := r.node()
-	n.shape, n.count, n.holders = uint64(k)|dirtyMark, 0, 1
+	n.shape, n.count, n.refs = uint64(k)|dirtyBit, 0, 1
 	return r, n
 }
 
@@ -103,7 +103,7 @@ func (w *workshop) with(r, left, right ref) ref {
 	if !n.dirty() {
 		old, lines := n, linesFor(len(n.pivot()))
 		r, n = w.newNode(kindBranch, lines)
-		if n.shape, n.data = old.shape|dirtyMark, old.data; lines > 1 {
+		if n.shape, n.data = old.shape|dirtyBit, old.data; lines > 1 {
 			copy(n.pivot(), old.pivot())
 		}
 	}
@@ -112,7 +112,7 @@ func (w *workshop) with(r, left, right ref) ref {
 	return r
 }
 
-// drop takes note that an edit has replaced a node. A sealed one stays for those who hold it.
+// drop takes note that an edit has replaced a node. A hashed one stays for those who refer to it.
 func (w *workshop) drop(r ref) {
 	if r.node().dirty() {
 		w.free(r)
@@ -134,7 +134,7 @@ func (w *workshop) dropAll(r ref) {
 // releasedTogether is how many nodes are fetched at once, while as many others are released.
 const releasedTogether = 128
 
-// release takes a holder from sealed nodes, and frees all that nothing else holds. It goes a level at a
+// release takes a reference from hashed nodes, and frees all that nothing else refers to. It goes a level at a
 // time, so that the cache misses overlap.
 func (w *workshop) release(roots ...ref) {
 	level := slices.DeleteFunc(append(w.dying[:0], roots...), func(r ref) bool { return r == 0 })
@@ -146,9 +146,9 @@ func (w *workshop) release(roots ...ref) {
 			rest = rest[len(now):]
 			w.fetch(rest[:min(len(rest), releasedTogether)])
 			for _, r := range now {
-				// Nobody can reach a node whose last holder is letting go, so that needs no atomic write.
+				// Nobody can reach a node whose last reference is going, so that needs no atomic write.
 				n := r.node()
-				if atomic.LoadInt32(&n.holders) > 1 && atomic.AddInt32(&n.holders, -1) > 0 {
+				if atomic.LoadInt32(&n.refs) > 1 && atomic.AddInt32(&n.refs, -1) > 0 {
 					continue
 				}
 				if n.isBranch() {

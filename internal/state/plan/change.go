@@ -26,7 +26,7 @@ type Change struct {
 	Cluster ident.Cluster
 	// OnCall says that one on-call key signs it, and not the operators, or that it holds only a withdrawal.
 	OnCall  bool
-	Follows Mark
+	Follows Revision
 	// Content is that of the plan which the operators were shown. It is zero in an on-call change.
 	Content ident.Hash
 	Note    string
@@ -90,8 +90,8 @@ func ParseChange(body []byte) (*Change, error) {
 	var wire pb.PlanChange
 	wireErr := wire.UnmarshalVTUnsafe(signed.Body)
 	cluster, clusterErr := ident.HashOf(wire.Cluster)
-	follows, markErr := parseMark(wire.Follows)
-	if cmp.Or(wireErr, clusterErr, markErr) != nil {
+	follows, followsErr := parseRevision(wire.Follows)
+	if cmp.Or(wireErr, clusterErr, followsErr) != nil {
 		return nil, errors.New("not a change of the plan, or damaged")
 	}
 	if err := checkNote(wire.Note); err != nil {
@@ -296,10 +296,10 @@ func (c *Change) Edit() (*pb.PlanEdit, error) {
 // follow returns a copy of p that has moved on by the change with that digest, ready to be edited.
 func (p *Plan) follow(digest ident.Hash, onCall bool) *Plan {
 	next, latest := &Plan{parts: p.parts}, p.head.Latest
-	next.head.Latest = Mark{latest.Serial + 1, ident.Sum(slices.Concat(latest.Hash[:], digest[:]))}
+	next.head.Latest = Revision{latest.Serial + 1, ident.Sum(slices.Concat(latest.Hash[:], digest[:]))}
 	if !onCall {
 		// It owes nothing to drains, so that operators can sign a run of changes ahead of time.
-		next.head.Base = Mark{p.head.Base.Serial + 1, digest}
+		next.head.Base = Revision{p.head.Base.Serial + 1, digest}
 	}
 	return next
 }

@@ -51,10 +51,10 @@ func newGenesis(signed *Signed, wire *pb.PlanGenesis) (*Genesis, error) {
 	if wire.Founded < 0 || hasUnknown(signed.Body, wire) {
 		return nil, errors.New("not a founding plan that this release can read")
 	}
-	mark := Mark{Hash: signed.Digest()}
+	founding := Revision{Hash: signed.Digest()}
 	p := &Plan{parts: parts{
 		head: Head{
-			Cluster: ident.Cluster(mark.Hash), Founded: wire.Founded, Latest: mark, Base: mark,
+			Cluster: ident.Cluster(founding.Hash), Founded: wire.Founded, Latest: founding, Base: founding,
 			Latency: DefaultLatency, Rate: DefaultRate,
 		},
 		switches: new(switchTable), wiring: new(wiring), layout: new(layout), claims: new(claimIndex),

@@ -230,20 +230,20 @@ func (p *Plan) checkSite(s Site) error {
 	return nil
 }
 
-// holds reports whether an end lies in the site. The whole switch does only if the site names neither port nor VLANs.
-func (s Site) holds(sw *Switch, at Attachment) bool {
+// covers reports whether an end lies in the site. The whole switch does only if the site names neither port nor VLANs.
+func (s Site) covers(sw *Switch, at Attachment) bool {
 	return (s.Switch == "" || s.Switch == sw.Name) && (s.Region == "" || s.Region == sw.Region) && (s.Port == "" || s.Port == at.Port) &&
 		(s.LastVLAN == 0 || at.Port != "" && s.FirstVLAN <= uint32(at.VLAN) && uint32(at.VLAN) <= s.LastVLAN)
 }
 
 // Reaches reports whether a service of the application may start or end at a place.
 func (g *Grant) Reaches(sw *Switch, at Attachment) bool {
-	return len(g.Sites) == 0 || slices.ContainsFunc(g.Sites, func(s Site) bool { return s.holds(sw, at) })
+	return len(g.Sites) == 0 || slices.ContainsFunc(g.Sites, func(s Site) bool { return s.covers(sw, at) })
 }
 
 // Shares reports whether the operators have named a place's port, which lets the application use it beside other owners.
 func (g *Grant) Shares(sw *Switch, at Attachment) bool {
-	return slices.ContainsFunc(g.Sites, func(s Site) bool { return s.Port != "" && s.holds(sw, at) })
+	return slices.ContainsFunc(g.Sites, func(s Site) bool { return s.Port != "" && s.covers(sw, at) })
 }
 
 // Covers reports whether a service of the application may have a prefix.

@@ -18,7 +18,7 @@ type Head struct {
 	Founded int64
 	// Latest follows every change, and Base only the operators'. Their changes name Base, so that
 	// no drain can void the signatures that they are still gathering.
-	Latest, Base Mark
+	Latest, Base Revision
 	Roster       *cert.Roster
 	Latency      time.Duration
 	Rate         int
@@ -33,26 +33,26 @@ type Head struct {
 	lastService uint32
 }
 
-// Mark names a point in a plan's history.
-type Mark struct {
+// Revision names a point in a plan's history.
+type Revision struct {
 	// Serial counts the changes since the founding.
 	Serial uint64
 	Hash   ident.Hash
 }
 
 // Tip returns what the next on-call change, or the operators' next, must name.
-func (h *Head) Tip(onCall bool) Mark {
+func (h *Head) Tip(onCall bool) Revision {
 	if onCall {
 		return h.Latest
 	}
 	return h.Base
 }
 
-func (m Mark) wire() *pb.PlanMark { return &pb.PlanMark{Serial: m.Serial, Hash: m.Hash[:]} }
+func (m Revision) wire() *pb.PlanMark { return &pb.PlanMark{Serial: m.Serial, Hash: m.Hash[:]} }
 
-func parseMark(m *pb.PlanMark) (Mark, error) {
+func parseRevision(m *pb.PlanMark) (Revision, error) {
 	hash, err := ident.HashOf(m.GetHash())
-	return Mark{m.GetSerial(), hash}, err
+	return Revision{m.GetSerial(), hash}, err
 }
 
 func (h *Head) record() []byte {
@@ -90,8 +90,8 @@ func DecodeHead(value []byte) (*Head, error) {
 		return nil, err
 	}
 	cluster, clusterErr := ident.HashOf(wire.Cluster)
-	latest, latestErr := parseMark(wire.Latest)
-	base, baseErr := parseMark(wire.Base)
+	latest, latestErr := parseRevision(wire.Latest)
+	base, baseErr := parseRevision(wire.Base)
 	roster, rosterErr := cert.ParseRoster(ident.Cluster(cluster), wire.Roster)
 	h := &Head{
 		Cluster: ident.Cluster(cluster), Founded: wire.Founded, Latest: latest, Base: base, Roster: roster,

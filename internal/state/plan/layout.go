@@ -53,7 +53,7 @@ func (p *Plan) Content() ident.Hash {
 		h.Write(numbered(tag, uint32(len(record))))
 		h.Write(record)
 	}
-	head.Latest, head.Drains, head.Withdrawals = Mark{}, nil, nil
+	head.Latest, head.Drains, head.Withdrawals = Revision{}, nil, nil
 	put(headTag, head.record())
 	put(wiringTag, layout[:])
 	for _, c := range p.controllers {

@@ -36,7 +36,7 @@ func lattice(t *testing.T, side uint32) (*Graph, costs.Table) {
 
 // buildBounds gives a router bounds that have served no search.
 func buildBounds(r *Router) {
-	m := r.hold()
+	m := r.lockMetric()
 	m.mu.RUnlock()
 	m.renewLandmarks()
 	m.renewHubs()

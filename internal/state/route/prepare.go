@@ -8,7 +8,7 @@ func (r *Router) Prepare() {
 	if r.whole.weights() != nil {
 		return
 	}
-	m := r.whole.hold()
+	m := r.whole.lockMetric()
 	u, admitted := &m.upkeep, m.admitted
 	unguided, unlabelled := m.landmarks == nil, m.hubs == nil && u.useless == 0
 	m.mu.RUnlock()

@@ -129,8 +129,8 @@ func (r *Router) search(q question, then func(*search)) {
 	}
 }
 
-// hold returns a metric that holds at the router's version, and has locked it for reading.
-func (r *Router) hold() *metric {
+// lockMetric returns a metric that holds at the router's version, and has locked it for reading.
+func (r *Router) lockMetric() *metric {
 	for a := r.admission.Load(); ; a = nil {
 		if a == nil {
 			a = r.graph.metrics.choose(r.graph, r.costs, r.version)
@@ -146,11 +146,11 @@ func (r *Router) hold() *metric {
 // begin returns a search that holds a metric still until its end.
 func (r *Router) begin() *search {
 	s := r.graph.idle.take(r.graph)
-	s.metric, s.costs, s.doubts, s.usual = r.whole.hold(), r.costs, r.doubts, r == r.whole || r.followed
+	s.metric, s.costs, s.doubts, s.usual = r.whole.lockMetric(), r.costs, r.doubts, r == r.whole || r.followed
 	if m := s.metric; m.awaitsLandmarks() {
 		m.mu.RUnlock()
 		<-m.guided
-		s.metric = r.whole.hold()
+		s.metric = r.whole.lockMetric()
 	}
 	return s
 }

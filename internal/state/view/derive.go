@@ -41,7 +41,7 @@ func (v *View) deriveLinks(workers int) *links {
 	switches := v.plan.NumSwitches()
 	usable := make([]uint32, v.plan.NumLinks())
 	quarantined := make([][]fact.Link, min(workers, 1+switches/switchesPerWorker))
-	holdKeys := make([][][]byte, len(quarantined))
+	holdDownKeys := make([][][]byte, len(quarantined))
 	var (
 		wg    sync.WaitGroup
 		taken atomic.Int64
@@ -50,7 +50,7 @@ func (v *View) deriveLinks(workers int) *links {
 		wg.Go(func() {
 			var ups []fact.Port
 			for end := int(taken.Add(switchesAtOnce)); end-switchesAtOnce < switches; end = int(taken.Add(switchesAtOnce)) {
-				ups, holdKeys[w] = v.scanPorts(ups[:0], holdKeys[w], end-switchesAtOnce, min(end, switches))
+				ups, holdDownKeys[w] = v.scanPorts(ups[:0], holdDownKeys[w], end-switchesAtOnce, min(end, switches))
 				quarantined[w] = v.judgeUps(ups, usable, quarantined[w])
 			}
 		})
@@ -65,26 +65,26 @@ func (v *View) deriveLinks(workers int) *links {
 	for _, l := range slices.Concat(quarantined...) {
 		list.Put(portKey(l.A.End), portKey(l.B.End))
 	}
-	holds := merkle.Tree{}.Edit()
-	for _, key := range slices.Concat(holdKeys...) {
-		holds.Put(key, []byte{})
+	holdDowns := merkle.Tree{}.Edit()
+	for _, key := range slices.Concat(holdDownKeys...) {
+		holdDowns.Put(key, []byte{})
 	}
-	return &links{table.Table(), list.Commit(), holds.Commit(), nil}
+	return &links{table.Table(), list.Commit(), holdDowns.Commit(), nil}
 }
 
 // scanPorts appends the ports of some switches that say that they are the lower end of a link, and the keys of all their holds.
-func (v *View) scanPorts(ups []fact.Port, holdKeys [][]byte, from, to int) ([]fact.Port, [][]byte) {
+func (v *View) scanPorts(ups []fact.Port, holdDownKeys [][]byte, from, to int) ([]fact.Port, [][]byte) {
 	for sw := ident.Switch(from); int(sw) < to; sw++ {
 		for p := range v.Ports(sw) {
 			if p.SaysUp() && p.Peer.Switch >= sw {
 				ups = append(ups, p)
 			}
-			if key := holdKey(&p); key != nil {
-				holdKeys = append(holdKeys, key)
+			if key := holdDownKey(&p); key != nil {
+				holdDownKeys = append(holdDownKeys, key)
 			}
 		}
 	}
-	return ups, holdKeys
+	return ups, holdDownKeys
 }
 
 // judgeUps sorts the ports' links into usable and quarantined.

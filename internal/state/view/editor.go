@@ -19,7 +19,7 @@ type Editor struct {
 	// These three are nil in a replay that leaves the links to be derived afterwards.
 	costs       *costs.Editor
 	quarantine  *merkle.Batch
-	holds       *merkle.Batch
+	holdDowns   *merkle.Batch
 	progressing column.Editor[progress]
 	writeSet    *writeSet
 	// last is the entry just applied, if it is a report.
@@ -35,7 +35,7 @@ func (v *View) Edit() *Editor { return v.edit(v.linked()) }
 func (v *View) edit(l *links) *Editor {
 	ed := &Editor{state: v.state, progressing: v.progress.edit(), batch: v.tree.Edit()}
 	if l != nil {
-		ed.costs, ed.quarantine, ed.holds = l.costs.Edit(), l.quarantine.Edit(), l.holds.Edit()
+		ed.costs, ed.quarantine, ed.holdDowns = l.costs.Edit(), l.quarantine.Edit(), l.holdDowns.Edit()
 		ed.saved = l.saved
 	}
 	return ed
@@ -103,7 +103,7 @@ func (ed *Editor) Finish(version uint64, time int64) *View {
 	ed.tree, ed.progress.Array = ed.batch.Commit(), ed.progressing.Finish()
 	v := &View{state: ed.state, version: version}
 	if ed.keepsLinks() {
-		v.links.Store(&links{ed.costs.Table(), ed.quarantine.Commit(), ed.holds.Commit(), ed.saved})
+		v.links.Store(&links{ed.costs.Table(), ed.quarantine.Commit(), ed.holdDowns.Commit(), ed.saved})
 	}
 	return v
 }

@@ -27,7 +27,7 @@ const (
 	tombstoneSeconds = 4 * dueEvery
 )
 
-var held = []byte{1}
+var heldDown = []byte{1}
 
 func (t *transaction) takeNumber() (uint32, plan.Refusal) {
 	record, holders := t.record(fact.RingKey()), t.count(fact.NumbersPrefix())
@@ -43,7 +43,7 @@ func (t *transaction) takeNumber() (uint32, plan.Refusal) {
 		ring.Passed += uint64(t.heldFrom(number))
 	}
 	t.set(fact.RingKey(), record, fact.Ring{Passed: ring.Passed + 1, Peak: max(ring.Peak, holders+1)}.Record())
-	t.set(fact.NumberKey(number), nil, held)
+	t.set(fact.NumberKey(number), nil, heldDown)
 	return number, 0
 }
 
@@ -57,7 +57,7 @@ func (s *state) heldFrom(number uint32) int {
 // bury leaves the tombstone of a service. It needs none if its first switch has never booted.
 func (t *transaction) bury(s plan.Service) {
 	if t.Position(s.From).Boot == 0 {
-		t.set(fact.NumberKey(s.ID), held, nil)
+		t.set(fact.NumberKey(s.ID), heldDown, nil)
 		return
 	}
 	ingress := rule.Rule{Match: rule.Match{Prefix: s.Prefix, From: rule.Attachment(s.In)}}.Flow()

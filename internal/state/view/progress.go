@@ -7,7 +7,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 )
 
-// progress is the part of a switch's stream that decides whether a report may commit, and its marks.
+// progress is the part of a switch's stream that decides whether a report may commit, and its flags.
 type progress struct {
 	evidence.Position
 	Generation                  uint32

@@ -119,7 +119,7 @@ func (ed *Editor) settle(statements []statement) {
 	for i := range statements {
 		if s := &statements[i]; s.stored {
 			ed.part(&s.old, s.wire)
-			ed.rehold(&s.old, &s.port)
+			ed.moveHoldDown(&s.old, &s.port)
 		}
 	}
 	if len(statements) == 2 && anyStored(statements) {

@@ -26,7 +26,7 @@ func (v *View) SaveLinks() []byte {
 	for link := range uint32(l.costs.Len()) {
 		saved = binary.AppendUvarint(saved, uint64(l.costs.At(link)))
 	}
-	for _, list := range [...]merkle.Tree{l.quarantine, l.holds} {
+	for _, list := range [...]merkle.Tree{l.quarantine, l.holdDowns} {
 		for key, value := range list.Scan(merkle.Range{}) {
 			saved = protowire.AppendBytes(protowire.AppendBytes(saved, key), value)
 		}
@@ -42,7 +42,7 @@ func (v *View) RestoreLinks(saved []byte) {
 		return
 	}
 	saved = saved[1:]
-	table, list, holds := costs.New(v.plan.NumLinks()).Edit(), merkle.Tree{}.Edit(), merkle.Tree{}.Edit()
+	table, list, holdDowns := costs.New(v.plan.NumLinks()).Edit(), merkle.Tree{}.Edit(), merkle.Tree{}.Edit()
 	for link := range uint32(v.plan.NumLinks()) {
 		cost, n := binary.Uvarint(saved)
 		if n <= 0 {
@@ -61,13 +61,13 @@ func (v *View) RestoreLinks(saved []byte) {
 			saved = saved[n:]
 		}
 		if len(ports[1]) == 0 {
-			holds.Put(ports[0], ports[1])
+			holdDowns.Put(ports[0], ports[1])
 		} else {
 			list.Put(ports[0], ports[1])
 		}
 	}
 	v.noteUnvouched(table)
-	v.links.Store(&links{table.Table(), list.Commit(), holds.Commit(), new(verdict)})
+	v.links.Store(&links{table.Table(), list.Commit(), holdDowns.Commit(), new(verdict)})
 }
 
 // verdict is shared by all the views whose links go back to the same saved ones.
@@ -88,7 +88,7 @@ func (v *View) linksAtHand() *links {
 // checkLinks compares links that go back to saved ones with the tree. It takes one core, since nothing waits for it.
 func (v *View) checkLinks(l *links) {
 	truth := v.deriveLinks(1)
-	wrong := truth.quarantine.Root() != l.quarantine.Root() || truth.holds.Root() != l.holds.Root()
+	wrong := truth.quarantine.Root() != l.quarantine.Root() || truth.holdDowns.Root() != l.holdDowns.Root()
 	for range costs.Diff(truth.costs, l.costs) {
 		wrong = true
 	}

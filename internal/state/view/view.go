@@ -41,8 +41,8 @@ type links struct {
 	costs costs.Table
 	// quarantine maps the lower port's key to the higher's, for each quarantined link.
 	quarantine merkle.Tree
-	// holds has the holdKey of each port that has one.
-	holds merkle.Tree
+	// holdDowns has the holdDownKey of each port that has one.
+	holdDowns merkle.Tree
 	// saved is set if they go back to those of a checkpoint, which no root covers.
 	saved *verdict
 }

@@ -19,12 +19,12 @@
 // # Torn or damaged
 //
 // A frame is written only after the one before it is synced, and each sync is
-// followed at once by a seal: an empty frame, which the next frame overwrites.
+// followed at once by a trailer: an empty frame, which the next frame overwrites.
 // So a bad frame with any valid frame header after it was once synced, and the
 // log is damaged. A bad frame with none after it is a torn tail. The random
 // salt keeps a record's content from passing for a frame header.
 //
-// The newest seal is itself unsynced until [Log.Close]. Damage to the newest
-// frame that also takes its seal therefore looks like a torn tail. It is a
+// The newest trailer is itself unsynced until [Log.Close]. Damage to the newest
+// frame that also takes its trailer therefore looks like a torn tail. It is a
 // rollback by one sync, which no disk can show and only the peers can.
 package wal

@@ -89,7 +89,7 @@ func frameStarts(file []byte, s salt, offset int) bool {
 	return len(h) >= frameHeader && salt(h) == s && le.Uint64(h[8:]) == uint64(offset) && intact(h[:frameHeader])
 }
 
-// decodeFrame returns the frame at the offset, if a whole one is there. A seal
+// decodeFrame returns the frame at the offset, if a whole one is there. A trailer
 // is not a frame.
 func decodeFrame(file []byte, s salt, offset int) (body []byte, last, ok bool) {
 	if !frameStarts(file, s, offset) {

@@ -26,11 +26,11 @@ func (s *segment) write(frame []byte, last bool) error {
 	return s.file.Sync()
 }
 
-// seal leaves word that everything before the next frame is synced.
-func (s *segment) seal() error {
-	var seal [frameHeader]byte
-	finishFrame(seal[:], s.salt, s.offset, false)
-	_, err := s.file.WriteAt(seal[:], s.offset)
+// writeTrailer leaves word that everything before the next frame is synced.
+func (s *segment) writeTrailer() error {
+	var trailer [frameHeader]byte
+	finishFrame(trailer[:], s.salt, s.offset, false)
+	_, err := s.file.WriteAt(trailer[:], s.offset)
 	return err
 }
 

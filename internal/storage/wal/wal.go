@@ -69,7 +69,7 @@ func (t Tail) Open(segmentSize int64) (*Log, error) {
 		l.next.Store(s)
 	}
 	if err == nil {
-		err = l.current.seal()
+		err = l.current.writeTrailer()
 	}
 	if err != nil {
 		return nil, errors.Join(err, l.closeFiles())
@@ -124,7 +124,7 @@ func (l *Log) flush(last bool) error {
 		err = l.advance()
 	}
 	if err == nil {
-		err = l.current.seal()
+		err = l.current.writeTrailer()
 	}
 	l.fail(err)
 	return l.err
@@ -148,7 +148,7 @@ func (l *Log) fail(err error) {
 // Current returns the segment that the next sync will write to.
 func (l *Log) Current() Segment { return Segment(l.number.Load()) }
 
-// Close syncs the log, seal included, and closes it. No other call may be
+// Close syncs the log, trailer included, and closes it. No other call may be
 // running.
 func (l *Log) Close() error {
 	err := l.Sync()

@@ -47,8 +47,8 @@ const (
 	// A switch says its way again after sayAgain, and then at four times the interval, up to sayLimit. One that does
 	// not ask stops after sayTimes. No two words on a link are closer than sayGap.
 	sayAgain, sayLimit, sayGap, sayTimes = 250 * time.Millisecond, 16 * time.Second, 50 * time.Millisecond, 3
-	// askHolds is how long a neighbour is told of changes after it has asked.
-	askHolds = 5 * sayLimit / 2
+	// askLasts is how long a neighbour is told of changes after it has asked.
+	askLasts = 5 * sayLimit / 2
 
 	// A link gets no further poll for answerWithin, unless the last is answered. That doubles, up to answerLimit,
 	// with each miss beyond the two that lying homes may cause.
@@ -151,7 +151,7 @@ func (n *Node) Asked(now time.Time) bool {
 	return slices.ContainsFunc(n.links, func(l *link) bool { return l.asks(now) })
 }
 
-func (l *link) asks(now time.Time) bool { return now.Sub(l.askedAt) < askHolds }
+func (l *link) asks(now time.Time) bool { return now.Sub(l.askedAt) < askLasts }
 
 // Deliver takes a frame from a neighbour.
 func (n *Node) Deliver(now time.Time, port string, f *pb.RelayFrame) {

@@ -7,10 +7,10 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/sha16"
 )
 
-// A sealer hashes nodes that do not depend on each other together.
-type sealer struct {
+// A pileHasher hashes nodes that do not depend on each other together.
+type pileHasher struct {
 	hasher *sha16.Hasher
-	// piles sorts the nodes that sealing meets.
+	// piles sorts the nodes that hashing meets.
 	piles [piles][]ref
 	// levels has the place in the pile of branches at which each depth starts.
 	levels []int
@@ -19,7 +19,7 @@ type sealer struct {
 const (
 	// branchPile has the dirty branches, by depth.
 	branchPile = iota
-	// sharedPile has the sealed nodes that gain a parent.
+	// sharedPile has the hashed nodes that gain a parent.
 	sharedPile
 	// stubPile has the dirty stubs, which came with their hashes.
 	stubPile
@@ -29,16 +29,16 @@ const (
 	piles = pagePile + pageBytes/sha256.BlockSize + 2
 )
 
-// pileOf gives a node's first pile by its kind and dirty mark, and a mask for the size that moves it to a later
+// pileOf gives a node's first pile by its kind and dirty bit, and a mask for the size that moves it to a later
 // one. A table needs no jump, and the processor could not predict one here.
-var pileOf = [2 * dirtyMark]struct{ first, sizeMask int64 }{
+var pileOf = [2 * dirtyBit]struct{ first, sizeMask int64 }{
 	kindFreed: {sharedPile, 0}, kindPage: {sharedPile, 0}, kindBranch: {sharedPile, 0}, kindStub: {sharedPile, 0},
-	dirtyMark | kindPage: {pagePile, -1}, dirtyMark | kindBranch: {branchPile, 0}, dirtyMark | kindStub: {stubPile, 0},
+	dirtyBit | kindPage: {pagePile, -1}, dirtyBit | kindBranch: {branchPile, 0}, dirtyBit | kindStub: {stubPile, 0},
 }
 
-// seal hashes the dirty nodes below r. It returns r or an equal page that takes less memory, and the
-// caller is a holder of that.
-func (w *workshop) seal(r ref) ref {
+// hashDirty hashes the dirty nodes below r. It returns r or an equal page that takes less memory, and the
+// caller owns a reference to that.
+func (w *workshop) hashDirty(r ref) ref {
 	if r == 0 {
 		return 0
 	}
@@ -61,7 +61,7 @@ func (w *workshop) seal(r ref) ref {
 // sort puts a node on its pile.
 func (w *workshop) sort(r *ref) {
 	n := r.node()
-	if n.shape&roomyMark != 0 { // Room to grow is of no more use.
+	if n.shape&roomyBit != 0 { // Room to grow is of no more use.
 		roomy := *r
 		*r = w.newPage(int(n.count), 0, n.page())
 		w.free(roomy)
@@ -72,17 +72,17 @@ func (w *workshop) sort(r *ref) {
 	*pile = append(*pile, *r)
 }
 
-func (s *sealer) hashPiles() {
+func (s *pileHasher) hashPiles() {
 	for _, r := range s.piles[sharedPile] {
-		r.hold()
+		r.retain()
 	}
 	for _, r := range s.piles[stubPile] {
-		r.node().shape &^= dirtyMark
+		r.node().shape &^= dirtyBit
 	}
 	for _, pages := range s.piles[pagePile:] {
 		for _, r := range pages {
 			n := r.node()
-			n.shape &^= dirtyMark
+			n.shape &^= dirtyBit
 			s.hasher.Add(&n.hash, n.page())
 		}
 	}
@@ -90,7 +90,7 @@ func (s *sealer) hashPiles() {
 	for i := len(s.levels) - 1; i > 0; i-- {
 		for _, r := range s.piles[branchPile][s.levels[i-1]:s.levels[i]] {
 			n := r.node()
-			n.shape &^= dirtyMark
+			n.shape &^= dirtyBit
 			l, r := n.child[0].node(), n.child[1].node()
 			s.hasher.Add(&n.hash, branchMessage(s.hasher.Buffer(), &l.hash, &r.hash, l.size(), r.size(), n.pivot()))
 		}
@@ -101,10 +101,10 @@ func (s *sealer) hashPiles() {
 	}
 }
 
-// sealOn is seal on up to that many cores.
-func (w *workshop) sealOn(r ref, workers int) ref {
+// hashDirtyOn is hashDirty on up to that many cores.
+func (w *workshop) hashDirtyOn(r ref, workers int) ref {
 	if workers <= 1 || r == 0 || !r.node().dirty() || !r.node().isBranch() {
-		return w.seal(r)
+		return w.hashDirty(r)
 	}
 	n := r.node()
 	if c := &n.child; c[0].node().dirty() && c[1].node().dirty() {
@@ -113,15 +113,15 @@ func (w *workshop) sealOn(r ref, workers int) ref {
 		wg.Go(func() {
 			other := takeWorkshop()
 			defer other.leave()
-			c[0] = other.sealOn(c[0], share)
+			c[0] = other.hashDirtyOn(c[0], share)
 		})
-		c[1] = w.sealOn(c[1], workers-share)
+		c[1] = w.hashDirtyOn(c[1], workers-share)
 		wg.Wait()
 	} else {
-		c[0], c[1] = w.sealOn(c[0], workers), w.sealOn(c[1], workers)
+		c[0], c[1] = w.hashDirtyOn(c[0], workers), w.hashDirtyOn(c[1], workers)
 	}
 	left, right := n.child[0].node(), n.child[1].node()
 	n.hash = branchHash(&left.hash, &right.hash, left.size(), right.size(), n.pivot())
-	n.shape &^= dirtyMark
+	n.shape &^= dirtyBit
 	return r
 }
