@@ -26,6 +26,8 @@ type agenda struct {
 	lapsed set[*service]
 	// ripe has the broken ones, and the operators' begun ones, that seem to lack only their turns.
 	ripe sorted
+	// severed has the broken ones that lack a rule, and have none that is unlawful.
+	severed sorted
 	// These go by the services' numbers. Those with spare rules are unturned if any is newer than the path, and otherwise untidy.
 	// Leaving has those on a link that they should soon leave, and reviews all.
 	unturned, untidy, leaving [tidyEvery]sorted
@@ -56,6 +58,7 @@ func (x *index) file(s *service) {
 		x.rest(s)
 	}
 	a.ripe.keep(s, &s.inRipe, (s.queue == &a.broken || s.queue == &a.begun && x.reachesIngress(s)) && s.ripe())
+	a.severed.keep(s, &s.inSevered, s.queue == &a.broken && s.severed() && !a.unlawful.has(s))
 	a.untidy[s.ID%tidyEvery].keep(s, &s.inUntidy, s.planned && s.hasSpare() && s.spareLaid <= s.laid)
 	a.unturned[s.ID%tidyEvery].keep(s, &s.inUnturned, s.planned && s.spareLaid > s.laid)
 	a.leaving[s.ID%tidyEvery].keep(s, &s.inLeaving, s.planned && s.works(0, len(s.path)) && s.leaves())
@@ -148,12 +151,34 @@ func (l *sorted) from(share uint16, yield func(*service) bool) bool {
 	return true
 }
 
-// queue holds services in the order of their first switches, or else of their last, so those that a round takes have switches in common.
+// order says under which switch a queue holds each service, so that those which a round takes have switches in common.
+type order uint8
+
+const (
+	byFirst order = iota
+	byLast
+	// byBreak goes by the first switch that a path does not reach. Those paths share their ways round, so one report serves many.
+	// The switches are shuffled, 64 at a time. A disaster strikes neighbours, and every round would otherwise come to the same few first.
+	byBreak
+)
+
+func (o order) switchOf(s *service) ident.Switch {
+	switch o {
+	case byFirst:
+		return s.From
+	case byLast:
+		return s.To
+	case byBreak:
+	}
+	if i := slices.IndexFunc(s.path, func(h hop) bool { return !h.carries() }); i >= 0 {
+		return s.path[i].wire.far.sw
+	}
+	return s.last().sw
+}
+
 type queue struct {
-	byLast bool
-	// scattered shuffles the switches, 64 at a time. A disaster strikes neighbours, and every round would otherwise come to the same few first.
-	scattered bool
-	at        map[ident.Switch]sorted
+	order
+	at map[ident.Switch]sorted
 	// used has a bit for each key of at.
 	used []uint64
 	// size leaves out what this controller has parked, so no decision may go by it.
@@ -162,10 +187,14 @@ type queue struct {
 
 // enqueue moves a service to a queue, or to none.
 func (s *service) enqueue(q *queue) {
-	if s.parked = false; s.queue != q {
+	var sw ident.Switch
+	if q != nil {
+		sw = q.switchOf(s)
+	}
+	if s.parked = false; s.queue != q || s.queuedAt != sw {
 		s.queue.put(s, false)
+		s.queue, s.queuedAt = q, sw
 		q.put(s, true)
-		s.queue = q
 	}
 }
 
@@ -176,10 +205,7 @@ func (q *queue) put(s *service, in bool) {
 	if q.at == nil {
 		q.at = map[ident.Switch]sorted{}
 	}
-	sw := s.From
-	if q.byLast {
-		sw = s.To
-	}
+	sw := s.queuedAt
 	word, bit, list := int(sw/64), uint64(1)<<(sw%64), q.at[sw]
 	q.used = append(q.used, make([]uint64, max(0, word+1-len(q.used)))...)
 	list.put(s, in)
@@ -197,7 +223,7 @@ func (q *queue) from(share uint16, switches int) iter.Seq[*service] {
 	return func(yield func(*service) bool) {
 		words := (switches + 63) / 64
 		span, shift := 1<<bits.Len(uint(words-1)), bits.LeadingZeros(uint(words-1))
-		if !q.scattered {
+		if q.order != byBreak {
 			span = words
 		}
 		start := int(share) * min(64*span, max(switches, 64*(span-1)+1)) >> 16
@@ -209,7 +235,7 @@ func (q *queue) from(share uint16, switches int) iter.Seq[*service] {
 			case span:
 				mask = 1<<(start%64) - 1
 			}
-			if q.scattered {
+			if q.order == byBreak {
 				word = int(bits.Reverse(uint(word)) >> shift)
 			}
 			if word >= len(q.used) {

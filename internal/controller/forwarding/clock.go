@@ -47,9 +47,15 @@ func RoundAt(v *view.View, before int64) (Round, bool) {
 // Rarity is k for about one round in 2^k.
 func (r Round) Rarity() int { return bits.Len64(r.since ^ r.Tick) }
 
-// widened returns the round with the ticks too that a slow controller would have skipped for it, up to three.
+// stride is the ticks that a round stands for when controllers decide none that is less rare.
+func (r Round) stride() uint64 { return min(uint64(1)<<min(r.Rarity(), 16)/2, maxTicks) }
+
+// scaled returns a bound on a round's work, given that for a common one. A rare round makes up for half of those that it stands for.
+func (r Round) scaled(bound int) int { return bound * max(1, int(r.stride()/2)) }
+
+// widened returns the round with the ticks too that a slow controller would have skipped for it.
 func (r Round) widened() Round {
-	r.since = min(r.since, r.Tick-min(r.Tick, 1<<min(r.Rarity(), 3)/2))
+	r.since = min(r.since, r.Tick-min(r.Tick, r.stride()))
 	return r
 }
 

@@ -61,13 +61,14 @@ type index struct {
 	heavy   set[ident.Switch]
 	missing map[end]*missingPort
 	// porous has those with a gate that the plan does not allow.
-	porous   set[ident.Switch]
-	wires    wires
-	bypasses bypass.Planner
-	unsteady set[uint32]
-	weather  weather
-	agenda   agenda
-	summary  Summary
+	porous     set[ident.Switch]
+	wires      wires
+	statements []statement
+	bypasses   bypass.Planner
+	unsteady   set[uint32]
+	weather    weather
+	agenda     agenda
+	summary    Summary
 	// pathless counts the operators' services that get no further than their first switch.
 	pathless int
 
@@ -85,6 +86,8 @@ type holder struct {
 	// flows counts those under Cairn's cookies. The index holds them only while heeded is set.
 	flows, wrongGates int
 	heeded            bool
+	// tableDate is that of the flow which its agent installs first in an empty table, or 0.
+	tableDate int64
 	// deaf says that it can be given no new rules.
 	deaf bool
 	// connected has an era in which it was on no island within each reach, and flood is the last search for one that met it.
@@ -98,13 +101,15 @@ func (x *index) advance(v *view.View) {
 	var was merkle.Tree
 	if recovery := v.Plan().Roster().LastRecovery; x.view == nil || recovery != x.recovery || v.Plan().NumSwitches() < len(x.switches) {
 		*x = index{recovery: recovery, services: make(map[uint32]*service, v.NumServices()), unused: make([]service, v.NumServices()), wires: wires{byEnd: map[end]*wire{}}, weather: weather{}}
-		x.agenda.dropping.byLast, x.agenda.broken.scattered, x.agenda.written = true, true, map[ident.Application]*intake{}
+		x.agenda.dropping.order, x.agenda.broken.order, x.agenda.written = byLast, byBreak, map[ident.Application]*intake{}
 	} else {
 		was = x.view.Tree()
 	}
 	before := x.view
 	x.view = v
-	x.bypasses.Advance(v)
+	if x.bypasses.Advance(v) {
+		x.statements = make([]statement, v.Plan().NumLinks())
+	}
 	recheck := x.recatalogue(was)
 	if before == nil {
 		x.readAll()
@@ -244,8 +249,10 @@ func (x *index) notePort(key, value []byte, delta int) {
 	}
 	port, _ := fact.DecodePort(key, value) // The view wrote it.
 	x.weather.count(port.Time, delta)
-	if link, planned := x.plan.LinkAt(port.Switch, port.Name); planned && x.view.Costs().At(link) == costs.Unusable {
-		x.doubt(link)
+	if link, planned := x.plan.LinkAt(port.Switch, port.Name); planned {
+		if x.statements[link].known = false; x.view.Costs().At(link) == costs.Unusable {
+			x.doubt(link)
+		}
 	}
 }
 
@@ -332,6 +339,9 @@ func (x *index) note(sw ident.Switch, r *report) {
 	case cookie == rule.NoPortCookie:
 		x.noteMissing(end{sw, r.flow.Match.InPort}, r.delta)
 	case cookie&rule.CookieMask == rule.BypassCookie || cookie == rule.FailoverCookie:
+		if rule.FailsOver(r.flow) {
+			x.switches[sw].tableDate = r.rule.date * int64(max(r.delta, 0))
+		}
 		x.bypasses.Note(sw, r.flow, r.rule.date, r.delta)
 	}
 }

@@ -30,7 +30,7 @@ func (a *agenda) intakeOf(s *service) *intake {
 		return &a.intake
 	}
 	if a.written[s.Owner] == nil {
-		a.written[s.Owner] = &intake{dropping: queue{byLast: true}}
+		a.written[s.Owner] = &intake{dropping: queue{order: byLast}}
 	}
 	return a.written[s.Owner]
 }

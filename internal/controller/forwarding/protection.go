@@ -45,7 +45,7 @@ func (x surroundings) Forwards(from ident.Switch, link uint32) bool {
 	if x.view.Costs().At(link) != costs.Unusable {
 		return !x.shut(from, link)
 	}
-	w := wire{end: end{from, x.plan.Link(link).From(from).Port}, far: x.farEnd(from, link)}
+	w := x.wireOn(from, link)
 	if _, down := x.statedAt(&w); down {
 		return x.admits(w.end) && x.admits(w.far)
 	}

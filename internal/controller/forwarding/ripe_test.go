@@ -2,8 +2,8 @@ package forwarding_test
 
 import (
 	"testing"
-	"time"
 
+	"github.com/cairn-sdn/cairn/internal/controller/forwarding"
 	"github.com/cairn-sdn/cairn/internal/state/trace"
 	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -65,13 +65,37 @@ func TestAPathThatLosesItsFirewallKeepsItsRulesElsewhere(t *testing.T) {
 	known.Bug(t, "lost-firewall-slow", "rules laid again on switches that are far from the firewall", again, 3)
 }
 
-// The controllers are so busy that this is their first round for a second.
+// skipToRare lets the rounds pass that congested controllers skip.
+func (w *world) skipToRare() {
+	for (w.View.Time()/forwarding.Tick.Microseconds()+1)%8 != 0 {
+		w.Pass(forwarding.Tick)
+	}
+	w.round.View = w.View
+}
+
 func TestARareRoundRepairsForThoseThatWereSkipped(t *testing.T) {
-	const services = 2000
+	const services = 8000
 	w := wired(t, "w-m:1 m-e:1 w-x:2 x-e:2 e-far:1")
 	w.add(services, "w", "e")
 	w.settle()
 	w.cut(w.linkAt("m", "e"))
-	w.Pass(time.Second)
-	known.Bug(t, "repairs-lag-in-disaster", "services that wait for a later round", services-w.servicesChanged(), 700)
+	w.skipToRare()
+	changed := w.servicesChanged()
+	if changed < services/2 {
+		t.Errorf("it repairs %d", changed)
+	}
+	known.Bug(t, "repairs-lag-in-disaster", "services that wait for a later round", services-changed, 3904)
+}
+
+// Each first switch has paths through both of the cuts. They are too many for one round.
+func TestARoundRepairsThePathsOfOneBreakTogether(t *testing.T) {
+	w := wired(t, "w-e:1 w-x:1 x-e:1 w-f:1 w-y:1 y-f:1")
+	w.add(6000, "w", "e")
+	w.add(6000, "w", "f")
+	w.settle()
+	w.cut(w.linkAt("w", "e"))
+	w.cut(w.linkAt("w", "f"))
+	if changes := w.decide(); len(changes) != 1 {
+		t.Errorf("%d switches have to report", len(changes))
+	}
 }

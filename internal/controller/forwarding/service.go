@@ -118,11 +118,14 @@ type service struct {
 	// outdated says that the path is to be laid again, though its route may be the same.
 	outdated bool
 	// laid is the newest date on the path, and spareLaid that off it.
-	laid, spareLaid                                 int64
-	state                                           State
-	why                                             Reason
-	queue                                           *queue
-	parked, inRipe, inUntidy, inUnturned, inLeaving bool
+	laid, spareLaid                                            int64
+	state                                                      State
+	why                                                        Reason
+	queue                                                      *queue
+	queuedAt                                                   ident.Switch
+	parked, inRipe, inSevered, inUntidy, inUnturned, inLeaving bool
+	// flaws counts the wires of a path that works by their flaws.
+	flaws [flawKinds]int32
 	// counted is its part of the agenda's used and spare.
 	counted [2]int32
 
@@ -199,6 +202,16 @@ func (s *service) find(at place) *entry {
 		return &s.ingresses[i].entry
 	}
 	return nil
+}
+
+// rulesAt yields the labels' rules at a switch.
+func (s *service) rulesAt(sw ident.Switch) iter.Seq[*entry] {
+	return func(yield func(*entry) bool) {
+		i, _ := slices.BinarySearchFunc(s.rules, sw, func(e entry, sw ident.Switch) int { return cmp.Compare(e.sw, sw) })
+		for i < len(s.rules) && s.rules[i].sw == sw && yield(&s.rules[i]) {
+			i++
+		}
+	}
 }
 
 func (s *service) last() *hop { return &s.path[len(s.path)-1] }

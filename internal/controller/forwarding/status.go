@@ -176,6 +176,7 @@ func (x *index) recount(s *service) {
 	if s.state = unplanned; s.planned {
 		status := x.status(s)
 		s.state, s.why = status.State, status.Why
+		s.countFlaws()
 	}
 	x.count(s, +1)
 }

@@ -2,6 +2,7 @@ package forwarding
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"time"
 
@@ -74,11 +75,11 @@ func (w *work) sweepSome() {
 // sweep removes a service's spare rules once no turn into them can be on its way.
 func (w *work) sweep(s *service) {
 	changed := max(w.past(s.laid), w.past(s.spareLaid))
-	if !s.hasSpare() || !s.entered() || w.fresh(changed, w.now) || w.leadsOutOfSight(s) {
+	// A path that lacks a rule may be rejoined, and one that is cut short by a change of the plan may still carry packets.
+	if !s.hasSpare() || !s.arrives || w.fresh(changed, w.now) {
 		return
 	}
-	// A path that is cut short by a change of the plan may still carry packets.
-	if _, dated := w.brokenSince(s); dated || s.last().rule != nil && !s.arrives {
+	if _, dated := w.brokenSince(s); dated {
 		return
 	}
 	for _, h := range s.path {
@@ -104,9 +105,24 @@ func (w *work) sweep(s *service) {
 
 // couldTurn reports whether a decision could point the rule at one place to another.
 func (x *index) couldTurn(from, to place) bool {
-	a, b := from.sw, to.sw
-	if len(x.plan.LinksOf(a)) > len(x.plan.LinksOf(b)) {
-		a, b = b, a
+	if from.rank() <= to.rank() {
+		return false
 	}
-	return from.rank() > to.rank() && (a == b || slices.ContainsFunc(x.plan.LinksOf(a), func(link uint32) bool { return x.plan.Across(link, a) == b }))
+	for range x.linksBetween(from.sw, to.sw) {
+		return true
+	}
+	return from.sw == to.sw
+}
+
+func (x *index) linksBetween(a, b ident.Switch) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		if len(x.plan.LinksOf(a)) > len(x.plan.LinksOf(b)) {
+			a, b = b, a
+		}
+		for _, link := range x.plan.LinksOf(a) {
+			if x.plan.Across(link, a) == b && !yield(link) {
+				return
+			}
+		}
+	}
 }

@@ -128,10 +128,25 @@ func (x *index) shut(from ident.Switch, link uint32) bool {
 	return far.Shuts("") && far.Shuts(x.farEnd(from, link).port) // No port has the empty name, so that asks for the fence alone.
 }
 
+// wireOn returns one that no path uses.
+func (x *index) wireOn(from ident.Switch, link uint32) wire {
+	return wire{end: end{from, x.plan.Link(link).From(from).Port}, planned: true, link: link, far: x.farEnd(from, link)}
+}
+
+// statement is what statedAt has found for a link, until either port changes.
+type statement struct {
+	at          int64
+	down, known bool
+}
+
 // statedAt returns the time of a planned link's newest statement, and whether it is down. One that is drained is not.
 func (x *index) statedAt(w *wire) (at int64, down bool) {
-	near, far := x.view.Port(w.sw, w.port), x.view.Port(w.far.sw, w.far.port)
-	return max(near.Time, far.Time), !fact.Joined(&near, &far)
+	s := &x.statements[w.link]
+	if !s.known {
+		near, far := x.view.Port(w.sw, w.port), x.view.Port(w.far.sw, w.far.port)
+		*s = statement{max(near.Time, far.Time), !fact.Joined(&near, &far), true}
+	}
+	return s.at, s.down
 }
 
 // doubt has the state of a link's wires worked out again.
@@ -160,11 +175,17 @@ func (x *index) restate(w *wire) {
 	default:
 		state = x.bypassOf(w)
 	}
-	if state != w.state || lacks != w.lacks || withheld != w.withheld {
-		w.state, w.lacks, w.withheld = state, lacks, withheld
+	was := *w
+	switch w.state, w.lacks, w.withheld = state, lacks, withheld; {
+	case was.needsNothing() && w.needsNothing():
+		x.reflaw(w, was.flaw())
+	case state != was.state || lacks != was.lacks || withheld != was.withheld:
 		x.touchUsers(w)
 	}
 }
+
+// needsNothing reports whether a wire gives its paths no place in a queue.
+func (w *wire) needsNothing() bool { return w.state == sound || w.state == bypassed }
 
 // withheld reports whether a link is unusable by the plan's will or for want of trust, and not merely down.
 func (x *index) withheld(w *wire) bool {
