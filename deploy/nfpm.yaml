@@ -27,7 +27,8 @@ contents:
   - { src: deploy/systemd/tmpfiles.conf, dst: /usr/lib/tmpfiles.d/cairn.conf }
   - { src: deploy/alerts.yml, dst: /usr/share/cairn/alerts.yml }
   - { src: deploy/dashboard.json, dst: /usr/share/cairn/dashboard.json }
-  - { src: docs/*.md, dst: /usr/share/doc/cairn/ }
+  - { src: docs, dst: /usr/share/doc/cairn/docs, type: tree }
+  - { src: CHANGELOG.md, dst: /usr/share/doc/cairn/CHANGELOG.md }
 scripts:
   postinstall: deploy/debian/postinst
   preremove: deploy/debian/prerm

@@ -46,3 +46,16 @@ A step also carries a checksum of the rule that it replaces. The agent skips it 
 ## Cost
 
 Nine bytes in the view for each of Cairn's flows, a record for each switch, and usually one or two reports for each move.
+
+## As built
+
+These are the details and figures of the design as it stood at 47547c68.
+
+### Late changes
+
+A switch may take a decision late, though never after a newer one.
+
+- Each step names the rule that it replaces, and the agent skips it if that has changed. A step that enforces a policy is never skipped.
+- The view dates each rule, and a working path is turned only into rules that are in use or under 3 s old.
+- Unused rules are removed once their service has not changed for 3 s, and each switch that could turn into them has *acknowledged* that time. By that its agent says that every earlier decision is reported, or will never be installed.
+  They go at up to twice the plan's promised rate. In a storm, and for up to 30 s after it, nearly all wait until they are a quarter as many as those in use. So leave room in the switches' tables, and most in the core.

@@ -51,3 +51,21 @@ An operators' service that overlaps an application's could be refused, but then 
 ## Tested
 
 400 schedules of the simulator with two applications, from seed 4,096, broke no promise. The schedules below that seed have no writes, so that the seeds which catch planted bugs stay as they are.
+
+## As built
+
+These are the details and figures of the design as it stood at 47547c68.
+
+### Writes
+
+An application numbers its writes from 1. A write is valid if the application's present, unrevoked key signed it, and its number is the next. A forged or replayed one convicts the controller that carries it.
+
+A valid write is always saved. Its operations apply in order, and if one is refused then none holds. The view keeps the *outcome* of each application's newest 65,536 writes: the entry's hash, and the number of the refusal if there was one.
+
+The operators' services are records of the plan, and always win. One that they add *displaces* each application's service that it has a packet in common with. That keeps its record, loses its rules, and is down until its owner puts it again.
+
+A home keeps writes apart from reports, and sends them after those. While reports alone would fill its lane, writes get a 32nd of it. One application has at most an eighth of a lane's window, and all have a quarter. The home paces them at the grant's rate, and charges for all that is saved, whoever carried it. A write counts for its operations, or for one in each 256 bytes if that is more.
+It drops a write that it has not sent within 10 s.
+
+A write reads and changes a few records, so its cost grows only with the depth of the tree. `go test ./internal/state/view -run '^$' -bench 'Write$' -cpu 4` times one that adds a service, with hashing and without its signature.
+On a Xeon that takes 15 µs among 1,000 services, and 27 µs among a million.

@@ -109,3 +109,32 @@ The aim was 5 µs a report. The benchmark meets it only in large blocks, and lea
 
 No line of that profile is over an eighth. The prototype's 3 to 4 µs were the tree's work alone. The format fixes the number of nodes, so
 a large further gain needs a tree with fewer, wider nodes, and therefore new roots.
+
+## As built
+
+These are the details and figures of the design as it stood at 47547c68.
+
+### Memory
+
+The tree's nodes hold no Go pointers and lie outside Go's heap, so the garbage collector does not walk them. A node takes
+whole cache lines. A new version copies the paths that it changes and shares all other nodes, each of which counts the
+branches and versions that lead to it.
+
+A `merkle.Tree` value pins its version, and so does the `view.View` that holds one. A reader, a checkpoint, a catch-up or a
+fork keeps the value for as long as it needs the version, and there is no release to call. When a collection finds that
+nothing refers to a version any more, the nodes that only it held are freed. Keys and values that come out of a tree are
+copies. So a version cannot be freed while it is in use, and one that is kept by mistake holds only its own nodes.
+
+Go starts collections by the growth of its own heap. The arena therefore starts one itself once it has handed out 128 MiB
+since the last, or a sixth of its size if that is more. It reuses what is freed, and does not give memory back to the
+system before the process ends. [docs/installing/requirements.md](../docs/installing/requirements.md#machines) says how much to allow.
+
+The first line of a freed node is erased, and a walk that comes to one panics. The tests of `internal/state/merkle` and the
+simulator overwrite the rest too.
+
+The parsed form of a peer's reports lies in pooled memory, which is used again once their block is final. Code outside
+`internal/replica/derive` must therefore copy what it needs from such an entry, and keep no pointer to it. The simulator wipes
+released entries, so that a test fails on such a pointer. The reports' own bytes are never reused.
+
+The links' costs and the streams' positions are arrays with a log of changes, which successive versions share. Editing one
+version twice is allowed, but the second editor copies the arrays: about 2 MB for 12,000 switches.

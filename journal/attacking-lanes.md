@@ -98,3 +98,19 @@ Each row is one run of 20 s under the storm. None changed the leader, and the ch
 These are within the protocol's bound, but four rows miss the 200 ms that the design aimed for. The medians hardly move, so the honest
 lanes are not slowed. The likely cause is that these liars' own lanes carry nothing useful, and a switch that favours one waits
 120 ms before it tries another home. That has not been tested.
+
+## As built
+
+These are the details and figures of the design as it stood at 47547c68.
+
+### The worst delay
+
+The first four terms come to about 415 to 445 ms, and up to 32 more at a slow [cadence](cadence.md), as long as honest controllers answer each other within R. For 3 s after two of them have stalled, a liar can add 125 ms more. A switch whose first home is a liar
+also waits for [a standby or its own timer](../docs/reference/protocol.md#switches). The bound is for the unluckiest report, and each liar loses its term by causing it. A leader
+that keeps its term can add at most T + R to every report.
+
+The last two terms bring the bound to about 795 ms, which is more than the promise. They need attacks that cannot be kept up. A liar can void an opening only
+as it loses its own term, and after a window of forgeries it is [not listened to](../docs/design/consensus.md#lies) for six seconds, unless a lying leader carries its batches.
+A lying leader can also show its last certificate to one home alone, so that the others guess that home's next ids wrongly. Its newest batches then wait for one more commit.
+With more than seven controllers, or an R above its default, f liars that lead one after another can also exceed the promise for that one stretch.
+`cairn-lab simulate --delays` [searches](../lab/docs/simulator.md) for anything worse than the bound.

@@ -29,3 +29,21 @@ For memory, two real mirrors also followed one `cairn-lab up` of the reference s
 
 - The first benchmark expected updates only for the links that the storm had touched, and ended with a peer that differed from the view. It now counts the differences of the table of costs, and ends level.
 - Debian's Prometheus keeps its data under `/var/lib`, not in its working folder. Runs of `lab/carrier` side by side crashed each other's server with SIGBUS, in 4 of 38. With a folder of its own, 32 of 32 passed.
+
+## As built
+
+These are the details and figures of the design as it stood at 47547c68.
+
+### Slow peers
+
+No messages queue for a slow peer. It gets each link as that is when its turn comes, and withdrawals go first. A peer that takes nothing for 30 s is dropped, and called again.
+`cairn_mirror_bgp_established{peer}` shows the session, and `cairn_mirror_bgp_backlog{peer}` the switches and links that wait.
+
+| On the reference network, of 372,000 routes | In three runs |
+|---|---|
+| The whole topology, to a fast peer | 1.7 to 2.0 s |
+| From a version at the mirror until the peer has read a withdrawal, in the reference storm | p99 17 to 18 ms, worst 22 ms |
+| Memory held for each peer, however slow | 2.3 MiB |
+
+These are from `go test -run - -bench . -benchtime 1x ./internal/mirror/bgpls`, on 14 cores of a Xeon virtual machine.
+`.ci/run carrier` checks the messages against ExaBGP and tshark. No other peer has been tried.

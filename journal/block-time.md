@@ -35,3 +35,24 @@ A drain's end is an absolute time. One that is made while the clocks are wrong w
 when block time is over a minute from its own machine's clock. It cannot tell if that clock is wrong in the same way.
 
 [drains-and-clocks.md](drains-and-clocks.md) adds two rules that keep drains from ending early.
+
+## As built
+
+These are the details and figures of the design as it stood at 47547c68.
+
+### Block time
+
+Each block carries a time. Drains, the limit of silence and the forwarding rounds run on it, so all controllers get the same
+result for a version.
+
+- The leader dates each cut, and so its block, by its own clock. Time never falls within a term, but a term's first block may be earlier than its parent.
+- A controller admits a cut only if its time is within 10 s of its own clock, or lies between that and the parent's time.
+  Three acks override this, so two liars and one honest controller with a wrong clock can move time further.
+- It admits no cut that ends a drain before its own clock does. While a drain is in force, that clock runs no faster than the machine's monotonic
+  clock or the certified blocks, so a step forward takes effect only after the last drain.
+- A controller complains if block time stands still for 500 ms, runs at under half speed to the same effect, or is over 10 s
+  from its clock once the leader has had a second in office.
+
+So when the clocks have run ahead and are put right, block time stands still for half a second, the leader is replaced, and the
+next one sets it back. After more than f terms without a certificate a leader does not set time back. That keeps writes going,
+with frequent changes of leader, even if no two clocks agree.

@@ -35,3 +35,19 @@ emptied a restarting bridge's gates before the agent had seen the ports go dark.
 
 Each rule was then taken out in turn, and some test failed each time. On three real bridges, agents of the last release were replaced one by one, and then all three were
 restarted with every controller down; 46 bursts of 20 packets all arrived.
+
+## As built
+
+These are the details and figures of the design as it stood at 47547c68.
+
+### When a link goes down
+
+A link is up only while its handshake is known to hold. Light (carrier) shows neither a failure in one direction nor a circuit that has been
+switched to another place, so the ends also exchange keep-alives, every 100 ms unless `KeepAlive` sets another time of up to 2.5 s. Each holds a random
+nonce and echoes the other end's, and is numbered, so that a late one is ignored. If the two ends' times differ, the longer holds.
+
+A link-down that waits for a home is dropped only if the same link has come up again meanwhile. The gate shuts without waiting for any controller.
+
+A restart brings a new nonce, and so a new handshake. That needs a [boot](../docs/design/switches.md#restarts-and-stolen-keys), which needs a quorum. Until then the two ends
+keep the link with *greetings*: each signs the two nonces and its port. An end that knows its neighbour's
+key takes no other. So an orderly restart drops no link, even with no controller in reach. A greeting keeps a link, and cannot make one.

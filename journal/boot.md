@@ -96,3 +96,29 @@ A fifth of `national` (24,000 switches, 4,000 updates a second, seed 4, `--rtt 2
 |---|---|---|---|
 | Before, no faults | 150, 188 | 80, 147 | 72, 101 |
 | After, two controllers crash every 10 s | 74, 180 | 78, 219 | 105, 191 |
+
+## As built
+
+These are the details and figures of the design as it stood at 47547c68.
+
+### Boots and surveys
+
+A switch's reports are numbered, so that none can be replayed, reordered or left out. The agent stores no counter. Instead it claims a new
+*boot number* each time that it starts, and counts from zero within it.
+
+The claim is two reports. The first holds a random nonce, and changes no link or flow. The second holds up to 64 links on which the agent has
+shaken hands meanwhile: for 15 ms, or about 100 while a neighbour's key is on its way. If the switch has lost its table and has at most 16 flows, it holds those too. So a switch returns in one commit. The agent signs no other report, and countersigns nothing,
+until a receipt shows that both are its own. A switch's very first boot is claimed by the nonce alone,
+and its links take a second commit.
+
+The agent then shakes hands on its other working links, and makes a *survey*: it reads what the certified view holds about the switch, and
+reports what differs. So an orderly restart of the agent, within 10 s, drops no link, and no restart sends a flow again. The survey is repeated about every 15 minutes, and
+when more than 65,536 flow deletions wait to be signed. A quiet switch reports at least once a minute, to show that it is alive, and the
+plan's first 64 [every 10 s](../docs/using/routes.md#silent-switches).
+
+| Event | What the agent does |
+|---|---|
+| The plan changes the switch's links, or revokes a neighbour | Tells its homes what it holds, and each proves any difference from its own version. The newest version holds, so a liar can neither delay nor undo it. |
+| The plan gives the switch a new key | Controllers stop answering the old key. Restart the agent with the new key; no link drops. |
+| The view shows something that it did not sign | Raises `ErrStolenKey`, [contests its key](../docs/design/switches.md#restarts-and-stolen-keys), boots again and mends the view. Its homes tell it of another's boot at once. Otherwise it notices at its next report, or at the next survey if the thief only countersigned. |
+| Its reports stand still for about a minute and a half while certificates advance | Boots again |

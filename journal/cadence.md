@@ -56,3 +56,13 @@ Drills of 4 s as above, but alone on 14 Xeon cores, with 9068f78d and c443ecc0 i
 | 5,000 a second | 0.89, 0.90, 0.94 | 0.87, 0.89, 0.88 | 38.8, 40.3, 39.0 | 39.6, 41.5, 41.3 |
 
 In the storm, a thirtieth of a core is not worth 1.5 ms. So a block waits for 24 reports, which leaves the storm as it was, and 800 a second as measured here.
+
+## As built
+
+These are the details and figures of the design as it stood at 47547c68.
+
+### The cadence
+
+A block's votes and syncs cost more than a few reports do. So under about 5,000 reports a second, the leader leaves the time that 24 take to come, up to 15 ms. Homes then space their batches by up to two ticks.
+Each voter works the cadence out from its own [count of the load](../docs/reference/protocol.md#the-leaders-deadline), and adds what it exceeds the interval by to the time for a short batch.
+Nothing waits for it after an empty cut, in a burst, or where R is over its default.

@@ -65,3 +65,26 @@ No national drill was played for this entry.
 - The core costs the loop nothing for single reports, but `replica/home` still does its own bookkeeping there, and the list of what a lane has shown is made there.
 - Nothing lets a link-down overtake inside a home. Credit keeps that queue short, except in the first 300 ms or so of an overload.
 - A controller does not check that a switch keeps to its credit. A stolen key is bounded by its tenth of a core and its share of the home, as before.
+
+## As built
+
+These are the details and figures of the design as it stood at 47547c68.
+
+### A home that drops reports
+
+A switch sends each small report to [f+1 homes](../docs/design/switches.md#where-a-report-goes), and names their order. The first carries it. The others are standbys, which hold its bytes unverified for two promises.
+
+A turn is an eighth of the promise, plus the round trip to a quorum up to as much again: 62 to 125 ms. A liar can show a report and then have a rival batch take its place, or withhold the receipt.
+The switch's own timer then moves it to another carrier.
+
+### Overload
+
+No change is dropped when switches have more to say than the cluster can commit. Changes wait, and lost links are signed first. They do not overtake other reports at a controller that is out of CPU.
+
+Each answer of a controller grants *credit*: how many bytes of reports the switch may have with no receipt. A switch at rest has 4 KiB, so it signs a change at once, and a burst goes in whole.
+In a lasting overload the carrier grants none, and calls the switches in turn as it has room. Commits that take up to five of the plan's round trips are no overload. A switch with a table to report asks for more.
+
+While a switch has no credit, or a receipt is over 100 ms late, its changes wait unsigned and merge: a newer state of a port or flow replaces the older. So a slow cluster gets fewer and fuller reports.
+A link-down needs no credit. It is signed at once unless two are under way, along with the other changes to links and up to 16 of flows. Boots and heartbeats need none either. Outside an overload, no link waits for credit that flows have used.
+
+A liar gains nothing by granting too little, since the [timer](../docs/design/switches.md#where-a-report-goes) moves the switch on to the next carrier. A table that has waited for 1 s asks the next controller, and waits twice as long there.

@@ -90,3 +90,22 @@ The loss of every disk failed twice.
   and after 60 s none had moved. One old key now stays in the roster to pass the order on.
 - A client never goes back to an older version, so after a recovery with a loss it read nothing until the version numbers came
   round again: about as long as the backup was old. A recovery now lowers that floor.
+
+## As built
+
+These are the details and figures of the design as it stood at 47547c68.
+
+### Catch-up
+
+A controller that is behind fetches what it has missed, which is also called state transfer. It takes the highest certificate on offer as its target. It needs no operator, and
+`cairnctl status` shows its progress.
+
+- **A short gap** is filled with blocks, in runs that each end in a certificate. A run of over 4 MiB comes in parts. Peers keep a quarter of the view's size in blocks, 4 to 64 MiB, in memory.
+- **A gap of more than a quarter of the view's size** (4 MiB at least), or across a change of members, is filled with
+  pieces of the view. They come from all peers at once, and only where the view differs. Each is checked against the
+  certified root before it is kept.
+
+A peer that sends a wrong piece or block is recorded, and not asked for a minute. A slow peer's requests are also put to an
+idle one after 100 ms. Once four peers say that they lack the blocks, a trickle from another does not keep a controller from taking pieces.
+A server answers each peer at most 320 times a second, and holds one old view for it, for at most
+30 s plus a second for each MiB.

@@ -134,3 +134,15 @@ The answer is to compare bounds: the least that the leader's own round trip can 
 Changing the order of leaders was ruled out, because a header names its proposer and old blocks must still verify. For the same reason a successor may still be in the leader's site.
 
 What liars keep: if the far site's leaders are followed by a liar, it leads sooner than it would have. And they can prevent the gain by not voting.
+
+## As built
+
+These are the details and figures of the design as it stood at 47547c68.
+
+### A leader near a quorum
+
+A leader that is far from the others slows every commit. So the controllers tell each other their shortest round trip to a quorum, and one calls itself *far* if three
+claim one that is over R/5 shorter than its own. It is then passed over when a term ends, unless only far ones are left. No term ends for that reason, so list a central controller first.
+
+A liar can give up only its own turn, because one of the three claims is honest. Liars could also answer late, to make a controller seem far. So it
+compares the claims with the round trip to its second nearest peer, although a quorum needs four. Load has no effect, because it goes by the shortest that it has seen in the epoch.

@@ -47,3 +47,27 @@ made no difference that four runs could show. Twice it took over 2 s, probably o
 In the `wipe` drill on separate, busy machines it voted again after 2.84 s. Its log gave 0.33 s to start, 1.13 s to fetch and check the view, and 1.34 s for the checkpoint that
 a rejoin waits for. That last was 270 syncs, one for each 256 KiB. They are there to protect the syncs of votes, and it had none. Without them the checkpoint took 0.29 s, and
 the whole 2.02, against a target of 2. Those are one run each. What is left is mostly the transfer, beside handshakes and the storm's batches.
+
+## As built
+
+These are the details and figures of the design as it stood at 47547c68.
+
+### Checkpoints
+
+A checkpoint saves the view and the votes, so that the log before it can be dropped. It runs in the background, and is
+due when the log has grown by any of these amounts:
+
+It appends the pages that have changed since the last checkpoint to the view's file, syncs them, and then replaces
+`snapshot` with one rename. A crash at any moment leaves the old checkpoint or the new one. A start has to read the whole
+file, so once that is half as large again as the view, or holds 64 checkpoints, the next checkpoint writes the view whole
+into the other file.
+
+The file is synced after every 256 KiB, so that the log's own syncs never wait long behind it. A controller that has lost its
+memory cannot vote until its checkpoint is saved, and writes at the disk's full speed.
+
+The `snapshot` also holds each link's cost and the list of quarantined links. They follow from the view, but working them out takes
+seconds in a very large network. The file's checksum covers them, but the root does not. So a controller takes them only from its own data folder, and never from a backup. A start
+works them out if they are missing.
+
+Such a `snapshot` has format 2. A snapshot of format 1 holds its view itself. Backups and archives have that format, and so
+does a folder that was written by the third release, restored or emptied, until its next checkpoint.

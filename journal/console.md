@@ -70,3 +70,12 @@ and 74 KB (curl, on a loaded machine), so it is not cached.
 Proving which switches are silent takes the whole plan and 12,000 records, which is too much for the command that is run first in an outage. So each controller
 names its first 100, and a name counts once f+1 give it. Drains are proved, but their switches' names need the plan, so it is fetched only if the plan's head has
 a drain in force. On the reference network in a storm `status` took 0.04 s without a drain, and 0.34 s with one (one run each).
+
+## As built
+
+These are the details and figures of the design as it stood at 47547c68.
+
+### Changing the page
+
+The page is plain HTML, CSS and JavaScript in `internal/mirror/console/page`. It is built into the program, and loads nothing from elsewhere. `.ci/run types`
+type-checks it, and `go test ./internal/mirror` drives it in Chromium. Without that it skips those tests, but `.ci/run` fails.

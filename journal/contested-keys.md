@@ -35,3 +35,19 @@ One case is left, beyond the fault model: after a fork, a newly started agent co
 A quiet agent would have noticed only at its next heartbeat, up to a minute later. It now tells its homes its boot, and one that commits a later boot proves that to it at once.
 
 The agent sends its contest until a record shows the mark, and again if a recovery loses it.
+
+## As built
+
+These are the details and figures of the design as it stood at 47547c68.
+
+### Two agents with one key
+
+A stolen key or a cloned machine gives a switch two agents, and nobody can tell which is real. An agent that finds a report in the view which it did not sign
+therefore signs a *contest* of its key. From then on the switch is **contested**:
+
+- Its links are unusable, so routes and services go round it. Those that start or end there stop.
+- `status`, `switch`, `flows`, `trace` and `audit` say so, and `CairnContestedSwitches` pages.
+- Only a new key ends that (`cairnctl keygen switch`, then [`plan draft --add`](../docs/operating/changes.md)). No boot does, and the old contest cannot be replayed against the new key.
+
+Restarts, a crash loop and a recovery contest nothing. But stop a switch's agent before you start another. `cairn-agent` locks its key's file, so a second one on the same file
+refuses to start; a copy of the file has no such guard. After a new key, restart the agent at once. Until its survey the view may still hold the other's flows, so the switch counts as `restored`, and `trace` and `audit` name it.

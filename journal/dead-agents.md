@@ -20,3 +20,13 @@
 **Result.** On real bridges at 200 packets a second, the middle switch's agent was paused for 1 s and for 5 s, and killed and started again. No packet was lost, in one run each. The pause of 1 s had cost 638 ms.
 
 **Limits.** An echo opens no gate, so a link that fails while an agent is dead stays out until that is back. A request shows a token on an idle cable, as any packet of a service does.
+
+## As built
+
+These are the details and figures of the design as it stood at 47547c68.
+
+### A dead agent
+
+When keep-alives stop, an agent sends a frame with the link's token, which a flow of the far bridge sends back with the other token. While those echoes come, the link is reported down but its gates stay open.
+So a bridge whose agent is dead or paused carries the paths that it has, and gets no new ones. The gate shuts after four missed echoes, when the carrier goes, or when the plan drops the link or the neighbour, and stays shut until that agent is back.
+A path that a new policy forbids is stopped at the switches whose agents run. If it has none, `CairnPlanNotInForce` pages.

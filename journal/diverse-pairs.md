@@ -39,3 +39,21 @@ With one list for all owners, 250 hopeless services also kept another owner's re
 The count must not depend on what a controller has cached, so a route that is known from an earlier round is charged again.
 
 It is still a bound on searches and not on time. Eight pairs that each take 256 can make one round long, and a thief could look for such pairs. That has not been tried.
+
+## As built
+
+These are the details and figures of the design as it stood at 47547c68.
+
+### Pace
+
+Each of these services needs searches of its own. So a [round](../docs/design/forwarding.md#deciding-the-rules) makes about 256 for their repairs, 128 for new ones and 256 to finish either, and divides each number among the owners.
+A search that fails counts for eight. Other services never queue behind them, but an owner's hopeless services slow its own. Each is reviewed every 7.6 s, up to 100 a second in all, and none in a storm.
+
+`go test ./internal/controller/forwarding -run '^$' -bench Applications -benchtime 1x -cpu 4` puts 2,000 services at once on the reference network. These times are from one run on four busy cores of a Xeon.
+
+| Services | Come up | In rounds | A later round, ms |
+|---|--:|--:|--:|
+| With no constraint | 2,000 | 6 | 2.4 |
+| Each avoids a link of its cheapest route | 2,000 | 19 | 0.5 |
+| In pairs | 2,000 | 43 | 1.6 |
+| In pairs, both within 2% of the least cost | 1,650 | 340 | 25 |

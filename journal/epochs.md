@@ -73,3 +73,29 @@ The three commits, e70dd761, 658e7a85 and af0dfca6, add 676 lines of product cod
 - The simulator's oracle now fails a run in which two epochs certify one number, or a controller shows a lower version than before, across a recovery too.
 - Tests open a trust file, a lock, a certificate and an archive that release 4f6cd8d wrote across two recoveries.
 - On real programs, a cluster with an archiving mirror was recovered under 4f6cd8d, upgraded, and recovered again. A reader with the founding trust file followed each time, and `history` had both changes of the plan.
+
+## As built
+
+These are the details and figures of the design as it stood at 47547c68.
+
+### Changing members
+
+The block that holds a change of members ends its epoch. A controller follows a change only once it has verified its
+certificate. It then replays its stored blocks up to the version that the new epoch
+starts from. If it lacks some of them it fetches that version from its peers, and keeps and serves the blocks that it has until
+then. The voters of a certified block have all stored it, so the honest ones among them can always supply the others.
+
+A controller may be down while every peer that it knew is replaced. The new members call it, but it does not know their keys. So it tells such a caller its epoch, and
+the caller answers with the certified changes since then. The controller checks them as it would any others, and takes nothing else on that connection. The caller then calls
+again, as a member.
+
+Controllers, switches, mirrors and clients all follow changes by the same rules:
+
+| Rule | So that |
+|---|---|
+| A vote signs the hash of its roster, which holds a [recovery](../docs/operating/recovery.md) order's terms. | No certificate passes for that of a rival roster with the same epoch and keys. |
+| An order is passed on and taken only with a commit certificate of its epoch, or with a later change that has one. | An abandoned order leads nobody off. The first quorum gets it from the operators, and nobody can read its version before their first block. |
+| An order follows only the rosters that it names, and needs the signatures of the follower's own operators. It may skip epochs. | A follower can cross from a rival history. |
+| A recovered epoch starts at the order's time in microseconds since 1970, plus as many times 10^12 as put it 10^12 above every version that the order knows. | No version's number is used twice, unless two orders that know nothing of each other both run, and one makes a million versions for each second between their drafts. Numbers stay below 2^53, so they are exact in JSON. |
+
+Stored votes of earlier releases name no roster. They count only under rosters that those releases made, and never show that an order was carried out. Those releases' orders number on from the last version that they keep.

@@ -43,3 +43,26 @@ A failure of BFD now asks for one too, unless sweeps take so long that they woul
 - With no sweep, lost carrier takes more than 50 ms on three cores. That is so with no agent, and probably on later releases and the kernel datapath, which were not tried.
 - A session takes a second or two to return after a false alarm. The logs of the 446 and the 398 ms have one on the bypass's port, so the last bucket kept to the dead link. Believing the later of two alarms did not cure that, since a session that is down gives no second one.
   [Echoes now stand in](bugs/false-alarm-blinds-failover.md) for such a session.
+
+## As built
+
+These are the details and figures of the design as it stood at 47547c68.
+
+### Failover
+
+Each protected port has a fast-failover group, so the bridge takes the link's bypass by itself, with no controller. It does so when the port loses its carrier or BFD, or either end's gate shuts.
+Traffic returns once the far gate is open and the link answers.
+
+| Loss with 5,000 services on the link, and no quorum | With the agent's [sweep](../docs/reference/bridges.md#the-flow-cache), on 3 cores | With no agent, on 3 cores |
+|---|---|---|
+| The carrier goes | up to 7 ms | 46 to 93 ms |
+| One direction fails silently | 34 to 51 ms | 77 to 90 ms |
+| The link returns | none | none |
+
+`cairn-lab ovs failover --out DIR [--no-agents]` measures these, here on an AMD EPYC virtual machine. A sweep delays packets by 15 to 100 ms. Expect the last column of a release that is not swept; it grows with the flows in the cache.
+
+The agent runs BFD on a port while its gate is open, and marks its settings with `bfd:cairn`. It leaves a port alone if you have set BFD there; do that at both ends. Your own groups that watch the port follow the session too.
+A false alarm takes no link down. The session needs a second or two to return, and meanwhile the agent watches the link by [echoes](../docs/design/forwarding.md#the-fence) at the same pace. So traffic takes the bypass only while the far bridge stalls.
+If both ports fail these checks, as when the bridge itself stalls, traffic stays on the link.
+
+With no agent, or with your own BFD, traffic stays on the bypass until the session is back, and is lost if that is broken. An agent that is killed during a false alarm leaves that port with no failover until it is back.

@@ -61,3 +61,36 @@ A second archive filled 96 versions of the first's, of which no controller had a
 - Controllers pass on blocks, and not the separate series of plan changes.
 - The archive's log and the kept blocks are still two framings. The archive's has an index of links and groups versions, and stored archives would need its reader for ever, so one framing would delete little.
 - The keeper runs on a fake clock in its own tests, and not in the simulator. It decides nothing about the log.
+
+## As built
+
+These are the details and figures of the design as it stood at 47547c68.
+
+### After an outage
+
+A block is the batch of reports that makes one version. Controllers keep blocks until every archive has them, so a mirror that was stopped or cut off fetches all that it missed.
+
+This needs no setting. An archive tells the controllers every second what it lacks, signed with its key, and they pass that on to each other. A controller with a new disk learns of the archives that way,
+and fetches the kept blocks from its peers, at 4 MiB a second. `CairnArchiveFallingBehind` [pages](../docs/reference/alerts.md) when a quarter of the room is used. If all of it is,
+controllers delete from the longest backlog, so each key is sure of an equal share. They delete its newest blocks, since an archive can use blocks only as far as they follow on from its own.
+
+**When an archive is gone for good,** remove its key from the plan, or run `cairn mirror --config FILE --retire`. That retires every archive of the key until it next runs, so first start any other that shares it. Up to four may. A new one in the same folder
+on the same host takes the old one's place.
+
+### Gaps
+
+If the controllers that answer lack the next block, the mirror **leaps** after a second: it fetches the newest view without the versions in between. It also leaps over a [recovery](../docs/operating/recovery.md),
+and after an absence of over 5 minutes, so that it is fresh at once.
+The archive then has a gap. It asks for the missing blocks every few seconds, through restarts and with no limit, and fills the gap as soon as a controller or another archive that has them is back.
+Archives need not reach each other, since the controllers pass the blocks on. Until then it keeps any later blocks and changes of the plan that it can get from the gap.
+It cannot replay those blocks. `history` shows their reports on a link with `state_unknown`, and lists their versions as missing, with `blocks_only`.
+
+A damaged or deleted file is a gap too. Damage is found by any read that meets it, and by a scrub that goes through the whole archive in a fiftieth of one core's time.
+Controllers keep only their newest blocks of what an archive once had, so run two archives to be safe from damage to older files.
+
+A read of a version in a gap fails. `why` and `history` say which range they could not search, in a line that starts with `NOT SEARCHED`. `why` says so too of any part of its time that comes after the archive's newest version.
+What a recovery gave up is no gap. If the mirror has followed a rival history that an order then [supersedes](../docs/reference/recovery.md#signers), that history counts as given up. The archive cannot get the other one,
+so it has a lasting gap from where the two parted until its first view of the new epoch.
+
+A recovery makes one version of its own, whose proof is the operators' order. With an accepted loss, that version may also hold the work of the last few blocks, which were not known to be final.
+`history` and `why` show their reports and changes under the recovery's version, and `cairnctl` proves them from the block that the order names.

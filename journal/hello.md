@@ -58,3 +58,21 @@ My first fix, records of 16 keys, changed nothing, because I had not measured th
 While it lasts, every switch's timer runs out again and again. Counting by kind, a switch sent about 30 messages in a load of 17 s and 80 in one of 46 s, most of them probes, so a slow load feeds itself.
 Waits of up to 3 s while an honest controller answers would halve that. I did not build it, since a controller would have to hold reports and places for as long, and a liar could use the longer wait.
 A port no longer asks for its neighbour's report while the cluster gives no credit. That took one process's queries in the reference's load from about 75,000 to 25,000.
+
+## As built
+
+These are the details and figures of the design as it stood at 47547c68.
+
+### Homes
+
+A switch talks to f+1 controllers, its *homes*. That is three of seven, so at least one is honest. One is enough, because a controller cannot alter a signed report
+or invent a receipt. Nothing has to be configured: a hash of the switch's key picks one home in each site. If the sites are too many or too uneven for that, it picks among all
+controllers. When one is removed or convicted, only its switches move, and a new one takes its share from its own site.
+
+There are no sessions. Each message says all that its answer depends on, and may be lost, repeated or overtaken. So a switch can use any controller at once, also one that has just restarted.
+
+The switch always speaks first, to the controller's switch address. A [firewall](../docs/installing/requirements.md#the-management-network) has to allow that port for both TCP and UDP.
+
+The datagrams' keys take one round trip: a *hello* and a *welcome*, each with a signed X25519 share. A controller gives hellos a third of its cores at most, and answers about 10,000 a second on each.
+A switch greets its homes as it starts, and the other controllers one at a time, about 1 s apart plus 25 ms for each switch before it in the plan, and at most 30 minutes apart.
+If too few answer to be sure of an honest one, it greets the others at once, or 2 s after its start.

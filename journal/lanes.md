@@ -136,3 +136,47 @@ A second reader compared each fault test with the third release's. Most are as s
 On one 32-core machine without it, played in turn with eb3a524 three times, the whole of this release is worse in the storm: p99 116, 115 and 147 ms against 109, 104 and 99, and 1.5 to 1.7 cores against
 1.1 to 1.3. The likely cause is that lanes sign and verify more for each block, and verify reports in smaller batches, which costs little in eight lanes and much in the library. That was not profiled. With three such controllers in a bare quorum, the tour
 of all lies missed the promise again on the final build, with a p99 of 958 ms. This is the first thing to mend.
+
+## As built
+
+These are the details and figures of the design as it stood at 47547c68.
+
+### The leader's duty
+
+1. On taking office, collect five handovers, and sign a first cut that follows the highest lock among them.
+2. Once in each interval (5 ms), sign a cut that names the batches which have fallen due, oldest first. Sign at once if they fill a block. Short batches may wait for the [cadence](cadence.md).
+3. If nothing has fallen due for a heartbeat (50 ms), sign an empty cut. A longer promise makes a longer heartbeat, but empty cuts and pings are at most 250 ms apart.
+
+That is all. The leader need not hold, verify or apply a batch in order to name it, nor hold the locked block.
+
+It may do one thing more, which nobody times. Waiting for acks costs a hop, so while a cut is short, up to about 80 reports, the leader also
+names the batches that it merely holds, and *encloses* them with the cut. Each bears its owner's signature of its place in the lane, so the leader
+cannot make one up. A cut encloses at most three batches for each controller, since a voter may have to check each signature. In a
+burst the cuts are longer, and it encloses nothing.
+
+### From a report to a version
+
+1. **Batch.** A home verifies its switches' reports, and sends everyone a signed batch of them about once a tick (2 ms). Switches
+   take turns in a batch. A report goes only if it follows its switch's last final report, or one that is in this lane already.
+   A short batch goes at once only to the leader, which can enclose it. The others get it in the same packet as its owner's next vote, or after an interval.
+2. **Ack.** A controller tells everyone which batches it holds, in the same packet as its next vote where that can wait. It also repeats any ack that three others have sent, even without
+   the batch. So if one honest controller sees five acks, all do within two more hops. A batch with five acks is *due*. With nine controllers it repeats only what four have sent, so that a holder outlives any site.
+   A restart forgets acks, so an owner announces a batch again if it is not final after four heartbeats.
+3. **Cut.** The leader names due batches. A voter *admits* the cut if it follows the one before, its batches are due or enclosed, its
+   [time](../docs/design/consensus.md#block-time) is acceptable, and the leader is not signing small cuts too fast. It then forwards the cut to everyone, which is its ack.
+   Three acks, or the certificate of its block, make a voter admit a cut regardless, so its own tests cannot set it apart. Five acks *confirm* the cut, and from then on
+   the leader is not needed for it.
+4. **Block.** Each voter makes the block itself. It fetches any batch that it lacks from those who hold it, verifies every signature,
+   and applies the entries in order to its own view. It drops those that are repeated, out of turn or invalid. All honest voters get the
+   same block. A home sends again whatever was dropped and is still valid.
+5. **Prepare.** A voter syncs the block and its vote to disk, and sends the vote to everyone. The block must descend from the last one
+   that it prepared in that term.
+6. **Commit.** A voter that has synced a lock of its term votes to commit. Five such votes are the certificate.
+7. **Show.** A controller syncs the certificate, and tells everyone. Once it and four others have done so, the version is *backed*: readers
+   see it, and switches get their receipts. [docs/guarantees.md](../docs/guarantees.md#after-a-crash) says what that guarantees.
+
+The steps overlap, so many blocks are in flight at once. A voter that cannot make a block, as after a restart, fetches it whole
+once three others have prepared it. It checks that block in full, unless it is already certified.
+
+The safety argument is in [internal/replica/consensus](../internal/replica/consensus/doc.go), and rests on steps 5 and 6 and the handovers alone. The
+rules of the lanes are in [internal/replica/lanes](../internal/replica/lanes/doc.go). Both are checked by [models](../spec/README.md) and a [simulator](../lab/docs/simulator.md).

@@ -58,3 +58,23 @@ answers: see [bonds.md](bonds.md).
 The machine runs on a fake clock against the real view, with loss, copies, reordering, restarts,
 outages and two lying homes. `go test ./internal/reporter -run RandomHistories -histories 1500`
 passed.
+
+## As built
+
+These are the details and figures of the design as it stood at 47547c68.
+
+### Links
+
+One switch's word is not enough to bring a link up. Both ends must sign the same statement, which names the two ports and the cost, and
+the link is up in the view only while that is the newest statement of each. Either end alone can report it down.
+
+The ends agree over the link itself. The end whose port starts to work, or is given a cost, sends a signed *offer*. The other end answers
+with the statement and its countersignature, and the first end reports it. That takes one round trip and one report. If offers cross, the
+one with the more recent cost stands, and then the one from the switch with the lower number.
+
+When the report is saved, its sender tells the other end. If no such word comes within 2 s, the other end asks a home, and it starts a
+new handshake if the statement never appears. The word is not a proof, so that end also asks a home if the driver waits for a
+[tag](../docs/reference/driver.md), and checks the port at its next survey.
+
+With no cost at either end, the two sign a statement that names none, and the link has the plan's cost at every version. A
+change of that cost needs no report, and the link stays in use.

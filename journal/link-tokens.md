@@ -38,3 +38,35 @@ Renewing the neighbour's token whenever ours changes was thought through and dro
 
 The released gates have no token, so a new agent removes them in its first bundle, and leaves the fence. The released rules do not look up a stamp. They are reported as text, so the controllers replace them as they would any that was tampered with.
 Keeping the old gates until the neighbour is upgraded would have lost fewer packets, and kept the bug and the leases' code for it.
+
+## As built
+
+These are the details and figures of the design as it stood at 47547c68.
+
+### Gates
+
+Switches that [fence](../docs/design/forwarding.md#the-fence) always greet each other. Their greetings also say how they fence, and carry X25519 shares, which give a key for each direction. If the greeter is the plan's neighbour, an end
+picks a random token, and sends it in each keep-alive under AES-GCM. A gate is open for as long as such keep-alives come, or the driver calls `Agent.Echoed` for the far switch's own [echoes](../docs/design/forwarding.md#the-fence). An agent that cannot read the plan takes only the key for which the gate was last open.
+
+### The fence
+
+A label can say that its packet has passed the firewall, so a bridge must not take one from a host. The fence drops every frame
+that bears a service's label, in a bypass or not, from every port, including ports that are added later. The agent installs no rule, and sends its
+neighbours no frame, while the fence is not in place. It opens a *gate* at a port only while all of these hold:
+
+- The plan gives the port a link, to a switch that is not revoked.
+- That switch and port have [proved themselves](../docs/design/forwarding.md#the-fence) over the cable, and their keep-alives or echoes go on.
+- That switch fences in the same way. One whose agent only reports does not, so no service crosses it.
+
+The gate shuts when one of them turns false, with or without a quorum. Each controller that the agent is connected to sends it proof of a plan change that concerns its switch, once the change is certified. So one
+honest one is enough. A change that rewires thousands of switches takes [a second or more](../docs/reference/limits.md#switches) to reach them all.
+
+A gate admits only frames whose source address is its *token*, 46 random bits that only that neighbour is told. Each direction has its own, and a new one after each failure of the link. The gate overwrites the token, and the agent
+keeps it out of the view. So a gate needs no timeout: under a dead agent it goes on admitting the neighbour, and nobody who takes the neighbour's place. A host there hears only the other direction's token.
+
+The gate's flow also notes the neighbour's key. An agent that starts keeps each gate whose port has not lost its carrier meanwhile, and gives that key 10 s to answer. It needs no controller for that.
+
+- Whoever can read a working link, by a tap or a port mirror, or the bridge's flows, knows its tokens. So does a host that is plugged into each end in turn while both agents are down. Cairn does not encrypt links; MACsec does.
+- A bridge whose agent is down hears of no change of the plan, so its gate stays open to a neighbour that is revoked meanwhile. The controllers then shut all gates to that bridge, as they do if one of its links leaves the plan. That stops its services. `CairnPlanNotInForce` pages, and `cairnctl audit` names the gate, and any bridge that has rules but no fence.
+
+A frame of any other type is dropped too if its destination address has a label's mark, since a flow of yours might push the rest of a service's label on it. No standard protocol uses such addresses.

@@ -59,3 +59,30 @@ What is left: a switch's first window is still whole, so a link may wait once as
 ## Not built
 
 A driver that carries services was not tried. Cairn's label has 64 bits and an MPLS route's key 20, and routes have no bundles.
+
+## As built
+
+These are the details and figures of the design as it stood at 47547c68.
+
+### Ports
+
+A port is an Ethernet interface that is no tunnel, and is not in a bond or a bridge. The agent [shakes hands](../docs/design/switches.md#links) on each, with frames of the type `0x88b5`. Leave ports that face customers or an exchange out of `interfaces`.
+A link joins two agents directly, on the very interface that the routes name, which may be a VLAN or a bond.
+
+A trace ends at any other Ethernet interface: `delivered` on a connected subnet, or `passed to a next hop outside the view`. Such a packet may go on round a firewall, over a LAN or by a router with no agent.
+So `audit` counts it as `unfollowed` if it has yet to pass the firewall on the way to a router that has its address, or has it in a connected subnet. A management LAN that joins two regions is such a way, and so is a default route
+that takes your own prefixes: give those a `blackhole` route. An audit cannot see a way through a router with no agent to a prefix that is behind another with none.
+
+### Limits
+
+| With 500,000 routes | In three runs |
+|---|---|
+| Until all are certified; until all are gone after their link fails | 9 to 10 s each |
+| A link's return meanwhile, which takes 18 to 38 ms at rest | medians of 37 to 38 ms, and 183 ms at worst |
+| The agent's peak memory | 406 to 416 MiB |
+
+These are from the benchmark that `CAIRN_BENCH=1 .ci/run carrier` runs, with four controllers on the same 14 cores of a Xeon virtual machine.
+
+- The view has room for about a million routes of one router. Each rule that names a table counts its routes again.
+- `audit` tries each route, but counts one that has thousands of others inside it as `unfollowed`. A default route over a full table is one.
+- `.ci/run carrier` tests the driver with FRR's OSPF, on veth interfaces. Bonds, VLANs, VRFs, MPLS and hardware ports have not been tried.

@@ -63,3 +63,24 @@ A past version first took 8.6 s, near the client's limit of 10 s. The replay has
 for 32 MB of blocks gave 2.7 s in the next run, though not at the same place in the log. The limit for a mirror is now 30 s.
 
 Blocks that a recovery gave up stay in the archive with true certificates. The mirror refuses to serve them.
+
+## As built
+
+These are the details and figures of the design as it stood at 47547c68.
+
+### What it checks
+
+The mirror asks every controller for its newest certificate 20 times a second. The nearest controller also sends it each block as that becomes final.
+If that controller is more than 40 ms behind what the others have shown, the mirror fetches the block elsewhere, and turns to the next nearest.
+Readers get a version once three controllers have called it fresh, which the three nearest say at once, or else after 500 ms. So [a crash hides no fresh answer](../docs/guarantees.md#after-a-crash).
+
+| It takes | Only if |
+|---|---|
+| a version to aim for | five controllers have signed its certificate |
+| blocks | they lead from the mirror's own newest block to a certificate, or to the block that a recovery's order names, and applying them gives the certified root |
+| a piece of a view | it hashes to its place under the certified root |
+| a new list of controllers | the old list certified it, or the operators signed a recovery and the new list has certified a block. The mirror then rewrites its trust file. |
+| that its version is fresh | three controllers say so of that version or an older one, and for no longer than they would |
+
+It does not check the switches' signatures again, since the honest controllers among a certificate's signers have done so. A controller that is
+slow, silent or false is passed over, and a false one is logged and counted.

@@ -86,3 +86,27 @@ repeats its reports. By the code that is wrong: they all have one sequence numbe
 
 **A rushing leader on starved cores** was not slow to fall for any reason of its own. With voters that run 3 ms in every 23 it fell in 252 ms. At 3 ms in every 103 it took 3.1 s: their slow answers had stretched T to 409 ms, and
 that was then counted on a clock which leaves out their stalls. That belongs to the leader's clock, and any slow leader gains as much by it.
+
+## As built
+
+These are the details and figures of the design as it stood at 47547c68.
+
+### The budget
+
+A liar can make a controller work in vain, with false input or with useless input such as old acks. So a controller keeps one *budget* of its own time for
+each peer, and charges all such work to it. A peer earns a twentieth of a core (a fortieth for each of the f faults), and can save up two seconds' earnings.
+The balance alone decides whether the peer is listened to.
+
+Volume alone is never an offence, because a pause or a congested link can deliver minutes of an honest peer's messages at once. A connection is read at up to 20,000 messages or 96 MiB a second. If the one that
+carries votes has been held to that for 250 ms, it is closed, and its backlog goes with it. It is also replaced once what it brings is 600 ms later than at its best, since TCP can stay slow long after a congestion.
+
+A peer in debt is not listened to, and its switches are told to use their other homes. What it sends is still charged, and the start of each batch is searched for
+proof, so a forger that also floods is convicted. At eight seconds of debt its connections are no longer read, until it has paid. A stale controller forgives all but one
+second, since it may need a peer that has mended its ways. A conviction clears the debt. A convicted peer is not fined for invalid entries.
+
+A liar may always call itself fresh, so nothing relies on its turning stale. It is the honest homes that send its switches away.
+
+### Conviction
+
+A convicted controller still votes. Until the operators pardon it, it is passed over as leader and as home, and its lane gets a
+thirty-second of the promised rate. Slowness cannot be proved, so it deposes and never convicts.

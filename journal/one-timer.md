@@ -57,3 +57,29 @@ These are from lab/sim's `TestDelivery`, with 90 switches at the national round 
 - A carrier that drops reports and is still first with their receipts costs a standby's turn, until the standby says so.
 - A switch that has only streams gives one up after 2 s of silence, so a paused controller now costs it a handshake.
 - Bulk goes to the carrier alone. A link-down that is signed behind it waits for the timer if that carrier dies: 240 ms, and 1 ms more for each KB.
+
+## As built
+
+These are the details and figures of the design as it stood at 47547c68.
+
+### Where a report goes
+
+A report goes to all three homes at once. The nearest is its *carrier*, which passes it to the other controllers and returns the receipt. The other two *stand by*: each takes
+the report up unasked if those before it are dead, behind or drop it. A report of over 4 KiB, which is part of a table, goes to the carrier alone.
+
+The switch has one timer. It runs while the switch waits for a receipt or for [credit](../docs/design/switches.md#overload), and each time that it runs out the next controller becomes the carrier. One that is no home has a turn only once it has answered.
+While no controller has credit to give, the homes have one turn each, and then a carrier that answers stays for eight retries. If a whole burst is sent again, as in a change of leader, the new carrier spreads only those reports that the first leaves behind.
+
+A controller that makes up for a late carrier keeps its place for 3 s. That doubles, up to 5 minutes, while the nearest home goes on failing. So most lies cost a wait now and then. A carrier that shows the others reports which it never lets commit can cost each one wait.
+
+| Answer | Meaning |
+|---|---|
+| Receipt | The report is saved. One that is sent again gets a receipt again. |
+| Stale | The controller is not in touch with a quorum. The report may still be saved later. |
+| Invalid | The report cannot commit, as this controller sees the plan. |
+
+### At rest
+
+A switch probes each home every 21 s, or every minute if it takes no rules. The plan's first switches do so more often, down to every 1.5 s. A probe measures the distance, keeps a NAT's mapping
+open for new rules, and lets the home prove whatever the switch lacks. It also names the switch's newest certificate, from which a controller learns that its disk is old.
+A home that misses two probes no longer counts in `Status().Connected`.

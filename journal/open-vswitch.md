@@ -60,3 +60,37 @@ to drop instead.
 At 100 ms, a one-way failure takes 300 to 400 ms to notice, and so about 415 ms to mend with no delay between sites. We did not
 go to 50 ms: frames pass through the same thread of `ovs-vswitchd` as bundles, and two large bundles would then be enough to take
 every link down. That is reasoning from the 91 ms above; we did not try it.
+
+## As built
+
+These are the details and figures of the design as it stood at 47547c68.
+
+### Flows that the agent writes
+
+A bridge with a filter has [a few more](../docs/reference/flows.md#for-filters). They are in table 0 unless another is named. Leave priorities from 60,000 up to Cairn, there and in tables 252 and 253, and set no limit on those two.
+Leave it the groups from `0xca120000` to `0xca12ffff` too.
+
+Each [change of rules](../docs/design/forwarding.md#deciding-the-rules) is one atomic bundle. If the bridge refuses that, the agent writes the removals and
+replacements by themselves, since they need no room. A first rule is removed only together with any new ones that overlap it. A rule is reported when the bridge's flow monitor shows it.
+Changes keep their order, but a drop, or the removal of a label's rule, goes ahead of all that wait, and cancels the earlier ones for that rule.
+
+A label's low 20 bits travel as one MPLS label. The other 44 are in the destination MAC address, whose first byte ends in 7
+(locally administered, multicast). A service therefore carries IP packets, not Ethernet frames.
+
+Neighbouring agents find and watch each other over the link itself. Their [handshakes](../docs/design/switches.md#links) and keep-alives are frames of type `0x88b5` to `01:80:c2:00:00:0e`, sent on every port that has a carrier. Ordinary
+bridges do not forward that address, so a link must be a cable or a transparent circuit.
+
+### How other flows are reported
+
+A table that is set to pass its misses on to the next is reported as a flow at priority 180,000 that matches `a miss`. The agent reads those settings each second, over OpenFlow 1.2.
+
+In-band control and port mirrors send packets on by no flow that OpenFlow shows. The agent reports stand-ins for them at priority 180,000, which match `in-band control` or
+`selected by a mirror`. `cairnctl trace` cannot follow those, and `audit` counts them as `unfollowed`.
+
+The agent follows the bridge's flow monitor, and holds each table's size against its own copy at every survey and after the monitor has
+paused. It lists the tables when it starts. Later it reads again only what is in doubt, in parts of up to 16,384 flows: a table whose size differs, and changed flows that have a
+condition on a VLAN priority. A flow whose conditions much of the table shares, such as a default flow, fits in no part. That takes one large listing if its deletion was lost in a pause, and can
+if it has a VLAN priority.
+
+Open vSwitch passes no keep-alive while it lists flows, commits a bundle or is swept. So both ends of its links wait at least 5 µs for each of its flows, which is 2 s for 400,000, plus four times the last sweep, up to 2 s.
+Lost carrier and BFD are not slowed.

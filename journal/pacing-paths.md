@@ -54,3 +54,23 @@ with 2.27 changes an update, no path broken, and settled after 17 s. A run at a 
   It also raised the bound on moves from 3,072 to 8,192, so neither has a figure of its own.
 - A second wrong guess was that the lab's checker would not mind dates on rules. It works out the root itself, and failed every drill with services until it knew of them.
 - In B's load, a controller spent 20 s in rounds, of which 9 on reading the tree's changes, and 14 s more on routes, out of 130 s of CPU. Reading the changes is the part to spread over cores next.
+
+## As built
+
+These are the details and figures of the design as it stood at 47547c68.
+
+### Decisions
+
+The controllers work in rounds, one for every 40 ms of [block time](../docs/design/consensus.md#block-time). Work that enforces a policy never waits. Repairs come next, up to about 4,000 rules a round,
+and then new services and moves, up to 8,000 each. A switch is sent its most urgent work first, and at most 4,096 rules in a change.
+
+The switches' own reports come first. Rounds use at most half of a controller's cores. While half as many reports wait as the plan promises to commit within its latency,
+only one round in eight is decided. Most of the applications' new services are laid in every second round, which controllers [skip while commits are slow](../docs/reference/limits.md#applications) and many are waiting.
+While a large network first boots, its services get their drops, and few are laid. A restarted controller decides nothing until it has caught up and read all the rules.
+
+1. Each controller compares the rules that the services need with the flows in the round's version. The rules that one switch must add or remove are a *decision*.
+2. It puts all the decisions in a Merkle tree, and sends its peers a signature of the root. Honest controllers get the same root, since they start from the same version.
+3. Once it holds f+1 matching signatures, it sends each of its switches its decision, the Merkle path and those signatures.
+
+A decision is derived again in every round until the view shows it done, so none needs to be stored. It names the agent's
+[boot](../docs/design/switches.md#restarts-and-stolen-keys) as the version shows it. An agent commits a new boot before it takes any decision, which is how it refuses old ones with nothing on disk.

@@ -111,3 +111,16 @@ and the routes always equalled the preview.
 | Change a policy | 16 to 65: the first switch drops until a path meets the new one |
 
 Both losses are the safe side of a choice. Holding the gate open until the path has left would be the hole that we set out to close.
+
+## As built
+
+These are the details and figures of the design as it stood at 47547c68.
+
+### Large plan changes
+
+A plan change can be a megabyte, and take half a second to verify. Reports would wait for both, so the homes keep it out of the lanes at first. A client gives
+it to all of them, and they verify it side by side. The leader's successor then waits one *turn* and puts it in its lane. The next home waits two turns, and the rest three, by when
+it has usually committed. A turn is the promise (500 ms) for each MiB, in whole heartbeats, so a change of under 100 KB, such as a drain, does not wait.
+
+A block drops a plan change that holds a drain of over 30 days, would end a drain that its signers did not see, or was judged on other drains than the plan now has.
+An honest home may have carried it, so that is no offence.

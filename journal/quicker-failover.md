@@ -101,3 +101,52 @@ The 1,701 was [a bug](bugs/dead-site-holds-named-batch.md). In the next run the 
 for two more. They now ask at once (296 ms against 257 in the simulator, on one seed of three).
 
 In the simulator, every pair under the first leader and five under later ones, crashed, paused or cut off, gave at most 273 ms. Crashed on the reference, they gave at most 148.
+
+## As built
+
+These are the details and figures of the design as it stood at 47547c68.
+
+### Replacing the leader
+
+Each voter times the leader with one clock. It starts when a batch falls due, or two heartbeats after the last confirmed cut, and
+stops when a confirmed cut names that batch. The deadline is
+
+    T = 2R + 2·tick + interval + 16 ms
+
+R is the plan's `--round-trip`, and must cover the round trip between any two controllers. By default it is a twentieth of the promise, or
+25 ms. No amount of work excuses the leader, and a voter only leaves out the time for which it was itself not running.
+T allows for four hops, and some leaders need fewer. Every controller says something to all at least every 15 ms, and distance leaves no gaps in that.
+
+A slow network or starved hosts can break R. So each voter pings its peers at every heartbeat, and T is at least twice the
+longest that a quorum took to answer one of the last ten, up to the promise. The shorter times grow with it. Liars cannot lengthen that, because the honest controllers are a quorum without them.
+A voter drops this allowance when the leader and one more peer are silent and three others complain, since its complaint is then needed.
+Hosts that are short of CPU stall by turns. So the default's T grows to three times the longest stall that four peers have each had in the last 3 s, up to 200 ms.
+A leader has none of that until its term is as old, so a report waits it out only once.
+`cairnctl status` warns when the round trips are usually too long for R, which should then be raised.
+
+It logs the reason, and goes on voting. One that is rejoining complains only of its own term. A complaint lapses after four heartbeats unless it is repeated. Five complaints end the term,
+which PBFT calls a view change. If the leader fell with another, a voter first waits for its last locked block to become final, until R after its own complaint.
+
+Leaders take turns in the roster's order. A controller also complains at once about each next term whose leader is silent, lying, not voting or [far](changing-leader.md#a-leader-near-a-quorum). So any row of dead
+leaders, such as a whole site, costs one deadline. These reasons to skip a leader lapse after n terms without a certificate.
+
+Each controller then sends the new leader its highest lock, in a signed *handover*. The lanes start empty in the new term, and each home puts back
+the batches that are not final. Only their ids travel, since the others still hold and have verified them. So a change of leader loses nothing.
+Once all can have the old term's last certificate, the others work out the ids themselves. The new leader then has the acks
+as soon as it has the handovers, and the batches that a dead home had already spread to a live quorum commit too.
+Locked blocks keep their place, and each lane and each switch keeps its order. Batches of different lanes that were not yet in a locked
+block may be interleaved differently.
+
+T doubles after f+1 short terms in a row, in case it is too short for an honest leader. Faults can move from one leader to the next, so it doubles further only if
+none of those terms made a certificate. A term in which fewer than a quorum voted does not count. The plain T applies again as soon as a leader has kept it for 500 ms; while
+a leader uses the longer one, that halves every ten seconds.
+
+When the first two leaders stop together, the wire lets each step end this many ms later, at the last controller:
+
+| Step | Round trips of 10, 20, 25 | Of 25, 45, 60 |
+|---|--:|--:|
+| The five complain, and standbys take up the reports of the two. | 48 | 60 |
+| The complaints and the last commit votes arrive. The new term begins. | 60 | 90 |
+| The handovers and acks arrive. The leader signs its opening, and the cuts of all that waits. | 65 | 103 |
+| The cuts, the prepare votes and the commit votes arrive. | 100 | 185 |
+| Word arrives that the certificates are on disk. | 113 | 215 |

@@ -122,3 +122,21 @@ failed 9. The switches' machines, where the readers run too, were overloaded in 
 - That a serial stage was. At 60,000, making blocks took a quarter to a half of the wall time.
 - That the tail was the steady state's. After its first two seconds a run at 45,000 on the small machines kept up. The whole tail came from the step from idle to full load:
   routes were cold and cost twice as much, copies added half to the signatures, and the heap grew. A cluster with a twentieth to spare takes seconds to work that off.
+
+## As built
+
+These are the details and figures of the design as it stood at 47547c68.
+
+### Surges
+
+Every batch, ack and block has a fixed cost in packets, signatures and syncs. At the promised rate that buys a short wait. Far above it, the same
+cores are better spent on reports. So each controller counts the reports that it verifies, against the promised rate or 5,000 a second, whichever is more. A long
+report counts for as many typical ones as its work would pay for, so the boot of a network counts too. A controller is in a
+*surge* once they have come at over twice that rate, and the excess adds up to 1.5 s of it. A storm's burst of 4,000 reports is about half of that, so it is no surge, and faults that are aimed at one meet the usual deadline. The surge ends within 2 s of
+the count's return to the promised rate, and so only after its backlog has been verified. The controller logs both changes.
+
+In a surge the tick and the interval are three times as long, which by its formula makes T 93 ms. No latency is promised then, and [the worst delay](../docs/reference/protocol.md#the-worst-delay) does not hold. Liars cannot bring a surge
+about: a report counts once however many lanes carry it, and a switch counts at most 100 times a second, whatever a stolen key signs.
+
+The same count sets the [limit](../docs/reference/limits.md#consensus) on each lane while a controller is behind, so that one slow controller does not hold the others to the promised rate. It then stays
+behind, and standbys carry its switches' reports. Up to three times the promised rate this changes nothing, and above it two lying lanes can add at most two thirds to the load.

@@ -65,3 +65,22 @@ Seven real controllers and 32 real agents, with cables in memory, on three cores
 - A switch with f+1 connections never polls, since one of those is honest. If all three of its homes are stale while other controllers have a quorum, which needs nine controllers or an odd placement, only its scouts help.
 
 The tests are in `internal/switches/relay`, `internal/controller/poll`, `reporter/relaying_test.go` and `agent/relay_test.go`.
+
+## As built
+
+These are the details and figures of the design as it stood at 47547c68.
+
+### Through the neighbours
+
+A switch that loses the management network is still served, over its links. It signs a *poll*, which holds its unsaved reports and says
+what it knows. Neighbours hand that on, across up to 128 links, until one has a controller. The answer brings back receipts, changes of the plan and of the controllers,
+and rules. So a cut between two such switches is in the view in about 1.5 s, and a new policy reaches them. Nothing has to be configured.
+An idle switch finds that it is cut off at its [next probe](../docs/design/switches.md), within 7 s or, if it takes no rules, 20 s. It carries nothing for its neighbours meanwhile, nor for 3 s after an outage in which none of them had a way.
+
+So polls stop within 12 s when the controllers lose their quorum, and are few while a large network boots. A switch with no way asks its neighbours for one every 16 s.
+
+The neighbours are not trusted. A poll is checked against its switch's key before anything in it is used, and an answer holds only proofs. A neighbour can read, delay, drop and repeat both. Polls therefore take
+turns among the links that offer a way and among the carrier's homes, and one in four may stray from the shortest way. One that floods can spoil the way for switches that share its carrier and are no nearer to it.
+A flood through a hundred carriers or more also costs other switches some of their polls. A neighbour that repeats an old poll can make a switch count as relayed.
+
+The agent logs `ErrRelayed`, the controllers log the switch's name, and `CairnRelayedSwitches` opens a ticket after 5 minutes.

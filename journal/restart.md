@@ -140,3 +140,19 @@ The view is then 590 MB, in a file of up to 950. On one 32-core machine, in the 
 
 A restarted controller made 64 to 76 collections in its first 12 to 22 s, since its heap grew from nothing by a quarter at a time. The heap may now grow to near the arena's size at once, for 30 s.
 In the next drill that made 26 to 38, with no more memory at the peak. The first vote came after 3.5 to 6.5 s against 4.8 to 6.8, but that is one run each, and the lab's threads had changed too.
+
+## As built
+
+These are the details and figures of the design as it stood at 47547c68.
+
+### Starting
+
+A controller reads its snapshot and its log at once, on all its cores, and connects to its peers meanwhile. It checks
+every byte of the snapshot against the root, and the replayed log against the last committed block's. It votes once a
+quorum, itself included, has confirmed that its disk is current. The time grows with the view and with the log since the
+last snapshot.
+
+```sh
+cairn-lab drill net --out out --keep
+lab/bench/timing/starts net out/run 4    # a founding start, and a restart of all, on 4 cores each
+```

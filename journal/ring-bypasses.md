@@ -82,3 +82,39 @@ The generator was left as it is, so that the preset stays as hard as it was. The
 | | a switch that no rule names may turn | 1 of 600 |
 
 The second test runs 48 seeds unless `-seeds` says more, so the last bug needs a longer run.
+
+## As built
+
+These are the details and figures of the design as it stood at 47547c68.
+
+### Which way a bypass takes
+
+It takes the cheapest way by the plan's costs, over usable links and through switches that fail over and can take rules. It keeps off
+[unsteady links](../docs/reference/view.md#unsteady-links) if it can. If the search would have to look at over 2,048 links, as for a long-haul link between two large regions,
+it takes the way with the fewest hops. A sound bypass stays, though a cheaper way may appear.
+
+Work for traffic that is not being lost goes by the plan's promised rate of updates, or 5,000 a second if that is more. Rules are laid at up to four times
+that rate, and in a storm at a quarter of it. Unused ones are removed at twice that rate. In a storm nearly all of those wait, until they are a quarter as many as those in use.
+
+### Why no packet loops or misses its firewall
+
+Each of these holds for every rule that is ever derived, so it holds for any mixture of old and new ones, and whichever links have failed.
+
+1. A service's rule lowers the rank in the service's label. Under a policy it delivers only a label that the waypoint's filter has passed.
+2. No flow of a bypass reads or writes the service's label, delivers a packet or hands it to a filter.
+3. Each rule on the way lowers the TTL, and outputs straight to its port. Only a service's rule can lead to a protection.
+
+By 3, a packet in a bypass takes no second one, and within the bypass's own number of links it is dropped or leaves. By 2, it leaves with the label that it had.
+So a bypass is like a link that at worst leads to the wrong switch, and 1 does not depend on where a link leads. A ring's label comes from the order of its switches,
+so old rules with that label lead the same way, unless two rings' labels collide in 20 bits. The TTL still ends the tunnel then.
+
+### Size and speed
+
+| Network; services | Ports in use | Spurs | Rules | Laid in | The planner's round in the storm: mean; p99 | Memory |
+|---|--:|--:|--:|--:|--:|--:|
+| Reference; 100,000 | 28,691 | 0 | 62,509 | 3.3 s | 1.5; 4 ms | 50 MiB |
+| National; 200,000 | 230,568 | 9,657 | 532,700 | 7.8 s | 8; 19 ms | 180 MiB |
+| National; on every link | 600,000 | 22,322 | 891,566 | 11.6 s | 12; 32 ms | 242 MiB |
+
+These are single runs of `go test ./internal/controller/forwarding/bypass -run XX -bench . -benchtime 1x -v`, on three cores of a Xeon virtual machine.
+They have the planner alone, with switches that report each change 80 ms after its round. *Laid in* is block time, so a real cluster may take longer.

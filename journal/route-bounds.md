@@ -109,3 +109,79 @@ client: batches waited for one of its 32 slots, oldest first, and were sent as t
 | Both, in the drill above | 10,700 a second |
 
 Newest first is the usual cure for a server, but a route needs three servers to pick the same request, and "newest" differs at each with the moment that it falls free. A common lot does not. I did not measure newest first there.
+
+## As built
+
+These are the details and figures of the design as it stood at 47547c68.
+
+### Meshes
+
+A denser network is searched. So is one whose policies name a role that tens of thousands of switches have. A* search finds the route's cost, and a walk from the source then applies
+rule 3 without visiting every equal path. A policy is one search in two copies of the network, one before the waypoint and one after it. Each further role adds a copy.
+
+A* needs a lower bound of the cost still to come. Cairn takes its bounds from the links' true costs, so floors, regions and links that are not
+yet lit have no effect on speed. Bounds change how long a search takes, never what it finds. There are two kinds, and each server chooses between them by the work that it counts:
+
+| Bounds | What they are | Used |
+|---|---|---|
+| Hub labels | Each switch lists its distance to a few central switches, which gives the exact distance between any two. | On a network with a hierarchy, where the lists average at most 100 entries. They lead a search almost straight to its target. |
+| Landmarks | Each switch has its distance from 32 outlying switches. The search runs from both ends. | On meshes and grids; while labels are being built or repaired; and whenever a cut has made the labels mislead a search. |
+
+A search without bounds is about a hundred times slower, so controllers and mirrors do not wait to be asked. A controller builds its bounds while it
+catches up after a start, and a mirror afterwards. Each brings them up to the newest version every second. If most links have yet to come up, it builds them for the
+links' floors. Hub labels are built on a quarter of a core, while the landmarks serve. After a change of wiring the landmarks are carried over, and only
+the labels are built anew.
+
+When a link becomes cheaper than the bounds assume, they are repaired before the next search. When a link becomes dearer or is cut, they stay valid, but guide less
+well. They are built again in the background, for the network as it is then, once that has cost the searches as much work as a build takes. All the work of a search that finds no route counts towards that, since new bounds
+know at once that the network is split.
+
+Some searches are slower than usual for a moment. Their times grow in proportion to the network, and are given here for 120,000 switches, on a busy machine:
+
+| When | Searches wait | For about |
+|---|---|---|
+| After a start, or after a change of the plan that adds or removes a waypoint | for the landmarks to be built. After a start, clients ask other controllers meanwhile. | 3 s |
+| After any other change of wiring | for the new graph to be laid out | 0.8 s |
+| When a backbone link that was down at the last build comes back | for the landmarks to be repaired | 0.2 s, and at most as long as a build |
+
+A question that avoids a backbone link gets no help from the bounds in going round it, and can take as long as a search without them. So can a route
+among switches that have just been marked absent, until the bounds have been built again.
+
+### Speed
+
+Routes between random switches for each CPU-second, with the policies in force and upkeep included, while 2,500 links change in each such second. The shapes are
+[presets](../lab/docs/workloads.md) of 12,000 switches. The figures are from three runs of `go test ./internal/state/route -run - -bench Storm -benchtime 3s` on a Zen 3 virtual machine,
+one process for each shape, four at a time. Searches wait mostly for memory, so the figures depend on how busy the machine's host is. They are given for both cases.
+
+| Shape | Quiet host (one run) | Busy host (the slower of two) |
+|---|--:|--:|
+| `meridian` | 53,700 | 26,200 |
+| `dear-10`, `dear-50`, `dear-200` | 40,000 to 51,000 | 19,000 to 24,200 |
+| `unpriced`, `hops`, `unlit-20`, `unlit-100` | 48,400 to 55,600 | 20,900 to 26,000 |
+| `split`, `islands`, `no-firewall`, where many pairs have no route | 86,700 or more | 32,400 or more |
+| `one-region`, `ruins`, `firewalls` | 26,400 to 36,100 | 11,500 to 15,600 |
+| `grid` | 20,400 | 6,200 |
+| `lattice` | 14,000 | 4,700 |
+| `mesh`, `mesh-dear`, `far-firewalls` | 9,200 to 9,900 | 4,000 to 4,100 |
+| `random` | 6,900 | 2,700 |
+
+`-bench Serving -benchtime 1x` is one controller's share of 2,000 questions a second: nine at each version of a storm. `-silent` has a third of the regions fall silent halfway. These are single runs on a busy Xeon:
+
+| Shape | CPU for a route, upkeep included, µs | With `-silent` | CPU for a start, s |
+|---|--:|--:|--:|
+| `national` | 46 | 46 | 0.1 |
+| `meridian` | 42 | 280 | 0.7 |
+| `mesh` | 140 | 390 | 1.3 |
+
+Add `-network DIR` to time a network of your own. A next-hop table takes about 20 ms at this size. The graph and its bounds take 15 MiB, and about 180 MiB at ten times the size, where a route takes 100 to 200 µs.
+
+### When reads exceed what the controllers can do
+
+The questions that can be answered are answered promptly, and the rest fail at their callers' deadlines.
+
+- A controller drops a request as soon as its asker has gone, and finishes one that it has begun before it begins the same reader's next.
+- Once a reader's oldest request has waited 200 ms, the controller picks among that reader's requests by a lot that every controller draws alike. A route needs matching
+  answers from f+1 controllers, so they must all choose the same requests.
+- The Go client keeps 32 batches of questions under way. Once its oldest waiting batch is a second old, it sends the newest first.
+
+Readers take turns, so one that asks too much delays the others by at most a turn each; see [docs/reference/limits.md](../docs/reference/limits.md#readers).

@@ -149,3 +149,42 @@ overflow stops the generator. Random tests could not replace that: an overflow n
 
 Twenty faults were planted in the Go code, one at a time. The tests caught sixteen. One of the others changed nothing for points of the curve. Three were on the library's
 path, where nothing tested an R of small order, a non-canonical R, or s + L; tests for those were added, and catch them.
+
+## As built
+
+These are the details and figures of the design as it stood at 47547c68.
+
+### What guards against a fault in Cairn's own arithmetic
+
+All seven controllers may run this code, so a fault in it would not be one of the two that the cluster tolerates.
+
+- **The library has the last word on a refusal.** Nobody is blamed for a signature unless the library refuses it too. This is
+  why a forgery costs about as much on every processor. If the library accepts one that Cairn's code refused, the program uses
+  the library until it restarts, and `cairn_signatures_accelerated` falls to 0.
+- **Only the library checks a proof of a lie,** so a fault cannot convict an honest controller.
+- **It tests itself before its first use,** with true and false signatures. If it fails, the program uses the library.
+- **Overflow is ruled out when the assembly is written.** The generator in `internal/signed/keys/comb/gen` follows the largest
+  value of every intermediate number, and stops if one could leave its register. `ifma.go` and `avx2.go` there list the bounds.
+- **Tests compare it with independent code:** the arithmetic with `math/big` at those bounds, verdicts with the library,
+  and signatures with Go's own. They cover points of small order, non-canonical encodings, every flipped bit, and every
+  message length up to five hash blocks. `FuzzVerify` and `FuzzSign` go on from there.
+- **The AVX2 code holds nothing of AVX-512.** A test reads the assembly for that, since a newer processor would run such an instruction without complaint.
+
+Nothing checks a signature a second time once Cairn's code has accepted it. For a defence that does not rest on these tests, run
+at least three of the seven controllers with the library: then no quorum of five is without one, unless controllers lie as well. Give those more cores.
+
+Signing takes constant time: no branch and no memory address depends on a secret. Checking handles only public values, and does not.
+
+### Changing the assembly
+
+Edit the generator, never `ifma_amd64.s` or `avx2_amd64.s`, and then run:
+
+```
+go generate ./internal/signed/keys/comb
+go test ./internal/signed/keys/...
+go test -C internal/signed/keys/comb/gen -count=1 .
+```
+
+The last command fails if the committed assembly is not what the generator writes. Run the tests on a processor with IFMA,
+where they run once with each instruction set. On any other they leave out what it lacks. Fuzzing uses the best that there is, so fuzz
+a second time with `GODEBUG=cpu.avx512f=off`.

@@ -124,3 +124,74 @@ The tour of all lies, once each. It had a p99 of 958 with three controllers on t
 
 No backlog grew under `equivocate`, `mute` or `flood`. The three bad seconds were one stall of 1.6 s, which had nothing to do with the processor. A flooder seems to have been still shut out 4 s after it had stopped, when the next two
 liars were, so no quorum was left. `859f35d` came after that, and the second tour had no such stall. Its one bad second was two liars' windows of forgeries, of which each honest controller refused over a thousand.
+
+## As built
+
+These are the details and figures of the design as it stood at 47547c68.
+
+### Three implementations
+
+Each program chooses by its processor. There is nothing to configure.
+
+| Processor | Implementation |
+|---|---|
+| x86-64 with AVX-512 IFMA and VBMI2, such as AMD Zen 4 and 5, and Intel Xeon from Ice Lake on | Cairn's own, which checks eight signatures at once |
+| Any other x86-64 with AVX2, which servers have had since about 2014 | Cairn's own, which checks four at once |
+| Any other, such as ARM | The curve25519-voi library |
+
+The first two are one package, `internal/signed/keys/comb`, and differ only in their lowest layer of assembly. All three give the same verdict on
+every signature, and make the same signatures, so one cluster can mix them.
+
+The promises of safety hold with any of them. The promised latency has been measured under attack with the first two, in [lab/docs/promises.md](../lab/docs/promises.md). With the
+library, four cores are too few: a controller can fall behind in a storm, and the cluster then misses the promise when a quorum needs that controller.
+
+The metric `cairn_signatures_accelerated` is 1 on a controller that uses either of the first two. A hypervisor may hide
+the instructions from its guests; look for `avx512ifma` and `avx2` in `/proc/cpuinfo`. To make a program use a slower implementation, start it with one of these
+in its environment:
+
+| Setting | Uses |
+|---|---|
+| `GODEBUG=cpu.avx512f=off` | AVX2 |
+| `GODEBUG=cpu.avx2=off` | The library. Go and the library then do without AVX2 as well. |
+
+### Cost
+
+These are microseconds for each signature, on virtual machines whose hosts had other tenants. They are the medians of five runs on an AMD Zen 5, and of three
+on a Zen 3, which has no AVX-512. A core whose other hardware thread is idle can take as little as half the time. The library's figures are with its own AVX2 code.
+
+| Signature | Checked together | Zen 5, IFMA | Zen 3, AVX2 | Zen 3, library |
+|---|---|---|---|---|
+| A switch's, among 12,000 keys | 1 | 13 | 26 | 54 |
+| | 8 | 3.6 | 13 | 24 |
+| | 48 | 3.3 | 12 | 22 |
+| | 512 | 3.2 | 12 | 14 |
+| | 48, of which one is forged | 3.7 | 16 | 53 |
+| | 48, all forged | 50 | 62 | 50 |
+| A switch's, among 120,000 keys | 48 | 3.3 | 13 | 26 |
+| A switch's first, which builds its key's table | 1 | 60 | 138 | 44 |
+| | 48 | 10 | 47 | 31 |
+| A controller's | 1 | 8.5 | 13 | 26 |
+| | 5, as in a certificate | 3.0 | 11 | 31 |
+| Making one | | 9.7 | 18 | 20 |
+
+```
+go test -run '^$' -bench . ./internal/signed/keys
+```
+
+A running controller pays more, because its caches are cold and many of its batches are small. In each second of a storm it checks about 5,700 signatures of switches
+and 1,750 of controllers, and makes 900. On separate Zen 5 machines with four hardware threads each, all of that takes:
+
+| Implementation | Cores |
+|---|---|
+| IFMA | 0.07 |
+| AVX2 | 0.14 |
+| The library | 0.27 |
+
+At high rates a report's signatures take about 5 µs with IFMA. The target of 4 µs is missed: the arithmetic is bound by the multiplier, which two hardware threads share.
+
+A late switch sends a report through three homes. A controller remembers the hashes of each switch's last four valid reports, and so checks
+such a report only once.
+
+A switch's key gets a table of 1.5 KiB when the switch first speaks: 18 MiB for 12,000 switches. Outside the library, a
+controller's key gets one of 384 KiB, which takes a millisecond or two to build. A process holds at most 128 of those, and
+gives any further controllers small ones. Tables hold no pointers, and a check allocates no memory.

@@ -55,3 +55,24 @@ on each of 12,000 switches. Giving streams their own pages by a rule of the tree
 ## Limits
 
 Each further signer takes 78 bytes, and each doubling of the switches 37. So ten controllers, or nine with over 131,072 switches, may need two datagrams. So may a receipt from an epoch's last version, which is 32 bytes longer, with nine.
+
+## As built
+
+These are the details and figures of the design as it stood at 47547c68.
+
+### Proofs of facts
+
+A query is a function that reads the view. The server runs it and keeps a Merkle proof of each read. The client runs the
+same function over those proofs.
+
+```go
+q := fact.FlowsOf(sw, nil, 100)
+_, proof := fact.Prove(v.Tree(), q)             // on a controller
+page, err := fact.Verify(header.Root, proof, q) // on a client, once it has checked the certificate
+```
+
+A proof shows absence as well as presence, and a page of a list is proved to leave nothing out.
+
+A switch's receipt is a certificate and the proof of `fact.StreamOf`, packed. Among 120,000 switches it takes at most 1,300 bytes with seven controllers, and 1,380 with nine, so it fits one datagram.
+Any controller makes it from its newest version that a quorum has on disk, however long ago the report was saved. The stream names the newest report with a link-up that was not stored, so the receipt shows that later ones were.
+A switch with under 512 bytes of records for its stream and flows has zeros added in the tree, which keeps other records out of the proof.

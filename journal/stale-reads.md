@@ -32,3 +32,48 @@ it never goes back. Giving the best version and never going back allow no other 
 
 A drill of the preset `demo` with copies, a mirror, round trips of 10 to 25 ms and the lies `stale-read` and `bad-route` cut off one site for 4 s, and later killed two controllers and paused two for 6 s more.
 No route read failed, and the checker found no violation. That is one run.
+
+## As built
+
+These are the details and figures of the design as it stood at 47547c68.
+
+### After a crash
+
+After a crash of all controllers, fewer than five cannot make a lost certificate again. So a receipt or a fresh answer waits until five controllers, the one that gives it among them, have the version's certificate on disk.
+
+| What | Holds |
+|---|---|
+| One controller's answers | It never goes back behind a version that it has shown, after a kill or a power cut. |
+| A receipt from an honest controller | After a crash of all, at least one of any three controllers that return has its version. It takes one more for each controller that lied about its disk. |
+| A fresh answer | The same, from a controller, a mirror or a local copy. The last two hold a version back until three controllers have called it fresh. A `Client` without a copy may be given a certified version early by a controller that lies, or if its caller names that version. |
+| A stale answer | It may be of a version that only that controller has on disk. No switch gets a receipt for it until five have. What `cairnctl receipt` exports is a read, and has its tag. |
+
+One or two controllers alone may lack the last versions, since the other five must be able to go on without them. A controller whose disk is too slow turns stale,
+and refuses writes once a version has waited for a second (twice the promise).
+
+### How this is kept
+
+**A controller** must know that no newer version was saved while it was not listening. Before a version is saved, five controllers *lock* it, which is the
+first of [two rounds of votes](../docs/design/consensus.md#from-a-report-to-a-version), and at least three of those are honest. Every 50 ms (a tenth of the promise, and 250 ms at most) each controller asks its peers for their highest locks. Any five
+controllers include one of those three. So once it shows a new certificate that is as high as its own lock and four of the answers, it has
+missed nothing that was saved before it asked. It calls itself fresh for 500 ms from when it asked. Otherwise it is stale. It refuses writes too, unless it is only waiting for the disks. So when no five
+controllers are connected, all of them are stale within 500 ms. Liars count among the five for as long as they help to commit. If two bridge a split, its larger side stays fresh, and its answers do hold all that is saved.
+
+**A fresh read** starts by asking all controllers for their versions. It takes the third highest, since an honest controller has reached that one. The answer is
+fresh if five have replied, and three of them call that version, or an older one, fresh.
+Reads that begin within 15 ms share one such poll, unless
+the time that those controllers vouched for has run out.
+
+**A stale read** first waits for each controller that has not replied, until that has been silent for a second, or for three while only two have replied. So near controllers that are cut off
+cannot hide far ones that are fresh. It then tries the versions that were claimed, from the highest down, and takes the first whose certificate and proof hold. A certificate needs no second witness, so liars can neither
+invent a version nor hold the read back. A route that three cannot sign is computed from the proved network. If that network is still changing, one that has been fetched serves for as long again as it took to fetch.
+
+**A client that keeps asking for routes**, up to 64 at a time, does not wait for polls. It polls every 150 ms in the background. That poll's version, and all later
+ones, are fresh until the time vouched for runs out, or for 300 ms at most. The three nearest controllers take turns to answer at their newest version, and the other two are
+asked for the same one. So liars can hold the version back for two batches in a row at most, and never behind the poll's. If the first is late, the batch takes the newest version that the client knows. If one names a version that the others do not reach,
+the read starts again with a poll, and that controller names no versions for a minute.
+
+**A linearizable read** has each controller wait until it has confirmed its version, as above, by a question that it sent *after* the read arrived. The client waits for five
+such answers, and takes the middle version. At least one honest controller has vouched for that version or an older one, so it holds everything saved. At least one honest
+controller has reached it, so liars cannot make one up. A mirror or a local copy asks in the same way, and waits until its own version is as new as three of the answers.
+None of this compares clocks. Reads that begin within the same 10 ms share the work.

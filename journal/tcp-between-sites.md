@@ -40,3 +40,23 @@ had been queued for the last one, and honest peers blamed each other. Padding no
 A connection for batches that has lasted 600 ms pads six of its heartbeats, from 16 to 512 KiB, at moments when it is idle. That helped all three controls alike.
 
 BBR's stalls are not dealt with. Sending each vote over two connections should hide them, and was not tried.
+
+## As built
+
+These are the details and figures of the design as it stood at 47547c68.
+
+### Bandwidth
+
+Give the controllers 150 Mbit/s each way between every two sites at the default promised rate, which is a little over twice what they use. The rest clears bursts, and lets a controller catch up.
+Give them 40 Mbit/s even at a low rate, since each new connection for batches opens its TCP window with 1 MB of padding.
+The busiest trunks are those out of the leader's site, and any site may lead. These figures include packet headers and the switches' traffic, for seven controllers placed 3+2+2 and 1,200 switches at a steady load:
+
+| Updates a second | Busiest trunk, one way | All trunks together |
+|---|---|---|
+| 100 | 8 Mbit/s | 40 Mbit/s |
+| 1,000 | 24 | 110 |
+| 3,000 | 42 to 55 | 175 |
+| 5,000 | 49 to 64 | 205 to 225 |
+
+They were counted at a packet router between network namespaces on one AMD EPYC machine, with round trips of 10, 20 and 25 ms. Readers and mirrors in other sites come on top.
+While a trunk is too narrow commits are late, and they [recover](late-is-not-lost.md) within a few seconds of its mending.

@@ -229,3 +229,49 @@ and 1,000 services, and played 5145af1 and f713e01 alternately, without the chec
 | After | 1,657, 1,750, 1,403 | 0 | 381, 357, 241 |
 
 Those waits are the controllers' own, which no client can shorten: they give way to commits, and their searches were not yet mended. The same runs show no gain for [the collector's threads](collector-threads.md) either.
+
+## As built
+
+These are the details and figures of the design as it stood at 47547c68.
+
+### Old versions
+
+Controllers keep an old version for about 5 seconds, 2 in a storm, and less under the heaviest load. For anything older, hold it, or ask a mirror
+with an [archive](../docs/operating/mirror.md#the-archive).
+
+A read that names no version does not depend on that. Each controller keeps the last version of every half second for 3 s, and answers from the next of those if a question has waited so long that its version has gone.
+
+`Client.Hold` has the controllers keep a version for a minute after its last use, and ten minutes at most. They keep 4 versions for one key and 8 in all,
+and past that `Hold` fails, unless it is the key's only one. A `Hold` that fails or is interrupted holds nothing. Pair each one that succeeds with a `Client.Release`, and the version goes at the last release.
+
+A single long read, such as `Network` or `Routes`, needs no `Hold`. Where there is room, it holds its version until it ends.
+
+### The client package
+
+```go
+c, err := client.Open("client.toml")
+if err != nil {
+	return err
+}
+defer c.Close()
+route, err := c.Route(ctx, "ams-e1", "fra-e7") // route.Found, .Cost, .Path, .Ports, .Version, .Stale
+```
+
+[examples/router](../examples/router/main.go) is a whole program, and `go doc ./client` lists every call. A read takes options:
+`client.At(version)`, `client.AtLeast(version)`, `client.Linearizable()` and `client.From(controller)`.
+
+**What it checks.** A switch, link or flow comes with a Merkle proof, which ties it to the version's certificate. So does the
+answer that there is none (`ErrNotFound`). A route is not stored in the view but computed from it, so three controllers must
+sign the same answer, and one of those is honest. If no answer can be verified the error is `ErrUnavailable`. `WithAlarm` tells you of each lie that the client has worked round.
+
+If too few controllers are in reach to sign a route, the client fetches the switches and links with their proofs, and computes it
+itself. It stops fetching if enough controllers return meanwhile, and otherwise keeps that network until the cluster is fresh again. On the reference network, with the controllers on the same machine, such a `cairnctl route` took 0.7 to 0.8 s and 140 MiB.
+
+**Share one `Client`** among all goroutines. It gathers their route questions for up to 12 ms, and has up to 64 answered under one
+signature. A lone question does not wait, and neither do callers who ask in a loop. If 32 batches are already under way, further questions
+queue in batches of 64. `Routes` asks for any number of routes at one version, and goes on for as long as the controllers answer 256 of them every 10 s.
+
+**Whom it asks.** It asks the nearest controllers, spreads heavy reads over all of them, and asks others when one fails, disagrees or is
+late. A late controller goes to the back of its list for a second, and a liar for a minute. While fewer than three answer in time, it
+asks three at once, and waits up to a second longer before it asks more. A connection that dies silently is given up within about a second. When the operators replace a controller, the client follows, and
+rewrites its trust file.

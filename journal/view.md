@@ -65,3 +65,56 @@ a proof copies only the signed fields.
 
 The aim was 5 µs a report. It is missed for the reason in [merkle.md](merkle.md): cache misses and allocation along the path.
 [view-memory.md](view-memory.md) has what was done about that later.
+
+## As built
+
+These are the details and figures of the design as it stood at 47547c68.
+
+### Speed
+
+The view is far larger than any cache, so much of its cost is waiting for memory. A block is therefore applied in steps
+that each read ahead for many reports at once, so that their cache misses overlap. The switches that a block
+touches are cut into runs of up to 64. A core looks up a run's planned links, fetches its paths, edits them and hashes them,
+and then takes the next run. Only deciding that each report is in its turn, and settling the links' costs, stay on one core.
+
+The reports of a block share the top of the tree, so a report costs less in a larger block. These are the means for one
+report of a storm, in a network of 12,000 switches:
+
+| Reports in the block | Branches copied | Pages copied | Cache lines written | SHA-256 blocks |
+|---|---|---|---|---|
+| 25 | 13.8 | 2.2 | 26 | 40 |
+| 600 | 8.9 | 2.1 | 21 | 30 |
+| 2,000 | 6.7 | 1.9 | 18 | 25 |
+
+Nodes that do not depend on each other are hashed sixteen at a time on a processor with AVX-512, two at a time on one
+with the SHA extensions, and one at a time by Go's library on any other. The roots are the same. `go generate ./internal/signed/sha16` writes that assembly.
+
+A replay hashes once, at its end. A view that was read from a tree works out its links' costs when they are first needed,
+or at `View.DeriveLinks`, so a replay does not keep them in step. The exception is a start from a [checkpoint](../docs/design/view.md#storage), which holds those costs. One core checks them after the start, and they are worked out again if any is wrong.
+
+| Call | Makes faster |
+|---|---|
+| `Editor.Expect` | `Apply` of a block's entries |
+| `evidence.ParseAll` | parsing a batch or a block |
+| `evidence.Store` | the same, in memory that is used again after `Release` |
+| `View.WarmStreams` | proofs of several switches' receipts |
+| `merkle.Tree.Warm` | reads, proofs or edits of up to 384 keys |
+
+None of these changes a result. To measure the view at full size:
+
+```sh
+go test -run '^$' -bench . -benchmem ./internal/state/merkle ./internal/state/view ./internal/signed/sha16
+GOMAXPROCS=1 go test ./internal/state/view -run '^$' -bench Cold            # aged memory and cold caches, as in a controller
+GOMAXPROCS=1 go test ./internal/state/view -run '^$' -bench Cold -scale 10  # ten times the network
+GOMAXPROCS=4 go test ./internal/state/view -run '^$' -bench Cold/Start      # a snapshot and the longest log, from memory
+```
+
+### Proofs of lies
+
+Two rival cuts convict whatever their incarnations. Only a present member can be convicted, and a pardon gives a controller a new number and key, so a pardoned lie cannot be
+brought up again. Nor can anything that was signed under the first [rules](../docs/reference/view.md#versions-of-the-rules). The view keeps every conviction, with its proof and time.
+
+Some bad input might come from an honest controller that is late, or cannot be proved. These are refused, and convict nobody:
+a report out of turn; a true signature by a retired or revoked key; a bad plan
+change, rejoin or proof; a forgery or replay under a root that the receiver does not hold; and a lie whose proof would
+pass the size limit.
