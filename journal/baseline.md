@@ -126,7 +126,7 @@ Storms of 20 s, played in turn on one cluster of small machines, three times eac
 | The third release | 43.7–47.1 | 157–202 | 173–277 | 208–246 | 0–1 | 1.18–1.27 | 967–972 | 13.3–21.2 |
 | The fourth release | 39.8–44.6 | 110–114 | 119–125 | 116–133 | 0 | 1.18–1.23 | 494–504 | 8.5–11.9 |
 
-Without AVX-512 a controller [uses AVX2](../docs/signatures.md). These runs were played in turn on one 32-core Zen 3, with nothing pinned and the lab adding the round trips, on a build from shortly before 0efbb73:
+Without AVX-512 a controller [uses AVX2](../docs/design/view.md#signatures). These runs were played in turn on one 32-core Zen 3, with nothing pinned and the lab adding the round trips, on a build from shortly before 0efbb73:
 
 | Build | p50 | p99 | Worst 5 s | Cut to route | Cores | MiB | Load, s |
 |---|---|---|---|---|---|---|---|

@@ -11,7 +11,7 @@ Two demands pull apart: a bad link should be left alone for long, and every serv
 | A wait after every return | It needs no record, but a wait that is short enough for a single cut never stops a slower flap. |
 | A penalty with a half-life, as in BGP | A burst of flaps at 20 Hz earns at once a hold of minutes, unless it is capped so low that slow flaps escape. |
 | A hold in proportion to how long the trouble has lasted | Two cuts 50 s apart, which are common in a storm, would hold a link far past 30 s. |
-| **A count of falls: none for the first, 12 s for the next five, and then doubling** | Chosen. [view.md](../docs/view.md#unsteady-links) has the rule. |
+| **A count of falls: none for the first, 12 s for the next five, and then doubling** | Chosen. [docs/reference/view.md](../docs/reference/view.md#unsteady-links) has the rule. |
 
 The hold runs from the link's return. From its fall, a link that is down for 20 s and up for 3 would never be held.
 The view keeps a derived list of holds in order of their ends, so finding those that ended between two versions is one range scan. A hold is not struck off when it ends, because block time can go back. A port that has not fallen lately has the record that it had before.

@@ -4,7 +4,7 @@ Every part of the protocol made up for lost messages on a timer of its own, coun
 [congestion outlived its fault](bugs/congestion-outlives-fault.md).
 
 Now the timers are stretched by one measure, in `internal/replica/lag`: how many pings a peer is behind. With no lag the schedules are the old ones, so failover and the worst delay are as they were.
-[docs/protocol.md](../docs/protocol.md#late-and-lost-messages) has the rules. The options below were weighed on paper, and only the last was built.
+[journal/late-is-not-lost.md](late-is-not-lost.md) has the rules. The options below were weighed on paper, and only the last was built.
 
 | Option | Verdict |
 |---|---|

@@ -68,5 +68,5 @@ A peer's certificate is not searched for forgotten votes outside the probe. It a
 
 ## What is left
 
-[consistency.md](../docs/consistency.md#old-disks) lists what still goes unnoticed. A fork is also missed if all who could compare have since restarted and written a checkpoint, or if both branches
+[docs/guarantees.md](../docs/guarantees.md#old-disks) lists what still goes unnoticed. A fork is also missed if all who could compare have since restarted and written a checkpoint, or if both branches
 are of one term and the witness comes after the 512 newest certificates. The switch that lost its receipt still says so in its log.

@@ -143,7 +143,7 @@ The reference network.
 A controller's CPU and memory do not grow with the cluster. The wait in a burst does, as a late report is copied to more homes
 and peers. The run with 31 lasted 20 s and had no exports to check. Its controllers were placed 10+11+10, one of them on half
 of an 8-core machine, and another started only just before the storm. The other runs are from before large clusters
-[spread their hedges](../docs/switches.md#homes), which also affects 13.
+[spread their hedges](../docs/design/switches.md#where-a-report-goes), which also affects 13.
 
 ### A larger network
 

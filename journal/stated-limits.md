@@ -1,6 +1,6 @@
 # Limits that stay, and why
 
-The [threat model](../docs/threat-model.md#what-it-does-not-cover) and [consistency](../docs/consistency.md) state what is inherent. These are the limits of storage and recovery; [limits-of-the-promises.md](limits-of-the-promises.md) has the others. For each, this says what was tried, or why nothing can be done. Three of them could be removed at a price, and say so.
+The [threat model](../docs/threat-model.md#what-it-does-not-cover) and [consistency](../docs/guarantees.md) state what is inherent. These are the limits of storage and recovery; [limits-of-the-promises.md](limits-of-the-promises.md) has the others. For each, this says what was tried, or why nothing can be done. Three of them could be removed at a price, and say so.
 
 ## No fix is possible
 

@@ -21,7 +21,7 @@ AVX-512. This one did not. Rows that nobody had touched moved by up to a fifth o
 These were in the manual, with the targets of their time.
 
 In a storm of 20 s, on top of the drill's own 2,000 a second. `lab/bench/timing/storm` plays one.
-[api.md](../docs/api.md#limits) says how reads give way. **This machine's host was starved**: its cores waited for a sixth to two thirds as long as they ran, so even with no extra
+[docs/reference/limits.md](../docs/reference/limits.md#readers) says how reads give way. **This machine's host was starved**: its cores waited for a sixth to two thirds as long as they ran, so even with no extra
 load the commit p99 misses its target of 100 ms. Bulk reads added 36 to 94 ms to it, so reads do push commits past that target. The mirrors' worst run is the one that waited most. On a quiet host, at
 0b81515, the two read loads gave 30,000 to 48,000 routes a second with a commit p99 of 94 to 145 ms.
 

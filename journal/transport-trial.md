@@ -1,6 +1,6 @@
 # A trial of the switches' transport
 
-A tester (a model) who wrote none of it checked the promises of [switches.md](../docs/switches.md) on real processes. The machine was overloaded several times over, so only the rows marked *quiet* had cores of their own, and say anything of latency. Each ran once.
+A tester (a model) who wrote none of it checked the promises of [docs/design/switches.md](../docs/design/switches.md) on real processes. The machine was overloaded several times over, so only the rows marked *quiet* had cores of their own, and say anything of latency. Each ran once.
 Drills had round trips of 10, 20 and 25 ms, and 120 switches unless stated.
 
 | Trial | Result |

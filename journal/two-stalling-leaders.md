@@ -22,7 +22,7 @@ A fellow can withhold its ack, but only for the first of the two. The second fol
 **The floor** for any rule that gives each leader a round trip is about 50 (until due) + 2 × (60 + 30) + 30 + 125 = 385 ms.
 
 **What it does not stop.** The short clock ends when a cut with a batch arrives, since its admission can honestly take longer. A liar that sends one useless cut gets all of T, and two such cost about 500 ms, by arithmetic. No lie plays that.
-So the [bound](../docs/protocol.md#the-worst-delay) is as it was.
+So the [bound](../docs/reference/protocol.md#the-worst-delay) is as it was.
 
 ## Every lie at the peak
 

@@ -6,7 +6,7 @@
 at a version that none of them showed: 15,275 against 15,271, for example. Receipts and the controllers' own fresh answers were always held. With two controllers down, a third
 whose writes take 100 ms, and a plain kill of the rest, a mirror does the same in about one try of four. With quick disks and no load it did not in ten tries.
 
-[consistency.md](../../docs/consistency.md#after-a-crash) says that any three which return show a fresh answer's version. Nothing is lost: the version is back with the fifth controller.
+[docs/guarantees.md](../../docs/guarantees.md#after-a-crash) says that any three which return show a fresh answer's version. Nothing is lost: the version is back with the fifth controller.
 By the code, a client that has such a copy also cannot read from the controllers until then, because it never goes back behind its copy.
 
 **Cause.** `publish` in `internal/controller/publish.go` adds each commit to the feed at once, and to the readers' ring only once it is backed. The stream of blocks is woken by the ring,

@@ -7,7 +7,7 @@ all 20 arrived without passing the firewall, while `trace` showed them passing i
 `audit` found no fault, and counted nothing as `unfollowed`. That showed in 4 of 4 runs, and in one with `set-manager` instead. With `connection_mode=out-of-band` no packet missed the firewall or looped, in 2 of 2.
 
 **Cause.** In-band control is Open vSwitch's default for a controller or a manager that it calls over TCP. It adds hidden flows at priorities from 180,000, with the action `NORMAL`, even in the `secure` fail mode.
-They match TCP to and from the remote's address and port, and some ARP, on every port. OpenFlow neither lists nor monitors them, so the view lacked them, though [ovs.md](../../docs/ovs.md) said that every flow is reported.
+They match TCP to and from the remote's address and port, and some ARP, on every port. OpenFlow neither lists nor monitors them, so the view lacked them, though [docs/installing/open-vswitch.md](../../docs/installing/open-vswitch.md) said that every flow is reported.
 `checkSettings` in agent/ovs refused the `standalone` fail mode for the same flooding, but did not look at `connection_mode` or `other_config:disable-in-band`.
 
 **Fix.** The agent works out from the database, as Open vSwitch does, whether the bridge has in-band control.

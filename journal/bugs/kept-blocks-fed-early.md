@@ -4,7 +4,7 @@
 
 **How it showed.** An archiving mirror is stopped, and the controllers restart, so the blocks that it lacks are only on their disks. Two controllers are down, and the writes of three take 50 ms.
 The mirror starts, and all controllers are killed at its first fresh answer. In 8 of 10 rounds the three slow ones returned with an older version: 65 against 67, for example.
-[consistency.md](../../docs/consistency.md#after-a-crash) says that any three which return show a fresh answer's version. Nothing was lost, since the version came back with the other controllers.
+[docs/guarantees.md](../../docs/guarantees.md#after-a-crash) says that any three which return show a fresh answer's version. Nothing was lost, since the version came back with the other controllers.
 
 **Cause.** The fix for [copy-ahead-of-disks](copy-ahead-of-disks.md) held back the feed's memory, and not the kept blocks behind it. Those are queued at each commit, and a run from them went on to the newest.
 

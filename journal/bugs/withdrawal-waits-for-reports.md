@@ -3,7 +3,7 @@
 **Found by** the tester of forwarding (a model), by reading, and then on four real bridges with no fault.
 
 **How it showed.** Many services went from one edge switch to another, and the operators applied a firewall policy. The packets of the last service by name went on round the firewall
-after `plan apply` had said "certified". [services.md](../../docs/services.md) says that such a path is taken away at every hop at once, and that this work never waits.
+after `plan apply` had said "certified". [docs/using/services.md](../../docs/using/services.md) says that such a path is taken away at every hop at once, and that this work never waits.
 
 | Services on the path | The last packet that missed the firewall, on three cores |
 |---|---|

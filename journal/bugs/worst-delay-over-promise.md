@@ -1,6 +1,6 @@
 # worst-delay-over-promise
 
-**Found by** the reader of the promises (a model), from [the protocol's own bound](../../docs/protocol.md#the-worst-delay), then 780 ms, and from windows of 504 to 548 ms in storms. A second reader (a model) found
+**Found by** the reader of the promises (a model), from [the protocol's own bound](../../docs/reference/protocol.md#the-worst-delay), then 780 ms, and from windows of 504 to 548 ms in storms. A second reader (a model) found
 that two liars among seven could hold the p99 of a whole run over 500 ms, in a way that the bound leaves out. That is fixed. The bound is as it was.
 
 ## A lying leader and a lying home: fixed

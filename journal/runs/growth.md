@@ -3,7 +3,7 @@
 *This report was a page of the manual up to 4f6cd8d. The current figures are in [performance](../../docs/performance.md).*
 
 This page says how Cairn behaves with more controllers and on a larger network. In a storm of 5,000 updates a second, the promised p99 of 500 ms held with 4, 7, 13 and 31
-controllers. With more than seven, liars that lead one after another can [exceed it](../../docs/protocol.md#the-worst-delay) for that stretch. At ten times the network it held with no fault, with a wiped controller, and with two controllers paused at each burst. **It did not hold there when two controllers were killed
+controllers. With more than seven, liars that lead one after another can [exceed it](../../docs/reference/protocol.md#the-worst-delay) for that stretch. At ten times the network it held with no fault, with a wiped controller, and with two controllers paused at each burst. **It did not hold there when two controllers were killed
 and restarted every 10 s.** One cause of that has since been fixed, but the run has not been repeated. No run lost an update.
 
 All figures in the tables of results are of the fourth release (commit 0efbb73), and each controller had a virtual machine of 4 cores to itself. [performance.md](../../docs/performance.md#method) describes the machines and the storm. It also shows how the
@@ -62,7 +62,7 @@ The drill kills the leader and its successor every 10 s, and restarts them after
 - A controller takes 4 to 7 s from its start to its first vote. If it takes over 7 s, the next two kills end the quorum.
 - It takes back 1,200 sessions a second, and so needs 35 to 50 s for all of its switches. After a few rounds tens of thousands of switches have no home, and their reports wait for a handshake.
 - The longest waits, of 5 to 7 s, began at a restart and ended when that controller was up. Their [likely cause](../bugs/call-waits-on-starting-home.md) is fixed.
-- A restarted controller needs 3 s to build its first bounds for [route searches](../../docs/routes.md#how-routes-are-found), and about 40 s for the faster ones. When most controllers have just restarted, reads probably queue behind slow searches until they fail.
+- A restarted controller needs 3 s to build its first bounds for [route searches](../../docs/using/routes.md), and about 40 s for the faster ones. When most controllers have just restarted, reads probably queue behind slow searches until they fail.
 
 ### Why the boot is late
 
@@ -97,5 +97,5 @@ These limits are reckoned from the figures above for 1.2 million switches, and a
 | Memory | A controller would need about 28 GiB, of which 12 is the view and 4 the sessions. One collection would take 11 s of CPU. | The same relays, and then a cluster for each region. |
 | Booting | It would take about 15 minutes. A table of 10 million flows alone needs 200 s, at the 50,000 a second that one switch may send. | Relays that also take the handshakes, and more reports under way for a booting switch. |
 | Heartbeats | One a minute from each switch would be 20,000 reports a second, which is four storms. | Lengthen the period with the network. |
-| Routes | A search takes about 20 µs on the reference network and 100 to 200 at ten times, so about 1 ms here. That is a whole core at the storm's rate of questions. The first bounds would take 25 s to build. | Routes from [mirrors](../../docs/mirror.md) and local copies, and bounds for each region. |
+| Routes | A search takes about 20 µs on the reference network and 100 to 200 at ten times, so about 1 ms here. That is a whole core at the storm's rate of questions. The first bounds would take 25 s to build. | Routes from [mirrors](../../docs/operating/mirror.md) and local copies, and bounds for each region. |
 | One log | Every controller checks and applies every update, and holds the whole view. | A cluster for each region, under one plan, with routes joined at the borders. |

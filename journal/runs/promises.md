@@ -66,7 +66,7 @@ Seven 4-core virtual machines (AMD EPYC, ext4) hold the controllers, and three o
 about a third of what a controller's machine spends in a storm. The machines differ in speed, from each other and from hour to hour.
 
 A name in the first column is one that [`figures`](../../lab/README.md#separate-machines) plays, and a name that ends in `.csv` is a schedule in [this folder](../../lab/schedules). With `copies`, each site's reader also
-keeps a local copy and reads linearizably. The processors all have AVX-512, so the other [verifiers](../../docs/signatures.md) are chosen with `GODEBUG`.
+keeps a local copy and reads linearizably. The processors all have AVX-512, so the other [verifiers](../../docs/design/view.md#signatures) are chosen with `GODEBUG`.
 In a *mixed* cluster, c2, c4 and c7 run with `cpu.avx512f=off`, and so use AVX2. With *three verifiers*, c7 also has `cpu.avx2=off`, and uses the library.
 
 ```sh
@@ -134,7 +134,7 @@ the controllers that the other side does not name, and `others` adds the switche
 
 ### The upgrade
 
-The [documented upgrade](../../docs/operations.md#upgrade) from the third release to the fourth was played on the separate machines, 8 s into a full storm from that release's switches and readers (seed 14545). All seven controllers
+The [documented upgrade](../../docs/operating/upgrade.md) from the third release to the fourth was played on the separate machines, 8 s into a full storm from that release's switches and readers (seed 14545). All seven controllers
 were killed, and started again as the fourth on the same data folders. Commits resumed 1.0 s after the restart, and the backlog was saved in 4.6 s. No update was lost, no read failed, and the checker passed the whole record, from both sides of the upgrade.
 
 To repeat it, play `blackout+processes-of-4000+seconds-30` with the earlier `cairn-lab` and without `--load 0`. Once the switches have loaded, move the new `cairn-lab` to the same path on every machine. The upgrade to the fifth has run only on one machine, as in the three [upgrade tests](../../lab/README.md#testing-an-upgrade).
@@ -158,64 +158,64 @@ Every test on this page passes.
 
 | Claim | Page | Package and test |
 |---|---|---|
-| An honest controller is never convicted, or shut out. | [protocol](../../docs/protocol.md#lies) | `internal/state/accuse`: `TestHonestSendersAreNeverConvicted`; `lab/sim`: `TestPaddingGetsNoHonestControllerBlamed`; the rule `blame` |
-| A peer that wastes a controller's time is not listened to, until it is pardoned or has paid. | [protocol](../../docs/protocol.md#the-budget) | `internal/replica/police`: `TestEachOffenceAddsASecondUpToALimitAndIsThenForgotten`; `lab/sim`: `TestAWindowOfForgeriesCostsItsSenderSeconds`, `TestPardonedFloodersMakeUpAQuorumAtOnce` |
-| Two liars and a stolen key delay a report by no more than the stated bound. | [protocol](../../docs/protocol.md#the-worst-delay) | `lab/sim`: `TestVoidedOpeningsAndForgeriesStayWithinTheBound`, `TestAStolenKeyCannotClogHonestLanes`, `TestPairsOfLiesKeepThePromise` |
-| A far controller is passed over as leader, and liars cannot make a near one seem far. | [protocol](../../docs/protocol.md#a-leader-near-a-quorum) | `lab/sim`: `TestTheFarSiteIsPassedOverWhenATermEnds`; `internal/replica/pace`: `TestLiarsCannotMakeALeaderNearAQuorumGiveWay` |
+| An honest controller is never convicted, or shut out. | [protocol](../../docs/design/consensus.md#lies) | `internal/state/accuse`: `TestHonestSendersAreNeverConvicted`; `lab/sim`: `TestPaddingGetsNoHonestControllerBlamed`; the rule `blame` |
+| A peer that wastes a controller's time is not listened to, until it is pardoned or has paid. | [protocol](../../docs/reference/protocol.md#bad-input) | `internal/replica/police`: `TestEachOffenceAddsASecondUpToALimitAndIsThenForgotten`; `lab/sim`: `TestAWindowOfForgeriesCostsItsSenderSeconds`, `TestPardonedFloodersMakeUpAQuorumAtOnce` |
+| Two liars and a stolen key delay a report by no more than the stated bound. | [protocol](../../docs/reference/protocol.md#the-worst-delay) | `lab/sim`: `TestVoidedOpeningsAndForgeriesStayWithinTheBound`, `TestAStolenKeyCannotClogHonestLanes`, `TestPairsOfLiesKeepThePromise` |
+| A far controller is passed over as leader, and liars cannot make a near one seem far. | [protocol](../changing-leader.md#a-leader-near-a-quorum) | `lab/sim`: `TestTheFarSiteIsPassedOverWhenATermEnds`; `internal/replica/pace`: `TestLiarsCannotMakeALeaderNearAQuorumGiveWay` |
 | A slow or censoring leader is replaced, and liars cannot depose an honest one. | [lies](../../lab/docs/lies.md) | `lab/drill/node`: `TestTwoBadLeadersInARow`; `lab/sim`: `TestLyingLanesDeposeNoHonestLeader`, `TestAStolenKeyDeposesNoHonestLeader` |
-| A change of leader loses no report. | [protocol](../../docs/protocol.md#replacing-the-leader) | `lab/sim`: `TestChangeOfLeaderLosesNoBatchAndMovesNoData`; the rule `lane` |
-| Block time stays near the clocks, and comes back with them. | [protocol](../../docs/protocol.md#block-time) | `lab/sim`: `TestBlockTimeComesBackWithTheClocks`; the rule `block time` |
-| Overload is pushed back, and a flood starves nobody. | [protocol](../../docs/protocol.md#limits) | `lab/sim`: `TestOverloadIsPushedBack`, `TestFloodsLeaveMemoryFlat` |
-| Cairn's own verifiers, for AVX-512 and for AVX2, and the library give the same verdicts. | [signatures](../../docs/signatures.md) | `internal/signed/keys`: `TestEveryRThatZIP215AllowsGetsOneVerdict`; `internal/signed/keys/comb`: `TestSmallOrderAndNonCanonicalEncodingsAgreeWithTheLibrary`; the mixed runs |
-| A version that is being read is not freed or changed. | [view](../../docs/view.md) | `internal/state/merkle`: `TestForksAndReadersKeepTheirVersionsAndAllElseIsFreed` |
-| A wiped or rolled-back controller catches up before it votes or answers, past lying peers. | [storage](../../docs/storage.md) | `lab/sim`: `TestEachDiskIsWipedAndRolledBackInTurn`, `TestCatchUpEndsDespiteTwoLiars` |
-| A damaged, full or failing disk loses nothing unnoticed. | [storage](../../docs/storage.md) | `internal/storage/wal`: `TestNoDamagedByteLosesRecordsSilently`, `TestWhatOpenVisitsAfterAFailedSyncIsDurable` |
-| A power cut during a checkpoint leaves a whole one. | [storage](../../docs/storage.md) | `internal/storage/snapshot`: `TestPowerCutAtEveryWriteOfASeriesLeavesOneWholeSnapshot` |
-| Four survivors recover with no loss, and the old epoch is fenced off. | [storage](../../docs/storage.md#recovery) | `lab/runbook`: `TestTheLargestSiteIsRecoveredFromOneDesk`, `TestTheLargestSiteIsLostForGoodUnderWrites`; `internal/signed/cert`: `TestLineageFollowsOnlyProvenChanges` |
-| Stored data opens in later releases. | [storage](../../docs/storage.md) | `internal/storage/store`: `TestStoredFoldersOpenWhole`; `internal/replica`: `TestFoldersFromBeforeLanesOpenWholeAndGoOn` |
-| The link costs that a checkpoint saves are the view's own, and none is taken from a backup. | [storage](../../docs/storage.md) | `internal/state/view`: `TestSavedLinksAreThoseThatWouldBeDerived`; `internal/storage/snapshot`: `TestLinksAreNotTakenFromABackup` |
-| An abandoned recovery order erases nothing and stops no controller, and one that the old cluster has overtaken never begins. | [storage](../../docs/storage.md#what-the-operators-sign) | `internal/rescue`: `TestARunningControllerKeepsWhatAnAbandonedOrderWouldLose`, `TestASurvivorThatHasVotedOnIsNotSealed`; `lab/runbook`: `TestNewMembersAskTheOldOnesBeforeTheyVote`; `lab/sim`: `TestOneLiarStopsNoControllerWithAnAbandonedOrder` |
-| A controller is evicted and replaced under writes, and liars cannot halt the cluster then. | [operations](../../docs/operations.md#eviction) | `lab/runbook`: `TestAForgerIsEvictedFromTheAlarmToItsReplacement`; `lab/sim`: `TestEvictionThatOnlyTheLiarsSeeCertifiedLosesNothing` |
-| A controller that slept while all its peers were replaced votes again, and believes no stranger. | [operations](../../docs/operations.md#maintenance) | `lab/sim`: `TestMemberThatSleptThroughTheReplacementOfAllItsPeersVotesAgain`; `internal/controller`: `TestAStrangerWithUncertifiedChangesOfMembersIsRecordedAndNotBelieved` |
-| Status counts a controller as well only if its votes arrive. | [monitoring](../../docs/monitoring.md) | `internal/controller`: `TestAControllerWhoseDiskHangsIsNotCountedWell`, `TestAControllerWhoseVotesDoNotArriveIsNotCountedWell` |
-| A route is the cheapest that meets its policy, on any shape of network. | [routes](../../docs/routes.md) | `internal/state/route`: `TestRoutesAtManyVersionsMatchDijkstra`, `TestEveryShapeMatchesDijkstraThroughAStorm`, `TestInheritedBoundsGiveTheRightRoutesAfterEachChangeOfWiring`; the rule `route` |
-| A split of the network does not keep searches slow. | [routes](../../docs/routes.md#how-routes-are-found) | `internal/state/route`: `TestBoundsThatWereBuiltJustBeforeASplitAreSoonRenewed` |
-| Routes avoid a link between two silent switches, and an outage moves nothing. | [routes](../../docs/routes.md#silent-switches) | `internal/query/routers`: `TestRoutesAvoidALinkBetweenSilentSwitches`, `TestNothingMovesWhenAllSwitchesFallSilentAndComeBackOneByOne`; the run with long cuts |
-| A link with no cost of its own has the plan's, and changing it loses no packet. | [operations](../../docs/operations.md#changing-a-cost) | `lab/check`: `TestCheckerAndViewAgreeOnLinksThatTakeThePlansCost`; `lab/ovs`: `TestChangingACostLosesNoPacket` |
-| Two liars change no reader's answer, and a client never goes back. | [api](../../docs/api.md) | `client`: `TestTwoLiarsChangeNoAnswer`, `TestNeverGoesBackToAnOlderVersion` |
-| Liars cannot make a stale answer look fresh, or make it older. | [consistency](../../docs/consistency.md#reads) | `client`: `TestLiarsCannotMakeAStaleClusterLookFresh`, `TestLiarsCannotHurryAPollBackToAnOldVersion` |
-| A linearizable read sees everything that was saved before it began. | [consistency](../../docs/consistency.md#reads) | `client`: `TestALinearizableReadSeesTheLastWriteWhateverTwoLiarsClaim`; the rule `freshness` |
-| A local copy gives every change, whatever its nearest controllers send. | [api](../../docs/api.md#a-local-copy) | `client`: `TestACopyGivesEachVersionWhateverItsNearestControllersSend`; the rule `watch` |
-| Readers do not swamp busy controllers, and liars cannot stretch their patience. | [api](../../docs/api.md) | `client`: `TestReadersDoNotSwampBusyControllers`, `TestSlowLiarsCannotStretchAReadersPatience` |
-| Sending a write again is safe. | [consistency](../../docs/consistency.md#writes) | `lab/sim`: `TestCopiesFireNoTimer`; `internal/controller/delivery`: `TestACarrierGivesOneReceiptAndAgainOnRequest` |
-| One key, or silent strangers, cannot keep readers or switches out. | [api](../../docs/api.md#limits) | `internal/query/api`: `TestOneKeyCannotTakeEverySeat`; `internal/controller/gateway`: `TestSilentStrangersCannotKeepASwitchOut` |
-| A liar cannot fill a reader's memory, nor a reader a controller's. | [api](../../docs/api.md#limits) | `client`: `TestALiarCannotFillAReadersMemory`; `internal/query/api`: `TestLargeRequestsCannotAllBeDecodedAtOnce` |
-| Only the plan's keys can connect, and only operators change the plan. | [plan](../../docs/plan.md) | `internal/net/transport`: `TestBothEndsMustHoldTheirKeys`, `TestATicketOutlastsARestartButNotTheTrustInEitherKey`; `internal/state/plan`: `TestWhoMaySign` |
-| Two lying homes cannot mislead a switch, and it notices a stolen key. | [switches](../../docs/switches.md) | `internal/switches/reporter`: `TestTwoLyingHomesCostOneHedgeAndNeverMislead`, `TestTwoLiarsGainLittleByStintingCredit`, `TestStolenKeyIsNoticedAndItsLiesMended` |
-| A home that drops reports loses its switches. | [switches](../../docs/switches.md#where-a-report-goes) | `lab/sim`: `TestDelivery` |
-| A switch soon reports again after a silent cut. | [switches](../../docs/switches.md#where-a-report-goes) | `agent`: `TestASwitchThatIsCutOffDialsAgainWhileItsDialsHang`; the run with long cuts |
-| Rules need f+1 controllers, and no mixture of them loops or bypasses. | [services](../../docs/services.md) | `internal/state/decision`: `TestTwoLiarsCannotMakeADecision`; `internal/controller/forwarding`: `TestNoOrderOfChangesLoopsOrBypasses` |
-| A one-way failure carries no route, and an agent's restart loses no packet. | [ovs](../../docs/ovs.md) | `lab/ovs`: `TestOneWayFailureCarriesNoRoute`, `TestAgentRestartLosesNoPacket` |
-| A port takes labels only from its planned neighbour. | [ovs](../../docs/ovs.md) | `lab/ovs`: `TestEveryPortWithoutALinkIsFenced`, `TestUnwiredPortIsFenced`, `TestRevokedNeighbourIsFenced` |
-| A mirror checks what it follows, and a watch has no gap. | [mirror](../../docs/mirror.md) | `internal/mirror`: `TestTwoLiarsNeitherStallNorMislead`, `TestAWatcherSeesNoGapOrIsToldToStartAgain`; the rule `watch` |
-| An archive has no gap after an outage, and opens after a recovery with a loss. | [mirror](../../docs/mirror.md#after-an-outage) | `internal/mirror`: `TestAnArchiveHasNoGapThoughEveryControllerRestartedWhileItWasDown`, `TestAnArchiveOpensThoughARecoveryGaveUpItsNewestVersion` |
-| Files read as spreadsheets save them, and an import keeps their meaning. | [files](../../docs/files.md) | `internal/state/netfile`: `TestFilesAsSpreadsheetsSaveThem`; `internal/cli/importer`: `TestAnImportKeepsTheFilesMeaning` |
+| A change of leader loses no report. | [protocol](../../docs/design/consensus.md#replacing-the-leader) | `lab/sim`: `TestChangeOfLeaderLosesNoBatchAndMovesNoData`; the rule `lane` |
+| Block time stays near the clocks, and comes back with them. | [protocol](../../docs/design/consensus.md#block-time) | `lab/sim`: `TestBlockTimeComesBackWithTheClocks`; the rule `block time` |
+| Overload is pushed back, and a flood starves nobody. | [protocol](../../docs/reference/limits.md#consensus) | `lab/sim`: `TestOverloadIsPushedBack`, `TestFloodsLeaveMemoryFlat` |
+| Cairn's own verifiers, for AVX-512 and for AVX2, and the library give the same verdicts. | [signatures](../../docs/design/view.md#signatures) | `internal/signed/keys`: `TestEveryRThatZIP215AllowsGetsOneVerdict`; `internal/signed/keys/comb`: `TestSmallOrderAndNonCanonicalEncodingsAgreeWithTheLibrary`; the mixed runs |
+| A version that is being read is not freed or changed. | [view](../../docs/reference/view.md) | `internal/state/merkle`: `TestForksAndReadersKeepTheirVersionsAndAllElseIsFreed` |
+| A wiped or rolled-back controller catches up before it votes or answers, past lying peers. | [storage](../../docs/reference/storage.md) | `lab/sim`: `TestEachDiskIsWipedAndRolledBackInTurn`, `TestCatchUpEndsDespiteTwoLiars` |
+| A damaged, full or failing disk loses nothing unnoticed. | [storage](../../docs/reference/storage.md) | `internal/storage/wal`: `TestNoDamagedByteLosesRecordsSilently`, `TestWhatOpenVisitsAfterAFailedSyncIsDurable` |
+| A power cut during a checkpoint leaves a whole one. | [storage](../../docs/reference/storage.md) | `internal/storage/snapshot`: `TestPowerCutAtEveryWriteOfASeriesLeavesOneWholeSnapshot` |
+| Four survivors recover with no loss, and the old epoch is fenced off. | [storage](../../docs/operating/recovery.md) | `lab/runbook`: `TestTheLargestSiteIsRecoveredFromOneDesk`, `TestTheLargestSiteIsLostForGoodUnderWrites`; `internal/signed/cert`: `TestLineageFollowsOnlyProvenChanges` |
+| Stored data opens in later releases. | [storage](../../docs/reference/storage.md) | `internal/storage/store`: `TestStoredFoldersOpenWhole`; `internal/replica`: `TestFoldersFromBeforeLanesOpenWholeAndGoOn` |
+| The link costs that a checkpoint saves are the view's own, and none is taken from a backup. | [storage](../../docs/reference/storage.md) | `internal/state/view`: `TestSavedLinksAreThoseThatWouldBeDerived`; `internal/storage/snapshot`: `TestLinksAreNotTakenFromABackup` |
+| An abandoned recovery order erases nothing and stops no controller, and one that the old cluster has overtaken never begins. | [storage](../../docs/reference/recovery.md#void-orders) | `internal/rescue`: `TestARunningControllerKeepsWhatAnAbandonedOrderWouldLose`, `TestASurvivorThatHasVotedOnIsNotSealed`; `lab/runbook`: `TestNewMembersAskTheOldOnesBeforeTheyVote`; `lab/sim`: `TestOneLiarStopsNoControllerWithAnAbandonedOrder` |
+| A controller is evicted and replaced under writes, and liars cannot halt the cluster then. | [operations](../../docs/operating/controllers.md#replacing-a-controller) | `lab/runbook`: `TestAForgerIsEvictedFromTheAlarmToItsReplacement`; `lab/sim`: `TestEvictionThatOnlyTheLiarsSeeCertifiedLosesNothing` |
+| A controller that slept while all its peers were replaced votes again, and believes no stranger. | [operations](../../docs/operating/controllers.md#maintenance) | `lab/sim`: `TestMemberThatSleptThroughTheReplacementOfAllItsPeersVotesAgain`; `internal/controller`: `TestAStrangerWithUncertifiedChangesOfMembersIsRecordedAndNotBelieved` |
+| Status counts a controller as well only if its votes arrive. | [monitoring](../../docs/operating/monitoring.md) | `internal/controller`: `TestAControllerWhoseDiskHangsIsNotCountedWell`, `TestAControllerWhoseVotesDoNotArriveIsNotCountedWell` |
+| A route is the cheapest that meets its policy, on any shape of network. | [routes](../../docs/using/routes.md) | `internal/state/route`: `TestRoutesAtManyVersionsMatchDijkstra`, `TestEveryShapeMatchesDijkstraThroughAStorm`, `TestInheritedBoundsGiveTheRightRoutesAfterEachChangeOfWiring`; the rule `route` |
+| A split of the network does not keep searches slow. | [routes](../../docs/using/routes.md) | `internal/state/route`: `TestBoundsThatWereBuiltJustBeforeASplitAreSoonRenewed` |
+| Routes avoid a link between two silent switches, and an outage moves nothing. | [routes](../../docs/using/routes.md#silent-switches) | `internal/query/routers`: `TestRoutesAvoidALinkBetweenSilentSwitches`, `TestNothingMovesWhenAllSwitchesFallSilentAndComeBackOneByOne`; the run with long cuts |
+| A link with no cost of its own has the plan's, and changing it loses no packet. | [operations](../../docs/operating/changes.md) | `lab/check`: `TestCheckerAndViewAgreeOnLinksThatTakeThePlansCost`; `lab/ovs`: `TestChangingACostLosesNoPacket` |
+| Two liars change no reader's answer, and a client never goes back. | [api](../../docs/using/reading.md) | `client`: `TestTwoLiarsChangeNoAnswer`, `TestNeverGoesBackToAnOlderVersion` |
+| Liars cannot make a stale answer look fresh, or make it older. | [consistency](../../docs/guarantees.md#reads) | `client`: `TestLiarsCannotMakeAStaleClusterLookFresh`, `TestLiarsCannotHurryAPollBackToAnOldVersion` |
+| A linearizable read sees everything that was saved before it began. | [consistency](../../docs/guarantees.md#reads) | `client`: `TestALinearizableReadSeesTheLastWriteWhateverTwoLiarsClaim`; the rule `freshness` |
+| A local copy gives every change, whatever its nearest controllers send. | [api](../../docs/using/reading.md#a-local-copy) | `client`: `TestACopyGivesEachVersionWhateverItsNearestControllersSend`; the rule `watch` |
+| Readers do not swamp busy controllers, and liars cannot stretch their patience. | [api](../../docs/using/reading.md) | `client`: `TestReadersDoNotSwampBusyControllers`, `TestSlowLiarsCannotStretchAReadersPatience` |
+| Sending a write again is safe. | [consistency](../../docs/guarantees.md#writes) | `lab/sim`: `TestCopiesFireNoTimer`; `internal/controller/delivery`: `TestACarrierGivesOneReceiptAndAgainOnRequest` |
+| One key, or silent strangers, cannot keep readers or switches out. | [api](../../docs/reference/limits.md#readers) | `internal/query/api`: `TestOneKeyCannotTakeEverySeat`; `internal/controller/gateway`: `TestSilentStrangersCannotKeepASwitchOut` |
+| A liar cannot fill a reader's memory, nor a reader a controller's. | [api](../../docs/reference/limits.md#readers) | `client`: `TestALiarCannotFillAReadersMemory`; `internal/query/api`: `TestLargeRequestsCannotAllBeDecodedAtOnce` |
+| Only the plan's keys can connect, and only operators change the plan. | [plan](../../docs/operating/changes.md) | `internal/net/transport`: `TestBothEndsMustHoldTheirKeys`, `TestATicketOutlastsARestartButNotTheTrustInEitherKey`; `internal/state/plan`: `TestWhoMaySign` |
+| Two lying homes cannot mislead a switch, and it notices a stolen key. | [switches](../../docs/design/switches.md) | `internal/switches/reporter`: `TestTwoLyingHomesCostOneHedgeAndNeverMislead`, `TestTwoLiarsGainLittleByStintingCredit`, `TestStolenKeyIsNoticedAndItsLiesMended` |
+| A home that drops reports loses its switches. | [switches](../../docs/design/switches.md#where-a-report-goes) | `lab/sim`: `TestDelivery` |
+| A switch soon reports again after a silent cut. | [switches](../../docs/design/switches.md#where-a-report-goes) | `agent`: `TestASwitchThatIsCutOffDialsAgainWhileItsDialsHang`; the run with long cuts |
+| Rules need f+1 controllers, and no mixture of them loops or bypasses. | [services](../../docs/using/services.md) | `internal/state/decision`: `TestTwoLiarsCannotMakeADecision`; `internal/controller/forwarding`: `TestNoOrderOfChangesLoopsOrBypasses` |
+| A one-way failure carries no route, and an agent's restart loses no packet. | [ovs](../../docs/installing/open-vswitch.md) | `lab/ovs`: `TestOneWayFailureCarriesNoRoute`, `TestAgentRestartLosesNoPacket` |
+| A port takes labels only from its planned neighbour. | [ovs](../../docs/installing/open-vswitch.md) | `lab/ovs`: `TestEveryPortWithoutALinkIsFenced`, `TestUnwiredPortIsFenced`, `TestRevokedNeighbourIsFenced` |
+| A mirror checks what it follows, and a watch has no gap. | [mirror](../../docs/operating/mirror.md) | `internal/mirror`: `TestTwoLiarsNeitherStallNorMislead`, `TestAWatcherSeesNoGapOrIsToldToStartAgain`; the rule `watch` |
+| An archive has no gap after an outage, and opens after a recovery with a loss. | [mirror](../../docs/operating/mirror.md#after-an-outage) | `internal/mirror`: `TestAnArchiveHasNoGapThoughEveryControllerRestartedWhileItWasDown`, `TestAnArchiveOpensThoughARecoveryGaveUpItsNewestVersion` |
+| Files read as spreadsheets save them, and an import keeps their meaning. | [files](../../docs/reference/files.md) | `internal/state/netfile`: `TestFilesAsSpreadsheetsSaveThem`; `internal/cli/importer`: `TestAnImportKeepsTheFilesMeaning` |
 
 ## Not met
 
 - **The 500 ms is a p99 over a run, and no bound.** In `eviction.csv`, the 5 s around the replacement of a dead controller had a p99 of 522 ms. With two faults the slowest single update took 1.2 s, and 1.7 s when packets were also being lost.
-  The protocol's own [bound](../../docs/protocol.md#the-worst-delay) for the unluckiest report is about 795 ms, under attacks that liars cannot keep up. It starts when an honest home has the report, and is longer with more than seven controllers.
+  The protocol's own [bound](../../docs/reference/protocol.md#the-worst-delay) for the unluckiest report is about 795 ms, under attacks that liars cannot keep up. It starts when an honest home has the report, and is longer with more than seven controllers.
 - **A switch may need seconds to reach an honest home** after controllers restart. Waits of up to 5 s were measured in the [storm of 30 minutes](../../docs/performance.md#a-storm-of-30-minutes), in which one minute's p99 was 688 ms.
   Their [likely cause](../bugs/only-silent-homes.md) is fixed, but that storm has not been played again.
 - **At ten times the network, two kills in every burst missed the 500 ms**; see [growth.md](growth.md). That too has not been played again.
 - **A stolen switch key can silence that switch,** which is then marked as contested until it has a new key. Its updates are saved once the thief stops. In drills they waited for 60 to 90 s, and a link of that switch stayed down in the view meanwhile.
 - **Thousands of switches need up to 3 s after a long cut**, where the target is 2 s. Each makes a new TLS connection, and here they all do so from three machines at once.
-- **A restarted controller is still a fault until it votes.** In a storm that takes up to 2.5 s, and 3.8 s when all seven start at once. So is a pardoned one, which restarts under its new key. One that has lost its memory is a fault until it has rejoined, and if three are in that state at once, only a [recovery](../../docs/storage.md#recovery) brings the cluster back.
+- **A restarted controller is still a fault until it votes.** In a storm that takes up to 2.5 s, and 3.8 s when all seven start at once. So is a pardoned one, which restarts under its new key. One that has lost its memory is a fault until it has rejoined, and if three are in that state at once, only a [recovery](../../docs/operating/recovery.md) brings the cluster back.
 - **The 500 ms needs spare CPU.** On a machine with far more busy threads than cores, p99 is seconds, with or without faults.
 - **The larger side of a split that two liars bridge stays fresh** for as long as they help to commit. Its answers hold all that is saved. In `siege` that lasted 1.5 s, and 557 ms for a split in one direction.
-- **Attribution is not always conviction.** [protocol.md](../../docs/protocol.md#lies) says which lies are only recorded, and which of those raise no alert.
+- **Attribution is not always conviction.** [docs/design/consensus.md](../../docs/design/consensus.md#lies) says which lies are only recorded, and which of those raise no alert.
 - **Reads can fail**: in an overload that leaves them no CPU, and while two liars and a split hold the others up.
-- **A rebooted controller waits while two others are down**, until one returns or an operator vouches for its disk. [An old disk with no witness](../../docs/consistency.md#old-disks) counts as one of the two faults.
+- **A rebooted controller waits while two others are down**, until one returns or an operator vouches for its disk. [An old disk with no witness](../../docs/guarantees.md#old-disks) counts as one of the two faults.
 
 ## Not checked
 

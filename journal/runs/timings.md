@@ -37,7 +37,7 @@ Measured on 32 cores (AMD EPYC, without AVX-512), with `--cores 3`.
 | verified | 46,255–48,062 |
 
 `lab/bench/timing/storm NETWORK OUT LOAD` adds such a reader to a reference storm of 20 s, on top of the drill's own 2,000 questions a
-second. The row `none` is the same drill with no added reader. [api.md](../../docs/api.md#limits) gives the limits on reads.
+second. The row `none` is the same drill with no added reader. [docs/reference/limits.md](../../docs/reference/limits.md#readers) gives the limits on reads.
 
 <!-- storms -->
 

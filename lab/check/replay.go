@@ -151,7 +151,7 @@ func (c *checker) playLinkUp(reporter uint32, wire *pb.LinkUp, blame func(Rule, 
 	}
 }
 
-// fence brings every switch's stream up to the boot that the newest recovery starts from, as docs/view.md gives it.
+// fence brings every switch's stream up to the boot that the newest recovery starts from, as docs/reference/view.md gives it.
 func (m *model) fence() {
 	boot := m.plan.roster.GetLastRecovery() * 1e9
 	for sw := range uint32(len(m.plan.switches)) {

@@ -55,7 +55,7 @@ func (g *graph) port(h hop) string {
 
 const unreachable = math.MaxUint64
 
-// cheapest returns the one route that docs/routes.md allows, through a switch of each role
+// cheapest returns the one route that docs/using/routes.md allows, through a switch of each role
 // in via, and its cost. The result is exact if some route costs no more than limit.
 func (g *graph) cheapest(w weights, src, dst uint32, via string, limit uint64) (route []hop, cost uint64) {
 	roles := rolesIn(via)

@@ -59,7 +59,7 @@ func (b *book) end(keep bool) {
 	b.undo = nil
 }
 
-// takeNumber returns the ring's next free number, as docs/view.md gives it.
+// takeNumber returns the ring's next free number, as docs/reference/flows.md gives it.
 func (m *model) takeNumber() (number uint32) {
 	const run, size = 1 << 20, 64 << 20
 	b, name := &m.book, uint64(binary.BigEndian.Uint32(m.plan.facts.head.Cluster))

@@ -77,7 +77,7 @@ func (s *site) otherDesk(name, trust string) string {
 	return name + "/client.toml"
 }
 
-// This is "Site loss" in operations.md. No command runs on a survivor's machine.
+// This is "Recovering" in docs/operating/recovery.md. No command runs on a survivor's machine.
 func TestTheLargestSiteIsRecoveredFromOneDesk(t *testing.T) {
 	s := startSite(t, 7)
 	newcomers := []string{"c8", "c9", "c10"}

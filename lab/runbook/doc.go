@@ -1,3 +1,3 @@
-// Package runbook holds only tests. They follow docs/operations.md with the built cairn and
+// Package runbook holds only tests. They follow docs/operating with the built cairn and
 // cairnctl programs as real processes, while switches write and a client reads.
 package runbook

@@ -26,7 +26,7 @@ const (
 )
 
 // worstDelay is the longest that f liars and a stolen switch key can keep a report from being saved, once an honest home
-// has it, as docs/protocol.md gives it. The terms for voided openings and forgeries count only for the liars that make those
+// has it, as docs/reference/protocol.md gives it. The terms for voided openings and forgeries count only for the liars that make those
 // moves, so that they hide nothing else. Other computing takes a few milliseconds in the simulator.
 func (p plot) worstDelay(l lanes.Limits) time.Duration {
 	const computing = 8 * time.Millisecond

@@ -13,7 +13,7 @@ import (
 
 const unreachable = math.MaxUint64 / 4
 
-// oracle follows docs/routes.md to the letter, with the textbook Dijkstra and none of the router's code.
+// oracle follows docs/using/routes.md to the letter, with the textbook Dijkstra and none of the router's code.
 type oracle struct {
 	route.Topology
 	costs   costs.Table

@@ -12,7 +12,7 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// The forms of Cairn's flows, as docs/services.md gives them.
+// The forms of Cairn's flows, as docs/reference/flows.md gives them.
 const (
 	localTable, filterTable, protectionTable = 1, 250, 252
 )
