@@ -119,3 +119,4 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [national-drills](national-drills.md): A national network, a crash that sends no reset, and why the harness is still late in a hurricane.
 - [flaky-tests](flaky-tests.md): Why tests failed by chance, and what was done.
 - [stated-limits](stated-limits.md), [limits-of-the-promises](limits-of-the-promises.md): Each limit that was once called inherent. Several were not.
+- [short-manual](short-manual.md): What belongs in the manual, the reference and the journal.
