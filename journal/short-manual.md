@@ -1,7 +1,7 @@
 # A manual that can be read through
 
 **The problem.** The docs had grown to 85,000 words in 43 pages, a sentence for each fix. A page mixed the steps that a newcomer needs with timers, formats and reports of runs.
-To carry a first packet one had to read six pages, whose examples used different networks. Cut, carrier, hold and seal each had several meanings.
+To carry a first packet one had to read several pages, whose examples used different networks. Cut, carrier, hold and seal each had several meanings.
 
 **The choice.** Each fact goes to one of three places, by who needs it.
 
