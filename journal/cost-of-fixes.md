@@ -170,3 +170,27 @@ On a quiet host the fixes add 8 to 9 ms to the median and 13 to 31 ms to the p99
 ## Not measured
 
 A linearizable read, which now waits for the disks too; a storm with services, a recovery at full size, a mirror's memory, ten times the network, and anything on separate machines.
+
+## The sum, as released
+
+These figures compare 4f6cd8d, the fifth release, with the fourth on the reference network, in three or four runs each, played in turn on one 32-core machine.
+
+| | Fourth release | Fifth |
+|---|---|---|
+| The storm's median; its p99 | 32–33 ms; 88–97 ms | 36–37 ms; 94–124 ms |
+| A controller's cores in it | 1.41–1.57 | 1.64–1.75 |
+| The worst second's p99 with two controllers killed | 221–231 ms | 213–260 ms |
+| A boot of the whole network | 7.2–11.9 s | 9.0–9.3 s |
+| The backlog after all seven were down for 6 s | 2.8–4.0 s | 2.7–3.1 s |
+| The backlog after the largest site was cut off for 4 s | 0.9–1.0 s | 1.2–1.5 s |
+| A verified route's p99, with 1,000 callers | 34–37 ms | 32–40 ms |
+
+- Every commit takes a third sync and one more hop before its receipt. A controller whose disk hangs turns stale. One that starts without a quorum answers reads a second later,
+  and greets its switches only once the quorum is back.
+- A controller takes up to 30 MiB more memory. One that restarts while a peer is down votes 100 ms later.
+- When an agent crashes, or is stopped for over 10 s, its neighbours shut their gates to it. With no quorum, one that was killed and restarted gets no gates until the quorum returns.
+- While outages of 20 to 65 s keep coming, or while the plan's first 64 switches are all dead or run old agents, routes may avoid a silent switch only after 280 s and the next
+  [roll call](../docs/using/routes.md#silent-switches), where it was 150 s. Those 64 switches now report every 10 s.
+- With controllers that hang, a client's first stale read waits a second for them. A client gathers at most 64 single questions in a request, not 256.
+- A mirror may take up to 128 MiB more memory for its watches.
+- Leaders change more often on hosts that stall. During an outage, terms go by at about ten a second, each with a line in the log.

@@ -15,7 +15,7 @@ That takes about 10 minutes.
 
 ## Results
 
-These are the medians of three runs of the fourth release (commit 0efbb73), with their ranges. The later fixes [add a sync and a hop](../../CHANGELOG.md#what-the-fixes-cost) to each commit. [peers/trials.csv](peers.csv) has every trial.
+These are the medians of three runs of the fourth release (commit 0efbb73), with their ranges. The later fixes [add a sync and a hop](../cost-of-fixes.md#the-sum-as-released) to each commit. [peers/trials.csv](peers.csv) has every trial.
 The machine was a 32-core AMD EPYC (Zen 3) virtual machine that ran nothing else. It has no AVX-512, so Cairn and CometBFT
 both checked the switches' signatures with Cairn's [AVX2 code](../../docs/design/view.md#signatures).
 

@@ -52,7 +52,7 @@ Their latencies leave out agents that were restarting, and each outage until all
 | 15 kinds of lie, kills, pauses, cuts, wipes, rollbacks, two evictions and four outages | 10 to 25 | 62 | 159 | 775 | 0.1% |
 
 **Not shown:** the 500 ms at full size in an eviction beside a liar, or after repeated cuts of the largest site. Both [missed it](../cost-of-fixes.md#the-record-after-the-last-fixes) at an earlier commit on 17 busy cores, the second by seconds, and have not been played again.
-[The journal](../last-storms.md) has the details and earlier storms, most of which missed it on 12 cores. The [changelog](../../CHANGELOG.md#what-the-fixes-cost) compares the two releases on an idle machine.
+[The journal](../last-storms.md) has the details and earlier storms, most of which missed it on 12 cores. [cost-of-fixes](../cost-of-fixes.md#the-sum-as-released) compares the two releases on an idle machine.
 
 ## The fourth release's runs
 
@@ -112,9 +112,9 @@ These ran on the preset `tenth`, of 1,200 switches, on a 32-core virtual machine
 | [cuts](../../lab/schedules/hosts/cuts.csv) | Eleven cuts between controllers, or between them and switches, many in one direction | 14550 | Passes. |
 
 ```sh
-lab/schedules/run.sh recovery 1 /tmp/recovery tenth    # about 2 minutes, with cairn-lab and cairnctl on the PATH
+lab/schedules/run.sh recovery 1 recovery tenth    # about 2 minutes, with cairn-lab and cairnctl on the PATH
 cairn-lab gen tenth net --seconds 60
-go run ./lab/drill/hosts "$(which cairn-lab)" net lab/schedules/hosts/power.csv /tmp/power    # about 2 minutes
+go run ./lab/drill/hosts "$(which cairn-lab)" net lab/schedules/hosts/power.csv power    # about 2 minutes
 ```
 
 `lab/drill/hosts` gives each controller a network namespace and a disk image. It needs Linux, root, loop devices, `ip`, `unshare` and
