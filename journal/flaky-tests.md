@@ -105,7 +105,7 @@ Two more causes were found by reading. The tests' first listing of flows could o
 
 The tests of inherited gates run against the bridge's own clock, and would still fail if the machine stood still for more than 10 s at the wrong moment. That was not seen.
 
-## Before the last hand-in
+## Before the fifth release
 
 The tests that were added since 8d4d74e were searched for about an hour, on four overloaded cores, with `GOMAXPROCS` from 2 to 32. A stall stopped a test's processes for 0.3 to 1.5 s.
 The rates below are from those conditions, which are far worse than CI's. No controller, client or agent was changed.

@@ -136,3 +136,10 @@ nobody can tell it of the new roster. Letting a stranger present epoch changes, 
 That table at once showed that a new test of throttling passed without the rule that it was written for.
 
 The seeds that once found bugs are kept as a test, but any change in timing or in the list of faults gives a seed another schedule. They are now just four more seeds.
+
+## The campaigns of 8d4d74e and after
+
+1,000,680 seeds with 4, 5, 7 and 10 controllers, and none broke a promise. They were played on the code of 8d4d74e, but for the mend of
+[four seeds that did not replay](baseline.md#four-seeds-that-did-not-replay). They reached 65 million commits, 3.4 million changes of leader and 21 million faults. Once the faults ended, every report was saved within 4 s, and within 0.5 s in 95% of the seeds.
+
+Since then 15,000 seeds of all sizes have been played, with step 7 in each that could spare a controller. None broke a promise of safety. [The stalls that were found](trial-of-the-speed-work.md) are mended.

@@ -2,7 +2,7 @@
 
 **Superseded** by [epochs](../epochs.md), which replaced the mechanism and the tests that are named here, wholly or in part.
 
-**Found by** the lead engineer (a model), by reading, and shown on real controllers by the last tester of the operator's tools (a model).
+**Found by** a model, by reading, and shown on real controllers by the last tester of the operator's tools (a model).
 
 **How it showed.** An order to go on with four survivors was signed, and abandoned when the lost site came back. An ordinary eviction later began epoch 2. Two of the seven controllers then lied:
 they offered the order, with a true certificate of epoch 2 that they had cut down to three votes of the order's members. `cairnctl route` with the founding trust file followed the order and saved it.
@@ -12,7 +12,7 @@ With all equally near, 5 clients of 20 followed, and one read of 40 was wrong. W
 **Cause.** `Lineage.Begun` asks only that a quorum of the order's members has voted in an epoch of that number. A vote does not name its list of controllers, so the votes of another list pass, and the client then asks nobody else.
 Agents, mirrors and controllers use the same check. They were not tried.
 
-**Fix** (the lead engineer). A vote now names its list, with no new field. From an order with terms on, each controller makes its vote's counter end in a set bit and 23 bits of the roster's hash, and a commit vote with any other is invalid (`cert/counter.go`).
+**Fix.** A vote now names its list, with no new field. From an order with terms on, each controller makes its vote's counter end in a set bit and 23 bits of the roster's hash, and a commit vote with any other is invalid (`cert/counter.go`).
 The counter is already signed, and need only rise. Every party checks certificates through that one function, so agents, mirrors and controllers are covered too.
 
 A second way to the same false route needed no certificate: a client that only supposed the order took the smaller list's f. It now keeps the larger of the two until the order has begun.

@@ -11,7 +11,7 @@ It called the honest controllers liars, and every read failed, also in later run
 **Cause.** A client follows an order that has not begun unless somebody opposes it (`unopposed` in `client/epochs.go`). Only a certificate of the old epoch, or a reply with no version and no change, does so.
 An honest controller's reply holds the other order and a certificate of that order's epoch, and counts as consent.
 
-That was the third hole in one rule, so I (the lead engineer, a model) looked for what they shared. The client made a guess, from whoever was in reach, and could never take it back.
+That was the third hole in one rule, so I looked for what they shared. The client made a guess, from whoever was in reach, and could never take it back.
 I found a fourth by reading: an order that nobody opposes, because the cluster is halted, and that is abandoned afterwards.
 
 **Fix.** An order that has not begun is now only *supposed* (`client/supposed.go`). The client reads by it, but does not save it, give it out by `Trust`, or hand it to a copy. It goes on asking as a member of the old epoch, so

@@ -8,7 +8,7 @@ All 20 packets missed the firewall, and `audit` was clean with nothing unfollowe
 **Cause.** Audit takes `pop_vlan` and `push_vlan` to leave a frame's type as it is. But Open vSwitch reads one tag by default. So a frame with two has the type 0x8100, and is IP again
 at the switch after a pop.
 
-**Fix** (the lead engineer, a model). Wherever a table on the way pops a tag from frames of any type, audit also sends frames with two tags, and cannot follow them past the pop.
+**Fix.** Wherever a table on the way pops a tag from frames of any type, audit also sends frames with two tags, and cannot follow them past the pop.
 The converse is a push onto a packet that came with a tag, which hides it from the next switch's flows for IP. That counts as unfollowed if the next switch carries such frames anywhere.
 
 **Considered.** Taking both actions off the harmless list is one line, but every network with VLANs would then have a count of unfollowed ways for plain IP, and the count would say nothing.

@@ -7,7 +7,7 @@ with nothing unfollowed. With one more flow, which delivered to that host, it re
 
 **Cause.** `Judge.entrance` takes a packet with a plain label to be new only at a named port. IP and other frames are also new at any port of an edge switch.
 
-**Fix** (the lead engineer, a model). The special case is gone: a plain label is new wherever any other packet is. An edge switch that passes on labels from any port is now a bypass if they miss
+**Fix.** The special case is gone: a plain label is new wherever any other packet is. An edge switch that passes on labels from any port is now a bypass if they miss
 the firewall from there on, which is true, as its hosts can send them.
 
 **Test.** `TestAuditTakesALabelAtAnEdgeSwitchAsNew` in internal/state/trace.

@@ -15,7 +15,7 @@ In the fourth release none was, with syncs of 600 ms.
 The start ends once the controller is fresh, but a confirmation that has waited for the disk for longer than the promise makes nobody fresh. The controller passes `Confirmed` on to the readers' ring all the same,
 where it releases the barriers. That ring is then empty, or holds only a recovery's version, which does not wait for the start to end.
 
-**Fix** (the lead engineer, a model). A confirmation releases barriers only while it makes the controller fresh, and a fresh controller shows its backed versions in the same turn. That one rule covers both forms.
+**Fix.** A confirmation releases barriers only while it makes the controller fresh, and a fresh controller shows its backed versions in the same turn. That one rule covers both forms.
 
 **Cost.** A controller whose syncs take longer than the promise passes no barrier. A client needs five that do.
 

@@ -1,6 +1,6 @@
 # broom-misses-both-marks
 
-**Found by** the fixer of [broom-misses-marked-entries](broom-misses-marked-entries.md) (a model), as what that fix leaves. The lead engineer (a model) showed it on a real bridge.
+**Found by** the fixer of [broom-misses-marked-entries](broom-misses-marked-entries.md) (a model), as what that fix leaves. Another model showed it on a real bridge.
 
 **How it showed.** The bridge has an operator's flow that matches the whole of `pkt_mark` and of `ct_mark`. A narrow cached entry then goes on forwarding after every rule has been made to drop, as in
 [cached-flow-outlives-rule](cached-flow-outlives-rule.md).

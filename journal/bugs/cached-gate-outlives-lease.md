@@ -15,7 +15,7 @@ The frames seem to reach the narrow entry only through the exact-match cache. Wi
 
 **What it takes.** An affected release on the userspace datapath, a dead agent, and a sender that knows a live label and keeps sending it across the lapse. An agent that starts sweeps, and so ends it.
 
-**Fix** (the lead engineer, a model, from the finder's idea). The leases' table has one more drop, between the leases and the drop of all labels. It looks at the multicast bit of the source address. While a lease stands the bridge
+**Fix** (from the finder's idea). The leases' table has one more drop, between the leases and the drop of all labels. It looks at the multicast bit of the source address. While a lease stands the bridge
 never gets that far, so an admitting entry ignores the bit. After a lapse the table looks at it, and Open vSwitch deletes such an entry by its identifier, which cannot miss.
 
 That is how the broom worked, and the finder feared its fault here too. But an admitting entry meets only Cairn's flows: the operator's are below them, or in table 1, which has entries of its own after the label is removed.

@@ -13,7 +13,7 @@ By the code, a client that has such a copy also cannot read from the controllers
 but sends all that the feed has, and so does a catch-up's run. The follower then calls that later version fresh on the leases of an earlier one.
 The fix for [last-version-missing-after-crash](last-version-missing-after-crash.md) did not cover this way out of a controller.
 
-**Fix** (the lead engineer, a model). The feed gets a commit only once readers have been shown that version or a later one (`internal/controller/unfed.go`).
+**Fix.** The feed gets a commit only once readers have been shown that version or a later one (`internal/controller/unfed.go`).
 
 **Not taken.** Feeding it the shown commits is one word shorter, but those leap at a start and behind a slow disk, and an archive needs every block.
 A follower could also hold each version back until f+1 controllers have shown it. That alone would stop a liar from feeding it early, but every read of a mirror would then be a poll, 50 ms, older.

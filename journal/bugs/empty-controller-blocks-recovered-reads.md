@@ -10,7 +10,7 @@
 **Cause.** Since [starting-controllers-oppose-no-order](starting-controllers-oppose-no-order.md), a reply with no version counts against an order that has not begun (`unopposed` in `client/epochs.go`).
 A controller that is starting soon shows one. One with an empty disk and no quorum never does.
 
-**Fix** (the lead engineer, a model). Such a reply is passed over once f+1 controllers offer the order, since the operators have then really given it to an honest one. If that guess is wrong, the client
+**Fix.** Such a reply is passed over once f+1 controllers offer the order, since the operators have then really given it to an honest one. If that guess is wrong, the client
 [takes it back](abandoned-order-outruns-its-successor.md) within 5 s of a controller's showing a later version.
 
 **Cost.** None. With fewer than f+1 known survivors, an empty controller still keeps clients from the order until its first block.

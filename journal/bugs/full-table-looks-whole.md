@@ -1,6 +1,6 @@
 # full-table-looks-whole
 
-**Found by** the lead engineer (a model), as a lead. It was shown on stand-in servers with a real view, and not on real controllers.
+**Found by** a model, as a lead. It was shown on stand-in servers with a real view, and not on real controllers.
 
 **How it showed.** For a switch past the view's limit on flows, `flows` and `export csv` gave the flows that the view holds, with no mark. `switch`, `trace` and `audit` had one.
 

@@ -10,7 +10,7 @@ taught only `status` that a quorum must all hear each other.
 
 **Test.** `TestAChangeThatWouldStopWritesDuringACutBetweenSitesIsRefused` in internal/cli/operate.
 
-**Fix** (the lead engineer, a model). The guard had its own count of who votes, beside that of `status`. It now asks the same summary for the largest group in touch among the controllers that stay.
+**Fix.** The guard had its own count of who votes, beside that of `status`. It now asks the same summary for the largest group in touch among the controllers that stay.
 A liar that claims to hear nobody takes only itself out of that group, so it cannot hold up its own eviction, or another's. It costs nothing.
 
 **Test.** `TestAChangeThatWouldStopWritesDuringACutBetweenSitesIsRefused` in internal/cli/operate.

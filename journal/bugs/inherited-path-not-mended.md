@@ -7,7 +7,7 @@ The new controllers delivered none, 15 s later too.
 
 **Cause.** Every detour had to name the firewall, and such labels cannot join a path that names none. So the whole path was laid again, which needs both of its ends.
 
-**Fix** (the lead engineer, a model). A repair of such a path uses labels of the fourth release's form, and the review that renames it stays as it was. Those spare rules are lawful only while the path is seen to arrive.
+**Fix.** A repair of such a path uses labels of the fourth release's form, and the review that renames it stays as it was. Those spare rules are lawful only while the path is seen to arrive.
 I did not use the new plain form: a path with no policy bears that, and its spare rules must go at once when a policy comes.
 
 **Cost.** About ten lines that serve only the rules which an upgrade finds. A path that must change its firewall still needs both ends.

@@ -17,6 +17,6 @@ A cut exactly between two blocks, or a zeroed end, looks like the gap that a cat
 
 **Tests.** `TestCheckFindsTheOnlySegmentZeroedOrCutShort` and `TestNoCrashWhileASegmentIsMadeLooksLikeDamage`.
 
-**The changed fault test** was read by the lead engineer (a model), who did not write the change: the fake disk of `TestAStuckWriteOfTheKeptBlocksIsNoticed` hooks the call that now opens those files, and freezes the same ones.
+**The changed fault test** was read by a model, who did not write the change: the fake disk of `TestAStuckWriteOfTheKeptBlocksIsNoticed` hooks the call that now opens those files, and freezes the same ones.
 
 **Later.** What still passed is fixed in [inspect-passes-cut-blocks](inspect-passes-cut-blocks.md).

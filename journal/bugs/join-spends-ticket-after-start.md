@@ -10,7 +10,7 @@ and spends its ticket.
 
 **Test.** `TestJoinKeepsItsTicketBesideAFolderThatAStartMade` in internal/setup/install.
 
-**Fix** (the lead engineer, a model). `join` reads the folder that it finds, and keeps it only if the controller can vote with it. Otherwise it says to move it away, and keeps the ticket.
+**Fix.** `join` reads the folder that it finds, and keeps it only if the controller can vote with it. Otherwise it says to move it away, and keeps the ticket.
 A newcomer that was started first and has rejoined by itself has such a folder, so it gets no second first folder. It costs nothing.
 
 **Test.** `TestJoinKeepsItsTicketBesideAFolderThatAStartMade` in internal/setup/install.

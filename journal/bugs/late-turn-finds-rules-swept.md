@@ -7,7 +7,7 @@ until its next change. Nothing loops or misses a firewall. On real bridges 509 p
 
 **Cause.** The sweep takes it that no turn is on its way a second after the last could be decided. It removes the detour, which the view still shows as spare.
 
-**Fix** (the lead engineer, a model). The sweep works out the detours that the path still waits to be turned into, as a move or a repair would, and spares their rules of the other colour too.
+**Fix.** The sweep works out the detours that the path still waits to be turned into, as a move or a repair would, and spares their rules of the other colour too.
 A label is named after what its rule does, so those are the rules that any earlier turn into the same detour leads to. Spare rules stay bounded: a fork that never turns keeps one way in two colours.
 
 **Tests.** In internal/controller/forwarding, `TestATurnThatASwitchTakesLateFindsItsRules` plays a move and a repair with stalls of 0.4 to 10 s, and fails without the fix from 1.6 s.

@@ -9,6 +9,6 @@ The cluster had no mirror.
 
 **Test.** `TestTheMirrorsAlertsTakeNoControllersWord` in internal/controller. It only reads the rules' selectors.
 
-**Fix** (the lead engineer, a model). The mirrors' rules take no series from the controllers' job. It costs nothing, but a mirror must be scraped under another job, as the controllers' rules already needed.
+**Fix.** The mirrors' rules take no series from the controllers' job. It costs nothing, but a mirror must be scraped under another job, as the controllers' rules already needed.
 
 **Tests.** `TestTheMirrorsAlertsTakeNoControllersWord` in internal/controller, and "a controller cannot speak for a mirror" in deploy/alerts_test.yml.

@@ -19,6 +19,6 @@ seconds.
 **What did not work.** I meant to cap the heartbeat itself. The engineer of the replica (a model) pointed out that peers are called dead by it, which a long promise must
 not hasten. Longer timeouts would have made each read take up to 12 s.
 
-**The rest** (the lead engineer, a model). That limit of 2.5 s was a bug where the promise allows longer round trips. A client does not know the promise, but every party knows for how long it is fresh, and that follows from the promise.
+**The rest**. That limit of 2.5 s was a bug where the promise allows longer round trips. A client does not know the promise, but every party knows for how long it is fresh, and that follows from the promise.
 So a controller and a client each wait for that long if it is longer, and a follower for the promise itself. The client learns it from a poll, which it makes only after a second. Nothing changes under the default promise.
 `TestALinearizableReadWaitsAsLongAsThePromiseAllows` in client covers all three.

@@ -1,6 +1,6 @@
 # loopback-name-opens-all-addresses
 
-**Found by** the lead engineer (a model), by reading the fix of [moved-controller-unreachable](moved-controller-unreachable.md), which brought it in. It was never released.
+**Found by** a model, by reading the fix of [moved-controller-unreachable](moved-controller-unreachable.md), which brought it in. It was never released.
 
 **How it showed.** With `ip6-localhost:7402` or `c2.localhost:7402` as its address, even under `[listen]`, a controller asked for a socket on all of the machine's addresses.
 An operator who had confined it to loopback would have had it open to the network. It was shown in a unit test only.

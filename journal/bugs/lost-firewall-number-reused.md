@@ -7,7 +7,7 @@ which takes x's number, and then x as a core switch. The first switch follows, a
 
 **Cause.** A label names its firewall by the switch's number, and a recovery that loses an enrolment gives that number out again. Switches' numbers index tables, so they cannot jump as services' do.
 
-**Fix** (the lead engineer, a model). The last idea below, with its other half. On a path that leads out of sight, a named switch vouches only if it can be on that path: it holds one of the service's rules, or it
+**Fix.** The last idea below, with its other half. On a path that leads out of sight, a named switch vouches only if it can be on that path: it holds one of the service's rules, or it
 reported before the recovery and is not back. A newcomer has never reported, and once it has made its survey it holds no such rule.
 
 **Cost.** A path through a firewall that was enrolled before the backup, but first reported after it, is dropped until its switches are back.

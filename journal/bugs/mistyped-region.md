@@ -14,7 +14,7 @@
 
 **Tried and weighed.** A distance of two joins `east` and `west`. Refusing every new region with no policy would catch all slips in a draft, but nothing at the founding, and would make forcing a habit.
 
-A later fixer (a model) showed on the real `init` that `esta` passed, as the first rule knew only one swap. It built the exact rule: every new region with no policy needs `--force`. The lead engineer (a model) took that out again.
+A later fixer (a model) showed on the real `init` that `esta` passed, as the first rule knew only one swap. It built the exact rule: every new region with no policy needs `--force`. Another model took that out again.
 It refused right networks that the fourth release takes, such as one with a transit region. It broke three of the project's tests and a tester's script within the hour, and the `--force` that it asked for also
 skips the guards on drains and stale folders. A folder with a slip and one with a rightly uncovered region can be the same bytes, so the signers' list of such regions stays the last check.
 `TestARegionThatRightlyHasNoPolicyNeedsNoForce` holds to that.

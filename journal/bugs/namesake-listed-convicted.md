@@ -7,7 +7,7 @@ that c2 had lied, with nothing to tell the two apart. `--pardon c2` was certifie
 
 **Cause.** Both commands name a member by its name alone, and do not say that it has been removed.
 
-**Fix** (the lead engineer, a model). Both commands go by the member's number, and say "c2 (since removed)" of one that the newest known list lacks. Their JSON has `removed`.
+**Fix.** Both commands go by the member's number, and say "c2 (since removed)" of one that the newest known list lacks. Their JSON has `removed`.
 `verify` knows only what its trust file does. It costs nothing.
 
 **Test.** `TestALiarsNamesakeIsNotListedAsConvicted` in lab/runbook.

@@ -3,7 +3,7 @@
 **Found by** the tester who checked the record at full size (a model). It is a regression within [backlog-after-outage](backlog-after-outage.md), and is listed under that.
 
 **How it showed.** dc1 was cut off from 4 to 8 s of the reference storm. On an idle machine, in turn, the backlog then drained in 1.2, 0.9 and 0.9 s at 8d4d74e, and in 3.1, 1.7 and 1.4 s at 76c9083.
-Nothing was lost, and no read failed. The lead engineer (a model) traced the switches' extra CPU, 3.5 cores against 2.9, to 8640d6a.
+Nothing was lost, and no read failed. Another model traced the switches' extra CPU, 3.5 cores against 2.9, to 8640d6a.
 
 **Cause, in part.** I counted in a build with counters, with a cut from 3 to 7 s. Dials and handshakes took 40% of the switches' CPU in the backlog, and handshakes a fifth of the controllers'.
 
@@ -32,7 +32,7 @@ So with CPU to spare most of the gap has gone, and on starved cores nearly none.
 while they committed under half as many reports, and the switches were resumed later. I did not find why. One lead: since bc517da the report after an overdue one goes to all homes however much later it comes, and in the storm's
 first second I counted 1.0 to 1.4 copies for each report, against 0.2.
 
-**That lead was right to follow** (the lead engineer, a model). The haste is for changes that waited behind the overdue report, so it now lapses after 120 ms (`TestOnlyAReportThatFollowsAnOverdueOneAtOnceGoesToAllHomes`, seen to fail without that).
+**That lead was right to follow**. The haste is for changes that waited behind the overdue report, so it now lapses after 120 ms (`TestOnlyAReportThatFollowsAnOverdueOneAtOnceGoesToAllHomes`, seen to fail without that).
 I did not time it alone. With all of these fixes, on an idle machine and in turn, a cut from 4 to 8 s drained in 1.01, 0.91, 0.90 and 0.89 s at 8d4d74e, and in 1.34, 1.33, 1.22 and 1.52 s at 30466cf. The switches took 3.4 to 3.8 cores, and 4.1 to 4.7.
 What is left may be the price of the first scouts and of receipts that wait for five disks. Nobody has shown that.
 

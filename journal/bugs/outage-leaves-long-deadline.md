@@ -17,7 +17,7 @@ That [voided recovery orders](rejoiners-void-every-order.md), so an honest contr
 **Wrong guesses.** I first let a peer count as a voter for 500 ms after its last answer. Three terms fit in that, so the deadline still doubled once. It now uses the test that the monitor already had for a deaf peer.
 The drill also failed once after the fix, with 1,198 ms, on cores that had a load of ten times their number. The leader had been replaced in 0.4 s there, and the figure above is from quiet cores.
 
-**The drill is marginal on four slow cores** (the lead engineer, a model). At 6219bea its worst second had 169 ms. Two hours later, on a slower host, the same programs gave 411, 556 and 648 ms, and those of 2f2364d gave
+**The drill is marginal on four slow cores**. At 6219bea its worst second had 169 ms. Two hours later, on a slower host, the same programs gave 411, 556 and 648 ms, and those of 2f2364d gave
 621, 564, 491, 368, 505 and 421. Five of those nine are over the 500 ms. Wherever I read the log, the paused leader had been replaced in 0.1 to 0.2 s, so the long deadline is not back.
 In the last run the cores were full, and the seconds before the pause already had 209 to 330 ms. A run beside it on 16 cores had 150 ms. Two other timed drills, of [only-silent-homes](only-silent-homes.md) and
 [slow-link-then-stall](slow-link-then-stall.md), failed on 16 cores beside the test suite, and passed on 32 with nothing beside them.

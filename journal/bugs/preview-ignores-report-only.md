@@ -8,7 +8,7 @@ The drain went through without `--force`, and the first switch dropped all of th
 **Cause.** `comparison.services` in internal/cli/change judges a service by the route between its ends. The controllers also keep a service off every link whose gate is shut, which is so at each
 neighbour of such a switch. The preview's `Cabling` does not hold that. The previews of `plan draft`, `check` and `sign`, and the guard of `apply`, use the same comparison.
 
-**Fix** (the lead engineer, a model). The preview reads each switch's fence, which is one short range of its flows (`Client.Fences`), and the change's file carries the shut links for the signers. Services are then compared on
+**Fix.** The preview reads each switch's fence, which is one short range of its flows (`Client.Fences`), and the change's file carries the shut links for the signers. Services are then compared on
 the routes that avoid those. The controllers and the client count a fence with the same type, `rule.Fence`. A drain that would leave a service only such routes needs `--force`.
 
 **My first fix fell short.** It took a link that the change itself plans to get its gates. The tester of the new labels (a model) wired a service's only way through a switch that only reports, and the preview said "moved 1, lost 0".

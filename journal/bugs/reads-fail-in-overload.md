@@ -26,7 +26,7 @@ leader dates them, and are now dated as they come. `TestOneMilestoneStandsInForA
 
 **Not measured.** The drill at that rate was not played again. There the controllers' share of CPU for reads also ran out, which this does not change: a read that gets no turn within its deadline still fails, as the README's limits say.
 
-**Fixed: a read paid for its wait for a core** (the lead engineer, a model). While commits were pressed, a read was charged by the clock. On a starved machine the reads' share then bought few of them, and bulk reads, with 4%, all but stopped.
+**Fixed: a read paid for its wait for a core**. While commits were pressed, a read was charged by the clock. On a starved machine the reads' share then bought few of them, and bulk reads, with 4%, all but stopped.
 It is now charged its thread's CPU time, which costs two system calls for each turn of up to 16 questions, and only while commits are pressed. `TestAReadIsNotChargedForItsWaitForACore` in internal/query/api shows it.
 
 Searches are still slower for a while [after a site is marked absent](silent-site-fails-reads.md). That failed reads only where a controller had under half a core.

@@ -13,7 +13,7 @@ an agent without a number now asks for that proof. It costs one more query to ea
 
 ## A race that the fix left
 
-**Found by** the lead engineer (a model), when the tester's script failed once in a run of all such scripts, and then once in twelve more.
+**Found by** a model, when the tester's script failed once in a run of all such scripts, and then once in twelve more.
 
 **Cause.** A switch sends its waiting reports as soon as it is connected. One under the old number was an offence, so the home hung up, often before the switch had read the order and the record that would have put it right.
 A switch that knew only one controller of the new list met that one as a scout, and so tried again only after all the others, with longer and longer waits. The race was as old as the first fix, and the script had passed by luck.

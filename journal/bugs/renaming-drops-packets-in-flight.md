@@ -9,7 +9,7 @@ With one cable that took 150 ms, 6 and 9 packets of a stream of 100 a second wer
 
 **Test.** `TestAnInheritedPathOutlastsItsPacketsInFlight` in internal/controller/forwarding.
 
-**Fix** (the lead engineer, a model), as the tester proposed. Beside a path that is seen to arrive, a spare rule with a label of the fourth release is left to the sweep, if it fits its switch's role and delivers where it should.
+**Fix**, as the tester proposed. Beside a path that is seen to arrive, a spare rule with a label of the fourth release is left to the sweep, if it fits its switch's role and delivers where it should.
 The first switch has then reported its rule, and no decision of that release can follow it. While the path is not seen to arrive they still go at once.
 
 **Cost.** The old rules stay for up to two reviews, as after any move. So `TestAnInheritedPathComesToNameItsFirewallWithNoLoss` waits for a third cycle before it counts what is left.

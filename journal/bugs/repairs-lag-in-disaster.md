@@ -1,6 +1,6 @@
 # repairs-lag-in-disaster
 
-**Open.** Found by the lead engineer (a model), in the first whole national drills with services on one 32-core machine.
+**Open.** Found by a model, in the first whole national drills with services on one 32-core machine.
 
 **How it shows.** The hurricane, with two crashes at each burst, hits 151,000 paths where no bypass helps. Half work again within 2.6 s, but `restored_ms` has a p99 of 47 s, against a target of 1. The services settle 67 s after the storm.
 Those whose own end switch has rebooted wait longest. Without crashes the whole drill has not been played.

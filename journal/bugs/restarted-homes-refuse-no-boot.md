@@ -10,7 +10,7 @@ Promise 4 says that without five controllers writes are refused. Nothing is lost
 **Cause.** An agent signs its boot report only once a home has greeted it with its certified record. A controller gives switches only versions that a quorum has on disk, and after a start it has yet to hear of
 any. So it sends nothing at all, the agent has no report to send, and there is none to refuse. After 20 s the agent takes the silence for a dead connection.
 
-**Fix** (the lead engineer, a model). A home with no version to give says so on each connection, by a refusal as stale that names no report. An agent that has no record yet passes it to its observer. Earlier agents ignore it.
+**Fix.** A home with no version to give says so on each connection, by a refusal as stale that names no report. An agent that has no record yet passes it to its observer. Earlier agents ignore it.
 
 **Considered.** Greeting from the controller's own disk would make that record a receipt for a version that no quorum is known to hold, which is [last-version-missing-after-crash](last-version-missing-after-crash.md) again.
 

@@ -9,7 +9,7 @@ Before that fix the same stops lost 4,950 and 6,199 in two changes of cost and 1
 **Cause.** During the first stall the colour changes, so the fork is sent a turn in each. The bridges' flow monitors showed the rest: the fork takes the first turn and reports it, so the path is on its route and no detour is awaited.
 The sweep removes the other colour's rules. The fork then takes the second turn, which leads to them, and drops until it has taken the repair.
 
-**At first no fix was built.** The view does not know which turns are still on their way. The lead engineer (a model) weighed two:
+**At first no fix was built.** The view does not know which turns are still on their way. Another model weighed two:
 
 - Keeping a path's twin in the other colour would cover this case, but could double the rules, as nothing says when the twin may go.
 - Sending no second turn while the first colour's detour stands whole. Those rules may have a removal on its way from an earlier sweep, which is the race that colours were brought in to end.

@@ -6,6 +6,6 @@
 
 **Cause.** The poll gave up before any call had returned, even with an error, and formatted its empty list of failures.
 
-**Fix** (the lead engineer, a model). The failures are joined to the message, and not formatted into it. It cost nothing.
+**Fix.** The failures are joined to the message, and not formatted into it. It cost nothing.
 
 **Test.** `TestAPollThatHearsNothingAtAllSaysSo` in client fails without the fix.

@@ -10,7 +10,7 @@ In a benchmark, a CPU-second gave 85,000 routes with all heard, 7,000 with one r
 
 **Cause.** An unvouched link weighs 2^44 and its cost, but the bounds take it for 2^25. They then say next to nothing of a route that must cross one, and new bounds are no better.
 
-**Fix** (the lead engineer, a model). The bounds stay 32 bits wide, and an unvouched link counts in them as 2^25 and its cost. So the high bits of a distance count such links, and the low bits add up costs. A search
+**Fix.** The bounds stay 32 bits wide, and an unvouched link counts in them as 2^25 and its cost. So the high bits of a distance count such links, and the low bits add up costs. A search
 widens each bound again, with 2^44 for each link (`envelope.weight`). That is sound only while costs cannot carry into the high bits, so an envelope notes when the costs in any distance reach 2^22, and its bounds are then used as before.
 
 | Absent regions, of twelve | Routes a CPU-second, before | After |
@@ -31,6 +31,6 @@ Those are four spans of 2 s each, on a shared machine, so the first row shows on
 **On the real cluster, after the fix** (the same tester, seven controllers on three cores). With one site absent, 124 of 30,000 reads failed in the first 20 s after the marks, and then none, at 41,000 to 61,000
 routes a second. With a second site's marks still coming, 12,080 failed. With both absent none did, but one controller gave only 2,830 a second, and that run ended there. So searches are still slow for a while after new marks.
 
-**Tried for that, and dropped** (the lead engineer). A benchmark marked two sites in twelve roll calls each, with 4,300 searches between calls. Routes a CPU-second fell to about 3,000 at the last calls, and were back over 47,000
+**Tried for that, and dropped**. A benchmark marked two sites in twelve roll calls each, with 4,300 searches between calls. Routes a CPU-second fell to about 3,000 at the last calls, and were back over 47,000
 within two more spans. Old bounds know nothing of new marks, as they know nothing of a cut, until they are built again. Counting all the work of such bounds as excess gave 2,200 to 2,900 at the same calls, so it was not kept.
 3,000 is over three times what a controller must answer at 2,000 verified reads a second, if it has a core for them. The tester's had under half of one for everything.

@@ -1,6 +1,6 @@
 # slow-connection-outlives-congestion
 
-**Found by** the fixer of switches' homes (a model). The lead engineer (a model) found the cause.
+**Found by** the fixer of switches' homes (a model). Another model found the cause.
 
 **How it showed.** The drill of [slow-link-then-stall](slow-link-then-stall.md) failed in a third to a half of its tries, with nobody blamed. The link to c4 is congested for 17 s and mended, c4 becomes fresh, and two others are killed. Commits then stood still for 0.8 to 4.6 s, which breaks promise 4.
 

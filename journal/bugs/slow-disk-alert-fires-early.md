@@ -6,6 +6,6 @@
 
 **Cause.** The histogram had bounds at 16 and 32 ms, and Prometheus spreads a bucket's samples evenly over it. So that disk's p99 came out at 31.8 ms.
 
-**Fix** (the lead engineer, a model). A bound at 25 ms. It costs one series, and the others are kept for those who chart them.
+**Fix.** A bound at 25 ms. It costs one series, and the others are kept for those who chart them.
 
 **Test.** `TestTheManualAndTheAlertsNameTheMetricsThatAreServed` now wants a bound at the limit of every alert on a quantile.

@@ -16,4 +16,4 @@ It no longer notices a controller that holds a version back from its readers. Th
 
 **Cost.** One small record for each version that a drill's controller shows.
 
-**A wrong guess.** I took this for the rule's only false alarm. It also fails when controllers are starved of CPU for seconds, which the checker's page lists as a limit ([flaky-tests.md](../flaky-tests.md#before-the-last-hand-in)).
+**A wrong guess.** I took this for the rule's only false alarm. It also fails when controllers are starved of CPU for seconds, which the checker's page lists as a limit ([flaky-tests.md](../flaky-tests.md#before-the-fifth-release)).

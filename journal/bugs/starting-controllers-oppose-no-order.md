@@ -13,7 +13,7 @@ A stale answer is to be the best that the controllers in reach have, whatever li
 **Cause.** A client follows an order that has not begun if nobody in reach shows a certificate that overtakes it (`unopposed` in `client/epochs.go`). A controller that has just started shows no version until it is fresh, or for a second, or
 for as long as it catches up (`internal/replica/display.go`). Meanwhile it answers `Head` at once, with no certificate, and the client takes that for consent. Each rule was sound before the other came.
 
-**Fix** (the lead engineer, a model). A controller that answers with neither a version nor the order now counts against it. The client asks again 5 s later.
+**Fix.** A controller that answers with neither a version nor the order now counts against it. The client asks again 5 s later.
 
 **Cost.** Between a real order and its first block, one such controller, or a liar, keeps clients from following. They then read from the old controllers, tagged stale, or fail. The first block ends that.
 

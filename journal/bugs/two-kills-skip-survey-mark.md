@@ -10,7 +10,7 @@ took the backup's three flows for the switch's, which had two others. That was s
 **Cause.** `Position.Restored` holds only for the boot that the recovery gave and for the one after it. A second boot report with nothing behind it ends the doubt, although `rule.Unsurveyed` has not been added.
 The next run sees a stream that is not restored, and so does not add it either. The backup is believed until that run's survey is in.
 
-**Fix** (the lead engineer, a model, as the tester proposed). In a cluster that has been recovered, a stream is restored whenever its last report is a boot report, whichever boot that is.
+**Fix** (as the tester proposed). In a cluster that has been recovered, a stream is restored whenever its last report is a boot report, whichever boot that is.
 
 **Cost.** In such a cluster every later start of an agent puts its switch in doubt until its next report, which follows within a commit. Paths through it are left alone meanwhile.
 

@@ -15,7 +15,7 @@ So with three that are stale or lie, a fresh answer can be of a version that few
 
 **Cost.** A read that used to rest on a stale controller's word now waits for another reply, or is tagged stale. That is as if that controller were behind. Nothing was timed.
 
-**The fourth way** (the lead engineer, a model). A controller that has let the polled version go may prove a fact at a later one, and a certificate does not say whether its version is backed. So one liar could give the newest that it had.
+**The fourth way**. A controller that has let the polled version go may prove a fact at a later one, and a certificate does not say whether its version is backed. So one liar could give the newest that it had.
 A stale controller's stand-in for routes was not checked either. A rule of time would not do, since a large burst ends a version's stay within the promise.
 
 Such an answer now counts only once a fresh poll has reached its version. Otherwise the next controller is asked. The tester had shrunk from that, since it adds a round trip to honest reads in an overload.
