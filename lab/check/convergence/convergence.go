@@ -34,6 +34,8 @@ type Report struct {
 type Record struct {
 	// Bypassed counts the times that a failure hit a working path, and a bypass took its packets at once.
 	Bypassed int
+	// Harmless is the failure that hit the most working paths, of those that stopped none.
+	Harmless Failure
 	// Waits has, for each other time that a service was out, how long that was while a route existed.
 	Waits []time.Duration
 	// Mended has the whole wait from each cut that broke a working path until new rules worked. Repaired has
@@ -51,6 +53,12 @@ type Record struct {
 	End
 	// Violations names each service that ever looped or was delivered past its waypoint, and tells of those left out.
 	Violations []string
+}
+
+// Failure is a moment of the schedule, and how many working paths its events hit.
+type Failure struct {
+	At       time.Duration
+	Services int
 }
 
 type service struct {
@@ -92,6 +100,8 @@ type replay struct {
 	// touched holds the probes to send again, and byEvent says why.
 	touched []*probe
 	byEvent bool
+	// stopped counts the times that a working path has ceased to work.
+	stopped int
 	// powerCut marks the switches that have lost power since their agents last booted.
 	powerCut []bool
 	policies map[[2]string]netfile.Role
@@ -118,7 +128,7 @@ func Measure(w *workload.Workload, reports []Report, writes ...Written) Record {
 		r.catchUp(e.At)
 		r.now, calm = e.At, e.At
 		if r.play(e); i+1 == len(w.Events) || w.Events[i+1].At > e.At {
-			r.review(true)
+			r.reviewEvents()
 		}
 	}
 	for ; len(reports) > 0 && reports[0].At < calm; reports = reports[1:] {
@@ -200,6 +210,14 @@ func (r *replay) hear(report Report) {
 	r.review(false)
 }
 
+func (r *replay) reviewEvents() {
+	bypassed, stopped := r.Bypassed, r.stopped
+	r.review(true)
+	if hit := r.Bypassed - bypassed; r.stopped == stopped && hit > r.Harmless.Services {
+		r.Harmless = Failure{r.now, hit}
+	}
+}
+
 func (r *replay) review(byEvent bool) {
 	r.byEvent = byEvent
 	for _, p := range r.touched {
@@ -231,6 +249,7 @@ func (r *replay) follow(s *service) {
 }
 
 func (r *replay) begin(s *service, l loss) {
+	r.stopped++
 	s.outage = &outage{since: r.now, counted: r.now, routed: r.hasRoute(s)}
 	switch {
 	case r.byEvent:

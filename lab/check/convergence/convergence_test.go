@@ -150,9 +150,21 @@ func TestBypassesAreFollowed(t *testing.T) {
 			},
 		},
 	} {
+		if c.want.Bypassed > 0 {
+			c.want.Harmless = convergence.Failure{At: cut.At, Services: 1}
+		}
 		if got := measure(guarded(4, 1), c.events, slices.Concat(laid, c.reports)); !reflect.DeepEqual(got, c.want) {
 			t.Errorf("%s: got %+v\nwant %+v", name, got, c.want)
 		}
+	}
+
+	n := guarded(4, 1)
+	n.Switches[3].Region = "open"
+	n.Services = append(n.Services, netfile.Service{Name: "unprotected", Prefix: prefix, From: "s3", To: "s2"})
+	direct := set(-1, 3, rule.Rule{Service: 1, Match: rule.Match{Prefix: prefix}, Action: rule.Action{Port: "x", Next: last}})
+	n.Links = append(n.Links, netfile.Link{A: "s3", APort: "x", B: "s2", BPort: "x", Cost: viewtest.Floor})
+	if got := measure(n, events{cut, event(10, workload.LinkDown, "s3", "x")}, append(laid, direct)); got.Bypassed != 1 || got.Harmless.Services != 0 {
+		t.Errorf("a failure that stops one of two services gives %+v", got)
 	}
 }
 

@@ -18,6 +18,9 @@ type Services struct {
 	Rerouted   Spread `json:"unbypassed_ms"`
 	Unbypassed int    `json:"unbypassed"`
 
+	HarmlessAtS      float64 `json:"harmless_at_s"`
+	HarmlessServices int     `json:"harmless_services"`
+
 	CutToPath  Spread `json:"cut_to_path_ms"`
 	Mended     int    `json:"mended"`
 	Repaired   int    `json:"repaired"`
@@ -76,6 +79,7 @@ func (r *Result) measureServices(rec *records, w *workload.Workload) {
 	r.Services = &Services{
 		Planned:  len(w.Network.Services),
 		Restored: spread(append(make([]time.Duration, m.Bypassed), m.Waits...)), Bypassed: m.Bypassed, Rerouted: spread(m.Waits), Unbypassed: len(m.Waits),
+		HarmlessAtS: seconds(m.Harmless.At), HarmlessServices: m.Harmless.Services,
 		CutToPath: spread(m.Mended), Mended: len(m.Mended), Repaired: len(m.Repaired), RestartOut: spread(m.Restarted), Restarted: len(m.Restarted),
 		Unprovoked: len(m.Unprovoked), FirstUnprovoked: m.Unprovoked[:min(len(m.Unprovoked), 10)], Overtaken: m.Overtaken,
 		RuleChanges: m.Changes, ChangesPerUpdate: float64(m.StormChanges) / float64(max(1, r.Updates.Offered)),
