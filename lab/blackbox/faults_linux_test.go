@@ -1,0 +1,237 @@
+package blackbox
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/cairn-sdn/cairn/client"
+)
+
+// An episode is written as its faults with + between. Each strikes another controller, and the first often the leader.
+// Three or more leave no quorum. Any word that strike does not know is one of the lab's lies.
+var (
+	plainFaults = strings.Fields("kill stop pause wipe damage rollback reimage replace")
+	labFaults   = strings.Fields("power cut")
+	lies        = strings.Fields(`slow:2000 creep hoard censor tease dark rush outrun shuffle postdate cram freeze equivocate forge replay swamp echo stuff partial
+		rival gaps phantom behind starve lavish withhold grab disown mute pad flood accuse bad-snapshot bad-route stale-read`)
+)
+
+func pick[T any](rng *rand.Rand, from []T) T { return from[rng.IntN(len(from))] }
+
+func drawEpisode(rng *rand.Rand) string {
+	kinds, outages := [][]string{plainFaults}, []string{"kill", "pause"}
+	if !*plain {
+		kinds, outages = [][]string{slices.Concat(plainFaults, labFaults), lies}, append(outages, labFaults...)
+	}
+	if rng.IntN(5) == 0 {
+		return strings.Join(slices.Repeat([]string{pick(rng, outages)}, pick(rng, []int{3, 4, 7})), "+")
+	}
+	return pick(rng, pick(rng, kinds)) + "+" + pick(rng, pick(rng, kinds))
+}
+
+// nemesis brings the faults, and is the operator who mends them.
+type nemesis struct {
+	*cluster
+	fleet *fleet
+	rng   *rand.Rand
+	desk  *client.Client
+	// lying are those who lie in this episode.
+	lying []*seat
+}
+
+func (n *nemesis) play(what string, hold time.Duration) {
+	faults, victims := strings.Split(what, "+"), n.victims()
+	for i, fault := range faults {
+		if fault == "rollback" || fault == "reimage" {
+			n.image(victims[i])
+		}
+	}
+	n.awaitProgress()
+	loss := pick(n.rng, []int32{0, 1, 1, 2, 20})
+	if *latency {
+		loss = min(loss, 1)
+	}
+	n.fleet.lossPercent.Store(loss)
+	e := episode{span{now(), never}, fmt.Sprintf("%s of %v, with %d%% loss", what, names(victims[:len(faults)]), loss)}
+	defer func() { add(n.record, &n.Episodes, e) }()
+
+	var mends []func()
+	for i, fault := range faults {
+		mends = append(mends, n.strike(fault, victims[i]))
+	}
+	struck := now()
+	if !*latency {
+		n.fleet.restart(n.rng.IntN(len(n.Network.LinksAt)))
+	}
+	if n.rng.IntN(4) == 0 {
+		n.mirror.end(syscall.SIGKILL)
+		mends = append(mends, n.startMirror)
+	}
+	if time.Sleep(hold); len(faults) > 2 {
+		add(n.record, &n.Outages, span{struck, now()})
+	} else {
+		n.awaitProgress()
+	}
+	for _, mend := range mends {
+		mend()
+	}
+	n.lying = nil
+	for i, fault := range faults {
+		if fault == "replace" {
+			n.replace(victims[i])
+		}
+	}
+	n.await(n.allVote)
+	e.Ended = now()
+}
+
+func names(seats []*seat) (all []string) {
+	for _, s := range seats {
+		all = append(all, s.name)
+	}
+	return all
+}
+
+func (n *nemesis) victims() []*seat {
+	order := slices.Clone(n.seats[:])
+	n.rng.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
+	status, _ := n.desk.Controller(n.t.Context(), order[0].name) // Without it the leader is struck only by chance.
+	if i := slices.Index(names(order), status.GetLeader()); n.rng.IntN(3) > 0 && i > 0 {
+		order[0], order[i] = order[i], order[0]
+	}
+	return order
+}
+
+func (n *nemesis) strike(fault string, s *seat) (mend func()) {
+	data := n.path("t", s.name, "data")
+	switch fault {
+	case "kill":
+		s.end(syscall.SIGKILL)
+	case "stop":
+		s.end(syscall.SIGTERM)
+	case "power":
+		s.order("crash", "")
+		s.end(syscall.SIGKILL)
+		n.reboot(s)
+	case "wipe":
+		s.end(syscall.SIGKILL)
+		n.must(os.RemoveAll(data))
+	case "damage":
+		s.end(syscall.SIGKILL)
+		logs := slices.DeleteFunc(get(os.ReadDir(data)), func(e os.DirEntry) bool { return !strings.HasSuffix(e.Name(), ".wal") })
+		log := get(os.OpenFile(data+"/"+logs[len(logs)-1].Name(), os.O_WRONLY, 0))
+		get(log.WriteAt([]byte("damage"), 100))
+		n.must(log.Close())
+	case "rollback", "reimage":
+		s.end(syscall.SIGKILL)
+		n.must(errors.Join(os.RemoveAll(data), os.Rename(data+".image", data)))
+		if fault == "reimage" {
+			n.reboot(s)
+		}
+	case "replace":
+		s.end(syscall.SIGKILL)
+		return func() {}
+	case "pause":
+		n.pause(s)
+		return func() { n.must(s.Signal(syscall.SIGCONT)) }
+	case "cut":
+		s.order("isolate", "")
+		return func() { s.order("heal", "") }
+	default:
+		add(n.record, &n.Liars, s.name)
+		n.lying = append(n.lying, s)
+		for _, fellow := range n.lying {
+			fellow.order("fellows", "", names(n.lying)...)
+		}
+		s.order("lie", fault, names(n.lying)...)
+		return func() { s.order("honest", "") }
+	}
+	return func() { n.start(s) }
+}
+
+// pause returns once every thread has stopped.
+func (n *nemesis) pause(s *seat) {
+	n.must(s.Signal(syscall.SIGSTOP))
+	n.await(func() error {
+		for _, thread := range get(os.ReadDir(fmt.Sprintf("/proc/%d/task", s.Pid))) {
+			if state, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%s/stat", s.Pid, thread.Name())); !strings.Contains(string(state), ") T ") {
+				return fmt.Errorf("%s still runs", s.name)
+			}
+		}
+		return nil
+	})
+}
+
+// image copies a running controller's folder, as a volume's snapshot would.
+func (n *nemesis) image(s *seat) {
+	data := n.path("t", s.name, "data")
+	n.pause(s)
+	n.must(errors.Join(os.CopyFS(data+".image", os.DirFS(data)), s.Signal(syscall.SIGCONT)))
+}
+
+// reboot takes away what holds only until a machine boots again.
+func (n *nemesis) reboot(s *seat) {
+	n.must(errors.Join(os.RemoveAll(n.path("run", s.name)), os.RemoveAll(n.path("t", s.name, "data/voucher"))))
+}
+
+// replace follows the manual's steps for an eviction.
+func (n *nemesis) replace(s *seat) {
+	old := *s
+	place := n.nameNext(s)
+	n.must(n.try("cairnctl keygen controller %s t/%[1]s %s", s.name, place))
+	n.changePlan("evict-"+old.name, fmt.Sprintf("--remove-controller %s --add t/%s/%[2]s.pub", old.name, s.name))
+	n.await(func() error { // Each read brings the desk's trust file up to date.
+		_ = n.try("cairnctl accusations")
+		return n.try("cairnctl join t/%s t/plan t/trust", s.name)
+	})
+	n.start(s)
+	old.end(syscall.SIGKILL)
+}
+
+// allVote replaces those who are convicted, and says who does not vote yet.
+func (n *nemesis) allVote() error {
+	ctx, cancel := context.WithTimeout(n.t.Context(), 10*time.Second)
+	defer cancel()
+	convictions, _, err := n.desk.Accusations(ctx)
+	if err != nil {
+		return err
+	}
+	for _, conviction := range convictions {
+		if i := slices.Index(names(n.seats[:]), conviction.Controller); i >= 0 {
+			add(n.record, &n.Blamed, conviction.Controller+" is convicted: "+conviction.What)
+			n.replace(n.seats[i])
+		}
+	}
+	for _, s := range n.seats {
+		if status, err := n.desk.Controller(ctx, s.name); err != nil {
+			return err
+		} else if status.Phase != "voting" {
+			return fmt.Errorf("%s is %s: %s", s.name, status.Phase, status.Why)
+		}
+	}
+	return nil
+}
+
+// awaitProgress waits until a new update and a new write are saved.
+func (n *nemesis) awaitProgress() {
+	since := now()
+	n.await(func() error {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		first, _ := slices.BinarySearchFunc(n.Updates, since, func(u update, at moment) int { return int(u.Issued - at) })
+		if !slices.ContainsFunc(n.Updates[first:], func(u update) bool { return u.Certified != never }) {
+			return errors.New("no update is certified")
+		}
+		if !slices.ContainsFunc(n.Writes, func(w write) bool { return w.Began > since && w.Outcome == saved }) {
+			return errors.New("no write is saved")
+		}
+		return nil
+	})
+}
