@@ -216,8 +216,8 @@ func (c *controller) serve(ctx context.Context, parts Parts, sockets *listeners,
 	defer c.pool.close()
 	defer c.mesh.Close() // The peers hear of the end before the disk is closed.
 	handler := parts.API(api.Config{
-		Ring: c.ring, Routers: &c.routers, Feed: c.feed, Signer: &c.signer, Status: c.serverStatus, Submit: c.submitChange, Offer: c.submitCall, Witnessed: c.witnessed, Pressed: c.pressed,
-		Late: c.strain.isLate, Census: census.New(c.rules.Deriver()),
+		Ring: c.ring, Routers: &c.routers, Feed: c.feed, Signer: &c.signer, Status: c.serverStatus, Submit: c.submitChange, Offer: c.submitCall, Witnessed: c.witnessed, Pressed: c.strain.pressedUntil.ahead,
+		Late: c.strain.lateUntil.ahead, Census: census.New(c.rules.Deriver()),
 	})
 
 	group, running := errgroup.WithContext(ctx)

@@ -15,7 +15,7 @@ import (
 func (c *controller) newDispatcher() *dispatch.Dispatcher {
 	return dispatch.New(dispatch.Config{
 		Ring: c.ring, Routers: &c.routers, Signer: c.signer, Share: c.shareSeal, Decide: c.gateway.Decide,
-		Pending: func() int { return c.status.Load().reports() }, Slow: c.strain.lastSlow,
+		Slow:    c.strain.slowAt.get,
 		Offence: func(m ident.Member, err error) { c.tally.record(c.nameOf(m), err) },
 		Derived: func(took time.Duration, s forwarding.Summary) {
 			c.metrics.round.Observe(took.Seconds())

@@ -35,6 +35,7 @@ func (c *controller) setStatus(now time.Time, s replica.Status) {
 	}
 	next := &status{s, now}
 	old := c.status.Swap(next)
+	c.strain.noteWaiting(now, next.reports(), s.FreshUntil, c.ring.Plan())
 	switch s.Phase {
 	case old.Phase:
 	case replica.Halted:
@@ -110,13 +111,4 @@ func (c *controller) mismatched() string {
 		}
 	}
 	return strings.Join(names, ", ")
-}
-
-// pressedAt is a home's pending reports that show a burst. A steady 5,000 a second leave about a third as many.
-const pressedAt = 80
-
-// pressed reports whether the controller has a backlog that more CPU would help to commit.
-func (c *controller) pressed() bool {
-	s := c.status.Load()
-	return s.reports() > pressedAt && time.Now().Before(s.FreshUntil)
 }

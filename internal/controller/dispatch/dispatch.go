@@ -5,6 +5,7 @@ package dispatch
 
 import (
 	"context"
+	"math/bits"
 	"sync"
 	"time"
 
@@ -14,7 +15,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/decision"
-	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -22,8 +22,11 @@ import (
 // has to choose from, and the rarer a tick it takes. So all take the same few, until a round lasts half this many ticks.
 const backlog = 128
 
-// congestedRarity leaves one round in eight to a controller whose log is congested.
-const congestedRarity = 4
+// For slowFor after reports were slow, rounds get one part in slowShare of the time. One in eight has the rarity rarest, and is never spared.
+const (
+	slowFor           = 500 * time.Millisecond
+	slowShare, rarest = 2, 4
+)
 
 // Config is what a Dispatcher needs.
 type Config struct {
@@ -34,9 +37,7 @@ type Config struct {
 	// Neither may block.
 	Share  func(*pb.DecisionSeal)
 	Decide func(sw ident.Switch, version uint64, prove func() *pb.Decision)
-	// Pending counts the reports that wait at this controller for their commit.
-	Pending func() int
-	// Slow, unless nil, returns when reports were last slow to commit.
+	// Slow returns when reports were last slow to commit.
 	Slow func() time.Time
 	// Offence records a peer's bad input.
 	Offence func(ident.Member, error)
@@ -50,6 +51,8 @@ type Dispatcher struct {
 	wake    chan struct{}
 	deriver forwarding.Deriver
 	laying  laying
+	// took is how long the last round did.
+	took time.Duration
 
 	mu sync.Mutex
 	// open holds this controller's newest unsealed rounds, and shares each peer's newest signatures.
@@ -77,7 +80,7 @@ func (d *Dispatcher) Run(ctx context.Context) error {
 		if !begun {
 			begun, _ = d.config.Ring.Fresh()
 		}
-		r, seen, ok := d.next(done)
+		r, seen, ok := d.next(time.Now(), done)
 		if done = seen; ok && begun && d.affords(r) {
 			d.derive(r)
 			continue
@@ -93,7 +96,7 @@ func (d *Dispatcher) Run(ctx context.Context) error {
 // next chooses a round after the version done, and says up to which version none is left to do.
 // Controllers that cannot keep up must skip the same rounds, or no f+1 would sign any one, so they
 // prefer the round with the tick that the highest power of two divides.
-func (d *Dispatcher) next(done uint64) (best forwarding.Round, seen uint64, ok bool) {
+func (d *Dispatcher) next(now time.Time, done uint64) (best forwarding.Round, seen uint64, ok bool) {
 	latest := d.config.Ring.Latest()
 	if latest == nil {
 		return best, done, false
@@ -110,7 +113,7 @@ func (d *Dispatcher) next(done uint64) (best forwarding.Round, seen uint64, ok b
 		}
 		v = before.View
 	}
-	if ok && (best.Rarity() >= congestedRarity || !d.congested(latest.View.Plan())) {
+	if ok && best.Rarity() >= d.leastRarity(now) {
 		return best, best.View.Version(), true
 	}
 	return best, latest.View.Version(), false
@@ -118,18 +121,24 @@ func (d *Dispatcher) next(done uint64) (best forwarding.Round, seen uint64, ok b
 
 // affords reports whether there are cores for a round. A rare one is needed for its repairs.
 func (d *Dispatcher) affords(r forwarding.Round) bool {
-	return !r.Lays() || r.Rarity() >= congestedRarity || d.config.Slow == nil || !d.deriver.Backlogged() || d.laying.admits(r, time.Now(), d.config.Slow())
+	return !r.Lays() || r.Rarity() >= rarest || !d.deriver.Backlogged() || d.laying.admits(r, time.Now(), d.config.Slow())
 }
 
-// congested reports whether the reports that wait are half of what the plan promises to commit in time. Decisions only make more.
-func (d *Dispatcher) congested(p *plan.Plan) bool {
-	promise, rate := p.Promise()
-	return float64(d.config.Pending()*p.Roster().N()) > float64(max(rate, plan.DefaultRate))*promise.Seconds()/2
+// leastRarity returns that of the rounds to decide. It spares few, if they are cheap.
+func (d *Dispatcher) leastRarity(now time.Time) int {
+	ticks := uint(slowShare * d.took / forwarding.Tick)
+	if ticks == 0 || now.Sub(d.config.Slow()) >= slowFor {
+		return 0
+	}
+	return min(bits.Len(ticks)+1, rarest)
 }
 
 func (d *Dispatcher) derive(r forwarding.Round) {
 	router, began := d.config.Routers.At(r.View), time.Now()
-	defer func() { d.config.Derived(time.Since(began), d.deriver.Summary()) }()
+	defer func() {
+		d.took = time.Since(began)
+		d.config.Derived(d.took, d.deriver.Summary())
+	}()
 	changes, roster := d.deriver.Derive(r, router), r.View.Plan().Roster()
 	if len(changes) == 0 || roster.Member(d.config.Signer.ID) == nil {
 		return

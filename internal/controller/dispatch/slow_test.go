@@ -14,14 +14,16 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
+var slowAt = time.Unix(1, 0)
+
 // ticking returns a dispatcher, and a function that gives it the version of the next tick.
-func ticking(t *testing.T, pending int) (*Dispatcher, func()) {
+func ticking(t *testing.T) (*Dispatcher, func()) {
 	network := viewtest.Ring(3, 1)
 	network.Services = []netfile.Service{{Name: "v", Prefix: netip.MustParsePrefix("10.0.0.0/8"), From: "s0", To: "s1"}}
 	n := viewtest.New(t, network)
 	ring := versions.NewRing(n.Plan, n.Lineage())
 	v := n.View
-	return New(Config{Ring: ring, Pending: func() int { return pending }}), func() {
+	return New(Config{Ring: ring, Slow: func() time.Time { return slowAt }}), func() {
 		v = v.At(v.Version()+1, v.Time()+forwarding.Tick.Microseconds())
 		var header cert.Header
 		header.Height = v.Version()
@@ -29,20 +31,24 @@ func ticking(t *testing.T, pending int) (*Dispatcher, func()) {
 	}
 }
 
-func TestACongestedControllerDecidesOneRoundInEight(t *testing.T) {
-	for pending, want := range map[int]int{100: 64, 1000: 8} {
-		d, tick := ticking(t, pending)
+func TestDearRoundsAreSparedWhileReportsAreSlow(t *testing.T) {
+	for _, c := range []struct {
+		sinceSlow, took time.Duration
+		want            int
+	}{{slowFor, time.Second, 64}, {0, time.Millisecond, 64}, {0, 30 * time.Millisecond, 32}, {0, 70 * time.Millisecond, 16}, {0, time.Second, 8}} {
+		d, tick := ticking(t)
 		decided, done := 0, uint64(0)
+		d.took = c.took
 		tick()
 		for range 64 {
 			tick()
-			_, seen, ok := d.next(done)
+			_, seen, ok := d.next(slowAt.Add(c.sinceSlow), done)
 			if done = seen; ok {
 				decided++
 			}
 		}
-		if decided != want {
-			t.Errorf("with %d reports waiting it decides %d rounds; want %d", pending, decided, want)
+		if decided != c.want {
+			t.Errorf("%+v: it decides %d rounds", c, decided)
 		}
 	}
 }
@@ -50,7 +56,7 @@ func TestACongestedControllerDecidesOneRoundInEight(t *testing.T) {
 // Only three controllers are left, and each round takes each of them between 10 and 30 ticks.
 func TestSlowControllersDecideTheSameRounds(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 1))
-	d, tick := ticking(t, 0)
+	d, tick := ticking(t)
 	var done, busyUntil [3]uint64
 	signers, sealed := map[uint64]int{}, uint64(0)
 	for version := uint64(1); version < 5000; version++ {
@@ -59,7 +65,7 @@ func TestSlowControllersDecideTheSameRounds(t *testing.T) {
 			if version < busyUntil[c] {
 				continue
 			}
-			r, seen, ok := d.next(done[c])
+			r, seen, ok := d.next(slowAt.Add(time.Hour), done[c])
 			if done[c] = seen; !ok {
 				continue
 			}

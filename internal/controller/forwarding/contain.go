@@ -12,9 +12,9 @@ import (
 func (w *work) contain() {
 	for _, sw := range slices.Sorted(maps.Keys(w.porous)) {
 		for _, link := range w.plan.LinksOf(sw) {
-			out := wire{end: end{sw, w.plan.Link(link).From(sw).Port}, far: w.farEnd(sw, link)}
-			if _, down := w.statedAt(&out); down && w.admits(out.far) {
-				w.out.add(urgent, out.far.sw, step{flow: rule.TokenGate(out.far.port), remove: true})
+			far := w.farEnd(sw, link)
+			if _, down := w.statedAt(link); down && w.admits(far) {
+				w.out.add(urgent, far.sw, step{flow: rule.TokenGate(far.port), remove: true})
 			}
 		}
 	}

@@ -45,11 +45,11 @@ func (x surroundings) Forwards(from ident.Switch, link uint32) bool {
 	if x.view.Costs().At(link) != costs.Unusable {
 		return !x.shut(from, link)
 	}
-	w := x.wireOn(from, link)
-	if _, down := x.statedAt(&w); down {
-		return x.admits(w.end) && x.admits(w.far)
+	far := x.farEnd(from, link)
+	if _, down := x.statedAt(link); down {
+		return x.admits(x.farEnd(far.sw, link)) && x.admits(far)
 	}
-	return !x.shut(from, link) && !x.plan.Switch(from).Revoked && !x.plan.Switch(w.far.sw).Revoked
+	return !x.shut(from, link) && !x.plan.Switch(from).Revoked && !x.plan.Switch(far.sw).Revoked
 }
 
 // Set implements bypass.Out.

@@ -78,15 +78,15 @@ func (w *work) bestLink(from, to ident.Switch) (best uint32, found bool) {
 		if cost == uint64(costs.Unusable) {
 			cost = 1<<32 + uint64(w.plan.Link(link).Floor)
 		}
-		if (!found || cost < least) && !w.withholds(from, link) {
+		if (!found || cost < least) && !w.withholds(link) {
 			best, least, found = link, cost, true
 		}
 	}
 	return best, found
 }
 
-func (w *work) withholds(from ident.Switch, link uint32) bool {
-	return w.View.Costs().At(link) == costs.Unusable && w.withheld(new(w.wireOn(from, link)))
+func (w *work) withholds(link uint32) bool {
+	return w.View.Costs().At(link) == costs.Unusable && w.withheld(link)
 }
 
 // mustFollow reports whether the lost rule led to another, if only by way of more that are lost. It might instead have led
@@ -133,7 +133,7 @@ func (w *work) after(s *service, e *entry) (next *entry, withheld bool) {
 	}
 	if !e.Filter {
 		link, planned := w.plan.LinkAt(e.sw, e.action().Port)
-		if !planned || w.withholds(e.sw, link) {
+		if !planned || w.withholds(link) {
 			return nil, true
 		}
 		to.sw = w.plan.Across(link, e.sw)

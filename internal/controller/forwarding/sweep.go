@@ -47,7 +47,7 @@ func (w *work) brokenSince(s *service) (since int64, dated bool) {
 			continue
 		}
 		// A switch that has lost its rules with its power has brought its links up again since.
-		if at, down := w.statedAt(h.wire); down || ends && at > h.rule.date {
+		if at, down := w.statedAt(h.wire.link); down || ends && at > h.rule.date {
 			since, dated = min(since, at), true
 		}
 	}

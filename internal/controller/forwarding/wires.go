@@ -128,11 +128,6 @@ func (x *index) shut(from ident.Switch, link uint32) bool {
 	return far.Shuts("") && far.Shuts(x.farEnd(from, link).port) // No port has the empty name, so that asks for the fence alone.
 }
 
-// wireOn returns one that no path uses.
-func (x *index) wireOn(from ident.Switch, link uint32) wire {
-	return wire{end: end{from, x.plan.Link(link).From(from).Port}, planned: true, link: link, far: x.farEnd(from, link)}
-}
-
 // statement is what statedAt has found for a link, until either port changes.
 type statement struct {
 	at          int64
@@ -140,10 +135,11 @@ type statement struct {
 }
 
 // statedAt returns the time of a planned link's newest statement, and whether it is down. One that is drained is not.
-func (x *index) statedAt(w *wire) (at int64, down bool) {
-	s := &x.statements[w.link]
+func (x *index) statedAt(link uint32) (at int64, down bool) {
+	s := &x.statements[link]
 	if !s.known {
-		near, far := x.view.Port(w.sw, w.port), x.view.Port(w.far.sw, w.far.port)
+		l := x.plan.Link(link)
+		near, far := x.view.Port(l.A, l.APort), x.view.Port(l.B, l.BPort)
 		*s = statement{max(near.Time, far.Time), !fact.Joined(&near, &far), true}
 	}
 	return s.at, s.down
@@ -163,7 +159,7 @@ func (x *index) doubt(link uint32) {
 // restate works out a wire's state, and if that has changed, has its paths filed again.
 func (x *index) restate(w *wire) {
 	usable := w.planned && x.view.Costs().At(w.link) != costs.Unusable
-	state, lacks, withheld := cut, NoBypass, !usable && (!w.planned || x.withheld(w))
+	state, lacks, withheld := cut, NoBypass, !usable && (!w.planned || x.withheld(w.link))
 	switch {
 	case withheld:
 	case usable:
@@ -188,9 +184,9 @@ func (x *index) restate(w *wire) {
 func (w *wire) needsNothing() bool { return w.state == sound || w.state == bypassed }
 
 // withheld reports whether a link is unusable by the plan's will or for want of trust, and not merely down.
-func (x *index) withheld(w *wire) bool {
-	planned := x.plan.Link(w.link)
-	if _, down := x.statedAt(w); !down || x.plan.Switch(planned.A).Revoked || x.plan.Switch(planned.B).Revoked {
+func (x *index) withheld(link uint32) bool {
+	planned := x.plan.Link(link)
+	if _, down := x.statedAt(link); !down || x.plan.Switch(planned.A).Revoked || x.plan.Switch(planned.B).Revoked {
 		return true
 	}
 	for _, d := range x.plan.Drains() {
