@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/process/wake"
 	"github.com/cairn-sdn/cairn/internal/switches/reporter"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -219,10 +220,7 @@ func (a *Agent) poke() {
 
 // rouse has the goroutine of Run take a turn.
 func (a *Agent) rouse() {
-	select {
-	case a.wake <- struct{}{}:
-	default:
-	}
+	wake.Signal(a.wake)
 }
 
 // take returns the events for one turn, and keeps the memory of the last lot for the next. If some are

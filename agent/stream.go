@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/process/elapsed"
+	"github.com/cairn-sdn/cairn/internal/process/wake"
 	"github.com/cairn-sdn/cairn/internal/state/receipt"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -89,20 +91,14 @@ func (s *stream) keep(linger time.Duration) {
 	if s.linger = linger; s.conn != nil && !s.asked {
 		s.timer.Reset(linger)
 	}
-	select {
-	case s.urged <- struct{}{}:
-	default:
-	}
+	wake.Signal(s.urged)
 }
 
 // connect dials and shakes hands. The connection lasts until ctx ends.
 func (s *stream) connect(ctx context.Context, dial transport.DialFunc, address string, config *tls.Config) (*tls.Conn, error) {
 	s.timer.Reset(connectWithin)
 	raw, err := transport.Insist(ctx, dial, address, func(ctx context.Context) {
-		select {
-		case <-time.After(3 * redialAfter):
-		case <-ctx.Done():
-		}
+		elapsed.Pause(ctx, 3*redialAfter)
 		select {
 		case <-s.urged:
 		case <-ctx.Done():

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/cairn-sdn/cairn/agent"
+	"github.com/cairn-sdn/cairn/internal/process/wake"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -94,10 +95,7 @@ func (f *fib) set(t target, r route) bool {
 }
 
 func (f *fib) doubt() {
-	select {
-	case f.doubted <- struct{}{}:
-	default:
-	}
+	wake.Signal(f.doubted)
 }
 
 func (f *fib) hear(m netlink.Message) {

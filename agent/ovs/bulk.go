@@ -3,6 +3,7 @@ package ovs
 import (
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/process/wake"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 )
@@ -27,7 +28,7 @@ func (s *session) report(c openflow.Change) {
 		s.reportNow(c)
 	default:
 		s.bulk = append(s.bulk, c)
-		poke(s.bulkDue)
+		wake.Signal(s.bulkDue)
 	}
 }
 
@@ -48,7 +49,7 @@ func (s *session) reportBulk() {
 			s.reportNow(c)
 		}
 		if s.bulk = s.bulk[len(turn):]; len(s.bulk) > 0 {
-			poke(s.bulkDue)
+			wake.Signal(s.bulkDue)
 		} else {
 			s.bulk = nil
 		}

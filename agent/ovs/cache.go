@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/process/elapsed"
+	"github.com/cairn-sdn/cairn/internal/process/wake"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 )
 
@@ -70,20 +72,20 @@ func (s *session) checkCache(ctx context.Context, c *Config) error {
 // noteForCache asks for a sweep. It comes before the session's own record of the change.
 func (s *session) noteForCache(key string, f openflow.Flow) {
 	if !isReserved(f) {
-		poke(s.cache.aged)
+		wake.Signal(s.cache.aged)
 		return
 	}
 	_, fences := s.fences[key]
 	_, rules := s.rules[key]
 	s.cache.carried = s.cache.carried || fences || rules
-	poke(s.cache.stale)
+	wake.Signal(s.cache.stale)
 }
 
 // hastenFailover asks for a sweep, which holds packets up where the bridge's own pass over its cache would lose them. One that
 // outlasted BFD's patience would cause the next failover.
 func (s *session) hastenFailover(n openflow.PortNumber) {
 	if _, protected := s.rules[protection{Port: n}.flow().Key()]; protected && time.Duration(s.cache.took.Load()) < missedBFD*s.bfd {
-		poke(s.cache.stale)
+		wake.Signal(s.cache.stale)
 	}
 }
 
@@ -125,10 +127,8 @@ func (s *session) sweepCache(ctx context.Context, installs bool) error {
 		default:
 			s.log.Error("the bridge's cache may go on using rules that were removed; run 'ovs-appctl revalidator/purge'", "error", err)
 		}
-		select {
-		case <-ctx.Done():
+		if !elapsed.Pause(ctx, sweepGap) {
 			return nil
-		case <-time.After(sweepGap):
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cairn-sdn/cairn/agent"
+	"github.com/cairn-sdn/cairn/internal/process/wake"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -47,7 +48,7 @@ func (s *session) setGates(gates []agent.Gate) {
 	s.gates = gates
 	s.owe(groupChore | fenceChore)
 	if slices.ContainsFunc(gates, func(g agent.Gate) bool { return !s.isOpen(s.ports.named[g.Port]) }) {
-		poke(s.retrusted)
+		wake.Signal(s.retrusted)
 	}
 }
 

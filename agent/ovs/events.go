@@ -5,6 +5,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/agent"
 	"github.com/cairn-sdn/cairn/agent/internal/frame"
+	"github.com/cairn-sdn/cairn/internal/process/wake"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 )
@@ -58,7 +59,7 @@ func (s *session) settle(name string) {
 	}
 	if same {
 		if was.Chosen && !is.Chosen {
-			poke(s.alarm)
+			wake.Signal(s.alarm)
 			s.hastenFailover(is.Number)
 		}
 		s.owe(groupChore)
@@ -117,7 +118,7 @@ func (s *session) gateOpened(gate openflow.Flow) {
 	if p := s.ports.numbered[openflow.PortNumber(n)]; s.isOpen(p) {
 		s.send(p, nil)
 	}
-	poke(s.retrusted)
+	wake.Signal(s.retrusted)
 }
 
 func (s *session) warn(err error) {

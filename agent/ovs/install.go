@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/process/wake"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 )
@@ -34,7 +35,7 @@ const (
 // owe needs the session's lock.
 func (s *session) owe(c chores) {
 	s.owed |= c
-	poke(s.wake)
+	wake.Signal(s.wake)
 }
 
 // writeFlows applies one bundle at a time, until the connection or ctx ends. It waits until the monitor has
@@ -96,7 +97,7 @@ func (s *session) write(j job) error {
 		return err
 	}
 	if len(groups) > 0 && !j.unswept {
-		poke(s.cache.stale)
+		wake.Signal(s.cache.stale)
 	}
 	return s.monitor.Sync()
 }
@@ -119,7 +120,7 @@ func (s *session) nextJob(installs bool) (chore chores, j job, err error) {
 		return 0, j, nil
 	}
 	s.owed &^= chore
-	poke(s.wake)
+	wake.Signal(s.wake)
 	switch {
 	case chore == orphanChore && installs:
 		j.changes = s.orphans()
@@ -131,7 +132,7 @@ func (s *session) nextJob(installs bool) (chore chores, j job, err error) {
 		j = s.mendFilter(installs)
 	case chore == groupChore:
 		j = s.mendGroups()
-		poke(s.alarm) // A gate may be new at a port whose session was down already.
+		wake.Signal(s.alarm) // A gate may be new at a port whose session was down already.
 	case chore == alarmChore:
 		j = job{groups: s.mendGroups().groups, unswept: true}
 	case chore == fenceChore:

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/agent"
 	"github.com/cairn-sdn/cairn/agent/internal/frame"
+	"github.com/cairn-sdn/cairn/internal/process/wake"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 )
@@ -124,7 +125,7 @@ func (s *session) frameSeen(port openflow.Port, f frame.Frame) {
 		case !gated || f.From != g.In || s.links[port.Number].shunned:
 		case f.Flags&frame.IsProbe != 0:
 			s.alter(port.Number, func(l *link) { l.echoing, l.unanswered = !port.Chosen, 0 })
-			poke(s.alarm)
+			wake.Signal(s.alarm)
 		default:
 			s.alter(port.Number, func(l *link) { l.far &^= frame.AdmitsNone })
 			s.sink.Echoed(port.Name)

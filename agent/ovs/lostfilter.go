@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/process/wake"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 )
@@ -56,7 +57,7 @@ func (s *session) noteOperatorsFilter(t *filterTable, key string, e openflow.Cha
 	}
 	if t.filters[key] = true; !t.had && !t.unrecorded {
 		t.unrecorded = true
-		poke(s.retrusted)
+		wake.Signal(s.retrusted)
 		s.owe(filterChore)
 	}
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/agent"
 	"github.com/cairn-sdn/cairn/agent/internal/logging"
+	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 )
 
 const (
@@ -127,10 +128,8 @@ func (d *driver) await(ctx context.Context, c *Config, log *slog.Logger, fatal f
 			said = err.Error()
 			log.Log(ctx, level, "waiting for the bridge", "error", err)
 		}
-		select {
-		case <-ctx.Done():
+		if !elapsed.Pause(ctx, pause) {
 			return nil, nil
-		case <-time.After(pause):
 		}
 	}
 }

@@ -65,13 +65,6 @@ type session struct {
 	bulk []openflow.Change
 }
 
-func poke(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
-}
-
 // serve writes to the bridge until the connection or ctx ends or the bridge turns unfit, and returns why.
 func (s *session) serve(ctx context.Context, d *driver, c *Config) error {
 	var helpers sync.WaitGroup

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -24,6 +23,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/lab/drill/wan"
+	"github.com/cairn-sdn/cairn/lab/kit/cputime"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -76,11 +76,10 @@ func (l load) run(b *testing.B) {
 }
 
 func usage() (cpu time.Duration, allocated uint64) {
-	var u syscall.Rusage
 	var m runtime.MemStats
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &u)
+	cpu = cputime.Used()
 	runtime.ReadMemStats(&m)
-	return time.Duration(u.Utime.Nano() + u.Stime.Nano()), m.TotalAlloc
+	return cpu, m.TotalAlloc
 }
 
 // start founds seven controllers, and runs the last of them.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/controller/mesh"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
@@ -86,10 +87,8 @@ func (c *controller) unlessMoved(ctx context.Context, network transport.Network,
 // seekNews asks for later rosters for as long as the controller is a member, until ctx ends.
 func (c *controller) seekNews(ctx context.Context, network transport.Network) error {
 	for {
-		select {
-		case <-ctx.Done():
+		if !elapsed.Pause(ctx, askEvery) {
 			return nil
-		case <-time.After(askEvery):
 		}
 		if known := c.lineage.Load(); known.Roster().Member(c.signer.ID) != nil {
 			for _, change := range c.askPeers(ctx, network, known, c.mesh.Links()).Since(known.Roster().Epoch) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
@@ -26,10 +27,8 @@ func (c *controller) offer(ctx context.Context, change []byte) {
 		return
 	}
 	for {
-		select {
-		case <-ctx.Done():
+		if !elapsed.Pause(ctx, offerEvery) {
 			return
-		case <-time.After(offerEvery):
 		}
 		fresh, _ := c.ring.Fresh()
 		latest := c.ring.Latest()

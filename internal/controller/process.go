@@ -5,10 +5,10 @@ const reservedFiles = 768
 
 // fileBudget shares out the open-file limit, so that no number of switches or readers can leave the
 // disk or the peers without a descriptor.
-type fileBudget struct{ limit, switches, readers int }
+type fileBudget struct{ switches, readers int }
 
 func shareFiles(limit int) fileBudget {
 	free := limit - min(reservedFiles, limit/2)
 	readers := min(free/4, 4096)
-	return fileBudget{limit, free - readers, readers}
+	return fileBudget{free - readers, readers}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/controller/delivery"
+	"github.com/cairn-sdn/cairn/internal/process/wake"
 	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
@@ -26,10 +27,7 @@ func (c *controller) follow(lineage *cert.Lineage) error {
 	if c.moves(known, lineage) {
 		return moved{lineage}
 	}
-	select {
-	case c.newRoster <- struct{}{}:
-	default:
-	}
+	wake.Signal(c.newRoster)
 	return nil
 }
 

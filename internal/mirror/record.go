@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 
 	"github.com/cairn-sdn/cairn/internal/mirror/archive"
+	"github.com/cairn-sdn/cairn/internal/process/wake"
 	"github.com/cairn-sdn/cairn/internal/query/follow"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
@@ -19,10 +20,7 @@ func (m *Mirror) advanced(step follow.Step) error {
 		m.log.Info("fetched the view without the blocks that led to it", "from", step.From.Header.Version(), "to", step.To.Header.Version())
 		if m.archive != nil {
 			m.archive.Leap(step.To, m.ring.Lineage())
-			select {
-			case m.leapt <- struct{}{}:
-			default:
-			}
+			wake.Signal(m.leapt)
 		}
 		return nil
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/net/remote"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
@@ -128,10 +129,8 @@ func (r Remote) step(ctx context.Context, path string, order *Order, source *io.
 		}
 		status, err := r.post(ctx, path, body, read)
 		if reached = reached || status != 0; status == StatusAgain || status == 0 && reached {
-			select {
-			case <-time.After(againAfter):
+			if elapsed.Pause(ctx, againAfter) {
 				continue
-			case <-ctx.Done():
 			}
 		}
 		return err

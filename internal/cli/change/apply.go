@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 )
@@ -73,10 +74,8 @@ func (a *attempt) run(ctx context.Context) (client.AsOf, error) {
 		if err != nil && ctx.Err() == nil {
 			trouble = err
 		}
-		select {
-		case <-ctx.Done():
+		if !elapsed.Pause(ctx, pollInterval) {
 			return asOf, errors.Join(ErrUnknown, trouble)
-		case <-time.After(pollInterval):
 		}
 	}
 }

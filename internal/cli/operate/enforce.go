@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 )
@@ -69,10 +70,7 @@ func awaitEnforcement(ctx context.Context, cluster Cluster, base, next *plan.Pla
 			e.Pending, e.Doubtful = namesOf(pending), namesOf(doubtful)
 		}
 		if len(pending) > 0 {
-			select {
-			case <-time.After(enforceEvery):
-			case <-ctx.Done():
-			}
+			elapsed.Pause(ctx, enforceEvery)
 		}
 	}
 	if unread != nil {

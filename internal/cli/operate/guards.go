@@ -7,6 +7,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/cli/change"
+	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/query/health"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
@@ -86,10 +87,8 @@ func judgeHealth(ctx context.Context, cluster Cluster, p *change.Proposal, patie
 		if err = change.Together(voters, promise); err == nil || !patient || time.Since(start) > patience {
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		if !elapsed.Pause(ctx, pause) {
 			return err
-		case <-time.After(pause):
 		}
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/net/datagram"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/process/cores"
+	"github.com/cairn-sdn/cairn/internal/process/wake"
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
@@ -107,14 +108,7 @@ func (g *Gateway) Serve(ctx context.Context, sockets Sockets) error {
 // Follow takes the effects of each of the replica's flushes. It never waits.
 func (g *Gateway) Follow(e *replica.Effects) {
 	if g.core.Follow(e) {
-		signal(g.due)
-	}
-}
-
-func signal(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
+		wake.Signal(g.due)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/process/wake"
 )
 
 // maxStrangers bounds the connections that have yet to show a key.
@@ -123,7 +124,7 @@ func (h *handshakes) queue(conn net.Conn, turn chan struct{}) bool {
 	if s != nil {
 		h.move(s, pressing)
 		s.turn = turn
-		signal(h.knock)
+		wake.Signal(h.knock)
 	}
 	return s != nil
 }

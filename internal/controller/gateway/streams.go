@@ -14,6 +14,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/controller/delivery"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/process/cores"
+	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/state/receipt"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -112,9 +113,7 @@ func (g *Gateway) read(ctx context.Context, s *stream) {
 			return
 		}
 		for wait := g.core.Admit(time.Now(), sw, len(frame)); wait > 0; wait = g.core.Admit(time.Now(), sw, len(frame)) {
-			select {
-			case <-time.After(wait):
-			case <-ctx.Done():
+			if !elapsed.Pause(ctx, wait) {
 				return
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/process/wake"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 )
 
@@ -87,7 +88,7 @@ func (e *ear) silence() time.Duration {
 func (e *ear) hear(now time.Time, frame []byte, channel Channel) []byte {
 	switch padding := len(frame) - heartbeatSize; {
 	case bytes.Equal(frame, renew):
-		signal(e.spent)
+		wake.Signal(e.spent)
 		return nil
 	case (padding == 0 || padding > 0 && channel == Bulk && padding <= lastPadding) && frame[0] == 0:
 		e.delay.beat(now, time.Duration(binary.BigEndian.Uint64(frame[1:]))) //nolint:gosec // A false time costs only a handshake.
@@ -95,7 +96,7 @@ func (e *ear) hear(now time.Time, frame []byte, channel Channel) []byte {
 	}
 	outdated := channel == Normal && e.delay.at(now) > delayLimit
 	if e.outdated.Store(outdated); outdated {
-		signal(e.spent)
+		wake.Signal(e.spent)
 	}
 	return frame
 }

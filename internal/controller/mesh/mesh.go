@@ -203,13 +203,6 @@ func (m *Mesh) Links() []Link {
 	return links
 }
 
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
-}
-
 // closeWith closes a connection when ctx ends. The function that it returns closes it sooner.
 func closeWith(ctx context.Context, conn net.Conn) func() {
 	release := context.AfterFunc(ctx, func() { _ = conn.Close() })

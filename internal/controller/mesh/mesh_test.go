@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/process/wake"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
@@ -62,7 +63,7 @@ func startWith(t *testing.T, running int, dialling func(transport.DialFunc) tran
 		starts = append(starts, func() {
 			offence := func(who string, err error) { n.offences <- who + ": " + err.Error() }
 			n.Mesh = New(Config{
-				Self: id, Identity: identities[i], Dial: dialling(n.host.Dial), Offence: offence, Arrived: func() { signal(n.ready) },
+				Self: id, Identity: identities[i], Dial: dialling(n.host.Dial), Offence: offence, Arrived: func() { wake.Signal(n.ready) },
 				Log: slog.New(slog.DiscardHandler), Lineage: func() *cert.Lineage { return cert.NewLineage(roster) },
 			}, roster)
 			n.Serve(l)
@@ -139,7 +140,7 @@ func (n *node) await(t *testing.T, done func(ident.Member, *pb.PeerMessage) bool
 		case <-n.ready:
 			n.Drain(func(from ident.Member, m *pb.PeerMessage) { finished = m != nil && done(from, m) || finished })
 			if n.Waiting() {
-				signal(n.ready)
+				wake.Signal(n.ready)
 			}
 		case <-time.After(patience):
 			t.Fatal("the message did not come")

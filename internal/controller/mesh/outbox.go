@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/process/wake"
 )
 
 const (
@@ -86,7 +87,7 @@ func (o *outbox) idle() bool {
 // flush writes a few small frames itself, if that takes no waiting, and leaves all else to serve.
 func (o *outbox) flush() {
 	if size := o.queued(); size > 0 && (size > maxDirect || !o.writeDirectly()) {
-		signal(o.wake)
+		wake.Signal(o.wake)
 	}
 }
 

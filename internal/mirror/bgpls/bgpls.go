@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 )
@@ -83,10 +84,8 @@ func (s *Speaker) Run(ctx context.Context) {
 			}
 			pause = redial
 		}
-		select {
-		case <-ctx.Done():
+		if !elapsed.Pause(ctx, pause) {
 			return
-		case <-time.After(pause):
 		}
 	}
 }

@@ -3,17 +3,13 @@ package transport
 import (
 	"context"
 	"net"
-	"time"
+
+	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 )
 
 // DialWatched is for callers with few connections. It insists four times a second, and returns a [Watchdog].
 func DialWatched(ctx context.Context, dial DialFunc, addr string) (net.Conn, error) {
-	conn, err := Insist(ctx, dial, addr, func(ctx context.Context) {
-		select {
-		case <-time.After(lookEvery):
-		case <-ctx.Done():
-		}
-	})
+	conn, err := Insist(ctx, dial, addr, func(ctx context.Context) { elapsed.Pause(ctx, lookEvery) })
 	if err != nil {
 		return nil, err
 	}

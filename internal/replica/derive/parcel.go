@@ -90,10 +90,7 @@ func Split(entries [][]byte, certified bool) (parcels []*Parcel) {
 	return parcels
 }
 
-// Sound reports whether the parcel has been checked, and every signature held.
-func (p *Parcel) Sound() bool { return p.stage == checked && len(p.refuted) == 0 }
-
-// Entries returns those of a Sound parcel.
+// Entries returns those of a parcel that has been checked, and whose every signature held.
 func (p *Parcel) Entries() []*evidence.Entry { return p.entries }
 
 // Retire frees the memory of the parcels of a final block, other than those that are in use. One that is wanted

@@ -1,7 +1,6 @@
 package lanes
 
 import (
-	"iter"
 	"time"
 )
 
@@ -68,19 +67,6 @@ func (t *Term[P]) watchLeader() {
 		at := s.highest.position(i)
 		if b := t.lanes[i].next(&at); b != nil && (b.ackers|excused).count() == len(t.lanes) {
 			s.ignoredAt = t.now
-		}
-	}
-}
-
-// Due yields the peers' batches that are due and held, and not final.
-func (t *Term[P]) Due() iter.Seq[P] {
-	return func(yield func(P) bool) {
-		for i := range t.lanes {
-			for _, b := range t.lanes[i].due {
-				if i != t.self && b.content != nil && !yield(b.content.record) {
-					return
-				}
-			}
 		}
 	}
 }

@@ -168,7 +168,7 @@ const (
 	ReportWork = 3*SignatureWork/2 + observationWork
 	// MaxBlockWork keeps a block's check to about 10 ms on four cores.
 	MaxBlockWork Work = 32 << 10
-	// MaxBlockEntries bounds a block or batch before its entries are parsed.
+	// MaxBlockEntries is the most entries that MaxBlockWork pays for.
 	MaxBlockEntries = int(MaxBlockWork / SignatureWork)
 )
 

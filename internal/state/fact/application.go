@@ -127,11 +127,6 @@ func (r *Reader) Outcome(app ident.Application, number uint64) (Outcome, bool) {
 	return Outcome{}, false
 }
 
-// Service reads one of an owner's services.
-func (r *Reader) Service(owner ident.Application, name string) (plan.Service, bool) {
-	return record(r, ServiceKey(owner, name), plan.DecodeService)
-}
-
 // Services reads a page of an owner's services, in byte order of name.
 func (r *Reader) Services(owner ident.Application, from []byte, limit int) Page[plan.Service] {
 	return page(r, ServiceKey(owner, ""), from, limit, func(_, value []byte) (plan.Service, error) { return plan.DecodeService(value) })

@@ -6,19 +6,13 @@ import (
 	"runtime"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/state/costs"
+	"github.com/cairn-sdn/cairn/lab/kit/cputime"
 	"github.com/cairn-sdn/cairn/lab/workload/gen"
 )
-
-func cpuTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It cannot fail for the process itself.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
 
 // BenchmarkStorm asks for routes between random switches, while 2,500 links change for each second
 // of the process's CPU time. So its routes/cpu-s include all upkeep, on whatever goroutine.
@@ -68,11 +62,11 @@ func BenchmarkServing(b *testing.B) {
 					g.Searched()
 				}
 				runtime.GC()
-				began := cpuTime()
+				began := cputime.Used()
 				g.At(s.tables[0]).Prepare()
-				b.ReportMetric(float64((cpuTime() - began).Milliseconds()), "start-ms")
+				b.ReportMetric(float64((cputime.Used() - began).Milliseconds()), "start-ms")
 				var took []time.Duration
-				began = cpuTime()
+				began = cputime.Used()
 				for version := 0; version < len(s.tables); version += stride {
 					asked, r := time.Now(), g.At(s.tables[version])
 					for range each {
@@ -80,7 +74,7 @@ func BenchmarkServing(b *testing.B) {
 					}
 					took = append(took, time.Since(asked))
 				}
-				b.ReportMetric(float64((cpuTime()-began).Microseconds())/float64(each*len(took)), "cpu-µs/route")
+				b.ReportMetric(float64((cputime.Used()-began).Microseconds())/float64(each*len(took)), "cpu-µs/route")
 				slices.Sort(took)
 				b.ReportMetric(took[len(took)*99/100].Seconds()*1000, "p99-ms")
 				b.ReportMetric(took[len(took)-1].Seconds()*1000, "longest-ms")
@@ -121,10 +115,10 @@ func benchmarkShapes(b *testing.B, perVersion time.Duration) {
 			r.Prepare()
 			runtime.GC()
 			var took []time.Duration
-			began := cpuTime()
+			began := cputime.Used()
 			for i := 0; b.Loop(); i++ {
 				if i%8 == 0 {
-					if due := int((cpuTime() - began) / perVersion); due > version {
+					if due := int((cputime.Used() - began) / perVersion); due > version {
 						// The storm plays backwards once it has run out.
 						last := len(s.tables) - 1
 						r, version = g.At(s.tables[last-max(due%(2*last)-last, last-due%(2*last))]), due
@@ -134,7 +128,7 @@ func benchmarkShapes(b *testing.B, perVersion time.Duration) {
 				r.Route(rng.Uint32N(n), rng.Uint32N(n))
 				took = append(took, time.Since(asked))
 			}
-			b.ReportMetric(float64(b.N)/(cpuTime()-began).Seconds(), "routes/cpu-s")
+			b.ReportMetric(float64(b.N)/(cputime.Used()-began).Seconds(), "routes/cpu-s")
 			slices.Sort(took)
 			b.ReportMetric(float64(took[len(took)*99/100].Microseconds()), "p99-µs")
 		})

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/state/costs"
 	"github.com/cairn-sdn/cairn/internal/state/route"
+	"github.com/cairn-sdn/cairn/lab/kit/cputime"
 	"github.com/cairn-sdn/cairn/lab/workload/gen"
 )
 
@@ -17,7 +18,7 @@ func BenchmarkSteady(b *testing.B) {
 	for b.Loop() {
 		g, rng, n := layOut(b, s.Topology), rand.New(rand.NewPCG(1, 0)), uint32(len(s.Switches))
 		var h route.Hierarchy
-		began, fell, routes := cpuTime(), map[uint32]int{}, 0
+		began, fell, routes := cputime.Used(), map[uint32]int{}, 0
 		for version := 4; version < len(s.tables); version += 4 {
 			for link := range costs.Diff(s.tables[version-4], s.tables[version]) {
 				if s.tables[version].At(link) == costs.Unusable {
@@ -31,6 +32,6 @@ func BenchmarkSteady(b *testing.B) {
 				routes++
 			}
 		}
-		b.ReportMetric(float64((cpuTime()-began).Microseconds())/float64(routes), "cpu-µs/route")
+		b.ReportMetric(float64((cputime.Used()-began).Microseconds())/float64(routes), "cpu-µs/route")
 	}
 }

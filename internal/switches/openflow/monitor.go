@@ -7,6 +7,8 @@ import (
 	"maps"
 	"slices"
 	"sync"
+
+	"github.com/cairn-sdn/cairn/internal/process/wake"
 )
 
 // Monitor keeps a copy of a switch's flows, and tells of each change. Its methods are safe for concurrent use.
@@ -88,10 +90,7 @@ func (m *Monitor) run() {
 }
 
 func (m *Monitor) signal() {
-	select {
-	case m.wake <- struct{}{}:
-	default:
-	}
+	wake.Signal(m.wake)
 }
 
 func (m *Monitor) receive(event Event) {

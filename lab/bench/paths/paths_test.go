@@ -7,11 +7,11 @@ import (
 	"runtime"
 	"runtime/pprof"
 	"slices"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/controller/forwarding"
+	"github.com/cairn-sdn/cairn/lab/kit/cputime"
 	"github.com/cairn-sdn/cairn/lab/workload/gen"
 )
 
@@ -43,11 +43,7 @@ func spread(all []time.Duration) string {
 	return fmt.Sprintf("%d, p50 %v, p90 %v, p99 %v, max %v", len(all), at(50), at(90), at(99), at(100))
 }
 
-func cpu() time.Duration {
-	var used syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &used)
-	return time.Duration(used.Utime.Nano() + used.Stime.Nano()).Round(time.Millisecond)
-}
+func cpu() time.Duration { return cputime.Used().Round(time.Millisecond) }
 
 func heapMiB() int {
 	var stats runtime.MemStats

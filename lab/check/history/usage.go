@@ -2,10 +2,11 @@ package history
 
 import (
 	"context"
-	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"github.com/cairn-sdn/cairn/lab/kit/cputime"
 )
 
 // RecordUsage samples this process each second until ctx ends. Fill, unless nil, adds what only
@@ -14,11 +15,7 @@ func (w *Writer) RecordUsage(ctx context.Context, fill func(*Usage)) {
 	tick := time.NewTicker(time.Second)
 	defer tick.Stop()
 	for w != nil {
-		usage := new(Usage)
-		var used syscall.Rusage
-		if syscall.Getrusage(syscall.RUSAGE_SELF, &used) == nil {
-			usage.CpuMicros = time.Duration(used.Utime.Nano() + used.Stime.Nano()).Microseconds()
-		}
+		usage := &Usage{CpuMicros: cputime.Used().Microseconds()}
 		// Getrusage's own peak would include that of the parent, which survives exec.
 		if self, err := procfs.Self(); err == nil {
 			status, _ := self.NewStatus()
