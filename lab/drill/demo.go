@@ -7,20 +7,20 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/cairn-sdn/cairn/client"
-	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/lab/drill/clock"
 	"github.com/cairn-sdn/cairn/lab/drill/runfolder"
 	"github.com/cairn-sdn/cairn/lab/workload"
 	"github.com/cairn-sdn/cairn/lab/workload/gen"
 )
 
-const forger = "c4"
+const (
+	forger       = "c4"
+	demoServices = 30
+)
 
 // story is what befalls the demo's controllers, and what is said just before.
 var story = []struct {
@@ -38,7 +38,7 @@ var story = []struct {
 }
 
 func demoCommand() *cobra.Command {
-	d := Drill{Options: Options{Patience: defaultPatience, Every: 3 * time.Second}}
+	d := Drill{Options: Options{Patience: defaultPatience, Every: 5 * time.Second}, quiet: 2 * time.Second}
 	d.Controllers, d.ReadRate = defaultControllers, runfolder.AutoReadRate
 	cmd := &cobra.Command{
 		Use:   "demo",
@@ -64,16 +64,20 @@ func demoCommand() *cobra.Command {
 }
 
 func demo(ctx context.Context, d Drill) error {
-	w, err := gen.Generate("demo", 1, gen.Overrides{})
+	w, err := gen.Generate("demo", 1, gen.Overrides{Services: new(demoServices)})
 	if err != nil {
 		return err
 	}
 	for _, scene := range story {
 		w.Faults = append(w.Faults, scene.Fault)
 	}
-	var routeErr error
-	d.alongside = tellStory
-	d.settled = func(ctx context.Context, r *rig) { routeErr = showRoute(ctx, r, w) }
+	var sceneErr error
+	written := make(chan error, 1)
+	d.alongside = func(ctx context.Context, r *rig, zero time.Time) {
+		go func() { written <- showWrite(ctx, r, w, zero) }()
+		tellStory(ctx, r, zero)
+	}
+	d.settled = func(ctx context.Context, r *rig) { sceneErr = errors.Join(<-written, showRoute(ctx, r, w)) }
 	_, _ = fmt.Fprint(d.Output, "Cairn: real controller processes, simulated switches that sign what they see, and a fiber-cut storm.\n\n")
 	r, err := d.Run(ctx, w)
 	if err != nil {
@@ -82,7 +86,8 @@ func demo(ctx context.Context, d Drill) error {
 	if !slices.Contains(r.Convicted, forger) {
 		err = fmt.Errorf("%s forged links, and was not convicted", forger)
 	}
-	return cmp.Or(conclude(d.Output, r), routeErr, err)
+	showCuts(d.Output, r.Services)
+	return cmp.Or(conclude(d.Output, r), sceneErr, err)
 }
 
 // tellStory announces each attack, and each conviction as the certified view shows it.
@@ -110,44 +115,4 @@ func tellStory(ctx context.Context, r *rig, zero time.Time) {
 		}
 		return false
 	})
-}
-
-// showRoute asks each honest controller, on its own, for a route that must pass a firewall.
-func showRoute(ctx context.Context, r *rig, w *workload.Workload) error {
-	c, err := r.folder.Client()
-	if err != nil {
-		return err
-	}
-	defer c.Close()
-	var pairs []client.Pair
-	for _, q := range w.Queries {
-		pairs = append(pairs, client.Pair(q))
-	}
-	routes, err := c.Routes(ctx, pairs)
-	if err != nil {
-		return err
-	}
-	i := slices.IndexFunc(routes, func(r client.Route) bool { return r.Waypoint > 0 && r.Waypoint < len(r.Path)-1 })
-	if i < 0 {
-		return errors.New("no route passes a firewall")
-	}
-	want := routes[i]
-	r.say("The storm is over. The route from %s to %s must pass a %s. At version %d:", pairs[i].Src, pairs[i].Dst, netfile.Firewall, want.Version)
-	liars := r.controllers.Liars()
-	for _, state := range r.controllers.States() {
-		if slices.Contains(liars, state.Name) {
-			r.say("  %s  is a liar", state.Name)
-			continue
-		}
-		got, err := c.Route(ctx, pairs[i].Src, pairs[i].Dst, client.At(want.Version), client.From(state.Name))
-		if err != nil {
-			return err
-		}
-		if !slices.Equal(got.Path, want.Path) || got.Waypoint != want.Waypoint {
-			return fmt.Errorf("%s gives the route %v, and the others %v", state.Name, got.Path, want.Path)
-		}
-		got.Path[got.Waypoint] = "[" + got.Path[got.Waypoint] + "]"
-		r.say("  %s  cost %d: %s", state.Name, got.Cost, strings.Join(got.Path, " "))
-	}
-	return nil
 }

@@ -33,6 +33,8 @@ type Drill struct {
 	// alongside, if set, runs while the schedule plays, and settled once all is certified.
 	alongside func(ctx context.Context, r *rig, zero time.Time)
 	settled   func(context.Context, *rig)
+	// quiet, if set, takes the place of stormQuiet.
+	quiet time.Duration
 }
 
 // Run plays w. It returns an error only if there is no result; the result says whether it passed.
@@ -87,7 +89,7 @@ func (d Drill) conduct(r *rig, w *workload.Workload, stopNarrating func()) (trou
 		return nil, err
 	}
 	note(r.crew.await(r.ctx, history.Stage_STAGE_SETTLED, r.Patience))
-	r.crew.awaitCalm(r.ctx)
+	r.crew.awaitCalm(r.ctx, cmp.Or(d.quiet, stormQuiet))
 	stopNarrating()
 	if d.settled != nil {
 		d.settled(r.ctx, r)

@@ -34,9 +34,9 @@ func (r *rig) awaitServices() error {
 }
 
 // awaitCalm gives the services time to return to their routes after the storm. The record shows whether they did.
-func (c *crew) awaitCalm(ctx context.Context) {
+func (c *crew) awaitCalm(ctx context.Context, quiet time.Duration) {
 	if p := c.total(); p.Installs > 0 {
-		c.awaitRules(ctx, stormQuiet, p.Carried)
+		c.awaitRules(ctx, quiet, p.Carried)
 	}
 }
 
