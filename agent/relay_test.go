@@ -20,7 +20,7 @@ type tally struct{ atomic.Int64 }
 func (t *tally) Install(set, _ []*pb.Flow) { t.Add(int64(len(set))) }
 
 func (b *box) Problem(_ agent.Controller, err error) {
-	if errors.Is(err, decision.ErrUnsealed) {
+	if errors.Is(err, decision.ErrUncertified) {
 		b.lied.Store(true)
 	}
 }

@@ -24,7 +24,7 @@ type runner struct {
 	mu        sync.Mutex
 	machine   *reporter.Machine
 	uplinks   []*uplink
-	decisions decision.Gate
+	decisions decision.ReplayGuard
 	events    []event
 	timer     *time.Timer
 	alarm     time.Time

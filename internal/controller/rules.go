@@ -14,7 +14,7 @@ import (
 // newDispatcher connects the services' rules to the ring, the peers and the switches.
 func (c *controller) newDispatcher() *dispatch.Dispatcher {
 	return dispatch.New(dispatch.Config{
-		Ring: c.ring, Routers: &c.routers, Signer: c.signer, Share: c.shareSeal, Decide: c.gateway.Decide,
+		Ring: c.ring, Routers: &c.routers, Signer: c.signer, Share: c.shareSignature, Decide: c.gateway.Decide,
 		Slow:    c.strain.slowAt.get,
 		Offence: func(m ident.Member, err error) { c.tally.record(c.nameOf(m), err) },
 		Derived: func(took time.Duration, s forwarding.Summary) {
@@ -28,7 +28,7 @@ func (c *controller) newDispatcher() *dispatch.Dispatcher {
 	})
 }
 
-func (c *controller) shareSeal(seal *pb.DecisionSeal) {
+func (c *controller) shareSignature(seal *pb.DecisionSeal) {
 	var peers []ident.Member
 	for _, m := range c.ring.Lineage().Roster().Members {
 		if m.ID != c.signer.ID {

@@ -30,7 +30,7 @@ func (c *controller) heedVouchers(ctx context.Context, disk vfs.FS) error {
 		if !store.Vouched(disk, c.config.DataDir) {
 			continue
 		}
-		if c.post(replica.Vouched{}); c.writer.marked.Load() {
+		if c.post(replica.Vouched{}); c.writer.moved.Load() {
 			if err := store.Unvouch(disk, c.config.DataDir); err != nil {
 				return err
 			}

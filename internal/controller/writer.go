@@ -39,7 +39,7 @@ type writer struct {
 	store *store.Store
 	// watermark follows the log, and marked is set once this run has moved it.
 	watermark *watermark.File
-	marked    atomic.Bool
+	moved     atomic.Bool
 	// keepBlocks makes the copy of the final blocks durable, before a checkpoint trims them from the log.
 	keepBlocks func() error
 	// Both pass an event to the loop. Bring may take a turn, and post never does.
@@ -132,7 +132,7 @@ func (w *writer) commit(group []write, background *errgroup.Group) error {
 		if err := w.watermark.Set(*mark); err != nil {
 			return err
 		}
-		w.marked.Store(true)
+		w.moved.Store(true)
 	}
 	w.unsynced = 0
 	w.metrics.sync.Observe(time.Since(began).Seconds())

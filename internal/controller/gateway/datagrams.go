@@ -45,16 +45,16 @@ func (g *Gateway) listed(key transport.Key) *keys.Verifier[keys.Switch] {
 // takeDatagrams takes a message, unless its key has left the plan or its switch has had more than its share.
 func (g *Gateway) takeDatagrams(p *datagram.Path, message []byte) {
 	if sw, listed := g.core.Plan().WithKey(p.Holder()); listed && g.core.Admit(time.Now(), sw, len(message)) == 0 {
-		g.receive(sw, delivery.Path{Way: sealed{p}}, message)
+		g.receive(sw, delivery.Path{Way: datagramWay{p}}, message)
 	}
 }
 
-// sealed is the way by datagrams.
-type sealed struct{ *datagram.Path }
+// datagramWay is the way by datagrams.
+type datagramWay struct{ *datagram.Path }
 
-func (s sealed) key() transport.Key { return s.Holder() }
+func (s datagramWay) key() transport.Key { return s.Holder() }
 
-func (s sealed) send(m *pb.HomeMessage) bool {
+func (s datagramWay) send(m *pb.HomeMessage) bool {
 	size := m.SizeVT()
 	if size > datagram.MaxMessage {
 		return false

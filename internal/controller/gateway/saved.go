@@ -116,7 +116,7 @@ func (g *Gateway) saveContacts(path string) (size int, err error) {
 		said, described := new(pb.SwitchMessage), make([]byte, 0, maxContact)
 		for _, c := range contacts {
 			c.Describe(said)
-			if way, ok := c.Path.Way.(sealed); ok {
+			if way, ok := c.Path.Way.(datagramWay); ok {
 				n, _ := w.Write(transport.AppendMessage(transport.AppendFrame(w.AvailableBuffer(), way.Append(described)), said)) // Flush tells.
 				size += n
 			}
@@ -140,7 +140,7 @@ func (g *Gateway) restoreContacts(conn transport.UDPConn, raw []byte) {
 			continue
 		}
 		if sw, listed := g.core.Plan().WithKey(p.Holder()); listed {
-			g.core.Restore(time.Now(), sw, delivery.Path{Way: sealed{p}}, m)
+			g.core.Restore(time.Now(), sw, delivery.Path{Way: datagramWay{p}}, m)
 		}
 	}
 }

@@ -1,7 +1,7 @@
 // Package decision proves to a switch that f+1 controllers derived a change of its rules.
 //
 // Each controller puts all the switches' changes at a version in one Merkle tree, and signs the root.
-// The controllers exchange those signatures, and f+1 that match are a seal. So any one home can prove
+// The controllers exchange those signatures, and f+1 that match are a certificate. So any one home can prove
 // a switch's change, and a version costs a controller one signature however many switches it touches.
 package decision
 
@@ -46,24 +46,24 @@ func (s *Set) Root() ident.Hash { return s.tree.Root() }
 func (s *Set) Changes() map[ident.Switch][]byte { return s.changes }
 
 // Prove returns the decision for a switch that has a change.
-func (s *Set) Prove(sw ident.Switch, seal *pb.DecisionSeal) *pb.Decision {
-	return &pb.Decision{Change: s.changes[sw], Proof: s.tree.AppendProof(nil, keyOf(sw)), Seal: seal}
+func (s *Set) Prove(sw ident.Switch, certificate *pb.DecisionSeal) *pb.Decision {
+	return &pb.Decision{Change: s.changes[sw], Proof: s.tree.AppendProof(nil, keyOf(sw)), Seal: certificate}
 }
 
-// Gate lets a switch's decisions through in order. Its zero value has let none through.
+// ReplayGuard lets a switch's decisions through in order. Its zero value has let none through.
 //
 // It needs no disk. A change names the boot that its version shows, and an agent starts by committing
 // a new boot, so whatever it admits is newer than all that any earlier agent installed.
-type Gate struct{ epoch, version uint64 }
+type ReplayGuard struct{ epoch, version uint64 }
 
 // Admit returns the change that a decision proves. It returns neither change nor error for one that
 // is no newer than the last, or is of another epoch or boot, as an honest home's may be.
-func (g *Gate) Admit(seals Checker, roster *cert.Roster, sw ident.Switch, boot uint64, d *pb.Decision) (*pb.RuleChange, error) {
-	seal := d.GetSeal()
-	if seal.GetEpoch() != roster.Epoch || seal.Epoch == g.epoch && seal.Version <= g.version {
+func (g *ReplayGuard) Admit(checker Checker, roster *cert.Roster, sw ident.Switch, boot uint64, d *pb.Decision) (*pb.RuleChange, error) {
+	certificate := d.GetSeal()
+	if certificate.GetEpoch() != roster.Epoch || certificate.Epoch == g.epoch && certificate.Version <= g.version {
 		return nil, nil
 	}
-	root, err := ident.HashOf(seal.Root)
+	root, err := ident.HashOf(certificate.Root)
 	if err != nil {
 		return nil, fmt.Errorf("the decision's root: %w", err)
 	}
@@ -71,7 +71,7 @@ func (g *Gate) Admit(seals Checker, roster *cert.Roster, sw ident.Switch, boot u
 	if hash := ident.Sum(d.Change); err != nil || !slices.Equal(value, hash[:]) {
 		return nil, errors.New("the decision's proof does not show this change as this switch's")
 	}
-	if err := seals.Check(roster, seal); err != nil {
+	if err := checker.Check(roster, certificate); err != nil {
 		return nil, err
 	}
 	change := new(pb.RuleChange)
@@ -86,6 +86,6 @@ func (g *Gate) Admit(seals Checker, roster *cert.Roster, sw ident.Switch, boot u
 			return nil, fmt.Errorf("malformed rule: %w", err)
 		}
 	}
-	g.epoch, g.version = seal.Epoch, seal.Version
+	g.epoch, g.version = certificate.Epoch, certificate.Version
 	return change, nil
 }

@@ -13,8 +13,8 @@ const boot = 3
 
 type cluster struct {
 	*viewtest.Net
-	gate  decision.Gate
-	seals decision.Cache
+	gate    decision.ReplayGuard
+	checker decision.Cache
 }
 
 func newCluster(tb testing.TB) *cluster { return &cluster{Net: viewtest.New(tb, viewtest.Ring(3, 1))} }
@@ -25,15 +25,15 @@ func (c *cluster) decide(version uint64, port string, signers ...ident.Member) *
 		0: {Boot: boot}, 1: {Boot: boot, Set: []*pb.Flow{viewtest.Flow(1, port)}},
 	})
 	root := set.Root()
-	seal := &pb.DecisionSeal{Epoch: 1, Version: version, Root: root[:]}
+	certificate := &pb.DecisionSeal{Epoch: 1, Version: version, Root: root[:]}
 	for _, m := range signers {
-		seal.Signatures = append(seal.Signatures, decision.Sign(c.Signer(m), 1, version, root).Signatures...)
+		certificate.Signatures = append(certificate.Signatures, decision.Sign(c.Signer(m), 1, version, root).Signatures...)
 	}
-	return set.Prove(1, seal)
+	return set.Prove(1, certificate)
 }
 
 func (c *cluster) admit(d *pb.Decision) (*pb.RuleChange, error) {
-	return c.gate.Admit(&c.seals, c.Plan.Roster(), 1, boot, d)
+	return c.gate.Admit(&c.checker, c.Plan.Roster(), 1, boot, d)
 }
 
 func TestTwoLiarsCannotMakeADecision(t *testing.T) {
@@ -80,8 +80,8 @@ func TestAnOlderDecisionNeverFollowsANewer(t *testing.T) {
 			t.Errorf("version %d gives %v, %v", step.version, change, err)
 		}
 	}
-	var restarted decision.Gate
-	if change, err := restarted.Admit(&c.seals, c.Plan.Roster(), 1, boot+1, c.decide(7, "e0", 1, 2, 3)); change != nil || err != nil {
+	var restarted decision.ReplayGuard
+	if change, err := restarted.Admit(&c.checker, c.Plan.Roster(), 1, boot+1, c.decide(7, "e0", 1, 2, 3)); change != nil || err != nil {
 		t.Errorf("after a restart, a decision of the boot before gives %v, %v", change, err)
 	}
 }
@@ -92,7 +92,7 @@ func FuzzAdmit(f *testing.F) {
 	f.Add(raw)
 	f.Fuzz(func(t *testing.T, raw []byte) {
 		d := new(pb.Decision)
-		if c.gate = (decision.Gate{}); d.UnmarshalVT(raw) != nil {
+		if c.gate = (decision.ReplayGuard{}); d.UnmarshalVT(raw) != nil {
 			return
 		}
 		if change, _ := c.admit(d); change != nil && (d.Seal.Version != 5 || change.Set[0].Actions[0].GetOutput() != "e0") {

@@ -193,7 +193,7 @@ type problems struct {
 }
 
 func (p *problems) Problem(_ agent.Controller, err error) {
-	if errors.Is(err, decision.ErrUnsealed) {
+	if errors.Is(err, decision.ErrUncertified) {
 		p.unsealed.Add(1)
 	}
 }
