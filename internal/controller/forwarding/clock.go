@@ -19,8 +19,8 @@ const (
 	// These periods, in ticks, spread work over rounds. Nothing is safe or unsafe by them. They are odd, since
 	// controllers that are behind decide only every second, fourth or eighth round.
 	tidyEvery, reviewEvery, slowReviewEvery = 21, 63, 3 * reviewEvery
-	// idleEvery is the time between the rounds of a plan that has never had a service.
-	idleEvery = 64
+	// idleEvery is the time between the rounds of a plan that has never had a service. Two fall in each turn of the bypasses' sweeps.
+	idleEvery = 16
 
 	// A storm is over stormPorts changes of ports in this second of block time and the two before.
 	stormPorts, stormSeconds, aftermathSeconds = 512, 3, 30

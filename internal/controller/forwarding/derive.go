@@ -77,6 +77,9 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	x, a := &d.index, &d.index.agenda
+	if x.sleepTo(r.View) {
+		return nil
+	}
 	x.advance(r.View)
 	w := &work{
 		Round: r, index: x, now: r.View.Time(), storm: x.weather.storm(r.View.Time()),
@@ -165,7 +168,9 @@ func (w *work) serve(services iter.Seq[*service], bound int, routed func(*servic
 // place in a queue, which takes as many rounds as there are places, however slow those are.
 func (w *work) ripened(share uint16) iter.Seq[*service] {
 	return func(yield func(*service) bool) {
-		w.agenda.ripe.from(share, func(s *service) bool { return s.parked || !w.fresh(s.spareLaid, w.now) || yield(s) })
+		w.agenda.ripe.from(share, func(s *service) bool {
+			return s.parked || w.finished.has(s) || !w.fresh(s.spareLaid, w.now) || yield(s)
+		})
 	}
 }
 

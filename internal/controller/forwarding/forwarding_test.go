@@ -163,9 +163,9 @@ func TestAPathIsLaidAgainWhenRanksRunOut(t *testing.T) {
 	}
 }
 
-func TestANetworkWithNoServicesHasOneRoundACycle(t *testing.T) {
+func TestANetworkWithNoServicesHasOneRoundInSixteen(t *testing.T) {
 	n, rounds := viewtest.New(t, viewtest.Ring(3, 1)), 0
-	for v := n.View; v.Version() < n.View.Version()+3*64; {
+	for v := n.View; v.Version() < n.View.Version()+3*16; {
 		before := v.Time()
 		v = v.Edit().Finish(v.Version()+1, before+forwarding.Tick.Microseconds())
 		if _, is := forwarding.RoundAt(v, before); is {

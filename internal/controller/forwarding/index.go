@@ -69,6 +69,9 @@ type index struct {
 	weather    weather
 	agenda     agenda
 	summary    Summary
+	// bypassFlows counts the bypasses' rules, and slept says that versions have been passed over.
+	bypassFlows int
+	slept       bool
 	// pathless counts the operators' services that get no further than their first switch.
 	pathless int
 
@@ -99,7 +102,7 @@ type holder struct {
 // advance moves to another version, at a cost that follows what differs. It leaves the services for settle to file.
 func (x *index) advance(v *view.View) {
 	var was merkle.Tree
-	if recovery := v.Plan().Roster().LastRecovery; x.view == nil || recovery != x.recovery || v.Plan().NumSwitches() < len(x.switches) {
+	if recovery := v.Plan().Roster().LastRecovery; x.view == nil || recovery != x.recovery || v.Plan().NumSwitches() < len(x.switches) || x.slept && !x.workless(v) {
 		*x = index{recovery: recovery, services: make(map[uint32]*service, v.NumServices()), unused: make([]service, v.NumServices()), wires: wires{byEnd: map[end]*wire{}}, weather: weather{}}
 		x.agenda.dropping.order, x.agenda.broken.order, x.agenda.written = byLast, byBreak, map[ident.Application]*intake{}
 	} else {
@@ -128,7 +131,9 @@ func (x *index) advance(v *view.View) {
 	}
 	x.refenced = nil
 	x.followTouched()
-	x.dropUnused()
+	if x.dropUnused(); x.slept && !x.workless(v) {
+		x.advance(v)
+	}
 }
 
 // followTouched finds the paths of the touched services. It does on several cores the part that changes nothing but one service.
@@ -341,6 +346,8 @@ func (x *index) note(sw ident.Switch, r *report) {
 	case cookie&rule.CookieMask == rule.BypassCookie || cookie == rule.FailoverCookie:
 		if rule.FailsOver(r.flow) {
 			x.switches[sw].tableDate = r.rule.date * int64(max(r.delta, 0))
+		} else if cookie != rule.FailoverCookie {
+			x.bypassFlows += r.delta
 		}
 		x.bypasses.Note(sw, r.flow, r.rule.date, r.delta)
 	}

@@ -8,152 +8,229 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 )
 
-// A switch that boots has lost its rules, but the rest of each path is still there. One rule joins the two parts again, with no
-// search and no acknowledgement, if the view shows where the lost one led: no sweep takes a rule that a path leads to.
+// A switch that boots has lost its rules, but the rest of each path is still there. The lost rules join the parts again, with no search.
+// No sweep takes a rule that a path leads to. So only where the view leaves open which way the path went must a switch acknowledge the break.
 
-const (
-	// rejoinWork bounds the services that a round looks at.
-	rejoinWork = 16384
-	// maxEmptied bounds the search among emptied switches.
-	maxEmptied = 64
-)
+// rejoinWork bounds the services that a round looks at.
+const rejoinWork = 16384
 
-// emptiedSince reports whether a switch's table may have been emptied after a time.
-func (x *index) emptiedSince(sw ident.Switch, at int64) bool {
-	since := x.switches[sw].tableDate
-	return since == 0 || since > at
-}
-
-// severed reports whether a path ends at a rule that its switch lacks, and has others beyond it or needs none.
+// severed reports whether a path ends at a rule that its switch lacks, and may have others beyond it.
 func (s *service) severed() bool { return s.last().rule == nil && len(s.rules) > 0 }
 
 // rejoinAll gives the emptied switches their rules back, whether or not their links are up yet.
 func (w *work) rejoinAll(share uint16) {
-	left := rejoinWork
+	left, j := rejoinWork, joint{work: w, clearings: map[ident.Switch][]*clearing{}}
 	w.agenda.severed.from(share, func(s *service) bool {
-		if action, ok := w.lostAction(s); ok {
-			w.finished.put(s, true)
-			w.out.set(repair, s, s.last().place, action, nil)
+		if _, lacks := w.lacksPort(s); !lacks && !w.entering.has(s) && w.incumbents[s] == nil {
+			j.rejoin(s)
 		}
 		left--
 		return left > 0
 	})
 }
 
-// lostAction returns what the rule at the end of a severed path should do, if that is certain.
-func (w *work) lostAction(s *service) (rule.Action, bool) {
-	lost := entry{place: s.last().place}
-	if _, lacks := w.lacksPort(s); lacks || w.switches[lost.sw].tableDate == 0 || w.deaf(lost.sw) || w.entering.has(s) || w.incumbents[s] != nil {
-		return rule.Action{}, false
-	}
-	if lost.setAction(s.exit().Action()); w.keepsStage(s, &lost) {
-		return lost.action(), true
-	}
-	var next *entry
-	var link uint32
-	for e := range s.spare() {
-		if w.couldFollow(s, e) && (next == nil || e.rank() < next.rank()) {
-			if l, joined := w.bestLink(lost.sw, e.sw); joined {
-				next, link = e, l
-			}
-		}
-	}
-	if next == nil || !w.mustFollow(s, next) || !s.entered() && !w.mayEnter(s, next) {
-		return rule.Action{}, false
-	}
-	return rule.Action{Port: w.plan.Link(link).From(lost.sw).Port, Next: next.label}, true
+// joint is the rejoining of one path after another.
+type joint struct {
+	*work
+	clearings map[ident.Switch][]*clearing
+
+	s *service
+	// No sweep has been decided since.
+	since int64
+	// lost has the rules to set, and doubtful those of the old ones that a sweep may be about to take.
+	lost     []entry
+	doubtful []*entry
+	// beside has the rules that a lost one may have led to, and part those from one gap to the next.
+	beside, part []*entry
 }
 
-// couldFollow reports whether a rule is further on than the lost one, and in the same part of the way.
-func (w *work) couldFollow(s *service, e *entry) bool {
-	lost := entry{place: s.last().place, Next: e.label}
-	return e.rank() < lost.rank() && w.keepsStage(s, &lost) && e.label.Service() == s.ID && e.label.IPv6() == s.Prefix.Addr().Is6()
+func (j *joint) rejoin(s *service) {
+	at := s.last().place
+	j.s, j.since, j.lost, j.doubtful = s, min(max(j.switches[at.sw].tableDate, j.past(s.laid)), j.now), j.lost[:0], j.doubtful[:0]
+	for more := true; more; {
+		var ok bool
+		if at, more, ok = j.bridge(at); !ok {
+			return
+		}
+	}
+	sure := true
+	for _, e := range j.doubtful {
+		sure = (j.fresh(e.date, j.since) || j.acknowledged(e.sw, j.since)) && sure
+	}
+	// A switch may never answer. So in time a repair gets its turn too, and outside a storm it waits for no acknowledgement.
+	j.finished.put(s, (sure || j.storm) && (j.now-j.since < window || !j.due(s.ID, tidyEvery)))
+	for i := 0; sure && i < len(j.lost); i++ {
+		j.out.set(repair, s, j.lost[i].place, j.lost[i].action(), nil)
+	}
+}
+
+// bridge works out the rules for the gap that begins at a place, and returns where the next one does.
+func (j *joint) bridge(at place) (next place, more, ok bool) {
+	s := j.s
+	if j.switches[at.sw].tableDate == 0 || j.deaf(at.sw) {
+		return at, false, false
+	}
+	filtered := place{at.sw, at.label.Waypoint().Label(s.ID, at.label.IPv6(), rule.Filtering, at.rank()-1, 0)}
+	if filter := (entry{place: at, Next: filtered.label, Filter: true}); at.label != 0 && s.role != "" && j.keepsStage(s, &filter) && s.find(filtered) == nil {
+		filter.setAction(rule.Action{Next: filtered.label, Filter: true})
+		j.lost, at = append(j.lost, filter), filtered
+	}
+	if last := (entry{place: at}); at.sw == s.To {
+		if last.setAction(s.exit().Action()); j.keepsStage(s, &last) {
+			j.lost = append(j.lost, last)
+			// Else a neighbour could draw a new service to itself, by reporting a rule.
+			return at, false, s.entered() || j.emptiedSince(s.To, j.oldest())
+		}
+	}
+	c := j.clearingAt(at.sw, j.oldest()+window)
+	first := j.cheapest(at, c)
+	if first == nil || !j.span(at, first, c) {
+		return at, false, false
+	}
+	if next, more, ok = j.follow(first); !ok {
+		return at, false, false
+	}
+	certain := j.certain(c)
+	j.doubtful = append(j.doubtful, j.part[:certain]...)
+	return next, more, !more || certain < len(j.part) // An old way that is half swept has gaps too.
+}
+
+func (j *joint) oldest() int64 {
+	oldest := j.now
+	for e := range j.s.spare() {
+		oldest = min(oldest, j.past(e.date))
+	}
+	return oldest
+}
+
+// couldFollow reports whether a rule is further on than a lost one, and in the same part of the way.
+func (j *joint) couldFollow(at place, e *entry) bool {
+	s := j.s
+	return e.rank() < at.rank() && e.label.Service() == s.ID && e.label.IPv6() == s.Prefix.Addr().Is6() && j.keepsStage(s, &entry{place: at, Next: e.label})
+}
+
+// cheapest returns the rule beside a clearing that a lost one is to lead to, or nil. Among several it goes by the links' floors, so
+// a switch that reports a false rule draws no more traffic than a route would give it.
+func (j *joint) cheapest(at place, c *clearing) *entry {
+	j.beside = j.beside[:0]
+	for e := range j.s.spare() {
+		if _, near := c.near[e.sw]; near && j.couldFollow(at, e) {
+			j.beside = append(j.beside, e)
+		}
+	}
+	var best *entry
+	for _, e := range j.beside {
+		hops := c.near[e.sw].hops
+		if hops == 0 || hops > 1 && slices.ContainsFunc(j.beside, func(before *entry) bool { return before.Next == e.label }) {
+			continue
+		}
+		if best == nil || c.near[e.sw].floor+j.floorFrom(e) < c.near[best.sw].floor+j.floorFrom(best) {
+			best = e
+		}
+	}
+	return best
+}
+
+func (j *joint) floorFrom(first *entry) (floor uint64) {
+	j.follow(first)
+	for _, e := range j.part {
+		if link, planned := j.plan.LinkAt(e.sw, e.action().Port); planned {
+			floor += uint64(j.plan.Link(link).Floor)
+		}
+	}
+	return floor
+}
+
+// span adds the rules that lead from a place through a clearing to one that is left.
+func (j *joint) span(at place, to *entry, c *clearing) bool {
+	s, next := j.s, to.place
+	_, top := next.label.Waypoint().Band(next.label.Leg(s.role.Len()), max(1, s.role.Len()))
+	fall := min(rankGap, (max(min(top, at.rank()), next.rank())-next.rank())/uint32(c.near[to.sw].hops))
+	for next != at {
+		e := entry{place: at}
+		e.sw = c.near[next.sw].before
+		link, ok := j.bestLink(e.sw, next.sw)
+		if !ok {
+			return false
+		}
+		action := rule.Action{Port: j.plan.Link(link).From(e.sw).Port, Next: next.label}
+		if e.setAction(action); e.sw != at.sw {
+			e.label = to.label.Waypoint().Label(s.ID, to.label.IPv6(), to.label.Stage(), next.rank()+fall, saltOf(action))
+			if fall == 0 || j.deaf(e.sw) || s.find(e.place) != nil || !j.keepsStage(s, &e) {
+				return false
+			}
+		}
+		j.lost, next = append(j.lost, e), e.place
+	}
+	return true
 }
 
 // bestLink returns the cheapest link between two switches that is not withheld. One that is down goes by its floor, and comes last.
-func (w *work) bestLink(from, to ident.Switch) (best uint32, found bool) {
+func (x *index) bestLink(from, to ident.Switch) (best uint32, found bool) {
 	var least uint64
-	for link := range w.linksBetween(from, to) {
-		cost := uint64(w.View.Costs().At(link))
+	for link := range x.linksBetween(from, to) {
+		cost := uint64(x.view.Costs().At(link))
 		if cost == uint64(costs.Unusable) {
-			cost = 1<<32 + uint64(w.plan.Link(link).Floor)
+			cost = 1<<32 + uint64(x.plan.Link(link).Floor)
 		}
-		if (!found || cost < least) && !w.withholds(link) {
+		if (!found || cost < least) && !x.withholds(link) {
 			best, least, found = link, cost, true
 		}
 	}
 	return best, found
 }
 
-func (w *work) withholds(link uint32) bool {
-	return w.View.Costs().At(link) == costs.Unusable && w.withheld(link)
+func (x *index) withholds(link uint32) bool {
+	return x.view.Costs().At(link) == costs.Unusable && x.withheld(link)
 }
 
-// mustFollow reports whether the lost rule led to another, if only by way of more that are lost. It might instead have led
-// through emptied switches to any rule beside those, and then the other may be of an old way that is being swept.
-func (w *work) mustFollow(s *service, next *entry) bool {
-	lost, sweepable := s.last().place, w.past(next.date)+window
-	emptied := append(make([]ident.Switch, 0, maxEmptied), lost.sw)
-	for i := 0; i < len(emptied); i++ {
-		for _, link := range w.plan.LinksOf(emptied[i]) {
-			sw := w.plan.Across(link, emptied[i])
-			if slices.Contains(emptied, sw) {
-				continue
-			}
-			for e := range s.rulesAt(sw) {
-				if !e.used && w.couldFollow(s, e) && !w.leadsTo(s, e, next) {
-					return false
-				}
-			}
-			if !w.emptiedSince(sw, sweepable) {
-				continue
-			}
-			if len(emptied) == maxEmptied || w.endsStage(s, next.label, sw) {
-				return false
-			}
-			emptied = append(emptied, sw)
+// follow finds the part that begins with a rule. That must deliver or come to a gap, and cross no link that is withheld.
+func (j *joint) follow(e *entry) (next place, more, ok bool) {
+	for j.part = j.part[:0]; e != nil; e = j.s.find(next) {
+		if j.part = append(j.part, e); e.Deliver {
+			return next, false, true
+		}
+		if next, ok = j.after(e); !ok {
+			return next, false, false
 		}
 	}
-	return true
+	return next, true, true
 }
 
-// endsStage reports whether the part of the way that a label is in could end at a switch.
-func (w *work) endsStage(s *service, l rule.Label, sw ident.Switch) bool {
-	if l.Stage() == rule.Awaiting {
-		return s.role == "" || w.plan.Switch(sw).Role == s.role.At(l.Leg(s.role.Len()))
-	}
-	return sw == s.To
-}
-
-// after returns the rule that another sends its packets to over a link, or nil, and whether that link is withheld.
-func (w *work) after(s *service, e *entry) (next *entry, withheld bool) {
+// after returns where a rule sends its packets, if it may.
+func (x *index) after(e *entry) (place, bool) {
 	to := place{e.sw, e.Next}
-	if e.Next == 0 || to.rank() >= e.rank() {
-		return nil, false
+	if e.Next == 0 || to.rank() >= e.rank() || e.Filter {
+		return to, e.Next != 0 && to.rank() < e.rank()
 	}
-	if !e.Filter {
-		link, planned := w.plan.LinkAt(e.sw, e.action().Port)
-		if !planned || w.withholds(link) {
-			return nil, true
+	link, planned := x.plan.LinkAt(e.sw, e.action().Port)
+	if !planned || x.withholds(link) {
+		return to, false
+	}
+	return place{x.plan.Across(link, e.sw), e.Next}, true
+}
+
+// certain returns from where on the part is sure to have been on the path. The lost rule may have led through the clearing to any rule
+// beside that, or to the end of its stage. So that is where all those ways have met.
+func (j *joint) certain(c *clearing) (from int) {
+	s, label := j.s, j.part[0].label
+	ends := func(sw ident.Switch) bool { return sw == s.To }
+	if label.Stage() == rule.Awaiting {
+		ends = func(sw ident.Switch) bool {
+			return s.role == "" || j.plan.Switch(sw).Role == s.role.At(label.Leg(s.role.Len()))
 		}
-		to.sw = w.plan.Across(link, e.sw)
 	}
-	return s.find(to), false
-}
-
-func (w *work) leadsTo(s *service, from, to *entry) bool {
-	for from != nil && from.rank() > to.rank() {
-		from, _ = w.after(s, from)
+	if c.vast || slices.ContainsFunc(c.emptied[1:], ends) {
+		return len(j.part)
 	}
-	return from == to
-}
-
-// mayEnter reports whether a lost ingress rule is sure not to have been a drop that is still needed: the
-// last switch has been given a rule, and the way crosses no link that is withheld.
-func (w *work) mayEnter(s *service, first *entry) bool {
-	withheld := false
-	for e := first; e != nil; {
-		e, withheld = w.after(s, e)
+	for _, e := range j.beside {
+		for !slices.Contains(j.part, e) {
+			next, ok := j.after(e)
+			if e = s.find(next); !ok || e == nil {
+				return len(j.part)
+			}
+		}
+		from = max(from, slices.Index(j.part, e))
 	}
-	return !withheld && slices.ContainsFunc(s.rules, func(e entry) bool { return e.sw == s.To })
+	return from
 }

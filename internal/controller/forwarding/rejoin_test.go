@@ -1,8 +1,10 @@
 package forwarding_test
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -21,17 +23,19 @@ func (w *world) powerCycle(sw int) {
 }
 
 // The way through x has become the cheaper, but that is for a review to find.
-func TestASwitchThatBootsIsTheOnlyOneThatItsPathsWaitFor(t *testing.T) {
-	for _, booted := range []string{"w", "a", "b", "e"} {
+func TestSwitchesThatBootAreTheOnlyOnesThatTheirPathsWaitFor(t *testing.T) {
+	for _, booted := range []string{"w", "a", "fw", "b", "e", "w b", "b c", "w a e"} {
 		w := wired(t, "w-a:1 a-fw:1 fw-b:1 b-c:1 c-e:1 b-x:2 x-e:2").failOver()
 		w.Commit(w.Change(&pb.PlanEdit{Policies: firewalled}))
 		w.settle()
 		w.raise(w.linkAt("c", "e"), 20)
-		w.powerCycle(int(w.id(booted)))
+		for sw := range strings.FieldsSeq(booted) {
+			w.powerCycle(int(w.id(sw)))
+		}
 		changes := w.intercept()
 		w.checkPure(changes)
-		if change := changes[w.id(booted)]; change != nil {
-			w.write(booted, change)
+		for sw := range strings.FieldsSeq(booted) {
+			w.write(sw, cmp.Or(changes[w.id(sw)], new(pb.RuleChange)))
 		}
 		w.want("w a fw b c e", trace.Delivered)
 	}

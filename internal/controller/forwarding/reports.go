@@ -58,17 +58,6 @@ func (rd *reader) read(sw ident.Switch, key, value []byte, delta int) {
 	rd.reports = append(rd.reports, r)
 }
 
-// ownSpans returns the keys of a switch's flows in the tables and at the priorities that are Cairn's.
-func ownSpans(sw ident.Switch) [2]merkle.Range {
-	key := func(table, priority uint32) []byte {
-		return fact.AppendFlowKey(nil, sw, &pb.Flow{Table: table, Priority: priority})
-	}
-	return [...]merkle.Range{
-		{From: key(0, rule.IngressPriority), To: key(1, 0)},
-		{From: key(rule.ProtectionTable, rule.IngressPriority), To: key(rule.ProtectionTable+1, 0)},
-	}
-}
-
 func ownFlows(tree merkle.Tree, sw ident.Switch, delta int) []report {
 	var rd reader
 	rd.readAll(tree, sw, delta)
@@ -76,7 +65,7 @@ func ownFlows(tree merkle.Tree, sw ident.Switch, delta int) []report {
 }
 
 func (rd *reader) readAll(tree merkle.Tree, sw ident.Switch, delta int) {
-	for _, span := range ownSpans(sw) {
+	for _, span := range view.OwnSpans(sw) {
 		for key, value := range tree.Scan(span) {
 			rd.read(sw, key, value, delta)
 		}

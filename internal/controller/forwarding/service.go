@@ -204,16 +204,6 @@ func (s *service) find(at place) *entry {
 	return nil
 }
 
-// rulesAt yields the labels' rules at a switch.
-func (s *service) rulesAt(sw ident.Switch) iter.Seq[*entry] {
-	return func(yield func(*entry) bool) {
-		i, _ := slices.BinarySearchFunc(s.rules, sw, func(e entry, sw ident.Switch) int { return cmp.Compare(e.sw, sw) })
-		for i < len(s.rules) && s.rules[i].sw == sw && yield(&s.rules[i]) {
-			i++
-		}
-	}
-}
-
 func (s *service) last() *hop { return &s.path[len(s.path)-1] }
 
 // entered reports whether the service has its ingress rule.

@@ -84,7 +84,8 @@ func (w *work) sweep(s *service) {
 	}
 	for _, h := range s.path {
 		if h.wire != nil {
-			changed = max(changed, w.past(w.View.Port(h.sw, h.wire.port).Time))
+			at, _ := w.statedAt(h.wire.link)
+			changed = max(changed, w.past(at))
 		}
 	}
 	if w.fresh(changed, w.now) {

@@ -7,6 +7,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/internal/state/view"
 )
 
 // forbidden reports whether a path evades its policy, or ends at a bridge with neither its rule nor a fence, whose other
@@ -133,7 +134,7 @@ func (w *work) thin(sw ident.Switch) {
 	}
 	var rd reader
 	read, removed := 0, 0
-	for key, value := range w.View.Tree().Scan(ownSpans(sw)[0]) {
+	for key, value := range w.View.Tree().Scan(view.OwnSpans(sw)[0]) {
 		if read++; read > w.limit() || removed == maxFlows {
 			return
 		}

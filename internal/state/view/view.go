@@ -56,6 +56,8 @@ type state struct {
 	progress  progressTable
 	standings map[ident.Member]Standing // of the roster's members; replaced, never changed
 	rollCall  fact.RollCall
+	// ownFlows is replaced whenever SameOwnFlows may cease to hold.
+	ownFlows *byte
 }
 
 // Genesis returns version 0: the founding plan, and no word from any switch.
@@ -63,7 +65,7 @@ func Genesis(p *plan.Plan) *View {
 	b := merkle.Tree{}.Edit()
 	b.Put(fact.RulesKey(), []byte{byte(evidence.Rules1)})
 	mount(b, p.Records())
-	v := &View{state: state{tree: b.Commit(), rules: evidence.Rules1, plan: p, time: p.Founded()}}
+	v := &View{state: state{tree: b.Commit(), rules: evidence.Rules1, plan: p, time: p.Founded(), ownFlows: new(byte)}}
 	v.links.Store(&links{costs: costs.New(p.NumLinks())})
 	v.deriveStandings()
 	return v
@@ -92,7 +94,7 @@ func FromTree(t merkle.Tree, version uint64, time int64, near *View) (*View, err
 	if err != nil {
 		return nil, fmt.Errorf("the view's plan: %w", err)
 	}
-	v := &View{state: state{tree: t, rules: rules, plan: p, time: time}, version: version}
+	v := &View{state: state{tree: t, rules: rules, plan: p, time: time, ownFlows: new(byte)}, version: version}
 	v.deriveStandings()
 	v.deriveProgress()
 	v.deriveRollCall()

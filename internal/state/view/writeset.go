@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cairn-sdn/cairn/internal/process/cores"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
@@ -29,8 +30,9 @@ type writeSet struct {
 	rules      evidence.Rules
 	wantsWires bool
 	// last is the report whose superseded observations are wanted, and fullFlows lists its flows that had no room.
-	last      *evidence.Entry
-	fullFlows []int
+	last            *evidence.Entry
+	fullFlows       []int
+	ownFlowsChanged atomic.Bool
 }
 
 // task is something to write under one switch: its own report, or else its end of a neighbour's link-up.
@@ -275,6 +277,7 @@ type writer struct {
 func (w *writer) report(t *task) {
 	if t.entry.Report.Surveyed {
 		w.stream.Surveyed, w.stream.Inherited = true, false
+		w.ownFlowsChanged.Store(true)
 	}
 	if w.stream.Padded = w.rules >= evidence.Rules2; t.entry.Report.Seq == 0 {
 		w.stream.Lapsed = 0
@@ -314,6 +317,9 @@ func (w *writer) hasRoomFor(port string) bool {
 }
 
 func (w *writer) changeFlows(o *pb.Observation, time int64) (applied bool) {
+	if !w.ownFlowsChanged.Load() && w.mayChangeOwnFlows(o) {
+		w.ownFlowsChanged.Store(true)
+	}
 	count, size := w.batch.Uncommitted().Len(), w.batch.Uncommitted().Size()
 	switch kind := o.Kind.(type) {
 	case *pb.Observation_FlowSet:

@@ -139,12 +139,12 @@ func (r *round) mayJoin(old []*transit) bool {
 	return all
 }
 
-// acknowledged reports whether a switch has acknowledged the start of this turn, and otherwise asks it to.
+// acknowledged reports whether a switch has acknowledged the start of this turn, and otherwise asks it to, if the answer can come in time.
 func (r *round) acknowledged(sw ident.Switch) bool {
 	if r.view.Acknowledged(sw) >= r.since {
 		return true
 	}
-	if !r.env.Deaf(sw) {
+	if !r.env.Deaf(sw) && (!r.sweeping || r.view.Time() < r.since+sweepTime/2) {
 		r.out.Barrier(sw, r.since)
 	}
 	return false

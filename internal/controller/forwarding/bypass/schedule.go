@@ -2,6 +2,7 @@ package bypass
 
 import (
 	"iter"
+	"math"
 	"math/bits"
 	"time"
 
@@ -29,6 +30,7 @@ const (
 	ticksPerSecond = 25
 	// A budget counts a change of a rule as this many looks at work that has to wait.
 	looksPerChange = 4
+	goldenRatio    = 0x9e3779b97f4a7c15
 )
 
 // schedule is what the time lets a round do.
@@ -76,8 +78,19 @@ func MaySweep(p *plan.Plan, storm bool, spare, used int) int {
 // take yields a backlog's members, which are below size, from the round's place on, until a budget of changes is spent.
 // In a storm it stops at the next place, since searches that find nothing may be many, and are free.
 func (s *schedule) take(backlog *bitset, size, budget int, all bool) iter.Seq[uint32] {
-	const goldenRatio = 0x9e3779b97f4a7c15
-	place, _ := bits.Mul64(s.tick/frontTicks*goldenRatio+s.tick%fronts*(1<<64/fronts), uint64(size))
+	return s.takeFrom(s.tick/frontTicks*goldenRatio+s.tick%fronts*(1<<64/fronts), backlog, size, budget, all)
+}
+
+// sweepShare is where a round starts among the rings. An acknowledgement serves only in the turn that asked for it. So each
+// place is visited once in each half of a turn, by rounds that a slow controller decides both or neither of.
+func (s *schedule) sweepShare() uint64 {
+	const half = uint64(sweepTime / 2 * ticksPerSecond / int64(time.Second/time.Microsecond))
+	return s.tick/(2*half)*goldenRatio + s.tick%half*(math.MaxUint64/half)
+}
+
+// takeFrom starts at a share of the way, in parts of 2^64.
+func (s *schedule) takeFrom(share uint64, backlog *bitset, size, budget int, all bool) iter.Seq[uint32] {
+	place, _ := bits.Mul64(share, uint64(size))
 	from, to := int(place), int(place)+size
 	if !all {
 		to = from + size/fronts + 1

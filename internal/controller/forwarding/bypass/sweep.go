@@ -15,7 +15,7 @@ const linger = int64(30 * time.Second / time.Microsecond)
 // sweepRings removes the transit rules that no protection leads to.
 func (r *round) sweepRings() {
 	unused := func(id transitID) bool { return r.transits[id].users == 0 }
-	for label := range r.take(&r.spareRings, int(rule.MaxRing)+1, MaySweep(r.plan, r.storm, r.present-r.used, r.used), true) {
+	for label := range r.takeFrom(r.sweepShare(), &r.spareRings, int(rule.MaxRing)+1, MaySweep(r.plan, r.storm, r.present-r.used, r.used), true) {
 		ring, removed := r.rings[rule.Ring(label)], 0
 		if !slices.ContainsFunc(ring.rules, unused) {
 			r.spareRings.remove(label)
