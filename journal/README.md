@@ -113,12 +113,13 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [simulator](simulator.md), [liars](liars.md): Seeded runs of the real replica, with each lie as a wrapper.
 - [model](model.md), [lanes-model](lanes-model.md): The models, and what they leave out.
 - [drill-harness](drill-harness.md), [storm-generator](storm-generator.md), [checker](checker.md), [packet-census](packet-census.md): Drills on real processes, judged by a separate program.
-- [national-drills](national-drills.md): A national network, a crash that sends no reset, and why the harness is still late in a hurricane.
+- [national-drills](national-drills.md): A national network, a crash that sends no reset, and what the harness costs in a hurricane.
 - [flaky-tests](flaky-tests.md): Why tests failed by chance, and what was done.
 - [stated-limits](stated-limits.md), [limits-of-the-promises](limits-of-the-promises.md): Each limit that was once called inherent. Several were not.
 - [short-manual](short-manual.md): What belongs in the manual, the reference and the journal.
 - [lab-network](lab-network.md): Delays and partitions are made in the lab's own code.
 - [harness-cost](harness-cost.md): What the simulated switches and the checker cost.
+- [harness-convoys](harness-convoys.md): Locks, and not a lack of cores, made the simulated switches play a burst late.
 - [replaced-cases](replaced-cases.md): Reproductions of bugs that a redesign outdated, and the tests that took their place.
 - [generated-reference](generated-reference.md): The reference of commands, settings, metrics and alerts is written from the code.
 

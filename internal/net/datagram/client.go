@@ -16,9 +16,9 @@ import (
 
 // Socket is the clients' end. Any number of them may share one. It is safe for concurrent use.
 type Socket struct {
-	conn  transport.UDPConn
-	mu    sync.RWMutex
-	links map[association]*Link
+	conn transport.UDPConn
+	// links holds each *Link by its association. Under a lock, the readers would wait for each of a crowd that come or go.
+	links sync.Map
 }
 
 // Receiver hears from one server. Its methods are called by the socket's readers, and must not block.
@@ -68,7 +68,7 @@ const welcomesPerHello = 4
 
 // NewSocket returns a socket that has yet to be run.
 func NewSocket(conn transport.UDPConn) *Socket {
-	return &Socket{conn: conn, links: map[association]*Link{}}
+	return &Socket{conn: conn}
 }
 
 // Run reads until the connection is closed.
@@ -77,12 +77,11 @@ func (s *Socket) Run() error {
 		if len(datagram) < len(association{})+nonceSize {
 			return
 		}
-		s.mu.RLock()
-		l := s.links[association(datagram)]
-		s.mu.RUnlock()
-		if l == nil {
+		found, ok := s.links.Load(association(datagram))
+		if !ok {
 			return
 		}
+		l := found.(*Link)
 		switch message, news := l.take(datagram, from); {
 		case news == welcomed:
 			l.receiver.Welcomed(l, time.Duration(from.Arrived-int64(binary.BigEndian.Uint64(datagram[welcomeStamp:]))))
@@ -102,9 +101,7 @@ func (s *Socket) Link(cluster ident.Cluster, key keys.Private[keys.Switch], serv
 	l := &Link{socket: s, receiver: r, name: association(random[shareSize:]), greeting: g, next: 1}
 	copy(g.hello[:], slices.Concat(binary.BigEndian.AppendUint32(nil, transport.Protocol), l.name[:], key.Public().Bytes(), g.share[:]))
 	copy(g.hello[helloSignature:], key.Sign(keys.Hello, cluster, g.digest(server.Public())))
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.links[l.name] = l
+	s.links.Store(l.name, l)
 	return l
 }
 
@@ -129,9 +126,7 @@ func (l *Link) To() netip.AddrPort {
 // Close ends the link, if there is one.
 func (l *Link) Close() {
 	if l != nil {
-		l.socket.mu.Lock()
-		defer l.socket.mu.Unlock()
-		delete(l.socket.links, l.name)
+		l.socket.links.Delete(l.name)
 	}
 }
 

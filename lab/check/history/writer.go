@@ -6,13 +6,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/lab/kit/tray"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -28,13 +28,12 @@ type Kind = isRecord_Kind
 // Writer appends records to one file. It is safe for concurrent use, and adding never waits for the
 // disk. A nil Writer discards everything.
 type Writer struct {
-	mu      sync.Mutex
-	pending []byte
+	pending tray.Tray[[]byte]
 	// flushSoon runs only while records are pending, so that a quiet process sleeps.
 	flushSoon *time.Timer
 
 	flushing sync.Mutex
-	spare    []byte
+	buffer   []byte
 	file     *os.File
 	err      error
 }
@@ -49,7 +48,8 @@ func Create(dir string, role Role, name string) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &Writer{file: file, pending: []byte(magic)}
+	w := &Writer{file: file}
+	w.pending.Put([]byte(magic))
 	w.flushSoon = time.AfterFunc(flushEvery, w.Flush)
 	return w, nil
 }
@@ -64,15 +64,11 @@ func (w *Writer) AddAt(at time.Time, kind Kind) {
 	}
 	record := Record{Time: at.UnixMicro(), Kind: kind}
 	size := record.SizeVT()
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if len(w.pending) == 0 {
+	framed := protowire.AppendFixed32(make([]byte, 0, protowire.SizeFixed32()+size), uint32(size))
+	_, _ = record.MarshalToSizedBufferVT(framed[len(framed):cap(framed)]) // cannot fail with a buffer of the right size
+	if w.pending.Put(framed[:cap(framed)]) {
 		w.flushSoon.Reset(flushEvery)
 	}
-	w.pending = slices.Grow(protowire.AppendFixed32(w.pending, uint32(size)), size)
-	start := len(w.pending)
-	w.pending = w.pending[:start+size]
-	_, _ = record.MarshalToSizedBufferVT(w.pending[start:]) // cannot fail with a buffer of the right size
 }
 
 // Reach records a milestone.
@@ -88,11 +84,12 @@ func (w *Writer) Flush() {
 	}
 	w.flushing.Lock()
 	defer w.flushing.Unlock()
-	w.mu.Lock()
-	w.pending, w.spare = w.spare[:0], w.pending
-	w.mu.Unlock()
-	if len(w.spare) > 0 && w.err == nil {
-		_, w.err = w.file.Write(w.spare)
+	w.buffer = w.buffer[:0]
+	for framed := range w.pending.Take() {
+		w.buffer = append(w.buffer, framed...)
+	}
+	if len(w.buffer) > 0 && w.err == nil {
+		_, w.err = w.file.Write(w.buffer)
 	}
 }
 

@@ -75,7 +75,7 @@ func (d *device) playDue(ctx context.Context) {
 		if lag < 0 {
 			return
 		}
-		d.fleet.turns.addLag(lag)
+		d.fleet.turns.lags.Put(lag)
 		d.play(ctx, d.steps[0], due)
 	}
 }
@@ -118,7 +118,7 @@ func (d *device) boot(fleetCtx context.Context) {
 	if d.stop != nil {
 		d.stop()
 	}
-	ctx, stop := context.WithCancel(fleetCtx)
+	ctx, stop := context.WithCancel(context.WithoutCancel(fleetCtx)) // A parent has one lock for all its children.
 	plugged, unplug := context.WithCancel(ctx)
 	a, err := agent.New(agent.Config{
 		Key: d.key, Trust: f.sites.Lineage(), SaveTrust: f.sites.Follow, Certificates: &f.certificates,

@@ -138,7 +138,9 @@ func (f *Fleet) Run(ctx context.Context, zero <-chan time.Time, tell func(Progre
 	}()
 	f.survey(ctx, played, tell)
 	<-played
-	f.catchUp(ctx) // It plays nothing now, but waits for any step that is being played.
+	for _, d := range f.devices {
+		d.locked(ctx, func(d *device, _ context.Context) { d.stop() })
+	}
 	f.agents.Wait()
 	return nil
 }
@@ -159,7 +161,8 @@ func (f *Fleet) play(ctx context.Context, told <-chan time.Time) {
 	case <-ctx.Done():
 		return
 	}
-	woken := time.Since(zero)
+	// A switch's turn plays all that was due when it was queued. A second worker would only wait for the first.
+	woken, queued := time.Since(zero), make([]time.Duration, len(f.devices))
 	for _, step := range f.share.Steps {
 		if step.At > woken {
 			next := zero.Add(max(step.At, woken+playEvery))
@@ -168,13 +171,19 @@ func (f *Fleet) play(ctx context.Context, told <-chan time.Time) {
 			}
 			woken = time.Since(zero)
 		}
+		if step.At < queued[step.Switch] {
+			continue
+		}
+		queued[step.Switch] = woken
 		select {
 		case f.turns.queue <- turn{device: f.devices[step.Switch]}:
 		case <-ctx.Done():
 			return
 		}
 	}
-	f.catchUp(ctx)
+	for _, d := range f.devices {
+		d.locked(ctx, (*device).playDue)
+	}
 }
 
 func (f *Fleet) bury(stop func()) {
@@ -182,12 +191,6 @@ func (f *Fleet) bury(stop func()) {
 		time.AfterFunc(wait, stop)
 	} else {
 		stop()
-	}
-}
-
-func (f *Fleet) catchUp(ctx context.Context) {
-	for _, d := range f.devices {
-		d.locked(ctx, (*device).playDue)
 	}
 }
 

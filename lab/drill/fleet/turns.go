@@ -3,10 +3,10 @@ package fleet
 import (
 	"context"
 	"runtime"
-	"sync"
 	"time"
 
 	"github.com/cairn-sdn/cairn/lab/check/history"
+	"github.com/cairn-sdn/cairn/lab/kit/tray"
 )
 
 // turnsPerDevice sizes the queue. When it is full, events wait in the schedule.
@@ -16,9 +16,7 @@ const turnsPerDevice = 4
 // stay in the caches. It is also where the harness's lag is counted, so that waiting for a core shows.
 type turns struct {
 	queue chan turn
-
-	mu   sync.Mutex
-	lags history.Usage
+	lags  tray.Tray[time.Duration]
 }
 
 // turn is an agent's, or else a device whose events are due. The zero turn ends a worker.
@@ -75,16 +73,9 @@ func (d *device) playAndClaimTurn(ctx context.Context) func() {
 	return *d.claimed.Swap(nil)
 }
 
-func (t *turns) addLag(lag time.Duration) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.lags.AddLag(lag)
-}
-
 // handOverLags moves the lags so far to a sample.
 func (t *turns) handOverLags(u *history.Usage) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	u.LagMicros, u.LagCounts = t.lags.LagMicros, t.lags.LagCounts
-	t.lags.Reset()
+	for lag := range t.lags.Take() {
+		u.AddLag(lag)
+	}
 }

@@ -12,13 +12,14 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/lab/kit/tray"
 )
 
 const (
 	// overtakenBy is how much longer a datagram takes that is reordered.
 	overtakenBy = 10 * time.Millisecond
 	// Delayed datagrams land together every landEvery, so they are up to that late. A crowd of them is shared among porters.
-	landEvery, crowd, porters = time.Millisecond, 64, 4
+	landEvery, crowd, porters = time.Millisecond, 64, 8
 	// ports is enough to spread the switches over each controller's sockets.
 	ports, switchesPerPort = 32, 125
 )
@@ -78,16 +79,16 @@ type Socket struct {
 	transport.UDPConn
 	access *Access
 	take   func([]byte, transport.Ends)
-
-	mu sync.Mutex
-	// lines has the datagrams that are on their way, either way, by their delay. A goroutine conveys them while there are any.
-	lines map[time.Duration][]datagram
+	// launched has the datagrams, of either direction, that convey has yet to see. The first of them wakes it.
+	launched tray.Tray[*datagram]
+	wake     chan struct{}
 }
 
 type datagram struct {
 	data     []byte
 	ends     transport.Ends
 	outgoing bool
+	delay    time.Duration
 	due      time.Time
 }
 
@@ -98,7 +99,9 @@ func (a *Access) Open(ctx context.Context, switches int) (*Socket, error) {
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	return &Socket{UDPConn: conn, access: a, lines: map[time.Duration][]datagram{}}, nil
+	s := &Socket{UDPConn: conn, access: a, wake: make(chan struct{}, 1)}
+	go s.convey(ctx)
+	return s, nil
 }
 
 // Serve gives each datagram once it has come the whole way.
@@ -133,59 +136,74 @@ func (s *Socket) launch(d datagram) {
 
 func (s *Socket) delay(d datagram, by time.Duration) {
 	if by == 0 {
-		s.land(d)
+		s.land(&d)
 		return
 	}
-	d.data, d.due, d.ends.Arrived = bytes.Clone(d.data), time.Now().Add(by), d.ends.Arrived+int64(by)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if len(s.lines) == 0 {
-		go s.convey()
+	d.data, d.delay, d.due, d.ends.Arrived = bytes.Clone(d.data), by, time.Now().Add(by), d.ends.Arrived+int64(by)
+	if s.launched.Put(&d) {
+		select {
+		case s.wake <- struct{}{}:
+		default:
+		}
 	}
-	s.lines[by] = append(s.lines[by], d)
 }
 
-func (s *Socket) convey() {
-	var due []datagram
-	for next := time.Now(); !next.IsZero(); {
-		time.Sleep(max(time.Until(next), landEvery))
-		due, next = s.takeDue(due[:0])
-		shares := min(1+len(due)/crowd, porters)
-		landShare := func(share int) {
-			for _, d := range due {
-				if int(d.ends.Socket)%ports%shares == share {
-					s.land(d)
-				}
+func (s *Socket) convey(ctx context.Context) {
+	onTheirWay, due := lines{}, []*datagram(nil)
+	for {
+		select {
+		case <-s.wake:
+		case <-ctx.Done():
+			return
+		}
+		for more := true; more; more = len(onTheirWay) > 0 {
+			if len(due) < crowd { // Landing a crowd has taken long enough.
+				time.Sleep(landEvery)
 			}
+			for d := range s.launched.Take() {
+				onTheirWay[d.delay] = append(onTheirWay[d.delay], d)
+			}
+			due = onTheirWay.takeDue(due[:0])
+			s.landAll(due)
 		}
-		var others sync.WaitGroup
-		for share := 1; share < shares; share++ {
-			others.Go(func() { landShare(share) })
-		}
-		landShare(0)
-		others.Wait()
 	}
 }
 
-// takeDue also returns when the next is due, or zero if none is left.
-func (s *Socket) takeDue(due []datagram) (_ []datagram, next time.Time) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+// lines holds datagrams in order, by their delay.
+type lines map[time.Duration][]*datagram
+
+func (l lines) takeDue(due []*datagram) []*datagram {
 	now := time.Now()
-	for delay, line := range s.lines {
+	for delay, line := range l {
 		for ; len(line) > 0 && passed(line[0].due, now); line = line[1:] {
 			due = append(due, line[0])
 		}
-		if s.lines[delay] = line; len(line) == 0 {
-			delete(s.lines, delay)
-		} else if !passed(next, line[0].due) {
-			next = line[0].due
+		if l[delay] = line; len(line) == 0 {
+			delete(l, delay)
 		}
 	}
-	return due, next
+	return due
 }
 
-func (s *Socket) land(d datagram) {
+// landAll keeps the order within each port.
+func (s *Socket) landAll(due []*datagram) {
+	shares := min(1+len(due)/crowd, porters)
+	landShare := func(share int) {
+		for _, d := range due {
+			if int(d.ends.Socket)%ports%shares == share {
+				s.land(d)
+			}
+		}
+	}
+	var others sync.WaitGroup
+	for share := 1; share < shares; share++ {
+		others.Go(func() { landShare(share) })
+	}
+	landShare(0)
+	others.Wait()
+}
+
+func (s *Socket) land(d *datagram) {
 	if d.outgoing {
 		s.UDPConn.Send(d.data, d.ends)
 	} else {

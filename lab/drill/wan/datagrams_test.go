@@ -49,8 +49,9 @@ func TestADatagramTakesTheRoundTripAndNoneLeavesACut(t *testing.T) {
 func TestALossyAccessLosesRepeatsAndReorders(t *testing.T) {
 	for seen := map[[2]int]bool{}; !seen[[2]int{0, 0}] || !seen[[2]int{0, 1}] || !seen[[2]int{2, 0}]; {
 		var fate [2]int
-		synctest.Test(t, func(*testing.T) {
-			s := &Socket{access: &Access{Loss: 1.0 / 3, Controllers: noControllers}, lines: map[time.Duration][]datagram{}}
+		synctest.Test(t, func(t *testing.T) {
+			s := &Socket{access: &Access{Loss: 1.0 / 3, Controllers: noControllers}, wake: make(chan struct{}, 1)}
+			go s.convey(t.Context())
 			began := time.Now()
 			s.take = func([]byte, transport.Ends) { fate[time.Since(began)/overtakenBy]++ }
 			s.launch(datagram{})
