@@ -88,20 +88,11 @@ func rewired(old, next *Plan) (list []ident.Switch) {
 // DiffLinks yields the links that differ between two plans, paired by their lower ends' ports. One
 // of a pair is nil if that plan has no link from there. The pointers are valid until the next pair.
 func DiffLinks(old, next *Plan) iter.Seq2[*Link, *Link] {
-	if old.SameWiring(next) {
-		return func(func(was, is *Link) bool) {}
-	}
-	return MergeLinks(old, next, func(_, _ uint32) {})
-}
-
-// MergeLinks is DiffLinks that also calls kept with both ids of each link that is the same.
-func MergeLinks(old, next *Plan, kept func(was, is uint32)) iter.Seq2[*Link, *Link] {
 	return func(yield func(was, is *Link) bool) {
 		var was, is Link
-		for i, j, more := 0, 0, true; more && i+j < old.NumLinks()+next.NumLinks(); {
+		for i, j, more := 0, 0, !old.SameWiring(next); more && i+j < old.NumLinks()+next.NumLinks(); {
 			was, is = old.wiring.linkOrEnd(i), next.wiring.linkOrEnd(j)
 			if was == is {
-				kept(uint32(i), uint32(j))
 				i, j = i+1, j+1
 				continue
 			}

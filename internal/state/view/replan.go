@@ -1,6 +1,7 @@
 package view
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -108,15 +109,26 @@ func (ed *Editor) cabled(links []plan.Link) []plan.Link {
 	return slices.Concat(shares...)
 }
 
-// compareWiring returns the links that came, went or changed, and calls kept with both ids of each other link.
+// compareWiring returns the links that came, went or changed, and calls kept with both ids of each other
+// link. Both plans list links in one order, so a merge finds them.
 func compareWiring(old, next *plan.Plan, kept func(was, is uint32)) (changed []plan.Link) {
-	for was, is := range plan.MergeLinks(old, next, kept) {
-		if is != nil {
-			changed = append(changed, *is)
+	var i, j uint32
+	for int(i) < old.NumLinks() && int(j) < next.NumLinks() {
+		switch was, is := old.Link(i), next.Link(j); {
+		case was == is:
+			kept(i, j)
+			i, j = i+1, j+1
+		case cmp.Or(cmp.Compare(was.A, is.A), cmp.Compare(was.APort, is.APort)) < 0:
+			changed, i = append(changed, was), i+1
+		default:
+			changed, j = append(changed, is), j+1
 		}
-		if was != nil {
-			changed = append(changed, *was)
-		}
+	}
+	for ; int(i) < old.NumLinks(); i++ {
+		changed = append(changed, old.Link(i))
+	}
+	for ; int(j) < next.NumLinks(); j++ {
+		changed = append(changed, next.Link(j))
 	}
 	return changed
 }
