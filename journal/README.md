@@ -117,6 +117,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [flaky-tests](flaky-tests.md): Why tests failed by chance, and what was done.
 - [stated-limits](stated-limits.md), [limits-of-the-promises](limits-of-the-promises.md): Each limit that was once called inherent. Several were not.
 - [short-manual](short-manual.md): What belongs in the manual, the reference and the journal.
+- [words-and-repetition](words-and-repetition.md): One meaning for each word, what is written once, and what stays twice.
 - [lab-network](lab-network.md): Delays and partitions are made in the lab's own code.
 - [harness-cost](harness-cost.md): What the simulated switches and the checker cost.
 - [harness-convoys](harness-convoys.md): Locks, and not a lack of cores, made the simulated switches play a burst late.
