@@ -53,6 +53,8 @@ type Dispatcher struct {
 	laying  laying
 	// took is how long the last round did.
 	took time.Duration
+	// signing has one round signed while the next is derived.
+	signing sync.WaitGroup
 
 	mu sync.Mutex
 	// open holds this controller's newest unsealed rounds, and shares each peer's newest signatures.
@@ -72,6 +74,7 @@ func (d *Dispatcher) Deriver() *forwarding.Deriver { return &d.deriver }
 func (d *Dispatcher) Run(ctx context.Context) error {
 	var sealing sync.WaitGroup
 	defer sealing.Wait()
+	defer d.signing.Wait()
 	sealing.Go(func() { d.seal(ctx) })
 
 	// The first round reads every rule in the view. It waits until the controller has caught up, so as not to delay its first vote.
@@ -139,7 +142,13 @@ func (d *Dispatcher) derive(r forwarding.Round) {
 		d.took = time.Since(began)
 		d.config.Derived(d.took, d.deriver.Summary())
 	}()
-	changes, roster := d.deriver.Derive(r, router), r.View.Plan().Roster()
+	changes := d.deriver.Derive(r, router)
+	d.signing.Wait()
+	d.signing.Go(func() { d.sign(r, changes) })
+}
+
+func (d *Dispatcher) sign(r forwarding.Round, changes map[ident.Switch]*pb.RuleChange) {
+	roster := r.View.Plan().Roster()
 	if len(changes) == 0 || roster.Member(d.config.Signer.ID) == nil {
 		return
 	}

@@ -24,13 +24,13 @@ type agenda struct {
 	shuffledAt uint64
 	// lapsed has those that have left moving, since their rules are too old. That changes no decision.
 	lapsed set[*service]
-	// ripe has the broken ones, and the operators' begun ones, that seem to lack only their turns.
-	ripe sorted
+	// ripe has the broken ones that seem to lack only their turns, and ripeNew the same of the operators' begun ones.
+	ripe, ripeNew queue
 	// severed has the broken ones that lack a rule, and have none that is unlawful.
-	severed sorted
+	severed queue
 	// These go by the services' numbers. Those with spare rules are unturned if any is newer than the path, and otherwise untidy.
 	// Leaving has those on a link that they should soon leave, and reviews all.
-	unturned, untidy, leaving [tidyEvery]sorted
+	unturned, untidy, leaving [tidyEvery]shelves
 	reviews                   [slowReviewEvery]sorted
 	// used and spare count the planned services' rules.
 	used, spare int
@@ -57,8 +57,17 @@ func (x *index) file(s *service) {
 		s.enqueue(nil)
 		x.rest(s)
 	}
-	a.ripe.keep(s, &s.inRipe, (s.queue == &a.broken || s.queue == &a.begun && x.reachesIngress(s)) && s.ripe())
-	a.severed.keep(s, &s.inSevered, s.queue == &a.broken && s.severed() && !a.unlawful.has(s))
+	var ripe, severed *queue
+	if s.queue == &a.broken && s.ripe() {
+		ripe = &a.ripe
+	} else if s.queue == &a.begun && x.reachesIngress(s) && s.ripe() {
+		ripe = &a.ripeNew
+	}
+	if s.queue == &a.broken && s.severed() && !a.unlawful.has(s) {
+		severed = &a.severed
+	}
+	s.asRipe.move(s, ripe)
+	s.asSevered.move(s, severed)
 	a.untidy[s.ID%tidyEvery].keep(s, &s.inUntidy, s.planned && s.hasSpare() && s.spareLaid <= s.laid)
 	a.unturned[s.ID%tidyEvery].keep(s, &s.inUnturned, s.planned && s.spareLaid > s.laid)
 	a.leaving[s.ID%tidyEvery].keep(s, &s.inLeaving, s.planned && s.works(0, len(s.path)) && s.leaves())
@@ -132,19 +141,31 @@ func (l *sorted) put(s *service, in bool) {
 	}
 }
 
-// keep is put for a list whose members bear a mark, which spares most calls their search.
-func (l *sorted) keep(s *service, mark *bool, in bool) {
-	if *mark != in {
-		*mark = in
-		l.put(s, in)
-	}
-}
-
 // from yields all the services, starting at a share, in 65,536ths, of the way through the keys.
 func (l *sorted) from(share uint16, yield func(*service) bool) bool {
 	first, _ := l.search(uint32(share) << 16)
 	for i := range *l {
 		if !yield((*l)[(first+i)%len(*l)]) {
+			return false
+		}
+	}
+	return true
+}
+
+// shelves is a long sorted list, in parts that are quick to insert into.
+type shelves [256]sorted
+
+// keep puts a service in or takes it out. Its mark spares most calls their search.
+func (l *shelves) keep(s *service, mark *bool, in bool) {
+	if *mark != in {
+		*mark = in
+		l[s.key()>>24].put(s, in)
+	}
+}
+
+func (l *shelves) from(share uint16, yield func(*service) bool) bool {
+	for i := range l {
+		if shelf := &l[(i+int(share>>8))%len(l)]; len(*shelf) > 0 && !shelf.from(share, yield) {
 			return false
 		}
 	}
@@ -187,25 +208,35 @@ type queue struct {
 
 // enqueue moves a service to a queue, or to none.
 func (s *service) enqueue(q *queue) {
-	var sw ident.Switch
+	s.parked = false
+	s.move(s, q)
+}
+
+// ticket is a service's place in a queue, if it has one.
+type ticket struct {
+	queue    *queue
+	queuedAt ident.Switch
+}
+
+func (t *ticket) move(s *service, q *queue) {
+	next := ticket{queue: q}
 	if q != nil {
-		sw = q.switchOf(s)
+		next.queuedAt = q.switchOf(s)
 	}
-	if s.parked = false; s.queue != q || s.queuedAt != sw {
-		s.queue.put(s, false)
-		s.queue, s.queuedAt = q, sw
-		q.put(s, true)
+	if *t != next {
+		t.queue.put(s, t.queuedAt, false)
+		q.put(s, next.queuedAt, true)
+		*t = next
 	}
 }
 
-func (q *queue) put(s *service, in bool) {
+func (q *queue) put(s *service, sw ident.Switch, in bool) {
 	if q == nil {
 		return
 	}
 	if q.at == nil {
 		q.at = map[ident.Switch]sorted{}
 	}
-	sw := s.queuedAt
 	word, bit, list := int(sw/64), uint64(1)<<(sw%64), q.at[sw]
 	q.used = append(q.used, make([]uint64, max(0, word+1-len(q.used)))...)
 	list.put(s, in)

@@ -93,7 +93,8 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 	w.enforce()
 	share := uint16(r.Tick%arcs<<16/arcs + r.Tick/driftEvery*goldenShare)
 	w.rejoinAll(share)
-	w.mendAll(w.ripened(share), w.scaled(turnWork), w.finish)
+	w.mendAll(w.ripened(&a.ripe, share), w.scaled(turnWork), w.finish)
+	w.mendAll(w.ripened(&a.ripeNew, share), turnWork, w.finish)
 	repairs := w.mendAll(w.waiting(&a.broken, share), w.scaled(repairWork), w.mend)
 	w.layNew(share, max(leastLayWork, layWork-8*repairs))
 	w.layWritten(share)
@@ -166,11 +167,9 @@ func (w *work) serve(services iter.Seq[*service], bound int, routed func(*servic
 
 // ripened yields the services that a step or two may put to work. They do not wait for a round to come back to their
 // place in a queue, which takes as many rounds as there are places, however slow those are.
-func (w *work) ripened(share uint16) iter.Seq[*service] {
+func (w *work) ripened(q *queue, share uint16) iter.Seq[*service] {
 	return func(yield func(*service) bool) {
-		w.agenda.ripe.from(share, func(s *service) bool {
-			return s.parked || w.finished.has(s) || !w.fresh(s.spareLaid, w.now) || yield(s)
-		})
+		w.waiting(q, share)(func(s *service) bool { return s.parked || !w.fresh(s.spareLaid, w.now) || yield(s) })
 	}
 }
 

@@ -104,7 +104,9 @@ func (x *index) advance(v *view.View) {
 	var was merkle.Tree
 	if recovery := v.Plan().Roster().LastRecovery; x.view == nil || recovery != x.recovery || v.Plan().NumSwitches() < len(x.switches) || x.slept && !x.workless(v) {
 		*x = index{recovery: recovery, services: make(map[uint32]*service, v.NumServices()), unused: make([]service, v.NumServices()), wires: wires{byEnd: map[end]*wire{}}, weather: weather{}}
-		x.agenda.dropping.order, x.agenda.broken.order, x.agenda.written = byLast, byBreak, map[ident.Application]*intake{}
+		a := &x.agenda
+		a.dropping.order, a.written = byLast, map[ident.Application]*intake{}
+		a.broken.order, a.ripe.order, a.ripeNew.order, a.severed.order = byBreak, byBreak, byBreak, byBreak
 	} else {
 		was = x.view.Tree()
 	}

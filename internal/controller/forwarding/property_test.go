@@ -191,7 +191,7 @@ func TestNewPoliciesHoldWhileAnySwitchOfAPathListens(t *testing.T) {
 // reported their last change. Packets are sent in at every switch, since an old first rule may still take them.
 func TestNoOldRuleEvadesAPolicyPastASwitchThatListens(t *testing.T) {
 	eachSeed(t, 40, func(w *world, rng *rand.Rand) {
-		for range 400 {
+		w.amidSilences(rng, func() {
 			p := w.View.Plan()
 			switch draw := rng.IntN(16); draw {
 			case 0, 1:
@@ -207,27 +207,37 @@ func TestNoOldRuleEvadesAPolicyPastASwitchThatListens(t *testing.T) {
 			case 3, 4:
 				w.raise(rng.Uint32N(uint32(p.NumLinks())), rng.Uint32N(8))
 			}
-			changes := w.decide()
-			for sw, d := range w.devices {
-				if change := changes[ident.Switch(sw)]; change != nil && !d.deaf {
-					d.install(change)
-				}
-				d.deaf = d.deaf != (rng.IntN(12) == 0)
-			}
-			w.forbidBypassesPast(func(d *device) bool { return !d.deaf && d.heard })
-			for sw, d := range w.devices {
-				if d.heard, d.inbox = !d.deaf, nil; d.heard {
-					w.report(sw)
-				}
-			}
-		}
-		for _, d := range w.devices {
-			d.deaf = false
-		}
-		w.step()
-		w.settle()
-		w.checkSettled()
+		}, func() { w.forbidBypassesPast((*device).listens) })
 	})
+}
+
+func (d *device) listens() bool { return !d.deaf && d.heard }
+
+// amidSilences plays rounds while switches fall silent and come back. It upsets the world before each, and checks it before the reports.
+func (w *world) amidSilences(rng *rand.Rand, upset, check func()) {
+	for range 400 {
+		upset()
+		changes := w.decide()
+		w.checkPure(changes)
+		for sw, d := range w.devices {
+			if change := changes[ident.Switch(sw)]; change != nil && !d.deaf {
+				d.install(change)
+			}
+			d.deaf = d.deaf != (rng.IntN(12) == 0)
+		}
+		check()
+		for sw, d := range w.devices {
+			if d.heard, d.inbox = !d.deaf, nil; d.heard {
+				w.report(sw)
+			}
+		}
+	}
+	for _, d := range w.devices {
+		d.deaf = false
+	}
+	w.step()
+	w.settle()
+	w.checkSettled()
 }
 
 // The cluster is recovered from a backup, which in half of the runs is older than some paths. The switches come back one by

@@ -20,7 +20,7 @@ func (s *service) severed() bool { return s.last().rule == nil && len(s.rules) >
 // rejoinAll gives the emptied switches their rules back, whether or not their links are up yet.
 func (w *work) rejoinAll(share uint16) {
 	left, j := rejoinWork, joint{work: w, clearings: map[ident.Switch][]*clearing{}}
-	w.agenda.severed.from(share, func(s *service) bool {
+	w.waiting(&w.agenda.severed, share)(func(s *service) bool {
 		if _, lacks := w.lacksPort(s); !lacks && !w.entering.has(s) && w.incumbents[s] == nil {
 			j.rejoin(s)
 		}

@@ -133,22 +133,15 @@ func TestNoFormerWaypointFiltersPastASwitchThatListens(t *testing.T) {
 
 // whileSwitchesFallSilent changes the plan now and then. No packet may loop, and none may leak or miss a waypoint while a switch on its way listens.
 func (w *world) whileSwitchesFallSilent(rng *rand.Rand, replan func()) {
-	listens := func(sw string) bool { d := w.devices[w.id(sw)]; return !d.deaf && d.heard }
-	for range 400 {
+	listens := func(sw string) bool { return w.devices[w.id(sw)].listens() }
+	w.amidSilences(rng, func() {
 		switch rng.IntN(16) {
 		case 0:
 			replan()
 		case 1:
 			w.raise(rng.Uint32N(uint32(w.View.Plan().NumLinks())), rng.Uint32N(8))
 		}
-		changes := w.decide()
-		w.checkPure(changes)
-		for sw, d := range w.devices {
-			if change := changes[ident.Switch(sw)]; change != nil && !d.deaf {
-				d.install(change)
-			}
-			d.deaf = d.deaf != (rng.IntN(12) == 0)
-		}
+	}, func() {
 		for _, s := range w.View.Plan().Services() {
 			way, fault := w.send(s)
 			if s.In.Port != "" && way.Fate == trace.Delivered && (w.id(way.Last()) != s.To || exitOf(way) != s.Out) {
@@ -158,16 +151,5 @@ func (w *world) whileSwitchesFallSilent(rng *rand.Rand, replan func()) {
 				w.t.Fatalf("%s: %s by %v to %v", s.Name, fault, way.Switches(), exitOf(way))
 			}
 		}
-		for sw, d := range w.devices {
-			if d.heard, d.inbox = !d.deaf, nil; d.heard {
-				w.report(sw)
-			}
-		}
-	}
-	for _, d := range w.devices {
-		d.deaf = false
-	}
-	w.step()
-	w.settle()
-	w.checkSettled()
+	})
 }

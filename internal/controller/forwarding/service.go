@@ -118,12 +118,12 @@ type service struct {
 	// outdated says that the path is to be laid again, though its route may be the same.
 	outdated bool
 	// laid is the newest date on the path, and spareLaid that off it.
-	laid, spareLaid                                            int64
-	state                                                      State
-	why                                                        Reason
-	queue                                                      *queue
-	queuedAt                                                   ident.Switch
-	parked, inRipe, inSevered, inUntidy, inUnturned, inLeaving bool
+	laid, spareLaid int64
+	state           State
+	why             Reason
+	ticket
+	asRipe, asSevered                       ticket
+	parked, inUntidy, inUnturned, inLeaving bool
 	// flaws counts the wires of a path that works by their flaws.
 	flaws [flawKinds]int32
 	// counted is its part of the agenda's used and spare.

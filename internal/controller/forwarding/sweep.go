@@ -57,7 +57,7 @@ func (w *work) brokenSince(s *service) (since int64, dated bool) {
 // sweepSome sweeps the services whose turn it is, as far as the round may. A look at one counts for a step. After a storm
 // the paths are moved first, so only the rules that a move waits for are swept quickly.
 func (w *work) sweepSome() {
-	sweepOf := func(services *sorted, slowly bool) {
+	sweepOf := func(services *shelves, slowly bool) {
 		left := bypass.MaySweep(w.plan, slowly, w.agenda.spare, w.agenda.used)
 		services.from(uint16(w.Tick/tidyEvery*goldenShare), func(s *service) bool {
 			before := w.out.steps

@@ -1,10 +1,9 @@
 package rule
 
 import (
+	"bytes"
 	"strconv"
 	"strings"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -156,8 +155,14 @@ func BypassStray() *pb.Flow {
 
 // FailsOver reports whether a flow is [BypassEnd].
 func FailsOver(f *pb.Flow) bool {
-	return f.GetCookie() == FailoverCookie && proto.Equal(f, BypassEnd())
+	if f.GetCookie() != FailoverCookie {
+		return false
+	}
+	encoded, _ := f.MarshalVT() // It never fails.
+	return bytes.Equal(encoded, encodedBypassEnd)
 }
+
+var encodedBypassEnd, _ = BypassEnd().MarshalVT()
 
 func other(text string) *pb.Action { return &pb.Action{Kind: &pb.Action_Other{Other: text}} }
 

@@ -70,6 +70,9 @@ type Rule struct {
 
 // Flow returns the rule as a flow entry.
 func (r Rule) Flow() *pb.Flow {
+	if r.Label != 0 && r.Match == (Match{Label: r.Label}) && r.Port != "" && !r.Deliver && !r.Filter {
+		return r.transit()
+	}
 	f := &pb.Flow{Priority: r.priority(), Cookie: Cookie | uint64(r.Service)}
 	f.Match = &pb.Match{Prefix: evidence.PrefixBytes(r.Prefix), Label: uint64(r.Label), InPort: r.From.Port}
 	if r.From.Port != "" {
@@ -91,6 +94,22 @@ func (r Rule) Flow() *pb.Flow {
 		f.Actions = slices.Insert(f.Actions, 0, other(PopVLAN))
 	}
 	return f
+}
+
+// transit returns the flow of the commonest kind of rule, in one piece of memory. A round makes tens of thousands.
+func (r Rule) transit() *pb.Flow {
+	all := new(struct {
+		flow    pb.Flow
+		match   pb.Match
+		list    [2]*pb.Action
+		actions [2]pb.Action
+		label   pb.Action_SetLabel
+		output  pb.Action_Output
+	})
+	all.match.Label, all.label.SetLabel, all.output.Output = uint64(r.Label), uint64(r.Next), r.Port
+	all.actions[0].Kind, all.actions[1].Kind, all.list = &all.label, &all.output, [...]*pb.Action{&all.actions[0], &all.actions[1]}
+	all.flow.Priority, all.flow.Cookie, all.flow.Match, all.flow.Actions = LabelPriority, Cookie|uint64(r.Service), &all.match, all.list[:]
+	return &all.flow
 }
 
 func (a Action) onward() *pb.Action {
