@@ -280,7 +280,7 @@ func (w *work) mend(s *service) {
 // loses its packets there, and carries them again as soon as the links do, or a repair that is on its way.
 func (w *work) stalls(s *service) bool {
 	elsewhere := func(e entry) bool { return e.label == s.last().label && e.date <= s.laid } // Then the link has been moved.
-	lost := s.entered() && s.last().rule == nil && !slices.ContainsFunc(s.rules, elsewhere)
+	lost := s.entered() && s.last().rule == nil && (w.switches[s.last().sw].tableDate > s.laid || !slices.ContainsFunc(s.rules, elsewhere))
 	return (lost || !carryAll(s.path)) && !slices.ContainsFunc(s.path, func(h hop) bool { return h.wire != nil && h.wire.withheld })
 }
 

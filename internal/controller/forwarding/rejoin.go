@@ -3,6 +3,7 @@ package forwarding
 import (
 	"slices"
 
+	"github.com/cairn-sdn/cairn/internal/controller/forwarding/bypass"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/costs"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
@@ -57,8 +58,13 @@ func (j *joint) rejoin(s *service) {
 	for _, e := range j.doubtful {
 		sure = (j.fresh(e.date, j.since) || j.acknowledged(e.sw, j.since)) && sure
 	}
-	// A switch may never answer. So in time a repair gets its turn too, and outside a storm it waits for no acknowledgement.
-	j.finished.put(s, (sure || j.storm) && (j.now-j.since < window || !j.due(s.ID, tidyEvery)))
+	// A switch may never answer. So in time a repair gets some of the rounds, and outside a storm it waits for no acknowledgement.
+	// It could do no better for a first switch, and its drop might come after the rule.
+	yields := j.now-j.since >= window && j.due(s.ID, tidyEvery)
+	if sure && yields && s.entered() || !sure && (yields || !j.storm) {
+		return
+	}
+	j.finished.put(s, true)
 	for i := 0; sure && i < len(j.lost); i++ {
 		j.out.set(repair, s, j.lost[i].place, j.lost[i].action(), nil)
 	}
@@ -204,10 +210,19 @@ func (x *index) after(e *entry) (place, bool) {
 		return to, e.Next != 0 && to.rank() < e.rank()
 	}
 	link, planned := x.plan.LinkAt(e.sw, e.action().Port)
-	if !planned || x.withholds(link) {
+	if !planned || x.withholds(link) || x.mayLoseBypass(e.sw, link) {
 		return to, false
 	}
 	return place{x.plan.Across(link, e.sw), e.Next}, true
+}
+
+// mayLoseBypass reports whether a link has a bypass, and has been down for so long that this may soon be swept. A path beyond a gap does not keep it.
+func (x *index) mayLoseBypass(from ident.Switch, link uint32) bool {
+	if x.view.Costs().At(link) != costs.Unusable || x.bypasses.State(from, link) != bypass.Delivers {
+		return false
+	}
+	at, _ := x.statedAt(link)
+	return x.view.Time()-at > bypass.Linger/2
 }
 
 // certain returns from where on the part is sure to have been on the path. The lost rule may have led through the clearing to any rule

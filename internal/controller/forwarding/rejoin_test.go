@@ -62,7 +62,7 @@ func TestAPathIsNotRejoinedToAWayThatIsBeingSwept(t *testing.T) {
 func TestABootDoesNotEndADropThatKeepsPacketsOffADrainedLink(t *testing.T) {
 	w := wired(t, "w-m:1 m-e:1").failOver()
 	w.settle()
-	w.Commit(w.Change(&pb.PlanEdit{Drains: []*pb.PlanDrain{{Target: &pb.PlanPort{Switch: uint32(w.id("m")), Port: "e"}, Until: w.View.Time() + 1e9, Reason: "work"}}}))
+	w.Commit(w.Change(&pb.PlanEdit{Drains: []*pb.PlanDrain{w.drainOf("m", "e")}}))
 	w.settle()
 	w.powerCycle(int(w.id("w")))
 	w.step()
@@ -102,4 +102,46 @@ func TestNoLateSweepBreaksARejoinedPath(t *testing.T) {
 			w.forbid(trace.Loop, trace.Bypass)
 		}
 	})
+}
+
+// Its rule would make the path work, and a drop that it took next would break that.
+func TestAFirstSwitchThatIsSlowToTakeItsRuleIsSentNoDrop(t *testing.T) {
+	w := wired(t, "w-m:1 m-e:1").failOver()
+	w.settle()
+	w.powerCycle(int(w.id("w")))
+	for range 2 * 64 {
+		if set := w.intercept()[w.id("w")].GetSet(); len(set) != 1 || len(set[0].Actions) == 0 {
+			t.Fatalf("it is sent %v", set)
+		}
+	}
+}
+
+// While the path ends at m, no service seems to need the bypass from a to e.
+func TestAPathIsNotRejoinedToABypassThatIsBeingSwept(t *testing.T) {
+	w := wired(t, "w-m:1 m-a:1 a-e:1 a-x:2 x-e:2").failOver()
+	w.settle()
+	w.cut(w.linkAt("a", "e"))
+	w.powerCycle(int(w.id("m")))
+	w.Pass(time.Minute)
+	w.write("m", w.nextChangeFor("m"))
+	w.want("w m a x e", trace.Delivered)
+}
+
+// The rules at m and x do the same, and so have one label. That is no sign that the link has been moved.
+func TestASpareTwinOfALostRuleBringsNoDrop(t *testing.T) {
+	w := wired(t, "w-m:1 m-e:1 w-x:2 x-e:2").failOver()
+	w.settle()
+	w.Commit(w.Change(&pb.PlanEdit{Drains: []*pb.PlanDrain{w.drainOf("m", "e")}}))
+	w.run(3)
+	w.want("w x e", trace.Delivered)
+	w.powerCycle(int(w.id("x")))
+	w.Commit(w.Change(&pb.PlanEdit{Drains: []*pb.PlanDrain{w.drainOf("x", "e")}}))
+	w.step()
+	if way := w.fromWest().Switches(); len(way) != 2 {
+		t.Errorf("the packet's way is %v", way)
+	}
+}
+
+func (w *world) drainOf(sw, port string) *pb.PlanDrain {
+	return &pb.PlanDrain{Target: &pb.PlanPort{Switch: uint32(w.id(sw)), Port: port}, Until: w.View.Time() + 1e9, Reason: "work"}
 }

@@ -9,8 +9,8 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// linger is how long an unneeded protection stays after its port last changed: the services may be about to come back.
-const linger = int64(30 * time.Second / time.Microsecond)
+// Linger is how long an unneeded protection stays after its port last changed: the services may be about to come back.
+const Linger = int64(30 * time.Second / time.Microsecond)
 
 // sweepRings removes the transit rules that no protection leads to.
 func (r *round) sweepRings() {
@@ -84,7 +84,7 @@ func (r *round) sweepProtections() {
 			if link, planned := r.plan.LinkAt(sw, port); planned && !r.unneeded(&r.guards[r.arcFrom(sw, link)]) {
 				continue
 			}
-			if max(r.past(protection.date), r.past(r.view.Port(sw, port).Time))+linger <= r.view.Time() && !r.env.Deaf(sw) {
+			if max(r.past(protection.date), r.past(r.view.Port(sw, port).Time))+Linger <= r.view.Time() && !r.env.Deaf(sw) {
 				r.remove(sw, protection.Flow())
 				removed++
 			}
