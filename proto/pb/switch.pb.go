@@ -162,7 +162,9 @@ type SwitchMessage struct {
 	// The answer to HomeMessage.testify_since.
 	Testimony *Testimony `protobuf:"bytes,12,opt,name=testimony,proto3" json:"testimony,omitempty"`
 	// A poll that a neighbour has handed on.
-	Relayed       *RelayParcel `protobuf:"bytes,13,opt,name=relayed,proto3" json:"relayed,omitempty"`
+	Relayed *RelayParcel `protobuf:"bytes,13,opt,name=relayed,proto3" json:"relayed,omitempty"`
+	// A receipt is late. The standbys then owe one too, and spread the reports if they are left behind.
+	Late          bool `protobuf:"varint,14,opt,name=late,proto3" json:"late,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -286,6 +288,13 @@ func (x *SwitchMessage) GetRelayed() *RelayParcel {
 		return x.Relayed
 	}
 	return nil
+}
+
+func (x *SwitchMessage) GetLate() bool {
+	if x != nil {
+		return x.Late
+	}
+	return false
 }
 
 // SwitchProbe finds out whether a controller is in reach, how far it is, and what credit it gives.
@@ -1812,7 +1821,7 @@ var File_cairn_v1_switch_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\n" +
-	"\x15cairn/v1/switch.proto\x12\bcairn.v1\x1a\x13cairn/v1/cert.proto\x1a\x17cairn/v1/decision.proto\x1a\x17cairn/v1/evidence.proto\"\xd8\x03\n" +
+	"\x15cairn/v1/switch.proto\x12\bcairn.v1\x1a\x13cairn/v1/cert.proto\x1a\x17cairn/v1/decision.proto\x1a\x17cairn/v1/evidence.proto\"\xec\x03\n" +
 	"\rSwitchMessage\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12(\n" +
 	"\x05holds\x18\x02 \x01(\v2\x12.cairn.v1.HoldingsR\x05holds\x12\x1e\n" +
@@ -1829,7 +1838,8 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	" \x01(\fR\acontest\x12\x16\n" +
 	"\x06newest\x18\v \x01(\fR\x06newest\x121\n" +
 	"\ttestimony\x18\f \x01(\v2\x13.cairn.v1.TestimonyR\ttestimony\x12/\n" +
-	"\arelayed\x18\r \x01(\v2\x15.cairn.v1.RelayParcelR\arelayedB\n" +
+	"\arelayed\x18\r \x01(\v2\x15.cairn.v1.RelayParcelR\arelayed\x12\x12\n" +
+	"\x04late\x18\x0e \x01(\bR\x04lateB\n" +
 	"\n" +
 	"\b_decided\"Q\n" +
 	"\vSwitchProbe\x12\x12\n" +
