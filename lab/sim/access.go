@@ -23,7 +23,8 @@ type Access struct {
 }
 
 // Traffic counts the agents' reports: how many were signed, how often they were sent, and how often controllers submitted any.
-type Traffic struct{ Signed, Sent, Submitted, Refused int }
+// Messages counts all between agents and controllers, either way.
+type Traffic struct{ Signed, Sent, Submitted, Refused, Messages int }
 
 // travel carries a message between a switch and a node, either way. What arrives is decoded from its bytes.
 func travel[M any, P interface {
@@ -33,6 +34,7 @@ func travel[M any, P interface {
 }](s *Switch, n *Node, stream bool, m P, arrive func(P)) {
 	w, nw := s.world, &s.world.Network
 	wire, _ := m.MarshalVT() // It never fails.
+	w.Traffic.Messages++
 	if w.record(n, []ident.Member{0}, wire); nw.Access.Unplugged[n] {
 		return
 	}

@@ -147,7 +147,9 @@ func (a *agent) post(e reporter.Envelope) {
 	}
 	for _, n := range w.Nodes {
 		if n.Signer.ID == e.To {
-			travel(a.Switch, n, e.Stream, e.Message, func(m *pb.SwitchMessage) { n.hear(key, delivery.Path{Way: a, Stream: e.Stream}, m) })
+			travel(a.Switch, n, e.Stream, e.Message, func(m *pb.SwitchMessage) {
+				n.handle(func() { n.hear(key, delivery.Path{Way: a, Stream: e.Stream}, m) })
+			})
 		}
 	}
 }

@@ -81,7 +81,7 @@ func (n *Node) flush(p *process) {
 	}
 	n.write(p, &effects)
 	for _, job := range effects.Jobs {
-		n.after(p, w.Within(n.JobTime)+time.Duration(job.Entries)*n.EntryTime, func() { n.step(p, job.Run()) })
+		n.after(p, w.Within(n.JobTime)+n.work(time.Duration(job.Entries)*n.EntryTime), func() { n.step(p, job.Run()) })
 	}
 	if p.spins++; effects.Wake.After(n.clock()) {
 		p.spins = 0

@@ -67,7 +67,7 @@ func (n *Node) serve(p *process, out *delivery.Output) {
 			m = n.Doorman.Tells(m)
 		}
 		if m != nil {
-			travel(a.Switch, n, r.Path.Stream, m, func(m *pb.HomeMessage) { a.receive(n, m) })
+			n.handle(func() { travel(a.Switch, n, r.Path.Stream, m, func(m *pb.HomeMessage) { a.receive(n, m) }) })
 		}
 	}
 }

@@ -35,6 +35,8 @@ type Node struct {
 	SyncTime, JobTime, Skew time.Duration
 	// EntryTime is added to a job for each entry of a peer that it checks.
 	EntryTime time.Duration
+	// CPU, if set, is one core that the jobs and the switches' messages share.
+	CPU *CPU
 	// Wall, if set, steps the time of day without moving the timers, from the next start on.
 	Wall func(now time.Time) time.Time
 	// DiskRate, if set, is how many bytes a second the disk can sync.
