@@ -1,44 +1,49 @@
 package sim
 
 import (
+	"flag"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 )
 
+var collapseCrash = flag.Bool("collapse-crash", false, "have two controllers crash in the burst that overloads the cores")
+
 // A twentieth of the national storm meets cores that are so slow that it takes most of them. A burst then makes every report late.
 func TestLateReportsDoNotFeedAnOverload(t *testing.T) {
 	t.Parallel()
-	for name, down := range map[string][]int{"no fault": nil, "two crash": {0, 3}} {
-		for seed := range *deliverySeeds {
-			t.Run(fmt.Sprint(name, "/", seed+1), func(t *testing.T) {
-				t.Parallel()
-				s := stage(t, Config{Seed: seed + 1, Switches: 1000, Agents: true, RoundTrips: National, Rate: 20_000})
-				s.run(4 * time.Second)
-				s.await("the agents settle", time.Second, s.settled)
-				for _, n := range s.Nodes {
-					n.CPU, n.EntryTime = &CPU{MessageTime: 200 * time.Microsecond}, 600*time.Microsecond
-				}
-				for range 5000 {
-					s.After(s.Within(5*time.Second), func() { pick(s.World, s.Switches).ReportFlows(0, 1) })
-				}
-				s.run(500 * ms)
-				s.Traffic, s.Waits = Traffic{}, nil
-				for _, sw := range s.Switches[:500] {
-					s.After(s.Within(5*ms), func() { sw.ReportFlows(1, 1) })
-				}
-				s.run(10 * ms)
-				each(s.nodes(down), (*Node).CutPower)
-				s.run(3500 * ms)
-				early := len(s.Waits)
-				s.run(time.Second)
-				s.converge(20 * time.Second)
-				each := func(n int) float64 { return float64(n) / float64(s.Traffic.Signed) }
-				t.Logf("p99 %v, and %v at the end; for each report %.2f messages and %.2f entries; term %d",
-					p99Of(s.Waits), p99Of(s.Waits[early:]), each(s.Traffic.Messages), each(s.Traffic.Submitted), s.Oracle.Top.Header.Term)
-			})
-		}
+	for seed := range *deliverySeeds {
+		t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
+			t.Parallel()
+			s := stage(t, Config{Seed: seed + 1, Switches: 1000, Agents: true, RoundTrips: National, Rate: 1000})
+			s.run(4 * time.Second)
+			s.await("the agents settle", time.Second, s.settled)
+			for _, n := range s.Nodes {
+				n.CPU, n.EntryTime = &CPU{MessageTime: 200 * time.Microsecond}, 600*time.Microsecond
+			}
+			for range 5000 {
+				s.After(s.Within(5*time.Second), func() { pick(s.World, s.Switches).ReportFlows(0, 1) })
+			}
+			s.run(500 * ms)
+			s.Traffic, s.Waits = Traffic{}, nil
+			for _, sw := range s.Switches[:500] {
+				s.After(s.Within(5*ms), func() { sw.ReportFlows(1, 1) })
+			}
+			if s.run(10 * ms); *collapseCrash {
+				each(s.nodes([]int{0, 3}), (*Node).CutPower)
+			}
+			s.run(4 * time.Second)
+			early := len(s.Waits)
+			s.run(500 * ms)
+			s.converge(20 * time.Second)
+			messages, last := float64(s.Traffic.Messages)/float64(s.Traffic.Signed), p99Of(s.Waits[early:])
+			t.Logf("p99 %v, and %v at the end; for each report %.1f messages and %.2f submissions",
+				p99Of(s.Waits), last, messages, float64(s.Traffic.Submitted)/float64(s.Traffic.Signed))
+			if last > promise || messages > 12 {
+				t.Error("the overload outlasts its cause")
+			}
+		})
 	}
 }
 

@@ -705,7 +705,10 @@ type HomeMessage struct {
 	Relayed *RelayParcel `protobuf:"bytes,10,opt,name=relayed,proto3" json:"relayed,omitempty"`
 	Fetch   *StreamCall  `protobuf:"bytes,11,opt,name=fetch,proto3" json:"fetch,omitempty"`
 	// With a standby's receipt: the carrier seemed well, and yet did not spread the report.
-	Dropped       bool `protobuf:"varint,12,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	Dropped bool `protobuf:"varint,12,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	// The controller is overloaded, and for so long wants no retry, no probe, and
+	// as a standby only link-downs.
+	RetryAfterMs  uint32 `protobuf:"varint,13,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -822,6 +825,13 @@ func (x *HomeMessage) GetDropped() bool {
 		return x.Dropped
 	}
 	return false
+}
+
+func (x *HomeMessage) GetRetryAfterMs() uint32 {
+	if x != nil {
+		return x.RetryAfterMs
+	}
+	return 0
 }
 
 // StreamCall says that the controller has more for the switch than datagrams hold. The
@@ -1870,7 +1880,7 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"4\n" +
 	"\bPortSpan\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\tR\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\tR\x04last\"\xf0\x03\n" +
+	"\x04last\x18\x02 \x01(\tR\x04last\"\x96\x04\n" +
 	"\vHomeMessage\x12\x12\n" +
 	"\x04echo\x18\x01 \x01(\x06R\x04echo\x12\x16\n" +
 	"\x06credit\x18\x02 \x01(\rR\x06credit\x12\x1f\n" +
@@ -1886,7 +1896,8 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\arelayed\x18\n" +
 	" \x01(\v2\x15.cairn.v1.RelayParcelR\arelayed\x12*\n" +
 	"\x05fetch\x18\v \x01(\v2\x14.cairn.v1.StreamCallR\x05fetch\x12\x18\n" +
-	"\adropped\x18\f \x01(\bR\adroppedB\x10\n" +
+	"\adropped\x18\f \x01(\bR\adropped\x12$\n" +
+	"\x0eretry_after_ms\x18\r \x01(\rR\fretryAfterMsB\x10\n" +
 	"\x0e_testify_since\"=\n" +
 	"\n" +
 	"StreamCall\x12/\n" +

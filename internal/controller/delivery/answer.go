@@ -86,6 +86,12 @@ func (s *shard) update(a *account, path Path) bool {
 		a.current = s.edition
 		return false
 	}
+	if len(scopes) == 1 && len(scopes[0].Enrolments) == 0 && scopes[0].Standings && a.epoch >= s.lineage.Roster().Epoch {
+		if s.round.verdicts.Ahead(s.now) > time.Second || s.lag() > s.promise()/2 {
+			return false
+		}
+		s.round.verdicts.Spend(s.now, 1, s.part(verdictRate))
+	}
 	s.charge(a, workOf(scopes))
 	r := s.reply(a, path)
 	r.scopes = append(r.scopes, scopes...)

@@ -29,14 +29,14 @@ type report struct {
 	at  evidence.Position
 }
 
-// awaited is a report that is carried here, and whose receipt is owed.
+// awaited is a report whose receipt is owed.
 type awaited struct {
-	at evidence.Position
-	// since is when it was first submitted, and sentAt when it last was.
+	report // Its bytes are kept only until it is carried here.
+	// since is when it was first submitted, and sentAt when it last came.
 	since, sentAt time.Time
 	size          int
 	class         class
-	// copied says that another lane had it first, so its time here says nothing of the queue.
+	// copied says that another controller had it first, so its time here says nothing of the queue.
 	copied bool
 }
 
@@ -53,22 +53,44 @@ func (s *shard) takeReports(a *account, path Path, m *pb.SwitchMessage, before [
 			return fmt.Errorf("the report is of switch %d, not of its sender", sw)
 		case at.Compare(s.saved(sw)) <= 0:
 			s.reply(a, path).receipt = true
-		case !s.writable(s.now):
-			s.hold(a, path, report{raw, at}, before)
-			s.refuseAsStale(a, path, at)
-		case s.ableAmong(before) > 0:
-			s.hold(a, path, report{raw, at}, before)
-		case s.carry(a, path, report{raw, at}, a.classFor(len(raw)), s.standsBy(a, at)) && len(before) > 0:
-			s.out.TakenUp++
+		default:
+			s.take(a, path, report{raw, at}, before, m.Late)
 		}
 	}
 	return nil
 }
 
+func (s *shard) take(a *account, path Path, r report, before []uint32, late bool) {
+	if r.at.Compare(a.newest) > 0 && (!late || a.newest.Compare(s.saved(a.sw)) <= 0) {
+		a.newest, a.cameAt = r.at, s.now
+	}
+	writable := s.writable(s.now)
+	if !writable {
+		s.standby.freshSince = time.Time{}
+		s.refuseAsStale(a, path, r.at)
+	} else if wait := s.retryAfter(); wait > 0 && a.quietUntil.Sub(s.now) < wait/2 {
+		s.reply(a, path)
+	}
+	switch {
+	case writable && s.ableAmong(before) == 0 && (!late || len(before) > 0 || !s.shows(a.sw, r.at)):
+		if s.carry(a, path, r, a.classFor(len(r.raw))) && len(before) > 0 {
+			s.out.TakenUp++
+		}
+	case late:
+		s.owe(a, path, r, before)
+	default:
+		s.hold(a, path, r, before)
+	}
+}
+
+// shows reports whether another's lane has had a report.
+func (s *shard) shows(sw ident.Switch, at evidence.Position) bool {
+	i := s.slot(sw)
+	return at.Compare(s.shown[i]) <= 0
+}
+
 // carry submits a report, unless it is malformed. It does so each time that it is sent, since the replica may have had no room.
-// But where all are sent again for slowness, the first copy of one that another lane has is only owed its receipt.
-// Retried says that its first carrier still seems able.
-func (s *shard) carry(a *account, path Path, r report, c class, retried bool) bool {
+func (s *shard) carry(a *account, path Path, r report, c class) bool {
 	e, err := evidence.Parse(r.raw)
 	if err == nil && (e.Report.Switch != a.sw || e.Report.Position != r.at) {
 		err = errors.New("the report's switch and position can be read in two ways")
@@ -78,32 +100,25 @@ func (s *shard) carry(a *account, path Path, r report, c class, retried bool) bo
 		return false
 	}
 	s.charge(a, e.Work())
-	i := slices.IndexFunc(a.awaited, func(o awaited) bool { return o.at == r.at })
-	copied := r.at.Compare(s.shown[s.slot(a.sw)]) <= 0
-	switch a.replyTo = path; {
-	case i < 0 && copied && s.swamped() && !slices.ContainsFunc(e.Report.Observations(), saysDown):
-	case i < 0 && copied && retried && s.crowded():
-		s.standby.copies = append(s.standby.copies, copyOf{e, a.stoodAt})
-	default:
-		s.out.Submit = append(s.out.Submit, e)
+	s.out.Submit = append(s.out.Submit, e)
+	if w := s.await(a, path, r); w.raw != nil {
+		w.raw, w.since, w.size, w.class, w.copied = nil, s.now, len(r.raw), c, c == spare || s.shows(a.sw, r.at)
+		s.spend(a, len(r.raw))
 	}
-	if i >= 0 {
-		a.awaited[i].sentAt = s.now
-		return true
-	}
-	if len(a.awaited) == maxAwaited {
-		a.awaited = slices.Delete(a.awaited, 0, 1)
-	}
-	a.awaited = append(a.awaited, awaited{r.at, s.now, s.now, len(r.raw), c, copied})
-	s.spend(a, len(r.raw))
 	return true
 }
 
-func saysDown(o *pb.Observation) bool { return o.GetPortDown() != nil }
-
-// swamped reports whether the queue alone outlasts the switches' timers.
-func (s *shard) swamped() bool {
-	return s.credit.window.standing() && s.credit.window.quickest > s.promise()/2
+// await notes that a report's receipt is owed by that path.
+func (s *shard) await(a *account, path Path, r report) *awaited {
+	i := slices.IndexFunc(a.awaited, func(o awaited) bool { return o.at == r.at })
+	if i < 0 {
+		if len(a.awaited) == maxAwaited {
+			a.awaited = slices.Delete(a.awaited, 0, 1)
+		}
+		i, a.awaited = len(a.awaited), append(a.awaited, awaited{report: r, copied: true})
+	}
+	a.replyTo, a.awaited[i].sentAt = path, s.now
+	return &a.awaited[i]
 }
 
 // settle gives a switch its receipt, if a report that is carried here has been saved.
@@ -117,12 +132,12 @@ func (s *shard) settle(a *account) {
 		if r.at.Compare(saved) > 0 {
 			return false
 		}
-		took := s.now.Sub(r.since)
-		dropped = dropped || r.class == spare
-		if s.out.Took = append(s.out.Took, took); r.class == express && !r.copied {
-			s.credit.window.took(took, r.size)
-			if r.since.After(s.standby.through) {
-				s.standby.through = r.since
+		if r.raw == nil {
+			s.out.Took, dropped = append(s.out.Took, s.now.Sub(r.since)), dropped || r.class == spare
+		}
+		if !r.copied {
+			if s.progress.saved(s.now, r.since); r.class == express {
+				s.credit.window.took(s.now.Sub(r.since), r.size)
 			}
 		}
 		return true

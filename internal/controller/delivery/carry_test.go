@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/controller/delivery"
 	"github.com/cairn-sdn/cairn/internal/net/datagram"
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
@@ -23,7 +22,7 @@ func TestACarrierGivesOneReceiptAndAgainOnRequest(t *testing.T) {
 	o.wantSubmitted(1)
 	o.wantNothing(0)
 	o.save(1)
-	if m := o.wantReceipt(0); m.Credit != delivery.RestingCredit {
+	if m := o.wantReceipt(0); m.Credit != receipt.RestingCredit {
 		t.Errorf("the credit is %d", m.Credit)
 	}
 	o.run(time.Second)
@@ -262,9 +261,12 @@ func TestInAnOverloadCopiesAreNotSubmittedAndDoNotHideTheQueue(t *testing.T) {
 		o.run(tick)
 		o.report(own, 0)
 		o.submitted = nil
-		if o.report(other, 0); own > 100 {
+		if o.retry(other); own > 100 {
 			o.wantSubmitted(0)
 			o.wantReceipt(other - 1)
+		}
+		if told := o.heard(other); own > 100 && (len(told) != 1 || told[0].RetryAfterMs < 400) {
+			t.Fatalf("a late switch is told %v", told)
 		}
 		must.Pass(t, o.Submit(o.sign(other, other, 1, 0)))
 		if own >= queue {
@@ -273,7 +275,7 @@ func TestInAnOverloadCopiesAreNotSubmittedAndDoNotHideTheQueue(t *testing.T) {
 	}
 	o.show(2 * ticks) // This lane lets its report lapse.
 	o.run(tick)
-	o.report(2*ticks, 0)
-	o.report(2*ticks, 0)
+	o.retry(2 * ticks)
+	o.run(2100 * time.Millisecond)
 	o.wantSubmitted(1)
 }

@@ -10,8 +10,6 @@ import (
 // credit, so a burst goes in whole. While a class is full the answers grant none, and changes wait at their switches,
 // unsigned, where they merge. Those switches say how much waits, and are granted that in turn.
 const (
-	// RestingCredit is what a switch is granted while there is room.
-	RestingCredit = receipt.RestingCredit
 	// maxGrant is the most that a switch is granted in one turn, and reportOverhead what a report takes besides its changes.
 	maxGrant, reportOverhead = 512 << 10, 128
 
@@ -36,7 +34,7 @@ const (
 )
 
 func classOf(size int) class {
-	if size > RestingCredit {
+	if size > receipt.RestingCredit {
 		return bulk
 	}
 	return express
@@ -80,19 +78,19 @@ func (s *shard) creditOf(a *account) uint32 {
 	switch {
 	case !s.writable(s.now):
 	case a.granted > 0:
-		bytes = max(a.granted, RestingCredit)
+		bytes = max(a.granted, receipt.RestingCredit)
 		for _, r := range a.awaited {
 			bytes += r.size
 		}
 	case len(s.credit.lines[express]) == 0 && s.hasRoom(express):
-		bytes = RestingCredit
+		bytes = receipt.RestingCredit
 	}
 	return uint32(bytes) //nolint:gosec // It is a few MB at most.
 }
 
 // spend counts a report that has begun to be carried.
 func (s *shard) spend(a *account, size int) {
-	if a.granted, a.grantedAt = a.granted-size, s.now; a.granted < RestingCredit {
+	if a.granted, a.grantedAt = a.granted-size, s.now; a.granted < receipt.RestingCredit {
 		a.granted = 0
 	}
 	s.recount(a)
@@ -102,9 +100,13 @@ func (s *shard) spend(a *account, size int) {
 func (s *shard) recount(a *account) {
 	var is [classes]int
 	is[a.grantClass] = a.granted
+	own := 0
 	for _, r := range a.awaited {
-		is[r.class] += r.size
+		if is[r.class] += r.size; !r.copied {
+			own = 1
+		}
 	}
+	s.progress.waiting, a.waiting = s.progress.waiting+own-a.waiting, own
 	for c, room := range [classes]int{express: leastRoom / 4, bulk: bulkRoom / 2, spare: spareRoom / 8} {
 		is[c] = min(is[c], s.part(room))
 		s.credit.used[c] += is[c] - a.counted[c]

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/controller/delivery"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/receipt"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -62,7 +62,7 @@ func TestTablesTakeTurnsAndLeaveRoomForLinks(t *testing.T) {
 		t.Fatalf("the first turns go to %v", first)
 	}
 	o.report(switches, 0)
-	if o.save(1); o.wantReceipt(switches).Credit != delivery.RestingCredit {
+	if o.save(1); o.wantReceipt(switches).Credit != receipt.RestingCredit {
 		t.Fatal("the tables take the credit of small reports")
 	}
 	// Those switches never send their tables.

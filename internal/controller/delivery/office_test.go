@@ -118,6 +118,11 @@ func (o *office) report(sw ident.Switch, seq uint64, order ...uint32) {
 	o.send(sw, &pb.SwitchMessage{Reports: [][]byte{o.sign(sw, sw, 1, seq)}, Order: order})
 }
 
+// retry sends a switch's first report as late.
+func (o *office) retry(sw ident.Switch, order ...uint32) {
+	o.send(sw, &pb.SwitchMessage{Reports: [][]byte{o.sign(sw, sw, 1, 0)}, Order: order, Late: true})
+}
+
 // heardBy returns what has been sent by a path since the last call.
 func (o *office) heardBy(path delivery.Path) []*pb.HomeMessage {
 	defer delete(o.sent, path)

@@ -17,8 +17,11 @@ const (
 	decisionLife = 2 * time.Second
 
 	// After a change, lookRate switches a second are compared with it, and pushRate are told. Such a proof costs as much as
-	// ten receipts. An epoch or a conviction concerns them all, and counts for broadCost. A small change fits in the burst.
+	// ten receipts. An epoch concerns them all, and counts for broadCost. A small change fits in the burst.
 	lookRate, pushRate, broadCost, pushBurst = 400_000, 2000, 4, 32 * time.Millisecond
+	// A switch that learns of a conviction fetches a new home's keys. Its standbys cover for the old one, so that can wait, and
+	// verdictRate switches a second are told.
+	verdictRate = 100
 	// A switch is told up to pushes times, pushAgain apart, until it says that it holds the change.
 	pushes, pushAgain = 4, time.Second
 )
@@ -91,10 +94,10 @@ type round struct {
 	// next is the slot to look at, and left how many remain of this pass.
 	next, left int
 	// passes is how many more may follow, the next at againAt, if this one has told anybody.
-	passes  int
-	told    bool
-	againAt time.Time
-	pace    elapsed.Allowance
+	passes         int
+	told           bool
+	againAt        time.Time
+	pace, verdicts elapsed.Allowance
 	// moves counts the changes of contacts.
 	moves uint64
 }
@@ -124,7 +127,7 @@ func (s *shard) announce() (wait time.Duration) {
 		switch r.told = r.told || told; {
 		case !told:
 			r.pace.Spend(s.now, 1, s.part(lookRate))
-		case a.epoch < s.lineage.Roster().Epoch || !slices.Equal(a.convicted, s.latest.convicted):
+		case a.epoch < s.lineage.Roster().Epoch:
 			r.pace.Spend(s.now, broadCost, s.part(pushRate))
 		default:
 			r.pace.Spend(s.now, 1, s.part(pushRate))

@@ -31,6 +31,8 @@ type shard struct {
 	// busy lists the accounts that may have reports under way, or a grant.
 	busy      []*account
 	standby   standby
+	progress  progress
+	late      []lateAccount
 	credit    credit
 	round     round
 	decisions map[ident.Switch]*decision
@@ -50,12 +52,7 @@ type account struct {
 	// awaited are the reports that are carried here, and replyTo is where the newest came from.
 	awaited []awaited
 	replyTo Path
-	// stoodBy is the newest report that has been left to the controllers stoodFor, and stoodAt when that first came.
-	stoodFor []uint32
-	stoodBy  evidence.Position
-	stoodAt  time.Time
-	// retriedAt is when such a report was last taken up for having come again.
-	retriedAt time.Time
+	lateness
 	// savedAt is when its stream last moved, and sampledAt when its certificate was last sampled.
 	savedAt, sampledAt time.Time
 	share
@@ -156,10 +153,9 @@ func (s *shard) sweep() {
 		return
 	}
 	s.swept = s.now
-	life := 4 * s.promise()
 	s.busy = slices.DeleteFunc(s.busy, func(a *account) bool {
-		a.awaited = slices.DeleteFunc(a.awaited, func(r awaited) bool { return s.now.Sub(r.sentAt) > life })
-		if s.now.Sub(a.grantedAt) > life/2 {
+		a.awaited = slices.DeleteFunc(a.awaited, func(r awaited) bool { return s.now.Sub(r.sentAt) > 8*s.promise() })
+		if s.now.Sub(a.grantedAt) > 2*s.promise() {
 			a.granted = 0
 		}
 		s.recount(a)

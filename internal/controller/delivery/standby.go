@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
-	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -13,8 +12,6 @@ import (
 const (
 	// heldRoom bounds the bytes of the held reports, each of which counts for heldOverhead more. It is a second of a national storm four times over.
 	heldRoom, heldOverhead = 64 << 20, 512
-	// crowd is about 100 reports. Among so many, later ones soon show whether one has been left behind.
-	crowd = 100 * usualReport
 	// maxParked bounds the queries that wait for a version.
 	maxParked = 1 << 16
 )
@@ -24,7 +21,7 @@ const (
 //   - or when no lane has shown it, after a turn for each of those that is able.
 //
 // The first has no limit, as nobody else has the report. The second has little room, since a carrier's lane may
-// only be full. If a carrier shows a report and then lets it lapse, or withholds the receipt, the switch's timer mends that.
+// only be full. If a carrier shows a report and then lets it lapse, or withholds the receipt, the switch says that it is late: see late.go.
 type standby struct {
 	held  []held
 	bytes int
@@ -32,14 +29,12 @@ type standby struct {
 	judged [cert.MaxMembers / 3]int
 	// unable is the list that they were last compared with.
 	unable []ident.Member
+	// lagging lists the carriers whose last report to be looked at was in no lane. More than may lie are only slow, as they last were at slowAt.
+	lagging []uint32
+	slowAt  time.Time
 	// freshSince is when the controller last turned writable, or zero while it is not.
 	freshSince time.Time
 	parked     []parked
-	copies     []copyOf
-	// through is when the newest report came that was carried here first, and has been saved.
-	through time.Time
-	// slow says that its own reports last took long enough to be retried, so that a retry shows no fault of the carrier.
-	slow bool
 }
 
 type held struct {
@@ -48,14 +43,6 @@ type held struct {
 	path   Path
 	before []uint32
 	since  time.Time
-}
-
-// copyOf is a retry of a report that another lane shows, which came while a crowd waited here too, as in a change of leader.
-// It is submitted only if its report is left behind.
-type copyOf struct {
-	entry *evidence.Entry
-	// since is when the report first came.
-	since time.Time
 }
 
 type parked struct {
@@ -80,51 +67,9 @@ func (st *state) turn() time.Duration {
 	return st.promise()/8 + min(st.trip, st.promise()/8)
 }
 
-// takesRetry carries a report that comes here again after a turn, and those that have waited behind it, if there is room.
-// The second carrier may be a liar too, and another wait would break the promise.
-func (s *shard) takesRetry(a *account, path Path, r report, before []uint32) bool {
-	if r.at.Compare(a.stoodBy) > 0 && s.now.Sub(a.retriedAt) > s.promise()/2 {
-		a.stoodBy, a.stoodAt, a.stoodFor = r.at, s.now, before
-	}
-	if s.now.Sub(a.stoodAt) < s.turn() || s.standby.slow || s.credit.window.standing() || !s.hasRoom(spare) || !s.carry(a, path, r, spare, s.standsBy(a, r.at)) {
-		return false
-	}
-	if s.out.TakenUp++; r.at.Compare(a.stoodBy) <= 0 {
-		a.retriedAt = s.now
-	}
-	return true
-}
-
-// standsBy reports whether a report has been left to a carrier that is still able.
-func (s *shard) standsBy(a *account, at evidence.Position) bool {
-	return at.Compare(a.stoodBy) <= 0 && s.ableAmong(a.stoodFor) > 0
-}
-
-// crowded reports whether a crowd of reports waits here. A standing queue has its own rule: see swamped.
-func (s *shard) crowded() bool {
-	return !s.credit.window.standing() && s.credit.used[express] > s.part(crowd)
-}
-
-// submitCopies submits those that reports which came later have overtaken, or all once there is no cause to wait.
-func (s *shard) submitCopies(all bool) {
-	s.standby.copies = slices.DeleteFunc(s.standby.copies, func(c copyOf) bool {
-		due := all || s.standby.through.Sub(c.since) > s.promise()/32 || s.now.Sub(c.since) > s.promise()
-		if r := c.entry.Report; due && r.Compare(s.saved(r.Switch)) > 0 {
-			s.out.Submit = append(s.out.Submit, c.entry)
-		}
-		return due
-	})
-}
-
 func (s *shard) hold(a *account, path Path, r report, before []uint32) {
-	if len(before) > 0 && s.writable(s.now) && s.takesRetry(a, path, r, before) {
-		return
-	}
 	if b := &s.standby; b.bytes < s.part(heldRoom) {
 		b.held, b.bytes = append(b.held, held{r, a, path, before, s.now}), b.bytes+len(r.raw)+heldOverhead
-	}
-	if !s.writable(s.now) {
-		s.standby.freshSince = time.Time{}
 	}
 }
 
@@ -146,9 +91,6 @@ func (s *shard) standBy() (wait time.Duration) {
 	b, life := &s.standby, 2*s.promise()
 	b.parked = slices.DeleteFunc(b.parked, func(p parked) bool { return s.query(p.from, p.path, p.query) || s.now.Sub(p.since) > life })
 	b.expire(s.now.Add(-life))
-	if len(s.out.Took) > 0 {
-		b.slow = slices.Max(s.out.Took) > s.promise()/2
-	}
 	if !s.writable(s.now) {
 		b.freshSince = time.Time{}
 		return life
@@ -160,7 +102,7 @@ func (s *shard) standBy() (wait time.Duration) {
 	if failed {
 		s.takeOrphans()
 	}
-	s.submitCopies(failed || !s.crowded())
+	s.takeLate(failed)
 	wait = life
 	for k := range min(s.lineage.Roster().F(), len(b.judged)) {
 		wait = min(wait, s.takeUnshown(k+1))
@@ -204,13 +146,14 @@ func (s *shard) takeUnshown(turns int) (wait time.Duration) {
 		if waited := min(s.now.Sub(h.since), s.now.Sub(b.freshSince)); waited < patience {
 			return max(patience-waited, patience/16)
 		}
-		if h.raw == nil || s.ableAmong(h.before) > turns || s.credit.window.standing() {
+		if h.raw == nil || s.ableAmong(h.before) > turns {
 			continue
 		}
-		if sw := h.from.sw; h.at.Compare(s.shown[s.slot(sw)]) <= 0 || h.at.Compare(s.saved(sw)) <= 0 {
+		shown := s.shows(h.from.sw, h.at) || h.at.Compare(s.saved(h.from.sw)) <= 0
+		if s.judge(h.before, shown); shown {
 			continue
 		}
-		if !s.hasRoom(spare) {
+		if !s.hasRoom(spare) || s.now.Sub(b.slowAt) < s.promise() && !s.mayCopy(h.since, s.horizon()) {
 			break
 		}
 		s.takeUp(h, spare)
@@ -219,10 +162,23 @@ func (s *shard) takeUnshown(turns int) (wait time.Duration) {
 	return patience
 }
 
+func (s *shard) judge(before []uint32, shown bool) {
+	b := &s.standby
+	if len(before) == 0 {
+		return
+	}
+	if b.lagging = slices.DeleteFunc(b.lagging, func(id uint32) bool { return id == before[0] }); !shown && len(b.lagging) < cert.MaxMembers {
+		b.lagging = append(b.lagging, before[0])
+	}
+	if s.ableAmong(b.lagging) > s.lineage.Roster().F() || s.progress.took > s.promise()/2 {
+		b.slowAt = s.now
+	}
+}
+
 // takeUp carries a held report, unless it is a copy of one that is carried already.
 func (s *shard) takeUp(h *held, c class) {
-	carried := slices.ContainsFunc(h.from.awaited, func(r awaited) bool { return r.at == h.at && r.sentAt.After(h.since) })
-	if !carried && s.carry(h.from, h.path, h.report, c, false) && len(h.before) > 0 {
+	carried := slices.ContainsFunc(h.from.awaited, func(r awaited) bool { return r.at == h.at && r.raw == nil && r.sentAt.After(h.since) })
+	if !carried && s.carry(h.from, h.path, h.report, c) && len(h.before) > 0 {
 		s.out.TakenUp++
 	}
 }

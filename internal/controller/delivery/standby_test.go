@@ -17,10 +17,10 @@ func TestAStandbyTakesUpARetryButNotAWholeSlowBurstOfThem(t *testing.T) {
 		o.show(sw)
 	}
 	o.run(240 * time.Millisecond)
-	o.report(0, 0, 3, self, 2)
+	o.retry(0, 2, 3, self)
 	o.wantSubmitted(1)
 	for sw := range ident.Switch(switches - 1) {
-		o.report(sw+1, 0, 3, self, 2)
+		o.retry(sw+1, 2, 3, self)
 	}
 	if len(o.submitted) > switches/2 {
 		t.Errorf("it has copied %d of %d reports", len(o.submitted), switches)
@@ -30,7 +30,7 @@ func TestAStandbyTakesUpARetryButNotAWholeSlowBurstOfThem(t *testing.T) {
 func TestABurstThatIsRetriedInAChangeOfLeaderIsCopiedOnlyWhereItIsLeftBehind(t *testing.T) {
 	const own, others = 2000, 500
 	for _, carrierFails := range []bool{false, true} {
-		o := newOffice(t, own+others)
+		o := newOffice(t, own+others+1)
 		for sw := range ident.Switch(own) {
 			if o.report(others+sw, 0, self, 2, 3); sw < others {
 				o.report(sw, 0, 2, self, 3)
@@ -39,7 +39,7 @@ func TestABurstThatIsRetriedInAChangeOfLeaderIsCopiedOnlyWhereItIsLeftBehind(t *
 		}
 		o.run(300 * time.Millisecond)
 		for sw := range ident.Switch(others) {
-			o.report(sw, 0, self, 3, 2)
+			o.retry(sw, 2, self, 3)
 		}
 		o.run(50 * time.Millisecond)
 		if o.wantSubmitted(own); carrierFails {
@@ -51,7 +51,8 @@ func TestABurstThatIsRetriedInAChangeOfLeaderIsCopiedOnlyWhereItIsLeftBehind(t *
 		for sw := ident.Switch(1); sw < others; sw++ { // The other lane lets one lapse.
 			must.Pass(t, o.Submit(o.sign(sw, sw, 1, 0)))
 		}
-		o.save(own)
+		o.report(own+others, 0, self, 2, 3)
+		o.save(own + 1)
 		o.wantReceipt(1)
 		o.wantSubmitted(1)
 	}

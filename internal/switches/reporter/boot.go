@@ -84,6 +84,7 @@ func (m *Machine) claimSaved() {
 	if s := &m.stream; s.saved.Seq+1 == s.claim.reports {
 		s.booted, s.bootedAt, s.claim = true, m.now, claim{}
 		m.offerAll()
+		m.courier.forgive()
 		m.surveyAfterBoot()
 	}
 }

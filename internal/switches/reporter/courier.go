@@ -15,16 +15,12 @@ const (
 	// RetryAfter is the timer's first wait. The standbys make up for a carrier that is dead or drops a report, so the timer is
 	// for a receipt that is lost or withheld. It outlasts the commits of most bursts, and leaves half of the promise for the second try.
 	RetryAfter = 240 * time.Millisecond
-	// Later waits double from retryAgain up to retryLimit, and are cut by up to a quarter at random.
-	retryAgain, retryLimit = 280 * time.Millisecond, 800 * time.Millisecond
-	// A switch that waits for its boot adds its longest wait once more for each bootPatience, up to mostPatience times.
-	bootPatience, mostPatience = 8 * time.Second, 8
-	// While no controller can serve, a carrier stays for stayFor retries. Each that has had the place will submit the reports.
-	stayFor = 8
+	// Later waits double from retryAgain, and are cut by up to a quarter at random. In an outage they stop at retryLimit, as the
+	// controllers have nothing else to do. While those are at work and only slow, they go on to patienceLimit.
+	retryAgain, retryLimit, patienceLimit = 280 * time.Millisecond, 800 * time.Millisecond, 6400 * time.Millisecond
 
-	// RestingCredit is how many bytes of reports a switch may sign when it has had no word for creditHolds.
-	RestingCredit = receipt.RestingCredit
-	creditHolds   = 2 * time.Second
+	// A switch that has had no word for creditHolds has its resting credit again.
+	creditHolds = 2 * time.Second
 	// A table waits in one controller's line for leaveAfter, which doubles. Meanwhile it goes in small reports.
 	leaveAfter, leaveLimit = time.Second, 30 * time.Second
 
@@ -32,8 +28,8 @@ const (
 	returnAfter, returnLimit = 3 * time.Second, 5 * time.Minute
 	// A carrier that has let the timer run out cannot claim the place again for distrustFor.
 	distrustFor = 30 * time.Second
-	// A home that has not answered a probe gets another after probeAgain, which doubles.
-	probeAgain, probeLimit = 500 * time.Millisecond, 8 * time.Second
+	// A home that has not answered a probe gets another after probeAgain, which doubles. A switch that seldom probes is in less haste.
+	probeAgain = 500 * time.Millisecond
 
 	unmeasured = time.Duration(math.MaxInt64)
 )
@@ -58,13 +54,12 @@ type courier struct {
 	waits, expects bool
 	// extra is the part of the wait that allows for the size of what is under way.
 	extra time.Duration
-	// since is when the present wait began, and first the place of its first carrier.
+	// since is when the present wait began.
 	since time.Time
-	first int
 	// tries counts the times that the timer has run out in this wait, and unheard those since any controller was heard.
 	tries, unheard int
-	// offered says that some controller has had credit to give since the timer last ran out.
-	offered bool
+	// pause is the length of the timer after a retry.
+	pause time.Duration
 
 	credit   int
 	creditAt time.Time
@@ -77,9 +72,7 @@ type courier struct {
 	// excused says that the last delay of bulk was put down to chance. The next is not.
 	excused bool
 
-	// booting says that the switch has yet to have its first receipt.
-	booting bool
-	// longest bounds the timer. Each home is probed at the times that are a multiple of idle from its share of phase.
+	// longest bounds the timer in an outage. Each home is probed at the times that are a multiple of idle from its share of phase.
 	longest, idle time.Duration
 	phase         time.Time
 }
@@ -90,9 +83,13 @@ type contact struct {
 	// inReach says that it has been heard, and has missed no probe since. unanswered counts the probes since it was heard.
 	inReach    bool
 	unanswered uint8
-	distance   time.Duration
+	// working says that it has answered since the timer last ran out, and not as stale.
+	working  bool
+	distance time.Duration
 	// probeAt is when a home is next probed. strainedAt is when it last gave no credit, and shownAt when it was last shown proof.
 	probeAt, strainedAt, shownAt time.Time
+	// quietUntil is when it may again be sent retries, probes and a standby's copies, by its own word.
+	quietUntil time.Time
 	// failedAt is when the timer last ran out while it was the carrier.
 	failedAt time.Time
 }
@@ -147,9 +144,9 @@ func (c *courier) setCarrier(now time.Time, id ident.Member) {
 	c.substitute = id
 }
 
-// order returns the carrier and its standbys. At the second retry those are no homes, and a switch that has by then heard from
-// nobody tries all at once. Later retries give one place to each such controller in turn, since the switch may lack their keys.
-func (c *courier) order() []uint32 {
+// order returns the carrier and its standbys. At the second retry those are no homes, unless the homes are only overloaded, and a
+// switch that has twice heard from nobody tries all at once. Later retries give one place to each other controller in turn, since the switch may lack their keys.
+func (c *courier) order(now time.Time) []uint32 {
 	order := append(make([]uint32, 0, c.homes), uint32(c.carrier()))
 	fill := func(size int, ring []contact, from int) {
 		for i := range ring {
@@ -162,14 +159,28 @@ func (c *courier) order() []uint32 {
 	switch {
 	case c.unheard == 2:
 		fill(len(c.all), c.all, c.homes)
+	case c.tries < 2 || c.nearlyAll(func(k *contact) bool { return k.quiet(now) }):
 	case c.tries > 2:
 		fill(c.homes-1, homes, c.tries)
 		fallthrough
-	case c.tries == 2:
+	default:
 		fill(c.homes, others, c.tries-2)
 	}
-	fill(c.homes, homes, c.tries)
+	fill(c.homes, homes, 0)
 	return order
+}
+
+func (k *contact) quiet(now time.Time) bool { return now.Before(k.quietUntil) }
+
+// nearlyAll reports whether something holds of as many controllers as a report goes to, but for one.
+func (c *courier) nearlyAll(holds func(*contact) bool) bool {
+	count := 0
+	for i := range c.all {
+		if holds(&c.all[i]) {
+			count++
+		}
+	}
+	return count >= max(c.homes-1, 1)
 }
 
 // after returns whose turn follows a controller's. One that is no home has a turn only once it has answered, as the switch may lack its keys.
@@ -183,10 +194,11 @@ func (c *courier) after(id ident.Member) ident.Member {
 	return id
 }
 
-// tick reports whether the timer has run out. If the switch waits, the next controller is then its carrier.
-func (c *courier) tick(now time.Time) (retry bool) {
+// tick reports whether the timer has run out. The next controller is then the carrier of a switch that waits, unless the
+// standbys have what it waits for. Reports that went by two lanes would wait for each other.
+func (c *courier) tick(now time.Time, stoodBy bool) (retry bool) {
 	if !c.waits && now.Sub(c.creditAt) > creditHolds {
-		c.credit = RestingCredit
+		c.credit = receipt.RestingCredit
 	}
 	if c.substitute != 0 && c.tries == 0 && c.inReach(c.homes) > 0 && now.After(c.returnAt) {
 		c.substitute = 0
@@ -194,15 +206,27 @@ func (c *courier) tick(now time.Time) (retry bool) {
 	if c.retryAt.IsZero() || now.Before(c.retryAt) {
 		return false
 	}
-	c.retryAt, c.tries, c.unheard = time.Time{}, c.tries+1, c.unheard+1
-	offered := c.offered
-	if c.offered = false; c.waits && (offered || c.tries <= c.homes || c.tries%stayFor == 0) {
-		c.find(c.carrier()).failedAt = now
-		c.setCarrier(now, c.after(c.carrier()))
+	if c.retryAt, c.tries = (time.Time{}), c.tries+1; c.tries > 1 || !stoodBy { // A report's first retry asks for no answer.
+		c.unheard++
 	}
-	// In an outage, one that answers holds the reports, and submits them the moment that it has a quorum again.
-	for c.waits && !offered && c.tries >= c.homes && !c.find(c.carrier()).inReach && c.inReach(len(c.all)) > 0 {
-		c.setCarrier(now, c.after(c.carrier()))
+	carrier := c.find(c.carrier())
+	if c.waits {
+		if carrier.failedAt = now; !stoodBy || c.tries > 1 && !carrier.quiet(now) {
+			c.setCarrier(now, c.after(carrier.id))
+		}
+	}
+	longest := max(c.pause/2, c.longest)
+	if c.nearlyAll(func(k *contact) bool { return k.working }) {
+		longest = patienceLimit
+	}
+	if c.pause = min(2*c.pause, longest); c.tries == 1 || c.unheard == 1 && c.tries == 2 {
+		c.pause = retryAgain
+	}
+	for i := range c.all {
+		k := &c.all[i]
+		if k.working = k.quiet(now); k.working {
+			c.unheard = 0
+		}
 	}
 	return true
 }
@@ -210,7 +234,7 @@ func (c *courier) tick(now time.Time) (retry bool) {
 // arm starts or stops the timer, once all that is due has been sent. A first wait is cut by what has been spent of it.
 func (c *courier) arm(now time.Time, waits bool, extra, spent time.Duration) {
 	if waits != c.waits || !waits && !c.expects {
-		c.waits, c.since, c.first, c.tries, c.retryAt = waits, now, c.place(c.carrier()), 0, time.Time{}
+		c.waits, c.since, c.tries, c.retryAt = waits, now, 0, time.Time{}
 	}
 	if !c.retryAt.IsZero() {
 		c.retryAt = c.retryAt.Add(extra - c.extra)
@@ -220,17 +244,14 @@ func (c *courier) arm(now time.Time, waits bool, extra, spent time.Duration) {
 	}
 	wait := max(RetryAfter+extra-spent, RetryAfter/16)
 	if c.tries > 0 {
-		wait = c.shortened(doubled(retryAgain, c.tries-1, c.longestNow(now))) + extra
+		wait = c.shortened(c.pause) + extra
+		if k := c.find(c.carrier()); k.quiet(now) {
+			wait = min(wait, max(k.quietUntil.Sub(now), retryAgain)+extra)
+		}
+	} else if !waits {
+		wait = max(wait, c.idle/16)
 	}
 	c.retryAt = now.Add(wait)
-}
-
-// longestNow grows while a switch waits for its boot, so that a network whose start has filled a link gives way.
-func (c *courier) longestNow(now time.Time) time.Duration {
-	if !c.booting {
-		return c.longest
-	}
-	return c.longest * time.Duration(min(1+int(now.Sub(c.since)/bootPatience), mostPatience))
 }
 
 func (c *courier) shortened(d time.Duration) time.Duration {
@@ -246,17 +267,24 @@ func (c *courier) giveUpOn(now time.Time, id ident.Member) {
 
 // served ends the present wait. After a retry, whoever has ended it is the carrier.
 func (c *courier) served(now time.Time, by ident.Member) {
-	if c.suspect = 0; c.tries == 0 && now.Sub(c.since) > RetryAfter/4 {
-		c.suspect = c.carrier()
-	}
 	if c.tries > 0 && c.find(by) != nil {
 		c.setCarrier(now, by)
+	}
+	if c.suspect = 0; now.Sub(c.since) > RetryAfter/4 {
+		c.suspect = c.carrier()
 	}
 	// After more tries than there can be liars, it was the cluster that failed.
 	if c.tries >= c.homes {
 		c.strikes, c.returnAt = 0, now
 	}
 	c.waits, c.tries, c.retryAt = false, 0, time.Time{}
+}
+
+// forgive forgets who has let the timer run out. A boot is slow for many reasons.
+func (c *courier) forgive() {
+	for i := range c.all {
+		c.all[i].failedAt = time.Time{}
+	}
 }
 
 // dropped takes a standby's word that the carrier has dropped a report. A carrier that is merely dead keeps its place, since
@@ -268,8 +296,12 @@ func (c *courier) dropped(now time.Time, says ident.Member) {
 }
 
 // heard takes any message of a controller.
-func (c *courier) heard(now time.Time, from ident.Member) {
+func (c *courier) heard(now time.Time, from ident.Member, retryAfter time.Duration) {
 	if k := c.find(from); k != nil {
+		// A long wait is not drawn out by each push.
+		if until := now.Add(min(retryAfter, patienceLimit)); c.tries < 2 || !k.quiet(now) || until.Before(k.quietUntil) {
+			k.quietUntil = until
+		}
 		if c.alone() { // The other homes may be back too, and until they are heard the switch counts as cut off.
 			for i := range c.all[:c.homes] {
 				if home := &c.all[i]; home != k {
@@ -291,11 +323,11 @@ func (c *courier) granted(now time.Time, from ident.Member, credit int, withRece
 	if k == nil {
 		return
 	}
-	if c.offered = c.offered || credit > 0; credit == 0 {
+	if k.working = !stale; credit == 0 {
 		k.strainedAt = now
 	}
 	switch {
-	case from == c.lender && credit > RestingCredit:
+	case from == c.lender && credit > receipt.RestingCredit:
 		c.setCarrier(now, from)
 		if c.lender = 0; !owed {
 			c.waits, c.tries, c.retryAt = false, 0, time.Time{}
@@ -303,8 +335,8 @@ func (c *courier) granted(now time.Time, from ident.Member, credit int, withRece
 	case stale && c.tries == 0: // Its standbys most likely have the report, and their credit is what counts.
 		return
 	case from == c.carrier() && (c.waits || withReceipt):
-	case c.credit == 0 || withReceipt && c.credit <= RestingCredit:
-		credit = min(credit, RestingCredit)
+	case c.credit == 0 || withReceipt && c.credit <= receipt.RestingCredit:
+		credit = min(credit, receipt.RestingCredit)
 	default:
 		return
 	}
@@ -319,7 +351,7 @@ func (c *courier) queue(now time.Time, table bool) bool {
 		return false
 	case c.lender == 0:
 		c.lender, c.left = c.carrier(), 0
-	case now.After(c.leaveAt):
+	case !now.Before(c.leaveAt):
 		c.lender, c.left = c.after(c.lender), c.left+1
 	default:
 		return false
@@ -335,8 +367,13 @@ func (c *courier) bulkIsLate() {
 	}
 }
 
-// asked returns the controller that is told of the switch's backlog.
-func (c *courier) asked() ident.Member { return cmp.Or(c.lender, c.carrier()) }
+// asked returns the controller that is told of the switch's backlog. At first that is whoever has withheld the credit.
+func (c *courier) asked() ident.Member {
+	if c.lender == 0 && c.credit == 0 && c.tries == 0 && c.find(c.creditor) != nil {
+		return c.creditor
+	}
+	return cmp.Or(c.lender, c.carrier())
+}
 
 // measured takes a round trip to a controller. One that has met a queue counts for little.
 func (c *courier) measured(id ident.Member, roundTrip time.Duration) {
@@ -352,7 +389,7 @@ func (c *courier) measured(id ident.Member, roundTrip time.Duration) {
 // probed notes that a controller has been asked for an answer.
 func (c *courier) probed(now time.Time, id ident.Member) {
 	k := c.find(id)
-	k.probeAt = now.Add(c.shortened(doubled(probeAgain, int(k.unanswered), min(probeLimit, c.idle))))
+	k.probeAt = now.Add(c.shortened(doubled(max(probeAgain, c.idle/8), int(k.unanswered), c.idle)))
 	k.inReach, k.unanswered, c.expects = k.inReach && k.unanswered == 0, min(k.unanswered+1, 16), true
 }
 
@@ -409,8 +446,11 @@ func (c *courier) strainedSince(t time.Time) bool {
 
 func (c *courier) wake() time.Time {
 	wake := c.retryAt
+	if c.lender != 0 {
+		wake = earliest(wake, c.leaveAt)
+	}
 	for i := range c.all[:c.homes] {
-		wake = earliest(wake, c.all[i].probeAt)
+		wake = earliest(wake, latest(c.all[i].probeAt, c.all[i].quietUntil))
 	}
 	return wake
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/receipt"
 	"github.com/cairn-sdn/cairn/internal/switches/reporter"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -203,7 +204,7 @@ func TestTwoLiarsGainLittleByStintingCredit(t *testing.T) {
 		return w.timeTo(tag)
 	}
 	honest := table(512 << 10)
-	for _, credit := range []uint32{0, 1, reporter.RestingCredit} {
+	for _, credit := range []uint32{0, 1, receipt.RestingCredit} {
 		if took := table(credit); took > honest+3*time.Second {
 			t.Errorf("with a credit of %d a table takes %v, and %v with plenty", credit, took, honest)
 		}
@@ -339,7 +340,7 @@ func TestASwitchThatCannotBootSendsEverLess(t *testing.T) {
 func TestALinkUpDoesNotWaitForCreditThatFlowsHaveUsed(t *testing.T) {
 	w := started(t, 2, 1)
 	n := w.nodes[0]
-	n.grants(3, reporter.RestingCredit)
+	n.grants(3, receipt.RestingCredit)
 	w.timeTo(n.setFlow(0, "west"))
 	w.halted, w.fibres[0].short = true, true
 	n.do(func(m *reporter.Machine) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/receipt"
 	"github.com/cairn-sdn/cairn/internal/switches/reporter"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -33,7 +34,7 @@ func TestGrantsOfCreditDoNotHoldBackTheTimer(t *testing.T) {
 	w, n, liar := tableWithLiar(t)
 	var grant func()
 	grant = func() {
-		n.tell(liar, &pb.HomeMessage{Credit: reporter.RestingCredit + 1})
+		n.tell(liar, &pb.HomeMessage{Credit: receipt.RestingCredit + 1})
 		w.after(50*time.Millisecond, grant)
 	}
 	grant()

@@ -72,10 +72,10 @@ func (c *conn) receive(message *pb.SwitchMessage) {
 			c.send(refusal(r.Position, pb.RefusalReason_REFUSAL_REASON_STALE))
 		case w.busy:
 			c.send(refusal(r.Position, pb.RefusalReason_REFUSAL_REASON_BUSY))
-		case place <= 0 && w.slowness > 0:
+		case (place <= 0 || message.Late) && w.slowness > 0:
 			w.spread[string(raw)] = true
 			w.after(w.slowness, func() { c.carry(raw) })
-		case place <= 0:
+		case place <= 0 || message.Late:
 			c.carry(raw)
 		default:
 			w.after(time.Duration(place)*standBy, func() {

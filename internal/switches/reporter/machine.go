@@ -106,7 +106,7 @@ func New(now time.Time, config Config) *Machine {
 	m.random = rand.New(m.entropy)
 	m.ports.named, m.peers.keys = map[string]*port{}, map[ident.Switch]peerKey{}
 	m.flows.queued = map[string]*flowChange{}
-	m.courier = courier{random: m.random, credit: RestingCredit, phase: now.Add(-time.Duration(m.random.Int64N(int64(time.Hour))))}
+	m.courier = courier{random: m.random, credit: receipt.RestingCredit, phase: now.Add(-time.Duration(m.random.Int64N(int64(time.Hour))))}
 	m.pace()
 	m.relaying = relaying{m: m, node: relay.New(&m.relaying, m.random)}
 	m.chooseHomes()
@@ -117,7 +117,7 @@ func New(now time.Time, config Config) *Machine {
 // Flush runs the timers, signs what it may, and returns the effects of all calls since the last Flush.
 func (m *Machine) Flush(now time.Time) Effects {
 	m.now = now
-	retry := m.courier.tick(now)
+	retry := m.courier.tick(now, m.stream.stoodBy())
 	role, roleWake := m.relaying.role()
 	m.tickPorts()
 	m.askAboutPeers()

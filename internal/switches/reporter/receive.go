@@ -21,7 +21,7 @@ func (m *Machine) Receive(now time.Time, from ident.Member, message *pb.HomeMess
 	if message.Echo != 0 {
 		m.courier.echoed(now, from, now.Sub(time.UnixMicro(int64(message.Echo))))
 	}
-	m.courier.heard(now, from)
+	m.courier.heard(now, from, time.Duration(message.RetryAfterMs)*time.Millisecond)
 	m.bearWitness(from, message)
 	saved := m.stream.saved.Position
 	if err := m.receiveProofs(from, message); err != nil {

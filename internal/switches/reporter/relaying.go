@@ -197,7 +197,7 @@ func (r *relaying) Send(port string, frame *pb.RelayFrame) {
 
 // Hand implements relay.Switch. Successive polls go to each home in turn, as any may lie. They go by a stream, since any answer may be large.
 func (r *relaying) Hand(p *pb.RelayParcel) {
-	order := r.m.courier.order()
+	order := r.m.courier.order(r.m.now)
 	r.m.out.Send = append(r.m.out.Send, Envelope{ident.Member(order[p.Turn%uint32(len(order))]), &pb.SwitchMessage{Relayed: p}, true})
 }
 

@@ -12,7 +12,7 @@ import (
 const (
 	// MaxSmall is the most bytes of reports in a message that goes by datagrams. A larger report is bulk, and goes by a
 	// stream to the carrier alone.
-	MaxSmall = RestingCredit
+	MaxSmall = receipt.RestingCredit
 
 	// A switch's number is a measure of its network's size. So the first switches probe their homes every probeOften,
 	// and a controller that starts soon has witnesses, while a large network stays cheap both at rest and in an outage.
@@ -31,9 +31,8 @@ type outbox struct {
 	backlog int
 	// news says that the homes have yet to be told what the switch holds.
 	news bool
-	// second, unless 0, is to carry these reports too. The last one was retried there, and the first carrier, which gave the
-	// receipt, may have dropped it. The changes that have waited meanwhile must not wait out the timer again.
-	second ident.Member
+	// late is set from a report's retry until the changes that have waited for it are sent. Those must not wait out the timer again.
+	late bool
 }
 
 func (m *Machine) chooseHomes() {
@@ -65,7 +64,7 @@ func (m *Machine) Reached(now time.Time, id ident.Member) {
 	if m.now = now; m.courier.find(id) == nil {
 		return
 	}
-	if order := m.courier.order(); slices.Contains(order, uint32(id)) {
+	if order := m.courier.order(m.now); slices.Contains(order, uint32(id)) {
 		for _, r := range m.stream.window[:m.outbox.sent] {
 			if !r.isBulk() {
 				m.sendReport(id, r, order)
@@ -93,6 +92,11 @@ func (m *Machine) failedBy(id ident.Member) {
 
 func (r *report) isBulk() bool { return len(r.entry) > MaxSmall }
 
+// stoodBy reports whether the switch waits for a receipt, and the standbys have all its reports.
+func (s *stream) stoodBy() bool {
+	return len(s.window) > 0 && !slices.ContainsFunc(s.window, (*report).isBulk)
+}
+
 // to returns the message that a controller is to get, by a stream or else by datagrams, and that has room for a query and some bytes of reports.
 func (m *Machine) to(id ident.Member, stream bool, bytes int) *pb.SwitchMessage {
 	for _, e := range slices.Backward(m.out.Send) {
@@ -117,32 +121,30 @@ func (m *Machine) send(retry bool) {
 		o.backlog = m.backlog()
 	}
 	if retry {
-		if o.sent = 0; c.tries == 1 && slices.ContainsFunc(m.stream.window, (*report).isBulk) {
+		if o.late, o.sent = o.late || o.sent > 0, 0; c.tries == 1 && slices.ContainsFunc(m.stream.window, (*report).isBulk) {
 			c.bulkIsLate()
 		}
 	}
 	// While more receipts are late, those changes have yet to be signed.
-	if m.sendReports(); retry || !m.late() {
-		o.second = 0
+	if m.sendReports(); c.tries == 0 && !m.late() {
+		o.late = false
 	}
 	if contest := m.contestDue(retry); retry || contest != nil {
-		for i, id := range c.order() {
-			m.to(ident.Member(id), false, 0).Contest = contest
-			// A report's first retry may be one of a whole slow burst's, and one answer shows that the switch is heard.
-			if i == 0 || c.tries > 1 || len(m.stream.window) == 0 {
+		for _, id := range c.order(m.now) {
+			if contest != nil {
+				m.to(ident.Member(id), false, 0).Contest = contest
+			}
+			// A report's first retry may be one of a whole slow burst's, and asks for nothing but the receipt.
+			if (c.tries > 1 || !m.stream.stoodBy()) && !c.find(ident.Member(id)).quiet(m.now) {
 				m.probe(ident.Member(id))
 			}
 		}
 	}
-	if c.queue(m.now, o.backlog > MaxSmall) || o.backlog > 0 && !asked {
+	if c.queue(m.now, o.backlog > MaxSmall) || o.backlog > 0 && (!asked || retry && c.lender == 0) {
 		m.probe(c.asked())
 	}
-	alsoCreditor := o.backlog > 0 && !asked && c.credit == 0 && c.lender == 0 && c.find(c.creditor) != nil
-	if alsoCreditor {
-		m.probe(c.creditor)
-	}
 	for i := range c.all[:c.homes] {
-		if home := &c.all[i]; m.due(home.probeAt) {
+		if home := &c.all[i]; m.due(home.probeAt) && !home.quiet(m.now) {
 			m.probe(home.id)
 		} else if o.news {
 			m.to(home.id, false, 0)
@@ -150,11 +152,10 @@ func (m *Machine) send(retry bool) {
 	}
 	o.news = false
 	for _, e := range m.out.Send {
-		if e.To == c.asked() || alsoCreditor && e.To == c.creditor {
+		if e.To == c.asked() {
 			e.Message.Backlog = uint32(o.backlog)
 		}
 	}
-	c.booting = m.stream.bootedAt.IsZero()
 	c.arm(m.now, len(m.stream.window) > 0 || !m.stream.enrolled || o.backlog > 0 || m.contesting(), m.allowance(), m.spent())
 }
 
@@ -187,7 +188,7 @@ func (m *Machine) sendReports() {
 	if o.sent == len(s.window) {
 		return
 	}
-	all := m.courier.order()
+	all := m.courier.order(m.now)
 	for _, r := range s.window[o.sent:] {
 		if m.courier.tries > 0 && slices.ContainsFunc(s.window[:o.sent], (*report).isBulk) && s.downsUnderWay() == 0 {
 			return
@@ -196,8 +197,11 @@ func (m *Machine) sendReports() {
 		if r.isBulk() {
 			order = all[:1]
 		}
-		for _, id := range order {
-			m.sendReport(ident.Member(id), r, order)
+		spared := !r.saysDown() && m.courier.find(m.courier.carrier()).quiet(m.now)
+		for i, id := range order {
+			if r.carrier == 0 && (i == 0 || !spared) || !m.courier.find(ident.Member(id)).quiet(m.now) {
+				m.sendReport(ident.Member(id), r, order)
+			}
 		}
 		if r.saysDown() || !slices.ContainsFunc(s.window[:o.sent+1], (*report).isBulk) {
 			r.timedFrom = m.now
@@ -208,9 +212,7 @@ func (m *Machine) sendReports() {
 
 func (m *Machine) sendReport(to ident.Member, r *report, order []uint32) {
 	message := m.to(to, r.isBulk(), len(r.entry))
-	if to == m.outbox.second {
-		order = []uint32{uint32(to)}
-	}
+	message.Late = m.outbox.late
 	message.Reports, message.Order = append(message.Reports, r.entry), order
 	m.observer.Sent(to, r.at)
 }
@@ -218,10 +220,7 @@ func (m *Machine) sendReport(to ident.Member, r *report, order []uint32) {
 // servedBy takes word of a receipt. If the first carrier was only slow, it still has the bulk that a retry has left out.
 func (m *Machine) servedBy(id ident.Member) {
 	c, o, bulk := &m.courier, &m.outbox, slices.ContainsFunc(m.stream.window, (*report).isBulk)
-	if c.tries > 0 && c.place(id) == c.first && (!bulk || c.excused) {
-		if c.tries == 1 {
-			o.second = c.carrier()
-		}
+	if c.tries > 0 && c.excused && slices.ContainsFunc(m.stream.window[o.sent:], func(r *report) bool { return r.carrier == id }) {
 		for o.sent < len(m.stream.window) && m.stream.window[o.sent].carrier == id {
 			o.sent++
 		}
@@ -271,7 +270,7 @@ func (m *Machine) ask(q *pb.RecordQuery, again bool) {
 		m.query(m.courier.carrier(), q)
 		return
 	}
-	for _, id := range m.courier.order() {
+	for _, id := range m.courier.order(m.now) {
 		m.query(ident.Member(id), q)
 	}
 	if other := m.courier.outsider(m.now); other != 0 {

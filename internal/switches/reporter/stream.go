@@ -9,6 +9,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/internal/state/receipt"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -148,7 +149,7 @@ func (m *Machine) signReports(retry bool) {
 		room, full := m.room(), len(m.flows.queue) >= evidence.MaxObservations || m.backlog() >= evidence.MaxReportSize
 		d := draft{bulk: room > MaxSmall && full}
 		switch {
-		case !late && m.courier.credit >= RestingCredit && len(m.ports.queue) > 0 && (room <= 0 || d.bulk):
+		case !late && m.courier.credit >= receipt.RestingCredit && len(m.ports.queue) > 0 && (room <= 0 || d.bulk):
 			// Links neither wait for the credit that flows have used, nor go with a table by a stream.
 			d.bulk = false
 			if m.draftPorts(&d); len(d.observations) == 0 { // The queue had only ports with nothing left to say.

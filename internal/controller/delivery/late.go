@@ -1,0 +1,124 @@
+package delivery
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+)
+
+// A switch's timer cannot tell a carrier that fails from a cluster that is slow. A controller can, by the reports that it carries
+// itself. So a late report is only owed its receipt, and is put in a second lane once it has been overtaken.
+
+// crowd is how many switches must wait here for their reports to be a measure. With fewer, copies cost nothing.
+const crowd = 16
+
+// progress follows the reports that were carried here first.
+type progress struct {
+	// waiting counts the switches that have any under way. They have been a crowd, but for moments, between these times.
+	waiting                int
+	crowdedFrom, crowdedTo time.Time
+	// The newest that has been saved came at through, and took so long.
+	through time.Time
+	took    time.Duration
+}
+
+func (p *progress) saved(now, since time.Time) {
+	if !since.Before(p.through) {
+		p.through, p.took = since, now.Sub(since)
+	}
+}
+
+// lag returns how long the reports that are now being saved have waited, or 0 if there is no telling. A crowd of which
+// nothing is saved may be waiting for the very reports that are held back.
+func (s *shard) lag() time.Duration {
+	p := &s.progress
+	if s.now.Sub(p.crowdedTo) > s.promise() {
+		p.crowdedFrom, p.took = s.now, 0
+	}
+	if p.waiting <= s.part(crowd) {
+		return p.took
+	}
+	p.crowdedTo = s.now
+	if lag := min(s.now.Sub(p.through), s.now.Sub(p.crowdedFrom)); lag-p.took < 4*s.promise() {
+		return lag
+	}
+	return 0
+}
+
+// horizon returns the time before which a report must have come to count as overtaken. Lanes differ more as queues grow,
+// and copies cost more, so another may take twice as long by the time that the switches' timers run out.
+func (s *shard) horizon() time.Time {
+	lag := s.lag()
+	return s.now.Add(-lag - time.Duration(float64(lag)*min(2*lag.Seconds()/s.promise().Seconds(), 3)))
+}
+
+// retryAfter returns for how long a switch should leave this controller alone. That gives a lying carrier more time, so it is 0
+// unless there is a standing queue, or the promise is broken already.
+func (s *shard) retryAfter() time.Duration {
+	if lag := s.lag(); lag > s.promise() || s.credit.window.standing() {
+		return min(2*lag, 6*s.promise())
+	}
+	return 0
+}
+
+// lateness is what an account needs for that.
+type lateness struct {
+	// waiting is its part of progress.waiting.
+	waiting int
+	// cameAt is when the report newest came. Those that follow a late one count as having come with it.
+	newest evidence.Position
+	cameAt time.Time
+	// leftTo are the controllers before this one, while the account is listed as late.
+	leftTo []uint32
+	listed bool
+	// quietUntil is what the switch was last told by retryAfter.
+	quietUntil time.Time
+}
+
+type lateAccount struct {
+	*account
+	since time.Time
+}
+
+func (s *shard) owe(a *account, path Path, r report, before []uint32) {
+	if a.leftTo = before; s.await(a, path, r).raw != nil && !a.listed {
+		a.listed, s.late = true, append(s.late, lateAccount{a, a.cameAt})
+		s.recount(a)
+	}
+	if s.writable(s.now) && s.mayCopy(a.cameAt, s.horizon()) {
+		s.carryOwed(a, spare)
+	}
+}
+
+// mayCopy reports whether a report has been overtaken, and there is room. No time counts from before the quorum came back.
+func (s *shard) mayCopy(since, horizon time.Time) bool {
+	return s.hasRoom(spare) && !since.After(horizon) && !s.standby.freshSince.After(horizon)
+}
+
+// takeLate carries the late reports that have been overtaken, and after a failure those that nobody else can.
+func (s *shard) takeLate(failed bool) {
+	horizon := s.horizon()
+	s.late = slices.DeleteFunc(s.late, func(a lateAccount) bool {
+		switch {
+		case failed && s.ableAmong(a.leftTo) == 0:
+			s.carryOwed(a.account, express)
+		case s.mayCopy(a.since, horizon) && s.mayCopy(a.cameAt, horizon):
+			s.carryOwed(a.account, spare)
+		default:
+			return false
+		}
+		a.listed, a.leftTo = false, nil
+		return true
+	})
+}
+
+func (s *shard) carryOwed(a *account, c class) {
+	for i := range a.awaited {
+		if w := &a.awaited[i]; w.raw != nil && s.carry(a, a.replyTo, w.report, max(c, classOf(len(w.raw)))) {
+			s.out.TakenUp++
+		} else {
+			w.raw = nil // A malformed one is one offence.
+		}
+	}
+}
