@@ -147,6 +147,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [transport-trial](transport-trial.md): What held when a tester tried the transport, and what did not.
 - [second-reading-of-delivery](second-reading-of-delivery.md): A verdict on each fault test that changed with the transport. Two had hidden a bug.
 - [trial-of-the-speed-work](trial-of-the-speed-work.md): What got weaker for speed, and which tests pass only by their seed.
+- [manual-trial](manual-trial.md): The manual, followed from the package to a recovery, under systemd.
 - [routers-trial](routers-trial.md): What held when a tester tried routers, BGP-LS and fetching ahead.
 - [services-trial](services-trial.md): What held when all faults of forwarding were mixed, and what did not.
 - [protection-trial](protection-trial.md): Local protection, tried with real packets.
