@@ -57,7 +57,7 @@ type Dispatcher struct {
 	signing sync.WaitGroup
 
 	mu sync.Mutex
-	// open holds this controller's newest unsealed rounds, and shares each peer's newest signatures.
+	// open holds this controller's newest uncertified rounds, and shares each peer's newest signatures.
 	open   []*round
 	shares map[ident.Member][]*pb.DecisionSeal
 }
@@ -72,10 +72,10 @@ func (d *Dispatcher) Deriver() *forwarding.Deriver { return &d.deriver }
 
 // Run works until ctx ends, and returns its error.
 func (d *Dispatcher) Run(ctx context.Context) error {
-	var sealing sync.WaitGroup
-	defer sealing.Wait()
+	var certifying sync.WaitGroup
+	defer certifying.Wait()
 	defer d.signing.Wait()
-	sealing.Go(func() { d.seal(ctx) })
+	certifying.Go(func() { d.certify(ctx) })
 
 	// The first round reads every rule in the view. It waits until the controller has caught up, so as not to delay its first vote.
 	for done, begun := uint64(0), false; ctx.Err() == nil; {

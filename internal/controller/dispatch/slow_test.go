@@ -58,7 +58,7 @@ func TestSlowControllersDecideTheSameRounds(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 1))
 	d, tick := ticking(t)
 	var done, busyUntil [3]uint64
-	signers, sealed := map[uint64]int{}, uint64(0)
+	signers, certified := map[uint64]int{}, uint64(0)
 	for version := uint64(1); version < 5000; version++ {
 		tick()
 		for c := range done {
@@ -71,11 +71,11 @@ func TestSlowControllersDecideTheSameRounds(t *testing.T) {
 			}
 			busyUntil[c] = version + 10 + rng.Uint64N(21)
 			if signers[r.Tick]++; signers[r.Tick] == len(done) {
-				sealed = version
+				certified = version
 			}
 		}
-		if version-sealed > 128 {
-			t.Fatalf("no round has had all three signatures from tick %d to %d", sealed, version)
+		if version-certified > 128 {
+			t.Fatalf("no round has had all three signatures from tick %d to %d", certified, version)
 		}
 	}
 }

@@ -156,9 +156,9 @@ func (l *sorted) from(share uint16, yield func(*service) bool) bool {
 type shelves [256]sorted
 
 // keep puts a service in or takes it out. Its mark spares most calls their search.
-func (l *shelves) keep(s *service, mark *bool, in bool) {
-	if *mark != in {
-		*mark = in
+func (l *shelves) keep(s *service, listed *bool, in bool) {
+	if *listed != in {
+		*listed = in
 		l[s.key()>>24].put(s, in)
 	}
 }

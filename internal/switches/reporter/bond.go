@@ -14,7 +14,7 @@ import (
 // anything that looks like one, puts it in doubt: it then lasts only until a deadline, which each greeting
 // from the same neighbour puts off, and which the next handshake lifts.
 type bond struct {
-	holds bool
+	formed bool
 	// far and key are zero in an inherited bond, until the certified record names the neighbour.
 	far farEnd
 	key keys.Public[keys.Switch]
@@ -33,13 +33,13 @@ type farEnd struct {
 func farEndOf(e fact.End) farEnd { return farEnd{e.Switch, e.Name} }
 
 // doubted reports whether the bond needs greetings.
-func (b *bond) doubted() bool { return b.holds && !b.shaken }
+func (b *bond) doubted() bool { return b.formed && !b.shaken }
 
 // bind takes a finished handshake, and reports whether it shows that the cable has moved.
 func (m *Machine) bind(p *port, peer fact.End, key keys.Public[keys.Switch]) (moved bool) {
 	far := farEndOf(peer)
 	moved = p.bond.far != farEnd{} && p.bond.far != far
-	p.bond = bond{holds: true, far: far, key: key, shaken: true}
+	p.bond = bond{formed: true, far: far, key: key, shaken: true}
 	if p.gate.far != far {
 		m.shutGate(p)
 	}
@@ -49,7 +49,7 @@ func (m *Machine) bind(p *port, peer fact.End, key keys.Public[keys.Switch]) (mo
 // doubt gives a bond a deadline, unless it has one.
 func (m *Machine) doubt(p *port, until time.Time) {
 	b := &p.bond
-	if b.holds && !b.doubted() {
+	if b.formed && !b.doubted() {
 		b.until, m.ports.wake = until, earliest(m.ports.wake, until)
 	}
 	b.shaken = false
@@ -59,7 +59,7 @@ func (m *Machine) doubt(p *port, until time.Time) {
 // With no keep-alives there are no greetings, so the deadline waits for the boot.
 func (m *Machine) inherit(p *port) {
 	b := &p.bond
-	*b = bond{holds: true}
+	*b = bond{formed: true}
 	if m.config.KeepAlive != 0 {
 		b.until = m.now.Add(restartGrace)
 	}
@@ -69,7 +69,7 @@ func (m *Machine) inherit(p *port) {
 // bond is with that same neighbour.
 func (m *Machine) recall(p *port, peer fact.End) {
 	b, far := &p.bond, farEndOf(peer)
-	if b.holds && b.far == (farEnd{}) {
+	if b.formed && b.far == (farEnd{}) {
 		b.far = far
 		if b.until.IsZero() {
 			b.until = m.now.Add(restartGrace)

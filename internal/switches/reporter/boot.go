@@ -18,9 +18,9 @@ import (
 //
 // A claim of two reports lets the second carry the switch's links and the loss of its table, which then take one commit
 // and not two. All who try for a number must agree on the claim's length, so the view decides it: it is two
-// if the nonce of the boot before starts with claimMark, and otherwise one, as in a switch's first boot.
+// if the nonce of the boot before starts with claimPrefix, and otherwise one, as in a switch's first boot.
 const (
-	claimMark = "two:"
+	claimPrefix = "two:"
 	// gatherFor is how long the second report waits for the neighbours' answers.
 	gatherFor = 15 * time.Millisecond
 	// Counters up to claimCounters are for the offers of a claim. A neighbour may have seen another
@@ -42,10 +42,10 @@ func (s *stream) shakesHands() bool { return s.booted || s.claim.reports > 1 }
 func (m *Machine) tickBoot() {
 	s := &m.stream
 	if s.enrolled && !s.booted && s.claim.reports == 0 && !m.now.Before(s.bootAt) {
-		_, _ = m.entropy.Read(s.nonce[copy(s.nonce[:], claimMark):]) // It never fails.
+		_, _ = m.entropy.Read(s.nonce[copy(s.nonce[:], claimPrefix):]) // It never fails.
 		s.last, s.claim = link{at: evidence.Position{Boot: s.saved.Boot + 1}}, claim{reports: 1}
 		m.sign(&pb.Report{Nonce: s.nonce[:]}, new(report))
-		if bytes.HasPrefix(s.saved.Nonce[:], []byte(claimMark)) {
+		if bytes.HasPrefix(s.saved.Nonce[:], []byte(claimPrefix)) {
 			s.claim = claim{2, m.now.Add(gatherFor)}
 			m.offerAll()
 		}

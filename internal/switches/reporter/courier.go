@@ -19,8 +19,8 @@ const (
 	// controllers have nothing else to do. While those are at work and only slow, they go on to patienceLimit.
 	retryAgain, retryLimit, patienceLimit = 280 * time.Millisecond, 800 * time.Millisecond, 6400 * time.Millisecond
 
-	// A switch that has had no word for creditHolds has its resting credit again.
-	creditHolds = 2 * time.Second
+	// A switch that has had no word for creditLasts has its resting credit again.
+	creditLasts = 2 * time.Second
 	// A table waits in one controller's line for leaveAfter, which doubles. Meanwhile it goes in small reports.
 	leaveAfter, leaveLimit = time.Second, 30 * time.Second
 
@@ -197,7 +197,7 @@ func (c *courier) after(id ident.Member) ident.Member {
 // tick reports whether the timer has run out. The next controller is then the carrier of a switch that waits, unless the
 // standbys have what it waits for. Reports that went by two lanes would wait for each other.
 func (c *courier) tick(now time.Time, stoodBy bool) (retry bool) {
-	if !c.waits && now.Sub(c.creditAt) > creditHolds {
+	if !c.waits && now.Sub(c.creditAt) > creditLasts {
 		c.credit = receipt.RestingCredit
 	}
 	if c.substitute != 0 && c.tries == 0 && c.inReach(c.homes) > 0 && now.After(c.returnAt) {

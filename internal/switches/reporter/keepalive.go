@@ -112,7 +112,7 @@ func (m *Machine) keepAliveSeen(p *port, alive *pb.LinkKeepAlive) (err error) {
 		p.forgetPrice()
 		m.doubt(p, k.goodUntil)
 	}
-	answer := newPartner && p.bond.holds || alive.Nonce != k.heard || alive.Doubts && !k.asked
+	answer := newPartner && p.bond.formed || alive.Nonce != k.heard || alive.Doubts && !k.asked
 	k.heard, k.newest, k.heardUntil, k.asked = alive.Nonce, alive.Seq, until, alive.Doubts
 	if echo {
 		untold := k.greeter() == nil || p.gate.in == Token{}

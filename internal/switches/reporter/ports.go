@@ -165,7 +165,7 @@ func (m *Machine) portAs(state Port) *port {
 	known := m.ports.named[state.Name] != nil
 	p := m.port(state.Name)
 	if !known && !m.ports.listed && state.Light {
-		p.light, p.bond.holds = true, true
+		p.light, p.bond.formed = true, true
 		m.inherit(p)
 		m.restoreGate(p)
 		m.startPulse(p, unknown)
@@ -357,7 +357,7 @@ func (m *Machine) resetPorts() {
 		for i := range p.waiting {
 			p.waiting[i].n = 0
 		}
-		if p.bond.holds {
+		if p.bond.formed {
 			m.inherit(p)
 			m.renewNonce(p)
 		}

@@ -20,9 +20,9 @@ const (
 	// A switch is cut off once no controller answers, or it has waited for unservedAfter with too few in reach to be
 	// sure of an honest one. It also allows them that long from its start.
 	unservedAfter = 5 * time.Second
-	// A carrier has had a receipt within proofHolds. While it is asked for a way, it signs a heartbeat
+	// A carrier has had a receipt within proofLasts. While it is asked for a way, it signs a heartbeat
 	// to have another after proofRenewal. So nobody offers a way for long while there is no quorum.
-	proofRenewal, proofHolds = 8 * time.Second, 12 * time.Second
+	proofRenewal, proofLasts = 8 * time.Second, 12 * time.Second
 	// A switch that has started, or was cut off, carries nothing for a time that grows with its number, and thus with
 	// the network: up to a minute, in which its neighbours' own calls are likely to get through.
 	settlePerSwitch, settleLimit = 500 * time.Microsecond, time.Minute
@@ -31,8 +31,8 @@ const (
 	pollSoon, busyFor, pollForRules, pollIdle = 100 * time.Millisecond, 2 * time.Second, 500 * time.Millisecond, 4 * time.Second
 	// drainWithin is how long after an outage the last switches may take to be served.
 	drainWithin = 3 * time.Second
-	// answerHolds is how long after an answer changes are signed. With no way they wait, and merge.
-	answerHolds = 20 * time.Second
+	// answerLasts is how long after an answer changes are signed. With no way they wait, and merge.
+	answerLasts = 20 * time.Second
 )
 
 // ErrRelayed says that the switch is served only through its neighbours.
@@ -94,7 +94,7 @@ func (r *relaying) role() (relay.Role, time.Time) {
 	if s.signedAt.Before(r.askedSince) && r.provedAt.IsZero() {
 		s.heartbeatAt = m.now
 	}
-	if lapses := r.provedAt.Add(proofHolds); m.now.Before(lapses) {
+	if lapses := r.provedAt.Add(proofLasts); m.now.Before(lapses) {
 		return relay.Carrier, earliest(cutAt, lapses)
 	}
 	return relay.Bystander, cutAt
@@ -115,7 +115,7 @@ func (r *relaying) cutOffAt() time.Time {
 
 // room returns how many more bytes of reports the switch may sign. What the neighbours say of credit proves nothing, and a poll has its own bound.
 func (m *Machine) room() int {
-	if r := &m.relaying; r.cutOff && m.now.Sub(r.answeredAt) < answerHolds {
+	if r := &m.relaying; r.cutOff && m.now.Sub(r.answeredAt) < answerLasts {
 		return evidence.MaxReportSize
 	}
 	return m.courier.credit - m.stream.unsaved

@@ -53,7 +53,7 @@ func newGraph(p *plan.Plan) graph {
 		g.links[id] = link{Risk: p.Risk(id), weight: weightOf(p.Link(id))}
 	}
 	for i := range g.sides {
-		g.sides[i].marks = make([]mark, p.NumSwitches())
+		g.sides[i].trails = make([]trail, p.NumSwitches())
 	}
 	return g
 }

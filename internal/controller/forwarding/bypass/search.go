@@ -106,9 +106,9 @@ func (p *Planner) lightest(protected arc, within scope, shunned []ident.Switch, 
 			if within == wired {
 				flaws = 0
 			}
-			next := mark{from.weight + perHop + p.links[link].weight + uint64(flaws)*flawWeight, out, from.hops + 1, true}
+			next := trail{from.weight + perHop + p.links[link].weight + uint64(flaws)*flawWeight, out, from.hops + 1, true}
 			this.reach(to, next)
-			if rest := other.marks[to]; rest.reached && int(next.hops)+int(rest.hops) <= rule.MaxHops && lighter(next.weight+rest.weight, out, best, meeting) {
+			if rest := other.trails[to]; rest.reached && int(next.hops)+int(rest.hops) <= rule.MaxHops && lighter(next.weight+rest.weight, out, best, meeting) {
 				best, meeting = next.weight+rest.weight, out^back
 			}
 		}
@@ -129,11 +129,11 @@ func (p *Planner) lightest(protected arc, within scope, shunned []ident.Switch, 
 // arcsThrough returns the way that the two sides have found to an arc.
 func (g *graph) arcsThrough(meeting arc) []arc {
 	arcs := []arc{meeting}
-	for m := g.sides[0].marks[g.near(meeting)]; m.hops > 0; m = g.sides[0].marks[g.near(m.by)] {
+	for m := g.sides[0].trails[g.near(meeting)]; m.hops > 0; m = g.sides[0].trails[g.near(m.by)] {
 		arcs = append(arcs, m.by)
 	}
 	slices.Reverse(arcs)
-	for m := g.sides[1].marks[g.far(meeting)]; m.hops > 0; m = g.sides[1].marks[g.near(m.by)] {
+	for m := g.sides[1].trails[g.far(meeting)]; m.hops > 0; m = g.sides[1].trails[g.near(m.by)] {
 		arcs = append(arcs, m.by.reverse())
 	}
 	if len(arcs) > rule.MaxHops { // A search that was cut short may have found a longer way to the meeting since.
@@ -144,15 +144,15 @@ func (g *graph) arcsThrough(meeting arc) []arc {
 
 // side is the half of a search that starts at one end.
 type side struct {
-	marks            []mark
+	trails           []trail
 	reached, settled []ident.Switch
 	// queue is a binary heap, whose top is never out of date.
 	queue []queued
 	looks int
 }
 
-// mark is the lightest way to a switch so far.
-type mark struct {
+// trail is the lightest way to a switch so far.
+type trail struct {
 	weight  uint64
 	by      arc
 	hops    uint8
@@ -171,20 +171,20 @@ func lighter(weight uint64, by arc, than uint64, other arc) bool {
 
 func (s *side) start(sw ident.Switch) {
 	for _, sw := range s.reached {
-		s.marks[sw] = mark{}
+		s.trails[sw] = trail{}
 	}
-	*s = side{marks: s.marks, reached: s.reached[:0], settled: s.settled[:0], queue: s.queue[:0]}
-	s.reach(sw, mark{reached: true})
+	*s = side{trails: s.trails, reached: s.reached[:0], settled: s.settled[:0], queue: s.queue[:0]}
+	s.reach(sw, trail{reached: true})
 }
 
-func (s *side) reach(sw ident.Switch, m mark) {
-	old := s.marks[sw]
+func (s *side) reach(sw ident.Switch, m trail) {
+	old := s.trails[sw]
 	if !old.reached {
 		s.reached = append(s.reached, sw)
 	} else if !lighter(m.weight, m.by, old.weight, old.by) {
 		return
 	}
-	if s.marks[sw] = m; old.reached && old.weight == m.weight {
+	if s.trails[sw] = m; old.reached && old.weight == m.weight {
 		return
 	}
 	s.queue = append(s.queue, queued{m.weight, sw})
@@ -193,13 +193,13 @@ func (s *side) reach(sw ident.Switch, m mark) {
 	}
 }
 
-func (s *side) settle() (ident.Switch, mark) {
+func (s *side) settle() (ident.Switch, trail) {
 	sw := s.queue[0].sw
 	s.settled = append(s.settled, sw)
-	for s.pop(); len(s.queue) > 0 && s.queue[0].weight != s.marks[s.queue[0].sw].weight; {
+	for s.pop(); len(s.queue) > 0 && s.queue[0].weight != s.trails[s.queue[0].sw].weight; {
 		s.pop()
 	}
-	return sw, s.marks[sw]
+	return sw, s.trails[sw]
 }
 
 func (s *side) pop() {

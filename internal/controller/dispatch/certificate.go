@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/process/wake"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/decision"
@@ -27,7 +28,7 @@ const (
 
 var errShare = errors.New("a decision's signature is malformed or false")
 
-// round is what this controller derived at a version. Only the sealing goroutine changes it.
+// round is what this controller derived at a version. Only the certifying goroutine changes it.
 type round struct {
 	set    *decision.Set
 	roster *cert.Roster
@@ -57,14 +58,11 @@ func (d *Dispatcher) Receive(from ident.Member, share *pb.DecisionSeal) {
 func keep[T any](items []T, item T) []T { return append(items[max(0, len(items)+1-kept):], item) }
 
 func (d *Dispatcher) nudge() {
-	select {
-	case d.wake <- struct{}{}:
-	default:
-	}
+	wake.Signal(d.wake)
 }
 
-// seal sends out each round that gets its signatures, unless a later one has gone before.
-func (d *Dispatcher) seal(ctx context.Context) {
+// certify sends out each round that gets its signatures, unless a later one has gone before.
+func (d *Dispatcher) certify(ctx context.Context) {
 	recent := sent{}
 	for {
 		select {
@@ -76,17 +74,17 @@ func (d *Dispatcher) seal(ctx context.Context) {
 		open, shares := d.open, maps.Clone(d.shares)
 		d.mu.Unlock()
 		for _, r := range open {
-			if seal := d.gather(r, shares); seal != nil {
+			if certificate := d.gather(r, shares); certificate != nil {
 				d.mu.Lock()
 				d.open = slices.Clone(d.open[slices.Index(d.open, r)+1:])
 				d.mu.Unlock()
-				d.send(r, seal, recent)
+				d.send(r, certificate, recent)
 			}
 		}
 	}
 }
 
-// gather checks the signatures that match a round, and returns its seal once it has enough.
+// gather checks the signatures that match a round, and returns its certificate once it has enough.
 func (d *Dispatcher) gather(r *round, shares map[ident.Member][]*pb.DecisionSeal) *pb.DecisionSeal {
 	for member, theirs := range shares {
 		i := slices.IndexFunc(theirs, func(s *pb.DecisionSeal) bool {
@@ -116,13 +114,13 @@ type sending struct {
 	at     time.Time
 }
 
-func (d *Dispatcher) send(r *round, seal *pb.DecisionSeal, recent sent) {
+func (d *Dispatcher) send(r *round, certificate *pb.DecisionSeal, recent sent) {
 	now := time.Now()
 	maps.DeleteFunc(recent, func(_ ident.Switch, s sending) bool { return now.Sub(s.at) > resendAfter+resendTrips*r.trip })
 	for sw, change := range r.set.Changes() {
 		if !bytes.Equal(recent[sw].change, change) {
 			recent[sw] = sending{change, now}
-			d.config.Decide(sw, seal.Version, func() *pb.Decision { return r.set.Prove(sw, seal) })
+			d.config.Decide(sw, certificate.Version, func() *pb.Decision { return r.set.Prove(sw, certificate) })
 		}
 	}
 }
