@@ -105,7 +105,7 @@ func (c *cluster) found() {
 		c.must(c.try("cairnctl keygen application %s %[1]s", g.name))
 		edits += fmt.Sprintf(" --add %s/%[1]s.pub --grant %s", g.name, g.terms())
 	}
-	c.changePlan("grants", edits)
+	c.changePlan("grants", edits, func() {})
 }
 
 // nameNext names a new controller, and returns the flag that places it.
@@ -117,12 +117,23 @@ func (c *cluster) nameNext(s *seat) string {
 
 func (c *cluster) mirrorAddress() string { return c.subnet + "2:17480" }
 
-func (c *cluster) changePlan(file, edits string) {
+// changePlan calls meanwhile during its first try to apply the change.
+func (c *cluster) changePlan(file, edits string, meanwhile func()) {
 	c.await(func() error { return c.try("cairnctl plan draft %s %s", file, edits) })
-	for operator := 1; operator <= 2; operator++ {
-		c.await(func() error { return c.try("cairnctl plan sign %s --key t/operators/operator%d.key", file, operator) })
+	c.sign("plan", file)
+	apply, first := func() error { return c.try("cairnctl plan apply %s", file) }, make(chan error, 1)
+	go func() { first <- apply() }()
+	if meanwhile(); <-first != nil {
+		c.await(apply)
 	}
-	c.await(func() error { return c.try("cairnctl plan apply %s", file) })
+}
+
+func (c *cluster) sign(kind, file string) {
+	for operator := 1; operator <= 2; operator++ {
+		c.await(func() error {
+			return c.try("cairnctl %s sign %s --key t/operators/operator%d.key", kind, file, operator)
+		})
+	}
 }
 
 // start runs the lab's controller, which is the real one with distance, cuts, power cuts and lies to order.

@@ -138,6 +138,7 @@ func TestEachRuleCatchesADoctoredRecord(t *testing.T) {
 			},
 			"a link that is down": func(r *record) { r.Reads[0].Facts[2] = 0 },
 			"a dearer way":        func(r *record) { r.Reads[1].Routes[0] = route{"s1", "s2", 4, []string{"s1", "s2"}, []string{"p1"}} },
+			"an unvouched link":   func(r *record) { r.Reads[0].Unvouched = []int{0} },
 			"no route":            func(r *record) { r.Reads[1].Routes[0] = route{Src: "s0", Dst: "s1"} },
 		},
 		forwarding: {

@@ -15,7 +15,7 @@ import (
 )
 
 // An episode is written as its faults with + between. Each strikes another controller, and the first often the leader.
-// Three or more leave no quorum. Any word that strike does not know is one of the lab's lies.
+// Three that are no lies leave no quorum, and three that are "lose" take a recovery.
 var (
 	plainFaults = strings.Fields("kill stop pause wipe damage rollback reimage replace")
 	labFaults   = strings.Fields("power cut")
@@ -30,10 +30,15 @@ func drawEpisode(rng *rand.Rand) string {
 	if !*plain {
 		kinds, outages = [][]string{slices.Concat(plainFaults, labFaults), lies}, append(outages, labFaults...)
 	}
-	if rng.IntN(5) == 0 {
-		return strings.Join(slices.Repeat([]string{pick(rng, outages)}, pick(rng, []int{3, 4, 7})), "+")
+	faults := []string{pick(rng, pick(rng, kinds)), pick(rng, pick(rng, kinds))}
+	switch luck := rng.IntN(20); {
+	case luck == 0:
+		faults = []string{"lose", "lose", "lose"}
+	case luck <= 5:
+		faults = faults[:rng.IntN(3)]
+		faults = append(faults, slices.Repeat([]string{pick(rng, outages)}, pick(rng, []int{3, 7 - len(faults)}))...)
 	}
-	return pick(rng, pick(rng, kinds)) + "+" + pick(rng, pick(rng, kinds))
+	return strings.Join(faults, "+")
 }
 
 // nemesis brings the faults, and is the operator who mends them.
@@ -68,21 +73,25 @@ func (n *nemesis) play(what string, hold time.Duration) {
 	}
 	struck := now()
 	if !*latency {
-		n.fleet.restart(n.rng.IntN(len(n.Network.LinksAt)))
+		n.fleet.restart(n.rng.IntN(len(n.Network.LinksAt)), n.rng.IntN(2) == 0)
 	}
 	if n.rng.IntN(4) == 0 {
 		n.mirror.end(syscall.SIGKILL)
 		mends = append(mends, n.startMirror)
 	}
-	if time.Sleep(hold); len(faults) > 2 {
+	if time.Sleep(hold); len(faults)-len(n.lying) > 2 {
 		add(n.record, &n.Outages, span{struck, now()})
 	} else {
 		n.awaitProgress()
+		n.awaitConvictions(faults, victims)
 	}
 	for _, mend := range mends {
 		mend()
 	}
-	n.lying = nil
+	if n.lying = nil; faults[0] == "lose" {
+		n.recover(victims[:3])
+	}
+	n.aftershock()
 	for i, fault := range faults {
 		if fault == "replace" {
 			n.replace(victims[i])
@@ -135,7 +144,7 @@ func (n *nemesis) strike(fault string, s *seat) (mend func()) {
 		if fault == "reimage" {
 			n.reboot(s)
 		}
-	case "replace":
+	case "replace", "lose":
 		s.end(syscall.SIGKILL)
 		return func() {}
 	case "pause":
@@ -181,12 +190,53 @@ func (n *nemesis) reboot(s *seat) {
 	n.must(errors.Join(os.RemoveAll(n.path("run", s.name)), os.RemoveAll(n.path("t", s.name, "data/voucher"))))
 }
 
+// aftershock sometimes kills and restarts any number of controllers, just as some rejoin or the members change.
+func (n *nemesis) aftershock() {
+	delay, struck := time.Duration(n.rng.IntN(300))*time.Millisecond, n.rng.Perm(len(n.seats))[:pick(n.rng, []int{0, 0, 0, 1, 3, 7})]
+	if *latency || *episodes == 0 {
+		return
+	}
+	time.Sleep(delay)
+	struck = slices.DeleteFunc(struck, func(i int) bool { return n.seats[i].process == nil || n.seats[i].doomed.Load() })
+	for _, i := range struck {
+		n.seats[i].end(syscall.SIGKILL)
+	}
+	for _, i := range struck {
+		n.start(n.seats[i])
+	}
+}
+
+// vacate gives a seat to a controller that has only its key so far.
+func (n *nemesis) vacate(s *seat) {
+	place := n.nameNext(s)
+	s.process = nil
+	n.must(n.try("cairnctl keygen controller %s t/%[1]s %s", s.name, place))
+}
+
+// recover follows the manual's steps for a site that is lost for good. With four survivors it must lose nothing.
+func (n *nemesis) recover(lost []*seat) {
+	order, edits := "recovery-"+lost[0].name, "--remove "+strings.Join(names(lost), ",")
+	for _, s := range lost {
+		n.vacate(s)
+		edits += fmt.Sprintf(" --add t/%s/%[1]s.pub", s.name)
+	}
+	began := now()
+	n.await(func() error { return n.try("cairnctl recover draft %s %s", order, edits) })
+	n.sign("recover", order)
+	for _, s := range lost {
+		n.must(n.try("cairnctl join t/%s t/plan %s/trust", s.name, order))
+		n.start(s)
+	}
+	n.await(func() error { return n.try("cairnctl recover apply %s", order) })
+	n.awaitProgress()
+	add(n.record, &n.Recoveries, span{began, now()})
+}
+
 // replace follows the manual's steps for an eviction.
 func (n *nemesis) replace(s *seat) {
 	old := *s
-	place := n.nameNext(s)
-	n.must(n.try("cairnctl keygen controller %s t/%[1]s %s", s.name, place))
-	n.changePlan("evict-"+old.name, fmt.Sprintf("--remove-controller %s --add t/%s/%[2]s.pub", old.name, s.name))
+	n.vacate(s)
+	n.changePlan("evict-"+old.name, fmt.Sprintf("--remove-controller %s --add t/%s/%[2]s.pub", old.name, s.name), n.aftershock)
 	n.await(func() error { // Each read brings the desk's trust file up to date.
 		_ = n.try("cairnctl accusations")
 		return n.try("cairnctl join t/%s t/plan t/trust", s.name)
@@ -217,6 +267,20 @@ func (n *nemesis) allVote() error {
 		}
 	}
 	return nil
+}
+
+// awaitConvictions waits until each forgery and replay is attributed.
+func (n *nemesis) awaitConvictions(faults []string, victims []*seat) {
+	n.await(func() error {
+		convictions, _, err := n.desk.Accusations(n.t.Context())
+		for i, fault := range faults {
+			convicts := func(a *client.Accusation) bool { return a.Controller == victims[i].name }
+			if (fault == "forge" || fault == "replay") && !slices.ContainsFunc(convictions, convicts) {
+				return errors.Join(err, fmt.Errorf("%s is not convicted for %s", victims[i].name, fault))
+			}
+		}
+		return nil
+	})
 }
 
 // awaitProgress waits until a new update and a new write are saved.

@@ -2,14 +2,21 @@ package blackbox
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 )
+
+// unvouched is added to such a link's cost in a search.
+const unvouched = 1 << 44
 
 func (v *verdict) judgeRoutes() {
 	costs, given := map[uint64]map[int]uint64{}, map[string]string{}
 	for _, a := range v.answers {
 		if a.Kind == "network" {
-			costs[a.Version] = a.Facts
+			costs[a.Version] = maps.Clone(a.Facts)
+			for _, i := range a.Unvouched {
+				costs[a.Version][i] += unvouched
+			}
 		}
 	}
 	for _, a := range v.answers {
@@ -17,7 +24,7 @@ func (v *verdict) judgeRoutes() {
 			v.expect(agreement, same(given, fmt.Sprint(a.Version, r.Src, r.Dst), fmt.Sprint(r)), "%v has another route: %v", a, r)
 			if cost := costs[a.Version]; cost != nil {
 				least, found := v.Network.cheapest(cost, number(r.Src), number(r.Dst))
-				v.expect(routing, found == (r.Path != nil) && r.Cost == least && (!found || v.Network.sound(cost, r)), "%v gives %v, and the least cost is %d", a, r, least)
+				v.expect(routing, found == (r.Path != nil) && r.Cost == least%unvouched && (!found || v.Network.sound(cost, r, least)), "%v gives %v, and the least cost is %d", a, r, least)
 			}
 		}
 	}
@@ -45,8 +52,8 @@ func (n *network) cheapest(cost map[int]uint64, src, dst int) (least uint64, fou
 	return least, found
 }
 
-// sound says whether a route joins its ends by links that are up, meets the policy, and costs what it says.
-func (n *network) sound(cost map[int]uint64, r route) bool {
+// sound says whether a route joins its ends by links that are up, meets the policy, and costs the least.
+func (n *network) sound(cost map[int]uint64, r route, least uint64) bool {
 	at, total := number(r.Src), uint64(0)
 	met := isFirewall(at) || !needsFirewall(at, number(r.Dst))
 	for hop, port := range r.Ports {
@@ -57,7 +64,7 @@ func (n *network) sound(cost map[int]uint64, r route) bool {
 		at, total = n.Links[i].beyond(at), total+cost[i]
 		met = met || isFirewall(at)
 	}
-	return met && at == number(r.Dst) && total == r.Cost
+	return met && at == number(r.Dst) && total == least
 }
 
 func (v *verdict) judgeWalks() {

@@ -42,6 +42,8 @@ const (
 	freshFor = promise + 15*time.Millisecond
 	// backlog is how long after an outage no latency is promised.
 	backlog = 3 * time.Second
+	// A recovery moves each switch's boot and each application's last number to a multiple of these.
+	bootsPerEpoch, writesPerEpoch = 1e9, 1e12
 )
 
 type verdict struct {
@@ -177,7 +179,8 @@ func (v *verdict) judgeStreams() {
 	for _, a := range v.answers {
 		existed, which := v.held.reached(a.Version), a.String()
 		for sw, position := range a.Streams {
-			v.expect(evidence, position <= signed[sw].by(existed), "%s has s%d at %#x", which, sw, position)
+			reset := len(v.Recoveries) > 0 && position%(bootsPerEpoch<<32) == 0
+			v.expect(evidence, position <= signed[sw].by(existed) || reset, "%s has s%d at %#x", which, sw, position)
 			v.expect(durability, position >= kept[sw].by(a.Version), "%s has s%d at %#x", which, sw, position)
 		}
 	}
@@ -243,7 +246,7 @@ func (w waits) String() string {
 }
 
 func (v *verdict) promised(began moment) bool {
-	return !slices.ContainsFunc(v.Outages, func(o span) bool { return began > o.Began-promise && began < o.Ended+backlog })
+	return !slices.ContainsFunc(slices.Concat(v.Outages, v.Recoveries), func(o span) bool { return began > o.Began-promise && began < o.Ended+backlog })
 }
 
 func (v *verdict) updateWaits(in span) (all waits) {
@@ -255,9 +258,10 @@ func (v *verdict) updateWaits(in span) (all waits) {
 	return all
 }
 
+// writeWaits leaves out the rival holders of one key, who slow each other as the manual says.
 func (v *verdict) writeWaits() (all waits) {
 	for _, w := range v.Writes {
-		if wait := w.Ended - w.Began; v.promised(w.Began) && (w.Outcome == saved || wait > promise) {
+		if wait := w.Ended - w.Began; v.promised(w.Began) && grants[grantOf(w.Application)].holders == 1 && (w.Outcome == saved || wait > promise) {
 			all = append(all, wait)
 		}
 	}

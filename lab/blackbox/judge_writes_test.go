@@ -27,8 +27,8 @@ func (l ledger) at(version uint64) services { return l[l.after(version)-1].value
 // during returns the states that a version's block began with and went through.
 func (l ledger) during(version uint64) ledger { return l[l.after(version-1)-1 : l.after(version)] }
 
-func (a archived) grant() int {
-	return slices.IndexFunc(grants, func(g grant) bool { return g.name == a.Write.Application })
+func grantOf(application string) int {
+	return slices.IndexFunc(grants, func(g grant) bool { return g.name == application })
 }
 
 func (v *verdict) judgeWrites() {
@@ -44,7 +44,7 @@ func (v *verdict) judgeWrites() {
 		last := l[len(l)-1]
 		// Rival holders of a key fill numbers with empty writes, which the archive does not list.
 		leap := a.Write.Number - numbers[a.Write.Application]
-		inTurn := leap == 1 || leap > 1 && grants[a.grant()].holders > 1
+		inTurn := leap == 1 || leap > 1 && (grants[grantOf(a.Write.Application)].holders > 1 || a.Write.Number%writesPerEpoch == 1)
 		v.expect(ordering, inTurn && a.Version >= last.key, "%v, in version %d, follows number %d", a.Write, a.Version, numbers[a.Write.Application])
 		numbers[a.Write.Application] = a.Write.Number
 		next := maps.Clone(last.value)
@@ -57,7 +57,7 @@ func (v *verdict) judgeWrites() {
 	}
 	for _, a := range v.Archived {
 		// Within a block, the record does not say which of the other application's writes came first.
-		own := a.grant()
+		own := grantOf(a.Write.Application)
 		var right []pb.WriteResult
 		for _, rival := range ledgers[grants[1-own].name].during(a.Version) {
 			right = append(right, grants[own].results(a.Write, before[a.Write], rival.value)...)

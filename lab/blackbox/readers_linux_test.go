@@ -141,8 +141,8 @@ func (q *read) noteLinks(n *network, links ...*client.Link) {
 	for _, l := range links {
 		if i := number(l.GetAPort()); i < 0 || i >= len(n.Links) || l.APort != l.BPort || n.Links[i].beyond(number(l.A)) != number(l.B) {
 			q.Strays = append(q.Strays, l.String())
-		} else {
-			q.Facts[i] = uint64(l.Cost)
+		} else if q.Facts[i] = uint64(l.Cost); l.Unvouched {
+			q.Unvouched = append(q.Unvouched, i)
 		}
 	}
 }

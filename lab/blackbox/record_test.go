@@ -42,8 +42,8 @@ type record struct {
 	Walks    []walk
 
 	Episodes []episode
-	// Outages are the spans in which no five controllers were connected.
-	Outages []span
+	// Outages are the spans in which no five controllers were connected. Each recovery follows one.
+	Outages, Recoveries []span
 	// Liars were told to lie. Blamed were convicted, or called liars by a client.
 	Liars, Blamed []string
 	// Alarms are what nothing in the run should cause: a program that ends by itself, or an agent that cries theft or fork.
@@ -123,6 +123,8 @@ type read struct {
 	Last bool
 
 	Facts map[int]uint64 `json:",omitempty"`
+	// Unvouched are the links that routes avoid, as all are just after a recovery.
+	Unvouched []int `json:",omitempty"`
 	// Streams has the positions of switches.
 	Streams map[int]uint64 `json:",omitempty"`
 	// Strays are links and flows that no switch has had.

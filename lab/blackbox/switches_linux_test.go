@@ -81,7 +81,7 @@ func (d *device) boot() {
 	d.t.Cleanup(d.stop)
 }
 
-func (f *fleet) restart(sw int) {
+func (f *fleet) restart(sw int, loseRules bool) {
 	f.devices[sw].stop()
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -89,6 +89,9 @@ func (f *fleet) restart(sw int) {
 		if u.Switch == sw && u.Certified == never {
 			f.Updates[i].Forgotten = true
 		}
+	}
+	if loseRules {
+		clear(f.devices[sw].rules)
 	}
 	f.devices[sw].boot()
 }
