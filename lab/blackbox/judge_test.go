@@ -179,7 +179,7 @@ func (v *verdict) judgeStreams() {
 	for _, a := range v.answers {
 		existed, which := v.held.reached(a.Version), a.String()
 		for sw, position := range a.Streams {
-			reset := len(v.Recoveries) > 0 && position%(bootsPerEpoch<<32) == 0
+			reset := len(v.Recoveries) > 0 && position%(bootsPerEpoch<<seqBits) == 0
 			v.expect(evidence, position <= signed[sw].by(existed) || reset, "%s has s%d at %#x", which, sw, position)
 			v.expect(durability, position >= kept[sw].by(a.Version), "%s has s%d at %#x", which, sw, position)
 		}

@@ -70,7 +70,9 @@ type update struct {
 	Forgotten bool
 }
 
-// report is a place in a switch's stream: the boot in the high half, and the number within it in the low.
+const seqBits = 24
+
+// report is a place in a switch's stream: the boot, and then seqBits for the number within it.
 type report struct {
 	Switch   int
 	Position uint64

@@ -247,7 +247,7 @@ func (d *device) Send(port string, frame []byte) {
 	})
 }
 
-func position(boot, seq uint64) uint64 { return boot<<32 | seq }
+func position(boot, seq uint64) uint64 { return boot<<seqBits | seq }
 
 func (d *device) Signed(at agent.Position, _ []byte) {
 	add(d.record, &d.record.Signed, report{d.id, position(at.Boot, at.Seq), now()})
