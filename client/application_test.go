@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"net/http"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -266,4 +267,25 @@ func TestATrueProofThatAWriteIsAbsentIsNoReceipt(t *testing.T) {
 			t.Errorf("got %+v, %v", saved, err)
 		}
 	})
+}
+
+func TestASilentCarrierDoesNotKeepAWriteFromThoseThatCameBack(t *testing.T) {
+	for _, outage := range []time.Duration{time.Second, 8 * time.Second} {
+		standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+			app := writer(t, cluster, cluster.Grant("shop"))
+			cluster.SaveWrites()
+			must.Get(app.Write(t.Context(), create(0)))
+			cluster.Servers[0].Behave(standin.Hang(pbconnect.ViewServiceWriteProcedure))
+			for _, s := range cluster.Servers[1:] {
+				s.Behave(func(http.Handler) http.Handler {
+					return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) })
+				})
+				time.AfterFunc(outage, func() { s.Behave(nil) })
+			}
+			back := time.Now().Add(outage)
+			if _, err := app.Write(t.Context(), create(1)); err != nil || time.Since(back) > 500*time.Millisecond {
+				t.Errorf("%v after an outage of %v: %v", time.Since(back), outage, err)
+			}
+		})
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -19,7 +20,9 @@ type race[T any] struct {
 	patience time.Duration
 	// allow, unless nil, gives each controller a time of its own, after which one more is asked in its place.
 	allow func(*peer) time.Duration
-	// ask runs once for each controller asked, concurrently.
+	// again, unless nil, says after which failures a controller is asked anew while others are still awaited.
+	again func(error) bool
+	// ask runs for each controller asked, concurrently.
 	ask func(context.Context, *peer) (T, error)
 	// take is given each reply in turn, and returns how many more are needed at the least.
 	take func(*peer, T) (missing int)
@@ -60,6 +63,7 @@ func (r race[T]) run(ctx context.Context) error {
 	}
 	late := time.NewTicker(r.patience)
 	defer late.Stop()
+	var failed []*peer
 	var failures []error
 	for missing := r.first - r.held; missing > 0; {
 		if askMore(missing - len(waiting)); len(waiting) < missing {
@@ -69,6 +73,14 @@ func (r race[T]) run(ctx context.Context) error {
 		case <-late.C:
 			for p := range waiting {
 				p.shun(shunLate)
+			}
+			if len(unasked) == 0 && r.again != nil {
+				unasked = nil // Its array is the caller's.
+				for i, p := range slices.Backward(failed) {
+					if r.again(failures[i]) {
+						unasked, failed, failures = append(unasked, p), slices.Delete(failed, i, i+1), slices.Delete(failures, i, i+1)
+					}
+				}
 			}
 			askMore(max(missing, r.head.need-1))
 		case p := <-overdue:
@@ -82,7 +94,7 @@ func (r race[T]) run(ctx context.Context) error {
 				missing = r.take(got.peer, got.value)
 				continue
 			}
-			failures = append(failures, got.err)
+			failed, failures = append(failed, got.peer), append(failures, got.err)
 			if ctx.Err() == nil {
 				got.peer.shun(shunLate)
 			}

@@ -139,22 +139,21 @@ func (a *Application) carry(request *pb.WriteRequest, receipt question[outcomes]
 		f := m.lineage.Roster().F()
 		h := head{members: m, need: f + 1, orLater: true}
 		var denied, forgotten atomic.Int64
+		refusals := map[connect.Code]*atomic.Int64{connect.CodePermissionDenied: &denied, connect.CodeOutOfRange: &forgotten, connect.CodeInvalidArgument: &forgotten}
 		err := race[proved[outcomes]]{
 			head: h, order: a.order(h), first: 1, patience: carrierPatience,
+			again: func(err error) bool {
+				return ctx.Err() == nil && refusals[connect.CodeOf(err)] == nil && max(denied.Load(), forgotten.Load()) <= int64(2*f)
+			},
 			ask: func(ctx context.Context, p *peer) (got proved[outcomes], _ error) {
 				reply, err := p.api.Write(ctx, request)
-				switch code := connect.CodeOf(err); {
-				case err == nil:
+				if err == nil {
 					if got, err = receipt.accept(c, h, p, reply.Receipt); err != nil || got.value != nil {
 						return got, err
 					}
 					err = errors.New("its receipt is of a version without the write")
-				case code == connect.CodePermissionDenied:
-					if denied.Add(1) > int64(2*f) && barred(ctx) {
-						cancel()
-					}
-				case code == connect.CodeOutOfRange || code == connect.CodeInvalidArgument:
-					forgotten.Add(1)
+				} else if count := refusals[connect.CodeOf(err)]; count != nil && count.Add(1) > int64(2*f) && count == &denied && barred(ctx) {
+					cancel()
 				}
 				return got, p.failed(err)
 			},
