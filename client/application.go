@@ -110,6 +110,8 @@ type Application struct {
 	grant *Grant
 	next  uint64
 	heard time.Time
+	// lapsed has the numbers of the writes that were given up, in order.
+	lapsed []uint64
 	// boarding is the convoy that has yet to leave, if any, and departed when the last one left.
 	boarding *convoy
 	departed time.Time

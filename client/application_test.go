@@ -154,8 +154,8 @@ func TestAnErrorSaysWhetherAWriteMayBeSaved(t *testing.T) {
 			s.Behave(nil)
 		}
 		stop := cluster.SaveWrites()
-		if saved, err := app.Write(t.Context(), create(0)); err != nil || saved.Revision != 1 {
-			t.Errorf("the lost write's number was not used again: %+v, %v", saved, err)
+		if saved, err := app.Write(t.Context(), create(0)); err != nil || saved.Revision != 2 {
+			t.Errorf("the lost write's number was not filled: %+v, %v", saved, err)
 		}
 		stop()
 		cluster.Change(&pb.PlanEdit{Grants: []*pb.PlanGrant{{Name: "shop", Revoked: true}}})

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/query/lookup"
@@ -55,7 +56,11 @@ func (a *Application) depart(c *convoy) {
 	got, err := a.carry(request, question[outcomes]{query: lookup.Timeless(lookup.WrittenFrom(c.grant, c.first, c.entries))}, barred)
 	if err != nil { // The numbers may still be free.
 		a.mu.Lock()
-		a.next, a.heard = min(a.next, c.first), time.Time{}
+		for i := range c.landed {
+			a.lapsed = append(a.lapsed, c.first+uint64(i))
+		}
+		slices.Sort(a.lapsed)
+		a.heard = time.Time{}
 		a.mu.Unlock()
 	}
 	for i, landed := range c.landed {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/standin"
 	"github.com/cairn-sdn/cairn/proto/pb"
 	"github.com/cairn-sdn/cairn/proto/pb/pbconnect"
@@ -39,4 +40,18 @@ func TestARevocationAmidASharedCallTellsEachWriteItsFateSoon(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAWriteThatWasGivenUpPutsNoLaterOnesOutOfOrder(t *testing.T) {
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		app := writer(t, cluster, cluster.Grant("shop"))
+		if _, err := app.Write(t.Context(), create(0)); !errors.Is(err, client.ErrUnconfirmed) {
+			t.Fatal(err)
+		}
+		put, remove := app.Begin(t.Context(), create(1)), app.Begin(t.Context(), &client.Operation{Remove: create(1).Put.Name})
+		cluster.SaveWrites()
+		if first, second := must.Get(put()), must.Get(remove()); first.Revision > second.Revision {
+			t.Errorf("the put has the number %d, and the removal that began after it %d", first.Revision, second.Revision)
+		}
+	})
 }

@@ -100,18 +100,34 @@ func (a *Application) refresh(ctx context.Context) error {
 }
 
 // launch sees a write through even if its caller gives up, since those after it wait for its number.
+//
+// It first fills the lapsed numbers with empty writes. One with operations could lose such a number to the write that was given up, and so lose its place in the order.
 func (a *Application) launch(ctx context.Context, operations []*Operation) (<-chan landing, error) {
-	if err := enter(ctx, a.room); err != nil {
-		return nil, err
+	for {
+		if err := enter(ctx, a.room); err != nil {
+			return nil, err
+		}
+		grant, number, lapsed := a.takeNumber()
+		write := &pb.Write{Application: grant.Name, Generation: grant.Generation, Number: number, Nonce: rand.Uint64()}
+		if !lapsed {
+			write.Operations = operations
+		}
+		if landed := a.board(grant, number, evidence.SignWrite(a.client.cluster, a.key, write)); !lapsed {
+			return landed, nil
+		}
 	}
+}
+
+func (a *Application) takeNumber() (grant *Grant, number uint64, lapsed bool) {
 	a.mu.Lock()
-	grant, number := a.grant, a.next
+	defer a.mu.Unlock()
+	for len(a.lapsed) > 0 {
+		if number, a.lapsed = a.lapsed[0], a.lapsed[1:]; number >= a.grant.NextNumber {
+			return a.grant, number, true
+		}
+	}
 	a.next++
-	a.mu.Unlock()
-	entry := evidence.SignWrite(a.client.cluster, a.key, &pb.Write{
-		Application: grant.Name, Generation: grant.Generation, Number: number, Operations: operations, Nonce: rand.Uint64(),
-	})
-	return a.board(grant, number, entry), nil
+	return a.grant, a.next - 1, false
 }
 
 // leave ends a write's flight.

@@ -33,7 +33,7 @@ func grantOf(application string) int {
 
 func (v *verdict) judgeWrites() {
 	slices.SortFunc(v.Archived, func(a, b archived) int { return cmp.Compare(a.Write.Number, b.Write.Number) })
-	v.judgeWriteReceipts()
+	lapsed := v.judgeWriteReceipts()
 	ledgers := map[string]ledger{}
 	for _, g := range grants {
 		ledgers[g.name] = ledger{{0, services{}}}
@@ -42,9 +42,9 @@ func (v *verdict) judgeWrites() {
 	for _, a := range v.Archived {
 		l := ledgers[a.Write.Application]
 		last := l[len(l)-1]
-		// Rival holders of a key fill numbers with empty writes, which the archive does not list.
+		// Clients fill numbers with empty writes, which the archive does not list, if they have rivals or have given a write up.
 		leap := a.Write.Number - numbers[a.Write.Application]
-		inTurn := leap == 1 || leap > 1 && (grants[grantOf(a.Write.Application)].holders > 1 || a.Write.Number%writesPerEpoch == 1)
+		inTurn := leap == 1 || leap > 1 && (grants[grantOf(a.Write.Application)].holders > 1 || lapsed || a.Write.Number%writesPerEpoch == 1)
 		v.expect(ordering, inTurn && a.Version >= last.key, "%v, in version %d, follows number %d", a.Write, a.Version, numbers[a.Write.Application])
 		numbers[a.Write.Application] = a.Write.Number
 		next := maps.Clone(last.value)
@@ -76,8 +76,8 @@ func (v *verdict) judgeWrites() {
 	}
 }
 
-// judgeWriteReceipts compares what the applications were told with what the archive holds.
-func (v *verdict) judgeWriteReceipts() {
+// judgeWriteReceipts compares what the applications were told with what the archive holds. It says whether a sole holder's write was sent and never saved.
+func (v *verdict) judgeWriteReceipts() (lapsed bool) {
 	sent, kept, told := map[string]write{}, map[string]archived{}, map[string]ladder[moment, uint64]{}
 	for _, w := range v.Writes {
 		sent[w.ID], told[w.Application] = w, append(told[w.Application], rung[moment, uint64]{w.Ended, w.Revision})
@@ -95,8 +95,11 @@ func (v *verdict) judgeWriteReceipts() {
 		if a := kept[w.ID]; w.Outcome == saved {
 			v.expect(once, a.Write.GetNumber() == w.Revision && a.Result == w.Result && a.Version <= w.Version, "the write %+v is kept as %+v", w, a)
 			v.expect(ordering, w.Revision > told[w.Application].by(w.Began) && w.Revision > sent[w.After].Revision, "the write %s has overtaken another", w.ID)
+		} else if w.Outcome == unconfirmed && a.Write == nil && grants[grantOf(w.Application)].holders == 1 {
+			lapsed = true
 		}
 	}
+	return lapsed
 }
 
 func sameOperation(a, b *pb.Operation) bool { return a.String() == b.String() }
