@@ -153,6 +153,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [protection-trial](protection-trial.md): Local protection, tried with real packets.
 - [writes-trial](writes-trial.md): Applications' writes under faults, and what a stolen key could do.
 - [rounds-trial](rounds-trial.md): The hierarchy, paced rounds and shared calls, tried with new seeds and two controllers down.
+- [black-box-trial](black-box-trial.md): The promises, checked from outside with a second checker.
 
 ## Superseded
 
