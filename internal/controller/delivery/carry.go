@@ -115,7 +115,7 @@ func (s *shard) await(a *account, path Path, r report) *awaited {
 		if len(a.awaited) == maxAwaited {
 			a.awaited = slices.Delete(a.awaited, 0, 1)
 		}
-		i, a.awaited = len(a.awaited), append(a.awaited, awaited{report: r, copied: true})
+		i, a.awaited = len(a.awaited), append(a.awaited, awaited{report: r, since: s.now, copied: true})
 	}
 	a.replyTo, a.awaited[i].sentAt = path, s.now
 	return &a.awaited[i]

@@ -82,18 +82,23 @@ type lateAccount struct {
 }
 
 func (s *shard) owe(a *account, path Path, r report, before []uint32) {
-	if a.leftTo = before; s.await(a, path, r).raw != nil && !a.listed {
+	w := s.await(a, path, r)
+	if a.leftTo = before; w.raw != nil && !a.listed {
 		a.listed, s.late = true, append(s.late, lateAccount{a, a.cameAt})
-		s.recount(a)
 	}
-	if s.writable(s.now) && s.mayCopy(a.cameAt, s.horizon()) {
+	switch s.recount(a); {
+	case !s.writable(s.now) || !s.mayCopy(a.cameAt, s.horizon()):
+	case w.raw == nil:
+		s.carry(a, path, r, spare)
+	default:
 		s.carryOwed(a, spare)
 	}
 }
 
-// mayCopy reports whether a report has been overtaken, and there is room. No time counts from before the quorum came back.
+// mayCopy reports whether a report has been overtaken, and there is room. After an outage its carrier first has a turn.
 func (s *shard) mayCopy(since, horizon time.Time) bool {
-	return s.hasRoom(spare) && !since.After(horizon) && !s.standby.freshSince.After(horizon)
+	fresh := s.standby.freshSince
+	return s.hasRoom(spare) && !since.After(horizon) && !fresh.IsZero() && horizon.Sub(fresh) >= s.turn()
 }
 
 // takeLate carries the late reports that have been overtaken, and after a failure those that nobody else can.
