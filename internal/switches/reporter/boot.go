@@ -119,3 +119,11 @@ func (m *Machine) raise(p *port) {
 	}
 	p.n++
 }
+
+// avoidStale gives the place of a carrier that has refused a booting switch to the nearest home that is at work.
+func (c *courier) avoidStale(now time.Time) {
+	i := slices.IndexFunc(c.all[:c.homes], func(k contact) bool { return k.working })
+	if k := c.find(c.carrier()); i >= 0 && !k.working && now.Sub(k.strainedAt) < RetryAfter {
+		c.setCarrier(now, c.all[i].id)
+	}
+}

@@ -357,3 +357,35 @@ func TestALinkUpDoesNotWaitForCreditThatFlowsHaveUsed(t *testing.T) {
 	w.halted = false
 	w.settle()
 }
+
+func TestOnlyTheWordOfAllHomesSparesThemRetriesAndCopies(t *testing.T) {
+	for overloaded, want := range map[int]int{0: 6, 2: 3, 3: 1} {
+		w := started(t, 1, 1)
+		n := w.nodes[0]
+		nearestOf(n)
+		w.halted, n.sent = true, 0
+		for _, home := range n.homes[:overloaded] {
+			w.lies[home.ID] = silence
+			n.do(func(m *reporter.Machine) {
+				must.Pass(t, m.Receive(w.now, home.ID, &pb.HomeMessage{Credit: receipt.RestingCredit, RetryAfterMs: 1000}))
+			})
+		}
+		n.setFlow(1, "east")
+		if w.run(reporter.RetryAfter + hop); n.sent != want {
+			t.Errorf("with %d homes overloaded, a late report is sent %d times, not %d", overloaded, n.sent, want)
+		}
+	}
+}
+
+func TestABootDoesNotWaitForANearHomeThatIsStillStarting(t *testing.T) {
+	w := started(t, 1, 1)
+	n := w.nodes[0]
+	n.stop()
+	n.start()
+	w.lies[nearestOf(n)] = func(_ *conn, honest *pb.HomeMessage) []*pb.HomeMessage {
+		stale := refusal(evidence.Position{}, pb.RefusalReason_REFUSAL_REASON_STALE)
+		stale.Echo = honest.Echo
+		return []*pb.HomeMessage{stale}
+	}
+	w.within(8*hop+2*toReceipt, "it has settled", func() bool { return n.machine.Status().Settled })
+}

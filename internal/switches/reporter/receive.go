@@ -30,6 +30,9 @@ func (m *Machine) Receive(now time.Time, from ident.Member, message *pb.HomeMess
 	}
 	stale := message.Refusal.GetReason() == pb.RefusalReason_REFUSAL_REASON_STALE
 	m.courier.granted(now, from, int(min(message.Credit, math.MaxInt32)), saved != m.stream.saved.Position, len(m.stream.window) > 0, stale)
+	if !m.stream.booted {
+		m.courier.avoidStale(now)
+	}
 	if message.Dropped {
 		m.courier.dropped(now, from)
 	}
@@ -52,7 +55,7 @@ func (m *Machine) receiveProofs(from ident.Member, message *pb.HomeMessage) erro
 			return err
 		}
 	}
-	if len(message.Receipt) > 0 {
+	if len(message.Receipt) > 0 && len(m.stream.window) > 0 { // A late report gets several.
 		record, err := receipt.Unpack(m.lineage, message.Receipt)
 		if err == nil {
 			err = m.receiveRecord(from, record)
