@@ -9,14 +9,21 @@ import (
 	"math"
 	"slices"
 
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/merkle"
 	"github.com/cairn-sdn/cairn/internal/storage/vfs"
 	"github.com/cairn-sdn/cairn/internal/storage/wal"
 )
 
-// A start reads all of the view's file. So the view is written whole again once the file is half as
-// large again as the view, or holds this many trees.
+// A start reads all of the view's file. So the view is written whole again once the file holds this many trees, or is too long.
 const maxLayers = 64
+
+// longestFile is 1.3 to 1.8 times the view. All controllers have the same changes, so with one limit they would
+// all write their views at once, and leave no quorum with quiet disks.
+func longestFile(view int64, of ident.Member) int64 {
+	tenths := [...]int64{17, 15, 18, 13, 16, 14}
+	return view * tenths[int(of)%len(tenths)] / 10
+}
 
 // sides end the names of the two files that hold the view in turn.
 const sides = "ab"
@@ -114,7 +121,7 @@ func (s *Series) Save(snap *Snapshot) error {
 		return errors.New("an earlier snapshot was not saved")
 	}
 	tree, l := snap.Head.View.Tree(), s.saved
-	if len(l.roots) == 0 || len(l.roots) >= maxLayers || l.end > tree.Size()*3/2 {
+	if len(l.roots) == 0 || len(l.roots) >= maxLayers || l.end > longestFile(tree.Size(), snap.Member) {
 		if l = (layers{side: sides[0]}); s.saved.side == l.side {
 			l.side = sides[1]
 		}

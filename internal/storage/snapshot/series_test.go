@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/storage/vfs"
 	"github.com/cairn-sdn/cairn/internal/storage/wal"
 	"github.com/cairn-sdn/cairn/lab/kit/chain"
@@ -60,6 +61,21 @@ func TestSeriesWritesChangesUntilItsFileIsTooLong(t *testing.T) {
 	}
 	if wholes < 3 || wholes > len(all)/10 {
 		t.Errorf("%d of %d snapshots were written whole", wholes, len(all))
+	}
+}
+
+func TestAQuorumIsLeftWhileOthersFirstWriteTheirViewsAgain(t *testing.T) {
+	all, together := history(100, 150), map[int]int{}
+	for member := ident.Member(1); member <= 7; member++ {
+		series := NewSeries(memfs.New(), path)
+		at := slices.IndexFunc(all, func(snap *Snapshot) bool {
+			snap.Member = member
+			must.Pass(t, series.Save(snap))
+			return series.saved.side != sides[0]
+		})
+		if together[at]++; at < 0 || together[at] > 2 {
+			t.Fatalf("%d controllers write their views again at snapshot %d", together[at], at)
+		}
 	}
 }
 
