@@ -121,6 +121,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [lab-network](lab-network.md): Delays and partitions are made in the lab's own code.
 - [harness-cost](harness-cost.md): What the simulated switches and the checker cost.
 - [harness-convoys](harness-convoys.md): Locks, and not a lack of cores, made the simulated switches play a burst late.
+- [background-work](background-work.md): The heap grows by half at every size, and controllers write their whole views at different times.
 - [replaced-cases](replaced-cases.md): Reproductions of bugs that a redesign outdated, and the tests that took their place.
 - [generated-reference](generated-reference.md): The reference of commands, settings, metrics and alerts is written from the code.
 

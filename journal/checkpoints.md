@@ -59,7 +59,7 @@ due when the log has grown by any of these amounts:
 
 It appends the pages that have changed since the last checkpoint to the view's file, syncs them, and then replaces
 `snapshot` with one rename. A crash at any moment leaves the old checkpoint or the new one. A start has to read the whole
-file, so once that is half as large again as the view, or holds 64 checkpoints, the next checkpoint writes the view whole
+file, so once that is [1.3 to 1.8 times](background-work.md) the view, or holds 64 checkpoints, the next checkpoint writes the view whole
 into the other file.
 
 The file is synced after every 256 KiB, so that the log's own syncs never wait long behind it. A controller that has lost its

@@ -15,14 +15,10 @@ import (
 )
 
 // The heap grows by gcPercent between collections. That is half of Go's own, which saves a quarter of a
-// controller's memory in a storm: see journal/runtime.md. Beside a view of largeArena or more it is mostly
-// tables that cost a collection nothing, while garbage comes no faster: see journal/tenfold.md.
-const (
-	gcPercent, largeGCPercent = 50, 25
-	largeArena                = 768 << 20
-)
+// controller's memory in a storm: see journal/runtime.md. Less costs too much CPU: see journal/background-work.md.
+const gcPercent = 50
 
-// A server that starts on a large view builds tables of about its size. Growing into those by a quarter at a time took 70
+// A server that starts on a large view builds tables of about its size. Growing into those by steps takes dozens of
 // collections. So until startingFor has passed, the heap may come within startingMargin of the arena at once.
 const startingFor, startingMargin = 30 * time.Second, 128 << 20
 
@@ -37,7 +33,7 @@ func Tune(ctx context.Context) {
 	// Each setting stops the world for a moment, so it is made only when it changes.
 	for lastMapped, lastPercent := int64(-1), 0; ; {
 		_, mapped := arena.Usage()
-		percent := growth(mapped)
+		percent := gcPercent
 		if time.Since(began) < startingFor {
 			metrics.Read(live)
 			percent = max(percent, growthTo(mapped-startingMargin, int64(live[0].Value.Uint64())))
@@ -56,13 +52,6 @@ func Tune(ctx context.Context) {
 			return
 		}
 	}
-}
-
-func growth(mapped int64) (percent int) {
-	if mapped >= largeArena {
-		return largeGCPercent
-	}
-	return gcPercent
 }
 
 // growthTo returns the growth that takes a heap to at most a size. It is a multiple of gcPercent, and so seldom changes. It is
