@@ -28,7 +28,7 @@ const (
 	outcomes    rule = "a write's outcome follows from its conditions, its grant and the writes before it"
 	listing     rule = "a version's services are those that its writes leave, and no two take the same traffic"
 	blame       rule = "only liars are blamed, and nothing raises an alarm"
-	speed       rule = "with a quorum, 99% of updates and of writes are saved within 500 ms"
+	speed       rule = "with a quorum, 99% of updates and of writes are saved within 500 ms, and none waits for 5 s"
 )
 
 var rules = []rule{
@@ -37,7 +37,7 @@ var rules = []rule{
 }
 
 const (
-	promise = 500 * time.Millisecond
+	promise, stall = 500 * time.Millisecond, 5 * time.Second
 	// freshFor adds the time for which a client shares one poll.
 	freshFor = promise + 15*time.Millisecond
 	// backlog is how long after an outage no latency is promised.
@@ -93,6 +93,12 @@ func judge(r *record, timed bool) *verdict {
 		updates, writes := v.updateWaits(span{0, never}), v.writeWaits()
 		v.expect(speed, updates.percentile(99) <= promise, "updates' %v", updates)
 		v.expect(speed, writes.percentile(99) <= promise, "writes' %v", writes)
+		for _, u := range r.Updates {
+			v.expect(speed, v.sinceQuorum(span{u.Issued, u.Certified}) <= stall, "%+v stood still", u)
+		}
+		for _, w := range r.Writes {
+			v.expect(speed, v.sinceQuorum(w.span) <= stall, "the write %s stood still: %v", w.ID, w.span)
+		}
 	}
 	return v
 }
@@ -247,6 +253,16 @@ func (w waits) String() string {
 
 func (v *verdict) promised(began moment) bool {
 	return !slices.ContainsFunc(slices.Concat(v.Outages, v.Recoveries), func(o span) bool { return began > o.Began-promise && began < o.Ended+backlog })
+}
+
+// sinceQuorum returns how much of a wait came after the last outage that it met.
+func (v *verdict) sinceQuorum(wait span) time.Duration {
+	for _, o := range slices.Concat(v.Outages, v.Recoveries) {
+		if o.Began < wait.Ended {
+			wait.Began = max(wait.Began, o.Ended)
+		}
+	}
+	return wait.Ended - wait.Began
 }
 
 func (v *verdict) updateWaits(in span) (all waits) {

@@ -20,6 +20,7 @@ var (
 	switches = flag.Int("switches", 12, "how many switches, from 6")
 	rate     = flag.Int("rate", 60, "changes of links and flows a second")
 	episodes = flag.Int("episodes", 0, "draw so many episodes of faults, in place of the short form's")
+	hold     = flag.Duration("hold", 7*time.Second, "the longest time for which a drawn episode's faults are left")
 	only     = flag.String("faults", "", "make every episode this one, such as forge+wipe")
 	latency  = flag.Bool("latency", false, "judge promise 4's 500 ms, lose at most 1% of the datagrams, and restart no agent")
 	plain    = flag.Bool("plain", false, "run the deployed controller, which takes no order to lie, be cut off or lose power")
@@ -60,7 +61,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		if *only != "" {
 			what = *only
 		}
-		n.play(what, time.Duration(n.rng.IntN(7000))*time.Millisecond)
+		n.play(what, time.Duration(n.rng.IntN(1+int(hold.Milliseconds())))*time.Millisecond)
 	}
 	if *episodes == 0 {
 		for _, what := range shortForm {
