@@ -5,7 +5,7 @@
 A review found that gate, door, hold, seal and mark had three meanings each, that a dozen ideas were written more than once, that protocol lived in `internal/cli`,
 and that a program which asks for routes depended on a replica's packages. The product had grown from 75,000 lines of Go to 101,100, not counting the lab, tests and generated code. The aim had been 80,000.
 
-**The aim is missed, and tidying could not have met it.** I expected a few thousand lines of copies and dead code. Four searches found under 300:
+**The aim is missed, and tidying could not have met it.** I expected a few thousand lines of copies and dead code. Four searches found a few hundred:
 
 | Search | Found |
 |---|---|
@@ -39,11 +39,11 @@ The router does link the route search, the Merkle map, the view and the arena, 1
 | mark | the bits that a label puts in a frame's address | `plan.Revision`; flags and bits; `rootedVersion` |
 
 The plain verbs stay. So do the released names `SealChecker`, `SealCache`, `DecisionSeal`, `pb.Mark` and `pb.PlanMark`, and the lab's own doors.
-Not yet renamed: `cert.Mark`, which is a position; a batch's seal in `lanes`; `Drain.Holds`; and a few private names in `reporter`, `delivery`, `dispatch` and `forwarding`.
+Not yet renamed: `cert.Mark`, which is a position; a batch's seal in `lanes`; `Drain.Holds`; `Surge.Hold`; the reporter's `flowMarks`; and a standby's `hold` in `delivery`.
 
 ## Written once
 
-`wake.Signal` replaces eight copies of a send that never waits, `elapsed.Pause` twelve of a wait that a context ends, and `cputime.Used` four readings of the CPU's clock. A signed answer's version is read once.
+`wake.Signal` replaces ten copies of a send that never waits, `elapsed.Pause` twelve of a wait that a context ends, and `cputime.Used` four readings of the CPU's clock. A signed answer's version is read once.
 The agent's and the gateway's queued writers had already become `transport.Outbox`.
 
 ## Left twice
