@@ -13,7 +13,7 @@
 // A path is left alone while each of its links delivers, by itself or by its bypass. Otherwise it is repaired at once, by the
 // cheapest way round each gap, or failing that by its route. With no route it stays as it is, and costs nothing until a
 // link returns. A path that works is moved onto its route at its review. In a storm, few are reviewed, and
-// few spare rules are swept.
+// few spare rules are swept. A switch that has booted gets its lost rules back, which joins the rest of each path again.
 //
 // # Late decisions
 //
@@ -22,7 +22,7 @@
 //  1. A step names the rule that it replaces, and the agent skips it if it has another by then.
 //  2. Traffic is turned only into rules that are on the path, or that no sweep can have taken. The view dates each rule, and
 //     no sweep takes one within a window of its date. None is decided while a path is broken, so a repair may also use an
-//     older rule, once its switch has acknowledged the time of the break.
+//     older rule, once its switch has acknowledged the time of the break, or if the view shows that the path led there.
 //  3. A service's spare rules are swept once that window has closed after its last change, and each switch that could be
 //     turned into one has acknowledged the window's end. Then no such turn is on its way, and by 2 none will be decided.
 //

@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// minDepth keeps near controllers busy.
-	minDepth = 4 * evidence.MaxObservations
+	// minDepth keeps near controllers busy, and maxDepth bounds the work that a link change may find ahead of it.
+	minDepth, maxDepth = 4 * evidence.MaxObservations, 16 * evidence.MaxObservations
 	// timePerFlow is about half of what controllers take over each flow of one switch's table.
 	timePerFlow = 10 * time.Microsecond
 )
@@ -22,7 +22,7 @@ type depth struct {
 }
 
 func (d *depth) allows(unconfirmed int) bool {
-	return !d.paced || unconfirmed < max(int(d.quickest/timePerFlow), minDepth)
+	return unconfirmed < maxDepth && (!d.paced || unconfirmed < max(int(d.quickest/timePerFlow), minDepth))
 }
 
 // saved takes the time that a report took, and the flows that were under way once it was signed.

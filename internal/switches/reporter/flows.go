@@ -15,8 +15,6 @@ const (
 	flowWindow = evidence.Window * 3 / 4
 	// expressWindow is how many more reports Cairn's own flows may take.
 	expressWindow = 2
-	// maxUnconfirmedFlows bounds the work that a link change may find ahead of it in the stream.
-	maxUnconfirmedFlows = 16 * evidence.MaxObservations
 	// maxQueuedDeletes bounds the queue, whose other changes are at most one for each flow in the table.
 	maxQueuedDeletes = 1 << 16
 	// flowsPerFlush bounds the part of a table that one Flush goes through, so that keep-alives wait for no more.
@@ -187,12 +185,12 @@ func (m *Machine) forgetFlowChanges() {
 }
 
 func (m *Machine) roomForFlows() bool {
-	return len(m.stream.window) < flowWindow && m.flows.unconfirmed < maxUnconfirmedFlows
+	return len(m.stream.window) < flowWindow && m.flows.depth.allows(m.flows.unconfirmed)
 }
 
 func (m *Machine) draftFlows(d *draft) {
 	t := &m.flows
-	bulk := m.roomForFlows() && t.depth.allows(t.unconfirmed)
+	bulk := m.roomForFlows()
 	express := len(m.stream.window) < flowWindow+expressWindow && (len(d.observations) == 0 || len(t.express) <= maxRiders)
 	if t.idle() || !express {
 		return
