@@ -122,3 +122,13 @@ func TestFewPathsAreLaidWhileANetworkFirstBoots(t *testing.T) {
 		t.Errorf("%d services have their drops, and %d their last rules", len(w.devices[w.id("w")].flows), len(w.devices[w.id("e")].flows))
 	}
 }
+
+// The old path's bypasses are then laid as in a storm. A deriver that has just started must know of the new services by then.
+func TestManyNewServicesSlowBypassesAtEveryController(t *testing.T) {
+	w := wired(t, "w-m:1 m-e:1 w-x:2 x-e:2")
+	w.settle()
+	w.add(10_100, "w", "e")
+	w.intercept()
+	w.failOver()
+	w.checkPure(w.decide())
+}

@@ -23,7 +23,8 @@ const (
 	// Laying new services gives way to repairs, down to leastLayWork.
 	layWork, leastLayWork = 8192, 1024
 	bootLayWork           = 128
-	moveWork              = 8192
+	// So do moves, while repairs have a backlog.
+	moveWork, leastMoveWork = 8192, 512
 	// In a storm routes change faster than paths could follow them. So only these many are reviewed in a tick.
 	stormReviews = 4
 	// And a round goes on with only these many moves. A repair that a link's return has overtaken looks like one, and there may be thousands.
@@ -67,6 +68,8 @@ type work struct {
 	stalled []func()
 	// finished has the services that were visited ahead of their queues.
 	finished set[*service]
+	// unjoined has the severed ones that are left to a repair. The others wait to be rejoined, which takes a tenth of the rules.
+	unjoined set[*service]
 	// parking and lapsing have the services that leave their queues at the round's end.
 	parking map[*service]*lot
 	lapsing []*service
@@ -98,9 +101,13 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 	repairs := w.mendAll(w.waiting(&a.broken, share), w.scaled(repairWork), w.mend)
 	w.layNew(share, max(leastLayWork, layWork-8*repairs))
 	w.layWritten(share)
-	moves := w.serve(w.moves(share), w.scaled(moveWork), w.underWay, w.move)
 	w.serve(w.leavers(), moveWork, (*service).entered, w.move)
-	w.serve(w.reviewed(), w.scaled(moveWork)-moves, (*service).entered, w.move)
+	mayMove := w.scaled(moveWork)
+	if repairs >= w.scaled(repairWork) {
+		mayMove = leastMoveWork
+	}
+	mayMove -= w.serve(w.moves(share), mayMove, w.underWay, w.move)
+	w.serve(w.reviewed(), mayMove, (*service).entered, w.move)
 	w.conform()
 	w.askAwaited()
 	w.sweepSome()
@@ -181,7 +188,9 @@ func (w *work) finish(s *service) {
 // waiting yields the rest of a queue.
 func (w *work) waiting(q *queue, share uint16) iter.Seq[*service] {
 	return func(yield func(*service) bool) {
-		q.from(share, len(w.switches))(func(s *service) bool { return w.finished.has(s) || yield(s) })
+		q.from(share, len(w.switches))(func(s *service) bool {
+			return s.asSevered.queue != nil && !w.unjoined.has(s) || w.finished.has(s) || yield(s)
+		})
 	}
 }
 

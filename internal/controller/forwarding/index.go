@@ -72,8 +72,9 @@ type index struct {
 	// bypassFlows counts the bypasses' rules, and slept says that versions have been passed over.
 	bypassFlows int
 	slept       bool
-	// pathless counts the operators' services that get no further than their first switch.
-	pathless int
+	// pathless counts the operators' services that get no further than their first switch, and severed all that lack a rule.
+	// Bypasses go by both, so they are counted before the services are filed.
+	pathless, severed int
 
 	// These wait for the end of an advance.
 	touched  []*service
@@ -165,7 +166,18 @@ func (x *index) followTouched() {
 		default:
 			x.wires.move(s, path)
 		}
+		tally(&x.pathless, &s.inPathless, s.planned && s.Owner == 0 && s.limits == nil && (!s.entered() || s.drops()))
+		tally(&x.severed, &s.inSevered, s.planned && s.severed())
 	}
+}
+
+func tally(count *int, mark *bool, in bool) {
+	if in && !*mark {
+		*count++
+	} else if *mark && !in {
+		*count--
+	}
+	*mark = in
 }
 
 // settle files the services whose rules or links have changed.

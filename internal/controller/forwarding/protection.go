@@ -39,7 +39,10 @@ type surroundings struct{ *index }
 
 func (x surroundings) Deaf(sw ident.Switch) bool { return x.deaf(sw) }
 
-func (x surroundings) Storm() bool { return x.weather.storm(x.view.Time()) || x.pathless > manyNew }
+func (x surroundings) Storm() bool {
+	now := x.view.Time()
+	return x.weather.storm(now) || x.pathless > manyNew || x.severed > rejoinWork/8 && x.weather.aftermath(now)
+}
 
 func (x surroundings) Forwards(from ident.Switch, link uint32) bool {
 	if x.view.Costs().At(link) != costs.Unusable {

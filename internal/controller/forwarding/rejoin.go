@@ -21,9 +21,9 @@ func (s *service) severed() bool { return s.last().rule == nil && len(s.rules) >
 // rejoinAll gives the emptied switches their rules back, whether or not their links are up yet.
 func (w *work) rejoinAll(share uint16) {
 	left, j := rejoinWork, joint{work: w, clearings: map[ident.Switch][]*clearing{}}
-	w.waiting(&w.agenda.severed, share)(func(s *service) bool {
-		if _, lacks := w.lacksPort(s); !lacks && !w.entering.has(s) && w.incumbents[s] == nil {
-			j.rejoin(s)
+	w.agenda.severed.from(share, len(w.switches))(func(s *service) bool {
+		if _, lacks := w.lacksPort(s); lacks || w.entering.has(s) || w.incumbents[s] != nil || !j.rejoin(s) {
+			w.unjoined.put(s, true)
 		}
 		left--
 		return left > 0
@@ -45,13 +45,14 @@ type joint struct {
 	beside, part []*entry
 }
 
-func (j *joint) rejoin(s *service) {
+// rejoin reports whether the path needs no other repair in this round.
+func (j *joint) rejoin(s *service) bool {
 	at := s.last().place
 	j.s, j.since, j.lost, j.doubtful = s, min(max(j.switches[at.sw].tableDate, j.past(s.laid)), j.now), j.lost[:0], j.doubtful[:0]
 	for more := true; more; {
 		var ok bool
 		if at, more, ok = j.bridge(at); !ok {
-			return
+			return false
 		}
 	}
 	sure := true
@@ -62,12 +63,12 @@ func (j *joint) rejoin(s *service) {
 	// It could do no better for a first switch, and its drop might come after the rule.
 	yields := j.now-j.since >= window && j.due(s.ID, tidyEvery)
 	if sure && yields && s.entered() || !sure && (yields || !j.storm) {
-		return
+		return false
 	}
-	j.finished.put(s, true)
 	for i := 0; sure && i < len(j.lost); i++ {
 		j.out.set(repair, s, j.lost[i].place, j.lost[i].action(), nil)
 	}
+	return true
 }
 
 // bridge works out the rules for the gap that begins at a place, and returns where the next one does.

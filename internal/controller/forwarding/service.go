@@ -125,7 +125,8 @@ type service struct {
 	asRipe, asSevered                       ticket
 	parked, inUntidy, inUnturned, inLeaving bool
 	// flaws counts the wires of a path that works by their flaws.
-	flaws [flawKinds]int32
+	flaws                 [flawKinds]int32
+	inPathless, inSevered bool
 	// counted is its part of the agenda's used and spare.
 	counted [2]int32
 

@@ -172,19 +172,13 @@ func (x *index) status(s *service) Status {
 
 // recount brings a service's part in the summary up to date.
 func (x *index) recount(s *service) {
-	x.count(s, -1)
+	x.summary.count(s, -1)
 	if s.state = unplanned; s.planned {
 		status := x.status(s)
 		s.state, s.why = status.State, status.Why
 		s.countFlaws()
 	}
-	x.count(s, +1)
-}
-
-func (x *index) count(s *service, delta int) {
-	if x.summary.count(s, delta); s.Owner == 0 && s.state == Down && (s.why == NotLaid || s.why == Dropped) {
-		x.pathless += delta
-	}
+	x.summary.count(s, +1)
 }
 
 func (sum *Summary) count(s *service, delta int) {
