@@ -3,6 +3,7 @@ package mesh
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/binary"
 	"io"
 	"sync/atomic"
@@ -24,6 +25,9 @@ const heartbeatSize = 1 + 8
 // connection has lasted, or a congested path would get padding with each replacement.
 const firstPadding, lastPadding = 16 << 10, 512 << 10
 
+// Padding has filled the link if it comes late by two round trips, which TCP may take to widen, and by paddingSlack more.
+const paddingSlack = 30 * time.Millisecond
+
 // paddingTurn returns when the connection between two members begins that. A member's connections take turns, since the padding
 // of all at once would fill a narrow link, and hold up the votes.
 func paddingTurn(a, b ident.Member) time.Duration {
@@ -40,7 +44,7 @@ func beat(ctx context.Context, out *outbox, e *ear, channel Channel, callee bool
 		frame := binary.BigEndian.AppendUint64([]byte{0}, uint64(now.Sub(origin))) //nolint:gosec // It is not negative.
 		if callee && (e.silence() >= silenceLimit || e.outdated.Load()) {
 			frame = renew
-		} else if channel == Bulk && padding <= lastPadding && now.Sub(e.began) > padFrom && out.idle() {
+		} else if channel == Bulk && e.hasRoomFor(padding) && now.Sub(e.began) > padFrom && out.idle() {
 			frame, padding = append(frame, make([]byte, padding)...), 2*padding
 		}
 		out.push(now, transport.AppendFrame(nil, frame))
@@ -64,10 +68,18 @@ type ear struct {
 	outdated atomic.Bool
 	spent    chan struct{}
 	delay    delay
+	// padded is the most padding that has come in time, which depends on the roundTrip.
+	padded    atomic.Int64
+	roundTrip time.Duration
 }
 
-func newEar(from io.Reader) *ear {
-	return &ear{Reader: from, began: time.Now(), spent: make(chan struct{}, 1)}
+func newEar(conn *tls.Conn) *ear {
+	return &ear{Reader: conn, began: time.Now(), spent: make(chan struct{}, 1), roundTrip: transport.RoundTrip(eager(conn).Conn)}
+}
+
+// hasRoomFor reports whether to send that much padding. The two ends go in step, so both stop once either finds the link full.
+func (e *ear) hasRoomFor(padding int) bool {
+	return padding <= min(max(2*int(e.padded.Load()), firstPadding), lastPadding)
 }
 
 func (e *ear) Read(p []byte) (int, error) {
@@ -92,7 +104,9 @@ func (e *ear) hear(now time.Time, frame []byte, channel Channel) []byte {
 		return nil
 	case (padding == 0 || padding > 0 && channel == Bulk && padding <= lastPadding) && frame[0] == 0:
 		e.delay.beat(now, time.Duration(binary.BigEndian.Uint64(frame[1:]))) //nolint:gosec // A false time costs only a handshake.
-		frame = nil
+		if frame = nil; int64(padding) > e.padded.Load() && e.delay.late < 2*e.roundTrip+paddingSlack {
+			e.padded.Store(int64(padding))
+		}
 	}
 	outdated := channel == Normal && e.delay.at(now) > delayLimit
 	if e.outdated.Store(outdated); outdated {

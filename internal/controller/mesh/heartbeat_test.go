@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"context"
+	"encoding/binary"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -137,6 +138,21 @@ func TestANewBulkConnectionOpensItsWindowWithPadding(t *testing.T) {
 		until(t, func() bool { return n.Links()[0].Received >= 2*lastPadding-firstPadding })
 		if n.Waiting() || len(n.offences) > 0 {
 			t.Error("the padding was taken for a message")
+		}
+	}
+}
+
+func TestPaddingStopsWhereItFillsTheLink(t *testing.T) {
+	const roundTrip = 25 * time.Millisecond
+	for bitsPerMicrosecond, want := range map[int]int{10: 128 << 10, 150: lastPadding} {
+		e, sent, last := &ear{roundTrip: roundTrip}, time.Duration(0), 0
+		for padding := 0; e.hasRoomFor(padding); padding, sent = max(2*padding, firstPadding), sent+heartbeatEvery {
+			late := time.Duration(min(padding, 1))*roundTrip + time.Duration(8*padding/bitsPerMicrosecond)*time.Microsecond
+			e.hear(origin.Add(sent+late), append(binary.BigEndian.AppendUint64([]byte{0}, uint64(sent)), make([]byte, padding)...), Bulk)
+			last = padding
+		}
+		if last != want {
+			t.Errorf("at %d Mbit/s the padding ends at %d bytes", bitsPerMicrosecond, last)
 		}
 	}
 }
