@@ -60,7 +60,7 @@ func (r *Replica) fillLane() {
 		return applied
 	})
 	for !r.behind() && r.home.Len() > 0 {
-		entries, length := r.home.Fill(r.lanes.Room())
+		entries, length := r.home.Fill(r.lanes.Room(lanes.BlockLength))
 		if entries == nil {
 			break
 		}

@@ -142,7 +142,7 @@ func (t *Term[P]) ackHeld(l *lane[P]) {
 		case b.ackers.has(t.self):
 		case short || !b.reaches(l.final, WindowBatches, Reach) || b.From != l.final && l.acked[b.From] == nil:
 			return false
-		case !b.within(l.final, 1) && !b.reaches(l.final, WindowBatches, t.window(l, b.From)):
+		case !b.within(l.final, 1) && !b.reaches(l.final, WindowBatches, t.window(l, b.From, evidence.Work(b.end()-l.final.End))):
 			mayEarn = true
 			return false
 		case !t.reached(l.tokens.readyAt(t.now, t.charge(b), Window, rate)):

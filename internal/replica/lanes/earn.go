@@ -11,10 +11,11 @@ type walk struct {
 // window returns how far the branch that leads to a position may run past the final one. A Window bounds what a liar can
 // put ahead of honest reports: forgeries, copies and a stolen key's reports. The switches' own load has to be applied whoever
 // carries it, so it is left out once it has been checked, and a burst does not pay a commit for each Window.
-func (t *Term[P]) window(l *lane[P], at Position) evidence.Work {
+// It counts no further than it must to show that there is enough.
+func (t *Term[P]) window(l *lane[P], at Position, enough evidence.Work) evidence.Work {
 	t.walks++
 	this, length := walk{t.config.Term, t.walks}, Window
-	for b := l.acked[at]; b != nil && length < Reach; b = l.acked[b.From] {
+	for b := l.acked[at]; b != nil && length < min(enough, Reach); b = l.acked[b.From] {
 		if c := b.content; c != nil && c.walk != this { // An owner can put one batch of an earlier term in many places.
 			c.walk, length = this, length+t.earned(b)
 		}

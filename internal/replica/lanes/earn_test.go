@@ -32,7 +32,7 @@ func TestAnOwnerKeepsToWhatItHasEarned(t *testing.T) {
 	for _, text := range []string{"new", "a copy"} {
 		v.Offer(v.time, makeBatch(v.config.Signer.ID, Position{}, BatchLength, text).wire, BatchLength, makeBatch(c2, Position{}, BatchLength, text).wire)
 	}
-	if v.Room() != Window-BatchLength {
-		t.Errorf("it has room for %d", v.Room())
+	if v.Room(Reach) != Window-BatchLength {
+		t.Errorf("it has room for %d", v.Room(Reach))
 	}
 }

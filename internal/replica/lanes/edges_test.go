@@ -64,7 +64,7 @@ func TestWhatConcernsNoLaneOfThisTermIsIgnored(t *testing.T) {
 		signer := cluster.Signer(c7)
 		signer.ID = self
 		v.Term = NewTerm(0, Config[*pb.Batch]{Signer: signer, Roster: roster, Term: term, Limits: limits, Host: v}, nil)
-		if v.give(unheld...); v.Room() != 0 || v.unpacked != 0 {
+		if v.give(unheld...); v.Room(Reach) != 0 || v.unpacked != 0 {
 			t.Errorf("c%d takes part in term %d", self, term)
 		}
 	}

@@ -42,13 +42,14 @@ func (t *Term[P]) tip() Position {
 	return t.lanes[t.self].final
 }
 
-// Room returns the length that the controller may add to its own lane.
-func (t *Term[P]) Room() evidence.Work {
+// Room returns the length that the controller may add to its own lane. It may leave out what is past the length wanted.
+func (t *Term[P]) Room(wanted evidence.Work) evidence.Work {
 	if out := len(t.own.batches); t.self < 0 || t.config.Term == 0 || out == WindowBatches || out > 0 && !t.own.proven {
 		return 0
 	}
 	l := &t.lanes[t.self]
-	return max(t.window(l, t.tip())-evidence.Work(t.tip().End-l.final.End), 0)
+	out := evidence.Work(t.tip().End - l.final.End)
+	return max(t.window(l, t.tip(), out+wanted)-out, 0)
 }
 
 // Offer adds a signed batch to the controller's lane, which has Room for it.

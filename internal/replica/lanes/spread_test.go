@@ -247,19 +247,19 @@ func (v *voter) placed() (batches []parcel) {
 func TestAnOwnerHasOneBatchOutUntilOneIsFinalAndThenAWindow(t *testing.T) {
 	v, first := opened(t)
 	b := v.offer(100, "a")
-	if v.Room() != 0 {
+	if v.Room(Reach) != 0 {
 		t.Error("it may send a second batch at once")
 	}
-	if cut := v.final(first.child(v.placed()...)); !slices.Equal(v.last.Passed, []Passed[*pb.Batch]{{b, cut.Wire.Height}}) || v.Room() != Window {
-		t.Errorf("it passed %v, and has room for %d", v.last.Passed, v.Room())
+	if cut := v.final(first.child(v.placed()...)); !slices.Equal(v.last.Passed, []Passed[*pb.Batch]{{b, cut.Wire.Height}}) || v.Room(Reach) != Window {
+		t.Errorf("it passed %v, and has room for %d", v.last.Passed, v.Room(Reach))
 	}
 	for i := range WindowBatches {
-		if v.Room() != Window-evidence.Work(i)*100 {
-			t.Fatalf("after %d batches it has room for %d", i, v.Room())
+		if v.Room(Reach) != Window-evidence.Work(i)*100 {
+			t.Fatalf("after %d batches it has room for %d", i, v.Room(Reach))
 		}
 		v.offer(100, "b")
 	}
-	if v.Room() != 0 {
+	if v.Room(Reach) != 0 {
 		t.Error("it may send more batches than a window holds")
 	}
 }
