@@ -25,8 +25,8 @@ type monitor struct {
 	distances pace.Distances
 	claim     uint32
 	far       bool
-	// least is the deadline before any doubling.
-	least time.Duration
+	// least is the deadline before any doubling, and plain is that before slow answers stretch it.
+	least, plain time.Duration
 	// owed is since when the leader has owed a confirmed cut.
 	owed time.Duration
 	// excused is when the controller was last in no state to judge.
@@ -44,7 +44,7 @@ func (r *Replica) deadline() time.Duration { return r.monitor.judge.Deadline(r.m
 
 func (r *Replica) monitorTerm() {
 	w := &r.monitor
-	w.least = max(w.least, r.limits.Deadline)
+	w.least, w.plain = max(w.least, r.limits.Deadline), max(w.plain, r.limits.Deadline)
 	w.began, w.complained, w.fallen, w.dates = r.awake, false, false, blocktime.Monitor{}
 	if !r.quorumVotes() { // No leader could have saved the term that ends.
 		w.judge.Skip()
@@ -76,15 +76,13 @@ func (r *Replica) review() {
 	w.reviewed, w.owed = r.awake, r.lanes.Owed()
 	// The leader's four hops are two round trips. Where even a quorum takes longer than the plan assumes, so may it.
 	// But once it is written off, the others must not wait for this controller's slow answers.
-	if w.least = r.plainDeadline(); !r.leaderWrittenOff() {
+	w.plain = r.plainDeadline()
+	if w.least = w.plain; !r.leaderWrittenOff() {
 		w.least = max(w.least, 2*r.peers.freshness.Slowest(r.awake, r.roster().Quorum(), r.limits.Promise/2))
 	}
 	w.judge.Relax(r.awake, w.least, w.owed, r.limits.Promise)
 	r.status.Complaint, r.status.Unable = r.complaint(), r.unablePeers()
-	if r.linger(); r.core.Term() != r.lanes.Number() {
-		r.status.Complaint = ""
-	}
-	if r.status.Complaint != "" {
+	if r.abstain(); r.status.Complaint != "" {
 		if passes := r.passes(); !w.complained || w.repeat || passes > w.passed {
 			w.complained, w.passed = true, passes
 			r.core.Complain(passes)
@@ -95,17 +93,17 @@ func (r *Replica) review() {
 	r.wakeAt(r.now.Add(r.limits.Heartbeat / 4))
 }
 
-// linger gives a fallen leader's last locked block up to a round trip to become final. Between far sites the
-// complaints can overtake their votes, and the next term starts sooner from a place that all know.
-func (r *Replica) linger() {
+// abstain puts off the votes for a fallen leader's last blocks, for the round trip that the complaints may take. A vote that
+// crossed them could certify a block at some controllers only, and the next term starts sooner from a place that all know.
+func (r *Replica) abstain() {
 	w := &r.monitor
 	if !w.fallen {
 		w.fallenAt = r.awake
 	}
 	w.fallen = r.status.Complaint == pace.Fallen
 	until := w.fallenAt + r.limits.RoundTrip
-	stays := w.fallen && r.awake < until && !r.drained()
-	if r.core.Linger(stays); stays {
+	waits := w.fallen && r.awake < until
+	if r.core.Abstain(waits); waits {
 		r.wakeWhen(until)
 	}
 }

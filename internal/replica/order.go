@@ -37,7 +37,7 @@ func (r *Replica) beginTerm() {
 	}
 	config := lanes.Config[*derive.Parcel]{
 		Signer: r.self, Roster: r.roster(), Term: r.core.Term(), Limits: r.limits, Host: laneHost{r},
-		Drained: r.drained(), Lingered: r.monitor.fallen, Silent: r.peersThat(r.silent),
+		Drained: r.drained(), Abstained: r.monitor.fallen, Silent: r.peersThat(r.silent),
 	}
 	r.lanes = lanes.NewTerm(r.awake, config, r.lanes)
 	r.order.certified = cert.Mark{}

@@ -49,27 +49,41 @@ func (r *Replica) patience() time.Duration {
 	return r.monitor.judge.Deadline(r.monitor.least - r.limits.Flight)
 }
 
-// fellTogether reports whether a peer and another stopped at about one time, half the patience ago, while a quorum talks on.
+// gap is the patience for peers that stop together. Slow answers stretch the deadline, as after a slow sync, but they leave no
+// gaps between messages. So they count here only in a surge, when hosts stall without warning.
+func (r *Replica) gap() time.Duration {
+	if r.status.Surge {
+		return r.patience()
+	}
+	return r.monitor.judge.Deadline(r.monitor.plain - r.limits.Flight)
+}
+
+// missed reports whether a peer has been quiet for longer than any that runs, which takes less proof than to depose it.
+func (r *Replica) missed(p *peer) bool { return p.gone || r.quiet(p) >= r.gap()/3 }
+
+// fellTogether reports whether a peer stopped half the gap ago, and another at about that time, while a quorum talks on.
 // One host stalls now and then, and gets all of the patience. Two seldom do so at once, unless their site has failed.
+// The other need only be missed, since its last word may have had farther to come.
 func (r *Replica) fellTogether(p *peer) bool {
-	wait := r.patience() / 2
+	wait := r.gap() / 2
 	if r.quiet(p) < wait {
 		return false
 	}
-	missed, partnered := 0, false
+	stopped, partnered := 0, false
 	for _, id := range r.core.Others() {
-		if q := r.peer(id); q.gone || r.quiet(q) >= wait {
-			missed++
-			partnered = partnered || q != p && (q.heardAwake-p.heardAwake).Abs() <= r.limits.Heartbeat
+		q := r.peer(id)
+		if q.gone || r.quiet(q) >= wait {
+			stopped++
 		}
+		partnered = partnered || q != p && r.missed(q) && (q.heardAwake-p.heardAwake).Abs() <= r.limits.Heartbeat
 	}
-	return partnered && r.roster().N()-missed >= r.roster().Quorum()
+	return partnered && r.roster().N()-stopped >= r.roster().Quorum()
 }
 
 // awaitSilences has the replica woken when fellTogether may turn true.
 func (r *Replica) awaitSilences() {
 	for _, id := range r.core.Others() {
-		if at := r.peer(id).heardAwake + r.patience()/2; at > r.awake {
+		if at := r.peer(id).heardAwake + r.gap()/2; at > r.awake {
 			r.wakeWhen(at)
 		}
 	}
@@ -93,6 +107,6 @@ func (r *Replica) leaderWrittenOff() bool {
 	if r.core.Complainers() <= r.roster().F() {
 		return false
 	}
-	quiet := r.peersThat(func(p *peer) bool { return r.quiet(p) >= (r.plainDeadline()-r.limits.Flight)/2 })
+	quiet := r.peersThat(func(p *peer) bool { return r.quiet(p) >= (r.monitor.plain-r.limits.Flight)/2 })
 	return len(quiet) >= r.roster().F() && slices.Contains(quiet, r.core.Leader())
 }

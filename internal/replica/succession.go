@@ -38,7 +38,7 @@ func (r *Replica) passes() uint64 {
 
 // unfit reports whether a peer could not open a term. One that stopped with the leader may have spoken a little later.
 func (r *Replica) unfit(p *peer) bool {
-	return r.lied(p) || p.gone || !p.voting || r.quiet(p) > r.patience()/3 || r.deaf(p)
+	return r.lied(p) || !p.voting || r.missed(p) || r.deaf(p)
 }
 
 // far goes by a member's own word, so all agree on an honest one, and a liar can give up only its own turn.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/replica"
+	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/workload"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -182,6 +183,14 @@ func TestVotersWithSlowAnswersKeepTheirPatienceWhileOnlyTheLeaderStalls(t *testi
 	s.wantTerm(1)
 }
 
+func TestSlowAnswersDoNotPutOffTheEndOfLeadersThatFallTogether(t *testing.T) {
+	t.Parallel()
+	s := storm(t)
+	s.delayPongs(s.Nodes[2:])
+	each(s.Nodes[:2], (*Node).CutPower)
+	s.await("the term ends", 75*ms, func() bool { return every(s.Nodes[2:], func(n *Node) bool { return n.Status.Term == 3 }) })
+}
+
 // delayPongs stretches some voters' deadlines, by holding up the answers that they get from all but the first two leaders.
 func (s scene) delayPongs(voters []*Node) {
 	s.t.Helper()
@@ -234,4 +243,16 @@ func TestALeaderKeepsItsTermWhileAllHostsStallByTurns(t *testing.T) {
 	}
 	stall(s.Nodes[0], 160*ms)
 	s.wantTerm(1)
+}
+
+// The hosts stall as in the test above, but the leader's turn comes first.
+func TestALeaderKeepsItsTermWhenItsHostIsTheFirstToStall(t *testing.T) {
+	t.Parallel()
+	s := storm(t)
+	s.Nodes[0].Pause()
+	s.run(160 * ms)
+	s.Nodes[0].Resume()
+	s.run(200 * ms)
+	s.wantNoWaitOver(promise)
+	known.Bug(t, "boot-deposes-leader", "honest leaders replaced", int(s.Oracle.Top.Header.Term)-1, 1)
 }

@@ -132,7 +132,7 @@ func TestTwoControllersFailAtThePeak(t *testing.T) {
 			}
 		}
 	}
-	for trips, limit := range map[RoundTrips]time.Duration{Reference: 150 * ms, National: 270 * ms} {
+	for trips, limit := range map[RoundTrips]time.Duration{Reference: 140 * ms, National: 270 * ms} {
 		for _, o := range stoppages {
 			for _, c := range cases {
 				t.Run(fmt.Sprintf("%v/%s/c%d leads c%d c%d", trips[2], o.name, c.leader+1, c.a+1, c.b+1), func(t *testing.T) {
@@ -167,7 +167,7 @@ func TestTwoLeadersInARowStallAtThePeak(t *testing.T) {
 	for name, c := range map[string]struct {
 		withheld Kinds
 		limit    time.Duration
-	}{"they ack": {Cuts, 400 * ms}, "they only ping": {AllKinds &^ (Pings | Stores), promise}} {
+	}{"they ack": {Cuts, 380 * ms}, "they only ping": {AllKinds &^ (Pings | Stores), 450 * ms}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s, _ := atPeak(t, National, 7, 0, 1)

@@ -21,8 +21,8 @@ const complaintEcho = 2
 type turnover struct {
 	// complaints are about the present term and the next n, and older ones until they lapse.
 	complaints map[grievance]*complaint
-	// lingering is set while a quorum of them is not acted on.
-	lingering bool
+	// abstaining is set while the controller casts no new vote.
+	abstaining bool
 	// own is the controller's handover for the present term.
 	own *pb.Handover
 	// shown is what Update has sent since the last retry.
@@ -105,18 +105,14 @@ func (c *Core[S]) onComplaint(from ident.Member, v *pb.Vote) error {
 	return nil
 }
 
-// Linger says whether to stay in the term although a quorum has complained. Another member's proof of its end still counts.
-func (c *Core[S]) Linger(on bool) {
-	if on != c.turnover.lingering {
-		c.turnover.lingering = on
-		c.countComplaints()
-	}
+// Abstain says whether to put off new votes in this term. Members that do so from their complaint on have all the same
+// votes of each other once the complaints have arrived.
+func (c *Core[S]) Abstain(on bool) {
+	c.tree.changed = c.tree.changed || on != c.turnover.abstaining
+	c.turnover.abstaining = on
 }
 
 func (c *Core[S]) countComplaints() {
-	if c.turnover.lingering {
-		return
-	}
 	for ahead := uint64(len(c.all)); ahead > 0; ahead-- {
 		term := c.term + ahead - 1
 		var votes []*pb.Vote
@@ -147,6 +143,7 @@ func (c *Core[S]) EndTerm(end *pb.TermEnd) error {
 // leave passes the complaints on before anything of the new term, so that nobody who hears of that
 // term from this controller is still in an older one. The term's last certificate goes first, so that all resume from it.
 func (c *Core[S]) leave(end *pb.TermEnd) {
+	c.countAll() // Votes may have come together with the last complaint.
 	c.termEnd = end
 	c.store(&pb.Record{Kind: &pb.Record_TermEnd{TermEnd: end}})
 	if c.target.cert != nil && c.target.mark.Term == c.term {
@@ -158,7 +155,7 @@ func (c *Core[S]) leave(end *pb.TermEnd) {
 
 func (c *Core[S]) enter(term uint64) {
 	c.term, c.turnover.own, c.opened, c.tree.changed = term, nil, proven{}, true
-	c.office, c.turnover.lingering = office{barred: c.office.barred}, false
+	c.office, c.turnover.abstaining = office{barred: c.office.barred}, false
 	c.dropTallies()
 	c.handOver()
 }

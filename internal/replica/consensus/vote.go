@@ -255,7 +255,7 @@ func (c *Core[S]) commit(n *Node[S]) {
 }
 
 func (c *Core[S]) mayVote(n *Node[S]) bool {
-	return c.voting && !n.certified && n.parent.judge.Incarnation(c.signer.ID) == c.incarnation
+	return c.voting && !c.turnover.abstaining && !n.certified && n.parent.judge.Incarnation(c.signer.ID) == c.incarnation
 }
 
 func (c *Core[S]) cast(kind pb.VoteKind, n *Node[S]) *pb.Vote {

@@ -25,7 +25,7 @@ type seam struct{ old, renewed Position }
 func (t *Term[P]) resume(before *Term[P]) {
 	t.carried = carryOver{before.config.Term, map[int]seam{}}
 	age := t.now - before.cuts.finalAt
-	shared := before.cuts.final == nil || age >= t.limits.RoundTrip || t.config.Lingered || t.config.Drained && age >= t.limits.RoundTrip/2
+	shared := before.cuts.final == nil || age >= t.limits.RoundTrip || t.config.Abstained || t.config.Drained && age >= t.limits.RoundTrip/2
 	if !shared {
 		return
 	}

@@ -17,9 +17,9 @@ func renumbered(batches []parcel) (again []parcel) {
 
 func TestANewTermAcksWhatOwnersWillPutBackOnceAllCanHaveTheCertificate(t *testing.T) {
 	for name, c := range map[string]struct {
-		age                  time.Duration
-		lingered, cutFurther bool
-		want                 int
+		age                   time.Duration
+		abstained, cutFurther bool
+		want                  int
 	}{
 		"a hop old": {limits.RoundTrip / 2, false, false, 2}, "newer": {limits.RoundTrip/2 - ms, false, false, 0}, "awaited": {0, true, false, 2},
 		"perhaps not the last": {limits.RoundTrip - ms, false, true, 0}, "long the last": {limits.RoundTrip, false, true, 2},
@@ -32,7 +32,7 @@ func TestANewTermAcksWhatOwnersWillPutBackOnceAllCanHaveTheCertificate(t *testin
 		}
 		v.wait(c.age)
 		config := v.config
-		config.Term, config.Lingered, config.Drained = 2, c.lingered, !c.cutFurther
+		config.Term, config.Abstained, config.Drained = 2, c.abstained, !c.cutFurther
 		v.Term, v.sent = NewTerm(v.time, config, v.Term), nil
 		if v.flush(); v.ackedPrefix(renumbered(lane[1:])) != c.want {
 			t.Errorf("%s: it did not ack just %d batches", name, c.want)

@@ -44,8 +44,8 @@ type Config[P any] struct {
 	Term   uint64
 	Limits Limits
 	Host   Host[P]
-	// Drained says that the controller's lock was final when the term began, and Lingered that the voters had waited for that.
-	Drained, Lingered bool
+	// Drained says that the controller's lock was final when the term began, and Abstained that the voters had stopped voting as they complained.
+	Drained, Abstained bool
 	// Silent lists the peers that seemed dead then.
 	Silent []ident.Member
 }
