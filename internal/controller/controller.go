@@ -28,7 +28,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/process/cores"
 	"github.com/cairn-sdn/cairn/internal/query/api"
 	"github.com/cairn-sdn/cairn/internal/query/census"
-	"github.com/cairn-sdn/cairn/internal/query/health"
 	"github.com/cairn-sdn/cairn/internal/query/routers"
 	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/internal/replica"
@@ -93,9 +92,8 @@ type controller struct {
 	opened uint64
 
 	// Only the loop touches these.
-	machine    replica.Machine
-	pacing     pacing
-	attendance health.Attendance
+	machine replica.Machine
+	pacing  pacing
 
 	strain    strain
 	loop      *loop

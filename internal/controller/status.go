@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -11,7 +12,9 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/process/program"
+	"github.com/cairn-sdn/cairn/internal/query/health"
 	"github.com/cairn-sdn/cairn/internal/replica"
+	"github.com/cairn-sdn/cairn/internal/replica/pace"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -29,7 +32,12 @@ func (s *status) reports() int { return s.Pending - s.PendingWrites }
 
 // setStatus publishes the replica's state, and logs what an operator would want to know of it.
 func (c *controller) setStatus(now time.Time, s replica.Status) {
-	if s.Unvouched {
+	switch promise, _ := c.ring.Plan().Promise(); {
+	case s.Phase == replica.Voting && c.disk.BusyFor(now) > pace.Patience(promise):
+		s.Phase, s.Why = health.Stalled, "its disk does not finish a write"
+	case s.Absent:
+		s.Phase, s.Why = health.Stalled, cmp.Or(s.Why, "its votes are late: it is cut off from the leader, or its disk or its processor is too slow")
+	case s.Unvouched:
 		path, _ := filepath.Abs(c.config.Path) // It has been read.
 		s.Why += fmt.Sprintf("; start another controller or, unless this disk was put back from a copy, run 'cairnctl vouch %s' on its machine", path)
 	}

@@ -93,7 +93,6 @@ func (c *controller) gather(now time.Time) int {
 			c.keeper.Receive(from, kept)
 			return
 		}
-		c.observe(from, message)
 		c.machine.Step(now, replica.Received{From: from, Message: message})
 	})
 	entries := min(len(c.submitted), turnSubmitted)
@@ -162,6 +161,6 @@ func (c *controller) carryOut(now time.Time, e *replica.Effects) error {
 		c.tally.record(c.nameOf(o.Member), o.Err)
 	}
 	c.mesh.CutOff(e.Status.CutOff)
-	c.setStatus(now, c.attend(now, e))
+	c.setStatus(now, e.Status)
 	return nil
 }

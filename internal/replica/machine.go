@@ -216,6 +216,8 @@ type Status struct {
 	Phase Phase
 	// Why explains a phase other than Voting, with its progress, or warns of what hinders voting.
 	Why string
+	// Absent is set while its phase is Voting, but its votes are too late to count.
+	Absent bool
 	// Unvouched is set while all that it waits for is more peers, or else a Vouched.
 	Unvouched bool
 	Lineage   *cert.Lineage

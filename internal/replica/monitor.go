@@ -22,9 +22,8 @@ type monitor struct {
 	// trip is the round trip to a quorum.
 	trip time.Duration
 	// claim is the shortest that trip has been, in microseconds, and far is set if others are nearer to a quorum.
-	distances pace.Distances
-	claim     uint32
-	far       bool
+	claim uint32
+	far   bool
 	// least is the deadline before any doubling, and plain is that before slow answers stretch it.
 	least, plain time.Duration
 	// owed is since when the leader has owed a confirmed cut.

@@ -18,9 +18,11 @@ import (
 // peers holds what a controller knows of the others.
 type peers struct {
 	known     map[ident.Member]*peer
-	trips     pace.Trips
 	freshness pace.Freshness
 	stalls    pace.Stalls
+	// attendance also judges the controller's own votes, whose record is own.
+	attendance pace.Attendance
+	own        pace.Health
 	// lags are the meter's readings at the last heartbeat.
 	meter lag.Meter
 	lags  lag.Lags
@@ -32,7 +34,9 @@ type peers struct {
 	spoke time.Duration
 }
 
+// peer is all that is known of one member, for the judging of leaders, standbys and operators alike.
 type peer struct {
+	pace.Health
 	id    ident.Member
 	heard time.Time
 	// heardAwake is the same by the awake clock, and answered is when it last answered a ping.
@@ -141,7 +145,7 @@ func (r *Replica) dispatch(from ident.Member, p *peer, m *pb.PeerMessage) error 
 		r.witness(p, k.Handover.GetVote())
 		return r.core.Receive(from, m)
 	case *pb.PeerMessage_Vote:
-		if k.Vote.GetKind() != cert.Complaint {
+		if r.attend(&p.Health, k.Vote); k.Vote.GetKind() != cert.Complaint {
 			r.witness(p, k.Vote)
 		} else if k.Vote.Epoch == r.roster().Epoch {
 			// Whoever complains may only have missed the newest certificate, or the end of the term.
@@ -152,6 +156,13 @@ func (r *Replica) dispatch(from ident.Member, p *peer, m *pb.PeerMessage) error 
 		return r.core.Receive(from, m)
 	}
 	return nil
+}
+
+// attend counts only prepare votes, as a far controller often has a block's certificate before it could vote to commit.
+func (r *Replica) attend(voter *pace.Health, v *pb.Vote) {
+	if v.GetKind() == cert.Prepare {
+		r.peers.attendance.Voted(voter, v.Height)
+	}
 }
 
 // witness keeps a peer's newest vote, to show it if it restarts. A recovery from an old disk can set its counter back.
@@ -203,8 +214,7 @@ func (r *Replica) onPing(from ident.Member, ping *pb.Ping) {
 func (r *Replica) onPong(from ident.Member, p *peer, pong *pb.Pong) {
 	r.peers.meter.Pong(from, pong.GetNonce())
 	if trip, ok := r.peers.freshness.Answer(r.now, r.awake, from, pong.GetNonce(), markOf(pong.GetLock()), pong.GetVoting()); ok {
-		r.peers.trips.Add(from, trip)
-		r.monitor.distances.Add(from, r.peers.trips.To(from), time.Duration(pong.GetQuorumTrip())*time.Microsecond)
+		p.Answered(trip, time.Duration(pong.GetQuorumTrip())*time.Microsecond)
 		p.voting, p.far, p.answered = pong.GetVoting(), pong.GetFar(), r.awake
 	}
 }

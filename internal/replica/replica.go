@@ -73,7 +73,7 @@ func New(now time.Time, config Config, state durable.State) *Replica {
 	r := &Replica{
 		self: config.Signer, random: rand.NewChaCha8(config.Seed),
 		lineage: state.Lineage, head: state.Head, home: home.New(state.Head.View, memo, config.Workers),
-		peers:    peers{known: map[ident.Member]*peer{}, trips: pace.Trips{}},
+		peers:    peers{known: map[ident.Member]*peer{}},
 		restart:  restart{incarnation: state.Memory.GetIncarnation(), lost: state.Memory.GetLost()},
 		wallAt:   config.Wall,
 		recovery: recovery{server: catchup.NewServer()},

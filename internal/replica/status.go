@@ -16,7 +16,23 @@ func (r *Replica) describe() Status {
 	s.Unvouched = s.Phase == Probing && r.quorumAnswered() && len(r.restart.answered) < r.answersNeeded()
 	s.Newest, _ = r.core.Target()
 	s.Deadline, s.Pending, s.PendingWrites, s.QuorumTrip = r.deadline(), r.home.Len(), r.home.Writes(), r.monitor.trip
+	s.Absent = r.takeAttendance()
 	return *s
+}
+
+// takeAttendance notes the votes and commits of these effects, and reports whether the others commit without this controller.
+func (r *Replica) takeAttendance() bool {
+	a, own := &r.peers.attendance, &r.peers.own
+	for _, e := range r.out.Send {
+		r.attend(own, e.Message.GetVote())
+	}
+	if len(r.out.Commits) > 0 {
+		a.Final(r.now, r.head.Header.Version(), r.limits.Promise)
+	}
+	if r.status.Phase != Voting {
+		a.Excuse(own)
+	}
+	return a.Absent(own)
 }
 
 func (r *Replica) phase() (Phase, string) {
@@ -73,7 +89,8 @@ func (r *Replica) describePeers() []Peer {
 	list := make([]Peer, len(r.core.Others()))
 	for i, id := range r.core.Others() {
 		p := r.peer(id)
-		list[i] = Peer{ID: id, Heard: p.heard, RoundTrip: r.peers.trips.To(id), Voting: p.voting}
+		votes := p.voting && !r.peers.attendance.Absent(&p.Health) && r.now.Sub(p.heard) <= 2*r.limits.Promise
+		list[i] = Peer{ID: id, Heard: p.heard, RoundTrip: p.Trip, Voting: votes}
 	}
 	return list
 }

@@ -3,15 +3,20 @@ package replica
 import (
 	"slices"
 
+	"github.com/cairn-sdn/cairn/internal/replica/pace"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 )
 
 // measure works out how near the controller is to a quorum.
 func (r *Replica) measure() {
 	w, roster := &r.monitor, r.roster()
-	w.trip = r.peers.trips.Quorum(r.core.Others(), roster.Quorum())
-	w.claim = uint32(w.distances.Claim(roster.Quorum()).Microseconds()) //nolint:gosec // An answer counts for a few promises at most.
-	w.far = w.distances.Far(roster.Quorum(), roster.F(), r.limits.RoundTrip/5)
+	var peers pace.Peers
+	for _, id := range r.core.Others() {
+		peers = append(peers, r.peer(id).Health)
+	}
+	w.trip = peers.Trip(roster.Quorum())
+	w.claim = uint32(peers.Claim(roster.Quorum()).Microseconds()) //nolint:gosec // An answer counts for a few promises at most.
+	w.far = peers.Far(roster.Quorum(), roster.F(), r.limits.RoundTrip/5)
 }
 
 // passes returns how many of the next terms to complain about along with this one, so that a row of dead leaders costs one

@@ -1,4 +1,4 @@
-// Package health works out how many controllers really vote. Each controller keeps the Attendance of
+// Package health works out how many controllers really vote. Each controller keeps the attendance of
 // its peers, and Sum combines what all of them say, so that f of them cannot sway the leader, the term
 // or the counts that it gives. They can lower the margin, but by no more than their own failure would.
 package health

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -39,22 +38,5 @@ func TestEverySiteWhoseLossWouldStopWritesIsNamed(t *testing.T) {
 		if got := Sum(members, nil, 2, 5).FatalSites; !slices.Equal(got, want) {
 			t.Errorf("with c%d down: %v, want %v", down+1, got, want)
 		}
-	}
-}
-
-func TestOnlyTimelyVotesCountAsAttendance(t *testing.T) {
-	const promise, prompt, far, late, mute = 500 * time.Millisecond, 1, 2, 3, 4
-	var a Attendance
-	now := time.Unix(0, 0)
-	for version := uint64(100); version < 200; version++ {
-		now = now.Add(promise / 10)
-		a.Voted(prompt, version)
-		a.Voted(far, version-5)
-		a.Voted(late, version-60)
-		a.Final(now, version, promise)
-	}
-	a.Final(now.Add(time.Hour), 200, promise) // An outage is nobody's absence.
-	if got := []bool{a.Absent(prompt), a.Absent(far), a.Absent(late), a.Absent(mute)}; !slices.Equal(got, []bool{false, false, true, true}) {
-		t.Errorf("absent: %v", got)
 	}
 }

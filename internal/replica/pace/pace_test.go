@@ -11,13 +11,12 @@ import (
 const ms = time.Millisecond
 
 func TestTwoLiarsCannotMoveTheQuorumTripPastHonestOnes(t *testing.T) {
-	peers := []ident.Member{1, 2, 3, 4, 5, 6}
 	for _, lie := range []time.Duration{1, time.Hour} {
-		trips := Trips{}
+		trips := make(Peers, 6)
 		for i, d := range []time.Duration{lie, lie, 10 * ms, 10 * ms, 20 * ms, 25 * ms} {
-			trips.Add(peers[i], d)
+			trips[i].Answered(d, 0)
 		}
-		if d := trips.Quorum(peers, 5); d < 10*ms || d > 25*ms {
+		if d := trips.Trip(5); d < 10*ms || d > 25*ms {
 			t.Errorf("liars that answer in %v make D %v", lie, d)
 		}
 	}

@@ -1,10 +1,6 @@
-package health
+package pace
 
-import (
-	"time"
-
-	"github.com/cairn-sdn/cairn/internal/signed/ident"
-)
+import "time"
 
 // Attendance tells whose votes arrive in time to be of use. Pings show only that a process runs: one
 // whose disk hangs, or that has chosen not to vote, still sends them.
@@ -18,7 +14,6 @@ type Attendance struct {
 	// A vote is late if it is for a height below floor, which was final one to two promises ago.
 	floor, nextFloor uint64
 	raised           time.Duration
-	voted            map[ident.Member]time.Duration
 	patience         time.Duration
 }
 
@@ -37,19 +32,14 @@ func (a *Attendance) Final(now time.Time, version uint64, promise time.Duration)
 }
 
 // Voted notes a member's vote for the block at a height.
-func (a *Attendance) Voted(m ident.Member, height uint64) {
+func (a *Attendance) Voted(m *Health, height uint64) {
 	if height >= a.floor {
 		a.Excuse(m)
 	}
 }
 
 // Excuse counts a member as having just voted.
-func (a *Attendance) Excuse(m ident.Member) {
-	if a.voted == nil {
-		a.voted = map[ident.Member]time.Duration{}
-	}
-	a.voted[m] = a.elapsed
-}
+func (a *Attendance) Excuse(m *Health) { m.voted = a.elapsed }
 
 // Absent reports whether the others have been committing without the member.
-func (a *Attendance) Absent(m ident.Member) bool { return a.elapsed-a.voted[m] > a.patience }
+func (a *Attendance) Absent(m *Health) bool { return a.elapsed-m.voted > a.patience }
