@@ -10,6 +10,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [protocol](protocol.md): Order by chained, pipelined PBFT.
 - [lanes](lanes.md): Each controller spreads its own reports, and the leader only orders them.
 - [certificates](certificates.md): A certificate is a list of Ed25519 votes. BLS aggregates lost.
+- [where-a-burst-waits](where-a-burst-waits.md): No stage of a controller holds a burst up. Voters stop voting as they complain of fallen leaders.
 - [quicker-failover](quicker-failover.md), [two-stalling-leaders](two-stalling-leaders.md): Shorter deadlines where fewer hops are owed, and no deposals in a boot.
 - [one-budget](one-budget.md), [volume-is-no-offence](volume-is-no-offence.md): One budget polices each peer, and volume alone is never a lie.
 - [late-is-not-lost](late-is-not-lost.md): Resending on timers made congestion outlive its cause.
@@ -161,6 +162,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 | File | What no longer holds | Superseded by |
 |---|---|---|
 | [leader-window](leader-window.md), [escalation](escalation.md) | All | [lanes](lanes.md) |
+| [quicker-failover](quicker-failover.md) | Lingering in the old term | [where-a-burst-waits](where-a-burst-waits.md) |
 | [changing-leader](changing-leader.md) | Its timers, and giving way to a nearer leader | [quicker-failover](quicker-failover.md) |
 | [national-failover](national-failover.md) | The reach of a lane | [bursts-in-one-commit](bursts-in-one-commit.md) |
 | [stated-limits](stated-limits.md) | Its first limit, of old disks | [old-disks](old-disks.md) |

@@ -1,5 +1,7 @@
 # A quicker failover
 
+Its lingering is superseded by [where-a-burst-waits](where-a-burst-waits.md).
+
 ## The problem
 
 With the leader and its successor crashing in a national burst, half of the burst was cut after 193 to 264 ms ([on separate machines](national-on-separate-machines.md)), and the aim for the whole wait is 350.

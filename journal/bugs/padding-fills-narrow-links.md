@@ -15,6 +15,8 @@ Each figure is one run on overloaded cores. The 513 came after the padding had e
 **Cause.** All connections beat at the same moments, so six peers sent their 512 KiB together. The votes queued behind them.
 
 **Fix.** Each connection of a controller has a turn of 1.2 s. So the last is ready after up to 11 s, where all were after 2.
-Padding still pays no heed to the link's rate, so a link of 10 Mbit/s is too narrow for it.
 
-**Test.** `TestAMembersConnectionsArePaddedOneAtATime` in internal/controller/mesh checks the turns. No test has a narrow link.
+The two ends now also double their padding in step, and stop once one finds the other's late by two round trips and 30 ms. At 10 Mbit/s the largest is then 128 KiB, or 100 ms of the link, and not 512.
+That was not played on a real narrow link. A host that stalls just then also ends the padding, which leaves that connection's first burst slower.
+
+**Test.** `TestAMembersConnectionsArePaddedOneAtATime` in internal/controller/mesh checks the turns. `TestPaddingStopsWhereItFillsTheLink` has a narrow link on a made-up clock.
