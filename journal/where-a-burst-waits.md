@@ -45,6 +45,15 @@ These are the simulator's p99s in ms, as the mean and the worst of four pairs wi
 
 Without the end of lingering, the rule on silence gained nothing there on one seed, and four national pairs of twenty-six were 12 to 37 ms slower.
 
+On real processes, 30 s of the reference storm with three such crashes were played in turn. The switches' lag had by then been cut to under 10 ms, which is much of the way from 180.
+
+| ms | p99 | Worst 5 s | Longest gap |
+|---|---|---|---|
+| Before (843e1725) | 151, 156 | 159, 159 | 73, 74 |
+| After | 156, 144, 142 | 206, 149, 147 | 92, 90, 89 |
+
+**So 140 is still missed.** The gap is longer since the old term's last blocks no longer commit in it. The window of 206 was not traced.
+
 ## The tests' limits
 
 Three limits of `peak_test.go` had been raised after misses. They are 140, 380 and 450 ms again, and hold on the tests' seed. They are no bounds: other seeds gave 144 for the first, and 463 and 470 for the last before these changes.
