@@ -131,6 +131,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [national-on-one-machine](national-on-one-machine.md): The whole hurricane on 32 cores, and what still costs time.
 - [national-on-separate-machines](national-on-separate-machines.md): The same drill on thirteen machines, where its worst 5 s have a p99 of 615 to 937 ms.
 - [national-services](national-services.md): What 200,000 services cost in the national storm, and what each change gained.
+- [rounds-in-a-disaster](rounds-in-a-disaster.md): Why repairs took 47 s in the hurricane, and how a rebooted switch gets its rules back.
 - [datagrams-against-the-release](datagrams-against-the-release.md): What the transport gains and costs, run by run.
 - [crowds](crowds.md): Boots, storms and outages on real processes with datagrams, and what is still slower.
 - [baseline](baseline.md), [separate-machines](separate-machines.md), [peers](peers.md), [growth](growth.md), [tenfold](tenfold.md), [cost-of-fixes](cost-of-fixes.md): Measurements, and what each changed.
@@ -175,6 +176,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 | [bonds](bonds.md) | The gates' leases | [link-tokens](link-tokens.md) |
 | [service-paths](service-paths.md) | The cycle and the colours; the agenda | [acknowledged-sweeps](acknowledged-sweeps.md); [pacing-paths](pacing-paths.md) |
 | [naming-the-waypoint](naming-the-waypoint.md) | The firewalls' numbers | [waypoint-names](waypoint-names.md) |
+| [national-services](national-services.md) | The order of repairs; the rule for congestion | [rounds-in-a-disaster](rounds-in-a-disaster.md) |
 | [repair-speed](repair-speed.md) | Its figures | [national-services](national-services.md) |
 | [application-interfaces](application-interfaces.md) | Its drills | [writes-under-load](writes-under-load.md) |
 | [route-search](route-search.md) | All | [route-bounds](route-bounds.md) |

@@ -9,3 +9,4 @@
 **Test.** `TestAPathThatLosesItsFirewallKeepsItsRulesElsewhere` in internal/controller/forwarding counts the rules that are laid again far from the firewall.
 
 **Open.** [What bounds a repair](../repair-speed.md) has the figures, what was made faster, and why a path does not keep its rules. [Later work](../national-services.md) on the rounds left the drill's p99 as it was.
+With [larger rare rounds](../rounds-in-a-disaster.md) the model takes 2.8 s at one round in eight. The drill has not been played since.
