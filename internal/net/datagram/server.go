@@ -48,8 +48,9 @@ type Server struct {
 	held  map[transport.Key][]*Path
 }
 
+// pathName has a cookie's whole nonce, since one client can choose another's association.
 type pathName struct {
-	association
+	nonce   [nonceSize]byte
 	address [addressSize]byte
 }
 
@@ -118,7 +119,7 @@ func (s *Server) admit(conn transport.UDPConn, datagram []byte, from transport.E
 	if len(datagram) < cookieSize+sealSize {
 		return nil, content, false
 	}
-	cookie, name := datagram[:cookieSize], pathName{associationOf(datagram), addressBytes(from.Remote)}
+	cookie, name := datagram[:cookieSize], pathName{[nonceSize]byte(datagram[idSize:]), addressBytes(from.Remote)}
 	s.mu.RLock()
 	p, keys := s.paths[name], s.keys
 	s.mu.RUnlock()
@@ -126,7 +127,7 @@ func (s *Server) admit(conn transport.UDPConn, datagram []byte, from transport.E
 		content, opened = open(p.aead, datagram, cookieSize)
 		return p, content, opened
 	}
-	prefix := cookie[idSize:][:len(name.association)]
+	prefix := cookie[idSize:][:len(association{})]
 	g, key := openCookie(keys, cookie)
 	if key == nil {
 		if s.refusals.Allow() {
@@ -145,7 +146,7 @@ func (s *Server) admit(conn transport.UDPConn, datagram []byte, from transport.E
 	// The client gets a cookie for where it is now, unless that would take more bytes than it sent.
 	if len(content.data) > len(prefix) && s.rebinds.Allow() {
 		g.address, g.serial = name.address, nextSerial(newest)
-		part{number: content.number, data: key.seal(name.association, g)}.send(func(b []byte) { conn.Send(b, from) }, aead, prefix)
+		part{number: content.number, data: key.seal(associationOf(cookie), g)}.send(func(b []byte) { conn.Send(b, from) }, aead, prefix)
 	}
 	return nil, content, true
 }
@@ -202,7 +203,7 @@ func (s *Server) Restore(conn transport.UDPConn, raw []byte) (*Path, error) {
 }
 
 func (p *Path) name() pathName {
-	return pathName{associationOf(p.cookie[:]), addressBytes(p.ends.Remote)}
+	return pathName{[nonceSize]byte(p.cookie[idSize:]), addressBytes(p.ends.Remote)}
 }
 
 // Holder returns the identity that the client proved when it fetched its keys.

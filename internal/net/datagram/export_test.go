@@ -1,0 +1,29 @@
+package datagram
+
+import (
+	"bytes"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
+)
+
+const MaxRuns = maxRuns
+
+// Namesake returns a link that has the association of another.
+func (s *Socket) Namesake(of *Link, key keys.Private[keys.Switch], server *keys.Verifier[keys.Controller], r Receiver) *Link {
+	l := s.Link(ident.Cluster{}, key, server, r)
+	g := l.greeting
+	l.name = of.name
+	copy(g.hello[idSize:], l.name[:])
+	copy(g.hello[helloSignature:], key.Sign(keys.Hello, g.cluster, g.digest(server.Public())))
+	s.links.Store(l.name, l)
+	return l
+}
+
+// SealBothWays returns any part as the client would send it, and as the server would.
+func (l *Link) SealBothWays(number uint64, index, count uint8, data []byte) (up, down []byte) {
+	p := part{number, index, count, data}
+	p.send(func(b []byte) { up = bytes.Clone(b) }, l.aead, l.cookie[:])
+	p.send(func(b []byte) { down = bytes.Clone(b) }, l.aead, l.name[:])
+	return up, down
+}
