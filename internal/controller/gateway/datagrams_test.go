@@ -18,6 +18,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/controller/gateway"
 	"github.com/cairn-sdn/cairn/internal/net/datagram"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/storage/vfs"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/notary"
@@ -29,6 +30,7 @@ type site struct {
 	*testing.T
 	*gateway.Gateway
 	homes   *notary.Homes
+	key     keys.Private[keys.Controller]
 	folder  string
 	sockets gateway.Sockets
 	stop    func()
@@ -58,6 +60,7 @@ func listenUDP(t *testing.T) *net.UDPConn {
 
 func newSite(t *testing.T, port *net.UDPConn) *site {
 	s := &site{T: t, homes: serve(t), folder: t.TempDir(), heard: make(chan *pb.HomeMessage, 1<<16)}
+	s.key = s.homes.Controllers[0]
 	s.start(port)
 	socket := datagram.NewSocket(transport.PlainUDP(listenUDP(t)))
 	go func() { _ = socket.Run() }()
@@ -74,7 +77,7 @@ func (s *site) dial() *tls.Conn {
 
 func (s *site) start(port *net.UDPConn) {
 	g := gateway.New(gateway.Config{
-		Self: 1, Key: s.homes.Controllers[0], Plan: s.homes.Plan, Lineage: s.homes.Lineage(), Disk: vfs.OS{}, DataDir: s.folder,
+		Self: 1, Key: s.key, Plan: s.homes.Plan, Lineage: s.homes.Lineage(), Disk: vfs.OS{}, DataDir: s.folder,
 		Log: slog.New(slog.DiscardHandler), Count: func(*delivery.Output) {}, Connections: 16, Filter: s.filter,
 	})
 	g.Follow(s.homes.Effects(nil, time.Now().Add(time.Hour)))
@@ -136,6 +139,18 @@ func TestAControllerWhoseKeysAreDamagedRefusesItsCookies(t *testing.T) {
 	raw[len(raw)-1]++
 	must.Pass(t, os.WriteFile(path, raw, 0o600))
 	must.Pass(t, os.WriteFile(filepath.Join(s.folder, "contacts"), raw, 0o600))
+	if s.start(port); s.ask() != nil {
+		t.Fatal("the cookie still opens")
+	}
+}
+
+// Whoever has had a copy of the folder could make a cookie for any switch.
+func TestAControllersNewKeyEndsItsOldCookies(t *testing.T) {
+	port := listenUDP(t)
+	s := newSite(t, port)
+	s.ask()
+	s.stop()
+	s.key = keys.Generate[keys.Controller]()
 	if s.start(port); s.ask() != nil {
 		t.Fatal("the cookie still opens")
 	}

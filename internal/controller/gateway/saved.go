@@ -48,10 +48,11 @@ func (k *cookieKeys) rotate(now time.Time) bool {
 	return true
 }
 
-// encode adds a hash, since a key that damage has turned to zeros would be no secret.
-func (k *cookieKeys) encode() []byte {
+// encode adds a hash, since a key that damage has turned to zeros would be no secret. That covers the controller's key,
+// so a folder that is copied to another controller, or kept through a pardon, gets new ones.
+func (k *cookieKeys) encode(owner transport.Key) []byte {
 	raw, _ := binary.Append(nil, binary.BigEndian, k) // Its size is fixed.
-	sum := ident.Sum(raw)
+	sum := ident.Sum(append(owner[:], raw...))
 	return append(raw, sum[:]...)
 }
 
@@ -62,7 +63,7 @@ func (g *Gateway) readFile(name string) []byte {
 
 func (g *Gateway) loadKeys() *cookieKeys {
 	k, raw := new(cookieKeys), g.readFile(keysFile)
-	if _, err := binary.Decode(raw, binary.BigEndian, k); err != nil || !bytes.Equal(k.encode(), raw) {
+	if _, err := binary.Decode(raw, binary.BigEndian, k); err != nil || !bytes.Equal(k.encode(g.config.Key.Public().Array()), raw) {
 		*k = cookieKeys{}
 	}
 	g.renewKeys(k)
@@ -71,7 +72,7 @@ func (g *Gateway) loadKeys() *cookieKeys {
 
 func (g *Gateway) renewKeys(k *cookieKeys) {
 	if k.rotate(time.Now()) {
-		if err := vfs.WriteBytes(g.config.Disk, filepath.Join(g.config.DataDir, keysFile), k.encode()); err != nil {
+		if err := vfs.WriteBytes(g.config.Disk, filepath.Join(g.config.DataDir, keysFile), k.encode(g.config.Key.Public().Array())); err != nil {
 			g.config.Log.Warn("cannot save the cookie keys, so a restart will cost each switch a handshake", "error", err)
 		}
 	}
