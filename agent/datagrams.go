@@ -71,9 +71,22 @@ func (u *uplink) sendDatagrams(now time.Time, e reporter.Envelope) bool {
 	return u.link.Send(raw)
 }
 
+// await has a controller's word of some size wait for a turn, unless more of its words wait than a turn would read.
+func (u *uplink) await(size int, take func(now time.Time)) {
+	room := int64(max(size, minMessage))
+	if u.waiting.Add(room) > maxWaiting {
+		u.waiting.Add(-room)
+		return
+	}
+	u.runner.agent.post(false, func(_ *reporter.Machine, now time.Time) {
+		u.waiting.Add(-room)
+		take(now)
+	})
+}
+
 // Message implements datagram.Receiver.
 func (u *uplink) Message(message []byte) {
-	u.runner.agent.post(false, func(_ *reporter.Machine, now time.Time) {
+	u.await(len(message), func(now time.Time) {
 		u.heard, u.refused, u.probedAt = true, false, time.Time{}
 		if u.ahead(now) <= 0 {
 			u.receive(now, message)
@@ -83,7 +96,7 @@ func (u *uplink) Message(message []byte) {
 
 // Refused implements datagram.Receiver.
 func (u *uplink) Refused() {
-	u.runner.agent.post(false, func(_ *reporter.Machine, now time.Time) {
+	u.await(0, func(now time.Time) {
 		// New keys are not refused in good faith, so a liar cannot have each report cost a handshake.
 		if !u.refused && now.Sub(u.refusedAt) > complainEvery {
 			u.refused, u.missed, u.refusedAt = true, true, now

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
@@ -21,6 +22,8 @@ const (
 	// A controller is read at readRate bytes a second, and up to readBurst ahead of that, so its proofs take a few percent
 	// of a core at most. A message counts as minMessage at least.
 	readRate, readBurst, minMessage = 4 << 20, 500 * time.Millisecond, 2 << 10
+	// maxWaiting is the bytes of such a burst.
+	maxWaiting = readRate * int64(readBurst) / int64(time.Second)
 	// No message of up to lightMessage bytes can decode to more memory than one may take.
 	lightMessage = 8 << 10
 	// complainEvery paces the problems that one controller can cause.
@@ -40,6 +43,8 @@ type uplink struct {
 	// refusedAt is when it last had the switch fetch keys by refusing some.
 	refusedAt time.Time
 	reading   elapsed.Allowance
+	// waiting is the bytes of its datagrams that wait for a turn.
+	waiting atomic.Int64
 	// failedAt is when its failure was last told, and liedAt its lie.
 	dialledAt, failedAt, liedAt time.Time
 }
