@@ -126,7 +126,7 @@ func FuzzDecode(f *testing.F) {
 				a.Output()
 				_, whole = a.String(), whole && len(a.item)%8 == 0
 			}
-			again := Flow{Table: c.Table, Priority: c.Priority, Cookie: c.Cookie}
+			again := Flow{Table: c.Table, Priority: c.Priority, Cookie: c.Cookie, HardTimeout: be.Uint16(Change{Flow: c.Flow}.encode()[20:])}
 			var rest []byte
 			again.Match, rest, err = parseMatch(Change{Flow: c.Flow}.encode()[40:])
 			if err = errors.Join(err, again.parseInstructions(rest)); whole && (err != nil || !reflect.DeepEqual(again, c.Flow)) {
