@@ -67,9 +67,21 @@ func portName(name string) string {
 // devices returns every interface by its index.
 func (k kernel) devices() (map[uint32]device, error) {
 	devices := map[uint32]device{}
-	return devices, k.dump(unix.RTM_GETLINK, unix.SizeofIfInfomsg, func(message []byte) error {
-		d, err := parseDevice(message)
-		devices[d.index] = d
-		return err
-	})
+	return devices, k.eachDevice(func(d device) { devices[d.index] = d })
+}
+
+// eachDevice repeats a dump that a change has interrupted, since that may leave out an interface of which no event will tell.
+// It gives up after a few, as the links' events wait meanwhile.
+func (k kernel) eachDevice(visit func(device)) (err error) {
+	const maxDumps = 5
+	for i, interrupted := 0, true; i < maxDumps && interrupted && err == nil; i++ {
+		interrupted = false
+		err = k.dump(unix.RTM_GETLINK, unix.SizeofIfInfomsg, func(m netlink.Message) error {
+			interrupted = interrupted || m.Header.Flags&netlink.DumpInterrupted != 0
+			d, err := parseDevice(m.Data)
+			visit(d)
+			return err
+		})
+	}
+	return err
 }

@@ -37,7 +37,7 @@ func (k kernel) dial(groups []uint32) (*netlink.Conn, error) {
 }
 
 // dump calls each with every object of a kind, in all address families.
-func (k kernel) dump(kind netlink.HeaderType, headerBytes int, each func([]byte) error) error {
+func (k kernel) dump(kind netlink.HeaderType, headerBytes int, each func(netlink.Message) error) error {
 	conn, err := k.dial(nil)
 	if err != nil {
 		return err
@@ -46,7 +46,7 @@ func (k kernel) dump(kind netlink.HeaderType, headerBytes int, each func([]byte)
 	if _, err := conn.Send(netlink.Message{Header: netlink.Header{Type: kind, Flags: netlink.Request | netlink.Dump}, Data: make([]byte, headerBytes)}); err != nil {
 		return err
 	}
-	return receive(conn, func(m netlink.Message) error { return each(m.Data) })
+	return receive(conn, each)
 }
 
 func receive(conn *netlink.Conn, each func(netlink.Message) error) error {

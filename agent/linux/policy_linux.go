@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/mdlayher/netlink"
 	"golang.org/x/sys/unix"
 
 	"github.com/cairn-sdn/cairn/agent"
@@ -86,8 +87,8 @@ func parsePolicy(message []byte) (p policy, forwards bool, _ error) {
 }
 
 func (k kernel) policies(devices map[uint32]device) (all []policy, _ error) {
-	err := k.dump(unix.RTM_GETRULE, unix.SizeofRtMsg, func(message []byte) error {
-		p, forwards, err := parsePolicy(message)
+	err := k.dump(unix.RTM_GETRULE, unix.SizeofRtMsg, func(m netlink.Message) error {
+		p, forwards, err := parsePolicy(m.Data)
 		if forwards {
 			all = append(all, p)
 		}

@@ -3,6 +3,7 @@ package linux
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/mdlayher/netlink"
@@ -44,5 +45,23 @@ func TestThePortsFollowTheInterfaces(t *testing.T) {
 			slices.Sort(got)
 			return fmt.Sprint(got) == step[1]
 		})
+	}
+}
+
+func TestAnInterruptedDumpOfInterfacesIsRepeated(t *testing.T) {
+	r, seen := newRouter(t), map[string]bool{}
+	var many strings.Builder
+	for i := range 100 {
+		fmt.Fprintf(&many, "link add a%d index %d type veth peer name b%[1]d index %[3]d\n", i, 100+2*i, 101+2*i)
+	}
+	must.Pass(t, r.ip(many.String()))
+	must.Pass(t, r.eachDevice(func(d device) {
+		if d.name == "a0" && !seen[d.name] {
+			must.Pass(t, r.ip("link add passed index 90 type veth peer name by index 91"))
+		}
+		seen[d.name] = true
+	}))
+	if !seen["passed"] {
+		t.Error("an interface is left out")
 	}
 }

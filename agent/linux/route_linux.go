@@ -7,6 +7,7 @@ import (
 	"strings"
 	"unique"
 
+	"github.com/mdlayher/netlink"
 	"golang.org/x/sys/unix"
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
@@ -45,8 +46,8 @@ const (
 func (k kernel) routes(devices map[uint32]device, expected int) (map[target]route, error) {
 	found := make(map[target]route, expected)
 	var sourced []target
-	err := k.dump(unix.RTM_GETROUTE, unix.SizeofRtMsg, func(message []byte) error {
-		t, r, _, err := parseRoute(message, devices)
+	err := k.dump(unix.RTM_GETROUTE, unix.SizeofRtMsg, func(m netlink.Message) error {
+		t, r, _, err := parseRoute(m.Data, devices)
 		if earlier, ok := found[t]; ok && err == nil {
 			r = earlier.then(r, t)
 		}
