@@ -148,6 +148,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [last-storms](last-storms.md): The storms before the fifth release, judged by a second checker.
 - [trial-of-relaying-and-contests](trial-of-relaying-and-contests.md), [trial-on-bridges](trial-on-bridges.md): Relaying, contested keys, tokens and filters.
 - [transport-trial](transport-trial.md): What held when a tester tried the transport, and what did not.
+- [security-trial](security-trial.md): The transport read as an attacker would, and its parsers fuzzed.
 - [second-reading-of-delivery](second-reading-of-delivery.md): A verdict on each fault test that changed with the transport. Two had hidden a bug.
 - [trial-of-the-speed-work](trial-of-the-speed-work.md): What got weaker for speed, and which tests pass only by their seed.
 - [manual-trial](manual-trial.md): The manual, followed from the package to a recovery, under systemd.

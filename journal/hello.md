@@ -21,7 +21,7 @@ Only the last was built.
 The controller's share lasts as long as its cookie key, and is derived from it. That saves a multiplication, and costs no secrecy, since the cookie key opens the traffic anyway.
 Its signature covers the hello, so an old welcome is of no use. The hello is signed for one controller, and is not fresh: a replay draws a cookie whose key only the first sender has.
 Unlike TLS it shows the switch's public key to an eavesdropper, and a sender with a false address can make a controller check a signature. So hellos wait for a third of the cores, the newest first, and a welcome is smaller than its hello.
-**Nobody but its author, a model, has reviewed this exchange.**
+**Only models have reviewed this exchange:** its author, and [one other](security-trial.md).
 
 ## What TLS had also done
 
