@@ -14,6 +14,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/cairn-sdn/cairn/internal/net/remote"
+	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -120,7 +121,7 @@ type peerError struct {
 }
 
 func (e peerError) Error() string {
-	quoted := fmt.Sprintf("%.300q", e.err.Error())
+	quoted := fmt.Sprintf("%.300q", transport.Explain(e.err))
 	return e.name + ": " + strings.ReplaceAll(quoted[1:len(quoted)-1], `\"`, `"`)
 }
 

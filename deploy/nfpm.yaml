@@ -28,6 +28,7 @@ contents:
   - { src: deploy/alerts.yml, dst: /usr/share/cairn/alerts.yml }
   - { src: deploy/dashboard.json, dst: /usr/share/cairn/dashboard.json }
   - { src: docs, dst: /usr/share/doc/cairn/docs, type: tree }
+  - { src: examples/provision/provision.py, dst: /usr/share/doc/cairn/examples/provision/provision.py }
   - { src: CHANGELOG.md, dst: /usr/share/doc/cairn/CHANGELOG.md }
 scripts:
   postinstall: deploy/debian/postinst

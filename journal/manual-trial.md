@@ -33,7 +33,7 @@ All were mended in the pages only. The last column is what the programs could st
 | `deploy/build` failed with no network. | says that it needs the module proxy | |
 | The package lacks `provision.py`. | says where it is | |
 
-Three more were left as they are: `service remove` reports success as `services absent: 1`, the console lists services without their owner, and a plan shows operators' keys with no names.
+The three in the last column were mended afterwards, as were the package and the words of `service remove`. Two more were left as they are: the console lists services without their owner, and a plan shows operators' keys with no names.
 
 ## Not tried
 

@@ -48,7 +48,7 @@ func (a app) serviceRemove() *cobra.Command {
 		Short: "Remove an application's services",
 		Long:  "Remove makes sure that the application has no service with any of the names. It can safely be run again, so a name that it lacks gets only a warning.",
 		Args:  cobra.MinimumNArgs(1),
-	}, "absent", func(_ *cobra.Command, names []string) (batch provision.Batch, _ error) {
+	}, "removed or already gone", func(_ *cobra.Command, names []string) (batch provision.Batch, _ error) {
 		for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
 			if err := netfile.CheckName(name); err != nil {
 				return nil, fmt.Errorf("a service's name: %w", err)

@@ -118,7 +118,7 @@ func backupCommand() *cobra.Command {
 				return fmt.Errorf("%s holds no version to back up: %s", c.DataDir, s.Lost)
 			}
 			if err := saveBackup(args[1], backup); err != nil {
-				return err
+				return fmt.Errorf("cannot write the backup %s: %w", args[1], err)
 			}
 			if rescue.Superseded(backup) {
 				cmd.PrintErrf("A recovery has given up the versions after %d. The backup has them, and 'cairnctl plan export --backup' gives their plan.\n",

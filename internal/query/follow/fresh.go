@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 )
 
@@ -35,9 +36,9 @@ func (f *Follower) judge() {
 		next.Why = f.whyStale(sources, roster)
 		next.Stuck = f.catchup.Progress().Err != nil || !slices.ContainsFunc(sources, func(s *source) bool { return s.failure == nil })
 	}
-	f.progress.Store(next)
+	newlyStuck := !f.progress.Swap(next).Stuck && next.Stuck
 	switch {
-	case fresh == f.fresh:
+	case fresh == f.fresh && !newlyStuck:
 	case fresh:
 		f.config.Log.Info("following a quorum: reads are fresh", "version", f.have.Header.Version())
 	default:
@@ -56,7 +57,7 @@ func (f *Follower) whyStale(sources []*source, roster *cert.Roster) string {
 	case len(mayBeFresh) < roster.Quorum():
 		return "too few controllers are in touch with a quorum"
 	case len(failed) > 0:
-		return fmt.Sprintf("%d of %d controllers do not answer (%s: %.200q)", len(failed), len(sources), failed[0].Name, failed[0].failure.Error())
+		return fmt.Sprintf("%d of %d controllers do not answer (%s: %.200q)", len(failed), len(sources), failed[0].Name, transport.Explain(failed[0].failure))
 	}
 	return "the controllers have not confirmed it in time"
 }
