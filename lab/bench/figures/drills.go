@@ -92,7 +92,7 @@ func drills() map[string]drill {
 
 		"national":      national("national", 80),
 		"hurricane":     national("national", 30),
-		"grid":          national("national-grid", 40),
+		"grid-failure":  national("national-grid", 40),
 		"grid-with-dc3": national("national-grid", 40, "5000,crash,dc3,", "32000,restart,all,"),
 		"no-services":   {gen: "--services 0"},
 

@@ -19,6 +19,7 @@ var families = map[string]func(n int) drill{
 	"controllers-N":  func(n int) drill { return drill{controllers: n} },
 	"cores-N":        func(n int) drill { return drill{flags: fmt.Sprint("--cores ", n)} },
 	"reads-Nk":       func(n int) drill { return drill{flags: fmt.Sprint("--reads ", 1000*n)} },
+	"writes-Nk":      func(n int) drill { return drill{flags: fmt.Sprint("--writes ", 1000*n)} },
 	"switches-Nk":    func(n int) drill { return drill{gen: fmt.Sprint("--switches ", 1000*n)} },
 	"updates-Nk":     func(n int) drill { return drill{gen: fmt.Sprint("--rate ", 1000*n)} },
 	"skip-N":         func(n int) drill { return drill{skip: n} },
