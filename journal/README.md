@@ -128,6 +128,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 
 ## Measurements
 
+- [final-figures](final-figures.md): Every run behind the current figures, and what is known of each miss.
 - [national-on-one-machine](national-on-one-machine.md): The whole hurricane on 32 cores, and what still costs time.
 - [national-on-separate-machines](national-on-separate-machines.md): The same drill on thirteen machines, where its worst 5 s have a p99 of 615 to 937 ms.
 - [national-services](national-services.md): What 200,000 services cost in the national storm, and what each change gained.
@@ -137,7 +138,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [baseline](baseline.md), [separate-machines](separate-machines.md), [peers](peers.md), [growth](growth.md), [tenfold](tenfold.md), [cost-of-fixes](cost-of-fixes.md): Measurements, and what each changed.
 - [timings](timings.md): Which calls and commands had become slower.
 - [third-release-figures](third-release-figures.md): The tables of eb3a524.
-- The reports of the fourth and fifth releases' runs: [promises](runs/promises.md), [peers](runs/peers.md), [growth](runs/growth.md) and [timings](runs/timings.md).
+- The reports of the fourth and fifth releases' runs: [performance](runs/performance.md), [promises](runs/promises.md), [peers](runs/peers.md), [growth](runs/growth.md) and [timings](runs/timings.md).
 
 ## Trials and reviews
 

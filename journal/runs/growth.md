@@ -6,8 +6,8 @@ This page says how Cairn behaves with more controllers and on a larger network. 
 controllers. With more than seven, liars that lead one after another can [exceed it](../../docs/reference/protocol.md#the-worst-delay) for that stretch. At ten times the network it held with no fault, with a wiped controller, and with two controllers paused at each burst. **It did not hold there when two controllers were killed
 and restarted every 10 s.** One cause of that has since been fixed, but the run has not been repeated. No run lost an update.
 
-All figures in the tables of results are of the fourth release (commit 0efbb73), and each controller had a virtual machine of 4 cores to itself. [performance.md](../../docs/performance.md#method) describes the machines and the storm. It also shows how the
-highest [rate](../../docs/performance.md#rates) grows with cores. Times are in ms unless a unit is given.
+All figures in the tables of results are of the fourth release (commit 0efbb73), and each controller had a virtual machine of 4 cores to itself. [performance.md](performance.md#method) describes the machines and the storm. It also shows how the
+highest [rate](performance.md#rates) grows with cores. Times are in ms unless a unit is given.
 
 ## More controllers
 
@@ -25,7 +25,7 @@ These are storms on the reference network: the drill `long` for 7 controllers, a
 `lab/bench/plot` draws that from [controllers.csv](controllers.csv).
 
 No run changed its leader or failed a read, and a controller's CPU hardly depends on the size of the cluster. The median rises because a larger cluster cuts blocks less often, since each block costs
-every member two votes from every other. The p99 is set by the bursts, as it is with seven controllers; see [why targets are missed](../../docs/performance.md#why-targets-are-missed). The misses with 4 and 31 were not profiled
+every member two votes from every other. The p99 is set by the bursts, as it is with seven controllers; see [why targets are missed](performance.md#why-targets-are-missed). The misses with 4 and 31 were not profiled
 separately. Give each controller real cores, since several that share a small machine fall far behind a storm.
 
 ## Ten times the network

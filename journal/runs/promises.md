@@ -12,7 +12,7 @@ Promise 4's 500 ms holds in all 12 of this page's runs on separate machines to w
 **Those runs are of commit 0efbb73, just before that release, and did not meet the many [bugs](../bugs) that have been fixed since.** [The present code](#the-fifth-release) has run only on one machine.
 The tests are its own, and the [known issues](../../docs/known-issues.md) are the bugs that are still open.
 
-[performance.md](../../docs/performance.md) has the stricter targets for speed, and [the journal](../audit.md) has the earlier runs.
+[performance.md](performance.md) has the stricter targets for speed, and [the journal](../audit.md) has the earlier runs.
 
 ## The four promises
 
@@ -58,7 +58,7 @@ Their latencies leave out agents that were restarting, and each outage until all
 
 Unless its row says otherwise, a run is 60 s of the reference storm: 12,000 switches, 5,000 updates and 2,000 route questions a second, and round trips
 of 10, 20 and 25 ms between the sites. In such a run the checker tests about 300,000 receipts, walks over 100,000 routes, searches for a better one than
-about 4,000 of them, and computes the final Merkle root. Each row is one run, and the tables hold every run of this check. [performance.md](../../docs/performance.md) has further runs, among them the longest storms and ten times the network, which the checker judges too. Times are in ms unless they say otherwise.
+about 4,000 of them, and computes the final Merkle root. Each row is one run, and the tables hold every run of this check. [performance.md](performance.md) has further runs, among them the longest storms and ten times the network, which the checker judges too. Times are in ms unless they say otherwise.
 
 ### On separate machines
 
@@ -205,7 +205,7 @@ Every test on this page passes.
 
 - **The 500 ms is a p99 over a run, and no bound.** In `eviction.csv`, the 5 s around the replacement of a dead controller had a p99 of 522 ms. With two faults the slowest single update took 1.2 s, and 1.7 s when packets were also being lost.
   The protocol's own [bound](../../docs/reference/protocol.md#the-worst-delay) for the unluckiest report is about 795 ms, under attacks that liars cannot keep up. It starts when an honest home has the report, and is longer with more than seven controllers.
-- **A switch may need seconds to reach an honest home** after controllers restart. Waits of up to 5 s were measured in the [storm of 30 minutes](../../docs/performance.md#a-storm-of-30-minutes), in which one minute's p99 was 688 ms.
+- **A switch may need seconds to reach an honest home** after controllers restart. Waits of up to 5 s were measured in the [storm of 30 minutes](performance.md#a-storm-of-30-minutes), in which one minute's p99 was 688 ms.
   Their [likely cause](../bugs/only-silent-homes.md) is fixed, but that storm has not been played again.
 - **At ten times the network, two kills in every burst missed the 500 ms**; see [growth.md](growth.md). That too has not been played again.
 - **A stolen switch key can silence that switch,** which is then marked as contested until it has a new key. Its updates are saved once the thief stops. In drills they waited for 60 to 90 s, and a link of that switch stayed down in the view meanwhile.

@@ -51,7 +51,7 @@ Measured on 32 cores (AMD EPYC, without AVX-512), with no controller pinned to i
 
 Reading as fast as possible adds 7 to 16 ms, by the medians, to the commits' p99, which stays well within the promised 500 ms. Even with no added
 reader, the storm on this machine misses its target of 75 ms for a commit. It meets the 120 ms from a cut to a route in two runs of three.
-[performance.md](../../docs/performance.md) has the figures for separate machines.
+[performance.md](performance.md) has the figures for separate machines.
 
 ## Calls and commands
 
