@@ -29,3 +29,30 @@ An unconfirmed write has no known number. Searching for its place would be slow 
 - It wanted word of updates whose agent had been restarted, and no gaps in the numbers of a key with two holders.
 - It did not know that a recovery moves boots and numbers, and leaves links unvouched. Its positions overflowed in the fifth epoch.
 - It held rival holders of one key to 500 ms. They had a p99 of 659 ms where a sole holder had 157 ms. The manual says that they slow each other, so only the sole holder is timed now.
+
+## Runs
+
+An episode has two faults or lies at once, or an outage with up to two more, or a recovery from four survivors. Meanwhile up to 20% of the datagrams are lost, as many repeated and as many reordered, an agent or its switch restarts, and sometimes the mirror.
+Up to all seven controllers are killed again while others rejoin or the members change. Apart from the first bug above, no run broke a rule of safety through any fault of the product.
+
+| Product | Seeds | Episodes |
+|---|---|---|
+| 47547c68 to 455613e3 | 11, 12, 21 to 23, 31 to 33 | 148 |
+| After that, before the two fixes | 41 to 45 | 175 |
+| dd6a98d5, with the new rule for retries | 51 to 54 | 67, some of up to a minute |
+| 5602b9c6, with the changes to the replica and the rounds | 61 to 67 | 201 |
+
+Three runs were timed. All seven controllers and the test shared six cores, on a machine whose other cores and disk were busy. The manual asks for four cores for each controller.
+
+| Seed | Switches; updates a second | Updates' p99 | A sole holder's writes' p99 |
+|---|---|---|---|
+| 23 | 200; 1,500 | 196 ms | 157 ms |
+| 54 | 400; 5,000 | 415 ms | 320 ms |
+| 64 | 400; 5,000 | 464 ms | **643 ms, which fails the rule.** Its late writes fell at two moments: a replacement beside `pad`, and `flood` with `forge`. The cause was not sought. |
+
+The short form passed 21 of 21 runs with three copies on two cores, and 20 of 20 with the test itself under the race detector. Alone it takes about 15 s.
+
+## Not tried
+
+Recoveries with a loss; grants, keys, policies or wiring that change under load; tenants' ports, constraints and bypasses; stolen switch keys; wrong clocks; cuts in one direction, or that leave two groups; other sizes than seven; separate machines.
+Each rule fails on doctored records, but no bug was planted in the product to try it.
