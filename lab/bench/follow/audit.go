@@ -1,3 +1,5 @@
+//go:build linux
+
 package main
 
 import (
@@ -36,6 +38,7 @@ type audit struct {
 	applied uint64
 	claims  []*history.Record
 	counts  map[string]int
+	failed  bool
 }
 
 func newAudit() *audit {
@@ -47,6 +50,7 @@ func newAudit() *audit {
 
 func (a *audit) expect(holds bool, rule string, about any) {
 	if a.counts[rule]++; !holds {
+		a.failed = true
 		if a.counts["VIOLATED "+rule]++; a.counts["VIOLATED "+rule] <= 10 {
 			fmt.Println("VIOLATED", rule, about)
 		}
@@ -141,6 +145,8 @@ func (a *audit) apply(b *history.Block) {
 	}
 }
 
-func (a *audit) conclude() {
+func (a *audit) conclude() (passed bool) {
 	fmt.Println("versions", a.applied, "signed and never logged", len(a.signed))
+	fmt.Println(a.counts)
+	return a.applied > 0 && !a.failed
 }

@@ -1,15 +1,17 @@
+//go:build linux
+
 // Command follow checks and times a drill while it runs, for a history that is too large to keep.
 //
-//	go run ./lab/bench/follow OUT/history
+//	go run ./lab/bench/follow [-discard] OUT/history
 //
-// It prints a CSV row for each ten seconds of the schedule and for each minute, and its totals at an
-// interrupt. It gives what it has read back to the disk, so no other checker can read that history.
+// It prints a CSV row for each ten seconds of the schedule. At an interrupt it prints them again with
+// any late receipts, then each minute, and what it has checked. See journal/national-marathon.md.
 package main
 
 import (
 	"context"
 	"encoding/binary"
-	"fmt"
+	"flag"
 	"io"
 	"log"
 	"os"
@@ -22,29 +24,41 @@ import (
 	"github.com/cairn-sdn/cairn/lab/check/history"
 )
 
+var discard = flag.Bool("discard", false, "give what has been read back to the disk, so that no other checker can read it")
+
 func main() {
+	if flag.Parse(); flag.NArg() != 1 {
+		log.Fatal("usage: follow [-discard] OUT/history")
+	}
+	if !follow(flag.Arg(0)) {
+		os.Exit(1)
+	}
+}
+
+// follow runs until an interrupt, and reports whether the history passed.
+func follow(dir string) bool {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	a, t, offsets := newAudit(), newTimer(), map[string]int64{}
 	for last := false; !last; time.Sleep(time.Second) {
 		last = ctx.Err() != nil
 		began := time.Now()
-		files, _ := history.Files(os.Args[1]) // The drill may not have begun.
+		files, _ := history.Files(dir) // The drill may not have begun.
 		for _, f := range files {
 			var err error
 			if offsets[f.Path], err = consume(f.Path, offsets[f.Path], func(r *history.Record) { t.add(f, r, a.add(r)) }); err != nil {
-				log.Fatal(f.Path, ": ", err)
+				log.Print(f.Path, ": ", err)
+				return false
 			}
 		}
 		if !last {
-			began = began.Add(-20 * time.Second)
+			began = began.Add(-20 * time.Second) // Every file has had all of that time by now.
 		}
 		a.advance(began.UnixMicro())
 		t.print(began.UnixMicro())
 	}
 	t.conclude()
-	a.conclude()
-	fmt.Println(a.counts)
+	return a.conclude()
 }
 
 func consume(path string, offset int64, visit func(*history.Record)) (int64, error) {
@@ -76,7 +90,7 @@ func consume(path string, offset int64, visit func(*history.Record)) (int64, err
 		}
 		rest, offset = rest[end:], offset+int64(end)
 	}
-	if whole := offset &^ (1<<20 - 1); whole > 0 && os.Getenv("KEEP") == "" {
+	if whole := offset &^ (1<<20 - 1); whole > 0 && *discard {
 		err = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, whole)
 	}
 	return offset, err
