@@ -129,6 +129,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 ## Measurements
 
 - [final-figures](final-figures.md): Every run behind the current figures, and what is known of each miss.
+- [national-marathon](national-marathon.md): A national storm with faults throughout, which pardons and a full machine ended after 14 of its 30 minutes.
 - [national-on-one-machine](national-on-one-machine.md): The whole hurricane on 32 cores, and what still costs time.
 - [national-on-separate-machines](national-on-separate-machines.md): The same drill on thirteen machines, where its worst 5 s have a p99 of 615 to 937 ms.
 - [national-services](national-services.md): What 200,000 services cost in the national storm, and what each change gained.

@@ -63,3 +63,12 @@ The robbed switch's p99 was 44 s, which I did not trace.
 
 The live heap of one process of switches rose from 1.0 to 5.3 GB in the minutes of those outages, and stayed there. With half an hour's events on top, the collector would have had little room. That is the likely cause of the collapse,
 but the long run had no trace of its collector, so an overload that feeds itself is not ruled out.
+
+A third run, of 140 s with profiles, also lost nothing and had no violation. Its p99 was 3,139 ms, and 860 reads failed, again in the round of the wiped disk.
+In its switches' heaps, 1.5 of 9.3 GB was the lineage, of which each simulated switch keeps its own copy. So each pardon makes the harness larger for good.
+
+## What is left
+
+- Play the whole half hour on a machine with 128 GiB and 100 GB of disk, with services and the whole checker.
+- Have the schedule wait until a pardoned controller votes, so that it tests the promise as it is stated. I left it as it was.
+- Trace the reads that time out. `national+marathon+no-services+skip-68+seconds-140` has those faults, and both replays failed reads between 110 and 120 s.
