@@ -66,6 +66,7 @@ but the long run had no trace of its collector, so an overload that feeds itself
 
 A third run, of 140 s with profiles, also lost nothing and had no violation. Its p99 was 3,139 ms, and 860 reads failed, again in the round of the wiped disk.
 In its switches' heaps, 1.5 of 9.3 GB was the lineage, of which each simulated switch keeps its own copy. So each pardon makes the harness larger for good.
+Another 1.9 GB was messages joined from several datagrams. What keeps those alive was not traced.
 
 ## What is left
 
