@@ -15,6 +15,7 @@ It matters: `grid-with-dc3` had a p99 of 12.8 s with a wait of 1,414 s, and of 3
 |---|---|
 | The hurricane, with no faults | Its one great burst is over 1% of the updates, and so sets the p99. With seed 144 that second had a p99 of 367 ms, the other bursts' 202, and most others' 100 to 145. |
 | Two liars | It was 5 to 7 s [before](national-on-one-machine.md), on another machine. With seed 141 only the great burst's second is over 500 ms. That run's longest gap reads 3 s though no update waited 1 s, which I did not explain. |
+| Crashes with 200,000 services | Controllers took up to 8.1 s to vote, and the next two crash 7 s after their start. So the quorum was probably lost at the third burst: nothing committed for 1.5 s. Earlier seconds had a p99 of 215 to 1,123 ms. [Earlier builds on a Xeon](national-on-one-machine.md) had 507 and 700 in all, and a regression is not ruled out. **A change of rules broke one working path** (seed 152), which I did not trace. |
 | All seven crash | The simulated switches take 11 to 13 cores in place of 7, and run 2 to 4 s late, while a controller stays at 2.6. The change to retries in 75a27fe6 did not cure it. |
 | 50,000 updates a second | Seven controllers at 2.7 cores and the harness at 10 fill the machine, so this is no limit of a controller. With reports signed beforehand, one holds 54,500 on 3 cores. |
 | The same on the tenfold network | The machine is full again, but here reads fail too, and leaders change with no fault. With crashes nothing commits for 12.8 s. |
