@@ -45,6 +45,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [sealed-datagrams](sealed-datagrams.md): Keys that outlast a restart, what replays and floods can do, and what a datagram costs.
 - [hello](hello.md): Keys in one round trip, and what loading a network costs.
 - [polled-sockets](polled-sockets.md): Why nothing is woken for a datagram, and the roofline of a simulated switch.
+- [late-reports](late-reports.md): How retries and a conviction fed an overload, and why controllers now decide what is late.
 - [retried-bursts](retried-bursts.md): Why the timer stays at 240 ms, and what a change of leader no longer copies.
 - [one-timer](one-timer.md): A switch has no sessions, one timer, and credit.
 - [carriers-and-standbys](carriers-and-standbys.md): When a standby takes a report up, and how credit is granted.

@@ -1,5 +1,7 @@
 # A burst that is sent again
 
+The rules for copies and for backing off are superseded by [late-reports](late-reports.md).
+
 ## The problem
 
 A national failover takes 230 to 400 ms, and a switch's timer 240. So most of a burst was sent again just as the new leader began, and the next carrier put it in a second lane, for all seven to check.

@@ -58,4 +58,6 @@ With [polled sockets](../polled-sockets.md) it took 1.4 and 1.8 s after a cut, o
 The half second in which lanes stood empty is no longer seen, on the whole network or in the simulator, and its cause was not found. On 14 cores, once each, commits resumed 0.17 s after a cut and drained in 1.7 s.
 After a crash of all they resumed in 0.67 s and drained in 4.3 s, with the simulated switches up to 0.56 s late.
 
+It seems to have grown by half a second with the rules of [late-reports](../late-reports.md).
+
 **Test.** `TestABacklogIsSavedWithinASecondOfTheControllersRestart` in internal/switches/reporter is expected to fail. It shows only the timer's part.
