@@ -56,3 +56,7 @@ A second pair with the liars, on a slightly later build, gave 598; 779 before an
 - The code grew, where it was meant to shrink.
 
 A first wait that the switch lengthens from its own history was not built. A liar would get the longer wait after any outage, and most switches report too seldom to learn.
+
+## A fix that is not in the release
+
+e1c34975 keeps a switch that waits for credit in an outage from backing off to 6.4 s, and restores two tests of carriers in an outage. It came after the final figures and the last independent check, so it was taken back out. It needs a drill of its own.
