@@ -217,3 +217,8 @@ faults that swapped places is not judged either.
 
 A fourth came with the archive's loose blocks. `TestChangesOfThePlanOutliveALeap` looked at a gap before the filler had gleaned its later blocks, and failed if it looked after. Its controllers now keep only the changes, and what it demands is the same.
 A pause of 2.5 s after each wait for a version made it fail every time, and no other test of gaps. `TestAWatcherSeesNoGap…` had the same weakness by reading, and now counts adjacent ranges as one gap.
+
+## A crash inside the race detector
+
+The client's tests once died of a segmentation fault in the runtime, under `-race` on a fake clock, while a follower's source waited for a timer of no length. A goroutine runs such a timer itself, and all sources do so at once.
+I suspect that they then share the fake clock's one context in the detector. `elapsed.Pause` now makes no timer for no time.
