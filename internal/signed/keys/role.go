@@ -71,6 +71,8 @@ const (
 	Withdrawal    Purpose[Operator]    = "cairn/1 withdrawal"
 	Submission    Purpose[Reader]      = "cairn/1 submission"
 	Promise       Purpose[Controller]  = "cairn/1 sealed for an order"
+	Consent       Purpose[Controller]  = "cairn/1 consents to an order"
+	Renunciation  Purpose[Controller]  = "cairn/1 renounces an order"
 	Drain         Purpose[OnCall]      = "cairn/1 drain"
 	Claim         Purpose[Reader]      = "cairn/1 archive's claim"
 	Token         Purpose[Reader]      = "cairn/1 mirror token"
