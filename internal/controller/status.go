@@ -97,7 +97,7 @@ func (c *controller) serverStatus() *pb.ServerStatus {
 		Votes: s.Votes, Pending: uint32(s.Pending), Deadline: durationpb.New(s.Deadline), Offences: c.tally.records(),
 	}
 	if names := c.mismatched(); names != "" {
-		out.Why = fmt.Sprintf("it speaks protocol %d, and cannot work with %s; all controllers must be upgraded together", transport.Protocol, names)
+		out.Why = fmt.Sprintf("it speaks protocol %d, and cannot work with %s; all controllers must be upgraded together", transport.PeerProtocol, names)
 	}
 	out.CommitLatency = c.metrics.commitLatency()
 	for _, p := range s.Peers {

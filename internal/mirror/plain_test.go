@@ -2,7 +2,6 @@ package mirror_test
 
 import (
 	"net/http"
-	"strings"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -12,7 +11,6 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb/pbconnect"
 )
 
-// Its requests have the headers of the first protocol's Go client.
 func TestAPlainCallerMayTurnCompressionOff(t *testing.T) {
 	url := "http://" + follow(t, sample(t), false).address
 	plain, off := &http.Client{Transport: &http.Transport{DisableCompression: true, DisableKeepAlives: true}}, connect.WithAcceptCompression("gzip", nil, nil)
@@ -29,13 +27,5 @@ func TestAPlainCallerMayTurnCompressionOff(t *testing.T) {
 	defer watch.Close()
 	if !watch.Receive() {
 		t.Error(watch.Err())
-	}
-
-	_, poll := view.Head(t.Context(), &pb.HeadRequest{Epoch: 1})
-	_, proof := view.Prove(t.Context(), new(pb.ProveRequest))
-	for _, err := range []error{poll, proof} {
-		if err == nil || !strings.Contains(err.Error(), "the caller speaks protocol 1") {
-			t.Errorf("a caller that checks its answers got %v", err)
-		}
 	}
 }

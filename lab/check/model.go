@@ -9,7 +9,7 @@ import (
 type model struct {
 	plan *plan
 	time int64
-	// newRules is set from the entry that moves the log to the second version of the rules.
+	// newRules is set from the entry that moves the log to the present version of the rules.
 	newRules bool
 	// streams holds each switch's newest report.
 	streams map[uint32]stream

@@ -54,12 +54,12 @@ func (o *others) play(b *block, entry []byte) {
 	}
 }
 
-// newRules is the one move that a log may hold: from the first version of the rules to the second.
-var newRules = []byte{rulesEntry, 2}
+// newRules is the one move that a log may hold: from the first version of the rules to the present one.
+var newRules = []byte{rulesEntry, 3}
 
 func (o *others) playRules(entry []byte) error {
 	if o.model.newRules || !bytes.Equal(entry, newRules) {
-		return errors.New("it does not lead from the first rules to the second")
+		return errors.New("it does not lead from the first rules to the present ones")
 	}
 	o.model.newRules = true
 	return nil

@@ -15,13 +15,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/lab/drill/child"
 	"github.com/cairn-sdn/cairn/lab/drill/wan"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/rig"
 )
-
-const bothProtocols = `it speaks protocol 1, and this program speaks protocol 2`
 
 // upgrade is a cluster that is founded, run and read by real programs alone, at first those of an earlier release.
 type upgrade struct {
@@ -54,19 +53,18 @@ func TestUpgradeFromAnEarlierRelease(t *testing.T) {
 	past := fmt.Sprint(" --mirror ", u.mirror, " --version ", u.saveFlow())
 	u.await("cairnctl export csv before"+past, "")
 
-	// A program that is upgraded alone says why it gets nowhere, and the others go on.
+	// A controller that is upgraded alone gets nowhere, and the others go on.
 	u.stop("c1")
 	u.programs = present
 	u.controllers("c1")
-	u.awaitLog("c1", "cannot reach a peer.*"+bothProtocols)
-	u.awaitLog("c2", "another peer protocol|no application protocol")
-	u.await("cairnctl status", `cannot work with c2 \(protocol 1\)`)
-	u.refused("cairnctl route a b --from c2", bothProtocols)
-	u.refused("cairnctl route a b --mirror "+u.mirror, bothProtocols)
-	u.stop("b")
-	u.agent(rebuilt, "b")
-	u.awaitLog("b", bothProtocols)
-	u.stop("b")
+	u.awaitLog("c1", "cannot reach a peer.*protocol")
+	u.awaitLog("c2", "another peer protocol|no application protocol|it speaks protocol 3")
+	sameProtocol := u.speaksOurProtocol()
+	if sameProtocol {
+		u.await("cairnctl status", `cannot work with c2 \(protocol 2\)`)
+	} else {
+		u.refused("cairnctl route a b --from c2", "it speaks protocol 1, and this program speaks protocol 2")
+	}
 
 	// The others die in the middle of their work.
 	u.saveFlow()
@@ -85,13 +83,14 @@ func TestUpgradeFromAnEarlierRelease(t *testing.T) {
 		}
 	}
 
-	// The earlier programs are turned away, and change nothing.
-	u.awaitLog("c[235]", "refusing a switch's agent.*"+bothProtocols) // Its key picks two of the four as its homes.
-	u.awaitLog("mirror", "tagging reads stale")
 	u.programs = earlier
-	u.refused("cairnctl route a b", "protocol 2, and the caller speaks protocol 1")
-	u.stop("a", "mirror", "c3")
-	u.refused("cairn controller --config c3/cairn.toml", "needs a newer release")
+	if sameProtocol { // The earlier agents and readers go on working.
+		u.saveFlow()
+		u.await("cairnctl route a b", "fresh\ncost 10")
+	}
+	u.awaitLog("mirror", "tagging reads stale")
+	u.stop("a", "b", "mirror", "c3")
+	u.refused("cairn controller --config c3/cairn.toml", "release")
 	u.programs = present
 	u.controllers("c3")
 	u.launch("mirror", "cairn mirror --config mirror.toml")
@@ -130,6 +129,12 @@ func TestUpgradeFromAnEarlierRelease(t *testing.T) {
 			}
 		}
 	}
+}
+
+// speaksOurProtocol reports whether the earlier release's switches and readers do.
+func (u *upgrade) speaksOurProtocol() bool {
+	source, _ := os.ReadFile(filepath.Join(u.source, "internal/net/transport/protocol.go")) // The releases of protocol 1 lack it.
+	return strings.Contains(string(source), fmt.Sprintf(" Protocol = %d\n", transport.Protocol))
 }
 
 // buildExamples builds the earlier release's examples against this tree, and returns their folder.

@@ -82,7 +82,7 @@ func (g *Gateway) shake(ctx context.Context, conn *tls.Conn) *stream {
 		err = transport.CheckProtocol(conn.ConnectionState())
 	}
 	if err != nil {
-		if other, mismatched := transport.Mismatch(err); mismatched {
+		if other, mismatched := errors.AsType[transport.ProtocolError](err); mismatched {
 			warnMismatch.Do(func() { g.config.Log.Warn("refusing a switch's agent", "address", conn.RemoteAddr(), "reason", other) })
 		}
 		return nil

@@ -23,7 +23,7 @@ func Canvass(ctx context.Context, self *transport.Identity, dial transport.DialF
 		return nil
 	}
 	defer closeWith(ctx, raw)()
-	config := self.Client(peer.Key.Public().Array())
+	config := self.AmongPeers().Client(peer.Key.Public().Array())
 	config.NextProtos = []string{canvassProtocol}
 	conn, answer := tls.Client(raw, config), new(pb.Testimony)
 	_, _ = conn.Write(transport.AppendMessage(nil, lineage.Since(lineage.Roster().Epoch - 1)[0])) // A failure is met again in reading.

@@ -3,6 +3,7 @@ package mesh
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"time"
 
@@ -89,7 +90,7 @@ func (m *Mesh) connect(p *peer, channel Channel) *tls.Conn {
 
 func (m *Mesh) attempt(ctx context.Context, p *peer, channel Channel, answered chan<- struct{}, connected chan<- *tls.Conn, failed chan<- error) {
 	conn, err := m.dial(ctx, p, channel, answered)
-	other, mismatched := transport.Mismatch(err)
+	other, mismatched := errors.AsType[transport.ProtocolError](err)
 	if p.otherProtocol.Store(other.Theirs); mismatched {
 		err = other
 	}

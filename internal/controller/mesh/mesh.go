@@ -81,6 +81,7 @@ type peer struct {
 
 // New starts dialling the members of a roster.
 func New(config Config, roster *cert.Roster) *Mesh {
+	config.Identity = config.Identity.AmongPeers()
 	m := &Mesh{config: config}
 	m.ctx, m.stop = context.WithCancel(context.Background())
 	m.peers.Store(new([]*peer))

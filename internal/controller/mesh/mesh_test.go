@@ -289,7 +289,7 @@ func call(t *testing.T, id *transport.Identity, to cert.Member) (*tls.Conn, erro
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = raw.Close() })
-	config := id.Client(to.Key.Public().Array())
+	config := id.AmongPeers().Client(to.Key.Public().Array())
 	config.NextProtos = protocols[Bulk:] // The tests call as a later member.
 	conn := tls.Client(raw, config)
 	first := make([]byte, 1)
@@ -504,12 +504,12 @@ func TestAPeerWithAnotherProtocolIsNamed(t *testing.T) {
 		roster.Members = append(roster.Members, cert.Member{ID: ident.Member(i + 1), Key: keys.NewVerifier(key.Public()), PeerAddress: listener.Addr().String()})
 	}
 	config := transport.NewIdentity(other).Server(func(transport.Key) error { return nil })
-	config.NextProtos = []string{"cairn-peer/3", "cairn-bulk/3"}
+	config.NextProtos = protocols[:]
 	go transport.Accept(t.Context(), listener, func(raw net.Conn) {
 		defer raw.Close()
 		_ = tls.Server(raw, config).HandshakeContext(t.Context())
 	})
 	m := New(Config{Self: 1, Identity: transport.NewIdentity(own), Dial: transport.TCP{}.Dial, Log: slog.New(slog.DiscardHandler)}, roster)
 	defer m.Close()
-	until(t, func() bool { return m.Links()[0].OtherProtocol == transport.FirstProtocol })
+	until(t, func() bool { return m.Links()[0].OtherProtocol == transport.Protocol })
 }

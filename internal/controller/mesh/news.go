@@ -22,7 +22,7 @@ func News(ctx context.Context, self *transport.Identity, dial transport.DialFunc
 		return lineage
 	}
 	defer closeWith(ctx, raw)()
-	config := self.Client(peer.Key.Public().Array())
+	config := self.AmongPeers().Client(peer.Key.Public().Array())
 	config.NextProtos = []string{newsProtocol}
 	conn := tls.Client(raw, config)
 	_ = binary.Write(conn, binary.BigEndian, lineage.Roster().Epoch) // A failure is met again in reading.

@@ -34,25 +34,19 @@ func (later) RoundTrip(r *http.Request) (*http.Response, error) {
 
 func TestOverHTTPAMismatchNamesBothProtocolsAndPlainCallersAreServed(t *testing.T) {
 	_, handler := pbconnect.NewViewServiceHandler(statusOnly{})
-	present, first := httptest.NewServer(web.Speaking(handler)), httptest.NewServer(handler)
+	present := httptest.NewServer(web.Speaking(handler))
 	defer present.Close()
-	defer first.Close()
 	uncompressed := &http.Client{Transport: &http.Transport{DisableCompression: true}}
 	for name, c := range map[string]struct {
 		client pbconnect.ViewServiceClient
 		other  string
 	}{
-		"the same":        {Mirror(present.URL, ident.Cluster{}, keys.Generate[keys.Reader]()), ""},
-		"a plain caller":  {pbconnect.NewViewServiceClient(uncompressed, present.URL), ""},
-		"gRPC-Web":        {pbconnect.NewViewServiceClient(uncompressed, present.URL, connect.WithGRPCWeb(), limits(maxResponse)), ""},
-		"an older mirror": {Mirror(first.URL, ident.Cluster{}, keys.Generate[keys.Reader]()), "protocol 1"},
-		"an older client": {pbconnect.NewViewServiceClient(uncompressed, present.URL, limits(maxResponse)), "protocol 1"},
-		"a later client":  {pbconnect.NewViewServiceClient(&http.Client{Transport: later{}}, present.URL), "protocol 9"},
+		"the same":       {Mirror(present.URL, ident.Cluster{}, keys.Generate[keys.Reader]()), ""},
+		"a plain caller": {pbconnect.NewViewServiceClient(uncompressed, present.URL), ""},
+		"gRPC-Web":       {pbconnect.NewViewServiceClient(uncompressed, present.URL, connect.WithGRPCWeb(), limits(maxResponse)), ""},
+		"a later client": {pbconnect.NewViewServiceClient(&http.Client{Transport: later{}}, present.URL), "protocol 9"},
 	} {
 		_, err := c.client.Status(t.Context(), &pb.StatusRequest{})
-		if name == "an older client" && err == nil { // It is told from a plain caller only where it would check the answer.
-			_, err = c.client.Prove(t.Context(), new(pb.ProveRequest))
-		}
 		if (err == nil) != (c.other == "") || err != nil && (!strings.Contains(err.Error(), c.other) || !strings.Contains(err.Error(), "protocol 2")) {
 			t.Errorf("%s: %v", name, err)
 		}

@@ -92,18 +92,11 @@ type stating struct {
 func (s stating) RoundTrip(r *http.Request) (*http.Response, error) {
 	r = r.Clone(r.Context())
 	r.Header.Set(transport.ProtocolHeader, strconv.Itoa(transport.Protocol))
-	if s.cluster == "" {
-		return s.RoundTripper.RoundTrip(r) // The controller's certificate has stated its protocol.
+	if s.cluster != "" {
+		r.Header.Set(ClusterHeader, s.cluster)
+		r.Header.Set(TokenHeader, s.token())
 	}
-	r.Header.Set(ClusterHeader, s.cluster)
-	r.Header.Set(TokenHeader, s.token())
-	response, err := s.RoundTripper.RoundTrip(r)
-	// A mirror that knows the header refuses the call itself. An error without it may be a proxy's.
-	if err == nil && response.StatusCode == http.StatusOK && response.Header.Get(transport.ProtocolHeader) == "" {
-		_ = response.Body.Close()
-		return nil, transport.ProtocolError{Theirs: transport.FirstProtocol}
-	}
-	return response, err
+	return s.RoundTripper.RoundTrip(r)
 }
 
 // Mirror reaches a cluster's mirror at a URL, or over plain HTTP at a host and port.

@@ -1,10 +1,8 @@
 package transport
 
 import (
-	"crypto/rand"
 	"crypto/tls"
-	"crypto/x509"
-	"math/big"
+	"errors"
 	"net"
 	"testing"
 
@@ -13,32 +11,28 @@ import (
 )
 
 func TestACallerLearnsTheProtocolThatItCannotSpeak(t *testing.T) {
+	key := keys.Generate[keys.Controller]()
+	called, caller := NewIdentity(key), NewIdentity(keys.Generate[keys.Controller]())
 	for name, c := range map[string]struct {
-		serial int64
-		names  []string
-		want   int64
+		caller, called *Identity
+		want           ProtocolError
 	}{
-		"the same":                    {serial: Protocol},
-		"a later one":                 {serial: Protocol + 1, want: Protocol + 1},
-		"the first":                   {serial: FirstProtocol, want: FirstProtocol},
-		"the first, by its own names": {serial: FirstProtocol, names: []string{"cairn-peer/3"}, want: FirstProtocol},
+		"the same":      {caller, called, ProtocolError{}},
+		"a later one":   {caller, newIdentity(key.Signer(), 9), ProtocolError{9, Protocol}},
+		"the first":     {caller, newIdentity(key.Signer(), 1), ProtocolError{1, Protocol}},
+		"two peers":     {caller.AmongPeers(), called.AmongPeers(), ProtocolError{}},
+		"an older peer": {caller.AmongPeers(), called, ProtocolError{Protocol, PeerProtocol}},
+		"a newer peer":  {caller, called.AmongPeers(), ProtocolError{PeerProtocol, Protocol}},
 	} {
-		key := keys.Generate[keys.Controller]()
-		template := &x509.Certificate{SerialNumber: big.NewInt(c.serial)}
-		der := must.Get(x509.CreateCertificate(rand.Reader, template, template, key.Signer().Public(), key.Signer()))
-		server := (&Identity{tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key.Signer()}}).Server(func(Key) error { return nil })
-		client := NewIdentity(keys.Generate[keys.Reader]()).Client(key.Public().Array())
-		server.NextProtos, client.NextProtos = c.names, []string{"cairn-peer"}
-
 		l := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 		go Accept(t.Context(), l, func(raw net.Conn) {
 			defer raw.Close()
-			_ = tls.Server(raw, server).HandshakeContext(t.Context())
+			_ = tls.Server(raw, c.called.Server(func(Key) error { return nil })).HandshakeContext(t.Context())
 		})
 		raw := must.Get(net.Dial("tcp", l.Addr().String()))
-		err := tls.Client(raw, client).HandshakeContext(t.Context())
-		if other, _ := Mismatch(err); other.Theirs != c.want || (err == nil) != (c.want == 0) {
-			t.Errorf("%s: protocol %d, from %v", name, other.Theirs, err)
+		err := tls.Client(raw, c.caller.Client(key.Public().Array())).HandshakeContext(t.Context())
+		if other, _ := errors.AsType[ProtocolError](err); other != c.want || (err == nil) != (c.want == ProtocolError{}) {
+			t.Errorf("%s: %+v, from %v", name, other, err)
 		}
 		must.Pass(t, raw.Close())
 	}

@@ -21,18 +21,28 @@ import (
 type Key = [keys.PublicSize]byte
 
 // Identity is one party's self-signed certificate. Make it once, and use it for many connections.
-type Identity struct{ certificate tls.Certificate }
+type Identity struct {
+	certificate tls.Certificate
+	signer      crypto.Signer
+	protocol    int64
+}
 
 // NewIdentity wraps a key in a certificate. Only the key and the Protocol in it matter: names and dates are never
 // read, because the plan says which keys are trusted, and for how long.
 func NewIdentity[R keys.Role](key keys.Private[R]) *Identity {
-	signer := key.Signer()
-	return &Identity{tls.Certificate{Certificate: [][]byte{selfSign(signer)}, PrivateKey: signer}}
+	return newIdentity(key.Signer(), Protocol)
 }
 
-func selfSign(signer crypto.Signer) []byte {
+// AmongPeers returns the same key's identity for the connections between controllers, which states and demands PeerProtocol.
+func (id *Identity) AmongPeers() *Identity { return newIdentity(id.signer, PeerProtocol) }
+
+func newIdentity(signer crypto.Signer, protocol int64) *Identity {
+	return &Identity{tls.Certificate{Certificate: [][]byte{selfSign(signer, protocol)}, PrivateKey: signer}, signer, protocol}
+}
+
+func selfSign(signer crypto.Signer, protocol int64) []byte {
 	template := &x509.Certificate{
-		SerialNumber: big.NewInt(Protocol),
+		SerialNumber: big.NewInt(protocol),
 		Subject:      pkix.Name{CommonName: "cairn"},
 		NotBefore:    time.Unix(0, 0),
 		NotAfter:     time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC),
@@ -55,7 +65,7 @@ func (id *Identity) Server(admit func(Key) error) *tls.Config {
 	return config
 }
 
-// Client returns the configuration for a connection to the holder of one key, who must speak Protocol.
+// Client returns the configuration for a connection to the holder of one key, who must speak this identity's protocol.
 func (id *Identity) Client(server Key) *tls.Config {
 	config := id.config(func(key Key) error {
 		if key != server {
@@ -67,7 +77,9 @@ func (id *Identity) Client(server Key) *tls.Config {
 	// server holds the certificate's key, and VerifyConnection still runs.
 	config.InsecureSkipVerify = true
 	verifyKey := config.VerifyConnection
-	config.VerifyConnection = func(state tls.ConnectionState) error { return cmp.Or(verifyKey(state), CheckProtocol(state)) }
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		return cmp.Or(verifyKey(state), checkProtocol(state, id.protocol))
+	}
 	return config
 }
 

@@ -195,11 +195,6 @@ func (s *service) Status(context.Context, *pb.StatusRequest) (*pb.ServerStatus, 
 }
 
 func (s *service) Head(ctx context.Context, req *pb.HeadRequest) (*pb.HeadResponse, error) {
-	if call, ok := connect.CallInfoForHandlerContext(ctx); ok && req.Epoch != 0 { // Only a caller that checks answers names its epoch.
-		if err := web.RefuseFirst(call.RequestHeader()); err != nil {
-			return nil, err
-		}
-	}
 	if req.Certificate && s.Feed != nil {
 		if err := s.Feed.polls.pass(ctx, readerOf(ctx), pollCost); err != nil {
 			return nil, err

@@ -8,12 +8,13 @@ import "fmt"
 // the entry that moves the view there. Older rules serve only to replay stored blocks.
 type Rules uint8
 
-// The versions. To add one, raise transport.Protocol too: controllers that connect must make the same blocks.
+// The versions. To add one, raise transport.PeerProtocol too: controllers that connect must make the same blocks.
 const (
 	Rules1 Rules = 1 + iota
 	Rules2
+	Rules3
 
-	CurrentRules = Rules2
+	CurrentRules = Rules3
 )
 
 // Entry returns the entry that moves a view to these rules. Nobody signs or sends it. Each voter puts it in

@@ -33,7 +33,8 @@ func TestTheRollCallsOfTheFirstRulesReplayAndGiveWay(t *testing.T) {
 		{"no heartbeat", evidence.Rules1, nil, 0},
 		{"plain", evidence.Rules1, []*pb.Observation{plain}, 16},
 		{"paced", evidence.Rules1, []*pb.Observation{paced}, 10},
-		{"the present rules", evidence.Rules2, nil, 10},
+		{"the second rules", evidence.Rules2, nil, 10},
+		{"the present rules", evidence.CurrentRules, nil, 10},
 	} {
 		n.Rules = era.rules
 		n.Commit(n.S[1].Report(era.heartbeat...))
