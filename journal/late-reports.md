@@ -57,6 +57,7 @@ A second pair with the liars, on a slightly later build, gave 598; 779 before an
 
 A first wait that the switch lengthens from its own history was not built. A liar would get the longer wait after any outage, and most switches report too seldom to learn.
 
-## A fix that is not in the release
+## A fix that missed the release
 
-e1c34975 keeps a switch that waits for credit in an outage from backing off to 6.4 s, and restores two tests of carriers in an outage. It came after the final figures and the last independent check, so it was taken back out. It needs a drill of its own.
+e1c34975 keeps a switch that waits for credit in an outage from backing off to 6.4 s. It came after the final figures and the last independent check, so it was taken out of 13b75d06.
+It is back: see [switch-late-after-outage](bugs/switch-late-after-outage.md).

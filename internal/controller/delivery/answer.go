@@ -117,7 +117,9 @@ func (s *shard) query(a *account, path Path, q *pb.RecordQuery) bool {
 
 // probed answers a probe. It asks how the switch came by a roster that the epoch's recovery order knows nothing of.
 func (s *shard) probed(a *account, answer *pb.HomeMessage, p *pb.SwitchProbe) {
-	answer.Echo = p.Sent
+	if answer.Echo = p.Sent; answer.Refusal == nil && !s.writable(s.now) {
+		answer.Refusal = &pb.ReportRefusal{Reason: pb.RefusalReason_REFUSAL_REASON_STALE}
+	}
 	if before := s.lineage.BeforeOrder(); before != nil && len(p.Roster) > 0 && !s.lineage.Knows(p.Roster) {
 		answer.TestifySince = new(before.Roster().Epoch)
 	}

@@ -52,3 +52,13 @@ func TestAConvictionIsProvedToABusyNetworkByDegrees(t *testing.T) {
 		}
 	}
 }
+
+// A switch that took it for slow would back off, and be late for the outage's end.
+func TestAStaleControllerSaysSoToAProbe(t *testing.T) {
+	o := newOffice(t, 3)
+	o.stale = true
+	o.run(tick)
+	if o.send(0, &pb.SwitchMessage{Probe: &pb.SwitchProbe{Sent: 1}}); o.only(0).Refusal.GetReason() != pb.RefusalReason_REFUSAL_REASON_STALE {
+		t.Error("it seems to be at work")
+	}
+}

@@ -18,6 +18,8 @@ const (
 	// Later waits double from retryAgain, and are cut by up to a quarter at random. In an outage they stop at retryLimit, as the
 	// controllers have nothing else to do. While those are at work and only slow, they go on to patienceLimit.
 	retryAgain, retryLimit, patienceLimit = 280 * time.Millisecond, 800 * time.Millisecond, 6400 * time.Millisecond
+	// In an outage, a carrier that answers stays for stayFor retries. Each that has had the place will submit the reports.
+	stayFor = 8
 
 	// A switch that has had no word for creditLasts has its resting credit again.
 	creditLasts = 2 * time.Second
@@ -210,10 +212,15 @@ func (c *courier) tick(now time.Time, stoodBy bool) (retry bool) {
 		c.unheard++
 	}
 	carrier := c.find(c.carrier())
-	if c.waits {
+	outage := c.tries > c.homes && !slices.ContainsFunc(c.all, func(k contact) bool { return k.working })
+	if c.waits && (!outage || c.tries%stayFor == 0) {
 		if carrier.failedAt = now; !stoodBy || c.tries > 1 && !carrier.quiet(now) {
 			c.setCarrier(now, c.after(carrier.id))
 		}
+	}
+	// One that answers holds the reports, and submits them the moment that it has a quorum again.
+	for c.waits && outage && !c.find(c.carrier()).inReach && c.inReach(len(c.all)) > 0 {
+		c.setCarrier(now, c.after(c.carrier()))
 	}
 	longest := max(c.pause/2, c.longest)
 	if c.nearlyAll(func(k *contact) bool { return k.working }) {
