@@ -206,7 +206,9 @@ type RecoveryTerms struct {
 	// The last time at which a controller takes the order, by its own clock. With 0 there is none.
 	ApplyBy int64 `protobuf:"varint,6,opt,name=apply_by,json=applyBy,proto3" json:"apply_by,omitempty"`
 	// The time of the draft, by the clock that chose the start, the expiry and the end of the loss.
-	Drafted       int64 `protobuf:"varint,7,opt,name=drafted,proto3" json:"drafted,omitempty"`
+	Drafted int64 `protobuf:"varint,7,opt,name=drafted,proto3" json:"drafted,omitempty"`
+	// How many of the survivors may lie. It sets how many must consent to the order, and how many must renounce it.
+	Liars         uint32 `protobuf:"varint,8,opt,name=liars,proto3" json:"liars,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -286,6 +288,13 @@ func (x *RecoveryTerms) GetApplyBy() int64 {
 func (x *RecoveryTerms) GetDrafted() int64 {
 	if x != nil {
 		return x.Drafted
+	}
+	return 0
+}
+
+func (x *RecoveryTerms) GetLiars() uint32 {
+	if x != nil {
+		return x.Liars
 	}
 	return 0
 }
@@ -1275,8 +1284,10 @@ func (*EpochChange_Recovery) isEpochChange_Proof() {}
 
 // EpochNews leads another party to a later epoch. Its last change, if a recovery, has its first certificate.
 type EpochNews struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Changes       []*EpochChange         `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Changes []*EpochChange         `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	// Between the members of an order that has no block yet: as much of its decision as the sender has.
+	Decision      *OrderDecision `protobuf:"bytes,2,opt,name=decision,proto3" json:"decision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1318,6 +1329,13 @@ func (x *EpochNews) GetChanges() []*EpochChange {
 	return nil
 }
 
+func (x *EpochNews) GetDecision() *OrderDecision {
+	if x != nil {
+		return x.Decision
+	}
+	return nil
+}
+
 // Recovery is the operators' order to start a new epoch from a given view.
 type Recovery struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1327,7 +1345,9 @@ type Recovery struct {
 	Signatures []*OperatorSignature   `protobuf:"bytes,4,rep,name=signatures,proto3" json:"signatures,omitempty"`
 	// A commit certificate of the new epoch, which shows that the order was carried out. The operators
 	// do not sign it. Until there is one, nobody passes the order on.
-	First         *Certificate `protobuf:"bytes,5,opt,name=first,proto3" json:"first,omitempty"`
+	First *Certificate `protobuf:"bytes,5,opt,name=first,proto3" json:"first,omitempty"`
+	// The operators do not sign this either. Nobody votes in the epoch until it is whole, so a first certificate stands for it.
+	Decision      *OrderDecision `protobuf:"bytes,6,opt,name=decision,proto3" json:"decision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1397,6 +1417,121 @@ func (x *Recovery) GetFirst() *Certificate {
 	return nil
 }
 
+func (x *Recovery) GetDecision() *OrderDecision {
+	if x != nil {
+		return x.Decision
+	}
+	return nil
+}
+
+// OrderDecision is the controllers' word that a recovery order is carried out.
+type OrderDecision struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By these, the survivors that gave their evidence unsealed vote no more in the old epoch.
+	Promises []*Word `protobuf:"bytes,1,rep,name=promises,proto3" json:"promises,omitempty"`
+	// By these, their signers will never renounce the order.
+	Consents      []*Word `protobuf:"bytes,2,rep,name=consents,proto3" json:"consents,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OrderDecision) Reset() {
+	*x = OrderDecision{}
+	mi := &file_cairn_v1_cert_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OrderDecision) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OrderDecision) ProtoMessage() {}
+
+func (x *OrderDecision) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_cert_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OrderDecision.ProtoReflect.Descriptor instead.
+func (*OrderDecision) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *OrderDecision) GetPromises() []*Word {
+	if x != nil {
+		return x.Promises
+	}
+	return nil
+}
+
+func (x *OrderDecision) GetConsents() []*Word {
+	if x != nil {
+		return x.Consents
+	}
+	return nil
+}
+
+// Word is a controller's signature of a recovery order.
+type Word struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Member        uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
+	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Word) Reset() {
+	*x = Word{}
+	mi := &file_cairn_v1_cert_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Word) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Word) ProtoMessage() {}
+
+func (x *Word) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_cert_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Word.ProtoReflect.Descriptor instead.
+func (*Word) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Word) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *Word) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 // OperatorSignature is one operator's signature, with the key that made it.
 type OperatorSignature struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1408,7 +1543,7 @@ type OperatorSignature struct {
 
 func (x *OperatorSignature) Reset() {
 	*x = OperatorSignature{}
-	mi := &file_cairn_v1_cert_proto_msgTypes[17]
+	mi := &file_cairn_v1_cert_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1555,7 @@ func (x *OperatorSignature) String() string {
 func (*OperatorSignature) ProtoMessage() {}
 
 func (x *OperatorSignature) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_cert_proto_msgTypes[17]
+	mi := &file_cairn_v1_cert_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1568,7 @@ func (x *OperatorSignature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperatorSignature.ProtoReflect.Descriptor instead.
 func (*OperatorSignature) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{17}
+	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *OperatorSignature) GetKey() []byte {
@@ -1464,7 +1599,7 @@ type Trust struct {
 
 func (x *Trust) Reset() {
 	*x = Trust{}
-	mi := &file_cairn_v1_cert_proto_msgTypes[18]
+	mi := &file_cairn_v1_cert_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1476,7 +1611,7 @@ func (x *Trust) String() string {
 func (*Trust) ProtoMessage() {}
 
 func (x *Trust) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_cert_proto_msgTypes[18]
+	mi := &file_cairn_v1_cert_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1489,7 +1624,7 @@ func (x *Trust) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trust.ProtoReflect.Descriptor instead.
 func (*Trust) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{18}
+	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Trust) GetFormat() uint32 {
@@ -1526,14 +1661,16 @@ type Testimony struct {
 	// Its newest commit certificate.
 	Newest *Certificate `protobuf:"bytes,1,opt,name=newest,proto3" json:"newest,omitempty"`
 	// The changes that it has followed since that membership.
-	Changes       []*EpochChange `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
+	Changes []*EpochChange `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
+	// The oldest commit certificate that it has of a version which the order neither keeps nor gives up.
+	FirstLost     *Certificate `protobuf:"bytes,3,opt,name=first_lost,json=firstLost,proto3" json:"first_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Testimony) Reset() {
 	*x = Testimony{}
-	mi := &file_cairn_v1_cert_proto_msgTypes[19]
+	mi := &file_cairn_v1_cert_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1682,7 @@ func (x *Testimony) String() string {
 func (*Testimony) ProtoMessage() {}
 
 func (x *Testimony) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_cert_proto_msgTypes[19]
+	mi := &file_cairn_v1_cert_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1695,7 @@ func (x *Testimony) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Testimony.ProtoReflect.Descriptor instead.
 func (*Testimony) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{19}
+	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Testimony) GetNewest() *Certificate {
@@ -1571,6 +1708,13 @@ func (x *Testimony) GetNewest() *Certificate {
 func (x *Testimony) GetChanges() []*EpochChange {
 	if x != nil {
 		return x.Changes
+	}
+	return nil
+}
+
+func (x *Testimony) GetFirstLost() *Certificate {
+	if x != nil {
+		return x.FirstLost
 	}
 	return nil
 }
@@ -1588,7 +1732,7 @@ const file_cairn_v1_cert_proto_rawDesc = "" +
 	"\rlast_recovery\x18\x05 \x01(\x04R\flastRecovery\x12%\n" +
 	"\x0erecovered_from\x18\x06 \x01(\fR\rrecoveredFrom\x12-\n" +
 	"\x05terms\x18\a \x01(\v2\x17.cairn.v1.RecoveryTermsR\x05terms\x12\x16\n" +
-	"\x06format\x18\b \x01(\rR\x06format\"\xf8\x01\n" +
+	"\x06format\x18\b \x01(\rR\x06format\"\x8e\x02\n" +
 	"\rRecoveryTerms\x12\x1a\n" +
 	"\bfounders\x18\x01 \x01(\fR\bfounders\x12\x1d\n" +
 	"\n" +
@@ -1597,7 +1741,8 @@ const file_cairn_v1_cert_proto_rawDesc = "" +
 	"\x05start\x18\x04 \x01(\x04R\x05start\x12/\n" +
 	"\afollows\x18\x05 \x03(\v2\x15.cairn.v1.PredecessorR\afollows\x12\x19\n" +
 	"\bapply_by\x18\x06 \x01(\x03R\aapplyBy\x12\x18\n" +
-	"\adrafted\x18\a \x01(\x03R\adrafted\"9\n" +
+	"\adrafted\x18\a \x01(\x03R\adrafted\x12\x14\n" +
+	"\x05liars\x18\b \x01(\rR\x05liars\"9\n" +
 	"\vPredecessor\x12\x16\n" +
 	"\x06roster\x18\x01 \x01(\fR\x06roster\x12\x12\n" +
 	"\x04kept\x18\x02 \x01(\x04R\x04kept\"x\n" +
@@ -1669,9 +1814,10 @@ const file_cairn_v1_cert_proto_rawDesc = "" +
 	"\x06roster\x18\x01 \x01(\fR\x06roster\x129\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x15.cairn.v1.CertificateH\x00R\vcertificate\x120\n" +
 	"\brecovery\x18\x03 \x01(\v2\x12.cairn.v1.RecoveryH\x00R\brecoveryB\a\n" +
-	"\x05proof\"<\n" +
+	"\x05proof\"q\n" +
 	"\tEpochNews\x12/\n" +
-	"\achanges\x18\x01 \x03(\v2\x15.cairn.v1.EpochChangeR\achanges\"\xb6\x01\n" +
+	"\achanges\x18\x01 \x03(\v2\x15.cairn.v1.EpochChangeR\achanges\x123\n" +
+	"\bdecision\x18\x02 \x01(\v2\x17.cairn.v1.OrderDecisionR\bdecision\"\xeb\x01\n" +
 	"\bRecovery\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x12\n" +
@@ -1679,7 +1825,14 @@ const file_cairn_v1_cert_proto_rawDesc = "" +
 	"\n" +
 	"signatures\x18\x04 \x03(\v2\x1b.cairn.v1.OperatorSignatureR\n" +
 	"signatures\x12+\n" +
-	"\x05first\x18\x05 \x01(\v2\x15.cairn.v1.CertificateR\x05first\"C\n" +
+	"\x05first\x18\x05 \x01(\v2\x15.cairn.v1.CertificateR\x05first\x123\n" +
+	"\bdecision\x18\x06 \x01(\v2\x17.cairn.v1.OrderDecisionR\bdecision\"g\n" +
+	"\rOrderDecision\x12*\n" +
+	"\bpromises\x18\x01 \x03(\v2\x0e.cairn.v1.WordR\bpromises\x12*\n" +
+	"\bconsents\x18\x02 \x03(\v2\x0e.cairn.v1.WordR\bconsents\"<\n" +
+	"\x04Word\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\rR\x06member\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"C\n" +
 	"\x11OperatorSignature\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x82\x01\n" +
@@ -1687,10 +1840,12 @@ const file_cairn_v1_cert_proto_rawDesc = "" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\fR\acluster\x12\x16\n" +
 	"\x06roster\x18\x03 \x01(\fR\x06roster\x12/\n" +
-	"\achanges\x18\x04 \x03(\v2\x15.cairn.v1.EpochChangeR\achanges\"k\n" +
+	"\achanges\x18\x04 \x03(\v2\x15.cairn.v1.EpochChangeR\achanges\"\xa1\x01\n" +
 	"\tTestimony\x12-\n" +
 	"\x06newest\x18\x01 \x01(\v2\x15.cairn.v1.CertificateR\x06newest\x12/\n" +
-	"\achanges\x18\x02 \x03(\v2\x15.cairn.v1.EpochChangeR\achanges*\x83\x01\n" +
+	"\achanges\x18\x02 \x03(\v2\x15.cairn.v1.EpochChangeR\achanges\x124\n" +
+	"\n" +
+	"first_lost\x18\x03 \x01(\v2\x15.cairn.v1.CertificateR\tfirstLost*\x83\x01\n" +
 	"\bVoteKind\x12\x19\n" +
 	"\x15VOTE_KIND_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11VOTE_KIND_PREPARE\x10\x01\x12\x14\n" +
@@ -1711,7 +1866,7 @@ func file_cairn_v1_cert_proto_rawDescGZIP() []byte {
 }
 
 var file_cairn_v1_cert_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cairn_v1_cert_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_cairn_v1_cert_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_cairn_v1_cert_proto_goTypes = []any{
 	(VoteKind)(0),             // 0: cairn.v1.VoteKind
 	(*Roster)(nil),            // 1: cairn.v1.Roster
@@ -1731,9 +1886,11 @@ var file_cairn_v1_cert_proto_goTypes = []any{
 	(*EpochChange)(nil),       // 15: cairn.v1.EpochChange
 	(*EpochNews)(nil),         // 16: cairn.v1.EpochNews
 	(*Recovery)(nil),          // 17: cairn.v1.Recovery
-	(*OperatorSignature)(nil), // 18: cairn.v1.OperatorSignature
-	(*Trust)(nil),             // 19: cairn.v1.Trust
-	(*Testimony)(nil),         // 20: cairn.v1.Testimony
+	(*OrderDecision)(nil),     // 18: cairn.v1.OrderDecision
+	(*Word)(nil),              // 19: cairn.v1.Word
+	(*OperatorSignature)(nil), // 20: cairn.v1.OperatorSignature
+	(*Trust)(nil),             // 21: cairn.v1.Trust
+	(*Testimony)(nil),         // 22: cairn.v1.Testimony
 }
 var file_cairn_v1_cert_proto_depIdxs = []int32{
 	5,  // 0: cairn.v1.Roster.members:type_name -> cairn.v1.Member
@@ -1753,16 +1910,21 @@ var file_cairn_v1_cert_proto_depIdxs = []int32{
 	9,  // 14: cairn.v1.EpochChange.certificate:type_name -> cairn.v1.Certificate
 	17, // 15: cairn.v1.EpochChange.recovery:type_name -> cairn.v1.Recovery
 	15, // 16: cairn.v1.EpochNews.changes:type_name -> cairn.v1.EpochChange
-	18, // 17: cairn.v1.Recovery.signatures:type_name -> cairn.v1.OperatorSignature
-	9,  // 18: cairn.v1.Recovery.first:type_name -> cairn.v1.Certificate
-	15, // 19: cairn.v1.Trust.changes:type_name -> cairn.v1.EpochChange
-	9,  // 20: cairn.v1.Testimony.newest:type_name -> cairn.v1.Certificate
-	15, // 21: cairn.v1.Testimony.changes:type_name -> cairn.v1.EpochChange
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	18, // 17: cairn.v1.EpochNews.decision:type_name -> cairn.v1.OrderDecision
+	20, // 18: cairn.v1.Recovery.signatures:type_name -> cairn.v1.OperatorSignature
+	9,  // 19: cairn.v1.Recovery.first:type_name -> cairn.v1.Certificate
+	18, // 20: cairn.v1.Recovery.decision:type_name -> cairn.v1.OrderDecision
+	19, // 21: cairn.v1.OrderDecision.promises:type_name -> cairn.v1.Word
+	19, // 22: cairn.v1.OrderDecision.consents:type_name -> cairn.v1.Word
+	15, // 23: cairn.v1.Trust.changes:type_name -> cairn.v1.EpochChange
+	9,  // 24: cairn.v1.Testimony.newest:type_name -> cairn.v1.Certificate
+	15, // 25: cairn.v1.Testimony.changes:type_name -> cairn.v1.EpochChange
+	9,  // 26: cairn.v1.Testimony.first_lost:type_name -> cairn.v1.Certificate
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_cert_proto_init() }
@@ -1780,7 +1942,7 @@ func file_cairn_v1_cert_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_cert_proto_rawDesc), len(file_cairn_v1_cert_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -21,6 +21,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Stance is a controller's say in the fate of an order. It has only one.
+type Stance int32
+
+const (
+	Stance_STANCE_UNSPECIFIED Stance = 0
+	Stance_STANCE_CONSENTED   Stance = 1
+	Stance_STANCE_RENOUNCED   Stance = 2
+)
+
+// Enum value maps for Stance.
+var (
+	Stance_name = map[int32]string{
+		0: "STANCE_UNSPECIFIED",
+		1: "STANCE_CONSENTED",
+		2: "STANCE_RENOUNCED",
+	}
+	Stance_value = map[string]int32{
+		"STANCE_UNSPECIFIED": 0,
+		"STANCE_CONSENTED":   1,
+		"STANCE_RENOUNCED":   2,
+	}
+)
+
+func (x Stance) Enum() *Stance {
+	p := new(Stance)
+	*p = x
+	return p
+}
+
+func (x Stance) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Stance) Descriptor() protoreflect.EnumDescriptor {
+	return file_cairn_v1_snapshot_proto_enumTypes[0].Descriptor()
+}
+
+func (Stance) Type() protoreflect.EnumType {
+	return &file_cairn_v1_snapshot_proto_enumTypes[0]
+}
+
+func (x Stance) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Stance.Descriptor instead.
+func (Stance) EnumDescriptor() ([]byte, []int) {
+	return file_cairn_v1_snapshot_proto_rawDescGZIP(), []int{0}
+}
+
 // SnapshotManifest is all of a snapshot but the view itself.
 type SnapshotManifest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -40,7 +90,9 @@ type SnapshotManifest struct {
 	Recovery string `protobuf:"bytes,7,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	Seal     string `protobuf:"bytes,8,opt,name=seal,proto3" json:"seal,omitempty"`
 	// What the view has derived about its links, so that a start need not. It may be empty, as it is in a backup.
-	Links         []byte `protobuf:"bytes,9,opt,name=links,proto3" json:"links,omitempty"`
+	Links []byte `protobuf:"bytes,9,opt,name=links,proto3" json:"links,omitempty"`
+	// In a survivor's evidence, what it has said of recoveries.
+	Pledges       []*Pledge `protobuf:"bytes,10,rep,name=pledges,proto3" json:"pledges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -138,6 +190,154 @@ func (x *SnapshotManifest) GetLinks() []byte {
 	return nil
 }
 
+func (x *SnapshotManifest) GetPledges() []*Pledge {
+	if x != nil {
+		return x.Pledges
+	}
+	return nil
+}
+
+// Seal is what a controller has said of each recovery that it had a part in, oldest first.
+type Seal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pledges       []*Pledge              `protobuf:"bytes,1,rep,name=pledges,proto3" json:"pledges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Seal) Reset() {
+	*x = Seal{}
+	mi := &file_cairn_v1_snapshot_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Seal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Seal) ProtoMessage() {}
+
+func (x *Seal) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_snapshot_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Seal.ProtoReflect.Descriptor instead.
+func (*Seal) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_snapshot_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Seal) GetPledges() []*Pledge {
+	if x != nil {
+		return x.Pledges
+	}
+	return nil
+}
+
+// Pledge is a controller's part in one recovery.
+type Pledge struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For a seal by hand: the recovery's name, and a token for this one unbroken sealing.
+	Name  string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Token string `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	// For a signed order: its digest, its first version and the order itself, which a seal of format 1 lacks.
+	Order  []byte       `protobuf:"bytes,3,opt,name=order,proto3" json:"order,omitempty"`
+	Start  uint64       `protobuf:"varint,4,opt,name=start,proto3" json:"start,omitempty"`
+	Change *EpochChange `protobuf:"bytes,5,opt,name=change,proto3" json:"change,omitempty"`
+	// The controller has promised not to vote before the order's epoch, and has not been shown a withdrawal.
+	Promised      bool   `protobuf:"varint,6,opt,name=promised,proto3" json:"promised,omitempty"`
+	Stance        Stance `protobuf:"varint,7,opt,name=stance,proto3,enum=cairn.v1.Stance" json:"stance,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pledge) Reset() {
+	*x = Pledge{}
+	mi := &file_cairn_v1_snapshot_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pledge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pledge) ProtoMessage() {}
+
+func (x *Pledge) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_snapshot_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pledge.ProtoReflect.Descriptor instead.
+func (*Pledge) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_snapshot_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Pledge) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Pledge) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *Pledge) GetOrder() []byte {
+	if x != nil {
+		return x.Order
+	}
+	return nil
+}
+
+func (x *Pledge) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *Pledge) GetChange() *EpochChange {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+func (x *Pledge) GetPromised() bool {
+	if x != nil {
+		return x.Promised
+	}
+	return false
+}
+
+func (x *Pledge) GetStance() Stance {
+	if x != nil {
+		return x.Stance
+	}
+	return Stance_STANCE_UNSPECIFIED
+}
+
 // RecoveryOrder is the file that operators pass round to sign a recovery.
 type RecoveryOrder struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -153,14 +353,17 @@ type RecoveryOrder struct {
 	// A signer's withdrawal of the order, on its way to the survivors.
 	Withdrawal *OperatorSignature `protobuf:"bytes,6,opt,name=withdrawal,proto3" json:"withdrawal,omitempty"`
 	// The changes of the plan that the drafter knows the order to lose, each an encoded SignedPlan. Nobody signs the list.
-	LostChanges   [][]byte `protobuf:"bytes,7,rep,name=lost_changes,json=lostChanges,proto3" json:"lost_changes,omitempty"`
+	LostChanges [][]byte `protobuf:"bytes,7,rep,name=lost_changes,json=lostChanges,proto3" json:"lost_changes,omitempty"`
+	// By member, the signatures by which controllers consent to the order, or renounce it.
+	Consents      map[uint32][]byte `protobuf:"bytes,8,rep,name=consents,proto3" json:"consents,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Renunciations map[uint32][]byte `protobuf:"bytes,9,rep,name=renunciations,proto3" json:"renunciations,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoveryOrder) Reset() {
 	*x = RecoveryOrder{}
-	mi := &file_cairn_v1_snapshot_proto_msgTypes[1]
+	mi := &file_cairn_v1_snapshot_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -172,7 +375,7 @@ func (x *RecoveryOrder) String() string {
 func (*RecoveryOrder) ProtoMessage() {}
 
 func (x *RecoveryOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_snapshot_proto_msgTypes[1]
+	mi := &file_cairn_v1_snapshot_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -185,7 +388,7 @@ func (x *RecoveryOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryOrder.ProtoReflect.Descriptor instead.
 func (*RecoveryOrder) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_snapshot_proto_rawDescGZIP(), []int{1}
+	return file_cairn_v1_snapshot_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RecoveryOrder) GetFormat() uint32 {
@@ -237,6 +440,20 @@ func (x *RecoveryOrder) GetLostChanges() [][]byte {
 	return nil
 }
 
+func (x *RecoveryOrder) GetConsents() map[uint32][]byte {
+	if x != nil {
+		return x.Consents
+	}
+	return nil
+}
+
+func (x *RecoveryOrder) GetRenunciations() map[uint32][]byte {
+	if x != nil {
+		return x.Renunciations
+	}
+	return nil
+}
+
 // ChangeReceipt is what a desk keeps of a change of the plan that it saw certified.
 type ChangeReceipt struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -253,7 +470,7 @@ type ChangeReceipt struct {
 
 func (x *ChangeReceipt) Reset() {
 	*x = ChangeReceipt{}
-	mi := &file_cairn_v1_snapshot_proto_msgTypes[2]
+	mi := &file_cairn_v1_snapshot_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -265,7 +482,7 @@ func (x *ChangeReceipt) String() string {
 func (*ChangeReceipt) ProtoMessage() {}
 
 func (x *ChangeReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_snapshot_proto_msgTypes[2]
+	mi := &file_cairn_v1_snapshot_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -278,7 +495,7 @@ func (x *ChangeReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeReceipt.ProtoReflect.Descriptor instead.
 func (*ChangeReceipt) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_snapshot_proto_rawDescGZIP(), []int{2}
+	return file_cairn_v1_snapshot_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ChangeReceipt) GetFormat() uint32 {
@@ -313,7 +530,7 @@ var File_cairn_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x17cairn/v1/snapshot.proto\x12\bcairn.v1\x1a\x13cairn/v1/cert.proto\x1a\x15cairn/v1/record.proto\"\x9d\x02\n" +
+	"\x17cairn/v1/snapshot.proto\x12\bcairn.v1\x1a\x13cairn/v1/cert.proto\x1a\x15cairn/v1/record.proto\"\xc9\x02\n" +
 	"\x10SnapshotManifest\x12\x16\n" +
 	"\x06header\x18\x01 \x01(\fR\x06header\x127\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x15.cairn.v1.CertificateR\vcertificate\x12\x14\n" +
@@ -323,7 +540,19 @@ const file_cairn_v1_snapshot_proto_rawDesc = "" +
 	"\x06member\x18\x06 \x01(\rR\x06member\x12\x1a\n" +
 	"\brecovery\x18\a \x01(\tR\brecovery\x12\x12\n" +
 	"\x04seal\x18\b \x01(\tR\x04seal\x12\x14\n" +
-	"\x05links\x18\t \x01(\fR\x05links\"\xc0\x03\n" +
+	"\x05links\x18\t \x01(\fR\x05links\x12*\n" +
+	"\apledges\x18\n" +
+	" \x03(\v2\x10.cairn.v1.PledgeR\apledges\"2\n" +
+	"\x04Seal\x12*\n" +
+	"\apledges\x18\x01 \x03(\v2\x10.cairn.v1.PledgeR\apledges\"\xd3\x01\n" +
+	"\x06Pledge\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\x12\x14\n" +
+	"\x05order\x18\x03 \x01(\fR\x05order\x12\x14\n" +
+	"\x05start\x18\x04 \x01(\x04R\x05start\x12-\n" +
+	"\x06change\x18\x05 \x01(\v2\x15.cairn.v1.EpochChangeR\x06change\x12\x1a\n" +
+	"\bpromised\x18\x06 \x01(\bR\bpromised\x12(\n" +
+	"\x06stance\x18\a \x01(\x0e2\x10.cairn.v1.StanceR\x06stance\"\xd4\x05\n" +
 	"\rRecoveryOrder\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05trust\x18\x02 \x01(\fR\x05trust\x12-\n" +
@@ -333,19 +562,31 @@ const file_cairn_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
 	"withdrawal\x18\x06 \x01(\v2\x1b.cairn.v1.OperatorSignatureR\n" +
 	"withdrawal\x12!\n" +
-	"\flost_changes\x18\a \x03(\fR\vlostChanges\x1a8\n" +
+	"\flost_changes\x18\a \x03(\fR\vlostChanges\x12A\n" +
+	"\bconsents\x18\b \x03(\v2%.cairn.v1.RecoveryOrder.ConsentsEntryR\bconsents\x12P\n" +
+	"\rrenunciations\x18\t \x03(\v2*.cairn.v1.RecoveryOrder.RenunciationsEntryR\rrenunciations\x1a8\n" +
 	"\n" +
 	"SealsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a;\n" +
 	"\rPromisesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1a;\n" +
+	"\rConsentsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1a@\n" +
+	"\x12RenunciationsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x8e\x01\n" +
 	"\rChangeReceipt\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05trust\x18\x02 \x01(\fR\x05trust\x127\n" +
 	"\vcertificate\x18\x03 \x01(\v2\x15.cairn.v1.CertificateR\vcertificate\x12\x16\n" +
-	"\x06change\x18\x04 \x01(\fR\x06changeB%Z#github.com/cairn-sdn/cairn/proto/pbb\x06proto3"
+	"\x06change\x18\x04 \x01(\fR\x06change*L\n" +
+	"\x06Stance\x12\x16\n" +
+	"\x12STANCE_UNSPECIFIED\x10\x00\x12\x14\n" +
+	"\x10STANCE_CONSENTED\x10\x01\x12\x14\n" +
+	"\x10STANCE_RENOUNCED\x10\x02B%Z#github.com/cairn-sdn/cairn/proto/pbb\x06proto3"
 
 var (
 	file_cairn_v1_snapshot_proto_rawDescOnce sync.Once
@@ -359,31 +600,43 @@ func file_cairn_v1_snapshot_proto_rawDescGZIP() []byte {
 	return file_cairn_v1_snapshot_proto_rawDescData
 }
 
-var file_cairn_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_cairn_v1_snapshot_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_cairn_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_cairn_v1_snapshot_proto_goTypes = []any{
-	(*SnapshotManifest)(nil),  // 0: cairn.v1.SnapshotManifest
-	(*RecoveryOrder)(nil),     // 1: cairn.v1.RecoveryOrder
-	(*ChangeReceipt)(nil),     // 2: cairn.v1.ChangeReceipt
-	nil,                       // 3: cairn.v1.RecoveryOrder.SealsEntry
-	nil,                       // 4: cairn.v1.RecoveryOrder.PromisesEntry
-	(*Certificate)(nil),       // 5: cairn.v1.Certificate
-	(*Record)(nil),            // 6: cairn.v1.Record
-	(*EpochChange)(nil),       // 7: cairn.v1.EpochChange
-	(*OperatorSignature)(nil), // 8: cairn.v1.OperatorSignature
+	(Stance)(0),               // 0: cairn.v1.Stance
+	(*SnapshotManifest)(nil),  // 1: cairn.v1.SnapshotManifest
+	(*Seal)(nil),              // 2: cairn.v1.Seal
+	(*Pledge)(nil),            // 3: cairn.v1.Pledge
+	(*RecoveryOrder)(nil),     // 4: cairn.v1.RecoveryOrder
+	(*ChangeReceipt)(nil),     // 5: cairn.v1.ChangeReceipt
+	nil,                       // 6: cairn.v1.RecoveryOrder.SealsEntry
+	nil,                       // 7: cairn.v1.RecoveryOrder.PromisesEntry
+	nil,                       // 8: cairn.v1.RecoveryOrder.ConsentsEntry
+	nil,                       // 9: cairn.v1.RecoveryOrder.RenunciationsEntry
+	(*Certificate)(nil),       // 10: cairn.v1.Certificate
+	(*Record)(nil),            // 11: cairn.v1.Record
+	(*EpochChange)(nil),       // 12: cairn.v1.EpochChange
+	(*OperatorSignature)(nil), // 13: cairn.v1.OperatorSignature
 }
 var file_cairn_v1_snapshot_proto_depIdxs = []int32{
-	5, // 0: cairn.v1.SnapshotManifest.certificate:type_name -> cairn.v1.Certificate
-	6, // 1: cairn.v1.SnapshotManifest.records:type_name -> cairn.v1.Record
-	7, // 2: cairn.v1.RecoveryOrder.change:type_name -> cairn.v1.EpochChange
-	3, // 3: cairn.v1.RecoveryOrder.seals:type_name -> cairn.v1.RecoveryOrder.SealsEntry
-	4, // 4: cairn.v1.RecoveryOrder.promises:type_name -> cairn.v1.RecoveryOrder.PromisesEntry
-	8, // 5: cairn.v1.RecoveryOrder.withdrawal:type_name -> cairn.v1.OperatorSignature
-	5, // 6: cairn.v1.ChangeReceipt.certificate:type_name -> cairn.v1.Certificate
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	10, // 0: cairn.v1.SnapshotManifest.certificate:type_name -> cairn.v1.Certificate
+	11, // 1: cairn.v1.SnapshotManifest.records:type_name -> cairn.v1.Record
+	3,  // 2: cairn.v1.SnapshotManifest.pledges:type_name -> cairn.v1.Pledge
+	3,  // 3: cairn.v1.Seal.pledges:type_name -> cairn.v1.Pledge
+	12, // 4: cairn.v1.Pledge.change:type_name -> cairn.v1.EpochChange
+	0,  // 5: cairn.v1.Pledge.stance:type_name -> cairn.v1.Stance
+	12, // 6: cairn.v1.RecoveryOrder.change:type_name -> cairn.v1.EpochChange
+	6,  // 7: cairn.v1.RecoveryOrder.seals:type_name -> cairn.v1.RecoveryOrder.SealsEntry
+	7,  // 8: cairn.v1.RecoveryOrder.promises:type_name -> cairn.v1.RecoveryOrder.PromisesEntry
+	13, // 9: cairn.v1.RecoveryOrder.withdrawal:type_name -> cairn.v1.OperatorSignature
+	8,  // 10: cairn.v1.RecoveryOrder.consents:type_name -> cairn.v1.RecoveryOrder.ConsentsEntry
+	9,  // 11: cairn.v1.RecoveryOrder.renunciations:type_name -> cairn.v1.RecoveryOrder.RenunciationsEntry
+	10, // 12: cairn.v1.ChangeReceipt.certificate:type_name -> cairn.v1.Certificate
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_snapshot_proto_init() }
@@ -398,13 +651,14 @@ func file_cairn_v1_snapshot_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_snapshot_proto_rawDesc), len(file_cairn_v1_snapshot_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   5,
+			NumEnums:      1,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_cairn_v1_snapshot_proto_goTypes,
 		DependencyIndexes: file_cairn_v1_snapshot_proto_depIdxs,
+		EnumInfos:         file_cairn_v1_snapshot_proto_enumTypes,
 		MessageInfos:      file_cairn_v1_snapshot_proto_msgTypes,
 	}.Build()
 	File_cairn_v1_snapshot_proto = out.File
