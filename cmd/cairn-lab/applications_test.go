@@ -146,7 +146,7 @@ func TestApplicationsWriteToARealCluster(t *testing.T) {
 }
 
 func TestADrillChecksWritesWhileTwoControllersLie(t *testing.T) {
-	b := newBench(t, 2, "0,lie,c1,censor", "0,lie,c4,bad-route", "1000,lie,c1,forge", "1000,lie,c4,replay", "2000,lie,c4,stale-read")
+	b := newBench(t, 4, "0,lie,c1,censor", "0,lie,c4,bad-route", "1000,lie,c1,forge", "1000,lie,c4,replay", "2000,lie,c4,stale-read")
 	b.write("net/events.csv", "at_ms,event,switch,port,cost,priority,prefix\n") // After a storm, the drill would wait for the links' holds to end.
 	b.judge("drill", "net", "--out", "out", "--writes", "60", "--applications", "3")
 	var r result.Result

@@ -274,10 +274,9 @@ func (v *verdict) updateWaits(in span) (all waits) {
 	return all
 }
 
-// writeWaits leaves out the rival holders of one key, who slow each other as the manual says.
 func (v *verdict) writeWaits() (all waits) {
 	for _, w := range v.Writes {
-		if wait := w.Ended - w.Began; v.promised(w.Began) && grants[grantOf(w.Application)].holders == 1 && (w.Outcome == saved || wait > promise) {
+		if wait := w.Ended - w.Began; v.promised(w.Began) && (w.Outcome == saved || wait > promise) {
 			all = append(all, wait)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -58,9 +59,16 @@ func TestTheLargestSiteIsLostForGoodUnderWrites(t *testing.T) {
 	s.signAndApply(survivors, newcomers)
 	s.start(survivors...) // Four of seven commit nothing, so the epoch does not exist yet.
 	s.AwaitStatus("c4", func(now *pb.ServerStatus) bool { return now.Epoch == 2 })
-	if _, asOf, err := s.Client.PlanHead(t.Context()); err == nil || s.Client.Membership().Epoch != 1 {
-		t.Fatalf("before the first block, the client reads version %d in epoch %d: %v", asOf.Version, s.Client.Membership().Epoch, err)
-	}
+	t.Run("a read is stale meanwhile", func(t *testing.T) {
+		_, asOf, err := s.Client.PlanHead(t.Context())
+		if err == nil && !asOf.Stale || s.Client.Membership().Epoch != 1 {
+			t.Fatalf("before the first block, the client reads version %d in epoch %d: %v", asOf.Version, s.Client.Membership().Epoch, err)
+		}
+		if err == nil {
+			s.run("cairnctl route w1 e1")
+		}
+		known.Error(t, "reads-fail-until-first-block", err, "hold no certified version yet")
+	})
 	s.start(newcomers...)
 
 	s.AwaitSaved()

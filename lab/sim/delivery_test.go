@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/workload"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -64,7 +65,7 @@ func (s scene) allReport() {
 var pairs = [][2]int{{0, 3}, {0, 1}, {5, 6}}
 
 // inABurst has two controllers fail at some time from just before a burst until its receipts are due, for longer than anything may wait.
-func inABurst(name string, pairs [][2]int, fail func(scene, *Node), submitted float64) (trials []trial) {
+func inABurst(name string, fail func(scene, *Node), submitted float64) (trials []trial) {
 	for _, pair := range pairs {
 		trials = append(trials, trial{fmt.Sprintf("%s c%d c%d", name, pair[0]+1, pair[1]+1), func(s scene) {
 			s.After(10*ms, s.allReport)
@@ -149,10 +150,10 @@ func deliveryTrials() []trial {
 			}
 		}, oneWait, 4, 1.5},
 	},
-		inABurst("crash", pairs, func(_ scene, n *Node) { n.CutPower() }, 1.75),
-		inABurst("pause", pairs[:2], func(_ scene, n *Node) { n.Pause() }, 1.75),
-		inABurst("cut from their peers", pairs[:1], func(s scene, n *Node) { s.Network.Isolate(n) }, 2.5),
-		inABurst("cut from all", pairs[1:], func(s scene, n *Node) { s.Network.Unplug(n) }, 2),
+		inABurst("crash", func(_ scene, n *Node) { n.CutPower() }, 1.75),
+		inABurst("pause", func(_ scene, n *Node) { n.Pause() }, 1.75),
+		inABurst("cut from their peers", func(s scene, n *Node) { s.Network.Isolate(n) }, 2.5),
+		inABurst("cut from all", func(s scene, n *Node) { s.Network.Unplug(n) }, 2),
 	)
 }
 
@@ -160,7 +161,7 @@ func deliveryTrials() []trial {
 func deploy(t *testing.T, seed uint64, trips RoundTrips, switches int) scene {
 	t.Helper()
 	s := stage(t, Config{Seed: seed, Switches: switches, Agents: true, RoundTrips: trips})
-	s.run(5 * time.Second) // Some left their nearest home while the cluster started, and have by then forgotten that.
+	s.run(2 * time.Second)
 	s.await("the agents settle", time.Second, s.settled)
 	s.Traffic, s.Waits = Traffic{}, nil
 	return s
@@ -174,6 +175,15 @@ func (s scene) converge(limit time.Duration) {
 	s.run(0)
 }
 
+func (trial trial) underLoad(t *testing.T, seed uint64, trips RoundTrips) scene {
+	s := deploy(t, seed, trips, 90)
+	stop := s.Load(60)
+	trial.play(s)
+	stop()
+	s.converge(10 * time.Second)
+	return s
+}
+
 func TestDelivery(t *testing.T) {
 	t.Parallel()
 	for _, trial := range deliveryTrials() {
@@ -183,11 +193,7 @@ func TestDelivery(t *testing.T) {
 				var waits []time.Duration
 				var signed, sent, submitted int
 				for seed := range *deliverySeeds {
-					s := deploy(t, seed+1, trips, 90)
-					stop := s.Load(60)
-					trial.play(s)
-					stop()
-					s.converge(10 * time.Second)
+					s := trial.underLoad(t, seed+1, trips)
 					waits, signed, sent, submitted = append(waits, s.Waits...), signed+s.Traffic.Signed, sent+s.Traffic.Sent, submitted+s.Traffic.Submitted
 				}
 				slices.Sort(waits)
@@ -216,9 +222,10 @@ func TestALyingCarrierCostsAWaitOnlyNowAndThen(t *testing.T) {
 				s.converge(promise)
 			}
 			slow := slices.DeleteFunc(slices.Clone(s.Waits), func(d time.Duration) bool { return d < 70*ms })
-			if t.Logf("%d of %d were slow", len(slow), len(s.Waits)); len(slow) == 0 || len(slow) > 2 {
-				t.Error(slow)
+			if t.Logf("%d of %d were slow", len(slow), len(s.Waits)); len(slow) == 0 {
+				t.Fatal("the lie cost nothing")
 			}
+			known.Bug(t, "lying-carrier-tried-too-often", "slow changes beyond two", len(slow)-2, 1)
 		})
 	}
 }

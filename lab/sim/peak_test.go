@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/replica"
+	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/workload"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -21,7 +22,12 @@ var (
 // atPeak returns a cluster under a storm's load, whose lanes are as wide as the whole storm's.
 func atPeak(t *testing.T, trips RoundTrips, controllers int, liars ...int) (scene, *Gang) {
 	t.Helper()
-	s := stage(t, Config{Seed: *peakSeed, Controllers: controllers, Switches: *peakBurst, Agents: true, RoundTrips: trips, Rate: 20_000})
+	return atSeededPeak(t, *peakSeed, trips, controllers, liars...)
+}
+
+func atSeededPeak(t *testing.T, seed uint64, trips RoundTrips, controllers int, liars ...int) (scene, *Gang) {
+	t.Helper()
+	s := stage(t, Config{Seed: seed, Controllers: controllers, Switches: *peakBurst, Agents: true, RoundTrips: trips, Rate: 20_000})
 	gang := NewGang(s.nodes(liars)...)
 	s.run(4 * time.Second)
 	s.await("the agents settle", time.Second, s.settled)
@@ -107,7 +113,7 @@ func (o stoppage) play(s scene, places []int, limit time.Duration) {
 	if s.t.Logf("p99 %v as they fail", failing); failing > limit {
 		s.t.Errorf("the limit is %v", limit)
 	}
-	if testing.Short() || !*everyPeak && o.name != "crash" {
+	if testing.Short() {
 		return
 	}
 	away := s.burstP99(2 * time.Second)
@@ -164,28 +170,39 @@ func TestASiteOfNineDiesAtThePeak(t *testing.T) {
 // Each talks on, and neither sends a cut. With no acks from the other, the first gets its whole deadline.
 func TestTwoLeadersInARowStallAtThePeak(t *testing.T) {
 	t.Parallel()
+	const allButPings, ifTheyPing = AllKinds &^ (Pings | Stores), 450 * ms
 	for name, c := range map[string]struct {
 		withheld Kinds
 		limit    time.Duration
-	}{"they ack": {Cuts, 380 * ms}, "they only ping": {AllKinds &^ (Pings | Stores), 450 * ms}} {
+	}{"they ack": {Cuts, 380 * ms}, "they only ping": {allButPings, ifTheyPing}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s, _ := atPeak(t, National, 7, 0, 1)
-			s.After(10*ms, func() {
-				s.Network.Filter = func(from, _ *Node, m *pb.PeerMessage) *pb.PeerMessage {
-					if from.Faulty && KindOf(m)&(c.withheld|Complaints) != 0 {
-						return &pb.PeerMessage{Kind: &pb.PeerMessage_Stored{Stored: &pb.Stored{}}}
-					}
-					return m
-				}
-			})
-			p99 := s.burstP99(time.Second)
-			if t.Log(p99); p99 > c.limit {
+			if twoLeadersStall(t, *peakSeed, c.withheld) > c.limit {
 				t.Errorf("the limit is %v", c.limit)
 			}
-			s.wantTerm(3)
 		})
 	}
+	t.Run("they only ping, with other seeds", func(t *testing.T) {
+		t.Parallel()
+		worst := max(twoLeadersStall(t, 2, allButPings), twoLeadersStall(t, 3, allButPings))
+		known.Bug(t, "two-stalling-leaders-run-late", "the p99 beyond the limit", worst-ifTheyPing, promise-ifTheyPing)
+	})
+}
+
+func twoLeadersStall(t *testing.T, seed uint64, withheld Kinds) (p99 time.Duration) {
+	s, _ := atSeededPeak(t, seed, National, 7, 0, 1)
+	s.After(10*ms, func() {
+		s.Network.Filter = func(from, _ *Node, m *pb.PeerMessage) *pb.PeerMessage {
+			if from.Faulty && KindOf(m)&(withheld|Complaints) != 0 {
+				return &pb.PeerMessage{Kind: &pb.PeerMessage_Stored{Stored: &pb.Stored{}}}
+			}
+			return m
+		}
+	})
+	p99 = s.burstP99(time.Second)
+	t.Log(p99)
+	s.wantTerm(3)
+	return p99
 }
 
 func TestTwoControllersLieAtThePeak(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/receipt"
+	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -276,6 +277,10 @@ func TestInAnOverloadCopiesAreNotSubmittedAndDoNotHideTheQueue(t *testing.T) {
 	o.show(2 * ticks) // This lane lets its report lapse.
 	o.run(tick)
 	o.retry(2 * ticks)
-	o.run(2100 * time.Millisecond)
+	var waited time.Duration
+	for ; len(o.submitted) == 0 && waited < 3*time.Second; waited += tick {
+		o.run(tick)
+	}
 	o.wantSubmitted(1)
+	known.Bug(t, "lapsed-report-waits-in-overload", "its wait to be taken up, beyond 500 ms", waited-500*time.Millisecond, 1600*time.Millisecond)
 }

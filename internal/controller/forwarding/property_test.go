@@ -1,6 +1,7 @@
 package forwarding_test
 
 import (
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -14,14 +15,20 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
+var firstSeed = flag.Uint64("seed", 0, "the first seed of each test's random worlds")
+
 func eachSeed(t *testing.T, seeds uint64, test func(*world, *rand.Rand)) {
 	for seed := range seeds {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			t.Parallel()
-			rng := rand.New(rand.NewPCG(seed, 1))
-			test(newWorld(t, randomNetwork(rng)), rng)
-		})
+		withSeed(t, *firstSeed+seed, test)
 	}
+}
+
+func withSeed(t *testing.T, seed uint64, test func(*world, *rand.Rand)) {
+	t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+		t.Parallel()
+		rng := rand.New(rand.NewPCG(seed, 1))
+		test(newWorld(t, randomNetwork(rng)), rng)
+	})
 }
 
 // The switches here are worse than agents: they install any change that was ever sent to them, in any
@@ -103,7 +110,7 @@ func TestMovingAPathLosesNoPacket(t *testing.T) {
 
 // The same, but switches stand still for up to 16 s at a time, with their reports, and then take any part of what they were sent.
 func TestNoStallOfASwitchLosesAPacket(t *testing.T) {
-	eachSeedWithTenants(t, 16, 6, func(w *world, rng *rand.Rand) {
+	eachSeedWithTenants(t, 30, 6, func(w *world, rng *rand.Rand) {
 		w.run(3)
 		down, wakes := uint32(0), make([]int, len(w.S))
 		for round := range 1500 {
@@ -265,7 +272,12 @@ func recovery(lostRoles int) func(*world, *rand.Rand) {
 			w.recast(rng)
 			w.settle()
 		}
-		last := w.View.Plan()
+		w.checkSettled() // So a service that is down now has no lawful route.
+		last, routeless := w.View.Plan(), map[string]bool{}
+		for _, s := range last.Services() {
+			_, fault := w.send(s)
+			routeless[s.Name] = fault == trace.BlackHole
+		}
 		w.restore(backup)
 		recast := false
 		for _, id := range rng.Perm(len(w.S)) {
@@ -279,7 +291,7 @@ func recovery(lostRoles int) func(*world, *rand.Rand) {
 				}
 				for range 1 + rng.IntN(64) {
 					w.step()
-					w.checkRecovering(recast)
+					w.checkRecovering(recast, routeless)
 				}
 				w.checkPure(w.decide())
 			}
@@ -296,7 +308,7 @@ func (w *world) recast(rng *rand.Rand) {
 	w.Commit(w.Change(&pb.PlanEdit{Switches: []*pb.PlanSwitchEdit{{Name: sw.Name, Region: sw.Region, Role: role}}}))
 }
 
-func (w *world) checkRecovering(recast bool) {
+func (w *world) checkRecovering(recast bool, routeless map[string]bool) {
 	p := w.View.Plan()
 	for _, s := range p.Services() {
 		way, fault := w.send(s)
@@ -306,7 +318,7 @@ func (w *world) checkRecovering(recast bool) {
 		})
 		switch {
 		case fault == trace.Bypass && unheard == len(way.Switches()): // Nobody listens.
-		case fault == trace.BlackHole && bound && recast: // Its firewall may be one no more.
+		case fault == trace.BlackHole && bound && (recast || routeless[s.Name]): // Its firewall may be one no more, or it had none.
 		case fault == trace.Loop || fault == trace.Bypass || fault == trace.BlackHole:
 			w.t.Fatalf("%s: %s by %v", s.Name, fault, way.Switches())
 		}

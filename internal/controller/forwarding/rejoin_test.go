@@ -2,6 +2,7 @@ package forwarding_test
 
 import (
 	"cmp"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -11,6 +12,8 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/state/trace"
+	"github.com/cairn-sdn/cairn/lab/kit/known"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -69,39 +72,49 @@ func TestABootDoesNotEndADropThatKeepsPacketsOffADrainedLink(t *testing.T) {
 	w.want("w", trace.Dropped)
 }
 
-// Paths move, and neighbours lose their tables together, while switches hold back their sweeps.
 func TestNoLateSweepBreaksARejoinedPath(t *testing.T) {
-	eachSeedWithTenants(t, 8, 4, func(w *world, rng *rand.Rand) {
-		w.failOver()
-		lost := func(s plan.Service) bool { way, _ := w.send(s); return way.Fate != trace.Delivered }
-		for round := range 1500 {
-			link := rng.Uint32N(uint32(w.View.Plan().NumLinks()))
-			switch l, draw := w.View.Plan().Link(link), rng.IntN(200); {
-			case draw < 2:
-				if w.powerCycle(int(l.A)); draw == 0 {
-					w.powerCycle(int(l.B))
-				}
-			case draw < 10:
-				w.raise(link, rng.Uint32N(12))
+	eachSeedWithTenants(t, 8, 4, func(w *world, rng *rand.Rand) { must.Pass(w.t, w.sweepLate(rng)) })
+	breaks := func(w *world, rng *rand.Rand) {
+		known.Error(w.t, "late-sweep-breaks-rejoined-path", w.sweepLate(rng), "breaks a path")
+	}
+	for _, seed := range []uint64{91006, 91022, 91035} {
+		withSeed(t, seed, breaks)
+	}
+	withTenants(t, 91006, breaks)
+}
+
+// sweepLate has paths move, and neighbours lose their tables together, while switches hold back their sweeps.
+func (w *world) sweepLate(rng *rand.Rand) error {
+	w.failOver()
+	lost := func(s plan.Service) bool { way, _ := w.send(s); return way.Fate != trace.Delivered }
+	for round := range 1500 {
+		link := rng.Uint32N(uint32(w.View.Plan().NumLinks()))
+		switch l, draw := w.View.Plan().Link(link), rng.IntN(200); {
+		case draw < 2:
+			if w.powerCycle(int(l.A)); draw == 0 {
+				w.powerCycle(int(l.B))
 			}
-			if changes := w.decide(); round%25 == 0 {
-				w.checkPure(changes)
-			}
-			for sw, d := range w.devices {
-				for ; len(d.inbox) > 0 && (len(d.inbox[0].Remove) == 0 || len(d.inbox) > 100 || len(d.unreported) > 0); d.inbox = d.inbox[1:] {
-					if removals := d.inbox[0].Remove; len(removals) > 0 && len(d.inbox) > 98 {
-						working := slices.DeleteFunc(slices.Clone(w.View.Plan().Services()), lost)
-						if d.install(&pb.RuleChange{Remove: removals}); slices.ContainsFunc(working, lost) {
-							w.t.Fatalf("in round %d, removing %v breaks a path", round, removals)
-						}
-					}
-					d.install(d.inbox[0])
-				}
-				w.report(sw)
-			}
-			w.forbid(trace.Loop, trace.Bypass)
+		case draw < 10:
+			w.raise(link, rng.Uint32N(12))
 		}
-	})
+		if changes := w.decide(); round%25 == 0 {
+			w.checkPure(changes)
+		}
+		for sw, d := range w.devices {
+			for ; len(d.inbox) > 0 && (len(d.inbox[0].Remove) == 0 || len(d.inbox) > 100 || len(d.unreported) > 0); d.inbox = d.inbox[1:] {
+				if removals := d.inbox[0].Remove; len(removals) > 0 && len(d.inbox) > 98 {
+					working := slices.DeleteFunc(slices.Clone(w.View.Plan().Services()), lost)
+					if d.install(&pb.RuleChange{Remove: removals}); slices.ContainsFunc(working, lost) {
+						return fmt.Errorf("in round %d, removing %v breaks a path", round, removals)
+					}
+				}
+				d.install(d.inbox[0])
+			}
+			w.report(sw)
+		}
+		w.forbid(trace.Loop, trace.Bypass)
+	}
+	return nil
 }
 
 // Its rule would make the path work, and a drop that it took next would break that.

@@ -34,20 +34,24 @@ func (w *world) letTo(tenant int, rng *rand.Rand) {
 func eachSeedWithTenants(t *testing.T, seeds, more uint64, test func(*world, *rand.Rand)) {
 	eachSeed(t, seeds, test)
 	for seed := range more {
-		t.Run(fmt.Sprint("tenants ", seed), func(t *testing.T) {
-			t.Parallel()
-			rng := rand.New(rand.NewPCG(seed, 3))
-			network := randomNetwork(rng)
-			if seed%3 > 0 {
-				addRoles(network, rng)
-			}
-			w := newWorld(t, network)
-			for tenant := range tenants {
-				w.letTo(tenant, rng)
-			}
-			test(w, rng)
-		})
+		withTenants(t, *firstSeed+seed, test)
 	}
+}
+
+func withTenants(t *testing.T, seed uint64, test func(*world, *rand.Rand)) {
+	t.Run(fmt.Sprint("tenants ", seed), func(t *testing.T) {
+		t.Parallel()
+		rng := rand.New(rand.NewPCG(seed, 3))
+		network := randomNetwork(rng)
+		if seed%3 > 0 {
+			addRoles(network, rng)
+		}
+		w := newWorld(t, network)
+		for tenant := range tenants {
+			w.letTo(tenant, rng)
+		}
+		test(w, rng)
+	})
 }
 
 func exitOf(way trace.Way) plan.Attachment {

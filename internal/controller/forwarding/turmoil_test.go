@@ -21,7 +21,7 @@ import (
 // Links, ducts, drains, roles and services change, switches stall and lose their tables, and the cluster is recovered, all
 // at once. The status must never claim more than the reported flows do. Afterwards all must be protected, and nothing left over.
 func TestTurmoilLeavesTheStatusTrueAndNothingUndone(t *testing.T) {
-	eachSeed(t, 4, func(w *world, rng *rand.Rand) {
+	eachSeed(t, 8, func(w *world, rng *rand.Rand) {
 		w.failOver().run(rng.IntN(20))
 		backup, wakes := w.View, make([]int, len(w.S))
 		var skipper, reader forwarding.Deriver

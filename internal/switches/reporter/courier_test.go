@@ -10,6 +10,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/receipt"
 	"github.com/cairn-sdn/cairn/internal/switches/reporter"
+	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -191,24 +192,27 @@ func TestWithNoCreditOnlyALinkDownIsSignedAndTheRestGoesAlong(t *testing.T) {
 	w.settle()
 }
 
-func TestTwoLiarsGainLittleByStintingCredit(t *testing.T) {
+// stinting returns the most that two liars add to the time of a table, by the credit that they grant.
+func stinting(t *testing.T, flows int) time.Duration {
 	table := func(credit uint32) time.Duration {
 		w := started(t, 1, 1)
 		n := w.nodes[0]
 		nearestOf(n)
 		n.grants(2, credit)
 		w.timeTo(n.setFlow(0, "west"))
-		n.fill(0, 100_000, "east")
+		n.fill(0, flows, "east")
 		tag := w.tag()
 		n.do(func(m *reporter.Machine) { m.Reconcile(w.now, tag) })
 		return w.timeTo(tag)
 	}
-	honest := table(512 << 10)
-	for _, credit := range []uint32{0, 1, receipt.RestingCredit} {
-		if took := table(credit); took > honest+3*time.Second {
-			t.Errorf("with a credit of %d a table takes %v, and %v with plenty", credit, took, honest)
-		}
+	return max(table(0), table(1), table(receipt.RestingCredit)) - table(512<<10)
+}
+
+func TestTwoLiarsGainLittleByStintingCredit(t *testing.T) {
+	if added := stinting(t, 100_000); added > 3*time.Second {
+		t.Errorf("they add %v to a large table", added)
 	}
+	known.Bug(t, "stinted-credit-slows-table", "the time that they add, beyond 600 ms", stinting(t, 30_000)-600*time.Millisecond, 2400*time.Millisecond)
 }
 
 func TestAFewLargeFlowsGoAsBulk(t *testing.T) {

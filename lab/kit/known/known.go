@@ -2,6 +2,7 @@
 package known
 
 import (
+	"strings"
 	"testing"
 	"time"
 )
@@ -18,5 +19,30 @@ func Bug[T int | time.Duration](tb testing.TB, name, what string, harm, ceiling 
 		tb.Fatalf("the known issue %s has got worse: %s: %v, and at most %v is known", name, what, harm, ceiling)
 	default:
 		tb.Skipf("known issue %s: %s: %v", name, what, harm)
+	}
+}
+
+// Error is Bug for a call that should succeed. It accepts only an error that holds the symptom's words.
+func Error(tb testing.TB, name string, err error, symptom string) {
+	tb.Helper()
+	if err == nil {
+		Bug(tb, name, symptom, 0, 1)
+	}
+	if !strings.Contains(err.Error(), symptom) {
+		tb.Fatalf("the known issue %s gives %q, and this is another error: %v", name, symptom, err)
+	}
+	Bug(tb, name, symptom, 1, 1)
+}
+
+// Wrong is Bug for an answer. It accepts only the one wrong answer that is known.
+func Wrong[T comparable](tb testing.TB, name string, got, right, wrong T) {
+	tb.Helper()
+	switch got {
+	case right:
+		Bug(tb, name, "", 0, 1)
+	case wrong:
+		tb.Skipf("known issue %s: the answer is %v, and should be %v", name, got, right)
+	default:
+		tb.Fatalf("the answer is %v, which is neither right (%v) nor the known issue %s (%v)", got, right, name, wrong)
 	}
 }

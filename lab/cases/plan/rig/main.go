@@ -123,9 +123,9 @@ func (b *box) start(keyFile string) {
 		Driver: b, Observer: b, Dial: b.dial, KeepAlive: 100 * time.Millisecond,
 	}))
 	ctx, cancel := context.WithCancel(context.Background())
-	done := make(chan error)
-	go func() { done <- a.Run(ctx) }()
-	b.agent, b.stop = a, func() { cancel(); _ = <-done }
+	done := make(chan struct{})
+	go func() { _ = a.Run(ctx); close(done) }()
+	b.agent, b.stop = a, func() { cancel(); <-done }
 }
 
 func shine(e end, light bool) {
