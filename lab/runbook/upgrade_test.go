@@ -61,7 +61,7 @@ func TestUpgradeFromAnEarlierRelease(t *testing.T) {
 	u.awaitLog("c2", "another peer protocol|no application protocol|it speaks protocol 3")
 	sameProtocol := u.speaksOurProtocol()
 	if sameProtocol {
-		u.await("cairnctl status", `cannot work with c2 \(protocol 2\)`)
+		u.await("cairnctl status", `cannot work with .*c2 \(protocol 2\)`)
 	} else {
 		u.refused("cairnctl route a b --from c2", "it speaks protocol 1, and this program speaks protocol 2")
 	}
@@ -181,9 +181,22 @@ func (u *upgrade) convictAndPardon() {
 	u.kill("c1", "c2", "c3", "c4")
 	u.controllers("c1", "c2", "c3", "c4")
 	u.awaitVoting()
-	u.change("--pardon c2")
+	u.pardon()
 	u.await("cairnctl route a b --mirror "+u.mirror, "fresh\ncost 10")
 	u.run("cairnctl backup c1 founders")
+}
+
+func (u *upgrade) pardon() {
+	if !u.speaksOurProtocol() { // A pardon then left a controller its key.
+		u.change("--pardon c2")
+		return
+	}
+	u.run("cairnctl rekey c2")
+	u.change("--pardon c2 --add c2/c2.pub")
+	u.stop("c2")
+	u.run("cairnctl join c2 c2/plan trust")
+	u.controllers("c2")
+	u.awaitVoting()
 }
 
 func (u *upgrade) recoverFromALoss() {
