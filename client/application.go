@@ -29,7 +29,8 @@ const (
 var (
 	// ErrNotGranted means that the plan does not let the key write. Nothing was saved.
 	ErrNotGranted = errors.New("this key may not write")
-	// ErrUnconfirmed means that a write was sent, and no receipt came. It may have been saved, or may yet be, but only once.
+	// ErrUnconfirmed means that a write was sent, and no saved version was seen to say what came of it.
+	// It may have been saved, or may yet be, but only once.
 	// Every other error of a write means that it changed nothing.
 	ErrUnconfirmed = errors.New("the write may or may not be saved")
 )
@@ -49,7 +50,8 @@ type (
 
 // Saved is what a verified receipt says of a write.
 type Saved struct {
-	// Revision is the write's number. Each service that it changed now has that revision.
+	// Revision is the write's number. Each service that it changed now has that revision. One that it left as it was
+	// keeps its own, which Client.Revision gives.
 	Revision uint64
 	// Version holds the write, and has that Root. A read that is given AtLeast(Version) sees it.
 	Version uint64
@@ -75,26 +77,49 @@ func (c *Client) Grant(ctx context.Context, application string, options ...ReadO
 
 // Revision returns the proved revision of an application's service, or ErrNotFound. For no application it looks among the operators', which all have 0.
 func (c *Client) Revision(ctx context.Context, application, name string, options ...ReadOption) (revision uint64, asOf AsOf, err error) {
+	revisions, asOf, err := c.Revisions(ctx, application, []string{name}, options...)
+	return revisions[name], asOf, err
+}
+
+// Revisions is Revision for several services, at one version.
+func (c *Client) Revisions(ctx context.Context, application string, names []string, options ...ReadOption) (revisions map[string]uint64, asOf AsOf, err error) {
 	grant := new(Grant)
-	if err := netfile.CheckName(name); err != nil {
-		return 0, asOf, fmt.Errorf("%w: %w", ErrNotFound, err)
+	for _, name := range names {
+		if err := netfile.CheckName(name); err != nil {
+			return nil, asOf, fmt.Errorf("%w: %w", ErrNotFound, err)
+		}
 	}
 	if application != "" {
 		if grant, asOf, err = c.Grant(ctx, application, options...); err != nil {
-			return 0, asOf, err
+			return nil, asOf, err
 		}
 	}
-	key := fact.ServiceKey(ident.Application(grant.Id), name)
+	var ranges []merkle.Range
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+		key := fact.ServiceKey(ident.Application(grant.Id), name)
+		ranges = append(ranges, merkle.Range{From: key, To: append(slices.Clip(key), 0)})
+	}
 	asOf, err = c.read(ctx, gatherOptions(options), func(ctx context.Context, h head) (stamp, error) {
-		entries, of, err := c.scan(ctx, h.once(), []merkle.Range{{From: key, To: append(slices.Clip(key), 0)}})
-		if len(entries) == 0 {
-			return of, cmp.Or(err, lookup.UnknownService(&pb.ServicesQuestion{Application: grant.Name, Name: name}, nil))
+		entries, of, err := c.scan(ctx, h.once(), ranges)
+		if err != nil {
+			return of, err
 		}
-		s, err := plan.DecodeService(entries[0].Value)
-		revision = s.Revision
-		return of, err
+		revisions = make(map[string]uint64, len(entries))
+		for _, e := range entries {
+			s, err := plan.DecodeService(e.Value)
+			if err != nil {
+				return of, err
+			}
+			revisions[s.Name] = s.Revision
+		}
+		for _, name := range names {
+			if _, found := revisions[name]; !found {
+				return of, lookup.UnknownService(&pb.ServicesQuestion{Application: grant.Name, Name: name}, nil)
+			}
+		}
+		return of, nil
 	})
-	return revision, asOf, err
+	return revisions, asOf, err
 }
 
 // Application writes services with one key. It is safe for concurrent use, and should be shared.
@@ -102,24 +127,14 @@ func (c *Client) Revision(ctx context.Context, application, name string, options
 type Application struct {
 	client *Client
 	key    keys.Private[keys.Application]
-	// turn is held while a write gets its number, and room has a token for each write that awaits its receipt.
-	turn, room chan struct{}
+	// numbering is the loop's own.
+	numbering numbering
+	begun     chan struct{}
 
 	mu sync.Mutex
-	// grant gives the next number. It is taken to be right for a time after heard.
-	grant *Grant
-	next  uint64
-	heard time.Time
-	// lapsed has the numbers of the writes that were given up, in order.
-	lapsed []uint64
-	// boarding is the convoy that has yet to leave, if any, and departed when the last one left.
-	boarding *convoy
-	departed time.Time
-	// withheld counts the tokens in room that late writes have left there.
-	withheld int
-	// carriers is the order in which the members are asked.
-	carriers []*peer
-	members  *members
+	// waiting has the writes that have had no number yet, in order.
+	waiting []*write
+	running bool
 }
 
 // Application returns a writer, given the contents of an application's key file.
@@ -131,46 +146,62 @@ func (c *Client) Application(key string) (*Application, error) {
 	if c.mirror != nil {
 		return nil, errors.New("a mirror takes no writes")
 	}
-	return &Application{client: c, key: private, turn: make(chan struct{}, 1), room: make(chan struct{}, maxInFlight)}, nil
+	a := &Application{client: c, key: private, begun: make(chan struct{}, 1)}
+	a.numbering = numbering{app: a, carriers: carriers{client: c}, arrivals: make(chan arrival), reviews: make(chan review), window: maxInFlight}
+	return a, nil
 }
 
-// Write saves operations, which apply in order and hold or fail together. It returns once it has
-// verified the receipt. With a *RefusedError it returns that receipt too.
+// Write saves operations, which apply in order and hold or fail together. It returns once it has verified
+// the receipt, and knows that a quorum has its version on disk. With a *RefusedError it returns that receipt too.
 func (a *Application) Write(ctx context.Context, operations ...*Operation) (Saved, error) {
 	return a.Begin(ctx, operations...)()
 }
 
-// Begin sends a write, and returns a function, to be called once, that does the rest of Write. Writes
+// Begin sends a write, and returns a function that does the rest of Write. The caller may then reuse the operations. Writes
 // apply in the order in which they began, unless another holder of the key comes between.
 func (a *Application) Begin(ctx context.Context, operations ...*Operation) (wait func() (Saved, error)) {
-	landed, err := a.send(ctx, operations, 0)
+	own, err := copyOperations(operations)
+	if err = cmp.Or(err, ctx.Err()); err != nil {
+		return func() (Saved, error) { return Saved{}, err }
+	}
+	w := &write{ctx: ctx, began: time.Now(), operations: own, left: make(chan struct{}), ended: make(chan struct{})}
+	a.push(w)
+	select {
+	case <-w.left:
+	case <-ctx.Done():
+		a.drop(ctx.Err(), func(other *write) bool { return other == w })
+	}
 	return func() (Saved, error) {
-		for losses := 1; err == nil; losses++ {
-			select {
-			case l := <-landed:
-				if !errors.Is(l.err, errSuperseded) {
-					return l.Saved, l.err
-				}
-				landed, err = a.send(ctx, operations, losses)
-			case <-ctx.Done():
-				err = fmt.Errorf("%w: %w", ErrUnconfirmed, ctx.Err())
-			}
+		select {
+		case <-w.ended:
+		case <-ctx.Done(): // The write is seen through all the same, since those after it wait for its number.
 		}
-		return Saved{}, err
+		select {
+		case <-w.ended:
+			return w.saved, w.err
+		default:
+			return Saved{}, fmt.Errorf("%w: %w", ErrUnconfirmed, ctx.Err())
+		}
 	}
 }
 
-func checkOperations(operations []*Operation) error {
+// copyOperations encodes operations, and returns what a controller would read. So a write that it would not take gets no number.
+func copyOperations(operations []*Operation) ([]*Operation, error) {
 	if len(operations) == 0 || len(operations) > MaxOperations {
-		return fmt.Errorf("a write has 1 to %d operations, not %d", MaxOperations, len(operations))
+		return nil, fmt.Errorf("a write has 1 to %d operations, not %d", MaxOperations, len(operations))
 	}
 	for i, o := range operations {
 		if (o.GetPut() == nil) == (o.GetRemove() == "") {
-			return fmt.Errorf("operation %d must either put or remove a service", i)
+			return nil, fmt.Errorf("operation %d must either put or remove a service", i)
 		}
 	}
-	if size := (&pb.Write{Operations: operations}).SizeVT(); size > MaxWriteSize {
-		return fmt.Errorf("a write has at most %d bytes, not %d", MaxWriteSize, size)
+	body, _ := (&pb.Write{Operations: operations}).MarshalVT() // It never fails.
+	if len(body) > MaxWriteSize {
+		return nil, fmt.Errorf("a write has at most %d bytes, not %d", MaxWriteSize, len(body))
 	}
-	return nil
+	entry, err := evidence.Parse(evidence.Wrap(evidence.KindWrite, make([]byte, keys.SignatureSize), body))
+	if err != nil {
+		return nil, err
+	}
+	return entry.Write.Operations, nil
 }

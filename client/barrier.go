@@ -47,7 +47,7 @@ func (c *Client) pollBarrier(m *members, f, _ int) (head, error) {
 		return h, finalError{fmt.Errorf("%w: a linearizable read needs %d controllers that are in touch with a quorum:\n%w", ErrUnavailable, 2*f+1, errors.Join(failures...))}
 	}
 	slices.SortFunc(passed, func(a, b *pb.HeadResponse) int { return cmp.Compare(a.Version, b.Version) })
-	h.version, h.took = passed[f].Version, time.Since(h.began)
+	h.version, h.backed, h.took = passed[f].Version, backedBy(passed, f), time.Since(h.began)
 	return h, nil
 }
 

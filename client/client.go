@@ -3,7 +3,7 @@
 // Facts come with Merkle proofs under a commit certificate. A route needs
 // matching signed answers from f+1 controllers, or else is worked out from proved
 // facts. An answer counts as fresh only if a quorum was asked, and is otherwise
-// tagged stale. A Client never goes back to an older version unless one is named,
+// tagged stale. A Client never goes back to an older version without that tag,
 // and follows changes of membership by itself.
 //
 // One Client serves any number of goroutines, and should be shared: it gathers
@@ -60,16 +60,19 @@ type Client struct {
 
 	following sync.Mutex
 	members   atomic.Pointer[members]
-	floor     floor
-	witness   remote.Witness
-	heads     sharedHeads
-	barriers  coalesce.Group[head]
-	routes    gatherer
-	leads     atomic.Uint64
-	lastPlan  atomic.Pointer[knownPlan]
-	own       ownRoutes
-	holds     holds
-	uses      uses
+	// floor is the newest version that the caller has been given, by a read, a watch or a copy. Whatever is older is tagged stale.
+	floor highest
+	// backed is the newest version that is known to be saved.
+	backed   highest
+	witness  remote.Witness
+	heads    sharedHeads
+	barriers coalesce.Group[head]
+	routes   gatherer
+	leads    atomic.Uint64
+	lastPlan atomic.Pointer[knownPlan]
+	own      ownRoutes
+	holds    holds
+	uses     uses
 }
 
 // Option changes how a Client is made.

@@ -2,18 +2,33 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"connectrpc.com/connect"
+
+	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/query/lookup"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// A call costs both ends more than the small write in it. So calls leave convoyEvery apart, and take all that has begun meanwhile, up to convoySize bytes.
-const convoyEvery, convoySize = 10 * time.Millisecond, 6 << 10
+const (
+	// A call costs both ends more than the small write in it. So calls leave convoyEvery apart, and take all that has begun meanwhile, up to convoySize bytes.
+	convoyEvery, convoySize = 10 * time.Millisecond, 6 << 10
+	// A carrier is allowed carrierPatience before others are sent the write too.
+	carrierPatience = 200 * time.Millisecond
+	// A controller answers within 5 s of taking a call up, so one that outlasts callTimeout is lost, and is made again.
+	callTimeout = 8 * time.Second
+)
+
+// outcomes has what came of each write in a call.
+type outcomes = []*pb.WriteResponse
 
 // convoy is writes with consecutive numbers, which share a call and a proof. Each still holds or fails by itself.
 type convoy struct {
@@ -22,67 +37,127 @@ type convoy struct {
 	size    int
 	entries []ident.Hash
 	signed  []*pb.SignedWrite
-	landed  []chan landing
+	// writes has nil for each that only fills its number.
+	writes []*write
+
+	// moved is when it was made, or a number up to its last was last seen to be taken.
+	moved time.Time
+	// recall ends its journey. It is nil until that begins.
+	recall context.CancelFunc
 }
 
-// board puts a signed write in the convoy that is next to leave.
-func (a *Application) board(grant *Grant, number uint64, entry []byte) <-chan landing {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	c := a.boarding
-	if c == nil || c.grant != grant || number != c.first+uint64(len(c.entries)) || len(c.entries) == lookup.MaxWritesTogether || c.size+len(entry) > convoySize {
-		c = &convoy{grant: grant, first: number}
-		a.boarding = c
-		time.AfterFunc(time.Until(a.departed.Add(convoyEvery)), func() { a.depart(c) })
-	}
-	landed := make(chan landing, 1)
-	c.size, c.entries, c.landed = c.size+len(entry), append(c.entries, ident.Sum(entry)), append(c.landed, landed)
+// end returns the number after its last.
+func (c *convoy) end() uint64 { return c.first + uint64(len(c.entries)) }
+
+func (c *convoy) takes(number uint64, entry []byte) bool {
+	return c.recall == nil && number == c.end() && len(c.entries) < lookup.MaxWritesTogether && c.size+len(entry) <= convoySize
+}
+
+func (c *convoy) board(w *write, entry []byte) {
+	c.size, c.entries, c.writes = c.size+len(entry), append(c.entries, ident.Sum(entry)), append(c.writes, w)
 	c.signed = append(c.signed, &pb.SignedWrite{Signature: entry[1 : 1+keys.SignatureSize], Write: entry[1+keys.SignatureSize:]})
-	return landed
 }
 
-func (a *Application) depart(c *convoy) {
-	began := time.Now()
-	a.mu.Lock()
-	if a.departed = began; a.boarding == c {
-		a.boarding = nil
+// arrival is how a convoy's journey ended: with outcomes that a saved version proves, or else with the last trouble.
+type arrival struct {
+	*convoy
+	receipt proved[outcomes]
+	err     error
+	// late says that its carrier took too long.
+	late bool
+}
+
+// carriers takes convoys to the controllers. It gives them all the same carrier, since writes that went by different
+// lanes could each wait for the one before to commit.
+type carriers struct {
+	client *Client
+
+	mu sync.Mutex
+	// order is that in which the members are asked.
+	order   []*peer
+	members *members
+}
+
+var errNoReceipt = errors.New("the controllers can give no receipt")
+
+// carry sends a convoy until a saved version proves what came of its numbers, or 2f+1 say that none will, or ctx ends.
+func (cs *carriers) carry(ctx context.Context, c *convoy) arrival {
+	for began := time.Now(); ; {
+		m := cs.client.members.Load()
+		h := head{members: m, need: m.lineage.Roster().F() + 1, orLater: true}
+		receipt, err := cs.offer(ctx, h, c)
+		late := time.Since(began) >= carrierPatience
+		if err == nil && !cs.client.awaitSaved(ctx, h, receipt.stamp.version) {
+			err = fmt.Errorf("version %d has its number, but is not known to be on a quorum's disks", receipt.stamp.version)
+		}
+		if err == nil || errors.Is(err, errNoReceipt) || !elapsed.Pause(ctx, carrierPatience) {
+			return arrival{c, receipt, err, late}
+		}
+		_, _ = cs.client.currentHead(ctx) // It brings any new members.
 	}
-	a.mu.Unlock()
+}
+
+// offer asks the members in turn, until one proves what came of a convoy's numbers in some certified version.
+func (cs *carriers) offer(ctx context.Context, h head, c *convoy) (receipt proved[outcomes], _ error) {
 	request := &pb.WriteRequest{Write: c.signed[0].Write, Signature: c.signed[0].Signature, Following: c.signed[1:]}
-	barred := func(ctx context.Context) bool {
-		now, _, err := a.client.Grant(ctx, c.grant.Name)
-		return err == nil && now.NextNumber <= c.first && (now.Generation > c.grant.Generation || now.Generation == c.grant.Generation && now.Revoked)
+	written := question[outcomes]{query: lookup.Timeless(lookup.WrittenFrom(c.grant, c.first, c.entries))}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	final := func(err error) bool {
+		return connect.CodeOf(err) == connect.CodeOutOfRange || connect.CodeOf(err) == connect.CodeInvalidArgument
 	}
-	got, err := a.carry(request, question[outcomes]{query: lookup.Timeless(lookup.WrittenFrom(c.grant, c.first, c.entries))}, barred)
-	if err != nil { // The numbers may still be free.
-		a.mu.Lock()
-		for i := range c.landed {
-			a.lapsed = append(a.lapsed, c.first+uint64(i))
-		}
-		slices.Sort(a.lapsed)
-		a.heard = time.Time{}
-		a.mu.Unlock()
+	var finals atomic.Int64
+	err := race[proved[outcomes]]{
+		head: h, order: cs.inOrder(h), first: 1, patience: carrierPatience,
+		again: func(err error) bool { return ctx.Err() == nil && !final(err) },
+		ask: func(ctx context.Context, p *peer) (got proved[outcomes], _ error) {
+			ctx, end := context.WithTimeout(ctx, callTimeout)
+			defer end()
+			reply, err := p.api.Write(ctx, request)
+			if err == nil {
+				if got, err = written.accept(cs.client, h, p, reply.Receipt); err != nil || got.value != nil {
+					return got, err
+				}
+				err = errors.New("its receipt is of a version without the write")
+			} else if final(err) && finals.Add(1) > int64(2*h.lineage.Roster().F()) {
+				cancel(errNoReceipt)
+			}
+			return got, p.failed(err)
+		},
+		take: func(p *peer, got proved[outcomes]) int {
+			receipt = got
+			cs.prefer(p)
+			return 0
+		},
+	}.run(ctx)
+	if err != nil && errors.Is(context.Cause(ctx), errNoReceipt) {
+		err = fmt.Errorf("%w: %w", errNoReceipt, err)
 	}
-	for i, landed := range c.landed {
-		l := landing{err: err}
-		if err == nil {
-			l = landingOf(got.value[i], got.stamp)
-		}
-		a.leave(c.first+uint64(i), time.Since(began) >= carrierPatience)
-		landed <- l
+	return receipt, err
+}
+
+func (cs *carriers) inOrder(h head) []*peer {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if cs.members != h.members {
+		h.began = time.Now().Add(-numberKept)
+		cs.members, cs.order = h.members, h.inOrder(quickQueue, 0)
+	}
+	return cs.order
+}
+
+// prefer has a controller carry the next writes.
+func (cs *carriers) prefer(p *peer) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if i := slices.Index(cs.order, p); i > 0 {
+		cs.order = slices.Concat(cs.order[i:], cs.order[:i])
 	}
 }
 
-func landingOf(r *pb.WriteResponse, at stamp) landing {
-	if r == nil {
-		return landing{err: fmt.Errorf("%w: it has been revoked or replaced", ErrNotGranted)}
-	}
-	switch saved := (Saved{r.NextNumber - 1, at.version, at.root}); {
-	case r.Superseded:
-		return landing{err: errSuperseded}
-	case r.Result != pb.WriteResult_WRITE_RESULT_APPLIED:
-		return landing{saved, &RefusedError{r.Result, int(r.Operation), r.Reason}}
-	default:
-		return landing{Saved: saved}
-	}
+// forget has the next convoy choose its carrier anew, as the nearest may be back.
+func (cs *carriers) forget() {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	cs.members = nil
 }

@@ -108,8 +108,7 @@ func (c *Copy) newest() (*versions.Version, AsOf) {
 	}
 	v := ring.Latest()
 	of := stamp{v.View.Version(), v.Header.Root, v.Header.Time}
-	c.client.floor.raise(of.version)
-	return v, of.tag(!fresh || of.version < floor, ring.Age(of.version, of.time))
+	return v, c.client.giving(of.tag(!fresh || of.version < floor, ring.Age(of.version, of.time)))
 }
 
 // Version returns the newest version that the copy holds.

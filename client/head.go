@@ -38,7 +38,11 @@ type head struct {
 	need    int
 	version uint64
 	stale   bool
-	began   time.Time
+	// backed is the newest version that the replies show to be saved.
+	backed uint64
+	// from names the only controller that was asked, if any.
+	from  string
+	began time.Time
 	// lease is for how long after began a read may start, and still take the version for fresh.
 	lease time.Duration
 	// took is how long the replies took.
@@ -167,9 +171,13 @@ func (c *Client) pollNewestMembers(from string, poll poller) (head, error) {
 			asked, f, quorum = m.only(c.mirror), 0, 1
 		}
 		h, err := poll(asked, f, quorum)
-		if c.members.Load() == m {
-			return h, err
+		if c.members.Load() != m {
+			continue
 		}
+		if h.from = from; from == "" {
+			c.backed.raise(h.backed)
+		}
+		return h, err
 	}
 }
 
@@ -311,19 +319,18 @@ func (c *Client) askHead(ctx context.Context, m *members, p *peer, req *pb.HeadR
 // lacks on disk. f+1 of those must be of that version or an older one, so that one is honest.
 func (h *head) judge(replies []*pb.HeadResponse, f, quorum int) {
 	slices.SortFunc(replies, func(a, b *pb.HeadResponse) int { return cmp.Compare(b.Version, a.Version) })
-	h.version, h.stale = replies[min(f, len(replies)-1)].Version, true
-	fresh := slices.DeleteFunc(slices.Clone(replies), (*pb.HeadResponse).GetStale)
-	if len(replies) < quorum || len(fresh) <= f {
+	h.version, h.stale, h.backed = replies[min(f, len(replies)-1)].Version, true, backedBy(replies, f)
+	if len(replies) < quorum {
 		return
 	}
 	var leases []time.Duration
-	for _, r := range fresh {
-		if r.Version <= fresh[f].Version {
+	for _, r := range replies {
+		if !r.Stale && r.Version <= h.backed {
 			leases = append(leases, r.FreshFor.AsDuration())
 		}
 	}
 	if slices.Sort(leases); len(leases) > f {
-		h.version, h.stale, h.lease = fresh[f].Version, false, leases[len(leases)-1-f]
+		h.version, h.stale, h.lease = h.backed, false, leases[len(leases)-1-f]
 	}
 }
 

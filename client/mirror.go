@@ -92,6 +92,5 @@ func (c *Client) Diff(ctx context.Context, from, to uint64, flows bool) (diff Di
 
 // relay passes on the tag that a mirror or a copy gave, which the caller is about to see. Late makes it stale.
 func (c *Client) relay(a *pb.AsOf, root [32]byte, late bool) AsOf {
-	c.floor.raise(a.GetVersion())
-	return stamp{a.GetVersion(), root, a.GetTime().AsTime().UnixMicro()}.tag(a.GetStale() || late, a.GetAge().AsDuration())
+	return c.giving(stamp{a.GetVersion(), root, a.GetTime().AsTime().UnixMicro()}.tag(a.GetStale() || late, a.GetAge().AsDuration()))
 }

@@ -26,11 +26,9 @@ func (c *Client) askNearby(ctx context.Context, questions []*pb.RouteQuestion, a
 	if !ok || h.backlog(questions) > 0 {
 		return nil, AsOf{}, false
 	}
-	floor := c.floor.Load()
-	if floor > h.version && c.floor.inDoubt(floor) {
+	if h.version, h.brisk = max(h.version, c.floor.Load(), atLeast), true; h.version > c.backed.Load() {
 		return nil, AsOf{}, false
 	}
-	h.version, h.brisk = max(h.version, floor, atLeast), true
 	order := h.inOrder(quickQueue, timeFor(questions))
 	lead := c.askLead(ctx, h, order, questions)
 	if lead != nil && (lead.version == h.version || lead.version > h.version && !lead.stale) {
@@ -50,8 +48,7 @@ func (c *Client) askNearby(ctx context.Context, questions []*pb.RouteQuestion, a
 		}
 		return nil, AsOf{}, false
 	}
-	c.floor.raise(agreed.Version)
-	return agreed.Answers, h.asOf(stampOf(agreed)), true
+	return agreed.Answers, c.giving(h.asOf(stampOf(agreed))), true
 }
 
 // askLead returns the word of the controller whose turn it is, or nil if that is slow to come.

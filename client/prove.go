@@ -81,14 +81,10 @@ func prove[T any](ctx context.Context, c *Client, h head, q question[T]) (result
 	return result, err
 }
 
-// mayStandIn reports whether one controller's answer of a version may bear h's tag. A certificate does not show that a quorum
-// has the version on disk, so a later one than h's is fresh only once a poll has reached it. A lone server is taken at its word.
+// mayStandIn reports whether to take one controller's answer of a version. Under a fresh tag a later one than h's must be
+// saved, or a liar could turn any read stale. A lone server has no such rival.
 func (c *Client) mayStandIn(ctx context.Context, h head, version uint64) bool {
-	if h.stale || version == h.version || h.need == 1 {
-		return true
-	}
-	now, err := c.currentHead(ctx)
-	return err == nil && !now.stale && now.version >= version
+	return h.stale || version == h.version || h.need == 1 || c.isSaved(ctx, h, version)
 }
 
 // accept checks a controller's reply, and holds a false one against it.
@@ -136,11 +132,12 @@ func look[T any](ctx context.Context, c *Client, options []ReadOption, q questio
 // scan returns every record in the ranges, in order.
 func (c *Client) scan(ctx context.Context, h head, ranges []merkle.Range) (entries []merkle.Entry, of stamp, err error) {
 	for first := true; first || len(ranges) > 0; first = false {
-		page, err := prove(ctx, c, h, scanning(ranges))
+		some := min(len(ranges), lookup.MaxRanges)
+		page, err := prove(ctx, c, h, scanning(ranges[:some]))
 		if err != nil {
 			return nil, stamp{}, err
 		}
-		entries, ranges, of = append(entries, page.value.Entries...), page.value.Rest, page.stamp
+		entries, ranges, of = append(entries, page.value.Entries...), slices.Concat(page.value.Rest, ranges[some:]), page.stamp
 		h.version, h.orLater = of.version, false
 	}
 	return entries, of, nil

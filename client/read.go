@@ -13,13 +13,15 @@ import (
 const (
 	readAttempts = 3
 	retryPause   = 30 * time.Millisecond
+	// savedWithin is how long an answer of a version past the poll's waits for that to be saved, before it is tagged stale.
+	savedWithin = 250 * time.Millisecond
 )
 
 // AsOf says which version an answer is of.
 type AsOf struct {
 	Version uint64
 	// Stale means that the version is not known to be current: no quorum
-	// vouched for it, or it was named and a newer one exists, or the client has given a newer one.
+	// vouched for it, or it is not known to be saved, or it was named and a newer one exists, or the client has given a newer one.
 	Stale bool
 	// Age is 0 if the answer is fresh. Otherwise it is how old this version is.
 	Age time.Duration
@@ -80,6 +82,9 @@ func From(controller string) ReadOption { return func(o *readOptions) { o.from =
 // special reports whether a read cannot share the version, or the controllers, of those beside it.
 func (o readOptions) special() bool { return o.at != 0 || o.from != "" || o.linearizable }
 
+// barrier reports whether a read must pass one, and so be fresh or fail.
+func (o readOptions) barrier() bool { return o.linearizable && o.at == 0 }
+
 func gatherOptions(options []ReadOption) (o readOptions) {
 	for _, option := range options {
 		option(&o)
@@ -102,21 +107,20 @@ func (c *Client) read(ctx context.Context, o readOptions, fetch fetcher) (AsOf, 
 	ctx, cancel := c.untilClosed(ctx)
 	defer cancel()
 	for attempt, floor := 1, c.floor.Load(); ; attempt++ {
-		h, err := c.choose(ctx, o)
+		h, err := c.choose(ctx, o, attempt == 1)
 		var of stamp
 		if err == nil {
 			of, err = c.fetchBest(ctx, h, fetch)
 		}
 		if err == nil || errors.Is(err, ErrNotFound) {
-			if o.from == "" {
-				if h.stale {
-					c.floor.doubt(of.version)
+			h.stale = h.stale || of.version < floor || !c.savedSoon(ctx, h, of.version, savedWithin+h.roundTrips())
+			if asOf := h.asOf(of); !asOf.Stale || !o.barrier() {
+				if o.from == "" {
+					c.giving(asOf)
 				}
-				c.floor.raise(of.version)
+				return asOf, asOf.lacks(err)
 			}
-			h.stale = h.stale || of.version < floor // Only a named version or controller can give such a one.
-			asOf := h.asOf(of)
-			return asOf, asOf.lacks(err)
+			err = notCurrent(of.version)
 		}
 		if ctx.Err() != nil {
 			return AsOf{}, ctx.Err()
@@ -128,10 +132,15 @@ func (c *Client) read(ctx context.Context, o readOptions, fetch fetcher) (AsOf, 
 	}
 }
 
-// choose returns the head with the lowest version that a read may be of.
-func (c *Client) choose(ctx context.Context, o readOptions) (h head, err error) {
+func notCurrent(version uint64) error {
+	return fmt.Errorf("%w: no quorum has vouched for version %d", ErrUnavailable, version)
+}
+
+// choose returns the head with the lowest version that a read may be of. That is not below the floor, unless
+// the poll is stale, and nobody in reach has the floor or the first attempt has failed.
+func (c *Client) choose(ctx context.Context, o readOptions, first bool) (h head, err error) {
 	switch {
-	case o.linearizable && o.at == 0:
+	case o.barrier():
 		h, err = orWithNewerMembers(ctx, c, func() (head, error) { return c.barrier(ctx, o.from) })
 	case o.from != "":
 		h, err = orWithNewerMembers(ctx, c, func() (head, error) { return c.ownHead(ctx, o.from, c.poll(o.at)) })
@@ -148,10 +157,15 @@ func (c *Client) choose(ctx context.Context, o readOptions) (h head, err error) 
 	case o.from != "":
 		h.oldest = o.atLeast
 	default:
-		h.oldest = max(o.atLeast, c.floor.Load())
-		h.stale = h.stale || h.oldest > h.version && c.floor.inDoubt(h.oldest)
+		atFloor := h
+		if h.oldest, atFloor.version = o.atLeast, c.floor.Load(); !h.stale || first && atFloor.inReach() > 0 {
+			h.oldest = max(h.oldest, atFloor.version)
+		}
 	}
-	if h.version = max(h.version, h.oldest); h.version > 0 {
+	if h.version = max(h.version, h.oldest); o.barrier() && !c.savedSoon(ctx, h, h.version, headTimeout) {
+		return h, finalError{notCurrent(h.version)}
+	}
+	if h.version > 0 {
 		return h, nil
 	}
 	// To a server, version 0 means its newest.

@@ -158,7 +158,7 @@ func TestTwoControllersGiveStaleFactsAndRoutes(t *testing.T) {
 	})
 }
 
-func TestNeverGoesBackToAnOlderVersion(t *testing.T) {
+func TestGoesBackToAnOlderVersionOnlyTaggedStale(t *testing.T) {
 	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
 		for _, s := range cluster.Servers[:3] {
 			s.Frozen = true
@@ -172,9 +172,7 @@ func TestNeverGoesBackToAnOlderVersion(t *testing.T) {
 		for _, s := range cluster.Servers[3:] {
 			s.Stop()
 		}
-		if r, err := c.Route(t.Context(), "w", "e"); !errors.Is(err, client.ErrUnavailable) {
-			t.Errorf("got %+v, %v", r, err)
-		}
+		wantRoute(t, c, 8, 1, true)
 		wantRoute(t, open(t, cluster), 8, 1, true)
 	})
 }

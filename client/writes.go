@@ -1,17 +1,14 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
 	"time"
 
-	"connectrpc.com/connect"
-
-	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -22,218 +19,307 @@ const (
 	// Each late write makes that one less, down to minInFlight, and one in regrowEvery that are on time adds one. So in an
 	// overload writes wait here, and not at the controllers, where each would be sent to all.
 	minInFlight, regrowEvery = 32, 4
-	// After so long with no receipt, a writer asks for its next number again, which also shows whether there is a quorum.
-	numberKept = time.Second
-	// A carrier is allowed carrierPatience before others are sent the write too. It is given up once no write has had a receipt for confirmTimeout.
-	carrierPatience, confirmTimeout = 200 * time.Millisecond, 30 * time.Second
+	// After numberKept with no word, no write gets a number until the grant is read again, which also shows whether there
+	// is a quorum. Writes that wait for their receipts have it read every reviewEvery.
+	numberKept, reviewEvery = time.Second, 500 * time.Millisecond
+	// A convoy is given up once it has come no nearer to its turn for confirmTimeout, unless it may be waiting for the grant's rate.
+	confirmTimeout = 30 * time.Second
+	// A write that has lost its number so often leaps by up to 2 to that power.
+	maxLosses = 7
 )
 
-var errSuperseded = errors.New("another holder of the key took the number")
+var errBarred = fmt.Errorf("%w: it has been revoked or replaced", ErrNotGranted)
 
-// outcomes has what came of each write in a call.
-type outcomes = []*pb.WriteResponse
-
-// landing is how one signed write ended.
-type landing struct {
-	Saved
-	err error
-}
-
-// send signs operations with the next number, and has them carried.
+// numbering is the loop that gives an application's writes their numbers, and tells each how it ended. It runs while there
+// are writes, and alone touches these fields.
 //
-// A rival with several writes in flight is always some numbers ahead. So a write that keeps losing its number leaps,
-// further each time, and fills the numbers between with empty writes in case the rival does not.
-func (a *Application) send(ctx context.Context, operations []*Operation, losses int) (<-chan landing, error) {
-	if err := checkOperations(operations); err != nil {
-		return nil, err
-	}
-	if err := enter(ctx, a.turn); err != nil {
-		return nil, err
-	}
-	defer func() { <-a.turn }()
-	if err := a.refresh(ctx); err != nil {
-		return nil, err
-	}
-	for range rand.N(1 << min(losses, 7)) {
-		if _, err := a.launch(ctx, nil); err != nil {
-			return nil, err
-		}
-	}
-	return a.launch(ctx, operations)
-}
-
-func enter(ctx context.Context, tokens chan<- struct{}) error {
-	if ctx.Err() == nil {
-		select {
-		case tokens <- struct{}{}:
-			return nil
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err()
-}
-
-// refresh makes sure of the grant and the next number.
-func (a *Application) refresh(ctx context.Context) error {
-	if a.unheardFor() < numberKept {
-		return nil
-	}
-	grant, asOf, err := a.client.Grant(ctx, a.key.Public().String())
-	if asOf.Stale { // A slow poll says that too.
-		grant, _, err = a.client.Grant(ctx, a.key.Public().String(), Linearizable())
-	}
-	switch {
-	case errors.Is(err, ErrNotFound):
-		return fmt.Errorf("%w: the plan has no grant for %s", ErrNotGranted, a.key.Public())
-	case err != nil:
-		return fmt.Errorf("nothing was sent: %w", err)
-	case grant.Revoked:
-		return fmt.Errorf("%w: the operators have revoked %s", ErrNotGranted, grant.Name)
-	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.grant, a.next, a.heard = grant, max(a.next, grant.NextNumber), time.Now()
-	if len(a.room) == a.withheld { // The nearest may be back.
-		a.members = nil
-	}
-	return nil
-}
-
-// launch sees a write through even if its caller gives up, since those after it wait for its number.
+// Numbers have no gaps, so a write waits for all before it. Hence whenever a write is under way, so is one for every number from
+// taken up to its own. A number whose write was given up gets an empty one. One with operations could lose it to the
+// write that was given up, and so lose its place in the order.
 //
-// It first fills the lapsed numbers with empty writes. One with operations could lose such a number to the write that was given up, and so lose its place in the order.
-func (a *Application) launch(ctx context.Context, operations []*Operation) (<-chan landing, error) {
+// A write that has been sent ends by what a saved version proves, or else with ErrUnconfirmed.
+type numbering struct {
+	app      *Application
+	carriers carriers
+	arrivals chan arrival
+	reviews  chan review
+
+	grant *Grant
+	// All numbers below taken are known to be so, and none from next on has been signed.
+	taken, next uint64
+	// convoys has those that are boarding or under way, and departed is when the last one left.
+	convoys  []*convoy
+	departed time.Time
+	// window is how many numbers may be under way, before a further write must wait.
+	window int
+	// lost has the writes whose numbers another holder of the key took.
+	lost []*write
+
+	// heard is when the last receipt came or the grant was last read, and asked when the last review began.
+	heard, asked time.Time
+	reviewing    bool
+}
+
+// review is the outcome of reading the grant.
+type review struct {
+	grant *Grant
+	err   error
+}
+
+func (n *numbering) run() {
 	for {
-		if err := enter(ctx, a.room); err != nil {
-			return nil, err
+		n.admit()
+		wait := n.dispatch()
+		n.review()
+		if len(n.convoys) == 0 && len(n.lost) == 0 && !n.reviewing && n.app.rest() {
+			return
 		}
-		grant, number, lapsed := a.takeNumber()
-		write := &pb.Write{Application: grant.Name, Generation: grant.Generation, Number: number, Nonce: rand.Uint64()}
-		if !lapsed {
-			write.Operations = operations
-		}
-		if landed := a.board(grant, number, evidence.SignWrite(a.client.cluster, a.key, write)); !lapsed {
-			return landed, nil
+		select {
+		case <-n.app.begun:
+		case <-time.After(wait):
+		case a := <-n.arrivals:
+			n.arrive(a)
+		case r := <-n.reviews:
+			n.reviewed(r)
 		}
 	}
 }
 
-func (a *Application) takeNumber() (grant *Grant, number uint64, lapsed bool) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	for len(a.lapsed) > 0 {
-		if number, a.lapsed = a.lapsed[0], a.lapsed[1:]; number >= a.grant.NextNumber {
-			return a.grant, number, true
-		}
+// sure reports whether the grant and the next number may be relied on.
+func (n *numbering) sure() bool { return time.Since(n.heard) < numberKept && !n.grant.Revoked }
+
+func (n *numbering) underWay() (numbers int) {
+	for _, c := range n.convoys {
+		numbers += len(c.writes)
 	}
-	a.next++
-	return a.grant, a.next - 1, false
+	return numbers
 }
 
-// leave ends a write's flight.
-func (a *Application) leave(number uint64, late bool) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if late && a.withheld < maxInFlight-minInFlight {
-		a.withheld++
+// admit gives numbers to as many writes as there is room for.
+//
+// A rival with several writes in flight is always some numbers ahead. So writes that keep losing their numbers leap,
+// further each time, and the numbers between are filled in case the rival does not take them.
+func (n *numbering) admit() {
+	if n.sure() && len(n.lost) > 0 {
+		losses := 0
+		for _, w := range n.lost {
+			losses = max(losses, w.losses)
+		}
+		n.next += rand.Uint64N(1 << min(losses, maxLosses))
+		for _, w := range n.lost { // They have kept their room.
+			if w.ctx.Err() != nil {
+				w.end(Saved{}, w.ctx.Err())
+			} else {
+				n.sign(w, n.next)
+			}
+		}
+		n.lost = nil
+	}
+	for room := n.window - n.underWay(); n.sure() && room > 0; room-- {
+		w := n.app.pop()
+		if w == nil {
+			break
+		}
+		n.sign(w, n.next)
+	}
+	n.fill()
+}
+
+// fill signs an empty write for each open number that a caller's write waits for. That takes no room.
+func (n *numbering) fill() {
+	slices.SortFunc(n.convoys, func(a, b *convoy) int { return cmp.Compare(a.first, b.first) })
+	awaited := n.convoys
+	for len(awaited) > 0 && cmp.Or(awaited[len(awaited)-1].writes...) == nil {
+		awaited = awaited[:len(awaited)-1]
+	}
+	number := n.taken
+	for _, c := range awaited {
+		for ; number < min(c.first, n.taken+evidence.WriteWindow); number++ {
+			n.sign(nil, number)
+		}
+		number = max(number, c.end())
+	}
+}
+
+// sign puts a write, or for nil an empty one, in a convoy that has yet to leave.
+func (n *numbering) sign(w *write, number uint64) {
+	signed := &pb.Write{Application: n.grant.Name, Generation: n.grant.Generation, Number: number, Nonce: rand.Uint64()}
+	if w != nil {
+		signed.Operations = w.operations
+	}
+	entry := evidence.SignWrite(n.app.client.cluster, n.app.key, signed)
+	i := slices.IndexFunc(n.convoys, func(c *convoy) bool { return c.takes(number, entry) })
+	if i < 0 {
+		i, n.convoys = len(n.convoys), append(n.convoys, &convoy{grant: n.grant, first: number, moved: time.Now()})
+	}
+	n.convoys[i].board(w, entry)
+	n.next = max(n.next, number+1)
+}
+
+// dispatch sends the convoys that are due, and recalls those that have waited too long. It returns when to do so again.
+func (n *numbering) dispatch() (wait time.Duration) {
+	wait, untilDue := reviewEvery/10, time.Until(n.departed.Add(convoyEvery))
+	for _, c := range n.convoys {
+		switch {
+		case c.recall != nil:
+			if time.Since(c.moved) >= n.patience() {
+				c.recall()
+			}
+		case untilDue > 0:
+			wait = untilDue
+		default:
+			ctx, recall := context.WithCancel(n.app.client.ctx)
+			c.recall, n.departed = recall, time.Now()
+			go func() { n.arrivals <- n.carriers.carry(ctx, c) }()
+		}
+	}
+	return wait
+}
+
+// patience returns how long a convoy may wait with no number taken. While the cluster answers, that allows for one whole write's
+// debt at the grant's rate, which is the most that controllers make an application wait.
+func (n *numbering) patience() time.Duration {
+	if time.Since(n.heard) >= confirmTimeout {
+		return confirmTimeout
+	}
+	return confirmTimeout + MaxOperations*time.Second/time.Duration(max(n.grant.Rate, 1))
+}
+
+func (n *numbering) arrive(a arrival) {
+	a.recall()
+	n.convoys = slices.DeleteFunc(n.convoys, func(c *convoy) bool { return c == a.convoy })
+	if a.err == nil {
+		n.heard = time.Now()
+		for _, r := range a.receipt.value {
+			n.advance(r.GetNextNumber())
+		}
+	}
+	for i, w := range a.writes {
+		if a.late {
+			n.window = max(n.window-1, minInFlight)
+		} else if (a.first+uint64(i))%regrowEvery == 0 {
+			n.window = min(n.window+1, maxInFlight)
+		}
+		if w != nil {
+			n.land(w, a, i)
+		}
+	}
+}
+
+// land ends the write that has a place in a convoy, unless it must be signed again.
+func (n *numbering) land(w *write, a arrival, place int) {
+	number := a.first + uint64(place)
+	if a.err != nil {
+		if n.grant.Revoked && number >= n.taken {
+			w.end(Saved{}, errBarred)
+		} else {
+			w.end(Saved{}, fmt.Errorf("%w: %w", ErrUnconfirmed, a.err))
+		}
 		return
 	}
-	if <-a.room; !late && a.withheld > 0 && number%regrowEvery == 0 {
-		a.withheld--
-		<-a.room
+	switch r, saved := a.receipt.value[place], (Saved{number, a.receipt.stamp.version, a.receipt.stamp.root}); {
+	case r == nil:
+		w.end(Saved{}, errBarred)
+	case r.Superseded:
+		w.losses, n.lost = w.losses+1, append(n.lost, w)
+	case r.Result != pb.WriteResult_WRITE_RESULT_APPLIED:
+		w.end(saved, &RefusedError{r.Result, int(r.Operation), r.Reason})
+	default:
+		w.end(saved, nil)
 	}
 }
 
-// carry sends some writes until a controller proves what came of their numbers, or 2f+1 say that none can.
-// Those may only lag behind a new grant, so the rest are waited for unless barred confirms it.
-func (a *Application) carry(request *pb.WriteRequest, receipt question[outcomes], barred func(context.Context) bool) (receipted proved[outcomes], _ error) {
-	c := a.client
-	ctx, cancel := a.whileMoving()
-	defer cancel()
-	for {
-		m := c.members.Load()
-		f := m.lineage.Roster().F()
-		h := head{members: m, need: f + 1, orLater: true}
-		var denied, forgotten atomic.Int64
-		refusals := map[connect.Code]*atomic.Int64{connect.CodePermissionDenied: &denied, connect.CodeOutOfRange: &forgotten, connect.CodeInvalidArgument: &forgotten}
-		err := race[proved[outcomes]]{
-			head: h, order: a.order(h), first: 1, patience: carrierPatience,
-			again: func(err error) bool {
-				return ctx.Err() == nil && refusals[connect.CodeOf(err)] == nil && max(denied.Load(), forgotten.Load()) <= int64(2*f)
-			},
-			ask: func(ctx context.Context, p *peer) (got proved[outcomes], _ error) {
-				reply, err := p.api.Write(ctx, request)
-				if err == nil {
-					if got, err = receipt.accept(c, h, p, reply.Receipt); err != nil || got.value != nil {
-						return got, err
-					}
-					err = errors.New("its receipt is of a version without the write")
-				} else if count := refusals[connect.CodeOf(err)]; count != nil && count.Add(1) > int64(2*f) && count == &denied && barred(ctx) {
-					cancel()
-				}
-				return got, p.failed(err)
-			},
-			take: func(p *peer, got proved[outcomes]) int {
-				receipted = got
-				a.land(p, got)
-				return 0
-			},
-		}.run(ctx)
-		switch {
-		case err == nil:
-			return receipted, nil
-		case denied.Load() > int64(2*f):
-			return receipted, fmt.Errorf("%w: %w", ErrNotGranted, err)
-		case forgotten.Load() > int64(2*f) || !elapsed.Pause(ctx, carrierPatience):
-			return receipted, fmt.Errorf("%w: %w", ErrUnconfirmed, err)
+// advance notes that a saved version has taken all numbers below one.
+func (n *numbering) advance(taken uint64) {
+	if taken <= n.taken {
+		return
+	}
+	for _, c := range n.convoys {
+		if c.end() > n.taken {
+			c.moved = time.Now()
 		}
-		_, _ = c.currentHead(ctx) // It brings any new members.
 	}
+	n.taken, n.next = taken, max(n.next, taken)
 }
 
-// whileMoving returns a context that lasts for confirmTimeout, and then while receipts still come, as they do for writes that wait for the grant's rate.
-func (a *Application) whileMoving() (context.Context, func()) {
-	ctx, cancel := context.WithCancel(a.client.ctx)
-	late := time.AfterFunc(confirmTimeout, func() {
-		for ctx.Err() == nil && a.unheardFor() < confirmTimeout {
-			elapsed.Pause(ctx, time.Second)
+// review starts to read the grant, if writes wait for their numbers or their receipts and nothing has been heard.
+func (n *numbering) review() {
+	waiting := len(n.lost) > 0 || n.app.hasWaiting()
+	stuck := slices.ContainsFunc(n.convoys, func(c *convoy) bool { return time.Since(c.moved) >= reviewEvery })
+	if due := waiting && !n.sure() || stuck && time.Since(n.asked) >= reviewEvery; n.reviewing || !due {
+		return
+	}
+	name := n.app.key.Public().String()
+	if len(n.convoys) > 0 { // A key that has been replaced finds no grant.
+		name = n.grant.Name
+	}
+	n.reviewing, n.asked = true, time.Now()
+	go func(was *Grant) {
+		grant, err := n.app.client.savedGrant(name)
+		if err == nil && name == was.GetName() {
+			grant, err = asSeenBy(was, grant)
 		}
-		cancel()
-	})
-	return ctx, func() {
-		late.Stop()
-		cancel()
+		n.reviews <- review{grant, err}
+	}(n.grant)
+}
+
+// savedGrant reads a grant at a saved version. It makes sure of any answer that would stop a writer, which may follow its grant at once.
+func (c *Client) savedGrant(application string) (*Grant, error) {
+	grant, asOf, err := c.Grant(c.ctx, application)
+	if asOf.Stale || grant.GetRevoked() || errors.Is(err, ErrNotFound) { // A slow poll is stale too.
+		grant, _, err = c.Grant(c.ctx, application, Linearizable())
+	}
+	return grant, err
+}
+
+// asSeenBy returns a grant as it stands for the key of an earlier one. To that key, a replacement is a revocation.
+func asSeenBy(was, is *Grant) (*Grant, error) {
+	if is.Id != was.Id || is.Generation < was.Generation {
+		return nil, errors.New("a recovery has taken back the grant")
+	}
+	is.Generation, is.Revoked = was.Generation, is.Revoked || is.Generation > was.Generation
+	return is, nil
+}
+
+func (n *numbering) reviewed(r review) {
+	switch n.reviewing = false; {
+	case errors.Is(r.err, ErrNotFound):
+		n.refuse(fmt.Errorf("%w: the plan has no grant for %s", ErrNotGranted, n.app.key.Public()))
+	case r.err != nil:
+		n.refuse(fmt.Errorf("nothing was sent: %w", r.err))
+	default:
+		n.follow(r.grant)
 	}
 }
 
-func (a *Application) unheardFor() time.Duration {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return time.Since(a.heard)
+// follow takes in the grant that a saved version has.
+func (n *numbering) follow(grant *Grant) {
+	if len(n.convoys) == 0 {
+		n.carriers.forget()
+	}
+	if grant.Id != n.grant.GetId() {
+		n.taken, n.next = 0, 0
+	}
+	n.grant, n.heard = grant, time.Now()
+	if n.advance(grant.NextNumber); !grant.Revoked {
+		return
+	}
+	n.refuse(errBarred)
+	for _, c := range n.convoys {
+		if c.first >= n.taken && c.recall != nil {
+			c.recall()
+		}
+	}
 }
 
-// order gives every write the same carriers. Writes that went by different lanes could each wait for the one before to commit.
-func (a *Application) order(h head) []*peer {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if a.members != h.members {
-		h.began = a.heard.Add(-numberKept)
-		a.members, a.carriers = h.members, h.inOrder(quickQueue, 0)
+// refuse ends the writes that have waited for a number since before the last review, unless a receipt has come meanwhile.
+func (n *numbering) refuse(why error) {
+	if n.sure() {
+		return
 	}
-	return a.carriers
-}
-
-// land takes in a verified receipt. Whoever gave it carries the next writes.
-func (a *Application) land(from *peer, got proved[outcomes]) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if i := slices.Index(a.carriers, from); i > 0 {
-		a.carriers = slices.Concat(a.carriers[i:], a.carriers[:i])
+	for _, w := range n.lost {
+		w.end(Saved{}, why)
 	}
-	for _, r := range got.value {
-		a.next = max(a.next, r.GetNextNumber())
-	}
-	if !a.heard.IsZero() {
-		a.heard = time.Now()
-	}
+	n.lost = nil
+	n.app.drop(why, func(w *write) bool { return !w.began.After(n.asked) })
 }

@@ -45,6 +45,10 @@ def encode(*fields):
     return out
 
 
+class NoAnswer(Exception):
+    """A call has failed. That says nothing of a write, which some controller may have taken."""
+
+
 class Cluster:
     def __init__(self, path):
         credentials = json.loads(pathlib.Path(path).read_text())
@@ -53,6 +57,7 @@ class Cluster:
         self.tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         self.tls.check_hostname, self.tls.verify_mode = False, ssl.CERT_NONE  # Each key is pinned instead.
         self.tls.load_cert_chain(credentials["file"])
+        self.newest = 0
         self.threads = concurrent.futures.ThreadPoolExecutor(100)
 
     def call(self, controller, method, request):
@@ -75,13 +80,14 @@ class Cluster:
         return (c.result() for c in concurrent.futures.as_completed(calls) if not c.exception())
 
     def version(self):
-        """Return a version that is no older than one honest controller's, and no newer than another's."""
+        """Return a saved version: an honest controller has called it or a later one fresh. It is never older than before."""
         versions = []
         for status in self.answers("Status", {}):
             if str(status.get("version")).isdecimal() and not status.get("stale"):
                 versions.append(int(str(status["version"])[:20]))
             if len(versions) > 2 * self.f:
-                return sorted(versions)[self.f]
+                self.newest = max(self.newest, sorted(versions)[self.f])
+                return self.newest
         raise ConnectionError("too few controllers are in touch with a quorum")
 
     def agreed(self, method, request):
@@ -96,9 +102,18 @@ class Cluster:
                     if votes[text] > self.f and "error" not in answer:
                         return answer
                     if votes[text] > self.f and answer["error"] in ("not_found", "permission_denied", "invalid_argument"):
-                        sys.exit(f"{method} failed: {answer['error']}")
+                        raise NoAnswer(f"the controllers answered {method} with {answer['error']}")
             time.sleep(1)
-        sys.exit(f"too few controllers answered {method} alike; a write may yet be saved")
+        raise NoAnswer(f"too few controllers answered {method} alike")
+
+
+def await_saved(cluster, application, number):
+    """Return once a saved version has taken the number. A version that is only certified may be on one disk."""
+    for _ in range(300):
+        if int(cluster.agreed("Application", {"name": application})["application"]["nextNumber"]) > number:
+            return
+        time.sleep(0.1)
+    raise NoAnswer("no saved version has it yet")
 
 
 def write(cluster, key, operation):
@@ -106,11 +121,16 @@ def write(cluster, key, operation):
     public = base64.urlsafe_b64encode(key.public_key().public_bytes(Encoding.Raw, PublicFormat.Raw)).decode().rstrip("=")
     while True:
         app = cluster.agreed("Application", {"name": "application:" + public})["application"]
-        body = encode(app["name"], app["generation"], int(app["nextNumber"]), operation, secrets.randbits(64))
+        number = int(app["nextNumber"])
+        body = encode(app["name"], app["generation"], number, operation, secrets.randbits(64))
         signature = key.sign(b"cairn/1 write\0" + base64.b64decode(app["cluster"]) + hashlib.sha256(body).digest())
-        outcome = cluster.agreed("Write", {"write": b64(body), "signature": b64(signature)})
+        try:
+            outcome = cluster.agreed("Write", {"write": b64(body), "signature": b64(signature)})
+            await_saved(cluster, app["name"], number)
+        except NoAnswer as trouble:
+            sys.exit(f"the write may or may not be saved: {trouble}")
         if outcome.get("result") == "WRITE_RESULT_APPLIED":
-            return app["name"], app["nextNumber"]
+            return app["name"], number
         if not outcome.get("superseded"):  # That is, by another process with this key.
             sys.exit("refused: " + outcome["reason"])
 
@@ -120,11 +140,17 @@ def main(credentials, key_path, name, prefix, first, last):
     seed = pathlib.Path(key_path).read_text().strip().removeprefix("secret-application:")
     key = Ed25519PrivateKey.from_private_bytes(base64.urlsafe_b64decode(seed + "="))
     put = encode(encode(name, prefix, encode(first), encode(last)))
-    application, revision = write(cluster, key, put)
-    print(f"{name} is saved with revision {revision}", flush=True)
+    application, number = write(cluster, key, put)
+    print(f"{name} is saved", flush=True)
+
+    def read():
+        return cluster.agreed("Services", {"application": application, "name": name})["status"]["listed"][0]
+
+    revision = int(read()["revision"])  # A put that changes nothing keeps the old one.
+    print(f"{name} has revision {revision}" if revision <= number else f"another write has changed {name} since", flush=True)
     told, deadline = None, time.monotonic() + 60
     while time.monotonic() < deadline:
-        service = cluster.agreed("Services", {"application": application, "name": name})["status"]["listed"][0]
+        service = read()
         if service["state"] not in ("down", "breach"):
             print(f"{name} is carrying traffic")
             return
@@ -138,4 +164,7 @@ def main(credentials, key_path, name, prefix, first, last):
 if __name__ == "__main__":
     if len(sys.argv) != 7:
         sys.exit(__doc__)
-    main(*sys.argv[1:])
+    try:
+        main(*sys.argv[1:])
+    except NoAnswer as trouble:
+        sys.exit(str(trouble))

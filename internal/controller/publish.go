@@ -36,6 +36,9 @@ func (c *controller) publish(now time.Time, e *replica.Effects) {
 	for _, commit := range e.Commits {
 		c.metrics.count(commit.Blocks)
 	}
+	if e.Status.FreshUntil.Before(c.ring.FreshUntil()) { // What it shows now may not be backed.
+		c.ring.SetFreshUntil(e.Status.FreshUntil)
+	}
 	c.feedShown(now, e)
 	c.ring.Add(now, prove(e.Shown)...)
 	c.ring.SetFreshUntil(e.Status.FreshUntil)

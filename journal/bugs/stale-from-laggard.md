@@ -13,4 +13,4 @@ them](known-route-error-below-three.md). Otherwise a route would be older than t
 **Test.** `TestAStaleAnswerIsTheBestInReachWithItsOwnAge/two_laggards` in client.
 
 **Cost.** A client that has read a version from its only holder, and then loses that controller, fails until another has the version. It never goes
-back.
+back. That was a bug too: see [read-fails-behind-floor](read-fails-behind-floor.md).

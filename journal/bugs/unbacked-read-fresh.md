@@ -21,6 +21,6 @@ A stale controller's stand-in for routes was not checked either. A rule of time 
 Such an answer now counts only once a fresh poll has reached its version. Otherwise the next controller is asked. The tester had shrunk from that, since it adds a round trip to honest reads in an overload.
 But only a read that has already outwaited its version pays it, and that has taken a second. The cost was not timed.
 
-A version that the caller names is still taken on the caller's word.
+A version that the caller names was still taken on the caller's word: see [named-version-fresh-too-soon](named-version-fresh-too-soon.md).
 
 **Test.** `TestALiarCannotPassOffAnUnbackedVersionAsAStandIn`. `TestAReadSurvivesALongOverload` shows that honest stand-ins still count.

@@ -1838,7 +1838,9 @@ type ApplicationInfo struct {
 	NextNumber uint64                 `protobuf:"varint,5,opt,name=next_number,json=nextNumber,proto3" json:"next_number,omitempty"`
 	Revoked    bool                   `protobuf:"varint,6,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	// Its scope and quota, as 'cairnctl plan draft --grant' takes them.
-	Terms         string `protobuf:"bytes,7,opt,name=terms,proto3" json:"terms,omitempty"`
+	Terms string `protobuf:"bytes,7,opt,name=terms,proto3" json:"terms,omitempty"`
+	// The operations that it may write in a second.
+	Rate          uint32 `protobuf:"varint,8,opt,name=rate,proto3" json:"rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1920,6 +1922,13 @@ func (x *ApplicationInfo) GetTerms() string {
 		return x.Terms
 	}
 	return ""
+}
+
+func (x *ApplicationInfo) GetRate() uint32 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
 }
 
 type WriteRequest struct {
@@ -4912,7 +4921,7 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"w\n" +
 	"\x13ApplicationResponse\x12#\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x0e.cairn.v1.AsOfR\x04asOf\x12;\n" +
-	"\vapplication\x18\x02 \x01(\v2\x19.cairn.v1.ApplicationInfoR\vapplication\"\xc0\x01\n" +
+	"\vapplication\x18\x02 \x01(\v2\x19.cairn.v1.ApplicationInfoR\vapplication\"\xd4\x01\n" +
 	"\x0fApplicationInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x18\n" +
@@ -4923,7 +4932,8 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\vnext_number\x18\x05 \x01(\x04R\n" +
 	"nextNumber\x12\x18\n" +
 	"\arevoked\x18\x06 \x01(\bR\arevoked\x12\x14\n" +
-	"\x05terms\x18\a \x01(\tR\x05terms\"w\n" +
+	"\x05terms\x18\a \x01(\tR\x05terms\x12\x12\n" +
+	"\x04rate\x18\b \x01(\rR\x04rate\"w\n" +
 	"\fWriteRequest\x12\x14\n" +
 	"\x05write\x18\x01 \x01(\fR\x05write\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x123\n" +

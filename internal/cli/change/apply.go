@@ -40,7 +40,7 @@ type Cluster interface {
 // already on its way. After any other error it is asked again.
 type Guard func(context.Context, *Proposal) error
 
-// Apply sends a signed change until a certified version shows it and the client has followed any
+// Apply sends a signed change until a saved version shows it and the client has followed any
 // new roster, and returns that version. The guards must pass before each sending. It gives plan.ErrSpent
 // only if the change is known never to commit, and ErrUnknown or ErrHidden if its fate is not known.
 func Apply(ctx context.Context, cluster Cluster, p *Proposal, guards ...Guard) (client.AsOf, error) {
@@ -92,6 +92,9 @@ func (a *attempt) step(ctx context.Context) (asOf client.AsOf, done bool, err er
 	case tip.Serial < follows.Serial:
 		// A fresh version can still be a moment older than the change that was applied just before.
 		return asOf, !a.sent && !asOf.Stale && time.Since(a.began) > resendInterval, errors.New("the change follows another, which must be applied first")
+	case tip != follows && asOf.Stale:
+		// Only a fresh version is known to be saved.
+		return asOf, false, fmt.Errorf("the plan has changed by version %d, but no quorum in reach vouches for that version", asOf.Version)
 	case tip != follows:
 		err := a.fate(ctx, tip, asOf.Version)
 		return asOf, err != nil || a.cluster.Membership().Epoch >= head.Roster.Epoch, err

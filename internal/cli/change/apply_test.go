@@ -132,3 +132,30 @@ func TestAChangeOfControllersMustLeaveAQuorumVoting(t *testing.T) {
 		}
 	}
 }
+
+func TestAChangeThatOnlyAStaleVersionShowsIsNotKnownToBeSaved(t *testing.T) {
+	f := must.Get(bootstrap.New(line(3), bootstrap.Options{Seed: 1}))
+	for outage, want := range map[time.Duration]error{5 * time.Second: nil, time.Minute: change.ErrUnknown} {
+		for _, onCall := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				c := &cluster{plan: f.Plan}
+				c.submit = func(body []byte) {
+					c.commit(body)
+					c.staleUntil = time.Now().Add(outage)
+				}
+				began := time.Now()
+				ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+				defer cancel()
+				var err error
+				if onCall {
+					_, _, err = change.CommitOnCall(ctx, c, f.OnCall, draining("s1", time.Hour, "works"))
+				} else {
+					_, err = change.Apply(ctx, c, setRate(f, f.Plan, 1000))
+				}
+				if !errors.Is(err, want) || c.submitted != 1 || time.Since(began) < 5*time.Second {
+					t.Errorf("on call: %v; with an outage of %v it gave %v after %v", onCall, outage, err, time.Since(began))
+				}
+			})
+		}
+	}
+}

@@ -56,6 +56,8 @@ type cluster struct {
 	// past has the plan of each version from 1 up to the present one. Those up to forgotten cannot be read.
 	past      []*plan.Plan
 	forgotten uint64
+	// staleUntil is when a quorum next vouches for the present version.
+	staleUntil time.Time
 }
 
 func (c *cluster) commit(body []byte) {
@@ -72,7 +74,7 @@ func (c *cluster) Plan(context.Context, ...client.ReadOption) (*plan.Plan, clien
 
 func (c *cluster) PlanHead(context.Context, ...client.ReadOption) (*plan.Head, client.AsOf, error) {
 	c.unfollowed--
-	return c.plan.Head(), client.AsOf{Version: uint64(len(c.past) + 1)}, nil
+	return c.plan.Head(), client.AsOf{Version: uint64(len(c.past) + 1), Stale: time.Now().Before(c.staleUntil)}, nil
 }
 
 func (c *cluster) HeadAt(_ context.Context, version uint64) (*plan.Head, error) {

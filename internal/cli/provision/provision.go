@@ -7,10 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"time"
+	"maps"
+	"slices"
 
 	"github.com/cairn-sdn/cairn/client"
-	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
@@ -51,10 +51,13 @@ func Puts(src io.Reader, name string) (Batch, error) {
 	return batch, nil
 }
 
-// Tally counts the items that were applied, and has the receipt of the last.
+// Tally says what came of a batch.
 type Tally struct {
-	Items int
-	client.Saved
+	// Items were applied, by Version. Unconfirmed more were sent, and may or may not be.
+	Items, Unconfirmed int
+	Version            uint64
+	// Revision is the one that every service of the batch is proved to have, as it was put. It is 0 if there is no such one.
+	Revision uint64
 }
 
 // Save writes the batch. If that takes several writes it first checks them all against the plan, and begins no more once one fails even so.
@@ -78,30 +81,37 @@ func (b Batch) Save(ctx context.Context, c *client.Client, key keys.Private[keys
 		if i == len(waits) {
 			break
 		}
-		if saved, err := waits[i](); err == nil {
-			tally = Tally{tally.Items + len(part), saved}
-		} else if failure == nil {
-			failure = part.explain(err)
+		saved, err := waits[i]()
+		if err == nil {
+			tally.Items, tally.Version = tally.Items+len(part), max(tally.Version, saved.Version)
+		} else if failure = cmp.Or(failure, part.explain(err)); errors.Is(err, client.ErrUnconfirmed) {
+			tally.Unconfirmed += len(part)
+		}
+		if err == nil && len(parts) == 1 && b[0].Put != nil {
+			tally.Revision = b.revision(ctx, c, key.Public(), saved)
 		}
 	}
-	if tally.Items > 0 {
-		awaitReaders(ctx, c, tally.Version)
-	}
-	if failure != nil && tally.Items > 0 {
+	switch {
+	case tally.Unconfirmed > 0:
+		failure = fmt.Errorf("%w\n%d of the %d are known to be saved, and %d more may be; it is safe to run the command again", failure, tally.Items, len(b), tally.Unconfirmed)
+	case failure != nil && tally.Items > 0:
 		failure = fmt.Errorf("%w\n%d of the %d are known to be saved; it is safe to run the command again", failure, tally.Items, len(b))
 	}
 	return tally, failure
 }
 
-// awaitReaders waits briefly until any reader would be given a version. A receipt can come a moment before that.
-func awaitReaders(ctx context.Context, c *client.Client, version uint64) {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	for {
-		if asOf, _ := c.Version(ctx); asOf.Version >= version || !elapsed.Pause(ctx, 5*time.Millisecond) {
-			return
-		}
+// revision reads that of a batch which one write has put. The receipt cannot tell, as a put that changes nothing keeps the
+// old one. A later revision is of another write, which a condition must not pass over unseen.
+func (b Batch) revision(ctx context.Context, c *client.Client, key keys.Public[keys.Application], saved client.Saved) uint64 {
+	names := make([]string, len(b))
+	for i, item := range b {
+		names[i] = item.name()
 	}
+	revisions, _, err := c.Revisions(ctx, key.String(), names, client.AtLeast(saved.Version))
+	if distinct := slices.Compact(slices.Sorted(maps.Values(revisions))); err == nil && len(distinct) == 1 && distinct[0] <= saved.Revision {
+		return distinct[0]
+	}
+	return 0
 }
 
 func (b Batch) operations() (operations []*client.Operation) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/cli/provision"
@@ -29,6 +30,50 @@ func TestAFailedConditionChangesNothingHoweverLongTheFile(t *testing.T) {
 			if tally, err := file.Save(t.Context(), c, key); err == nil || tally.Items > 0 {
 				t.Errorf("%d of %d rows were saved, with the error %v", tally.Items, len(file), err)
 			}
+		}
+	})
+}
+
+func rows(first, last int) provision.Batch {
+	text := "name,prefix,from,to\n"
+	for i := first; i <= last; i++ {
+		text += fmt.Sprintf("s%d,10.%d.%d.0/24,w,e\n", i, i/256, i%256)
+	}
+	return must.Get(provision.Puts(strings.NewReader(text), "orders.csv"))
+}
+
+func TestARevisionIsToldOnlyIfEveryServiceHasIt(t *testing.T) {
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		key := cluster.Grant("shop")
+		cluster.SaveWrites()
+		c := must.Get(client.Open(cluster.Config, client.WithDial(cluster.Dial)))
+		defer c.Close()
+		for i, put := range []struct {
+			batch provision.Batch
+			want  uint64
+		}{{rows(1, 200), 1}, {rows(1, 200), 1}, {rows(200, 201), 0}, {rows(201, 201), 3}, {rows(300, 600), 0}} {
+			if tally, err := put.batch.Save(t.Context(), c, key); err != nil || tally.Revision != put.want {
+				t.Errorf("put %d: got %+v, %v; want the revision %d", i+1, tally, err, put.want)
+			}
+		}
+	})
+}
+
+func TestARefusalDoesNotHideThePartsOfUnknownFate(t *testing.T) {
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		key, other := cluster.Grant("shop"), cluster.Grant("other")
+		c := must.Get(client.Open(cluster.Config, client.WithDial(cluster.Dial)))
+		defer c.Close()
+		stop := cluster.SaveWrites()
+		must.Get(rows(1, 1).Save(t.Context(), c, other))
+		stop()
+		time.AfterFunc(time.Second, func() { cluster.SaveFirst(1) })
+		for _, s := range cluster.Servers {
+			time.AfterFunc(2*time.Second, func() { s.SetFresh(false) })
+		}
+		_, err := rows(1, 300).Save(t.Context(), c, key)
+		if err == nil || !strings.Contains(err.Error(), "refused") || !strings.Contains(err.Error(), "44 more may be") {
+			t.Errorf("got %v", err)
 		}
 	})
 }

@@ -82,7 +82,7 @@ func (a app) writing(cmd *cobra.Command, done string, gather func(*cobra.Command
 			}
 		}
 		tally, err := batch.Save(c.ctx, c.Client, key)
-		r := writeReport{Result: "applied", Saved: tally.Items, Revision: tally.Revision, Version: tally.Version, done: done}
+		r := writeReport{Result: "applied", Saved: tally.Items, Unconfirmed: tally.Unconfirmed, Revision: tally.Revision, Version: tally.Version, done: done}
 		if refused, ok := errors.AsType[*client.RefusedError](err); ok && c.asJSON {
 			r.Result, r.Reason = resultText(refused.Result), refused.Reason
 		} else if err != nil {
@@ -115,11 +115,12 @@ func resultText(result fmt.Stringer) string {
 }
 
 type writeReport struct {
-	Result   string `json:"result"`
-	Reason   string `json:"reason,omitempty"`
-	Saved    int    `json:"saved"`
-	Revision uint64 `json:"revision"`
-	Version  uint64 `json:"version"`
+	Result      string `json:"result"`
+	Reason      string `json:"reason,omitempty"`
+	Saved       int    `json:"saved"`
+	Unconfirmed int    `json:"unconfirmed,omitempty"`
+	Revision    uint64 `json:"revision,omitempty"`
+	Version     uint64 `json:"version"`
 
 	done string
 }
@@ -129,5 +130,9 @@ func (r writeReport) print(p *printer) {
 		p.line("no service is listed, so nothing was sent")
 		return
 	}
-	p.line("saved at version %d, revision %d; services %s: %d", r.Version, r.Revision, r.done, r.Saved)
+	revision := ""
+	if r.Revision != 0 {
+		revision = fmt.Sprint(", revision ", r.Revision)
+	}
+	p.line("saved at version %d%s; services %s: %d", r.Version, revision, r.done, r.Saved)
 }

@@ -178,9 +178,9 @@ func (s *service) Status(context.Context, *pb.StatusRequest) (*pb.ServerStatus, 
 	if s.Config.Status != nil {
 		status = s.Config.Status()
 	}
-	fresh, age := s.Ring.Fresh()
+	v, fresh, age := s.Ring.Current()
 	status.Stale, status.Age, status.Epoch = !fresh, durationpb.New(age), s.Ring.Lineage().Roster().Epoch
-	if v := s.Ring.Latest(); v != nil {
+	if v != nil {
 		status.Version, status.Proof, status.Quarantined = v.View.Version(), v.Proof, uint32(v.View.NumQuarantined())
 		count := func(switches []ident.Switch) (_ uint32, names []string) {
 			for _, sw := range switches[:min(len(switches), maxNames)] {
@@ -212,9 +212,9 @@ func (s *service) Head(ctx context.Context, req *pb.HeadRequest) (*pb.HeadRespon
 		}
 	}
 	until := s.Ring.FreshUntil()
-	fresh, age := s.Ring.Fresh()
+	v, fresh, age := s.Ring.Current()
 	head := &pb.HeadResponse{Barrier: req.Barrier, Stale: !fresh, Age: durationpb.New(age), FreshFor: durationpb.New(max(time.Until(until), 0))}
-	if v := s.Ring.Latest(); v != nil {
+	if v != nil {
 		if head.Version, head.Epoch = v.View.Version(), v.Header.Epoch; req.Certificate {
 			head.Certificate = v.Proof.GetCertificate()
 		}

@@ -54,8 +54,7 @@ func (s *service) stream(ctx context.Context, send func(newest *versions.Version
 	for end := time.After(streamLife); ; {
 		var rested <-chan time.Time
 		changed := s.Ring.Changed()
-		fresh, _ := s.Ring.Fresh()
-		if v := s.Ring.Latest(); v != nil {
+		if v, fresh, _ := s.Ring.Current(); v != nil {
 			if !s.Anonymous && !v.View.Plan().MayRead(transport.Key([]byte(readerOf(ctx).identity))) {
 				return connect.NewError(connect.CodePermissionDenied, errNotReader)
 			}

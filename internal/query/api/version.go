@@ -76,10 +76,11 @@ func Tagged(ring *versions.Ring, find func() (*versions.Version, error)) (*versi
 	if err != nil {
 		return nil, nil, err
 	}
+	still, _ := ring.Fresh() // A server that has turned stale meanwhile may have shown v early.
 	return v, &pb.AsOf{
 		Epoch:   v.Header.Epoch,
 		Version: v.View.Version(),
-		Stale:   !fresh || newest == nil || v.View.Version() < newest.View.Version(),
+		Stale:   !fresh || !still || newest == nil || v.View.Version() < newest.View.Version(),
 		Age:     durationpb.New(ring.Age(v.Header.Version(), v.Header.Time)),
 		Time:    timestamppb.New(time.UnixMicro(v.Header.Time)),
 	}, nil

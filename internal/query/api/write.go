@@ -42,16 +42,13 @@ func (s *service) Write(ctx context.Context, req *pb.WriteRequest) (*pb.WriteRes
 	saved, leave := s.waiters.add(s.Ring, w.Application, w.last())
 	defer leave()
 	for pause := offerAgain; ; pause *= 2 {
-		fresh, _ := s.Ring.Fresh()
-		v, err := s.Version(ctx, 0, 0)
-		if err != nil {
-			return nil, err
+		// A stale controller's newest version may be on its disk alone, and so settles nothing.
+		v, fresh, _ := s.Ring.Current()
+		if !fresh || s.Ring.Lineage().GivenUp(v.Header) {
+			return nil, connect.NewError(connect.CodeUnavailable, errors.New("this controller is not in touch with a quorum"))
 		}
 		if response, err := w.settled(v); response != nil || err != nil {
 			return response, err
-		}
-		if !fresh {
-			return nil, connect.NewError(connect.CodeUnavailable, errors.New("this controller is not in touch with a quorum"))
 		}
 		var refusal error
 		for _, e := range w.entries {

@@ -61,3 +61,19 @@ func TestAWriteIsSavedOnceAndABadOneIsExplained(t *testing.T) {
 		}
 	})
 }
+
+func TestAStaleControllerGivesNoReceipt(t *testing.T) {
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		key := cluster.Grant("shop")
+		server := remote.Controller(transport.NewIdentity(cluster.Reader), cluster.Dial, &cluster.Plan.Roster().Members[0])
+		defer server.Close()
+		cluster.SaveWrites()
+		body := must.Get((&pb.Write{Application: "shop", Generation: 1, Number: 1}).MarshalVT())
+		request := &pb.WriteRequest{Write: body, Signature: key.Sign(keys.Write, cluster.Plan.Cluster(), ident.Sum(body))}
+		must.Get(server.Write(t.Context(), request))
+		cluster.Servers[0].SetFresh(false)
+		if r, err := server.Write(t.Context(), request); connect.CodeOf(err) != connect.CodeUnavailable {
+			t.Errorf("got %v, %v", r.GetResult(), err)
+		}
+	})
+}

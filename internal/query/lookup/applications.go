@@ -26,7 +26,7 @@ func Application(nameOrKey string) Lookup[Result[*pb.ApplicationInfo]] {
 		cluster := head.Roster.Cluster
 		return Result[*pb.ApplicationInfo]{Value: &pb.ApplicationInfo{
 			Name: g.Name, Id: uint32(g.ID), Cluster: cluster[:], Generation: g.Generation, Revoked: g.Revoked,
-			NextNumber: r.Writer(head, g.ID).Position + 1, Terms: plan.Terms(g.Wire()),
+			NextNumber: r.Writer(head, g.ID).Position + 1, Terms: plan.Terms(g.Wire()), Rate: uint32(g.Quota.Rate),
 		}}
 	})
 }

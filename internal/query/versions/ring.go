@@ -196,6 +196,15 @@ func (r *Ring) Fresh() (fresh bool, age time.Duration) {
 	return elapsed.Between(until, now) < 0, max(now.Sub(s.added), now.Sub(time.UnixMicro(s.Header.Time)), 0)
 }
 
+// Current returns the latest version, and whether it is fresh. That is asked both before and after the version is taken, since
+// a controller that turns stale between may show one that a quorum lacks on disk.
+func (r *Ring) Current() (v *Version, fresh bool, age time.Duration) {
+	before, _ := r.Fresh()
+	v = r.Latest()
+	after, age := r.Fresh()
+	return v, before && after, age
+}
+
 // FreshView returns the latest view, or nil if that is not known to be current.
 func (r *Ring) FreshView() *view.View {
 	if fresh, _ := r.Fresh(); !fresh {

@@ -1,0 +1,68 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/process/elapsed"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// This file has the one test of "saved". A certificate does not pass it: that may be on one disk alone, from which a stale
+// or lying controller shows it. A version is saved once f+1 controllers, and so an honest one, have called it or a later one
+// fresh, since an honest one does that only when a quorum has it on disk. No receipt and no fresh tag is given before.
+
+// The polls that wait for a version to be saved are from firstPause to longestPause apart.
+const firstPause, longestPause = 4 * time.Millisecond, 200 * time.Millisecond
+
+// backedBy returns the newest version that some replies show to be saved, if f of them may be lies.
+func backedBy(replies []*pb.HeadResponse, f int) uint64 {
+	var fresh []uint64
+	for _, r := range replies {
+		if !r.Stale {
+			fresh = append(fresh, r.Version)
+		}
+	}
+	if slices.Sort(fresh); len(fresh) <= f {
+		return 0
+	}
+	return fresh[len(fresh)-1-f]
+}
+
+// isSaved reports whether a version that was certified under h's members is known to be saved. It polls once at most.
+func (c *Client) isSaved(ctx context.Context, h head, version uint64) bool {
+	backed := h.backed
+	if backed >= version {
+		return true
+	}
+	if h.from != "" {
+		now, _ := c.ownHead(ctx, h.from, c.poll(0))
+		backed = now.backed
+	} else if backed = c.backed.Load(); backed < version {
+		now, _ := c.headSince(ctx, time.Now().Add(-firstPause))
+		backed = now.backed
+	}
+	// The versions after a recovery say nothing of those that it gave up.
+	return version <= min(backed, c.members.Load().lineage.LastKept(h.lineage.Roster().Epoch))
+}
+
+// awaitSaved polls until isSaved holds. It gives false once ctx ends, or a recovery has come between.
+func (c *Client) awaitSaved(ctx context.Context, h head, version uint64) bool {
+	for pause := firstPause; !c.isSaved(ctx, h, version); pause = min(2*pause, longestPause) {
+		if version > c.members.Load().lineage.LastKept(h.lineage.Roster().Epoch) || !elapsed.Pause(ctx, pause) {
+			return false
+		}
+	}
+	return true
+}
+
+// savedSoon is awaitSaved for a limited time.
+func (c *Client) savedSoon(ctx context.Context, h head, version uint64, within time.Duration) bool {
+	if version <= h.backed { // Nearly every read ends here, and needs no timer.
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, within)
+	defer cancel()
+	return c.awaitSaved(ctx, h, version)
+}

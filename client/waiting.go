@@ -1,0 +1,81 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/process/wake"
+)
+
+// write is one call of Begin.
+type write struct {
+	ctx   context.Context
+	began time.Time
+	// operations shares nothing with the caller's.
+	operations []*Operation
+	// losses counts the numbers that another holder of the key took from it.
+	losses int
+
+	// left is closed once it waits no more for its first number, and ended once saved and err are set.
+	left, ended chan struct{}
+	saved       Saved
+	err         error
+}
+
+func (w *write) end(saved Saved, err error) {
+	w.saved, w.err = saved, err
+	close(w.ended)
+}
+
+// push puts a write in line for a number, and sees that the loop runs.
+func (a *Application) push(w *write) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.waiting = append(a.waiting, w); !a.running {
+		a.running = true
+		go a.numbering.run()
+	}
+	wake.Signal(a.begun)
+}
+
+// pop takes the first write from the line, or returns nil.
+func (a *Application) pop() *write {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if len(a.waiting) == 0 {
+		return nil
+	}
+	w := a.waiting[0]
+	a.waiting[0], a.waiting = nil, a.waiting[1:]
+	close(w.left)
+	return w
+}
+
+// drop ends the writes in line that a test picks. None of them has been sent.
+func (a *Application) drop(why error, picks func(*write) bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.waiting = slices.DeleteFunc(a.waiting, func(w *write) bool {
+		if !picks(w) {
+			return false
+		}
+		w.end(Saved{}, why)
+		close(w.left)
+		return true
+	})
+}
+
+func (a *Application) hasWaiting() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return len(a.waiting) > 0
+}
+
+// rest reports whether the loop may end, as no write is in line. The next one then starts it again.
+func (a *Application) rest() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.running = len(a.waiting) > 0
+	return !a.running
+}
