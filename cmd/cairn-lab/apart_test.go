@@ -52,7 +52,7 @@ func playApart(t *testing.T, load time.Duration, runs int) {
 	for _, o := range outcomes {
 		var r result.Result
 		text, _ := os.ReadFile(filepath.Join(o.Dir, "result.json"))
-		if json.Unmarshal(text, &r) != nil || (o.Err == nil) != r.Safe() {
+		if json.Unmarshal(text, &r) != nil || (o.Err == nil) != r.Passed() {
 			t.Fatalf("the outcome is %+v", o)
 		}
 		if !b.safe(r) || r.Updates.Certified < 100 || len(r.Controllers) != 4 {

@@ -13,14 +13,23 @@ import (
 
 	"github.com/cairn-sdn/cairn/lab/bench/timing"
 	"github.com/cairn-sdn/cairn/lab/check"
+	"github.com/cairn-sdn/cairn/lab/check/result"
 	"github.com/cairn-sdn/cairn/lab/drill"
 	"github.com/cairn-sdn/cairn/lab/ovs"
 	"github.com/cairn-sdn/cairn/lab/sim"
 	"github.com/cairn-sdn/cairn/lab/workload/gen"
 )
 
-// notJudged is the exit status of a drill that a starved machine has kept from a verdict.
-const notJudged = 3
+// exitStatus tells a drill that was safe from other failures.
+func exitStatus(err error) int {
+	switch {
+	case errors.Is(err, ovs.ErrNotJudged), errors.Is(err, result.ErrNotJudged):
+		return 3
+	case errors.Is(err, result.ErrBroken):
+		return 4
+	}
+	return 1
+}
 
 func root() *cobra.Command {
 	cmd := &cobra.Command{
@@ -41,9 +50,6 @@ func main() {
 	context.AfterFunc(ctx, stop)
 	if err := root().ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "cairn-lab:", err)
-		if errors.Is(err, ovs.ErrNotJudged) {
-			os.Exit(notJudged)
-		}
-		os.Exit(1)
+		os.Exit(exitStatus(err))
 	}
 }

@@ -82,16 +82,14 @@ func (b bench) run(args ...string) {
 	}
 }
 
-// judge runs a command that ends with the checker's verdict in out.
+// judge runs a command that ends with the checker's verdict in out. Latency is left to the benchmarks and the simulator.
 func (b bench) judge(args ...string) {
 	b.Helper()
-	out, err := b.command(args...).CombinedOutput()
-	if err == nil {
-		return
-	}
+	cmd := b.command(args...)
+	out, err := cmd.CombinedOutput()
 	var r result.Result
 	text, _ := os.ReadFile(b.path("out/result.json"))
-	if json.Unmarshal(text, &r) != nil || r.Safe() || !b.safe(r) {
+	if json.Unmarshal(text, &r) != nil || !b.safe(r) || (err == nil) != r.Passed() || err != nil && cmd.ProcessState.ExitCode() != exitStatus(r.Verdict()) {
 		b.Fatalf("cairn-lab %v: %v\n%s", args, err, out)
 	}
 }

@@ -178,10 +178,13 @@ func TestEachRuleCatchesADoctoredRecord(t *testing.T) {
 			"an honest convict": func(r *record) { r.Liars = nil },
 			"an alarm":          func(r *record) { r.Alarms = []string{"c1 ended"} },
 		},
-		speed: {
-			"a late update":           func(r *record) { r.Updates[0].Certified += promise },
+		motion: {
 			"a stall after an outage": func(r *record) { r.Writes[0].span = span{5 * time.Second, 15 * time.Second} },
-			"a late write":            func(r *record) { r.Writes[0].Ended += promise },
+			"a stalled update":        func(r *record) { r.Updates[0].Certified = 15 * time.Second },
+		},
+		speed: {
+			"a late update": func(r *record) { r.Updates[0].Certified += promise },
+			"a late write":  func(r *record) { r.Writes[0].Ended += promise },
 		},
 	}
 	for _, broken := range rules {

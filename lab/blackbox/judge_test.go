@@ -28,12 +28,13 @@ const (
 	outcomes    rule = "a write's outcome follows from its conditions, its grant and the writes before it"
 	listing     rule = "a version's services are those that its writes leave, and no two take the same traffic"
 	blame       rule = "only liars are blamed, and nothing raises an alarm"
-	speed       rule = "with a quorum, 99% of updates and of writes are saved within 500 ms, and none waits for 5 s"
+	speed       rule = "with a quorum, 99% of updates and of writes are saved within 500 ms"
+	motion      rule = "with a quorum, no update or write waits for 5 s"
 )
 
 var rules = []rule{
 	agreement, certificate, evidence, durability, settling, freshness, linearity, monotony, refusal, routing, forwarding,
-	once, ordering, outcomes, listing, blame, speed,
+	once, ordering, outcomes, listing, blame, speed, motion,
 }
 
 const (
@@ -93,12 +94,12 @@ func judge(r *record, timed bool) *verdict {
 		updates, writes := v.updateWaits(span{0, never}), v.writeWaits()
 		v.expect(speed, updates.percentile(99) <= promise, "updates' %v", updates)
 		v.expect(speed, writes.percentile(99) <= promise, "writes' %v", writes)
-		for _, u := range r.Updates {
-			v.expect(speed, v.sinceQuorum(span{u.Issued, u.Certified}) <= stall, "%+v stood still", u)
-		}
-		for _, w := range r.Writes {
-			v.expect(speed, v.sinceQuorum(w.span) <= stall, "the write %s stood still: %v", w.ID, w.span)
-		}
+	}
+	for _, u := range r.Updates {
+		v.expect(motion, u.Forgotten || v.sinceQuorum(span{u.Issued, u.Certified}) <= stall, "%+v stood still", u)
+	}
+	for _, w := range r.Writes {
+		v.expect(motion, v.sinceQuorum(w.span) <= stall, "the write %s stood still: %v", w.ID, w.span)
 	}
 	return v
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/lab/kit/starved"
 )
 
 var (
@@ -43,9 +44,10 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		}
 	}
 	var desk *client.Client
+	machine := starved.Watch(t)
 	t.Cleanup(func() { // This runs last, so a run that got stuck is judged too.
 		if desk != nil {
-			c.conclude(desk.Trust())
+			c.conclude(desk.Trust(), machine)
 		}
 	})
 	c.found()
@@ -110,7 +112,7 @@ func readTheEnd(f *fleet, r *reader) {
 	f.await(func() error { return f.readArchive(mirror, last.Version) })
 }
 
-func (c *cluster) conclude(trust []byte) {
+func (c *cluster) conclude(trust []byte, machine *starved.Machine) {
 	if c.Trust = trust; *keep != "" {
 		c.must(os.WriteFile(c.path("record.json"), get(json.Marshal(c.record)), 0o600))
 	}
@@ -122,7 +124,11 @@ func (c *cluster) conclude(trust []byte) {
 	for _, r := range rules {
 		c.t.Logf("%8d checks: %s", v.checks[r], r)
 		if breaches := v.breaches[r]; len(breaches) > 0 {
-			c.t.Errorf("BROKEN %d times:", len(breaches))
+			fail := c.t.Errorf
+			if r == motion && !*latency {
+				fail = machine.Errorf
+			}
+			fail("BROKEN %d times: %s", len(breaches), r)
 			for _, breach := range breaches[:min(5, len(breaches))] {
 				c.t.Log("  ", breach)
 			}

@@ -87,7 +87,7 @@ func demo(ctx context.Context, d Drill) error {
 		err = fmt.Errorf("%s forged links, and was not convicted", forger)
 	}
 	showCuts(d.Output, r.Services)
-	return cmp.Or(conclude(d.Output, r), sceneErr, err)
+	return cmp.Or(sceneErr, err, conclude(d.Output, r))
 }
 
 // tellStory announces each attack, and each conviction as the certified view shows it.

@@ -5,7 +5,6 @@ package drill
 import (
 	"cmp"
 	"context"
-	"errors"
 	"os"
 	"runtime/debug"
 	"strings"
@@ -117,6 +116,3 @@ func (d Drill) conduct(r *rig, w *workload.Workload, stopNarrating func()) (trou
 	note(err)
 	return trouble, context.Cause(r.ctx)
 }
-
-// errFailed ends a command whose drill ran to its end and did not pass.
-var errFailed = errors.New("the drill failed")

@@ -2,6 +2,7 @@ package drill
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -68,7 +69,7 @@ func merge(o out, run runfolder.Dir, read reading, trouble []string) (*result.Re
 	return r, errors.Join(os.WriteFile(o.result(), append(text, '\n'), 0o644), os.WriteFile(o.report(), page.Bytes(), 0o644))
 }
 
-// conclude prints a result with its headline figures last, and returns an error unless it was safe.
+// conclude prints a result with its headline figures last, and returns an error unless it passed.
 func conclude(to io.Writer, r *result.Result) error {
 	for _, v := range r.Violations[:min(len(r.Violations), shownViolations)] {
 		_, _ = fmt.Fprintln(to, "violation:", v)
@@ -76,8 +77,6 @@ func conclude(to io.Writer, r *result.Result) error {
 	for _, lost := range r.Updates.FirstLost {
 		_, _ = fmt.Fprintln(to, "lost:", lost)
 	}
-	if _, err := fmt.Fprintf(to, "\n%s\n", r.Headline()); err != nil || r.Safe() {
-		return err
-	}
-	return errFailed
+	_, err := fmt.Fprintf(to, "\n%s\n", r.Headline())
+	return cmp.Or(err, r.Verdict())
 }

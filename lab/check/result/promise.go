@@ -1,6 +1,8 @@
 package result
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,17 +15,42 @@ import (
 // Promise is the verdict on the fourth promise: updates commit in time while a quorum of honest controllers is
 // connected, and reads are answered, if only as stale, while any honest controller is.
 type Promise struct {
-	// Latency is of the updates that were offered outside outages. A wait ends at the next outage, if not before.
+	// Latency counts the longest part of each update's wait that lay outside outages.
 	Latency Latency `json:"latency_ms"`
 	// Robbed is the part of those that needed a switch whose key was stolen.
 	Robbed *Spread `json:"robbed_ms,omitempty"`
 	// Broken says how the promise broke, and is empty if it held.
 	Broken []string `json:"broken"`
+	// Starved says that the simulated switches themselves ran late, so that the machine may be to blame.
+	Starved bool `json:"starved"`
+}
+
+// starvedLag is the harness's p99 lag on a machine that is too busy to judge the promise.
+const starvedLag = 100 * time.Millisecond
+
+// The verdicts on a drill that did not pass.
+var (
+	ErrUnsafe    = errors.New("the drill failed")
+	ErrBroken    = errors.New("safe, but promise 4 is BROKEN")
+	ErrNotJudged = errors.New("safe, but NOT JUDGED for speed, as the machine was starved")
+)
+
+// Verdict returns nil if the drill passed.
+func (r *Result) Verdict() error {
+	switch {
+	case r.Passed():
+		return nil
+	case !r.Safe():
+		return ErrUnsafe
+	case r.Promise.Starved:
+		return ErrNotJudged
+	}
+	return ErrBroken
 }
 
 func (r *Result) judgePromise(rec *records, updates []ledger.Update, robbed func(ledger.Update) bool, span time.Duration) {
 	p := &r.Promise
-	p.Broken = []string{}
+	p.Broken, p.Starved = []string{}, r.Harness.Lag.P99 > millis(starvedLag)
 	broke := func(format string, args ...any) { p.Broken = append(p.Broken, fmt.Sprintf(format, args...)) }
 
 	limit, rate := rec.plan.Promise()
@@ -50,15 +77,25 @@ func (r *Result) judgePromise(rec *records, updates []ledger.Update, robbed func
 	}
 }
 
-// withQuorum returns the updates that were offered outside outages, with each wait cut off by the next one.
-func withQuorum(updates []ledger.Update, outages []stretch) []ledger.Update {
-	updates = slices.DeleteFunc(slices.Clone(updates), func(u ledger.Update) bool { return touches(outages, u.At, u.At) })
-	for i, u := range updates {
-		if next := slices.IndexFunc(outages, func(s stretch) bool { return s.start > u.At }); next >= 0 && u.Done != ledger.Never {
-			updates[i].Done = min(u.Done, outages[next].start)
+// withQuorum cuts each update's wait down to its longest part between outages. So a backlog counts from the quorum's return.
+func withQuorum(updates []ledger.Update, outages []stretch) (cut []ledger.Update) {
+	for _, u := range updates {
+		longest, from, found := u, u.At, u.Done == ledger.Never
+		until := func(to time.Duration) {
+			if to = min(to, u.Done); to >= from && (!found || to-from > longest.Done-longest.At) {
+				longest.At, longest.Done, found = from, to, true
+			}
+		}
+		for _, o := range outages {
+			until(o.start)
+			from = max(from, o.running)
+		}
+		if until(u.Done); found {
+			cut = append(cut, longest)
 		}
 	}
-	return updates
+	slices.SortStableFunc(cut, func(a, b ledger.Update) int { return cmp.Compare(a.At, b.At) })
+	return cut
 }
 
 // failedReads counts the failures that no fault excuses. A linearizable read needs a quorum, and any other just one controller.
@@ -80,6 +117,9 @@ func touches(outages []stretch, from, to time.Duration) bool {
 }
 
 func (p *Promise) headline() string {
+	if len(p.Broken) > 0 && p.Starved {
+		return "promise 4    NOT JUDGED, as the machine was starved: " + strings.Join(p.Broken, "; ")
+	}
 	if len(p.Broken) > 0 {
 		return "promise 4    BROKEN: " + strings.Join(p.Broken, "; ")
 	}

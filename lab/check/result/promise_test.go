@@ -1,6 +1,7 @@
 package result
 
 import (
+	"errors"
 	"reflect"
 	"strings"
 	"testing"
@@ -77,6 +78,27 @@ func TestADrillSaysWhenTheFourthPromiseBroke(t *testing.T) {
 		r.judgePromise(c.run.records, updates, isRobbed, 60*s)
 		if got := strings.Join(r.Promise.Broken, "; "); !r.Safe() || r.Passed() != (c.want == "") || !strings.Contains(got, c.want) || !strings.Contains(r.Headline(), got) {
 			t.Errorf("%s: got %q, want %q", name, got, c.want)
+		}
+	}
+}
+
+func TestABacklogCountsFromTheQuorumsReturnAndDecidesTheVerdict(t *testing.T) {
+	for _, c := range []struct {
+		drain, lag time.Duration
+		want       error
+	}{{s / 4, 0, nil}, {s / 4, s, nil}, {s, 0, ErrBroken}, {s, s, ErrNotJudged}} {
+		var updates []ledger.Update
+		for at := time.Duration(0); at < 60*s; at += 10 * time.Millisecond {
+			u := ledger.Update{At: at, Done: at + 50*time.Millisecond}
+			if at >= 10*s && at < 20*s {
+				u.Done = 20*s + c.drain
+			}
+			updates = append(updates, u)
+		}
+		r := &Result{Harness: Harness{Lag: Spread{P99: millis(c.lag)}}}
+		r.judgePromise(newRun().paused("c1 c2 c3").records, updates, func(ledger.Update) bool { return false }, 60*s)
+		if !errors.Is(r.Verdict(), c.want) {
+			t.Errorf("%+v: %v", c, r.Verdict())
 		}
 	}
 }

@@ -123,7 +123,7 @@ func testMeasure(t *testing.T, recovered bool) {
 		"seconds":        {r.Seconds, []Period{{OfferedPerS: 2, ReportsPerS: 1, P99: 1100, RSSMiB: 3}, {AtS: 1, ReportsPerS: 1, RSSMiB: 5, DiskMiB: 2}}},
 		"cost":           {r.Controllers[0], Process{Name: "c2", CPUCores: 0.2, MicrosPerReport: 300_000, StormRSSMiB: 5, DiskMiB: 2}},
 		"lag":            {r.Harness.Lag, Spread{P50: 0.1, P99: 1.6, Max: 40}},
-		"promise":        {r.Promise, Promise{Latency: Latency{Spread{30, 100, 100}, 100, 100}, Broken: []string{}}},
+		"promise":        {r.Promise, Promise{Latency: Latency{Spread{30, 190, 190}, 190, 190}, Broken: []string{}}},
 		"liars":          {[][]string{r.Liars, r.Convicted}, [][]string{{"c1"}, {"c1"}}},
 	} {
 		if !reflect.DeepEqual(pair[0], pair[1]) {
