@@ -1,0 +1,18 @@
+# new-port-gets-deleted-ports-packets
+
+**Found by** a model tester of the clients and connectors.
+
+**How it showed.** While the tenant red sent 2,000 packets a second, `ovs-vsctl del-port br0 host -- add-port br0 blue` took out its last port and added another customer's. The agent was running, and the new port got a new OpenFlow number. Each time 30 to 97 of red's packets were delivered to the other customer.
+It showed in 9 of 9 swaps, in three runs. With two commands instead of one, none came in 6 of 6 swaps, in two controls. With `ofport_request` for the old number it showed in 4 of 4 runs.
+
+**Promise.** A port that takes a deleted port's number inherits nothing while the agent runs (P96), and a packet leaves by its own service's port or not at all (P129). The manual admits a leak only while the agent is stopped, and only with `ofport_request`.
+
+**Class.** packet. It takes only plain use. The leak lasted 15 to 50 ms on busy cores.
+
+**Cause.** Open vSwitch gives the new port the *datapath* number that the old one has just freed: `dpif/show` had 2/3 before, and 3/3 after. Likely the cached flows of the last rule go on delivering to that number until the cache is revalidated or flushed.
+`session.orphans` in `agent/ovs/install.go` acts only after the bridge has told of the deletion, so it always comes too late for a port that is added in the same transaction. The same holds for a reused OpenFlow number.
+Only the userspace datapath of Open vSwitch 3.1.0 was tried. No way is known for an agent to close this gap.
+
+**Test.** The case `ovs/new-port-gets-deleted-ports-packets`. It is not fixed.
+
+**Test.** `lab/cases/ovs/new-port-gets-deleted-ports-packets`.
