@@ -11,8 +11,9 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// Unfiltered names the switches in use whose role a policy asks for, and that have neither an appliance nor a filter
-// in their own table. A cluster that has never had a service has none, since its traffic does not go by Cairn's rules.
+// Unfiltered names the switches in use whose role a policy asks for, and that have no filter in their
+// table 1. Such a bridge drops what it is to filter.
+// A cluster that has never had a service has none, since its traffic does not go by Cairn's rules.
 func (c *Client) Unfiltered(ctx context.Context, options ...ReadOption) (names []string, asOf AsOf, err error) {
 	asOf, err = c.read(ctx, gatherOptions(options), func(ctx context.Context, h head) (stamp, error) {
 		names = nil
@@ -34,7 +35,7 @@ func (c *Client) Unfiltered(ctx context.Context, options ...ReadOption) (names [
 		}
 		var tables []merkle.Range
 		for _, w := range waypoints {
-			tables = append(tables, tableOf(w.id, rule.LocalTable), tableOf(w.id, rule.FilterTable))
+			tables = append(tables, tableOf(w.id, rule.LocalTable))
 		}
 		filters := map[ident.Switch]bool{}
 		err = scanMany(ctx, c, h, tables, undecoded, func(e merkle.Entry) error {

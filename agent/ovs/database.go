@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net"
+	"strings"
 	"time"
 )
 
@@ -40,6 +41,8 @@ type (
 	optional     int
 	optionalText string
 )
+
+func (r *row) id() string { return strings.Join(r.ID, "") }
 
 // unset is the value of an optional column that has none.
 var unset = []any{"set", []any{}}
@@ -98,7 +101,7 @@ func unmarshalOptional(b []byte, value any) error {
 
 // selection asks for the rows of a table that meet all the conditions.
 func selection(table string, where ...condition) operation {
-	return operation{"op": "select", "table": table, "where": where}
+	return operation{"op": "select", "table": table, "where": append([]condition{}, where...)}
 }
 
 // with keeps a selection to some columns.

@@ -24,7 +24,7 @@ type step struct {
 
 // carryOut returns the job for a decision. Any part of one is safe by itself, but for a swap of first rules.
 // So a full table still gets what needs no room, and a bridge that has no fence what stops packets: any
-// other rule would take a host's own label.
+// other rule would take a host's own label. So does one that has had no room to lead packets to its ingress filter.
 func (s *session) carryOut(d decided) (job, error) {
 	steps, err := s.stepsOf(d)
 	if err != nil {
@@ -33,7 +33,7 @@ func (s *session) carryOut(d decided) (job, error) {
 	whole := changesOf(steps)
 	swaps, rest := splitSwaps(steps)
 	rest = slices.DeleteFunc(rest, func(c step) bool { return c.growth > 0 })
-	if !s.has(fence) {
+	if !s.has(fence) || s.waypoint.ingress.inUse() && !s.waypoint.canScreen() {
 		return job{changes: changesOf(slices.DeleteFunc(rest, func(c step) bool { return len(c.Actions) > 0 || c.Goto != 0 }))}, nil
 	}
 	// A table that is over its limit refuses even the swaps, which must not keep the rest out.

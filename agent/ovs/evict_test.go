@@ -21,13 +21,14 @@ func gatedBridge(t *testing.T) *bridge {
 	b.addPort(t, "east", 5)
 	a := attach(t, ovs.Config{Socket: b.Socket()})
 	a.Fence([]string{"east"})
-	b.holds(t, withOneGate)
+	b.fenceHas(t, withOneGate)
 	a.stop()
 	return b
 }
 
 func TestATableThatEvictsKeepsItsGates(t *testing.T) {
-	const room = withOneGate - 1
+	const placeholders = 2
+	const room = withOneGate + placeholders - 1
 	for name, c := range map[string]struct{ groups, timeout string }{
 		"flows with timeouts": {"[]", "idle_timeout=600,"},
 		"in groups":           {`"NXM_OF_IP_DST[]"`, "idle_timeout=600,"},

@@ -1,6 +1,7 @@
 package ovs
 
 import (
+	"crypto/sha256"
 	"errors"
 	"net/netip"
 	"slices"
@@ -19,7 +20,7 @@ import (
 type Filter struct {
 	// ToAppliance and FromAppliance name the ports of a transparent appliance that gets the packets first, or are both empty.
 	ToAppliance, FromAppliance string
-	// DropMisses drops the packets that no flow of table 1 takes. Otherwise they pass, unless the table has lost its filter.
+	// DropMisses has no effect: a packet that no flow of table 1 takes is always dropped.
 	DropMisses bool
 }
 
@@ -121,10 +122,6 @@ func passed() filterPart {
 		openflow.PushMPLS(typeMPLS), openflow.MPLSLabelBits.Pop(), openflow.EthDstBits.Pop(), filtering.Load(0), isAdmitted.Load(1), openflow.Resubmit(0))
 }
 
-func passMisses() filterPart {
-	return newPart(rule.LocalTable, 0, openflow.Match{beingFiltered}, &pb.Match{Other: rule.BeingFiltered}).goesTo(rule.PassTable)
-}
-
 // describeFilter returns the view's form of a flow that is exactly one of a waypoint's, or else nil.
 func (ports portTable) describeFilter(f openflow.Flow) *pb.Flow {
 	if f.Cookie != rule.FilterCookie {
@@ -135,7 +132,7 @@ func (ports portTable) describeFilter(f openflow.Flow) *pb.Flow {
 	if last := len(f.Actions) - 1; n == 0 && last >= 0 {
 		number, _ = f.Actions[last].Output()
 	}
-	parts := append(screening(), screenMisses(), toTable(false), toTable(true), passed(), passMisses())
+	parts := append(slices.Concat(screening(), placeholders()), screenMisses(), toTable(false), toTable(true), passed())
 	if port, ok := ports.numbered[number]; ok {
 		parts = append(parts, toAppliance(false, port), toAppliance(true, port), fromAppliance(false, port), fromAppliance(true, port), nothingElse(port))
 	}
@@ -151,25 +148,22 @@ func (ports portTable) describeFilter(f openflow.Flow) *pb.Flow {
 type waypoint struct {
 	Filter
 	// parts has the flows under the filter's cookie, by key.
-	parts map[string]openflow.Flow
-	// local filters for policies, and ingress what comes into the bridge.
-	local, ingress filterTable
+	parts   map[string]openflow.Flow
+	ingress ingressFilter
 	// used says that the bridge has been a waypoint.
 	used bool
 }
 
 func newWaypoint(f Filter) waypoint {
 	return waypoint{
-		Filter: f, parts: map[string]openflow.Flow{}, used: f != Filter{},
-		local: newFilterTable(passMisses(), "cairn-had-filter"), ingress: newFilterTable(screenMisses(), "cairn-had-ingress-filter"),
+		Filter: f, parts: map[string]openflow.Flow{}, used: f.ToAppliance != "",
+		ingress: ingressFilter{flows: map[string][sha256.Size]byte{}, defaults: map[string]bool{}},
 	}
 }
 
-func (w *waypoint) tables() [2]*filterTable { return [...]*filterTable{&w.local, &w.ingress} }
-
-// uses reports whether packets are to be sent to a table.
-func (w *waypoint) uses(t *filterTable) bool {
-	return t == &w.local && w.used || t == &w.ingress && w.screens()
+func (w *waypoint) stands(key string) bool {
+	_, stands := w.parts[key]
+	return stands
 }
 
 var passedKey = passed().Key()
@@ -177,10 +171,8 @@ var passedKey = passed().Key()
 // noteForFilter takes in any change of a flow.
 func (s *session) noteForFilter(key string, e openflow.Change) {
 	w := &s.waypoint
-	for _, t := range w.tables() {
-		if e.Table == t.misses.Table {
-			s.noteOperatorsFilter(t, key, e)
-		}
+	if e.Table == rule.FilterTable {
+		s.noteIngress(key, e)
 	}
 	_, was := w.parts[key]
 	is := e.Cookie == rule.FilterCookie
@@ -191,21 +183,14 @@ func (s *session) noteForFilter(key string, e openflow.Change) {
 	if delete(w.parts, key); is && !e.Remove {
 		w.parts[key] = e.Flow
 	}
-	w.used, w.ingress.open = w.used || needed, w.ingress.open && (e.Remove || e.Priority != rule.ScreenPriority)
+	w.used = w.used || needed
 	s.owe(filterChore)
 }
 
 // wantedFilter returns the flows that the filters need. While a waypoint's appliance lacks a port, it passes nothing.
 func (s *session) wantedFilter() (parts []filterPart) {
 	w := &s.waypoint
-	for _, t := range w.tables() {
-		if w.uses(t) && w.wantsPassMisses(t) {
-			parts = append(parts, t.misses)
-		}
-	}
-	if w.screens() {
-		parts = append(parts, screening()...)
-	}
+	parts = w.wantedScreen()
 	if !w.used {
 		return parts
 	}

@@ -72,7 +72,7 @@ func (c *Config) checkInBand(s settings) error {
 // watchSettings returns once the bridge is unfit, or with nil once ctx ends. A database that is out of
 // reach changes nothing on the bridge.
 func (s *session) watchSettings(ctx context.Context, d *driver, c *Config) error {
-	var narrow, unbarred, unrecorded, unwatched complaint
+	var narrow, unbarred, unscreened, unwatched complaint
 	for db := database(c.Database); ; {
 		select {
 		case <-ctx.Done():
@@ -90,8 +90,8 @@ func (s *session) watchSettings(ctx context.Context, d *driver, c *Config) error
 			}
 		}
 		if err == nil && !c.ReportOnly {
-			if err := recordFilters(ctx, db, c.bridge(), s.reviewFilters(found)); unrecorded.due(err) && ctx.Err() == nil {
-				s.log.Error("after a restart the bridge could pass packets without its filter", "error", err)
+			if err := s.keepIngress(ctx, db, found); unscreened.due(err) && ctx.Err() == nil {
+				s.log.Error("the ingress filter is not in order", "error", err)
 			}
 		}
 		s.sink.SetStall(s.stall())

@@ -40,7 +40,7 @@ func TestTheNextRunFindsAGateAsItWasSetUnlessTheCarrierHasChanged(t *testing.T) 
 	run(func(d *ovs.Driver) {
 		d.Gates()
 		d.Fence([]string{"east"})
-		b.holds(t, withOneGate)
+		b.fenceHas(t, withOneGate)
 	})
 	want := func(format string) {
 		t.Helper()
@@ -65,7 +65,7 @@ func TestNoTokenIsReportedEvenOfAFlowThatWasTamperedWith(t *testing.T) {
 		must.Pass(t, b.Exec(t.Context(), "ovs-ofctl -O OpenFlow14 mod-flows br0 %s", tampering))
 		d, stop, err := ovs.Attach(ovs.Config{Socket: b.Socket()}, &attached{flows: map[string]*pb.Flow{}})
 		must.Pass(t, err)
-		flows := slices.Collect(d.Flows())
+		flows := slices.DeleteFunc(slices.Collect(d.Flows()), func(f *pb.Flow) bool { return besideFence(f.Cookie) })
 		stop()
 		if text := strings.ReplaceAll(fmt.Sprint(flows), ":", ""); len(flows) != withOneGate || strings.Contains(text, "111111") || strings.Contains(text, "222222") {
 			t.Errorf("after %s the flows are %v", tampering, flows)
@@ -88,7 +88,7 @@ func TestTheFenceOfTheReleaseWithLeasesIsReplacedWithNoGap(t *testing.T) {
 	}
 	must.Pass(t, b.AddFlow(ctx, "cookie=%#x,priority=60016,ip,nw_dst=10.1.0.0/16,actions=push_mpls:0x8847,set_field:9->mpls_label,load:0->in_port,output:5", rule.Cookie|1))
 	a := attach(t, ovs.Config{Socket: b.Socket()})
-	b.holds(t, withOneGate-perGate+1)
+	b.fenceHas(t, withOneGate-perGate+1)
 	must.Pass(t, testbed.Until(ctx, func() error {
 		if listing := must.Get(b.Output(ctx, "ovs-ofctl dump-flows br0")); strings.Contains(listing, "in_port=5") || strings.Count(listing, "dl_src") > strings.Count(listing, "dl_src="+rule.Departed.String()) {
 			return fmt.Errorf("the flows are:\n%s", listing)

@@ -79,7 +79,7 @@ func TestABridgeWhoseHiddenFlowsFloodSendsNothingOnItsLinks(t *testing.T) {
 		must.Pass(t, b.Configure(ctx, "set Bridge br0 other_config:disable-in-band=false -- set-controller br0 unix:absent"))
 		a := attach(t, ovs.Config{Socket: b.Socket()})
 		a.Fence([]string{"east"})
-		b.holds(t, withOneGate)
+		b.fenceHas(t, withOneGate)
 		a.stop()
 		must.Pass(t, b.Configure(ctx, "set-controller br0 tcp:127.0.0.1:6653"))
 		stopped := func() int { return strings.Count(must.Get(b.Output(ctx, "ovs-ofctl dump-ports-desc br0")), "NO_FWD") }

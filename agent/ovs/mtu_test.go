@@ -115,7 +115,7 @@ func TestNoGateOpensBeforeItsPortHasRoomForTwoLabels(t *testing.T) {
 		t.Error("a port that loses every full-size packet has a gate")
 	}
 	willing.Store(true)
-	b.holds(t, withOneGate)
+	b.fenceHas(t, withOneGate)
 	if port := must.Get(b.Output(t.Context(), "ip link show dev east")); !strings.Contains(port, "mtu 1508") {
 		t.Errorf("the port is %s", port)
 	}
@@ -127,6 +127,6 @@ func TestTheMTUOfAnEarlierReleaseIsRaisedAndTheOperatorsIsNot(t *testing.T) {
 	must.Pass(t, b.Configure(ctx, "set Interface south mtu_request=1504 external_ids:cairn-keep-mtu=true"))
 	must.Pass(t, b.Configure(ctx, "set Interface east mtu_request=1504 -- set Interface north mtu_request=1400"))
 	attach(t, ovs.Config{Socket: b.Socket()}).Fence([]string{"east", "north", "south"})
-	b.holds(t, withOneGate+2*perGate)
+	b.fenceHas(t, withOneGate+2*perGate)
 	must.Pass(t, b.Configure(ctx, "wait-until Interface east mtu=1508 -- wait-until Interface north mtu=1400 -- wait-until Interface south mtu=1504"))
 }

@@ -109,7 +109,7 @@ func (d *driver) await(ctx context.Context, c *Config, log *slog.Logger, fatal f
 			err, isolated = errors.Join(err, failure), failure == nil
 		}
 		if err == nil {
-			s.reviewFilters(found)
+			s.reviewIngress(found.ingress)
 			if err = s.rejoin(ctx, c, found); err != nil {
 				s.close()
 			}

@@ -120,9 +120,22 @@ func (b *bridge) dial(handle func(openflow.Event)) (*openflow.Conn, error) {
 // holds waits until the monitor has shown that many flows. A monitor that has paused is behind a barrier.
 func (b *bridge) holds(t testing.TB, count int) {
 	t.Helper()
+	b.holdsBut(t, count, func(uint64) bool { return false })
+}
+
+// fenceHas is holds, less the flows that are beside the fence.
+func (b *bridge) fenceHas(t testing.TB, count int) {
+	t.Helper()
+	b.holdsBut(t, count, besideFence)
+}
+
+func besideFence(cookie uint64) bool { return cookie == rule.FilterCookie }
+
+func (b *bridge) holdsBut(t testing.TB, count int, leftOut func(cookie uint64) bool) {
+	t.Helper()
 	must.Pass(t, testbed.Until(t.Context(), func() error {
 		err := b.monitor.Sync()
-		if n := len(b.monitor.Flows()); err == nil && n != count {
+		if n := len(slices.DeleteFunc(b.monitor.Flows(), func(f openflow.Flow) bool { return leftOut(f.Cookie) })); err == nil && n != count {
 			err = fmt.Errorf("the bridge has %d flows, and is to have %d", n, count)
 		}
 		return err

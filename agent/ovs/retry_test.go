@@ -24,7 +24,7 @@ func TestRefusalsDoNotMultiplyTheTries(t *testing.T) {
 	b, refusals := newBridge(t), new(lineCounter)
 	b.addPort(t, "east", 5)
 	a := attach(t, ovs.Config{Socket: b.Socket(), Log: slog.New(slog.NewTextHandler(refusals, &slog.HandlerOptions{Level: slog.LevelError}))})
-	b.holds(t, withOneGate-perGate)
+	b.fenceHas(t, withOneGate-perGate)
 	b.fill(t)
 	await := func(n int32) {
 		must.Pass(t, testbed.Until(t.Context(), func() error {

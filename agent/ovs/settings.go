@@ -19,8 +19,8 @@ type settings struct {
 	userspace bool
 	// isolated has the numbers of the ports that an agent has stopped.
 	isolated []string
-	// externalIDs also records the filters that an agent has seen.
-	externalIDs map[string]string
+	bridge   row
+	ingress  ingressRecord
 	hidden
 }
 
@@ -30,23 +30,25 @@ func readSettings(ctx context.Context, db database, bridge string) (settings, er
 	named := condition{"name", "==", bridge}
 	inBand := condition{"connection_mode", "!=", "out-of-band"}
 	found, err := db.transact(ctx,
-		selection("Bridge", named).with("controller", "other_config", "external_ids"),
+		selection("Bridge", named).with("_uuid", "name", "controller", "other_config", "external_ids"),
 		selection("Bridge", named, condition{"fail_mode", "==", "secure"}).with("name"),
 		selection("Bridge", named, condition{"mirrors", "!=", unset}).with("name"),
 		selection("Controller", condition{"target", "!=", ""}).with("_uuid", "target", "type"),
 		selection("Bridge", named, condition{"datapath_type", "==", "netdev"}).with("name"),
 		selection("Controller", inBand).with("_uuid", "target"),
-		selection("Manager", inBand).with("target"))
+		selection("Manager", inBand).with("target"),
+		selection("Open_vSwitch").with("external_ids"))
 	if err != nil {
 		return settings{}, err
 	}
 	bridges, secure, mirroring, all, userspace, controllers, managers := found[0], found[1], found[2], found[3], found[4], found[5], found[6]
-	if len(bridges) == 0 {
+	roots := found[7]
+	if len(bridges) == 0 || len(roots) == 0 {
 		return settings{}, fmt.Errorf("it has no bridge %q", bridge)
 	}
 	own := func(c row) bool { return len(c.ID) == 1 && slices.Contains(bridges[0].Controller, c.ID[0]) }
 	s := settings{secure: len(secure) > 0, inBandDisabled: strings.EqualFold(bridges[0].OtherConfig[noInBand], "true"), userspace: len(userspace) > 0}
-	s.isolated, s.externalIDs = strings.Fields(bridges[0].ExternalIDs[isolatedKey]), bridges[0].ExternalIDs
+	s.isolated, s.bridge, s.ingress = strings.Fields(bridges[0].ExternalIDs[isolatedKey]), bridges[0], ingressRecordOf(roots[0], bridges[0])
 	for _, c := range all {
 		method, _, _ := strings.Cut(c.Target, ":")
 		calls, listens := slices.Contains([]string{"tcp", "ssl", "unix"}, method), slices.Contains([]string{"ptcp", "pssl", "punix"}, method)

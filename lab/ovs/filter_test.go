@@ -113,17 +113,26 @@ func (c *checkpoint) restart(sw string, f ovs.Filter) {
 
 var dropBarred = fmt.Sprintf("priority=900,udp,tp_dst=%d,actions=drop", barredPort)
 
-func TestTheOperatorsTableFiltersAPolicysTraffic(t *testing.T) {
-	c := newCheckpoint(t, small(t))
-	c.await(true, true)
-	c.says("audit", true, "NO FILTER at fw")
-	c.says("status", true, "NO FILTER at fw")
+const passRest = "priority=0,reg13=1,actions=goto_table:251"
 
-	c.filter(firewall, dropBarred)
+func unfiltered(o testbed.Options) testbed.Options {
+	o.NoFilter = true
+	return o
+}
+
+func TestTheOperatorsTableFiltersAPolicysTraffic(t *testing.T) {
+	c := newCheckpoint(t, unfiltered(small(t)))
+	c.shut()
+	c.says("status", true, "NO FILTER at fw")
+	c.says("service status", true, "NO FILTER at fw")
+	c.says("service status a-b", true, "NO FILTER at fw")
+
+	c.filter(firewall, dropBarred, passRest)
 	c.await(true, false)
 	c.says(c.trace(), true, "dropped by the filter at fw", "delivered at b")
 	c.says("audit", false, "NO FILTER")
 	c.says("status", false, "NO FILTER")
+	c.says("service status", false, "NO FILTER")
 
 	t.Log("a default of the operator's")
 	c.filter(firewall, "priority=0,actions=drop")
@@ -136,14 +145,8 @@ func TestTheOperatorsTableFiltersAPolicysTraffic(t *testing.T) {
 	c.filter(firewall, dropBarred, "priority=5,actions=set_field:07:00:00:02:e0:00->eth_dst,load:9->reg12,load:9->reg14,goto_table:251")
 	c.await(true, false)
 
-	t.Log("a filter whose flows are taken out one by one is not lost")
+	t.Log("a miss drops")
 	c.filter(firewall, dropBarred)
-	c.await(true, false)
-	c.filter(firewall)
-	c.await(true, true)
-
-	t.Log("an agent that is to drop misses")
-	c.restart(firewall, ovs.Filter{DropMisses: true})
 	c.await(false, false)
 }
 
@@ -244,9 +247,10 @@ func TestAServicesEndCanBeItsWaypoint(t *testing.T) {
 			roles := o.Network.Index()
 			end, middle := &o.Network.Switches[roles[sw]], &o.Network.Switches[roles[firewall]]
 			end.Role, middle.Role = middle.Role, end.Role
-			c := newCheckpoint(t, o)
+			c := newCheckpoint(t, unfiltered(o))
+			c.awaitAudit(false, "NO FILTER at "+sw)
+			must.Pass(t, c.Bridges[sw].AddFlow(t.Context(), testbed.PassAll))
 			c.await(true, true)
-			c.says("audit", true, "NO FILTER at "+sw)
 			c.filter(sw, strings.Replace(dropBarred, "900", "40000,reg13=1", 1))
 			c.await(true, false)
 			c.filter(sw)

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/cairn-sdn/cairn/lab/kit/must"
+	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
 )
 
 // throughEither has the table filter the packets that a match takes, and then an appliance.
@@ -54,7 +55,7 @@ func TestTaggedPacketsMeetTheFilterAndKeepTheirTag(t *testing.T) {
 
 func TestAFilterMayTrackConnections(t *testing.T) {
 	c := newCheckpoint(t, small(t))
-	tracking := []string{"priority=0,actions=drop", "priority=5,ip,actions=ct(table=2)"}
+	tracking := []string{"priority=1,actions=drop", "priority=5,ip,actions=ct(table=2)"}
 	must.Pass(t, c.Bridges[firewall].AddFlow(t.Context(), "table=2,ct_state=+trk-inv,udp,tp_dst=%d,actions=ct(commit),goto_table:251", openPort))
 	c.filter(firewall, tracking...)
 	c.await(true, false)
@@ -75,6 +76,7 @@ func TestAWaypointWithAFullTablePassesNothing(t *testing.T) {
 			c.await(false, false)
 			c.awaitAudit(false, "0 bypasses, 0 loops, 2 black holes")
 			must.Pass(t, fw.Configure(ctx, "clear Bridge br0 flow_tables"))
+			must.Pass(t, fw.AddFlow(ctx, testbed.PassAll))
 			c.await(true, true)
 		})
 	}

@@ -14,9 +14,11 @@ func TestPacketsPassAFirewallAndThenANAT(t *testing.T) {
 	const public = "192.0.2.1"
 	o := small(t)
 	o.Network.Switches[o.Network.Index()["c"]].Role, o.Network.Policies[0].Via = netfile.NAT, "firewall;nat"
-	c := newCheckpoint(t, o)
+	c := newCheckpoint(t, unfiltered(o))
+	c.awaitAudit(false, "NO FILTER at c, fw")
+	c.filter("c", passRest)
+	c.filter(firewall, passRest)
 	c.await(true, true)
-	c.says("audit", true, "NO FILTER at c, fw")
 	c.says("route a b", true, "(waypoint 1 of 2)", "(waypoint 2 of 2)")
 
 	c.addAppliance(firewall).forward(fmt.Sprintf("ip saddr %s drop; udp dport %d drop", public, barredPort))

@@ -230,6 +230,7 @@ func TestSwitchRestartBringsRulesBack(t *testing.T) {
 	// Another controller that clears the table takes the agent's own flows with it.
 	must.Pass(t, s.Bridges[firewall].Exec(ctx, "ovs-ofctl del-flows br0"))
 	awaitFlows(t, s.Bridges[firewall], "", has("dl_type=0x88b5"))
+	must.Pass(t, s.Bridges[firewall].AddFlow(ctx, testbed.PassAll))
 	must.Pass(t, s.taking(ctx, "b", direct))
 }
 

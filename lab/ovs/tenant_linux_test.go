@@ -327,7 +327,7 @@ func TestTheIngressFilterComesBeforeEveryService(t *testing.T) {
 	})
 	e.await(false, false)
 	e.says(e.trace(), true, "BLACK HOLE: no flow matches at a")
-	screen(dropBarred)
+	screen(dropBarred, "priority=0,actions=goto_table:251")
 	e.await(true, false)
 
 	t.Log("the operator gives the filter up")
@@ -338,6 +338,6 @@ func TestTheIngressFilterComesBeforeEveryService(t *testing.T) {
 
 	t.Log("a waypoint's ingress filter does not see the packets that pass through")
 	must.Pass(t, e.Bridges[firewall].AddFlow(ctx, "table=250,priority=0,actions=drop"))
-	awaitFlows(t, e.Bridges[firewall], "table=0", has("60600"))
+	awaitFlows(t, e.Bridges[firewall], "table=0", has("reg15=0/0x80000000 actions=goto_table:250"))
 	e.await(true, true)
 }

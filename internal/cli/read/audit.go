@@ -133,7 +133,7 @@ func printUnfiltered(p *printer, names []string, most int) {
 		names = append(names[:most:most], fmt.Sprintf("and %d more (see cairnctl audit)", more))
 	}
 	if len(names) > 0 {
-		p.line("NO FILTER at %s: a policy sends traffic there, but no appliance and no flow of table 1 judges it", strings.Join(names, ", "))
+		p.line("NO FILTER at %s: a policy sends traffic there, but no flow of table 1 passes it", strings.Join(names, ", "))
 	}
 }
 

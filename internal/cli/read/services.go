@@ -30,16 +30,24 @@ func (a app) serviceStatus() *cobra.Command {
 			if err != nil {
 				return nil, err
 			}
-			return serviceReport{tagOf(asOf), message[*client.ServiceStatus]{s}}, nil
+			unfiltered, _, err := c.Unfiltered(c.ctx, c.options...)
+			if err != nil {
+				return nil, err
+			}
+			return serviceReport{tagOf(asOf), message[*client.ServiceStatus]{s}, unfiltered}, nil
 		}
 		s, asOf, err := c.Services(c.ctx, max(*limit, 1), c.options...)
+		if err != nil {
+			return nil, err
+		}
+		unfiltered, _, err := c.Unfiltered(c.ctx, c.options...)
 		if err != nil {
 			return nil, err
 		}
 		if *limit == 0 {
 			s.Listed, s.Unlisted = nil, s.Unlisted+uint32(len(s.Listed))
 		}
-		return servicesReport{tagOf(asOf), s.Services, s.Carrying, s.Protected, s.Unprotected, s.Spurs, s.Down, s.Breaches, messages(s.Listed), s.Unlisted}, nil
+		return servicesReport{tagOf(asOf), s.Services, s.Carrying, s.Protected, s.Unprotected, s.Spurs, s.Down, s.Breaches, messages(s.Listed), s.Unlisted, unfiltered}, nil
 	})
 }
 
@@ -54,6 +62,8 @@ type servicesReport struct {
 	Breaches    uint32                           `json:"breaches"`
 	Listed      []message[*client.ServiceStatus] `json:"listed"`
 	Unlisted    uint32                           `json:"unlisted"`
+	// Unfiltered has the waypoints that have no filter.
+	Unfiltered []string `json:"unfiltered_waypoints,omitempty"`
 }
 
 func (r servicesReport) print(p *printer) {
@@ -65,6 +75,7 @@ func (r servicesReport) print(p *printer) {
 	if r.Breaches > 0 {
 		p.line("IN BREACH: %d still deliver packets round their waypoint", r.Breaches)
 	}
+	printUnfiltered(p, r.Unfiltered, 8)
 	if printServices(p, r.Listed...); r.Unlisted > 0 && len(r.Listed) > 0 {
 		p.line("and %d more; raise --limit, or name a service", r.Unlisted)
 	}
@@ -72,11 +83,13 @@ func (r servicesReport) print(p *printer) {
 
 type serviceReport struct {
 	tag
-	Service message[*client.ServiceStatus] `json:"service"`
+	Service    message[*client.ServiceStatus] `json:"service"`
+	Unfiltered []string                       `json:"unfiltered_waypoints,omitempty"`
 }
 
 func (r serviceReport) print(p *printer) {
 	r.tag.print(p)
+	printUnfiltered(p, r.Unfiltered, 8)
 	printServices(p, r.Service)
 }
 

@@ -76,7 +76,7 @@ type Filter struct {
 	ToAppliance string `toml:"to_appliance"`
 	// The port by which that traffic comes back.
 	FromAppliance string `toml:"from_appliance"`
-	// On a waypoint, drop the packets that no flow of table 1 takes. Default: false
+	// It has no effect: a waypoint always drops the packets that no flow of table 1 takes. Default: false
 	DropMisses bool `toml:"drop_filter_misses"`
 }
 

@@ -70,9 +70,8 @@ func AgentText(name string) []byte {
 # Only where the management network bars UDP. It is slower when a controller restarts.
 # tcp_only = true
 
-# On a firewall: the ports of an appliance that is to see the traffic, and whether to drop what no flow of table 1 takes.
+# On a firewall: the ports of an appliance that is to see the traffic.
 # to_appliance = "eth8"
 # from_appliance = "eth9"
-# drop_filter_misses = true
 `, name, bridgeSockets)
 }

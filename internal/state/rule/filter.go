@@ -43,6 +43,8 @@ const (
 	// ScreenPriority is above every first rule's.
 	ScreenPriority = 60600
 	NotScreened    = "not screened"
+	// Placeholder is the action of those flows while there is no filter. They then take no packet.
+	Placeholder = "placeholder"
 )
 
 // These conditions tell in LocalTable a packet that is to be filtered from one that is to be delivered.
@@ -51,13 +53,10 @@ const (
 	BeingDelivered = "reg13=0"
 )
 
-// Filters reports whether a flow shows that its switch has a filter. It sends packets to an appliance, or it is the operator's, in
-// LocalTable, and is not one for delivery: that says so, or has an output and says nothing.
+// Filters reports whether a flow shows that its switch has a filter. It is the operator's, in LocalTable, and is not one for
+// delivery: that says so, or has an output and says nothing. Only reports go by this, and no packet's way does.
 func Filters(f *pb.Flow) bool {
-	if f.Cookie == FilterCookie {
-		return len(f.Actions) > 0 && f.Actions[0].GetOther() == ToAppliance
-	}
-	if f.Table != LocalTable || f.Cookie == MissCookie {
+	if f.Table != LocalTable || f.Cookie == MissCookie || f.Cookie == FilterCookie {
 		return false
 	}
 	conditions := strings.Split(f.GetMatch().GetOther(), ",")

@@ -118,7 +118,7 @@ func (f *follower) miss(steps []Step, at Step, table *Table) {
 	case filtering && !table.trapped:
 		f.fromFilter(way.Steps, at)
 		return
-	case at.aside != 0 && table.filters: // With none, nobody has chosen to drop the packet.
+	case at.aside != 0 && table.filters && at.table != rule.PassTable: // With none, nobody has chosen to drop the packet.
 		way.Fate = Filtered
 	case way.handedOver() && !table.trapped:
 		way.Fate = Delivered

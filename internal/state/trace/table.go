@@ -95,7 +95,7 @@ type shape struct{ bits, of int }
 
 // Add takes a well-formed flow.
 func (t *Table) Add(f *pb.Flow) {
-	if f.Cookie == rule.NoPortCookie {
+	if f.Cookie == rule.NoPortCookie || f.Cookie == rule.FilterCookie && len(f.Actions) == 1 && f.Actions[0].GetOther() == rule.Placeholder {
 		return
 	}
 	m := f.GetMatch()
@@ -126,7 +126,7 @@ func (t *Table) Add(f *pb.Flow) {
 	if f.Cookie == rule.FenceCookie && m != nil {
 		t.fence.Count(f, +1)
 	}
-	t.filters = t.filters || f.Table == rule.LocalTable && rule.Filters(f)
+	t.filters = t.filters || rule.Filters(f)
 	if f.Cookie == rule.FilterCookie && e.other == rule.GivenBack {
 		t.applianceIn = e.inPort
 	}

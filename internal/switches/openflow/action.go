@@ -22,11 +22,12 @@ const (
 	actionExperimenter = 0xffff
 
 	// The extensions of Open vSwitch.
-	actionLoad       = 7
-	actionNote       = 8
-	actionResubmit   = 14
-	actionExit       = 17
-	actionController = 20
+	actionLoad        = 7
+	actionNote        = 8
+	actionResubmit    = 14
+	actionExit        = 17
+	actionController  = 20
+	actionConjunction = 34
 )
 
 var actionNames = map[uint16]string{
@@ -69,6 +70,12 @@ func ToGroup(id GroupID) Action { return Action{item(actionGroup, pack(id))} }
 
 // Exit skips all further actions, also those of the flows that led here. It is an extension of Open vSwitch.
 func Exit() Action { return Action{item(actionExperimenter, pack(uint32(nicira), uint16(actionExit)))} }
+
+// TakeNothing has every look-up pass over a flow whose only action it is. It is one half of a conjunction, an extension of Open vSwitch.
+func TakeNothing() Action {
+	const clause, clauses, id = 0, 2, 0xca120000
+	return Action{item(actionExperimenter, pack(uint32(nicira), uint16(actionConjunction), uint8(clause), uint8(clauses), uint32(id)))}
+}
 
 // SetField changes a field of the packet.
 func SetField(f Field) Action { return Action{item(actionSetField, f.append(nil))} }

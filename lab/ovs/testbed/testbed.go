@@ -39,6 +39,8 @@ type Options struct {
 	Seals          agent.SealChecker
 	// Filters are by the name of their switch.
 	Filters map[string]ovs.Filter
+	// NoFilter leaves PassAll out.
+	NoFilter bool
 }
 
 // Testbed is a running network. One goroutine at a time may change it.
@@ -142,12 +144,21 @@ func (t *Testbed) cable(ctx context.Context) error {
 	}
 	var group errgroup.Group
 	for name, b := range t.Bridges {
-		group.Go(func() error { return cmp.Or(b.Plug(ctx, ports[name]...), t.routeToHost(ctx, name)) })
+		group.Go(func() error { return cmp.Or(b.Plug(ctx, ports[name]...), t.addOwnFlows(ctx, name)) })
 	}
 	return group.Wait()
 }
 
-func (t *Testbed) routeToHost(ctx context.Context, sw string) error {
+// PassAll is the filter that every bridge starts with, unless Options.NoFilter is set.
+const PassAll = "table=1,priority=0,reg13=1,actions=goto_table:251"
+
+// addOwnFlows does the operator's part.
+func (t *Testbed) addOwnFlows(ctx context.Context, sw string) error {
+	if !t.NoFilter && !t.ReportOnly {
+		if err := t.Bridges[sw].AddFlow(ctx, PassAll); err != nil {
+			return err
+		}
+	}
 	if host := t.Hosts[sw]; host != nil {
 		return t.Bridges[sw].Deliver(ctx, host.prefix)
 	}
@@ -156,7 +167,7 @@ func (t *Testbed) routeToHost(ctx context.Context, sw string) error {
 
 // Reboot starts a bridge that has crashed, with only its operator's own flows.
 func (t *Testbed) Reboot(ctx context.Context, sw string) error {
-	return cmp.Or(t.Bridges[sw].Boot(ctx), t.routeToHost(ctx, sw))
+	return cmp.Or(t.Bridges[sw].Boot(ctx), t.addOwnFlows(ctx, sw))
 }
 
 // Fault is a way for a link to fail.

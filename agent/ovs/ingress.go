@@ -1,0 +1,154 @@
+package ovs
+
+import (
+	"context"
+	"crypto/sha256"
+	"crypto/subtle"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/cairn-sdn/cairn/internal/process/wake"
+	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/internal/switches/openflow"
+)
+
+// A table that has lost its ingress filter looks like one that never had any, and one that is half refilled like a whole one.
+// So the database has the filter's digest, and after a loss no miss passes until the table has that digest again.
+
+const (
+	// hadIngressKey is in the bridge's external_ids. The operator removes it to give the filter up.
+	hadIngressKey = "cairn-had-ingress-filter"
+	// ingressKey and the bridge's name make a key in the external_ids of the database's root, which outlives the bridge.
+	ingressKey = "cairn-ingress-filter-"
+)
+
+// ingressRecord is what the database says of the filter.
+type ingressRecord struct {
+	had bool
+	// digest is empty if it is not known.
+	digest string
+	// complete says that both keys are there, for this bridge's row.
+	complete bool
+}
+
+// ingressRecordOf tells a row from which the operator has removed the key from a new row under the same name.
+func ingressRecordOf(root, bridge row) ingressRecord {
+	id, digest, kept := strings.Cut(root.ExternalIDs[ingressKey+bridge.Name], " ")
+	marked, sameRow := bridge.ExternalIDs[hadIngressKey] != "", id == bridge.id()
+	return ingressRecord{marked || kept && !sameRow, digest, marked && sameRow}
+}
+
+func recordIngress(ctx context.Context, db database, bridge row, digest string) error {
+	key := ingressKey + bridge.Name
+	_, err := db.transact(ctx, mutateBridge(bridge.Name, [3]any{"external_ids", "insert", pair(hadIngressKey, "true")}),
+		mutateRoot([3]any{"external_ids", "delete", key}, [3]any{"external_ids", "insert", pair(key, bridge.id()+" "+digest)}))
+	return err
+}
+
+func mutateRoot(mutations ...[3]any) operation {
+	return operation{"op": "mutate", "table": "Open_vSwitch", "where": []condition{}, "mutations": mutations}
+}
+
+type filterState uint8
+
+const (
+	filterNone filterState = iota
+	// filterNew is that of a first filter, which the database has yet to record.
+	filterNew
+	// filterWhole says that the table holds what the operator has made of it.
+	filterWhole
+	filterLost
+)
+
+// ingressFilter is what a session knows of the operator's flows in rule.FilterTable.
+type ingressFilter struct {
+	state filterState
+	// flows has their hashes by key, and sum all of those XORed. Defaults has the keys of those at priority 0.
+	flows    map[string][sha256.Size]byte
+	sum      [sha256.Size]byte
+	defaults map[string]bool
+}
+
+func (in *ingressFilter) inUse() bool { return in.state != filterNone }
+
+func (in *ingressFilter) digest() string { return hex.EncodeToString(in.sum[:]) }
+
+// noteIngress takes in a change of a flow of that table.
+func (s *session) noteIngress(key string, e openflow.Change) {
+	in := &s.waypoint.ingress
+	old, was := in.flows[key]
+	subtle.XORBytes(in.sum[:], in.sum[:], old[:])
+	delete(in.flows, key)
+	delete(in.defaults, key)
+	switch {
+	case !e.Remove && e.Cookie != rule.FilterCookie:
+		// The view's form names ports, whose numbers a new bridge may give out anew.
+		shown := s.ports.describe(e.Flow)
+		shown.Cookie = 0
+		wire, _ := shown.MarshalVT() // It never fails.
+		hash := sha256.Sum256(wire)
+		subtle.XORBytes(in.sum[:], in.sum[:], hash[:])
+		if in.flows[key], in.state = hash, max(in.state, filterNew); e.Priority == 0 {
+			in.defaults[key] = true
+		}
+	case e.Remove && key == missesKey && in.state == filterWhole && len(in.defaults) == 0:
+		in.state = filterLost // This may be the first word of a table that has been emptied.
+	case !was:
+		return
+	case in.state == filterWhole && e.Priority == 0 && len(in.defaults) == 0:
+		in.state = filterLost
+	}
+	wake.Signal(s.retrusted)
+	s.owe(filterChore)
+}
+
+// reviewIngress takes in the database's word, and returns the digest that it is to be given, if any.
+func (s *session) reviewIngress(record ingressRecord) (digest string) {
+	if s.monitor.Sync() != nil { // The flows of one command or bundle are judged together.
+		return ""
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	in := &s.waypoint.ingress
+	was, filled := in.state, len(in.flows) > 0
+	switch {
+	case !record.had && (filled || was == filterNew):
+		in.state = filterNew
+	case !record.had:
+		in.state = filterNone
+	case filled && (in.digest() == record.digest || len(in.defaults) > 0 || was != filterLost && s.waypoint.stands(missesKey)):
+		in.state = filterWhole
+	default:
+		in.state = filterLost
+	}
+	if in.state != was {
+		s.owe(filterChore)
+	}
+	if in.state == filterNew || in.state == filterWhole && record != (ingressRecord{true, in.digest(), true}) {
+		return in.digest()
+	}
+	return ""
+}
+
+// keepIngress brings the session and the database's record into line, and gives an error while the filter is lost or unrecorded.
+func (s *session) keepIngress(ctx context.Context, db database, found settings) error {
+	if digest := s.reviewIngress(found.ingress); digest != "" {
+		if err := recordIngress(ctx, db, found.bridge, digest); err != nil {
+			return fmt.Errorf("it cannot be recorded, so after a restart the bridge could pass packets without it: %w", err)
+		}
+		s.reviewIngress(ingressRecord{true, digest, true})
+	} else if givenUp := !found.ingress.had && found.ingress.digest != ""; givenUp {
+		_, err := db.transact(ctx, mutateRoot([3]any{"external_ids", "delete", ingressKey + found.bridge.Name}))
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.waypoint.ingress.state == filterLost {
+		return errIngressLost
+	}
+	return nil
+}
+
+var errIngressLost = errors.New("table 250 has lost it, so the bridge drops what no flow there passes; put it back, or remove the bridge's external_ids:" + hadIngressKey)
