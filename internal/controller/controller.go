@@ -86,8 +86,8 @@ type controller struct {
 	signer   cert.Signer
 	identity *transport.Identity
 	chores   *chores
-	// sealed is the token of the folder's seal, if that is for an order which the controller has not entered.
-	sealed string
+	// sealedUntil is the epoch of the last order that the folder was sealed for at the start, or 0.
+	sealedUntil uint64
 	// opened is the epoch of the folder's view at the start. The ring shows none that has no certificate.
 	opened uint64
 
@@ -201,7 +201,7 @@ func (c *controller) assemble(parts Parts, disk *store.Store, mark *watermark.Fi
 		Submit: c.submit, Post: c.postSoon, Offence: c.tally.record, Count: c.countDelivery, Log: c.log, Connections: files.switches,
 	})
 
-	settings := replica.Config{Signer: c.signer, Workers: min(cores.Count(), maxWorkers), Watermark: mark.Held(), Replayed: replayed, Held: c.held()}
+	settings := replica.Config{Signer: c.signer, Workers: min(cores.Count(), maxWorkers), Watermark: mark.Held(), Replayed: replayed, Held: c.held(), HeldUntil: c.sealedUntil}
 	_, _ = rand.Read(settings.Seed[:]) // It never fails.
 	c.machine = parts.Machine(time.Now(), settings, state)
 	c.pool = newPool(settings.Workers, c.post, c.bring)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
-	"github.com/cairn-sdn/cairn/internal/rescue"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -32,18 +31,13 @@ func Identify(conf *config.Controller) (*cert.Member, error) {
 // open loads the data folder, and brings it and the trust file to the newer of their epochs.
 // A folder that was sealed by hand does not open. One that was sealed for a signed order does, and its controller casts no vote.
 func (c *controller) open() (*store.Store, durable.State, error) {
-	f, open := c.folder(), store.Open
-	token, _ := store.SealOf(f.Disk, f.Dir) // Open meets any failure again.
-	if rescue.SealedFor(token) != 0 {
-		open, c.sealed = store.OpenSealed, token
-	}
-	s, state, err := open(f.Disk, f.Dir, f.Owner, f.Genesis)
+	f := c.folder()
+	s, state, err := store.OpenPromised(f.Disk, f.Dir, f.Owner, f.Genesis)
 	if err != nil {
 		return nil, state, err
 	}
-	state, err = reconcile(s, state, c.config, c.signer.ID)
-	if err == nil && c.sealed != "" && state.Lineage.Roster().Terms.GetStart() >= rescue.SealedFor(token) { // A peer has led it there.
-		c.sealed, err = "", f.Unseal()
+	if state, err = reconcile(s, state, c.config, c.signer.ID); err == nil {
+		c.sealedUntil, err = f.Settle(state.Lineage)
 	}
 	if err != nil {
 		return nil, state, errors.Join(err, s.Close())
@@ -54,8 +48,14 @@ func (c *controller) open() (*store.Store, durable.State, error) {
 }
 
 func reconcile(s *store.Store, state durable.State, conf *config.Controller, self ident.Member) (durable.State, error) {
-	stored, trusted := state.Lineage.Roster().Epoch, conf.Lineage.Roster().Epoch
-	lineage, err := state.Lineage.Join(conf.Lineage)
+	// An order that may have been abandoned moves nobody. Its new members have no other epoch to wait in.
+	file := conf.Lineage.InForce(state.Head.Certificate)
+	lineage, err := state.Lineage.Join(file)
+	if err == nil && lineage.Roster().Member(self) == nil {
+		file = conf.Lineage
+		lineage, err = state.Lineage.Join(file)
+	}
+	stored, trusted := state.Lineage.Roster().Epoch, file.Roster().Epoch
 	switch {
 	case err != nil:
 		return state, fmt.Errorf("%s and %s list different controllers: %w", conf.Trust, conf.DataDir, err)

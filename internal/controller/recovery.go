@@ -19,10 +19,11 @@ import (
 	"github.com/cairn-sdn/cairn/internal/setup/install"
 	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
 	"github.com/cairn-sdn/cairn/internal/storage/store"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // A desk recovers the cluster through each controller's API address; rescue.Remote is its side. A reader's key gets only the
-// evidence. All else takes an order that the operators have signed, and is done between two runs, while the folder is closed.
+// evidence. All else takes an order that the operators have signed. What stops or starts its votes is done between two runs.
 
 // recoveryTimeout bounds a request, which may carry the whole view.
 const recoveryTimeout = 10 * time.Minute
@@ -51,7 +52,9 @@ const maxDesks = 2
 // chores outlives the runs of one process.
 type chores struct {
 	due chan chore
-	mu  sync.Mutex
+	// seal is held from a look at the folder's seal until the change that rests on it.
+	seal sync.Mutex
+	mu   sync.Mutex
 	// busy lists the keys that have a request under way, or its chore.
 	busy map[transport.Key]bool
 	// failed holds the error of each key's last chore, until its desk has been told.
@@ -90,7 +93,9 @@ func (c *chores) await(ctx context.Context) error {
 }
 
 func (c *chores) do(due chore, log *slog.Logger) {
+	c.seal.Lock()
 	err := due.work()
+	c.seal.Unlock()
 	if c.end(due.by, err); err != nil {
 		log.Error("cannot "+due.what, "error", err)
 	} else {
@@ -100,7 +105,7 @@ func (c *chores) do(due chore, log *slog.Logger) {
 
 // held says why the controller must not vote, if it is sealed for an order.
 func (c *controller) held() string {
-	if c.sealed == "" {
+	if c.sealedUntil == 0 {
 		return ""
 	}
 	return "it is sealed for a signed recovery order; run 'cairnctl recover apply' or 'cairnctl recover withdraw' on the desk"
@@ -117,8 +122,10 @@ func (c *controller) recoveryHandler() (string, http.Handler) {
 	mux.Handle("POST "+rescue.EvidencePath, c.recoveryStep(c.giveEvidence))
 	mux.Handle("POST "+rescue.SealPath, c.recoveryStep(c.withOrder(c.seal)))
 	mux.Handle("POST "+rescue.EnterPath, c.recoveryStep(c.withOrder(c.enter)))
-	mux.Handle("POST "+rescue.WithdrawPath, c.recoveryStep(c.withdraw))
-	mux.Handle("POST "+rescue.EpochPath, c.recoveryStep(c.tellIfEntered))
+	mux.Handle("POST "+rescue.ConsentPath, c.recoveryStep(c.withOrder(c.consent)))
+	mux.Handle("POST "+rescue.WithdrawPath, c.recoveryStep(c.withAnyOrder(c.renounce)))
+	mux.Handle("POST "+rescue.ReleasePath, c.recoveryStep(c.withAnyOrder(c.releaseSeal)))
+	mux.Handle("POST "+rescue.EpochPath, c.recoveryStep(c.withAnyOrder(c.tellIfEntered)))
 	return rescue.Path, web.Speaking(mux)
 }
 
@@ -179,6 +186,10 @@ func (c *controller) reading(use func(snapshot.Snapshot) error) error {
 	if fresh, _ := c.ring.Fresh(); fresh {
 		return errNoNeed
 	}
+	return c.inspect(use)
+}
+
+func (c *controller) inspect(use func(snapshot.Snapshot) error) error {
 	defer runtime.GC() // The collector does not count the copy, and would let many pile up.
 	held, err := c.folder().Inspect()
 	if err != nil {
@@ -198,10 +209,32 @@ func (c *controller) withOrder(step func(io.Writer, *rescue.Order, io.Reader) er
 	}
 }
 
-// entered reports whether the controller holds the order's view, or a later one.
+// withAnyOrder is withOrder for an order that the old cluster may have left behind. It passes on the controller's pledge for it, or nil.
+func (c *controller) withAnyOrder(step func(io.Writer, *rescue.Order, *pb.Pledge) error) func(io.Writer, io.Reader) error {
+	return func(w io.Writer, r io.Reader) error {
+		order, err := rescue.ReadOrder(r, c.lineage.Load())
+		if order == nil {
+			return err
+		}
+		own, err := c.pledgeFor(order)
+		if err != nil {
+			return err
+		}
+		return step(w, order, own)
+	}
+}
+
+func (c *controller) pledgeFor(order *rescue.Order) (*pb.Pledge, error) {
+	c.chores.seal.Lock()
+	defer c.chores.seal.Unlock()
+	pledges, err := c.folder().Pledges(c.lineage.Load())
+	return order.PledgeIn(snapshot.Snapshot{Member: c.signer.ID, Pledges: pledges}), err
+}
+
+// entered reports whether the controller knows that the order is in force, and holds its view or a later one.
 func (c *controller) entered(order *rescue.Order) bool {
 	epoch, latest := order.Roster.Epoch, c.ring.Latest()
-	return order.In(c.lineage.Load()) && (c.opened >= epoch || latest != nil && latest.Header.Epoch >= epoch)
+	return order.In(c.lineage.Load().InForce(c.status.Load().Newest)) && (c.opened >= epoch || latest != nil && latest.Header.Epoch >= epoch)
 }
 
 // judge reads the folder, and returns a chore if a check passes on it. The chore checks again, as votes go on until it starts.
@@ -223,11 +256,32 @@ func (c *controller) judge(check func(snapshot.Snapshot, time.Time) error, what 
 }
 
 func (c *controller) seal(w io.Writer, order *rescue.Order, _ io.Reader) error {
-	if c.sealed == order.Token() || c.entered(order) {
+	own, err := c.pledgeFor(order)
+	if err != nil {
+		return err
+	}
+	if own.GetPromised() || c.entered(order) {
 		_, err := w.Write(order.Promise(c.config.Key))
 		return err
 	}
 	return c.judge(order.MaySeal, fmt.Sprintf("be sealed for recovery %.12s", order.Digest()), func(f rescue.Folder) error { return f.SealFor(order) })
+}
+
+func (c *controller) consent(w io.Writer, order *rescue.Order, _ io.Reader) (err error) {
+	if !c.entered(order) {
+		c.chores.seal.Lock()
+		err = c.reading(func(held snapshot.Snapshot) error {
+			if err := order.MayFollow(held, time.Now()); err != nil {
+				return err
+			}
+			return c.folder().Consent(order, held, c.config.Key, false)
+		})
+		c.chores.seal.Unlock()
+	}
+	if err == nil {
+		_, err = w.Write(order.Consent(c.config.Key))
+	}
+	return err
 }
 
 func (c *controller) enter(_ io.Writer, order *rescue.Order, r io.Reader) error {
@@ -249,36 +303,32 @@ func (c *controller) enter(_ io.Writer, order *rescue.Order, r io.Reader) error 
 	return err
 }
 
-// tellIfEntered lets a desk learn that it is too late to withdraw an order, before it lifts any seal.
-func (c *controller) tellIfEntered(w io.Writer, r io.Reader) error {
-	order, err := rescue.ReadOrder(r, c.lineage.Load())
-	if order == nil {
-		return err
-	}
-	return json.NewEncoder(w).Encode(order.In(c.lineage.Load()))
+// tellIfEntered lets a desk learn that it is too late to withdraw an order, before anyone renounces it.
+func (c *controller) tellIfEntered(w io.Writer, order *rescue.Order, own *pb.Pledge) error {
+	return json.NewEncoder(w).Encode(order.In(c.lineage.Load()) || own.GetStance() == pb.Stance_STANCE_CONSENTED)
 }
 
-func (c *controller) withdraw(_ io.Writer, r io.Reader) error {
-	order, err := rescue.ReadOrder(r, c.lineage.Load())
-	switch {
-	case order == nil:
-		return err
-	case order.In(c.lineage.Load()):
-		return rescue.ErrEntered
-	case err != nil && c.sealed != order.Token():
-		return nil // The old cluster has gone another way, so the order is void here, and nothing is to be lifted.
+// renounce reads the folder even if the controller has a quorum, but only until it has taken its stance.
+func (c *controller) renounce(w io.Writer, order *rescue.Order, own *pb.Pledge) error {
+	err := order.CheckWithdrawal()
+	if order.In(c.lineage.Load()) || own.GetStance() == pb.Stance_STANCE_CONSENTED {
+		err = rescue.ErrEntered
 	}
-	if err := order.CheckWithdrawal(); err != nil {
-		return err
+	if err == nil && own.GetStance() != pb.Stance_STANCE_RENOUNCED && order.Follows(c.lineage.Load()) {
+		c.chores.seal.Lock()
+		err = c.inspect(func(held snapshot.Snapshot) error { return c.folder().Renounce(order, held, c.config.Key) })
+		c.chores.seal.Unlock()
 	}
-	err = c.judge(order.MayWithdraw, fmt.Sprintf("withdraw recovery %.12s", order.Digest()), func(f rescue.Folder) error {
-		if err := f.SealFor(order); err != nil {
-			return err
-		}
-		return f.Abandon()
-	})
-	if errors.Is(err, rescue.ErrVotedSince) || errors.Is(err, errNoNeed) {
-		return nil // The order is void here already.
+	if err == nil {
+		_, err = w.Write(order.Renunciation(c.config.Key))
 	}
 	return err
+}
+
+func (c *controller) releaseSeal(_ io.Writer, order *rescue.Order, own *pb.Pledge) error {
+	if err := order.CheckRenounced(); err != nil || !own.GetPromised() {
+		return err
+	}
+	folder := c.folder()
+	return chore{what: fmt.Sprintf("withdraw recovery %.12s", order.Digest()), work: func() error { return folder.Release(order) }}
 }

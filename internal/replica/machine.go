@@ -32,6 +32,8 @@ type Config struct {
 	Watermark durable.Watermark
 	// Held, unless it is empty, says why the controller must not vote in its present epoch. It starts halted.
 	Held string
+	// HeldUntil is the first epoch whose recovery ends that halt. With 0, any recovery does.
+	HeldUntil uint64
 	// Replayed is the final blocks in the log. Witnesses' certificates are compared with theirs too.
 	Replayed []durable.Final
 	// Wall gives the time of day at one of the driver's times. A time from the system's clock holds

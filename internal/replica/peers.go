@@ -134,6 +134,7 @@ func (r *Replica) dispatch(from ident.Member, p *peer, m *pb.PeerMessage) error 
 	case *pb.PeerMessage_Fork:
 		return r.onFork(p, k.Fork)
 	case *pb.PeerMessage_EpochNews:
+		r.onDecision(k.EpochNews.GetDecision())
 		return r.onNews(k.EpochNews.GetChanges())
 	case *pb.PeerMessage_CatchupRequest:
 		r.serve(from, k.CatchupRequest)

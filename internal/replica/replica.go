@@ -33,6 +33,8 @@ type Replica struct {
 	surge  pace.Surge
 
 	lineage *cert.Lineage
+	// words is for withWords.
+	words *cert.Lineage
 	// head is the newest final version. It is of an older epoch while the anchor is being fetched.
 	head  durable.Head
 	core  *consensus.Core[applied]
@@ -97,7 +99,7 @@ func New(now time.Time, config Config, state durable.State) *Replica {
 		}
 	}
 	if config.Held != "" { // This outlasts any other reason.
-		r.stop(halt{why: config.Held, epoch: r.roster().Epoch, fork: r.halt.fork})
+		r.stop(halt{why: config.Held, epoch: max(r.roster().Epoch+1, config.HeldUntil) - 1, fork: r.halt.fork})
 	}
 	r.judgeDisk(config.Watermark, &state)
 	for _, f := range config.Replayed {
@@ -221,6 +223,7 @@ func (r *Replica) beat() {
 	r.probe()
 	r.showFork()
 	r.showOutlived()
+	r.showDecision()
 	r.announceStored()
 	r.storeWitnessed()
 	r.core.Retry(r.peers.lags)

@@ -179,7 +179,7 @@ func (r *Replica) advanceRestart() {
 	if s.lost != "" {
 		r.rejoin(named)
 	}
-	if s.lost == "" && !s.open && !r.belowShown() && !r.core.Voting() && !r.canvassing() {
+	if s.lost == "" && !s.open && !r.belowShown() && !r.core.Voting() && !r.canvassing() && !r.undecided() {
 		r.peers.freshness.Forget()
 		r.core.Enfranchise(s.incarnation)
 		if !s.current { // A sync sets the watermark. Votes wait for it, even those that are only sent again.

@@ -62,6 +62,8 @@ func (r *Replica) phase() (Phase, string) {
 		return Probing, "giving the last peers a moment to confirm that its disk is current"
 	case r.awake < CanvassTime && r.unbegun():
 		return Probing, "asking the old controllers whether the recovery order still holds"
+	case r.undecided():
+		return Probing, "waiting for the survivors' consent to the recovery order; run 'cairnctl recover apply'"
 	case r.belowShown():
 		return CatchingUp, "fetching the blocks that its peers have certified"
 	case r.head.Header.Time > r.wall().Add(blocktime.MaxSkew).UnixMicro():

@@ -69,7 +69,8 @@ func TestARunningControllerKeepsWhatAnAbandonedOrderWouldLose(t *testing.T) {
 func TestALiftedSealVoidsTheOrderBeforeAnyVote(t *testing.T) {
 	s := newSite(t)
 	order, _ := s.signed(s.gather(survivors...))
-	must.Pass(t, errors.Join(s.folders[4].Abandon(), s.folders[5].Unseal()))
+	must.Get(s.folders[4].Abandon(""))
+	must.Pass(t, s.folders[5].Unseal())
 	if s.follows(4, order.Change) {
 		t.Error("a survivor follows the order that it was taken out of")
 	}
@@ -133,7 +134,8 @@ func TestAnAcceptedLossEndsWhenTheOrderIsDrafted(t *testing.T) {
 func TestAVoidOrderReachesNoDraftAndNoBackup(t *testing.T) {
 	s := newSite(t)
 	order, view := s.signed(s.gather(survivors...))
-	must.Pass(t, s.folders[4].Abandon())
+	must.Get(s.folders[4].Abandon(""))
+	s.decide(order, 6, 7)
 	s.reach(s.Next(1, 1), committed, 4)
 	living, void := must.Get(s.folders[4].Backup()), must.Get(order.Signed())
 	misled := snapshot.Snapshot{State: durable.State{Head: view.Head, Lineage: void}}

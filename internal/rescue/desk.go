@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
 )
 
 // Desk takes the steps of a recovery on running controllers, with a reader's key. Its errors name the controllers, one a line.
@@ -60,34 +62,57 @@ func (d Desk) Collect(ctx context.Context, found *Evidence, recovery string, los
 			if err == nil {
 				mu.Lock()
 				defer mu.Unlock()
-				found.Add("the evidence of "+r.Member.Name, held)
+				found.Add(evidenceOf(r.Member), held)
 			}
 			return err
 		})...)
 	}
 }
 
-// Seal asks each survivor that the order awaits for its promise, and adds those to the order. It fails unless the
-// order then has them all. Even so, the order should be saved with those that came.
-func (d Desk) Seal(ctx context.Context, order *Order) error {
+// gather asks controllers for one kind of word, and adds the true ones to the order's. It fails if enough then does, and
+// says who gave none. Even so, the order should be saved with those that came.
+func (d Desk) gather(ctx context.Context, order *Order, from []*cert.Member, purpose keys.Purpose[keys.Controller], words Words,
+	ask func(Remote, context.Context, *Order) ([]byte, error), enough func() error,
+) error {
 	var mu sync.Mutex
-	sent := *order
-	sent.Promises = nil
-	failures := d.each(ctx, order.Awaited(), func(ctx context.Context, r Remote) error {
-		promise, err := r.Seal(ctx, &sent)
+	panel, given := order.Panel(), Words{}
+	failures := d.each(ctx, panel.Lacking(from, purpose, words.list()), func(ctx context.Context, r Remote) error {
+		word, err := ask(r, ctx, order)
+		if err != nil {
+			return err
+		}
+		if len(panel.Lacking([]*cert.Member{r.Member}, purpose, Words{uint32(r.Member.ID): word}.list())) > 0 {
+			return cert.ErrSignature
+		}
 		mu.Lock()
 		defer mu.Unlock()
-		order.Promises[uint32(r.Member.ID)] = promise
-		return err
+		given[uint32(r.Member.ID)] = word
+		return nil
 	})
-	err := order.CheckPromises()
+	maps.Copy(words, given)
+	err := enough()
 	if err != nil && len(failures) > 0 {
 		return errors.Join(failures...)
 	}
 	return err
 }
 
-// Enter moves the controllers that a sealed order keeps into its epoch, and calls entered for each, one at a time.
+// Seal gathers the promise of every running survivor.
+func (d Desk) Seal(ctx context.Context, order *Order) error {
+	return d.gather(ctx, order, order.Panel().Running, keys.Promise, order.Promises, Remote.Seal, order.CheckPromises)
+}
+
+// Decide gathers the consents that put a sealed order in force.
+func (d Desk) Decide(ctx context.Context, order *Order) error {
+	if order.CheckDecided() == nil {
+		return nil
+	}
+	panel := order.Panel()
+	from := slices.DeleteFunc(order.Kept(), func(m *cert.Member) bool { return !panel.Has(m.ID) })
+	return d.gather(ctx, order, from, keys.Consent, order.Consents, Remote.Consent, order.CheckDecided)
+}
+
+// Enter moves the controllers that an order in force keeps into its epoch, and calls entered for each, one at a time.
 // New controllers fetch the view from those.
 func (d Desk) Enter(ctx context.Context, order *Order, view *io.SectionReader, entered func(*cert.Member)) error {
 	var mu sync.Mutex
@@ -102,34 +127,38 @@ func (d Desk) Enter(ctx context.Context, order *Order, view *io.SectionReader, e
 	})...)
 }
 
-// CheckNoneEntered objects to a withdrawal that would leave some survivors in each epoch. Nobody enters an order
-// before all have promised, so until then a survivor that does not answer is no reason to wait.
-func (d Desk) CheckNoneEntered(ctx context.Context, order *Order) error {
-	promised := order.CheckPromises() == nil
-	return errors.Join(d.each(ctx, order.RunningSurvivors(), func(ctx context.Context, r Remote) error {
+// CheckWithdrawable objects to a withdrawal that too few survivors could join. It guards no seal: it only keeps
+// the others from renouncing an order that could then be neither withdrawn nor carried out.
+func (d Desk) CheckWithdrawable(ctx context.Context, order *Order) error {
+	panel := order.Panel()
+	failures := d.each(ctx, panel.Running, func(ctx context.Context, r Remote) error {
 		switch entered, err := r.HasEntered(ctx, order); {
 		case entered:
 			return ErrEntered
-		case err != nil && promised:
+		case err != nil && len(panel.Lacking([]*cert.Member{r.Member}, keys.Renunciation, order.Renunciations.list())) > 0:
 			return fmt.Errorf("it may have entered the order: %w", err)
 		}
 		return nil
-	})...)
+	})
+	if len(panel.Running)-len(failures) >= panel.Renunciations {
+		return nil
+	}
+	return errors.Join(failures...)
 }
 
-// Withdraw makes a withdrawn order void at each running survivor that it rests on.
-func (d Desk) Withdraw(ctx context.Context, order *Order) error {
-	return errors.Join(d.each(ctx, order.RunningSurvivors(), func(ctx context.Context, r Remote) error { return r.Withdraw(ctx, order) })...)
+// Renounce gathers the words that show that a withdrawn order can never be in force.
+func (d Desk) Renounce(ctx context.Context, order *Order) error {
+	return d.gather(ctx, order, order.Panel().Running, keys.Renunciation, order.Renunciations, Remote.Renounce, order.CheckRenounced)
+}
+
+// Release shows those words to each running survivor, which then lifts its seal.
+func (d Desk) Release(ctx context.Context, order *Order) error {
+	return errors.Join(d.each(ctx, order.Panel().Running, func(ctx context.Context, r Remote) error { return r.Release(ctx, order) })...)
 }
 
 // Kept returns the old controllers that the order keeps.
 func (o *Order) Kept() []*cert.Member {
 	return membersOf(o.Roster, func(m *cert.Member) bool { return o.Lineage.Roster().Member(m.ID) != nil })
-}
-
-// RunningSurvivors returns the controllers that gave the order their evidence while they ran.
-func (o *Order) RunningSurvivors() []*cert.Member {
-	return membersOf(o.Lineage.Roster(), func(m *cert.Member) bool { return o.RestsOnRunning(m.ID) })
 }
 
 func membersOf(roster *cert.Roster, chosen func(*cert.Member) bool) (members []*cert.Member) {

@@ -1,6 +1,7 @@
 package rescue
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/setup/desk"
@@ -14,8 +15,9 @@ type Evidence struct {
 	// Rivals are the histories that the operators give up. What comes from one of them is passed over.
 	Rivals []*cert.Lineage
 	// Backups are by the name that errors give them.
-	Backups  map[string]snapshot.Snapshot
-	Receipts []desk.Receipt
+	Backups map[string]snapshot.Snapshot
+	// Receipts may hold no change, and only show a version saved. Forgone are the rivals' receipts.
+	Receipts, Forgone []desk.Receipt
 }
 
 func (e *Evidence) ofRival(l *cert.Lineage) bool {
@@ -30,18 +32,22 @@ func (e *Evidence) Add(name string, backup snapshot.Snapshot) {
 	}
 }
 
-// AddReceipt adds a receipt, unless it is a rival's.
+// AddReceipt adds a receipt, unless it shows nothing.
 func (e *Evidence) AddReceipt(r desk.Receipt) {
-	if !e.ofRival(r.Lineage) {
+	switch {
+	case r.Certificate == nil:
+	case e.ofRival(r.Lineage):
+		e.Forgone = append(e.Forgone, r)
+	default:
 		e.Receipts = append(e.Receipts, r)
 	}
 }
 
 // Newest returns the trusted lineage, as far as the evidence leads it on.
 func (e *Evidence) Newest() *cert.Lineage {
-	newest := e.Trusted
+	newest, proved := e.Trusted, inForce(slices.Collect(maps.Values(e.Backups)), e.Receipts)
 	lead := func(other *cert.Lineage) {
-		if next, err := newest.Join(other); err == nil { // Gather deals with the rest.
+		if next, err := newest.Join(proved(other)); err == nil { // Gather deals with the rest.
 			newest = next
 		}
 	}

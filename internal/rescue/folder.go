@@ -4,7 +4,9 @@
 package rescue
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
@@ -27,11 +29,14 @@ func (f Folder) Backup() (snapshot.Snapshot, error) {
 	return snapshot.Snapshot{State: state, Member: f.Owner.Member}, err
 }
 
-// Inspect is Backup, with the folder's seal if it has one.
+// Inspect is Backup, with the folder's pledges. Its Seal is set if any of those binds it.
 func (f Folder) Inspect() (snapshot.Snapshot, error) {
 	held, err := f.Backup()
 	if err == nil {
-		held.Seal, err = store.SealOf(f.Disk, f.Dir)
+		held.Pledges, err = f.Pledges(held.Lineage)
+	}
+	if i := slices.IndexFunc(held.Pledges, store.Binding); i >= 0 {
+		held.Seal = cmp.Or(held.Pledges[i].Token, Running)
 	}
 	return held, err
 }

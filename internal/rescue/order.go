@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -29,8 +28,8 @@ type Order struct {
 	Change  *pb.EpochChange
 	// Seals are the survivors' tokens, by member.
 	Seals map[uint32]string
-	// Promises are those that the running survivors have made so far, by member, unverified.
-	Promises map[uint32][]byte
+	// Promises, Consents and Renunciations are those that this copy has gathered.
+	Promises, Consents, Renunciations Words
 	// Withdrawal is nil unless a signer has withdrawn the order.
 	Withdrawal *pb.OperatorSignature
 	// Lost are the changes of the plan that the drafter says it loses.
@@ -43,7 +42,7 @@ func (s *Salvage) Draft(roster *pb.Roster, acceptLoss bool, until time.Time) (*O
 	if len(s.Doubts) > 0 && !acceptLoss {
 		return nil, snapshot.Snapshot{}, fmt.Errorf("%w: %s", ErrLoss, strings.Join(s.Doubts, "; "))
 	}
-	roster.RecoveredFrom, roster.Terms = s.last, &pb.RecoveryTerms{Survivors: s.sealed}
+	roster.RecoveredFrom, roster.Terms = s.last, &pb.RecoveryTerms{Survivors: s.sealed, Liars: uint32(min(s.Liars, s.Lineage.Roster().F()))}
 	if err := s.Lineage.Order(roster, s.View.Version(), cmp.Or(s.Now, until), s.Rivals...); err != nil {
 		return nil, snapshot.Snapshot{}, err
 	}
@@ -71,7 +70,7 @@ func (s *Salvage) Draft(roster *pb.Roster, acceptLoss bool, until time.Time) (*O
 	root := v.Root()
 	order := &Order{Lineage: s.Lineage, Roster: v.Plan().Roster(), Change: &pb.EpochChange{
 		Roster: raw, Proof: &pb.EpochChange_Recovery{Recovery: &pb.Recovery{Version: v.Version(), Root: root[:], Time: v.Time()}},
-	}, Seals: map[uint32]string{}, Promises: map[uint32][]byte{}, Lost: s.Lost}
+	}, Seals: map[uint32]string{}, Promises: Words{}, Consents: Words{}, Renunciations: Words{}, Lost: s.Lost}
 	for id, token := range s.Survivors {
 		order.Seals[uint32(id)] = token
 	}
@@ -86,6 +85,9 @@ func (s *Salvage) start(v *view.View) snapshot.Snapshot {
 
 // checkVoters refuses a roster that would have no quorum either.
 func (s *Salvage) checkVoters(next *cert.Roster) error {
+	if slices.ContainsFunc(s.sealed, func(was *pb.Survivor) bool { return was.Running && next.Member(ident.Member(was.Member)) == nil }) {
+		return errors.New("an order cannot remove a running controller on whose evidence it rests")
+	}
 	var absent []string
 	for _, m := range next.Members {
 		if s.Lineage.Roster().Member(m.ID) != nil && s.Survivors[m.ID] == "" {
@@ -109,8 +111,8 @@ func ParseOrder(raw []byte) (*Order, error) {
 	if err != nil || wire.Format != orderFormat || len(wire.Change.GetRecovery().GetRoot()) != len(ident.Hash{}) {
 		return nil, errors.New("not a recovery order, or damaged")
 	}
-	o := &Order{Change: wire.Change, Seals: wire.Seals, Promises: map[uint32][]byte{}, Withdrawal: wire.Withdrawal}
-	maps.Copy(o.Promises, wire.Promises)
+	o := &Order{Change: wire.Change, Seals: wire.Seals, Withdrawal: wire.Withdrawal}
+	o.Promises, o.Consents, o.Renunciations = wordsOf(wire.Promises), wordsOf(wire.Consents), wordsOf(wire.Renunciations)
 	for _, body := range wire.LostChanges {
 		lost, err := plan.ParseChange(body)
 		if err != nil {
@@ -140,7 +142,8 @@ func ParseOrder(raw []byte) (*Order, error) {
 
 // Bytes encodes the order.
 func (o *Order) Bytes() []byte {
-	wire := &pb.RecoveryOrder{Format: orderFormat, Trust: o.Lineage.Bytes(), Change: o.Change, Seals: o.Seals, Promises: o.Promises, Withdrawal: o.Withdrawal}
+	wire := &pb.RecoveryOrder{Format: orderFormat, Trust: o.Lineage.Bytes(), Change: o.Change, Seals: o.Seals, Withdrawal: o.Withdrawal}
+	wire.Promises, wire.Consents, wire.Renunciations = o.Promises, o.Consents, o.Renunciations
 	for _, lost := range o.Lost {
 		wire.LostChanges = append(wire.LostChanges, lost.Bytes())
 	}
@@ -156,8 +159,14 @@ func (o *Order) Digest() ident.Hash {
 	return cert.RecoveryDigest(o.Roster.Hash, o.Change.GetRecovery())
 }
 
-// Signed returns the lineage after the order, or an error if too few have signed it.
-func (o *Order) Signed() (*cert.Lineage, error) { return o.Lineage.Follow(o.Change) }
+// Signed returns the lineage after the order, with the words that it has so far, or an error if too few have signed it.
+func (o *Order) Signed() (*cert.Lineage, error) {
+	signed, err := o.Lineage.Follow(o.Change)
+	if err != nil {
+		return nil, err
+	}
+	return signed.Decide(o.decision()), nil
+}
 
 // after returns a party's own lineage with the signed order.
 func (o *Order) after(own *cert.Lineage) (*cert.Lineage, error) {
@@ -165,7 +174,11 @@ func (o *Order) after(own *cert.Lineage) (*cert.Lineage, error) {
 	if err != nil {
 		return nil, err
 	}
-	return extend(own, signed)
+	joined, err := extend(own, signed)
+	if err = cmp.Or(err, o.checkAhead(own)); err != nil {
+		return nil, fmt.Errorf("the order does not follow from this folder, which another recovery or change of controllers may have moved on: %w", err)
+	}
+	return joined.Decide(o.decision()), nil
 }
 
 // CheckMajority objects to a signed order with too few signers, which a low threshold allows. They must share a key with the

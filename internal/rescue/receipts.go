@@ -78,11 +78,20 @@ func (s *Salvage) account(sources []snapshot.Snapshot, locks []lock, receipts []
 		}
 		overtook := s.Lineage.Suspects(&pb.Testimony{Newest: r.Certificate}) // The last order lost it, with nobody's consent.
 		if rival != nil || overtook || !s.Lineage.GivenUp(r.Header) && lacks(kept.View.Plan().Head(), r.Change) {
-			s.Lost, s.lostAt = append(s.Lost, r.Change), max(s.lostAt, r.Header.Time)
+			s.Forgo(r)
 		}
 	}
 	if len(s.Lost) > 0 {
 		s.Doubts = append(s.Doubts, fmt.Sprintf("the view lacks %d of the changes of the plan that have receipts", len(s.Lost)))
+	}
+}
+
+// Forgo notes that the order loses what a receipt shows.
+func (s *Salvage) Forgo(r desk.Receipt) {
+	if s.lostAt = max(s.lostAt, r.Header.Time); r.Change != nil {
+		s.Lost = append(s.Lost, r.Change)
+	} else {
+		s.doubt(fmt.Sprintf("version %d of epoch %d is certified, and is no part of the history that the order keeps", r.Header.Version(), r.Header.Epoch))
 	}
 }
 
@@ -100,6 +109,9 @@ func (s *Salvage) doubt(why string) {
 
 // lacks reports whether a plan is from before a change, or has another in its place.
 func lacks(head *plan.Head, c *plan.Change) bool {
+	if c == nil {
+		return false
+	}
 	tip := head.Tip(c.OnCall)
 	return tip.Serial <= c.Follows.Serial || !c.OnCall && tip.Serial == c.Follows.Serial+1 && tip.Hash != c.Digest()
 }

@@ -28,9 +28,13 @@ const (
 	// SealPath answers with the controller's promise.
 	SealPath = Path + "seal"
 	// EnterPath takes the order's view after the order.
-	EnterPath    = Path + "enter"
+	EnterPath = Path + "enter"
+	// ConsentPath answers with the controller's consent, and WithdrawPath with its renunciation.
+	ConsentPath  = Path + "consent"
 	WithdrawPath = Path + "withdraw"
-	// EpochPath answers whether the controller has entered the order's epoch, in JSON.
+	// ReleasePath lifts the seal for an order that has enough renunciations.
+	ReleasePath = Path + "release"
+	// EpochPath answers whether the controller has entered the order or consented to, in JSON.
 	EpochPath = Path + "epoch"
 	// StatusAgain tells the desk to repeat its request.
 	StatusAgain = http.StatusServiceUnavailable
@@ -58,6 +62,9 @@ func ReadOrder(r io.Reader, trusted *cert.Lineage) (*Order, error) {
 	signed, err := order.Signed()
 	if err != nil {
 		return nil, err
+	}
+	if signed.Cluster() != trusted.Cluster() || signed.Founders() != trusted.Founders() {
+		return nil, errors.New("the order is of another cluster")
 	}
 	_, err = extend(trusted, signed)
 	return order, err
@@ -88,12 +95,26 @@ func (r Remote) Evidence(ctx context.Context, recovery string) (held snapshot.Sn
 }
 
 // Seal has a survivor sealed for a signed order, and returns its promise, unchecked.
-func (r Remote) Seal(ctx context.Context, order *Order) (promise []byte, err error) {
-	err = r.step(ctx, SealPath, order, nil, func(body io.Reader) (err error) {
-		promise, err = io.ReadAll(io.LimitReader(body, keys.SignatureSize))
+func (r Remote) Seal(ctx context.Context, order *Order) ([]byte, error) {
+	return r.word(ctx, SealPath, order)
+}
+
+// Consent returns the controller's consent to an order that has every promise, unchecked.
+func (r Remote) Consent(ctx context.Context, order *Order) ([]byte, error) {
+	return r.word(ctx, ConsentPath, order)
+}
+
+// Renounce returns the controller's word that it will never consent to a withdrawn order, unchecked.
+func (r Remote) Renounce(ctx context.Context, order *Order) ([]byte, error) {
+	return r.word(ctx, WithdrawPath, order)
+}
+
+func (r Remote) word(ctx context.Context, path string, order *Order) (signature []byte, err error) {
+	err = r.step(ctx, path, order, nil, func(body io.Reader) (err error) {
+		signature, err = io.ReadAll(io.LimitReader(body, keys.SignatureSize))
 		return err
 	})
-	return promise, err
+	return signature, err
 }
 
 // Enter moves the controller into the order's epoch. The source is the view that was drafted with it.
@@ -101,7 +122,7 @@ func (r Remote) Enter(ctx context.Context, order *Order, source *io.SectionReade
 	return r.step(ctx, EnterPath, order, source, nil)
 }
 
-// HasEntered reports whether the controller says that it has entered the order's epoch. It is not shown any withdrawal.
+// HasEntered reports whether the controller says that it has entered the order, or consented to. It is not shown any withdrawal.
 func (r Remote) HasEntered(ctx context.Context, order *Order) (entered bool, err error) {
 	bare := *order
 	bare.Withdrawal = nil
@@ -109,9 +130,9 @@ func (r Remote) HasEntered(ctx context.Context, order *Order) (entered bool, err
 	return entered, err
 }
 
-// Withdraw makes a withdrawn order void at a survivor, and lifts its seal.
-func (r Remote) Withdraw(ctx context.Context, order *Order) error {
-	return r.step(ctx, WithdrawPath, order, nil, nil)
+// Release lifts a survivor's seal for an order that enough have renounced.
+func (r Remote) Release(ctx context.Context, order *Order) error {
+	return r.step(ctx, ReleasePath, order, nil, nil)
 }
 
 // step repeats a request while the controller restarts for it. One that has never answered is not waited for.

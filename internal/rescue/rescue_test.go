@@ -41,7 +41,9 @@ type site struct {
 
 var survivors = []ident.Member{4, 5, 6, 7}
 
-func newSite(t testing.TB) *site {
+func newSite(t testing.TB) *site { return siteOf(t, survivors...) }
+
+func siteOf(t testing.TB, survivors ...ident.Member) *site {
 	s := &site{chain.New(4, 1), t, map[ident.Member]Folder{}}
 	for _, id := range survivors {
 		f := Folder{memfs.New(), "data", store.Owner{Cluster: s.Plan.Cluster(), Member: id}, s.Genesis}

@@ -2,7 +2,6 @@ package rescue
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,8 +11,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
-	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
-	"github.com/cairn-sdn/cairn/internal/storage/store"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -24,40 +21,8 @@ import (
 // Running stands for the seal's token in the evidence of a controller that runs.
 const Running = "running"
 
-// sealFormat is the token of a folder that is sealed for a signed order: the order's first version, and its digest.
-const sealFormat = "order %d %s"
-
-// Token returns that of a seal which was made for the order.
-func (o *Order) Token() string {
-	return fmt.Sprintf(sealFormat, o.Change.GetRecovery().GetVersion(), o.Digest())
-}
-
-// SealedFor returns the first version of the order that a seal was made for, or 0 if it was made by hand.
-func SealedFor(token string) (start uint64) {
-	_, _ = fmt.Sscanf(token, sealFormat, &start, new(string)) // Other tokens leave it 0.
-	return start
-}
-
-// Awaited lists the survivors whose promises the order needs, and lacks.
-func (o *Order) Awaited() (members []*cert.Member) {
-	old := o.Lineage.Roster()
-	for _, s := range o.Roster.Terms.GetSurvivors() {
-		if m := old.Member(ident.Member(s.Member)); s.Running && m != nil && !m.Key.Verify(keys.Promise, old.Cluster, o.Digest(), o.Promises[s.Member]) {
-			members = append(members, m)
-		}
-	}
-	return members
-}
-
 // RestsOnRunning reports whether the order counts a member as a survivor that gave its evidence while it ran.
-func (o *Order) RestsOnRunning(m ident.Member) bool {
-	return slices.ContainsFunc(o.Roster.Terms.GetSurvivors(), func(s *pb.Survivor) bool { return ident.Member(s.Member) == m && s.Running })
-}
-
-// Promise is the word of a controller, whose seal has the order's Token, that it votes no more in the old epoch.
-func (o *Order) Promise(key keys.Private[keys.Controller]) []byte {
-	return key.Sign(keys.Promise, o.Lineage.Cluster(), o.Digest())
-}
+func (o *Order) RestsOnRunning(m ident.Member) bool { return o.survivor(m).GetRunning() }
 
 // clockSlack is how far the drafter's clock may be ahead.
 const clockSlack = 15 * time.Minute
@@ -95,20 +60,17 @@ func (o *Order) CheckWithdrawal() error {
 // Binds returns nil if a signed order follows from what a member holds, and nothing there makes it void.
 func (o *Order) Binds(self ident.Member, held durable.State) error {
 	lineage, err := o.after(held.Lineage)
-	if err = cmp.Or(err, o.checkAhead(held.Lineage)); err == nil {
+	if err == nil {
 		err = lineage.Until(o.Roster.Epoch).Binds(lineage.Until(o.Roster.Epoch-1), self, held.Memory, held.Head.Header)
 	}
 	return err
 }
 
-// SealFor seals the folder of a stopped survivor for a signed order.
-func (f Folder) SealFor(order *Order) error { return store.SealAs(f.Disk, f.Dir, order.Token()) }
-
-// ErrVotedSince reports a survivor that is not as it was when it gave its evidence.
-var ErrVotedSince = fmt.Errorf("%w: it has been withdrawn, or this controller has voted or lost its memory since it gave its evidence", cert.ErrVoid)
-
-// ErrEntered reports a controller that cannot go back on an order.
-var ErrEntered = errors.New("it is too late: the controller has entered the order")
+// Follows reports whether the order leads on from a party's lineage, or is in it. If not, the party can take no part in it.
+func (o *Order) Follows(own *cert.Lineage) bool {
+	_, err := o.after(own)
+	return err == nil
+}
 
 // In reports whether a lineage holds the order's epoch.
 func (o *Order) In(l *cert.Lineage) bool {
@@ -120,60 +82,6 @@ func (o *Order) In(l *cert.Lineage) bool {
 func (o *Order) checkAhead(l *cert.Lineage) error {
 	if epoch := l.Roster().Epoch; epoch >= o.Roster.Epoch && !o.In(l) {
 		return fmt.Errorf("%w: this controller has gone on to epoch %d without it", cert.ErrVoid, epoch)
-	}
-	return nil
-}
-
-var errRemoved = errors.New("the order removes this controller")
-
-var errLaterOrder = errors.New("this controller is sealed for a later order")
-
-// MaySeal returns why a running controller would refuse to be sealed for a signed order.
-func (o *Order) MaySeal(held snapshot.Snapshot, now time.Time) error {
-	return cmp.Or(o.MayWithdraw(held, now), o.CheckTime(now), o.Binds(held.Member, held.State))
-}
-
-// MayWithdraw returns nil if the order rests on the controller as it is. A seal passes only to a later order, so that the
-// withdrawal of one that was left behind cannot lift it.
-func (o *Order) MayWithdraw(held snapshot.Snapshot, _ time.Time) error {
-	named := slices.ContainsFunc(o.Roster.Terms.GetSurvivors(), func(s *pb.Survivor) bool {
-		return ident.Member(s.Member) == held.Member && s.Running && s.Incarnation == held.Memory.GetIncarnation() && s.Counter == held.Memory.GetCounter()
-	})
-	switch {
-	case o.In(held.Lineage):
-		return ErrEntered
-	case held.Seal == o.Token(): // It has been judged, and the last withdrawal may have been cut short.
-	case o.checkAhead(held.Lineage) != nil:
-		return ErrVotedSince
-	case !named || held.Memory.GetLost() != "":
-		return ErrVotedSince
-	case o.overtakenBy(held.Seal):
-		return errLaterOrder
-	}
-	return nil
-}
-
-func (o *Order) overtakenBy(seal string) bool {
-	return seal != o.Token() && SealedFor(seal) >= o.Change.GetRecovery().GetVersion()
-}
-
-// MayEnter returns why a running controller would refuse to enter a signed order. Its seal shows that it has judged the time.
-func (o *Order) MayEnter(held snapshot.Snapshot, now time.Time) error {
-	switch err := o.CheckTime(now); {
-	case o.Roster.Member(held.Member) == nil:
-		return errRemoved
-	case o.overtakenBy(held.Seal):
-		return errLaterOrder
-	case err != nil && held.Seal != o.Token():
-		return err
-	}
-	return cmp.Or(o.CheckPromises(), o.Binds(held.Member, held.State))
-}
-
-// CheckPromises refuses an order that rests on a survivor which may still vote.
-func (o *Order) CheckPromises() error {
-	if awaited := o.Awaited(); len(awaited) > 0 {
-		return fmt.Errorf("%s has not been sealed for the order, and may still vote; run 'cairnctl recover apply DIR' on the desk first", awaited[0].Name)
 	}
 	return nil
 }

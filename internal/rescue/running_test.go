@@ -10,6 +10,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
+	"github.com/cairn-sdn/cairn/internal/storage/store"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -24,9 +25,14 @@ func (s *site) running(rivals ...*cert.Lineage) (*Order, snapshot.Snapshot) {
 	}
 	salvage := must.Get(Gather(recovery, s.Lineage, evidence))
 	salvage.ApplyBy, salvage.Rivals = now, rivals
-	order, view := s.signed(salvage)
-	order.Promises = map[uint32][]byte{}
-	return order, view
+	return s.signed(salvage)
+}
+
+// decide gives an order the promise and the consent of some members, whatever their folders say.
+func (s *site) decide(order *Order, ids ...ident.Member) {
+	for _, id := range ids {
+		order.Promises[uint32(id)], order.Consents[uint32(id)] = order.Promise(s.Controllers[id-1]), order.Consent(s.Controllers[id-1])
+	}
 }
 
 func (s *site) held(id ident.Member) snapshot.Snapshot { return must.Get(s.folders[id].Inspect()) }
@@ -50,11 +56,19 @@ func TestNobodyEntersAnOrderUntilEverySurvivorHasPromised(t *testing.T) {
 		wantError(t, s.folders[4].Recover(order, view, true), "may still vote")
 		order.Promises[uint32(id)] = order.Promise(s.Controllers[id-1])
 	}
+	for _, id := range []ident.Member{4, 6, 7} {
+		wantError(t, order.MayEnter(s.held(4), now), "not in force")
+		wantError(t, s.folders[4].Recover(order, view, true), "not in force")
+		must.Pass(t, s.consent(order, id))
+	}
 	must.Pass(t, errors.Join(order.MayEnter(s.held(4), late), s.folders[4].Recover(order, view, false)))
 	if held := s.held(4); held.Seal != "" || held.Head.Header.Epoch != 2 {
 		t.Errorf("it is in epoch %d, with the seal %q", held.Head.Header.Epoch, held.Seal)
 	}
-	must.Pass(t, s.folders[5].Abandon())
+	_, err := s.folders[5].Abandon("")
+	wantError(t, err, "sealed for a signed order")
+	must.Pass(t, store.SavePledges(s.folders[5].Disk, s.folders[5].Dir, nil))
+	s.reach(s.Next(1, 1), prepared, 5)
 	if err := order.MayEnter(s.held(5), now); !errors.Is(err, cert.ErrVoid) {
 		t.Errorf("with its seal lifted: %v", err)
 	}
@@ -101,13 +115,15 @@ func TestNoSurvivorTakesAnOrderFromAClockThatIsAhead(t *testing.T) {
 	wantError(t, order.MayEnter(s.held(4), drafted.Add(-time.Hour)), "whose clock is right")
 }
 
-// The controller was killed after it had counted the withdrawal as a vote, and before it lifted its seal.
+// The controller was killed after it had renounced the order, and before it lifted its seal.
 func TestAWithdrawalThatWasCutShortIsFinished(t *testing.T) {
 	s := newSite(t)
 	order, _ := s.running()
-	f := s.folders[4]
-	must.Pass(t, errors.Join(f.SealFor(order), f.Abandon(), f.SealFor(order)))
-	must.Pass(t, order.MayWithdraw(s.held(4), now))
+	must.Pass(t, errors.Join(s.promise(order, 4), s.renounce(copyOf(order), 4)))
+	must.Pass(t, errors.Join(s.renounce(order, 4, 5, 6), s.folders[4].Release(order)))
+	if s.held(4).Seal != "" {
+		t.Error("it is still sealed")
+	}
 	if err := order.MaySeal(s.held(4), now); !errors.Is(err, cert.ErrVoid) {
 		t.Errorf("it would be sealed again: %v", err)
 	}
@@ -117,23 +133,20 @@ func TestAWithdrawalThatWasCutShortIsFinished(t *testing.T) {
 func TestNoStepIsBegunThatCannotBeDone(t *testing.T) {
 	s := newSite(t)
 	order, view := s.running()
-	for _, id := range survivors {
-		order.Promises[uint32(id)] = order.Promise(s.Controllers[id-1])
-	}
+	s.decide(order, survivors...)
 	removed := s.held(4)
 	removed.Member = 1
 	wantError(t, order.MayEnter(removed, now), "removes this controller")
 	must.Pass(t, errors.Join(s.folders[4].SealFor(order), s.folders[4].Recover(order, view, false)))
-	wantError(t, order.MayWithdraw(s.held(4), now), "too late")
+	wantError(t, s.renounce(order, 4), "too late")
 }
 
 func TestASupersededOrderMovesNoControllerThatHasEnteredItsSuccessor(t *testing.T) {
 	s := newSite(t)
 	first, firstView := s.running()
 	second, view := s.running(must.Get(first.Signed()))
-	for _, id := range survivors {
-		first.Promises[uint32(id)], second.Promises[uint32(id)] = first.Promise(s.Controllers[id-1]), second.Promise(s.Controllers[id-1])
-	}
+	s.decide(first, survivors...)
+	s.decide(second, survivors...)
 	must.Pass(t, errors.Join(s.folders[4].SealFor(second), s.folders[4].Recover(second, view, false)))
 	for _, err := range []error{first.MaySeal(s.held(4), now), first.MayEnter(s.held(4), now), s.folders[4].Recover(first, firstView, true)} {
 		if !errors.Is(err, cert.ErrVoid) {

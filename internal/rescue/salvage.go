@@ -52,6 +52,7 @@ type Salvage struct {
 // Receipts hold no data, but show what must not be missing.
 func Gather(recovery string, trusted *cert.Lineage, backups map[string]snapshot.Snapshot, receipts ...desk.Receipt) (*Salvage, error) {
 	s := &Salvage{Lineage: trusted}
+	backups = s.heedOrders(backups, receipts)
 	var sources []snapshot.Snapshot
 	for _, name := range slices.Sorted(maps.Keys(backups)) {
 		var err error
@@ -76,7 +77,9 @@ func Gather(recovery string, trusted *cert.Lineage, backups map[string]snapshot.
 	}
 	for _, name := range slices.Sorted(maps.Keys(backups)) {
 		if err := spares(s.Lineage, backups[name]); err != nil {
-			return nil, fmt.Errorf("%s: %w; leave out the files and the trust file that have followed that order", name, err)
+			epoch := backups[name].Lineage.Roster().Epoch
+			followers := slices.DeleteFunc(slices.Sorted(maps.Keys(backups)), func(other string) bool { return backups[other].Lineage.Roster().LastRecovery <= epoch })
+			return nil, fmt.Errorf("%s shows that %w; leave out the files, the controllers and the trust file that have followed that order: %q", name, err, followers)
 		}
 	}
 	found := locks(s.Lineage, certificatesIn(sources, receipts))
@@ -86,7 +89,8 @@ func Gather(recovery string, trusted *cert.Lineage, backups map[string]snapshot.
 	}
 	top = s.preferReceipted(sources, found, top, receipts)
 	s.account(sources, found, receipts)
-	if s.count(recovery, sources, found); len(s.Doubts) > 0 && top >= 0 {
+	s.count(recovery, sources, found)
+	if s.doubtPledges(sources, found); len(s.Doubts) > 0 && top >= 0 {
 		// A later term, which no file shows, may have abandoned a locked block and certified others of those
 		// numbers. So the locked view is kept, but as the successor of the last version that is known to be final.
 		var final uint64
@@ -110,7 +114,7 @@ func (s *Salvage) rebuild(sources []snapshot.Snapshot, locks []lock) (int, error
 		if !l.NextRoster.IsZero() {
 			why = "it changes the membership, and no backup shows that change final"
 		} else if s.View = build(s.Lineage, sources, records, l.Header); s.View != nil {
-			s.Doubts = doubts
+			s.Doubts = append(s.Doubts, doubts...)
 			s.take(l, s.View)
 			return i, nil
 		}

@@ -18,7 +18,7 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// halfApplied returns a site whose three survivors have promised, and of which only c3 has entered the order.
+// halfApplied returns a site whose three survivors have promised and consented, and of which only c3 has entered the order.
 func halfApplied(t *testing.T) *site {
 	s := startSite(t, 5)
 	s.kill("c1", "c2")
@@ -31,6 +31,12 @@ func halfApplied(t *testing.T) *site {
 	for _, name := range []string{"c3", "c4", "c5"} {
 		s.remotely(name, func(r rescue.Remote) (err error) {
 			order.Promises[uint32(r.Member.ID)], err = r.Seal(t.Context(), order)
+			return err
+		})
+	}
+	for _, name := range []string{"c4", "c5"} {
+		s.remotely(name, func(r rescue.Remote) (err error) {
+			order.Consents[uint32(r.Member.ID)], err = r.Consent(t.Context(), order)
 			return err
 		})
 	}

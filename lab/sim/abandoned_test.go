@@ -70,7 +70,7 @@ func TestKeptControllersWaitForTheirOperatorsOrTheFirstBlock(t *testing.T) {
 	must.Pass(t, err)
 	apply := func(n *Node) {
 		n.Kill()
-		must.Pass(t, n.folder().Recover(order, start, true))
+		must.Pass(t, n.enter(order, start, true))
 		n.Start()
 	}
 	for _, n := range joiners[1:] {

@@ -47,6 +47,11 @@ func (op *Operators) apply(order *rescue.Order, start snapshot.Snapshot, survivo
 		order.Promises[uint32(n.Signer.ID)] = order.Promise(n.Signer.Key)
 	}
 	for _, n := range survivors {
+		if err := n.chore(order.MayFollow, func(rescue.Folder) error { return n.consent(order, false) }); err != nil {
+			return err
+		}
+	}
+	for _, n := range survivors {
 		if err := n.chore(order.MayEnter, func(f rescue.Folder) error { return f.Recover(order, start, true) }); err != nil {
 			return err
 		}
@@ -59,6 +64,22 @@ func (op *Operators) apply(order *rescue.Order, start snapshot.Snapshot, survivo
 		n.Start()
 	}
 	return err
+}
+
+func (n *Node) consent(order *rescue.Order, acceptLoss bool) error {
+	return n.folder().WhileStopped(func(held snapshot.Snapshot) error { return n.folder().Consent(order, held, n.Signer.Key, acceptLoss) })
+}
+
+// enter applies an order on the machine of a stopped node, which has a copy of its own.
+func (n *Node) enter(order *rescue.Order, start snapshot.Snapshot, acceptLoss bool) error {
+	order, err := rescue.ParseOrder(order.Bytes())
+	if err != nil {
+		return err
+	}
+	if err := n.consent(order, acceptLoss); err != nil {
+		return err
+	}
+	return n.folder().Recover(order, start, acceptLoss)
 }
 
 func (n *Node) chore(check func(snapshot.Snapshot, time.Time) error, work func(rescue.Folder) error) error {

@@ -47,7 +47,7 @@ func TestVotesThatARecoveryGaveUpCostNobodyItsMemory(t *testing.T) {
 	each(s.Nodes, func(n *Node) { files[n.String()] = must.Get(n.folder().Seal(recovery)) })
 	order, start, _, err := s.Operators.order(files, s.Nodes, true)
 	must.Pass(t, err)
-	each(s.Nodes, func(n *Node) { must.Pass(t, n.folder().Recover(order, start, true)) })
+	each(s.Nodes, func(n *Node) { must.Pass(t, n.enter(order, start, true)) })
 	each(s.Nodes, (*Node).Start)
 	if s.run(2 * replica.CanvassTime); slices.ContainsFunc(s.Nodes, inPhase(replica.Rejoining)) || !every(s.Nodes, (*Node).Fresh) {
 		t.Error(s.Summary())

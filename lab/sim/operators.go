@@ -156,7 +156,7 @@ func (op *Operators) RecoverFrom(backup snapshot.Snapshot, kept []*Node) error {
 		return err
 	}
 	for _, n := range joiners {
-		if err := n.folder().Recover(order, start, true); err != nil {
+		if err := n.enter(order, start, true); err != nil {
 			return fmt.Errorf("%v: %w", n, err)
 		}
 		n.Vouch()
@@ -181,12 +181,15 @@ func (op *Operators) Recover(survivors []*Node) error {
 	if err != nil {
 		return err
 	}
-	// The operators reach as few as a quorum of sound members. The others have to hear of the order from a peer.
+	// The operators reach as few as a quorum of sound members, with the survivors that must consent. The others have to hear of the order from a peer.
 	members := slices.Concat(survivors, joiners)
-	spare := len(where(members, sound)) - quorumOf(order.Roster)
+	spare, consents := len(where(members, sound))-quorumOf(order.Roster), order.Panel().Consents
 	for i, n := range members {
-		if i == 0 || !w.oneIn(3) || sound(n) && spare <= 0 {
-			err, n.vouched = n.folder().Recover(order, start, false), true
+		if consents > 0 && i < len(survivors) || !w.oneIn(3) || sound(n) && spare <= 0 {
+			err, n.vouched = n.enter(order, start, false), true
+			if sound(n) {
+				consents--
+			}
 		} else if err = n.folder().Unseal(); sound(n) {
 			spare--
 		}

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/rescue"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
+	"github.com/cairn-sdn/cairn/internal/storage/store"
 	"github.com/cairn-sdn/cairn/lab/kit/chain"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -63,6 +65,7 @@ func TestAnOrderThatTheOldClusterHasOvertakenNeverBegins(t *testing.T) {
 	each(old, (*Node).Start)
 	s.save(5 * time.Second)
 	each(s.Nodes[5:7], func(n *Node) { order.Promises[uint32(n.Signer.ID)] = order.Promise(n.Signer.Key) }) // Their seals have been lifted.
+	order.Consents[uint32(s.Nodes[6].Signer.ID)] = order.Consent(s.Nodes[6].Signer.Key)
 	for _, n := range joiners {
 		must.Pass(t, n.folder().Recover(order, start, true))
 		n.Start()
@@ -76,6 +79,34 @@ func TestAnOrderThatTheOldClusterHasOvertakenNeverBegins(t *testing.T) {
 	each(s.Nodes, (*Node).Kill)
 	each(joiners, (*Node).Start)
 	if s.run(2 * replica.CanvassTime); !every(joiners, inPhase(replica.Halted)) {
+		t.Error(s.Summary())
+	}
+}
+
+// The liar and four newcomers are a quorum of the order, and the liar gives them its view.
+func TestOneSurvivorBeginsNoOrderThatWasNeverApplied(t *testing.T) {
+	t.Parallel()
+	s := stage(t, Config{Seed: 1}).boot()
+	old, liar := s.Nodes[:6], s.Nodes[6]
+	order, start, joiners := s.drafted(s.Nodes[4:7], false)
+	order.Promises[uint32(liar.Signer.ID)], order.Consents[uint32(liar.Signer.ID)] = order.Promise(liar.Signer.Key), order.Consent(liar.Signer.Key)
+	signed := must.Get(order.Signed())
+	liar.Faulty = true
+	liar.Kill()
+	folder, held, err := store.Open(liar.Disk, dataDir, liar.owner(), liar.genesis)
+	must.Pass(t, err)
+	start.Lineage, start.Memory = signed, held.Memory
+	must.Pass(t, errors.Join(must.Get(folder.Checkpoint(start.State))(), folder.Close()))
+	for _, n := range append(joiners, liar) {
+		each(old, func(o *Node) { s.Network.Cut(n, o) })
+		n.trusted = signed
+		n.Vouch()
+		n.Start()
+	}
+	each(old, (*Node).Start)
+	s.run(3 * replica.CanvassTime)
+	s.save(5 * time.Second)
+	if !every(joiners, func(n *Node) bool { return n.Status.Newest == nil && strings.Contains(n.Status.Why, "consent") }) {
 		t.Error(s.Summary())
 	}
 }

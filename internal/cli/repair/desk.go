@@ -1,6 +1,8 @@
 package repair
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/cairn-sdn/cairn/internal/net/remote"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/rescue"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
@@ -44,10 +47,22 @@ func (c caller) collect(found *rescue.Evidence, recovery string, lost []string) 
 	for _, failure := range desk.Collect(c.cmd.Context(), found, recovery, lost) {
 		c.cmd.PrintErrf("No evidence from %v.\n", failure)
 	}
+	desk.Canvass(c.cmd.Context(), found)
 	return nil
 }
 
-// apply seals every survivor, and only then moves the controllers that the order keeps.
+// askMirror adds a mirror's newest certificate.
+func (c caller) askMirror(found *rescue.Evidence, reader *config.Client, address string) error {
+	ctx, cancel := context.WithTimeout(c.cmd.Context(), *c.timeout)
+	defer cancel()
+	server := remote.Mirror(address, reader.Lineage.Cluster(), reader.Key)
+	defer server.Close()
+	shown, err := rescue.Witness(ctx, server, found.Newest())
+	found.AddReceipt(shown)
+	return err
+}
+
+// apply seals every survivor and gathers their consents, and only then moves the controllers that the order keeps.
 func (c caller) apply(dir string, order *rescue.Order) error {
 	desk, err := c.desk()
 	if err != nil {
@@ -60,6 +75,13 @@ func (c caller) apply(dir string, order *rescue.Order) error {
 	if unsealed != nil {
 		return fmt.Errorf("nobody has entered the order, since not every survivor is sealed for it:\n%w\n"+
 			"Apply it again, or draft another, or lift the seals with 'cairnctl recover withdraw'", unsealed)
+	}
+	undecided := desk.Decide(c.cmd.Context(), order)
+	if err := saveOrder(dir, order); err != nil {
+		return err
+	}
+	if undecided != nil && len(order.Kept()) > 0 {
+		return fmt.Errorf("nobody has been moved, since the order takes the consent of %d of its controllers; applying it again is safe:\n%w", order.Panel().Consents, undecided)
 	}
 
 	view, err := os.Open(filepath.Join(dir, viewFile))
@@ -90,23 +112,31 @@ func (c caller) withdraw(dir string, order *rescue.Order, force bool) error {
 	if err != nil {
 		return err
 	}
+	panel := order.Panel()
+	if panel.Running == nil {
+		return cmp.Or(saveOrder(dir, order),
+			errors.New("the order rests on no running survivor. Run 'cairnctl recover unseal' on each sealed one, and stop the new controllers; this copy will not be applied"))
+	}
+	refusal := func(why error) error {
+		return fmt.Errorf("no seal is lifted until %d of the %d survivors renounce the order, since that could split the cluster:\n%w\n"+
+			"Try again once they answer, or go on with 'cairnctl recover apply', or draft another order", panel.Renunciations, len(panel.Members), why)
+	}
 	if !force {
-		if err := desk.CheckNoneEntered(c.cmd.Context(), order); err != nil {
-			return fmt.Errorf("nothing is withdrawn, since that could split the cluster:\n%w\n"+
-				"Go on with 'cairnctl recover apply'. Or stop those named and all new controllers for good, and pass --force", err)
+		if err := desk.CheckWithdrawable(c.cmd.Context(), order); err != nil {
+			return refusal(err)
 		}
 	}
+	tooFew := desk.Renounce(c.cmd.Context(), order)
 	if err := saveOrder(dir, order); err != nil {
 		return err
 	}
-	running := len(order.RunningSurvivors())
-	if running == 0 {
-		return errors.New("the order rests on no running survivor. Run 'cairnctl recover unseal' on each sealed one, and stop the new controllers; this copy will not be applied")
+	if tooFew != nil {
+		return refusal(tooFew)
 	}
-	if err := desk.Withdraw(c.cmd.Context(), order); err != nil {
-		return fmt.Errorf("the order is not withdrawn everywhere:\n%w", err)
+	if err := desk.Release(c.cmd.Context(), order); err != nil {
+		return fmt.Errorf("the order is void, but is not withdrawn everywhere; withdrawing it again is safe:\n%w", err)
 	}
-	fmt.Fprintf(c.cmd.OutOrStdout(), "Recovery %.12s is void at all %d survivors, and they may vote again.\n", order.Digest(), running)
+	fmt.Fprintf(c.cmd.OutOrStdout(), "Recovery %.12s is void at all %d survivors, and they may vote again unless they are sealed for another.\n", order.Digest(), len(panel.Running))
 	return nil
 }
 
@@ -114,14 +144,14 @@ func withdrawCommand(configPath func() string) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "withdraw DIR [--key KEY]",
 		Short: "Make a signed order void, and let its running survivors vote again",
-		Long: `Make a signed order void at each running survivor that it rests on, and lift their seals. One of its
+		Long: `Have the running survivors renounce a signed order, and lift their seals once enough have. One of its
 signers signs for that. One with no connection passes --offline, and gives DIR to any reader, who runs
 this command with no key. For a survivor that was sealed by hand, see 'recover unseal'.`,
 		Args: cobra.ExactArgs(1),
 	}
 	keyPath, call := cmd.Flags().String("key", "", "the operator's private `KEY` file"), calling(cmd, configPath)
 	offline := cmd.Flags().Bool("offline", false, "only add the signed withdrawal to DIR")
-	force := cmd.Flags().Bool("force", false, "lift the seals though a survivor has entered the order, or may have")
+	force := cmd.Flags().Bool("force", false, "have the survivors in reach renounce the order, though they are too few to lift its seals")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		order, _, err := readOrder(args[0])
 		if err != nil {

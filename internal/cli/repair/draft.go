@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -28,7 +29,8 @@ evidence, which stops none of them. If 'recover begin' made DIR, it asks nobody,
 those whose files 'recover seal' made.
 
 Backups, the folders of mirrors' archives and other desks' receipts may be given too. They do not
-count as survivors. This desk's own receipts are always read.`,
+count as survivors. This desk's own receipts are always read, and the mirror and any other
+controller in reach are asked for their newest certificates.`,
 		Example: "  cairnctl recover draft recovery --remove c1,c2,c3 --add cards/",
 		Args:    cobra.MinimumNArgs(1),
 	}
@@ -39,6 +41,7 @@ count as survivors. This desk's own receipts are always read.`,
 	until := cmd.Flags().Time("loss-until", time.Time{}, []string{time.RFC3339}, "with --accept-loss, give up versions dated up to this `TIME`, such as 2027-01-31T12:00:00Z (default now)")
 	life := cmd.Flags().Duration("expires", 24*time.Hour, "how long the order may wait to be signed and applied")
 	rivals := cmd.Flags().StringArray("supersede", nil, "the trust `FILE` of a rival history, whose followers are to cross to this order (may be repeated)")
+	mirrors := cmd.Flags().StringArray("mirror", []string{config.DefaultMirrorAddress}, "the `ADDRESS` or URL of a mirror that must answer; the default one need not (may be repeated)")
 	call := calling(cmd, configPath)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		dir, out := args[0], cmd.OutOrStdout()
@@ -64,7 +67,8 @@ count as survivors. This desk's own receipts are always read.`,
 			return err
 		}
 		paths := args[1:]
-		if reader, err := config.LoadClient(configPath()); err == nil && reader.Lineage.Cluster() == trusted.Cluster() { // With --trust, there may be no reader.
+		reader, noReader := config.LoadClient(configPath()) // With --trust, there may be none.
+		if noReader == nil && reader.Lineage.Cluster() == trusted.Cluster() {
 			paths = slices.Concat(paths, desk.Of(reader).Paths())
 		}
 		found := &rescue.Evidence{Trusted: trusted, Backups: map[string]snapshot.Snapshot{}}
@@ -74,6 +78,17 @@ count as survivors. This desk's own receipts are always read.`,
 		if running {
 			if err := call.collect(found, name, *remove); err != nil {
 				return err
+			}
+		}
+		for _, address := range *mirrors {
+			err := noReader
+			if err == nil {
+				err = call.askMirror(found, reader, address)
+			}
+			if err != nil && cmd.Flags().Changed("mirror") {
+				return fmt.Errorf("the mirror at %s: %w", address, err)
+			} else if err != nil && noReader == nil && !errors.Is(err, syscall.ECONNREFUSED) {
+				cmd.PrintErrf("No evidence from the mirror at %s: %v.\n", address, err)
 			}
 		}
 		if err := readArchives(found, paths); err != nil {
@@ -96,6 +111,9 @@ count as survivors. This desk's own receipts are always read.`,
 		}
 		for _, rival := range found.Rivals {
 			salvage.Supersede(rival)
+		}
+		for _, r := range found.Forgone {
+			salvage.Forgo(r)
 		}
 		salvage.Now = time.Now()
 		salvage.ApplyBy = salvage.Now.Add(*life)

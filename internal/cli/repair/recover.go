@@ -157,13 +157,37 @@ func applyCommand(configPath func() string) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := c.consent(args[0], order, *acceptLoss); err != nil {
+			return hintAtLoss(err)
+		}
 		if err := c.folder.Recover(order, view, *acceptLoss); err != nil {
 			return hintAtLoss(err)
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "%s has entered epoch %d, which starts at version %d. Start it.\n", c.Name, order.Roster.Epoch, view.Head.Header.Version())
+		if order.CheckDecided() != nil {
+			fmt.Fprintf(cmd.OutOrStdout(), "Nobody votes in that epoch until %d of the survivors have entered it, and run.\n", order.Panel().Consents)
+		}
 		return nil
 	}
 	return cmd
+}
+
+// consent adds a stopped controller's consent to an order that lacks some. If running survivors have yet to give theirs, it is saved with the order.
+func (c controller) consent(dir string, order *rescue.Order, acceptLoss bool) error {
+	if order.CheckDecided() == nil {
+		return nil
+	}
+	err := c.folder.WhileStopped(func(held snapshot.Snapshot) error { return c.folder.Consent(order, held, c.Key, acceptLoss) })
+	if err != nil || order.Panel().Running == nil {
+		return err
+	}
+	if err := saveOrder(dir, order); err != nil {
+		return err
+	}
+	if err := order.CheckDecided(); err != nil {
+		return fmt.Errorf("%w; %s now holds that of %s, so apply it on the desk or to other survivors, and then here again", err, dir, c.Name)
+	}
+	return nil
 }
 
 // readOrder returns an order that has been checked against its view, and the state that it starts from.

@@ -89,6 +89,7 @@ func unsealCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	abandon := cmd.Flags().Bool("abandon", false, "confirm that no order from this evidence has been or will be signed")
+	name := cmd.Flags().String("for", "", "the recovery's `NAME`, if the folder is sealed for several")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if !*abandon {
 			return errors.New("an order drafted from this controller's evidence would lose what is saved after the seal is lifted; " +
@@ -98,8 +99,11 @@ func unsealCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := c.folder.Abandon(); err != nil {
+		if free, err := c.folder.Abandon(strings.ToUpper(*name)); err != nil {
 			return err
+		} else if !free {
+			fmt.Fprintf(cmd.OutOrStdout(), "%s is still sealed for another recovery. Delete this one's folder: its evidence is void.\n", c.Name)
+			return nil
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "%s may vote again. Delete the recovery's folder: its evidence is void.\n", c.Name)
 		return nil

@@ -13,7 +13,7 @@ import (
 const (
 	trustFormat = 1
 	// maxProofSize bounds what a change holds besides its roster.
-	maxProofSize = 2*HeaderSize + (MaxMembers+MaxOperators+2)*maxEndorsementSize
+	maxProofSize = 2*HeaderSize + (2*MaxMembers+MaxOperators+2)*maxEndorsementSize
 	// MaxChangeSize bounds an encoded change of epoch.
 	MaxChangeSize = maxRosterSize + maxProofSize
 	// MaxAncestors bounds the headers in a pb.VersionProof.
@@ -42,6 +42,8 @@ type epoch struct {
 	kept uint64
 	// last is the block whose view a recovery started from, if the order names it.
 	last Header
+	// decided is set if an order holds the words that put it in force.
+	decided bool
 }
 
 func (e *epoch) ordered() bool { return e.change.GetRecovery() != nil }
@@ -151,7 +153,7 @@ func (l *Lineage) Since(epoch uint64) []*pb.EpochChange {
 }
 
 // Follow checks that a change leads from the newest roster to the next, and returns the longer lineage. It takes
-// an order that has yet to be carried out, and so is only for files that the caller trusts. See Advance.
+// an order that may have been abandoned: see InForce and Advance.
 func (l *Lineage) Follow(change *pb.EpochChange) (*Lineage, error) {
 	old := l.Roster()
 	next, err := ParseRoster(old.Cluster, change.GetRoster())
@@ -169,6 +171,8 @@ func (l *Lineage) Follow(change *pb.EpochChange) (*Lineage, error) {
 		err = e.checkEnd(old)
 	} else if err = l.checkOrder(&e); err == nil && shown(change) {
 		err = e.checkFirst()
+	} else if err == nil {
+		e.decide(nil, change.GetRecovery().Decision)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("the change to epoch %d: %w", next.Epoch, err)

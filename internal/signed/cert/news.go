@@ -39,7 +39,7 @@ func (l *Lineage) News(since uint64, newest *pb.Certificate) []*pb.EpochChange {
 		}
 		if !shown(change) && e.roster.Names(newest) {
 			change = proto.CloneOf(change)
-			change.GetRecovery().First = newest
+			change.GetRecovery().First, change.GetRecovery().Decision = newest, nil
 		}
 		if changes = append(changes, change); shown(change) {
 			proven = len(changes)

@@ -64,6 +64,8 @@ type Snapshot struct {
 	Member ident.Member
 	// Recovery and Seal are set if the folder was sealed for that recovery, under that token.
 	Recovery, Seal string
+	// Pledges are what the controller has said of recoveries, if this is its evidence for one.
+	Pledges []*pb.Pledge
 	// links are the saved ones, as they were read.
 	links []byte
 }
@@ -81,7 +83,7 @@ func (s *Snapshot) writeManifest(w io.Writer, format uint32, links []byte) error
 	manifest, err := (&pb.SnapshotManifest{
 		Header: s.Head.Header.Bytes(), Certificate: s.Head.Certificate,
 		Trust: s.Lineage.Bytes(), Records: s.Records(), Segment: uint64(s.Segment), Member: uint32(s.Member),
-		Recovery: s.Recovery, Seal: s.Seal, Links: links,
+		Recovery: s.Recovery, Seal: s.Seal, Pledges: s.Pledges, Links: links,
 	}).MarshalVT()
 	if err != nil {
 		return err
@@ -130,7 +132,7 @@ func read(r io.Reader, series *Series, early func(wal.Segment)) (Snapshot, error
 	if err != nil {
 		return Snapshot{}, err
 	}
-	s := Snapshot{Segment: wal.Segment(m.Segment), Member: ident.Member(m.Member), Recovery: m.Recovery, Seal: m.Seal}
+	s := Snapshot{Segment: wal.Segment(m.Segment), Member: ident.Member(m.Member), Recovery: m.Recovery, Seal: m.Seal, Pledges: m.Pledges}
 	if s.Lineage, err = cert.ParseLineage(m.Trust); err != nil {
 		return Snapshot{}, err
 	}

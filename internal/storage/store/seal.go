@@ -1,88 +1,124 @@
 package store
 
 import (
+	"bytes"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
-	"strings"
+	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/storage/vfs"
 	"github.com/cairn-sdn/cairn/internal/storage/wal"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-const sealPrefix = "cairn seal, format 1, token "
+const (
+	// sealPrefix comes before the hash of an encoded pb.Seal, and then that.
+	sealPrefix = "cairn seal, format 2\n"
+	// tokenPrefix comes before a random token, or the first version and the digest of an order.
+	tokenPrefix = "cairn seal, format 1, token "
+)
 
 // ErrSealed refuses to run a controller whose folder is evidence in a recovery.
 var ErrSealed = errors.New("it is sealed for a recovery, and must not vote again in its epoch: " +
 	"run 'cairnctl recover apply' on it, or, if the recovery is abandoned, 'cairnctl recover unseal'")
 
-// Seal stops a folder from opening, and returns what it holds, with a token that
+// Binding reports whether a pledge keeps its controller from voting.
+func Binding(p *pb.Pledge) bool { return ByHand(p) || p.GetPromised() }
+
+// ByHand reports whether a pledge was made by [Seal], and has not been lifted.
+func ByHand(p *pb.Pledge) bool { return p.GetToken() != "" }
+
+// Seal stops a folder from opening, for the sake of the named recovery. It returns what the folder holds, with a token that
 // names this one unbroken sealing. Its controller must be stopped.
-func Seal(disk vfs.FS, dir string, owner Owner, genesis Genesis) (state durable.State, token string, err error) {
+func Seal(disk vfs.FS, dir string, owner Owner, genesis Genesis, name string) (state durable.State, token string, err error) {
 	f := folder{disk, dir, owner}
 	err = f.whileLocked(func() (err error) {
 		if state, err = f.inspect(genesis); err != nil {
 			return err
 		}
-		if token, err = f.seal(); !errors.Is(err, fs.ErrNotExist) {
+		pledges, err := Pledges(disk, dir)
+		if err != nil {
 			return err
 		}
-		token = rand.Text()
-		return f.writeSeal(token)
+		if i := slices.IndexFunc(pledges, func(p *pb.Pledge) bool { return ByHand(p) && p.Name == name }); i >= 0 {
+			token = pledges[i].Token
+		} else {
+			token = rand.Text()
+			pledges = append(pledges, &pb.Pledge{Name: name, Token: token})
+		}
+		return SavePledges(disk, dir, pledges)
 	})
 	return state, token, f.explain(err)
 }
 
-// SealAs seals the folder of a stopped controller under a token, in place of any other.
-func SealAs(disk vfs.FS, dir, token string) error {
+// WhileLocked does some work on the folder of a stopped controller.
+func WhileLocked(disk vfs.FS, dir string, work func() error) error {
 	f := folder{disk: disk, dir: dir}
-	return f.explain(f.whileLocked(func() error { return f.writeSeal(token) }))
+	return f.explain(f.whileLocked(work))
 }
 
-func (f folder) writeSeal(token string) error {
-	return vfs.WriteBytes(f.disk, f.path(sealFile), []byte(sealPrefix+token+"\n"))
-}
-
-// SealOf returns the token of a folder's seal, or "" if it has none.
-func SealOf(disk vfs.FS, dir string) (string, error) {
-	token, err := folder{disk: disk, dir: dir}.seal()
+// Pledges returns what a folder's seal holds, oldest first.
+func Pledges(disk vfs.FS, dir string) ([]*pb.Pledge, error) {
+	content, err := vfs.ReadFile(disk, folder{dir: dir}.path(sealFile))
 	if errors.Is(err, fs.ErrNotExist) {
-		return "", nil
+		return nil, nil
+	} else if err != nil {
+		return nil, err
 	}
-	return token, err
+	return parseSeal(content)
 }
 
-// Unseal lets a folder open again. It does nothing to one that is not sealed.
-func Unseal(disk vfs.FS, dir string) error {
-	f := folder{disk: disk, dir: dir}
-	if err := vfs.RemoveIfThere(disk, f.path(sealFile)); err != nil {
-		return f.explain(err)
+func parseSeal(content []byte) ([]*pb.Pledge, error) {
+	if token, ok := bytes.CutPrefix(bytes.TrimSpace(content), []byte(tokenPrefix)); ok {
+		p := &pb.Pledge{Promised: true}
+		if _, err := fmt.Sscanf(string(token), "order %d %x", &p.Start, &p.Order); err != nil {
+			p = &pb.Pledge{Token: string(token)}
+		}
+		return []*pb.Pledge{p}, nil
 	}
-	return f.explain(disk.SyncDir(dir))
+	const hashSize = len(ident.Hash{})
+	var seal pb.Seal
+	rest, ok := bytes.CutPrefix(content, []byte(sealPrefix))
+	if !ok || len(rest) < hashSize || ident.Sum(rest[hashSize:]) != ident.Hash(rest) || seal.UnmarshalVT(rest[hashSize:]) != nil {
+		return nil, fmt.Errorf("its seal is damaged, or needs a newer release, but %w", ErrSealed)
+	}
+	return seal.Pledges, nil
 }
 
-// OpenSealed is [Open] for a recovery, which alone may change a sealed folder.
+// SavePledges durably replaces a folder's seal. The caller holds the folder's lock, or is its controller.
+func SavePledges(disk vfs.FS, dir string, pledges []*pb.Pledge) error {
+	path := folder{dir: dir}.path(sealFile)
+	if len(pledges) == 0 {
+		if err := vfs.RemoveIfThere(disk, path); err != nil {
+			return err
+		}
+		return disk.SyncDir(dir)
+	}
+	raw, _ := (&pb.Seal{Pledges: pledges}).MarshalVT() // It never fails.
+	sum := ident.Sum(raw)
+	return vfs.WriteBytes(disk, path, slices.Concat([]byte(sealPrefix), sum[:], raw))
+}
+
+// OpenSealed is [Open] for those who see to it that a sealed folder casts no vote.
 func OpenSealed(disk vfs.FS, dir string, owner Owner, genesis Genesis) (*Store, durable.State, error) {
 	return folder{disk, dir, owner}.openIf(func() error { return nil }, genesis, wal.DefaultSegmentSize)
 }
 
-func (f folder) seal() (token string, err error) {
-	content, err := vfs.ReadFile(f.disk, f.path(sealFile))
-	if err != nil {
-		return "", err
-	}
-	token, ok := strings.CutPrefix(strings.TrimSpace(string(content)), sealPrefix)
-	if !ok {
-		return "", fmt.Errorf("its seal is damaged, or needs a newer release, but %w", ErrSealed)
-	}
-	return token, nil
+// OpenPromised is [OpenSealed], but refuses a folder that was sealed by hand.
+func OpenPromised(disk vfs.FS, dir string, owner Owner, genesis Genesis) (*Store, durable.State, error) {
+	f := folder{disk, dir, owner}
+	return f.openIf(func() error { return f.refuse(ByHand) }, genesis, wal.DefaultSegmentSize)
 }
 
-func (f folder) refuseSealed() error {
-	token, err := SealOf(f.disk, f.dir)
-	if token != "" {
+func (f folder) refuseSealed() error { return f.refuse(Binding) }
+
+func (f folder) refuse(sealed func(*pb.Pledge) bool) error {
+	pledges, err := Pledges(f.disk, f.dir)
+	if slices.ContainsFunc(pledges, sealed) {
 		return ErrSealed
 	}
 	return err

@@ -257,5 +257,9 @@ func (c *Chain) Order(kept *view.View, next *pb.Roster, rivals ...*cert.Lineage)
 		signature := key.Sign(keys.Recovery, roster.Cluster, cert.RecoveryDigest(roster.Hash, order))
 		order.Signatures = append(order.Signatures, &pb.OperatorSignature{Key: key.Public().Bytes(), Signature: signature})
 	}
+	if first := roster.Members[0].ID; int(first) <= len(c.Controllers) { // An order that rests on no survivor takes one member's consent.
+		consent := c.Signer(first).Key.Sign(keys.Consent, roster.Cluster, cert.RecoveryDigest(roster.Hash, order))
+		order.Decision = &pb.OrderDecision{Consents: []*pb.Word{{Member: uint32(first), Signature: consent}}}
+	}
 	return &pb.EpochChange{Roster: roster.Raw, Proof: &pb.EpochChange_Recovery{Recovery: order}}, v
 }

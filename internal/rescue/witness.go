@@ -1,0 +1,54 @@
+package rescue
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/net/remote"
+	"github.com/cairn-sdn/cairn/internal/setup/desk"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// Survivors on old disks cannot tell that they are. So a draft also asks whoever else is in reach for its newest certificate.
+
+// lostPatience bounds the wait for controllers that have given no evidence. Most are gone.
+const lostPatience = 3 * time.Second
+
+// Witness returns a server's proof of its newest version, as a receipt that holds no change. Its Certificate is nil if the server has none.
+func Witness(ctx context.Context, server *remote.Server, known *cert.Lineage) (r desk.Receipt, err error) {
+	head, err := server.Head(ctx, &pb.HeadRequest{Epoch: known.Roster().Epoch, Certificate: true})
+	if err != nil || len(head.Certificate.GetVotes()) == 0 {
+		return r, err
+	}
+	r.Lineage, _ = known.Advance(0, head.Changes) // What is sound of them counts.
+	if r.Header, err = cert.ParseHeader(head.Certificate.Header); err != nil {
+		return r, err
+	}
+	roster := r.Lineage.At(r.Header.Epoch)
+	if roster == nil {
+		return r, cert.ErrUnknownEpoch
+	}
+	if _, err = roster.VerifyCommit(head.Certificate); err == nil {
+		r.Certificate = head.Certificate
+	}
+	return r, err
+}
+
+// Canvass adds the newest certificate of each controller that has given no evidence, and yet answers.
+func (d Desk) Canvass(ctx context.Context, found *Evidence) {
+	var mu sync.Mutex
+	known := found.Newest()
+	silent := membersOf(known.Roster(), func(m *cert.Member) bool { return found.Backups[evidenceOf(m)].Lineage == nil })
+	d.Timeout = min(d.Timeout, lostPatience)
+	d.each(ctx, silent, func(ctx context.Context, r Remote) error {
+		shown, err := Witness(ctx, r.server, known)
+		mu.Lock()
+		defer mu.Unlock()
+		found.AddReceipt(shown)
+		return err
+	})
+}
+
+func evidenceOf(m *cert.Member) string { return "the evidence of " + m.Name }
