@@ -23,6 +23,7 @@ contents:
   - { src: deploy/systemd/hardening.conf, dst: /lib/systemd/system/cairn-agent.service.d/hardening.conf }
   - { src: deploy/systemd/hardening.conf, dst: /lib/systemd/system/cairn-router-agent.service.d/hardening.conf }
   - { src: deploy/systemd/packets.conf, dst: /lib/systemd/system/cairn-router-agent.service.d/packets.conf }
+  - { src: deploy/systemd/modules-load.conf, dst: /usr/lib/modules-load.d/cairn.conf }
   - { src: deploy/systemd/sysusers.conf, dst: /usr/lib/sysusers.d/cairn.conf }
   - { src: deploy/systemd/tmpfiles.conf, dst: /usr/lib/tmpfiles.d/cairn.conf }
   - { src: deploy/alerts.yml, dst: /usr/share/cairn/alerts.yml }
