@@ -65,3 +65,19 @@ Session tickets are sealed under the protocol's number, since a resumed handshak
 from each release, and builds that release's examples against this tree.
 
 Its first run from eb3a524 failed on a gap in the archive. The old mirror had made the gap itself, when the test killed all controllers before it was level.
+
+## The third rules, with no break for switches
+
+New rules meant a new protocol, and there was one number for all programs. So the step from 13b75d06 would again have turned every agent away until it was upgraded.
+
+| Option | Against |
+|---|---|
+| Raise the one number | Switches go unheard, and services stop, for a change that concerns only controllers. |
+| Raise nothing | Old and new controllers would connect, derive different blocks, and take each other's new messages for offences. |
+| Put the rules in the name of the peers' application protocol | The released controller reads any such failure as "protocol 1", which is false. |
+| **A second number, in the certificate that a controller shows to its peers** | Two numbers to explain. |
+
+With the last, the released controller says by itself `it speaks protocol 2, and cannot work with c1 (protocol 3)`. The upgrade test now has the released agent save a flow, and the released `cairnctl` read a route, through new controllers.
+A released mirror replays blocks, so it turns stale until it is upgraded.
+
+The guesses that told a program of protocol 1 by its compression headers and by the words of a TLS error are deleted, with their assertions. Such a client now fails on its first proof, and is no longer told why.

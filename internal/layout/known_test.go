@@ -4,13 +4,18 @@ import (
 	"go/ast"
 	"go/types"
 	"os"
+	"path"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
+
+	"github.com/cairn-sdn/cairn/lab/kit/known"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 )
 
-// knownBugs returns the names that tests give to known.Bug, each with a package that does so.
+// knownBugs returns the names that tests mark as known, each with a package that does so.
 func knownBugs(t *testing.T) map[string]string {
 	t.Helper()
 	tested := map[string]string{}
@@ -18,12 +23,12 @@ func knownBugs(t *testing.T) map[string]string {
 		for _, file := range files {
 			for node := range ast.Preorder(file) {
 				call, ok := node.(*ast.CallExpr)
-				if !ok || types.ExprString(call.Fun) != "known.Bug" {
+				if !ok || !slices.Contains([]string{"known.Bug", "known.Error", "known.Wrong"}, types.ExprString(call.Fun)) {
 					continue
 				}
 				name, err := strconv.Unquote(types.ExprString(call.Args[1]))
 				if err != nil {
-					t.Fatalf("%s gives known.Bug a name that is no literal: %v", pkg, err)
+					t.Fatalf("%s marks a bug by a name that is no literal: %v", pkg, err)
 				}
 				tested[name] = pkg
 			}
@@ -33,35 +38,32 @@ func knownBugs(t *testing.T) map[string]string {
 }
 
 func TestTheKnownIssuesAreThoseThatTestsShow(t *testing.T) {
-	page, err := os.ReadFile("../../docs/known-issues.md")
-	if err != nil {
-		t.Fatal(err)
-	}
-	tested, listed := knownBugs(t), map[string]bool{}
-	entry := regexp.MustCompile(`^- \[([a-z0-9-]+)\]\(\.\./journal/bugs/([a-z0-9-]+)\.md\): `)
-	for line := range strings.Lines(string(page)) {
-		if !strings.HasPrefix(line, "- ") {
-			continue
-		}
-		match := entry.FindStringSubmatch(line)
-		if match == nil || match[1] != match[2] {
-			t.Errorf("an entry does not begin with \"- [NAME](../journal/bugs/NAME.md): \": %s", line)
-			continue
-		}
-		name := match[1]
+	tested := knownBugs(t)
+	for name := range tested {
 		if _, err := os.Stat("../../journal/bugs/" + name + ".md"); err != nil {
 			t.Error(err)
 		}
+	}
+	for name := range known.Cases(t, "../../lab/cases/open.txt") {
+		if _, err := os.Stat("../../lab/cases/" + name + "/run.sh"); err != nil {
+			t.Error(err)
+		}
+		tested[path.Base(name)] = "lab/cases"
+	}
+	_, section, _ := strings.Cut(string(must.Get(os.ReadFile("../../README.md"))), "\n## Known issues\n")
+	listed := map[string]bool{}
+	for _, match := range regexp.MustCompile("`([a-z0-9]+(?:-[a-z0-9]+)+)`").FindAllStringSubmatch(section, -1) {
+		name := match[1]
 		if listed[name] {
-			t.Errorf("docs/known-issues.md lists %s twice", name)
+			t.Errorf("the README lists %s twice", name)
 		}
 		if listed[name] = true; tested[name] == "" {
-			t.Errorf("docs/known-issues.md lists %s, and no test gives that name to known.Bug", name)
+			t.Errorf("the README lists %s, and no test shows it", name)
 		}
 	}
 	for name, pkg := range tested {
 		if !listed[name] {
-			t.Errorf("a test in %s shows %s, which docs/known-issues.md does not list", pkg, name)
+			t.Errorf("a test in %s shows %s, which the README's known issues lack", pkg, name)
 		}
 	}
 }

@@ -14,3 +14,5 @@ The row was edited to look so; no driver raised the cost in that run.
 **Not changed.** `init`, and a folder imported from `export graphml`, still take the cost as the floor. The first has no floor to raise, and the draft of the second lists each one that rises.
 
 **Test.** `TestALinksOwnCostDoesNotBecomeItsFloorUnasked`.
+
+**Still open** for an import of `export graphml`: `TestAnExportedLinkComesBackWithItsFloor`.

@@ -10,3 +10,5 @@ A change of rules also broke one working path in a national hurricane with crash
 **Also seen.** `TestARecoveryThatLosesRolesStopsWhatEvades` found a black hole at a first switch in 3 of 1,200 new seeds: 91015, 91048 and 91135, with tenants. The test itself may be wrong.
 
 **Test.** None plays those seeds yet.
+
+**Test.** `TestNoLateSweepBreaksARejoinedPath` now plays the four worlds that fail, as a known issue. The black hole after a recovery was the other test's mistake; see [restored-tests](../restored-tests.md).

@@ -1,0 +1,11 @@
+# burst-on-busy-cores-misses-promise
+
+**Found by** a model that compared each test with its earlier forms; see [restored-tests](../restored-tests.md).
+
+**How it showed.** In the simulator, a burst on nearly full cores gives the run a p99 of 1,104 ms, and of 2,058 ms if two controllers crash in it. The test judged only the time from 4 s after the burst, and CI left out the crashes.
+
+**Cause.** Not traced. Part of it is the work of the burst itself on those slow cores, which no protocol removes.
+
+**Open.**
+
+**Test.** `TestLateReportsDoNotFeedAnOverload`.
