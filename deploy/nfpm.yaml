@@ -30,6 +30,7 @@ contents:
   - { src: deploy/dashboard.json, dst: /usr/share/cairn/dashboard.json }
   - { src: docs, dst: /usr/share/doc/cairn/docs, type: tree }
   - { src: examples/provision/provision.py, dst: /usr/share/doc/cairn/examples/provision/provision.py }
+  - { src: README.md, dst: /usr/share/doc/cairn/README.md }
   - { src: CHANGELOG.md, dst: /usr/share/doc/cairn/CHANGELOG.md }
 scripts:
   postinstall: deploy/debian/postinst

@@ -1,7 +1,7 @@
 # The journal
 
 The [manual](../README.md#documentation) says what Cairn does now. These files say why: the problem, the options that were tried with their figures, and the wrong guesses.
-Each was true when it was written, and the [last table](#superseded) says what has been superseded since. [bugs/](bugs) has a file for each bug, and [known issues](../docs/known-issues.md) lists those that are open.
+Each was true when it was written, and the [last table](#superseded) says what has been superseded since. [bugs/](bugs) has a file for each bug, and [known issues](../README.md#known-issues) lists those that are open.
 
 Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](carriers-and-standbys.md) and [service-paths](service-paths.md).
 

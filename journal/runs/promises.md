@@ -10,7 +10,7 @@ Promise 4's 500 ms holds in all 12 of this page's runs on separate machines to w
 [no bound](#not-met) on every update.
 
 **Those runs are of commit 0efbb73, just before that release, and did not meet the many [bugs](../bugs) that have been fixed since.** [The present code](#the-fifth-release) has run only on one machine.
-The tests are its own, and the [known issues](../../docs/known-issues.md) are the bugs that are still open.
+The tests are its own, and the [known issues](../../README.md#known-issues) are the bugs that are still open.
 
 [performance.md](performance.md) has the stricter targets for speed, and [the journal](../audit.md) has the earlier runs.
 
