@@ -63,6 +63,8 @@ type Parts struct {
 	API     func(api.Config) http.Handler
 	// RuntimeDir holds the watermark. It must outlive the process, and not the machine.
 	RuntimeDir string
+	// Place names the machine.
+	Place watermark.Place
 	// Change is a signed change of the plan to submit, or nil.
 	Change []byte
 }
@@ -77,6 +79,7 @@ func Standard() Parts {
 		API:     api.New,
 
 		RuntimeDir: watermark.Folder(),
+		Place:      watermark.Here(),
 	}
 }
 
@@ -105,6 +108,8 @@ type controller struct {
 	mesh      *mesh.Mesh
 	lineage   atomic.Pointer[cert.Lineage] // The mesh needs it before there is a ring.
 	newRoster chan struct{}
+	newEpoch  chan struct{}
+	earliest  earliest
 	gateway   Gateway
 	ring      *versions.Ring
 	routers   routers.Cache
@@ -143,7 +148,7 @@ func run(ctx context.Context, conf *config.Controller, parts Parts, chores *chor
 		return err
 	}
 	defer func() { err = cmp.Or(err, disk.Close()) }()
-	mark := c.openWatermark(parts.RuntimeDir)
+	mark := c.openWatermark(parts.RuntimeDir, state.Memory.GetHost())
 	defer func() { err = cmp.Or(err, mark.Close()) }()
 	if c.blocks, err = blocklog.Open(&c.disk, conf.DataDir, conf.Lineage.Cluster(), conf.KeptBlocks); err != nil {
 		return err
@@ -154,10 +159,10 @@ func run(ctx context.Context, conf *config.Controller, parts Parts, chores *chor
 	go state.Head.View.DeriveLinks()     // Meanwhile the peers answer the probe.
 	self = cmp.Or(state.Lineage.Roster().Member(self.ID), self)
 	if err := c.meetPeers(parts.Network, sockets, state.Lineage, self); err != nil {
-		return c.unlessMoved(ctx, parts.Network, state.Lineage, err)
+		return c.unlessMoved(ctx, state.Lineage, err)
 	}
 	if err := sockets.listen(parts.Network, conf, self); err != nil {
-		return c.unlessMoved(ctx, parts.Network, state.Lineage, err)
+		return c.unlessMoved(ctx, state.Lineage, err)
 	}
 	files := shareFiles(limit)
 
@@ -178,6 +183,7 @@ func newController(conf *config.Controller, parts Parts, log *slog.Logger, self 
 		disk:      vfs.Timed{FS: parts.Disk},
 		submitted: make(chan replica.Submitted, maxSubmitted),
 		newRoster: make(chan struct{}, 1),
+		newEpoch:  make(chan struct{}, 1),
 	}
 	c.status.Store(&status{at: time.Now()})
 	c.loop = newLoop(c.turn)
@@ -187,7 +193,7 @@ func newController(conf *config.Controller, parts Parts, log *slog.Logger, self 
 	c.mesh = mesh.New(mesh.Config{
 		Self: self, Identity: c.identity, Dial: parts.Network.Dial, Offence: c.offence, Arrived: c.loop.help, Log: log,
 		Lineage: c.lineage.Load, Introduced: func(change *pb.EpochChange) { c.post(replica.Introduced{Change: change}) },
-		Newest: func() *pb.Certificate { return c.status.Load().Newest },
+		Newest: func() *pb.Certificate { return c.status.Load().Newest }, FirstLost: c.firstLost, Testified: c.testified,
 	}, new(cert.Roster))
 	return c
 }
@@ -202,6 +208,7 @@ func (c *controller) assemble(parts Parts, disk *store.Store, mark *watermark.Fi
 	})
 
 	settings := replica.Config{Signer: c.signer, Workers: min(cores.Count(), maxWorkers), Watermark: mark.Held(), Replayed: replayed, Held: c.held(), HeldUntil: c.sealedUntil}
+	settings.Host, settings.Meets = hostOf(parts.Place, mark), true
 	_, _ = rand.Read(settings.Seed[:]) // It never fails.
 	c.machine = parts.Machine(time.Now(), settings, state)
 	c.pool = newPool(settings.Workers, c.post, c.bring)
@@ -226,9 +233,8 @@ func (c *controller) serve(ctx context.Context, parts Parts, sockets *listeners,
 	group.Go(func() error { return c.recall(running) })
 	group.Go(func() error { return c.heedVouchers(running, parts.Disk) })
 	group.Go(func() error { return c.chores.await(running) })
-	group.Go(func() error { return c.canvass(running, parts.Network) })
+	group.Go(func() error { return c.meetOthers(running) })
 	group.Go(func() error { return c.keepTrust(running) })
-	group.Go(func() error { return c.seekNews(running, parts.Network) })
 	group.Go(func() error { return c.rules.Run(running) })
 	group.Go(func() error { return c.gateway.Serve(running, sockets.switches) })
 	group.Go(func() error { return c.serveAPI(running, sockets.api, files.readers, handler) })

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/controller/mesh"
+	"github.com/cairn-sdn/cairn/internal/process/wake"
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -131,6 +132,7 @@ func (c *controller) bring(e replica.Event) {
 
 // carryOut does first what others are waiting for.
 func (c *controller) carryOut(now time.Time, e *replica.Effects) error {
+	known := c.lineage.Load()
 	if err := c.follow(e.Status.Lineage); err != nil {
 		return err
 	}
@@ -162,5 +164,8 @@ func (c *controller) carryOut(now time.Time, e *replica.Effects) error {
 	}
 	c.mesh.CutOff(e.Status.CutOff)
 	c.setStatus(now, e.Status)
+	if c.lineage.Load() != known {
+		wake.Signal(c.newEpoch)
+	}
 	return nil
 }

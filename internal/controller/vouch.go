@@ -6,6 +6,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/replica"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/storage/store"
 	"github.com/cairn-sdn/cairn/internal/storage/vfs"
 	"github.com/cairn-sdn/cairn/internal/storage/watermark"
@@ -16,12 +17,30 @@ import (
 const voucherEvery = 250 * time.Millisecond
 
 // openWatermark returns nil if there is nowhere to keep one. Each start is then as safe, and as slow, as one after a reboot.
-func (c *controller) openWatermark(folder string) *watermark.File {
+// One that the folder last voted under, at another path, is deleted: it would pass a copy that was left behind.
+func (c *controller) openWatermark(folder string, last *pb.Host) *watermark.File {
 	f, err := watermark.Open(folder, c.config.DataDir, store.Owner{Cluster: c.signer.Cluster, Member: c.signer.ID})
 	if err != nil {
 		c.log.Warn("cannot keep a watermark, so every restart counts as a reboot; set RUNTIME_DIRECTORY to a private folder in memory", "error", err)
 	}
+	if old := last.GetWatermark(); old != f.Path() {
+		if err := watermark.Delete(old); err != nil {
+			c.log.Warn("cannot delete the watermark that this folder had before; never start a copy of the folder with it", "error", err)
+		}
+	}
 	return f
+}
+
+// hostOf hashes the names, since backups and evidence hold them.
+func hostOf(place watermark.Place, mark *watermark.File) *pb.Host {
+	hash := func(name string) []byte {
+		if name == "" {
+			return nil
+		}
+		sum := ident.Sum([]byte("cairn host " + name))
+		return sum[:]
+	}
+	return &pb.Host{Machine: hash(place.Machine), Boot: hash(place.Boot), Watermark: mark.Path()}
 }
 
 // heedVouchers passes on the word of 'cairnctl vouch', and removes it once the watermark has taken its place.

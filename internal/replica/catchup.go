@@ -21,9 +21,9 @@ type recovery struct {
 	// next is the verified lineage of an epoch that has begun elsewhere, to be entered at the latest at nextBy.
 	next   *cert.Lineage
 	nextBy time.Duration
-	// void says why the order with voidRoster was refused. Those who follow it offer it again and again.
-	void       error
-	voidRoster []byte
+	// void says why the order that leads to the lineage refused was not followed. Those who follow it offer it again and again.
+	void    error
+	refused *cert.Lineage
 }
 
 // behind reports whether the controller is too far back to follow the log block by block.
@@ -62,6 +62,7 @@ func (r *Replica) catchUp() {
 
 func (r *Replica) follow(out catchup.Output) {
 	for _, request := range out.Requests {
+		r.showHead(r.peer(request.To))
 		r.sendTo(request.To, &pb.PeerMessage{Kind: &pb.PeerMessage_CatchupRequest{CatchupRequest: request.Request}})
 	}
 	for _, job := range out.Jobs {
@@ -82,7 +83,7 @@ func (r *Replica) follow(out catchup.Output) {
 // advance adopts a version that the follower has checked against its certificate.
 func (r *Replica) advance(a *catchup.Advance) {
 	head := a.Head
-	if head.Header.Epoch != r.roster().Epoch {
+	if head.Header.Epoch != r.roster().Epoch || r.halted() {
 		return
 	}
 	for _, b := range a.Blocks {

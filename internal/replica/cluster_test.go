@@ -51,6 +51,8 @@ type member struct {
 	log      []*pb.Record
 	durable  int
 	mark     durable.Watermark
+	host     *pb.Host
+	meets    bool
 	wake     time.Duration
 	last     Status
 	offences []Offence
@@ -94,7 +96,7 @@ func (c *cluster) clock() time.Time { return time.UnixMicro(c.Plan.Founded()).Ad
 func (c *cluster) start(id ident.Member) {
 	m := c.member(id)
 	m.log = m.log[:m.durable]
-	m.Replica = New(c.clock(), Config{Signer: c.Signer(id), Workers: 4, Seed: ident.Sum(fmt.Append(nil, id, c.now)), Watermark: m.mark},
+	m.Replica = New(c.clock(), Config{Signer: c.Signer(id), Workers: 4, Seed: ident.Sum(fmt.Append(nil, id, c.now)), Watermark: m.mark, Host: m.host, Meets: m.meets},
 		must.Get(durable.Fold(m.stored, m.log)))
 	c.flush(m)
 }

@@ -115,7 +115,10 @@ func (r *Replica) checkpointed() {
 }
 
 func (r *Replica) memory() *pb.Memory {
-	m := &pb.Memory{Incarnation: r.restart.incarnation, Counter: r.core.Counter(), Lost: r.restart.lost, Fork: r.halt.fork, Beginning: r.storedBeginning()}
+	m := &pb.Memory{
+		Incarnation: r.restart.incarnation, Counter: r.core.Counter(), Lost: r.restart.lost,
+		Fork: r.halt.fork, Beginning: r.storedBeginning(), Host: r.restart.host,
+	}
 	for _, id := range r.core.Others() {
 		if v := r.peer(id).newest; v != nil {
 			m.Witnessed = append(m.Witnessed, v)

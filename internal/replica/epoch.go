@@ -89,7 +89,7 @@ func (r *Replica) enterEpoch() {
 // onNews takes a peer's changes. It sends what is missing before them in answer to a ping.
 func (r *Replica) onNews(changes []*pb.EpochChange) error {
 	c := &r.recovery
-	if c.void != nil && slices.ContainsFunc(changes, func(change *pb.EpochChange) bool { return bytes.Equal(change.GetRoster(), c.voidRoster) }) {
+	if c.void != nil && slices.ContainsFunc(changes, func(change *pb.EpochChange) bool { return bytes.Equal(change.GetRoster(), c.refused.Roster().Raw) }) {
 		return c.void
 	}
 	next, err := r.newestKnown().Advance(0, changes)
@@ -118,7 +118,7 @@ func (r *Replica) headFor(next *cert.Lineage) error {
 		return nil
 	}
 	if err := next.Binds(known, r.self.ID, r.memory(), r.head.Header); err != nil {
-		c.void, c.voidRoster = err, next.Roster().Raw
+		c.void, c.refused = err, next
 		return err
 	}
 	changes := next.Since(r.roster().Epoch)
@@ -127,6 +127,7 @@ func (r *Replica) headFor(next *cert.Lineage) error {
 	if last == nil {
 		return nil
 	}
+	r.compare(readCommit(last))
 	if len(changes) == 1 && !r.behind() {
 		c.nextBy += 2 * r.limits.Heartbeat
 	}

@@ -30,6 +30,10 @@ type Config struct {
 	Seed [32]byte
 	// Watermark is the last that the driver kept, or zero if the machine has started since.
 	Watermark durable.Watermark
+	// Host is where the controller runs, or nil if its disk cannot be taken elsewhere.
+	Host *pb.Host
+	// Meets says that a Met will follow the start.
+	Meets bool
 	// Held, unless it is empty, says why the controller must not vote in its present epoch. It starts halted.
 	Held string
 	// HeldUntil is the first epoch whose recovery ends that halt. With 0, any recovery does.
@@ -62,6 +66,9 @@ type Abused struct {
 // Introduced is a change of epoch that somebody other than a connected peer has proved to be in effect.
 type Introduced struct{ Change *pb.EpochChange }
 
+// Met says that the driver has tried once to meet each other controller, and has passed on what they told it.
+type Met struct{}
+
 // Witnessed is the newest certificate of a switch or a reader, unverified.
 type Witnessed struct{ Certificate *pb.Certificate }
 
@@ -91,6 +98,7 @@ func (Received) event()      {}
 func (HungUp) event()        {}
 func (Abused) event()        {}
 func (Introduced) event()    {}
+func (Met) event()           {}
 func (Witnessed) event()     {}
 func (Recalled) event()      {}
 func (Vouched) event()       {}
@@ -229,9 +237,11 @@ type Status struct {
 	Newest *pb.Certificate
 	// VoidOrder says why the controller has refused a signed recovery order, if it has.
 	VoidOrder error
-	// Outlived, unless it is 0, is the time of a lost version that the old controllers saved after the loss which the epoch's
+	// Outlived, unless it is 0, is the time of a lost version that the old controllers saved after the loss which a recovery's
 	// order accepts, and that has not voided the order here. It is the earliest that has been shown.
 	Outlived int64
+	// Lost, unless it is nil, is what the controller has saved, and an order that it knows of neither keeps nor gives up.
+	Lost *Loss
 	// Complaint says why the controller is complaining about the term, if it is.
 	Complaint pace.ComplaintReason
 	// Unable lists the peers that cannot be counted on to carry reports: they are silent, not listened to, not voting or far behind.

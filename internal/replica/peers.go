@@ -52,8 +52,8 @@ type peer struct {
 	ackedAt, keptUpAt time.Duration
 	// stored is the head that it last claimed to have on disk.
 	stored durable.Place
-	// nextTestimony is when it may have another testimony judged.
-	nextTestimony time.Duration
+	// nextTestimony is when it may have another testimony judged, and nextHead when it is shown an old head again.
+	nextTestimony, nextHead time.Duration
 	// newest is its newest vote or handover, unverified: only the peer itself will ever check it.
 	newest *pb.Vote
 }
@@ -131,6 +131,8 @@ func (r *Replica) dispatch(from ident.Member, p *peer, m *pb.PeerMessage) error 
 		return r.onProbeReply(from, k.ProbeReply)
 	case *pb.PeerMessage_Certificate:
 		return r.onCertificate(from, k.Certificate)
+	case *pb.PeerMessage_Later:
+		r.onLater(p, k.Later)
 	case *pb.PeerMessage_Fork:
 		return r.onFork(p, k.Fork)
 	case *pb.PeerMessage_EpochNews:

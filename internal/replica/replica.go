@@ -28,6 +28,7 @@ type node = consensus.Node[applied]
 // Replica is an honest Machine.
 type Replica struct {
 	self   cert.Signer
+	host   *pb.Host
 	random *rand.ChaCha8
 	limits lanes.Limits
 	surge  pace.Surge
@@ -61,9 +62,11 @@ type Replica struct {
 	// beginning is the first version that the controller has seen of an epoch, if it saw that begin.
 	beginning cert.Header
 	outlived  outlived
-	// spine is the certificates that others' are compared with, and compared the newest target among them.
-	spine    spine
+	// spines has, by epoch, the certificates that others' are compared with, and compared is the newest target among them.
+	spines   map[uint64]*spine
 	compared cert.Mark
+	// later is what present members have signed of a certificate of a later epoch.
+	later *certified
 
 	status Status
 	out    Effects
@@ -76,7 +79,9 @@ func New(now time.Time, config Config, state durable.State) *Replica {
 		self: config.Signer, random: rand.NewChaCha8(config.Seed),
 		lineage: state.Lineage, head: state.Head, home: home.New(state.Head.View, memo, config.Workers),
 		peers:    peers{known: map[ident.Member]*peer{}},
-		restart:  restart{incarnation: state.Memory.GetIncarnation(), lost: state.Memory.GetLost()},
+		restart:  restart{incarnation: state.Memory.GetIncarnation(), lost: state.Memory.GetLost(), host: state.Memory.GetHost(), unmet: config.Meets},
+		host:     config.Host,
+		spines:   map[uint64]*spine{},
 		wallAt:   config.Wall,
 		recovery: recovery{server: catchup.NewServer()},
 	}
@@ -103,7 +108,7 @@ func New(now time.Time, config Config, state durable.State) *Replica {
 	}
 	r.judgeDisk(config.Watermark, &state)
 	for _, f := range config.Replayed {
-		r.compare(r.ofThisEpoch(f.Certificate))
+		r.compare(r.ofKnownEpoch(f.Certificate))
 	}
 	r.startProbe()
 	r.display.stored, r.display.gained = r.head.Place(), r.awake
@@ -129,7 +134,9 @@ func (r *Replica) Step(now time.Time, event Event) {
 	case Witnessed:
 		r.witnessed(e.Certificate)
 	case Recalled:
-		_ = r.judgeFork(&pb.Fork{One: e.Kept, Other: cert.Bare(e.Shown)}) // A witness may show anything.
+		r.recalled(e.Kept, cert.Bare(e.Shown))
+	case Met:
+		r.restart.unmet = false
 	case Testified:
 		r.testified(e.Testimony)
 	case Vouched:
@@ -224,6 +231,7 @@ func (r *Replica) beat() {
 	r.showFork()
 	r.showOutlived()
 	r.showDecision()
+	r.showLater()
 	r.announceStored()
 	r.storeWitnessed()
 	r.core.Retry(r.peers.lags)

@@ -27,6 +27,10 @@ type restart struct {
 	incarnation uint64
 	// lost says why the promises cannot be relied on, or is empty.
 	lost string
+	// host is where the incarnation last began to vote, if the disk says.
+	host *pb.Host
+	// unmet is set until the driver has looked for news of other epochs.
+	unmet bool
 	// current is set once the disk is taken to hold every vote of its incarnation, unless it is lost. Only then is the watermark moved.
 	current bool
 	// forgot is the counter of a lost vote that somebody has shown. The watermark goes on showing it.
@@ -47,8 +51,24 @@ type restart struct {
 
 func (s *restart) probing() bool { return s.open && s.lost == "" }
 
+// mustRejoin says why the controller may not vote as the incarnation that its disk holds, or is empty.
+func (r *Replica) mustRejoin() string {
+	if r.restart.lost == "" && r.moved() {
+		return movedWhy
+	}
+	return r.restart.lost
+}
+
+// meeting reports whether the start waits for news of other epochs. Peers that vote have looked for that, and go on looking.
+func (r *Replica) meeting() bool {
+	return r.restart.unmet && len(r.peersThat(func(p *peer) bool { return p.voting })) <= r.roster().F()
+}
+
 // judgeDisk holds the disk to the watermark.
 func (r *Replica) judgeDisk(w durable.Watermark, state *durable.State) {
+	if path := r.host.GetWatermark(); path != "" && path == r.restart.host.GetWatermark() {
+		w.Written = max(w.Written, r.core.Counter()) // It has voted nowhere else. A command has raised the counter.
+	}
 	age := w.Judge(state)
 	if r.restart.current = age == durable.Current; age == durable.Old && r.restart.lost == "" {
 		r.lose(fmt.Sprintf("its disk is old: it has cast vote %d since this machine started, and the disk knows of %d", w.Synced, r.core.Counter()))
@@ -90,7 +110,7 @@ func (r *Replica) probe() {
 
 // onProbe answers even while this controller's own probe is open, or all could wait for each other.
 func (r *Replica) onProbe(from ident.Member, p *peer, probe *pb.Probe) {
-	reply := &pb.ProbeReply{Nonce: probe.GetNonce(), Epoch: r.roster().Epoch, Remembers: r.restart.lost == "", TermEnd: r.core.TermEnd()}
+	reply := &pb.ProbeReply{Nonce: probe.GetNonce(), Epoch: r.roster().Epoch, Remembers: r.mustRejoin() == "", TermEnd: r.core.TermEnd()}
 	reply.Lock, _ = r.core.Lock()
 	reply.Commit, _ = r.core.Target()
 	reply.Yours = p.newest
@@ -168,7 +188,7 @@ func (r *Replica) advanceRestart() {
 			r.wakeWhen(until)
 		}
 	}
-	if !r.member() || r.halted() || !r.core.Base().Checked() || r.disk.unsaved && s.lost == "" {
+	if !r.member() || r.halted() || r.departed() || !r.core.Base().Checked() || r.disk.unsaved && r.mustRejoin() == "" {
 		r.core.Suspend()
 		return
 	}
@@ -176,10 +196,11 @@ func (r *Replica) advanceRestart() {
 	if s.lost == "" && named != s.incarnation {
 		r.lose("its disk is of an incarnation that the cluster does not name")
 	}
-	if s.lost != "" {
+	if r.mustRejoin() != "" {
 		r.rejoin(named)
 	}
-	if s.lost == "" && !s.open && !r.belowShown() && !r.core.Voting() && !r.canvassing() && !r.undecided() {
+	if r.mustRejoin() == "" && !s.open && !r.belowShown() && !r.core.Voting() && !r.meeting() && !r.canvassing() && !r.undecided() {
+		r.settleHere()
 		r.peers.freshness.Forget()
 		r.core.Enfranchise(s.incarnation)
 		if !s.current { // A sync sets the watermark. Votes wait for it, even those that are only sent again.
@@ -196,6 +217,7 @@ func (r *Replica) rejoin(named uint64) {
 	if s.rejoin != nil && s.rejoin.Rejoin.Incarnation == named {
 		if !r.disk.unsaved {
 			s.incarnation, s.lost, s.open, s.rejoin, s.forgot = named, "", false, nil, 0
+			r.settleHere()
 			r.storeMemory()
 		}
 		return

@@ -8,29 +8,17 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// spineLength is how many certificates a spine keeps after it has been thinned.
-const spineLength = 1024
+const (
+	// spineLength is how many certificates a spine keeps after it has been thinned.
+	spineLength = 1024
+	// spineEpochs is how many epochs before the head's keep their spines.
+	spineEpochs = 4
+)
 
 // certified is a commit certificate, and its block's header.
 type certified struct {
 	*pb.Certificate
 	header cert.Header
-}
-
-// conflict reports whether two certificates of one epoch show by themselves that their blocks are not of one log.
-// Terms never fall along a log, and the branches of a fork are soon in different terms.
-func conflict(a, b *certified) bool {
-	low, high := &a.header, &b.header
-	if low.Height > high.Height {
-		low, high = high, low
-	}
-	switch high.Height - low.Height {
-	case 0:
-		return *low != *high
-	case 1:
-		return high.Parent != low.Hash()
-	}
-	return low.Term > high.Term
 }
 
 // spine holds verified certificates of one epoch, by height: the newest, and the first and last of each earlier term.
@@ -45,7 +33,7 @@ func (s spine) find(c *certified) (int, bool) {
 func (s spine) rival(c *certified) *certified {
 	i, _ := s.find(c)
 	for _, held := range s[max(i-1, 0):min(i+1, len(s))] {
-		if conflict(held, c) {
+		if cert.Conflict(&held.header, &c.header) {
 			return held
 		}
 	}

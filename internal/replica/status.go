@@ -15,6 +15,7 @@ func (r *Replica) describe() Status {
 	s.Lineage, s.VoidOrder, s.Term, s.Leader = r.lineage, r.recovery.void, r.core.Term(), r.core.Leader()
 	s.Unvouched = s.Phase == Probing && r.quorumAnswered() && len(r.restart.answered) < r.answersNeeded()
 	s.Newest, _ = r.core.Target()
+	s.Lost = r.loss()
 	s.Deadline, s.Pending, s.PendingWrites, s.QuorumTrip = r.deadline(), r.home.Len(), r.home.Writes(), r.monitor.trip
 	s.Absent = r.takeAttendance()
 	return *s
@@ -38,21 +39,23 @@ func (r *Replica) takeAttendance() bool {
 func (r *Replica) phase() (Phase, string) {
 	s := &r.restart
 	awaiting := func(what string) (Phase, string) {
-		if s.lost == "" {
+		if r.mustRejoin() == "" {
 			return CatchingUp, what
 		}
-		return Rejoining, s.lost + "; " + what
+		return Rejoining, r.mustRejoin() + "; " + what
 	}
 	switch {
 	case !r.member():
 		return Outside, fmt.Sprintf("the roster of epoch %d does not list it", r.roster().Epoch)
 	case r.halted():
 		return Halted, r.halt.why
+	case r.departed():
+		return awaiting(fmt.Sprintf("its members have voted in epoch %d, and nobody has shown it the way there", r.later.header.Epoch))
 	case r.behind():
 		return awaiting(r.recovery.follower.Progress().String())
 	case r.disk.unsaved:
 		return awaiting("saving the view that it fetched")
-	case s.lost != "":
+	case r.mustRejoin() != "":
 		return awaiting("waiting for the others to commit its rejoin")
 	case s.open && !r.quorumAnswered():
 		return Probing, fmt.Sprintf("%d of the %d peers needed have confirmed that its disk is current", len(s.remembering), r.answersNeeded())
@@ -64,6 +67,8 @@ func (r *Replica) phase() (Phase, string) {
 		return Probing, "asking the old controllers whether the recovery order still holds"
 	case r.undecided():
 		return Probing, "waiting for the survivors' consent to the recovery order; run 'cairnctl recover apply'"
+	case !r.core.Voting() && r.meeting():
+		return Probing, "asking the other controllers whether its epoch has ended"
 	case r.belowShown():
 		return CatchingUp, "fetching the blocks that its peers have certified"
 	case r.head.Header.Time > r.wall().Add(blocktime.MaxSkew).UnixMicro():

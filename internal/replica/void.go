@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"maps"
+	"slices"
+	"sort"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
@@ -21,7 +24,7 @@ const (
 	firstBlocks = 8
 )
 
-// Testified is what an old controller or a switch knows of the membership that this epoch's order ends, unverified.
+// Testified is what another controller or a switch knows of the changes of membership, unverified.
 type Testified struct{ Testimony *pb.Testimony }
 
 func (Testified) event() {}
@@ -40,7 +43,7 @@ func (r *Replica) canvassing() bool {
 	return true
 }
 
-// outlived is the earliest late version that the controller has been shown, and has not halted for.
+// outlived is the earliest late version that the controller has been shown since the recovery that began an epoch, and has not halted for.
 type outlived struct {
 	epoch uint64
 	time  int64
@@ -58,16 +61,64 @@ func (r *Replica) noteBeginning(h cert.Header) {
 	}
 }
 
+// Loss is what a controller has saved, and a recovery order neither keeps nor gives up.
+type Loss struct {
+	// Order leads through that order.
+	Order *cert.Lineage
+	// First is the oldest certificate of such a version that the replica holds.
+	First *pb.Certificate
+}
+
+// loss finds what an order that the head has not passed takes from the controller, whether it has followed that or refused it.
+func (r *Replica) loss() *Loss {
+	order, from := r.lineage, r.lineage.At(r.head.Header.Epoch)
+	if refused := r.recovery.refused; refused != nil && order.Roster().LastRecovery <= r.head.Header.Epoch {
+		order = refused
+	}
+	if from == nil || order.Roster().LastRecovery <= from.Epoch || order.At(from.Epoch) != from {
+		return nil
+	}
+	if known := r.status.Lost; known != nil && known.Order.Roster().Hash == order.Roster().Hash {
+		return known
+	}
+	for _, epoch := range slices.Sorted(maps.Keys(r.spines)) {
+		own := *r.spines[epoch]
+		if i := sort.Search(len(own), func(i int) bool { return order.Spares(own[i].header) != nil }); i < len(own) && epoch >= from.LastRecovery {
+			return &Loss{order, own[i].Certificate}
+		}
+	}
+	return nil
+}
+
+// testified follows a testimony's changes if they lead on from the lineage. Otherwise they may show a fork, a void order or a loss.
 func (r *Replica) testified(t *pb.Testimony) {
 	lineage := r.lineage
-	if r.halted() || !lineage.Suspects(t) {
+	if r.halted() || !lineage.Suspects(t) && !lineage.Misses(t.GetNewest()) {
 		return
 	}
+	if unknown := lineage.Unknown(t.Changes); len(unknown) > 0 && r.ofThisLog(unknown[0].GetCertificate()) != nil {
+		r.witnessed(unknown[0].GetCertificate())
+	}
 	r.start(Normal, func() finished {
+		if next, _ := lineage.Advance(0, t.Changes); next != lineage {
+			return func(r *Replica) {
+				if r.newestKnown() == lineage {
+					_ = r.headFor(next) // There is no peer to blame for a void order.
+				}
+			}
+		}
 		verdict := lineage.Judge(t)
+		if verdict == nil {
+			late, proof := lineage.Outlived(t)
+			return func(r *Replica) {
+				if proof != nil && r.lineage == lineage {
+					r.noteOutlived(late, proof)
+				}
+			}
+		}
 		return func(r *Replica) {
 			switch {
-			case verdict == nil || r.lineage != lineage || r.halted():
+			case r.lineage != lineage || r.halted():
 			case r.inTime(verdict):
 				r.stop(r.haltForVoid(verdict))
 				r.storeMemory()
@@ -87,7 +138,7 @@ func (r *Replica) inTime(v *cert.Verdict) bool {
 }
 
 func (r *Replica) noteOutlived(late int64, proof *pb.Testimony) {
-	if epoch := r.roster().Epoch; r.outlived.epoch != epoch || late < r.outlived.time {
+	if epoch := r.roster().LastRecovery; r.outlived.epoch != epoch || late < r.outlived.time {
 		r.outlived, r.status.Outlived = outlived{epoch, late, proof, r.awake + CanvassTime}, late
 	}
 }

@@ -44,6 +44,7 @@ type PeerMessage struct {
 	//	*PeerMessage_Stored
 	//	*PeerMessage_Kept
 	//	*PeerMessage_Fork
+	//	*PeerMessage_Later
 	Kind          isPeerMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -248,6 +249,15 @@ func (x *PeerMessage) GetFork() *Fork {
 	return nil
 }
 
+func (x *PeerMessage) GetLater() *Certificate {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerMessage_Later); ok {
+			return x.Later
+		}
+	}
+	return nil
+}
+
 type isPeerMessage_Kind interface {
 	isPeerMessage_Kind()
 }
@@ -330,6 +340,11 @@ type PeerMessage_Fork struct {
 	Fork *Fork `protobuf:"bytes,18,opt,name=fork,proto3,oneof"`
 }
 
+type PeerMessage_Later struct {
+	// The votes that the sender could verify in a certificate of an epoch that it has not reached.
+	Later *Certificate `protobuf:"bytes,20,opt,name=later,proto3,oneof"`
+}
+
 func (*PeerMessage_Block) isPeerMessage_Kind() {}
 
 func (*PeerMessage_Vote) isPeerMessage_Kind() {}
@@ -365,6 +380,8 @@ func (*PeerMessage_Stored) isPeerMessage_Kind() {}
 func (*PeerMessage_Kept) isPeerMessage_Kind() {}
 
 func (*PeerMessage_Fork) isPeerMessage_Kind() {}
+
+func (*PeerMessage_Later) isPeerMessage_Kind() {}
 
 // Handover goes to the leader of a new term.
 type Handover struct {
@@ -868,11 +885,93 @@ func (x *ProbeReply) GetYours() *Vote {
 	return nil
 }
 
+// Meeting is each of the three messages in which two controllers compare their histories, on a connection of its own.
+// The caller says where it stands. The callee says so too, and tells what the caller lacks. The caller then tells the same.
+type Meeting struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The hashes of the sender's newest rosters.
+	Rosters [][]byte `protobuf:"bytes,2,rep,name=rosters,proto3" json:"rosters,omitempty"`
+	// The recovery order that began that epoch, if one did. It vouches for a sender that the receiver does not know.
+	Order *EpochChange `protobuf:"bytes,3,opt,name=order,proto3" json:"order,omitempty"`
+	// The changes since the receiver's epoch.
+	News []*EpochChange `protobuf:"bytes,4,rep,name=news,proto3" json:"news,omitempty"`
+	// The sender's certificates, and its changes since the last epoch that both have.
+	Testimony     *Testimony `protobuf:"bytes,5,opt,name=testimony,proto3" json:"testimony,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Meeting) Reset() {
+	*x = Meeting{}
+	mi := &file_cairn_v1_peer_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Meeting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Meeting) ProtoMessage() {}
+
+func (x *Meeting) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_peer_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Meeting.ProtoReflect.Descriptor instead.
+func (*Meeting) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_peer_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Meeting) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Meeting) GetRosters() [][]byte {
+	if x != nil {
+		return x.Rosters
+	}
+	return nil
+}
+
+func (x *Meeting) GetOrder() *EpochChange {
+	if x != nil {
+		return x.Order
+	}
+	return nil
+}
+
+func (x *Meeting) GetNews() []*EpochChange {
+	if x != nil {
+		return x.News
+	}
+	return nil
+}
+
+func (x *Meeting) GetTestimony() *Testimony {
+	if x != nil {
+		return x.Testimony
+	}
+	return nil
+}
+
 var File_cairn_v1_peer_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x13cairn/v1/peer.proto\x12\bcairn.v1\x1a\x16cairn/v1/archive.proto\x1a\x16cairn/v1/catchup.proto\x1a\x13cairn/v1/cert.proto\x1a\x17cairn/v1/decision.proto\x1a\x14cairn/v1/lanes.proto\x1a\x15cairn/v1/record.proto\"\x83\a\n" +
+	"\x13cairn/v1/peer.proto\x12\bcairn.v1\x1a\x16cairn/v1/archive.proto\x1a\x16cairn/v1/catchup.proto\x1a\x13cairn/v1/cert.proto\x1a\x17cairn/v1/decision.proto\x1a\x14cairn/v1/lanes.proto\x1a\x15cairn/v1/record.proto\"\xb2\a\n" +
 	"\vPeerMessage\x12'\n" +
 	"\x05block\x18\x01 \x01(\v2\x0f.cairn.v1.BlockH\x00R\x05block\x12$\n" +
 	"\x04vote\x18\x02 \x01(\v2\x0e.cairn.v1.VoteH\x00R\x04vote\x120\n" +
@@ -894,7 +993,8 @@ const file_cairn_v1_peer_proto_rawDesc = "" +
 	"\x04lane\x18\x10 \x01(\v2\x15.cairn.v1.LaneMessageH\x00R\x04lane\x12*\n" +
 	"\x06stored\x18\x11 \x01(\v2\x10.cairn.v1.StoredH\x00R\x06stored\x12+\n" +
 	"\x04kept\x18\x1e \x01(\v2\x15.cairn.v1.KeptMessageH\x00R\x04kept\x12$\n" +
-	"\x04fork\x18\x12 \x01(\v2\x0e.cairn.v1.ForkH\x00R\x04forkB\x06\n" +
+	"\x04fork\x18\x12 \x01(\v2\x0e.cairn.v1.ForkH\x00R\x04fork\x12-\n" +
+	"\x05later\x18\x14 \x01(\v2\x15.cairn.v1.CertificateH\x00R\x05laterB\x06\n" +
 	"\x04kindJ\x04\b\b\x10\t\"_\n" +
 	"\bHandover\x12\"\n" +
 	"\x04vote\x18\x01 \x01(\v2\x0e.cairn.v1.VoteR\x04vote\x12)\n" +
@@ -930,7 +1030,13 @@ const file_cairn_v1_peer_proto_rawDesc = "" +
 	"\bterm_end\x18\x04 \x01(\v2\x11.cairn.v1.TermEndR\atermEnd\x12)\n" +
 	"\x04lock\x18\x05 \x01(\v2\x15.cairn.v1.CertificateR\x04lock\x12-\n" +
 	"\x06commit\x18\x06 \x01(\v2\x15.cairn.v1.CertificateR\x06commit\x12$\n" +
-	"\x05yours\x18\a \x01(\v2\x0e.cairn.v1.VoteR\x05yoursB%Z#github.com/cairn-sdn/cairn/proto/pbb\x06proto3"
+	"\x05yours\x18\a \x01(\v2\x0e.cairn.v1.VoteR\x05yours\"\xc4\x01\n" +
+	"\aMeeting\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
+	"\arosters\x18\x02 \x03(\fR\arosters\x12+\n" +
+	"\x05order\x18\x03 \x01(\v2\x15.cairn.v1.EpochChangeR\x05order\x12)\n" +
+	"\x04news\x18\x04 \x03(\v2\x15.cairn.v1.EpochChangeR\x04news\x121\n" +
+	"\ttestimony\x18\x05 \x01(\v2\x13.cairn.v1.TestimonyR\ttestimonyB%Z#github.com/cairn-sdn/cairn/proto/pbb\x06proto3"
 
 var (
 	file_cairn_v1_peer_proto_rawDescOnce sync.Once
@@ -944,7 +1050,7 @@ func file_cairn_v1_peer_proto_rawDescGZIP() []byte {
 	return file_cairn_v1_peer_proto_rawDescData
 }
 
-var file_cairn_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_cairn_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_cairn_v1_peer_proto_goTypes = []any{
 	(*PeerMessage)(nil),    // 0: cairn.v1.PeerMessage
 	(*Handover)(nil),       // 1: cairn.v1.Handover
@@ -955,50 +1061,57 @@ var file_cairn_v1_peer_proto_goTypes = []any{
 	(*Pong)(nil),           // 6: cairn.v1.Pong
 	(*Probe)(nil),          // 7: cairn.v1.Probe
 	(*ProbeReply)(nil),     // 8: cairn.v1.ProbeReply
-	(*Block)(nil),          // 9: cairn.v1.Block
-	(*Vote)(nil),           // 10: cairn.v1.Vote
-	(*Certificate)(nil),    // 11: cairn.v1.Certificate
-	(*TermEnd)(nil),        // 12: cairn.v1.TermEnd
-	(*EpochNews)(nil),      // 13: cairn.v1.EpochNews
-	(*CatchupRequest)(nil), // 14: cairn.v1.CatchupRequest
-	(*CatchupReply)(nil),   // 15: cairn.v1.CatchupReply
-	(*DecisionSeal)(nil),   // 16: cairn.v1.DecisionSeal
-	(*LaneMessage)(nil),    // 17: cairn.v1.LaneMessage
-	(*KeptMessage)(nil),    // 18: cairn.v1.KeptMessage
-	(*Fork)(nil),           // 19: cairn.v1.Fork
+	(*Meeting)(nil),        // 9: cairn.v1.Meeting
+	(*Block)(nil),          // 10: cairn.v1.Block
+	(*Vote)(nil),           // 11: cairn.v1.Vote
+	(*Certificate)(nil),    // 12: cairn.v1.Certificate
+	(*TermEnd)(nil),        // 13: cairn.v1.TermEnd
+	(*EpochNews)(nil),      // 14: cairn.v1.EpochNews
+	(*CatchupRequest)(nil), // 15: cairn.v1.CatchupRequest
+	(*CatchupReply)(nil),   // 16: cairn.v1.CatchupReply
+	(*DecisionSeal)(nil),   // 17: cairn.v1.DecisionSeal
+	(*LaneMessage)(nil),    // 18: cairn.v1.LaneMessage
+	(*KeptMessage)(nil),    // 19: cairn.v1.KeptMessage
+	(*Fork)(nil),           // 20: cairn.v1.Fork
+	(*EpochChange)(nil),    // 21: cairn.v1.EpochChange
+	(*Testimony)(nil),      // 22: cairn.v1.Testimony
 }
 var file_cairn_v1_peer_proto_depIdxs = []int32{
-	9,  // 0: cairn.v1.PeerMessage.block:type_name -> cairn.v1.Block
-	10, // 1: cairn.v1.PeerMessage.vote:type_name -> cairn.v1.Vote
+	10, // 0: cairn.v1.PeerMessage.block:type_name -> cairn.v1.Block
+	11, // 1: cairn.v1.PeerMessage.vote:type_name -> cairn.v1.Vote
 	1,  // 2: cairn.v1.PeerMessage.handover:type_name -> cairn.v1.Handover
-	11, // 3: cairn.v1.PeerMessage.certificate:type_name -> cairn.v1.Certificate
-	12, // 4: cairn.v1.PeerMessage.term_end:type_name -> cairn.v1.TermEnd
-	13, // 5: cairn.v1.PeerMessage.epoch_news:type_name -> cairn.v1.EpochNews
+	12, // 3: cairn.v1.PeerMessage.certificate:type_name -> cairn.v1.Certificate
+	13, // 4: cairn.v1.PeerMessage.term_end:type_name -> cairn.v1.TermEnd
+	14, // 5: cairn.v1.PeerMessage.epoch_news:type_name -> cairn.v1.EpochNews
 	2,  // 6: cairn.v1.PeerMessage.fetch:type_name -> cairn.v1.Fetch
 	5,  // 7: cairn.v1.PeerMessage.ping:type_name -> cairn.v1.Ping
 	6,  // 8: cairn.v1.PeerMessage.pong:type_name -> cairn.v1.Pong
 	7,  // 9: cairn.v1.PeerMessage.probe:type_name -> cairn.v1.Probe
 	8,  // 10: cairn.v1.PeerMessage.probe_reply:type_name -> cairn.v1.ProbeReply
-	14, // 11: cairn.v1.PeerMessage.catchup_request:type_name -> cairn.v1.CatchupRequest
-	15, // 12: cairn.v1.PeerMessage.catchup_reply:type_name -> cairn.v1.CatchupReply
-	16, // 13: cairn.v1.PeerMessage.decision_seal:type_name -> cairn.v1.DecisionSeal
-	17, // 14: cairn.v1.PeerMessage.lane:type_name -> cairn.v1.LaneMessage
+	15, // 11: cairn.v1.PeerMessage.catchup_request:type_name -> cairn.v1.CatchupRequest
+	16, // 12: cairn.v1.PeerMessage.catchup_reply:type_name -> cairn.v1.CatchupReply
+	17, // 13: cairn.v1.PeerMessage.decision_seal:type_name -> cairn.v1.DecisionSeal
+	18, // 14: cairn.v1.PeerMessage.lane:type_name -> cairn.v1.LaneMessage
 	4,  // 15: cairn.v1.PeerMessage.stored:type_name -> cairn.v1.Stored
-	18, // 16: cairn.v1.PeerMessage.kept:type_name -> cairn.v1.KeptMessage
-	19, // 17: cairn.v1.PeerMessage.fork:type_name -> cairn.v1.Fork
-	10, // 18: cairn.v1.Handover.vote:type_name -> cairn.v1.Vote
-	11, // 19: cairn.v1.Handover.lock:type_name -> cairn.v1.Certificate
-	3,  // 20: cairn.v1.Ping.committed:type_name -> cairn.v1.Mark
-	3,  // 21: cairn.v1.Pong.lock:type_name -> cairn.v1.Mark
-	12, // 22: cairn.v1.ProbeReply.term_end:type_name -> cairn.v1.TermEnd
-	11, // 23: cairn.v1.ProbeReply.lock:type_name -> cairn.v1.Certificate
-	11, // 24: cairn.v1.ProbeReply.commit:type_name -> cairn.v1.Certificate
-	10, // 25: cairn.v1.ProbeReply.yours:type_name -> cairn.v1.Vote
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	19, // 16: cairn.v1.PeerMessage.kept:type_name -> cairn.v1.KeptMessage
+	20, // 17: cairn.v1.PeerMessage.fork:type_name -> cairn.v1.Fork
+	12, // 18: cairn.v1.PeerMessage.later:type_name -> cairn.v1.Certificate
+	11, // 19: cairn.v1.Handover.vote:type_name -> cairn.v1.Vote
+	12, // 20: cairn.v1.Handover.lock:type_name -> cairn.v1.Certificate
+	3,  // 21: cairn.v1.Ping.committed:type_name -> cairn.v1.Mark
+	3,  // 22: cairn.v1.Pong.lock:type_name -> cairn.v1.Mark
+	13, // 23: cairn.v1.ProbeReply.term_end:type_name -> cairn.v1.TermEnd
+	12, // 24: cairn.v1.ProbeReply.lock:type_name -> cairn.v1.Certificate
+	12, // 25: cairn.v1.ProbeReply.commit:type_name -> cairn.v1.Certificate
+	11, // 26: cairn.v1.ProbeReply.yours:type_name -> cairn.v1.Vote
+	21, // 27: cairn.v1.Meeting.order:type_name -> cairn.v1.EpochChange
+	21, // 28: cairn.v1.Meeting.news:type_name -> cairn.v1.EpochChange
+	22, // 29: cairn.v1.Meeting.testimony:type_name -> cairn.v1.Testimony
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_peer_proto_init() }
@@ -1031,6 +1144,7 @@ func file_cairn_v1_peer_proto_init() {
 		(*PeerMessage_Stored)(nil),
 		(*PeerMessage_Kept)(nil),
 		(*PeerMessage_Fork)(nil),
+		(*PeerMessage_Later)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1038,7 +1152,7 @@ func file_cairn_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_peer_proto_rawDesc), len(file_cairn_v1_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -203,7 +203,9 @@ type Memory struct {
 	// Set once the controller has seen the log fork. It holds until a recovery.
 	Fork *Fork `protobuf:"bytes,5,opt,name=fork,proto3" json:"fork,omitempty"`
 	// The header of the first version that the controller saw of a recovered epoch, if it saw that begin.
-	Beginning     []byte `protobuf:"bytes,6,opt,name=beginning,proto3" json:"beginning,omitempty"`
+	Beginning []byte `protobuf:"bytes,6,opt,name=beginning,proto3" json:"beginning,omitempty"`
+	// Where the controller last began to vote.
+	Host          *Host `protobuf:"bytes,7,opt,name=host,proto3" json:"host,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -280,6 +282,85 @@ func (x *Memory) GetBeginning() []byte {
 	return nil
 }
 
+func (x *Memory) GetHost() *Host {
+	if x != nil {
+		return x.Host
+	}
+	return nil
+}
+
+// Host is a place at which a controller runs.
+type Host struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Hashes of the names of the machine and of its boot. The second is empty if boots have no names.
+	Machine []byte `protobuf:"bytes,1,opt,name=machine,proto3" json:"machine,omitempty"`
+	Boot    []byte `protobuf:"bytes,2,opt,name=boot,proto3" json:"boot,omitempty"`
+	// The path of the watermark, or empty if none is kept.
+	Watermark string `protobuf:"bytes,3,opt,name=watermark,proto3" json:"watermark,omitempty"`
+	// The epoch of the last recovery at that time.
+	Recovery      uint64 `protobuf:"varint,4,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Host) Reset() {
+	*x = Host{}
+	mi := &file_cairn_v1_record_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Host) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Host) ProtoMessage() {}
+
+func (x *Host) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_record_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Host.ProtoReflect.Descriptor instead.
+func (*Host) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_record_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Host) GetMachine() []byte {
+	if x != nil {
+		return x.Machine
+	}
+	return nil
+}
+
+func (x *Host) GetBoot() []byte {
+	if x != nil {
+		return x.Boot
+	}
+	return nil
+}
+
+func (x *Host) GetWatermark() string {
+	if x != nil {
+		return x.Watermark
+	}
+	return ""
+}
+
+func (x *Host) GetRecovery() uint64 {
+	if x != nil {
+		return x.Recovery
+	}
+	return 0
+}
+
 // Fork is two commit certificates of one epoch that cannot be of one log.
 type Fork struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -293,7 +374,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_cairn_v1_record_proto_msgTypes[2]
+	mi := &file_cairn_v1_record_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -305,7 +386,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_record_proto_msgTypes[2]
+	mi := &file_cairn_v1_record_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -318,7 +399,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_record_proto_rawDescGZIP(), []int{2}
+	return file_cairn_v1_record_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Fork) GetOne() *Certificate {
@@ -355,14 +436,20 @@ const file_cairn_v1_record_proto_rawDesc = "" +
 	"\bterm_end\x18\x05 \x01(\v2\x11.cairn.v1.TermEndH\x00R\atermEnd\x12-\n" +
 	"\x05epoch\x18\x06 \x01(\v2\x15.cairn.v1.EpochChangeH\x00R\x05epoch\x12*\n" +
 	"\x06memory\x18\a \x01(\v2\x10.cairn.v1.MemoryH\x00R\x06memoryB\x06\n" +
-	"\x04kind\"\xc8\x01\n" +
+	"\x04kind\"\xec\x01\n" +
 	"\x06Memory\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\acounter\x18\x02 \x01(\x04R\acounter\x12\x12\n" +
 	"\x04lost\x18\x03 \x01(\tR\x04lost\x12,\n" +
 	"\twitnessed\x18\x04 \x03(\v2\x0e.cairn.v1.VoteR\twitnessed\x12\"\n" +
 	"\x04fork\x18\x05 \x01(\v2\x0e.cairn.v1.ForkR\x04fork\x12\x1c\n" +
-	"\tbeginning\x18\x06 \x01(\fR\tbeginning\"\x87\x01\n" +
+	"\tbeginning\x18\x06 \x01(\fR\tbeginning\x12\"\n" +
+	"\x04host\x18\a \x01(\v2\x0e.cairn.v1.HostR\x04host\"n\n" +
+	"\x04Host\x12\x18\n" +
+	"\amachine\x18\x01 \x01(\fR\amachine\x12\x12\n" +
+	"\x04boot\x18\x02 \x01(\fR\x04boot\x12\x1c\n" +
+	"\twatermark\x18\x03 \x01(\tR\twatermark\x12\x1a\n" +
+	"\brecovery\x18\x04 \x01(\x04R\brecovery\"\x87\x01\n" +
 	"\x04Fork\x12'\n" +
 	"\x03one\x18\x01 \x01(\v2\x15.cairn.v1.CertificateR\x03one\x12+\n" +
 	"\x05other\x18\x02 \x01(\v2\x15.cairn.v1.CertificateR\x05other\x12)\n" +
@@ -380,36 +467,38 @@ func file_cairn_v1_record_proto_rawDescGZIP() []byte {
 	return file_cairn_v1_record_proto_rawDescData
 }
 
-var file_cairn_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_cairn_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_cairn_v1_record_proto_goTypes = []any{
 	(*Record)(nil),      // 0: cairn.v1.Record
 	(*Memory)(nil),      // 1: cairn.v1.Memory
-	(*Fork)(nil),        // 2: cairn.v1.Fork
-	(*Block)(nil),       // 3: cairn.v1.Block
-	(*Vote)(nil),        // 4: cairn.v1.Vote
-	(*Certificate)(nil), // 5: cairn.v1.Certificate
-	(*TermEnd)(nil),     // 6: cairn.v1.TermEnd
-	(*EpochChange)(nil), // 7: cairn.v1.EpochChange
-	(*Testimony)(nil),   // 8: cairn.v1.Testimony
+	(*Host)(nil),        // 2: cairn.v1.Host
+	(*Fork)(nil),        // 3: cairn.v1.Fork
+	(*Block)(nil),       // 4: cairn.v1.Block
+	(*Vote)(nil),        // 5: cairn.v1.Vote
+	(*Certificate)(nil), // 6: cairn.v1.Certificate
+	(*TermEnd)(nil),     // 7: cairn.v1.TermEnd
+	(*EpochChange)(nil), // 8: cairn.v1.EpochChange
+	(*Testimony)(nil),   // 9: cairn.v1.Testimony
 }
 var file_cairn_v1_record_proto_depIdxs = []int32{
-	3,  // 0: cairn.v1.Record.block:type_name -> cairn.v1.Block
-	4,  // 1: cairn.v1.Record.vote:type_name -> cairn.v1.Vote
-	5,  // 2: cairn.v1.Record.lock:type_name -> cairn.v1.Certificate
-	5,  // 3: cairn.v1.Record.commit:type_name -> cairn.v1.Certificate
-	6,  // 4: cairn.v1.Record.term_end:type_name -> cairn.v1.TermEnd
-	7,  // 5: cairn.v1.Record.epoch:type_name -> cairn.v1.EpochChange
+	4,  // 0: cairn.v1.Record.block:type_name -> cairn.v1.Block
+	5,  // 1: cairn.v1.Record.vote:type_name -> cairn.v1.Vote
+	6,  // 2: cairn.v1.Record.lock:type_name -> cairn.v1.Certificate
+	6,  // 3: cairn.v1.Record.commit:type_name -> cairn.v1.Certificate
+	7,  // 4: cairn.v1.Record.term_end:type_name -> cairn.v1.TermEnd
+	8,  // 5: cairn.v1.Record.epoch:type_name -> cairn.v1.EpochChange
 	1,  // 6: cairn.v1.Record.memory:type_name -> cairn.v1.Memory
-	4,  // 7: cairn.v1.Memory.witnessed:type_name -> cairn.v1.Vote
-	2,  // 8: cairn.v1.Memory.fork:type_name -> cairn.v1.Fork
-	5,  // 9: cairn.v1.Fork.one:type_name -> cairn.v1.Certificate
-	5,  // 10: cairn.v1.Fork.other:type_name -> cairn.v1.Certificate
-	8,  // 11: cairn.v1.Fork.voids:type_name -> cairn.v1.Testimony
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	5,  // 7: cairn.v1.Memory.witnessed:type_name -> cairn.v1.Vote
+	3,  // 8: cairn.v1.Memory.fork:type_name -> cairn.v1.Fork
+	2,  // 9: cairn.v1.Memory.host:type_name -> cairn.v1.Host
+	6,  // 10: cairn.v1.Fork.one:type_name -> cairn.v1.Certificate
+	6,  // 11: cairn.v1.Fork.other:type_name -> cairn.v1.Certificate
+	9,  // 12: cairn.v1.Fork.voids:type_name -> cairn.v1.Testimony
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_record_proto_init() }
@@ -433,7 +522,7 @@ func file_cairn_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_record_proto_rawDesc), len(file_cairn_v1_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -17,7 +17,7 @@ const maxHandshakes = 512
 // Serve takes the peers' connections until the mesh is closed, and closes the listener.
 func (m *Mesh) Serve(l net.Listener) {
 	config := m.config.Identity.Server(func(transport.Key) error { return nil }) // admit judges the key.
-	config.NextProtos = append(protocols[:], newsProtocol, canvassProtocol)
+	config.NextProtos = append(protocols[:], meetProtocol)
 	m.tasks.Go(func() {
 		var recent [maxHandshakes]context.CancelFunc
 		i := 0
@@ -42,12 +42,8 @@ func (m *Mesh) admit(handshake context.Context, conn *tls.Conn) {
 	}
 	state := conn.ConnectionState()
 	key, _ := transport.PeerKey(state) // The handshake has checked it.
-	switch state.NegotiatedProtocol {
-	case newsProtocol:
-		m.tellNews(handshake, conn, key)
-		return
-	case canvassProtocol:
-		m.testify(handshake, conn, key)
+	if state.NegotiatedProtocol == meetProtocol {
+		m.receive(handshake, conn, key)
 		return
 	}
 	p := m.withKey(key)

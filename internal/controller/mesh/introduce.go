@@ -33,22 +33,10 @@ func (m *Mesh) hearStranger(ctx context.Context, conn *tls.Conn) {
 	defer closeWith(ctx, conn.NetConn())()
 	known := m.config.Lineage()
 	_, _ = conn.Write(binary.BigEndian.AppendUint64([]byte{whoAreYou}, known.Roster().Epoch)) // A failure is met again in reading.
-	changes := hear(conn, known).Since(known.Roster().Epoch)
-	if len(changes) == 0 {
+	var news pb.EpochNews
+	if readPart(conn, &news, cert.MaxNewsSize) != nil || m.takeNews(known, news.Changes) == known {
 		m.config.Offence(transport.Stranger(conn.RemoteAddr()), errStranger)
 	}
-	for _, change := range changes {
-		m.config.Introduced(change)
-	}
-}
-
-// hear reads an introduction, and returns the lineage that it proves.
-func hear(r io.Reader, known *cert.Lineage) *cert.Lineage {
-	var news pb.EpochNews
-	if readPart(r, &news, cert.MaxNewsSize) == nil {
-		known, _ = known.Advance(0, news.Changes) // What comes before a flaw holds.
-	}
-	return known
 }
 
 // part is a message of an exchange that is no peer's connection.
@@ -74,11 +62,7 @@ func (m *Mesh) introduce(conn *tls.Conn, lineage *cert.Lineage) error {
 	if err := binary.Read(conn, binary.BigEndian, &epoch); err != nil {
 		return err
 	}
-	var newest *pb.Certificate
-	if m.config.Newest != nil {
-		newest = m.config.Newest()
-	}
-	if _, err := conn.Write(transport.AppendMessage(nil, &pb.EpochNews{Changes: lineage.News(epoch, newest)})); err != nil {
+	if _, err := conn.Write(transport.AppendMessage(nil, &pb.EpochNews{Changes: lineage.News(epoch, m.config.Newest())})); err != nil {
 		return err
 	}
 	return fmt.Errorf("%w of epoch %d", errUnknown, epoch)

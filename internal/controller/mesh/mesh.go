@@ -44,12 +44,15 @@ type Config struct {
 	// Arrived is told that Drain has something to give. It is called by the peer's reader, which waits for it.
 	Arrived func()
 	Log     *slog.Logger
-	// Lineage returns the rosters that the controller knows. Introduced is given each later change that a
-	// stranger has proved to be in effect, in order. Both are called from any goroutine.
+	// Lineage returns the rosters that the controller knows. Introduced is given each later change that
+	// another controller has proved to be in effect, in order. Both are called from any goroutine.
 	Lineage    func() *cert.Lineage
 	Introduced func(*pb.EpochChange)
 	// Newest, if set, returns the newest commit certificate, or nil. Without one nobody takes a recovery from this controller.
 	Newest func() *pb.Certificate
+	// FirstLost, if set, returns that part of a pb.Testimony, or nil. Testified, if set, is given what others show, unverified, or nil.
+	FirstLost func() *pb.Certificate
+	Testified func(*pb.Testimony)
 }
 
 // Mesh is one controller's connections to the others.
@@ -59,6 +62,8 @@ type Mesh struct {
 	stop   context.CancelFunc
 	tasks  sync.WaitGroup
 	peers  atomic.Pointer[[]*peer]
+	// turns has a *rate.Limiter for each key that has testified.
+	turns sync.Map
 }
 
 type peer struct {
@@ -82,6 +87,14 @@ type peer struct {
 // New starts dialling the members of a roster.
 func New(config Config, roster *cert.Roster) *Mesh {
 	config.Identity = config.Identity.AmongPeers()
+	for _, f := range []*func() *pb.Certificate{&config.Newest, &config.FirstLost} {
+		if *f == nil {
+			*f = func() *pb.Certificate { return nil }
+		}
+	}
+	if config.Testified == nil {
+		config.Testified = func(*pb.Testimony) {}
+	}
 	m := &Mesh{config: config}
 	m.ctx, m.stop = context.WithCancel(context.Background())
 	m.peers.Store(new([]*peer))
@@ -185,6 +198,7 @@ func (m *Mesh) Drain(receive func(from ident.Member, message *pb.PeerMessage)) i
 // Link describes the connections to one peer.
 type Link struct {
 	Name      string
+	Key       transport.Key
 	Connected bool
 	// Banned is set while the peer is cut off.
 	Banned bool
@@ -199,7 +213,7 @@ func (m *Mesh) Links() []Link {
 	var links []Link
 	for _, p := range *m.peers.Load() {
 		sent := p.out[Normal].sent.Load() + p.out[Bulk].sent.Load()
-		links = append(links, Link{p.name, p.lines[Normal].connected() && p.lines[Bulk].connected(), p.cutOff.Load(), p.otherProtocol.Load(), sent, p.received.Load(), p.dropped.Load()})
+		links = append(links, Link{p.name, p.key, p.lines[Normal].connected() && p.lines[Bulk].connected(), p.cutOff.Load(), p.otherProtocol.Load(), sent, p.received.Load(), p.dropped.Load()})
 	}
 	return links
 }

@@ -12,6 +12,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 
@@ -30,6 +31,27 @@ const (
 // Folder returns where this user's watermarks are kept: in the runtime directory that systemd gives a service, or else in shared memory.
 func Folder() string {
 	return cmp.Or(os.Getenv("RUNTIME_DIRECTORY"), fmt.Sprint("/dev/shm/cairn-", os.Geteuid()))
+}
+
+// Place names a machine, and its present boot.
+type Place struct{ Machine, Boot string }
+
+// Here returns this machine's place. One with no machine-id, like most containers, goes by its host name.
+func Here() Place {
+	id, _ := os.ReadFile("/etc/machine-id")
+	name, _ := os.Hostname()
+	return Place{cmp.Or(strings.TrimSpace(string(id)), name), store.Boot()}
+}
+
+// Delete deletes the watermark at a path that File.Path has given, if it is there.
+func Delete(path string) error {
+	if !strings.HasPrefix(filepath.Base(path), prefix) {
+		return nil
+	}
+	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 // File is an open watermark. Whoever has the data folder's lock may use it. A nil File keeps nothing.
@@ -94,6 +116,14 @@ func makePrivate(folder string) error {
 		return fmt.Errorf("%s is not a folder that only this user can write", folder)
 	}
 	return nil
+}
+
+// Path differs for each boot and data folder. It is empty for a nil File.
+func (f *File) Path() string {
+	if f == nil {
+		return ""
+	}
+	return f.file.Name()
 }
 
 // Held returns the watermark, which is zero if the controller has not voted since the machine started.

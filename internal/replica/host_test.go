@@ -1,0 +1,78 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/replica/durable"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+func hostNamed(machine, boot string) *pb.Host {
+	return &pb.Host{Machine: []byte(machine), Boot: []byte(boot), Watermark: boot}
+}
+
+// hosted returns seven controllers that have voted on their first machines.
+func hosted(t *testing.T) *cluster {
+	t.Parallel()
+	c := foundCluster(t, 7, 2, false)
+	c.startOn(hostNamed("first", "1"), 1, 2, 3, 4, 5, 6, 7)
+	c.wantAll(Voting)
+	return c
+}
+
+func (c *cluster) startOn(host *pb.Host, ids ...ident.Member) {
+	for _, id := range ids {
+		c.member(id).host = host
+		c.start(id)
+	}
+}
+
+func TestAMovedFolderVotesOnlyAsANewIncarnation(t *testing.T) {
+	c := hosted(t)
+	m := c.member(1)
+	old := m.restart.incarnation
+	m.mark = durable.Watermark{}
+	c.startOn(hostNamed("standby", "2"), 1)
+	c.wantAll(Voting)
+	renewed := m.restart.incarnation
+	c.start(1)
+	if c.wantAll(Voting); renewed == old || m.restart.incarnation != renewed {
+		t.Errorf("its incarnations are %d, %d after the move, and %d after a restart", old, renewed, m.restart.incarnation)
+	}
+}
+
+func TestFoldersThatNobodyCanReadmitWaitThoughVouchedForAndCanGoBack(t *testing.T) {
+	c := hosted(t)
+	c.startOn(hostNamed("standby", "2"), 1, 2, 3)
+	for _, m := range c.members[:3] {
+		c.step(m, Vouched{})
+	}
+	c.run(2 * time.Second)
+	for _, m := range c.members[:3] {
+		if m.last.Phase != Rejoining {
+			t.Fatalf("controller %d is %s", m.id, m.last.Phase)
+		}
+	}
+	c.startOn(hostNamed("first", "1"), 1, 2, 3)
+	c.wantAll(Voting)
+}
+
+func TestNeitherARebootNorANewNameIsAMove(t *testing.T) {
+	c := hosted(t)
+	for _, host := range []*pb.Host{hostNamed("first", "2"), hostNamed("renamed", "2"), hostNamed("renamed", "3")} {
+		c.startOn(host, 1, 2, 3, 4, 5, 6, 7)
+		c.wantAll(Voting)
+	}
+}
+
+func TestACounterThatACommandHasRaisedNeedsNoMorePeers(t *testing.T) {
+	c := hosted(t)
+	m := c.member(1)
+	c.member(6).Replica, c.member(7).Replica = nil, nil
+	m.log = append(m.log, &pb.Record{Kind: &pb.Record_Memory{Memory: &pb.Memory{Incarnation: m.restart.incarnation, Counter: m.core.Counter() + 1}}})
+	m.durable = len(m.log)
+	c.start(1)
+	c.await("c1 votes", func() bool { return m.last.Phase == Voting })
+}
