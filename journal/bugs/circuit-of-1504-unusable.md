@@ -9,3 +9,5 @@
 **Fix.** `external_ids:cairn-keep-mtu=true` marks the request as the operator's. The default stays, so such a circuit still carries no service after an upgrade until it is marked or widened. Falling back unasked would have bypasses over it lose full-size packets, with their services shown as protected.
 
 **Test.** `TestTheMTUOfAnEarlierReleaseIsRaisedAndTheOperatorsIsNot` in agent/ovs.
+
+**Still open.** Such a circuit carries no service by default. The test is `lab/cases/ovs/circuit-of-1504-unusable`.

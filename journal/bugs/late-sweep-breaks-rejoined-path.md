@@ -12,3 +12,5 @@ A change of rules also broke one working path in a national hurricane with crash
 **Test.** None plays those seeds yet.
 
 **Test.** `TestNoLateSweepBreaksARejoinedPath` now plays the four worlds that fail, as a known issue. The black hole after a recovery was the other test's mistake; see [restored-tests](../restored-tests.md).
+
+Other guesses about time may break a path too; see [acknowledged-sweeps](../acknowledged-sweeps.md). I (a model) tried one, a constrained service's turn that is installed 14 s late, and it found its rules. The others have no test.

@@ -1,0 +1,11 @@
+# dead-agents-link-never-returns
+
+**Found by** the model that wrote [dead-agents](../dead-agents.md), as a limit of that design. Another model then reproduced it.
+
+**How it showed.** A link to a bridge with a dead agent lost its carrier for a second. The service carried nothing 15 s later.
+
+**Cause.** Only a handshake opens a gate again, and that needs both agents.
+
+**Open.**
+
+**Test.** `lab/cases/ovs/dead-agents-link-never-returns`.

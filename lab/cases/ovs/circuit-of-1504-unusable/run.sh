@@ -1,0 +1,10 @@
+#!/bin/bash
+# The only link w-e is a circuit that passes a full-size packet with one label. CONTROL=1: it passes two.
+# Right: the link carries the service.
+. "$(dirname "$0")/../lib.sh"; . "$LIB/circuit.sh"
+network "$WEST $EAST" "w-e:10" "" $PAY; hosts
+circuit "$(control && echo 1508 || echo 1504)"
+agent w; agent e
+within 20 arrives && right "the link carries the service"
+grep -hiE 'level=(WARN|ERROR).*(mtu|narrow)' agent-*.log || broken "nothing arrives, for another reason"
+bug "a circuit that is wide enough for a path carries nothing"
