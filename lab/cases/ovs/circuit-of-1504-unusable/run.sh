@@ -4,7 +4,7 @@
 . "$(dirname "$0")/../lib.sh"; . "$LIB/circuit.sh"
 network "$WEST $EAST" "w-e:10" "" $PAY; hosts
 circuit "$(control && echo 1508 || echo 1504)"
-agent w; agent e
-within 20 arrives && right "the link carries the service"
+agents; sleep 15 # The gate stays open until six probes of the raised MTU are lost.
+within 5 arrives && right "the link carries the service"
 grep -hiE 'level=(WARN|ERROR).*(mtu|narrow)' agent-*.log || broken "nothing arrives, for another reason"
 bug "a circuit that is wide enough for a path carries nothing"
