@@ -16,8 +16,10 @@ type Evidence struct {
 	Rivals []*cert.Lineage
 	// Backups are by the name that errors give them.
 	Backups map[string]snapshot.Snapshot
-	// Receipts may hold no change, and only show a version saved. Forgone are the rivals' receipts.
-	Receipts, Forgone []desk.Receipt
+	// Receipts may hold no change, and only show a version saved.
+	Receipts []desk.Receipt
+	// forgone are the rivals' receipts.
+	forgone []desk.Receipt
 }
 
 func (e *Evidence) ofRival(l *cert.Lineage) bool {
@@ -37,10 +39,25 @@ func (e *Evidence) AddReceipt(r desk.Receipt) {
 	switch {
 	case r.Certificate == nil:
 	case e.ofRival(r.Lineage):
-		e.Forgone = append(e.Forgone, r)
+		e.forgone = append(e.forgone, r)
 	default:
 		e.Receipts = append(e.Receipts, r)
 	}
+}
+
+// Salvage is Gather, and gives up the rivals.
+func (e *Evidence) Salvage(recovery string) (*Salvage, error) {
+	s, err := Gather(recovery, e.Trusted, e.Backups, e.Receipts...)
+	if err != nil {
+		return nil, err
+	}
+	for _, rival := range e.Rivals {
+		s.Supersede(rival)
+	}
+	for _, r := range e.forgone {
+		s.forgo(r)
+	}
+	return s, nil
 }
 
 // Newest returns the trusted lineage, as far as the evidence leads it on.

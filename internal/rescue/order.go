@@ -43,6 +43,7 @@ func (s *Salvage) Draft(roster *pb.Roster, acceptLoss bool, until time.Time) (*O
 		return nil, snapshot.Snapshot{}, fmt.Errorf("%w: %s", ErrLoss, strings.Join(s.Doubts, "; "))
 	}
 	roster.RecoveredFrom, roster.Terms = s.last, &pb.RecoveryTerms{Survivors: s.sealed, Liars: uint32(min(s.Liars, s.Lineage.Roster().F()))}
+	roster.Terms.Revoked = s.View.Plan().EndedBy(s.Lost)
 	if err := s.Lineage.Order(roster, s.View.Version(), cmp.Or(s.Now, until), s.Rivals...); err != nil {
 		return nil, snapshot.Snapshot{}, err
 	}
@@ -132,6 +133,9 @@ func ParseOrder(raw []byte) (*Order, error) {
 	}
 	if o.Roster.LastRecovery != o.Roster.Epoch || o.Roster.Terms.GetFollows() == nil {
 		return nil, errors.New("the order is of an earlier release; draft it again with this one")
+	}
+	if o.Lossless() && len(o.Roster.Terms.Revoked) > 0 {
+		return nil, errors.New("an order that loses nothing may not revoke a key")
 	}
 	// What they are shown rests on the order's own trust file. If that is false, nobody follows the order.
 	if founders := o.Lineage.Founders(); !slices.Equal(o.Roster.Terms.Founders, founders[:]) {

@@ -78,7 +78,7 @@ func (s *Salvage) account(sources []snapshot.Snapshot, locks []lock, receipts []
 		}
 		overtook := s.Lineage.Suspects(&pb.Testimony{Newest: r.Certificate}) // The last order lost it, with nobody's consent.
 		if rival != nil || overtook || !s.Lineage.GivenUp(r.Header) && lacks(kept.View.Plan().Head(), r.Change) {
-			s.Forgo(r)
+			s.forgo(r)
 		}
 	}
 	if len(s.Lost) > 0 {
@@ -86,8 +86,8 @@ func (s *Salvage) account(sources []snapshot.Snapshot, locks []lock, receipts []
 	}
 }
 
-// Forgo notes that the order loses what a receipt shows.
-func (s *Salvage) Forgo(r desk.Receipt) {
+// forgo notes that the order loses what a receipt shows.
+func (s *Salvage) forgo(r desk.Receipt) {
 	if s.lostAt = max(s.lostAt, r.Header.Time); r.Change != nil {
 		s.Lost = append(s.Lost, r.Change)
 	} else {

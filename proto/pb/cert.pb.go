@@ -208,7 +208,9 @@ type RecoveryTerms struct {
 	// The time of the draft, by the clock that chose the start, the expiry and the end of the loss.
 	Drafted int64 `protobuf:"varint,7,opt,name=drafted,proto3" json:"drafted,omitempty"`
 	// How many of the survivors may lie. It sets how many must consent to the order, and how many must renounce it.
-	Liars         uint32 `protobuf:"varint,8,opt,name=liars,proto3" json:"liars,omitempty"`
+	Liars uint32 `protobuf:"varint,8,opt,name=liars,proto3" json:"liars,omitempty"`
+	// The keys of readers, on-call staff, switches and applications that lost changes had ended. The recovered plan ends them too.
+	Revoked       [][]byte `protobuf:"bytes,9,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -297,6 +299,13 @@ func (x *RecoveryTerms) GetLiars() uint32 {
 		return x.Liars
 	}
 	return 0
+}
+
+func (x *RecoveryTerms) GetRevoked() [][]byte {
+	if x != nil {
+		return x.Revoked
+	}
+	return nil
 }
 
 // Predecessor is a roster that a recovery order ends.
@@ -1732,7 +1741,7 @@ const file_cairn_v1_cert_proto_rawDesc = "" +
 	"\rlast_recovery\x18\x05 \x01(\x04R\flastRecovery\x12%\n" +
 	"\x0erecovered_from\x18\x06 \x01(\fR\rrecoveredFrom\x12-\n" +
 	"\x05terms\x18\a \x01(\v2\x17.cairn.v1.RecoveryTermsR\x05terms\x12\x16\n" +
-	"\x06format\x18\b \x01(\rR\x06format\"\x8e\x02\n" +
+	"\x06format\x18\b \x01(\rR\x06format\"\xa8\x02\n" +
 	"\rRecoveryTerms\x12\x1a\n" +
 	"\bfounders\x18\x01 \x01(\fR\bfounders\x12\x1d\n" +
 	"\n" +
@@ -1742,7 +1751,8 @@ const file_cairn_v1_cert_proto_rawDesc = "" +
 	"\afollows\x18\x05 \x03(\v2\x15.cairn.v1.PredecessorR\afollows\x12\x19\n" +
 	"\bapply_by\x18\x06 \x01(\x03R\aapplyBy\x12\x18\n" +
 	"\adrafted\x18\a \x01(\x03R\adrafted\x12\x14\n" +
-	"\x05liars\x18\b \x01(\rR\x05liars\"9\n" +
+	"\x05liars\x18\b \x01(\rR\x05liars\x12\x18\n" +
+	"\arevoked\x18\t \x03(\fR\arevoked\"9\n" +
 	"\vPredecessor\x12\x16\n" +
 	"\x06roster\x18\x01 \x01(\fR\x06roster\x12\x12\n" +
 	"\x04kept\x18\x02 \x01(\x04R\x04kept\"x\n" +

@@ -97,7 +97,7 @@ controller in reach are asked for their newest certificates.`,
 		if len(found.Backups) == 0 {
 			return errors.New("there is nothing to draft from: no controller gave its evidence, and no backup or archive was named")
 		}
-		salvage, err := rescue.Gather(name, trusted, found.Backups, found.Receipts...)
+		salvage, err := found.Salvage(name)
 		if err != nil {
 			return err
 		}
@@ -108,12 +108,6 @@ controller in reach are asked for their newest certificates.`,
 				names = append(names, m.Name)
 			}
 			return fmt.Errorf("%w; the evidence leads to epoch %d, whose controllers are %q", err, salvage.Lineage.Roster().Epoch, names)
-		}
-		for _, rival := range found.Rivals {
-			salvage.Supersede(rival)
-		}
-		for _, r := range found.Forgone {
-			salvage.Forgo(r)
 		}
 		salvage.Now = time.Now()
 		salvage.ApplyBy = salvage.Now.Add(*life)

@@ -233,6 +233,9 @@ func describe(w io.Writer, o *rescue.Order, kept *plan.Plan) {
 		fmt.Fprintf(w, "It SUPERSEDES the rival list of controllers %.6x, and gives up all that those saved.\n", rival.Roster)
 	}
 	describeLost(w, o.Lost, kept)
+	for _, raw := range next.Terms.Revoked {
+		fmt.Fprintf(w, "It REVOKES %s, as a lost change did, unless no reader would be left.\n", kept.Whose([keys.PublicSize]byte(raw)))
+	}
 	if by := next.Terms.ApplyBy; by != 0 {
 		fmt.Fprintf(w, "It expires at %s.\n", time.UnixMicro(by).UTC().Format(time.RFC3339))
 	}

@@ -43,6 +43,12 @@ func (p *Plan) Recover(roster []byte) (*Plan, error) {
 	if err := next.setRoster(roster); err != nil {
 		return nil, err
 	}
+	if err := next.revoke(next.Roster().Terms.GetRevoked()); err != nil {
+		return nil, err
+	}
+	if !next.sameLayout(p) {
+		next.layout = new(layout)
+	}
 	switch r := next.Roster(); { // The orders of earlier releases must give the roots that they name.
 	case r.Terms == nil:
 	case r.Format > 0:

@@ -1,0 +1,95 @@
+package plan
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// A recovery may go back to before a key was removed. Its order lists those keys, and the recovered plan is without them.
+
+// maxRevoked keeps an order's roster within its limit.
+const maxRevoked = 1024
+
+// EndedBy returns the keys that work in p, and that later changes removed, revoked or replaced. If they are too many,
+// as when all keys were renewed, it leaves out those that were only replaced.
+func (p *Plan) EndedBy(later []*Change) [][]byte {
+	var removed, replaced [][]byte
+	note := func(present []byte, revoked bool, next []byte) {
+		if revoked {
+			removed = append(removed, present)
+		} else if len(next) > 0 && !bytes.Equal(next, present) {
+			replaced = append(replaced, present)
+		}
+	}
+	for _, c := range later {
+		edit, _ := c.Edit() // A damaged one ends no key.
+		for _, a := range edit.GetAccess() {
+			if len(a.Key) == keys.PublicSize && p.roleOf([keys.PublicSize]byte(a.Key)) != noAccess {
+				note(a.Key, a.Role == noAccess, nil)
+			}
+		}
+		for _, e := range edit.GetSwitches() {
+			if id, known := p.Named(e.Name); known && !p.Switch(id).Revoked {
+				note(p.SwitchKey(id, p.Switch(id).Generation).Public().Bytes(), e.Revoke, e.Key)
+			}
+		}
+		for _, e := range edit.GetGrants() {
+			if g := p.GrantNamed(e.Name); g != nil && !g.Revoked {
+				note(g.Key(g.Generation).Public().Bytes(), e.Revoked, e.Key)
+			}
+		}
+	}
+	if len(removed)+len(replaced) <= maxRevoked {
+		removed = append(removed, replaced...)
+	}
+	slices.SortFunc(removed, bytes.Compare)
+	removed = slices.CompactFunc(removed, bytes.Equal)
+	return removed[:min(len(removed), maxRevoked)]
+}
+
+// revoke ends some keys in a plan that nobody else holds yet. The last reader stays, or nobody could submit the next change.
+func (p *Plan) revoke(ended [][]byte) error {
+	edit := new(pb.PlanEdit)
+	readers := len(slices.DeleteFunc(slices.Clone(p.access), func(a Access) bool { return a.Role != Reader }))
+	for _, raw := range ended {
+		if len(raw) != keys.PublicSize {
+			return fmt.Errorf("a revoked key has %d bytes", len(raw))
+		}
+		key := [keys.PublicSize]byte(raw)
+		if role := p.roleOf(key); role == OnCall || role == Reader && readers > 1 {
+			if edit.Access = append(edit.Access, &pb.PlanAccess{Key: raw}); role == Reader {
+				readers--
+			}
+		}
+		if id, works := p.WithKey(key); works {
+			s := p.Switch(id)
+			edit.Switches = append(edit.Switches, &pb.PlanSwitchEdit{Name: s.Name, Region: s.Region, Role: string(s.Role), Position: wirePosition(s.Position), Revoke: true})
+		}
+		if g := p.GrantWithKey(key); g != nil {
+			wire := g.Wire()
+			wire.Revoked, edit.Grants = true, append(edit.Grants, wire)
+		}
+	}
+	if edit.SizeVT() == 0 {
+		return nil
+	}
+	return cmp.Or(p.editAccess(edit), p.editSwitches(edit), p.editGrants(edit))
+}
+
+// Whose says which switch or application has had a key, and otherwise gives the key's text as a reader's.
+func (p *Plan) Whose(key [keys.PublicSize]byte) string {
+	if id, known := p.switches.keys[key]; known {
+		return fmt.Sprintf("the switch %q", p.Switch(id).Name)
+	}
+	for _, g := range p.grants {
+		if g.Key(g.Generation).Public().Array() == key {
+			return fmt.Sprintf("the application %q", g.Name)
+		}
+	}
+	return "the reader's or on-call key " + Access{Key: key}.KeyText()
+}
