@@ -28,13 +28,9 @@ import (
 // recoveryTimeout bounds a request, which may carry the whole view.
 const recoveryTimeout = 10 * time.Minute
 
-// maxSettling bounds the wait for a controller's last vote, which is otherwise the promised latency.
-const maxSettling = 5 * time.Second
+var errNoNeed = errors.New("it is in touch with a quorum, so the cluster needs no recovery, and any order for it is void")
 
-var (
-	errNoNeed      = errors.New("it is in touch with a quorum, so the cluster needs no recovery, and any order for it is void")
-	errStillVoting = errors.New("it is still voting")
-)
+var errBusy = errors.New("it is busy with another step of a recovery")
 
 // chore ends a run, so that its work can be done on the data folder.
 type chore struct {
@@ -46,12 +42,17 @@ type chore struct {
 
 func (c chore) Error() string { return c.what }
 
-// maxDesks is how many keys may each have a step under way, which may hold a copy of the view. So no one key keeps a desk out.
-const maxDesks = 2
+// maxViews is how many desks may be sending the view of an order at once. They have shown it to be in force.
+const maxViews = 2
 
 // chores outlives the runs of one process.
 type chores struct {
 	due chan chore
+	// views has a token for each view that is arriving, or waits for its chore.
+	views chan struct{}
+	// inspecting is held while the folder is read, which takes a copy of the view. Nobody waits for a reader meanwhile.
+	inspecting sync.Mutex
+	exhibit    exhibit
 	// seal is held from a look at the folder's seal until the change that rests on it.
 	seal sync.Mutex
 	mu   sync.Mutex
@@ -62,14 +63,14 @@ type chores struct {
 }
 
 func newChores() *chores {
-	return &chores{due: make(chan chore, maxDesks), busy: map[transport.Key]bool{}, failed: map[transport.Key]error{}}
+	return &chores{due: make(chan chore), views: make(chan struct{}, maxViews), busy: map[transport.Key]bool{}, failed: map[transport.Key]error{}}
 }
 
 // begin reports whether a key may take a step, and returns the error of its last chore.
 func (c *chores) begin(key transport.Key) (ok bool, failed error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.busy[key] || len(c.busy) == maxDesks {
+	if c.busy[key] {
 		return false, nil
 	}
 	c.busy[key] = true
@@ -130,7 +131,7 @@ func (c *controller) recoveryHandler() (string, http.Handler) {
 }
 
 // recoveryStep serves a step, which answers, refuses or returns a chore. The desk then asks again.
-func (c *controller) recoveryStep(step func(io.Writer, io.Reader) error) http.Handler {
+func (c *controller) recoveryStep(step func(http.ResponseWriter, io.Reader) error) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		key, err := transport.PeerKey(*r.TLS)
 		if err != nil || !c.ring.Plan().MayRead(key) {
@@ -139,7 +140,7 @@ func (c *controller) recoveryStep(step func(io.Writer, io.Reader) error) http.Ha
 		}
 		ok, err := c.chores.begin(key)
 		if !ok {
-			http.Error(w, "it is busy with another step of a recovery", rescue.StatusAgain)
+			http.Error(w, errBusy.Error(), rescue.StatusAgain)
 			return
 		}
 		deadline, control := time.Now().Add(recoveryTimeout), http.NewResponseController(w)
@@ -151,33 +152,14 @@ func (c *controller) recoveryStep(step func(io.Writer, io.Reader) error) http.Ha
 			http.Error(w, "it is about to "+due.what, rescue.StatusAgain)
 			_ = control.Flush() // The chore ends the connection, and is due whether or not the desk hears of it.
 			due.by = key
-			c.chores.due <- due
+			go func() { c.chores.due <- due }() // This run or the next takes it.
 			return
 		}
-		if c.chores.end(key, nil); errors.Is(err, errStillVoting) {
+		if c.chores.end(key, nil); errors.Is(err, errBusy) {
 			http.Error(w, err.Error(), rescue.StatusAgain)
 		} else if err != nil {
 			http.Error(w, err.Error(), http.StatusConflict)
 		}
-	})
-}
-
-// giveEvidence answers only once the controller has stopped voting. A leader that has lost its quorum goes on
-// proposing for some seconds, and each vote for that would make the order void.
-func (c *controller) giveEvidence(w io.Writer, _ io.Reader) error {
-	var counter uint64
-	if err := c.reading(func(held snapshot.Snapshot) error {
-		counter = held.Memory.GetCounter()
-		return nil
-	}); err != nil {
-		return err
-	}
-	time.Sleep(min(c.ring.Plan().Head().Latency, maxSettling))
-	return c.reading(func(held snapshot.Snapshot) error {
-		if held.Memory.GetCounter() != counter {
-			return errStillVoting
-		}
-		return held.Write(w)
 	})
 }
 
@@ -190,6 +172,8 @@ func (c *controller) reading(use func(snapshot.Snapshot) error) error {
 }
 
 func (c *controller) inspect(use func(snapshot.Snapshot) error) error {
+	c.chores.inspecting.Lock()
+	defer c.chores.inspecting.Unlock()
 	defer runtime.GC() // The collector does not count the copy, and would let many pile up.
 	held, err := c.folder().Inspect()
 	if err != nil {
@@ -199,8 +183,8 @@ func (c *controller) inspect(use func(snapshot.Snapshot) error) error {
 }
 
 // withOrder passes on the order that starts a request, once that is shown to be signed.
-func (c *controller) withOrder(step func(io.Writer, *rescue.Order, io.Reader) error) func(io.Writer, io.Reader) error {
-	return func(w io.Writer, r io.Reader) error {
+func (c *controller) withOrder(step func(io.Writer, *rescue.Order, io.Reader) error) func(http.ResponseWriter, io.Reader) error {
+	return func(w http.ResponseWriter, r io.Reader) error {
 		order, err := rescue.ReadOrder(r, c.lineage.Load())
 		if err != nil {
 			return err
@@ -210,8 +194,8 @@ func (c *controller) withOrder(step func(io.Writer, *rescue.Order, io.Reader) er
 }
 
 // withAnyOrder is withOrder for an order that the old cluster may have left behind. It passes on the controller's pledge for it, or nil.
-func (c *controller) withAnyOrder(step func(io.Writer, *rescue.Order, *pb.Pledge) error) func(io.Writer, io.Reader) error {
-	return func(w io.Writer, r io.Reader) error {
+func (c *controller) withAnyOrder(step func(io.Writer, *rescue.Order, *pb.Pledge) error) func(http.ResponseWriter, io.Reader) error {
+	return func(w http.ResponseWriter, r io.Reader) error {
 		order, err := rescue.ReadOrder(r, c.lineage.Load())
 		if order == nil {
 			return err
@@ -290,17 +274,28 @@ func (c *controller) enter(_ io.Writer, order *rescue.Order, r io.Reader) error 
 	}
 	var start snapshot.Snapshot
 	err := c.judge(order.MayEnter, fmt.Sprintf("enter recovery %.12s", order.Digest()), func(f rescue.Folder) error { return f.Recover(order, start, true) })
-	if _, due := errors.AsType[chore](err); !due {
+	due, ok := errors.AsType[chore](err)
+	if !ok {
 		return err
 	}
-	source, unread := snapshot.Read(r)
-	if unread == nil {
-		start, unread = order.Start(source)
+	views := c.chores.views
+	select {
+	case views <- struct{}{}:
+	default:
+		return errBusy
 	}
-	if unread != nil {
-		return unread
+	source, err := snapshot.Read(r)
+	if err == nil {
+		start, err = order.Start(source)
 	}
-	return err
+	if err != nil {
+		<-views
+		return err
+	}
+	return chore{what: due.what, work: func() error {
+		defer func() { <-views }()
+		return due.work()
+	}}
 }
 
 // tellIfEntered lets a desk learn that it is too late to withdraw an order, before anyone renounces it.

@@ -82,6 +82,18 @@ func (o *Order) checkAlone(held snapshot.Snapshot) error {
 	return nil
 }
 
+// keepsLockOf reports whether the order goes on from a block as high as any that a controller has voted to commit. Its other votes
+// save nothing, and a lying leader could draw one after each draft.
+func (o *Order) keepsLockOf(held snapshot.Snapshot) bool {
+	signed, err := o.Signed()
+	if err != nil {
+		return false
+	}
+	last, named := signed.RecoveredFrom(o.Lineage.Roster().Epoch)
+	lock, _ := cert.ParseHeader(held.Lock.GetHeader()) // It may have none.
+	return named && !lock.Mark().After(last.Mark()) && !held.Head.Header.Mark().After(last.Mark())
+}
+
 // MaySeal returns why a running controller would refuse to be sealed for a signed order.
 func (o *Order) MaySeal(held snapshot.Snapshot, now time.Time) error {
 	was := o.survivor(held.Member)
@@ -90,7 +102,9 @@ func (o *Order) MaySeal(held snapshot.Snapshot, now time.Time) error {
 		return ErrEntered
 	case o.PledgeIn(held).GetStance() != pb.Stance_STANCE_UNSPECIFIED:
 		return errWithdrawn
-	case !was.GetRunning() || was.Incarnation != held.Memory.GetIncarnation() || was.Counter != held.Memory.GetCounter() || held.Memory.GetLost() != "":
+	case !was.GetRunning() || was.Incarnation != held.Memory.GetIncarnation() || was.Counter > held.Memory.GetCounter() || held.Memory.GetLost() != "":
+		return ErrVotedSince
+	case was.Counter < held.Memory.GetCounter() && !o.keepsLockOf(held):
 		return ErrVotedSince
 	case o.overtaken(held):
 		return errLaterOrder

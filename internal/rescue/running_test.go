@@ -69,7 +69,7 @@ func TestNobodyEntersAnOrderUntilEverySurvivorHasPromised(t *testing.T) {
 	wantError(t, err, "sealed for a signed order")
 	must.Pass(t, store.SavePledges(s.folders[5].Disk, s.folders[5].Dir, nil))
 	s.reach(s.Next(1, 1), prepared, 5)
-	if err := order.MayEnter(s.held(5), now); !errors.Is(err, cert.ErrVoid) {
+	if err := s.consent(order, 5); !errors.Is(err, cert.ErrVoid) {
 		t.Errorf("with its seal lifted: %v", err)
 	}
 }
@@ -77,7 +77,10 @@ func TestNobodyEntersAnOrderUntilEverySurvivorHasPromised(t *testing.T) {
 func TestASurvivorThatHasVotedOnIsNotSealed(t *testing.T) {
 	s := newSite(t)
 	order, _ := s.running()
-	s.reach(s.Next(1, 1), prepared, 4)
+	step := s.Next(1, 1)
+	s.reach(step, prepared, 4) // A lying leader can always bring that about.
+	must.Pass(t, order.MaySeal(s.held(4), now))
+	s.reach(step, locked, 4)
 	if err := order.MaySeal(s.held(4), now); !errors.Is(err, ErrVotedSince) {
 		t.Error(err)
 	}

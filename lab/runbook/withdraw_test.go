@@ -88,21 +88,13 @@ func TestASealIsLiftedAfterTheOldClusterHasChangedItsMembers(t *testing.T) {
 	s.AwaitReady("c4")
 }
 
-func TestAStalledReaderHoldsUpNoRecovery(t *testing.T) {
-	s := startSite(t, 4)
-	s.run("cairnctl keygen reader other other")
-	s.change("--add other/other.pub")
-	s.AwaitSaved()
-	s.CheckSaved("c3")
-	s.kill("c1", "c2")
-	s.awaitStale("c3", "c4")
-
+// stall has a reader begin a step at c3 again and again, and send no more.
+func (s *site) stall(reader string) {
 	m := s.Plan.Roster().Named("c3")
-	other := must.Get(config.ReadKey[keys.Reader](filepath.Join(s.Dir, "other/key")))
+	other := must.Get(config.ReadKey[keys.Reader](filepath.Join(s.Dir, reader, "key")))
 	server := remote.Controller(transport.NewIdentity(other), transport.TCP{}.Dial, m)
-	defer server.Close()
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
+	s.t.Cleanup(server.Close)
+	ctx := s.t.Context()
 	post := func(path string, body io.Reader) int {
 		response, err := server.Plain.Do(must.Get(http.NewRequestWithContext(ctx, http.MethodPost, remote.URL(m)+path, body)))
 		if err != nil {
@@ -127,7 +119,23 @@ func TestAStalledReaderHoldsUpNoRecovery(t *testing.T) {
 		}
 		return nil
 	})
+}
 
+func TestAStalledReaderHoldsUpNoRecovery(t *testing.T) {
+	s := startSite(t, 4)
+	others := []string{"one", "two", "three"}
+	for _, name := range others {
+		s.run("cairnctl keygen reader " + name + " " + name)
+		s.change("--add " + name + "/" + name + ".pub")
+	}
+	s.AwaitSaved()
+	s.CheckSaved("c3")
+	s.kill("c1", "c2")
+	s.awaitStale("c3", "c4")
+
+	for _, name := range others {
+		s.stall(name)
+	}
 	s.run("cairnctl recover draft recovery --timeout 30s --remove c1,c2" + s.keygens("c5", "c6"))
 	s.signOrder("recovery")
 	s.install("recovery", "c5", "c6")

@@ -142,7 +142,7 @@ func (l *Lineage) Spares(final Header) error {
 }
 
 // Binds returns ErrVoid if a controller must not go on from its own lineage to this longer one. One that an order removes only
-// stops. One that it keeps drops its later versions, and so holds it to all its terms. If its seal was lifted, it may have
+// stops. One that it keeps drops its later versions, and so holds it to all its terms. If its seal was lifted by hand, it may have
 // helped to save a version that it has not seen final.
 func (l *Lineage) Binds(own *Lineage, self ident.Member, memory *pb.Memory, head Header) error {
 	for i := len(own.epochs); i < len(l.epochs); i++ {
@@ -155,7 +155,7 @@ func (l *Lineage) Binds(own *Lineage, self ident.Member, memory *pb.Memory, head
 			return err
 		}
 		for _, sealed := range e.terms().GetSurvivors() {
-			if ident.Member(sealed.Member) == self && sealed.Incarnation == memory.GetIncarnation() && sealed.Counter < memory.GetCounter() {
+			if ident.Member(sealed.Member) == self && !sealed.Running && sealed.Incarnation == memory.GetIncarnation() && sealed.Counter < memory.GetCounter() {
 				return fmt.Errorf("%w: epoch %d rests on this controller's seal, which has been lifted", ErrVoid, e.roster.Epoch)
 			}
 		}
