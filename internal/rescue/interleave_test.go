@@ -14,7 +14,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/storage/store"
 	"github.com/cairn-sdn/cairn/lab/kit/memfs"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
-	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 var (
@@ -97,18 +96,16 @@ func (m *muddle) draft() {
 
 // save lets the old epoch go on, if a quorum may vote in it.
 func (m *muddle) save() {
-	voters := map[ident.Member]*pb.Memory{}
-	for id := range m.folders {
+	var voters []ident.Member
+	for _, id := range slices.Sorted(maps.Keys(m.folders)) {
 		if held := m.held(id); id != faulty && held.Seal == "" && held.Memory.Lost == "" && held.Lineage.Roster().Epoch == 1 {
-			voters[id] = &pb.Memory{Incarnation: held.Memory.Incarnation, Counter: held.Memory.Counter + 1}
+			voters = append(voters, id)
 		}
 	}
 	if len(voters)+1 < m.Lineage.Roster().Quorum() {
 		return
 	}
-	for id, memory := range voters {
-		m.store(id, &pb.Record{Kind: &pb.Record_Memory{Memory: memory}})
-	}
+	m.reach(m.Next(1, 1), committed, voters...)
 	for _, a := range m.attempts {
 		a.overtaken = true
 	}

@@ -6,6 +6,10 @@
 
 **Cause.** A leader with no quorum goes on proposing until its window is full, which took 2.5 s, and the survivors vote for each block. They call themselves stale, and so give evidence, after half a second.
 
-**Fix.** A controller reads its folder twice, the promised latency apart, and gives its evidence only if it has not voted in between. The desk asks again until then. A lying leader can still spread its proposals out, and void one draft with each; the recovery by hand seals first, and is not open to that.
+**First fix.** A controller read its folder twice, the promised latency apart, and gave its evidence only if it had not voted in between. A lying leader could still spread its proposals out, and void one draft with each.
 
-**Test.** `TestADraftHoldsIfTheLeaderSurvives`.
+**Fix.** A survivor promises as long as the order keeps its lock, whatever else it has voted for. A block is saved only by votes to commit, and each of those takes a lock, so the evidence is as good as if it were given at the seal. The wait is gone.
+
+**What is left.** A liar that makes up the survivors' quorum can have them save a block after each draft. That does make the order void. The recovery by hand seals first, and is not open to it.
+
+**Tests.** `TestADraftHoldsIfTheLeaderSurvives` and `TestASurvivorThatHasVotedOnIsNotSealed`.

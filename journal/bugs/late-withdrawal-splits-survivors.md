@@ -12,10 +12,8 @@ Two more withdrawals left a controller sealed, and halted, until somebody went t
 
 **Cause.** Each survivor judged a withdrawal alone, and by its votes and lineage rather than by its seal.
 
-**Fix.** The desk first asks every survivor whether it has entered, without showing the withdrawal. It goes on only if none has, and, once all have promised, only if all answer. `--force` overrules that, so a liar or a dead survivor has no veto.
-A controller that is sealed for the very order always lets it be withdrawn, unless it has entered it.
+**First fix.** The desk asked every survivor whether it had entered, and went on only if none had. That bound nobody, so a [race](withdrawal-races-apply.md) or an [older copy of the folder](signers-copy-withdraws-entered-order.md) still split them.
 
-**What is left.** The question is the desk's care, and no rule of the controllers: a signer who also has a reader's key can still withdraw at only some survivors. So can a desk that races another's `apply`.
-If both epochs then certify, a witness of the old one halts the new, or makes it page. A rule would need signed answers from every survivor, and would give each a veto on the old cluster's return.
+**Fix.** A seal is lifted only by [the survivors' signed renunciations](../deciding-an-order.md).
 
 **Tests.** `TestAnOrderThatOneSurvivorHasEnteredIsWithdrawnAtNone`, `TestASealIsLiftedAfterTheOldClusterHasChangedItsMembers` and `TestAWithdrawalThatWasCutShortIsFinished`.

@@ -221,7 +221,7 @@ func (n *nemesis) recover(lost []*seat) {
 		edits += fmt.Sprintf(" --add t/%s/%[1]s.pub", s.name)
 	}
 	began := now()
-	n.await(func() error { return n.try("cairnctl recover draft %s %s", order, edits) })
+	n.await(func() error { return n.try("cairnctl recover draft --mirror= %s %s", order, edits) })
 	n.sign("recover", order)
 	for _, s := range lost {
 		n.must(n.try("cairnctl join t/%s t/plan %s/trust", s.name, order))

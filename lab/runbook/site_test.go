@@ -73,7 +73,7 @@ func (s *site) must(err error) {
 }
 
 func (s *site) command(line string) *exec.Cmd {
-	words := strings.Fields(line)
+	words := strings.Fields(strings.Replace(line, "recover draft", "recover draft --mirror=", 1)) // The default mirror is not the test's.
 	cmd := exec.Command(filepath.Join(s.programs, words[0]), words[1:]...)
 	cmd.Dir = s.Dir
 	return cmd

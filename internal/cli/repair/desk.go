@@ -20,6 +20,9 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 )
 
+// mirrorPatience bounds the wait for a mirror, which answers from memory.
+const mirrorPatience = 10 * time.Second
+
 // caller is a command that may call running controllers.
 type caller struct {
 	configPath func() string
@@ -53,7 +56,7 @@ func (c caller) collect(found *rescue.Evidence, recovery string, lost []string) 
 
 // askMirror adds a mirror's newest certificate.
 func (c caller) askMirror(found *rescue.Evidence, reader *config.Client, address string) error {
-	ctx, cancel := context.WithTimeout(c.cmd.Context(), *c.timeout)
+	ctx, cancel := context.WithTimeout(c.cmd.Context(), min(*c.timeout, mirrorPatience))
 	defer cancel()
 	server := remote.Mirror(address, reader.Lineage.Cluster(), reader.Key)
 	defer server.Close()

@@ -41,7 +41,7 @@ controller in reach are asked for their newest certificates.`,
 	until := cmd.Flags().Time("loss-until", time.Time{}, []string{time.RFC3339}, "with --accept-loss, give up versions dated up to this `TIME`, such as 2027-01-31T12:00:00Z (default now)")
 	life := cmd.Flags().Duration("expires", 24*time.Hour, "how long the order may wait to be signed and applied")
 	rivals := cmd.Flags().StringArray("supersede", nil, "the trust `FILE` of a rival history, whose followers are to cross to this order (may be repeated)")
-	mirrors := cmd.Flags().StringArray("mirror", []string{config.DefaultMirrorAddress}, "the `ADDRESS` or URL of a mirror that must answer; the default one need not (may be repeated)")
+	mirrors := cmd.Flags().StringArray("mirror", []string{config.DefaultMirrorAddress}, "the `ADDRESS` or URL of a mirror that must answer, or \"\" for none; the default one need not answer (may be repeated)")
 	call := calling(cmd, configPath)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		dir, out := args[0], cmd.OutOrStdout()
@@ -80,7 +80,7 @@ controller in reach are asked for their newest certificates.`,
 				return err
 			}
 		}
-		for _, address := range *mirrors {
+		for _, address := range slices.DeleteFunc(*mirrors, func(address string) bool { return address == "" }) {
 			err := noReader
 			if err == nil {
 				err = call.askMirror(found, reader, address)

@@ -31,7 +31,7 @@ func expect(t *testing.T, line, want string) {
 	root.AddCommand(Commands(func() string { return config.ClientFile })...)
 	var out bytes.Buffer
 	root.SetOut(&out)
-	root.SetArgs(strings.Fields(line))
+	root.SetArgs(strings.Fields(strings.Replace(line, "recover draft", "recover draft --mirror=", 1))) // The default mirror is not the test's.
 	err := root.Execute()
 	want, fails := strings.CutPrefix(want, "!")
 	if fails != (err != nil) || fails && !strings.Contains(err.Error(), want) || !fails && !strings.Contains(out.String(), want) {
