@@ -58,7 +58,7 @@ A second archive filled 96 versions of the first's, of which no controller had a
 ## What is left
 
 - If the start of a gap is lost everywhere, the archive cannot use the later blocks of that gap either, since it has no view to replay them on. Controllers go on keeping those for it, within their limit. Another archive's view could be fetched by pieces.
-- Controllers pass on blocks, and not the separate series of plan changes.
+- Controllers passed on blocks, and not the separate series of plan changes. That [lost history](bugs/plan-history-lost-with-disks.md), and is fixed.
 - The archive's log and the kept blocks are still two framings. The archive's has an index of links and groups versions, and stored archives would need its reader for ever, so one framing would delete little.
 - The keeper runs on a fake clock in its own tests, and not in the simulator. It decides nothing about the log.
 

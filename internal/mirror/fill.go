@@ -89,12 +89,15 @@ func (f *filler) pass(ctx context.Context, gaps archive.Gaps) (gained bool) {
 			try(gap, func() (bool, error) { return f.patch(ctx, gap) })
 		}
 	}
-	for _, gap := range gaps.Blocks {
-		if !gained {
+	if !gained {
+		for _, gap := range gaps.Blocks {
 			changes(gap)
 		}
-	}
-	if !gained {
+		for _, r := range gaps.Recoveries {
+			if r.Folded.Last > 0 {
+				changes(r.Folded)
+			}
+		}
 		for _, gap := range gaps.Blocks.Minus(gaps.Loose) {
 			try(looseIn(gap), func() (bool, error) { return f.keepLoose(ctx, gap) })
 		}
@@ -211,7 +214,9 @@ func (f *filler) cross(ctx context.Context, r backfill.Recovery) (gained bool, e
 			return false, err
 		}
 	}
-	step.To.View = step.To.View.At(r.Kept, step.To.View.Time())
+	if step.To.View, err = durable.UnderNewestRoster(step.To.View.At(r.Kept, step.To.View.Time()), f.lineage.Until(r.Anchor.Epoch-1)); err != nil {
+		return false, err
+	}
 	if step.To = step.To.Enter(f.lineage.Until(r.Anchor.Epoch)); step.To.Header != r.Anchor {
 		return false, fmt.Errorf("the view that epoch %d was recovered from is not the archive's", r.Anchor.Epoch)
 	}
@@ -233,7 +238,7 @@ func (f *filler) keepChanges(ctx context.Context, gap backfill.Span) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(patch.KeepChanges(changes), patch.Close())
+	return errors.Join(patch.KeepChanges(f.lineage, changes), patch.Close())
 }
 
 // mend makes a damaged view again, from an earlier one or the founding plan.

@@ -30,5 +30,5 @@ All fail without the fix. On real controllers, three runs of each of the three r
 **What went wrong on the way.** With two recoveries the mirror served the second's version for the first's, and the client caught it as a lie. A snapshot that is loaded moves on to the newest epoch in its lineage
 if it can. The archive now saves each view with the lineage of that view's own epoch.
 
-**What is left.** If the mirror lacks a folded block and no controller has it, as after the loss of every disk, the mirror leaps, and `history` names the gap. A change of the plan in such a block is then not fetched:
-controllers keep changes apart only once they have a certificate.
+**What is left.** If the mirror lacks a folded block and no controller has it, as after the loss of every disk, the mirror leaps, and `history` names the gap. A change of the plan in such a block was then not fetched:
+see [folded-change-has-no-history](folded-change-has-no-history.md).

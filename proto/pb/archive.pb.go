@@ -23,10 +23,14 @@ const (
 
 // KeptMessage passes between those who keep old blocks: controllers and archives.
 type KeptMessage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Claims        []*ArchiveClaim        `protobuf:"bytes,1,rep,name=claims,proto3" json:"claims,omitempty"`
-	Request       *CatchupRequest        `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
-	Reply         *CatchupReply          `protobuf:"bytes,3,opt,name=reply,proto3" json:"reply,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Claims  []*ArchiveClaim        `protobuf:"bytes,1,rep,name=claims,proto3" json:"claims,omitempty"`
+	Request *CatchupRequest        `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	Reply   *CatchupReply          `protobuf:"bytes,3,opt,name=reply,proto3" json:"reply,omitempty"`
+	// From a controller: a hash of the places of the changes of the plan that it keeps.
+	ChangesHash []byte `protobuf:"bytes,4,opt,name=changes_hash,json=changesHash,proto3" json:"changes_hash,omitempty"`
+	// Some of those places, if the receiver's hash differs.
+	Changes       []*BlockPlace `protobuf:"bytes,5,rep,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -82,6 +86,73 @@ func (x *KeptMessage) GetReply() *CatchupReply {
 	return nil
 }
 
+func (x *KeptMessage) GetChangesHash() []byte {
+	if x != nil {
+		return x.ChangesHash
+	}
+	return nil
+}
+
+func (x *KeptMessage) GetChanges() []*BlockPlace {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+// BlockPlace is a block's place in the log.
+type BlockPlace struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Height        uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BlockPlace) Reset() {
+	*x = BlockPlace{}
+	mi := &file_cairn_v1_archive_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BlockPlace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BlockPlace) ProtoMessage() {}
+
+func (x *BlockPlace) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_archive_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BlockPlace.ProtoReflect.Descriptor instead.
+func (*BlockPlace) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_archive_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *BlockPlace) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *BlockPlace) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
 // ArchiveClaim is an archive's word on which blocks the controllers should keep for it.
 type ArchiveClaim struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -103,7 +174,7 @@ type ArchiveClaim struct {
 
 func (x *ArchiveClaim) Reset() {
 	*x = ArchiveClaim{}
-	mi := &file_cairn_v1_archive_proto_msgTypes[1]
+	mi := &file_cairn_v1_archive_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -115,7 +186,7 @@ func (x *ArchiveClaim) String() string {
 func (*ArchiveClaim) ProtoMessage() {}
 
 func (x *ArchiveClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_archive_proto_msgTypes[1]
+	mi := &file_cairn_v1_archive_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -128,7 +199,7 @@ func (x *ArchiveClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveClaim.ProtoReflect.Descriptor instead.
 func (*ArchiveClaim) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_archive_proto_rawDescGZIP(), []int{1}
+	return file_cairn_v1_archive_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ArchiveClaim) GetKey() []byte {
@@ -192,7 +263,7 @@ type BlockSpan struct {
 
 func (x *BlockSpan) Reset() {
 	*x = BlockSpan{}
-	mi := &file_cairn_v1_archive_proto_msgTypes[2]
+	mi := &file_cairn_v1_archive_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -204,7 +275,7 @@ func (x *BlockSpan) String() string {
 func (*BlockSpan) ProtoMessage() {}
 
 func (x *BlockSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_archive_proto_msgTypes[2]
+	mi := &file_cairn_v1_archive_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -217,7 +288,7 @@ func (x *BlockSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockSpan.ProtoReflect.Descriptor instead.
 func (*BlockSpan) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_archive_proto_rawDescGZIP(), []int{2}
+	return file_cairn_v1_archive_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BlockSpan) GetEpoch() uint64 {
@@ -252,7 +323,7 @@ type KeptIndex struct {
 
 func (x *KeptIndex) Reset() {
 	*x = KeptIndex{}
-	mi := &file_cairn_v1_archive_proto_msgTypes[3]
+	mi := &file_cairn_v1_archive_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -264,7 +335,7 @@ func (x *KeptIndex) String() string {
 func (*KeptIndex) ProtoMessage() {}
 
 func (x *KeptIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_archive_proto_msgTypes[3]
+	mi := &file_cairn_v1_archive_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -277,7 +348,7 @@ func (x *KeptIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptIndex.ProtoReflect.Descriptor instead.
 func (*KeptIndex) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_archive_proto_rawDescGZIP(), []int{3}
+	return file_cairn_v1_archive_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *KeptIndex) GetFiles() []*KeptFile {
@@ -305,7 +376,7 @@ type KeptFile struct {
 
 func (x *KeptFile) Reset() {
 	*x = KeptFile{}
-	mi := &file_cairn_v1_archive_proto_msgTypes[4]
+	mi := &file_cairn_v1_archive_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -317,7 +388,7 @@ func (x *KeptFile) String() string {
 func (*KeptFile) ProtoMessage() {}
 
 func (x *KeptFile) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_archive_proto_msgTypes[4]
+	mi := &file_cairn_v1_archive_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -330,7 +401,7 @@ func (x *KeptFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptFile.ProtoReflect.Descriptor instead.
 func (*KeptFile) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_archive_proto_rawDescGZIP(), []int{4}
+	return file_cairn_v1_archive_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *KeptFile) GetName() string {
@@ -351,11 +422,17 @@ var File_cairn_v1_archive_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x16cairn/v1/archive.proto\x12\bcairn.v1\x1a\x16cairn/v1/catchup.proto\"\x9f\x01\n" +
+	"\x16cairn/v1/archive.proto\x12\bcairn.v1\x1a\x16cairn/v1/catchup.proto\"\xf2\x01\n" +
 	"\vKeptMessage\x12.\n" +
 	"\x06claims\x18\x01 \x03(\v2\x16.cairn.v1.ArchiveClaimR\x06claims\x122\n" +
 	"\arequest\x18\x02 \x01(\v2\x18.cairn.v1.CatchupRequestR\arequest\x12,\n" +
-	"\x05reply\x18\x03 \x01(\v2\x16.cairn.v1.CatchupReplyR\x05reply\"\xc3\x01\n" +
+	"\x05reply\x18\x03 \x01(\v2\x16.cairn.v1.CatchupReplyR\x05reply\x12!\n" +
+	"\fchanges_hash\x18\x04 \x01(\fR\vchangesHash\x12.\n" +
+	"\achanges\x18\x05 \x03(\v2\x14.cairn.v1.BlockPlaceR\achanges\":\n" +
+	"\n" +
+	"BlockPlace\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\"\xc3\x01\n" +
 	"\fArchiveClaim\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x14\n" +
@@ -389,30 +466,32 @@ func file_cairn_v1_archive_proto_rawDescGZIP() []byte {
 	return file_cairn_v1_archive_proto_rawDescData
 }
 
-var file_cairn_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_cairn_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_cairn_v1_archive_proto_goTypes = []any{
 	(*KeptMessage)(nil),    // 0: cairn.v1.KeptMessage
-	(*ArchiveClaim)(nil),   // 1: cairn.v1.ArchiveClaim
-	(*BlockSpan)(nil),      // 2: cairn.v1.BlockSpan
-	(*KeptIndex)(nil),      // 3: cairn.v1.KeptIndex
-	(*KeptFile)(nil),       // 4: cairn.v1.KeptFile
-	(*CatchupRequest)(nil), // 5: cairn.v1.CatchupRequest
-	(*CatchupReply)(nil),   // 6: cairn.v1.CatchupReply
+	(*BlockPlace)(nil),     // 1: cairn.v1.BlockPlace
+	(*ArchiveClaim)(nil),   // 2: cairn.v1.ArchiveClaim
+	(*BlockSpan)(nil),      // 3: cairn.v1.BlockSpan
+	(*KeptIndex)(nil),      // 4: cairn.v1.KeptIndex
+	(*KeptFile)(nil),       // 5: cairn.v1.KeptFile
+	(*CatchupRequest)(nil), // 6: cairn.v1.CatchupRequest
+	(*CatchupReply)(nil),   // 7: cairn.v1.CatchupReply
 }
 var file_cairn_v1_archive_proto_depIdxs = []int32{
-	1, // 0: cairn.v1.KeptMessage.claims:type_name -> cairn.v1.ArchiveClaim
-	5, // 1: cairn.v1.KeptMessage.request:type_name -> cairn.v1.CatchupRequest
-	6, // 2: cairn.v1.KeptMessage.reply:type_name -> cairn.v1.CatchupReply
-	2, // 3: cairn.v1.ArchiveClaim.gaps:type_name -> cairn.v1.BlockSpan
-	4, // 4: cairn.v1.KeptIndex.files:type_name -> cairn.v1.KeptFile
-	1, // 5: cairn.v1.KeptIndex.claims:type_name -> cairn.v1.ArchiveClaim
-	0, // 6: cairn.v1.ArchiveService.Exchange:input_type -> cairn.v1.KeptMessage
-	0, // 7: cairn.v1.ArchiveService.Exchange:output_type -> cairn.v1.KeptMessage
-	7, // [7:8] is the sub-list for method output_type
-	6, // [6:7] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	2, // 0: cairn.v1.KeptMessage.claims:type_name -> cairn.v1.ArchiveClaim
+	6, // 1: cairn.v1.KeptMessage.request:type_name -> cairn.v1.CatchupRequest
+	7, // 2: cairn.v1.KeptMessage.reply:type_name -> cairn.v1.CatchupReply
+	1, // 3: cairn.v1.KeptMessage.changes:type_name -> cairn.v1.BlockPlace
+	3, // 4: cairn.v1.ArchiveClaim.gaps:type_name -> cairn.v1.BlockSpan
+	5, // 5: cairn.v1.KeptIndex.files:type_name -> cairn.v1.KeptFile
+	2, // 6: cairn.v1.KeptIndex.claims:type_name -> cairn.v1.ArchiveClaim
+	0, // 7: cairn.v1.ArchiveService.Exchange:input_type -> cairn.v1.KeptMessage
+	0, // 8: cairn.v1.ArchiveService.Exchange:output_type -> cairn.v1.KeptMessage
+	8, // [8:9] is the sub-list for method output_type
+	7, // [7:8] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_archive_proto_init() }
@@ -427,7 +506,7 @@ func file_cairn_v1_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_archive_proto_rawDesc), len(file_cairn_v1_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

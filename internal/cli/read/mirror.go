@@ -26,6 +26,9 @@ func (a app) mirrored(cmd *cobra.Command, run func(call) (report, error)) *cobra
 func flowsFlag(cmd *cobra.Command) *bool { return cmd.Flags().Bool("flows", false, "show flows too") }
 
 func linkName(l *client.Link) string {
+	if l.GetB() == "" {
+		return fmt.Sprintf("%s port %s", l.GetA(), l.GetAPort())
+	}
 	return fmt.Sprintf("%s port %s to %s port %s", l.GetA(), l.GetAPort(), l.GetB(), l.GetBPort())
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/query/backfill"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -26,13 +27,15 @@ type retry struct {
 // fill fetches the blocks that the log lacks, newest gap first, until ctx ends or the disk fails.
 func (k *Keeper) fill(ctx context.Context) error {
 	fetcher, retries := backfill.Fetcher{Skip: true, Caught: k.Offence}, map[backfill.Span]retry{}
+	var lineage *cert.Lineage
 	for rest := lookEvery; elapsed.Pause(ctx, rest); {
-		lineage := k.Ring.Lineage()
-		history := backfill.Extents(lineage)
-		for _, r := range backfill.Recoveries(lineage) {
-			history = backfill.Union(append(history, r.Folded)...)
+		if now := k.Ring.Lineage(); now != lineage {
+			lineage = now
+			if err := k.keepOrderedChanges(ctx, lineage); err != nil {
+				return err
+			}
 		}
-		newest, forArchives := k.Blocks.Missing(history)
+		newest, forArchives := k.Blocks.Missing(backfill.History(lineage))
 		earlier, run := retries, (*pb.CertifiedRun)(nil)
 		retries = map[backfill.Span]retry{}
 		for _, gap := range slices.Backward(slices.Concat(forArchives, newest.Minus(forArchives))) {

@@ -5,7 +5,7 @@
 // an equal share of the room, so nobody can make a controller drop what another lacks within that.
 //
 // A keeper also fills the gaps in its own blocks, from its peers and from the archives. That is how one archive's
-// blocks reach another. None of this passes through the replica, and no commit waits for it.
+// blocks reach another. It copies the changes of the plan that any peer has, so they outlast every disk. None of this passes through the replica, and no commit waits for it.
 package keeper
 
 import (
@@ -92,7 +92,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 	return group.Wait()
 }
 
-// review tells the log what to keep, and the peers who the archives are.
+// review tells the log what to keep, and the peers who the archives are and which changes of the plan it has.
 func (k *Keeper) review(ctx context.Context) error {
 	plan, lineage := k.Ring.Plan(), k.Ring.Lineage()
 	var claims []*pb.ArchiveClaim
@@ -123,9 +123,14 @@ func (k *Keeper) review(ctx context.Context) error {
 	if k.report.Store(next); next.Dropped > last.Dropped {
 		k.Log.Error("out of room for blocks that an archive lacks; deleting some", "limit", next.Limit)
 	}
-	for peer := range k.meet(ctx) {
-		if len(claims) > 0 {
-			k.Send(peer, &pb.KeptMessage{Claims: claims})
+	changes, keepsChanges := k.inventory()
+	for peer, l := range k.meet(ctx) {
+		m := &pb.KeptMessage{Claims: claims}
+		if keepsChanges {
+			changes.tell(l, m)
+		}
+		if m.SizeVT() > 0 {
+			k.Send(peer, m)
 		}
 	}
 	return k.Blocks.SetClaims(claims, news)

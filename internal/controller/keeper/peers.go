@@ -45,6 +45,7 @@ func (k *Keeper) meet(ctx context.Context) map[ident.Member]*line {
 			l := newLine(peer.Name)
 			lines[peer.ID], k.lines[peer.ID] = l, l
 			k.serving.Go(func() { k.serve(ctx, peer.ID, l) })
+			k.serving.Go(func() { k.copyChanges(ctx, l, l.source(func(m *pb.KeptMessage) { k.Send(peer.ID, m) })) })
 		}
 	}
 	return lines
@@ -59,6 +60,7 @@ func (k *Keeper) serve(ctx context.Context, peer ident.Member, l *line) {
 		case m = <-l.queue:
 		}
 		began := time.Now()
+		l.hear(m)
 		for _, c := range m.Claims {
 			if _, err := k.take(c, false); errors.Is(err, errFalse) {
 				k.Offence(l.name, err)

@@ -19,7 +19,8 @@
 // after that one, in order of epoch, version and part. They may repeat blocks that the next file has.
 //
 // A NUMBER-VERSION.plan file is a log of one frame, for a change of the plan that the mirror leapt over.
-// Its run has that block, and only the headers of those that lead on to the certificate.
+// Its run has that block, and only the headers of those that lead on to the certificate. For a recovery's version it has such a run for
+// each folded change that was found, and then that version's header. Of several files for one version, the last counts.
 //
 // A NUMBER-VERSION.loose file is a log of blocks in a gap that no view leads to. It lists no links, and counts only where no log has the version.
 //

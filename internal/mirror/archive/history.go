@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/query/backfill"
-	"github.com/cairn-sdn/cairn/internal/replica/catchup"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -29,8 +28,8 @@ func (a *Archive) History(ctx context.Context, p *plan.Plan, l *cert.Lineage, re
 	if err != nil {
 		return nil, err
 	}
-	s := search{archive: a, plan: p, lineage: l, req: req, below: min(cmp.Or(req.Before, end), end), page: new(pb.HistoryResponse)}
-	s.start, s.limit = s.below, int(min(cmp.Or(req.Limit, maxEvents), maxEvents))
+	s := search{archive: a, plan: p, lineage: l, recoveries: backfill.Recoveries(l), req: req, below: min(cmp.Or(req.Before, end), end), page: new(pb.HistoryResponse)}
+	s.files, s.start, s.limit = files, s.below, int(min(cmp.Or(req.Limit, maxEvents), maxEvents))
 	for _, f := range files {
 		if f.kind == planKind && req.Plan {
 			s.changes = append(s.changes, f)
@@ -53,13 +52,17 @@ func (a *Archive) History(ctx context.Context, p *plan.Plan, l *cert.Lineage, re
 
 // search goes back through the archive. It has dealt with every version from below on.
 type search struct {
-	archive *Archive
-	plan    *plan.Plan
-	lineage *cert.Lineage
-	req     *pb.HistoryRequest
-	limit   int
+	archive    *Archive
+	plan       *plan.Plan
+	lineage    *cert.Lineage
+	recoveries []backfill.Recovery
+	req        *pb.HistoryRequest
+	limit      int
 	// changes are the files that hold single changes of the plan, and loose those of blocks with no view, by version. They count only in a gap.
 	changes, loose []file
+	// files is all of them, and wiring is that of the gap in which loose blocks were last searched.
+	files  []file
+	wiring wiring
 
 	start, below uint64
 	page         *pb.HistoryResponse
@@ -101,15 +104,20 @@ func (s *search) skipTo(ctx context.Context, last uint64) error {
 	for n := len(s.changes); n > 0 && s.changes[n-1].version >= last; n = len(s.changes) {
 		change := s.changes[n-1]
 		s.changes = s.changes[:n-1]
+		below := s.below
 		if err := s.search(ctx, change, 0); err != nil || s.page.Next != 0 {
 			return err
+		}
+		// A recovery may have folded in more changes than were found.
+		if s.below < below && slices.ContainsFunc(s.recoveries, func(r backfill.Recovery) bool { return r.Anchor.Height == s.below }) {
+			s.page.Missing = append(s.page.Missing, &pb.VersionRange{First: s.below, Last: s.below})
 		}
 	}
 	if last+1 >= s.below {
 		return nil
 	}
 	var givenUp []backfill.Span
-	for _, r := range backfill.Recoveries(s.lineage) {
+	for _, r := range s.recoveries {
 		// An order that the mirror crossed to may keep more of its own history, which the mirror never saw.
 		givenUp = append(givenUp, backfill.Span{After: max(r.Kept, s.lineage.At(r.Anchor.Epoch).Kept()), Last: r.Anchor.Height - 1})
 	}
@@ -166,24 +174,20 @@ func (s *search) visit(ctx context.Context, r logReader, f frame, loose bool, fi
 
 // changesIn returns the changes in a frame that are searched for. Those of the plan have no link.
 func (s *search) changesIn(r logReader, f frame) (changes []*pb.ArchivedLink, c content, _ error) {
-	tags, err := r.index(f)
-	listed := slices.Contains(tags, portTag(s.req.Switch, s.req.Port))
 	if s.req.Plan {
-		listed = len(tags)%2 == 0 // Links come as pairs of tags, and an odd one out says that the plan stayed the same.
-	}
-	if err != nil || !listed {
-		return nil, c, err
-	}
-	if c, err = r.content(f); !s.req.Plan {
-		return slices.DeleteFunc(c.links, func(change *pb.ArchivedLink) bool {
-			l := change.Link
-			return (l.GetA() != s.req.Switch || l.GetAPort() != s.req.Port) && (l.GetB() != s.req.Switch || l.GetBPort() != s.req.Port)
-		}), c, err
-	}
-	for _, b := range c.blocks {
-		if catchup.ChangesPlan(b.Block) {
+		c, err := r.planContent(f)
+		for _, b := range c.blocks {
 			changes = append(changes, &pb.ArchivedLink{Version: b.header.Version()})
 		}
+		return changes, c, err
 	}
-	return changes, c, err
+	tags, err := r.index(f)
+	if err != nil || !slices.Contains(tags, portTag(s.req.Switch, s.req.Port)) {
+		return nil, c, err
+	}
+	c, err = r.content(f)
+	return slices.DeleteFunc(c.links, func(change *pb.ArchivedLink) bool {
+		l := change.Link
+		return (l.GetA() != s.req.Switch || l.GetAPort() != s.req.Port) && (l.GetB() != s.req.Switch || l.GetBPort() != s.req.Port)
+	}), c, err
 }

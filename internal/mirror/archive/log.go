@@ -193,6 +193,17 @@ func (r logReader) content(f frame) (c content, err error) {
 	return c, nil
 }
 
+// planContent returns only those of a frame's blocks that change the plan.
+func (r logReader) planContent(f frame) (c content, _ error) {
+	tags, err := r.index(f)
+	if err != nil || len(tags)%2 != 0 { // Links come as pairs of tags, and an odd one out says that the plan stayed the same.
+		return c, err
+	}
+	c, err = r.content(f)
+	c.blocks = slices.DeleteFunc(c.blocks, func(b block) bool { return !catchup.ChangesPlan(b.Block) })
+	return c, err
+}
+
 // find returns the first block with that number.
 func (c content) find(version uint64) (block, bool) {
 	i := slices.IndexFunc(c.blocks, func(b block) bool { return b.header.Version() == version })

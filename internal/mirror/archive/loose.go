@@ -8,17 +8,14 @@ import (
 )
 
 // reportsIn is changesIn for loose blocks, which have no index. It returns those with a report on the port, or on the one
-// that the plan now wires it to.
+// that the plan then wired it to.
 func (s *search) reportsIn(r logReader, f frame) (reported []*pb.ArchivedLink, _ content, _ error) {
-	link := &pb.LinkInfo{A: s.req.Switch, APort: s.req.Port, Why: "state unknown"}
-	if sw, named := s.plan.Named(s.req.Switch); named {
-		if id, wired := s.plan.LinkAt(sw, s.req.Port); wired {
-			row := s.plan.LinkRow(s.plan.Link(id))
-			link.A, link.APort, link.B, link.BPort = row.A, row.APort, row.B, row.BPort
-		}
-	}
 	c, err := r.content(f)
 	for _, b := range c.blocks {
+		link, err := s.linkAt(b.header.Version())
+		if err != nil {
+			return nil, c, err
+		}
 		if slices.ContainsFunc(b.Entries, func(raw []byte) bool {
 			e, err := evidence.Parse(raw)
 			return err == nil && e.Report != nil && says(e.Report, link, s.plan) != ""

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/query/backfill"
+	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -81,7 +82,7 @@ func (p *Patch) KeepLoose(run *pb.CertifiedRun) (kept backfill.Span, _ error) {
 // AppendRecovery writes the version that a recovery made, s.To. The step's run, if any, has the blocks that were folded into it.
 func (p *Patch) AppendRecovery(s Step) error {
 	anchor := s.To.Header
-	body := &pb.ArchiveFrame{Runs: []*pb.CertifiedRun{{Blocks: []*pb.Block{{Header: anchor.Bytes()}}, Certificate: cert.Ordered(anchor)}}, Links: s.Links}
+	body := &pb.ArchiveFrame{Runs: []*pb.CertifiedRun{runOf(anchor)}, Links: s.Links}
 	body.Outcomes = outcomesOf(s.Run, s.To.View)
 	if s.Run != nil {
 		body.Runs = slices.Insert(body.Runs, 0, s.Run)
@@ -92,21 +93,71 @@ func (p *Patch) AppendRecovery(s Step) error {
 	return p.fail(p.writeAlone(recoveryKind, anchor.Version(), body))
 }
 
-// KeepChanges saves those changes of the plan in the gap that the archive lacks. Each is a checked run, under
-// its version, of the block that made the change and the headers that prove it.
-func (p *Patch) KeepChanges(changes map[uint64]*pb.CertifiedRun) error {
+// KeepChanges saves those of some checked changes of the plan that the archive lacks.
+func (p *Patch) KeepChanges(l *cert.Lineage, changes []backfill.Change) error {
 	files, err := p.files()
 	if err != nil {
 		return err
 	}
-	for version, run := range changes {
-		if !slices.ContainsFunc(files, func(f file) bool { return f.kind == planKind && f.version == version-1 && p.isSound(f) }) {
-			if err := p.writeAlone(planKind, version, &pb.ArchiveFrame{Runs: []*pb.CertifiedRun{run}}); err != nil {
-				return p.fail(err)
-			}
+	byVersion := map[uint64][]backfill.Change{} // A recovery may have folded several into one.
+	for _, c := range changes {
+		_, version, _ := l.VerifyWork(versions.Proofs(c.Run)[0]) // It has been checked.
+		byVersion[version] = append(byVersion[version], c)
+	}
+	for version, changes := range byVersion {
+		held, err := p.changesOf(files, version)
+		if err != nil {
+			return err
+		}
+		all := slices.Concat(held, changes)
+		slices.SortFunc(all, func(a, b backfill.Change) int { return a.Compare(b.Place) })
+		if all = slices.CompactFunc(all, func(a, b backfill.Change) bool { return a.Place == b.Place }); len(all) == len(held) {
+			continue
+		}
+		body := new(pb.ArchiveFrame)
+		for _, c := range all {
+			body.Runs = append(body.Runs, c.Run)
+		}
+		if version != all[0].Height {
+			body.Runs = append(body.Runs, runOf(l.AnchorOf(l.After(all[0].Epoch).Epoch)))
+		}
+		if err := p.writeAlone(planKind, version, body); err != nil {
+			return p.fail(err)
 		}
 	}
 	return nil
+}
+
+// changesOf returns those in the last file that has a version's changes alone, unless it is damaged.
+func (a *Archive) changesOf(files []file, version uint64) (changes []backfill.Change, err error) {
+	for _, f := range slices.Backward(files) {
+		if f.kind == planKind && f.version == version-1 {
+			err = a.readChanges(f, func(b block) { changes = append(changes, backfill.ChangesIn(b.run)...) })
+			break
+		}
+	}
+	return changes, err
+}
+
+// readChanges calls visit with each sound block of a file that changes the plan.
+func (a *Archive) readChanges(in file, visit func(block)) error {
+	return a.readLog(in, func(r logReader) error {
+		for _, f := range r.frames {
+			c, err := r.planContent(f)
+			if err := unlessDamaged(err); err != nil {
+				return err
+			}
+			for _, b := range c.blocks {
+				visit(b)
+			}
+		}
+		return nil
+	})
+}
+
+// runOf returns the run that stands for a recovery's own version.
+func runOf(anchor cert.Header) *pb.CertifiedRun {
+	return &pb.CertifiedRun{Blocks: []*pb.Block{{Header: anchor.Bytes()}}, Certificate: cert.Ordered(anchor)}
 }
 
 // isSound reports whether a file of one frame can be read.

@@ -4,6 +4,7 @@ package backfill
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"slices"
 	"sort"
@@ -17,6 +18,9 @@ const Endless = math.MaxUint64
 
 // Span is the blocks of an epoch after one height and up to another.
 type Span struct{ Epoch, After, Last uint64 }
+
+// Only returns the span of one block.
+func Only(p durable.Place) Span { return Span{p.Epoch, p.Height - 1, p.Height} }
 
 // Start returns the place that the span follows.
 func (s Span) Start() durable.Place { return durable.Place{Epoch: s.Epoch, Height: s.After} }
@@ -93,6 +97,28 @@ func (s Spans) Blocks() (n uint64) {
 		n += span.Last - span.After
 	}
 	return n
+}
+
+// Places yields each block's place, in order. No span may be endless.
+func (s Spans) Places() iter.Seq[durable.Place] {
+	return func(yield func(durable.Place) bool) {
+		for _, span := range s {
+			for height := span.After; height < span.Last; height++ {
+				if !yield(durable.Place{Epoch: span.Epoch, Height: height + 1}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// History returns the Extents, and the blocks that recoveries folded in.
+func History(l *cert.Lineage) Spans {
+	spans := Extents(l)
+	for _, r := range Recoveries(l) {
+		spans = append(spans, r.Folded)
+	}
+	return Union(spans...)
 }
 
 // Extents returns the blocks that make up a cluster's history, and those that are yet to come. Only these can be

@@ -16,7 +16,8 @@
 // synced at the last checkpoint, so that a cut can be told from a gap, and what each archive last claimed to lack.
 //
 // The blocks that changed the plan are also kept in segments named EPOCH-HEIGHT.changes, which last far longer.
-// There a frame's block is a pb.CertifiedRun: that block, and the headers that lead on to a certificate.
+// There a frame's block is a pb.CertifiedRun: that block, and the headers that lead on to a certificate, or to the block
+// that a recovery's order names. Changes that are copied from a peer get a segment of their own.
 package blocklog
 
 import (
@@ -28,6 +29,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/query/backfill"
 	"github.com/cairn-sdn/cairn/internal/replica/catchup"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -55,13 +57,10 @@ type Log struct {
 	abandoned atomic.Int32
 
 	adding sync.Mutex
-	// unproven are the changes whose certificate is yet to be added.
-	unproven []change
-}
-
-type change struct {
-	place durable.Place
-	run   *pb.CertifiedRun
+	// unproven are the changes whose certificate is yet to be added. All that were added up to proven are in their series.
+	unproven []backfill.Change
+	proven   durable.Place
+	filling  sync.Mutex
 }
 
 // Open opens a cluster's log in a folder that the caller has locked. The newest blocks take up to budget bytes,
@@ -78,6 +77,10 @@ func Open(disk vfs.FS, dir string, cluster ident.Cluster, budget int64) (*Log, e
 	if l.changes, err = openSeries(disk, dir, planChanges, cluster, min(budget, 1)*changesBudget, synced); err != nil {
 		return nil, errors.Join(err, l.blocks.close())
 	}
+	if err := l.changes.surveyAll(); err != nil { // Changes are far apart, so nothing can be presumed of a segment.
+		return nil, errors.Join(err, l.changes.close(), l.blocks.close())
+	}
+	l.proven = l.blocks.last
 	if l.claims.Store(new(index.GetClaims())); len(l.Claims()) > 0 {
 		l.blocks.retention = nil
 	}
@@ -93,6 +96,9 @@ func (l *Log) Add(blocks []catchup.Kept) {
 		if k.ChangesPlan || len(l.unproven) > 0 {
 			l.prove(k)
 		}
+		if len(l.unproven) == 0 && k.Compare(l.proven) > 0 {
+			l.proven = k.Place
+		}
 	}
 }
 
@@ -101,18 +107,17 @@ func (l *Log) prove(k catchup.Kept) {
 	block, certificate := new(pb.Block), new(pb.Certificate)
 	_, _ = block.UnmarshalVTUnsafe(k.Block), certificate.UnmarshalVTUnsafe(k.Certificate) // Keep encoded both.
 	for _, c := range l.unproven {
-		c.run.Blocks = append(c.run.Blocks, &pb.Block{Header: block.Header})
+		c.Run.Blocks = append(c.Run.Blocks, &pb.Block{Header: block.Header})
 	}
 	if k.ChangesPlan {
-		l.unproven = append(l.unproven, change{k.Place, &pb.CertifiedRun{Blocks: []*pb.Block{block}}})
+		l.unproven = append(l.unproven, backfill.Change{Place: k.Place, Run: &pb.CertifiedRun{Blocks: []*pb.Block{block}}})
 	}
 	if len(k.Certificate) == 0 {
 		return
 	}
 	for _, c := range l.unproven {
-		c.run.Certificate = certificate
-		raw, _ := c.run.MarshalVT() // It never fails.
-		l.changes.add([]catchup.Kept{{Place: c.place, Block: raw}})
+		c.Run.Certificate = certificate
+		l.changes.add([]catchup.Kept{frameOf(c)})
 	}
 	l.unproven = nil
 }
@@ -124,7 +129,7 @@ func (l *Log) Run(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-ticks:
-			if err := errors.Join(l.Flush(), l.blocks.scrub()); err != nil {
+			if err := errors.Join(l.Flush(), l.blocks.scrub(), l.changes.scrub()); err != nil {
 				return err
 			}
 		}

@@ -141,12 +141,7 @@ func (l *Log) Missing(history backfill.Spans) (newest, forArchives backfill.Span
 	s := l.blocks
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	var spans []backfill.Span
-	var size int64
-	for _, segment := range s.segments {
-		spans, size = append(spans, segment.spans...), size+segment.size
-	}
-	held := backfill.Union(spans...)
+	held, size := s.held()
 	if len(held) == 0 || s.retention == nil {
 		return nil, nil
 	}
@@ -161,13 +156,29 @@ func (l *Log) Missing(history backfill.Spans) (newest, forArchives backfill.Span
 	return newest, forArchives
 }
 
+// held returns the blocks in the segments, and their size. It needs mu.
+func (l *series) held() (_ backfill.Spans, size int64) {
+	var spans []backfill.Span
+	for _, segment := range l.segments {
+		spans, size = append(spans, segment.spans...), size+segment.size
+	}
+	return backfill.Union(spans...), size
+}
+
 // Fill adds a checked run of blocks that the log lacks, as a segment of its own.
 func (l *Log) Fill(run *pb.CertifiedRun) error {
+	end, _ := catchup.EndOf(&pb.CertifiedRun{Certificate: run.Certificate}) // It has been checked.
+	if err := l.FillChanges(backfill.ChangesIn(run)); err != nil {
+		return err
+	}
+	return l.fill(l.blocks, catchup.Keep(durable.Head{Header: end, Certificate: run.Certificate}.Finals(run.Blocks)))
+}
+
+func (l *Log) fill(s *series, frames []catchup.Kept) error {
 	if err := l.record(); err != nil { // Only in a log with an index may a segment be short.
 		return err
 	}
-	end, _ := catchup.EndOf(&pb.CertifiedRun{Certificate: run.Certificate}) // It has been checked.
-	if err := l.blocks.fill(catchup.Keep(durable.Head{Header: end, Certificate: run.Certificate}.Finals(run.Blocks))); err != nil {
+	if err := s.fill(frames); err != nil {
 		return err
 	}
 	return l.record()

@@ -51,6 +51,19 @@ func (l *series) scrub() error {
 	return l.explain(l.survey(next))
 }
 
+// surveyAll reads every segment whose content is not known. The series must not be in use yet.
+func (l *series) surveyAll() error {
+	for _, s := range slices.Clone(l.segments) {
+		if s.surveyed {
+			continue
+		}
+		if err := l.survey(s); err != nil {
+			return l.explain(err)
+		}
+	}
+	return nil
+}
+
 // survey reads what a segment holds. One that cannot be read holds nothing. It needs writing.
 func (l *series) survey(s *segment) error {
 	content, err := vfs.ReadFile(l.disk, l.path(s.first))
