@@ -156,6 +156,8 @@ func (m *model) applicationEntries() (entries []entry) {
 			if add(numberedKey(serviceArea, a.id, []byte(name)...), encoded(s)); s.Id != 0 {
 				add(append([]byte{claimArea}, s.claim()...), numberedKey(serviceArea, a.id, []byte(name)...))
 				starts[s.From]++
+			}
+			if m.holdsEnds(s) {
 				for _, c := range s.circuits() {
 					circuits[c]++
 				}

@@ -161,7 +161,7 @@ func (m *model) admit(s *service) (_ refusal, detail string) {
 		return tooManyOverlaps, ""
 	}
 	for _, c := range s.circuits() {
-		if sw := m.plan.switches[c.sw]; m.plan.usedByOthers(c, s.owner) && !s.owner.reaches(sw, c.port, c.vlan, true) {
+		if sw := m.plan.switches[c.sw]; m.usedByOthers(c, s.owner) && !s.owner.reaches(sw, c.port, c.vlan, true) {
 			return circuitTaken, sw.name + ":" + c.port
 		}
 	}
@@ -182,10 +182,17 @@ func (s *service) circuits() []circuit {
 	return slices.DeleteFunc([]circuit{{s.From, s.FromVlan, s.FromPort}, {s.To, s.ToVlan, s.ToPort}}, func(c circuit) bool { return c.port == "" })
 }
 
-func (p *plan) usedByOthers(c circuit, owner *application) bool {
-	for _, services := range p.starting {
+// holdsEnds reports whether an application's service counts at its switches and circuits. Under the new rules a displaced one does.
+func (m *model) holdsEnds(s *service) bool { return s.GetId() != 0 || s.owner != nil && m.newRules }
+
+func (m *model) usedByOthers(c circuit, owner *application) bool {
+	all := slices.Collect(maps.Values(m.plan.starting))
+	for _, a := range m.plan.applications {
+		all = append(all, a.services)
+	}
+	for _, services := range all {
 		for _, o := range services {
-			if o.owner != owner && slices.Contains(o.circuits(), c) {
+			if o.owner != owner && (o.owner == nil || m.holdsEnds(o)) && slices.Contains(o.circuits(), c) {
 				return true
 			}
 		}
@@ -194,8 +201,10 @@ func (p *plan) usedByOthers(c circuit, owner *application) bool {
 }
 
 func (m *model) withdraw(s *service) {
-	if s.GetId() != 0 {
+	if m.holdsEnds(s) {
 		m.countEnds(s, ^uint32(0))
+	}
+	if s.GetId() != 0 {
 		assign(&m.book, m.plan.startingAt(s.From), s.title, nil, false)
 		m.bury(s)
 	}
@@ -229,7 +238,9 @@ func (m *model) displace(changed []*pb.PlanService) {
 		for _, s := range m.plan.starting[e.From] {
 			if taker != nil && s.owner != nil && s.overlaps(taker) {
 				m.withdraw(s)
-				s.Id = 0
+				if s.Id = 0; m.holdsEnds(s) {
+					m.countEnds(s, 1)
+				}
 			}
 		}
 	}

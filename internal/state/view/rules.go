@@ -31,7 +31,10 @@ func (ed *Editor) applyRules(next evidence.Rules) error {
 	if err := next.Check(); err != nil {
 		return err
 	}
+	kept := ed.keepsDisplaced()
 	ed.rules, ed.key, ed.value = next, fact.RulesKey(), append(ed.value[:0], byte(next))
-	ed.put()
+	if ed.put(); ed.keepsDisplaced() && !kept {
+		ed.tallyDisplaced()
+	}
 	return nil
 }

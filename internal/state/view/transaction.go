@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/internal/state/merkle"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
@@ -102,7 +103,7 @@ func (s *state) count(prefix []byte) int { return s.tree.Count(merkle.Prefix(pre
 
 // admit gives a service its traffic, and returns its number.
 func (t *transaction) admit(s plan.Service) (uint32, plan.Refusal) {
-	first, most := t.tally(s, +1)
+	first, most := t.tally(s, +1, +1)
 	if most > t.grant.Quota.PerSwitch {
 		return 0, plan.TooManyAtSwitch
 	}
@@ -121,17 +122,40 @@ func (t *transaction) admit(s plan.Service) (uint32, plan.Refusal) {
 	return t.takeNumber()
 }
 
-// withdraw takes away what admit gave a service, if anything.
-func (t *transaction) withdraw(s plan.Service) {
-	if !s.Displaced() {
-		t.tally(s, -1)
-		t.set(fact.ClaimKey(s.Claim()), fact.ServiceKey(s.Owner, s.Name), nil)
-		t.bury(s)
+// keepsDisplaced reports whether a displaced service is still counted at its ends, so that no other owner can take its circuits.
+func (s *state) keepsDisplaced() bool { return s.rules >= evidence.Rules3 }
+
+// tallyDisplaced counts those that were displaced under earlier rules.
+func (ed *Editor) tallyDisplaced() {
+	var displaced []plan.Service
+	for _, record := range ed.tree.Scan(serviceRanges[1]) {
+		if s := must(plan.DecodeService(record)); s.Displaced() {
+			displaced = append(displaced, s)
+		}
+	}
+	for _, s := range displaced {
+		(&transaction{Editor: ed}).tally(s, +1, 0)
 	}
 }
 
-// tally counts a service at its ends. It returns the tally of its first switch, and the greater count of ends.
-func (t *transaction) tally(s plan.Service, delta int) (first fact.Tally, most int) {
+// withdraw takes away what admit gave a service, if anything.
+func (t *transaction) withdraw(s plan.Service) {
+	if !s.Displaced() {
+		t.disclaim(s, -1)
+	} else if s.Name != "" && t.keepsDisplaced() {
+		t.tally(s, -1, 0)
+	}
+}
+
+// disclaim takes away a service's traffic and its number, and changes the count of its ends by so much.
+func (t *transaction) disclaim(s plan.Service, ends int) {
+	t.tally(s, ends, -1)
+	t.set(fact.ClaimKey(s.Claim()), fact.ServiceKey(s.Owner, s.Name), nil)
+	t.bury(s)
+}
+
+// tally counts a service at its ends, and its claim. It returns the tally of its first switch, and the greater count of ends.
+func (t *transaction) tally(s plan.Service, delta, claims int) (first fact.Tally, most int) {
 	add := func(key []byte, starts int) fact.Tally {
 		record := t.record(key)
 		was := fact.DecodeTally(record)
@@ -139,7 +163,7 @@ func (t *transaction) tally(s plan.Service, delta int) (first fact.Tally, most i
 		t.set(key, record, is.Record())
 		return is
 	}
-	if first = add(fact.TallyKey(s.Owner, s.From), delta); s.To != s.From {
+	if first = add(fact.TallyKey(s.Owner, s.From), claims); s.To != s.From {
 		most = add(fact.TallyKey(s.Owner, s.To), 0).Ends
 	}
 	for _, c := range s.Circuits() {
@@ -220,7 +244,11 @@ func (ed *Editor) displace(old *plan.Plan, time int64) {
 		}
 		for holder := range claimsIn(&ed.tree).Overlapping(taker) {
 			s := must(plan.DecodeService(ed.record(holder)))
-			(&transaction{Editor: ed, now: time}).withdraw(s)
+			if t := (&transaction{Editor: ed, now: time}); t.keepsDisplaced() {
+				t.disclaim(s, 0)
+			} else {
+				t.withdraw(s)
+			}
 			s.ID = 0
 			ed.store(holder, s.Record())
 		}
