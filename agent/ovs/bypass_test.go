@@ -130,12 +130,13 @@ func TestAPacketInABypassTakesNoOtherAndNeedsAGate(t *testing.T) {
 	onward := rule.Transit{Ring: 99, Head: 4, Port: "east"}.Flow()
 	a.Install([]*pb.Flow{onward}, nil)
 	a.reports(t, onward)
-	a.Fence([]string{"north"})
-	b.sends(t, servicePacket, leavesByNorth)
 	frame := func(port string, ring, ttl int) string {
 		return fmt.Sprintf("in_port=%s 070000020000%s8847%05x0%02x00a00140%040d", port, strings.ReplaceAll(ovs.TokenIn, ":", ""), ring, ttl, 0)
 	}
 	b.sends(t, frame("north", 99, 2), `(?s)dec_mpls_ttl.*output:1\s.*label=99,tc=0,ttl=1,bos=0`)
+	a.Fence([]string{"north"})
+	b.sends(t, servicePacket, leavesByNorth)
+	b.sends(t, frame("north", 99, 2), `(?s)dec_mpls_ttl.*`+dropped)
 	b.sends(t, frame("north", 98, 2), `252\. .*priority 60299.*\s+drop`)
 	b.sends(t, frame("north", 98, 1), `(?s)pop_mpls.*priority 60199`)
 	b.sends(t, frame("east", 99, 2), `priority 65533.*\s+drop`)

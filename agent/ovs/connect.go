@@ -20,6 +20,7 @@ func connect(ctx context.Context, c *Config, userspace bool, log *slog.Logger) (
 		ports: newPortTable(), rules: map[string]openflow.Flow{}, fences: map[string]openflow.Flow{}, owed: orphanChore | filterChore,
 		waypoint: newWaypoint(c.Filter), links: map[openflow.PortNumber]link{}, vacated: map[openflow.PortNumber]bool{},
 		groups: map[openflow.GroupID]openflow.Group{}, bfd: cmp.Or(c.BFD, DefaultBFD), bulkDue: make(chan struct{}, 1), alarm: make(chan struct{}, 1),
+		unnamed: map[openflow.PortNumber]*openflow.Port{},
 		missing: map[string]time.Time{}, queue: newQueue(), cache: cache{stale: make(chan struct{}, 1), aged: make(chan struct{}, 1)},
 	}
 	if c.ReportOnly {
@@ -33,7 +34,10 @@ func connect(ctx context.Context, c *Config, userspace bool, log *slog.Logger) (
 		_ = s.control.Close()
 		return nil, err
 	}
-	if s.monitor, err = monitor(ctx, path, s.flowChanged); err != nil {
+	if err = s.namePorts(ctx, c); err == nil {
+		s.monitor, err = monitor(ctx, path, s.flowChanged)
+	}
+	if err != nil {
 		_, _ = s.control.Close(), s.conn.Close()
 		return nil, err
 	}

@@ -30,6 +30,8 @@ type (
 		ID          uuids    `json:"_uuid"`
 		BFD         textMap
 		Controller  uuids
+		Ports       uuids
+		Interfaces  uuids
 		OtherConfig textMap `json:"other_config"`
 		ExternalIDs textMap `json:"external_ids"`
 	}

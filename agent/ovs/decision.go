@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -43,6 +44,10 @@ func (s *session) carryOut(d decided) (job, error) {
 func (s *session) stepsOf(d decided) (steps []step, err error) {
 	for i, f := range slices.Concat(d.remove, d.set) {
 		remove := i < len(d.remove)
+		if g, ok := rule.ParseGuard(f); ok { // It takes no room in table 0.
+			steps = append(steps, step{Change: openflow.Change{Flow: guardFlow(g), Remove: remove}})
+			continue
+		}
 		if remove {
 			f = &pb.Flow{Table: f.Table, Priority: f.Priority, Match: f.Match}
 		} else {

@@ -1,6 +1,7 @@
 package ovs
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"net"
@@ -17,8 +18,11 @@ import (
 // describe turns any flow of a bridge into one for the view. What the view has no words for becomes
 // text, so that flows which differ in the bridge differ in the view.
 func (ports portTable) describe(f openflow.Flow) *pb.Flow {
-	if flow := ports.describeFilter(f); flow != nil {
+	if flow := cmp.Or(ports.describeFilter(f), ports.describeGuard(f), ports.describeDoor(f)); flow != nil {
 		return flow
+	}
+	if isRule(f) {
+		f = plain(f)
 	}
 	if isFencePart(f) && (len(f.Actions) > 0 || !f.Match.Equal(departed.Match)) {
 		f = withoutTokens(f)
@@ -144,6 +148,9 @@ func (ports portTable) describeAction(list []openflow.Action) (*pb.Action, int) 
 		if port, ok := ports.numbered[n]; ok {
 			return &pb.Action{Kind: &pb.Action_Output{Output: port.Name}}, 1
 		}
+	}
+	if first.Equal(trap.Actions[0]) {
+		return otherAction(rule.ToAgent), 1
 	}
 	if first.Equal(openflow.ForgetInPort()) {
 		return otherAction(rule.ClearInPort), 1

@@ -22,8 +22,8 @@ type driver struct {
 	// hidden is nil until the bridge's settings have been read.
 	hidden   atomic.Pointer[hidden]
 	database database
-	// links has the names of the ports that have had a gate in this run.
-	links sync.Map
+	// used has the names of the ports that have had a gate or a tenant in this run.
+	used sync.Map
 	// installs is false if the agent only reports.
 	installs bool
 }
@@ -35,6 +35,7 @@ func (d *driver) adopt(s *session, a sink) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.sink = a
+	d.noteTenantsOf(s)
 	if d.current.Swap(s) != nil {
 		a.Reconcile(0)
 		if d.installs {
@@ -54,7 +55,7 @@ func (s *session) setGates(gates []agent.Gate) {
 
 func (d *driver) SetGates(gates []agent.Gate) {
 	for _, g := range gates {
-		d.links.Store(g.Port, true)
+		d.used.Store(g.Port, true)
 	}
 	s := d.current.Load()
 	s.mu.Lock()
@@ -144,6 +145,9 @@ func (d *driver) Install(set, remove []*pb.Flow) {
 		}
 		return isGate
 	})
+	for _, f := range set {
+		d.noteTenants(s, f)
+	}
 	s.queue.push(decided{set, remove})
 	s.owe(decisionChore)
 }

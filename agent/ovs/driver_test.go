@@ -167,29 +167,32 @@ func TestARuleDropsIfItsPortWentWhileNoAgentRan(t *testing.T) {
 	attach(t, ovs.Config{Socket: b.Socket()}).await(t, rule.Cookie|1, ":0")
 }
 
-func TestNoPortHasANameThatTwoShare(t *testing.T) {
+func TestAPortIsKnownByItsWholeName(t *testing.T) {
 	const name = "fifteen-byte-id"
 	b := newBridge(t)
+	must.Pass(t, b.Configure(t.Context(), "add-br br1 -- set Bridge br1 datapath_type=netdev"))
+	for n := 5; n < 8; n++ {
+		must.Pass(t, b.Configure(t.Context(), "add-port br1 %s-%d -- set Interface %[1]s-%[2]d type=patch options:peer=none ofport_request=%[2]d", name, n))
+	}
 	b.addPort(t, name, 5)
 	b.addPort(t, name+"-guests", 6)
 	a := attach(t, ovs.Config{Socket: b.Socket()})
-	if ports := a.Ports(); len(ports) > 0 {
-		t.Fatalf("the ports are %v", ports)
-	}
-	for _, gone := range []string{name + "-guests", name} {
-		must.Pass(t, b.Configure(t.Context(), "del-port br0 %s", gone))
-		for _, want := range []int{1, 0} {
-			must.Pass(t, testbed.Until(t.Context(), func() error {
-				if ports := a.Ports(); len(ports) != want {
-					return fmt.Errorf("the ports are %v, and are to be %d", ports, want)
-				}
-				return nil
-			}))
-			if want == 1 {
-				b.addPort(t, gone, 7+len(gone))
-			}
+	has := func(want ...string) error {
+		var got []string
+		for _, p := range a.Ports() {
+			got = append(got, p.Name)
 		}
+		if slices.Sort(got); !slices.Equal(got, want) {
+			return fmt.Errorf("the ports are %q, and are to be %q", got, want)
+		}
+		return nil
 	}
+	must.Pass(t, has(name, name+"-guests"))
+	a.Install([]*pb.Flow{entrance(1, name+"-guests")}, nil)
+	a.await(t, rule.Cookie|1, ":2")
+	must.Pass(t, b.Configure(t.Context(), "del-port br0 %s-guests -- add-port br0 %[1]s-hosts -- set Interface %[1]s-hosts type=patch options:peer=none ofport_request=6", name))
+	must.Pass(t, testbed.Until(t.Context(), func() error { return has(name, name+"-hosts") }))
+	a.await(t, rule.Cookie|1, ":0")
 }
 
 func TestFlowsThatDifferOnlyInATagsPriorityAreToldApart(t *testing.T) {
@@ -346,7 +349,8 @@ func refuseUpdates(conn net.Conn, name string, number int) {
 	var results []any
 	for _, o := range request.Params[1:] {
 		if o.(map[string]any)["op"] == "select" {
-			results = append(results, map[string]any{"rows": []any{map[string]any{"name": name, "ofport": number, "mtu": 1500}}})
+			id := []string{"uuid", "1"}
+			results = append(results, map[string]any{"rows": []any{map[string]any{"name": name, "ofport": number, "mtu": 1500, "_uuid": id, "ports": id}}})
 		} else {
 			results = append(results, map[string]any{"error": "permission error"})
 		}
@@ -369,7 +373,7 @@ func TestAnMTUThatCannotBeRaisedIsAnErrorWhateverTheName(t *testing.T) {
 	log := must.Get(os.Create(filepath.Join(dir, "log")))
 	defer log.Close()
 	errorsOnly := slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: slog.LevelError}))
-	attach(t, ovs.Config{Socket: b.Socket(), Database: l.Addr().String(), Log: errorsOnly}).Fence([]string{name[:15]})
+	attach(t, ovs.Config{Socket: b.Socket(), Database: l.Addr().String(), Log: errorsOnly}).Fence([]string{name})
 	must.Pass(t, testbed.Until(t.Context(), func() error {
 		if text := string(must.Get(os.ReadFile(log.Name()))); !strings.Contains(text, name) || !strings.Contains(text, "permission error") {
 			return fmt.Errorf("the errors are %q", text)

@@ -13,9 +13,15 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// encode turns a rule into a bridge's flow. A rule whose port is missing drops its packets: left out,
-// it would let them fall to some other flow.
+// encode turns a rule into a bridge's flow.
 func (ports portTable) encode(f *pb.Flow) (openflow.Flow, error) {
+	flow, err := ports.encodePlain(f)
+	return fitted(flow), err
+}
+
+// encodePlain gives it just the actions that the view shows. A rule whose port is missing drops its packets: left out,
+// it would let them fall to some other flow.
+func (ports portTable) encodePlain(f *pb.Flow) (openflow.Flow, error) {
 	prefix, err := evidence.ParsePrefix(f.GetMatch().GetPrefix())
 	label := f.GetMatch().GetLabel()
 	match, attached := rule.MatchOf(f)
@@ -54,7 +60,7 @@ func (ports portTable) encode(f *pb.Flow) (openflow.Flow, error) {
 			}
 			flow.Actions = append(flow.Actions, sendOn(port.Number)...)
 		case *pb.Action_PushLabel:
-			flow.Actions = setLabel(append(flow.Actions, openflow.PushMPLS(typeMPLS)), kind.PushLabel)
+			flow.Actions = setLabel(append(flow.Actions, pushLabel), kind.PushLabel)
 		case *pb.Action_SetLabel:
 			flow.Actions = setLabel(flow.Actions, kind.SetLabel)
 		case *pb.Action_PopLabel:

@@ -17,7 +17,7 @@ func (s *session) handle(event openflow.Event) {
 	defer s.mu.Unlock()
 	switch e := event.(type) {
 	case openflow.PortChange:
-		s.portChanged(e)
+		s.portChanged(s.wholeName(e))
 	case openflow.Frame:
 		port, known := s.ports.numbered[e.In]
 		if f, ok := frame.Unwrap(e.Data); ok && known && s.sink != nil {
@@ -95,6 +95,9 @@ func (s *session) flowChanged(e openflow.Change) {
 		delete(s.fences, key)
 		s.owe(fenceChore)
 	}
+	if old := s.rules[key]; old.Cookie == rule.GuardCookie && !e.Remove && s.ports.describeGuard(old) != nil != (s.ports.describeGuard(e.Flow) != nil) {
+		s.report(openflow.Change{Flow: old, Remove: true}) // The view has one that has been tampered with under another match.
+	}
 	switch delete(s.rules, key); {
 	case e.Remove:
 	case isFencePart(e.Flow):
@@ -102,9 +105,11 @@ func (s *session) flowChanged(e openflow.Change) {
 		if s.owe(leftoverChore | fenceChore); admits(e.Flow) {
 			s.gateOpened(e.Flow)
 		}
-	case isRule(e.Flow) && e.Table == 0, e.Cookie&rule.CookieMask == rule.BypassCookie && e.Table >= bypassTable:
+	case isRule(e.Flow) && e.Table == 0, e.Cookie&rule.CookieMask == rule.BypassCookie && e.Table >= bypassTable, e.Cookie == rule.GuardCookie:
 		s.rules[key] = e.Flow
-		s.owe(leftoverChore)
+		if s.owe(leftoverChore); !isFitted(e.Flow) {
+			s.owe(refitChore)
+		}
 	}
 	if key == trapKey && (e.Remove || !slices.EqualFunc(e.Actions, trap.Actions, openflow.Action.Equal)) {
 		s.owe(trapChore) // Another controller may clear the table at any time.

@@ -35,8 +35,8 @@ var (
 	addressed = openflow.Flow{Priority: fence.Priority - 1, Cookie: rule.FenceCookie, Match: openflow.Match{markedAddress, notAdmitted}}
 	// stray drops the admitted labels that have no rule.
 	stray = openflow.Flow{Priority: rule.LabelPriority - 1, Cookie: rule.FenceCookie, Match: labelled}
-	// unstamped keeps the frames for a port that has no stamp from the operator's flows in that table.
-	unstamped = openflow.Flow{Table: rule.StampTable, Priority: fence.Priority - 1, Cookie: rule.StampCookie, Match: labelled}
+	// unstamped drops the frames for a port that has no stamp, since anyone may be on its cable.
+	unstamped = openflow.Flow{Table: rule.StampTable, Priority: fence.Priority - 1, Cookie: rule.StampCookie, Match: labelled, Actions: []openflow.Action{openflow.Exit()}}
 )
 
 func setSource(t agent.Token) openflow.Action {
@@ -80,7 +80,7 @@ func admits(f openflow.Flow) bool {
 }
 
 func isFencePart(f openflow.Flow) bool {
-	return f.Table == 0 && f.Cookie == rule.FenceCookie || f.Table == rule.StampTable && f.Cookie == rule.StampCookie || f.Cookie == rule.FailoverCookie
+	return f.Table == 0 && f.Cookie == rule.FenceCookie || f.Table == rule.StampTable && f.Cookie == rule.StampCookie || f.Cookie == rule.FailoverCookie || f.Cookie == rule.DoorCookie
 }
 
 // withoutTokens returns a part of the fence as the view may show it, however it has been tampered with.
@@ -109,6 +109,7 @@ func (ports portTable) describeFence(f openflow.Flow) *pb.Flow {
 		flow.Match.Other, flow.Actions = rule.WithToken, []*pb.Action{otherAction(rule.Admit)}
 	case f.Key() == stamp(number, noToken).Key() && sameEffect(f, stamp(number, noToken)):
 		flow.Actions = []*pb.Action{otherAction("set the neighbour's token")}
+	case f.Key() == unstamped.Key() && sameEffect(f, unstamped):
 	default:
 		return nil
 	}
@@ -153,10 +154,14 @@ func (s *session) standingGates() (gates []agent.Gate) {
 	return gates
 }
 
-// wantedFence returns, by key, the fence, the bypasses' fixed flows, and the agent's gates with their echoes and stamps. A link that is too narrow gets no gate.
+// wantedFence returns, by key, the fence, the bypasses' fixed flows, the doors, and the agent's gates with their echoes and stamps. A link that is too narrow gets no gate.
 func (s *session) wantedFence() map[string]openflow.Flow {
 	parts := map[string]openflow.Flow{}
-	for _, f := range []openflow.Flow{fence, addressed, departed, stray, unstamped, toBypassTable, bypassEnd, unknownRing} {
+	for _, f := range []openflow.Flow{fence, addressed, departed, stray, unstamped, toBypassTable, bypassEnd, unknownRing, noDoor, noGuard} {
+		parts[f.Key()] = f
+	}
+	for n, p := range s.ports.numbered {
+		f := door(n, p.Name)
 		parts[f.Key()] = f
 	}
 	for _, g := range s.gates {
@@ -195,7 +200,7 @@ func (s *session) mendFence() (j job) {
 	}
 	for key, f := range wanted {
 		j.changes = append(j.changes, openflow.Change{Flow: f})
-		if _, replaces := s.fences[key]; replaces || f.Table == rule.StampTable {
+		if _, replaces := s.fences[key]; replaces || f.Table == rule.StampTable || f.Cookie == rule.DoorCookie {
 			roomless = append(roomless, openflow.Change{Flow: f})
 		}
 	}

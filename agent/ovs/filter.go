@@ -3,7 +3,6 @@ package ovs
 import (
 	"crypto/sha256"
 	"errors"
-	"net/netip"
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
@@ -39,7 +38,7 @@ var (
 	// lowLabel is where an appliance sees the part of a label that was in the MPLS header.
 	lowLabel  = openflow.EthSrcBits.Low(mplsBits)
 	anySource = openflow.SetField(openflow.Exactly(openflow.EthSrc, [6]byte{0x02, 0xca, 0x12}))
-	toFilter  = []openflow.Action{isAdmitted.Load(0), filtering.Load(1), openflow.Resubmit(rule.LocalTable)}
+	toFilter  = append(signSource(), isAdmitted.Load(0), filtering.Load(1), zone.Load(0), openflow.Resubmit(rule.GuardTable), openflow.Resubmit(rule.LocalTable))
 )
 
 // filterPart is one of the flows that a waypoint needs, and its form in the view.
@@ -65,23 +64,11 @@ func (p filterPart) goesTo(table uint8) filterPart {
 	return p
 }
 
-// everywhere returns the prefix of all of a family's addresses.
-func everywhere(ipv6 bool) []byte {
-	if ipv6 {
-		return evidence.PrefixBytes(netip.PrefixFrom(netip.IPv6Unspecified(), 0))
-	}
-	return evidence.PrefixBytes(netip.PrefixFrom(netip.IPv4Unspecified(), 0))
-}
+func everywhere(ipv6 bool) []byte { return evidence.PrefixBytes(rule.Everywhere(ipv6)) }
 
 // filteringAddress is the condition that a destination address hold a part of a label in the stage Filtering, for one family.
 func filteringAddress(ipv6 bool) openflow.Field {
-	value := rule.Filtering.Bits()
-	if ipv6 {
-		value |= rule.FamilyBit
-	}
-	field := openflow.Field{ID: openflow.EthDst, Masked: true, Data: slices.Concat(labelFields(uint64(value))[1].Data, labelFields(uint64(rule.StageMask | rule.FamilyBit))[1].Data)}
-	field.Data[6] = markMask
-	return field
+	return addressWith(rule.NewLabel(0, ipv6, rule.Filtering, 0, 0), rule.StageMask|rule.FamilyBit)
 }
 
 // entrance is the flow that a waypoint's rules send the packets of one family to.
@@ -94,12 +81,13 @@ func entrance(ipv6 bool) filterPart {
 }
 
 func toTable(ipv6 bool) filterPart {
-	unwrap := []openflow.Action{anySource, openflow.EthDstBits.Push(), openflow.MPLSLabelBits.Push(), openflow.PopMPLS(ipType(ipv6))}
-	return entrance(ipv6).does(rule.ToFilter, append(unwrap, toFilter...)...)
+	unwrap := []openflow.Action{openflow.EthDstBits.Push(), openflow.MPLSLabelBits.Push(), openflow.PopMPLS(ipType(ipv6))}
+	return entrance(ipv6).does(rule.ToFilter, slices.Concat(unwrap, untagAll, toFilter)...)
 }
 
 func toAppliance(ipv6 bool, port openflow.Port) filterPart {
-	p := entrance(ipv6).does(rule.ToAppliance, anySource, openflow.MPLSLabelBits.Push(), lowLabel.Pop(), openflow.PopMPLS(ipType(ipv6)), openflow.Output(port.Number))
+	unwrap := []openflow.Action{anySource, openflow.MPLSLabelBits.Push(), lowLabel.Pop(), openflow.PopMPLS(ipType(ipv6))}
+	p := entrance(ipv6).does(rule.ToAppliance, append(slices.Concat(unwrap, untagAll), openflow.Output(port.Number))...)
 	p.shown.Actions = append(p.shown.Actions, &pb.Action{Kind: &pb.Action_Output{Output: port.Name}})
 	return p
 }
@@ -117,9 +105,14 @@ func nothingElse(port openflow.Port) filterPart {
 	return newPart(0, addressed.Priority-1, openflow.Match{openflow.Exactly(openflow.InPort, port.Number), notAdmitted}, &pb.Match{InPort: port.Name, Other: rule.NotPassed})
 }
 
-func passed() filterPart {
-	return newPart(rule.PassTable, trap.Priority, openflow.Match{beingFiltered}, &pb.Match{Other: rule.BeingFiltered}).does(rule.FromFilter,
-		openflow.PushMPLS(typeMPLS), openflow.MPLSLabelBits.Pop(), openflow.EthDstBits.Pop(), filtering.Load(0), isAdmitted.Load(1), openflow.Resubmit(0))
+// passed has the frame parsed anew, so that each packet is judged by its own source address.
+func passed(ipv6 bool) filterPart {
+	wrap := []openflow.Action{
+		pushLabel, openflow.PopMPLS(ipType(ipv6)), isAdmitted.Push(), isAdmitted.Pop(),
+		pushLabel, openflow.MPLSLabelBits.Pop(), openflow.EthDstBits.Pop(),
+	}
+	return newPart(rule.PassTable, trap.Priority, openflow.Match{beingFiltered, isIP(ipv6)}, &pb.Match{Prefix: everywhere(ipv6), Other: rule.BeingFiltered}).
+		does(rule.FromFilter, append(slices.Concat(wrap, compareSource), isAdmitted.Load(1), openflow.Resubmit(0))...)
 }
 
 // describeFilter returns the view's form of a flow that is exactly one of a waypoint's, or else nil.
@@ -132,7 +125,7 @@ func (ports portTable) describeFilter(f openflow.Flow) *pb.Flow {
 	if last := len(f.Actions) - 1; n == 0 && last >= 0 {
 		number, _ = f.Actions[last].Output()
 	}
-	parts := append(slices.Concat(screening(), placeholders()), screenMisses(), toTable(false), toTable(true), passed())
+	parts := append(slices.Concat(screening(), placeholders(), mislabelled), screenMisses(), toTable(false), toTable(true), passed(false), passed(true))
 	if port, ok := ports.numbered[number]; ok {
 		parts = append(parts, toAppliance(false, port), toAppliance(true, port), fromAppliance(false, port), fromAppliance(true, port), nothingElse(port))
 	}
@@ -166,7 +159,7 @@ func (w *waypoint) stands(key string) bool {
 	return stands
 }
 
-var passedKey = passed().Key()
+var passedKey = passed(false).Key()
 
 // noteForFilter takes in any change of a flow.
 func (s *session) noteForFilter(key string, e openflow.Change) {
@@ -194,7 +187,7 @@ func (s *session) wantedFilter() (parts []filterPart) {
 	if !w.used {
 		return parts
 	}
-	if parts = append(parts, passed()); w.ToAppliance == "" {
+	if parts = append(append(parts, mislabelled...), passed(false), passed(true)); w.ToAppliance == "" {
 		return append(parts, toTable(false), toTable(true))
 	}
 	to, hasTo := s.ports.named[w.ToAppliance]

@@ -72,7 +72,7 @@ func (c *Config) checkInBand(s settings) error {
 // watchSettings returns once the bridge is unfit, or with nil once ctx ends. A database that is out of
 // reach changes nothing on the bridge.
 func (s *session) watchSettings(ctx context.Context, d *driver, c *Config) error {
-	var narrow, unbarred, unscreened, unwatched complaint
+	var narrow, unbarred, unnamed, unscreened, unwatched complaint
 	for db := database(c.Database); ; {
 		select {
 		case <-ctx.Done():
@@ -93,6 +93,9 @@ func (s *session) watchSettings(ctx context.Context, d *driver, c *Config) error
 			if err := s.keepIngress(ctx, db, found); unscreened.due(err) && ctx.Err() == nil {
 				s.log.Error("the ingress filter is not in order", "error", err)
 			}
+		}
+		if err := s.namePorts(ctx, c); unnamed.due(err) && ctx.Err() == nil {
+			s.log.Error("new ports with long names are left out", "error", err)
 		}
 		s.sink.SetStall(s.stall())
 		interfaces, err := s.readInterfaces(ctx, db)

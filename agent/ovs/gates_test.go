@@ -74,6 +74,7 @@ func TestNoTokenIsReportedEvenOfAFlowThatWasTamperedWith(t *testing.T) {
 }
 
 func TestTheFenceOfTheReleaseWithLeasesIsReplacedWithNoGap(t *testing.T) {
+	const itsDoor = "priority=60001,in_port=5 "
 	const unadmitted = "reg15=0/0x80000000,mpls,dl_dst=07:00:00:00:00:00/0f:00:00:00:00:00"
 	b, ctx := newBridge(t), t.Context()
 	b.addPort(t, "east", 5)
@@ -90,7 +91,8 @@ func TestTheFenceOfTheReleaseWithLeasesIsReplacedWithNoGap(t *testing.T) {
 	a := attach(t, ovs.Config{Socket: b.Socket()})
 	b.fenceHas(t, withOneGate-perGate+1)
 	must.Pass(t, testbed.Until(ctx, func() error {
-		if listing := must.Get(b.Output(ctx, "ovs-ofctl dump-flows br0")); strings.Contains(listing, "in_port=5") || strings.Count(listing, "dl_src") > strings.Count(listing, "dl_src="+rule.Departed.String()) {
+		if listing := must.Get(b.Output(ctx, "ovs-ofctl dump-flows br0")); strings.Count(listing, "in_port=5") > strings.Count(listing, itsDoor) ||
+			strings.Count(listing, "dl_src") > strings.Count(listing, "dl_src="+rule.Departed.String()) {
 			return fmt.Errorf("the flows are:\n%s", listing)
 		}
 		return nil

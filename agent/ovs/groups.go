@@ -23,9 +23,12 @@ func (s *session) group(p protection) openflow.Group {
 			setSource(viaToken), openflow.Output(p.Via),
 		),
 	}
-	if !round {
+	switch {
+	case !round && token == noToken: // Anyone may be on the cable.
+		return openflow.FastFailover(groupOf(p.Port), openflow.Bucket{WatchGroup: lastGroup})
+	case !round:
 		ways = ways[:1]
-	} else if !direct {
+	case !direct:
 		ways = ways[1:]
 	}
 	return openflow.FastFailover(groupOf(p.Port), append(ways, openflow.Bucket{WatchGroup: lastGroup, Actions: ways[0].Actions})...)

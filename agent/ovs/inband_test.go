@@ -9,6 +9,7 @@ import (
 	"github.com/cairn-sdn/cairn/agent/ovs"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // In-band control is the default for a controller or a manager. Its flows outrank all that OpenFlow can write, and no listing shows them.
@@ -68,6 +69,23 @@ func TestAControllerThatIsSetLaterBringsNoHiddenFlows(t *testing.T) {
 			}
 			return err
 		}))
+	}
+}
+
+func TestABridgeWhoseHiddenFlowsFloodSendsNothingToItsTenants(t *testing.T) {
+	b, ctx := newBridge(t), t.Context()
+	for i, port := range []string{"red", "blue", "management"} {
+		b.addPort(t, port, 5+i)
+	}
+	must.Pass(t, b.Configure(ctx, "set Bridge br0 other_config:disable-in-band=false -- set-controller br0 unix:absent"))
+	a, tenants := attach(t, ovs.Config{Socket: b.Socket()}), local("red", "blue")
+	a.Install([]*pb.Flow{tenants}, nil)
+	a.reports(t, tenants)
+	a.stop()
+	must.Pass(t, b.Configure(ctx, "set-controller br0 tcp:127.0.0.1:6653"))
+	err := refusal(t, ovs.Config{Socket: b.Socket()})
+	if stopped := strings.Count(must.Get(b.Output(ctx, "ovs-ofctl dump-ports-desc br0")), "NO_FWD"); stopped != 2 {
+		t.Errorf("%d ports are stopped after %v", stopped, err)
 	}
 }
 

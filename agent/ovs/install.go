@@ -18,7 +18,7 @@ const retryAfter = time.Second
 
 // chores is a set of the kinds of work that the bridge may be owed. Each compares what is wanted with what is there, so
 // one too many does no harm. The lowest is done first, and each in a bundle of its own, so that one which is refused holds up no other.
-type chores uint8
+type chores uint16
 
 const (
 	orphanChore chores = 1 << iota
@@ -29,6 +29,7 @@ const (
 	groupChore
 	fenceChore
 	alarmChore
+	refitChore
 	decisionChore
 )
 
@@ -137,6 +138,8 @@ func (s *session) nextJob(installs bool) (chore chores, j job, err error) {
 		j = job{groups: s.mendGroups().groups, unswept: true}
 	case chore == fenceChore:
 		j = s.mendFence()
+	case chore == refitChore:
+		j.changes = s.refit()
 	case chore == decisionChore && len(s.queue.decisions) > 0:
 		s.owe(decisionChore)
 		j, err = s.carryOut(s.queue.pop())
@@ -147,6 +150,9 @@ func (s *session) nextJob(installs bool) (chore chores, j job, err error) {
 // orphans makes the rules drop that output to a number which has lost its port, before another takes it. It removes such
 // protections and last rules, and the first rules that take packets from that number.
 func (s *session) orphans() (changes []openflow.Change) {
+	for n := range s.ports.numbered {
+		s.vacated[n] = s.vacated[n] || s.renamed(n)
+	}
 	gone := func(n openflow.PortNumber) bool {
 		_, present := s.ports.numbered[n]
 		return !present || s.vacated[n]

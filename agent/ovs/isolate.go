@@ -7,29 +7,32 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// No flow outranks those of in-band control, so only the ports' own setting keeps their floods off the links.
+// No flow outranks those of in-band control, so only the ports' own setting keeps their floods off the links and the tenants.
 
 // isolatedKey, in the bridge's external_ids, has the numbers of the ports that an agent has stopped. The flow table
 // would not do, since a change of controllers can empty it.
 const isolatedKey = "cairn-stopped-ports"
 
-// isolate stops a bridge from sending on the ports that have a stamp, have had a gate in this run, or that were stopped before.
+// isolate stops a bridge from sending on the ports that have a stamp, have had a gate or a tenant in this run, or that were stopped before.
 func (d *driver) isolate(ctx context.Context, c *Config, found settings, log *slog.Logger) error {
 	s, err := connect(ctx, c, false, log)
 	if err != nil {
 		return err
 	}
 	defer s.close()
-	links := slices.Compact(slices.Sorted(slices.Values(append(d.linksOf(s), found.isolated...))))
-	if len(links) == 0 {
+	ports := slices.Compact(slices.Sorted(slices.Values(append(d.usedPorts(s), found.isolated...))))
+	if len(ports) == 0 {
 		return nil
 	}
-	if err := noteIsolated(ctx, c, links); err != nil {
+	if err := noteIsolated(ctx, c, ports); err != nil {
 		return err
 	}
-	return s.setForwarding(links, false)
+	return s.setForwarding(ports, false)
 }
 
 // rejoin undoes that, whichever run did it.
@@ -52,12 +55,29 @@ func noteIsolated(ctx context.Context, c *Config, numbers []string) error {
 	return err
 }
 
-func (d *driver) linksOf(s *session) (numbers []string) {
+func (d *driver) noteTenants(s *session, f *pb.Flow) {
+	r, _ := rule.Parse(f)
+	for _, port := range [...]string{r.From.Port, r.Exit().Port} {
+		if _, present := s.ports.tenants(port); present {
+			d.used.Store(port, true)
+		}
+	}
+}
+
+// noteTenantsOf needs the session's lock.
+func (d *driver) noteTenantsOf(s *session) {
+	for _, f := range s.rules {
+		d.noteTenants(s, s.ports.describe(f))
+	}
+}
+
+func (d *driver) usedPorts(s *session) (numbers []string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	d.noteTenantsOf(s)
 	for n, p := range s.ports.numbered {
-		_, gated := d.links.Load(p.Name)
-		if _, stamped := s.fences[stamp(n, noToken).Key()]; gated || stamped {
+		_, used := d.used.Load(p.Name)
+		if _, stamped := s.fences[stamp(n, noToken).Key()]; used || stamped {
 			numbers = append(numbers, n.String())
 		}
 	}

@@ -1,6 +1,9 @@
 package ovs
 
 import (
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 )
 
@@ -24,11 +27,25 @@ const (
 // labelFields returns the fields that hold a label.
 func labelFields(label uint64) []openflow.Field {
 	fields := []openflow.Field{openflow.Exactly(openflow.MPLSLabel, uint32(label%(1<<mplsBits)))}
-	if high := label >> mplsBits; high != 0 {
-		address := high>>markShift<<(markShift+4) | mark<<markShift | high%(1<<markShift)
-		fields = append(fields, openflow.Exactly(openflow.EthDst, [3]uint16{uint16(address >> 32), uint16(address >> 16), uint16(address)}))
+	if label>>mplsBits != 0 {
+		fields = append(fields, openflow.Exactly(openflow.EthDst, tokenOf(addressOf(label, mark))))
 	}
 	return fields
+}
+
+func addressOf(label, mark uint64) uint64 {
+	high := label >> mplsBits
+	return high>>markShift<<(markShift+4) | mark<<markShift | high%(1<<markShift)
+}
+
+// addressWith is the condition that a destination address hold a part of a label with some of this one's bits.
+func addressWith(label, mask rule.Label) openflow.Field {
+	return maskedAddress(openflow.EthDst, addressOf(uint64(label&mask), mark), addressOf(uint64(mask), markMask))
+}
+
+func maskedAddress(id openflow.FieldID, value, mask uint64) openflow.Field {
+	v, m := tokenOf(value), tokenOf(mask)
+	return openflow.Field{ID: id, Masked: true, Data: slices.Concat(v[:], m[:])}
 }
 
 // highBits returns the part of a label that a destination address holds, or 0 if it holds none.

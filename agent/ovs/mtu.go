@@ -15,8 +15,6 @@ const (
 	keepMTUKey = "cairn-keep-mtu"
 	// maxProbe is the largest MTU that is tried. An OpenFlow message holds little more.
 	maxProbe = 65_000
-	// shownName is how many bytes of a port's name OpenFlow shows.
-	shownName = 15
 )
 
 // readInterfaces takes what only the database says of the ports, and returns the bridge's interfaces.
@@ -29,7 +27,7 @@ func (s *session) readInterfaces(ctx context.Context, db database) (own []row, _
 	defer s.mu.Unlock()
 	for _, r := range found[0] {
 		n := openflow.FromShort(r.Ofport)
-		if p, ours := s.ports.all[n]; !ours || p.Name != r.shown() {
+		if p, ours := s.ports.all[n]; !ours || p.Name != r.Name {
 			continue
 		}
 		own = append(own, r)
@@ -39,8 +37,6 @@ func (s *session) readInterfaces(ctx context.Context, db database) (own []row, _
 	}
 	return own, nil
 }
-
-func (r *row) shown() string { return r.Name[:min(len(r.Name), shownName)] }
 
 // narrow is false for a tunnel or a patch port, which has no MTU.
 func (r *row) narrow() bool { return r.MTU > 0 && r.MTU < linkMTU }
@@ -65,7 +61,7 @@ func (s *session) widenLinks(ctx context.Context, db database, interfaces []row)
 	var raised, stuck []string
 	s.mu.Lock()
 	for _, r := range interfaces {
-		switch _, gated := s.gateAt(r.shown()); {
+		switch _, gated := s.gateAt(r.Name); {
 		case !gated && r.Type == "internal" && r.MTU > 0:
 			internal = append(internal, r)
 		case !gated || !r.narrow():

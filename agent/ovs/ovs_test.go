@@ -129,7 +129,7 @@ func (b *bridge) fenceHas(t testing.TB, count int) {
 	b.holdsBut(t, count, besideFence)
 }
 
-func besideFence(cookie uint64) bool { return cookie == rule.FilterCookie }
+func besideFence(cookie uint64) bool { return cookie == rule.FilterCookie || cookie == rule.DoorCookie }
 
 func (b *bridge) holdsBut(t testing.TB, count int, leftOut func(cookie uint64) bool) {
 	t.Helper()

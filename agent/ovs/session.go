@@ -43,6 +43,8 @@ type session struct {
 	// sink is nil until the session is the bridge's current one.
 	sink  sink
 	ports portTable
+	// unnamed has the ports whose whole names are yet to be read.
+	unnamed map[openflow.PortNumber]*openflow.Port
 	// rules and fences have, by key, the flows of Cairn's tables that bear a service's cookie, and the parts of the fence.
 	rules, fences map[string]openflow.Flow
 	cache         cache

@@ -46,24 +46,30 @@ func (s *session) forgetMissing(port string) {
 	}
 }
 
-// departed is the part of the fence that drops the frames which have left a service by a port.
+// departed is the part of the fence that drops the frames which have left a service.
 var departed = openflow.Flow{
 	Priority: addressed.Priority - 2, Cookie: rule.FenceCookie, Match: openflow.Match{openflow.Exactly(openflow.EthSrc, rule.Departed)},
 }
 
-// handOver returns the actions that give a bare packet to a tenant. A service that starts at any port
-// carries its sender's tags along, and those must not choose the VLAN.
-//
-// A bridge that reads two tags applies what it has cached for a frame with one to a frame with two, and so leaves the inner.
-// So the tags are cleared twice, and the frame is parsed anew in between, which any use of the stack causes once a label has come off.
-func handOver(m openflow.Match, e rule.Exit, n openflow.PortNumber) (actions []openflow.Action) {
-	if ethType, _ := m.Number(openflow.EthType); uint16(ethType) != typeMPLS {
-		actions = append(actions, openflow.PushMPLS(typeMPLS), openflow.PopMPLS(uint16(ethType)))
+// A bridge that reads two tags applies what it has cached for a frame with one to a frame with two, and so a first rule may leave the inner.
+// So wherever a label comes off, the tags are cleared twice. The frame is parsed anew in between, which any use of the stack then causes.
+var (
+	untag    = openflow.Retag(0)[0]
+	untagAll = []openflow.Action{untag, isAdmitted.Push(), isAdmitted.Pop(), untag}
+)
+
+// departure returns the actions with which every bare packet leaves its service. No tag that it has may choose the VLAN.
+func departure(m openflow.Match, vlan uint16) (actions []openflow.Action) {
+	if ethType, _ := m.Number(openflow.EthType); !takesLabels(m) {
+		actions = append(actions, pushLabel, openflow.PopMPLS(uint16(ethType)))
 	}
-	actions = append(append(actions, untag, isAdmitted.Push()), openflow.Retag(e.VLAN)...)
-	return append(actions,
-		openflow.SetField(openflow.Exactly(openflow.EthSrc, rule.Departed)), openflow.SetField(openflow.Exactly(openflow.EthDst, e.Destination())),
-		openflow.ForgetInPort(), openflow.Output(n))
+	actions = append(append(actions, untag, isAdmitted.Push()), openflow.Retag(vlan)...)
+	return append(actions, openflow.SetField(openflow.Exactly(openflow.EthSrc, rule.Departed)))
+}
+
+// handOver returns the actions that give a bare packet to a tenant.
+func handOver(m openflow.Match, e rule.Exit, n openflow.PortNumber) []openflow.Action {
+	return append(departure(m, e.VLAN), openflow.SetField(openflow.Exactly(openflow.EthDst, e.Destination())), openflow.ForgetInPort(), openflow.Output(n))
 }
 
 // tenants returns the number of a port that a tenant can be on. The bridge's own leads into the switch's operating system.
@@ -83,9 +89,6 @@ func (ports portTable) withExit(flow openflow.Flow, e rule.Exit) (openflow.Flow,
 	}
 	return dropping(flow), nil
 }
-
-// untag is an action that only handOver has.
-var untag = openflow.Retag(0)[0]
 
 // describeExit returns the view's form of a list that handOver made, or else nil.
 func (ports portTable) describeExit(m openflow.Match, list []openflow.Action) []*pb.Action {

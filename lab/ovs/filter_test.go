@@ -218,7 +218,7 @@ func TestAnApplianceFiltersAPolicysTraffic(t *testing.T) {
 	c.says("status", false, "NO FILTER")
 
 	// The fifth byte of the destination starts with the stage. Awaiting would loop, and Passed or Cleared skip the table.
-	for _, rewrite := range []string{"@ll,32,3 set 5", "@ll,32,3 set 7", "@ll,32,3 set 0", "@ll,16,8 set 0x5a", "ether daddr set 06:00:00:00:00:02"} {
+	for _, rewrite := range []string{"@ll,32,3 set 5", "@ll,32,3 set 7", "@ll,32,3 set 0", "@ll,16,16 set @ll,16,16 ^ 0x5a00", "ether daddr set 06:00:00:00:00:02"} {
 		t.Log(rewrite)
 		a.forward("accept")
 		c.await(true, true)

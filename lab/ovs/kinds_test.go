@@ -42,15 +42,15 @@ func TestIPv6MeetsTheFilter(t *testing.T) {
 	c.says("trace six", true, "to_appliance", "delivered at b")
 }
 
-func TestTaggedPacketsMeetTheFilterAndKeepTheirTag(t *testing.T) {
+func TestTaggedPacketsMeetTheFilterAndAreDeliveredWithoutTheirTag(t *testing.T) {
 	c, ctx := newCheckpoint(t, small(t)), t.Context()
 	c.await(true, true)
-	// The host's packets are tagged as they come in, and only those that still are get to the other.
+	// The host's packets are tagged as they come in, and only those that no longer are get to the other.
 	must.Pass(t, errors.Join(
 		c.Bridges["a"].AddFlow(ctx, "priority=60100,in_port=host,ip,vlan_tci=0/0x1000,actions=push_vlan:0x8100,set_field:4103->vlan_vid,resubmit(,0)"),
-		c.Bridges["b"].AddFlow(ctx, "table=1,priority=40001,dl_vlan=7,actions=pop_vlan,set_field:06:00:00:00:00:02->eth_dst,output:host"),
+		c.Bridges["b"].AddFlow(ctx, "table=1,priority=40001,vlan_tci=0/0x1000,actions=set_field:06:00:00:00:00:02->eth_dst,output:host"),
 		c.Bridges["b"].AddFlow(ctx, "table=1,priority=40000,actions=drop")))
-	c.throughEither("dl_vlan=7,udp")
+	c.throughEither("vlan_tci=0/0x1000,udp")
 }
 
 func TestAFilterMayTrackConnections(t *testing.T) {

@@ -34,12 +34,17 @@ type step struct {
 	remove bool
 	// expect is the fingerprint of the flow that it replaces. An urgent step replaces any.
 	expect uint32
+	// of is the service whose rule it sets, unless it is urgent.
+	of *service
 }
 
 // orders is one switch's work.
 type orders struct {
 	steps   [routine + 1][]step
 	barrier int64
+	// ahead goes before any step that is not urgent, and guarded says that it has been worked out.
+	ahead   []step
+	guarded bool
 }
 
 // changes gathers a round's result.
@@ -61,7 +66,7 @@ func (c *changes) of(sw ident.Switch) *orders {
 
 // set adds a rule, or puts it in the place of one. A switch that has anything else there by then skips the step.
 func (c *changes) set(u urgency, s *service, at place, action rule.Action, replaces *entry) {
-	next := step{flow: rule.Rule{Service: s.ID, Match: s.match(at), Action: action}.Flow()}
+	next := step{flow: rule.Rule{Service: s.ID, Match: s.match(at), Action: action}.Flow(), of: s}
 	if replaces != nil {
 		next.expect = replaces.print
 	}
@@ -114,6 +119,9 @@ func (c *changes) decide(r Round) map[ident.Switch]*pb.RuleChange {
 	for sw, o := range c.bySwitch {
 		forced := page(o.steps[urgent], r.Tick+uint64(sw)) // Any one hop stops a path, so they start at different pages.
 		others := o.others(r.Tick)
+		if len(o.ahead) > 0 {
+			others = append(o.ahead, others...)[:min(len(o.ahead)+len(others), maxFlows)]
+		}
 		if len(forced) > 0 && (r.Tick%shareEvery != 0 || len(forced)+len(others) > maxFlows) {
 			others = nil
 		}

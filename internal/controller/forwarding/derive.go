@@ -111,6 +111,7 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 	w.conform()
 	w.askAwaited()
 	w.sweepSome()
+	w.guard()
 	for s, l := range w.parking {
 		l.park(s)
 	}

@@ -26,6 +26,10 @@
 //  3. A service's spare rules are swept once that window has closed after its last change, and each switch that could be
 //     turned into one has acknowledged the window's end. Then no such turn is on its way, and by 2 none will be decided.
 //
+// # Guards
+//
+// Some flows keep tenants apart, and belong to no path. See [rule.Guard]. A round ends by putting those that a switch lacks ahead of its other steps.
+//
 // # Withdrawals
 //
 // Under a policy, every label of a path names the switch whose filter its packets pass. So one test serves for each

@@ -60,6 +60,8 @@ type index struct {
 	// heavy has the switches with so many flows that their limit may matter.
 	heavy   set[ident.Switch]
 	missing map[end]*missingPort
+	// unguarded has those whose guards may differ from what they need.
+	unguarded set[ident.Switch]
 	// porous has those with a gate that the plan does not allow.
 	porous     set[ident.Switch]
 	wires      wires
@@ -69,9 +71,9 @@ type index struct {
 	weather    weather
 	agenda     agenda
 	summary    Summary
-	// bypassFlows counts the bypasses' rules, and slept says that versions have been passed over.
-	bypassFlows int
-	slept       bool
+	// bypassFlows counts the bypasses' rules and guardFlows the guards, and slept says that versions have been passed over.
+	bypassFlows, guardFlows int
+	slept                   bool
 	// pathless counts the operators' services that get no further than their first switch, and severed all that lack a rule.
 	// Bypasses go by both, so they are counted before the services are filed.
 	pathless, severed int
@@ -98,6 +100,7 @@ type holder struct {
 	connected [afar + 1]uint64
 	flood     uint64
 	rule.Fence
+	guarded
 }
 
 // advance moves to another version, at a cost that follows what differs. It leaves the services for settle to file.
@@ -349,6 +352,7 @@ func (x *index) listen(sw ident.Switch) {
 func (x *index) deaf(sw ident.Switch) bool { return x.switches[sw].deaf }
 
 func (x *index) note(sw ident.Switch, r *report) {
+	x.noteForGuards(sw, r)
 	switch cookie := r.flow.GetCookie(); {
 	case r.flow == nil:
 		x.noteRule(r)

@@ -128,6 +128,7 @@ func (x *index) rewire(old *plan.Plan, switches []ident.Switch) {
 	}
 	for _, sw := range switches {
 		x.refenced.put(sw, true)
+		x.unguarded.put(sw, true)
 		for _, link := range x.plan.LinksOf(sw) {
 			x.refenced.put(x.farEnd(sw, link).sw, true)
 		}
@@ -135,6 +136,7 @@ func (x *index) rewire(old *plan.Plan, switches []ident.Switch) {
 }
 
 func (x *index) enter(planned plan.Service) {
+	x.countEnds(planned, +1)
 	if planned.Displaced() {
 		x.displaced.put(planned, true)
 	}
@@ -148,10 +150,12 @@ func (x *index) enter(planned plan.Service) {
 	peers.put(s, true)
 	s.role, x.byEntrance[s.entrance()], x.byRegions[pair] = x.via[pair], s, peers
 	x.agenda.reviews[s.ID%slowReviewEvery].put(s, true)
+	x.attach(s)
 	x.constrain(s)
 }
 
 func (x *index) strike(old *plan.Plan, planned plan.Service) {
+	x.countEnds(planned, -1)
 	if planned.Displaced() {
 		x.displaced.put(planned, false)
 	} else if s := x.services[planned.ID]; s != nil && s.planned {
@@ -161,6 +165,7 @@ func (x *index) strike(old *plan.Plan, planned plan.Service) {
 		delete(x.byRegions[regionsOf(old, s)], s)
 		x.agenda.reviews[s.ID%slowReviewEvery].put(s, false)
 		s.enqueue(nil)
+		x.attach(s)
 		x.constrain(s)
 	}
 }

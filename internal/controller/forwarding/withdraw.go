@@ -110,13 +110,16 @@ func (w *work) retire(id uint32, in *ingress) {
 }
 
 // swap removes an old ingress rule in the very change that adds its heirs', so a full table has room for them. If the switch
-// goes on refusing that, it is offered one heir alone, unless a policy could apply to the packets that this leaves to other flows.
+// goes on refusing that, it is offered one heir alone, unless the packets that this leaves to other flows are a tenant's, or a policy or another service could apply to them.
 func (w *work) swap(id uint32, in *ingress, heirs []*service) {
 	if len(heirs) >= maxFlows-len(w.out.of(in.sw).steps[repair]) {
 		return
 	}
 	bound := slices.ContainsFunc(w.plan.Policies(), func(p plan.Policy) bool { return p.FromRegion == w.plan.Switch(in.sw).Region })
-	refused := !bound && w.now-in.date > 2*patience
+	for s := range w.switches[in.sw].portless {
+		bound = bound || s.Prefix.Overlaps(in.prefix) && s.Prefix.Bits() < in.prefix.Bits() && s != heirs[0]
+	}
+	refused := !bound && in.from.Port == "" && w.now-in.date > 2*patience
 	for i, s := range heirs {
 		if !w.entering.has(s) && (i == 0 || !refused) {
 			w.out.set(repair, s, s.path[0].place, rule.Action{}, nil)

@@ -150,7 +150,7 @@ func (d *device) force(change *pb.RuleChange) {
 }
 
 func (w *world) report(sw int) {
-	for some := range slices.Chunk(w.devices[sw].unreported, evidence.MaxObservations) {
+	for some := range slices.Chunk(w.devices[sw].unreported, evidence.MaxObservations/2) {
 		w.Commit(w.S[sw].Report(some...))
 	}
 	w.devices[sw].unreported = nil

@@ -18,6 +18,10 @@ const (
 	FenceCookie = Cookie | 2<<32
 	// StampCookie marks the flows that put a neighbour's token on the frames that are sent to it.
 	StampCookie = Cookie | 3<<32
+	// DoorCookie marks the flows by which a bridge finds a port's [Bar].
+	DoorCookie = Cookie | 14<<32
+	// ToAgent is the text of the trap's action. An agent that shows another would refuse any change that has a [Guard].
+	ToAgent = "to_agent"
 	// FencePriority is that of the fence, just below its gates and the trap.
 	FencePriority = math.MaxUint16 - 2
 	// StampTable has those flows.
@@ -43,14 +47,18 @@ func TokenGate(port string) *pb.Flow {
 type Fence struct {
 	// parts counts all under the fence's cookie, and walls those that drop every label.
 	traps, parts, walls int
-	gates               map[string]int
+	// guardless counts the traps whose action is not ToAgent.
+	guardless int
+	gates     map[string]int
 }
 
 // Count adds a flow to the count, or with -1 takes it off. It reports whether that has raised the wall, or shut the flow's port.
 func (f *Fence) Count(flow *pb.Flow, delta int) (shut bool) {
 	switch flow.Cookie {
 	case TrapCookie:
-		f.traps += delta
+		if f.traps += delta; len(flow.Actions) != 1 || flow.Actions[0].GetOther() != ToAgent {
+			f.guardless += delta
+		}
 	case FenceCookie:
 		f.parts += delta
 	}
@@ -82,3 +90,9 @@ func (f *Fence) Gates() iter.Seq[string] { return maps.Keys(f.gates) }
 
 // ReportsOnly tells a bridge whose agent installs nothing: any other puts up its fence first.
 func (f *Fence) ReportsOnly() bool { return f.traps > 0 && f.parts == 0 }
+
+// IsBridge tells a real bridge from a switch that only holds what it is given.
+func (f *Fence) IsBridge() bool { return f.traps > 0 }
+
+// TakesGuards reports whether the switch may be sent a [Guard].
+func (f *Fence) TakesGuards() bool { return f.guardless == 0 }

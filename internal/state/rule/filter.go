@@ -35,6 +35,8 @@ const (
 	// GivenBack takes the packets from an appliance that it was handed, and NotPassed all else at its ports.
 	GivenBack = "given back"
 	NotPassed = "not passed"
+	// Mislabelled takes the packets that have come back from LocalTable under another service's label.
+	Mislabelled = "mislabelled"
 )
 
 // The operator's flows in FilterTable are the switch's ingress filter. While it has one, a driver keeps flows at ScreenPriority

@@ -30,6 +30,8 @@ const (
 	// TopRank is above the rank of every label.
 	TopRank = 1 << rankBits
 
+	// ServiceMask selects a label's service.
+	ServiceMask Label = MaxService << serviceShift
 	// FamilyBit is set in the label of an IPv6 packet.
 	FamilyBit Label = 1 << familyShift
 	// StageMask selects a label's stage.

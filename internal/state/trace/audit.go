@@ -107,6 +107,7 @@ func (a *auditor) origins(id ident.Switch) []origin {
 	for _, s := range a.services[id] {
 		all = append(all, a.originOf(s))
 	}
+	all = append(all, a.exposed(id)...)
 	// The view does not list a bridge's host ports, but its flows name them.
 	var hosts []End
 	if table.trapped {

@@ -51,8 +51,11 @@ func (a *auditor) checkFence(id ident.Switch) {
 }
 
 // outranksFence reports whether another's entry may take services' labels before the fence has judged their
-// port, or from a rule as it has them stamped.
+// port, or from a rule as it has them stamped, or a packet from the doors and guards.
 func (a *auditor) outranksFence(sw ident.Switch, e *entry) bool {
+	if e.table >= rule.GuardTable && e.priority >= rule.IngressPriority && e.label == 0 && !e.isAgents() && !e.isTunnels() && (e.takesType(typeIPv4) || e.takesType(typeIPv6)) {
+		return true
+	}
 	if e.priority < rule.FencePriority || e.isAgents() || e.prefix.IsValid() || !e.takesType(typeMPLS) {
 		return false
 	}

@@ -62,6 +62,8 @@ func (s *Step) meets(condition string) (met, known bool) {
 		return s.inBypass() && s.hops == 1, !s.inBypass() || s.hops > 0
 	case rule.GivenBack:
 		return s.again && s.aside != 0, true
+	case rule.Mislabelled:
+		return false, true
 	case departedCondition:
 		return s.departed, true
 	case rule.NotPassed, rule.NotScreened:

@@ -139,6 +139,10 @@ func top(labels []uint64) uint64 {
 // act carries out the actions of the last step.
 func (f *follower) act(steps []Step) {
 	at := steps[len(steps)-1]
+	if bar := f.barring(&at); bar != nil {
+		f.end(append(steps, Step{End: at.End, table: bar.table, wrapping: at.wrapping, entry: bar, doubtful: at.doubtful}), Barred)
+		return
+	}
 	w, ways, fate, toAppliance := at.wrapping, len(f.ways), Dropped, false
 	if at.aside != 0 || at.table == rule.FilterTable && len(at.labels) == 0 {
 		fate = Filtered
@@ -150,12 +154,17 @@ func (f *follower) act(steps []Step) {
 		}
 		switch kind := a.Kind.(type) {
 		case *pb.Action_PushLabel:
-			w.labels = append(slices.Clip(w.labels), kind.PushLabel)
+			if w.labels = append(slices.Clip(w.labels), kind.PushLabel); at.entry.isRule() {
+				w.tag = untagged
+			}
 		case *pb.Action_SetLabel:
 			w.labels = append(below(), kind.SetLabel)
 		case *pb.Action_PopLabel:
 			w.labels, w.unknown = below(), !f.packet.Dst.IsValid()
 		case *pb.Action_GotoTable:
+			if at.entry.isRule() && kind.GotoTable == rule.LocalTable {
+				w.tag, w.departed = untagged, true
+			}
 			f.look(steps, Step{End: at.End, table: kind.GotoTable, wrapping: w, doubtful: at.doubtful})
 		case *pb.Action_Output:
 			if toAppliance {
@@ -178,6 +187,8 @@ func (f *follower) act(steps []Step) {
 			case text == rule.ToAppliance:
 				f.toAppliance(steps, at)
 				toAppliance = true
+			case text == rule.FromFilter && w.resourced:
+				fate = Dropped
 			case text == rule.FromFilter:
 				f.fromFilter(steps, at)
 			case text == rule.LookAgain && at.Switch == f.rejoinAt:
@@ -198,6 +209,8 @@ func (f *follower) act(steps []Step) {
 				w.tag = Tag{}
 			case strings.HasPrefix(text, rule.AddressTo):
 				w.addressed, w.departed = true, true
+			case setsSource(text):
+				w.departed, w.resourced = false, w.aside != 0
 			case !isHarmless(text, len(w.labels) > 0):
 				fate, w.marked = Unknown, false // It may have written the address.
 			case setsPartOfAddress(text):

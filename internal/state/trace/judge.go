@@ -32,6 +32,8 @@ type Judge struct {
 	services  map[ident.Switch][]plan.Service
 	entrances map[entrance][]*plan.Service
 	numbered  map[uint32]plan.Service
+	// owners has those of the services that start or end at each switch's circuits.
+	owners map[ident.Switch]map[plan.Attachment][]ident.Application
 }
 
 type entrance struct {
@@ -41,12 +43,14 @@ type entrance struct {
 
 // NewJudge returns the judge for a plan, and the applications' services of its version.
 func NewJudge(p *plan.Plan, others ...plan.Service) *Judge {
-	j := &Judge{p, map[[2]string]plan.Role{}, map[ident.Switch][]plan.Service{}, map[entrance][]*plan.Service{}, map[uint32]plan.Service{}}
+	j := &Judge{p, map[[2]string]plan.Role{}, map[ident.Switch][]plan.Service{}, map[entrance][]*plan.Service{}, map[uint32]plan.Service{},
+		map[ident.Switch]map[plan.Attachment][]ident.Application{}}
 	for _, policy := range p.Policies() {
 		j.policies[[2]string{policy.FromRegion, policy.ToRegion}] = policy.Via
 	}
 	longestFirst := func(a, b plan.Service) int { return b.Prefix.Bits() - a.Prefix.Bits() }
 	for _, s := range slices.SortedStableFunc(slices.Values(slices.Concat(p.Services(), others)), longestFirst) {
+		j.noteOwner(s)
 		at := entrance{s.From, s.In}
 		j.entrances[at] = append(j.entrances[at], &s)
 		j.services[s.From], j.numbered[s.ID] = append(j.services[s.From], s), s
@@ -109,7 +113,7 @@ func (j *Judge) Fault(p Packet, w Way) Fault {
 	switch {
 	case w.Fate == Looped:
 		return Loop
-	case w.Fate == Unknown, w.Fate == Filtered:
+	case w.Fate == Unknown, w.Fate == Filtered, w.Fate == Barred && service.In.Port == "":
 		return ""
 	case w.handedOver() && j.misses(w, from, last):
 		return Bypass

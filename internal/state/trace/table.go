@@ -72,6 +72,7 @@ type Table struct {
 	// protections is by port. Cut has the ports that are only supposed to have failed.
 	protections map[string]*entry
 	cut         map[string]bool
+	bars        map[rule.Attachment][]*entry
 	// filters says that the operator has a filter in the local table.
 	filters bool
 	// applianceIn is the port by which an appliance gives packets back.
@@ -95,7 +96,7 @@ type shape struct{ bits, of int }
 
 // Add takes a well-formed flow.
 func (t *Table) Add(f *pb.Flow) {
-	if f.Cookie == rule.NoPortCookie || f.Cookie == rule.FilterCookie && len(f.Actions) == 1 && f.Actions[0].GetOther() == rule.Placeholder {
+	if f.Cookie == rule.NoPortCookie || f.Cookie == rule.DoorCookie && f.Table >= rule.GuardTable || f.Cookie == rule.FilterCookie && len(f.Actions) == 1 && f.Actions[0].GetOther() == rule.Placeholder {
 		return
 	}
 	m := f.GetMatch()
@@ -103,6 +104,15 @@ func (t *Table) Add(f *pb.Flow) {
 	e := entry{key{f.Table, m.GetLabel(), prefix}, f.Priority, t.detailsOf(f)}
 	if f.Cookie == rule.RouterCookie && proto.Equal(f, rule.Router()) {
 		t.router = true
+		return
+	}
+	if g, isGuard := rule.ParseGuard(f); isGuard {
+		if t.bars == nil {
+			t.bars = map[rule.Attachment][]*entry{}
+		}
+		if g.From.Port != "" { // The others stop no packet that is for its service's prefix.
+			t.bars[g.From] = append(t.bars[g.From], &entry{e.key, e.priority, e.details})
+		}
 		return
 	}
 	if f.Cookie == rule.MissCookie {

@@ -1,8 +1,11 @@
 package trace
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 )
@@ -25,6 +28,53 @@ func (e *entry) tag() Tag {
 	return Tag{}
 }
 
+var untagged = Tag{Known: true}
+
+// barring returns the bar that keeps a packet from the first rule that a step has found, if any does.
+func (f *follower) barring(at *Step) *entry {
+	if e := at.entry; !at.tag.Known || !e.isRule() || e.label != 0 || e.inPort != "" || len(e.actions) == 0 {
+		return nil
+	}
+	for _, bar := range f.Table(at.Switch).bars[rule.Attachment{Port: at.Port, VLAN: at.tag.VLAN}] {
+		if bar.prefix.Contains(f.packet.Dst) {
+			return bar
+		}
+	}
+	return nil
+}
+
+// trespasses reports whether an application's service with no first port would take a packet from a circuit that only others use.
+func (j *Judge) trespasses(s plan.Service, p Packet) bool {
+	owners := j.owners[s.From][plan.Attachment{Port: p.Port, VLAN: p.Tag.VLAN}]
+	return s.Owner != 0 && p.Tag.Known && len(owners) > 0 && !slices.Contains(owners, s.Owner)
+}
+
+func (j *Judge) noteOwner(s plan.Service) {
+	for _, c := range s.Circuits() {
+		if j.owners[c.Switch] == nil {
+			j.owners[c.Switch] = map[plan.Attachment][]ident.Application{}
+		}
+		if at := j.owners[c.Switch]; !slices.Contains(at[c.Attachment], s.Owner) {
+			at[c.Attachment] = append(at[c.Attachment], s.Owner)
+		}
+	}
+}
+
+// exposed returns all that a switch's tenants may send, if such a service starts there.
+func (j *Judge) exposed(sw ident.Switch) (all []origin) {
+	if !slices.ContainsFunc(j.entrances[entrance{sw: sw}], func(s *plan.Service) bool { return s.Owner != 0 }) {
+		return nil
+	}
+	for _, c := range slices.SortedFunc(maps.Keys(j.owners[sw]), func(a, b plan.Attachment) int {
+		return cmp.Or(cmp.Compare(a.Port, b.Port), cmp.Compare(a.VLAN, b.VLAN))
+	}) {
+		for _, k := range everywhere {
+			all = append(all, j.originOf(plan.Service{From: sw, In: c, Prefix: k.prefix}))
+		}
+	}
+	return all
+}
+
 // exit returns the port and VLAN that a service's rule hands the packet to at the way's end, if one does.
 func (w Way) exit() plan.Attachment {
 	last := w.Steps[len(w.Steps)-1].entry
@@ -42,6 +92,9 @@ func (j *Judge) leaks(p Packet, w Way) bool {
 	}
 	exit := w.exit()
 	s, served := j.Service(p)
+	if j.trespasses(s, p) {
+		return true
+	}
 	if s.In.Port == "" && s.Out.Port == "" {
 		if exit.Port == "" {
 			return false

@@ -28,7 +28,7 @@ var harmless = []string{
 // unfollowedFields has the header fields of which the same holds when they are set. A flow that matches on
 // one is followed both ways, whatever its value.
 var unfollowedFields = []string{
-	"eth_src", "vlan_vid", "vlan_pcp", "ip_dscp", "ip_ecn", "ipv4_src", "ipv6_src", "ipv6_flabel", "mpls_tc", "metadata", "tunnel_id",
+	"vlan_vid", "vlan_pcp", "ip_dscp", "ip_ecn", "ipv4_src", "ipv6_src", "ipv6_flabel", "mpls_tc", "metadata", "tunnel_id",
 	"tcp_src", "tcp_dst", "udp_src", "udp_dst", "sctp_src", "sctp_dst",
 }
 
@@ -47,6 +47,8 @@ func isHarmless(action string, labelled bool) bool {
 func setsAddress(action string) bool {
 	return setsPartOfAddress(action) && !strings.Contains(action, "/")
 }
+
+func setsSource(action string) bool { return strings.HasPrefix(action, "set_field:eth_src=") }
 
 func setsPartOfAddress(action string) bool { return strings.HasPrefix(action, "set_field:eth_dst=") }
 

@@ -67,7 +67,9 @@ const (
 	Delivered Fate = "delivered"
 	Dropped   Fate = "dropped"
 	// Filtered packets were not passed by a waypoint's filter, which is no fault.
-	Filtered  Fate = "dropped by the filter"
+	Filtered Fate = "dropped by the filter"
+	// Barred packets are a tenant's, which a service with no first port may not take.
+	Barred    Fate = "kept from a service with no port"
 	Unmatched Fate = "no flow matches"
 	LinkDown  Fate = "sent to a link that is down"
 	Looped    Fate = "loops"
@@ -105,8 +107,8 @@ type wrapping struct {
 	// tagged says that this switch has pushed a VLAN tag, which may be the packet's second.
 	tagged bool
 	tag    Tag
-	// departed says that a service has handed the packet to a port.
-	departed bool
+	// departed says that a service has delivered the packet, and resourced that a filter has rewritten the source address, which names its service.
+	departed, resourced bool
 	// unknown says that a label or a tag has come off a frame that may hold anything.
 	unknown bool
 	// addressed says that the sender cannot have left a part of a service's label in the destination address:

@@ -17,6 +17,7 @@ const basic FieldID = 0x8000 << 7
 // The fields that callers build rules from.
 const (
 	InPort    = basic
+	Metadata  = basic | 2
 	EthDst    = basic | 3
 	EthSrc    = basic | 4
 	EthType   = basic | 5

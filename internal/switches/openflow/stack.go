@@ -11,6 +11,7 @@ type Bits struct {
 var (
 	EthDstBits    = Bits{header: 1<<9 | 6, count: 48}
 	EthSrcBits    = Bits{header: 2<<9 | 6, count: 48}
+	MetadataBits  = Bits{header: uint32(Metadata)<<9 | 8, count: 64}
 	MPLSLabelBits = Bits{header: uint32(MPLSLabel)<<9 | 4, count: 20}
 	MPLSClassBits = Bits{header: uint32(basic|35)<<9 | 1, count: 3}
 	MPLSTTLBits   = Bits{header: uint32(MPLSTTL)<<9 | 1, count: 8}
@@ -23,11 +24,22 @@ const Register13 FieldID = 1<<7 | 13
 func RegisterBit(register FieldID, bit uint16) Bits { return Bits{uint32(register)<<9 | 4, bit, 1} }
 
 // Low returns so many bits from the run's start.
-func (b Bits) Low(count uint16) Bits { return Bits{b.header, b.offset, count} }
+func (b Bits) Low(count uint16) Bits { return b.Run(0, count) }
+
+// Run returns so many bits from a place in the run.
+func (b Bits) Run(offset, count uint16) Bits { return Bits{b.header, b.offset + offset, count} }
 
 // Load gives the bits a value.
 func (b Bits) Load(value uint64) Action {
 	return Action{item(actionExperimenter, pack(uint32(nicira), uint16(actionLoad), b.offset<<6|(b.count-1), b.header, value))}
+}
+
+// Loaded returns the value of an action that [Bits.Load] made for these bits.
+func (b Bits) Loaded(a Action) (uint64, bool) {
+	if value := be.Uint64(a.item[len(a.item)-8:]); a.Equal(b.Load(value)) {
+		return value, true
+	}
+	return 0, false
 }
 
 // Push copies the bits onto the packet's stack, which never leaves the switch.

@@ -11,6 +11,12 @@ func InVLAN(vlan uint16) Field {
 	return Exactly(vlanVID, vlan)
 }
 
+// VLAN is the inverse of [InVLAN].
+func (m Match) VLAN() uint16 {
+	vlan, _ := m.Number(vlanVID)
+	return uint16(vlan &^ tagPresent)
+}
+
 // PopVLAN takes off the tag that the flow's match asks for.
 func PopVLAN() Action { return Action{item(actionPopVLAN, nil)} }
 

@@ -1,0 +1,49 @@
+package ovs
+
+import (
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/internal/switches/openflow"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// zone is where a filter finds its packet's tenant.
+var zone = openflow.RegisterBit(openflow.LastRegister, 0).Low(16)
+
+// guardFlow gives a guard its form on a bridge. A door looks for bars, and a waypoint for the others. The packet goes on unless they end its way.
+func guardFlow(g rule.Guard) openflow.Flow {
+	f := openflow.Flow{Table: rule.GuardTable, Priority: uint16(g.Flow().Priority), Cookie: rule.GuardCookie, Match: prefixMatch(g.Prefix)}
+	if g.From.Port != "" {
+		f.Match = append(f.Match, named(g.From.Port), openflow.InVLAN(g.From.VLAN))
+		f.Actions = []openflow.Action{openflow.Note([]byte(g.From.Port)), openflow.Exit()}
+		return f
+	}
+	f.Match = append(f.Match, addressWith(rule.NewLabel(g.Service, false, rule.Filtering, 0, 0), rule.ServiceMask|rule.StageMask), beingFiltered)
+	if f.Actions = []openflow.Action{openflow.Exit()}; g.Passes {
+		f.Actions[0] = zone.Load(uint64(g.Zone))
+	}
+	return f
+}
+
+// describeGuard returns the view's form of a flow that is exactly a guard, or else nil.
+func (ports portTable) describeGuard(f openflow.Flow) *pb.Flow {
+	if f.Cookie != rule.GuardCookie || len(f.Actions) == 0 {
+		return nil
+	}
+	var g rule.Guard
+	g.Prefix, _ = evidence.ParsePrefix(ports.describeMatch(f.Match).Prefix)
+	if address, _ := f.Match.Find(openflow.EthDst); address.Masked {
+		value, _ := openflow.Field{Data: address.Data[:len(address.Data)/2]}.Number()
+		loaded, passes := zone.Loaded(f.Actions[0])
+		g.Service, g.Passes, g.Zone = rule.Label(highBits(value)).Service(), passes, uint16(loaded)
+	} else if name := notedName(f); evidence.CheckPort(name) == nil {
+		g.From = rule.Attachment{Port: name, VLAN: f.Match.VLAN()}
+	}
+	if !g.Prefix.IsValid() {
+		return nil
+	}
+	if exact := guardFlow(g); exact.Key() != f.Key() || !sameEffect(exact, f) {
+		return nil
+	}
+	return g.Flow()
+}

@@ -1,0 +1,132 @@
+package forwarding
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/rule"
+)
+
+// A packet whose own first rule is absent would fall to any other that covers it. This file sees that it does not.
+
+// maxBars bounds a circuit's bars against other owners, which would grow with the square of the services. Past it, all prefixes are barred.
+const maxBars = 3
+
+// bars returns those that keep from a switch's portless services what a tenant's service is for, and
+// from the applications' all that comes from other owners' circuits.
+func (g *guarded) bars() (bars []rule.Guard) {
+	if len(g.portless) == 0 || len(g.ends) == 0 {
+		return nil
+	}
+	var all []netip.Prefix
+	written := map[ident.Application][]netip.Prefix{}
+	for s := range g.portless {
+		if all = append(all, s.Prefix); s.Owner != 0 {
+			written[s.Owner] = append(written[s.Owner], s.Prefix)
+		}
+	}
+	taken, owners := coverOf(all), map[plan.Attachment][]ident.Application{}
+	for s := range g.attached {
+		if taken.overlaps(s.Prefix) {
+			bars = append(bars, rule.Bar(rule.Attachment(s.In), s.Prefix))
+		}
+	}
+	for e := range g.ends {
+		owners[e.Attachment] = append(owners[e.Attachment], e.owner)
+	}
+	for circuit, own := range owners {
+		var others []netip.Prefix
+		for owner, prefixes := range written {
+			if !slices.Contains(own, owner) {
+				others = append(others, prefixes[:min(len(prefixes), maxBars+1)]...)
+			}
+		}
+		if len(others) > maxBars {
+			others = []netip.Prefix{rule.Everywhere(false), rule.Everywhere(true)}
+		}
+		for _, prefix := range others {
+			bars = append(bars, rule.Bar(rule.Attachment(circuit), prefix))
+		}
+	}
+	return bars
+}
+
+// shutNarrower gives a drop to each service that has no first rule, and whose packets one of those that start to carry would take.
+// As in guardAt, a rule that is new does not trust the view for which those are. A switch skips the drop if it has a rule.
+func (w *work) shutNarrower(sw ident.Switch) {
+	o, opened, added := w.out.of(sw), map[plan.Attachment]cover{}, map[plan.Attachment]cover{}
+	var repaired set[*service] // Routine work may wait for a later round.
+	for u := repair; u <= routine; u++ {
+		for _, next := range o.steps[u] {
+			s := next.of
+			if s == nil || next.flow.Match.Label != 0 {
+				continue
+			}
+			if repaired.put(s, u == repair); !s.entered() {
+				added[s.In] = append(added[s.In], s.Prefix)
+			}
+			if len(next.flow.Actions) > 0 && (!s.entered() || s.drops()) {
+				opened[s.In] = append(opened[s.In], s.Prefix)
+			}
+		}
+	}
+	lacking, doubted := w.narrower(sw, opened, false), w.narrower(sw, added, true)
+	for _, s := range append(lacking, doubted[:min(len(doubted), maxFlows/4)]...) {
+		if !repaired.has(s) {
+			o.ahead = append(o.ahead, step{flow: rule.Rule{Service: s.ID, Match: s.entrance().match()}.Flow()})
+		}
+	}
+}
+
+// narrower returns the services that start at a switch within some wider prefixes, and have their first rule or lack it.
+func (x *index) narrower(sw ident.Switch, wider map[plan.Attachment]cover, entered bool) (found []*service) {
+	if len(wider) == 0 {
+		return nil
+	}
+	for in, prefixes := range wider {
+		wider[in] = coverOf(prefixes)
+	}
+	for s := range x.switches[sw].portless {
+		if s.entered() == entered && wider[s.In].exceeds(s.Prefix) {
+			found = append(found, s)
+		}
+	}
+	for s := range x.switches[sw].attached {
+		if s.entered() == entered && wider[s.In].exceeds(s.Prefix) {
+			found = append(found, s)
+		}
+	}
+	slices.SortFunc(found, byID)
+	return found
+}
+
+// cover is a set of addresses, as prefixes that are in order and do not overlap.
+type cover []netip.Prefix
+
+func comparePrefixes(a, b netip.Prefix) int {
+	return cmp.Or(a.Addr().Compare(b.Addr()), cmp.Compare(a.Bits(), b.Bits()))
+}
+
+func coverOf(prefixes []netip.Prefix) (c cover) {
+	slices.SortFunc(prefixes, comparePrefixes)
+	for _, p := range prefixes {
+		if len(c) == 0 || !c[len(c)-1].Overlaps(p) {
+			c = append(c, p)
+		}
+	}
+	return c
+}
+
+func (c cover) overlaps(p netip.Prefix) bool {
+	i, _ := slices.BinarySearchFunc(c, p, comparePrefixes)
+	return i < len(c) && c[i].Overlaps(p) || c.exceeds(p)
+}
+
+// exceeds reports whether a shorter prefix covers p.
+func (c cover) exceeds(p netip.Prefix) bool {
+	i, _ := slices.BinarySearchFunc(c, p, comparePrefixes)
+	return i > 0 && c[i-1].Overlaps(p)
+}

@@ -1,0 +1,95 @@
+package rule
+
+import (
+	"net/netip"
+	"strconv"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// Guards are flows that keep tenants apart where no rule can. The controllers lay them in a table that has no limit, and
+// a switch holds one whether or not it has the port that it names.
+const (
+	GuardCookie = Cookie | 13<<32
+	GuardTable  = ProtectionTable
+	// GuardPriority is that of bars and passes. Refusals are just below.
+	GuardPriority = IngressPriority + 2
+
+	ofService, setZone = "service=", "zone:"
+)
+
+// Guard is a [Bar], a [Pass] or a [Refusal].
+type Guard struct {
+	GuardMatch
+	// Zone is a pass's.
+	Zone uint16
+}
+
+// GuardMatch tells a switch's guards apart.
+type GuardMatch struct {
+	Prefix  netip.Prefix
+	From    Attachment
+	Service uint32
+	Passes  bool
+}
+
+// Bar keeps a tenant's packets for a prefix from the first rules that name no port.
+func Bar(from Attachment, prefix netip.Prefix) Guard {
+	return Guard{GuardMatch: GuardMatch{Prefix: prefix, From: from}}
+}
+
+// Pass lets a service's packets for a prefix into a waypoint's LocalTable, and gives them their tenant's zone for connections.
+func Pass(service uint32, prefix netip.Prefix, zone uint16) Guard {
+	return Guard{GuardMatch{Prefix: prefix, Service: service, Passes: true}, zone}
+}
+
+// Refusal drops there the service's packets that have no pass. Those that meet neither go on, in the zone 0.
+func Refusal(service uint32, ipv6 bool) Guard {
+	return Guard{GuardMatch: GuardMatch{Prefix: Everywhere(ipv6), Service: service}}
+}
+
+// Everywhere returns the prefix of all of a family's addresses.
+func Everywhere(ipv6 bool) netip.Prefix {
+	if ipv6 {
+		return netip.PrefixFrom(netip.IPv6Unspecified(), 0)
+	}
+	return netip.PrefixFrom(netip.IPv4Unspecified(), 0)
+}
+
+// Flow returns the guard as a flow entry.
+func (g Guard) Flow() *pb.Flow {
+	match := &pb.Match{Prefix: evidence.PrefixBytes(g.Prefix), InPort: g.From.Port, Other: VLANCondition(g.From.VLAN)}
+	if g.From.Port == "" {
+		match.Other = ofService + strconv.Itoa(int(g.Service))
+	}
+	f := &pb.Flow{Table: GuardTable, Priority: GuardPriority, Cookie: GuardCookie, Match: match}
+	if g.Passes {
+		f.Actions = []*pb.Action{other(setZone + strconv.Itoa(int(g.Zone)))}
+	} else if g.From.Port == "" {
+		f.Priority--
+	}
+	return f
+}
+
+// ParseGuard returns the guard that a flow entry is, if it is exactly one.
+func ParseGuard(f *pb.Flow) (g Guard, _ bool) {
+	if f.GetCookie() != GuardCookie {
+		return g, false
+	}
+	g.Prefix, _ = evidence.ParsePrefix(f.GetMatch().GetPrefix())
+	if g.From.Port = f.GetMatch().GetInPort(); g.From.Port != "" {
+		g.From.VLAN, _ = VLANOf(f.Match.Other)
+	} else {
+		service, _ := strconv.ParseUint(strings.TrimPrefix(f.GetMatch().GetOther(), ofService), 10, 64-serviceShift)
+		g.Service, g.Passes = uint32(service), len(f.Actions) > 0
+	}
+	if g.Passes {
+		zone, _ := strconv.ParseUint(strings.TrimPrefix(f.Actions[0].GetOther(), setZone), 10, 16)
+		g.Zone = uint16(zone)
+	}
+	return g, g.Prefix.IsValid() && g.From.VLAN <= MaxVLAN && proto.Equal(f, g.Flow())
+}
