@@ -153,7 +153,7 @@ func (w *work) guardAt(sw ident.Switch, entering, filtered []*service) (settled 
 		delete(unwanted, g.GuardMatch)
 	}
 	settled = len(steps)+len(unwanted) == 0
-	if len(steps) == 0 {
+	if len(steps) < maxFlows {
 		for _, g := range slices.SortedFunc(maps.Values(unwanted), func(a, b heldGuard) int { return compareGuards(a.Guard, b.Guard) }) {
 			_, superseded := slices.BinarySearchFunc(wanted, g.Service, func(o rule.Guard, id uint32) int { return cmp.Compare(o.Service, id) })
 			if g.Service == 0 || superseded || w.now-g.date > window { // A pass's rule may have yet to be reported.

@@ -1,6 +1,6 @@
 #!/bin/bash
 # A firewall that carries a service gets its first filter from a file. The file empties table 1, and adds up to three flows for delivery
-# and the manual's two flows. It is a race, so it is tried up to 25 times, each on a firewall that has no filter.
+# and the manual's two flows. It is a race, so it is tried up to 25 times, each on a firewall that passes everything.
 # CONTROL=1: the file does not empty the table. Right: the operator's default drop stays, and no UDP packet arrives.
 . "$(dirname "$0")/../lib.sh"
 network "$WEST $FW $EAST" "w-fw:1 fw-e:1" "$POLICY" "$PAY"; hosts; agents; carried
@@ -15,7 +15,7 @@ for try in $(seq 25); do
 	sleep 0.5
 	if [ $try = 25 ] || ! shows 'actions=drop' dump fw table=1; then break; fi
 	ofctl fw del-flows table=1; sleep 1.1; vsctl fw remove Bridge br0 external_ids cairn-had-filter
-	within 10 shows 'goto_table:251' dump fw table=1 || broken "the firewall did not go back to having no filter"
+	pass_all fw
 done
 sleep 5; dump fw table=1; send h-w; audit
 [ "$DELIVERED" = 0 ] || bug "at try $try the agent put its pass in the place of the operator's drop, and 5 s later $DELIVERED of 20 forbidden packets arrive"
