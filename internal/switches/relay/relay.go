@@ -117,10 +117,10 @@ type link struct {
 
 	polls, answers pipe
 	brings         *rate.Limiter
-	// These are of the switch's own polls: the next turn, the misses in a row, and until when the last is waited for.
-	turn    uint32
-	misses  int
-	awaited time.Time
+	// These are of the switch's own polls: the next turn, the misses in a row, and when the last went and until when it is waited for.
+	turn              uint32
+	misses            int
+	polledAt, awaited time.Time
 }
 
 // New returns a bystander.
@@ -153,7 +153,7 @@ func (n *Node) Asked(now time.Time) bool {
 
 func (l *link) asks(now time.Time) bool { return now.Sub(l.askedAt) < askLasts }
 
-// Deliver takes a frame from a neighbour.
+// Deliver takes a frame from a neighbour, and may keep it.
 func (n *Node) Deliver(now time.Time, port string, f *pb.RelayFrame) {
 	if !n.sw.Open(port) {
 		return
@@ -182,6 +182,9 @@ func (n *Node) Deliver(now time.Time, port string, f *pb.RelayFrame) {
 	if p.out.acknowledged(f.TakenStream, f.Taken); n.full(p) && len(p.in.partial) > smallPipe {
 		p.in.stream, p.in.partial = 0, nil
 	}
+	if f.Answers && len(p.in.partial) > smallParcel && !l.awaited.IsZero() && l.awaited.Sub(now) < answerWithin && now.Sub(l.polledAt) < answerLimit/2 {
+		l.awaited = now.Add(answerWithin) // Another poll would bring a copy of what is arriving.
+	}
 	for _, parcel := range p.in.take(now, f) {
 		switch {
 		case !f.Answers:
@@ -204,7 +207,7 @@ func (n *Node) queue(p *pipe, parcel *pb.RelayParcel) {
 	if len(parcel.Content) <= smallParcel {
 		room += p.in.largest
 	}
-	if len(p.out.waiting) < room && (n.memory <= maxMemory || p.size()+len(parcel.Content) <= smallPipe) {
+	if p.out.size() < room && (n.memory <= maxMemory || p.size()+len(parcel.Content) <= smallPipe) {
 		p.out.add(parcel)
 	}
 }
@@ -374,7 +377,7 @@ func (n *Node) poll(now time.Time, every time.Duration) (next time.Time) {
 		l := n.links[i]
 		n.queue(&l.polls, &pb.RelayParcel{Content: n.sw.Poll(), Turn: l.turn, Explores: n.random.IntN(exploreEvery) == 0})
 		n.polledAt, l.awaited = now, now.Add(min(answerWithin<<min(max(l.misses-1, 0), 8), answerLimit))
-		l.turn, l.misses = l.turn+1, l.misses+1
+		l.turn, l.misses, l.polledAt = l.turn+1, l.misses+1, now
 		n.links = append(slices.Delete(n.links, i, i+1), l)
 	}
 	for _, l := range n.links {

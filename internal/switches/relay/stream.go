@@ -35,6 +35,9 @@ type pipe struct {
 type sender struct {
 	stream, taken uint64
 	waiting       []byte
+	// large has the parcels that small ones overtake, as they join the stream only when that runs dry. behind is their size.
+	large  [][]byte
+	behind int
 	// ends has the offset after each frame that is under way.
 	ends     []uint64
 	resendAt time.Time
@@ -45,6 +48,8 @@ type sender struct {
 type receiver struct {
 	stream, taken uint64
 	partial       []byte
+	// early has the last few frames that came before their turn.
+	early []*pb.RelayFrame
 	// heard is the stream of a frame that has yet to be acknowledged, or 0.
 	heard uint64
 	// largest bounds a parcel.
@@ -56,17 +61,24 @@ func newPipe(largest, bytesPerSecond int) pipe {
 	return pipe{in: receiver{largest: largest, pace: rate.NewLimiter(rate.Limit(bytesPerSecond), bytesPerSecond)}}
 }
 
-func (p *pipe) size() int { return len(p.out.waiting) + len(p.in.partial) }
+func (p *pipe) size() int { return p.out.size() + len(p.in.partial) }
+
+func (s *sender) size() int { return len(s.waiting) + s.behind }
 
 func (s *sender) add(parcel *pb.RelayParcel) {
 	raw, _ := parcel.MarshalVT() // It never fails.
-	s.waiting = append(binary.BigEndian.AppendUint32(s.waiting, uint32(len(raw))), raw...)
+	raw = append(binary.BigEndian.AppendUint32(nil, uint32(len(raw))), raw...)
+	if len(parcel.Content) > smallParcel && s.size() > 0 {
+		s.large, s.behind = append(s.large, raw), s.behind+len(raw)
+	} else {
+		s.waiting = append(s.waiting, raw...)
+	}
 }
 
 func (s *sender) acknowledged(stream, taken uint64) {
 	switch {
 	case stream != s.stream:
-	case taken == 0 && s.taken > 0: // The neighbour has restarted.
+	case taken == 0 && s.taken > 0 && s.resends > 0: // The neighbour has restarted. Before a resend, this may just be a late word.
 		*s = sender{}
 	case taken > s.taken && taken-s.taken <= uint64(len(s.waiting)):
 		if s.waiting = s.waiting[taken-s.taken:]; len(s.waiting) == 0 {
@@ -84,6 +96,10 @@ func (s *sender) frames(now time.Time, random *rand.Rand) (frames []*pb.RelayFra
 		if s.resends++; s.resends > maxResends {
 			*s = sender{}
 		}
+	}
+	if len(s.large) > 0 && len(s.waiting) < window*chunk {
+		s.waiting, s.behind = append(s.waiting, s.large[0]...), s.behind-len(s.large[0])
+		s.large = slices.Delete(s.large, 0, 1)
 	}
 	for len(s.ends) == 0 || len(s.ends) < window && s.resends == 0 {
 		from := s.taken
@@ -114,10 +130,16 @@ func (r *receiver) take(now time.Time, f *pb.RelayFrame) (parcels []*pb.RelayPar
 	if r.heard = f.Stream; f.Stream != r.stream && f.Offset == 0 {
 		r.stream, r.taken, r.partial = f.Stream, 0, nil
 	}
-	if f.Stream != r.stream || f.Offset > r.taken || r.taken-f.Offset >= uint64(len(f.Data)) {
-		return nil
+	r.early = append(r.early, f)
+	inTurn := func(f *pb.RelayFrame) bool { return f.Stream == r.stream && f.Offset <= r.taken }
+	for i := slices.IndexFunc(r.early, inTurn); i >= 0; i = slices.IndexFunc(r.early, inTurn) {
+		data := r.early[i].Data
+		data = data[min(r.taken-r.early[i].Offset, uint64(len(data))):]
+		r.partial, r.taken, r.early = append(r.partial, data...), r.taken+uint64(len(data)), slices.Delete(r.early, i, i+1)
 	}
-	r.partial, r.taken = append(r.partial, f.Data[r.taken-f.Offset:]...), f.Offset+uint64(len(f.Data))
+	if len(r.early) > window {
+		r.early = slices.Delete(r.early, 0, 1)
+	}
 	for len(r.partial) >= lengthSize {
 		size, rest := int64(binary.BigEndian.Uint32(r.partial)), r.partial[lengthSize:]
 		if size > int64(r.largest) {
