@@ -57,13 +57,16 @@ type pathName struct {
 // Path is the way back to one client at one address.
 type Path struct {
 	conn   transport.UDPConn
-	ends   transport.Ends
+	remote netip.AddrPort
+	socket uint8
 	serial int64
 	cookie [cookieSize]byte
 	holder transport.Key
 	aead   cipher.AEAD
 
-	mu     sync.Mutex
+	mu sync.Mutex
+	// local is the address that the client last called.
+	local  netip.Addr
 	next   uint64
 	window window
 	joiner joiner
@@ -107,7 +110,7 @@ func (s *Server) Serve(conn transport.UDPConn, handle func(p *Path, message []by
 		} else if p, part, opened := s.admit(conn, datagram, from); !opened {
 			s.rejected.Add(1)
 		} else if p != nil {
-			if message := p.take(part); message != nil {
+			if message := p.take(part, from.Local); message != nil {
 				handle(p, message)
 			}
 		}
@@ -162,7 +165,8 @@ func (s *Server) newestSerial(holder transport.Key) (newest int64) {
 
 func (s *Server) remember(conn transport.UDPConn, ends transport.Ends, cookie []byte, g grant) *Path {
 	p := &Path{
-		conn: conn, ends: ends, serial: g.serial, cookie: [cookieSize]byte(cookie), holder: g.holder, aead: newCipher(g.key[:]),
+		conn: conn, remote: ends.Remote, socket: ends.Socket, local: ends.Local,
+		serial: g.serial, cookie: [cookieSize]byte(cookie), holder: g.holder, aead: newCipher(g.key[:]),
 		next: mathrand.Uint64() << runShift,
 	}
 	s.mu.Lock()
@@ -203,7 +207,7 @@ func (s *Server) Restore(conn transport.UDPConn, raw []byte) (*Path, error) {
 }
 
 func (p *Path) name() pathName {
-	return pathName{[nonceSize]byte(p.cookie[idSize:]), addressBytes(p.ends.Remote)}
+	return pathName{[nonceSize]byte(p.cookie[idSize:]), addressBytes(p.remote)}
 }
 
 // Holder returns the identity that the client proved when it fetched its keys.
@@ -211,8 +215,10 @@ func (p *Path) Holder() transport.Key { return p.holder }
 
 // Append describes the path. That is of no use without the cookie key.
 func (p *Path) Append(dst []byte) []byte {
-	local := p.ends.Local.As16()
-	raw, _ := p.ends.Remote.AppendBinary(append(append(dst, p.cookie[:]...), local[:]...)) // It never fails.
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	local := p.local.As16()
+	raw, _ := p.remote.AppendBinary(append(append(dst, p.cookie[:]...), local[:]...)) // It never fails.
 	return raw
 }
 
@@ -228,14 +234,17 @@ func (p *Path) Send(message []byte) bool {
 	return true
 }
 
-func (p *Path) write(datagram []byte) { p.conn.Send(datagram, p.ends) }
+func (p *Path) write(datagram []byte) {
+	p.conn.Send(datagram, transport.Ends{Remote: p.remote, Local: p.local, Socket: p.socket})
+}
 
 // take returns the message that a part completes, or nil. It takes no part twice.
-func (p *Path) take(content part) []byte {
+func (p *Path) take(content part, local netip.Addr) []byte {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if !p.window.admit(content.number) {
 		return nil
 	}
+	p.local = local
 	return p.joiner.add(content)
 }

@@ -34,7 +34,10 @@ type UDPConn interface {
 }
 
 // PlainUDP returns the UDPConn of one socket that has little traffic.
-func PlainUDP(conn *net.UDPConn) UDPConn { return plainUDP{conn} }
+func PlainUDP(conn *net.UDPConn) UDPConn {
+	WithSocket(conn, allowFragments)
+	return plainUDP{conn}
+}
 
 type plainUDP struct{ *net.UDPConn }
 

@@ -88,11 +88,17 @@ func (c *busyUDP) addSocket(addr string) error {
 		err = unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_PKTINFO, 1)
 	}
 	c.sockets = append(c.sockets, fd)
+	allowFragments(fd)
 	return errors.Join(err,
 		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1),
 		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, socketBuffer),
 		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, socketBuffer),
 		unix.EpollCtl(c.ready, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(len(c.sockets) - 1)}))
+}
+
+// allowFragments lets routers split IPv4 datagrams. Linux forbids that by default, and counts on an ICMP message that is often lost.
+func allowFragments(fd int) {
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_DONT) // Every UDP socket takes it.
 }
 
 func (c *busyUDP) Close() error {

@@ -12,3 +12,5 @@ func BusyUDP(addr string, _, _ int) (UDPConn, error) {
 	}
 	return PlainUDP(conn.(*net.UDPConn)), nil
 }
+
+func allowFragments(int) {}

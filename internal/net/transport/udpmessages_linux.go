@@ -113,5 +113,8 @@ func (c *busyUDP) Send(datagram []byte, to Ends) {
 	}
 	header := unix.Msghdr{Name: &name[0], Namelen: uint32(len(name)), Iov: &vector, Iovlen: 1, Control: unsafe.SliceData(control)}
 	header.SetControllen(len(control))
-	c.call(unix.SYS_SENDMSG, c.sockets[int(to.Socket)%len(c.sockets)], unsafe.Pointer(&header), unix.MSG_DONTWAIT, 0)
+	if c.call(unix.SYS_SENDMSG, c.sockets[int(to.Socket)%len(c.sockets)], unsafe.Pointer(&header), unix.MSG_DONTWAIT, 0) == 0 && control != nil {
+		to.Local = netip.Addr{} // The machine may no longer have that address.
+		c.Send(datagram, to)
+	}
 }
