@@ -13,12 +13,12 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"net"
 	"reflect"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/net/datagram"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/process/wake"
 	"github.com/cairn-sdn/cairn/internal/switches/reporter"
@@ -86,11 +86,11 @@ func (a *Agent) Run(ctx context.Context) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	if a.config.Dial == nil && a.config.Datagrams == nil {
-		conn, err := net.ListenUDP("udp", nil)
+		conn, err := openSocket()
 		if err != nil {
 			return err
 		}
-		a.config.Datagrams = NewDatagrams(UDP(conn))
+		a.config.Datagrams = &Datagrams{datagram.NewSocket(conn), openSocket}
 		read := make(chan error)
 		go func() {
 			err := a.config.Datagrams.Run()

@@ -33,8 +33,8 @@ func (r *runner) nextUnsaved() (trust *Trust) {
 	return trust
 }
 
-// list reads the driver's whole state. What is malformed is left out, and named to the observer.
-func (r *runner) list() {
+// listPorts reads the driver's ports. Here and in listFlows, what is malformed is left out, and named to the observer.
+func (r *runner) listPorts() {
 	a := r.agent
 	var ports []Port
 	for _, p := range a.config.Driver.Ports() {
@@ -45,7 +45,6 @@ func (r *runner) list() {
 		}
 	}
 	r.machine.ListPorts(time.Now(), ports)
-	r.aside.Go(r.listFlows)
 }
 
 func (r *runner) listFlows() {

@@ -30,10 +30,22 @@ type DatagramConn = transport.UDPConn
 func UDP(conn *net.UDPConn) DatagramConn { return transport.PlainUDP(conn) }
 
 // Datagrams is a socket by which any number of agents talk to the controllers.
-type Datagrams struct{ socket *datagram.Socket }
+type Datagrams struct {
+	socket *datagram.Socket
+	// open returns another socket. It is nil if the program has made the first.
+	open func() (DatagramConn, error)
+}
+
+func openSocket() (DatagramConn, error) {
+	conn, err := net.ListenUDP("udp", nil)
+	if err != nil {
+		return nil, err
+	}
+	return UDP(conn), nil
+}
 
 // NewDatagrams returns Datagrams that have yet to be run.
-func NewDatagrams(conn DatagramConn) *Datagrams { return &Datagrams{datagram.NewSocket(conn)} }
+func NewDatagrams(conn DatagramConn) *Datagrams { return &Datagrams{socket: datagram.NewSocket(conn)} }
 
 // Run reads the socket, and returns nil once that is closed.
 func (d *Datagrams) Run() error { return d.socket.Run() }
@@ -43,15 +55,13 @@ type keying struct {
 	// link is nil until the first keys have come. It is used until others replace it, which is due at renewAt.
 	link    *datagram.Link
 	renewAt time.Time
-	// to is where it leads, and probedAt since when its probes have had no answer.
-	to       netip.AddrPort
-	probedAt time.Time
+	silence
 	// next, unless nil, waits for its welcome. It has sent so many hellos, the last at greetedAt.
 	next      *datagram.Link
 	hellos    int
 	greetedAt time.Time
-	// refused says that the controller cannot use these keys, heard that it has, and missed that a message was lost for want of keys.
-	refused, heard, missed bool
+	// refused says that the controller cannot use these keys, and missed that a message was lost for want of keys.
+	refused, missed bool
 }
 
 // sendDatagrams reports whether the message is dealt with. With no keys it is lost, and the machine is told when they come.
@@ -61,14 +71,14 @@ func (u *uplink) sendDatagrams(now time.Time, e reporter.Envelope) bool {
 			u.greet(now)
 		}
 	}
-	if e.Message.Probe != nil {
-		u.probed(now)
-	}
-	if u.link == nil {
-		return true
-	}
 	raw, _ := e.Message.MarshalVT() // It never fails.
-	return u.link.Send(raw)
+	if u.link != nil && !u.link.Send(raw) {
+		return false
+	}
+	if e.Message.Probe != nil {
+		u.probed(now, raw)
+	}
+	return true
 }
 
 // await has a controller's word of some size wait for a turn, unless more of its words wait than a turn would read.
@@ -87,9 +97,9 @@ func (u *uplink) await(size int, take func(now time.Time)) {
 // Message implements datagram.Receiver.
 func (u *uplink) Message(message []byte) {
 	u.await(len(message), func(now time.Time) {
-		u.heard, u.refused, u.probedAt = true, false, time.Time{}
+		u.refused = false
 		if u.ahead(now) <= 0 {
-			u.receive(now, message)
+			u.receive(now, message, false)
 		}
 	})
 }
@@ -153,16 +163,7 @@ func (u *uplink) greet(now time.Time) {
 	}
 	u.hellos, u.greetedAt = u.hellos+1, now
 	link := u.next
-	if to, err := netip.ParseAddrPort(u.member.SwitchAddress); err == nil {
-		link.Greet(to)
-		return
-	}
-	r.aside.Go(func() {
-		all, err := resolve(r.ctx, u.member.SwitchAddress)
-		if link.Greet(all...); err != nil {
-			r.agent.post(false, func(_ *reporter.Machine, now time.Time) { u.complain(now, &u.failedAt, err) })
-		}
-	})
+	u.locate(now, func(all []netip.AddrPort) { link.Greet(all...) })
 }
 
 // Welcomed implements datagram.Receiver.
@@ -175,6 +176,6 @@ func (u *uplink) Welcomed(link *datagram.Link, roundTrip time.Duration) {
 			m.Reached(now, u.member.ID)
 		}
 		u.link.Close()
-		u.keying = keying{link: link, to: link.To(), greetedAt: now, renewAt: now.Add(datagram.KeyLife/4 + rand.N(datagram.KeyLife/2))}
+		u.keying = keying{link: link, greetedAt: now, renewAt: now.Add(datagram.KeyLife/4 + rand.N(datagram.KeyLife/2))}
 	})
 }

@@ -97,10 +97,10 @@ type (
 
 func (r *runner) install(now time.Time, d *pb.Decision) error {
 	a, m := r.agent, r.machine
-	status := m.Status()
-	if a.config.Installer == nil || !status.Booted {
+	if !m.TakesRules() {
 		return nil
 	}
+	status := m.Status()
 	change, err := r.decisions.Admit(a.config.Seals, m.Roster(), status.Switch, status.Saved.Boot, d)
 	if change != nil {
 		if set := m.Admit(now, change); len(set)+len(change.Remove) > 0 {

@@ -79,10 +79,13 @@ func (r *runner) turn(own event) bool {
 		for _, answer := range effects.Answers {
 			r.receiveAnswer(now, answer)
 		}
-		if effects.List {
-			r.list()
+		if effects.ListPorts {
+			r.listPorts()
 		}
-		if effects.List || len(effects.Answers) > 0 {
+		if effects.ListFlows {
+			r.aside.Go(r.listFlows)
+		}
+		if effects.ListPorts || len(effects.Answers) > 0 {
 			continue
 		}
 		status := m.Status()

@@ -7,56 +7,104 @@ import (
 	"net/netip"
 	"slices"
 	"time"
+
+	"github.com/cairn-sdn/cairn/internal/net/datagram"
+	"github.com/cairn-sdn/cairn/internal/switches/reporter"
 )
 
-// silentAfter is how long a controller may leave probes unanswered before the agent looks into it.
-const silentAfter = 10 * time.Second
+const (
+	// Once probes have had no echo for seekAfter, another way is sought. That doubles, up to seekLimit.
+	seekAfter, seekLimit = time.Second, 4 * time.Second
+	// silentAfter is when the observer is told.
+	silentAfter = 10 * time.Second
+	// A controller's name is looked up at most every lookUpEvery.
+	lookUpEvery = 4 * time.Second
+)
 
 var (
 	errDeaf   = errors.New("it has answered no datagram; allow UDP to its port, in packets of up to 1,500 bytes")
 	errSilent = errors.New("it has stopped answering datagrams: it is down, UDP to it is barred, or the plan no longer has this switch's key")
 )
 
-// probed notes a probe by datagrams. A long silence costs no handshake, since that is what a restart looks like, unless the
-// controller's name has come to mean another address.
-func (u *uplink) probed(now time.Time) {
-	if u.probedAt.IsZero() {
-		u.probedAt = now
+// silence is how long a controller has left the probes that went by datagrams unanswered. What it sends unasked does not end that.
+type silence struct {
+	// since is zero if there is none. seekAt is when another way is next sought.
+	since, seekAt time.Time
+	// echoed says that some probe under these keys has been answered.
+	echoed bool
+}
+
+// probed notes a message with a probe that has gone by datagrams. In a silence it also goes from a new socket, to each of the
+// controller's addresses. That costs no handshake, since a restart looks the same.
+func (u *uplink) probed(now time.Time, message []byte) {
+	if u.since.IsZero() {
+		u.since, u.seekAt = now, now.Add(seekAfter)
 	}
-	r, to := u.runner, u.to
-	if now.Sub(u.probedAt) <= silentAfter {
+	lasted := now.Sub(u.since)
+	switch {
+	case !u.home || lasted <= silentAfter:
+	case u.echoed:
+		u.complain(now, &u.silentAt, errSilent)
+	default:
+		u.complain(now, &u.silentAt, errDeaf)
+	}
+	if now.Before(u.seekAt) {
 		return
 	}
-	switch u.probedAt = now; {
-	case u.home && u.heard:
-		u.complain(now, &u.failedAt, errSilent)
-	case u.home:
-		u.complain(now, new(time.Time), errDeaf) // That leaves the stream's failure its turn.
-		u.askWhy(now)
-	}
-	if !to.IsValid() || to.String() == u.member.SwitchAddress {
-		return
-	}
-	r.aside.Go(func() {
-		if all, err := resolve(r.ctx, u.member.SwitchAddress); err == nil && !slices.Contains(all, to) {
-			u.Refused()
+	u.seekAt = now.Add(min(lasted, seekLimit))
+	u.locate(now, func(all []netip.AddrPort) {
+		for _, link := range []*datagram.Link{u.link, u.next} {
+			if link != nil && !u.since.IsZero() {
+				link.Seek(u.newPort(now), all, message)
+			}
 		}
 	})
 }
 
-// askWhy opens a stream, at most once a minute, for a switch that can neither get keys nor boot. Only TLS says why a switch
-// is turned away, as for its key or its protocol.
-func (u *uplink) askWhy(now time.Time) {
-	r := u.runner
-	if u.link != nil || r.agent.Status().Booted || slices.ContainsFunc(r.uplinks, func(o *uplink) bool { return now.Sub(o.dialledAt) < time.Minute }) {
-		return
+// newPort returns nil if the agent has only the program's socket.
+func (u *uplink) newPort(now time.Time) *datagram.Port {
+	d := u.runner.agent.config.Datagrams
+	if d.open == nil {
+		return nil
 	}
-	if u.dial(now); u.stream != nil {
-		u.stream.keep(passingLinger)
+	conn, err := d.open()
+	if err != nil {
+		u.complain(now, &u.failedAt, err)
+		return nil
 	}
+	port := d.socket.Port(conn)
+	u.runner.aside.Go(func() { _ = port.Run() }) // One that fails is silent, and so is replaced.
+	return port
 }
 
-// resolve returns at least one address.
+// locate calls use with the controller's addresses as they were last known, since the name servers may be out of reach too. It calls
+// it again, in a later turn, if the name has come to mean others.
+func (u *uplink) locate(now time.Time, use func([]netip.AddrPort)) {
+	if to, err := netip.ParseAddrPort(u.member.SwitchAddress); err == nil {
+		use([]netip.AddrPort{to})
+		return
+	}
+	if u.addresses != nil {
+		if use(u.addresses); now.Sub(u.lookedUpAt) < lookUpEvery {
+			return
+		}
+	}
+	r := u.runner
+	u.lookedUpAt = now
+	r.aside.Go(func() {
+		all, err := resolve(r.ctx, u.member.SwitchAddress)
+		r.agent.post(false, func(_ *reporter.Machine, now time.Time) {
+			if err != nil {
+				u.complain(now, &u.failedAt, err)
+			} else if !slices.Equal(all, u.addresses) && slices.Contains(r.uplinks, u) {
+				u.addresses = all
+				use(all)
+			}
+		})
+	})
+}
+
+// resolve returns at least one address, in order.
 func resolve(ctx context.Context, address string) (all []netip.AddrPort, err error) {
 	host, service, err := net.SplitHostPort(address)
 	if err != nil {
@@ -70,5 +118,6 @@ func resolve(ctx context.Context, address string) (all []netip.AddrPort, err err
 	for _, ip := range ips {
 		all = append(all, netip.AddrPortFrom(ip.Unmap(), uint16(port)))
 	}
+	slices.SortFunc(all, netip.AddrPort.Compare)
 	return all, err
 }

@@ -6,8 +6,11 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/process/elapsed"
@@ -22,6 +25,10 @@ const (
 	// answerWithin is how long a stream may leave a probe unanswered. A cut closes no connection, and TCP
 	// retries ever more seldom, so a new one is then quicker.
 	answerWithin = 2 * time.Second
+	// stallLimit is how long a message may pause on its way. TCP takes seconds to mend a few losses on a full line.
+	stallLimit = 10 * time.Second
+	// tellEvery paces the word that bytes are arriving.
+	tellEvery = 100 * time.Millisecond
 	// redialAfter spaces the dials of one controller. Messages that have waited queueLife for one have been sent again.
 	redialAfter, queueLife = 100 * time.Millisecond, time.Second
 	// maxQueued bounds what waits to be written. It is two whole windows of reports.
@@ -38,6 +45,9 @@ type stream struct {
 	cancel context.CancelCauseFunc
 	// urged says that there is more to send, which is the time to repeat a dial that hangs.
 	urged chan struct{}
+	// arriving is called now and then while bytes come.
+	arriving func()
+	told     rate.Sometimes
 
 	mu sync.Mutex
 	// conn is nil until the handshake is over.
@@ -46,16 +56,26 @@ type stream struct {
 	queuedAt time.Time
 	// timer ends the stream: if it is not open in time, if it was asked for an answer and gives none, or after linger of idleness.
 	timer  *time.Timer
-	asked  bool
+	state  streamState
 	linger time.Duration
 }
 
-func newStream(cancel context.CancelCauseFunc) *stream {
-	s := &stream{cancel: cancel, urged: make(chan struct{}, 1)}
+type streamState uint8
+
+const (
+	idle streamState = iota
+	// asked streams have had no byte since a probe.
+	asked
+	// receiving streams have had a part of a message.
+	receiving
+)
+
+func newStream(cancel context.CancelCauseFunc, arriving func()) *stream {
+	s := &stream{cancel: cancel, urged: make(chan struct{}, 1), arriving: arriving, told: rate.Sometimes{Interval: tellEvery}}
 	s.timer = time.AfterFunc(connectWithin, func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if s.conn == nil || s.asked {
+		if s.conn == nil || s.state == asked {
 			cancel(errMute)
 		}
 		cancel(errIdle)
@@ -78,8 +98,8 @@ func (s *stream) send(now time.Time, m *pb.SwitchMessage) {
 		s.queuedAt = now
 	}
 	s.outbox.Add(m, maxQueued)
-	if s.conn != nil && !s.asked && m.Probe != nil {
-		s.asked = true
+	if s.conn != nil && s.state != asked && m.Probe != nil {
+		s.state = asked
 		s.timer.Reset(answerWithin)
 	}
 }
@@ -88,7 +108,7 @@ func (s *stream) send(now time.Time, m *pb.SwitchMessage) {
 func (s *stream) keep(linger time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.linger = linger; s.conn != nil && !s.asked {
+	if s.linger = linger; s.conn != nil && s.state == idle {
 		s.timer.Reset(linger)
 	}
 	wake.Signal(s.urged)
@@ -108,7 +128,7 @@ func (s *stream) connect(ctx context.Context, dial transport.DialFunc, address s
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}
 	context.AfterFunc(ctx, func() { _ = raw.Close() }) // TLS's farewell could block.
-	conn := tls.Client(raw, config)
+	conn := tls.Client(wire{raw, s}, config)
 	if err := conn.Handshake(); err != nil {
 		_ = raw.Close()
 		return nil, fmt.Errorf("TLS handshake with %s: %w", address, cmp.Or(context.Cause(ctx), err))
@@ -122,8 +142,8 @@ func (s *stream) read(ctx context.Context, conn *tls.Conn, receive func(frame []
 	s.conn = conn
 	s.outbox.Open(func(frames []byte) { _, _ = conn.Write(frames) }) // The reader meets the failure too, and knows more of it.
 	s.mu.Unlock()
-	for {
-		frame, err := transport.ReadFrame(s, receipt.MaxHomeMessage)
+	for s.enter(receiving); ; s.enter(idle) {
+		frame, err := transport.ReadFrame(conn, receipt.MaxHomeMessage)
 		if err != nil {
 			return cmp.Or(context.Cause(ctx), err)
 		}
@@ -131,11 +151,38 @@ func (s *stream) read(ctx context.Context, conn *tls.Conn, receive func(frame []
 	}
 }
 
-// Read takes any bytes for a sign of life, since a slow line may need seconds for one frame.
-func (s *stream) Read(b []byte) (int, error) {
+// enter reports whether the stream is open, and if so restarts its timer.
+func (s *stream) enter(state streamState) (open bool) {
 	s.mu.Lock()
-	s.asked = false
-	s.timer.Reset(s.linger)
-	s.mu.Unlock()
-	return s.conn.Read(b)
+	defer s.mu.Unlock()
+	if s.conn == nil {
+		return false
+	}
+	if s.state = state; state == receiving {
+		s.timer.Reset(max(s.linger, stallLimit))
+	} else {
+		s.timer.Reset(s.linger)
+	}
+	return true
+}
+
+// wire is the connection under a stream's TLS. It takes any bytes for a sign of life, since a slow line may need seconds for one record.
+type wire struct {
+	net.Conn
+	stream *stream
+}
+
+// Inner implements transport.Shell.
+func (w wire) Inner() net.Conn { return w.Conn }
+
+// RoundTrip is that of the connection inside.
+func (w wire) RoundTrip() time.Duration { return transport.RoundTrip(w.Conn) }
+
+// Read implements net.Conn.
+func (w wire) Read(b []byte) (int, error) {
+	n, err := w.Conn.Read(b)
+	if s := w.stream; n > 0 && s.enter(receiving) {
+		s.told.Do(s.arriving)
+	}
+	return n, err
 }

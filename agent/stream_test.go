@@ -22,7 +22,7 @@ func piped(t *testing.T, linger time.Duration) (*stream, *tls.Conn, <-chan error
 	key := keys.Generate[keys.Controller]()
 	server := tls.Server(far, transport.NewIdentity(key).Server(func(transport.Key) error { return nil }))
 	ctx, cancel := context.WithCancelCause(t.Context())
-	s, ended := newStream(cancel), make(chan error, 1)
+	s, ended := newStream(cancel, func() {}), make(chan error, 1)
 	s.keep(linger)
 	go func() {
 		config := transport.NewIdentity(keys.Generate[keys.Switch]()).Client(key.Public().Array())

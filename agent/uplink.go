@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -39,14 +40,19 @@ type uplink struct {
 	ticket transport.Ticket
 	// stream is nil while none is open or being dialled.
 	stream *stream
+	// streamed says that the machine has given up on datagrams.
+	streamed bool
 	keying
+	// addresses are those of the controller's name, as of lookedUpAt.
+	addresses  []netip.AddrPort
+	lookedUpAt time.Time
 	// refusedAt is when it last had the switch fetch keys by refusing some.
 	refusedAt time.Time
 	reading   elapsed.Allowance
 	// waiting is the bytes of its datagrams that wait for a turn.
 	waiting atomic.Int64
-	// failedAt is when its failure was last told, and liedAt its lie.
-	dialledAt, failedAt, liedAt time.Time
+	// failedAt is when its failure was last told, silentAt its silence, and liedAt its lie.
+	dialledAt, failedAt, silentAt, liedAt time.Time
 }
 
 // setHomes follows the machine's roster. A controller keeps its uplink for as long as it keeps its address and key.
@@ -90,6 +96,11 @@ func (r *runner) send(now time.Time, envelopes []reporter.Envelope) {
 }
 
 func (u *uplink) send(now time.Time, e reporter.Envelope) {
+	if u.streamed != e.Message.Streamed {
+		if u.streamed = e.Message.Streamed; u.stream != nil {
+			u.stream.keep(u.linger())
+		}
+	}
 	if u.runner.agent.config.Datagrams != nil && !e.Stream && u.sendDatagrams(now, e) {
 		return
 	}
@@ -100,7 +111,7 @@ func (u *uplink) send(now time.Time, e reporter.Envelope) {
 }
 
 func (u *uplink) linger() time.Duration {
-	if u.home && u.runner.agent.config.Datagrams == nil {
+	if u.streamed || u.home && u.runner.agent.config.Datagrams == nil {
 		return homeLinger
 	}
 	return passingLinger
@@ -113,7 +124,9 @@ func (u *uplink) dial(now time.Time) {
 	}
 	r := u.runner
 	ctx, cancel := context.WithCancelCause(r.ctx)
-	s := newStream(cancel)
+	s := newStream(cancel, func() {
+		r.agent.post(false, func(m *reporter.Machine, now time.Time) { m.Arriving(now, u.member.ID) })
+	})
 	u.stream, u.dialledAt = s, now
 	r.aside.Go(func() {
 		err := u.serve(ctx, s)
@@ -144,7 +157,7 @@ func (u *uplink) serve(ctx context.Context, s *stream) error {
 		// One message for each turn, so that a controller that floods cannot keep another's receipt waiting.
 		var wait time.Duration
 		r.turn(func(_ *reporter.Machine, now time.Time) {
-			u.receive(now, frame)
+			u.receive(now, frame, true)
 			wait = u.ahead(now)
 		})
 		time.Sleep(wait)
@@ -156,9 +169,15 @@ func (u *uplink) ahead(now time.Time) time.Duration {
 	return u.reading.Ahead(now) - readBurst
 }
 
-func (u *uplink) receive(now time.Time, frame []byte) {
+func (u *uplink) receive(now time.Time, frame []byte, byStream bool) {
 	u.reading.Spend(now, max(len(frame), minMessage), readRate)
-	err := u.runner.take(now, frame, func(m *pb.HomeMessage) error { return u.runner.machine.Receive(now, u.member.ID, m) })
+	err := u.runner.take(now, frame, func(m *pb.HomeMessage) error {
+		if m.Echo != 0 && !byStream && u.link != nil {
+			u.silence = silence{echoed: true}
+			u.link.Stay()
+		}
+		return u.runner.machine.Receive(now, u.member.ID, m)
+	})
 	if err != nil {
 		u.complain(now, &u.liedAt, fmt.Errorf("false or malformed message: %w", err))
 	}

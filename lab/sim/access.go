@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 const (
@@ -20,6 +21,10 @@ type Access struct {
 	Jitter            time.Duration
 	// Unplugged nodes are out of the switches' reach.
 	Unplugged map[*Node]bool
+	// Lines has the switches whose own lines have faults.
+	Lines map[*Switch]*Line
+	// FrameJitter bounds an extra delay on the links between switches, by which frames overtake each other.
+	FrameJitter time.Duration
 }
 
 // Traffic counts the agents' reports: how many were signed, how often they were sent, and how often controllers submitted any.
@@ -42,6 +47,29 @@ func travel[M any, P interface {
 	decode := func() {
 		if m := P(new(M)); m.UnmarshalVT(wire) == nil {
 			arrive(m)
+		}
+	}
+	if l := nw.Access.Lines[s]; l != nil {
+		d := &l.Up
+		if _, down := any(m).(*pb.HomeMessage); down {
+			d = &l.Down
+		}
+		if l.Unreachable[n] || stream && (l.Up.Cut || l.Down.Cut) {
+			return
+		}
+		if stream {
+			d.stream(w, n, &streamed{len(wire), func(whole bool) {
+				if whole {
+					w.After(streamTrips*delay, decode)
+				} else if d == &l.Down {
+					s.agent.machine.Arriving(w.clock(), n.Signer.ID)
+				}
+			}})
+			return
+		}
+		wait, passes := d.datagrams(w, len(wire))
+		if delay += wait; !passes {
+			return
 		}
 	}
 	if stream {

@@ -115,8 +115,19 @@ func (a *agent) flush() {
 	for _, f := range effects.Frames {
 		a.transmit(f)
 	}
-	if effects.List {
-		a.list()
+	for _, raw := range effects.Answers {
+		if answer := new(pb.HomeMessage); answer.UnmarshalVT(raw) == nil {
+			_ = a.machine.ReceiveAnswer(w.clock(), answer) // Nobody can be blamed.
+		}
+	}
+	if effects.ListPorts {
+		a.listPorts()
+	}
+	if effects.ListFlows {
+		a.machine.ListFlows(reporter.NewListing(maps.Values(a.flows)))
+	}
+	if effects.ListPorts || effects.ListFlows || len(effects.Answers) > 0 {
+		a.flush()
 		return
 	}
 	if a.spins++; effects.Wake.After(w.clock()) {
@@ -127,14 +138,12 @@ func (a *agent) flush() {
 	a.alarm.set(w, effects.Wake.Sub(w.clock()), a.flush)
 }
 
-func (a *agent) list() {
+func (a *agent) listPorts() {
 	var ports []reporter.Port
 	for _, p := range a.ports {
 		ports = append(ports, p.Port)
 	}
 	a.machine.ListPorts(a.world.clock(), ports)
-	a.machine.ListFlows(reporter.NewListing(maps.Values(a.flows)))
-	a.flush()
 }
 
 func (a *agent) post(e reporter.Envelope) {
@@ -160,7 +169,11 @@ func (a *agent) transmit(f reporter.Frame) {
 		return
 	}
 	far := a.ports[i].peer
-	a.world.After(fibreTime, func() {
+	delay := fibreTime
+	if jitter := a.world.Network.Access.FrameJitter; jitter > 0 {
+		delay += a.world.Within(jitter)
+	}
+	a.world.After(delay, func() {
 		if to := far.owner.agent; far.Light {
 			to.machine.Deliver(a.world.clock(), far.Name, f.Data)
 			to.flush()

@@ -164,7 +164,9 @@ type SwitchMessage struct {
 	// A poll that a neighbour has handed on.
 	Relayed *RelayParcel `protobuf:"bytes,13,opt,name=relayed,proto3" json:"relayed,omitempty"`
 	// A receipt is late. The standbys then owe one too, and spread the reports if they are left behind.
-	Late          bool `protobuf:"varint,14,opt,name=late,proto3" json:"late,omitempty"`
+	Late bool `protobuf:"varint,14,opt,name=late,proto3" json:"late,omitempty"`
+	// Datagrams do not serve the switch, so it is to be pushed to by its stream.
+	Streamed      bool `protobuf:"varint,15,opt,name=streamed,proto3" json:"streamed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -297,16 +299,25 @@ func (x *SwitchMessage) GetLate() bool {
 	return false
 }
 
+func (x *SwitchMessage) GetStreamed() bool {
+	if x != nil {
+		return x.Streamed
+	}
+	return false
+}
+
 // SwitchProbe finds out whether a controller is in reach, how far it is, and what credit it gives.
 type SwitchProbe struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The switch's clock, in microseconds since 1970.
+	// The switch's clock, in microseconds since 1970. The last two bits are the switch's own.
 	Sent uint64 `protobuf:"fixed64,1,opt,name=sent,proto3" json:"sent,omitempty"`
 	// The hash of the roster of the switch's epoch.
 	Roster []byte `protobuf:"bytes,2,opt,name=roster,proto3" json:"roster,omitempty"`
 	// The header of the switch's newest certificate, if it has one. It tells a
 	// controller that its disk may be old, or that the log may have forked.
-	Header        []byte `protobuf:"bytes,3,opt,name=header,proto3" json:"header,omitempty"`
+	Header []byte `protobuf:"bytes,3,opt,name=header,proto3" json:"header,omitempty"`
+	// Fills a datagram, to find out whether the largest pass. The echo comes with as much.
+	Padding       []byte `protobuf:"bytes,4,opt,name=padding,proto3" json:"padding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -358,6 +369,13 @@ func (x *SwitchProbe) GetRoster() []byte {
 func (x *SwitchProbe) GetHeader() []byte {
 	if x != nil {
 		return x.Header
+	}
+	return nil
+}
+
+func (x *SwitchProbe) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
 	}
 	return nil
 }
@@ -708,7 +726,9 @@ type HomeMessage struct {
 	Dropped bool `protobuf:"varint,12,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	// The controller is overloaded, and for so long wants no retry, no probe, and
 	// as a standby only link-downs.
-	RetryAfterMs  uint32 `protobuf:"varint,13,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	RetryAfterMs uint32 `protobuf:"varint,13,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	// SwitchProbe.padding.
+	Padding       []byte `protobuf:"bytes,14,opt,name=padding,proto3" json:"padding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -832,6 +852,13 @@ func (x *HomeMessage) GetRetryAfterMs() uint32 {
 		return x.RetryAfterMs
 	}
 	return 0
+}
+
+func (x *HomeMessage) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
 }
 
 // StreamCall says that the controller has more for the switch than datagrams hold. The
@@ -1831,7 +1858,7 @@ var File_cairn_v1_switch_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\n" +
-	"\x15cairn/v1/switch.proto\x12\bcairn.v1\x1a\x13cairn/v1/cert.proto\x1a\x17cairn/v1/decision.proto\x1a\x17cairn/v1/evidence.proto\"\xec\x03\n" +
+	"\x15cairn/v1/switch.proto\x12\bcairn.v1\x1a\x13cairn/v1/cert.proto\x1a\x17cairn/v1/decision.proto\x1a\x17cairn/v1/evidence.proto\"\x88\x04\n" +
 	"\rSwitchMessage\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12(\n" +
 	"\x05holds\x18\x02 \x01(\v2\x12.cairn.v1.HoldingsR\x05holds\x12\x1e\n" +
@@ -1849,13 +1876,15 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\x06newest\x18\v \x01(\fR\x06newest\x121\n" +
 	"\ttestimony\x18\f \x01(\v2\x13.cairn.v1.TestimonyR\ttestimony\x12/\n" +
 	"\arelayed\x18\r \x01(\v2\x15.cairn.v1.RelayParcelR\arelayed\x12\x12\n" +
-	"\x04late\x18\x0e \x01(\bR\x04lateB\n" +
+	"\x04late\x18\x0e \x01(\bR\x04late\x12\x1a\n" +
+	"\bstreamed\x18\x0f \x01(\bR\bstreamedB\n" +
 	"\n" +
-	"\b_decided\"Q\n" +
+	"\b_decided\"k\n" +
 	"\vSwitchProbe\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x06R\x04sent\x12\x16\n" +
 	"\x06roster\x18\x02 \x01(\fR\x06roster\x12\x16\n" +
-	"\x06header\x18\x03 \x01(\fR\x06header\"T\n" +
+	"\x06header\x18\x03 \x01(\fR\x06header\x12\x18\n" +
+	"\apadding\x18\x04 \x01(\fR\apadding\"T\n" +
 	"\bHoldings\x12\x16\n" +
 	"\x06wiring\x18\x01 \x01(\fR\x06wiring\x12\x1c\n" +
 	"\tconvicted\x18\x02 \x03(\rR\tconvicted\x12\x12\n" +
@@ -1880,7 +1909,7 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"4\n" +
 	"\bPortSpan\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\tR\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\tR\x04last\"\x96\x04\n" +
+	"\x04last\x18\x02 \x01(\tR\x04last\"\xb0\x04\n" +
 	"\vHomeMessage\x12\x12\n" +
 	"\x04echo\x18\x01 \x01(\x06R\x04echo\x12\x16\n" +
 	"\x06credit\x18\x02 \x01(\rR\x06credit\x12\x1f\n" +
@@ -1897,7 +1926,8 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	" \x01(\v2\x15.cairn.v1.RelayParcelR\arelayed\x12*\n" +
 	"\x05fetch\x18\v \x01(\v2\x14.cairn.v1.StreamCallR\x05fetch\x12\x18\n" +
 	"\adropped\x18\f \x01(\bR\adropped\x12$\n" +
-	"\x0eretry_after_ms\x18\r \x01(\rR\fretryAfterMsB\x10\n" +
+	"\x0eretry_after_ms\x18\r \x01(\rR\fretryAfterMs\x12\x18\n" +
+	"\apadding\x18\x0e \x01(\fR\apaddingB\x10\n" +
 	"\x0e_testify_since\"=\n" +
 	"\n" +
 	"StreamCall\x12/\n" +

@@ -19,6 +19,8 @@ const (
 	maxQueries = 2 * receipt.MaxPollQueries
 	// maxCertificate is far more than the largest roster's certificate takes.
 	maxCertificate = 8 << 10
+	// maxPadding is more than fills a datagram.
+	maxPadding = 1500
 	// witnessRate is how many switches a second are asked for their certificates. A stale controller, which may be on
 	// an old disk and has nothing else to do, asks staleFactor times as many.
 	witnessRate, staleFactor = 400, 8
@@ -117,7 +119,7 @@ func (s *shard) query(a *account, path Path, q *pb.RecordQuery) bool {
 
 // probed answers a probe. It asks how the switch came by a roster that the epoch's recovery order knows nothing of.
 func (s *shard) probed(a *account, answer *pb.HomeMessage, p *pb.SwitchProbe) {
-	if answer.Echo = p.Sent; answer.Refusal == nil && !s.writable(s.now) {
+	if answer.Echo, answer.Padding = p.Sent, p.Padding[:min(len(p.Padding), maxPadding)]; answer.Refusal == nil && !s.writable(s.now) {
 		answer.Refusal = &pb.ReportRefusal{Reason: pb.RefusalReason_REFUSAL_REASON_STALE}
 	}
 	if before := s.lineage.BeforeOrder(); before != nil && len(p.Roster) > 0 && !s.lineage.Knows(p.Roster) {

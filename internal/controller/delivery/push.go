@@ -52,13 +52,14 @@ type contact struct {
 	current int
 }
 
-// note takes what a message says of its sender. A stream replaces datagrams as its path only for a new boot, which may have none.
+// note takes what a message says of its sender. A stream replaces datagrams as its path only for a new boot, which may have none,
+// or when the switch says that they fail.
 func (s *shard) note(a *account, path Path, m *pb.SwitchMessage) {
 	said := claimsOf(m)
 	if !s.reaches(a) {
 		s.round.moves++
 	}
-	if path != a.path && (!path.Stream || a.path.Stream || !s.reaches(a) || said.boot > a.boot || said.unenrolled) {
+	if path != a.path && (path.Stream == m.Streamed || path.Stream == a.path.Stream || !s.reaches(a) || said.boot > a.boot || said.unenrolled) {
 		if a.boot != 0 && said.boot != a.boot {
 			a.former = new(a.contact)
 		}

@@ -25,8 +25,8 @@ const (
 	handshakeTimeout  = 10 * time.Second
 	// idleLimit outlasts two keep-alives of a switch that has only streams.
 	idleLimit = 150 * time.Second
-	// backoffLimit is how long a switch may leave what it is sent untaken. A new connection is then quicker than TCP.
-	backoffLimit = 2 * time.Second
+	// backoffLimit is how long a switch may leave what it is sent untaken. It outlasts a few losses in a row on a full line.
+	backoffLimit = 10 * time.Second
 	// streamsPerSwitch lets a switch come back before its old connection is seen to be dead.
 	streamsPerSwitch = 2
 )

@@ -38,9 +38,11 @@ type Link struct {
 	name     association
 
 	mu sync.Mutex
+	way
+	// search, unless nil, is for another way.
+	search *search
 	// greeting is nil once the link has been welcomed, and the rest is unset until then.
 	greeting *greeting
-	to       netip.AddrPort
 	aead     cipher.AEAD
 	cookie   [cookieSize]byte
 	// next numbers the datagrams, and boundAt is the first that went with this cookie.
@@ -72,8 +74,10 @@ func NewSocket(conn transport.UDPConn) *Socket {
 }
 
 // Run reads until the connection is closed.
-func (s *Socket) Run() error {
-	return s.conn.Serve(func(datagram []byte, from transport.Ends) {
+func (s *Socket) Run() error { return s.read(s.conn, nil) }
+
+func (s *Socket) read(conn transport.UDPConn, own *Port) error {
+	return conn.Serve(func(datagram []byte, from transport.Ends) {
 		if len(datagram) < len(association{})+nonceSize {
 			return
 		}
@@ -82,7 +86,7 @@ func (s *Socket) Run() error {
 			return
 		}
 		l := found.(*Link)
-		switch message, news := l.take(datagram, from); {
+		switch message, news := l.take(datagram, way{own, from.Remote}); {
 		case news == welcomed:
 			l.receiver.Welcomed(l, time.Duration(from.Arrived-int64(binary.BigEndian.Uint64(datagram[welcomeStamp:]))))
 		case news == refused:
@@ -110,23 +114,25 @@ func (l *Link) Greet(addresses ...netip.AddrPort) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for i := 0; i < len(addresses) && l.greeting != nil; i++ {
-		binary.BigEndian.PutUint64(l.greeting.hello[helloStamp:], uint64(time.Now().UnixNano()))
-		l.greeting.called, l.greeting.checked, l.to = addresses, 0, addresses[i]
-		l.write(l.greeting.hello[:])
+		l.greeting.called, l.to = addresses, addresses[i]
+		l.write(l.greeting.repeat())
 	}
 }
 
-// To returns the server's address.
-func (l *Link) To() netip.AddrPort {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.to
+// repeat returns the hello, for sending now.
+func (g *greeting) repeat() []byte {
+	binary.BigEndian.PutUint64(g.hello[helloStamp:], uint64(time.Now().UnixNano()))
+	g.checked = 0
+	return g.hello[:]
 }
 
 // Close ends the link, if there is one.
 func (l *Link) Close() {
 	if l != nil {
 		l.socket.links.Delete(l.name)
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.settle(way{to: l.to})
 	}
 }
 
@@ -138,16 +144,22 @@ func (l *Link) Send(message []byte) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.last = message
-	l.send(message)
+	l.send(message, l.write)
 	return true
 }
 
-func (l *Link) send(message []byte) {
-	split(message, cookieSize, &l.next, func(content part) { l.nonce = content.send(l.write, l.aead, l.cookie[:]) })
+func (l *Link) send(message []byte, write func([]byte)) {
+	split(message, cookieSize, &l.next, func(content part) { l.nonce = content.send(write, l.aead, l.cookie[:]) })
 }
 
-func (l *Link) write(datagram []byte) {
-	l.socket.conn.Send(datagram, transport.Ends{Remote: l.to, Socket: l.name[0]})
+func (l *Link) write(datagram []byte) { l.writeBy(l.way, datagram) }
+
+func (l *Link) writeBy(w way, datagram []byte) {
+	conn := l.socket.conn
+	if w.port != nil {
+		conn = w.port.conn
+	}
+	conn.Send(datagram, transport.Ends{Remote: w.to, Socket: l.name[0]})
 }
 
 // news is what a datagram says of the link itself.
@@ -159,11 +171,11 @@ const (
 	refused
 )
 
-func (l *Link) take(datagram []byte, from transport.Ends) (message []byte, _ news) {
+func (l *Link) take(datagram []byte, by way) (message []byte, _ news) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.greeting != nil {
-		return nil, l.takeWelcome(datagram, from.Remote)
+		return nil, l.takeWelcome(datagram, by)
 	}
 	switch content, ok := open(l.aead, datagram, len(l.name)); {
 	case !ok && string(datagram[len(l.name):]) == string(l.nonce[:]) && l.next > 1:
@@ -171,16 +183,18 @@ func (l *Link) take(datagram []byte, from transport.Ends) (message []byte, _ new
 	case !ok, content.count > 0 && !l.runs.admit(content.number):
 	case content.count > 0:
 		l.last = nil
+		l.found(by)
 		return l.joiner.add(content), nothing
 	case content.number >= l.boundAt && len(content.data) == cookieSize:
 		l.cookie, l.boundAt = [cookieSize]byte(content.data), l.next
-		l.send(l.last)
+		l.found(by)
+		l.send(l.last, l.write)
 		l.last = nil
 	}
 	return nil, nothing
 }
 
-func (l *Link) takeWelcome(welcome []byte, from netip.AddrPort) news {
+func (l *Link) takeWelcome(welcome []byte, by way) news {
 	g := l.greeting
 	if len(welcome) != welcomeSize || g.checked == welcomesPerHello {
 		return nothing
@@ -194,8 +208,10 @@ func (l *Link) takeWelcome(welcome []byte, from netip.AddrPort) news {
 	if err != nil {
 		return nothing
 	}
-	if l.greeting, l.aead, l.cookie = nil, newCipher(key), [cookieSize]byte(welcome[welcomeCookie:]); slices.Contains(g.called, from) {
-		l.to = from
+	if l.greeting, l.aead, l.cookie = nil, newCipher(key), [cookieSize]byte(welcome[welcomeCookie:]); slices.Contains(g.called, by.to) {
+		l.to = by.to
 	}
+	l.found(by)
+	l.settle(l.way)
 	return welcomed
 }

@@ -18,6 +18,11 @@
 // Datagrams are numbered, and each end takes each once. A server that has restarted may take one once more.
 // A hello that is replayed draws a welcome, which only its first sender can use.
 //
+// # Ways
+//
+// A server answers from the address that the client last called. A client that has no answers sends a datagram from a new socket
+// to each of the server's addresses, and moves to whichever is answered first. That takes a new cookie, and no handshake.
+//
 // # Forms
 //
 //	a hello:       transport.Protocol, association, identity, share, signature, the time, padding

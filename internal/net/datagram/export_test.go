@@ -2,6 +2,7 @@ package datagram
 
 import (
 	"bytes"
+	"net/netip"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
@@ -27,3 +28,6 @@ func (l *Link) SealBothWays(number uint64, index, count uint8, data []byte) (up,
 	p.send(func(b []byte) { down = bytes.Clone(b) }, l.aead, l.name[:])
 	return up, down
 }
+
+// To returns the server's address.
+func (l *Link) To() netip.AddrPort { return l.to }

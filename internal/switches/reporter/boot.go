@@ -64,7 +64,7 @@ func (m *Machine) tickBoot() {
 
 // draftLostTable replaces the view's flows with the few that a switch has after a loss of power, if they all fit.
 func (m *Machine) draftLostTable(d *draft) {
-	if n := m.flows.entries.Len(); n > maxRiders || int64(2*n) >= m.stream.saved.Flows {
+	if n := m.flows.entries.Len(); !m.flows.listing.complete() || n > maxRiders || int64(2*n) >= m.stream.saved.Flows {
 		return
 	}
 	table := *d

@@ -30,6 +30,8 @@ const (
 	returnAfter, returnLimit = 3 * time.Second, 5 * time.Minute
 	// A carrier that has let the timer run out cannot claim the place again for distrustFor.
 	distrustFor = 30 * time.Second
+	// As many controllers as may lie are believed to be overloaded, or just slow, for the first believeFor of a wait.
+	believeFor = 3 * time.Second
 	// A home that has not answered a probe gets another after probeAgain, which doubles. A switch that seldom probes is in less haste.
 	probeAgain = 500 * time.Millisecond
 
@@ -51,17 +53,23 @@ type courier struct {
 	// suspect is the carrier of the last report that was saved, if that was late.
 	suspect ident.Member
 
-	// retryAt is the timer. It runs while the switch waits to be served, or expects any answer at all.
-	retryAt        time.Time
-	waits, expects bool
+	errand errand
+	// retryAt is the timer. It runs unless the courier rests.
+	retryAt time.Time
 	// extra is the part of the wait that allows for the size of what is under way.
 	extra time.Duration
 	// since is when the present wait began.
 	since time.Time
-	// tries counts the times that the timer has run out in this wait, and unheard those since any controller was heard.
+	// tries counts the times that the timer has run out in this wait, and unheard those since any controller answered.
 	tries, unheard int
 	// pause is the length of the timer after a retry.
 	pause time.Duration
+	// dupedAt is when a wait was last ended by a controller that is no home, while as many as may lie asked for quiet in vain.
+	dupedAt time.Time
+
+	// sounding and trial pace the full probes and those by a stream. trials counts the latter.
+	sounding, trial cure
+	trials          int
 
 	credit   int
 	creditAt time.Time
@@ -79,13 +87,39 @@ type courier struct {
 	phase         time.Time
 }
 
+// errand is what the courier's timer runs for.
+type errand uint8
+
+const (
+	resting errand = iota
+	// probing ends with any controller's answer.
+	probing
+	// waiting ends when the switch is served: with a receipt, its enrolment or credit.
+	waiting
+)
+
+func (c *courier) waits() bool { return c.errand == waiting }
+
+// overdue reports whether a retry has failed to end the wait.
+func (c *courier) overdue() bool { return c.waits() && c.tries > 1 }
+
+// endWait stops the timer. A switch that only its neighbours have served goes on looking for a controller.
+func (c *courier) endWait() {
+	if c.errand, c.tries, c.retryAt = resting, 0, (time.Time{}); c.unheard > 0 {
+		c.errand = probing
+	}
+}
+
 // contact is what a switch knows of one controller.
 type contact struct {
-	id ident.Member
-	// inReach says that it has been heard, and has missed no probe since. unanswered counts the probes since it was heard.
-	inReach    bool
-	unanswered uint8
-	// working says that it has answered since the timer last ran out, and not as stale.
+	id    ident.Member
+	reach reach
+	// unanswered counts the probes since it last answered, and lostFull the full ones since one was echoed, at wideAt.
+	unanswered, lostFull uint8
+	// sounded says that a full probe and a plain one are under way.
+	sounded bool
+	wideAt  time.Time
+	// working says that it has spoken since the timer last ran out, and not as stale.
 	working  bool
 	distance time.Duration
 	// probeAt is when a home is next probed. strainedAt is when it last gave no credit, and shownAt when it was last shown proof.
@@ -161,7 +195,7 @@ func (c *courier) order(now time.Time) []uint32 {
 	switch {
 	case c.unheard == 2:
 		fill(len(c.all), c.all, c.homes)
-	case c.tries < 2 || c.nearlyAll(func(k *contact) bool { return k.quiet(now) }):
+	case c.tries < 2 || c.overloaded(now):
 	case c.tries > 2:
 		fill(c.homes-1, homes, c.tries)
 		fallthrough
@@ -174,22 +208,31 @@ func (c *courier) order(now time.Time) []uint32 {
 
 func (k *contact) quiet(now time.Time) bool { return now.Before(k.quietUntil) }
 
-// nearlyAll reports whether something holds of as many controllers as a report goes to, but for one.
-func (c *courier) nearlyAll(holds func(*contact) bool) bool {
-	count := 0
+// believes reports whether enough controllers say something. One more than may lie are enough. One fewer are for a short while,
+// since a home may be down, unless they have lately duped the switch.
+func (c *courier) believes(now time.Time, says func(*contact) bool) bool {
+	count := c.count(says)
+	return count >= c.homes || count >= max(c.homes-1, 1) && now.Sub(c.since) < believeFor && now.Sub(c.dupedAt) > distrustFor
+}
+
+func (c *courier) overloaded(now time.Time) bool {
+	return c.believes(now, func(k *contact) bool { return k.quiet(now) })
+}
+
+func (c *courier) count(holds func(*contact) bool) (n int) {
 	for i := range c.all {
 		if holds(&c.all[i]) {
-			count++
+			n++
 		}
 	}
-	return count >= max(c.homes-1, 1)
+	return n
 }
 
 // after returns whose turn follows a controller's. One that is no home has a turn only once it has answered, as the switch may lack its keys.
 func (c *courier) after(id ident.Member) ident.Member {
 	from := c.place(id)
 	for step := range c.all {
-		if i := (from + 1 + step) % len(c.all); i < c.homes || c.all[i].inReach {
+		if i := (from + 1 + step) % len(c.all); i < c.homes || c.all[i].inReach() {
 			return c.all[i].id
 		}
 	}
@@ -199,7 +242,7 @@ func (c *courier) after(id ident.Member) ident.Member {
 // tick reports whether the timer has run out. The next controller is then the carrier of a switch that waits, unless the
 // standbys have what it waits for. Reports that went by two lanes would wait for each other.
 func (c *courier) tick(now time.Time, stoodBy bool) (retry bool) {
-	if !c.waits && now.Sub(c.creditAt) > creditLasts {
+	if !c.waits() && now.Sub(c.creditAt) > creditLasts {
 		c.credit = receipt.RestingCredit
 	}
 	if c.substitute != 0 && c.tries == 0 && c.inReach(c.homes) > 0 && now.After(c.returnAt) {
@@ -213,17 +256,17 @@ func (c *courier) tick(now time.Time, stoodBy bool) (retry bool) {
 	}
 	carrier := c.find(c.carrier())
 	outage := c.tries > c.homes && !slices.ContainsFunc(c.all, func(k contact) bool { return k.working })
-	if c.waits && (!outage || c.tries%stayFor == 0) {
+	if c.waits() && (!outage || c.tries%stayFor == 0) {
 		if carrier.failedAt = now; !stoodBy || c.tries > 1 && !carrier.quiet(now) {
 			c.setCarrier(now, c.after(carrier.id))
 		}
 	}
 	// One that answers holds the reports, and submits them the moment that it has a quorum again.
-	for c.waits && outage && !c.find(c.carrier()).inReach && c.inReach(len(c.all)) > 0 {
+	for c.waits() && outage && !c.find(c.carrier()).inReach() && c.inReach(len(c.all)) > 0 {
 		c.setCarrier(now, c.after(c.carrier()))
 	}
 	longest := max(c.pause/2, c.longest)
-	if c.nearlyAll(func(k *contact) bool { return k.working }) {
+	if c.believes(now, func(k *contact) bool { return k.working && k.inReach() }) {
 		longest = patienceLimit
 	}
 	if c.pause = min(2*c.pause, longest); c.tries == 1 || c.unheard == 1 && c.tries == 2 {
@@ -240,13 +283,15 @@ func (c *courier) tick(now time.Time, stoodBy bool) (retry bool) {
 
 // arm starts or stops the timer, once all that is due has been sent. A first wait is cut by what has been spent of it.
 func (c *courier) arm(now time.Time, waits bool, extra, spent time.Duration) {
-	if waits != c.waits || !waits && !c.expects {
-		c.waits, c.since, c.tries, c.retryAt = waits, now, 0, time.Time{}
+	if waits && !c.waits() {
+		c.errand, c.since, c.tries, c.retryAt = waiting, now, 0, time.Time{}
+	} else if !waits && c.errand != probing {
+		c.endWait()
 	}
 	if !c.retryAt.IsZero() {
 		c.retryAt = c.retryAt.Add(extra - c.extra)
 	}
-	if c.extra = extra; !c.retryAt.IsZero() || !waits && !c.expects {
+	if c.extra = extra; !c.retryAt.IsZero() || c.errand == resting {
 		return
 	}
 	wait := max(RetryAfter+extra-spent, RetryAfter/16)
@@ -267,7 +312,7 @@ func (c *courier) shortened(d time.Duration) time.Duration {
 
 // giveUpOn ends the first wait at once, if it is for that controller.
 func (c *courier) giveUpOn(now time.Time, id ident.Member) {
-	if c.waits && c.tries == 0 && id == c.carrier() {
+	if c.waits() && c.tries == 0 && id == c.carrier() {
 		c.retryAt = now
 	}
 }
@@ -284,7 +329,10 @@ func (c *courier) served(now time.Time, by ident.Member) {
 	if c.tries >= c.homes {
 		c.strikes, c.returnAt = 0, now
 	}
-	c.waits, c.tries, c.retryAt = false, 0, time.Time{}
+	if c.place(by) >= c.homes && !c.overloaded(now) && c.count(func(k *contact) bool { return k.quiet(now) }) == c.homes-1 {
+		c.dupedAt = now
+	}
+	c.endWait()
 }
 
 // forgive forgets who has let the timer run out. A boot is slow for many reasons.
@@ -302,24 +350,39 @@ func (c *courier) dropped(now time.Time, says ident.Member) {
 	}
 }
 
-// heard takes any message of a controller.
-func (c *courier) heard(now time.Time, from ident.Member, retryAfter time.Duration) {
-	if k := c.find(from); k != nil {
-		// A long wait is not drawn out by each push.
-		if until := now.Add(min(retryAfter, patienceLimit)); c.tries < 2 || !k.quiet(now) || until.Before(k.quietUntil) {
-			k.quietUntil = until
-		}
-		if c.alone() { // The other homes may be back too, and until they are heard the switch counts as cut off.
-			for i := range c.all[:c.homes] {
-				if home := &c.all[i]; home != k {
-					home.unanswered, home.probeAt = 0, earliest(home.probeAt, now.Add(RetryAfter))
-				}
+// pushed takes a message that may have come unasked. It cannot draw out a long wait.
+func (c *courier) pushed(now time.Time, from ident.Member, retryAfter time.Duration) {
+	if k := c.find(from); k != nil && c.tries < 2 {
+		k.quietUntil = now.Add(min(retryAfter, patienceLimit))
+	}
+}
+
+// answered takes a message which shows that the controller has heard the switch.
+func (c *courier) answered(now time.Time, from ident.Member, retryAfter time.Duration) {
+	k := c.find(from)
+	if k == nil {
+		return
+	}
+	if until := now.Add(min(retryAfter, patienceLimit)); c.tries < 2 || !k.quiet(now) || until.Before(k.quietUntil) {
+		k.quietUntil = until
+	}
+	if c.alone() { // The other homes may be back too, and until they are heard the switch counts as cut off.
+		for i := range c.all[:c.homes] {
+			if home := &c.all[i]; home != k {
+				home.unanswered, home.probeAt = 0, earliest(home.probeAt, now.Add(RetryAfter))
 			}
 		}
-		k.inReach, k.unanswered, c.expects, c.unheard = true, 0, false, 0
-		if c.inReach(c.homes) == 0 && !c.find(c.carrier()).inReach {
-			c.setCarrier(now, from)
+	}
+	if k.reach == silent {
+		if k.reach = answering; k.lostFull >= narrowAfter {
+			k.reach = narrow
 		}
+	}
+	if k.unanswered, c.unheard = 0, 0; c.errand == probing {
+		c.errand = resting
+	}
+	if c.inReach(c.homes) == 0 && !c.find(c.carrier()).inReach() {
+		c.setCarrier(now, from)
 	}
 }
 
@@ -337,11 +400,11 @@ func (c *courier) granted(now time.Time, from ident.Member, credit int, withRece
 	case from == c.lender && credit > receipt.RestingCredit:
 		c.setCarrier(now, from)
 		if c.lender = 0; !owed {
-			c.waits, c.tries, c.retryAt = false, 0, time.Time{}
+			c.endWait()
 		}
 	case stale && c.tries == 0: // Its standbys most likely have the report, and their credit is what counts.
 		return
-	case from == c.carrier() && (c.waits || withReceipt):
+	case from == c.carrier() && (c.waits() || withReceipt):
 	case c.credit == 0 || withReceipt && c.credit <= receipt.RestingCredit:
 		credit = min(credit, receipt.RestingCredit)
 	default:
@@ -397,7 +460,10 @@ func (c *courier) measured(id ident.Member, roundTrip time.Duration) {
 func (c *courier) probed(now time.Time, id ident.Member) {
 	k := c.find(id)
 	k.probeAt = now.Add(c.shortened(doubled(max(probeAgain, c.idle/8), int(k.unanswered), c.idle)))
-	k.inReach, k.unanswered, c.expects = k.inReach && k.unanswered == 0, min(k.unanswered+1, 16), true
+	if k.unanswered > 0 {
+		k.reach = silent
+	}
+	k.unanswered, c.errand = min(k.unanswered+1, 16), max(c.errand, probing)
 }
 
 // echoed takes the answer to a probe. The homes' next ones are evenly spaced, so that a switch soon finds that it is cut off.
@@ -410,18 +476,36 @@ func (c *courier) echoed(now time.Time, from ident.Member, roundTrip time.Durati
 
 // lost takes the driver's word that a controller is out of reach.
 func (c *courier) lost(now time.Time, id ident.Member) {
-	if k := c.find(id); k != nil && k.inReach {
-		k.inReach, k.probeAt = false, earliest(k.probeAt, now.Add(time.Duration(c.random.Int64N(int64(probeAgain)))))
+	if k := c.find(id); k != nil && k.inReach() {
+		k.reach, k.probeAt = silent, earliest(k.probeAt, now.Add(time.Duration(c.random.Int64N(int64(probeAgain)))))
 	}
 }
 
-// outsider returns a random controller that is no home if no home seems able to answer, and otherwise 0.
-func (c *courier) outsider(now time.Time) ident.Member {
-	able := func(k contact) bool { return k.inReach && now.Sub(k.strainedAt) > 2*c.idle }
-	if len(c.all) == c.homes || slices.ContainsFunc(c.all[:c.homes], able) {
+// informants returns whom to ask for a record: those that a report would go to, and a random other if no home seems able to
+// answer, or one is out of reach. The rest may then be liars.
+func (c *courier) informants(now time.Time) (ids []ident.Member) {
+	for _, id := range c.order(now) {
+		ids = append(ids, ident.Member(id))
+	}
+	able := func(k contact) bool { return k.inReach() && now.Sub(k.strainedAt) > 2*c.idle }
+	if len(c.all) == c.homes || slices.ContainsFunc(c.all[:c.homes], able) && c.inReach(c.homes) == c.homes {
+		return ids
+	}
+	return append(ids, c.all[c.homes+c.random.IntN(len(c.all)-c.homes)].id)
+}
+
+// streams reports whether everything goes to a controller by a stream.
+func (c *courier) streams(id ident.Member) bool {
+	k := c.find(id)
+	return k != nil && k.reach == streamed
+}
+
+// streamTrips returns how long the nearest home is from the first byte of an answer by a new stream.
+func (c *courier) streamTrips() time.Duration {
+	if c.all[0].distance == unmeasured {
 		return 0
 	}
-	return c.all[c.homes+c.random.IntN(len(c.all)-c.homes)].id
+	return 3 * min(c.all[0].distance, time.Second)
 }
 
 // alone reports whether every controller has been tried, and none has answered.
@@ -430,7 +514,7 @@ func (c *courier) alone() bool { return c.unheard > 2 }
 // inReach counts those in reach among the first n controllers.
 func (c *courier) inReach(n int) (count int) {
 	for i := range c.all[:n] {
-		if c.all[i].inReach {
+		if c.all[i].inReach() {
 			count++
 		}
 	}
@@ -442,17 +526,14 @@ func (c *courier) reachesHonest() bool { return c.inReach(len(c.all)) >= c.homes
 
 // strainedSince reports whether an honest controller has had no credit to give since some time.
 func (c *courier) strainedSince(t time.Time) bool {
-	count := 0
-	for i := range c.all {
-		if c.all[i].strainedAt.After(t) {
-			count++
-		}
-	}
-	return count >= c.homes
+	return c.count(func(k *contact) bool { return k.strainedAt.After(t) }) >= c.homes
 }
 
 func (c *courier) wake() time.Time {
 	wake := c.retryAt
+	if c.overdue() {
+		wake = earliest(wake, c.sounding.at)
+	}
 	if c.lender != 0 {
 		wake = earliest(wake, c.leaveAt)
 	}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/state/receipt"
 	"github.com/cairn-sdn/cairn/internal/switches/reporter"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -28,9 +27,13 @@ func TestTwoLiarsThatFeignOverloadCannotKeepASwitchFromTheOtherControllers(t *te
 		w.after(10*time.Millisecond, feign)
 	}
 	feign()
-	tag, unsaved := n.setFlow(1, "east"), 0
-	if w.run(15 * time.Second); w.certified[tag].IsZero() {
-		unsaved++
+	if took := w.timeTo(n.setFlow(1, "east")); took > 5*time.Second {
+		t.Errorf("the first change took %v", took)
 	}
-	known.Bug(t, "feigned-overload-pins-switch", "the reports that are not saved", unsaved, 1)
+	for i := range 100 {
+		if took := w.timeTo(n.setFlow(i, "west")); took > 600*time.Millisecond {
+			t.Fatalf("a later change took %v", took)
+		}
+		w.run(500 * time.Millisecond)
+	}
 }

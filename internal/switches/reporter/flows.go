@@ -115,7 +115,9 @@ func (t *flowTable) walk(left *int, visit func(flowEntry)) (done bool) {
 func (m *Machine) SetFlow(now time.Time, f Flow, tag Tag) {
 	m.now = now
 	m.flows.listing.overtake(f)
-	m.setFlow(f, tag)
+	if m.keepFlow(f) || tag != 0 {
+		m.queueFlow(f, false, tag)
+	}
 	m.installed(f.key, f.value)
 }
 
@@ -127,14 +129,15 @@ func (m *Machine) DeleteFlow(now time.Time, f Flow, tag Tag) {
 	m.installed(f.key, "")
 }
 
-func (m *Machine) setFlow(f Flow, tag Tag) {
+// keepFlow puts a flow in the table, and reports whether that is a change.
+func (m *Machine) keepFlow(f Flow) bool {
 	t := &m.flows
-	if e, found := t.find(f); found && e.value == f.value && tag == 0 {
+	if e, found := t.find(f); found && e.value == f.value {
 		e.listed = t.listing.number
-		return
+		return false
 	}
 	t.entries.Put(f.key, f.value, flowMarks{f.cairns, t.listing.number, m.survey.number})
-	m.queueFlow(f, false, tag)
+	return true
 }
 
 func (m *Machine) deleteFlow(f Flow, tag Tag) {
@@ -165,7 +168,7 @@ func (m *Machine) queueFlow(f Flow, gone bool, tag Tag) {
 	c.Flow, c.gone, c.tags = f, gone, appendTag(c.tags, tag)
 	if t.count(c, +1); t.deletes > maxQueuedDeletes {
 		m.forgetFlowChanges()
-		m.startSurvey()
+		m.surveyFlows()
 	}
 }
 
@@ -182,6 +185,7 @@ func (m *Machine) forgetFlowChanges() {
 		m.survey.tags = append(m.survey.tags, c.tags...)
 	}
 	t.queue, t.express, t.queued, t.deletes, t.clear = nil, nil, map[string]*flowChange{}, 0, false
+	m.survey.inStep = false
 }
 
 func (m *Machine) roomForFlows() bool {

@@ -126,6 +126,9 @@ func (m *Machine) offerSeen(p *port, signed *pb.SignedLinkOffer, data []byte) er
 	if !key.Verify(keys.LinkFrame, m.lineage.Cluster(), ident.Sum(signed.Offer), signed.Signature) {
 		return errFrameSignature
 	}
+	if m.shuns(p, from) {
+		return nil
+	}
 	if withdrawn {
 		p.forgetPrice()
 		order = theirs.compare(p.price)
@@ -149,6 +152,15 @@ func (m *Machine) offerSeen(p *port, signed *pb.SignedLinkOffer, data []byte) er
 	m.awaitSaved(p)
 	m.offerNewPrice(p)
 	return nil
+}
+
+// shuns reports whether an end that has signed a frame is revoked, and if so gives the link up. The view would take no "up" of it.
+func (m *Machine) shuns(p *port, e fact.End) bool {
+	revoked := m.peers.keys[e.Switch].revoked
+	if revoked && m.stream.booted && p.phase == offering {
+		m.sayDown(p)
+	}
+	return revoked
 }
 
 // outdates reports whether the port has signed an "up" with a later counter of that end's boot.
@@ -194,6 +206,7 @@ func (m *Machine) acceptSeen(p *port, up *pb.LinkUp, data []byte) error {
 	case !ok:
 	case !key.Verify(keys.LinkStatement, m.lineage.Cluster(), ident.Sum(up.Statement), up.Countersignature):
 		return errFrameSignature
+	case m.shuns(p, peer):
 	case stray:
 		m.offerOnRequest(p)
 	case p.price.cost != 0 && s.Cost != p.price.cost:

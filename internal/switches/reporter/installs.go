@@ -33,6 +33,11 @@ type install struct {
 	blocks bool
 }
 
+// TakesRules reports whether the driver may be given decisions. Each step is checked against the switch's table, so that must be known.
+func (m *Machine) TakesRules() bool {
+	return m.config.Installs && m.stream.booted && m.flows.listing.complete()
+}
+
 // Admit takes a proved change, and returns the flows that the driver is to set. It leaves out each step that was decided
 // for another state of its rule than the switch has, or is about to have.
 func (m *Machine) Admit(now time.Time, change *pb.RuleChange) (set []*pb.Flow) {
@@ -100,14 +105,14 @@ func (m *Machine) installed(key, value string) {
 	}
 }
 
-// answerBarrier queues the answer behind the changes that it vouches for. Until a survey is
+// answerBarrier queues the answer behind the changes that it vouches for. Until the first survey and any listing are
 // done the view may lack others, so then there is none. The controllers ask again.
 func (m *Machine) answerBarrier() {
 	t, in := &m.flows, &m.flows.installs
 	if in.barrier == 0 || in.blockers > 0 {
 		return
 	}
-	if m.stream.booted && m.survey.scope.GetFlows() == nil && !m.survey.finishing {
+	if m.stream.booted && m.survey.inStep && !t.listing.busy() {
 		t.express, in.answered, in.answeredAt = append(t.express, &flowChange{barrier: in.barrier}), in.barrier, m.now
 	}
 	in.barrier = 0

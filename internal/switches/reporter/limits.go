@@ -55,4 +55,4 @@ func (m *Machine) certifyFlows(tags []Tag) {
 }
 
 // nearPortLimit reports whether the view may have no room for a port. It keeps those that the switch no longer has.
-func (m *Machine) nearPortLimit() bool { return m.survey.ports+len(m.ports.all) > fact.MaxPorts }
+func (m *Machine) nearPortLimit() bool { return m.survey.mostPorts+len(m.ports.all) > fact.MaxPorts }

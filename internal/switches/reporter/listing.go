@@ -18,10 +18,11 @@ func NewListing(flows iter.Seq[Flow]) Listing {
 // listing is the machine's progress with the driver's listings. It asks for one, takes it in a part at a
 // time, and then removes the flows that it lacked.
 type listing struct {
-	number uint32
-	// wanted says that another is to be asked for, and complete that one has been taken in whole.
-	wanted, complete bool
-	stage            listingStage
+	// number counts those that have been asked for, and taken those that are in whole.
+	number, taken uint32
+	// wanted says that another is to be asked for.
+	wanted bool
+	stage  listingStage
 	// overtaken has the keys of the flows that the driver has told of since it was asked.
 	overtaken map[string]bool
 	// rest is the flows to take in, and unswept counts the entries that the listing may have lacked.
@@ -40,13 +41,24 @@ const (
 
 func (l *listing) busy() bool { return l.wanted || l.stage != notListing }
 
+// complete reports whether the machine knows the switch's whole table.
+func (l *listing) complete() bool { return l.taken > 0 }
+
+// lastWanted returns the number of the listing that will meet every wish so far.
+func (l *listing) lastWanted() uint32 {
+	if l.wanted {
+		return l.number + 1
+	}
+	return l.number
+}
+
 func (l *listing) overtake(f Flow) {
 	if l.overtaken != nil {
 		l.overtaken[f.key] = true
 	}
 }
 
-// ListFlows takes the flows that Effects.List asked for. Any change that was told since then counts as newer.
+// ListFlows takes the flows that Effects.ListFlows asked for. Any change that was told since then counts as newer.
 func (m *Machine) ListFlows(flows Listing) {
 	m.flows.listing.stage, m.flows.listing.rest = takingListing, flows.flows
 }
@@ -57,8 +69,9 @@ func (m *Machine) tickListing() time.Time {
 	if l.stage == takingListing {
 		n := min(len(l.rest), flowsPerFlush)
 		for _, f := range l.rest[:n] {
-			if !l.overtaken[f.key] {
-				m.setFlow(f, 0)
+			// The view may have all of the first listing already, and the survey will tell.
+			if !l.overtaken[f.key] && m.keepFlow(f) && l.complete() {
+				m.queueFlow(f, false, 0)
 			}
 		}
 		if l.rest = l.rest[n:]; len(l.rest) == 0 {
@@ -66,11 +79,11 @@ func (m *Machine) tickListing() time.Time {
 		}
 	}
 	if l.stage == sweeping && t.walk(&l.unswept, m.sweep) {
-		l.stage, l.complete = notListing, true
+		l.stage, l.taken = notListing, l.number
 	}
 	if l.stage == notListing && l.wanted {
 		l.number++
-		l.stage, l.wanted, l.overtaken, m.out.List = awaitingListing, false, map[string]bool{}, true
+		l.stage, l.wanted, l.overtaken, m.out.ListFlows = awaitingListing, false, map[string]bool{}, true
 	}
 	if l.stage == takingListing || l.stage == sweeping {
 		return m.now

@@ -48,9 +48,8 @@ type Effects struct {
 	Gates []Gate
 	// Answers has encoded pb.HomeMessages from the neighbours, for Machine.ReceiveAnswer. They may be anything.
 	Answers [][]byte
-	// List asks for a call of Machine.ListPorts, and then for one of ListFlows, which may come much later.
-	// The first Flush does.
-	List bool
+	// These ask for a call of the Machine's method of that name. ListFlows may come much later. The first Flush asks for both.
+	ListPorts, ListFlows bool
 	// Wake is when to call Flush if nothing happens sooner.
 	Wake time.Time
 }
@@ -59,7 +58,7 @@ type Effects struct {
 type Envelope struct {
 	To      ident.Member
 	Message *pb.SwitchMessage
-	// Stream says that the message or its answer is too large for datagrams.
+	// Stream says that the message or its answer is too large for datagrams, or that those fail.
 	Stream bool
 }
 
@@ -110,7 +109,7 @@ func New(now time.Time, config Config) *Machine {
 	m.pace()
 	m.relaying = relaying{m: m, node: relay.New(&m.relaying, m.random)}
 	m.chooseHomes()
-	m.flows.listing.wanted = true
+	m.flows.listing.wanted, m.out.ListPorts = true, true
 	return m
 }
 
@@ -125,14 +124,16 @@ func (m *Machine) Flush(now time.Time) Effects {
 	listingWake := m.tickListing()
 	m.reviewHoldings()
 	wiringWake := m.tickWiring()
-	if m.flows.listing.complete {
+	if m.ports.listed {
 		m.tickStream()
 	}
 	m.signReports(retry)
 	m.send(retry)
 	relayWake := m.relaying.flush(role)
+	m.out.Send, m.outbox.apart = append(m.out.Send, m.outbox.apart...), nil
 	for _, e := range m.out.Send {
 		m.complete(e.Message)
+		e.Message.Streamed = m.courier.streams(e.To)
 	}
 	out := m.out
 	out.Wake = earliest(m.courier.wake(), m.ports.wake, m.surveyWake(), m.streamWake(), listingWake, wiringWake, roleWake, relayWake)
@@ -145,7 +146,7 @@ func (m *Machine) Status() Status {
 	s := &m.stream
 	return Status{
 		Booted: s.booted, Switch: s.id, Saved: s.saved.Position, Unconfirmed: len(s.window), Connected: m.courier.inReach(m.courier.homes),
-		Starved: m.courier.waits && m.courier.tries > 0 && !m.courier.reachesHonest(),
+		Starved: m.courier.waits() && m.courier.tries > 0 && !m.courier.reachesHonest(),
 		Late:    m.late() || !s.enrolled || m.outbox.backlog > 0,
 		Settled: m.settled(),
 	}
@@ -154,7 +155,7 @@ func (m *Machine) Status() Status {
 func (m *Machine) settled() bool {
 	s := &m.stream
 	return s.booted && !slices.ContainsFunc(s.window, (*report).holdsChange) && m.ports.unsettled == 0 &&
-		m.flows.idle() && !m.flows.listing.busy() && !m.survey.active() && !m.survey.finishing && !m.survey.doubtful
+		m.flows.idle() && !m.flows.listing.busy() && m.survey.done() && !m.survey.doubtful
 }
 
 // Roster returns the newest controllers that the machine knows of.

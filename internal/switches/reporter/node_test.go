@@ -180,8 +180,11 @@ func (n *node) do(call func(*reporter.Machine)) {
 		n.wake = e.Wake
 		w.after(max(e.Wake.Sub(w.now), 0), func() { n.do(func(*reporter.Machine) {}) })
 	}
-	if e.List {
-		n.do(n.list)
+	if e.ListFlows {
+		n.listFlows(m)
+	}
+	if e.ListPorts {
+		n.do(n.listPorts)
 	}
 	if e.Homes != nil {
 		n.homes = e.Homes
@@ -201,7 +204,7 @@ func (n *node) send(frames []reporter.Frame) {
 	}
 }
 
-func (n *node) list(m *reporter.Machine) {
+func (n *node) listPorts(m *reporter.Machine) {
 	var ports []reporter.Port
 	n.eachFibre(func(f *fibre, end int) {
 		state := n.costs[f.port[end]]
@@ -209,6 +212,9 @@ func (n *node) list(m *reporter.Machine) {
 		ports = append(ports, state)
 	})
 	m.ListPorts(n.world.now, ports)
+}
+
+func (n *node) listFlows(m *reporter.Machine) {
 	flows := reporter.NewListing(func(yield func(reporter.Flow) bool) {
 		for _, f := range n.flows {
 			yield(must.Get(reporter.NewFlow(f)))

@@ -25,7 +25,9 @@ type peerSet struct {
 
 type peerKey struct {
 	generation uint32
-	verifier   *keys.Verifier[keys.Switch]
+	// revoked stands until the switch has a new key.
+	revoked  bool
+	verifier *keys.Verifier[keys.Switch]
 }
 
 // keyOf returns the key that an end claims to use. If that is not known yet it asks, and holds the
@@ -61,11 +63,11 @@ func (m *Machine) askAboutNeighbours(id ident.Member) {
 // peersSeen takes the keys in a record, and reports whether any is new.
 func (m *Machine) peersSeen(facts *receipt.Facts) (news bool) {
 	for _, k := range facts.Keys {
-		if k.Generation > m.peers.keys[k.Switch].generation {
+		if known := m.peers.keys[k.Switch]; k.Generation > known.generation || k.Generation == known.generation && k.Revoked && !known.revoked {
 			if len(m.peers.keys) == maxPeers {
 				clear(m.peers.keys)
 			}
-			m.peers.keys[k.Switch], news = peerKey{k.Generation, m.config.Certificates.Verifier(k)}, true
+			m.peers.keys[k.Switch], news = peerKey{k.Generation, k.Revoked, m.config.Certificates.Verifier(k)}, true
 		}
 	}
 	return news

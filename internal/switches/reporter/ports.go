@@ -74,6 +74,8 @@ type port struct {
 	unsigned []waitingStatement
 	seq      uint64
 	inQueue  bool
+	// voided counts its link-ups that the view has passed over since it was last settled.
+	voided int
 	// hearsay says that it is settled on its neighbour's word alone.
 	hearsay bool
 	// frame is the offer or acceptance to send again, and held a frame that waits for a home's answer.
@@ -126,7 +128,7 @@ func (m *Machine) SetPort(now time.Time, state Port, tag Tag) {
 	case tag == 0:
 	case p.light && p.repriced():
 		p.waiting = append(p.waiting, waiter{tag, unnumbered, p.light})
-	case p.light && m.health(p) != working:
+	case p.light && (m.health(p) != working || p.saidDown && !p.up && p.phase != offering):
 		p.waiting = append(p.waiting, waiter{tag, p.n + 1, p.light})
 	case p.phase == settled && !p.hearsay:
 		m.certify(tag)
@@ -273,6 +275,7 @@ func (m *Machine) enter(p *port, next phase) {
 	p.phase, p.tries, p.misses, p.retryAt, p.hearsay = next, 0, 0, time.Time{}, false
 	if next == settled {
 		m.ports.unsettled--
+		p.voided = 0
 		m.release(p, p.n)
 	}
 }

@@ -2,11 +2,15 @@ package reporter
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/internal/state/receipt"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
+
+// supersedeLimit bounds the pause between two link-ups that the view passes over.
+const supersedeLimit = 30 * time.Second
 
 // portsSeen compares the ports with a record from the current boot.
 func (m *Machine) portsSeen(span *pb.PortSpan, facts *receipt.Facts) {
@@ -36,11 +40,14 @@ func (m *Machine) portsSeen(span *pb.PortSpan, facts *receipt.Facts) {
 	}
 }
 
-// supersede starts again after the other end has rebooted or changed its key.
-// The pause keeps a neighbour that does so on purpose from filling the stream.
+// supersede starts again after the other end has rebooted, or its key has been changed or revoked.
+// The growing pause keeps a neighbour that does so on purpose from filling the stream.
 func (m *Machine) supersede(p *port) {
 	m.prepareOffer(p)
-	m.retryPort(p, offerAgain)
+	m.retryPort(p, doubled(offerAgain, p.voided, supersedeLimit))
+	if p.voided++; p.voided > 1 {
+		m.peers.wanted = append(m.peers.wanted, uint32(p.peer.Switch))
+	}
 }
 
 func (m *Machine) portSeen(record *fact.Port) {

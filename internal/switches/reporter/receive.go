@@ -18,10 +18,15 @@ import (
 // Receive takes a controller's message, but for its decision. An error means that the controller sent something false or malformed.
 func (m *Machine) Receive(now time.Time, from ident.Member, message *pb.HomeMessage) error {
 	m.now = now
-	if message.Echo != 0 {
+	if k := m.courier.find(from); k != nil && message.Echo != 0 {
+		m.judge(k, probeKind(message.Echo%probeKinds))
 		m.courier.echoed(now, from, now.Sub(time.UnixMicro(int64(message.Echo))))
 	}
-	m.courier.heard(now, from, time.Duration(message.RetryAfterMs)*time.Millisecond)
+	if retryAfter := time.Duration(message.RetryAfterMs) * time.Millisecond; isAnswer(message) {
+		m.courier.answered(now, from, retryAfter)
+	} else {
+		m.courier.pushed(now, from, retryAfter)
+	}
 	m.bearWitness(from, message)
 	saved := m.stream.saved.Position
 	if err := m.receiveProofs(from, message); err != nil {
@@ -153,7 +158,7 @@ func (m *Machine) receiveRecord(from ident.Member, record *pb.SwitchRecord) erro
 	// What follows holds only for the current boot, on the history that the newest version shares.
 	if s.booted && facts.Stream.Nonce == s.nonce && at.epoch == s.newest.epoch {
 		m.portsSeen(scope.GetPorts(), &facts)
-		m.surveySeen(scope, at, &facts)
+		m.surveySeen(from, scope, at, &facts)
 	}
 	return nil
 }
@@ -168,7 +173,7 @@ func (m *Machine) wants(scope *pb.RecordScope, at stamp) bool {
 		len(scope.GetEnrolments()) > 0 ||
 		scope.GetFloors() && m.wantsWiring(at) ||
 		scope.GetPorts() != nil && m.ports.unsettled > 0 ||
-		m.survey.wants(scope, at)
+		m.survey.ports.wants(scope, at) || m.survey.flows.wants(scope, at)
 }
 
 // enrol takes the switch's number and key generation from the first record that proves them.

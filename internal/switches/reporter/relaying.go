@@ -107,7 +107,7 @@ func (r *relaying) cutOffAt() time.Time {
 		return r.m.started.Add(unservedAfter)
 	case c.alone():
 		return r.m.now
-	case c.waits && !c.reachesHonest():
+	case c.waits() && !c.reachesHonest():
 		return c.since.Add(unservedAfter)
 	}
 	return time.Time{}
@@ -130,7 +130,7 @@ func (r *relaying) flush(role relay.Role) time.Time {
 	}
 	switch {
 	case !r.cutOff:
-	case m.courier.waits || len(r.queries) > 0 || m.now.Sub(m.decidedAt) < busyFor:
+	case m.courier.waits() || len(r.queries) > 0 || m.now.Sub(m.decidedAt) < busyFor:
 		every = pollSoon
 	case m.config.Installs:
 		every = pollForRules
@@ -174,7 +174,7 @@ func (r *relaying) open(p *port) bool {
 // Poll implements relay.Switch.
 func (r *relaying) Poll() []byte {
 	m := r.m
-	poll := &pb.SwitchMessage{Probe: m.newProbe(), Queries: r.queries, Contest: m.contestEntry()}
+	poll := &pb.SwitchMessage{Probe: m.newProbe(plainProbe), Queries: r.queries, Contest: m.contestEntry()}
 	m.complete(poll)
 	r.asked = len(r.queries)
 	room := evidence.MaxReportSize

@@ -33,6 +33,8 @@ type outbox struct {
 	news bool
 	// late is set from a report's retry until the changes that have waited for it are sent. Those must not wait out the timer again.
 	late bool
+	// apart has the probes that no other message may join.
+	apart []Envelope
 }
 
 func (m *Machine) chooseHomes() {
@@ -47,11 +49,14 @@ func (m *Machine) chooseHomes() {
 
 // pace fits the courier's times to the switch's number.
 func (m *Machine) pace() {
-	number, seldom := m.stream.id, probeSeldom
+	c, number, seldom := &m.courier, m.stream.id, probeSeldom
 	if m.config.Installs {
 		seldom = probeForRules
 	}
-	m.courier.idle, m.courier.longest = min(probeOften+time.Duration(number)*time.Duration(1+number/witnesses)*probePerSwitch, seldom), max(retryLimit, time.Duration(number)*retryPerSwitch)
+	c.idle, c.longest = min(probeOften+time.Duration(number)*time.Duration(1+number/witnesses)*probePerSwitch, seldom), max(retryLimit, time.Duration(number)*retryPerSwitch)
+	if c.sounding.pause, c.trial.pause = unnumberedPause, unnumberedPause; m.stream.enrolled {
+		c.sounding, c.trial = cure{pause: min(soundEvery+time.Duration(number)*soundPerSwitch, cureLimit)}, cure{pause: min(time.Duration(number)*trialPerSwitch, cureLimit)}
+	}
 }
 
 // Measured gives a round trip to a controller that the driver has seen. The machine also measures them itself.
@@ -99,6 +104,7 @@ func (s *stream) stoodBy() bool {
 
 // to returns the message that a controller is to get, by a stream or else by datagrams, and that has room for a query and some bytes of reports.
 func (m *Machine) to(id ident.Member, stream bool, bytes int) *pb.SwitchMessage {
+	stream = stream || m.courier.streams(id)
 	for _, e := range slices.Backward(m.out.Send) {
 		if e.To != id || e.Stream != stream {
 			continue
@@ -129,6 +135,12 @@ func (m *Machine) send(retry bool) {
 	if m.sendReports(); c.tries == 0 && !m.late() {
 		o.late = false
 	}
+	if retry && c.tries > 1 {
+		m.tryStreams()
+	}
+	if c.overdue() {
+		m.sound()
+	}
 	if contest := m.contestDue(retry); retry || contest != nil {
 		for _, id := range c.order(m.now) {
 			if contest != nil {
@@ -156,7 +168,7 @@ func (m *Machine) send(retry bool) {
 			e.Message.Backlog = uint32(o.backlog)
 		}
 	}
-	c.arm(m.now, len(m.stream.window) > 0 || !m.stream.enrolled || o.backlog > 0 || m.contesting(), m.allowance(), m.spent())
+	c.arm(m.now, len(m.stream.window) > 0 || !m.stream.enrolled || o.backlog > 0 || m.contesting() || m.portsAreLate(), m.allowance(), m.spent())
 }
 
 // spent returns how long the oldest report that is timed has waited. Receipts for those before it give it no new wait, or a liar
@@ -232,20 +244,22 @@ func (m *Machine) servedBy(id ident.Member) {
 
 func (m *Machine) probe(id ident.Member) {
 	if message := m.to(id, false, 0); message.Probe == nil {
-		message.Probe = m.newProbe()
+		reach := m.courier.find(id).reach
+		if message.Probe = m.newProbe(plainProbe); reach == streamed {
+			message.Probe = m.newProbe(streamProbe)
+		}
+		if reach == streamed || reach == narrow {
+			m.probeApart(id, fullProbe)
+		}
 		m.courier.probed(m.now, id)
 		m.bearWitness(id, &pb.HomeMessage{ShowNewest: m.stream.witness.lost}) // It knows of a fork, and waits for no turn.
 	}
 }
 
-func (m *Machine) newProbe() *pb.SwitchProbe {
-	return &pb.SwitchProbe{Sent: uint64(m.now.UnixMicro()), Roster: m.lineage.Roster().Hash[:], Header: m.stream.witness.header()}
-}
-
 // complete adds what every message says.
 func (m *Machine) complete(message *pb.SwitchMessage) {
 	message.Epoch, message.Holds, message.Unenrolled = m.lineage.Roster().Epoch, m.holdings.now, !m.stream.enrolled
-	if m.config.Installs && m.stream.booted {
+	if m.TakesRules() {
 		if message.Decided = new(uint64); m.decided.epoch == message.Epoch {
 			*message.Decided = m.decided.version
 		}
@@ -260,7 +274,7 @@ func (m *Machine) Decided(now time.Time, seal *pb.DecisionSeal) {
 // A query is sent once. Whatever waits for its answer asks again.
 
 func (m *Machine) query(id ident.Member, q *pb.RecordQuery) {
-	message := m.to(id, q.GetScope().GetFlows() != nil && m.stream.saved.FlowBytes > MaxSmall, 0)
+	message := m.to(id, false, 0)
 	message.Queries = append(message.Queries, q)
 }
 
@@ -270,12 +284,10 @@ func (m *Machine) ask(q *pb.RecordQuery, again bool) {
 		m.query(m.courier.carrier(), q)
 		return
 	}
-	for _, id := range m.courier.order(m.now) {
-		m.query(ident.Member(id), q)
+	for _, id := range m.courier.informants(m.now) {
+		m.query(id, q)
 	}
-	if other := m.courier.outsider(m.now); other != 0 {
-		m.query(other, q)
-	}
+	m.sound()
 }
 
 // askAll is for small answers that something waits for: the first good one counts.

@@ -16,7 +16,7 @@ func TestCarriersChangeSeldomInAnOutage(t *testing.T) {
 		for range 40 {
 			c.arm(now, true, 0, 0)
 			for id := range ident.Member(3) {
-				c.heard(now, id+1, 0)
+				c.answered(now, id+1, 0)
 			}
 			c.granted(now, 2, credit, false, true, credit == 0)
 			was := c.carrier()
@@ -35,8 +35,8 @@ func TestAnOutageIsWaitedOutWithACarrierThatAnswers(t *testing.T) {
 	c.setControllers(now, []ident.Member{1, 2, 3, 4, 5, 6, 7}, 3)
 	for try := range 20 {
 		c.arm(now, true, 0, 0)
-		c.heard(now, 2, 0)
-		c.heard(now, 3, 0)
+		c.answered(now, 2, 0)
+		c.answered(now, 3, 0)
 		if now = c.retryAt; c.tick(now, true) && try > 2 && c.carrier() == 1 {
 			t.Fatalf("after %d retries the carrier is the silent one", try+1)
 		}

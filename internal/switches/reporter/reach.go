@@ -1,0 +1,152 @@
+package reporter
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+const (
+	// A way is narrow once narrowAfter full probes in a row were lost, and the plain one after each was not.
+	narrowAfter = 3
+	// A switch in doubt sounds its ways about every soundEvery, and one that few answer tries streams at each retry. Both
+	// pauses grow with its number, and so with the network, since in an outage all switches do so at once.
+	soundEvery, soundPerSwitch, trialPerSwitch, cureLimit = time.Second, 250 * time.Microsecond, 4 * time.Millisecond, 30 * time.Second
+	// unnumberedPause stands for both until the switch knows its number.
+	unnumberedPause = 8 * time.Second
+)
+
+// padding fills a datagram.
+var padding [1400]byte
+
+// reach is what a controller's answers show of the way there and back. What it sends unasked shows nothing.
+type reach uint8
+
+const (
+	// silent controllers have never answered, or have missed a probe since.
+	silent reach = iota
+	// answering ones do so by datagrams.
+	answering
+	// narrow ones answer only by small datagrams.
+	narrow
+	// streamed ones answer by a stream, and are sent everything by that until they answer a full datagram.
+	streamed
+)
+
+// probeKind is the last two bits of a probe's time, so its echo tells which way works.
+type probeKind uint64
+
+const (
+	plainProbe probeKind = iota
+	fullProbe
+	streamProbe
+	probeKinds = 4
+)
+
+func (k *contact) inReach() bool { return k.reach == answering || k.reach == streamed }
+
+// isAnswer reports whether a controller would send a message only in answer to the switch.
+func isAnswer(m *pb.HomeMessage) bool {
+	mayBePushed := m.Decision != nil || m.EpochNews != nil || m.Fetch != nil || len(m.Records) > 0
+	return !mayBePushed || m.Echo != 0 || len(m.Receipt) > 0 || m.Refusal != nil
+}
+
+// cure paces one remedy for a way that seems broken.
+type cure struct {
+	pause time.Duration
+	at    time.Time
+}
+
+// due reports whether to try it, given that it is needed. A new need first has to last for a pause.
+func (c *cure) due(now time.Time, random *rand.Rand) bool {
+	if now.Before(c.at) {
+		return false
+	}
+	lasted := now.Sub(c.at) < max(c.pause, 2*patienceLimit)
+	c.at = now.Add(c.pause - time.Duration(random.Int64N(int64(c.pause/2)+1)))
+	return lasted
+}
+
+// mayBeSlow reports whether a wait is still as short as a burst makes them. Cures would then feed its cause.
+func (c *courier) mayBeSlow(now time.Time) bool {
+	return c.waits() && !c.alone() && now.Sub(c.since) < believeFor
+}
+
+// sound is for a switch that goes without something which it has asked for. It finds out whether full datagrams reach the
+// controllers that answer, and come back.
+func (m *Machine) sound() {
+	c := &m.courier
+	if !c.sounding.due(m.now, c.random) || c.overloaded(m.now) || c.mayBeSlow(m.now) {
+		return
+	}
+	for i := range c.all {
+		if k := &c.all[i]; k.reach == answering && !k.quiet(m.now) && m.now.Sub(k.wideAt) > 2*c.sounding.pause {
+			m.soundOne(k)
+		}
+	}
+}
+
+func (m *Machine) soundOne(k *contact) {
+	k.sounded = true
+	m.probeApart(k.id, fullProbe)
+	m.probeApart(k.id, plainProbe)
+}
+
+// tryStreams probes by a stream a home and another controller that datagrams fail to reach, unless they are likely just to be down.
+// Each has its turn.
+func (m *Machine) tryStreams() {
+	c := &m.courier
+	suspect := !c.reachesHonest() || slices.ContainsFunc(c.all, func(k contact) bool { return k.reach == streamed })
+	var chosen []ident.Member
+	for _, ring := range [][]contact{c.all[:c.homes], c.all[c.homes:]} {
+		for step := range ring {
+			if k := &ring[(c.trials+step)%len(ring)]; k.reach == narrow || suspect && k.reach == silent && k.unanswered > 0 {
+				chosen = append(chosen, k.id)
+				break
+			}
+		}
+	}
+	if len(chosen) > 0 && c.trial.due(m.now, c.random) && !c.mayBeSlow(m.now) {
+		c.trials++
+		for _, id := range chosen {
+			m.probeApart(id, streamProbe)
+		}
+	}
+}
+
+// judge takes the echo of a probe.
+func (m *Machine) judge(k *contact, kind probeKind) {
+	was := k.reach
+	switch {
+	case kind == fullProbe:
+		if k.reach, k.sounded, k.lostFull, k.wideAt = answering, false, 0, m.now; was == streamed {
+			m.to(k.id, false, 0) // The controller is to push by datagrams again.
+		}
+	case kind == streamProbe && !k.inReach():
+		k.reach, k.unanswered = streamed, 0
+		m.Reached(m.now, k.id)
+	case kind == plainProbe && k.sounded && was != streamed:
+		if k.sounded, k.lostFull = false, k.lostFull+1; k.lostFull < narrowAfter {
+			m.soundOne(k)
+		} else {
+			k.reach = narrow
+			m.probeApart(k.id, streamProbe)
+		}
+	}
+}
+
+// probeApart sends a probe in a message of its own, so that it shares the fate of nothing else.
+func (m *Machine) probeApart(id ident.Member, kind probeKind) {
+	m.outbox.apart = append(m.outbox.apart, Envelope{id, &pb.SwitchMessage{Probe: m.newProbe(kind)}, kind == streamProbe})
+}
+
+func (m *Machine) newProbe(kind probeKind) *pb.SwitchProbe {
+	p := &pb.SwitchProbe{Sent: uint64(m.now.UnixMicro())&^(probeKinds-1) | uint64(kind), Roster: m.lineage.Roster().Hash[:], Header: m.stream.witness.header()}
+	if kind == fullProbe {
+		p.Padding = padding[:]
+	}
+	return p
+}

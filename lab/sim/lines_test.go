@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/state/receipt"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+var (
+	lineSeed  = flag.Uint64("line-seed", 1, "the first seed that TestALinkDownIsSavedWheneverSomeWayWorks plays")
+	lineSeeds = flag.Uint64("line-seeds", 16, "how many it plays")
+)
+
+var feignsOverload = doorman{
+	hears: func(m *pb.SwitchMessage) { m.Reports, m.Queries, m.Relayed = nil, nil, nil },
+	tells: func(m *pb.HomeMessage) { m.RetryAfterMs, m.Credit = 6000, receipt.RestingCredit },
+}
+
+// spoil gives a switch a line with one or two faults, and names them. Its neighbours' lines stay sound.
+func (s scene) spoil(sw *Switch) (names []string) {
+	l := &Line{Unreachable: map[*Node]bool{}}
+	s.Network.Access.Lines = map[*Switch]*Line{sw: l}
+	for range 1 + s.Rand.IntN(2) {
+		way := pick(s.World, []string{"up", "down"})
+		d := map[string]*Direction{"up": &l.Up, "down": &l.Down}[way]
+		fault := pick(s.World, []struct {
+			name string
+			play func()
+		}{
+			{"cut " + way, func() { d.Cut = true }},
+			{"no datagrams " + way, func() { d.NoDatagrams = true }},
+			{"small datagrams " + way, func() { d.Largest = 400 + s.Rand.IntN(900) }},
+			{"a narrow line", func() { l.Up.Rate = 16_000 << s.Rand.IntN(4); l.Down.Rate = l.Up.Rate }},
+			{"no homes", func() {
+				for _, n := range sw.Homes() {
+					l.Unreachable[n] = true
+				}
+			}},
+			{"feigned overload", func() {
+				for _, n := range sw.Homes()[:2] {
+					n.Faulty, n.Doorman = true, feignsOverload
+				}
+				l.Unreachable[sw.Homes()[2]] = true
+			}},
+		})
+		fault.play()
+		names = append(names, fault.name)
+	}
+	if !l.Up.Cut && !l.Down.Cut && s.Rand.IntN(2) == 0 {
+		names = append(names, "no relays")
+		for _, n := range where(s.Nodes, func(n *Node) bool { return !n.Faulty }) {
+			n.Doorman = doorman{hears: func(m *pb.SwitchMessage) { m.Relayed = nil }}
+		}
+	}
+	return names
+}
+
+func TestALinkDownIsSavedWheneverSomeWayWorks(t *testing.T) {
+	t.Parallel()
+	for seed := *lineSeed; seed < *lineSeed+*lineSeeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := deploy(t, seed, Reference, 6)
+			sw := pick(s.World, s.Switches)
+			sw.ReportFlows(0, 1+s.Rand.IntN(2)*5000)
+			s.converge(5 * time.Second)
+			s.Network.Access.FrameJitter = s.Within(4 * ms)
+			faults := s.spoil(sw)
+			switch s.run(s.Within(3 * time.Second)); s.Rand.IntN(3) {
+			case 0:
+				faults = append(faults, "a restart")
+				sw.startAgent()
+			case 1:
+				faults = append(faults, "new flows")
+				sw.ReportFlows(0, 100)
+			}
+			s.run(s.Within(time.Second))
+			// Only this end sees the dark.
+			p, cutAt := sw.ports[0], s.Now()
+			p.Light = false
+			sw.agent.machine.SetPort(s.clock(), p.Port, sw.newTag())
+			sw.agent.flush()
+			s.await(fmt.Sprintf("the link is down, with %q", faults), 10*time.Second, func() bool {
+				said := s.Oracle.Top.View.Port(sw.ID, p.Name)
+				return !said.SaysUp()
+			})
+			t.Logf("%d ms with %q", (s.Now()-cutAt)/ms, faults)
+			p.peer.Light = false
+			p.peer.owner.agent.machine.SetPort(s.clock(), p.peer.Port, 0)
+			p.peer.owner.agent.flush()
+			s.converge(time.Minute)
+		})
+	}
+}
