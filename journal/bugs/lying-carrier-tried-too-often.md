@@ -4,8 +4,8 @@
 
 **How it showed.** With faults from 2 s after the start, a lying carrier makes 3 changes slow in 8 s. The test allows 2.
 
-**Cause.** Not traced. The test's longer warm-up was meant to let switches forget that they had left a home while the cluster started.
+**Cause.** The switch had left that home for a moment while the cluster started, and kept the time of its return from then. So it went back to the liar after 1 s, and not after 3.
 
-**Open.**
+**Fix.** A boot that ends with the nearest home as the carrier clears that home's record.
 
 **Test.** `TestALyingCarrierCostsAWaitOnlyNowAndThen`.

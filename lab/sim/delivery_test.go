@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/state/fact"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/workload"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -222,10 +221,9 @@ func TestALyingCarrierCostsAWaitOnlyNowAndThen(t *testing.T) {
 				s.converge(promise)
 			}
 			slow := slices.DeleteFunc(slices.Clone(s.Waits), func(d time.Duration) bool { return d < 70*ms })
-			if t.Logf("%d of %d were slow", len(slow), len(s.Waits)); len(slow) == 0 {
-				t.Fatal("the lie cost nothing")
+			if t.Logf("%d of %d were slow", len(slow), len(s.Waits)); len(slow) == 0 || len(slow) > 2 {
+				t.Error(slow)
 			}
-			known.Bug(t, "lying-carrier-tried-too-often", "slow changes beyond two", len(slow)-2, 1)
 		})
 	}
 }

@@ -340,6 +340,9 @@ func (c *courier) forgive() {
 	for i := range c.all {
 		c.all[i].failedAt = time.Time{}
 	}
+	if c.substitute == 0 {
+		c.strikes, c.returnAt = 0, time.Time{}
+	}
 }
 
 // dropped takes a standby's word that the carrier has dropped a report. A carrier that is merely dead keeps its place, since
