@@ -11,4 +11,6 @@ It showed in 2 of 2 runs, and 2 of 2 controls passed. The case is `admitted/duct
 
 **Cause.** In `internal/query/lookup/differences.go`, `addReplanned` compares `plan.Link` values, which have no ducts, and `ends.describe` never fills `LinkInfo.Ducts`. The field's comment admits that only a whole network has them. So a watcher that replaces a link by a difference's `after` also loses its ducts at each flap.
 
-**Test.** `lab/cases/admitted/duct-change-unseen`.
+**Fix.** A difference describes a link with its ducts, and a change of them alone makes one. A link's history is made of the same differences.
+
+**Test.** `TestALinksNewDuctIsADifference`, and the case.

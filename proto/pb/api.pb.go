@@ -1081,7 +1081,7 @@ type LinkInfo struct {
 	// keep off it if there is another way. Routes take no notice.
 	UnsteadyUntil *timestamppb.Timestamp `protobuf:"bytes,24,opt,name=unsteady_until,json=unsteadyUntil,proto3" json:"unsteady_until,omitempty"`
 	// Its shared risk groups, with semicolons between. Only a read of the whole
-	// network gives them.
+	// network and a difference give them.
 	Ducts         string `protobuf:"bytes,25,opt,name=ducts,proto3" json:"ducts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -56,9 +57,9 @@ func switchState(s *client.Switch) string {
 		return "not in the plan"
 	}
 	text := fmt.Sprintf("%s in %s with key %d", s.Role, s.Region, s.KeyGeneration)
-	for i, holds := range []bool{s.Revoked, s.Drained, s.Silent, s.Absent, s.FlowsFull, s.Contested} {
+	for i, holds := range []bool{s.Revoked, s.Drained, s.Silent, s.Absent, s.FlowsFull, s.Contested, s.Restored} {
 		if holds {
-			text += []string{" (revoked)", " (drained)", " (silent)", " (absent)", " (flows full)", " (contested)"}[i]
+			text += []string{" (revoked)", " (drained)", " (silent)", " (absent)", " (flows full)", " (contested)", " (restored)"}[i]
 		}
 	}
 	return text
@@ -69,7 +70,11 @@ func describeDifference(d *client.Difference) string {
 	switch kind := d.Kind.(type) {
 	case *pb.Difference_Link:
 		was, _, _ := strings.Cut(linkState(kind.Link.Before), ":")
-		return fmt.Sprintf("link %s: was %s, now %s", linkName(cmp.Or(kind.Link.After, kind.Link.Before)), was, linkState(kind.Link.After))
+		now := linkState(kind.Link.After)
+		if before, after := kind.Link.Before.GetDucts(), kind.Link.After.GetDucts(); before != after {
+			was, now = was+netfile.Ducts(before).Phrase(), now+netfile.Ducts(after).Phrase()
+		}
+		return fmt.Sprintf("link %s: was %s, now %s", linkName(cmp.Or(kind.Link.After, kind.Link.Before)), was, now)
 	case *pb.Difference_Flow:
 		f := cmp.Or(kind.Flow.After, kind.Flow.Before, new(client.Flow))
 		actions := func(f *client.Flow) string {

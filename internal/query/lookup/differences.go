@@ -121,11 +121,15 @@ func switchDifference(before, after Whole, id ident.Switch) *pb.SwitchDifference
 }
 
 // condition is what a switch's stream says of it, besides its position.
-type condition struct{ silent, flowsFull, contested bool }
+type condition struct{ silent, flowsFull, contested, restored bool }
 
 func conditionAt(stream []byte, now int64) condition {
 	s, _ := fact.DecodeStream(stream) // A switch with no record has never reported.
-	return condition{silent(s, now), s.FlowsFull(), s.Contested}
+	return conditionOf(s, now)
+}
+
+func conditionOf(s fact.Stream, now int64) condition {
+	return condition{silent(s, now), s.FlowsFull(), s.Contested, s.Restored()}
 }
 
 func switchAt(v Whole, id ident.Switch) *pb.SwitchInfo {
@@ -196,7 +200,9 @@ func (e ends) describe(v Whole) *pb.LinkInfo {
 		wire = p.Link(id).From(e.a)
 	}
 	if info := sourceOf(v).wire(v.Port(e.a, e.aPort), wire); planned || info.Up {
-		info.Unvouched = info.Usable && absentAt(v, e.a) && absentAt(v, e.b)
+		if info.Unvouched = info.Usable && absentAt(v, e.a) && absentAt(v, e.b); planned {
+			info.Ducts = string(p.Ducts(p.Link(id)))
+		}
 		return info
 	}
 	return nil
@@ -261,7 +267,7 @@ func (s suspects) addReplanned() {
 		return
 	}
 	sameWiring := p.SameWiring(q)
-	sameLink := func(i, j uint32) bool { return p.Link(i) == q.Link(j) }
+	sameLink := func(i, j uint32) bool { return p.Link(i) == q.Link(j) && p.Risk(i) == q.Risk(j) }
 	for sw := range ident.Switch(max(p.NumSwitches(), q.NumSwitches())) {
 		a, b := p.Switch(sw), q.Switch(sw)
 		if a == nil || b == nil || a.Name != b.Name || a.Revoked != b.Revoked || !sameWiring && !slices.EqualFunc(p.LinksOf(sw), q.LinksOf(sw), sameLink) {

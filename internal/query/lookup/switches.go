@@ -65,12 +65,12 @@ func silent(stream fact.Stream, now int64) bool {
 }
 
 func (s source) describeSwitch(id ident.Switch, stream fact.Stream) *pb.SwitchInfo {
-	sw := s.enrolment(id)
+	sw, is := s.enrolment(id), conditionOf(stream, s.now)
 	info := &pb.SwitchInfo{
 		Name: sw.Name, Id: uint32(id), Region: sw.Region, Role: string(sw.Role),
 		KeyGeneration: sw.Generation, Revoked: sw.Revoked, Drained: s.drained(id),
-		Boot: stream.Boot, Seq: stream.Seq, FlowCount: uint32(stream.Flows), FlowsFull: stream.FlowsFull(),
-		Silent: !sw.Revoked && silent(stream, s.now), Contested: !sw.Revoked && stream.Contested, Restored: !sw.Revoked && stream.Restored(),
+		Boot: stream.Boot, Seq: stream.Seq, FlowCount: uint32(stream.Flows), FlowsFull: is.flowsFull,
+		Silent: !sw.Revoked && is.silent, Contested: !sw.Revoked && is.contested, Restored: !sw.Revoked && is.restored,
 	}
 	if stream.Generation != 0 {
 		info.LastReport = timestamppb.New(time.UnixMicro(stream.Time))
