@@ -73,6 +73,8 @@ func TestARepairedServiceIsStruckOutOfAListThatIsPointedAt(t *testing.T) {
 
 func TestAClickOnAServiceMovesTheMap(t *testing.T) {
 	b, _ := consoleListing(t, "shop/pay")
+	b.await(`location.hash = "switch=w"`) // The first card that is filled moves the map in any case.
+	b.sees("switch", "2/2 links")
 	b.await(`import(performance.getEntriesByType("resource").find(r => r.name.endsWith("/map.js")).name).then(m => {
 		window.moves = 0;
 		m.NetworkMap.prototype.fit = (ids) => { window.moves += ids ? 1 : 0; };
