@@ -287,6 +287,11 @@ func (x *index) followLinks(before *view.View) {
 		}
 		return
 	}
+	for _, d := range x.plan.Drains() {
+		if d.Holds(before.Time()) != d.Holds(x.view.Time()) {
+			x.refenced.put(d.Switch, true)
+		}
+	}
 	for link := range x.view.UnsteadyChanges(before) {
 		x.unsteady.put(link, x.view.IsUnsteady(link))
 		x.era++

@@ -190,7 +190,7 @@ func (x *index) withheld(link uint32) bool {
 		return true
 	}
 	for _, d := range x.plan.Drains() {
-		if d.Covers(planned) {
+		if d.Holds(x.view.Time()) && d.Covers(planned) {
 			return true
 		}
 	}

@@ -1,0 +1,19 @@
+package forwarding_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/state/trace"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+func TestADrainThatHasRunOutStopsNoPath(t *testing.T) {
+	w := wired(t, "w-m:1 m-e:1")
+	w.Commit(w.Change(&pb.PlanEdit{Drains: []*pb.PlanDrain{w.drainOf("m", "e")}}))
+	w.Pass(time.Hour)
+	w.settle()
+	w.cut(w.linkAt("m", "e"))
+	w.settle()
+	w.want("w m e", trace.Delivered)
+}
