@@ -41,7 +41,7 @@ func connect(ctx context.Context, c *Config, userspace bool, log *slog.Logger) (
 		_, _ = s.control.Close(), s.conn.Close()
 		return nil, err
 	}
-	if userspace {
+	if s.readNameplates(); userspace {
 		err = s.checkCache(ctx, c)
 	}
 	if err != nil {

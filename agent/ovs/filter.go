@@ -127,7 +127,7 @@ func (ports portTable) describeFilter(f openflow.Flow) *pb.Flow {
 	}
 	parts := append(slices.Concat(screening(), placeholders(), mislabelled), screenMisses(), toTable(false), toTable(true), passed(false), passed(true))
 	if port, ok := ports.numbered[number]; ok {
-		parts = append(parts, toAppliance(false, port), toAppliance(true, port), fromAppliance(false, port), fromAppliance(true, port), nothingElse(port))
+		parts = append(parts, toAppliance(false, port), toAppliance(true, port), fromAppliance(false, port), fromAppliance(true, port), nothingElse(port), shutPort(port))
 	}
 	for _, p := range parts {
 		if p.Key() == f.Key() && sameEffect(p.Flow, f) {
@@ -150,7 +150,7 @@ type waypoint struct {
 func newWaypoint(f Filter) waypoint {
 	return waypoint{
 		Filter: f, parts: map[string]openflow.Flow{}, used: f.ToAppliance != "",
-		ingress: ingressFilter{flows: map[string][sha256.Size]byte{}, defaults: map[string]bool{}},
+		ingress: ingressFilter{flows: map[string][sha256.Size]byte{}, defaults: map[string]bool{}, ports: filteredPorts{}},
 	}
 }
 
@@ -183,7 +183,7 @@ func (s *session) noteForFilter(key string, e openflow.Change) {
 // wantedFilter returns the flows that the filters need. While a waypoint's appliance lacks a port, it passes nothing.
 func (s *session) wantedFilter() (parts []filterPart) {
 	w := &s.waypoint
-	parts = w.wantedScreen()
+	parts = append(w.wantedScreen(), s.movedPorts()...)
 	if !w.used {
 		return parts
 	}

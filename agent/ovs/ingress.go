@@ -69,6 +69,7 @@ type ingressFilter struct {
 	flows    map[string][sha256.Size]byte
 	sum      [sha256.Size]byte
 	defaults map[string]bool
+	ports    filteredPorts
 }
 
 func (in *ingressFilter) inUse() bool { return in.state != filterNone }
@@ -78,6 +79,7 @@ func (in *ingressFilter) digest() string { return hex.EncodeToString(in.sum[:]) 
 // noteIngress takes in a change of a flow of that table.
 func (s *session) noteIngress(key string, e openflow.Change) {
 	in := &s.waypoint.ingress
+	s.noteFilteredPort(e)
 	old, was := in.flows[key]
 	subtle.XORBytes(in.sum[:], in.sum[:], old[:])
 	delete(in.flows, key)

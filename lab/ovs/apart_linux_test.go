@@ -65,3 +65,25 @@ func TestAPacketComesBackFromAFilterInItsOwnServiceOrNotAtAll(t *testing.T) {
 	awaitFlows(t, e.Bridges[firewall], "table=252", has("10.8.0.0"))
 	e.expect(probes...)
 }
+
+func TestAPortThatLeavesItsIngressFilterBehindIsShut(t *testing.T) {
+	o := small(t)
+	lease(o.Network, "red", tenantPrefix, "a:t1", "b:t1")
+	lease(o.Network, "blue", tenantPrefix, "a:t2", "b:t2")
+	e, ctx := newEstate(t, o), t.Context()
+	a := e.Bridges["a"]
+	for _, agentAway := range []bool{false, true} {
+		must.Pass(t, a.AddFlow(ctx, "table=250,in_port=t1,%s", dropBarred))
+		e.expect(probe{in: "a:t1", out: "b:t1"}, probe{in: "a:t1", barred: true})
+		if agentAway {
+			must.Pass(t, e.StopAgent("a"))
+		}
+		must.Pass(t, a.Configure(ctx, "del-port br0 t1"))
+		if must.Pass(t, a.Plug(ctx, "t1")); agentAway {
+			must.Pass(t, e.StartAgent("a"))
+		}
+		e.says("trace red", true, "BLACK HOLE: dropped at a", "65534")
+		e.says("service status", true, "down 0")
+		e.expect(probe{in: "a:t1"}, probe{in: "a:t1", barred: true}, probe{in: "a:t2", out: "b:t2"})
+	}
+}

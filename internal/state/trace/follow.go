@@ -144,7 +144,7 @@ func (f *follower) act(steps []Step) {
 		return
 	}
 	w, ways, fate, toAppliance := at.wrapping, len(f.ways), Dropped, false
-	if at.aside != 0 || at.table == rule.FilterTable && len(at.labels) == 0 {
+	if at.aside != 0 || at.table == rule.FilterTable && len(at.labels) == 0 && !at.entry.isAgents() {
 		fate = Filtered
 	}
 	below := func() []uint64 { return slices.Clip(w.labels[:max(len(w.labels)-1, 0)]) }
