@@ -30,21 +30,23 @@ const (
 
 // cookieKeys is the content of keysFile, big-endian.
 type cookieKeys struct {
-	// Made is when the first key was, in seconds since 1970. The second is the one before it.
+	// Made is when the first key was due, in seconds since 1970. The second is the one before it.
 	Made int64
 	Keys [2]datagram.CookieKey
 }
 
 // rotate replaces the keys that have had their time, and reports whether any had.
 func (k *cookieKeys) rotate(now time.Time) bool {
-	age := now.Sub(time.Unix(k.Made, 0)).Abs()
-	if age < datagram.KeyLife {
+	made := time.Unix(k.Made, 0)
+	switch age := now.Sub(made); {
+	case age.Abs() < datagram.KeyLife:
 		return false
+	case age > 0 && age < 2*datagram.KeyLife: // A rotation that comes late must not put the old key's end off.
+		k.Made, k.Keys[1] = made.Add(datagram.KeyLife).Unix(), k.Keys[0]
+	default:
+		k.Made, k.Keys[1] = now.Unix(), datagram.NewCookieKey()
 	}
-	if k.Keys[1] = k.Keys[0]; age >= 2*datagram.KeyLife {
-		k.Keys[1] = datagram.NewCookieKey()
-	}
-	k.Made, k.Keys[0] = now.Unix(), datagram.NewCookieKey()
+	k.Keys[0] = datagram.NewCookieKey()
 	return true
 }
 

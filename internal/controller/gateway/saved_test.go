@@ -24,6 +24,18 @@ func TestACookieKeyIsKeptForTwoLivesAndThenErased(t *testing.T) {
 	}
 }
 
+func TestALateRotationDoesNotLengthenACookieKeysLife(t *testing.T) {
+	var k cookieKeys
+	now := time.Unix(1_800_000_000, 0)
+	k.rotate(now)
+	first := k.Keys[0]
+	k.rotate(now.Add(2*datagram.KeyLife - time.Hour))
+	second := k.Keys[0]
+	if k.rotate(now.Add(2 * datagram.KeyLife)); slices.Contains(k.Keys[:], first) || k.Keys[1] != second {
+		t.Error("the first key outlasts two lives, or the second is gone after an hour")
+	}
+}
+
 func FuzzContactsFile(f *testing.F) {
 	f.Add(transport.AppendFrame(transport.AppendFrame(nil, make([]byte, 164)), []byte{8, 1}))
 	f.Fuzz(func(t *testing.T, raw []byte) {
