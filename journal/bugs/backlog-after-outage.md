@@ -60,4 +60,4 @@ After a crash of all they resumed in 0.67 s and drained in 4.3 s, with the simul
 
 It seems to have grown by half a second with the rules of [late-reports](../late-reports.md).
 
-**Test.** `TestABacklogIsSavedWithinASecondOfTheControllersRestart` in internal/switches/reporter is expected to fail. It shows only the timer's part.
+**Test.** `TestTheBacklogOfAnOutageIsSavedWithinThePromise` in lab/sim is expected to fail: 300 switches on slowed cores need 1.4 s once five controllers are connected. So is `TestABacklogIsSavedWithinASecondOfTheControllersRestart` in internal/switches/reporter, which shows the timer's part.

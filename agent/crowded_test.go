@@ -1,0 +1,36 @@
+package agent
+
+import (
+	"net"
+	"net/netip"
+	"testing"
+
+	"github.com/cairn-sdn/cairn/internal/net/datagram"
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/lab/kit/known"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
+	"github.com/cairn-sdn/cairn/lab/kit/notary"
+	"time"
+)
+
+// What a controller sends to a socket takes the room of all else that comes to it.
+func TestNoTwoControllersAnswerToOneSocket(t *testing.T) {
+	network := &netfile.Network{Switches: []netfile.Switch{{Name: "s", Region: "r", Role: netfile.Core}}}
+	cluster, conn := notary.New(must.Get(bootstrap.New(network, bootstrap.Options{N: 7, Seed: 1})), time.Now()), must.Get(openSocket())
+	defer conn.Close()
+	r := &runner{agent: &Agent{config: Config{Key: cluster.Switches[0], Trust: cluster.Lineage(), Datagrams: &Datagrams{datagram.NewSocket(conn), openSocket}}}}
+	members, callers := cluster.Lineage().Roster().Members, map[netip.AddrPort]bool{}
+	for _, member := range members {
+		controller := must.Get(net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+		member.SwitchAddress = controller.LocalAddr().String()
+		u := &uplink{runner: r, member: &member}
+		u.greet(time.Now())
+		t.Cleanup(u.close)
+		_, from, err := controller.ReadFromUDPAddrPort(make([]byte, 1500))
+		must.Pass(t, err)
+		must.Pass(t, controller.Close())
+		callers[from] = true
+	}
+	known.Bug(t, "liar-floods-agents-socket", "the controllers that share another's socket", len(members)-len(callers), len(members)-1)
+}

@@ -1,0 +1,73 @@
+package reporter_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/state/receipt"
+	"github.com/cairn-sdn/cairn/internal/switches/reporter"
+	"github.com/cairn-sdn/cairn/lab/kit/known"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// askedForQuiet returns a switch whose nearest homes have just asked for the longest quiet that an honest one does.
+func askedForQuiet(t *testing.T, homes int) (*world, *node) {
+	w := started(t, 1, 1)
+	n := w.nodes[0]
+	nearestOf(n)
+	for _, home := range n.homes[:homes] {
+		n.do(func(m *reporter.Machine) {
+			must.Pass(t, m.Receive(w.now, home.ID, &pb.HomeMessage{Credit: receipt.RestingCredit, RetryAfterMs: 3000}))
+		})
+	}
+	n.signed = nil
+	return w, n
+}
+
+func TestTwoLiarsThatAskForQuietCannotHoldASwitch(t *testing.T) {
+	w, n := askedForQuiet(t, 2)
+	w.lies[n.homes[0].ID], w.lies[n.homes[1].ID] = silence, silence
+	n.setFlow(1, "east")
+	second := n.setFlow(2, "east")
+	if signed, took := len(n.signed), w.timeTo(second); signed != 2 || took > promise {
+		t.Errorf("%d of two changes were signed at once, and they took %v", signed, took)
+	}
+}
+
+func TestACarrierThatDiesAfterAllAskedForQuietHoldsNoChange(t *testing.T) {
+	w, n := askedForQuiet(t, 3)
+	w.down[n.homes[0].ID] = true
+	known.Bug(t, "quiet-carrier-holds-changes", "the wait beyond the promise", w.timeTo(n.setFlow(1, "east"))-promise, 2700*time.Millisecond)
+}
+
+// The bound is that of a switch whose controllers answer, and are only slow.
+func TestASwitchThatHearsNothingSendsEverLess(t *testing.T) {
+	w := started(t, 1, 1)
+	n := w.nodes[0]
+	setOffline(true, n)
+	n.setFlow(1, "east")
+	w.run(time.Minute)
+	n.sent = 0
+	w.run(time.Minute)
+	known.Bug(t, "overload-may-feed-itself", "the sends of the second minute, beyond 40", n.sent-40, 230)
+}
+
+// The agent ends a stream 2 s after a probe that gets no answer, and the first probe goes with the second retry.
+func TestAReportIsSentFewTimesWhileDeadConnectionsAreGivenUp(t *testing.T) {
+	for seed := range uint64(10) {
+		w := started(t, 1, seed)
+		n := w.nodes[0]
+		setOffline(true, n)
+		n.sent = 0
+		tag := n.setFlow(1, "east")
+		w.run(2*time.Second + 550*time.Millisecond)
+		setOffline(false, n)
+		for _, home := range n.homes {
+			n.do(func(m *reporter.Machine) { m.Lost(w.now, home.ID) })
+		}
+		if w.timeTo(tag); n.sent > 40 {
+			t.Errorf("seed %d: the report was sent %d times", seed, n.sent)
+		}
+	}
+}

@@ -1,0 +1,27 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cairn-sdn/cairn/lab/kit/known"
+)
+
+// A fortieth of the reference storm meets slow cores.
+func TestTheBacklogOfAnOutageIsSavedWithinThePromise(t *testing.T) {
+	t.Parallel()
+	s := deploy(t, 1, Reference, 300)
+	each(s.Nodes, (*Node).Kill)
+	for range 1250 {
+		s.After(s.Within(10*time.Second), func() { pick(s.World, s.Switches).Report() })
+	}
+	s.run(10 * time.Second)
+	for _, n := range s.Nodes {
+		n.CPU, n.EntryTime = &CPU{MessageTime: 200 * time.Microsecond}, 600*time.Microsecond
+	}
+	revive(s.Nodes)
+	s.await("five are connected", 2*time.Second, func() bool { return len(where(s.Nodes, (*Node).Fresh)) >= 5 })
+	back := s.Now()
+	s.converge(10 * time.Second)
+	known.Bug(t, "backlog-after-outage", "the last change's wait for five connected controllers, beyond the promise", s.Now()-back-promise, time.Second)
+}
