@@ -36,7 +36,9 @@ func TestAPortlessRuleTakesNothingFromAnUnknownPortOrABarredOne(t *testing.T) {
 	a = attach(t, ovs.Config{Socket: b.Socket()})
 	b.sends(t, "in_port=red,ip,nw_dst=10.1.0.1", taken)
 	b.sends(t, "in_port=red,dl_vlan=7,ip,nw_dst=10.1.0.1", dropped)
-	a.Install(nil, flows[1:])
+	a.Install([]*pb.Flow{rule.Bar(rule.Attachment{Port: "red"}, shared).Flow()}, flows[1:])
+	b.sends(t, "in_port=red,ip,nw_dst=10.1.0.1", dropped)
+	b.sends(t, "in_port=red,vlan_tci=0xb000,ip,nw_dst=10.1.0.1", dropped)
 	b.sends(t, "in_port=red,dl_vlan=7,ip,nw_dst=10.1.0.1", taken)
 }
 

@@ -12,11 +12,12 @@ import (
 	"github.com/cairn-sdn/cairn/agent"
 	"github.com/cairn-sdn/cairn/internal/process/wake"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // driver is the agent's Driver, Installer and TokenFencer. While the bridge is out of reach it keeps the last
-// session, whose ports are dark and whose flows are the last that were known.
+// session, whose ports are dark and whose flows are the last that were known, less the gates.
 type driver struct {
 	current atomic.Pointer[session]
 	// hidden is nil until the bridge's settings have been read.
@@ -85,6 +86,18 @@ func (s *session) darken() {
 	}
 }
 
+// withdrawGates takes those of a bridge that has gone out of the view, where two would show a link that carries packets with no agent.
+func (s *session) withdrawGates() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.gone = true
+	for _, f := range s.fences {
+		if admits(f) {
+			s.reportNow(openflow.Change{Flow: f, Remove: true})
+		}
+	}
+}
+
 func (d *driver) Ports() (ports []agent.Port) {
 	s := d.current.Load()
 	s.mu.Lock()
@@ -103,6 +116,9 @@ func (d *driver) Flows() iter.Seq[*pb.Flow] {
 	flows := s.monitor.Flows()
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.gone {
+		flows = slices.DeleteFunc(flows, admits)
+	}
 	ports := portTable{numbered: maps.Clone(s.ports.numbered)}
 	standIns := cmp.Or(d.hidden.Load(), new(hidden)).standIns()
 	for port := range s.missing {

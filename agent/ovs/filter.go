@@ -105,6 +105,11 @@ func nothingElse(port openflow.Port) filterPart {
 	return newPart(0, addressed.Priority-1, openflow.Match{openflow.Exactly(openflow.InPort, port.Number), notAdmitted}, &pb.Match{InPort: port.Name, Other: rule.NotPassed})
 }
 
+// strayed drops what the operator's tables send on by their setting for misses, which would lead to rule.PassTable.
+func strayed() filterPart {
+	return newPart(rule.FilterTable, trap.Priority, openflow.Match{beingFiltered}, &pb.Match{Other: rule.BeingFiltered})
+}
+
 // passed has the frame parsed anew, so that each packet is judged by its own source address.
 func passed(ipv6 bool) filterPart {
 	wrap := []openflow.Action{
@@ -125,7 +130,7 @@ func (ports portTable) describeFilter(f openflow.Flow) *pb.Flow {
 	if last := len(f.Actions) - 1; n == 0 && last >= 0 {
 		number, _ = f.Actions[last].Output()
 	}
-	parts := append(slices.Concat(screening(), placeholders(), mislabelled), screenMisses(), toTable(false), toTable(true), passed(false), passed(true))
+	parts := append(slices.Concat(screening(), placeholders(), mislabelled), screenMisses(), toTable(false), toTable(true), strayed(), passed(false), passed(true))
 	if port, ok := ports.numbered[number]; ok {
 		parts = append(parts, toAppliance(false, port), toAppliance(true, port), fromAppliance(false, port), fromAppliance(true, port), nothingElse(port), shutPort(port))
 	}
@@ -187,7 +192,7 @@ func (s *session) wantedFilter() (parts []filterPart) {
 	if !w.used {
 		return parts
 	}
-	if parts = append(append(parts, mislabelled...), passed(false), passed(true)); w.ToAppliance == "" {
+	if parts = append(append(parts, mislabelled...), strayed(), passed(false), passed(true)); w.ToAppliance == "" {
 		return append(parts, toTable(false), toTable(true))
 	}
 	to, hasTo := s.ports.named[w.ToAppliance]

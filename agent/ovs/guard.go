@@ -14,7 +14,7 @@ var zone = openflow.RegisterBit(openflow.LastRegister, 0).Low(16)
 func guardFlow(g rule.Guard) openflow.Flow {
 	f := openflow.Flow{Table: rule.GuardTable, Priority: uint16(g.Flow().Priority), Cookie: rule.GuardCookie, Match: prefixMatch(g.Prefix)}
 	if g.From.Port != "" {
-		f.Match = append(f.Match, named(g.From.Port), openflow.InVLAN(g.From.VLAN))
+		f.Match = append(f.Match, named(g.From.Port), openflow.OfVLAN(g.From.VLAN))
 		f.Actions = []openflow.Action{openflow.Note([]byte(g.From.Port)), openflow.Exit()}
 		return f
 	}

@@ -82,7 +82,9 @@ func Run(ctx context.Context, c Config) error {
 				return
 			}
 			log.Warn("lost the bridge", "error", err)
-			s.darken()
+			if s.darken(); !errors.Is(err, ErrUnfit) {
+				s.withdrawGates()
+			}
 			if s, _ = d.await(ctx, &c, log, func(error) bool { return false }); s == nil {
 				return
 			}

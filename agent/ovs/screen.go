@@ -18,7 +18,9 @@ func unscreened(ipv6 bool) filterPart {
 // screening returns the flows that lead to the ingress filter, and back.
 func screening() (parts []filterPart) {
 	for _, ipv6 := range []bool{false, true} {
-		parts = append(parts, unscreened(ipv6).goesTo(rule.FilterTable),
+		in := unscreened(ipv6).goesTo(rule.FilterTable)
+		in.Goto, in.Actions = 0, []openflow.Action{openflow.Resubmit(rule.FilterTable)} // After this, no setting sends a miss on to the next table.
+		parts = append(parts, in,
 			newPart(rule.PassTable, trap.Priority-1, openflow.Match{isIP(ipv6)}, &pb.Match{Prefix: everywhere(ipv6)}).does(rule.LookAgain, isAdmitted.Load(1), openflow.Resubmit(0)))
 	}
 	return parts

@@ -41,7 +41,9 @@ type session struct {
 	// mu holds up frames, so no work under it grows with the flows that are not Cairn's.
 	mu sync.Mutex
 	// sink is nil until the session is the bridge's current one.
-	sink  sink
+	sink sink
+	// gone says that the bridge has ended the session.
+	gone  bool
 	ports portTable
 	// unnamed has the ports whose whole names are yet to be read.
 	unnamed map[openflow.PortNumber]*openflow.Port

@@ -234,7 +234,9 @@ func TestAnApplianceFiltersAPolicysTraffic(t *testing.T) {
 
 	t.Log("a port of the appliance goes, and comes back")
 	must.Pass(t, c.Bridges[firewall].Configure(t.Context(), "del-port br0 to"))
-	awaitFlows(t, c.Bridges[firewall], "table=250", func(listing string) bool { return !strings.Contains(listing, "actions") })
+	awaitFlows(t, c.Bridges[firewall], "table=250", func(listing string) bool {
+		return strings.Count(listing, "actions") == strings.Count(listing, "actions=drop")
+	})
 	c.await(false, false)
 	must.Pass(t, c.Bridges[firewall].Plug(t.Context(), "to"))
 	c.await(true, false)

@@ -106,6 +106,31 @@ func TestALostIngressFilterPassesNoMissUntilItIsWhole(t *testing.T) {
 	c.await(true, false)
 }
 
+func TestNoSettingForMissesOpensAFilter(t *testing.T) {
+	c, ctx := newCheckpoint(t, small(t)), t.Context()
+	c.await(true, true)
+	for _, sw := range []string{"a", firewall} {
+		must.Pass(t, c.Bridges[sw].Exec(ctx, "ovs-ofctl -O OpenFlow12 mod-table br0 all continue"))
+	}
+	c.filter(firewall, strings.Replace(dropBarred, "drop", "goto_table:2", 1))
+	c.await(true, false)
+	must.Pass(t, c.Bridges["a"].Configure(ctx, "set Bridge br0 external_ids:cairn-had-ingress-filter=true"))
+	c.await(false, false)
+	c.says(c.trace(), true, "no flow matches at a")
+}
+
+func TestAServiceBetweenTwoDeadBridgesIsDown(t *testing.T) {
+	c := newCheckpoint(t, small(t))
+	c.says("service status", true, "down 0")
+	for _, b := range c.Bridges {
+		must.Get(b.Pause())
+	}
+	for _, b := range c.Bridges {
+		b.Crash()
+	}
+	c.says("service status", true, "carrying 0")
+}
+
 func TestAFullTableLeadsToAFirstIngressFilter(t *testing.T) {
 	c, ctx := newCheckpoint(t, small(t)), t.Context()
 	c.await(true, true)
@@ -121,7 +146,7 @@ func TestAFirstIngressFilterThatAnAgentFindsPassesItsMisses(t *testing.T) {
 	a := c.Bridges["a"]
 	must.Pass(t, errors.Join(c.StopAgent("a"), a.AddFlow(t.Context(), "table=250,%s", dropBarred), c.StartAgent("a")))
 	awaitFlows(t, a, "cookie=0xca12000800000000/-1", func(listing string) bool {
-		leads := has("goto_table:250")(listing)
+		leads := has("resubmit(,250)")(listing)
 		if leads && !has("goto_table:251")(listing) {
 			t.Fatalf("the misses are dropped:\n%s", listing)
 		}

@@ -341,6 +341,6 @@ func TestTheIngressFilterComesBeforeEveryService(t *testing.T) {
 
 	t.Log("a waypoint's ingress filter does not see the packets that pass through")
 	must.Pass(t, e.Bridges[firewall].AddFlow(ctx, "table=250,priority=0,actions=drop"))
-	awaitFlows(t, e.Bridges[firewall], "table=0", has("reg15=0/0x80000000 actions=goto_table:250"))
+	awaitFlows(t, e.Bridges[firewall], "table=0", has("resubmit(,250)"))
 	e.await(true, true)
 }

@@ -107,8 +107,8 @@ func (f *follower) look(steps []Step, at Step) {
 
 // miss goes on from a look-up that no entry takes.
 func (f *follower) miss(steps []Step, at Step, table *Table) {
-	filtering := at.table == rule.LocalTable && at.aside != 0 // A bridge heeds no setting in that look-up.
-	if at.entry = table.continues[at.table]; at.entry != nil && !filtering {
+	filtering := at.table == rule.LocalTable && at.aside != 0 // A bridge heeds no setting in that look-up, nor in its ingress filter's.
+	if at.entry = table.continues[at.table]; at.entry != nil && !filtering && at.table != rule.FilterTable {
 		f.act(append(steps, at))
 		return
 	}
@@ -124,7 +124,7 @@ func (f *follower) miss(steps []Step, at Step, table *Table) {
 		way.Fate = Delivered
 	}
 	f.end(way.Steps, way.Fate)
-	if next, ok := table.tableAfter(at.table); ok && f.auditing && table.missesUnknown && !filtering {
+	if next, ok := table.tableAfter(at.table); ok && f.auditing && table.missesUnknown && !filtering && at.table != rule.FilterTable {
 		f.look(way.Steps, Step{End: at.End, table: next, wrapping: at.wrapping, doubtful: true})
 	}
 }

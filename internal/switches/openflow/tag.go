@@ -11,10 +11,20 @@ func InVLAN(vlan uint16) Field {
 	return Exactly(vlanVID, vlan)
 }
 
-// VLAN is the inverse of [InVLAN].
+// OfVLAN is InVLAN, but 0 also takes the frames whose tag has only a priority.
+func OfVLAN(vlan uint16) Field {
+	if vlan == 0 {
+		return Field{ID: vlanVID, Masked: true, Data: pack(vlan, uint16(tagPresent-1))}
+	}
+	return InVLAN(vlan)
+}
+
+// VLAN is the inverse of both.
 func (m Match) VLAN() uint16 {
-	vlan, _ := m.Number(vlanVID)
-	return uint16(vlan &^ tagPresent)
+	if vlan, exact := m.Number(vlanVID); exact {
+		return uint16(vlan &^ tagPresent)
+	}
+	return 0
 }
 
 // PopVLAN takes off the tag that the flow's match asks for.
