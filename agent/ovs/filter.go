@@ -110,14 +110,10 @@ func strayed() filterPart {
 	return newPart(rule.FilterTable, trap.Priority, openflow.Match{beingFiltered}, &pb.Match{Other: rule.BeingFiltered})
 }
 
-// passed has the frame parsed anew, so that each packet is judged by its own source address.
 func passed(ipv6 bool) filterPart {
-	wrap := []openflow.Action{
-		pushLabel, openflow.PopMPLS(ipType(ipv6)), isAdmitted.Push(), isAdmitted.Pop(),
-		pushLabel, openflow.MPLSLabelBits.Pop(), openflow.EthDstBits.Pop(),
-	}
+	wrap := append(reparse(ipv6), pushLabel, openflow.MPLSLabelBits.Pop(), openflow.EthDstBits.Pop())
 	return newPart(rule.PassTable, trap.Priority, openflow.Match{beingFiltered, isIP(ipv6)}, &pb.Match{Prefix: everywhere(ipv6), Other: rule.BeingFiltered}).
-		does(rule.FromFilter, append(slices.Concat(wrap, compareSource), isAdmitted.Load(1), openflow.Resubmit(0))...)
+		does(rule.FromFilter, append(slices.Concat(wrap, compare(comparingLabel)), isAdmitted.Load(1), openflow.Resubmit(0))...)
 }
 
 // describeFilter returns the view's form of a flow that is exactly one of a waypoint's, or else nil.

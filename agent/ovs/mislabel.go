@@ -10,14 +10,15 @@ import (
 
 // The userspace datapath's ct holds fragments back, and lets them go on with a later packet's actions and stack, whoever's that is. So while
 // the operator's table has a frame, its source address also names its service. It is dropped if the label on the stack names another.
+// In the same way, while the ingress filter has a packet, the upper half of its mark also names its port.
 
 // serviceRuns are the bits of an address that hold a service's number, as their offsets and counts.
 var serviceRuns = [...][2]uint16{{17, 23}, {markShift + 4, 4}}
 
-// phase is 1 while the operator's table has a packet, and comparing while its label is checked.
+// phase is 1 while the operator's table has a packet, and one of these while its label or its port is checked.
 var phase = filtering.Low(2)
 
-const comparing = 2
+const comparingLabel, comparingPort = 2, 3
 
 // signSource returns the actions that copy the service's number from the destination address to the source.
 func signSource() []openflow.Action {
@@ -28,19 +29,40 @@ func signSource() []openflow.Action {
 	return actions
 }
 
-var compareSource = []openflow.Action{phase.Load(comparing), openflow.Resubmit(rule.PassTable), phase.Load(0)}
+var (
+	markedPort = openflow.MarkBits.Run(16, 16)
+	signPort   = []openflow.Action{markedPort.Push(), openflow.InPortBits.Push(), markedPort.Pop()}
+	// No flow can match some bits of a port's number, so comparePort borrows a register.
+	comparePort = slices.Concat([]openflow.Action{zone.Push(), openflow.InPortBits.Push(), zone.Pop()}, compare(comparingPort), []openflow.Action{zone.Pop(), markedPort.Pop()})
+)
 
-// mislabelled has two flows for each bit in which the two may differ, since no flow can compare fields.
-var mislabelled = slices.Collect(func(yield func(filterPart) bool) {
-	for _, run := range serviceRuns {
-		for bit := run[0]; bit < run[0]+run[1]; bit++ {
-			for value := range uint64(2) {
-				source, destination := maskedAddress(openflow.EthSrc, value<<bit, 1<<bit), maskedAddress(openflow.EthDst, (1-value)<<bit, 1<<bit)
-				match := openflow.Match{openflow.Exactly(openflow.Register13, uint32(comparing)), source, destination}
-				part := newPart(rule.PassTable, trap.Priority, match, &pb.Match{Other: rule.Mislabelled + "," + source.String()})
-				part.Actions = []openflow.Action{openflow.Exit()}
-				yield(part)
+func compare(what uint64) []openflow.Action {
+	return []openflow.Action{phase.Load(what), openflow.Resubmit(rule.PassTable), phase.Load(0)}
+}
+
+// reparse has the datapath look each packet up anew, so that it is judged by its own address or mark.
+func reparse(ipv6 bool) []openflow.Action {
+	return []openflow.Action{pushLabel, openflow.PopMPLS(ipType(ipv6)), isAdmitted.Push(), isAdmitted.Pop()}
+}
+
+// No flow can compare two fields, so there are two for each bit in which they may differ.
+var mislabelled, misplaced = func() (labels, ports []filterPart) {
+	for value := range uint32(2) {
+		for _, run := range serviceRuns {
+			for bit := run[0]; bit < run[0]+run[1]; bit++ {
+				labels = append(labels, differing(comparingLabel, maskedAddress(openflow.EthSrc, uint64(value)<<bit, 1<<bit), maskedAddress(openflow.EthDst, uint64(1-value)<<bit, 1<<bit)))
 			}
 		}
+		for bit := range uint(16) {
+			ports = append(ports, differing(comparingPort, openflow.BitIs(openflow.Mark, 16+bit, value), openflow.BitIs(openflow.LastRegister, bit, 1-value)))
+		}
 	}
-})
+	return labels, ports
+}()
+
+func differing(what uint32, own, given openflow.Field) filterPart {
+	match := openflow.Match{openflow.Exactly(openflow.Register13, what), own, given}
+	part := newPart(rule.PassTable, trap.Priority, match, &pb.Match{Other: rule.Mislabelled + "," + own.String()})
+	part.Actions = []openflow.Action{openflow.Exit()}
+	return part
+}

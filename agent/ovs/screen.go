@@ -1,6 +1,8 @@
 package ovs
 
 import (
+	"slices"
+
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -19,11 +21,11 @@ func unscreened(ipv6 bool) filterPart {
 func screening() (parts []filterPart) {
 	for _, ipv6 := range []bool{false, true} {
 		in := unscreened(ipv6).goesTo(rule.FilterTable)
-		in.Goto, in.Actions = 0, []openflow.Action{openflow.Resubmit(rule.FilterTable)} // After this, no setting sends a miss on to the next table.
-		parts = append(parts, in,
-			newPart(rule.PassTable, trap.Priority-1, openflow.Match{isIP(ipv6)}, &pb.Match{Prefix: everywhere(ipv6)}).does(rule.LookAgain, isAdmitted.Load(1), openflow.Resubmit(0)))
+		in.Goto, in.Actions = 0, append(slices.Clone(signPort), openflow.Resubmit(rule.FilterTable)) // After this, no setting sends a miss on to the next table.
+		back := newPart(rule.PassTable, trap.Priority-1, openflow.Match{isIP(ipv6), openflow.Exactly(openflow.Register13, uint32(0))}, &pb.Match{Prefix: everywhere(ipv6), Other: rule.BeingDelivered})
+		parts = append(parts, in, back.does(rule.LookAgain, append(slices.Concat(reparse(ipv6), comparePort), isAdmitted.Load(1), openflow.Resubmit(0))...))
 	}
-	return parts
+	return append(parts, misplaced...)
 }
 
 // placeholders returns the flows that keep their places in table 0 until there is a filter, since even a full table lets a flow be replaced.

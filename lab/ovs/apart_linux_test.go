@@ -59,6 +59,12 @@ func TestAPacketComesBackFromAFilterInItsOwnServiceOrNotAtAll(t *testing.T) {
 	e.filter(firewall, fmt.Sprintf("priority=9,udp,tp_dst=%d,actions=pop:reg0,pop:eth_dst,set_field:%s->eth_dst,push:eth_dst,set_field:%s->reg0,push:reg0,goto_table:251", barredPort, label[2], label[1]))
 	e.expect(probes...)
 
+	t.Log("with another packet's port")
+	must.Pass(t, e.Bridges["a"].AddFlow(t.Context(), "table=250,priority=9,udp,tp_dst=%d,actions=set_field:t2->in_port,set_field:10.8.0.1->ip_dst,goto_table:251", barredPort))
+	awaitFlows(t, e.Bridges["a"], "table=0", has("resubmit(,250)"))
+	e.expect(probes...)
+	must.Pass(t, e.Bridges["a"].Exec(t.Context(), "ovs-ofctl -O OpenFlow14 mod-flows br0 table=250,udp,actions=goto_table:251"))
+
 	t.Log("with another's addresses from an appliance")
 	e.filter(firewall)
 	e.addAppliance(firewall).forward(fmt.Sprintf("udp dport %d ether daddr set %s @ll,64,32 set 0x12000000 | %s", barredPort, label[2], label[1]))

@@ -28,6 +28,8 @@ const (
 	MPLSBottom = basic | 36
 	// MPLSTTL is an extension of Open vSwitch.
 	MPLSTTL FieldID = 1<<7 | 30
+	// Mark is pkt_mark of Open vSwitch, which unlike a register stays with its packet in the datapath.
+	Mark FieldID = 1<<7 | 33
 	// LastRegister is reg15 of Open vSwitch: 32 bits that are clear when a packet comes in, and never leave the switch.
 	LastRegister FieldID = 1<<7 | 15
 )
@@ -67,8 +69,11 @@ type Field struct {
 func Exactly(id FieldID, value any) Field { return Field{ID: id, Data: pack(value)} }
 
 // BitClear returns the condition that one bit of a 32-bit field be 0.
-func BitClear(id FieldID, bit uint) Field {
-	return Field{ID: id, Masked: true, Data: pack(uint32(0), uint32(1)<<bit)}
+func BitClear(id FieldID, bit uint) Field { return BitIs(id, bit, 0) }
+
+// BitIs returns the condition that it be 0 or 1.
+func BitIs(id FieldID, bit uint, value uint32) Field {
+	return Field{ID: id, Masked: true, Data: pack(value<<bit, uint32(1)<<bit)}
 }
 
 // Number returns the value of a field of at most 8 bytes, if it has no mask.

@@ -11,6 +11,8 @@ type Bits struct {
 var (
 	EthDstBits    = Bits{header: 1<<9 | 6, count: 48}
 	EthSrcBits    = Bits{header: 2<<9 | 6, count: 48}
+	InPortBits    = Bits{header: 2, count: 16}
+	MarkBits      = Bits{header: uint32(Mark)<<9 | 4, count: 32}
 	MetadataBits  = Bits{header: uint32(Metadata)<<9 | 8, count: 64}
 	MPLSLabelBits = Bits{header: uint32(MPLSLabel)<<9 | 4, count: 20}
 	MPLSClassBits = Bits{header: uint32(basic|35)<<9 | 1, count: 3}
