@@ -41,3 +41,5 @@ In an upgrade from 4f6cd8d on three real bridges, with one second between agents
 - An appliance can give one of its packets the addresses of another service that it filters. To check the prefix would break NAT, and gain little: it could as well rewrite one of that service's packets.
 - A flow in table 1 that sets the destination address and outputs to a link can loop a packet, as a flow in table 0 always could. Open vSwitch cannot run a table with its outputs turned off.
 - A dead appliance drops its traffic, and no path moves.
+
+Since then, [a miss always drops](filters-fail-shut.md), and [guards](guards.md) check what comes back.

@@ -12,6 +12,6 @@ It is a race. It showed in 6 of 6 runs, at the first load in four and at the sec
 **Cause.** `passMisses` in `agent/ovs/filter.go` has the table, priority and match `table=1,priority=0,reg13=1`. That is exactly the default drop that `docs/using/filters.md` tells the operator to write, though `journal/filter-step.md` counts on the agent's match being its own.
 The agent sees its flow deleted, and `wantsPassMisses` holds, since the bridge has had no filter. `mendFilter` adds the flow again, and that bundle commits after the operator's drop, which an OpenFlow add replaces. From then on `passesMisses` keeps it.
 
-**Test.** The case `ovs/agent-overwrites-default-drop`. It is not fixed.
+**Fix.** The agent writes no flow in table 1, so a miss there always drops. See [filters-fail-shut](../filters-fail-shut.md).
 
-**Test.** `lab/cases/ovs/agent-overwrites-default-drop`.
+**Test.** `TestAWaypointThatLosesItsFilterPassesNothing` in lab/ovs, and the case `ovs/agent-overwrites-default-drop`.

@@ -11,6 +11,6 @@ It showed in 3 of 3 runs. With the default setting, none arrived in 2 of 2 contr
 
 **Cause.** `session.wantedFilter` in `agent/ovs/filter.go` shuts a lost filter by writing no flow for misses, and counts on a miss to drop. `screening` in `agent/ovs/screen.go` enters table 250 by `goto_table`, which obeys the setting. The next table is 251, the one that passes packets.
 
-**Test.** The case `ovs/continuing-table-opens-filter`. It is not fixed.
+**Fix.** Table 250 is entered by `resubmit`, which heeds no setting. A miss in the operator's tables 2 to 249 could run on to table 251 in the same way, so a waypoint now drops it in table 250.
 
-**Test.** `lab/cases/ovs/continuing-table-opens-filter`.
+**Test.** `TestNoSettingForMissesOpensAFilter` in lab/ovs, and the case `ovs/continuing-table-opens-filter`.

@@ -12,6 +12,6 @@ It showed in 3 of 3 runs. With one bridge killed, the service was down in 2 of 2
 **Cause.** An agent that has lost its bridge darkens the ports, and leaves all the flows in the view, its gates among them (`session.darken` in `agent/ovs/driver.go`).
 `index.restate` in `internal/controller/forwarding/wires.go` takes a link that is down and has both gates for `unattended`: one whose bridges forward while an agent is dead. It counts on the live end to remove its gate, which needs a bridge. `trace` follows such a link too. The view does not tell a dead bridge under a live agent from the reverse.
 
-**Test.** The case `ovs/dead-bridges-count-as-carrying`. It is not fixed.
+**Fix.** An agent whose bridge has gone takes its gates out of the view. If both agents die with their bridges, nobody is left to say so.
 
-**Test.** `lab/cases/ovs/dead-bridges-count-as-carrying`.
+**Test.** `TestAServiceBetweenTwoDeadBridgesIsDown` in lab/ovs, and the case `ovs/dead-bridges-count-as-carrying`.

@@ -12,6 +12,6 @@ It showed in 3 of 3 runs. Where `undrain` had ended the drain, the path went on 
 **Cause.** `index.withheld` in `internal/controller/forwarding/wires.go` asks only whether a drain `Covers` a link that is down, and not whether it still holds. A drain that has run out stays in the plan.
 So `restate` calls the link `cut` and withheld, and not `unattended`. `stalls` is then false, and `mend` orders the drop. By the same code, such a link's bypass is not counted after a cut.
 
-**Test.** The case `ovs/ended-drain-stops-service`. It is not fixed.
+**Fix.** `withheld` asks whether the drain holds, and its links are judged again when it runs out.
 
-**Test.** `lab/cases/ovs/ended-drain-stops-service`.
+**Test.** `TestADrainThatHasRunOutStopsNoPath` in internal/controller/forwarding, and the case `ovs/ended-drain-stops-service`.

@@ -36,3 +36,5 @@ It now goes by the host inside the brackets, and `TestTheAgentTakesNoBridgeWhose
 
 **Later.** An agent that finds in-band control now sets its links' ports to `no-forward`, so the floods stay on that bridge: see `TestABridgeWhoseHiddenFlowsFloodSendsNothingOnItsLinks`. It knows a link by a stamp in the table, or by a gate in this run,
 so it stops nothing on a bridge that has never carried services. The first version also found the ports to restore by their stamps. But adding the first controller, or deleting the last, empties the table, so they are listed in the database.
+
+**Since then,** the agent also stops the ports that services name, as floods still joined the tenants of one bridge. `TestABridgeWhoseHiddenFlowsFloodSendsNothingToItsTenants` shows that. The floods before its next look at the settings, up to a second, remain.

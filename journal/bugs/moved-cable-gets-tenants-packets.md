@@ -13,6 +13,6 @@ It showed in 4 of 4 runs. With the link drained first, none came in 2 of 2 contr
 The last resort in `session.group` (`agent/ovs/groups.go`) also outputs to a port with no gate; that was read, and not run.
 No true neighbour admits an unstamped frame, so ending the rule where there is no stamp would lose no traffic.
 
-**Test.** The case `ovs/moved-cable-gets-tenants-packets`. It is not fixed.
+**Fix.** A frame for a port with no stamp is dropped, and so is one whose port and bypass both lack a gate. A bridge whose agent is dead keeps its stamps, and still sends.
 
-**Test.** `lab/cases/ovs/moved-cable-gets-tenants-packets`.
+**Test.** `TestNothingLeavesByAPortThatHasNoGate` in agent/ovs, and the case `ovs/moved-cable-gets-tenants-packets`.

@@ -14,3 +14,5 @@ were delivered. The link stayed down after that port was deleted.
 **Cost.** Adding such a port now takes the link down at once, with a warning in the log. Before, it did so at some later restart.
 
 **Tried, and wrong guesses.** The database has the full names, but the plan may hold a cut one, and the database may be out of reach when a port comes. So it was not used.
+
+**Since then,** ports are [known by their whole names](long-port-name-never-matches.md), so no two clash. `TestAPortIsKnownByItsWholeName` has replaced the test.

@@ -13,6 +13,9 @@ It showed in 9 of 9 swaps, in three runs. With two commands instead of one, none
 `session.orphans` in `agent/ovs/install.go` acts only after the bridge has told of the deletion, so it always comes too late for a port that is added in the same transaction. The same holds for a reused OpenFlow number.
 Only the userspace datapath of Open vSwitch 3.1.0 was tried. No way is known for an agent to close this gap.
 
-**Test.** The case `ovs/new-port-gets-deleted-ports-packets`. It is not fixed.
+**What was tried.** The same swap was made on a bare bridge with one flow, `in_port=host,actions=output:red`, and no program of Cairn's. The new port got 32 packets in each of three swaps. So the leak is in Open vSwitch, below every flow.
+A cached action names only the datapath's number, and no field of a packet depends on the port that it leaves by. So no rule or group can check it, and the agent hears of the swap only when it is over. Delete a port and add the next in two commands.
 
-**Test.** `lab/cases/ovs/new-port-gets-deleted-ports-packets`.
+One part is fixed. Each port's [door](../guards.md) notes its name, so an agent that starts removes the rules of a number that has changed hands, with no quorum. `TestATenantsRuleGoesIfAnotherPortTookItsNumberWhileNoAgentRan` shows that. Until it starts, the newcomer inherits them.
+
+**Test.** The case `ovs/new-port-gets-deleted-ports-packets`. It is not fixed.

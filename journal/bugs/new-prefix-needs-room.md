@@ -22,3 +22,5 @@ Sending the swap with no change to the agent is not safe either: after a refusal
 
 **A split prefix.** It dropped whole, though there was room for one of its parts. Now a switch that has refused the swap for 1.5 s is offered the first part alone, and the other falls to the operator's flows, as a new service does before its first rule is in.
 That is not done where a policy starts in the switch's region: one rule cannot both carry one part and drop the other. `TestHalfOfASplitPrefixIsCarriedInAFullTable` in internal/controller/forwarding.
+
+**Since then,** one heir goes alone only where no tenant or wider service could lose packets by it. See [split-of-down-service-leaks](split-of-down-service-leaks.md).

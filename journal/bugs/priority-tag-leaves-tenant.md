@@ -13,6 +13,6 @@ The manual gives such a service "that port's untagged packets", and lets a portl
 **Cause.** `InVLAN(0)` in `internal/switches/openflow/tag.go` matches only frames with no tag at all, so `portTable.encode` in `agent/ovs/encode.go` gives the tenant no rule for a tag of VLAN 0. The portless rule takes any tag, and `handOver` then removes it.
 A drop under each tenant's port and VLAN would have the same gap, if it used that match.
 
-**Test.** The case `ovs/priority-tag-leaves-tenant`. It is not fixed.
+**Fix.** The bar of an untagged port also takes the frames of VLAN 0. They are not carried: that would take a second first rule, or another match for each installed one.
 
-**Test.** `lab/cases/ovs/priority-tag-leaves-tenant`.
+**Test.** `TestAPortlessRuleTakesNothingFromAnUnknownPortOrABarredOne` in agent/ovs, and the case `ovs/priority-tag-leaves-tenant`.

@@ -12,6 +12,7 @@ It showed in 3 of 3 runs. With the port left in, none arrived in 2 of 2 controls
 **Cause.** A flow names a port by its number, and the port returns with a new one. Cairn's first rule goes by the name, so `portTable.encode` in `agent/ovs/encode.go` writes it again for the new number.
 The filter's flows keep the old number. `noteOperatorsFilter` in `agent/ovs/lostfilter.go` still counts them as a whole filter, so the tenant's packets meet only `screenMisses`, which passes them. `session.orphans` looks only at Cairn's own rules.
 
-**Test.** The case `ovs/replugged-tenant-escapes-ingress-filter`. It is not fixed.
+**Fix.** The agent notes which port each number of the filter stood for, also in a flow for its next run. A port that returns under another number is shut until each of those flows is written again or deleted, and `audit` shows a black hole.
+To move the flows would have kept the service up, but they may belong to another controller. To shut all misses would stop every tenant whenever one leaves.
 
-**Test.** `lab/cases/ovs/replugged-tenant-escapes-ingress-filter`.
+**Test.** `TestAPortThatLeavesItsIngressFilterBehindIsShut` in lab/ovs, and the case `ovs/replugged-tenant-escapes-ingress-filter`.

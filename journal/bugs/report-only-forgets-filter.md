@@ -11,6 +11,6 @@ It showed in 3 of 3 runs. With an agent that carried services from the start, no
 
 **Cause.** `session.watchSettings` in `agent/ovs/fitness.go` calls `recordFilters` only if the agent is not `ReportOnly`. The next agent finds no mark, so `wantsPassMisses` takes the bridge for one that never had a filter.
 
-**Test.** The case `ovs/report-only-forgets-filter`. It is not fixed.
+**Fix.** The agent writes no flow in table 1, so a miss there always drops. See [filters-fail-shut](../filters-fail-shut.md). An ingress filter is still recorded only by an agent that carries services, since one that only reports writes nothing to the database.
 
-**Test.** `lab/cases/ovs/report-only-forgets-filter`.
+**Test.** `TestAWaypointThatLosesItsFilterPassesNothing` in lab/ovs, and the case `ovs/report-only-forgets-filter`.

@@ -19,3 +19,5 @@
 
 **What is left.** A script that pauses for over a second before its last drop opens that gap, as it always did. A filter that came and went while no agent ran is not remembered.
 If the table is emptied in the moment in which the agent writes its flow for misses, that flow stands, and only `NO FILTER` shows it.
+
+**Since then,** this guessing has gone, and those gaps with it. See [filters-fail-shut](../filters-fail-shut.md).

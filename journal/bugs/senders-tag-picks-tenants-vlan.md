@@ -1,0 +1,11 @@
+# senders-tag-picks-tenants-vlan
+
+**Found by** a model tester, who drew up the list of bugs in services on bridges.
+
+**How it showed.** A sender tagged its packets with another tenant's VLAN, and table 1 delivered them in that VLAN.
+
+**Cause.** Only a last rule that named a port cleared tags and marked the frame.
+
+**Fix.** The first rule clears the tag, and all tags are cleared again wherever the label comes off. See [guards](../guards.md).
+
+**Test.** `TestAPacketComesToTheFilterAndToDeliveryWithNoTagAndIsMarkedThere` in lab/ovs, and the case `ovs/senders-tag-picks-tenants-vlan`.
