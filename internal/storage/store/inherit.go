@@ -5,17 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"strconv"
 
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
 	"github.com/cairn-sdn/cairn/internal/storage/vfs"
 	"github.com/cairn-sdn/cairn/internal/storage/wal"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
-
-// predecessorFile holds the number of the member that owned the folder before, whose snapshot it may still have.
-const predecessorFile = "predecessor"
 
 // Inherit is Create for a member that replaces the owner of a folder. It keeps the view and the blocks, so that it
 // need fetch nothing, and has promised nothing. It loads no view, and so is quick at any size.
@@ -43,9 +40,6 @@ func Inherit(disk vfs.FS, dir string, former, heir Owner, incarnation uint64) er
 		if err := f.beginMemory(log, incarnation); err != nil {
 			return err
 		}
-		if err := vfs.WriteBytes(disk, f.path(predecessorFile), fmt.Append(nil, uint32(former.Member))); err != nil {
-			return err
-		}
 		return heir.save(disk, dir)
 	}))
 }
@@ -56,11 +50,13 @@ func (f folder) beginMemory(log *wal.Log, incarnation uint64) error {
 	return errors.Join(s.Append([]*pb.Record{{Kind: &pb.Record_Memory{Memory: &pb.Memory{Incarnation: incarnation}}}}), log.Close())
 }
 
-// heirOf returns the folder's owner in place of any member that it may have inherited from.
-func (f folder) heirOf(m ident.Member) ident.Member {
-	text, _ := vfs.ReadFile(f.disk, f.path(predecessorFile))
-	if last, err := strconv.ParseUint(string(text), 10, 32); err == nil && uint64(m) <= last {
-		return f.owner.Member
+// heirOf returns the folder's owner in place of any member that it may have inherited a snapshot from: an earlier one that it has
+// never served beside. No promise can pass to the owner by that, since another's memory is of another incarnation.
+func (f folder) heirOf(m ident.Member, lineage *cert.Lineage) ident.Member {
+	for r := range lineage.Rosters() {
+		if r.Member(m) != nil && r.Member(f.owner.Member) != nil {
+			return m
+		}
 	}
-	return m
+	return max(m, f.owner.Member)
 }

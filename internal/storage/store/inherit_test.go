@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/cairn-sdn/cairn/internal/storage/vfs"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 )
 
@@ -24,5 +25,20 @@ func TestAnHeirKeepsTheViewAndHasPromisedNothing(t *testing.T) {
 			t.Errorf("the folder is still its former owner's: %v", err)
 		}
 		former = heir
+	}
+}
+
+func TestAnHeirOpensWhicheverFileIsEmptied(t *testing.T) {
+	s := newScript(2)
+	inherited, heir := s.used(t), Owner{s.owner.Cluster, 8}
+	must.Pass(t, Inherit(inherited, dir, s.owner, heir, 1))
+	for _, name := range must.Get(inherited.List(dir)) {
+		disk := inherited.Clone()
+		must.Pass(t, vfs.WriteBytes(disk, dir+"/"+name, nil))
+		st, _, err := Open(disk, dir, heir, s.Genesis)
+		if err != nil {
+			t.Fatalf("with an empty %s: %v", name, err)
+		}
+		must.Pass(t, st.Close())
 	}
 }

@@ -105,7 +105,7 @@ func (f folder) readBase(genesis Genesis, early func(wal.Segment)) (c contents, 
 	c.snapshots = snapshot.NewSeries(f.disk, f.path(snapshotFile))
 	snap, err := c.snapshots.Load(early)
 	if snap.Lineage != nil {
-		if err := f.owner.admit(Owner{snap.Lineage.Cluster(), f.heirOf(snap.Member)}); err != nil {
+		if err := f.owner.admit(Owner{snap.Lineage.Cluster(), f.heirOf(snap.Member, snap.Lineage)}); err != nil {
 			return c, err
 		}
 	}
