@@ -108,7 +108,7 @@ type controller struct {
 	mesh      *mesh.Mesh
 	lineage   atomic.Pointer[cert.Lineage] // The mesh needs it before there is a ring.
 	newRoster chan struct{}
-	newEpoch  chan struct{}
+	newRound  chan struct{}
 	earliest  earliest
 	gateway   Gateway
 	ring      *versions.Ring
@@ -183,7 +183,7 @@ func newController(conf *config.Controller, parts Parts, log *slog.Logger, self 
 		disk:      vfs.Timed{FS: parts.Disk},
 		submitted: make(chan replica.Submitted, maxSubmitted),
 		newRoster: make(chan struct{}, 1),
-		newEpoch:  make(chan struct{}, 1),
+		newRound:  make(chan struct{}, 1),
 	}
 	c.status.Store(&status{at: time.Now()})
 	c.loop = newLoop(c.turn)

@@ -36,11 +36,11 @@ func (c *controller) acquaintances(known *cert.Lineage) []cert.Member {
 	return slices.DeleteFunc(all, func(m cert.Member) bool { return m.Key.Public() == c.config.Key.Public() })
 }
 
-// meetOthers meets the acquaintances of each epoch in turn, until ctx ends. It tells the replica when each has been tried once.
+// meetOthers meets the acquaintances until ctx ends, afresh in each epoch and round. It tells the replica when each has been tried once.
 func (c *controller) meetOthers(ctx context.Context) error {
 	for ctx.Err() == nil {
 		epoch, end := context.WithCancel(ctx)
-		known := c.lineage.Load()
+		known, round := c.lineage.Load(), c.status.Load().Round
 		var untried, meeting sync.WaitGroup
 		for _, m := range c.acquaintances(known) {
 			untried.Add(1)
@@ -48,12 +48,12 @@ func (c *controller) meetOthers(ctx context.Context) error {
 		}
 		meeting.Go(func() {
 			if untried.Wait(); epoch.Err() == nil {
-				c.post(replica.Met{})
+				c.post(replica.Met{Round: round})
 			}
 		})
 		select {
 		case <-ctx.Done():
-		case <-c.newEpoch:
+		case <-c.newRound:
 		}
 		end()
 		meeting.Wait()

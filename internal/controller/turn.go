@@ -132,7 +132,7 @@ func (c *controller) bring(e replica.Event) {
 
 // carryOut does first what others are waiting for.
 func (c *controller) carryOut(now time.Time, e *replica.Effects) error {
-	known := c.lineage.Load()
+	known, round := c.lineage.Load(), c.status.Load().Round
 	if err := c.follow(e.Status.Lineage); err != nil {
 		return err
 	}
@@ -164,8 +164,8 @@ func (c *controller) carryOut(now time.Time, e *replica.Effects) error {
 	}
 	c.mesh.CutOff(e.Status.CutOff)
 	c.setStatus(now, e.Status)
-	if c.lineage.Load() != known {
-		wake.Signal(c.newEpoch)
+	if c.lineage.Load() != known || e.Status.Round != round {
+		wake.Signal(c.newRound)
 	}
 	return nil
 }

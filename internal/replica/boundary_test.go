@@ -84,6 +84,12 @@ func TestBranchesThatMeetAcrossTheEndOfAnEpochHalt(t *testing.T) {
 					m.stored.Lineage = kept.Lineage
 				}
 			}
+			w.intercept = func(_, to ident.Member, m *pb.PeerMessage) *pb.PeerMessage {
+				if to == 7 && m.GetProbeReply() != nil { // As if c7 had run all along.
+					return nil
+				}
+				return m
+			}
 			w.startAll()
 			w.member(7).compare(readCommit(third)) // As from its log.
 			w.run(time.Second)
@@ -205,4 +211,30 @@ func TestAVersionThatAnEarlierEpochsOrderLostHaltsNobodyAndAllTellOfIt(t *testin
 			t.Errorf("controller %d does not say that a version is lost", m.id)
 		}
 	}
+}
+
+func TestAQuorumThatIsBackAfterLongIsFreshOnlyOnceItHasLookedForNews(t *testing.T) {
+	t.Parallel()
+	c := foundCluster(t, 4, 2, false)
+	for _, m := range c.members {
+		m.meets = true
+		c.start(m.id)
+		c.step(m, Met{})
+	}
+	c.wantAll(Voting)
+	c.intercept = func(_, _ ident.Member, _ *pb.PeerMessage) *pb.PeerMessage { return nil }
+	c.run(2 * CanvassTime)
+	c.intercept = nil
+	met, unmet := c.member(1), c.member(2)
+	fresh := func(m *member) func() bool { return func() bool { return c.clock().Before(m.last.FreshUntil) } }
+	before := met.head.Header.Height
+	c.await("c1 has a new block", func() bool { return met.head.Header.Height > before })
+	if c.runUntil(100*ms, fresh(met)) {
+		t.Fatal("c1 is fresh before its meetings")
+	}
+	c.step(met, Met{met.last.Round})
+	if !c.runUntil(50*ms, fresh(met)) || fresh(unmet)() {
+		t.Error("the meetings make no difference")
+	}
+	c.await("c2 gives up waiting", fresh(unmet))
 }

@@ -115,10 +115,13 @@ func (r *Replica) confirm(backed durable.Place) {
 func (r *Replica) show() {
 	r.followDisk()
 	d, s, backed := &r.display, &r.status, r.backedPlace()
-	if r.halted() {
+	returning := r.returning()
+	if r.halted() || returning {
 		backed = durable.Place{}
 	}
-	r.confirm(backed)
+	if !returning {
+		r.confirm(backed)
+	}
 	if d.open = d.open || r.now.Before(s.FreshUntil) || r.startHasStalled(); !d.open {
 		d.backlog.skip(backed)
 		return

@@ -17,7 +17,7 @@ func (r *Replica) departed() bool { return r.later != nil && r.lineage.Later(&r.
 
 // witnessedLater takes an unverified commit certificate of an epoch that the lineage has not reached.
 func (r *Replica) witnessedLater(c *certified) {
-	if r.departed() && (r.restart.lost != "" || !slices.ContainsFunc(c.Votes, r.pastCounter)) {
+	if r.halted() || r.departed() && (r.restart.lost != "" || !slices.ContainsFunc(c.Votes, r.pastCounter)) {
 		return
 	}
 	lineage, roster := r.lineage, r.roster()

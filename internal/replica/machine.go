@@ -32,7 +32,7 @@ type Config struct {
 	Watermark durable.Watermark
 	// Host is where the controller runs, or nil if its disk cannot be taken elsewhere.
 	Host *pb.Host
-	// Meets says that a Met will follow the start.
+	// Meets says that a Met will follow the start, and each rise of Status.Round.
 	Meets bool
 	// Held, unless it is empty, says why the controller must not vote in its present epoch. It starts halted.
 	Held string
@@ -67,7 +67,7 @@ type Abused struct {
 type Introduced struct{ Change *pb.EpochChange }
 
 // Met says that the driver has tried once to meet each other controller, and has passed on what they told it.
-type Met struct{}
+type Met struct{ Round uint64 }
 
 // Witnessed is the newest certificate of a switch or a reader, unverified.
 type Witnessed struct{ Certificate *pb.Certificate }
@@ -242,6 +242,8 @@ type Status struct {
 	Outlived int64
 	// Lost, unless it is nil, is what the controller has saved, and an order that it knows of neither keeps nor gives up.
 	Lost *Loss
+	// Round numbers the meetings that the controller has asked for.
+	Round uint64
 	// Complaint says why the controller is complaining about the term, if it is.
 	Complaint pace.ComplaintReason
 	// Unable lists the peers that cannot be counted on to carry reports: they are silent, not listened to, not voting or far behind.

@@ -56,6 +56,7 @@ type Replica struct {
 	monitor  monitor
 	restart  restart
 	recovery recovery
+	meetings meetings
 	charges  charges
 	order    order
 	halt     halt
@@ -79,7 +80,8 @@ func New(now time.Time, config Config, state durable.State) *Replica {
 		self: config.Signer, random: rand.NewChaCha8(config.Seed),
 		lineage: state.Lineage, head: state.Head, home: home.New(state.Head.View, memo, config.Workers),
 		peers:    peers{known: map[ident.Member]*peer{}},
-		restart:  restart{incarnation: state.Memory.GetIncarnation(), lost: state.Memory.GetLost(), host: state.Memory.GetHost(), unmet: config.Meets},
+		restart:  restart{incarnation: state.Memory.GetIncarnation(), lost: state.Memory.GetLost(), host: state.Memory.GetHost()},
+		meetings: meetings{held: config.Meets, unmet: config.Meets},
 		host:     config.Host,
 		spines:   map[uint64]*spine{},
 		wallAt:   config.Wall,
@@ -136,7 +138,7 @@ func (r *Replica) Step(now time.Time, event Event) {
 	case Recalled:
 		r.recalled(e.Kept, cert.Bare(e.Shown))
 	case Met:
-		r.restart.unmet = false
+		r.meetings.unmet, r.meetings.done = false, e.Round
 	case Testified:
 		r.testified(e.Testimony)
 	case Vouched:

@@ -29,8 +29,6 @@ type restart struct {
 	lost string
 	// host is where the incarnation last began to vote, if the disk says.
 	host *pb.Host
-	// unmet is set until the driver has looked for news of other epochs.
-	unmet bool
 	// current is set once the disk is taken to hold every vote of its incarnation, unless it is lost. Only then is the watermark moved.
 	current bool
 	// forgot is the counter of a lost vote that somebody has shown. The watermark goes on showing it.
@@ -57,11 +55,6 @@ func (r *Replica) mustRejoin() string {
 		return movedWhy
 	}
 	return r.restart.lost
-}
-
-// meeting reports whether the start waits for news of other epochs. Peers that vote have looked for that, and go on looking.
-func (r *Replica) meeting() bool {
-	return r.restart.unmet && len(r.peersThat(func(p *peer) bool { return p.voting })) <= r.roster().F()
 }
 
 // judgeDisk holds the disk to the watermark.

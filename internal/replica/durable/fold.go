@@ -59,13 +59,13 @@ func (f *folder) add(r *pb.Record) error {
 		m := &pb.Memory{
 			Incarnation: k.Memory.GetIncarnation(), Counter: k.Memory.GetCounter(), Lost: k.Memory.GetLost(),
 			Witnessed: k.Memory.GetWitnessed(), Fork: cmp.Or(k.Memory.GetFork(), f.Memory.Fork), Beginning: k.Memory.GetBeginning(),
-			Host: cmp.Or(k.Memory.GetHost(), f.Memory.Host),
+			Host: k.Memory.GetHost(),
 		}
 		if len(m.Beginning) == 0 {
 			m.Beginning = f.Memory.Beginning
 		}
 		if m.Incarnation == f.Memory.Incarnation {
-			m.Counter = max(m.Counter, f.Memory.Counter)
+			m.Counter, m.Host = max(m.Counter, f.Memory.Counter), cmp.Or(m.Host, f.Memory.Host)
 		} else {
 			f.Prepared = nil
 		}
