@@ -1,6 +1,9 @@
 package catchup
 
 import (
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,19 +12,22 @@ import (
 )
 
 func TestAShortGapThatEndsAnEpochIsClosedByBlocks(t *testing.T) {
-	c := chain.New(4, 2)
-	c.Next(5, 5)
-	have, f, now := c.Head, NewFollower(1, 0), time.Unix(1e9, 0)
-	c.Remove(7)
-	f.Want(now, c.Lineage.Roster(), c.Head.Header, nil)
-	requests, pieces := f.Poll(now, have).Requests, 0
-	if len(requests) == 0 {
-		t.Fatal("the follower asks for nothing")
-	}
-	for _, r := range requests {
-		if r.Request.GetPiece() != nil {
-			pieces++
+	// askedFor lists the kinds of a follower's first requests, once the cluster has gone on.
+	askedFor := func(goOn func(*chain.Chain)) string {
+		c := chain.New(4, 2)
+		c.Next(5, 5)
+		have, f, now := c.Head, NewFollower(1, 0), time.Unix(1e9, 0)
+		goOn(c)
+		f.Want(now, c.Lineage.Roster(), c.Head.Header, c.Head.Certificate)
+		var kinds []string
+		for _, r := range f.Poll(now, have).Requests {
+			kinds = append(kinds, fmt.Sprintf("%T", r.Request.Kind))
 		}
+		return strings.Join(slices.Compact(kinds), " ")
 	}
-	known.Bug(t, "missed-epoch-costs-a-view", "transfers begun before any block was asked for", min(pieces, 1), 1)
+	const blocks, pieces = "*pb.CatchupRequest_Run", "*pb.CatchupRequest_Piece"
+	if got := askedFor(func(c *chain.Chain) { c.Next(1, 1) }); got != blocks {
+		t.Fatalf("within an epoch it asks for %q", got)
+	}
+	known.Wrong(t, "missed-epoch-costs-a-view", askedFor(func(c *chain.Chain) { c.Remove(7) }), blocks, pieces)
 }

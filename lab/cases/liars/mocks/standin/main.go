@@ -26,9 +26,9 @@ func main() {
 	if *everyone {
 		holders = honest
 	}
-	// One useless entry under an unknown root is only "doubtful", and costs its sender nothing.
+	// An entry of an unknown kind, in a batch from past the head, is only "doubtful", so its sender is not fined.
 	entry := make([]byte, *length*lanes.BytesPerWork)
-	entry[0] = byte(evidence.KindProof)
+	entry[0] = 0xff
 	root, signature := peer.Random(32), peer.Random(64)
 
 	var term, serial, taken uint64
@@ -75,7 +75,7 @@ func main() {
 		for i, l := range liars {
 			for term > 0 && tip[i].Count < acked[i]+lanes.WindowBatches-8 {
 				serial++
-				b := &pb.Batch{Member: uint32(l.ID), Root: root, Stamp: &pb.Stamp{Incarnation: serial}, Signature: signature, Entries: [][]byte{entry}}
+				b := &pb.Batch{Member: uint32(l.ID), Version: 1 << 40, Root: root, Stamp: &pb.Stamp{Incarnation: serial}, Signature: signature, Entries: [][]byte{entry}}
 				id := lanes.ID{Owner: l.ID, From: tip[i], Length: evidence.Work(*length), Digest: lanes.Digest(b, evidence.Work(*length))}
 				l.SendBulk(lanes.BatchMessage(roster.Epoch, term, id, b), holders...)
 				ids, tip[i] = append(ids, id), id.To()
