@@ -13,6 +13,8 @@
 **A pass that proved nothing.** The tester's script first passed at only 147 batches a second. Its liars send malformed proofs, which the fix of [decoy-escapes-conviction](decoy-escapes-conviction.md) had made a certain
 offence, so they were fined before the holder was pressed. With that one rule taken out of the build, c2 passed on 7,500 batches a second for 80 s, and nobody was blamed.
 
+The case's liars now send entries of an unknown kind, which are no certain offence. c2 takes them, and nobody blames it. But the controllers hold them to about 500 batches a second, so the case no longer presses the connection's allowance. Only the test above does.
+
 **Cost.** A liar may send twice as many small messages, 20,000 a second on each connection.
 
-**Left.** The allowance does not grow with f. With more than about four full lying lanes, which takes 16 controllers or more, a sole holder would be slowed and lose its connections' backlogs. It would not be blamed.
+**Left.** [sole-holder-throttled](sole-holder-throttled.md).

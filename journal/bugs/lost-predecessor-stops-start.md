@@ -10,6 +10,6 @@ It showed in 4 of 4 runs. In 3 of 3 controls, where `owner` was emptied instead,
 **Cause.** `Inherit` (`internal/storage/store/inherit.go`) leaves the former member's number in the snapshot, and notes it in `predecessor`. That file has no format number or checksum, and the manual does not list it.
 `folder.heirOf` ignores a failure to read it, so `readBase` refuses the snapshot as another member's.
 
-**A fix to try.** Drop the file. The lineage already shows which earlier members had this one's name, as `install.succeeds` finds.
+**Fix.** The file is gone. A snapshot passes if its member has a lower number than the folder's owner, and no roster in it lists both. Names cannot tell, as the snapshot's lineage is older than the heir.
 
-**Test.** `lab/cases/core/lost-predecessor-stops-start`.
+**Test.** `TestAnHeirOpensWhicheverFileIsEmptied` in internal/storage/store; `lab/cases/core/lost-predecessor-stops-start`.

@@ -17,8 +17,9 @@ That left a fresh controller asking no switch for a certificate of its own term,
 **Second fix.** A switch that sees the log without a report that it has a receipt for shows the proof with each probe, unasked. That is so as soon as it gets any newer version.
 For those that stay idle, each controller samples one switch a second, and none twice in a minute. With w such witnesses among n switches, seven controllers take about n / 7w seconds, by arithmetic.
 
-A list of short hashes of all headers would settle each probe at once. But it grows with the log, and must be built again at each start.
+**Third fix.** One witness among 120,000 switches took hours. So each controller now keeps 8 bytes of the hash of each of its last 524,288 headers, and asks at once when a probe names another. That takes about 5 MB.
+The list is not stored. A rollback starts the controllers afresh, so it covers the heights that the two branches share. After a second restart of all, only the sample is left.
 
 **The limit.** Two certificates of one term, far apart, contradict each other only through the blocks between them. So a block that no controller keeps shows nothing, nor one that is kept with no certificate of its own or of the next block.
 
-**Tests.** `TestAnOldCertificateOfAnotherBranchShowsAFork` in internal/controller, `TestEachSwitchIsAskedInTurnForItsCertificateOfAnotherBranchOfThisTerm` in its package delivery, and the reporter's `TestALostReceiptIsKeptAsProofAndIsNoTheft`.
+**Tests.** `TestAnOldCertificateOfAnotherBranchShowsAFork` in internal/controller, `TestEachSwitchIsAskedInTurnForACertificateOfThisTermThatMayBeOfAnotherBranch` and `TestEverySwitchThatNamesAnotherBranchIsAskedAtOnce` in its package delivery, and the reporter's `TestALostReceiptIsKeptAsProofAndIsNoTheft`.

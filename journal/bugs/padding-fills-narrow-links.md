@@ -20,3 +20,4 @@ The two ends now also double their padding in step, and stop once one finds the 
 That was not played on a real narrow link. A host that stalls just then also ends the padding, which leaves that connection's first burst slower.
 
 **Test.** `TestAMembersConnectionsArePaddedOneAtATime` in internal/controller/mesh checks the turns. `TestPaddingStopsWhereItFillsTheLink` has a narrow link on a made-up clock.
+`TestPaddingHoldsNoVoteUpOnANarrowLink` shows what is left: one heartbeat holds a link of 10 Mbit/s for 105 ms.

@@ -1,0 +1,33 @@
+# Moved folders, and clean reboots
+
+**Problem.** A watermark speaks for one boot of one machine. It passed [old folders after a failback](bugs/old-disks-after-failback.md), and it is gone after a [clean reboot](bugs/clean-reboot-stops-writes.md).
+
+## A failback can be stopped only at the move
+
+c1 to c3 return to their old folders, with c6 and c7, which were down. Those five see just what they would see had nothing moved, and then they must go on. So the copies must not vote until a quorum knows of the move.
+
+| Rule | Verdict |
+|---|---|
+| Peers store each start | With `vouch`, the copies' peers are each other, and c4 and c5. None of those is there at the failback. |
+| A moved folder keeps its incarnation if all peers answer | Lets a site move at once, but not safely if five move. It needs one more signed message. |
+| A moved folder loses its memory | Three moves at once would need new keys. |
+| **A moved folder rejoins, and keeps its memory until it has** | Chosen. |
+
+Only the last was built. The first rejoin is certified by five folders that have not moved, and any four peers include three of them. With three moved and two down, a recovery that removed nobody lost nothing, on real processes.
+
+A machine is known by `/etc/machine-id`, or else by its host name. To demand both would turn a renaming into an outage at the next power cut. One boot is one machine whatever its name, so a container can be made anew.
+Another path on the same machine is no move, or to rename a trial's folder would stop all seven. The folder deletes its old watermark instead.
+
+**Cost.** More than two controllers cannot move at once without a recovery. Machines that share an id pass for one. A folder of an earlier release is bound at its first vote under this one.
+
+## A clean reboot must wait
+
+Take two runs. In each, c1 stops in order, and later starts with no watermark. c2 to c5 answer, and c6 and c7 do not.
+
+1. Nothing else happened. Promise 4 wants c1 to vote.
+2. The stopped machine got a snapshot. c1 started again, and saved a drain with c4 to c7, while c2 and c3 were cut off. Then the snapshot was put back. c4 and c5 lie, and answer as in the first run.
+
+c1 has the same disk and gets the same messages in both, whatever a stop writes and whatever peers record. If it votes, c1 to c5 erase the drain. The models show it as `fails restart SAVED WEAK_PROBE N=7 BLOCKS=2`.
+
+The second run has two liars and an old disk. A rule could give it up: vote on four answers, if the stop was clean and none of the four has rebooted. By argument, that stops the failback too, and is safe with one liar.
+But an old disk would then no longer be found beside two liars, which the manual promises. The wait costs only time, and `cairnctl vouch` ends it, so it stays.
