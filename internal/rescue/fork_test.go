@@ -35,3 +35,23 @@ func TestAfterAForkTheBranchWithTheReceiptedChangeIsKept(t *testing.T) {
 		t.Errorf("with no receipt it keeps %v", kept.Mark())
 	}
 }
+
+func TestADraftHeedsATrueForkOfAnyEpochAndNoFeignedOne(t *testing.T) {
+	s := newSite(t)
+	shared := s.Head
+	rival := s.Commit().Head.Certificate
+	s.Head = shared
+	forks := func(fork *pb.Fork) bool {
+		evidence := s.evidence(survivors...)
+		evidence["c6"].Memory.Fork, evidence["c7"].Memory.Fork = fork, fork
+		return strings.Contains(strings.Join(must.Get(Gather(recovery, s.Lineage, evidence)).Doubts, ";"), "fork")
+	}
+	if forks(&pb.Fork{One: shared.Certificate}) || forks(&pb.Fork{One: shared.Certificate, Other: rival}) {
+		t.Error("blocks of one log pass for a fork")
+	}
+	last, _ := s.Remove(1)
+	s.reach(last, committed, survivors...)
+	if !forks(&pb.Fork{One: rival, Other: last.Head.Certificate}) {
+		t.Error("a fork of the epoch before is passed over")
+	}
+}

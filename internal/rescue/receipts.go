@@ -57,13 +57,6 @@ func (s *Salvage) account(sources []snapshot.Snapshot, locks []lock, receipts []
 	if i := slices.IndexFunc(locks, func(l lock) bool { return l.certificate != nil && l.final() && l.Version() > kept.Header.Version() }); i >= 0 && len(s.Doubts) == 0 {
 		s.Doubts = append(s.Doubts, fmt.Sprintf("version %d is certified, and the highest lock leads only to version %d", locks[i].Version(), kept.Header.Version()))
 	}
-	certified := func(c *pb.Certificate) bool {
-		_, err := s.Lineage.Roster().VerifyCommit(c)
-		return err == nil
-	}
-	if slices.ContainsFunc(sources, func(b snapshot.Snapshot) bool { return certified(b.Memory.GetFork().GetOne()) }) {
-		s.Doubts = append(s.Doubts, "a controller has seen the log fork, and an order keeps only one branch")
-	}
 	for _, source := range sources {
 		if v := s.Lineage.Judge(source.Memory.GetFork().GetVoids()); v != nil && v.Rival != nil {
 			s.Supersede(v.Rival)

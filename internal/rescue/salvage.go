@@ -90,6 +90,7 @@ func Gather(recovery string, trusted *cert.Lineage, backups map[string]snapshot.
 	top = s.preferReceipted(sources, found, top, receipts)
 	s.account(sources, found, receipts)
 	s.count(recovery, sources, found)
+	s.doubtForks(sources)
 	if s.doubtPledges(sources, found); len(s.Doubts) > 0 && top >= 0 {
 		// A later term, which no file shows, may have abandoned a locked block and certified others of those
 		// numbers. So the locked view is kept, but as the successor of the last version that is known to be final.
