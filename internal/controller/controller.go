@@ -200,6 +200,7 @@ func newController(conf *config.Controller, parts Parts, log *slog.Logger, self 
 
 func (c *controller) assemble(parts Parts, disk *store.Store, mark *watermark.File, state durable.State, replayed []durable.Final, files fileBudget) {
 	c.ring = versions.NewRing(state.Head.View.Plan(), state.Lineage)
+	c.showInterim(state)
 	c.feed = api.NewFeed(c.blocks.Answer)
 	c.writer = newWriter(disk, mark, c.blocks.Settle, c.post, c.bring, c.metrics, c.log)
 	c.gateway = parts.Gateway(gateway.Config{

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"time"
 
+	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
@@ -45,6 +47,15 @@ func (c *controller) open() (*store.Store, durable.State, error) {
 	c.opened = state.Head.Header.Epoch
 	go c.warm(state.Head.View) // It holds nothing that a stop must wait for.
 	return s, state, nil
+}
+
+// showInterim gives readers the last certified version of a survivor whose new epoch has no block yet.
+func (c *controller) showInterim(state durable.State) {
+	if head, err := c.folder().Interim(state); err != nil {
+		c.log.Warn("cannot show the version from before the recovery", "error", err)
+	} else if head.View != nil {
+		c.ring.Add(time.Now(), prove([]replica.Commit{{Head: head}})...)
+	}
 }
 
 func reconcile(s *store.Store, state durable.State, conf *config.Controller, self ident.Member) (durable.State, error) {

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -61,13 +60,10 @@ func TestTheLargestSiteIsLostForGoodUnderWrites(t *testing.T) {
 	s.AwaitStatus("c4", func(now *pb.ServerStatus) bool { return now.Epoch == 2 })
 	t.Run("a read is stale meanwhile", func(t *testing.T) {
 		_, asOf, err := s.Client.PlanHead(t.Context())
-		if err == nil && !asOf.Stale || s.Client.Membership().Epoch != 1 {
+		if err != nil || !asOf.Stale || s.Client.Membership().Epoch != 1 {
 			t.Fatalf("before the first block, the client reads version %d in epoch %d: %v", asOf.Version, s.Client.Membership().Epoch, err)
 		}
-		if err == nil {
-			s.run("cairnctl route w1 e1")
-		}
-		known.Error(t, "reads-fail-until-first-block", err, "hold no certified version yet")
+		s.run("cairnctl route w1 e1")
 	})
 	s.start(newcomers...)
 

@@ -1,0 +1,43 @@
+package rescue
+
+import (
+	"errors"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/cairn-sdn/cairn/internal/replica/durable"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
+	"github.com/cairn-sdn/cairn/internal/storage/vfs"
+)
+
+// interimFile holds a survivor's last certified version. Readers follow no order until it has a block, and are given that meanwhile.
+const interimFile = "interim"
+
+// keepInterim saves the head that a recovery replaces, unless the order gives it up, or ends keys that may read it.
+func (f Folder) keepInterim(held durable.State, recovered *cert.Lineage) error {
+	path := filepath.Join(f.Dir, interimFile)
+	if held.Head.Certificate == nil || recovered.GivenUp(held.Head.Header) || len(recovered.Roster().Terms.GetRevoked()) > 0 {
+		return vfs.RemoveIfThere(f.Disk, path)
+	}
+	interim := snapshot.Snapshot{State: durable.State{Head: held.Head, Lineage: held.Lineage}}
+	return vfs.Quickly.WriteFile(f.Disk, path, interim.Write)
+}
+
+// Interim returns the version to show in place of a head that has no certificate, or else one with no View. Once the head has one, it frees the space.
+func (f Folder) Interim(held durable.State) (durable.Head, error) {
+	path := filepath.Join(f.Dir, interimFile)
+	if held.Head.Certificate != nil {
+		return durable.Head{}, vfs.RemoveIfThere(f.Disk, path)
+	}
+	interim, err := snapshot.Load(f.Disk, path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return durable.Head{}, nil
+	} else if err == nil {
+		err = checkHead(held.Lineage, interim.Head)
+	}
+	if err != nil {
+		return durable.Head{}, err
+	}
+	return interim.Head, nil
+}

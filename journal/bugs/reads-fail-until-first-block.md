@@ -1,0 +1,16 @@
+# reads-fail-until-first-block
+
+**Found by** a tester (a model), on real controllers. The manual had admitted it.
+
+**How it showed.** Three survivors gave stale answers. After `recover apply` every read failed, until enough new controllers ran to certify a block.
+
+**Cause.** The order's anchor replaced the last certified head. It has no certificate, and readers follow no order without one.
+
+**Fix.** A survivor keeps its last certified version in a file of its own, and shows that, tagged stale, while its head has no certificate. Readers need nothing new.
+Showing the anchor was [tried before](no-read-at-recovered-version.md), and would have readers follow an order that may prove void.
+
+**Cost.** One more copy of the view is written at `apply`, read at the start, and kept until a later start.
+
+**What is left.** If the order gives up the survivor's version, or revokes keys, there is nothing safe to show, and reads still wait for the first block.
+
+**Test.** "a read is stale meanwhile" in lab/runbook, and the case of this name.
