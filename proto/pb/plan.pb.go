@@ -754,9 +754,11 @@ type PlanEdit struct {
 	// In a founding plan, the services' numbers start at a place that the cluster's
 	// name picks, and not at 1. In a change under the first rules, a service that is
 	// given another end takes the next number, as it now always does.
-	Renumber      bool            `protobuf:"varint,12,opt,name=renumber,proto3" json:"renumber,omitempty"`
-	Withdrawal    *PlanWithdrawal `protobuf:"bytes,13,opt,name=withdrawal,proto3" json:"withdrawal,omitempty"`
-	Grants        []*PlanGrant    `protobuf:"bytes,14,rep,name=grants,proto3" json:"grants,omitempty"`
+	Renumber   bool            `protobuf:"varint,12,opt,name=renumber,proto3" json:"renumber,omitempty"`
+	Withdrawal *PlanWithdrawal `protobuf:"bytes,13,opt,name=withdrawal,proto3" json:"withdrawal,omitempty"`
+	Grants     []*PlanGrant    `protobuf:"bytes,14,rep,name=grants,proto3" json:"grants,omitempty"`
+	// The keys of readers, on-call staff and operators that it removes stay in the plan with no role, and are never listed again.
+	ForGood       bool `protobuf:"varint,15,opt,name=for_good,json=forGood,proto3" json:"for_good,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -887,6 +889,13 @@ func (x *PlanEdit) GetGrants() []*PlanGrant {
 		return x.Grants
 	}
 	return nil
+}
+
+func (x *PlanEdit) GetForGood() bool {
+	if x != nil {
+		return x.ForGood
+	}
+	return false
 }
 
 // PlanPromise is the latency that the cluster promises, and up to what rate.
@@ -2125,7 +2134,7 @@ const file_cairn_v1_plan_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"6\n" +
 	"\bPlanMark\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xe8\x04\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\"\x83\x05\n" +
 	"\bPlanEdit\x12\x16\n" +
 	"\x06roster\x18\x01 \x01(\fR\x06roster\x12\x18\n" +
 	"\apardons\x18\x02 \x03(\rR\apardons\x12/\n" +
@@ -2143,7 +2152,8 @@ const file_cairn_v1_plan_proto_rawDesc = "" +
 	"\n" +
 	"withdrawal\x18\r \x01(\v2\x18.cairn.v1.PlanWithdrawalR\n" +
 	"withdrawal\x12+\n" +
-	"\x06grants\x18\x0e \x03(\v2\x13.cairn.v1.PlanGrantR\x06grants\"d\n" +
+	"\x06grants\x18\x0e \x03(\v2\x13.cairn.v1.PlanGrantR\x06grants\x12\x19\n" +
+	"\bfor_good\x18\x0f \x01(\bR\aforGood\"d\n" +
 	"\vPlanPromise\x12\x1d\n" +
 	"\n" +
 	"latency_ms\x18\x01 \x01(\rR\tlatencyMs\x12\x12\n" +

@@ -10,7 +10,7 @@ import (
 )
 
 // CheckCards objects to a folder or table of cards that has been used before, if it would add an operator's, reader's or
-// on-call key. The plan keeps no list of those that were removed, so it cannot tell their cards from new ones.
+// on-call key. The plan keeps no list of those that an earlier release removed, so it cannot tell their cards from new ones.
 func CheckCards(base *plan.Plan, path string, set bootstrap.Keys) error {
 	used := slices.ContainsFunc(set.Members, func(m bootstrap.Member) bool { return base.Roster().WithKey(m.Key.Array()) != nil })
 	for _, key := range set.Switches {

@@ -18,5 +18,5 @@ func TestAUsedFolderOfCardsBringsBackNoRemovedKey(t *testing.T) {
 	s.says("cairnctl plan draft hire --add cards")
 	s.says("cairnctl plan draft leave --after hire --remove-key leaver --add cards")
 	s.refuses("cairnctl plan draft later --after leave --add cards", "leaver", "only the new cards")
-	s.says("cairnctl plan draft later --after leave --add cards/leaver.pub", "leaver")
+	s.refuses("cairnctl plan draft later --after leave --add cards/leaver.pub", "was removed")
 }

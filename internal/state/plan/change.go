@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -45,6 +47,10 @@ func (p *Plan) NewChange(edit *pb.PlanEdit, note string, ends ...Drain) (*Change
 	wire := &pb.PlanChange{Note: note, Content: content[:]}
 	for _, d := range ends {
 		wire.Ends = append(wire.Ends, d.Wire())
+	}
+	if p.removesKey(edit) {
+		edit = proto.CloneOf(edit)
+		edit.ForGood = true
 	}
 	return p.newChange(edit, wire)
 }

@@ -76,7 +76,7 @@ func (p *Plan) editRoster(edit *pb.PlanEdit) error {
 	if unmatched(old, p.Roster()) > 1 || unmatched(p.Roster(), old) > 1 {
 		return errors.New("a change may add, remove, replace or move only one controller")
 	}
-	return nil
+	return p.retireOperators(old, edit.ForGood)
 }
 
 // unmatched counts the members of a that b lacks, or has at other addresses.

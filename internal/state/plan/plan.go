@@ -95,7 +95,9 @@ func (p *Plan) Policies() []Policy { return p.policies }
 func (p *Plan) Services() []Service { return p.services }
 
 // Access returns the readers' keys and the on-call keys, ordered by key.
-func (p *Plan) Access() []Access { return p.access }
+func (p *Plan) Access() []Access {
+	return slices.DeleteFunc(slices.Clone(p.access), func(a Access) bool { return a.Role == noAccess })
+}
 
 // MayRead reports whether the plan lists a key as a reader's.
 func (p *Plan) MayRead(key [keys.PublicSize]byte) bool { return p.roleOf(key) == Reader }

@@ -78,6 +78,7 @@ func (p *Plan) revoke(ended [][]byte) error {
 	if edit.SizeVT() == 0 {
 		return nil
 	}
+	edit.ForGood = true
 	return cmp.Or(p.editAccess(edit), p.editSwitches(edit), p.editGrants(edit))
 }
 
