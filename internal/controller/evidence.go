@@ -8,6 +8,7 @@ import (
 	"time"
 	"weak"
 
+	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/state/view"
@@ -37,10 +38,13 @@ func (e *exhibit) share(head durable.Head) (*view.View, <-chan struct{}) {
 	return head.View, e.outdated
 }
 
-func (c *controller) giveEvidence(w http.ResponseWriter, _ io.Reader) error {
+func (c *controller) giveEvidence(w http.ResponseWriter, _ io.Reader, reader transport.Key) error {
 	var evidence snapshot.Snapshot
 	var outdated <-chan struct{}
 	if err := c.reading(func(held snapshot.Snapshot) error {
+		if !held.Head.View.Plan().MayRead(reader) { // The ring may still have an older plan.
+			return errNotReader
+		}
 		evidence = held
 		evidence.Head.View, outdated = c.chores.exhibit.share(held.Head)
 		return nil

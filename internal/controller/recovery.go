@@ -131,7 +131,7 @@ func (c *controller) recoveryHandler() (string, http.Handler) {
 }
 
 // recoveryStep serves a step, which answers, refuses or returns a chore. The desk then asks again.
-func (c *controller) recoveryStep(step func(http.ResponseWriter, io.Reader) error) http.Handler {
+func (c *controller) recoveryStep(step func(http.ResponseWriter, io.Reader, transport.Key) error) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		key, err := transport.PeerKey(*r.TLS)
 		if err != nil || !c.ring.Plan().MayRead(key) {
@@ -146,7 +146,7 @@ func (c *controller) recoveryStep(step func(http.ResponseWriter, io.Reader) erro
 		deadline, control := time.Now().Add(recoveryTimeout), http.NewResponseController(w)
 		_, _ = control.SetReadDeadline(deadline), control.SetWriteDeadline(deadline) // Both protocols have deadlines.
 		if err == nil {
-			err = step(w, bufio.NewReader(r.Body))
+			err = step(w, bufio.NewReader(r.Body), key)
 		}
 		if due, ok := errors.AsType[chore](err); ok {
 			http.Error(w, "it is about to "+due.what, rescue.StatusAgain)
@@ -183,8 +183,8 @@ func (c *controller) inspect(use func(snapshot.Snapshot) error) error {
 }
 
 // withOrder passes on the order that starts a request, once that is shown to be signed.
-func (c *controller) withOrder(step func(io.Writer, *rescue.Order, io.Reader) error) func(http.ResponseWriter, io.Reader) error {
-	return func(w http.ResponseWriter, r io.Reader) error {
+func (c *controller) withOrder(step func(io.Writer, *rescue.Order, io.Reader) error) func(http.ResponseWriter, io.Reader, transport.Key) error {
+	return func(w http.ResponseWriter, r io.Reader, _ transport.Key) error {
 		order, err := rescue.ReadOrder(r, c.lineage.Load())
 		if err != nil {
 			return err
@@ -194,8 +194,8 @@ func (c *controller) withOrder(step func(io.Writer, *rescue.Order, io.Reader) er
 }
 
 // withAnyOrder is withOrder for an order that the old cluster may have left behind. It passes on the controller's pledge for it, or nil.
-func (c *controller) withAnyOrder(step func(io.Writer, *rescue.Order, *pb.Pledge) error) func(http.ResponseWriter, io.Reader) error {
-	return func(w http.ResponseWriter, r io.Reader) error {
+func (c *controller) withAnyOrder(step func(io.Writer, *rescue.Order, *pb.Pledge) error) func(http.ResponseWriter, io.Reader, transport.Key) error {
+	return func(w http.ResponseWriter, r io.Reader, _ transport.Key) error {
 		order, err := rescue.ReadOrder(r, c.lineage.Load())
 		if order == nil {
 			return err

@@ -146,14 +146,9 @@ func (s *Salvage) fallBack(sources []snapshot.Snapshot) error {
 	anchor, _ := s.Lineage.Anchor()
 	s.Doubts = append(s.Doubts, fmt.Sprintf(
 		"epoch %d started from version %d, but the backups reach only version %d; a removed controller's may hold the rest", anchor.Epoch, anchor.Height, s.View.Version()))
-	for _, change := range s.Lineage.Since(s.View.Plan().Roster().Epoch) {
-		next, err := s.View.Recover(change.Roster)
-		if err != nil {
-			return err
-		}
-		s.View = next.At(s.View.Version(), s.View.Time())
-	}
-	return nil
+	var err error
+	s.View, err = durable.UnderNewestRoster(s.View, s.Lineage)
+	return err
 }
 
 // blocksOf returns the backups' sound blocks, and the certificates that ended epochs.
