@@ -9,6 +9,8 @@ It showed in 2 of 2 runs, and 2 of 2 controls passed. The case is `admitted/hist
 
 **Class.** promise
 
-**Cause.** `editWriter.trust` in `internal/query/lookup/planchange.go` prints only the members' names of a new roster. Its line for pardons reads `edit.Pardons`, which this release no longer sets.
+**Cause.** `editWriter.trust` in `internal/query/lookup/planchange.go` printed only the members' names of a new roster. Its line for pardons reads `edit.Pardons`, which this release no longer sets.
 
-**Test.** `lab/cases/admitted/history-hides-controllers-change`.
+**Fix.** A change of the roster gives each controller's site, addresses and key. It does not mark which of them differ, since a change holds only the new roster.
+
+**Test.** `TestAPardonKeepsTheNewestAddressAndHistoryGivesIt`, and `lab/cases/admitted/history-hides-controllers-change`.

@@ -9,6 +9,8 @@ It showed in 3 of 3 runs, and 3 of 3 controls passed. The case is `admitted/pard
 
 **Class.** promise
 
-**Cause.** `Draft.addController` in `internal/cli/change/roster.go` replaces the pardoned member by the whole card. It should take only the key and the incarnation from it.
+**Cause.** `Draft.addController` in `internal/cli/change/roster.go` replaced the pardoned member by the whole card.
 
-**Test.** `lab/cases/admitted/pardon-undoes-move`.
+**Fix.** It takes only the key and the incarnation from the card.
+
+**Test.** `TestAPardonKeepsTheNewestAddressAndHistoryGivesIt`, and `lab/cases/admitted/pardon-undoes-move`.

@@ -12,7 +12,7 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// Pardon replaces a controller by a new member of its name, whose key must be Added afterwards. What the old key has
+// Pardon replaces a controller by a new member of its name and addresses, whose key must be Added afterwards. What the old key has
 // signed then counts for nothing, and any lie under the new one convicts.
 func (d *Draft) Pardon(name string) {
 	if m := d.member(name); m != nil {
@@ -56,8 +56,10 @@ func (d *Draft) addController(add bootstrap.Member) {
 	switch i := slices.IndexFunc(d.roster.Members, func(m *pb.Member) bool { return m.Name == add.Name }); {
 	case i < 0:
 		d.roster.Members = append(d.roster.Members, add.Wire(id))
-	case d.roster.Members[i].Key == nil:
-		d.roster.Members = append(slices.Delete(d.roster.Members, i, i+1), add.Wire(id))
+	case d.roster.Members[i].Key == nil: // The card's addresses may be older than the plan's.
+		heir := d.roster.Members[i]
+		heir.Id, heir.Key, heir.FirstIncarnation = uint32(id), add.Key.Bytes(), add.Incarnation
+		d.roster.Members = append(slices.Delete(d.roster.Members, i, i+1), heir)
 	default:
 		d.failf("there is already a controller %s; to replace it, remove it in the same change", add.Name)
 	}

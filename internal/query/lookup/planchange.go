@@ -90,6 +90,9 @@ func (w *editWriter) trust(edit *pb.PlanEdit) {
 			operators = append(operators, key.String())
 		}
 		w.add("start epoch %d with the controllers %s", roster.Epoch, strings.Join(members, " "))
+		for _, m := range roster.Members {
+			w.add("have %s in %s at %s, %s and %s, with %s", m.Name, m.Site, m.PeerAddress, m.SwitchAddress, m.APIAddress, m.Key.Public())
+		}
 		w.add("changes need %d of the operators %s", roster.Threshold, strings.Join(operators, " "))
 	}
 	for _, member := range edit.Pardons {
