@@ -14,10 +14,10 @@ import (
 // interimFile holds a survivor's last certified version. Readers follow no order until it has a block, and are given that meanwhile.
 const interimFile = "interim"
 
-// keepInterim saves the head that a recovery replaces, unless the order gives it up, or ends keys that may read it.
+// keepInterim saves the head that a recovery replaces, unless the order accepts a loss: the head may then be as old as a backup, and list stolen keys.
 func (f Folder) keepInterim(held durable.State, recovered *cert.Lineage) error {
 	path := filepath.Join(f.Dir, interimFile)
-	if held.Head.Certificate == nil || recovered.GivenUp(held.Head.Header) || len(recovered.Roster().Terms.GetRevoked()) > 0 {
+	if held.Head.Certificate == nil || recovered.GivenUp(held.Head.Header) || recovered.Roster().Terms.GetLossUntil() != 0 {
 		return vfs.RemoveIfThere(f.Disk, path)
 	}
 	interim := snapshot.Snapshot{State: durable.State{Head: held.Head, Lineage: held.Lineage}}

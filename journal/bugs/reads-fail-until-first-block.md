@@ -11,6 +11,6 @@ Showing the anchor was [tried before](no-read-at-recovered-version.md), and woul
 
 **Cost.** One more copy of the view is written at `apply`, read at the start, and kept until a later start.
 
-**What is left.** If the order gives up the survivor's version, or revokes keys, there is nothing safe to show, and reads still wait for the first block.
+**What is left.** If the order accepts a loss, reads still wait for the first block. The first try showed the survivor's version then too, and `TestEveryDiskIsLostAndABackupRemains` caught a client that had read version 213 being given a backup's version 6.
 
 **Test.** "a read is stale meanwhile" in lab/runbook, and the case of this name.
