@@ -11,6 +11,6 @@ By the code, each switch gets that receipt until it boots again, also after `--a
 
 **Cause.** `Editor.fenceStreams` (`internal/state/view/fence.go`) moves each stream to a position at which no report was signed. `checkReceipt` (`internal/cli/read/verify.go`) gives any position as that of a saved report, in text and in JSON.
 
-**A fix to try.** Have `verify` know the fence, and say that the switch has not reported since a recovery, and that the receipt proves no report.
+**Fix.** `verify` takes a stream at the fence for one with no report. For a later boot it says that those from before the recovery are not proved.
 
-**Test.** `lab/cases/core/receipt-invents-reports-after-recovery`.
+**Test.** `TestAReceiptAfterARecoveryConfirmsNoReport`, and `lab/cases/core/receipt-invents-reports-after-recovery`.

@@ -166,6 +166,9 @@ func (v receiptVerdict) print(p *printer) {
 		saved = "no report"
 	}
 	p.line("valid receipt: version %d of %s holds %s of switch number %d", v.Version, v.Time.Format(time.RFC3339), saved, v.SwitchID)
+	if v.Boot > evidence.BootsPerEpoch {
+		p.line("it proves nothing of the boots before %d, whose reports a recovery may have given up", evidence.FirstBoot(v.Boot/evidence.BootsPerEpoch))
+	}
 }
 
 func checkReceipt(lineage *cert.Lineage, receipt *pb.ReceiptExhibit) (report, error) {
@@ -176,6 +179,9 @@ func checkReceipt(lineage *cert.Lineage, receipt *pb.ReceiptExhibit) (report, er
 	stream, err := fact.VerifyStream(header.Root, ident.Switch(receipt.Switch), receipt.Stream)
 	if err != nil {
 		return nil, fmt.Errorf("its proof: %w", err)
+	}
+	if stream.Boot%evidence.BootsPerEpoch == 0 { // A recovery has put it there. No switch signs under such a boot.
+		stream.Position = evidence.Position{}
 	}
 	return receiptVerdict{true, "receipt", header.Version(), time.UnixMicro(header.Time).UTC(), receipt.Switch, stream.Boot, stream.Seq}, nil
 }
