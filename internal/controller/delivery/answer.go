@@ -117,25 +117,25 @@ func (s *shard) query(a *account, path Path, q *pb.RecordQuery) bool {
 	return true
 }
 
-// probed answers a probe. It asks how the switch came by a roster that the epoch's recovery order knows nothing of.
+// probed answers a probe. It asks how the switch came by a roster that the controller knows nothing of.
 func (s *shard) probed(a *account, answer *pb.HomeMessage, p *pb.SwitchProbe) {
 	if answer.Echo, answer.Padding = p.Sent, p.Padding[:min(len(p.Padding), maxPadding)]; answer.Refusal == nil && !s.writable(s.now) {
 		answer.Refusal = &pb.ReportRefusal{Reason: pb.RefusalReason_REFUSAL_REASON_STALE}
 	}
-	if before := s.lineage.BeforeOrder(); before != nil && len(p.Roster) > 0 && !s.lineage.Knows(p.Roster) {
-		answer.TestifySince = new(before.Roster().Epoch)
-	}
 	h, err := cert.ParseHeader(p.Header)
 	answer.ShowNewest = err == nil && s.wantsCertificate(a, &h)
+	if len(p.Roster) > 0 && (answer.ShowNewest || s.lineage.BeforeOrder() != nil) && !s.lineage.Knows(p.Roster) {
+		answer.TestifySince = new(s.lineage.AskSince())
+	}
 }
 
 // wantsCertificate reports whether to ask a switch for the certificate that it names. The branches of a fork are soon in
-// different terms, so a fresh controller takes only a sample of its own term's.
+// different terms, so a fresh controller takes only a sample of its own term's, unless its trail contradicts one.
 func (s *shard) wantsCertificate(a *account, h *cert.Header) bool {
 	rate := s.part(witnessRate)
 	if !s.writable(s.now) {
 		rate *= staleFactor
-	} else if own := &s.latest.Header; h.Epoch == own.Epoch && h.Term == own.Term {
+	} else if own := &s.latest.Header; h.Epoch == own.Epoch && h.Term == own.Term && !s.trail.contradicts(h) {
 		return *h != *own && s.sample(a)
 	}
 	if s.witnesses.Ahead(s.now) > time.Second {

@@ -99,6 +99,7 @@ type state struct {
 	writableUntil time.Time
 	unable        []ident.Member
 	trip          time.Duration
+	trail         trail
 	// edition rises whenever the plan, the epoch or the convicted controllers change.
 	edition int
 }
@@ -134,6 +135,7 @@ func (c *Core) Follow(e *replica.Effects) (advance bool) {
 func (st *state) after(e *replica.Effects) *state {
 	next := *st
 	next.lineage, next.writableUntil, next.unable, next.trip = e.Status.Lineage, e.Status.WritableUntil, e.Status.Unable, e.Status.QuorumTrip
+	next.trail = st.trail.with(e.Backed)
 	for _, commit := range slices.Backward(e.Backed) {
 		if commit.Head.Certificate != nil {
 			next.latest, next.plan = newVersion(commit.Head), commit.Head.View.Plan()
