@@ -24,6 +24,9 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 
 ## Disks, membership and recovery
 
+- [deciding-an-order](deciding-an-order.md): The survivors' signed words decide whether a recovery order is entered or withdrawn.
+- [meetings](meetings.md): Controllers of different epochs show each other their proofs, also before a first vote.
+- [moved-folders](moved-folders.md): A folder on another machine votes as a new incarnation, and a clean reboot still waits.
 - [write-ahead-log](write-ahead-log.md), [checkpoints](checkpoints.md), [restart](restart.md): The log, checkpoints of only what changed, and a quick start.
 - [catch-up](catch-up.md): How a wiped controller votes again while peers lie.
 - [old-disks](old-disks.md): A watermark, five peers or a witness shows an old disk.
@@ -42,6 +45,8 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 
 ## Switches
 
+- [mending-a-way](mending-a-way.md): A switch judges its way only by answers, and tries each cure in turn.
+- [links-before-flows](links-before-flows.md): Links never wait for the reading of a table.
 - [homes](homes.md), [agent-trust](agent-trust.md): A switch reports to f+1 controllers, its homes, and liars among them cannot mislead it.
 - [sealed-datagrams](sealed-datagrams.md): Keys that outlast a restart, what replays and floods can do, and what a datagram costs.
 - [hello](hello.md): Keys in one round trip, and what loading a network costs.
@@ -77,6 +82,8 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 
 ## Applications and tenants
 
+- [guards](guards.md), [filters-fail-shut](filters-fail-shut.md): Where a tenant's rule or a filter is absent, packets drop.
+- [one-test-of-saved](one-test-of-saved.md), [one-loop-for-numbers](one-loop-for-numbers.md): A client says "saved" only of what a quorum has on disk, and one loop owns a writer's numbers.
 - [application-writes](application-writes.md): Applications write in streams of their own, and the operators' services stay in the plan.
 - [application-interfaces](application-interfaces.md): One call gives a write its receipt, a writer keeps to one carrier, and forwarding limits the rate.
 - [writes-under-load](writes-under-load.md): What 5,000 writes a second cost, and what waits when cores are short.
@@ -145,6 +152,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 
 ## Trials and reviews
 
+- [leads-core](leads-core.md), [leads-edge](leads-edge.md), [leads-desk](leads-desk.md): What held at 13b75d06, and what the testers had no time for.
 - [audit](audit.md): The code, read against what it relies on, and run with real power cuts.
 - [attacking-lanes](attacking-lanes.md), [review-of-lanes](review-of-lanes.md), [lying-homes](lying-homes.md): Attacks on the lanes, and what each lie costs.
 - [trial-of-old-disks](trial-of-old-disks.md), [trial-of-recoveries](trial-of-recoveries.md), [trial-of-the-desk](trial-of-the-desk.md): Old disks, recoveries and their followers, on the real programs.
