@@ -46,3 +46,8 @@ and a lineage that an earlier release stored is in force by its own blocks. Ther
 
 `TestNoTwoEpochsSaveHoweverRecoveriesInterleave` takes 200 random steps on seven real folders: drafts, promises, consents, renunciations, releases, seals by hand, power cuts and wiped disks, from copies of the orders that lack words.
 One survivor signs everything and goes back to an old disk. It runs no replica: an epoch counts as saving once its proof exists, or, for the old one, once a quorum is free to vote.
+
+Of the first 1,000 fresh seeds, 57 failed through the test's own fault: its old epoch saved by raising counters alone, with no lock. Of the next 1,000, one split. Its draft had passed a survivor over, which left the liar as one of three,
+where the draft says that none may lie. That is the rule's limit, and the test now signs no such order.
+
+The test is weak on some rules. Of 100 seeds, 35 fail if one consent is enough, 1 if a seal passes to any later order, 1 if a renunciation is not recorded, and none if a withdrawal takes one word less. The model and the tests of each bug cover those.

@@ -46,26 +46,27 @@ func (d Desk) each(ctx context.Context, members []*cert.Member, step func(contex
 // roster, whose members are asked too.
 func (d Desk) Collect(ctx context.Context, found *Evidence, recovery string, lost []string) (failures []error) {
 	var mu sync.Mutex
+	ask := func(ctx context.Context, r Remote) error {
+		held, err := r.Evidence(ctx, recovery)
+		if err == nil {
+			_, err = found.Trusted.Join(held.Lineage)
+		}
+		if err == nil {
+			mu.Lock()
+			defer mu.Unlock()
+			found.renew(evidenceOf(r.Member), held)
+		}
+		return err
+	}
 	for asked := slices.Clone(lost); ; {
 		members := membersOf(found.Newest().Roster(), func(m *cert.Member) bool { return !slices.Contains(asked, m.Name) })
 		if len(members) == 0 {
-			return failures
+			return append(failures, d.each(ctx, found.outdated(), ask)...)
 		}
 		for _, m := range members {
 			asked = append(asked, m.Name)
 		}
-		failures = append(failures, d.each(ctx, members, func(ctx context.Context, r Remote) error {
-			held, err := r.Evidence(ctx, recovery)
-			if err == nil {
-				_, err = found.Trusted.Join(held.Lineage)
-			}
-			if err == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				found.Add(evidenceOf(r.Member), held)
-			}
-			return err
-		})...)
+		failures = append(failures, d.each(ctx, members, ask)...)
 	}
 }
 

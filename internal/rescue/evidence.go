@@ -34,6 +34,22 @@ func (e *Evidence) Add(name string, backup snapshot.Snapshot) {
 	}
 }
 
+// outdated returns the controllers of which another holds a later vote than their evidence knows. Those that have only voted
+// since they answered will know of it when they are asked again, and those on an old disk will not.
+func (e *Evidence) outdated() []*cert.Member {
+	roster := e.Newest().Roster()
+	votes := witnessedIn(roster, slices.Collect(maps.Values(e.Backups)))
+	return membersOf(roster, func(m *cert.Member) bool { return forgets(e.Backups[evidenceOf(m)], votes) })
+}
+
+// renew is Add, but keeps the peers' votes of an earlier answer. Newer ones would outdate the peers' answers in turn.
+func (e *Evidence) renew(name string, held snapshot.Snapshot) {
+	if earlier, ok := e.Backups[name]; ok {
+		held.Memory.Witnessed = earlier.Memory.GetWitnessed()
+	}
+	e.Add(name, held)
+}
+
 // AddReceipt adds a receipt, unless it shows nothing.
 func (e *Evidence) AddReceipt(r desk.Receipt) {
 	switch {

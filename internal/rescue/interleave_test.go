@@ -87,7 +87,8 @@ func (m *muddle) draft() {
 	if m.IntN(4) == 0 {
 		evidence = m.backups(ids...)
 	}
-	if order, view, err := m.lossless(evidence, time.Duration(m.IntN(1e6))*time.Second); err == nil {
+	order, view, err := m.lossless(evidence, time.Duration(m.IntN(1e6))*time.Second)
+	if err == nil && (order.Roster.Terms.Liars > 0 || !order.Panel().Has(faulty)) { // A draft may pass some over, and then says that none may lie.
 		m.attempts = append(m.attempts, &attempt{Order: order, view: view, withdrawn: m.IntN(2) == 0})
 		m.decide(order, faulty)
 		order.Renunciations[uint32(faulty)] = order.Renunciation(m.Controllers[faulty-1])

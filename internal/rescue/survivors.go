@@ -41,10 +41,13 @@ func (s *Salvage) count(recovery string, sources []snapshot.Snapshot, locks []lo
 // isOldCopy makes the two checks of a disk that a starting controller makes with its peers' help: that it is of
 // the incarnation which the view names, and that it knows of every vote of that incarnation which others hold.
 func (s *Salvage) isOldCopy(b snapshot.Snapshot, votes []*pb.Vote) bool {
-	forgotten := func(v *pb.Vote) bool {
+	return s.View.Standing(b.Member).Incarnation != b.Memory.GetIncarnation() || forgets(b, votes)
+}
+
+func forgets(b snapshot.Snapshot, votes []*pb.Vote) bool {
+	return slices.ContainsFunc(votes, func(v *pb.Vote) bool {
 		return ident.Member(v.Member) == b.Member && v.Stamp.GetIncarnation() == b.Memory.GetIncarnation() && v.Stamp.GetCounter() > b.Memory.GetCounter()
-	}
-	return s.View.Standing(b.Member).Incarnation != b.Memory.GetIncarnation() || slices.ContainsFunc(votes, forgotten)
+	})
 }
 
 // votesIn returns the votes in the locks, and in the certificates that ended epochs. All have been verified.

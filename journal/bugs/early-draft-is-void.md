@@ -10,6 +10,9 @@
 
 **Fix.** A survivor promises as long as the order keeps its lock, whatever else it has voted for. A block is saved only by votes to commit, and each of those takes a lock, so the evidence is as good as if it were given at the seal. The wait is gone.
 
+**A wrong guess.** The wait had a second use. Without it, 5 of 150 drafts just after the loss of a quorum counted too few survivors. A survivor that answers later can hold a newer vote of one that answered
+earlier, which then passes for an old disk. A liar could always arrange that. So the desk asks such a survivor once more, and then none of 150 did.
+
 **What is left.** A liar that makes up the survivors' quorum can have them save a block after each draft. That does make the order void. The recovery by hand seals first, and is not open to it.
 
-**Tests.** `TestADraftHoldsIfTheLeaderSurvives` and `TestASurvivorThatHasVotedOnIsNotSealed`.
+**Tests.** `TestASurvivorThatVotesDuringTheDraftIsAskedAgain`, `TestADraftHoldsIfTheLeaderSurvives` and `TestASurvivorThatHasVotedOnIsNotSealed`.
