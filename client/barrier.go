@@ -26,7 +26,7 @@ func (c *Client) barrier(ctx context.Context, from string) (head, error) {
 
 // pollBarrier has all of m pass a barrier, of whom f may lie. It waits for 2f+1 and takes the middle
 // version: an honest controller has reached it, and an honest one has vouched for it or an older one.
-func (c *Client) pollBarrier(m *members, f, _ int) (head, error) {
+func (c *Client) pollBarrier(m *members, f, quorum int) (head, error) {
 	ctx, cancel := c.forBarrier()
 	defer func() { time.AfterFunc(headLinger, cancel) }()
 	h := head{members: m, need: f + 1, began: time.Now()}
@@ -47,7 +47,7 @@ func (c *Client) pollBarrier(m *members, f, _ int) (head, error) {
 		return h, finalError{fmt.Errorf("%w: a linearizable read needs %d controllers that are in touch with a quorum:\n%w", ErrUnavailable, 2*f+1, errors.Join(failures...))}
 	}
 	slices.SortFunc(passed, func(a, b *pb.HeadResponse) int { return cmp.Compare(a.Version, b.Version) })
-	h.version, h.backed, h.took = passed[f].Version, backedBy(passed, f), time.Since(h.began)
+	h.version, h.backed, h.took = passed[f].Version, backedBy(passed, f, quorum), time.Since(h.began)
 	return h, nil
 }
 

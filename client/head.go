@@ -319,18 +319,19 @@ func (c *Client) askHead(ctx context.Context, m *members, p *peer, req *pb.HeadR
 // lacks on disk. f+1 of those must be of that version or an older one, so that one is honest.
 func (h *head) judge(replies []*pb.HeadResponse, f, quorum int) {
 	slices.SortFunc(replies, func(a, b *pb.HeadResponse) int { return cmp.Compare(b.Version, a.Version) })
-	h.version, h.stale, h.backed = replies[min(f, len(replies)-1)].Version, true, backedBy(replies, f)
+	h.version, h.stale, h.backed = replies[min(f, len(replies)-1)].Version, true, backedBy(replies, f, quorum)
 	if len(replies) < quorum {
 		return
 	}
+	vouched := claimedBy(replies, f+1, false)
 	var leases []time.Duration
 	for _, r := range replies {
-		if !r.Stale && r.Version <= h.backed {
+		if !r.Stale && r.Version <= vouched {
 			leases = append(leases, r.FreshFor.AsDuration())
 		}
 	}
 	if slices.Sort(leases); len(leases) > f {
-		h.version, h.stale, h.lease = h.backed, false, leases[len(leases)-1-f]
+		h.version, h.stale, h.lease = vouched, false, leases[len(leases)-1-f]
 	}
 }
 

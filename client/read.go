@@ -169,7 +169,7 @@ func (c *Client) choose(ctx context.Context, o readOptions, first bool) (h head,
 		return h, nil
 	}
 	// To a server, version 0 means its newest.
-	claims := h.newerClaims()
+	claims, _ := h.claims()
 	if len(claims) == 0 {
 		return h, fmt.Errorf("%w: the controllers that answered hold no certified version yet", ErrUnavailable)
 	}

@@ -120,3 +120,32 @@ func TestALiarThatClaimsTheFloorCannotFailAStaleRead(t *testing.T) {
 		}
 	})
 }
+
+func TestAChangeOfMembersThatStopsWritesIsSavedOnceItsOwnQuorumShowsIt(t *testing.T) {
+	for _, five := range []bool{false, true} {
+		standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+			cluster.Servers[0].Frozen, cluster.Servers[6].Frozen = !five, !five
+			last, _ := cluster.Remove(7)
+			cluster.Publish(last)
+			leaveInReach(cluster, 7)
+			cluster.Servers[4].Stop()
+			cluster.Servers[5].Stop()
+			c := open(t, cluster)
+			if asOf := must.Get(c.Version(t.Context())); asOf.Version != 2 || c.Membership().Epoch != 2 || c.IsSaved(t.Context(), 2) != five {
+				t.Errorf("five have it: %v; got %+v in epoch %d", five, asOf, c.Membership().Epoch)
+			}
+		})
+	}
+}
+
+func TestAStaleReadTakesTheNewestVersionThatAnyoneProves(t *testing.T) {
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		leaveInReach(cluster, 7)
+		for _, s := range cluster.Servers[1:] { // As those do that have halted on a fork.
+			s.Behave(standin.Tamper(pbconnect.ViewServiceHeadProcedure, func(h *pb.HeadResponse) { h.Version = 117 }))
+		}
+		if asOf, err := open(t, cluster).Version(t.Context()); err != nil || asOf.Version != 1 || !asOf.Stale {
+			t.Errorf("got %+v, %v", asOf, err)
+		}
+	})
+}

@@ -12,34 +12,47 @@ import (
 const claimTimeout, unbackedFor = time.Second, 10 * time.Second
 
 // fetchBest runs fetch at h's version. But if h is stale, it first tries each newer version that a controller
-// claims to have. A certificate needs no second witness, so liars cannot hold the read back.
+// claims to have, and at last each older one. A certificate needs no second witness, so liars cannot hold the read back.
 func (c *Client) fetchBest(ctx context.Context, h head, fetch fetcher) (stamp, error) {
-	for _, version := range h.newerClaims() {
-		claimed := h
-		claimed.version = version
-		of, err := c.fetchClaimed(ctx, claimed, fetch)
-		if !mayPass(err) {
-			return of, err
-		}
-		for _, p := range claimed.holders() {
-			p.failedClaim()
-		}
-		if ctx.Err() != nil {
+	newer, older := h.claims()
+	if of, err := c.fetchFirst(ctx, h, newer, fetch); !mayPass(err) {
+		return of, err
+	}
+	of, err := fetch(ctx, h)
+	if mayPass(err) {
+		if of, err := c.fetchFirst(ctx, h, older, fetch); !mayPass(err) {
 			return of, err
 		}
 	}
-	return fetch(ctx, h)
+	return of, err
 }
 
-// newerClaims returns the versions above h's that controllers claim, highest first.
-func (h head) newerClaims() (versions []uint64) {
+// fetchFirst runs fetch at the first of some versions whose claimants prove it, or else gives ErrUnavailable.
+func (c *Client) fetchFirst(ctx context.Context, h head, versions []uint64, fetch fetcher) (stamp, error) {
+	for i := 0; i < len(versions) && ctx.Err() == nil; i++ {
+		h.version = versions[i]
+		if of, err := c.fetchClaimed(ctx, h, fetch); !mayPass(err) {
+			return of, err
+		}
+		for _, p := range h.holders() {
+			p.failedClaim()
+		}
+	}
+	return stamp{}, ErrUnavailable
+}
+
+// claims returns the other versions that controllers claim and that the read may be of, highest first.
+func (h head) claims() (newer, older []uint64) {
+	var versions []uint64
 	for _, r := range h.replies {
-		if !h.exact && r.Version > h.version {
+		if !h.exact && r.Version != h.version && r.Version >= max(h.oldest, 1) {
 			versions = append(versions, r.Version)
 		}
 	}
 	slices.SortFunc(versions, func(a, b uint64) int { return cmp.Compare(b, a) })
-	return slices.Compact(versions)
+	versions = slices.Compact(versions)
+	n := count(versions, func(v uint64) bool { return v > h.version })
+	return versions[:n], versions[n:]
 }
 
 // fetchClaimed has the claimants show the certificate first, so that nobody else waits for a version that was made up.

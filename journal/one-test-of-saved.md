@@ -24,6 +24,9 @@ Only the last was built.
 - `Head` asked whether the controller was fresh, and then took its version. A pause between the two could pair a fresh tag with an unsaved version. It now asks before and after, and a controller
   that stops voting turns stale before it shows more. Both were found by reading, and neither has a test.
 
+- The first build broke an older case. A forced replacement of a controller, with two others down, leaves nobody fresh, so `apply` never ended, though all five voters had the change. A version now also passes once a quorum show it,
+  since a stale controller shows only what its own disk has. `Client.IsSaved` asks the members who certified it, the removed one too.
+
 ## The cost
 
 A receipt waits for at least one more round trip, to the fifth nearest controller. A busy writer polls all seven up to once for each call, which is 100 times a second. The delay was not timed, as the machine was busy.

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/cairn-sdn/cairn/internal/net/remote"
+	"github.com/cairn-sdn/cairn/internal/net/web"
 	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/signed/token"
 	"github.com/cairn-sdn/cairn/proto/pb/pbconnect"
@@ -31,6 +32,8 @@ type access struct {
 	mu     sync.Mutex
 	grants map[string]token.Grant
 }
+
+var errUnlisted = errors.New("the plan does not list the token's key as a reader's")
 
 type ownerKey struct{}
 
@@ -71,14 +74,14 @@ func (a *access) guard(next http.Handler) http.Handler {
 		_, password, _ := r.BasicAuth()
 		bearer, _ := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
 		text := cmp.Or(r.Header.Get(remote.TokenHeader), password, bearer)
-		err := a.check(text)
+		grant, err := a.check(text)
 		if err == nil && r.URL.Path == pbconnect.MirrorServiceWatchProcedure { // No other call outlasts its token for long.
 			ctx, end := context.WithCancel(r.Context())
 			defer end()
 			go func() {
 				defer end()
-				for good := true; good && elapsed.Pause(ctx, time.Second); {
-					good = a.check(text) == nil
+				for lapsed := error(nil); lapsed == nil && elapsed.Pause(ctx, time.Second); {
+					_, lapsed = a.check(text)
 				}
 			}()
 			r = r.WithContext(ctx)
@@ -89,26 +92,34 @@ func (a *access) guard(next http.Handler) http.Handler {
 			_ = connect.NewErrorWriter().Write(w, r, connect.NewError(connect.CodeUnauthenticated, err)) // It fails only if the caller has gone.
 			return
 		}
+		if err == nil {
+			w = web.Rechecking(w, r, func() error {
+				if a.ring.Plan().MayRead(grant.Reader) {
+					return nil
+				}
+				return connect.NewError(connect.CodeUnauthenticated, errUnlisted)
+			})
+		}
 		next.ServeHTTP(w, r)
 	})
 }
 
-func (a *access) check(text string) error {
+func (a *access) check(text string) (token.Grant, error) {
 	a.mu.Lock()
 	grant, known := a.grants[text]
 	a.mu.Unlock()
 	if text == "" {
-		return errors.New("this mirror needs a token")
+		return grant, errors.New("this mirror needs a token")
 	} else if !known {
 		var err error
 		if grant, err = token.Verify(a.config.Lineage.Cluster(), text); err != nil {
-			return err
+			return grant, err
 		}
 	}
 	if !a.ring.Plan().MayRead(grant.Reader) {
-		return errors.New("the plan does not list the token's key as a reader's")
+		return grant, errUnlisted
 	} else if time.Now().After(grant.Until) {
-		return fmt.Errorf("by the mirror's clock the token ran out at %s", grant.Until.UTC().Format(time.RFC3339))
+		return grant, fmt.Errorf("by the mirror's clock the token ran out at %s", grant.Until.UTC().Format(time.RFC3339))
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -116,5 +127,5 @@ func (a *access) check(text string) error {
 		clear(a.grants)
 	}
 	a.grants[text] = grant
-	return nil
+	return grant, nil
 }

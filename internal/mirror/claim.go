@@ -1,14 +1,9 @@
 package mirror
 
 import (
-	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,8 +16,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/query/backfill"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
-	"github.com/cairn-sdn/cairn/internal/signed/ident"
-	"github.com/cairn-sdn/cairn/internal/storage/vfs"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -68,21 +61,6 @@ func (m *Mirror) claim(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// archiveNumber names the archive in a folder. It is made from the folder's place, so that a new archive there takes over from one
-// that is lost, and then stored, so that the archive can move.
-func archiveNumber(dir string) (uint64, error) {
-	path := filepath.Join(dir, "name")
-	name, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		host, hostErr := os.Hostname()
-		place, placeErr := filepath.Abs(dir)
-		name = fmt.Appendf(nil, "%s:%s\n", host, place)
-		err = cmp.Or(hostErr, placeErr, vfs.WriteBytes(vfs.OS{}, path, name))
-	}
-	hash := ident.Sum(name)
-	return binary.BigEndian.Uint64(hash[:]) | 1, err
 }
 
 // exchange calls a controller again and again, until it fails to answer.

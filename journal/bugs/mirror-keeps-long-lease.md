@@ -10,6 +10,6 @@ It showed in 4 of 4 runs. In 3 of 3 controls, whose longer latency was 600 ms, t
 **Cause.** `Follower.judge` (`internal/query/follow/fresh.go`) only ever moves the ring's `FreshUntil` forward, and `source.note` keeps each lease until it runs out. So a lease of the old promise outlives the change, by up to a minute.
 By the code, a `client.Copy` and both kinds of watch do the same. So does a mirror or a controller that was cut off just before the change, and no change at the follower can help there.
 
-**A fix to try.** Cut the leases, and `FreshUntil`, to the new promise when a version with a shorter one is shown. For those that are cut off, let the shorter promise hold for reads only once the longer one has run out, and have `plan apply` wait for that.
+**Fix.** A lease remembers the promise that it was given under, and a shorter one takes the difference off it. For servers that missed the change, `plan apply` waits out that difference before it ends, which may take a minute.
 
-**Test.** `lab/cases/core/mirror-keeps-long-lease`.
+**Test.** `TestAShorterPromiseCutsACopysLease` in client, `TestApplyWaitsOutTheLongerPromise` in internal/cli/operate, and the case `lab/cases/core/mirror-keeps-long-lease`.

@@ -30,3 +30,5 @@ leader dates them, and are now dated as they come. `TestOneMilestoneStandsInForA
 It is now charged its thread's CPU time, which costs two system calls for each turn of up to 16 questions, and only while commits are pressed. `TestAReadIsNotChargedForItsWaitForACore` in internal/query/api shows it.
 
 Searches are still slower for a while [after a site is marked absent](silent-site-fails-reads.md). That failed reads only where a controller had under half a core.
+
+**Still open.** `TestSmallReadsKeepTheirDeadlinesWhileCommitsArePressed` in internal/query/api asks for 0.9 of the reads' core. None of 5,000 fails in a calm, and 737 do while commits are pressed.

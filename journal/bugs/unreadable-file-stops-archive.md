@@ -11,4 +11,6 @@ It showed in 2 of 2 runs, and 2 of 2 controls passed. The case is `admitted/unre
 
 **Cause.** `unlessDamaged` in `internal/mirror/archive/past.go` forgives only a wrong checksum, so `replay` and `Open` fail. By the code, such a file before the newest view makes `held` in `gaps.go` fail instead: then no gap is filled and no claim is sent. `Scrub` only logs the error.
 
-**Test.** `lab/cases/admitted/unreadable-file-stops-archive`.
+**Fix.** For the archive, a read that fails with EIO gives zeros. No checksum passes those, so logs and views alike take the one path for damage.
+
+**Test.** `TestAnUnreadableFileIsDamageLikeAnyOther` in internal/mirror/archive, and the case `lab/cases/admitted/unreadable-file-stops-archive`.

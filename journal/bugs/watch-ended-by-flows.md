@@ -11,6 +11,7 @@
 **Test.** `TestAHugeVersionEndsNoWatchThatKeepsUpOrWantsNoFlows` in internal/query/follow.
 
 **Cost.** The two feeds share their differences, but the one without flows reaches further back, so a mirror may keep up to 128 MiB more by the feed's
-own estimate. That was not measured. Two huge versions in a row can still end a watch of flows that has not taken the first.
+own estimate. That was not measured. Two huge versions in a row still ended a watch of flows that had not taken the first. Each is now lent its own room, as
+`TestHugeVersionsInARowEndNoWatchOfFlows` shows, so a feed may hold all the huge versions of 5 s.
 
 **What did not work.** Sparing only the newest version does not work: the next one comes 5 ms later.

@@ -19,7 +19,7 @@ const (
 	settling    rule = "in the end every update is certified, and the view is the true network"
 	freshness   rule = "a fresh read holds all that was saved 515 ms before it began"
 	linearity   rule = "a linearizable read holds all that was saved before it began"
-	monotony    rule = "a client never goes back, and gets the versions that it names"
+	monotony    rule = "a client never goes back without a stale tag, and gets the versions that it names"
 	refusal     rule = "with no quorum nothing new is saved, and reads are stale"
 	routing     rule = "a route is the cheapest that meets the policy at its version"
 	forwarding  rule = "installed rules never loop, or deliver round a firewall"
@@ -210,7 +210,7 @@ func (v *verdict) judgeRecency() {
 		if due := v.confirmed.by(a.Began); a.Linearizable {
 			v.expect(linearity, a.Version >= due && !a.Stale, "%v is stale, or lacks version %d", a, due)
 		}
-		before, mayLag := given[a.Client].by(a.Began), a.From != "" || a.Stale && (a.At != 0 || a.Kind == "watch" || a.Kind == "copy")
+		before, mayLag := given[a.Client].by(a.Began), a.From != "" || a.Stale
 		v.expect(monotony, a.Version >= before || mayLag, "%v follows version %d", a, before)
 		v.expect(monotony, a.Version >= a.AtLeast && a.Version == cmp.Or(a.At, a.Version), "%v named %d", a, a.At+a.AtLeast)
 	}

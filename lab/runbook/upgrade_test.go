@@ -18,7 +18,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/lab/drill/child"
 	"github.com/cairn-sdn/cairn/lab/drill/wan"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/rig"
 )
@@ -113,14 +112,7 @@ func TestUpgradeFromAnEarlierRelease(t *testing.T) {
 		u.wantSameRows("before/"+table, "after/"+table)
 	}
 	u.await("cairnctl history a 1 --mirror "+u.mirror, "[ab] signed, in boot 1,")
-	if sameProtocol {
-		u.await("cairnctl accusations", "c2 .*forged report")
-		t.Run("the conviction is pardoned", func(t *testing.T) {
-			known.Wrong(t, "pardon-not-shown", regexp.MustCompile("pardoned|CONVICTED").FindString(u.run("cairnctl accusations")), "pardoned", "CONVICTED")
-		})
-	} else {
-		u.await("cairnctl accusations", "c2 +pardoned .*forged report")
-	}
+	u.await("cairnctl accusations", "c2 +pardoned .*forged report")
 	u.run("cairnctl verify proofs/c2-1.json --trust trust")
 	u.run("cairnctl inspect founders")
 	u.stop("c3")

@@ -32,6 +32,7 @@ type Cluster interface {
 	Plan(context.Context, ...client.ReadOption) (*plan.Plan, client.AsOf, error)
 	PlanHead(context.Context, ...client.ReadOption) (*plan.Head, client.AsOf, error)
 	HeadAt(ctx context.Context, version uint64) (*plan.Head, error)
+	IsSaved(ctx context.Context, version uint64) bool
 	SubmitChange(context.Context, []byte) error
 	Membership() client.Membership
 }
@@ -92,8 +93,7 @@ func (a *attempt) step(ctx context.Context) (asOf client.AsOf, done bool, err er
 	case tip.Serial < follows.Serial:
 		// A fresh version can still be a moment older than the change that was applied just before.
 		return asOf, !a.sent && !asOf.Stale && time.Since(a.began) > resendInterval, errors.New("the change follows another, which must be applied first")
-	case tip != follows && asOf.Stale:
-		// Only a fresh version is known to be saved.
+	case tip != follows && asOf.Stale && !a.cluster.IsSaved(ctx, asOf.Version):
 		return asOf, false, fmt.Errorf("the plan has changed by version %d, but no quorum in reach vouches for that version", asOf.Version)
 	case tip != follows:
 		err := a.fate(ctx, tip, asOf.Version)

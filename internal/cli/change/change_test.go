@@ -84,6 +84,8 @@ func (c *cluster) HeadAt(_ context.Context, version uint64) (*plan.Head, error) 
 	return c.past[version-1].Head(), nil
 }
 
+func (c *cluster) IsSaved(context.Context, uint64) bool { return !time.Now().Before(c.staleUntil) }
+
 func (c *cluster) SubmitChange(_ context.Context, body []byte) error {
 	c.submitted++
 	c.submit(body)

@@ -122,6 +122,8 @@ func (c *cluster) Network(ctx context.Context, _ ...client.ReadOption) (network 
 	return network, asOf, err
 }
 
+func (*cluster) IsSaved(context.Context, uint64) bool { return false }
+
 func (c *cluster) SubmitChange(_ context.Context, body []byte) (err error) {
 	if overtake := c.overtake; overtake != nil {
 		c.overtake = nil

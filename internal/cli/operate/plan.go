@@ -12,6 +12,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/cli/change"
+	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/query/lookup"
 	"github.com/cairn-sdn/cairn/internal/rescue/signlog"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
@@ -282,8 +283,22 @@ says whether the switches have reported that it is in force.`,
 			cluster.certified(cmd, p)
 			o := outcomeOf(p, asOf)
 			o.Enforcement = awaitEnforcement(ctx, cluster, p.Base, p.Next)
-			return show(o)
+			if err := show(o); err != nil {
+				return err
+			}
+			return outlastPromise(cmd, p)
 		})
 	}
 	return cmd
+}
+
+// outlastPromise waits until a shorter promise binds every reader. A server that was cut off before the change goes by the longer one.
+func outlastPromise(cmd *cobra.Command, p *change.Proposal) error {
+	if left := p.Base.Head().Latency - p.Next.Head().Latency; left > 0 {
+		cmd.PrintErrf("Waiting %v, until no server that missed the change can be fresh by the longer promise.\n", left)
+		if !elapsed.Pause(cmd.Context(), left) {
+			return cmd.Context().Err()
+		}
+	}
+	return nil
 }

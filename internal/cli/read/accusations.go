@@ -69,7 +69,9 @@ bad input that each controller says it has refused, which is no proof.`,
 		r := accusationsReport{tagOf(asOf), []accusationReport{}, []offenceReport{}}
 		seen, members := map[string]int{}, c.Controllers(c.ctx)
 		for _, found := range accusations {
-			removed := !slices.ContainsFunc(members, func(m client.Controller) bool { return m.Member == found.Member })
+			removed := !slices.ContainsFunc(members, func(m client.Controller) bool {
+				return m.Member == found.Member || found.Pardoned && m.Name == found.Controller
+			})
 			row := accusationReport{accused: accused{found.Controller, removed}, What: found.What, Time: found.Time.AsTime(), Pardoned: found.Pardoned}
 			if seen[row.Controller]++; *dir != "" {
 				row.File = filepath.Join(*dir, fmt.Sprintf("%s-%d.json", url.PathEscape(row.Controller), seen[row.Controller]))

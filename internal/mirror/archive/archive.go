@@ -67,6 +67,8 @@ type Archive struct {
 
 	survey *survey
 	past   past
+	// calendars has one for each log whose dates have been read.
+	calendars sync.Map
 }
 
 // rootedVersion names a version.
@@ -106,7 +108,7 @@ func Open(disk vfs.FS, dir string, lineage *cert.Lineage, stretch int64) (*Archi
 	if err != nil {
 		return nil, durable.Head{}, fmt.Errorf("the archive in %s: %w", dir, err)
 	}
-	a := &Archive{disk: disk, dir: dir, stretch: stretch, lock: lock, survey: newSurvey(), past: past{rebuilding: semaphore.NewWeighted(1)}}
+	a := &Archive{disk: zeroing{disk}, dir: dir, stretch: stretch, lock: lock, survey: newSurvey(), past: past{rebuilding: semaphore.NewWeighted(1)}}
 	a.end.Archive = a
 	head, err := a.reopen(lineage)
 	if err != nil {

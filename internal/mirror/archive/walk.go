@@ -1,11 +1,10 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"sort"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
@@ -25,30 +24,17 @@ type Stop struct {
 }
 
 // Walk calls visit with the versions from one time up to another, in order. It starts with the last one
-// before them, if the archive holds that. The walk is
-// complete if the archive holds the version right after the last one.
+// before them, if the archive holds that. Versions that a fast clock dated later are passed over, like a gap.
+// The walk is complete if the archive holds the version right after the last one.
 func (a *Archive) Walk(ctx context.Context, l *cert.Lineage, since, until time.Time, visit func(Stop) error) (complete bool, _ error) {
 	files, err := a.flushed()
-	if err != nil {
-		return false, err
+	if err != nil || len(files) == 0 {
+		return false, cmp.Or(err, ErrMissing)
 	}
-	start, in, err := a.versionBefore(files, since.UnixMicro())
-	if err != nil {
-		return false, err
-	}
+	legs, err := a.legs(files, l, period{since.UnixMicro(), until.UnixMicro()})
 	w := walk{lineage: l, until: until.UnixMicro(), visit: visit}
-	if w.head, err = a.headAt(ctx, files[:in+1], start); err == nil && l.GivenUp(w.head.Header) {
-		w.head, err = a.headAt(ctx, files[:in+1], l.LastKept(w.head.Header.Epoch))
-	}
-	if err != nil && !errors.Is(err, ErrMissing) {
-		return false, err
-	}
-	err = w.arrive(w.head)
-	for i := in; i < len(files) && err == nil; i++ {
-		err = a.walkFile(ctx, &w, files[i])
-	}
-	if errors.Is(err, errWalked) {
-		err = nil
+	for i := 0; i < len(legs) && err == nil; i++ {
+		err = a.walkLeg(ctx, &w, files, legs[i])
 	}
 	if err == nil && !w.begun {
 		err = fmt.Errorf("%w from before %s", ErrMissing, until.UTC().Format(time.RFC3339))
@@ -56,53 +42,23 @@ func (a *Archive) Walk(ctx context.Context, l *cert.Lineage, since, until time.T
 	return w.complete, err
 }
 
-// versionBefore returns the last version in a log from before a time, and that log's index. If there is
-// none, it returns the first file's.
-func (a *Archive) versionBefore(files []file, time int64) (version uint64, in int, err error) {
-	if len(files) == 0 {
-		return 0, 0, ErrMissing
+func (a *Archive) walkLeg(ctx context.Context, w *walk, files []file, s leg) error {
+	head, err := a.headAt(ctx, files[:s.in+1], s.start)
+	if err == nil && w.lineage.GivenUp(head.Header) {
+		head, err = a.headAt(ctx, files[:s.in+1], w.lineage.LastKept(head.Header.Epoch))
 	}
-	// Views, and logs that cannot be read, count as the next log that can.
-	before := func(i int) (version uint64, found bool) {
-		for known := false; i < len(files) && !known && err == nil; i++ {
-			if files[i].kind == logKind {
-				err = a.readLog(files[i], func(r logReader) (err error) {
-					version, known, err = r.versionBefore(time)
-					return err
-				})
-			}
-		}
-		return version, version > 0
+	if err != nil && !errors.Is(err, ErrMissing) {
+		return err
 	}
-	in = sort.Search(len(files), func(i int) bool {
-		_, found := before(i)
-		return !found
-	})
-	if in == 0 {
-		return files[0].version, 0, err
+	w.end = s.end
+	err = w.arrive(head)
+	for i := s.in; i < len(files) && err == nil; i++ {
+		err = a.walkFile(ctx, w, files[i])
 	}
-	version, _ = before(in - 1)
-	return version, in - 1, err
-}
-
-// versionBefore returns the log's last version from before a time, or 0. It is not known if no frame can be read.
-func (r logReader) versionBefore(time int64) (version uint64, known bool, failure error) {
-	sort.Search(len(r.frames), func(i int) bool {
-		for _, f := range r.frames[i:] {
-			c, err := r.content(f)
-			if failure = errors.Join(failure, unlessDamaged(err)); len(c.blocks) == 0 {
-				continue
-			}
-			known = true
-			early := slices.DeleteFunc(c.blocks, func(b block) bool { return b.header.Time >= time })
-			if len(early) > 0 {
-				version = max(version, early[len(early)-1].header.Version())
-			}
-			return len(early) == 0
-		}
-		return true
-	})
-	return version, known, failure
+	if errors.Is(err, errWalked) {
+		return nil
+	}
+	return err
 }
 
 // walk is at head, whose View is nil before the first that could be read.
@@ -114,6 +70,10 @@ type walk struct {
 	// shown is the last version visited, and recovery what the last file of a recovery holds.
 	shown    uint64
 	recovery content
+
+	// end is that of the present leg, and passing says that the last version was not visited.
+	end     uint64
+	passing bool
 
 	begun, complete bool
 }
@@ -131,14 +91,20 @@ func (w *walk) arrive(head durable.Head) error {
 }
 
 func (w *walk) show(s Stop) error {
-	switch {
-	case w.lineage.GivenUp(s.Header):
+	switch version := s.Header.Version(); {
+	case w.lineage.GivenUp(s.Header) || w.begun && version <= w.shown:
 		return nil
-	case s.Header.Time >= w.until:
-		w.complete = s.Follows
-		return errWalked
+	case s.Header.Time >= w.until || version > w.end:
+		if !w.passing {
+			w.complete, w.passing = s.Follows, true
+		}
+		if version >= w.end {
+			return errWalked
+		}
+		return nil
 	}
-	w.shown, w.begun = s.Header.Version(), true
+	s.Follows = s.Follows && !w.passing
+	w.shown, w.begun, w.passing, w.complete = s.Header.Version(), true, false, false
 	return w.visit(s)
 }
 

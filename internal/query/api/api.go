@@ -116,13 +116,23 @@ type readerKey struct{}
 
 func readerOf(ctx context.Context) *reader { return ctx.Value(readerKey{}).(*reader) }
 
-// guard admits a request, or refuses it, before its body is read.
+// guard admits a request, or refuses it, before its body is read. So a revoked key loses its open connections' use too.
 func (s *service) guard(next http.Handler) http.Handler {
 	refusals := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		identity, err := s.identify(r)
 		if err != nil {
 			_ = refusals.Write(w, r, connect.NewError(connect.CodePermissionDenied, err))
+			return
+		}
+		admitted := func() error {
+			if s.Anonymous || s.Ring.Plan().MayRead(transport.Key([]byte(identity))) {
+				return nil
+			}
+			return connect.NewError(connect.CodePermissionDenied, errNotReader)
+		}
+		if err := admitted(); err != nil {
+			_ = refusals.Write(w, r, err)
 			return
 		}
 		weight := max(1, weights[r.URL.Path])
@@ -148,11 +158,10 @@ func (s *service) guard(next http.Handler) http.Handler {
 			defer func() { reader.leave(body.parts) }()
 			r.Body = body
 		}
-		next.ServeHTTP(w, r)
+		next.ServeHTTP(web.Rechecking(w, r, admitted), r)
 	})
 }
 
-// identify runs for every request, so a revoked key loses its open connections' use too.
 func (s *service) identify(r *http.Request) (string, error) {
 	if s.Anonymous {
 		host, _, _ := net.SplitHostPort(r.RemoteAddr)
@@ -164,9 +173,6 @@ func (s *service) identify(r *http.Request) (string, error) {
 	key, err := transport.PeerKey(*r.TLS)
 	if err != nil {
 		return "", err
-	}
-	if !s.Ring.Plan().MayRead(key) {
-		return "", errNotReader
 	}
 	return string(key[:]), nil
 }

@@ -18,7 +18,7 @@ import (
 // awaitVersion is how long a request waits for a version that others have already.
 const awaitVersion = time.Second
 
-// Version returns the version with that number, or the newest for 0. It waits so long for one that
+// Version returns the version with that number, or for 0 the newest that no recovery gave up. It waits so long for one that
 // has yet to come. Its errors are fit to give a caller.
 func (c Config) Version(ctx context.Context, number uint64, patience time.Duration) (*versions.Version, error) {
 	if number == 0 {
@@ -26,6 +26,11 @@ func (c Config) Version(ctx context.Context, number uint64, patience time.Durati
 		case v == nil:
 			return nil, connect.NewError(connect.CodeUnavailable, errors.New("this server holds no certified version yet"))
 		case c.Ring.Lineage().GivenUp(v.Header):
+			if kept := c.Ring.Lineage().LastKept(v.Header.Epoch); kept > 0 {
+				if v, err := c.Version(ctx, kept, 0); err == nil {
+					return v, nil
+				}
+			}
 			return nil, connect.NewError(connect.CodeUnavailable, errors.New("a recovery gave up this server's newest version, and it has yet to fetch another"))
 		default:
 			return v, nil

@@ -48,9 +48,14 @@ type feed struct {
 	updates []update // of consecutive versions; the first is only a place to start from
 	size    int
 	changed chan struct{}
-	// spare is the room that the last huge version has been lent, and until when.
-	spare      int
-	spareUntil time.Time
+	// loans are the room that huge versions have been lent, oldest first, and spare is their sum.
+	loans []loan
+	spare int
+}
+
+type loan struct {
+	size  int
+	until time.Time
 }
 
 func newFeed(limit int, flows bool) *feed {
@@ -68,15 +73,15 @@ func (f *feed) add(updates []update) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	now := time.Now()
-	if now.After(f.spareUntil) {
-		f.spare = 0
+	for len(f.loans) > 0 && now.After(f.loans[0].until) {
+		f.spare, f.loans = f.spare-f.loans[0].size, f.loans[1:]
 	}
 	for _, u := range updates {
 		if !f.flows {
 			u.differences = withoutFlows(u.differences)
 		}
 		if u.size() > f.limit/2 {
-			f.spare, f.spareUntil = max(f.spare, u.size()), now.Add(hugeFor)
+			f.spare, f.loans = f.spare+u.size(), append(f.loans, loan{u.size(), now.Add(hugeFor)})
 		}
 		u.until = f.updates[len(f.updates)-1].until
 		f.updates, f.size = append(f.updates, u), f.size+u.size()

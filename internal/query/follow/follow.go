@@ -80,6 +80,8 @@ type Follower struct {
 	target  durable.Head // the highest certificate seen, without its view
 	series  lookup.Series
 	fresh   bool
+	// promised is the promise under which freshness was last judged.
+	promised time.Duration
 	// postponed waits to be shown, and shown is the newest version that has been.
 	postponed []postponedStep
 	shown     uint64

@@ -24,7 +24,12 @@ func (f *Follower) Progress() Progress { return *f.progress.Load() }
 // judge works out whether the follower is fresh, and if not, why.
 func (f *Follower) judge() {
 	roster, sources := f.Ring.Lineage().Roster(), *f.sources.Load()
-	if until := freshUntil(sources, f.shown, roster.F()); f.have.Header.Epoch == roster.Epoch && until.After(f.Ring.FreshUntil()) {
+	promise := f.promise()
+	until := f.Ring.FreshUntil().Add(min(promise-f.promised, 0))
+	if leased := freshUntil(sources, f.shown, roster.F(), promise); f.have.Header.Epoch == roster.Epoch && leased.After(until) {
+		until = leased
+	}
+	if f.promised = promise; !until.Equal(f.Ring.FreshUntil()) {
 		for _, feed := range f.feeds {
 			feed.renew(until)
 		}

@@ -55,6 +55,8 @@ type source struct {
 type lease struct {
 	version uint64
 	until   time.Time
+	// promise is the one that it was given under. A shorter one takes as much off it.
+	promise time.Duration
 }
 
 // offer is a controller's answer to a poll, checked.
@@ -103,7 +105,7 @@ func (s *source) poll(ctx context.Context, lineage *cert.Lineage, known func() *
 	case err != nil:
 		o.lie = fmt.Errorf("its certificate: %w", err)
 	case !reply.Stale:
-		o.lease = lease{claimed.Version(), sent.Add(min(reply.FreshFor.AsDuration(), promise))}
+		o.lease = lease{claimed.Version(), sent.Add(min(reply.FreshFor.AsDuration(), promise)), promise}
 	}
 	return o
 }
@@ -119,12 +121,12 @@ func (s *source) note(now time.Time, o offer) {
 }
 
 // freshUntil returns until when f+1 controllers, and so an honest one, call a version fresh.
-func freshUntil(sources []*source, version uint64, f int) time.Time {
+func freshUntil(sources []*source, version uint64, f int, promise time.Duration) time.Time {
 	ends := make([]time.Time, len(sources))
 	for i, s := range sources {
 		for _, l := range s.leases {
-			if l.version <= version && l.until.After(ends[i]) {
-				ends[i] = l.until
+			if until := l.until.Add(min(promise-l.promise, 0)); l.version <= version && until.After(ends[i]) {
+				ends[i] = until
 			}
 		}
 	}

@@ -90,3 +90,14 @@ func TestALargeVersionComesInPartsAndIsNamedByItsLast(t *testing.T) {
 		t.Errorf("%d differences came", total)
 	}
 }
+
+func TestHugeVersionsInARowEndNoWatchOfFlows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, add := fed(1000)
+		flows := slices.Repeat([]*pb.Difference{aFlow}, 3000)
+		add(flows, flows, flows)
+		if _, err := watchTo(t, f, 4, true); err != nil {
+			t.Error(err)
+		}
+	})
+}

@@ -20,9 +20,12 @@ func Accusations() Lookup[Result[[]*pb.AccusationInfo]] {
 		head := r.Head()
 		for _, c := range fact.ConvictionsOf(nil, fact.MaxPage)(r).Items {
 			member := r.Member(c.Member)
+			// A pardon gives the name to a new member. Under the first rules it changed a nonce.
+			heir := head.Roster.Named(member.Name)
+			pardoned := heir != nil && heir.ID != c.Member || c.Pardon != head.Pardon(c.Member)
 			all.Value = append(all.Value, &pb.AccusationInfo{
 				Controller: member.Name, Member: uint32(c.Member), What: accused{head.Cluster, member}.lie(c.Entry),
-				Time: timestamppb.New(time.UnixMicro(c.Time)), Pardoned: c.Pardon != head.Pardon(c.Member), Proof: c.Entry,
+				Time: timestamppb.New(time.UnixMicro(c.Time)), Pardoned: pardoned, Proof: c.Entry,
 			})
 		}
 		return all

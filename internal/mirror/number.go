@@ -1,0 +1,51 @@
+package mirror
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/storage/vfs"
+)
+
+// archiveNumber names the archive in a folder. It is made from the folder's place, so that a new archive there takes over from one
+// that is lost. It is then stored, so that the folder or its host can be renamed. A copy is another archive, and gets its own:
+// the stored name counts only beside a note of its file's inode and time of change, which no copy keeps.
+func archiveNumber(dir string) (uint64, error) {
+	path := filepath.Join(dir, "name")
+	name, nameErr := os.ReadFile(path)
+	noted, notedErr := os.ReadFile(path + ".inode")
+	if err := cmp.Or(nameErr, notedErr); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return 0, err
+	}
+	if inode, err := inodeOf(path); err != nil || !bytes.Equal(inode, noted) {
+		host, hostErr := os.Hostname()
+		place, placeErr := filepath.Abs(dir)
+		name = fmt.Appendf(nil, "%s:%s\n", host, place)
+		if err := cmp.Or(hostErr, placeErr, vfs.WriteBytes(vfs.OS{}, path, name)); err != nil {
+			return 0, err
+		}
+		if inode, err = inodeOf(path); err == nil {
+			err = vfs.WriteBytes(vfs.OS{}, path+".inode", inode)
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	hash := ident.Sum(name)
+	return binary.BigEndian.Uint64(hash[:]) | 1, nil
+}
+
+func inodeOf(path string) ([]byte, error) {
+	var stat unix.Stat_t
+	err := unix.Stat(path, &stat)
+	return fmt.Appendf(nil, "%d %d\n", stat.Ino, stat.Ctim.Nano()), err
+}

@@ -1,0 +1,30 @@
+package mirror
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cairn-sdn/cairn/lab/kit/must"
+)
+
+func TestACopyOfAnArchiveIsAnotherUnlessItTakesItsPlace(t *testing.T) {
+	root := t.TempDir()
+	first, copied, renamed := filepath.Join(root, "first"), filepath.Join(root, "copied"), filepath.Join(root, "renamed")
+	must.Pass(t, os.Mkdir(first, 0o700))
+	own := must.Get(archiveNumber(first))
+	must.Pass(t, os.CopyFS(copied, os.DirFS(first)))
+	other := must.Get(archiveNumber(copied))
+	if other == own {
+		t.Error("a copy has its original's number")
+	}
+	must.Pass(t, os.Rename(copied, renamed))
+	if must.Get(archiveNumber(renamed)) != other {
+		t.Error("a folder that was renamed has lost its number")
+	}
+	must.Pass(t, os.RemoveAll(first))
+	must.Pass(t, os.CopyFS(first, os.DirFS(renamed)))
+	if must.Get(archiveNumber(first)) != own {
+		t.Error("a copy in a lost archive's place does not take over from it")
+	}
+}
