@@ -1,0 +1,195 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// plantAll spoils a record in one way at a time, and wants the named rule to notice.
+func plantAll(load func() *Record) (status int) {
+	read := func(r *Record, is func(*Read) bool) *Read {
+		half := r.Reads[len(r.Reads)/2:]
+		return half[slices.IndexFunc(half, func(a *Read) bool { return a.Err == "" && is(a) })]
+	}
+	network := func(r *Record) *Read {
+		return read(r, func(a *Read) bool { return a.Kind == "network" && !a.Stale && a.From == "" })
+	}
+	link := func(r *Record, edit func(*LinkV)) {
+		a := network(r)
+		for i, l := range a.Links {
+			if l.Usable {
+				edit(&l)
+				a.Links[i] = l
+			}
+		}
+	}
+	saved := func(r *Record) *Write {
+		return &r.Writes[slices.IndexFunc(r.Writes, func(w Write) bool { return w.Result == 1 })]
+	}
+	// robbed edits the first robbed switch in every answer.
+	robbed := func(r *Record, edit func(*SwitchV)) {
+		for _, a := range r.Reads {
+			if s, has := a.Switches[r.Thefts[0].Switch]; has {
+				edit(&s)
+				a.Switches[r.Thefts[0].Switch] = s
+			}
+		}
+	}
+	memory := func(r *Record, lost bool) {
+		for i := range r.Returns {
+			r.Returns[i].Lost = lost
+		}
+	}
+	result := func(r *Record, from, to int32) {
+		r.Archived[slices.IndexFunc(r.Archived, func(a Archived) bool { return a.Result == from })].Result = to
+	}
+	tenant := func(r *Record) *Walk {
+		return &r.Walks[slices.IndexFunc(r.Walks, func(w Walk) bool { return w.Out.Port != "" })]
+	}
+	base := judge(load())
+	for _, p := range []struct {
+		rule  string
+		spoil func(*Record)
+	}{
+		{"P1 P49", func(r *Record) { network(r).Root[0]++ }},
+		{"P1 one", func(r *Record) { c := slices.Clone(r.Certs[9]); c[200]++; r.Certs = append(r.Certs, c) }},
+		{"P3 P11", func(r *Record) {
+			c := new(pb.Certificate)
+			get(0, c.UnmarshalVT(r.Certs[0]))
+			for _, vote := range c.Votes[2:] {
+				vote.Signature[0]++
+			}
+			r.Certs[0] = get(c.MarshalVT())
+		}},
+		{"P2 ", func(r *Record) { link(r, func(l *LinkV) { l.Cost = 5000 }) }},
+		{"P3 P32", func(r *Record) {
+			a := read(r, func(a *Read) bool { return a.Kind == "flows" })
+			for k := range a.Flows {
+				a.Flows[k] = 1
+			}
+		}},
+		{"P33 P189", func(r *Record) { network(r).Streams[0] = Pos{1, 1} }},
+		{"P72", func(r *Record) { network(r).Switches[0] = SwitchV{Absent: true} }},
+		{"P76", func(r *Record) { r.Steps[0] = append(r.Steps[0], Step{time.Second, 7777}) }},
+		{"P66", func(r *Record) { link(r, func(l *LinkV) { l.Floor = 0 }) }},
+		{"P50", func(r *Record) {
+			a := network(r)
+			a.Began += 5 * time.Second
+			a.Ended += 5 * time.Second
+			r.Receipts[0].At, r.Receipts[0].Version = a.Began-time.Second, a.Version+1
+		}},
+		{"P52", func(r *Record) { read(r, func(a *Read) bool { return a.Linearizable }).Version -= 30 }},
+		{"P54", func(r *Record) { network(r).Version -= 100 }},
+		{"P55", func(r *Record) { network(r).At = 3 }},
+		{"P4 with", func(r *Record) {
+			a := network(r)
+			r.Outages = append(r.Outages, Span{a.Began - time.Second, a.Ended + 1})
+		}},
+		{"P8 ", func(r *Record) {
+			for _, a := range r.Reads {
+				if len(a.Routes) > 0 {
+					a.Routes[0].Cost++
+				}
+			}
+		}},
+		{"P60", func(r *Record) { w := r.Watches[0]; w.Deltas = slices.Delete(w.Deltas, 5, 15) }},
+		{"P61 a", func(r *Record) {
+			for _, w := range r.Watches {
+				for _, d := range w.Deltas[:min(len(w.Deltas), 200)] {
+					clear(d.After.Services)
+				}
+			}
+		}},
+		{"P156", func(r *Record) {
+			for _, d := range r.Diffs {
+				clear(d.After.Links)
+			}
+		}},
+		{"P151", func(r *Record) {
+			for k := range r.Stories[0].Events {
+				if k%2 == 0 {
+					delete(r.Stories[0].Events, k)
+				}
+			}
+		}},
+		{"P33 P137", func(r *Record) { saved(r).Outcome = "failed" }},
+		{"P143", func(r *Record) { saved(r).Began = time.Hour }},
+		{"P138", func(r *Record) {
+			r.Archived[slices.IndexFunc(r.Archived, func(a Archived) bool { return a.Result == 3 })].Result = 1
+		}},
+		{"P147", func(r *Record) { clear(read(r, func(a *Read) bool { return len(a.Services) > 0 }).Services) }},
+		{"P161", func(r *Record) { r.Logged = r.Logged[1:] }},
+		{"P108", func(r *Record) { r.Walks = append(r.Walks, Walk{Path: []int{0, 1}, Delivered: true}) }},
+		{"P13 ", func(r *Record) { r.Blamed = append(r.Blamed, "c99 is convicted") }},
+		{"P141", func(r *Record) { result(r, 4, 1) }},
+		{"P139", func(r *Record) { result(r, 1, 4) }},
+		{"P129", func(r *Record) { tenant(r).Out.VLAN += 7 }},
+		{"P129", func(r *Record) { tenant(r).Out.Port = "t9" }},
+		{"P132", func(r *Record) { // A packet is led through a switch that its service avoids.
+			for _, w := range r.Writes {
+				if s := w.Ops[0].Put; w.Result == 1 && s.Limits.Switches != "" {
+					path := []int{number(s.From), number(strings.Split(s.Limits.Switches, ";")[0]), number(s.To)}
+					r.Walks = append(r.Walks, Walk{At: w.Ended, Path: path, Delivered: true, Prefix: s.entry().prefix, In: s.In, Out: s.Out})
+					return
+				}
+			}
+		}},
+		{"P132", func(r *Record) {
+			c := &r.Carried[slices.IndexFunc(r.Carried, func(c Carried) bool { return c.Walk.Delivered && c.Cost > 1 })]
+			c.Limits.MaxCost = c.Cost - 1
+		}},
+		{"P133", func(r *Record) {
+			c := r.Carried[slices.IndexFunc(r.Carried, func(c Carried) bool { return c.Walk.Delivered && c.Cost > 1 })]
+			o := c
+			c.Name, c.Limits.Partner, o.Name, o.Limits.Partner = "shop/a", "b", "shop/b", "a"
+			r.Carried = append(r.Carried, c, o)
+		}},
+		{"P85", func(r *Record) {
+			for _, a := range r.Reads {
+				if l, has := a.Links[r.Mutes[0].Link]; has {
+					l.Up = true
+					a.Links[r.Mutes[0].Link] = l
+				}
+			}
+		}},
+		{"P3 P32", func(r *Record) { clear(r.Gaps) }}, // Links are down though all their frames came.
+		{"P87 a key", func(r *Record) { robbed(r, func(s *SwitchV) { s.Contested = false }) }},
+		{"P87 only", func(r *Record) { robbed(r, func(s *SwitchV) { s.Contested = s.Contested || s.Gen > r.Thefts[0].Gen }) }},
+		{"P24 P171", func(r *Record) {
+			t := r.Thefts[0]
+			t.Receipts = append(t.Receipts, Report{Pos: Pos{Boot: 1 << 60}})
+		}},
+		{"P228", func(r *Record) {
+			r.Reads[slices.IndexFunc(r.Reads, func(a *Read) bool { return a.Last && len(a.Flows) > 0 })].Loot = []int{r.Thefts[0].Switch}
+		}},
+		{"P39 P154", func(r *Record) { r.Exits[0].Status = 2 }},
+		{"P39 P154", func(r *Record) { r.Exits[0].Text = "context canceled" }},
+		{"P37", func(r *Record) { memory(r, false) }},
+		{"P36", func(r *Record) { memory(r, true) }},
+		{"P35", func(r *Record) { r.Remnants[0].Version -= 20 }},
+	} {
+		r, caught := load(), false
+		if !planted(p.spoil, r) {
+			fmt.Printf("%-9s not planted: the record lacks such an event\n", p.rule)
+			status = 1
+			continue
+		}
+		for rule, breaches := range judge(r).breaches {
+			caught = caught || strings.HasPrefix(rule, p.rule) && len(breaches) > len(base.breaches[rule])
+		}
+		if fmt.Printf("%-9s caught: %v\n", p.rule, caught); !caught {
+			status = 1
+		}
+	}
+	return status
+}
+
+func planted(spoil func(*Record), r *Record) (done bool) {
+	defer func() { done = recover() == nil }()
+	spoil(r)
+	return
+}

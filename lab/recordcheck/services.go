@@ -1,0 +1,222 @@
+package main
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sort"
+	"strings"
+
+	"github.com/cairn-sdn/cairn/agent"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// Tenant is a customer's port and VLAN. The zero value is the whole switch.
+type Tenant struct {
+	Port string
+	VLAN uint32
+}
+
+// Limits is a service's constraints. Its lists are sorted, and joined by ";".
+type Limits struct {
+	Switches, Links, Partner string
+	MaxCost                  uint64
+}
+
+// Carried is what a service's rules did once all was calm.
+type Carried struct {
+	Name string
+	Service
+	Walk Walk
+	Cost uint64
+}
+
+func serviceOf(s *pb.ServiceSpec, revision uint64) Service {
+	if s == nil {
+		return Service{}
+	}
+	return Service{s.Prefix, s.From.Switch, s.To.Switch, revision, Tenant{s.From.Port, s.From.Vlan}, Tenant{s.To.Port, s.To.Vlan}, limitsOf(s.Constraints)}
+}
+
+func limitsOf(c *pb.ServiceConstraints) Limits {
+	list := func(names []string) string {
+		return strings.Join(slices.Compact(slices.Sorted(slices.Values(names))), ";")
+	}
+	return Limits{list(c.GetAvoidSwitches()), list(c.GetAvoidLinks()), c.GetDiverseFrom(), c.GetMaxCost()}
+}
+
+func (l Limits) barsSwitch(i int) bool { return slices.Contains(strings.Split(l.Switches, ";"), sw(i)) }
+func (l Limits) barsLink(i int) bool   { return strings.Contains(l.Links+";", ":"+port(i)+";") }
+
+// adorn gives some puts tenants, a prefix that the applications compete for, or constraints.
+func adorn(rng *rand.Rand, s *pb.ServiceSpec) {
+	const crowded = 3 // The tenants are at few switches, so that they meet.
+	if *tenants {
+		for _, end := range []*pb.ServiceEnd{s.From, s.To} {
+			if rng.IntN(4) == 0 {
+				end.Switch, end.Port, end.Vlan = sw(rng.IntN(crowded)), pick(rng, "t1", "t10"), pick[uint32](rng, 0, 1, 100, 4094)
+			}
+		}
+		if rng.IntN(4) == 0 {
+			s.From.Switch, s.Prefix = sw(rng.IntN(crowded)), pick(rng, "10.3.0.0/16", "10.3.0.0/24", "10.3.1.0/24", "10.3.1.128/25", "10.4.0.0/24")
+		}
+	}
+	if *constraints && rng.IntN(3) == 0 {
+		s.Constraints = &pb.ServiceConstraints{MaxCost: pick[uint64](rng, 0, 0, 800, 2000)}
+		for range rng.IntN(5) {
+			s.Constraints.AvoidSwitches = append(s.Constraints.AvoidSwitches, sw(crowded+rng.IntN(len(rec.LinksAt)-crowded)))
+		}
+		for range rng.IntN(3) {
+			i := pick(rng, rec.LinksAt[number(s.From.Switch)]...)
+			s.Constraints.AvoidLinks = append(s.Constraints.AvoidLinks, sw(rec.Links[i].Ends[rng.IntN(2)])+":"+port(i))
+		}
+	}
+}
+
+// twin makes a put half of a diverse pair, and returns the other half.
+func twin(s *pb.ServiceSpec, name, prefix string) *pb.Operation {
+	s.Constraints = &pb.ServiceConstraints{DiverseFrom: name}
+	return &pb.Operation{Put: &pb.ServiceSpec{Name: name, Prefix: prefix, From: s.From, To: s.To, Constraints: &pb.ServiceConstraints{DiverseFrom: s.Name}}}
+}
+
+func (s Service) entry() entry {
+	return entry{number(s.From), match{prefix: string(agent.PrefixBytes(netip.MustParsePrefix(s.Prefix))), in: s.In}}
+}
+
+// clashes says whether two services cannot both be in the view.
+func (s Service) clashes(o Service, oneOwner bool) bool {
+	if oneOwner {
+		return s.From == o.From && s.In == o.In && s.Prefix == o.Prefix
+	}
+	meet := func(at string, t Tenant) bool {
+		return t.Port != "" && (at == o.From && t == o.In || at == o.To && t == o.Out)
+	}
+	return meet(s.From, s.In) || meet(s.To, s.Out) ||
+		s.From == o.From && (s.In == o.In || s.In.Port == "" || o.In.Port == "") && netip.MustParsePrefix(s.Prefix).Overlaps(netip.MustParsePrefix(o.Prefix))
+}
+
+// ledger has an application's services after each write that was applied.
+type ledger []rung[uint64, map[string]Service]
+
+// during returns the last state before a version, and each one within it.
+func (l ledger) during(version uint64) ledger {
+	from := sort.Search(len(l), func(i int) bool { return l[i].key >= version })
+	return l[max(from-1, 0):sort.Search(len(l), func(i int) bool { return l[i].key > version })]
+}
+
+// claim is a write's puts that changed something, and whether its owner's own services were in their way.
+type claim struct {
+	Archived
+	puts []Service
+	own  bool
+}
+
+// conflicts does not know the order of two applications' writes within a version, and allows any.
+func (v *verdict) conflicts(claims []claim, ledgers map[string]ledger) {
+	for _, c := range claims {
+		possible, sure := c.own, c.own
+		for owner, l := range ledgers {
+			always := owner != c.App
+			for _, state := range l.during(c.Version) {
+				clash := false
+				for _, o := range state.value {
+					clash = clash || owner != c.App && slices.ContainsFunc(c.puts, func(s Service) bool { return s.clashes(o, false) })
+				}
+				possible, always = possible || clash, always && clash
+			}
+			sure = sure || always
+		}
+		switch c.Result {
+		case 1:
+			v.expect("P141 no put takes another service's traffic or tenant", !sure, "%+v is applied", c.Archived)
+		case 4:
+			v.expect("P139 a conflict has a rival", possible, "%+v is refused", c.Archived)
+		}
+	}
+}
+
+func (l Limits) allow(w Walk) bool {
+	return !slices.ContainsFunc(w.Path, l.barsSwitch) && !slices.ContainsFunc(w.Links, l.barsLink)
+}
+
+// packets holds each delivered packet against the puts that may have been applied by then.
+func (v *verdict) packets() {
+	puts := map[entry][]rung[moment, Service]{}
+	for _, w := range v.Writes {
+		for _, o := range w.Ops {
+			if !o.Remove && (w.Result == 1 || w.Outcome == "unconfirmed") {
+				puts[o.Put.entry()] = append(puts[o.Put.entry()], rung[moment, Service]{w.Began, o.Put})
+			}
+		}
+	}
+	for _, w := range v.Walks {
+		if !w.Delivered || !strings.HasPrefix(w.Prefix, "\x0a") { // The operators' prefixes are outside 10/8.
+			continue
+		}
+		arrived, allowed := false, false
+		for _, put := range puts[entry{w.Path[0], match{prefix: w.Prefix, in: w.In}}] {
+			if s := put.value; put.key <= w.At && number(s.To) == w.Path[len(w.Path)-1] && s.Out == w.Out {
+				arrived, allowed = true, allowed || s.Limits.allow(w)
+			}
+		}
+		v.expect("P129 a packet leaves by its own service's switch, port and VLAN", arrived, "%+v", w)
+		v.expect("P132 a path keeps to its constraints", allowed || !arrived, "%+v", w)
+	}
+	for _, c := range v.Carried {
+		if !c.Walk.Delivered {
+			continue
+		}
+		v.expect("P132 a path keeps to its constraints", c.Limits.allow(c.Walk) && (c.Limits.MaxCost == 0 || c.Cost <= c.Limits.MaxCost), "in the end %+v", c)
+		for _, o := range v.Carried {
+			if c.pairs(o) && o.Walk.Delivered {
+				ends := func(s Service, at int) bool { return s.From == sw(at) || s.To == sw(at) }
+				shared := slices.ContainsFunc(c.Walk.Links, func(i int) bool { return slices.Contains(o.Walk.Links, i) }) ||
+					slices.ContainsFunc(c.Walk.Path, func(at int) bool {
+						return slices.Contains(o.Walk.Path, at) && (!ends(c.Service, at) || !ends(o.Service, at))
+					})
+				v.expect("P133 a diverse pair shares nothing", !shared, "in the end %+v and %+v", c, o)
+			}
+		}
+	}
+}
+
+func (c Carried) pairs(o Carried) bool {
+	owner, name, _ := strings.Cut(c.Name, "/")
+	return o.Name == owner+"/"+c.Limits.Partner && o.Limits.Partner == name
+}
+
+// carried follows a packet of each service, and records that. It fails while the rules differ from what the network calls for.
+func carried(network *Read, lists []*Read) (err error) {
+	mu.Lock()
+	defer mu.Unlock()
+	rec.Carried = nil
+	for _, list := range lists {
+		for name, s := range list.Services {
+			from, to := number(s.From), number(s.To)
+			c := Carried{Name: name, Service: s, Walk: follow(s.entry())}
+			for _, i := range c.Walk.Links {
+				c.Cost += uint64(network.Links[i].Cost)
+			}
+			rec.Carried = append(rec.Carried, c)
+			w, roles := c.Walk, network.roles(from, to)
+			for _, at := range w.Filters {
+				for len(roles) > 0 && network.Switches[at].Role == roles[0] {
+					roles = roles[1:]
+				}
+			}
+			least, found := rec.cheapest(network.State, from, to, s.Limits)
+			if found = found && (s.Limits.MaxCost == 0 || least <= s.Limits.MaxCost); s.Limits.Partner != "" && !w.Delivered {
+				continue // There may be no pair of paths.
+			}
+			if found != w.Delivered || found && (w.Path[len(w.Path)-1] != to || w.Out != s.Out || len(roles) > 0) {
+				err = fmt.Errorf("the rules of %s, which is %+v under %v, give %+v; a route exists: %v, at the cost %d", name, s, network.roles(from, to), w, found, least)
+			}
+		}
+	}
+	v := &verdict{Record: &Record{Carried: rec.Carried}, checks: map[string]int{}, breaches: map[string][]string{}}
+	if v.packets(); len(v.breaches) > 0 {
+		return fmt.Errorf("%v", v.breaches)
+	}
+	return err
+}
