@@ -44,6 +44,15 @@ I had guessed that the shorter belief was the cause. It was mostly the probes.
 
 **A push does show that a controller can write.** When pushes stopped counting for that too, a booting switch left the first home that had turned fresh. Two tests of the peak then missed their limits, by 1 and 15 ms, though their spread over 16 seeds was as before. With that put right, their transcripts were the same as before, byte for byte.
 
+**Liars kept a switch from the stream that it had found,** in 2 of 1,000 seeds. A controller whose stream answers in an overdue wait is now the carrier, and a switch that needs streams does not believe f homes.
+
+## The result
+
+`go test ./lab/sim -run SomeWayWorks -line-seed 70000 -line-seeds 1000` gives one of six switches one or two faults of its line, reorders frames, and may restart its agent. On those fresh seeds every link-down was saved within 9.0 s, and the median was 45 ms.
+The switch has at most 100 new flows under way there. [A whole table on a slow line](bugs/table-holds-link-on-slow-line.md) still holds a link-down for longer.
+
+On real processes, once each and with no neighbour, 100 flows were saved after 2.0 s with UDP barred, after 4.2 s with large datagrams lost on the way up, and after 3.7 s on the way down. A restart then took about 10 s.
+
 ## The cost
 
 - An agent may hold a socket for each controller, and one more for each that it seeks.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/state/receipt"
+	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -18,6 +19,22 @@ var (
 var feignsOverload = doorman{
 	hears: func(m *pb.SwitchMessage) { m.Reports, m.Queries, m.Relayed = nil, nil, nil },
 	tells: func(m *pb.HomeMessage) { m.RetryAfterMs, m.Credit = 6000, receipt.RestingCredit },
+}
+
+var dropsPolls = doorman{hears: func(m *pb.SwitchMessage) { m.Relayed = nil }}
+
+// darken has only one end of a link lose its light, and returns how long the view takes to show that.
+func (s scene) darken(p *port, despite string, limit time.Duration) time.Duration {
+	s.t.Helper()
+	sw, cutAt := p.owner, s.Now()
+	p.Light = false
+	sw.agent.machine.SetPort(s.clock(), p.Port, sw.newTag())
+	sw.agent.flush()
+	s.await("the link is down, with "+despite, limit, func() bool {
+		said := s.Oracle.Top.View.Port(sw.ID, p.Name)
+		return !said.SaysUp()
+	})
+	return s.Now() - cutAt
 }
 
 // spoil gives a switch a line with one or two faults, and names them. Its neighbours' lines stay sound.
@@ -53,7 +70,7 @@ func (s scene) spoil(sw *Switch) (names []string) {
 	if !l.Up.Cut && !l.Down.Cut && s.Rand.IntN(2) == 0 {
 		names = append(names, "no relays")
 		for _, n := range where(s.Nodes, func(n *Node) bool { return !n.Faulty }) {
-			n.Doorman = doorman{hears: func(m *pb.SwitchMessage) { m.Relayed = nil }}
+			n.Doorman = dropsPolls
 		}
 	}
 	return names
@@ -61,7 +78,11 @@ func (s scene) spoil(sw *Switch) (names []string) {
 
 func TestALinkDownIsSavedWheneverSomeWayWorks(t *testing.T) {
 	t.Parallel()
-	for seed := *lineSeed; seed < *lineSeed+*lineSeeds; seed++ {
+	seeds := []uint64{50391, 50831} // Liars kept these from a stream that worked.
+	for i := range *lineSeeds {
+		seeds = append(seeds, *lineSeed+i)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s := deploy(t, seed, Reference, 6)
@@ -79,20 +100,25 @@ func TestALinkDownIsSavedWheneverSomeWayWorks(t *testing.T) {
 				sw.ReportFlows(0, 100)
 			}
 			s.run(s.Within(time.Second))
-			// Only this end sees the dark.
-			p, cutAt := sw.ports[0], s.Now()
-			p.Light = false
-			sw.agent.machine.SetPort(s.clock(), p.Port, sw.newTag())
-			sw.agent.flush()
-			s.await(fmt.Sprintf("the link is down, with %q", faults), 10*time.Second, func() bool {
-				said := s.Oracle.Top.View.Port(sw.ID, p.Name)
-				return !said.SaysUp()
-			})
-			t.Logf("%d ms with %q", (s.Now()-cutAt)/ms, faults)
+			p := sw.ports[0]
+			t.Logf("%d ms with %q", s.darken(p, fmt.Sprintf("%q", faults), 10*time.Second)/ms, faults)
 			p.peer.Light = false
 			p.peer.owner.agent.machine.SetPort(s.clock(), p.peer.Port, 0)
 			p.peer.owner.agent.flush()
 			s.converge(time.Minute)
 		})
 	}
+}
+
+func TestALinkDownIsSavedWhileATableCrossesANarrowLine(t *testing.T) {
+	t.Parallel()
+	s := deploy(t, 1, Reference, 6)
+	sw := s.Switches[0]
+	s.Network.Access.Lines = map[*Switch]*Line{sw: {Up: Direction{Rate: 24_000}, Down: Direction{Rate: 24_000}}}
+	for _, n := range s.Nodes {
+		n.Doorman = dropsPolls
+	}
+	sw.ReportFlows(0, 20_000)
+	s.run(3 * time.Second)
+	known.Bug(t, "table-holds-link-on-slow-line", "its wait beyond 10 s", s.darken(sw.ports[0], "a table", 2*time.Minute)-10*time.Second, 15*time.Second)
 }

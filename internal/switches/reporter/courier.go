@@ -209,10 +209,10 @@ func (c *courier) order(now time.Time) []uint32 {
 func (k *contact) quiet(now time.Time) bool { return now.Before(k.quietUntil) }
 
 // believes reports whether enough controllers say something. One more than may lie are enough. One fewer are for a short while,
-// since a home may be down, unless they have lately duped the switch.
+// since a home may be down, unless they have lately duped the switch, or its own datagrams fail.
 func (c *courier) believes(now time.Time, says func(*contact) bool) bool {
 	count := c.count(says)
-	return count >= c.homes || count >= max(c.homes-1, 1) && now.Sub(c.since) < believeFor && now.Sub(c.dupedAt) > distrustFor
+	return count >= c.homes || count >= max(c.homes-1, 1) && now.Sub(c.since) < believeFor && now.Sub(c.dupedAt) > distrustFor && !c.needsStreams()
 }
 
 func (c *courier) overloaded(now time.Time) bool {

@@ -70,6 +70,11 @@ func (c *cure) due(now time.Time, random *rand.Rand) bool {
 	return lasted
 }
 
+// needsStreams reports whether datagrams are known to fail on some way.
+func (c *courier) needsStreams() bool {
+	return slices.ContainsFunc(c.all, func(k contact) bool { return k.reach == streamed })
+}
+
 // mayBeSlow reports whether a wait is still as short as a burst makes them. Cures would then feed its cause.
 func (c *courier) mayBeSlow(now time.Time) bool {
 	return c.waits() && !c.alone() && now.Sub(c.since) < believeFor
@@ -99,7 +104,7 @@ func (m *Machine) soundOne(k *contact) {
 // Each has its turn.
 func (m *Machine) tryStreams() {
 	c := &m.courier
-	suspect := !c.reachesHonest() || slices.ContainsFunc(c.all, func(k contact) bool { return k.reach == streamed })
+	suspect := !c.reachesHonest() || c.needsStreams()
 	var chosen []ident.Member
 	for _, ring := range [][]contact{c.all[:c.homes], c.all[c.homes:]} {
 		for step := range ring {
@@ -119,14 +124,16 @@ func (m *Machine) tryStreams() {
 
 // judge takes the echo of a probe.
 func (m *Machine) judge(k *contact, kind probeKind) {
-	was := k.reach
+	c, was := &m.courier, k.reach
 	switch {
 	case kind == fullProbe:
 		if k.reach, k.sounded, k.lostFull, k.wideAt = answering, false, 0, m.now; was == streamed {
 			m.to(k.id, false, 0) // The controller is to push by datagrams again.
 		}
 	case kind == streamProbe && !k.inReach():
-		k.reach, k.unanswered = streamed, 0
+		if k.reach, k.unanswered = streamed, 0; c.overdue() {
+			c.setCarrier(m.now, k.id)
+		}
 		m.Reached(m.now, k.id)
 	case kind == plainProbe && k.sounded && was != streamed:
 		if k.sounded, k.lostFull = false, k.lostFull+1; k.lostFull < narrowAfter {
