@@ -10,10 +10,10 @@ import (
 
 func TestADrainThatHasRunOutStopsNoPath(t *testing.T) {
 	w := wired(t, "w-m:1 m-e:1")
-	w.Commit(w.Change(&pb.PlanEdit{Drains: []*pb.PlanDrain{w.drainOf("m", "e")}}))
+	w.Commit(w.Change(&pb.PlanEdit{Drains: []*pb.PlanDrain{w.drainOf("w", "m")}}))
 	w.Pass(time.Hour)
 	w.settle()
-	w.cut(w.linkAt("m", "e"))
+	w.cut(w.linkAt("w", "m"))
 	w.settle()
 	w.want("w m e", trace.Delivered)
 }
