@@ -12,6 +12,6 @@ It is a race, and showed in 4 of 7 runs of 12 to 39 changes each. Where no chang
 **Cause.** The order of events is from the flow monitor, and the rest was read in the code. An operators' service keeps its number when its prefix changes, so the old first rule counts as its own again as soon as the change is undone.
 `queue.pop` in `agent/ovs/queue.go` sends the new drop ahead of the swap, so the view comes to hold both rules. The bridge then removes the old one. If the change is undone before that is reported, `work.retire` in `internal/controller/forwarding/withdraw.go` finds the service `entered` by the rule that has gone, and removes the other with no heir. A removal names no rule that must stand, and waits for no acknowledgement.
 
-**Test.** The case `ovs/undone-prefix-loses-both-rules`. It is not fixed.
+**Fix.** The removal of a service's old first rule now carries its own drop along, whatever the view shows. [Bars](../guards.md) had the same race, so the removal of one carries the circuit's others.
 
-**Test.** `lab/cases/ovs/undone-prefix-loses-both-rules`.
+**Test.** `TestAChangeOfPrefixThatIsUndoneLeavesARuleAndABar` in internal/controller/forwarding, and the case `ovs/undone-prefix-loses-both-rules`.

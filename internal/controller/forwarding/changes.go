@@ -45,6 +45,8 @@ type orders struct {
 	// ahead goes before any step that is not urgent, and guarded says that it has been worked out.
 	ahead   []step
 	guarded bool
+	// kept goes wherever ahead does, and is set whatever the switch has.
+	kept []step
 }
 
 // changes gathers a round's result.
@@ -120,10 +122,12 @@ func (c *changes) decide(r Round) map[ident.Switch]*pb.RuleChange {
 		forced := page(o.steps[urgent], r.Tick+uint64(sw)) // Any one hop stops a path, so they start at different pages.
 		others := o.others(r.Tick)
 		if len(o.ahead) > 0 {
-			others = append(o.ahead, others...)[:min(len(o.ahead)+len(others), maxFlows)]
+			others = append(o.ahead, others...)[:min(len(o.ahead)+len(others), maxFlows-len(o.kept))]
 		}
-		if len(forced) > 0 && (r.Tick%shareEvery != 0 || len(forced)+len(others) > maxFlows) {
+		if len(forced) > 0 && (r.Tick%shareEvery != 0 || len(forced)+len(others)+len(o.kept) > maxFlows) {
 			others = nil
+		} else {
+			forced = slices.Concat(forced, o.kept)
 		}
 		if c.index.restored(sw) || len(forced)+len(others) == 0 && o.barrier == 0 {
 			continue

@@ -133,6 +133,7 @@ func (w *work) guardAt(sw ident.Switch, entering, filtered []*service) (settled 
 		return true
 	}
 	slices.SortFunc(wanted, compareGuards)
+	wanted = slices.Compact(wanted)
 	var again set[uint32] // Bars have the number 0.
 	again.put(0, slices.ContainsFunc(entering, func(s *service) bool { return s.In.Port == "" && !s.entered() }))
 	for _, s := range filtered {
@@ -140,7 +141,7 @@ func (w *work) guardAt(sw ident.Switch, entering, filtered []*service) (settled 
 	}
 	var steps, repeats []step
 	unwanted := maps.Clone(h.guards)
-	for _, g := range slices.Compact(wanted) {
+	for _, g := range wanted {
 		switch held, has := h.guards[g.GuardMatch]; {
 		case len(steps) == maxFlows:
 		case !has:
@@ -153,12 +154,19 @@ func (w *work) guardAt(sw ident.Switch, entering, filtered []*service) (settled 
 		delete(unwanted, g.GuardMatch)
 	}
 	settled = len(steps)+len(unwanted) == 0
+	var unbarred set[rule.Attachment]
 	if len(steps) < maxFlows {
 		for _, g := range slices.SortedFunc(maps.Values(unwanted), func(a, b heldGuard) int { return compareGuards(a.Guard, b.Guard) }) {
 			_, superseded := slices.BinarySearchFunc(wanted, g.Service, func(o rule.Guard, id uint32) int { return cmp.Compare(o.Service, id) })
 			if g.Service == 0 || superseded || w.now-g.date > window { // A pass's rule may have yet to be reported.
 				steps = append(steps, step{flow: g.Flow(), remove: true})
+				unbarred.put(g.From, g.Service == 0)
 			}
+		}
+	}
+	for _, g := range wanted { // If a change has been undone, the removal of a circuit's other bars may be on its way.
+		if _, has := h.guards[g.GuardMatch]; has && unbarred.has(g.From) && len(w.out.of(sw).kept) < maxFlows/4 {
+			w.out.of(sw).kept = append(w.out.of(sw).kept, step{flow: g.Flow()})
 		}
 	}
 	if steps = append(steps, repeats...); len(steps) > 0 {

@@ -202,3 +202,28 @@ func TestAnAgentThatKnowsNoGuardsIsSentNone(t *testing.T) {
 		t.Errorf("the guards are %v, and the services %+v", w.guards("w"), w.deriver.Summary())
 	}
 }
+
+// The switch has reported the new flows, and not yet that the old ones have gone.
+func TestAChangeOfPrefixThatIsUndoneLeavesARuleAndABar(t *testing.T) {
+	w := wired(t, "w-e:1")
+	red := func(bits int) *pb.PlanService {
+		return within(w.circuit("red", "w", tenants[1], "e", tenants[2]), netip.PrefixFrom(prefix.Addr(), bits))
+	}
+	w.put(red(24))
+	w.settle()
+	w.put(red(25))
+	d := w.devices[w.id("w")]
+	for round := range 4 {
+		if round == 2 {
+			w.put(red(24))
+		}
+		if change := w.decide()[w.id("w")]; change != nil {
+			d.install(change)
+		}
+		d.unreported = slices.DeleteFunc(d.unreported, func(o *pb.Observation) bool { return o.GetFlowDelete() != nil })
+		w.report(int(w.id("w")))
+		if _, way := w.sendFrom("w", tenants[1], prefix.Addr()); way.Steps[0].Flow().Match.InPort == "" || len(w.guards("w")) == 0 {
+			t.Fatalf("in round %d the packet meets %v, and the bars are %v", round, way.Steps[0].Flow(), w.guards("w"))
+		}
+	}
+}

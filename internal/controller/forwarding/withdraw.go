@@ -101,6 +101,9 @@ func (w *work) retire(id uint32, in *ingress) {
 	})
 	switch {
 	case len(heirs) == 0:
+		if s := w.services[id]; s.planned && s.drops() && s.From == in.sw {
+			w.out.drop(id, s.entrance()) // If a change has been undone, the removal of that one may be on its way.
+		}
 		w.out.remove(urgent, id, in.sw, in.entrance().match())
 	case in.action() != rule.Action{}:
 		w.out.drop(id, in.entrance())
