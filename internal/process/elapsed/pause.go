@@ -7,7 +7,7 @@ import (
 
 // Pause waits, and reports whether ctx still runs.
 func Pause(ctx context.Context, d time.Duration) bool {
-	if d <= 0 { // Timers that are due at once can crash the race detector on a fake clock.
+	if d <= 0 {
 		return ctx.Err() == nil
 	}
 	select {
