@@ -47,7 +47,7 @@ func (d Desk) each(ctx context.Context, members []*cert.Member, step func(contex
 func (d Desk) Collect(ctx context.Context, found *Evidence, recovery string, lost []string) (failures []error) {
 	var mu sync.Mutex
 	ask := func(ctx context.Context, r Remote) error {
-		held, err := r.Evidence(ctx, recovery)
+		held, err := r.Evidence(ctx, recovery, found.Trusted)
 		if err == nil {
 			_, err = found.Trusted.Join(held.Lineage)
 		}

@@ -85,9 +85,9 @@ func Reach(reader *transport.Identity, dial transport.DialFunc, m *cert.Member) 
 func (r Remote) Close() { r.server.Close() }
 
 // Evidence returns all that the controller holds, as its evidence for the named recovery.
-func (r Remote) Evidence(ctx context.Context, recovery string) (held snapshot.Snapshot, err error) {
+func (r Remote) Evidence(ctx context.Context, recovery string, trusted *cert.Lineage) (held snapshot.Snapshot, err error) {
 	err = r.step(ctx, EvidencePath, nil, nil, func(body io.Reader) (err error) {
-		held, err = snapshot.Read(io.LimitReader(body, maxEvidence))
+		held, err = snapshot.ReadGuarded(io.LimitReader(body, maxEvidence), vetting{trusted})
 		return err
 	})
 	held.Member, held.Recovery, held.Seal = r.Member.ID, recovery, Running

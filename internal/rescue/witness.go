@@ -23,14 +23,7 @@ func Witness(ctx context.Context, server *remote.Server, known *cert.Lineage) (r
 		return r, err
 	}
 	r.Lineage, _ = known.Advance(0, head.Changes) // What is sound of them counts.
-	if r.Header, err = cert.ParseHeader(head.Certificate.Header); err != nil {
-		return r, err
-	}
-	roster := r.Lineage.At(r.Header.Epoch)
-	if roster == nil {
-		return r, cert.ErrUnknownEpoch
-	}
-	if _, err = roster.VerifyCommit(head.Certificate); err == nil {
+	if r.Header, err = verified(r.Lineage, head.Certificate); err == nil && head.Certificate.Kind == cert.Commit {
 		r.Certificate = head.Certificate
 	}
 	return r, err

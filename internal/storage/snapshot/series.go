@@ -72,7 +72,7 @@ func (s *Series) load(early func(wal.Segment)) (Snapshot, error) {
 		return Snapshot{}, err
 	}
 	defer f.Close()
-	snap, err := read(bufio.NewReader(io.NewSectionReader(f, 0, math.MaxInt64)), s, early)
+	snap, err := read(bufio.NewReader(io.NewSectionReader(f, 0, math.MaxInt64)), s, early, trusting{})
 	if err != nil {
 		err = fmt.Errorf("%s: %w", s.path, err)
 	}

@@ -119,16 +119,16 @@ func SegmentAfter(disk vfs.FS, path string) (wal.Segment, error) {
 		return 0, err
 	}
 	defer f.Close()
-	m, _, err := readManifest(io.NewSectionReader(f, 0, math.MaxInt64))
+	m, _, err := readManifest(io.NewSectionReader(f, 0, math.MaxInt64), trusting{})
 	return wal.Segment(m.GetSegment()), err
 }
 
 // Read reads what Write wrote. It does not check the certificates. If only the
 // view is damaged, it returns the Lineage, Segment and Member with the error.
-func Read(r io.Reader) (Snapshot, error) { return read(r, nil, func(wal.Segment) {}) }
+func Read(r io.Reader) (Snapshot, error) { return ReadGuarded(r, trusting{}) }
 
-func read(r io.Reader, series *Series, early func(wal.Segment)) (Snapshot, error) {
-	m, format, err := readManifest(r)
+func read(r io.Reader, series *Series, early func(wal.Segment), guard Guard) (Snapshot, error) {
+	m, format, err := readManifest(r, guard)
 	if err != nil {
 		return Snapshot{}, err
 	}
@@ -137,6 +137,9 @@ func read(r io.Reader, series *Series, early func(wal.Segment)) (Snapshot, error
 		return Snapshot{}, err
 	}
 	h, err := cert.ParseHeader(m.Header)
+	if err == nil {
+		err = guard.Manifest(m, s.Lineage, h)
+	}
 	if err != nil {
 		return Snapshot{}, err
 	}
@@ -153,6 +156,9 @@ func read(r io.Reader, series *Series, early func(wal.Segment)) (Snapshot, error
 	if err != nil {
 		return s, classify(err)
 	}
+	if err := guard.Tree(tree, h); err != nil {
+		return Snapshot{}, err
+	}
 	v, err := view.FromTree(tree, h.Version(), h.Time, nil)
 	if err != nil {
 		return Snapshot{}, err
@@ -163,7 +169,7 @@ func read(r io.Reader, series *Series, early func(wal.Segment)) (Snapshot, error
 	return s, err
 }
 
-func readManifest(r io.Reader) (m *pb.SnapshotManifest, format uint32, err error) {
+func readManifest(r io.Reader, guard Guard) (m *pb.SnapshotManifest, format uint32, err error) {
 	preface, err := readChecked(r, int64(prefaceSize))
 	if err != nil || !bytes.HasPrefix(preface, []byte(magic)) {
 		if err == nil || errors.Is(err, ErrDamaged) {
@@ -174,7 +180,14 @@ func readManifest(r io.Reader) (m *pb.SnapshotManifest, format uint32, err error
 	if format = le.Uint32(preface[len(magic):]); format != formatWhole && format != formatSeries {
 		return nil, 0, fmt.Errorf("snapshot format %d needs a newer release; this one reads up to format %d", format, formatSeries)
 	}
-	raw, err := readChecked(r, int64(le.Uint32(preface[len(magic)+4:])))
+	size := int64(le.Uint32(preface[len(magic)+4:]))
+	if size > guard.MaxManifest() {
+		return nil, 0, fmt.Errorf("the manifest has %d bytes; the limit is %d", size, guard.MaxManifest())
+	}
+	raw, err := readChecked(r, size)
+	if err == nil {
+		err = guard.Encoded(raw)
+	}
 	if err != nil {
 		return nil, 0, err
 	}
