@@ -194,12 +194,11 @@ func TestASwitchShowsARivalMembershipAndTheNextOrderSupersedesIt(t *testing.T) {
 
 	newcomers := []string{"c6", "c7", "c8"}
 	s.run("cairnctl restore nightly c1")
-	s.start("c1")
-	s.awaitStatus(desk, "c1", "")
-	s.run(ctl + "draft first --accept-loss --remove c2,c3,c4" + s.keygens(newcomers...))
+	s.run(ctl + "draft first nightly --accept-loss --remove c2,c3,c4" + s.keygens(newcomers...))
 	s.signOrder("first")
 	s.install("first", newcomers...)
-	s.run(ctl + "apply first")
+	s.run(ctl + "apply first c1")
+	s.start("c1") // Had it run before, a switch could have led it to the other membership first.
 	s.copy("first/trust", "new/trust")
 	for _, name := range append(newcomers, "c1") {
 		s.awaitStatus(desk, name, "the recovery order is void")
