@@ -106,7 +106,7 @@ func (a *Agent) Run(ctx context.Context) error {
 
 func (a *Agent) run(ctx context.Context) {
 	if a.config.Dial == nil {
-		a.config.Dial = transport.TCP{}.Dial
+		a.config.Dial = transport.TCP{}.DialNarrow
 	}
 	config := reporter.Config{
 		Key: a.config.Key, Lineage: a.config.Trust, Observer: a.config.Observer,

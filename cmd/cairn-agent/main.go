@@ -70,7 +70,7 @@ func command() *cobra.Command {
 			Socket: conf.Socket, Database: conf.Database, ReportOnly: conf.ReportOnly || *reportOnly || conf.Router, Log: log.With("switch", conf.Name),
 		}
 		if conf.TCPOnly {
-			c.Agent.Dial = transport.TCP{}.Dial
+			c.Agent.Dial = transport.TCP{}.DialNarrow
 		}
 		c.Log.Info("starting", "version", cmd.Version, "report_only", c.ReportOnly, "tcp_only", c.Agent.Dial != nil)
 		if conf.Router {

@@ -10,4 +10,6 @@ It breaks the promises that valid updates commit while five controllers are conn
 
 Bulk reports go only by a stream. `transport.TCP.Dial` gives the name to `net.Dialer`, which tries the addresses of one family in turn. With no deadline in the context, the first address gets all the time. Each further attempt of `transport.Insist` starts at the first again. The link-down waits behind the bulk, and the switch does not turn to its neighbours while datagrams are answered.
 
-**Test.** `lab/cases/agents/dead-first-address-stalls`.
+**Fix.** `transport.TCP.Dial` dials each address of a name 150 ms after the one before, and keeps the first that connects. A program's own `Dial` is not changed.
+
+**Test.** `TestADialGetsPastAddressesThatHangOrRefuse` in internal/net/transport, and `lab/cases/agents/dead-first-address-stalls`.

@@ -10,4 +10,8 @@ It breaks the promises that valid updates commit while five controllers are conn
 
 Only the UDP sockets allow fragments, so a stream's full segments are lost. `Machine.sendReport` sends a report over `MaxSmall` by a stream at every retry, and later reports must follow it. The cures in `reach.go` go from datagrams to streams, and none goes the other way. Probes by datagram are answered, so the switch does not turn to its neighbours either.
 
-**Test.** `lab/cases/agents/narrow-hop-stalls-bulk`.
+**Fix.** An agent's streams use segments that fit an MTU of 1,280, both ways. To allow fragments would have done nothing for IPv6, and broken paths that pass ICMP and drop fragments.
+
+**What is left.** A switch whose datagrams pass, and whose streams fail for another reason, still has no cure: a narrower IPv4 hop, barred TCP, or a program's own `Dial`.
+
+**Test.** `TestBothEndsOfANarrowDialSendSegmentsThatFitTheLeastMTU` in internal/net/transport, and `lab/cases/agents/narrow-hop-stalls-bulk`.

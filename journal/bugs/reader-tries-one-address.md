@@ -10,4 +10,6 @@ It breaks the promise that reads are answered while five controllers are connect
 
 `transport.TCP.Dial` gives the name to `net.Dialer`, which tries the addresses of one family in turn. A poll ends before the first is given up, and each new dial starts there again. `dead-first-address-stalls` has the same cause.
 
-**Test.** `lab/cases/agents/reader-tries-one-address`.
+**Fix.** `transport.TCP.Dial` dials each address of a name 150 ms after the one before, and keeps the first that connects. A program's own `Dial` is not changed.
+
+**Test.** `TestADialGetsPastAddressesThatHangOrRefuse` in internal/net/transport, and `lab/cases/agents/reader-tries-one-address`.

@@ -22,11 +22,6 @@ type Network interface {
 // TCP is the real network.
 type TCP struct{}
 
-// Dial connects to addr.
-func (TCP) Dial(ctx context.Context, addr string) (net.Conn, error) {
-	return new(net.Dialer).DialContext(ctx, "tcp", addr)
-}
-
 // Listen listens on addr.
 func (TCP) Listen(addr string) (net.Listener, error) {
 	var config net.ListenConfig

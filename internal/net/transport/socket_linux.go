@@ -26,3 +26,7 @@ func socketState(fd int) (s tcpState) {
 func setUserTimeout(fd int, limit time.Duration) {
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(limit.Milliseconds())) // It may be no TCP socket.
 }
+
+func limitSegments(fd, size int) {
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_MAXSEG, size) // Every TCP socket takes it.
+}

@@ -7,3 +7,5 @@ import "time"
 func socketState(int) tcpState { return tcpState{} }
 
 func setUserTimeout(int, time.Duration) {}
+
+func limitSegments(int, int) {}

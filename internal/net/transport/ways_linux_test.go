@@ -33,3 +33,15 @@ func TestADatagramFromAnAddressThatIsLostGoesFromAnother(t *testing.T) {
 		t.Error("it is dropped")
 	}
 }
+
+func TestBothEndsOfANarrowDialSendSegmentsThatFitTheLeastMTU(t *testing.T) {
+	l := must.Get(transport.TCP{}.Listen("127.0.0.1:0"))
+	defer l.Close()
+	for _, conn := range []net.Conn{must.Get(transport.TCP{}.DialNarrow(t.Context(), l.Addr().String())), must.Get(l.Accept())} {
+		size := 0
+		transport.WithSocket(conn, func(fd int) { size = must.Get(unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_MAXSEG)) })
+		if must.Pass(t, conn.Close()); size == 0 || size > 1220 {
+			t.Errorf("a segment has %d bytes", size)
+		}
+	}
+}
