@@ -54,7 +54,7 @@ func travel[M any, P interface {
 		if _, down := any(m).(*pb.HomeMessage); down {
 			d = &l.Down
 		}
-		if l.Unreachable[n] || stream && (l.Up.Cut || l.Down.Cut) {
+		if l.Unreachable[n] || stream && (l.NoStreams || l.Up.Cut || l.Down.Cut) {
 			return
 		}
 		if stream {

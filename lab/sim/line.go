@@ -8,6 +8,8 @@ const lineQueue = 200 * time.Millisecond
 // Line is one switch's management line, if that is not perfect. Up leads to the controllers.
 type Line struct {
 	Up, Down Direction
+	// NoStreams loses all but datagrams.
+	NoStreams bool
 	// Unreachable nodes are out of this switch's reach.
 	Unreachable map[*Node]bool
 }

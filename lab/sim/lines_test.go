@@ -122,3 +122,14 @@ func TestALinkDownIsSavedWhileATableCrossesANarrowLine(t *testing.T) {
 	s.run(3 * time.Second)
 	known.Bug(t, "table-holds-link-on-slow-line", "its wait beyond 10 s", s.darken(sw.ports[0], "a table", 2*time.Minute)-10*time.Second, 15*time.Second)
 }
+
+func TestALinkDownIsSavedBehindATableThatNoStreamCarries(t *testing.T) {
+	t.Parallel()
+	s := deploy(t, 1, Reference, 6)
+	sw, l := s.Switches[0], &Line{NoStreams: true}
+	s.Network.Access.Lines = map[*Switch]*Line{sw: l}
+	sw.ReportFlows(0, 2000)
+	s.run(time.Second)
+	s.After(20*time.Second, func() { l.NoStreams = false })
+	known.Bug(t, "table-with-no-stream-holds-link", "its wait beyond 10 s", s.darken(sw.ports[0], "no streams", time.Minute)-10*time.Second, 17*time.Second)
+}
