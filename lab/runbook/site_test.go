@@ -73,7 +73,10 @@ func (s *site) must(err error) {
 }
 
 func (s *site) command(line string) *exec.Cmd {
-	words := strings.Fields(strings.Replace(line, "recover draft", "recover draft --mirror=", 1)) // The default mirror is not the test's.
+	if s.programs == programs { // The default mirror is not the test's. Earlier releases ask none.
+		line = strings.Replace(line, "recover draft", "recover draft --mirror=", 1)
+	}
+	words := strings.Fields(line)
 	cmd := exec.Command(filepath.Join(s.programs, words[0]), words[1:]...)
 	cmd.Dir = s.Dir
 	return cmd
