@@ -10,4 +10,6 @@ It breaks the promise that unused rules go after 3 s and the switches' acknowled
 
 `Machine.answerBarrier` gives no acknowledgement while `listing.busy` holds. If calls come faster than listings end, that is always.
 
-**Test.** `lab/cases/agents/reconciles-starve-barriers`.
+**Fix.** A barrier waits for the listings that were wanted when it came, and for no later one.
+
+**Test.** `TestABarrierWaitsOnlyForTheListingsThatWereWantedBeforeIt` in internal/switches/reporter, and `lab/cases/agents/reconciles-starve-barriers`.

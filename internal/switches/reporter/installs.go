@@ -21,6 +21,8 @@ type installs struct {
 	// barrier is to be answered once no step blocks it, and blockers counts those that do.
 	barrier  int64
 	blockers int
+	// listing is the last that was wanted when the barrier came. Later ones are not waited for, as they may never stop.
+	listing uint32
 
 	answered   int64
 	answeredAt time.Time
@@ -53,7 +55,7 @@ func (m *Machine) Admit(now time.Time, change *pb.RuleChange) (set []*pb.Flow) {
 		}
 	}
 	if asked {
-		in.barrier, in.blockers = change.Barrier, len(in.pending)
+		in.barrier, in.blockers, in.listing = change.Barrier, len(in.pending), m.flows.listing.lastWanted()
 	}
 	m.answerBarrier()
 	for _, wire := range change.Remove {
@@ -105,14 +107,14 @@ func (m *Machine) installed(key, value string) {
 	}
 }
 
-// answerBarrier queues the answer behind the changes that it vouches for. Until the first survey and any listing are
+// answerBarrier queues the answer behind the changes that it vouches for. Until the first survey is
 // done the view may lack others, so then there is none. The controllers ask again.
 func (m *Machine) answerBarrier() {
 	t, in := &m.flows, &m.flows.installs
-	if in.barrier == 0 || in.blockers > 0 {
+	if in.barrier == 0 || in.blockers > 0 || t.listing.taken < in.listing {
 		return
 	}
-	if m.stream.booted && m.survey.inStep && !t.listing.busy() {
+	if m.stream.booted && m.survey.inStep {
 		t.express, in.answered, in.answeredAt = append(t.express, &flowChange{barrier: in.barrier}), in.barrier, m.now
 	}
 	in.barrier = 0

@@ -80,6 +80,7 @@ func (m *Machine) tickListing() time.Time {
 	}
 	if l.stage == sweeping && t.walk(&l.unswept, m.sweep) {
 		l.stage, l.taken = notListing, l.number
+		m.answerBarrier()
 	}
 	if l.stage == notListing && l.wanted {
 		l.number++
