@@ -210,7 +210,9 @@ func (v *verdict) judgeRecency() {
 		if due := v.confirmed.by(a.Began); a.Linearizable {
 			v.expect(linearity, a.Version >= due && !a.Stale, "%v is stale, or lacks version %d", a, due)
 		}
-		before, mayLag := given[a.Client].by(a.Began), a.From != "" || a.Stale
+		// Only a fault can take all who have a client's newest version out of its reach.
+		faulted := slices.ContainsFunc(v.Episodes, func(e episode) bool { return e.Began <= a.Ended })
+		before, mayLag := given[a.Client].by(a.Began), a.From != "" || a.Stale && (faulted || a.At != 0 || a.Kind == "watch" || a.Kind == "copy")
 		v.expect(monotony, a.Version >= before || mayLag, "%v follows version %d", a, before)
 		v.expect(monotony, a.Version >= a.AtLeast && a.Version == cmp.Or(a.At, a.Version), "%v named %d", a, a.At+a.AtLeast)
 	}
