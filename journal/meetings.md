@@ -4,7 +4,7 @@
 [old disks passed](bugs/old-disks-before-epoch.md), a [void order stayed fresh](bugs/void-order-stays-fresh.md), and removed controllers [gave receipts](bugs/returned-quorum-gives-receipt.md).
 
 **Decision.** One call of three messages, `pb.Meeting`, replaces the calls for news and for testimony. Each side names its rosters, and gets the changes that it lacks and the other's certificates.
-A controller meets each peer at a start, at each new epoch, and once a second while they are not connected. In an order's epoch it also calls those that the order removed.
+A controller meets each peer at a start, at each new epoch, and once a second while they are not connected. It also calls those that any order has removed.
 
 To put the epoch in every handshake was dropped unbuilt. It reaches no removed controller, and a start could not tell when it had heard from all.
 
@@ -44,6 +44,6 @@ These are the limits in the code. None was timed.
 - A start with fewer than f+1 voting peers waits for its meetings: no time for a peer that refuses the call, 600 ms for one that is silent, and 3 s for one that is paused.
 - After an outage of over 3 s, receipts wait for a meeting with each peer, or for the promised latency if one is silent.
 - An old quorum that went on saving behind a cut, from before the order's first block, now halts the new cluster when the cut ends. It used to raise at most an alert.
-- In an order's epoch, each controller calls each removed one's address once a second.
+- Each controller calls the address of each one that an order has removed once a second, for good.
 
 A shorter branch that only a peer's kept blocks contradict is found off the loop, so its controller may replace its view just before all halt.

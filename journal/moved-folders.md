@@ -13,9 +13,10 @@ c1 to c3 return to their old folders, with c6 and c7, which were down. Those fiv
 | A moved folder loses its memory | Three moves at once would need new keys. |
 | **A moved folder rejoins, and keeps its memory until it has** | Chosen. |
 
-Only the last was built. The first rejoin is certified by five folders that have not moved, and any four peers include three of them. `spec/move.pml` finds no loss with this rule, and finds one without it. With three moved and two down, a recovery that removed nobody lost nothing, on real processes.
+Only the last was built. The first rejoin is certified by five folders that have not moved, and any four peers include three of them. `spec/move.pml` finds no loss with this rule, and finds one without it.
+I first let any recovery admit a moved folder. That [brought the bug back](bugs/failback-after-recovered-move.md), since the old folders never hear of it.
 
-A machine is known by `/etc/machine-id`, or else by its host name. To demand both would turn a renaming into an outage at the next power cut. One boot is one machine whatever its name, so a container can be made anew.
+A machine is known by `/etc/machine-id`. I first let the host name stand in for a missing one, which [stopped a site of containers](bugs/recreated-containers-never-vote.md). One boot is one machine whatever its name, so a container can be made anew.
 Another path on the same machine is no move, or to rename a trial's folder would stop all seven. The folder deletes its old watermark instead.
 
 **Cost.** More than two controllers cannot move at once without a recovery. Machines that share an id pass for one. A folder of an earlier release is bound at its first vote under this one.

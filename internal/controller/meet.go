@@ -22,13 +22,20 @@ const (
 	canvassEvery = replica.CanvassTime / 6
 )
 
-// acquaintances lists the other members, and those that the epoch's recovery order has removed or moved.
+// acquaintances lists the other members, and those that any recovery order has removed or moved.
 func (c *controller) acquaintances(known *cert.Lineage) []cert.Member {
 	roster := known.Roster()
 	all := slices.Clone(roster.Members)
-	if before := known.BeforeOrder(); before != nil && roster.WithKey(c.config.Key.Public().Array()) != nil {
+	for later := range known.Rosters() {
+		before := known.Until(later.Epoch).BeforeOrder()
+		if before == nil || roster.WithKey(c.config.Key.Public().Array()) == nil {
+			continue
+		}
 		for _, m := range before.Roster().Members {
-			if is := roster.WithKey(m.Key.Public().Array()); is == nil || is.PeerAddress != m.PeerAddress {
+			same := func(other cert.Member) bool {
+				return other.Key.Public() == m.Key.Public() && other.PeerAddress == m.PeerAddress
+			}
+			if !slices.ContainsFunc(later.Members, same) && !slices.ContainsFunc(all, same) {
 				all = append(all, m)
 			}
 		}

@@ -40,7 +40,7 @@ func hostOf(place watermark.Place, mark *watermark.File) *pb.Host {
 		sum := ident.Sum([]byte("cairn host " + name))
 		return sum[:]
 	}
-	return &pb.Host{Machine: hash(place.Machine), Boot: hash(place.Boot), Watermark: mark.Path()}
+	return &pb.Host{Machine: hash(place.Machine), Boot: hash(place.Boot), Name: hash(place.Name), Watermark: mark.Path()}
 }
 
 // heedVouchers passes on the word of 'cairnctl vouch', and removes it once the watermark has taken its place.

@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	history "github.com/cairn-sdn/cairn/lab/kit/chain"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -75,4 +77,40 @@ func TestACounterThatACommandHasRaisedNeedsNoMorePeers(t *testing.T) {
 	m.durable = len(m.log)
 	c.start(1)
 	c.await("c1 votes", func() bool { return m.last.Phase == Voting })
+}
+
+func TestNewContainersVoteOnFiveAnswersAndOnNoVoucher(t *testing.T) {
+	t.Parallel()
+	c := foundCluster(t, 7, 2, false)
+	c.startOn(&pb.Host{Boot: []byte("1"), Name: []byte("a")}, 1, 2, 3, 4, 5, 6, 7)
+	c.wantAll(Voting)
+	c.member(6).Replica, c.member(7).Replica = nil, nil
+	for _, m := range c.members[:3] {
+		m.mark = durable.Watermark{}
+		c.startOn(&pb.Host{Boot: []byte("2"), Name: []byte("b")}, m.id)
+		c.step(m, Vouched{})
+	}
+	if c.run(time.Second); c.member(1).last.Phase != Probing {
+		t.Fatalf("c1 is %s", c.member(1).last.Phase)
+	}
+	c.start(6)
+	c.await("c1 votes", func() bool { return c.member(1).last.Phase == Voting })
+}
+
+func TestARecoveryAdmitsMovedFoldersOnceThoseLeftBehindHaveNoQuorum(t *testing.T) {
+	t.Parallel()
+	h := branch(3, 1)
+	h.Lineage = h.Abandoned(h.Head.View)
+	h.Head = h.Head.Enter(h.Lineage)
+	h.Commit()
+	c := onDisks(t, slices.Repeat([]*history.Chain{h}, 7)...)
+	for _, m := range c.members[:3] {
+		m.stored.Memory.Host = hostNamed("first", "1")
+	}
+	c.startOn(hostNamed("standby", "2"), 1, 2, 3, 4, 5)
+	if c.run(time.Second); c.member(1).last.Phase != Rejoining {
+		t.Fatalf("c1 is %s", c.member(1).last.Phase)
+	}
+	c.start(6)
+	c.await("c1 votes", func() bool { return c.member(1).last.Phase == Voting })
 }

@@ -142,7 +142,7 @@ func (r *Replica) Step(now time.Time, event Event) {
 	case Testified:
 		r.testified(e.Testimony)
 	case Vouched:
-		r.restart.current = true
+		r.restart.current = r.restart.current || !r.renamed()
 	case Submitted:
 		r.submit(e.Entry, r.now.Before(r.status.WritableUntil))
 	case Insisted:

@@ -1,13 +1,11 @@
 # removed-quorum-never-told
 
-**Found by** a model tester of recoveries, by reading the fixes.
+**Found by** a model tester of recoveries.
 
-**How it showed.** All seven controllers were taken for lost, and seven new ones recovered from a backup. An operator was then added. The old seven came back, with the new ones in reach.
-After 20 s they still gave fresh answers without a saved drain, and a receipt for another drain, to a desk with the old trust file. The recovered cluster's `status` showed nothing of it.
-It showed in 3 of 3 runs, and with 13b75d06 too. In 2 of 2 controls, with no new operator, that desk followed the recovery.
+**How it showed.** An order replaced all seven, and an operator was added afterwards. The old seven returned, stayed fresh and gave receipts.
 
-**Promise.** Removed controllers that return after a recovery learn of it, and stop voting. **Class:** loss.
+**Cause.** They knew no new member, and the new members called them only during the order's own epoch.
 
-**Cause.** `acquaintances` (`internal/controller/meet.go`) lists the removed only while `BeforeOrder` is not nil, which ends with the next change of the roster. After that they learn only by calling a controller that they know, and here none was kept.
+**Fix.** Members call those that any order has removed, in every later epoch.
 
-**Test.** `lab/cases/admitted/removed-quorum-never-told`.
+**Test.** `TestThoseThatAnOrderRemovedAreStillCalledInLaterEpochs` in internal/controller; `lab/cases/admitted/removed-quorum-never-told`.

@@ -292,13 +292,15 @@ func (x *Memory) GetHost() *Host {
 // Host is a place at which a controller runs.
 type Host struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Hashes of the names of the machine and of its boot. The second is empty if boots have no names.
+	// Hashes of the ids of the machine and of its boot. Each is empty if there is no such id.
 	Machine []byte `protobuf:"bytes,1,opt,name=machine,proto3" json:"machine,omitempty"`
 	Boot    []byte `protobuf:"bytes,2,opt,name=boot,proto3" json:"boot,omitempty"`
 	// The path of the watermark, or empty if none is kept.
 	Watermark string `protobuf:"bytes,3,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	// The epoch of the last recovery at that time.
-	Recovery      uint64 `protobuf:"varint,4,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	Recovery uint64 `protobuf:"varint,4,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	// A hash of the host name.
+	Name          []byte `protobuf:"bytes,5,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -359,6 +361,13 @@ func (x *Host) GetRecovery() uint64 {
 		return x.Recovery
 	}
 	return 0
+}
+
+func (x *Host) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
 }
 
 // Fork is two commit certificates of one epoch that cannot be of one log.
@@ -444,12 +453,13 @@ const file_cairn_v1_record_proto_rawDesc = "" +
 	"\twitnessed\x18\x04 \x03(\v2\x0e.cairn.v1.VoteR\twitnessed\x12\"\n" +
 	"\x04fork\x18\x05 \x01(\v2\x0e.cairn.v1.ForkR\x04fork\x12\x1c\n" +
 	"\tbeginning\x18\x06 \x01(\fR\tbeginning\x12\"\n" +
-	"\x04host\x18\a \x01(\v2\x0e.cairn.v1.HostR\x04host\"n\n" +
+	"\x04host\x18\a \x01(\v2\x0e.cairn.v1.HostR\x04host\"\x82\x01\n" +
 	"\x04Host\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\fR\amachine\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\fR\x04boot\x12\x1c\n" +
 	"\twatermark\x18\x03 \x01(\tR\twatermark\x12\x1a\n" +
-	"\brecovery\x18\x04 \x01(\x04R\brecovery\"\x87\x01\n" +
+	"\brecovery\x18\x04 \x01(\x04R\brecovery\x12\x12\n" +
+	"\x04name\x18\x05 \x01(\fR\x04name\"\x87\x01\n" +
 	"\x04Fork\x12'\n" +
 	"\x03one\x18\x01 \x01(\v2\x15.cairn.v1.CertificateR\x03one\x12+\n" +
 	"\x05other\x18\x02 \x01(\v2\x15.cairn.v1.CertificateR\x05other\x12)\n" +

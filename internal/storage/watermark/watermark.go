@@ -34,13 +34,13 @@ func Folder() string {
 }
 
 // Place names a machine, and its present boot.
-type Place struct{ Machine, Boot string }
+type Place struct{ Machine, Boot, Name string }
 
-// Here returns this machine's place. One with no machine-id, like most containers, goes by its host name.
+// Here returns this machine's place. Most containers have no Machine.
 func Here() Place {
 	id, _ := os.ReadFile("/etc/machine-id")
 	name, _ := os.Hostname()
-	return Place{cmp.Or(strings.TrimSpace(string(id)), name), store.Boot()}
+	return Place{strings.TrimSpace(string(id)), store.Boot(), name}
 }
 
 // Delete deletes the watermark at a path that File.Path has given, if it is there.
