@@ -6,6 +6,6 @@
 
 **Cause.** The lookup compared nonces that only the first rules set. A pardon is now a new member of the same name.
 
-**Fix.** A conviction is pardoned if the roster has its name under another number.
+**Fix.** A conviction is pardoned if the roster has its name under another number. The first fix also dropped "(since removed)" from the row, and two older tests caught that: the key that lied must still be told from its successor.
 
 **Test.** `TestAConvictionIsPardonedOnceItsNameHasANewKey` in client.

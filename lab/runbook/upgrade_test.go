@@ -112,7 +112,7 @@ func TestUpgradeFromAnEarlierRelease(t *testing.T) {
 		u.wantSameRows("before/"+table, "after/"+table)
 	}
 	u.await("cairnctl history a 1 --mirror "+u.mirror, "[ab] signed, in boot 1,")
-	u.await("cairnctl accusations", "c2 +pardoned .*forged report")
+	u.await("cairnctl accusations", map[bool]string{false: "c2 +pardoned .*forged report", true: "forged report.*\n +c2 is pardoned"}[sameProtocol])
 	u.run("cairnctl verify proofs/c2-1.json --trust trust")
 	u.run("cairnctl inspect founders")
 	u.stop("c3")

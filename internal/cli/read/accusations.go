@@ -69,9 +69,7 @@ bad input that each controller says it has refused, which is no proof.`,
 		r := accusationsReport{tagOf(asOf), []accusationReport{}, []offenceReport{}}
 		seen, members := map[string]int{}, c.Controllers(c.ctx)
 		for _, found := range accusations {
-			removed := !slices.ContainsFunc(members, func(m client.Controller) bool {
-				return m.Member == found.Member || found.Pardoned && m.Name == found.Controller
-			})
+			removed := !slices.ContainsFunc(members, func(m client.Controller) bool { return m.Member == found.Member })
 			row := accusationReport{accused: accused{found.Controller, removed}, What: found.What, Time: found.Time.AsTime(), Pardoned: found.Pardoned}
 			if seen[row.Controller]++; *dir != "" {
 				row.File = filepath.Join(*dir, fmt.Sprintf("%s-%d.json", url.PathEscape(row.Controller), seen[row.Controller]))
@@ -103,10 +101,13 @@ func (r accusationsReport) print(p *printer) {
 	}
 	for _, a := range r.Accusations {
 		state := "CONVICTED"
-		if a.Pardoned {
+		if a.Pardoned && !a.Removed {
 			state = "pardoned"
 		}
 		p.row(a.accused, state, a.Time.Format(time.RFC3339), a.What)
+		if a.Pardoned && a.Removed { // The key that lied stays convicted.
+			p.row("", "", "", a.Controller+" is pardoned, under a new key")
+		}
 		if a.File != "" {
 			p.row("", "", "", "proof written to "+a.File)
 		}
