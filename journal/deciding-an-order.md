@@ -38,7 +38,7 @@ and a lineage that an earlier release stored is in force by its own blocks. Ther
 
 ## What it does not cover
 
-- Two orders with no honest survivor in common, and two orders from seals by hand that are both applied. Only the signers' lists keep those apart.
+- Two orders with no honest survivor in common. Only the signers' lists keep those apart.
 - `recover unseal --abandon` after the order has been applied elsewhere. It is the operator's word.
 - A survivor whose disk goes back to before its seal. It counts as a liar.
 

@@ -34,7 +34,7 @@ func Identify(conf *config.Controller) (*cert.Member, error) {
 // A folder that was sealed by hand does not open. One that was sealed for a signed order does, and its controller casts no vote.
 func (c *controller) open() (*store.Store, durable.State, error) {
 	f := c.folder()
-	s, state, err := store.OpenPromised(f.Disk, f.Dir, f.Owner, f.Genesis)
+	s, state, err := f.Open()
 	if err != nil {
 		return nil, state, err
 	}

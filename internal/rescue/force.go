@@ -9,6 +9,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
+	"github.com/cairn-sdn/cairn/internal/storage/store"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -54,6 +55,11 @@ func (s *Salvage) heedOrders(backups map[string]snapshot.Snapshot, receipts []de
 func (s *Salvage) doubtPledges(sources []snapshot.Snapshot, locks []lock) {
 	for _, source := range sources {
 		for _, p := range source.Pledges[max(len(source.Pledges)-maxPledges, 0):] {
+			if m := s.Lineage.Roster().Member(source.Member); m != nil && store.ByHand(p) && p.Token != source.Seal &&
+				source.Lineage.Roster().LastRecovery == s.Lineage.Roster().LastRecovery {
+				s.doubt(fmt.Sprintf("%s is also sealed by hand for recovery %.16q, whose order may be in force elsewhere "+
+					"(if it was applied nowhere, run 'cairnctl recover unseal --abandon --for' with that name, and seal again)", m.Name, p.Name))
+			}
 			if !p.Promised || p.Change.GetRecovery() == nil {
 				continue
 			}

@@ -17,8 +17,11 @@ const interimFile = "interim"
 // keepInterim saves the head that a recovery replaces, unless the order accepts a loss: the head may then be as old as a backup, and list stolen keys.
 func (f Folder) keepInterim(held durable.State, recovered *cert.Lineage) error {
 	path := filepath.Join(f.Dir, interimFile)
-	if held.Head.Certificate == nil || recovered.GivenUp(held.Head.Header) || recovered.Roster().Terms.GetLossUntil() != 0 {
+	if recovered.GivenUp(held.Head.Header) || recovered.Roster().Terms.GetLossUntil() != 0 {
 		return vfs.RemoveIfThere(f.Disk, path)
+	}
+	if held.Head.Certificate == nil { // An earlier order may have had no block either, and then its file serves.
+		return nil
 	}
 	interim := snapshot.Snapshot{State: durable.State{Head: held.Head, Lineage: held.Lineage}}
 	return vfs.Quickly.WriteFile(f.Disk, path, interim.Write)

@@ -30,6 +30,8 @@ type Order struct {
 	Seals map[uint32]string
 	// Promises, Consents and Renunciations are those that this copy has gathered.
 	Promises, Consents, Renunciations Words
+	// Overtaking may show that the old cluster has gone on. It is unverified too.
+	Overtaking *pb.Testimony
 	// Withdrawal is nil unless a signer has withdrawn the order.
 	Withdrawal *pb.OperatorSignature
 	// Lost are the changes of the plan that the drafter says it loses.
@@ -43,7 +45,6 @@ func (s *Salvage) Draft(roster *pb.Roster, acceptLoss bool, until time.Time) (*O
 		return nil, snapshot.Snapshot{}, fmt.Errorf("%w: %s", ErrLoss, strings.Join(s.Doubts, "; "))
 	}
 	roster.RecoveredFrom, roster.Terms = s.last, &pb.RecoveryTerms{Survivors: s.sealed, Liars: uint32(min(s.Liars, s.Lineage.Roster().F()))}
-	roster.Terms.Revoked = s.View.Plan().EndedBy(s.Lost)
 	if err := s.Lineage.Order(roster, s.View.Version(), cmp.Or(s.Now, until), s.Rivals...); err != nil {
 		return nil, snapshot.Snapshot{}, err
 	}
@@ -55,7 +56,7 @@ func (s *Salvage) Draft(roster *pb.Roster, acceptLoss bool, until time.Time) (*O
 			return nil, snapshot.Snapshot{}, fmt.Errorf("the newest version is dated %s, so this machine's clock is behind or the controllers' were ahead; "+
 				"set this one, or pass --loss-until with what theirs show now", dated.UTC().Format(time.RFC3339))
 		}
-		roster.Terms.LossUntil = until.UnixMicro()
+		roster.Terms.LossUntil, roster.Terms.Revoked = until.UnixMicro(), s.View.Plan().EndedBy(s.Lost, s.Lineage)
 	}
 	raw, err := roster.MarshalVT()
 	if err != nil {
@@ -112,7 +113,7 @@ func ParseOrder(raw []byte) (*Order, error) {
 	if err != nil || wire.Format != orderFormat || len(wire.Change.GetRecovery().GetRoot()) != len(ident.Hash{}) {
 		return nil, errors.New("not a recovery order, or damaged")
 	}
-	o := &Order{Change: wire.Change, Seals: wire.Seals, Withdrawal: wire.Withdrawal}
+	o := &Order{Change: wire.Change, Seals: wire.Seals, Withdrawal: wire.Withdrawal, Overtaking: wire.Overtaking}
 	o.Promises, o.Consents, o.Renunciations = wordsOf(wire.Promises), wordsOf(wire.Consents), wordsOf(wire.Renunciations)
 	for _, body := range wire.LostChanges {
 		lost, err := plan.ParseChange(body)
@@ -146,7 +147,7 @@ func ParseOrder(raw []byte) (*Order, error) {
 
 // Bytes encodes the order.
 func (o *Order) Bytes() []byte {
-	wire := &pb.RecoveryOrder{Format: orderFormat, Trust: o.Lineage.Bytes(), Change: o.Change, Seals: o.Seals, Withdrawal: o.Withdrawal}
+	wire := &pb.RecoveryOrder{Format: orderFormat, Trust: o.Lineage.Bytes(), Change: o.Change, Seals: o.Seals, Withdrawal: o.Withdrawal, Overtaking: o.Overtaking}
 	wire.Promises, wire.Consents, wire.Renunciations = o.Promises, o.Consents, o.Renunciations
 	for _, lost := range o.Lost {
 		wire.LostChanges = append(wire.LostChanges, lost.Bytes())

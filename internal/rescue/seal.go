@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
@@ -27,6 +28,26 @@ func (f Folder) Seal(recovery string) (snapshot.Snapshot, error) {
 	}
 	pledges, err := f.Pledges(state.Lineage)
 	return snapshot.Snapshot{State: state, Member: f.Owner.Member, Recovery: recovery, Seal: token, Pledges: pledges}, err
+}
+
+// Open opens the folder for its controller, unless it was sealed by hand. A damaged seal costs the folder its memory, as any other
+// damage does. That keeps whatever the seal had promised: the controller votes only once a quorum has gone on without it.
+func (f Folder) Open() (*store.Store, durable.State, error) {
+	s, state, err := store.OpenPromised(f.Disk, f.Dir, f.Owner, f.Genesis)
+	if !errors.Is(err, store.ErrSealDamaged) {
+		return s, state, err
+	}
+	if s, state, err = store.OpenSealed(f.Disk, f.Dir, f.Owner, f.Genesis); err != nil {
+		return nil, state, err
+	}
+	state.Memory.Lost = "its seal was damaged"
+	if err = errors.Join(s.Append([]*pb.Record{{Kind: &pb.Record_Memory{Memory: state.Memory}}}), s.Sync()); err == nil {
+		err = f.save(nil)
+	}
+	if err != nil {
+		return nil, state, errors.Join(err, s.Close())
+	}
+	return s, state, nil
 }
 
 // WhileStopped passes on what the folder of a stopped controller holds, and keeps that from starting meanwhile.

@@ -75,10 +75,10 @@ func (o *Order) CheckDecided() error {
 	return fmt.Errorf("%w: it has the consent of %d controllers, and takes that of %d", cert.ErrUndecided, len(signed.Decision().GetConsents()), o.Panel().Consents)
 }
 
-// CheckRenounced returns nil if so many have renounced the order that it can never be in force.
+// CheckRenounced returns nil if so many have renounced the order that it can never be in force, or if the old cluster has overtaken it.
 func (o *Order) CheckRenounced() error {
 	panel := o.Panel()
-	if n := len(panel.Members) - len(panel.Lacking(panel.Members, keys.Renunciation, o.Renunciations.list())); n < panel.Renunciations {
+	if n := len(panel.Members) - len(panel.Lacking(panel.Members, keys.Renunciation, o.Renunciations.list())); n < panel.Renunciations && !o.overtakenBy(o.Overtaking) {
 		return fmt.Errorf("%d survivors have renounced the order, and it takes %d", n, panel.Renunciations)
 	}
 	return nil

@@ -10,4 +10,6 @@ It showed in 3 of 3 runs. In 2 of 2 controls, with a later backup, both were ref
 
 **Cause.** `EndedBy` (`internal/state/plan/revoked.go`) lists only keys that work in the kept plan, and no operator's. `Plan.Recover` sets the later rosters without `retireOperators`.
 
-**Test.** `lab/cases/admitted/recovery-forgets-removed-keys`.
+**Fix.** The order also lists removed keys that the kept plan never had, and the lineage's former operators. The recovered plan keeps each with no role.
+
+**Test.** `TestKeysThatCameAndWentInLostChangesAreRemembered`, and `lab/cases/admitted/recovery-forgets-removed-keys`.

@@ -10,4 +10,6 @@ It showed in 3 of 3 runs. In 2 of 2 controls, where c6 gave its evidence too, th
 
 **Cause.** `doubtPledges` (`internal/rescue/force.go`) and `checkAlone` (`internal/rescue/pledge.go`) skip each pledge that is not `Promised`. A seal by hand has only a name and a token, though the evidence carries it.
 
-**Test.** `lab/cases/admitted/second-draft-ignores-hand-seals`.
+**Fix.** A survivor that is still sealed by hand for another recovery is a doubt. Such a seal does not know its order, so nothing can show that ruled out. The cost is an `unseal` before a second try, and a liar can raise the doubt, which names it.
+
+**Test.** `TestADraftDoubtsAnEarlierSealByHand`, and `lab/cases/admitted/second-draft-ignores-hand-seals`.

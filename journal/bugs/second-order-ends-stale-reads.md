@@ -9,4 +9,6 @@ It showed in 3 of 3 runs. In 2 of 2 controls, where the second order was only si
 
 **Cause.** `keepInterim` (`internal/rescue/interim.go`) deletes the file `interim` if the head has no certificate, and the first order's anchor has none.
 
-**Test.** `lab/cases/admitted/second-order-ends-stale-reads`.
+**Fix.** Only an order that accepts a loss, or gives the head up, deletes the file.
+
+**Test.** `TestASecondOrderKeepsTheInterimVersion`, and `lab/cases/admitted/second-order-ends-stale-reads`.

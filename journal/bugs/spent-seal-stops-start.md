@@ -9,4 +9,6 @@ It showed in 3 of 3 runs. In 2 of 2 controls, where `owner` was emptied, c5 vote
 
 **Cause.** Each survivor now keeps its stance in `seal` for good. `parseSeal` (`internal/storage/store/seal.go`) takes any damage for a binding seal, and both commands read the file first.
 
-**Test.** `lab/cases/admitted/spent-seal-stops-start`.
+**Fix.** A damaged seal costs the folder its memory, and is removed. The controller then votes only after a rejoin, as with an empty disk.
+
+**Test.** `TestADamagedSealCostsOnlyTheMemory`, and `lab/cases/admitted/spent-seal-stops-start`.

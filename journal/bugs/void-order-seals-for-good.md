@@ -11,4 +11,6 @@ It showed in 3 of 3 runs. In 2 of 2 controls, where c7 came back, c5 voted again
 **Cause.** `Folder.Release` (`internal/rescue/seal.go`) takes only renunciations, here of all three survivors. A certified version that makes a lossless order void does not count, and nor does a certified change of the roster.
 The way out that the manual gives fails, since controllers that have a quorum give no evidence.
 
-**Test.** `lab/cases/admitted/void-order-seals-for-good`.
+**Fix.** `withdraw` asks the old controllers for their newest certificate. One past a lossless order stands for the renunciations. An order that accepts a loss may be in force beside a running old cluster, so its sealed survivor must still be replaced.
+
+**Test.** `TestAVersionPastALosslessOrderLiftsItsSeals`, and `lab/cases/admitted/void-order-seals-for-good`.

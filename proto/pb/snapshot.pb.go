@@ -357,6 +357,8 @@ type RecoveryOrder struct {
 	// By member, the signatures by which controllers consent to the order, or renounce it.
 	Consents      map[uint32][]byte `protobuf:"bytes,8,rep,name=consents,proto3" json:"consents,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Renunciations map[uint32][]byte `protobuf:"bytes,9,rep,name=renunciations,proto3" json:"renunciations,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// In place of renunciations: a version that the old cluster has saved, and that a lossless order lacks.
+	Overtaking    *Testimony `protobuf:"bytes,10,opt,name=overtaking,proto3" json:"overtaking,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -450,6 +452,13 @@ func (x *RecoveryOrder) GetConsents() map[uint32][]byte {
 func (x *RecoveryOrder) GetRenunciations() map[uint32][]byte {
 	if x != nil {
 		return x.Renunciations
+	}
+	return nil
+}
+
+func (x *RecoveryOrder) GetOvertaking() *Testimony {
+	if x != nil {
+		return x.Overtaking
 	}
 	return nil
 }
@@ -552,7 +561,7 @@ const file_cairn_v1_snapshot_proto_rawDesc = "" +
 	"\x05start\x18\x04 \x01(\x04R\x05start\x12-\n" +
 	"\x06change\x18\x05 \x01(\v2\x15.cairn.v1.EpochChangeR\x06change\x12\x1a\n" +
 	"\bpromised\x18\x06 \x01(\bR\bpromised\x12(\n" +
-	"\x06stance\x18\a \x01(\x0e2\x10.cairn.v1.StanceR\x06stance\"\xd4\x05\n" +
+	"\x06stance\x18\a \x01(\x0e2\x10.cairn.v1.StanceR\x06stance\"\x89\x06\n" +
 	"\rRecoveryOrder\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05trust\x18\x02 \x01(\fR\x05trust\x12-\n" +
@@ -564,7 +573,11 @@ const file_cairn_v1_snapshot_proto_rawDesc = "" +
 	"withdrawal\x12!\n" +
 	"\flost_changes\x18\a \x03(\fR\vlostChanges\x12A\n" +
 	"\bconsents\x18\b \x03(\v2%.cairn.v1.RecoveryOrder.ConsentsEntryR\bconsents\x12P\n" +
-	"\rrenunciations\x18\t \x03(\v2*.cairn.v1.RecoveryOrder.RenunciationsEntryR\rrenunciations\x1a8\n" +
+	"\rrenunciations\x18\t \x03(\v2*.cairn.v1.RecoveryOrder.RenunciationsEntryR\rrenunciations\x123\n" +
+	"\n" +
+	"overtaking\x18\n" +
+	" \x01(\v2\x13.cairn.v1.TestimonyR\n" +
+	"overtaking\x1a8\n" +
 	"\n" +
 	"SealsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
@@ -617,6 +630,7 @@ var file_cairn_v1_snapshot_proto_goTypes = []any{
 	(*Record)(nil),            // 11: cairn.v1.Record
 	(*EpochChange)(nil),       // 12: cairn.v1.EpochChange
 	(*OperatorSignature)(nil), // 13: cairn.v1.OperatorSignature
+	(*Testimony)(nil),         // 14: cairn.v1.Testimony
 }
 var file_cairn_v1_snapshot_proto_depIdxs = []int32{
 	10, // 0: cairn.v1.SnapshotManifest.certificate:type_name -> cairn.v1.Certificate
@@ -631,12 +645,13 @@ var file_cairn_v1_snapshot_proto_depIdxs = []int32{
 	13, // 9: cairn.v1.RecoveryOrder.withdrawal:type_name -> cairn.v1.OperatorSignature
 	8,  // 10: cairn.v1.RecoveryOrder.consents:type_name -> cairn.v1.RecoveryOrder.ConsentsEntry
 	9,  // 11: cairn.v1.RecoveryOrder.renunciations:type_name -> cairn.v1.RecoveryOrder.RenunciationsEntry
-	10, // 12: cairn.v1.ChangeReceipt.certificate:type_name -> cairn.v1.Certificate
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	14, // 12: cairn.v1.RecoveryOrder.overtaking:type_name -> cairn.v1.Testimony
+	10, // 13: cairn.v1.ChangeReceipt.certificate:type_name -> cairn.v1.Certificate
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_snapshot_proto_init() }

@@ -124,7 +124,7 @@ func (c caller) withdraw(dir string, order *rescue.Order, force bool) error {
 		return fmt.Errorf("no seal is lifted until %d of the %d survivors renounce the order, since that could split the cluster:\n%w\n"+
 			"Try again once they answer, or go on with 'cairnctl recover apply', or draft another order", panel.Renunciations, len(panel.Members), why)
 	}
-	if !force {
+	if desk.SeekOvertaking(c.cmd.Context(), order); !force && order.CheckRenounced() != nil {
 		if err := desk.CheckWithdrawable(c.cmd.Context(), order); err != nil {
 			return refusal(err)
 		}

@@ -58,6 +58,11 @@ func (p *Plan) hasRemoved(key [keys.PublicSize]byte) bool {
 	return ok && p.access[i].Role == noAccess
 }
 
+// bury lists a key with no role.
+func (p *Plan) bury(key [keys.PublicSize]byte) {
+	p.access = upsert(p.access, []Access{{Key: key}}, compareAccess, func(Access) bool { return false })
+}
+
 // retireOperators refuses an operator who was removed before, and remembers those that a new roster removes for good.
 func (p *Plan) retireOperators(old *cert.Roster, forGood bool) error {
 	present := p.Roster().Operators
@@ -68,7 +73,7 @@ func (p *Plan) retireOperators(old *cert.Roster, forGood bool) error {
 	}
 	for _, key := range old.Operators {
 		if forGood && !slices.Contains(present, key) {
-			p.access = upsert(p.access, []Access{{Key: key.Array()}}, compareAccess, func(Access) bool { return false })
+			p.bury(key.Array())
 		}
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -15,9 +16,9 @@ import (
 // maxRevoked keeps an order's roster within its limit.
 const maxRevoked = 1024
 
-// EndedBy returns the keys that work in p, and that later changes removed, revoked or replaced. If they are too many,
+// EndedBy returns the keys that later changes or the lineage have removed, revoked or replaced, and that p has not ended. If they are too many,
 // as when all keys were renewed, it leaves out those that were only replaced.
-func (p *Plan) EndedBy(later []*Change) [][]byte {
+func (p *Plan) EndedBy(later []*Change, lineage *cert.Lineage) [][]byte {
 	var removed, replaced [][]byte
 	note := func(present []byte, revoked bool, next []byte) {
 		if revoked {
@@ -29,7 +30,7 @@ func (p *Plan) EndedBy(later []*Change) [][]byte {
 	for _, c := range later {
 		edit, _ := c.Edit() // A damaged one ends no key.
 		for _, a := range edit.GetAccess() {
-			if len(a.Key) == keys.PublicSize && p.roleOf([keys.PublicSize]byte(a.Key)) != noAccess {
+			if len(a.Key) == keys.PublicSize && !p.hasRemoved([keys.PublicSize]byte(a.Key)) {
 				note(a.Key, a.Role == noAccess, nil)
 			}
 		}
@@ -42,6 +43,11 @@ func (p *Plan) EndedBy(later []*Change) [][]byte {
 			if g := p.GrantNamed(e.Name); g != nil && !g.Revoked {
 				note(g.Key(g.Generation).Public().Bytes(), e.Revoked, e.Key)
 			}
+		}
+	}
+	for roster := range lineage.Rosters() {
+		for _, key := range roster.Operators {
+			note(key.Bytes(), !slices.Contains(lineage.Roster().Operators, key) && !p.hasRemoved(key.Array()), nil)
 		}
 	}
 	if len(removed)+len(replaced) <= maxRevoked {
@@ -65,6 +71,9 @@ func (p *Plan) revoke(ended [][]byte) error {
 			if edit.Access = append(edit.Access, &pb.PlanAccess{Key: raw}); role == Reader {
 				readers--
 			}
+		}
+		if _, enrolled := p.switches.keys[key]; !enrolled && !p.hasGranted(raw) && p.roleOf(key) == noAccess {
+			p.bury(key)
 		}
 		if id, works := p.WithKey(key); works {
 			s := p.Switch(id)
@@ -92,5 +101,5 @@ func (p *Plan) Whose(key [keys.PublicSize]byte) string {
 			return fmt.Sprintf("the application %q", g.Name)
 		}
 	}
-	return "the reader's or on-call key " + Access{Key: key}.KeyText()
+	return "the reader's, on-call or former operator's key " + Access{Key: key}.KeyText()
 }

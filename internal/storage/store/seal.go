@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"regexp"
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
@@ -25,6 +26,11 @@ const (
 // ErrSealed refuses to run a controller whose folder is evidence in a recovery.
 var ErrSealed = errors.New("it is sealed for a recovery, and must not vote again in its epoch: " +
 	"run 'cairnctl recover apply' on it, or, if the recovery is abandoned, 'cairnctl recover unseal'")
+
+// ErrSealDamaged reports a seal that may have held any pledge.
+var ErrSealDamaged = fmt.Errorf("its seal is damaged, so it loses its memory at its next start; until then %w", ErrSealed)
+
+var laterSeal = regexp.MustCompile(`^cairn seal, format ([3-9]|\d\d)`)
 
 // Binding reports whether a pledge keeps its controller from voting.
 func Binding(p *pb.Pledge) bool { return ByHand(p) || p.GetPromised() }
@@ -80,11 +86,14 @@ func parseSeal(content []byte) ([]*pb.Pledge, error) {
 		}
 		return []*pb.Pledge{p}, nil
 	}
+	if laterSeal.Match(content) {
+		return nil, fmt.Errorf("its seal needs a newer release, but %w", ErrSealed)
+	}
 	const hashSize = len(ident.Hash{})
 	var seal pb.Seal
 	rest, ok := bytes.CutPrefix(content, []byte(sealPrefix))
 	if !ok || len(rest) < hashSize || ident.Sum(rest[hashSize:]) != ident.Hash(rest) || seal.UnmarshalVT(rest[hashSize:]) != nil {
-		return nil, fmt.Errorf("its seal is damaged, or needs a newer release, but %w", ErrSealed)
+		return nil, ErrSealDamaged
 	}
 	return seal.Pledges, nil
 }

@@ -1,0 +1,72 @@
+package rescue
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/storage/vfs"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+func TestADraftDoubtsAnEarlierSealByHand(t *testing.T) {
+	s := newSite(t)
+	must.Get(s.folders[4].Seal("FIRST"))
+	_, _, err := s.lossless(s.backups(survivors...), 0)
+	wantError(t, err, "c4 is also sealed by hand")
+	must.Get(s.folders[4].Abandon("FIRST"))
+	_, _, err = s.lossless(s.backups(survivors...), 0)
+	must.Pass(t, err)
+}
+
+func TestAVersionPastALosslessOrderLiftsItsSeals(t *testing.T) {
+	s := newSite(t)
+	order, _ := s.running()
+	must.Pass(t, s.promise(order, 7))
+	begun := s.begun(order.Change)
+	for _, order.Overtaking = range []*pb.Testimony{{Newest: s.Head.Certificate}, {Changes: begun, Newest: begun[0].GetRecovery().First}} {
+		wantError(t, s.folders[7].Release(order), "it takes 3")
+	}
+	order.Overtaking = &pb.Testimony{Newest: s.Next(1, 1).Head.Certificate}
+	must.Pass(t, s.folders[7].Release(copyOf(order)))
+}
+
+func TestADamagedSealCostsOnlyTheMemory(t *testing.T) {
+	s := newSite(t)
+	f := s.folders[4]
+	must.Pass(t, vfs.WriteBytes(f.Disk, f.Dir+"/seal", nil))
+	open, _, err := f.Open()
+	must.Pass(t, err)
+	must.Pass(t, open.Close())
+	if held := s.held(4); held.Memory.Lost == "" || held.Seal != "" {
+		t.Errorf("it has the seal %q and the memory %v", held.Seal, held.Memory)
+	}
+}
+
+func TestKeysThatCameAndWentInLostChangesAreRemembered(t *testing.T) {
+	s := newSite(t)
+	pager := keys.Generate[keys.OnCall]().Public().Bytes()
+	enrol := &pb.PlanEdit{Access: []*pb.PlanAccess{{Key: pager, Role: plan.OnCall, Name: "pager"}}}
+	came, went := s.change(enrol, false), s.change(&pb.PlanEdit{Access: []*pb.PlanAccess{{Key: pager}}}, false)
+	salvage := must.Get(Gather(recovery, s.Lineage, s.evidence(survivors...), came, went))
+	_, start, err := salvage.Draft(s.keeping(salvage, 6, 7), true, now)
+	must.Pass(t, err)
+	_, err = start.Head.View.Plan().NewChange(enrol, "")
+	wantError(t, err, "was removed")
+}
+
+func TestASecondOrderKeepsTheInterimVersion(t *testing.T) {
+	s := newSite(t)
+	for range 2 {
+		order, view := s.running()
+		s.decide(order, survivors...)
+		for _, f := range s.folders {
+			must.Pass(t, errors.Join(f.SealFor(order), f.Recover(order, view, false)))
+		}
+	}
+	if shown := must.Get(s.folders[4].Interim(s.held(4).State)); shown.Header != s.Head.Header {
+		t.Errorf("it shows version %d", shown.Header.Version())
+	}
+}
