@@ -16,7 +16,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [late-is-not-lost](late-is-not-lost.md): Resending on timers made congestion outlive its cause.
 - [block-time](block-time.md), [drains-and-clocks](drains-and-clocks.md): Block time can come back, and a lying leader cannot end a drain early.
 - [pardon-by-new-key](pardon-by-new-key.md): A pardon gives the controller a new key.
-- [restored-tests](restored-tests.md): Eased tests are strict again, and a drill fails on a broken promise.
+- [restored-tests](restored-tests.md), [second-reading-of-tests](second-reading-of-tests.md): Eased tests are strict again, and a drill fails on a broken promise.
 - [rules-version](rules-version.md): The view records the version of its rules, and the wire broke once.
 - [peer-connections](peer-connections.md): Replace a silent connection, and do not wait for TCP.
 - [health](health.md): A controller counts as well only while its votes arrive.

@@ -4,3 +4,6 @@ Each has a test in the project that is as strict.
 
 - `switch-stays-with-removed-home` finds the homes of a switch by its open TCP connections, and there are none now. With the homes worked out from the key, the rest of it passes. `TestASwitchDoesNotStayWithARemovedHome` in internal/switches/reporter allows 1 s where it allowed 45. A tester (a model) who wrote neither compared the two.
 - `switch-takes-two-cores` builds a hello, which is gone. `TestBadInputEndsTheStreamAndIsRecordedAgainstItsSender` in internal/controller/gateway sends a message of thousands of empty parts, and `TestASwitchHasOnlyItsShareOfTheWork` in internal/controller/delivery bounds a flood of large ones. A tester (a model) who wrote neither compared them, and saw the first fail when messages are not weighed.
+
+The cases now live in `lab/cases`. Firewalls in the cases on bridges get a flow that passes packets, since a waypoint with no filter drops. Three drills' cases accept the exit statuses for a slow run.
+[second-reading-of-tests](second-reading-of-tests.md) lists each changed case, with a second reader's verdict.

@@ -80,4 +80,4 @@ New rules meant a new protocol, and there was one number for all programs. So th
 With the last, the released controller says by itself `it speaks protocol 2, and cannot work with c1 (protocol 3)`. The upgrade test now has the released agent save a flow, and the released `cairnctl` read a route, through new controllers.
 A released mirror replays blocks, so it turns stale until it is upgraded.
 
-The guesses that told a program of protocol 1 by its compression headers and by the words of a TLS error are deleted, with their assertions. Such a client now fails on its first proof, and is no longer told why.
+The guesses that told a program of protocol 1 by its compression headers and by the words of a TLS error are deleted, with their assertions. I expected such a client to fail on its first proof, but that of eb3a524 still verified a route. It may take other answers for lies, and is no longer told why.

@@ -65,9 +65,10 @@ func TestNoTokenIsReportedEvenOfAFlowThatWasTamperedWith(t *testing.T) {
 		must.Pass(t, b.Exec(t.Context(), "ovs-ofctl -O OpenFlow14 mod-flows br0 %s", tampering))
 		d, stop, err := ovs.Attach(ovs.Config{Socket: b.Socket()}, &attached{flows: map[string]*pb.Flow{}})
 		must.Pass(t, err)
-		flows := slices.DeleteFunc(slices.Collect(d.Flows()), func(f *pb.Flow) bool { return besideFence(f.Cookie) })
+		flows := slices.Collect(d.Flows())
 		stop()
-		if text := strings.ReplaceAll(fmt.Sprint(flows), ":", ""); len(flows) != withOneGate || strings.Contains(text, "111111") || strings.Contains(text, "222222") {
+		text := strings.ReplaceAll(fmt.Sprint(flows), ":", "")
+		if flows = slices.DeleteFunc(flows, func(f *pb.Flow) bool { return besideFence(f.Cookie) }); len(flows) != withOneGate || strings.Contains(text, "111111") || strings.Contains(text, "222222") {
 			t.Errorf("after %s the flows are %v", tampering, flows)
 		}
 	}

@@ -68,7 +68,6 @@ func TestNobodyEntersAnOrderUntilEverySurvivorHasPromised(t *testing.T) {
 	_, err := s.folders[5].Abandon("")
 	wantError(t, err, "sealed for a signed order")
 	must.Pass(t, store.SavePledges(s.folders[5].Disk, s.folders[5].Dir, nil))
-	s.reach(s.Next(1, 1), prepared, 5)
 	if err := s.consent(order, 5); !errors.Is(err, cert.ErrVoid) {
 		t.Errorf("with its seal lifted: %v", err)
 	}

@@ -90,7 +90,11 @@ func TestUpgradeFromAnEarlierRelease(t *testing.T) {
 	}
 	u.awaitLog("mirror", "tagging reads stale")
 	u.stop("a", "b", "mirror", "c3")
-	u.refused("cairn controller --config c3/cairn.toml", "release")
+	tooOld, pardoned := "needs a newer release", "c2 +pardoned .*forged report"
+	if sameProtocol {
+		tooOld, pardoned = "this program knows only up to 2", "forged report.*\n +c2 is pardoned"
+	}
+	u.refused("cairn controller --config c3/cairn.toml", tooOld)
 	u.programs = present
 	u.controllers("c3")
 	u.launch("mirror", "cairn mirror --config mirror.toml")
@@ -112,7 +116,7 @@ func TestUpgradeFromAnEarlierRelease(t *testing.T) {
 		u.wantSameRows("before/"+table, "after/"+table)
 	}
 	u.await("cairnctl history a 1 --mirror "+u.mirror, "[ab] signed, in boot 1,")
-	u.await("cairnctl accusations", map[bool]string{false: "c2 +pardoned .*forged report", true: "forged report.*\n +c2 is pardoned"}[sameProtocol])
+	u.await("cairnctl accusations", pardoned)
 	u.run("cairnctl verify proofs/c2-1.json --trust trust")
 	u.run("cairnctl inspect founders")
 	u.stop("c3")

@@ -96,7 +96,7 @@ func TestManyConstrainedPathsReturnToTheirRoutesWithinTenSeconds(t *testing.T) {
 			late++
 		}
 	}
-	known.Bug(t, "constrained-paths-return-late", "paths that are still on the dearer way", late, 1100)
+	known.Bug(t, "constrained-paths-return-late", "paths that are still on the dearer way", late, 1048)
 }
 
 func TestHardPairsKeepToARoundsBoundOnSearches(t *testing.T) {

@@ -134,3 +134,17 @@ func TestSwitchThatFloodsAndNeverReadsHoldsUpNobody(t *testing.T) {
 		c.await(isReceipt)
 	}
 }
+
+func TestAnAgentWithAnotherProtocolIsRefused(t *testing.T) {
+	homes := serve(t)
+	m, own := homes.Plan.Roster().Members[0], transport.NewIdentity(homes.Switches[0])
+	config := own.Client(m.Key.Public().Array())
+	config.Certificates = []tls.Certificate{own.AmongPeers().Certificate()}
+	c := &caller{t, must.Get(tls.Dial("tcp", m.SwitchAddress, config))}
+	defer c.conn.Close()
+	_ = c.conn.SetDeadline(time.Now().Add(time.Minute))
+	_, _ = c.conn.Write(transport.AppendMessage(nil, &pb.SwitchMessage{Epoch: 1, Unenrolled: true})) // It may be closed already.
+	if answer, err := transport.ReadFrame(c.conn, receipt.MaxHomeMessage); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("it is answered with %x, %v", answer, err)
+	}
+}
