@@ -1,0 +1,15 @@
+# fourth-portless-service-bars-others
+
+**Found by** a model tester of tenants and filters.
+
+**How it showed.** An application with a grant for 172.16.0.0/16 put four services with no first port. A service of the operators for 10.2.0.0/24 then carried 0 of 20 packets from its host, at whose port its way back ended. The status said carrying, `trace --in-port host` with no `--vlan` said delivered, and `audit` exited with 0. It showed in 2 of 2 runs, and not in 1 control with three services.
+
+**Promise.** `audit` finds each black hole, so 0 means sound (P135), and a grant bounds an application (P140). `docs/reference/paths.md` admits the drop, but not that it goes unreported.
+
+**Class.** wrong, and drop.
+
+**Cause.** Past `maxBars`, `guarded.bars` in `internal/controller/forwarding/bars.go` bars every prefix, for all owners. `Judge.Fault` in `internal/state/trace/judge.go` takes no barred packet of a service with no first port for a fault, and `barring` ignores bars if the tag is not known.
+
+**Test.** The case `ovs/fourth-portless-service-bars-others`. It is not fixed.
+
+**Test.** `lab/cases/ovs/fourth-portless-service-bars-others`.

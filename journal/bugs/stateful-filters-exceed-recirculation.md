@@ -1,0 +1,15 @@
+# stateful-filters-exceed-recirculation
+
+**Found by** a model tester of tenants and filters.
+
+**How it showed.** A first switch was also the firewall, on the userspace datapath. Its ingress filter and its table 1 each had two `ct` actions with a table. No packet arrived, and `ovs-vswitchd` logged `Max recirculation depth exceeded`. It showed in 2 of 2 runs. All 20 arrived in 1 control with three such actions, and in 1 run of the released programs with four.
+
+**Promise.** A packet that a filter passes goes on, and may pass `ct` on the way. The manual gives no limit.
+
+**Class.** drop.
+
+**Cause.** The datapath limits recirculations. By the code, `reparse` in `agent/ovs/mislabel.go` adds one after each of the two filters.
+
+**Test.** The case `ovs/stateful-filters-exceed-recirculation`. It is not fixed.
+
+**Test.** `lab/cases/ovs/stateful-filters-exceed-recirculation`.
