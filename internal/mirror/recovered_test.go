@@ -148,7 +148,8 @@ func TestARoutesHistoryExplainsWhatARecoveryKept(t *testing.T) {
 			t.Errorf("the change is %v", e)
 		}
 	}
-	if want := []pb.RouteEvent_Kind{pb.RouteEvent_KIND_FOUND, pb.RouteEvent_KIND_CHANGED, pb.RouteEvent_KIND_LAST}; !slices.Equal(kinds, want) {
+	// The time that was given up is a gap.
+	if want := []pb.RouteEvent_Kind{pb.RouteEvent_KIND_FOUND, pb.RouteEvent_KIND_CHANGED, pb.RouteEvent_KIND_LAST, pb.RouteEvent_KIND_FOUND, pb.RouteEvent_KIND_LAST}; !slices.Equal(kinds, want) {
 		t.Errorf("the route's history has %v, want %v", kinds, want)
 	}
 	h, err := m.History(t.Context(), "w", "1", 0, 10)

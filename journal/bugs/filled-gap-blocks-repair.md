@@ -11,4 +11,6 @@ It showed in 3 of 4 runs, and 4 of 4 controls passed. The case is `admitted/fill
 
 **Cause.** A fetched run goes on past its gap, so the patch holds versions after the leap's view, in a file that sorts before that view. `held` in `internal/mirror/archive/gaps.go` counts them, so the new gap starts at the patch's end. `headAt` in `past.go` starts from the last view and replays only later files, so `Archive.At` never reaches that version, and `filler.patch` in `internal/mirror/fill.go` always fails.
 
-**Test.** `lab/cases/admitted/filled-gap-blocks-repair`.
+**Fix.** A replay from a view also reads the logs that filled the gap before it.
+
+**Test.** `TestAVersionIsReachedThroughARunThatOverranItsGap` in internal/mirror/archive, and the case `lab/cases/admitted/filled-gap-blocks-repair`.

@@ -11,4 +11,6 @@ It showed in 3 of 3 runs, and 3 of 3 controls passed. The case is `admitted/why-
 
 **Cause.** A recovery's version carries the time of the version that it keeps. `walk.arrive` in `internal/mirror/archive/walk.go` shows it as following that one, and `walk.show` silently skips the versions that were given up. So the recovery's state stands for all the time until the new epoch's first block, and the walk counts as complete.
 
-**Test.** `lab/cases/admitted/why-invents-lost-span`.
+**Fix.** After an order that accepts a loss, the time from the recovery's version to the next one is a gap, and `why` prints `NOT SEARCHED` for it.
+
+**Test.** `TestARoutesHistoryExplainsWhatARecoveryKept` in internal/mirror, which now demands that gap, and the case `lab/cases/admitted/why-invents-lost-span`.

@@ -157,7 +157,7 @@ func (a *Archive) load(lineage *cert.Lineage) (durable.Head, error) {
 	if head.View.Plan().Cluster() != lineage.Cluster() {
 		return head, errors.New("it is another cluster's")
 	}
-	if head, a.sinceView, err = a.replay(context.Background(), head, files[first:], newest); err != nil {
+	if head, a.sinceView, err = a.replay(context.Background(), head, fromView(files, first), newest); err != nil {
 		return head, err
 	}
 	a.tip, a.tipPlace = versionOf(head), head.Place()

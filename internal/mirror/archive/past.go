@@ -155,11 +155,19 @@ func (a *Archive) headAt(ctx context.Context, files []file, number uint64) (dura
 				return head, err
 			}
 		}
-		head, _, err := a.replay(ctx, head, files[i:], number)
+		head, _, err := a.replay(ctx, head, fromView(files, i), number)
 		a.past.reach(files[i], head)
 		return head, err
 	}
 	return durable.Head{}, ErrMissing
+}
+
+// fromView returns the files that may have blocks after the view with that index. A run that filled the gap before it may go on past it.
+func fromView(files []file, view int) []file {
+	for view > 0 && files[view-1].part != 0 && files[view-1].kind != viewKind {
+		view--
+	}
+	return files[view:]
 }
 
 // savedView returns a version that has no block here: one that the mirror leapt to, or that a recovery made.

@@ -71,7 +71,7 @@ type walk struct {
 	shown    uint64
 	recovery content
 
-	// end is that of the present leg, and passing says that the last version was not visited.
+	// end is that of the present leg, and passing says that what came after the last visit is not shown.
 	end     uint64
 	passing bool
 
@@ -104,7 +104,9 @@ func (w *walk) show(s Stop) error {
 		return nil
 	}
 	s.Follows = s.Follows && !w.passing
-	w.shown, w.begun, w.passing, w.complete = s.Header.Version(), true, false, false
+	// A recovery's version bears the time of the one that it keeps. After a loss it says nothing of the time until the next.
+	afterLoss := w.lineage.IsOrdered(s.Header) && w.lineage.At(s.Header.Epoch).Terms.GetLossUntil() != 0
+	w.shown, w.begun, w.passing, w.complete = s.Header.Version(), true, afterLoss, false
 	return w.visit(s)
 }
 
