@@ -17,8 +17,8 @@ import (
 )
 
 // archiveNumber names the archive in a folder. It is made from the folder's place, so that a new archive there takes over from one
-// that is lost. It is then stored, so that the folder or its host can be renamed. A copy is another archive, and gets its own:
-// the stored name counts only beside a note of its file's inode and time of change, which no copy keeps.
+// that is lost. It is then stored, so that its host can be renamed. A copy or a moved folder gets its own:
+// the stored name counts only beside a note of its file's path, inode and time of change.
 func archiveNumber(dir string) (uint64, error) {
 	path := filepath.Join(dir, "name")
 	name, nameErr := os.ReadFile(path)
@@ -46,6 +46,7 @@ func archiveNumber(dir string) (uint64, error) {
 
 func inodeOf(path string) ([]byte, error) {
 	var stat unix.Stat_t
-	err := unix.Stat(path, &stat)
-	return fmt.Appendf(nil, "%d %d\n", stat.Ino, stat.Ctim.Nano()), err
+	place, err := filepath.Abs(path)
+	err = cmp.Or(err, unix.Stat(path, &stat))
+	return fmt.Appendf(nil, "%s %d %d\n", place, stat.Ino, stat.Ctim.Nano()), err
 }

@@ -19,8 +19,8 @@ func TestACopyOfAnArchiveIsAnotherUnlessItTakesItsPlace(t *testing.T) {
 		t.Error("a copy has its original's number")
 	}
 	must.Pass(t, os.Rename(copied, renamed))
-	if must.Get(archiveNumber(renamed)) != other {
-		t.Error("a folder that was renamed has lost its number")
+	if must.Get(archiveNumber(renamed)) == other {
+		t.Error("a folder that was moved has the number of the next archive in its old place")
 	}
 	must.Pass(t, os.RemoveAll(first))
 	must.Pass(t, os.CopyFS(first, os.DirFS(renamed)))

@@ -10,4 +10,6 @@ It breaks the promise that controllers keep the blocks which an absent archive l
 
 `archiveNumber` keeps the stored name through a rename of the folder, since the file keeps its inode and time of change. That name is the host and the old path, which is also what a new archive in that place makes. So the first mirror moves the claim on for both.
 
-**Test.** `lab/cases/admitted/moved-archive-shares-claim`.
+**Fix.** The note has the file's path too, so a moved folder makes a name from its new place. Its old claim stays until `cairn mirror --retire`, or until a new archive takes it over.
+
+**Test.** `TestACopyOfAnArchiveIsAnotherUnlessItTakesItsPlace` in internal/mirror, and `lab/cases/admitted/moved-archive-shares-claim`.
