@@ -22,3 +22,5 @@ A model tester tried these at 9080f1c0, on the userspace datapath of Open vSwitc
 - A zone starts from a hash of the ends, so a port's next customer may inherit the last one's connections.
 - Delivery through table 1 now marks a frame as departed, so a flow that sends it on to another of Cairn's bridges should lose it.
 - IP under LLC/SNAP at an appliance, tenants on patch ports, and an upgrade with full tables (`FULL=1` in `harnesses/upgrade`).
+
+Another model tried the false leak again at 5445934c, with only the firewall's agent upgraded. `audit` passed in that run and in its control.
