@@ -29,7 +29,7 @@ type device struct {
 	trust   atomic.Pointer[agent.Trust]
 	agent   *agent.Agent
 	stop    func()
-	rules   map[match]*pb.Flow
+	rules   map[place]*pb.Flow
 	pending map[int]bool
 	last    string
 	robbed  atomic.Bool
@@ -39,6 +39,12 @@ type match struct {
 	prefix string
 	label  uint64
 	in     Tenant
+}
+
+// place tells a switch's rules apart. A bar has the match of a tenant's first rule, in another table.
+type place struct {
+	table uint32
+	match
 }
 type entry struct {
 	sw int
@@ -84,7 +90,7 @@ func startFleet() {
 		for range slots {
 			rec.Steps = append(rec.Steps, []Step{{}})
 		}
-		d := &device{id: id, rules: map[match]*pb.Flow{}, pending: map[int]bool{}, key: string(file("t/switches", sw(id)+".key"))}
+		d := &device{id: id, rules: map[place]*pb.Flow{}, pending: map[int]bool{}, key: string(file("t/switches", sw(id)+".key"))}
 		d.trust.Store(get(agent.ParseTrust(file("t/trust"))))
 		devices = append(devices, d)
 	}
@@ -299,11 +305,11 @@ func (d *device) Problem(home agent.Controller, err error) {
 	}
 }
 
-func matchOf(f *pb.Flow) match {
+func placeOf(f *pb.Flow) place {
 	m := match{string(f.Match.GetPrefix()), f.Match.GetLabel(), Tenant{Port: f.Match.GetInPort()}}
 	_, _ = fmt.Sscanf(f.Match.GetOther(), "vlan_vid=0x%x", &m.in.VLAN)
 	m.in.VLAN &= 0xfff
-	return m
+	return place{f.Table, m}
 }
 
 // Install follows a packet of each service whose rules have changed.
@@ -311,17 +317,17 @@ func (d *device) Install(set, remove []*pb.Flow) {
 	mu.Lock()
 	defer mu.Unlock()
 	for _, rule := range remove {
-		delete(d.rules, matchOf(rule))
+		delete(d.rules, placeOf(rule))
 		get(0, d.agent.DeleteFlow(rule, 0))
 	}
 	for _, rule := range set {
-		d.rules[matchOf(rule)] = rule
+		d.rules[placeOf(rule)] = rule
 		get(0, d.agent.SetFlow(rule, 0))
 		if entries[rule.Cookie] == nil {
 			entries[rule.Cookie] = map[entry]bool{}
 		}
-		if m := matchOf(rule); m.prefix != "" {
-			entries[rule.Cookie][entry{d.id, m}] = true
+		if at := placeOf(rule); at.table == 0 && at.prefix != "" {
+			entries[rule.Cookie][entry{d.id, at.match}] = true
 		}
 	}
 	for _, rule := range set {
@@ -335,7 +341,7 @@ func follow(at entry) Walk {
 	w := Walk{At: now(), Path: []int{at.sw}, Prefix: at.prefix, In: at.in}
 	for met := map[entry]bool{}; !met[at]; {
 		met[at] = true
-		actions := devices[at.sw].rules[at.match].GetActions()
+		actions := devices[at.sw].rules[place{0, at.match}].GetActions()
 		for _, action := range actions {
 			switch a := action.Kind.(type) {
 			case *pb.Action_PushLabel:
