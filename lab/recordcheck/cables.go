@@ -52,6 +52,14 @@ func (v *verdict) mayBeDown(link int, step, until moment) bool {
 	return slices.ContainsFunc(v.Gaps[link], func(g Span) bool { return g.Began < until && g.Ended+4*v.KeepAlive > step })
 }
 
+// mayBeShunned says whether the one end that still says "up" was revoked between one of a link's steps and a later time.
+// The other end cannot finish a new cost's handshake with it, and reports the link down.
+func (v *verdict) mayBeShunned(l LinkV, step, until moment) bool {
+	return slices.ContainsFunc(v.Changes, func(c Change) bool {
+		return c.Edits == "--revoke "+l.StillUp && c.Began < until && c.Ended > step
+	})
+}
+
 // keepAlives allows four keep-alives each way, and then time for a report and a fresh read.
 func (v *verdict) keepAlives() {
 	for _, m := range v.Mutes {

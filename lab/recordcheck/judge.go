@@ -274,7 +274,8 @@ func (v *verdict) facts() {
 			first, taken := saved[object].by(a.Version), sort.Search(len(steps), func(i int) bool { return steps[i].At > existed })
 			recent := slices.ContainsFunc(steps[first:max(taken, first+1)], shows)
 			if !recent && value == 0 {
-				recent = v.mayBeDown(object, steps[first].At, existed) || v.mayBeErased(object, a)
+				recent = v.mayBeDown(object, steps[first].At, existed) || v.mayBeErased(object, a) ||
+					taken > first+1 && v.mayBeShunned(a.Links[object], steps[first].At, existed)
 			}
 			happened := recent || slices.ContainsFunc(steps[:taken], shows)
 			if v.checks[evidence]++; recent && !a.Last {
