@@ -25,13 +25,16 @@ func (r *Replica) rebooted() bool {
 
 // moved reports whether the incarnation may have left a folder on another machine that can still vote.
 func (r *Replica) moved() bool {
-	was := r.restart.host
-	return r.rebooted() && !bytes.Equal(was.Machine, r.host.GetMachine()) && (was.Recovery >= r.roster().LastRecovery || !r.fenced())
+	elsewhere := r.rebooted() && !bytes.Equal(r.restart.host.Machine, r.host.GetMachine())
+	if r.restart.host.GetRecovery() >= r.roster().LastRecovery {
+		return elsewhere
+	}
+	return (elsewhere || r.renamed()) && !r.fenced()
 }
 
 // renamed reports whether a machine with no id has another name. That may be a move or only a new container, so no voucher counts.
 func (r *Replica) renamed() bool {
-	return r.rebooted() && len(r.host.GetMachine()) == 0 && !bytes.Equal(r.restart.host.Name, r.host.GetName()) && r.restart.host.Recovery >= r.roster().LastRecovery
+	return r.rebooted() && len(r.host.GetMachine()) == 0 && !bytes.Equal(r.restart.host.Name, r.host.GetName())
 }
 
 // fenced reports whether the last recovery leaves the old folders no quorum, or its signers have accepted that it may.

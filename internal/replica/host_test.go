@@ -98,6 +98,13 @@ func TestNewContainersVoteOnFiveAnswersAndOnNoVoucher(t *testing.T) {
 }
 
 func TestARecoveryAdmitsMovedFoldersOnceThoseLeftBehindHaveNoQuorum(t *testing.T) {
+	t.Run("machines", func(t *testing.T) { moveAndRecover(t, hostNamed("first", "1"), hostNamed("standby", "2")) })
+	t.Run("containers", func(t *testing.T) {
+		moveAndRecover(t, &pb.Host{Boot: []byte("1"), Name: []byte("a")}, &pb.Host{Boot: []byte("2"), Name: []byte("b")})
+	})
+}
+
+func moveAndRecover(t *testing.T, first, standby *pb.Host) {
 	t.Parallel()
 	h := branch(3, 1)
 	h.Lineage = h.Abandoned(h.Head.View)
@@ -105,9 +112,9 @@ func TestARecoveryAdmitsMovedFoldersOnceThoseLeftBehindHaveNoQuorum(t *testing.T
 	h.Commit()
 	c := onDisks(t, slices.Repeat([]*history.Chain{h}, 7)...)
 	for _, m := range c.members[:3] {
-		m.stored.Memory.Host = hostNamed("first", "1")
+		m.stored.Memory.Host = first
 	}
-	c.startOn(hostNamed("standby", "2"), 1, 2, 3, 4, 5)
+	c.startOn(standby, 1, 2, 3, 4, 5)
 	if c.run(time.Second); c.member(1).last.Phase != Rejoining {
 		t.Fatalf("c1 is %s", c.member(1).last.Phase)
 	}

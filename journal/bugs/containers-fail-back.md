@@ -11,6 +11,6 @@ It showed in 2 of 2 runs. In the control, where the containers saw their host's 
 **Cause.** The fix of `recreated-containers-never-vote` takes containers out of the fix of `failback-after-recovered-move`. `moved` (`internal/replica/host.go`) is false when both ids are empty.
 `renamed` ends with any recovery, never asks `fenced`, and only blocks a voucher. After the recovery the three vote with four answers, and need none.
 
-**Test.** `lab/cases/admitted/containers-fail-back`.
+**Fix.** After a recovery a renamed container counts as moved, until enough unmoved members have entered the epoch. The cost: if the survivors' containers were all made anew after a reboot, with no machine-id, their order must accept a loss.
 
-**Test.** `lab/cases/admitted/containers-fail-back`.
+**Test.** `TestARecoveryAdmitsMovedFoldersOnceThoseLeftBehindHaveNoQuorum`, and `lab/cases/admitted/containers-fail-back`.
