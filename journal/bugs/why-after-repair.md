@@ -11,6 +11,6 @@ It showed in 2 of 2 runs. The control, with no damage, passed. So does 13b75d06,
 **Cause.** `legs` (`internal/mirror/archive/dates.go`) takes the damaged log's frames past the damage, and drops the patch's frames, whose versions are no higher. So the leg's files end before the patch, and `headAt` stops at the damage.
 `walk.show` has no lower bound, so it visits every version from there.
 
-**Test.** `lab/cases/admitted/why-after-repair`.
+**Fix.** A later log's frames take the place of the earlier frames whose versions they repeat, so the leg starts in the patch. Frames beyond the later log's end stay, since a run that filled a gap may outlast the next log.
 
-**Test.** `lab/cases/admitted/why-after-repair`.
+**Test.** `TestAWalkStartsAtItsSpanThoughTheLogWasRepairedBeforeIt` in internal/mirror/archive, and `lab/cases/admitted/why-after-repair`.

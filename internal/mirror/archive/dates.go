@@ -1,7 +1,9 @@
 package archive
 
 import (
+	"cmp"
 	"math"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -44,18 +46,25 @@ type leg struct {
 // legs returns those with the versions of a period, in order. If there are none, it returns the one where the period would be.
 func (a *Archive) legs(files []file, l *cert.Lineage, p period) (found []leg, _ error) {
 	frames := []dated{{frame: frame{header: header{First: files[0].version + 1}}, time: math.MinInt64}}
+	var highest uint64
 	for in, f := range files {
 		dates, err := a.dates(f, p)
 		if err != nil {
 			return nil, err
 		}
 		h, _ := a.survey.of(f)
-		for _, d := range dates {
-			if d.in = in; d.First <= l.LastKept(h.epoch) && d.First >= frames[len(frames)-1].First {
-				frames = append(frames, d)
+		for i, d := range dates {
+			if d.in = in; d.First > l.LastKept(h.epoch) || d.First < frames[0].First {
+				continue
 			}
+			if i == 0 && d.First <= highest { // A patch stands in for the frames that it repeats: no walk reaches those past damage.
+				last := min(dates[len(dates)-1].Last, h.end, l.LastKept(h.epoch))
+				frames = slices.DeleteFunc(frames, func(e dated) bool { return e.BodySize != 0 && e.First >= d.First && e.First <= last })
+			}
+			frames, highest = append(frames, d), max(highest, d.First)
 		}
 	}
+	slices.SortStableFunc(frames, func(d, e dated) int { return cmp.Compare(d.First, e.First) })
 	frames = append(frames, dated{frame: frame{header: header{First: newest}}, time: math.MaxInt64})
 	mayHold := func(i int) bool {
 		return i == len(frames)-2 || frames[i+1].time < frames[i].time || p.meets(frames[i].time, frames[i+1].time)

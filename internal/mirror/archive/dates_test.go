@@ -4,6 +4,8 @@ import (
 	"errors"
 	"flag"
 	"math/rand/v2"
+	"os"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -93,5 +95,46 @@ func TestAnUnreadableFileIsDamageLikeAnyOther(t *testing.T) {
 	}
 	if lacking == 0 {
 		t.Error("no unreadable log was taken for a gap")
+	}
+}
+
+func TestAWalkStartsAtItsSpanThoughTheLogWasRepairedBeforeIt(t *testing.T) {
+	c, dir := chain.New(2, 1), t.TempDir()
+	a, _, err := Open(vfs.OS{}, dir, c.Lineage, DefaultStretch)
+	must.Pass(t, err)
+	var steps []Step
+	for range 8 {
+		step := Step{From: c.Head, Lineage: c.Lineage, Run: new(pb.CertifiedRun)}
+		step.Run.Blocks = append(step.Run.Blocks, c.Pause(time.Second).Block)
+		step.To, step.Run.Certificate = c.Head, c.Head.Certificate
+		steps = append(steps, step)
+		must.Pass(t, errors.Join(a.Append(step), a.Flush()))
+	}
+	must.Pass(t, a.Close())
+	for _, f := range must.Get(a.files()) {
+		if f.kind == logKind {
+			raw := must.Get(os.ReadFile(a.path(f)))
+			must.Pass(t, a.readLog(f, func(r logReader) error {
+				third := r.frames[2]
+				raw[third.offset+int64(third.IndexSize)+int64(third.BodySize)-10] ^= 1
+				return os.WriteFile(a.path(f), raw, 0o600)
+			}))
+		}
+	}
+	a, _, err = Open(vfs.OS{}, dir, c.Lineage, DefaultStretch)
+	must.Pass(t, err)
+	patch := must.Get(a.Patch(steps[2].From.Place()))
+	for _, step := range steps[2:] {
+		must.Pass(t, patch.Append(step))
+	}
+	must.Pass(t, patch.Close())
+	var visited []uint64
+	since := time.UnixMicro(steps[5].To.Header.Time + 1)
+	_, err = a.Walk(t.Context(), c.Lineage, since, since.Add(time.Millisecond), func(s Stop) error {
+		visited = append(visited, s.Header.Version())
+		return nil
+	})
+	if must.Pass(t, errors.Join(err, a.Close())); !slices.Equal(visited, []uint64{6}) {
+		t.Errorf("the walk visited %v, want only version 6", visited)
 	}
 }
