@@ -18,7 +18,7 @@ import (
 
 // archiveNumber names the archive in a folder. It is made from the folder's place, so that a new archive there takes over from one
 // that is lost. It is then stored, so that its host can be renamed. A copy or a moved folder gets its own:
-// the stored name counts only beside a note of its file's path, inode and time of change.
+// the stored name counts only beside a note of its file's path, inode and time of birth.
 func archiveNumber(dir string) (uint64, error) {
 	path := filepath.Join(dir, "name")
 	name, nameErr := os.ReadFile(path)
@@ -45,8 +45,11 @@ func archiveNumber(dir string) (uint64, error) {
 }
 
 func inodeOf(path string) ([]byte, error) {
-	var stat unix.Stat_t
+	var stat unix.Statx_t
 	place, err := filepath.Abs(path)
-	err = cmp.Or(err, unix.Stat(path, &stat))
-	return fmt.Appendf(nil, "%s %d %d\n", place, stat.Ino, stat.Ctim.Nano()), err
+	err = cmp.Or(err, unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BASIC_STATS|unix.STATX_BTIME, &stat))
+	if stat.Mask&unix.STATX_BTIME == 0 { // The inode alone would not do: two new volumes give out the same ones.
+		stat.Btime = stat.Ctime
+	}
+	return fmt.Appendf(nil, "%s %d %d\n", place, stat.Ino, stat.Btime.Sec*1e9+int64(stat.Btime.Nsec)), err
 }

@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 )
 
@@ -26,5 +28,22 @@ func TestACopyOfAnArchiveIsAnotherUnlessItTakesItsPlace(t *testing.T) {
 	must.Pass(t, os.CopyFS(first, os.DirFS(renamed)))
 	if must.Get(archiveNumber(first)) != own {
 		t.Error("a copy in a lost archive's place does not take over from it")
+	}
+}
+
+// A name that is made anew has the host's present name in it, and a container's changes at each start.
+func TestAnArchiveKeepsItsStoredNameThroughAChown(t *testing.T) {
+	dir := t.TempDir()
+	path := filepath.Join(dir, "name")
+	must.Get(archiveNumber(dir))
+	var before, after unix.Stat_t
+	must.Pass(t, unix.Stat(path, &before))
+	for after = before; after.Ctim == before.Ctim; { // A file's times move in ticks.
+		must.Pass(t, os.Chown(path, os.Getuid(), os.Getgid()))
+		must.Pass(t, unix.Stat(path, &after))
+	}
+	must.Get(archiveNumber(dir))
+	if must.Pass(t, unix.Stat(path, &after)); after.Ino != before.Ino {
+		t.Error("the name was made anew")
 	}
 }

@@ -10,6 +10,8 @@ It showed in 2 of 2 runs. The control, with no `chown`, passed. So does 13b75d06
 **Cause.** `archiveNumber` (`internal/mirror/number.go`) trusts the stored name only while the file keeps its time of change. `chown` moves that even if the owner stays, and so do `chmod` and a new SELinux label.
 Each start then makes a new number from the new host name. The earlier claims stay, and hold the log on the controllers until `--retire`.
 
-**Test.** `lab/cases/admitted/chowned-archive-loses-claim`.
+**Fix.** The note has the file's time of birth, which a copy does not carry and `chown` does not move. The path and inode alone would not do: two new volumes give out the same inodes, so a copy at the same path on another host could pass for its original.
 
-**Test.** `lab/cases/admitted/chowned-archive-loses-claim`.
+**Cost.** On a file system that gives no time of birth, the note still has the time of change, and a `chown` with a new host name still leaves a claim behind. That is safer than a shared claim, which loses blocks.
+
+**Test.** `TestAnArchiveKeepsItsStoredNameThroughAChown` in internal/mirror, and `lab/cases/admitted/chowned-archive-loses-claim`.

@@ -11,7 +11,7 @@ It showed in 1 of 1 runs, and 1 of 1 controls passed. The case is `admitted/copi
 
 **Cause.** `archiveNumber` in `internal/mirror/claim.go` takes the archive's number from the file `name`, which a copy carries along and the manual's table of an archive's files does not list. `Keeper.take` in `internal/controller/keeper` holds one claim for each key and number, so the running archive overwrites that of the absent one.
 
-**Fix.** The stored name counts only beside a note of its file's inode and time of change. A copy has others, and so makes a name from its own place. Going by the place alone would give a container a new name at each start.
+**Fix.** The stored name counts only beside a note of its file's inode and time of birth (at first its time of change: see `chowned-archive-loses-claim`). A copy has others, and so makes a name from its own place. Going by the place alone would give a container a new name at each start.
 
 **Cost.** An archive that is moved by copying leaves its old claim, until `cairn mirror --retire`. A clone of a whole disk keeps its inodes, and still passes for its original unless it has a key of its own.
 
