@@ -10,6 +10,6 @@
 
 **Cause.** `index.passes` in `internal/controller/forwarding/passes.go` gives a pass only to a planned service. The changed service has a new number, so `guardAt` removes the pass of the old one while its path carries. Its packets then have the zone 0.
 
-**Test.** The case `ovs/changed-service-loses-its-zone`. It is not fixed.
+**Fix.** A service that has left the plan keeps its pass and its refusal while the waypoint has its rule. Its heir takes over the zone, which used to change if both directions changed at once.
 
-**Test.** `lab/cases/ovs/changed-service-loses-its-zone`.
+**Test.** `TestATenantKeepsItsZoneWhileBothOfItsPathsAreReplaced`, which fails without the fix, and the case `ovs/changed-service-loses-its-zone`.

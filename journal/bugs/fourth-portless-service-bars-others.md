@@ -10,6 +10,8 @@
 
 **Cause.** Past `maxBars`, `guarded.bars` in `internal/controller/forwarding/bars.go` bars every prefix, for all owners. `Judge.Fault` in `internal/state/trace/judge.go` takes no barred packet of a service with no first port for a fault, and `barring` ignores bars if the tag is not known.
 
-**Test.** The case `ovs/fourth-portless-service-bars-others`. It is not fixed.
+**Fix.** `widened` shortens the prefixes only until three cover them in each family. One application's bars thus stay within a grant of one prefix.
 
-**Test.** `lab/cases/ovs/fourth-portless-service-bars-others`.
+**Still open.** Four or more scattered prefixes, of one application or several, can widen to cover another owner's service. `audit`, the status and a `trace` with no VLAN still miss that drop. The judge was left as it is for lack of time.
+
+**Test.** `TestManyPortlessServicesOfAnApplicationBarNoDistantPrefix`, which fails without the fix, and the case `ovs/fourth-portless-service-bars-others`.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/netip"
 	"slices"
+	"sort"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
@@ -12,7 +13,7 @@ import (
 
 // A packet whose own first rule is absent would fall to any other that covers it. This file sees that it does not.
 
-// maxBars bounds a circuit's bars against other owners, which would grow with the square of the services. Past it, all prefixes are barred.
+// maxBars bounds a circuit's bars against other owners in each family, which would grow with the square of the services. Past it, they are widened.
 const maxBars = 3
 
 // bars returns those that keep from a switch's portless services what a tenant's service is for, and
@@ -28,6 +29,9 @@ func (g *guarded) bars() (bars []rule.Guard) {
 			written[s.Owner] = append(written[s.Owner], s.Prefix)
 		}
 	}
+	for owner, prefixes := range written {
+		written[owner] = widened(prefixes)
+	}
 	taken, owners := coverOf(all), map[plan.Attachment][]ident.Application{}
 	for s := range g.attached {
 		if taken.overlaps(s.Prefix) {
@@ -41,17 +45,37 @@ func (g *guarded) bars() (bars []rule.Guard) {
 		var others []netip.Prefix
 		for owner, prefixes := range written {
 			if !slices.Contains(own, owner) {
-				others = append(others, prefixes[:min(len(prefixes), maxBars+1)]...)
+				others = append(others, prefixes...)
 			}
 		}
-		if len(others) > maxBars {
-			others = []netip.Prefix{rule.Everywhere(false), rule.Everywhere(true)}
-		}
-		for _, prefix := range others {
+		for _, prefix := range widened(others) {
 			bars = append(bars, rule.Bar(rule.Attachment(circuit), prefix))
 		}
 	}
 	return bars
+}
+
+// widened cuts each family's prefixes to the greatest length at which no more than maxBars cover them.
+func widened(prefixes []netip.Prefix) (few []netip.Prefix) {
+	if len(prefixes) <= maxBars {
+		return prefixes
+	}
+	all := coverOf(prefixes)
+	for _, width := range []int{32, 128} {
+		cutBy := func(bits int) (c cover) {
+			for _, p := range all {
+				if p.Addr().BitLen() != width || len(c) > 0 && c[len(c)-1].Contains(p.Addr()) {
+					continue
+				}
+				if c = append(c, netip.PrefixFrom(p.Addr(), min(p.Bits(), width-bits)).Masked()); len(c) > maxBars {
+					break
+				}
+			}
+			return c
+		}
+		few = append(few, cutBy(sort.Search(width, func(bits int) bool { return len(cutBy(bits)) <= maxBars }))...)
+	}
+	return few
 }
 
 // shutNarrower gives a drop to each service that has no first rule, and whose packets one of those that start to carry would take.

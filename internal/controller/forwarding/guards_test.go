@@ -227,3 +227,49 @@ func TestAChangeOfPrefixThatIsUndoneLeavesARuleAndABar(t *testing.T) {
 		}
 	}
 }
+
+func TestATenantKeepsItsZoneWhileBothOfItsPathsAreReplaced(t *testing.T) {
+	w := bridgedFirewall(t, netfile.Firewall)
+	put := func(mac byte) {
+		there, back := w.circuit("there", "w", tenants[1], "e", tenants[1]), w.circuit("back", "e", tenants[1], "w", tenants[1])
+		there.ToMac, back.ToMac = []byte{6, 0, 0, 0, 0, mac}, []byte{6, 0, 0, 0, 0, mac}
+		w.put(there, back)
+	}
+	put(1)
+	w.settle()
+	w.run(64)
+	zone := w.guards("fw")[0].Zone
+	put(2)
+	for round := range 64 {
+		w.checkPure(w.decide())
+		w.deliver()
+		for _, sw := range []string{"w", "e"} {
+			_, way := w.sendFrom(sw, tenants[1], prefix.Addr())
+			id := uint32(way.Steps[0].Flow().Cookie &^ rule.CookieMask)
+			if !slices.Contains(w.guards("fw"), rule.Pass(id, rule.Everywhere(false), zone)) {
+				t.Fatalf("in round %d, service %d lacks the zone %d: %v", round, id, zone, w.guards("fw"))
+			}
+		}
+	}
+	if w.settle(); len(w.guards("fw")) != 2 {
+		t.Errorf("%v are left", w.guards("fw"))
+	}
+}
+
+func TestManyPortlessServicesOfAnApplicationBarNoDistantPrefix(t *testing.T) {
+	w := wired(t, "w-e:1")
+	w.put(w.circuit("back", "e", tenants[1], "w", tenants[1]))
+	shop := w.Grant(&pb.PlanGrant{Name: "shop"})
+	for i := range 9 {
+		shop.Write(viewtest.Put(fmt.Sprint("s", i), fmt.Sprintf("172.16.%d.0/24", 7*i), "w", "e"))
+	}
+	w.settle()
+	if _, way := w.sendFrom("w", tenants[1], prefix.Addr()); way.Fate != trace.Delivered {
+		t.Errorf("the operators' packet is %s", way.Fate)
+	}
+	for i := range byte(9) {
+		if _, way := w.sendFrom("w", tenants[1], netip.AddrFrom4([4]byte{172, 16, 7 * i, 1})); way.Fate != trace.Barred || len(w.guards("w")) > 3 {
+			t.Errorf("the packet for s%d is %s, and the bars are %v", i, way.Fate, w.guards("w"))
+		}
+	}
+}

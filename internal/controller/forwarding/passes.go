@@ -14,19 +14,32 @@ import (
 )
 
 // passes returns a bridge's passes and refusals, for the services that it filters and for some more.
+// One that has left the plan may still carry. It keeps those that it has as long as its rule, and leaves its zone to its heir.
 func (x *index) passes(sw ident.Switch, more []*service) (guards []rule.Guard) {
 	h := &x.switches[sw]
 	if !h.IsBridge() {
 		return nil
 	}
 	services := slices.Clone(more)
+	var left set[uint32]
+	var replaced []*service
 	for id := range h.filtered {
 		if s := x.services[id]; s != nil && s.planned {
 			services = append(services, s)
+		} else if left.put(id, true); s != nil {
+			if heir := x.byEntrance[s.entrance()]; heir != nil && heir.tenant() == s.tenant() {
+				replaced = append(replaced, s)
+			}
 		}
 	}
+	for _, held := range h.guards {
+		if held.Service != 0 && left.has(held.Service) {
+			guards = append(guards, held.Guard)
+		}
+	}
+	slices.SortFunc(replaced, byID)
 	slices.SortFunc(services, byID)
-	zones := h.zones(services)
+	zones := h.zones(slices.Concat(services, replaced))
 	for _, s := range services {
 		ipv6, zone := s.Prefix.Addr().Is6(), zones[s.tenant()]
 		if h.appliance > 0 && !s.translatedBy(x.plan.Switch(sw).Role) {
