@@ -54,6 +54,7 @@ func (s *session) settle(name string) {
 	}
 	if has {
 		s.ports.put(is)
+		s.nameEarlyFlows(filteredPort{is.Number, name})
 		s.forgetMissing(name)
 		s.tell(is, is.Live)
 	}

@@ -151,7 +151,10 @@ type waypoint struct {
 func newWaypoint(f Filter) waypoint {
 	return waypoint{
 		Filter: f, parts: map[string]openflow.Flow{}, used: f.ToAppliance != "",
-		ingress: ingressFilter{flows: map[string][sha256.Size]byte{}, defaults: map[string]bool{}, ports: filteredPorts{}},
+		ingress: ingressFilter{
+			flows: map[string][sha256.Size]byte{}, defaults: map[string]bool{}, ports: filteredPorts{},
+			copies: map[[sha256.Size]byte]int{}, followed: map[filteredPort]bool{}, early: map[openflow.PortNumber]map[string]openflow.Flow{},
+		},
 	}
 }
 

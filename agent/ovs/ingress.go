@@ -7,11 +7,13 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"maps"
 	"strings"
 
 	"github.com/cairn-sdn/cairn/internal/process/wake"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // A table that has lost its ingress filter looks like one that never had any, and one that is half refilled like a whole one.
@@ -65,34 +67,82 @@ const (
 // ingressFilter is what a session knows of the operator's flows in rule.FilterTable.
 type ingressFilter struct {
 	state filterState
-	// flows has their hashes by key, and sum all of those XORed. Defaults has the keys of those at priority 0.
+	// flows has their hashes by key, and copies counts each hash, which a port's old and new numbers may share.
+	// Sum has the distinct ones XORed. Defaults has the keys of those at priority 0.
 	flows    map[string][sha256.Size]byte
+	copies   map[[sha256.Size]byte]int
 	sum      [sha256.Size]byte
 	defaults map[string]bool
 	ports    filteredPorts
+	// followed has the old numbers whose flows have all been written again for a new one.
+	followed map[filteredPort]bool
+	// early has, by number and key, the flows for ports that have yet to get a name.
+	early map[openflow.PortNumber]map[string]openflow.Flow
 }
 
 func (in *ingressFilter) inUse() bool { return in.state != filterNone }
 
 func (in *ingressFilter) digest() string { return hex.EncodeToString(in.sum[:]) }
 
+func (in *ingressFilter) forget(key string) (was bool) {
+	hash, was := in.flows[key]
+	if !was {
+		return false
+	}
+	delete(in.flows, key)
+	if in.copies[hash]--; in.copies[hash] == 0 {
+		delete(in.copies, hash)
+		subtle.XORBytes(in.sum[:], in.sum[:], hash[:])
+	}
+	return true
+}
+
+// hash puts a flow into the digest in the view's form. That names ports, whose numbers a new bridge may give out anew.
+func (in *ingressFilter) hash(key string, shown *pb.Flow) {
+	in.forget(key)
+	shown.Cookie = 0
+	wire, _ := shown.MarshalVT() // It never fails.
+	hash := sha256.Sum256(wire)
+	in.flows[key] = hash
+	if in.copies[hash]++; in.copies[hash] == 1 {
+		subtle.XORBytes(in.sum[:], in.sum[:], hash[:])
+	}
+}
+
+// nameEarlyFlows hashes again the flows that matched a port's number before its name was known.
+func (s *session) nameEarlyFlows(p filteredPort) {
+	in := &s.waypoint.ingress
+	if len(in.early[p.number]) == 0 || p.name == "" {
+		return
+	}
+	ports := s.ports
+	ports.numbered = maps.Clone(ports.numbered)
+	ports.numbered[p.number] = openflow.Port{Number: p.number, Name: p.name}
+	for key, f := range in.early[p.number] {
+		in.hash(key, ports.describe(f))
+	}
+	delete(in.early, p.number)
+	wake.Signal(s.retrusted)
+}
+
 // noteIngress takes in a change of a flow of that table.
 func (s *session) noteIngress(key string, e openflow.Change) {
 	in := &s.waypoint.ingress
 	s.noteFilteredPort(e)
-	old, was := in.flows[key]
-	subtle.XORBytes(in.sum[:], in.sum[:], old[:])
-	delete(in.flows, key)
+	n, hasPort := e.Match.Number(openflow.InPort)
+	number, was := openflow.PortNumber(n), in.forget(key)
+	delete(in.early[number], key)
 	delete(in.defaults, key)
 	switch {
 	case !e.Remove && e.Cookie != rule.FilterCookie:
-		// The view's form names ports, whose numbers a new bridge may give out anew.
-		shown := s.ports.describe(e.Flow)
-		shown.Cookie = 0
-		wire, _ := shown.MarshalVT() // It never fails.
-		hash := sha256.Sum256(wire)
-		subtle.XORBytes(in.sum[:], in.sum[:], hash[:])
-		if in.flows[key], in.state = hash, max(in.state, filterNew); e.Priority == 0 {
+		in.hash(key, s.ports.describe(e.Flow))
+		if _, named := s.ports.numbered[number]; hasPort && !named {
+			if in.early[number] == nil {
+				in.early[number] = map[string]openflow.Flow{}
+			}
+			in.early[number][key] = e.Flow
+		}
+		if in.state = max(in.state, filterNew); e.Priority == 0 {
 			in.defaults[key] = true
 		}
 	case e.Remove && key == missesKey && in.state == filterWhole && len(in.defaults) == 0:

@@ -39,6 +39,7 @@ func (s *session) noteFilteredPort(e openflow.Change) {
 		}
 		if delete(shapes, shape); len(shapes) == 0 {
 			delete(all, p)
+			delete(s.waypoint.ingress.followed, p)
 		}
 	}
 	if at.name = s.ports.numbered[at.number].Name; !e.Remove {
@@ -56,6 +57,13 @@ func nameplate(p filteredPort) filterPart {
 	return part
 }
 
+// followedPlate keeps, in the same way, that the port's flows have followed it from that number.
+func followedPlate(p filteredPort) filterPart {
+	part := nameplate(p)
+	part.Priority--
+	return part
+}
+
 // readNameplates gives the flows that a new session has found the names that an earlier one knew.
 func (s *session) readNameplates() {
 	s.mu.Lock()
@@ -64,6 +72,9 @@ func (s *session) readNameplates() {
 	for p, shapes := range w.ingress.ports {
 		p.name = cmp.Or(notedName(w.parts[nameplate(p).Key()]), p.name)
 		named[p] = shapes
+		if s.nameEarlyFlows(p); w.stands(followedPlate(p).Key()) {
+			w.ingress.followed[p] = true
+		}
 	}
 	w.ingress.ports = named
 }
@@ -86,12 +97,18 @@ func (all filteredPorts) leftBehind(old filteredPort, now openflow.PortNumber) b
 // movedPorts returns the flows that shut ports, and the nameplates. Of two ports that have had one number, the plate names the one that has left it.
 func (s *session) movedPorts() (parts []filterPart) {
 	w, plates := &s.waypoint, map[openflow.PortNumber]string{}
+	followed, bearers := w.ingress.followed, map[openflow.PortNumber]int{}
 	for p := range w.ingress.ports {
 		port, present := s.ports.named[p.name]
-		if port.Number == p.number {
+		if bearers[p.number]++; port.Number == p.number {
+			delete(followed, p)
 			continue
 		}
-		if plates[p.number] = max(plates[p.number], p.name); !present || !w.ingress.ports.leftBehind(p, port.Number) {
+		if plates[p.number] = max(plates[p.number], p.name); !present || followed[p] {
+			continue
+		}
+		if !w.ingress.ports.leftBehind(p, port.Number) {
+			followed[p] = true
 			continue
 		}
 		if parts = append(parts, shutPort(port)); !w.stands(shutPort(port).Key()) {
@@ -100,6 +117,9 @@ func (s *session) movedPorts() (parts []filterPart) {
 	}
 	for p := range w.ingress.ports {
 		parts = append(parts, nameplate(filteredPort{p.number, cmp.Or(plates[p.number], p.name)}))
+		if followed[p] && bearers[p.number] == 1 {
+			parts = append(parts, followedPlate(p))
+		}
 	}
 	return parts
 }

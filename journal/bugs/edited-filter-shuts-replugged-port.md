@@ -10,6 +10,8 @@
 
 **Cause.** `leftBehind` in `agent/ovs/moved.go` goes on comparing the flows of the old number with those of the new, and does not remember that they once agreed.
 
-**Test.** The case `ovs/edited-filter-shuts-replugged-port`. It is not fixed.
+**Fix.** Once all of an old number's flows have been written for the new one, they are compared no more, unless the port returns to that number. A second note beside the nameplate keeps this for the agent's next run.
 
-**Test.** `lab/cases/ovs/edited-filter-shuts-replugged-port`.
+**Cost.** One more flow for each such number. If the flows of two ports share the number, it gets no note, and a restarted agent compares them again.
+
+**Test.** `TestAFilterThatHasFollowedItsPortMayBeEdited`, which fails without the fix, and the case `ovs/edited-filter-shuts-replugged-port`.

@@ -10,6 +10,8 @@
 
 **Cause.** `noteIngress` in `agent/ovs/ingress.go` hashes a flow once, with the name that its port has then. It does not hash it again when the port comes.
 
-**Test.** The case `ovs/late-port-keeps-filter-lost`. It is not fixed.
+**Fix.** The agent keeps the flows whose input port has no name yet, and hashes them again when the port comes.
 
-**Test.** `lab/cases/ovs/late-port-keeps-filter-lost`.
+**Still open.** Misses are dropped until that port is back. A flow that names a late port only in an action is not hashed again.
+
+**Test.** `TestAFiltersDigestDoesNotDependOnItsPortsHistory`, which fails without the fix, and the case `ovs/late-port-keeps-filter-lost`.

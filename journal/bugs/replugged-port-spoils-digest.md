@@ -10,6 +10,8 @@
 
 **Cause.** `noteIngress` in `agent/ovs/ingress.go` XORs hashes of flows that name their port. The flows for the old and the new number have equal hashes, which cancel. So the digest is that of the filter without this port.
 
-**Test.** The case `ovs/replugged-port-spoils-digest`. It is not fixed.
+**Fix.** The digest counts each distinct hash once. A restarted agent hashes an old number's flows under the name on its nameplate.
 
-**Test.** `lab/cases/ovs/replugged-port-spoils-digest`.
+**Cost.** A flow that is deleted for the new number alone stays in the digest. If the edited filter is put back after a loss, misses are dropped until the operator accepts it.
+
+**Test.** `TestAFiltersDigestDoesNotDependOnItsPortsHistory`, which fails without the fix, and the case `ovs/replugged-port-spoils-digest`.

@@ -1,0 +1,72 @@
+package ovs
+
+import (
+	"log/slog"
+	"slices"
+	"testing"
+
+	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/internal/switches/openflow"
+)
+
+func unconnected() *session {
+	return &session{log: slog.New(slog.DiscardHandler), ports: newPortTable(), waypoint: newWaypoint(Filter{}), vacated: map[openflow.PortNumber]bool{}, links: map[openflow.PortNumber]link{}}
+}
+
+// plugHost gives the port "host" a number, and writes a flow for it at each priority.
+func (s *session) plugHost(number openflow.PortNumber, priorities ...uint16) *session {
+	if old, had := s.ports.named["host"]; had {
+		s.portChanged(openflow.PortChange{Port: old, Remove: true})
+	}
+	s.portChanged(openflow.PortChange{Port: openflow.Port{Number: number, Name: "host", Live: true}})
+	return s.editFilter(number, false, priorities...)
+}
+
+func (s *session) editFilter(number openflow.PortNumber, remove bool, priorities ...uint16) *session {
+	for _, priority := range priorities {
+		f := openflow.Flow{Table: rule.FilterTable, Priority: priority, Match: openflow.Match{openflow.Exactly(openflow.InPort, number)}}
+		s.noteForFilter(f.Key(), openflow.Change{Flow: f, Remove: remove})
+	}
+	return s
+}
+
+// succeed gives a session the plates that an earlier one left.
+func (s *session) succeed(earlier *session) *session {
+	for _, p := range earlier.movedPorts() {
+		s.noteForFilter(p.Key(), openflow.Change{Flow: p.Flow})
+	}
+	s.readNameplates()
+	return s
+}
+
+func TestAFiltersDigestDoesNotDependOnItsPortsHistory(t *testing.T) {
+	want, replugged := unconnected().plugHost(1, 10, 20), unconnected().plugHost(1, 10, 20).plugHost(2, 10, 20)
+	for name, s := range map[string]*session{
+		"it is written again for a new number": replugged,
+		"the agent then restarts":              unconnected().plugHost(2, 10, 20).editFilter(1, false, 10, 20).succeed(replugged),
+		"the old flows are then deleted":       unconnected().plugHost(1, 10, 20).plugHost(2, 10, 20).editFilter(1, true, 10, 20),
+		"the port comes after its flows":       unconnected().editFilter(1, false, 10, 20, 30).editFilter(1, true, 30).plugHost(1),
+	} {
+		if s.waypoint.ingress.digest() != want.waypoint.ingress.digest() {
+			t.Errorf("the digest differs if %s", name)
+		}
+	}
+}
+
+func TestAFilterThatHasFollowedItsPortMayBeEdited(t *testing.T) {
+	check := func(s *session, want bool, when string) {
+		t.Helper()
+		key := shutPort(s.ports.named["host"]).Key()
+		if shut := slices.ContainsFunc(s.movedPorts(), func(p filterPart) bool { return p.Key() == key }); shut != want {
+			t.Errorf("%s, shut is %t", when, shut)
+		}
+	}
+	s := unconnected().plugHost(1, 10, 20)
+	check(s.plugHost(2, 10), true, "with half of the flows")
+	check(s.editFilter(2, false, 20), false, "with all")
+	check(s.editFilter(2, true, 20), false, "after an edit")
+	check(unconnected().plugHost(2, 10).editFilter(1, false, 10, 20).succeed(s), false, "after a restart")
+	check(s.plugHost(3), true, "at a third number")
+	check(s.plugHost(1).editFilter(2, true, 10), false, "back at the first")
+	check(s.plugHost(4), true, "having left that again")
+}
