@@ -10,6 +10,6 @@
 
 **Cause.** The datapath limits recirculations. By the code, `reparse` in `agent/ovs/mislabel.go` adds one after each of the two filters.
 
-**Test.** The case `ovs/stateful-filters-exceed-recirculation`. It is not fixed.
+**Not fixed.** Nothing was built. Those two recirculations are the fixes of `fragments-take-anothers-label` and `fragments-take-anothers-port`, so to remove either would trade a drop for a leak. To try: reparse only fragments, once it is shown that `ct` releases none with a whole packet's actions.
 
-**Test.** `lab/cases/ovs/stateful-filters-exceed-recirculation`.
+**Test.** The case `ovs/stateful-filters-exceed-recirculation`.

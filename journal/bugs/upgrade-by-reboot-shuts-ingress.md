@@ -10,6 +10,6 @@
 
 **Cause.** The released agent leaves `cairn-had-ingress-filter` and no digest. `reviewIngress` in `agent/ovs/ingress.go` finds no table equal to an empty digest, so the filter stays lost until an operator acts.
 
-**Test.** The case `ovs/upgrade-by-reboot-shuts-ingress`. It is not fixed.
+**Not fixed.** With no digest, the agent cannot tell the whole filter from a part. To accept whatever it finds would bring back `slow-refill-opens-filter` for that boot, so that was not built, and the bridge drops. An operator avoids it by running the new agent once before the reboot, or ends it by removing `cairn-had-ingress-filter`.
 
-**Test.** `lab/cases/ovs/upgrade-by-reboot-shuts-ingress`.
+**Test.** The case `ovs/upgrade-by-reboot-shuts-ingress`.
