@@ -152,7 +152,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 
 ## Trials and reviews
 
-- [leads-recovery](leads-recovery.md), [leads-packets](leads-packets.md), [leads-clients](leads-clients.md): What held when the fixes were attacked, and what was not tried.
+- [leads-recovery](leads-recovery.md), [leads-late](leads-late.md), [leads-packets](leads-packets.md), [leads-clients](leads-clients.md): What held when the fixes were attacked, and what was not tried.
 - [leads-core](leads-core.md), [leads-edge](leads-edge.md), [leads-desk](leads-desk.md): What held at 13b75d06, and what the testers had no time for.
 - [audit](audit.md): The code, read against what it relies on, and run with real power cuts.
 - [attacking-lanes](attacking-lanes.md), [review-of-lanes](review-of-lanes.md), [lying-homes](lying-homes.md): Attacks on the lanes, and what each lie costs.
