@@ -42,3 +42,5 @@ It did not narrow the black box's rule further, or add the twin of the rival mem
 
 Two cases changed after the reading, and that model, which had written neither change, read them. `old-disks-after-failback` is stricter.
 `failback-after-recovered-move` is looser: it now also passes if the moved controllers wait, which is safe, and then never reaches the failback.
+
+It also read `mayBeShunned` in the record check, which excuses a down link only while its far end is revoked and its cost has changed. That is looser, and right.
