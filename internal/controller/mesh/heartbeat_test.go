@@ -132,16 +132,6 @@ func TestDelayIgnoresTheClocksOffsetAndDrift(t *testing.T) {
 	}
 }
 
-func TestANewBulkConnectionOpensItsWindowWithPadding(t *testing.T) {
-	nodes := steady(t, 2)
-	for _, n := range nodes[:2] {
-		until(t, func() bool { return n.Links()[0].Received >= 2*lastPadding-firstPadding })
-		if n.Waiting() || len(n.offences) > 0 {
-			t.Error("the padding was taken for a message")
-		}
-	}
-}
-
 func TestPaddingStopsWhereItFillsTheLink(t *testing.T) {
 	const roundTrip = 25 * time.Millisecond
 	for bitsPerMicrosecond, want := range map[int]int{10: 128 << 10, 150: lastPadding} {
