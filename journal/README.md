@@ -137,6 +137,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 
 ## Measurements
 
+- [cost-of-these-fixes](cost-of-these-fixes.md): The fixes after 13b75d06, timed in turn with it.
 - [final-figures](final-figures.md): Every run behind the current figures, and what is known of each miss.
 - [national-marathon](national-marathon.md): A national storm with faults throughout, which pardons and a full machine ended after 14 of its 30 minutes.
 - [national-on-one-machine](national-on-one-machine.md): The whole hurricane on 32 cores, and what still costs time.

@@ -44,3 +44,9 @@ Two cases changed after the reading, and that model, which had written neither c
 `failback-after-recovered-move` is looser: it now also passes if the moved controllers wait, which is safe, and then never reaches the failback.
 
 It also read `mayBeShunned` in the record check, which excuses a down link only while its far end is revoked and its cost has changed. That is looser, and right.
+
+## A later reading
+
+A third model, which wrote none of them, read the changes from 22953d0a to 6bb447e3. It found none that hides a fault. `TestANewBulkConnectionOpensItsWindowWithPadding` is as strict on its fake clock.
+It called three looser but right: `failback-after-recovered-move`; `mayBeShunned`, which is wider than is said above, since any later step counts; and the mark "sometimes" of `expired-route-stays`.
+That case's route lives for 4 s, and on a busy machine its set-up outlasted that three times of three.

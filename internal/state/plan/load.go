@@ -86,9 +86,11 @@ func (l *loader) load(key, value []byte) error {
 		return l.loadGrant(key, value)
 	case nameTag, grantNameTag: // The enrolments and grants say the same.
 	case policyTag:
-		var wire pb.PlanPolicy
-		err := wire.UnmarshalVT(value)
-		p.policies = append(p.policies, parsePolicy(&wire))
+		policy, err := DecodePolicy(value)
+		if err == nil && policy.Via == "" {
+			return errors.New("a policy names no role")
+		}
+		p.policies = append(p.policies, policy)
 		return err
 	case serviceTag:
 		var wire pb.PlanService
