@@ -38,3 +38,5 @@ I (a model) put them back. A test that then fails is marked as a known issue, wi
 
 The black box still leaves 3 s after an outage out of its p99, and has no rule for failed reads. `starved.Machine` still excuses by any stall in a test, and the stage `ovs` may still end unjudged.
 The fuzz targets have no stored corpus, and a model that must fail may fail by any assertion. Of the hundred tests of the old transport, most were of code that is gone; they have not all been read for claims that still apply.
+
+`restart-ignores-constraints` is marked "sometimes". It showed on a busy machine, and in none of three tries on a quiet one. The code that causes it has not changed, so the bug stays listed. That mark has had no second reader.
