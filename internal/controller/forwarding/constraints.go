@@ -4,8 +4,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/cairn-sdn/cairn/internal/controller/forwarding/diverse"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/lawful/diverse"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/route"
 	"github.com/cairn-sdn/cairn/internal/state/rule"

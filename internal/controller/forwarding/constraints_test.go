@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/controller/forwarding"
-	"github.com/cairn-sdn/cairn/internal/controller/forwarding/diverse"
 	"github.com/cairn-sdn/cairn/internal/state/costs"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/internal/state/lawful/diverse"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/route"

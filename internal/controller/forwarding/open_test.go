@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/controller/forwarding"
-	"github.com/cairn-sdn/cairn/internal/controller/forwarding/diverse"
+	"github.com/cairn-sdn/cairn/internal/state/lawful/diverse"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/trace"
 	"github.com/cairn-sdn/cairn/lab/kit/known"

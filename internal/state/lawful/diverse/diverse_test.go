@@ -6,9 +6,9 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cairn-sdn/cairn/internal/controller/forwarding/diverse"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/costs"
+	"github.com/cairn-sdn/cairn/internal/state/lawful/diverse"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/route"

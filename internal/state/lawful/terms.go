@@ -1,0 +1,114 @@
+// Package lawful says which paths a service may take, and finds the one that the controllers would lay.
+//
+// It is the only place that does. Searches, rejoins, bypasses, status, previews, guards and the audit all ask it, so they cannot disagree.
+package lawful
+
+import (
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/route"
+)
+
+// Breach is why a service may not take a path.
+type Breach uint8
+
+// The breaches, worst first. The controllers move a path off a drained link, and stop one with any other.
+const (
+	None Breach = iota
+	EndsAtLink
+	Evades
+	Avoided
+	TooDear
+	Drained
+)
+
+func (b Breach) String() string {
+	return [...]string{
+		EndsAtLink: "its last port has a link to another switch", Evades: "its path evades its policy",
+		Avoided: "its path crosses what it must avoid", TooDear: "its path costs more than it may", Drained: "its path crosses a drained link",
+	}[b]
+}
+
+// Terms is what a plan asks of one service's paths.
+type Terms struct {
+	Plan    *plan.Plan
+	Service *plan.Service
+	// Limits is the service's constraints by the plan's wiring, or nil if it has none.
+	Limits *plan.Limits
+}
+
+// TermsOf looks up those of a service.
+func TermsOf(p *plan.Plan, s plan.Service) Terms {
+	t := Terms{Plan: p, Service: &s}
+	if s.Constraints != "" {
+		limits := p.Limits(s.Constraints)
+		t.Limits = &limits
+	}
+	return t
+}
+
+// MayUse reports whether the constraints allow a link, and the switches at its ends.
+func (t Terms) MayUse(link uint32) bool {
+	if t.Limits == nil {
+		return true
+	}
+	l := t.Plan.Link(link)
+	return t.Limits.Allow(t.Plan, route.Route{Switches: []uint32{uint32(l.A), uint32(l.B)}, Links: []uint32{link}})
+}
+
+// Oversteps judges a path, or a part of one, by the constraints alone.
+func (t Terms) Oversteps(r route.Route) Breach {
+	switch {
+	case t.Limits == nil || t.Limits.Allow(t.Plan, r):
+		return None
+	case t.Limits.Allow(t.Plan, route.Route{Switches: r.Switches, Links: r.Links}):
+		return TooDear
+	}
+	return Avoided
+}
+
+// EndsAtLink reports whether the last port leads to another switch, past every policy.
+func (t Terms) EndsAtLink() bool {
+	if t.Service.Out.Port == "" {
+		return false
+	}
+	_, planned := t.Plan.LinkAt(t.Service.To, t.Service.Out.Port)
+	return planned
+}
+
+// Judge returns the worst breach of a whole path at a block time. It reads the route's switches, links and cost.
+func (t Terms) Judge(r route.Route, now int64) Breach {
+	switch overstep := t.Oversteps(r); {
+	case t.EndsAtLink():
+		return EndsAtLink
+	case t.evades(r.Switches):
+		return Evades
+	case overstep != None:
+		return overstep
+	case slices.ContainsFunc(r.Links, func(link uint32) bool { return IsDrained(t.Plan, link, now) }):
+		return Drained
+	}
+	return None
+}
+
+func (t Terms) evades(switches []uint32) bool {
+	var roles []plan.Role
+	for _, policy := range t.Plan.Policies() {
+		if policy.FromRegion == t.Plan.Switch(t.Service.From).Region && policy.ToRegion == t.Plan.Switch(t.Service.To).Region {
+			roles = policy.Via.List()
+		}
+	}
+	for _, sw := range switches {
+		if len(roles) > 0 && t.Plan.Switch(ident.Switch(sw)).Role == roles[0] {
+			roles = roles[1:]
+		}
+	}
+	return len(roles) > 0
+}
+
+// IsDrained reports whether a drain covers a link at a block time.
+func IsDrained(p *plan.Plan, link uint32, now int64) bool {
+	return slices.ContainsFunc(p.Drains(), func(d plan.Drain) bool { return d.Holds(now) && d.Covers(p.Link(link)) })
+}
