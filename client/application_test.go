@@ -30,6 +30,17 @@ func create(n int) *client.Operation {
 	}}
 }
 
+// createMany fills whole writes with the first services.
+func createMany(t *testing.T, app *client.Application, count int) {
+	var batch []*client.Operation
+	for i := range count {
+		if batch = append(batch, create(i)); len(batch) == client.MaxOperations {
+			must.Get(app.Write(t.Context(), batch...))
+			batch = nil
+		}
+	}
+}
+
 func writer(t *testing.T, cluster *standin.Cluster, key keys.Private[keys.Application]) *client.Application {
 	return must.Get(open(t, cluster).Application(key.Secret()))
 }
@@ -169,13 +180,7 @@ func TestAWatchListsEveryPageAndThenTheChanges(t *testing.T) {
 		app, other := writer(t, cluster, cluster.Grant("shop")), writer(t, cluster, cluster.Grant("other"))
 		cluster.SaveWrites()
 		const count = 40 * client.MaxOperations
-		var batch []*client.Operation
-		for i := range count {
-			if batch = append(batch, create(i)); len(batch) == client.MaxOperations {
-				must.Get(app.Write(t.Context(), batch...))
-				batch = nil
-			}
-		}
+		createMany(t, app, count)
 		must.Get(other.Write(t.Context(), create(count)))
 		next, stop := iter.Pull2(open(t, cluster).WatchServices(t.Context(), "shop"))
 		defer stop()

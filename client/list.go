@@ -15,31 +15,55 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// A watch of services rests for listRest times as long as a list took, and for listEvery at least.
-const listEvery, listRest = 250 * time.Millisecond, 4
+const (
+	// A watch of services rests for listRest times as long as a list took, from listEvery to longestRest.
+	listEvery, listRest, longestRest = 250 * time.Millisecond, 4, time.Second
+	// A watch is stale if its last list took longer than listGood, or ended longer ago.
+	listGood = 2 * time.Second
+)
 
-// ListServices returns all of an application's saved services by name, each with its revision and how it stands. Each page of
-// 10,000 is what f+1 controllers signed alike. The tag is that of the first page, and later ones may be of later versions.
-func (c *Client) ListServices(ctx context.Context, application string, options ...ReadOption) ([]*ServiceStatus, AsOf, error) {
+// ListServices returns all of an application's saved services at one version, by name, each with its revision and how it stands.
+// They are vouched for as those of Services are.
+func (c *Client) ListServices(ctx context.Context, application string, options ...ReadOption) (all []*ServiceStatus, asOf AsOf, err error) {
 	grant, asOf, err := c.Grant(ctx, application, options...)
 	if err != nil {
 		return nil, asOf, err
 	}
-	var all []*ServiceStatus
-	for next, first := "", true; first || next != ""; first = false {
-		page, of, err := c.census(ctx, &pb.ServicesQuestion{Application: grant.Name, Limit: lookup.MaxServices, Page: next}, options)
-		if err != nil {
-			return nil, of, err
-		}
-		if page.NextPage != "" && page.NextPage <= next {
-			return nil, of, errors.New("the pages of services do not go forward")
-		}
-		if first {
-			asOf = of
-		}
-		all, next, asOf.Stale = append(all, page.Listed...), page.NextPage, asOf.Stale || of.Stale
+	asOf, err = c.derived(ctx, gatherOptions(options), wholeView,
+		func(ctx context.Context, h head) (of stamp, err error) {
+			defer c.keep(h)()
+			timeout := c.proofTimeout(h)
+			all, err = allPages(grant.Name, func(q *pb.ServicesQuestion) (page *Services, err error) {
+				page, of, err = c.agreeOnServices(ctx, h, q, timeout)
+				timeout = max(timeout, bulkTimeout) // To start again would lose the pages so far.
+				return page, err
+			})
+			return of, err
+		},
+		func(ctx context.Context, n *provedNetwork) (err error) {
+			all, err = allPages(grant.Name, func(q *pb.ServicesQuestion) (*Services, error) { return n.census.Take(ctx, n.view, q) })
+			return err
+		})
+	if err != nil {
+		return nil, asOf, err
 	}
 	return all, asOf, nil
+}
+
+func allPages(application string, ask func(*pb.ServicesQuestion) (*Services, error)) (all []*ServiceStatus, _ error) {
+	for next := ""; ; {
+		page, err := ask(&pb.ServicesQuestion{Application: application, Limit: lookup.MaxServices, Page: next})
+		if err != nil {
+			return nil, err
+		}
+		if all = append(all, page.Listed...); page.NextPage == "" {
+			return all, nil
+		}
+		if page.NextPage <= next {
+			return nil, errors.New("the pages of services do not go forward")
+		}
+		next = page.NextPage
+	}
 }
 
 // ServicesUpdate is what differs from a watch's update before.
@@ -50,40 +74,66 @@ type ServicesUpdate struct {
 }
 
 // WatchServices yields all of an application's services, and then those that change, in what they are or in how they stand.
-// It compares one list with the next, so it may miss a state that is soon over. While it gets no answer, it yields
-// the last version tagged stale. It ends with an error: the context's, or why it could not begin.
+// It compares one list with the next, so it may miss a state that is soon over. A list that took over two seconds is tagged stale,
+// and so is the last version, once no list has come for that long. It ends with an error: the context's, or why it could not begin.
 func (c *Client) WatchServices(ctx context.Context, application string) iter.Seq2[ServicesUpdate, error] {
 	return func(yield func(ServicesUpdate, error) bool) {
 		ctx, cancel := c.untilClosed(ctx)
 		defer cancel()
 		var known map[string]*ServiceStatus
 		var last AsOf
-		for {
-			began := time.Now()
-			list, asOf, err := c.ListServices(ctx, application)
-			u := ServicesUpdate{AsOf: asOf}
-			switch {
-			case err == nil:
-				known = u.compare(known, list)
-			case known == nil || !errors.Is(err, ErrUnavailable):
-				yield(ServicesUpdate{}, err)
+		give := func(u ServicesUpdate) bool {
+			news := last.Version == 0 || u.Stale != last.Stale || len(u.Changed)+len(u.Removed) > 0
+			last = u.AsOf
+			return !news || yield(u, nil)
+		}
+		for rest := time.Duration(0); ; {
+			next := make(chan listing, 1)
+			go func() { next <- c.listAfter(ctx, rest, application) }()
+			var l listing
+			select {
+			case l = <-next:
+			case <-time.After(listGood):
+				if known != nil && !give(ServicesUpdate{AsOf: last.aged()}) {
+					return
+				}
+				l = <-next
+			}
+			u := ServicesUpdate{AsOf: l.asOf}
+			switch rest = listEvery; {
+			case l.err == nil:
+				known, rest = u.compare(known, l.services), min(max(listEvery, listRest*l.took), longestRest)
+			case known == nil || !errors.Is(l.err, ErrUnavailable):
+				yield(ServicesUpdate{}, l.err)
 				return
 			default:
-				u.AsOf = stamp{last.Version, last.Root, last.Time.UnixMicro()}.tag(true, 0)
+				u.AsOf = last.aged()
 			}
-			rest := max(listEvery, listRest*time.Since(began))
-			if news := last.Version == 0 || u.Stale != last.Stale || len(u.Changed)+len(u.Removed) > 0; news && !yield(u, nil) {
-				return
-			}
-			if last = u.AsOf; err != nil {
-				rest = listEvery
-			}
-			if !elapsed.Pause(ctx, rest) {
-				yield(ServicesUpdate{}, ctx.Err())
+			if !give(u) {
 				return
 			}
 		}
 	}
+}
+
+// listing is the outcome of one of a watch's lists.
+type listing struct {
+	services []*ServiceStatus
+	asOf     AsOf
+	took     time.Duration
+	err      error
+}
+
+func (c *Client) listAfter(ctx context.Context, rest time.Duration, application string) (l listing) {
+	if !elapsed.Pause(ctx, rest) {
+		return listing{err: ctx.Err()}
+	}
+	began := time.Now()
+	l.services, l.asOf, l.err = c.ListServices(ctx, application)
+	if l.took = elapsed.Between(began, time.Now()); l.took > listGood {
+		l.asOf = l.asOf.aged()
+	}
+	return l
 }
 
 // compare fills in what differs from the known services, and returns those that are known then.

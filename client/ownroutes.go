@@ -3,20 +3,23 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
-	"google.golang.org/protobuf/proto"
 
+	"github.com/cairn-sdn/cairn/internal/controller/forwarding"
 	"github.com/cairn-sdn/cairn/internal/process/elapsed"
+	"github.com/cairn-sdn/cairn/internal/query/census"
 	"github.com/cairn-sdn/cairn/internal/query/lookup"
 	"github.com/cairn-sdn/cairn/internal/query/routers"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/internal/state/merkle"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/view"
-	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // loadTimeout bounds the loading of a network, which outlives the read that began it.
@@ -36,9 +39,19 @@ type ownRoutes struct {
 	last atomic.Pointer[provedNetwork]
 }
 
-// provedNetwork is a version of the view without its flows.
+// extent is how much of a view is loaded.
+type extent string
+
+const (
+	withoutFlows extent = "all that routes depend on"
+	wholeView    extent = "every record"
+)
+
+// provedNetwork is a version of the view, or a part of it.
 type provedNetwork struct {
 	stamp
+	extent  extent
+	census  *census.Census
 	lineage *cert.Lineage
 	view    *view.View
 	routers *routers.Cache
@@ -47,32 +60,43 @@ type provedNetwork struct {
 	standsIn time.Time
 }
 
-func (n *provedNetwork) serves(h head) bool {
-	return n != nil && n.lineage == h.lineage &&
+func (n *provedNetwork) serves(h head, needed extent) bool {
+	return n != nil && n.lineage == h.lineage && (n.extent == needed || n.extent == wholeView) &&
 		(n.version == h.version || !h.exact && n.version >= h.oldest && time.Now().Before(n.standsIn))
 }
 
-// workOut answers questions as a controller would.
-func (c *Client) workOut(ctx context.Context, h head, questions []*pb.RouteQuestion, answers []*pb.RouteAnswer) (stamp, error) {
-	n, err := c.provedNetwork(ctx, h)
-	if err != nil {
-		return stamp{}, err
+// derived reads something that follows from a view. It has the controllers sign it, or works it out as they would if too few are in reach.
+func (c *Client) derived(ctx context.Context, o readOptions, needed extent, signed fetcher, workOut func(context.Context, *provedNetwork) error) (AsOf, error) {
+	fetch := func(ctx context.Context, h head) (stamp, error) {
+		if h.signable() {
+			return signed(ctx, h)
+		}
+		if h.inReach() >= h.need && !c.own.last.Load().serves(h, needed) {
+			if of, err := signed(ctx, h); err == nil || errors.Is(err, ErrNotFound) || ctx.Err() != nil {
+				return of, err
+			}
+		}
+		n, err := c.provedNetwork(ctx, h, needed)
+		if err != nil {
+			return stamp{}, err
+		}
+		return n.stamp, workOut(ctx, n)
 	}
-	a := n.routers.Answerer(n.view)
-	for i := 0; i < len(questions) && ctx.Err() == nil; i++ {
-		answers[i] = proto.CloneOf(a.Answer(questions[i]))
+	for {
+		if asOf, err := c.read(ctx, o, fetch); !errors.Is(err, errSignersBack) {
+			return asOf, err
+		}
 	}
-	return n.stamp, ctx.Err()
 }
 
-// provedNetwork returns one that serves h. Only one is loaded at a time.
-func (c *Client) provedNetwork(ctx context.Context, h head) (*provedNetwork, error) {
+// provedNetwork returns one that serves h. Only one of each extent is loaded at a time.
+func (c *Client) provedNetwork(ctx context.Context, h head, needed extent) (*provedNetwork, error) {
 	for {
-		if n := c.own.last.Load(); n.serves(h) {
+		if n := c.own.last.Load(); n.serves(h, needed) {
 			return n, nil
 		}
-		loaded := c.own.loading.DoChan("", func() (any, error) {
-			n := &provedNetwork{stamp: stamp{version: h.version}, lineage: h.lineage, routers: new(routers.Cache)}
+		loaded := c.own.loading.DoChan(string(needed), func() (any, error) {
+			n := &provedNetwork{stamp: stamp{version: h.version}, extent: needed, census: census.New(new(forwarding.Deriver)), lineage: h.lineage, routers: new(routers.Cache)}
 			if last := c.own.last.Load(); last != nil {
 				n.routers = last.routers
 			}
@@ -86,7 +110,7 @@ func (c *Client) provedNetwork(ctx context.Context, h head) (*provedNetwork, err
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case r := <-loaded:
-			if n := r.Val.(*provedNetwork); n.serves(h) {
+			if n := r.Val.(*provedNetwork); n.serves(h, needed) {
 				return n, r.Err
 			}
 		}
@@ -113,7 +137,7 @@ func (c *Client) loadWhileNeeded(h head, n *provedNetwork) error {
 	return err
 }
 
-// load fills in n, from the plan and the proofs of all else but the flows.
+// load fills in n, from the plan and the proofs of the other records.
 func (c *Client) load(ctx context.Context, h head, n *provedNetwork) error {
 	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 	defer cancel()
@@ -123,10 +147,12 @@ func (c *Client) load(ctx context.Context, h head, n *provedNetwork) error {
 	if err != nil {
 		return err
 	}
-	planned, firstSwitch := view.Genesis(p), fact.SwitchPrefix(0)
+	planned := view.Genesis(p)
 	tree := planned.Tree().Edit()
-	ranges := append([]merkle.Range{merkle.Prefix(fact.RulesKey()), {From: merkle.Prefix(fact.PlanKey(nil)).To, To: firstSwitch[:]}}, rangesOf(p, lookup.StateRange)...)
-	err = scanMany(ctx, c, h, ranges, undecoded, func(e merkle.Entry) error {
+	if n.extent == wholeView {
+		tree = merkle.Tree{}.Edit()
+	}
+	err = scanMany(ctx, c, h, n.extent.ranges(p), undecoded, func(e merkle.Entry) error {
 		tree.Put(e.Key, e.Value)
 		return nil
 	})
@@ -137,4 +163,17 @@ func (c *Client) load(ctx context.Context, h head, n *provedNetwork) error {
 		n.stamp, n.standsIn = of, time.Now().Add(time.Since(began))
 	}
 	return err
+}
+
+// ranges returns the keys to load. Those of withoutFlows leave out what the plan gives.
+func (e extent) ranges(p *plan.Plan) []merkle.Range {
+	first, end := fact.SwitchPrefix(0), fact.SwitchPrefix(ident.Switch(p.NumSwitches()))
+	if e == withoutFlows {
+		return append([]merkle.Range{merkle.Prefix(fact.RulesKey()), {From: merkle.Prefix(fact.PlanKey(nil)).To, To: first[:]}}, rangesOf(p, lookup.StateRange)...)
+	}
+	switches := rangesOf(p, func(sw ident.Switch) merkle.Range {
+		prefix := fact.SwitchPrefix(sw)
+		return merkle.Prefix(prefix[:])
+	})
+	return slices.Concat([]merkle.Range{{To: first[:]}}, switches, []merkle.Range{{From: end[:], To: []byte{0xff}}})
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/query/lookup"
@@ -157,22 +158,16 @@ func (c *Client) askAll(ctx context.Context, questions []*pb.RouteQuestion, o re
 		}
 	}
 	answers := make([]*pb.RouteAnswer, len(questions))
-	fetch := func(ctx context.Context, h head) (stamp, error) {
-		if h.signable() {
-			return c.agreeOnAll(ctx, h, questions, answers)
-		}
-		if h.inReach() >= h.need && !c.own.last.Load().serves(h) {
-			if of, err := c.agreeOnAll(ctx, h, questions, answers); err == nil || ctx.Err() != nil {
-				return of, err
+	asOf, err := c.derived(ctx, o, withoutFlows,
+		func(ctx context.Context, h head) (stamp, error) { return c.agreeOnAll(ctx, h, questions, answers) },
+		func(ctx context.Context, n *provedNetwork) error {
+			a := n.routers.Answerer(n.view)
+			for i := 0; i < len(questions) && ctx.Err() == nil; i++ {
+				answers[i] = proto.CloneOf(a.Answer(questions[i]))
 			}
-		}
-		return c.workOut(ctx, h, questions, answers)
-	}
-	for {
-		if asOf, err := c.read(ctx, o, fetch); !errors.Is(err, errSignersBack) {
-			return answers, asOf, err
-		}
-	}
+			return ctx.Err()
+		})
+	return answers, asOf, err
 }
 
 // agreeOnAll has the controllers sign the answers, in as many requests as it takes.

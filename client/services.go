@@ -24,7 +24,7 @@ type (
 )
 
 // Services returns the status of all services. It lists up to limit of those that are not protected, or 100 for 0.
-// Like a route, it is what f+1 controllers signed alike.
+// Like a route, it is what f+1 controllers signed alike or, with fewer in reach, what the client finds from proved records.
 func (c *Client) Services(ctx context.Context, limit uint32, options ...ReadOption) (*Services, AsOf, error) {
 	return c.census(ctx, &pb.ServicesQuestion{Limit: limit}, options)
 }
@@ -49,21 +49,36 @@ func (c *Client) census(ctx context.Context, q *pb.ServicesQuestion, options []R
 	if err := lookup.CheckServicesQuestion(q); err != nil {
 		return nil, asOf, err
 	}
-	asOf, err = c.read(ctx, gatherOptions(options), func(ctx context.Context, h head) (stamp, error) {
-		ctx, cancel := context.WithTimeout(ctx, c.proofTimeout(h))
-		defer cancel()
-		patience := h.roundTrips() + timePerCensus + time.Duration(q.Limit)*timePerListed
-		agreed, err := c.agreeOn(ctx, h.once(), h.inOrder(bulkQueue, 0), &pb.AskRequest{Services: q}, patience, nil)
-		if err != nil {
-			return stamp{}, err
-		}
-		if status = agreed.Services; status == nil || !proto.Equal(agreed.ServicesQuestion, q) {
-			return stamp{}, fmt.Errorf("%w: the signed answers are to other questions", ErrUnavailable)
-		}
-		return stampOf(agreed), lookup.UnknownService(q, status)
-	})
+	asOf, err = c.derived(ctx, gatherOptions(options), wholeView,
+		func(ctx context.Context, h head) (of stamp, err error) {
+			if status, of, err = c.agreeOnServices(ctx, h.once(), q, c.proofTimeout(h)); err != nil {
+				return of, err
+			}
+			return of, lookup.UnknownService(q, status)
+		},
+		func(ctx context.Context, n *provedNetwork) (err error) {
+			if status, err = n.census.Take(ctx, n.view, q); err != nil {
+				return err
+			}
+			return lookup.UnknownService(q, status)
+		})
 	if err != nil {
 		return nil, asOf, err
 	}
 	return status, asOf, nil
+}
+
+// agreeOnServices returns the answer that enough controllers signed alike.
+func (c *Client) agreeOnServices(ctx context.Context, h head, q *pb.ServicesQuestion, timeout time.Duration) (*Services, stamp, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	patience := h.roundTrips() + timePerCensus + time.Duration(q.Limit)*timePerListed
+	agreed, err := c.agreeOn(ctx, h, h.inOrder(bulkQueue, 0), &pb.AskRequest{Services: q}, patience, nil)
+	if err != nil {
+		return nil, stamp{}, err
+	}
+	if agreed.Services == nil || !proto.Equal(agreed.ServicesQuestion, q) {
+		return nil, stamp{}, fmt.Errorf("%w: the signed answers are to other questions", ErrUnavailable)
+	}
+	return agreed.Services, stampOf(agreed), nil
 }

@@ -52,6 +52,9 @@ func (a AsOf) knownRoot() []byte {
 	return a.Root[:]
 }
 
+// aged returns the tag of the same version, now that it is stale.
+func (a AsOf) aged() AsOf { return stamp{a.Version, a.Root, a.Time.UnixMicro()}.tag(true, a.Age) }
+
 // Watch yields every change after a version, in order and with no gap; flows only if asked for. Give
 // it the AsOf of a read or of the last update, or the zero AsOf for the newest version.
 //
@@ -124,7 +127,7 @@ func (w *watch) turnStale() error {
 	if !w.begun || w.told {
 		return nil
 	}
-	return w.give(Update{AsOf: stamp{w.last.Version, w.last.Root, w.last.Time.UnixMicro()}.tag(true, 0)})
+	return w.give(Update{AsOf: w.last.aged()})
 }
 
 // follow takes the responses of one stream from the mirror. One that replaces another starts with no news.

@@ -378,7 +378,9 @@ type ServiceDifference struct {
 	// That of after.
 	Revision uint64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
 	// A service of the operators has taken its traffic.
-	Displaced     bool `protobuf:"varint,5,opt,name=displaced,proto3" json:"displaced,omitempty"`
+	Displaced bool `protobuf:"varint,5,opt,name=displaced,proto3" json:"displaced,omitempty"`
+	// The same of before.
+	WasDisplaced  bool `protobuf:"varint,6,opt,name=was_displaced,json=wasDisplaced,proto3" json:"was_displaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -444,6 +446,13 @@ func (x *ServiceDifference) GetRevision() uint64 {
 func (x *ServiceDifference) GetDisplaced() bool {
 	if x != nil {
 		return x.Displaced
+	}
+	return false
+}
+
+func (x *ServiceDifference) GetWasDisplaced() bool {
+	if x != nil {
+		return x.WasDisplaced
 	}
 	return false
 }
@@ -1830,13 +1839,14 @@ const file_cairn_v1_mirror_proto_rawDesc = "" +
 	"\x06policy\x18\x05 \x01(\v2\x1a.cairn.v1.PolicyDifferenceH\x00R\x06policy\x124\n" +
 	"\x06switch\x18\x06 \x01(\v2\x1a.cairn.v1.SwitchDifferenceH\x00R\x06switch\x127\n" +
 	"\aservice\x18\a \x01(\v2\x1b.cairn.v1.ServiceDifferenceH\x00R\aserviceB\x06\n" +
-	"\x04kind\"\xcb\x01\n" +
+	"\x04kind\"\xf0\x01\n" +
 	"\x11ServiceDifference\x12 \n" +
 	"\vapplication\x18\x01 \x01(\tR\vapplication\x12-\n" +
 	"\x06before\x18\x02 \x01(\v2\x15.cairn.v1.ServiceSpecR\x06before\x12+\n" +
 	"\x05after\x18\x03 \x01(\v2\x15.cairn.v1.ServiceSpecR\x05after\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x04R\brevision\x12\x1c\n" +
-	"\tdisplaced\x18\x05 \x01(\bR\tdisplaced\"l\n" +
+	"\tdisplaced\x18\x05 \x01(\bR\tdisplaced\x12#\n" +
+	"\rwas_displaced\x18\x06 \x01(\bR\fwasDisplaced\"l\n" +
 	"\x10PolicyDifference\x12,\n" +
 	"\x06before\x18\x01 \x01(\v2\x14.cairn.v1.PolicyInfoR\x06before\x12*\n" +
 	"\x05after\x18\x02 \x01(\v2\x14.cairn.v1.PolicyInfoR\x05after\"l\n" +

@@ -9,6 +9,9 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
@@ -65,6 +68,38 @@ func switchState(s *client.Switch) string {
 	return text
 }
 
+func displacedIf(displaced bool) string {
+	if displaced {
+		return " (displaced: one of the operators' services has its traffic)"
+	}
+	return ""
+}
+
+func serviceNow(s *pb.ServiceDifference) string {
+	if s.Displaced == s.WasDisplaced && proto.Equal(s.Before, s.After) {
+		return fmt.Sprint("the same at revision ", s.Revision)
+	}
+	return serviceState(s.After) + displacedIf(s.Displaced)
+}
+
+// contrast joins two summaries. Where those are alike, it adds the fields in which their messages differ.
+func contrast(was, now string, before, after proto.Message) string {
+	a, b := before.ProtoReflect(), after.ProtoReflect()
+	for i, fields, alike := 0, a.Descriptor().Fields(), was == now; alike && i < fields.Len(); i++ {
+		if f := fields.Get(i); !a.Get(f).Equal(b.Get(f)) {
+			was, now = fmt.Sprintf("%s (%s %q)", was, f.Name(), fieldText(a, f)), fmt.Sprintf("%s (%s %q)", now, f.Name(), fieldText(b, f))
+		}
+	}
+	return fmt.Sprintf("was %s, now %s", was, now)
+}
+
+func fieldText(m protoreflect.Message, f protoreflect.FieldDescriptor) string {
+	if f.Message() != nil && !f.IsList() {
+		return strings.Trim(protojson.MarshalOptions{}.Format(m.Get(f).Message().Interface()), `"`)
+	}
+	return m.Get(f).String()
+}
+
 // describeDifference says what is so now, and in a word what was.
 func describeDifference(d *client.Difference) string {
 	switch kind := d.Kind.(type) {
@@ -74,7 +109,7 @@ func describeDifference(d *client.Difference) string {
 		if before, after := kind.Link.Before.GetDucts(), kind.Link.After.GetDucts(); before != after {
 			was, now = was+netfile.Ducts(before).Phrase(), now+netfile.Ducts(after).Phrase()
 		}
-		return fmt.Sprintf("link %s: was %s, now %s", linkName(cmp.Or(kind.Link.After, kind.Link.Before)), was, now)
+		return fmt.Sprintf("link %s: %s", linkName(cmp.Or(kind.Link.After, kind.Link.Before)), contrast(was, now, kind.Link.Before, kind.Link.After))
 	case *pb.Difference_Flow:
 		f := cmp.Or(kind.Flow.After, kind.Flow.Before, new(client.Flow))
 		actions := func(f *client.Flow) string {
@@ -83,16 +118,18 @@ func describeDifference(d *client.Difference) string {
 			}
 			return cmp.Or(strings.Join(f.Actions, ","), "drop")
 		}
-		return fmt.Sprintf("flow %s table %d priority %d prefix %v in port %v label %v other %v: was %s, now %s", kind.Flow.Switch,
-			f.Table, f.Priority, orDash(f.Prefix), orDash(f.InPort), orDash(f.Label), orDash(f.OtherMatch), actions(kind.Flow.Before), actions(kind.Flow.After))
+		return fmt.Sprintf("flow %s table %d priority %d prefix %v in port %v label %v other %v: %s", kind.Flow.Switch,
+			f.Table, f.Priority, orDash(f.Prefix), orDash(f.InPort), orDash(f.Label), orDash(f.OtherMatch),
+			contrast(actions(kind.Flow.Before), actions(kind.Flow.After), kind.Flow.Before, kind.Flow.After))
 	case *pb.Difference_Switch:
-		return fmt.Sprintf("switch %s: was %s, now %s", cmp.Or(kind.Switch.After, kind.Switch.Before).GetName(), switchState(kind.Switch.Before), switchState(kind.Switch.After))
+		s := kind.Switch
+		return fmt.Sprintf("switch %s: %s", cmp.Or(s.After, s.Before).GetName(), contrast(switchState(s.Before), switchState(s.After), s.Before, s.After))
 	case *pb.Difference_Policy:
 		p := cmp.Or(kind.Policy.After, kind.Policy.Before)
 		return fmt.Sprintf("policy from %s to %s: was %s, now %s", p.GetFromRegion(), p.GetToRegion(), policyState(kind.Policy.Before), policyState(kind.Policy.After))
 	case *pb.Difference_Service:
 		s := kind.Service
-		return fmt.Sprintf("service %s: was %s, now %s", path.Join(s.Application, cmp.Or(s.After, s.Before).GetName()), serviceState(s.Before), serviceState(s.After))
+		return fmt.Sprintf("service %s: was %s, now %s", path.Join(s.Application, cmp.Or(s.After, s.Before).GetName()), serviceState(s.Before)+displacedIf(s.WasDisplaced), serviceNow(s))
 	case *pb.Difference_Plan:
 		return fmt.Sprintf("plan: now %.6x", kind.Plan)
 	case *pb.Difference_Conviction:

@@ -73,6 +73,11 @@ func (a app) trace() *cobra.Command {
 			return nil, err
 		}
 		judge := trace.NewJudge(p, written...)
+		if _, live := judge.Named(c.args[0]); !live && len(c.args) == 1 {
+			if s, _, err := c.ServiceStatus(c.ctx, c.args[0], c.options...); err == nil {
+				return nil, fmt.Errorf("the service %s has no packets to follow: %s", c.args[0], s.Why)
+			}
+		}
 		packet.Tag.Known = cmd.Flags().Changed("vlan")
 		if packet, err = complete(packet, p, judge, c.args); err != nil {
 			return nil, lookup.Tagged(err, asOf.Version, asOf.Stale, asOf.Age)

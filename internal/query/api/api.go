@@ -89,6 +89,7 @@ type service struct {
 	turns   *scheduler
 	held    holds
 	waiters waiters
+	past    census.Past
 }
 
 // New returns the handler of the ViewService.

@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"connectrpc.com/connect"
@@ -12,7 +11,7 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// censusReach is how far back the services' status is given. The index has to undo all that happened since.
+// censusReach is how far back the newest version's index is moved for a reader. It has to undo all that happened since.
 const censusReach = 5 * time.Second
 
 func (s *service) Services(ctx context.Context, req *pb.ServicesRequest) (*pb.ServicesResponse, error) {
@@ -38,10 +37,11 @@ func (s *service) servicesAt(ctx context.Context, v *versions.Version, q *pb.Ser
 	if err := lookup.CheckServicesQuestion(q); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
+	taker := s.Census
 	if latest := s.Ring.Latest(); latest != nil && latest.Header.Time-v.Header.Time > censusReach.Microseconds() {
-		return nil, connect.NewError(connect.CodeOutOfRange, fmt.Errorf("the services' status is given only for the last %v of versions", censusReach))
+		taker = s.past.Census()
 	}
-	status, err := s.Census.Take(ctx, v.View, q)
+	status, err := taker.Take(ctx, v.View, q)
 	if err != nil {
 		return nil, err
 	}

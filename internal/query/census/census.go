@@ -10,7 +10,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/controller/forwarding"
 	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/query/lookup"
-	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
@@ -24,6 +23,9 @@ const (
 	maxRest    = time.Second
 
 	followEvery = 200 * time.Millisecond
+
+	// An answer stays within pageBytes, which gRPC's clients take. A service counts as its definition, and statusBytes for the rest.
+	pageBytes, statusBytes = 4_000_000, 320
 )
 
 // Census answers one question at a time.
@@ -35,11 +37,11 @@ type Census struct {
 // New returns a Census that reads the deriver's index.
 func New(d *forwarding.Deriver) *Census { return &Census{d, make(chan struct{}, 1)} }
 
-// KeepReady keeps the index near the newest version until ctx ends, for a server that derives no rules.
-func (c *Census) KeepReady(ctx context.Context, ring *versions.Ring) {
+// KeepReady keeps the index near the newest fresh version until ctx ends, for a server that derives no rules.
+func (c *Census) KeepReady(ctx context.Context, ring interface{ FreshView() *view.View }) {
 	for elapsed.Pause(ctx, followEvery) {
-		if v := ring.Latest(); v != nil && v.View.HadServices() {
-			c.deriver.Statuses(v.View, nil)
+		if v := ring.FreshView(); v != nil && v.HadServices() {
+			c.deriver.Statuses(v, nil)
 		}
 	}
 }
@@ -58,11 +60,20 @@ func (c *Census) Take(ctx context.Context, v *view.View, q *pb.ServicesQuestion)
 		return nil, err
 	}
 	worst.trim()
-	info.Unlisted = uint32(worst.offered - len(worst.kept))
-	for _, s := range worst.kept {
-		info.Listed = append(info.Listed, describe(v, s))
+	for i, left := 0, room(pageBytes); i < len(worst.kept) && left.take(v, worst.kept[i].Service); i++ {
+		info.Listed = append(info.Listed, describe(v, worst.kept[i]))
 	}
+	info.Unlisted = uint32(worst.offered - len(info.Listed))
 	return info, nil
+}
+
+// room is how many more bytes an answer may have.
+type room int
+
+// take reports whether a service still fits.
+func (r *room) take(v *view.View, s plan.Service) bool {
+	*r -= room(v.Plan().Spec(s).SizeVT() + statusBytes)
+	return *r >= 0
 }
 
 // list answers a question about one owner's services, at a cost that follows how many it lists.
@@ -117,11 +128,18 @@ func chosen(v *view.View, q *pb.ServicesQuestion) (services []plan.Service, next
 		}
 		return services, ""
 	}
+	left := room(pageBytes)
 	for next = q.Page; len(services) < limitOf(q); {
 		page := fact.Read(v.Tree(), func(r *fact.Reader) fact.Page[plan.Service] {
 			return r.Services(owner, []byte(next), limitOf(q)-len(services))
 		})
-		if services, next = append(services, page.Items...), string(page.Next); next == "" {
+		for _, s := range page.Items {
+			if !left.take(v, s) {
+				return services, s.Name
+			}
+			services = append(services, s)
+		}
+		if next = string(page.Next); next == "" {
 			break
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cairn-sdn/cairn/internal/controller/forwarding"
@@ -43,5 +44,25 @@ func TestEachVersionListsItsFirstServicesThatAreDown(t *testing.T) {
 			int(status.Unlisted) != len(want)-len(got) || status.Protected != services-status.Down {
 			t.Errorf("version %d has %v down, and got %v", v.Version(), want, status)
 		}
+	}
+}
+
+func TestAnswersAreBoundedInBytes(t *testing.T) {
+	const services = 1200
+	network := vt.Ring(3, 1)
+	var avoided []string
+	for i := range 64 {
+		avoided = append(avoided, fmt.Sprintf("x%059d", i))
+		network.Switches = append(network.Switches, netfile.Switch{Name: avoided[i], Region: network.Switches[0].Region, Role: netfile.Core})
+	}
+	for i := range services {
+		row := netfile.Service{Name: fmt.Sprint("v", i), From: "s0", To: "s1", Prefix: netip.PrefixFrom(netip.AddrFrom4([4]byte{10, byte(i >> 8), byte(i)}), 24)}
+		row.AvoidSwitches = netfile.List(strings.Join(avoided, ";"))
+		network.Services = append(network.Services, row)
+	}
+	v, c := vt.New(t, network).View, census.New(new(forwarding.Deriver))
+	status := must.Get(c.Take(t.Context(), v, &pb.ServicesQuestion{Limit: services}))
+	if status.SizeVT() > 4<<20 || len(status.Listed) < services/2 || len(status.Listed)+int(status.Unlisted) != services {
+		t.Errorf("%d are listed in %d bytes, and %d are not", len(status.Listed), status.SizeVT(), status.Unlisted)
 	}
 }

@@ -38,7 +38,7 @@ func UnknownService(q *pb.ServicesQuestion, answer *pb.ServicesInfo) error {
 }
 
 func serviceDifference(before, after *plan.Plan, was, is plan.Service) *pb.ServiceDifference {
-	d := &pb.ServiceDifference{Revision: is.Revision, Displaced: is.Name != "" && is.Displaced()}
+	d := &pb.ServiceDifference{Revision: is.Revision, Displaced: is.Name != "" && is.Displaced(), WasDisplaced: was.Name != "" && was.Displaced()}
 	if was.Name != "" {
 		d.Before = before.Spec(was)
 	}
