@@ -42,7 +42,8 @@ func TestAHeldVersionKeepsItsStatus(t *testing.T) {
 		held := must.Get(c.Hold(t.Context()))
 		must.Get(app.Write(t.Context(), create(1)))
 		stop()
-		run(cluster, 10)
+		cluster.Pause(10 * time.Second)
+		run(cluster, 1)
 		if list, _, err := c.ListServices(t.Context(), "shop", client.At(held.Version)); err != nil || len(list) != 1 {
 			t.Errorf("got %v, %v", list, err)
 		}
