@@ -11,10 +11,12 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// A version and a difference count as so many bytes of memory each.
+// A version counts as so many bytes of memory, and a difference as so many at least.
 const (
 	updateSize     = 128
 	differenceSize = 400
+	// decodedFactor is about how much more memory a long difference takes than its encoding.
+	decodedFactor = 3
 	// maxBatch bounds the versions that a watcher takes at once, and so keeps alive.
 	maxBatch = 256
 	// hugeFor is how long a version that would take half of a feed is kept on top of its limit.
@@ -30,13 +32,21 @@ type update struct {
 	differences []*pb.Difference
 	// until is how long the version could pass for fresh, or its predecessor could.
 	until time.Time
+	// size is what a feed has counted for it.
+	size int
 }
 
 func newUpdate(h *cert.Header, differences []*pb.Difference) update {
 	return update{epoch: h.Epoch, version: h.Version(), root: h.Root, time: h.Time, differences: differences}
 }
 
-func (u *update) size() int { return updateSize + differenceSize*len(u.differences) }
+func sizeOf(differences []*pb.Difference) int {
+	size := updateSize
+	for _, d := range differences {
+		size += max(differenceSize, decodedFactor*d.SizeVT())
+	}
+	return size
+}
 
 // feed holds the recent updates, with no gap, for watchers. It never waits for one.
 type feed struct {
@@ -80,15 +90,15 @@ func (f *feed) add(updates []update) {
 		if !f.flows {
 			u.differences = withoutFlows(u.differences)
 		}
-		if u.size() > f.limit/2 {
-			f.spare, f.loans = f.spare+u.size(), append(f.loans, loan{u.size(), now.Add(hugeFor)})
+		if u.size = sizeOf(u.differences); u.size > f.limit/2 {
+			f.spare, f.loans = f.spare+u.size, append(f.loans, loan{u.size, now.Add(hugeFor)})
 		}
 		u.until = f.updates[len(f.updates)-1].until
-		f.updates, f.size = append(f.updates, u), f.size+u.size()
+		f.updates, f.size = append(f.updates, u), f.size+u.size
 	}
 	for f.size > f.limit+f.spare && len(f.updates) > 1 {
 		f.updates[0], f.updates = update{}, f.updates[1:]
-		f.size -= f.updates[0].size()
+		f.size -= f.updates[0].size
 		f.updates[0].differences = nil
 	}
 	f.announce()

@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -22,5 +23,18 @@ func TestATrimmedFeedRefusesALateWatcher(t *testing.T) {
 	}
 	if updates, _, err := b.from(21, nil); err != nil || len(updates) != 0 {
 		t.Errorf("a watcher that is ahead got %d updates, %v", len(updates), err)
+	}
+}
+
+func TestLongDifferencesCountByTheirLength(t *testing.T) {
+	const limit, long = 1 << 20, 4000
+	b, flow := newFeed(limit, true), &pb.FlowInfo{Actions: []string{strings.Repeat("x", long)}}
+	b.restart(update{})
+	for version := range uint64(2000) {
+		d := &pb.Difference{Kind: &pb.Difference_Flow{Flow: &pb.FlowDifference{Before: flow, After: flow}}}
+		b.add([]update{{version: version + 1, differences: []*pb.Difference{d}}})
+	}
+	if held := len(b.updates) * 2 * long; held > limit || held < limit/4 {
+		t.Errorf("a feed of %d bytes holds %d of text", limit, held)
 	}
 }
