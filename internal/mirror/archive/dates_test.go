@@ -98,6 +98,18 @@ func TestAnUnreadableFileIsDamageLikeAnyOther(t *testing.T) {
 	}
 }
 
+func TestAnArchiveWithAnUnreadableFileIsStillEvidence(t *testing.T) {
+	s, disk := newStory(), memfs.New()
+	a, _, _, err := s.resume(disk, dir)
+	must.Pass(t, errors.Join(err, a.Close()))
+	files := must.Get(a.files())
+	for _, f := range files[:len(files)-1] {
+		if head, err := Newest(badSector{disk, a.path(f)}, dir, s.Lineage); err != nil || head.Header.Version() != last {
+			t.Errorf("without %s the newest version is %d: %v", f.name(), head.Header.Version(), err)
+		}
+	}
+}
+
 func TestAWalkStartsAtItsSpanThoughTheLogWasRepairedBeforeIt(t *testing.T) {
 	c, dir := chain.New(2, 1), t.TempDir()
 	a, _, err := Open(vfs.OS{}, dir, c.Lineage, DefaultStretch)
