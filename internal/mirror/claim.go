@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/query/backfill"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
+	"github.com/cairn-sdn/cairn/internal/storage/vfs"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -27,12 +29,17 @@ const (
 // claim tells the controllers which blocks to keep for the archive, until ctx ends. It also gives them the blocks that they ask for.
 func (m *Mirror) claim(ctx context.Context) error {
 	var (
-		calls  sync.WaitGroup
-		latest atomic.Pointer[pb.ArchiveClaim]
-		busy   sync.Map // by controller
+		calls sync.WaitGroup
+		busy  sync.Map // by controller
 	)
 	defer calls.Wait()
+	lenders := map[string]*lender{}
 	number, err := archiveNumber(m.config.DataDir)
+	for ; vfs.IsFull(err); number, err = archiveNumber(m.config.DataDir) {
+		if !elapsed.Pause(ctx, claimEvery) {
+			return nil
+		}
+	}
 	if err != nil {
 		return err
 	}
@@ -43,16 +50,22 @@ func (m *Mirror) claim(ctx context.Context) error {
 		if err != nil { // The filler says so, and the controllers go by the last claim.
 			continue
 		}
-		m.metrics.missing.Set(float64(gaps.Blocks.Blocks() + uint64(len(gaps.Recoveries))))
+		missing := gaps.Blocks.Blocks() + uint64(len(gaps.Recoveries))
+		if v := m.ring.Latest(); v != nil && m.archive.Stalled() {
+			missing += backfill.Extents(lineage).Between(gaps.Newest, durable.Head{Header: v.Header}.Place()).Blocks()
+		}
+		m.metrics.missing.Set(float64(missing))
 		if gaps.Newest.Epoch == 0 { // It is yet to begin, and a claim with no epoch would retire it.
 			gaps.Newest.Epoch = lineage.Roster().Epoch
 		}
-		latest.Store(claimant.Claim(time.Now(), gaps.Newest, gaps.Wanted()))
+		m.claimed.Store(claimant.Claim(time.Now(), gaps.Newest, gaps.Wanted()))
 		for name, controller := range m.follower.Controllers() {
 			if _, calling := busy.LoadOrStore(name, true); !calling {
+				l := cmp.Or(lenders[name], &lender{archive: m.archive})
+				lenders[name] = l
 				calls.Go(func() {
 					defer busy.Delete(name)
-					if err := m.exchange(ctx, controller, latest.Load); connect.CodeOf(err) == connect.CodeFailedPrecondition {
+					if err := m.exchange(ctx, controller, l); connect.CodeOf(err) == connect.CodeFailedPrecondition {
 						m.log.Warn("a controller keeps no blocks for this archive", "controller", name, "error", err)
 						elapsed.Pause(ctx, time.Minute)
 					}
@@ -64,18 +77,18 @@ func (m *Mirror) claim(ctx context.Context) error {
 }
 
 // exchange calls a controller again and again, until it fails to answer.
-func (m *Mirror) exchange(ctx context.Context, controller *remote.Server, claim func() *pb.ArchiveClaim) error {
+func (m *Mirror) exchange(ctx context.Context, controller *remote.Server, l *lender) error {
 	// A controller asks for no more than one run a turn, so a liar cannot keep the archive's disk busy.
 	const turn = 250 * time.Millisecond
 	for reply, began := (*pb.CatchupReply)(nil), (time.Time{}); elapsed.Pause(ctx, turn-time.Since(began)); {
 		began = time.Now()
 		limited, cancel := context.WithTimeout(ctx, exchangeTimeout)
-		asked, err := controller.Exchange(limited, &pb.KeptMessage{Claims: []*pb.ArchiveClaim{claim()}, Reply: reply})
+		asked, err := controller.Exchange(limited, &pb.KeptMessage{Claims: []*pb.ArchiveClaim{m.claimed.Load()}, Reply: reply})
 		if cancel(); err != nil {
 			return err
 		}
 		if reply = nil; asked.Request != nil {
-			reply, _ = m.archive.Answer(m.ring.Lineage(), asked.Request) // The scrub reports what cannot be read.
+			reply = l.answer(ctx, m.ring.Lineage(), asked.Request)
 		}
 	}
 	return nil

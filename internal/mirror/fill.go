@@ -20,7 +20,14 @@ import (
 // The controllers are asked again for what the archive lacks after fillEvery, and fillEach more for each gap.
 const fillEvery, fillEach = time.Second, 100 * time.Millisecond
 
+// stuckRest is the longest rest of work that keeps failing.
 const stuckRest = 10 * time.Minute
+
+// setback is when some work last failed, and how long it rests. Each rest is twice the last.
+type setback struct {
+	at   time.Time
+	rest time.Duration
+}
 
 // filler fills the archive's gaps, beside the follower and at its own pace.
 type filler struct {
@@ -30,13 +37,13 @@ type filler struct {
 	// lineage is that of the present pass.
 	lineage *cert.Lineage
 	// stuck has the work that has failed for a reason of the archive's own, such as the lack of a view to start
-	// from. It is tried again once something else has been filled, or after stuckRest.
-	stuck map[any]time.Time
+	// from. It is tried again once something else has been filled, or after its rest.
+	stuck map[any]setback
 }
 
 // fill runs until ctx ends.
 func (m *Mirror) fill(ctx context.Context) {
-	f := filler{Mirror: m, fetcher: backfill.Fetcher{Caught: m.caught}, gleaner: backfill.Fetcher{Caught: m.caught, Skip: true}, stuck: map[any]time.Time{}}
+	f := filler{Mirror: m, fetcher: backfill.Fetcher{Caught: m.caught}, gleaner: backfill.Fetcher{Caught: m.caught, Skip: true}, stuck: map[any]setback{}}
 	for rest := time.Duration(0); ; {
 		select {
 		case <-ctx.Done():
@@ -58,12 +65,12 @@ func (m *Mirror) fill(ctx context.Context) {
 // pass tries each gap once, and reports whether it filled anything.
 func (f *filler) pass(ctx context.Context, gaps archive.Gaps) (gained bool) {
 	try := func(key any, work func() (bool, error)) {
-		if time.Since(f.stuck[key]) < stuckRest || ctx.Err() != nil {
+		if s := f.stuck[key]; time.Since(s.at) < s.rest || f.archive.Stalled() || ctx.Err() != nil {
 			return
 		}
 		done, err := work()
 		if gained = gained || done; err != nil && ctx.Err() == nil {
-			f.stuck[key] = time.Now()
+			f.stuck[key] = setback{time.Now(), min(2*f.stuck[key].rest+fillEvery, stuckRest)}
 			f.log.Warn("cannot fill a gap in the archive", "error", err)
 		}
 	}
@@ -241,11 +248,13 @@ func (f *filler) keepChanges(ctx context.Context, gap backfill.Span) error {
 	return errors.Join(patch.KeepChanges(f.lineage, changes), patch.Close())
 }
 
-// mend makes a damaged view again, from an earlier one or the founding plan.
+// mend makes a damaged view again, from an earlier one, the founding plan or another archive.
 func (f *filler) mend(ctx context.Context, version uint64) (bool, error) {
 	head, err := f.archive.At(ctx, version)
 	if version == 0 {
 		head, err = f.founding()
+	} else if errors.Is(err, archive.ErrMissing) {
+		head, err = f.borrow(ctx, version)
 	}
 	if err == nil {
 		err = f.archive.MendView(head, f.lineage)

@@ -1,6 +1,7 @@
 package mirror_test
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -10,12 +11,14 @@ import (
 
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/mirror"
+	"github.com/cairn-sdn/cairn/internal/mirror/archive"
 	"github.com/cairn-sdn/cairn/internal/replica/catchup"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/storage/blocklog"
+	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
 	"github.com/cairn-sdn/cairn/internal/storage/vfs"
 	"github.com/cairn-sdn/cairn/lab/kit/chain"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
@@ -210,9 +213,8 @@ func TestControllersPassOnTheBlocksAndTheWordOfAnArchiveThatIsAway(t *testing.T)
 	c.awaitKept("c5", hasArchives(0))
 }
 
-func TestAnArchiveFillsItsGapFromAnother(t *testing.T) {
-	t.Parallel()
-	c, m := archivedCluster(t)
+// secondArchive starts an archiving mirror with a key of its own.
+func secondArchive(t *testing.T, c cluster) *running {
 	key, dir := keys.FromSeed[keys.Reader]([32]byte{7}), t.TempDir()
 	c.Change(&pb.PlanEdit{Access: []*pb.PlanAccess{{Key: key.Public().Bytes(), Role: plan.Reader, Name: "second"}}})
 	for _, name := range []string{config.ClientFile, config.TrustFile, config.GenesisFile} {
@@ -222,6 +224,51 @@ func TestAnArchiveFillsItsGapFromAnother(t *testing.T) {
 	other := start(t, dir, true)
 	other.await(1, false)
 	other.awaitGaps(0)
+	return other
+}
+
+func TestAnArchiveMendsItsOldestViewFromAnother(t *testing.T) {
+	t.Parallel()
+	c, m := archivedCluster(t)
+	other := secondArchive(t, c)
+	oldest := must.Get(c.Client.Version(t.Context())).Version
+	c.AwaitSaved()
+	for _, each := range []*running{other, m} {
+		each.await(oldest+1, false)
+		each.awaitGaps(0)
+	}
+	m.stop()
+	view := m.beginAt(oldest)
+	must.Pass(t, os.Truncate(view, 100))
+	m.start()
+	for _, version := range []uint64{oldest, oldest + 1} {
+		c.Until(func() error {
+			_, damage := snapshot.Load(vfs.OS{}, view)
+			_, _, err := m.Link(t.Context(), "w1", "1", client.At(version))
+			return errors.Join(damage, err)
+		})
+	}
+}
+
+// beginAt leaves a stopped mirror's archive with a view of one version, and one of the next with no blocks between. It returns the first.
+func (m *running) beginAt(version uint64) string {
+	dir, lineage := filepath.Join(m.dir, config.ArchiveFolder), must.Get(config.ReadTrust(filepath.Join(m.dir, config.TrustFile)))
+	whole, _, err := archive.Open(vfs.OS{}, dir, lineage, archive.DefaultStretch)
+	must.Pass(m.t, err)
+	first, next := must.Get(whole.At(m.t.Context(), version)), must.Get(whole.At(m.t.Context(), version+1))
+	must.Pass(m.t, errors.Join(whole.Close(), os.RemoveAll(dir)))
+	trimmed, _, err := archive.Open(vfs.OS{}, dir, lineage, archive.DefaultStretch)
+	must.Pass(m.t, err)
+	trimmed.Leap(first, lineage)
+	trimmed.Leap(next, lineage)
+	must.Pass(m.t, trimmed.Close())
+	return must.Get(filepath.Glob(filepath.Join(dir, "*.view")))[0]
+}
+
+func TestAnArchiveFillsItsGapFromAnother(t *testing.T) {
+	t.Parallel()
+	c, m := archivedCluster(t)
+	other := secondArchive(t, c)
 
 	m.stop()
 	c.AwaitSaved()

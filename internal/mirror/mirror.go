@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -26,11 +27,14 @@ import (
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/storage/vfs"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 const (
 	// flushEvery is how much of the archive a crash may lose. The controllers still hold that much.
 	flushEvery = time.Second
+	// After a failed flush the mirror rests for so many times as long as that took. It may have written most of a view.
+	retryEase = 20
 	// archivePatience is how long an archive waits for the controllers that may hold the blocks that others lack. It then
 	// leaps, and goes on asking for them.
 	archivePatience = time.Second
@@ -48,6 +52,9 @@ type Mirror struct {
 	archive  *archive.Archive // nil unless it is configured
 	follower *follow.Follower
 	metrics  *metrics
+	unsaved  unsavedRosters
+	// claimed is what the archive last said that it lacks.
+	claimed atomic.Pointer[pb.ArchiveClaim]
 	// leapt wakes the filler.
 	leapt chan struct{}
 
@@ -58,6 +65,7 @@ type Mirror struct {
 // Open reads the archive, if there is one, and takes the mirror's addresses. The caller must call Run.
 func Open(conf *config.Mirror, log *slog.Logger) (_ *Mirror, err error) {
 	m := &Mirror{config: conf, log: log, census: census.New(new(forwarding.Deriver)), leapt: make(chan struct{}, 1)}
+	m.unsaved.byPath = map[string]*cert.Lineage{}
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, m.close())
@@ -79,7 +87,7 @@ func Open(conf *config.Mirror, log *slog.Logger) (_ *Mirror, err error) {
 	lineage := m.archivedLineage()
 	head, err := m.firstHead(lineage)
 	if err == nil {
-		err = m.archiveLineage(lineage)
+		err = m.keepRoster(lineage)
 	}
 	if err != nil {
 		return nil, err
@@ -117,8 +125,7 @@ func (m *Mirror) founding() (head durable.Head, _ error) {
 // Address returns where the API and the console are served.
 func (m *Mirror) Address() string { return m.listener.Addr().String() }
 
-// Run follows the cluster and serves until ctx ends, when it returns nil, or until the archive or
-// the trust file cannot be written.
+// Run follows the cluster and serves until ctx ends, when it returns nil, or until a trust file cannot be written.
 func (m *Mirror) Run(ctx context.Context) error {
 	m.log.Info("started", "cluster", m.config.Lineage.Cluster(), "console", "http://"+m.Address()+"/", "archive", m.config.Archive)
 	if address, ok := m.listener.Addr().(*net.TCPAddr); ok && !address.IP.IsLoopback() {
@@ -139,9 +146,8 @@ func (m *Mirror) Run(ctx context.Context) error {
 		group.Go(func() error { return m.serve(running, m.monitoring, web.MonitoringConnections, m.monitor()) })
 	}
 	if m.archive != nil {
-		group.Go(func() error { return m.flush(running) })
 		group.Go(func() error { return m.claim(running) })
-		for _, tend := range []func(context.Context){m.fill, m.scrub} {
+		for _, tend := range []func(context.Context){m.flush, m.fill, m.scrub} {
 			group.Go(func() error {
 				tend(running)
 				return nil
@@ -155,19 +161,6 @@ func (m *Mirror) scrub(ctx context.Context) {
 	m.archive.Scrub(ctx, func(err error) { m.log.Warn("a file of the archive cannot be read", "error", err) })
 }
 
-func (m *Mirror) flush(ctx context.Context) error {
-	for ticks := time.Tick(flushEvery); ; {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-ticks:
-		}
-		if err := m.archive.Flush(); err != nil {
-			return err
-		}
-	}
-}
-
 func (m *Mirror) close() error {
 	for _, l := range []net.Listener{m.listener, m.monitoring} {
 		if l != nil {
@@ -177,5 +170,8 @@ func (m *Mirror) close() error {
 	if m.archive == nil {
 		return nil
 	}
-	return m.archive.Close()
+	if err := m.archive.Close(); !vfs.IsFull(err) { // The next start fetches what did not fit.
+		return err
+	}
+	return nil
 }

@@ -2,14 +2,19 @@ package mirror
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"path/filepath"
+	"sync"
+	"time"
 
 	"github.com/cairn-sdn/cairn/internal/mirror/archive"
+	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/process/wake"
 	"github.com/cairn-sdn/cairn/internal/query/follow"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/storage/vfs"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -35,7 +40,25 @@ func (m *Mirror) advanced(step follow.Step) error {
 	for i, differences := range step.Differences {
 		links = append(links, linksIn(step.From.Header.Version()+1+uint64(i), differences)...)
 	}
-	return m.archive.Append(archive.Step{From: step.From, To: step.To, Lineage: m.ring.Lineage(), Run: step.Run, Links: links})
+	_ = m.archive.Append(archive.Step{From: step.From, To: step.To, Lineage: m.ring.Lineage(), Run: step.Run, Links: links}) // See flush.
+	return nil
+}
+
+// flush writes the archive until ctx ends. While it cannot, the mirror goes on, and the controllers keep the blocks.
+func (m *Mirror) flush(ctx context.Context) {
+	for rest, failing := flushEvery, false; elapsed.Pause(ctx, rest); {
+		began := time.Now()
+		err := cmp.Or(m.saveRoster(nil), m.archive.Flush())
+		switch {
+		case err != nil && !failing:
+			m.log.Error("the archive takes no more versions for now; reads go on", "error", err)
+		case err == nil && failing:
+			m.log.Info("the archive can be written again")
+		}
+		if rest, failing = flushEvery, err != nil; failing {
+			rest += min(retryEase*time.Since(began), time.Minute)
+		}
+	}
 }
 
 // linksIn returns the links among a version's differences.
@@ -54,17 +77,41 @@ func linkAfter(l *pb.LinkDifference) *pb.LinkInfo {
 
 func (m *Mirror) entered(lineage *cert.Lineage) error {
 	m.log.Info("entered a new epoch", "epoch", lineage.Roster().Epoch, "controllers", lineage.Roster().N())
-	if err := cmp.Or(m.archiveLineage(lineage), config.SaveTrust(m.config.Trust, lineage)); err != nil {
-		return fmt.Errorf("cannot save the new roster: %w", err)
+	return m.keepRoster(lineage, m.config.Trust)
+}
+
+// unsavedRosters has the lineage that each trust file is yet to get.
+type unsavedRosters struct {
+	sync.Mutex
+	byPath map[string]*cert.Lineage
+}
+
+// keepRoster saves a lineage in the archive, and at some other paths. If the archive has filled the disk, that waits for room.
+func (m *Mirror) keepRoster(lineage *cert.Lineage, paths ...string) error {
+	if m.archive != nil {
+		paths = append(paths, filepath.Join(m.config.DataDir, config.TrustFile))
+	}
+	if err := m.saveRoster(lineage, paths...); m.archive == nil || !vfs.IsFull(err) {
+		return err
 	}
 	return nil
 }
 
-func (m *Mirror) archiveLineage(lineage *cert.Lineage) error {
-	if m.archive == nil {
-		return nil
+// saveRoster writes some trust files, and those that could not be written before.
+func (m *Mirror) saveRoster(lineage *cert.Lineage, paths ...string) (failure error) {
+	m.unsaved.Lock()
+	defer m.unsaved.Unlock()
+	for _, path := range paths {
+		m.unsaved.byPath[path] = lineage
 	}
-	return config.SaveTrust(filepath.Join(m.config.DataDir, config.TrustFile), lineage)
+	for path, lineage := range m.unsaved.byPath {
+		if err := config.SaveTrust(path, lineage); err != nil {
+			failure = fmt.Errorf("cannot save the new roster: %w", err)
+		} else {
+			delete(m.unsaved.byPath, path)
+		}
+	}
+	return failure
 }
 
 // archivedLineage returns the way to the trust file's newest roster that the archive has taken. That is not the trust

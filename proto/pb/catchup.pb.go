@@ -86,6 +86,7 @@ type CatchupRequest struct {
 	//	*CatchupRequest_Run
 	//	*CatchupRequest_Piece
 	//	*CatchupRequest_Change
+	//	*CatchupRequest_Header
 	Kind          isCatchupRequest_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -176,6 +177,15 @@ func (x *CatchupRequest) GetChange() *ChangeRequest {
 	return nil
 }
 
+func (x *CatchupRequest) GetHeader() *HeaderRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*CatchupRequest_Header); ok {
+			return x.Header
+		}
+	}
+	return nil
+}
+
 type isCatchupRequest_Kind interface {
 	isCatchupRequest_Kind()
 }
@@ -192,11 +202,17 @@ type CatchupRequest_Change struct {
 	Change *ChangeRequest `protobuf:"bytes,6,opt,name=change,proto3,oneof"`
 }
 
+type CatchupRequest_Header struct {
+	Header *HeaderRequest `protobuf:"bytes,7,opt,name=header,proto3,oneof"`
+}
+
 func (*CatchupRequest_Run) isCatchupRequest_Kind() {}
 
 func (*CatchupRequest_Piece) isCatchupRequest_Kind() {}
 
 func (*CatchupRequest_Change) isCatchupRequest_Kind() {}
+
+func (*CatchupRequest_Header) isCatchupRequest_Kind() {}
 
 // RunRequest asks for the final blocks after the one named.
 type RunRequest struct {
@@ -303,6 +319,43 @@ func (*ChangeRequest) Descriptor() ([]byte, []int) {
 	return file_cairn_v1_catchup_proto_rawDescGZIP(), []int{2}
 }
 
+// HeaderRequest asks an archive for the proof of the version at that height.
+type HeaderRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeaderRequest) Reset() {
+	*x = HeaderRequest{}
+	mi := &file_cairn_v1_catchup_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeaderRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeaderRequest) ProtoMessage() {}
+
+func (x *HeaderRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_catchup_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeaderRequest.ProtoReflect.Descriptor instead.
+func (*HeaderRequest) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_catchup_proto_rawDescGZIP(), []int{3}
+}
+
 // PieceRequest asks for a part of the view with this root.
 type PieceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -315,7 +368,7 @@ type PieceRequest struct {
 
 func (x *PieceRequest) Reset() {
 	*x = PieceRequest{}
-	mi := &file_cairn_v1_catchup_proto_msgTypes[3]
+	mi := &file_cairn_v1_catchup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -327,7 +380,7 @@ func (x *PieceRequest) String() string {
 func (*PieceRequest) ProtoMessage() {}
 
 func (x *PieceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_catchup_proto_msgTypes[3]
+	mi := &file_cairn_v1_catchup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -340,7 +393,7 @@ func (x *PieceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceRequest.ProtoReflect.Descriptor instead.
 func (*PieceRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_catchup_proto_rawDescGZIP(), []int{3}
+	return file_cairn_v1_catchup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PieceRequest) GetRoot() []byte {
@@ -366,6 +419,7 @@ type CatchupReply struct {
 	//	*CatchupReply_Run
 	//	*CatchupReply_Piece
 	//	*CatchupReply_Lack
+	//	*CatchupReply_Proof
 	Kind          isCatchupReply_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -373,7 +427,7 @@ type CatchupReply struct {
 
 func (x *CatchupReply) Reset() {
 	*x = CatchupReply{}
-	mi := &file_cairn_v1_catchup_proto_msgTypes[4]
+	mi := &file_cairn_v1_catchup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -385,7 +439,7 @@ func (x *CatchupReply) String() string {
 func (*CatchupReply) ProtoMessage() {}
 
 func (x *CatchupReply) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_catchup_proto_msgTypes[4]
+	mi := &file_cairn_v1_catchup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -398,7 +452,7 @@ func (x *CatchupReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchupReply.ProtoReflect.Descriptor instead.
 func (*CatchupReply) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_catchup_proto_rawDescGZIP(), []int{4}
+	return file_cairn_v1_catchup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CatchupReply) GetId() uint64 {
@@ -442,6 +496,15 @@ func (x *CatchupReply) GetLack() CatchupLack {
 	return CatchupLack_CATCHUP_LACK_UNSPECIFIED
 }
 
+func (x *CatchupReply) GetProof() *VersionProof {
+	if x != nil {
+		if x, ok := x.Kind.(*CatchupReply_Proof); ok {
+			return x.Proof
+		}
+	}
+	return nil
+}
+
 type isCatchupReply_Kind interface {
 	isCatchupReply_Kind()
 }
@@ -458,11 +521,17 @@ type CatchupReply_Lack struct {
 	Lack CatchupLack `protobuf:"varint,4,opt,name=lack,proto3,enum=cairn.v1.CatchupLack,oneof"`
 }
 
+type CatchupReply_Proof struct {
+	Proof *VersionProof `protobuf:"bytes,5,opt,name=proof,proto3,oneof"`
+}
+
 func (*CatchupReply_Run) isCatchupReply_Kind() {}
 
 func (*CatchupReply_Piece) isCatchupReply_Kind() {}
 
 func (*CatchupReply_Lack) isCatchupReply_Kind() {}
+
+func (*CatchupReply_Proof) isCatchupReply_Kind() {}
 
 // FollowRequest asks for the final blocks after the one named, as they come.
 type FollowRequest struct {
@@ -475,7 +544,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_cairn_v1_catchup_proto_msgTypes[5]
+	mi := &file_cairn_v1_catchup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +556,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_catchup_proto_msgTypes[5]
+	mi := &file_cairn_v1_catchup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +569,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_catchup_proto_rawDescGZIP(), []int{5}
+	return file_cairn_v1_catchup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FollowRequest) GetEpoch() uint64 {
@@ -528,7 +597,7 @@ type CertifiedRun struct {
 
 func (x *CertifiedRun) Reset() {
 	*x = CertifiedRun{}
-	mi := &file_cairn_v1_catchup_proto_msgTypes[6]
+	mi := &file_cairn_v1_catchup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +609,7 @@ func (x *CertifiedRun) String() string {
 func (*CertifiedRun) ProtoMessage() {}
 
 func (x *CertifiedRun) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_catchup_proto_msgTypes[6]
+	mi := &file_cairn_v1_catchup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +622,7 @@ func (x *CertifiedRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertifiedRun.ProtoReflect.Descriptor instead.
 func (*CertifiedRun) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_catchup_proto_rawDescGZIP(), []int{6}
+	return file_cairn_v1_catchup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CertifiedRun) GetBlocks() []*Block {
@@ -574,29 +643,32 @@ var File_cairn_v1_catchup_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_catchup_proto_rawDesc = "" +
 	"\n" +
-	"\x16cairn/v1/catchup.proto\x12\bcairn.v1\x1a\x13cairn/v1/cert.proto\"\xe3\x01\n" +
+	"\x16cairn/v1/catchup.proto\x12\bcairn.v1\x1a\x13cairn/v1/cert.proto\"\x96\x02\n" +
 	"\x0eCatchupRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12(\n" +
 	"\x03run\x18\x04 \x01(\v2\x14.cairn.v1.RunRequestH\x00R\x03run\x12.\n" +
 	"\x05piece\x18\x05 \x01(\v2\x16.cairn.v1.PieceRequestH\x00R\x05piece\x121\n" +
-	"\x06change\x18\x06 \x01(\v2\x17.cairn.v1.ChangeRequestH\x00R\x06changeB\x06\n" +
+	"\x06change\x18\x06 \x01(\v2\x17.cairn.v1.ChangeRequestH\x00R\x06change\x121\n" +
+	"\x06header\x18\a \x01(\v2\x17.cairn.v1.HeaderRequestH\x00R\x06headerB\x06\n" +
 	"\x04kind\"Q\n" +
 	"\n" +
 	"RunRequest\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\x04R\x05limit\x12\x19\n" +
 	"\bin_parts\x18\x02 \x01(\bR\ainParts\x12\x12\n" +
 	"\x04skip\x18\x03 \x01(\bR\x04skip\"\x0f\n" +
-	"\rChangeRequest\"6\n" +
+	"\rChangeRequest\"\x0f\n" +
+	"\rHeaderRequest\"6\n" +
 	"\fPieceRequest\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x12\n" +
-	"\x04part\x18\x02 \x01(\fR\x04part\"\x97\x01\n" +
+	"\x04part\x18\x02 \x01(\fR\x04part\"\xc7\x01\n" +
 	"\fCatchupReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
 	"\x03run\x18\x02 \x01(\v2\x16.cairn.v1.CertifiedRunH\x00R\x03run\x12\x16\n" +
 	"\x05piece\x18\x03 \x01(\fH\x00R\x05piece\x12+\n" +
-	"\x04lack\x18\x04 \x01(\x0e2\x15.cairn.v1.CatchupLackH\x00R\x04lackB\x06\n" +
+	"\x04lack\x18\x04 \x01(\x0e2\x15.cairn.v1.CatchupLackH\x00R\x04lack\x12.\n" +
+	"\x05proof\x18\x05 \x01(\v2\x16.cairn.v1.VersionProofH\x00R\x05proofB\x06\n" +
 	"\x04kind\"=\n" +
 	"\rFollowRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -622,32 +694,36 @@ func file_cairn_v1_catchup_proto_rawDescGZIP() []byte {
 }
 
 var file_cairn_v1_catchup_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cairn_v1_catchup_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_cairn_v1_catchup_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_cairn_v1_catchup_proto_goTypes = []any{
 	(CatchupLack)(0),       // 0: cairn.v1.CatchupLack
 	(*CatchupRequest)(nil), // 1: cairn.v1.CatchupRequest
 	(*RunRequest)(nil),     // 2: cairn.v1.RunRequest
 	(*ChangeRequest)(nil),  // 3: cairn.v1.ChangeRequest
-	(*PieceRequest)(nil),   // 4: cairn.v1.PieceRequest
-	(*CatchupReply)(nil),   // 5: cairn.v1.CatchupReply
-	(*FollowRequest)(nil),  // 6: cairn.v1.FollowRequest
-	(*CertifiedRun)(nil),   // 7: cairn.v1.CertifiedRun
-	(*Block)(nil),          // 8: cairn.v1.Block
-	(*Certificate)(nil),    // 9: cairn.v1.Certificate
+	(*HeaderRequest)(nil),  // 4: cairn.v1.HeaderRequest
+	(*PieceRequest)(nil),   // 5: cairn.v1.PieceRequest
+	(*CatchupReply)(nil),   // 6: cairn.v1.CatchupReply
+	(*FollowRequest)(nil),  // 7: cairn.v1.FollowRequest
+	(*CertifiedRun)(nil),   // 8: cairn.v1.CertifiedRun
+	(*VersionProof)(nil),   // 9: cairn.v1.VersionProof
+	(*Block)(nil),          // 10: cairn.v1.Block
+	(*Certificate)(nil),    // 11: cairn.v1.Certificate
 }
 var file_cairn_v1_catchup_proto_depIdxs = []int32{
-	2, // 0: cairn.v1.CatchupRequest.run:type_name -> cairn.v1.RunRequest
-	4, // 1: cairn.v1.CatchupRequest.piece:type_name -> cairn.v1.PieceRequest
-	3, // 2: cairn.v1.CatchupRequest.change:type_name -> cairn.v1.ChangeRequest
-	7, // 3: cairn.v1.CatchupReply.run:type_name -> cairn.v1.CertifiedRun
-	0, // 4: cairn.v1.CatchupReply.lack:type_name -> cairn.v1.CatchupLack
-	8, // 5: cairn.v1.CertifiedRun.blocks:type_name -> cairn.v1.Block
-	9, // 6: cairn.v1.CertifiedRun.certificate:type_name -> cairn.v1.Certificate
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	2,  // 0: cairn.v1.CatchupRequest.run:type_name -> cairn.v1.RunRequest
+	5,  // 1: cairn.v1.CatchupRequest.piece:type_name -> cairn.v1.PieceRequest
+	3,  // 2: cairn.v1.CatchupRequest.change:type_name -> cairn.v1.ChangeRequest
+	4,  // 3: cairn.v1.CatchupRequest.header:type_name -> cairn.v1.HeaderRequest
+	8,  // 4: cairn.v1.CatchupReply.run:type_name -> cairn.v1.CertifiedRun
+	0,  // 5: cairn.v1.CatchupReply.lack:type_name -> cairn.v1.CatchupLack
+	9,  // 6: cairn.v1.CatchupReply.proof:type_name -> cairn.v1.VersionProof
+	10, // 7: cairn.v1.CertifiedRun.blocks:type_name -> cairn.v1.Block
+	11, // 8: cairn.v1.CertifiedRun.certificate:type_name -> cairn.v1.Certificate
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_catchup_proto_init() }
@@ -660,11 +736,13 @@ func file_cairn_v1_catchup_proto_init() {
 		(*CatchupRequest_Run)(nil),
 		(*CatchupRequest_Piece)(nil),
 		(*CatchupRequest_Change)(nil),
+		(*CatchupRequest_Header)(nil),
 	}
-	file_cairn_v1_catchup_proto_msgTypes[4].OneofWrappers = []any{
+	file_cairn_v1_catchup_proto_msgTypes[5].OneofWrappers = []any{
 		(*CatchupReply_Run)(nil),
 		(*CatchupReply_Piece)(nil),
 		(*CatchupReply_Lack)(nil),
+		(*CatchupReply_Proof)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -672,7 +750,7 @@ func file_cairn_v1_catchup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_catchup_proto_rawDesc), len(file_cairn_v1_catchup_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3,10 +3,12 @@ package keeper
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net/http"
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-sdn/cairn/internal/net/remote"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
@@ -21,6 +23,8 @@ const (
 	callLasts, leastCall = time.Second, 100 * time.Millisecond
 	maxCalls             = maxSharing + 1
 	callTimeout          = 10 * time.Second
+	// maxRelayed bounds a request that one archive has for another, in bytes.
+	maxRelayed = 64 << 10
 )
 
 type callerKey struct{}
@@ -74,6 +78,9 @@ func (s service) Exchange(ctx context.Context, m *pb.KeptMessage) (*pb.KeptMessa
 	if err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
+	if m.Request != nil {
+		return &pb.KeptMessage{Reply: s.relay(ctx, l, m.Request)}, nil
+	}
 	if m.Reply != nil {
 		offer(l.replies, m.Reply)
 	}
@@ -84,4 +91,21 @@ func (s service) Exchange(ctx context.Context, m *pb.KeptMessage) (*pb.KeptMessa
 	case <-ctx.Done():
 	}
 	return new(pb.KeptMessage), nil
+}
+
+// relay puts an archive's request for a part of a past view to the other archives. It returns the first reply that has
+// anything, unchecked, or nil. They are asked in a random order, so that no liar is always the first.
+func (k *Keeper) relay(ctx context.Context, from *line, request *pb.CatchupRequest) *pb.CatchupReply {
+	if request.GetHeader() == nil && request.GetPiece() == nil || request.SizeVT() > maxRelayed {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout/2)
+	defer cancel()
+	others := k.calling(func(a *archive) bool { return a.line != from })
+	for _, i := range rand.Perm(len(others)) {
+		if reply, _ := others[i].Ask(ctx, proto.CloneOf(request)); reply.GetProof() != nil || reply.GetPiece() != nil {
+			return reply
+		}
+	}
+	return nil
 }

@@ -62,11 +62,18 @@ func (k *Keeper) sources(ctx context.Context, gap backfill.Span, archives bool) 
 	for peer, l := range k.meet(ctx) {
 		sources = append(sources, l.source(func(m *pb.KeptMessage) { k.Send(peer, m) }))
 	}
+	return append(sources, k.calling(func(a *archive) bool {
+		return archives && len(backfill.Spans{gap}.Minus(backfill.Lacks(a.claim, k.Ring.Lineage()))) > 0
+	})...)
+}
+
+// calling returns those of the archives that have called lately which pass a test.
+func (k *Keeper) calling(passes func(*archive) bool) (sources []backfill.Source) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	for _, ofKey := range k.archives {
 		for _, a := range ofKey {
-			if archives && time.Since(a.heard) < 3*callLasts && a.claim.Epoch != 0 && len(backfill.Spans{gap}.Minus(backfill.Lacks(a.claim, k.Ring.Lineage()))) > 0 {
+			if time.Since(a.heard) < 3*callLasts && a.claim.Epoch != 0 && passes(a) {
 				sources = append(sources, a.source(func(m *pb.KeptMessage) { offer(a.queue, m) }))
 			}
 		}

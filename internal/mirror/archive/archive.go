@@ -60,10 +60,12 @@ type Archive struct {
 	tip       rootedVersion
 	tipPlace  durable.Place
 	sinceView int64
+	// stalled says that the last flush failed. The queue then waits for the next, and takes nothing more.
+	stalled bool
 
 	writing sync.Mutex
 	end     writer
-	failure error
+	closed  bool
 
 	survey *survey
 	past   past
@@ -170,9 +172,14 @@ func (a *Archive) load(lineage *cert.Lineage) (durable.Head, error) {
 }
 
 // Append queues a step for the next Flush. If the step does not follow the one before, the versions between are a gap.
+// So are those that come while the archive is stalled. It flushes a long queue itself, and fails only as that does.
 func (a *Archive) Append(s Step) error {
 	q, size := s.queued()
 	a.queueing.Lock()
+	if a.stalled {
+		a.queueing.Unlock()
+		return nil
+	}
 	if a.tip != versionOf(s.From) || a.sinceView >= max(a.stretch, s.From.View.Tree().Size()) {
 		q.view, a.sinceView = snapshotOf(s.From, s.Lineage), 0
 	}
@@ -191,6 +198,9 @@ func (a *Archive) Leap(head durable.Head, l *cert.Lineage) {
 	version := head.Header.Version()
 	a.queueing.Lock()
 	defer a.queueing.Unlock()
+	if a.stalled {
+		return
+	}
 	a.queue = append(a.queue, queued{view: snapshotOf(head, l), after: version, last: version})
 	a.tip, a.tipPlace, a.sinceView = versionOf(head), head.Place(), 0
 }
@@ -202,22 +212,38 @@ func (a *Archive) explain(err error) error {
 	return fmt.Errorf("cannot write the archive in %s: %w", a.dir, err)
 }
 
-// Flush makes all that was appended durable. After one failure it always fails.
+// Flush makes all that was queued durable. If it fails, the archive is stalled until a later one succeeds.
 func (a *Archive) Flush() error {
 	a.writing.Lock()
 	defer a.writing.Unlock()
+	if a.closed {
+		return errors.New("the archive is closed")
+	}
 	a.queueing.Lock()
 	queue := a.queue
 	a.queue, a.queued = nil, 0
 	a.queueing.Unlock()
-	for len(queue) > 0 && a.failure == nil {
+	var err error
+	for len(queue) > 0 && err == nil {
 		n, size := 1, queue[0].run.SizeVT()
 		for ; n < len(queue) && queue[n].view == nil && size < fullFrame; n++ {
 			size += queue[n].run.SizeVT()
 		}
-		a.failure, queue = a.explain(a.end.write(logKind, queue[:n])), queue[n:]
+		if err = a.end.write(logKind, queue[:n]); err == nil {
+			queue = queue[n:]
+		}
 	}
-	return a.failure
+	a.queueing.Lock()
+	defer a.queueing.Unlock()
+	a.queue, a.stalled = slices.Concat(queue, a.queue), err != nil
+	return a.explain(err)
+}
+
+// Stalled reports whether the last flush failed. What is on the disk can still be read.
+func (a *Archive) Stalled() bool {
+	a.queueing.Lock()
+	defer a.queueing.Unlock()
+	return a.stalled
 }
 
 // Close flushes and closes the archive.
@@ -225,6 +251,6 @@ func (a *Archive) Close() error {
 	err := a.Flush()
 	a.writing.Lock()
 	defer a.writing.Unlock()
-	a.failure = errors.New("the archive is closed")
+	a.closed = true
 	return errors.Join(err, a.end.closeLog(), a.lock.Close())
 }

@@ -3,7 +3,6 @@ package archive
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/query/backfill"
@@ -26,7 +25,7 @@ func (a *Archive) At(ctx context.Context, number uint64) (durable.Head, error) {
 	return head, err
 }
 
-// Patch writes in a gap. One may be open at a time. A failure to write it stops the whole archive.
+// Patch writes in a gap. One may be open at a time.
 type Patch struct {
 	writer
 	sinceView int64
@@ -66,7 +65,7 @@ func (p *Patch) Append(s Step) error {
 		q.view, p.sinceView = snapshotOf(s.From, s.Lineage), 0
 	}
 	p.sinceView += int64(size)
-	return p.fail(p.write(logKind, []queued{q}))
+	return p.explain(p.write(logKind, []queued{q}))
 }
 
 // KeepLoose writes a checked run that cannot be replayed, for want of the view before it. A patch takes either these or steps.
@@ -76,7 +75,7 @@ func (p *Patch) KeepLoose(run *pb.CertifiedRun) (kept backfill.Span, _ error) {
 	if kept = (backfill.Span{Epoch: last.Epoch, After: first.Height - 1, Last: last.Version()}); kept.After >= kept.Last {
 		return kept, ErrMissing // Blocks that only close an epoch make no version.
 	}
-	return kept, p.fail(p.write(looseKind, []queued{{epoch: kept.Epoch, after: kept.After, last: kept.Last, run: run}}))
+	return kept, p.explain(p.write(looseKind, []queued{{epoch: kept.Epoch, after: kept.After, last: kept.Last, run: run}}))
 }
 
 // AppendRecovery writes the version that a recovery made, s.To. The step's run, if any, has the blocks that were folded into it.
@@ -88,9 +87,9 @@ func (p *Patch) AppendRecovery(s Step) error {
 		body.Runs = slices.Insert(body.Runs, 0, s.Run)
 	}
 	if err := p.writeView(snapshotOf(s.To, s.Lineage)); err != nil {
-		return p.fail(err)
+		return p.explain(err)
 	}
-	return p.fail(p.writeAlone(recoveryKind, anchor.Version(), body))
+	return p.explain(p.writeAlone(recoveryKind, anchor.Version(), body))
 }
 
 // KeepChanges saves those of some checked changes of the plan that the archive lacks.
@@ -122,7 +121,7 @@ func (p *Patch) KeepChanges(l *cert.Lineage, changes []backfill.Change) error {
 			body.Runs = append(body.Runs, runOf(l.AnchorOf(l.After(all[0].Epoch).Epoch)))
 		}
 		if err := p.writeAlone(planKind, version, body); err != nil {
-			return p.fail(err)
+			return p.explain(err)
 		}
 	}
 	return nil
@@ -167,27 +166,18 @@ func (a *Archive) isSound(f file) bool {
 }
 
 // Close ends the patch.
-func (p *Patch) Close() error { return p.fail(p.closeLog()) }
+func (p *Patch) Close() error { return p.explain(p.closeLog()) }
 
 // MendView replaces the damaged views of a head's version.
 func (a *Archive) MendView(head durable.Head, l *cert.Lineage) error {
 	files, err := a.files()
 	for _, f := range files {
 		if f.kind == viewKind && f.version == head.Header.Version() && a.survey.isSpoilt(f) {
-			err = errors.Join(err, a.fail(snapshotOf(head, l).Save(a.disk, a.path(f))))
+			if err := snapshotOf(head, l).Save(a.disk, a.path(f)); err != nil {
+				return a.explain(err)
+			}
 			a.survey.setSpoilt(f, false)
 		}
 	}
 	return err
-}
-
-// fail makes a failure to write the archive's last.
-func (a *Archive) fail(err error) error {
-	if err == nil {
-		return nil
-	}
-	a.writing.Lock()
-	defer a.writing.Unlock()
-	a.failure = cmp.Or(a.failure, a.explain(err))
-	return a.failure
 }

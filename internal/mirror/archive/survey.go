@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/process/elapsed"
+	"github.com/cairn-sdn/cairn/internal/query/backfill"
 	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
 )
 
@@ -126,15 +127,9 @@ func (a *Archive) loadView(f file) (snapshot.Snapshot, error) {
 func (a *Archive) Scrub(ctx context.Context, failed func(error)) {
 	for rest := time.Duration(0); elapsed.Pause(ctx, rest); rest = scrubRest {
 		files, _ := a.files() // Gaps meets the same failure.
-		recovered := map[uint64]bool{}
-		for _, f := range files {
-			if f.kind == recoveryKind {
-				recovered[f.version+1] = true
-			}
-		}
+		derived := a.derived(files)
 		for _, f := range slices.Backward(files) {
-			// Any other view can be made from the one before it, and loading it would take as much memory again.
-			if f.kind == viewKind && f.version > 0 && !recovered[f.version] {
+			if f.kind == viewKind && derived[f] { // Loading them all would put off the next look at the logs.
 				continue
 			}
 			began := time.Now()
@@ -146,6 +141,26 @@ func (a *Archive) Scrub(ctx context.Context, failed func(error)) {
 			}
 		}
 	}
+}
+
+// derived returns the views that can be made again from an earlier one, since a log leads up to them.
+func (a *Archive) derived(files []file) map[file]bool {
+	views, based := map[file]bool{}, false
+	var logged backfill.Spans
+	recovered := map[uint64]bool{}
+	for _, f := range files {
+		recovered[f.version+1] = recovered[f.version+1] || f.kind == recoveryKind
+	}
+	for _, f := range files {
+		switch {
+		case f.kind == viewKind:
+			views[f], based = !recovered[f.version] && logged.Overlaps(backfill.Span{After: f.version - 1, Last: f.version}), true
+		case f.kind == logKind && based:
+			h, _ := a.extent(f) // One that cannot be read leads nowhere.
+			logged = backfill.Union(append(logged, backfill.Span{After: f.version, Last: h.sound})...)
+		}
+	}
+	return views
 }
 
 func (a *Archive) scrub(ctx context.Context, f file) error {

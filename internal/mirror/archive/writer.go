@@ -50,10 +50,10 @@ func (a *Archive) files() (files []file, err error) {
 	return files, err
 }
 
-// flushed lists the files once all that was appended is in them.
+// flushed lists the files once all that was appended is in them, or could not be written.
 func (a *Archive) flushed() ([]file, error) {
-	if err := a.Flush(); err != nil {
-		return nil, err
+	if !a.Stalled() {
+		_ = a.Flush() // The owner's next Flush tries again, and reports the failure.
 	}
 	return a.files()
 }
@@ -77,11 +77,13 @@ func (w *writer) next(kind string, version uint64) (string, error) {
 }
 
 // write writes steps as one frame of a log, or of loose blocks. Only the first may have a view, and then it need not have blocks.
+// After a failure the same steps may be given again.
 func (w *writer) write(kind string, steps []queued) error {
 	if view := steps[0].view; view != nil {
 		if err := w.writeView(view); err != nil {
 			return err
 		}
+		steps[0].view = nil
 	}
 	body, after, last := new(pb.ArchiveFrame), steps[0].after, steps[len(steps)-1].last
 	for _, s := range steps {
@@ -99,13 +101,14 @@ func (w *writer) write(kind string, steps []queued) error {
 		}
 	}
 	raw := encodeFrame(after+1, last, body)
-	if _, err := w.log.WriteAt(raw, w.offset); err != nil {
-		return err
+	_, err := w.log.WriteAt(raw, w.offset)
+	if err == nil {
+		err = w.log.Sync()
+	}
+	if err != nil {
+		return errors.Join(err, w.abandonLog())
 	}
 	w.offset += int64(len(raw))
-	if err := w.log.Sync(); err != nil {
-		return err
-	}
 	w.survey.extend(w.newest, after, last)
 	return nil
 }
@@ -148,6 +151,14 @@ func (w *writer) startLog(kind string, after, epoch uint64) error {
 	w.offset = int64(prefaceSize)
 	w.log, err = w.disk.Edit(path)
 	return err
+}
+
+// abandonLog ends a log whose last frame may be torn, and deletes it if that is its only one.
+func (w *writer) abandonLog() error {
+	if err := w.closeLog(); err != nil || w.offset > int64(prefaceSize) {
+		return err
+	}
+	return w.disk.Remove(w.path(w.newest))
 }
 
 func (w *writer) closeLog() error {

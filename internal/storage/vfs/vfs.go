@@ -8,10 +8,14 @@ package vfs
 import (
 	"errors"
 	"io"
+	"syscall"
 )
 
 // ErrLocked means that another process holds the lock.
 var ErrLocked = errors.New("in use by another process")
+
+// IsFull reports whether a write failed for want of room.
+func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
 // FS is a disk. Its methods are safe for concurrent use. A missing file or
 // folder is reported as [io/fs.ErrNotExist].

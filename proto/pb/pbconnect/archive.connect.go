@@ -40,7 +40,8 @@ const (
 // ArchiveServiceClient is a client for the cairn.v1.ArchiveService service.
 type ArchiveServiceClient interface {
 	// Exchange takes the caller's claim, and its reply to the last request that it was given. It returns
-	// the controller's next request for blocks, or nothing after a second.
+	// the controller's next request for blocks, or nothing after a second. A call with a request of its own,
+	// for a header or a piece, gets another archive's reply instead.
 	Exchange(context.Context, *pb.KeptMessage) (*pb.KeptMessage, error)
 }
 
@@ -81,7 +82,8 @@ func (c *archiveServiceClient) Exchange(ctx context.Context, req *pb.KeptMessage
 // ArchiveServiceHandler is an implementation of the cairn.v1.ArchiveService service.
 type ArchiveServiceHandler interface {
 	// Exchange takes the caller's claim, and its reply to the last request that it was given. It returns
-	// the controller's next request for blocks, or nothing after a second.
+	// the controller's next request for blocks, or nothing after a second. A call with a request of its own,
+	// for a header or a piece, gets another archive's reply instead.
 	Exchange(context.Context, *pb.KeptMessage) (*pb.KeptMessage, error)
 }
 

@@ -1,0 +1,41 @@
+package archive
+
+import (
+	"errors"
+	"syscall"
+	"testing"
+
+	"github.com/cairn-sdn/cairn/lab/kit/memfs"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
+)
+
+func TestADiskThatIsFullForAWhileLeavesOnlyAGapToFill(t *testing.T) {
+	s := newStory()
+	for n, failed := 0, true; failed; n++ {
+		disk := memfs.New()
+		a, _, err := Open(disk, dir, s.Lineage, stretch)
+		must.Pass(t, err)
+		disk.SetFault(memfs.FailAfter(n, syscall.ENOSPC))
+		for _, step := range s.steps[:steps/2] {
+			failed = errors.Join(a.Append(step), a.Flush()) != nil
+		}
+		s.lacking(t, a) // What it has can be read meanwhile.
+		s.unsearched(t, a)
+
+		disk.SetFault(nil)
+		must.Pass(t, a.Flush())
+		for _, step := range s.steps[steps/2:] {
+			must.Pass(t, a.Append(step))
+		}
+		for _, gap := range must.Get(a.Gaps(s.Lineage)).Blocks {
+			patch := must.Get(a.Patch(gap.Start()))
+			for _, step := range s.steps[gap.After/2 : gap.Last/2] {
+				must.Pass(t, patch.Append(step))
+			}
+			must.Pass(t, patch.Close())
+		}
+		if missing := s.lacking(t, a); len(missing) > 0 || s.unsearched(t, a) > 0 {
+			t.Fatalf("after the disk filled at write %d it lacks %v", n, missing)
+		}
+	}
+}
