@@ -135,6 +135,8 @@ func run(ctx context.Context, conf *config.Controller, parts Parts, chores *chor
 	if err != nil {
 		return err
 	}
+	room := &blocklog.Yielding{FS: parts.Disk, Dir: conf.DataDir}
+	parts.Disk = room
 	c := newController(conf, parts, log, self.ID)
 	c.chores = chores
 	defer c.mesh.Close()
@@ -154,6 +156,11 @@ func run(ctx context.Context, conf *config.Controller, parts Parts, chores *chor
 		return err
 	}
 	defer func() { err = cmp.Or(err, c.blocks.Close()) }()
+	room.Tell(c.blocks)
+	// After a recovery with a loss, no peer may know the archives either.
+	if err := c.blocks.Begin(began, state.Head.Header.Height > 0 || state.Lineage.Roster().Terms.GetLossUntil() != 0); err != nil {
+		return err
+	}
 	replayed := disk.Replayed()
 	c.blocks.Add(catchup.Keep(replayed)) // A crash may have come between a block's commit and its copy.
 	go state.Head.View.DeriveLinks()     // Meanwhile the peers answer the probe.

@@ -1,7 +1,9 @@
 package rescue
 
 import (
+	"errors"
 	"math"
+	"time"
 
 	"github.com/cairn-sdn/cairn/internal/replica/catchup"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
@@ -21,6 +23,7 @@ func (f Folder) keepBlocks(finals []durable.Final, held durable.State, recovered
 	if err != nil {
 		return err
 	}
+	err = log.Begin(time.Now(), true)
 	log.Add(catchup.Keep(finals))
-	return log.Close()
+	return errors.Join(err, log.Close())
 }

@@ -314,9 +314,11 @@ func (x *BlockSpan) GetLast() uint64 {
 
 // KeptIndex is what a controller records beside its kept blocks.
 type KeptIndex struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Files         []*KeptFile            `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
-	Claims        []*ArchiveClaim        `protobuf:"bytes,2,rep,name=claims,proto3" json:"claims,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Files  []*KeptFile            `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	Claims []*ArchiveClaim        `protobuf:"bytes,2,rep,name=claims,proto3" json:"claims,omitempty"`
+	// Until this time, in microseconds since 1970, there may be archives that no claim tells of.
+	DoubtUntil    int64 `protobuf:"varint,3,opt,name=doubt_until,json=doubtUntil,proto3" json:"doubt_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -363,6 +365,13 @@ func (x *KeptIndex) GetClaims() []*ArchiveClaim {
 		return x.Claims
 	}
 	return nil
+}
+
+func (x *KeptIndex) GetDoubtUntil() int64 {
+	if x != nil {
+		return x.DoubtUntil
+	}
+	return 0
 }
 
 // KeptFile says how many bytes of a file have been synced.
@@ -444,10 +453,12 @@ const file_cairn_v1_archive_proto_rawDesc = "" +
 	"\tBlockSpan\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\x04R\x04last\"e\n" +
+	"\x04last\x18\x03 \x01(\x04R\x04last\"\x86\x01\n" +
 	"\tKeptIndex\x12(\n" +
 	"\x05files\x18\x01 \x03(\v2\x12.cairn.v1.KeptFileR\x05files\x12.\n" +
-	"\x06claims\x18\x02 \x03(\v2\x16.cairn.v1.ArchiveClaimR\x06claims\"2\n" +
+	"\x06claims\x18\x02 \x03(\v2\x16.cairn.v1.ArchiveClaimR\x06claims\x12\x1f\n" +
+	"\vdoubt_until\x18\x03 \x01(\x03R\n" +
+	"doubtUntil\"2\n" +
 	"\bKeptFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size2J\n" +

@@ -96,7 +96,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 func (k *Keeper) review(ctx context.Context) error {
 	plan, lineage := k.Ring.Plan(), k.Ring.Lineage()
 	var claims []*pb.ArchiveClaim
-	var retention blocklog.Retention
+	retention := blocklog.Retention{Now: time.Now()}
 	next := new(report)
 	k.mu.Lock()
 	for _, reader := range plan.Access() {

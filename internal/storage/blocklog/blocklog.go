@@ -52,7 +52,10 @@ type Log struct {
 	cluster         ident.Cluster
 	blocks, changes *series
 	claims          atomic.Pointer[[]*pb.ArchiveClaim]
-	recording       sync.Mutex
+	// unindexed says that the log was opened without an index that could be read.
+	unindexed  bool
+	doubtUntil atomic.Int64
+	recording  sync.Mutex
 	// abandoned counts the work on the disk that has outlasted its caller's patience.
 	abandoned atomic.Int32
 
@@ -64,13 +67,14 @@ type Log struct {
 }
 
 // Open opens a cluster's log in a folder that the caller has locked. The newest blocks take up to budget bytes,
-// and one segment more. With no budget, nothing at all is kept. If the log has Claims, it deletes nothing until Retain is called.
+// and one segment more. With no budget, nothing at all is kept. If the log may have archives, it deletes nothing until Retain is called.
 func Open(disk vfs.FS, dir string, cluster ident.Cluster, budget int64) (*Log, error) {
 	index, err := readIndex(disk, dir, cluster)
 	if err != nil && !errors.Is(err, errIndex) { // The archives and the peers tell the claims again.
 		return nil, err
 	}
-	l, synced := &Log{cluster: cluster}, syncedSizes(index)
+	l, synced := &Log{cluster: cluster, unindexed: index == nil || err != nil}, syncedSizes(index)
+	l.doubtUntil.Store(index.GetDoubtUntil())
 	if l.blocks, err = openSeries(disk, dir, allBlocks, cluster, budget, synced); err != nil {
 		return nil, err
 	}
@@ -81,7 +85,7 @@ func Open(disk vfs.FS, dir string, cluster ident.Cluster, budget int64) (*Log, e
 		return nil, errors.Join(err, l.changes.close(), l.blocks.close())
 	}
 	l.proven = l.blocks.last
-	if l.claims.Store(new(index.GetClaims())); len(l.Claims()) > 0 {
+	if l.claims.Store(new(index.GetClaims())); len(l.Claims()) > 0 || index.GetDoubtUntil() != 0 {
 		l.blocks.retention = nil
 	}
 	return l, vfs.RemoveSpare(disk, filepath.Join(dir, indexName))
@@ -136,12 +140,13 @@ func (l *Log) Run(ctx context.Context) error {
 	}
 }
 
-// Flush makes all that was added durable, and deletes what is past the budget. After one failure it always fails.
+// Flush makes all that was added durable, and deletes what is past the budget. What the disk has no room for is left out.
+// After any other failure it always fails.
 func (l *Log) Flush() error { return errors.Join(l.changes.flush(), l.blocks.flush()) }
 
 // Settle flushes the log and writes its index, but does without a disk that is stuck on these files. Other controllers keep the blocks too.
 func (l *Log) Settle() error {
-	_, err := patiently(l, func() (struct{}, error) { return struct{}{}, errors.Join(l.Flush(), l.record()) })
+	_, err := patiently(l, func() (struct{}, error) { return struct{}{}, errors.Join(l.Flush(), unlessFull(l.record())) })
 	if errors.Is(err, errStuck) {
 		return nil
 	}
@@ -149,7 +154,9 @@ func (l *Log) Settle() error {
 }
 
 // Close flushes and closes the log.
-func (l *Log) Close() error { return errors.Join(l.changes.close(), l.blocks.close(), l.record()) }
+func (l *Log) Close() error {
+	return errors.Join(l.changes.close(), l.blocks.close(), unlessFull(l.record()))
+}
 
 // After returns the run of blocks that follows a place and goes no further than last, or nil if the log lacks it.
 func (l *Log) After(at, last durable.Place) (run catchup.Run, err error) {

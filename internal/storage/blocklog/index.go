@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"time"
 
 	"github.com/cairn-sdn/cairn/internal/replica/catchup"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -12,7 +13,11 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-const indexName = "blocks.index"
+const (
+	indexName = "blocks.index"
+	// doubtFor is how long the archives get to make themselves known again.
+	doubtFor = 7 * 24 * time.Hour
+)
 
 var errIndex = errors.New("is damaged; the controller writes it again at its next checkpoint")
 
@@ -42,13 +47,26 @@ func syncedSizes(index *pb.KeptIndex) map[string]int64 {
 	return sizes
 }
 
+// Begin must come before the first Add. A log with no index, in a folder that has a past, does not know the archives: it is of a
+// release from before the claims, or comes from a backup. For doubtFor it then keeps whatever blocks it has room for.
+func (l *Log) Begin(now time.Time, hasPast bool) error {
+	if !l.unindexed {
+		return nil
+	}
+	if hasPast {
+		l.doubtUntil.Store(now.Add(doubtFor).UnixMicro())
+		l.blocks.retention = nil
+	}
+	return unlessFull(l.record())
+}
+
 // Claims returns the archives' claims, as they were last set.
 func (l *Log) Claims() []*pb.ArchiveClaim { return *l.claims.Load() }
 
 // SetClaims sets what the index holds from the next checkpoint on, or with now from the call's end.
 func (l *Log) SetClaims(claims []*pb.ArchiveClaim, now bool) error {
 	if l.claims.Store(&claims); now {
-		return l.record()
+		return unlessFull(l.record())
 	}
 	return nil
 }
@@ -57,7 +75,7 @@ func (l *Log) SetClaims(claims []*pb.ArchiveClaim, now bool) error {
 func (l *Log) record() error {
 	l.recording.Lock()
 	defer l.recording.Unlock()
-	index := &pb.KeptIndex{Claims: l.Claims()}
+	index := &pb.KeptIndex{Claims: l.Claims(), DoubtUntil: l.doubtUntil.Load()}
 	for _, s := range []*series{l.blocks, l.changes} {
 		s.mu.Lock()
 		for _, segment := range s.segments {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/cairn-sdn/cairn/internal/query/backfill"
 	"github.com/cairn-sdn/cairn/internal/replica/catchup"
@@ -12,16 +13,20 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// unwanted is the depth of a segment that no archive lacks.
-const unwanted = math.MaxInt64
+// unwanted is the depth of a segment that no archive lacks. Those that only an unknown archive may lack are deeper than doubted.
+const unwanted, doubted = math.MaxInt64, math.MaxInt64 / 2
 
 // Retention says what to keep besides the newest blocks.
 type Retention struct {
 	// Lacks has the blocks that each archive lacks, key by key.
 	Lacks [][]backfill.Spans
-	// Free is the disk's free bytes. The log takes at most half of what would be free without it, or else the newest blocks' budget.
-	Free  int64
+	// Free is the disk's free bytes. The log takes at most half of what would be free without it.
+	Free int64
+	Now  time.Time
+
 	limit int64
+	// doubt says that there may be other archives.
+	doubt bool
 }
 
 // Usage describes the log's segments.
@@ -48,8 +53,9 @@ func (l *Log) Retain(r Retention) Usage {
 			}
 		}
 	}
-	u.Limit = max((r.Free+u.Bytes)/2, s.budget)
-	s.retention, r.limit = &r, u.Limit
+	u.Limit = (r.Free + u.Bytes) / 2
+	r.limit, r.doubt = u.Limit, max(r.Now.UnixMicro(), 0) < l.doubtUntil.Load()
+	s.retention, s.newest = &r, min(s.budget, u.Limit/2+1)
 	return u
 }
 
@@ -64,7 +70,7 @@ func (s *segment) serves(lacks backfill.Spans) bool {
 // older returns how many segments the newer ones can do without, and still fill the budget. It needs mu.
 func (l *series) older() int {
 	keep := len(l.segments)
-	for size := int64(0); keep > 0 && size < l.budget; size += l.segments[keep].size {
+	for size := int64(0); keep > 0 && size < l.newest; size += l.segments[keep].size {
 		keep--
 	}
 	return keep
@@ -84,8 +90,10 @@ func (l *series) surplus() (doomed []*segment) {
 		excess += s.size
 	}
 	old := slices.Clone(l.segments[:l.older()])
-	for _, s := range old {
-		s.depth = unwanted
+	for i, s := range old {
+		if s.depth = unwanted; l.retention.doubt {
+			s.depth = doubted + int64(i)
+		}
 	}
 	for _, archives := range l.retention.Lacks {
 		for _, lacks := range archives {
@@ -118,7 +126,7 @@ func (l *series) trim() error {
 			continue
 		}
 		l.mu.Lock()
-		if l.forget(s.first); s.depth != unwanted {
+		if l.forget(s.first); s.depth < doubted {
 			l.dropped += s.size
 		}
 		l.mu.Unlock()
@@ -142,13 +150,18 @@ func (l *Log) Missing(history backfill.Spans) (newest, forArchives backfill.Span
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	held, size := s.held()
-	if len(held) == 0 || s.retention == nil {
+	if len(held) == 0 || s.retention == nil || s.full {
 		return nil, nil
 	}
 	end := held[len(held)-1].End()
 	missing := history.Between(durable.Place{}, end).Minus(held)
-	if newest = missing; size >= s.budget {
+	if newest = missing; size >= s.newest {
 		newest = missing.Between(s.segments[min(s.older(), len(s.segments)-1)].first, end)
+	}
+	for _, segment := range s.segments {
+		if segment.depth >= doubted { // It would make way.
+			size -= segment.size
+		}
 	}
 	if size < s.retention.limit/10*9 {
 		forArchives = missing.Minus(missing.Minus(backfill.Union(slices.Concat(slices.Concat(s.retention.Lacks...)...)...)))
@@ -176,12 +189,12 @@ func (l *Log) Fill(run *pb.CertifiedRun) error {
 
 func (l *Log) fill(s *series, frames []catchup.Kept) error {
 	if err := l.record(); err != nil { // Only in a log with an index may a segment be short.
-		return err
+		return unlessFull(err)
 	}
 	if err := s.fill(frames); err != nil {
 		return err
 	}
-	return l.record()
+	return unlessFull(l.record())
 }
 
 func (l *series) fill(blocks []catchup.Kept) error {
@@ -199,8 +212,9 @@ func (l *series) fill(blocks []catchup.Kept) error {
 	if l.open != nil && s.first.Compare(l.open.first) >= 0 { // A crash may tear only the last segment.
 		err = l.closeFile()
 	}
-	if l.failure = l.explain(cmp.Or(err, vfs.WriteBytes(l.disk, l.path(s.first), content))); l.failure == nil {
+	if err = cmp.Or(err, vfs.WriteBytes(l.disk, l.path(s.first), content)); err == nil {
 		l.insert(s)
 	}
+	l.note(err)
 	return l.failure
 }

@@ -43,8 +43,11 @@ type series struct {
 	segments []*segment // in order of their first blocks
 	// retention is nil while it is not known what the archives lack.
 	retention *Retention
-	dropped   int64
-	scrubs    int
+	// newest is how much of the budget the disk has room for, and full says that the last write found none.
+	newest  int64
+	full    bool
+	dropped int64
+	scrubs  int
 
 	writing sync.Mutex
 	open    *segment // the last one, unless nil
@@ -68,7 +71,7 @@ type segment struct {
 
 // openSeries opens a series whose newest blocks take up to budget bytes, and one segment more.
 func openSeries(disk vfs.FS, dir string, k kind, cluster ident.Cluster, budget int64, synced map[string]int64) (*series, error) {
-	l := &series{kind: k, disk: disk, dir: dir, preface: preface(cluster), budget: budget, retention: new(Retention)}
+	l := &series{kind: k, disk: disk, dir: dir, preface: preface(cluster), budget: budget, newest: budget, retention: new(Retention)}
 	return l, l.explain(l.reopen(synced))
 }
 
@@ -155,7 +158,7 @@ func (l *series) add(blocks []catchup.Kept) {
 	}
 }
 
-// flush makes all that was added durable, and deletes what is past the budget. After one failure it always fails.
+// flush is Log.Flush, for one series.
 func (l *series) flush() error {
 	l.writing.Lock()
 	defer l.writing.Unlock()
@@ -163,14 +166,32 @@ func (l *series) flush() error {
 	queue := l.queue
 	l.queue, l.queued = nil, 0
 	l.mu.Unlock()
+	if l.failure == nil && len(queue) > 0 {
+		l.note(l.write(queue))
+	}
 	if l.failure == nil {
-		l.failure = l.explain(l.write(queue))
+		l.failure = l.explain(l.trim())
 	}
 	return l.failure
 }
 
+// note takes the outcome of a write. It needs writing.
+func (l *series) note(err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.full, l.failure = vfs.IsFull(err), l.explain(unlessFull(err))
+}
+
+func unlessFull(err error) error {
+	if vfs.IsFull(err) {
+		return nil
+	}
+	return err
+}
+
 func (l *series) write(queue []catchup.Kept) error {
 	written := 0
+	l.buffer = l.buffer[:0]
 	for i, f := range queue {
 		if l.file == nil || l.offset >= segmentSize {
 			if err := l.startSegment(f.Place); err != nil {
@@ -184,17 +205,17 @@ func (l *series) write(queue []catchup.Kept) error {
 		if _, err := l.file.WriteAt(l.buffer, l.offset); err != nil {
 			return err
 		}
-		l.offset, l.buffer = l.offset+int64(len(l.buffer)), l.buffer[:0]
 		if err := l.file.Sync(); err != nil {
 			return err
 		}
+		l.offset, l.buffer = l.offset+int64(len(l.buffer)), l.buffer[:0]
 		l.mu.Lock()
 		for l.open.size, l.open.synced = l.offset, l.offset; written <= i; written++ {
 			l.open.spans = extend(l.open.spans, queue[written].Place)
 		}
 		l.mu.Unlock()
 	}
-	return l.trim()
+	return nil
 }
 
 func (l *series) startSegment(first durable.Place) (err error) {

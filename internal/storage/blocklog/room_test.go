@@ -1,0 +1,86 @@
+package blocklog
+
+import (
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/query/backfill"
+	"github.com/cairn-sdn/cairn/internal/storage/vfs"
+	"github.com/cairn-sdn/cairn/lab/kit/memfs"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
+)
+
+func TestALogThatCannotKnowTheArchivesKeepsWhatItHasRoomFor(t *testing.T) {
+	disk, upgrade := memfs.New(), time.Unix(1e9, 0)
+	small(t, disk, 8)
+	must.Pass(t, disk.Remove("data/"+indexName))
+	must.Pass(t, small(t, disk, 0).Begin(upgrade, true))
+	for _, c := range []struct {
+		Retention
+		want []uint64
+	}{
+		{Retention{Free: 1 << 40, Now: upgrade.Add(doubtFor - time.Hour)}, []uint64{1, 2, 3, 4, 5, 6, 7, 8}},
+		{Retention{Free: blockSize, Now: upgrade, Lacks: byKey{{lacking(13000, backfill.Endless)}}}, []uint64{1, 2, 7, 8}},
+		{Retention{Free: 1 << 40, Now: upgrade.Add(doubtFor)}, []uint64{8}},
+	} {
+		l := small(t, disk, 0)
+		must.Pass(t, l.Begin(c.Now, true))
+		must.Pass(t, l.blocks.surveyAll())
+		must.Pass(t, l.Flush())
+		l.Retain(c.Retention)
+		if must.Pass(t, l.Flush()); !slices.Equal(ends(disk), c.want) || l.Retain(c.Retention).Dropped > 0 {
+			t.Fatalf("it keeps %v, want %v and no alarm", ends(disk), c.want)
+		}
+	}
+}
+
+func TestTheNewestBlocksLeaveHalfOfASmallDisk(t *testing.T) {
+	disk := memfs.New()
+	small(t, disk, 8)
+	l := openOn(t, disk)
+	l.Retain(Retention{Free: blockSize})
+	if must.Pass(t, l.Flush()); !slices.Equal(ends(disk), []uint64{6, 7, 8}) {
+		t.Errorf("it keeps %v", ends(disk))
+	}
+}
+
+func TestBlocksMakeWayForAWriteThatFindsNoRoom(t *testing.T) {
+	disk, freed := memfs.New(), 0
+	l, room := small(t, disk, 4), &Yielding{FS: disk, Dir: "data"}
+	room.Tell(l)
+	retention := Retention{Lacks: byKey{{history}}, Free: 1 << 40}
+	l.Retain(retention)
+	disk.SetFault(func(op memfs.Op, _ string) error {
+		if op == memfs.OpRemove {
+			freed++
+		} else if op == memfs.OpWrite && freed < 2 {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	must.Pass(t, vfs.WriteBytes(room, "data/snapshot", []byte("a view")))
+	if !slices.Equal(ends(disk), []uint64{1, 4}) || l.Retain(retention).Dropped < 2*blockSize {
+		t.Errorf("it keeps %v; %+v", ends(disk), l.Retain(retention))
+	}
+	if freed = -9; !vfs.IsFull(vfs.WriteBytes(room, "data/snapshot", []byte("a larger one"))) {
+		t.Error("a write with no room passed")
+	}
+}
+
+func TestBlocksWithNoRoomAreAGapAndNoFailure(t *testing.T) {
+	disk := memfs.New()
+	l := openOn(t, disk)
+	add(l, 1, 4)
+	must.Pass(t, l.Flush())
+	disk.SetFault(memfs.FailAfter(0, syscall.ENOSPC))
+	add(l, 5, 8)
+	must.Pass(t, l.Settle())
+	disk.SetFault(nil)
+	add(l, 9, 12)
+	must.Pass(t, l.Flush())
+	if missing, _ := l.Missing(history); reach(t, l, 0) != 4 || reach(t, l, 8) != 12 || !slices.Equal(missing, lacking(4, 8)) {
+		t.Errorf("it asks for %v", missing)
+	}
+}
