@@ -21,6 +21,26 @@ Another path on the same machine is no move, or to rename a trial's folder would
 
 **Cost.** More than two controllers cannot move at once without a recovery. Machines that share an id pass for one. A folder of an earlier release is bound at its first vote under this one.
 
+## Machines with no id
+
+A host name [travels with its container](bugs/vouched-containers-fail-back.md), or [changes with no move](bugs/recreated-survivors-never-vote.md). It says nothing, and is no longer stored.
+
+| Rule for a reboot with no id | Verdict |
+|---|---|
+| It is a move | Stopped a site of containers after a power cut, as above. |
+| It is a move only after a recovery | Was in use for renamed containers. Four rebooted survivors never voted. |
+| Use the board's UUID | Not built. Only root may read it. |
+| **A folder with another time of birth has moved. Any other needs five answers, and no voucher counts** | Chosen. |
+
+No copy of files keeps a folder's time of birth, so this also finds a move between machines that share an id. I chose the folder over a file in it, since the owner file is
+rewritten for a new format, and somebody may delete a lock. A recovery counts the controllers that it removes as answers, and not those that are only down.
+
+**What no rule can stop.** A clone of a whole volume, on a machine with the same id or none, has the bytes of the original after a reboot, and gets the same messages. A site that reboots must vote, so its clones do too.
+To lose data then takes a failback of three such folders at once, with two peers that missed the same writes, and the other two out of reach. Those are three old disks.
+
+**Cost.** With no id, `vouch` does nothing: if two peers stay down, the way on is a recovery that removes them. Folders that are copied to new disks across a reboot must rejoin, two at a time at most.
+Clones with random host names used to wait after any recovery, and now vote if it removed the missing peers. That is unsafe only if a removed controller and the old volumes are all started again.
+
 ## A clean reboot must wait
 
 Take two runs. In each, c1 stops in order, and later starts with no watermark. c2 to c5 answer, and c6 and c7 do not.

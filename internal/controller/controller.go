@@ -216,7 +216,7 @@ func (c *controller) assemble(parts Parts, disk *store.Store, mark *watermark.Fi
 	})
 
 	settings := replica.Config{Signer: c.signer, Workers: min(cores.Count(), maxWorkers), Watermark: mark.Held(), Replayed: replayed, Held: c.held(), HeldUntil: c.sealedUntil}
-	settings.Host, settings.Meets = hostOf(parts.Place, mark), true
+	settings.Host, settings.Meets = hostOf(parts.Place, c.config.DataDir, mark), true
 	_, _ = rand.Read(settings.Seed[:]) // It never fails.
 	c.machine = parts.Machine(time.Now(), settings, state)
 	c.pool = newPool(settings.Workers, c.post, c.bring)

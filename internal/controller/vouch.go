@@ -32,7 +32,7 @@ func (c *controller) openWatermark(folder string, last *pb.Host) *watermark.File
 }
 
 // hostOf hashes the names, since backups and evidence hold them.
-func hostOf(place watermark.Place, mark *watermark.File) *pb.Host {
+func hostOf(place watermark.Place, dataDir string, mark *watermark.File) *pb.Host {
 	hash := func(name string) []byte {
 		if name == "" {
 			return nil
@@ -40,7 +40,7 @@ func hostOf(place watermark.Place, mark *watermark.File) *pb.Host {
 		sum := ident.Sum([]byte("cairn host " + name))
 		return sum[:]
 	}
-	return &pb.Host{Machine: hash(place.Machine), Boot: hash(place.Boot), Name: hash(place.Name), Watermark: mark.Path()}
+	return &pb.Host{Machine: hash(place.Machine), Boot: hash(place.Boot), Born: watermark.Born(dataDir), Watermark: mark.Path()}
 }
 
 // heedVouchers passes on the word of 'cairnctl vouch', and removes it once the watermark has taken its place.

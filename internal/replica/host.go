@@ -6,16 +6,18 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // A watermark knows only of the votes that were cast under it. If an incarnation voted on a second machine, the first one's
-// watermark would still pass the folder that was left there. So the folder names its machine, and on any other the controller
-// votes only as a new incarnation, or after a recovery that the old folders cannot miss.
+// watermark would still pass the folder that was left there. So the folder names its machine and its own time of birth. On any other
+// machine, or on a copy, the controller votes only as a new incarnation, or after a recovery that the old folders cannot miss.
 //
 // Until then the folder keeps its memory: it can be moved back, and counts as a survivor.
 
-const movedWhy = "its data folder comes from another machine"
+const movedWhy = "its data folder is a copy, or comes from another machine"
 
 // rebooted reports whether the incarnation last voted in another boot. One boot is of one machine, whatever its names.
 func (r *Replica) rebooted() bool {
@@ -25,29 +27,43 @@ func (r *Replica) rebooted() bool {
 
 // moved reports whether the incarnation may have left a folder on another machine that can still vote.
 func (r *Replica) moved() bool {
-	elsewhere := r.rebooted() && !bytes.Equal(r.restart.host.Machine, r.host.GetMachine())
-	if r.restart.host.GetRecovery() >= r.roster().LastRecovery {
+	was := r.restart.host
+	copied := was.GetBorn() != 0 && was.Born != r.host.GetBorn()
+	elsewhere := r.rebooted() && (copied || !bytes.Equal(was.Machine, r.host.GetMachine()))
+	if was.GetRecovery() >= r.roster().LastRecovery || !elsewhere && !r.unplaced() {
 		return elsewhere
 	}
-	return (elsewhere || r.renamed()) && !r.fenced()
-}
-
-// renamed reports whether a machine with no id has another name. That may be a move or only a new container, so no voucher counts.
-func (r *Replica) renamed() bool {
-	return r.rebooted() && len(r.host.GetMachine()) == 0 && !bytes.Equal(r.restart.host.Name, r.host.GetName())
-}
-
-// fenced reports whether the last recovery leaves the old folders no quorum, or its signers have accepted that it may.
-// Only members that have not moved count, as only those answer a probe with their memory.
-func (r *Replica) fenced() bool {
 	order := r.lineage.Until(r.roster().LastRecovery)
-	if order.BeforeOrder() == nil || order.Roster().Terms.LossUntil != 0 {
-		return true
+	if order.BeforeOrder() == nil || order.Roster().Terms.LossUntil != 0 { // Its signers have accepted that the old folders may have a quorum.
+		return false
 	}
+	return (elsewhere || !r.confirmed(order)) && !r.fenced(order)
+}
+
+// unplaced reports whether a machine with no id has rebooted. Its volume may then be a clone on another machine, so no voucher counts.
+func (r *Replica) unplaced() bool { return r.rebooted() && len(r.host.GetMachine()) == 0 }
+
+// fenced reports whether an order leaves the old folders no quorum. Only members that have not moved count, as only those
+// answer a probe with their memory.
+func (r *Replica) fenced(order *cert.Lineage) bool {
+	old := order.BeforeOrder().Roster()
+	return r.entrants(order, r.restart.remembering) > old.N()-old.Quorum()
+}
+
+// confirmed reports whether as many old members as a reboot takes have answered from the order's epoch, or were removed by it.
+// So a recovery is no way round those that are only down.
+func (r *Replica) confirmed(order *cert.Lineage) bool {
+	old := order.BeforeOrder().Roster()
+	removed := slices.DeleteFunc(slices.Clone(old.Members), func(m cert.Member) bool { return order.Roster().Member(m.ID) != nil })
+	return r.entrants(order, r.restart.answered)+len(removed) >= answersAfterReboot(old)
+}
+
+// entrants counts those of some peers that were members before an order, and have entered it.
+func (r *Replica) entrants(order *cert.Lineage, among []ident.Member) int {
 	old := order.BeforeOrder().Roster()
 	return len(r.peersThat(func(p *peer) bool {
-		return old.Member(p.id) != nil && p.stored.Epoch >= order.Roster().Epoch && slices.Contains(r.restart.remembering, p.id)
-	})) > old.N()-old.Quorum()
+		return old.Member(p.id) != nil && p.stored.Epoch >= order.Roster().Epoch && slices.Contains(among, p.id)
+	}))
 }
 
 // settleHere stores where the incarnation is about to vote.
@@ -55,7 +71,7 @@ func (r *Replica) settleHere() {
 	if r.host == nil {
 		return
 	}
-	here := &pb.Host{Machine: r.host.Machine, Boot: r.host.Boot, Name: r.host.Name, Watermark: r.host.Watermark, Recovery: r.roster().LastRecovery}
+	here := &pb.Host{Machine: r.host.Machine, Boot: r.host.Boot, Born: r.host.Born, Watermark: r.host.Watermark, Recovery: r.roster().LastRecovery}
 	if !proto.Equal(here, r.restart.host) {
 		r.restart.host = here
 		r.storeMemory()

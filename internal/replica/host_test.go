@@ -82,12 +82,12 @@ func TestACounterThatACommandHasRaisedNeedsNoMorePeers(t *testing.T) {
 func TestNewContainersVoteOnFiveAnswersAndOnNoVoucher(t *testing.T) {
 	t.Parallel()
 	c := foundCluster(t, 7, 2, false)
-	c.startOn(&pb.Host{Boot: []byte("1"), Name: []byte("a")}, 1, 2, 3, 4, 5, 6, 7)
+	c.startOn(&pb.Host{Boot: []byte("1")}, 1, 2, 3, 4, 5, 6, 7)
 	c.wantAll(Voting)
 	c.member(6).Replica, c.member(7).Replica = nil, nil
 	for _, m := range c.members[:3] {
 		m.mark = durable.Watermark{}
-		c.startOn(&pb.Host{Boot: []byte("2"), Name: []byte("b")}, m.id)
+		c.startOn(&pb.Host{Boot: []byte("2")}, m.id)
 		c.step(m, Vouched{})
 	}
 	if c.run(time.Second); c.member(1).last.Phase != Probing {
@@ -100,17 +100,49 @@ func TestNewContainersVoteOnFiveAnswersAndOnNoVoucher(t *testing.T) {
 func TestARecoveryAdmitsMovedFoldersOnceThoseLeftBehindHaveNoQuorum(t *testing.T) {
 	t.Run("machines", func(t *testing.T) { moveAndRecover(t, hostNamed("first", "1"), hostNamed("standby", "2")) })
 	t.Run("containers", func(t *testing.T) {
-		moveAndRecover(t, &pb.Host{Boot: []byte("1"), Name: []byte("a")}, &pb.Host{Boot: []byte("2"), Name: []byte("b")})
+		moveAndRecover(t, &pb.Host{Boot: []byte("1")}, &pb.Host{Boot: []byte("2")})
 	})
 }
 
-func moveAndRecover(t *testing.T, first, standby *pb.Host) {
+func TestCopiedFoldersWaitThoughNoIdTellsTheMachinesApart(t *testing.T) {
+	t.Parallel()
+	for _, id := range [][]byte{nil, []byte("cloned")} {
+		c := foundCluster(t, 7, 2, false)
+		c.startOn(&pb.Host{Machine: id, Boot: []byte("1"), Born: 1}, 1, 2, 3, 4, 5, 6, 7)
+		c.wantAll(Voting)
+		c.startOn(&pb.Host{Machine: id, Boot: []byte("2"), Born: 2}, 1, 2, 3)
+		if c.run(time.Second); c.member(1).last.Phase != Rejoining {
+			t.Fatalf("with the id %q, c1 is %s", id, c.member(1).last.Phase)
+		}
+	}
+}
+
+func TestRebootedContainersVoteAfterARecoveryOnceFivePeersHaveEnteredIt(t *testing.T) {
+	c := recovered(t)
+	for _, m := range c.members {
+		m.stored.Memory.Host = &pb.Host{Boot: []byte("1"), Born: 1}
+	}
+	again := &pb.Host{Boot: []byte("2"), Born: 1}
+	c.startOn(again, 1, 2, 3, 4, 5)
+	if c.run(time.Second); c.member(1).last.Phase == Voting {
+		t.Fatal("c1 votes on four answers")
+	}
+	c.startOn(again, 6)
+	c.await("c1 votes", func() bool { return c.member(1).last.Phase == Voting })
+}
+
+// recovered returns seven stopped controllers whose folders have entered a lossless order.
+func recovered(t *testing.T) *cluster {
 	t.Parallel()
 	h := branch(3, 1)
 	h.Lineage = h.Abandoned(h.Head.View)
 	h.Head = h.Head.Enter(h.Lineage)
 	h.Commit()
-	c := onDisks(t, slices.Repeat([]*history.Chain{h}, 7)...)
+	return onDisks(t, slices.Repeat([]*history.Chain{h}, 7)...)
+}
+
+func moveAndRecover(t *testing.T, first, standby *pb.Host) {
+	c := recovered(t)
 	for _, m := range c.members[:3] {
 		m.stored.Memory.Host = first
 	}

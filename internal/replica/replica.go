@@ -142,7 +142,7 @@ func (r *Replica) Step(now time.Time, event Event) {
 	case Testified:
 		r.testified(e.Testimony)
 	case Vouched:
-		r.restart.current = r.restart.current || !r.renamed()
+		r.restart.current = r.restart.current || !r.unplaced()
 	case Submitted:
 		r.submit(e.Entry, r.now.Before(r.status.WritableUntil))
 	case Insisted:

@@ -84,6 +84,10 @@ func (r *Replica) answersNeeded() int {
 	if r.restart.current {
 		return roster.Quorum() - 1
 	}
+	return answersAfterReboot(roster)
+}
+
+func answersAfterReboot(roster *cert.Roster) int {
 	return max(roster.Quorum()-1, roster.N()-roster.Quorum()+roster.F()+1)
 }
 

@@ -13,7 +13,7 @@ func (r *Replica) describe() Status {
 	s := &r.status
 	s.Phase, s.Why = r.phase()
 	s.Lineage, s.VoidOrder, s.Term, s.Leader = r.lineage, r.recovery.void, r.core.Term(), r.core.Leader()
-	s.Unvouched = s.Phase == Probing && !r.renamed() && r.quorumAnswered() && len(r.restart.answered) < r.answersNeeded()
+	s.Unvouched = s.Phase == Probing && !r.unplaced() && r.quorumAnswered() && len(r.restart.answered) < r.answersNeeded()
 	s.Newest, _ = r.core.Target()
 	s.Lost, s.Round = r.loss(), r.meetings.asked
 	s.Deadline, s.Pending, s.PendingWrites, s.QuorumTrip = r.deadline(), r.home.Len(), r.home.Writes(), r.monitor.trip

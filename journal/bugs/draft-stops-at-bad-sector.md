@@ -9,6 +9,6 @@ It showed in 2 of 2 runs. In the control, where the file read as zeros, the draf
 
 **Cause.** `Open` (`internal/mirror/archive/archive.go`) wraps its disk in `zeroing`, and `Newest` does not.
 
-**Test.** `lab/cases/admitted/draft-stops-at-bad-sector`.
+**Fix.** `Newest` reads through `zeroing` too.
 
-**Test.** `lab/cases/admitted/draft-stops-at-bad-sector`.
+**Test.** `TestAnArchiveWithAnUnreadableFileIsStillEvidence`, and `lab/cases/admitted/draft-stops-at-bad-sector`.

@@ -10,6 +10,6 @@ It showed in 2 of 2 runs. In the control, where the containers saw their host's 
 
 **Cause.** That of `vouched-containers-fail-back`: with no id and one name, `moved` (`internal/replica/host.go`) takes a move for a reboot, and never asks `fenced`.
 
-**Test.** `lab/cases/admitted/named-containers-fail-back`.
+**Fix.** The host name no longer counts. After a recovery, a rebooted machine with no id needs five old members that have entered the order or were removed by it. See [moved folders](../moved-folders.md#machines-with-no-id).
 
-**Test.** `lab/cases/admitted/named-containers-fail-back`.
+**Test.** `TestRebootedContainersVoteAfterARecoveryOnceFivePeersHaveEnteredIt`, and `lab/cases/admitted/named-containers-fail-back`.

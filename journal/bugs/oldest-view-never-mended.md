@@ -11,4 +11,6 @@ It showed in 3 of 3 runs, and 2 of 2 controls passed. The case is `admitted/olde
 
 **Cause.** `Scrub` in `internal/mirror/archive/survey.go` skips every view but the founding one and a recovery's, since "any other view can be made from the one before it". The oldest has none before it. `filler.mend` in `internal/mirror/fill.go` rebuilds only from the archive's own earlier views, `Gaps` wants no block before the oldest, and archives exchange no views.
 
-**Test.** `lab/cases/admitted/oldest-view-never-mended`.
+**Fix.** The scrub reads each view that no log leads up to. One that cannot be rebuilt is fetched from another archive, through the controllers, as a proof and Merkle pieces. See [copies and room](../copies-and-room.md).
+
+**Test.** `TestAnArchiveMendsItsOldestViewFromAnother`, and `lab/cases/admitted/oldest-view-never-mended`.

@@ -10,8 +10,6 @@ It showed in 2 of 2 runs. In the control, with fixed names, writes resumed. They
 
 **Cause.** After a recovery `moved` (`internal/replica/host.go`) holds for a renamed container until `fenced`. That takes three old members that are not renamed, and here there are none.
 
-**Test.** `lab/cases/admitted/recreated-survivors-never-vote`.
+**Fix.** A copy of the files is now known by its time of birth. So a rebooted container on its own folder no longer counts as moved, and the controllers that the order removed count among its five answers. See [moved folders](../moved-folders.md#machines-with-no-id).
 
-**Test.** `lab/cases/admitted/recreated-survivors-never-vote`.
-
-**Open.** The fix that caused it stays, since the bug before it lost saved data. The manual now asks for the host's machine-id in a container.
+**Test.** `TestRebootedContainersVoteAfterARecoveryOnceFivePeersHaveEnteredIt`, and `lab/cases/admitted/recreated-survivors-never-vote`.

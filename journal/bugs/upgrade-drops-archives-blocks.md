@@ -11,4 +11,6 @@ It showed in 3 of 3 runs, and 2 of 2 controls passed. The case is `admitted/upgr
 
 **Cause.** Controllers know an archive only by its signed claim, which the old mirror never sends. With no claim, `surplus` in `internal/storage/blocklog/retain.go` counts all older segments as unwanted. `docs/operating/upgrade.md` and step 10 of the changelog restart the mirrors last. By the code, the same holds for an archive that is away while a cluster with every disk gone is recovered, since a backup has no claims; that was not run.
 
-**Test.** `lab/cases/admitted/upgrade-drops-archives-blocks`.
+**Fix.** A log with no index, in a folder that has a past, keeps all that it has room for during a week. So does a new controller after a recovery with a loss. See [copies and room](../copies-and-room.md).
+
+**Test.** `TestALogThatCannotKnowTheArchivesKeepsWhatItHasRoomFor`, and `lab/cases/admitted/upgrade-drops-archives-blocks`.

@@ -12,6 +12,6 @@ It showed in 2 of 2 runs. In the control, where the containers saw their host's 
 **Cause.** With no id and one name, neither `moved` nor `renamed` (`internal/replica/host.go`) holds, so a move passes for a reboot. A fixed name travels with its container, and says nothing of the machine.
 The manual says that machines which share an id pass for one, but not those with none. "In a container" does not ask for the host's `/etc/machine-id`, and the changelog offers a fixed name in its place.
 
-**Test.** `lab/cases/admitted/vouched-containers-fail-back`.
+**Fix.** No voucher counts on a rebooted machine with no id, whatever its name. A copy of the files is a move on any machine. See [moved folders](../moved-folders.md#machines-with-no-id).
 
-**Test.** `lab/cases/admitted/vouched-containers-fail-back`.
+**Test.** `TestNewContainersVoteOnFiveAnswersAndOnNoVoucher`, `TestCopiedFoldersWaitThoughNoIdTellsTheMachinesApart`, and `lab/cases/admitted/vouched-containers-fail-back`.

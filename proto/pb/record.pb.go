@@ -299,8 +299,8 @@ type Host struct {
 	Watermark string `protobuf:"bytes,3,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	// The epoch of the last recovery at that time.
 	Recovery uint64 `protobuf:"varint,4,opt,name=recovery,proto3" json:"recovery,omitempty"`
-	// A hash of the host name.
-	Name          []byte `protobuf:"bytes,5,opt,name=name,proto3" json:"name,omitempty"`
+	// When the data folder was made, in nanoseconds since 1970, or 0 if its file system does not say. A copy of its files has another time.
+	Born          int64 `protobuf:"varint,6,opt,name=born,proto3" json:"born,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -363,11 +363,11 @@ func (x *Host) GetRecovery() uint64 {
 	return 0
 }
 
-func (x *Host) GetName() []byte {
+func (x *Host) GetBorn() int64 {
 	if x != nil {
-		return x.Name
+		return x.Born
 	}
-	return nil
+	return 0
 }
 
 // Fork is two commit certificates of one epoch that cannot be of one log.
@@ -453,13 +453,13 @@ const file_cairn_v1_record_proto_rawDesc = "" +
 	"\twitnessed\x18\x04 \x03(\v2\x0e.cairn.v1.VoteR\twitnessed\x12\"\n" +
 	"\x04fork\x18\x05 \x01(\v2\x0e.cairn.v1.ForkR\x04fork\x12\x1c\n" +
 	"\tbeginning\x18\x06 \x01(\fR\tbeginning\x12\"\n" +
-	"\x04host\x18\a \x01(\v2\x0e.cairn.v1.HostR\x04host\"\x82\x01\n" +
+	"\x04host\x18\a \x01(\v2\x0e.cairn.v1.HostR\x04host\"\x88\x01\n" +
 	"\x04Host\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\fR\amachine\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\fR\x04boot\x12\x1c\n" +
 	"\twatermark\x18\x03 \x01(\tR\twatermark\x12\x1a\n" +
 	"\brecovery\x18\x04 \x01(\x04R\brecovery\x12\x12\n" +
-	"\x04name\x18\x05 \x01(\fR\x04name\"\x87\x01\n" +
+	"\x04born\x18\x06 \x01(\x03R\x04bornJ\x04\b\x05\x10\x06\"\x87\x01\n" +
 	"\x04Fork\x12'\n" +
 	"\x03one\x18\x01 \x01(\v2\x15.cairn.v1.CertificateR\x03one\x12+\n" +
 	"\x05other\x18\x02 \x01(\v2\x15.cairn.v1.CertificateR\x05other\x12)\n" +

@@ -16,6 +16,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/storage/store"
 )
@@ -34,13 +36,21 @@ func Folder() string {
 }
 
 // Place names a machine, and its present boot.
-type Place struct{ Machine, Boot, Name string }
+type Place struct{ Machine, Boot string }
 
 // Here returns this machine's place. Most containers have no Machine.
 func Here() Place {
 	id, _ := os.ReadFile("/etc/machine-id")
-	name, _ := os.Hostname()
-	return Place{strings.TrimSpace(string(id)), store.Boot(), name}
+	return Place{strings.TrimSpace(string(id)), store.Boot()}
+}
+
+// Born returns when a folder was made, in nanoseconds since 1970, or 0 if that is not known. No copy of its files has the same time.
+func Born(dir string) int64 {
+	var stat unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, dir, 0, unix.STATX_BTIME, &stat) != nil || stat.Mask&unix.STATX_BTIME == 0 {
+		return 0
+	}
+	return time.Unix(stat.Btime.Sec, int64(stat.Btime.Nsec)).UnixNano()
 }
 
 // Delete deletes the watermark at a path that File.Path has given, if it is there.
