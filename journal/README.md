@@ -77,6 +77,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [failover-groups](failover-groups.md): How a bridge takes a bypass by itself, and why fresh cache entries took 500 ms.
 - [dead-agents](dead-agents.md): A bridge echoes its tokens, so its gates outlast its agent.
 - [flap-damping](flap-damping.md): Each port counts its falls, and paths keep off it for a time.
+- [copies-and-room](copies-and-room.md): Why archives and kept blocks never stop the service.
 - [service-status](service-status.md), [judging-services](judging-services.md), [lists-of-services](lists-of-services.md): How operators, and the lab, learn whether services are carried and protected.
 - [open-vswitch](open-vswitch.md): How the agent drives a bridge.
 

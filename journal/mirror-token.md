@@ -9,8 +9,22 @@
 | A Unix socket | Not built. No browser can use one. |
 | A token that the caller signs with its reader's key | Built (dbdd4f8c). Every client has that key already, the mirror keeps no secret, and the plan revokes it. |
 
-That leaves `curl` and the browser of whoever has just started the mirror. They can read its key, so a token would keep nothing from them. The mirror looks the connection up in `/proc/net/tcp`, and lets in root and its own user.
-The kernel lists a closed socket as root's, so only one with an inode counts. The look-up reads the whole table, once for each connection that has no good token. Where there is no such table, everyone needs a token.
+**A wrong guess: the socket's owner.** That left `curl` and the browser of whoever had just started the mirror. They can read its key, so we thought that a token would keep nothing from them. The mirror looked each connection up in `/proc/net/tcp`, and let in root and its own user.
+But a program that forwards bytes lends its user to its callers. Knowing proxies by their headers mended one case and left the bare tunnel. Now every caller needs a token. The cost: root's `curl` and browser need one too, and `cairn-lab` prints a password for its console.
 
-**Limits.** A token is a bearer's, in plain HTTP, and good at every mirror of the cluster. A local user who takes the port while the mirror is down can collect a client's, which lasts 15 minutes.
-A proxy or a tunnel that runs as root lets its callers in, as it did before. A mirror that is cut off does not learn that a key was removed. The browser's prompt was not tried in a browser; the header that causes it is tested.
+## One mirror for each token
+
+A token was good at every mirror, so whoever took the port of a mirror that was down collected a key to all of them.
+
+| Option | Verdict |
+|---|---|
+| Name the address that was dialled | Not built. The mirror cannot tell its own addresses behind a tunnel, a NAT or a mapped port, and the `Host` header is the thief's to choose. |
+| Sign each request | Not built. The thief replays that request, and one request reads the whole network. |
+| Mutual TLS between the Go client and the mirror | Not built. It alone stops a man in the middle. But the same port must serve plain HTTP, and a proxy with TLS would still need tokens. |
+| Name the mirror's key | Built, for `cairnctl token`, whose output must outlast restarts. The command now asks the mirror, so that must be running. |
+| Name a challenge that the mirror draws at each start | Built, for the Go client. It learns it from a 401, at the cost of one round trip at its first call and after each restart of the mirror. |
+
+The first draft signed the challenge as it came. A false mirror could then have given a true one's key as its challenge, and got a lasting token. So the client signs its hash.
+
+**Limits.** A [man in the middle](bugs/false-mirror-relays-challenge.md) can still read. A browser's or `curl`'s token is a password for one mirror, and goes to whoever has its port. A token with no audience, which only earlier releases sign, is still good at every mirror, so that their clients go on working.
+A mirror that is cut off does not learn that a key was removed.

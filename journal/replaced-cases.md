@@ -7,3 +7,5 @@ Each has a test in the project that is as strict.
 
 The cases now live in `lab/cases`. Firewalls in the cases on bridges get a flow that passes packets, since a waypoint with no filter drops. Three drills' cases accept the exit statuses for a slow run.
 [second-reading-of-tests](second-reading-of-tests.md) lists each changed case, with a second reader's verdict.
+
+A mirror now asks every caller for a token. So the `curl` lines of `clients/bad-name-breaks-history`, `review/quiet-stream-reset` and `review/watch-message-over-grpc-limit` send the output of `cairnctl token`. Their verdicts are unchanged.

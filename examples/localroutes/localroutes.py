@@ -4,7 +4,7 @@
     localroutes.py 127.0.0.1:7480 SRC DST [SRC DST]...
 
 It needs only the standard library. It believes the mirror, so that should be one that you run.
-If the mirror asks for a token, put that of `cairnctl token` in CAIRN_TOKEN.
+Put the output of `cairnctl token` in CAIRN_TOKEN.
 """
 
 import collections

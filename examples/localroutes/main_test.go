@@ -19,6 +19,7 @@ import (
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/mirror"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
+	"github.com/cairn-sdn/cairn/internal/signed/token"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/standin"
@@ -128,6 +129,7 @@ func TestBothExamplesAgreeWithCairnsCosts(t *testing.T) {
 	m := must.Get(mirror.Open(conf, slog.New(slog.DiscardHandler)))
 	running.Go(func() { _ = m.Run(t.Context()) })
 	python := exec.CommandContext(t.Context(), "python3", append([]string{"localroutes.py", m.Address()}, ends...)...)
+	python.Env = append(python.Environ(), "CAIRN_TOKEN="+token.New(conf.Key, conf.Lineage.Cluster(), conf.Key.Public().Array(), time.Now().Add(time.Hour)))
 	python.Stderr = t.Output()
 	programs := map[string]printed{"Go": listen(out), "Python": listen(must.Get(python.StdoutPipe()))}
 	must.Pass(t, python.Start())

@@ -4,21 +4,22 @@
     cairnctl credentials reader.pem --json > cluster.json
     provision.py cluster.json application.key NAME PREFIX FROM TO
 
+Run the first command again whenever the controllers change.
 It needs the package cryptography. It believes only what f+1 controllers say alike, so f liars cannot mislead it.
 """
 
+import asyncio
 import base64
 import collections
-import concurrent.futures
 import contextlib
 import hashlib
-import http.client
 import json
 import pathlib
 import secrets
 import ssl
 import sys
 import time
+import urllib.parse
 
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -58,53 +59,68 @@ class Cluster:
         self.tls.check_hostname, self.tls.verify_mode = False, ssl.CERT_NONE  # Each key is pinned instead.
         self.tls.load_cert_chain(credentials["file"])
         self.newest = 0
-        self.threads = concurrent.futures.ThreadPoolExecutor(100)
 
-    def call(self, controller, method, request):
-        address = controller["url"].removeprefix("https://")
-        with contextlib.closing(http.client.HTTPSConnection(address, context=self.tls, timeout=10)) as connection:
-            connection.connect()
-            key = x509.load_der_x509_certificate(connection.sock.getpeercert(True)).public_key()
+    async def call(self, controller, method, request):
+        """Return an answer as text, which is the same for all that say the same. Anything may be raised, as a liar may send anything."""
+        url, body = urllib.parse.urlsplit(controller["url"]), json.dumps(request)
+        reader, writer = await asyncio.open_connection(url.hostname, url.port, ssl=self.tls)
+        try:
+            key = x509.load_der_x509_certificate(writer.get_extra_info("ssl_object").getpeercert(True)).public_key()
             pin = hashlib.sha256(key.public_bytes(Encoding.DER, PublicFormat.SubjectPublicKeyInfo)).digest()
             if controller["pin"] != "sha256//" + b64(pin):
-                raise ConnectionError(f"{address} does not have the key of {controller['name']}")
-            connection.request("POST", "/cairn.v1.ViewService/" + method, json.dumps(request), {"Content-Type": "application/json"})
-            response = connection.getresponse()
-            answer = dict(json.loads(response.read(1 << 20)))
-            if response.status != 200:
-                answer = {"error": answer["code"]}
-            return answer
+                raise ConnectionError(f"{url.netloc} does not have the key of {controller['name']}")
+            writer.write(f"POST /cairn.v1.ViewService/{method} HTTP/1.0\r\nHost: {url.netloc}\r\n"
+                         f"Content-Type: application/json\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode())
+            response = bytearray()
+            while part := await reader.read((1 << 20) - len(response)):
+                response += part
+        finally:
+            writer.transport.abort()
+        head, _, body = response.partition(b"\r\n\r\n")
+        answer = json.loads(body) if head.split()[1] == b"200" else {"error": json.loads(body)["code"]}
+        return json.dumps({k: v for k, v in answer.items() if k not in ("asOf", "receipt", "nextNumber")}, sort_keys=True)
 
-    def answers(self, method, request):
-        calls = [self.threads.submit(self.call, c, method, request) for c in self.controllers]
-        return (c.result() for c in concurrent.futures.as_completed(calls) if not c.exception())
+    def ask(self, method, request, decide):
+        """Give each controller's answer to decide, until that returns something or 10 s have passed. The other calls are then cancelled."""
+        async def gather():
+            for call in asyncio.as_completed([self.call(c, method, request) for c in self.controllers], timeout=10):
+                with contextlib.suppress(Exception):
+                    if (decision := decide(await call)) is not None:
+                        return decision
+        return asyncio.run(gather())
 
     def version(self):
-        """Return a saved version: an honest controller has called it or a later one fresh. It is never older than before."""
+        """Return a saved version, or None: an honest controller has called it or a later one fresh. It is never older than before."""
         versions = []
-        for status in self.answers("Status", {}):
-            if str(status.get("version")).isdecimal() and not status.get("stale"):
-                versions.append(int(str(status["version"])[:20]))
+
+        def middle(text):
+            status = json.loads(text)
+            if not status.get("stale"):
+                versions.append(int(status["version"]))
             if len(versions) > 2 * self.f:
                 self.newest = max(self.newest, sorted(versions)[self.f])
                 return self.newest
-        raise ConnectionError("too few controllers are in touch with a quorum")
+        return self.ask("Status", {}, middle)
 
     def agreed(self, method, request):
         """Return the answer that f+1 give. Every call is safe to repeat, a write too."""
+        votes = collections.Counter()
+
+        def common(text):
+            votes[text] += 1
+            if votes[text] > self.f and json.loads(text).get("error") in (None, "not_found", "permission_denied", "invalid_argument"):
+                return json.loads(text)
         for _ in range(30):
-            with contextlib.suppress(ConnectionError):
-                votes = collections.Counter()
-                for answer in self.answers(method, request if method == "Write" else {**request, "version": self.version()}):
-                    answer = {k: v for k, v in answer.items() if k not in ("asOf", "receipt", "nextNumber")}
-                    text = json.dumps(answer, sort_keys=True)
-                    votes[text] += 1
-                    if votes[text] > self.f and "error" not in answer:
-                        return answer
-                    if votes[text] > self.f and answer["error"] in ("not_found", "permission_denied", "invalid_argument"):
-                        raise NoAnswer(f"the controllers answered {method} with {answer['error']}")
-            time.sleep(1)
-        raise NoAnswer(f"too few controllers answered {method} alike")
+            votes.clear()
+            at = {} if method == "Write" else {"version": self.version()}
+            answer = None if None in at.values() else self.ask(method, request | at, common)
+            if answer is None:
+                time.sleep(1)
+            elif "error" in answer:
+                raise NoAnswer(f"the controllers answered {method} with {answer['error']}")
+            else:
+                return answer
+        raise NoAnswer(f"too few controllers answered {method} alike; if some were replaced, run `cairnctl credentials` again")
 
 
 def await_saved(cluster, application, number):

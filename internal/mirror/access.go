@@ -3,18 +3,16 @@ package mirror
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
-	"os"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"connectrpc.com/connect"
-	"github.com/prometheus/procfs"
 
 	"github.com/cairn-sdn/cairn/internal/net/remote"
 	"github.com/cairn-sdn/cairn/internal/net/web"
@@ -26,47 +24,22 @@ import (
 // maxGrants bounds the tokens whose signatures are remembered.
 const maxGrants = 4096
 
-// access lets in the callers that show a token. It needs none from root or the mirror's own user on the same machine, who can read its key.
+// access lets in the callers that show a token for this mirror.
 type access struct {
 	*Mirror
+	key, challenge token.Audience
+
 	mu     sync.Mutex
 	grants map[string]token.Grant
 }
 
+func newAccess(m *Mirror) *access {
+	a := &access{Mirror: m, key: m.config.Key.Public().Array(), grants: map[string]token.Grant{}}
+	rand.Read(a.challenge[:])
+	return a
+}
+
 var errUnlisted = errors.New("the plan does not list the token's key as a reader's")
-
-type ownerKey struct{}
-
-// noteOwner gives a connection's requests the means to learn, once, whether a user who needs no token made it.
-func noteOwner(ctx context.Context, c net.Conn) context.Context {
-	return context.WithValue(ctx, ownerKey{}, sync.OnceValue(func() bool {
-		user, known := userOf(c.RemoteAddr().(*net.TCPAddr), c.LocalAddr().(*net.TCPAddr))
-		return known && (user == 0 || user == uint64(os.Geteuid()))
-	}))
-}
-
-// userOf returns the user whose process on this machine has made a connection. The kernel lists a socket that
-// has been closed as root's, but with no inode.
-func userOf(from, to *net.TCPAddr) (user uint64, known bool) {
-	proc, err := procfs.NewDefaultFS()
-	if err != nil {
-		return 0, false
-	}
-	for _, list := range []func() (procfs.NetTCP, error){proc.NetTCP, proc.NetTCP6} { //nolint:staticcheck // Netlink is quicker, but this runs once for a connection with no token.
-		sockets, _ := list() // The machine may have no IPv6.
-		for _, s := range sockets {
-			if s.Inode != 0 && s.LocalAddr.Equal(from.IP) && s.LocalPort == uint64(from.Port) && s.RemAddr.Equal(to.IP) && s.RemPort == uint64(to.Port) {
-				return s.UID, true
-			}
-		}
-	}
-	return 0, false
-}
-
-// proxied reports whether a proxy says that it passes the request on. Its user is not the caller's.
-func proxied(r *http.Request) bool {
-	return slices.ContainsFunc([]string{"Forwarded", "Via", "X-Forwarded-For", "X-Real-Ip"}, func(name string) bool { return r.Header.Get(name) != "" })
-}
 
 // guard refuses the other callers. A browser then asks for a password, which is the token.
 func (a *access) guard(next http.Handler) http.Handler {
@@ -75,7 +48,17 @@ func (a *access) guard(next http.Handler) http.Handler {
 		bearer, _ := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
 		text := cmp.Or(r.Header.Get(remote.TokenHeader), password, bearer)
 		grant, err := a.check(text)
-		if err == nil && r.URL.Path == pbconnect.MirrorServiceWatchProcedure { // No other call outlasts its token for long.
+		if err != nil {
+			if r.Header.Get("Sec-Fetch-Dest") != "empty" { // A prompt would keep the refusal from the console's script.
+				w.Header().Set("WWW-Authenticate", `Basic realm="Cairn"`)
+			}
+			w.Header().Set(remote.KeyHeader, a.key.String())
+			w.Header().Set(remote.ChallengeHeader, a.challenge.String())
+			err = fmt.Errorf("%w; run `cairnctl token`, and give that as the password or the bearer token", err)
+			_ = connect.NewErrorWriter().Write(w, r, connect.NewError(connect.CodeUnauthenticated, err)) // It fails only if the caller has gone.
+			return
+		}
+		if r.URL.Path == pbconnect.MirrorServiceWatchProcedure { // No other call outlasts its token for long.
 			ctx, end := context.WithCancel(r.Context())
 			defer end()
 			go func() {
@@ -86,20 +69,12 @@ func (a *access) guard(next http.Handler) http.Handler {
 			}()
 			r = r.WithContext(ctx)
 		}
-		if err != nil && (proxied(r) || !r.Context().Value(ownerKey{}).(func() bool)()) {
-			w.Header().Set("WWW-Authenticate", `Basic realm="Cairn"`)
-			err = fmt.Errorf("%w; run `cairnctl token`, and give that as the password or the bearer token", err)
-			_ = connect.NewErrorWriter().Write(w, r, connect.NewError(connect.CodeUnauthenticated, err)) // It fails only if the caller has gone.
-			return
-		}
-		if err == nil {
-			w = web.Rechecking(w, r, func() error {
-				if a.ring.Plan().MayRead(grant.Reader) {
-					return nil
-				}
-				return connect.NewError(connect.CodeUnauthenticated, errUnlisted)
-			})
-		}
+		w = web.Rechecking(w, r, func() error {
+			if a.ring.Plan().MayRead(grant.Reader) {
+				return nil
+			}
+			return connect.NewError(connect.CodeUnauthenticated, errUnlisted)
+		})
 		next.ServeHTTP(w, r)
 	})
 }
@@ -116,9 +91,12 @@ func (a *access) check(text string) (token.Grant, error) {
 			return grant, err
 		}
 	}
-	if !a.ring.Plan().MayRead(grant.Reader) {
+	switch {
+	case !slices.Contains([]token.Audience{a.key, a.challenge.Answer(), {}}, grant.Audience):
+		return grant, errors.New("the token is for another mirror")
+	case !a.ring.Plan().MayRead(grant.Reader):
 		return grant, errUnlisted
-	} else if time.Now().After(grant.Until) {
+	case time.Now().After(grant.Until):
 		return grant, fmt.Errorf("by the mirror's clock the token ran out at %s", grant.Until.UTC().Format(time.RFC3339))
 	}
 	a.mu.Lock()

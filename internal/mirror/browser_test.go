@@ -36,7 +36,7 @@ func newBrowser(t *testing.T) browser {
 		t.Skip("the console is not tested, since no chromium or google-chrome is on the PATH")
 	}
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.DisableGPU, chromedp.WindowSize(1300, 900),
-		chromedp.WSURLReadTimeout(patience), chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true))
+		chromedp.WSURLReadTimeout(patience), chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.IgnoreCertErrors)
 	if os.Geteuid() == 0 {
 		options = append(options, chromedp.NoSandbox)
 	}
@@ -83,7 +83,7 @@ func TestConsoleInABrowser(t *testing.T) {
 	const markup = `<img src=x onerror=alert(1)>`
 	cluster, b := sample(t), newBrowser(t)
 	m := follow(t, cluster, false)
-	must.Pass(t, chromedp.Do(b.ctx, chromedp.Navigate("http://"+m.address+"/")))
+	must.Pass(t, chromedp.Do(b.ctx, chromedp.Navigate("http://"+m.unlocked()+"/")))
 	b.sees("margin", "Can take 2 more failures")
 	b.sees("usable", "[5]")
 	b.sees("banner", "hidden")
@@ -139,7 +139,7 @@ func TestConsoleInABrowser(t *testing.T) {
 func TestTheConsoleNamesWhyThereIsNoRoute(t *testing.T) {
 	cluster, b := sample(t), newBrowser(t)
 	m := follow(t, cluster, false)
-	must.Pass(t, chromedp.Do(b.ctx, chromedp.Navigate("http://"+m.address+"/#from=w&to=e")))
+	must.Pass(t, chromedp.Do(b.ctx, chromedp.Navigate("http://"+m.unlocked()+"/#from=w&to=e")))
 	b.sees("route", "Cost 8")
 	cluster.PortDown("fw", "1")
 	b.sees("route", "no route that the plan's policies allow")

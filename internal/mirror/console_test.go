@@ -66,12 +66,16 @@ type proxy struct {
 	current atomic.Pointer[standin.Behaviour]
 }
 
-func newProxy(t *testing.T, m *running) *proxy {
+func newProxy(t testing.TB, m *running) *proxy {
 	p := new(proxy)
 	p.mirror.Store(m)
 	p.behave(nil)
 	honest := &httputil.ReverseProxy{
-		Rewrite:  func(r *httputil.ProxyRequest) { r.SetURL(&url.URL{Scheme: "http", Host: p.mirror.Load().address}) },
+		Rewrite: func(r *httputil.ProxyRequest) {
+			m := p.mirror.Load()
+			r.SetURL(&url.URL{Scheme: "http", Host: m.address})
+			r.Out.SetBasicAuth("", m.token)
+		},
 		ErrorLog: log.New(io.Discard, "", 0),
 	}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -107,7 +111,7 @@ func failing(prefix string) standin.Behaviour {
 
 func TestTheConsoleListsDownLinksAndDeadAndSilentSwitches(t *testing.T) {
 	cluster, b := sample(t), newBrowser(t)
-	b.open(follow(t, cluster, false).address, "")
+	b.open(follow(t, cluster, false).unlocked(), "")
 	b.sees("down", "No link is down")
 	b.sees("ailing", "No switch is dead or silent")
 	cluster.PortDown("w", "1")
@@ -137,7 +141,7 @@ func TestALinkThatIsDownIsDrawnClearOfTheSwitchBetweenItsEnds(t *testing.T) {
 		network.Switches = append(network.Switches, netfile.Switch{Name: name, Region: "r", Role: role, Position: &netfile.Position{Lon: float64(i)}})
 	}
 	cluster, b := standin.New(t, network), newBrowser(t)
-	b.open(follow(t, cluster, false).address, "")
+	b.open(follow(t, cluster, false).unlocked(), "")
 	cluster.PortDown("w", "1")
 	b.awaitPixels("r > 240 && g < 100")
 
@@ -160,7 +164,7 @@ func TestALinkThatIsDownIsDrawnClearOfTheSwitchBetweenItsEnds(t *testing.T) {
 
 func TestSearchingTheConsoleOpensASwitch(t *testing.T) {
 	cluster, b := sample(t), newBrowser(t)
-	b.open(follow(t, cluster, false).address, "")
+	b.open(follow(t, cluster, false).unlocked(), "")
 	search := func(keys string) {
 		b.await(`dispatchEvent(new KeyboardEvent("keydown", {key: "/"}))`)
 		must.Pass(t, chromedp.Do(b.ctx, chromedp.KeyEvent(keys)))
@@ -178,7 +182,7 @@ func TestSearchingTheConsoleOpensASwitch(t *testing.T) {
 
 func TestAClickInTheConsoleLandsThoughLinksChangeUnderIt(t *testing.T) {
 	cluster, b := sample(t), newBrowser(t)
-	b.open(follow(t, cluster, false).address, "")
+	b.open(follow(t, cluster, false).unlocked(), "")
 	b.await(`location.hash = "from=w&to=far&switch=hub"`) // A card that is filled before the first state is made anew after it.
 	b.sees("route", "Cost 9")
 	b.sees("switch", "4/4 links")
@@ -209,7 +213,7 @@ func TestALinkThatIsOnlyCrowdedOutOfTheListIsNotStruckOut(t *testing.T) {
 		network.Links = append(network.Links, netfile.Link{A: "e", APort: fmt.Sprint(port), B: "far", BPort: fmt.Sprint(port), Cost: 1})
 	}
 	cluster, b := standin.New(t, network), newBrowser(t)
-	b.open(follow(t, cluster, false).address, "")
+	b.open(follow(t, cluster, false).unlocked(), "")
 	cluster.PortDown("w", "1")
 	b.sees("down", "w:1")
 	b.slowClick("down", "w:1 – hub:1", func() {

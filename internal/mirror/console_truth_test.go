@@ -176,7 +176,7 @@ func TestTheConsoleDrawsNoDoubtfulLinkAsAPlainOne(t *testing.T) {
 	t.Parallel()
 	const blue = "b > 180 && r < 130 && g < 200"
 	cluster, b := standin.New(t, pair()), newBrowser(t)
-	b.open(follow(t, cluster, false).address, "")
+	b.open(follow(t, cluster, false).unlocked(), "")
 	b.awaitPixels(blue)
 	cluster.LinkUp("a", "1", "b", "1", 4)
 	b.awaitPixels("r > 240 && g > 160 && b < 90")
@@ -198,7 +198,7 @@ func TestTheConsoleDrawsNoDoubtfulLinkAsAPlainOne(t *testing.T) {
 
 func TestTheConsoleShowsNoZeroForWhatItDoesNotKnow(t *testing.T) {
 	cluster, b := sample(t), newBrowser(t)
-	b.open(follow(t, cluster, false).address, "")
+	b.open(follow(t, cluster, false).unlocked(), "")
 	b.sees("latency", "No report has committed in the last")
 	for _, s := range cluster.Servers[4:] {
 		s.Behave(standin.Hang(pbconnect.ViewServiceStatusProcedure))
@@ -218,7 +218,7 @@ func TestTheConsoleOfAMirrorWithNoVersion(t *testing.T) {
 		s.Stop()
 	}
 	m := start(t, filepath.Dir(cluster.Config), false)
-	must.Pass(t, chromedp.Do(b.ctx, chromedp.Navigate("http://"+m.address+"/#from=w&to=e&switch=hub")))
+	must.Pass(t, chromedp.Do(b.ctx, chromedp.Navigate("http://"+m.unlocked()+"/#from=w&to=e&switch=hub")))
 	b.sees("switches", "[5]")
 	for _, id := range []string{"usable", "cut", "dead", "version"} {
 		b.sees(id, "[–]")
@@ -229,7 +229,7 @@ func TestTheConsoleOfAMirrorWithNoVersion(t *testing.T) {
 
 func TestTheRouteCardAnswersOnlyThePairInItsBoxes(t *testing.T) {
 	cluster, b := sample(t), newBrowser(t)
-	b.open(follow(t, cluster, false).address, "#from=w&to=e&switch=hub")
+	b.open(follow(t, cluster, false).unlocked(), "#from=w&to=e&switch=hub")
 	b.sees("route", "Cost 8")
 	b.await(`(box => { box.value = "far"; box.dispatchEvent(new Event("input")) })(document.getElementById("dst"))`)
 	b.await(`"[" + document.getElementById("route").innerText + "]"`, "[]")
@@ -240,7 +240,7 @@ func TestTheRouteCardAnswersOnlyThePairInItsBoxes(t *testing.T) {
 
 func TestTheConsolesWordsForOddCases(t *testing.T) {
 	cluster, b := sample(t), newBrowser(t)
-	b.open(follow(t, cluster, false).address, "#from=w&to=w&switch=far")
+	b.open(follow(t, cluster, false).unlocked(), "#from=w&to=w&switch=far")
 	b.sees("route", "[w is both ends, so no link is crossed.]")
 
 	// An unplanned link does not make it any less dead.

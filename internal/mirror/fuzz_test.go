@@ -39,6 +39,7 @@ func FuzzRequests(f *testing.F) {
 		request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+m.address+procedures[int(call)%len(procedures)], bytes.NewReader(framed))
 		must.Pass(t, err)
 		request.Header.Set("Content-Type", "application/grpc-web+proto")
+		request.SetBasicAuth("", m.token)
 		response, err := http.DefaultClient.Do(request)
 		if err == nil {
 			defer response.Body.Close()

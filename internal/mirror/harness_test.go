@@ -16,7 +16,9 @@ import (
 
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/mirror"
+	"github.com/cairn-sdn/cairn/internal/net/remote"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
+	"github.com/cairn-sdn/cairn/internal/signed/token"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/standin"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -31,6 +33,7 @@ type running struct {
 	t       testing.TB
 	dir     string
 	address string
+	token   string
 	archive bool
 	stop    func()
 }
@@ -50,6 +53,7 @@ func (m *running) start() {
 	conf, err := config.LoadMirror(filepath.Join(m.dir, config.ClientFile))
 	must.Pass(m.t, err)
 	conf.Listen, conf.Archive, conf.Hosts = m.address, m.archive, []string{"Cairn.example"}
+	m.token = token.New(conf.Key, conf.Lineage.Cluster(), conf.Key.Public().Array(), time.Now().Add(time.Hour))
 	opened, err := mirror.Open(conf, slog.New(slog.NewTextHandler(m.t.Output(), nil)))
 	must.Pass(m.t, err)
 	ctx, cancel := context.WithCancel(context.Background())
@@ -81,11 +85,15 @@ func (m *running) await(version uint64, stale bool) (asOf client.AsOf) {
 	return asOf
 }
 
+// unlocked returns an address at which the mirror needs no token.
+func (m *running) unlocked() string { return newProxy(m.t, m).address }
+
 // get takes pairs of header names and values.
 func (m *running) get(path string, headers ...string) (status int, body string) {
 	m.t.Helper()
 	request, err := http.NewRequestWithContext(m.t.Context(), http.MethodGet, "http://"+m.address+path, nil)
 	must.Pass(m.t, err)
+	request.Header.Set(remote.TokenHeader, m.token)
 	for ; len(headers) > 0; headers = headers[2:] {
 		request.Header.Set(headers[0], headers[1])
 	}

@@ -20,7 +20,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/net/remote"
 	"github.com/cairn-sdn/cairn/internal/net/web"
 	"github.com/cairn-sdn/cairn/internal/query/api"
-	"github.com/cairn-sdn/cairn/internal/signed/token"
 	"github.com/cairn-sdn/cairn/proto/pb"
 	"github.com/cairn-sdn/cairn/proto/pb/pbconnect"
 )
@@ -36,7 +35,7 @@ const (
 
 func (m *Mirror) serve(ctx context.Context, l net.Listener, connections int, handler http.Handler) error {
 	server := web.NewServer(handler, connections, m.log)
-	server.ConnContext, server.Protocols = noteOwner, new(http.Protocols)
+	server.Protocols = new(http.Protocols)
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
 	return web.Serve(ctx, server, l)
@@ -50,7 +49,7 @@ func (m *Mirror) handler() http.Handler {
 	mux.Handle(path, impatiently(calls))
 	mux.Handle("/", console.New(console.Config{Ring: m.ring, Controllers: m.controllers}))
 	open := m.monitor()
-	open.Handle("/", (&access{Mirror: m, grants: map[string]token.Grant{}}).guard(mux))
+	open.Handle("/", newAccess(m).guard(mux))
 	return web.Speaking(guard(m.config.Hosts, only(m.config.Lineage.Cluster().String(), open)))
 }
 

@@ -24,7 +24,7 @@ func TestAListedNetworkIsTheProvedOne(t *testing.T) {
 	list := func(version uint64) (listedStale, provedStale bool) {
 		want, asOf, err := m.Network(t.Context(), client.At(version))
 		must.Pass(t, err)
-		stream, err := pbconnect.NewMirrorServiceClient(http.DefaultClient, "http://"+m.address).Network(t.Context(), &pb.NetworkRequest{Version: version})
+		stream, err := pbconnect.NewMirrorServiceClient(http.DefaultClient, "http://"+m.unlocked()).Network(t.Context(), &pb.NetworkRequest{Version: version})
 		must.Pass(t, err)
 		got := new(pb.NetworkResponse)
 		for stream.Receive() {

@@ -12,7 +12,7 @@ import (
 )
 
 func TestAPlainCallerMayTurnCompressionOff(t *testing.T) {
-	url := "http://" + follow(t, sample(t), false).address
+	url := "http://" + follow(t, sample(t), false).unlocked()
 	plain, off := &http.Client{Transport: &http.Transport{DisableCompression: true, DisableKeepAlives: true}}, connect.WithAcceptCompression("gzip", nil, nil)
 	view := pbconnect.NewViewServiceClient(plain, url, off)
 	must.Get(view.Status(t.Context(), new(pb.StatusRequest)))

@@ -6,6 +6,6 @@
 
 **Cause.** `showServices` builds a row's text and key without `application`, and `showRows` keeps one row for each key.
 
-**Open.**
+**Fix.** A row is labelled and keyed OWNER/NAME.
 
 **Test.** `TestTheConsoleListsTwoOwnersServicesOfOneName`.

@@ -6,6 +6,6 @@
 
 **Cause.** The page predates policies with several roles. It drops `furtherWaypoints`, and `whyNoRoute` has one sentence for any policy.
 
-**Open.**
+**Fix.** The map marks every waypoint, and the reason lists the roles of the policy in order. It does not work out which of them is out of reach, so it no longer claims that all are.
 
 **Test.** `TestTheConsoleNamesTheRoleThatIsOutOfReach` shows the sentence. The missing mark has no test.

@@ -6,6 +6,6 @@
 
 **Cause.** `main.js` wires that list to `Inspector.want`, and the other lists to `Inspector.visit`.
 
-**Open.**
+**Fix.** A click calls `Inspector.visit`, as in the other lists.
 
 **Test.** `TestAClickOnAServiceMovesTheMap`.

@@ -6,6 +6,6 @@
 
 **Cause.** The header wraps only below 1,000 px, and the mark comes last.
 
-**Open.**
+**Fix.** The counts wrap at any width.
 
 **Test.** `TestTheStaleMarkIsInSightInANarrowWindow`.

@@ -1,11 +1,11 @@
-# mirror-token-stolen
+# A token that was sent to one mirror opened all
 
-It is open. The project's own notes admitted it, and a model wrote this page.
+**Found by** the project's own notes, which admitted it.
 
-**How it shows.** A client sends its token to whatever listens at the mirror's address. That token then opens any mirror of the cluster for 15 minutes.
+**How it showed.** A client sent its token to whatever listened at the mirror's address. That token then opened any mirror of the cluster for 15 minutes, and one of `cairnctl token` for 30 days.
 
-**Cause.** It is a [bearer's token in plain HTTP](../mirror-token.md), and a mirror has no key that callers know.
+**Cause.** A token named no mirror.
 
-**A fix to try.** Have the mirror prove a key first, and bind each token to that connection.
+**Fix.** It names an [audience](../mirror-token.md). What is left is [false-mirror-relays-challenge](false-mirror-relays-challenge.md).
 
-**Test.** `TestWhatAClientSendsToAFalseMirrorOpensNoTrueOne` in internal/mirror.
+**Test.** `TestWhatAClientSendsToAFalseMirrorOpensNoTrueOne`, `TestAFalseMirrorCannotAskForALastingToken` and `TestEveryCallerNeedsATokenOfOneOfThePlansReaders` in `internal/mirror`.

@@ -8,9 +8,11 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"github.com/cairn-sdn/cairn/internal/mirror"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
+	"github.com/cairn-sdn/cairn/internal/signed/token"
 	"github.com/cairn-sdn/cairn/lab/check/history"
 	"github.com/cairn-sdn/cairn/lab/drill/readers"
 )
@@ -35,6 +37,7 @@ func (r *rig) startMirror(address string) (bound string, stop func(), err error)
 		return "", nil, fmt.Errorf("the mirror: %w", err)
 	}
 	r.say("the console is at http://%s/", m.Address())
+	r.say("its password, with any user name, is %s", token.New(conf.Key, conf.Lineage.Cluster(), conf.Key.Public().Array(), time.Now().AddDate(0, 1, 0)))
 	ctx, cancel := context.WithCancel(r.ctx)
 	var running sync.WaitGroup
 	running.Go(func() {

@@ -1,6 +1,7 @@
 package read
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -8,6 +9,7 @@ import (
 	"encoding/base64"
 	"encoding/pem"
 	"fmt"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -34,7 +36,8 @@ func (a app) credentials() *cobra.Command {
 		Use:   "credentials FILE",
 		Short: "Write this reader's TLS certificate and key for curl or a gRPC client",
 		Long: `Credentials writes the reader's certificate and private key to a new PEM file, and prints
-each controller's address and key pin. A controller's plain answers are its word alone.`,
+each controller's address and key pin. Run it again when the controllers change: a file that has
+this key is left as it is. A controller's plain answers are its word alone.`,
 		Args: cobra.ExactArgs(1),
 	}
 	asJSON := jsonFlag(cmd)
@@ -63,10 +66,12 @@ each controller's address and key pin. A controller's plain answers are its word
 		if err != nil {
 			return err
 		}
-		text := append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: own.Certificate[0]}),
-			pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: private})...)
-		if err := config.CreateFile(args[0], text, 0o600); err != nil {
-			return err
+		key := pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: private})
+		if present, _ := os.ReadFile(args[0]); !bytes.HasSuffix(present, key) { // CreateFile says what is in its way.
+			text := append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: own.Certificate[0]}), key...)
+			if err := config.CreateFile(args[0], text, 0o600); err != nil {
+				return err
+			}
 		}
 		return show(cmd.OutOrStdout(), r, *asJSON)
 	}

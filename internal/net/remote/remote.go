@@ -9,7 +9,6 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -18,7 +17,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
-	"github.com/cairn-sdn/cairn/internal/signed/token"
 	"github.com/cairn-sdn/cairn/proto/pb/pbconnect"
 )
 
@@ -76,17 +74,10 @@ func URL(m *cert.Member) string { return (&url.URL{Scheme: "https", Host: m.APIA
 // ClusterHeader names the cluster that a call to a mirror is about. The mirror of another refuses the call.
 const ClusterHeader = "Cairn-Cluster"
 
-// TokenHeader carries a token to a mirror, and leaves Authorization to any proxy in between.
-const TokenHeader = "Cairn-Token"
-
-// tokenLife allows for a clock that is some minutes behind the mirror's.
-const tokenLife = 15 * time.Minute
-
 // stating puts the client's protocol on each request, and for a mirror the cluster and a token too.
 type stating struct {
 	http.RoundTripper
 	cluster string
-	token   func() string
 }
 
 func (s stating) RoundTrip(r *http.Request) (*http.Response, error) {
@@ -94,35 +85,27 @@ func (s stating) RoundTrip(r *http.Request) (*http.Response, error) {
 	r.Header.Set(transport.ProtocolHeader, strconv.Itoa(transport.Protocol))
 	if s.cluster != "" {
 		r.Header.Set(ClusterHeader, s.cluster)
-		r.Header.Set(TokenHeader, s.token())
 	}
 	return s.RoundTripper.RoundTrip(r)
 }
 
 // Mirror reaches a cluster's mirror at a URL, or over plain HTTP at a host and port.
 func Mirror(address string, cluster ident.Cluster, key keys.Private[keys.Reader]) *Server {
-	if !strings.Contains(address, "://") {
-		address = (&url.URL{Scheme: "http", Host: address}).String()
-	}
-	plain := &http.Transport{DialContext: dialer(transport.TCP{}.Dial), DisableCompression: true, MaxIdleConnsPerHost: 64, IdleConnTimeout: time.Minute}
-	calls := direct(stating{plain, cluster.String(), tokens(key, cluster)})
+	address, plain := mirrorURL(address), mirrorTransport()
+	calls := direct(stating{&signing{RoundTripper: plain, key: key, cluster: cluster}, cluster.String()})
 	view := pbconnect.NewViewServiceClient(calls, address, limits(maxResponse))
 	return &Server{view, pbconnect.NewMirrorServiceClient(calls, address, limits(maxMirrorResponse)), nil, view, nil, []*http.Transport{plain}}
 }
 
-// tokens returns a source of tokens, which signs a new one each minute.
-func tokens(key keys.Private[keys.Reader], cluster ident.Cluster) func() string {
-	var mu sync.Mutex
-	var minute time.Time
-	var text string
-	return func() string {
-		mu.Lock()
-		defer mu.Unlock()
-		if now := time.Now().Truncate(time.Minute); !now.Equal(minute) {
-			minute, text = now, token.New(key, cluster, now.Add(tokenLife))
-		}
-		return text
+func mirrorURL(address string) string {
+	if strings.Contains(address, "://") {
+		return address
 	}
+	return (&url.URL{Scheme: "http", Host: address}).String()
+}
+
+func mirrorTransport() *http.Transport {
+	return &http.Transport{DialContext: dialer(transport.TCP{}.Dial), DisableCompression: true, MaxIdleConnsPerHost: 64, IdleConnTimeout: time.Minute}
 }
 
 // Close closes the connections that are not in use.

@@ -1,6 +1,6 @@
 // The banner over the map, and the pill in the header, which say that the view is stale.
 
-import { byId, count, several, show } from "./dom.js";
+import { Refusal, byId, count, several, show } from "./dom.js";
 
 /** The banner comes at once, and goes when the view has been fresh for this long, so that it cannot flicker. */
 const calm = 5000;
@@ -38,9 +38,10 @@ const losses = {
   chart: ["This page has yet to load the network's current wiring, so all that it shows may be out of date. It keeps trying.", "this page was loading the wiring"],
 };
 
-/** @param {keyof typeof losses} loss */
+/** @param {keyof typeof losses | Refusal} loss */
 export function showLoss(loss) {
-  const [text, why] = losses[loss];
+  const [text, why] = loss instanceof Refusal
+    ? [`The mirror refuses this page: ${loss.message}. Reload the page to be asked for it.`, "the mirror refused this page's token"] : losses[loss];
   last = { at: performance.now(), why };
   announce("stale", `Stale. ${text}`);
 }

@@ -14,6 +14,9 @@ function isDead({ links = [] }) {
   return planned.length > 0 && !planned.some((l) => l.up);
 }
 
+/** Returns the places in a route's path of the switches that its policy requires. @param {RouteInfo} route */
+const waypointsOf = ({ waypoint, furtherWaypoints = [] }) => waypoint === undefined ? [] : [waypoint, ...furtherWaypoints];
+
 /** Says what keeps all routes from a switch, if anything does. @param {SwitchInfo} info */
 function whyCutOff(info) {
   const { name, revoked, drained, links = [] } = info, dead = isDead(info);
@@ -27,10 +30,13 @@ function whyCutOff(info) {
  * @param {string} src @param {string} dst @param {string} version
  */
 async function whyNoRoute(src, dst, version) {
-  const [free, ...ends] = await Promise.all([
+  const [{ policies = [] }, free, ...ends] = await Promise.all([
+    call("Policies", { version }),
     call("NextHop", { version, src, dst, pastWaypoint: true }), ...[src, dst].map((name) => call("Switch", { version, name })),
   ]);
-  if (free.hop) return `${noRoute} that the plan's policies allow: no switch that they require is in reach.`;
+  const [from, to] = ends.map((end) => end.switch.region);
+  const roles = policies.find((/** @type {PolicyInfo} */ p) => p.fromRegion === from && p.toRegion === to)?.viaRole;
+  if (free.hop && roles) return `${noRoute} that the plan's policies allow: no usable path passes through a ${roles.replaceAll(";", ", then a ")}.`;
   const causes = ends.map((end) => whyCutOff(end.switch));
   return `${noRoute}: ${causes.filter(Boolean).join(", and ") || `no path of usable links joins ${src} and ${dst}`}.`;
 }
@@ -146,7 +152,7 @@ export class Inspector {
       const routed = askable(wanted.route) && await call("Route", { src: from, dst: to }).catch(() => false);
       if (!current()) return;
       const path = routed?.route?.path.map((/** @type {string} */ hop) => map.ids.get(hop));
-      map.route = path && !path.includes(undefined) ? { path, waypoint: routed.route.waypoint } : undefined;
+      map.route = path && !path.includes(undefined) ? { path, waypoints: waypointsOf(routed.route) } : undefined;
       map.redraw();
       date("route", routed);
       if (!routed) return;
@@ -188,13 +194,13 @@ export class Inspector {
   }
 
   /** @param {RouteInfo} route */
-  #route({ cost = "0", path, waypoint, furtherWaypoints = [], unvouched = [] }) {
+  #route(route) {
+    const { cost = "0", path, unvouched = [] } = route, waypoints = waypointsOf(route);
     if (path.length === 1) return [element("p", "", `${path[0]} is both ends, so no link is crossed.`)];
-    const waypoints = waypoint === undefined ? [] : [waypoint, ...furtherWaypoints];
     const stops = waypoints.map((i) => `${this.map.chart?.roles[this.map.ids.get(path[i]) ?? -1]} ${path[i]}`);
     return [
       element("p", "", element("b", "", `Cost ${count(Number(cost))}`), `, ${several(path.length - 1, "hop")}`,
-        waypoint !== undefined && element("span", "toned good", `, through ${stops.join(", then ")}`)),
+        waypoints.length > 0 && element("span", "toned good", `, through ${stops.join(", then ")}`)),
       unvouched.length > 0 && element("p", "toned warn",
         `Unvouched: ${unvouched.map((i) => `${path[i]} to ${path[i + 1]}`).join(", ")}. Both ends are silent, so it may be cut, but there is no other way.`),
       element("ol", "path dim", ...path.map((name, i) => element("li", "", this.#link(name, waypoints.includes(i) ? "toned good" : "")))),

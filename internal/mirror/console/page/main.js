@@ -1,7 +1,7 @@
 // Asks the mirror for its state twice a second, and shows it.
 
 import { showFreshness, showLoss } from "./banner.js";
-import { byId, get, show } from "./dom.js";
+import { Refusal, byId, get, show } from "./dom.js";
 import { Inspector } from "./inspect.js";
 import { NetworkMap } from "./map.js";
 import { showLost, showState } from "./panels.js";
@@ -33,7 +33,7 @@ async function loadChart() {
   show("map-note", chart.geographic ? "Placed by the plan's coordinates" : "Placed by the wiring, since most switches have no coordinates");
 }
 
-/** @param {"mirror" | "chart"} loss */
+/** @param {"mirror" | "chart" | Refusal} loss */
 function lose(loss) {
   showLoss(loss);
   showLost();
@@ -57,17 +57,23 @@ async function poll() {
   inspector.state = state;
 }
 
-/** @param {() => Promise<void>} step @param {() => void} failed */
+/** @param {() => Promise<void>} step @param {(error: unknown) => void} failed */
 async function repeat(step, failed = () => {}) {
   for (;; await pause(pollEvery)) {
     await step().catch((error) => {
       console.warn(error);
-      failed();
+      failed(error);
     });
   }
 }
 
+/** @param {string} name */
+function visitNamed(name) {
+  const id = map.ids.get(name);
+  if (id !== undefined) inspector.visit(id);
+}
+
 // None waits for another, so slow cards cannot put off the banner.
-repeat(poll, () => lose("mirror"));
+repeat(poll, (error) => lose(error instanceof Refusal ? error : "mirror"));
 repeat(() => inspector.refresh());
-repeat(() => showServices((name) => inspector.want({ switch: name })), showServicesLost);
+repeat(() => showServices(visitNamed), showServicesLost);

@@ -15,7 +15,7 @@ export class NetworkMap {
   ids = new Map();
   /** @type {Camera} */
   camera = { scale: 1, dx: 0, dy: 0 };
-  /** @type {{path: number[], waypoint?: number} | undefined} */
+  /** @type {{path: number[], waypoints: number[]} | undefined} */
   route;
   /** @type {number | undefined} */
   selected;

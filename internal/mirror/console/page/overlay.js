@@ -50,7 +50,7 @@ export function drawOverlay(context, map, chart) {
   };
 
   const label = labeller(context, ground);
-  const { path = [], waypoint } = map.route ?? {};
+  const { path = [], waypoints = [] } = map.route ?? {};
   context.beginPath();
   path.forEach((id) => context.lineTo(...at(id)));
   stroke(good, 3);
@@ -59,7 +59,7 @@ export function drawOverlay(context, map, chart) {
   rings(ends, 7, good);
   const marked = [map.hovered, map.selected].filter((id) => id !== undefined);
   rings(marked, 12, text);
-  if (waypoint !== undefined) {
+  for (const waypoint of waypoints) {
     const id = path[waypoint], [x, y] = at(id);
     context.beginPath();
     context.roundRect(x - 8, y - 8, 16, 16, 3);

@@ -3,6 +3,13 @@
 import { button, byId, call, count, element, show, showRows } from "./dom.js";
 
 const maxListed = 6;
+const worstFirst = ["breach", "down", "unprotected", "spur"];
+
+/** The last word on each row's service. @type {Map<string, ServiceInfo>} */
+const latest = new Map();
+
+/** Says whether the mirror would list one service after another. @param {ServiceInfo | undefined} a @param {ServiceInfo | undefined} b */
+const follows = (a, b) => !!a && !!b && (a.state === b.state ? a.name >= b.name : worstFirst.indexOf(a.state) > worstFirst.indexOf(b.state));
 
 /** @param {(name: string) => void} visit shows a switch */
 export async function showServices(visit) {
@@ -18,16 +25,23 @@ export async function showServices(visit) {
   /** @type {[string, Node[]][]} */
   const rows = listed.map((s) => {
     const title = `${s.from} to ${s.to}: ${s.why}, at ${[s.switch, s.port].filter(Boolean).join(":")}`;
-    return [`${s.name} ${s.switch}`, [
-      Object.assign(button("link line", s.name, () => visit(s.switch)), { title }),
+    const name = s.application ? `${s.application}/${s.name}` : s.name;
+    latest.set(name, s);
+    return [name, [
+      Object.assign(button("link line", name, () => visit((latest.get(name) ?? s).switch)), { title }),
       Object.assign(element("span", `toned ${{ spur: "", unprotected: "warn" }[s.state] ?? "bad"}`, s.state), { title }),
     ]];
   });
-  if (unlisted) rows.push(["", [element("span", "dim", `and ${count(unlisted)} more; see cairnctl service status`)]]);
-  showRows("services-list", rows, () => unlisted > 0);
+  // The list has the worst. So a row that it lacks has changed, unless it would come after the last.
+  const last = listed.at(-1);
+  showRows("services-list", rows, (name) => unlisted > 0 && follows(latest.get(name), last));
+  show("services-more", unlisted > 0 && `and ${count(unlisted)} more; see cairnctl service status`);
+  const shown = new Set([...byId("services-list").querySelectorAll("li")].map((row) => row.dataset.key));
+  latest.forEach((_, name) => shown.has(name) || latest.delete(name));
 }
 
 export function showServicesLost() {
   show("services-counts", element("p", "figure toned", "Not known"));
   show("services-list");
+  show("services-more");
 }

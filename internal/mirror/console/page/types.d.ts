@@ -26,11 +26,12 @@ interface State {
 }
 
 interface RouteInfo { cost?: string; path: string[]; waypoint?: number; furtherWaypoints?: number[]; unvouched?: number[] }
+interface PolicyInfo { fromRegion: string; toRegion: string; viaRole: string }
 interface LinkInfo {
   aPort: string; b: string; bPort: string; cost?: number; floor?: number;
   up?: boolean; usable?: boolean; unvouched?: boolean; quarantined?: boolean; why?: string; unsteadyUntil?: string;
 }
-interface ServiceInfo { name: string; from: string; to: string; state: string; why: string; switch: string; port?: string }
+interface ServiceInfo { application?: string; name: string; from: string; to: string; state: string; why: string; switch: string; port?: string }
 interface ServicesInfo {
   services?: number; down?: number; protected?: number; unprotected?: number; spurs?: number; breaches?: number;
   listed?: ServiceInfo[]; unlisted?: number;
