@@ -20,13 +20,13 @@ const briskWithin = batchGap / 2
 // askNearby answers questions without waiting for a poll, if a recent one still vouches for freshness.
 // One of the nearest controllers leads: it answers at its newest version, and the next nearest are asked
 // for that one. A lying lead can hold the version back to the last honest lead's, or waste one attempt.
-func (c *Client) askNearby(ctx context.Context, questions []*pb.RouteQuestion, atLeast uint64) ([]*pb.RouteAnswer, AsOf, bool) {
+func (c *Client) askNearby(ctx context.Context, questions []*pb.RouteQuestion) ([]*pb.RouteAnswer, AsOf, bool) {
 	h, ok := c.leasedHead()
 	// With a lead, a read would stand in two queues in turn.
 	if !ok || h.backlog(questions) > 0 {
 		return nil, AsOf{}, false
 	}
-	if h.version, h.brisk = max(h.version, c.floor.Load(), atLeast), true; h.version > c.backed.Load() {
+	if h.version, h.brisk = max(h.version, c.floor.Load()), true; h.version > c.backed.Load() {
 		return nil, AsOf{}, false
 	}
 	order := h.inOrder(quickQueue, timeFor(questions))

@@ -72,7 +72,7 @@ type readOptions struct {
 // for a few seconds, unless it is held: see Client.Hold.
 func At(version uint64) ReadOption { return func(o *readOptions) { o.at = version } }
 
-// AtLeast reads the newest version, waiting briefly if that is older than the given one.
+// AtLeast reads the newest version, waiting briefly if that is older than the given one. It fails if a recovery gave that one up.
 func AtLeast(version uint64) ReadOption { return func(o *readOptions) { o.atLeast = version } }
 
 // From asks only the named controller, in order to inspect it. Facts are still
@@ -80,7 +80,9 @@ func AtLeast(version uint64) ReadOption { return func(o *readOptions) { o.atLeas
 func From(controller string) ReadOption { return func(o *readOptions) { o.from = controller } }
 
 // special reports whether a read cannot share the version, or the controllers, of those beside it.
-func (o readOptions) special() bool { return o.at != 0 || o.from != "" || o.linearizable }
+func (o readOptions) special() bool {
+	return o.at != 0 || o.atLeast != 0 || o.from != "" || o.linearizable
+}
 
 // barrier reports whether a read must pass one, and so be fresh or fail.
 func (o readOptions) barrier() bool { return o.linearizable && o.at == 0 }
@@ -152,6 +154,10 @@ func (c *Client) choose(ctx context.Context, o readOptions, first bool) (h head,
 	switch {
 	case err != nil:
 		return h, err
+	case h.lineage.Skips(o.atLeast):
+		return h, fmt.Errorf("no version follows from version %d, as a recovery gave it up", o.atLeast)
+	case o.at != 0 && o.at < o.atLeast:
+		return h, fmt.Errorf("version %d is not at least %d", o.at, o.atLeast)
 	case o.at != 0:
 		h.version, h.stale, h.exact = o.at, h.stale || o.at < h.version, true
 	case o.from != "":

@@ -108,7 +108,7 @@ func (c *Client) answer(ctx context.Context, q *pb.RouteQuestion, options []Read
 	}
 	ask := c.askTogether
 	// A question that may take long shares no request.
-	if o := gatherOptions(options); q.Table || q.Avoid != nil || o.special() || o.atLeast > c.floor.Load() {
+	if o := gatherOptions(options); q.Table || q.Avoid != nil || o.special() {
 		ask = func(ctx context.Context, q *pb.RouteQuestion) (*pb.RouteAnswer, AsOf, error) {
 			answers, asOf, err := c.askAll(ctx, []*pb.RouteQuestion{q}, o)
 			if err != nil {
@@ -153,7 +153,7 @@ func checkNames(q *pb.RouteQuestion) error {
 // askAll returns the agreed answers to questions, all at one version.
 func (c *Client) askAll(ctx context.Context, questions []*pb.RouteQuestion, o readOptions) ([]*pb.RouteAnswer, AsOf, error) {
 	if !o.special() && queueOf(questions) == quickQueue {
-		if agreed, asOf, ok := c.askNearby(ctx, questions, o.atLeast); ok {
+		if agreed, asOf, ok := c.askNearby(ctx, questions); ok {
 			return agreed, asOf, nil
 		}
 	}

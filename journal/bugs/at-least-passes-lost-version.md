@@ -14,4 +14,6 @@ It is a relative of `recovery-hides-lost-writes`, which is about what the operat
 **Cause.** `Client.choose` (client/read.go) takes `atLeast` only as a lower bound on the number, and numbers jump ahead at a recovery.
 It never asks the lineage whether that version was given up, as `isSaved` does with `LastKept`.
 
-**Test.** `lab/cases/admitted/at-least-passes-lost-version`.
+**Fix.** The read fails if the number lies in the gap that a recovery left.
+
+**Test.** `TestAtLeastAVersionThatWasGivenUpFails` in `client`, and `lab/cases/admitted/at-least-passes-lost-version`.

@@ -13,4 +13,6 @@ A note with an unclosed quote, above one that ends in `19"`, did the same. A spr
 **Cause.** To CSV the two marks enclose one cell, which holds the next row. `ScanTable` (netfile/table.go) never looks into a column that is not read.
 A cell of several lines could be refused if one of them fills every required column, as `rowAbove` does for titles. All four tables are read this way.
 
-**Test.** `lab/cases/plan/ditto-marks-drop-policy`.
+**Fix.** Every table refuses a cell with a later line that is a row. A true note of that shape is refused too, and the message says what to change.
+
+**Test.** `TestStrayQuotesSwallowNoRow` in `internal/state/netfile`, and `lab/cases/plan/ditto-marks-drop-policy`.

@@ -12,4 +12,6 @@ It showed in 4 of 4 runs. In 4 of 4 controls the same import went into a new fol
 
 **Cause.** `store` (cli/importer/command.go) replaces the tables and leaves `.exported`. `setNetwork` (cli/operate/folder.go) finds the present plan's name there, and skips `CheckPolicies`.
 
-**Test.** `lab/cases/plan/import-passes-for-export`.
+**Fix.** An import takes the plan's name out of the stamp. To delete `.exported` was the first idea, but the folder's old services could then have undone later changes.
+
+**Test.** `TestAnImportIsNoExport` in `internal/cli/importer`, and `lab/cases/plan/import-passes-for-export`.

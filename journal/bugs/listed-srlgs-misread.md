@@ -12,4 +12,6 @@ An ONOS annotation that is a JSON list became the one duct `[101 102]`. `102 103
 
 **Cause.** `graph.addEdge` (cli/importer/graph.go) gives the text to `ParseDucts`, which parts names at `;`, `,` and `|`, and takes brackets as letters. `onosAttributes` prints a list with `fmt.Sprint`.
 
-**Test.** `lab/cases/plan/listed-srlgs-misread`.
+**Fix.** The import unwraps printed lists, parts numbers at spaces and drops `.0`. It also joins the ducts of all keys, where it took only the first.
+
+**Test.** `TestAListOfDuctsReadsAlikeHoweverItIsPrinted` in `internal/cli/importer`, and `lab/cases/plan/listed-srlgs-misread`.

@@ -68,6 +68,9 @@ func store(result *Result, dir string, out io.Writer) error {
 			lines = append(lines, fmt.Sprintf("the earlier %s is kept as %s", file, kept))
 		}
 	}
+	if err := netfile.Disown(dir); err != nil {
+		return err
+	}
 	if err := netfile.WriteTopology(dir, n); err != nil {
 		return err
 	}

@@ -148,7 +148,7 @@ func (g *graph) addEdge(e edge, attrs attributes) error {
 		}
 	}
 	var err error
-	if e.ducts, err = netfile.ParseDucts(attrs.first(ductKeys...)); err != nil {
+	if e.ducts, err = attrs.ducts(); err != nil {
 		return g.errorf(e.line, "the duct %w", err)
 	}
 	e.metric, e.km = math.NaN(), math.NaN()

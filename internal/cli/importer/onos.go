@@ -196,7 +196,12 @@ func onosAttributes(annotations map[string]any) (attributes, error) {
 		if value == nil {
 			continue
 		}
-		if err := attrs.set(key, fmt.Sprint(value)); err != nil {
+		text, isText := value.(string)
+		if !isText {
+			encoded, _ := json.Marshal(value) // It was decoded from JSON.
+			text = string(encoded)
+		}
+		if err := attrs.set(key, text); err != nil {
 			return nil, err
 		}
 	}

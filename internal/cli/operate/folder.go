@@ -17,13 +17,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 )
 
-// An exported folder keeps an unedited copy of the plan that it was last compared with, and that plan's name and
-// number. That tells the operator's edits from what others have changed since.
-const (
-	originDir  = ".exported"
-	originFile = "plan"
-)
-
 // planName is the same for two plans that differ only in their drains.
 func planName(p *plan.Plan) string { return p.Content().String() }
 
@@ -40,11 +33,11 @@ func exportFolder(dir string, p *plan.Plan, n *netfile.Network) error {
 }
 
 func recordOrigin(dir string, p *plan.Plan, n *netfile.Network) error {
-	origin := filepath.Join(dir, originDir)
+	origin := filepath.Join(dir, netfile.OriginDir)
 	if err := netfile.Write(origin, n); err != nil {
 		return err
 	}
-	return config.ReplaceFile(filepath.Join(origin, originFile), fmt.Appendln(nil, planName(p), p.Head().Base.Serial))
+	return config.ReplaceFile(netfile.OriginStamp(dir), fmt.Appendln(nil, planName(p), p.Head().Base.Serial))
 }
 
 // readNetwork reads a folder, and names the columns that it passes over.
@@ -84,8 +77,8 @@ func setNetwork(cmd *cobra.Command, d *change.Draft, base *plan.Plan, dir string
 	d.SetNetwork(n)
 	rows := change.Together(change.CheckFloors(present, n), change.CheckColumns(n))
 
-	origin := filepath.Join(dir, originDir)
-	stamp, err := os.ReadFile(filepath.Join(origin, originFile))
+	origin := filepath.Join(dir, netfile.OriginDir)
+	stamp, err := os.ReadFile(netfile.OriginStamp(dir))
 	name, number, _ := strings.Cut(strings.TrimSpace(string(stamp)), " ")
 	var undoing, redoing error
 	followed := func() {}

@@ -21,6 +21,20 @@ func (l *Lineage) LastKept(epoch uint64) uint64 {
 // no part of the cluster's history, and its number is a gap, unless an earlier release's order used that again.
 func (l *Lineage) GivenUp(h Header) bool { return h.Version() > l.LastKept(h.Epoch) }
 
+// Skips reports whether a version's number lies in the gap that a recovery left.
+func (l *Lineage) Skips(version uint64) bool {
+	for i := range l.epochs {
+		if l.epochs[i].skips(version) {
+			return true
+		}
+	}
+	return false
+}
+
+func (e *epoch) skips(version uint64) bool {
+	return e.terms() != nil && e.kept < version && version < e.anchor.Height
+}
+
 // RecoveredFrom returns the last block of an epoch that a recovery ended, if the order names it. The next epoch's
 // first view is made from that block's. After a loss, the block itself may count as given up.
 func (l *Lineage) RecoveredFrom(epoch uint64) (last Header, named bool) {

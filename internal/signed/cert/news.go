@@ -66,7 +66,7 @@ func (l *Lineage) Advance(seen uint64, changes []*pb.EpochChange) (*Lineage, err
 		}
 		if e := next.newest(); e.terms().GetLossUntil() != 0 {
 			void = nil
-		} else if e.terms() != nil && e.kept < seen && seen < e.anchor.Height {
+		} else if e.skips(seen) {
 			void = e.void(seen)
 		}
 		if void == nil && shown(change) {

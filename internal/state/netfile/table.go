@@ -25,7 +25,10 @@ const (
 	maxRowBytes = 1 << 20
 )
 
-var errLongRow = errors.New("the row is longer than 1 MiB; is a quote left open?")
+var (
+	errLongRow   = errors.New("the row is longer than 1 MiB; is a quote left open?")
+	errSwallowed = errors.New("a quote here is closed only on a later line, which looks like a row of its own; remove the quote, or the line break")
+)
 
 // Schema names a table's columns. A [Row] addresses them by their place in
 // Required followed by Optional, whatever their order in the file. Other
@@ -116,6 +119,9 @@ func ScanTable(src io.Reader, name string, schema Schema, visit func(*Row)) erro
 		}
 		line, _ := records.FieldPos(0)
 		row.line = head.line + line
+		if head.swallowsRow(row.cells, len(schema.Required)) {
+			return &Error{name, row.line, errSwallowed}
+		}
 		if row.holdsData() {
 			visit(row)
 		}
@@ -180,13 +186,10 @@ func findHeader(text []byte, schema Schema) (header, error) {
 //
 // It reads the text both by lines, since a title may leave a quote open, and by records, since a cell may hold a line break.
 func (h header) rowAbove(text []byte, required int) int {
-	isRow := func(cells []string) bool {
-		return !slices.ContainsFunc(h.places[:required], func(place int) bool { return place >= len(cells) || strings.TrimSpace(cells[place]) == "" })
-	}
 	var above []byte
 	for line := 1; line < h.line; line++ {
 		content, ending := cutLine(text)
-		if isRow(splitLine(content, h.separator)) {
+		if h.isRow(splitLine(content, h.separator), required) {
 			return line
 		}
 		text, above = text[len(content)+len(ending):], append(append(above, content...), '\n')
@@ -196,11 +199,34 @@ func (h header) rowAbove(text []byte, required int) int {
 		if err != nil {
 			return 0
 		}
-		if isRow(cells) {
+		if h.isRow(cells, required) {
 			line, _ := records.FieldPos(0)
 			return line
 		}
 	}
+}
+
+// isRow reports whether some cells fill every required column.
+func (h header) isRow(cells []string, required int) bool {
+	return !slices.ContainsFunc(h.places[:required], func(place int) bool { return place >= len(cells) || strings.TrimSpace(cells[place]) == "" })
+}
+
+// swallowsRow reports whether a later line of some cell is a row. Two stray quotes, such as ditto marks, make one cell of all between them.
+// The last line ends at the closing quote, so it is a row if it has as many cells as come up to there, and fills the required ones.
+func (h header) swallowsRow(cells []string, required int) bool {
+	for place, cell := range cells {
+		_, later, _ := strings.Cut(cell, "\n")
+		for line := range strings.Lines(later) {
+			own := splitLine([]byte(line), h.separator)
+			if place > 0 && len(own) == place+1 {
+				own = append(own, cells[place+1:]...)
+			}
+			if len(own) > 1 && h.isRow(own, required) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func leniently(text []byte, separator rune) *csv.Reader {

@@ -1,0 +1,42 @@
+package importer
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
+)
+
+func annotated(annotations string) *Result {
+	return must.Get(Options{}.Import(strings.NewReader(onosLinks(onosLink("a", "1", "b", "1", `,"annotations":{`+annotations+`}`))), "x"))
+}
+
+func TestAListOfDuctsReadsAlikeHoweverItIsPrinted(t *testing.T) {
+	for _, annotations := range []string{
+		`"srlg":[7,1000000]`, `"srlg":["7","1000000"]`, `"srlg":"[7, 1000000]"`, `"srlg":"('7', '1000000')"`, `"srlg":"{7.0, 1000000.0}"`,
+		`"srlg":"[7 1000000]"`, `"srlg":"7 1000000"`, `"duct":7,"srlg":1000000`,
+	} {
+		if got := annotated(annotations).Network.Links[0].Ducts; got != "1000000;7" {
+			t.Errorf("%s gives %q", annotations, got)
+		}
+	}
+	for _, name := range []string{"Main Street 7", "7.05", "(old) canal (east)"} {
+		if got := annotated(`"duct":"` + name + `"`).Network.Links[0].Ducts; string(got) != name {
+			t.Errorf("%s gives %q", name, got)
+		}
+	}
+}
+
+func TestAnImportIsNoExport(t *testing.T) {
+	dir := t.TempDir()
+	must.Pass(t, os.Mkdir(filepath.Join(dir, netfile.OriginDir), 0o700))
+	must.Pass(t, os.WriteFile(netfile.OriginStamp(dir), []byte("abcd 7\n"), 0o600))
+	must.Pass(t, store(annotated(""), dir, io.Discard))
+	if stamp := string(must.Get(os.ReadFile(netfile.OriginStamp(dir)))); stamp != "none 7\n" {
+		t.Errorf("the stamp is %q", stamp)
+	}
+}
