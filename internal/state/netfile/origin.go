@@ -8,7 +8,7 @@ import (
 	"strings"
 )
 
-// OriginDir, in an exported folder, has an unedited copy of the plan that the folder was last compared with.
+// OriginDir is where an exported folder has an unedited copy of the plan that it was last compared with.
 // That tells the operator's edits from what others have changed since.
 const OriginDir = ".exported"
 
