@@ -3,6 +3,7 @@ package ovs
 import (
 	"cmp"
 	"encoding/binary"
+	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
@@ -59,9 +60,31 @@ func (p protection) flow() openflow.Flow {
 			// Reading these costs a packet nothing. It makes a cached flow match all that the bypass's push reads, so that a failover
 			// changes it in place. One that deletes entries can miss others for 500 ms; see journal/failover-groups.md.
 			openflow.MPLSClassBits.Push(), openflow.MPLSTTLBits.Push(),
+			openflow.InPortBits.Load(uint64(uint16(p.Port))), openflow.Resubmit(bypassTable), // An exemption ends the rule there.
 			openflow.ForgetInPort(), openflow.ToGroup(groupOf(p.Port)), openflow.Exit(),
 		},
 	}
+}
+
+// exemption is looked up by a protection, which has made its port the in-port. A second label hides the packet from the protection while it is stamped.
+func exemption(e rule.Exemption) openflow.Flow {
+	service := addressWith(rule.NewLabel(uint32(e), false, 0, 0, 0), rule.ServiceMask)
+	return openflow.Flow{
+		Table: bypassTable, Priority: rule.BypassPriority, Cookie: rule.BypassCookie, Match: oneLabel.Without(openflow.EthDst).With(service),
+		Actions: []openflow.Action{
+			openflow.PushMPLS(typeMPLS), openflow.Resubmit(rule.StampTable), openflow.PopMPLS(typeMPLS), openflow.Output(openflow.Back), openflow.Exit(),
+		},
+	}
+}
+
+// exempts returns the service whose exemption has a flow's table, priority and match, if any has.
+func exempts(f openflow.Flow) (rule.Exemption, bool) {
+	i := slices.IndexFunc(f.Match, func(field openflow.Field) bool { return field.ID == openflow.EthDst && len(field.Data) == 12 })
+	if f.Table != bypassTable || i < 0 {
+		return 0, false
+	}
+	e := rule.Exemption(rule.Label(highBits(binary.BigEndian.Uint64(f.Match[i].Data) >> 16)).Service())
+	return e, e != 0 && f.Key() == exemption(e).Key()
 }
 
 // protects returns the port whose protection has a flow's table, priority and match, if any has.
@@ -70,7 +93,7 @@ func protects(f openflow.Flow) (openflow.PortNumber, bool) {
 	return openflow.PortNumber(n), ok && f.Table == rule.StampTable && f.Priority == trap.Priority && f.Match.Without(openflow.InPort).Equal(oneLabel)
 }
 
-// protectionOf returns the protection that a flow is, if it is exactly one.
+// protectionOf returns the protection that a flow is, if it is exactly one. An earlier agent's lacks the two actions that look for an exemption.
 func protectionOf(f openflow.Flow) (p protection, _ bool) {
 	n, ok := protects(f)
 	if !ok || len(f.Actions) == 0 {
@@ -78,10 +101,11 @@ func protectionOf(f openflow.Flow) (p protection, _ bool) {
 	}
 	note, _ := f.Actions[0].Noted()
 	_, err := binary.Decode(note, binary.BigEndian, &p)
-	return p, err == nil && p.Port == n && sameEffect(f, p.flow())
+	earlier := openflow.Flow{Actions: slices.Delete(p.flow().Actions, 3, 5)}
+	return p, err == nil && p.Port == n && (sameEffect(f, p.flow()) || sameEffect(f, earlier))
 }
 
-// encodeBypass returns the change that a protection or a transit rule calls for, if the flow has the match of one. Without all
+// encodeBypass returns the change that a protection, an exemption or a transit rule calls for, if the flow has the match of one. Without all
 // its ports or actions a protection is removed, and a transit rule drops.
 func (ports portTable) encodeBypass(f *pb.Flow) (_ openflow.Change, ok bool) {
 	cookie := cmp.Or(f.Cookie, rule.BypassCookie) // A removal has none.
@@ -90,6 +114,9 @@ func (ports portTable) encodeBypass(f *pb.Flow) (_ openflow.Change, ok bool) {
 		port, hasPort := ports.named[p.Port]
 		via, hasVia := ports.named[p.Via]
 		return openflow.Change{Flow: protection{port.Number, via.Number, p.Ring, p.Hops}.flow(), Remove: !hasPort || !hasVia}, true
+	}
+	if e, _ := rule.ParseExemption(f); e != 0 {
+		return openflow.Change{Flow: exemption(e)}, true
 	}
 	t, _ := rule.ParseTransit(f)
 	if t.Ring == 0 {
@@ -114,12 +141,17 @@ func (ports portTable) describeBypass(f openflow.Flow) (shown *pb.Flow, exact bo
 		via, present := ports.numbered[p.Via]
 		return rule.Protection{Port: ports.numbered[n].Name, Via: via.Name, Ring: p.Ring, Hops: p.Hops}.Flow(), whole && present
 	}
+	if e, ok := exempts(f); ok {
+		return e.Flow(), sameEffect(f, exemption(e))
+	}
 	label, _ := f.Match.Number(openflow.MPLSLabel)
 	switch ring := rule.Ring(label); f.Key() {
 	case bypassEnd.Key():
 		return rule.BypassEnd(), sameEffect(f, bypassEnd)
 	case toBypassTable.Key():
 		return rule.BypassStray(), sameEffect(f, toBypassTable)
+	case unknownRing.Key():
+		return rule.UnknownRing(), sameEffect(f, unknownRing)
 	case transit(ring).Key():
 		if len(f.Actions) == 0 {
 			return rule.Transit{Ring: ring}.Flow(), false

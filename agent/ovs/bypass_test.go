@@ -201,3 +201,35 @@ func TestAProtectionAndItsGroupGoWithEitherPort(t *testing.T) {
 		}))
 	}
 }
+
+func TestAnExemptServiceTakesNoBypassAndAnotherDoes(t *testing.T) {
+	t.Parallel()
+	b, a := protected(t)
+	exemption := rule.Exemption(1).Flow()
+	a.Install([]*pb.Flow{entrance(2, "east"), exemption}, nil)
+	a.reports(t, entrance(2, "east"), exemption, rule.UnknownRing())
+	a.stop()
+	must.Pass(t, b.Exec(t.Context(), "ip link set dev far-east down"))
+	b.sends(t, "in_port=LOCAL,ip,nw_dst=10.2.0.1", leavesByNorth)
+	b.sends(t, servicePacket, `(?s)IN_PORT\s.*Datapath actions: [^\n]*`+ovs.TokenOut+`[^\n]*bos=1,eth_type=0x8847\),\d+\n`)
+
+	a = attach(t, ovs.Config{Socket: b.Socket(), BFD: ovs.NoBFD})
+	a.Fence([]string{"east", "north"})
+	a.reports(t, exemption)
+	a.Install(nil, []*pb.Flow{exemption})
+	b.sends(t, servicePacket, leavesByNorth)
+}
+
+func TestAProtectionThatAnEarlierAgentLeftHeedsExemptions(t *testing.T) {
+	t.Parallel()
+	b, a := protected(t)
+	a.stop()
+	flow := must.Get(b.Output(t.Context(), "ovs-ofctl -O OpenFlow14 --no-stats dump-flows br0 table=%d,cookie=%#x/-1", rule.StampTable, rule.BypassCookie))
+	earlier := regexp.MustCompile(`[^,]+,resubmit\(,252\),`).ReplaceAllString(strings.Join(strings.Fields(flow), ","), "")
+	must.Pass(t, b.Exec(t.Context(), "ovs-ofctl -O OpenFlow14 add-flow br0 %s", earlier))
+	a = attach(t, ovs.Config{Socket: b.Socket(), BFD: ovs.NoBFD})
+	a.Fence([]string{"east", "north"})
+	a.Install([]*pb.Flow{rule.Exemption(1).Flow()}, nil)
+	a.reports(t, eastByNorth.Flow())
+	b.sends(t, servicePacket, `\sIN_PORT\s`)
+}

@@ -43,10 +43,14 @@ func (s *session) wayOut(n openflow.PortNumber) (_ agent.Token, admitted bool) {
 	return g.Out, s.links[n].far&frame.AdmitsNone == 0
 }
 
-// mendGroups returns the groups that are not as their protections call for.
+// mendGroups returns the groups that are not as their protections call for, and the protections that an earlier agent has left.
 func (s *session) mendGroups() (j job) {
 	for n := range s.ports.numbered {
-		if p, ok := protectionOf(s.rules[protection{Port: n}.flow().Key()]); ok {
+		f := s.rules[protection{Port: n}.flow().Key()]
+		if p, ok := protectionOf(f); ok {
+			if !sameEffect(f, p.flow()) {
+				j.changes = append(j.changes, openflow.Change{Flow: p.flow()})
+			}
 			if g := s.group(p); s.groups[g.ID] != g {
 				j.groups = append(j.groups, g)
 			}

@@ -159,7 +159,7 @@ func (s *session) orphans() (changes []openflow.Change) {
 	}
 	lost := func(a openflow.Action) bool {
 		n, outputs := a.Output()
-		return outputs && gone(n)
+		return outputs && n != openflow.Back && gone(n)
 	}
 	defer clear(s.vacated)
 	for _, f := range s.rules {

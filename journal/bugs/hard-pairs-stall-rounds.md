@@ -6,6 +6,6 @@
 
 **Cause.** `rerouteSome` looks at its budget only after each eight services.
 
-**Open.**
+**Fix.** Pairs are searched one at a time, and a round stops at the first that passes its bound. Eight used to be searched together.
 
 **Test.** `TestHardPairsKeepToARoundsBoundOnSearches`.

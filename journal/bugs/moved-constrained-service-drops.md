@@ -6,6 +6,6 @@
 
 **Cause.** `heirOf` lets no service with constraints keep a path.
 
-**Open.**
+**Fix.** The old path stays if the heir's constraints allow it.
 
 **Test.** `TestAConstrainedServiceThatGetsAnotherLastSwitchDropsNothing`.

@@ -6,6 +6,6 @@
 
 **Cause.** `pairedRoute` moves both at once, and neither waits for the other to leave.
 
-**Open.**
+**Fix.** Neither is given a route that shares a risk with the other's working path. The one that works moves first, and the other waits. See [lawful-paths](../lawful-paths.md).
 
 **Test.** `TestOneOfAPairDoesNotTurnOntoItsPartnersPath`.

@@ -12,6 +12,7 @@ import (
 
 // The route that avoids the link from a to b still crosses a, which can no longer be told of it.
 func TestAServiceLeavesAnUnvouchedLinkWithoutTheHelpOfItsEnds(t *testing.T) {
+	t.Parallel()
 	network := &netfile.Network{Services: []netfile.Service{{Name: "v", Prefix: netip.MustParsePrefix("10.0.0.0/8"), From: "x", To: "y"}}}
 	for _, name := range []string{"a", "b", "c", "x", "y"} {
 		network.Switches = append(network.Switches, netfile.Switch{Name: name, Region: "r", Role: netfile.Edge})

@@ -14,7 +14,7 @@ type agenda struct {
 	// unlawful has those with a rule that the plan forbids.
 	unlawful set[*service]
 	// A planned service is in one queue at most. It is broken if its path has stopped working, and moving if that works and
-	// rules have since been laid beside it.
+	// is outdated, or rules have since been laid beside it.
 	broken, moving queue
 	// The operators' new ones are in intake, and each application's in written.
 	intake
@@ -45,13 +45,17 @@ type agenda struct {
 // file puts a service where rounds will find it.
 func (x *index) file(s *service) {
 	a := &x.agenda
+	if s.limits != nil {
+		s.limits.strays = x.oversteps(s) || x.givesWay(s)
+	}
+	x.fileExemptions(s)
 	a.unlawful.put(s, s.planned && (x.forbidden(s) || x.suspect(s)) || !s.planned && x.services[s.ID] == s)
 	switch {
 	case x.fileConstrained(s) || !s.planned || x.forbidden(s):
 		s.enqueue(nil)
 	case !s.works(0, len(s.path)):
 		s.enqueue(a.queueFor(s))
-	case s.spareLaid > s.laid:
+	case s.spareLaid > s.laid || s.outdated:
 		s.enqueue(&a.moving)
 	default:
 		s.enqueue(nil)

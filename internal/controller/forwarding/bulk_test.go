@@ -12,6 +12,7 @@ import (
 
 // If each were laid whole, a switch would be sent 23 changes.
 func TestManyNewServicesTakeFewChangesOfEachSwitch(t *testing.T) {
+	t.Parallel()
 	made, err := gen.Generate("national", 1, gen.Overrides{Switches: new(1500), Services: new(24_000), Seconds: new(1)})
 	if err != nil {
 		t.Fatal(err)
@@ -33,6 +34,7 @@ func TestManyNewServicesTakeFewChangesOfEachSwitch(t *testing.T) {
 }
 
 func TestAStormSweepsOnlyOnceManyRulesAreSpare(t *testing.T) {
+	t.Parallel()
 	for others, swept := range map[int]bool{0: true, 400: false} {
 		w := wired(t, "w-m:1 m-e:1 w-x:2 x-e:2 e-far:1")
 		w.add(1000, "w", "e")
@@ -54,6 +56,7 @@ func TestAStormSweepsOnlyOnceManyRulesAreSpare(t *testing.T) {
 
 // The repair's rules cannot be swept while a link of the path is down.
 func TestAnOvertakenRepairLeavesNoServiceOnABypass(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-m:1 m-e:1 w-x:2 x-e:2 x-m:2").failOver()
 	w.settle()
 	for _, sw := range []string{"w", "x", "e"} {
@@ -70,6 +73,7 @@ func TestAnOvertakenRepairLeavesNoServiceOnABypass(t *testing.T) {
 
 // A switch gets its lost rule back while the view shows another link down for a moment. A drop at the first switch would then break the path.
 func TestAPathThatLacksARuleAndARouteIsLeftAlone(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-m:1 m-e:1")
 	w.settle()
 	w.wipe(int(w.id("m")))
@@ -95,6 +99,7 @@ func (w *world) tempest() {
 }
 
 func TestSlowControllersReviewAllInOnePeriodAfterAStorm(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-m:1 m-e:1 w-x:2 x-e:2 e-a:1 a-b:1 b-c:1 c-d:1")
 	w.add(200, "w", "e")
 	w.settle()
@@ -115,6 +120,7 @@ func TestSlowControllersReviewAllInOnePeriodAfterAStorm(t *testing.T) {
 }
 
 func TestFewPathsAreLaidWhileANetworkFirstBoots(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-m:1 m-e:1 e-a:1 a-b:1 b-c:1 c-d:1")
 	w.add(10_100, "w", "e")
 	w.tempest()
@@ -125,6 +131,7 @@ func TestFewPathsAreLaidWhileANetworkFirstBoots(t *testing.T) {
 
 // The old path's bypasses are then laid as in a storm. A deriver that has just started must know of the new services by then.
 func TestManyNewServicesSlowBypassesAtEveryController(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-m:1 m-e:1 w-x:2 x-e:2")
 	w.settle()
 	w.add(10_100, "w", "e")

@@ -11,16 +11,17 @@ import (
 
 // A sweep waits for a service to rest, and its owner can see to it that it never does.
 func TestRestlessConstraintsPileUpNoRules(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, viewtest.Ring(4, 1))
 	a := w.Grant(&pb.PlanGrant{Name: "a"})
 	for change := range 60 {
 		avoided, taken := []string{"s1", "s3"}[change%2], []string{"s3", "s1"}[change%2]
 		a.Write(putWith("x", "10.0.0.0/8", "s0", "s2", &pb.ServiceConstraints{AvoidSwitches: []string{avoided}}))
-		for range 25 {
+		for round := range 25 {
 			w.checkPure(w.decide())
 			w.deliver()
-			if x, _ := w.View.Service(a.ID, "x"); change > 0 && !w.arrives(x) {
-				t.Fatalf("change %d loses packets", change)
+			if x, _ := w.View.Service(a.ID, "x"); change > 0 && w.arrives(x) != (round >= 2) {
+				t.Fatalf("in round %d of change %d, packets arrive: %v", round, change, w.arrives(x))
 			}
 		}
 		w.wantWay(a, "x", "s0 "+taken+" s2")
@@ -36,7 +37,8 @@ func TestRestlessConstraintsPileUpNoRules(t *testing.T) {
 	}
 }
 
-func TestAServiceWithConstraintsInheritsNoPath(t *testing.T) {
+func TestAServiceInheritsNoPathThatBreaksItsConstraints(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, viewtest.Ring(6, 1))
 	a := w.Grant(&pb.PlanGrant{Name: "a"})
 	a.Write(viewtest.Put("x", "10.0.0.0/8", "s0", "s2"))

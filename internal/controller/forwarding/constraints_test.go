@@ -44,6 +44,7 @@ func (w *world) wantWay(a *viewtest.Application, name, want string) {
 }
 
 func TestAnApplicationsServiceComesAndGoesAndFreesItsNumber(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, viewtest.Ring(5, 1))
 	a := w.Grant(&pb.PlanGrant{Name: "a"})
 	a.Write(viewtest.Put("x", "10.0.0.0/8", "s0", "s2"), viewtest.Put("y", "11.1.0.0/16", "s0", "s2"))
@@ -66,6 +67,7 @@ func TestAnApplicationsServiceComesAndGoesAndFreesItsNumber(t *testing.T) {
 }
 
 func TestAPathKeepsToItsConstraintsOrIsDown(t *testing.T) {
+	t.Parallel()
 	net := viewtest.Ring(5, 1)
 	net.Links[1].Ducts = "bridge"
 	for _, c := range []*pb.ServiceConstraints{{AvoidSwitches: []string{"s1"}}, {AvoidLinks: []string{"s2:w0"}}, {AvoidDucts: []string{"bridge"}}} {
@@ -74,6 +76,8 @@ func TestAPathKeepsToItsConstraintsOrIsDown(t *testing.T) {
 		a.Write(viewtest.Put("x", "10.0.0.0/8", "s0", "s2"), putWith("cheap", "11.0.0.0/8", "s0", "s2", &pb.ServiceConstraints{MaxCost: 2 * viewtest.Floor}))
 		w.settle()
 		a.Write(putWith("x", "10.0.0.0/8", "s0", "s2", c))
+		w.run(1)
+		w.wantWay(a, "x", forwarding.Unmet.String())
 		w.run(2)
 		w.wantWay(a, "x", "s0 s4 s3 s2")
 		w.wantWay(a, "cheap", "s0 s1 s2")
@@ -91,6 +95,7 @@ func TestAPathKeepsToItsConstraintsOrIsDown(t *testing.T) {
 }
 
 func TestServicesThatCanHaveNoPathHoldUpNoOther(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, viewtest.Ring(6, 1))
 	a, thief := w.Grant(&pb.PlanGrant{Name: "a"}), w.Grant(&pb.PlanGrant{Name: "thief"})
 	a.Write(putWith("x", "11.0.0.0/8", "s0", "s2", &pb.ServiceConstraints{MaxCost: 1000}))

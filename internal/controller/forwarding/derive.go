@@ -109,11 +109,14 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 	mayMove -= w.serve(w.moves(share), mayMove, w.underWay, w.move)
 	w.serve(w.reviewed(), mayMove, (*service).entered, w.move)
 	w.conform()
+	w.exempt()
 	w.askAwaited()
 	w.sweepSome()
 	w.guard()
 	for s, l := range w.parking {
-		l.park(s)
+		if s.limits == nil { // The others' failed searches count towards a round's bound.
+			l.park(s)
+		}
 	}
 	for _, s := range w.lapsing {
 		s.enqueue(nil)
@@ -271,18 +274,27 @@ func rotated(list []*service, start uint64) []*service {
 // that know of no policy. So nothing is routed for a switch until it has shown that it installs rules.
 func (w *work) mend(s *service) {
 	u := repair
-	if w.agenda.isNew(s) {
+	if w.agenda.isNew(s) || s.limits != nil && s.drops() && !s.hasSpare() {
 		u = routine
 	}
 	switch {
 	case w.entering.has(s) || w.awaits(s) || w.awaitsPort(s):
 	case !s.entered() && w.incumbents[s] == nil:
 		w.out.set(u, s, s.path[0].place, rule.Action{}, nil)
-	case w.repair(u, s) || w.leadsOutOfSight(s):
+	case w.repair(u, s) || w.leadsOutOfSight(s) || s.works(0, len(s.path)):
 	case s.drops() || w.stalls(s):
 		w.parking[s] = w.lotOf(s)
 	default:
 		w.out.set(u, s, s.path[0].place, rule.Action{}, s.path[0].rule)
+		w.stopFurtherOn(s)
+	}
+}
+
+// stopFurtherOn keeps a path off a link that is withheld, though its first switch has no agent to take the drop.
+func (w *work) stopFurtherOn(s *service) {
+	i := slices.IndexFunc(s.path, func(h hop) bool { return h.wire != nil && h.wire.withheld })
+	if i > 0 && s.path[0].unsearchable() {
+		w.out.remove(repair, s.ID, s.path[i].sw, s.match(s.path[i].place))
 	}
 }
 
@@ -294,9 +306,9 @@ func (w *work) stalls(s *service) bool {
 	return (lost || !carryAll(s.path)) && !slices.ContainsFunc(s.path, func(h hop) bool { return h.wire != nil && h.wire.withheld })
 }
 
-// underWay reports whether a move has been started, and its rules have not expired.
+// underWay reports whether a move is to start at once, or has been started and its rules have not expired.
 func (w *work) underWay(s *service) bool {
-	return s.queue == &w.agenda.moving && w.fresh(s.spareLaid, w.now)
+	return s.queue == &w.agenda.moving && (w.fresh(s.spareLaid, w.now) || s.spareLaid <= s.laid)
 }
 
 // moves yields the services whose moves are to go on.
@@ -319,8 +331,11 @@ func (w *work) moves(share uint16) iter.Seq[*service] {
 
 // move takes the next step in moving a working path onto its route.
 func (w *work) move(s *service) {
-	if s.settled == w.era || s.strays() {
+	if s.settled == w.era || s.limits != nil && (s.strays() || s.onBypass() || w.finished.has(s)) {
 		return
+	}
+	if s.limits != nil { // Its partner may move it too.
+		w.finished.put(s, true)
 	}
 	r, ok := w.routeFor(s, nil)
 	if ok && !s.crosses(r.Links) {

@@ -157,7 +157,7 @@ func (w *work) build(u urgency, s *service, detours []detour) (awaited []ident.S
 		}
 		turns[n] = s.action(d.stops[0], next)
 	}
-	if len(awaited) > 0 {
+	if len(awaited) > 0 || w.defers(s) {
 		return awaited
 	}
 	if s.drops() && w.now-s.spareLaid > patience { // A full table may refuse the turns with the additions that they are sent with.
@@ -210,6 +210,13 @@ func (w *work) lay(u urgency, s *service, sw ident.Switch, label func(salt uint3
 		}
 		if free != 0 && !s.hasSpare() {
 			break
+		}
+	}
+	if free == 0 && !s.arrives { // Then no sweep frees a label. Those go that the repair itself has laid, and can no longer use.
+		for try := range uint32(maxSalts) {
+			if e := s.find(place{sw, label(salt + try)}); e != nil && e.date > s.laid && !w.fresh(e.date, w.now) {
+				w.out.remove(u, s.ID, sw, s.match(e.place))
+			}
 		}
 	}
 	if free != 0 && !w.crowded(sw) {

@@ -36,7 +36,7 @@
 // rule: it stays only while the switch that it names has the role. That needs no knowledge of the other switches, nor of
 // the plan that the rule was laid under, which a recovery may have lost. Under a policy of several roles, that holds for each leg.
 //
-// A path that fails the test, or is seen to evade its policy, is taken away at every hop at once, and none of the three
+// A path that fails the test, or is seen to evade its policy or to break a constraint, is taken away at every hop at once, and none of the three
 // rules holds that up. So are an ingress rule that the plan has dropped, and a removed service's rules.
 //
 // After a recovery, a switch's rules are unknown until it has been surveyed again. A path that leads to such a switch is left

@@ -27,6 +27,7 @@ func TestWithNoServicesARoundReadsNothingOfAStorm(t *testing.T) {
 }
 
 func TestADeriverThatHadNoWorkMissesNothing(t *testing.T) {
+	t.Parallel()
 	leave := func(f *pb.Flow) func(*world) {
 		return func(w *world) { w.write("s2", &pb.RuleChange{Set: []*pb.Flow{f}}) }
 	}

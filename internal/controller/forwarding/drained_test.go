@@ -9,6 +9,7 @@ import (
 )
 
 func TestADrainThatHasRunOutStopsNoPath(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-m:1 m-e:1")
 	w.Commit(w.Change(&pb.PlanEdit{Drains: []*pb.PlanDrain{w.drainOf("w", "m")}}))
 	w.Pass(time.Hour)

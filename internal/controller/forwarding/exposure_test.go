@@ -8,6 +8,7 @@ import (
 )
 
 func TestAPolicyThatNoSwitchOfAPathHearsIsCountedUntilOneDoes(t *testing.T) {
+	t.Parallel()
 	for _, first := range []string{"w", "m", "e"} {
 		w := wired(t, "w-m:1 m-e:1 m-fw:1")
 		expect := func(services int) {

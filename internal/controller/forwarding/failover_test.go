@@ -18,6 +18,7 @@ import (
 // The switches install any change that was ever sent to them, in any order and whatever it expects, report late, and lose
 // their tables. After each change, every service's packets are followed under every set of failures at once.
 func TestNoFailuresBypassesOrOldRulesLoopAPacketOrSpareItItsFirewall(t *testing.T) {
+	t.Parallel()
 	var tunnels atomic.Int64
 	t.Cleanup(func() {
 		if !t.Failed() && tunnels.Load() == 0 {

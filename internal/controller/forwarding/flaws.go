@@ -43,7 +43,7 @@ func (x *index) reflaw(w *wire, was flaw) {
 	}
 	for _, u := range w.users {
 		s := u.service
-		if s.touched || s.limits != nil || s.state != Carrying && s.state != Protected {
+		if s.touched || s.limits != nil || len(s.exemptAt) > 0 || s.state != Carrying && s.state != Protected {
 			x.touch(s)
 			continue
 		}

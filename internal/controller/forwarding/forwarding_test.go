@@ -48,6 +48,7 @@ func (w *world) service(name string, prefix netip.Prefix, from, to string) *pb.P
 }
 
 func TestACutIsMendedByADetourOnceItIsReported(t *testing.T) {
+	t.Parallel()
 	w := spur(t)
 	w.cut(w.linkAt("hub", "a"))
 	b := w.id("b")
@@ -67,6 +68,7 @@ func TestACutIsMendedByADetourOnceItIsReported(t *testing.T) {
 }
 
 func TestWithNoFirewallInReachNoPacketArrives(t *testing.T) {
+	t.Parallel()
 	w := spur(t)
 	w.cut(w.linkAt("hub", "fw"))
 	for range 3 * 64 {
@@ -79,6 +81,7 @@ func TestWithNoFirewallInReachNoPacketArrives(t *testing.T) {
 }
 
 func TestANewPolicyStopsTheOldPathAtOnce(t *testing.T) {
+	t.Parallel()
 	w := spur(t)
 	policy := func(via string) {
 		w.Commit(w.Change(&pb.PlanEdit{Policies: []*pb.PlanPolicy{{FromRegion: "west", ToRegion: "east", ViaRole: via}}}))
@@ -97,6 +100,7 @@ func TestANewPolicyStopsTheOldPathAtOnce(t *testing.T) {
 }
 
 func TestEditedAndRemovedServicesLeaveNothingBehind(t *testing.T) {
+	t.Parallel()
 	w, other := spur(t), netip.MustParsePrefix("2001:db8::/32")
 	for _, edit := range [][]*pb.PlanService{
 		{w.service("web", prefix, "w", "b")},
@@ -113,6 +117,7 @@ func TestEditedAndRemovedServicesLeaveNothingBehind(t *testing.T) {
 }
 
 func TestRulesReturnAfterASwitchRestarts(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"w", "hub", "fw", "e"} {
 		w := spur(t)
 		w.Commit(w.S[w.id(name)].Boot())
@@ -126,6 +131,7 @@ func TestRulesReturnAfterASwitchRestarts(t *testing.T) {
 }
 
 func TestARuleDoesNotFollowItsPortToAnotherLink(t *testing.T) {
+	t.Parallel()
 	w := spur(t)
 	hub, e := uint32(w.id("hub")), uint32(w.id("e"))
 	w.Commit(w.Change(&pb.PlanEdit{
@@ -140,6 +146,7 @@ func TestARuleDoesNotFollowItsPortToAnotherLink(t *testing.T) {
 
 // Each detour here lies within the last, and has a share of its ranks.
 func TestAPathIsLaidAgainWhenRanksRunOut(t *testing.T) {
+	t.Parallel()
 	const depth = 16
 	net := viewtest.Ring(depth+2, 1)
 	for i := 2; i < depth+1; i++ {
@@ -164,6 +171,7 @@ func TestAPathIsLaidAgainWhenRanksRunOut(t *testing.T) {
 }
 
 func TestANetworkWithNoServicesHasOneRoundInSixteen(t *testing.T) {
+	t.Parallel()
 	n, rounds := viewtest.New(t, viewtest.Ring(3, 1)), 0
 	for v := n.View; v.Version() < n.View.Version()+3*16; {
 		before := v.Time()
@@ -178,6 +186,7 @@ func TestANetworkWithNoServicesHasOneRoundInSixteen(t *testing.T) {
 }
 
 func TestARevokedSwitchIsLeftOut(t *testing.T) {
+	t.Parallel()
 	w := spur(t)
 	w.cut(w.linkAt("hub", "a"))
 	w.run(2)

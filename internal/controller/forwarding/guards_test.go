@@ -41,6 +41,7 @@ func within(s *pb.PlanService, p netip.Prefix) *pb.PlanService {
 
 // The view hears of the lost flows a few at a time.
 func TestNoRuleReturnsToARestartedSwitchBeforeThoseThatOutrankIt(t *testing.T) {
+	t.Parallel()
 	rng := rand.New(rand.NewPCG(*restartSeed, 47))
 	w := wired(t, "w-e:1")
 	services := []*pb.PlanService{
@@ -79,6 +80,7 @@ func TestNoRuleReturnsToARestartedSwitchBeforeThoseThatOutrankIt(t *testing.T) {
 }
 
 func TestAPortlessServiceTakesNothingFromAnotherOwnersCircuit(t *testing.T) {
+	t.Parallel()
 	for _, portless := range []int{1, 5} {
 		w := wired(t, "w-e:1")
 		shop, other := w.Grant(&pb.PlanGrant{Name: "shop"}), w.Grant(&pb.PlanGrant{Name: "other"})
@@ -113,6 +115,7 @@ func TestAPortlessServiceTakesNothingFromAnotherOwnersCircuit(t *testing.T) {
 }
 
 func TestHalfOfATenantsSplitPrefixIsNotLeftToOtherFlows(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-e:1")
 	part := func(name, p string) *pb.PlanService {
 		return within(w.circuit(name, "w", tenants[1], "e", tenants[2]), netip.MustParsePrefix(p))
@@ -153,6 +156,7 @@ func bridgedFirewall(t *testing.T, role netfile.Role, more ...*pb.Flow) *world {
 
 // So many tenants' hashes are sure to collide.
 func TestEachTenantKeepsAZoneOfItsOwnForBothDirections(t *testing.T) {
+	t.Parallel()
 	const count = 1500
 	w := bridgedFirewall(t, netfile.Firewall)
 	zones := map[uint16]uint16{}
@@ -184,6 +188,7 @@ func TestEachTenantKeepsAZoneOfItsOwnForBothDirections(t *testing.T) {
 }
 
 func TestOnlyANATsApplianceMayGiveBackAnotherPrefix(t *testing.T) {
+	t.Parallel()
 	for role, checked := range map[netfile.Role]bool{netfile.Firewall: true, netfile.NAT: false} {
 		w := bridgedFirewall(t, role, &pb.Flow{Priority: 65531, Cookie: rule.FilterCookie, Match: &pb.Match{InPort: "from", Other: rule.NotPassed}})
 		w.settle()
@@ -195,6 +200,7 @@ func TestOnlyANATsApplianceMayGiveBackAnotherPrefix(t *testing.T) {
 }
 
 func TestAnAgentThatKnowsNoGuardsIsSentNone(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-e:1")
 	w.write("w", &pb.RuleChange{Set: []*pb.Flow{{Priority: 65535, Cookie: rule.TrapCookie, Match: &pb.Match{Other: "eth_type=0x88b5"}}, rule.TokenGate("e")}})
 	w.put(w.circuit("red", "w", tenants[1], "e", tenants[2]))
@@ -205,6 +211,7 @@ func TestAnAgentThatKnowsNoGuardsIsSentNone(t *testing.T) {
 
 // The switch has reported the new flows, and not yet that the old ones have gone.
 func TestAChangeOfPrefixThatIsUndoneLeavesARuleAndABar(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-e:1")
 	red := func(bits int) *pb.PlanService {
 		return within(w.circuit("red", "w", tenants[1], "e", tenants[2]), netip.PrefixFrom(prefix.Addr(), bits))
@@ -229,6 +236,7 @@ func TestAChangeOfPrefixThatIsUndoneLeavesARuleAndABar(t *testing.T) {
 }
 
 func TestATenantKeepsItsZoneWhileBothOfItsPathsAreReplaced(t *testing.T) {
+	t.Parallel()
 	w := bridgedFirewall(t, netfile.Firewall)
 	put := func(mac byte) {
 		there, back := w.circuit("there", "w", tenants[1], "e", tenants[1]), w.circuit("back", "e", tenants[1], "w", tenants[1])
@@ -257,6 +265,7 @@ func TestATenantKeepsItsZoneWhileBothOfItsPathsAreReplaced(t *testing.T) {
 }
 
 func TestManyPortlessServicesOfAnApplicationBarNoDistantPrefix(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-e:1")
 	w.put(w.circuit("back", "e", tenants[1], "w", tenants[1]))
 	shop := w.Grant(&pb.PlanGrant{Name: "shop"})

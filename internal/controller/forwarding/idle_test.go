@@ -11,6 +11,7 @@ import (
 
 // Under a long promise, an idle cluster's versions are many ticks apart.
 func TestAnIdleClusterSkipsNoChore(t *testing.T) {
+	t.Parallel()
 	pulse := lanes.NewLimits(10*time.Second, 5000, 7).Pulse.Microseconds()
 	for moment := range 64 {
 		w := wired(t, "w-e:1 w-m:1 m-e:1")

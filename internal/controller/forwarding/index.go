@@ -92,6 +92,8 @@ type holder struct {
 	// flows counts those under Cairn's cookies. The index holds them only while heeded is set.
 	flows, wrongGates int
 	heeded            bool
+	// exempting counts the flows by which it says that it takes exemptions.
+	exempting int
 	// tableDate is that of the flow which its agent installs first in an empty table, or 0.
 	tableDate int64
 	// deaf says that it can be given no new rules.
@@ -156,11 +158,15 @@ func (x *index) followTouched() {
 		}
 	})
 	x.notes = slab[note]{}
+	var restricted set[*wire]
 	for i, s := range x.touched {
+		if s.restricts {
+			s.noteWires(&restricted)
+		}
 		switch path := paths[i]; {
 		case !s.planned:
 			x.guessEnds(s)
-			if x.wires.move(s, x.walk(nil, s, x.wireAt)); len(s.rules)+len(s.ingresses) == 0 {
+			if x.wires.move(s, x.walk(nil, s, x.wireAt)); len(s.rules)+len(s.ingresses)+len(s.exemptAt) == 0 {
 				delete(x.services, s.ID)
 			}
 		case path == nil:
@@ -171,6 +177,17 @@ func (x *index) followTouched() {
 		}
 		tally(&x.pathless, &s.inPathless, s.planned && s.Owner == 0 && s.limits == nil && (!s.entered() || s.drops()))
 		tally(&x.severed, &s.inSevered, s.planned && s.severed())
+		if s.restricts = s.limits != nil; s.restricts {
+			s.noteWires(&restricted)
+		}
+	}
+	for _, s := range x.touched {
+		if s.limits != nil {
+			s.limits.margin = x.marginOf(s)
+		}
+	}
+	for w := range restricted {
+		x.restrict(w)
 	}
 }
 
@@ -371,6 +388,12 @@ func (x *index) note(sw ident.Switch, r *report) {
 			x.switches[sw].tableDate = r.rule.date * int64(max(r.delta, 0))
 		} else if cookie != rule.FailoverCookie {
 			x.bypassFlows += r.delta
+		}
+		if e, exact := rule.ParseExemption(r.flow); exact {
+			x.noteExemption(sw, e, r.delta)
+		} else if rule.Exempts(r.flow) {
+			x.switches[sw].exempting += r.delta
+			x.touchConstrainedAt(sw)
 		}
 		x.bypasses.Note(sw, r.flow, r.rule.date, r.delta)
 	}

@@ -19,6 +19,7 @@ func (d *Deriver) PairSearches() (searches int) {
 }
 
 func TestAFormerWaypointsLabelNamesNoOther(t *testing.T) {
+	t.Parallel()
 	const firewalls, via = 1000, netfile.Firewall + ";" + netfile.Core
 	network := viewtest.Ring(firewalls+2, 1)
 	for i := range network.Switches {

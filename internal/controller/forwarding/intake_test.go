@@ -35,6 +35,7 @@ func (w *world) runShortOfCores(rounds int) (most int) {
 }
 
 func TestWithoutTheLayingRoundsApplicationsGetOnlyATrickle(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-m:1 m-e:1 w-x:2 x-e:2")
 	a := w.Grant(&pb.PlanGrant{Name: "a"})
 	w.settle()
@@ -52,6 +53,7 @@ func TestWithoutTheLayingRoundsApplicationsGetOnlyATrickle(t *testing.T) {
 }
 
 func TestManyHeirsWithNoRouteAllLoseTheirOldPaths(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-m:1 m-e:1 w-cut:1")
 	a := w.Grant(&pb.PlanGrant{Name: "a"})
 	putMany(a, 200, "e")
@@ -67,6 +69,7 @@ func TestManyHeirsWithNoRouteAllLoseTheirOldPaths(t *testing.T) {
 }
 
 func TestOneApplicationsBacklogDoesNotHoldUpAnothersService(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-m:1 m-e:1")
 	thief, honest := w.Grant(&pb.PlanGrant{Name: "a"}), w.Grant(&pb.PlanGrant{Name: "b"})
 	putMany(thief, 2000, "e")
@@ -76,6 +79,7 @@ func TestOneApplicationsBacklogDoesNotHoldUpAnothersService(t *testing.T) {
 }
 
 func TestRemovalsGiveWayToReports(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-m:1 m-e:1")
 	a := w.Grant(&pb.PlanGrant{Name: "a"})
 	putMany(a, 250, "e")
@@ -89,6 +93,7 @@ func TestRemovalsGiveWayToReports(t *testing.T) {
 }
 
 func TestNewServicesCarryWithinASecondWhileCommitsAreSlow(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-m:1 m-e:1")
 	putMany(w.Grant(&pb.PlanGrant{Name: "a"}), 250, "e")
 	w.runShortOfCores(25)

@@ -101,6 +101,9 @@ func (x *index) islandOf(sw ident.Switch, within reach) *lot {
 
 // lotOf returns where a service that has no route waits.
 func (x *index) lotOf(s *service) *lot {
+	if s.keepsAnEnd() { // It needs no link at that end's island.
+		return &x.agenda.mainland
+	}
 	if near := x.island(s.From, s.To, nearby); near != nil {
 		return near
 	}

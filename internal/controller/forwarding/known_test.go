@@ -77,6 +77,7 @@ func (w *world) nextChangeFor(sw string) *pb.RuleChange {
 
 // The way through m is sound throughout.
 func TestAPathKeepsOffAFlappingLink(t *testing.T) {
+	t.Parallel()
 	const second = int(time.Second / forwarding.Tick)
 	w, hits := wired(t, "w-m:10 m-e:10 w-e:10"), 0
 	link := w.linkAt("w", "e")
@@ -95,6 +96,7 @@ func TestAPathKeepsOffAFlappingLink(t *testing.T) {
 }
 
 func TestAServiceCrossesASwitchWhoseOwnFlowsFillTheView(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-m:10 m-e:10 w-e:10")
 	w.settle()
 	long := slices.Repeat([]*pb.Action{{Kind: &pb.Action_Other{Other: strings.Repeat("x", 240)}}}, 15)
@@ -114,6 +116,7 @@ func TestAServiceCrossesASwitchWhoseOwnFlowsFillTheView(t *testing.T) {
 
 // The services lose their only link for a moment. A path that has another way is mended in two rounds.
 func TestServicesReturnWithTheirLinkAsFastAsTheyAreMended(t *testing.T) {
+	t.Parallel()
 	const services = 2048
 	outage := func(cause func(*world, uint32)) time.Duration {
 		w, edit := wired(t, "w-m:10 m-e:10 w-e:10"), new(pb.PlanEdit)
@@ -142,6 +145,7 @@ func TestServicesReturnWithTheirLinkAsFastAsTheyAreMended(t *testing.T) {
 
 // In each case the first switch has a path that works when it takes a drop that was decided a moment before.
 func TestNoChangeOfRulesBreaksAPathThatWorks(t *testing.T) {
+	t.Parallel()
 	var dropped time.Duration
 	for name, decideDrop := range map[string]func(*world) *pb.RuleChange{
 		"the only way returns": func(w *world) *pb.RuleChange {
@@ -180,6 +184,7 @@ func TestNoChangeOfRulesBreaksAPathThatWorks(t *testing.T) {
 
 // The fork takes its turn up to two cycles late. The packets that it sent just before are still on the old way.
 func TestTheOldWayStaysForASecondAfterTheTurnIsReported(t *testing.T) {
+	t.Parallel()
 	shortest := time.Second
 	for late := range 2 * 64 {
 		w := wired(t, "w-m:1 m-e:1 w-x:2 x-e:2")
@@ -203,6 +208,7 @@ func TestTheOldWayStaysForASecondAfterTheTurnIsReported(t *testing.T) {
 }
 
 func TestAServiceThatGetsAnotherLastSwitchDropsNothing(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-m:1 m-e:1 m-x:1")
 	w.settle()
 	w.Commit(w.Change(&pb.PlanEdit{Services: []*pb.PlanService{w.service("web", prefix, "w", "x")}}))
@@ -221,6 +227,7 @@ func TestAServiceThatGetsAnotherLastSwitchDropsNothing(t *testing.T) {
 
 // In each case a sound way exists, on which every switch that needs a new rule would take it.
 func TestARepairWaitsForNoSwitchThatItCanDoWithout(t *testing.T) {
+	t.Parallel()
 	stuck := 0
 	for name, broken := range map[string]func() *world{
 		"three deaf switches": func() *world {
@@ -267,6 +274,7 @@ func TestARepairWaitsForNoSwitchThatItCanDoWithout(t *testing.T) {
 
 // The table has room for the old first rule, and so for one of the two new ones.
 func TestHalfOfASplitPrefixIsCarriedInAFullTable(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-e:1")
 	w.settle()
 	first := w.devices[w.id("w")]

@@ -11,6 +11,7 @@ import (
 // Two links join w to x. When one is cut, w is turned straight to e, and a round later to x by the other.
 // It installs the second turn one round after the first, and every moment of two cycles is tried.
 func TestASecondTurnFindsTheRulesThatTheFirstLeft(t *testing.T) {
+	t.Parallel()
 	network := diamond(netfile.Service{Name: "v", Prefix: prefix, From: "w", To: "e"})
 	network.Links = nil
 	for _, l := range []struct {
@@ -58,6 +59,7 @@ func TestASecondTurnFindsTheRulesThatTheFirstLeft(t *testing.T) {
 // The way through x becomes the one to take while w stands still. When w goes on, it takes the first turn that it was sent.
 // The old link goes on carrying packets, as a drained one does.
 func TestATurnThatASwitchTakesLateFindsItsRules(t *testing.T) {
+	t.Parallel()
 	for name, cause := range map[string]func(*world){
 		"a move":   func(w *world) { w.raise(w.linkAt("w", "x"), 0) },
 		"a repair": func(w *world) { w.cut(w.linkAt("w", "e")) },
@@ -87,6 +89,7 @@ func TestATurnThatASwitchTakesLateFindsItsRules(t *testing.T) {
 
 // While w stands still the way changes twice. It then takes all that it was sent, in order, and stands still again after each change.
 func TestASwitchThatStallsBetweenTwoLateTurnsLosesNoPacket(t *testing.T) {
+	t.Parallel()
 	for _, between := range []int{5, 64, 3 * 64} {
 		w := stalledFork(t)
 		first := w.devices[w.id("w")]
@@ -114,6 +117,7 @@ func TestASwitchThatStallsBetweenTwoLateTurnsLosesNoPacket(t *testing.T) {
 }
 
 func TestAForkThatNeverTurnsKeepsOnlyTheRulesOfOneWay(t *testing.T) {
+	t.Parallel()
 	w := stalledFork(t)
 	for _, via := range []string{"x", "y", "x", "y"} {
 		w.raise(w.linkAt("w", map[string]string{"x": "y", "y": "x"}[via]), 20)

@@ -22,6 +22,7 @@ func diamond(services ...netfile.Service) *netfile.Network {
 }
 
 func TestRulesFromAnotherClusterAreRemoved(t *testing.T) {
+	t.Parallel()
 	for _, labels := range []uint32{1, 20_000} {
 		w, left := newWorld(t, diamond()), new(pb.RuleChange)
 		for rank := range labels {
@@ -36,6 +37,7 @@ func TestRulesFromAnotherClusterAreRemoved(t *testing.T) {
 }
 
 func TestAMendGoesRoundASwitchThatInstallsNothing(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, diamond(netfile.Service{Name: "v", Prefix: prefix, From: "w", To: "e"}))
 	w.settle()
 	w.checkSettled()

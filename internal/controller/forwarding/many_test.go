@@ -12,6 +12,7 @@ import (
 
 // The switches install all that they are sent. Their reports of it, which take seconds for so many flows, are yet to commit.
 func TestWithdrawingManyPathsWaitsForNoReport(t *testing.T) {
+	t.Parallel()
 	t.Run("every round", func(t *testing.T) { withdrawMany(t, 4200, 8, 1, false) })
 	t.Run("every fourth round", func(t *testing.T) { withdrawMany(t, 8000, 3, 4, false) })
 	t.Run("moved services", func(t *testing.T) { withdrawMany(t, 4200, 3, 1, true) })

@@ -11,6 +11,7 @@ import (
 
 // The new first switch is under no policy, so from m on its path does just what the old one did.
 func TestANewPathTakesUpNoLabelOfAnOldFirstSwitch(t *testing.T) {
+	t.Parallel()
 	for _, wait := range []int{3, 3 + 64} { // One for each colour of labels.
 		w := wired(t, "w-m:1 m-e:1 m-fw:1 x-m:1")
 		w.run(wait)
@@ -28,6 +29,7 @@ func TestANewPathTakesUpNoLabelOfAnOldFirstSwitch(t *testing.T) {
 // Of the old path only m listens, and it misses the first rounds of the new plan. Each new first switch gives
 // the service's labels another salt.
 func TestANewPolicyStopsAnOldPathWhateverTheNewEnds(t *testing.T) {
+	t.Parallel()
 	const firsts = 200
 	links := "w-m:1 m-e:1 m-fw:1"
 	for i := range firsts {
@@ -53,6 +55,7 @@ func TestANewPolicyStopsAnOldPathWhateverTheNewEnds(t *testing.T) {
 // The service is moved to e, and back to x. Meanwhile m turns towards e, and falls silent before it has said so.
 // So the view shows the path to x, which works, and the packets go to e.
 func TestAServiceThatIsMovedBackKeepsNoTurnToItsOtherEnd(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-m:1 m-e:1 m-x:1 m-fw:1")
 	to := func(sw string) []*pb.PlanService { return []*pb.PlanService{w.service("web", prefix, "w", sw)} }
 	w.Commit(w.Change(&pb.PlanEdit{Services: to("x")}))

@@ -16,6 +16,7 @@ import (
 
 // A lost change had a service take the prefix from w to e. Now e is under a policy and is not back, and the prefix is to go to x.
 func TestANewServiceTakesUpNoPathThatARecoveryLost(t *testing.T) {
+	t.Parallel()
 	net := wiring(t, "w-e:1 w-x:1 w-fw:1")
 	net.Services = nil
 	w := newWorld(t, net)
@@ -32,6 +33,7 @@ func TestANewServiceTakesUpNoPathThatARecoveryLost(t *testing.T) {
 
 // The same, with a cluster that is founded anew. It hears nothing of e's rules, and x is slow to install its own.
 func TestANewClusterTakesUpNoPathOfTheOld(t *testing.T) {
+	t.Parallel()
 	net := wiring(t, "w-e:1 w-x:1 w-fw:1")
 	found := func() *world { return worldOf(t, viewtest.Of(t, must.Get(bootstrap.New(net, bootstrap.Options{})))) }
 	old := found()
@@ -56,6 +58,7 @@ func TestANewClusterTakesUpNoPathOfTheOld(t *testing.T) {
 
 // The enrolment of the firewall x is lost. The operators enrol a new firewall, which takes x's number, and then x as a core switch.
 func TestALostFirewallIsNotTakenForTheNextToBeEnrolled(t *testing.T) {
+	t.Parallel()
 	for name, next := range map[string]func(*world){
 		"that has yet to report":   func(*world) {},
 		"that is at work":          func(w *world) { w.follow("y") },

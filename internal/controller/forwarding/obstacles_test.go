@@ -11,6 +11,7 @@ import (
 )
 
 func TestABypassGoesRoundASwitchThatDoesNotInstallIt(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-e:1 w-a:2 a-e:2 w-b:3 b-c:3 c-e:3").failOver()
 	w.devices[w.id("a")].full = true
 	for range 500 {
@@ -21,6 +22,7 @@ func TestABypassGoesRoundASwitchThatDoesNotInstallIt(t *testing.T) {
 }
 
 func TestBypassesAreRemovedAfterBlockTimeIsSetBack(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-e:1 w-a:2 a-e:2").failOver()
 	w.outlastFlaps()
 	w.settle()
@@ -34,6 +36,7 @@ func TestBypassesAreRemovedAfterBlockTimeIsSetBack(t *testing.T) {
 }
 
 func TestADriverThatDoesNotFailOverIsSentNoBypass(t *testing.T) {
+	t.Parallel()
 	for _, plain := range []string{"w", "a", "e"} {
 		w := wired(t, "w-e:1 w-a:2 a-e:2").failOver()
 		d := w.devices[w.id(plain)]
@@ -56,6 +59,7 @@ func TestADriverThatDoesNotFailOverIsSentNoBypass(t *testing.T) {
 
 // The lost rule hides the link that now shares the duct.
 func TestABypassThatLacksARuleIsRemovedOnceItsLinkIsASpur(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-e:1 w-a:2 a-b:2 b-e:2").failOver()
 	w.settle()
 	a := w.id("a")
@@ -74,6 +78,7 @@ func TestABypassThatLacksARuleIsRemovedOnceItsLinkIsASpur(t *testing.T) {
 
 // The path leaves an island by a bypass over a drained link. Only a new deriver has that island in its cache.
 func TestARepairDoesNotDependOnWhichIslandsAreKnown(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-a:1 w-d:2 d-a:2 a-e:1 a-b:2 b-e:2").failOver()
 	w.settle()
 	drain := func(sw, port string) *pb.PlanDrain {
@@ -86,6 +91,7 @@ func TestARepairDoesNotDependOnWhichIslandsAreKnown(t *testing.T) {
 }
 
 func TestAServiceWithNoWayOffADrainedLinkIsDropped(t *testing.T) {
+	t.Parallel()
 	w := spur(t)
 	drain := &pb.PlanDrain{Target: &pb.PlanPort{Switch: uint32(w.id("a")), Port: "e"}, Until: w.View.Time() + time.Hour.Microseconds()}
 	w.Commit(w.Change(&pb.PlanEdit{Drains: []*pb.PlanDrain{drain}}))
@@ -94,6 +100,7 @@ func TestAServiceWithNoWayOffADrainedLinkIsDropped(t *testing.T) {
 }
 
 func TestAnOldPathDoesNotStandInUnderAnotherPolicy(t *testing.T) {
+	t.Parallel()
 	w := spur(t)
 	w.Commit(w.Change(&pb.PlanEdit{Services: []*pb.PlanService{w.service("web", prefix, "w", "a")}}))
 	w.settle()

@@ -25,6 +25,7 @@ func pairs(n int) (puts []*pb.Operation) {
 
 // The first loses a, and may take only b, which the second cannot leave since c takes no rules.
 func TestOneOfAPairDoesNotTurnOntoItsPartnersPath(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-a:1 a-e:1 w-b:2 b-e:2 w-c:3 c-e:3")
 	a, puts := w.Grant(&pb.PlanGrant{Name: "a"}), pairs(1)
 	puts[0].Put.Constraints.AvoidSwitches = []string{"c"}
@@ -37,11 +38,13 @@ func TestOneOfAPairDoesNotTurnOntoItsPartnersPath(t *testing.T) {
 	w.run(200)
 	w.wantWay(a, "1", "w b e")
 	first, _ := w.View.Service(a.ID, "0")
-	way, _ := w.send(first)
-	known.Wrong(t, "pair-shares-a-risk", slices.Contains(way.Switches(), "b"), false, true)
+	if way, _ := w.send(first); slices.Contains(way.Switches(), "b") {
+		t.Errorf("the first takes %v", way.Switches())
+	}
 }
 
 func TestAConstrainedServiceThatGetsAnotherLastSwitchDropsNothing(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, viewtest.Ring(8, 1))
 	a, avoid := w.Grant(&pb.PlanGrant{Name: "a"}), &pb.ServiceConstraints{AvoidSwitches: []string{"s6"}}
 	a.Write(putWith("x", "10.0.0.0/8", "s0", "s2", avoid))
@@ -56,10 +59,13 @@ func TestAConstrainedServiceThatGetsAnotherLastSwitchDropsNothing(t *testing.T) 
 		}
 	}
 	w.wantWay(a, "x", "s0 s1 s2 s3")
-	known.Bug(t, "moved-constrained-service-drops", "rounds in which it drops", dropping, 2)
+	if dropping > 0 {
+		t.Errorf("it drops in %d rounds", dropping)
+	}
 }
 
 func TestABypassGoesRoundThreeFullTables(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-e:1 w-a:2 a-e:2 w-b:3 b-e:3 w-c:4 c-e:4 w-d:5 d-e:5").failOver()
 	for _, sw := range []string{"a", "b", "c"} {
 		w.devices[w.id(sw)].full = true
@@ -72,6 +78,7 @@ func TestABypassGoesRoundThreeFullTables(t *testing.T) {
 }
 
 func TestManyConstrainedPathsReturnToTheirRoutesWithinTenSeconds(t *testing.T) {
+	t.Parallel()
 	const services = 2048
 	w := wired(t, "w-e:1 w-x:2 x-e:2")
 	w.raise(w.linkAt("w", "e"), 10)
@@ -100,6 +107,7 @@ func TestManyConstrainedPathsReturnToTheirRoutesWithinTenSeconds(t *testing.T) {
 }
 
 func TestHardPairsKeepToARoundsBoundOnSearches(t *testing.T) {
+	t.Parallel()
 	net := wiring(t, "w-e:1")
 	net.Links = nil
 	for i, ducts := range strings.Fields("abdfgijlms abcfhimpqst cdeghjknqt aiklmqt beghjklnopqr elnost fhilmpqr fgjmoq hikmnpr abeiqrt ajrt cdeklo") {
@@ -110,5 +118,7 @@ func TestHardPairsKeepToARoundsBoundOnSearches(t *testing.T) {
 	w.Grant(&pb.PlanGrant{Name: "a"}).Write(pairs(4)...)
 	w.run(2)
 	// One pair that begins within the bound may finish.
-	known.Bug(t, "hard-pairs-stall-rounds", "searches in one round, beyond twice its bound", w.deriver.PairSearches()-2*diverse.MaxSearches, 34*diverse.MaxSearches)
+	if searches := w.deriver.PairSearches(); searches == 0 || searches > 2*diverse.MaxSearches {
+		t.Errorf("one round makes %d searches", searches)
+	}
 }

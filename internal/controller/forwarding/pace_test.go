@@ -22,6 +22,7 @@ func (w *world) add(services int, from, to string) {
 }
 
 func TestLayingManyServicesDelaysNoRepair(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-m:1 m-e:1 w-x:2 x-e:2")
 	w.settle()
 	w.add(20_000, "w", "e")
@@ -51,6 +52,7 @@ func (w *world) storm() {
 
 // Reviews in turn would take 40 s.
 func TestALongStormLeavesNoServiceOnABypass(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-e:1 w-x:2 x-e:2 e-far:1").failOver()
 	w.add(200, "w", "e")
 	w.add(4000, "e", "far")
@@ -69,6 +71,7 @@ func TestALongStormLeavesNoServiceOnABypass(t *testing.T) {
 }
 
 func TestAStormMovesNoMorePathsWhenThereAreMore(t *testing.T) {
+	t.Parallel()
 	moves := func(services int) (changed int) {
 		w := wired(t, "w-m:1 m-e:1 w-x:2 x-e:2 e-far:1")
 		w.add(services, "w", "e")
@@ -109,6 +112,7 @@ func TestAChangeOfThePlanCostsTheSameWithMoreServices(t *testing.T) {
 
 // Controllers that are behind decide only the rounds whose ticks a power of two divides.
 func TestSlowRoundsStillDoAllTheWork(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-m:1 m-e:1 w-x:2 x-e:2")
 	w.add(200, "w", "e")
 	for _, cost := range []uint32{0, 20} {
@@ -127,6 +131,7 @@ func TestSlowRoundsStillDoAllTheWork(t *testing.T) {
 
 // Only a controller that has been running knows that the services to cut have no route.
 func TestServicesWithNoRouteChangeNoOthersTurn(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-m:1 m-e:1 w-x:2 x-e:2 w-cut:1")
 	w.add(7, "w", "cut")
 	w.add(7, "w", "e")

@@ -34,6 +34,7 @@ func withSeed(t *testing.T, seed uint64, test func(*world, *rand.Rand)) {
 // The switches here are worse than agents: they install any change that was ever sent to them, in any
 // order and again and again, report late, and lose their tables.
 func TestNoOrderOfChangesLoopsOrBypasses(t *testing.T) {
+	t.Parallel()
 	eachSeedWithTenants(t, 40, 30, func(w *world, rng *rand.Rand) {
 		w.run(rng.IntN(5))
 		for range 1500 {
@@ -67,6 +68,7 @@ func TestNoOrderOfChangesLoopsOrBypasses(t *testing.T) {
 // Links fail and change cost in the view but go on carrying packets, as drained ones do. Each switch
 // installs in order, up to some rounds late, and may skip a change.
 func TestMovingAPathLosesNoPacket(t *testing.T) {
+	t.Parallel()
 	var steady atomic.Uint64
 	const seeds = 30
 	eachSeedWithTenants(t, seeds, 15, func(w *world, rng *rand.Rand) {
@@ -110,6 +112,7 @@ func TestMovingAPathLosesNoPacket(t *testing.T) {
 
 // The same, but switches stand still for up to 16 s at a time, with their reports, and then take any part of what they were sent.
 func TestNoStallOfASwitchLosesAPacket(t *testing.T) {
+	t.Parallel()
 	eachSeedWithTenants(t, 30, 6, func(w *world, rng *rand.Rand) {
 		w.run(3)
 		down, wakes := uint32(0), make([]int, len(w.S))
@@ -160,6 +163,7 @@ func (w *world) routes() (text string) {
 
 // The policies come while paths are moving, and some switches never hear of them.
 func TestNewPoliciesHoldWhileAnySwitchOfAPathListens(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(40) {
 		rng := rand.New(rand.NewPCG(seed, 2))
 		network := randomNetwork(rng)
@@ -197,6 +201,7 @@ func TestNewPoliciesHoldWhileAnySwitchOfAPathListens(t *testing.T) {
 // Services move and policies come and go, while switches fall silent at any moment, even before they have
 // reported their last change. Packets are sent in at every switch, since an old first rule may still take them.
 func TestNoOldRuleEvadesAPolicyPastASwitchThatListens(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, 40, func(w *world, rng *rand.Rand) {
 		w.amidSilences(rng, func() {
 			p := w.View.Plan()
@@ -250,10 +255,12 @@ func (w *world) amidSilences(rng *rand.Rand, upset, check func()) {
 // The cluster is recovered from a backup, which in half of the runs is older than some paths. The switches come back one by
 // one, and survey some rounds after they boot. In half of the runs firewalls come and go meanwhile.
 func TestARecoveryKeepsWhatWorksAndStopsWhatEvades(t *testing.T) {
+	t.Parallel()
 	eachSeedWithTenants(t, 120, 30, recovery(0))
 }
 
 func TestARecoveryThatLosesRolesStopsWhatEvades(t *testing.T) {
+	t.Parallel()
 	eachSeedWithTenants(t, 120, 30, recovery(3))
 }
 

@@ -66,6 +66,7 @@ func (c *changes) Set(awaited bool, sw ident.Switch, flow, replaces *pb.Flow) {
 
 // Remove implements bypass.Out.
 func (c *changes) Remove(sw ident.Switch, flow *pb.Flow) {
+	flow.Actions = nil // They may be wrong.
 	c.add(routine, sw, step{flow: flow, remove: true})
 }
 

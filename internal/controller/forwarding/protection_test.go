@@ -43,6 +43,7 @@ func (w *world) wantStatus(state forwarding.State, why forwarding.Reason) {
 }
 
 func TestACutWithNoQuorumLosesNoTraffic(t *testing.T) {
+	t.Parallel()
 	for _, link := range [][2]string{{"w", "a"}, {"a", "b"}, {"b", "e"}} {
 		w := wired(t, "w-a:1 a-b:1 b-e:1 w-c:3 c-e:3").failOver()
 		w.wantStatus(forwarding.Down, forwarding.NotLaid)
@@ -60,6 +61,7 @@ func TestACutWithNoQuorumLosesNoTraffic(t *testing.T) {
 
 // Those whose review falls in these rounds do move.
 func TestABypassIsMendedInPlaceOfItsServices(t *testing.T) {
+	t.Parallel()
 	const services = 630
 	w := wired(t, "w-e:1 w-a:2 a-e:2 w-b:3 b-c:3 c-e:3").failOver()
 	w.add(services-1, "w", "e")
@@ -75,6 +77,7 @@ func TestABypassIsMendedInPlaceOfItsServices(t *testing.T) {
 }
 
 func TestADeadSwitchIsRoutedRoundAtOnce(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-m:1 m-e:1 w-x:2 x-e:2 x-m:2").failOver()
 	w.add(1000, "w", "e")
 	w.settle()
@@ -88,6 +91,7 @@ func TestADeadSwitchIsRoutedRoundAtOnce(t *testing.T) {
 }
 
 func TestServicesLeaveABypassThatIsNeverMended(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-m:1 m-e:1 m-a:1 a-e:1 m-b:5 b-c:5 c-e:5 w-x:3 x-y:3 y-z:1 z-e:1").failOver()
 	w.settle()
 	w.devices[w.id("m")].deaf = true
@@ -100,6 +104,7 @@ func TestServicesLeaveABypassThatIsNeverMended(t *testing.T) {
 
 // Some rounds are skipped, and a reader sends the deriver back to older versions.
 func TestRoundsWithBypassesDependOnTheVersionAlone(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, 20, func(w *world, rng *rand.Rand) {
 		old := w.failOver().View
 		for range 600 {
@@ -129,6 +134,7 @@ func TestRoundsWithBypassesDependOnTheVersionAlone(t *testing.T) {
 
 // The neighbours report the paused agent's links as down, but all gates stay, and the bridges fail over by themselves.
 func TestALinkBesideAPausedAgentStillCountsAsProtected(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-m:1 m-e:1 w-x:3 x-e:3").failOver()
 	for _, link := range [][2]string{{"w", "m"}, {"m", "w"}, {"m", "e"}, {"e", "m"}} {
 		w.write(link[0], &pb.RuleChange{Set: []*pb.Flow{rule.TokenGate(link[1])}})

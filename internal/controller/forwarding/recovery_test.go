@@ -13,6 +13,7 @@ import (
 
 // A controller that runs on through a recovery has indexed switches, links and services that the plan no longer has.
 func TestADeriverFollowsARecoveryThatShrinksThePlan(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, 8, func(w *world, _ *rand.Rand) {
 		w.run(3)
 		backup, late := w.View, *w.S[0]

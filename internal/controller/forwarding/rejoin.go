@@ -6,6 +6,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/controller/forwarding/bypass"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/costs"
+	"github.com/cairn-sdn/cairn/internal/state/lawful"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 )
 
@@ -55,6 +56,9 @@ func (j *joint) rejoin(s *service) bool {
 			return false
 		}
 	}
+	if !j.allowed() {
+		return false
+	}
 	sure := true
 	for _, e := range j.doubtful {
 		sure = (j.fresh(e.date, j.since) || j.acknowledged(e.sw, j.since)) && sure
@@ -69,6 +73,32 @@ func (j *joint) rejoin(s *service) bool {
 		j.out.set(repair, s, j.lost[i].place, j.lost[i].action(), nil)
 	}
 	return true
+}
+
+// allowed reports whether the service may take the path that the lost rules would give it. Nothing says that they are those it had.
+// One of a pair is rejoined only beside its partner's whole path, or both might be given the same link.
+func (j *joint) allowed() bool {
+	s := j.s
+	if slices.ContainsFunc(s.path, func(h hop) bool { return h.wire != nil && h.wire.withheld }) {
+		return false
+	}
+	if s.limits == nil {
+		return true
+	}
+	r := j.taken(s)
+	for at, more := s.last().place, true; more; {
+		e := s.find(at)
+		if i := slices.IndexFunc(j.lost, func(e entry) bool { return e.place == at }); i >= 0 {
+			e = &j.lost[i]
+		}
+		if more = !e.Deliver; more && !e.Filter {
+			link, _ := j.plan.LinkAt(e.sw, e.action().Port)
+			r, at.sw = j.over(r, link), j.plan.Across(link, e.sw)
+		}
+		at.label = e.Next
+	}
+	other := s.partner()
+	return j.terms(s).Oversteps(r) == lawful.None && (other == nil || other.arrives && !j.share(s, r))
 }
 
 // bridge works out the rules for the gap that begins at a place, and returns where the next one does.
@@ -156,7 +186,7 @@ func (j *joint) span(at place, to *entry, c *clearing) bool {
 	for next != at {
 		e := entry{place: at}
 		e.sw = c.near[next.sw].before
-		link, ok := j.bestLink(e.sw, next.sw)
+		link, ok := j.bestLink(s, e.sw, next.sw)
 		if !ok {
 			return false
 		}
@@ -172,15 +202,15 @@ func (j *joint) span(at place, to *entry, c *clearing) bool {
 	return true
 }
 
-// bestLink returns the cheapest link between two switches that is not withheld. One that is down goes by its floor, and comes last.
-func (x *index) bestLink(from, to ident.Switch) (best uint32, found bool) {
+// bestLink returns the cheapest link between two switches that a service may use. One that is down goes by its floor, and comes last.
+func (x *index) bestLink(s *service, from, to ident.Switch) (best uint32, found bool) {
 	var least uint64
 	for link := range x.linksBetween(from, to) {
 		cost := uint64(x.view.Costs().At(link))
 		if cost == uint64(costs.Unusable) {
 			cost = 1<<32 + uint64(x.plan.Link(link).Floor)
 		}
-		if (!found || cost < least) && !x.withholds(link) {
+		if (!found || cost < least) && !x.withholds(link) && x.terms(s).MayUse(link) {
 			best, least, found = link, cost, true
 		}
 	}

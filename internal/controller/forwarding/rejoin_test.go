@@ -27,6 +27,7 @@ func (w *world) powerCycle(sw int) {
 
 // The way through x has become the cheaper, but that is for a review to find.
 func TestSwitchesThatBootAreTheOnlyOnesThatTheirPathsWaitFor(t *testing.T) {
+	t.Parallel()
 	for _, booted := range []string{"w", "a", "fw", "b", "e", "w b", "b c", "w a e"} {
 		w := wired(t, "w-a:1 a-fw:1 fw-b:1 b-c:1 c-e:1 b-x:2 x-e:2").failOver()
 		w.Commit(w.Change(&pb.PlanEdit{Policies: firewalled}))
@@ -46,6 +47,7 @@ func TestSwitchesThatBootAreTheOnlyOnesThatTheirPathsWaitFor(t *testing.T) {
 
 // The path has moved from m to x, and m has yet to take the sweep. With x emptied too, m's rule is the only one beside w.
 func TestAPathIsNotRejoinedToAWayThatIsBeingSwept(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-m:1 m-e:1 w-x:2 x-e:2").failOver()
 	w.settle()
 	w.raise(w.linkAt("w", "m"), 20)
@@ -63,6 +65,7 @@ func TestAPathIsNotRejoinedToAWayThatIsBeingSwept(t *testing.T) {
 }
 
 func TestABootDoesNotEndADropThatKeepsPacketsOffADrainedLink(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-m:1 m-e:1").failOver()
 	w.settle()
 	w.Commit(w.Change(&pb.PlanEdit{Drains: []*pb.PlanDrain{w.drainOf("m", "e")}}))
@@ -73,6 +76,7 @@ func TestABootDoesNotEndADropThatKeepsPacketsOffADrainedLink(t *testing.T) {
 }
 
 func TestNoLateSweepBreaksARejoinedPath(t *testing.T) {
+	t.Parallel()
 	eachSeedWithTenants(t, 8, 4, func(w *world, rng *rand.Rand) { must.Pass(w.t, w.sweepLate(rng)) })
 	breaks := func(w *world, rng *rand.Rand) {
 		known.Error(w.t, "late-sweep-breaks-rejoined-path", w.sweepLate(rng), "breaks a path")
@@ -119,6 +123,7 @@ func (w *world) sweepLate(rng *rand.Rand) error {
 
 // Its rule would make the path work, and a drop that it took next would break that.
 func TestAFirstSwitchThatIsSlowToTakeItsRuleIsSentNoDrop(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-m:1 m-e:1").failOver()
 	w.settle()
 	w.powerCycle(int(w.id("w")))
@@ -131,6 +136,7 @@ func TestAFirstSwitchThatIsSlowToTakeItsRuleIsSentNoDrop(t *testing.T) {
 
 // While the path ends at m, no service seems to need the bypass from a to e.
 func TestAPathIsNotRejoinedToABypassThatIsBeingSwept(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-m:1 m-a:1 a-e:1 a-x:2 x-e:2").failOver()
 	w.settle()
 	w.cut(w.linkAt("a", "e"))
@@ -142,6 +148,7 @@ func TestAPathIsNotRejoinedToABypassThatIsBeingSwept(t *testing.T) {
 
 // The rules at m and x do the same, and so have one label. That is no sign that the link has been moved.
 func TestASpareTwinOfALostRuleBringsNoDrop(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-m:1 m-e:1 w-x:2 x-e:2").failOver()
 	w.settle()
 	w.Commit(w.Change(&pb.PlanEdit{Drains: []*pb.PlanDrain{w.drainOf("m", "e")}}))

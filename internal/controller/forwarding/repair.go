@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/lawful/diverse"
 	"github.com/cairn-sdn/cairn/internal/state/route"
 )
 
@@ -20,14 +21,15 @@ const (
 
 // repair takes the next step in getting a path to work, and reports whether there is a way to.
 func (w *work) repair(u urgency, s *service) bool {
-	if w.island(s.From, s.To, nearby) != nil {
-		return false
-	}
 	r, ok := w.patched(s)
 	if !ok {
-		if r, ok = w.routeFor(s, nil); !ok {
+		if r, ok = w.wayFor(s, nil); !ok {
+			w.makeRoom(s)
 			return false
 		}
+	}
+	if s.limits != nil {
+		w.shed(s)
 	}
 	stops := straighten(w.stopsOf(s, r))
 	if awaited := w.build(u, s, s.roundGaps(stops)); len(awaited) <= maxDeaf && w.due(s.ID, tidyEvery) {
@@ -36,13 +38,26 @@ func (w *work) repair(u urgency, s *service) bool {
 	return true
 }
 
+// wayFor returns a service's route without some switches, or else what can be made of its path.
+func (w *work) wayFor(s *service, without []uint32) (route.Route, bool) {
+	if r, ok := w.routeFor(s, without); ok {
+		return r, true
+	}
+	return w.spliced(s, without)
+}
+
 // mendAll serves a queue, and then lays rivals with the work that is left. In a backlog or a storm most have waited
 // only for their turn or for a route, and get few.
 func (w *work) mendAll(services iter.Seq[*service], bound int, visit func(*service)) (done int) {
 	done = w.serve(services, bound, w.unpatchable, visit)
+	w.layStalled(max(0, bound-done))
+	return done
+}
+
+func (w *work) layStalled(workLeft int) {
 	most := w.out.steps + leastRivalWork
 	if !w.storm {
-		most += max(0, bound-done)
+		most += workLeft
 	}
 	for _, layRivals := range w.stalled {
 		if w.out.steps < most {
@@ -50,7 +65,6 @@ func (w *work) mendAll(services iter.Seq[*service], bound int, visit func(*servi
 		}
 	}
 	w.stalled = nil
-	return done
 }
 
 // layRivals lays routes that do without the switches that a repair waits for. The view does not show every
@@ -77,16 +91,17 @@ func (w *work) layRivals(u urgency, s *service, awaited []ident.Switch) {
 		if len(shunned) == known {
 			return
 		}
-		r, ok := w.routeFor(s, shunned)
+		r, ok := w.wayFor(s, shunned)
 		if w.out.steps += searchWork; !ok {
 			return
 		}
-		awaited = w.build(u, s, s.roundGaps(w.stopsOf(s, r)))
+		awaited = w.build(u, s, s.roundGaps(straighten(w.stopsOf(s, r))))
 	}
 }
 
+// roundGaps returns the detours that a repair needs. Constraints hold for a whole route, and perhaps for no mixture of it and the path.
 func (s *service) roundGaps(stops []stop) []detour {
-	return s.fitted(stops, slices.DeleteFunc(s.detours(stops), func(d detour) bool { return s.works(d.fork, d.join) }))
+	return s.fitted(stops, slices.DeleteFunc(s.detours(stops), func(d detour) bool { return s.limits == nil && s.works(d.fork, d.join) }))
 }
 
 // unpatchable reports whether a repair will need the whole route.
@@ -103,9 +118,9 @@ type gap struct{ from, to ident.Switch }
 
 // patched returns a service's path with the cheapest way round each gap in it, or false if the path lacks
 // rules too, or a gap has no way round that every switch can be told of. The thousand services that a
-// backbone link may carry share one search.
+// backbone link may carry share one search, so it serves none with constraints.
 func (w *work) patched(s *service) (route.Route, bool) {
-	if !s.arrives {
+	if !s.arrives || s.limits != nil || w.island(s.From, s.To, nearby) != nil {
 		return route.Route{}, false
 	}
 	r := route.Route{Switches: append(make([]uint32, 0, len(s.path)+8), uint32(s.From)), Links: make([]uint32, 0, len(s.path)+8)}
@@ -137,13 +152,27 @@ func (w *work) patched(s *service) (route.Route, bool) {
 func (w *work) wayRound(g gap) route.Route {
 	way, known := w.ways[g]
 	if !known {
-		search := func(router *route.Router) (route.Route, bool) { return router.Segment(uint32(g.from), uint32(g.to)) }
-		if w.island(g.from, g.to, nearby) == nil {
-			if best, ok := w.steadiest(search); ok {
-				way, _ = w.refine(best, search, nil, func(sw ident.Switch) bool { return sw != g.from && sw != g.to && w.deaf(sw) })
-			}
-		}
+		way = w.searchWay(g, diverse.Ban{})
 		w.ways[g] = way
+	}
+	return way
+}
+
+func (w *work) wayWithin(g gap, ban diverse.Ban) route.Route {
+	if len(ban.Switches)+len(ban.Links) == 0 {
+		return w.wayRound(g)
+	}
+	return w.searchWay(g, ban)
+}
+
+func (w *work) searchWay(g gap, ban diverse.Ban) (way route.Route) {
+	search := func(router *route.Router) (route.Route, bool) {
+		return router.Avoiding(ban.Switches, ban.Links).Segment(uint32(g.from), uint32(g.to))
+	}
+	if w.island(g.from, g.to, nearby) == nil {
+		if best, ok := w.steadiest(search); ok {
+			way, _ = w.refine(best, search, nil, func(sw ident.Switch) bool { return sw != g.from && sw != g.to && w.deaf(sw) })
+		}
 	}
 	return way
 }

@@ -10,6 +10,7 @@ import (
 
 // Such an agent leaves only its trap, so the operator's flows would take the labelled packets.
 func TestNoLabelIsSentToASwitchThatHasTurnedReportOnly(t *testing.T) {
+	t.Parallel()
 	for _, sw := range []string{"m", "e"} {
 		w := wired(t, "w-m:1 m-e:1")
 		w.settle()

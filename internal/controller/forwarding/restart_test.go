@@ -18,6 +18,7 @@ import (
 // There is more to do than a round allows, so the order of every queue shows in the decisions.
 // Past 2,048 switches, a first reading of the view uses its buffers again.
 func TestRestartedAndSlowControllersAgreeUnderABacklog(t *testing.T) {
+	t.Parallel()
 	for seed, switches := range []int{2200, 60} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

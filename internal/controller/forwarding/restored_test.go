@@ -80,6 +80,7 @@ func byACut(w *world) { w.cut(w.linkAt("x", "e")) }
 
 // After a recovery from a backup, the view has that backup's flows for each switch that has not booted again.
 func TestARecoveryTurnsNoTrafficIntoTheBackupsRules(t *testing.T) {
+	t.Parallel()
 	byAPolicy := func(w *world) { w.Commit(w.Change(&pb.PlanEdit{Policies: firewalled})) }
 	for _, move := range []func(*world){byACut, byAPolicy} {
 		for _, order := range orders([]string{"w", "x", "fw", "e"}) {
@@ -99,6 +100,7 @@ func TestARecoveryTurnsNoTrafficIntoTheBackupsRules(t *testing.T) {
 }
 
 func TestNoTrafficTurnsIntoTheBackupsRulesBeforeTheSurveysAreIn(t *testing.T) {
+	t.Parallel()
 	for _, wait := range []int{0, 64} { // One for each colour of labels.
 		w := movedAfterBackup(t, byACut)
 		w.run(wait)
@@ -111,6 +113,7 @@ func TestNoTrafficTurnsIntoTheBackupsRulesBeforeTheSurveysAreIn(t *testing.T) {
 }
 
 func TestACutIsMendedRoundASwitchThatIsNotBackFromARecovery(t *testing.T) {
+	t.Parallel()
 	w := movedAfterBackup(t, byACut)
 	for _, sw := range []string{"w", "x", "e"} {
 		w.bootAgain(sw)
@@ -124,6 +127,7 @@ func TestACutIsMendedRoundASwitchThatIsNotBackFromARecovery(t *testing.T) {
 }
 
 func TestANewPolicyHoldsBeforeTheSwitchesAreBackFromARecovery(t *testing.T) {
+	t.Parallel()
 	for _, sw := range []string{"w", "m", "e"} {
 		w := wired(t, "w-m:1 m-e:1 m-fw:1")
 		w.settle()
@@ -137,6 +141,7 @@ func TestANewPolicyHoldsBeforeTheSwitchesAreBackFromARecovery(t *testing.T) {
 
 // A switch in the middle has booted, and its survey takes long. The path cannot be laid again, as e is not back.
 func TestASlowSurveyAfterARecoveryCostsNoPacket(t *testing.T) {
+	t.Parallel()
 	for _, routed := range []bool{true, false} {
 		w := wired(t, "w-x:1 x-e:1 w-a:5 a-b:5 b-e:5")
 		w.settle()

@@ -11,6 +11,7 @@ import (
 
 // It takes several rounds to lay all the new paths. Those of the first must not wait for the rest.
 func TestAPathThatIsLaidIsTurnedIntoInTheNextRound(t *testing.T) {
+	t.Parallel()
 	const services = 6000
 	w := wired(t, "w-m:1 m-fw:1 fw-n:1 n-e:1 m-x:2 x-n:2")
 	w.cast("x", "firewall")
@@ -33,6 +34,7 @@ func TestAPathThatIsLaidIsTurnedIntoInTheNextRound(t *testing.T) {
 }
 
 func TestOvertakenRepairsAreNotAllMovedAtOnceInAStorm(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-m:1 m-e:1 w-x:2 x-e:2 e-far:1")
 	w.add(600, "w", "e")
 	w.settle()
@@ -49,6 +51,7 @@ func TestOvertakenRepairsAreNotAllMovedAtOnceInAStorm(t *testing.T) {
 }
 
 func TestAPathThatLosesItsFirewallKeepsItsRulesElsewhere(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-a:1 a-m:1 m-fw:1 fw-n:1 n-b:1 b-e:1 m-x:3 x-n:3")
 	w.cast("x", "firewall")
 	w.Commit(w.Change(&pb.PlanEdit{Policies: firewalled}))
@@ -74,6 +77,7 @@ func (w *world) skipToRare() {
 }
 
 func TestARareRoundRepairsForThoseThatWereSkipped(t *testing.T) {
+	t.Parallel()
 	const services = 8000
 	w := wired(t, "w-m:1 m-e:1 w-x:2 x-e:2 e-far:1")
 	w.add(services, "w", "e")
@@ -89,6 +93,7 @@ func TestARareRoundRepairsForThoseThatWereSkipped(t *testing.T) {
 
 // Each first switch has paths through both of the cuts. They are too many for one round.
 func TestARoundRepairsThePathsOfOneBreakTogether(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-e:1 w-x:1 x-e:1 w-f:1 w-y:1 y-f:1")
 	w.add(6000, "w", "e")
 	w.add(6000, "w", "f")

@@ -48,6 +48,7 @@ func (w *world) wantFilters(path, filtering string) {
 }
 
 func TestAPathPassesItsRolesInOrder(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-m:1 m-fw:1 fw-e:1 fw-x:4 x-e:4")
 	w.cast("m", "aggregation")
 	w.cast("x", "aggregation")
@@ -73,6 +74,7 @@ func TestAPathPassesItsRolesInOrder(t *testing.T) {
 }
 
 func TestTheLastSwitchStopsAPathWhoseFirstWaypointHasLostItsRole(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-fw:1 fw-m:1 m-e:1")
 	w.cast("m", "aggregation")
 	w.demand("firewall;aggregation")
@@ -87,6 +89,7 @@ func TestTheLastSwitchStopsAPathWhoseFirstWaypointHasLostItsRole(t *testing.T) {
 
 // More are enrolled in all than old labels allow for.
 func TestEnrollingWaypointsLosesNoPacket(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-fw:1 fw-m:1 m-e:1")
 	w.cast("m", "aggregation")
 	w.demand("firewall;aggregation")
@@ -108,6 +111,7 @@ func TestEnrollingWaypointsLosesNoPacket(t *testing.T) {
 
 // Each list of roles is replaced by others, while switches fall silent at any moment, even before they have reported their last change.
 func TestNoOldRuleEvadesANewListOfRolesPastASwitchThatListens(t *testing.T) {
+	t.Parallel()
 	eachSeedWithTenants(t, 0, 24, func(w *world, rng *rand.Rand) {
 		w.whileSwitchesFallSilent(rng, func() {
 			w.Commit(w.Change(&pb.PlanEdit{Policies: []*pb.PlanPolicy{
@@ -119,6 +123,7 @@ func TestNoOldRuleEvadesANewListOfRolesPastASwitchThatListens(t *testing.T) {
 
 // The same, while switches exchange their roles.
 func TestNoFormerWaypointFiltersPastASwitchThatListens(t *testing.T) {
+	t.Parallel()
 	eachSeedWithTenants(t, 0, 24, func(w *world, rng *rand.Rand) {
 		w.whileSwitchesFallSilent(rng, func() {
 			p := w.View.Plan()

@@ -4,12 +4,11 @@ import (
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/lawful"
 	"github.com/cairn-sdn/cairn/internal/state/route"
 )
 
 const (
-	// maxSearches bounds those for one route, each of which avoids what was wrong with those before.
-	maxSearches = 8
 	// searchWork is what a search that no other round or service shares counts for, in steps.
 	searchWork = 64
 	// routesPerCore is the fewest that repay waking another core.
@@ -56,8 +55,10 @@ func (w *work) lookUp(s *service, without []uint32) (route.Route, bool) {
 	if s.route == nil {
 		return route.Route{}, false
 	}
-	if s.partner() != nil {
-		return *s.route, without == nil
+	if s.partner() != nil && without != nil {
+		return w.rivalOfPair(s, without)
+	} else if s.partner() != nil {
+		return *s.route, true
 	}
 	// A deaf switch need not be told of a path that stays as it is.
 	stays := s.crosses(s.route.Links) && carryAll(s.path) && !w.shaky(s.route.Links)
@@ -66,9 +67,9 @@ func (w *work) lookUp(s *service, without []uint32) (route.Route, bool) {
 }
 
 func (w *work) search(router *route.Router, s *service) (route.Route, bool) {
-	r, ok := w.routeWithin(router, s)
-	_, lawful := w.waypointsOn(s, r.Switches)
-	return r, ok && lawful && !w.endsAtLink(s)
+	r, ok := w.terms(s).Search(router)
+	_, named := w.waypointsOn(s, r.Switches)
+	return r, ok && named
 }
 
 func (w *work) findRoute(s *service) {
@@ -83,7 +84,7 @@ func (w *work) findRoute(s *service) {
 }
 
 // steadiest searches without the unsteady links first, which in a storm spares many routes a second search.
-func (w *work) steadiest(search searcher) (route.Route, bool) {
+func (w *work) steadiest(search lawful.Searcher) (route.Route, bool) {
 	if len(w.unsteady) > 0 {
 		if r, ok := search(w.steady); ok && len(r.Unvouched) == 0 {
 			return r, true
@@ -103,16 +104,10 @@ func (w *work) findRoutes(services []*service, routed func(*service) bool) {
 	}
 }
 
-// searcher finds a route with some router.
-type searcher func(*route.Router) (route.Route, bool)
-
-// fault reports whether a route should not leave a switch by a link.
-type fault func(from ident.Switch, link uint32) bool
-
 // refine turns the router's answer into a route that comes to no shut gate, and to none of the barred switches. Where it can,
 // that also avoids deaf switches, which a new path would wait for for ever, and then unsteady links.
-func (w *work) refine(r route.Route, search searcher, barred []uint32, deaf func(ident.Switch) bool) (route.Route, bool) {
-	ok, faulty := true, fault(w.shut)
+func (w *work) refine(r route.Route, search lawful.Searcher, barred []uint32, deaf func(ident.Switch) bool) (route.Route, bool) {
+	ok, faulty := true, lawful.Fault(w.shut)
 	if len(barred) > 0 {
 		r, ok = search(w.router.Avoiding(barred, nil))
 	}
@@ -143,22 +138,9 @@ func (w *work) refine(r route.Route, search searcher, barred []uint32, deaf func
 	return r, true
 }
 
-// without searches again until a route has no fault. Each time it also avoids all the faulty links of each switch that the last left by one.
-func (w *work) without(faulty fault, r route.Route, router *route.Router, search searcher, barred []uint32) (_ route.Route, ok bool) {
-	var avoided []uint32
-	for range maxSearches {
-		known := len(avoided)
-		for i, link := range r.Links {
-			if from := ident.Switch(r.Switches[i]); faulty(from, link) {
-				avoided = append(avoided, slices.DeleteFunc(slices.Clone(w.plan.LinksOf(from)), func(l uint32) bool { return !faulty(from, l) })...)
-			}
-		}
-		if len(avoided) == known {
-			return r, true
-		}
-		if r, ok = search(router.Avoiding(barred, avoided)); !ok {
-			break
-		}
-	}
-	return r, false
+// without searches again until a route has no fault.
+func (w *work) without(faulty lawful.Fault, r route.Route, router *route.Router, search lawful.Searcher, barred []uint32) (route.Route, bool) {
+	return lawful.Network{Plan: w.plan, Router: router, Shut: faulty}.Clear(r, func(router *route.Router) (route.Route, bool) {
+		return search(router.Avoiding(barred, nil))
+	})
 }

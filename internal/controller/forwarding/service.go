@@ -91,7 +91,9 @@ type hop struct {
 	rule *entry
 	// wire is where the rule sends packets, or nil. The hop is at wire.users[slot].
 	wire *wire
-	slot int
+	slot int32
+	// exempt says that the packets take no bypass from here.
+	exempt bool
 }
 
 // service is a number that the plan or some rule has, and its certified rules.
@@ -108,6 +110,8 @@ type service struct {
 	notes     *note
 	rules     []entry
 	ingresses []ingress
+	// exemptAt has the switches with an exemption for it, in order.
+	exemptAt []ident.Switch
 	// touched says that all below is to be worked out again.
 	unsorted, touched bool
 
@@ -127,6 +131,8 @@ type service struct {
 	// flaws counts the wires of a path that works by their flaws.
 	flaws                 [flawKinds]int32
 	inPathless, inSevered bool
+	// restricts says that it had constraints when its path was last followed.
+	restricts bool
 	// counted is its part of the agenda's used and spare.
 	counted [2]int32
 
@@ -273,7 +279,9 @@ func (s *service) crosses(links []uint32) bool {
 }
 
 // carries reports whether packets get from a hop to the next, or will once a bypass is mended.
-func (h hop) carries() bool { return h.wire == nil || h.wire.state != cut }
+func (h hop) carries() bool {
+	return h.wire == nil || h.wire.state != cut && (h.wire.state < bypassed || !h.exempt)
+}
 
 func carryAll(hops []hop) bool {
 	return !slices.ContainsFunc(hops, func(h hop) bool { return !h.carries() })
@@ -291,7 +299,7 @@ func (x *index) walk(path []hop, s *service, wireAt func(end) *wire) []hop {
 		s.rules[i].used = false
 	}
 	for at, more := (place{sw: s.From}), true; more; {
-		h := hop{place: at, rule: s.find(at)}
+		h := hop{place: at, rule: s.find(at), exempt: s.exempt(at.sw)}
 		if more = h.rule != nil; more {
 			if i := len(path); i < len(s.path) && s.path[i].wire != nil && s.path[i].wire.end == (end{at.sw, h.rule.action().Port}) {
 				h.wire = s.path[i].wire
@@ -313,7 +321,7 @@ func (x *index) walk(path []hop, s *service, wireAt func(end) *wire) []hop {
 func (s *service) retrace(path []hop) bool {
 	same := slices.EqualFunc(s.path, path, func(a, b hop) bool { return a.wire == b.wire })
 	for i := 0; same && i < len(path); i++ {
-		s.path[i].place, s.path[i].rule = path[i].place, path[i].rule
+		s.path[i].place, s.path[i].rule, s.path[i].exempt = path[i].place, path[i].rule, path[i].exempt
 	}
 	return same
 }
@@ -332,7 +340,7 @@ func (x *index) onward(s *service, h *hop, wireAt func(end) *wire) (place, bool)
 		return place{}, false
 	}
 	if h.rule.Filter {
-		s.outdated = s.outdated || next.Waypoint() != x.nameFor(s, h.sw)
+		s.outdated = s.outdated || s.role == "" || next.Waypoint() != x.nameFor(s, h.sw)
 		return place{h.sw, next}, true
 	}
 	if h.wire == nil {

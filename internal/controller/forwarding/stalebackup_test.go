@@ -9,6 +9,7 @@ import (
 
 // A cut moves the path after the backup. The plan never changes after that, and the path always meets its firewall.
 func TestARecoveryKeepsAFirewalledPathThatHasMovedSinceTheBackup(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-a:1 a-fw:1 w-b:5 b-fw:5 fw-e:1")
 	w.Commit(w.Change(&pb.PlanEdit{Policies: firewalled}))
 	w.settle()

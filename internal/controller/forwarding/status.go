@@ -41,6 +41,7 @@ const (
 	Unmet
 	Unpaired
 	NoPort
+	Exempt
 )
 
 func (r Reason) String() string {
@@ -49,8 +50,9 @@ func (r Reason) String() string {
 		LinkDown: "a link is not usable", GateShut: "a link's far end takes no labels", Evades: "its path evades its policy",
 		Unknown: "a switch is not back from a recovery", OnBypass: "a link is down, and its bypass is in use",
 		NoBypass: "a link has no bypass", Spur: "a link can have no bypass", EndsAtLink: "its last port has a link to another switch",
+		Exempt:    "a link's bypass would break its constraints",
 		NoPort:    "a switch lacks its port",
-		Displaced: "one of the operators' services has taken its traffic", Strays: "its path breaks its constraints, and is being moved",
+		Displaced: "one of the operators' services has taken its traffic", Strays: "its path breaks its constraints",
 		Unmet: "its first switch drops it until a path meets its constraints", Unpaired: "its first switch drops it until a path within its constraints shares no risk with its partner's",
 	}[r]
 }
@@ -63,7 +65,7 @@ type Status struct {
 	Why    Reason
 	Switch ident.Switch
 	Port   string
-	// Breach says that its packets are delivered round their waypoint.
+	// Breach says that its packets are delivered round their waypoint, or against its constraints.
 	Breach bool
 }
 
@@ -76,7 +78,7 @@ type Summary struct {
 
 // Exposure is what the plan forbids and the switches' reported flows still do. It lasts only where no agent listens.
 type Exposure struct {
-	// Services counts those whose packets are delivered round their waypoint.
+	// Services counts those whose packets are delivered round their waypoint, or against their constraints.
 	Services int
 	// Gates counts those at a port that has no link in the plan, or one to a revoked switch.
 	Gates int
@@ -134,10 +136,12 @@ func (x *index) status(s *service) Status {
 		case w == nil || status.State == Down:
 		case w.state == cut && w.planned && x.view.Costs().At(w.link) != costs.Unusable:
 			blame(Down, GateShut, w.far)
-		case w.state == cut || w.state == mending:
+		case !h.carries() || w.state == mending:
 			blame(Down, LinkDown, w.end)
 		case w.state == bypassed:
 			blame(Carrying, OnBypass, w.end)
+		case w.lacks == None && (status.Why == None || status.Why == Spur) && (h.exempt || x.exposes(s, h)):
+			blame(Carrying, Exempt, w.end)
 		case w.lacks != None && (status.Why == None || status.Why == Spur):
 			blame(Carrying, w.lacks, w.end)
 		}
@@ -149,8 +153,9 @@ func (x *index) status(s *service) Status {
 	case s.evades:
 		blame(Down, Evades, last)
 		status.Breach = x.breaches(s)
-	case s.arrives && status.State != Down && status.Why != OnBypass && s.strays():
-		blame(Carrying, Strays, end{sw: s.From})
+	case s.strays():
+		blame(Down, Strays, end{sw: s.From})
+		status.Breach = x.breaches(s)
 	case s.arrives || status.State == Down:
 	case lacks:
 		blame(Down, NoPort, port)
@@ -196,9 +201,12 @@ func (sum *Summary) count(s *service, delta int) {
 	sum.Carrying = sum.Services - sum.Down
 }
 
-// breaches reports whether a service's packets are delivered round their waypoint, or nil. A link that is
+// breaches reports whether a service's packets are delivered round their waypoint, or against its constraints. A link that is
 // down in the view may still carry them.
 func (x *index) breaches(s *service) bool {
+	if s.strays() && s.arrives {
+		return carryAll(s.path)
+	}
 	if !s.planned || !s.evades || s.role == "" {
 		return false
 	}

@@ -13,6 +13,7 @@ import (
 
 // The service needs no more flows than it had.
 func TestAServiceGetsAWiderPrefixInAFullTable(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-e:1")
 	w.run(3)
 	w.want("w e", trace.Delivered)
@@ -40,6 +41,7 @@ func TestAServiceGetsAWiderPrefixInAFullTable(t *testing.T) {
 
 // A round starts fewer services than this.
 func TestAnOldDoorStaysUntilTheLastOfItsSuccessorsIsSent(t *testing.T) {
+	t.Parallel()
 	const parts = 600
 	w := wired(t, "w-e:1")
 	whole := netip.MustParsePrefix("11.0.0.0/8")

@@ -18,13 +18,7 @@ func (e entrance) overlaps(o entrance) bool {
 }
 
 // endsAtLink reports whether a service's last port leads to another switch, past every policy.
-func (x *index) endsAtLink(s *service) bool {
-	if s.Out.Port == "" {
-		return false
-	}
-	_, planned := x.plan.LinkAt(s.To, s.Out.Port)
-	return planned
-}
+func (x *index) endsAtLink(s *service) bool { return x.terms(s).EndsAtLink() }
 
 // touchRewiredExits touches the services whose last port has gained or lost a link.
 func (x *index) touchRewiredExits(old *plan.Plan) {

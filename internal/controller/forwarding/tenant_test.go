@@ -61,12 +61,14 @@ func exitOf(way trace.Way) plan.Attachment {
 
 // Ports pass from one customer to another, while switches fall silent at any moment.
 func TestNoOldRuleJoinsTenantsPastASwitchThatListens(t *testing.T) {
+	t.Parallel()
 	eachSeedWithTenants(t, 0, 20, func(w *world, rng *rand.Rand) {
 		w.whileSwitchesFallSilent(rng, func() { w.letTo(rng.IntN(len(tenants)), rng) })
 	})
 }
 
 func TestANewAddressOfTheSameTenantLosesNoPacket(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-m:1 m-e:1")
 	web := w.circuit("web", "w", tenants[1], "e", tenants[2])
 	w.put(web)
@@ -85,6 +87,7 @@ func TestANewAddressOfTheSameTenantLosesNoPacket(t *testing.T) {
 
 // A number that is given out again may still have such a rule.
 func TestALastRuleForAnotherTenantIsTakenAway(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-m:1 m-e:1")
 	w.put(w.circuit("web", "w", tenants[2], "e", tenants[0]))
 	w.settle()
@@ -100,6 +103,7 @@ func TestALastRuleForAnotherTenantIsTakenAway(t *testing.T) {
 }
 
 func TestAServiceWhosePortIsMissingCostsNothingUntilThatComes(t *testing.T) {
+	t.Parallel()
 	for sw, port := range map[string]string{"w": "host1", "e": "host0"} {
 		w := wired(t, "w-m:1 m-e:1")
 		w.put(w.circuit("web", "w", tenants[2], "e", tenants[0]))
@@ -126,6 +130,7 @@ func TestAServiceWhosePortIsMissingCostsNothingUntilThatComes(t *testing.T) {
 }
 
 func TestAServiceIsDownWhileItsLastPortIsALink(t *testing.T) {
+	t.Parallel()
 	for _, last := range []string{"m", "w"} {
 		w := wired(t, "w-m:1 m-e:1")
 		w.put(w.circuit("web", "w", tenants[2], last, tenants[0]))

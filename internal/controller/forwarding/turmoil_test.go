@@ -21,6 +21,7 @@ import (
 // Links, ducts, drains, roles and services change, switches stall and lose their tables, and the cluster is recovered, all
 // at once. The status must never claim more than the reported flows do. Afterwards all must be protected, and nothing left over.
 func TestTurmoilLeavesTheStatusTrueAndNothingUndone(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, 8, func(w *world, rng *rand.Rand) {
 		w.failOver().run(rng.IntN(20))
 		backup, wakes := w.View, make([]int, len(w.S))
@@ -227,6 +228,7 @@ func (w *world) checkAllProtected() {
 
 // One switch reports flows that it lacks, under the labels of real rings, and acknowledges times to come.
 func TestFalseBypassesEndWithTheirSwitchsRevocation(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, 4, func(w *world, rng *rand.Rand) {
 		w.failOver().settle()
 		// The router still has a route from a revoked switch to itself, which nobody can lay.

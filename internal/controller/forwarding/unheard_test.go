@@ -10,6 +10,7 @@ import (
 
 // Every switch is back but x, which then stops being a firewall. The backup may be older than the path through x.
 func TestAPathLeavesAFormerFirewallThatIsNotBackFromARecovery(t *testing.T) {
+	t.Parallel()
 	x := func(role string) []*pb.PlanSwitchEdit {
 		return []*pb.PlanSwitchEdit{{Name: "x", Region: "west", Role: role}}
 	}
@@ -44,6 +45,7 @@ func TestAPathLeavesAFormerFirewallThatIsNotBackFromARecovery(t *testing.T) {
 
 // A label of the lost history is left over on e. It is no reason to take the path of a first switch that is not back.
 func TestAnOutlawAfterARecoveryGoesAlone(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-fw:1 fw-e:1")
 	w.Commit(w.Change(&pb.PlanEdit{Policies: firewalled}))
 	w.settle()

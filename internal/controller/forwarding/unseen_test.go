@@ -16,6 +16,7 @@ func (w *world) turnUnseen() {
 
 // No path that the view shows evades the policy: it shows w dropping, or the plan has no service from w.
 func TestANewPolicyStopsAtOnceWhatNoPathShows(t *testing.T) {
+	t.Parallel()
 	north := []*pb.PlanSwitchEdit{{Name: "x", Region: "north", Role: "edge"}}
 	for name, c := range map[string]struct {
 		unseen   bool
@@ -60,6 +61,7 @@ func TestANewPolicyStopsAtOnceWhatNoPathShows(t *testing.T) {
 }
 
 func TestATurnThatWasNeverReportedOutlivesNoFirewall(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-m:1 m-e:1 m-fw:1")
 	w.Commit(w.Change(&pb.PlanEdit{Policies: firewalled, Switches: []*pb.PlanSwitchEdit{{Name: "m", Region: "west", Role: "firewall"}}}))
 	w.run(2)

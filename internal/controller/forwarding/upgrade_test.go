@@ -31,6 +31,7 @@ func (w *world) inherit(path string, form rule.Label) {
 }
 
 func TestAnInheritedPathUnderNoPolicyStays(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-m:1 m-e:1 m-fw:1 fw-e:1")
 	w.inherit("w m e", 1)
 	if flows := w.run(3 * 64); flows != 0 {
@@ -41,6 +42,7 @@ func TestAnInheritedPathUnderNoPolicyStays(t *testing.T) {
 
 // Such a path passes its firewall's filter by. Any one of its switches is enough to stop it.
 func TestAnInheritedPathUnderAPolicyIsStoppedAtOnceAndLaidAgain(t *testing.T) {
+	t.Parallel()
 	for form := range rule.Label(4) {
 		for _, listens := range []string{"w", "m", "fw", "e"} {
 			w := wired(t, "w-m:1 m-fw:1 fw-e:1")
@@ -65,6 +67,7 @@ func TestAnInheritedPathUnderAPolicyIsStoppedAtOnceAndLaidAgain(t *testing.T) {
 }
 
 func TestAFirstSwitchThatIsItsOwnWaypointComesToFilter(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-e:1 w-fw:1")
 	w.cast("w", "firewall")
 	w.Commit(w.Change(&pb.PlanEdit{Policies: firewalled}))
@@ -77,6 +80,7 @@ func TestAFirstSwitchThatIsItsOwnWaypointComesToFilter(t *testing.T) {
 // The fourth release moved the service from x to w under one number, and gave the new path the labels of the
 // old. Now x, which never heard of that, comes under a policy.
 func TestAnInheritedPathIsNotSharedWithAnOldFirstSwitch(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-m:1 m-e:1 m-fw:1 x-m:1")
 	w.inherit("x m e", 2)
 	w.inherit("w m e", 2)
@@ -96,6 +100,7 @@ func TestAnInheritedPathIsNotSharedWithAnOldFirstSwitch(t *testing.T) {
 
 // The view shows w dropping, so the inherited rules look spare.
 func TestAnInheritedPathThatTheViewDoesNotShowIsStoppedByANewPolicy(t *testing.T) {
+	t.Parallel()
 	for form := range rule.Label(4) {
 		w := wired(t, "w-m:1 m-e:1 m-fw:1")
 		w.step()

@@ -171,6 +171,9 @@ func (x *index) keepsStage(s *service, e *entry) bool {
 	stage, via, leg := at.label.Stage(), at.label.Waypoint(), at.label.Leg(legs)
 	if at.label == 0 {
 		stage, via, leg = s.stage(), next.Waypoint(), 0
+		if next.Stage() != rule.Cleared { // A path outlasts the policy that it was laid under.
+			stage = rule.Awaiting
+		}
 	}
 	switch last := leg >= legs-1; {
 	case e.Deliver:

@@ -27,6 +27,7 @@ func (w *world) follow(switches string) {
 }
 
 func TestNoPathGoesOnThroughAFirewallThatOnlyTheLostChangesKnew(t *testing.T) {
+	t.Parallel()
 	for _, back := range []string{"w", "m", "e", "w m fw e"} {
 		t.Run(back, func(t *testing.T) {
 			w := wired(t, "w-m:1 m-x:1 x-e:1 m-fw:5 fw-e:5")
@@ -47,6 +48,7 @@ func TestNoPathGoesOnThroughAFirewallThatOnlyTheLostChangesKnew(t *testing.T) {
 
 // The backup shows m sending to fw. Since then it has turned to x, and neither is back when x loses its role.
 func TestTwoSwitchesThatAreNotBackHideNoFormerFirewall(t *testing.T) {
+	t.Parallel()
 	for _, back := range []string{"w", "e", "w fw e"} {
 		t.Run(back, func(t *testing.T) {
 			w := wired(t, "w-m:1 m-fw:1 fw-e:1 m-x:5 x-e:5")
@@ -68,6 +70,7 @@ func TestTwoSwitchesThatAreNotBackHideNoFormerFirewall(t *testing.T) {
 
 // The path has moved since the backup, and none of the changes touches its firewall.
 func TestAChangeOfThePlanSparesAPathWhoseSwitchesAreNotBack(t *testing.T) {
+	t.Parallel()
 	for _, back := range []string{"w", "e", "w fw e"} {
 		t.Run(back, func(t *testing.T) {
 			w := wired(t, "w-a:1 a-fw:1 w-b:5 b-fw:5 fw-e:1 e-x:1")
@@ -90,6 +93,7 @@ func TestAChangeOfThePlanSparesAPathWhoseSwitchesAreNotBack(t *testing.T) {
 
 // No recovery is needed. The view shows w dropping, and x, which hears nothing, holds the only rule that is wrong by itself.
 func TestASilentFormerFirewallIsLeftByATurnThatWasNeverReported(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-x:1 x-e:1 w-fw:5 fw-e:5")
 	w.cast("x", "firewall")
 	w.Commit(w.Change(&pb.PlanEdit{Policies: firewalled}))
@@ -103,6 +107,7 @@ func TestASilentFormerFirewallIsLeftByATurnThatWasNeverReported(t *testing.T) {
 
 // A revoked switch's rules are not read, and the first switch does not listen.
 func TestARevokedFormerFirewallIsLeftAtOnce(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-x:1 x-e:1 w-fw:5 fw-e:5")
 	w.cast("x", "firewall")
 	w.Commit(w.Change(&pb.PlanEdit{Policies: firewalled}))
@@ -114,6 +119,7 @@ func TestARevokedFormerFirewallIsLeftAtOnce(t *testing.T) {
 
 // The way round the cut passes a second firewall. The path keeps its own, and so needs nothing of its ends.
 func TestARepairKeepsItsFirewall(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-m:1 m-fw:1 fw-e:1 m-x:2 x-fw:2")
 	w.cast("x", "firewall")
 	w.Commit(w.Change(&pb.PlanEdit{Policies: firewalled}))
@@ -127,6 +133,7 @@ func TestARepairKeepsItsFirewall(t *testing.T) {
 // The keys of fw and x ask for one name, and their numbers are 16,383 apart. Nobody hears from x, nor from the
 // first switch, which has turned into the path without saying so.
 func TestAFormerFirewallHidesBehindNoNamesake(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "fw-w:5 fw-e:5")
 	twins, edit := namesakes(), &pb.PlanEdit{Policies: firewalled}
 	enrol := func(name, role string, key keys.Private[keys.Switch]) {

@@ -1,9 +1,13 @@
 package forwarding
 
 import (
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/controller/forwarding/bypass"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/costs"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/internal/state/lawful"
 )
 
 // end is a switch's port.
@@ -40,7 +44,10 @@ type wire struct {
 	withheld bool
 	// lacks is why the link is not protected, if it is not.
 	lacks Reason
-	users []user
+	// restricted says that a user has constraints. Only then round has the links of its bypass, and delivers says that this does.
+	restricted, delivers bool
+	round                []uint32
+	users                []user
 }
 
 // user is a hop of a path.
@@ -74,7 +81,7 @@ func (ws *wires) move(s *service, path []hop) {
 		case i < len(s.path) && s.path[i].wire == h.wire:
 			h.slot = s.path[i].slot
 		default:
-			if h.slot, h.wire.users = len(h.wire.users), append(h.wire.users, user{s, i}); h.slot == 0 {
+			if h.slot, h.wire.users = int32(len(h.wire.users)), append(h.wire.users, user{s, i}); h.slot == 0 {
 				ws.shifted = append(ws.shifted, h.wire)
 			}
 		}
@@ -172,7 +179,12 @@ func (x *index) restate(w *wire) {
 		state = x.bypassOf(w)
 	}
 	was := *w
+	if w.round, w.delivers = nil, false; w.restricted {
+		w.round, w.delivers = x.bypasses.Way(w.sw, w.link), x.bypasses.State(w.sw, w.link) == bypass.Delivers
+	}
 	switch w.state, w.lacks, w.withheld = state, lacks, withheld; {
+	case w.delivers != was.delivers || !slices.Equal(w.round, was.round):
+		x.touchUsers(w)
 	case was.needsNothing() && w.needsNothing():
 		x.reflaw(w, was.flaw())
 	case state != was.state || lacks != was.lacks || withheld != was.withheld:
@@ -189,12 +201,7 @@ func (x *index) withheld(link uint32) bool {
 	if _, down := x.statedAt(link); !down || x.plan.Switch(planned.A).Revoked || x.plan.Switch(planned.B).Revoked {
 		return true
 	}
-	for _, d := range x.plan.Drains() {
-		if d.Holds(x.view.Time()) && d.Covers(planned) {
-			return true
-		}
-	}
-	return false
+	return lawful.IsDrained(x.plan, link, x.view.Time())
 }
 
 func (x *index) admits(at end) bool { return x.switches[at.sw].Admits(at.port) }

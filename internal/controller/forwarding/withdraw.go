@@ -5,18 +5,19 @@ import (
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/lawful"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/state/view"
 )
 
-// forbidden reports whether a path evades its policy, or ends at a bridge with neither its rule nor a fence, whose other
+// forbidden reports whether a path evades its policy, breaks a constraint, or ends at a bridge with neither its rule nor a fence, whose other
 // flows may send the labels anywhere.
 func (x *index) forbidden(s *service) bool {
-	return s.evades || len(s.path) > 1 && s.last().rule == nil && s.path[len(s.path)-2].wire != nil && x.switches[s.last().sw].ReportsOnly()
+	return s.evades || s.strays() || len(s.path) > 1 && s.last().rule == nil && s.path[len(s.path)-2].wire != nil && x.switches[s.last().sw].ReportsOnly()
 }
 
-// suspect reports whether a rule off a service's path could carry a packet round a waypoint.
+// suspect reports whether a rule off a service's path could carry a packet round a waypoint, or over what it must avoid.
 func (x *index) suspect(s *service) bool {
 	for e := range s.spare() {
 		if !x.lawful(s, e) {
@@ -26,9 +27,9 @@ func (x *index) suspect(s *service) bool {
 	return s.oldIngresses()
 }
 
-// lawful reports whether a label's rule fits its stage, and its label the policy that now holds.
+// lawful reports whether a label's rule fits its stage and its constraints, and its label the policy that now holds.
 func (x *index) lawful(s *service, e *entry) bool {
-	return x.vouches(s, e.label) && (e.Next == 0 && !e.Deliver || x.keepsStage(s, e))
+	return x.vouches(s, e.label) && (e.Next == 0 && !e.Deliver || x.keepsStage(s, e)) && x.mayLeave(s, e)
 }
 
 // enforce takes away all that the plan forbids, at every hop, so any one switch that listens is enough. It waits for no
@@ -62,16 +63,24 @@ func (w *work) enforce() {
 
 // heirOf returns the service that has taken over a removed one's prefix, if the old path may stay until the new is ready.
 // It may if the view shows it whole, under the same policy as the new, with no rule that could evade that.
-// A service with constraints inherits nothing: the old path may break them, and no bound would hold for its searches here.
+// It must also keep to the heir's constraints.
 func (w *work) heirOf(s *service) *service {
 	heir := w.byEntrance[s.entrance()]
-	if s.planned || heir == nil || heir.limits != nil || !s.works(0, len(s.path)) || heir.role != s.role || !s.sameTenant(heir) || w.suspect(s) || w.suspect(heir) {
+	if s.planned || heir == nil || !s.works(0, len(s.path)) || heir.role != s.role || !s.sameTenant(heir) || w.suspect(s) || w.suspect(heir) {
 		return nil
 	}
-	if slices.ContainsFunc([]ident.Switch{heir.From, heir.To}, w.deaf) || w.seenUnroutable(heir) {
+	if slices.ContainsFunc([]ident.Switch{heir.From, heir.To}, w.deaf) || !w.suits(s, heir) || w.seenUnroutable(heir) {
 		return nil
 	}
 	return heir
+}
+
+func (w *work) suits(s, heir *service) bool {
+	if heir.limits == nil {
+		return true
+	}
+	path, other := w.taken(s), heir.partner()
+	return !s.onBypass() && w.terms(heir).Oversteps(path) == lawful.None && (other == nil || !w.fit(other) || !w.share(heir, path))
 }
 
 // seenUnroutable searches for only a few of the applications' heirs in a round, in turn, since thousands may be waiting.

@@ -77,6 +77,7 @@ func (w *world) watch(rounds int) {
 }
 
 func TestAnyOneSwitchOfAPathEnforcesANewPolicy(t *testing.T) {
+	t.Parallel()
 	for _, deaf := range []string{"w", "w m", "w e", "m e"} {
 		w := wired(t, "w-m:1 m-e:1 m-fw:1")
 		w.run(3)
@@ -96,6 +97,7 @@ func TestAnyOneSwitchOfAPathEnforcesANewPolicy(t *testing.T) {
 }
 
 func TestAFullTableKeepsNoDropOut(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-e:1 w-fw:1 fw-e:1")
 	w.run(3)
 	w.devices[w.id("w")].full, w.devices[w.id("e")].deaf = true, true
@@ -106,6 +108,7 @@ func TestAFullTableKeepsNoDropOut(t *testing.T) {
 }
 
 func TestAnOldDoorDropsUntilTheNewOneIsIn(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-e:1 w-fw:1 fw-e:1")
 	direct := func(port string) *pb.RuleChange {
 		return &pb.RuleChange{Set: []*pb.Flow{{Priority: 1, Match: &pb.Match{}, Actions: []*pb.Action{{Kind: &pb.Action_Output{Output: port}}}}}}
@@ -120,6 +123,7 @@ func TestAnOldDoorDropsUntilTheNewOneIsIn(t *testing.T) {
 }
 
 func TestAPatchThatIsNeverInstalledGivesWayToTheRoute(t *testing.T) {
+	t.Parallel()
 	trap := &pb.Flow{Priority: 65535, Cookie: rule.TrapCookie, Match: &pb.Match{Other: "eth_type=0x88b5"}}
 	for rounds, flows := range map[int][]*pb.Flow{2: {trap}, 64 + 7: nil} {
 		w := wired(t, "w-m:10 m-e:10 m-r:6 r-e:6 w-e:21")
@@ -134,6 +138,7 @@ func TestAPatchThatIsNeverInstalledGivesWayToTheRoute(t *testing.T) {
 }
 
 func TestAPathKeepsOffAShutGate(t *testing.T) {
+	t.Parallel()
 	part := func(priority uint32, port string, actions ...*pb.Action) []*pb.Flow {
 		match := &pb.Match{Label: rule.AnyLabel, InPort: port, Other: "any service's label"}
 		return []*pb.Flow{{Priority: priority, Cookie: rule.FenceCookie, Match: match, Actions: actions}}
@@ -155,6 +160,7 @@ func TestAPathKeepsOffAShutGate(t *testing.T) {
 }
 
 func TestARuleWithAnUnknownActionIsRemovedWithItsService(t *testing.T) {
+	t.Parallel()
 	w := wired(t, "w-m:1 m-e:1")
 	w.run(3)
 	for _, f := range w.devices[w.id("m")].flows {

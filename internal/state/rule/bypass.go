@@ -75,6 +75,13 @@ func (p Protection) Flow() *pb.Flow {
 	}
 }
 
+// Place returns the flow without its actions, as a removal names it.
+func (p Protection) Place() *pb.Flow {
+	f := p.Flow()
+	f.Actions = nil
+	return f
+}
+
 // ParseProtection returns the protection that a flow entry is, if it is exactly one. If only its
 // actions are wrong, the result still has the Port.
 func ParseProtection(f *pb.Flow) (Protection, bool) {

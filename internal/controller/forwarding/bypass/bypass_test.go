@@ -163,14 +163,14 @@ func TestControllersThatSkipRoundsReachEveryLinkInAStorm(t *testing.T) {
 	w.wantRules(32, 32)
 }
 
-func TestABypassLeavesADrainedOrUnsteadyLinkIfItCan(t *testing.T) {
-	for _, spoil := range []func(*world, port){(*world).drain, (*world).flap} {
-		for links, want := range map[string]string{"a-b a-c c-b a-d d-e e-b": "d e b", "a-b a-c c-b": "c b"} {
+func TestABypassLeavesADrainedLinkAndAnUnsteadyOneIfItCan(t *testing.T) {
+	for only, spoil := range map[string]func(*world, port){"": (*world).drain, "c b": (*world).flap} {
+		for links, want := range map[string]string{"a-b a-c c-b a-d d-e e-b": "d e b", "a-b a-c c-b": only} {
 			w := protecting(t, links)
 			spoil(w, w.at("c b"))
 			w.settle()
 			w.want(want)
-			w.wantRules(1, len(want)/2)
+			w.wantRules(min(1, len(want)), len(want)/2)
 		}
 	}
 }

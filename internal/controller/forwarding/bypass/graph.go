@@ -5,6 +5,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/costs"
+	"github.com/cairn-sdn/cairn/internal/state/lawful"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 )
 
@@ -20,6 +21,8 @@ type grade struct {
 	passes, usable, unsteady bool
 	// open says that a new one may take it.
 	open bool
+	// drained says that none is to stay on it, though there be no other.
+	drained bool
 }
 
 type link struct {
@@ -87,6 +90,7 @@ func (r *round) regrade(link uint32) {
 			is.usable, is.unsteady = r.view.Costs().At(link) != costs.Unusable, r.links[link].unsteady
 			is.open = is.usable && !r.env.Deaf(from)
 		}
+		is.drained = !is.usable && lawful.IsDrained(r.plan, link, r.view.Time())
 		if is != r.grades[a] {
 			r.grades[a] = is
 			r.wake(from)

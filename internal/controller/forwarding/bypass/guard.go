@@ -22,8 +22,8 @@ type guard struct {
 
 type verdict struct {
 	state State
-	// risky says that it shares a risk with its arc.
-	risky bool
+	// risky says that it shares a risk with its arc, and drained that it crosses a drained link.
+	risky, drained bool
 }
 
 // unfit is the flaws of a bypass that any other should replace.
@@ -59,7 +59,7 @@ func (p *Planner) release(g *guard) {
 }
 
 // walk follows a protection as its packets would, but goes on over links that are down.
-func (p *Planner) walk(g *guard, protection *protection) {
+func (p *Planner) walk(g *guard, protection *protection, bans *restriction) {
 	r := p.ringOf(protection.Ring)
 	g.ring, r.users = protection.Ring, append(r.users, g.arc)
 	at, port, passes, flaws := p.near(g.arc), protection.Via, true, 0
@@ -69,6 +69,9 @@ func (p *Planner) walk(g *guard, protection *protection) {
 			return
 		}
 		hop := p.arcFrom(at, link)
+		if g.drained = g.drained || p.grades[hop].drained; bans != nil {
+			bans.links = append(bans.links, link)
+		}
 		at, passes, flaws = p.far(hop), passes && p.grades[hop].passes, flaws+p.flawsOf(hop, g.arc)
 		if g.risky = g.risky || p.shareRisk(hop, g.arc); !p.grades[hop].usable {
 			flaws = unfit
@@ -98,9 +101,16 @@ func (r *round) judge(g *guard) {
 		delete(r.mends, g.arc)
 	}
 	*g = guard{arc: g.arc, judgments: g.judgments + 1, carries: g.carries, rules: g.rules, flaws: unfit}
+	bans := r.bans[g.arc]
+	if bans != nil {
+		bans.links = nil
+	}
 	if protection := r.protectionOf(g.arc); protection != nil {
 		if protection.malformed == nil {
-			r.walk(g, protection)
+			r.walk(g, protection, bans)
+		}
+		if bans != nil {
+			g.flaws += bans.flaws(bans.links)
 		}
 		if r.unneeded(g) {
 			g.flaws = unfit
@@ -120,7 +130,10 @@ func (r *round) judge(g *guard) {
 			r.urgent.add(id)
 		}
 	}
-	if g.verdict != before {
+	if r.draining.remove(id); g.drained && g.carries {
+		r.draining.add(id)
+	}
+	if g.verdict != before || bans != nil {
 		r.changed = append(r.changed, g.arc)
 	}
 }

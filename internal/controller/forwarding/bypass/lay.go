@@ -41,6 +41,17 @@ func (r *round) protect() {
 	}
 }
 
+// undrain takes away the protections that lead over a drained link, but for those that it has just replaced. One that is in
+// use stays while another way is being laid.
+func (r *round) undrain() {
+	for a := range r.draining.between(0, uint32(len(r.guards))) {
+		g := &r.guards[a]
+		if !r.replaced[g.arc] && (!r.failed(g) || r.search(g.arc, anyOpen).arcs == nil) {
+			r.remove(r.near(g.arc), r.protectionOf(g.arc).Flow())
+		}
+	}
+}
+
 // overdue reports whether a bypass that needs replacing has been as it is for longer than that should take.
 func (r *round) overdue(g *guard) bool {
 	has := r.protectionOf(g.arc)
@@ -162,6 +173,7 @@ func (r *round) build(g *guard, arcs []arc, label rule.Ring, missing []arc) (cha
 	}
 	has, wants := r.protectionOf(g.arc), rule.Protection{Port: r.port(g.arc), Via: r.port(arcs[0]), Ring: label, Hops: uint8(len(arcs))}
 	if has == nil || has.Protection != wants && len(missing) == 0 {
+		r.replaced[g.arc] = true
 		r.out.Set(urgent, head, wants.Flow(), has.flow())
 		changes++
 	}

@@ -66,16 +66,20 @@ type Planner struct {
 	present, used int
 	// mends has the way that is being laid for each arc that is Mendable.
 	mends map[arc][]arc
+	// bans has the arcs that carry a service with constraints.
+	bans map[arc]*restriction
 
 	// The links to grade again, and the arcs whose bypass is to be judged again.
 	touched, dirty bitset
 	// Each of these holds at least all that has work: the arcs whose traffic is lost, the others that lack a sound
 	// bypass, the rings with an unused rule, and the switches with an unneeded protection.
 	urgent, wanting, spareRings, spareHolders bitset
-	changed                                   []arc
+	// draining has the arcs that carry services, and whose bypass crosses a drained link.
+	draining bitset
+	changed  []arc
 }
 
-// Advance starts a round. If the links' ids may have changed it says so, and forgets which links carry services.
+// Advance starts a round. If the links' ids may have changed it says so, and forgets which links carry services, and their bans.
 func (p *Planner) Advance(v *view.View) (rewired bool) {
 	before := p.view
 	p.view, p.plan = v, v.Plan()
@@ -105,7 +109,7 @@ func (p *Planner) rewire() {
 	}
 	*p = Planner{view: p.view, plan: p.plan, holders: p.holders, rings: p.rings, transits: p.transits, vacant: p.vacant, present: p.present, spareRings: p.spareRings}
 	p.graph, p.guards = newGraph(p.plan), make([]guard, 2*p.plan.NumLinks())
-	p.mends = map[arc][]arc{}
+	p.mends, p.bans = map[arc][]arc{}, map[arc]*restriction{}
 	for a := range p.guards {
 		p.guards[a].arc = arc(a)
 	}
@@ -140,7 +144,7 @@ func (p *Planner) Touch(sw ident.Switch) {
 
 // Derive gives out the round's changes. The tick counts rounds of 40 ms in block time.
 func (p *Planner) Derive(tick uint64, env Env, out Out) {
-	r := &round{Planner: p, env: env, out: out, schedule: scheduleAt(p.view, tick, env.Storm()), laid: map[slot]string{}}
+	r := &round{Planner: p, env: env, out: out, schedule: scheduleAt(p.view, tick, env.Storm()), laid: map[slot]string{}, replaced: map[arc]bool{}}
 	for link := range p.touched.drain() {
 		r.regrade(link)
 	}
@@ -150,6 +154,7 @@ func (p *Planner) Derive(tick uint64, env Env, out Out) {
 	}
 	r.mend()
 	r.protect()
+	r.undrain()
 	if r.sweeping {
 		r.sweepRings()
 		r.sweepProtections()
@@ -159,10 +164,10 @@ func (p *Planner) Derive(tick uint64, env Env, out Out) {
 // State returns that of the bypass for the packets that a switch sends to a link.
 func (p *Planner) State(from ident.Switch, link uint32) State { return p.verdictOf(from, link).state }
 
-// Protected reports whether that bypass delivers, and shares no risk with its link.
+// Protected reports whether that bypass delivers, shares no risk with its link, and crosses no drained one.
 func (p *Planner) Protected(from ident.Switch, link uint32) bool {
 	v := p.verdictOf(from, link)
-	return v.state == Delivers && !v.risky
+	return v.state == Delivers && !v.risky && !v.drained
 }
 
 // Spur reports whether the wiring leaves no room for a bypass of a link.
@@ -178,7 +183,7 @@ func (p *Planner) verdictOf(from ident.Switch, link uint32) verdict {
 	return p.guards[p.arcFrom(from, link)].verdict
 }
 
-// Changed yields the switches and links for which this round may have changed State or Protected.
+// Changed yields the switches and links for which this round may have changed State, Protected or Way.
 func (p *Planner) Changed() iter.Seq2[ident.Switch, uint32] {
 	return func(yield func(ident.Switch, uint32) bool) {
 		for _, a := range p.changed {
@@ -197,6 +202,8 @@ type round struct {
 	out Out
 	// laid has the port of each transit rule that the round has set.
 	laid map[slot]string
+	// replaced has the arcs whose protection it has set.
+	replaced map[arc]bool
 }
 
 type slot struct {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/lawful"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
@@ -67,23 +68,32 @@ const (
 	wired
 )
 
-// search finds the cheapest bypass for an arc. For a long-haul link that would take a look at the whole region round each
+// limits is all that narrows a search.
+type limits struct {
+	within  scope
+	shunned []ident.Switch
+	leeway  *lawful.Leeway
+}
+
+// cheapest finds that bypass for an arc. For a long-haul link that would take a look at the whole region round each
 // end, so it gets the one with the fewest hops.
-func (p *Planner) search(protected arc, within scope, shunned ...ident.Switch) way {
-	p.read = p.read[:0]
-	found := p.lightest(protected, within, shunned, 0, looksByCost)
+func (p *Planner) cheapest(protected arc, l limits) way {
+	found := p.lightest(protected, l, 0, looksByCost)
 	if p.sides[0].looks+p.sides[1].looks >= looksByCost {
-		if other := p.lightest(protected, within, shunned, netfile.MaxCost<<floorShift, looksByHops); other.arcs != nil {
+		if other := p.lightest(protected, l, netfile.MaxCost<<floorShift, looksByHops); other.arcs != nil {
 			found = other
 		}
 	}
-	found.read = p.read
+	if l.leeway != nil && !l.leeway.Allows(linksOf(found.arcs)) {
+		return way{}
+	}
 	return found
 }
 
 // lightest is Dijkstra's method from both ends. Each does as much work as the other, so a spur or a broken ring costs
 // no more than its own size. It adds to p.read.
-func (p *Planner) lightest(protected arc, within scope, shunned []ident.Switch, perHop uint64, maxLooks int) way {
+func (p *Planner) lightest(protected arc, l limits, perHop uint64, maxLooks int) way {
+	within := l.within
 	sides, best, meeting := &p.sides, uint64(math.MaxUint64), protected
 	sides[0].start(p.near(protected))
 	sides[1].start(p.far(protected))
@@ -100,7 +110,7 @@ func (p *Planner) lightest(protected arc, within scope, shunned []ident.Switch, 
 				continue
 			}
 			flaws, to := p.flawsOf(out^back, protected), p.far(out)
-			if flaws >= riskFlaws && within != anyOpen || from.hops == rule.MaxHops || slices.Contains(shunned, to) {
+			if flaws >= riskFlaws && within != anyOpen || from.hops == rule.MaxHops || slices.Contains(l.shunned, to) || !l.leeway.MayUse(link) {
 				continue
 			}
 			if within == wired {

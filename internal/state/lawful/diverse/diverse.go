@@ -3,6 +3,8 @@
 // With ducts that is NP-hard, and the cheapest route for one may leave the other none although a pair exists. So [Pair.Find]
 // searches by conflicts. It finds each route alone, picks a risk that they share, and tries both ways to settle that: the second
 // route does without it, or the first does. No pair escapes, since in any pair one of the two does without that risk.
+//
+// Where few links lie in many ducts, that takes too long. It then goes through the routes of one side in turn.
 package diverse
 
 import (
@@ -13,8 +15,11 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/route"
 )
 
-// MaxSearches bounds those for one pair, so that no wiring can hold up a round.
+// MaxSearches bounds those of one method for one pair, so that no wiring can hold up a round.
 const MaxSearches = 256
+
+// budgets has those of a short search by conflicts, which decides nearly every pair, of going through routes, and of a long search by conflicts.
+var budgets = [...]int{MaxSearches / 8, MaxSearches, MaxSearches}
 
 // Ban is what a route must do without.
 type Ban struct{ Switches, Links []uint32 }
@@ -105,13 +110,20 @@ func (p *Pair) Find() (routes [2]route.Route, ok bool, searches int) {
 		return [2]route.Route{routes[0], second}, true, 3
 	}
 	s := search{Pair: p, searches: 3, failures: map[conflict]int{}}
-	routes, ok = s.settle([2]Ban{}, routes)
+	alone := routes
+	settle := func() ([2]route.Route, bool) { return s.settle([2]Ban{}, alone) }
+	for i, method := range [...]func() ([2]route.Route, bool){settle, s.peel, settle} {
+		s.most = s.searches + budgets[i]
+		if routes, ok = method(); ok || i == 0 && s.searches < s.most {
+			break
+		}
+	}
 	return routes, ok, s.searches
 }
 
 type search struct {
 	*Pair
-	searches int
+	searches, most int
 	// failures counts how often a side could not do without a risk. The worst is settled first, or else one that
 	// neither side can avoid would be met again under every way to settle the others.
 	failures map[conflict]int
@@ -124,7 +136,7 @@ func (s *search) settle(bans [2]Ban, routes [2]route.Route) ([2]route.Route, boo
 	}
 	c := slices.MaxFunc(all, func(a, b conflict) int { return s.failures[a] - s.failures[b] })
 	for _, side := range [...]int{1, 0} {
-		next, tried, ok := bans, routes, s.searches < MaxSearches
+		next, tried, ok := bans, routes, s.searches < s.most
 		switch {
 		case c.duct != "":
 			next[side] = bans[side].and(Ban{Links: s.Plan.LinksIn(c.duct)})
@@ -142,6 +154,32 @@ func (s *search) settle(bans [2]Ban, routes [2]route.Route) ([2]route.Route, boo
 		} else if found, ok := s.settle(next, tried); ok {
 			return found, true
 		}
+	}
+	return routes, false
+}
+
+// peel tries one route after another for the first side. Each time it bans a link of the last: one that no pair can have, if there is any.
+func (s *search) peel() (routes [2]route.Route, ok bool) {
+	find := func(side int, ban Ban) (route.Route, bool) {
+		s.searches++
+		return s.Sides[side].Find(ban)
+	}
+	harmless := map[uint32]bool{}
+	fatal := func(link uint32) bool {
+		if !harmless[link] && s.searches < s.most {
+			risk := s.Plan.Risk(link)
+			_, harmless[link] = find(1, s.Beside(route.Route{Switches: []uint32{uint32(risk.A), uint32(risk.B)}, Links: []uint32{link}}))
+		}
+		return !harmless[link]
+	}
+	for ban := (Ban{}); s.searches < s.most; {
+		if routes[0], ok = find(0, ban); !ok || len(routes[0].Links) == 0 {
+			break
+		}
+		if routes[1], ok = find(1, s.Beside(routes[0])); ok && !s.Share(routes) {
+			return routes, true
+		}
+		ban.Links = append(ban.Links, routes[0].Links[max(0, slices.IndexFunc(routes[0].Links, fatal))])
 	}
 	return routes, false
 }

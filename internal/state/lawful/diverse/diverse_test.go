@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -30,6 +31,10 @@ func randomPlan(t *testing.T, random *rand.Rand, switches, links, span int) (*pl
 		}
 		net.Links = append(net.Links, l)
 	}
+	return planOf(t, net)
+}
+
+func planOf(t *testing.T, net *netfile.Network) (*plan.Plan, *route.Router) {
 	p := viewtest.New(t, net).Plan
 	table := costs.New(p.NumLinks()).Edit()
 	for link := range uint32(p.NumLinks()) {
@@ -123,5 +128,19 @@ func TestTheBoundOnSearchesIsSeldomReached(t *testing.T) {
 	}
 	if t.Logf("of 1,000 pairs %d were found, in at most %d searches, and %d were given up", found, most, gaveUp); gaveUp > 0 {
 		t.Fail()
+	}
+}
+
+// Only the two dearest links have no duct in common.
+func TestAPairIsFoundAmongFewLinksInManyDucts(t *testing.T) {
+	net := viewtest.Ring(2, 0)
+	for i, ducts := range strings.Fields("abdfgijlms abcfhimpqst cdeghjknqt aiklmqt beghjklnopqr elnost fhilmpqr fgjmoq hikmnpr abeiqrt ajrt cdeklo") {
+		port := fmt.Sprint(i)
+		net.Links = append(net.Links, netfile.Link{A: "s0", APort: port, B: "s1", BPort: port, Cost: uint32(i + 1), Ducts: netfile.Ducts(strings.Join(strings.Split(ducts, ""), ";"))})
+	}
+	p, router := planOf(t, net)
+	side := diverse.Side{Ends: [2]uint32{0, 1}, Find: func(b diverse.Ban) (route.Route, bool) { return router.Avoiding(b.Switches, b.Links).Route(0, 1) }}
+	if routes, ok, searches := (&diverse.Pair{Plan: p, Sides: [2]diverse.Side{side, side}}).Find(); !ok || !apart(p, routes[0], routes[1]) {
+		t.Errorf("%d searches find %v", searches, routes)
 	}
 }

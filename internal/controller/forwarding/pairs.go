@@ -1,0 +1,148 @@
+package forwarding
+
+import (
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/lawful"
+	"github.com/cairn-sdn/cairn/internal/state/lawful/diverse"
+	"github.com/cairn-sdn/cairn/internal/state/route"
+)
+
+// Neither of a diverse pair is turned onto a route that shares a risk with the other's working path. If the two paths
+// share one all the same, as when the pair is newer than they are, one is stopped: the one that does not work, or else the second by name.
+
+func (s *service) partner() *service {
+	if s.limits == nil {
+		return nil
+	}
+	return s.limits.partner
+}
+
+func (s *service) isSecond() bool { return s.partner().Name < s.Name }
+
+// touchPartner follows a change in a service, on whose path its partner's route depends.
+func (x *index) touchPartner(s *service) {
+	if other := s.partner(); other != nil {
+		s.route, s.routed, other.route, other.routed = nil, 0, nil, 0
+		s.limits.pairing, other.limits.pairing = pairing{}, pairing{}
+		x.touch(other)
+	}
+}
+
+// share reports whether a route of a service has a risk in common with its partner's path.
+func (x *index) share(s *service, r route.Route) bool {
+	return lawful.Share(x.plan, &s.Service, &s.partner().Service, r, x.taken(s.partner()))
+}
+
+// beside returns what a service's path leaves its partner to do without.
+func (x *index) beside(s *service) diverse.Ban { return x.besideRoute(s, x.taken(s)) }
+
+func (x *index) besideRoute(s *service, r route.Route) diverse.Ban {
+	return lawful.PairOf(x.plan, &s.Service, &s.partner().Service, nil).Beside(r)
+}
+
+// fit reports whether a path works, within its service's own constraints.
+func (x *index) fit(s *service) bool { return s.works(0, len(s.path)) && !x.oversteps(s) }
+
+// givesWay reports whether a path is to be stopped for its partner's sake.
+func (x *index) givesWay(s *service) bool {
+	other := s.partner()
+	return other != nil && (len(s.path) > 1 || s.arrives) && x.fit(other) && (s.isSecond() || !x.fit(s)) && x.share(s, x.taken(s))
+}
+
+// routeUnder returns a service's route under a ban, whatever its partner does.
+func (w *work) routeUnder(s *service, ban diverse.Ban) (route.Route, bool) {
+	search := func(router *route.Router) (route.Route, bool) {
+		return w.search(router.Avoiding(ban.Switches, ban.Links), s)
+	}
+	r, ok := search(w.router)
+	if !ok || slices.Contains(ban.Switches, uint32(s.From)) {
+		return route.Route{}, false
+	}
+	return w.refine(r, search, nil, func(sw ident.Switch) bool { return w.shuns(s, sw) })
+}
+
+// pairedRoute returns the route for one of a pair. Both ask it, each for itself, and the answers agree: a path that is
+// fit stays while the other needs a way, and moves only if the other can have none beside it. The other waits for that.
+func (w *work) pairedRoute(s *service) (route.Route, bool) {
+	other, side, both := s.partner(), 0, [2]*service{s, s.partner()}
+	if s.isSecond() {
+		side, both = 1, [2]*service{other, s}
+	}
+	s.limits.pairing = pairing{searched: w.era}
+	alone, ok := w.routeUnder(s, diverse.Ban{})
+	if !ok { // That counts for nothing, as a controller that knows of an island makes no search.
+		return alone, false
+	}
+	find := func(either int, ban diverse.Ban) (route.Route, bool) {
+		if either == side && len(ban.Switches)+len(ban.Links) == 0 {
+			return alone, true
+		}
+		r, ok := w.routeUnder(both[either], ban)
+		s.limits.searches += searchesFor(ok)
+		return r, ok
+	}
+	holds, yields := w.fit(s), w.fit(other)
+	switch {
+	case yields && (!holds || s.onBypass()):
+		if r, ok := find(side, w.beside(other)); ok {
+			return r, true
+		}
+	case holds && !s.onBypass() && (!yields || other.onBypass()):
+		if _, ok := find(1-side, w.beside(s)); ok {
+			return w.taken(s), true
+		}
+	}
+	routes, ok, _ := lawful.PairOf(w.plan, &both[0].Service, &both[1].Service, find).Find()
+	switch {
+	case ok && (!yields || !w.share(s, routes[side])):
+		return routes[side], true
+	case yields:
+		s.limits.blocked = ok
+		return w.taken(s), holds && !s.onBypass()
+	case !holds && side == 1: // There is no pair, and neither carries.
+		_, s.limits.defers = find(0, diverse.Ban{})
+	}
+	return alone, true
+}
+
+// pairing is what else was found with the route of one of a pair, in the era searched.
+type pairing struct {
+	searched uint64
+	searches int
+	// blocked says that it will have a route once its partner has moved.
+	blocked bool
+	// defers says that only one of the two can have its route, and the partner comes first.
+	defers bool
+}
+
+// defers reports whether a path that is ready is to leave its partner some more time. The view does not show all that
+// can keep that from being laid, so it is not waited for any longer.
+func (w *work) defers(s *service) bool {
+	return s.partner() != nil && s.limits.searched == w.era && s.limits.defers && w.now-w.past(max(s.laid, s.spareLaid)) <= patience
+}
+
+// rivalOfPair returns a route without some switches, that leaves the partner its path, or if it can, its route.
+func (w *work) rivalOfPair(s *service, without []uint32) (route.Route, bool) {
+	other := s.partner()
+	under := func(ban diverse.Ban) (route.Route, bool) {
+		return w.routeUnder(s, diverse.Ban{Switches: slices.Concat(ban.Switches, without), Links: ban.Links})
+	}
+	if w.fit(other) {
+		return under(w.beside(other))
+	}
+	if theirs, ok := w.routeFor(other, nil); ok {
+		if r, ok := under(w.besideRoute(other, theirs)); ok {
+			return r, true
+		}
+	}
+	return under(diverse.Ban{})
+}
+
+// makeRoom moves the partner of a service that waits for it to.
+func (w *work) makeRoom(s *service) {
+	if other := s.partner(); other != nil && s.limits.searched == w.era && s.limits.blocked {
+		w.move(other)
+	}
+}

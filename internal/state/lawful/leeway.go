@@ -1,0 +1,78 @@
+package lawful
+
+import (
+	"math"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/state/lawful/diverse"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/route"
+)
+
+// Leeway is what some services allow the bypass of a link that they cross. A nil Leeway allows any.
+//
+// A bypass is laid ahead of a failure, and must hold with no controller there. So its links count at their floors.
+type Leeway struct {
+	plan            *plan.Plan
+	switches, links map[uint32]bool
+	maxCost         uint64
+}
+
+// NewLeeway returns that of no service yet.
+func NewLeeway(p *plan.Plan) *Leeway {
+	return &Leeway{p, map[uint32]bool{}, map[uint32]bool{}, math.MaxUint64}
+}
+
+// Margin is how far a service's packets may stray from its path.
+type Margin struct {
+	diverse.Ban
+	// Cost is how much dearer their way may be.
+	Cost uint64
+}
+
+// Margin returns that of a path which keeps to the terms. The ban is what a partner's path adds to them.
+func (t Terms) Margin(path route.Route, ban diverse.Ban) Margin {
+	m := Margin{ban, math.MaxUint64 / 2}
+	if t.Limits == nil {
+		return m
+	}
+	m.Switches, m.Links = slices.Concat(ban.Switches, t.Limits.Switches), slices.Concat(ban.Links, t.Limits.AllLinks(t.Plan))
+	if t.Limits.MaxCost > 0 {
+		m.Cost = min(m.Cost, t.Limits.MaxCost-path.Cost)
+	}
+	return m
+}
+
+// Narrow adds a service, for which the link costs so much.
+func (l *Leeway) Narrow(m Margin, linkCost uint64) {
+	for _, sw := range m.Switches {
+		l.switches[sw] = true
+	}
+	for _, link := range m.Links {
+		l.links[link] = true
+	}
+	l.maxCost = min(l.maxCost, m.Cost+linkCost)
+}
+
+// MayUse reports whether a bypass may have a link.
+func (l *Leeway) MayUse(link uint32) bool {
+	if l == nil {
+		return true
+	}
+	ends := l.plan.Link(link)
+	return !l.links[link] && !l.switches[uint32(ends.A)] && !l.switches[uint32(ends.B)]
+}
+
+// Allows reports whether a bypass may have all of some links.
+func (l *Leeway) Allows(links []uint32) bool {
+	if l == nil {
+		return true
+	}
+	var cost uint64
+	for _, link := range links {
+		if cost += uint64(l.plan.Link(link).Floor); cost > l.maxCost || !l.MayUse(link) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,11 @@
+# drain-with-first-agent-down
+
+**Found by** the model testers who drew up the list of bugs.
+
+**How it showed.** With the first switch's agent dead, packets went on crossing a drained switch, and the status said that the service was down.
+
+**Cause.** A dead agent's links are down in the view, so the service had no route. Its drop went to the dead agent.
+
+**Fix.** A repair that finds no route keeps the ends of the path as far as they have such links, and searches between them. See [lawful-paths](../lawful-paths.md). With no way round, the rule that leads onto the drained link is removed.
+
+**Test.** `TestAPathLeavesASwitchThoughItsEndsHaveNoAgent` in internal/controller/forwarding, and the case of this name.
