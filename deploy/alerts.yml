@@ -1,39 +1,36 @@
 # Prometheus alert rules for controllers that are scraped under the job name "cairn".
 # A controller may lie in its own metrics, so the alerts about the whole cluster take the median, or
 # count the controllers. It may also invent series, even of "up", so every rule first cuts them down to one value for each instance.
-# A counter with labels appears at its first count, which increase() does not see; "unless ... offset" does.
+# What is scraped has a job, so recorded series are read with {job=""}.
+# A counter with labels appears at its first count, which increase() does not see; "unless ... offset" does. If the scrape
+# at that offset had failed, a count that had been seen before it is no news.
 groups:
   - name: cairn
     rules:
+      # A liar can make its own "up" vanish for minutes.
+      - record: cairn:controllers
+        expr: count(group by (instance) (last_over_time(up{job="cairn"}[15m])))
       - record: cairn:few_fresh
         expr: (count(group by (instance) (cairn_fresh{job="cairn"} == 1)) or vector(0)) < count(group by (instance) (up{job="cairn"})) / 2
       # So many say that they are stale that the rest are no quorum.
       - record: cairn:many_stale
-        expr: count(group by (instance) (cairn_fresh{job="cairn"} == 0)) > count(group by (instance) (up{job="cairn"})) / 3
+        expr: count(group by (instance) (cairn_fresh{job="cairn"} == 0)) > cairn:controllers{job=""} / 3
       - alert: CairnNoQuorum
-        expr: cairn:few_fresh and cairn:many_stale
+        expr: cairn:few_fresh{job=""} and cairn:many_stale{job=""}
         for: 10s
         labels: {severity: page}
         annotations:
           summary: Most controllers refuse writes and tag reads stale.
           description: Run `cairnctl status` to see which controllers are missing, and why.
       - alert: CairnQuorumOutOfReach
-        expr: (cairn:few_fresh unless cairn:many_stale) or absent(up{job="cairn"})
+        expr: (cairn:few_fresh{job=""} unless cairn:many_stale{job=""}) or absent(up{job="cairn"})
         for: 10s
         labels: {severity: page}
         annotations:
           summary: No quorum answers here. Either the controllers are down, or this site is cut off from them.
           description: Run `cairnctl status` in another site before you begin any recovery.
-      # The margin of those who hear the most, by the word of more than may lie.
-      - record: cairn:best_margin
-        expr: floor(quantile(2 / 3, max by (instance) (cairn_spare_controllers{job="cairn"})) + 0.001)
-      # A quorum must all hear each other, so each two fresh controllers that hear fewer cost one more.
       - alert: CairnNoSpareController
-        expr: >
-          quantile(0.5, max by (instance) (cairn_spare_controllers{job="cairn"})) <= 0
-          or cairn:best_margin - floor(count(
-            max by (instance) (cairn_spare_controllers{job="cairn"}) < scalar(cairn:best_margin) and on (instance) cairn_fresh{job="cairn"} == 1
-          ) / 2) <= 0
+        expr: quantile(0.5, max by (instance) (cairn_margin_controllers{job="cairn"})) <= 0
         for: 1m
         labels: {severity: page}
         annotations:
@@ -42,19 +39,23 @@ groups:
       - alert: CairnControllerConvicted
         expr: >
           count by (controller) (group by (controller, instance) (cairn_convicted{job="cairn"} == 1))
-          > scalar(count(group by (instance) (up{job="cairn"})) - 1) / 3
+          > scalar(cairn:controllers{job=""} - 1) / 3
         labels: {severity: page}
         annotations:
           summary: The log holds a proof that {{ $labels.controller }} lied.
           description: Read the proof with `cairnctl accusations`, and evict the controller.
       - alert: CairnControllersHalted
-        expr: count(group by (instance) (cairn_halted{job="cairn"} == 1)) > scalar(count(group by (instance) (up{job="cairn"})) - 1) / 3
+        expr: count(group by (instance) (cairn_halted{job="cairn"} == 1)) > scalar(cairn:controllers{job=""} - 1) / 3
         labels: {severity: page}
         annotations:
           summary: Controllers hold proof that saved versions are missing from a log, and have stopped.
           description: Run `cairnctl status` for the proof. Keep every data folder as it is, and recover from those that hold what was saved.
       - alert: CairnVersionsLost
-        expr: count(group by (instance) (max_over_time(cairn_outlived_total{job="cairn"}[1h]) > 0 unless cairn_outlived_total{job="cairn"} offset 1h > 0)) > scalar(count(group by (instance) (up{job="cairn"})) - 1) / 3
+        expr: >
+          count(group by (instance) (
+            max_over_time(cairn_outlived_total{job="cairn"}[1h]) > 0 unless cairn_outlived_total{job="cairn"} offset 1h > 0
+            unless (cairn_outlived_total{job="cairn"} == last_over_time(cairn_outlived_total{job="cairn"}[7d] offset 1h) unless on (job, instance) scrape_samples_scraped offset 1h > 0)
+          )) > scalar(cairn:controllers{job=""} - 1) / 3
         labels: {severity: page}
         annotations:
           summary: Controllers that a recovery gave up came back, and saved versions which the cluster lacks.
@@ -62,7 +63,7 @@ groups:
       - alert: CairnSlowCommits
         expr: >
           count(group by (instance) (rate(cairn_late_commits_total{job="cairn"}[2m]) > 0.01 * rate(cairn_commit_seconds_count{job="cairn"}[2m])))
-          > scalar(count(group by (instance) (up{job="cairn"})) - 1) / 3
+          > scalar(cairn:controllers{job=""} - 1) / 3
         for: 1m
         labels: {severity: page}
         annotations:
@@ -102,7 +103,8 @@ groups:
           count by (from) (group by (from, instance) (
             increase(cairn_offences_total{job="cairn", from!="other"}[5m]) > 0
             or cairn_offences_total{job="cairn", from!="other"} unless cairn_offences_total{job="cairn"} offset 5m
-          )) > scalar(count(group by (instance) (up{job="cairn"})) - 1) / 3
+            unless (cairn_offences_total{job="cairn"} == last_over_time(cairn_offences_total{job="cairn"}[7d] offset 5m) unless on (job, instance) scrape_samples_scraped offset 5m > 0)
+          )) > scalar(cairn:controllers{job=""} - 1) / 3
         labels: {severity: ticket}
         annotations:
           summary: More controllers than may lie have refused bad input from {{ $labels.from }}.
@@ -144,12 +146,12 @@ groups:
           summary: "{{ $value }} services cross a link that has no bypass ready, so a cut there would stop them until the controllers acted."
           description: "`cairnctl service status` names the links. Services on spurs, which can have no bypass, are not counted."
       - alert: CairnRelayedSwitches
-        expr: max(cairn_relayed_switches{job="cairn"}) > 0
+        expr: max by (job, instance) (cairn_relayed_switches{job="cairn"}) > 0
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: Switches have lost the management network, and report through their neighbours.
-          description: They are served more slowly, and not at all if their neighbours lose it too. The controllers' logs name them.
+          summary: "{{ $labels.instance }} says that switches have lost the management network, and report through their neighbours."
+          description: They are served more slowly, and not at all if their neighbours lose it too. That controller's log names them.
       - alert: CairnSilentSwitches
         expr: quantile(0.5, max by (instance) (cairn_silent_switches{job="cairn"})) > 0
         for: 1m
@@ -160,7 +162,7 @@ groups:
       - alert: CairnDrainEndsSoon
         expr: >
           count by (switch, port) (group by (switch, port, instance) (cairn_drain_remaining_seconds{job="cairn"} < 15 * 60))
-          > scalar(count(group by (instance) (up{job="cairn"})) - 1) / 3
+          > scalar(cairn:controllers{job=""} - 1) / 3
         labels: {severity: page}
         annotations:
           summary: "The drain of {{ $labels.switch }}{{ with $labels.port }} port {{ . }}{{ end }} ends within 15 minutes, and routes will then return to it."
@@ -191,7 +193,7 @@ groups:
           count by (archive) (group by (archive, instance) (
             max by (archive, instance) (cairn_archive_backlog_bytes{job="cairn"})
             > on (instance) group_left () 0.25 * min by (instance) (cairn_kept_blocks_limit_bytes{job="cairn"})
-          )) > scalar(count(group by (instance) (up{job="cairn"})) - 1) / 3
+          )) > scalar(cairn:controllers{job=""} - 1) / 3
         for: 5m
         labels: {severity: page}
         annotations:
@@ -200,7 +202,7 @@ groups:
       - alert: CairnArchiveBlocksDropped
         expr: >
           count(group by (instance) (increase(cairn_kept_blocks_dropped_bytes_total{job="cairn"}[10m]) > 0))
-          > scalar(count(group by (instance) (up{job="cairn"})) - 1) / 3
+          > scalar(cairn:controllers{job=""} - 1) / 3
         labels: {severity: page}
         annotations:
           summary: The controllers are out of room, and delete blocks that an archive lacks.
@@ -208,7 +210,7 @@ groups:
       - alert: CairnArchiveAway
         expr: >
           count by (archive) (group by (archive, instance) (cairn_archive_silent_seconds{job="cairn"} > 15 * 60))
-          > scalar(count(group by (instance) (up{job="cairn"})) - 1) / 3
+          > scalar(cairn:controllers{job=""} - 1) / 3
         labels: {severity: ticket}
         annotations:
           summary: The controllers have not heard from the archive {{ $labels.archive }} for 15 minutes, and keep its blocks.
@@ -238,6 +240,7 @@ groups:
           max by (job, instance, from) (
             increase(cairn_mirror_offences_total{job!="cairn"}[10m]) > 0
             or cairn_mirror_offences_total{job!="cairn"} unless cairn_mirror_offences_total{job!="cairn"} offset 10m
+            unless (cairn_mirror_offences_total{job!="cairn"} == last_over_time(cairn_mirror_offences_total{job!="cairn"}[7d] offset 10m) unless on (job, instance) scrape_samples_scraped offset 10m > 0)
           )
         labels: {severity: ticket}
         annotations:

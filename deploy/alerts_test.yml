@@ -8,13 +8,13 @@ tests:
       - {series: 'up{job="cairn", instance="c2"}', values: 1x20}
       - {series: 'up{job="cairn", instance="c3"}', values: 1x20}
       - {series: 'up{job="cairn", instance="c4"}', values: 1x20}
-      - {series: 'cairn_spare_controllers{job="cairn", instance="c1"}', values: 1x20}
-      - {series: 'cairn_spare_controllers{job="cairn", instance="c2"}', values: 1x20}
-      - {series: 'cairn_spare_controllers{job="cairn", instance="c3"}', values: 1x20}
-      - {series: 'cairn_spare_controllers{job="cairn", instance="c4", copy="a"}', values: 0x20}
-      - {series: 'cairn_spare_controllers{job="cairn", instance="c4", copy="b"}', values: 0x20}
-      - {series: 'cairn_spare_controllers{job="cairn", instance="c4", copy="c"}', values: 0x20}
-      - {series: 'cairn_spare_controllers{job="cairn", instance="c4", copy="d"}', values: 0x20}
+      - {series: 'cairn_margin_controllers{job="cairn", instance="c1"}', values: 1x20}
+      - {series: 'cairn_margin_controllers{job="cairn", instance="c2"}', values: 1x20}
+      - {series: 'cairn_margin_controllers{job="cairn", instance="c3"}', values: 1x20}
+      - {series: 'cairn_margin_controllers{job="cairn", instance="c4", copy="a"}', values: 0x20}
+      - {series: 'cairn_margin_controllers{job="cairn", instance="c4", copy="b"}', values: 0x20}
+      - {series: 'cairn_margin_controllers{job="cairn", instance="c4", copy="c"}', values: 0x20}
+      - {series: 'cairn_margin_controllers{job="cairn", instance="c4", copy="d"}', values: 0x20}
       - {series: 'cairn_convicted{job="cairn", instance="c4", controller="c9"}', values: 1x20}
       - {series: 'cairn_offences_total{job="cairn", instance="c4", from="c1", copy="a"}', values: 0+1x20}
       - {series: 'cairn_offences_total{job="cairn", instance="c4", from="c1", copy="b"}', values: 0+1x20}
@@ -128,7 +128,7 @@ tests:
         eval_time: 6m
         exp_samples:
           - {labels: 'ALERTS{alertname="CairnContestedSwitches", alertstate="firing", severity="page"}', value: 1}
-          - {labels: 'ALERTS{alertname="CairnRelayedSwitches", alertstate="firing", severity="ticket"}', value: 1}
+          - {labels: 'ALERTS{alertname="CairnRelayedSwitches", alertstate="firing", instance="c1", job="cairn", severity="ticket"}', value: 1}
 
   - name: a policy or a revocation that is not in force pages, which a liar can neither hide nor invent
     interval: 1m
@@ -293,13 +293,13 @@ tests:
       - {series: 'cairn_fresh{job="cairn", instance="c5"}', values: 1x39}
       - {series: 'cairn_fresh{job="cairn", instance="c6"}', values: 1x39}
       - {series: 'cairn_fresh{job="cairn", instance="c7"}', values: 1x39}
-      - {series: 'cairn_spare_controllers{job="cairn", instance="c1"}', values: 1x9 1x9 0x9 1x9}
-      - {series: 'cairn_spare_controllers{job="cairn", instance="c2"}', values: 2x9 stale _x19 1x9}
-      - {series: 'cairn_spare_controllers{job="cairn", instance="c3"}', values: 2x9 1x9 1x9 2x9}
-      - {series: 'cairn_spare_controllers{job="cairn", instance="c4"}', values: 1x9 1x9 0x9 1x9}
-      - {series: 'cairn_spare_controllers{job="cairn", instance="c5"}', values: 2x9 1x9 1x9 1x9}
-      - {series: 'cairn_spare_controllers{job="cairn", instance="c6"}', values: 2x9 1x9 1x9 2x9}
-      - {series: 'cairn_spare_controllers{job="cairn", instance="c7"}', values: 2x9 -5x9 1x9 2x9}
+      - {series: 'cairn_margin_controllers{job="cairn", instance="c1"}', values: 1x19 0x19}
+      - {series: 'cairn_margin_controllers{job="cairn", instance="c2"}', values: 1x9 stale _x19 0x9}
+      - {series: 'cairn_margin_controllers{job="cairn", instance="c3"}', values: 1x19 0x19}
+      - {series: 'cairn_margin_controllers{job="cairn", instance="c4"}', values: 1x19 0x19}
+      - {series: 'cairn_margin_controllers{job="cairn", instance="c5"}', values: 1x19 0x19}
+      - {series: 'cairn_margin_controllers{job="cairn", instance="c6"}', values: 1x19 0x19}
+      - {series: 'cairn_margin_controllers{job="cairn", instance="c7"}', values: 1x9 -5x9 0x9 0x9}
     promql_expr_test:
       - {expr: 'group by (alertname) (ALERTS{severity="page", alertstate="firing"})', eval_time: 9m}
       - {expr: 'group by (alertname) (ALERTS{severity="page", alertstate="firing"})', eval_time: 19m}
@@ -372,3 +372,29 @@ tests:
         exp_samples:
           - {labels: '{alertname="CairnArchiveBlocksDropped"}', value: 1}
           - {labels: '{alertname="CairnArchiveGap", instance="m2"}', value: 1}
+
+  - name: a liar that hides its "up" and invents recorded series raises no page
+    interval: 1m
+    input_series:
+      - {series: 'up{job="cairn", instance="c1"}', values: 1x20}
+      - {series: 'cairn_fresh{job="cairn", instance="c1"}', values: 1x20}
+      - {series: 'up{job="cairn", instance="c2"}', values: 1x20}
+      - {series: 'cairn_fresh{job="cairn", instance="c2"}', values: 1x20}
+      - {series: 'up{job="cairn", instance="c3"}', values: 1x20}
+      - {series: 'cairn_fresh{job="cairn", instance="c3"}', values: 1x20}
+      - {series: 'up{job="cairn", instance="c4"}', values: 1x5 stale}
+      - {series: 'cairn_halted{job="cairn", instance="c4"}', values: 1x20}
+      - {series: 'cairn:few_fresh{job="cairn", instance="c4"}', values: 1x20}
+      - {series: 'cairn:many_stale{job="cairn", instance="c4"}', values: 1x20}
+      - {series: 'cairn:controllers{job="cairn", instance="c4"}', values: 1x20}
+    promql_expr_test:
+      - {expr: 'ALERTS{severity="page"}', eval_time: 10m}
+
+  - name: an old count is no news after a failed scrape, but the same count after a restart is
+    interval: 1m
+    input_series:
+      - {series: 'cairn_mirror_offences_total{job="m", instance="m", from="c2"}', values: 1x29 stale 1x28 stale _x29 1x9}
+      - {series: 'scrape_samples_scraped{job="m", instance="m"}', values: 9x29 0 9x70}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="CairnLiedToMirror"}', eval_time: 40m}
+      - {expr: 'count(ALERTS{alertname="CairnLiedToMirror"})', eval_time: 95m, exp_samples: [{labels: '{}', value: 1}]}

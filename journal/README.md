@@ -78,6 +78,8 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [dead-agents](dead-agents.md): A bridge echoes its tokens, so its gates outlast its agent.
 - [flap-damping](flap-damping.md): Each port counts its falls, and paths keep off it for a time.
 - [copies-and-room](copies-and-room.md): Why archives and kept blocks never stop the service.
+- [lawful-bypasses](lawful-bypasses.md): A bypass keeps to constraints, or the service is exempt from it.
+- [lawful-paths](lawful-paths.md): One package says which paths a service may take.
 - [service-status](service-status.md), [judging-services](judging-services.md), [lists-of-services](lists-of-services.md): How operators, and the lab, learn whether services are carried and protected.
 - [open-vswitch](open-vswitch.md): How the agent drives a bridge.
 

@@ -17,6 +17,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/controller"
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/storage/vfs"
 )
 
@@ -139,4 +140,32 @@ func TestAControllerWhoseVotesDoNotArriveIsNotCountedWell(t *testing.T) {
 	c.awaitPage("/metrics", "cairn_spare_controllers 0\n")
 	abstains.Store(false)
 	c.awaitStatusText("1 more may fail")
+}
+
+// aloof sends nothing to one member.
+type aloof struct {
+	replica.Machine
+	from ident.Member
+}
+
+func (a aloof) Flush(now time.Time) replica.Effects {
+	effects := a.Machine.Flush(now)
+	effects.Send = slices.Clone(effects.Send)
+	for i, e := range effects.Send {
+		effects.Send[i].To = slices.DeleteFunc(slices.Clone(e.To), func(to ident.Member) bool { return to == a.from })
+	}
+	return effects
+}
+
+func TestEveryControllerCountsACutBetweenTwoOthers(t *testing.T) {
+	c := newCluster(t, 4)
+	c.startWith("c4", func(p *controller.Parts) {
+		p.Machine = func(now time.Time, config replica.Config, state durable.State) replica.Machine {
+			return aloof{replica.New(now, config, state), state.Lineage.Roster().Members[2].ID}
+		}
+	})
+	c.start(c.without("c4")...)
+	c.awaitStatusText("0 more may fail")
+	c.awaitPage("/metrics", "cairn_spare_controllers 1\n")
+	c.awaitPage("/metrics", "cairn_margin_controllers 0\n")
 }

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"math"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -9,6 +10,7 @@ import (
 	dto "github.com/prometheus/client_model/go"
 
 	"github.com/cairn-sdn/cairn/internal/mem/arena"
+	"github.com/cairn-sdn/cairn/internal/query/health"
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
@@ -120,7 +122,8 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 
 	latest := c.ring.Latest()
 	convicted := func(id ident.Member) bool { return latest != nil && latest.View.Standing(id).Convicted }
-	spare := number(s.Phase == replica.Voting && !convicted(c.signer.ID)) - float64(roster.Quorum())
+	voters := append(slices.Clone(s.Peers), replica.Peer{ID: c.signer.ID, Voting: s.Phase == replica.Voting})
+	voters = slices.DeleteFunc(voters, func(p replica.Peer) bool { return !p.Voting || convicted(p.ID) })
 	if latest != nil {
 		gauge("cairn_version", "The latest final version.", float64(latest.Header.Version()))
 		gauge("cairn_version_age_seconds", "The age of the latest final version.", age.Seconds())
@@ -140,11 +143,12 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		}
 	}
 	for _, p := range s.Peers {
-		spare += number(p.Voting && !convicted(p.ID))
 		emit(prometheus.GaugeValue, prometheus.Labels{"peer": c.nameOf(p.ID)}, "cairn_peer_round_trip_seconds",
 			"The peer's recent time to answer a ping.", p.RoundTrip.Seconds())
 	}
-	gauge("cairn_spare_controllers", "How many more controllers may fail before writes stop.", spare)
+	inTouch := health.MostInTouch(voters, func(a, b replica.Peer) bool { return slices.Contains(a.Missed, uint32(b.ID)) })
+	gauge("cairn_margin_controllers", "How many more controllers may fail before writes stop.", float64(inTouch-roster.Quorum()))
+	gauge("cairn_spare_controllers", "How many more than a quorum this controller gets the votes of.", float64(len(voters)-roster.Quorum()))
 	for _, l := range c.mesh.Links() {
 		peer := prometheus.Labels{"peer": l.Name}
 		emit(prometheus.GaugeValue, peer, "cairn_peer_connected", "1 if the connection to the peer works.", number(l.Connected))

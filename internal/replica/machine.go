@@ -275,4 +275,6 @@ type Peer struct {
 	Heard     time.Time
 	RoundTrip time.Duration
 	Voting    bool
+	// Missed has the members whose votes it says that it does not get.
+	Missed []uint32
 }

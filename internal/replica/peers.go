@@ -39,6 +39,8 @@ type peer struct {
 	pace.Health
 	id    ident.Member
 	heard time.Time
+	// missed has the members whose votes it says that it does not get.
+	missed []uint32
 	// heardAwake is the same by the awake clock, and answered is when it last answered a ping.
 	heardAwake, answered time.Duration
 	// voting and far are its own word.
@@ -205,6 +207,11 @@ func (r *Replica) onPing(from ident.Member, ping *pb.Ping) {
 	}
 	_, lock := r.core.Lock()
 	pong := &pb.Pong{Nonce: ping.GetNonce(), Lock: wireMark(lock), Voting: r.core.Voting(), QuorumTrip: r.monitor.claim, Far: r.monitor.far}
+	for _, id := range r.core.Others() {
+		if !r.getsVotesOf(r.peer(id)) {
+			pong.Missed = append(pong.Missed, uint32(id))
+		}
+	}
 	m := &pb.PeerMessage{Kind: &pb.PeerMessage_Pong{Pong: pong}}
 	// A controller whose disk hangs cannot lead, and is passed over if it does not answer.
 	if r.awake-r.disk.moved > r.limits.Heartbeat {
@@ -219,6 +226,7 @@ func (r *Replica) onPong(from ident.Member, p *peer, pong *pb.Pong) {
 	if trip, ok := r.peers.freshness.Answer(r.now, r.awake, from, pong.GetNonce(), markOf(pong.GetLock()), pong.GetVoting()); ok {
 		p.Answered(trip, time.Duration(pong.GetQuorumTrip())*time.Microsecond)
 		p.voting, p.far, p.answered = pong.GetVoting(), pong.GetFar(), r.awake
+		p.missed = slices.Clone(pong.GetMissed()[:min(len(pong.GetMissed()), r.roster().N())])
 	}
 }
 

@@ -92,12 +92,15 @@ func (r *Replica) unablePeers() (unable []ident.Member) {
 	return unable
 }
 
+func (r *Replica) getsVotesOf(p *peer) bool {
+	return p.voting && !r.peers.attendance.Absent(&p.Health) && r.now.Sub(p.heard) <= 2*r.limits.Promise
+}
+
 func (r *Replica) describePeers() []Peer {
 	list := make([]Peer, len(r.core.Others()))
 	for i, id := range r.core.Others() {
 		p := r.peer(id)
-		votes := p.voting && !r.peers.attendance.Absent(&p.Health) && r.now.Sub(p.heard) <= 2*r.limits.Promise
-		list[i] = Peer{ID: id, Heard: p.heard, RoundTrip: p.Trip, Voting: votes}
+		list[i] = Peer{ID: id, Heard: p.heard, RoundTrip: p.Trip, Voting: r.getsVotesOf(p), Missed: p.missed}
 	}
 	return list
 }

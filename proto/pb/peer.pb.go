@@ -675,7 +675,9 @@ type Pong struct {
 	// The sender's shortest round trip to a quorum, in microseconds, or 0.
 	QuorumTrip uint32 `protobuf:"varint,4,opt,name=quorum_trip,json=quorumTrip,proto3" json:"quorum_trip,omitempty"`
 	// Others are nearer to a quorum, so the sender would be passed over as leader.
-	Far           bool `protobuf:"varint,5,opt,name=far,proto3" json:"far,omitempty"`
+	Far bool `protobuf:"varint,5,opt,name=far,proto3" json:"far,omitempty"`
+	// The members whose votes the sender does not get.
+	Missed        []uint32 `protobuf:"varint,15,rep,packed,name=missed,proto3" json:"missed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -743,6 +745,13 @@ func (x *Pong) GetFar() bool {
 		return x.Far
 	}
 	return false
+}
+
+func (x *Pong) GetMissed() []uint32 {
+	if x != nil {
+		return x.Missed
+	}
+	return nil
 }
 
 // Probe is a starting controller's question: what have I missed or forgotten?
@@ -1012,14 +1021,15 @@ const file_cairn_v1_peer_proto_rawDesc = "" +
 	"\x04Ping\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12,\n" +
-	"\tcommitted\x18\x03 \x01(\v2\x0e.cairn.v1.MarkR\tcommitted\"\x8b\x01\n" +
+	"\tcommitted\x18\x03 \x01(\v2\x0e.cairn.v1.MarkR\tcommitted\"\xa3\x01\n" +
 	"\x04Pong\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\"\n" +
 	"\x04lock\x18\x02 \x01(\v2\x0e.cairn.v1.MarkR\x04lock\x12\x16\n" +
 	"\x06voting\x18\x03 \x01(\bR\x06voting\x12\x1f\n" +
 	"\vquorum_trip\x18\x04 \x01(\rR\n" +
 	"quorumTrip\x12\x10\n" +
-	"\x03far\x18\x05 \x01(\bR\x03far\"\x1d\n" +
+	"\x03far\x18\x05 \x01(\bR\x03far\x12\x16\n" +
+	"\x06missed\x18\x0f \x03(\rR\x06missed\"\x1d\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"\x84\x02\n" +
 	"\n" +

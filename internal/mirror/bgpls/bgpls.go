@@ -56,13 +56,10 @@ func New(peer config.BGPPeer, ring *versions.Ring, registry prometheus.Registere
 }
 
 func (s *Speaker) dialTCP(ctx context.Context) (net.Conn, netip.Addr, error) {
-	dialer := net.Dialer{Timeout: dialTimeout}
-	if s.peer.Password != "" {
-		dialer.Control = func(_, _ string, socket syscall.RawConn) (err error) {
-			failure := socket.Control(func(fd uintptr) { err = sign(fd, s.peer.Address.Addr(), s.peer.Password) })
-			return errors.Join(failure, err)
-		}
-	}
+	dialer := net.Dialer{Timeout: dialTimeout, Control: func(_, _ string, socket syscall.RawConn) (err error) {
+		failure := socket.Control(func(fd uintptr) { err = prepare(fd, s.peer.Address.Addr(), s.peer.Password) })
+		return errors.Join(failure, err)
+	}}
 	conn, err := dialer.DialTCP(ctx, "tcp", netip.AddrPortFrom(s.peer.LocalAddress, 0), s.peer.Address)
 	if err != nil {
 		return nil, netip.Addr{}, err
@@ -145,7 +142,8 @@ func (s *Speaker) advertise(ctx context.Context, c *session) error {
 		s.backlog.Set(float64(told.backlog()))
 		if told.backlog() > 0 {
 			work = more
-		} else if !whole {
+		}
+		if !whole && told.whole() {
 			whole = true
 			c.add(bgp.NewEndOfRib(bgp.RF_LS))
 		}

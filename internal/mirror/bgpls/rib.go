@@ -47,6 +47,8 @@ type rib struct {
 	// unwired are links that the peer holds and the plan does not.
 	unwired               []plan.Link
 	fallen, nodes, others queue
+	// initial counts the links of the first topology that are yet to be told. They are at the head of others.
+	initial int
 }
 
 // queue holds numbers in order of arrival, each at most once.
@@ -113,7 +115,13 @@ func (r *rib) rewire(old *rib) {
 	for id := range uint32(n) {
 		r.review(id)
 	}
+	if old.plan == nil || r.initial > 0 {
+		r.initial = len(r.others.order)
+	}
 }
+
+// whole reports whether the peer has been told of every switch and link once, however many have changed since.
+func (r *rib) whole() bool { return r.initial == 0 && len(r.nodes.order) == 0 }
 
 // bundles marks the links that have a parallel one, unless all of those name their ducts.
 func bundles(p *plan.Plan) []bool {
@@ -185,6 +193,7 @@ func (r *rib) tell(to audience) {
 		r.toldNodes[id] = r.name(id)
 		to.node(ident.Switch(id), r.name(id))
 	default:
+		r.initial = max(r.initial-1, 0)
 		r.tellLink(to, r.others.pop())
 	}
 }

@@ -81,6 +81,14 @@ func readMessage(in io.Reader) (*bgp.BGPMessage, error) {
 	if _, err := io.ReadFull(in, body); err != nil || m.Header.Type == bgp.BGP_MSG_UPDATE {
 		return &m, err
 	}
+	if m.Header.Type == bgp.BGP_MSG_OPEN {
+		body, sound := plainOpen(body)
+		if !sound {
+			return nil, fault(bgp.BGP_ERROR_OPEN_MESSAGE_ERROR, 0, "the peer's OPEN is malformed")
+		}
+		m.Body = new(bgp.BGPOpen)
+		return &m, m.Body.DecodeFromBytes(body)
+	}
 	parsed, err := bgp.ParseBGPBody(&m.Header, body)
 	if err != nil {
 		return nil, err

@@ -14,15 +14,24 @@ type touch struct {
 }
 
 func touchOf(members []Member) touch {
-	t := touch{members, make([]uint64, len(members))}
+	return touch{members, apartAmong(members, func(a, b Member) bool { return a.misses(b.Name) })}
+}
+
+func apartAmong[T any](members []T, misses func(a, b T) bool) []uint64 {
+	apart := make([]uint64, len(members))
 	for i, a := range members {
 		for j, b := range members {
-			if i != j && (a.misses(b.Name) || b.misses(a.Name)) {
-				t.apart[i] |= 1 << j
+			if i != j && (misses(a, b) || misses(b, a)) {
+				apart[i] |= 1 << j
 			}
 		}
 	}
-	return t
+	return apart
+}
+
+// MostInTouch returns the size of the largest group in which none misses another's votes.
+func MostInTouch[T any](members []T, misses func(a, b T) bool) int {
+	return touch{apart: apartAmong(members, misses)}.largest(1<<len(members) - 1)
 }
 
 // largest returns the most members of a set that are all in touch. Each failure takes at most one from that.

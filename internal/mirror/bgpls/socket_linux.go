@@ -6,6 +6,18 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// prepare has a socket send with the highest TTL, which a peer may demand (RFC 5082), and sign with a password if there is one.
+func prepare(fd uintptr, peer netip.Addr, password string) error {
+	level, option := unix.IPPROTO_IPV6, unix.IPV6_UNICAST_HOPS
+	if peer.Unmap().Is4() {
+		level, option = unix.IPPROTO_IP, unix.IP_TTL
+	}
+	if err := unix.SetsockoptInt(int(fd), level, option, 255); err != nil || password == "" {
+		return err
+	}
+	return sign(fd, peer, password)
+}
+
 // sign has a socket sign its segments to a peer, and take only signed ones, by RFC 2385.
 func sign(fd uintptr, peer netip.Addr, password string) error {
 	var option unix.TCPMD5Sig
