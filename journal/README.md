@@ -80,6 +80,8 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [copies-and-room](copies-and-room.md): Why archives and kept blocks never stop the service.
 - [lawful-bypasses](lawful-bypasses.md): A bypass keeps to constraints, or the service is exempt from it.
 - [lawful-paths](lawful-paths.md): One package says which paths a service may take.
+- [fragments](fragments.md): The userspace datapath does not reassemble.
+- [leads-tools](leads-tools.md): Leads from a model tester of the operator's tools and the clients, at 0359c2ef.
 - [service-status](service-status.md), [judging-services](judging-services.md), [lists-of-services](lists-of-services.md): How operators, and the lab, learn whether services are carried and protected.
 - [open-vswitch](open-vswitch.md): How the agent drives a bridge.
 

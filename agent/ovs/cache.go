@@ -35,7 +35,7 @@ func missesEntries(release string) bool {
 // another thread is looking at. The deletion misses none, but until the next purge the daemon's records keep it from caching them again.
 func (d daemon) sweep(ctx context.Context) error {
 	purge := command{"revalidator/purge"}
-	return d.run(ctx, purge, command{"dpctl/del-flows", "netdev@ovs-netdev"}, purge)
+	return d.run(ctx, purge, command{"dpctl/del-flows", userspaceDatapath}, purge)
 }
 
 // cache is what a session knows of the need to sweep.
@@ -59,14 +59,8 @@ func (s *session) checkCache(ctx context.Context, c *Config) error {
 	if s.cache.daemon = c.daemon(); c.ReportOnly {
 		return nil
 	}
-	if err = s.cache.daemon.sweep(ctx); err == nil || ctx.Err() != nil {
-		return err
-	}
-	if gone := s.control.Sync(); gone != nil {
-		return gone
-	}
-	return fmt.Errorf("%w: the userspace datapath of Open vSwitch %s can go on using a replaced rule, even round a firewall, and its cache cannot be emptied: %w; "+
-		"let the agent open the control socket of ovs-vswitchd, or a link to it, as %s, or use Open vSwitch 3.1.3 or later", ErrUnfit, release, err, s.cache.daemon.pattern())
+	return s.unfit(ctx, c, s.cache.daemon.sweep(ctx),
+		"the userspace datapath of Open vSwitch "+release+" can go on using a replaced rule, even round a firewall, and its cache cannot be emptied")
 }
 
 // noteForCache asks for a sweep. It comes before the session's own record of the change.

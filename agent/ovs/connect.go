@@ -42,7 +42,7 @@ func connect(ctx context.Context, c *Config, userspace bool, log *slog.Logger) (
 		return nil, err
 	}
 	if s.readNameplates(); userspace {
-		err = s.checkCache(ctx, c)
+		err = cmp.Or(s.checkCache(ctx, c), s.stopHoldingFragments(ctx, c))
 	}
 	if err != nil {
 		s.close()

@@ -8,7 +8,7 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// The userspace datapath's ct holds fragments back, and lets them go on with a later packet's actions and stack, whoever's that is. So while
+// Until stopHoldingFragments, as after a restart of the daemon with no agent, fragments may go on with a later packet's actions and stack. So while
 // the operator's table has a frame, its source address also names its service. It is dropped if the label on the stack names another.
 // In the same way, while the ingress filter has a packet, the upper half of its mark also names its port.
 

@@ -12,4 +12,6 @@ It showed in 3 of 3 runs. With no `ct` in the delivery, none came in 2 of 2 cont
 **Cause.** As in `fragments-take-anothers-label`, `ct` lets held fragments go on with a later packet's actions. The checks of `agent/ovs/mislabel.go` are all in table 251, so they see the fragments only if that later packet goes there too. One that is being delivered does not.
 By the same reading, a `ct` in the operator's table 0, or on another bridge of the daemon, would take them too. That was not tried.
 
-**Test.** `lab/cases/ovs/fragments-leave-by-stateful-delivery`.
+**Fix.** The agent [turns reassembly off](../fragments.md) on the userspace datapath.
+
+**Test.** `TestABridgeThatCarriesServicesHoldsNoFragmentsBack` in `agent/ovs`, and `lab/cases/ovs/fragments-leave-by-stateful-delivery`.

@@ -11,4 +11,6 @@ It showed in 2 of 2 runs. From the guest's own address, none came in 2 of 2 cont
 
 **Cause.** `ct` holds the fragments in table 250, and lets them go with red's packet in table 1. `passed` in `agent/ovs/filter.go` then checks only that the source address names the label's service. `signSource` has set that address for a packet in table 1, but a packet in table 250 still has its sender's. The port in its `pkt_mark` would tell the two apart.
 
-**Test.** `lab/cases/ovs/fragments-name-anothers-service`.
+**Fix.** The agent [turns reassembly off](../fragments.md) on the userspace datapath.
+
+**Test.** `TestABridgeThatCarriesServicesHoldsNoFragmentsBack` in `agent/ovs`, and `lab/cases/ovs/fragments-name-anothers-service`.

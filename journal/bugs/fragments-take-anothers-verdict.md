@@ -12,4 +12,6 @@ It showed in 2 of 2 runs. With the trusted host silent, none came in 2 of 2 cont
 **Cause.** As in `fragments-take-anothers-label`, Open vSwitch's `ct` lets held fragments go on with a later packet's actions. The manual's `ct(commit,...),goto_table:251` passes whatever leaves `ct`, with no new lookup. `mislabelled` in `agent/ovs/mislabel.go` compares only the service, which is the same.
 A filter that gives its verdicts after `ct(table=...)` may be safe. That was not tried.
 
-**Test.** `lab/cases/ovs/fragments-take-anothers-verdict`.
+**Fix.** The agent [turns reassembly off](../fragments.md) on the userspace datapath.
+
+**Test.** `TestABridgeThatCarriesServicesHoldsNoFragmentsBack` in `agent/ovs`, and `lab/cases/ovs/fragments-take-anothers-verdict`.

@@ -11,4 +11,6 @@ It showed in 2 of 2 runs, and 2 of 2 controls with seven controllers passed. In 
 
 **Cause.** A trial's controllers take ports from 7400 in steps of ten, so c9 has 7480. That is also `config.DefaultMirrorAddress`, which the trial's `mirror.toml` uses (setup/install/trial.go).
 
-**Test.** `lab/cases/admitted/ninth-controller-takes-mirrors-port`.
+**Fix.** That controller starts at 7485.
+
+**Test.** `TestNoTwoProgramsOfATrialShareAPort`, and `lab/cases/admitted/ninth-controller-takes-mirrors-port`.

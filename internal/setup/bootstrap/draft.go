@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/setup/placement"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -42,7 +43,11 @@ func Local(n int) []Controller {
 	for site, count := range placement.Spread(n, sites) {
 		for range count {
 			i := len(list)
-			list = append(list, At(fmt.Sprint("c", i+1), fmt.Sprint("dc", site+1), "127.0.0.1", DefaultPort+stride*i))
+			port := DefaultPort + stride*i
+			if config.DefaultMirrorAddress == fmt.Sprint("127.0.0.1:", port) {
+				port += stride / 2
+			}
+			list = append(list, At(fmt.Sprint("c", i+1), fmt.Sprint("dc", site+1), "127.0.0.1", port))
 		}
 	}
 	return list

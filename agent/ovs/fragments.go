@@ -1,0 +1,31 @@
+package ovs
+
+import (
+	"context"
+	"fmt"
+)
+
+// userspaceDatapath is the name of the one that all of a daemon's userspace bridges share.
+const userspaceDatapath = "netdev@ovs-netdev"
+
+// stopHoldingFragments turns off the userspace datapath's reassembly, and gives ErrUnfit if the bridge would carry services with it.
+// That holds fragments back in ct, and lets them go on with the actions of a later packet, whoever's that is.
+func (s *session) stopHoldingFragments(ctx context.Context, c *Config) error {
+	if c.ReportOnly {
+		return nil
+	}
+	const disable = "dpctl/ipf-set-disabled"
+	return s.unfit(ctx, c, c.daemon().run(ctx, command{disable, userspaceDatapath, "v4"}, command{disable, userspaceDatapath, "v6"}),
+		"the userspace datapath can hand one tenant's fragments to another, and its reassembly cannot be turned off")
+}
+
+// unfit makes ErrUnfit of a failure at the daemon's control socket, unless the agent is stopping or the bridge has gone.
+func (s *session) unfit(ctx context.Context, c *Config, failure error, danger string) error {
+	if failure == nil || ctx.Err() != nil {
+		return failure
+	}
+	if gone := s.control.Sync(); gone != nil {
+		return gone
+	}
+	return fmt.Errorf("%w: %s: %w; let the agent open the control socket of ovs-vswitchd, or a link to it, as %s", ErrUnfit, danger, failure, c.daemon().pattern())
+}
