@@ -47,7 +47,7 @@ type (
 )
 
 // ErrStolenKey goes to Observer.Problem when the certified stream holds a report that this agent did
-// not sign. The agent boots again and mends the record, but only a new key stops the thief.
+// not sign. The agent contests the key, and no route uses the switch until it has a new one.
 var ErrStolenKey = reporter.ErrStolenKey
 
 // ErrLostReceipt goes to Observer.Problem when a later version lacks a report that was saved. The controllers' log has forked, and

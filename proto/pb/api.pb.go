@@ -113,7 +113,7 @@ type AsOf struct {
 	Age *durationpb.Duration `protobuf:"bytes,3,opt,name=age,proto3" json:"age,omitempty"`
 	// When the version's block was proposed, by its proposer's clock.
 	Time *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=time,proto3" json:"time,omitempty"`
-	// The version's epoch. After a recovery with a loss, a later epoch uses the lost numbers again.
+	// The version's epoch. A recovery leaves a gap in the numbers.
 	Epoch         uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

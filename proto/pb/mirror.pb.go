@@ -682,7 +682,7 @@ type WatchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version that the watcher holds. 0 means the newest.
 	After uint64 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
-	// That version's root, if known. A recovery may give a version's number to another view.
+	// That version's root, if known. The watch fails if the mirror's has another.
 	Root          []byte `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
 	Flows         bool   `protobuf:"varint,3,opt,name=flows,proto3" json:"flows,omitempty"`
 	unknownFields protoimpl.UnknownFields

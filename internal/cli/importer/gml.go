@@ -56,6 +56,7 @@ func (p *gmlParser) wholeGraph() error {
 	for i := first; i < len(p.edges); i++ {
 		p.edges[i].oneWay = own["directed"] == "1"
 	}
+	p.policies += own["policies"]
 	return err
 }
 

@@ -40,3 +40,11 @@ func TestAnImportIsNoExport(t *testing.T) {
 		t.Errorf("the stamp is %q", stamp)
 	}
 }
+
+func TestAGMLFileKeepsItsPolicies(t *testing.T) {
+	const input = `graph [ policies "from_region,to_region,via_role&#10;west,east,firewall&#10;"
+		node [ id 0 label "a" region "west" role "firewall" ] node [ id 1 label "b" region "east" ] edge [ source 0 target 1 ] ]`
+	if n := must.Get(Options{}.Import(strings.NewReader(input), "x")).Network; len(n.Policies) != 1 {
+		t.Errorf("got %+v", n)
+	}
+}
