@@ -211,19 +211,27 @@ func (h header) isRow(cells []string, required int) bool {
 	return !slices.ContainsFunc(h.places[:required], func(place int) bool { return place >= len(cells) || strings.TrimSpace(cells[place]) == "" })
 }
 
-// swallowsRow reports whether a later line of some cell is a row. Two stray quotes, such as ditto marks, make one cell of all between them.
-// The last line ends at the closing quote, so it is a row if it has as many cells as come up to there, and fills the required ones.
+// swallowsRow reports whether a record would be several rows without the quotes of some cell. Two stray quotes, such as ditto
+// marks, make one cell of all between them.
 func (h header) swallowsRow(cells []string, required int) bool {
 	for place, cell := range cells {
-		_, later, _ := strings.Cut(cell, "\n")
-		for line := range strings.Lines(later) {
-			own := splitLine([]byte(line), h.separator)
-			if place > 0 && len(own) == place+1 {
+		if !strings.Contains(cell, "\n") {
+			continue
+		}
+		rows, lines := 0, strings.Split(cell, "\n")
+		for i, line := range lines {
+			own := strings.Split(line, string(h.separator))
+			if i == 0 {
+				own = slices.Concat(cells[:min(place, len(h.headings))], own)
+			} else if i == len(lines)-1 && len(own) == place+1 {
 				own = append(own, cells[place+1:]...)
 			}
 			if len(own) > 1 && h.isRow(own, required) {
-				return true
+				rows++
 			}
+		}
+		if rows > 1 {
+			return true
 		}
 	}
 	return false
