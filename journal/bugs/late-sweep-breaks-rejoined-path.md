@@ -1,16 +1,11 @@
 # late-sweep-breaks-rejoined-path
 
-**Open.** Found by a tester of packets (a model).
+**Found by** a tester of packets (a model).
 
-**How it shows.** On new seeds `TestNoLateSweepBreaksARejoinedPath` failed 4 times in 96: 91006, 91022 and 91035, and 91006 with tenants. After reboots, a delayed removal of old rules breaks a working path.
-A change of rules also broke one working path in a national hurricane with crashes, at seed 152. No packet looped or passed round a firewall.
+**How it showed.** On new seeds `TestNoLateSweepBreaksARejoinedPath` failed 4 times in 96. After reboots, a delayed removal of old rules broke a working path. A change of rules also broke one path in a national hurricane with crashes, at seed 152.
 
-**Cause.** Not traced. The suspect is [giving a rebooted switch its lost rules back](../rounds-in-a-disaster.md) with no wait for acknowledgements.
+**Cause.** The suspect was the rejoining of paths, and that was wrong. A log of every step of three seeds showed an ordinary repair each time. It dated a lost rule by the newest statement of the link before it, on the guess that a boot brings links up again. A change of cost is a statement too. So the break seemed older than a sweep that was still on its way, and the repair reused a rule that the sweep then took.
 
-**Also seen.** `TestARecoveryThatLosesRolesStopsWhatEvades` found a black hole at a first switch in 3 of 1,200 new seeds: 91015, 91048 and 91135, with tenants. The test itself may be wrong.
+**Fix.** A lost rule is dated by the flow that an agent installs first in an empty table. One guess is left: if a single rule is deleted long after a boot, and its path has not changed since, the break is dated at the path's newest rule.
 
-**Test.** None plays those seeds yet.
-
-**Test.** `TestNoLateSweepBreaksARejoinedPath` now plays the four worlds that fail, as a known issue. The black hole after a recovery was the other test's mistake; see [restored-tests](../restored-tests.md).
-
-Other guesses about time may break a path too; see [acknowledged-sweeps](../acknowledged-sweeps.md). I (a model) tried one, a constrained service's turn that is installed 14 s late, and it found its rules. The others have no test.
+**Test.** `TestNoLateSweepBreaksARejoinedPath` in internal/controller/forwarding plays the four worlds that failed. The national drill was not run again.

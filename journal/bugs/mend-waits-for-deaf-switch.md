@@ -23,5 +23,5 @@ Three deaf switches on three ways in turn still hold a path up.
 - Three deaf switches lay on the three cheapest ways. The view dates a break, so a repair now gets one more rival for each 0.75 s that it has waited, up to 16. A healthy repair gets none.
 - The cut was behind a switch that was [not back from a recovery](recovery-trusts-old-flows.md). The path is now repaired if a switch with one of its spare rules has lost a link to such a switch.
 
-**Open.** The path must change its firewall, and one of its ends is deaf. Labels [name their firewall](../naming-the-waypoint.md), so the whole path is laid again. A rule could rename the firewall on the way, and rejoin the old path.
+**Open.** The path must change its firewall, and one of its ends has no agent. (One with a full table [is served](new-firewall-waits-for-last-switch.md).) Labels [name their firewall](../naming-the-waypoint.md), so the whole path is laid again. A rule could rename the firewall on the way, and rejoin the old path.
 That was not built: the rules past it would name a firewall that their packets had not passed, and any one switch could no longer stop a path whose firewall has lost its role.

@@ -1,6 +1,7 @@
 package forwarding_test
 
 import (
+	"maps"
 	"testing"
 	"time"
 
@@ -78,4 +79,27 @@ func TestARepairThatWaitsLongRunsOutOfNoLabels(t *testing.T) {
 	w.devices[w.id("a")].full = false
 	w.runPurely(4)
 	w.want("w a e", trace.Delivered)
+}
+
+// Every label names the firewall, so the last switch needs a new rule, and has room only for the old.
+func TestAPathGetsAnotherFirewallThoughItsLastTableIsFull(t *testing.T) {
+	t.Parallel()
+	w := wired(t, "w-fw:1 fw-x:1 w-m:5 m-x:5 x-e:1").failOver()
+	w.cast("m", "firewall")
+	w.demand("firewall")
+	w.settle()
+	last := w.devices[w.id("e")]
+	room := len(last.flows)
+	w.cut(w.linkAt("fw", "w"))
+	w.cut(w.linkAt("fw", "x"))
+	for range 8 * time.Second / forwarding.Tick {
+		if change := w.decide()[w.id("e")]; change != nil {
+			trial := device{flows: maps.Clone(last.flows)}
+			if trial.install(change); len(trial.flows) > room {
+				last.inbox = []*pb.RuleChange{{Barrier: change.Barrier}}
+			}
+		}
+		w.deliver()
+	}
+	w.want("w m x e", trace.Delivered)
 }

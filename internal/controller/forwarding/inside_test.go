@@ -5,6 +5,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -30,14 +31,19 @@ func TestAFormerWaypointsLabelNamesNoOther(t *testing.T) {
 	net, s, mistaken := viewtest.New(t, network), &service{role: via}, 0
 	x := &index{plan: net.View.Plan()}
 	x.names.extend(x.plan)
+	var former []rule.Waypoint
 	for sw := range ident.Switch(firewalls) {
 		label, demoted := x.nameFor(s, sw), x.plan.Switch(sw)
 		net.Commit(net.Change(&pb.PlanEdit{Switches: []*pb.PlanSwitchEdit{{Name: demoted.Name, Region: demoted.Region, Role: "edge"}}}))
 		x.plan = net.View.Plan()
 		x.names.extend(x.plan)
-		if _, named := x.bearer(s, 0, label); named {
-			mistaken++
+		s.shift = x.provenShift(s)
+		former = append(former, label)
+		for _, label := range former {
+			if _, named := x.bearer(s, 0, label); named {
+				mistaken++
+			}
 		}
 	}
-	known.Bug(t, "stale-leg-passes-for-lawful", "labels of 1,000 former firewalls that name a present one", mistaken, 12)
+	known.Bug(t, "stale-leg-passes-for-lawful", "judgments, of 500,500, in which a former firewall's label names a present one", mistaken, 200)
 }

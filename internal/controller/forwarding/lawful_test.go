@@ -9,6 +9,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/controller/forwarding"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/internal/state/lawful"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/route"
@@ -236,6 +237,41 @@ func TestNoPacketCrossesWhatItMustAvoid(t *testing.T) {
 			check(func(s plan.Service) route.Route { r, _ := w.laid(s); return r })
 			if w.forbid(trace.Loop, trace.Bypass); round%50 == 49 {
 				check(w.reach)
+			}
+		}
+	})
+}
+
+// Links fail and return, tables fill, and switches boot. Only a link's return can put both paths of a pair on one risk, until the next round.
+func TestNoPairSharesARiskAfterAnyRound(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, 6, func(w *world, rng *rand.Rand) {
+		w.exempting()
+		p, a, puts := w.View.Plan(), w.Grant(&pb.PlanGrant{Name: "a"}), pairs(3)
+		ends := rng.Perm(len(w.S))
+		for i, put := range puts {
+			puts[i] = putWith(put.Put.Name, fmt.Sprintf("11.%d.0.0/16", i), fmt.Sprint("s", ends[i/2]), fmt.Sprint("s", ends[i/2+1+i/5]), put.Put.Constraints)
+		}
+		a.Write(puts...)
+		for round := range 300 {
+			switch sw, link, draw := rng.IntN(len(w.S)), rng.Uint32N(uint32(p.NumLinks())), rng.IntN(40); {
+			case draw < 2:
+				w.cut(link)
+			case draw < 8:
+				w.raise(link, rng.Uint32N(4))
+			case draw < 9:
+				w.powerCycle(sw)
+			case draw < 11:
+				w.devices[sw].full = draw == 9
+			}
+			w.runPurely(1)
+			for i := 0; i < len(puts); i += 2 {
+				first, _ := w.View.Service(a.ID, fmt.Sprint(i))
+				second, _ := w.View.Partner(first)
+				one, works := w.laid(first)
+				if other, both := w.laid(second); works && both && lawful.Share(p, &first, &second, one, other) {
+					w.t.Fatalf("in round %d, the pair of %d takes %v and %v", round, i, one, other)
+				}
 			}
 		}
 	})

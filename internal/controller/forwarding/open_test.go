@@ -72,9 +72,7 @@ func TestABypassGoesRoundThreeFullTables(t *testing.T) {
 	}
 	w.run(2000)
 	w.want("w e", trace.Delivered)
-	var state forwarding.State
-	w.deriver.Statuses(w.View, func(s *forwarding.Status) { state = s.State })
-	known.Wrong(t, "bypass-waits-for-full-table", state == forwarding.Protected, true, false)
+	w.wantStatus(forwarding.Protected, forwarding.None)
 }
 
 func TestManyConstrainedPathsReturnToTheirRoutesWithinTenSeconds(t *testing.T) {

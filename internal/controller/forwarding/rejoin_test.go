@@ -12,7 +12,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/state/trace"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -77,14 +76,12 @@ func TestABootDoesNotEndADropThatKeepsPacketsOffADrainedLink(t *testing.T) {
 
 func TestNoLateSweepBreaksARejoinedPath(t *testing.T) {
 	t.Parallel()
-	eachSeedWithTenants(t, 8, 4, func(w *world, rng *rand.Rand) { must.Pass(w.t, w.sweepLate(rng)) })
-	breaks := func(w *world, rng *rand.Rand) {
-		known.Error(w.t, "late-sweep-breaks-rejoined-path", w.sweepLate(rng), "breaks a path")
-	}
+	test := func(w *world, rng *rand.Rand) { must.Pass(w.t, w.sweepLate(rng)) }
+	eachSeedWithTenants(t, 8, 4, test)
 	for _, seed := range []uint64{91006, 91022, 91035} {
-		withSeed(t, seed, breaks)
+		withSeed(t, seed, test)
 	}
-	withTenants(t, 91006, breaks)
+	withTenants(t, 91006, test)
 }
 
 // sweepLate has paths move, and neighbours lose their tables together, while switches hold back their sweeps.

@@ -31,9 +31,12 @@ func (w *work) repair(u urgency, s *service) bool {
 	if s.limits != nil {
 		w.shed(s)
 	}
-	stops := straighten(w.stopsOf(s, r))
-	if awaited := w.build(u, s, s.roundGaps(stops)); len(awaited) <= maxDeaf && w.due(s.ID, tidyEvery) {
-		w.stalled = append(w.stalled, func() { w.layRivals(u, s, awaited) })
+	detours := s.roundGaps(straighten(w.stopsOf(s, r)))
+	if awaited := w.build(u, s, detours); len(awaited) <= maxDeaf && w.due(s.ID, tidyEvery) {
+		w.stalled = append(w.stalled, func() {
+			w.layRivals(u, s, awaited)
+			w.tradeRules(u, s, detours, awaited)
+		})
 	}
 	return true
 }
@@ -96,6 +99,23 @@ func (w *work) layRivals(u urgency, s *service, awaited []ident.Switch) {
 			return
 		}
 		awaited = w.build(u, s, s.roundGaps(straighten(w.stopsOf(s, r))))
+	}
+}
+
+// tradeRules makes room for a repair in the tables that seem to be full: those of the switches that answer, but have long taken no rule. Each
+// loses the path's rules that no packet reaches and the repair does not need, in the very change that adds the new ones.
+func (w *work) tradeRules(u urgency, s *service, detours []detour, awaited []ident.Switch) {
+	since, dated := w.brokenSince(s)
+	broken := slices.IndexFunc(s.path, func(h hop) bool { return !h.carries() && !h.wire.withheld })
+	if !dated || broken < 0 || w.storm || w.now-since < window {
+		return
+	}
+	for _, d := range detours {
+		for _, h := range s.path[min(max(d.fork, broken)+1, d.join):d.join] {
+			if slices.Contains(awaited, h.sw) && !slices.ContainsFunc(s.rules, func(e entry) bool { return e.sw == h.sw && e.date > since }) && w.acknowledged(h.sw, w.now-window) {
+				w.out.remove(u, s.ID, h.sw, s.match(h.place))
+			}
+		}
 	}
 }
 

@@ -87,7 +87,22 @@ func TestTheLastSwitchStopsAPathWhoseFirstWaypointHasLostItsRole(t *testing.T) {
 	w.want("w fw m e", trace.Unmatched)
 }
 
-// More are enrolled in all than old labels allow for.
+func TestARoleChangeOffThePathLosesNoPacket(t *testing.T) {
+	t.Parallel()
+	w := wired(t, "w-fw:1 fw-m:1 m-e:1 fw-x:50")
+	w.cast("m", "aggregation")
+	w.demand("firewall;aggregation")
+	w.settle()
+	for i, role := range []string{"aggregation", "firewall", "edge", "aggregation"} {
+		w.cast("x", role)
+		w.devices[w.id("e")].deaf = i > 1
+		for range 16 {
+			w.runPurely(1)
+			w.wantFilters("w fw m e", "fw m")
+		}
+	}
+}
+
 func TestEnrollingWaypointsLosesNoPacket(t *testing.T) {
 	t.Parallel()
 	w := wired(t, "w-fw:1 fw-m:1 m-e:1")

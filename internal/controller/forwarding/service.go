@@ -103,6 +103,8 @@ type service struct {
 	planned bool
 	// role is the one that its policy asks for, or empty.
 	role plan.Role
+	// shift is the one that its path is proven to have.
+	shift uint32
 	// limits is nil unless it is planned, and has constraints.
 	limits *limits
 
@@ -295,6 +297,7 @@ func (s *service) works(from, to int) bool {
 // walk appends the path, and judges it. It goes on over links that are down, so that a detour can rejoin the path.
 func (x *index) walk(path []hop, s *service, wireAt func(end) *wire) []hop {
 	s.arrives, s.evades, s.outdated, s.laid, s.spareLaid = false, false, false, 0, 0
+	s.shift = x.provenShift(s)
 	for i := range s.rules {
 		s.rules[i].used = false
 	}

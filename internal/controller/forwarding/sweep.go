@@ -41,13 +41,14 @@ func (w *work) brokenSince(s *service) (since int64, dated bool) {
 	if last := s.last().rule; last != nil && last.Next == 0 && !last.Deliver {
 		since, dated = 0, true
 	}
-	for i, h := range s.path {
-		ends := i == len(s.path)-2 && s.last().rule == nil
-		if h.wire == nil || !h.wire.planned || h.wire.state == sound && !ends {
+	if emptied := w.switches[s.last().sw].tableDate; s.last().rule == nil && len(s.path) > 1 && emptied > s.path[len(s.path)-2].rule.date {
+		since, dated = emptied, true
+	}
+	for _, h := range s.path {
+		if h.wire == nil || !h.wire.planned || h.wire.state == sound {
 			continue
 		}
-		// A switch that has lost its rules with its power has brought its links up again since.
-		if at, down := w.statedAt(h.wire.link); down || ends && at > h.rule.date {
+		if at, down := w.statedAt(h.wire.link); down {
 			since, dated = min(since, at), true
 		}
 	}

@@ -16,8 +16,8 @@ import (
 type names struct {
 	of      []rule.Waypoint
 	bearers map[rule.Waypoint]ident.Switch
-	// shifts has the digests of each list of several roles, the present one first.
-	shifts map[plan.Role][]uint32
+	// shifts has the digest of each list of several roles.
+	shifts map[plan.Role]uint32
 }
 
 // extend names the switches that a plan has gained. Any beyond the last name has none, and no packet passes it as a waypoint.
@@ -42,26 +42,20 @@ func (n *names) extend(p *plan.Plan) {
 // A label has room for only its own leg's waypoint. So under a list of several roles, the names are shifted by a digest of the list, and of all
 // the switches that have its roles. If one of those loses its role, no label of any leg names a waypoint any more.
 //
-// The digests without the newest few such switches hold as well, so that enrolling those stops no path.
-const newcomers = 8
-
-// shift works out the digests for the plan's lists.
+// A path that the view shows whole needs no such test, and keeps its old digest until it has been laid again. See [index.provenShift].
 func (n *names) shift(p *plan.Plan) {
-	n.shifts = map[plan.Role][]uint32{}
+	n.shifts = map[plan.Role]uint32{}
 	for _, policy := range p.Policies() {
-		if policy.Via.Len() < 2 || n.shifts[policy.Via] != nil {
+		if _, done := n.shifts[policy.Via]; done || policy.Via.Len() < 2 {
 			continue
 		}
 		roles, sum := policy.Via.List(), crc32.ChecksumIEEE([]byte(policy.Via))
-		digests := []uint32{sum}
 		for sw := range ident.Switch(p.NumSwitches()) {
 			if i := slices.Index(roles, p.Switch(sw).Role); i >= 0 {
 				sum = crc32.Update(sum, crc32.IEEETable, binary.BigEndian.AppendUint32([]byte{byte(i)}, uint32(n.of[sw])))
-				digests = append(digests, sum)
 			}
 		}
-		slices.Reverse(digests)
-		n.shifts[policy.Via] = digests[:min(len(digests), 1+newcomers)]
+		n.shifts[policy.Via] = sum % nameCount
 	}
 }
 
@@ -74,13 +68,44 @@ func shifted(name rule.Waypoint, by uint32) rule.Waypoint {
 	return rule.Waypoint((uint32(name)-1+by%nameCount)%nameCount + 1)
 }
 
-var unshifted = []uint32{0}
-
-func (x *index) shiftsOf(s *service) []uint32 {
-	if len(x.names.shifts) > 0 && x.names.shifts[s.role] != nil {
-		return x.names.shifts[s.role]
+// provenShift returns that of a path's labels, if the view shows the whole path, and each filter under that shift, on the path or off
+// it, has its leg's role. Then no turn that a switch has yet to report can evade the policy either. Otherwise it returns the present one.
+func (x *index) provenShift(s *service) uint32 {
+	present, legs := x.names.shifts[s.role], s.role.Len()
+	if legs < 2 {
+		return present
 	}
-	return unshifted
+	shiftAt := func(e *entry) uint32 {
+		return (uint32(e.Next.Waypoint()) + nameCount - uint32(x.names.of[e.sw])) % nameCount
+	}
+	shift, e := present, s.find(place{sw: s.From})
+	stale := func(e entry) bool {
+		return e.Filter && shiftAt(&e) == shift && x.plan.Switch(e.sw).Role != s.role.At(e.Next.Leg(legs))
+	}
+	for e != nil && !e.Deliver {
+		next := place{e.sw, e.Next}
+		if link, planned := x.plan.LinkAt(e.sw, e.action().Port); planned {
+			next.sw = x.plan.Across(link, e.sw)
+		} else if shift = shiftAt(e); !e.Filter || shift == present || stale(*e) {
+			return present
+		}
+		if next.label == 0 || next.rank() >= e.rank() {
+			return present
+		}
+		e = s.find(next)
+	}
+	if e == nil || slices.ContainsFunc(s.rules, stale) {
+		return present
+	}
+	return shift
+}
+
+// shiftsOf returns those that a service's labels may have, the present one first.
+func (x *index) shiftsOf(s *service) (shifts [2]uint32) {
+	if len(x.names.shifts) > 0 {
+		shifts = [...]uint32{x.names.shifts[s.role], s.shift}
+	}
+	return shifts
 }
 
 // nameFor returns what a service's new labels call a switch.
@@ -181,7 +206,8 @@ func (x *index) keepsStage(s *service, e *entry) bool {
 	case stage == rule.Filtering && (!last || legs == 0 && next.Stage() == rule.Awaiting):
 		return !e.Filter && next.Stage() == rule.Awaiting && (legs == 0 || next.Leg(legs) == leg+1) && x.vouches(s, next)
 	}
-	named := func(by uint32) bool { return shifted(x.names.of[at.sw], by) == via }
-	filter := stage == rule.Awaiting && (slices.ContainsFunc(x.shiftsOf(s), named) || legs == 0 && e.Filter)
+	shifts, name := x.shiftsOf(s), x.names.of[at.sw]
+	named := shifted(name, shifts[0]) == via || shifted(name, shifts[1]) == via
+	filter := stage == rule.Awaiting && (named && (legs == 0 || x.plan.Switch(at.sw).Role == s.role.At(leg)) || legs == 0 && e.Filter)
 	return e.Filter == filter && next.Stage() == stage.After(filter) && next.Waypoint() == via && next.Leg(legs) == leg && next.WellFormed()
 }

@@ -10,8 +10,8 @@ import (
 // maxSalts bounds the labels that are tried for a ring.
 const maxSalts = 64
 
-// maxRivals bounds the other ways that are laid for a bypass which does not get its rules.
-const maxRivals = 2
+// A bypass that does not get its rules has firstRivals other ways laid for it, and one more for each turn that it has waited, up to maxRivals.
+const firstRivals, maxRivals = 2, 16
 
 // mend lays the bypasses that traffic is waiting for.
 func (r *round) mend() {
@@ -30,7 +30,7 @@ func (r *round) protect() {
 		}
 		if found := r.search(g.arc, within); found.arcs != nil && found.flaws < g.flaws {
 			changes, missing := r.lay(g, found.arcs)
-			if r.rivals && r.overdue(g) {
+			if r.rivals {
 				changes += r.layRivals(g, within, missing)
 			}
 			r.spend(changes)
@@ -52,25 +52,29 @@ func (r *round) undrain() {
 	}
 }
 
-// overdue reports whether a bypass that needs replacing has been as it is for longer than that should take.
-func (r *round) overdue(g *guard) bool {
+// rivalsFor returns none until a bypass that needs replacing has been as it is for longer than that should take.
+func (r *round) rivalsFor(g *guard) int64 {
 	has := r.protectionOf(g.arc)
 	if has == nil {
-		return false
+		return 0
 	}
 	changed := max(r.past(has.date), r.past(r.view.Port(r.near(g.arc), has.Via).Time))
 	for _, id := range g.rules {
 		t := &r.transits[id]
 		changed = max(changed, r.past(t.date), r.past(r.view.Port(t.sw, t.Port).Time))
 	}
-	return changed+youth <= r.view.Time()
+	waited := r.view.Time() - changed - youth
+	if waited < 0 {
+		return 0
+	}
+	return min(firstRivals+waited/rivalsEvery, maxRivals)
 }
 
 // layRivals lays ways that do without the switches whose rules are missing. The view does not show every switch that takes
 // no rules, as one whose table is full. The first way to be whole is used, and the others are swept.
 func (r *round) layRivals(g *guard, within scope, missing []arc) (changes int) {
 	var shunned []ident.Switch
-	for range maxRivals {
+	for range r.rivalsFor(g) {
 		known := len(shunned)
 		for _, a := range missing {
 			if r.near(a) != r.near(g.arc) {

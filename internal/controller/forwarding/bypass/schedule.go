@@ -15,6 +15,7 @@ import (
 // have acknowledged the end of the other's turn. So however late a switch is, the two never cross.
 const (
 	joinTime, sweepTime = int64(2560 * time.Millisecond / time.Microsecond), int64(1280 * time.Millisecond / time.Microsecond)
+	rivalsEvery         = 2 * (joinTime + sweepTime)
 	// A rule is young for this long after its report. No removal has been decided, so it may be used at any time.
 	youth = int64(3 * time.Second / time.Microsecond)
 )
@@ -53,7 +54,7 @@ func scheduleAt(v *view.View, tick uint64, storm bool) schedule {
 	if s.sweeping = v.Time() >= s.since+joinTime; s.sweeping {
 		s.since += joinTime
 	}
-	s.rivals = !storm && v.Time()%(2*(joinTime+sweepTime)) < joinTime/2
+	s.rivals = !storm && v.Time()%rivalsEvery < joinTime/2
 	if s.mayLay = 4 * promised(v.Plan()); storm {
 		s.mayLay = promised(v.Plan()) / 4
 	}
