@@ -28,6 +28,7 @@ Two tests asked for the old behaviour, and now ask for exactly the new.
 
 One of a pair used to turn onto its partner's path, and that was the partner's signal to move. Now the one that is down moves its partner, and waits.
 When only one of the two can have a path, asking whether the first lacks a port would have fixed the case, but not a full table. So both lay their rules, and the second waits 750 ms before it turns.
+A seeded test then put both on one way in 18 of 126 worlds: each was ready in the same round, one on a rival route. So a round now gathers the turns of pairs, and drops the second's where they clash. After that none of 246 worlds failed.
 A turn that a switch takes late can still put both on one way. The second is then stopped in the next round.
 
 ## Ends with no agent

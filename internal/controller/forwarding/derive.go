@@ -66,6 +66,8 @@ type work struct {
 	entering   set[*service]
 	// stalled lays the rivals of the repairs that may need some.
 	stalled []func()
+	// offers has the turns that the services of pairs are ready for.
+	offers map[*service][]offer
 	// finished has the services that were visited ahead of their queues.
 	finished set[*service]
 	// unjoined has the severed ones that are left to a repair. The others wait to be rejoined, which takes a tenth of the rules.
@@ -89,6 +91,7 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 		router: d.routes.Follow(router, nil), steady: d.steadyRoutes.Follow(router, slices.Collect(maps.Keys(x.unsteady))),
 		out:  changes{index: x, bySwitch: map[ident.Switch]*orders{}},
 		ways: map[gap]route.Route{}, answers: map[*service]answer{}, incumbents: map[*service]*entry{}, parking: map[*service]*lot{},
+		offers: map[*service][]offer{},
 	}
 	x.protect(r.Tick, &w.out)
 	x.settle()
@@ -109,6 +112,7 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 	mayMove -= w.serve(w.moves(share), mayMove, w.underWay, w.move)
 	w.serve(w.reviewed(), mayMove, (*service).entered, w.move)
 	w.conform()
+	w.turnPairs()
 	w.exempt()
 	w.askAwaited()
 	w.sweepSome()

@@ -163,6 +163,14 @@ func (w *work) build(u urgency, s *service, detours []detour) (awaited []ident.S
 	if s.drops() && w.now-s.spareLaid > patience { // A full table may refuse the turns with the additions that they are sent with.
 		u = repair
 	}
+	if s.partner() != nil {
+		return w.offerTurn(u, s, detours, turns)
+	}
+	return w.turn(u, s, detours, turns)
+}
+
+// turn gives each detour's fork its action, and returns the switches that lack theirs.
+func (w *work) turn(u urgency, s *service, detours []detour, turns []rule.Action) (awaited []ident.Switch) {
 	for n, d := range slices.Backward(detours) {
 		fork := s.path[d.fork]
 		if fork.rule == nil { // No other turn may lead here yet.

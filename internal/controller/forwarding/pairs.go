@@ -1,12 +1,14 @@
 package forwarding
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/lawful"
 	"github.com/cairn-sdn/cairn/internal/state/lawful/diverse"
 	"github.com/cairn-sdn/cairn/internal/state/route"
+	"github.com/cairn-sdn/cairn/internal/state/rule"
 )
 
 // Neither of a diverse pair is turned onto a route that shares a risk with the other's working path. If the two paths
@@ -144,5 +146,41 @@ func (w *work) rivalOfPair(s *service, without []uint32) (route.Route, bool) {
 func (w *work) makeRoom(s *service) {
 	if other := s.partner(); other != nil && s.limits.searched == w.era && s.limits.blocked {
 		w.move(other)
+	}
+}
+
+// offer is the turn of one of a pair onto a route whose rules are ready.
+type offer struct {
+	route.Route
+	turn func()
+}
+
+// offerTurn leaves a turn for the round's end, since the partner may be ready too, and on a rival route. It returns the forks.
+func (w *work) offerTurn(u urgency, s *service, detours []detour, turns []rule.Action) (forks []ident.Switch) {
+	r := route.Route{Switches: []uint32{uint32(s.From)}}
+	for n, d := range detours {
+		if fork := s.path[d.fork]; fork.rule == nil || fork.rule.action() != turns[n] {
+			forks = append(forks, fork.sw)
+		}
+		for _, at := range d.stops {
+			if link, planned := w.plan.LinkAt(at.sw, at.port); planned {
+				r = w.over(r, link)
+			}
+		}
+	}
+	w.offers[s] = append(w.offers[s], offer{r, func() { w.turn(u, s, detours, turns) }})
+	return forks
+}
+
+// turnPairs makes all the turns that were offered, but those of a pair's second that share a risk with one of the first's.
+func (w *work) turnPairs() {
+	for _, s := range slices.SortedFunc(maps.Keys(w.offers), byID) {
+		for _, own := range w.offers[s] {
+			if !s.isSecond() || !slices.ContainsFunc(w.offers[s.partner()], func(other offer) bool {
+				return lawful.Share(w.plan, &s.Service, &s.partner().Service, own.Route, other.Route)
+			}) {
+				own.turn()
+			}
+		}
 	}
 }

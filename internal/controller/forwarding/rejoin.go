@@ -76,7 +76,7 @@ func (j *joint) rejoin(s *service) bool {
 }
 
 // allowed reports whether the service may take the path that the lost rules would give it. Nothing says that they are those it had.
-// One of a pair is rejoined only beside its partner's whole path, or both might be given the same link.
+// One of a pair is rejoined only beside its partner's working path, or both might be given the same link.
 func (j *joint) allowed() bool {
 	s := j.s
 	if slices.ContainsFunc(s.path, func(h hop) bool { return h.wire != nil && h.wire.withheld }) {
@@ -98,7 +98,7 @@ func (j *joint) allowed() bool {
 		at.label = e.Next
 	}
 	other := s.partner()
-	return j.terms(s).Oversteps(r) == lawful.None && (other == nil || other.arrives && !j.share(s, r))
+	return j.terms(s).Oversteps(r) == lawful.None && (other == nil || j.fit(other) && !other.onBypass() && !j.share(s, r))
 }
 
 // bridge works out the rules for the gap that begins at a place, and returns where the next one does.
