@@ -90,7 +90,7 @@ func (c *Client) Version(ctx context.Context, options ...ReadOption) (AsOf, erro
 // SubmitChange sends a signed plan change to every controller. It returns nil
 // once f+1 have taken it, so that an honest one will see it through if it can.
 // Whether it has committed shows in the plan. Sending it again is safe.
-// It adds this reader's signature, with which a change that expires may commit for two minutes.
+// It adds this reader's signature, with which the operators' change may commit for two minutes.
 func (c *Client) SubmitChange(ctx context.Context, change []byte) error {
 	ctx, stop := c.untilClosed(ctx)
 	defer stop()
@@ -98,7 +98,7 @@ func (c *Client) SubmitChange(ctx context.Context, change []byte) error {
 	if err != nil {
 		return err
 	}
-	if parsed, err := plan.ParseChange(change); err == nil && parsed.Expires != 0 { // The controllers say what is wrong with any other.
+	if parsed, err := plan.ParseChange(change); err == nil && !parsed.OnCall { // The controllers say what is wrong with any other.
 		asOf, err := c.Version(ctx)
 		if err != nil {
 			return err

@@ -1,11 +1,13 @@
 # liar-forces-refused-change
 
-**Open.** Admitted by the builder (a model) of [changes that expire](refused-change-commits-later.md).
+**Found by** the builder (a model) of [changes that expire](refused-change-commits-later.md).
 
-**How it shows.** A lying controller commits a signed change that `apply` refused. It needs any reader's key, or none if an earlier release drafted the change.
+**How it showed.** A lying controller could commit a signed change that `apply` had refused, if an earlier release had drafted it.
 
-**Cause.** `Plan.admitInTime` lets in any change with no expiry, and takes any listed reader's signature for the desk's judgement.
+**Cause.** `Plan.admitInTime` asked for a reader's signature only if the change had an expiry.
 
-**A fix to try.** Admit no change without an expiry, and have the operators sign which reader may hand it in. It was not tried: the lab's tools make their changes with no expiry, and would all have to hand them in as readers.
+**Fix.** Every change of the operators needs a reader to hand it in, and the client signs for each. Stored blocks are not held to that.
 
-**Test.** `TestAControllerCannotCommitAChangeThatHasNoExpiry` shows the half that needs no reader.
+**Not changed.** Whoever holds a reader's key and the signed file can still hand it in, as `apply --force` can. That takes a stolen key besides the lying controller. Naming one reader in the change was not built: it would stop a change from being drafted on one desk and applied on another, as when the first desk's key is removed or its site is lost. A withdrawal ends such a file.
+
+**Test.** `TestAControllerCannotCommitAChangeThatHasNoExpiry`.

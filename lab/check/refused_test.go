@@ -34,6 +34,7 @@ func TestARefusedPlanChangeIsNoViolation(t *testing.T) {
 		for _, key := range d.Operators {
 			c.Sign(key)
 		}
+		c.Submit(d.Reader, time.UnixMicro(d.now))
 		return c
 	}
 	end, far := d.end(40, 1), d.end(40, 0)

@@ -160,7 +160,7 @@ func (c *Cluster) Signer(id ident.Member) cert.Signer {
 	return cert.Signer{Cluster: c.Plan.Cluster(), ID: id, Key: c.Controllers[id-1]}
 }
 
-// Sign returns the edit as a change that follows p, signed by enough of c's operators.
+// Sign returns the edit as a change that follows p, signed by enough of c's operators, and handed in for good by its reader.
 func (c *Cluster) Sign(p *plan.Plan, edit *pb.PlanEdit) (*plan.Change, error) {
 	change, err := p.NewChange(edit, "")
 	if err != nil {
@@ -171,6 +171,9 @@ func (c *Cluster) Sign(p *plan.Plan, edit *pb.PlanEdit) (*plan.Change, error) {
 	}
 	for _, key := range c.Operators[:p.Roster().Threshold] {
 		change.Sign(key)
+	}
+	if p.MayRead(c.Reader.Public().Array()) {
+		change.Submit(c.Reader, time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC))
 	}
 	return change, nil
 }

@@ -3,6 +3,7 @@ package plan_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
@@ -18,9 +19,12 @@ func recovered(p *plan.Plan, terms *pb.RecoveryTerms) *plan.Plan {
 	return must.Get(p.Recover(must.Get(next.MarshalVT())))
 }
 
+var reader = ring(1).Reader
+
 func withService(t *testing.T, p *plan.Plan, n int) (*plan.Plan, uint32) {
 	name := fmt.Sprint("v", n)
 	change := must.Get(p.NewChange(&pb.PlanEdit{Services: []*pb.PlanService{{Name: name, Prefix: []byte{10, byte(n), 0, 0, 16}, To: 1}}}, ""))
+	change.Submit(reader, time.UnixMicro(p.Founded()))
 	must.Pass(t, p.Admit(change.Bytes(), p.Founded()))
 	p = must.Get(p.After(change))
 	s, _ := p.Service(name)

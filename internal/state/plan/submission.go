@@ -14,7 +14,7 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// A change that expires also needs a reader to hand it in. The reader's desk has just judged it on the live
+// The operators' change also needs a reader to hand it in. The reader's desk has just judged it on the live
 // network, which the operators could not do when they signed. So a controller that holds the file cannot commit it.
 
 // SubmissionLife is how long a copy of a change may commit after a reader has handed it in.
@@ -58,12 +58,11 @@ func (p *Plan) verifySubmission(c *Change) error {
 // admitInTime checks the times of a change that leads from p to next.
 func (p *Plan) admitInTime(c *Change, next *Plan, now int64) error {
 	switch {
-	case c.Expires == 0:
-	case now > c.Expires:
+	case c.Expires != 0 && now > c.Expires:
 		return fmt.Errorf("the change expired at %s; if it is still wanted, draft it again", time.UnixMicro(c.Expires).UTC().Format(time.RFC3339))
 	case c.Submission != nil && now > c.Submission.Until:
 		return errors.New("this copy of the change was handed in too long ago; apply it again")
-	case c.Submission == nil && !p.onlyLetsReadersIn(c, next):
+	case c.Submission == nil && !c.OnCall && !p.onlyLetsReadersIn(c, next):
 		return ErrNotSubmitted
 	}
 	return nil

@@ -19,6 +19,7 @@ func TestAServiceTakesANewNumberWithANewEnd(t *testing.T) {
 		id   uint32
 	}{{serviceEdit(8, 0, 1), 1}, {serviceEdit(16, 0, 1), 1}, {serviceEdit(16, 2, 1), 2}, {serviceEdit(16, 2, 3), 3}, {serviceEdit(8, 0, 1), 4}} {
 		change := must.Get(p.NewChange(step.edit, ""))
+		change.Submit(ring(1).Reader, noon)
 		must.Pass(t, p.Admit(change.Bytes(), p.Founded()))
 		p = must.Get(p.After(change))
 		if s, _ := p.Service("web"); s.ID != step.id {
