@@ -1,7 +1,6 @@
 package change
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -20,15 +19,15 @@ type Cabling struct {
 	wire *pb.PlanCabling
 	// up gives each link's own cost, or evidence.PlanCost. Its keys have no floor.
 	up map[plan.Link]uint32
-	// shut has the links that carry no service.
-	shut map[plan.Link]bool
+	// shut has the ports that let no service in.
+	shut map[fact.End]bool
 	// written has the applications' services.
 	written []plan.Service
 }
 
 // CablingOf takes the network of some version with its fences and its applications' services, and a plan that numbers its switches.
-func CablingOf(p *plan.Plan, network client.Network, fences client.Fences, version uint64, written ...plan.Service) *Cabling {
-	wire, shut := &pb.PlanCabling{Version: version}, map[netfile.Port]bool{}
+func CablingOf(p *plan.Plan, network client.Network, fences client.Fences, asOf client.AsOf, written ...plan.Service) *Cabling {
+	wire, shut := &pb.PlanCabling{Version: asOf.Version, Time: asOf.Time.UnixMicro()}, map[netfile.Port]bool{}
 	for _, port := range fences.Shut {
 		shut[netfile.Port{Switch: port.Switch, Name: port.Port}] = true
 	}
@@ -44,14 +43,23 @@ func CablingOf(p *plan.Plan, network client.Network, fences client.Fences, versi
 				up.Floor = evidence.PlanCost
 			}
 			// A link that the change itself plans will get its gates, unless one end only reports.
-			if shut[netfile.Port{Switch: l.A, Name: l.APort}] || shut[netfile.Port{Switch: l.B, Name: l.BPort}] || fences.ReportOnly[l.A] != fences.ReportOnly[l.B] {
+			if fences.ReportOnly[l.A] != fences.ReportOnly[l.B] {
 				wire.Shut = append(wire.Shut, up)
+			}
+			for _, end := range []fact.End{{Switch: a, Name: l.APort}, {Switch: b, Name: l.BPort}} {
+				if shut[netfile.Port{Switch: p.Switch(end.Switch).Name, Name: end.Name}] {
+					wire.Gateless = append(wire.Gateless, &pb.PlanPort{Switch: uint32(end.Switch), Port: end.Name})
+				}
 			}
 		}
 	}
 	for _, s := range network.Switches {
-		if id, known := p.Named(s.Name); known && s.Absent {
+		id, known := p.Named(s.Name)
+		if known && s.Absent {
 			wire.Absent = append(wire.Absent, uint32(id))
+		}
+		if known && (s.Absent || s.Restored) {
+			wire.Deaf = append(wire.Deaf, uint32(id))
 		}
 	}
 	for _, s := range written {
@@ -68,7 +76,7 @@ func parseCabling(wire *pb.PlanCabling) *Cabling {
 	if wire == nil {
 		return nil
 	}
-	c := &Cabling{wire, make(map[plan.Link]uint32, len(wire.Up)), map[plan.Link]bool{}, nil}
+	c := &Cabling{wire, make(map[plan.Link]uint32, len(wire.Up)), map[fact.End]bool{}, nil}
 	for _, record := range wire.Written {
 		if s, err := plan.DecodeService(record); err == nil {
 			c.written = append(c.written, s)
@@ -78,7 +86,10 @@ func parseCabling(wire *pb.PlanCabling) *Cabling {
 		c.up[linkOf(l)] = min(l.Floor, evidence.MaxCost)
 	}
 	for _, l := range wire.Shut {
-		c.shut[linkOf(l)] = true
+		c.shut[fact.End{Switch: ident.Switch(l.A), Name: l.APort}], c.shut[fact.End{Switch: ident.Switch(l.B), Name: l.BPort}] = true, true
+	}
+	for _, port := range wire.Gateless {
+		c.shut[fact.End{Switch: ident.Switch(port.Switch), Name: port.Port}] = true
 	}
 	slices.Sort(wire.Absent)
 	return c
@@ -96,13 +107,19 @@ func unpriced(l plan.Link) plan.Link {
 	return l
 }
 
+// cost returns a planned link's own cost or evidence.PlanCost, if the link is up.
+func (c *Cabling) cost(l plan.Link) (_ uint32, up bool) {
+	if c == nil {
+		return evidence.PlanCost, true
+	}
+	cost, up := c.up[unpriced(l)]
+	return cost, up
+}
+
 // judge returns a planned link as a view with this cabling would hold it.
 func (c *Cabling) judge(p *plan.Plan, l plan.Link, now time.Time) fact.Link {
 	judged := fact.Link{Terms: fact.TermsOf(l, p.Switch(l.A), p.Switch(l.B), p.Drains(), now.UnixMicro())}
-	cost, up := uint32(evidence.PlanCost), true
-	if c != nil {
-		cost, up = c.up[unpriced(l)]
-	}
+	cost, up := c.cost(l)
 	if cost == evidence.PlanCost {
 		cost = l.Floor
 	}
@@ -132,8 +149,8 @@ func (p *Proposal) BearsOnRoutes() bool {
 	return err == nil && len(e.Wire)+len(e.Unwire)+len(e.Switches)+len(e.Policies)+len(e.Services)+len(e.Drains)+len(e.Undrain) > 0
 }
 
-// CheckPreview objects to a change that would now lose routes which its signers were not shown to lose,
-// since links have failed or been drained after it was drafted. The cluster's plan must be one that it follows.
+// CheckPreview objects to each harm that a change would do now, and that its signers were not shown: links may have
+// failed, and applications may have written, since it was drafted. The cluster's plan must be one that it follows.
 func CheckPreview(p *Proposal, current *plan.Plan, cabling *Cabling, now time.Time) error {
 	live, err := newProposal(current, p.Change)
 	if err != nil {
@@ -141,52 +158,22 @@ func CheckPreview(p *Proposal, current *plan.Plan, cabling *Cabling, now time.Ti
 	}
 	live.Cabling = cabling
 	is, err := EffectOf(live, now)
-	if err != nil || len(is.CutOff) == 0 && !slices.ContainsFunc(is.Changes, RouteChange.lost) {
+	if err != nil {
 		return err
+	}
+	harms := is.harms()
+	if !slices.ContainsFunc(harms, func(h harm) bool { return len(h.to) > 0 }) {
+		return nil
 	}
 	was, err := EffectOf(p, now)
 	if err != nil {
 		return err
 	}
-	const since = "the links have changed since it was drafted, and now it would"
 	var objections []error
-	if more := slices.DeleteFunc(is.CutOff, func(sw string) bool { return slices.Contains(was.CutOff, sw) }); len(more) > 0 {
-		objections = append(objections, objectf("%s cut off %s", since, some(more, " ")))
-	}
-	foretold := map[[2]string]bool{}
-	for _, c := range was.Changes {
-		foretold[[2]string{c.Src, c.Dst}] = foretold[[2]string{c.Src, c.Dst}] || c.lost()
-	}
-	var more []string
-	for _, c := range is.Changes {
-		if c.lost() && !foretold[[2]string{c.Src, c.Dst}] {
-			more = append(more, fmt.Sprintf("%s to %s", c.Src, c.Dst))
-		}
-	}
-	if len(more) > 0 {
-		objections = append(objections, objectf("%s leave no route from %s", since, some(more, ", ")))
+	for i, shown := range was.harms() {
+		more := Beyond(shown.to, harms[i].to)
+		objections = append(objections, objectTo(shown.does, more,
+			"the services or the links have changed since it was drafted, and now it would %s %s", shown.does, some(more, shown.separator)))
 	}
 	return Together(objections...)
-}
-
-// CheckGates objects to a change that leaves a service only routes which come to a shut gate.
-func CheckGates(p *Proposal, cabling *Cabling, now time.Time) error {
-	if len(cabling.shut) == 0 {
-		return nil
-	}
-	before, after, err := p.worlds(cabling, now)
-	if err != nil {
-		return err
-	}
-	was, is := before.ofServices(), after.ofServices()
-	var lost []string
-	for _, s := range cabling.services(p.Next) {
-		if ends := (pair{s.From, s.To}); !is.joins(ends) && after.joins(ends) && was.joins(ends) {
-			lost = append(lost, s.Name)
-		}
-	}
-	if len(lost) > 0 {
-		return objectf("this would drop the traffic of %s: the routes that are left cross a shut gate, as beside a switch that only reports", some(lost, ", "))
-	}
-	return nil
 }

@@ -69,7 +69,7 @@ func (d *Draft) Finish(note string) (*Proposal, error) {
 	}
 	p, err := newProposal(d.base, c)
 	if err == nil {
-		err = p.Next.CheckSpelling(d.base)
+		err = cmp.Or(p.Next.CheckSpelling(d.base), p.Next.CheckReferences(d.base))
 	}
 	return p, err
 }

@@ -3,7 +3,6 @@ package change
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -12,6 +11,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/process/cores"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/internal/state/lawful"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 )
 
@@ -32,18 +32,52 @@ type Effect struct {
 	// Services is over every service of the later plan and of the applications, from the ends that it had to those that it has. One that
 	// is new counts as lost if it has no route, and otherwise as gained.
 	Services Tally `json:"services"`
+	// Stopped names the services that are lost, and those that may be: both of a pair that is left no two paths, and
+	// any that is left only ways through a switch which takes no new rules.
+	Stopped []string `json:"stopped,omitempty"`
+	// Loosened names those whose constraints no longer cover a port that they had to avoid.
+	Loosened []string `json:"loosened,omitempty"`
 	// Displaced names the applications' services whose traffic one of the operators' would take.
 	Displaced []string `json:"displaced,omitempty"`
 	// Sharing names those that use a port and VLAN which the operators' services would start to use.
 	Sharing []string `json:"sharing,omitempty"`
 	// CutOff names every unrevoked switch that the change parts from the bulk of those that it could reach.
 	CutOff []string `json:"cut_off"`
+	// Stranded describes the policies under which switches stay connected, and lose their routes for want of a waypoint.
+	Stranded []string `json:"stranded,omitempty"`
 	// Quarantined names the links that the change takes out of use, as their own cost is below the new floor, or as they are unwired while up.
 	Quarantined []string `json:"quarantined"`
 	// NotUp names the links that the change adds or alters, and that carry no route until they are cabled.
 	NotUp []string `json:"not_up"`
 	// Changes lists the routes seen to differ, lost ones first and then by their rise in cost.
 	Changes []RouteChange `json:"changes"`
+}
+
+// harm is one thing that a change does, and all to which it does it.
+type harm struct {
+	does      string
+	to        []string
+	separator string
+}
+
+// harms lists all in the effect that needs consent, by kinds in a fixed order.
+func (e *Effect) harms() []harm {
+	var lost []string
+	for _, c := range e.Changes {
+		if c.After == nil {
+			lost = append(lost, c.Src+" to "+c.Dst)
+		}
+	}
+	return []harm{
+		{"cut off", e.CutOff, " "},
+		{"leave", e.Stranded, ", and "},
+		{"leave no route from", lost, ", "},
+		{"stop", e.Stopped, ", "},
+		{"loosen the constraints of", e.Loosened, ", "},
+		{"displace", e.Displaced, ", "},
+		{"use the port and VLAN of", e.Sharing, ", "},
+		{"quarantine", e.Quarantined, "; "},
+	}
 }
 
 // Tally counts routes by what happens to them. One that keeps its links at another cost has not moved.
@@ -64,8 +98,6 @@ type RouteChange struct {
 	sameLinks bool
 }
 
-func (c RouteChange) lost() bool { return c.After == nil }
-
 // Path is a route by its switches' names.
 type Path struct {
 	Cost     uint64   `json:"cost"`
@@ -79,13 +111,18 @@ func (p *Path) switches() []string {
 	return p.Switches
 }
 
-// EffectOf compares routes before and after a change, on its cabling and with the drains that hold at now.
+// EffectOf compares routes before and after a change, on its cabling and with the drains that held then, so that
+// all signers see the same. If the cabling has no time, it takes the drains that hold at now.
 func EffectOf(p *Proposal, now time.Time) (*Effect, error) {
-	before, after, err := p.worlds(p.Cabling, now)
+	if then := p.Cabling.encode().GetTime(); then != 0 {
+		now = time.UnixMicro(then)
+	}
+	worlds, err := p.worlds()
 	if err != nil {
 		return nil, err
 	}
-	c := comparison{before: before, after: after, changes: map[[2]pair]RouteChange{}}
+	before, after := worlds(p.Cabling, now)
+	c := comparison{before: before, after: after, changes: map[pair]RouteChange{}}
 	e := &Effect{CutOff: []string{}, Quarantined: []string{}, NotUp: []string{}, Changes: []RouteChange{}}
 	if p.Cabling != nil {
 		e.Version = new(p.Cabling.wire.Version)
@@ -95,9 +132,9 @@ func EffectOf(p *Proposal, now time.Time) (*Effect, error) {
 	pairs, e.Complete = sample(p.Next.NumSwitches())
 	e.Pairs = c.tally(pairs)
 	c.tally(c.nearby())
-	carried := comparison{before.ofServices(), after.ofServices(), c.changes} // Last, so that a service's loss is not overwritten.
-	services := p.Cabling.services(p.Next)
-	e.Services = carried.services(services)
+	were, services := p.Cabling.services(p.Base), p.Cabling.services(p.Next)
+	fates, names := stopped(before, after, were, services)
+	e.Services, e.Stopped, e.Loosened = c.services(fates), names, p.loosened(were, services)
 	for _, s := range services[len(p.Next.Services()):] {
 		for range p.Next.Claims(s.From).Overlapping(s) {
 			e.Displaced = append(e.Displaced, s.Name)
@@ -107,7 +144,8 @@ func EffectOf(p *Proposal, now time.Time) (*Effect, error) {
 			e.Sharing = append(e.Sharing, s.Name)
 		}
 	}
-	e.CutOff = append(e.CutOff, cutOff(p.Next, before.parts(), after.parts())...)
+	was, is := reachOf(p.Base, before.usable), reachOf(p.Next, after.usable)
+	e.CutOff, e.Stranded = append(e.CutOff, cutOff(p.Next, was.parts, is.parts)...), was.strandedIn(is)
 	for _, change := range c.changes {
 		e.Changes = append(e.Changes, change)
 	}
@@ -121,10 +159,10 @@ func EffectOf(p *Proposal, now time.Time) (*Effect, error) {
 func (e *Effect) noteIdleLinks(p *Proposal, now time.Time) {
 	for id := range uint32(p.Base.NumLinks()) {
 		l := p.Base.Link(id)
-		if is, ok := p.Next.LinkAt(l.A, l.APort); p.Cabling == nil || ok && unpriced(p.Next.Link(is)) == unpriced(l) {
+		if is, ok := p.Next.LinkAt(l.A, l.APort); ok && unpriced(p.Next.Link(is)) == unpriced(l) {
 			continue
 		}
-		if _, up := p.Cabling.up[unpriced(l)]; up && (!p.Next.Switch(l.A).Revoked || !p.Next.Switch(l.B).Revoked) {
+		if _, up := p.Cabling.cost(l); up && (!p.Next.Switch(l.A).Revoked || !p.Next.Switch(l.B).Revoked) {
 			e.Quarantined = append(e.Quarantined, p.Base.LinkText(l)+", until its cable is pulled")
 		}
 	}
@@ -170,16 +208,16 @@ func sample(n int) (pairs []pair, complete bool) {
 
 type comparison struct {
 	before, after *world
-	changes       map[[2]pair]RouteChange
+	changes       map[pair]RouteChange
 }
 
 // nearby returns the ends of links whose cost changes, which a sample of a large network would miss.
 func (c *comparison) nearby() (pairs []pair) {
 	for _, worlds := range [][2]*world{{c.before, c.after}, {c.after, c.before}} {
 		this, other := worlds[0], worlds[1]
-		for id := uint32(0); int(id) < this.plan.NumLinks() && len(pairs) < maxNearby; id++ {
-			l := this.plan.Link(id)
-			if there, ok := other.plan.LinkAt(l.A, l.APort); !ok || other.plan.Link(there) != l || other.costs.Weight(there) != this.costs.Weight(id) {
+		for id := uint32(0); int(id) < this.Plan.NumLinks() && len(pairs) < maxNearby; id++ {
+			l := this.Plan.Link(id)
+			if there, ok := other.Plan.LinkAt(l.A, l.APort); !ok || other.Plan.Link(there) != l || other.costs.Weight(there) != this.costs.Weight(id) {
 				pairs = append(pairs, pair{l.A, l.B})
 			}
 		}
@@ -187,54 +225,44 @@ func (c *comparison) nearby() (pairs []pair) {
 	return pairs
 }
 
-// nowhere is the ends that a new service had.
-var nowhere = pair{math.MaxUint32, math.MaxUint32}
-
-func (c *comparison) services(services []plan.Service) Tally {
-	return c.tallyMoving(len(services), func(i int) (was, is pair) {
-		is = pair{services[i].From, services[i].To}
-		if services[i].Owner != 0 {
-			return is, is
-		}
-		if old, ok := c.before.plan.Service(services[i].Name); ok {
-			return pair{old.From, old.To}, is
-		}
-		return nowhere, is
-	})
+func (c *comparison) services(fates []fate) Tally {
+	t := Tally{Total: len(fates)}
+	for _, f := range fates {
+		c.compare(&t, pair{f.From, f.To}, f.was, f.is, f.new)
+	}
+	return t
 }
 
 func (c *comparison) tally(pairs []pair) Tally {
-	return c.tallyMoving(len(pairs), func(i int) (was, is pair) { return pairs[i], pairs[i] })
-}
-
-// tallyMoving compares n routes, each of which may have other ends after the change.
-func (c *comparison) tallyMoving(n int, ends func(i int) (was, is pair)) Tally {
-	t, workers := Tally{Total: n}, cores.Count()
-	var mu sync.Mutex
+	ways, workers := make([][2]lawful.Way, len(pairs)), cores.Count()
 	var wg sync.WaitGroup
 	for first := range workers {
 		wg.Go(func() {
-			for i := first; i < n; i += workers {
-				was, is := ends(i)
-				if change, differs := c.compare(was, is); differs {
-					mu.Lock()
-					t.count(change)
-					c.changes[[2]pair{was, is}] = change
-					mu.Unlock()
-				}
+			for i := first; i < len(pairs); i += workers {
+				ways[i] = [2]lawful.Way{c.before.between(pairs[i]), c.after.between(pairs[i])}
 			}
 		})
 	}
 	wg.Wait()
+	t := Tally{Total: len(pairs)}
+	for i, ends := range pairs {
+		c.compare(&t, ends, ways[i][0], ways[i][1], false)
+	}
 	return t
 }
 
-func (c *comparison) compare(was, is pair) (RouteChange, bool) {
-	before, oldLinks := c.before.route(was)
-	after, newLinks := c.after.route(is)
-	name := func(sw ident.Switch) string { return c.after.plan.Switch(sw).Name }
-	same := was == is && (before == nil) == (after == nil) && slices.Equal(oldLinks, newLinks)
-	return RouteChange{name(is[0]), name(is[1]), before, after, same}, !same || before != nil && before.Cost != after.Cost
+// compare counts a route if it differs or is newly wanted, and keeps the worst change that was seen between its ends.
+func (c *comparison) compare(t *Tally, ends pair, was, is lawful.Way, wanted bool) {
+	same := !wanted && was.Found == is.Found && (!is.Found || slices.Equal(was.Switches, is.Switches) && slices.Equal(c.before.links(was.Route), c.after.links(is.Route)))
+	if same && (!is.Found || was.Cost == is.Cost) {
+		return
+	}
+	name := func(sw ident.Switch) string { return c.after.Plan.Switch(sw).Name }
+	change := RouteChange{name(ends[0]), name(ends[1]), c.before.path(was), c.after.path(is), same}
+	if other, seen := c.changes[ends]; !seen || change.rise() > other.rise() {
+		c.changes[ends] = change
+	}
+	t.count(change)
 }
 
 func (t *Tally) count(c RouteChange) {

@@ -51,9 +51,6 @@ func CheckFloors(present, n *netfile.Network) error {
 			raised = append(raised, linkName(l))
 		}
 	}
-	if len(raised) == 0 {
-		return nil
-	}
-	return objectf("%s gives a cost above the floor for %s. That would become the floor, and quarantine the link if its own cost falls again. "+
+	return objectTo("raised", raised, "%s gives a cost above the floor for %s. That would become the floor, and quarantine the link if its own cost falls again. "+
 		"Edit a folder from 'cairnctl plan export' instead", netfile.LinksFile, some(raised, ", "))
 }

@@ -2,125 +2,13 @@ package change
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/query/health"
-	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 )
-
-// Objection is a refusal of a valid change that is most likely a slip. An operator who means it may overrule it.
-type Objection struct{ error }
-
-func objectf(format string, args ...any) error { return Objection{fmt.Errorf(format, args...)} }
-
-// IsObjection reports whether err is an Objection.
-func IsObjection(err error) bool {
-	_, is := errors.AsType[Objection](err)
-	return is
-}
-
-// Together returns the first error that is no Objection. Failing that it returns one Objection that holds all the
-// others, a line each, since whoever overrules one overrules them all.
-func Together(errs ...error) error {
-	if i := slices.IndexFunc(errs, func(err error) bool { return err != nil && !IsObjection(err) }); i >= 0 {
-		return errs[i]
-	}
-	if all := errors.Join(errs...); all != nil {
-		return Objection{all}
-	}
-	return nil
-}
-
-// Unchecked makes an Objection of the failure of a check.
-func Unchecked(err error) error {
-	if err == nil || IsObjection(err) {
-		return err
-	}
-	return objectf("a check could not be made: %w", err)
-}
-
-// Refusal is the cluster's reason not to take a valid change now. Nobody may overrule it.
-type Refusal struct{ error }
-
-// some lists the first few of many things.
-func some(things []string, separator string) string {
-	const few = 8
-	if len(things) > few {
-		return fmt.Sprintf("%s and %d more", strings.Join(things[:few], separator), len(things)-few)
-	}
-	return strings.Join(things, separator)
-}
-
-// CheckDrain objects to an on-call change whose drain ends a longer one early, or at any time leaves a service or two
-// other switches with no route. It judges the planned links, and also those that are up: down has an end of each of the others.
-func CheckDrain(p *Proposal, now time.Time, down []netfile.Port) error {
-	edit, err := p.Change.Edit()
-	if err != nil {
-		return err
-	}
-	var objections []error
-	for _, d := range p.cutShort(now) {
-		objections = append(objections, objectf("this would cut short the drain of %s", p.Base.DrainText(d)))
-	}
-	services := p.Cabling.services(p.Base)
-	for _, wire := range edit.Drains {
-		d := plan.ParseDrain(wire)
-		planned := checkRoutes(p.Base, services, d, now, nil)
-		if planned != nil {
-			objections = append(objections, Objection{planned})
-		}
-		if len(down) == 0 {
-			continue
-		}
-		if err := checkRoutes(p.Base, services, d, now, down); err != nil && (planned == nil || err.Error() != planned.Error()) {
-			objections = append(objections, objectf("on the links that are up now, %w", err))
-		}
-	}
-	return Together(objections...)
-}
-
-// checkRoutes looks at the start of d, and at each moment within it when another drain ends.
-func checkRoutes(p *plan.Plan, services []plan.Service, d plan.Drain, now time.Time, down []netfile.Port) error {
-	moments := []int64{now.UnixMicro()}
-	for _, other := range p.Drains() {
-		if other.Holds(now.UnixMicro()) && d.Holds(other.Until) {
-			moments = append(moments, other.Until)
-		}
-	}
-	slices.Sort(moments)
-	broken := make([]bool, p.NumLinks())
-	for _, end := range down {
-		if sw, known := p.Named(end.Switch); known {
-			if id, ok := p.LinkAt(sw, end.Name); ok {
-				broken[id] = true
-			}
-		}
-	}
-	for _, moment := range slices.Compact(moments) {
-		out := slices.Clone(broken)
-		for _, other := range p.Drains() {
-			if other.Holds(moment) {
-				markDrained(p, other, out)
-			}
-		}
-		before := reachOf(p, out, d)
-		markDrained(p, d, out)
-		if err := before.lossTo(reachOf(p, out, d), services); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func markDrained(p *plan.Plan, d plan.Drain, out []bool) {
-	for _, id := range p.LinksOf(d.Switch) {
-		out[id] = out[id] || d.Covers(p.Link(id))
-	}
-}
 
 func (p *Proposal) cutShort(now time.Time) []plan.Drain {
 	return p.Base.CutShort(p.Next, now.UnixMicro())
@@ -178,7 +66,7 @@ func CheckVoters(p *Proposal, voting func(staying []string) []string) error {
 		return nil
 	}
 	others := slices.DeleteFunc(all, func(name string) bool { return slices.Contains(left, name) })
-	return objectf("writes would stop, and the change could not be taken back: it needs %d controllers to vote, and leaves %d (%s); down, cut off, new or moved are %s",
+	return objectTo("not voting", others, "writes would stop, and the change could not be taken back: it needs %d controllers to vote, and leaves %d (%s); down, cut off, new or moved are %s",
 		next.Quorum(), len(left), strings.Join(left, " "), strings.Join(others, " "))
 }
 
@@ -196,16 +84,19 @@ func CheckPromise(p *Proposal, speed health.Speed) error {
 	const trips, commits = plan.DefaultTrips, 3
 	const risk = "writes might stop, and the change could then be taken back only on a controller's machine"
 	head := p.Next.Head()
+	object := func(format string, args ...any) error {
+		return objectTo("too slow", []string{"the controllers"}, risk+": "+format, args...)
+	}
 	switch promise, tooFar := head.Latency, speed.RoundTrip > head.RoundTrip()*3/2; {
 	case speed.RoundTrip == 0:
-		return objectf("%s: too few controllers have told their round trips", risk)
+		return object("too few controllers have told their round trips")
 	case tooFar && head.StatedRoundTrip > 0:
-		return objectf("%s: a quorum answers in %v, and --round-trip allows for %v", risk, speed.RoundTrip.Round(100*time.Microsecond), head.StatedRoundTrip)
+		return object("a quorum answers in %v, and --round-trip allows for %v", speed.RoundTrip.Round(100*time.Microsecond), head.StatedRoundTrip)
 	case tooFar:
-		return objectf("%s: a quorum answers in %v, which needs a promise of %v, not %v",
-			risk, speed.RoundTrip.Round(100*time.Microsecond), (trips * speed.RoundTrip).Round(time.Millisecond), promise)
+		return object("a quorum answers in %v, which needs a promise of %v, not %v",
+			speed.RoundTrip.Round(100*time.Microsecond), (trips * speed.RoundTrip).Round(time.Millisecond), promise)
 	case speed.Commit > promise/commits:
-		return objectf("%s: commits take over %v, which needs a promise of %v, not %v", risk, speed.Commit, commits*speed.Commit, promise)
+		return object("commits take over %v, which needs a promise of %v, not %v", speed.Commit, commits*speed.Commit, promise)
 	}
 	return nil
 }
@@ -216,6 +107,6 @@ func CheckClock(blockTime, local time.Time) error {
 	if local.Sub(blockTime).Abs() <= time.Minute {
 		return nil
 	}
-	return objectf("the cluster's time is %s, and this machine's is %s. The drain would end by the cluster's, so put the wrong clocks right first",
+	return objectTo("wrong", []string{"clocks"}, "the cluster's time is %s, and this machine's is %s. The drain would end by the cluster's, so put the wrong clocks right first",
 		blockTime.UTC().Format(time.RFC3339), local.UTC().Format(time.RFC3339))
 }

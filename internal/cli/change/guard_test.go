@@ -53,7 +53,7 @@ func TestADrainIsRefusedExactlyWhenTheRouterLosesRoutes(t *testing.T) {
 		}
 		now := time.UnixMicro(base.Founded())
 		p := must.Get(change.Drain(base, now, target, time.Hour, ""))
-		lost, err := routesWithout(base, skipped)-routesWithout(p.Next, skipped), change.CheckDrain(p, now, nil)
+		lost, err := routesWithout(base, skipped)-routesWithout(p.Next, skipped), change.CheckDrain(p, now)
 		if (lost > 0) != change.IsObjection(err) || lost > 0 && !strings.Contains(err.Error(), fmt.Sprintf("lose %d routes: it ", lost)) {
 			t.Fatalf("seed %d: draining %v loses %d routes, and got %v", seed, target, lost, err)
 		}
@@ -79,7 +79,7 @@ func TestADrainIsRefusedExactlyWhenAServiceLosesItsRoute(t *testing.T) {
 		}
 		now := time.UnixMicro(base.Founded())
 		p := must.Get(change.Drain(base, now, target, time.Hour, ""))
-		lost, err := must.Get(change.EffectOf(p, now)).Services.Lost, change.CheckDrain(p, now, nil)
+		lost, err := must.Get(change.EffectOf(p, now)).Services.Lost, change.CheckDrain(p, now)
 		if named := change.IsObjection(err) && strings.Contains(err.Error(), "their traffic: pay"); named != (lost > 0) {
 			t.Fatalf("seed %d: draining %v loses %d services, and got %v", seed, target, lost, err)
 		}

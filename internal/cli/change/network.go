@@ -77,8 +77,22 @@ func (d *Draft) Wire(l netfile.Link) {
 	same := func(x netfile.Link) bool { return x.Ends() == ends || x.Ends() == [2]netfile.Port{ends[1], ends[0]} }
 	if i := slices.IndexFunc(d.target().Links, same); i >= 0 {
 		l.Ducts = cmp.Or(l.Ducts, d.network.Links[i].Ducts)
+	} else {
+		l.Ducts = cmp.Or(l.Ducts, PlannedDucts(d.base, l))
 	}
 	put(&d.network.Links, l, same)
+}
+
+// PlannedDucts returns the ducts of the plan's link between the same two ports as l, if it has one.
+func PlannedDucts(p *plan.Plan, l netfile.Link) netfile.Ducts {
+	if a, known := p.Named(l.A); known {
+		if id, wired := p.LinkAt(a, l.APort); wired {
+			if far := p.Link(id).From(a); p.Switch(far.Peer).Name == l.B && far.PeerPort == l.BPort {
+				return p.Ducts(p.Link(id))
+			}
+		}
+	}
+	return ""
 }
 
 // Unwire removes the link at a port.

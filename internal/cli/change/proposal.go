@@ -1,7 +1,6 @@
 package change
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -75,14 +74,17 @@ func ParseProposal(raw []byte) (*Proposal, error) {
 	if err := cmp.Or(c.VerifySoFar(base), base.CheckChange(c)); err != nil {
 		return nil, err
 	}
-	if digest := c.Digest(); wire.Withdrawal != nil && !bytes.Equal(wire.Withdrawal.Change, digest[:]) {
-		return nil, errors.New("the withdrawal in this file is of another change")
-	}
 	p, err := newProposal(base, c)
-	if err == nil {
-		p.Cabling, p.Withdrawal = parseCabling(wire.Cabling), wire.Withdrawal
+	if err != nil {
+		return nil, err
 	}
-	return p, err
+	p.Cabling = parseCabling(wire.Cabling)
+	if wire.Withdrawal != nil {
+		if err := p.setWithdrawal(wire.Withdrawal); err != nil {
+			return nil, fmt.Errorf("the withdrawal in this file is void: %w", err)
+		}
+	}
+	return p, nil
 }
 
 // Expiring returns the unsigned change p, made to expire at a time.
@@ -96,14 +98,14 @@ func (p *Proposal) Expiring(at time.Time) (*Proposal, error) {
 
 // Sign adds an operator's signature.
 func (p *Proposal) Sign(key keys.Private[keys.Operator]) error {
-	if err := p.Base.CheckOperator(key.Public()); err != nil {
+	if err := cmp.Or(p.Base.CheckOperator(key.Public()), p.checkUnwithdrawn()); err != nil {
 		return err
 	}
 	p.Change.Sign(key)
 	return nil
 }
 
-// Merge adds the signatures on another copy of the same change.
+// Merge adds the signatures and the withdrawal on another copy of the same change.
 func (p *Proposal) Merge(other *Proposal) error {
 	if other.Change.Digest() != p.Change.Digest() {
 		return errors.New("it is a different change")
@@ -111,5 +113,6 @@ func (p *Proposal) Merge(other *Proposal) error {
 	for _, sig := range other.Change.Signatures {
 		p.Change.Add(sig)
 	}
+	p.Withdrawal = cmp.Or(p.Withdrawal, other.Withdrawal)
 	return nil
 }

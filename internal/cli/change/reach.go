@@ -4,13 +4,12 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 )
 
-// reach says which routes exist, with no search for them: two switches have a route when they are in
+// reach counts the routes between all pairs of switches, with no search for them: two switches have a route when they are in
 // one connected part, and that part has a switch of each role that their policy asks for.
 type reach struct {
 	plan *plan.Plan
@@ -21,17 +20,22 @@ type reach struct {
 	stranded map[plan.Policy]int
 	// partOf gives each unrevoked switch the roles in its part, and so tells the parts apart.
 	partOf []*map[plan.Role]bool
+	// via has the policies by their regions.
+	via map[[2]string]plan.Role
 }
 
-// reachOf does without the links that are out. If d drains a whole switch, that one is no end of a route.
-func reachOf(p *plan.Plan, out []bool, d plan.Drain) reach {
-	r := reach{plan: p, stranded: map[plan.Policy]int{}, partOf: make([]*map[plan.Role]bool, p.NumSwitches())}
-	for _, part := range connectedParts(p, func(id uint32) bool { return !out[id] }) {
+// reachOf goes by the usable links. A switch that one of some drains covers whole is no end of a route.
+func reachOf(p *plan.Plan, usable func(link uint32) bool, drains ...plan.Drain) reach {
+	r := reach{plan: p, stranded: map[plan.Policy]int{}, partOf: make([]*map[plan.Role]bool, p.NumSwitches()), via: map[[2]string]plan.Role{}}
+	for _, policy := range p.Policies() {
+		r.via[regions(policy)] = policy.Via
+	}
+	for _, part := range connectedParts(p, usable) {
 		roles, regions := map[plan.Role]bool{}, map[string]int{}
 		var ends []ident.Switch
 		for _, sw := range part {
 			r.partOf[sw] = &roles
-			if roles[p.Switch(sw).Role] = true; sw != d.Switch || d.Port != "" {
+			if roles[p.Switch(sw).Role] = true; !slices.ContainsFunc(drains, func(d plan.Drain) bool { return d.Switch == sw && d.Port == "" }) {
 				ends = append(ends, sw)
 				regions[p.Switch(sw).Region]++
 			}
@@ -74,50 +78,35 @@ func connectedParts(p *plan.Plan, usable func(link uint32) bool) (parts [][]iden
 	return parts
 }
 
-// lossTo says what is lost when some of r's links go, which leaves after.
-func (r reach) lossTo(after reach, services []plan.Service) error {
-	var losses []string
-	if after.routes != r.routes {
-		losses = append(losses, r.routesLostTo(after))
-	}
-	if names := r.servicesLostTo(after, services); len(names) > 0 {
-		losses = append(losses, "strand these services, and so drop their traffic: "+some(names, ", "))
-	}
-	if len(losses) == 0 {
+// assures reports whether a service is sure to have a route, which spares a search for it.
+func (r reach) assures(s plan.Service) bool {
+	part, via := r.partOf[s.From], r.via[[2]string{r.plan.Switch(s.From).Region, r.plan.Switch(s.To).Region}]
+	return s.Constraints == "" && s.From != s.To && part != nil && part == r.partOf[s.To] && via.All(*part)
+}
+
+func (r reach) routesLostTo(after reach) error {
+	if after.routes == r.routes {
 		return nil
 	}
-	return fmt.Errorf("the drain would %s", strings.Join(losses, "; and it would "))
-}
-
-func (r reach) servicesLostTo(after reach, services []plan.Service) (names []string) {
-	policies := map[[2]string]plan.Role{}
-	for _, p := range r.plan.Policies() {
-		policies[[2]string{p.FromRegion, p.ToRegion}] = p.Via
-	}
-	for _, s := range services {
-		via := policies[[2]string{r.plan.Switch(s.From).Region, r.plan.Switch(s.To).Region}]
-		routed := func(in reach) bool {
-			part := in.partOf[s.From]
-			return part != nil && part == in.partOf[s.To] && via.All(*part)
-		}
-		if routed(r) && !routed(after) {
-			names = append(names, s.Name)
-		}
-	}
-	return names
-}
-
-func (r reach) routesLostTo(after reach) string {
 	var causes []string
-	if names := cutOff(r.plan, r.parts, after.parts); len(names) > 0 {
-		causes = append(causes, fmt.Sprintf("it cuts %s off from the rest", some(names, " ")))
+	cut, stranded := cutOff(r.plan, r.parts, after.parts), r.strandedIn(after)
+	if len(cut) > 0 {
+		causes = append(causes, fmt.Sprintf("it cuts %s off from the rest", some(cut, " ")))
 	}
-	for _, policy := range r.plan.Policies() {
+	for _, policy := range stranded {
+		causes = append(causes, "it leaves "+policy)
+	}
+	return objectTo("routes lost", slices.Concat(cut, stranded), "the drain would lose %d routes: %s", r.routes-after.routes, some(causes, ", and "))
+}
+
+// strandedIn describes the policies under which more pairs lack a waypoint after than in r.
+func (r reach) strandedIn(after reach) (policies []string) {
+	for _, policy := range after.plan.Policies() {
 		if after.stranded[policy] > r.stranded[policy] {
-			causes = append(causes, fmt.Sprintf("it leaves no %s in reach for the policy from %s to %s", policy.Via, policy.FromRegion, policy.ToRegion))
+			policies = append(policies, fmt.Sprintf("no %s in reach for the policy from %s to %s", policy.Via, policy.FromRegion, policy.ToRegion))
 		}
 	}
-	return fmt.Sprintf("lose %d routes: %s", r.routes-after.routes, some(causes, ", and "))
+	return policies
 }
 
 // cutOff names, in p's order, the switches that are not in the largest piece of the part that they were in.

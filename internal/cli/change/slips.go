@@ -15,29 +15,29 @@ func CheckNames(earlier, n *netfile.Network) error {
 	known := earlier.Slips()
 	for _, slip := range n.Slips() {
 		if !slices.ContainsFunc(known, func(k netfile.Slip) bool { return k.Region == slip.Region && k.Like == slip.Like }) {
-			doubts = append(doubts, objectf("switch %s is in the region %q, so the policies for %q would not apply to it; that looks like a typing error", slip.Switch, slip.Region, slip.Like))
+			doubts = append(doubts, objectTo("mistyped", []string{slip.Region}, "switch %s is in the region %q, so the policies for %q would not apply to it; that looks like a typing error", slip.Switch, slip.Region, slip.Like))
 		}
 	}
 	had := map[string]bool{}
 	for _, s := range earlier.Switches {
-		had[s.Region] = true
+		had[s.Region] = len(earlier.Policies) > 0 // With none, nobody was asked.
 	}
 	for _, slip := range n.Slips() {
 		had[slip.Region] = true
 	}
-	var lone []string
+	var uncovered []string
 	example := ""
-	for _, s := range n.Loners() {
+	for _, s := range n.Undeclared() {
 		if !had[s.Region] {
-			lone, example = append(lone, fmt.Sprintf("%s in %q", s.Name, s.Region)), s.Region
+			uncovered, example = append(uncovered, fmt.Sprintf("%s in %q", s.Name, s.Region)), s.Region
 		}
 	}
-	if len(lone) > 0 {
-		doubts = append(doubts, objectf("no policy covers these switches, each alone in its region as after a typing error: %s; in %s, a row such as %s,%[3]s,none says that it is meant",
-			some(lone, ", "), netfile.PoliciesFile, example))
+	if len(uncovered) > 0 {
+		doubts = append(doubts, objectTo("uncovered", uncovered, "no policy names the regions of these switches, as after a typing error: %s; in %s, a row such as %s,%[3]s,none says that it is meant",
+			some(uncovered, ", "), netfile.PoliciesFile, example))
 	}
 	if ports := slices.Concat(newlyFormatted(earlier, n), respelt(earlier, n)); len(ports) > 0 {
-		doubts = append(doubts, objectf("a spreadsheet may have rewritten %s; a port's name must be just as its switch has it", some(ports, ", ")))
+		doubts = append(doubts, objectTo("rewritten", ports, "a spreadsheet may have rewritten %s; a port's name must be just as its switch has it", some(ports, ", ")))
 	}
 	return Together(doubts...)
 }
@@ -50,10 +50,7 @@ func CheckColumns(n *netfile.Network) error {
 			columns = append(columns, c.String())
 		}
 	}
-	if len(columns) == 0 {
-		return nil
-	}
-	return objectf("Cairn does not read %s, so each row would apply to all of its traffic; start the heading of a column of notes with #", some(columns, ", "))
+	return objectTo("unread", columns, "Cairn does not read %s, so each row would apply to all of its traffic; start the heading of a column of notes with #", some(columns, ", "))
 }
 
 // respelt describes the newly wired ports that are named like 7, where the switch has or had a link at 07, or has just lost one at 7.0.

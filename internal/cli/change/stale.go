@@ -16,19 +16,14 @@ func CheckUndoing(exported, present, edited *netfile.Network) error {
 		_, found := slices.BinarySearch(changed, thing)
 		return !found
 	})
-	if len(undone) == 0 {
-		return nil
-	}
-	return objectf("the folder would undo newer changes of %s", some(undone, ", "))
+	return objectTo("undone", undone, "the folder would undo newer changes of %s", some(undone, ", "))
 }
 
 // CheckRedoing objects to every edit in a folder that is several changes behind the plan. One of those may have
 // made the edit and another taken it back, which CheckUndoing cannot see.
 func CheckRedoing(present, edited *netfile.Network) error {
-	if things := differing(edited, present); len(things) > 0 {
-		return objectf("one of those changes may have taken back what the folder says of %s", some(things, ", "))
-	}
-	return nil
+	things := differing(edited, present)
+	return objectTo("redone", things, "one of those changes may have taken back what the folder says of %s", some(things, ", "))
 }
 
 // differing lists in order the things of which two networks do not say the same.
@@ -105,8 +100,5 @@ func (d *Draft) CheckPolicies() error {
 			lifted = append(lifted, fmt.Sprintf("count %s as a %s", row.Name, row.Role))
 		}
 	}
-	if len(lifted) == 0 {
-		return nil
-	}
-	return objectf("it would %s", some(lifted, ", and "))
+	return objectTo("lifted", lifted, "it would %s", some(lifted, ", and "))
 }

@@ -1,8 +1,10 @@
 package change
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/cairn-sdn/cairn/client"
@@ -13,14 +15,38 @@ import (
 
 // Withdraw adds an operator's withdrawal to the proposal. It takes effect by CommitWithdrawal.
 func (p *Proposal) Withdraw(key keys.Private[keys.Operator]) error {
-	if err := p.Base.CheckOperator(key.Public()); err != nil {
+	return p.setWithdrawal(p.Change.Withdraw(key))
+}
+
+// setWithdrawal takes only a withdrawal that the cluster would heed.
+func (p *Proposal) setWithdrawal(wire *pb.PlanWithdrawal) error {
+	w, err := p.Base.VerifyWithdrawal(wire)
+	switch err = cmp.Or(err, p.Base.CheckOperator(w.Operator)); {
+	case err != nil:
 		return err
-	}
-	if p.Next.CheckOperator(key.Public()) != nil {
+	case w.Change != p.Change.Digest():
+		return errors.New("it is of another change")
+	case p.Next.CheckOperator(w.Operator) != nil:
 		return errors.New("the change removes this operator, so only one who stays can withdraw it")
 	}
-	p.Withdrawal = p.Change.Withdraw(key)
+	p.Withdrawal = wire
 	return nil
+}
+
+// WithdrawnBy returns the key of the operator whose withdrawal the proposal holds, or "".
+func (p *Proposal) WithdrawnBy() string {
+	w, err := plan.ParseWithdrawal(p.Withdrawal)
+	if err != nil {
+		return ""
+	}
+	return w.Operator.String()
+}
+
+func (p *Proposal) checkUnwithdrawn() error {
+	if p.Withdrawal == nil {
+		return nil
+	}
+	return Refusal{fmt.Errorf("the change has been withdrawn by %s; 'cairnctl plan withdraw' on that file has the cluster refuse every copy", p.WithdrawnBy())}
 }
 
 // CommitWithdrawal has the cluster certify the withdrawal in a proposal, and returns a version that holds it.

@@ -7,77 +7,86 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/costs"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/internal/state/lawful"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/route"
 )
 
 type pair [2]ident.Switch
 
-// world is a plan, with the costs that it gives some cabling.
+// world is a plan at some time, with the costs that it gives some cabling.
 type world struct {
-	plan   *plan.Plan
-	costs  costs.Table
-	router *route.Router
-	// shut lists the usable links that carry no service.
-	shut []uint32
+	lawful.Network
+	costs costs.Table
+	// drained has the switches that are drained whole, and deaf those that take no new rules.
+	drained, deaf map[ident.Switch]bool
 }
 
-func newWorld(p *plan.Plan, cabling *Cabling, now time.Time) (*world, error) {
+func newWorld(p *plan.Plan, graph *route.Graph, cabling *Cabling, now time.Time) *world {
 	table := costs.New(p.NumLinks()).Edit()
-	var shut []uint32
 	for id := range uint32(p.NumLinks()) {
 		l := p.Link(id)
 		if judged := cabling.judge(p, l, now); judged.Status() == fact.Usable {
 			table.Set(id, judged.Cost())
 			table.SetUnvouched(id, cabling.absent(l.A) && cabling.absent(l.B))
-			if cabling != nil && cabling.shut[unpriced(l)] {
-				shut = append(shut, id)
-			}
 		}
 	}
-	graph, err := route.New(p.Topology())
-	if err != nil {
-		return nil, err
+	w := &world{costs: table.Table(), drained: map[ident.Switch]bool{}, deaf: map[ident.Switch]bool{}}
+	w.Network = lawful.Network{Plan: p, Router: graph.At(w.costs), Shut: func(from ident.Switch, link uint32) bool {
+		far := p.Link(link).From(from)
+		return cabling != nil && cabling.shut[fact.End{Switch: far.Peer, Name: far.PeerPort}]
+	}}
+	for _, d := range p.Drains() {
+		if d.Port == "" && d.Holds(now.UnixMicro()) {
+			w.drained[d.Switch] = true
+		}
 	}
-	return &world{p, table.Table(), graph.At(table.Table()), shut}, nil
+	for _, sw := range cabling.encode().GetDeaf() {
+		w.deaf[ident.Switch(sw)] = true
+	}
+	return w
 }
 
-// worlds returns the worlds before and after the change, with the drains that hold at now.
-func (p *Proposal) worlds(cabling *Cabling, now time.Time) (before, after *world, _ error) {
-	before, beforeErr := newWorld(p.Base, cabling, now)
-	after, afterErr := newWorld(p.Next, cabling, now)
-	return before, after, cmp.Or(beforeErr, afterErr)
+// worlds returns the function that gives the worlds before and after the change, with the drains that hold at some time.
+func (p *Proposal) worlds() (func(*Cabling, time.Time) (before, after *world), error) {
+	base, baseErr := route.New(p.Base.Topology())
+	next, nextErr := route.New(p.Next.Topology())
+	return func(cabling *Cabling, now time.Time) (before, after *world) {
+		return newWorld(p.Base, base, cabling, now), newWorld(p.Next, next, cabling, now)
+	}, cmp.Or(baseErr, nextErr)
 }
 
-// ofServices returns the world with the routes that services can take.
-func (w *world) ofServices() *world {
-	return &world{plan: w.plan, costs: w.costs, router: w.router.Avoiding(nil, w.shut)}
+// between returns the route between two switches, as a query gives it.
+func (w *world) between(ends pair) (way lawful.Way) {
+	if w.Plan.Switch(ends[0]) != nil && w.Plan.Switch(ends[1]) != nil {
+		way.Route, way.Found = w.Router.Route(uint32(ends[0]), uint32(ends[1]))
+	}
+	return way
 }
 
-// route also returns the links, since a route can move between parallel ones.
-func (w *world) route(ends pair) (*Path, []plan.Link) {
-	if w.plan.Switch(ends[0]) == nil || w.plan.Switch(ends[1]) == nil {
-		return nil, nil
+func (w *world) path(way lawful.Way) *Path {
+	if !way.Found {
+		return nil
 	}
-	r, ok := w.router.Route(uint32(ends[0]), uint32(ends[1]))
-	if !ok {
-		return nil, nil
+	path := &Path{Cost: way.Cost}
+	for _, sw := range way.Switches {
+		path.Switches = append(path.Switches, w.Plan.Switch(ident.Switch(sw)).Name)
 	}
-	path, links := &Path{Cost: r.Cost}, []plan.Link{}
-	for _, sw := range r.Switches {
-		path.Switches = append(path.Switches, w.plan.Switch(ident.Switch(sw)).Name)
-	}
+	return path
+}
+
+// links returns those of a route in a form that two plans share. A route can move between parallel ones.
+func (w *world) links(r route.Route) (links []plan.Link) {
 	for _, id := range r.Links {
-		links = append(links, unpriced(w.plan.Link(id)))
+		links = append(links, unpriced(w.Plan.Link(id)))
 	}
-	return path, links
+	return links
 }
 
-func (w *world) joins(ends pair) bool {
-	path, _ := w.route(ends)
-	return path != nil
-}
+func (w *world) usable(link uint32) bool { return w.costs.At(link) != costs.Unusable }
 
-func (w *world) parts() [][]ident.Switch {
-	return connectedParts(w.plan, func(id uint32) bool { return w.costs.At(id) != costs.Unusable })
+// open reports whether a new path can take a link either way.
+func (w *world) open(link uint32) bool {
+	l := w.Plan.Link(link)
+	return w.usable(link) && !w.deaf[l.A] && !w.deaf[l.B] && !w.Shut(l.A, link) && !w.Shut(l.B, link)
 }

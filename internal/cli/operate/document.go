@@ -121,7 +121,7 @@ func (d changeDocument) review(now time.Time) (report, error) {
 		expires = time.UnixMicro(d.Change.Expires).UTC().Truncate(time.Second)
 	}
 	return changeReview{
-		Change: d.Change.Digest().String(), Cluster: d.Change.Cluster.String(), Note: d.Change.Note, Expires: expires,
+		Change: d.Change.Digest().String(), Cluster: d.Change.Cluster.String(), Note: d.Change.Note, Expires: expires, WithdrawnBy: d.WithdrawnBy(),
 		Differences: change.Describe(d.Proposal), Routes: effect, signing: signingOf(d.Change.Signatures, d.Base), proposal: d.Proposal,
 	}, err
 }
@@ -131,6 +131,7 @@ type changeReview struct {
 	Cluster     string         `json:"cluster"`
 	Note        string         `json:"note"`
 	Expires     time.Time      `json:"expires,omitzero"`
+	WithdrawnBy string         `json:"withdrawn_by,omitempty"`
 	Differences []change.Line  `json:"differences"`
 	Routes      *change.Effect `json:"routes"`
 	signing
@@ -153,9 +154,15 @@ func (r changeReview) print(line printer) {
 	if r.proposal.Change.OnCall {
 		return
 	}
-	if r.Expires.IsZero() {
-		line("It NEVER EXPIRES, and any controller that holds it can commit it. Draft it again with this release.")
-	} else {
+	if p := r.proposal; p.Cabling == nil && p.BearsOnRoutes() && len(p.Base.Grants()) > 0 {
+		line("This leaves out the applications' services. 'plan apply' objects if the change harms one.")
+	}
+	switch {
+	case r.WithdrawnBy != "":
+		line("It is WITHDRAWN by %s.", r.WithdrawnBy)
+	case r.Expires.IsZero():
+		line("It NEVER EXPIRES. Draft it again with this release.")
+	default:
 		line("It expires at %s.", r.Expires.Format(time.RFC3339))
 	}
 	r.signing.print(line)
@@ -175,7 +182,9 @@ func printEffect(line printer, e *change.Effect) {
 			line("  %s: %s", heading, strings.Join(items, separator))
 		}
 	}
-	idleLinks := func() {
+	byName := func() {
+		list("STOPPED, for want of a path", ", ", e.Stopped)
+		list("NO LONGER KEPT from a port that they avoid", ", ", e.Loosened)
 		list("DISPLACED, so that they carry nothing", ", ", e.Displaced)
 		list("ALREADY AT a port and VLAN that the change uses", ", ", e.Sharing)
 		list("QUARANTINED", "; ", e.Quarantined)
@@ -183,7 +192,7 @@ func printEffect(line printer, e *change.Effect) {
 	}
 	if len(e.Changes)+len(e.CutOff) == 0 && e.Complete {
 		line("%s, no route changes.", basis)
-		idleLinks()
+		byName()
 		return
 	}
 	line("%s:", basis)
@@ -199,7 +208,8 @@ func printEffect(line printer, e *change.Effect) {
 		tally(e.Services, "services")
 	}
 	list("CUT OFF from the rest", " ", e.CutOff)
-	idleLinks()
+	list("STRANDED", "; ", e.Stranded)
+	byName()
 	for _, c := range e.Changes[:min(len(e.Changes), examples)] {
 		line("  %s to %s: %s -> %s", c.Src, c.Dst, pathText(c.Before), pathText(c.After))
 	}

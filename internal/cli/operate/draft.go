@@ -4,6 +4,7 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -151,7 +152,7 @@ be repeated. A change may add, remove, replace or move one controller at most.`,
 	roundTripFlag(flags, &roundTrip)
 	note := flags.String("note", "", "a line of `TEXT` for the signers and the log")
 	life := flags.Duration("expires", 24*time.Hour, "how long the change may wait to be signed and applied")
-	overrule := forcing(cmd, "draft it even if a folder may undo newer changes, the new wiring ends a drain, a region looks mistyped, a port is named like 12.0, or a column of the services or policies is not read")
+	leave := forcing(cmd, "draft it even if a folder may undo newer changes, the new wiring ends a drain, a region looks mistyped, a port is named like 12.0, or a column of the services or policies is not read")
 	values := make([]*[]string, len(wishes))
 	for i, w := range wishes {
 		values[i] = flags.StringArray(w.flag, nil, w.usage+": `"+w.columns+"`")
@@ -204,7 +205,13 @@ be repeated. A change may add, remove, replace or move one controller at most.`,
 			return errors.Join(err, change.Together(objections...))
 		}
 		objections = append(objections, change.CheckRewiring(p, now), d.CheckNames(p))
-		if err := overrule(change.Together(objections...)); err != nil {
+		// A folder's draft is the same command after an edit, and any draft is under another file's name.
+		subject := []string{"draft", filepath.Base(*network)}
+		for i := 0; *network == "" && i < len(wishes); i++ {
+			subject = append(subject, fmt.Sprintf("%q", slices.Sorted(slices.Values(*values[i]))))
+		}
+		refusal := from.desk.Objections(append(subject, *cards...)...)
+		if err := leave.during(refusal, func() error { return leave.overrule(change.Together(objections...)) }); err != nil {
 			return err
 		}
 		if p, err = change.EndingDrains(p, now); err != nil {

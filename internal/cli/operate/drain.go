@@ -9,6 +9,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/cli/change"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
+	"github.com/cairn-sdn/cairn/internal/setup/desk"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
@@ -22,18 +23,18 @@ func (connect Connect) drain() *cobra.Command {
 	}
 	length := cmd.Flags().Duration("for", 2*time.Hour, "how long the drain lasts, up to 720h; draining again extends it")
 	reason := cmd.Flags().String("reason", "", "a line of `TEXT` for those who wonder why")
-	overrule := forcing(cmd, "drain even if services or other switches lose their routes, a longer drain is cut short, or the clocks disagree")
+	leave := forcing(cmd, "drain even if services or other switches lose their routes, a longer drain is cut short, or the clocks disagree")
 	draft := func(base *plan.Plan, now time.Time, target netfile.Port) (*change.Proposal, error) {
 		return change.Drain(base, now, target, *length, *reason)
 	}
-	return connect.onCall(cmd, draft, func(ctx context.Context, cluster Cluster, p *change.Proposal) error {
-		return overrule(gather(ctx, forced(cmd), func(ctx context.Context) error { return judgeDrain(ctx, cluster, p) }))
+	return connect.onCall(cmd, draft, leave, func(ctx context.Context, cluster Cluster, p *change.Proposal) error {
+		return leave.overrule(gather(ctx, leave.force, func(ctx context.Context) error { return judgeDrain(ctx, cluster, p) }))
 	})
 }
 
 func (connect Connect) undrain() *cobra.Command {
 	cmd := &cobra.Command{Use: "undrain SWITCH [PORT] --key KEY", Short: "End a drain before it expires"}
-	return connect.onCall(cmd, change.Undrain, func(context.Context, Cluster, *change.Proposal) error { return nil })
+	return connect.onCall(cmd, change.Undrain, new(consent), func(context.Context, Cluster, *change.Proposal) error { return nil })
 }
 
 // notDrained reports an undrain that had nothing to do.
@@ -46,7 +47,7 @@ func (notDrained) print(line printer) { line("It has no drain of its own to end.
 // vetter may object to an on-call change before it is sent.
 type vetter func(ctx context.Context, cluster Cluster, p *change.Proposal) error
 
-func (connect Connect) onCall(cmd *cobra.Command, draft func(*plan.Plan, time.Time, netfile.Port) (*change.Proposal, error), vet vetter) *cobra.Command {
+func (connect Connect) onCall(cmd *cobra.Command, draft func(*plan.Plan, time.Time, netfile.Port) (*change.Proposal, error), leave *consent, vet vetter) *cobra.Command {
 	keyPath, write, show := keyFlag(cmd, "the on-call private `KEY` file"), connect.writing(cmd), reporting(cmd)
 	dryRun := cmd.Flags().Bool("dry-run", false, "show the effect on routes, and change nothing")
 	cmd.MarkFlagsOneRequired("key", "dry-run")
@@ -56,6 +57,9 @@ func (connect Connect) onCall(cmd *cobra.Command, draft func(*plan.Plan, time.Ti
 		}
 		return nil
 	})
+	refusal := func(cluster *Connection) desk.Objections {
+		return cluster.Desk.Objections(append([]string{cmd.Name()}, cmd.Flags().Args()...)...)
+	}
 	preview := func(ctx context.Context, draft change.Drafter) error {
 		cluster, err := connect()
 		if err != nil {
@@ -77,7 +81,7 @@ func (connect Connect) onCall(cmd *cobra.Command, draft func(*plan.Plan, time.Ti
 		if err := showReview(show, changeDocument{p}, asOf.Time); err != nil {
 			return err
 		}
-		if err = vet(ctx, cluster, p); change.IsObjection(err) {
+		if err = leave.trying(refusal(cluster), func() error { return vet(ctx, cluster, p) }); change.IsObjection(err) {
 			cmd.PrintErrf("It would be refused: %v.\n", err)
 			return nil
 		}
@@ -89,12 +93,14 @@ func (connect Connect) onCall(cmd *cobra.Command, draft func(*plan.Plan, time.Ti
 			return err
 		}
 		return write(func(ctx context.Context, cluster *Connection) error {
-			p, asOf, err := change.CommitOnCall(ctx, cluster, key, draft, func(ctx context.Context, p *change.Proposal) error { return vet(ctx, cluster, p) })
-			if err != nil {
-				return err
-			}
-			cluster.certified(cmd, p)
-			return show(outcomeOf(p, asOf))
+			return leave.during(refusal(cluster), func() error {
+				p, asOf, err := change.CommitOnCall(ctx, cluster, key, draft, func(ctx context.Context, p *change.Proposal) error { return vet(ctx, cluster, p) })
+				if err != nil {
+					return err
+				}
+				cluster.certified(cmd, p)
+				return show(outcomeOf(p, asOf))
+			})
 		})
 	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

@@ -32,7 +32,13 @@ func newlyBound(base, next *plan.Plan, written []plan.Service) (bound []plan.Ser
 		for _, policy := range p.Policies() {
 			via[[2]string{policy.FromRegion, policy.ToRegion}] = policy.Via
 		}
-		return func(s plan.Service) plan.Role { return via[[2]string{p.Switch(s.From).Region, p.Switch(s.To).Region}] }
+		return func(s plan.Service) plan.Role {
+			from, to := p.Switch(s.From), p.Switch(s.To)
+			if from == nil || to == nil { // A later change enrolled it.
+				return ""
+			}
+			return via[[2]string{from.Region, to.Region}]
+		}
 	}
 	lost := map[plan.Role]bool{}
 	for id := range ident.Switch(base.NumSwitches()) {

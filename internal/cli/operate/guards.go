@@ -10,7 +10,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/query/health"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
-	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 )
 
@@ -26,7 +25,7 @@ func judge(ctx context.Context, cluster Cluster, p *change.Proposal, forced bool
 		return errMoved
 	}
 	// Only a change of routes is tied to the drains, so that a thief's drains cannot hold up the removal of the key.
-	if p.Change.Judged = (ident.Hash{}); p.BearsOnRoutes() && !forced {
+	if p.Change.Judged = (ident.Hash{}); p.BearsOnRoutes() {
 		p.Change.Judged = current.Hash()
 	}
 	if err := change.CheckAdmission(p, current, asOf.Time); err != nil {
@@ -113,19 +112,9 @@ func judgeDrain(ctx context.Context, cluster Cluster, p *change.Proposal) error 
 	if err != nil {
 		return err
 	}
-	var down []netfile.Port
-	for _, l := range network.Links {
-		if l.Floor > 0 && (!l.Up || l.Quarantined) {
-			down = append(down, netfile.Port{Switch: l.A, Name: l.APort})
-		}
-	}
-	var gates error
 	live := *p
-	if len(p.Next.Services())+len(p.Next.Grants()) > 0 {
-		if live.Cabling, err = cablingOf(ctx, cluster, p.Base, network, asOf); err != nil {
-			return err
-		}
-		gates = change.CheckGates(p, live.Cabling, asOf.Time)
+	if live.Cabling, err = cablingOf(ctx, cluster, p.Base, network, asOf, len(p.Next.Services()) > 0); err != nil {
+		return err
 	}
-	return change.Together(change.CheckClock(asOf.Time, time.Now()), change.CheckDrain(&live, asOf.Time, down), gates)
+	return change.Together(change.CheckClock(asOf.Time, time.Now()), change.CheckDrain(&live, asOf.Time))
 }

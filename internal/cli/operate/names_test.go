@@ -2,11 +2,21 @@ package operate
 
 import "testing"
 
-func TestARegionThatRightlyHasNoPolicyNeedsNoForce(t *testing.T) {
+func TestARegionThatRightlyHasNoPolicyNeedsARowAndNoForce(t *testing.T) {
 	s := founded(t)
 	s.change("--switch fw,transit,firewall --switch w2,transit,core")
+	s.refuses("cairnctl plan draft x --switch e1,eastern,edge --switch fw,eastern,firewall", `e1 in "eastern"`)
+	s.refuses("cairnctl plan draft x --switch e1,eastern,edge --switch w2,eastern,core", `w2 in "eastern"`)
 	s.says("write net/switches.csv " + sampleSwitches + "e1,north,edge e3,north,edge")
+	s.refuses("cairnctl init net other", "north,north,none")
+	s.says("write net/policies.csv from_region,to_region,via_role west,east,firewall north,north,none")
 	s.says("cairnctl init net other")
+}
+
+func TestTheFirstPolicyAsksAboutTheRegionsThatItLeavesOut(t *testing.T) {
+	s := founded(t)
+	s.change("--remove-policy west,east --switch e1,eastern,edge")
+	s.refuses("cairnctl plan draft x --policy west,east,firewall", `e1 in "eastern"`)
 }
 
 func TestAPortThatASpreadsheetRewroteIsRefused(t *testing.T) {

@@ -50,6 +50,8 @@ type Connection struct {
 	Close  func()
 	// Keep saves the receipt of a change that the connection has just seen certified.
 	Keep func(*plan.Change) error
+	// Desk is the reader's folder for this cluster.
+	Desk desk.Folder
 }
 
 // certified keeps a receipt of a change. The change stands whether or not that works.
@@ -76,7 +78,7 @@ func Dial(configPath func() string) Connect {
 		keep := func(certified *plan.Change) error {
 			return desk.Of(loaded).Keep(c.Trust(), opaque.Open(c).Newest(), certified)
 		}
-		return &Connection{liveCluster{change.Reader{Client: c}}, loaded.Key.Public(), c.Close, keep}, nil
+		return &Connection{liveCluster{change.Reader{Client: c}}, loaded.Key.Public(), c.Close, keep, desk.Of(loaded)}, nil
 	}
 }
 
@@ -95,16 +97,6 @@ func Commands(connect Connect) []*cobra.Command {
 	}
 	group.AddCommand(connect.show(), connect.export(), connect.draft(), checkCommand(), signCommand(), connect.apply(), connect.withdraw())
 	return []*cobra.Command{group, connect.drain(), connect.undrain()}
-}
-
-// current returns the cluster's certified plan.
-func (connect Connect) current(ctx context.Context) (*plan.Plan, client.AsOf, error) {
-	cluster, err := connect()
-	if err != nil {
-		return nil, client.AsOf{}, err
-	}
-	defer cluster.Close()
-	return cluster.Plan(ctx)
 }
 
 // writing runs write against the cluster, within the time that the command's --timeout allows.
@@ -147,37 +139,6 @@ func reporting(cmd *cobra.Command) func(report) error {
 		encoder.SetEscapeHTML(false)
 		return encoder.Encode(r)
 	}
-}
-
-// forcing gives cmd a --force flag, and returns the function that lets it overrule an objection. That must be
-// given all of a command's objections together. It prints each that it overrules, once.
-func forcing(cmd *cobra.Command, usage string) (overrule func(error) error) {
-	force, told := cmd.Flags().Bool("force", false, usage), map[string]bool{}
-	return func(err error) error {
-		if !change.IsObjection(err) {
-			return err
-		}
-		objections := strings.Split(err.Error(), "\n")
-		switch {
-		case *force:
-		case len(objections) == 1:
-			return fmt.Errorf("%w. If you mean it, pass --force", err)
-		default:
-			return fmt.Errorf("there are %d objections:\n%w\nIf you mean them all, pass --force", len(objections), err)
-		}
-		for _, objection := range objections {
-			if !told[objection] {
-				told[objection] = true
-				cmd.PrintErrf("Overruled: %s.\n", objection)
-			}
-		}
-		return nil
-	}
-}
-
-func forced(cmd *cobra.Command) bool {
-	force, _ := cmd.Flags().GetBool("force") // Without the flag nothing is forced.
-	return force
 }
 
 func keyFlag(cmd *cobra.Command, usage string) *string {

@@ -44,6 +44,10 @@ type cluster struct {
 	fences client.Fences
 	// cabled has links that are up, whether planned or not.
 	cabled []*client.Link
+	// written has the applications' services.
+	written []plan.Service
+	// switches has those of which the view says anything.
+	switches []*client.Switch
 	// dead names the controllers that do not answer.
 	dead []string
 	// meanwhile runs once, just after the next read of the head.
@@ -60,7 +64,7 @@ func (c *cluster) connect() (*Connection, error) {
 			c.plan, err = plan.ParseGenesis(genesis)
 		}
 	}
-	return &Connection{c, reader.Public(), func() {}, func(*plan.Change) error { return nil }}, err
+	return &Connection{c, reader.Public(), func() {}, func(*plan.Change) error { return nil }, "run/receipts"}, err
 }
 
 func (c *cluster) Membership() client.Membership {
@@ -89,7 +93,7 @@ func (c *cluster) HeadAt(context.Context, uint64) (*plan.Head, error) {
 	return nil, errors.New("the version has gone")
 }
 
-func (*cluster) Written(context.Context, *plan.Plan) ([]plan.Service, error) { return nil, nil }
+func (c *cluster) Written(context.Context, *plan.Plan) ([]plan.Service, error) { return c.written, nil }
 
 func (c *cluster) Fences(context.Context, ...client.ReadOption) (client.Fences, client.AsOf, error) {
 	return c.fences, client.AsOf{}, nil
@@ -118,7 +122,7 @@ func (c *cluster) Network(ctx context.Context, _ ...client.ReadOption) (network 
 			PlanCost: !slices.Contains(c.priced, l.Ends()[0]),
 		})
 	}
-	network.Links = append(network.Links, c.cabled...)
+	network.Links, network.Switches = append(network.Links, c.cabled...), c.switches
 	return network, asOf, err
 }
 
@@ -133,7 +137,7 @@ func (c *cluster) SubmitChange(_ context.Context, body []byte) (err error) {
 		return errors.New("no quorum")
 	}
 	now, handed := time.UnixMicro(c.plan.Founded()).Add(c.skew), must.Get(plan.ParseChange(body))
-	if handed.Expires != 0 { // As the client does.
+	if !handed.OnCall { // As the client does.
 		handed.Submit(must.Get(config.ReadKey[keys.Reader](cmp.Or(c.readerKey, "run/key"))), now)
 		body = handed.Bytes()
 	}

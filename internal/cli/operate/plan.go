@@ -16,6 +16,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/query/lookup"
 	"github.com/cairn-sdn/cairn/internal/rescue/signlog"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
+	"github.com/cairn-sdn/cairn/internal/setup/desk"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
@@ -39,7 +40,12 @@ func (connect Connect) show() *cobra.Command {
 	cmd := &cobra.Command{Use: "show", Short: "Show the certified plan's controllers, keys, policies and drains", Args: cobra.NoArgs}
 	show := reporting(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		p, asOf, err := connect.current(cmd.Context())
+		cluster, err := connect()
+		if err != nil {
+			return err
+		}
+		defer cluster.Close()
+		p, asOf, err := cluster.Plan(cmd.Context())
 		if err != nil {
 			return err
 		}
@@ -61,6 +67,8 @@ type outset struct {
 	now  time.Time
 	// cabling gives the state of the links, or nil for a network that is not built yet.
 	cabling func() (*change.Cabling, error)
+	// desk is empty if there is no connection.
+	desk desk.Folder
 }
 
 // starting gives cmd the flags --after and --backup, and returns the function that finds what to start from.
@@ -73,7 +81,12 @@ func (connect Connect) starting(cmd *cobra.Command) func() (outset, error) {
 			return outsetIn(*backup)
 		}
 		if *after == "" {
-			p, asOf, err := connect.current(cmd.Context())
+			cluster, err := connect()
+			if err != nil {
+				return outset{}, err
+			}
+			defer cluster.Close()
+			p, asOf, err := cluster.Plan(cmd.Context())
 			warnIfStale(cmd, asOf)
 			return outset{p, asOf.Time, func() (*change.Cabling, error) {
 				cluster, err := connect()
@@ -82,13 +95,13 @@ func (connect Connect) starting(cmd *cobra.Command) func() (outset, error) {
 				}
 				defer cluster.Close()
 				return liveCabling(cmd.Context(), cluster, p, true) // A change that is drafted after this one may add the first service.
-			}}, err
+			}, cluster.Desk}, err
 		}
 		d, err := readDocument(*after)
 		if err != nil {
 			return outset{}, err
 		}
-		return outset{d.result(), time.Now(), func() (*change.Cabling, error) { return d.cabling(), nil }}, nil
+		return outset{d.result(), time.Now(), func() (*change.Cabling, error) { return d.cabling(), nil }, ""}, nil
 	}
 }
 
@@ -98,7 +111,7 @@ func outsetIn(path string) (outset, error) {
 	if err != nil {
 		return outset{}, err
 	}
-	return outset{held.Head.View.Plan(), time.Now(), func() (*change.Cabling, error) { return nil, nil }}, nil
+	return outset{held.Head.View.Plan(), time.Now(), func() (*change.Cabling, error) { return nil, nil }, ""}, nil
 }
 
 // liveCabling reads the links, and the fences too if it is for services, which alone heed them.
@@ -107,19 +120,19 @@ func liveCabling(ctx context.Context, cluster Cluster, p *plan.Plan, forServices
 	if err != nil {
 		return nil, err
 	}
-	if !forServices && len(p.Grants()) == 0 {
-		return change.CablingOf(p, network, client.Fences{}, asOf.Version), nil
-	}
-	return cablingOf(ctx, cluster, p, network, asOf)
+	return cablingOf(ctx, cluster, p, network, asOf, forServices)
 }
 
-func cablingOf(ctx context.Context, cluster Cluster, p *plan.Plan, network client.Network, asOf client.AsOf) (*change.Cabling, error) {
+func cablingOf(ctx context.Context, cluster Cluster, p *plan.Plan, network client.Network, asOf client.AsOf, forServices bool) (*change.Cabling, error) {
+	if !forServices && len(p.Grants()) == 0 {
+		return change.CablingOf(p, network, client.Fences{}, asOf), nil
+	}
 	fences, _, err := cluster.Fences(ctx)
 	if err != nil {
 		return nil, err
 	}
 	written, err := cluster.Written(ctx, p)
-	return change.CablingOf(p, network, fences, asOf.Version, written...), err
+	return change.CablingOf(p, network, fences, asOf, written...), err
 }
 
 func (connect Connect) export() *cobra.Command {
@@ -252,7 +265,7 @@ says whether the switches have reported that it is in force.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	write, show := connect.writing(cmd), reporting(cmd)
-	overrule := forcing(cmd, "apply it even if it now loses routes that the signers did not see, leaves too few controllers voting, or promises a latency that they are too slow for")
+	leave := forcing(cmd, "apply it even if it now loses routes that the signers did not see, leaves too few controllers voting, or promises a latency that they are too slow for")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		p, err := readProposal(args[0])
 		if err != nil {
@@ -272,8 +285,12 @@ says whether the switches have reported that it is in force.`,
 				return errors.New("the change removes this reader's own key, so it could not see the result; " +
 					"apply it as a reader that stays, adding the new key in an earlier change if need be")
 			}
-			asOf, err := change.Apply(ctx, cluster, p, func(ctx context.Context, p *change.Proposal) error {
-				return overrule(judge(ctx, cluster, p, forced(cmd)))
+			var asOf client.AsOf
+			err := leave.during(cluster.Desk.Objections("apply", p.Change.Digest().String()), func() (err error) {
+				asOf, err = change.Apply(ctx, cluster, p, func(ctx context.Context, p *change.Proposal) error {
+					return leave.overrule(judge(ctx, cluster, p, leave.force))
+				})
+				return err
 			})
 			if errors.Is(err, plan.ErrSpent) {
 				return fmt.Errorf("%w; if it is still wanted, draft it again", err)

@@ -81,7 +81,7 @@ type founding struct {
 
 func initCommand() *cobra.Command {
 	var f founding
-	var overrule func(error) error
+	var leave *consent
 	cmd := &cobra.Command{
 		Use:   "init NETWORK DIR",
 		Short: "Found a cluster for a network folder",
@@ -98,7 +98,7 @@ ready to start, which suits a trial: whoever holds DIR can speak for everyone.`,
 			if err := change.CheckUnrevoked(network); err != nil {
 				return err
 			}
-			if err := overrule(change.Together(change.CheckNames(new(netfile.Network), network), change.CheckColumns(network))); err != nil {
+			if err := leave.overrule(change.Together(change.CheckNames(new(netfile.Network), network), change.CheckColumns(network))); err != nil {
 				return err
 			}
 			write := f.trial
@@ -118,7 +118,7 @@ ready to start, which suits a trial: whoever holds DIR can speak for everyone.`,
 			})
 		},
 	}
-	overrule = forcing(cmd, "found it even if a region looks mistyped, a port is named like 12.0, or a column of the services or policies is not read")
+	leave = forcing(cmd, "found it even if a region looks mistyped, a port is named like 12.0, or a column of the services or policies is not read")
 	flags := cmd.Flags()
 	flags.StringArrayVar(&f.cards, "keys", nil, "a card, or a folder of cards, at `PATH` (may be repeated)")
 	flags.IntVar(&f.N, "controllers", 7, "how many controllers, from 4 to 31, to put on this machine")

@@ -66,6 +66,8 @@ type Network struct {
 	AboveFloor []Link
 	// Exempt has the regions that a row of policies.csv names with the role "none", and is nil if there are none.
 	Exempt map[string]bool
+	// HasDucts says that links.csv has the column of ducts.
+	HasDucts bool
 	// Unread has the columns that were passed over.
 	Unread []Column
 }

@@ -86,6 +86,7 @@ func (n *Network) readLinks(path string) error {
 		if IsQuarantined(r.Text(why)) {
 			r.Failf("the export marks this link as %q, and this row would put it to use; delete the row, or to accept the link at this cost, empty its cell under why", r.Text(why))
 		}
+		n.HasDucts = r.Heading(duct) != ""
 		ducts, err := ParseDucts(r.Text(duct))
 		r.Check(duct, err)
 		r.Check(duct, spellings.add(ducts))

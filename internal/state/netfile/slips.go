@@ -41,26 +41,27 @@ func (n *Network) Slips() (slips []Slip) {
 	return slips
 }
 
-// Loners returns the switches that are alone in a region which no row of the policies names, if there are policies. That is what
-// any mistyped region looks like. A firewall may well stand between regions, so it is never one.
-func (n *Network) Loners() (loners []Switch) {
-	if len(n.Policies) == 0 {
-		return nil
-	}
-	mentions := map[string]int{}
+// Undeclared returns a switch of each region that no row of the policies names, if there are policies. That is what
+// any mistyped region looks like. A firewall may well stand between regions, so its own passes, unless it begins like a named one.
+func (n *Network) Undeclared() (examples []Switch) {
+	declared := map[string]bool{}
 	for _, p := range n.Policies {
-		mentions[Skeleton(p.FromRegion)]++
-		mentions[Skeleton(p.ToRegion)]++
+		declared[Skeleton(p.FromRegion)], declared[Skeleton(p.ToRegion)] = true, true
 	}
+	named := slices.Collect(maps.Keys(declared))
 	for _, s := range n.Switches {
-		mentions[Skeleton(s.Region)]++
-	}
-	for _, s := range n.Switches {
-		if mentions[Skeleton(s.Region)] == 1 && !n.Exempt[s.Region] && s.Role != Firewall {
-			loners = append(loners, s)
+		if s.Role == Firewall {
+			own := Skeleton(s.Region)
+			alike := func(other string) bool { return strings.HasPrefix(own, other) || strings.HasPrefix(other, own) }
+			declared[own] = declared[own] || !slices.ContainsFunc(named, alike)
 		}
 	}
-	return loners
+	for _, s := range n.Switches {
+		if region := Skeleton(s.Region); len(n.Policies) > 0 && !declared[region] && !n.Exempt[s.Region] && s.Role != Firewall {
+			examples, declared[region] = append(examples, s), true
+		}
+	}
+	return examples
 }
 
 // spelling is the skeleton of a label's longer words, that of the rest, and that of the whole.

@@ -21,7 +21,7 @@ const clockSlack = time.Minute
 // Admit checks what depends on the time of the block that a verified change is to go into: no drain may last
 // over MaxDrain, and the operators may cut short only the drains that their change names. An on-call change
 // follows the very plan that its signer saw, so it need name none. See also Signed.Judged.
-// The change must not be withdrawn or expired, and ErrNotSubmitted comes only if all else is well.
+// The change must not be withdrawn or expired, nor leave a name dangling, and ErrNotSubmitted comes only if all else is well.
 func (p *Plan) Admit(body []byte, now int64) error {
 	c, err := ParseChange(body)
 	if err != nil {
@@ -33,6 +33,11 @@ func (p *Plan) Admit(body []byte, now int64) error {
 	}
 	if err := p.admitUnwithdrawn(c, next); err != nil {
 		return err
+	}
+	if !c.OnCall {
+		if err := next.CheckReferences(p); err != nil {
+			return err
+		}
 	}
 	if !c.Judged.IsZero() && c.Judged != p.Hash() {
 		return errors.New("the drains have changed since the change was judged")

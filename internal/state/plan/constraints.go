@@ -117,9 +117,12 @@ type Limits struct {
 
 	links []uint32
 	ducts []string
+	// dangling says that the plan no longer has a link or duct that is named.
+	dangling bool
 }
 
-// Limits looks up what some constraints name. A link that has since been unwired needs no avoiding.
+// Limits looks up what some constraints name. If a link or duct has since gone, it may be there under
+// another name, so they allow no route.
 func (p *Plan) Limits(constraints Constraints) Limits {
 	c := constraints.Wire()
 	l := Limits{MaxCost: c.GetMaxCost(), ducts: c.GetAvoidDucts()}
@@ -132,6 +135,7 @@ func (p *Plan) Limits(constraints Constraints) Limits {
 			l.links = append(l.links, link)
 		}
 	}
+	l.dangling = len(l.links) < len(c.GetAvoidLinks()) || slices.ContainsFunc(l.ducts, func(duct string) bool { return len(p.LinksIn(duct)) == 0 })
 	return l
 }
 
@@ -152,6 +156,6 @@ func (l *Limits) Allow(p *Plan, r route.Route) bool {
 			return in
 		})
 	}
-	return (l.MaxCost == 0 || r.Cost <= l.MaxCost) && !slices.ContainsFunc(r.Links, avoided) &&
+	return !l.dangling && (l.MaxCost == 0 || r.Cost <= l.MaxCost) && !slices.ContainsFunc(r.Links, avoided) &&
 		!slices.ContainsFunc(r.Switches, func(sw uint32) bool { return slices.Contains(l.Switches, sw) })
 }

@@ -57,11 +57,17 @@ func (p *Plan) verifyWithdrawal(c *Change) error {
 	if err != nil || edit.Withdrawal == nil {
 		return errNoOnCallSignature
 	}
-	w, err := ParseWithdrawal(edit.Withdrawal)
-	if err == nil && !w.Operator.Verify(keys.Withdrawal, p.Cluster(), w.digest(), edit.Withdrawal.Signature) {
+	_, err = p.VerifyWithdrawal(edit.Withdrawal)
+	return err
+}
+
+// VerifyWithdrawal decodes a withdrawal, and checks that the key which it names has signed it for p's cluster.
+func (p *Plan) VerifyWithdrawal(wire *pb.PlanWithdrawal) (Withdrawal, error) {
+	w, err := ParseWithdrawal(wire)
+	if err == nil && !w.Operator.Verify(keys.Withdrawal, p.Cluster(), w.digest(), wire.Signature) {
 		err = fmt.Errorf("the signature of %s is wrong", w.Operator)
 	}
-	return err
+	return w, err
 }
 
 var errNoOnCallSignature = errors.New("an on-call change has one signature, not 0")

@@ -1,0 +1,133 @@
+package change
+
+import (
+	"hash/maphash"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/cairn-sdn/cairn/internal/process/cores"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/lawful"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+)
+
+// fate is a service's way before a change and after it.
+type fate struct {
+	plan.Service
+	was, is lawful.Way
+	// new says that the change adds the service.
+	new bool
+}
+
+// fatesOf returns one for each of the services that there are after a change.
+func fatesOf(before, after *world, were, are []plan.Service) []fate {
+	earlier := make(map[string]lawful.Way, len(were))
+	for i, way := range before.ways(were) {
+		earlier[were[i].Name] = way
+	}
+	fates := make([]fate, len(are))
+	for i, way := range after.ways(are) {
+		// A path within one switch has no link by which a drain could move it.
+		if s := are[i]; after.drained[s.From] && !before.drained[s.From] {
+			way = lawful.Way{}
+		}
+		was, known := earlier[are[i].Name]
+		fates[i] = fate{are[i], was, way, !known}
+	}
+	return fates
+}
+
+// ways asks package lawful, on all cores. The controllers may let either half of a pair with no two paths carry, so each has its own way.
+func (w *world) ways(services []plan.Service) []lawful.Way {
+	own, shares, seed := slices.Clone(services), make([][]int, cores.Count()), maphash.MakeSeed()
+	for i := range own {
+		s := &own[i]
+		s.Name = s.Name[strings.IndexByte(s.Name, '/')+1:]
+		share := maphash.String(seed, max(s.Name, s.DiverseFrom())) % uint64(len(shares)) // The same for both of a pair.
+		shares[share] = append(shares[share], i)
+	}
+	ways := make([]lawful.Way, len(own))
+	var wg sync.WaitGroup
+	for _, share := range shares {
+		wg.Go(func() {
+			some := make([]plan.Service, len(share))
+			for k, i := range share {
+				some[k] = own[i]
+			}
+			for k, way := range w.Routes(some) {
+				if way.Unpaired {
+					way.Route, way.Found = w.Route(lawful.TermsOf(w.Plan, some[k]))
+				}
+				if !w.Plan.Switch(some[k].From).Revoked {
+					ways[share[k]] = way
+				}
+			}
+		})
+	}
+	wg.Wait()
+	return ways
+}
+
+// stops reports whether the change may leave the service without a way, when it had one or is new.
+func (f *fate) stops(before, after *world) bool {
+	atRisk := f.is.Unpaired && (!f.was.Unpaired || !slices.Equal(before.links(f.was.Route), after.links(f.is.Route)))
+	return (f.was.Found || f.new) && (!f.is.Found || atRisk)
+}
+
+// stopped returns the fates of some services, and names in order those that may stop. So may one that is left
+// only ways through switches which take no new rules.
+func stopped(before, after *world, were, are []plan.Service) (fates []fate, names []string) {
+	fates = fatesOf(before, after, were, are)
+	for _, f := range fates {
+		if f.stops(before, after) {
+			names = append(names, f.Name)
+		}
+	}
+	if len(after.deaf) > 0 {
+		for _, f := range fatesOf(before.hearing(), after.hearing(), were, are) {
+			if !f.new && f.stops(before, after) {
+				names = append(names, f.Name)
+			}
+		}
+	}
+	slices.Sort(names)
+	return fates, slices.Compact(names)
+}
+
+// hearing returns the world in which no path leaves a switch that takes no new rules.
+func (w *world) hearing() *world {
+	heard := *w
+	heard.Shut = func(from ident.Switch, link uint32) bool { return w.deaf[from] || w.Shut(from, link) }
+	return &heard
+}
+
+// loosened names the services that keep their constraints, and yet may use a port after the change whose link they had to avoid.
+func (p *Proposal) loosened(were, are []plan.Service) (names []string) {
+	constraints, loose := map[string]plan.Constraints{}, map[plan.Constraints]bool{}
+	for _, s := range were {
+		if s.Constraints != "" {
+			constraints[s.Name] = s.Constraints
+		}
+	}
+	for _, s := range are {
+		if s.Constraints == "" || s.Constraints != constraints[s.Name] {
+			continue
+		}
+		if _, known := loose[s.Constraints]; !known {
+			limits, terms := p.Base.Limits(s.Constraints), lawful.TermsOf(p.Next, s)
+			open := func(sw ident.Switch, port string) bool {
+				id, wired := p.Next.LinkAt(sw, port)
+				return wired && terms.MayUse(id)
+			}
+			loose[s.Constraints] = slices.ContainsFunc(limits.AllLinks(p.Base), func(id uint32) bool {
+				l := p.Base.Link(id)
+				return open(l.A, l.APort) || open(l.B, l.BPort)
+			})
+		}
+		if loose[s.Constraints] {
+			names = append(names, s.Name)
+		}
+	}
+	return names
+}

@@ -1,0 +1,24 @@
+# Names that match nothing
+
+## The problem
+
+Services name links, ducts and partners, and switches name regions. A name was checked when its own row was written, and one that matched nothing later meant "no limit". Model testers moved a service into the duct that it was to avoid, and put both halves of a pair on one path.
+
+## Links and ducts
+
+| Option | Verdict |
+|---|---|
+| Refuse any change that takes away what a service names | Chosen for the operators' services, in `Admit`, so stored blocks replay. For applications' it would let any of them veto a rewiring. |
+| Displace the applications' services in that block | It would read every service at each change of wiring, while reports wait. Not built. |
+| A dangling name allows no route | Chosen for the rest. The preview names the services, and `apply` objects to any more. |
+
+A name can also come to mean another link, when its port is wired anew and the old cable moves. The preview lists a service that may then use either port of a link which it had to avoid.
+
+**Cost.** A service that avoids a link which was simply removed now stops until it is put again. That includes one whose link went before the upgrade.
+
+## Regions
+
+No test of likeness can tell `dc11` from a real neighbour of `dc1`. So a row must name every region, with `none` if it has no policy. The plan does not keep those rows, so the desk asks once: when the region is new, or the first policy comes.
+The first form of this refused the transit region round a firewall, which a case of the released programs founds with no row. A region with a firewall now passes, unless it begins like a named one.
+
+**Cost.** A folder with policies and an unnamed region needs that row, or `--force`, to found a cluster. So does an export of such a plan.
