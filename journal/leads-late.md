@@ -15,7 +15,6 @@ Each ran once.
 ## Seen, with no case
 
 - For a span in the outage before a recovery, `why` counts the recovery's change of route, dated before the span. 13b75d06 does too.
-- `second-draft-ignores-hand-seals` still shows if the second draft uses a copy of the first one's folder, taken after `recover begin`, and the same sealed files. Its signers passed `--force`. It ran once.
 - After a lossless order that leaves moved folders waiting, `status` advises `--remove` of them all. The manual's way is `--accept-loss`.
 - A draft calls a former operator's key `reader:`, and says that a lost change revoked it, though none was lost.
 

@@ -54,3 +54,24 @@ func TestAKeyBesideWhichNothingCanBeWrittenSignsAndIsRemembered(t *testing.T) {
 		t.Errorf("a rival order: %v", err)
 	}
 }
+
+func TestNoForceSignsASecondLosslessOrderOnTheSameSeal(t *testing.T) {
+	for _, c := range []struct {
+		first, second string
+		lossUntil     int64
+		refused       bool
+	}{{"A", "A", 0, true}, {"A", "A", 1, false}, {"A", "B", 0, false}, {rescue.Running, rescue.Running, 0, false}} {
+		key := filepath.Join(t.TempDir(), "key")
+		sign := func(version uint64, token string) error {
+			return NoteOrder(key, &rescue.Order{
+				Roster: &cert.Roster{Epoch: 2, Terms: &pb.RecoveryTerms{LossUntil: c.lossUntil}}, Seals: map[uint32]string{4: token},
+				Change: &pb.EpochChange{Proof: &pb.EpochChange_Recovery{Recovery: &pb.Recovery{Version: version}}},
+			}, true)
+		}
+		must.Pass(t, sign(1, c.first))
+		must.Pass(t, sign(1, c.first))
+		if err := sign(2, c.second); (err != nil) != c.refused {
+			t.Errorf("%+v: %v", c, err)
+		}
+	}
+}
