@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
@@ -17,12 +18,19 @@ func (c *Client) follow(from *peer, changes []*pb.EpochChange) {
 	}
 }
 
-// enter takes up a lineage that is in effect, if it is newer.
+// straighten has a client that crossed from a rival history learn the mirror's rosters, without which it cannot check the past that was kept.
+func (c *Client) straighten(ctx context.Context) {
+	if way := c.mirror.api.Straighter(ctx, c.members.Load().lineage); way != nil {
+		c.enter(way)
+	}
+}
+
+// enter takes up a lineage that is in effect, if it is newer or straighter.
 func (c *Client) enter(lineage *cert.Lineage) {
 	c.following.Lock()
 	defer c.following.Unlock()
 	old := c.members.Load()
-	if lineage.Roster().Epoch <= old.lineage.Roster().Epoch {
+	if lineage.Roster().Epoch <= old.lineage.Roster().Epoch && !lineage.Straightens(old.lineage) {
 		return
 	}
 	c.members.Store(c.connect(lineage, old.peers))

@@ -41,6 +41,7 @@ func (c *Client) search(ctx context.Context, call func(context.Context) error) e
 	if _, err := c.currentHead(ctx); err != nil {
 		return err
 	}
+	c.straighten(ctx)
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
 	go func() {

@@ -24,7 +24,7 @@ The loss of the largest site takes three commands on the desk: `draft`, `apply` 
 [drafts-share-a-start](bugs/drafts-share-a-start.md), [order-from-the-future](bugs/order-from-the-future.md), [early-draft-is-void](bugs/early-draft-is-void.md), [rival-history-called-a-lie](bugs/rival-history-called-a-lie.md) and
 [superseded-archive-does-not-open](bugs/superseded-archive-does-not-open.md). All are fixed.
 
-An archive that has crossed from a rival history keeps a gap for good, and `cairn_mirror_missing_versions` counts it. Its lineage lacks the other history's rosters, so it could not check those blocks.
+An archive that had crossed from a rival history [kept a gap for good](bugs/rival-history-leaves-gap.md), which was fixed later.
 
 ## The tests that had been replaced
 

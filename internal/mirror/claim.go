@@ -43,9 +43,16 @@ func (m *Mirror) claim(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	var sought time.Time
 	claimant := backfill.Claimant{Key: m.config.Key, Cluster: m.config.Lineage.Cluster(), Archive: number}
 	for rest := time.Duration(0); elapsed.Pause(ctx, rest); rest = claimEvery {
 		lineage := m.ring.Lineage()
+		if lineage.Detours() > 0 && time.Since(sought) > seekEvery { // This comes first, since a claim would leave that history out.
+			if err := m.seekStraighter(ctx, lineage); err != nil {
+				return err
+			}
+			sought = time.Now()
+		}
 		gaps, err := m.archive.Gaps(lineage)
 		if err != nil { // The filler says so, and the controllers go by the last claim.
 			continue

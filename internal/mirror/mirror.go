@@ -84,7 +84,10 @@ func Open(conf *config.Mirror, log *slog.Logger) (_ *Mirror, err error) {
 			return nil, fmt.Errorf("cannot serve metrics: %w", err)
 		}
 	}
-	lineage := m.archivedLineage()
+	lineage, err := m.archivedLineage()
+	if err != nil {
+		return nil, err
+	}
 	head, err := m.firstHead(lineage)
 	if err == nil {
 		err = m.keepRoster(lineage)
@@ -127,6 +130,24 @@ func (m *Mirror) Address() string { return m.listener.Addr().String() }
 
 // Run follows the cluster and serves until ctx ends, when it returns nil, or until a trust file cannot be written.
 func (m *Mirror) Run(ctx context.Context) error {
+	err := m.run(ctx)
+	found, ok := errors.AsType[straighter](err)
+	if !ok {
+		return err
+	}
+	conf := *m.config
+	conf.Listen, conf.Lineage = m.Address(), found.way
+	if err := config.SaveTrust(conf.Trust, found.way); err != nil {
+		return err
+	}
+	next, err := Open(&conf, m.log)
+	if err != nil {
+		return err
+	}
+	return next.Run(ctx)
+}
+
+func (m *Mirror) run(ctx context.Context) error {
 	m.log.Info("started", "cluster", m.config.Lineage.Cluster(), "console", "http://"+m.Address()+"/", "archive", m.config.Archive)
 	if address, ok := m.listener.Addr().(*net.TCPAddr); ok && !address.IP.IsLoopback() {
 		m.log.Warn("the view and the tokens cross the network in plain HTTP; put a proxy with TLS in front", "listen", m.Address())

@@ -114,20 +114,6 @@ func (m *Mirror) saveRoster(lineage *cert.Lineage, paths ...string) (failure err
 	return failure
 }
 
-// archivedLineage returns the way to the trust file's newest roster that the archive has taken. That is not the trust
-// file's own if the archive has followed a rival history, and was then given the order that supersedes it by hand.
-func (m *Mirror) archivedLineage() *cert.Lineage {
-	trusted := m.config.Lineage
-	taken, err := config.ReadTrust(filepath.Join(m.config.DataDir, config.TrustFile))
-	if err == nil && m.config.Archive {
-		taken, err = taken.Join(trusted)
-		if err == nil && taken.Founders() == trusted.Founders() && taken.Roster().Hash == trusted.Roster().Hash {
-			return taken
-		}
-	}
-	return trusted // A missing or damaged copy is written afresh.
-}
-
 func (m *Mirror) caught(name string, err error) {
 	m.metrics.offences.WithLabelValues(name).Inc()
 	m.log.Warn("a controller lied", "controller", name, "error", err)

@@ -195,3 +195,41 @@ func TestAnArchiveOnARivalHistoryCrossesToTheOrderThatSupersedesIt(t *testing.T)
 	t.Run("by itself", func(t *testing.T) { cross(t, false) })
 	t.Run("with a trust file", func(t *testing.T) { cross(t, true) })
 }
+
+func TestAnArchiveThatCrossesFromARivalHistoryFetchesTheOneThatWasKept(t *testing.T) {
+	for name, part := range map[string]func(*standin.Cluster){
+		"a rival order":       func(c *standin.Cluster) { c.Recover(c.Head.View.At(1, c.Head.View.Time()+time.Minute.Microseconds())) },
+		"a change of members": func(c *standin.Cluster) { c.Remove(1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := sample(t)
+			m, founding, backup := follow(t, cluster, true), cluster.Lineage, cluster.Head
+			part(cluster)
+			cluster.Certify()
+			rival, lost := cluster.Lineage, cluster.Head.Header.Version()
+			m.await(lost, false)
+			m.stop()
+
+			cluster.Lineage, cluster.Head = founding, backup
+			cluster.Recover(backup.View)
+			changed := unseen(cluster)
+			keepOnDisk(t, cluster, true, changed)
+			kept, next := cluster.Head, cluster.Head.View.Plan().NextRoster()
+			next.RecoveredFrom, next.Terms = kept.Header.Bytes(), &pb.RecoveryTerms{LossUntil: math.MaxInt64}
+			change, _ := cluster.Order(kept.View, next, rival)
+			cluster.Lineage = must.Get(cluster.Lineage.Follow(change))
+			cluster.Head = kept.Enter(cluster.Lineage)
+			cluster.Certify()
+			for range 2 {
+				m.start()
+				m.await(cluster.Head.Header.Version(), false)
+				m.mustHavePlanHistory([]uint64{kept.Header.Version()}, 0)
+				m.mustReadAll(backup.Header.Version())
+				if _, _, err := m.Link(t.Context(), "hub", "1", client.At(lost)); err == nil {
+					t.Error("it serves a version of the rival history")
+				}
+				m.stop()
+			}
+		})
+	}
+}

@@ -162,6 +162,9 @@ func TestAnOperatorSignsOneOrderForAnEpoch(t *testing.T) {
 	expect(t, "recover sign r"+key, "signed by 1")
 	expect(t, "recover sign rival"+key, "!two orders would split the cluster")
 	expect(t, "recover show rival", "signed by 0")
+	expect(t, "recover sign rival --force"+key, "!from the same sealed files")
+	must.Pass(t, os.Remove("rival/order"))
+	expect(t, "recover draft rival"+evidence+" --add c8 --accept-loss", "Not ready")
 	expect(t, "recover sign rival --force"+key, "signed by 1")
 	expect(t, "recover sign r"+key, "!two orders would split the cluster")
 }

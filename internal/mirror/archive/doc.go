@@ -28,7 +28,8 @@
 // file. Its last run is that version's header alone. A run before that has the blocks that the recovery folded into
 // the version. They and their links keep the numbers that they had.
 //
-// The mirror keeps a copy of its trust file in the folder, which says whose blocks these are.
+// The mirror keeps a copy of its trust file in the folder, which says whose blocks these are. Files of a history that an
+// order has superseded end in .rival, and are never read.
 //
 // A frame is synced before the next is written, and each start opens a new log. So a crash can tear
 // only a log's last frame, and nothing but a damaged view is ever written over. Whatever cannot be read,

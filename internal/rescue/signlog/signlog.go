@@ -4,7 +4,6 @@
 package signlog
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -87,11 +86,14 @@ func NoteMembers(keyPath string, next *cert.Roster, digest ident.Hash) error {
 // anything else that may have started the order's epoch, or a later one.
 func NoteOrder(keyPath string, order *rescue.Order, force bool) error {
 	rivals, err := Rivals(keyPath, order)
-	if err := cmp.Or(err, checkSeals(keyPath, order)); err != nil {
+	if err != nil {
 		return err
 	}
 	if len(rivals) > 0 && !force {
 		return errors.Join(rivals...)
+	}
+	if err := checkSeals(keyPath, order); err != nil {
+		return err
 	}
 	return add(keyPath, entryOf(order).line(order.Roster.Cluster))
 }

@@ -114,13 +114,27 @@ func Load(disk vfs.FS, path string) (Snapshot, error) {
 
 // SegmentAfter returns where the log carries on from a snapshot, without reading its view.
 func SegmentAfter(disk vfs.FS, path string) (wal.Segment, error) {
+	m, err := manifestOf(disk, path)
+	return wal.Segment(m.GetSegment()), err
+}
+
+// HeaderOf returns the header of a snapshot's version, without reading its view.
+func HeaderOf(disk vfs.FS, path string) (cert.Header, error) {
+	m, err := manifestOf(disk, path)
+	if err != nil {
+		return cert.Header{}, err
+	}
+	return cert.ParseHeader(m.Header)
+}
+
+func manifestOf(disk vfs.FS, path string) (*pb.SnapshotManifest, error) {
 	f, err := disk.Open(path)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	defer f.Close()
 	m, _, err := readManifest(io.NewSectionReader(f, 0, math.MaxInt64), trusting{})
-	return wal.Segment(m.GetSegment()), err
+	return m, err
 }
 
 // Read reads what Write wrote. It does not check the certificates. If only the
