@@ -42,6 +42,11 @@ and a lineage that an earlier release stored is in force by its own blocks. Ther
 - `recover unseal --abandon` after the order has been applied elsewhere. It is the operator's word.
 - A survivor whose disk goes back to before its seal. It counts as a liar.
 
+## A liar costs one more draft
+
+A survivor may give its evidence and then refuse its promise. The order cannot do without that. With three promises of four, one may be the liar's and the silent one honest, and those two and the three lost ones are a quorum of the old epoch.
+The desk cannot tell that run from the one in which the silent survivor is the liar. So `apply` names it, and the operators draft again without it. The three that are sealed may pass to that order, since they would suffice to renounce the first.
+
 ## The seeded test
 
 `TestNoTwoEpochsSaveHoweverRecoveriesInterleave` takes 200 random steps on seven real folders: drafts, promises, consents, renunciations, releases, seals by hand, power cuts and wiped disks, from copies of the orders that lack words.

@@ -8,10 +8,9 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/mirror/archive"
+	"github.com/cairn-sdn/cairn/internal/replica/catchup"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
-	"github.com/cairn-sdn/cairn/internal/state/merkle"
-	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -50,41 +49,33 @@ func (l *lender) answer(ctx context.Context, lineage *cert.Lineage, request *pb.
 // borrow fetches a past version from other archives: its proof, and the pieces in which it differs from the newest.
 func (f *filler) borrow(ctx context.Context, version uint64) (head durable.Head, err error) {
 	controllers := slices.Collect(maps.Values(f.follower.Controllers()))
-	ask := func(request *pb.CatchupRequest, take func(*pb.CatchupReply) bool) bool {
+	ask := func(request *pb.CatchupRequest, take func(*pb.CatchupReply) error) error {
 		for range 2 * len(controllers) {
 			controllers = append(controllers[1:], controllers[0]) // So a slow one holds up only its share.
 			limited, cancel := context.WithTimeout(ctx, exchangeTimeout)
 			answer, err := controllers[0].Exchange(limited, &pb.KeptMessage{Claims: []*pb.ArchiveClaim{f.claimed.Load()}, Request: request})
-			if cancel(); err == nil && take(answer.Reply) {
-				return true
+			if cancel(); err == nil && take(answer.Reply) == nil {
+				return nil
 			}
 		}
-		return false
+		return errNoLender
 	}
 	newest := f.ring.Latest()
 	if newest == nil || f.claimed.Load() == nil {
 		return head, errNoLender
 	}
-	if !ask(&pb.CatchupRequest{Height: version, Kind: &pb.CatchupRequest_Header{Header: new(pb.HeaderRequest)}}, func(reply *pb.CatchupReply) bool {
+	if err := ask(&pb.CatchupRequest{Height: version, Kind: &pb.CatchupRequest_Header{Header: new(pb.HeaderRequest)}}, func(reply *pb.CatchupReply) (err error) {
 		proof := reply.GetProof()
 		if head.Header, err = f.lineage.VerifyVersion(proof); err != nil || head.Header.Version() != version {
-			return false
+			return errNoLender
 		}
 		if len(proof.Ancestors) == 0 && len(proof.Certificate.Votes) > 0 {
 			head.Certificate = cert.Bare(proof.Certificate)
 		}
-		return true
-	}) {
-		return head, errNoLender
+		return nil
+	}); err != nil {
+		return head, err
 	}
-	pieces := merkle.NewAssembler(head.Header.Root, newest.View.Tree())
-	for want := pieces.Next(); want != nil; want = pieces.Next() {
-		request := &pb.CatchupRequest{Height: version, Kind: &pb.CatchupRequest_Piece{Piece: &pb.PieceRequest{Part: want.Request()}}}
-		if !ask(request, func(reply *pb.CatchupReply) bool { return pieces.Add(want, reply.GetPiece()) == nil }) {
-			return head, errNoLender
-		}
-	}
-	tree, _ := pieces.Tree() // Every want has been met.
-	head.View, err = view.FromTree(tree, version, head.Header.Time, nil)
+	head.View, err = catchup.Assemble(head.Header, newest.View.Tree(), ask)
 	return head, err
 }

@@ -3,10 +3,13 @@ package rescue
 import (
 	"errors"
 	"testing"
+	"time"
 
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/storage/vfs"
+	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -69,4 +72,30 @@ func TestASecondOrderKeepsTheInterimVersion(t *testing.T) {
 	if shown := must.Get(s.folders[4].Interim(s.held(4).State)); shown.Header != s.Head.Header {
 		t.Errorf("it shows version %d", shown.Header.Version())
 	}
+}
+
+func TestAfterALossOnlyASurvivorShowsItsVersionMeanwhile(t *testing.T) {
+	s := newSite(t)
+	salvage := must.Get(Gather(recovery, s.Lineage, s.evidence(6, 7)))
+	order, view, err := salvage.Draft(s.keeping(salvage, 5, 6, 7), true, now)
+	must.Pass(t, errors.Join(err, order.Sign(s.Operators[0]), order.Sign(s.Operators[1])))
+	s.decide(order, 6, 7)
+	for id, want := range map[ident.Member]bool{5: false, 6: true} {
+		f := s.folders[id]
+		must.Pass(t, f.Recover(order, view, true))
+		if shown := must.Get(f.Interim(s.held(id).State)); (shown.Header == s.Head.Header) != want {
+			t.Errorf("c%d shows version %d", id, shown.Header.Version())
+		}
+	}
+}
+
+// The five sign the version after the recovery, and give it an earlier date.
+func TestFiveRemovedKeysCannotVoidTheOrderThatRemovedThem(t *testing.T) {
+	s := newSite(t)
+	salvage := must.Get(Gather(recovery, s.Lineage, s.evidence(6, 7)))
+	order, _, err := salvage.Draft(s.keeping(salvage, 6, 7), true, time.UnixMicro(s.Head.Header.Time))
+	must.Pass(t, errors.Join(err, order.Sign(s.Operators[0]), order.Sign(s.Operators[1])))
+	recovered := must.Get(order.Signed())
+	forged := s.Pause(time.Second).Head.Certificate
+	known.Wrong(t, "removed-keys-halt-recovery", recovered.Judge(&pb.Testimony{Newest: forged}) != nil, false, true)
 }

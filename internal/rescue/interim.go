@@ -14,10 +14,11 @@ import (
 // interimFile holds a survivor's last certified version. Readers follow no order until it has a block, and are given that meanwhile.
 const interimFile = "interim"
 
-// keepInterim saves the head that a recovery replaces, unless the order accepts a loss: the head may then be as old as a backup, and list stolen keys.
-func (f Folder) keepInterim(held durable.State, recovered *cert.Lineage) error {
+// keepInterim saves the head that a recovery replaces, unless that was given up, or lists keys that the order revokes.
+// After a loss only a survivor's counts, since any other may be as old as a backup.
+func (f Folder) keepInterim(order *Order, held durable.State, recovered *cert.Lineage) error {
 	path := filepath.Join(f.Dir, interimFile)
-	if recovered.GivenUp(held.Head.Header) || recovered.Roster().Terms.GetLossUntil() != 0 {
+	if recovered.GivenUp(held.Head.Header) || len(order.Roster.Terms.Revoked) > 0 || !order.Lossless() && order.survivor(f.Owner.Member) == nil {
 		return vfs.RemoveIfThere(f.Disk, path)
 	}
 	if held.Head.Certificate == nil { // An earlier order may have had no block either, and then its file serves.

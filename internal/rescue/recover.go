@@ -64,7 +64,7 @@ func (f Folder) Recover(order *Order, view snapshot.Snapshot, acceptLoss bool) (
 		if err := f.keepBlocks(s.Replayed(), state, lineage); err != nil {
 			return err
 		}
-		_ = f.keepInterim(state, lineage) // Without it, only stale reads wait for the first block.
+		_ = f.keepInterim(order, state, lineage) // Without it, only stale reads wait for the first block.
 		state = durable.State{Lineage: lineage, Memory: state.Memory}
 	case state.Head.Header.Epoch < anchor.Epoch: // It knows of the order, and lacks the view.
 	case lineage == state.Lineage || state.Head.Certificate != nil: // An earlier call may have been cut short. Any later seal is another recovery's.

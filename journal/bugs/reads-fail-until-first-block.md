@@ -11,6 +11,7 @@ Showing the anchor was [tried before](no-read-at-recovered-version.md), and woul
 
 **Cost.** One more copy of the view is written at `apply`, read at the start, and kept until a later start.
 
-**What is left.** If the order accepts a loss, reads still wait for the first block. The first try showed the survivor's version then too, and `TestEveryDiskIsLostAndABackupRemains` caught a client that had read version 213 being given a backup's version 6.
+**After a loss.** Only a survivor shows its version, as it did a moment before `apply`, and only if the order revokes no key. Otherwise reads still wait for the first block. `TestAfterALossOnlyASurvivorShowsItsVersionMeanwhile` checks the folders.
+The first try showed any folder's version, and `TestEveryDiskIsLostAndABackupRemains` caught a client that had read version 213 being given a backup's version 6.
 
 **Test.** "a read is stale meanwhile" in lab/runbook, and the case of this name.

@@ -1,11 +1,15 @@
 # recovery-hides-lost-writes
 
-**Open.** Admitted by the builder (a model) of [the desk's receipts](recovery-drops-plan-changes.md).
+Admitted by the builder (a model) of [the desk's receipts](recovery-drops-plan-changes.md).
 
-**How it shows.** After `--accept-loss`, the convictions and the applications' writes in the lost versions are gone, and nothing names them. A convicted liar that the order keeps may lead again.
+**How it showed.** After `--accept-loss`, the convictions and the applications' writes in the lost versions were gone, and nothing named them, though a mirror in the desk's reach held them.
 
-**Cause.** A desk keeps receipts of plan changes alone. An archive carries all of them over, if there is one and it is given to the draft.
+**Cause.** A draft took only a certificate from a mirror. A desk keeps receipts of plan changes alone.
 
-**A fix to try.** Take exported proofs as evidence, and refuse to keep a controller that they convict. Have an application send again what a recovery gave up. Neither was tried.
+**Fix.** A draft fetches the mirror's view, piece by piece, against that certificate. If the mirror was named, the view is evidence, and the order keeps it. For the default mirror the draft lists each conviction and service that it
+would lose, and says how to keep them. It does not take that view unasked, since the operators choose the evidence in order to go back, or to keep one branch of a fork.
 
-**Test.** `TestAConvictionOutlastsARecoveryThatLosesItsVersion` shows the conviction's half.
+**What is left.** What no party in reach holds cannot be named. The order gives the span that it loses, and each application knows its own receipts' versions.
+I did not take exported proofs as evidence: whoever holds one knows the liar's name, and can remove it.
+
+**Test.** `TestANamedMirrorBringsTheConvictionThatTheDisksLack`. It replaces a test that wanted the conviction back from the certificate alone, which holds only a hash.

@@ -12,6 +12,6 @@ It showed in 4 of 4 runs. In 3 of 3 controls, where c3 kept its disk, the key wa
 
 By the code, a restored or long absent controller does the same for each key that was removed since, and any key can read for 30 s past its removal. `recoveryStep` (`internal/controller/recovery.go`) has the same check, and `giveEvidence` then reads the whole view from the disk.
 
-**Fix.** A controller's API and a mirror check the key again at each write of the answer (`web.Rechecking`). The plan is then at least as new as the answer, whichever call made it. The steps of a recovery do not go through that.
+**Fix.** A controller's API and a mirror check the key again at each write of the answer (`web.Rechecking`). The plan is then at least as new as the answer, whichever call made it. The steps of a recovery do not go through that. `giveEvidence` has its own second check, against the plan of the view that it sends, and the other steps give only signatures of a signed order.
 
 **Test.** `TestAKeyThatIsRemovedDuringItsCallGetsNoAnswer` in internal/query/api, and the case `lab/cases/core/removed-reader-reads-at-new-disk`.

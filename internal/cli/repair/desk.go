@@ -18,6 +18,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
 )
 
 // mirrorPatience bounds the wait for a mirror, which answers from memory.
@@ -54,15 +55,22 @@ func (c caller) collect(found *rescue.Evidence, recovery string, lost []string) 
 	return nil
 }
 
-// askMirror adds a mirror's newest certificate.
-func (c caller) askMirror(found *rescue.Evidence, reader *config.Client, address string) error {
-	ctx, cancel := context.WithTimeout(c.cmd.Context(), min(*c.timeout, mirrorPatience))
+// askMirror adds a mirror's newest certificate. It returns that version too, if it is newer than the backups and the mirror gives it.
+func (c caller) askMirror(found *rescue.Evidence, reader *config.Client, address string) (held snapshot.Snapshot, _ error) {
+	ctx, cancel := context.WithTimeout(c.cmd.Context(), *c.timeout)
+	defer cancel()
+	brief, cancel := context.WithTimeout(ctx, mirrorPatience)
 	defer cancel()
 	server := remote.Mirror(address, reader.Lineage.Cluster(), reader.Key)
 	defer server.Close()
-	shown, err := rescue.Witness(ctx, server, found.Newest())
-	found.AddReceipt(shown)
-	return err
+	shown, err := rescue.Witness(brief, server, found.Newest())
+	if found.AddReceipt(shown); shown.Certificate == nil {
+		return held, err
+	}
+	if held, err = found.ViewShown(ctx, server, shown); err != nil {
+		c.cmd.PrintErrf("Only a certificate from the mirror at %s: %v.\n", address, err)
+	}
+	return held, nil
 }
 
 // apply seals every survivor and gathers their consents, and only then moves the controllers that the order keeps.

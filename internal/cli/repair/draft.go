@@ -5,6 +5,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
+	"path"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -13,10 +15,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cairn-sdn/cairn/internal/cli/change"
+	"github.com/cairn-sdn/cairn/internal/query/lookup"
+	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/rescue"
 	"github.com/cairn-sdn/cairn/internal/setup/card"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/setup/desk"
+	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
 )
 
@@ -30,7 +35,7 @@ those whose files 'recover seal' made.
 
 Backups, the folders of mirrors' archives and other desks' receipts may be given too. They do not
 count as survivors. This desk's own receipts are always read, and the mirror and any other
-controller in reach are asked for their newest certificates.`,
+controller in reach are asked for their newest certificates. A mirror that is named gives its view too.`,
 		Example: "  cairnctl recover draft recovery --remove c1,c2,c3 --add cards/",
 		Args:    cobra.MinimumNArgs(1),
 	}
@@ -80,10 +85,17 @@ controller in reach are asked for their newest certificates.`,
 				return err
 			}
 		}
+		var unnamed snapshot.Snapshot
 		for _, address := range slices.DeleteFunc(*mirrors, func(address string) bool { return address == "" }) {
+			var held snapshot.Snapshot
 			err := noReader
 			if err == nil {
-				err = call.askMirror(found, reader, address)
+				held, err = call.askMirror(found, reader, address)
+			}
+			if !cmd.Flags().Changed("mirror") {
+				unnamed = held // The operators may mean to go back, or to keep another branch.
+			} else if held.Head.View != nil {
+				found.Add("the mirror at "+address, held)
 			}
 			if err != nil && cmd.Flags().Changed("mirror") {
 				return fmt.Errorf("the mirror at %s: %w", address, err)
@@ -108,6 +120,9 @@ controller in reach are asked for their newest certificates.`,
 				names = append(names, m.Name)
 			}
 			return fmt.Errorf("%w; the evidence leads to epoch %d, whose controllers are %q", err, salvage.Lineage.Roster().Epoch, names)
+		}
+		if newer := unnamed.Head; newer.View != nil && durable.Compare(&newer.Header, &salvage.Source.Head.Header) > 0 {
+			describeForgone(cmd.ErrOrStderr(), salvage.Source.Head.View, newer.View)
 		}
 		salvage.Now = time.Now()
 		salvage.ApplyBy = salvage.Now.Add(*life)
@@ -135,4 +150,16 @@ controller in reach are asked for their newest certificates.`,
 		return nil
 	}
 	return cmd
+}
+
+// describeForgone lists the convictions and the changes of services that the default mirror has, and the kept view lacks.
+func describeForgone(w io.Writer, kept, newer *view.View) {
+	for d := range lookup.Differences(kept, newer, false) {
+		if c := d.GetConviction(); c != nil {
+			fmt.Fprintf(w, "It LOSES the conviction of %q.\n", c.Controller)
+		} else if s := d.GetService(); s != nil {
+			fmt.Fprintf(w, "It LOSES a change of the service %q.\n", path.Join(s.Application, cmp.Or(s.After, s.Before).GetName()))
+		}
+	}
+	fmt.Fprintf(w, "The mirror holds version %d. To keep that, draft with --mirror %s.\n", newer.Version(), config.DefaultMirrorAddress)
 }

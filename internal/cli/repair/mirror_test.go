@@ -4,10 +4,15 @@ import (
 	"context"
 	"net/http/httptest"
 	"os"
+	"strings"
 	"testing"
+	"time"
 
+	"github.com/cairn-sdn/cairn/internal/query/api"
+	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/setup/desk"
+	"github.com/cairn-sdn/cairn/lab/kit/chain"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
 	"github.com/cairn-sdn/cairn/proto/pb/pbconnect"
@@ -36,5 +41,24 @@ func TestADraftAsksTheMirror(t *testing.T) {
 		t.Cleanup(mirror.Close)
 		expect(t, "recover draft r --mirror "+mirror.URL+sealedSite, want)
 		expect(t, "recover draft r"+sealedSite, "No saved update is lost")
+	}
+}
+
+func TestANamedMirrorBringsTheConvictionThatTheDisksLack(t *testing.T) {
+	t.Chdir(t.TempDir())
+	c := chain.New(4, 1)
+	layOut(t, ".", c, 1)
+	kept, ring := c.Head.View, versions.NewRing(c.Plan, c.Lineage)
+	ring.Add(time.Now(), versions.Of(c.Commit(c.DoubleVote(7)).Head, c.Lineage))
+	sealSurvivors(t)
+	mirror := httptest.NewServer(api.New(api.Config{Ring: ring, Anonymous: true}))
+	t.Cleanup(mirror.Close)
+	expect(t, "recover draft r c6.sealed c7.sealed --accept-loss --remove c1,c2,c3,c4,c5 --mirror "+mirror.URL+newCards(t, 3), "keeps everything up to version 2")
+	if _, start, err := readOrder("r"); err != nil || !start.Head.View.Standing(7).Convicted {
+		t.Errorf("c7 is not convicted: %v", err)
+	}
+	var told strings.Builder
+	if describeForgone(&told, kept, c.Head.View); !strings.Contains(told.String(), `LOSES the conviction of "c7"`) {
+		t.Errorf("had it not been named, the draft would say %s", &told)
 	}
 }

@@ -172,13 +172,32 @@ func (s seats) take(now time.Time, who caller) (id ident.Member, ok bool) {
 
 func (s *service) Catchup(ctx context.Context, req *pb.CatchupRequest) (reply *pb.CatchupReply, failure error) {
 	if s.Feed == nil {
-		return nil, connect.NewError(connect.CodeUnimplemented, errNoFeed)
+		return s.ownPiece(ctx, req)
 	}
 	err := readerOf(ctx).run(ctx, s.turns.bulk, func() { reply, failure = s.Feed.answer(callerOf(ctx), req) })
 	if err := cmp.Or(err, failure); err != nil {
 		return nil, err
 	}
 	return reply, s.Feed.pay(ctx, reply)
+}
+
+// ownPiece is all that a mirror gives: a piece of a recent version, for the draft of a recovery.
+func (s *service) ownPiece(ctx context.Context, req *pb.CatchupRequest) (*pb.CatchupReply, error) {
+	if req.GetPiece() == nil {
+		return nil, connect.NewError(connect.CodeUnimplemented, errNoFeed)
+	}
+	v := s.Ring.At(req.Height)
+	if v == nil {
+		return nil, connect.NewError(connect.CodeOutOfRange, errors.New("the version is not among the newest"))
+	}
+	var piece []byte
+	var failure error
+	if err := readerOf(ctx).run(ctx, s.turns.bulk, func() { piece, failure = v.View.Tree().Piece(req.GetPiece().Part) }); err != nil {
+		return nil, err
+	} else if failure != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, failure)
+	}
+	return &pb.CatchupReply{Id: req.Id, Kind: &pb.CatchupReply_Piece{Piece: piece}}, readerOf(ctx).charge(ctx, len(piece)/feedBytesPerRequest)
 }
 
 // pay waits until the reader's token bucket, and that of all mirrors, cover a reply.
