@@ -1,16 +1,11 @@
 /*
  * Two epochs meet. An order has removed a whole quorum, liars included, whose honest members were down or paused. They come back in any
  * order, within reach of the members that the order kept. Each meets its peers one by one, and a meeting tells both sides.
- * The liars say that they vote, and tell nothing. No old quorum may give a receipt.
+ * The liars say that they vote, and tell nothing. No old quorum may give a receipt. A meeting takes no time here; the code waits for one promised latency.
  */
 
 #include "quorum.pml"
 
-#ifdef WEAK_VOTERS
-#define VOTERS F
-#else
-#define VOTERS (F + 1)
-#endif
 #define ALL ((1 << HONEST) - 1)
 
 /* A member that is returning votes, but gives no receipt. */
@@ -31,9 +26,7 @@ active proctype cluster() {
 			if
 			:: m >= NEEDED -> state[m] = told
 			:: m < NEEDED -> state[m] = down
-#ifndef ALL_DOWN
 			:: m < NEEDED -> state[m] = paused
-#endif
 			fi
 		END(m)
 	}
@@ -65,7 +58,7 @@ active proctype cluster() {
 			:: state[m] == told && state[peer] != down && state[peer] != paused -> state[peer] = told; met[peer] = ALL
 			:: else
 			fi
-		:: state[m] == starting && voters >= VOTERS ->
+		:: state[m] == starting && voters > F ->
 			printf("> member %d votes, since %d peers do\n", m, voters);
 #ifdef WEAK_SHORT_CUT
 			state[m] = serving

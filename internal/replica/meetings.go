@@ -20,6 +20,7 @@ func (r *Replica) meeting() bool {
 }
 
 // returning reports whether receipts and fresh answers wait for the meetings, since a quorum is back after long enough for a recovery.
+// So do those of a start that votes early: its peers may be returning too.
 func (r *Replica) returning() bool {
 	m, at := &r.meetings, r.chain.committed
 	if !m.held {
@@ -34,5 +35,5 @@ func (r *Replica) returning() bool {
 	if at.After(m.inTouch) {
 		m.inTouch = at
 	}
-	return m.done < m.asked && r.awake < m.until
+	return m.done < m.asked && r.awake < m.until || m.unmet && r.awake < r.limits.Promise
 }

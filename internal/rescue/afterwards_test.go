@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
@@ -98,4 +99,22 @@ func TestFiveRemovedKeysCannotVoidTheOrderThatRemovedThem(t *testing.T) {
 	recovered := must.Get(order.Signed())
 	forged := s.Pause(time.Second).Head.Certificate
 	known.Wrong(t, "removed-keys-halt-recovery", recovered.Judge(&pb.Testimony{Newest: forged}) != nil, false, true)
+}
+
+func TestTheInterimVersionIsNotShownOnceABlockHasFollowed(t *testing.T) {
+	for name, later := range map[string]func(*site){
+		"a change of members": func(s *site) { s.Remove(7) },
+		"another recovery":    func(s *site) { s.Recover(s.Commit().Head.View) },
+		"a damaged snapshot":  func(s *site) { s.Head, _, _ = s.Genesis() },
+	} {
+		s := newSite(t)
+		before, f := s.held(4).State, s.folders[4]
+		order, _ := s.running()
+		s.Recover(s.Head.View)
+		must.Pass(t, f.keepInterim(order, before, s.Lineage))
+		later(s)
+		if shown := must.Get(f.Interim(durable.State{Head: s.Head, Lineage: s.Lineage})); shown.View != nil {
+			t.Errorf("after %s it shows version %d", name, shown.Header.Version())
+		}
+	}
 }

@@ -28,10 +28,10 @@ func (f Folder) keepInterim(order *Order, held durable.State, recovered *cert.Li
 	return vfs.Quickly.WriteFile(f.Disk, path, interim.Write)
 }
 
-// Interim returns the version to show in place of a head that has no certificate, or else one with no View. Once the head has one, it frees the space.
+// Interim returns the version to show in place of an order's anchor, or else one with no View. Once any block has followed, it frees the space.
 func (f Folder) Interim(held durable.State) (durable.Head, error) {
 	path := filepath.Join(f.Dir, interimFile)
-	if held.Head.Certificate != nil {
+	if !held.Lineage.IsOrdered(held.Head.Header) {
 		return durable.Head{}, vfs.RemoveIfThere(f.Disk, path)
 	}
 	interim, err := snapshot.Load(f.Disk, path)
@@ -43,5 +43,18 @@ func (f Folder) Interim(held durable.State) (durable.Head, error) {
 	if err != nil {
 		return durable.Head{}, err
 	}
+	if !onlyOrdersSince(held.Lineage.Until(held.Head.Header.Epoch), interim.Head.Header.Epoch) {
+		return durable.Head{}, vfs.RemoveIfThere(f.Disk, path)
+	}
 	return interim.Head, nil
+}
+
+// onlyOrdersSince reports whether orders began all the epochs after one, and each but the first kept no more than the last one's anchor.
+func onlyOrdersSince(l *cert.Lineage, epoch uint64) bool {
+	before := l.BeforeOrder()
+	if before == nil || before.Roster().Epoch == epoch {
+		return before != nil
+	}
+	anchor, _ := before.Anchor()
+	return l.Roster().Kept() <= anchor.Height && onlyOrdersSince(before, epoch)
 }

@@ -14,4 +14,6 @@ Unlike `draft-stops-at-bad-sector`, the draft succeeds and loses data.
 **Cause.** `Archive.replay` ends at a damaged frame with no error (`unlessDamaged`). That suits a mirror, which fetches the rest again. `archive.Newest` passes the shortened head on as the archive's newest.
 `readArchives` (cli/repair/evidence.go) takes only that head, and none of the later blocks, which `rescue.build` could replay on the backup.
 
-**Test.** `lab/cases/admitted/draft-skips-damaged-archive`.
+**Fix.** A draft replays an archive's blocks on each backup, survivor and other archive that is past the damage. It also looks for frames beyond a damaged header, which a mirror never does. If the archive's end is still cut off, it names the files.
+
+**Test.** `TestDamageBeforeABackupCostsARecoveryNothingAndIsNamedWithoutOne`, and `lab/cases/admitted/draft-skips-damaged-archive`.

@@ -21,4 +21,6 @@ The code has three more ways there, which were not run:
 
 The file should count only beside the anchor of the order that made it, or of orders that follow with no block between. It should be deleted at the first block.
 
-**Test.** `lab/cases/admitted/old-interim-shown-again`.
+**Fix.** The file counts only beside the anchor of an order, and only if orders with no block between began every epoch since its own. Any other start deletes it.
+
+**Test.** `TestTheInterimVersionIsNotShownOnceABlockHasFollowed`, which plays all three ways, and `lab/cases/admitted/old-interim-shown-again`.

@@ -12,4 +12,6 @@ In 2 of 2 controls the mirror ran for a moment after the recovery, was then away
 
 **Cause.** Controllers know an archive only by its signed claim, and a backup holds no claims. So `surplus` (blocklog/retain.go) counts all older segments as unwanted, though the plan still lists the mirror's key.
 
-**Test.** `lab/cases/admitted/recovery-forgets-archives`.
+**Fix.** That of [upgrade-drops-archives-blocks](upgrade-drops-archives-blocks.md).
+
+**Test.** `TestALogThatCannotKnowTheArchivesKeepsWhatItHasRoomFor`, and `lab/cases/admitted/recovery-forgets-archives`.

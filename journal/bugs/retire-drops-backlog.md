@@ -17,4 +17,6 @@ With `EARLIER` naming the programs of 13b75d06, it showed in 3 of 3 runs, and on
 By the code, another stopped archive with the same key loses its backlog too. `upgrade-drops-archives-blocks` differs, since there the old mirror never had a claim.
 A mirror that gives its folder a new number knows the old one, so it could hand over just that claim, with no step for the operator.
 
-**Test.** `lab/cases/admitted/retire-drops-backlog`.
+**Fix.** A retirement ends the claims and their alerts at once, but the controllers keep what they have room for during a week, as for [archives that nobody knows of](../copies-and-room.md). To hand over one claim would have missed a second archive with the same key, and a copy cannot tell whether its original still runs. The cost is that `--retire` frees no disk for that week.
+
+**Test.** `TestARetiredArchivesBacklogWaitsInCaseItHasOnlyMoved`, and `lab/cases/admitted/retire-drops-backlog`.

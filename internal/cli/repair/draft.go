@@ -103,7 +103,7 @@ controller in reach are asked for their newest certificates. A mirror that is na
 				cmd.PrintErrf("No evidence from the mirror at %s: %v.\n", address, err)
 			}
 		}
-		if err := readArchives(found, paths); err != nil {
+		if err := readArchives(found, paths, cmd.ErrOrStderr()); err != nil {
 			return err
 		}
 		if len(found.Backups) == 0 {

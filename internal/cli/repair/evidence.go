@@ -2,6 +2,7 @@ package repair
 
 import (
 	"fmt"
+	"io"
 	"path/filepath"
 	"slices"
 
@@ -42,19 +43,40 @@ func readEvidence(e *rescue.Evidence, rivals, paths []string) error {
 }
 
 // readArchives comes last, since an archive holds no trust file, and the other evidence may bring a newer one.
-func readArchives(e *rescue.Evidence, paths []string) error {
-	newest := e.Newest()
-	for _, path := range paths {
-		if !isFolder(path) {
-			continue
+// A damaged one is read again for as long as the others may lead past the damage.
+func readArchives(e *rescue.Evidence, paths []string, warnings io.Writer) error {
+	newest, read := e.Newest(), map[string]archive.Salvage{}
+	folders := slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return !isFolder(path) })
+	for gained := true; gained; {
+		gained = false
+		for _, path := range folders {
+			last, again := read[path]
+			if again && last.Beyond == 0 {
+				continue
+			}
+			s, err := archive.Newest(disk, path, newest, headsIn(e)...)
+			if err != nil {
+				return fmt.Errorf("%w; if its mirror has followed a change of controllers, pass the mirror's trust file as --trust", err)
+			} else if s.View == nil && s.Beyond == 0 {
+				return fmt.Errorf("%s holds no archive", path)
+			}
+			if read[path] = s; durable.Compare(&s.Header, &last.Header) > 0 {
+				gained = len(folders) > 1
+				e.Add(path, snapshot.Snapshot{State: durable.State{Head: s.Head, Lineage: newest.Until(s.Header.Epoch)}})
+			}
 		}
-		head, err := archive.Newest(disk, path, newest)
-		if err != nil {
-			return fmt.Errorf("%w; if its mirror has followed a change of controllers, pass the mirror's trust file as --trust", err)
-		} else if head.View == nil {
-			return fmt.Errorf("%s holds no archive", path)
+	}
+	for _, path := range folders {
+		if s := read[path]; s.Beyond != 0 {
+			fmt.Fprintf(warnings, "The archive in %s goes on to version %d, but it has a gap, or damage in %q. Give another archive too, unless the order keeps that much.\n", path, s.Beyond, s.Damaged)
 		}
-		e.Add(path, snapshot.Snapshot{State: durable.State{Head: head, Lineage: newest.Until(head.Header.Epoch)}})
 	}
 	return nil
+}
+
+func headsIn(e *rescue.Evidence) (heads []durable.Head) {
+	for _, b := range e.Backups {
+		heads = append(heads, b.Head)
+	}
+	return heads
 }

@@ -56,6 +56,8 @@ func (k *Keeper) take(c *pb.ArchiveClaim, firstHand bool) (*line, error) {
 	}
 	ofKey := k.archives[key(c.Key)]
 	if c.Archive == retirement {
+		k.Blocks.Doubt(time.UnixMicro(min(c.Time, time.Now().UnixMicro()))) // One of them may only have moved, or be stopped.
+		k.news = true
 		maps.DeleteFunc(ofKey, func(_ uint64, a *archive) bool { return a.claim.Time <= c.Time })
 	}
 	a := ofKey[c.Archive]

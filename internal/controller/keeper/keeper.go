@@ -31,6 +31,8 @@ import (
 const (
 	// reviewEvery is how often the claims are passed on, and the free disk is measured.
 	reviewEvery = time.Second
+	// saveEvery bounds how much longer a crash makes an archive seem to have been silent.
+	saveEvery = 10 * time.Second
 )
 
 // Config is what a keeper needs.
@@ -58,8 +60,9 @@ type Keeper struct {
 
 	mu       sync.Mutex
 	archives map[key]map[uint64]*archive
-	// news says that the claims should not wait for a checkpoint to be saved.
-	news bool
+	// news says that the claims should be saved at once, and saved when they last were.
+	news  bool
+	saved time.Time
 	// calls counts each key's calls in progress.
 	calls map[key]int
 	lines map[ident.Member]*line
@@ -110,8 +113,10 @@ func (k *Keeper) review(ctx context.Context) error {
 			retention.Lacks = append(retention.Lacks, lacks)
 		}
 	}
-	news := k.news
-	k.news = false
+	news := k.news || len(next.archives) > 0 && time.Since(k.saved) >= saveEvery
+	if k.news = false; news {
+		k.saved = time.Now()
+	}
 	k.mu.Unlock()
 
 	last := k.report.Load()

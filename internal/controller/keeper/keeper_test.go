@@ -167,3 +167,39 @@ func TestAControllerFillsItsGapsFromWhoeverHasEachPart(t *testing.T) {
 		}
 	})
 }
+
+// alone gives the first keeper a log with a budget of one byte, on a disk that the test can see.
+func (w *world) alone(t *testing.T) (*Keeper, *memfs.FS) {
+	k, disk := w.keepers[1], memfs.New()
+	must.Pass(t, disk.MkdirAll("data"))
+	k.Blocks = must.Get(blocklog.Open(disk, "data", w.Plan.Cluster(), 1))
+	return k, disk
+}
+
+func TestARetiredArchivesBacklogWaitsInCaseItHasOnlyMoved(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		k, _ := w.alone(t)
+		must.Get(k.take(w.claim(w.Reader, 0, 0), true))
+		for range 2 {
+			s := w.Commit()
+			must.Pass(t, k.Blocks.Fill(&pb.CertifiedRun{Blocks: []*pb.Block{s.Block}, Certificate: s.Head.Certificate}))
+		}
+		w.run(t, func() {
+			must.Get(k.take(backfill.Claimant{Key: w.Reader, Cluster: w.Plan.Cluster()}.Claim(time.Now(), durable.Place{}, nil), true))
+		})
+		if must.Pass(t, k.Blocks.Flush()); len(must.Get(k.Blocks.After(durable.Place{Epoch: 1}, w.Head.Place()))) != 2 {
+			t.Error("the backlog is gone")
+		}
+	})
+}
+
+func TestACrashForgetsNoOldClaim(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		k, disk := w.alone(t)
+		must.Get(k.take(w.claim(w.Reader, 0, 5), true))
+		w.run(t, func() { must.Get(k.take(w.claim(w.Reader, time.Second, 6), true)) })
+		if claims := must.Get(blocklog.Open(disk, "data", w.Plan.Cluster(), 1)).Claims(); claims[0].Height != 6 {
+			t.Errorf("the disk holds %v", claims)
+		}
+	})
+}

@@ -52,6 +52,8 @@ type Archive struct {
 	dir     string
 	stretch int64
 	lock    io.Closer
+	// salvaging makes it read on past a damaged header.
+	salvaging bool
 
 	queueing sync.Mutex
 	queue    []queued
@@ -132,16 +134,6 @@ func (a *Archive) reopen(lineage *cert.Lineage) (durable.Head, error) {
 		}
 	}
 	return a.load(lineage)
-}
-
-// Newest returns the newest version in the archive in dir, with its certificate, which the lineage vouches for. Its View is
-// nil if there is none, and a recovery may have given it up. It changes nothing, so a mirror may be using the folder.
-func Newest(disk vfs.FS, dir string, lineage *cert.Lineage) (durable.Head, error) {
-	head, err := (&Archive{disk: zeroing{disk}, dir: dir, survey: newSurvey()}).load(lineage)
-	if err != nil {
-		return durable.Head{}, fmt.Errorf("the archive in %s: %w", dir, err)
-	}
-	return head, nil
 }
 
 func (a *Archive) load(lineage *cert.Lineage) (durable.Head, error) {

@@ -218,6 +218,7 @@ func FuzzLog(f *testing.F) {
 	f.Add(append(preface(), encodeFrame(1, 2, &pb.ArchiveFrame{Runs: []*pb.CertifiedRun{step.Run}, Links: step.Links})...))
 	f.Fuzz(func(t *testing.T, raw []byte) {
 		r, _ := newLogReader(bytes.NewReader(raw), int64(len(raw)))
+		_ = r.readOn(int64(len(raw)))
 		for _, f := range r.frames {
 			_, indexErr := r.index(f)
 			c, bodyErr := r.content(f)

@@ -67,12 +67,14 @@ func encodeFrame(first, last uint64, content *pb.ArchiveFrame) []byte {
 type logReader struct {
 	file   io.ReaderAt
 	frames []frame
+	// broken says that some lie beyond damage.
+	broken bool
 	// lose hears of the version before each frame that is found damaged.
 	lose func(after uint64)
 }
 
 // readLog calls visit with the log at path.
-func readLog(disk vfs.FS, path string, visit func(logReader) error) error {
+func readLog(disk vfs.FS, path string, readOn bool, visit func(logReader) error) error {
 	file, err := disk.Open(path)
 	if err != nil {
 		return err
@@ -83,6 +85,9 @@ func readLog(disk vfs.FS, path string, visit func(logReader) error) error {
 		return err
 	}
 	r, err := newLogReader(file, size)
+	if err == nil && readOn {
+		err = r.readOn(size)
+	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
@@ -94,27 +99,54 @@ func newLogReader(file io.ReaderAt, size int64) (logReader, error) {
 	if size < int64(prefaceSize) {
 		return r, nil
 	}
-	raw := make([]byte, headerSize)
-	if _, err := file.ReadAt(raw[:prefaceSize], 0); err != nil {
+	raw := make([]byte, prefaceSize)
+	if _, err := file.ReadAt(raw, 0); err != nil {
 		return r, err
 	}
 	ours, claimed := bytes.HasPrefix(raw, []byte(magic)), le.Uint32(raw[len(magic):])
-	for offset := int64(prefaceSize); offset+headerSize <= size; {
-		if _, err := file.ReadAt(raw, offset); err != nil {
-			return r, err
-		}
-		f := frame{offset: offset + headerSize}
-		n, _ := binary.Decode(raw, le, &f.header) // Its size is fixed.
-		if offset = f.offset + int64(f.IndexSize) + int64(f.BodySize); crc32.ChecksumIEEE(raw[:n]) != le.Uint32(raw[n:]) || offset > size {
-			break
-		}
-		r.frames = append(r.frames, f)
+	if err := r.readFrom(int64(prefaceSize), size); err != nil {
+		return r, err
 	}
 	// No checksum covers the number. So it is believed only if frames follow, and they are not of this format.
 	if ours && claimed != format && len(r.frames) == 0 && size > int64(prefaceSize) {
 		return r, fmt.Errorf("archive format %d needs a newer release; this one reads format %d", claimed, format)
 	}
 	return r, nil
+}
+
+// readFrom adds the frames from an offset on, in a file of that size.
+func (r *logReader) readFrom(offset, size int64) error {
+	for raw := make([]byte, headerSize); offset+headerSize <= size; offset = r.end() {
+		if _, err := r.file.ReadAt(raw, offset); err != nil {
+			return err
+		}
+		f, sound := parseFrame(raw, offset, size)
+		if !sound {
+			break
+		}
+		r.frames = append(r.frames, f)
+	}
+	return nil
+}
+
+func parseFrame(raw []byte, offset, size int64) (f frame, sound bool) {
+	const n = headerSize - crc32.Size
+	if crc32.ChecksumIEEE(raw[:n]) != le.Uint32(raw[n:]) {
+		return f, false
+	}
+	f.offset = offset + headerSize
+	_, _ = binary.Decode(raw, le, &f.header) // Its size is fixed.
+	return f, f.end() <= size
+}
+
+func (f frame) end() int64 { return f.offset + int64(f.IndexSize) + int64(f.BodySize) }
+
+// end returns where the last frame ends.
+func (r *logReader) end() int64 {
+	if n := len(r.frames); n > 0 {
+		return r.frames[n-1].end()
+	}
+	return int64(prefaceSize)
 }
 
 func (r logReader) read(f frame, offset int64, size, checksum uint32) ([]byte, error) {

@@ -236,8 +236,8 @@ func (a *Archive) replay(ctx context.Context, head durable.Head, files []file, l
 				if err = cmp.Or(ctx.Err(), err); err == nil {
 					err = p.add(c.blocks)
 				}
-				if size += int64(f.BodySize); err != nil {
-					return unlessDamaged(err)
+				if size += int64(f.BodySize); unlessDamaged(err) != nil {
+					return err
 				}
 			}
 			return nil

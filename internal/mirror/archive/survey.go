@@ -86,7 +86,7 @@ func (s *survey) setSpoilt(view file, spoilt bool) {
 // readLog calls visit with a log, and notes the damage that it meets.
 func (a *Archive) readLog(f file, visit func(logReader) error) error {
 	before, known := a.survey.of(f)
-	return readLog(a.disk, a.path(f), func(r logReader) error {
+	return readLog(a.disk, a.path(f), a.salvaging, func(r logReader) error {
 		r.lose = func(after uint64) { a.survey.lose(f, after) }
 		end := f.version
 		if n := len(r.frames); n > 0 {
@@ -100,6 +100,9 @@ func (a *Archive) readLog(f file, visit func(logReader) error) error {
 			a.survey.set(f, extent{epoch, end, end})
 		} else if end < before.end {
 			r.lose(end)
+		}
+		if r.broken {
+			r.lose(f.version)
 		}
 		return visit(r)
 	})

@@ -48,16 +48,21 @@ func syncedSizes(index *pb.KeptIndex) map[string]int64 {
 }
 
 // Begin must come before the first Add. A log with no index, in a folder that has a past, does not know the archives: it is of a
-// release from before the claims, or comes from a backup. For doubtFor it then keeps whatever blocks it has room for.
+// release from before the claims, or comes from a backup. It is then in Doubt.
 func (l *Log) Begin(now time.Time, hasPast bool) error {
 	if !l.unindexed {
 		return nil
 	}
 	if hasPast {
-		l.doubtUntil.Store(now.Add(doubtFor).UnixMicro())
+		l.Doubt(now)
 		l.blocks.retention = nil
 	}
 	return unlessFull(l.record())
+}
+
+// Doubt has the log keep whatever blocks it has room for, for doubtFor, since an archive that has no claim may yet ask for them.
+func (l *Log) Doubt(since time.Time) {
+	l.doubtUntil.Store(max(l.doubtUntil.Load(), since.Add(doubtFor).UnixMicro()))
 }
 
 // Claims returns the archives' claims, as they were last set.
