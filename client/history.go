@@ -102,7 +102,7 @@ type History struct {
 // version and time. That no event is left out is the mirror's word. It fails with ErrNotFound for a port
 // that has no link, and had none in the archive.
 func (c *Client) History(ctx context.Context, sw, port string, before uint64, limit int) (History, error) {
-	h, err := c.history(ctx, &pb.HistoryRequest{Switch: sw, Port: port, Before: before}, limit)
+	h, err := c.history(ctx, &pb.HistoryRequest{Switch: sw, Port: port, Before: before, Recoveries: true}, limit)
 	if err != nil || len(h.Events) > 0 || h.Next != 0 {
 		return h, err
 	}
@@ -154,7 +154,8 @@ func checkEvent(lineage *cert.Lineage, event *LinkEvent) error {
 			return err
 		}
 	}
-	if version != event.Version || header.Time != event.Time.AsTime().UnixMicro() || header.Entries != cert.ListHash(ids) {
+	listed := header.Entries == cert.ListHash(ids) || len(ids) == 0 && lineage.IsOrdered(header)
+	if version != event.Version || header.Time != event.Time.AsTime().UnixMicro() || !listed {
 		return errors.New("its proof is of another block")
 	}
 	for _, e := range event.Evidence {

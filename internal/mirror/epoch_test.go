@@ -97,9 +97,11 @@ func TestARecoveryThatLosesVersionsEndsTheWatch(t *testing.T) {
 			t.Errorf("the port was down only in the lost versions, and version %d has %v, %v", version, link, err)
 		}
 	}
+	m.awaitGaps(0)
 	h, err := m.History(t.Context(), "hub", "1", 0, 10)
-	// The link came up, and was vouched for again by the first report after the recovery.
-	if err != nil || len(h.Events) != 2 || h.Events[1].Version != 1 || h.Events[0].Version != anchor.Height+1 || !h.Events[0].Link.Up {
+	// The link came up, turned unvouched at the recovery, and was vouched for again by the first report.
+	if err != nil || len(h.Events) != 3 || h.Events[2].Version != 1 || h.Events[1].Version != anchor.Height || !h.Events[1].Link.Unvouched ||
+		h.Events[0].Version != anchor.Height+1 || !h.Events[0].Link.Up {
 		t.Fatalf("the history is %v, %v", h, err)
 	}
 }

@@ -221,12 +221,14 @@ func (f *filler) cross(ctx context.Context, r backfill.Recovery) (gained bool, e
 			return false, err
 		}
 	}
+	before := step.To.View
 	if step.To.View, err = durable.UnderNewestRoster(step.To.View.At(r.Kept, step.To.View.Time()), f.lineage.Until(r.Anchor.Epoch-1)); err != nil {
 		return false, err
 	}
 	if step.To = step.To.Enter(f.lineage.Until(r.Anchor.Epoch)); step.To.Header != r.Anchor {
 		return false, fmt.Errorf("the view that epoch %d was recovered from is not the archive's", r.Anchor.Epoch)
 	}
+	step.Links = append(step.Links, linksIn(r.Anchor.Height, slices.Collect(lookup.Differences(before, step.To.View, false)))...)
 	patch, err := f.archive.Patch(durable.Place{Epoch: r.Anchor.Epoch, Height: r.Anchor.Height - 1})
 	if err != nil {
 		return false, err

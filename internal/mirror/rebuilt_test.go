@@ -2,7 +2,9 @@ package mirror_test
 
 import (
 	"fmt"
+	"math"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cairn-sdn/cairn/internal/query/api"
@@ -95,5 +97,23 @@ func TestLooseBlocksAreReadByThePlanOfTheirTime(t *testing.T) {
 				return err
 			})
 		})
+	}
+}
+
+func TestALinksHistoryHasWhatARecoveryDidToIt(t *testing.T) {
+	cluster := sample(t)
+	m := follow(t, cluster, true)
+	hub, _ := cluster.Plan.Named("hub")
+	next := cluster.Plan.NextRoster()
+	next.Terms = &pb.RecoveryTerms{LossUntil: math.MaxInt64, Revoked: [][]byte{cluster.Switches[hub].Public().Bytes()}}
+	change, _ := cluster.Order(cluster.Head.View, next)
+	cluster.Lineage = must.Get(cluster.Lineage.Follow(change))
+	cluster.Head = cluster.Head.Enter(cluster.Lineage)
+	own := cluster.Head.Header.Version()
+	cluster.Certify()
+	m.await(own+1, false)
+	m.awaitGaps(0)
+	if h := must.Get(m.History(t.Context(), "hub", "1", 0, 1)); h.Events[0].Version != own || !strings.Contains(h.Events[0].Link.Why, "revoked") {
+		t.Errorf("its last event is %v", h.Events[0].Link)
 	}
 }

@@ -16,4 +16,7 @@ In the control too, `why` has the link turn unvouched at the recovery's version,
 **Cause.** `cross` in `mirror/fill.go` fills `step.Links` only by replaying the blocks that the recovery folded in. It never takes the differences that `UnderNewestRoster` and `Head.Enter` make, which revoke the order's keys and mark every switch absent.
 So the `.recovery` file has no link for `changesIn` in `mirror/archive/history.go` to find.
 
-**Test.** `lab/cases/admitted/history-misses-orders-revocation`.
+**Fix.** The recovery's file also lists the links that differ between the last block and the order's version. A request must ask for those events, which the client now does: one of 13b75d06 would call them a lie, since they have no block.
+A recovery that an earlier release archived still lacks them.
+
+**Test.** `TestALinksHistoryHasWhatARecoveryDidToIt`, and `lab/cases/admitted/history-misses-orders-revocation`.

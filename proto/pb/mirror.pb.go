@@ -977,7 +977,9 @@ type HistoryRequest struct {
 	// List this application's saved writes, refused ones too, in place of a link's changes.
 	Application string `protobuf:"bytes,7,opt,name=application,proto3" json:"application,omitempty"`
 	// With application: only the writes that name this service.
-	Service       string `protobuf:"bytes,8,opt,name=service,proto3" json:"service,omitempty"`
+	Service string `protobuf:"bytes,8,opt,name=service,proto3" json:"service,omitempty"`
+	// Also list what each recovery did to the link. Such an event is proved by the order, and its version has no block.
+	Recoveries    bool `protobuf:"varint,9,opt,name=recoveries,proto3" json:"recoveries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1066,6 +1068,13 @@ func (x *HistoryRequest) GetService() string {
 		return x.Service
 	}
 	return ""
+}
+
+func (x *HistoryRequest) GetRecoveries() bool {
+	if x != nil {
+		return x.Recoveries
+	}
+	return false
 }
 
 type HistoryResponse struct {
@@ -1880,7 +1889,7 @@ const file_cairn_v1_mirror_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x126\n" +
 	"\vdifferences\x18\x03 \x03(\v2\x14.cairn.v1.DifferenceR\vdifferences\x12#\n" +
-	"\x05as_of\x18\x04 \x01(\v2\x0e.cairn.v1.AsOfR\x04asOf\"\xd7\x01\n" +
+	"\x05as_of\x18\x04 \x01(\v2\x0e.cairn.v1.AsOfR\x04asOf\"\xf7\x01\n" +
 	"\x0eHistoryRequest\x12\x16\n" +
 	"\x06switch\x18\x01 \x01(\tR\x06switch\x12\x12\n" +
 	"\x04port\x18\x02 \x01(\tR\x04port\x12\x16\n" +
@@ -1889,7 +1898,10 @@ const file_cairn_v1_mirror_proto_rawDesc = "" +
 	"\x04plan\x18\x05 \x01(\bR\x04plan\x12\x1b\n" +
 	"\tall_edits\x18\x06 \x01(\bR\ballEdits\x12 \n" +
 	"\vapplication\x18\a \x01(\tR\vapplication\x12\x18\n" +
-	"\aservice\x18\b \x01(\tR\aservice\"\xa9\x01\n" +
+	"\aservice\x18\b \x01(\tR\aservice\x12\x1e\n" +
+	"\n" +
+	"recoveries\x18\t \x01(\bR\n" +
+	"recoveries\"\xa9\x01\n" +
 	"\x0fHistoryResponse\x12+\n" +
 	"\x06events\x18\x01 \x03(\v2\x13.cairn.v1.LinkEventR\x06events\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x120\n" +

@@ -151,7 +151,7 @@ func (s *search) visit(ctx context.Context, r logReader, f frame, loose bool, fi
 	}
 	for _, change := range slices.Backward(changes) {
 		b, found := c.find(change.Version)
-		if !found || b.made >= s.below || b.made < first {
+		if !found || b.made >= s.below || b.made < first || !s.req.Recoveries && s.lineage.IsOrdered(b.header) {
 			continue
 		}
 		// A page never ends between two changes of one version.
