@@ -55,4 +55,4 @@ Four real bridges ran the released programs, with tenants, a portless service, a
 
 - A filter that does not name the zone still shares its state, and so does an appliance.
 - An appliance can mix up services whose prefixes overlap.
-- A tenant whose rule is absent still falls to the operator's own flows in table 0.
+- Bars alone let a tenant whose rule is absent fall to the operator's flows in table 0. [Sentries](sentries.md) came later for that.

@@ -18,7 +18,7 @@ import (
 // describe turns any flow of a bridge into one for the view. What the view has no words for becomes
 // text, so that flows which differ in the bridge differ in the view.
 func (ports portTable) describe(f openflow.Flow) *pb.Flow {
-	if flow := cmp.Or(ports.describeFilter(f), ports.describeGuard(f), ports.describeDoor(f)); flow != nil {
+	if flow := cmp.Or(ports.describeFilter(f), ports.describeGuard(f), ports.describeDoor(f), ports.describeSentry(f)); flow != nil {
 		return flow
 	}
 	if isRule(f) {

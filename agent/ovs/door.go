@@ -56,7 +56,7 @@ func (ports portTable) describeDoor(f openflow.Flow) *pb.Flow {
 	}
 	flow := &pb.Flow{Table: uint32(f.Table), Priority: uint32(f.Priority), Cookie: f.Cookie, Match: ports.describeMatch(f.Match)}
 	if sameEffect(f, door(0, flow.Match.InPort)) {
-		flow.Actions = []*pb.Action{otherAction("look for a bar")}
+		flow.Actions = []*pb.Action{otherAction(rule.LookForBar)}
 	} else if !sameEffect(f, noDoor) {
 		return nil
 	}

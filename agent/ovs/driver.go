@@ -37,10 +37,13 @@ func (d *driver) adopt(s *session, a sink) {
 	defer s.mu.Unlock()
 	s.sink = a
 	d.noteTenantsOf(s)
-	if d.current.Swap(s) != nil {
+	if last := d.current.Swap(s); last != nil {
 		a.Reconcile(0)
 		if d.installs {
 			s.setGates([]agent.Gate{}) // Every port has been dark meanwhile.
+			// The rules need a quorum to return. The controllers remove any of these that they no longer want.
+			s.queue.push(decided{set: last.bars()})
+			s.owe(decisionChore)
 		}
 	}
 }

@@ -92,6 +92,7 @@ func (s *session) flowChanged(e openflow.Change) {
 	defer s.mu.Unlock()
 	s.noteForCache(key, e.Flow)
 	s.noteForFilter(key, e)
+	s.noteForSentries(key, e)
 	if _, was := s.fences[key]; was {
 		delete(s.fences, key)
 		s.owe(fenceChore)

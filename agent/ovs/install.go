@@ -29,6 +29,7 @@ const (
 	groupChore
 	fenceChore
 	alarmChore
+	sentryChore
 	refitChore
 	decisionChore
 )
@@ -138,6 +139,8 @@ func (s *session) nextJob(installs bool) (chore chores, j job, err error) {
 		j = job{groups: s.mendGroups().groups, unswept: true}
 	case chore == fenceChore:
 		j = s.mendFence()
+	case chore == sentryChore:
+		j = s.sentries.mend()
 	case chore == refitChore:
 		j.changes = s.refit()
 	case chore == decisionChore && len(s.queue.decisions) > 0:
@@ -175,7 +178,7 @@ func (s *session) orphans() (changes []openflow.Change) {
 
 // leftovers removes what an agent that installed has left. Nobody could change it any more.
 func (s *session) leftovers() (changes []openflow.Change) {
-	for _, flows := range []map[string]openflow.Flow{s.rules, s.fences} {
+	for _, flows := range []map[string]openflow.Flow{s.rules, s.fences, s.sentries.standing} {
 		for _, f := range flows {
 			changes = append(changes, openflow.Change{Flow: f, Remove: true})
 		}

@@ -51,6 +51,7 @@ type session struct {
 	rules, fences map[string]openflow.Flow
 	cache         cache
 	waypoint      waypoint
+	sentries      sentries
 	// gates is nil until the agent's first word, which never comes if it only reports.
 	gates []agent.Gate
 	links map[openflow.PortNumber]link

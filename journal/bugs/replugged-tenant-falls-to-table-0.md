@@ -10,6 +10,6 @@
 
 **Cause.** `session.orphans` in `agent/ovs/install.go` removes the first rule of the old number. Only a first rule with no port asks for a bar (`fitted` in `agent/ovs/fit.go`), so nothing keeps the packets from other flows.
 
-**Not fixed.** Nothing was built, for lack of time to test a change to table 0. To try: the agent keeps a removed first rule's match under its port's name, and lays a drop for it when the port returns. That record must outlive the agent and go with the service, and the drop needs room in a full table.
+**Fix.** On a bridge, every service with a first port has a bar, and the agent keeps a [sentry](../sentries.md) in table 0 for each bar's prefix and VLAN.
 
-**Test.** The case `ovs/replugged-tenant-falls-to-table-0`.
+**Test.** The case `ovs/replugged-tenant-falls-to-table-0`, and `TestNoFlowOfTheOperatorsTakesABarredPacket` in `agent/ovs`.

@@ -19,6 +19,13 @@ const (
 	// GuardPriority is that of bars and passes. Refusals are just below.
 	GuardPriority = IngressPriority + 2
 
+	// SentryCookie marks the flows of table 0 by which a bridge keeps a barred packet from the operator's flows too.
+	SentryCookie = Cookie | 20<<32
+	// SentryPriority is below that of any first rule for a port, and above those for no port.
+	SentryPriority = 60150
+	// LookForBar is the text of their action. A packet that meets no bar goes on as if they were not there.
+	LookForBar = "look for a bar"
+
 	ofService, setZone = "service=", "zone:"
 )
 
@@ -37,7 +44,7 @@ type GuardMatch struct {
 	Passes  bool
 }
 
-// Bar keeps a tenant's packets for a prefix from the first rules that name no port.
+// Bar keeps a tenant's packets for a prefix from the first rules that name no port, and from the operator's flows in table 0.
 func Bar(from Attachment, prefix netip.Prefix) Guard {
 	return Guard{GuardMatch: GuardMatch{Prefix: prefix, From: from}}
 }

@@ -115,6 +115,8 @@ func (f *follower) miss(steps []Step, at Step, table *Table) {
 	at.entry = nil
 	way := Way{append(steps, at), Unmatched}
 	switch {
+	case f.bar(way.Steps):
+		return
 	case filtering && !table.trapped:
 		f.fromFilter(way.Steps, at)
 		return
@@ -139,8 +141,7 @@ func top(labels []uint64) uint64 {
 // act carries out the actions of the last step.
 func (f *follower) act(steps []Step) {
 	at := steps[len(steps)-1]
-	if bar := f.barring(&at); bar != nil {
-		f.end(append(steps, Step{End: at.End, table: bar.table, wrapping: at.wrapping, entry: bar, doubtful: at.doubtful}), Barred)
+	if f.bar(steps) {
 		return
 	}
 	w, ways, fate, toAppliance := at.wrapping, len(f.ways), Dropped, false

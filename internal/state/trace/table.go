@@ -73,6 +73,8 @@ type Table struct {
 	protections map[string]*entry
 	cut         map[string]bool
 	bars        map[rule.Attachment][]*entry
+	// sentries has the zero post if one takes every packet.
+	sentries map[post]bool
 	// filters says that the operator has a filter in the local table.
 	filters bool
 	// applianceIn is the port by which an appliance gives packets back.
@@ -96,7 +98,7 @@ type shape struct{ bits, of int }
 
 // Add takes a well-formed flow.
 func (t *Table) Add(f *pb.Flow) {
-	if f.Cookie == rule.NoPortCookie || f.Cookie == rule.DoorCookie && f.Table >= rule.GuardTable || f.Cookie == rule.FilterCookie && len(f.Actions) == 1 && f.Actions[0].GetOther() == rule.Placeholder {
+	if f.Cookie == rule.NoPortCookie || f.Cookie == rule.DoorCookie && f.Table >= rule.GuardTable || (f.Cookie == rule.FilterCookie || f.Cookie == rule.SentryCookie) && onlyDoes(f, rule.Placeholder) {
 		return
 	}
 	m := f.GetMatch()
@@ -107,30 +109,26 @@ func (t *Table) Add(f *pb.Flow) {
 		return
 	}
 	if g, isGuard := rule.ParseGuard(f); isGuard {
-		if t.bars == nil {
-			t.bars = map[rule.Attachment][]*entry{}
-		}
 		if g.From.Port != "" { // The others stop no packet that is for its service's prefix.
-			t.bars[g.From] = append(t.bars[g.From], &entry{e.key, e.priority, e.details})
+			put(&t.bars, g.From, append(t.bars[g.From], &entry{e.key, e.priority, e.details}))
 		}
 		return
 	}
+	if f.Cookie == rule.SentryCookie && onlyDoes(f, rule.LookForBar) {
+		vlan, _ := rule.VLANOf(e.other)
+		put(&t.sentries, post{prefix, vlan}, true)
+		return
+	}
 	if f.Cookie == rule.MissCookie {
-		if t.continues == nil {
-			t.continues = map[uint32]*entry{}
-		}
 		if len(f.Actions) == 0 {
 			t.missesUnknown = true
 		} else {
-			t.continues[f.Table] = &entry{e.key, e.priority, e.details}
+			put(&t.continues, f.Table, &entry{e.key, e.priority, e.details})
 		}
 		return
 	}
 	if f.Table == rule.ProtectionTable && e.isTunnels() && e.inPort != "" {
-		if t.protections == nil {
-			t.protections = map[string]*entry{}
-		}
-		t.protections[e.inPort] = &entry{e.key, e.priority, e.details}
+		put(&t.protections, e.inPort, &entry{e.key, e.priority, e.details})
 		return
 	}
 	if f.Cookie == rule.FenceCookie && m != nil {
@@ -147,13 +145,21 @@ func (t *Table) Add(f *pb.Flow) {
 		t.tables = append(t.tables, f.Table)
 	}
 	if e.isRule() && e.label&mplsBits != 0 {
-		if t.ruleTails == nil {
-			t.ruleTails = map[uint64]bool{}
-		}
-		t.ruleTails[e.label&mplsBits] = true
+		put(&t.ruleTails, e.label&mplsBits, true)
 	}
 	t.trapped, t.fenced = t.trapped || f.Cookie == rule.TrapCookie, t.fenced || f.Cookie == rule.FenceCookie
 	t.entries, t.sorted = append(t.entries, e), false
+}
+
+func onlyDoes(f *pb.Flow, action string) bool {
+	return len(f.Actions) == 1 && f.Actions[0].GetOther() == action
+}
+
+func put[K comparable, V any](m *map[K]V, key K, value V) {
+	if *m == nil {
+		*m = map[K]V{}
+	}
+	(*m)[key] = value
 }
 
 func (t *Table) detailsOf(f *pb.Flow) *details {

@@ -3,6 +3,7 @@ package trace
 import (
 	"cmp"
 	"maps"
+	"net/netip"
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -30,17 +31,33 @@ func (e *entry) tag() Tag {
 
 var untagged = Tag{Known: true}
 
-// barring returns the bar that keeps a packet from the first rule that a step has found, if any does.
-func (f *follower) barring(at *Step) *entry {
-	if e := at.entry; !at.tag.Known || !e.isRule() || e.label != 0 || e.inPort != "" || len(e.actions) == 0 {
-		return nil
+// post is the packets that a sentry takes.
+type post struct {
+	prefix netip.Prefix
+	vlan   uint16
+}
+
+// bar ends a way, and reports so, if a bar keeps the packet from what its last step has found.
+func (f *follower) bar(steps []Step) bool {
+	at := steps[len(steps)-1]
+	if !at.tag.Known || at.table != 0 || len(at.labels) > 0 {
+		return false
 	}
-	for _, bar := range f.Table(at.Switch).bars[rule.Attachment{Port: at.Port, VLAN: at.tag.VLAN}] {
-		if bar.prefix.Contains(f.packet.Dst) {
-			return bar
+	e, table := at.entry, f.Table(at.Switch)
+	asks := e != nil && e.isRule() && e.inPort == "" && len(e.actions) > 0
+	for _, bar := range table.bars[rule.Attachment{Port: at.Port, VLAN: at.tag.VLAN}] {
+		switch {
+		case !bar.prefix.Contains(f.packet.Dst):
+			continue
+		case (e == nil || e.priority < rule.SentryPriority-1) && (table.sentries[post{}] || table.sentries[post{bar.prefix, at.tag.VLAN}]):
+			steps[len(steps)-1].entry = nil
+		case !asks:
+			continue
 		}
+		f.end(append(steps, Step{End: at.End, table: bar.table, wrapping: at.wrapping, entry: bar, doubtful: at.doubtful}), Barred)
+		return true
 	}
-	return nil
+	return false
 }
 
 // trespasses reports whether an application's service with no first port would take a packet from a circuit that only others use.

@@ -68,7 +68,7 @@ const (
 	Dropped   Fate = "dropped"
 	// Filtered packets were not passed by a waypoint's filter, which is no fault.
 	Filtered Fate = "dropped by the filter"
-	// Barred packets are a tenant's, which a service with no first port may not take.
+	// Barred packets are a tenant's, which neither a service with no first port nor the operator's flows may take.
 	Barred    Fate = "kept from a service with no port"
 	Unmatched Fate = "no flow matches"
 	LinkDown  Fate = "sent to a link that is down"
