@@ -9,6 +9,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 )
 
@@ -20,7 +21,7 @@ func connect(ctx context.Context, c *Config, userspace bool, log *slog.Logger) (
 		ports: newPortTable(), rules: map[string]openflow.Flow{}, fences: map[string]openflow.Flow{}, owed: orphanChore | filterChore | sentryChore,
 		waypoint: newWaypoint(c.Filter), links: map[openflow.PortNumber]link{}, vacated: map[openflow.PortNumber]bool{},
 		groups: map[openflow.GroupID]openflow.Group{}, bfd: cmp.Or(c.BFD, DefaultBFD), bulkDue: make(chan struct{}, 1), alarm: make(chan struct{}, 1),
-		unnamed: map[openflow.PortNumber]*openflow.Port{}, sentries: newSentries(),
+		unnamed: map[openflow.PortNumber]*openflow.Port{}, sentries: newSentries(), traits: map[string][]rule.Trait{},
 		missing: map[string]time.Time{}, queue: newQueue(), cache: cache{stale: make(chan struct{}, 1), aged: make(chan struct{}, 1)},
 	}
 	if c.ReportOnly {

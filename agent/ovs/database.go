@@ -29,6 +29,9 @@ type (
 		LinkResets  optional `json:"link_resets"`
 		ID          uuids    `json:"_uuid"`
 		BFD         textMap
+		Protected   bool
+		Status      textMap
+		RSTPStatus  textMap `json:"rstp_status"`
 		Controller  uuids
 		Ports       uuids
 		Interfaces  uuids

@@ -127,6 +127,14 @@ func (d *driver) Flows() iter.Seq[*pb.Flow] {
 	for port := range s.missing {
 		standIns = append(standIns, rule.NoPort(port))
 	}
+	for _, port := range append(slices.Collect(maps.Keys(s.ports.named)), s.waypoint.ToAppliance, s.waypoint.FromAppliance) {
+		s.traits[port] = s.traitsOf(port)
+	}
+	for port, traits := range s.traits {
+		for _, trait := range traits {
+			standIns = append(standIns, rule.PortTrait{Port: port, Trait: trait}.Flow())
+		}
+	}
 	return func(yield func(*pb.Flow) bool) {
 		for _, f := range standIns {
 			if !yield(f) {

@@ -81,6 +81,7 @@ func (s *session) tell(p openflow.Port, light bool) {
 		s.owe(groupChore | fenceChore)
 	}
 	if s.sink != nil && !p.Number.Reserved() {
+		defer s.tellTraits(p.Name)
 		s.log.Debug("port", "name", p.Name, "light", light)
 		s.warn(s.sink.SetPort(agent.Port{Name: p.Name, Light: light}, 0))
 	}

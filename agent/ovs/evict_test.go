@@ -27,7 +27,7 @@ func gatedBridge(t *testing.T) *bridge {
 }
 
 func TestATableThatEvictsKeepsItsGates(t *testing.T) {
-	const placeholders = 2
+	const placeholders = 3
 	const room = withOneGate + placeholders - 1
 	for name, c := range map[string]struct{ groups, timeout string }{
 		"flows with timeouts": {"[]", "idle_timeout=600,"},

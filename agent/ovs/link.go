@@ -29,7 +29,9 @@ type link struct {
 	roomy  bool
 	// operatorsBFD says that the operator has settings of BFD for it.
 	operatorsBFD bool
-	width        width
+	// protected is the setting of that name, and blocked says that a spanning tree keeps the port from forwarding.
+	protected, blocked bool
+	width              width
 	// far has the flags of the far end's last frame, and quiet says that none has come since this end's.
 	far   frame.Flags
 	quiet bool

@@ -19,9 +19,17 @@ const (
 
 // readInterfaces takes what only the database says of the ports, and returns the bridge's interfaces.
 func (s *session) readInterfaces(ctx context.Context, db database) (own []row, _ error) {
-	found, err := db.transact(ctx, selection("Interface", condition{"ofport", ">", 0}).with("name", "ofport", "type", "mtu", "mtu_request", "link_resets", "bfd", "external_ids"))
+	found, err := db.transact(ctx,
+		selection("Interface", condition{"ofport", ">", 0}).with("_uuid", "name", "ofport", "type", "mtu", "mtu_request", "link_resets", "bfd", "external_ids"),
+		selection("Port").with("interfaces", "protected", "status", "rstp_status"))
 	if err != nil {
 		return nil, err
+	}
+	ports := map[string]row{}
+	for _, r := range found[1] {
+		for _, id := range r.Interfaces {
+			ports[id] = r
+		}
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -33,7 +41,10 @@ func (s *session) readInterfaces(ctx context.Context, db database) (own []row, _
 		own = append(own, r)
 		s.alter(n, func(l *link) {
 			l.width.own, l.resets, l.roomy, l.operatorsBFD = uint16(min(r.MTU, maxProbe)), uint32(r.LinkResets), !r.narrow() || r.hasOperatorsMTU(), r.hasOperatorsBFD()
+			port := ports[r.id()]
+			l.protected, l.blocked = port.Protected, port.blocked()
 		})
+		s.tellTraits(r.Name)
 	}
 	return own, nil
 }

@@ -69,7 +69,7 @@ func TestAnMTUThatIsAboutToRiseIsNoError(t *testing.T) {
 	b := newBridge(t)
 	b.addPort(t, "east", 5)
 	// The port is narrow with no request, then narrow though it has one, and then wide.
-	const east = `{"result":[{"rows":[{"name":"east","ofport":5,"mtu":1500,"mtu_request":%s}]}]}`
+	const east = `{"result":[{"rows":[{"name":"east","ofport":5,"mtu":1500,"mtu_request":%s}]},{"rows":[]}]}`
 	answers := []string{fmt.Sprintf(east, `["set",[]]`), fmt.Sprintf(east, "1508")}
 	var gated atomic.Bool
 	p := b.watchDatabase(t, func(request string) (answer string) {

@@ -129,7 +129,9 @@ func (b *bridge) fenceHas(t testing.TB, count int) {
 	b.holdsBut(t, count, besideFence)
 }
 
-func besideFence(cookie uint64) bool { return cookie == rule.FilterCookie || cookie == rule.DoorCookie }
+func besideFence(cookie uint64) bool {
+	return cookie == rule.FilterCookie || cookie == rule.DoorCookie || cookie == rule.SentryCookie
+}
 
 func (b *bridge) holdsBut(t testing.TB, count int, leftOut func(cookie uint64) bool) {
 	t.Helper()

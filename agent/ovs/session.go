@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/agent"
+	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -66,6 +67,8 @@ type session struct {
 	// missing has the tenants' ports that the bridge is reported to lack, and since when. Pruned is when room was last made there.
 	missing map[string]time.Time
 	pruned  time.Time
+	// traits has those that the agent has been told of each port.
+	traits map[string][]rule.Trait
 	// bulk has the changes of the operator's flows that are yet to be reported.
 	bulk []openflow.Change
 }

@@ -6,6 +6,6 @@
 
 **Cause.** A region's prefixes are taken to be its routers' own subnets, and not those that they route out of the view.
 
-**Open.**
+**Fix.** A prefix that a region's router hands to a gateway outside the view counts as that region's. A default route does not, or no network with two uplinks could be called sound.
 
-**Test.** `lab/cases/routers/agentless-router-passes-audit`.
+**Test.** The case `routers/agentless-router-passes-audit`, and `TestAWayBetweenRoutersThatTheViewCannotSeeIsNotCalledSound`.

@@ -6,6 +6,6 @@
 
 **Cause.** The trace does not model `ct`, and splits a prefix into at most 4,096 parts.
 
-**Open.**
+**Fix.** The agent names a `ct` that has no `nat`, and the trace follows it in every state. The limit of 4,096 parts stays.
 
-**Test.** `lab/cases/ovs/stateful-filter-fails-audit`.
+**Test.** The case `ovs/stateful-filter-fails-audit`, and `TestATraceFollowsConnectionTracking`.

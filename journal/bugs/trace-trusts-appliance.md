@@ -6,6 +6,6 @@
 
 **Cause.** `follower.toAppliance` gives every packet back.
 
-**Open.**
+**Fix.** Such a way ends with "may get past its appliance", and counts as unfollowed. Faults beyond the appliance are still found. See [ports' traits](../port-traits.md) for the cost.
 
-**Test.** `lab/cases/ovs/trace-trusts-appliance`.
+**Test.** The case `ovs/trace-trusts-appliance`, and `TestAnApplianceIsNeitherBlamedNorTrusted`.

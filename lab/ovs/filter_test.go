@@ -96,6 +96,18 @@ func (c *checkpoint) says(command string, wanted bool, texts ...string) {
 	}))
 }
 
+func (c *checkpoint) awaitSoundButForAppliances() {
+	c.t.Helper()
+	must.Pass(c.t, testbed.Until(c.t.Context(), func() error {
+		out, err := c.cairnctl("audit")
+		counts := regexp.MustCompile(`(\d+) could not be followed to the end\n(\d+) of those`).FindStringSubmatch(out)
+		if counts == nil || counts[1] != counts[2] || strings.Contains(out, "NO FILTER") || !strings.Contains(fmt.Sprint(err), "ended with 3") {
+			return errors.Join(err, errors.New("audit said:\n"+out))
+		}
+		return nil
+	}))
+}
+
 func (c *checkpoint) trace() string { return "trace a " + c.Hosts["b"].Address.String() }
 
 func (c *checkpoint) filter(sw string, flows ...string) {
@@ -213,8 +225,8 @@ func TestAnApplianceFiltersAPolicysTraffic(t *testing.T) {
 	c.await(true, true)
 	a := c.addAppliance(firewall)
 	c.await(true, false)
-	c.says(c.trace(), true, "to_appliance,output:to", "delivered at b")
-	c.says("audit", false, "NO FILTER")
+	c.says(c.trace(), true, "to_appliance,output:to", "appliance, and arrive at b")
+	c.awaitSoundButForAppliances()
 	c.says("status", false, "NO FILTER")
 
 	// The fifth byte of the destination starts with the stage. Awaiting would loop, and Passed or Cleared skip the table.

@@ -45,6 +45,9 @@ func lease(n *netfile.Network, name string, prefix netip.Prefix, from, to string
 	s.From, s.FromPort, in = parseCircuit(from)
 	s.To, s.ToPort, out = parseCircuit(to)
 	s.FromVLAN, s.ToVLAN = append(in, 0)[0], append(out, 0)[0]
+	if s.ToPort != "" {
+		s.ToMAC = "06:00:00:00:00:02"
+	}
 	n.Services = append(n.Services, s)
 }
 
@@ -217,7 +220,7 @@ func TestTenantsWithOnePrefixStayApartWhileTwoControllersLie(t *testing.T) {
 	e.addAppliance(firewall)
 	probes = append(probes, probe{in: "a:t1:100", barred: true}, probe{in: "a:t2", barred: true})
 	e.expect(probes...)
-	e.awaitAudit(true, "0 bypasses")
+	e.awaitSoundButForAppliances()
 
 	t.Log("the paths move")
 	must.Get(e.Cut(ctx, netfile.Port{Switch: "a", Name: firewall}, testbed.Dark))
@@ -250,7 +253,7 @@ func TestAnApplicationHandsAPortToAnotherTenant(t *testing.T) {
 	put("red,10.9.0.0/24,a,t1,100,b,t1,310,06:00:00:00:00:0a\nblue,10.9.0.0/24,a,t1,200,b,t2,,06:00:00:00:00:0b\n")
 	e.expect(probe{in: "a:t1:100", out: "b:t1:310"}, probe{in: "a:t1:200", out: "b:t2"})
 	e.says("trace shop/red", true, "service shop/red", "address_to:06:00:00:00:00:0a", "delivered at b")
-	put("red,10.9.0.0/24,a,t1,100,b,t2,7,\n")
+	put("red,10.9.0.0/24,a,t1,100,b,t2,7,06:00:00:00:00:0a\n")
 	e.expect(probe{in: "a:t1:100", out: "b:t2:7"}, probe{in: "a:t1:200", out: "b:t2"})
 	e.awaitAudit(true, "0 bypasses")
 

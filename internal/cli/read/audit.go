@@ -30,8 +30,11 @@ type auditReport struct {
 	Protections        int `json:"protections"`
 	UnreadyProtections int `json:"unready_protections"`
 	BrokenProtections  int `json:"broken_protections"`
+	BrokenConstraints  int `json:"broken_constraints,omitempty"`
 	// Unfiltered has the waypoints that have no filter.
 	Unfiltered []string `json:"unfiltered_waypoints"`
+	// PastAppliances is the part of Unfollowed that has no other doubt.
+	PastAppliances int `json:"past_appliances,omitempty"`
 	// Each caveat counts as unfollowed.
 	caveats
 }
@@ -82,9 +85,9 @@ func (a app) audit() *cobra.Command {
 		tally := auditTally{limit: *limit, counts: map[trace.Fault]int{}}
 		coverage := trace.Audit(p, snapshot, tally.add, written...)
 		r := auditReport{
-			tag: tagOf(asOf), Packets: coverage.Packets, Unfollowed: coverage.Unfollowed, Findings: tally.worst(),
+			tag: tagOf(asOf), Packets: coverage.Packets, Unfollowed: coverage.Unfollowed, PastAppliances: coverage.PastAppliances, Findings: tally.worst(),
 			Bypasses: tally.counts[trace.Bypass], Loops: tally.counts[trace.Loop], BlackHoles: tally.counts[trace.BlackHole],
-			MissingFences: tally.counts[trace.MissingFence], Leaks: tally.counts[trace.Leak],
+			MissingFences: tally.counts[trace.MissingFence], Leaks: tally.counts[trace.Leak], BrokenConstraints: tally.counts[trace.BrokenConstraint],
 			Protections: coverage.Protections, UnreadyProtections: coverage.Unready, BrokenProtections: tally.counts[trace.BrokenProtection],
 		}
 		if r.Unfiltered, _, err = c.Unfiltered(c.ctx, c.options...); err != nil {
@@ -101,16 +104,18 @@ func (a app) audit() *cobra.Command {
 	})
 }
 
+var worstFirst = [...]trace.Fault{trace.Bypass, trace.Leak, trace.MissingFence, trace.BrokenConstraint, trace.Loop, trace.BlackHole, trace.BrokenProtection}
+
 // auditTally counts findings, and keeps the first few of each fault, the services' apart from the rest.
 type auditTally struct {
 	limit  uint
 	counts map[trace.Fault]int
-	kept   [12][]findingReport
+	kept   [2 * len(worstFirst)][]findingReport
 }
 
 func (t *auditTally) add(f trace.Finding) {
 	t.counts[f.Fault]++
-	rank := 2 * slices.Index([]trace.Fault{trace.Bypass, trace.Leak, trace.MissingFence, trace.Loop, trace.BlackHole, trace.BrokenProtection}, f.Fault)
+	rank := 2 * slices.Index(worstFirst[:], f.Fault)
 	if f.Service == "" {
 		rank++
 	}
@@ -143,11 +148,17 @@ func (r auditReport) print(p *printer) {
 	if r.Leaks > 0 {
 		p.line("%d leaks between tenants", r.Leaks)
 	}
+	if r.BrokenConstraints > 0 {
+		p.line("%d paths break their constraints", r.BrokenConstraints)
+	}
 	if r.Protections > 0 {
 		p.line("%d protected ports: %d broken, %d not ready", r.Protections, r.BrokenProtections, r.UnreadyProtections)
 	}
 	if r.Unfollowed > 0 {
 		p.line("%d could not be followed to the end", r.Unfollowed)
+	}
+	if r.PastAppliances > 0 {
+		p.line("%d of those are sound if their appliance passes them, which no flow shows", r.PastAppliances)
 	}
 	printUnfiltered(p, r.Unfiltered, len(r.Unfiltered))
 	if r.caveats.print(p); len(r.Findings) > 0 {
@@ -165,7 +176,7 @@ func (r auditReport) print(p *printer) {
 		}
 		p.row(f.Fault, orDash(f.Service), packet, orDash(f.InPort), f.Fate, strings.Join(f.Path, " "))
 	}
-	if more := r.Bypasses + r.Leaks + r.MissingFences + r.Loops + r.BlackHoles - len(r.Findings); more > 0 {
+	if more := r.Bypasses + r.Leaks + r.MissingFences + r.Loops + r.BlackHoles + r.BrokenConstraints + r.BrokenProtections - len(r.Findings); more > 0 {
 		p.line("and %d more; raise --limit to list them", more)
 	}
 }

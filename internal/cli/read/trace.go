@@ -225,7 +225,7 @@ func (c call) readFlows(only string, into *trace.Snapshot) error {
 }
 
 func describeWay(w trace.Way, fault trace.Fault) wayReport {
-	r := wayReport{Fate: w.Fate, Fault: fault, Path: w.Switches()}
+	r := wayReport{Fate: w.Outcome(), Fault: fault, Path: w.Switches()}
 	for _, s := range w.Steps {
 		step := stepReport{Switch: s.Switch, InPort: s.Port}
 		if f := s.Flow(); f != nil {

@@ -61,6 +61,7 @@ func (x *index) attach(s *service) {
 	} else {
 		first.attached.put(s, s.planned)
 	}
+	x.switches[s.To].ending.put(s, s.planned && (s.Out.Port != "" || s.From == s.To))
 	x.unguarded.put(s.From, true)
 	for i := range s.rules {
 		if e := &s.rules[i]; e.label.Stage() == rule.Filtering {

@@ -103,6 +103,7 @@ type holder struct {
 	flood     uint64
 	rule.Fence
 	guarded
+	edge
 }
 
 // advance moves to another version, at a cost that follows what differs. It leaves the services for settle to file.
@@ -279,6 +280,7 @@ func (x *index) readChanges(was merkle.Tree) {
 	for change := range merkle.Diff(was, x.view.Tree(), merkle.Prefix(fact.AbsentPrefix())) {
 		sw, _ := fact.AbsentSwitch(change.Key)
 		x.listen(sw)
+		x.touchUnheard(sw)
 	}
 }
 
@@ -375,6 +377,11 @@ func (x *index) deaf(sw ident.Switch) bool { return x.switches[sw].deaf }
 
 func (x *index) note(sw ident.Switch, r *report) {
 	x.noteForGuards(sw, r)
+	if trait, isTrait := rule.ParseTrait(r.flow); isTrait {
+		x.noteTrait(sw, trait, r.delta)
+	} else if r.flow.GetCookie() == rule.TrapCookie {
+		x.touchEnding(sw)
+	}
 	switch cookie := r.flow.GetCookie(); {
 	case r.flow == nil:
 		x.noteRule(r)

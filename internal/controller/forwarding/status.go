@@ -36,6 +36,10 @@ const (
 	NoBypass
 	Spur
 	EndsAtLink
+	PortDown
+	ApplianceDown
+	NoMAC
+	Unheard
 	Displaced
 	Strays
 	Unmet
@@ -46,6 +50,8 @@ const (
 
 func (r Reason) String() string {
 	return [...]string{
+		PortDown: "one of its ports is dark or blocked", ApplianceDown: "a port of its appliance is dark or missing",
+		NoMAC: "it has no to_mac, so routers and TCP ignore its frames", Unheard: "its switch, or each end of a link, is silent",
 		None: "", NotLaid: "its first switch has no rule for it", Dropped: "its first switch drops it", MissingRule: "a switch lacks its rule",
 		LinkDown: "a link is not usable", GateShut: "a link's far end takes no labels", Evades: "its path evades its policy",
 		Unknown: "a switch is not back from a recovery", OnBypass: "a link is down, and its bypass is in use",
@@ -171,6 +177,11 @@ func (x *index) status(s *service) Status {
 		blame(Down, Dropped, last)
 	default:
 		blame(Down, MissingRule, last)
+	}
+	if status.State != Down {
+		if why, at := x.obstacle(s); why != None {
+			blame(Down, why, at)
+		}
 	}
 	return status
 }

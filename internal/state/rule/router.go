@@ -10,6 +10,8 @@ const (
 	// OnLink is the text of an action after which a router's outputs have no gateway. They reach another router
 	// only if the packet's destination is that router's own.
 	OnLink = "on_link"
+	// DropSome is the text of an action by which a route drops some packets, and gives the others to its other actions.
+	DropSome = "drop_some"
 )
 
 // Router returns the flow that shows a switch to be an IP router, which unlike a bridge sends packets back by the

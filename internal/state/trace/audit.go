@@ -25,10 +25,12 @@ type Finding struct {
 // Coverage says how much an audit saw.
 type Coverage struct {
 	Packets int
-	// Unfollowed counts the ways that ended as Unknown, the kinds with too many parts to try all, the flows that
+	// Unfollowed counts the ways that ended as Unknown or in a doubtful delivery, the kinds with too many parts to try all, the flows that
 	// outrank a fence, and the bypasses and gates that are faults only if a link that is down in the view
 	// carries packets or has a host in its place, or a table whose setting cannot be read passes its misses on.
 	Unfollowed int
+	// PastAppliances counts those of them whose outcome is UpToAppliance.
+	PastAppliances int
 	// Protections counts the ports that services use and that have one, and Unready those whose bypass the controllers have yet to mend.
 	Protections, Unready int
 }
@@ -59,7 +61,7 @@ func Audit(p *plan.Plan, n *Snapshot, found func(Finding), others ...plan.Servic
 	}()
 	for done := range audited {
 		a := <-done
-		total = Coverage{total.Packets + a.Packets, total.Unfollowed + a.Unfollowed, total.Protections + a.Protections, total.Unready + a.Unready}
+		total = Coverage{total.Packets + a.Packets, total.Unfollowed + a.Unfollowed, total.PastAppliances + a.PastAppliances, total.Protections + a.Protections, total.Unready + a.Unready}
 		for _, f := range a.findings {
 			found(f)
 		}
@@ -112,7 +114,7 @@ func (a *auditor) origins(id ident.Switch) []origin {
 	var hosts []End
 	if table.trapped {
 		for _, port := range table.knownPorts() {
-			if _, _, link := a.Link(name, port); !link && port != NewPort {
+			if _, _, link := a.Link(name, port); !link && port != NewPort && !table.appliancePorts[port] && table.traits.Takes(port) {
 				hosts = append(hosts, End{name, port})
 				all = append(all, origin{End{name, port}, everywhere[0]}, origin{End{name, port}, everywhere[1]})
 			}
@@ -153,12 +155,12 @@ func (a *auditor) explore(o origin) {
 	}
 	for i := 0; i < len(probes); i++ {
 		for _, w := range a.try(o, probes[i]) {
-			for _, s := range w.Steps {
-				split(a.Table(s.Switch))
-			}
 			for l := range a.barred(probes[i], w) {
 				split(&l.Table)
 			}
+		}
+		for _, t := range a.consulted {
+			split(t)
 		}
 	}
 	if !complete {
@@ -171,13 +173,16 @@ func (a *auditor) try(o origin, p Packet) []Way {
 	ways := a.follow(p)
 	_, up, wired := a.Link(p.Switch, p.Port)
 	for _, w := range ways {
-		fault := a.Fault(p, w)
+		fault := a.faultOn(a.Network, p, w)
 		if fault == Bypass && !a.entrance(a.Network, p) {
 			continue
 		}
 		doubtful := w.doubtful() || fault == Bypass && wired && !up
-		if w.Fate == Unknown || fault == Bypass && doubtful || fault == "" && a.mayBypassUnseen(p, w) {
+		if w.Fate == Unknown || fault == Bypass && doubtful || fault == "" && (w.Outcome() != w.Fate || a.mayBypassUnseen(p, w)) {
 			a.Unfollowed++
+		}
+		if fault == "" && w.Outcome() == UpToAppliance {
+			a.PastAppliances++
 		}
 		if fault == "" || doubtful {
 			continue

@@ -23,7 +23,10 @@ func (f *follower) toFilter(steps []Step, at Step) {
 
 // toAppliance follows a packet that the appliance gives back. No flow says which those are.
 func (f *follower) toAppliance(steps []Step, at Step) {
-	if port := f.Table(at.Switch).applianceIn; port != "" {
+	if table := f.Table(at.Switch); !table.traits.Sends(at.entry.port()) {
+		f.end(steps, PortDown)
+	} else if port := table.applianceIn; port != "" {
+		at.tracked = false
 		f.look(steps, Step{End: End{at.Switch, port}, wrapping: at.handOver(), doubtful: at.doubtful, again: true})
 	}
 }
@@ -48,6 +51,16 @@ func (e *entry) excludes(at *Step) bool {
 	return false
 }
 
+// meetsAll reports whether a packet is known to meet each of some conditions.
+func (s *Step) meetsAll(conditions string) bool {
+	for condition := range strings.SplitSeq(conditions, ",") {
+		if met, known := s.meets(condition); !met || !known {
+			return false
+		}
+	}
+	return true
+}
+
 func (s *Step) meets(condition string) (met, known bool) {
 	switch condition {
 	case rule.BeingFiltered:
@@ -68,6 +81,9 @@ func (s *Step) meets(condition string) (met, known bool) {
 		return s.departed, true
 	case rule.NotPassed, rule.NotScreened:
 		return !s.again, true
+	}
+	if state, asks := strings.CutPrefix(condition, trackingState); asks {
+		return s.hasState(state)
 	}
 	vlan, known := rule.VLANOf(condition)
 	return vlan == s.tag.VLAN, known && s.tag.Known

@@ -1,6 +1,7 @@
 package trace
 
 import (
+	"net/netip"
 	"slices"
 	"strings"
 
@@ -27,6 +28,15 @@ type follower struct {
 	current [16]Step
 	// twoTags has the answers that carriesTwoTags has given.
 	twoTags map[End]bool
+	// consulted has the tables in which the last packet's address was looked up.
+	consulted []*Table
+}
+
+// read returns a switch's table for such a look-up.
+func (f *follower) read(sw string) *Table {
+	t := f.Table(sw)
+	f.consulted = append(f.consulted, t)
+	return t
 }
 
 func newAuditingFollower(n Network) *follower {
@@ -35,7 +45,7 @@ func newAuditingFollower(n Network) *follower {
 
 // follow overwrites the ways that it returned before.
 func (f *follower) follow(p Packet) []Way {
-	f.packet, f.ways, f.ended = p, f.ways[:0], f.ended[:0]
+	f.packet, f.ways, f.ended, f.consulted = p, f.ways[:0], f.ended[:0], f.consulted[:0]
 	first := Step{End: p.End, wrapping: wrapping{tag: p.Tag}}
 	if p.Label != 0 {
 		first.labels, first.addressed = []uint64{p.Label}, true
@@ -53,7 +63,7 @@ func (f *follower) end(steps []Step, fate Fate) {
 func (f *follower) look(steps []Step, at Step) {
 	switch {
 	case slices.ContainsFunc(steps, func(s Step) bool {
-		return s.End == at.End && s.table == at.table && s.aside == at.aside && (s.again || !at.again) && slices.Equal(s.labels, at.labels)
+		return s.End == at.End && s.table == at.table && s.aside == at.aside && s.tracked == at.tracked && (s.again || !at.again) && slices.Equal(s.labels, at.labels)
 	}):
 		f.end(append(steps, at), Looped)
 		return
@@ -61,8 +71,14 @@ func (f *follower) look(steps []Step, at Step) {
 		f.end(append(steps, at), Unknown)
 		return
 	}
-	table := f.Table(at.Switch)
-	switch {
+	table := f.read(at.Switch)
+	switch at.onBridge = table.trapped; {
+	case at.table == 0 && !table.traits.Takes(at.Port):
+		f.end(append(steps, at), NotTaken)
+		return
+	case table.router && slices.ContainsFunc(at.gateways, func(a netip.Addr) bool { return !table.answersTo(at.End, a) }):
+		f.end(steps, Unknown)
+		return
 	case at.table == 0 && at.marked && !at.again && table.fenced:
 		f.end(append(steps, at), Dropped)
 		return
@@ -87,8 +103,7 @@ func (f *follower) look(steps []Step, at Step) {
 		if sure && e.priority < found[i-1].priority {
 			break
 		}
-		_, known := at.meets(e.other)
-		sure = sure || known || e.certain(at.fenceLabel())
+		sure = sure || at.meetsAll(e.other) || e.certain(at.fenceLabel())
 		if f.auditing && slices.ContainsFunc(followed, e.actsAs) {
 			continue
 		}
@@ -120,10 +135,12 @@ func (f *follower) miss(steps []Step, at Step, table *Table) {
 	case filtering && !table.trapped:
 		f.fromFilter(way.Steps, at)
 		return
-	case at.aside != 0 && table.filters && at.table != rule.PassTable: // With none, nobody has chosen to drop the packet.
+	case at.screening, at.aside != 0 && table.filters && at.table != rule.PassTable: // With none, nobody has chosen to drop the packet.
 		way.Fate = Filtered
 	case way.handedOver() && !table.trapped:
 		way.Fate = Delivered
+	case at.tracked && at.aside == 0: // The flows for the states may leave none out.
+		way.Fate = Unknown
 	}
 	f.end(way.Steps, way.Fate)
 	if next, ok := table.tableAfter(at.table); ok && f.auditing && table.missesUnknown && !filtering && at.table != rule.FilterTable {
@@ -145,7 +162,8 @@ func (f *follower) act(steps []Step) {
 		return
 	}
 	w, ways, fate, toAppliance := at.wrapping, len(f.ways), Dropped, false
-	if at.aside != 0 || at.table == rule.FilterTable && len(at.labels) == 0 && !at.entry.isAgents() {
+	w.screening = !at.entry.isAgents() && (w.screening || at.table == rule.FilterTable && len(at.labels) == 0)
+	if at.aside != 0 || w.screening {
 		fate = Filtered
 	}
 	below := func() []uint64 { return slices.Clip(w.labels[:max(len(w.labels)-1, 0)]) }
@@ -171,11 +189,15 @@ func (f *follower) act(steps []Step) {
 			if toAppliance {
 				break
 			}
-			switch {
+			w := w
+			w.tracked, w.screening = false, false
+			switch traits := f.Table(at.Switch).traits; {
 			case at.entry.isRule(), at.entry.isTunnels():
 				f.forward(steps, kind.Output, w)
 			case f.Table(at.Switch).router:
 				f.route(steps, kind.Output, w)
+			case traits.Has(at.Port, rule.Protected) && traits.Has(kind.Output, rule.Protected):
+				f.end(steps, Dropped)
 			case kind.Output != at.Port:
 				f.send(steps, kind.Output, w)
 			case fate != Unknown:
@@ -196,12 +218,17 @@ func (f *follower) act(steps []Step) {
 				f.end(steps, Rejoined)
 			case text == rule.LookAgain:
 				f.look(steps, Step{End: at.End, wrapping: w, doubtful: at.doubtful, again: true})
+			case text == rule.DropSome:
+				f.end(steps, Dropped)
+			case strings.HasPrefix(text, track):
+				f.track(steps, text, w)
+				w.tracked = false
 			case text == rule.ClearInPort:
 				at.Port = ""
 			case text == outputInPort && at.Port != "":
 				f.send(steps, at.Port, w)
 			case setsAddress(text) && len(w.labels) == 0:
-				w.addressed, w.marked = true, false
+				w.addressed, w.marked, w.gateways = true, false, nil
 			case text == popVLAN:
 				w.unknown, w.tag = w.unknown || f.packet.hasTwoTags(), Tag{}
 			case strings.HasPrefix(text, pushVLAN):
@@ -209,7 +236,7 @@ func (f *follower) act(steps []Step) {
 			case strings.HasPrefix(text, rule.SetVLAN), strings.HasPrefix(text, "set_field:vlan_vid="):
 				w.tag = Tag{}
 			case strings.HasPrefix(text, rule.AddressTo):
-				w.addressed, w.departed = true, true
+				w.addressed, w.departed, w.gateways = true, true, nil
 			case setsSource(text):
 				w.departed, w.resourced = false, w.aside != 0
 			case !isHarmless(text, len(w.labels) > 0):
@@ -228,6 +255,9 @@ func (f *follower) send(steps []Step, port string, w wrapping) {
 	at := steps[len(steps)-1]
 	far, up, ok := f.Link(at.Switch, port)
 	switch {
+	case up == ok && !f.Table(at.Switch).traits.Sends(port):
+		f.end(steps, PortDown)
+		return
 	case !ok:
 		f.end(steps, Delivered)
 	case !up:

@@ -4,8 +4,10 @@ import (
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/lawful"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/route"
 )
 
 // Fault is what is wrong with a way, or empty.
@@ -18,8 +20,10 @@ const (
 	Leak Fault = "leak"
 	// MissingFence is a port that takes services' labels, though no planned neighbour is on it.
 	MissingFence Fault = "missing fence"
-	Loop         Fault = "loop"
-	BlackHole    Fault = "black hole"
+	// BrokenConstraint is a service's packet that is delivered by a path which its constraints forbid.
+	BrokenConstraint Fault = "broken constraint"
+	Loop             Fault = "loop"
+	BlackHole        Fault = "black hole"
 	// BrokenProtection is a port whose packets would go astray if it failed, for a cause that the controllers do not see.
 	BrokenProtection Fault = "broken protection"
 )
@@ -113,7 +117,7 @@ func (j *Judge) Fault(p Packet, w Way) Fault {
 	switch {
 	case w.Fate == Looped:
 		return Loop
-	case w.Fate == Unknown, w.Fate == Filtered, w.Fate == Barred && service.In.Port == "":
+	case w.Fate == Unknown, w.Fate == Filtered, (w.Fate == Barred || w.Fate == NotTaken && len(w.Steps) == 1) && service.In.Port == "":
 		return ""
 	case w.handedOver() && j.misses(w, from, last):
 		return Bypass
@@ -121,8 +125,8 @@ func (j *Judge) Fault(p Packet, w Way) Fault {
 		return Leak
 	case p.EthType != "": // Few networks mean to carry such frames everywhere.
 		return ""
-	case served && (w.Fate != Delivered || last != service.To), w.Fate == LinkDown,
-		(w.Fate == Unmatched || w.Fate == TurnedBack) && slices.ContainsFunc(w.Steps[1:], func(s Step) bool { return s.table == 0 && !s.again }):
+	case served && (w.Fate != Delivered || last != service.To), w.Fate == LinkDown, w.Fate == PortDown,
+		slices.Contains([]Fate{Unmatched, TurnedBack, NotTaken, NotForwarded}, w.Fate) && slices.ContainsFunc(w.Steps[1:], func(s Step) bool { return s.table == 0 && !s.again }):
 		return BlackHole
 	}
 	return ""
@@ -143,9 +147,31 @@ func (j *Judge) misses(w Way, from, to ident.Switch) bool {
 	return passed < via.Len()
 }
 
-// FaultFrom is Fault for a packet that may be on its way already. One that a link brings may have passed its firewall.
+// faultOn is Fault, and also holds the links that a service's packet crosses against its constraints.
+func (j *Judge) faultOn(n Network, p Packet, w Way) Fault {
+	if fault := j.Fault(p, w); fault != "" || w.Fate != Delivered {
+		return fault
+	}
+	service, _ := j.Service(p)
+	if service.Constraints == "" {
+		return ""
+	}
+	taken := route.Route{Switches: []uint32{uint32(service.From)}}
+	for i, s := range w.Steps[1:] {
+		if link, planned := j.plan.LinkAt(j.id(s.Switch), s.Port); planned && s.Switch != w.Steps[i].Switch {
+			taken.Switches, taken.Links = append(taken.Switches, uint32(j.id(s.Switch))), append(taken.Links, link)
+			taken.Cost += uint64(n.Table(s.Switch).links[s.Port].cost)
+		}
+	}
+	if lawful.TermsOf(j.plan, service).Oversteps(taken) != lawful.None {
+		return BrokenConstraint
+	}
+	return ""
+}
+
+// FaultFrom is that for a packet that may be on its way already. One that a link brings may have passed its firewall.
 func (j *Judge) FaultFrom(n Network, p Packet, w Way) Fault {
-	fault := j.Fault(p, w)
+	fault := j.faultOn(n, p, w)
 	if fault == Bypass && p.byLiveLink(n) && !p.hasServiceLabel() {
 		return ""
 	}

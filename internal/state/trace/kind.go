@@ -96,7 +96,7 @@ func (e *entry) frames() (frames []kind) {
 		if frames = []kind{{ethType: ethType}}; !isIP(typeText(n + 1)) {
 			frames = append(frames, kind{ethType: typeText(n + 1)})
 		}
-	case ethType == "" && e.popsVLAN():
+	case ethType == "" && e.does(popVLAN):
 		return []kind{{ethType: typeVLAN}, {ethType: typeOuterVLAN}}
 	}
 	return frames

@@ -49,6 +49,11 @@ func (w *wrapping) countHops(a *pb.Action) bool {
 	return true
 }
 
+// protects reports whether the packets that an entry sends to a port take its bypass.
+func (t *Table) protects(e *entry, port string) bool {
+	return e.isRule() && t.protections[port] != nil && !t.exempt[uint32(e.cookie)]
+}
+
 // forward goes on from an output of one of Cairn's flows. Only a service's rule fails over.
 func (f *follower) forward(steps []Step, port string, w wrapping) {
 	at := steps[len(steps)-1]
@@ -61,7 +66,7 @@ func (f *follower) forward(steps []Step, port string, w wrapping) {
 	// The bridge of a dead agent keeps its gates, and so do its neighbours while it answers them.
 	carries := up || !table.cut[port] && table.fence.Admits(port) && !f.Table(far.Switch).cut[far.Port] && f.Table(far.Switch).fence.Admits(far.Port)
 	switch {
-	case at.entry.isRule() && table.protections[port] != nil && (!carries || f.Table(far.Switch).fence.Shuts(far.Port)):
+	case table.protects(at.entry, port) && (!carries || f.Table(far.Switch).fence.Shuts(far.Port)):
 		if f.failOver(steps, port, w); f.auditing && !carries {
 			f.look(steps, Step{End: far, wrapping: w, doubtful: true})
 		}
@@ -96,7 +101,7 @@ func Standbys(n Network, p Packet, w Way) (all []Standby) {
 
 func (f *follower) standby(p Packet, sw string, from *entry) Standby {
 	s := Standby{End: End{sw, from.port()}}
-	if f.Table(sw).protections[s.Port] != nil {
+	if f.Table(sw).protects(from, s.Port) {
 		far, _, _ := f.Link(sw, s.Port)
 		f.packet, f.ways, f.ended, f.rejoinAt = p, f.ways[:0], f.ended[:0], far.Switch
 		f.failOver(append(f.current[:0], Step{End: End{Switch: sw}, entry: from}), s.Port, wrapping{labels: []uint64{uint64(from.next())}, addressed: true})
@@ -105,9 +110,10 @@ func (f *follower) standby(p Packet, sw string, from *entry) Standby {
 	return s
 }
 
-// next returns the label that a rule with actions gives.
+// next returns the label that a rule gives, or 0.
 func (e *entry) next() rule.Label {
-	return rule.Label(e.actions[0].GetPushLabel() | e.actions[0].GetSetLabel())
+	r, _ := rule.Parse(e.flow())
+	return r.Next
 }
 
 // checkProtections follows each bypass that a switch's rules could take, whether they do now or not. No flow on the way tells
@@ -117,7 +123,7 @@ func (a *auditor) checkProtections(id ident.Switch) {
 	table, tried := a.Table(name), map[string]bool{}
 	for i := 0; i < len(table.entries) && len(tried) < len(table.protections); i++ {
 		e := &table.entries[i]
-		if !e.isRule() || table.protections[e.port()] == nil || tried[e.port()] {
+		if !table.protects(e, e.port()) || tried[e.port()] || e.next() == 0 {
 			continue
 		}
 		tried[e.port()] = true

@@ -1,6 +1,7 @@
 package trace
 
 import (
+	"net/netip"
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/state/rule"
@@ -17,18 +18,33 @@ const (
 // route carries out a router's output, which may be to the in-port.
 func (f *follower) route(steps []Step, port string, w wrapping) {
 	at := steps[len(steps)-1]
-	switch far, _, linked := f.Link(at.Switch, port); {
-	case !linked && port != rule.OwnPort && at.entry.hasGateway(port):
+	table, byGateway := f.Table(at.Switch), at.entry.hasGateway(port)
+	off, gateway := rule.NoIPv4, rule.IPv4Gateway
+	if f.packet.Dst.Is6() {
+		off, gateway = rule.NoIPv6, rule.IPv6Gateway
+	}
+	if w.gateways = nil; byGateway {
+		w.gateways = table.gateways[rule.PortTrait{Port: port, Trait: gateway}]
+	}
+	if at.Port == "" && port != rule.OwnPort && table.someHostPortHas(off) {
+		f.end(steps, NotForwarded)
+	}
+	switch far, up, linked := f.Link(at.Switch, port); {
+	case port == rule.OwnPort:
+		f.send(steps, port, w)
+	case table.traits.Has("", off) || table.traits.Has(at.Port, off):
+		f.end(steps, NotForwarded)
+	case !linked && !table.traits.Sends(port):
+		f.send(steps, port, w)
+	case up == linked && slices.ContainsFunc(w.gateways, func(a netip.Addr) bool { return table.has(port, rule.Stranger, a) }):
+		f.end(steps, Unknown)
+	case !linked && byGateway:
 		f.end(steps, PassedOn)
-	case linked && !at.entry.hasGateway(port) && f.Table(far.Switch).disowns(far, &f.packet):
+	case linked && !byGateway && f.read(far.Switch).disowns(far, &f.packet):
 		f.end(steps, Unclaimed)
 	default:
 		f.send(steps, port, w)
 	}
-}
-
-func (e *entry) isOnLink() bool {
-	return slices.ContainsFunc(e.actions, func(a *pb.Action) bool { return a.GetOther() == rule.OnLink })
 }
 
 func (e *entry) hasGateway(port string) bool {

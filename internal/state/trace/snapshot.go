@@ -10,8 +10,9 @@ type Snapshot struct {
 }
 
 type link struct {
-	far End
-	up  bool
+	far  End
+	up   bool
+	cost uint32
 }
 
 // NewSnapshot returns a network with no flows or links.
@@ -24,7 +25,7 @@ func (s *Snapshot) AddLink(l *pb.LinkInfo) {
 	ends := [2]End{{l.A, l.APort}, {l.B, l.BPort}}
 	for i, end := range ends {
 		if links := s.Table(end.Switch).links; !links[end.Port].up {
-			links[end.Port] = link{ends[1-i], l.Up}
+			links[end.Port] = link{ends[1-i], l.Up, l.Cost}
 		}
 	}
 }

@@ -73,12 +73,18 @@ type Table struct {
 	protections map[string]*entry
 	cut         map[string]bool
 	bars        map[rule.Attachment][]*entry
+	// exempt has the services that take no bypass.
+	exempt map[uint32]bool
 	// sentries has the zero post if one takes every packet.
 	sentries map[post]bool
 	// filters says that the operator has a filter in the local table.
 	filters bool
 	// applianceIn is the port by which an appliance gives packets back.
-	applianceIn string
+	applianceIn    string
+	appliancePorts map[string]bool
+	traits         rule.Traits
+	// gateways has the addresses that come with a port's trait.
+	gateways map[rule.PortTrait][]netip.Addr
 	// continues has a stand-in for each table that sends its misses on to the next. MissesUnknown says that any may.
 	continues     map[uint32]*entry
 	missesUnknown bool
@@ -101,6 +107,10 @@ func (t *Table) Add(f *pb.Flow) {
 	if f.Cookie == rule.NoPortCookie || f.Cookie == rule.DoorCookie && f.Table >= rule.GuardTable || (f.Cookie == rule.FilterCookie || f.Cookie == rule.SentryCookie) && onlyDoes(f, rule.Placeholder) {
 		return
 	}
+	if trait, isTrait := rule.ParseTrait(f); isTrait {
+		t.addTrait(trait)
+		return
+	}
 	m := f.GetMatch()
 	prefix, _ := evidence.ParsePrefix(m.GetPrefix()) // The voters checked it.
 	e := entry{key{f.Table, m.GetLabel(), prefix}, f.Priority, t.detailsOf(f)}
@@ -117,6 +127,10 @@ func (t *Table) Add(f *pb.Flow) {
 	if f.Cookie == rule.SentryCookie && onlyDoes(f, rule.LookForBar) {
 		vlan, _ := rule.VLANOf(e.other)
 		put(&t.sentries, post{prefix, vlan}, true)
+		return
+	}
+	if service, exact := rule.ParseExemption(f); exact {
+		put(&t.exempt, uint32(service), true)
 		return
 	}
 	if f.Cookie == rule.MissCookie {
@@ -137,6 +151,9 @@ func (t *Table) Add(f *pb.Flow) {
 	t.filters = t.filters || rule.Filters(f)
 	if f.Cookie == rule.FilterCookie && e.other == rule.GivenBack {
 		t.applianceIn = e.inPort
+	}
+	if f.Cookie == rule.FilterCookie && e.other == rule.NotPassed {
+		put(&t.appliancePorts, e.inPort, true)
 	}
 	if s := (shape{prefix.Bits(), prefix.Addr().BitLen()}); !slices.Contains(t.shapes, s) {
 		t.shapes = append(t.shapes, s)

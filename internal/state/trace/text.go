@@ -52,8 +52,9 @@ func setsSource(action string) bool { return strings.HasPrefix(action, "set_fiel
 
 func setsPartOfAddress(action string) bool { return strings.HasPrefix(action, "set_field:eth_dst=") }
 
-func (e *entry) popsVLAN() bool {
-	return slices.ContainsFunc(e.actions, func(a *pb.Action) bool { return a.GetOther() == popVLAN })
+// does reports whether there is an entry, and it has an action.
+func (e *entry) does(action string) bool {
+	return e != nil && slices.ContainsFunc(e.actions, func(a *pb.Action) bool { return a.GetOther() == action })
 }
 
 // ethType returns the Ethernet type that the entry's further conditions ask for, if any.

@@ -8,6 +8,7 @@ package trace
 
 import (
 	"net/netip"
+	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -72,7 +73,12 @@ const (
 	Barred    Fate = "kept from a service with no port"
 	Unmatched Fate = "no flow matches"
 	LinkDown  Fate = "sent to a link that is down"
-	Looped    Fate = "loops"
+	// PortDown and NotTaken packets are lost to a port's carrier or settings.
+	PortDown Fate = "sent to a port that does not pass it"
+	NotTaken Fate = "not taken by its in-port"
+	// NotForwarded packets came to a router that has forwarding turned off.
+	NotForwarded Fate = "forwarding is off"
+	Looped       Fate = "loops"
 	// TurnedBack packets are lost, as a switch skips an output to the port that they came in by.
 	TurnedBack Fate = "lost by an output to its in-port"
 	// Rejoined is the fate of a [Standby] that works.
@@ -80,6 +86,10 @@ const (
 	// Unknown is the fate of a packet that is left to an action that is only text, such as NORMAL, or
 	// that is past the limits of one trace.
 	Unknown Fate = "cannot be followed"
+
+	// These are what [Way.Outcome] makes of a delivery that the view cannot vouch for.
+	UpToAppliance Fate = "may get past its appliance, and arrive"
+	Broadcast     Fate = "broadcast for want of a to_mac"
 )
 
 // Step is one look-up in a table.
@@ -93,6 +103,8 @@ type Step struct {
 	doubtful bool
 	// again says that the packet has not left the switch, but for its filter, since the last look in table 0.
 	again bool
+	// onBridge is false on a router, and on a switch that only holds what it is given.
+	onBridge bool
 }
 
 // wrapping is what the way so far has put round a packet, or taken off it.
@@ -114,6 +126,10 @@ type wrapping struct {
 	// addressed says that the sender cannot have left a part of a service's label in the destination address:
 	// a flow has set it, or the frame came in labelled, and so was the fence's matter.
 	addressed bool
+	// tracked says that a ct action of this switch has given the packet a state, and screening that its ingress filter has the packet.
+	tracked, screening bool
+	// gateways has those to one of which the last router has addressed the frame.
+	gateways []netip.Addr
 }
 
 // Flow returns the entry that matched, or nil.
@@ -132,6 +148,20 @@ type Way struct {
 
 // Last returns the switch at which the way ends.
 func (w Way) Last() string { return w.Steps[len(w.Steps)-1].Switch }
+
+// Outcome is the fate as a user is to be told it.
+func (w Way) Outcome() Fate {
+	switch {
+	case w.Fate != Delivered:
+	case w.Steps[len(w.Steps)-1].onBridge && w.Steps[len(w.Steps)-1].entry.does(toEveryone):
+		return Broadcast
+	case slices.ContainsFunc(w.Steps, func(s Step) bool { return s.entry.does(rule.ToAppliance) }):
+		return UpToAppliance
+	}
+	return w.Fate
+}
+
+var toEveryone = rule.AddressTo + rule.Exit{}.Destination().String()
 
 func (w Way) doubtful() bool { return w.Steps[len(w.Steps)-1].doubtful }
 

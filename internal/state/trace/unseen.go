@@ -2,16 +2,19 @@ package trace
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // A packet that a router sends by a port with no link may come to another router unseen, over a LAN or by way of one that
 // has no agent. The view cannot show that way, but it does show where the packet's address is.
 
-// locality has the routes of one region's routers for their own addresses and their connected subnets.
+// locality has the routes of one region's routers for their own addresses, their connected subnets, and what they hand to a
+// gateway outside the view. A default route says nothing of where an address is.
 type locality struct {
 	Table
 	// at is one of those routers.
@@ -31,7 +34,7 @@ func localities(p *plan.Plan, n Network) (all []*locality) {
 			all = append(all, regions[sw.Region])
 		}
 		for i := range t.entries {
-			if e := &t.entries[i]; e.hasGateway(rule.OwnPort) || e.isOnLink() {
+			if e := &t.entries[i]; e.does(rule.OnLink) || e.prefix.Bits() > 0 && t.leavesView(e) {
 				f := e.flow()
 				f.Match.InPort, f.Match.Other = "", ""
 				regions[sw.Region].Add(f)
@@ -42,6 +45,14 @@ func localities(p *plan.Plan, n Network) (all []*locality) {
 		l.sort()
 	}
 	return all
+}
+
+// leavesView reports whether a route has an output with no link, as that for a router's own address has.
+func (t *Table) leavesView(e *entry) bool {
+	return slices.ContainsFunc(e.actions, func(a *pb.Action) bool {
+		_, linked := t.links[a.GetOutput()]
+		return a.GetOutput() != "" && !linked
+	})
 }
 
 // barred yields the localities that a way must not go on to, if it leaves a router by a port with no link.

@@ -28,6 +28,8 @@ const (
 	actionExit        = 17
 	actionController  = 20
 	actionConjunction = 34
+	actionTrack       = 35
+	actionNAT         = 36
 )
 
 var actionNames = map[uint16]string{
@@ -145,11 +147,32 @@ func (a Action) Sets(id FieldID) (uint64, bool) {
 	return f.Number()
 }
 
+func (a Action) extends(subtype uint16) bool {
+	return a.kind() == actionExperimenter && bytes.HasPrefix(a.item[4:], pack(uint32(nicira), subtype))
+}
+
+// tracks reports whether the action is a ct that translates no address, and returns the table in which a copy of the packet goes on, or 255.
+func (a Action) tracks() (table uint8, plain bool) {
+	const tableAt, nestedAt = 18, 24
+	if !a.extends(actionTrack) || len(a.item) < nestedAt {
+		return 0, false
+	}
+	plain = true
+	err := each(a.item[nestedAt:], 2, 8, func(nested []byte) error {
+		plain = plain && !Action{nested}.extends(actionNAT)
+		return nil
+	})
+	return a.item[tableAt], plain && err == nil
+}
+
 // String names the action, and gives its arguments.
 func (a Action) String() string {
 	kind, body := a.kind(), a.item[4:]
 	if f, _, err := parseField(body); kind == actionSetField && err == nil {
 		return "set_field:" + f.String()
+	}
+	if table, plain := a.tracks(); plain {
+		return fmt.Sprintf("ct:table=%d:%#x", table, bytes.TrimRight(body[6:], "\x00"))
 	}
 	switch kind {
 	case actionOutput:

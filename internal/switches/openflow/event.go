@@ -72,6 +72,8 @@ type Port struct {
 	Live bool
 	// Chosen is whether a group may choose the port. That takes BFD too, if the port has any.
 	Chosen bool
+	// NoReceive and NoForward are the settings by which it drops what comes in, and what is sent to it.
+	NoReceive, NoForward bool
 }
 
 // PortChange gives a port's state, or says that it is gone.
@@ -127,11 +129,15 @@ func parseDescription(b []byte) ([]Event, error) {
 }
 
 func parsePorts(b []byte, removed bool) (events []Event, err error) {
-	const configDown, stateLinkDown, stateLive = 1, 1, 4
+	const configDown, configNoReceive, configNoForward, stateLinkDown, stateLive = 1, 4, 32, 1, 4
 	err = each(b, 4, 40, func(p []byte) error {
 		name, _, _ := bytes.Cut(p[16:32], []byte{0})
-		live := be.Uint32(p[32:])&configDown == 0 && be.Uint32(p[36:])&stateLinkDown == 0
-		events = append(events, PortChange{Port{PortNumber(be.Uint32(p)), string(name), [6]byte(p[8:14]), live, be.Uint32(p[36:])&stateLive != 0}, removed})
+		config, state := be.Uint32(p[32:]), be.Uint32(p[36:])
+		events = append(events, PortChange{Port{
+			Number: PortNumber(be.Uint32(p)), Name: string(name), Address: [6]byte(p[8:14]),
+			Live: config&configDown == 0 && state&stateLinkDown == 0, Chosen: state&stateLive != 0,
+			NoReceive: config&configNoReceive != 0, NoForward: config&configNoForward != 0,
+		}, removed})
 		return nil
 	})
 	return events, err

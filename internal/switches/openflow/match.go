@@ -32,6 +32,8 @@ const (
 	Mark FieldID = 1<<7 | 33
 	// LastRegister is reg15 of Open vSwitch: 32 bits that are clear when a packet comes in, and never leave the switch.
 	LastRegister FieldID = 1<<7 | 15
+
+	trackingState FieldID = 1<<7 | 105
 )
 
 var basicNames = []string{
@@ -52,6 +54,8 @@ func (id FieldID) String() string {
 		return "vlan_tci"
 	case Register13:
 		return "reg13"
+	case trackingState:
+		return "ct_state"
 	}
 	return fmt.Sprintf("oxm_%04x_%d", uint32(id>>7), uint32(id&0x7f))
 }

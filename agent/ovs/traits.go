@@ -1,0 +1,64 @@
+package ovs
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/cairn-sdn/cairn/internal/state/rule"
+)
+
+// blocked reports whether either kind of spanning tree keeps a row of the table Port from forwarding.
+func (r *row) blocked() bool {
+	return slices.ContainsFunc([]string{r.Status["stp_state"], r.RSTPStatus["rstp_port_state"]}, func(state string) bool {
+		return state != "" && !strings.EqualFold(state, "forwarding")
+	})
+}
+
+func (s *session) traitsOf(name string) []rule.Trait {
+	traits := s.hindrances(name)
+	_, present := s.ports.named[name]
+	fails := func(how rule.Trait) bool {
+		return !present || slices.Contains(traits, rule.Dark) || slices.Contains(traits, how)
+	}
+	if w := &s.waypoint; name != "" && (name == w.ToAppliance && fails(rule.Mute) || name == w.FromAppliance && fails(rule.Deaf)) {
+		return append(traits, rule.CutOff)
+	}
+	return traits
+}
+
+// hindrances returns what Open vSwitch checks of a port, whatever the flows say.
+func (s *session) hindrances(name string) (traits []rule.Trait) {
+	p, present := s.ports.named[name]
+	switch {
+	case !present || p.Number.Reserved():
+		return nil
+	case !p.Live || s.links[p.Number].blocked || p.NoForward && p.NoReceive:
+		return []rule.Trait{rule.Dark}
+	case p.NoForward:
+		traits = append(traits, rule.Mute)
+	case p.NoReceive:
+		traits = append(traits, rule.Deaf)
+	}
+	if s.links[p.Number].protected {
+		traits = append(traits, rule.Protected)
+	}
+	return traits
+}
+
+// tellTraits reports how a port's have changed. It needs the session's lock.
+func (s *session) tellTraits(port string) {
+	was, is := s.traits[port], s.traitsOf(port)
+	for _, trait := range is {
+		if !slices.Contains(was, trait) {
+			s.warn(s.sink.SetFlow(rule.PortTrait{Port: port, Trait: trait}.Flow(), 0))
+		}
+	}
+	for _, trait := range was {
+		if !slices.Contains(is, trait) {
+			s.warn(s.sink.DeleteFlow(rule.PortTrait{Port: port, Trait: trait}.Flow(), 0))
+		}
+	}
+	if s.traits[port] = is; is == nil {
+		delete(s.traits, port)
+	}
+}

@@ -1,0 +1,67 @@
+package forwarding_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/controller/forwarding"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// downFor returns why a service is down, or None.
+func (w *world) downFor(name string) (why forwarding.Reason) {
+	w.deriver.Statuses(w.View, func(s *forwarding.Status) {
+		if s.Service.Name == name && s.State == forwarding.Down {
+			why = s.Why
+		}
+	})
+	return why
+}
+
+func TestAServiceIsDownWhileAPortThatIsNoLinkLosesItsPackets(t *testing.T) {
+	w := bridgedFirewall(t, netfile.Firewall)
+	w.put(w.circuit("red", "w", tenants[2], "e", tenants[0]))
+	w.settle()
+	trait := func(port string, is rule.Trait) *pb.Flow { return rule.PortTrait{Port: port, Trait: is}.Flow() }
+	for _, c := range []struct {
+		sw   string
+		flow *pb.Flow
+		want forwarding.Reason
+	}{
+		{"w", trait("host1", rule.Dark), forwarding.PortDown},
+		{"w", trait("host1", rule.Deaf), forwarding.PortDown},
+		{"w", trait("host1", rule.Mute), forwarding.None},
+		{"e", trait("host0", rule.Mute), forwarding.PortDown},
+		{"e", trait("host1", rule.Dark), forwarding.None},
+		{"fw", trait("to", rule.CutOff), forwarding.ApplianceDown},
+		{"e", &pb.Flow{Priority: 65535, Cookie: rule.TrapCookie, Match: &pb.Match{Other: "eth_type=0x88b5"}}, forwarding.NoMAC},
+	} {
+		if w.write(c.sw, &pb.RuleChange{Set: []*pb.Flow{c.flow}}); w.downFor("red") != c.want || (w.deriver.Summary().Down == 0) != (c.want == forwarding.None) {
+			t.Errorf("with %v at %s it is down for %q, among %+v", c.flow, c.sw, w.downFor("red"), w.deriver.Summary())
+		}
+		if w.write(c.sw, &pb.RuleChange{Remove: []*pb.Flow{c.flow}}); w.downFor("red") != forwarding.None || w.deriver.Summary().Down > 0 {
+			t.Errorf("after %v at %s it stays down", c.flow, c.sw)
+		}
+	}
+}
+
+func TestAServiceIsDownWhileNobodyVouchesForItsPath(t *testing.T) {
+	for _, from := range []string{"e", "m"} {
+		w := wired(t, "w-m:1 m-e:1")
+		w.put(w.circuit("web", from, tenants[2], "e", tenants[0]))
+		w.settle()
+		for range 6 {
+			w.Pass(50 * time.Second)
+			w.Commit(w.S[w.id("w")].Report(viewtest.Heartbeat()))
+		}
+		if why := w.downFor("web"); why != forwarding.Unheard || w.deriver.Summary().Carrying > 0 {
+			t.Errorf("from %s it is down for %q, among %+v", from, why, w.deriver.Summary())
+		}
+		if w.Commit(w.S[w.id("e")].Report(viewtest.Heartbeat())); w.downFor("web") != forwarding.None || w.deriver.Summary().Down > 0 {
+			t.Errorf("from %s it stays down", from)
+		}
+	}
+}

@@ -1,0 +1,81 @@
+package rule
+
+import (
+	"net/netip"
+	"strings"
+
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// TraitCookie marks the stand-in for a [PortTrait]. It takes no packet.
+const TraitCookie = Cookie | 21<<32
+
+// Trait is what decides the fate of a port's packets, and shows in no flow.
+type Trait string
+
+// The traits.
+const (
+	// Mute ports lose what is sent to them, and Deaf ones what comes in. A Dark one does both.
+	Mute Trait = "sends nothing"
+	Deaf Trait = "takes nothing"
+	Dark Trait = "dark or blocked"
+	// Protected ports send each other nothing.
+	Protected Trait = "protected"
+	// CutOff is a port of an appliance that is missing, or does not pass packets its way.
+	CutOff Trait = "cuts the appliance off"
+	// At a port with one of these, a router takes only the packets for its own addresses. With no port, they hold for all.
+	NoIPv4 Trait = "forwards no IPv4"
+	NoIPv6 Trait = "forwards no IPv6"
+	// These come with an address. A router's routes of that family name it as their gateway on the port.
+	IPv4Gateway Trait = "gateway for IPv4"
+	IPv6Gateway Trait = "gateway for IPv6"
+	// Stranger is a gateway that does not answer, or whose frames go to another station than the link's far end.
+	Stranger Trait = "not the neighbour"
+	// OwnAddress is one that a router has on that port alone.
+	OwnAddress Trait = "own address"
+)
+
+// PortTrait is a trait that a driver reports.
+type PortTrait struct {
+	Port    string
+	Trait   Trait
+	Address netip.Addr
+}
+
+// The controllers read no flow below their own rules.
+const standInPriority = AttachedPriority - 1
+
+const beforeAddress = ": "
+
+// Flow returns the stand-in.
+func (p PortTrait) Flow() *pb.Flow {
+	text := string(p.Trait)
+	if p.Address.IsValid() {
+		text += beforeAddress + p.Address.String()
+	}
+	return &pb.Flow{Priority: standInPriority, Cookie: TraitCookie, Match: &pb.Match{InPort: p.Port, Other: text}}
+}
+
+// ParseTrait returns what a flow stands in for, if it is such a one.
+func ParseTrait(f *pb.Flow) (PortTrait, bool) {
+	if f.GetCookie() != TraitCookie || f.Priority != standInPriority || len(f.Actions) > 0 {
+		return PortTrait{}, false
+	}
+	trait, text, _ := strings.Cut(f.GetMatch().GetOther(), beforeAddress)
+	address, _ := netip.ParseAddr(text) // Most have none.
+	return PortTrait{f.GetMatch().GetInPort(), Trait(trait), address}, true
+}
+
+// Traits counts those of one switch's ports.
+type Traits map[PortTrait]int
+
+// Has reports whether a port has a trait that comes with no address.
+func (t Traits) Has(port string, trait Trait) bool {
+	return len(t) > 0 && t[PortTrait{Port: port, Trait: trait}] > 0
+}
+
+// Sends reports whether nothing is known to keep a port from sending.
+func (t Traits) Sends(port string) bool { return !t.Has(port, Dark) && !t.Has(port, Mute) }
+
+// Takes reports whether nothing is known to keep a port from taking packets in.
+func (t Traits) Takes(port string) bool { return !t.Has(port, Dark) && !t.Has(port, Deaf) }

@@ -1,0 +1,33 @@
+# What no flow shows of a port
+
+## The problem
+
+An output named only a port, and `trace`, `audit` and a service's status each assumed the best of it. Model testers lost every packet in nine ways while all three said "sound".
+
+## How the view learns of it
+
+Only the chosen options were built.
+
+| Option | Verdict |
+|---|---|
+| A new kind of statement, with a record of its own | It changes what a block does, and needs new proofs and reads. |
+| The agent rewrites each flow that outputs to such a port | One carrier would change thousands of flows, and the controllers would take their rules for altered. |
+| A flow that stands in for each trait | Chosen. No wire, record or rule of a block changes. An earlier agent reports none, and is judged as before. |
+
+## Gateways
+
+| Option | Verdict |
+|---|---|
+| Each route names its gateway | The view has 32 bytes for each of a million routes, and an IPv6 address as text can take more than that. |
+| The agent compares the neighbour table with the link's frames, and no more | A gateway has no entry there until a packet is sent, so an idle network would never be sound. |
+| One trait for each gateway of a port, which the trace looks for among the neighbour's addresses | Chosen, with the comparison as a second check. |
+
+## What it costs
+
+- One strange gateway makes all routes by a gateway on that port unfollowed, in that family.
+- A network with an appliance never gets the exit status 0 from `audit`. Counters could show that an appliance gives nothing back, but not whether it means to.
+- A customer's dark port makes its services count as down, and a route to an unused dark interface is a black hole.
+
+## What is left
+
+The agents do not read nftables, `rp_filter`, tc, XDP or IPsec, nor whether a bridge's own port is up. Whether a host answers on a lit port is not known.
