@@ -14,6 +14,8 @@ const (
 	restartGrace = 10 * time.Second
 	// MaxKeepAlive is the longest time between keep-alives. A neighbour waits no longer than for a restart.
 	MaxKeepAlive = restartGrace / missedKeepAlives
+	// maxAnswers bounds the keep-alives that others can provoke between two beats. A handshake takes fewer.
+	maxAnswers = 8
 )
 
 // health says whether a link works in both directions.
@@ -43,6 +45,14 @@ type pulse struct {
 	channel channel
 	// sent numbers this end's keep-alives, and newest is the highest number that has come with the nonce heard.
 	sent, newest uint64
+	answers      int
+	// engagedUntil is when the partner's next keep-alive is overdue.
+	engagedUntil time.Time
+}
+
+// interrupts reports whether a keep-alive is a third agent's, on a wire whose partner is alive. The partner's numbers go on under a new nonce.
+func (k *pulse) interrupts(alive *pb.LinkKeepAlive, now time.Time) bool {
+	return alive.Nonce != k.partner && now.Before(k.engagedUntil) && (alive.Heard != k.nonce || alive.Seq-k.newest > maxAnswers)
 }
 
 func (m *Machine) health(p *port) health {
@@ -99,7 +109,7 @@ func (m *Machine) keepAliveSeen(p *port, alive *pb.LinkKeepAlive) (err error) {
 	k := &p.pulse
 	// One that comes late would take back the hold of a later one, such as the last before a restart.
 	late := alive.Nonce == k.heard && alive.Seq <= k.newest && m.now.Before(k.heardUntil)
-	if m.config.KeepAlive == 0 || alive.Nonce == k.nonce || late {
+	if m.config.KeepAlive == 0 || alive.Nonce == k.nonce || late || k.interrupts(alive, m.now) {
 		return nil
 	}
 	m.excuse(p)
@@ -119,13 +129,17 @@ func (m *Machine) keepAliveSeen(p *port, alive *pb.LinkKeepAlive) (err error) {
 		err = m.greetingSeen(p, alive.Greeting, until)
 		answer = m.tokenSeen(p, alive, until) || untold && m.vouch(p) || answer
 	}
-	if answer {
+	if answer && k.answers < maxAnswers {
+		k.answers++
 		m.sendKeepAlive(p, m.holdTime())
 	}
 	if !echo {
 		return nil
 	}
 	k.goodUntil, m.ports.wake = until, earliest(m.ports.wake, until)
+	if k.engagedUntil = m.now.Add(m.config.KeepAlive * 3 / 2); until.Sub(m.now) >= restartGrace {
+		k.engagedUntil = m.now // It has said farewell.
+	}
 	switch {
 	case k.health != working:
 		k.health = working
@@ -159,6 +173,7 @@ func (m *Machine) tickPulse(p *port) {
 		m.shutGate(p)
 	}
 	if m.due(p.pulse.sendAt) {
+		p.pulse.answers = 0
 		m.sendKeepAlive(p, m.holdTime())
 	}
 	if m.due(p.pulse.goodUntil) {
