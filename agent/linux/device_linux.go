@@ -2,6 +2,7 @@ package linux
 
 import (
 	"encoding/binary"
+	"errors"
 	"slices"
 	"strconv"
 
@@ -12,7 +13,7 @@ import (
 )
 
 // plainKinds are the kinds of interface that put a packet on a wire as it is. Hardware has no kind.
-var plainKinds = []string{"", "bond", "bridge", "dsa", "dummy", "ipvlan", "macvlan", "team", "tun", "veth", "vlan"}
+var plainKinds = []string{"", "bond", "bridge", "dsa", "ipvlan", "macvlan", "team", "tun", "veth", "vlan"}
 
 // device is a network interface.
 type device struct {
@@ -22,7 +23,10 @@ type device struct {
 	light   bool
 	// plain says that it is Ethernet and no tunnel, and enslaved that a bond or a bridge takes its packets.
 	plain, enslaved bool
-	loopback        bool
+	// sink says that a packet which is routed there is lost.
+	sink bool
+	// bridge is the index of the one that it is a member of, and parent that of the interface whose wire it shares, untagged.
+	bridge, parent uint32
 }
 
 func parseDevice(message []byte) (d device, _ error) {
@@ -31,8 +35,16 @@ func parseDevice(message []byte) (d device, _ error) {
 		return d, err
 	}
 	medium, flags, kind := binary.NativeEndian.Uint16(message[2:]), binary.NativeEndian.Uint32(message[8:]), ""
+	var master, link uint32
+	masterKind, linksElsewhere := "", false
 	for list.Next() {
 		switch list.Type() {
+		case unix.IFLA_MASTER:
+			master = list.Uint32()
+		case unix.IFLA_LINK:
+			link = list.Uint32()
+		case unix.IFLA_LINK_NETNSID:
+			linksElsewhere = true
 		case unix.IFLA_IFNAME:
 			d.name = portName(list.String())
 		case unix.IFLA_ADDRESS:
@@ -44,7 +56,7 @@ func parseDevice(message []byte) (d device, _ error) {
 					case unix.IFLA_INFO_KIND:
 						kind = info.String()
 					case unix.IFLA_INFO_SLAVE_KIND:
-						d.enslaved = info.String() != "vrf"
+						masterKind = info.String()
 					}
 				}
 				return nil
@@ -52,7 +64,13 @@ func parseDevice(message []byte) (d device, _ error) {
 		}
 	}
 	d.index, d.light = binary.NativeEndian.Uint32(message[4:]), flags&unix.IFF_UP != 0 && flags&unix.IFF_LOWER_UP != 0
-	d.plain, d.loopback = medium == unix.ARPHRD_ETHER && slices.Contains(plainKinds, kind), medium == unix.ARPHRD_LOOPBACK
+	d.plain, d.sink = medium == unix.ARPHRD_ETHER && slices.Contains(plainKinds, kind), medium == unix.ARPHRD_LOOPBACK || kind == "dummy"
+	if d.enslaved = masterKind != "" && masterKind != "vrf"; masterKind == "bridge" {
+		d.bridge = master
+	}
+	if (kind == "macvlan" || kind == "ipvlan") && !linksElsewhere {
+		d.parent = link
+	}
 	return d, list.Err()
 }
 
@@ -64,10 +82,27 @@ func portName(name string) string {
 	return name
 }
 
-// devices returns every interface by its index.
-func (k kernel) devices() (map[uint32]device, error) {
+// devices returns every interface by its index. It asks by itself for each known one that the dump lacks.
+func (k kernel) devices(known map[uint32]device) (map[uint32]device, error) {
 	devices := map[uint32]device{}
-	return devices, k.eachDevice(func(d device) { devices[d.index] = d })
+	if err := k.eachDevice(func(d device) { devices[d.index] = d }); err != nil {
+		return nil, err
+	}
+	for index := range known {
+		if _, listed := devices[index]; listed {
+			continue
+		}
+		header := make([]byte, unix.SizeofIfInfomsg)
+		binary.NativeEndian.PutUint32(header[4:], index)
+		err := k.ask(unix.RTM_GETLINK, 0, header, func(m netlink.Message) (err error) {
+			devices[index], err = parseDevice(m.Data)
+			return err
+		})
+		if err != nil && !errors.Is(err, unix.ENODEV) {
+			return nil, err
+		}
+	}
+	return devices, nil
 }
 
 // eachDevice repeats a dump that a change has interrupted, since that may leave out an interface of which no event will tell.

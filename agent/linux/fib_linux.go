@@ -1,10 +1,8 @@
 package linux
 
 import (
-	"context"
 	"iter"
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -21,10 +19,6 @@ var fibGroups = []uint32{
 	unix.RTNLGRP_IPV4_ROUTE, unix.RTNLGRP_IPV6_ROUTE, unix.RTNLGRP_MPLS_ROUTE, unix.RTNLGRP_IPV4_RULE, unix.RTNLGRP_IPV6_RULE,
 	unix.RTNLGRP_LINK, unix.RTNLGRP_IPV4_IFADDR, unix.RTNLGRP_IPV6_IFADDR, unix.RTNLGRP_NEXTHOP, unix.RTNLGRP_IPV4_NETCONF, unix.RTNLGRP_IPV6_NETCONF,
 }
-
-// confirmAfter is the time until a survey is repeated. The kernel may tell of a change before it has removed the
-// routes that go with it, and a survey is no snapshot.
-const confirmAfter = time.Second
 
 // flowSink is the part of an agent that hears of flows.
 type flowSink interface {
@@ -47,18 +41,26 @@ type fib struct {
 	policies []policy
 	routes   map[target]route
 	// newer has the targets that events have changed during a survey, which leaves them alone, and the last event's route.
-	newer map[target]route
+	newer  map[target]route
+	traits traits
+	// expiry is when the first lifetime ends that the last survey found, if it found any. Only surveys use it.
+	expiry time.Time
 }
 
 func newFIB(k kernel) *fib {
-	return &fib{kernel: k, doubted: make(chan struct{}, 1), routes: map[target]route{}}
+	return &fib{kernel: k, doubted: make(chan struct{}, 1), routes: map[target]route{}, traits: newTraits()}
 }
 
 func (f *fib) Flows() iter.Seq[*pb.Flow] {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	policies, routes := f.policies, maps.Clone(f.routes)
+	policies, routes, traits := f.policies, maps.Clone(f.routes), f.traits.told
 	return func(yield func(*pb.Flow) bool) {
+		for trait := range traits {
+			if !yield(trait.Flow()) {
+				return
+			}
+		}
 		for _, p := range policies {
 			if p.table == 0 && !yield(p.ownFlow()) {
 				return
@@ -84,6 +86,8 @@ func (f *fib) set(t target, r route) bool {
 	if r.ways == old.ways {
 		return false
 	}
+	f.traits.count(t, old, -1)
+	f.traits.count(t, r, +1)
 	for _, p := range f.policies { // The agent logs any flow that is malformed when it next lists them.
 		if flow := p.routeFlow(t, r); flow != nil {
 			_ = f.agent.SetFlow(flow, 0)
@@ -112,9 +116,6 @@ func (f *fib) apply(m netlink.Message) bool {
 	if err != nil || t.table == 0 {
 		return err == nil
 	}
-	if _, mixed := f.routes[t.twin()]; mixed {
-		return false
-	}
 	old, known := f.routes[t]
 	replaces := m.Header.Flags&netlink.Replace != 0 && r.metric == old.metric && !old.rivals
 	repeats := r == old && (m.Header.Type == unix.RTM_DELROUTE || m.Header.Flags&netlink.Excl != 0)
@@ -130,72 +131,6 @@ func (f *fib) apply(m netlink.Message) bool {
 		r = route{}
 	}
 	f.set(t, r)
-	return whole
-}
-
-// settle surveys after each doubt, and then until a survey finds nothing new. Surveys take half of a core at most.
-func (f *fib) settle(ctx context.Context) error {
-	var confirm <-chan time.Time
-	for {
-		doubted := false
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-f.doubted:
-			doubted = true
-		case <-confirm:
-		}
-		start := time.Now()
-		changed, err := f.survey()
-		if err != nil {
-			return err
-		}
-		took := time.Since(start)
-		f.kernel.log.Debug("read all routes", "took", took, "changed", changed)
-		if doubted || changed {
-			confirm = time.After(confirmAfter)
-		}
-		time.Sleep(took)
-	}
-}
-
-// survey reads all routes and rules, and reports whether any route was news. Events are applied meanwhile.
-func (f *fib) survey() (changed bool, _ error) {
-	devices, err := f.kernel.devices()
-	if err != nil {
-		return false, err
-	}
-	policies, err := f.kernel.policies(devices)
-	if err != nil {
-		return false, err
-	}
-	f.mu.Lock()
-	f.devices, f.newer = devices, map[target]route{}
-	expected := len(f.routes)
-	f.mu.Unlock()
-	found, err := f.kernel.routes(devices, expected)
-	return err == nil && f.adopt(found, policies), err
-}
-
-func (f *fib) adopt(found map[target]route, policies []policy) (changed bool) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	for t, r := range found {
-		if told, overtaken := f.newer[t]; overtaken { // The event tells nothing of the target's other routes.
-			changed = changed || r.rivals || r.metric != told.metric
-		} else {
-			changed = f.set(t, r) || changed
-		}
-	}
-	for t := range f.routes {
-		_, overtaken := f.newer[t]
-		if _, ok := found[t]; !ok && !overtaken {
-			changed = f.set(t, route{}) || changed
-		}
-	}
-	old := f.policies
-	if f.policies, f.newer = policies, nil; old != nil && !slices.Equal(old, policies) {
-		f.agent.Reconcile(0)
-	}
-	return changed
+	f.tellTraits()
+	return whole && r.lifetime == 0
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/agent"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/ovs/netns"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -93,8 +94,8 @@ func (r *router) sysctl(name, value string) {
 
 func (r *router) read() (*fib, *heard) {
 	f, h := newFIB(r.kernel), new(heard)
-	f.agent = h
-	must.Get(f.survey())
+	f.agent, h.flows = h, map[string]string{}
+	f.survey()
 	h.list(f)
 	return f, h
 }
@@ -114,7 +115,9 @@ func TestRoutesAndRulesBecomeFlows(t *testing.T) {
 		"route add default via 10.0.2.2 table 7\nrule add pref 5 from 10.0.1.0/24 lookup 7":     {"2000 0.0.0.0/0 ip rule 5": "[e2]"},
 		"route add default via 10.0.2.2 table 7\nrule add pref 5 not to 10.9.0.0/16 lookup 7":   {"2000 0.0.0.0/0 ip rule 5": "[e2]"},
 		"rule add pref 5 tos 0x10 goto 32766\nrule add pref 6 to 10.9.0.0/16 prohibit":          {"3000 0.0.0.0/0 ip rule 5": "[goto]", "2000 10.9.0.0/16": "[]"},
-		"route add 10.9.0.0/16 tos 0x10 via 10.0.1.2\nroute add 10.9.0.0/16 tos 8 via 10.0.2.2": {"1016 10.9.0.0/16 some sources or types of service": "[e1 e2]"},
+		"route add 10.9.0.0/16 tos 0x10 via 10.0.1.2\nroute add 10.9.0.0/16 tos 8 via 10.0.2.2": {"1016 10.9.0.0/16 tos=0x10": "[e1]", "1016 10.9.0.0/16 tos=0x8": "[e2]"},
+		"route add fd09::/16 via fd00:1::2\nroute add prohibit fd09::/16 from fd07::/16":        {"16 fd09::/16": "[e1]", "16 fd09::/16 ipv6_src=fd07::/16": "[]"},
+		"route add 10.9.0.0/16 nexthop via 10.0.1.2 nexthop dev lo":                             {"1016 10.9.0.0/16": "[e1 drop_some]"},
 	} {
 		r := newRouter(t)
 		must.Pass(t, r.ip(commands))
@@ -138,7 +141,7 @@ func randomCommand(random *rand.Rand) string {
 	case 2:
 		return pick("nexthop del id 1", "nexthop replace id 1 via 10.0."+n+".2 dev e"+n, "rule "+pick("add", "del")+" pref 9 iif e1 lookup main")
 	case 3, 4, 5, 6:
-		return "route " + verb + " fd09::/16" + metric + pick(" via fd00:"+n+"::2", " via fd00:"+n+"::3", " dev e"+n, " nexthop via fd00:1::2 nexthop via fd00:"+n+"::3", "")
+		return "route " + verb + " fd09::/16" + pick("", "", " from fd07::/16", " from fd06::/16") + metric + pick(" via fd00:"+n+"::2", " via fd00:"+n+"::3", " dev e"+n, " nexthop via fd00:1::2 nexthop via fd00:"+n+"::3", "")
 	}
 	return "route " + verb + " 10.9.0.0/16" + metric + pick(" via 10.0."+n+".2", " via 10.0."+n+".3", " nhid 1", " nexthop via 10.0.1.2 nexthop via 10.0.2.2", "", "")
 }
@@ -170,7 +173,7 @@ func TestTheCopyEqualsTheKernelAfterAnyCommands(t *testing.T) {
 			}
 			if len(f.doubted) > 0 {
 				<-f.doubted
-				must.Get(f.survey())
+				f.survey()
 			}
 			if h.outdated {
 				h.list(f)
@@ -232,6 +235,8 @@ func FuzzKernelsMessages(f *testing.F) {
 	}))))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		_, _ = parseDevice(message)
+		_, _, _ = parseForwarding(message)
+		_, _ = noteNeighbour(map[neighbour]rule.MAC{}, netlink.Message{Data: message})
 		if p, forwards, err := parsePolicy(message); err == nil && forwards {
 			must.Pass(t, evidence.CheckFlow(p.ownFlow()))
 		}
@@ -254,7 +259,7 @@ func TestAPrefixThatChangesDuringEachSurveyIsReadAgain(t *testing.T) {
 		f.newer = map[target]route{}
 		must.Pass(t, r.ip("route "+verb+" default via 10.0.1.2 metric 1"))
 		f.hear(must.Get(events.Receive())[0])
-		found := must.Get(r.routes(f.devices, 0))
+		found := must.Get(f.read(unix.AF_UNSPEC, f.devices, 0))
 		maps.DeleteFunc(found, func(t target, _ route) bool { return t.prefix.Bits() > 0 }) // The kernel adds some in its own time.
 		again = f.adopt(found, f.policies)
 	}

@@ -38,12 +38,20 @@ func (k kernel) dial(groups []uint32) (*netlink.Conn, error) {
 
 // dump calls each with every object of a kind, in all address families.
 func (k kernel) dump(kind netlink.HeaderType, headerBytes int, each func(netlink.Message) error) error {
+	return k.ask(kind, netlink.Dump, make([]byte, headerBytes), each)
+}
+
+func (k kernel) ask(kind netlink.HeaderType, flags netlink.HeaderFlags, header []byte, each func(netlink.Message) error) error {
 	conn, err := k.dial(nil)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
-	if _, err := conn.Send(netlink.Message{Header: netlink.Header{Type: kind, Flags: netlink.Request | netlink.Dump}, Data: make([]byte, headerBytes)}); err != nil {
+	// Until a socket has been read, the kernel fills less than a page at a time, and fails if the first object needs more.
+	if _, err := conn.Execute(netlink.Message{Header: netlink.Header{Type: netlink.Noop, Flags: netlink.Request | netlink.Acknowledge}}); err != nil {
+		return err
+	}
+	if _, err := conn.Send(netlink.Message{Header: netlink.Header{Type: kind, Flags: netlink.Request | flags}, Data: header}); err != nil {
 		return err
 	}
 	return receive(conn, each)

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"unique"
 
 	"github.com/mdlayher/netlink"
 	"golang.org/x/sys/unix"
@@ -35,6 +36,9 @@ type policy struct {
 
 // labels stands for the look-up of MPLS packets, which has no rules.
 var labels = policy{condition: "eth_type=0x8847", table: unix.RT_TABLE_MAIN}
+
+// unread outranks all rules while the kernel refuses to list its routes.
+var unread = policy{rank: math.MaxUint32 / rankStep, action: "routes that cannot be read"}
 
 // parsePolicy returns false for a rule that no forwarded packet meets.
 func parsePolicy(message []byte) (p policy, forwards bool, _ error) {
@@ -123,7 +127,7 @@ func (p policy) ownFlow() *pb.Flow {
 
 // routeFlow returns nil if the rule leads no packet to the route.
 func (p policy) routeFlow(t target, r route) *pb.Flow {
-	if p.table != t.table || !r.works() || p.to != t.prefix && !p.to.Overlaps(t.prefix) {
+	if p.table != t.table || !r.works() || r.ways.Value()[:1] == ownOnLink || p.to != t.prefix && !p.to.Overlaps(t.prefix) {
 		return nil
 	}
 	narrower := t.prefix
@@ -131,8 +135,8 @@ func (p policy) routeFlow(t target, r route) *pb.Flow {
 		narrower = p.to
 	}
 	f := p.flow(narrower, r.actions())
-	if f.Priority += uint32(max(t.prefix.Bits(), 0)); t.partial {
-		f.Match.Other = strings.TrimPrefix(p.condition+",some sources or types of service", ",")
+	if f.Priority += uint32(max(t.prefix.Bits(), 0)); t.condition != (unique.Handle[string]{}) {
+		f.Match.Other = strings.TrimPrefix(p.condition+","+t.condition.Value(), ",")
 	}
 	return f
 }

@@ -1,9 +1,11 @@
 package linux
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path"
 	"slices"
@@ -24,15 +26,23 @@ type ports struct {
 	agent    *agent.Agent
 	patterns []string
 
-	mu   sync.Mutex
-	open map[string]*port
+	mu sync.Mutex
+	// devices has all interfaces, and open those that are ports.
+	devices map[uint32]device
+	open    map[string]device
+	// Each port has a packet socket of its own, so that a neighbour which floods it, or takes no frames, costs no other link.
+	// So has each member of a port that is a bridge, since Linux leaves link frames there.
+	sockets map[uint32]*socket
 }
 
-// port has a packet socket of its own, so that a neighbour which floods it, or takes no frames, costs no other link.
-type port struct {
-	device
-	fd     int
-	socket *os.File
+type socket struct {
+	*os.File
+	fd   int
+	port string
+}
+
+func newPorts(k kernel, patterns []string) *ports {
+	return &ports{kernel: k, patterns: patterns, devices: map[uint32]device{}, open: map[string]device{}, sockets: map[uint32]*socket{}}
 }
 
 func (ps *ports) Ports() (all []agent.Port) {
@@ -47,26 +57,24 @@ func (ps *ports) Ports() (all []agent.Port) {
 func (ps *ports) Send(name string, payload []byte) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	if p := ps.open[name]; p != nil {
-		_, _ = unix.Write(p.fd, frame.Frame{Flags: frame.AdmitsNone | frame.RefusesBFD, Payload: payload}.Wrap(frame.NearestBridge, p.address))
+	if p := ps.open[name]; ps.sockets[p.index] != nil {
+		_, _ = unix.Write(ps.sockets[p.index].fd, frame.Frame{Flags: frame.AdmitsNone | frame.RefusesBFD, Payload: payload}.Wrap(frame.NearestBridge, p.address))
 	}
 }
 
-// list brings the ports level with the kernel's interfaces.
+// list brings the ports level with the kernel's interfaces. Neither it nor hear may be running already.
 func (ps *ports) list() error {
-	devices, err := ps.kernel.devices()
+	devices, err := ps.kernel.devices(ps.devices)
 	if err != nil {
 		return err
 	}
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	ps.closeIf(func(p *port) bool { return devices[p.index].name != p.name })
-	for _, d := range devices {
-		if err := ps.put(d); err != nil {
-			return err
-		}
+	for index, s := range ps.sockets { // An interface that has left and come back looks the same, but its socket is unbound.
+		_ = bind(s.fd, index) // One that is gone is closed below.
 	}
-	return nil
+	ps.devices = devices
+	return ps.level()
 }
 
 func (ps *ports) hear(m netlink.Message) error {
@@ -74,12 +82,18 @@ func (ps *ports) hear(m netlink.Message) error {
 	if err != nil || m.Data[0] != unix.AF_UNSPEC { // A bridge tells of its ports in the same form.
 		return err
 	}
-	if m.Header.Type == unix.RTM_DELLINK {
-		d = device{index: d.index}
-	}
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	return ps.put(d)
+	switch {
+	case m.Header.Type == unix.RTM_DELLINK:
+		delete(ps.devices, d.index)
+	case ps.devices[d.index] == d:
+		return nil
+	default: // A listing may be ahead of the events, and have given the name to another.
+		maps.DeleteFunc(ps.devices, func(_ uint32, other device) bool { return other.name == d.name })
+		ps.devices[d.index] = d
+	}
+	return ps.level()
 }
 
 func (ps *ports) wants(d device) bool {
@@ -89,71 +103,92 @@ func (ps *ports) wants(d device) bool {
 	}))
 }
 
-// put takes the state of an interface. It needs the lock.
-func (ps *ports) put(d device) error {
-	wanted := ps.wants(d)
-	ps.closeIf(func(p *port) bool { return (p.index == d.index) != (p.name == d.name && wanted) })
-	if !wanted {
-		return nil
-	}
-	p := ps.open[d.name]
-	if p == nil {
-		var err error
-		if p, err = openPort(d.index); errors.Is(err, unix.ENODEV) {
-			return nil // The event of its removal is on its way.
-		} else if err != nil {
-			return fmt.Errorf("cannot open a packet socket on %s, which needs CAP_NET_RAW: %w", d.name, err)
+// speakers returns the one interface of each wire that is to be a port: the wire's own, or else the first on it. It needs the lock.
+func (ps *ports) speakers() map[uint32]device {
+	byWire, byIndex := map[uint32]device{}, map[uint32]device{}
+	for _, d := range ps.devices {
+		wire := cmp.Or(d.parent, d.index)
+		if other, taken := byWire[wire]; ps.wants(d) && (!taken || cmp.Or(cmp.Compare(d.parent, other.parent), cmp.Compare(d.index, other.index)) < 0) {
+			byWire[wire] = d
 		}
-		ps.open[d.name] = p
-		go ps.deliver(d.name, p.socket)
 	}
-	wasLit := p.light
-	if p.device = d; d.light == wasLit {
-		return nil
+	for _, d := range byWire {
+		byIndex[d.index] = d
 	}
-	return ps.agent.SetPort(agent.Port{Name: d.name, Light: d.light}, 0)
+	return byIndex
 }
 
-// closeIf needs the lock.
-func (ps *ports) closeIf(gone func(*port) bool) {
-	for name, p := range ps.open {
-		if gone(p) {
-			delete(ps.open, name)
-			_ = ps.agent.SetPort(agent.Port{Name: name}, 0) // Its name is from portName.
-			go p.socket.Close()                             // The kernel takes tens of milliseconds over it.
+// level makes the sockets and the ports those that the devices call for. It needs the lock.
+func (ps *ports) level() (err error) {
+	speakers := ps.speakers()
+	portOf := func(index uint32) string { return speakers[cmp.Or(ps.devices[index].bridge, index)].name }
+	for index, s := range ps.sockets {
+		if portOf(index) != s.port {
+			delete(ps.sockets, index)
+			go s.Close() // The kernel takes tens of milliseconds over it.
 		}
 	}
+	for name, p := range ps.open {
+		if speakers[p.index].name != name {
+			delete(ps.open, name)
+			err = errors.Join(err, ps.agent.SetPort(agent.Port{Name: name}, 0))
+		}
+	}
+	for index := range ps.devices {
+		if port := portOf(index); port != "" && ps.sockets[index] == nil {
+			err = errors.Join(err, ps.listen(index, port))
+		}
+	}
+	for _, d := range speakers {
+		wasLit := ps.open[d.name].light
+		if ps.open[d.name] = d; d.light != wasLit {
+			err = errors.Join(err, ps.agent.SetPort(agent.Port{Name: d.name, Light: d.light}, 0))
+		}
+	}
+	return err
 }
 
 func (ps *ports) closeAll() {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	ps.closeIf(func(*port) bool { return true })
+	clear(ps.devices)
+	_ = ps.level() // It opens nothing, and the names are from portName.
 }
 
-func openPort(index uint32) (*port, error) {
+func (ps *ports) listen(index uint32, port string) error {
 	fd, err := unix.Socket(unix.AF_PACKET, unix.SOCK_RAW|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
-		return nil, err
+		return fmt.Errorf("cannot open a packet socket on %s, which needs CAP_NET_RAW: %w", port, err)
 	}
+	if err := bind(fd, index); errors.Is(err, unix.ENODEV) {
+		return unix.Close(fd) // The event of its removal is on its way.
+	} else if err != nil {
+		return errors.Join(fmt.Errorf("cannot listen on %s: %w", port, err), unix.Close(fd))
+	}
+	ps.sockets[index] = &socket{os.NewFile(uintptr(fd), "packet socket"), fd, port}
+	go ps.deliver(ps.sockets[index], index)
+	return nil
+}
+
+func bind(fd int, index uint32) error {
 	group := unix.PacketMreq{Ifindex: int32(index), Type: unix.PACKET_MR_MULTICAST}
 	group.Alen = uint16(copy(group.Address[:], frame.NearestBridge[:]))
 	at := unix.SockaddrLinklayer{Ifindex: int(index), Protocol: binary.NativeEndian.Uint16(binary.BigEndian.AppendUint16(nil, frame.EthType))}
-	if err := errors.Join(unix.Bind(fd, &at), unix.SetsockoptPacketMreq(fd, unix.SOL_PACKET, unix.PACKET_ADD_MEMBERSHIP, &group)); err != nil {
-		return nil, errors.Join(err, unix.Close(fd))
-	}
-	return &port{fd: fd, socket: os.NewFile(uintptr(fd), "packet socket")}, nil
+	return errors.Join(unix.Bind(fd, &at), unix.SetsockoptPacketMreq(fd, unix.SOL_PACKET, unix.PACKET_ADD_MEMBERSHIP, &group))
 }
 
-// deliver passes on a socket's frames until it is closed.
-func (ps *ports) deliver(name string, socket *os.File) {
-	for buffer := make([]byte, 2*agent.MaxFrame); ; {
-		n, err := socket.Read(buffer) // It fails once each time that the interface goes down.
-		if errors.Is(err, os.ErrClosed) {
-			return
-		}
-		if f, ok := frame.Unwrap(buffer[:n]); ok && len(f.Payload) > 0 {
-			ps.agent.Deliver(name, f.Payload)
-		}
+// deliver passes on a socket's frames until it is closed. It also gets those of its interface's VLANs, which are other wires.
+func (ps *ports) deliver(s *socket, index uint32) {
+	raw, err := s.SyscallConn()
+	for buffer := make([]byte, 2*agent.MaxFrame); err == nil; {
+		err = raw.Read(func(fd uintptr) bool {
+			n, from, err := unix.Recvfrom(int(fd), buffer, 0) // It fails once each time that the interface goes down.
+			if at, ok := from.(*unix.SockaddrLinklayer); ok && at.Ifindex == int(index) {
+				if f, ok := frame.Unwrap(buffer[:n]); ok && len(f.Payload) > 0 {
+					ps.agent.Deliver(s.port, f.Payload)
+				}
+			}
+			return !errors.Is(err, unix.EAGAIN)
+		})
 	}
 }

@@ -15,7 +15,7 @@ import (
 
 func TestThePortsFollowTheInterfaces(t *testing.T) {
 	r, cluster := newRouter(t), viewtest.New(t, viewtest.Ring(3, 1))
-	ps := &ports{kernel: r.kernel, patterns: []string{"e*"}, open: map[string]*port{}}
+	ps := newPorts(r.kernel, []string{"e*"})
 	ps.agent = must.Get(agent.New(agent.Config{Key: cluster.S[0].Key, Trust: cluster.Lineage(), Driver: driver{ports: ps}}))
 	ended := make(chan error)
 	go func() {
@@ -29,6 +29,8 @@ func TestThePortsFollowTheInterfaces(t *testing.T) {
 	})
 	for _, step := range [][2]string{
 		{"", "[e1 true e2 true]"},
+		{"link add link e1 name em up type macvlan\nlink add link f2 name en up type macvlan\nlink add link f2 name eo up type macvlan", "[e1 true e2 true en true]"},
+		{"link del em\nlink del en\nlink del eo", "[e1 true e2 true]"},
 		{"link set f1 down", "[e1 false e2 true]"},
 		{"link set e1 down\nlink set e1 name e3", "[e2 true e3 false]"},
 		{"link set e3 name other", "[e2 true]"},

@@ -2,9 +2,11 @@ package linux
 
 import (
 	"encoding/binary"
+	"fmt"
 	"net/netip"
 	"slices"
 	"strings"
+	"time"
 	"unique"
 
 	"github.com/mdlayher/netlink"
@@ -19,12 +21,9 @@ import (
 type target struct {
 	prefix netip.Prefix
 	table  uint32
-	// partial marks the routes that take only some sources or types of service. They share a target too.
-	partial bool
+	// condition names the sources or the type of service, or for a link-local address the port. Most have none.
+	condition unique.Handle[string]
 }
-
-// twin is the other target with the same prefix and table.
-func (t target) twin() target { return target{t.prefix, t.table, !t.partial} }
 
 // route is what the kernel does with a target's packets.
 type route struct {
@@ -33,40 +32,23 @@ type route struct {
 	metric uint32
 	// rivals says that the target has further routes. An event does not always show which one it is about.
 	rivals bool
+	// lifetime is what was left of it when the route was read, in ticks, or 0 if it has none.
+	lifetime int32
 }
 
-// A way is one of these signs, and then a port's name or an action's text. A flow's actions are in the signs' order.
+// tick is the kernel's unit of time for programs.
+const tick = 10 * time.Millisecond
+
+// A way is one of these signs, and then an action's text, or a port's name and perhaps a space and an address.
+// A flow's actions are in the signs' order.
 const (
 	toGateway  = "1"
 	toHost     = "2"
 	unfollowed = "3"
 	dropped    = "4"
+	// ownOnLink is the router's own link-local address, for which no packet is forwarded.
+	ownOnLink = "5"
 )
-
-func (k kernel) routes(devices map[uint32]device, expected int) (map[target]route, error) {
-	found := make(map[target]route, expected)
-	var sourced []target
-	err := k.dump(unix.RTM_GETROUTE, unix.SizeofRtMsg, func(m netlink.Message) error {
-		t, r, _, err := parseRoute(m.Data, devices)
-		if earlier, ok := found[t]; ok && err == nil {
-			r = earlier.then(r, t)
-		}
-		if t.table != 0 {
-			found[t] = r
-		}
-		if t.partial && t.prefix.Addr().Is6() {
-			sourced = append(sourced, t)
-		}
-		return err
-	})
-	for _, t := range sourced { // Beside a route for some sources, IPv6 may pass over the prefix's route for all.
-		if r, ok := found[t.twin()]; ok {
-			found[t] = found[t].then(r, t)
-			delete(found, t.twin())
-		}
-	}
-	return found, err
-}
 
 // parseRoute gives a route whose table is 0 if it is not one by which packets are forwarded. Whole is false if it
 // leaves by an interface that is not among the devices.
@@ -76,12 +58,21 @@ func parseRoute(message []byte, devices map[uint32]device) (t target, r route, w
 		return t, r, false, err
 	}
 	family, bits, kind, flags := message[0], int(message[1]), message[7], binary.NativeEndian.Uint32(message[8:])
-	t.table, t.partial = uint32(message[4]), message[2] != 0 || message[3] != 0
+	if t.table = uint32(message[4]); message[3] != 0 {
+		t.condition = unique.Make(fmt.Sprintf("tos=%#x", message[3]))
+	}
 	dst, hops := unspecified(family), []hop{{flags: uint8(flags)}}
 	for list.Next() {
 		switch list.Type() {
 		case unix.RTA_DST:
 			dst, _ = netip.AddrFromSlice(list.Bytes())
+		case unix.RTA_SRC:
+			src, _ := netip.AddrFromSlice(list.Bytes())
+			t.condition = unique.Make(rule.FromSources + netip.PrefixFrom(src, int(message[2])).String())
+		case unix.RTA_CACHEINFO:
+			if info := list.Bytes(); len(info) >= 12 {
+				r.lifetime = int32(binary.NativeEndian.Uint32(info[8:]))
+			}
 		case unix.RTA_TABLE:
 			t.table = list.Uint32()
 		case unix.RTA_PRIORITY:
@@ -93,15 +84,19 @@ func parseRoute(message []byte, devices map[uint32]device) (t target, r route, w
 				return t, r, false, err
 			}
 		default:
-			hops[0].note(list.Type())
+			hops[0].note(list)
 		}
 	}
 	var ways []string
 	switch t.prefix, whole = netip.PrefixFrom(dst, bits).Masked(), true; {
 	case family == unix.AF_MPLS:
 		t, ways = target{table: unix.RT_TABLE_MAIN}, []string{unfollowed + "mpls routes"}
+	case dst.Is6() && dst.IsLinkLocalUnicast() && kind == unix.RTN_LOCAL:
+		d, known := devices[hops[0].index]
+		t.condition, ways, whole = unique.Make(d.name), []string{ownOnLink + d.name + " " + dst.String()}, known
 	case !unspecified(family).IsValid(), flags&unix.RTM_F_CLONED != 0, kind == unix.RTN_MULTICAST, dst.Is6() && dst.IsLinkLocalUnicast():
 		t = target{}
+	case r.lifetime < 0: // The kernel passes it over long before it removes it.
 	case kind == unix.RTN_LOCAL, kind == unix.RTN_BROADCAST, kind == unix.RTN_ANYCAST:
 		ways = []string{toGateway + rule.OwnPort}
 	case kind == unix.RTN_BLACKHOLE, kind == unix.RTN_UNREACHABLE, kind == unix.RTN_PROHIBIT:
@@ -131,14 +126,22 @@ func unspecified(family uint8) netip.Addr {
 }
 
 type hop struct {
-	index          uint32
-	flags          uint8
-	gateway, encap bool
+	index   uint32
+	flags   uint8
+	gateway netip.Addr
+	encap   bool
 }
 
-func (h *hop) note(attribute uint16) {
-	h.gateway = h.gateway || attribute == unix.RTA_GATEWAY || attribute == unix.RTA_VIA
-	h.encap = h.encap || attribute == unix.RTA_ENCAP
+func (h *hop) note(attribute *netlink.AttributeDecoder) {
+	switch attribute.Type() {
+	case unix.RTA_GATEWAY:
+		h.gateway, _ = netip.AddrFromSlice(attribute.Bytes())
+	case unix.RTA_VIA:
+		b := attribute.Bytes()
+		h.gateway, _ = netip.AddrFromSlice(b[min(len(b), 2):]) // The family comes first.
+	case unix.RTA_ENCAP:
+		h.encap = true
+	}
 }
 
 // parseHops returns one hop at least.
@@ -154,7 +157,7 @@ func parseHops(b []byte) (hops []hop, _ error) {
 		}
 		h := hop{flags: b[2], index: binary.NativeEndian.Uint32(b[4:])}
 		for list.Next() {
-			h.note(list.Type())
+			h.note(list)
 		}
 		hops, b = append(hops, h), b[size:]
 	}
@@ -167,12 +170,12 @@ func (h hop) way(d device) string {
 		return unfollowed + "unknown next hop"
 	case h.encap:
 		return unfollowed + "encap:" + d.name
-	case d.loopback:
+	case d.sink:
 		return dropped
 	case !d.plain: // An output would pass for a delivery, and hide where the packet goes.
 		return unfollowed + "tunnel:" + d.name
-	case h.gateway:
-		return toGateway + d.name
+	case h.gateway.IsValid():
+		return toGateway + d.name + " " + h.gateway.String()
 	}
 	return toHost + d.name
 }
@@ -191,9 +194,9 @@ func (r route) works() bool { return r.ways != unique.Handle[string]{} && r.ways
 func (r route) then(next route, t target) route {
 	switch {
 	case !next.works():
-	case !r.works(), next.metric < r.metric && !t.partial:
+	case !r.works(), next.metric < r.metric:
 		r = next
-	case t.partial, next.metric == r.metric && t.prefix.Addr().Is6(): // IPv6 picks among equals by its neighbours' state.
+	case next.metric == r.metric && t.prefix.Addr().Is6(): // IPv6 picks among equals by its neighbours' state.
 		r.ways = join(append(r.split(), next.split()...))
 	}
 	r.rivals = true
@@ -201,8 +204,13 @@ func (r route) then(next route, t target) route {
 }
 
 func (r route) actions() (actions []*pb.Action) {
-	onLink := false
-	for _, way := range r.split() {
+	onLink, ways := false, r.split()
+	for i, way := range ways {
+		if way[:1] == toGateway {
+			ways[i], _, _ = strings.Cut(way, " ")
+		}
+	}
+	for _, way := range slices.Compact(ways) {
 		sign, rest := way[:1], way[1:]
 		if sign == toHost && !onLink {
 			actions, onLink = append(actions, text(rule.OnLink)), true
@@ -212,6 +220,10 @@ func (r route) actions() (actions []*pb.Action) {
 			actions = append(actions, &pb.Action{Kind: &pb.Action_Output{Output: rest}})
 		case unfollowed:
 			actions = append(actions, text(rest))
+		case dropped:
+			if len(actions) > 0 {
+				actions = append(actions, text(rule.DropSome))
+			}
 		}
 	}
 	if len(actions) > evidence.MaxActions {

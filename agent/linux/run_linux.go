@@ -29,7 +29,7 @@ func Run(ctx context.Context, c Config) error {
 	}
 	log := cmp.Or(c.Log, slog.New(slog.DiscardHandler))
 	k := kernel{log: log}
-	d := driver{&ports{kernel: k, patterns: c.Interfaces, open: map[string]*port{}}, newFIB(k)}
+	d := driver{newPorts(k, c.Interfaces), newFIB(k)}
 	c.Agent.Driver, c.Agent.Installer, c.Agent.Observer = d, nil, logging.Observer(log, c.Agent.Observer)
 	a, err := agent.New(c.Agent)
 	if err != nil {
@@ -39,9 +39,7 @@ func Run(ctx context.Context, c Config) error {
 	defer d.closeAll()
 
 	// An agent that started before it knew the router would report every link down, and every route gone.
-	if _, err := d.survey(); err != nil {
-		return err
-	}
+	d.survey()
 	if err := d.list(); err != nil {
 		return err
 	}
@@ -52,6 +50,7 @@ func Run(ctx context.Context, c Config) error {
 	group.Go(func() error {
 		return k.watch(running, fibGroups, func() error { d.doubt(); return nil }, func(m netlink.Message) error { d.fib.hear(m); return nil })
 	})
-	group.Go(func() error { return d.settle(running) })
+	group.Go(func() error { return k.watch(running, neighbourGroups, d.listNeighbours, d.hearNeighbour) })
+	d.settle(running)
 	return group.Wait()
 }

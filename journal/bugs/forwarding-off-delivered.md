@@ -6,6 +6,6 @@
 
 **Cause.** The router's agent reads only routes and rules: no sysctl, nftables, tc, XDP or IPsec.
 
-**Open.**
+**Fix.** The agent reports forwarding that is off as a [trait](../port-traits.md) of a port, or of the router. It still reads none of the others.
 
-**Test.** `lab/cases/routers/forwarding-off-delivered`.
+**Test.** The case `routers/forwarding-off-delivered`, and `TestForwardingThatIsOffIsReported`.

@@ -26,12 +26,12 @@ const (
 	// At a port with one of these, a router takes only the packets for its own addresses. With no port, they hold for all.
 	NoIPv4 Trait = "forwards no IPv4"
 	NoIPv6 Trait = "forwards no IPv6"
-	// These come with an address. A router's routes of that family name it as their gateway on the port.
+	// These come with the address of a gateway that a router's routes of that family have on the port, or with the station that it stands for.
 	IPv4Gateway Trait = "gateway for IPv4"
 	IPv6Gateway Trait = "gateway for IPv6"
-	// Stranger is a gateway that does not answer, or whose frames go to another station than the link's far end.
-	Stranger Trait = "not the neighbour"
-	// OwnAddress is one that a router has on that port alone.
+	// Unanswered comes with the address of a gateway for which no station answers.
+	Unanswered Trait = "no answer from"
+	// OwnAddress comes with an address or a station that a router has on that port alone.
 	OwnAddress Trait = "own address"
 )
 
@@ -40,6 +40,7 @@ type PortTrait struct {
 	Port    string
 	Trait   Trait
 	Address netip.Addr
+	Station MAC
 }
 
 // The controllers read no flow below their own rules.
@@ -52,6 +53,8 @@ func (p PortTrait) Flow() *pb.Flow {
 	text := string(p.Trait)
 	if p.Address.IsValid() {
 		text += beforeAddress + p.Address.String()
+	} else if p.Station != (MAC{}) {
+		text += beforeAddress + p.Station.String()
 	}
 	return &pb.Flow{Priority: standInPriority, Cookie: TraitCookie, Match: &pb.Match{InPort: p.Port, Other: text}}
 }
@@ -62,8 +65,9 @@ func ParseTrait(f *pb.Flow) (PortTrait, bool) {
 		return PortTrait{}, false
 	}
 	trait, text, _ := strings.Cut(f.GetMatch().GetOther(), beforeAddress)
-	address, _ := netip.ParseAddr(text) // Most have none.
-	return PortTrait{f.GetMatch().GetInPort(), Trait(trait), address}, true
+	address, _ := netip.ParseAddr(text) // It has one of these two at most.
+	station, _ := ParseMAC(text)
+	return PortTrait{f.GetMatch().GetInPort(), Trait(trait), address, station}, true
 }
 
 // Traits counts those of one switch's ports.

@@ -1,7 +1,6 @@
 package trace
 
 import (
-	"net/netip"
 	"slices"
 	"strings"
 
@@ -76,7 +75,7 @@ func (f *follower) look(steps []Step, at Step) {
 	case at.table == 0 && !table.traits.Takes(at.Port):
 		f.end(append(steps, at), NotTaken)
 		return
-	case table.router && slices.ContainsFunc(at.gateways, func(a netip.Addr) bool { return !table.answersTo(at.End, a) }):
+	case table.router && slices.ContainsFunc(at.gateways, func(g rule.PortTrait) bool { return !table.answersTo(at.End, g) }):
 		f.end(steps, Unknown)
 		return
 	case at.table == 0 && at.marked && !at.again && table.fenced:
@@ -103,7 +102,7 @@ func (f *follower) look(steps []Step, at Step) {
 		if sure && e.priority < found[i-1].priority {
 			break
 		}
-		sure = sure || at.meetsAll(e.other) || e.certain(at.fenceLabel())
+		sure = sure || at.meetsAll(e.other) || e.certain(at.fenceLabel()) && !table.mayPassOver(e, found)
 		if f.auditing && slices.ContainsFunc(followed, e.actsAs) {
 			continue
 		}

@@ -1,20 +1,19 @@
 package trace
 
 import (
-	"net/netip"
-
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 )
 
 func (t *Table) addTrait(p rule.PortTrait) {
 	put((*map[rule.PortTrait]int)(&t.traits), p, 1)
 	if of := (rule.PortTrait{Port: p.Port, Trait: p.Trait}); p.Trait == rule.IPv4Gateway || p.Trait == rule.IPv6Gateway {
-		put(&t.gateways, of, append(t.gateways[of], p.Address))
+		put(&t.gateways, of, append(t.gateways[of], p))
 	}
 }
 
-func (t *Table) has(port string, trait rule.Trait, address netip.Addr) bool {
-	return t.traits[rule.PortTrait{Port: port, Trait: trait, Address: address}] > 0
+func (t *Table) unanswered(gateway rule.PortTrait) bool {
+	gateway.Trait = rule.Unanswered
+	return t.traits[gateway] > 0
 }
 
 // someHostPortHas reports whether a packet whose in-port is not given may have come by one with a trait.
@@ -28,6 +27,7 @@ func (t *Table) someHostPortHas(trait rule.Trait) bool {
 }
 
 // answersTo reports whether a router takes the frames that come by a port for a gateway.
-func (t *Table) answersTo(in End, gateway netip.Addr) bool {
-	return t.has(in.Port, rule.OwnAddress, gateway) || !t.disowns(in, &Packet{Dst: gateway})
+func (t *Table) answersTo(in End, gateway rule.PortTrait) bool {
+	gateway.Port, gateway.Trait = in.Port, rule.OwnAddress
+	return t.traits[gateway] > 0 || gateway.Address.IsValid() && !t.disowns(in, &Packet{Dst: gateway.Address})
 }

@@ -80,8 +80,18 @@ func TestAGatewayIsFollowedOnlyIfItIsTheNeighbour(t *testing.T) {
 		s.Table("e").Add(rule.PortTrait{Port: "out", Trait: rule.OwnAddress, Address: netip.MustParseAddr("fe80::3")}.Flow())
 		s.Table("w").Add(rule.PortTrait{Port: "e", Trait: rule.IPv4Gateway, Address: gateway}.Flow())
 		wantOutcomes(t, address, s, want)
-		s.Table("w").Add(rule.PortTrait{Port: "e", Trait: rule.Stranger, Address: gateway}.Flow())
-		wantOutcomes(t, "a stranger at "+address, s, trace.Unknown)
+		s.Table("w").Add(rule.PortTrait{Port: "e", Trait: rule.Unanswered, Address: gateway}.Flow())
+		wantOutcomes(t, "no answer from "+address, s, trace.Unknown)
+	}
+}
+
+func TestAGatewayThatStandsForAnotherStationIsNotFollowed(t *testing.T) {
+	for station, want := range map[rule.MAC]trace.Fate{{6, 1}: trace.Delivered, {6, 2}: trace.Unknown} {
+		s := pair()
+		addRoutes(s, "w 10.1.0.0/16 e,e 10.1.0.0/16 on_link out")
+		s.Table("e").Add(rule.PortTrait{Port: "w", Trait: rule.OwnAddress, Station: rule.MAC{6, 1}}.Flow())
+		s.Table("w").Add(rule.PortTrait{Port: "e", Trait: rule.IPv4Gateway, Station: station}.Flow())
+		wantOutcomes(t, station, s, want)
 	}
 }
 

@@ -1,8 +1,8 @@
 package trace
 
 import (
-	"net/netip"
 	"slices"
+	"strings"
 
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -36,7 +36,7 @@ func (f *follower) route(steps []Step, port string, w wrapping) {
 		f.end(steps, NotForwarded)
 	case !linked && !table.traits.Sends(port):
 		f.send(steps, port, w)
-	case up == linked && slices.ContainsFunc(w.gateways, func(a netip.Addr) bool { return table.has(port, rule.Stranger, a) }):
+	case up == linked && slices.ContainsFunc(w.gateways, table.unanswered):
 		f.end(steps, Unknown)
 	case !linked && byGateway:
 		f.end(steps, PassedOn)
@@ -59,6 +59,11 @@ func (t *Table) insideOwn(found []*entry) []*entry {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(found), func(e *entry) bool { return e.prefix.Bits() <= found[0].prefix.Bits() })
+}
+
+// mayPassOver reports whether a route lies beside one for some sources.
+func (t *Table) mayPassOver(e *entry, found []*entry) bool {
+	return t.router && slices.ContainsFunc(found, func(o *entry) bool { return o.priority == e.priority && strings.Contains(o.other, rule.FromSources) })
 }
 
 // disowns reports whether the switch is a router that does not have a packet's destination for an address.

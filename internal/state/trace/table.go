@@ -83,8 +83,8 @@ type Table struct {
 	applianceIn    string
 	appliancePorts map[string]bool
 	traits         rule.Traits
-	// gateways has the addresses that come with a port's trait.
-	gateways map[rule.PortTrait][]netip.Addr
+	// gateways has those of each port and family.
+	gateways map[rule.PortTrait][]rule.PortTrait
 	// continues has a stand-in for each table that sends its misses on to the next. MissesUnknown says that any may.
 	continues     map[uint32]*entry
 	missesUnknown bool

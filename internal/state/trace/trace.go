@@ -129,7 +129,7 @@ type wrapping struct {
 	// tracked says that a ct action of this switch has given the packet a state, and screening that its ingress filter has the packet.
 	tracked, screening bool
 	// gateways has those to one of which the last router has addressed the frame.
-	gateways []netip.Addr
+	gateways []rule.PortTrait
 }
 
 // Flow returns the entry that matched, or nil.

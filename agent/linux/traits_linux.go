@@ -1,0 +1,220 @@
+package linux
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"net/netip"
+	"slices"
+	"strings"
+	"unique"
+
+	"github.com/mdlayher/netlink"
+	"golang.org/x/sys/unix"
+
+	"github.com/cairn-sdn/cairn/internal/state/rule"
+)
+
+var neighbourGroups = []uint32{unix.RTNLGRP_NEIGH}
+
+// traits is what decides a packet's fate beside its route. The fib's lock guards it.
+type traits struct {
+	ofDevices []rule.PortTrait
+	// ways counts the routes that have each set of them, and gateways has those that they name.
+	ways     map[waysOf]int
+	gateways map[neighbour]bool
+	// stations has the kernel's neighbours, and the zero address for one that has not answered.
+	stations map[neighbour]rule.MAC
+	// told is replaced, and never changed.
+	told     map[rule.PortTrait]bool
+	outdated bool
+}
+
+type (
+	waysOf struct {
+		ways unique.Handle[string]
+		ipv6 bool
+	}
+	neighbour struct {
+		index   uint32
+		address netip.Addr
+	}
+)
+
+func newTraits() traits { return traits{ways: map[waysOf]int{}, stations: map[neighbour]rule.MAC{}} }
+
+func (ts *traits) count(t target, r route, delta int) {
+	if !r.works() {
+		return
+	}
+	key := waysOf{r.ways, t.prefix.Addr().Is6()}
+	ts.outdated = ts.outdated || ts.ways[key] == 0 || ts.ways[key]+delta == 0
+	if ts.ways[key] += delta; ts.ways[key] == 0 {
+		delete(ts.ways, key)
+	}
+}
+
+func (ts *traits) list(devices map[uint32]device) map[rule.PortTrait]bool {
+	all, indexes := map[rule.PortTrait]bool{}, map[string]uint32{}
+	for _, trait := range ts.ofDevices {
+		all[trait] = true
+	}
+	for _, d := range devices {
+		indexes[d.name] = d.index
+	}
+	ts.gateways = map[neighbour]bool{}
+	for of := range ts.ways {
+		use := rule.IPv4Gateway
+		if of.ipv6 {
+			use = rule.IPv6Gateway
+		}
+		for _, way := range (route{ways: of.ways}).split() {
+			port, text, _ := strings.Cut(way[1:], " ")
+			switch address, err := netip.ParseAddr(text); {
+			case err != nil:
+			case way[:1] == ownOnLink:
+				all[rule.PortTrait{Port: port, Trait: rule.OwnAddress, Address: address}] = true
+			case way[:1] == toGateway:
+				gateway := neighbour{indexes[port], address}
+				all[rule.PortTrait{Port: port, Trait: use, Address: address}], ts.gateways[gateway] = true, true
+				if station, asked := ts.stations[gateway]; station != (rule.MAC{}) {
+					all[rule.PortTrait{Port: port, Trait: use, Station: station}] = true
+				} else if asked {
+					all[rule.PortTrait{Port: port, Trait: rule.Unanswered, Address: address}] = true
+				}
+			}
+		}
+	}
+	return all
+}
+
+// tellTraits reports those that have changed. It needs the lock.
+func (f *fib) tellTraits() {
+	ts := &f.traits
+	if !ts.outdated {
+		return
+	}
+	was := ts.told
+	if ts.told, ts.outdated = ts.list(f.devices), false; f.policies == nil {
+		return // The agent has yet to list the flows.
+	}
+	for trait := range ts.told {
+		if !was[trait] {
+			_ = f.agent.SetFlow(trait.Flow(), 0) // As for a route's.
+		}
+	}
+	for trait := range was {
+		if !ts.told[trait] {
+			_ = f.agent.DeleteFlow(trait.Flow(), 0)
+		}
+	}
+}
+
+// noteNeighbour returns the one that a message is about. One that has failed stays so while the kernel asks again.
+func noteNeighbour(stations map[neighbour]rule.MAC, m netlink.Message) (n neighbour, _ error) {
+	list, err := attributes(m.Data, unix.SizeofNdMsg)
+	if err != nil || !unspecified(m.Data[0]).IsValid() {
+		return n, err
+	}
+	var station rule.MAC
+	for n.index = binary.NativeEndian.Uint32(m.Data[4:]); list.Next(); {
+		switch list.Type() {
+		case unix.NDA_DST:
+			n.address, _ = netip.AddrFromSlice(list.Bytes())
+		case unix.NDA_LLADDR:
+			copy(station[:], list.Bytes())
+		}
+	}
+	if m.Header.Type == unix.RTM_DELNEIGH {
+		delete(stations, n)
+	} else if station != (rule.MAC{}) || binary.NativeEndian.Uint16(m.Data[8:])&unix.NUD_FAILED != 0 {
+		stations[n] = station
+	}
+	return n, list.Err()
+}
+
+func (f *fib) listNeighbours() error {
+	stations := map[neighbour]rule.MAC{}
+	err := f.kernel.dump(unix.RTM_GETNEIGH, unix.SizeofNdMsg, func(m netlink.Message) error {
+		_, err := noteNeighbour(stations, m)
+		return err
+	})
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.traits.stations, f.traits.outdated = stations, true
+	f.tellTraits()
+	return err
+}
+
+func (f *fib) hearNeighbour(m netlink.Message) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	n, err := noteNeighbour(f.traits.stations, m)
+	if f.traits.gateways[n] {
+		f.traits.outdated = true
+		f.tellTraits()
+	}
+	return err
+}
+
+// setting names an interface's, or with allInterfaces the router's, for one family.
+type setting struct {
+	family uint8
+	index  uint32
+}
+
+const allInterfaces = math.MaxUint32
+
+// parseForwarding reports whether packets that come in by an interface are forwarded. For IPv6 that is one setting for all, unless it is forced.
+func parseForwarding(message []byte) (of setting, on bool, _ error) {
+	const headerBytes, index, forwarding, forced = 4, 1, 2, 9
+	list, err := attributes(message, headerBytes)
+	if err != nil {
+		return of, false, err
+	}
+	of.family = message[0]
+	for list.Next() {
+		switch kind := list.Type(); {
+		case kind == index:
+			of.index = list.Uint32()
+		case kind == forced, kind == forwarding && (of.family == unix.AF_INET6) == (of.index == allInterfaces):
+			on = list.Uint32() != 0 || on
+		}
+	}
+	return of, on, list.Err()
+}
+
+// traitsOf returns the interfaces' own.
+func (k kernel) traitsOf(devices map[uint32]device) (all []rule.PortTrait, _ error) {
+	forwards := map[setting]bool{}
+	err := k.dump(unix.RTM_GETNETCONF, 4, func(m netlink.Message) error {
+		of, on, err := parseForwarding(m.Data)
+		forwards[of] = on
+		return err
+	})
+	var plain []device
+	for _, d := range devices {
+		if !d.plain {
+			continue
+		}
+		if plain = append(plain, d); !d.light {
+			all = append(all, rule.PortTrait{Port: d.name, Trait: rule.Dark})
+			continue
+		}
+		for _, port := range []string{d.name, cmp.Or(devices[d.parent].name, d.name)} {
+			all = append(all, rule.PortTrait{Port: port, Trait: rule.OwnAddress, Station: d.address})
+		}
+	}
+	for family, trait := range map[uint8]rule.Trait{unix.AF_INET: rule.NoIPv4, unix.AF_INET6: rule.NoIPv6} {
+		off := slices.DeleteFunc(slices.Clone(plain), func(d device) bool {
+			return forwards[setting{family, d.index}] || forwards[setting{family, allInterfaces}]
+		})
+		if len(off) == len(plain) {
+			off = []device{{}}
+		}
+		for _, d := range off {
+			all = append(all, rule.PortTrait{Port: d.name, Trait: trait})
+		}
+	}
+	return all, err
+}

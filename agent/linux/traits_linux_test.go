@@ -1,0 +1,162 @@
+package linux
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"strings"
+	"testing"
+
+	"github.com/mdlayher/netlink"
+	"golang.org/x/sys/unix"
+
+	"github.com/cairn-sdn/cairn/agent"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
+	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
+)
+
+func (h *heard) hasTrait(text string) bool { return h.flows["60399 invalid Prefix "+text] != "" }
+
+func TestWhatNoRouteShowsIsReported(t *testing.T) {
+	const route = "route add 10.9.0.0/16 via 10.0.1.2\n"
+	for commands, want := range map[string]string{
+		"link set f1 down":                                               "e1 dark or blocked",
+		"link set e1 address 06:00:00:00:00:01":                          "e1 own address: 06:00:00:00:00:01",
+		"address add fe80::7/64 dev e2 nodad":                            "e2 own address: fe80::7",
+		"route add 10.9.0.0/16 via inet6 fe80::2 dev e1":                 "e1 gateway for IPv4: fe80::2",
+		route + "neighbour add 10.0.1.2 dev e1 nud failed":               "e1 no answer from: 10.0.1.2",
+		route + "neighbour add 10.0.1.2 dev e1 lladdr 06:00:00:00:00:09": "e1 gateway for IPv4: 06:00:00:00:00:09",
+	} {
+		r := newRouter(t)
+		if _, h := r.read(); h.hasTrait(want) {
+			t.Errorf("%q is there from the start", want)
+		}
+		must.Pass(t, r.ip(commands))
+		must.Await(t, want, func() bool {
+			f, h := r.read()
+			must.Pass(t, f.listNeighbours())
+			return h.hasTrait(want)
+		})
+	}
+}
+
+func TestForwardingThatIsOffIsReported(t *testing.T) {
+	r := newRouter(t)
+	r.sysctl("ipv4/ip_forward", "1")
+	r.sysctl("ipv4/conf/e1/forwarding", "0")
+	r.sysctl("ipv6/conf/all/forwarding", "0")
+	r.sysctl("ipv6/conf/e1/forwarding", "1")
+	f, h := r.read()
+	if !h.hasTrait("e1 forwards no IPv4") || h.hasTrait("e2 forwards no IPv4") || !h.hasTrait("forwards no IPv6") {
+		t.Errorf("the flows are %v", h.flows)
+	}
+	r.sysctl("ipv6/conf/all/forwarding", "1")
+	if f.survey(); h.hasTrait("forwards no IPv6") {
+		t.Error("it stays off")
+	}
+}
+
+func TestARouteToADummyDrops(t *testing.T) {
+	header, list := make([]byte, unix.SizeofIfInfomsg), netlink.NewAttributeEncoder()
+	binary.NativeEndian.PutUint16(header[2:], unix.ARPHRD_ETHER)
+	binary.NativeEndian.PutUint32(header[4:], 7)
+	list.Nested(unix.IFLA_LINKINFO, func(info *netlink.AttributeEncoder) error {
+		info.String(unix.IFLA_INFO_KIND, "dummy")
+		return nil
+	})
+	if way := (hop{index: 7}).way(must.Get(parseDevice(append(header, must.Get(list.Encode())...)))); way != dropped {
+		t.Errorf("its way is %q", way)
+	}
+}
+
+func TestARouteWithVeryManyNextHopsIsReadOrDoubted(t *testing.T) {
+	for _, count := range []int{120, 2000} {
+		r, commands, ids := newRouter(t), new(strings.Builder), []string{}
+		for i := 1; i <= count; i++ {
+			fmt.Fprintf(commands, "nexthop add id %d via fe80::%[1]d dev e1\n", i)
+			ids = append(ids, fmt.Sprint(i))
+		}
+		must.Pass(t, r.ip(commands.String()))
+		f, h := r.read()
+		group := netlink.NewAttributeEncoder()
+		var members []byte
+		for i := range ids {
+			members = binary.NativeEndian.AppendUint32(binary.NativeEndian.AppendUint32(members, uint32(i+1)), 0)
+		}
+		group.Uint32(unix.NHA_ID, 9999)
+		group.Bytes(unix.NHA_GROUP, members)
+		header := append(make([]byte, 8), must.Get(group.Encode())...)
+		must.Pass(t, r.ask(unix.RTM_NEWNEXTHOP, netlink.Create|netlink.Acknowledge, header, func(netlink.Message) error { return nil }))
+		must.Pass(t, r.ip("route add default nhid 9999"))
+		f.survey()
+		read, doubted := h.flows["1000 0.0.0.0/0"] == "[e1]", h.flows[keyOf(unread.ownFlow())] != ""
+		if read == doubted || count == 120 && doubted {
+			t.Errorf("with %d, it is read: %v, and doubted: %v", count, read, doubted)
+		}
+		must.Pass(t, r.ip("route del default"))
+		f.survey()
+		if h.list(f); h.flows[keyOf(unread.ownFlow())] != "" {
+			t.Error("the doubt outlives the route")
+		}
+	}
+}
+
+func TestARouteGoesWhenItsLifetimeEnds(t *testing.T) {
+	r := newRouter(t)
+	must.Pass(t, r.ip("route add fd09::/16 via fd00:2::2 metric 2000 expires 9999\nroute add fd09::/16 via fd00:1::2 expires 1"))
+	f, h := r.read()
+	if f.expiry.IsZero() {
+		t.Error("no survey is due for it")
+	}
+	conn := must.Get(r.dial([]uint32{unix.RTNLGRP_IPV6_ROUTE}))
+	defer conn.Close()
+	must.Await(t, "the dearer route is reported", func() bool {
+		f.survey()
+		return h.flows["16 fd09::/16"] == "[e2]"
+	})
+	for waiting(conn) {
+		if must.Get(conn.Receive())[0].Header.Type == unix.RTM_DELROUTE {
+			t.Skip("the kernel removed the route first")
+		}
+	}
+}
+
+func TestARouteThatOneDumpSkipsStays(t *testing.T) {
+	r := newRouter(t)
+	must.Pass(t, r.ip("route add fd09::/16 via fd00:2::2\nroute add fd08::/17 via fd00:2::2"))
+	f, h := r.read()
+	without := func(bits ...int) map[target]route {
+		routes := maps.Clone(f.routes)
+		for _, n := range bits {
+			maps.DeleteFunc(routes, func(t target, _ route) bool { return t.prefix.Bits() == n })
+		}
+		return routes
+	}
+	found, readings := without(16, 17), 0
+	must.Pass(t, f.confirm(found, func() (map[target]route, error) {
+		if readings++; readings == 1 {
+			return without(16, 17), nil
+		}
+		return without(17), nil
+	}))
+	if f.adopt(found, f.policies); h.flows["16 fd09::/16"] == "" || h.flows["17 fd08::/17"] != "" {
+		t.Errorf("the flows are %v", h.flows)
+	}
+}
+
+func TestAListingLeavesASocketWhereverLinkFramesComeIn(t *testing.T) {
+	r, aside, cluster := newRouter(t), newRouter(t), viewtest.New(t, viewtest.Ring(3, 1))
+	must.Pass(t, r.ip("link add cable index 70 type veth peer name far index 71\nlink add hub up type bridge\nlink set far master hub"))
+	ps := newPorts(r.kernel, nil)
+	ps.agent = must.Get(agent.New(agent.Config{Key: cluster.S[0].Key, Trust: cluster.Lineage(), Driver: driver{ports: ps}}))
+	defer ps.closeAll()
+	must.Pass(t, r.Do(ps.list))
+	must.Pass(t, r.ip("link set cable netns "+aside.Path()))
+	must.Pass(t, aside.ip("link set cable netns "+r.Path()))
+	must.Pass(t, r.Do(ps.list))
+	for index, port := range map[int]string{70: "cable", 71: "hub"} {
+		if s := ps.sockets[uint32(index)]; s == nil || s.port != port || must.Get(unix.Getsockname(s.fd)).(*unix.SockaddrLinklayer).Ifindex != index {
+			t.Errorf("%s hears nothing on the interface %d", port, index)
+		}
+	}
+}
