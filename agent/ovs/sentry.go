@@ -1,6 +1,8 @@
 package ovs
 
 import (
+	"slices"
+
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -105,7 +107,7 @@ func (all *sentries) mend() (j job) {
 	if !all.has(relief(standBy)) {
 		additions = append(additions, openflow.Change{Flow: relief(standBy)})
 	}
-	j.changes, j.fallbacks = append(removals, additions...), append(j.fallbacks, removals)
+	j.changes, j.fallbacks = slices.Concat(removals, additions), append(j.fallbacks, removals)
 	return j
 }
 

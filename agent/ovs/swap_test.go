@@ -15,7 +15,7 @@ func successor(prefix string) *pb.Flow {
 
 // The decision also removes service 9's rule, which nothing may hold up. Service 8's goes in the next, which shows that the first is done.
 func TestAFirstRuleGoesOnlyWithThoseThatTakeItsPlace(t *testing.T) {
-	const agentsOwn, installed = 8, 3
+	const agentsOwn, installed = 9, 3
 	limit := func(flows int) func(*testing.T, *bridge, *attached) {
 		return func(t *testing.T, b *bridge, _ *attached) {
 			must.Pass(t, b.Configure(t.Context(), "-- --id=@t create Flow_Table flow_limit=%d overflow_policy=refuse -- set Bridge br0 flow_tables=0=@t", flows))
