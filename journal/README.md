@@ -82,6 +82,11 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [lawful-paths](lawful-paths.md): One package says which paths a service may take.
 - [fragments](fragments.md): The userspace datapath does not reassemble.
 - [leads-tools](leads-tools.md): Leads from a model tester of the operator's tools and the clients, at 0359c2ef.
+- [consent](consent.md): Consent covers what was shown.
+- [dangling-names](dangling-names.md): Names that match nothing.
+- [foretelling-stops](foretelling-stops.md): Foretelling which services stop.
+- [port-traits](port-traits.md): What no flow shows of a port.
+- [sentries](sentries.md): Sentries keep a tenant from the operator's flows.
 - [service-status](service-status.md), [judging-services](judging-services.md), [lists-of-services](lists-of-services.md): How operators, and the lab, learn whether services are carried and protected.
 - [open-vswitch](open-vswitch.md): How the agent drives a bridge.
 

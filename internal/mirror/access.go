@@ -87,13 +87,11 @@ func (a *access) check(text string) (token.Grant, error) {
 		return grant, errors.New("this mirror needs a token")
 	} else if !known {
 		var err error
-		if grant, err = token.Verify(a.config.Lineage.Cluster(), text); err != nil {
+		if grant, err = a.own(text); err != nil {
 			return grant, err
 		}
 	}
 	switch {
-	case !slices.Contains([]token.Audience{a.key, a.challenge.Answer(), {}}, grant.Audience):
-		return grant, errors.New("the token is for another mirror")
 	case !a.ring.Plan().MayRead(grant.Reader):
 		return grant, errUnlisted
 	case time.Now().After(grant.Until):
@@ -106,4 +104,15 @@ func (a *access) check(text string) (token.Grant, error) {
 	}
 	a.grants[text] = grant
 	return grant, nil
+}
+
+// own returns that one of a caller's tokens which is for this mirror.
+func (a *access) own(tokens string) (token.Grant, error) {
+	for _, text := range strings.SplitN(tokens, " ", remote.MaxTokens) {
+		grant, err := token.Verify(a.config.Lineage.Cluster(), text)
+		if err != nil || slices.Contains([]token.Audience{a.key, a.challenge.Answer(), {}}, grant.Audience) {
+			return grant, err
+		}
+	}
+	return token.Grant{}, errors.New("the token is for another mirror")
 }

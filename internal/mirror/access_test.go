@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -139,4 +140,17 @@ func impersonate(t *testing.T, cluster *standin.Cluster, challenge string) strin
 		t.Fatal("the false mirror was believed")
 	}
 	return sent.Load().(string)
+}
+
+func TestAProxyMayShareCallsAmongMirrors(t *testing.T) {
+	cluster := sample(t)
+	mirrors := []*running{follow(t, cluster, false), follow(t, cluster, false), follow(t, cluster, false)}
+	var calls atomic.Int32
+	front := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+		r.Out.URL.Scheme, r.Out.URL.Host = "http", mirrors[calls.Add(1)%3].address
+	}})
+	defer front.Close()
+	c := must.Get(client.Open(cluster.Config, client.WithMirror(front.URL)))
+	defer c.Close()
+	must.Get(c.Route(t.Context(), "w", "e"))
 }

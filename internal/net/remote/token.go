@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -21,6 +23,9 @@ const (
 	ChallengeHeader = "Cairn-Challenge"
 )
 
+// MaxTokens bounds the tokens in one header, with spaces between. A proxy may share calls among several mirrors, and each needs its own.
+const MaxTokens = 8
+
 // tokenLife allows for a clock that is some minutes behind the mirror's.
 const tokenLife = 15 * time.Minute
 
@@ -30,41 +35,53 @@ type signing struct {
 	key     keys.Private[keys.Reader]
 	cluster ident.Cluster
 
-	mu        sync.Mutex
-	challenge token.Audience
-	// text is the token that was signed in a minute.
-	text   string
-	minute time.Time
+	mu sync.Mutex
+	// challenges has the newest first, and text their tokens, as they were signed in a minute.
+	challenges []token.Audience
+	text       string
+	minute     time.Time
 }
 
 func (s *signing) RoundTrip(r *http.Request) (*http.Response, error) {
-	response, err := s.send(r.Clone(r.Context()))
-	if err != nil {
-		return nil, err
+	for try, body := 0, r.Body; ; try++ {
+		signed := r.Clone(r.Context())
+		signed.Body = body
+		signed.Header.Set(TokenHeader, s.tokens())
+		response, err := s.RoundTripper.RoundTrip(signed)
+		if err != nil {
+			return nil, err
+		}
+		challenge, given := token.ParseAudience(response.Header.Get(ChallengeHeader))
+		if !given || try == MaxTokens {
+			return response, nil
+		}
+		_ = response.Body.Close() // Nothing of it is needed.
+		s.learn(challenge)
+		if body, err = r.GetBody(); err != nil { // Every call to a mirror sends one message, so it has that.
+			return nil, err
+		}
 	}
-	challenge, given := token.ParseAudience(response.Header.Get(ChallengeHeader))
-	if !given {
-		return response, nil
-	}
-	_ = response.Body.Close() // Nothing of it is needed.
-	s.mu.Lock()
-	s.challenge, s.minute = challenge, time.Time{}
-	s.mu.Unlock()
-	again := r.Clone(r.Context())
-	if again.Body, err = r.GetBody(); err != nil { // Every call to a mirror sends one message, so it has that.
-		return nil, err
-	}
-	return s.send(again)
 }
 
-func (s *signing) send(r *http.Request) (*http.Response, error) {
+func (s *signing) learn(challenge token.Audience) {
 	s.mu.Lock()
-	if now := time.Now().Truncate(time.Minute); s.challenge != (token.Audience{}) && !now.Equal(s.minute) {
-		s.minute, s.text = now, token.New(s.key, s.cluster, s.challenge.Answer(), now.Add(tokenLife))
+	defer s.mu.Unlock()
+	if !slices.Contains(s.challenges, challenge) {
+		s.challenges, s.minute = slices.Insert(s.challenges[:min(len(s.challenges), MaxTokens-1)], 0, challenge), time.Time{}
 	}
-	r.Header.Set(TokenHeader, s.text)
-	s.mu.Unlock()
-	return s.RoundTripper.RoundTrip(r)
+}
+
+func (s *signing) tokens() string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if now := time.Now().Truncate(time.Minute); !now.Equal(s.minute) {
+		var tokens []string
+		for _, challenge := range s.challenges {
+			tokens = append(tokens, token.New(s.key, s.cluster, challenge.Answer(), now.Add(tokenLife)))
+		}
+		s.minute, s.text = now, strings.Join(tokens, " ")
+	}
+	return s.text
 }
 
 // MirrorKey asks a mirror for the audience of tokens that outlast its restarts.

@@ -1,0 +1,20 @@
+# Fragments pass a NAT untranslated
+
+**Found by** a model tester of the fixes, at 0effc1ae, which caused it. The case is in `ovs`, and uses `ask.py` of `fragmented-request-gets-no-reply`.
+
+**How it showed.** A policy sends a service by a `nat`, whose filter is `ct(commit,zone=reg15[0..15],nat(src=192.0.2.1)),goto_table:251`: the manual's form, with `nat` added.
+All 10 datagrams of 2,900 bytes reached the far host's socket from the private address 10.1.0.2. It showed in 2 of 2 runs. In 2 of 2 controls with 1,000 bytes all were translated.
+So were the large ones with the commit before, and with 13b75d06, once each.
+
+**Promise.** A waypoint's filter is applied to every packet of the service, and an upgrade keeps a working filter working. `journal/fragments.md` admits that addresses are not translated.
+The manual and the changelog say only that `ct` calls fragments invalid, and how to pass them, so a reader expects them to be dropped.
+
+**Class.** packet.
+
+**Cause.** `stopHoldingFragments` (agent/ovs/fragments.go) turns reassembly off. `ct` then leaves a fragment as it is, and the actions after it go on. So every `ct(commit,...),goto_table:251` now fails open for fragments.
+
+**Open.** The [fix that caused it](../fragments.md) stays, since fragments at another tenant's port are worse. Cairn's own flows cannot see what `ct` made of a packet unless the filter names a table, and no setting of the datapath's reassembly stops the leak.
+
+**Test.** `lab/cases/ovs/fragments-skip-nat`.
+
+**Test.** `lab/cases/ovs/fragments-skip-nat`.
