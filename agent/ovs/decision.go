@@ -31,9 +31,10 @@ func (s *session) carryOut(d decided) (job, error) {
 	if err != nil {
 		return job{}, err
 	}
-	whole := changesOf(steps)
-	swaps, rest := splitSwaps(steps)
-	rest = slices.DeleteFunc(rest, func(c step) bool { return c.growth > 0 })
+	swaps, roomless, rest := splitSwaps(steps)
+	earlier := s.await(steps, roomless)
+	whole := changesOf(s.shutWider(steps, earlier))
+	rest = s.shutWider(slices.DeleteFunc(rest, func(c step) bool { return c.growth > 0 }), slices.Concat(earlier, roomless))
 	if !s.has(fence) || s.waypoint.ingress.inUse() && !s.waypoint.canScreen() {
 		return job{changes: changesOf(slices.DeleteFunc(rest, func(c step) bool { return len(c.Actions) > 0 || c.Goto != 0 }))}, nil
 	}
@@ -75,8 +76,8 @@ func (s *session) stepsOf(d decided) (steps []step, err error) {
 }
 
 // splitSwaps sets apart the first rules that are added and removed under one prefix. Such a removal alone
-// would let packets fall to a flow that knows of no policy. A swap that needs room is in neither result.
-func splitSwaps(steps []step) (swaps, rest []step) {
+// would let packets fall to a flow that knows of no policy. The swaps that need room are roomless.
+func splitSwaps(steps []step) (swaps, roomless, rest []step) {
 	var entrances []step
 	for _, c := range steps {
 		if c.prefix.IsValid() && c.growth != 0 {
@@ -97,10 +98,12 @@ func splitSwaps(steps []step) (swaps, rest []step) {
 			rest = append(rest, entrances[:size]...)
 		} else if growth <= 0 {
 			swaps = append(swaps, entrances[:size]...)
+		} else {
+			roomless = append(roomless, entrances[:size]...)
 		}
 		entrances = entrances[size:]
 	}
-	return swaps, rest
+	return swaps, roomless, rest
 }
 
 // changesOf puts the removals first, since a bridge counts its flows at each addition.

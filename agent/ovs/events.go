@@ -55,6 +55,7 @@ func (s *session) settle(name string) {
 	if has {
 		s.ports.put(is)
 		s.nameEarlyFlows(filteredPort{is.Number, name})
+		s.waypoint.ingress.ports.name(filteredPort{is.Number, name})
 		s.forgetMissing(name)
 		s.tell(is, is.Live)
 	}
@@ -109,7 +110,7 @@ func (s *session) flowChanged(e openflow.Change) {
 			s.gateOpened(e.Flow)
 		}
 	case isRule(e.Flow) && e.Table == 0, e.Cookie&rule.CookieMask == rule.BypassCookie && e.Table >= bypassTable, e.Cookie == rule.GuardCookie:
-		s.rules[key] = e.Flow
+		s.rules[key], s.priorities[e.Priority] = e.Flow, true
 		if s.owe(leftoverChore); !isFitted(e.Flow) {
 			s.owe(refitChore)
 		}

@@ -153,6 +153,7 @@ func newWaypoint(f Filter) waypoint {
 		Filter: f, parts: map[string]openflow.Flow{}, used: f.ToAppliance != "",
 		ingress: ingressFilter{
 			flows: map[string][sha256.Size]byte{}, defaults: map[string]bool{}, ports: filteredPorts{},
+			tables: filterTables{map[[2]uint8]bool{}, [256]bool{rule.FilterTable: true}},
 			copies: map[[sha256.Size]byte]int{}, followed: map[filteredPort]bool{}, early: map[openflow.PortNumber]map[string]openflow.Flow{},
 		},
 	}
@@ -168,6 +169,9 @@ var passedKey = passed(false).Key()
 // noteForFilter takes in any change of a flow.
 func (s *session) noteForFilter(key string, e openflow.Change) {
 	w := &s.waypoint
+	if e.Table != 0 && e.Table <= rule.FilterTable {
+		s.noteFilteredPort(e)
+	}
 	if e.Table == rule.FilterTable {
 		s.noteIngress(key, e)
 	}

@@ -74,6 +74,7 @@ type ingressFilter struct {
 	sum      [sha256.Size]byte
 	defaults map[string]bool
 	ports    filteredPorts
+	tables   filterTables
 	// followed has the old numbers whose flows have all been written again for a new one.
 	followed map[filteredPort]bool
 	// early has, by number and key, the flows for ports that have yet to get a name.
@@ -128,7 +129,6 @@ func (s *session) nameEarlyFlows(p filteredPort) {
 // noteIngress takes in a change of a flow of that table.
 func (s *session) noteIngress(key string, e openflow.Change) {
 	in := &s.waypoint.ingress
-	s.noteFilteredPort(e)
 	n, hasPort := e.Match.Number(openflow.InPort)
 	number, was := openflow.PortNumber(n), in.forget(key)
 	delete(in.early[number], key)

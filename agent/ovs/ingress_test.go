@@ -53,11 +53,33 @@ func TestAFiltersDigestDoesNotDependOnItsPortsHistory(t *testing.T) {
 	}
 }
 
+func (s *session) shutsHost() bool {
+	key := shutPort(s.ports.named["host"]).Key()
+	return slices.ContainsFunc(s.movedPorts(), func(p filterPart) bool { return p.Key() == key })
+}
+
+func TestAPortThatCameAfterItsFilterIsShutWhenItLeavesThatBehind(t *testing.T) {
+	if s := unconnected().editFilter(1, false, 10).plugHost(1); s.shutsHost() || !s.plugHost(2).shutsHost() {
+		t.Error("it is shut at its first number, or not at its second")
+	}
+}
+
+func TestAPortIsShutForEveryTableThatTheFilterLeadsTo(t *testing.T) {
+	s := unconnected().plugHost(1)
+	write := func(f openflow.Flow) { s.noteForFilter(f.Key(), openflow.Change{Flow: f}) }
+	write(openflow.Flow{Table: 6, Match: openflow.Match{openflow.Exactly(openflow.InPort, openflow.PortNumber(1))}})
+	if write(openflow.Flow{Table: 5, Goto: 6}); s.plugHost(2).shutsHost() {
+		t.Error("it is shut for a table that is no part of the filter")
+	}
+	if write(openflow.Flow{Table: rule.FilterTable, Actions: []openflow.Action{openflow.Resubmit(5)}}); !s.shutsHost() {
+		t.Error("it is not shut")
+	}
+}
+
 func TestAFilterThatHasFollowedItsPortMayBeEdited(t *testing.T) {
 	check := func(s *session, want bool, when string) {
 		t.Helper()
-		key := shutPort(s.ports.named["host"]).Key()
-		if shut := slices.ContainsFunc(s.movedPorts(), func(p filterPart) bool { return p.Key() == key }); shut != want {
+		if shut := s.shutsHost(); shut != want {
 			t.Errorf("%s, shut is %t", when, shut)
 		}
 	}

@@ -67,6 +67,9 @@ type session struct {
 	// missing has the tenants' ports that the bridge is reported to lack, and since when. Pruned is when room was last made there.
 	missing map[string]time.Time
 	pruned  time.Time
+	// awaited has, by key, the first rules that may have found no room, and priorities those that any rule has had.
+	awaited    map[string]awaited
+	priorities map[uint16]bool
 	// traits has those that the agent has been told of each port.
 	traits map[string][]rule.Trait
 	// bulk has the changes of the operator's flows that are yet to be reported.

@@ -56,3 +56,20 @@ func TestAFirstRuleGoesOnlyWithThoseThatTakeItsPlace(t *testing.T) {
 		})
 	}
 }
+
+func TestAWiderRuleDropsWhileANarrowerOneHasNoRoom(t *testing.T) {
+	b, a := carrying(t)
+	a.Install([]*pb.Flow{entrance(3, "east"), entrance(8, "")}, nil)
+	a.await(t, rule.Cookie|8, ":0")
+	b.fill(t)
+	a.Install([]*pb.Flow{successor("10.1.7.0/24")}, nil)
+	a.await(t, rule.Cookie|1, ":0")
+	both := []*pb.Flow{successor("10.1.7.0/24"), entrance(1, "east")}
+	a.Install(both, []*pb.Flow{entrance(8, "")})
+	a.await(t, rule.Cookie|8)
+	a.await(t, rule.Cookie|1, ":0")
+	a.await(t, rule.Cookie|3, ":2")
+	must.Pass(t, b.Configure(t.Context(), "clear Bridge br0 flow_tables"))
+	a.Install(both, nil)
+	a.await(t, rule.Cookie|1, ":2")
+}

@@ -11,6 +11,6 @@ It showed in 3 of 3 runs. With the port added before its filter, none arrived in
 
 **Cause.** `session.noteFilteredPort` in `agent/ovs/moved.go` files a flow under the name that its number has at that moment, which is empty. When the port comes, `nameEarlyFlows` in `agent/ovs/ingress.go` mends the digest, but not `ingress.ports`. So `movedPorts` looks for a port with no name, and shuts none.
 
-**Test.** The case `ovs/late-port-escapes-ingress-filter`.
+**Fix.** When a port comes, the flows for its number are filed under its name.
 
-**Test.** `lab/cases/ovs/late-port-escapes-ingress-filter`.
+**Test.** The case `ovs/late-port-escapes-ingress-filter`, and `TestAPortThatCameAfterItsFilterIsShutWhenItLeavesThatBehind`.

@@ -11,6 +11,6 @@ It showed in 3 of 3 runs. With the port left in, none arrived in 2 of 2 controls
 
 **Cause.** `session.noteForFilter` in `agent/ovs/filter.go` gives `noteIngress` only the flows of table 250. So `movedPorts` knows of no port that a later table of the filter matches. The digest leaves those tables out too.
 
-**Test.** The case `ovs/replug-escapes-filters-second-table`.
+**Fix.** The agent follows `goto_table`, `resubmit` and `ct` from table 250, and watches the ports of every table that they lead to. It does not follow a group or `clone`. The digest still covers table 250 alone: a miss in a later table drops.
 
-**Test.** `lab/cases/ovs/replug-escapes-filters-second-table`.
+**Test.** The case `ovs/replug-escapes-filters-second-table`, and `TestAPortIsShutForEveryTableThatTheFilterLeadsTo`.

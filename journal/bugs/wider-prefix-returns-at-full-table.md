@@ -12,6 +12,6 @@ It showed in 3 of 3 runs. With room in the table, none did in 2 of 2 controls.
 **Cause.** `work.shutNarrower` in `internal/controller/forwarding/bars.go` puts the narrower service's drop in the change that opens the wider rule, and relies on the bundle being whole. The bridge refuses it. The fallback of `session.carryOut` in `agent/ovs/decision.go` then leaves out the drop, which needs room, and keeps the wider rule, which replaces a flow.
 Nothing shuts a wider rule for as long as a narrower service lacks its own, so by the same reading one that never stopped carrying leaks too.
 
-**Test.** The case `ovs/wider-prefix-returns-at-full-table`.
+**Fix.** When a first rule finds no room, the agent turns each wider one of that circuit into a drop, which needs none, and opens none. So a narrower service that is added at a full table stops the wider ones until there is room.
 
-**Test.** `lab/cases/ovs/wider-prefix-returns-at-full-table`.
+**Test.** The case `ovs/wider-prefix-returns-at-full-table`, and `TestAWiderRuleDropsWhileANarrowerOneHasNoRoom`.

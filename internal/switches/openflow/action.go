@@ -165,6 +165,16 @@ func (a Action) tracks() (table uint8, plain bool) {
 	return a.item[tableAt], plain && err == nil
 }
 
+// Table returns the one in which a resubmit or a ct has the packet looked up, if it names one.
+func (a Action) Table() (table uint8, named bool) {
+	const resubmitsAt, noTable = 12, 255
+	if a.extends(actionResubmit) && len(a.item) > resubmitsAt {
+		return a.item[resubmitsAt], a.item[resubmitsAt] != noTable
+	}
+	table, _ = a.tracks()
+	return table, a.extends(actionTrack) && table != noTable
+}
+
 // String names the action, and gives its arguments.
 func (a Action) String() string {
 	kind, body := a.kind(), a.item[4:]
