@@ -60,6 +60,7 @@ func TestARealBridgeGivesGuardsBackAsTheyWereGiven(t *testing.T) {
 	for _, p := range []netip.Prefix{shared, rule.Everywhere(false), rule.Everywhere(true), netip.MustParsePrefix("2001:db8::1/128")} {
 		for _, g := range []rule.Guard{
 			rule.Bar(rule.Attachment{Port: "absent"}, p), rule.Bar(rule.Attachment{Port: "a-name-of-over-15-bytes", VLAN: rule.MaxVLAN}, p),
+			rule.Admission(rule.MaxService, rule.Attachment{Port: "absent"}, p, 7),
 			rule.Pass(rule.MaxService, p, 65535), rule.Pass(1, p, 0), rule.Refusal(rule.MaxService, p.Addr().Is6()),
 		} {
 			flows = append(flows, g.Flow())
@@ -87,4 +88,18 @@ func TestNothingLeavesByAPortThatHasNoGate(t *testing.T) {
 	a.Install(nil, []*pb.Flow{eastByNorth.Flow()})
 	a.await(t, eastByNorth.Flow().Cookie)
 	b.sends(t, servicePacket, dropped)
+}
+
+func TestTheIngressFilterFindsATenantsZone(t *testing.T) {
+	b := newBridge(t)
+	b.cable(t, "red", "blue")
+	must.Pass(t, b.AddFlow(t.Context(), "table=250,ip,actions=ct(zone=reg15[0..15],table=2)"))
+	a, red := attach(t, ovs.Config{Socket: b.Socket()}), rule.Attachment{Port: "red"}
+	a.Install([]*pb.Flow{
+		rule.Bar(red, shared).Flow(), rule.Bar(rule.Attachment{Port: "blue"}, shared).Flow(),
+		rule.Admission(1, red, shared, 7).Flow(), rule.Admission(2, red, netip.MustParsePrefix("10.1.2.0/24"), 8).Flow(),
+	}, nil)
+	b.sends(t, "in_port=red,ip,nw_dst=10.1.0.1", `ct\(zone=7\),`)
+	b.sends(t, "in_port=red,ip,nw_dst=10.1.2.1", `ct\(zone=8\),`)
+	b.sends(t, "in_port=blue,ip,nw_dst=10.1.0.1", `\bct,recirc`)
 }

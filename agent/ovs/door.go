@@ -13,7 +13,10 @@ import (
 
 var (
 	askDoor = openflow.Resubmit(rule.StampTable)
-	noDoor  = openflow.Flow{Table: rule.StampTable, Priority: rule.IngressPriority, Cookie: rule.DoorCookie, Actions: []openflow.Action{openflow.Exit()}}
+	noDoor  = openflow.Flow{
+		Table: rule.StampTable, Priority: rule.IngressPriority, Cookie: rule.DoorCookie,
+		Match: openflow.Match{openflow.BitClear(openflow.Register13, seekingZone)}, Actions: []openflow.Action{openflow.Exit()},
+	}
 	// noGuard keeps the packets that meet none from the operator's flows in that table.
 	noGuard = openflow.Flow{Table: rule.GuardTable, Priority: rule.IngressPriority, Cookie: rule.DoorCookie}
 )

@@ -1,6 +1,8 @@
 package ovs
 
 import (
+	"encoding/binary"
+
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
@@ -10,12 +12,25 @@ import (
 // zone is where a filter finds its packet's tenant.
 var zone = openflow.RegisterBit(openflow.LastRegister, 0).Low(16)
 
-// guardFlow gives a guard its form on a bridge. A door looks for bars, and a waypoint for the others. The packet goes on unless they end its way.
+// While this bit of reg13 is set, a door finds only admissions, and stops no packet.
+const seekingZone = 2
+
+var (
+	seeksZone   = openflow.BitIs(openflow.Register13, seekingZone, 1)
+	findZone    = []openflow.Action{zone.Load(0), openflow.SetBit(openflow.Register13, seekingZone), askDoor, openflow.RegisterBit(openflow.Register13, seekingZone).Load(0)}
+	noAdmission = openflow.Flow{Table: rule.GuardTable, Priority: rule.GuardPriority + 1, Cookie: rule.DoorCookie, Match: openflow.Match{seeksZone}}
+)
+
+// guardFlow gives a guard its form on a bridge. A door looks for bars and admissions, and a waypoint for the others. The packet goes on unless they end its way.
 func guardFlow(g rule.Guard) openflow.Flow {
 	f := openflow.Flow{Table: rule.GuardTable, Priority: uint16(g.Flow().Priority), Cookie: rule.GuardCookie, Match: prefixMatch(g.Prefix)}
 	if g.From.Port != "" {
 		f.Match = append(f.Match, named(g.From.Port), openflow.OfVLAN(g.From.VLAN))
 		f.Actions = []openflow.Action{openflow.Note([]byte(g.From.Port)), openflow.Exit()}
+		if g.Passes {
+			f.Match = append(f.Match, seeksZone)
+			f.Actions = append(f.Actions[:1], zone.Load(uint64(g.Zone)), openflow.Note(binary.BigEndian.AppendUint32(nil, g.For)))
+		}
 		return f
 	}
 	f.Match = append(f.Match, addressWith(rule.NewLabel(g.Service, false, rule.Filtering, 0, 0), rule.ServiceMask|rule.StageMask), beingFiltered)
@@ -38,6 +53,10 @@ func (ports portTable) describeGuard(f openflow.Flow) *pb.Flow {
 		g.Service, g.Passes, g.Zone = rule.Label(highBits(value)).Service(), passes, uint16(loaded)
 	} else if name := notedName(f); evidence.CheckPort(name) == nil {
 		g.From = rule.Attachment{Port: name, VLAN: f.Match.VLAN()}
+		if service, _ := f.Actions[len(f.Actions)-1].Noted(); len(f.Actions) == 3 && len(service) == 4 {
+			loaded, _ := zone.Loaded(f.Actions[1])
+			g = rule.Admission(binary.BigEndian.Uint32(service), g.From, g.Prefix, uint16(loaded))
+		}
 	}
 	if !g.Prefix.IsValid() {
 		return nil

@@ -66,7 +66,8 @@ func (s *session) noteForSentries(key string, e openflow.Change) {
 
 func isBar(f openflow.Flow) bool {
 	_, named := f.Match.Find(openflow.Metadata)
-	return f.Cookie == rule.GuardCookie && named
+	_, admits := f.Match.Find(openflow.Register13)
+	return f.Cookie == rule.GuardCookie && named && !admits
 }
 
 func (s *session) countBar(f openflow.Flow, delta int) {

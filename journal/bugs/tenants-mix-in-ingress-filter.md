@@ -11,6 +11,6 @@ It showed in 3 of 3 runs. With no connection of red's, none came in 2 of 2 contr
 
 **Cause.** Only `toFilter` in `agent/ovs/filter.go` looks for a pass, which loads the zone. `screening` in `agent/ovs/screen.go` does not, so in table 250 the register is 0 for every tenant.
 
-**Test.** The case `ovs/tenants-mix-in-ingress-filter`.
+**Fix.** The controllers lay a guard, an *admission*, for each service with a first port, and the bridge looks it up on the way to table 250. It costs one more flow for each such service. Connections that such a filter has tracked in the zone 0 are forgotten when its agent is upgraded.
 
-**Test.** `lab/cases/ovs/tenants-mix-in-ingress-filter`.
+**Test.** The case `ovs/tenants-mix-in-ingress-filter`, and `TestTheIngressFilterFindsATenantsZone`.

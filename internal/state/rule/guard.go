@@ -16,7 +16,7 @@ import (
 const (
 	GuardCookie = Cookie | 13<<32
 	GuardTable  = ProtectionTable
-	// GuardPriority is that of bars and passes. Refusals are just below.
+	// GuardPriority is that of bars and passes. Refusals are just below, and admissions above, by the length of their prefixes.
 	GuardPriority = IngressPriority + 2
 
 	// SentryCookie marks the flows of table 0 by which a bridge keeps a barred packet from the operator's flows too.
@@ -29,11 +29,12 @@ const (
 	ofService, setZone = "service=", "zone:"
 )
 
-// Guard is a [Bar], a [Pass] or a [Refusal].
+// Guard is a [Bar], an [Admission], a [Pass] or a [Refusal].
 type Guard struct {
 	GuardMatch
-	// Zone is a pass's.
+	// Zone is a pass's or an admission's, and For the service that an admission was laid for.
 	Zone uint16
+	For  uint32
 }
 
 // GuardMatch tells a switch's guards apart.
@@ -49,9 +50,17 @@ func Bar(from Attachment, prefix netip.Prefix) Guard {
 	return Guard{GuardMatch: GuardMatch{Prefix: prefix, From: from}}
 }
 
+// Admission gives a service's packets their tenant's zone in its first switch's ingress filter.
+func Admission(service uint32, from Attachment, prefix netip.Prefix, zone uint16) Guard {
+	return Guard{GuardMatch{Prefix: prefix, From: from, Passes: true}, zone, service}
+}
+
+// IsBar tells a [Bar] from the others.
+func (m GuardMatch) IsBar() bool { return m.From.Port != "" && !m.Passes }
+
 // Pass lets a service's packets for a prefix into a waypoint's LocalTable, and gives them their tenant's zone for connections.
 func Pass(service uint32, prefix netip.Prefix, zone uint16) Guard {
-	return Guard{GuardMatch{Prefix: prefix, Service: service, Passes: true}, zone}
+	return Guard{GuardMatch: GuardMatch{Prefix: prefix, Service: service, Passes: true}, Zone: zone}
 }
 
 // Refusal drops there the service's packets that have no pass. Those that meet neither go on, in the zone 0.
@@ -79,6 +88,10 @@ func (g Guard) Flow() *pb.Flow {
 	} else if g.From.Port == "" {
 		f.Priority--
 	}
+	if g.Passes && g.From.Port != "" {
+		f.Priority += 2 + uint32(g.Prefix.Bits())
+		f.Actions = append(f.Actions, other(ofService+strconv.Itoa(int(g.For))))
+	}
 	return f
 }
 
@@ -88,11 +101,18 @@ func ParseGuard(f *pb.Flow) (g Guard, _ bool) {
 		return g, false
 	}
 	g.Prefix, _ = evidence.ParsePrefix(f.GetMatch().GetPrefix())
+	g.Passes = len(f.Actions) > 0
+	serviceIn := func(text string) uint32 {
+		service, _ := strconv.ParseUint(strings.TrimPrefix(text, ofService), 10, 64-serviceShift)
+		return uint32(service)
+	}
+	if len(f.Actions) > 1 {
+		g.For = serviceIn(f.Actions[1].GetOther())
+	}
 	if g.From.Port = f.GetMatch().GetInPort(); g.From.Port != "" {
 		g.From.VLAN, _ = VLANOf(f.Match.Other)
 	} else {
-		service, _ := strconv.ParseUint(strings.TrimPrefix(f.GetMatch().GetOther(), ofService), 10, 64-serviceShift)
-		g.Service, g.Passes = uint32(service), len(f.Actions) > 0
+		g.Service = serviceIn(f.GetMatch().GetOther())
 	}
 	if g.Passes {
 		zone, _ := strconv.ParseUint(strings.TrimPrefix(f.Actions[0].GetOther(), setZone), 10, 16)

@@ -50,6 +50,7 @@ func TestAWayBetweenRoutersThatTheViewCannotSeeIsNotCalledSound(t *testing.T) {
 		"w 0.0.0.0/0 lan,w 10.0.0.0/8 fw,fw 10.0.0.0/8 uplink":       true,
 		"w 10.3.0.0/16 fw,fw 10.3.7.0/24 lan":                        true,
 		"w 10.9.0.0/16 x,e 10.9.0.0/16 x":                            false,
+		"w 10.0.0.0/29 on_link fw,e 10.0.0.3/32 lo":                  false,
 		"w 10.9.0.0/16 x,e 0.0.0.0/0 uplink":                         true,
 		"w 10.9.0.0/16 customer":                                     true,
 		"e 192.0.2.3/32 lo,w 10.9.0.0/16 lan,e 10.9.0.0/16 customer": false,

@@ -119,7 +119,7 @@ func (t *Table) Add(f *pb.Flow) {
 		return
 	}
 	if g, isGuard := rule.ParseGuard(f); isGuard {
-		if g.From.Port != "" { // The others stop no packet that is for its service's prefix.
+		if g.IsBar() { // The others stop no packet that is for its service's prefix.
 			put(&t.bars, g.From, append(t.bars[g.From], &entry{e.key, e.priority, e.details}))
 		}
 		return

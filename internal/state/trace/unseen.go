@@ -55,11 +55,11 @@ func (t *Table) leavesView(e *entry) bool {
 	})
 }
 
-// barred yields the localities that a way must not go on to, if it leaves a router by a port with no link.
+// barred yields the localities that a way must not go on to, if it leaves a router by a port with no link, or is for someone else on a link's LAN.
 func (a *auditor) barred(p Packet, w Way) iter.Seq[*locality] {
 	return func(yield func(*locality) bool) {
 		last := &w.Steps[len(w.Steps)-1]
-		if len(a.localities) == 0 || !w.handedOver() || !a.Table(last.Switch).router || last.entry == nil || last.entry.hasGateway(rule.OwnPort) || !a.entrance(a.Network, p) {
+		if len(a.localities) == 0 || !w.handedOver() && w.Fate != Unclaimed || !a.Table(last.Switch).router || last.entry == nil || last.entry.hasGateway(rule.OwnPort) || !a.entrance(a.Network, p) {
 			return
 		}
 		from := a.id(p.Switch)
