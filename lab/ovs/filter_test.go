@@ -271,7 +271,7 @@ func TestAServicesEndCanBeItsWaypoint(t *testing.T) {
 			c.await(true, true)
 			c.addAppliance(sw)
 			c.await(true, false)
-			c.says(c.trace(), true, "to_appliance", "delivered at b")
+			c.says(c.trace(), true, "to_appliance", "appliance, and arrive at b")
 		})
 	}
 }
