@@ -112,12 +112,12 @@ func (all *sentries) mend() (j job) {
 	return j
 }
 
-// bars returns those that the bridge has, or had when it went.
+// bars returns those that the bridge has, or had when it went, and its admissions.
 func (s *session) bars() (bars []*pb.Flow) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, f := range s.rules {
-		if shown := s.ports.describeGuard(f); shown != nil && isBar(f) {
+		if shown := s.ports.describeGuard(f); shown.GetMatch().GetInPort() != "" {
 			bars = append(bars, shown)
 		}
 	}

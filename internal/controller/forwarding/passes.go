@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"hash/crc32"
+	"maps"
 	"math"
 	"slices"
 
@@ -13,7 +14,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 )
 
-// passes returns a bridge's passes and refusals, for the services that it filters and for some more.
+// passes returns a bridge's passes and refusals, for the services that it filters and for some more, and its admissions.
 // One that has left the plan may still carry. It keeps those that it has as long as its rule, and leaves its zone to its heir.
 func (x *index) passes(sw ident.Switch, more []*service) (guards []rule.Guard) {
 	h := &x.switches[sw]
@@ -39,7 +40,11 @@ func (x *index) passes(sw ident.Switch, more []*service) (guards []rule.Guard) {
 	}
 	slices.SortFunc(replaced, byID)
 	slices.SortFunc(services, byID)
-	zones := h.zones(slices.Concat(services, replaced))
+	entering := slices.SortedFunc(maps.Keys(h.attached), byID)
+	zones := h.zones(slices.Concat(services, replaced, entering))
+	for _, s := range entering {
+		guards = append(guards, rule.Admission(s.ID, rule.Attachment(s.In), s.Prefix, zones[s.tenant()]))
+	}
 	for _, s := range services {
 		ipv6, zone := s.Prefix.Addr().Is6(), zones[s.tenant()]
 		if h.appliance > 0 && !s.translatedBy(x.plan.Switch(sw).Role) {
@@ -78,7 +83,8 @@ func (g *guarded) zones(services []*service) map[tenant]uint16 {
 	held, zones := map[uint32]uint16{}, map[tenant]uint16{{}: 0}
 	taken, given := set[uint16]{0: {}}, set[uint16]{0: {}}
 	for _, pass := range g.guards {
-		held[pass.Service] = max(held[pass.Service], pass.Zone)
+		id := cmp.Or(pass.Service, pass.For)
+		held[id] = max(held[id], pass.Zone)
 		taken.put(pass.Zone, true)
 	}
 	for _, s := range services {
