@@ -34,6 +34,6 @@ func TestPacketsPassAFirewallAndThenANAT(t *testing.T) {
 
 	t.Log("the other order")
 	c.replan("--policy", "west,east,NAT; firewall")
-	c.says(c.trace(), true, "delivered at b")
+	c.says(c.trace(), true, "appliance, and arrive at b")
 	c.await(false, false)
 }
