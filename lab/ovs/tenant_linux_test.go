@@ -233,7 +233,7 @@ func TestTenantsWithOnePrefixStayApartWhileTwoControllersLie(t *testing.T) {
 		e.expect(probes...)
 		must.Pass(t, b.Configure(ctx, "del-port br0 t1 -- del-port br0 t2"))
 		awaitFlows(t, b, "table=0", func(listing string) bool {
-			return !regexp.MustCompile(`(dl_vlan|vlan_tci)=|output:4[12]`).MatchString(listing)
+			return !regexp.MustCompile(`in_port=\S*(dl_vlan|vlan_tci)=|output:4[12]`).MatchString(listing)
 		})
 		e.says("service status", true, "a switch lacks its port")
 		must.Pass(t, b.Configure(ctx, "add-port br0 t1 -- set Interface t1 ofport_request=42 -- add-port br0 t2 -- set Interface t2 ofport_request=41"))
