@@ -94,11 +94,12 @@ func splitSwaps(steps []step) (swaps, roomless, rest []step) {
 		for ; size < len(entrances) && entrances[0].prefix.Overlaps(entrances[size].prefix); size++ {
 			growth += entrances[size].growth
 		}
-		if growth == -size {
+		switch {
+		case growth == -size:
 			rest = append(rest, entrances[:size]...)
-		} else if growth <= 0 {
+		case growth <= 0:
 			swaps = append(swaps, entrances[:size]...)
-		} else {
+		default:
 			roomless = append(roomless, entrances[:size]...)
 		}
 		entrances = entrances[size:]
