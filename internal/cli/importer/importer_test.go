@@ -169,6 +169,7 @@ func FuzzImport(f *testing.F) {
 	f.Add([]byte(exportHeader + "1,e1 (up),e1,r1 (T),r2,Connected,,3 m\n"))
 	f.Add([]byte(yEdStart + yEdGroup + `<edge source="n1" target="n2"/></graph></graphml>`))
 	f.Add([]byte(onosLinks(onosLink("a", "[e1](1)", "b", "1", `,"annotations":{"metric":0.5}`))))
+	f.Add([]byte(sides(`duct "[1, 2]"`, "", "")))
 	dir := f.TempDir()
 	f.Fuzz(func(t *testing.T, input []byte) {
 		result, err := Options{}.Import(bytes.NewReader(input), "x")
@@ -178,7 +179,8 @@ func FuzzImport(f *testing.F) {
 		if err := netfile.Write(dir, result.Network); err != nil {
 			t.Fatal(err)
 		}
-		if back, err := netfile.Read(dir); err != nil || !reflect.DeepEqual(back, result.Network) {
+		proper := func(n *netfile.Network) []any { return []any{n.Switches, n.Links, n.Policies, n.Services, n.Revoked} }
+		if back, err := netfile.Read(dir); err != nil || !reflect.DeepEqual(proper(back), proper(result.Network)) {
 			t.Fatalf("read back as %+v, %v; want %+v", back, err, result.Network)
 		}
 	})

@@ -229,6 +229,7 @@ func FuzzRead(f *testing.F) {
 		f.Add(uint8(i), clean[name])
 	}
 	f.Add(uint8(slices.Index(names, SwitchesFile)), strings.Replace(clean[SwitchesFile], "lat,lon", "la,cot", 1))
+	f.Add(uint8(slices.Index(names, LinksFile)), strings.Replace(clean[LinksFile], "cost", "cost,duct", 1))
 	f.Fuzz(func(t *testing.T, file uint8, content string) {
 		files := maps.Clone(clean)
 		files[names[int(file)%len(names)]] = content
@@ -240,8 +241,9 @@ func FuzzRead(f *testing.F) {
 		if err := errors.Join(Write(dir, n), WriteFlows(dir, flows)); err != nil {
 			t.Fatal(err)
 		}
-		n.Unread, n.AboveFloor, n.Exempt = nil, nil, nil // These tell of the files, and are no part of the network.
-		if back, backFlows, err := readAll(dir); err != nil || !reflect.DeepEqual(back, n) || !slices.Equal(backFlows, flows) {
+		// The other fields tell of the files, and are no part of the network.
+		proper := func(n *Network) []any { return []any{n.Switches, n.Links, n.Policies, n.Services, n.Revoked} }
+		if back, backFlows, err := readAll(dir); err != nil || !reflect.DeepEqual(proper(back), proper(n)) || !slices.Equal(backFlows, flows) {
 			t.Fatalf("%+v reads back as %+v: %v", n, back, err)
 		}
 	})
