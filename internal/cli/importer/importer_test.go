@@ -179,8 +179,7 @@ func FuzzImport(f *testing.F) {
 		if err := netfile.Write(dir, result.Network); err != nil {
 			t.Fatal(err)
 		}
-		proper := func(n *netfile.Network) []any { return []any{n.Switches, n.Links, n.Policies, n.Services, n.Revoked} }
-		if back, err := netfile.Read(dir); err != nil || !reflect.DeepEqual(proper(back), proper(result.Network)) {
+		if back, err := netfile.Read(dir); err != nil || !reflect.DeepEqual(back.Bare(), result.Network.Bare()) {
 			t.Fatalf("read back as %+v, %v; want %+v", back, err, result.Network)
 		}
 	})

@@ -241,9 +241,7 @@ func FuzzRead(f *testing.F) {
 		if err := errors.Join(Write(dir, n), WriteFlows(dir, flows)); err != nil {
 			t.Fatal(err)
 		}
-		// The other fields tell of the files, and are no part of the network.
-		proper := func(n *Network) []any { return []any{n.Switches, n.Links, n.Policies, n.Services, n.Revoked} }
-		if back, backFlows, err := readAll(dir); err != nil || !reflect.DeepEqual(proper(back), proper(n)) || !slices.Equal(backFlows, flows) {
+		if back, backFlows, err := readAll(dir); err != nil || !reflect.DeepEqual(back.Bare(), n.Bare()) || !slices.Equal(backFlows, flows) {
 			t.Fatalf("%+v reads back as %+v: %v", n, back, err)
 		}
 	})

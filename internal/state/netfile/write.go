@@ -72,3 +72,8 @@ func FormatUint(n uint32) string { return strconv.FormatUint(uint64(n), 10) }
 
 // FormatFloat returns the cell that [Row.Float] reads as x.
 func FormatFloat(x float64) string { return strconv.FormatFloat(x, 'f', -1, 64) }
+
+// Bare returns what Write keeps of n. The other fields tell of the files that it was read from.
+func (n *Network) Bare() *Network {
+	return &Network{Switches: n.Switches, Links: n.Links, Policies: n.Policies, Services: n.Services, Revoked: n.Revoked}
+}
