@@ -139,6 +139,7 @@ func (f *filler) patch(ctx context.Context, gap backfill.Span) (gained bool, err
 	}
 	defer func() { err = errors.Join(err, patch.Close()) }()
 	first := gap.After + 1
+	gap.Last = min(gap.Last, patch.Until)
 	for head = head.Enter(f.lineage.Until(gap.Epoch)); run != nil; gained = true {
 		step, err := f.replay(head, run)
 		if err == nil {

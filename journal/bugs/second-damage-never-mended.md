@@ -14,6 +14,7 @@ It showed in 3 of 3 runs. Both controls passed, in which only the second log is 
 `held` in `mirror/archive/gaps.go` counts the overlap, so later damage there is no gap, and nothing is fetched. But `History` in `mirror/archive/history.go` goes back through the files in their order.
 At the first sound log below the damage, `skipTo` calls the versions between missing and lowers `below`. When the search reaches the patch, it passes over them.
 
-Either a patch should count only up to its gap's end, or the search should try every file that holds a span before it calls that missing.
+**Fix.** A patch counts only up to the version at which a later log or view takes over, and is filled only that far. Later damage there is a gap, which the archive fills from its own overrun.
+My first rule looked only at the next log with a higher version. A seeded test then left a version out of reach, with runs that were not yet like real ones, so I made views and earlier versions count too.
 
-**Test.** `lab/cases/admitted/second-damage-never-mended`.
+**Test.** `TestLogsThatAreDamagedAndMendedAgainAndAgainLoseNothing`, and `lab/cases/admitted/second-damage-never-mended`.

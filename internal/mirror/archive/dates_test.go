@@ -17,7 +17,7 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-var firstSeed, seeds = flag.Uint64("seed", 1, "the first seed of the wrong clocks"), flag.Uint64("seeds", 20, "how many seeds to try")
+var firstSeed, seeds = flag.Uint64("seed", 1, "the first seed"), flag.Uint64("seeds", 20, "how many seeds to try")
 
 func TestAWalkVisitsEveryVersionOfItsSpanHoweverTheClocksJumped(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {

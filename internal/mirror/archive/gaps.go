@@ -76,13 +76,16 @@ func (g Gaps) Wanted() backfill.Spans {
 func (a *Archive) held(files []file, l *cert.Lineage, in ...string) (backfill.Spans, error) {
 	var spans []backfill.Span
 	extents := backfill.Extents(l)
-	for _, f := range files {
+	for i, f := range files {
 		if !slices.Contains(in, f.kind) && f.kind != recoveryKind {
 			continue
 		}
 		h, err := a.extent(f)
 		if err != nil {
 			return nil, err
+		}
+		if f.kind == logKind && f.part != 0 {
+			h.sound = min(h.sound, a.overtaken(f, h.epoch, files[i+1:]))
 		}
 		for _, e := range extents {
 			if f.kind != recoveryKind && h.epoch != 0 {
@@ -91,6 +94,26 @@ func (a *Archive) held(files []file, l *cert.Lineage, in ...string) (backfill.Sp
 		}
 	}
 	return backfill.Union(spans...), nil
+}
+
+// overtaken returns the version at which some later files take over from a patch. Its last run may have gone on
+// past its gap, but searches go by the order of the files, and would not find those blocks.
+func (a *Archive) overtaken(patch file, epoch uint64, later []file) uint64 {
+	for _, f := range later {
+		if f.kind != logKind && f.kind != viewKind {
+			continue
+		}
+		if f.version > patch.version {
+			return f.version
+		}
+		if f.kind == viewKind {
+			continue
+		}
+		if h, _ := a.extent(f); h.epoch == epoch && h.sound > f.version { // What cannot be read takes over nothing.
+			return f.version
+		}
+	}
+	return newest
 }
 
 // Answer returns the reply to a request for a run of blocks. It may hold blocks that lie beyond damage.

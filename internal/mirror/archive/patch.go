@@ -28,6 +28,8 @@ func (a *Archive) At(ctx context.Context, number uint64) (durable.Head, error) {
 // Patch writes in a gap. One may be open at a time.
 type Patch struct {
 	writer
+	// Until is the version at which later files take over. Any more of the gap needs another patch.
+	Until     uint64
 	sinceView int64
 }
 
@@ -55,6 +57,9 @@ func (a *Archive) Patch(at durable.Place) (*Patch, error) {
 		}
 		p.newest.part = max(p.newest.part, f.part)
 	}
+	first := file{number: p.newest.number, epoch: at.Epoch, version: at.Height, part: p.newest.part + 1}
+	later, _ := slices.BinarySearchFunc(files, first, file.compare)
+	p.Until = max(a.overtaken(first, at.Epoch, files[later:]), at.Height+1)
 	return p, nil
 }
 

@@ -28,6 +28,10 @@ func (f file) name() string {
 	return fmt.Sprintf("%08d-%012d-%d-%d%s", f.number, f.version, f.epoch, f.part, f.kind)
 }
 
+func (f file) compare(o file) int {
+	return cmp.Or(cmp.Compare(f.number, o.number), cmp.Compare(f.epoch, o.epoch), cmp.Compare(f.version, o.version), cmp.Compare(f.part, o.part))
+}
+
 func parseName(name string) (f file, ok bool) {
 	_, _ = fmt.Sscanf(name, "%d-%d-%d-%d", &f.number, &f.version, &f.epoch, &f.part) // The last two may be missing.
 	f.kind = filepath.Ext(name)
@@ -44,9 +48,7 @@ func (a *Archive) files() (files []file, err error) {
 			files = append(files, f)
 		}
 	}
-	slices.SortFunc(files, func(a, b file) int {
-		return cmp.Or(cmp.Compare(a.number, b.number), cmp.Compare(a.epoch, b.epoch), cmp.Compare(a.version, b.version), cmp.Compare(a.part, b.part))
-	})
+	slices.SortFunc(files, file.compare)
 	return files, err
 }
 
