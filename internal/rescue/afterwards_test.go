@@ -118,3 +118,15 @@ func TestTheInterimVersionIsNotShownOnceABlockHasFollowed(t *testing.T) {
 		}
 	}
 }
+
+func TestARecoveryFromAnEpochWithNoBlockShowsTheVersionThatBeganIt(t *testing.T) {
+	s := newSite(t)
+	order, _ := s.running()
+	last, _ := s.Remove(1)
+	before, f := durable.State{Head: s.Head, Lineage: s.Lineage}, s.folders[4]
+	s.Recover(s.Head.View)
+	must.Pass(t, f.keepInterim(order, before, s.Lineage))
+	if shown := must.Get(f.Interim(durable.State{Head: s.Head, Lineage: s.Lineage})); shown.Header != last.Head.Header {
+		t.Errorf("it shows version %d", shown.Header.Version())
+	}
+}

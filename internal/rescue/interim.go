@@ -21,10 +21,11 @@ func (f Folder) keepInterim(order *Order, held durable.State, recovered *cert.Li
 	if recovered.GivenUp(held.Head.Header) || len(order.Roster.Terms.Revoked) > 0 || !order.Lossless() && order.survivor(f.Owner.Member) == nil {
 		return vfs.RemoveIfThere(f.Disk, path)
 	}
-	if held.Head.Certificate == nil { // An earlier order may have had no block either, and then its file serves.
+	head := held.Head.Certified(held.Lineage)
+	if head.Certificate == nil { // An earlier order may have had no block either, and then its file serves.
 		return nil
 	}
-	interim := snapshot.Snapshot{State: durable.State{Head: held.Head, Lineage: held.Lineage}}
+	interim := snapshot.Snapshot{State: durable.State{Head: head, Lineage: held.Lineage.Until(head.Header.Epoch)}}
 	return vfs.Quickly.WriteFile(f.Disk, path, interim.Write)
 }
 
@@ -43,18 +44,19 @@ func (f Folder) Interim(held durable.State) (durable.Head, error) {
 	if err != nil {
 		return durable.Head{}, err
 	}
-	if !onlyOrdersSince(held.Lineage.Until(held.Head.Header.Epoch), interim.Head.Header.Epoch) {
+	if !onlyOrdersSince(held.Lineage.Until(held.Head.Header.Epoch), interim.Head.Header) {
 		return durable.Head{}, vfs.RemoveIfThere(f.Disk, path)
 	}
 	return interim.Head, nil
 }
 
-// onlyOrdersSince reports whether orders began all the epochs after one, and each but the first kept no more than the last one's anchor.
-func onlyOrdersSince(l *cert.Lineage, epoch uint64) bool {
+// onlyOrdersSince reports whether the epochs after a version's have no blocks, and orders began them all, but for one that the version itself began.
+func onlyOrdersSince(l *cert.Lineage, h cert.Header) bool {
 	before := l.BeforeOrder()
-	if before == nil || before.Roster().Epoch == epoch {
-		return before != nil
+	if before == nil {
+		anchor, _ := l.Anchor()
+		return anchor.Height == h.Version()
 	}
 	anchor, _ := before.Anchor()
-	return l.Roster().Kept() <= anchor.Height && onlyOrdersSince(before, epoch)
+	return before.Roster().Epoch == h.Epoch || l.Roster().Kept() <= anchor.Height && onlyOrdersSince(before, h)
 }

@@ -13,6 +13,6 @@ It showed in 2 of 2 runs. In 2 of 2 controls with a quorum the gap was filled. I
 **Cause.** A stalled archive drops each `Append`, so `tipPlace` stays behind, and `Gaps` looks only below it. Only the next `Append` makes the dropped versions a gap. `claim` (mirror/claim.go) counts those above it only while `Stalled`.
 A `Leap` to the mirror's head at the end of a stall would mend both.
 
-**Test.** `lab/cases/admitted/freed-archive-waits-for-quorum`.
+**Fix.** A stalled archive holds on to the newest version that it passed over, and leaps to that once it can write.
 
-**Test.** `lab/cases/admitted/freed-archive-waits-for-quorum`.
+**Test.** `TestADiskThatIsFullForAWhileLeavesOnlyAGapToFill`, and `lab/cases/admitted/freed-archive-waits-for-quorum`.

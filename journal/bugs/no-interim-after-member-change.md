@@ -12,4 +12,6 @@ Until its new controllers run, every read fails with "the controllers that answe
 **Cause.** The survivors' head is the anchor of the epoch that the change began, and has no certificate. `keepInterim` takes any such head for an earlier order's, and writes no file.
 `Head.Certified` gives that anchor with the certificate that ended the epoch before, and is not used there. If an earlier recovery has left a file, that one is shown instead: see `old-interim-shown-again`.
 
-**Test.** `lab/cases/admitted/no-interim-after-member-change`.
+**Fix.** `keepInterim` saves such an anchor as the version that ended the epoch before.
+
+**Test.** `TestARecoveryFromAnEpochWithNoBlockShowsTheVersionThatBeganIt`, and `lab/cases/admitted/no-interim-after-member-change`.

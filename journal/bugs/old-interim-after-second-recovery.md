@@ -13,4 +13,6 @@ It showed in 4 of 4 runs. Both controls passed, in which the quorum is lost with
 **Cause.** Nothing deletes the file `interim` while a survivor runs. When the second order is entered, the head is a later epoch's anchor, with no certificate.
 `keepInterim` takes that for an earlier order with no block, whose "file serves", and `Folder.Interim` then returns the old file.
 
-**Test.** `lab/cases/admitted/old-interim-after-second-recovery`.
+**Fix.** Those of [old-interim-shown-again](old-interim-shown-again.md) and [no-interim-after-member-change](no-interim-after-member-change.md).
+
+**Test.** Their tests, and `lab/cases/admitted/old-interim-after-second-recovery`.

@@ -64,6 +64,8 @@ type Archive struct {
 	sinceView int64
 	// stalled says that the last flush failed. The queue then waits for the next, and takes nothing more.
 	stalled bool
+	// passed is the newest version that has come meanwhile. The archive leaps to it afterwards.
+	passed *snapshot.Snapshot
 
 	writing sync.Mutex
 	end     writer
@@ -169,6 +171,7 @@ func (a *Archive) Append(s Step) error {
 	q, size := s.queued()
 	a.queueing.Lock()
 	if a.stalled {
+		a.passed = snapshotOf(s.To, s.Lineage)
 		a.queueing.Unlock()
 		return nil
 	}
@@ -187,14 +190,20 @@ func (a *Archive) Append(s Step) error {
 
 // Leap queues a version that the mirror has fetched without the blocks that led to it.
 func (a *Archive) Leap(head durable.Head, l *cert.Lineage) {
-	version := head.Header.Version()
 	a.queueing.Lock()
 	defer a.queueing.Unlock()
-	if a.stalled {
+	a.passed = snapshotOf(head, l)
+	a.leap()
+}
+
+// leap queues the version that has passed, unless the archive is stalled. It needs queueing.
+func (a *Archive) leap() {
+	if a.stalled || a.passed == nil {
 		return
 	}
-	a.queue = append(a.queue, queued{view: snapshotOf(head, l), after: version, last: version})
-	a.tip, a.tipPlace, a.sinceView = versionOf(head), head.Place(), 0
+	head := a.passed.Head
+	a.queue = append(a.queue, queued{view: a.passed, after: head.Header.Version(), last: head.Header.Version()})
+	a.tip, a.tipPlace, a.sinceView, a.passed = versionOf(head), head.Place(), 0, nil
 }
 
 func (a *Archive) explain(err error) error {
@@ -228,6 +237,7 @@ func (a *Archive) Flush() error {
 	a.queueing.Lock()
 	defer a.queueing.Unlock()
 	a.queue, a.stalled = slices.Concat(queue, a.queue), err != nil
+	a.leap()
 	return a.explain(err)
 }
 

@@ -23,7 +23,9 @@ func TestADiskThatIsFullForAWhileLeavesOnlyAGapToFill(t *testing.T) {
 		s.unsearched(t, a)
 
 		disk.SetFault(nil)
-		must.Pass(t, a.Flush())
+		if must.Pass(t, a.Flush()); must.Get(a.Gaps(s.Lineage)).Newest.Height != last/2 {
+			t.Fatalf("after the disk filled at write %d it waits for another block before it asks for any", n)
+		}
 		for _, step := range s.steps[steps/2:] {
 			must.Pass(t, a.Append(step))
 		}
