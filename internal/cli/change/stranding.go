@@ -47,7 +47,8 @@ func CheckDrain(p *Proposal, now time.Time) error {
 			objections = append(objections, fmt.Errorf("on the links that are up now, %w", liveRoutes))
 		}
 		more = Beyond(services, more)
-		objections = append(objections, objectTo("stopped", more, "on the links that are up now and have no shut gate, "+strands, some(more, ", ")))
+		objections = append(objections, objectTo("stopped", more,
+			"this would drop the traffic of %s: the paths that are left cross a link that is not usable, a shut gate, or a switch that takes no new rules", some(more, ", ")))
 	}
 	return Together(objections...)
 }

@@ -11,7 +11,7 @@ func TestADrainDoesNotCountOnASwitchThatCannotTakeTheTraffic(t *testing.T) {
 	s.change("--service pay,10.0.0.0/8,e1,w1")
 	for _, fw := range []*client.Switch{{Name: "fw", Contested: true}, {Name: "fw", Restored: true}, {Name: "fw", Absent: true}} {
 		s.cluster.switches = []*client.Switch{fw}
-		s.refuses("cairnctl drain w2 3"+onCallKey, "their traffic: pay")
+		s.refuses("cairnctl drain w2 3"+onCallKey, "traffic of pay")
 	}
 	s.cluster.switches = nil
 	s.says("cairnctl drain w2 3"+onCallKey, "certified")
