@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -19,5 +18,5 @@ func TestADrainKeepsItsReasonWhileItsLinkIsDown(t *testing.T) {
 	b.sees("switch", "splicing")
 	cluster.PortDown("w", "1")
 	b.sees("switch", "reported it down")
-	known.Wrong(t, "down-link-hides-drain-reason", b.shows("splicing"), true, false)
+	b.sees("switch", "splicing")
 }

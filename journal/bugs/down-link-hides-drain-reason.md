@@ -6,6 +6,6 @@
 
 **Cause.** The API carries them only in the text of the status, and "down" outranks "drained".
 
-**Open.**
+**Fix.** A drained link's status ends with its drain, whatever outranks that.
 
 **Test.** `TestADrainKeepsItsReasonWhileItsLinkIsDown`.

@@ -11,8 +11,6 @@ The row was edited to look so; no driver raised the cost in that run.
 
 **Not taken.** Reading `floor` in place of `cost` would pass over an operator's edit of `cost` without a word. Nothing in the row tells such an edit from a link's own cost, so it gets the objection too.
 
-**Not changed.** `init`, and a folder imported from `export graphml`, still take the cost as the floor. The first has no floor to raise, and the draft of the second lists each one that rises.
+`init` makes the same objection, and `import` gives an edge of `export graphml` its floor, and lists the lines.
 
-**Test.** `TestALinksOwnCostDoesNotBecomeItsFloorUnasked`.
-
-**Still open** for an import of `export graphml`: `TestAnExportedLinkComesBackWithItsFloor`.
+**Test.** `TestALinksOwnCostDoesNotBecomeItsFloorUnasked` and `TestAnExportedLinkComesBackWithItsFloor`.

@@ -18,6 +18,7 @@ func build(g *graph, o Options) (*netfile.Network, error) {
 	}
 	g.noteLines("quarantined links left out, which the plan does not have", g.unplanned)
 	g.noteLines("quarantined links given their floor, and not the lower cost that they claim", g.belowFloor)
+	g.noteLines("links given their floor, and not their higher cost", g.aboveFloor)
 	if len(g.nodes) == 0 {
 		return nil, errors.New("the file holds no nodes")
 	}

@@ -33,6 +33,8 @@ type graph struct {
 	badLength error
 	// unplanned and belowFloor are the edges that one of Cairn's exports marks as quarantined.
 	unplanned, belowFloor leftOut
+	// aboveFloor are those whose own cost was above their floor that day.
+	aboveFloor leftOut
 	notes                 []string
 }
 
@@ -158,9 +160,13 @@ func (g *graph) addEdge(e edge, attrs attributes) error {
 			return g.errorf(e.line, "the cost %.80q is not a number above 0", text)
 		}
 	}
-	if quarantined {
+	switch floor := number(attrs["floor"]); {
+	case quarantined:
 		g.belowFloor.add(e.line)
-		e.metric = number(attrs["floor"])
+		e.metric = floor
+	case floor > 0 && number(attrs["cost"]) > floor:
+		g.aboveFloor.add(e.line)
+		e.metric = floor
 	}
 	if text := attrs.first(lengthKeys...); text != "" {
 		if e.km = kilometers(text); math.IsNaN(e.km) && g.badLength == nil {

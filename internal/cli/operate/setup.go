@@ -98,7 +98,8 @@ ready to start, which suits a trial: whoever holds DIR can speak for everyone.`,
 			if err := change.CheckUnrevoked(network); err != nil {
 				return err
 			}
-			if err := leave.overrule(change.Together(change.CheckNames(new(netfile.Network), network), change.CheckColumns(network))); err != nil {
+			none := new(netfile.Network)
+			if err := leave.overrule(change.Together(change.CheckNames(none, network), change.CheckFloors(none, network), change.CheckColumns(network))); err != nil {
 				return err
 			}
 			write := f.trial

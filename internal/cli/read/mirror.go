@@ -104,7 +104,7 @@ func fieldText(m protoreflect.Message, f protoreflect.FieldDescriptor) string {
 func describeDifference(d *client.Difference) string {
 	switch kind := d.Kind.(type) {
 	case *pb.Difference_Link:
-		was, _, _ := strings.Cut(linkState(kind.Link.Before), ":")
+		was, _, _ := strings.Cut(linkState(kind.Link.Before), ": ") // No colon in a time has a space after it.
 		now := linkState(kind.Link.After)
 		if before, after := kind.Link.Before.GetDucts(), kind.Link.After.GetDucts(); before != after {
 			was, now = was+netfile.Ducts(before).Phrase(), now+netfile.Ducts(after).Phrase()

@@ -82,6 +82,9 @@ func (s source) describe(l *fact.Link) *pb.LinkInfo {
 		Cost: l.Cost(), PlanCost: status != fact.Down && l.A.PlanCost, Floor: l.Floor, Why: s.why(l),
 		Up: status != fact.Down, Usable: status == fact.Usable, Quarantined: status.Quarantined(),
 	}
+	if l.Drained && status != fact.Drained { // The work that it was drained for may well take it down.
+		info.Why += "; " + s.drainOf(l)
+	}
 	if until := l.UnsteadyUntil(); info.Up && until > s.now {
 		info.UnsteadyUntil = timestamppb.New(time.UnixMicro(until))
 	}
@@ -116,16 +119,21 @@ func (s source) why(l *fact.Link) string {
 		}
 		return fmt.Sprintf("%v: %s", status, s.enrolment(end).Name)
 	case fact.Drained:
-		link := plan.Wire{Port: l.A.Name, Peer: l.B.Switch, PeerPort: l.B.Name}.Link(l.A.Switch)
-		var last plan.Drain
-		for _, d := range s.drains {
-			if d.Covers(link) && d.Until > last.Until {
-				last = d
-			}
-		}
-		return fmt.Sprintf("%v until %s: %s", status, timeText(last.Until), cmp.Or(last.Reason, "no reason given"))
+		return s.drainOf(l)
 	}
 	return status.String()
+}
+
+// drainOf describes the last to end of a drained link's drains.
+func (s source) drainOf(l *fact.Link) string {
+	link := plan.Wire{Port: l.A.Name, Peer: l.B.Switch, PeerPort: l.B.Name}.Link(l.A.Switch)
+	var last plan.Drain
+	for _, d := range s.drains {
+		if d.Covers(link) && d.Until > last.Until {
+			last = d
+		}
+	}
+	return fmt.Sprintf("%v until %s: %s", fact.Drained, timeText(last.Until), cmp.Or(last.Reason, "no reason given"))
 }
 
 // saying tells what one end of a link that is down last said.
