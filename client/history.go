@@ -163,7 +163,7 @@ func checkEvent(lineage *cert.Lineage, event *LinkEvent) error {
 			return errors.New("its evidence is not in the block")
 		}
 		if e.Write != nil {
-			if signed, err := evidence.Parse(e.Entry); err != nil || !proto.Equal(signed.Write, e.Write) {
+			if signed, err := evidence.Parse(e.Entry); err != nil || !proto.Equal(evidence.Printable(signed.Write), e.Write) {
 				return errors.New("its write is not the one that was signed")
 			}
 		}

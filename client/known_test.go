@@ -9,6 +9,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/process/elapsed"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
@@ -94,6 +95,7 @@ func TestAReaderIsFreshWithinAPromiseOfACutsEnd(t *testing.T) {
 func TestServicesThatWereRemovedAtADeadSwitchBlockNoPutElsewhere(t *testing.T) {
 	var failure error
 	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		cluster.Certify(evidence.CurrentRules.Entry().Raw)
 		key, small := cluster.Grant("shop"), &plan.Grant{Name: "shop", Quota: plan.Quota{Services: 2, PerSwitch: 2, Rate: 1}}
 		cluster.Change(&pb.PlanEdit{Grants: []*pb.PlanGrant{small.Wire()}})
 		app, stop := writer(t, cluster, key), cluster.SaveWrites()
@@ -109,7 +111,7 @@ func TestServicesThatWereRemovedAtADeadSwitchBlockNoPutElsewhere(t *testing.T) {
 		elsewhere.Put.From.Switch = "hub"
 		_, failure = app.Write(t.Context(), elsewhere)
 	})
-	known.Error(t, "dead-switch-blocks-puts", failure, "removed")
+	must.Pass(t, failure)
 }
 
 func TestAStaleRouteKeepsItsDeadlineWhileTheNetworkLoads(t *testing.T) {

@@ -1,11 +1,11 @@
 # dead-switch-blocks-puts
 
-It is open. The project's own notes admitted it, and a model wrote this page.
+**Found by** a model, in the project's own notes.
 
-**How it shows.** An application removes services that start at a dead switch. After 138,000 under the default grant, or 130 under the test's, every new service is refused, wherever it starts.
+**How it showed.** An application removed services that start at a dead switch. After 138,000 under the default grant, every new service was refused, wherever it started.
 
-**Cause.** Each holds its number until that switch acknowledges a later time, and `transaction.takeNumber` bounds those for the whole application.
+**Cause.** Each holds its number until that switch acknowledges a later time, and those were bounded for the whole application.
 
-**A fix to try.** Bound them for each switch. That changes what a block does, and must still keep a stolen key from using up the numbers.
+**Fix.** Past that bound, a put is refused only if its own first switch holds many. See [writes within their grants](../writes-within-grants.md).
 
-**Test.** `TestServicesThatWereRemovedAtADeadSwitchBlockNoPutElsewhere` in client.
+**Test.** `TestServicesThatWereRemovedAtADeadSwitchBlockNoPutElsewhere`.

@@ -23,6 +23,8 @@ type application struct {
 	ends       map[uint32]uint32
 	tombstones []uint64
 	saved      map[uint64]savedWrite
+	// guest has the circuits that another owner had first.
+	guest map[circuit]bool
 }
 
 type savedWrite struct {
@@ -37,7 +39,7 @@ func (a *application) generation() uint32 { return uint32(len(a.Key) / 32) }
 func (p *plan) grant(e *pb.PlanGrant) {
 	a := p.applications[e.Name]
 	if a == nil {
-		a = &application{id: uint32(len(p.applications) + 1), services: map[string]*service{}, ends: map[uint32]uint32{}, saved: map[uint64]savedWrite{}}
+		a = &application{id: uint32(len(p.applications) + 1), services: map[string]*service{}, ends: map[uint32]uint32{}, saved: map[uint64]savedWrite{}, guest: map[circuit]bool{}}
 		p.applications[e.Name] = a
 	}
 	if len(e.Key) > 0 {

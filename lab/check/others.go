@@ -62,6 +62,13 @@ func (o *others) playRules(entry []byte) error {
 		return errors.New("it does not lead from the first rules to the present ones")
 	}
 	o.model.newRules = true
+	for _, a := range o.model.plan.applications {
+		for _, s := range a.services {
+			for _, c := range s.circuits() {
+				a.guest[c] = o.model.usedByOthers(c, a)
+			}
+		}
+	}
 	return nil
 }
 
@@ -108,6 +115,12 @@ func (o *others) playChange(b *block, raw []byte) error {
 	}
 	p.facts.follow(digest, change.OnCall)
 	defer o.model.replan()
+	for id, sw := range p.switches {
+		rekeyed := func(e *pb.PlanSwitchEdit) bool { return e.Name == sw.name && len(e.Key) > 0 }
+		if o.model.newRules && o.model.streams[uint32(id)].generation > 0 && slices.ContainsFunc(edit.Switches, rekeyed) {
+			sw.doubted = sw.generation()
+		}
+	}
 	if err := p.edit(&edit); err != nil {
 		return err
 	}

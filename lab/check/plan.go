@@ -33,13 +33,15 @@ type plannedSwitch struct {
 	revoked bool
 	// contested is the generation of the newest key that a holder has contested, or 0.
 	contested uint32
+	// doubted is that of the newest key which the new rules saw replaced, once the switch had reported, or 0.
+	doubted uint32
 	// surveyedBy is the generation of the newest key that has reported a survey, or 0.
 	surveyedBy uint32
 }
 
-// hasInherited reports whether a contested key has been replaced, with no survey since.
+// hasInherited reports whether a contested or doubted key has been replaced, with no survey since.
 func (s *plannedSwitch) hasInherited() bool {
-	return s.contested != 0 && !s.isContested() && s.surveyedBy <= s.contested
+	return max(s.contested, s.doubted) >= max(s.surveyedBy, 1) && !s.isContested()
 }
 
 func (s *plannedSwitch) isContested() bool { return s.contested == s.generation() }

@@ -2,6 +2,8 @@ package check
 
 import (
 	"bytes"
+	"cmp"
+	"math"
 	"net/netip"
 	"slices"
 )
@@ -16,6 +18,8 @@ type meter struct {
 	// reached has the services that a seek came to before the ration ran out, and spent says that it did.
 	reached map[*service]bool
 	spent   bool
+	// bySpans says that the put has no port, and that the view orders claims without theirs too.
+	bySpans bool
 }
 
 func (m *meter) pay() bool {
@@ -40,9 +44,39 @@ func (m *meter) search(all map[string]*service) {
 		}
 		written, mixed = append(written, o), mixed || o.owner != m.put.owner
 	}
-	if !m.meets(operators) && !same && (!mixed || !m.meets(written)) {
+	if !m.meets(operators) && !same && (!mixed || !m.meetsWritten(written)) {
 		m.pay()
 	}
+}
+
+// meetsWritten is meets for the applications' services. By spans, those with no port come first, and then the others.
+func (m *meter) meetsWritten(services []*service) bool {
+	if !m.bySpans {
+		return m.meets(services)
+	}
+	return slices.ContainsFunc([]bool{false, true}, func(ported bool) bool {
+		some := slices.DeleteFunc(slices.Clone(services), func(o *service) bool { return (o.FromPort != "") != ported })
+		return m.meetsAt(m.ordered(some), inlet(m.put.From, "", 0))
+	})
+}
+
+// ordered sorts services by claim or span. Within a span, the put's owner's come last.
+func (m *meter) ordered(services []*service) (list []claimed) {
+	for _, o := range services {
+		if list = append(list, claimed{o, o.claim()}); m.bySpans {
+			list[len(list)-1].key = o.span()
+		}
+	}
+	rank := func(c claimed) uint32 {
+		if c.owner == m.put.owner {
+			return math.MaxUint32
+		}
+		return c.Owner
+	}
+	slices.SortFunc(list, func(a, b claimed) int {
+		return cmp.Or(bytes.Compare(a.key, b.key), cmp.Compare(rank(a), rank(b)), cmp.Compare(a.Name, b.Name))
+	})
+	return list
 }
 
 // claimed is a service with its claim worked out.
@@ -53,16 +87,12 @@ type claimed struct {
 
 // meets reports whether the search of some services ends at another owner's that overlaps the put.
 func (m *meter) meets(services []*service) bool {
-	var list []claimed
-	for _, o := range services {
-		list = append(list, claimed{o, o.claim()})
-	}
-	slices.SortFunc(list, func(a, b claimed) int { return bytes.Compare(a.key, b.key) })
+	list := m.ordered(services)
 	if s := m.put; s.FromPort != "" {
 		return m.meetsAt(list, inlet(s.From, "", 0)) || m.meetsAt(list, inlet(s.From, s.FromPort, s.FromVlan))
 	}
 	for o := m.seek(list, nil); o != nil; {
-		in := inlet(o.From, o.FromPort, o.FromVlan)
+		in := slices.Clone(o.key[:len(o.key)-18])
 		if m.meetsAt(list, in) {
 			return true
 		}
@@ -77,12 +107,12 @@ func (m *meter) meetsAt(list []claimed, in []byte) bool {
 	covering := func() netip.Prefix { return netip.PrefixFrom(prefix.Addr(), bits).Masked() }
 	for from := claimOf(in, covering()); ; {
 		switch o := m.seek(list, from); {
-		case o == nil || !bytes.HasPrefix(o.claim(), in):
+		case o == nil || !bytes.HasPrefix(o.key, in):
 			return false
 		case o.prefix.Overlaps(prefix) && o.owner != m.put.owner:
 			return true
 		case o.prefix.Overlaps(prefix):
-			from = append(o.claim(), 0)
+			from = append(slices.Clone(o.key), 0)
 		case prefix.Addr().Less(o.prefix.Addr()):
 			return false
 		default:
@@ -94,13 +124,13 @@ func (m *meter) meetsAt(list []claimed, in []byte) bool {
 	}
 }
 
-func (m *meter) seek(list []claimed, from []byte) *service {
+func (m *meter) seek(list []claimed, from []byte) *claimed {
 	i := slices.IndexFunc(list, func(c claimed) bool { return bytes.Compare(c.key, from) >= 0 })
 	if !m.pay() || i < 0 {
 		return nil
 	}
 	m.reached[list[i].service] = true
-	return list[i].service
+	return &list[i]
 }
 
 func inlet(sw uint32, port string, vlan uint32) []byte {

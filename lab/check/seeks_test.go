@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -45,5 +46,34 @@ func TestCheckerAndViewAgreeOnLongSearches(t *testing.T) {
 	}
 	if d.expectClean(d.checkIn(d.write())); !seen[0] || !seen[plan.TrafficTaken] || !seen[plan.TooManyOverlaps] || d.view.Writer(1).Searched == 0 {
 		t.Errorf("the writes showed too little: %v, and %+v", seen, d.view.Writer(1))
+	}
+}
+
+func TestCheckerAndViewAgreeOnPairsOnTooManyTombstonesAndOnNewKeys(t *testing.T) {
+	d, rng := smallDrill(t, 1, 1), rand.New(rand.NewPCG(1, 1))
+	d.grant(&pb.PlanGrant{Name: "a", Services: 3, Rate: 1})
+	put := func(n int, partner string) *pb.Operation {
+		o := viewtest.Put(fmt.Sprint(n), fmt.Sprintf("10.%d.0.0/16", n), d.Plan.Switch(ident.Switch(rng.IntN(4))).Name, d.Plan.Switch(0).Name)
+		o.Put.Constraints = &pb.ServiceConstraints{DiverseFrom: partner}
+		return o
+	}
+	seen := map[plan.Refusal]int{}
+	for i := range 150 {
+		operations := [][]*pb.Operation{
+			slices.Repeat([]*pb.Operation{put(0, ""), viewtest.Remove("0")}, 1+rng.IntN(40)),
+			{put(0, "")}, {put(1, "2"), put(2, "1")}, {put(1, "")}, {viewtest.Remove("2")},
+		}[rng.IntN(5)]
+		_, refusal := d.call("a", operations...)
+		if seen[refusal]++; i%50 == 49 {
+			d.wait(40 * time.Second)
+			d.commit(d.report(i/50, &pb.Observation{Kind: &pb.Observation_Acknowledged{Acknowledged: d.now}}))
+		}
+	}
+	rekeyed := plan.WireSwitch(d.Plan.Switch(2).Row())
+	rekeyed.Key = keyOf("new").Public().Bytes()
+	d.commit(d.change(&pb.PlanEdit{Switches: []*pb.PlanSwitchEdit{rekeyed}}))
+	_, _ = d.call("a", slices.Repeat([]*pb.Operation{put(0, "")}, 200)...)
+	if d.expectClean(d.checkIn(d.write())); seen[0] == 0 || seen[plan.Unpaired] == 0 || seen[plan.TooManyRemoved] == 0 || !d.view.Restored(2) {
+		t.Errorf("the writes showed too little: %v", seen)
 	}
 }

@@ -13,6 +13,7 @@ import (
 const (
 	applicationArea, serviceArea, claimArea, ringArea, numberArea, awaitedArea, circuitArea = 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16
 	writerPart, outcomePart, tallyPart, tombstonePart                                       = 0, 1, 2, 3
+	spanArea, buriedAtPart                                                                  = 0x17, 4
 )
 
 // book keeps the numbers of applications' services, and how to take back the write in progress.
@@ -111,13 +112,29 @@ func (m *model) sweep(a *application, count int) {
 		if a.swept = 0; i == len(a.tombstones) || int64(a.tombstones[i]>>27)*1e6 > m.time {
 			return
 		}
-		place := a.tombstones[i]
-		if a.swept = place + 1; m.isRidOf(m.book.buried[place], int64(place>>27)*1e6) {
-			a.tombstones = slices.Delete(a.tombstones, i, i+1)
-			delete(m.book.held, uint32(place%(1<<27)))
-			delete(m.book.buried, place)
-		}
+		a.swept = a.tombstones[i] + 1
+		m.free(a, a.tombstones[i])
+		m.book.end(true)
 	}
+}
+
+func (m *model) free(a *application, place uint64) bool {
+	b := &m.book
+	if !m.isRidOf(b.buried[place], int64(place>>27)*1e6) {
+		return false
+	}
+	i, _ := slices.BinarySearch(a.tombstones, place)
+	a.tombstones = slices.Delete(a.tombstones, i, i+1)
+	b.undo = append(b.undo, func() { a.tombstones = slices.Insert(a.tombstones, i, place) })
+	assign(b, b.held, uint32(place%(1<<27)), false, false)
+	assign(b, b.buried, place, buried{}, false)
+	return true
+}
+
+// roomAt reports whether a switch has few of an application's tombstones, or else frees the oldest if it can.
+func (m *model) roomAt(a *application, sw uint32) bool {
+	here := slices.DeleteFunc(slices.Clone(a.tombstones), func(place uint64) bool { return m.book.buried[place].From != sw })
+	return len(here) < int(min(a.Services, a.ServicesPerSwitch)) || m.free(a, here[0])
 }
 
 func (m *model) isRidOf(s buried, due int64) bool {
@@ -155,7 +172,9 @@ func (m *model) applicationEntries() (entries []entry) {
 		for name, s := range a.services {
 			if add(numberedKey(serviceArea, a.id, []byte(name)...), encoded(s)); s.Id != 0 {
 				add(append([]byte{claimArea}, s.claim()...), numberedKey(serviceArea, a.id, []byte(name)...))
-				starts[s.From]++
+				if starts[s.From]++; m.newRules && s.FromPort != "" {
+					add(append([]byte{spanArea}, s.spanKey()...), []byte{1})
+				}
 			}
 			if m.holdsEnds(s) {
 				for _, c := range s.circuits() {
@@ -164,13 +183,20 @@ func (m *model) applicationEntries() (entries []entry) {
 			}
 		}
 		for c, ends := range circuits {
-			add(slices.Concat(numberedKey(circuitArea, c.sw), text(c.port), fourBytes(c.vlan)[2:], fourBytes(a.id)), numbers(ends, 0))
+			guest := uint64(0)
+			if a.guest[c] {
+				guest = 1
+			}
+			add(slices.Concat(numberedKey(circuitArea, c.sw), text(c.port), fourBytes(c.vlan)[2:], fourBytes(a.id)), numbers(ends, guest))
 		}
 		for sw, ends := range a.ends {
 			add(numberedKey(applicationArea, a.id, append([]byte{tallyPart}, fourBytes(sw)...)...), numbers(uint64(ends), starts[sw]))
 		}
 		for _, place := range a.tombstones {
 			s := b.buried[place]
+			if m.newRules {
+				add(binary.BigEndian.AppendUint64(append(numberedKey(applicationArea, a.id, buriedAtPart), fourBytes(s.From)...), place), []byte{1})
+			}
 			add(binary.BigEndian.AppendUint64(numberedKey(applicationArea, a.id, tombstonePart), place), flowFact(s.From, heldFlow{Flow: s.firstRule()}).key)
 		}
 	}

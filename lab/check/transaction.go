@@ -65,6 +65,13 @@ func (s *service) claim() []byte {
 	return claimOf(inlet(s.From, s.FromPort, s.FromVlan), s.prefix)
 }
 
+// span is the claim without the port.
+func (s *service) span() []byte { return claimOf(inlet(s.From, "", 0), s.prefix) }
+
+func (s *service) spanKey() []byte {
+	return slices.Concat(s.span(), fourBytes(s.Owner), []byte(s.Name))
+}
+
 // overlaps reports whether two services of one first switch have a packet in common.
 func (s *service) overlaps(o *service) bool {
 	return s.prefix.Overlaps(o.prefix) && (s.FromPort == "" || o.FromPort == "" || s.FromPort == o.FromPort && s.FromVlan == o.FromVlan)
@@ -73,7 +80,11 @@ func (s *service) overlaps(o *service) bool {
 // transact applies all of a write's operations, or none.
 func (m *model) transact(a *application, operations []*pb.Operation) (r refusal, operation int, detail string) {
 	defer func() { m.book.end(r == 0) }()
+	named := map[string][]string{}
 	for i, o := range operations {
+		if s := a.services[o.Put.GetName()+o.Remove]; s != nil && m.newRules {
+			named[s.Name] = append(named[s.Name], s.Constraints.GetDiverseFrom())
+		}
 		if r, detail := m.operate(a, o); r != 0 {
 			return r, i, detail
 		}
@@ -82,6 +93,12 @@ func (m *model) transact(a *application, operations []*pb.Operation) (r refusal,
 		if s := a.services[o.Put.GetName()]; s != nil && s.Revision == a.position && o.Put.Constraints.GetDiverseFrom() != "" {
 			if partner := a.services[s.Constraints.GetDiverseFrom()]; partner == nil || partner == s || partner.Constraints.GetDiverseFrom() != s.Name {
 				return unpaired, i, ""
+			}
+		}
+		name := o.Put.GetName() + o.Remove
+		for _, former := range named[name] {
+			if left, s := a.services[former], a.services[name]; left != nil && left.Constraints.GetDiverseFrom() == name && (s == nil || s == left || s.Constraints.GetDiverseFrom() != former) {
+				return unpaired, i, former
 			}
 		}
 	}
@@ -121,8 +138,9 @@ func (m *model) operate(a *application, o *pb.Operation) (_ refusal, detail stri
 		return tooManyServices, ""
 	}
 	if s.Revision = a.position; s.Id == 0 || s.traffic() != old.traffic() {
+		first := slices.DeleteFunc(s.circuits(), func(c circuit) bool { return !m.newRules || a.guest[c] || !a.uses(c) })
 		m.withdraw(old)
-		r, detail = m.admit(s)
+		r, detail = m.admit(s, first)
 	}
 	assign(&m.book, a.services, name, s, true)
 	assign(&m.book, m.plan.startingAt(s.From), s.title, s, true)
@@ -136,20 +154,29 @@ func endsOf(s *pb.PlanService) string {
 	return fmt.Sprintf("%d %q %d %d %q %d %q", s.From, s.FromPort, s.FromVlan, s.To, s.ToPort, s.ToVlan, s.ToMac)
 }
 
-func (m *model) admit(s *service) (_ refusal, detail string) {
+func (a *application) uses(c circuit) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(a.services)), func(s *service) bool { return slices.Contains(s.circuits(), c) })
+}
+
+// admit is given the circuits at which the owner came first.
+func (m *model) admit(s *service, first []circuit) (_ refusal, detail string) {
 	if m.countEnds(s, 1); max(s.owner.ends[s.From], s.owner.ends[s.To]) > s.owner.ServicesPerSwitch {
 		return tooManyAtSwitch, ""
 	}
-	seeks := meter{put: s, reached: map[*service]bool{}}
+	seeks := meter{put: s, reached: map[*service]bool{}, bySpans: m.newRules && s.FromPort == ""}
 	seeks.search(m.plan.startingAt(s.From))
 	rivals := map[string]string{} // A refusal names one of the operators' if it can, and next one with the same claim.
 	for _, o := range m.plan.startingAt(s.From) {
 		switch {
 		case !s.overlaps(o) || seeks.spent && !seeks.reached[o]:
+		case o.owner == nil && seeks.bySpans:
+			rivals["0"+string(o.spanKey())] = o.title
 		case o.owner == nil:
 			rivals["0"+string(o.claim())] = o.title
 		case bytes.Equal(o.claim(), s.claim()):
 			rivals["1"] = o.title
+		case o.owner != s.owner && seeks.bySpans && o.FromPort != "":
+			rivals["3"+string(o.spanKey())] = o.title
 		case o.owner != s.owner:
 			rivals["2"+string(o.claim())] = o.title
 		}
@@ -161,11 +188,13 @@ func (m *model) admit(s *service) (_ refusal, detail string) {
 		return tooManyOverlaps, ""
 	}
 	for _, c := range s.circuits() {
-		if sw := m.plan.switches[c.sw]; m.usedByOthers(c, s.owner) && !s.owner.reaches(sw, c.port, c.vlan, true) {
+		guest := !slices.Contains(first, c) && m.usedByOthers(c, s.owner)
+		assign(&m.book, s.owner.guest, c, true, guest && m.newRules)
+		if sw := m.plan.switches[c.sw]; guest && !s.owner.reaches(sw, c.port, c.vlan, true) {
 			return circuitTaken, sw.name + ":" + c.port
 		}
 	}
-	if len(s.owner.tombstones) >= int(s.owner.Services)+128*int(s.owner.Rate) {
+	if len(s.owner.tombstones) >= int(s.owner.Services)+128*int(s.owner.Rate) && (!m.newRules || !m.roomAt(s.owner, s.From)) {
 		return tooManyRemoved, ""
 	}
 	s.Id = m.takeNumber()

@@ -9,6 +9,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
@@ -61,9 +62,31 @@ type Tally struct {
 }
 
 // Save writes the batch. If that takes several writes it first checks them all against the plan, and begins no more once one fails even so.
-func (b Batch) Save(ctx context.Context, c *client.Client, key keys.Private[keys.Application]) (tally Tally, failure error) {
+func (b Batch) Save(ctx context.Context, c *client.Client, key keys.Private[keys.Application]) (Tally, error) {
+	parts := b.parts(nil)
+	tally, err := b.save(ctx, c, key, parts)
+	if refused, is := errors.AsType[*client.RefusedError](err); !is || len(parts) == 1 || !strings.HasPrefix(refused.Reason, plan.Unpaired.Error()) {
+		return tally, err
+	}
+	// Only the view knows the pairs that a batch removes or parts. Few batches do, so that is read only now.
+	services, _, unread := c.ListServices(ctx, key.Public().String())
+	if unread != nil {
+		return tally, errors.Join(err, unread)
+	}
+	partners := map[string]string{}
+	for _, s := range services {
+		partners[s.Name] = s.Constraints.GetDiverseFrom()
+	}
+	again, err := b.save(ctx, c, key, b.parts(partners))
+	if err != nil && tally.Items+tally.Unconfirmed > 0 {
+		again.Unconfirmed = min(again.Unconfirmed+tally.Items+tally.Unconfirmed, len(b)-again.Items)
+		err = fmt.Errorf("%w\nup to %d were saved by a first try, which parted a pair", err, tally.Items+tally.Unconfirmed)
+	}
+	return again, err
+}
+
+func (b Batch) save(ctx context.Context, c *client.Client, key keys.Private[keys.Application], parts []Batch) (tally Tally, failure error) {
 	app, err := c.Application(key.Secret())
-	parts := b.parts()
 	if len(parts) > 1 && b[0].IfRevision != nil {
 		return tally, fmt.Errorf("a condition holds only within one write, which has room for %d of these %d services; nothing was sent", len(parts[0]), len(b))
 	}
@@ -129,8 +152,8 @@ func (b Batch) explain(err error) error {
 	return err
 }
 
-// parts cuts the batch into writes. The two services of a diverse pair go in one.
-func (b Batch) parts() (parts []Batch) {
+// parts cuts the batch into writes. The two services of a diverse pair go in one, and so do those that are partners now.
+func (b Batch) parts(partners map[string]string) (parts []Batch) {
 	const framing = 4 // bytes round an operation
 	waiting := make(map[string]Item, len(b))
 	for _, item := range b {
@@ -140,10 +163,11 @@ func (b Batch) parts() (parts []Batch) {
 	for _, item := range b {
 		var together Batch
 		size := 0
-		for _, name := range []string{item.name(), item.Put.GetConstraints().GetDiverseFrom()} {
-			if next, ok := waiting[name]; ok {
+		for names := []string{item.name()}; len(names) > 0; names = names[1:] {
+			if next, ok := waiting[names[0]]; ok {
+				names = append(names, next.Put.GetConstraints().GetDiverseFrom(), partners[names[0]])
 				together, size = append(together, next), size+next.SizeVT()+framing
-				delete(waiting, name)
+				delete(waiting, names[0])
 			}
 		}
 		if size > room || len(parts[len(parts)-1])+len(together) > client.MaxOperations {

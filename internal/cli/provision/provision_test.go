@@ -8,6 +8,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/cli/provision"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/standin"
 )
@@ -74,6 +75,26 @@ func TestARefusalDoesNotHideThePartsOfUnknownFate(t *testing.T) {
 		_, err := rows(1, 300).Save(t.Context(), c, key)
 		if err == nil || !strings.Contains(err.Error(), "refused") || !strings.Contains(err.Error(), "44 more may be") {
 			t.Errorf("got %v", err)
+		}
+	})
+}
+
+func TestALongRemovalKeepsEachPairInOneWrite(t *testing.T) {
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		cluster.Certify(evidence.CurrentRules.Entry().Raw)
+		key := cluster.Grant("shop")
+		cluster.SaveWrites()
+		c := must.Get(client.Open(cluster.Config, client.WithDial(cluster.Dial)))
+		defer c.Close()
+		puts := rows(0, 299)
+		puts[0].Put.Constraints, puts[299].Put.Constraints = &client.ServiceConstraints{DiverseFrom: "s299"}, &client.ServiceConstraints{DiverseFrom: "s0"}
+		must.Get(puts.Save(t.Context(), c, key))
+		var removals provision.Batch
+		for _, item := range puts {
+			removals = append(removals, provision.Item{Operation: &client.Operation{Remove: item.Put.Name}})
+		}
+		if tally, err := removals.Save(t.Context(), c, key); err != nil || tally.Items != len(puts) {
+			t.Errorf("got %+v, %v", tally, err)
 		}
 	})
 }

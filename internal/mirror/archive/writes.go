@@ -62,7 +62,7 @@ func (s *search) sought(b block, c content) (found []*pb.LinkEvidence) {
 	named := func(o *pb.Operation) bool { return s.req.Service == "" || nameIn(o) == s.req.Service }
 	for e := range writesIn(b.Block) {
 		if w := e.Write; w.Application == s.req.Application && slices.ContainsFunc(w.Operations, named) {
-			one := &pb.LinkEvidence{Entry: e.Raw, Write: w, What: fmt.Sprintf("%s signed, with key %d, write %d", w.Application, w.Generation, w.Number)}
+			one := &pb.LinkEvidence{Entry: e.Raw, Write: evidence.Printable(w), What: fmt.Sprintf("%s signed, with key %d, write %d", w.Application, w.Generation, w.Number)}
 			if i := slices.IndexFunc(c.outcomes, func(o *pb.WriteOutcome) bool { return slices.Equal(o.Entry, e.ID[:]) }); i >= 0 {
 				one.Outcome = c.outcomes[i]
 			}

@@ -10,8 +10,8 @@ import (
 
 // Clock is a controller's time of day, and the ends of the drains in its plan.
 type Clock struct {
-	// ends is sorted.
-	ends []int64
+	// ends is sorted. So is over, which has those that the time has passed: clocks that go back must not be held behind them again.
+	ends, over []int64
 	// The time was steady at since, which is a reading of a clock that is never set.
 	steady int64
 	since  time.Time
@@ -27,7 +27,10 @@ func (c *Clock) SetEnds(ends []int64) {
 // than the time of the newest final block: a controller whose clock was behind must not stay behind the others.
 func (c *Clock) Read(now, wall time.Time, final int64) time.Time {
 	steady := c.steady + now.Sub(c.since).Microseconds()
-	if c.since.IsZero() || len(c.ends) == 0 || steady >= c.ends[len(c.ends)-1] {
+	if c.since.IsZero() {
+		steady = wall.UnixMicro()
+	}
+	if !c.holds(max(steady, final)) || c.since.IsZero() {
 		steady = wall.UnixMicro()
 		c.steady, c.since = steady, now
 	}
@@ -38,6 +41,19 @@ func (c *Clock) Read(now, wall time.Time, final int64) time.Time {
 		return time.UnixMicro(steady)
 	}
 	return wall
+}
+
+// holds reports whether the last drain has yet to end, given the time.
+func (c *Clock) holds(now int64) bool {
+	if len(c.ends) == 0 {
+		return false
+	}
+	last := c.ends[len(c.ends)-1]
+	if now >= last {
+		c.over = c.ends
+	}
+	_, ended := slices.BinarySearch(c.over, last)
+	return !ended
 }
 
 // Early reports whether a block of that time would end a drain that has not ended by the voter's clock, which shows now.

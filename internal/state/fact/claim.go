@@ -2,9 +2,11 @@ package fact
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/merkle"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 )
 
@@ -12,6 +14,24 @@ import (
 
 // ClaimKey returns the key of the traffic that an application's service takes. Its record is the ServiceKey.
 func ClaimKey(c plan.Claim) []byte { return slices.Concat([]byte{areaClaim}, c) }
+
+// SpanKey returns the key that marks an application's service with a first port, given its plan.Service.Span.
+func SpanKey(span plan.Claim, app ident.Application, name string) []byte {
+	return append(binary.BigEndian.AppendUint32(slices.Concat([]byte{areaSpan}, span), uint32(app)), name...)
+}
+
+// SpanFrom returns the parts of the first SpanKey from a span and an application on. Anything longer than a span stands for the next one.
+func SpanFrom(tree *merkle.Tree, from plan.Claim, app ident.Application) (plan.Claim, ident.Application, string) {
+	if len(from) > plan.SpanSize {
+		from, app = from[:plan.SpanSize], math.MaxUint32
+	}
+	key, _ := tree.Seek(SpanKey(from, app, ""))
+	if len(key) == 0 || key[0] != areaSpan {
+		return nil, 0, ""
+	}
+	span, rest := key[1:1+plan.SpanSize], key[1+plan.SpanSize:]
+	return span, ident.Application(binary.BigEndian.Uint32(rest)), string(rest[4:])
+}
 
 // Tally counts an application's services that have an end at one switch, and those of them that start there.
 type Tally struct{ Ends, Starts int }
@@ -26,6 +46,17 @@ func CircuitKey(c plan.Circuit, app ident.Application) (key, prefix []byte) {
 	prefix = binary.BigEndian.AppendUint32(append(make([]byte, 0, 32), areaCircuit), uint32(c.Switch))
 	prefix = binary.BigEndian.AppendUint16(appendText(prefix, c.Port), c.VLAN)
 	return binary.BigEndian.AppendUint32(prefix, uint32(app)), slices.Clip(prefix)
+}
+
+// IsGuest reports, of a circuit's tally, whether another owner was there first. Such a tally has no other use for Starts.
+func (t Tally) IsGuest() bool { return t.Starts != 0 }
+
+// AsGuest returns a circuit's tally, with that mark or without.
+func (t Tally) AsGuest(guest bool) Tally {
+	if t.Starts = 0; guest {
+		t.Starts = 1
+	}
+	return t
 }
 
 // Record returns the tally's record. One of zero has none.
@@ -87,6 +118,17 @@ func TombstonesPrefix(app ident.Application) []byte { return applicationKey(app,
 // TombstoneKey returns the key of the tombstone with a Place. Its record is the Ingress.
 func TombstoneKey(app ident.Application, place uint64) []byte {
 	return binary.BigEndian.AppendUint64(TombstonesPrefix(app), place)
+}
+
+// TombstonesAt returns the prefix of the keys that mark an application's tombstones at one first switch. Each goes on with a Place.
+func TombstonesAt(app ident.Application, sw ident.Switch) []byte {
+	return binary.BigEndian.AppendUint32(applicationKey(app, partBuriedAt), uint32(sw))
+}
+
+// KeyBySwitch returns the tombstone's key among TombstonesAt.
+func (t Tombstone) KeyBySwitch(app ident.Application) []byte {
+	sw, _, _ := Owner(t.Ingress)
+	return binary.BigEndian.AppendUint64(TombstonesAt(app, sw), t.Place())
 }
 
 // DecodeTombstone reads a tombstone's key and record.

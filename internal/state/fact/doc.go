@@ -14,12 +14,14 @@
 //	0x10, application, 0x01, n    the outcome of one of its newest writes
 //	0x10, application, 0x02, sw   the tally of its services at a switch
 //	0x10, application, 0x03, age  the tombstone of one that it has removed
+//	0x10, application, 0x04, sw   with an age, the mark of such a tombstone at its first switch
 //	0x11, application, name       one of its services; the operators' are in the plan
 //	0x12, claim                   the application's service that takes some traffic
 //	0x13                          the state of the ring of numbers
 //	0x14, number                  the mark of a number that is held
 //	0x15, switch                  the time that its tombstones want a switch to acknowledge
 //	0x16, circuit, application    how many ends its services have at a switch's port and VLAN
+//	0x17, span, application, name the mark of a service with a first port, by its switch and prefix
 //	0x80, switch, 0x00            a switch's stream
 //	0x80, switch, 0x80, name      its newest statement about a port
 //	0x80, switch, 0xc0, flow key  one of its flows

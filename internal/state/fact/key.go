@@ -21,6 +21,7 @@ const (
 	areaNumber      = 0x14
 	areaAwaited     = 0x15
 	areaCircuit     = 0x16
+	areaSpan        = 0x17
 	areaSwitch      = 0x80
 
 	partStream = 0x00
@@ -31,6 +32,7 @@ const (
 	partOutcomes   = 0x01
 	partTallies    = 0x02
 	partTombstones = 0x03
+	partBuriedAt   = 0x04
 
 	switchKeySize = SwitchPrefixSize + 1
 )

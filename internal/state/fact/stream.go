@@ -33,7 +33,7 @@ type Stream struct {
 	Contested bool
 	// Surveyed says that the switch has compared its flows with the view's since the newest recovery.
 	Surveyed bool
-	// Inherited says that a contested key was replaced, and that the switch has not been surveyed under a later one.
+	// Inherited says that a key was replaced, and that the switch has not been surveyed under a later one.
 	Inherited bool
 	// Lapsed is the seq of the current boot's newest report with a link-up that was not stored, or 0.
 	// So a receipt shows that the link-ups of later reports were.

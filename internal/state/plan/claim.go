@@ -26,6 +26,12 @@ func ClaimsAt(sw ident.Switch) Claim {
 // Claim returns the service's.
 func (s Service) Claim() Claim { return s.inlet(s.In).of(s.Prefix) }
 
+// SpanSize is the size of every Span.
+const SpanSize = 4 + 1 + 2 + 1 + claimTail
+
+// Span returns the claim that the service would have with no port. One that has none can overlap it only within that.
+func (s Service) Span() Claim { return s.inlet(Attachment{}).of(s.Prefix) }
+
 // inlet is a Claim up to its address family.
 type inlet []byte
 
@@ -68,6 +74,11 @@ func (seek Claims[T]) Overlapping(s Service) iter.Seq[T] {
 	}
 }
 
+// Portless is Overlapping for the claims that have no port.
+func (seek Claims[T]) Portless(s Service) iter.Seq[T] {
+	return func(yield func(T) bool) { seek.within(s.inlet(Attachment{}), s.Prefix, yield) }
+}
+
 func (seek Claims[T]) within(in inlet, prefix netip.Prefix, yield func(T) bool) bool {
 	above := netip.PrefixFrom(prefix.Addr(), 0).Masked()
 	for from := in.of(above); ; {
@@ -101,8 +112,8 @@ type claimIndex struct {
 }
 
 type switchClaims struct {
-	once   sync.Once
-	claims []heldClaim
+	once          sync.Once
+	claims, spans []heldClaim
 }
 
 type heldClaim struct {
@@ -111,7 +122,12 @@ type heldClaim struct {
 }
 
 // Claims returns those of the operators' services that start at a switch.
-func (p *Plan) Claims(sw ident.Switch) Claims[*Service] {
+func (p *Plan) Claims(sw ident.Switch) Claims[*Service] { return among(p.claimsAt(sw).claims) }
+
+// Spans returns their spans.
+func (p *Plan) Spans(sw ident.Switch) Claims[*Service] { return among(p.claimsAt(sw).spans) }
+
+func (p *Plan) claimsAt(sw ident.Switch) *switchClaims {
 	x := p.claims
 	x.once.Do(func() {
 		x.bySwitch = map[ident.Switch]*switchClaims{}
@@ -125,17 +141,23 @@ func (p *Plan) Claims(sw ident.Switch) Claims[*Service] {
 			at.claims = append(at.claims, heldClaim{service: s})
 		}
 	})
-	var claims []heldClaim
-	byClaim := func(a, b heldClaim) int { return bytes.Compare(a.Claim, b.Claim) }
-	if at := x.bySwitch[sw]; at != nil {
-		at.once.Do(func() {
-			for i := range at.claims {
-				at.claims[i].Claim = at.claims[i].service.Claim()
-			}
-			slices.SortFunc(at.claims, byClaim)
-		})
-		claims = at.claims
+	at := x.bySwitch[sw]
+	if at == nil {
+		return new(switchClaims)
 	}
+	at.once.Do(func() {
+		for i, held := range at.claims {
+			at.claims[i].Claim, at.spans = held.service.Claim(), append(at.spans, heldClaim{held.service.Span(), held.service})
+		}
+		slices.SortFunc(at.claims, byClaim)
+		slices.SortStableFunc(at.spans, byClaim)
+	})
+	return at
+}
+
+func byClaim(a, b heldClaim) int { return bytes.Compare(a.Claim, b.Claim) }
+
+func among(claims []heldClaim) Claims[*Service] {
 	return func(from Claim) (Claim, *Service) {
 		if i, _ := slices.BinarySearchFunc(claims, heldClaim{Claim: from}, byClaim); i < len(claims) {
 			return claims[i].Claim, claims[i].service

@@ -45,7 +45,7 @@ var refusals = map[Refusal]struct {
 	BadAttachment:    {invalid, fmt.Sprintf("a port's name must be short and printable, and a VLAN needs a port and is from 1 to %d", MaxVLAN)},
 	BadMAC:           {invalid, "to_mac must be the Ethernet address of one host, and needs a last port"},
 	BadConstraint:    {invalid, fmt.Sprintf("a service may avoid up to %d switches, links (SWITCH:PORT) and ducts that the plan has, and not its own ends", MaxAvoided)},
-	Unpaired:         {invalid, "diverse_from must name another service that names this one; put both together"},
+	Unpaired:         {invalid, "diverse_from must name another service that names this one; put or remove both together"},
 	WrongRevision:    {pb.WriteResult_WRITE_RESULT_CONDITION_FAILED, "the service has another revision"},
 	TrafficTaken:     {pb.WriteResult_WRITE_RESULT_CONFLICT, "another service takes that traffic"},
 	EndOutOfScope:    {pb.WriteResult_WRITE_RESULT_OUT_OF_SCOPE, "the application's grant does not cover the switch, port and VLAN of an end"},
@@ -53,7 +53,7 @@ var refusals = map[Refusal]struct {
 	TooManyServices:  {overQuota, "the application has as many services as its grant allows"},
 	TooManyAtSwitch:  {overQuota, "the application has as many services at one switch as its grant allows"},
 	TooManyRemoved:   {overQuota, "too many of the application's removed services wait for their first switches to confirm that; try again later"},
-	TooManyOverlaps:  {overQuota, "the application's writes of this second overlap too many services to search; try again later, or name a port or a longer prefix"},
+	TooManyOverlaps:  {overQuota, "the application's writes of this second overlap too many services to search; try again later, or name a longer prefix"},
 	NoNumberLeft:     {overQuota, "the cluster has as many services as a label has room for"},
 	CircuitTaken:     {pb.WriteResult_WRITE_RESULT_CONFLICT, "another owner's service uses the port and VLAN of an end, and the grant does not name that port"},
 }

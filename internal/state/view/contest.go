@@ -59,10 +59,11 @@ func (ed *Editor) applyContest(c *pb.Contest) error {
 	return nil
 }
 
-// setContested begins or ends a contest. The flows that one leaves behind stay in doubt until a survey.
+// setContested begins a contest, or ends whatever the last key had. A thief may have held that key, so its flows stay in doubt until a survey.
 func (ed *Editor) setContested(sw ident.Switch, contested bool) {
 	at, stream := ed.progress.at(sw), ed.Stream(sw)
-	at.contested, stream.Contested, stream.Inherited = contested, contested, !contested
+	at.contested, stream.Contested = contested, contested
+	at.inherited, stream.Inherited = !contested, !contested
 	ed.setProgress(sw, at)
 	ed.key, ed.value = fact.AppendStreamKey(ed.key[:0], sw), stream.Append(ed.value[:0])
 	if ed.put(); ed.keepsLinks() {

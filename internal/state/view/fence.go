@@ -6,10 +6,10 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 )
 
-// Restored reports whether a switch has yet to be surveyed after a recovery, without a read of the tree.
+// Restored reports whether a switch has yet to be surveyed after a recovery or a new key, without a read of the tree.
 func (s *state) Restored(sw ident.Switch) bool {
 	at := s.progress.at(sw)
-	return (&fact.Stream{Position: at.Position, Surveyed: at.surveyed}).Restored()
+	return (&fact.Stream{Position: at.Position, Surveyed: at.surveyed, Inherited: at.inherited}).Restored()
 }
 
 // fenceStreams moves the streams of the switches from a number on past every boot that can have begun before

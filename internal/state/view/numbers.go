@@ -27,14 +27,15 @@ const (
 	tombstoneSeconds = 4 * dueEvery
 )
 
-var heldDown = []byte{1}
+// mark is the record of a key that says all there is to say.
+var mark = []byte{1}
 
-func (t *transaction) takeNumber() (uint32, plan.Refusal) {
-	record, holders := t.record(fact.RingKey()), t.count(fact.NumbersPrefix())
-	switch q := t.grant.Quota; {
-	case t.count(fact.TombstonesPrefix(t.grant.ID)) >= q.Services+tombstoneSeconds*q.Rate:
+func (t *transaction) takeNumber(first ident.Switch) (uint32, plan.Refusal) {
+	if q := t.grant.Quota; t.count(fact.TombstonesPrefix(t.grant.ID)) >= q.Services+tombstoneSeconds*q.Rate && !t.makeRoomAt(first) {
 		return 0, plan.TooManyRemoved
-	case holders == plan.RingSize:
+	}
+	record, holders := t.record(fact.RingKey()), t.count(fact.NumbersPrefix())
+	if holders == plan.RingSize {
 		return 0, plan.NoNumberLeft
 	}
 	ring := fact.DecodeRing(record)
@@ -43,8 +44,21 @@ func (t *transaction) takeNumber() (uint32, plan.Refusal) {
 		ring.Passed += uint64(t.heldFrom(number))
 	}
 	t.set(fact.RingKey(), record, fact.Ring{Passed: ring.Passed + 1, Peak: max(ring.Peak, holders+1)}.Record())
-	t.set(fact.NumberKey(number), nil, heldDown)
+	t.set(fact.NumberKey(number), nil, mark)
 	return number, 0
+}
+
+// makeRoomAt reports whether an application that has too many tombstones may still start a service at a switch. It may if
+// fewer lie there than it may have services there, or if the oldest of them can go. So neither a dead switch nor
+// a narrower grant stops it elsewhere, and the numbers that a stolen key can hold stay bounded.
+func (t *transaction) makeRoomAt(sw ident.Switch) bool {
+	g, here := t.grant, fact.TombstonesAt(t.grant.ID, sw)
+	if t.count(here) < min(g.Quota.PerSwitch, g.Quota.Services) {
+		return t.hasRules3()
+	}
+	key, _ := t.tree.Seek(here)
+	oldest, _ := t.tombstoneFrom(binary.BigEndian.Uint64(key[len(here):]))
+	return t.freeIfSpent(oldest)
 }
 
 // heldFrom returns how many numbers in a row are held, from one on.
@@ -57,13 +71,16 @@ func (s *state) heldFrom(number uint32) int {
 // bury leaves the tombstone of a service. It needs none if its first switch has never booted.
 func (t *transaction) bury(s plan.Service) {
 	if t.Position(s.From).Boot == 0 {
-		t.set(fact.NumberKey(s.ID), heldDown, nil)
+		t.set(fact.NumberKey(s.ID), mark, nil)
 		return
 	}
 	ingress := rule.Rule{Match: rule.Match{Prefix: s.Prefix, From: rule.Attachment(s.In)}}.Flow()
 	due := uint64(t.now/microseconds) + dueEvery
 	stone := fact.Tombstone{Number: s.ID, Due: due - (due+uint64(s.From))%dueEvery, Ingress: fact.AppendFlowKey(nil, s.From, ingress)}
 	t.set(fact.TombstoneKey(s.Owner, stone.Place()), nil, stone.Ingress)
+	if t.hasRules3() {
+		t.set(stone.KeyBySwitch(s.Owner), nil, mark)
+	}
 	key, awaited := fact.AwaitedKey(s.From), binary.BigEndian.AppendUint64(nil, stone.Due)
 	if record := t.record(key); bytes.Compare(record, awaited) < 0 {
 		t.set(key, record, awaited)
@@ -79,11 +96,22 @@ func (t *transaction) sweep(count int) {
 			t.writer.Swept = 0
 			return
 		}
-		if t.writer.Swept = stone.Place() + 1; t.isSpent(stone) {
-			t.store(fact.TombstoneKey(t.grant.ID, stone.Place()), nil)
-			t.store(fact.NumberKey(stone.Number), nil)
-		}
+		t.writer.Swept = stone.Place() + 1
+		t.freeIfSpent(stone)
+		t.undo = t.undo[:0]
 	}
+}
+
+func (t *transaction) freeIfSpent(stone fact.Tombstone) bool {
+	if stone.Ingress = bytes.Clone(stone.Ingress); !t.isSpent(stone) {
+		return false
+	}
+	t.set(fact.TombstoneKey(t.grant.ID, stone.Place()), stone.Ingress, nil)
+	t.set(fact.NumberKey(stone.Number), mark, nil)
+	if t.hasRules3() {
+		t.set(stone.KeyBySwitch(t.grant.ID), mark, nil)
+	}
+	return true
 }
 
 func (t *transaction) tombstoneFrom(place uint64) (fact.Tombstone, bool) {

@@ -10,9 +10,9 @@ import (
 // progress is the part of a switch's stream that decides whether a report may commit, and its flags.
 type progress struct {
 	evidence.Position
-	Generation                  uint32
-	absent, contested, surveyed bool
-	time                        int64
+	Generation                             uint32
+	absent, contested, surveyed, inherited bool
+	time                                   int64
 }
 
 // progressTable holds each switch's progress. It is asked several times for each report, and costs
@@ -40,7 +40,7 @@ func (s *state) deriveProgress() {
 	table.Grow(s.plan.NumSwitches())
 	for sw := range ident.Switch(s.plan.NumSwitches()) {
 		stream := s.Stream(sw)
-		table.Set(uint32(sw), progress{stream.Position, stream.Generation, s.tree.Has(fact.AbsentKey(sw)), stream.Contested, stream.Surveyed, stream.Time})
+		table.Set(uint32(sw), progress{stream.Position, stream.Generation, s.tree.Has(fact.AbsentKey(sw)), stream.Contested, stream.Surveyed, stream.Inherited, stream.Time})
 	}
 	s.progress.Array = table.Finish()
 }

@@ -58,7 +58,7 @@ func (ed *Editor) replan(next *plan.Plan) {
 	for sw := range ident.Switch(old.NumSwitches()) {
 		switch was, is := old.Switch(sw), next.Switch(sw); {
 		case was == is:
-		case was.Generation != is.Generation && ed.IsContested(sw):
+		case was.Generation != is.Generation && (ed.IsContested(sw) || ed.hasRules3() && ed.progress.at(sw).Generation > 0):
 			ed.setContested(sw, false)
 		case was.Revoked != is.Revoked && ed.keepsLinks():
 			ed.reassessSwitch(sw)

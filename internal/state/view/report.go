@@ -30,7 +30,7 @@ func (ed *Editor) applyReport(e *evidence.Entry, time int64) error {
 		return ed.reportError(r, fmt.Errorf("%w, which is at report %d of boot %d", ErrGap, at.Seq, at.Boot))
 	}
 	// Screening has made sure that only a boot changes the generation.
-	ed.setProgress(r.Switch, progress{r.Position, r.Generation, at.absent, at.contested, at.surveyed || r.Surveyed, time})
+	ed.setProgress(r.Switch, progress{r.Position, r.Generation, at.absent, at.contested, at.surveyed || r.Surveyed, at.inherited && !r.Surveyed, time})
 	ed.hear(r, time)
 	ed.acknowledge(r, time)
 	if b := ed.writeSet; b != nil && len(b.tasks)+len(b.statements) >= maxWriteSet {

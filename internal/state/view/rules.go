@@ -31,10 +31,10 @@ func (ed *Editor) applyRules(next evidence.Rules) error {
 	if err := next.Check(); err != nil {
 		return err
 	}
-	kept := ed.keepsDisplaced()
+	had := ed.hasRules3()
 	ed.rules, ed.key, ed.value = next, fact.RulesKey(), append(ed.value[:0], byte(next))
-	if ed.put(); ed.keepsDisplaced() && !kept {
-		ed.tallyDisplaced()
+	if ed.put(); ed.hasRules3() && !had {
+		ed.enterRules3()
 	}
 	return nil
 }

@@ -1,21 +1,15 @@
 package view
 
 import (
-	"bytes"
 	"slices"
 	"strconv"
 
-	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/internal/state/merkle"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
-
-// A search for conflicts may take freeSteps, which is enough unless the prefix covers many of the application's own services, or the
-// service has no port where many have one. Longer ones share stepsPerSecond, so that a stolen key cannot make blocks slow.
-const freeSteps, stepsPerSecond = 32, 1 << 15
 
 // transaction applies the operations of one write, all or none.
 type transaction struct {
@@ -25,6 +19,8 @@ type transaction struct {
 	now    int64
 	// undo has each record as it was before each change.
 	undo []merkle.Entry
+	// partners has, by name, those that the write's services had before each operation.
+	partners map[string][]string
 	// detail goes with a refusal.
 	detail string
 }
@@ -64,6 +60,9 @@ func (t *transaction) operate(op *pb.Operation) plan.Refusal {
 		t.detail = strconv.FormatUint(old.Revision, 10)
 		return plan.WrongRevision
 	}
+	if partner := old.DiverseFrom(); partner != "" && t.hasRules3() {
+		t.partners[name] = append(t.partners[name], partner)
+	}
 	if op.Put == nil {
 		t.withdraw(old)
 		t.set(key, record, nil)
@@ -79,22 +78,30 @@ func (t *transaction) operate(op *pb.Operation) plan.Refusal {
 		return plan.TooManyServices
 	// A tombstone knows of one first rule only, so another prefix takes another number too.
 	case old.Displaced() || !s.SameEnds(old) || s.Prefix != old.Prefix:
+		owned := t.owned(s)
 		t.withdraw(old)
-		s.ID, refusal = t.admit(s)
+		s.ID, refusal = t.admit(s, owned)
 	}
 	s.Revision = t.writer.Position
 	t.set(key, record, s.Record())
 	return refusal
 }
 
-// checkPair looks at a service once the whole write is applied.
+// checkPair looks at a service, and at the partners that it had, once the whole write is applied.
 func (t *transaction) checkPair(op *pb.Operation) plan.Refusal {
-	if op.Put.GetConstraints().GetDiverseFrom() == "" {
-		return 0
+	name := op.Put.GetName() + op.Remove
+	if op.Put.GetConstraints().GetDiverseFrom() != "" {
+		s, _ := t.Service(t.grant.ID, name)
+		if _, paired := t.Partner(s); !paired && s.Revision == t.writer.Position {
+			return plan.Unpaired
+		}
 	}
-	s, _ := t.Service(t.grant.ID, op.Put.Name)
-	if _, paired := t.Partner(s); !paired && s.Revision == t.writer.Position {
-		return plan.Unpaired
+	for _, former := range t.partners[name] {
+		s, _ := t.Service(t.grant.ID, former)
+		if _, paired := t.Partner(s); !paired && s.DiverseFrom() == name {
+			t.detail = former
+			return plan.Unpaired
+		}
 	}
 	return 0
 }
@@ -102,7 +109,7 @@ func (t *transaction) checkPair(op *pb.Operation) plan.Refusal {
 func (s *state) count(prefix []byte) int { return s.tree.Count(merkle.Prefix(prefix)) }
 
 // admit gives a service its traffic, and returns its number.
-func (t *transaction) admit(s plan.Service) (uint32, plan.Refusal) {
+func (t *transaction) admit(s plan.Service, owned []plan.Circuit) (uint32, plan.Refusal) {
 	first, most := t.tally(s, +1, +1)
 	if most > t.grant.Quota.PerSwitch {
 		return 0, plan.TooManyAtSwitch
@@ -110,33 +117,22 @@ func (t *transaction) admit(s plan.Service) (uint32, plan.Refusal) {
 	if refusal := t.findConflict(s, first.Starts-1); refusal != 0 {
 		return 0, refusal
 	}
-	// Otherwise a stolen key could send packets to any tenant in its scope, and draw off what the tenant sends to other prefixes.
-	for _, c := range s.Circuits() {
-		sw := t.plan.Switch(c.Switch)
-		if _, owners := fact.CircuitKey(c, s.Owner); (t.count(owners) > 1 || t.plan.Uses(c)) && !t.grant.Shares(sw, c.Attachment) {
-			t.detail = sw.Name + ":" + c.Port
-			return 0, plan.CircuitTaken
-		}
+	if refusal := t.enterCircuits(s, owned); refusal != 0 {
+		return 0, refusal
 	}
 	t.set(fact.ClaimKey(s.Claim()), nil, fact.ServiceKey(s.Owner, s.Name))
-	return t.takeNumber()
+	t.setSpan(s, nil, mark)
+	return t.takeNumber(s.From)
+}
+
+func (t *transaction) setSpan(s plan.Service, old, value []byte) {
+	if s.In.Port != "" && t.hasRules3() {
+		t.set(fact.SpanKey(s.Span(), s.Owner, s.Name), old, value)
+	}
 }
 
 // keepsDisplaced reports whether a displaced service is still counted at its ends, so that no other owner can take its circuits.
-func (s *state) keepsDisplaced() bool { return s.rules >= evidence.Rules3 }
-
-// tallyDisplaced counts those that were displaced under earlier rules.
-func (ed *Editor) tallyDisplaced() {
-	var displaced []plan.Service
-	for _, record := range ed.tree.Scan(serviceRanges[1]) {
-		if s := must(plan.DecodeService(record)); s.Displaced() {
-			displaced = append(displaced, s)
-		}
-	}
-	for _, s := range displaced {
-		(&transaction{Editor: ed}).tally(s, +1, 0)
-	}
-}
+func (s *state) keepsDisplaced() bool { return s.hasRules3() }
 
 // withdraw takes away what admit gave a service, if anything.
 func (t *transaction) withdraw(s plan.Service) {
@@ -151,6 +147,7 @@ func (t *transaction) withdraw(s plan.Service) {
 func (t *transaction) disclaim(s plan.Service, ends int) {
 	t.tally(s, ends, -1)
 	t.set(fact.ClaimKey(s.Claim()), fact.ServiceKey(s.Owner, s.Name), nil)
+	t.setSpan(s, mark, nil)
 	t.bury(s)
 }
 
@@ -171,64 +168,6 @@ func (t *transaction) tally(s plan.Service, delta, claims int) (first fact.Tally
 		add(key, 0)
 	}
 	return first, max(most, first.Ends)
-}
-
-// findConflict looks for a service with the same claim, or another owner's that has any packet in common with s. Among
-// one owner's, the most specific wins. The owner has so many others that start at that switch.
-func (t *transaction) findConflict(s plan.Service, own int) plan.Refusal {
-	steps := 0
-	step := func() bool {
-		if steps++; steps > freeSteps {
-			t.writer.Searched++
-		}
-		return steps <= freeSteps || t.writer.Searched <= stepsPerSecond
-	}
-	for rival := range metered(t.plan.Claims(s.From), step).Overlapping(s) {
-		t.detail = rival.Name
-		return plan.TrafficTaken
-	}
-	atSwitch := merkle.Prefix(fact.ClaimKey(plan.ClaimsAt(s.From)))
-	near := t.tree.Near(atSwitch)
-	rival, _ := near.Get(fact.ClaimKey(s.Claim()))
-	if rival == nil && near.Count(atSwitch) > own {
-		owner := fact.ServiceKey(s.Owner, "")
-		for key := range metered(claimsIn(&near), step).Overlapping(s) {
-			if !bytes.HasPrefix(key, owner) {
-				rival = key
-				break
-			}
-		}
-	}
-	if rival != nil {
-		holder := must(plan.DecodeService(t.record(rival)))
-		t.detail = t.plan.Grant(holder.Owner).Name + "/" + holder.Name
-		return plan.TrafficTaken
-	}
-	if !step() {
-		return plan.TooManyOverlaps
-	}
-	return 0
-}
-
-// metered finds nothing once step says no.
-func metered[T any](seek plan.Claims[T], step func() bool) plan.Claims[T] {
-	return func(from plan.Claim) (_ plan.Claim, none T) {
-		if !step() {
-			return nil, none
-		}
-		return seek(from)
-	}
-}
-
-// claimsIn returns those of the applications' services, which it gives by their keys.
-func claimsIn(tree *merkle.Tree) plan.Claims[[]byte] {
-	area := fact.ClaimKey(nil)
-	return func(from plan.Claim) (plan.Claim, []byte) {
-		if key, holder := tree.Seek(fact.ClaimKey(from)); bytes.HasPrefix(key, area) {
-			return key[len(area):], holder
-		}
-		return nil, nil
-	}
 }
 
 // displace makes way for the services that the operators have added or changed since an earlier plan.

@@ -69,7 +69,7 @@ func (ed *Editor) applyWrite(e *evidence.Entry, time int64) error {
 	if second := uint64(time / microseconds); second != at.Second {
 		at.Second, at.Searched = second, 0
 	}
-	t := transaction{Editor: ed, grant: g, writer: at, now: time}
+	t := transaction{Editor: ed, grant: g, writer: at, now: time, partners: map[string][]string{}}
 	t.sweep(sweptPerOperation * e.Charge())
 	outcome := t.run(w.Operations)
 	outcome.Number, outcome.Entry = w.Number, e.ID

@@ -6,7 +6,6 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -25,9 +24,7 @@ func TestAThiefsFlowsAreInDoubtOnceItsKeyIsReplaced(t *testing.T) {
 	key := keys.FromSeed[keys.Switch](ident.Sum([]byte("new")))
 	must.Pass(t, w.Change(&pb.PlanEdit{Switches: []*pb.PlanSwitchEdit{{Name: "s1", Region: "r", Role: "core", Key: key.Public().Bytes()}}}))
 	w.run(time.Second)
-	believed := 0
 	if stream := w.View().Stream(n.id); !stream.Restored() || !w.View().Restored(n.id) { // Readers ask the first, and forwarding the second.
-		believed = int(stream.Flows)
+		t.Errorf("the thief's %d flows are believed", stream.Flows)
 	}
-	known.Bug(t, "new-key-keeps-thiefs-flows", "the thief's flows that are believed", believed, flows)
 }
