@@ -50,6 +50,14 @@ type TokenFencer interface {
 	SetGates([]Gate)
 }
 
+// Rememberer is a TokenFencer that also keeps the neighbours of the gates that are shut, and gives them among its Gates with zero
+// tokens. A link that is down while the agent restarts then opens again with no quorum.
+type Rememberer interface {
+	TokenFencer
+	// Remember replaces all of those. It is called before each SetGates, and must not block.
+	Remember(shut []Gate)
+}
+
 // Leaser is a Fencer that is told by Lease, always with no unproved port.
 //
 // Deprecated: A gate outlasts a restart only on a [TokenFencer].

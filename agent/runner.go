@@ -102,6 +102,9 @@ func (r *runner) turn(own event) bool {
 func (r *runner) carryOut(now time.Time, effects reporter.Effects) {
 	a := r.agent
 	if effects.Gates != nil {
+		if driver, ok := a.config.Installer.(Rememberer); ok {
+			driver.Remember(effects.ShutGates)
+		}
 		setGates(a.config.Installer, effects.Gates)
 	}
 	r.sendFrames(effects.Frames)

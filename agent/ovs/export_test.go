@@ -67,3 +67,5 @@ func (d *driver) Fence(ports []string) {
 	}
 	d.SetGates(gates)
 }
+
+func (d *driver) RenewedGates() []agent.Gate { return renewing{d}.Gates() }

@@ -151,7 +151,7 @@ func (s *session) standingGates() (gates []agent.Gate) {
 			gates = append(gates, agent.Gate{Port: g.Port, Neighbour: g.Neighbour})
 		}
 	}
-	return gates
+	return s.remembered(gates)
 }
 
 // wantedFence returns, by key, the fence, the bypasses' fixed flows, the doors, and the agent's gates with their echoes and stamps. A link that is too narrow gets no gate.
@@ -164,6 +164,12 @@ func (s *session) wantedFence() map[string]openflow.Flow {
 		f := door(n, p.Name)
 		parts[f.Key()] = f
 	}
+	for _, g := range s.shut {
+		if p, present := s.ports.named[g.Port]; present {
+			f := memo(p.Number, g.Neighbour)
+			parts[f.Key()] = f
+		}
+	}
 	for _, g := range s.gates {
 		p, present := s.ports.named[g.Port]
 		if !present {
@@ -174,6 +180,10 @@ func (s *session) wantedFence() map[string]openflow.Flow {
 		if _, open := s.fences[in.Key()]; s.links[p.Number].passes(open) {
 			back := echo(p.Number, g)
 			parts[in.Key()], parts[back.Key()] = in, back
+			if l := s.links[p.Number]; l.lasts(g) {
+				f := formerGate(p.Number, l.former)
+				parts[f.Key()] = f
+			}
 		}
 	}
 	return parts

@@ -40,6 +40,7 @@ type link struct {
 	// echoing says that it works though its BFD is down, and unanswered counts the requests since that was last shown.
 	echoing    bool
 	unanswered int
+	renewal
 }
 
 // alter changes what is known of a link, and asks for the work that follows from it. It needs the session's lock.
@@ -103,7 +104,7 @@ func (s *session) send(p openflow.Port, payload []byte) {
 		flags |= frame.AdmitsNone
 	}
 	s.alter(p.Number, func(l *link) {
-		if g, gated := s.gateAt(p.Name); gated && l.quiet {
+		if g, gated := s.gateAt(p.Name); gated && (l.quiet || l.lasts(g)) {
 			s.put(p.Number, frame.Frame{Flags: frame.IsEcho}.Wrap(echoAddress, g.Out))
 		}
 		l.quiet = true
@@ -124,7 +125,7 @@ func (s *session) put(n openflow.PortNumber, data []byte) {
 func (s *session) frameSeen(port openflow.Port, f frame.Frame) {
 	if f.Flags&frame.IsEcho != 0 {
 		switch g, gated := s.gateAt(port.Name); {
-		case !gated || f.From != g.In || s.links[port.Number].shunned:
+		case !gated || !s.echoedBy(port.Number, g, f.From) || s.links[port.Number].shunned:
 		case f.Flags&frame.IsProbe != 0:
 			s.alter(port.Number, func(l *link) { l.echoing, l.unanswered = !port.Chosen, 0 })
 			wake.Signal(s.alarm)

@@ -53,7 +53,7 @@ func Run(ctx context.Context, c Config) error {
 		return err
 	}
 	d, log := &driver{installs: !c.ReportOnly}, cmp.Or(c.Log, slog.New(slog.DiscardHandler))
-	c.Agent.Driver, c.Agent.Installer = d, d
+	c.Agent.Driver, c.Agent.Installer = d, renewing{d}
 	c.Database = cmp.Or(c.Database, filepath.Join(filepath.Dir(c.Socket), "db.sock"))
 	d.database = database(c.Database)
 	if c.ReportOnly {

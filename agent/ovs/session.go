@@ -55,6 +55,8 @@ type session struct {
 	sentries      sentries
 	// gates is nil until the agent's first word, which never comes if it only reports.
 	gates []agent.Gate
+	// shut has those whose neighbours are to be remembered.
+	shut  []agent.Gate
 	links map[openflow.PortNumber]link
 	// bfd is the time between BFD packets, or NoBFD.
 	bfd time.Duration

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/cairn-sdn/cairn/agent/internal/frame"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 )
 
 func TestAWiderMTUNeedsANewProof(t *testing.T) {
@@ -13,5 +12,7 @@ func TestAWiderMTUNeedsANewProof(t *testing.T) {
 		t.Fatal("a probe proves nothing")
 	}
 	w.receive(frame.Frame{MTU: 9000})
-	known.Wrong(t, "wider-mtu-taken-on-trust", w.passes(false), false, true)
+	if w.passes(false) {
+		t.Error("a narrow probe proves a wider MTU")
+	}
 }

@@ -17,24 +17,27 @@ const (
 type width struct {
 	// own and far are the MTUs of the two ports. Each is 0 if it is not known, or its agent only reports.
 	own, far uint16
-	// owed says that the far end lacks proof, and proved that a probe has come since the link was last found narrow.
-	owed, proved bool
-	sent, lost   int
+	// owed says that the far end lacks proof. Widest is the size of the last probe since the link was found narrow.
+	owed       bool
+	widest     uint16
+	sent, lost int
 	// probe and farProbe are the numbers of the two ends' last probes.
 	probe, farProbe uint8
 }
 
 func (w width) mtu() uint16 { return min(w.own, w.far) }
 
+func (w width) proved() bool { return w.widest > 0 && w.widest >= w.mtu() }
+
 // passes reports whether a gate may open, or stay open. One that an earlier run left is given time for its proof.
 func (w width) passes(open bool) bool {
-	return w.mtu() == 0 || w.proved || open && w.lost < narrowAfter
+	return w.mtu() == 0 || w.proved() || open && w.lost < narrowAfter
 }
 
 // send returns the frames that carry a payload.
 func (w *width) send(payload []byte) []frame.Frame {
 	f := frame.Frame{MTU: w.own, Probe: w.probe, Payload: payload}
-	if !w.proved {
+	if !w.proved() {
 		f.Flags |= frame.LacksProof
 	}
 	if w.sent++; w.mtu() == 0 || !w.owed && w.sent%probeEvery != 0 {
@@ -49,11 +52,12 @@ func (w *width) receive(f frame.Frame) (narrow bool) {
 	w.far, w.owed = f.MTU, f.Flags&frame.LacksProof != 0
 	switch {
 	case f.Flags&frame.IsProbe != 0:
-		w.proved, w.lost = true, 0
+		w.widest, w.lost = f.PadTo, 0
 	case f.Probe != w.farProbe && w.lost < narrowAfter:
 		w.lost++ // An outage counts as one.
-		narrow = w.lost == narrowAfter
-		w.proved = w.proved && !narrow
+		if narrow = w.lost == narrowAfter; narrow {
+			w.widest = 0
+		}
 	}
 	w.farProbe = f.Probe
 	return narrow

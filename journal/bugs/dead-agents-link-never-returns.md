@@ -6,6 +6,6 @@
 
 **Cause.** Only a handshake opens a gate again, and that needs both agents.
 
-**Open.**
+**Open.** Only thought through: opening the gate again on an echo. The dead agent's bridge has meanwhile sent its token to whoever was on the cable, and cannot choose another.
 
 **Test.** `lab/cases/ovs/dead-agents-link-never-returns`.

@@ -6,6 +6,6 @@
 
 **Cause.** Only a bridge's own agent shuts its gates.
 
-**Open.**
+**Open.** Only thought through: a flow by which a live neighbour's frame shuts one of a dead agent's gates. It needs a new kind of decision, a new frame, and `learn` flows for each gate. It would also let any neighbour, the revoked one included, shut that bridge's other gates.
 
 **Test.** `lab/cases/ovs/revoked-switch-keeps-gate`.

@@ -6,6 +6,8 @@
 
 **Cause.** The agent takes up the old gate if the link's carrier has not dropped, though it cannot know who was on the circuit meanwhile.
 
-**Open.**
+**Fix.** Each run gives the gates that it finds new tokens. A second gate admits the old one until four of the neighbour's echoes have borne the new, which an agent of the last release also answers. Changing the token outright would have lost packets at each restart, and a timeout would have cut off a neighbour whose agent is down.
 
-**Test.** `lab/cases/ovs/shown-token-stays-good`.
+**Cost and limits.** A restart reports six changes of flows for each link. The old token lasts while the neighbour's agent is down. With a full table the gates keep their tokens, and the agent logs that.
+
+**Test.** `lab/cases/ovs/shown-token-stays-good`. In agent/ovs, `TestATokenFromBeforeARestartLastsOnlyUntilTheNeighbourHasTheNewOne`.

@@ -6,6 +6,6 @@
 
 **Cause.** Keep-alives pass through the daemon, and the agent can announce only the stalls that it causes itself.
 
-**Open.**
+**Open.** Only thought through: keeping the gate while the carrier stays. To the neighbour, a stall looks just like a circuit that has been switched to a listener, who would then be sent a token that stays good.
 
 **Test.** `lab/cases/ovs/stalled-bridge-loses-links`.

@@ -6,6 +6,6 @@
 
 **Cause.** `width.proved` does not say which size was proved.
 
-**Open.**
+**Fix.** The proof holds the probe's size. After a rise the far end is asked for probes with every frame, so a narrow circuit loses its gate after six keep-alives.
 
 **Test.** `TestAWiderMTUNeedsANewProof`.

@@ -3,6 +3,7 @@ package frame
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 )
 
@@ -41,7 +42,7 @@ type Frame struct {
 	From  [6]byte
 	Flags Flags
 	Probe uint8
-	// MTU is that of the sender's port, and PadTo the one that the frame is to fill.
+	// MTU is that of the sender's port, and PadTo the one that the frame fills.
 	MTU, PadTo uint16
 	Payload    []byte
 }
@@ -63,5 +64,5 @@ func Unwrap(b []byte) (f Frame, ok bool) {
 	if end > len(b) {
 		return f, false
 	}
-	return Frame{From: [6]byte(b[6:]), Flags: Flags(b[15]), Probe: b[20], MTU: binary.BigEndian.Uint16(b[16:]), Payload: b[header:end]}, true
+	return Frame{From: [6]byte(b[6:]), Flags: Flags(b[15]), Probe: b[20], MTU: binary.BigEndian.Uint16(b[16:]), PadTo: uint16(min(len(b)-EthernetHeader, math.MaxUint16)), Payload: b[header:end]}, true
 }

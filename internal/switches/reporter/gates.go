@@ -3,6 +3,7 @@ package reporter
 import (
 	"cmp"
 	"encoding/binary"
+	"io"
 	"slices"
 	"time"
 
@@ -17,6 +18,14 @@ import (
 
 // Token is a random unicast MAC address, which only the two ends of a link know.
 type Token [6]byte
+
+// NewToken draws one from a source that never fails.
+func NewToken(entropy io.Reader) (t Token) {
+	_, _ = entropy.Read(t[:])
+	const multicast, local = 1, 2
+	t[0] = t[0]&^multicast | local
+	return t
+}
 
 // Gate is a port that takes labelled frames from its neighbour.
 type Gate struct {
@@ -80,16 +89,11 @@ func (m *Machine) fenceKind() pb.FenceKind {
 // vouch is the one rule for gates. It reports whether the port's greeter may bring labels, and if so sees that there is a token for it.
 // That is the plan's unrevoked neighbour, if it fences as this switch does. While the plan cannot be read, it is the last such one.
 func (m *Machine) vouch(p *port) bool {
-	g, w := &p.gate, &m.wiring
-	wire, planned := w.wires[p.name]
-	far, standing := farEnd{wire.Peer, wire.PeerPort}, w.neighbours[wire.Peer]
-	if w.wires != nil && (!planned || standing.revoked || g.far != far) {
-		m.shutGate(p)
-		if *g = (gate{}); !planned || standing.revoked {
-			return false
-		}
-		g.far = far
+	if !m.replanGate(p) {
+		return false
 	}
+	g := &p.gate
+	standing := m.wiring.neighbours[g.far.sw]
 	greeter := p.pulse.greeter()
 	if !m.config.Fences || greeter == nil || greeter.port != g.far.port {
 		return false
@@ -106,11 +110,33 @@ func (m *Machine) vouch(p *port) bool {
 		return false
 	}
 	if g.in == (Token{}) {
-		_, _ = m.entropy.Read(g.in[:]) // It never fails.
-		const multicast, local = 1, 2
-		g.in[0] = g.in[0]&^multicast | local
+		g.in = NewToken(m.entropy)
 	}
 	return true
+}
+
+// replanGate forgets a neighbour that the plan no longer has at a port, and reports whether the port may have any.
+func (m *Machine) replanGate(p *port) bool {
+	w := &m.wiring
+	wire, planned := w.wires[p.name]
+	far, allowed := farEnd{wire.Peer, wire.PeerPort}, planned && !w.neighbours[wire.Peer].revoked
+	if w.wires == nil || allowed && p.gate.far == far {
+		return true
+	}
+	m.shutGate(p)
+	if p.gate = (gate{}); allowed {
+		p.gate.far = far
+	}
+	return allowed
+}
+
+// remembers reports whether a gate that is shut may open for its last neighbour's key.
+func (m *Machine) remembers(p *port) bool {
+	if !m.replanGate(p) || p.gate.key == (keys.Public[keys.Switch]{}) {
+		return false
+	}
+	enrolled := m.peers.keys[p.gate.far.sw].verifier
+	return !m.wiring.neighbours[p.gate.far.sw].proved || enrolled != nil && enrolled.Public() == p.gate.key
 }
 
 // tokenSeen opens the gate, or keeps it open, on a keep-alive that the neighbour has sealed. It reports whether the gate was shut.
@@ -134,7 +160,7 @@ func (m *Machine) reviewGates() {
 	if !m.ports.listed {
 		return
 	}
-	w, gates := &m.wiring, []Gate{}
+	w, gates, shut := &m.wiring, []Gate{}, []Gate(nil)
 	for _, p := range m.ports.all {
 		g := &p.gate
 		if untold := g.in == (Token{}); (g.open() || m.health(p) != broken) && m.vouch(p) && untold {
@@ -142,10 +168,13 @@ func (m *Machine) reviewGates() {
 		}
 		if g.open() {
 			gates = append(gates, Gate{p.name, g.in, g.out, g.neighbour()})
+		} else if m.config.Tokens && m.remembers(p) {
+			shut = append(shut, Gate{Port: p.name, Neighbour: g.neighbour()})
 		}
 	}
 	slices.SortFunc(gates, func(a, b Gate) int { return cmp.Compare(a.Port, b.Port) })
-	if w.review = false; w.gates == nil || !slices.Equal(gates, w.gates) {
-		w.gates, m.out.Gates = gates, gates
+	all := append(slices.Clip(gates), shut...)
+	if w.review = false; w.gates == nil || !slices.Equal(all, w.gates) {
+		w.gates, m.out.Gates, m.out.ShutGates = all, gates, shut
 	}
 }

@@ -44,8 +44,8 @@ type Effects struct {
 	Homes []*cert.Member
 	// Lineage, if not nil, has grown and should be stored.
 	Lineage *cert.Lineage
-	// Gates, if not nil, has all that are to be open, in the order of their ports.
-	Gates []Gate
+	// Gates, if not nil, has all that are to be open, in the order of their ports. ShutGates then has the others whose neighbours are known.
+	Gates, ShutGates []Gate
 	// Answers has encoded pb.HomeMessages from the neighbours, for Machine.ReceiveAnswer. They may be anything.
 	Answers [][]byte
 	// These ask for a call of the Machine's method of that name. ListFlows may come much later. The first Flush asks for both.

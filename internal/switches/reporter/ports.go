@@ -171,6 +171,9 @@ func (m *Machine) portAs(state Port) *port {
 		m.inherit(p)
 		m.restoreGate(p)
 		m.startPulse(p, unknown)
+	} else if !known && !m.ports.listed {
+		m.restoreGate(p)
+		m.shutGate(p)
 	}
 	return p
 }
