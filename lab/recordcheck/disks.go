@@ -73,6 +73,34 @@ func (n *nemesis) fill(s *seat) (mend func()) {
 	}
 }
 
+// image copies a folder of a running server, as a volume snapshot would.
+func (s *seat) image(dir string) {
+	_ = s.Signal(syscall.SIGSTOP)
+	time.Sleep(100 * time.Millisecond)
+	get(0, errors.Join(os.RemoveAll(dir+".image"), os.CopyFS(dir+".image", os.DirFS(dir)), s.Signal(syscall.SIGCONT)))
+}
+
+func putBack(dir string) { get(0, errors.Join(os.RemoveAll(dir), os.Rename(dir+".image", dir))) }
+
+// archive damages a file of the second mirror's archive, or puts an older copy of it back. The first stays whole, to mend it from.
+func (n *nemesis) archive(hold time.Duration) {
+	m := mirrors[1]
+	dir := m.name + "/archive"
+	if n.IntN(4) == 0 {
+		m.image(dir)
+		time.Sleep(hold)
+		m.end(syscall.SIGKILL)
+		putBack(dir)
+	} else {
+		m.end(syscall.SIGKILL)
+		files := get(filepath.Glob(dir + "/*"))
+		oldest := slices.IndexFunc(files, func(path string) bool { return filepath.Ext(path) == ".view" }) // Nothing can mend that.
+		n.spoil(m, slices.Delete(files, oldest, oldest+1))
+		time.Sleep(hold / 2)
+	}
+	m.start()
+}
+
 // supervise starts a server again whenever it has ended, as a service manager does.
 func supervise(s *seat, prepare func()) (stop func()) {
 	done := make(chan bool)
@@ -120,9 +148,9 @@ func (n *nemesis) trip(s *seat) (mend func()) {
 	}
 }
 
-// spoil damages any one file of a stopped controller.
-func (n *nemesis) spoil(s *seat) {
-	path := pick(n.Rand, get(filepath.Glob(s.data()+"/*"))...)
+// spoil damages one of the files of a stopped server.
+func (n *nemesis) spoil(s *seat, files []string) {
+	path := pick(n.Rand, files...)
 	b, how := file(path), pick(n.Rand, "deleted", "emptied", "halved", "flipped", "zeroed")
 	logf("   %s is %s", path, how)
 	s.spoiled = append(s.spoiled, path)

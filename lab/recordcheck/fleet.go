@@ -26,6 +26,7 @@ type device struct {
 	life    sync.Mutex
 	id      int
 	key     string
+	card    string
 	trust   atomic.Pointer[agent.Trust]
 	agent   *agent.Agent
 	stop    func()
@@ -176,6 +177,9 @@ func storm(ctx context.Context, rng *rand.Rand) {
 	for due := now(); ctx.Err() == nil; due += time.Duration(float64(time.Second) / float64(*rate) / pace) {
 		if time.Sleep(due - now()); due > until && !*timed {
 			pace, until = pick(rng, 1, 1, 1, 1, 0.3, 0.01, 3), due+time.Duration(rng.IntN(3000))*time.Millisecond
+		}
+		if lull.Load() {
+			continue
 		}
 		d := pick(rng, devices...)
 		if rng.IntN(2) == 0 {

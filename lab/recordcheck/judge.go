@@ -119,6 +119,9 @@ func judge(r *Record) *verdict {
 	v.keepAlives()
 	v.thefts()
 	v.disks()
+	v.shown()
+	v.times()
+	v.drains()
 	for _, w := range v.Walks {
 		escaped := w.Delivered && region(w.Path[0]) == "west" && region(w.Path[len(w.Path)-1]) == "east" && !slices.ContainsFunc(w.Filters, isFirewall)
 		v.expect("P108 rules never loop or miss the firewall", !w.Looped && !escaped, "%+v", w)
@@ -147,10 +150,9 @@ func (v *verdict) certificates() {
 	rosters, lossless := map[uint64][]byte{1: trust.Roster}, [][2]uint64{}
 	for i, change := range trust.Changes {
 		rosters[uint64(i+2)] = change.Roster
-		roster, h := new(pb.Roster), header{}
+		roster := new(pb.Roster)
 		if get(0, roster.UnmarshalVT(change.Roster)); roster.LastRecovery == roster.Epoch {
-			_, _ = binary.Decode(roster.RecoveredFrom, binary.BigEndian, &h)
-			if v.lost = append(v.lost, [2]uint64{h.Height - uint64(h.Closing), roster.Terms.Start}); roster.Terms.LossUntil == 0 {
+			if v.lost = append(v.lost, [2]uint64{roster.Terms.Follows[0].Kept, roster.Terms.Start}); roster.Terms.LossUntil == 0 {
 				lossless = append(lossless, v.lost[len(v.lost)-1])
 			}
 		}
@@ -340,6 +342,9 @@ func (v *verdict) recency() {
 		}
 		if due := v.confirmed.by(a.Began); a.Linearizable {
 			v.expect("P52 a linearizable read has all before it", a.Version >= due && !a.Stale, "%v is stale, or lacks version %d", a, due)
+		}
+		if due := v.held.by(a.Began); a.Linearizable {
+			v.expect("P52 a linearizable read has all that a stale read saw", a.Version >= due, "%v lacks version %d", a, due)
 		}
 		before := given[a.Client].by(a.Began)
 		v.expect("P54 one client never goes back untagged", a.Version >= before || a.Stale || a.From != "", "%v follows version %d", a, before)

@@ -40,6 +40,7 @@ var (
 	failures = flag.Bool("failures", true, "list the failed reads")
 	ballast  = flag.Int("ballast", 0, "actions of 100 bytes in each flow, to bring on checkpoints")
 	asides   = flag.Bool("asides", true, "strike switches and mirrors too, and lose packets")
+	lulls    = flag.Bool("lulls", false, "stop all writers during half of the episodes")
 	starving = flag.Duration("starving", 0, "list the switches that waited this long while others did not")
 	chores   = flag.Duration("chores", 0, "run a command that reads, or a backup, this often")
 	slow     = flag.Duration("slow", 0, "list the writes that went on for this long after others were saved")
@@ -132,6 +133,8 @@ func run() {
 		rng := draws()
 		running.Go(func() { r.watch(ctx, rng, &watchFresh[i]) })
 	}
+	inspector, inspecting := connect("inspector", 2, 7, nil), draws()
+	running.Go(func() { inspector.question(ctx, inspecting) })
 	if rng := draws(); !*calm && !*timed {
 		operating.Go(func() { operate(opCtx, whole, rng) })
 	}

@@ -25,12 +25,15 @@ var (
 	lies  = strings.Fields(`slow:2000 creep hoard censor tease dark rush outrun shuffle postdate cram freeze equivocate forge replay swamp echo stuff partial
 		rival gaps phantom behind starve lavish withhold grab disown mute pad flood accuse bad-snapshot bad-route stale-read`)
 	watchFresh [3]atomic.Int64
+	// lull stops all writers.
+	lull atomic.Bool
 )
 
 type nemesis struct {
 	*rand.Rand
-	desk  *reader
-	lying []*seat
+	desk   *reader
+	lying  []*seat
+	frozen bool
 }
 
 func faulty() int { return (len(seats) - 1) / 3 }
@@ -50,7 +53,7 @@ func (n *nemesis) draw() string {
 	case luck >= 20:
 		return pick(n.Rand, "steal", "steal-churn", "oneway", "remnant")
 	case luck < 3:
-		return pick(n.Rand, "recover", "loss", "grow")
+		return pick(n.Rand, "recover"+pick(n.Rand, twists...), "loss"+pick(n.Rand, twists...), "grow", pick(n.Rand, "withdraw", "race", "ashes", "rewind", "archive"))
 	case luck < 6:
 		return pick(n.Rand, "split", "mesh", "flap", "churn")
 	case luck < 10:
@@ -85,19 +88,22 @@ func (n *nemesis) play(what string) {
 	}
 	for i, fault := range faults {
 		if s := victims[i]; fault == "rollback" || fault == "reimage" {
-			_ = s.Signal(syscall.SIGSTOP)
-			time.Sleep(100 * time.Millisecond)
-			get(0, errors.Join(os.RemoveAll(s.data()+".image"), os.CopyFS(s.data()+".image", os.DirFS(s.data())), s.Signal(syscall.SIGCONT)))
+			s.image(s.data())
 			time.Sleep(time.Second)
 		} else if fault == "restore" {
 			await("a backup", func() error { return try("backup t/%s %[1]s.bak", s.name) })
 			time.Sleep(time.Second)
 		}
 	}
+	if *lulls && n.IntN(2) == 0 {
+		logf("a lull")
+		lull.Store(true)
+		time.Sleep(3 * time.Second)
+	}
 	e := Episode{Span: Span{now(), never}, Mended: never}
 	var mends, memories []func()
 	side := ""
-	if !*timed && *asides && what != "oneway" && !strings.HasPrefix(what, "steal") { // Their rules need every switch to be heard.
+	if !*timed && *asides && what != "oneway" && what != "archive" && !strings.HasPrefix(what, "sleep") && !strings.HasPrefix(what, "steal") { // Those need every switch heard, or the mirrors to themselves.
 		udpLoss.Store(pick[int32](n.Rand, 0, 0, 10, 20, 200))
 		tcpLoss.Store(pick[int32](n.Rand, 0, 0, 0, 2))
 		side, mends = n.aside()
@@ -105,7 +111,7 @@ func (n *nemesis) play(what string) {
 	e.What = fmt.Sprintf("%s of %v for %.1f s; loss %d/%d per mille;%s", what, names(victims), hold.Seconds(), udpLoss.Load(), tcpLoss.Load(), side)
 	logf("%s", e.What)
 	defer func() { add(&rec.Episodes, e) }()
-	switch what {
+	switch kind, twist, _ := strings.Cut(what, "/"); kind {
 	case "none":
 		time.Sleep(hold)
 	case "steal":
@@ -121,7 +127,19 @@ func (n *nemesis) play(what string) {
 	case "remnant":
 		n.remnant(victims, hold)
 	case "recover", "loss":
-		n.recover(victims, what == "loss", hold)
+		n.recover(victims, kind == "loss", hold, strings.Split(twist, "/"))
+	case "withdraw":
+		n.withdraw(victims, hold)
+	case "race":
+		n.race(victims, hold)
+	case "ashes":
+		n.ashes(victims, hold, strings.Split(twist, "/"))
+	case "rewind":
+		n.rewind(victims, hold)
+	case "archive":
+		n.archive(hold)
+	case "sleep":
+		n.sleep(victims[0], strings.Split(twist, "/"))
 	case "orphans", "orphans-in", "orphans-out", "strays", "strays-in", "strays-out", "island":
 		// Some switches lose all controllers, or all but one. Those of an island lose their neighbours too.
 		lost, from := map[netip.Addr]bool{}, victims
@@ -150,10 +168,8 @@ func (n *nemesis) play(what string) {
 		time.Sleep(hold / 4)
 		victims[0].end(syscall.SIGKILL)
 	case "add":
-		s, calm := fresh(len(seats)%3), n.churn(victims[:1+n.IntN(faulty())])
-		n.members("add", fmt.Sprintf("--add t/%s/%[1]s.pub", s.name))
-		seats = append(seats, s)
-		join(s)
+		calm := n.churn(victims[:1+n.IntN(faulty())])
+		n.addOne(len(seats) % 3)
 		time.Sleep(hold / 4)
 		calm()
 	case "churn":
@@ -211,7 +227,7 @@ func (n *nemesis) play(what string) {
 		t0 := now()
 		if time.Sleep(hold); down > spare() {
 			add(&rec.Outages, Span{t0, now()})
-		} else if len(faults) <= spare() {
+		} else if len(faults) <= spare() && !lull.Load() {
 			await("progress beside the faults", progress(now()))
 		}
 	}
@@ -239,6 +255,7 @@ func (n *nemesis) play(what string) {
 	for _, record := range memories {
 		record()
 	}
+	lull.Store(false)
 	since := now()
 	await("progress", progress(since))
 	var waiting error
@@ -322,6 +339,9 @@ func (n *nemesis) aside() (what string, mends []func()) {
 func (n *nemesis) strike(fault string, s *seat) (mend func()) {
 	ip := s.ip
 	reboot := func() { get(0, errors.Join(os.RemoveAll("run/"+s.name), os.RemoveAll(s.data()+"/voucher"))) }
+	if slices.Contains([]string{"wipe", "restore", "spoil", "damage", "rollback", "reimage"}, fault) {
+		defer s.noteAmnesia()
+	}
 	switch fault {
 	case "kill":
 		s.end(syscall.SIGKILL)
@@ -351,7 +371,7 @@ func (n *nemesis) strike(fault string, s *seat) (mend func()) {
 		return n.trip(s)
 	case "spoil":
 		s.end(pick(n.Rand, syscall.SIGKILL, syscall.SIGTERM))
-		n.spoil(s)
+		n.spoil(s, get(filepath.Glob(s.data()+"/*")))
 	case "damage":
 		s.end(syscall.SIGKILL)
 		logs := get(filepath.Glob(s.data() + "/*.wal"))
@@ -360,7 +380,7 @@ func (n *nemesis) strike(fault string, s *seat) (mend func()) {
 		log.Close()
 	case "rollback", "reimage":
 		s.end(syscall.SIGKILL)
-		if get(0, errors.Join(os.RemoveAll(s.data()), os.Rename(s.data()+".image", s.data()))); fault == "reimage" {
+		if putBack(s.data()); fault == "reimage" {
 			reboot()
 		}
 	case "replace":
@@ -468,6 +488,18 @@ func fresh(site int) *seat {
 	return s
 }
 
+// heir makes the key of a controller that takes this one's place, and perhaps its machine and address too.
+func (s *seat) heir(inPlace bool) *seat {
+	if !inPlace {
+		return fresh(s.site)
+	}
+	s.end(syscall.SIGKILL)
+	named++
+	h := &seat{name: fmt.Sprint("c", named), host: s.host}
+	get(0, try("keygen controller %s t/%[1]s --at %s", h.name, h.place()))
+	return h
+}
+
 // members repeats a change of controllers until the desk sees a new epoch.
 func (n *nemesis) members(label, edits string) {
 	_, _ = n.desk.Version(context.Background())
@@ -486,7 +518,7 @@ func join(s *seat) {
 }
 
 func (n *nemesis) replace(old *seat) {
-	s := fresh(old.site)
+	s := old.heir(!old.up() && n.IntN(2) == 0)
 	logf("   %s replaces %s", s.name, old.name)
 	n.members("evict", fmt.Sprintf("--remove-controller %s --add t/%s/%[2]s.pub", old.name, s.name))
 	seats[slices.Index(seats, old)] = s
@@ -496,10 +528,7 @@ func (n *nemesis) replace(old *seat) {
 }
 
 func (n *nemesis) grow(old *seat) {
-	s := fresh(old.site)
-	n.members("grow", fmt.Sprintf("--add t/%s/%[1]s.pub", s.name))
-	seats = append(seats, s)
-	join(s)
+	n.addOne(old.site)
 	old.doomed.Store(true)
 	n.members("shrink", "--remove-controller "+old.name)
 	seats = slices.DeleteFunc(seats, func(x *seat) bool { return x == old })
@@ -534,66 +563,6 @@ func (n *nemesis) move(s *seat) {
 		get(0, exec.Command("sh", "-ec", fmt.Sprintf("echo 1 > /proc/sys/net/ipv4/conf/tun0/promote_secondaries; ip addr del %v/8 dev tun0", s.ip)).Run())
 	})
 	s.ip = ip
-}
-
-// recover follows the manual. For a loss, the survivors are first cut off for a while, so that they lack saved versions.
-func (n *nemesis) recover(victims []*seat, lossy bool, hold time.Duration) {
-	lost, flags := victims[:spare()+1+n.IntN(2)*min(1, faulty()-1)], ""
-	heal := func() {}
-	if lossy {
-		busy.Lock()
-		defer busy.Unlock()
-		lost, flags = victims[:len(victims)-1-n.IntN(faulty())], " --accept-loss"
-		kept := victims[len(lost):]
-		heal = cut(func(a, b netip.Addr) bool {
-			return among(kept, a) && among(lost, b) || among(kept, b) && among(lost, a)
-		})
-		time.Sleep(time.Second + hold/3)
-		if n.IntN(3) == 0 {
-			flags += " m0/archive"
-		}
-	}
-	for _, s := range lost {
-		s.end(syscall.SIGKILL)
-	}
-	heal()
-	t0 := now()
-	time.Sleep(hold / 2)
-	deskMu.Lock()
-	order := fmt.Sprint("recovery", serial.Add(1))
-	flags += " --remove " + strings.Join(names(lost), ",")
-	var heirs []*seat
-	for _, old := range lost {
-		s := fresh(old.site)
-		seats[slices.Index(seats, old)], heirs = s, append(heirs, s)
-		flags += fmt.Sprintf(" --add t/%s/%[1]s.pub", s.name)
-		os.RemoveAll(old.data())
-	}
-	logf("   %s%s", order, flags)
-	time.Sleep(time.Second)
-	func() {
-		defer deskMu.Unlock()
-		await("recover draft", func() error {
-			err := try("recover draft %s%s", order, flags)
-			if err != nil && strings.Contains(err.Error(), "--accept-loss") {
-				add(&rec.Alarms, "draft wants a loss: "+err.Error())
-				flags, lossy = flags+" --accept-loss", true
-			}
-			return err
-		})
-		await("recover sign", func() error { return sign("recover", order) })
-		for _, s := range heirs {
-			get(0, try("join t/%s t/plan %s/trust", s.name, order))
-			s.start()
-		}
-		add(&rec.Outages, Span{t0, now()})
-		await("recover apply", func() error { return try("recover apply %s", order) })
-	}()
-	logf("   applied")
-	await("all vote after a recovery", n.allVote)
-	if lossy {
-		rec.Lossy[n.desk.Membership().Epoch] = true
-	}
 }
 
 func (n *nemesis) allVote() error {

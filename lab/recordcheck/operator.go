@@ -49,7 +49,7 @@ func change(label, edits string) error {
 	if c.Ended = now(); err == nil {
 		_ = json.NewDecoder(strings.NewReader(text[max(0, strings.Index(text, "{")):])).Decode(&result)
 		c.Outcome, c.Version = "certified", result.Version
-	} else if c.Output = err.Error(); strings.Contains(text, "plan has changed since") || strings.Contains(text, "writes would stop") {
+	} else if c.Output = err.Error(); strings.Contains(text, "plan has changed since") || force == "" && strings.Contains(text, "writes would stop") && !strings.Contains(text, "not known") {
 		c.Outcome = "refused"
 	}
 	add(&rec.Changes, c)
@@ -69,6 +69,7 @@ func rekeySwitch(d *device) error {
 		return err
 	}
 	rekeyed.Store(d, true)
+	d.card = dir + "/" + sw(d.id) + ".pub"
 	d.halt(false)
 	d.key = string(file(dir, "key"))
 	d.boot()
@@ -85,12 +86,16 @@ func rekeyApp(a *app) error {
 	key := string(file(dir, "application.key"))
 	a.key.Store(&key)
 	rekeyed.Store(a, true)
+	a.card = dir + "/" + a.name + ".pub"
 	return nil
 }
 
 // operate changes the plan under load, whatever else is going on.
 func operate(ctx, whole context.Context, rng *rand.Rand) {
 	for ; ctx.Err() == nil; time.Sleep(time.Duration(rng.IntN(1500)) * time.Millisecond) {
+		if lull.Load() {
+			continue
+		}
 		i, d, a := rng.IntN(len(rec.Links)), pick(rng, devices...), pick(rng, apps...)
 		l, pair := rec.Links[i], pick(rng, "east,west", "north,south", "west,north", "south,east")
 		switch rng.IntN(14) {
@@ -111,9 +116,9 @@ func operate(ctx, whole context.Context, rng *rand.Rand) {
 				_ = change("role", fmt.Sprintf("--switch s%d,%s,%s", d.id, region(d.id), pick(rng, "edge", "nat", "ids")))
 			}
 		case 6, 7:
-			_ = try("drain s%d %s --for %ds --force --timeout 5s --key t/operators/oncall.key", l.Ends[0], pick(rng, port(i), ""), 2+rng.IntN(6))
+			drain(l.Ends[0], pick(rng, port(i), ""), 2+rng.IntN(6))
 			if rng.IntN(4) == 0 {
-				_ = try("undrain s%d %s --timeout 5s --key t/operators/oncall.key", l.Ends[0], pick(rng, port(i), ""))
+				drain(l.Ends[0], pick(rng, port(i), ""), 0)
 			}
 		case 8:
 			quota := pick(rng, a.quota, a.quota, a.quota/2)

@@ -170,6 +170,20 @@ func plantAll(load func() *Record) (status int) {
 		{"P39 P154", func(r *Record) { r.Exits[0].Text = "context canceled" }},
 		{"P37", func(r *Record) { memory(r, false) }},
 		{"P36", func(r *Record) { memory(r, true) }},
+		{"P34", func(r *Record) {
+			r.Amnesias = nil
+			read(r, func(a *Read) bool { return a.From != "" && !slices.Contains(r.Liars, a.From) }).Version = 1
+		}},
+		{"P23", func(r *Record) {
+			for _, a := range r.Reads {
+				a.Time = a.Time.Add(a.Ended)
+			}
+		}},
+		{"P165 P172", func(r *Record) {
+			for _, a := range r.Reads {
+				a.Drains = nil
+			}
+		}},
 		{"P35", func(r *Record) { r.Remnants[0].Version -= 20 }},
 	} {
 		r, caught := load(), false

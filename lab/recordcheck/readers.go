@@ -41,7 +41,7 @@ func connect(name string, key int, last byte, mirror *seat) *reader {
 
 func (r *reader) run(ctx context.Context, rng *rand.Rand) {
 	for ; ctx.Err() == nil; time.Sleep(*think) {
-		q := &Read{Kind: pick(rng, "link", "link", "switch", "flows", "services", "routes", "routes", "network")}
+		q := &Read{Kind: pick(rng, "link", "link", "switch", "flows", "services", "routes", "routes", "network", "plan")}
 		mu.Lock()
 		recent, old := rec.Receipts[len(rec.Receipts)-1].Version, uint64(0)
 		if len(rec.Reads) > 0 {
@@ -66,6 +66,16 @@ func (r *reader) run(ctx context.Context, rng *rand.Rand) {
 		}
 		if r.ask(ctx, rng, q); q.Err == "" && q.Kind == "routes" {
 			r.ask(ctx, rng, &Read{Kind: "network", At: q.Version})
+		}
+	}
+}
+
+// question asks each controller in turn for its own version, often enough to catch one that has just started.
+func (r *reader) question(ctx context.Context, rng *rand.Rand) {
+	for ctx.Err() == nil {
+		for _, name := range r.Membership().Names {
+			r.ask(ctx, rng, &Read{Kind: "link", From: name})
+			time.Sleep(*think / 8)
 		}
 	}
 }
@@ -132,6 +142,12 @@ func (r *reader) answer(ctx context.Context, rng *rand.Rand, q *Read, options []
 			if p, _, err := r.Plan(ctx, client.At(asOf.Version)); err == nil {
 				q.Drains, q.HasPlan = p.Drains(), true
 			}
+		}
+		return asOf, err
+	case "plan":
+		p, asOf, err := r.Plan(ctx, options...)
+		if err == nil {
+			q.Drains, q.HasPlan = p.Drains(), true
 		}
 		return asOf, err
 	case "flows":

@@ -24,29 +24,27 @@ type Span struct{ Began, Ended moment }
 
 // Record is all that the judge reads.
 type Record struct {
-	Links    []Cable
-	LinksAt  [][]int
-	Steps    [][]Step
-	Updates  []Update
-	Signed   []Report
-	Receipts []Report
-	Certs    [][]byte
-	Trust    []byte
-	Writes   []Write
-	Archived []Archived
-	Reads    []*Read
-	Watches  []*Watch
-	Diffs    []Diff
-	Stories  []Story
-	Changes  []Change
-	Logged   []Logged
-	Walks    []Walk
-	NWalks   int
-	Episodes []Episode
-	Outages  []Span
-	Calls    []Call
-	// Lossy has the epochs whose orders accepted a loss.
-	Lossy                        map[uint64]bool
+	Links                        []Cable
+	LinksAt                      [][]int
+	Steps                        [][]Step
+	Updates                      []Update
+	Signed                       []Report
+	Receipts                     []Report
+	Certs                        [][]byte
+	Trust                        []byte
+	Writes                       []Write
+	Archived                     []Archived
+	Reads                        []*Read
+	Watches                      []*Watch
+	Diffs                        []Diff
+	Stories                      []Story
+	Changes                      []Change
+	Logged                       []Logged
+	Walks                        []Walk
+	NWalks                       int
+	Episodes                     []Episode
+	Outages                      []Span
+	Calls                        []Call
 	Liars, Blamed, Alarms, Stuck []string
 	Samples                      []Sample
 	Complete                     bool
@@ -59,11 +57,13 @@ type Record struct {
 	Exits    []Exit
 	Returns  []Return
 	Remnants []Remnant
+	Amnesias []Amnesia
+	Drains   []Drain
 }
 
 var (
 	mu  sync.Mutex
-	rec = &Record{Lossy: map[uint64]bool{}, Gaps: map[int][]Span{}}
+	rec = &Record{Gaps: map[int][]Span{}}
 )
 
 func add[T any](list *[]T, item T) { mu.Lock(); *list = append(*list, item); mu.Unlock() }

@@ -13,7 +13,7 @@ import (
 )
 
 type app struct {
-	name           string
+	name, card     string
 	quota, holders int
 	key            atomic.Pointer[string]
 	lastSaved      atomic.Int64
@@ -45,6 +45,9 @@ func (a *app) write(ctx context.Context, r *reader, rng *rand.Rand) {
 	var writer *client.Application
 	believed := map[string]uint64{}
 	for ; ctx.Err() == nil; time.Sleep(*think) {
+		if lull.Load() {
+			continue
+		}
 		if next := a.key.Load(); next != key {
 			key, writer = next, get(r.Application(*next))
 		}
