@@ -12,7 +12,7 @@ import (
 	"time"
 )
 
-var twists = []string{"", "", "/crash", "/hand", "/fewer", "/ghosts", "/crash/ghosts", "/epoch", "/twice", "/trip", "/wipe", "/inplace", "/rekey"}
+var twists = []string{"", "", "/crash", "/hand", "/fewer", "/ghosts", "/crash/ghosts", "/epoch", "/twice", "/trip", "/wipe", "/inplace", "/rekey", "/absent"}
 
 // order is one recovery, as the manual has it.
 type order struct {
@@ -126,6 +126,11 @@ func (n *nemesis) loseKeys() (again func()) {
 
 // carryOut recovers a cluster that has no quorum.
 func (n *nemesis) carryOut(kept, lost []*seat, flags string, twists ...string) {
+	var absent []*seat
+	if slices.Contains(twists, "absent") {
+		absent, lost = lost[:1], lost[1:]
+		killAll(absent)
+	}
 	heirs := len(lost)
 	if slices.Contains(twists, "fewer") {
 		heirs = max(0, 4-len(kept))
@@ -164,7 +169,9 @@ func (n *nemesis) carryOut(kept, lost []*seat, flags string, twists ...string) {
 			time.AfterFunc(10*time.Second, func() { mend(); close(mended) })
 			defer func() { <-mended }()
 		}
-		if !byHand {
+		if !byHand && absent != nil { // The command fails for want of that one.
+			await("recover apply", func() error { _ = try("recover apply %s --timeout 5s", o.dir); return n.allVote() })
+		} else if !byHand {
 			o.apply()
 		}
 		if slices.Contains(twists, "wipe") && len(kept) > 1 {
@@ -175,6 +182,11 @@ func (n *nemesis) carryOut(kept, lost []*seat, flags string, twists ...string) {
 	}()
 	logf("   applied")
 	await("all vote after a recovery", n.allVote)
+	if absent != nil && n.IntN(2) == 0 {
+		n.newOperator()
+	}
+	seats = append(seats, absent...)
+	startAll(absent)
 	if slices.Contains(twists, "ghosts") {
 		logf("   %v return", names(lost))
 		for _, s := range lost {
