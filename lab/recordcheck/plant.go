@@ -82,7 +82,7 @@ func plantAll(load func() *Record) (status int) {
 			a.Ended += 5 * time.Second
 			r.Receipts[0].At, r.Receipts[0].Version = a.Began-time.Second, a.Version+1
 		}},
-		{"P52", func(r *Record) { read(r, func(a *Read) bool { return a.Linearizable }).Version -= 30 }},
+		{"P52", func(r *Record) { read(r, func(a *Read) bool { return a.Linearizable }).Version = 1 }},
 		{"P54", func(r *Record) { network(r).Version -= 100 }},
 		{"P55", func(r *Record) { network(r).At = 3 }},
 		{"P4 with", func(r *Record) {
