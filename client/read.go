@@ -81,7 +81,7 @@ func From(controller string) ReadOption { return func(o *readOptions) { o.from =
 
 // special reports whether a read cannot share the version, or the controllers, of those beside it.
 func (o readOptions) special() bool {
-	return o.at != 0 || o.atLeast != 0 || o.from != "" || o.linearizable
+	return o.at != 0 || o.from != "" || o.linearizable
 }
 
 // barrier reports whether a read must pass one, and so be fresh or fail.

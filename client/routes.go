@@ -106,22 +106,30 @@ func (c *Client) answer(ctx context.Context, q *pb.RouteQuestion, options []Read
 	if err := checkNames(q); err != nil {
 		return nil, AsOf{}, err
 	}
-	ask := c.askTogether
-	// A question that may take long shares no request.
-	if o := gatherOptions(options); q.Table || q.Avoid != nil || o.special() {
-		ask = func(ctx context.Context, q *pb.RouteQuestion) (*pb.RouteAnswer, AsOf, error) {
-			answers, asOf, err := c.askAll(ctx, []*pb.RouteQuestion{q}, o)
-			if err != nil {
-				return nil, asOf, err
-			}
-			return answers[0], asOf, nil
-		}
-	}
-	answer, asOf, err := ask(ctx, q)
+	answer, asOf, err := c.askOne(ctx, q, gatherOptions(options))
 	if err != nil {
 		return nil, asOf, err
 	}
 	return answer, asOf, asOf.lacks(lookup.UnknownIn(answer))
+}
+
+// askOne shares a request with other callers if it can. A question that may take long does not.
+func (c *Client) askOne(ctx context.Context, q *pb.RouteQuestion, o readOptions) (*pb.RouteAnswer, AsOf, error) {
+	if !q.Table && q.Avoid == nil && !o.special() && o.atLeast <= c.floor.Load() {
+		if answer, asOf, err := c.askTogether(ctx, q); err != nil || c.reaches(asOf, o.atLeast) {
+			return answer, asOf, err
+		}
+	}
+	answers, asOf, err := c.askAll(ctx, []*pb.RouteQuestion{q}, o)
+	if err != nil {
+		return nil, asOf, err
+	}
+	return answers[0], asOf, nil
+}
+
+// reaches reports whether an answer that was read with no options follows from a version.
+func (c *Client) reaches(asOf AsOf, version uint64) bool {
+	return asOf.Version >= version && !c.members.Load().lineage.Skips(version)
 }
 
 // checkNames keeps one caller's impossible name from spoiling a request that others share.
@@ -153,7 +161,7 @@ func checkNames(q *pb.RouteQuestion) error {
 // askAll returns the agreed answers to questions, all at one version.
 func (c *Client) askAll(ctx context.Context, questions []*pb.RouteQuestion, o readOptions) ([]*pb.RouteAnswer, AsOf, error) {
 	if !o.special() && queueOf(questions) == quickQueue {
-		if agreed, asOf, ok := c.askNearby(ctx, questions); ok {
+		if agreed, asOf, ok := c.askNearby(ctx, questions); ok && c.reaches(asOf, o.atLeast) {
 			return agreed, asOf, nil
 		}
 	}

@@ -87,6 +87,10 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [foretelling-stops](foretelling-stops.md): Foretelling which services stop.
 - [port-traits](port-traits.md): What no flow shows of a port.
 - [sentries](sentries.md): Sentries keep a tenant from the operator's flows.
+- [leads-reads](leads-reads.md): Leads from a model tester of the fixes, at 0effc1ae and c1e9e844.
+- [leads-record](leads-record.md): The record check: runs and leads.
+- [leads-wires](leads-wires.md): Agents and bridges: the trial, what held, and leads.
+- [writes-within-grants](writes-within-grants.md): Writes within their grants.
 - [service-status](service-status.md), [judging-services](judging-services.md), [lists-of-services](lists-of-services.md): How operators, and the lab, learn whether services are carried and protected.
 - [open-vswitch](open-vswitch.md): How the agent drives a bridge.
 

@@ -14,6 +14,6 @@ It showed in 4 of 4 runs. In 4 of 4 controls a new `Client` made the call, and r
 That was sound while no read could go below the floor. Since the fix of `read-fails-behind-floor` (496c881e) one can.
 By the code, `NextHop` and `NextHops` do the same. `Routes`, `Link` and the other reads keep the option.
 
-**Fix.** A read with `AtLeast` takes neither of the two short cuts, so `Client.choose` is the only place that knows the option. Such reads no longer share requests. `At` below `AtLeast` now fails too.
+**Fix.** The two short cuts know nothing of the option, and what they give is checked against it. To do without them [was too slow](at-least-is-never-batched.md). `At` below `AtLeast` now fails too.
 
 **Test.** `TestARouteIsNeverOlderThanAtLeast` in `client`, and `lab/cases/admitted/route-ignores-at-least`.
