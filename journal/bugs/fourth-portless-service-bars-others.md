@@ -12,6 +12,8 @@
 
 **Fix.** `widened` shortens the prefixes only until three cover them in each family. One application's bars thus stay within a grant of one prefix.
 
-**Still open.** Four or more scattered prefixes, of one application or several, can widen to cover another owner's service. `audit`, the status and a `trace` with no VLAN still miss that drop. The judge was left as it is for lack of time.
+Four scattered prefixes could still widen over another owner's service. Where they would, `foreignTo` now shortens each only as far as it stays clear of what the circuit may use.
 
-**Test.** `TestManyPortlessServicesOfAnApplicationBarNoDistantPrefix`, which fails without the fix, and the case `ovs/fourth-portless-service-bars-others`.
+**What is left.** Exact bars can need a flow for each circuit and prefix, so a switch has 2,048 to share. Past a circuit's share the wide ones return, since a drop is safer than a leak. `audit` and the status miss that drop.
+
+**Test.** `TestManyPortlessServicesOfAnApplicationBarNoDistantPrefix` and `TestScatteredPortlessServicesBarNoOtherOwnersPrefix`, which fail without the fix, and the case `ovs/fourth-portless-service-bars-others`.

@@ -2,6 +2,7 @@ package forwarding
 
 import (
 	"cmp"
+	"fmt"
 	"net/netip"
 	"slices"
 	"sort"
@@ -13,8 +14,9 @@ import (
 
 // A packet whose own first rule is absent would fall to any other that covers it. This file sees that it does not.
 
-// maxBars bounds a circuit's bars against other owners in each family, which would grow with the square of the services. Past it, they are widened.
-const maxBars = 3
+// A circuit's bars against other owners would grow with the square of the services. So past maxBars in a family they are widened.
+// Where that would cover a service which the circuit may use, it has finer ones, up to its share of a switch's fineBars.
+const maxBars, fineBars = 3, 2048
 
 // bars returns those that keep from a switch's portless services what a tenant's service is for, and
 // from the applications' all that comes from other owners' circuits. On a bridge the operator's flows may take any packet too.
@@ -23,14 +25,9 @@ func (g *holder) bars() (bars []rule.Guard) {
 		return nil
 	}
 	var all []netip.Prefix
-	written := map[ident.Application][]netip.Prefix{}
+	portless := map[ident.Application][]netip.Prefix{}
 	for s := range g.portless {
-		if all = append(all, s.Prefix); s.Owner != 0 {
-			written[s.Owner] = append(written[s.Owner], s.Prefix)
-		}
-	}
-	for owner, prefixes := range written {
-		written[owner] = widened(prefixes)
+		all, portless[s.Owner] = append(all, s.Prefix), append(portless[s.Owner], s.Prefix)
 	}
 	taken, owners := coverOf(all), map[plan.Attachment][]ident.Application{}
 	for s := range g.attached {
@@ -41,18 +38,44 @@ func (g *holder) bars() (bars []rule.Guard) {
 	for e := range g.ends {
 		owners[e.Attachment] = append(owners[e.Attachment], e.owner)
 	}
+	byOwners := map[string][]netip.Prefix{}
 	for circuit, own := range owners {
-		var others []netip.Prefix
-		for owner, prefixes := range written {
-			if !slices.Contains(own, owner) {
-				others = append(others, prefixes...)
-			}
+		slices.Sort(own)
+		key := fmt.Sprint(own)
+		if _, known := byOwners[key]; !known {
+			byOwners[key] = foreignTo(own, portless, max(fineBars/len(owners), maxBars))
 		}
-		for _, prefix := range widened(others) {
+		for _, prefix := range byOwners[key] {
 			bars = append(bars, rule.Bar(rule.Attachment(circuit), prefix))
 		}
 	}
 	return bars
+}
+
+// foreignTo returns few prefixes that cover those of all applications but some. If no more than limit are
+// needed for it, they cover none of the operators', nor of those applications'.
+func foreignTo(own []ident.Application, portless map[ident.Application][]netip.Prefix, limit int) []netip.Prefix {
+	var foreign, usable []netip.Prefix
+	for owner, prefixes := range portless {
+		if owner == 0 || slices.Contains(own, owner) {
+			usable = append(usable, prefixes...)
+		} else {
+			foreign = append(foreign, prefixes...)
+		}
+	}
+	wide, spared := widened(foreign), coverOf(usable)
+	if !slices.ContainsFunc(wide, spared.overlaps) {
+		return wide
+	}
+	var fine []netip.Prefix
+	for _, p := range foreign {
+		cut := func(bits int) netip.Prefix { return netip.PrefixFrom(p.Addr(), bits).Masked() }
+		fine = append(fine, cut(sort.Search(p.Bits(), func(bits int) bool { return !spared.overlaps(cut(bits)) })))
+	}
+	if fine = coverOf(fine); len(fine) > limit {
+		return wide
+	}
+	return fine
 }
 
 // widened cuts each family's prefixes to the greatest length at which no more than maxBars cover them.
