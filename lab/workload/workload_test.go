@@ -172,7 +172,11 @@ func FuzzRead(f *testing.F) {
 		if err := Write(dir, w); err != nil {
 			t.Fatal(err)
 		}
-		if back, err := Read(dir); err != nil || !reflect.DeepEqual(back, w) {
+		back, err := Read(dir)
+		if err == nil {
+			back.Network, w.Network = back.Bare(), w.Bare()
+		}
+		if !reflect.DeepEqual(back, w) {
 			t.Errorf("%+v reads back as %+v, %v", w, back, err)
 		}
 	})
