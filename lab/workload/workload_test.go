@@ -174,7 +174,7 @@ func FuzzRead(f *testing.F) {
 		}
 		back, err := Read(dir)
 		if err == nil {
-			back.Network, w.Network = back.Bare(), w.Bare()
+			back.Network, w.Network = back.Network.Bare(), w.Network.Bare()
 		}
 		if !reflect.DeepEqual(back, w) {
 			t.Errorf("%+v reads back as %+v, %v", w, back, err)
