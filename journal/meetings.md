@@ -37,6 +37,11 @@ Three powers are left, and I see no way to remove them without losing what they 
 A removed quorum may have been cut off or paused, and so never start. I played that on real processes, and got no receipt in 18 runs without a rule for it. But in one of the eight whose logs I read, the five were fresh and took writes for 0.58 s.
 So a controller that has had no quorum for 3 s meets its peers again when one is back, and until then gives no receipt and no fresh answer. To stop its votes too would have changed its phase during every outage.
 
+## The model
+
+`spec/meeting.pml` came after the code. It has a removed quorum that returns in any order, and holds in 126,446 states. It fails without the meetings of a start, or those of a return.
+It also failed with the code's own [short cut](bugs/early-vote-skips-meetings.md). It has no log, so it says nothing of the table above.
+
 ## Cost
 
 These are the limits in the code. None was timed.

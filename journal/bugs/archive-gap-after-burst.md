@@ -19,3 +19,6 @@ several peers at once. Older controllers ignore the field, so the gap remains po
 **Not chosen.** A certificate for every block would cost signatures on the path of a commit, mend nothing that is stored, and fail when a term ends before the votes are in.
 Parts that each carry the headers up to the certificate prove themselves, but the server would read the whole stretch again for each.
 A first design kept the parts only in the request. The server's allowance drops the fifth quick request for 4 MiB, which would have restarted a long stretch for ever; so parts outlive a lost request, and are paced.
+
+**The case needs many cores.** On four, one of its 20 rounds took 17 to 24 s with 13b75d06, and 19 to 26 s with the later fixes, in three rounds each. Beside other work a round passed the set-up's limit of 60 s.
+A run of 16 rounds, which was then cut short, had no leap and so no gap.

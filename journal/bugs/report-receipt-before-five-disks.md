@@ -6,6 +6,19 @@
 
 **Cause.** `Machine.receiveRecord` takes one controller's record under any true certificate. Only honest controllers wait for five disks.
 
-**Open.** No fix was tried. A receipt would need the word of f+1 controllers, where it now takes one datagram from one.
+**Harm.** The report is not lost. Five controllers voted to commit its block, so at least three honest ones have the block and its lock on disk. That is as many as "five have the certificate" ensures beside two liars.
+Any quorum that returns commits it again, and a recovery keeps it (`TestRecoveryKeepsWhatOnlyTheLostSiteSawCertified`). Until then a stale read may lack it.
+
+**Open.** One fix was tried, and not kept. The standbys gave receipts too, and the switch took one only once f+1 controllers had shown that version or a later one. In the simulator:
+
+| Test | Before | With the rule |
+|---|---|---|
+| `TestDelivery`, 50 trials | all pass | 36 fail |
+| A lying leader and a lying home, 8 trials | all within 500 ms | 4 fail; one change waited 850 ms |
+| One home withholds receipts | passes | a change is not saved in 500 ms |
+
+One silent home of three is enough to stop that rule, so a switch would have to send every report to five. I did not build that, since it cannot close the hole. A switch that reaches one controller, or is relayed,
+is promised receipts too, and a liar's early receipt has the same bytes as an honest one. Only a proof would do: f+1 signed words of "stored". Those take a signature for each controller and version,
+one more round before each receipt, and about 200 bytes more in a receipt that already fills its datagram at 120,000 switches.
 
 **Test.** `TestOneControllersRecordCertifiesNoChange` in internal/switches/reporter is expected to fail. It shows that one word is enough, and plays no power cut.
