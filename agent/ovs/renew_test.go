@@ -16,7 +16,8 @@ import (
 
 // restarted returns a driver that has yet to be told of its gates.
 func (b *bridge) restarted(t *testing.T) *attached {
-	a, err := &attached{flows: map[string]*pb.Flow{}}, error(nil)
+	var err error
+	a := &attached{flows: map[string]*pb.Flow{}}
 	a.Driver, a.stop, err = ovs.Attach(ovs.Config{Socket: b.Socket(), BFD: ovs.NoBFD}, a)
 	must.Pass(t, err)
 	t.Cleanup(a.stop)
