@@ -47,6 +47,9 @@ type orders struct {
 	guarded bool
 	// kept goes wherever ahead does, and is set whatever the switch has.
 	kept []step
+	// exempted has the services whose exemptions are seen to, and protects says that a protection is set.
+	exempted set[*service]
+	protects bool
 }
 
 // changes gathers a round's result.
@@ -72,6 +75,7 @@ func (c *changes) set(u urgency, s *service, at place, action rule.Action, repla
 	if replaces != nil {
 		next.expect = replaces.print
 	}
+	c.exemptAhead(u, s, end{at.sw, action.Port})
 	c.add(u, at.sw, next)
 }
 

@@ -151,6 +151,9 @@ func (w *work) build(u urgency, s *service, detours []detour) (awaited []ident.S
 			if next, ready = w.lay(u, s, stop.sw, label, s.action(stop, next)); !ready {
 				awaited = append(awaited, stop.sw)
 			}
+			if s.limits != nil && !s.onPath(place{stop.sw, next}) {
+				w.out.exemptAhead(u, s, end{stop.sw, stop.port})
+			}
 			if next == 0 {
 				return awaited
 			}
@@ -206,7 +209,7 @@ func (w *work) lay(u urgency, s *service, sw ident.Switch, label func(salt uint3
 	for try := range uint32(maxSalts) {
 		at := place{sw, label(salt + try)}
 		switch e := s.find(at); {
-		case e == nil && free == 0 && at != s.last().place:
+		case e == nil && free == 0 && at != s.last().place && !w.lostAt(s, at):
 			free = at.label
 		case e == nil || e.action() != action:
 		case w.fresh(e.date, w.now) || s.onPath(at):
@@ -231,6 +234,13 @@ func (w *work) lay(u urgency, s *service, sw ident.Switch, label func(salt uint3
 		w.out.set(u, s, place{sw, free}, action, nil)
 	}
 	return free, false
+}
+
+// lostAt reports whether a rule from before a switch's boot leads to a place there. A new rule must not take that
+// place, or a rejoin would take what follows it for a part of the old path.
+func (w *work) lostAt(s *service, at place) bool {
+	booted := w.switches[at.sw].tableDate
+	return !s.arrives && slices.ContainsFunc(s.rules, func(e entry) bool { return e.Next == at.label && e.date < booted })
 }
 
 // saltOf only spreads labels, and no rule is judged by it.

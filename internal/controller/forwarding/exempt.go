@@ -127,10 +127,12 @@ func (w *work) exempt() {
 	for _, s := range slices.SortedFunc(maps.Keys(w.constrained.exempting), byID) {
 		add, remove := w.exemptionsDue(s)
 		for _, sw := range add {
-			w.out.Set(true, sw, rule.Exemption(s.ID).Flow(), nil)
+			w.out.exempt(repair, s, sw)
 		}
 		for _, sw := range remove {
-			w.out.Remove(sw, rule.Exemption(s.ID).Flow())
+			if o := w.out.of(sw); !o.protects && !o.exempted.has(s) { // Else another bypass may be about to apply.
+				w.out.Remove(sw, rule.Exemption(s.ID).Flow())
+			}
 		}
 		refused := w.now-w.past(s.laid) > patience && w.due(s.ID, tidyEvery)
 		for _, h := range s.path {
@@ -147,5 +149,24 @@ func (x *index) touchConstrainedAt(sw ident.Switch) {
 		if w := x.wires.byEnd[end{sw, x.plan.Link(link).From(sw).Port}]; w != nil && w.restricted {
 			x.touchUsers(w)
 		}
+	}
+}
+
+// exempt sees to it that a switch has a service's exemption.
+func (c *changes) exempt(u urgency, s *service, sw ident.Switch) {
+	o := c.of(sw)
+	if !o.exempted.has(s) && !s.exempt(sw) {
+		c.add(u, sw, step{flow: rule.Exemption(s.ID).Flow()})
+	}
+	o.exempted.put(s, true)
+}
+
+// exemptAhead goes before each rule that sends a constrained service to a link. The link's bypass is judged only once the path crosses it.
+func (c *changes) exemptAhead(u urgency, s *service, out end) {
+	if s.limits == nil || c.index.switches[out.sw].exempting == 0 {
+		return
+	}
+	if link, planned := c.index.plan.LinkAt(out.sw, out.port); planned && !c.index.bypasses.Spur(link) {
+		c.exempt(u, s, out.sw)
 	}
 }

@@ -331,9 +331,9 @@ func (x *index) limit() int { return flowsPerSwitch + flowsPerService*x.services
 // crowded reports whether a switch is to be given no more labels.
 func (x *index) crowded(sw ident.Switch) bool { return x.switches[sw].flows > x.limit()/2 }
 
-// restored reports whether a switch has yet to be surveyed after a recovery, so that its flows may be as old as a backup.
+// restored reports whether a switch has yet to be surveyed after a recovery or with a new key, so that its flows may be quite others.
 func (x *index) restored(sw ident.Switch) bool {
-	return x.recovery > 0 && x.view.Restored(sw) && !x.plan.Switch(sw).Revoked
+	return x.view.Restored(sw) && !x.plan.Switch(sw).Revoked
 }
 
 // take takes in how a switch's flows differ from those in a tree. Those of some switches are ignored: a revoked one can carry

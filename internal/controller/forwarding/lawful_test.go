@@ -196,7 +196,7 @@ func TestTheOnlyWayIsNotKeptForOneOfAPairThatCannotBeLaid(t *testing.T) {
 	w.wantWay(a, "1", "w m e")
 }
 
-// Links fail and return, switches boot, and constraints change. No path ever breaks what has held for a round, and at rest no bypass could.
+// Links fail and return, switches boot, and constraints change. No path breaks what has held for a round, and no failure could make it.
 func TestNoPacketCrossesWhatItMustAvoid(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, 6, func(w *world, rng *rand.Rand) {
@@ -211,13 +211,6 @@ func TestNoPacketCrossesWhatItMustAvoid(t *testing.T) {
 			}))
 			services[n], _ = w.View.Service(a.ID, fmt.Sprint(n))
 		}
-		check := func(crossed func(plan.Service) route.Route) {
-			for _, s := range services {
-				if limits := p.Limits(s.Constraints); !limits.Allow(p, crossed(s)) {
-					w.t.Fatalf("%s crosses %v against %v", s.Name, crossed(s), s.Constraints.Wire())
-				}
-			}
-		}
 		for n := range services {
 			put(n)
 		}
@@ -229,14 +222,23 @@ func TestNoPacketCrossesWhatItMustAvoid(t *testing.T) {
 			case draw < 5:
 				w.raise(link, rng.Uint32N(4))
 			case draw < 6:
-				put(rng.IntN(len(services)))
+				n := rng.IntN(len(services))
+				put(n)
+				w.runPurely(1) // A switch is sent its withdrawals first, and an exemption in the next round.
+				path, _ := w.laid(services[n])
+				if limits := p.Limits(services[n].Constraints); !limits.Allow(p, path) {
+					w.t.Fatalf("in round %d, %d keeps %v", round, n, path)
+				}
 			case draw < 7:
-				w.powerCycle(rng.IntN(len(w.S))) // It takes no exemptions from then on.
+				w.powerCycle(rng.IntN(len(w.S)))
+				w.exempting()
 			}
 			w.runPurely(1)
-			check(func(s plan.Service) route.Route { r, _ := w.laid(s); return r })
-			if w.forbid(trace.Loop, trace.Bypass); round%50 == 49 {
-				check(w.reach)
+			w.forbid(trace.Loop, trace.Bypass)
+			for _, s := range services {
+				if limits := p.Limits(s.Constraints); !limits.Allow(p, w.reach(s)) {
+					w.t.Fatalf("in round %d, %s can cross %v against %v", round, s.Name, w.reach(s), s.Constraints.Wire())
+				}
 			}
 		}
 	})
@@ -275,4 +277,21 @@ func TestNoPairSharesARiskAfterAnyRound(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAPathLeavesAFirewallWhoseApplianceIsDownIfItCan(t *testing.T) {
+	t.Parallel()
+	w := wired(t, "w-fw:1 fw-e:1 w-m:2 m-e:2")
+	w.cast("m", "firewall")
+	w.demand("firewall")
+	w.settle()
+	cutOff := &pb.RuleChange{Set: []*pb.Flow{rule.PortTrait{Port: "wall", Trait: rule.CutOff}.Flow()}}
+	w.write("fw", cutOff)
+	w.runPurely(3)
+	w.wantFilters("w m e", "m")
+	w.write("m", cutOff)
+	w.runPurely(3)
+	if w.settle(); w.out() > 0 {
+		t.Error("with no appliance left, the path is taken away")
+	}
 }

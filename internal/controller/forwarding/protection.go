@@ -5,6 +5,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/costs"
 	"github.com/cairn-sdn/cairn/internal/state/decision"
+	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -60,6 +61,9 @@ func (c *changes) Set(awaited bool, sw ident.Switch, flow, replaces *pb.Flow) {
 	u := routine
 	if awaited {
 		u = repair
+	}
+	if flow.Table == rule.ProtectionTable {
+		c.of(sw).protects = true
 	}
 	c.add(u, sw, step{flow: flow, expect: decision.Fingerprint(replaces)})
 }

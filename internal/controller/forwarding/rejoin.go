@@ -69,6 +69,11 @@ func (j *joint) rejoin(s *service) bool {
 	if sure && yields && s.entered() || !sure && (yields || !j.storm) {
 		return false
 	}
+	if s.limits != nil { // Nothing has kept the bypasses beyond the gap to its constraints.
+		for e := range s.spare() {
+			j.out.exemptAhead(repair, s, end{e.sw, e.action().Port})
+		}
+	}
 	for i := 0; sure && i < len(j.lost); i++ {
 		j.out.set(repair, s, j.lost[i].place, j.lost[i].action(), nil)
 	}

@@ -82,6 +82,7 @@ func TestNoLateSweepBreaksARejoinedPath(t *testing.T) {
 		withSeed(t, seed, test)
 	}
 	withTenants(t, 91006, test)
+	withTenants(t, 700186, test)
 }
 
 // sweepLate has paths move, and neighbours lose their tables together, while switches hold back their sweeps.

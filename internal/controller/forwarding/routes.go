@@ -66,10 +66,19 @@ func (w *work) lookUp(s *service, without []uint32) (route.Route, bool) {
 	return w.refine(*s.route, search, without, func(sw ident.Switch) bool { return !stays && w.shuns(s, sw) })
 }
 
+// search keeps off the waypoints whose appliances are down, if it can.
 func (w *work) search(router *route.Router, s *service) (route.Route, bool) {
-	r, ok := w.terms(s).Search(router)
-	_, named := w.waypointsOn(s, r.Switches)
-	return r, ok && named
+	cheapest, ok := w.terms(s).Search(router)
+	var down []uint32
+	for r, found := cheapest, ok; found && len(down) < maxRivals; r, found = w.terms(s).Search(router.Avoiding(down, nil)) {
+		via, named := w.waypointsOn(s, r.Switches)
+		i := slices.IndexFunc(via[:s.role.Len()], func(sw ident.Switch) bool { return w.cutOffAt(uint32(sw)) })
+		if !named || i < 0 {
+			return r, named
+		}
+		down = append(down, uint32(via[i]))
+	}
+	return cheapest, ok
 }
 
 func (w *work) findRoute(s *service) {

@@ -343,7 +343,7 @@ func (x *index) onward(s *service, h *hop, wireAt func(end) *wire) (place, bool)
 		return place{}, false
 	}
 	if h.rule.Filter {
-		s.outdated = s.outdated || s.role == "" || next.Waypoint() != x.nameFor(s, h.sw)
+		s.outdated = s.outdated || s.role == "" || x.cutOffAt(uint32(h.sw)) || next.Waypoint() != x.nameFor(s, h.sw)
 		return place{h.sw, next}, true
 	}
 	if h.wire == nil {

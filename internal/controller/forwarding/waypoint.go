@@ -146,7 +146,17 @@ func (x *index) waypoints(s *service) (own waypoints) {
 
 // waypointsOn returns those for a route, or false if it does not meet the policy. They are the path's own
 // where the route allows, since another takes a whole new leg.
-func (x *index) waypointsOn(s *service, switches []uint32) (found waypoints, ok bool) {
+// Those whose appliances work come first.
+func (x *index) waypointsOn(s *service, switches []uint32) (waypoints, bool) {
+	if found, ok := x.waypointsBut(x.cutOffAt, s, switches); ok {
+		return found, true
+	}
+	return x.waypointsBut(func(uint32) bool { return false }, s, switches)
+}
+
+func (x *index) cutOffAt(sw uint32) bool { return len(x.switches[sw].cutOff) > 0 }
+
+func (x *index) waypointsBut(unfit func(sw uint32) bool, s *service, switches []uint32) (found waypoints, ok bool) {
 	legs := s.role.Len()
 	if legs == 0 {
 		return found, true
@@ -154,7 +164,7 @@ func (x *index) waypointsOn(s *service, switches []uint32) (found waypoints, ok 
 	fits := func(leg int) func(uint32) bool {
 		role := s.role.At(leg)
 		return func(sw uint32) bool {
-			return x.plan.Switch(ident.Switch(sw)).Role == role && x.names.of[sw] != rule.NoWaypoint
+			return x.plan.Switch(ident.Switch(sw)).Role == role && x.names.of[sw] != rule.NoWaypoint && !unfit(sw)
 		}
 	}
 	// A leg's waypoint must come before its end, or a later leg would have none.
@@ -171,7 +181,7 @@ func (x *index) waypointsOn(s *service, switches []uint32) (found waypoints, ok 
 	for leg := range legs {
 		ahead, fit := switches[start:ends[leg]], fits(leg)
 		i := slices.Index(ahead, uint32(own[leg]))
-		if i < 0 {
+		if i < 0 || !fit(ahead[i]) {
 			i = slices.IndexFunc(ahead, fit)
 		}
 		found[leg], start = ident.Switch(ahead[i]), start+i
