@@ -36,8 +36,8 @@ Each ran once.
 - `cairn:controllers` counts old and new addresses for 15 minutes. After a recovery that replaces four, an alert that needs more than f controllers needs four.
 - With the new rules and old controllers, `CairnNoSpareController` has no metric, and is silent.
 - A mirror still takes tokens that name no audience, so those of old clients can be collected as before.
-- `cairnctl token --mirror https://HOST/cairn` sends `HEAD /cairn`, which many proxies redirect.
-- `import` takes `frozenset({1, 2})`, `set()`, `None` and `nan` for names of ducts.
+- `cairnctl token --mirror https://HOST/cairn` sends `HEAD /cairn`, which many proxies redirect. It now adds the slash.
+- `import` takes `frozenset({1, 2})`, `set()`, `None` and `nan` for names of ducts. The first two are now unwrapped; the others can only make links seem to share a risk.
 - A new archive whose first view cannot be written claims to lack nothing. If it restarts before it has room, it may begin later.
 - A checkpoint that can never fit deletes all but one segment of kept blocks before its controller stops.
 - With fewer than three controllers in reach, `trace` of a mistyped service loads every flow.

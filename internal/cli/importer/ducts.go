@@ -10,6 +10,7 @@ import (
 var (
 	// printedList is a list, a set or a tuple, as Python or JSON writes it.
 	printedList = regexp.MustCompile(`^(\[.*\]|\{.*\}|\([^()]*\))$`)
+	constructor = regexp.MustCompile(`^(?:frozenset|set|array)\((.*)\)$`)
 	numbers     = regexp.MustCompile(`^([\s,;|]*\d+(\.0+)?\b)+[\s,;|]*$`)
 	afterNumber = regexp.MustCompile(`\.0+|\s+`)
 	unquoted    = strings.NewReplacer(`'`, ";", `"`, ";")
@@ -19,7 +20,7 @@ var (
 func (a attributes) ducts() (netfile.Ducts, error) {
 	var lists []string
 	for _, key := range ductKeys {
-		text := a[key]
+		text := constructor.ReplaceAllString(a[key], "$1")
 		if printedList.MatchString(text) {
 			text = unquoted.Replace(text[1 : len(text)-1])
 		}

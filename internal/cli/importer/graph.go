@@ -35,7 +35,7 @@ type graph struct {
 	unplanned, belowFloor leftOut
 	// aboveFloor are those whose own cost was above their floor that day.
 	aboveFloor leftOut
-	notes                 []string
+	notes      []string
 }
 
 type node struct {

@@ -18,7 +18,7 @@ func annotated(annotations string) *Result {
 func TestAListOfDuctsReadsAlikeHoweverItIsPrinted(t *testing.T) {
 	for _, annotations := range []string{
 		`"srlg":[7,1000000]`, `"srlg":["7","1000000"]`, `"srlg":"[7, 1000000]"`, `"srlg":"('7', '1000000')"`, `"srlg":"{7.0, 1000000.0}"`,
-		`"srlg":"[7 1000000]"`, `"srlg":"7 1000000"`, `"duct":7,"srlg":1000000`,
+		`"srlg":"[7 1000000]"`, `"srlg":"7 1000000"`, `"srlg":"frozenset({7, 1000000})"`, `"duct":7,"srlg":1000000`,
 	} {
 		if got := annotated(annotations).Network.Links[0].Ducts; got != "1000000;7" {
 			t.Errorf("%s gives %q", annotations, got)
