@@ -4,14 +4,13 @@ import (
 	"net"
 	"net/netip"
 	"testing"
+	"time"
 
 	"github.com/cairn-sdn/cairn/internal/net/datagram"
 	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/notary"
-	"time"
 )
 
 // What a controller sends to a socket takes the room of all else that comes to it.
@@ -32,5 +31,7 @@ func TestNoTwoControllersAnswerToOneSocket(t *testing.T) {
 		must.Pass(t, controller.Close())
 		callers[from] = true
 	}
-	known.Bug(t, "liar-floods-agents-socket", "the controllers that share another's socket", len(members)-len(callers), len(members)-1)
+	if len(callers) != len(members) {
+		t.Errorf("%d controllers answer to %d sockets", len(members), len(callers))
+	}
 }

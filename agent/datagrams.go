@@ -160,6 +160,7 @@ func (u *uplink) greet(now time.Time) {
 	}
 	if config := &r.agent.config; u.next == nil {
 		u.next = config.Datagrams.socket.Link(config.Trust.Cluster(), config.Key, u.member.Key, u)
+		u.next.Use(u.newPort(now))
 	}
 	u.hellos, u.greetedAt = u.hellos+1, now
 	link := u.next

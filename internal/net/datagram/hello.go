@@ -4,15 +4,12 @@ import (
 	"crypto/hkdf"
 	"crypto/sha256"
 	"encoding/binary"
-	"runtime"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/x25519"
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
-	"github.com/cairn-sdn/cairn/internal/process/cores"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 )
@@ -34,9 +31,6 @@ const (
 	welcomeStamp     = welcomeSignature + keys.SignatureSize
 	welcomeSize      = welcomeStamp + stampSize
 )
-
-// maxHellos bounds those that wait. It is about all that a controller gets when the largest network starts at once.
-const maxHellos = 1 << 16
 
 type hello [helloSize]byte
 
@@ -72,67 +66,6 @@ func (e *exchange) agree(theirs []byte, hello ident.Hash) ([]byte, error) {
 		return nil, err
 	}
 	return hkdf.Extract(sha256.New, shared, hello[:])
-}
-
-// lobby has the hellos wait for a third of the cores, so that no crowd holds up a report. The newest goes first, since a
-// switch that calls alone need not wait for a crowd.
-type lobby struct {
-	running sync.WaitGroup
-
-	mu      sync.Mutex
-	workers int
-	line    []caller
-	waiting map[caller]*call
-}
-
-// caller is the same for all copies of a hello from one address.
-type caller struct {
-	address [addressSize]byte
-	signed  ident.Hash
-}
-
-type call struct {
-	hello
-	from transport.Ends
-}
-
-func (s *Server) await(conn transport.UDPConn, c *call) {
-	l, who := &s.lobby, caller{addressBytes(c.from.Remote), ident.Sum(c.hello[:helloStamp])}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.waiting[who] != nil {
-		return
-	}
-	if len(l.line) == maxHellos {
-		delete(l.waiting, l.line[0])
-		l.line = l.line[1:]
-	}
-	if l.waiting == nil {
-		l.waiting = map[caller]*call{}
-	}
-	if l.line, l.waiting[who] = append(l.line, who), c; l.workers < max(cores.Count()/3, 1) {
-		l.workers++
-		l.running.Go(func() {
-			for c := l.next(); c != nil; c = l.next() {
-				s.welcome(conn, c)
-				runtime.Gosched()
-			}
-		})
-	}
-}
-
-func (l *lobby) next() *call {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	last := len(l.line) - 1
-	if last < 0 {
-		l.workers, l.line, l.waiting = l.workers-1, nil, nil
-		return nil
-	}
-	who := l.line[last]
-	defer delete(l.waiting, who)
-	l.line = l.line[:last]
-	return l.waiting[who]
 }
 
 func (s *Server) welcome(conn transport.UDPConn, c *call) {

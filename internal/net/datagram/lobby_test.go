@@ -2,29 +2,39 @@ package datagram
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math"
 	"net/netip"
 	"testing"
-
-	"github.com/cairn-sdn/cairn/internal/net/transport"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 )
 
+func callFrom(address string, holder, signature int) *call {
+	c := new(call)
+	c.from.Remote = netip.MustParseAddrPort(address)
+	binary.PutVarint(c.hello[helloHolder:], int64(holder))
+	binary.PutVarint(c.hello[helloSignature:], int64(signature))
+	return c
+}
+
 func TestOneAddressCannotKeepAnothersHelloWaiting(t *testing.T) {
-	const flood = 1000
-	s, honest := new(Server), &call{from: transport.Ends{Remote: netip.MustParseAddrPort("192.0.2.1:1")}}
-	s.lobby.workers = math.MaxInt // All are busy.
-	s.await(nil, honest)
-	for i := range uint32(flood) {
-		c := &call{from: transport.Ends{Remote: netip.MustParseAddrPort("192.0.2.66:1")}}
-		binary.BigEndian.PutUint32(c.hello[helloSignature:], i)
-		s.await(nil, c)
-	}
-	ahead := 0
-	for c := s.lobby.next(); c != honest; c = s.lobby.next() {
-		if ahead++; c == nil {
-			t.Fatal("the true hello is dropped")
+	const victim = -1
+	for name, forge := range map[string]func(i int) *call{
+		"in its name":           func(i int) *call { return callFrom("192.0.2.66:1", victim, i) },
+		"from all ports":        func(i int) *call { return callFrom(fmt.Sprint("192.0.2.66:", i%65536), i, i) },
+		"from all of a subnet":  func(i int) *call { return callFrom(fmt.Sprintf("[2001:db8::%x]:1", i%65536), i, i) },
+		"from forged addresses": func(i int) *call { return callFrom(fmt.Sprintf("198.18.%d.%d:1", i>>9%256, i>>1%256), 7, i) },
+	} {
+		s, honest := new(Server), callFrom("192.0.2.1:1", victim, 0)
+		s.lobby.workers = math.MaxInt // All are busy.
+		s.await(nil, honest)
+		for i := range maxHellos + 1000 {
+			s.await(nil, forge(i))
+		}
+		if len(s.lobby.waiting) != maxHellos {
+			t.Errorf("%s: %d hellos wait", name, len(s.lobby.waiting))
+		}
+		if first, second := s.lobby.next(), s.lobby.next(); first != honest && second != honest {
+			t.Errorf("%s: the flood is checked first", name)
 		}
 	}
-	known.Bug(t, "false-hellos-keep-switches-out", "the false hellos that are checked first, beyond one", ahead-1, flood-1)
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 )
 
-// Port is a further socket, for one link. A NAT or firewall that has spoilt the flow of an old socket knows nothing of it.
+// Port is a further socket, for one link. No other server can fill it, and a NAT or firewall that has spoilt the flow of an old socket knows nothing of it.
 type Port struct {
 	socket *Socket
 	conn   transport.UDPConn
@@ -18,6 +18,13 @@ func (s *Socket) Port(conn transport.UDPConn) *Port { return &Port{s, conn} }
 
 // Run reads until the port is closed, by the link that it was given to.
 func (p *Port) Run() error { return p.socket.read(p.conn, p) }
+
+// Use has a new link go by a port, unless that is nil. The link closes it.
+func (l *Link) Use(port *Port) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.settle(way{port, l.to})
+}
 
 // way is the two ends of a link. With no port it goes by the common socket.
 type way struct {
