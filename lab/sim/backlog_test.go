@@ -7,6 +7,28 @@ import (
 	"github.com/cairn-sdn/cairn/lab/kit/known"
 )
 
+// With cores to spare, only the protocol's own waits remain.
+func TestNoChangeWaitsOutABackOffAfterAnOutage(t *testing.T) {
+	t.Parallel()
+	for seed := range *deliverySeeds {
+		for _, crash := range []bool{true, false} {
+			s := deploy(t, seed+1, Reference, 100)
+			if crash {
+				each(s.Nodes, (*Node).Kill)
+			} else {
+				s.Network.Isolate(s.Nodes[:3]...)
+			}
+			stop := s.Load(50)
+			s.run(8 * time.Second)
+			stop()
+			s.Network.Heal()
+			revive(s.Nodes)
+			s.await("five are connected", 2*time.Second, func() bool { return len(where(s.Nodes, (*Node).Fresh)) >= 5 })
+			s.converge(promise)
+		}
+	}
+}
+
 // A fortieth of the reference storm meets slow cores.
 func TestTheBacklogOfAnOutageIsSavedWithinThePromise(t *testing.T) {
 	t.Parallel()

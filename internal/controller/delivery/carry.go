@@ -76,6 +76,9 @@ func (s *shard) take(a *account, path Path, r report, before []uint32, late bool
 		if s.carry(a, path, r, a.classFor(len(r.raw))) && len(before) > 0 {
 			s.out.TakenUp++
 		}
+	case !writable && s.inOutage() && len(before) > 0: // All is late in an outage, which says nothing against the carrier.
+		a.awaited = slices.DeleteFunc(a.awaited, func(w awaited) bool { return w.at == r.at && w.raw != nil })
+		s.hold(a, path, r, before)
 	case late:
 		s.owe(a, path, r, before)
 	default:
@@ -135,7 +138,7 @@ func (s *shard) settle(a *account) {
 		if r.raw == nil {
 			s.out.Took, dropped = append(s.out.Took, s.now.Sub(r.since)), dropped || r.class == spare
 		}
-		if !r.copied {
+		if !r.copied && !r.since.Before(s.progress.resumedAt) { // An outage is no queue.
 			if s.progress.saved(s.now, r.since); r.class == express {
 				s.credit.window.took(s.now.Sub(r.since), r.size)
 			}

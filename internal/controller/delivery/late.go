@@ -21,6 +21,10 @@ type progress struct {
 	// The newest that has been saved came at through, and took so long.
 	through time.Time
 	took    time.Duration
+	// writableAt is when the controller was last seen to be so, and resumedAt when it was again after an outage.
+	writableAt, resumedAt time.Time
+	// quietedAt is when it last had cause to ask for quiet, or zero once it has taken that back.
+	quietedAt time.Time
 }
 
 func (p *progress) saved(now, since time.Time) {
@@ -61,6 +65,33 @@ func (s *shard) retryAfter() time.Duration {
 	}
 	return 0
 }
+
+// watchLoad notes the end of an outage, and of an overload. Quiet standbys get no copies, so a carrier that fails could hold a
+// report for as long as the quiet lasts. That is taken back when the overload has passed.
+func (s *shard) watchLoad() {
+	p := &s.progress
+	if s.inOutage() {
+		p.resumedAt, p.crowdedFrom, p.took = s.now, s.now, 0
+	}
+	if p.writableAt = s.now; p.quietedAt.IsZero() {
+		return
+	}
+	if s.lag() > s.promise()/4 && p.waiting > 0 {
+		p.quietedAt = s.now
+	}
+	if s.now.Sub(p.quietedAt) < s.promise()/2 { // A large commit makes any overload seem over for a moment.
+		return
+	}
+	p.quietedAt, p.crowdedFrom, p.took = time.Time{}, s.now, 0
+	for _, a := range s.accounts {
+		if s.reaches(a) && a.quietUntil.Sub(s.now) > s.promise()/4 {
+			s.newReply(a, a.path)
+		}
+	}
+}
+
+// inOutage reports whether the controller has been stale for longer than a burst makes it.
+func (s *shard) inOutage() bool { return s.now.Sub(s.progress.writableAt) > 2*s.promise() }
 
 // lateness is what an account needs for that.
 type lateness struct {

@@ -96,6 +96,7 @@ func (s *shard) standBy() (wait time.Duration) {
 		return life
 	}
 	failed := slices.ContainsFunc(s.unable, func(m ident.Member) bool { return !slices.Contains(b.unable, m) })
+	s.watchLoad()
 	if b.unable = s.unable; b.freshSince.IsZero() {
 		b.freshSince, failed = s.now, true
 	}

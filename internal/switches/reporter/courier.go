@@ -62,6 +62,9 @@ type courier struct {
 	since time.Time
 	// tries counts the times that the timer has run out in this wait, and unheard those since any controller answered.
 	tries, unheard int
+	// hushed says that the switch sends only probes, as it has been alone for longer than a burst lasts.
+	// If an overload has lost the answers, reports would feed it.
+	hushed bool
 	// pause is the length of the timer after a retry.
 	pause time.Duration
 	// dupedAt is when a wait was last ended by a controller that is no home, while as many as may lie asked for quiet in vain.
@@ -310,6 +313,16 @@ func (c *courier) shortened(d time.Duration) time.Duration {
 	return d - time.Duration(c.random.Int64N(int64(d/4)))
 }
 
+// resume begins a wait anew, once a switch that was alone has been answered. Others may have a backlog too, so the pause stays long.
+func (c *courier) resume(now time.Time) {
+	if !c.waits() {
+		return
+	}
+	if c.tries, c.retryAt = 0, now.Add(c.shortened(max(c.pause, retryAgain))+c.extra); c.inReach(c.homes) > 0 {
+		c.substitute, c.strikes, c.returnAt = 0, 0, now
+	}
+}
+
 // giveUpOn ends the first wait at once, if it is for that controller.
 func (c *courier) giveUpOn(now time.Time, id ident.Member) {
 	if c.waits() && c.tries == 0 && id == c.carrier() {
@@ -355,7 +368,7 @@ func (c *courier) dropped(now time.Time, says ident.Member) {
 
 // pushed takes a message that may have come unasked. It cannot draw out a long wait.
 func (c *courier) pushed(now time.Time, from ident.Member, retryAfter time.Duration) {
-	if k := c.find(from); k != nil && c.tries < 2 {
+	if k := c.find(from); k != nil && (c.tries < 2 || retryAfter == 0) {
 		k.quietUntil = now.Add(min(retryAfter, patienceLimit))
 	}
 }

@@ -3,8 +3,6 @@ package reporter_test
 import (
 	"testing"
 	"time"
-
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 )
 
 // This shows only the timer's part. The rest is CPU time, and needs real processes.
@@ -20,7 +18,9 @@ func TestABacklogIsSavedWithinASecondOfTheControllersRestart(t *testing.T) {
 		setOffline(false, n)
 		worst = max(worst, start+w.timeTo(tag))
 	}
-	known.Bug(t, "backlog-after-outage", "the time beyond a second", worst-time.Second, 400*time.Millisecond)
+	if worst > time.Second {
+		t.Errorf("it takes %v", worst)
+	}
 }
 
 func TestTheFirstSwitchToBeServedAfterAnOutageWaitsBeforeItCarries(t *testing.T) {

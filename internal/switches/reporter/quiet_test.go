@@ -6,7 +6,6 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/state/receipt"
 	"github.com/cairn-sdn/cairn/internal/switches/reporter"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -38,7 +37,15 @@ func TestTwoLiarsThatAskForQuietCannotHoldASwitch(t *testing.T) {
 func TestACarrierThatDiesAfterAllAskedForQuietHoldsNoChange(t *testing.T) {
 	w, n := askedForQuiet(t, 3)
 	w.down[n.homes[0].ID] = true
-	known.Bug(t, "quiet-carrier-holds-changes", "the wait beyond the promise", w.timeTo(n.setFlow(1, "east"))-promise, 2700*time.Millisecond)
+	const noticed = 200 * time.Millisecond
+	tag := n.setFlow(1, "east")
+	w.run(noticed)
+	n.do(func(m *reporter.Machine) {
+		must.Pass(t, m.Receive(w.now, n.homes[2].ID, &pb.HomeMessage{Credit: receipt.RestingCredit}))
+	})
+	if took := noticed + w.timeTo(tag); took > promise {
+		t.Errorf("the change took %v, though a standby took back its word", took)
+	}
 }
 
 // The bound is that of a switch whose controllers answer, and are only slow.
@@ -50,7 +57,9 @@ func TestASwitchThatHearsNothingSendsEverLess(t *testing.T) {
 	w.run(time.Minute)
 	n.sent = 0
 	w.run(time.Minute)
-	known.Bug(t, "overload-may-feed-itself", "the sends of the second minute, beyond 40", n.sent-40, 230)
+	if n.sent > 40 {
+		t.Errorf("the report is sent %d times in the second minute", n.sent)
+	}
 }
 
 // The agent ends a stream 2 s after a probe that gets no answer, and the first probe goes with the second retry.

@@ -69,15 +69,20 @@ func (m *Machine) Reached(now time.Time, id ident.Member) {
 	if m.now = now; m.courier.find(id) == nil {
 		return
 	}
+	m.repeatTo(id)
+	if m.probe(id); !m.stream.enrolled && m.peers.asked == 0 {
+		m.askAboutNeighbours(id)
+	}
+}
+
+// repeatTo gives a controller the reports that it has missed, if it is the carrier or a standby.
+func (m *Machine) repeatTo(id ident.Member) {
 	if order := m.courier.order(m.now); slices.Contains(order, uint32(id)) {
 		for _, r := range m.stream.window[:m.outbox.sent] {
 			if !r.isBulk() {
 				m.sendReport(id, r, order)
 			}
 		}
-	}
-	if m.probe(id); !m.stream.enrolled && m.peers.asked == 0 {
-		m.askAboutNeighbours(id)
 	}
 }
 
@@ -131,6 +136,11 @@ func (m *Machine) send(retry bool) {
 			c.bulkIsLate()
 		}
 	}
+	if c.hushed && !c.alone() {
+		c.resume(m.now)
+		o.late, o.sent, asked = false, 0, false
+	}
+	c.hushed = c.alone() && (!c.waits() || m.now.Sub(c.since) > believeFor)
 	// While more receipts are late, those changes have yet to be signed.
 	if m.sendReports(); c.tries == 0 && !m.late() {
 		o.late = false
@@ -142,13 +152,17 @@ func (m *Machine) send(retry bool) {
 		m.sound()
 	}
 	if contest := m.contestDue(retry); retry || contest != nil {
-		for _, id := range c.order(m.now) {
+		for i, id := range c.order(m.now) {
 			if contest != nil {
 				m.to(ident.Member(id), false, 0).Contest = contest
 			}
 			// A report's first retry may be one of a whole slow burst's, and asks for nothing but the receipt.
-			if (c.tries > 1 || !m.stream.stoodBy()) && !c.find(ident.Member(id)).quiet(m.now) {
-				m.probe(ident.Member(id))
+			switch k := c.find(ident.Member(id)); {
+			case c.tries <= 1 && m.stream.stoodBy() || k.quiet(m.now):
+			case c.hushed && i > 0 && c.place(k.id) < c.homes: // The same probes find an outage's end in half the time.
+				k.probeAt = m.now.Add(c.pause / 2)
+			default:
+				m.probe(k.id)
 			}
 		}
 	}
@@ -197,7 +211,7 @@ func (m *Machine) allowance() time.Duration {
 // sendReports sends those that have not gone out. Of bulk, a retry has only the first report, unless a link-down waits behind it.
 func (m *Machine) sendReports() {
 	s, o := &m.stream, &m.outbox
-	if o.sent == len(s.window) {
+	if o.sent == len(s.window) || m.courier.hushed {
 		return
 	}
 	all := m.courier.order(m.now)
