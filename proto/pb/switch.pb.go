@@ -166,7 +166,9 @@ type SwitchMessage struct {
 	// A receipt is late. The standbys then owe one too, and spread the reports if they are left behind.
 	Late bool `protobuf:"varint,14,opt,name=late,proto3" json:"late,omitempty"`
 	// Datagrams do not serve the switch, so it is to be pushed to by its stream.
-	Streamed      bool `protobuf:"varint,15,opt,name=streamed,proto3" json:"streamed,omitempty"`
+	Streamed bool `protobuf:"varint,15,opt,name=streamed,proto3" json:"streamed,omitempty"`
+	// In a poll: an X25519 key. The answer is sealed to it, in a NaCl box, so that no neighbour reads it.
+	AnswerKey     []byte `protobuf:"bytes,16,opt,name=answer_key,json=answerKey,proto3" json:"answer_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -304,6 +306,13 @@ func (x *SwitchMessage) GetStreamed() bool {
 		return x.Streamed
 	}
 	return false
+}
+
+func (x *SwitchMessage) GetAnswerKey() []byte {
+	if x != nil {
+		return x.AnswerKey
+	}
+	return nil
 }
 
 // SwitchProbe finds out whether a controller is in reach, how far it is, and what credit it gives.
@@ -1858,7 +1867,7 @@ var File_cairn_v1_switch_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\n" +
-	"\x15cairn/v1/switch.proto\x12\bcairn.v1\x1a\x13cairn/v1/cert.proto\x1a\x17cairn/v1/decision.proto\x1a\x17cairn/v1/evidence.proto\"\x88\x04\n" +
+	"\x15cairn/v1/switch.proto\x12\bcairn.v1\x1a\x13cairn/v1/cert.proto\x1a\x17cairn/v1/decision.proto\x1a\x17cairn/v1/evidence.proto\"\xa7\x04\n" +
 	"\rSwitchMessage\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12(\n" +
 	"\x05holds\x18\x02 \x01(\v2\x12.cairn.v1.HoldingsR\x05holds\x12\x1e\n" +
@@ -1877,7 +1886,9 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\ttestimony\x18\f \x01(\v2\x13.cairn.v1.TestimonyR\ttestimony\x12/\n" +
 	"\arelayed\x18\r \x01(\v2\x15.cairn.v1.RelayParcelR\arelayed\x12\x12\n" +
 	"\x04late\x18\x0e \x01(\bR\x04late\x12\x1a\n" +
-	"\bstreamed\x18\x0f \x01(\bR\bstreamedB\n" +
+	"\bstreamed\x18\x0f \x01(\bR\bstreamed\x12\x1d\n" +
+	"\n" +
+	"answer_key\x18\x10 \x01(\fR\tanswerKeyB\n" +
 	"\n" +
 	"\b_decided\"k\n" +
 	"\vSwitchProbe\x12\x12\n" +

@@ -92,8 +92,11 @@ func (s *shard) shows(sw ident.Switch, at evidence.Position) bool {
 	return at.Compare(s.shown[i]) <= 0
 }
 
-// carry submits a report, unless it is malformed. It does so each time that it is sent, since the replica may have had no room.
+// carry submits a report, unless it is malformed or overdraws. It does so each time that it is sent, since the replica may have had no room.
 func (s *shard) carry(a *account, path Path, r report, c class) bool {
+	if s.overdraws(a, r) {
+		return false
+	}
 	e, err := evidence.Parse(r.raw)
 	if err == nil && (e.Report.Switch != a.sw || e.Report.Position != r.at) {
 		err = errors.New("the report's switch and position can be read in two ways")
@@ -109,6 +112,20 @@ func (s *shard) carry(a *account, path Path, r report, c class) bool {
 		s.spend(a, len(r.raw))
 	}
 	return true
+}
+
+// overdraws reports whether a report goes beyond both its switch's credit and its window. Link-downs and retries may pass
+// the credit, but nothing passes the window.
+func (s *shard) overdraws(a *account, r report) bool {
+	reports, bytes := 1, len(r.raw)
+	for i := range a.awaited {
+		if w := &a.awaited[i]; w.at == r.at && w.size > 0 {
+			return false
+		} else if w.size > 0 && w.at.Boot == r.at.Boot {
+			reports, bytes = reports+1, bytes+w.size
+		}
+	}
+	return reports > evidence.Window && bytes > int(s.creditOf(a))
 }
 
 // await notes that a report's receipt is owed by that path.

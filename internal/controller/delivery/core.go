@@ -31,6 +31,8 @@ type Config struct {
 	// Plan and Lineage stand until the replica gives newer ones.
 	Plan    *plan.Plan
 	Lineage *cert.Lineage
+	// Secret must be random. The keys of sealed answers are made from it.
+	Secret [32]byte
 }
 
 // Path is a way back to a switch.
@@ -73,6 +75,7 @@ func (o *Output) Reset() {
 // Core is one controller's side of delivery. It is safe for concurrent use.
 type Core struct {
 	self   ident.Member
+	secret [32]byte
 	state  atomic.Pointer[state]
 	shards []shard
 	polls  polls
@@ -80,7 +83,7 @@ type Core struct {
 
 // New returns a Core that knows no switch.
 func New(config Config) *Core {
-	c := &Core{self: config.Self, shards: make([]shard, max(config.Shards, 1))}
+	c := &Core{self: config.Self, secret: config.Secret, shards: make([]shard, max(config.Shards, 1))}
 	c.state.Store(&state{plan: config.Plan, lineage: config.Lineage})
 	for i := range c.shards {
 		s := &c.shards[i]

@@ -2,8 +2,13 @@ package delivery
 
 import (
 	"maps"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/crypto/curve25519"
+	"golang.org/x/crypto/nacl/box"
 
 	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
@@ -23,6 +28,8 @@ const (
 	maxPrice = 64
 	// lately is how long a switch counts as relayed after a poll.
 	lately = time.Minute
+	// sealWork is that of two multiplications on the curve, and answerRoom what a sealed answer holds.
+	sealWork, answerRoom = evidence.Work(100), receipt.MaxAnswer - box.AnonymousOverhead
 )
 
 // polls is the account of the switches that speak only through their neighbours. See package relay for their side.
@@ -73,15 +80,29 @@ func (c *Core) answerPoll(now time.Time, neighbour ident.Switch, parcel *pb.Rela
 	}
 	s.leave()
 	work += r.takePolled(m, out)
+	sealed := len(m.AnswerKey) == curve25519.PointSize
+	if !sealed && !st.isRecent(m.Probe) { // A neighbour may have kept it, to read today's answer.
+		m.Queries, r.decision = nil, nil
+	}
 	for _, q := range m.Queries {
 		if q.GetMinVersion() <= st.latest.Header.Version() && work+workOf(r.scopes) < neighbourRate/2 {
 			r.scopes = append(r.scopes, scopesOf(st.plan, sw, q)...)
 		}
 	}
 	content, _ := trim(r.Message()).MarshalVT() // It never fails.
+	if sealed {
+		content, work = c.seal(content, [curve25519.PointSize]byte(m.AnswerKey)), work+sealWork
+	}
 	// At this price a neighbour's answers stay under the rate at which it reads, and so hold up none of its own receipts.
 	work += workOf(r.scopes) + evidence.Work(len(content)/128)
 	return &pb.RelayParcel{Path: parcel.Path, Content: content}
+}
+
+// seal returns what only the holder of a key can read. The box's own key follows from its content, so no two share one.
+func (c *Core) seal(content []byte, to [curve25519.PointSize]byte) []byte {
+	entropy := rand.NewChaCha8(ident.Sum(slices.Concat(c.secret[:], to[:], content)))
+	sealed, _ := box.SealAnonymous(nil, content, &to, entropy) // Only the entropy could fail.
+	return sealed
 }
 
 // openPoll returns a poll and whose it is, if the present key of an unrevoked switch has signed it.
@@ -132,10 +153,10 @@ func trim(m *pb.HomeMessage) *pb.HomeMessage {
 	for news := m.EpochNews; len(news.GetChanges()) > 1 && news.SizeVT() > receipt.MaxAnswer/2; {
 		news.Changes, m.Records, m.Receipt, m.Decision = news.Changes[:len(news.Changes)-1], nil, nil, nil
 	}
-	for len(m.Records) > 0 && m.SizeVT() > receipt.MaxAnswer {
+	for len(m.Records) > 0 && m.SizeVT() > answerRoom {
 		m.Records = m.Records[:len(m.Records)-1]
 	}
-	if m.SizeVT() > receipt.MaxAnswer {
+	if m.SizeVT() > answerRoom {
 		m.Decision = nil
 	}
 	return m

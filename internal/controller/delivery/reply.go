@@ -112,7 +112,7 @@ func (s *shard) reply(a *account, path Path) *Reply {
 
 func (s *shard) newReply(a *account, path Path) *Reply {
 	wait := s.retryAfter()
-	if a.quietUntil = s.now.Add(wait); wait > 0 {
+	if a.quietUntil = s.now.Add(wait); wait > 0 && s.progress.quietedAt.IsZero() {
 		s.progress.quietedAt = s.now
 	}
 	s.out.Replies = append(s.out.Replies, Reply{

@@ -44,9 +44,15 @@ func (g *Gateway) listed(key transport.Key) *keys.Verifier[keys.Switch] {
 
 // takeDatagrams takes a message, unless its key has left the plan or its switch has had more than its share.
 func (g *Gateway) takeDatagrams(p *datagram.Path, message []byte) {
-	if sw, listed := g.core.Plan().WithKey(p.Holder()); listed && g.core.Admit(time.Now(), sw, len(message)) == 0 {
-		g.receive(sw, delivery.Path{Way: datagramWay{p}}, message)
+	sw, listed := g.core.Plan().WithKey(p.Holder())
+	if !listed {
+		return
 	}
+	if wait := g.core.Admit(time.Now(), sw, len(message)); wait > 0 {
+		p.Mute(wait)
+		return
+	}
+	g.receive(sw, delivery.Path{Way: datagramWay{p}}, message)
 }
 
 // datagramWay is the way by datagrams.

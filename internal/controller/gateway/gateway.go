@@ -7,6 +7,7 @@ package gateway
 
 import (
 	"context"
+	"crypto/rand"
 	"log/slog"
 	"slices"
 	"sync"
@@ -87,7 +88,9 @@ type Gateway struct {
 func New(config Config) *Gateway {
 	g := &Gateway{config: config, due: make(chan struct{}, 1), greedy: make(chan *delivery.Reply, maxGreedy), streams: streams{open: map[transport.Key][]*stream{}}}
 	g.Datagrams = datagram.NewServer(datagram.Host{Cluster: config.Lineage.Cluster(), Key: config.Key, Listed: g.listed}, datagram.NewCookieKey())
-	g.core = delivery.New(delivery.Config{Self: config.Self, Shards: min(max(cores.Count()/2, 1), maxShards), Plan: config.Plan, Lineage: config.Lineage})
+	var secret [32]byte
+	_, _ = rand.Read(secret[:]) // It never fails.
+	g.core = delivery.New(delivery.Config{Self: config.Self, Shards: min(max(cores.Count()/2, 1), maxShards), Plan: config.Plan, Lineage: config.Lineage, Secret: secret})
 	return g
 }
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -63,6 +64,8 @@ type Path struct {
 	cookie [cookieSize]byte
 	holder transport.Key
 	aead   cipher.AEAD
+	// mutedUntil is nil for a path that has never been muted.
+	mutedUntil atomic.Pointer[time.Time]
 
 	mu sync.Mutex
 	// local is the address that the client last called.
@@ -117,7 +120,7 @@ func (s *Server) Serve(conn transport.UDPConn, handle func(p *Path, message []by
 	})
 }
 
-// admit opens a datagram. It returns no path for a true one that is not to be acted on.
+// admit opens a datagram. It returns no path for a true one that is not to be acted on, and takes a muted path's for true.
 func (s *Server) admit(conn transport.UDPConn, datagram []byte, from transport.Ends) (_ *Path, content part, opened bool) {
 	if len(datagram) < cookieSize+sealSize {
 		return nil, content, false
@@ -127,6 +130,9 @@ func (s *Server) admit(conn transport.UDPConn, datagram []byte, from transport.E
 	p, keys := s.paths[name], s.keys
 	s.mu.RUnlock()
 	if p != nil {
+		if until := p.mutedUntil.Load(); until != nil && time.Until(*until) > 0 {
+			return nil, content, true
+		}
 		content, opened = open(p.aead, datagram, cookieSize)
 		return p, content, opened
 	}
@@ -212,6 +218,9 @@ func (p *Path) name() pathName {
 
 // Holder returns the identity that the client proved when it fetched its keys.
 func (p *Path) Holder() transport.Key { return p.holder }
+
+// Mute has the path's datagrams dropped unopened for a while.
+func (p *Path) Mute(d time.Duration) { p.mutedUntil.Store(new(time.Now().Add(d))) }
 
 // Append describes the path. That is of no use without the cookie key.
 func (p *Path) Append(dst []byte) []byte {

@@ -3,9 +3,11 @@ package reporter
 import (
 	"errors"
 	"iter"
+	"math/rand/v2"
 	"slices"
 	"time"
 
+	"golang.org/x/crypto/nacl/box"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
@@ -42,6 +44,8 @@ var ErrRelayed = errors.New("no controller serves this switch, so it polls one t
 type relaying struct {
 	m    *Machine
 	node *relay.Node
+	// answerKey and its secret are made at the first poll. Answers are sealed to it.
+	answerKey, answerSecret *[32]byte
 
 	cutOff bool
 	// known and saved are the machine's newest version and receipt at the last look. provedAt is when a home, and not a neighbour,
@@ -174,7 +178,11 @@ func (r *relaying) open(p *port) bool {
 // Poll implements relay.Switch.
 func (r *relaying) Poll() []byte {
 	m := r.m
-	poll := &pb.SwitchMessage{Probe: m.newProbe(plainProbe), Queries: r.queries, Contest: m.contestEntry()}
+	if r.answerKey == nil {
+		entropy := rand.NewChaCha8(ident.Sum(append([]byte("cairn answers"), m.config.Seed[:]...)))
+		r.answerKey, r.answerSecret, _ = box.GenerateKey(entropy) // Only the entropy could fail.
+	}
+	poll := &pb.SwitchMessage{Probe: m.newProbe(plainProbe), Queries: r.queries, Contest: m.contestEntry(), AnswerKey: r.answerKey[:]}
 	m.complete(poll)
 	r.asked = len(r.queries)
 	room := evidence.MaxReportSize
@@ -201,8 +209,16 @@ func (r *relaying) Hand(p *pb.RelayParcel) {
 	r.m.out.Send = append(r.m.out.Send, Envelope{ident.Member(order[p.Turn%uint32(len(order))]), &pb.SwitchMessage{Relayed: p}, true})
 }
 
-// Answered implements relay.Switch.
-func (r *relaying) Answered(content []byte) { r.m.out.Answers = append(r.m.out.Answers, content) }
+// Answered implements relay.Switch. Anybody can seal, so what is not sealed is worth as much: both need their proofs.
+func (r *relaying) Answered(content []byte) {
+	if r.answerKey == nil {
+		return
+	}
+	if opened, ok := box.OpenAnonymous(nil, content, r.answerKey, r.answerSecret); ok {
+		content = opened
+	}
+	r.m.out.Answers = append(r.m.out.Answers, content)
+}
 
 // ReceiveAnswer takes one of Effects.Answers, decoded, but for its decision. An error means that someone on the way has lied.
 func (m *Machine) ReceiveAnswer(now time.Time, answer *pb.HomeMessage) error {
