@@ -13,6 +13,6 @@ It showed in 3 of 3 runs. 2 of 2 controls, with a question about version 1 in be
 `Planner.Advance` then forgets its verdicts and which links carry services. But `recatalogue` (package forwarding) calls `replan` and `rewire` only if the plan's hash differs. So no wire is doubted, and each keeps its old `lacks`.
 A build that compared the index with a new one showed `carries:false` and the old `lacks` on each such wire. By the code, controllers are safe, since catching up keeps an equal plan.
 
-**Test.** `lab/cases/admitted/status-depends-on-last-question`.
+**Fix.** The index takes in a plan whenever the planner of bypasses does.
 
-**Test.** `lab/cases/admitted/status-depends-on-last-question`.
+**Test.** `TestAStatusDoesNotDependOnTheVersionAskedBefore` in internal/controller/forwarding, and `lab/cases/admitted/status-depends-on-last-question`.

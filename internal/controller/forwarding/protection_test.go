@@ -145,3 +145,17 @@ func TestALinkBesideAPausedAgentStillCountsAsProtected(t *testing.T) {
 	}
 	w.wantStatus(forwarding.Protected, forwarding.None)
 }
+
+// An archive loads the plan again for each version that it rebuilds.
+func TestAStatusDoesNotDependOnTheVersionAskedBefore(t *testing.T) {
+	t.Parallel()
+	later, earlier := wired(t, "w-e:1 w-m:1 m-e:1").failOver(), wired(t, "w-e:1 w-m:1 m-e:1").failOver()
+	if later.View.Plan().Hash() != earlier.View.Plan().Hash() {
+		t.Fatal("the plans differ")
+	}
+	later.settle()
+	earlier.run(3)
+	if got, want := later.deriver.Statuses(earlier.View, nil), earlier.deriver.Statuses(earlier.View, nil); got != want {
+		t.Errorf("got %+v, want %+v", got, want)
+	}
+}

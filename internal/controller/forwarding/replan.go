@@ -42,7 +42,7 @@ func (x *index) recatalogue(was merkle.Tree) (switches []ident.Switch) {
 		}
 		entering = slices.Values(changed)
 	}
-	if x.plan == nil || x.plan.Hash() != x.view.Plan().Hash() {
+	if x.plan == nil || x.plan.Hash() != x.view.Plan().Hash() || !x.plan.SameWiring(x.view.Plan()) {
 		switches = x.replan(was)
 	}
 	for planned := range entering {
