@@ -19,6 +19,6 @@ A name can also come to mean another link, when its port is wired anew and the o
 ## Regions
 
 No test of likeness can tell `dc11` from a real neighbour of `dc1`. So a row must name every region, with `none` if it has no policy. The plan does not keep those rows, so the desk asks once: when the region is new, or the first policy comes.
-The first form of this refused the transit region round a firewall, which a case of the released programs founds with no row. A region with a firewall now passes, unless it begins like a named one.
+As [once before](bugs/mistyped-region.md), the first form of this refused the transit region round a firewall, which a case of the released programs founds with no row. A region with a firewall now passes, unless it begins like a named one.
 
 **Cost.** A folder with policies and an unnamed region needs that row, or `--force`, to found a cluster. So does an export of such a plan.

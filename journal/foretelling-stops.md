@@ -7,7 +7,7 @@ The desk had three tests of whether a service has a path: a route between its sw
 ## The choice
 
 Previews, `apply` and the guard of a drain now share one comparison, which asks `lawful` for every service's way before and after.
-A drain is judged at each end of another drain, so its guard first leaves out the services that surely keep a way: those with no constraint, whose ends and roles stay connected by open links. The cost of the searches was not measured at full size.
+A drain is judged at each end of another drain, so its guard first leaves out the services that surely keep a way: those with no constraint, whose ends and roles stay connected by open links. One that has a way at the start is not searched for again. With 180,000 links, 100,000 services and 100 other drains, an early form took 16 s on three busy cores.
 
 A seeded test runs the controllers' rounds on random networks, makes one of eight kinds of change, and follows each service's packet. Over 600 seeds 1,061 services stopped, and the desk had named each. It named no other that carried, but for halves of pairs and paths within one switch.
 

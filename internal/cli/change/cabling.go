@@ -116,9 +116,9 @@ func (c *Cabling) cost(l plan.Link) (_ uint32, up bool) {
 	return cost, up
 }
 
-// judge returns a planned link as a view with this cabling would hold it.
-func (c *Cabling) judge(p *plan.Plan, l plan.Link, now time.Time) fact.Link {
-	judged := fact.Link{Terms: fact.TermsOf(l, p.Switch(l.A), p.Switch(l.B), p.Drains(), now.UnixMicro())}
+// judge returns a planned link as a view with this cabling would hold it, but for drains.
+func (c *Cabling) judge(p *plan.Plan, l plan.Link) fact.Link {
+	judged := fact.Link{Terms: fact.TermsOf(l, p.Switch(l.A), p.Switch(l.B), nil, 0)}
 	cost, up := c.cost(l)
 	if cost == evidence.PlanCost {
 		cost = l.Floor

@@ -261,6 +261,12 @@ func FuzzParseProposal(f *testing.F) {
 	c := must.Get(bootstrap.New(line(3), bootstrap.Options{Seed: 1, N: 4}))
 	valid := setRate(c, c.Plan, 1000)
 	f.Add(valid.Bytes())
+	full, up := *valid, []*client.Link{{A: "s0", APort: "r", B: "s1", BPort: "l", Up: true, PlanCost: true}}
+	must.Pass(f, full.Withdraw(c.Operators[0]))
+	full.Cabling = change.CablingOf(c.Plan, client.Network{Links: up, Switches: []*client.Switch{{Name: "s2", Absent: true}}}, client.Fences{}, client.AsOf{},
+		plan.Service{Owner: 1, Name: "a/x", Prefix: netip.MustParsePrefix("10.0.0.0/8"), To: 1, Constraints: plan.ConstraintsOf(&client.ServiceConstraints{DiverseFrom: "y", AvoidSwitches: []string{"s2"}})},
+		plan.Service{Owner: 1, Name: "a/y", Prefix: netip.MustParsePrefix("11.0.0.0/8"), To: 1, Constraints: plan.ConstraintsOf(&client.ServiceConstraints{DiverseFrom: "x"})})
+	f.Add(full.Bytes())
 	f.Fuzz(func(t *testing.T, raw []byte) {
 		p, err := change.ParseProposal(raw)
 		if err != nil {
@@ -271,4 +277,22 @@ func FuzzParseProposal(f *testing.F) {
 			t.Fatalf("the signed change is shown as %v", lines)
 		}
 	})
+}
+
+func TestApplySeesTheLossOfAPolicyThatNoSampledPairIsUnder(t *testing.T) {
+	n := line(300)
+	n.Switches[100].Region, n.Switches[101].Region = "small", "tiny"
+	n.Switches[0].Role, n.Switches[200].Role = netfile.Firewall, netfile.Firewall
+	n.Policies = []netfile.Policy{{FromRegion: "small", ToRegion: "tiny", Via: netfile.Firewall}}
+	base := must.Get(bootstrap.New(n, bootstrap.Options{Seed: 1})).Plan
+	d := change.NewDraft(base)
+	d.SetSwitch(netfile.Switch{Name: "s200", Region: n.Switches[200].Region, Role: netfile.Core})
+	var live client.Network
+	for _, l := range n.Links[1:] {
+		live.Links = append(live.Links, &client.Link{A: l.A, APort: l.APort, B: l.B, BPort: l.BPort, Up: true, PlanCost: true})
+	}
+	err := change.CheckPreview(must.Get(d.Finish("")), base, change.CablingOf(base, live, client.Fences{}, client.AsOf{}), time.Time{})
+	if !change.IsObjection(err) || !strings.HasSuffix(err.Error(), "no firewall in reach for the policy from small to tiny") {
+		t.Errorf("got %v", err)
+	}
 }

@@ -117,17 +117,17 @@ func EffectOf(p *Proposal, now time.Time) (*Effect, error) {
 	if then := p.Cabling.encode().GetTime(); then != 0 {
 		now = time.UnixMicro(then)
 	}
-	worlds, err := p.worlds()
+	base, next, err := p.timelines(p.Cabling)
 	if err != nil {
 		return nil, err
 	}
-	before, after := worlds(p.Cabling, now)
+	before, after := base(now), next(now)
 	c := comparison{before: before, after: after, changes: map[pair]RouteChange{}}
 	e := &Effect{CutOff: []string{}, Quarantined: []string{}, NotUp: []string{}, Changes: []RouteChange{}}
 	if p.Cabling != nil {
 		e.Version = new(p.Cabling.wire.Version)
 	}
-	e.noteIdleLinks(p, now)
+	e.noteIdleLinks(p)
 	var pairs []pair
 	pairs, e.Complete = sample(p.Next.NumSwitches())
 	e.Pairs = c.tally(pairs)
@@ -156,7 +156,7 @@ func EffectOf(p *Proposal, now time.Time) (*Effect, error) {
 }
 
 // noteIdleLinks lists the links that the change wires or unwires, and that the cabling then disagrees with.
-func (e *Effect) noteIdleLinks(p *Proposal, now time.Time) {
+func (e *Effect) noteIdleLinks(p *Proposal) {
 	for id := range uint32(p.Base.NumLinks()) {
 		l := p.Base.Link(id)
 		if is, ok := p.Next.LinkAt(l.A, l.APort); ok && unpriced(p.Next.Link(is)) == unpriced(l) {
@@ -171,7 +171,7 @@ func (e *Effect) noteIdleLinks(p *Proposal, now time.Time) {
 		if was, ok := p.Base.LinkAt(l.A, l.APort); ok && p.Base.Link(was) == l {
 			continue
 		}
-		switch judged := p.Cabling.judge(p.Next, l, now); {
+		switch judged := p.Cabling.judge(p.Next, l); {
 		case judged.Status() == fact.Down:
 			e.NotUp = append(e.NotUp, p.Next.LinkText(l))
 		case judged.Status() == fact.BelowFloor:
@@ -228,6 +228,9 @@ func (c *comparison) nearby() (pairs []pair) {
 func (c *comparison) services(fates []fate) Tally {
 	t := Tally{Total: len(fates)}
 	for _, f := range fates {
+		if f.is.Unpaired && !f.was.Unpaired && ownName(f.Service) > f.DiverseFrom() { // One of the two is lost.
+			f.is.Found = false
+		}
 		c.compare(&t, pair{f.From, f.To}, f.was, f.is, f.new)
 	}
 	return t

@@ -18,6 +18,8 @@ type fate struct {
 	was, is lawful.Way
 	// new says that the change adds the service.
 	new bool
+	// unheard says that it has no way of its own, after the change, past the switches that take no new rules.
+	unheard bool
 }
 
 // fatesOf returns one for each of the services that there are after a change.
@@ -33,17 +35,20 @@ func fatesOf(before, after *world, were, are []plan.Service) []fate {
 			way = lawful.Way{}
 		}
 		was, known := earlier[are[i].Name]
-		fates[i] = fate{are[i], was, way, !known}
+		fates[i] = fate{Service: are[i], was: was, is: way, new: !known}
 	}
 	return fates
 }
+
+// ownName returns a service's name without its application's.
+func ownName(s plan.Service) string { return s.Name[strings.IndexByte(s.Name, '/')+1:] }
 
 // ways asks package lawful, on all cores. The controllers may let either half of a pair with no two paths carry, so each has its own way.
 func (w *world) ways(services []plan.Service) []lawful.Way {
 	own, shares, seed := slices.Clone(services), make([][]int, cores.Count()), maphash.MakeSeed()
 	for i := range own {
 		s := &own[i]
-		s.Name = s.Name[strings.IndexByte(s.Name, '/')+1:]
+		s.Name = ownName(*s)
 		share := maphash.String(seed, max(s.Name, s.DiverseFrom())) % uint64(len(shares)) // The same for both of a pair.
 		shares[share] = append(shares[share], i)
 	}
@@ -85,7 +90,8 @@ func stopped(before, after *world, were, are []plan.Service) (fates []fate, name
 		}
 	}
 	if len(after.deaf) > 0 {
-		for _, f := range fatesOf(before.hearing(), after.hearing(), were, are) {
+		for i, f := range fatesOf(before.hearing(), after.hearing(), were, are) {
+			fates[i].unheard = !f.is.Found || f.is.Unpaired
 			if !f.new && f.stops(before, after) {
 				names = append(names, f.Name)
 			}
@@ -93,6 +99,20 @@ func stopped(before, after *world, were, are []plan.Service) (fates []fate, name
 	}
 	slices.Sort(names)
 	return fates, slices.Compact(names)
+}
+
+// inDoubt returns the services that lack a way after a change, with their partners.
+func inDoubt(fates []fate) (services []plan.Service) {
+	lacking := map[string]bool{}
+	for _, f := range fates {
+		lacking[f.Name] = !f.is.Found || f.is.Unpaired || f.unheard
+	}
+	for _, f := range fates {
+		if partner := strings.TrimSuffix(f.Name, ownName(f.Service)) + f.DiverseFrom(); lacking[f.Name] || lacking[partner] {
+			services = append(services, f.Service)
+		}
+	}
+	return services
 }
 
 // hearing returns the world in which no path leaves a switch that takes no new rules.

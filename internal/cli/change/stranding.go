@@ -1,6 +1,7 @@
 package change
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -15,34 +16,41 @@ func CheckDrain(p *Proposal, now time.Time) error {
 	if err != nil {
 		return err
 	}
-	worlds, err := p.worlds()
-	if err != nil {
+	plannedBefore, plannedAfter, plannedErr := p.timelines(nil)
+	liveBefore, liveAfter, liveErr := p.timelines(p.Cabling)
+	if err := cmp.Or(plannedErr, liveErr); err != nil {
 		return err
 	}
+	all := p.Cabling.services(p.Base)
 	var objections []error
 	for _, d := range p.cutShort(now) {
 		objections = append(objections, objectf("this would cut short the drain of %s", p.Base.DrainText(d)))
 	}
 	for _, wire := range edit.Drains {
 		d := plan.ParseDrain(wire)
-		judge := func(cabling *Cabling) (services []string, routes error) {
+		judge := func(base, next timeline) (services []string, routes error) {
+			doubtful := slices.Clone(all) // Links only return as time passes, so one that has a way keeps it.
 			for _, moment := range momentsOf(p.Base, d, now) {
-				before, after := worlds(cabling, time.UnixMicro(moment))
+				before, after := base(time.UnixMicro(moment)), next(time.UnixMicro(moment))
 				if routes == nil {
 					routes = reachOf(p.Base, before.usable, d).routesLostTo(reachOf(p.Next, after.usable, d))
 				}
-				doubtful := slices.DeleteFunc(slices.Clone(p.Cabling.services(p.Base)), reachOf(p.Next, after.open, d).assures)
-				_, names := stopped(before, after, doubtful, doubtful)
+				if len(doubtful) == 0 {
+					continue
+				}
+				doubtful = slices.DeleteFunc(doubtful, reachOf(p.Next, after.open, d).assures)
+				fates, names := stopped(before, after, doubtful, doubtful)
+				doubtful = inDoubt(fates)
 				services = append(services, Beyond(services, names)...)
 			}
 			return services, routes
 		}
 		const strands = "the drain would strand these services, and so drop their traffic: %s"
-		services, routes := judge(nil)
+		services, routes := judge(plannedBefore, plannedAfter)
 		if objections = append(objections, routes, objectTo("stopped", services, strands, some(services, ", "))); p.Cabling == nil {
 			continue
 		}
-		more, liveRoutes := judge(p.Cabling)
+		more, liveRoutes := judge(liveBefore, liveAfter)
 		if liveRoutes != nil && (routes == nil || liveRoutes.Error() != routes.Error()) {
 			objections = append(objections, fmt.Errorf("on the links that are up now, %w", liveRoutes))
 		}

@@ -22,38 +22,53 @@ type world struct {
 	drained, deaf map[ident.Switch]bool
 }
 
-func newWorld(p *plan.Plan, graph *route.Graph, cabling *Cabling, now time.Time) *world {
-	table := costs.New(p.NumLinks()).Edit()
+// timeline gives a plan's world at any time.
+type timeline func(time.Time) *world
+
+func timelineOf(p *plan.Plan, cabling *Cabling) (timeline, error) {
+	graph, err := route.New(p.Topology())
+	if err != nil {
+		return nil, err
+	}
+	table, deaf := costs.New(p.NumLinks()).Edit(), map[ident.Switch]bool{}
 	for id := range uint32(p.NumLinks()) {
 		l := p.Link(id)
-		if judged := cabling.judge(p, l, now); judged.Status() == fact.Usable {
+		if judged := cabling.judge(p, l); judged.Status() == fact.Usable {
 			table.Set(id, judged.Cost())
 			table.SetUnvouched(id, cabling.absent(l.A) && cabling.absent(l.B))
 		}
 	}
-	w := &world{costs: table.Table(), drained: map[ident.Switch]bool{}, deaf: map[ident.Switch]bool{}}
-	w.Network = lawful.Network{Plan: p, Router: graph.At(w.costs), Shut: func(from ident.Switch, link uint32) bool {
+	for _, sw := range cabling.encode().GetDeaf() {
+		deaf[ident.Switch(sw)] = true
+	}
+	shut := func(from ident.Switch, link uint32) bool {
 		far := p.Link(link).From(from)
 		return cabling != nil && cabling.shut[fact.End{Switch: far.Peer, Name: far.PeerPort}]
-	}}
-	for _, d := range p.Drains() {
-		if d.Port == "" && d.Holds(now.UnixMicro()) {
-			w.drained[d.Switch] = true
+	}
+	undrained := table.Table()
+	return func(now time.Time) *world {
+		table, drained := undrained.Edit(), map[ident.Switch]bool{}
+		for _, d := range p.Drains() {
+			if !d.Holds(now.UnixMicro()) {
+				continue
+			}
+			drained[d.Switch] = drained[d.Switch] || d.Port == ""
+			for _, id := range p.LinksOf(d.Switch) {
+				if d.Covers(p.Link(id)) {
+					table.Set(id, costs.Unusable)
+				}
+			}
 		}
-	}
-	for _, sw := range cabling.encode().GetDeaf() {
-		w.deaf[ident.Switch(sw)] = true
-	}
-	return w
+		left := table.Table()
+		return &world{lawful.Network{Plan: p, Router: graph.At(left), Shut: shut}, left, drained, deaf}
+	}, nil
 }
 
-// worlds returns the function that gives the worlds before and after the change, with the drains that hold at some time.
-func (p *Proposal) worlds() (func(*Cabling, time.Time) (before, after *world), error) {
-	base, baseErr := route.New(p.Base.Topology())
-	next, nextErr := route.New(p.Next.Topology())
-	return func(cabling *Cabling, now time.Time) (before, after *world) {
-		return newWorld(p.Base, base, cabling, now), newWorld(p.Next, next, cabling, now)
-	}, cmp.Or(baseErr, nextErr)
+// timelines returns those before and after the change.
+func (p *Proposal) timelines(cabling *Cabling) (before, after timeline, _ error) {
+	before, beforeErr := timelineOf(p.Base, cabling)
+	after, afterErr := timelineOf(p.Next, cabling)
+	return before, after, cmp.Or(beforeErr, afterErr)
 }
 
 // between returns the route between two switches, as a query gives it.

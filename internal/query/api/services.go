@@ -8,11 +8,18 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/query/lookup"
 	"github.com/cairn-sdn/cairn/internal/query/versions"
+	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // censusReach is how far back the newest version's index is moved for a reader. It has to undo all that happened since.
 const censusReach = 5 * time.Second
+
+// inReach reports whether the index can be moved back to a version. Past an enrolment or a recovery it would be built afresh, while repairs wait.
+func inReach(v, latest *view.View) bool {
+	then, now := v.Plan(), latest.Plan()
+	return latest.Time()-v.Time() <= censusReach.Microseconds() && then.NumSwitches() == now.NumSwitches() && then.Roster().LastRecovery == now.Roster().LastRecovery
+}
 
 func (s *service) Services(ctx context.Context, req *pb.ServicesRequest) (*pb.ServicesResponse, error) {
 	v, asOf, err := s.tagged(ctx, req.Version)
@@ -38,7 +45,7 @@ func (s *service) servicesAt(ctx context.Context, v *versions.Version, q *pb.Ser
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	taker := s.Census
-	if latest := s.Ring.Latest(); latest != nil && latest.Header.Time-v.Header.Time > censusReach.Microseconds() {
+	if latest := s.Ring.Latest(); latest != nil && !inReach(v.View, latest.View) {
 		taker = s.past.Census()
 	}
 	status, err := taker.Take(ctx, v.View, q)
