@@ -1,0 +1,2 @@
+
+**Test.** `lab/cases/ovs/exemption-drops-at-protected-port`.

@@ -1,0 +1,2 @@
+
+**Test.** `lab/cases/ovs/renewal-ends-dead-agents-echo`.

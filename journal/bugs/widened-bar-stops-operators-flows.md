@@ -1,0 +1,2 @@
+
+**Test.** `lab/cases/ovs/widened-bar-stops-operators-flows`.
