@@ -80,7 +80,7 @@ func TestAnArchiveTakesTheRestOfAGapWhoseStartIsLost(t *testing.T) {
 	keepOnDisk(t, cluster, true, lost)
 	m.start()
 	m.mustReadAll(6)
-	m.awaitLinkHistory("3 unknown=false; ")
+	m.awaitLinkHistory("4 unknown=false; 3 unknown=false; ") // Version 4 drains the link.
 }
 
 // awaitLinkHistory waits for the events at the hub's first port, each with its report, and the versions that are missing.
