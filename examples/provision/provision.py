@@ -82,10 +82,14 @@ class Cluster:
 
     def ask(self, method, request, decide):
         """Give each controller's answer to decide, until that returns something or 10 s have passed. The other calls are then cancelled."""
+        async def hear(controller):
+            with contextlib.suppress(Exception):
+                return decide(await self.call(controller, method, request))
+
         async def gather():
-            for call in asyncio.as_completed([self.call(c, method, request) for c in self.controllers], timeout=10):
-                with contextlib.suppress(Exception):
-                    if (decision := decide(await call)) is not None:
+            with contextlib.suppress(asyncio.TimeoutError):
+                for call in asyncio.as_completed([hear(c) for c in self.controllers], timeout=10):
+                    if (decision := await call) is not None:
                         return decision
         return asyncio.run(gather())
 

@@ -1,0 +1,30 @@
+#!/bin/bash
+# An application's service avoids the link w-a, and goes by b. With the released cairnctl, the operators draft and sign a change that
+# retires that link, and are shown no harm. They apply it after the upgrade.
+# Right: apply names the service, or it goes on carrying. CONTROL=1: the new cairnctl drafts and signs.
+# RELEASED=FOLDER has the programs of 13b75d06. Otherwise they are built from the checkout's history.
+if [ -z "$RELEASED" ]; then
+	old=$(mktemp -d) || exit 2
+	trap 'rm -rf "$old"' EXIT
+	git -C "${2:-$(dirname "$0")/../../../..}" archive 13b75d06 | tar -x -C "$old" && go build -C "$old" -buildvcs=false -o bin/ ./cmd/cairn{,ctl,-agent} ||
+		{ echo "SET-UP FAILED: 13b75d06 cannot be built"; exit 2; }
+	RELEASED=$old/bin bash "$0" "$@"; exit
+fi
+. "$(dirname "$0")/../lib.sh"
+PRESENT=$BIN BIN=$RELEASED ALL="c1 c2 c3 c4 c5 c6 c7"
+upgrade() { BIN=$PRESENT; end TERM $ALL; controllers $ALL; within 30 shows '2 more may fail' ctl status || broken "the cluster is not well"; }
+square; application shop anywhere
+put shop name,prefix,from,to,to_port,to_mac,avoid_links web,10.3.0.0/24,w,e,host,$MAC,w:a || broken "not saved"
+vsctl w del-port br0 a; at w ip link set dev a down; within 10 not usable w a || broken "the link stays up"
+control && upgrade
+within 30 reaches 10.3.0.2 || broken "the service carries nothing"
+{ ctl plan draft retire --unwire w,a && ctl plan sign retire --key t/operators/operator1.key && ctl plan sign retire --key t/operators/operator2.key; } > told.log 2>&1 ||
+	broken "$(cat told.log)"
+control || upgrade
+within 30 reaches 10.3.0.2 || broken "the service carries nothing"
+ctl plan apply retire >> told.log 2>&1; applied=$?; cat told.log
+grep -q shop/web told.log && right "the operators were told of the service"
+[ $applied = 0 ] || broken "not applied"
+sleep 5; within 10 reaches 10.3.0.2 && right "the service carries"
+ctl service status shop/web
+bug "the change stopped a service, which neither the signers nor the one who applied it were told of"
