@@ -68,24 +68,32 @@ func (d *decided) add(s queuedStep) {
 // replace it, whose other steps may be refused or give way.
 func (d *decided) swaps() bool { return slices.ContainsFunc(d.remove, isFirstRule) }
 
+// opens reports whether a flow is a first rule that carries. That may come only together with those of narrower prefixes.
+func opens(f *pb.Flow) bool { return isFirstRule(f) && len(f.Actions) > 0 }
+
+func (q *queue) repeats(s queuedStep) bool {
+	last, ok := q.last[keyOf(s.flow)]
+	return ok && last.remove == s.remove && proto.Equal(last.flow, s.flow)
+}
+
 func (q *queue) push(d decided) {
 	if len(q.decisions) == maxQueuedDecisions {
 		q.oldest()
 	}
 	var fresh decided
 	q.admit(&fresh, d.remove, true, false) // A decision's removals come first.
-	if q.admit(&fresh, d.set, false, fresh.swaps()); len(fresh.set)+len(fresh.remove) > 0 {
+	together := fresh.swaps() || slices.ContainsFunc(d.set, func(f *pb.Flow) bool { return opens(f) && !q.repeats(queuedStep{flow: f}) })
+	if q.admit(&fresh, d.set, false, together); len(fresh.set)+len(fresh.remove) > 0 {
 		q.decisions = append(q.decisions, fresh)
 	}
 }
 
-// admit adds the steps that are no repeats, with all first rules if the decision swaps some.
-func (q *queue) admit(to *decided, flows []*pb.Flow, remove, swaps bool) {
+// admit adds the steps that are no repeats, with all first rules if they must stay together.
+func (q *queue) admit(to *decided, flows []*pb.Flow, remove, together bool) {
 	for _, f := range flows {
 		key, step := keyOf(f), queuedStep{f, remove}
-		last, ok := q.last[key]
-		repeat := ok && last.remove == remove && proto.Equal(last.flow, f)
-		if repeat && (!swaps || !isFirstRule(f)) {
+		repeat := q.repeats(step)
+		if repeat && (!together || !isFirstRule(f)) {
 			continue
 		}
 		q.last[key] = step
@@ -112,7 +120,7 @@ func (q *queue) pop() (d decided) {
 func (q *queue) oldest() (left decided) {
 	d := q.decisions[0]
 	q.decisions = slices.Delete(q.decisions, 0, 1)
-	swaps := d.swaps()
+	together := d.swaps() || slices.ContainsFunc(d.set, opens)
 	for i, f := range slices.Concat(d.remove, d.set) {
 		key, step := keyOf(f), queuedStep{f, i < len(d.remove)}
 		if q.last[key] == step {
@@ -122,7 +130,7 @@ func (q *queue) oldest() (left decided) {
 		case !overtaken, stop == step:
 			delete(q.stops, key)
 			left.add(step)
-		case swaps && !step.remove && !stop.remove:
+		case together && !step.remove && !stop.remove:
 			left.add(stop) // The bridge may have refused the copy.
 		}
 	}

@@ -94,3 +94,22 @@ func TestRemovingOnePortsProtectionCancelsNoOthers(t *testing.T) {
 		t.Errorf("%d protections were set", sets)
 	}
 }
+
+func TestAFirstRuleThatOpensTakesAlongThoseThatAreQueuedAlready(t *testing.T) {
+	first := func(bits int, action rule.Action) *pb.Flow {
+		return rule.Rule{Service: 1, Match: rule.Match{Prefix: netip.PrefixFrom(netip.AddrFrom4([4]byte{10}), bits)}, Action: action}.Flow()
+	}
+	q := newQueue()
+	q.push(decided{set: []*pb.Flow{first(24, rule.Action{})}})
+	for range 2 {
+		q.push(decided{set: []*pb.Flow{first(24, rule.Action{}), first(8, rule.Action{Deliver: true})}})
+	}
+	if len(q.decisions) != 2 {
+		t.Errorf("the queue has %v", q.decisions)
+	}
+	for len(q.decisions) > 0 {
+		if d := q.pop(); len(d.set) == 1 && opens(d.set[0]) {
+			t.Errorf("the bridge gets %v alone", d.set)
+		}
+	}
+}

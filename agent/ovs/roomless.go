@@ -3,7 +3,6 @@ package ovs
 import (
 	"maps"
 	"net/netip"
-	"slices"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
@@ -48,25 +47,26 @@ func (s *session) shutWider(steps, leftOut []step) []step {
 			}
 			prefix := netip.PrefixFrom(c.prefix.Addr(), c.prefix.Bits()-shorter).Masked()
 			key := openflow.Flow{Priority: c.Priority - uint16(shorter), Match: append(prefixMatch(prefix), circuit...)}.Key()
-			if f, present := s.rules[key]; present {
-				wider[key] = f
-			}
+			wider[key] = s.rules[key]
 		}
 	}
 	if len(wider) == 0 {
 		return steps
 	}
-	steps = slices.DeleteFunc(steps, func(c step) bool {
-		_, shut := wider[c.Key()]
-		if c.Remove {
+	var shut []step
+	for _, c := range steps {
+		if _, is := wider[c.Key()]; is && c.growth == 0 {
+			continue
+		} else if is {
+			c.Flow = dropping(c.Flow)
 			delete(wider, c.Key())
 		}
-		return shut && !c.Remove
-	})
+		shut = append(shut, c)
+	}
 	for _, f := range wider {
 		if !sameEffect(f, dropping(f)) {
-			steps = append(steps, step{Change: openflow.Change{Flow: dropping(f)}})
+			shut = append(shut, step{Change: openflow.Change{Flow: dropping(f)}})
 		}
 	}
-	return steps
+	return shut
 }

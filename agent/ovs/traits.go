@@ -21,7 +21,10 @@ func (s *session) traitsOf(name string) []rule.Trait {
 		return !present || slices.Contains(traits, rule.Dark) || slices.Contains(traits, how)
 	}
 	if w := &s.waypoint; name != "" && (name == w.ToAppliance && fails(rule.Mute) || name == w.FromAppliance && fails(rule.Deaf)) {
-		return append(traits, rule.CutOff)
+		traits = append(traits, rule.CutOff)
+	}
+	if name != "" && name == s.waypoint.ToAppliance {
+		traits = append(traits, rule.Appliance)
 	}
 	return traits
 }

@@ -24,13 +24,14 @@ func TestWhatKeepsAPortFromPassingPacketsIsReported(t *testing.T) {
 		{"ovs-vsctl set Port host protected=true", "ovs-vsctl set Port host protected=false", []rule.Trait{rule.Protected}},
 		{"ovs-vsctl set Bridge br0 stp_enable=true", "ovs-vsctl set Bridge br0 stp_enable=false", []rule.Trait{rule.Dark, rule.Dark, rule.Dark, rule.CutOff, rule.CutOff}},
 	} {
-		var want []string
+		always := string(rule.Appliance) + ":0"
+		want := []string{always}
 		for _, trait := range c.traits {
 			want = append(want, string(trait)+":0")
 		}
 		must.Pass(t, b.Exec(t.Context(), "%s", c.do))
 		a.await(t, rule.TraitCookie, want...)
 		must.Pass(t, b.Exec(t.Context(), "%s", c.undo))
-		a.await(t, rule.TraitCookie)
+		a.await(t, rule.TraitCookie, always)
 	}
 }

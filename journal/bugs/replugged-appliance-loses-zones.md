@@ -11,6 +11,6 @@ In the case, with 51 tenants, 30 and 29 of blue's packets passed on red's connec
 
 **Cause.** This was read in the code, and not traced. With neither port there, `index.passes` in `internal/controller/forwarding/passes.go` takes the bridge to have no appliance, and swaps each pass for one with another match. It swaps them back when a port returns. The removal is unconditional, but the addition is left out if the view or the agent (`Machine.Admit`) still believes in the old pass. `guardAt` covers such an undone change by `kept` only for bars. A packet that meets no pass goes on in the zone 0.
 
-**Test.** The case `ovs/replugged-appliance-loses-zones`.
+**Fix.** The agent reports that it has an appliance whether or not it has the ports, so the passes stay as they are. And a change that removes one of a service's guards sets all that it should have, whatever the view shows.
 
-**Test.** `lab/cases/ovs/replugged-appliance-loses-zones`.
+**Test.** The case `ovs/replugged-appliance-loses-zones`, and `TestAPassIsRemovedOnlyTogetherWithTheSettingOfItsSuccessor`.

@@ -19,7 +19,7 @@ type guarded struct {
 	// portless has the planned services that start there at any port, and attached those that start at one.
 	portless, attached set[*service]
 	ends               counts[ownedEnd]
-	// filtered counts, by service, the rules that take packets back from its filter, and appliance the flows that take them from an appliance.
+	// filtered counts, by service, the rules that take packets back from its filter, and appliance the flows that say it has one.
 	filtered  counts[uint32]
 	appliance int
 	guards    map[rule.GuardMatch]heldGuard
@@ -85,7 +85,7 @@ func (x *index) noteForGuards(sw ident.Switch, r *report) {
 		x.guardFlows++
 	case r.rule.label.Stage() == rule.Filtering:
 		h.filtered.add(r.service, r.delta)
-	case r.flow.GetCookie() == rule.FilterCookie && r.flow.GetMatch().GetOther() == rule.NotPassed:
+	case r.flow.GetCookie() == rule.TraitCookie && rule.Trait(r.flow.Match.Other) == rule.Appliance:
 		h.appliance += r.delta
 	case r.flow.GetCookie() != rule.TrapCookie:
 		return
@@ -155,18 +155,21 @@ func (w *work) guardAt(sw ident.Switch, entering, filtered []*service) (settled 
 		delete(unwanted, g.GuardMatch)
 	}
 	settled = len(steps)+len(unwanted) == 0
-	var unbarred set[rule.Attachment]
+	var thinned set[rule.GuardMatch] // These are circuits and services.
 	if len(steps) < maxFlows {
 		for _, g := range slices.SortedFunc(maps.Values(unwanted), func(a, b heldGuard) int { return compareGuards(a.Guard, b.Guard) }) {
 			_, superseded := slices.BinarySearchFunc(wanted, g.Service, func(o rule.Guard, id uint32) int { return cmp.Compare(o.Service, id) })
+			if len(thinned) == maxFlows/8 {
+				break
+			}
 			if g.Service == 0 || superseded || w.now-g.date > window { // A pass's rule may have yet to be reported.
 				steps = append(steps, step{flow: g.Flow(), remove: true})
-				unbarred.put(g.From, g.Service == 0)
+				thinned.put(rule.GuardMatch{From: g.From, Service: g.Service}, true)
 			}
 		}
 	}
-	for _, g := range wanted { // If a change has been undone, the removal of a circuit's other bars may be on its way.
-		if _, has := h.guards[g.GuardMatch]; has && unbarred.has(g.From) && len(w.out.of(sw).kept) < maxFlows/4 {
+	for _, g := range wanted { // If a change has been undone, the removal of their other guards may be on its way.
+		if thinned.has(rule.GuardMatch{From: g.From, Service: g.Service}) && len(w.out.of(sw).kept) < maxFlows/4 {
 			w.out.of(sw).kept = append(w.out.of(sw).kept, step{flow: g.Flow()})
 		}
 	}

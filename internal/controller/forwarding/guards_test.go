@@ -190,7 +190,7 @@ func TestEachTenantKeepsAZoneOfItsOwnForBothDirections(t *testing.T) {
 func TestOnlyANATsApplianceMayGiveBackAnotherPrefix(t *testing.T) {
 	t.Parallel()
 	for role, checked := range map[netfile.Role]bool{netfile.Firewall: true, netfile.NAT: false} {
-		w := bridgedFirewall(t, role, &pb.Flow{Priority: 65531, Cookie: rule.FilterCookie, Match: &pb.Match{InPort: "from", Other: rule.NotPassed}})
+		w := bridgedFirewall(t, role, rule.PortTrait{Port: "to", Trait: rule.Appliance}.Flow())
 		w.settle()
 		id, guards := w.View.Plan().Services()[0].ID, w.guards("fw")
 		if slices.Contains(guards, rule.Refusal(id, false)) != checked || slices.Contains(guards, rule.Pass(id, prefix, 0)) != checked {

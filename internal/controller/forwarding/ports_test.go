@@ -1,8 +1,11 @@
 package forwarding_test
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-sdn/cairn/internal/controller/forwarding"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
@@ -63,5 +66,17 @@ func TestAServiceIsDownWhileNobodyVouchesForItsPath(t *testing.T) {
 		if w.Commit(w.S[w.id("e")].Report(viewtest.Heartbeat())); w.downFor("web") != forwarding.None || w.deriver.Summary().Down > 0 {
 			t.Errorf("from %s it stays down", from)
 		}
+	}
+}
+
+// The switch has reported a pass that has since become needless, and not yet that the one which it replaced has gone.
+func TestAPassIsRemovedOnlyTogetherWithTheSettingOfItsSuccessor(t *testing.T) {
+	w := bridgedFirewall(t, netfile.Firewall, rule.PortTrait{Port: "to", Trait: rule.Appliance}.Flow())
+	w.settle()
+	id := w.View.Plan().Services()[0].ID
+	w.write("fw", &pb.RuleChange{Set: []*pb.Flow{rule.Pass(id, rule.Everywhere(false), 0).Flow()}})
+	change := w.decide()[w.id("fw")]
+	if !slices.ContainsFunc(change.Set, func(f *pb.Flow) bool { return proto.Equal(f, rule.Pass(id, prefix, 0).Flow()) }) || len(change.Remove) != 1 {
+		t.Errorf("the change is %v", change)
 	}
 }

@@ -21,6 +21,8 @@ const (
 	Dark Trait = "dark or blocked"
 	// Protected ports send each other nothing.
 	Protected Trait = "protected"
+	// Appliance is the port to one, even while the switch lacks it.
+	Appliance Trait = "leads to an appliance"
 	// CutOff is a port of an appliance that is missing, or does not pass packets its way.
 	CutOff Trait = "cuts the appliance off"
 	// At a port with one of these, a router takes only the packets for its own addresses. With no port, they hold for all.

@@ -7,12 +7,12 @@ network "$WEST $FW $EAST" "w-fw:1 fw-e:1" "$POLICY"; hosts; customer w other; ag
 change --service "wide,10.0.0.0/8,w,w,from_port=host,to_port=other,to_mac=$MAC" --service "$PAY,from_port=host,to_port=host,to_mac=$MAC" \
 	--service "more,10.3.0.0/24,w,e,from_port=host,to_port=host,to_mac=$MAC"
 carrying 3; carried
-vsctl w del-port br0 host; within 10 not shows nw_dst=10 dump w table=0 || broken "the port's rules stay"
+vsctl w del-port br0 host; within 10 not shows 'in_port.*nw_dst=10' dump w table=0 || broken "the port's rules stay"
 flow w priority=1,arp,actions=drop; control || fill w; ofctl w del-flows table=0,arp
 vsctl w add-port br0 host
 for stalls in $(seq 40); do
 	kill -STOP "${PID[vswitchd-w]}"; sleep 0.15; kill -CONT "${PID[vswitchd-w]}"; sleep 0.5
-	control || ! shows nw_dst=10.0.0.0/8 dump w table=0 || break
+	control || ! shows 'in_port.*nw_dst=10.0.0.0/8' dump w table=0 || break
 done
 sleep 5; probe h-w h-other,h-e; echo "5 s after turn $stalls, ${GOT[0]} of pay's 20 packets left by wide's port and ${GOT[1]} by its own"
 [ "$GOT" = 0 ] || bug "$GOT of pay's packets left by another service's port, and met no firewall"
