@@ -22,7 +22,7 @@ func connect(ctx context.Context, c *Config, userspace bool, log *slog.Logger) (
 		waypoint: newWaypoint(c.Filter), links: map[openflow.PortNumber]link{}, vacated: map[openflow.PortNumber]bool{},
 		groups: map[openflow.GroupID]openflow.Group{}, bfd: cmp.Or(c.BFD, DefaultBFD), bulkDue: make(chan struct{}, 1), alarm: make(chan struct{}, 1),
 		unnamed: map[openflow.PortNumber]*openflow.Port{}, sentries: newSentries(), traits: map[string][]rule.Trait{},
-		awaited: map[string]awaited{}, priorities: map[uint16]bool{},
+		awaited: map[rule.Match]awaited{}, inFlows: map[openflow.PortNumber]bool{}, priorities: map[uint16]bool{},
 		missing: map[string]time.Time{}, queue: newQueue(), cache: cache{stale: make(chan struct{}, 1), aged: make(chan struct{}, 1)},
 	}
 	if c.ReportOnly {

@@ -27,14 +27,13 @@ type step struct {
 // So a full table still gets what needs no room, and a bridge that has no fence what stops packets: any
 // other rule would take a host's own label. So does one that has had no room to lead packets to its ingress filter.
 func (s *session) carryOut(d decided) (job, error) {
-	steps, err := s.stepsOf(d)
+	steps, err := s.stepsOf(s.withNarrower(d))
 	if err != nil {
 		return job{}, err
 	}
 	swaps, roomless, rest := splitSwaps(steps)
-	earlier := s.await(steps, roomless)
-	whole := changesOf(s.shutWider(steps, earlier))
-	rest = s.shutWider(slices.DeleteFunc(rest, func(c step) bool { return c.growth > 0 }), slices.Concat(earlier, roomless))
+	whole := changesOf(steps)
+	rest = s.shutWider(slices.DeleteFunc(rest, func(c step) bool { return c.growth > 0 }), roomless)
 	if !s.has(fence) || s.waypoint.ingress.inUse() && !s.waypoint.canScreen() {
 		return job{changes: changesOf(slices.DeleteFunc(rest, func(c step) bool { return len(c.Actions) > 0 || c.Goto != 0 }))}, nil
 	}

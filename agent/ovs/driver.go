@@ -44,6 +44,7 @@ func (d *driver) adopt(s *session, a sink) {
 			// The rules need a quorum to return. The controllers remove any of these that they no longer want.
 			s.queue.push(decided{set: last.bars()})
 			s.owe(decisionChore)
+			s.awaitFirstRulesOf(last)
 		}
 	}
 }

@@ -46,6 +46,7 @@ func (s *session) settle(name string) {
 	}
 	same := had == has && (!has || was.Number == is.Number)
 	if had && !same {
+		s.loseFirstRules(was.Number)
 		s.ports.remove(was)
 		s.tell(was, false)
 		s.vacated[was.Number] = true
@@ -95,6 +96,8 @@ func (s *session) flowChanged(e openflow.Change) {
 	s.noteForCache(key, e.Flow)
 	s.noteForFilter(key, e)
 	s.noteForSentries(key, e)
+	s.noteForTraits(e.Flow)
+	s.noteFirstRule(e)
 	if _, was := s.fences[key]; was {
 		delete(s.fences, key)
 		s.owe(fenceChore)

@@ -69,11 +69,13 @@ type session struct {
 	// missing has the tenants' ports that the bridge is reported to lack, and since when. Pruned is when room was last made there.
 	missing map[string]time.Time
 	pruned  time.Time
-	// awaited has, by key, the first rules that may have found no room, and priorities those that any rule has had.
-	awaited    map[string]awaited
+	// awaited has, the first rules that the bridge lacks, and priorities those that any rule has had.
+	awaited    map[rule.Match]awaited
 	priorities map[uint16]bool
 	// traits has those that the agent has been told of each port.
 	traits map[string][]rule.Trait
+	// inFlows has the numbers that a flow has named.
+	inFlows map[openflow.PortNumber]bool
 	// bulk has the changes of the operator's flows that are yet to be reported.
 	bulk []openflow.Change
 }

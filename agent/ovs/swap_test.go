@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"testing"
 
+	"github.com/cairn-sdn/cairn/agent/ovs"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -72,4 +73,31 @@ func TestAWiderRuleDropsWhileANarrowerOneHasNoRoom(t *testing.T) {
 	must.Pass(t, b.Configure(t.Context(), "clear Bridge br0 flow_tables"))
 	a.Install(both, nil)
 	a.await(t, rule.Cookie|1, ":2")
+}
+
+func TestAWiderRuleReturnsOnlyWithDropsForThoseThatWereLostWithIt(t *testing.T) {
+	for port, lose := range map[string]string{
+		"":    "ovs-ofctl del-flows br0 table=0,ip,nw_dst=10.0.0.0/8",
+		"red": "ovs-vsctl del-port br0 red -- add-port br0 red -- set Interface red type=patch options:peer=none ofport_request=9",
+	} {
+		first := func(service uint32, prefix string) *pb.Flow {
+			match := rule.Match{Prefix: netip.MustParsePrefix(prefix), From: rule.Attachment{Port: port}}
+			return rule.Rule{Service: service, Match: match, Action: rule.Action{Deliver: true}}.Flow()
+		}
+		b := newBridge(t)
+		b.addPort(t, "red", 5)
+		a, rules := attach(t, ovs.Config{Socket: b.Socket()}), []*pb.Flow{first(1, "10.0.0.0/8"), first(2, "10.2.0.0/24"), first(3, "10.3.0.0/24")}
+		a.Install(rules, nil)
+		a.reports(t, rules...)
+		a.Install(nil, rules[2:])
+		a.await(t, rule.Cookie|3)
+		must.Pass(t, b.Exec(t.Context(), "%s", lose))
+		a.await(t, rule.Cookie|1)
+		a.await(t, rule.Cookie|2)
+		must.Await(t, "the port is there", func() bool { return len(a.Ports()) == 1 })
+		a.Install(rules[:1], nil)
+		a.reports(t, rules[0])
+		a.await(t, rule.Cookie|2, ":0")
+		a.await(t, rule.Cookie|3)
+	}
 }

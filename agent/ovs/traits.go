@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 )
 
 // blocked reports whether either kind of spanning tree keeps a row of the table Port from forwarding.
@@ -33,7 +34,7 @@ func (s *session) traitsOf(name string) []rule.Trait {
 func (s *session) hindrances(name string) (traits []rule.Trait) {
 	p, present := s.ports.named[name]
 	switch {
-	case !present || p.Number.Reserved():
+	case !present || p.Number.Reserved(), !p.Live && !s.inFlows[p.Number]: // Most switches have many spare ports.
 		return nil
 	case !p.Live || s.links[p.Number].blocked || p.NoForward && p.NoReceive:
 		return []rule.Trait{rule.Dark}
@@ -46,6 +47,23 @@ func (s *session) hindrances(name string) (traits []rule.Trait) {
 		traits = append(traits, rule.Protected)
 	}
 	return traits
+}
+
+// noteForTraits takes in the ports that a flow names. Those of the fence name them all.
+func (s *session) noteForTraits(f openflow.Flow) {
+	note := func(n openflow.PortNumber, named bool) {
+		if !named || s.inFlows[n] || isFencePart(f) {
+			return
+		}
+		if s.inFlows[n] = true; s.sink != nil {
+			s.tellTraits(s.ports.numbered[n].Name)
+		}
+	}
+	in, named := f.Match.Number(openflow.InPort)
+	note(openflow.PortNumber(in), named)
+	for _, a := range f.Actions {
+		note(a.Output())
+	}
 }
 
 // tellTraits reports how a port's have changed. It needs the session's lock.

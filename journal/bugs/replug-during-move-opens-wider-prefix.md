@@ -11,6 +11,6 @@ Without those flows, 18 packets leaked in 1 of 3 runs. With no drains, none did 
 
 **Cause.** This was read in the code, and not traced. `session.orphans` removes both first rules of the old number. The agent's copy of the table still has them under the port's name until the next listing is in, as in `restart-opens-wider-prefix`. So `Machine.Admit` passes the step that replaces wide's rule, and `session.stepsOf` in `agent/ovs/decision.go` writes it for the new number, where it is an addition. A step that already waits in the driver's queue would do the same.
 
-**Test.** The case `ovs/replug-during-move-opens-wider-prefix`.
+**Fix.** The driver [remembers the first rules that its bridge lacks](../missing-first-rules.md), and adds a drop for each to any decision that sets a wider one.
 
-**Test.** `lab/cases/ovs/replug-during-move-opens-wider-prefix`.
+**Test.** The case `ovs/replug-during-move-opens-wider-prefix`, and `TestAWiderRuleReturnsOnlyWithDropsForThoseThatWereLostWithIt`.

@@ -11,6 +11,6 @@ The case restarts `ovs-vswitchd` for a minute, while drains move the paths. Of 3
 
 **Cause.** This was read in the code, and not traced. `Machine.Admit` in `internal/switches/reporter` checks each step against the agent's copy of the table. `TakesRules` asks only whether some listing was ever taken, so until the new one is in, that copy is the table from before the restart. A step that was to replace the wider rule passes the check, and adds it to the empty table. Such a step has no drops for narrower prefixes with it, and `Admit` would skip them as present. With 30,000 more flows, which slow the comparison, 8,636 of 25,000 packets leaked.
 
-**Test.** The case `ovs/restart-opens-wider-prefix`.
+**Fix.** The driver [remembers the first rules that its bridge lacks](../missing-first-rules.md), and adds a drop for each to any decision that sets a wider one.
 
-**Test.** `lab/cases/ovs/restart-opens-wider-prefix`.
+**Test.** The case `ovs/restart-opens-wider-prefix`, and `TestAWiderRuleReturnsOnlyWithDropsForThoseThatWereLostWithIt`.

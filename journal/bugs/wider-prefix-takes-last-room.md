@@ -11,6 +11,6 @@ In the case, a port with three services is put back into a table with room for o
 
 **Cause.** This was read in the code, and not traced. The controllers put the narrower rules in the same change as the wider, so that the bridge takes all or none. In one round of five they send the repairs alone (`orders.others`). If that decision still waits, `queue.admit` in `agent/ovs/queue.go` strikes its steps from the next as repeats. The first is refused, and what is left of the second is the wider rule, which fits.
 
-**Fix.** A decision that opens a first rule keeps its other first rules, even those that are queued already. And for 3 s after a narrower rule has found no room, a wider one can only drop.
+**Fix.** A decision that opens a first rule keeps its other first rules, even those that are queued already. The driver also [adds drops](../missing-first-rules.md) for the narrower ones that its bridge lacks.
 
 **Test.** The case `ovs/wider-prefix-takes-last-room`, and `TestAFirstRuleThatOpensTakesAlongThoseThatAreQueuedAlready`.
