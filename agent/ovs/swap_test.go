@@ -2,6 +2,7 @@ package ovs_test
 
 import (
 	"net/netip"
+	"strings"
 	"testing"
 
 	"github.com/cairn-sdn/cairn/agent/ovs"
@@ -92,12 +93,18 @@ func TestAWiderRuleReturnsOnlyWithDropsForThoseThatWereLostWithIt(t *testing.T) 
 		a.Install(nil, rules[2:])
 		a.await(t, rule.Cookie|3)
 		must.Pass(t, b.Exec(t.Context(), "%s", lose))
-		a.await(t, rule.Cookie|1)
-		a.await(t, rule.Cookie|2)
-		must.Await(t, "the port is there", func() bool { return len(a.Ports()) == 1 })
+		count := func(service uint64) int {
+			return strings.Count(must.Get(b.Output(t.Context(), "ovs-ofctl dump-flows br0 cookie=%#x/-1", rule.Cookie|service)), "cookie=")
+		}
+		if port == "" {
+			a.await(t, rule.Cookie|2)
+		}
+		must.Await(t, "the driver knows of the loss", func() bool { return count(2) == 0 && len(a.Ports()) == 1 })
 		a.Install(rules[:1], nil)
-		a.reports(t, rules[0])
-		a.await(t, rule.Cookie|2, ":0")
-		a.await(t, rule.Cookie|3)
+		drop := first(2, "10.2.0.0/24")
+		drop.Actions = nil
+		if a.reports(t, drop); count(1) != 1 || count(3) != 0 {
+			t.Errorf("at the port %q, the wider rule is missing, or a removed one is back", port)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package ovs_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/cairn-sdn/cairn/agent/ovs"
@@ -11,7 +12,8 @@ import (
 func TestWhatKeepsAPortFromPassingPacketsIsReported(t *testing.T) {
 	t.Parallel()
 	b := newBridge(t)
-	b.cable(t, "host", "to", "from")
+	b.cable(t, "host", "to", "from", "spare")
+	must.Pass(t, errors.Join(b.AddFlow(t.Context(), "actions=output:host"), b.Exec(t.Context(), "ip link set dev far-spare down")))
 	a := attach(t, ovs.Config{Socket: b.Socket(), Filter: ovs.Filter{ToAppliance: "to", FromAppliance: "from"}})
 	for _, c := range []struct {
 		do, undo string

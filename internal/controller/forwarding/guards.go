@@ -179,7 +179,14 @@ func (w *work) guardAt(sw ident.Switch, entering, filtered []*service) (settled 
 	return settled
 }
 
-// compareGuards puts a service's pass before its refusal, whose prefix is the shortest.
+// compareGuards puts a service's pass before its refusal, whose prefix is the shortest. No two matches tie, or the controllers' changes would differ.
 func compareGuards(a, b rule.Guard) int {
-	return cmp.Or(cmp.Compare(a.Service, b.Service), cmp.Compare(a.From.Port, b.From.Port), cmp.Compare(a.From.VLAN, b.From.VLAN), comparePrefixes(b.Prefix, a.Prefix))
+	order := cmp.Or(cmp.Compare(a.Service, b.Service), cmp.Compare(a.From.Port, b.From.Port), cmp.Compare(a.From.VLAN, b.From.VLAN), comparePrefixes(b.Prefix, a.Prefix))
+	switch {
+	case order != 0 || a.Passes == b.Passes:
+		return order
+	case a.Passes:
+		return -1
+	}
+	return +1
 }

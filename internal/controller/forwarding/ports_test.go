@@ -1,6 +1,7 @@
 package forwarding_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/controller/forwarding"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -78,5 +80,31 @@ func TestAPassIsRemovedOnlyTogetherWithTheSettingOfItsSuccessor(t *testing.T) {
 	change := w.decide()[w.id("fw")]
 	if !slices.ContainsFunc(change.Set, func(f *pb.Flow) bool { return proto.Equal(f, rule.Pass(id, prefix, 0).Flow()) }) || len(change.Remove) != 1 {
 		t.Errorf("the change is %v", change)
+	}
+}
+
+func TestAllControllersGiveABridgeTheSameBarsAndAdmissions(t *testing.T) {
+	const count = 50
+	w := bridgedFirewall(t, netfile.Firewall)
+	var services []*pb.PlanService
+	for vlan := range uint16(count) {
+		at := plan.Attachment{Port: "host0", VLAN: vlan}
+		services = append(services, w.circuit(fmt.Sprint("t", vlan), "fw", at, "e", at))
+	}
+	w.put(services...)
+	for range 8 {
+		w.checkPure(w.decide())
+		w.deliver()
+	}
+	bars, zones := 0, map[uint16]bool{}
+	for _, g := range w.guards("fw") {
+		if g.IsBar() {
+			bars++
+		} else if g.For != 0 {
+			zones[g.Zone] = true
+		}
+	}
+	if bars != count || len(zones) != count {
+		t.Errorf("it has %d bars, and admissions to %d zones", bars, len(zones))
 	}
 }
