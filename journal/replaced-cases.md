@@ -11,3 +11,5 @@ The cases now live in `lab/cases`. Firewalls in the cases on bridges get a flow 
 A mirror now asks every caller for a token. So the `curl` lines of `clients/bad-name-breaks-history`, `review/quiet-stream-reset` and `review/watch-message-over-grpc-limit` send the output of `cairnctl token`. Their verdicts are unchanged.
 
 `ovs/fragments-take-anothers-label` has a flow that passes fragments. [The userspace datapath no longer reassembles](fragments.md), so its `ct` calls them invalid, and the filter as it was dropped them all. The case then had no verdict.
+
+The second readers of the tests that changed with these fixes were the model testers of [reads](leads-reads.md) and of [changes](leads-changes.md). Their verdicts are on those pages.
