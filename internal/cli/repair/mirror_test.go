@@ -48,17 +48,25 @@ func TestANamedMirrorBringsTheConvictionThatTheDisksLack(t *testing.T) {
 	t.Chdir(t.TempDir())
 	c := chain.New(4, 1)
 	layOut(t, ".", c, 1)
-	kept, ring := c.Head.View, versions.NewRing(c.Plan, c.Lineage)
+	ring := versions.NewRing(c.Plan, c.Lineage)
 	ring.Add(time.Now(), versions.Of(c.Commit(c.DoubleVote(7)).Head, c.Lineage))
 	sealSurvivors(t)
 	mirror := httptest.NewServer(api.New(api.Config{Ring: ring, Anonymous: true}))
 	t.Cleanup(mirror.Close)
-	expect(t, "recover draft r c6.sealed c7.sealed --accept-loss --remove c1,c2,c3,c4,c5 --mirror "+mirror.URL+newCards(t, 3), "keeps everything up to version 2")
+	survivors := " c6.sealed c7.sealed --accept-loss --remove c1,c2,c3,c4,c5" + newCards(t, 3)
+	expect(t, "recover draft r --mirror "+mirror.URL+survivors, "keeps everything up to version 2")
 	if _, start, err := readOrder("r"); err != nil || !start.Head.View.Standing(7).Convicted {
 		t.Errorf("c7 is not convicted: %v", err)
 	}
+
+	must.Pass(t, os.Remove("r/order"))
 	var told strings.Builder
-	if describeForgone(&told, kept, c.Head.View); !strings.Contains(told.String(), `LOSES the conviction of "c7"`) {
-		t.Errorf("had it not been named, the draft would say %s", &told)
+	draft := draftCommand(func() string { return config.ClientFile })
+	must.Pass(t, draft.Flags().Lookup("mirror").Value.Set(mirror.URL)) // It is now the default one, and not named.
+	draft.SetOut(&told)
+	draft.SetErr(&told)
+	draft.SetArgs(strings.Fields("r" + survivors))
+	if must.Pass(t, draft.Execute()); !strings.Contains(told.String(), `LOSES the conviction of "c7"`) || !strings.Contains(told.String(), "up to version 1,") {
+		t.Errorf("with the default mirror, the draft says %s", &told)
 	}
 }
