@@ -235,24 +235,30 @@ func (c *Client) poll(using uint64) poller {
 			}()
 		}
 		err := h.collect(incoming, owing, f, quorum)
+		for p := range owing {
+			if h.stale {
+				c.redial(p)
+			}
+		}
 		return h, err
 	}
 }
 
-// collect takes replies until h is fresh, or nobody else is likely to answer. Owing has since when each has been silent.
+// collect takes replies until h is fresh, or nobody else is likely to answer. Owing has since when each has been silent,
+// and is left with those that still are.
 func (h *head) collect(incoming <-chan headReply, owing map[*peer]time.Time, f, quorum int) error {
 	var replies []*pb.HeadResponse
 	var failures []error
 	patience := 2 * headTimeout // from when the poll began
 	giveUp := time.NewTimer(patience)
 	defer giveUp.Stop()
+waiting:
 	for h.stale && len(owing) > 0 {
 		var r headReply
 		select {
 		case r = <-incoming:
 		case <-giveUp.C:
-			clear(owing)
-			continue
+			break waiting
 		}
 		if delete(owing, r.from); r.err != nil {
 			failures = append(failures, r.err)

@@ -9,6 +9,9 @@ import (
 // for so long, since the nearest may have been cut off, or removed, while the rest are fresh.
 const reachWithin = time.Second
 
+// redialEvery is the least pause between two tries of another connection.
+const redialEvery = 250 * time.Millisecond
+
 // silence is for how long a controller has answered no poll. It belongs to its peer's lock.
 type silence struct {
 	// since is zero if it owes no answer.
@@ -17,6 +20,8 @@ type silence struct {
 	// a slow controller does not pass for silent. Probed is when the last such ended.
 	probing bool
 	probed  time.Time
+	// redialAt is when another connection may next be tried.
+	redialAt time.Time
 }
 
 // polled returns since when the controller has been silent, and whether the caller's question is the probe.
@@ -41,4 +46,28 @@ func (c *Client) probe(p *peer) (context.Context, func()) {
 		defer p.mu.Unlock()
 		p.silence.probing, p.silence.probed = false, time.Now()
 	}
+}
+
+// redial tries another connection to a controller whose silence has left a poll stale. It tries one at a time.
+func (c *Client) redial(p *peer) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	s := &p.silence
+	since := s.since
+	if since.IsZero() || time.Since(since) < redialEvery || time.Now().Before(s.redialAt) {
+		return
+	}
+	s.redialAt = time.Now().Add(headTimeout)
+	go func() {
+		ctx, cancel := context.WithTimeout(c.ctx, headTimeout)
+		defer cancel()
+		p.api.Renew(ctx, func() bool {
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			return s.since.Equal(since)
+		})
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		s.redialAt = time.Now().Add(redialEvery)
+	}()
 }

@@ -41,7 +41,9 @@ type Server struct {
 	Brisk pbconnect.ViewServiceClient
 	// Plain makes calls of other kinds to a controller, such as those of a recovery. It is nil for a mirror.
 	Plain      *http.Client
-	transports []*http.Transport
+	// shared is nil for a mirror.
+	shared *renewable
+	brisk  *http.Transport
 }
 
 // Controller reaches a controller over mutual TLS.
@@ -59,12 +61,14 @@ func Controller(self *transport.Identity, dial transport.DialFunc, m *cert.Membe
 	shared.ForceAttemptHTTP2, shared.MaxConnsPerHost, shared.IdleConnTimeout = true, 1, time.Minute
 	shared.HTTP2 = &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: dialTimeout}
 	brisk.MaxConnsPerHost, brisk.MaxIdleConnsPerHost, brisk.IdleConnTimeout = briskConnections, briskConnections, briskIdle
-	over := func(t *http.Transport) (connect.HTTPClient, string, connect.ClientOption, connect.ClientOption) {
+	current := newRenewable(shared)
+	over := func(t http.RoundTripper) (connect.HTTPClient, string, connect.ClientOption, connect.ClientOption) {
 		return direct(stating{RoundTripper: bounded{t}}), URL(m), limits(maxResponse), connect.WithCodec(Weighing{})
 	}
+	current.view = func(t http.RoundTripper) pbconnect.ViewServiceClient { return pbconnect.NewViewServiceClient(over(t)) }
 	return &Server{
-		ViewServiceClient: pbconnect.NewViewServiceClient(over(shared)), ArchiveServiceClient: pbconnect.NewArchiveServiceClient(over(shared)),
-		Brisk: pbconnect.NewViewServiceClient(over(brisk)), Plain: direct(stating{RoundTripper: bounded{shared}}), transports: []*http.Transport{shared, brisk},
+		ViewServiceClient: current.view(current), ArchiveServiceClient: pbconnect.NewArchiveServiceClient(over(current)),
+		Brisk: current.view(brisk), Plain: direct(stating{RoundTripper: bounded{current}}), shared: current, brisk: brisk,
 	}
 }
 
@@ -94,7 +98,7 @@ func Mirror(address string, cluster ident.Cluster, key keys.Private[keys.Reader]
 	address, plain := mirrorURL(address), mirrorTransport()
 	calls := direct(stating{&signing{RoundTripper: plain, key: key, cluster: cluster}, cluster.String()})
 	view := pbconnect.NewViewServiceClient(calls, address, limits(maxResponse))
-	return &Server{view, pbconnect.NewMirrorServiceClient(calls, address, limits(maxMirrorResponse)), nil, view, nil, []*http.Transport{plain}}
+	return &Server{view, pbconnect.NewMirrorServiceClient(calls, address, limits(maxMirrorResponse)), nil, view, nil, nil, plain}
 }
 
 func mirrorURL(address string) string {
@@ -110,8 +114,8 @@ func mirrorTransport() *http.Transport {
 
 // Close closes the connections that are not in use.
 func (s *Server) Close() {
-	for _, t := range s.transports {
-		t.CloseIdleConnections()
+	if s.brisk.CloseIdleConnections(); s.shared != nil {
+		s.shared.current.Load().CloseIdleConnections()
 	}
 }
 

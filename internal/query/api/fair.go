@@ -161,7 +161,7 @@ func (r *reader) run(ctx context.Context, in *turnQueue, work func()) error {
 		return err
 	}
 	defer in.release()
-	if r.givingWay() {
+	if r.givingWay() && (in != r.quick || !in.swamped()) { // A small read may wait for commits, but must not fail for them.
 		in.rest(r.meter(work))
 	} else {
 		work()

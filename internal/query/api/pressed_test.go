@@ -8,8 +8,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 )
 
 // Readers ask for nine tenths of the one core that a controller has for small reads.
@@ -47,5 +45,7 @@ func TestSmallReadsKeepTheirDeadlinesWhileCommitsArePressed(t *testing.T) {
 	if calm := failures(false); calm > 0 {
 		t.Fatalf("%d reads failed in a calm", calm)
 	}
-	known.Bug(t, "reads-fail-in-overload", "reads that missed their deadline", failures(true), 800)
+	if pressed := failures(true); pressed > 0 {
+		t.Errorf("%d reads missed their deadline", pressed)
+	}
 }

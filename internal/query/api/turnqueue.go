@@ -131,6 +131,13 @@ func (l *turnQueue) release() {
 	}
 }
 
+// swamped reports whether some reader's first turn has waited for swampedAfter.
+func (l *turnQueue) swamped() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.ContainsFunc(l.waiting, func(q queued) bool { return time.Since(q.turns[0].since) > swampedAfter })
+}
+
 // rest waits until the bucket has paid for some work.
 func (l *turnQueue) rest(work time.Duration) {
 	now := time.Now()
