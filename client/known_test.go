@@ -29,7 +29,27 @@ func TestAStaleRouteIsOfTheNewestVersionInReach(t *testing.T) {
 		time.Sleep(time.Second)
 		version = must.Get(c.Route(t.Context(), "w", "e")).Version
 	})
-	known.Wrong(t, "stale-route-not-newest", version, 2, 1)
+	if version != 2 {
+		t.Errorf("the route is of version %d", version)
+	}
+}
+
+func TestAStaleRouteIsOfAnOlderVersionIfItsDeadlineAllowsNoLoad(t *testing.T) {
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		leaveInReach(cluster, 1)
+		slowAt(cluster, pbconnect.ViewServiceProveProcedure, time.Second)
+		c := open(t, cluster)
+		wantRoute(t, c, 8, 1, true)
+		cluster.PortDown("w", "1")
+		for _, want := range []uint64{1, 2} {
+			time.Sleep(10 * time.Second)
+			ctx, cancel := context.WithTimeout(t.Context(), 1500*time.Millisecond)
+			r, err := c.Route(ctx, "w", "e")
+			if cancel(); err != nil || r.Version != want || !r.Stale {
+				t.Fatalf("got %+v, %v", r, err)
+			}
+		}
+	})
 }
 
 func TestALongReadOutlivesItsVersionThoughItsKeyHasNoRoomForAHold(t *testing.T) {
@@ -88,7 +108,9 @@ func TestAReaderIsFreshWithinAPromiseOfACutsEnd(t *testing.T) {
 			time.Sleep(50 * time.Millisecond)
 		}
 	})
-	known.Bug(t, "reader-deaf-to-healed-site", "stale past the promise", stale-500*time.Millisecond, 1700*time.Millisecond)
+	if stale > 500*time.Millisecond {
+		t.Errorf("it stays stale for %v", stale)
+	}
 }
 
 // The switch w has booted, and says no more.

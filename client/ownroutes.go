@@ -55,14 +55,19 @@ type provedNetwork struct {
 	lineage *cert.Lineage
 	view    *view.View
 	routers *routers.Cache
-	// standsIn is until when it serves for later versions too: as long again as it took to load. Otherwise
-	// a client that is cut off from most of a working cluster would do nothing but load.
-	standsIn time.Time
+	// Its load ended at loadedAt, and took so long.
+	loadedAt time.Time
+	took     time.Duration
 }
 
+// admitted reports whether a read may be of this network at all.
+func (n *provedNetwork) admitted(h head, needed extent) bool {
+	return n != nil && n.lineage == h.lineage && (n.extent == needed || n.extent == wholeView) && (n.version == h.version || !h.exact && n.version >= h.oldest)
+}
+
+// serves reports whether it is also as new as the read can have it. Reads that come during a load share that.
 func (n *provedNetwork) serves(h head, needed extent) bool {
-	return n != nil && n.lineage == h.lineage && (n.extent == needed || n.extent == wholeView) &&
-		(n.version == h.version || !h.exact && n.version >= h.oldest && time.Now().Before(n.standsIn))
+	return n.admitted(h, needed) && (n.version >= h.version || h.began.Before(n.loadedAt))
 }
 
 // derived reads something that follows from a view. It has the controllers sign it, or works it out as they would if too few are in reach.
@@ -89,7 +94,7 @@ func (c *Client) derived(ctx context.Context, o readOptions, needed extent, sign
 	}
 }
 
-// provedNetwork returns one that serves h. Only one of each extent is loaded at a time.
+// provedNetwork returns one that serves h, if there is time to load it. Only one of each extent is loaded at a time.
 func (c *Client) provedNetwork(ctx context.Context, h head, needed extent) (*provedNetwork, error) {
 	for {
 		if n := c.own.last.Load(); n.serves(h, needed) {
@@ -106,6 +111,11 @@ func (c *Client) provedNetwork(ctx context.Context, h head, needed extent) (*pro
 			}
 			return n, err
 		})
+		if n := c.own.last.Load(); n.admitted(h, needed) {
+			if deadline, ok := ctx.Deadline(); ok && time.Until(deadline) < 2*n.took { // An older answer is better than none.
+				return n, nil
+			}
+		}
 		select {
 		case <-ctx.Done():
 			return nil, ctx.Err()
@@ -160,7 +170,7 @@ func (c *Client) load(ctx context.Context, h head, n *provedNetwork) error {
 		return err
 	}
 	if n.view, err = view.FromTree(tree.Commit(), of.version, of.time, planned); err == nil {
-		n.stamp, n.standsIn = of, time.Now().Add(time.Since(began))
+		n.stamp, n.loadedAt, n.took = of, time.Now(), time.Since(began)
 	}
 	return err
 }
