@@ -38,12 +38,24 @@ type batch struct {
 	questions []*pb.RouteQuestion
 	// waiting is how many callers have not given up.
 	waiting int
-	abandon context.CancelFunc
-	due     chan struct{}
-	done    chan struct{}
-	answers []*pb.RouteAnswer
-	asOf    AsOf
-	err     error
+	// deadline is the earliest of theirs, or zero.
+	deadline time.Time
+	abandon  context.CancelFunc
+	due      chan struct{}
+	done     chan struct{}
+	answers  []*pb.RouteAnswer
+	asOf     AsOf
+	err      error
+}
+
+type batchKey struct{}
+
+// neededBy returns the deadline of a read. That of a batch does not end its context, as other callers may wait for longer.
+func neededBy(ctx context.Context) (time.Time, bool) {
+	if b, ok := ctx.Value(batchKey{}).(*batch); ok {
+		return b.deadline, !b.deadline.IsZero()
+	}
+	return ctx.Deadline()
 }
 
 // askTogether answers q at the newest version, in a request shared with other callers.
@@ -57,6 +69,9 @@ func (c *Client) askTogether(ctx context.Context, q *pb.RouteQuestion) (*pb.Rout
 	}
 	b, i := g.open, len(g.open.questions)
 	b.questions, b.waiting = append(b.questions, q), b.waiting+1
+	if deadline, ok := ctx.Deadline(); ok && (b.deadline.IsZero() || deadline.Before(b.deadline)) {
+		b.deadline = deadline
+	}
 	if len(b.questions) >= nearbyQuestions || g.allBack(b) {
 		g.open = nil
 		close(b.due)
@@ -110,7 +125,7 @@ func (c *Client) send(ctx context.Context, b *batch, previous time.Time) {
 	if b.err = ctx.Err(); b.err != nil {
 		return
 	}
-	b.answers, b.asOf, b.err = c.askAll(ctx, b.questions, readOptions{})
+	b.answers, b.asOf, b.err = c.askAll(context.WithValue(ctx, batchKey{}, b), b.questions, readOptions{})
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.answered, g.callers = time.Now(), len(b.questions)

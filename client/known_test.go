@@ -46,7 +46,7 @@ func TestAStaleRouteIsOfAnOlderVersionIfItsDeadlineAllowsNoLoad(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 1500*time.Millisecond)
 			r, err := c.Route(ctx, "w", "e")
 			if cancel(); err != nil || r.Version != want || !r.Stale {
-				t.Fatalf("got %+v, %v", r, err)
+				t.Fatalf("got %+v and %v, and want version %d", r, err, want)
 			}
 		}
 	})

@@ -112,7 +112,7 @@ func (c *Client) provedNetwork(ctx context.Context, h head, needed extent) (*pro
 			return n, err
 		})
 		if n := c.own.last.Load(); n.admitted(h, needed) {
-			if deadline, ok := ctx.Deadline(); ok && time.Until(deadline) < 2*n.took { // An older answer is better than none.
+			if deadline, ok := neededBy(ctx); ok && time.Until(deadline) < 2*n.took { // An older answer is better than none.
 				return n, nil
 			}
 		}
