@@ -60,4 +60,7 @@ After a crash of all they resumed in 0.67 s and drained in 4.3 s, with the simul
 
 It seems to have grown by half a second with the rules of [late-reports](../late-reports.md).
 
-**Test.** `TestTheBacklogOfAnOutageIsSavedWithinThePromise` in lab/sim is expected to fail: 300 switches on slowed cores need 1.4 s once five controllers are connected. So is `TestABacklogIsSavedWithinASecondOfTheControllersRestart` in internal/switches/reporter, which shows the timer's part.
+**The timer's part is fixed,** and so are the receipts that every standby gave after an outage: see [back-offs](../back-offs.md). With cores to spare, the simulator now drains within the promise. What is left is work.
+
+**Test.** `TestTheBacklogOfAnOutageIsSavedWithinThePromise` in lab/sim is expected to fail: 300 switches on slowed cores need about 1 s once five controllers are connected, where they needed 1.4.
+`TestNoChangeWaitsOutABackOffAfterAnOutage` there, and `TestABacklogIsSavedWithinASecondOfTheControllersRestart` in internal/switches/reporter, hold the timer's part.

@@ -6,6 +6,7 @@
 
 **Cause.** The lock is on the file, and only `cairn-agent` takes it.
 
-**Open.** No fix was tried. A lock that is named by the public key would need a folder that every such program can write.
+**Open.** An abstract Unix socket, named by the key, would need no folder. It was not built, for two reasons. Any local user could take the name while the agent restarts, and so silence the switch. And it does nothing for a cloned
+machine, which only the contest can catch.
 
 **Test.** `TestACopyOfAKeysFileIsLockedToo` in cmd/cairn-agent is expected to fail.

@@ -6,6 +6,8 @@
 
 **Cause.** Hellos wait unverified in one line. The newest is checked first, and the oldest is dropped.
 
-**Open.** No fix was tried. A switch with no keys now [turns to TLS](../mending-a-way.md), which was not measured under such a flood. Under load, a hello should have to prove its address, and addresses should take turns.
+**Fix.** A hello joins one of 17 lines, by how many wait from its host (for IPv6, its /64) or in its switch's name. The first line is served first, and the last is dropped from. A proof of address would have needed a new message, which older agents do not know.
 
-**Test.** `TestOneAddressCannotKeepAnothersHelloWaiting` in internal/net/datagram is expected to fail.
+**Left.** A flood that forges both addresses and many switches' names still delays new keys. Switches behind one NAT count as one host, which matters only while hellos queue.
+
+**Test.** `TestOneAddressCannotKeepAnothersHelloWaiting` in internal/net/datagram plays four floods into the lines. None was played on real sockets.

@@ -6,6 +6,6 @@
 
 **Cause.** All controllers answer to one socket.
 
-**Open.** After 1 s with no echo, a controller's link now [moves to a socket of its own](../mending-a-way.md), which was not measured under a flood. One for each from the start would cost every agent seven files and readers, and was not built.
+**Fix.** Each controller's link has a socket of its own from its first hello. That costs an agent up to seven more files and readers. A program that sets `Config.Datagrams` still has the one socket that it chose.
 
-**Test.** `TestNoTwoControllersAnswerToOneSocket` in agent is expected to fail. It shows the sharing, and plays no flood.
+**Test.** `TestNoTwoControllersAnswerToOneSocket` in agent. It plays no flood.

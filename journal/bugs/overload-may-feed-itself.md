@@ -6,6 +6,8 @@
 
 **Cause.** A switch slows its retries only while answers get through. In an overload that loses those too, each goes on at its full rate.
 
-**Open.** To back off in silence would make switches late after every outage, unless controllers called them back. That was not built.
+**Fix.** After 3 s in which nobody answers, a switch sends no reports, only probes. Those cost no submission, copy or receipt. At the first answer it sends all to its homes, so nobody has to call it back. See [back-offs](../back-offs.md).
 
-**Test.** `TestASwitchThatHearsNothingSendsEverLess` in internal/switches/reporter is expected to fail. It shows the rate, and not the collapse.
+**Left.** The probes go on at the old rate, so a silent overload still gets as many datagrams. The national storm was not played again.
+
+**Test.** `TestASwitchThatHearsNothingSendsEverLess` in internal/switches/reporter. It counts the reports, and does not show the collapse.

@@ -31,4 +31,7 @@ It is now charged its thread's CPU time, which costs two system calls for each t
 
 Searches are still slower for a while [after a site is marked absent](silent-site-fails-reads.md). That failed reads only where a controller had under half a core.
 
-**Still open.** `TestSmallReadsKeepTheirDeadlinesWhileCommitsArePressed` in internal/query/api asks for 0.9 of the reads' core. None of 5,000 fails in a calm, and 737 do while commits are pressed.
+**Fixed: small reads gave way until they failed.** While commits were pressed they had 0.7 of their core, whatever their queue. They now stop giving way once one has waited for 200 ms.
+`TestSmallReadsKeepTheirDeadlinesWhileCommitsArePressed` in internal/query/api asks for 0.9 of the core: 737 of 5,000 failed before, and none now.
+
+**Cost.** Readers can take the whole core, one in four, from pressed commits. That was not timed. Readers who ask for more than it still miss their deadlines, as in a calm.

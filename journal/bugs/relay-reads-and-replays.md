@@ -6,6 +6,10 @@
 
 **Cause.** A poll is signed, but neither it nor its answer is sealed. Its age is not held against it, since the switch's clock may be wrong.
 
-**Open.** No fix was tried. Each answer would have to be sealed to the switch's key.
+**Fix.** A poll holds an X25519 key, under its signature, and the answer is a NaCl box for that key. A poll with none, from an older agent, gets no page and no rules once it is a minute old.
 
-**Test.** `TestANeighbourReadsNoRecordByRepeatingAnOldPoll` in internal/controller/delivery is expected to fail.
+**Cost.** Two multiplications on the curve for each answer, charged as 100 µs, so a controller serves fewer polls a second.
+
+**Left.** A neighbour reads the reports in a poll. It chooses the controller, so they would have to be sealed to each, and the roster has no key for that. It also reads an older agent's present answers.
+
+**Test.** `TestOnlyTheSwitchCanOpenTheAnswerToItsPoll` and `TestANeighbourReadsNoRecordByRepeatingAnOldPoll` in internal/controller/delivery.

@@ -6,6 +6,8 @@
 
 **Cause.** A datagram is opened before its switch is charged. And a controller carries reports without looking at the credit that it gave.
 
-**Open.** No fix was tried. Link-downs and retries rightly go beyond the credit, so a check needs more than a count.
+**Fix.** A path whose switch is past its share is muted until it has some again, and its datagrams are dropped unopened. No report is carried that goes beyond both the credit and the window: link-downs and retries may pass the first, and nothing honest passes the second.
 
-**Test.** `TestASwitchGetsNoMoreCarriedThanItsCredit` in internal/controller/delivery is expected to fail. It shows the credit, and not the time of the core.
+**Left.** The kernel still reads each datagram, as it does a stranger's. The core's time was not measured again.
+
+**Test.** `TestASwitchGetsNoMoreCarriedThanItsCredit` in internal/controller/delivery, and `TestAMutedPathsDatagramsAreNotOpened` in internal/net/datagram.
