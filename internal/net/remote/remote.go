@@ -40,7 +40,7 @@ type Server struct {
 	// HTTP/1.1 on a few connections of its own, which costs a third less a call, and fewer packets.
 	Brisk pbconnect.ViewServiceClient
 	// Plain makes calls of other kinds to a controller, such as those of a recovery. It is nil for a mirror.
-	Plain      *http.Client
+	Plain *http.Client
 	// shared is nil for a mirror.
 	shared *renewable
 	brisk  *http.Transport
