@@ -17,6 +17,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/standin"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // answering gives one answer to the requests whose paths end with a suffix.
@@ -118,4 +119,14 @@ func TestTheStaleMarkIsInSightInANarrowWindow(t *testing.T) {
 	must.Pass(t, chromedp.Do(b.ctx, chromedp.EmulateViewport(1024, 768)))
 	b.open(p.address, "")
 	b.await("document.getElementById('freshness').getBoundingClientRect().right <= innerWidth", "true")
+}
+
+func TestADrainKeepsItsReasonWhileItsLinkIsDown(t *testing.T) {
+	cluster, b := sample(t), newBrowser(t)
+	cluster.Change(&pb.PlanEdit{Drains: []*pb.PlanDrain{{Target: &pb.PlanPort{Port: "1"}, Until: cluster.Head.Header.Time + 1e9, Reason: "splicing"}}})
+	b.open(follow(t, cluster, false).unlocked(), "#switch=w")
+	b.sees("switch", "splicing")
+	cluster.PortDown("w", "1")
+	b.sees("switch", "reported it down")
+	b.sees("switch", "splicing")
 }
