@@ -72,7 +72,9 @@ func exemption(e rule.Exemption) openflow.Flow {
 	return openflow.Flow{
 		Table: bypassTable, Priority: rule.BypassPriority, Cookie: rule.BypassCookie, Match: oneLabel.Without(openflow.EthDst).With(service),
 		Actions: []openflow.Action{
-			openflow.PushMPLS(typeMPLS), openflow.Resubmit(rule.StampTable), openflow.PopMPLS(typeMPLS), openflow.Output(openflow.Back), openflow.Exit(),
+			openflow.PushMPLS(typeMPLS), openflow.Resubmit(rule.StampTable), openflow.PopMPLS(typeMPLS),
+			// An output to the in-port would be dropped if the operator has made that a protected port.
+			openflow.InPortBits.Push(), openflow.PortBits.Pop(), openflow.ForgetInPort(), openflow.PortBits.Output(), openflow.Exit(),
 		},
 	}
 }

@@ -205,13 +205,14 @@ func TestAProtectionAndItsGroupGoWithEitherPort(t *testing.T) {
 func TestAnExemptServiceTakesNoBypassAndAnotherDoes(t *testing.T) {
 	t.Parallel()
 	b, a := protected(t)
+	must.Pass(t, b.Configure(t.Context(), "set Port east protected=true"))
 	exemption := rule.Exemption(1).Flow()
 	a.Install([]*pb.Flow{entrance(2, "east"), exemption}, nil)
 	a.reports(t, entrance(2, "east"), exemption, rule.UnknownRing())
 	a.stop()
 	must.Pass(t, b.Exec(t.Context(), "ip link set dev far-east down"))
 	b.sends(t, "in_port=LOCAL,ip,nw_dst=10.2.0.1", leavesByNorth)
-	b.sends(t, servicePacket, `(?s)IN_PORT\s.*Datapath actions: [^\n]*`+ovs.TokenOut+`[^\n]*bos=1,eth_type=0x8847\),\d+\n`)
+	b.sends(t, servicePacket, `(?s)output port is 1\s.*Datapath actions: [^\n]*`+ovs.TokenOut+`[^\n]*bos=1,eth_type=0x8847\),\d+\n`)
 
 	a = attach(t, ovs.Config{Socket: b.Socket(), BFD: ovs.NoBFD})
 	a.Fence([]string{"east", "north"})
@@ -231,5 +232,5 @@ func TestAProtectionThatAnEarlierAgentLeftHeedsExemptions(t *testing.T) {
 	a.Fence([]string{"east", "north"})
 	a.Install([]*pb.Flow{rule.Exemption(1).Flow()}, nil)
 	a.reports(t, eastByNorth.Flow())
-	b.sends(t, servicePacket, `\sIN_PORT\s`)
+	b.sends(t, servicePacket, `output port is 1\s`)
 }

@@ -181,8 +181,8 @@ func (s *session) wantedFence() map[string]openflow.Flow {
 			back := echo(p.Number, g)
 			parts[in.Key()], parts[back.Key()] = in, back
 			if l := s.links[p.Number]; l.lasts(g) {
-				f := formerGate(p.Number, l.former)
-				parts[f.Key()] = f
+				in, back = formerGate(p.Number, l.former), formerEcho(p.Number, g, l.former)
+				parts[in.Key()], parts[back.Key()] = in, back
 			}
 		}
 	}

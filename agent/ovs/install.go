@@ -162,7 +162,7 @@ func (s *session) orphans() (changes []openflow.Change) {
 	}
 	lost := func(a openflow.Action) bool {
 		n, outputs := a.Output()
-		return outputs && n != openflow.Back && gone(n)
+		return outputs && gone(n)
 	}
 	defer clear(s.vacated)
 	for _, f := range s.rules {

@@ -2,6 +2,7 @@ package ovs
 
 import (
 	"crypto/rand"
+	"slices"
 
 	"github.com/cairn-sdn/cairn/agent"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
@@ -20,13 +21,25 @@ type renewing struct{ *driver }
 func (d renewing) Gates() []agent.Gate {
 	gates, s := d.driver.Gates(), d.current.Load()
 	renewed, steps := s.renewal(gates)
-	for i, changes := range steps {
-		if err := s.write(job{changes: changes}); err != nil && i == 0 { // The fence's own upkeep finishes the later steps.
-			s.log.Warn("the gates keep their tokens", "error", err)
-			return gates
-		}
+	if s.write(job{changes: steps[0]}) == nil {
+		_, _ = s.write(job{changes: steps[1]}), s.write(job{changes: steps[2]}) // If need be, the fence's own upkeep finishes these.
+		return renewed
+	}
+	// A full table has room only for an exchange, which loses packets until the neighbours hear of it.
+	s.forgetRenewals()
+	if err := s.write(job{changes: slices.Concat(steps[1], steps[2])}); err != nil {
+		s.log.Error("the gates keep their tokens", "error", err)
+		return gates
 	}
 	return renewed
+}
+
+func (s *session) forgetRenewals() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for n := range s.links {
+		s.alter(n, func(l *link) { l.renewal = renewal{} })
+	}
 }
 
 // renewal returns the gates with new tokens, and the bundles that lead there. The view cannot tell two tokens apart, so the old flows go by themselves.
@@ -37,7 +50,7 @@ func (s *session) renewal(gates []agent.Gate) (renewed []agent.Gate, steps [3][]
 		if n := s.ports.named[g.Port].Number; g.In != (agent.Token{}) {
 			l := s.links[n]
 			if l.former = s.formerToken(n); l.former == (agent.Token{}) {
-				steps[0] = append(steps[0], openflow.Change{Flow: formerGate(n, g.In)})
+				steps[0] = append(steps[0], openflow.Change{Flow: formerGate(n, g.In)}, openflow.Change{Flow: formerEcho(n, g, g.In)})
 				steps[1] = append(steps[1], openflow.Change{Flow: gate(n, g, l.resets), Remove: true}, openflow.Change{Flow: echo(n, g), Remove: true})
 				l.former, g.In = g.In, reporter.NewToken(rand.Reader)
 				steps[2] = append(steps[2], openflow.Change{Flow: gate(n, g, l.resets)}, openflow.Change{Flow: echo(n, g)})
@@ -53,6 +66,14 @@ func (s *session) renewal(gates []agent.Gate) (renewed []agent.Gate, steps [3][]
 func formerGate(n openflow.PortNumber, t agent.Token) openflow.Flow {
 	f := gate(n, agent.Gate{In: t}, 0)
 	f.Priority++
+	return f
+}
+
+// formerEcho keeps the link of a neighbour that has not heard the new token, should this agent die.
+func formerEcho(n openflow.PortNumber, g agent.Gate, t agent.Token) openflow.Flow {
+	g.In = t
+	f := echo(n, g)
+	f.Priority = fence.Priority
 	return f
 }
 

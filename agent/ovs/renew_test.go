@@ -3,12 +3,14 @@ package ovs_test
 import (
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/cairn-sdn/cairn/agent"
 	"github.com/cairn-sdn/cairn/agent/ovs"
+	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -31,12 +33,7 @@ func TestATokenFromBeforeARestartLastsOnlyUntilTheNeighbourHasTheNewOne(t *testi
 	far, told := b.neighbour(t, ovs.NoBFD), farGate
 	far.SetGates([]agent.Gate{told})
 	for range 2 {
-		must.Pass(t, testbed.Until(t.Context(), func() error {
-			if gates := a.Gates(); len(gates) != 1 || gates[0].In == (agent.Token{}) {
-				return fmt.Errorf("the gates are %v", gates)
-			}
-			return nil
-		}))
+		a.awaitGate(t)
 		a.stop()
 		a = b.restarted(t)
 		gates := a.RenewedGates()
@@ -49,6 +46,7 @@ func TestATokenFromBeforeARestartLastsOnlyUntilTheNeighbourHasTheNewOne(t *testi
 	if !b.admits(t, "east", ovs.TokenIn) {
 		t.Fatal("the token that the neighbour still sends is refused")
 	}
+	b.sends(t, "in_port=east,dl_type=0x88b5,dl_dst=07:ca:12:00:00:00,dl_src="+ovs.TokenIn, "IN_PORT")
 	far.SetGates([]agent.Gate{told})
 	must.Pass(t, testbed.Until(t.Context(), func() error {
 		if b.admits(t, "east", ovs.TokenIn) {
@@ -74,4 +72,29 @@ func TestTheNextRunKnowsTheNeighbourOfAShutGate(t *testing.T) {
 	if gates := b.restarted(t).Gates(); !slices.Equal(gates, shut) {
 		t.Errorf("the gates are %v", gates)
 	}
+}
+
+func TestAFullTableKeepsNoTokenFromBeforeARestart(t *testing.T) {
+	t.Parallel()
+	b, a := protected(t)
+	a.Fence([]string{"east"})
+	a.awaitGate(t)
+	a.stop()
+	flows := strings.Count(must.Get(b.Output(t.Context(), "ovs-ofctl dump-flows br0 table=0")), "actions=")
+	must.Pass(t, b.Configure(t.Context(), "-- --id=@t create Flow_Table flow_limit=%d overflow_policy=refuse -- set Bridge br0 flow_tables=0=@t", flows))
+	a = b.restarted(t)
+	gates := a.RenewedGates()
+	if b.admits(t, "east", ovs.TokenIn) || !b.admits(t, "east", net.HardwareAddr(gates[0].In[:]).String()) {
+		t.Error("the gate has not changed its token")
+	}
+	a.reports(t, rule.TokenGate("east"))
+}
+
+func (a *attached) awaitGate(t *testing.T) {
+	must.Pass(t, testbed.Until(t.Context(), func() error {
+		if gates := a.Gates(); len(gates) != 1 || gates[0].In == (agent.Token{}) {
+			return fmt.Errorf("the gates are %v", gates)
+		}
+		return nil
+	}))
 }

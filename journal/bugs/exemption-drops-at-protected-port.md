@@ -10,4 +10,6 @@
 
 **Cause.** A protection makes its port the in-port, and `exemption` then outputs to `IN_PORT`. Open vSwitch sees a packet from one protected port to another, and drops it. Other rules clear the in-port first. The echo also outputs to `IN_PORT`, so by the code such a link has no echoes, and its renewal never ends. That was not run.
 
-**Test.** `lab/cases/ovs/exemption-drops-at-protected-port`.
+**Fix.** The exemption moves the port to a register, clears the in-port, and outputs by the register. The echo is unchanged.
+
+**Test.** `TestAnExemptServiceTakesNoBypassAndAnotherDoes` in agent/ovs, and `lab/cases/ovs/exemption-drops-at-protected-port`.

@@ -10,4 +10,6 @@
 
 **Cause.** `renewing.Gates` adds all former gates in one bundle, which needs room for one flow for each link. If that is refused, the run never tries again.
 
-**Test.** `lab/cases/ovs/full-table-keeps-shown-token`.
+**Fix.** In a full table the agent exchanges each gate outright. That loses packets until the neighbour's agent hears the new token. A table that is over its limit refuses even that, and the agent logs an error.
+
+**Test.** `TestAFullTableKeepsNoTokenFromBeforeARestart` in agent/ovs, and `lab/cases/ovs/full-table-keeps-shown-token`.

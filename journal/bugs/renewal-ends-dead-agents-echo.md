@@ -12,4 +12,6 @@ One agent is enough, as in a crash loop. An agent that was killed 20 to 200 ms a
 
 **Cause.** `session.renewal` removes the echo for the former token at once, and `wantedFence` keeps only `formerGate` for it. A neighbour that has not heard the new token asks with the former one, gets no echo, and shuts its gate. The former token needs an echo for as long as it has a gate.
 
-**Test.** `lab/cases/ovs/renewal-ends-dead-agents-echo`.
+**Fix.** It has one.
+
+**Test.** `TestATokenFromBeforeARestartLastsOnlyUntilTheNeighbourHasTheNewOne` in agent/ovs, and `lab/cases/ovs/renewal-ends-dead-agents-echo`.

@@ -8,6 +8,6 @@
 
 **Fix.** Each run gives the gates that it finds new tokens. A second gate admits the old one until four of the neighbour's echoes have borne the new, which an agent of the last release also answers. Changing the token outright would have lost packets at each restart, and a timeout would have cut off a neighbour whose agent is down.
 
-**Cost and limits.** A restart reports six changes of flows for each link. The old token lasts while the neighbour's agent is down. With a full table the gates keep their tokens, and the agent logs that.
+**Cost and limits.** A restart reports eight changes of flows for each link. The old token lasts while the neighbour's agent is down. A [full table](full-table-keeps-shown-token.md) loses some packets.
 
 **Test.** `lab/cases/ovs/shown-token-stays-good`. In agent/ovs, `TestATokenFromBeforeARestartLastsOnlyUntilTheNeighbourHasTheNewOne`.
