@@ -53,5 +53,8 @@ func readSigned(path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := p.CheckUnwithdrawn(); err != nil {
+		return nil, err
+	}
 	return p.Change.Bytes(), p.Base.VerifyChange(p.Change.Bytes())
 }

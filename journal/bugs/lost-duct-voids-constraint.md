@@ -6,6 +6,6 @@
 
 **Cause.** Names were checked only when their service was edited, and an unknown duct had no links to avoid.
 
-**Fix.** A missing column keeps the ducts, as does `--unwire` with `--wire` of the same ports. A change may leave no name of the operators' services dangling, and any other service with such a name drops. See [dangling names](../dangling-names.md).
+**Fix.** A missing column keeps the ducts, as does `--unwire` with `--wire` of the same ports. A change may leave no name of the operators' services dangling, and the preview names any other service that it leaves so. See [dangling names](../dangling-names.md).
 
 **Test.** `TestNoChangeTakesAwayWhatAServiceOfTheOperatorsNames`, `TestAChangeThatLeavesANameDanglingIsNotAdmittedAndStillReplays`, and the case.

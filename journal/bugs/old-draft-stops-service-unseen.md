@@ -10,4 +10,6 @@
 
 **Cause.** `CheckPreview` works out what the signers saw by running today's `EffectOf` on the file's cabling. So each kind of harm that this release has added counts as shown, though the earlier release showed none of them. A cabling with no `time` marks such a file.
 
-**Test.** `lab/cases/use/old-draft-stops-service-unseen`.
+**Fix.** For such a file, `apply` takes none of the new kinds of harm to have been shown. An old file with no cabling cannot be told from a new one, but it holds no application's service.
+
+**Test.** `TestAnEarlierReleasesDraftShowedNoServiceByName`, and `lab/cases/use/old-draft-stops-service-unseen`.

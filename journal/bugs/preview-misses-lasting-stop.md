@@ -10,4 +10,6 @@
 
 **Cause.** A name that dangles stops a service whatever the links do. But `fate.stops` names only a service that has a way at that moment (`was.Found`). So one that a failure or a drain has stopped for a while is stopped for good, unnamed. Its status then blames the paths, and does not name the link that has gone.
 
-**Test.** `lab/cases/use/preview-misses-lasting-stop`.
+**Fix.** The service is [no longer stopped](upgrade-stops-service-with-old-name.md). It is named as losing its constraint, whatever the links do.
+
+**Test.** `TestAServiceThatIsDownIsNamedWhenWhatItAvoidsGoes`, and `lab/cases/use/preview-misses-lasting-stop`.

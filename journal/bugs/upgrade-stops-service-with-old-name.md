@@ -10,4 +10,6 @@
 
 **Cause.** `plan.Limits` now allows no route if a link or duct that is named has gone. Stored plans and services already have such names: the earlier rule was that an unwired link "needs no avoiding". `CheckReferences` guards only new changes, and passes over a service that dangled before. By the code, a duct that an inventory once dropped has the same effect.
 
-**Test.** `lab/cases/use/upgrade-stops-service-with-old-name`.
+**Fix.** A name that has gone stops no service, as before. The preview names the service instead. See [dangling names](../dangling-names.md).
+
+**Test.** `TestAChangeThatLeavesANameDanglingIsNotAdmittedAndStillReplays`, and `lab/cases/use/upgrade-stops-service-with-old-name`.

@@ -10,4 +10,6 @@
 
 **Cause.** `readSigned` in cmd/cairn/controller.go takes the change from the proposal, and never looks at its withdrawal.
 
-**Test.** `lab/cases/admitted/withdrawn-file-submitted`.
+**Fix.** `readSigned` makes the check that `apply` does.
+
+**Test.** `TestAControllerSubmitsNoFileThatHoldsAWithdrawal`, and `lab/cases/admitted/withdrawn-file-submitted`.

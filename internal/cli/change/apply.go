@@ -99,7 +99,7 @@ func (a *attempt) step(ctx context.Context) (asOf client.AsOf, done bool, err er
 		err := a.fate(ctx, tip, asOf.Version)
 		return asOf, err != nil || a.cluster.Membership().Epoch >= head.Roster.Epoch, err
 	}
-	if err := a.checkUnwithdrawn(); err != nil {
+	if err := a.CheckUnwithdrawn(); err != nil {
 		return asOf, true, err
 	}
 	if a.open = asOf.Version; time.Now().Before(a.due) {

@@ -169,6 +169,9 @@ func CheckPreview(p *Proposal, current *plan.Plan, cabling *Cabling, now time.Ti
 	if err != nil {
 		return err
 	}
+	if p.Cabling != nil && p.Cabling.wire.Time == 0 { // The release that drafted it showed none of these.
+		was.Stopped, was.Loosened, was.Stranded = nil, nil, nil
+	}
 	var objections []error
 	for i, shown := range was.harms() {
 		more := Beyond(shown.to, harms[i].to)

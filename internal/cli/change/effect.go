@@ -35,7 +35,7 @@ type Effect struct {
 	// Stopped names the services that are lost, and those that may be: both of a pair that is left no two paths, and
 	// any that is left only ways through a switch which takes no new rules.
 	Stopped []string `json:"stopped,omitempty"`
-	// Loosened names those whose constraints no longer cover a port that they had to avoid.
+	// Loosened names those whose constraints no longer cover all that they had to avoid.
 	Loosened []string `json:"loosened,omitempty"`
 	// Displaced names the applications' services whose traffic one of the operators' would take.
 	Displaced []string `json:"displaced,omitempty"`

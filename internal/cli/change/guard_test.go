@@ -17,15 +17,20 @@ import (
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 )
 
-// routesWithout counts by search the routes between switches other than skipped.
-func routesWithout(p *plan.Plan, skipped string) (count int) {
+// routerOf does without the links of a plan's one drain.
+func routerOf(p *plan.Plan) *route.Router {
 	table := costs.New(p.NumLinks()).Edit()
 	for id := range uint32(p.NumLinks()) {
 		if drains := p.Drains(); len(drains) == 0 || !drains[0].Covers(p.Link(id)) {
 			table.Set(id, p.Link(id).Floor)
 		}
 	}
-	router := must.Get(route.New(p.Topology())).At(table.Table())
+	return must.Get(route.New(p.Topology())).At(table.Table())
+}
+
+// routesWithout counts by search the routes between switches other than skipped.
+func routesWithout(p *plan.Plan, skipped string) (count int) {
+	router := routerOf(p)
 	skip, skips := p.Named(skipped)
 	for src := range uint32(p.NumSwitches()) {
 		for dst := range uint32(p.NumSwitches()) {
@@ -80,6 +85,12 @@ func TestADrainIsRefusedExactlyWhenAServiceLosesItsRoute(t *testing.T) {
 		now := time.UnixMicro(base.Founded())
 		p := must.Get(change.Drain(base, now, target, time.Hour, ""))
 		lost, err := must.Get(change.EffectOf(p, now)).Services.Lost, change.CheckDrain(p, now)
+		pay := base.Services()[0]
+		_, had := routerOf(base).Route(uint32(pay.From), uint32(pay.To))
+		_, has := routerOf(p.Next).Route(uint32(pay.From), uint32(pay.To))
+		if want := had && (!has || target == netfile.Port{Switch: n.Services[0].From}); want != (lost > 0) {
+			t.Fatalf("seed %d: the preview of draining %v loses %d services, and by the router that is wrong", seed, target, lost)
+		}
 		if named := change.IsObjection(err) && strings.Contains(err.Error(), "their traffic: pay"); named != (lost > 0) {
 			t.Fatalf("seed %d: draining %v loses %d services, and got %v", seed, target, lost, err)
 		}

@@ -98,7 +98,7 @@ func (p *Proposal) Expiring(at time.Time) (*Proposal, error) {
 
 // Sign adds an operator's signature.
 func (p *Proposal) Sign(key keys.Private[keys.Operator]) error {
-	if err := cmp.Or(p.Base.CheckOperator(key.Public()), p.checkUnwithdrawn()); err != nil {
+	if err := cmp.Or(p.Base.CheckOperator(key.Public()), p.CheckUnwithdrawn()); err != nil {
 		return err
 	}
 	p.Change.Sign(key)

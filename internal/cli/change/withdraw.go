@@ -42,7 +42,8 @@ func (p *Proposal) WithdrawnBy() string {
 	return w.Operator.String()
 }
 
-func (p *Proposal) checkUnwithdrawn() error {
+// CheckUnwithdrawn refuses a proposal that holds a withdrawal.
+func (p *Proposal) CheckUnwithdrawn() error {
 	if p.Withdrawal == nil {
 		return nil
 	}

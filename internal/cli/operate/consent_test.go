@@ -3,6 +3,7 @@ package operate
 import (
 	"fmt"
 	"net/netip"
+	"os"
 	"testing"
 	"testing/synctest"
 
@@ -77,7 +78,7 @@ func TestApplyObjectsToEachKindOfHarmThatItsSignersDidNotSee(t *testing.T) {
 		"--service other,10.3.0.0/16,e1,w1,to_port=host":      "use the port and VLAN of shop/pay",
 		"--wire w1,host,e2,9,5":                               "stop shop/pay",
 		"--unwire fw,2 --remove-policy west,east":             "stop shop/pay",
-		"--unwire w2,3":                                       "stop shop/pay",
+		"--unwire w2,3":                                       "loosen the constraints of shop/pay",
 		"--unwire w2,3 --wire w2,3,fw,3,5 --wire w2,4,e2,3,5": "loosen the constraints of shop/pay",
 	} {
 		t.Run(flags, func(t *testing.T) {
@@ -124,4 +125,21 @@ func TestAChangeThatWasDraftedWithNoSightOfTheApplicationsIsJudgedOnThem(t *test
 	s.says("cairnctl plan apply " + first)
 	s.order("pay", "e1", "w1", nil)
 	s.refuses("cairnctl plan apply "+second, "displace shop/pay")
+}
+
+func TestAServiceThatIsDownIsNamedWhenWhatItAvoidsGoes(t *testing.T) {
+	s := founded(t)
+	s.order("pay", "e1", "w1", &pb.ServiceConstraints{AvoidLinks: []string{"w2:3"}})
+	s.says("down fw 1")
+	s.signed("--unwire w2,3", "that they avoid: shop/pay")
+}
+
+func TestAnEarlierReleasesDraftShowedNoServiceByName(t *testing.T) {
+	s := founded(t)
+	s.change("--service pay,10.0.0.0/8,e1,w1,avoid_switches=fw")
+	file, wire := s.signed("--unwire w2,3"), new(pb.PlanProposal)
+	must.Pass(t, wire.UnmarshalVT(must.Get(os.ReadFile(file))))
+	wire.Cabling.Time = 0
+	must.Pass(t, os.WriteFile(file, must.Get(wire.MarshalVT()), 0o600))
+	s.refuses("cairnctl plan apply "+file, "stop pay")
 }

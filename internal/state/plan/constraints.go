@@ -114,15 +114,14 @@ type Limits struct {
 	Switches []uint32
 	// MaxCost is 0 if there is none.
 	MaxCost uint64
+	// Gone has the links and ducts that are named, and that the plan no longer has.
+	Gone []string
 
 	links []uint32
 	ducts []string
-	// dangling says that the plan no longer has a link or duct that is named.
-	dangling bool
 }
 
-// Limits looks up what some constraints name. If a link or duct has since gone, it may be there under
-// another name, so they allow no route.
+// Limits looks up what some constraints name. A link or duct that has since gone needs no avoiding.
 func (p *Plan) Limits(constraints Constraints) Limits {
 	c := constraints.Wire()
 	l := Limits{MaxCost: c.GetMaxCost(), ducts: c.GetAvoidDucts()}
@@ -133,9 +132,15 @@ func (p *Plan) Limits(constraints Constraints) Limits {
 	for _, end := range c.GetAvoidLinks() {
 		if link, wired := p.linkNamed(end); wired {
 			l.links = append(l.links, link)
+		} else {
+			l.Gone = append(l.Gone, end)
 		}
 	}
-	l.dangling = len(l.links) < len(c.GetAvoidLinks()) || slices.ContainsFunc(l.ducts, func(duct string) bool { return len(p.LinksIn(duct)) == 0 })
+	for _, duct := range l.ducts {
+		if len(p.LinksIn(duct)) == 0 {
+			l.Gone = append(l.Gone, duct)
+		}
+	}
 	return l
 }
 
@@ -156,6 +161,6 @@ func (l *Limits) Allow(p *Plan, r route.Route) bool {
 			return in
 		})
 	}
-	return !l.dangling && (l.MaxCost == 0 || r.Cost <= l.MaxCost) && !slices.ContainsFunc(r.Links, avoided) &&
+	return (l.MaxCost == 0 || r.Cost <= l.MaxCost) && !slices.ContainsFunc(r.Links, avoided) &&
 		!slices.ContainsFunc(r.Switches, func(sw uint32) bool { return slices.Contains(l.Switches, sw) })
 }

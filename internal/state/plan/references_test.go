@@ -20,7 +20,7 @@ func TestAChangeThatLeavesANameDanglingIsNotAdmittedAndStillReplays(t *testing.T
 		t.Errorf("got %v", err)
 	}
 	next := must.Get(p.Apply(change.Bytes()))
-	if limits := next.Limits(next.Services()[0].Constraints); limits.Allow(next, route.Route{}) {
-		t.Error("a constraint that names nothing allows a route")
+	if limits := next.Limits(next.Services()[0].Constraints); len(limits.Gone) != 1 || !limits.Allow(next, route.Route{}) {
+		t.Errorf("a service that an earlier release left so must go on carrying, and has %+v", limits)
 	}
 }
