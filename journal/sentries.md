@@ -13,15 +13,17 @@ Only the last was built.
 | The agent lays a drop when the port returns | Packets leak until it has heard of the port, and for as long as it is dead. |
 | A flow for any port, while the rule is absent | One command can delete a port and add it again, and the agent hears of both too late. |
 | One flow that sends every packet to its door | It comes back by `resubmit`, which heeds no setting for misses. A controller of OpenFlow 1.0 would get no more packets from a bridge with one tenant. |
-| One for each bar's prefix and VLAN, always there | Chosen. It needs no port's number. Where the table has no room for it, a placeholder turns into the flow for every packet. |
+| One for each tenant's prefix and VLAN, always there | Chosen. It needs no port's number. Where the table has no room for it, a placeholder turns into the flow for every packet. |
 
-When `ovs-vswitchd` restarts, the agent writes the bars that it last saw, with no quorum. The controllers remove any that they no longer want.
+At first a sentry looked for a bar, and every tenant's service had one. That [stopped too much](bugs/widened-bar-stops-operators-flows.md), since other bars only keep owners apart. It now looks for an *admission*, which just such a service has.
+
+When `ovs-vswitchd` restarts, the agent writes the bars and admissions that it last saw, with no quorum. The controllers remove any that they no longer want.
 
 ## What it costs
 
-- A bar for each service with a first port, a flow in table 0 for each distinct prefix and VLAN, and one for each bridge.
+- An admission for each service with a first port, a flow in table 0 for each distinct prefix and VLAN, and one for each bridge.
 - Other ports' packets for such a prefix and VLAN are dropped at a miss in table 0, whatever its setting. So are those of a port that was added while no agent ran.
 
 ## What is left
 
-After a reboot no record of the bars is on the machine. No agent could cover the time before its own start, so none is kept.
+After a reboot no record of them is on the machine. No agent could cover the time before its own start, so none is kept.

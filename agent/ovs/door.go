@@ -15,7 +15,7 @@ var (
 	askDoor = openflow.Resubmit(rule.StampTable)
 	noDoor  = openflow.Flow{
 		Table: rule.StampTable, Priority: rule.IngressPriority, Cookie: rule.DoorCookie,
-		Match: openflow.Match{openflow.BitClear(openflow.Register13, seekingZone)}, Actions: []openflow.Action{openflow.Exit()},
+		Match: openflow.Match{openflow.BitClear(openflow.Register13, lenient)}, Actions: []openflow.Action{openflow.Exit()},
 	}
 	// noGuard keeps the packets that meet none from the operator's flows in that table.
 	noGuard = openflow.Flow{Table: rule.GuardTable, Priority: rule.IngressPriority, Cookie: rule.DoorCookie}
@@ -59,7 +59,7 @@ func (ports portTable) describeDoor(f openflow.Flow) *pb.Flow {
 	}
 	flow := &pb.Flow{Table: uint32(f.Table), Priority: uint32(f.Priority), Cookie: f.Cookie, Match: ports.describeMatch(f.Match)}
 	if sameEffect(f, door(0, flow.Match.InPort)) {
-		flow.Actions = []*pb.Action{otherAction(rule.LookForBar)}
+		flow.Actions = []*pb.Action{otherAction("look for a bar")}
 	} else if !sameEffect(f, noDoor) {
 		return nil
 	}

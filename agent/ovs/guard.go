@@ -12,13 +12,18 @@ import (
 // zone is where a filter finds its packet's tenant.
 var zone = openflow.RegisterBit(openflow.LastRegister, 0).Low(16)
 
-// While this bit of reg13 is set, a door finds only admissions, and stops no packet.
-const seekingZone = 2
+// These are bits of reg13. While the first is set, a door finds admissions in place of bars. While the second is too, no packet is stopped.
+const seekingAdmission, lenient = 2, 3
 
 var (
-	seeksZone   = openflow.BitIs(openflow.Register13, seekingZone, 1)
-	findZone    = []openflow.Action{zone.Load(0), openflow.SetBit(openflow.Register13, seekingZone), askDoor, openflow.RegisterBit(openflow.Register13, seekingZone).Load(0)}
-	noAdmission = openflow.Flow{Table: rule.GuardTable, Priority: rule.GuardPriority + 1, Cookie: rule.DoorCookie, Match: openflow.Match{seeksZone}}
+	seeksAdmission = openflow.BitIs(openflow.Register13, seekingAdmission, 1)
+	seeking        = openflow.RegisterBit(openflow.Register13, seekingAdmission).Low(2)
+	// stopTenants ends the way of a packet that has an admission, or whose port has no door.
+	stopTenants = []openflow.Action{seeking.Load(0b01), askDoor, seeking.Load(0)}
+	findZone    = []openflow.Action{zone.Load(0), seeking.Load(0b11), askDoor, seeking.Load(0)}
+	noAdmission = openflow.Flow{Table: rule.GuardTable, Priority: rule.GuardPriority + 1, Cookie: rule.DoorCookie, Match: openflow.Match{seeksAdmission}}
+	// No port has the number 0, so askNoDoor stops a packet unless the search is lenient.
+	askNoDoor = openflow.ResubmitAs(0, rule.StampTable)
 )
 
 // guardFlow gives a guard its form on a bridge. A door looks for bars and admissions, and a waypoint for the others. The packet goes on unless they end its way.
@@ -28,8 +33,8 @@ func guardFlow(g rule.Guard) openflow.Flow {
 		f.Match = append(f.Match, named(g.From.Port), openflow.OfVLAN(g.From.VLAN))
 		f.Actions = []openflow.Action{openflow.Note([]byte(g.From.Port)), openflow.Exit()}
 		if g.Passes {
-			f.Match = append(f.Match, seeksZone)
-			f.Actions = append(f.Actions[:1], zone.Load(uint64(g.Zone)), openflow.Note(binary.BigEndian.AppendUint32(nil, g.For)))
+			f.Match = append(f.Match, seeksAdmission)
+			f.Actions = append(f.Actions[:1], zone.Load(uint64(g.Zone)), askNoDoor, openflow.Note(binary.BigEndian.AppendUint32(nil, g.For)))
 		}
 		return f
 	}
@@ -53,7 +58,7 @@ func (ports portTable) describeGuard(f openflow.Flow) *pb.Flow {
 		g.Service, g.Passes, g.Zone = rule.Label(highBits(value)).Service(), passes, uint16(loaded)
 	} else if name := notedName(f); evidence.CheckPort(name) == nil {
 		g.From = rule.Attachment{Port: name, VLAN: f.Match.VLAN()}
-		if service, _ := f.Actions[len(f.Actions)-1].Noted(); len(f.Actions) == 3 && len(service) == 4 {
+		if service, _ := f.Actions[len(f.Actions)-1].Noted(); len(f.Actions) == 4 && len(service) == 4 {
 			loaded, _ := zone.Loaded(f.Actions[1])
 			g = rule.Admission(binary.BigEndian.Uint32(service), g.From, g.Prefix, uint16(loaded))
 		}

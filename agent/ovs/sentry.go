@@ -9,14 +9,14 @@ import (
 )
 
 // A tenant's first rule matches a port's number, so it misses the port's packets once that has another. A sentry lies below those
-// rules and above the operator's flows. It takes a bar's prefix and VLAN from any port, asks the door, and has table 0 look again.
+// rules and above the operator's flows. It takes an admission's prefix and VLAN from any port, stops the tenant's, and has table 0 look again.
 
 // pastSentry is the bit of the last register that a sentry sets.
 const pastSentry = admitted - 1
 
 var (
 	unchallenged = openflow.BitClear(openflow.LastRegister, pastSentry)
-	challenge    = []openflow.Action{askDoor, openflow.SetBit(openflow.LastRegister, pastSentry), openflow.Resubmit(0)}
+	challenge    = append(slices.Clip(stopTenants), openflow.SetBit(openflow.LastRegister, pastSentry), openflow.Resubmit(0))
 	standBy      = []openflow.Action{openflow.TakeNothing()}
 )
 
@@ -37,8 +37,8 @@ var reliefKey = relief(nil).Key()
 // sentries is what a session knows of them. All is by the sentry's key.
 type sentries struct {
 	standing map[string]openflow.Flow
-	// bars counts those that need each.
-	bars map[string]int
+	// admissions counts those that need each.
+	admissions map[string]int
 	// doubted has those that may be missing, altered or needless.
 	doubted map[string]openflow.Flow
 }
@@ -59,25 +59,25 @@ func (s *session) noteForSentries(key string, e openflow.Change) {
 		}
 		s.owe(leftoverChore | sentryChore)
 	}
-	if s.countBar(s.rules[key], -1); !e.Remove {
-		s.countBar(e.Flow, +1)
+	if s.countAdmission(s.rules[key], -1); !e.Remove {
+		s.countAdmission(e.Flow, +1)
 	}
 }
 
-func isBar(f openflow.Flow) bool {
+func isAdmission(f openflow.Flow) bool {
 	_, named := f.Match.Find(openflow.Metadata)
 	_, admits := f.Match.Find(openflow.Register13)
-	return f.Cookie == rule.GuardCookie && named && !admits
+	return f.Cookie == rule.GuardCookie && named && admits
 }
 
-func (s *session) countBar(f openflow.Flow, delta int) {
-	if !isBar(f) {
+func (s *session) countAdmission(f openflow.Flow, delta int) {
+	if !isAdmission(f) {
 		return
 	}
-	all, needed := &s.sentries, sentry(f.Match.Without(openflow.Metadata, openflow.LastRegister))
+	all, needed := &s.sentries, sentry(f.Match.Without(openflow.Metadata, openflow.Register13, openflow.LastRegister))
 	key := needed.Key()
-	if all.bars[key] += delta; all.bars[key] == 0 {
-		delete(all.bars, key)
+	if all.admissions[key] += delta; all.admissions[key] == 0 {
+		delete(all.admissions, key)
 	}
 	all.doubted[key] = needed
 	s.owe(sentryChore)
@@ -88,15 +88,15 @@ func (all *sentries) has(f openflow.Flow) bool {
 	return ok && sameEffect(held, f) && held.HardTimeout == 0
 }
 
-// mend returns the way to just the sentries that the bars need, and failing that, to their relief.
+// mend returns the way to just the sentries that the admissions need, and failing that, to their relief.
 func (all *sentries) mend() (j job) {
 	var removals, additions []openflow.Change
 	for key, f := range all.doubted {
 		_, stands := all.standing[key]
 		switch wanted := sentry(f.Match.Without(openflow.LastRegister)); {
-		case all.bars[key] == 0 && stands:
+		case all.admissions[key] == 0 && stands:
 			removals = append(removals, openflow.Change{Flow: f, Remove: true})
-		case all.bars[key] > 0 && !all.has(wanted):
+		case all.admissions[key] > 0 && !all.has(wanted):
 			additions = append(additions, openflow.Change{Flow: wanted})
 		default:
 			delete(all.doubted, key)
@@ -135,7 +135,7 @@ func (ports portTable) describeSentry(f openflow.Flow) *pb.Flow {
 	case !f.Match.Equal(sentry(m).Match):
 		return nil
 	case sameEffect(f, relief(challenge)):
-		shown.Actions = []*pb.Action{otherAction(rule.LookForBar)}
+		shown.Actions = []*pb.Action{otherAction(rule.StopTenants)}
 	case sameEffect(f, relief(standBy)):
 		shown.Actions = []*pb.Action{otherAction(rule.Placeholder)}
 	default:

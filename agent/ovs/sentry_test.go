@@ -9,7 +9,7 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-func TestNoFlowOfTheOperatorsTakesABarredPacket(t *testing.T) {
+func TestNoFlowOfTheOperatorsTakesATenantsPacket(t *testing.T) {
 	const leaves = `Datapath actions: \d`
 	for name, full := range map[string]bool{"with room": false, "in a full table": true} {
 		t.Run(name, func(t *testing.T) {
@@ -17,11 +17,11 @@ func TestNoFlowOfTheOperatorsTakesABarredPacket(t *testing.T) {
 			b := newBridge(t)
 			b.cable(t, "red", "guest", "uplink")
 			must.Pass(t, b.AddFlow(t.Context(), "priority=1,ip,actions=output:uplink"))
-			a, bar := attach(t, ovs.Config{Socket: b.Socket()}), []*pb.Flow{rule.Bar(rule.Attachment{Port: "red"}, shared).Flow()}
+			a, admission := attach(t, ovs.Config{Socket: b.Socket()}), []*pb.Flow{rule.Admission(1, rule.Attachment{Port: "red"}, shared, 7).Flow()}
 			if a.await(t, rule.SentryCookie, ":1"); full {
 				b.fill(t)
 			}
-			a.Install(bar, nil)
+			a.Install(append(admission, rule.Bar(rule.Attachment{Port: "guest"}, shared).Flow()), nil)
 			b.sends(t, "in_port=red,ip,nw_dst=10.1.0.1", dropped)
 			for _, packet := range []string{"in_port=red,ip,nw_dst=10.2.0.1", "in_port=red,dl_vlan=7,ip,nw_dst=10.1.0.1", "in_port=guest,ip,nw_dst=10.1.0.1"} {
 				b.sends(t, packet, leaves)
@@ -30,7 +30,7 @@ func TestNoFlowOfTheOperatorsTakesABarredPacket(t *testing.T) {
 			must.Pass(t, b.Configure(t.Context(), "del-port br0 red -- add-port br0 red -- set Interface red ofport_request=77"))
 			b.sends(t, "in_port=77,ip,nw_dst=10.1.0.1", dropped)
 			a = attach(t, ovs.Config{Socket: b.Socket()})
-			a.Install(nil, bar)
+			a.Install(nil, admission)
 			b.sends(t, "in_port=77,ip,nw_dst=10.1.0.1", leaves)
 			a.await(t, rule.SentryCookie, ":1")
 		})

@@ -10,6 +10,6 @@
 
 **Cause.** `session.orphans` in `agent/ovs/install.go` removes the first rule of the old number. Only a first rule with no port asks for a bar (`fitted` in `agent/ovs/fit.go`), so nothing keeps the packets from other flows.
 
-**Fix.** On a bridge, every service with a first port has a bar, and the agent keeps a [sentry](../sentries.md) in table 0 for each bar's prefix and VLAN.
+**Fix.** On a bridge, every service with a first port has a guard by that port's name, and the agent keeps a [sentry](../sentries.md) in table 0 for each such guard's prefix and VLAN.
 
-**Test.** The case `ovs/replugged-tenant-falls-to-table-0`, and `TestNoFlowOfTheOperatorsTakesABarredPacket` in `agent/ovs`.
+**Test.** The case `ovs/replugged-tenant-falls-to-table-0`, and `TestNoFlowOfTheOperatorsTakesATenantsPacket` in `agent/ovs`.

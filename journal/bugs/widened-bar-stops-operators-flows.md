@@ -10,4 +10,6 @@
 
 **Cause.** `holder.bars` gives each other owner's circuit bars for the `widened` prefixes, here 0.0.0.0/1 and 128.0.0.0/1. They were meant for first rules with no port. The agent cannot tell them from a tenant's own bars, so `countBar` gives them sentries, which also keep the packets from the operator's flows.
 
-**Test.** `lab/cases/ovs/widened-bar-stops-operators-flows`.
+**Fix.** A [sentry](../sentries.md) stops only the packets that have an admission, which are those of the circuit's own services. Bars are again only for first rules with no port.
+
+**Test.** The case `ovs/widened-bar-stops-operators-flows`, and `TestNoFlowOfTheOperatorsTakesATenantsPacket`.

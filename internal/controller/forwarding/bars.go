@@ -19,9 +19,9 @@ import (
 const maxBars, fineBars = 3, 2048
 
 // bars returns those that keep from a switch's portless services what a tenant's service is for, and
-// from the applications' all that comes from other owners' circuits. On a bridge the operator's flows may take any packet too.
-func (g *holder) bars() (bars []rule.Guard) {
-	if len(g.portless) == 0 && !g.IsBridge() || len(g.ends) == 0 {
+// from the applications' all that comes from other owners' circuits.
+func (g *guarded) bars() (bars []rule.Guard) {
+	if len(g.portless) == 0 || len(g.ends) == 0 {
 		return nil
 	}
 	var all []netip.Prefix
@@ -31,7 +31,7 @@ func (g *holder) bars() (bars []rule.Guard) {
 	}
 	taken, owners := coverOf(all), map[plan.Attachment][]ident.Application{}
 	for s := range g.attached {
-		if g.IsBridge() || taken.overlaps(s.Prefix) {
+		if taken.overlaps(s.Prefix) {
 			bars = append(bars, rule.Bar(rule.Attachment(s.In), s.Prefix))
 		}
 	}

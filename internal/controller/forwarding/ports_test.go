@@ -86,7 +86,7 @@ func TestAPassIsRemovedOnlyTogetherWithTheSettingOfItsSuccessor(t *testing.T) {
 func TestAllControllersGiveABridgeTheSameBarsAndAdmissions(t *testing.T) {
 	const count = 50
 	w := bridgedFirewall(t, netfile.Firewall)
-	var services []*pb.PlanService
+	services := []*pb.PlanService{w.service("rest", prefix, "fw", "e")}
 	for vlan := range uint16(count) {
 		at := plan.Attachment{Port: "host0", VLAN: vlan}
 		services = append(services, w.circuit(fmt.Sprint("t", vlan), "fw", at, "e", at))

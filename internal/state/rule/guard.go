@@ -19,12 +19,12 @@ const (
 	// GuardPriority is that of bars and passes. Refusals are just below, and admissions above, by the length of their prefixes.
 	GuardPriority = IngressPriority + 2
 
-	// SentryCookie marks the flows of table 0 by which a bridge keeps a barred packet from the operator's flows too.
+	// SentryCookie marks the flows of table 0 by which a bridge keeps a packet that has an [Admission] from the operator's flows.
 	SentryCookie = Cookie | 20<<32
 	// SentryPriority is below that of any first rule for a port, and above those for no port.
 	SentryPriority = 60150
-	// LookForBar is the text of their action. A packet that meets no bar goes on as if they were not there.
-	LookForBar = "look for a bar"
+	// StopTenants is the text of their action. Any other packet goes on as if they were not there.
+	StopTenants = "stop if it has an admission"
 
 	ofService, setZone = "service=", "zone:"
 )
@@ -45,12 +45,12 @@ type GuardMatch struct {
 	Passes  bool
 }
 
-// Bar keeps a tenant's packets for a prefix from the first rules that name no port, and from the operator's flows in table 0.
+// Bar keeps a tenant's packets for a prefix from the first rules that name no port.
 func Bar(from Attachment, prefix netip.Prefix) Guard {
 	return Guard{GuardMatch: GuardMatch{Prefix: prefix, From: from}}
 }
 
-// Admission gives a service's packets their tenant's zone in its first switch's ingress filter.
+// Admission gives a service's packets their tenant's zone in its first switch's ingress filter, and keeps them from all flows below the first rules for ports.
 func Admission(service uint32, from Attachment, prefix netip.Prefix, zone uint16) Guard {
 	return Guard{GuardMatch{Prefix: prefix, From: from, Passes: true}, zone, service}
 }

@@ -102,12 +102,13 @@ func TestATraceFollowsConnectionTracking(t *testing.T) {
 	wantOutcomes(t, "tracked", s, trace.Delivered, trace.Dropped)
 }
 
-func TestASentryKeepsABarredPacketFromTheOperatorsFlows(t *testing.T) {
+func TestASentryKeepsATenantsPacketFromTheOperatorsFlows(t *testing.T) {
 	s := pair("w 1 any uplink")
 	s.Table("w").Add(rule.Bar(rule.Attachment{Port: "in"}, served).Flow())
-	wantOutcomes(t, "with none", s, trace.Delivered)
-	s.Table("w").Add(&pb.Flow{Priority: rule.SentryPriority, Cookie: rule.SentryCookie, Actions: []*pb.Action{{Kind: &pb.Action_Other{Other: rule.LookForBar}}}})
-	wantOutcomes(t, "with one", s, trace.Barred)
+	s.Table("w").Add(&pb.Flow{Priority: rule.SentryPriority, Cookie: rule.SentryCookie, Actions: []*pb.Action{{Kind: &pb.Action_Other{Other: rule.StopTenants}}}})
+	wantOutcomes(t, "with a bar", s, trace.Delivered)
+	s.Table("w").Add(rule.Admission(1, rule.Attachment{Port: "in"}, served, 7).Flow())
+	wantOutcomes(t, "with an admission", s, trace.Barred)
 }
 
 // lay gives the pair the rules of service 1, from some first one on.

@@ -72,7 +72,8 @@ type Table struct {
 	// protections is by port. Cut has the ports that are only supposed to have failed.
 	protections map[string]*entry
 	cut         map[string]bool
-	bars        map[rule.Attachment][]*entry
+	// bars has the admissions too.
+	bars map[rule.Attachment][]*entry
 	// exempt has the services that take no bypass.
 	exempt map[uint32]bool
 	// sentries has the zero post if one takes every packet.
@@ -119,12 +120,12 @@ func (t *Table) Add(f *pb.Flow) {
 		return
 	}
 	if g, isGuard := rule.ParseGuard(f); isGuard {
-		if g.IsBar() { // The others stop no packet that is for its service's prefix.
+		if g.From.Port != "" { // The others stop no packet that is for its service's prefix.
 			put(&t.bars, g.From, append(t.bars[g.From], &entry{e.key, e.priority, e.details}))
 		}
 		return
 	}
-	if f.Cookie == rule.SentryCookie && onlyDoes(f, rule.LookForBar) {
+	if f.Cookie == rule.SentryCookie && onlyDoes(f, rule.StopTenants) {
 		vlan, _ := rule.VLANOf(e.other)
 		put(&t.sentries, post{prefix, vlan}, true)
 		return

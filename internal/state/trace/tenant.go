@@ -37,7 +37,7 @@ type post struct {
 	vlan   uint16
 }
 
-// bar ends a way, and reports so, if a bar keeps the packet from what its last step has found.
+// bar ends a way, and reports so, if a bar or a sentry keeps the packet from what its last step has found.
 func (f *follower) bar(steps []Step) bool {
 	at := steps[len(steps)-1]
 	if !at.tag.Known || at.table != 0 || len(at.labels) > 0 {
@@ -46,12 +46,12 @@ func (f *follower) bar(steps []Step) bool {
 	e, table := at.entry, f.Table(at.Switch)
 	asks := e != nil && e.isRule() && e.inPort == "" && len(e.actions) > 0
 	for _, bar := range table.bars[rule.Attachment{Port: at.Port, VLAN: at.tag.VLAN}] {
-		switch {
+		switch admission := len(bar.actions) > 0; {
 		case !bar.prefix.Contains(f.packet.Dst):
 			continue
-		case (e == nil || e.priority < rule.SentryPriority-1) && (table.sentries[post{}] || table.sentries[post{bar.prefix, at.tag.VLAN}]):
+		case admission && (e == nil || e.priority < rule.SentryPriority-1) && (table.sentries[post{}] || table.sentries[post{bar.prefix, at.tag.VLAN}]):
 			steps[len(steps)-1].entry = nil
-		case !asks:
+		case admission || !asks:
 			continue
 		}
 		f.end(append(steps, Step{End: at.End, table: bar.table, wrapping: at.wrapping, entry: bar, doubtful: at.doubtful}), Barred)
