@@ -170,6 +170,10 @@ func (s *session) wantedFence() map[string]openflow.Flow {
 			parts[f.Key()] = f
 		}
 	}
+	for _, n := range openflow.Injected {
+		f := dropping(door(n, "")) // No tenant is there, so there is nothing to look for.
+		parts[f.Key()] = f
+	}
 	for _, g := range s.gates {
 		p, present := s.ports.named[g.Port]
 		if !present {

@@ -24,12 +24,12 @@ const (
 	orphanChore chores = 1 << iota
 	trapChore
 	leftoverChore
+	sentryChore
 	filterChore
 	// The rest wait for the agent's first word on the gates.
 	groupChore
 	fenceChore
 	alarmChore
-	sentryChore
 	refitChore
 	decisionChore
 )
@@ -139,7 +139,7 @@ func (s *session) nextJob(installs bool) (chore chores, j job, err error) {
 		j = job{groups: s.mendGroups().groups, unswept: true}
 	case chore == fenceChore:
 		j = s.mendFence()
-	case chore == sentryChore:
+	case chore == sentryChore && installs:
 		j = s.sentries.mend()
 	case chore == refitChore:
 		j.changes = s.refit()

@@ -18,12 +18,13 @@ func TestNoFlowOfTheOperatorsTakesATenantsPacket(t *testing.T) {
 			b.cable(t, "red", "guest", "uplink")
 			must.Pass(t, b.AddFlow(t.Context(), "priority=1,ip,actions=output:uplink"))
 			a, admission := attach(t, ovs.Config{Socket: b.Socket()}), []*pb.Flow{rule.Admission(1, rule.Attachment{Port: "red"}, shared, 7).Flow()}
+			b.fenceHas(t, withOneGate-perGate+1)
 			if a.await(t, rule.SentryCookie, ":1"); full {
 				b.fill(t)
 			}
 			a.Install(append(admission, rule.Bar(rule.Attachment{Port: "guest"}, shared).Flow()), nil)
 			b.sends(t, "in_port=red,ip,nw_dst=10.1.0.1", dropped)
-			for _, packet := range []string{"in_port=red,ip,nw_dst=10.2.0.1", "in_port=red,dl_vlan=7,ip,nw_dst=10.1.0.1", "in_port=guest,ip,nw_dst=10.1.0.1"} {
+			for _, packet := range []string{"in_port=red,ip,nw_dst=10.2.0.1", "in_port=red,dl_vlan=7,ip,nw_dst=10.1.0.1", "in_port=guest,ip,nw_dst=10.1.0.1", "in_port=controller,ip,nw_dst=10.1.0.1", "ip,nw_dst=10.1.0.1"} {
 				b.sends(t, packet, leaves)
 			}
 			a.stop()

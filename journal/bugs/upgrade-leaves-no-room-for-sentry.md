@@ -10,4 +10,6 @@
 
 **Cause.** Such a bridge needs four more flows than with 13b75d06: `departed`, two placeholders for the ingress filter, and the relief. `sentryChore` comes last, so the placeholders take the room. The agent carries tenants without the relief, and `audit` does not miss it. Renewing the tokens also needs one flow for each link.
 
-**Test.** `lab/cases/ovs/upgrade-leaves-no-room-for-sentry`.
+**Fix.** The relief takes its room before the agent's other new flows, and `audit` counts a tenant with no sentry as unfollowed. With too little room it is now a placeholder of the ingress filter that waits. With none at all the tenant is still carried unguarded: to stop its service would not keep its packets from table 0.
+
+**Test.** The case `ovs/upgrade-leaves-no-room-for-sentry`, and `TestAuditDoubtsATenantWithNoSentry`.

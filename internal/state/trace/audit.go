@@ -79,6 +79,9 @@ func auditSwitch(judge *Judge, n Network, places []*locality, id ident.Switch) *
 			a.explore(o)
 		}
 	}
+	if n.Table(a.plan.Switch(id).Name).lacksSentry() {
+		a.Unfollowed++
+	}
 	a.checkFence(id)
 	a.checkProtections(id)
 	return a

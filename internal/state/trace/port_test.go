@@ -174,3 +174,11 @@ func TestAuditTriesANeighboursAddressAnywhereInItsSubnet(t *testing.T) {
 		t.Errorf("audit finds %v", got)
 	}
 }
+
+func TestAuditDoubtsATenantWithNoSentry(t *testing.T) {
+	s := pair()
+	s.Table("w").Add(rule.Admission(1, rule.Attachment{Port: "in"}, served, 7).Flow())
+	if _, coverage := auditPair(new(netfile.Network), s); coverage.Unfollowed != 1 {
+		t.Errorf("the coverage is %+v", coverage)
+	}
+}

@@ -37,6 +37,20 @@ type post struct {
 	vlan   uint16
 }
 
+func (t *Table) hasSentry(prefix netip.Prefix, vlan uint16) bool {
+	return t.sentries[post{}] || t.sentries[post{prefix, vlan}]
+}
+
+// lacksSentry reports whether some tenant's packets would fall to the operator's flows if its port got another number.
+func (t *Table) lacksSentry() bool {
+	for from, guards := range t.bars {
+		if slices.ContainsFunc(guards, func(g *entry) bool { return len(g.actions) > 0 && !t.hasSentry(g.prefix, from.VLAN) }) {
+			return true
+		}
+	}
+	return false
+}
+
 // bar ends a way, and reports so, if a bar or a sentry keeps the packet from what its last step has found.
 func (f *follower) bar(steps []Step) bool {
 	at := steps[len(steps)-1]
@@ -49,7 +63,7 @@ func (f *follower) bar(steps []Step) bool {
 		switch admission := len(bar.actions) > 0; {
 		case !bar.prefix.Contains(f.packet.Dst):
 			continue
-		case admission && (e == nil || e.priority < rule.SentryPriority-1) && (table.sentries[post{}] || table.sentries[post{bar.prefix, at.tag.VLAN}]):
+		case admission && (e == nil || e.priority < rule.SentryPriority-1) && table.hasSentry(bar.prefix, at.tag.VLAN):
 			steps[len(steps)-1].entry = nil
 		case admission || !asks:
 			continue
