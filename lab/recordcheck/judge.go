@@ -575,6 +575,9 @@ func (v *verdict) writes() {
 					break
 				}
 			}
+			if !sure && hasHalfAPair(next) {
+				right, sure = append(right, 2), true
+			}
 			v.expect(outcome, a.Result == 1 && !sure || slices.Contains(right, a.Result), "%+v should have come to %v", a, right)
 			if claims = append(claims, c); a.Result == 1 {
 				ledger = append(ledger, rung[uint64, map[string]Service]{a.Version, next})

@@ -121,6 +121,11 @@ func plantAll(load func() *Record) (status int) {
 		{"P138", func(r *Record) {
 			r.Archived[slices.IndexFunc(r.Archived, func(a Archived) bool { return a.Result == 3 })].Result = 1
 		}},
+		{"P138", func(r *Record) { // Removals alone are invalid only if they leave half a pair.
+			r.Archived[slices.IndexFunc(r.Archived, func(a Archived) bool {
+				return a.Result == 2 && !slices.ContainsFunc(a.Ops, func(o Op) bool { return !o.Remove })
+			})].Result = 1
+		}},
 		{"P147", func(r *Record) { clear(read(r, func(a *Read) bool { return len(a.Services) > 0 }).Services) }},
 		{"P161", func(r *Record) { r.Logged = r.Logged[1:] }},
 		{"P108", func(r *Record) { r.Walks = append(r.Walks, Walk{Path: []int{0, 1}, Delivered: true}) }},

@@ -186,6 +186,17 @@ func (c Carried) pairs(o Carried) bool {
 	return o.Name == owner+"/"+c.Limits.Partner && o.Limits.Partner == name
 }
 
+// hasHalfAPair says whether some service names a partner that does not name it.
+func hasHalfAPair(services map[string]Service) bool {
+	for key, s := range services {
+		owner, name, _ := strings.Cut(key, "/")
+		if s.Limits.Partner != "" && services[owner+"/"+s.Limits.Partner].Limits.Partner != name {
+			return true
+		}
+	}
+	return false
+}
+
 // carried follows a packet of each service, and records that. It fails while the rules differ from what the network calls for.
 func carried(network *Read, lists []*Read) (err error) {
 	mu.Lock()
