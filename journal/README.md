@@ -95,6 +95,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [missing-first-rules](missing-first-rules.md): The driver knows which first rules are missing.
 - [back-offs](back-offs.md): Back-offs that outlasted their cause.
 - [leads-paths](leads-paths.md): Leads, and what held.
+- [leads-delivery](leads-delivery.md): Leads, and what held.
 - [service-status](service-status.md), [judging-services](judging-services.md), [lists-of-services](lists-of-services.md): How operators, and the lab, learn whether services are carried and protected.
 - [open-vswitch](open-vswitch.md): How the agent drives a bridge.
 

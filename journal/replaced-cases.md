@@ -12,4 +12,4 @@ A mirror now asks every caller for a token. So the `curl` lines of `clients/bad-
 
 `ovs/fragments-take-anothers-label` has a flow that passes fragments. [The userspace datapath no longer reassembles](fragments.md), so its `ct` calls them invalid, and the filter as it was dropped them all. The case then had no verdict.
 
-The second readers of the tests that changed with these fixes were the model testers of [reads](leads-reads.md), of [changes](leads-changes.md) and of [paths](leads-paths.md). Their verdicts are on those pages.
+The second readers of the tests that changed with these fixes were the model testers of [reads](leads-reads.md), of [changes](leads-changes.md), of [paths](leads-paths.md) and of [delivery](leads-delivery.md). Their verdicts are on those pages.
