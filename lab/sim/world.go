@@ -19,6 +19,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/merkle"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/receipt"
 	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 )
@@ -31,6 +32,8 @@ type Config struct {
 	Seed uint64
 	// Controllers is 7 unless set, and Switches 6.
 	Controllers, Switches int
+	// Network, if set, takes the place of a ring. It has as many switches.
+	Network *netfile.Network
 	// Rate, if set, is the promised rate, so that a small load can pass for a storm.
 	Rate int
 	// Workers, if set, is how many jobs each controller runs at once.
@@ -85,7 +88,7 @@ func New(config Config) (*World, error) {
 	if config.RoundTrips != Reference {
 		options.RoundTrip = slices.Max(config.RoundTrips[:])
 	}
-	cluster, err := bootstrap.New(viewtest.Ring(config.Switches, 1), options)
+	cluster, err := bootstrap.New(cmp.Or(config.Network, viewtest.Ring(config.Switches, 1)), options)
 	if err != nil {
 		return nil, err
 	}

@@ -75,6 +75,7 @@ func (m *Machine) draftLostTable(d *draft) {
 		}
 	}
 	*d = table
+	m.forgetFlowChanges()
 }
 
 func (m *Machine) mayYetAgree(p *port) bool { return p.phase == offering || m.health(p) == unknown }

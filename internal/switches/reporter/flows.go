@@ -151,10 +151,6 @@ func (m *Machine) deleteFlow(f Flow, tag Tag) {
 
 func (m *Machine) queueFlow(f Flow, gone bool, tag Tag) {
 	t := &m.flows
-	if !m.stream.booted {
-		m.survey.tags = appendTag(m.survey.tags, tag)
-		return
-	}
 	c := t.queued[f.key]
 	if c == nil {
 		c = new(flowChange)
@@ -167,8 +163,9 @@ func (m *Machine) queueFlow(f Flow, gone bool, tag Tag) {
 	t.count(c, -1)
 	c.Flow, c.gone, c.tags = f, gone, appendTag(c.tags, tag)
 	if t.count(c, +1); t.deletes > maxQueuedDeletes {
-		m.forgetFlowChanges()
-		m.surveyFlows()
+		if m.forgetFlowChanges(); m.stream.booted {
+			m.surveyFlows()
+		}
 	}
 }
 

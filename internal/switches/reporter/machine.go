@@ -119,7 +119,7 @@ func (m *Machine) Flush(now time.Time) Effects {
 	retry := m.courier.tick(now, m.stream.stoodBy())
 	role, roleWake := m.relaying.role()
 	m.tickPorts()
-	m.askAboutPeers()
+	peersWake := m.askAboutPeers()
 	m.tickSurvey()
 	listingWake := m.tickListing()
 	m.reviewHoldings()
@@ -136,7 +136,7 @@ func (m *Machine) Flush(now time.Time) Effects {
 		e.Message.Streamed = m.courier.streams(e.To)
 	}
 	out := m.out
-	out.Wake = earliest(m.courier.wake(), m.ports.wake, m.surveyWake(), m.streamWake(), listingWake, wiringWake, roleWake, relayWake)
+	out.Wake = earliest(m.courier.wake(), m.ports.wake, m.surveyWake(), m.streamWake(), peersWake, listingWake, wiringWake, roleWake, relayWake)
 	m.out = Effects{Send: out.Send[:0], Frames: out.Frames[:0]}
 	return out
 }

@@ -3,6 +3,8 @@ package reporter_test
 import (
 	"testing"
 	"time"
+
+	"github.com/cairn-sdn/cairn/internal/switches/reporter"
 )
 
 // This shows only the timer's part. The rest is CPU time, and needs real processes.
@@ -45,5 +47,22 @@ func TestAnIdleSwitchSoonHearsAllItsHomesAfterAnOutage(t *testing.T) {
 		w.run(20 * time.Second)
 		setOffline(false, n)
 		w.within(1200*time.Millisecond, "all answer", func() bool { return n.machine.Status().Connected == len(n.homes) })
+	}
+}
+
+func TestAChangeDuringABootDoesNotWaitForTheOldTableToBeRead(t *testing.T) {
+	w := started(t, 1, 1)
+	n := w.nodes[0]
+	n.fill(0, 20_000, "east")
+	n.restart()
+	n.stop()
+	n.start()
+	tag := n.setFlow(1, "west")
+	whole := w.tag()
+	n.do(func(m *reporter.Machine) { m.Reconcile(w.now, whole) })
+	began := w.now
+	w.timeTo(whole)
+	if change, survey := w.certified[tag].Sub(began), w.certified[whole].Sub(began); change >= survey {
+		t.Errorf("the change took %v, and the survey %v", change, survey)
 	}
 }

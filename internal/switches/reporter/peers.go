@@ -2,6 +2,7 @@ package reporter
 
 import (
 	"slices"
+	"time"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
@@ -17,8 +18,9 @@ const maxPeers = 8192
 // reported, since a bad one would make the whole report invalid.
 type peerSet struct {
 	keys map[ident.Switch]peerKey
-	// wanted lists the switches to ask about at the next Flush.
+	// wanted lists the switches to ask about next, and askAt is when that may be.
 	wanted []uint32
+	askAt  time.Time
 	// asked is the controller that was last asked about all the neighbours.
 	asked ident.Member
 }
@@ -42,12 +44,21 @@ func (m *Machine) keyOf(p *port, e fact.End, frame []byte) (*keys.Verifier[keys.
 	return known.verifier, known.generation == e.Generation
 }
 
-func (m *Machine) askAboutPeers() {
+// askAboutPeers returns when to call it again. It gathers its questions, since the frames of a boot come one by one, and an
+// answer for each would overflow a large switch's socket.
+func (m *Machine) askAboutPeers() (wake time.Time) {
+	if len(m.peers.wanted) == 0 {
+		return wake
+	}
+	if m.now.Before(m.peers.askAt) {
+		return m.peers.askAt
+	}
 	slices.Sort(m.peers.wanted)
 	for ids := range slices.Chunk(slices.Compact(m.peers.wanted), receipt.MaxEnrolments) {
 		m.askAll(&pb.RecordQuery{Scope: &pb.RecordScope{Enrolments: ids}})
 	}
-	m.peers.wanted = nil
+	m.peers.wanted, m.peers.askAt = nil, m.now.Add(gatherFor)
+	return wake
 }
 
 // askAboutNeighbours only saves a boot's handshakes a wait, so one controller is enough. It is 0 for the one that neighbours poll.
@@ -56,6 +67,7 @@ func (m *Machine) askAboutNeighbours(id ident.Member) {
 		m.relaying.ask(q)
 	} else if id != m.peers.asked {
 		m.query(id, q)
+		m.peers.askAt = m.now.Add(gatherFor + min(m.courier.streamTrips(), lateAfter/2))
 	}
 	m.peers.asked = id
 }
@@ -68,6 +80,7 @@ func (m *Machine) peersSeen(facts *receipt.Facts) (news bool) {
 				clear(m.peers.keys)
 			}
 			m.peers.keys[k.Switch], news = peerKey{k.Generation, k.Revoked, m.config.Certificates.Verifier(k)}, true
+			m.peers.wanted = slices.DeleteFunc(m.peers.wanted, func(sw uint32) bool { return sw == uint32(k.Switch) })
 		}
 	}
 	return news
