@@ -6,6 +6,7 @@
 
 **Cause.** `shard.horizon` lets another lane take up to four times as long as the controller's own, so that copies do not feed an overload.
 
-**Open.**
+**Open.** A budget was tried: each 16 of its own saved reports bought a controller one copy, of a report that had waited an eighth longer than its own. This test then passed, but
+`TestLateReportsDoNotFeedAnOverload` failed in four runs of eight, and two of them did not recover. It was dropped.
 
 **Test.** `TestInAnOverloadCopiesAreNotSubmittedAndDoNotHideTheQueue`.

@@ -6,6 +6,8 @@
 
 **Cause.** A table waits in one controller's line for credit, and leaves it only after seconds.
 
-**Open.**
+**Fix.** A controller with room grants at once, so a table first tries each home's line for 240 ms, and tells the one that it leaves. Only then does it wait for seconds.
+
+**Cost.** When all lines are long, as in a whole network's first start, a table takes its lasting place 720 ms later, and sends six more small messages.
 
 **Test.** `TestTwoLiarsGainLittleByStintingCredit`.

@@ -23,7 +23,8 @@ const (
 
 	// A switch that has had no word for creditLasts has its resting credit again.
 	creditLasts = 2 * time.Second
-	// A table waits in one controller's line for leaveAfter, which doubles. Meanwhile it goes in small reports.
+	// A table tries each home's line briefly, since one with room grants at once. Then it waits in each for leaveAfter, which doubles.
+	// Meanwhile it goes in small reports.
 	leaveAfter, leaveLimit = time.Second, 30 * time.Second
 
 	// A switch goes back to its nearest home after returnAfter. That doubles while the home goes on failing.
@@ -442,7 +443,9 @@ func (c *courier) queue(now time.Time, table bool) bool {
 	default:
 		return false
 	}
-	c.leaveAt = now.Add(doubled(leaveAfter, c.left, leaveLimit))
+	if c.leaveAt = now.Add(RetryAfter); c.left >= c.homes {
+		c.leaveAt = now.Add(doubled(leaveAfter, c.left-c.homes, leaveLimit))
+	}
 	return c.left > 0
 }
 

@@ -10,7 +10,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/receipt"
 	"github.com/cairn-sdn/cairn/internal/switches/reporter"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -212,7 +211,9 @@ func TestTwoLiarsGainLittleByStintingCredit(t *testing.T) {
 	if added := stinting(t, 100_000); added > 3*time.Second {
 		t.Errorf("they add %v to a large table", added)
 	}
-	known.Bug(t, "stinted-credit-slows-table", "the time that they add, beyond 600 ms", stinting(t, 30_000)-600*time.Millisecond, 2400*time.Millisecond)
+	if added := stinting(t, 30_000); added > 600*time.Millisecond {
+		t.Errorf("they add %v", added)
+	}
 }
 
 func TestAFewLargeFlowsGoAsBulk(t *testing.T) {

@@ -166,7 +166,10 @@ func (m *Machine) send(retry bool) {
 			}
 		}
 	}
-	if c.queue(m.now, o.backlog > MaxSmall) || o.backlog > 0 && (!asked || retry && c.lender == 0) {
+	if former := c.lender; c.queue(m.now, o.backlog > MaxSmall) {
+		m.to(former, false, 0) // That frees its place there.
+		m.probe(c.asked())
+	} else if o.backlog > 0 && (!asked || retry && c.lender == 0) {
 		m.probe(c.asked())
 	}
 	for i := range c.all[:c.homes] {
