@@ -35,3 +35,21 @@ func TestNoTwoControllersAnswerToOneSocket(t *testing.T) {
 		t.Errorf("%d controllers answer to %d sockets", len(members), len(callers))
 	}
 }
+
+func TestARemovedControllersRefusalOpensNoSocket(t *testing.T) {
+	network := &netfile.Network{Switches: []netfile.Switch{{Name: "s", Region: "r", Role: netfile.Core}}}
+	cluster, conn := notary.New(must.Get(bootstrap.New(network, bootstrap.Options{N: 7, Seed: 1})), time.Now()), must.Get(openSocket())
+	defer conn.Close()
+	open := func() (DatagramConn, error) {
+		t.Error("it opens a socket that nobody will close")
+		return conn, nil
+	}
+	a, member := &Agent{config: Config{Key: cluster.Switches[0], Trust: cluster.Lineage(), Datagrams: &Datagrams{datagram.NewSocket(conn), open}}}, cluster.Lineage().Roster().Members[0]
+	controller := must.Get(net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	defer controller.Close()
+	member.SwitchAddress = controller.LocalAddr().String()
+	u := &uplink{runner: &runner{agent: a}, member: &member}
+	u.Refused()
+	u.close()
+	a.take(nil)[0](nil, time.Now())
+}

@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
-	"slices"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/net/datagram"
@@ -155,7 +154,7 @@ func (u *uplink) greet(now time.Time) {
 	if u.home {
 		longest = greetHome
 	}
-	if now.Sub(u.greetedAt) < min(greetAgain<<min(u.hellos, 16)/2, longest) {
+	if u.closed || now.Sub(u.greetedAt) < min(greetAgain<<min(u.hellos, 16)/2, longest) {
 		return
 	}
 	if config := &r.agent.config; u.next == nil {
@@ -170,7 +169,7 @@ func (u *uplink) greet(now time.Time) {
 // Welcomed implements datagram.Receiver.
 func (u *uplink) Welcomed(link *datagram.Link, roundTrip time.Duration) {
 	u.runner.agent.post(false, func(m *reporter.Machine, now time.Time) {
-		if !slices.Contains(u.runner.uplinks, u) {
+		if u.closed {
 			return
 		}
 		if m.Measured(u.member.ID, roundTrip); u.home || u.missed {

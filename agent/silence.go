@@ -96,7 +96,7 @@ func (u *uplink) locate(now time.Time, use func([]netip.AddrPort)) {
 		r.agent.post(false, func(_ *reporter.Machine, now time.Time) {
 			if err != nil {
 				u.complain(now, &u.failedAt, err)
-			} else if !slices.Equal(all, u.addresses) && slices.Contains(r.uplinks, u) {
+			} else if !slices.Equal(all, u.addresses) && !u.closed {
 				u.addresses = all
 				use(all)
 			}

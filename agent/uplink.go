@@ -42,6 +42,8 @@ type uplink struct {
 	stream *stream
 	// streamed says that the machine has given up on datagrams.
 	streamed bool
+	// closed says that the controller has left the roster. What it had sent may still wait for a turn, and must open nothing.
+	closed bool
 	keying
 	// addresses are those of the controller's name, as of lookedUpAt.
 	addresses  []netip.AddrPort
@@ -80,7 +82,7 @@ func (u *uplink) leadsTo(m *cert.Member) bool {
 }
 
 func (u *uplink) close() {
-	if u.stream != nil {
+	if u.closed = true; u.stream != nil {
 		u.stream.cancel(errIdle)
 	}
 	u.next.Close()

@@ -11,4 +11,6 @@ With 40 switches, 3 agents hung in each of 2 of 3 runs. With 100, 16 hung. With 
 
 **Cause.** Since 65b1f868, `uplink.greet` opens a socket with a reader that the runner waits for. The newcomer refuses the old cookie at the same moment as another home brings the news. If the refusal is posted during the turn that takes the news, `uplink.Refused` runs after `setHomes` has closed that uplink, and greets again. The uplink is no longer in `runner.uplinks`, so nothing closes its new socket. `Welcomed` checks for a dropped uplink, and `uplink.await` does not.
 
-**Test.** `lab/cases/agents/stop-hangs-after-replacement`.
+**Fix.** An uplink knows that it is closed, and then sends no hello and takes no keys or addresses.
+
+**Test.** `lab/cases/agents/stop-hangs-after-replacement`, and `TestARemovedControllersRefusalOpensNoSocket` in agent.
