@@ -30,7 +30,7 @@ A wrong guess cost the most time. A second remained after the fix, and I looked 
 
 ## Outages
 
-- A switch that nobody has answered for 3 s only probes, and sends all at the first answer. Its homes are probed halfway between retries, so the same datagrams find the end in half the time.
+- A switch that nobody has answered for 3 s only probes at seven retries of eight, and sends all at the first answer. Its homes are probed halfway between retries, so the same datagrams find the end in half the time.
 - In an outage every retry says "late", and went to each controller in turn. So most of the seven owed a receipt afterwards. A standby that has been stale for a second now only holds the report.
 - A report from before an outage is no measure of the queue.
 
@@ -45,3 +45,14 @@ The simulator, 300 switches, an outage of 10 s, two seeds, in ms from when five 
 
 The second rule alone gave the rows of the cut, and did nothing for the others. "After" was measured before the rules got their thresholds of 3 s and 1 s.
 Calling the switches back from a restarted controller's saved contacts would save the other 400 ms. It was not built.
+
+## On real processes
+
+`figures --gen '--seed 71' ./cairn-lab long-outage`, on 32 idle cores of an AMD EPYC, played in turn. The two builds also differ by other fixes. No update was lost, and no read failed.
+
+| | Before | After |
+|---|---|---|
+| Drained, s | 2.4, 2.0, 1.6 | 1.7, 1.7, 1.8 |
+| p99 with a quorum, ms | 1,846, 1,376, 1,207 | 1,533, 1,365, 1,332 |
+
+That is within the noise, and promise 4 is still broken there.

@@ -6,8 +6,9 @@
 
 **Cause.** A switch slows its retries only while answers get through. In an overload that loses those too, each goes on at its full rate.
 
-**Fix.** After 3 s in which nobody answers, a switch sends no reports, only probes. Those cost no submission, copy or receipt. At the first answer it sends all to its homes, so nobody has to call it back. See [back-offs](../back-offs.md).
+**Half fixed.** After 3 s in which nobody answers, seven retries of eight are only probes. At first all were, and a tester saw that a switch which can send but not hear would then lose its link-downs.
+Probes cost no submission, copy or receipt. At the first answer it sends all to its homes, so nobody has to call it back. See [back-offs](../back-offs.md).
 
-**Left.** The probes go on at the old rate, so a silent overload still gets as many datagrams. The national storm was not played again.
+**Open.** The probes go on at the old rate, so a silent overload still gets as many datagrams. The national storm was not played again.
 
-**Test.** `TestASwitchThatHearsNothingSendsEverLess` in internal/switches/reporter. It counts the reports, and does not show the collapse.
+**Test.** `TestASwitchThatHearsNothingSendsEverLess` in internal/switches/reporter. It bounds the reports, is expected to fail for the probes, and does not show the collapse.

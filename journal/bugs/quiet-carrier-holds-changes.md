@@ -8,6 +8,6 @@
 
 **Fix.** A controller takes its word back once its own reports have been quick for 250 ms, and the switch then sends it what it has missed. [back-offs](../back-offs.md) has the designs that failed.
 
-**Left.** While the overload lasts, and for 250 ms after, a failed carrier still holds a report. So it does if the one datagram is lost.
+**Open.** While the overload lasts, and for 250 ms after, a failed carrier still holds a report. So it does if the one datagram is lost.
 
-**Test.** `TestCarriersThatFailAfterAnOverloadHoldNoChange` in lab/sim. In its first form, changes waited for 1.6 to 3.8 s without the fix. `TestACarrierThatDiesAfterAllAskedForQuietHoldsNoChange` in internal/switches/reporter now has a stand-in take its word back.
+**Test.** `TestCarriersThatFailAfterAnOverloadHoldNoChange` in lab/sim. In its first form, changes waited for 1.6 to 3.8 s without the fix. `TestACarrierThatDiesAfterAllAskedForQuietHoldsNoChange` in internal/switches/reporter is expected to fail: there no such word arrives.

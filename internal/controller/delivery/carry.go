@@ -115,7 +115,7 @@ func (s *shard) carry(a *account, path Path, r report, c class) bool {
 }
 
 // overdraws reports whether a report goes beyond both its switch's credit and its window. Link-downs and retries may pass
-// the credit, but nothing passes the window.
+// the credit, but nothing passes the window. Half of one more allows for receipts that other controllers have given sooner.
 func (s *shard) overdraws(a *account, r report) bool {
 	reports, bytes := 1, len(r.raw)
 	for i := range a.awaited {
@@ -125,7 +125,7 @@ func (s *shard) overdraws(a *account, r report) bool {
 			reports, bytes = reports+1, bytes+w.size
 		}
 	}
-	return reports > evidence.Window && bytes > int(s.creditOf(a))
+	return reports > evidence.Window*3/2 && bytes > int(s.creditOf(a))
 }
 
 // await notes that a report's receipt is owed by that path.

@@ -63,7 +63,7 @@ type courier struct {
 	since time.Time
 	// tries counts the times that the timer has run out in this wait, and unheard those since any controller answered.
 	tries, unheard int
-	// hushed says that the switch sends only probes, as it has been alone for longer than a burst lasts.
+	// hushed says that most retries are only probes, as the switch has been alone for longer than a burst lasts.
 	// If an overload has lost the answers, reports would feed it.
 	hushed bool
 	// pause is the length of the timer after a retry.
@@ -130,6 +130,8 @@ type contact struct {
 	probeAt, strainedAt, shownAt time.Time
 	// quietUntil is when it may again be sent retries, probes and a standby's copies, by its own word.
 	quietUntil time.Time
+	// recalledAt is when it last took that word back, and was sent what it had missed.
+	recalledAt time.Time
 	// failedAt is when the timer last ran out while it was the carrier.
 	failedAt time.Time
 }

@@ -52,6 +52,8 @@ type node struct {
 	far time.Duration
 	// offline switches reach no home.
 	offline bool
+	// envelopes counts all messages to controllers.
+	envelopes int
 	// reachesOnly is the one controller in reach, or 0.
 	reachesOnly ident.Member
 	// withholds says which of its frames a lying switch keeps back.
@@ -168,6 +170,7 @@ func (n *node) do(call func(*reporter.Machine)) {
 		}
 		n.trusted, n.gates, n.tokens = append(n.trusted, ports), ports, e.Gates
 	}
+	n.envelopes += len(e.Send)
 	for _, raw := range e.Answers {
 		if answer := new(pb.HomeMessage); answer.UnmarshalVT(raw) == nil {
 			n.do(func(*reporter.Machine) { _ = m.ReceiveAnswer(w.now, answer) })

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/state/receipt"
 	"github.com/cairn-sdn/cairn/internal/switches/reporter"
+	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -34,7 +35,14 @@ func TestTwoLiarsThatAskForQuietCannotHoldASwitch(t *testing.T) {
 	}
 }
 
+// No standby's word that it is calm again arrives.
 func TestACarrierThatDiesAfterAllAskedForQuietHoldsNoChange(t *testing.T) {
+	w, n := askedForQuiet(t, 3)
+	w.down[n.homes[0].ID] = true
+	known.Bug(t, "quiet-carrier-holds-changes", "the wait beyond the promise", w.timeTo(n.setFlow(1, "east"))-promise, 2700*time.Millisecond)
+}
+
+func TestAStandbyThatTakesBackItsCallForQuietGetsWhatItMissed(t *testing.T) {
 	w, n := askedForQuiet(t, 3)
 	w.down[n.homes[0].ID] = true
 	const noticed = 200 * time.Millisecond
@@ -55,10 +63,22 @@ func TestASwitchThatHearsNothingSendsEverLess(t *testing.T) {
 	setOffline(true, n)
 	n.setFlow(1, "east")
 	w.run(time.Minute)
+	n.sent, n.envelopes = 0, 0
+	if w.run(time.Minute); n.sent == 0 || n.sent > 40 {
+		t.Fatalf("the report is sent %d times in the second minute", n.sent)
+	}
+	known.Bug(t, "overload-may-feed-itself", "the messages of the second minute, beyond 40", n.envelopes-40, 450)
+}
+
+func TestASwitchThatHearsNothingStillSendsALinkDownAtOnce(t *testing.T) {
+	w := started(t, 2, 1)
+	n := w.nodes[0]
+	setOffline(true, w.nodes...)
+	n.setFlow(1, "east")
+	w.run(10 * time.Second)
 	n.sent = 0
-	w.run(time.Minute)
-	if n.sent > 40 {
-		t.Errorf("the report is sent %d times in the second minute", n.sent)
+	if w.fibres[0].setCut(true); n.sent == 0 {
+		t.Error("it keeps the report, though only the way back may have failed")
 	}
 }
 

@@ -131,7 +131,7 @@ func (m *Machine) send(retry bool) {
 	if o.backlog = 0; m.stream.booted && m.room() <= 0 {
 		o.backlog = m.backlog()
 	}
-	if retry {
+	if retry && (!c.hushed || c.tries%stayFor == 0) { // The line may have failed only on the way back.
 		if o.late, o.sent = o.late || o.sent > 0, 0; c.tries == 1 && slices.ContainsFunc(m.stream.window, (*report).isBulk) {
 			c.bulkIsLate()
 		}
@@ -214,7 +214,7 @@ func (m *Machine) allowance() time.Duration {
 // sendReports sends those that have not gone out. Of bulk, a retry has only the first report, unless a link-down waits behind it.
 func (m *Machine) sendReports() {
 	s, o := &m.stream, &m.outbox
-	if o.sent == len(s.window) || m.courier.hushed {
+	if o.sent == len(s.window) {
 		return
 	}
 	all := m.courier.order(m.now)
