@@ -1,8 +1,11 @@
 package remote
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -43,9 +46,17 @@ type signing struct {
 }
 
 func (s *signing) RoundTrip(r *http.Request) (*http.Response, error) {
-	for try, body := 0, r.Body; ; try++ {
+	// Connect's GetBody rewinds one reader, which the transport may still be reading for the last try. Every call sends one message.
+	message, err := io.ReadAll(r.Body)
+	if err = cmp.Or(err, r.Body.Close()); err != nil {
+		return nil, err
+	}
+	for try := 0; ; try++ {
 		signed := r.Clone(r.Context())
-		signed.Body = body
+		if len(message) > 0 {
+			signed.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(message)), nil }
+			signed.Body, _ = signed.GetBody() // It never fails.
+		}
 		signed.Header.Set(TokenHeader, s.tokens())
 		response, err := s.RoundTripper.RoundTrip(signed)
 		if err != nil {
@@ -57,9 +68,6 @@ func (s *signing) RoundTrip(r *http.Request) (*http.Response, error) {
 		}
 		_ = response.Body.Close() // Nothing of it is needed.
 		s.learn(challenge)
-		if body, err = r.GetBody(); err != nil { // Every call to a mirror sends one message, so it has that.
-			return nil, err
-		}
 	}
 }
 
