@@ -15,4 +15,25 @@ The two commits were timed in turn on one 32-core machine that ran nothing else,
 The p99s with crashes overlap, and memory is a little higher. `long-outage` now breaks promise 4 by the drill's own verdict, with a p99 of 1,286 to 1,467 ms from the quorum's return.
 
 A second series, of 6bb447e3 with writes, crashes and lies, gave no comparison. I (a model) had allowed each run 220 s, and five of the six were cut off, two of them the release's.
-So the storm with no faults, the lies, a write's extra round trip and the bridges' extra recirculations are **not timed**.
+
+## With the later fixes
+
+b36f5b1a was timed in the same way, one drill at a time, with seed 5209. No run lost an update or failed a read.
+
+| | 13b75d06 | b36f5b1a |
+|---|---|---|
+| `storm`: p99, ms | 127, 91, 96 | 94, 100, 108 |
+| Its worst 5 s | 131, 94, 98 | 95, 103, 110 |
+| A controller's cores | 1.70, 1.60, 1.58 | 1.58, 1.64, 1.62 |
+| `storm+crashes`: p99, ms | 163, 156, 150 | 177, 198, 169 |
+| Its worst 5 s | 164, 158, 155 | 180, 200, 175 |
+| A controller's cores | 1.69, 1.71, 1.66 | 1.87, 1.82, 1.72 |
+| `storm+lies`: p99, ms | 109, 99, 97 | 97, 112, 102 |
+| Its worst 5 s | 160, 146, 142 | 132, 132, 159 |
+| A controller's cores | 1.57, 1.57, 1.55 | 1.63, 1.55, 1.61 |
+
+With crashes, every run is worse than every one of the release: by 13% in the median p99, and 8% in CPU. Which fix costs that is not known. The host kept the release's first run of `storm` waiting for 47 s, and the others for 11 s at most.
+
+In all three runs of `storm+lies`, b36f5b1a's drill says that promise 4 is broken. The switch whose key was stolen had a p99 of 4.6, 6.8 and 5.5 s. The release's drill does not fail on that, and its figure was not kept, so the two cannot be compared.
+
+A write's extra round trip, the new records of services, the laying of constrained paths and the bridges' extra flows are still **not timed**.
