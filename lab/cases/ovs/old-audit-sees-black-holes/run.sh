@@ -1,6 +1,7 @@
 #!/bin/bash
 # The controllers and agents are new, and cairnctl is still that of 13b75d06, as between steps of the upgrade. The service pay carries, through an ingress filter.
 # CONTROL=1: the agents are still the released ones. RELEASED=FOLDER has the released programs. Right: the old audit reports no fault.
+. "$(dirname "$0")/../../released.sh"
 . "$(dirname "$0")/../lib.sh"; . "$LIB/probe.sh"
 [ -x "$RELEASED/cairnctl" ] || broken "RELEASED names no programs"
 network "$WEST $EAST" "w-e:1"; hosts; flow w table=250,priority=10,tcp,tp_dst=23,actions=drop

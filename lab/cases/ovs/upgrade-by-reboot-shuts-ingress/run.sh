@@ -2,13 +2,7 @@
 # w runs the released agent, and has an ingress filter that drops Telnet. Its machine reboots into the new agent, and the same filter is put back.
 # CONTROL=1: the new agent has run once before the reboot. RELEASED=FOLDER has the released programs. Right: the service carries again.
 # With no RELEASED, the agent of 13b75d06 is built from the checkout's history, before the case leaves the network.
-if [ -z "$RELEASED" ]; then
-	old=$(mktemp -d) || exit 2
-	trap 'rm -rf "$old"' EXIT
-	git -C "${2:-$(dirname "$0")/../../../..}" archive 13b75d06 | tar -x -C "$old" && go build -C "$old" -buildvcs=false -o bin/ ./cmd/cairn-agent ||
-		{ echo "SET-UP FAILED: 13b75d06 cannot be built"; exit 2; }
-	RELEASED=$old/bin bash "$0" "$@"; exit
-fi
+. "$(dirname "$0")/../../released.sh"
 . "$(dirname "$0")/../lib.sh"; . "$LIB/probe.sh"
 [ -x "$RELEASED/cairn-agent" ] || broken "RELEASED names no programs"
 network "$WEST $EAST" "w-e:1" "" "$PAY"; hosts

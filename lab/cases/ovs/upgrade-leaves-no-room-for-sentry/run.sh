@@ -2,6 +2,7 @@
 # w runs the released agent, and has no ingress filter. Its table 0 has room for two more flows, as the changelog asks, and its agent is upgraded.
 # Later that agent dies, and the tenant's port is taken out and put in again. CONTROL=1: there is room for four.
 # RELEASED=FOLDER has the released programs. Right: a packet leaves by its own service's port, or not at all.
+. "$(dirname "$0")/../../released.sh"
 . "$(dirname "$0")/../lib.sh"; . "$LIB/probe.sh"
 [ -x "$RELEASED/cairn-agent" ] || broken "RELEASED names no programs"
 network "$WEST $FW $EAST" "w-fw:1 fw-e:1" "$POLICY"; hosts; customer w uplink; BIN=$RELEASED agent w; agents

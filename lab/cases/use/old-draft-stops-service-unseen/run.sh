@@ -3,13 +3,7 @@
 # retires that link, and are shown no harm. They apply it after the upgrade.
 # Right: apply names the service, or it goes on carrying. CONTROL=1: the new cairnctl drafts and signs.
 # RELEASED=FOLDER has the programs of 13b75d06. Otherwise they are built from the checkout's history.
-if [ -z "$RELEASED" ]; then
-	old=$(mktemp -d) || exit 2
-	trap 'rm -rf "$old"' EXIT
-	git -C "${2:-$(dirname "$0")/../../../..}" archive 13b75d06 | tar -x -C "$old" && go build -C "$old" -buildvcs=false -o bin/ ./cmd/cairn{,ctl,-agent} ||
-		{ echo "SET-UP FAILED: 13b75d06 cannot be built"; exit 2; }
-	RELEASED=$old/bin bash "$0" "$@"; exit
-fi
+. "$(dirname "$0")/../../released.sh"
 . "$(dirname "$0")/../lib.sh"
 PRESENT=$BIN BIN=$RELEASED ALL="c1 c2 c3 c4 c5 c6 c7"
 upgrade() { BIN=$PRESENT; end TERM $ALL; controllers $ALL; within 30 shows '2 more may fail' ctl status || broken "the cluster is not well"; }

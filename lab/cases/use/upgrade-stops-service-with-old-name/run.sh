@@ -3,13 +3,7 @@
 # later retired, which those programs allow, and both go on carrying by b. The cluster is then upgraded by the manual.
 # Right: both still carry. CONTROL=1: the link's cable is pulled, but it stays in the plan.
 # RELEASED=FOLDER has the programs of 13b75d06. Otherwise they are built from the checkout's history.
-if [ -z "$RELEASED" ]; then
-	old=$(mktemp -d) || exit 2
-	trap 'rm -rf "$old"' EXIT
-	git -C "${2:-$(dirname "$0")/../../../..}" archive 13b75d06 | tar -x -C "$old" && go build -C "$old" -buildvcs=false -o bin/ ./cmd/cairn{,ctl,-agent} ||
-		{ echo "SET-UP FAILED: 13b75d06 cannot be built"; exit 2; }
-	RELEASED=$old/bin bash "$0" "$@"; exit
-fi
+. "$(dirname "$0")/../../released.sh"
 . "$(dirname "$0")/../lib.sh"
 PRESENT=$BIN BIN=$RELEASED
 square; application shop anywhere
