@@ -29,3 +29,7 @@ It excuses every avoided switch on a bypass, and every switch that a pair shares
 - Held fragments may leave by a `ct` in the operator's table 0, or on another bridge of the daemon. Several datagrams that complete at once may let a whole one pass a firewall.
 - An 802.1ad tag likely enters the service of the 802.1Q VLAN with its number.
 - The trial has no applications, changes of policy, policies of several roles, parallel links or lying controllers.
+
+## A later run
+
+At 4002ede3 the trial, with its default seed, counted 16 times that a diverse pair shared a switch, and nothing else that was new. That is not traced. [One such count](leads-paths.md) was a mistake of the judge.

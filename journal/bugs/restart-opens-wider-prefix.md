@@ -14,3 +14,5 @@ The case restarts `ovs-vswitchd` for a minute, while drains move the paths. Of 3
 **Fix.** The driver [remembers the first rules that its bridge lacks](../missing-first-rules.md), and adds a drop for each to any decision that sets a wider one.
 
 **Test.** The case `ovs/restart-opens-wider-prefix`, and `TestAWiderRuleReturnsOnlyWithDropsForThoseThatWereLostWithIt`.
+
+**Still open.** With that fix, at 4002ede3, the case showed the bug in 1 of 3 runs, and its control passed. What is left has not been traced.
