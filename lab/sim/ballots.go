@@ -150,6 +150,9 @@ func (o *Oracle) checkVote(n *Node, v *pb.Vote, base *cert.Header) {
 	if m := (motion{v.Kind, block}); !b.tried[m] && o.couldCarry(m) {
 		b.tried[m] = true
 		o.carry(m)
+		if v.Kind == cert.Commit && v.Epoch >= o.recovery {
+			o.reach(b.blocks[block].Version())
+		}
 	}
 }
 

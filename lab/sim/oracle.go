@@ -31,7 +31,7 @@ type Oracle struct {
 	final   map[place]ident.Hash
 	// numbered gives the epoch that certified each version.
 	numbered map[uint64]uint64
-	// reached lists when each version was first committed.
+	// reached lists when each version was first committed, or had the votes with which liars could give a receipt for it.
 	reached []milestone
 	// evidence lists the reports that switches signed, and signed gives each the recovery that they then knew of.
 	evidence []*evidence.Entry
@@ -242,7 +242,8 @@ func (o *Oracle) advance(head durable.Head) {
 	if head.Header.Term != o.Top.Header.Term || head.Header.Epoch != o.Top.Header.Epoch {
 		o.Terms++
 	}
-	o.Top, o.reached = head, append(o.reached, milestone{w.now, head.View.Version()})
+	o.Top = head
+	o.reach(head.View.Version())
 	for _, m := range head.View.Plan().Roster().Members {
 		if head.View.Standing(m.ID).Convicted && o.honest(m.ID) {
 			w.Fail("honest c%d is convicted", m.ID)
@@ -262,6 +263,12 @@ func (o *Oracle) advance(head durable.Head) {
 	}
 	for _, a := range w.Applications {
 		a.follow(head.View)
+	}
+}
+
+func (o *Oracle) reach(version uint64) {
+	if last := len(o.reached) - 1; last < 0 || o.reached[last].version < version {
+		o.reached = append(o.reached, milestone{o.world.now, version})
 	}
 }
 
