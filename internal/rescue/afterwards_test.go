@@ -10,7 +10,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/storage/vfs"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -90,15 +89,22 @@ func TestAfterALossOnlyASurvivorShowsItsVersionMeanwhile(t *testing.T) {
 	}
 }
 
-// The five sign the version after the recovery, and give it an earlier date.
-func TestFiveRemovedKeysCannotVoidTheOrderThatRemovedThem(t *testing.T) {
+// The five may have been cut off and saved that version, or a thief may have signed it since. The bytes are the same.
+func TestFiveRemovedKeysVoidTheirOrderOnlyUntilTheNextRoster(t *testing.T) {
 	s := newSite(t)
 	salvage := must.Get(Gather(recovery, s.Lineage, s.evidence(6, 7)))
-	order, _, err := salvage.Draft(s.keeping(salvage, 6, 7), true, time.UnixMicro(s.Head.Header.Time))
+	order, start, err := salvage.Draft(s.keeping(salvage, 6, 7), true, time.UnixMicro(s.Head.Header.Time))
 	must.Pass(t, errors.Join(err, order.Sign(s.Operators[0]), order.Sign(s.Operators[1])))
 	recovered := must.Get(order.Signed())
-	forged := s.Pause(time.Second).Head.Certificate
-	known.Wrong(t, "removed-keys-halt-recovery", recovered.Judge(&pb.Testimony{Newest: forged}) != nil, false, true)
+	late := &pb.Testimony{Newest: s.Pause(time.Second).Head.Certificate}
+	if recovered.Judge(late) == nil {
+		t.Error("a version is lost with nobody's consent")
+	}
+	s.Lineage, s.Head = recovered, start.Head
+	s.Remove(7)
+	if _, loss := s.Lineage.Outlived(late); s.Lineage.Judge(late) != nil || loss == nil {
+		t.Error("after the next change of members, it must raise an alert and halt nobody")
+	}
 }
 
 func TestTheInterimVersionIsNotShownOnceABlockHasFollowed(t *testing.T) {
