@@ -2,14 +2,8 @@
 package main
 
 import (
-	"context"
-	"errors"
 	"fmt"
-	"io"
-	"os"
-	"time"
 
-	"github.com/gofrs/flock"
 	"github.com/spf13/cobra"
 
 	"github.com/cairn-sdn/cairn/agent"
@@ -20,21 +14,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 )
 
-var errRunning = errors.New("another agent is running with this key; stop it first, since two would take the switch out of use until it had a new key")
-
 func main() { program.Main(command()) }
-
-// lockKey keeps other agents from a key's file. It gives one that is stopping a little time to end.
-func lockKey(path string) (io.Closer, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
-	defer cancel()
-	lock := flock.New(path, flock.SetFlag(os.O_RDONLY))
-	_, err := lock.TryLockContext(ctx, 10*time.Millisecond)
-	if errors.Is(err, context.DeadlineExceeded) {
-		err = errRunning
-	}
-	return lock, err
-}
 
 func command() *cobra.Command {
 	cmd := &cobra.Command{
@@ -54,11 +34,11 @@ func command() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		lock, err := lockKey(conf.KeyPath)
+		unlock, err := lockKey(conf.KeyPath, conf.Key)
 		if err != nil {
 			return fmt.Errorf("%s: %w", conf.KeyPath, err)
 		}
-		defer lock.Close()
+		defer unlock()
 		log, closeLog := openLog()
 		defer closeLog()
 		c := ovs.Config{

@@ -40,7 +40,7 @@ func TestVersionAndMissingConfiguration(t *testing.T) {
 func TestSecondAgentWithOneKeyFileDoesNotStart(t *testing.T) {
 	dir := t.TempDir()
 	network := &netfile.Network{Switches: []netfile.Switch{{Name: "a", Region: "r", Role: netfile.Edge}}}
-	must.Pass(t, install.Trial(dir, must.Get(bootstrap.New(network, bootstrap.Options{N: 4, Seed: 1}))))
+	must.Pass(t, install.Trial(dir, must.Get(bootstrap.New(network, bootstrap.Options{N: 4}))))
 	path := filepath.Join(dir, "a.toml")
 	must.Pass(t, os.WriteFile(path, fmt.Appendf(nil, "name = 'a'\nkey = %q\nsocket = 'absent'\ntcp_only = true\n", install.SwitchKeyPath(dir, "a")), 0o600))
 	// An agent that is told to stop before it starts goes as far as any other, and then ends.
