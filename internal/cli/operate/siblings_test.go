@@ -26,7 +26,7 @@ type farApart struct {
 func (c farApart) Controllers(ctx context.Context) []client.Controller {
 	all := c.cluster.Controllers(ctx)
 	for _, own := range all {
-		own.Status.CommitLatency = []*pb.LatencyBucket{{Seconds: c.commit.Seconds()}, {Seconds: 10, Count: 1}}
+		own.Status.CommitLatency = []*pb.LatencyBucket{{Seconds: c.commit.Seconds()}, {Seconds: 10, Count: uint64(min(c.commit, 1))}}
 		for _, peer := range all {
 			if peer.Name != own.Name {
 				own.Status.Peers = append(own.Status.Peers, &pb.PeerStatus{Name: peer.Name, SilentFor: durationpb.New(0), RoundTrip: durationpb.New(c.trip), Voting: true})

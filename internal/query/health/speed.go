@@ -45,11 +45,13 @@ func quorumTrip(peers []*pb.PeerStatus, quorum int) time.Duration {
 	return trips[quorum-1]
 }
 
-// quickCommit returns the highest bound of a cumulative histogram within which less than a tenth of it lies.
+// quickCommit returns the highest bound of a cumulative histogram within which less than a tenth of it lies. It is 0 only for an empty one.
 func quickCommit(buckets []*pb.LatencyBucket) (bound time.Duration) {
 	for _, b := range buckets {
 		if 10*b.Count < buckets[len(buckets)-1].Count {
 			bound = time.Duration(b.Seconds * float64(time.Second))
+		} else if b.Count > 0 {
+			return max(bound, time.Nanosecond)
 		}
 	}
 	return bound
