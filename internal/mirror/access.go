@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/cairn-sdn/cairn/internal/net/remote"
+	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/net/web"
 	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/signed/token"
@@ -24,7 +26,7 @@ import (
 // maxGrants bounds the tokens whose signatures are remembered.
 const maxGrants = 4096
 
-// access lets in the callers that show a token for this mirror.
+// access lets in the callers that prove a reader's key by TLS, or show its token for this mirror.
 type access struct {
 	*Mirror
 	key, challenge token.Audience
@@ -39,22 +41,22 @@ func newAccess(m *Mirror) *access {
 	return a
 }
 
-var errUnlisted = errors.New("the plan does not list the token's key as a reader's")
+var errUnlisted = errors.New("the plan does not list the caller's key as a reader's")
 
 // guard refuses the other callers. A browser then asks for a password, which is the token.
 func (a *access) guard(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		_, password, _ := r.BasicAuth()
-		bearer, _ := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
-		text := cmp.Or(r.Header.Get(remote.TokenHeader), password, bearer)
-		grant, err := a.check(text)
+		check := a.checkOf(r)
+		reader, err := check()
 		if err != nil {
 			if r.Header.Get("Sec-Fetch-Dest") != "empty" { // A prompt would keep the refusal from the console's script.
 				w.Header().Set("WWW-Authenticate", `Basic realm="Cairn"`)
 			}
 			w.Header().Set(remote.KeyHeader, a.key.String())
 			w.Header().Set(remote.ChallengeHeader, a.challenge.String())
-			err = fmt.Errorf("%w; run `cairnctl token`, and give that as the password or the bearer token", err)
+			if !errors.Is(err, errUnlisted) {
+				err = fmt.Errorf("%w; run `cairnctl token`, and give that as the password or the bearer token", err)
+			}
 			_ = connect.NewErrorWriter().Write(w, r, connect.NewError(connect.CodeUnauthenticated, err)) // It fails only if the caller has gone.
 			return
 		}
@@ -64,13 +66,13 @@ func (a *access) guard(next http.Handler) http.Handler {
 			go func() {
 				defer end()
 				for lapsed := error(nil); lapsed == nil && elapsed.Pause(ctx, time.Second); {
-					_, lapsed = a.check(text)
+					_, lapsed = check()
 				}
 			}()
 			r = r.WithContext(ctx)
 		}
 		w = web.Rechecking(w, r, func() error {
-			if a.ring.Plan().MayRead(grant.Reader) {
+			if a.ring.Plan().MayRead(reader) {
 				return nil
 			}
 			return connect.NewError(connect.CodeUnauthenticated, errUnlisted)
@@ -79,7 +81,32 @@ func (a *access) guard(next http.Handler) http.Handler {
 	})
 }
 
-func (a *access) check(text string) (token.Grant, error) {
+type connKey struct{}
+
+func withConn(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(ctx, connKey{}, conn)
+}
+
+// checkOf returns what names a request's caller, and refuses one who may not read at the time.
+func (a *access) checkOf(r *http.Request) func() (transport.Key, error) {
+	conn, _ := r.Context().Value(connKey{}).(net.Conn)
+	key, proved := transport.CallerOf(conn)
+	_, password, _ := r.BasicAuth()
+	bearer, _ := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
+	text := cmp.Or(r.Header.Get(remote.TokenHeader), password, bearer)
+	return func() (_ transport.Key, err error) {
+		grant := token.Grant{Reader: key}
+		if !proved {
+			grant, err = a.grantOf(text)
+		}
+		if err == nil && !a.ring.Plan().MayRead(grant.Reader) {
+			err = errUnlisted
+		}
+		return grant.Reader, err
+	}
+}
+
+func (a *access) grantOf(text string) (token.Grant, error) {
 	a.mu.Lock()
 	grant, known := a.grants[text]
 	a.mu.Unlock()
@@ -92,7 +119,7 @@ func (a *access) check(text string) (token.Grant, error) {
 		}
 	}
 	switch {
-	case !a.ring.Plan().MayRead(grant.Reader):
+	case !a.ring.Plan().MayRead(grant.Reader): // A stranger's tokens take no room.
 		return grant, errUnlisted
 	case time.Now().After(grant.Until):
 		return grant, fmt.Errorf("by the mirror's clock the token ran out at %s", grant.Until.UTC().Format(time.RFC3339))

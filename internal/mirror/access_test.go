@@ -2,6 +2,7 @@ package mirror_test
 
 import (
 	"bytes"
+	"crypto/tls"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -11,14 +12,16 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/cli"
 	"github.com/cairn-sdn/cairn/internal/net/remote"
+	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/signed/token"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/standin"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -111,11 +114,49 @@ func TestAFalseMirrorCannotAskForALastingToken(t *testing.T) {
 	}
 }
 
+// The false mirror speaks plain HTTP and TLS, and tries at the true one all that the client has shown it.
 func TestAFalseMirrorCannotRelayATrueOnesChallenge(t *testing.T) {
 	cluster := sample(t)
 	m := follow(t, cluster, false)
-	status, _ := m.get("/console/state", remote.TokenHeader, impersonate(t, cluster, m.challenge()))
-	known.Wrong(t, "false-mirror-relays-challenge", status, http.StatusUnauthorized, http.StatusOK)
+	thief := transport.NewIdentity(keys.Generate[keys.Reader]())
+	stolen := impersonateAt(t, cluster, m.challenge(), func(s *httptest.Server) string {
+		s.Listener = thief.OptionalTLS(s.Listener)
+		return s.Listener.Addr().String()
+	})
+	if status, _ := m.get("/console/state", remote.TokenHeader, stolen); status != http.StatusUnauthorized {
+		t.Errorf("%q gave %d", stolen, status)
+	}
+	borrowed := thief.ToAnyone()
+	borrowed.Certificates[0].Certificate = transport.NewIdentity(cluster.Reader).Certificate().Certificate
+	for config, want := range map[*tls.Config]bool{borrowed: false, thief.ToAnyone(): false, transport.NewIdentity(cluster.Reader).ToAnyone(): true} {
+		caller := &http.Transport{TLSClientConfig: config, DisableKeepAlives: true}
+		response, err := caller.RoundTrip(must.Get(http.NewRequestWithContext(t.Context(), http.MethodGet, "https://"+m.address, nil)))
+		if err == nil {
+			must.Pass(t, response.Body.Close())
+		}
+		if let := err == nil && response.StatusCode == http.StatusOK; let != want {
+			t.Errorf("got %v, %v", response, err)
+		}
+	}
+}
+
+func TestAKeyThatIsProvedByTLSReadsOnlyWhileThePlanListsIt(t *testing.T) {
+	cluster := sample(t)
+	m, other := follow(t, cluster, false), keys.Generate[keys.Reader]()
+	cluster.Change(&pb.PlanEdit{Access: []*pb.PlanAccess{{Key: other.Public().Bytes(), Role: plan.Reader, Name: "other"}}})
+	m.await(2, false)
+	watcher := remote.Mirror(m.address, cluster.Plan.Cluster(), other)
+	defer watcher.Close()
+	stream := must.Get(watcher.Watch(t.Context(), new(pb.WatchRequest)))
+	defer stream.Close()
+	if !stream.Receive() {
+		t.Fatal(stream.Err())
+	}
+	cluster.Change(&pb.PlanEdit{Access: []*pb.PlanAccess{{Key: other.Public().Bytes()}}})
+	must.Await(t, "a watch ends with its key", func() bool { return !stream.Receive() })
+	if _, err := watcher.Status(t.Context(), new(pb.StatusRequest)); connect.CodeOf(err) != connect.CodeUnauthenticated {
+		t.Errorf("a call gives %v", err)
+	}
 }
 
 func (m *running) challenge() string {
@@ -127,14 +168,21 @@ func (m *running) challenge() string {
 
 // impersonate returns the last token that a client sends to a server which gives it a challenge.
 func impersonate(t *testing.T, cluster *standin.Cluster, challenge string) string {
+	return impersonateAt(t, cluster, challenge, func(s *httptest.Server) string { return "http://" + s.Listener.Addr().String() })
+}
+
+// impersonateAt lets prepare set the server up, and say what the client calls it.
+func impersonateAt(t *testing.T, cluster *standin.Cluster, challenge string, prepare func(*httptest.Server) string) string {
 	var sent atomic.Value
-	impostor := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	impostor := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		sent.Store(r.Header.Get(remote.TokenHeader))
 		w.Header().Set(remote.ChallengeHeader, challenge)
 		w.WriteHeader(http.StatusUnauthorized)
 	}))
+	address := prepare(impostor)
+	impostor.Start()
 	defer impostor.Close()
-	c := must.Get(client.Open(cluster.Config, client.WithMirror(impostor.URL)))
+	c := must.Get(client.Open(cluster.Config, client.WithMirror(address)))
 	defer c.Close()
 	if _, err := c.Version(t.Context()); err == nil {
 		t.Fatal("the false mirror was believed")

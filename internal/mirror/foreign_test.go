@@ -48,7 +48,7 @@ func TestAWatchEndsWhenAnotherClustersMirrorTakesTheAddress(t *testing.T) {
 	ours := sample(t)
 	first := follow(t, ours, false)
 	p, theirs := newProxy(t, first), twin(t)
-	c := must.Get(client.Open(ours.Config, client.WithMirror(p.address)))
+	c := must.Get(client.Open(ours.Config, client.WithMirror("http://"+p.address)))
 	defer c.Close()
 	for _, err := range c.Watch(t.Context(), client.AsOf{}, false) {
 		if err != nil && (!errors.Is(err, client.ErrStartAgain) || !strings.Contains(err.Error(), "follows another cluster")) {

@@ -35,6 +35,7 @@ const (
 
 func (m *Mirror) serve(ctx context.Context, l net.Listener, connections int, handler http.Handler) error {
 	server := web.NewServer(handler, connections, m.log)
+	server.ConnContext = withConn
 	server.Protocols = new(http.Protocols)
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetUnencryptedHTTP2(true)

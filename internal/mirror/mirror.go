@@ -156,7 +156,8 @@ func (m *Mirror) run(ctx context.Context) error {
 	go m.routers.KeepReady(running, m.ring) // These hold nothing that a stop must wait for.
 	go m.census.KeepReady(running, m.ring)
 	group.Go(func() error { return m.follower.Run(running) })
-	group.Go(func() error { return m.serve(running, m.listener, m.connections, m.handler()) })
+	readers := transport.NewIdentity(m.config.Key).OptionalTLS(m.listener)
+	group.Go(func() error { return m.serve(running, readers, m.connections, m.handler()) })
 	for _, peer := range m.config.BGPPeers {
 		group.Go(func() error {
 			bgpls.New(peer, m.ring, m.metrics.registry, m.log).Run(running)

@@ -78,7 +78,7 @@ func URL(m *cert.Member) string { return (&url.URL{Scheme: "https", Host: m.APIA
 // ClusterHeader names the cluster that a call to a mirror is about. The mirror of another refuses the call.
 const ClusterHeader = "Cairn-Cluster"
 
-// stating puts the client's protocol on each request, and for a mirror the cluster and a token too.
+// stating puts the client's protocol on each request, and for a mirror the cluster too.
 type stating struct {
 	http.RoundTripper
 	cluster string
@@ -93,19 +93,27 @@ func (s stating) RoundTrip(r *http.Request) (*http.Response, error) {
 	return s.RoundTripper.RoundTrip(r)
 }
 
-// Mirror reaches a cluster's mirror at a URL, or over plain HTTP at a host and port.
+// Mirror reaches a cluster's mirror over mutual TLS at a host and port. A URL may be a proxy's, and so gets tokens.
 func Mirror(address string, cluster ident.Cluster, key keys.Private[keys.Reader]) *Server {
-	address, plain := mirrorURL(address), mirrorTransport()
-	calls := direct(stating{&signing{RoundTripper: plain, key: key, cluster: cluster}, cluster.String()})
+	connections := mirrorTransport()
+	var proving http.RoundTripper = connections
+	if isURL(address) {
+		proving = &signing{RoundTripper: connections, key: key, cluster: cluster}
+	} else {
+		connections.TLSClientConfig, connections.TLSHandshakeTimeout = transport.NewIdentity(key).ToAnyone(), 5*dialTimeout
+	}
+	calls, address := direct(stating{proving, cluster.String()}), mirrorURL("https", address)
 	view := pbconnect.NewViewServiceClient(calls, address, limits(maxResponse))
-	return &Server{view, pbconnect.NewMirrorServiceClient(calls, address, limits(maxMirrorResponse)), nil, view, nil, nil, plain}
+	return &Server{view, pbconnect.NewMirrorServiceClient(calls, address, limits(maxMirrorResponse)), nil, view, nil, nil, connections}
 }
 
-func mirrorURL(address string) string {
-	if strings.Contains(address, "://") {
+func isURL(address string) bool { return strings.Contains(address, "://") }
+
+func mirrorURL(scheme, address string) string {
+	if isURL(address) {
 		return address
 	}
-	return (&url.URL{Scheme: "http", Host: address}).String()
+	return (&url.URL{Scheme: scheme, Host: address}).String()
 }
 
 func mirrorTransport() *http.Transport {

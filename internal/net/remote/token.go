@@ -96,7 +96,7 @@ func (s *signing) tokens() string {
 func MirrorKey(ctx context.Context, address string) (token.Audience, error) {
 	ctx, cancel := context.WithTimeout(ctx, 5*dialTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodHead, strings.TrimSuffix(mirrorURL(address), "/")+"/", nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodHead, strings.TrimSuffix(mirrorURL("http", address), "/")+"/", nil)
 	if err != nil {
 		return token.Audience{}, err
 	}
