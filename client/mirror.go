@@ -21,7 +21,7 @@ var (
 	errMirrorSilent = fmt.Errorf("%w: the mirror has not answered for %v", ErrUnavailable, mirrorSilence)
 )
 
-// WithMirror reads from a mirror, at a URL or a host and port, instead of the controllers. Facts are
+// WithMirror reads from a mirror, at a host and port or by the URL of a proxy, instead of the controllers. Facts are
 // still proved, and an archiving mirror has them for past versions too. Routes, freshness, watches
 // and differences are the mirror's word, so it should be one that you run. Another cluster's refuses.
 func WithMirror(address string) Option {

@@ -20,11 +20,11 @@ A token was good at every mirror, so whoever took the port of a mirror that was 
 |---|---|
 | Name the address that was dialled | Not built. The mirror cannot tell its own addresses behind a tunnel, a NAT or a mapped port, and the `Host` header is the thief's to choose. |
 | Sign each request | Not built. The thief replays that request, and one request reads the whole network. |
-| Mutual TLS between the Go client and the mirror | Not built. It alone stops a man in the middle. But the same port must serve plain HTTP, and a proxy with TLS would still need tokens. |
+| Mutual TLS between the Go client and the mirror | [Built later](bugs/false-mirror-relays-challenge.md). It alone stops a man in the middle. The same port must serve plain HTTP, and a proxy still needs tokens. |
 | Name the mirror's key | Built, for `cairnctl token`, whose output must outlast restarts. The command now asks the mirror, so that must be running. |
 | Name a challenge that the mirror draws at each start | Built, for the Go client. It learns it from a 401, at the cost of one round trip at its first call and after each restart of the mirror. |
 
 The first draft signed the challenge as it came. A false mirror could then have given a true one's key as its challenge, and got a lasting token. So the client signs its hash.
 
-**Limits.** A [man in the middle](bugs/false-mirror-relays-challenge.md) can still read. A browser's or `curl`'s token is a password for one mirror, and goes to whoever has its port. A token with no audience, which only earlier releases sign, is still good at every mirror, so that their clients go on working.
+**Limits.** A [man in the middle](bugs/false-mirror-relays-challenge.md) can still read, if the caller asks for `http://`. A browser's or `curl`'s token is a password for one mirror, and goes to whoever has its port. A token with no audience, which only earlier releases sign, is still good at every mirror, so that their clients go on working.
 A mirror that is cut off does not learn that a key was removed.

@@ -6,6 +6,11 @@
 
 **Cause.** Plain HTTP has no defence against a man in the middle.
 
-**Open.** [The options](../mirror-token.md) that were weighed either break tunnels and mapped ports, or need TLS in the mirror. A proxy with TLS closes it today.
+**Fix** (another model). At `HOST:PORT`, which is the default, the client proves its key by mutual TLS, and signs no token. That proof is bound to the connection, so it cannot be passed on. The client need not know the mirror's key.
+The mirror tells TLS from plain HTTP by a connection's first byte, so browsers and `curl` keep their port. The client never falls back, or a false mirror would make it.
 
-**Test.** `TestAFalseMirrorCannotRelayATrueOnesChallenge` in `internal/mirror`.
+**Cost.** A handshake for each connection. An HTTP proxy must now be named by its URL.
+
+**What no design prevents.** A caller that asks for `http://` sends plain bytes, and whoever carries them can read. That is in the threat model.
+
+**Tests.** `TestAFalseMirrorCannotRelayATrueOnesChallenge` and `TestAKeyThatIsProvedByTLSReadsOnlyWhileThePlanListsIt` in `internal/mirror`.

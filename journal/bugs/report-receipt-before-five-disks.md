@@ -9,7 +9,7 @@
 **Harm.** The report is not lost. Five controllers voted to commit its block, so at least three honest ones have the block and its lock on disk. That is as many as "five have the certificate" ensures beside two liars.
 Any quorum that returns commits it again, and a recovery keeps it (`TestRecoveryKeepsWhatOnlyTheLostSiteSawCertified`). Until then a stale read may lack it.
 
-**Open.** One fix was tried, and not kept. The standbys gave receipts too, and the switch took one only once f+1 controllers had shown that version or a later one. In the simulator:
+**First attempt.** One fix was tried, and not kept. The standbys gave receipts too, and the switch took one only once f+1 controllers had shown that version or a later one. In the simulator:
 
 | Test | Before | With the rule |
 |---|---|---|
@@ -21,4 +21,6 @@ One silent home of three is enough to stop that rule, so a switch would have to 
 is promised receipts too, and a liar's early receipt has the same bytes as an honest one. Only a proof would do: f+1 signed words of "stored". Those take a signature for each controller and version,
 one more round before each receipt, and about 200 bytes more in a receipt that already fills its datagram at 120,000 switches.
 
-**Test.** `TestOneControllersRecordCertifiesNoChange` in internal/switches/reporter is expected to fail. It shows that one word is enough, and plays no power cut.
+**Closed: nothing is lost.** Another model played the worst case, and [early-receipts](../early-receipts.md) has the argument. The product did not change.
+
+**Tests.** lab/sim/earlyreceipt_test.go. They replace `TestOneControllersRecordCertifiesNoChange`, which showed only that one word is enough, and played no crash.

@@ -251,7 +251,7 @@ func LoadNewController(path string) (*Controller, error) {
 func LoadMirror(path string) (*Mirror, error) {
 	var f struct {
 		serverFile
-		// Where to serve the API, the console and metrics, over plain HTTP. Default: "127.0.0.1:7480"
+		// Where to serve the API, the console and metrics, over plain HTTP and mutual TLS. Default: "127.0.0.1:7480"
 		Listen string `toml:"listen"`
 		// Keep the whole log in the data folder, for histories and past versions. Default: false
 		Archive bool `toml:"archive"`
