@@ -91,7 +91,7 @@ func TestAnEarlyReceiptBringsItsVersionBackToThreeControllers(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(10) {
 		s := giveEarlyReceipt(t, seed)
-		three := append(s.voters[:1:1], s.ignorant...)
+		three := slices.Concat(s.voters[:1], s.ignorant)
 		for _, n := range three {
 			s.Network.Access.Unplugged[n] = true
 			n.Start()
