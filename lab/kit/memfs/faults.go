@@ -106,7 +106,7 @@ func (d *FS) Clone() *FS {
 	copies := map[*inode]*inode{}
 	copyOf := func(n *inode) *inode {
 		if copies[n] == nil {
-			copies[n] = &inode{data: bytes.Clone(n.data), syncedSize: n.syncedSize, undo: slices.Clone(n.undo)}
+			copies[n] = &inode{data: bytes.Clone(n.data), size: n.size, syncedSize: n.syncedSize, undo: slices.Clone(n.undo)}
 		}
 		return copies[n]
 	}
@@ -130,7 +130,7 @@ func (d *FS) Clone() *FS {
 func (d *FS) Flip(path string, offset int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.names[path].data[offset] ^= 0xff
+	d.names[path].upTo(offset + 1)[offset] ^= 0xff
 }
 
 // Used returns the total size of the disk's files.
@@ -139,7 +139,7 @@ func (d *FS) Used() int {
 	defer d.mu.Unlock()
 	total := 0
 	for _, n := range d.names {
-		total += len(n.data)
+		total += n.size
 	}
 	return total
 }

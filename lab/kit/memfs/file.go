@@ -2,6 +2,7 @@ package memfs
 
 import (
 	"bytes"
+	"io"
 	"io/fs"
 	"math/rand/v2"
 	"slices"
@@ -13,7 +14,9 @@ const sector = 512
 // inode is a file's content, with what is needed to take back each write
 // since the last sync.
 type inode struct {
+	// data may be shorter than size. The rest is zeros, which fill most of a log's file.
 	data       []byte
+	size       int
 	syncedSize int
 	undo       []oldSector // oldest first
 }
@@ -29,17 +32,28 @@ func (n *inode) write(p []byte, offset int) {
 	for at := offset - offset%sector; at < end; at += sector {
 		n.undo = append(n.undo, oldSector{at, bytes.Clone(n.sector(at))})
 	}
-	if end > len(n.data) {
-		n.data = append(n.data, make([]byte, end-len(n.data))...)
+	n.size = max(n.size, end)
+	if offset < len(n.data) || bytes.Count(p, []byte{0}) < len(p) {
+		copy(n.upTo(end)[offset:], p)
 	}
-	copy(n.data[offset:], p)
+}
+
+// upTo returns the first bytes of the file, for writing.
+func (n *inode) upTo(end int) []byte {
+	n.data = append(n.data, make([]byte, max(0, min(end, n.size)-len(n.data)))...)
+	return slices.Clip(n.data)[:end]
+}
+
+func (n *inode) ReadAt(p []byte, offset int64) (int, error) {
+	clear(p[copy(p, n.data[min(int(offset), len(n.data)):]):])
+	return len(p), nil
 }
 
 func (n *inode) sector(at int) []byte {
 	return n.data[min(at, len(n.data)):min(at+sector, len(n.data))]
 }
 
-func (n *inode) sync() { n.syncedSize, n.undo = len(n.data), nil }
+func (n *inode) sync() { n.syncedSize, n.undo = n.size, nil }
 
 // crash takes back each unsynced sector write with the chance loss.
 func (n *inode) crash(rng *rand.Rand, loss float64) {
@@ -49,8 +63,9 @@ func (n *inode) crash(rng *rand.Rand, loss float64) {
 			clear(s[copy(s, old.data):])
 		}
 	}
-	if grown := len(n.data) - n.syncedSize; grown > 0 && rng.Float64() < loss {
-		n.data = n.data[:n.syncedSize+rng.IntN(grown)]
+	if grown := n.size - n.syncedSize; grown > 0 && rng.Float64() < loss {
+		n.size = n.syncedSize + rng.IntN(grown)
+		n.data = n.data[:min(n.size, len(n.data))]
 	}
 	n.sync()
 }
@@ -79,7 +94,7 @@ func (f *file) do(op Op, run func() error) error {
 
 func (f *file) ReadAt(p []byte, offset int64) (n int, err error) {
 	err = f.do(OpRead, func() (err error) {
-		n, err = bytes.NewReader(f.inode.data).ReadAt(p, offset)
+		n, err = io.NewSectionReader(f.inode, 0, int64(f.inode.size)).ReadAt(p, offset)
 		return err
 	})
 	return n, err
@@ -99,7 +114,7 @@ func (f *file) WriteAt(p []byte, offset int64) (n int, err error) {
 
 func (f *file) Size() (size int64, err error) {
 	err = f.do(OpRead, func() error {
-		size = int64(len(f.inode.data))
+		size = int64(f.inode.size)
 		return nil
 	})
 	return size, err
