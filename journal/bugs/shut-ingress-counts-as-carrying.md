@@ -1,0 +1,14 @@
+# shut-ingress-counts-as-carrying
+
+**Found by** a tester (a model), at 7abe3d43.
+
+**How it showed.** A first switch had an ingress filter, and its `ovs-vswitchd` restarted. 12 s later 0 of 20 packets arrived, as the manual says. But `service status` said "carrying 1, down 0", with no word of the filter. `audit` did report a black hole.
+It showed in 2 of 2 runs, and in 1 of 1 where a replugged port was shut (`REPLUG=1`). With no ingress filter the status and the packets agreed in 1 control.
+
+**Promise.** `service status` says "which services carry traffic, and why the others do not" (`docs/using/services.md`, P118). A waypoint that has lost its filter at least gets `NO FILTER`.
+
+**Class.** wrong answer, after an ordinary fault. It is a relative of `dark-last-port-counts-as-carrying`.
+
+**Cause.** The agent itself decides on both drops (`filterLost`, `shutPort`), but reports no trait for them, so `index.obstacle` in `internal/controller/forwarding/ports.go` does not know.
+
+**Test.** The case `ovs/shut-ingress-counts-as-carrying`. Its area is `ovs`.
