@@ -145,6 +145,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [drill-harness](drill-harness.md), [storm-generator](storm-generator.md), [checker](checker.md), [packet-census](packet-census.md): Drills on real processes, judged by a separate program.
 - [national-drills](national-drills.md): A national network, a crash that sends no reset, and what the harness costs in a hurricane.
 - [flaky-tests](flaky-tests.md): Why tests failed by chance, and what was done.
+- [dropped-promises](dropped-promises.md): Sixteen promises that a shorter manual lost. Most were still kept, and are stated again.
 - [stated-limits](stated-limits.md), [limits-of-the-promises](limits-of-the-promises.md): Each limit that was once called inherent. Several were not.
 - [short-manual](short-manual.md): What belongs in the manual, the reference and the journal.
 - [words-and-repetition](words-and-repetition.md): One meaning for each word, what is written once, and what stays twice.
