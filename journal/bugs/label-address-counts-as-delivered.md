@@ -11,4 +11,6 @@ It showed in 2 of 2 runs. With the address set, the packets arrived in 1 control
 
 **Cause.** `act` in `internal/state/trace/follow.go` does not note that the address still holds the label after a rule's `pop_label`, and `Way.Outcome` looks only for a broadcast.
 
-**Test.** The case `ovs/label-address-counts-as-delivered`. Its area is `ovs`.
+**Fix.** The followed frame now carries whether its address is one that hosts ignore. A rule's `pop_label` and a broadcast set that, and a flow that writes the whole address clears it. `Way.Outcome` no longer guesses from the last flow.
+
+**Tests.** `TestAFrameThatKeepsItsLabelsAddressIsNoDelivery`, and the case `ovs/label-address-counts-as-delivered`.

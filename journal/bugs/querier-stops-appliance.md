@@ -11,4 +11,7 @@ It showed in 2 of 2 runs. Red's packets arrived in 1 control with no query, and 
 
 **Cause.** A label's address is a multicast one, so the appliance takes every packet for multicast. A Linux bridge snoops by default, before nftables sees the frame. Once it has heard a querier, it stops flooding IP multicast that has no listener. The manual's `ip link add` needs `mcast_snooping 0`, and the manual should say that no appliance may snoop. The case copies that command, so it must follow such a fix.
 
-**Test.** The case `ovs/querier-stops-appliance`. Its area is `ovs`.
+**Fix.** The manual's command now turns snooping off, and the case follows it. The programs did not change, so an appliance that snoops still drops services.
+I weighed dropping link-local multicast at the first switch. That would also end OSPF and VRRP across a service for 0.0.0.0/0, which work today.
+
+**Test.** The case `ovs/querier-stops-appliance`. `SNOOPING=1` gives it the old command.

@@ -199,7 +199,7 @@ func (a *auditor) try(o origin, p Packet) []Way {
 		}
 		if !a.seen[s] {
 			a.seen[s] = true
-			a.findings = append(a.findings, Finding{fault, service.Name, p, Way{slices.Clone(w.Steps), w.Fate}})
+			a.findings = append(a.findings, Finding{fault, service.Name, p, Way{Steps: slices.Clone(w.Steps), Fate: w.Fate}})
 		}
 	}
 	return ways

@@ -55,7 +55,7 @@ func (f *follower) follow(p Packet) []Way {
 
 func (f *follower) end(steps []Step, fate Fate) {
 	f.ended = append(f.ended, steps...)
-	f.ways = append(f.ways, Way{slices.Clip(f.ended[len(f.ended)-len(steps):]), fate})
+	f.ways = append(f.ways, Way{Steps: slices.Clip(f.ended[len(f.ended)-len(steps):]), Fate: fate})
 }
 
 // look goes on from a look-up. Branches share the memory of steps, as each ends before the next starts.
@@ -127,7 +127,7 @@ func (f *follower) miss(steps []Step, at Step, table *Table) {
 		return
 	}
 	at.entry = nil
-	way := Way{append(steps, at), Unmatched}
+	way := Way{Steps: append(steps, at), Fate: Unmatched}
 	switch {
 	case f.bar(way.Steps):
 		return
@@ -178,7 +178,9 @@ func (f *follower) act(steps []Step) {
 		case *pb.Action_SetLabel:
 			w.labels = append(below(), kind.SetLabel)
 		case *pb.Action_PopLabel:
-			w.labels, w.unknown = below(), !f.packet.Dst.IsValid()
+			if w.labels, w.unknown = below(), !f.packet.Dst.IsValid(); at.onBridge && at.entry.isRule() {
+				w.unheard = Unaddressed
+			}
 		case *pb.Action_GotoTable:
 			if at.entry.isRule() && kind.GotoTable == rule.LocalTable {
 				w.tag, w.departed = untagged, true
@@ -227,7 +229,7 @@ func (f *follower) act(steps []Step) {
 			case text == outputInPort && at.Port != "":
 				f.send(steps, at.Port, w)
 			case setsAddress(text) && len(w.labels) == 0:
-				w.addressed, w.marked, w.gateways = true, false, nil
+				w.addressed, w.marked, w.gateways, w.unheard = true, false, nil, ""
 			case text == popVLAN:
 				w.unknown, w.tag = w.unknown || f.packet.hasTwoTags(), Tag{}
 			case strings.HasPrefix(text, pushVLAN):
@@ -235,7 +237,9 @@ func (f *follower) act(steps []Step) {
 			case strings.HasPrefix(text, rule.SetVLAN), strings.HasPrefix(text, "set_field:vlan_vid="):
 				w.tag = Tag{}
 			case strings.HasPrefix(text, rule.AddressTo):
-				w.addressed, w.departed, w.gateways = true, true, nil
+				if w.addressed, w.departed, w.gateways, w.unheard = true, true, nil, ""; at.onBridge && text == toEveryone {
+					w.unheard = Broadcast
+				}
 			case setsSource(text):
 				w.departed, w.resourced = false, w.aside != 0
 			case !isHarmless(text, len(w.labels) > 0):
@@ -259,6 +263,7 @@ func (f *follower) send(steps []Step, port string, w wrapping) {
 		return
 	case !ok:
 		f.end(steps, Delivered)
+		f.ways[len(f.ways)-1].unheard = w.unheard
 	case !up:
 		f.end(steps, LinkDown)
 	}

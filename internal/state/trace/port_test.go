@@ -141,6 +141,17 @@ func TestABroadcastIsNoDelivery(t *testing.T) {
 	}
 }
 
+func TestAFrameThatKeepsItsLabelsAddressIsNoDelivery(t *testing.T) {
+	address := &pb.Action{Kind: &pb.Action_Other{Other: "set_field:eth_dst=06:00:00:00:00:02"}}
+	out := &pb.Action{Kind: &pb.Action_Output{Output: "out"}}
+	for want, actions := range map[trace.Fate][]*pb.Action{trace.Unaddressed: {out, address}, trace.Delivered: {address, out}} {
+		s := pair("e 65535 frames")
+		lay(s, rule.Match{Prefix: served})
+		s.Table("e").Add(&pb.Flow{Table: rule.LocalTable, Priority: 9, Actions: actions})
+		wantOutcomes(t, actions, s, want)
+	}
+}
+
 func TestAuditHoldsAPathAgainstItsConstraints(t *testing.T) {
 	for most, want := range map[uint64][]trace.Fault{4: {trace.BrokenConstraint}, 5: nil} {
 		s, service := pair(), netfile.Service{Name: "web", Prefix: served, From: "w", To: "e"}

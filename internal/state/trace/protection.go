@@ -132,7 +132,7 @@ func (a *auditor) checkProtections(id ident.Switch) {
 		ways := a.standby(p, name, e).Ways
 		a.Protections++
 		if i := slices.IndexFunc(ways, Way.strays); i >= 0 {
-			a.findings = append(a.findings, Finding{BrokenProtection, service.Name, p, Way{slices.Clone(ways[i].Steps), ways[i].Fate}})
+			a.findings = append(a.findings, Finding{BrokenProtection, service.Name, p, Way{Steps: slices.Clone(ways[i].Steps), Fate: ways[i].Fate}})
 		} else if slices.ContainsFunc(ways, func(w Way) bool { return w.Fate == Unknown }) {
 			a.Unfollowed++
 		} else if slices.ContainsFunc(ways, func(w Way) bool { return w.Fate != Rejoined }) {

@@ -90,6 +90,7 @@ const (
 	// These are what [Way.Outcome] makes of a delivery that the view cannot vouch for.
 	UpToAppliance Fate = "may get past its appliance, and arrive"
 	Broadcast     Fate = "broadcast for want of a to_mac"
+	Unaddressed   Fate = "sent with its label for a destination MAC address"
 )
 
 // Step is one look-up in a table.
@@ -126,6 +127,8 @@ type wrapping struct {
 	// addressed says that the sender cannot have left a part of a service's label in the destination address:
 	// a flow has set it, or the frame came in labelled, and so was the fence's matter.
 	addressed bool
+	// unheard is [Broadcast] or [Unaddressed] while a bridge has left the frame an address that hosts and routers ignore.
+	unheard Fate
 	// tracked says that a ct action of this switch has given the packet a state, and screening that its ingress filter has the packet.
 	tracked, screening bool
 	// gateways has those to one of which the last router has addressed the frame.
@@ -144,6 +147,8 @@ func (s Step) Flow() *pb.Flow {
 type Way struct {
 	Steps []Step
 	Fate  Fate
+	// unheard is that of a delivered frame.
+	unheard Fate
 }
 
 // Last returns the switch at which the way ends.
@@ -153,8 +158,8 @@ func (w Way) Last() string { return w.Steps[len(w.Steps)-1].Switch }
 func (w Way) Outcome() Fate {
 	switch {
 	case w.Fate != Delivered:
-	case w.Steps[len(w.Steps)-1].onBridge && w.Steps[len(w.Steps)-1].entry.does(toEveryone):
-		return Broadcast
+	case w.unheard != "":
+		return w.unheard
 	case slices.ContainsFunc(w.Steps, func(s Step) bool { return s.entry.does(rule.ToAppliance) }):
 		return UpToAppliance
 	}
