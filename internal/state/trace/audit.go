@@ -1,8 +1,6 @@
 package trace
 
 import (
-	"slices"
-
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cairn-sdn/cairn/internal/process/cores"
@@ -199,7 +197,7 @@ func (a *auditor) try(o origin, p Packet) []Way {
 		}
 		if !a.seen[s] {
 			a.seen[s] = true
-			a.findings = append(a.findings, Finding{fault, service.Name, p, Way{Steps: slices.Clone(w.Steps), Fate: w.Fate}})
+			a.findings = append(a.findings, Finding{fault, service.Name, p, w.clone()})
 		}
 	}
 	return ways

@@ -9,7 +9,7 @@ import (
 var bridgeAtTheEnd = []string{"e 65535 frames", "e 65533 labels", "e 65534 labels,in=hub admit"}
 
 func TestAuditSeesWhatABridgeDoes(t *testing.T) {
-	const toTheHosts = "e 1 table=1,dst=10.1.0.0/16 host"
+	const toTheHosts = "e 1 table=1,dst=10.1.0.0/16 set_field:eth_dst=06:00:00:00:00:02 host"
 	fences := append([]string{"hub 65533 labels"}, bridgeAtTheEnd...)
 	for _, port := range []string{"w", "fw", "e"} {
 		fences = append(fences, "hub 65534 labels,in="+port+" admit")
@@ -46,7 +46,7 @@ func TestAuditSeesWhatABridgeDoes(t *testing.T) {
 
 func TestAuditCountsWhatMayGoRoundTheFlowsThatItFollows(t *testing.T) {
 	sound := append([]string{
-		"e 1 table=1,dst=10.1.0.0/16 host", "w 65535 frames", "w 65533 labels", "w 65534 labels,in=hub admit", "w 65534 lease admit", "w 65533 lease",
+		"e 1 table=1,dst=10.1.0.0/16 set_field:eth_dst=06:00:00:00:00:02 host", "w 65535 frames", "w 65533 labels", "w 65534 labels,in=hub admit", "w 65534 lease admit", "w 65533 lease",
 	}, bridgeAtTheEnd...)
 	onward := []string{"hub 5 dst=10.9.0.0/16,in=w e", "hub 1 any", "e 5 dst=10.9.0.0/16,in=hub host"}
 	for name, c := range map[string]struct {

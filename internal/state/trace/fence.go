@@ -129,7 +129,7 @@ func (a *auditor) checkPort(at End, rules []*entry) {
 			if took := w.Steps[0].entry; took == nil || !took.actsAs(r) || worst != nil && !bypass {
 				continue
 			}
-			if worst = (&Finding{MissingFence, service.Name, p, Way{Steps: slices.Clone(w.Steps), Fate: w.Fate}}); bypass {
+			if worst = (&Finding{MissingFence, service.Name, p, w.clone()}); bypass {
 				worst.Fault = Bypass
 				a.findings = append(a.findings, *worst)
 				return

@@ -151,6 +151,11 @@ type Way struct {
 	unheard Fate
 }
 
+func (w Way) clone() Way {
+	w.Steps = slices.Clone(w.Steps)
+	return w
+}
+
 // Last returns the switch at which the way ends.
 func (w Way) Last() string { return w.Steps[len(w.Steps)-1].Switch }
 

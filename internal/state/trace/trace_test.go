@@ -177,7 +177,7 @@ func TestAuditLooksBelowManyConditionalFlows(t *testing.T) {
 }
 
 func TestAuditFindsAMissingFence(t *testing.T) {
-	host, trap := "e 1 table=1,dst=10.1.0.0/16 host", "e 65535 frames"
+	host, trap := "e 1 table=1,dst=10.1.0.0/16 set_field:eth_dst=06:00:00:00:00:02 host", "e 65535 frames"
 	fence, gate := "e 65533 labels", "e 65534 labels,in=hub admit"
 	const bypass = "web bypass 10.1.0.0 [e]"
 	filtered := fmt.Sprintf("fw 65000 label=%d,in=host,filter=not_passed", rule.NewLabel(1, false, rule.Cleared, 7, 0)) // It drops only a host's own.
