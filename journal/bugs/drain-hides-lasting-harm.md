@@ -12,3 +12,7 @@ Each showed in 3 of 3 runs. With no drain, each harm was named in 2 of 2.
 
 **Cause.** `EffectOf` (cli/change/effect.go) compares the two plans at one moment, with the drains of that moment. What a drain has stopped has no route before the change, so it cannot be lost.
 `CheckDrain` also judges the moments at which drains end, but `EffectOf` and `CheckPreview` do not.
+
+**Fix.** `EffectOf` judges reach, and the services that lack a way, again at the end of each drain. It shares those moments with `CheckDrain`. The sampled routes are still those of one moment.
+
+**Tests.** `TestADrainHidesNoHarmThatOutlastsIt`, and the case. `TestADrainThatHasRunOutDoesNotAlterWhatTheSignersSaw` awaited an objection to the cut-off switch, which the signers now see. It awaits the one to the lost routes.

@@ -10,3 +10,7 @@
 **Class.** wrong
 
 **Cause.** `newlyBound` (cli/operate/enforce.go) counts a waypoint as lost only if its role changes, and a revoked switch keeps its role.
+
+**Fix.** A revoked switch's role counts as lost.
+
+**Tests.** `TestApplySaysWhetherAPolicyIsInForce`, and the case.

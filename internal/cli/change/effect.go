@@ -112,7 +112,8 @@ func (p *Path) switches() []string {
 }
 
 // EffectOf compares routes before and after a change, on its cabling and with the drains that held then, so that
-// all signers see the same. If the cabling has no time, it takes the drains that hold at now.
+// all signers see the same. If the cabling has no time, it takes the drains that hold at now. What the change stops
+// or cuts off is judged again as each drain ends, since a drain hides that.
 func EffectOf(p *Proposal, now time.Time) (*Effect, error) {
 	if then := p.Cabling.encode().GetTime(); then != 0 {
 		now = time.UnixMicro(then)
@@ -144,8 +145,14 @@ func EffectOf(p *Proposal, now time.Time) (*Effect, error) {
 			e.Sharing = append(e.Sharing, s.Name)
 		}
 	}
-	was, is := reachOf(p.Base, before.usable), reachOf(p.Next, after.usable)
-	e.CutOff, e.Stranded = append(e.CutOff, cutOff(p.Next, was.parts, is.parts)...), was.strandedIn(is)
+	e.noteLostReach(before, after)
+	for _, end := range drainEnds(p.Base, now) {
+		before, after = base(end), next(end)
+		e.noteLostReach(before, after)
+		doubtful := inDoubt(fates) // Links only return as time passes, so one that has a way keeps it.
+		fates, names = stopped(before, after, formerly(were, doubtful), doubtful)
+		e.Stopped = append(e.Stopped, Beyond(e.Stopped, names)...)
+	}
 	for _, change := range c.changes {
 		e.Changes = append(e.Changes, change)
 	}
@@ -153,6 +160,13 @@ func EffectOf(p *Proposal, now time.Time) (*Effect, error) {
 		return cmp.Or(cmp.Compare(b.rise(), a.rise()), cmp.Compare(a.Src, b.Src), cmp.Compare(a.Dst, b.Dst), slices.Compare(a.Before.switches(), b.Before.switches()))
 	})
 	return e, nil
+}
+
+// noteLostReach adds the switches and policies that lose their routes at one moment.
+func (e *Effect) noteLostReach(before, after *world) {
+	was, is := reachOf(before.Plan, before.usable), reachOf(after.Plan, after.usable)
+	e.CutOff = append(e.CutOff, Beyond(e.CutOff, cutOff(after.Plan, was.parts, is.parts))...)
+	e.Stranded = append(e.Stranded, Beyond(e.Stranded, was.strandedIn(is))...)
 }
 
 // noteIdleLinks lists the links that the change wires or unwires, and that the cabling then disagrees with.

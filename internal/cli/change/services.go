@@ -43,6 +43,11 @@ func fatesOf(before, after *world, were, are []plan.Service) []fate {
 // ownName returns a service's name without its application's.
 func ownName(s plan.Service) string { return s.Name[strings.IndexByte(s.Name, '/')+1:] }
 
+// partnerOf returns the whole name of the service from which s is diverse. If there is none, no service has that name.
+func partnerOf(s plan.Service) string {
+	return strings.TrimSuffix(s.Name, ownName(s)) + s.DiverseFrom()
+}
+
 // ways asks package lawful, on all cores. The controllers may let either half of a pair with no two paths carry, so each has its own way.
 func (w *world) ways(services []plan.Service) []lawful.Way {
 	own, shares, seed := slices.Clone(services), make([][]int, cores.Count()), maphash.MakeSeed()
@@ -108,11 +113,20 @@ func inDoubt(fates []fate) (services []plan.Service) {
 		lacking[f.Name] = !f.is.Found || f.is.Unpaired || f.unheard
 	}
 	for _, f := range fates {
-		if partner := strings.TrimSuffix(f.Name, ownName(f.Service)) + f.DiverseFrom(); lacking[f.Name] || lacking[partner] {
+		if lacking[f.Name] || lacking[partnerOf(f.Service)] {
 			services = append(services, f.Service)
 		}
 	}
 	return services
+}
+
+// formerly returns what some services were before a change, with the partners that they had.
+func formerly(were, some []plan.Service) []plan.Service {
+	named := map[string]bool{}
+	for _, s := range some {
+		named[s.Name] = true
+	}
+	return slices.DeleteFunc(slices.Clone(were), func(s plan.Service) bool { return !named[s.Name] && !named[partnerOf(s)] })
 }
 
 // hearing returns the world in which no path leaves a switch that takes no new rules.

@@ -30,8 +30,11 @@ func CheckDrain(p *Proposal, now time.Time) error {
 		d := plan.ParseDrain(wire)
 		judge := func(base, next timeline) (services []string, routes error) {
 			doubtful := slices.Clone(all) // Links only return as time passes, so one that has a way keeps it.
-			for _, moment := range momentsOf(p.Base, d, now) {
-				before, after := base(time.UnixMicro(moment)), next(time.UnixMicro(moment))
+			for _, moment := range append([]time.Time{now}, drainEnds(p.Base, now)...) {
+				if !d.Holds(moment.UnixMicro()) {
+					break
+				}
+				before, after := base(moment), next(moment)
 				if routes == nil {
 					routes = reachOf(p.Base, before.usable, d).routesLostTo(reachOf(p.Next, after.usable, d))
 				}
@@ -61,14 +64,13 @@ func CheckDrain(p *Proposal, now time.Time) error {
 	return Together(objections...)
 }
 
-// momentsOf returns the start of a drain, and each moment within it when another of a plan's ends.
-func momentsOf(p *plan.Plan, d plan.Drain, now time.Time) []int64 {
-	moments := []int64{now.UnixMicro()}
-	for _, other := range p.Drains() {
-		if other.Holds(now.UnixMicro()) && d.Holds(other.Until) {
-			moments = append(moments, other.Until)
+// drainEnds returns in order the later moments at which a plan's drains end.
+func drainEnds(p *plan.Plan, now time.Time) (ends []time.Time) {
+	for _, d := range p.Drains() {
+		if d.Holds(now.UnixMicro()) {
+			ends = append(ends, time.UnixMicro(d.Until))
 		}
 	}
-	slices.Sort(moments)
-	return slices.Compact(moments)
+	slices.SortFunc(ends, time.Time.Compare)
+	return slices.CompactFunc(ends, time.Time.Equal)
 }

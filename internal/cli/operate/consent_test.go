@@ -103,9 +103,18 @@ func TestApplyObjectsToUnwiringALinkThatHasComeUp(t *testing.T) {
 func TestADrainThatHasRunOutDoesNotAlterWhatTheSignersSaw(t *testing.T) {
 	s := founded(t)
 	s.says("cairnctl drain e1 1 --for 1h --force" + onCallKey)
-	file := s.signed("--unwire e1,1", "no route changes")
+	file := s.signed("--unwire e1,1", "lost 0")
 	s.says("wait 2h")
-	s.refuses("cairnctl plan apply "+file, "cut off e1")
+	s.refuses("cairnctl plan apply "+file, "leave no route from")
+}
+
+func TestADrainHidesNoHarmThatOutlastsIt(t *testing.T) {
+	s := founded(t)
+	s.order("web", "w1", "e1", nil)
+	s.says("cairnctl drain e1 1 --for 1h --force" + onCallKey)
+	s.says("cairnctl drain fw --for 2h --force" + onCallKey)
+	s.says("cairnctl plan draft first --unwire e1,1", "CUT OFF from the rest: e1", "STOPPED, for want of a path: shop/web")
+	s.says("cairnctl plan draft second --revoke fw", "no firewall in reach", "shop/web")
 }
 
 func TestApplyingAnEnrolmentAgainBearsAServiceAtTheNewSwitch(t *testing.T) {

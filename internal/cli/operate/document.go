@@ -190,7 +190,7 @@ func printEffect(line printer, e *change.Effect) {
 		list("QUARANTINED", "; ", e.Quarantined)
 		list("not up, so unused until it is", "; ", e.NotUp)
 	}
-	if len(e.Changes)+len(e.CutOff) == 0 && e.Complete {
+	if len(e.Changes)+len(e.CutOff)+len(e.Stranded)+len(e.Stopped) == 0 && e.Complete {
 		line("%s, no route changes.", basis)
 		byName()
 		return

@@ -42,8 +42,8 @@ func newlyBound(base, next *plan.Plan, written []plan.Service) (bound []plan.Ser
 	}
 	lost := map[plan.Role]bool{}
 	for id := range ident.Switch(base.NumSwitches()) {
-		if was := base.Switch(id).Role; was != next.Switch(id).Role {
-			lost[was] = true
+		if was, is := base.Switch(id), next.Switch(id); was.Role != is.Role || is.Revoked && !was.Revoked {
+			lost[was.Role] = true
 		}
 	}
 	before, after := roleOf(base), roleOf(next)

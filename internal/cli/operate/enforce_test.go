@@ -36,4 +36,7 @@ func TestApplySaysWhetherAPolicyIsInForce(t *testing.T) {
 	if out := apply("--service mail,12.0.0.0/8,e1,w1"); !strings.Contains(out, "It is in force: none of the services that it binds (1)") {
 		t.Errorf("a new service under the policy gives:\n%s", out)
 	}
+	if out := apply("--revoke fw"); !strings.Contains(out, "NOT YET IN FORCE: 1 of the 4 services") {
+		t.Errorf("revoking the firewall gives:\n%s", out)
+	}
 }
