@@ -18,11 +18,11 @@ func connect(ctx context.Context, c *Config, userspace bool, log *slog.Logger) (
 	path := c.Socket
 	s := &session{
 		log: log, frames: make(chan openflow.Frame, maxQueuedFrames), wake: make(chan struct{}, 1), retrusted: make(chan struct{}, 1),
-		ports: newPortTable(), rules: map[string]openflow.Flow{}, fences: map[string]openflow.Flow{}, owed: orphanChore | filterChore | sentryChore,
+		ports: newPortTable(), rules: map[string]openflow.Flow{}, fences: map[string]openflow.Flow{}, owed: orphanChore | filterChore | sentryChore | ledgerChore,
 		waypoint: newWaypoint(c.Filter), links: map[openflow.PortNumber]link{}, vacated: map[openflow.PortNumber]bool{},
 		groups: map[openflow.GroupID]openflow.Group{}, bfd: cmp.Or(c.BFD, DefaultBFD), bulkDue: make(chan struct{}, 1), alarm: make(chan struct{}, 1),
 		unnamed: map[openflow.PortNumber]*openflow.Port{}, sentries: newSentries(), traits: map[string][]rule.Trait{},
-		awaited: map[rule.Match]awaited{}, inFlows: map[openflow.PortNumber]bool{}, priorities: map[uint16]bool{},
+		ledger: newLedger(), asked: map[rule.Match]asked{}, inFlows: map[openflow.PortNumber]bool{}, priorities: map[uint16]bool{},
 		missing: map[string]time.Time{}, queue: newQueue(), cache: cache{stale: make(chan struct{}, 1), aged: make(chan struct{}, 1)},
 	}
 	if c.ReportOnly {

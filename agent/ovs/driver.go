@@ -41,10 +41,9 @@ func (d *driver) adopt(s *session, a sink) {
 		a.Reconcile(0)
 		if d.installs {
 			s.setGates([]agent.Gate{}) // Every port has been dark meanwhile.
-			// The rules need a quorum to return. The controllers remove any of these that they no longer want.
-			s.queue.push(decided{set: last.bars()})
-			s.owe(decisionChore)
-			s.awaitFirstRulesOf(last)
+			last.mu.Lock()
+			defer last.mu.Unlock()
+			s.ledger.inherit(last.ledger)
 		}
 	}
 }

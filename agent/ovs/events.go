@@ -46,7 +46,6 @@ func (s *session) settle(name string) {
 	}
 	same := had == has && (!has || was.Number == is.Number)
 	if had && !same {
-		s.loseFirstRules(was.Number)
 		s.ports.remove(was)
 		s.tell(was, false)
 		s.vacated[was.Number] = true
@@ -97,7 +96,7 @@ func (s *session) flowChanged(e openflow.Change) {
 	s.noteForFilter(key, e)
 	s.noteForSentries(key, e)
 	s.noteForTraits(e.Flow)
-	s.noteFirstRule(e)
+	s.noteForLedger(key, e)
 	if _, was := s.fences[key]; was {
 		delete(s.fences, key)
 		s.owe(fenceChore)

@@ -72,7 +72,7 @@ func (c *Config) checkInBand(s settings) error {
 // watchSettings returns once the bridge is unfit, or with nil once ctx ends. A database that is out of
 // reach changes nothing on the bridge.
 func (s *session) watchSettings(ctx context.Context, d *driver, c *Config) error {
-	var narrow, unbarred, unnamed, unscreened, unwatched complaint
+	var narrow, unbarred, unnamed, unrecorded, unscreened, unwatched complaint
 	for db := database(c.Database); ; {
 		select {
 		case <-ctx.Done():
@@ -104,6 +104,12 @@ func (s *session) watchSettings(ctx context.Context, d *driver, c *Config) error
 		}
 		if err := cmp.Or(err, s.widenLinks(ctx, db, interfaces)); narrow.due(err) && ctx.Err() == nil {
 			s.log.Error("links may be too narrow for a labelled packet of 1500 bytes", "mtu", linkMTU, "error", err)
+		}
+		if found.bridge.Name == "" {
+			continue
+		}
+		if err := s.keepRecord(ctx, db, found); unrecorded.due(err) && ctx.Err() == nil {
+			s.log.Error("the services' prefixes cannot be recorded, so after a reboot your flows could take their packets", "error", err)
 		}
 	}
 }

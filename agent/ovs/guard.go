@@ -47,10 +47,16 @@ func guardFlow(g rule.Guard) openflow.Flow {
 
 // describeGuard returns the view's form of a flow that is exactly a guard, or else nil.
 func (ports portTable) describeGuard(f openflow.Flow) *pb.Flow {
-	if f.Cookie != rule.GuardCookie || len(f.Actions) == 0 {
-		return nil
+	if g, ok := ports.guardOf(f); ok {
+		return g.Flow()
 	}
-	var g rule.Guard
+	return nil
+}
+
+func (ports portTable) guardOf(f openflow.Flow) (g rule.Guard, _ bool) {
+	if f.Cookie != rule.GuardCookie || len(f.Actions) == 0 {
+		return g, false
+	}
 	g.Prefix, _ = evidence.ParsePrefix(ports.describeMatch(f.Match).Prefix)
 	if address, _ := f.Match.Find(openflow.EthDst); address.Masked {
 		value, _ := openflow.Field{Data: address.Data[:len(address.Data)/2]}.Number()
@@ -64,10 +70,8 @@ func (ports portTable) describeGuard(f openflow.Flow) *pb.Flow {
 		}
 	}
 	if !g.Prefix.IsValid() {
-		return nil
+		return g, false
 	}
-	if exact := guardFlow(g); exact.Key() != f.Key() || !sameEffect(exact, f) {
-		return nil
-	}
-	return g.Flow()
+	exact := guardFlow(g)
+	return g, exact.Key() == f.Key() && sameEffect(exact, f)
 }

@@ -26,6 +26,7 @@ const (
 	leftoverChore
 	sentryChore
 	filterChore
+	ledgerChore
 	// The rest wait for the agent's first word on the gates.
 	groupChore
 	fenceChore
@@ -98,7 +99,7 @@ func (s *session) write(j job) error {
 		}
 		return err
 	}
-	if len(groups) > 0 && !j.unswept {
+	if s.noteWritten(changes); len(groups) > 0 && !j.unswept {
 		wake.Signal(s.cache.stale)
 	}
 	return s.monitor.Sync()
@@ -141,6 +142,8 @@ func (s *session) nextJob(installs bool) (chore chores, j job, err error) {
 		j = s.mendFence()
 	case chore == sentryChore && installs:
 		j = s.sentries.mend()
+	case chore == ledgerChore && installs:
+		j = s.mendLedger()
 	case chore == refitChore:
 		j.changes = s.refit()
 	case chore == decisionChore && len(s.queue.decisions) > 0:

@@ -14,12 +14,10 @@ import (
 // A first rule takes the packets of any narrower service whose own is missing. Only the driver is sure which those are: the
 // controllers and the agent go by copies of the table, which may be from before a restart.
 
-// The controllers never say that they have stopped wanting a rule that is missing. So one that they ask for is awaited until
-// they would have asked again, and one that is lost until every copy shows that.
-const askedFor, lostFor = 3 * time.Second, time.Minute
+// The controllers never say that they have stopped wanting a rule that the bridge refused. So it is awaited until they would have asked again.
+const askedFor = 3 * time.Second
 
-type awaited struct {
-	// service is 0 if a decision has removed the rule.
+type asked struct {
 	service uint32
 	until   time.Time
 }
@@ -31,67 +29,60 @@ func (ports portTable) entranceOf(f openflow.Flow) (rule.Match, bool) {
 	return rule.MatchOf(&pb.Flow{Table: uint32(f.Table), Priority: uint32(f.Priority), Match: ports.describeMatch(f.Match)})
 }
 
-// noteFirstRule takes in any change of a flow.
-func (s *session) noteFirstRule(e openflow.Change) {
-	m, isFirst := s.ports.entranceOf(e.Flow)
-	if _, known := s.awaited[m]; isFirst && e.Remove && !known {
-		s.awaited[m] = awaited{uint32(e.Cookie), time.Now().Add(lostFor)}
-	} else if isFirst && !e.Remove {
-		delete(s.awaited, m)
-	}
-}
-
-// loseFirstRules is called while a port that has gone still has its name.
-func (s *session) loseFirstRules(n openflow.PortNumber) {
-	for _, f := range s.rules {
-		if in, attached := f.Match.Number(openflow.InPort); attached && openflow.PortNumber(in) == n {
-			s.noteFirstRule(openflow.Change{Flow: f, Remove: true})
-		}
-	}
-}
-
-// awaitFirstRulesOf takes over those that an earlier session had or awaited.
-func (s *session) awaitFirstRulesOf(last *session) {
-	last.mu.Lock()
-	defer last.mu.Unlock()
-	for _, f := range last.rules {
-		last.noteFirstRule(openflow.Change{Flow: f, Remove: true})
-	}
-	maps.Copy(s.awaited, last.awaited)
-	for _, f := range s.rules {
-		s.noteFirstRule(openflow.Change{Flow: f})
-	}
-}
-
-// withNarrower adds to a decision a drop for each awaited rule whose packets it would give to a wider one.
+// withNarrower adds to a decision a drop for each missing rule whose packets it would give to a wider one.
 func (s *session) withNarrower(d decided) decided {
-	now, own := time.Now(), map[rule.Match]bool{} // It says whether each carries.
-	maps.DeleteFunc(s.awaited, func(_ rule.Match, a awaited) bool { return now.After(a.until) })
+	now := time.Now()
+	maps.DeleteFunc(s.asked, func(_ rule.Match, a asked) bool { return now.After(a.until) })
+	opened, lengths := map[rule.Match]bool{}, map[int]bool{} // The first has all that the decision speaks of.
 	for i, f := range slices.Concat(d.remove, d.set) {
+		if g, ok := rule.ParseGuard(f); ok && i < len(d.remove) && g.For != 0 {
+			opened[rule.Match{Prefix: g.Prefix, From: g.From}] = false
+		}
 		switch m, ok := rule.MatchOf(f); {
 		case !ok || m.Label != 0:
 		case i < len(d.remove):
-			s.awaited[m] = awaited{0, now.Add(askedFor)}
+			opened[m] = false
+			delete(s.asked, m)
 		default:
-			own[m], s.awaited[m] = opens(f), awaited{uint32(f.Cookie), now.Add(max(askedFor, s.awaited[m].until.Sub(now)))}
+			if opened[m], s.asked[m] = opens(f), (asked{uint32(f.Cookie), now.Add(askedFor)}); opened[m] {
+				lengths[m.Prefix.Bits()] = true
+			}
 		}
 	}
-	for m, a := range s.awaited {
-		if _, set := own[m]; set || a.service == 0 || len(own) == 0 {
-			continue
-		}
-		for bits := range m.Prefix.Bits() {
-			if !own[rule.Match{Prefix: netip.PrefixFrom(m.Prefix.Addr(), bits).Masked(), From: m.From}] {
+	if len(lengths) == 0 {
+		return d
+	}
+	for drop := range s.wantedFirstRules {
+		for bits := range lengths {
+			if bits >= drop.Prefix.Bits() || !opened[rule.Match{Prefix: netip.PrefixFrom(drop.Prefix.Addr(), bits).Masked(), From: drop.From}] {
 				continue
 			}
-			drop := rule.Rule{Service: a.service, Match: m}.Flow()
-			if f, err := s.ports.encode(drop); err == nil && !isRule(s.rules[f.Key()]) {
-				d.set = append(d.set, drop)
+			_, decided := opened[drop.Match]
+			if f, err := s.ports.encode(drop.Flow()); !decided && err == nil && !isRule(s.rules[f.Key()]) {
+				d.set, opened[drop.Match] = append(d.set, drop.Flow()), false
 			}
-			break
 		}
 	}
 	return d
+}
+
+// wantedFirstRules yields a drop for each that the driver knows of, some more than once.
+func (s *session) wantedFirstRules(yield func(rule.Rule) bool) {
+	for m, a := range s.asked {
+		if !yield(rule.Rule{Service: a.service, Match: m}) {
+			return
+		}
+	}
+	for _, drop := range s.ledger.drops {
+		if !yield(drop) {
+			return
+		}
+	}
+	for _, g := range s.ledger.guards {
+		if g.For != 0 && !yield(rule.Rule{Service: g.For, Match: rule.Match{Prefix: g.Prefix, From: g.From}}) {
+			return
+		}
+	}
 }
 
 // shutWider changes some steps so that each first rule drops that would take the packets of one that is left out.

@@ -111,7 +111,9 @@ func (d *driver) await(ctx context.Context, c *Config, log *slog.Logger, fatal f
 			err, isolated = errors.Join(err, failure), failure == nil
 		}
 		if err == nil {
-			s.reviewIngress(found.ingress)
+			if s.reviewIngress(found.ingress); d.installs && d.current.Load() == nil {
+				s.recall(found)
+			}
 			if err = s.rejoin(ctx, c, found); err != nil {
 				s.close()
 			}

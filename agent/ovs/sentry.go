@@ -112,18 +112,6 @@ func (all *sentries) mend() (j job) {
 	return j
 }
 
-// bars returns those that the bridge has, or had when it went, and its admissions.
-func (s *session) bars() (bars []*pb.Flow) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, f := range s.rules {
-		if shown := s.ports.describeGuard(f); shown.GetMatch().GetInPort() != "" {
-			bars = append(bars, shown)
-		}
-	}
-	return bars
-}
-
 // describeSentry returns the view's form of a flow that does just what a sentry or the relief does, or else nil.
 func (ports portTable) describeSentry(f openflow.Flow) *pb.Flow {
 	if f.Cookie != rule.SentryCookie {

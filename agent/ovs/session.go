@@ -26,7 +26,7 @@ type sink interface {
 	SetStall(time.Duration)
 }
 
-// session is one spell of contact with the bridge, and all that it has said in that time. Nothing carries
+// session is one spell of contact with the bridge, and all that it has said in that time. Only the ledger carries
 // over to the next, since a restart may have changed every flow and every port's number.
 type session struct {
 	// conn watches the ports and carries frames, which must not wait behind flows. Bundles go by control.
@@ -53,6 +53,7 @@ type session struct {
 	cache         cache
 	waypoint      waypoint
 	sentries      sentries
+	ledger        ledger
 	// gates is nil until the agent's first word, which never comes if it only reports.
 	gates []agent.Gate
 	// shut has those whose neighbours are to be remembered.
@@ -69,8 +70,8 @@ type session struct {
 	// missing has the tenants' ports that the bridge is reported to lack, and since when. Pruned is when room was last made there.
 	missing map[string]time.Time
 	pruned  time.Time
-	// awaited has, the first rules that the bridge lacks, and priorities those that any rule has had.
-	awaited    map[rule.Match]awaited
+	// asked has the first rules that decisions have lately set, and priorities those that any rule has had.
+	asked      map[rule.Match]asked
 	priorities map[uint16]bool
 	// traits has those that the agent has been told of each port.
 	traits map[string][]rule.Trait

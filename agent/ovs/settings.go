@@ -21,6 +21,8 @@ type settings struct {
 	isolated []string
 	bridge   row
 	ingress  ingressRecord
+	// record has the keys that record the ledger.
+	record []string
 	hidden
 }
 
@@ -49,6 +51,7 @@ func readSettings(ctx context.Context, db database, bridge string) (settings, er
 	own := func(c row) bool { return len(c.ID) == 1 && slices.Contains(bridges[0].Controller, c.ID[0]) }
 	s := settings{secure: len(secure) > 0, inBandDisabled: strings.EqualFold(bridges[0].OtherConfig[noInBand], "true"), userspace: len(userspace) > 0}
 	s.isolated, s.bridge, s.ingress = strings.Fields(bridges[0].ExternalIDs[isolatedKey]), bridges[0], ingressRecordOf(roots[0], bridges[0])
+	s.record = recordOf(roots[0], bridge)
 	for _, c := range all {
 		method, _, _ := strings.Cut(c.Target, ":")
 		calls, listens := slices.Contains([]string{"tcp", "ssl", "unix"}, method), slices.Contains([]string{"ptcp", "pssl", "punix"}, method)

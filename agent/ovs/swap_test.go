@@ -88,6 +88,9 @@ func TestAWiderRuleReturnsOnlyWithDropsForThoseThatWereLostWithIt(t *testing.T) 
 		b := newBridge(t)
 		b.addPort(t, "red", 5)
 		a, rules := attach(t, ovs.Config{Socket: b.Socket()}), []*pb.Flow{first(1, "10.0.0.0/8"), first(2, "10.2.0.0/24"), first(3, "10.3.0.0/24")}
+		if port != "" {
+			a.Install([]*pb.Flow{rule.Admission(2, rule.Attachment{Port: port}, netip.MustParsePrefix("10.2.0.0/24"), 1).Flow()}, nil)
+		}
 		a.Install(rules, nil)
 		a.reports(t, rules...)
 		a.Install(nil, rules[2:])
@@ -97,13 +100,14 @@ func TestAWiderRuleReturnsOnlyWithDropsForThoseThatWereLostWithIt(t *testing.T) 
 			return strings.Count(must.Get(b.Output(t.Context(), "ovs-ofctl dump-flows br0 cookie=%#x/-1", rule.Cookie|service)), "cookie=")
 		}
 		if port == "" {
-			a.await(t, rule.Cookie|2)
+			a.await(t, rule.Cookie|2, ":0")
+		} else {
+			must.Await(t, "the driver knows of the loss", func() bool { return count(2) == 0 && len(a.Ports()) == 1 })
 		}
-		must.Await(t, "the driver knows of the loss", func() bool { return count(2) == 0 && len(a.Ports()) == 1 })
 		a.Install(rules[:1], nil)
 		drop := first(2, "10.2.0.0/24")
 		drop.Actions = nil
-		if a.reports(t, drop); count(1) != 1 || count(3) != 0 {
+		if a.reports(t, drop, rules[0]); count(1) != 1 || count(3) != 0 {
 			t.Errorf("at the port %q, the wider rule is missing, or a removed one is back", port)
 		}
 	}

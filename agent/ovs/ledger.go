@@ -1,0 +1,105 @@
+package ovs
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/process/wake"
+	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/internal/switches/openflow"
+)
+
+// ledger has, by key, the flows that keep services' packets from other flows. An entry goes only when the agent itself removes its flow.
+// If the bridge loses one in any other way, it is written again before any decision and with no quorum. So the controllers
+// see every entry, and remove those that they no longer want.
+type ledger struct {
+	// drops has one for each first rule that names no port. The others have admissions, which need no port's number.
+	drops  map[string]rule.Rule
+	guards map[string]rule.Guard
+}
+
+func newLedger() ledger { return ledger{map[string]rule.Rule{}, map[string]rule.Guard{}} }
+
+func portlessDrop(r rule.Rule) openflow.Flow {
+	f, _ := portTable{}.encode(r.Flow()) // It needs no port.
+	return f
+}
+
+// enter takes in a flow that the bridge has.
+func (s *session) enter(f openflow.Flow) {
+	if g, ok := s.ports.guardOf(f); ok {
+		if key := f.Key(); s.ledger.guards[key] != g {
+			if s.ledger.guards[key] = g; isRecorded(g) {
+				wake.Signal(s.retrusted)
+			}
+		}
+	} else if m, ok := s.ports.entranceOf(f); ok && m.From.Port == "" {
+		if key, drop := f.Key(), (rule.Rule{Service: uint32(f.Cookie), Match: m}); s.ledger.drops[key] != drop {
+			s.ledger.drops[key] = drop
+			wake.Signal(s.retrusted)
+		}
+	}
+}
+
+// noteWritten takes in the changes that the bridge has just made for the agent.
+func (s *session) noteWritten(changes []openflow.Change) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, c := range changes {
+		if !c.Remove {
+			s.enter(c.Flow)
+		} else if !takesLabels(c.Match) {
+			s.strike(c.Key())
+		}
+	}
+}
+
+func (s *session) strike(key string) {
+	if _, drops := s.ledger.drops[key]; drops || isRecorded(s.ledger.guards[key]) {
+		wake.Signal(s.retrusted)
+	}
+	delete(s.ledger.drops, key)
+	delete(s.ledger.guards, key)
+}
+
+// noteForLedger takes in any change of a flow.
+func (s *session) noteForLedger(key string, e openflow.Change) {
+	if !e.Remove && (isRule(e.Flow) || e.Cookie == rule.GuardCookie) {
+		s.enter(e.Flow)
+	} else if s.ledger.drops[key].Prefix.IsValid() || s.ledger.guards[key].Prefix.IsValid() {
+		s.owe(ledgerChore)
+	}
+}
+
+// inherit adds the entries of an older ledger that this one lacks.
+func (l *ledger) inherit(older ledger) {
+	all := ledger{maps.Clone(older.drops), maps.Clone(older.guards)}
+	maps.Copy(all.drops, l.drops)
+	maps.Copy(all.guards, l.guards)
+	*l = all
+}
+
+// mendLedger returns the entries that the bridge lacks. If table 0 is short of room, the wider rules are made to
+// drop, and it gets as many as fit, the widest first.
+func (s *session) mendLedger() (j job) {
+	var guards []openflow.Change
+	for key, g := range s.ledger.guards {
+		if _, present := s.rules[key]; !present {
+			guards = append(guards, openflow.Change{Flow: guardFlow(g)})
+		}
+	}
+	var lost []step
+	for key, r := range s.ledger.drops {
+		if _, present := s.rules[key]; !present {
+			lost = append(lost, step{openflow.Change{Flow: portlessDrop(r)}, r.Prefix, 1})
+		}
+	}
+	slices.SortFunc(lost, func(a, b step) int { return cmp.Compare(a.prefix.Bits(), b.prefix.Bits()) })
+	drops := changesOf(lost)
+	j.changes, j.fallbacks = slices.Concat(guards, drops), [][]openflow.Change{changesOf(s.shutWider(nil, lost)), guards}
+	for size := len(drops) / 2; size > 0; size /= 2 {
+		j.fallbacks = append(j.fallbacks, drops[:size])
+	}
+	return j
+}
