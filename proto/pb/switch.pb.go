@@ -1409,7 +1409,9 @@ type LinkKeepAlive struct {
 	Seq uint64 `protobuf:"varint,7,opt,name=seq,proto3" json:"seq,omitempty"`
 	// The source address that the sender's gate admits, if the receiver's greeting has shown it to be the planned
 	// neighbour. AES-256-GCM, with seq for its nonce and hold_ms for additional data, under a key from the two shares.
-	SealedToken   []byte `protobuf:"bytes,8,opt,name=sealed_token,json=sealedToken,proto3" json:"sealed_token,omitempty"`
+	SealedToken []byte `protobuf:"bytes,8,opt,name=sealed_token,json=sealedToken,proto3" json:"sealed_token,omitempty"`
+	// A hash of the two ends of the link that the sender's plan has at this port. It is 1 for no link, and 0 until the plan has been read.
+	Wire          uint64 `protobuf:"fixed64,9,opt,name=wire,proto3" json:"wire,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1491,6 +1493,13 @@ func (x *LinkKeepAlive) GetSealedToken() []byte {
 		return x.SealedToken
 	}
 	return nil
+}
+
+func (x *LinkKeepAlive) GetWire() uint64 {
+	if x != nil {
+		return x.Wire
+	}
+	return 0
 }
 
 // LinkGreeting says who is on a link. Unlike a handshake it needs no boot, and so no quorum.
@@ -1974,7 +1983,7 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\"D\n" +
 	"\tLinkSaved\x12\x1d\n" +
 	"\x02to\x18\x01 \x01(\v2\r.cairn.v1.EndR\x02to\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xdb\x01\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xef\x01\n" +
 	"\rLinkKeepAlive\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05heard\x18\x02 \x01(\x06R\x05heard\x12\x17\n" +
@@ -1982,7 +1991,8 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\x06doubts\x18\x04 \x01(\bR\x06doubts\x122\n" +
 	"\bgreeting\x18\x05 \x01(\v2\x16.cairn.v1.LinkGreetingR\bgreeting\x12\x10\n" +
 	"\x03seq\x18\a \x01(\x04R\x03seq\x12!\n" +
-	"\fsealed_token\x18\b \x01(\fR\vsealedTokenJ\x04\b\x06\x10\a\"\x93\x01\n" +
+	"\fsealed_token\x18\b \x01(\fR\vsealedToken\x12\x12\n" +
+	"\x04wire\x18\t \x01(\x06R\x04wireJ\x04\b\x06\x10\a\"\x93\x01\n" +
 	"\fLinkGreeting\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04port\x18\x02 \x01(\tR\x04port\x12\x1c\n" +

@@ -1219,6 +1219,12 @@ func (m *LinkKeepAlive) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Wire != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Wire))
+		i--
+		dAtA[i] = 0x49
+	}
 	if len(m.SealedToken) > 0 {
 		i -= len(m.SealedToken)
 		copy(dAtA[i:], m.SealedToken)
@@ -2097,6 +2103,9 @@ func (m *LinkKeepAlive) SizeVT() (n int) {
 	l = len(m.SealedToken)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Wire != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5376,6 +5385,16 @@ func (m *LinkKeepAlive) UnmarshalVT(dAtA []byte) error {
 				m.SealedToken = []byte{}
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Wire", wireType)
+			}
+			m.Wire = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Wire = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9357,6 +9376,16 @@ func (m *LinkKeepAlive) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.SealedToken = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Wire", wireType)
+			}
+			m.Wire = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Wire = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

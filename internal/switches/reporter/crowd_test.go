@@ -3,6 +3,8 @@ package reporter_test
 import (
 	"testing"
 	"time"
+
+	"github.com/cairn-sdn/cairn/internal/state/view"
 )
 
 func TestAThirdAgentOnAWireCausesNoStormAndTakesNoLink(t *testing.T) {
@@ -16,5 +18,35 @@ func TestAThirdAgentOnAWireCausesNoStormAndTakesNoLink(t *testing.T) {
 	third.start()
 	if w.run(time.Second); len(wire.ends[0].frames) > 30 || len(third.frames) > 120 || w.View().Costs().At(0) == 0 {
 		t.Errorf("in a second an end sent %d frames and the third %d, and the link costs %d", len(wire.ends[0].frames), len(third.frames), w.View().Costs().At(0))
+	}
+}
+
+func TestThePlannedNeighbourComesBeforeAThirdAgent(t *testing.T) {
+	for seed := range uint64(16) {
+		w, enrolled, orderly := fencedRow(t, 3, seed), seed&1 != 0, seed&2 != 0
+		w.fences = seed&4 != 0
+		wire, third := w.start().fibres[0], w.stranger()
+		if enrolled {
+			third = w.nodes[2]
+			third.stop()
+		}
+		for end, n := range wire.ends {
+			w.fibres = append(w.fibres, &fibre{ends: [2]*node{n, third}, port: [2]string{wire.port[end], "lan"}, short: seed&8 != 0})
+		}
+		third.start()
+		w.run(time.Second)
+		fell := false
+		w.onCommit = func(v *view.View) { fell = fell || v.Costs().At(0) == 0 }
+		for _, n := range wire.ends {
+			if orderly {
+				n.leave()
+			}
+			n.stop()
+			w.run(3 * time.Second)
+			n.start()
+			if w.run(2 * time.Second); w.View().Costs().At(0) == 0 || orderly && fell {
+				t.Errorf("seed %d: after a restart of switch %d the link costs %d, and it has fallen: %v", seed, n.id, w.View().Costs().At(0), fell)
+			}
+		}
 	}
 }

@@ -48,11 +48,9 @@ type pulse struct {
 	answers      int
 	// engagedUntil is when the partner's next keep-alive is overdue.
 	engagedUntil time.Time
-}
-
-// interrupts reports whether a keep-alive is a third agent's, on a wire whose partner is alive. The partner's numbers go on under a new nonce.
-func (k *pulse) interrupts(alive *pb.LinkKeepAlive, now time.Time) bool {
-	return alive.Nonce != k.partner && now.Before(k.engagedUntil) && (alive.Heard != k.nonce || alive.Seq-k.newest > maxAnswers)
+	// tag is that of this port's link to tagged.
+	tag, partnersTag wireTag
+	tagged           farEnd
 }
 
 func (m *Machine) health(p *port) health {
@@ -96,7 +94,7 @@ func (m *Machine) sendKeepAlive(p *port, hold time.Duration) {
 	}
 	k.sent++
 	alive := &pb.LinkKeepAlive{Nonce: k.nonce, Heard: k.heard, Seq: k.sent, HoldMs: uint32(hold.Milliseconds()), Doubts: m.wantsGreeting(p), Greeting: m.greet(p)}
-	if m.vouch(p) {
+	if alive.Wire = uint64(m.wireTag(p)); m.vouch(p) {
 		k.channel.seal(alive, p.gate.in)
 	}
 	m.out.Frames = append(m.out.Frames, Frame{p.name, encodeFrame(&pb.LinkFrame{Kind: &pb.LinkFrame_KeepAlive{KeepAlive: alive}})})
@@ -109,7 +107,11 @@ func (m *Machine) keepAliveSeen(p *port, alive *pb.LinkKeepAlive) (err error) {
 	k := &p.pulse
 	// One that comes late would take back the hold of a later one, such as the last before a restart.
 	late := alive.Nonce == k.heard && alive.Seq <= k.newest && m.now.Before(k.heardUntil)
-	if m.config.KeepAlive == 0 || alive.Nonce == k.nonce || late || k.interrupts(alive, m.now) {
+	if m.config.KeepAlive == 0 || alive.Nonce == k.nonce || late {
+		return nil
+	}
+	third := m.interrupts(p, alive)
+	if m.wiring.crowded = m.wiring.crowded || third || k.overhears(alive); third {
 		return nil
 	}
 	m.excuse(p)
@@ -136,7 +138,7 @@ func (m *Machine) keepAliveSeen(p *port, alive *pb.LinkKeepAlive) (err error) {
 	if !echo {
 		return nil
 	}
-	k.goodUntil, m.ports.wake = until, earliest(m.ports.wake, until)
+	k.partnersTag, k.goodUntil, m.ports.wake = wireTag(alive.Wire), until, earliest(m.ports.wake, until)
 	if k.engagedUntil = m.now.Add(m.config.KeepAlive * 3 / 2); until.Sub(m.now) >= restartGrace {
 		k.engagedUntil = m.now // It has said farewell.
 	}

@@ -20,14 +20,19 @@ type wiringWatch struct {
 	// run has been read, since a liar could offer one from before any change.
 	wires map[string]plan.Wire
 	at    stamp
-	// neighbours has the far ends of the wires, if the driver fences. unproved counts those yet to be proved.
+	// neighbours has the far ends of the wires, if the wiring is watched. unproved counts those yet to be proved.
 	neighbours map[ident.Switch]neighbour
 	unproved   int
 	askAt      time.Time
 	// gates is what the driver was last told, and review says that it may be out of date.
 	gates  []Gate
 	review bool
+	// crowded says that a port has heard more than one agent.
+	crowded bool
 }
+
+// watchesWiring reports whether the switch needs its part of the plan: for its gates, or to choose among agents.
+func (m *Machine) watchesWiring() bool { return m.config.Fences || m.wiring.crowded }
 
 // neighbour is a switch's standing at a version. Until it is proved, at is the oldest version that will do.
 type neighbour struct {
@@ -41,7 +46,8 @@ func (m *Machine) tickWiring() time.Time {
 	if m.config.Fences && w.review {
 		m.reviewGates()
 	}
-	lacksWires := w.wires == nil && m.config.Fences
+	w.review = w.review && m.config.Fences
+	lacksWires := w.wires == nil && m.watchesWiring()
 	if !m.stream.booted || !lacksWires && w.unproved == 0 {
 		return time.Time{}
 	}
@@ -68,7 +74,7 @@ func (m *Machine) wiringSeen(at stamp, facts *receipt.Facts) bool {
 	if rewired {
 		w.wires, w.at, w.askAt, w.review = facts.Wires, at, m.now.Add(wiringAgain), true
 	}
-	if !m.config.Fences {
+	if !m.watchesWiring() {
 		return rewired
 	}
 	if rewired {
