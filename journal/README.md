@@ -93,6 +93,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [writes-within-grants](writes-within-grants.md): Writes within their grants.
 - [leads-changes](leads-changes.md): Changes of the plan, recoveries and archives.
 - [missing-first-rules](missing-first-rules.md): The driver knows which first rules are missing.
+- [ledger](ledger.md): What must drop is kept in a ledger.
 - [back-offs](back-offs.md): Back-offs that outlasted their cause.
 - [leads-paths](leads-paths.md): Leads, and what held.
 - [leads-delivery](leads-delivery.md): Leads, and what held.

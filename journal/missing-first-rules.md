@@ -17,3 +17,5 @@ A first rule takes the packets of any narrower service whose own rule is missing
 ## What it costs
 
 The driver never hears that a service was removed while its rule was missing. For 3 s after it was last asked for, or a minute after it was lost, it may get a needless drop, which the controllers then remove. At a full table the wider service stays down for that long.
+
+The minute has since given way to a [ledger](ledger.md). Only a rule that the bridge has refused is still awaited for 3 s.

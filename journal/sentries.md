@@ -26,4 +26,4 @@ When `ovs-vswitchd` restarts, the agent writes the bars and admissions that it l
 
 ## What is left
 
-After a reboot no record of them is on the machine. No agent could cover the time before its own start, so none is kept.
+After a reboot no record of them is on the machine. No agent could cover the time before its own start, so none was kept. The [ledger](ledger.md) came later for that.

@@ -53,8 +53,11 @@ func parseEntry(text string) (g rule.Guard, ok bool) {
 	_, err := fmt.Sscanf(text, entryFormat, &prefix, &g.For, &g.From.Port, &g.From.VLAN, &g.Zone)
 	g.Prefix, _ = netip.ParsePrefix(prefix)
 	g.Passes = g.For != 0
-	return g, err == nil && g.Prefix.IsValid() && g.Prefix == g.Prefix.Masked() &&
-		g.For <= rule.MaxService && g.From.VLAN <= rule.MaxVLAN && (g.From.Port == "" || evidence.CheckPort(g.From.Port) == nil)
+	if err != nil || !g.Prefix.IsValid() || g.Prefix != g.Prefix.Masked() {
+		return g, false
+	}
+	_, ok = rule.ParseGuard(g.Flow())
+	return g, g.From.Port == "" || ok && evidence.CheckPort(g.From.Port) == nil
 }
 
 // recall takes the record into the ledger.

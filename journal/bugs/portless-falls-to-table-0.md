@@ -6,6 +6,6 @@
 
 **Cause.** [Sentries](../sentries.md) stand only for services with a first port.
 
-**Open.** No fix has been tried. To try: keep the prefixes of all first rules in the bridge's database, and write their drops when the agent connects. Nothing of Cairn's can cover the time before that.
+**Fix.** The agent keeps a [ledger](../ledger.md) of what must drop, also in the bridge's database, and writes it when it connects.
 
-**Test.** `lab/cases/ovs/portless-falls-to-table-0`.
+**Test.** `TestABridgeThatLosesItsFlowsShutsItsServicesWithNoQuorum` in agent/ovs, and `lab/cases/ovs/portless-falls-to-table-0`.

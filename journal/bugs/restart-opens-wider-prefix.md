@@ -11,8 +11,10 @@ The case restarts `ovs-vswitchd` for a minute, while drains move the paths. Of 3
 
 **Cause.** This was read in the code, and not traced. `Machine.Admit` in `internal/switches/reporter` checks each step against the agent's copy of the table. `TakesRules` asks only whether some listing was ever taken, so until the new one is in, that copy is the table from before the restart. A step that was to replace the wider rule passes the check, and adds it to the empty table. Such a step has no drops for narrower prefixes with it, and `Admit` would skip them as present. With 30,000 more flows, which slow the comparison, 8,636 of 25,000 packets leaked.
 
-**Fix.** The driver [remembers the first rules that its bridge lacks](../missing-first-rules.md), and adds a drop for each to any decision that sets a wider one.
+**The first fix.** The driver [remembered the first rules that its bridge lacked](../missing-first-rules.md), each for a time. The case still leaked in 2 of 6 runs. A build with a trace showed why, in just those two: the narrower rule's entry had run out, once by 8.7 s.
+A decision that set a rule again gave it an entry of 3 s. The bridge tells of no change for an equal flow, so that entry stayed, and kept the loss from getting its minute.
 
-**Test.** The case `ovs/restart-opens-wider-prefix`, and `TestAWiderRuleReturnsOnlyWithDropsForThoseThatWereLostWithIt`.
+**Fix.** A [ledger](../ledger.md) with no timer.
 
-**Still open.** With that fix, at 4002ede3, the case showed the bug in 1 of 3 runs, and its control passed. What is left has not been traced.
+**Test.** The case `ovs/restart-opens-wider-prefix`, right in 9 of 9 runs, and `TestAWiderRuleReturnsOnlyWithDropsForThoseThatWereLostWithIt`.
+That test used to wait for the lost rule to be absent. It now waits for its drop, and gives a tenant its admission. The lead (a model) was the second reader.

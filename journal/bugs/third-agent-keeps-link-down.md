@@ -11,4 +11,11 @@ It showed in 2 of 6 runs with one restart, and at the fourth restart in a run wi
 
 **Cause.** By the code, a farewell or one late keep-alive ends `pulse.engagedUntil`. Whoever echoes next is the partner, whether or not the plan names it. `pulse.interrupts` then ignores the planned neighbour for as long as the stranger is on time.
 
-**Test.** `lab/cases/routers/third-agent-keeps-link-down`.
+**Fix.** Each keep-alive names, by a hash, the link that its sender's plan has at that port. One that agrees with this end's plan displaces any other partner at once. One that disagrees is ignored while a likelier partner's link holds, through a farewell too.
+At first only bridges were mended, since a router does not read the plan. It now does from the time that it hears a third agent, so the others cost the controllers nothing.
+
+A hash of the sender's key would need no plan at the sender. It was dropped on paper: keys get replaced, and the receiver needs the plan all the same.
+
+**Cost.** Nine bytes in a keep-alive. A third agent of the sixth release names no link, so it can hold the port until the neighbour is back.
+
+**Test.** `TestThePlannedNeighbourComesBeforeAThirdAgent`, and `lab/cases/routers/third-agent-keeps-link-down`.
