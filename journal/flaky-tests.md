@@ -222,3 +222,19 @@ A pause of 2.5 s after each wait for a version made it fail every time, and no o
 
 The client's tests once died of a segmentation fault in the runtime, under `-race` on a fake clock, while a follower's source waited for a timer of no length. A goroutine runs such a timer itself, and all sources do so at once.
 I suspect that they then share the fake clock's one context in the detector. `elapsed.Pause` now makes no timer for no time.
+
+## Sixteen clusters under the race detector
+
+CI failed on three tests of internal/controller, which had passed on the same commit an hour before. I had seen the same three fail under load, and had put that down to the load. That was the wrong guess: the stage starved itself.
+
+| Cause | Measured, under the detector on six cores | Change |
+|---|---|---|
+| `go test` runs one test for each core, and three packages at once | One cluster alone takes 2.3 to 4.8 cores | The packages with real clusters run one at a time, with one test for six cores. |
+| The fake disk held each log's 16 MiB of zeros, and the detector's shadow of them cost page faults that stall the whole process | `TestEveryControllerLosesPowerAtOnce` took 17 s, with 46 s in the kernel | The fake disk keeps no trailing zeros: 5.5 s, and 4.7 in the kernel. Growing its files by doubling, which I tried first, gained nothing. |
+
+No test's limit, timing, workload or seed changed, and a crash of the fake disk draws the same numbers as before.
+
+Two more came to light beside those:
+
+- **Cases ended their processes by remembered id.** With 32,768 ids, a busy machine reuses one within a minute, so a case could kill a stranger. Each now has a process namespace of its own.
+- **`TestAThiefGetsNoPacket…`** once found, on starved cores, a route by a link that the preview lacked. I guessed that its set-up did not wait for the links, but it does. The link probably lapsed and came back. I did not reproduce it, and changed nothing.
