@@ -25,7 +25,7 @@ func connect(ctx context.Context, c *Config, userspace bool, log *slog.Logger) (
 		ledger: newLedger(), asked: map[rule.Match]asked{}, inFlows: map[openflow.PortNumber]bool{}, priorities: map[uint16]bool{},
 		missing: map[string]time.Time{}, queue: newQueue(), cache: cache{stale: make(chan struct{}, 1), aged: make(chan struct{}, 1)},
 	}
-	if c.ReportOnly {
+	if s.waypoint.userspace = userspace; c.ReportOnly {
 		s.bfd = NoBFD
 	}
 	var err error

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -59,6 +60,12 @@ func (ports portTable) describe(f openflow.Flow) *pb.Flow {
 		flow.Actions = append(flow.Actions[:last], otherAction(fmt.Sprintf("%d more %s", len(flow.Actions)-last, digest(tail))))
 	}
 	return flow
+}
+
+// matchesDiffer reports whether two flows with one key on the bridge have two in the view. Some of Cairn's have a match of their own there while they are exact.
+func (ports portTable) matchesDiffer(a, b openflow.Flow) bool {
+	may := func(f openflow.Flow) bool { return fact.Cairns(f.Cookie) && !isRule(f) }
+	return (may(a) || may(b)) && keyOf(ports.describe(a)) != keyOf(ports.describe(b))
 }
 
 // isRule reports whether a flow claims to be one of a service's.

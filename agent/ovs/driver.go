@@ -44,6 +44,9 @@ func (d *driver) adopt(s *session, a sink) {
 			last.mu.Lock()
 			defer last.mu.Unlock()
 			s.ledger.inherit(last.ledger)
+			for n, name := range last.waypoint.lastNames {
+				s.waypoint.lastNames[n] = cmp.Or(s.waypoint.lastNames[n], name)
+			}
 		}
 	}
 }

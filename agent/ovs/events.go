@@ -55,7 +55,8 @@ func (s *session) settle(name string) {
 	if has {
 		s.ports.put(is)
 		s.nameEarlyFlows(filteredPort{is.Number, name})
-		s.waypoint.ingress.ports.name(filteredPort{is.Number, name})
+		s.waypoint.ports.name(filteredPort{is.Number, name})
+		s.waypoint.lastNames[is.Number] = name
 		s.forgetMissing(name)
 		s.tell(is, is.Live)
 	}
@@ -101,8 +102,8 @@ func (s *session) flowChanged(e openflow.Change) {
 		delete(s.fences, key)
 		s.owe(fenceChore)
 	}
-	if old := s.rules[key]; old.Cookie == rule.GuardCookie && !e.Remove && s.ports.describeGuard(old) != nil != (s.ports.describeGuard(e.Flow) != nil) {
-		s.report(openflow.Change{Flow: old, Remove: true}) // The view has one that has been tampered with under another match.
+	if old := e.Replaces; old != nil && s.sink != nil && s.ports.matchesDiffer(*old, e.Flow) {
+		s.report(openflow.Change{Flow: *old, Remove: true})
 	}
 	switch delete(s.rules, key); {
 	case e.Remove:

@@ -111,9 +111,14 @@ func strayed() filterPart {
 }
 
 func passed(ipv6 bool) filterPart {
-	wrap := append(reparse(ipv6), pushLabel, openflow.MPLSLabelBits.Pop(), openflow.EthDstBits.Pop())
-	return newPart(rule.PassTable, trap.Priority, openflow.Match{beingFiltered, isIP(ipv6)}, &pb.Match{Prefix: everywhere(ipv6), Other: rule.BeingFiltered}).
+	wrap := []openflow.Action{pushLabel, openflow.MPLSLabelBits.Pop(), openflow.EthDstBits.Pop()}
+	return newPart(rule.PassTable, trap.Priority-1, openflow.Match{beingFiltered, isIP(ipv6)}, &pb.Match{Prefix: everywhere(ipv6), Other: rule.BeingFiltered}).
 		does(rule.FromFilter, append(slices.Concat(wrap, compare(comparingLabel)), isAdmitted.Load(1), openflow.Resubmit(0))...)
+}
+
+// wayBack returns the flows that take packets from the operator's table.
+func wayBack() []filterPart {
+	return append(slices.Concat(mislabelled, returns(false, passed(false)), returns(true, passed(true))), strayed())
 }
 
 // describeFilter returns the view's form of a flow that is exactly one of a waypoint's, or else nil.
@@ -126,9 +131,10 @@ func (ports portTable) describeFilter(f openflow.Flow) *pb.Flow {
 	if last := len(f.Actions) - 1; n == 0 && last >= 0 {
 		number, _ = f.Actions[last].Output()
 	}
-	parts := append(slices.Concat(screening(), placeholders(), mislabelled), screenMisses(), toTable(false), toTable(true), strayed(), passed(false), passed(true))
+	parts := append(slices.Concat(screening(), placeholders(), wayBack()), screenMisses(), toTable(false), toTable(true))
 	if port, ok := ports.numbered[number]; ok {
 		parts = append(parts, toAppliance(false, port), toAppliance(true, port), fromAppliance(false, port), fromAppliance(true, port), nothingElse(port), shutPort(port))
+		parts = append(parts, atWaypoint.shut(port)...)
 	}
 	for _, p := range parts {
 		if p.Key() == f.Key() && sameEffect(p.Flow, f) {
@@ -144,18 +150,25 @@ type waypoint struct {
 	// parts has the flows under the filter's cookie, by key.
 	parts   map[string]openflow.Flow
 	ingress ingressFilter
-	// used says that the bridge has been a waypoint.
-	used bool
+	tables  filterTables
+	ports   filteredPorts
+	// followed has the old numbers whose flows have all been written again for a new one, and lastNames the port that last had each number.
+	followed  map[filteredPort]bool
+	lastNames map[openflow.PortNumber]string
+	// translating has, by key, the tables of the flows that translate addresses.
+	translating map[string]uint8
+	// used says that the bridge has been a waypoint, and userspace that it has that datapath.
+	used, userspace bool
 }
 
 func newWaypoint(f Filter) waypoint {
 	return waypoint{
 		Filter: f, parts: map[string]openflow.Flow{}, used: f.ToAppliance != "",
 		ingress: ingressFilter{
-			flows: map[string][sha256.Size]byte{}, defaults: map[string]bool{}, ports: filteredPorts{},
-			tables: filterTables{map[[2]uint8]bool{}, [256]bool{rule.FilterTable: true}},
-			copies: map[[sha256.Size]byte]int{}, followed: map[filteredPort]bool{}, early: map[openflow.PortNumber]map[string]openflow.Flow{},
+			flows: map[string][sha256.Size]byte{}, defaults: map[string]bool{},
+			copies: map[[sha256.Size]byte]int{}, early: map[openflow.PortNumber]map[string]openflow.Flow{},
 		},
+		tables: newFilterTables(), ports: filteredPorts{}, followed: map[filteredPort]bool{}, lastNames: map[openflow.PortNumber]string{}, translating: map[string]uint8{},
 	}
 }
 
@@ -169,8 +182,12 @@ var passedKey = passed(false).Key()
 // noteForFilter takes in any change of a flow.
 func (s *session) noteForFilter(key string, e openflow.Change) {
 	w := &s.waypoint
-	if e.Table != 0 && e.Table <= rule.FilterTable {
+	if e.Table != 0 && e.Table <= rule.FilterTable && e.Cookie != rule.FilterCookie && !w.tables.onlyDelivers(e.Flow) {
+		if w.tables.note(e.Flow) {
+			s.owe(filterChore)
+		}
 		s.noteFilteredPort(e)
+		s.noteTranslation(key, e)
 	}
 	if e.Table == rule.FilterTable {
 		s.noteIngress(key, e)
@@ -191,11 +208,11 @@ func (s *session) noteForFilter(key string, e openflow.Change) {
 // wantedFilter returns the flows that the filters need. While a waypoint's appliance lacks a port, it passes nothing.
 func (s *session) wantedFilter() (parts []filterPart) {
 	w := &s.waypoint
-	parts = append(w.wantedScreen(), s.movedPorts()...)
+	parts = slices.Concat(w.wantedScreen(), s.movedPorts(), w.stopFragments())
 	if !w.used {
 		return parts
 	}
-	if parts = append(append(parts, mislabelled...), strayed(), passed(false), passed(true)); w.ToAppliance == "" {
+	if parts = append(parts, wayBack()...); w.ToAppliance == "" {
 		return append(parts, toTable(false), toTable(true))
 	}
 	to, hasTo := s.ports.named[w.ToAppliance]
@@ -220,6 +237,7 @@ func (s *session) mendFilter(installs bool) (j job) {
 		for _, p := range s.wantedFilter() {
 			wanted[p.Key()] = p.Flow
 		}
+		s.tellAllTraits()
 	}
 	for key, f := range s.waypoint.parts {
 		if want, right := wanted[key]; !right {

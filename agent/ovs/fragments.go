@@ -3,6 +3,10 @@ package ovs
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 )
 
 // userspaceDatapath is the name of the one that all of a daemon's userspace bridges share.
@@ -28,4 +32,27 @@ func (s *session) unfit(ctx context.Context, c *Config, failure error, danger st
 		return gone
 	}
 	return fmt.Errorf("%w: %s: %w; let the agent open the control socket of ovs-vswitchd, or a link to it, as %s", ErrUnfit, danger, failure, c.daemon().pattern())
+}
+
+// noteTranslation takes in a change of a flow that may be a part of a filter.
+func (s *session) noteTranslation(key string, e openflow.Change) {
+	all := s.waypoint.translating
+	had := len(all)
+	if delete(all, key); !e.Remove && slices.ContainsFunc(e.Actions, openflow.Action.Translates) {
+		all[key] = e.Table
+	}
+	if len(all) != had {
+		s.owe(filterChore)
+	}
+}
+
+// stopFragments returns the flows that keep them from each filter that translates addresses. With no reassembly they would pass it unchanged.
+func (w *waypoint) stopFragments() (parts []filterPart) {
+	tables := slices.Collect(maps.Values(w.translating))
+	for st := range stages {
+		if w.userspace && slices.ContainsFunc(tables, func(table uint8) bool { return w.filtersBy(st, table) }) {
+			parts = append(parts, st.stop(isIP(false), openflow.IsFragment()), st.stop(isIP(true), openflow.IsFragment()))
+		}
+	}
+	return parts
 }

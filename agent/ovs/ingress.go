@@ -73,10 +73,6 @@ type ingressFilter struct {
 	copies   map[[sha256.Size]byte]int
 	sum      [sha256.Size]byte
 	defaults map[string]bool
-	ports    filteredPorts
-	tables   filterTables
-	// followed has the old numbers whose flows have all been written again for a new one.
-	followed map[filteredPort]bool
 	// early has, by number and key, the flows for ports that have yet to get a name.
 	early map[openflow.PortNumber]map[string]openflow.Flow
 }
@@ -110,15 +106,20 @@ func (in *ingressFilter) hash(key string, shown *pb.Flow) {
 	}
 }
 
+// with returns a copy in which a number has a name.
+func (ports portTable) with(p filteredPort) portTable {
+	ports.numbered = maps.Clone(ports.numbered)
+	ports.numbered[p.number] = openflow.Port{Number: p.number, Name: p.name}
+	return ports
+}
+
 // nameEarlyFlows hashes again the flows that matched a port's number before its name was known.
 func (s *session) nameEarlyFlows(p filteredPort) {
 	in := &s.waypoint.ingress
 	if len(in.early[p.number]) == 0 || p.name == "" {
 		return
 	}
-	ports := s.ports
-	ports.numbered = maps.Clone(ports.numbered)
-	ports.numbered[p.number] = openflow.Port{Number: p.number, Name: p.name}
+	ports := s.ports.with(p)
 	for key, f := range in.early[p.number] {
 		in.hash(key, ports.describe(f))
 	}
@@ -140,7 +141,9 @@ func (s *session) noteIngress(key string, e openflow.Change) {
 			if in.early[number] == nil {
 				in.early[number] = map[string]openflow.Flow{}
 			}
-			in.early[number][key] = e.Flow
+			if in.early[number][key] = e.Flow; s.waypoint.lastNames[number] != "" {
+				in.hash(key, s.ports.with(filteredPort{number, s.waypoint.lastNames[number]}).describe(e.Flow))
+			}
 		}
 		if in.state = max(in.state, filterNew); e.Priority == 0 {
 			in.defaults[key] = true

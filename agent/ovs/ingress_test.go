@@ -92,3 +92,15 @@ func TestAFilterThatHasFollowedItsPortMayBeEdited(t *testing.T) {
 	check(s.plugHost(1).editFilter(2, true, 10), false, "back at the first")
 	check(s.plugHost(4), true, "having left that again")
 }
+
+func TestFlowsThatAreWrittenAgainForAnOldNumberOpenNoPort(t *testing.T) {
+	replugged := func() *session { return unconnected().plugHost(1, 10).plugHost(2) }
+	for name, s := range map[string]*session{
+		"in place":         replugged().editFilter(1, false, 10),
+		"after a deletion": replugged().editFilter(1, true, 10).editFilter(1, false, 10),
+	} {
+		if !s.shutsHost() || !unconnected().plugHost(2).editFilter(1, false, 10).succeed(s).shutsHost() || s.waypoint.ingress.digest() != replugged().waypoint.ingress.digest() {
+			t.Errorf("written %s, they open the port or change the digest", name)
+		}
+	}
+}

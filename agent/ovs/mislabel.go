@@ -3,6 +3,8 @@ package ovs
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -43,6 +45,17 @@ func compare(what uint64) []openflow.Action {
 // reparse has the datapath look each packet up anew, so that it is judged by its own address or mark.
 func reparse(ipv6 bool) []openflow.Action {
 	return []openflow.Action{pushLabel, openflow.PopMPLS(ipType(ipv6)), isAdmitted.Push(), isAdmitted.Pop()}
+}
+
+// returns gives a flow of rule.PassTable its two forms. One starts with reparse. A packet that ct has sent to a table has just been looked
+// up anew, and is spared that: the datapath allows only six such look-ups.
+func returns(ipv6 bool, p filterPart) []filterPart {
+	tracked := p
+	tracked.Priority, tracked.Match = p.Priority+1, p.Match.With(openflow.IsTracked())
+	tracked.shown = proto.CloneOf(p.shown)
+	tracked.shown.Priority++
+	p.Actions = append(reparse(ipv6), p.Actions...)
+	return []filterPart{p, tracked}
 }
 
 // No flow can compare two fields, so there are two for each bit in which they may differ.

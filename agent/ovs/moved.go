@@ -4,14 +4,16 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"maps"
+	"math"
+	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// A service follows a port to a new number, and the operator's flows do not. So a port that has left some of its ingress filter behind is
-// shut, until each of those flows has been written again or deleted.
+// A service follows a port to a new number, and the operator's flows do not. So a port that has left some of a filter behind is
+// shut there, until each of those flows has been written again or deleted.
 
 // filteredPort is a number that some flows of the filter match, and the port that had it when they were written.
 type filteredPort struct {
@@ -45,76 +47,39 @@ func (all filteredPorts) name(p filteredPort) {
 	delete(all, filteredPort{number: p.number})
 }
 
-// filterTables knows which of the operator's tables the filter has led to in this session.
-type filterTables struct {
-	jumps   map[[2]uint8]bool
-	reached [256]bool
-}
-
-// note takes in a flow, and reports whether its table is one of those.
-func (t *filterTables) note(f openflow.Flow) bool {
-	t.jump(f.Table, f.Goto)
-	for _, a := range f.Actions {
-		if to, named := a.Table(); named {
-			t.jump(f.Table, to)
-		}
-	}
-	return t.reached[f.Table]
-}
-
-func (t *filterTables) jump(from, to uint8) {
-	if t.jumps[[2]uint8{from, to}] = true; !t.reached[from] || t.reached[to] || to == 0 {
-		return
-	}
-	t.reached[to] = true
-	for next := range t.jumps {
-		if next[0] == to {
-			t.jump(to, next[1])
-		}
-	}
-}
-
-func (t *filterTables) hasAny(of shapes) bool {
-	for table := range of {
-		if t.reached[table] {
-			return true
-		}
-	}
-	return false
-}
-
 func shapeOf(f openflow.Flow) [sha256.Size]byte {
 	f.Match = f.Match.Without(openflow.InPort)
 	return sha256.Sum256([]byte(f.Key()))
 }
 
-// noteFilteredPort takes in a change of a flow of the tables from 1 to the filter's.
+// noteFilteredPort takes in a change of a flow that may be a part of a filter. One that is written again still counts for the port that it was first for.
 func (s *session) noteFilteredPort(e openflow.Change) {
-	if e.Cookie == rule.FilterCookie {
-		return
-	}
-	if s.waypoint.ingress.tables.note(e.Flow) {
-		s.owe(filterChore)
-	}
 	n, names := e.Match.Number(openflow.InPort)
 	if !names {
 		return
 	}
-	all, shape, at := s.waypoint.ingress.ports, shapeOf(e.Flow), filteredPort{number: openflow.PortNumber(n)}
-	for p, shapes := range all {
+	w := &s.waypoint
+	if w.tables.has(e.Table) {
+		s.owe(filterChore)
+	}
+	shape, at, filed := shapeOf(e.Flow), filteredPort{number: openflow.PortNumber(n)}, false
+	for p, shapes := range w.ports {
 		if p.number != at.number {
+			continue
+		}
+		if filed = filed || shapes[e.Table][shape]; !e.Remove {
 			continue
 		}
 		if delete(shapes[e.Table], shape); len(shapes[e.Table]) == 0 {
 			delete(shapes, e.Table)
 		}
 		if len(shapes) == 0 {
-			delete(all, p)
-			delete(s.waypoint.ingress.followed, p)
+			delete(w.ports, p)
+			delete(w.followed, p)
 		}
 	}
-	if at.name = s.ports.numbered[at.number].Name; !e.Remove {
-		all.add(at, e.Table, shape)
+	if at.name = s.ports.numbered[at.number].Name; !e.Remove && (at.name != "" || !filed) {
+		w.ports.add(at, e.Table, shape)
 	}
 }
 
@@ -137,61 +102,89 @@ func (s *session) readNameplates() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	w, named := &s.waypoint, filteredPorts{}
-	for p, shapes := range w.ingress.ports {
+	for p, shapes := range w.ports {
 		p.name = cmp.Or(notedName(w.parts[nameplate(p).Key()]), p.name)
-		named[p] = shapes
+		named[p], w.lastNames[p.number] = shapes, cmp.Or(w.lastNames[p.number], p.name)
 		if s.nameEarlyFlows(p); w.stands(followedPlate(p).Key()) {
-			w.ingress.followed[p] = true
+			w.followed[p] = true
 		}
 	}
-	w.ingress.ports = named
+	w.ports = named
 }
 
+// aboveAll is a priority that no flow on a bridge can have.
+const aboveAll = math.MaxUint16 + 1
+
+// shutPort keeps a port's packets from the ingress filter. The view has it at the top of that.
 func shutPort(port openflow.Port) filterPart {
-	match := openflow.Match{openflow.Exactly(openflow.InPort, port.Number), notAdmitted}
-	return newPart(rule.FilterTable, trap.Priority-1, match, &pb.Match{InPort: port.Name, Other: rule.NotScreened})
+	part := atIngress.stop(openflow.Exactly(openflow.InPort, port.Number))
+	part.shown.Table, part.shown.Priority, part.shown.Match = rule.FilterTable, uint32(trap.Priority-1), &pb.Match{InPort: port.Name, Other: rule.NotScreened}
+	return part
 }
 
-// leftBehind reports whether some flows for a port's old number have no like for its new one.
-func (in *ingressFilter) leftBehind(old filteredPort, now openflow.PortNumber) bool {
-	for table, shapes := range in.ports[old] {
+// shutAtWaypoint does the same for a waypoint's filter. The view has it above the entrance.
+func shutAtWaypoint(ipv6 bool, port openflow.Port) filterPart {
+	part := atWaypoint.stop(openflow.Exactly(openflow.InPort, port.Number), isIP(ipv6))
+	part.shown = entrance(ipv6).shown
+	part.shown.Priority, part.shown.Match.InPort = aboveAll, port.Name
+	return part
+}
+
+func (st stage) shut(port openflow.Port) []filterPart {
+	if st == atIngress {
+		return []filterPart{shutPort(port)}
+	}
+	return []filterPart{shutAtWaypoint(false, port), shutAtWaypoint(true, port)}
+}
+
+// leftBehind returns the tables of the filters in which some flows for a port's old number have no like for its new one.
+func (w *waypoint) leftBehind(old filteredPort, now openflow.Port) (tables []uint8) {
+	for table, shapes := range w.ports[old] {
 		for shape := range shapes {
-			if in.tables.reached[table] && !in.ports[filteredPort{now, old.name}][table][shape] {
-				return true
+			if w.tables.has(table) && !w.ports[filteredPort{now.Number, now.Name}][table][shape] {
+				tables = append(tables, table)
+				break
 			}
 		}
 	}
-	return false
+	return tables
 }
 
 // movedPorts returns the flows that shut ports, and the nameplates. Of two ports that have had one number, the plate names the one that has left it.
 func (s *session) movedPorts() (parts []filterPart) {
-	w, plates := &s.waypoint, map[openflow.PortNumber]string{}
-	followed, bearers := w.ingress.followed, map[openflow.PortNumber]int{}
-	filtered := maps.Clone(w.ingress.ports)
-	maps.DeleteFunc(filtered, func(_ filteredPort, of shapes) bool { return !w.ingress.tables.hasAny(of) })
+	w, plates, bearers := &s.waypoint, map[openflow.PortNumber]string{}, map[openflow.PortNumber]int{}
+	filtered := maps.Clone(w.ports)
+	maps.DeleteFunc(filtered, func(_ filteredPort, of shapes) bool {
+		return !slices.ContainsFunc(slices.Collect(maps.Keys(of)), w.tables.has)
+	})
 	for p := range filtered {
-		port, present := s.ports.named[p.name]
+		name := cmp.Or(p.name, w.lastNames[p.number])
+		port, present := s.ports.named[name]
 		if bearers[p.number]++; port.Number == p.number {
-			delete(followed, p)
+			delete(w.followed, p)
 			continue
 		}
-		if plates[p.number] = max(plates[p.number], p.name); !present || followed[p] {
+		if plates[p.number] = max(plates[p.number], name); !present || w.followed[p] {
 			continue
 		}
-		if !w.ingress.leftBehind(p, port.Number) {
-			followed[p] = true
-			continue
-		}
-		if parts = append(parts, shutPort(port)); !w.stands(shutPort(port).Key()) {
-			s.log.Error("a port is shut, since its flows in the ingress filter match its old number; write them again, or delete them", "port", p.name, "old", p.number)
+		tables := w.leftBehind(p, port)
+		w.followed[p] = len(tables) == 0
+		for st := range stages {
+			if !slices.ContainsFunc(tables, func(table uint8) bool { return w.filtersBy(st, table) }) {
+				continue
+			}
+			if parts = append(parts, st.shut(port)...); !w.shuts(st, port) {
+				s.log.Error("a port is shut, since its flows in a filter match its old number; write them again, or delete them", "port", name, "old", p.number, "table", slices.Min(tables))
+			}
 		}
 	}
 	for p := range filtered {
 		parts = append(parts, nameplate(filteredPort{p.number, cmp.Or(plates[p.number], p.name)}))
-		if followed[p] && bearers[p.number] == 1 {
+		if w.followed[p] && bearers[p.number] == 1 {
 			parts = append(parts, followedPlate(p))
 		}
 	}
 	return parts
 }
+
+func (w *waypoint) shuts(st stage, port openflow.Port) bool { return w.stands(st.shut(port)[0].Key()) }

@@ -23,7 +23,8 @@ func screening() (parts []filterPart) {
 		in := unscreened(ipv6).goesTo(rule.FilterTable)
 		in.Goto, in.Actions = 0, append(slices.Concat(findZone, signPort), openflow.Resubmit(rule.FilterTable)) // After this, no setting sends a miss on to the next table.
 		back := newPart(rule.PassTable, trap.Priority-1, openflow.Match{isIP(ipv6), openflow.Exactly(openflow.Register13, uint32(0))}, &pb.Match{Prefix: everywhere(ipv6), Other: rule.BeingDelivered})
-		parts = append(parts, in, back.does(rule.LookAgain, append(slices.Concat(reparse(ipv6), comparePort), isAdmitted.Load(1), openflow.Resubmit(0))...))
+		back = back.does(rule.LookAgain, append(slices.Clip(comparePort), isAdmitted.Load(1), openflow.Resubmit(0))...)
+		parts = append(append(parts, in), returns(ipv6, back)...)
 	}
 	return append(parts, misplaced...)
 }

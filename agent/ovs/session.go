@@ -26,7 +26,7 @@ type sink interface {
 	SetStall(time.Duration)
 }
 
-// session is one spell of contact with the bridge, and all that it has said in that time. Only the ledger carries
+// session is one spell of contact with the bridge, and all that it has said in that time. Only the ledger and the numbers' last names carry
 // over to the next, since a restart may have changed every flow and every port's number.
 type session struct {
 	// conn watches the ports and carries frames, which must not wait behind flows. Bundles go by control.

@@ -17,7 +17,13 @@ func (r *row) blocked() bool {
 
 func (s *session) traitsOf(name string) []rule.Trait {
 	traits := s.hindrances(name)
-	_, present := s.ports.named[name]
+	port, present := s.ports.named[name]
+	if w := &s.waypoint; present && w.shuts(atIngress, port) || name == "" && w.ingress.state == filterLost && w.canScreen() {
+		traits = append(traits, rule.ShutAtIngress)
+	}
+	if present && s.waypoint.shuts(atWaypoint, port) {
+		traits = append(traits, rule.ShutAtWaypoint)
+	}
 	fails := func(how rule.Trait) bool {
 		return !present || slices.Contains(traits, rule.Dark) || slices.Contains(traits, how)
 	}
@@ -33,10 +39,11 @@ func (s *session) traitsOf(name string) []rule.Trait {
 // hindrances returns what Open vSwitch checks of a port, whatever the flows say.
 func (s *session) hindrances(name string) (traits []rule.Trait) {
 	p, present := s.ports.named[name]
+	dark := !p.Live && p.Address != [6]byte{} // Open vSwitch can read neither of an interface in another namespace, and still forwards by it.
 	switch {
-	case !present || p.Number.Reserved(), !p.Live && !s.inFlows[p.Number]: // Most switches have many spare ports.
+	case !present || p.Number.Reserved(), dark && !s.inFlows[p.Number]: // Most switches have many spare ports.
 		return nil
-	case !p.Live || s.links[p.Number].blocked || p.NoForward && p.NoReceive:
+	case dark || s.links[p.Number].blocked || p.NoForward && p.NoReceive:
 		return []rule.Trait{rule.Dark}
 	case p.NoForward:
 		traits = append(traits, rule.Mute)
@@ -63,6 +70,13 @@ func (s *session) noteForTraits(f openflow.Flow) {
 	note(openflow.PortNumber(in), named)
 	for _, a := range f.Actions {
 		note(a.Output())
+	}
+}
+
+func (s *session) tellAllTraits() {
+	s.tellTraits("")
+	for port := range s.ports.named {
+		s.tellTraits(port)
 	}
 }
 

@@ -33,12 +33,22 @@ func (x *index) noteTrait(sw ident.Switch, trait rule.PortTrait, delta int) {
 			x.touch(s)
 		}
 	}
-	if trait.Trait == rule.CutOff {
+	switch trait.Trait {
+	case rule.ShutAtIngress:
+		for _, entering := range []set[*service]{h.attached, h.portless} {
+			for s := range entering {
+				x.touch(s)
+			}
+		}
+	case rule.CutOff:
 		h.cutOff.put(trait.Port, rule.Traits(h.traits).Has(trait.Port, rule.CutOff))
 		x.refenced.put(sw, true)
+		fallthrough
+	case rule.ShutAtWaypoint:
 		for id := range h.filtered {
 			x.service(id)
 		}
+	default:
 	}
 }
 
@@ -68,6 +78,8 @@ func (x *index) obstacle(s *service) (Reason, end) {
 	switch {
 	case s.In.Port != "" && !rule.Traits(first.traits).Takes(s.In.Port):
 		return PortDown, end{s.From, s.In.Port}
+	case rule.Traits(first.traits).Has("", rule.ShutAtIngress), rule.Traits(first.traits).Has(s.In.Port, rule.ShutAtIngress):
+		return FilterLacking, end{s.From, s.In.Port}
 	case s.Out.Port != "" && !rule.Traits(last.traits).Sends(s.Out.Port):
 		return PortDown, end{s.To, s.Out.Port}
 	case s.Out.Port != "" && last.IsBridge() && !s.exit().MAC.Unicast():
@@ -75,7 +87,13 @@ func (x *index) obstacle(s *service) (Reason, end) {
 	case s.From == s.To && absent(s.To):
 		return Unheard, end{sw: s.To}
 	}
+	in := end{s.From, s.In.Port}
 	for _, h := range s.path {
+		if h.wire != nil {
+			in = h.wire.far
+		} else if h.rule != nil && h.rule.Filter && rule.Traits(x.switches[h.sw].traits).Has(in.port, rule.ShutAtWaypoint) {
+			return FilterLacking, in
+		}
 		if w := h.wire; w != nil && w.state == sound && absent(w.sw) && absent(w.far.sw) {
 			return Unheard, w.end
 		}

@@ -42,6 +42,11 @@ func TestAServiceIsDownWhileAPortThatIsNoLinkLosesItsPackets(t *testing.T) {
 		{"e", trait("host0", rule.Mute), forwarding.PortDown},
 		{"e", trait("host1", rule.Dark), forwarding.None},
 		{"fw", trait("to", rule.CutOff), forwarding.ApplianceDown},
+		{"w", trait("host1", rule.ShutAtIngress), forwarding.FilterLacking},
+		{"w", trait("", rule.ShutAtIngress), forwarding.FilterLacking},
+		{"w", trait("host1", rule.ShutAtWaypoint), forwarding.None},
+		{"fw", trait("w", rule.ShutAtWaypoint), forwarding.FilterLacking},
+		{"fw", trait("", rule.ShutAtIngress), forwarding.None},
 		{"e", &pb.Flow{Priority: 65535, Cookie: rule.TrapCookie, Match: &pb.Match{Other: "eth_type=0x88b5"}}, forwarding.NoMAC},
 	} {
 		if w.write(c.sw, &pb.RuleChange{Set: []*pb.Flow{c.flow}}); w.downFor("red") != c.want || (w.deriver.Summary().Down == 0) != (c.want == forwarding.None) {

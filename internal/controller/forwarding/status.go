@@ -46,6 +46,7 @@ const (
 	Unpaired
 	NoPort
 	Exempt
+	FilterLacking
 )
 
 func (r Reason) String() string {
@@ -56,8 +57,8 @@ func (r Reason) String() string {
 		LinkDown: "a link is not usable", GateShut: "a link's far end takes no labels", Evades: "its path evades its policy",
 		Unknown: "a switch is not back from a recovery", OnBypass: "a link is down, and its bypass is in use",
 		NoBypass: "a link has no bypass", Spur: "a link can have no bypass", EndsAtLink: "its last port has a link to another switch",
-		Exempt:    "a link's bypass would break its constraints",
-		NoPort:    "a switch lacks its port",
+		Exempt: "a link's bypass would break its constraints",
+		NoPort: "a switch lacks its port", FilterLacking: "a filter is lost, or has not followed its port",
 		Displaced: "one of the operators' services has taken its traffic", Strays: "its path breaks its constraints",
 		Unmet: "its first switch drops it until a path meets its constraints", Unpaired: "its first switch drops it until a path within its constraints shares no risk with its partner's",
 	}[r]

@@ -25,6 +25,9 @@ const (
 	Appliance Trait = "leads to an appliance"
 	// CutOff is a port of an appliance that is missing, or does not pass packets its way.
 	CutOff Trait = "cuts the appliance off"
+	// The agent keeps the packets of a port with one of these from a filter that lacks its flows. With no port, the ingress filter is lost.
+	ShutAtIngress  Trait = "shut at the ingress filter"
+	ShutAtWaypoint Trait = "shut at the waypoint's filter"
 	// At a port with one of these, a router takes only the packets for its own addresses. With no port, they hold for all.
 	NoIPv4 Trait = "forwards no IPv4"
 	NoIPv6 Trait = "forwards no IPv6"

@@ -165,6 +165,12 @@ func (a Action) tracks() (table uint8, plain bool) {
 	return a.item[tableAt], plain && err == nil
 }
 
+// Translates reports whether the action is a ct with nat.
+func (a Action) Translates() bool {
+	_, plain := a.tracks()
+	return a.extends(actionTrack) && !plain
+}
+
 // Table returns the one in which a resubmit or a ct has the packet looked up, if it names one.
 func (a Action) Table() (table uint8, named bool) {
 	const resubmitsAt, noTable = 12, 255

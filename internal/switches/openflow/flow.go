@@ -43,6 +43,8 @@ func (f Flow) doesAs(g Flow) bool {
 type Change struct {
 	Flow
 	Remove bool
+	// Replaces is the flow that had the place, if a [Monitor] tells of the change.
+	Replaces *Flow
 }
 
 func (c Change) encode() []byte {
@@ -125,7 +127,7 @@ func parseUpdates(b []byte) (events []Event, err error) {
 		default:
 			f := Flow{Table: update[4], HardTimeout: be.Uint16(update[8:]), Priority: be.Uint16(update[10:]), Cookie: be.Uint64(update[16:])}
 			err := f.parse(update[fixedSize:])
-			events = append(events, Change{f, event == removed})
+			events = append(events, Change{Flow: f, Remove: event == removed})
 			return err
 		}
 		return nil

@@ -34,6 +34,7 @@ const (
 	LastRegister FieldID = 1<<7 | 15
 
 	trackingState FieldID = 1<<7 | 105
+	ipFragment    FieldID = 1<<7 | 26
 )
 
 var basicNames = []string{
@@ -71,6 +72,12 @@ type Field struct {
 
 // Exactly returns a field with no mask. The value is an integer or byte array of the field's width.
 func Exactly(id FieldID, value any) Field { return Field{ID: id, Data: pack(value)} }
+
+// IsFragment returns the condition that an IP packet be one, first or not.
+func IsFragment() Field { return Field{ID: ipFragment, Masked: true, Data: []byte{1, 1}} }
+
+// IsTracked returns the condition that a packet's last ct have named a table.
+func IsTracked() Field { return BitIs(trackingState, 5, 1) }
 
 // BitClear returns the condition that one bit of a 32-bit field be 0.
 func BitClear(id FieldID, bit uint) Field { return BitIs(id, bit, 0) }

@@ -118,7 +118,7 @@ func (m *Monitor) replace(in scope, stems map[string]bool, flows map[string]Flow
 		for _, key := range had {
 			old, was := m.tables[in.table][key]
 			if _, stays := flows[key]; was && !stays {
-				m.apply(key, Change{old, true})
+				m.apply(key, Change{Flow: old, Remove: true})
 			}
 		}
 	}
