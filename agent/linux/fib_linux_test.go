@@ -235,7 +235,7 @@ func FuzzKernelsMessages(f *testing.F) {
 	}))))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		_, _ = parseDevice(message)
-		_, _, _ = parseForwarding(message)
+		_, _, _ = parseTreatment(message)
 		_, _ = noteNeighbour(map[neighbour]rule.MAC{}, netlink.Message{Data: message})
 		if p, forwards, err := parsePolicy(message); err == nil && forwards {
 			must.Pass(t, evidence.CheckFlow(p.ownFlow()))

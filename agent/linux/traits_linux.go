@@ -165,12 +165,15 @@ type setting struct {
 
 const allInterfaces = math.MaxUint32
 
-// parseForwarding reports whether packets that come in by an interface are forwarded. For IPv6 that is one setting for all, unless it is forced.
-func parseForwarding(message []byte) (of setting, on bool, _ error) {
-	const headerBytes, index, forwarding, forced = 4, 1, 2, 9
+// treatment is what becomes of the packets that come in by an interface.
+type treatment struct{ forwards, checksSources bool }
+
+// parseTreatment knows that for IPv6 forwarding is one setting for all, unless it is forced.
+func parseTreatment(message []byte) (of setting, is treatment, _ error) {
+	const headerBytes, index, forwarding, reversePath, forced = 4, 1, 2, 3, 9
 	list, err := attributes(message, headerBytes)
 	if err != nil {
-		return of, false, err
+		return of, is, err
 	}
 	of.family = message[0]
 	for list.Next() {
@@ -178,22 +181,28 @@ func parseForwarding(message []byte) (of setting, on bool, _ error) {
 		case kind == index:
 			of.index = list.Uint32()
 		case kind == forced, kind == forwarding && (of.family == unix.AF_INET6) == (of.index == allInterfaces):
-			on = list.Uint32() != 0 || on
+			is.forwards = list.Uint32() != 0 || is.forwards
+		case kind == reversePath:
+			is.checksSources = list.Uint32() != 0
 		}
 	}
-	return of, on, list.Err()
+	return of, is, list.Err()
 }
 
 // traitsOf returns the interfaces' own.
 func (k kernel) traitsOf(devices map[uint32]device) (all []rule.PortTrait, _ error) {
-	forwards := map[setting]bool{}
+	set := map[setting]treatment{}
 	err := k.dump(unix.RTM_GETNETCONF, 4, func(m netlink.Message) error {
-		of, on, err := parseForwarding(m.Data)
-		forwards[of] = on
+		of, is, err := parseTreatment(m.Data)
+		set[of] = is
 		return err
 	})
+	hooked, failure := k.classified()
 	var plain []device
 	for _, d := range devices {
+		if hooked[d.index] {
+			all = append(all, rule.PortTrait{Port: d.name, Trait: rule.Classified})
+		}
 		if !d.plain {
 			continue
 		}
@@ -201,13 +210,16 @@ func (k kernel) traitsOf(devices map[uint32]device) (all []rule.PortTrait, _ err
 			all = append(all, rule.PortTrait{Port: d.name, Trait: rule.Dark})
 			continue
 		}
+		if set[setting{unix.AF_INET, d.index}].checksSources || set[setting{unix.AF_INET, allInterfaces}].checksSources {
+			all = append(all, rule.PortTrait{Port: d.name, Trait: rule.ChecksSources})
+		}
 		for _, port := range []string{d.name, cmp.Or(devices[d.parent].name, d.name)} {
 			all = append(all, rule.PortTrait{Port: port, Trait: rule.OwnAddress, Station: d.address})
 		}
 	}
 	for family, trait := range map[uint8]rule.Trait{unix.AF_INET: rule.NoIPv4, unix.AF_INET6: rule.NoIPv6} {
 		off := slices.DeleteFunc(slices.Clone(plain), func(d device) bool {
-			return forwards[setting{family, d.index}] || forwards[setting{family, allInterfaces}]
+			return set[setting{family, d.index}].forwards || set[setting{family, allInterfaces}].forwards
 		})
 		if len(off) == len(plain) {
 			off = []device{{}}
@@ -216,5 +228,20 @@ func (k kernel) traitsOf(devices map[uint32]device) (all []rule.PortTrait, _ err
 			all = append(all, rule.PortTrait{Port: d.name, Trait: trait})
 		}
 	}
-	return all, err
+	return all, cmp.Or(err, failure)
+}
+
+// classified returns the indexes of the interfaces that have the qdisc ingress or clsact.
+func (k kernel) classified() (map[uint32]bool, error) {
+	const headerBytes, indexAt, parentAt, ingress = 20, 4, 12, 0xfffffff1
+	hooked := map[uint32]bool{}
+	return hooked, k.dump(unix.RTM_GETQDISC, headerBytes, func(m netlink.Message) error {
+		if len(m.Data) < headerBytes {
+			return errShort
+		}
+		if binary.NativeEndian.Uint32(m.Data[parentAt:]) == ingress {
+			hooked[binary.NativeEndian.Uint32(m.Data[indexAt:])] = true
+		}
+		return nil
+	})
 }

@@ -56,6 +56,21 @@ func TestForwardingThatIsOffIsReported(t *testing.T) {
 	}
 }
 
+func TestChecksOfSourcesAreReported(t *testing.T) {
+	r := newRouter(t)
+	for name, value := range map[string]string{"all": "0", "e1": "2", "e2": "0"} {
+		r.sysctl("ipv4/conf/"+name+"/rp_filter", value)
+	}
+	f, h := r.read()
+	if !h.hasTrait("e1 has rp_filter") || h.hasTrait("e2 has rp_filter") {
+		t.Errorf("the flows are %v", h.flows)
+	}
+	r.sysctl("ipv4/conf/all/rp_filter", "1")
+	if f.survey(); !h.hasTrait("e2 has rp_filter") {
+		t.Error("the setting for all does not count")
+	}
+}
+
 func TestARouteToADummyDrops(t *testing.T) {
 	header, list := make([]byte, unix.SizeofIfInfomsg), netlink.NewAttributeEncoder()
 	binary.NativeEndian.PutUint16(header[2:], unix.ARPHRD_ETHER)

@@ -68,6 +68,9 @@ func newSite(tb testing.TB) *site {
 			m.Space, driver = must.Get(netns.New()), "driver = 'linux'\ninterfaces = ['to-*']"
 			tb.Cleanup(func() { must.Pass(tb, m.Close()) })
 			must.Pass(tb, m.Do(func() error { return os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0) }))
+			for _, of := range []string{"all", "default"} { // A namespace starts with the machine's.
+				must.Pass(tb, m.Do(func() error { return os.WriteFile("/proc/sys/net/ipv4/conf/"+of+"/rp_filter", []byte("0"), 0) }))
+			}
 		}
 		s.switches[sw.Name] = m
 		s.ip("link add m%d up type veth peer name office netns %s\nroute add 192.0.2.1%[1]d dev m%[1]d", i, m.Path())

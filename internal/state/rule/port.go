@@ -31,6 +31,9 @@ const (
 	// At a port with one of these, a router takes only the packets for its own addresses. With no port, they hold for all.
 	NoIPv4 Trait = "forwards no IPv4"
 	NoIPv6 Trait = "forwards no IPv6"
+	// By ChecksSources a router may drop the IPv4 packets that come in. Classified ones, either way, may be dropped or sent anywhere.
+	ChecksSources Trait = "has rp_filter"
+	Classified    Trait = "has a hook for tc"
 	// These come with the address of a gateway that a router's routes of that family have on the port, or with the station that it stands for.
 	IPv4Gateway Trait = "gateway for IPv4"
 	IPv6Gateway Trait = "gateway for IPv6"

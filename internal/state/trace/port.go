@@ -26,6 +26,11 @@ func (t *Table) someHostPortHas(trait rule.Trait) bool {
 	return false
 }
 
+// mayComeBy is that for any packet.
+func (t *Table) mayComeBy(port string, trait rule.Trait) bool {
+	return t.traits.Has(port, trait) || port == "" && t.someHostPortHas(trait)
+}
+
 // answersTo reports whether a router takes the frames that come by a port for a gateway.
 func (t *Table) answersTo(in End, gateway rule.PortTrait) bool {
 	gateway.Port, gateway.Trait = in.Port, rule.OwnAddress

@@ -26,6 +26,9 @@ func (f *follower) route(steps []Step, port string, w wrapping) {
 	if w.gateways = nil; byGateway {
 		w.gateways = table.gateways[rule.PortTrait{Port: port, Trait: gateway}]
 	}
+	if table.traits.Has(port, rule.Classified) {
+		f.end(steps, Unknown)
+	}
 	if at.Port == "" && port != rule.OwnPort && table.someHostPortHas(off) {
 		f.end(steps, NotForwarded)
 	}

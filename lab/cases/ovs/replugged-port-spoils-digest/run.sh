@@ -11,7 +11,7 @@ control || { vsctl w del-port br0 host; plug w host; sleep 1; own; }
 carried; sleep 2
 reaches h-other h-e && ! reaches h-w h-e src=10.9.9.9 || broken "the filter does not work"
 end KILL vswitchd-w; vswitchd w; common
-within 30 shows 'nw_dst=10.2.0.0/24.*push_mpls' dump w table=0 || broken "the rule did not return"; carrying 1; sleep 2
+within 30 shows 'nw_dst=10.2.0.0/24.*push_mpls' dump w table=0 || broken "the rule did not return"; laid; sleep 2
 probe h-w h-e src=10.9.9.9; spoofed=$GOT; echo "with one flow of three back, $spoofed of 20 spoofed packets arrived"
 own; carried; within 10 reaches h-other h-e; probe h-other h-e; echo "with all three back, $GOT of another port's 20 packets arrived"
 [ "$spoofed" = 0 ] || bug "a part of the filter counted as whole, and let $spoofed spoofed packets in"

@@ -10,7 +10,7 @@ filter() { flow w 'table=250,priority=10,tcp,tp_dst=23,actions=drop'; }
 filter; BIN=$RELEASED agent w; agents; carried; sleep 2
 control && { end TERM agent-w; agent w; sleep 3; }
 end TERM agent-w vswitchd-w; vswitchd w; filter; agent w
-within 30 shows push_mpls dump w table=0 || broken "the rule did not return"; carrying 1
+within 30 shows push_mpls dump w table=0 || broken "the rule did not return"; laid
 within 15 arrives; send h-w; audit; grep ERROR agent-w.log | tail -1
 [ "$DELIVERED" = 20 ] || bug "the same filter is back, and the bridge drops all that it should pass"
 right "the service carries again"
