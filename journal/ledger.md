@@ -31,7 +31,7 @@ The record is written just after the flow, and not before it, so that a database
 
 ## The time before the agent connects
 
-With `other_config:flow-restore-wait=true` left in the database, the next daemon would forward nothing until the key is removed. That was not built. It holds every bridge of the daemon, so an agent that fails to start could cut a machine off from its operators. `ovs-ctl` also removes the key by itself.
+With `other_config:flow-restore-wait=true` left in the database, the next daemon would forward nothing until the key is removed. That was not built. It holds every bridge of the daemon, so an agent that fails to start could cut a machine off from its operators. `ovs-ctl` also removes the key by itself. The open case is `ovs/table-0-before-agent`.
 
 ## What it costs
 

@@ -30,4 +30,7 @@ Only the chosen options were built.
 
 ## What is left
 
-The agents do not read nftables, `rp_filter`, tc, XDP or IPsec, nor whether a bridge's own port is up. Whether a host answers on a lit port is not known.
+`rp_filter` and tc's hooks became traits later, in `routers/source-checks-unseen`. A traced packet has no source, so both only add a way that cannot be followed.
+Linux lists nftables only for `CAP_NET_ADMIN`, with which the agent could also change routes. To doubt every router for want of it would leave no audit sound. So `routers/nftables-unseen` stays open.
+
+The agents do not read nftables, XDP or IPsec, nor whether a bridge's own port is up. Whether a host answers on a lit port is not known.

@@ -31,7 +31,9 @@ type link struct {
 	operatorsBFD bool
 	// protected is the setting of that name, and blocked says that a spanning tree keeps the port from forwarding.
 	protected, blocked bool
-	width              width
+	// onward says that it is a patch port or a tunnel.
+	onward bool
+	width  width
 	// far has the flags of the far end's last frame, and quiet says that none has come since this end's.
 	far   frame.Flags
 	quiet bool

@@ -42,7 +42,7 @@ func (s *session) readInterfaces(ctx context.Context, db database) (own []row, _
 		s.alter(n, func(l *link) {
 			l.width.own, l.resets, l.roomy, l.operatorsBFD = uint16(min(r.MTU, maxProbe)), uint32(r.LinkResets), !r.narrow() || r.hasOperatorsMTU(), r.hasOperatorsBFD()
 			port := ports[r.id()]
-			l.protected, l.blocked = port.Protected, port.blocked()
+			l.protected, l.blocked, l.onward = port.Protected, port.blocked(), slices.Contains(onwardTypes, r.Type)
 		})
 		s.tellTraits(r.Name)
 	}

@@ -8,6 +8,8 @@ import (
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 )
 
+var onwardTypes = []optionalText{"patch", "bareudp", "erspan", "geneve", "gre", "gtpu", "ip6erspan", "ip6gre", "lisp", "srv6", "stt", "vxlan"}
+
 // blocked reports whether either kind of spanning tree keeps a row of the table Port from forwarding.
 func (r *row) blocked() bool {
 	return slices.ContainsFunc([]string{r.Status["stp_state"], r.RSTPStatus["rstp_port_state"]}, func(state string) bool {
@@ -49,6 +51,9 @@ func (s *session) hindrances(name string) (traits []rule.Trait) {
 		traits = append(traits, rule.Mute)
 	case p.NoReceive:
 		traits = append(traits, rule.Deaf)
+	}
+	if s.links[p.Number].onward {
+		traits = append(traits, rule.Onward)
 	}
 	if s.links[p.Number].protected {
 		traits = append(traits, rule.Protected)

@@ -11,4 +11,6 @@ It showed in 2 of 2 runs, and once for a first port too. With a veth pair all wa
 
 **Cause.** Open vSwitch cannot read such an interface's state, and shows `PORT_DOWN`, `LINK_DOWN` and an address of zeros, though it forwards. `hindrances` in `agent/ovs/traits.go` takes that for `Dark`.
 
-**Test.** The case `ovs/containers-port-called-dark`. Its area is `ovs`.
+**Fix.** A port whose address cannot be read either is not called dark. Whether its far end is up is not known.
+
+**Test.** The case `ovs/containers-port-called-dark`.

@@ -14,5 +14,3 @@ It showed in 2 of 2 runs. All replies arrived in 2 of 2 controls with 1,000 byte
 **Open.** The [fix that caused it](../fragments.md) stays, since fragments at another tenant's port are worse. Cairn's own flows cannot see what `ct` made of a packet unless the filter names a table, and no setting of the datapath's reassembly stops the leak.
 
 **Test.** `lab/cases/ovs/fragmented-request-gets-no-reply`.
-
-**Test.** `lab/cases/ovs/fragmented-request-gets-no-reply`.

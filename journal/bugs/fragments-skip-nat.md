@@ -13,8 +13,8 @@ The manual and the changelog say only that `ct` calls fragments invalid, and how
 
 **Cause.** `stopHoldingFragments` (agent/ovs/fragments.go) turns reassembly off. `ct` then leaves a fragment as it is, and the actions after it go on. So every `ct(commit,...),goto_table:251` now fails open for fragments.
 
-**Open.** The [fix that caused it](../fragments.md) stays, since fragments at another tenant's port are worse. Cairn's own flows cannot see what `ct` made of a packet unless the filter names a table, and no setting of the datapath's reassembly stops the leak.
+**Fix.** On the userspace datapath, a filter that has a flow with `nat` is given no fragments. No flow can tell afterwards what `ct` made of a packet, so the agent goes by the filter's flows, and errs towards dropping.
 
-**Test.** `lab/cases/ovs/fragments-skip-nat`.
+**Cost.** Such a filter loses all fragments, those that it would not translate too. A first flow with `nat` that is added while no agent runs, or one inside a group or `clone`, still passes them.
 
-**Test.** `lab/cases/ovs/fragments-skip-nat`.
+**Test.** `TestAFilterThatTranslatesAddressesGetsNoFragment` in agent/ovs, and `lab/cases/ovs/fragments-skip-nat`.

@@ -11,4 +11,6 @@ It showed in 2 of 2 runs. With no limit, none arrived in 1 control.
 
 **Cause.** `shutPort` in `agent/ovs/moved.go` needs room in table 250, and neither `carryOut` nor the port's door waits for it.
 
-**Test.** The case `ovs/full-filter-table-leaves-port-open`. Its area is `ovs`.
+**Fix.** The flows that shut a port are in tables 252 and 253, which have no limit. The port's `no-receive` would need no room either. It was dropped on paper, since it also stops ARP and link frames.
+
+**Test.** `TestAPortThatLeavesItsFlowsBehindIsShutAtBothFiltersThoughTheirTablesAreFull` in agent/ovs, and the case `ovs/full-filter-table-leaves-port-open`.

@@ -11,4 +11,6 @@ It showed in 2 of 2 runs, and not in 1 control with `--strict`. In another run, 
 
 **Cause.** `describe` gives an exact placeholder, sentry, gate or part of a filter another match than an altered one. So one key on the bridge has two in the view, and a replacement deletes neither. `flowChanged` in `agent/ovs/events.go` allows for that only for guards. The false leak after an upgrade in `journal/leads-packets.md` may have the same cause.
 
-**Test.** The case `ovs/mended-flow-leaves-ghost`. Its area is `ovs`.
+**Fix.** The monitor gives the flow that a change replaces, and the driver withdraws it if its key in the view differs. The special case for guards is gone.
+
+**Test.** `TestAFlowThatIsAlteredAndMendedLeavesNothingInTheView` in agent/ovs, and the case `ovs/mended-flow-leaves-ghost`.

@@ -11,4 +11,7 @@ It showed in 2 of 2 runs. With the flow through the firewall, `audit` and the pa
 
 **Cause.** `follower.send` in `internal/state/trace/follow.go` takes any port with no link for a host's, and `mayBypassUnseen` looks only at routers. The agent reads each interface's `type`, so it could mark a patch port, as the routers' agent does a tunnel.
 
-**Test.** The case `ovs/patch-port-passes-audit`. Its area is `ovs`.
+**Fix.** Patch ports and tunnels have a trait. A packet that leaves by one with no link also counts as unfollowed, unless its service ends there by the plan.
+The cases' count of the view's flows now leaves out traits, which no bridge has as flows. The lead (a model) was the second reader.
+
+**Test.** The case `ovs/patch-port-passes-audit`.

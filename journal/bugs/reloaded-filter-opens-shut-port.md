@@ -11,4 +11,6 @@ It showed in 2 of 2 runs, and in 1 of 1 with the flows added while the port was 
 
 **Cause.** `noteFilteredPort` in `agent/ovs/moved.go` takes a flow that is written again away from the port that it was filed under, and files it under whichever has the number now, here none. By the code, `mod-flows` does the same.
 
-**Test.** The case `ovs/reloaded-filter-opens-shut-port`. Its area is `ovs`.
+**Fix.** Only a deletion takes a flow from the port that it was written for. One for a number that no port has counts for the port that had it last, in the digest too. That last name is in the agent's memory, and in a note for as long as the number has flows.
+
+**Test.** `TestFlowsThatAreWrittenAgainForAnOldNumberOpenNoPort` in agent/ovs, and the case `ovs/reloaded-filter-opens-shut-port`.

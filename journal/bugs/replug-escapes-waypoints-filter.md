@@ -11,4 +11,6 @@ It showed in 2 of 2 runs. With the port left in, none arrived in 1 control.
 
 **Cause.** `filterTables.reached` starts from table 250 alone (`newWaypoint` in `agent/ovs/filter.go`), so `movedPorts` passes over table 1 and what it leads to. `shutPort` also works only where there is an ingress filter.
 
-**Test.** The case `ovs/replug-escapes-waypoints-filter`. Its area is `ovs`.
+**Fix.** One piece of code now watches both filters, and shuts a port at each that it has left behind. A flow with `reg13=0` does not count.
+
+**Test.** `TestAPortThatLeavesItsFlowsBehindIsShutAtBothFiltersThoughTheirTablesAreFull` in agent/ovs, and the case `ovs/replug-escapes-waypoints-filter`.

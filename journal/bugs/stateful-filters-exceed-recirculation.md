@@ -10,6 +10,6 @@
 
 **Cause.** The datapath limits recirculations. By the code, `reparse` in `agent/ovs/mislabel.go` adds one after each of the two filters.
 
-**Not fixed.** Nothing was built. Those two recirculations are the fixes of `fragments-take-anothers-label` and `fragments-take-anothers-port`, so to remove either would trade a drop for a leak. To try: reparse only fragments, once it is shown that `ct` releases none with a whole packet's actions.
+**Fix.** A packet that comes back with `ct_state=+trk` has been looked up anew since its last `ct`, so its address and mark are its own. Table 251 compares those with no further recirculation. A filter whose last `ct` names no table, or that has none, still costs one.
 
 **Test.** The case `ovs/stateful-filters-exceed-recirculation`.

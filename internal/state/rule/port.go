@@ -21,6 +21,8 @@ const (
 	Dark Trait = "dark or blocked"
 	// Protected ports send each other nothing.
 	Protected Trait = "protected"
+	// Onward is a patch port or a tunnel, so a switch is beyond it, and no host.
+	Onward Trait = "leads to a switch"
 	// Appliance is the port to one, even while the switch lacks it.
 	Appliance Trait = "leads to an appliance"
 	// CutOff is a port of an appliance that is missing, or does not pass packets its way.

@@ -267,6 +267,9 @@ func (f *follower) send(steps []Step, port string, w wrapping) {
 	case !ok:
 		f.end(steps, Delivered)
 		f.ways[len(f.ways)-1].unheard = w.unheard
+		if f.Table(at.Switch).traits.Has(port, rule.Onward) && !at.entry.isRule() { // The plan may end a service there.
+			f.end(steps, Unknown)
+		}
 	case !up:
 		f.end(steps, LinkDown)
 	}
