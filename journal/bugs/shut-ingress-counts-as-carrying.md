@@ -13,6 +13,6 @@ It showed in 2 of 2 runs, and in 1 of 1 where a replugged port was shut (`REPLUG
 
 **Fix.** The agent reports each as a trait, and the service counts as down. It does even if a part of a lost filter passes its packets. A service with no first port still counts as carrying while one port is shut.
 
-`replugged-port-spoils-digest` and `upgrade-by-reboot-shuts-ingress` waited for "carrying" while their filter was lost. They now also take the new reason, which only a whole path gets. The lead (a model) was the second reader.
+`replugged-port-spoils-digest` and `upgrade-by-reboot-shuts-ingress` waited for "carrying" while their filter was lost. They now also take the new reason, which only a whole path gets. `TestAPortThatLeavesItsIngressFilterBehindIsShut` now demands it. The lead (a model) was the second reader.
 
 **Test.** `TestAServiceIsDownWhileAPortThatIsNoLinkLosesItsPackets`, and the case `ovs/shut-ingress-counts-as-carrying`.

@@ -89,7 +89,7 @@ func TestAPortThatLeavesItsIngressFilterBehindIsShut(t *testing.T) {
 			must.Pass(t, e.StartAgent("a"))
 		}
 		e.says("trace red", true, "BLACK HOLE: dropped at a", "65534")
-		e.says("service status", true, "down 0")
+		e.says("service status", true, "down 1", "has not followed its port")
 		e.expect(probe{in: "a:t1"}, probe{in: "a:t1", barred: true}, probe{in: "a:t2", out: "b:t2"})
 	}
 }
