@@ -13,3 +13,7 @@
 **Class.** refusal
 
 **Cause.** `CheckNames` applies `Undeclared` to drafts too, and `init` has gained `CheckFloors`. The error advises a row `north,north,none`, but a draft by flags has no folder, and `--policy north,north,none` is refused. Only `--force` is left.
+
+**Fix.** `init` takes such a cost as the floor again, and names the links. The two drafts are still refused, since that check keeps a mistyped region from going round its firewall. `--policy` now takes the row that the error advises, and the changelog gives the step.
+
+**Test.** `TestAFlagSaysThatARegionRightlyHasNoPolicy` and `TestALinksOwnCostDoesNotBecomeItsFloorUnasked` in internal/cli/operate, and the case. The second demanded the refusal of `init`, and now demands its note.

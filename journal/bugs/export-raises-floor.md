@@ -11,6 +11,6 @@ The row was edited to look so; no driver raised the cost in that run.
 
 **Not taken.** Reading `floor` in place of `cost` would pass over an operator's edit of `cost` without a word. Nothing in the row tells such an edit from a link's own cost, so it gets the objection too.
 
-`init` makes the same objection, and `import` gives an edge of `export graphml` its floor, and lists the lines.
+`init` [only names such links](changelog-omits-new-refusals.md), and `import` gives an edge of `export graphml` its floor, and lists the lines.
 
 **Test.** `TestALinksOwnCostDoesNotBecomeItsFloorUnasked` and `TestAnExportedLinkComesBackWithItsFloor`.

@@ -10,3 +10,8 @@ The case makes that edit itself. `import` then gave each switch the other's port
 **Class.** wrong. The preview of a draft would show the new wiring, but `init` would not.
 
 **Cause.** `writeGraphML` (cli/read/graphml.go) declares the edges undirected, and only their order says whose `a_port` and `b_port` are. The edges lack the names of `a` and `b`.
+
+**Fix.** An exported edge names its switches as `a` and `b`. The import gives each port to the node with that id or label, and refuses an edge whose names fit neither way, or both.
+An earlier release's export has no such names, so nothing can tell that a tool has swapped its ends.
+
+**Test.** `TestAPortStaysOnTheSwitchThatItsEdgeNames` in internal/cli/importer, and the case.

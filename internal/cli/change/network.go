@@ -107,8 +107,15 @@ func (d *Draft) SetPolicy(p netfile.Policy) {
 	if p.Via == "" {
 		d.failf("the policy from %.80q to %.80q names no role", p.FromRegion, p.ToRegion)
 	}
+	same := func(x netfile.Policy) bool { return regions(x) == regions(p) }
+	if p.Via == netfile.NoRole {
+		if d.target().Excuse(p); slices.ContainsFunc(d.network.Policies, same) {
+			d.failf("there is a policy from %.80q to %.80q; to remove it, use --remove-policy", p.FromRegion, p.ToRegion)
+		}
+		return
+	}
 	d.namedPolicies[regions(p)] = true
-	put(&d.target().Policies, p, func(x netfile.Policy) bool { return regions(x) == regions(p) })
+	put(&d.target().Policies, p, same)
 }
 
 // RemovePolicy removes the policy from one region to another.

@@ -33,7 +33,7 @@ func CheckNames(earlier, n *netfile.Network) error {
 		}
 	}
 	if len(uncovered) > 0 {
-		doubts = append(doubts, objectTo("uncovered", uncovered, "no policy names the regions of these switches, as after a typing error: %s; in %s, a row such as %s,%[3]s,none says that it is meant",
+		doubts = append(doubts, objectTo("uncovered", uncovered, "no policy names the regions of these switches, as after a typing error: %s; in %s, or after plan draft --policy, a row such as %s,%[3]s,none says that it is meant",
 			some(uncovered, ", "), netfile.PoliciesFile, example))
 	}
 	if ports := slices.Concat(newlyFormatted(earlier, n), respelt(earlier, n)); len(ports) > 0 {

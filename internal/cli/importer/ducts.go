@@ -16,20 +16,27 @@ var (
 	unquoted    = strings.NewReplacer(`'`, ";", `"`, ";")
 )
 
-// ducts returns those under any of their keys. A duct has one name, however a program has printed the list that it is in.
+// ducts returns those under any of their keys.
 func (a attributes) ducts() (netfile.Ducts, error) {
 	var lists []string
 	for _, key := range ductKeys {
-		text := constructor.ReplaceAllString(a[key], "$1")
-		if printedList.MatchString(text) {
-			text = unquoted.Replace(text[1 : len(text)-1])
-		}
-		if numbers.MatchString(text) {
-			text = afterNumber.ReplaceAllString(text, ";")
-		}
-		if text != "" {
-			lists = append(lists, text)
+		if list := ductList(a[key]); list != "" {
+			lists = append(lists, list)
 		}
 	}
 	return netfile.ParseDucts(strings.Join(lists, ";"))
+}
+
+// ductList gives a duct one name, however a program has printed the list that it is in. NaN is how a table marks an empty cell.
+func ductList(text string) string {
+	if text = constructor.ReplaceAllString(text, "$1"); printedList.MatchString(text) {
+		text = unquoted.Replace(text[1 : len(text)-1])
+	}
+	switch {
+	case strings.EqualFold(text, "nan"):
+		return ""
+	case numbers.MatchString(text):
+		return afterNumber.ReplaceAllString(text, ";")
+	}
+	return text
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"html"
+	"slices"
 	"strings"
 
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
@@ -38,10 +39,10 @@ func (p *gmlParser) wholeGraph() error {
 	own, first := attributes{}, len(p.edges)
 	err := p.list(own, func(key string) error {
 		if key != "node" && key != "edge" {
-			return p.skip(key)
+			return p.listValue(own, key)
 		}
 		attrs, line := attributes{}, p.line
-		if err := p.list(attrs, p.skip); err != nil {
+		if err := p.list(attrs, func(key string) error { return p.listValue(attrs, key) }); err != nil {
 			return err
 		}
 		if key == "edge" {
@@ -86,28 +87,51 @@ func (p *gmlParser) item(attrs attributes, inner func(key string) error) error {
 	if key == "" {
 		return fmt.Errorf("expected a key, found %.1q", p.rest)
 	}
-	var text string
-	p.skipBlanks()
-	switch {
-	case p.accept("["):
+	if p.skipBlanks(); p.accept("[") {
 		p.depth++
 		return inner(key)
-	case p.accept(`"`):
-		length := strings.IndexByte(p.rest, '"')
-		if length < 0 {
-			return errors.New("a string has no closing quote")
-		}
-		text = html.UnescapeString(p.take(length))
-		p.take(1)
-	default:
-		if text = p.word(); text == "" {
-			return fmt.Errorf("the key %.80q has no value", key)
-		}
 	}
-	if attrs == nil {
-		return nil
+	text, _, err := p.value(key)
+	if err != nil || attrs == nil {
+		return err
 	}
 	return attrs.set(key, text)
+}
+
+func (p *gmlParser) value(key string) (text string, quoted bool, err error) {
+	if !p.accept(`"`) {
+		if text = p.word(); text == "" {
+			return "", false, fmt.Errorf("the key %.80q has no value", key)
+		}
+		return text, false, nil
+	}
+	if text = p.takeUntil(`"`); !p.accept(`"`) {
+		return "", true, errors.New("a string has no closing quote")
+	}
+	return html.UnescapeString(text), true, nil
+}
+
+// listValue reads a list that stands for a key's value. It may pass over only one whose key means nothing to an import.
+func (p *gmlParser) listValue(attrs attributes, key string) error {
+	if !slices.Contains(usedKeys, key) {
+		return p.skip(key)
+	}
+	if !slices.Contains(ductKeys, key) {
+		return fmt.Errorf("the key %s has a list, and needs one value", key)
+	}
+	var names strings.Builder
+	for p.skipBlanks(); !p.accept("]"); p.skipBlanks() {
+		if p.accept(",") {
+			continue
+		}
+		name, quoted, err := p.value(key)
+		if err != nil || !quoted && !numbers.MatchString(name) {
+			return fmt.Errorf("the list under %s may hold only whole numbers, and names in double quotes", key)
+		}
+		names.WriteString(ductList(name) + ";")
+	}
+	p.depth--
+	return attrs.set(key, names.String())
 }
 
 func (p *gmlParser) skipBlanks() {

@@ -56,8 +56,10 @@ const (
 )
 
 type edge struct {
-	ends       [2]netfile.Port // node ids, and port names where the file has them
-	metric, km float64         // NaN if not given
+	ends [2]netfile.Port // node ids, and port names where the file has them
+	// owners names the switches of those two ports, if the edge does. A tool may swap an edge's ends, and leave its data.
+	owners     *[2]string
+	metric, km float64 // NaN if not given
 	ducts      netfile.Ducts
 	line       int
 	metricKey  uint8 // the place in metricKeys of the metric's key
@@ -77,7 +79,7 @@ var (
 		{"b_port", "target_port", "targetport", "dst_port"},
 	}
 	usedKeys = slices.Concat(metricKeys, lengthKeys, ductKeys, latKeys, lonKeys, portKeys[0], portKeys[1],
-		[]string{"id", "source", "target", "directed", "isgroup", "label", "name", "region", "site", "country", "role", "policies", "why", "floor", "revoked"})
+		[]string{"id", "source", "target", "a", "b", "directed", "isgroup", "label", "name", "region", "site", "country", "role", "policies", "why", "floor", "revoked"})
 )
 
 // attributes maps those of usedKeys that an item has to their values.
@@ -137,6 +139,9 @@ func (g *graph) addEdge(e edge, attrs attributes) error {
 	if quarantined && !(number(attrs["floor"]) > 0) {
 		g.unplanned.add(e.line)
 		return nil
+	}
+	if attrs.first("a", "b") != "" && attrs.first("a_port", "b_port") != "" && e.ends[0].Name+e.ends[1].Name == "" {
+		e.owners = &[2]string{attrs["a"], attrs["b"]}
 	}
 	for side := range e.ends {
 		end := &e.ends[side]

@@ -48,3 +48,39 @@ func TestAGMLFileKeepsItsPolicies(t *testing.T) {
 		t.Errorf("got %+v", n)
 	}
 }
+
+func gmlEdge(data string) (*Result, error) {
+	return Options{}.Import(strings.NewReader(`graph [ node [ id 0 label "a" ] edge [ `+data+` ] node [ id 1 label "b" ] ]`), "x")
+}
+
+func TestAGMLListIsReadOrRefusedUnlessItsKeyMeansNothing(t *testing.T) {
+	for data, want := range map[string]netfile.Ducts{
+		`srlg [101, 102]`: "101;102", `srlg [ 101 102 ]`: "101;102", `SRLG [101.0,"102"]`: "101;102", `duct ["a [b]", 7.0]`: "7;a [b]",
+		`srlg []`: "", `srlg NAN`: "", `graphics [ srlg [ x 1 ] ]`: "",
+	} {
+		if r, err := gmlEdge("source 0 target 1 " + data); err != nil || r.Network.Links[0].Ducts != want {
+			t.Errorf("%s gives %+v, %v", data, r, err)
+		}
+	}
+	for _, data := range []string{`srlg [ id 101 id 102 ]`, `srlg [ group [ id 1 ] ]`, `cost [ igp 5 ]`, `a_port [ name "eth1" ]`} {
+		if _, err := gmlEdge("source 0 target 1 " + data); err == nil || !strings.Contains(err.Error(), "list") {
+			t.Errorf("%s gives %v", data, err)
+		}
+	}
+}
+
+func TestAPortStaysOnTheSwitchThatItsEdgeNames(t *testing.T) {
+	for _, ends := range []string{`source 0 target 1`, `source 1 target 0`} {
+		const ports = ` a_port "of-a" b_port "of-b" `
+		for _, owners := range []string{`a "a" b "b"`, `a "renamed" b "b"`, `a "0"`} {
+			if l := must.Get(gmlEdge(ends + ports + owners)).Network.Links[0]; l.APort != "of-"+l.A || l.BPort != "of-"+l.B {
+				t.Errorf("%s with %s gives %+v", ends, owners, l)
+			}
+		}
+		for _, owners := range []string{`a "x" b "y"`, `a "a" b "a"`} {
+			if _, err := gmlEdge(ends + ports + owners); err == nil || !strings.Contains(err.Error(), "which port") {
+				t.Errorf("%s with %s gives %v", ends, owners, err)
+			}
+		}
+	}
+}

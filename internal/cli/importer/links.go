@@ -45,9 +45,14 @@ func wire(g *graph, o Options, value func(edge) float64) ([]cable, error) {
 		}
 		if c.ends[0].node == c.ends[1].node {
 			loops.add(e.line)
-		} else {
-			cables = append(cables, c)
+			continue
 		}
+		if e.owners != nil {
+			if err := w.orient(&c, *e.owners); err != nil {
+				return nil, err
+			}
+		}
+		cables = append(cables, c)
 	}
 	g.edges = nil // The collector may have them.
 	g.noteLines("self-loops left out", loops)
@@ -58,6 +63,22 @@ func wire(g *graph, o Options, value func(edge) float64) ([]cable, error) {
 		}
 	}
 	return w.plug(cables)
+}
+
+// orient gives each of a cable's ports to the switch that the edge names for it. One name is enough, since a node may have been renamed.
+func (w *wirer) orient(c *cable, owners [2]string) error {
+	is := func(side int, name string) bool {
+		n := w.nodes[c.ends[side].node]
+		return name != "" && (name == n.id || name == n.attrs.first("label", "name"))
+	}
+	straight, crossed := is(0, owners[0]) || is(1, owners[1]), is(0, owners[1]) || is(1, owners[0])
+	if straight == crossed {
+		return w.errorf(c.line, "the edge's a and b, %.80q and %.80q, do not tell which of its ends has which port; correct them", owners[0], owners[1])
+	}
+	if crossed {
+		c.ends[0].name, c.ends[1].name = c.ends[1].name, c.ends[0].name
+	}
+	return nil
 }
 
 // pairDirections merges each one-way cable into an earlier opposite one.

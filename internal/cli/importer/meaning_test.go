@@ -183,7 +183,7 @@ func TestJunkIsRefusedWithoutBeingStored(t *testing.T) {
 		{`{"links":[{"annotations":{"a":[`, "0,", "longer than 1 MiB"},
 		{"graph [", "node[]", "line 1: the node has no id"},
 		{"graph [", "edge[]", "line 1: the edge lacks a source or a target"},
-		{"graph [ node [", "a[]", "the file ends inside"},
+		{"graph [ node [", "z[]", "the file ends inside"},
 		{"<graphml><graph>", "<edge/>", "line 1: the edge lacks a source or a target"},
 		{"<graphml>", "<key/>", "line 1: the key has no id"},
 		{"<graphml>", "<a>", "nested more than"},

@@ -2,6 +2,13 @@ package operate
 
 import "testing"
 
+func TestAFlagSaysThatARegionRightlyHasNoPolicy(t *testing.T) {
+	s := founded(t)
+	s.refuses("cairnctl plan draft x --switch e1,north,edge", "--policy", "north,north,none")
+	s.refuses("cairnctl plan draft x --policy west,east,none", "--remove-policy")
+	s.change("--switch e1,north,edge --policy north,north,none")
+}
+
 func TestARegionThatRightlyHasNoPolicyNeedsARowAndNoForce(t *testing.T) {
 	s := founded(t)
 	s.change("--switch fw,transit,firewall --switch w2,transit,core")

@@ -73,7 +73,7 @@ func TestALinksOwnCostDoesNotBecomeItsFloorUnasked(t *testing.T) {
 	s := founded(t)
 	s.says("write net/links.csv a,a_port,b,b_port,cost,floor w1,1,w2,1,1,1 w2,2,fw,1,17,10 fw,2,e2,2,10,10 w2,3,e2,3,4,5 e1,1,e2,1,1,1")
 	s.refuses("cairnctl plan draft x --network net", "above the floor for the link fw:1 - w2:2.", "--force")
-	s.refuses("cairnctl init net other", "above the floor")
+	s.says("cairnctl init net other", "above the floor")
 	s.change("--network net --force", "floor 10 -> 17")
 	s.change("--network net --rate 9")
 }

@@ -99,8 +99,11 @@ ready to start, which suits a trial: whoever holds DIR can speak for everyone.`,
 				return err
 			}
 			none := new(netfile.Network)
-			if err := leave.overrule(change.Together(change.CheckNames(none, network), change.CheckFloors(none, network), change.CheckColumns(network))); err != nil {
+			if err := leave.overrule(change.Together(change.CheckNames(none, network), change.CheckColumns(network))); err != nil {
 				return err
+			}
+			if raised := change.CheckFloors(none, network); raised != nil {
+				cmd.PrintErrf("Note: %v.\n", raised)
 			}
 			write := f.trial
 			if len(f.cards) > 0 {

@@ -28,7 +28,9 @@ var nodeAttributes = []attribute[*client.Switch]{
 }
 
 var edgeAttributes = []attribute[*client.Link]{
+	{"a", "string", (*client.Link).GetA}, // A tool may swap an undirected edge's source and target.
 	{"a_port", "string", (*client.Link).GetAPort},
+	{"b", "string", (*client.Link).GetB},
 	{"b_port", "string", (*client.Link).GetBPort},
 	{"cost", "int", exportedCost},
 	{"floor", "int", func(l *client.Link) string { return netfile.FormatUint(l.Floor) }},

@@ -129,7 +129,7 @@ func (n *Network) policyReader() func(*Row) {
 	return func(r *Row) {
 		p := Policy{region(r, from), region(r, to), TidyVia(r.Text(via))}
 		if p.Via.Len() <= 1 {
-			p.Via = Keyword(r, via, append(slices.Clip(Roles), noRole))
+			p.Via = Keyword(r, via, append(slices.Clip(Roles), NoRole))
 		} else if err := CheckVia(p.Via); err != nil {
 			r.reject(via, "is no list of roles: "+err.Error())
 		}
@@ -143,14 +143,19 @@ func (n *Network) policyReader() func(*Row) {
 	}
 }
 
-// noRole, in a row of policies.csv, says that the lack of a policy is meant.
-const noRole Role = "none"
+// NoRole, in a row of policies.csv, says that the lack of a policy is meant.
+const NoRole Role = "none"
 
 func (n *Network) addPolicy(p Policy) {
-	if p.Via != noRole {
+	if p.Via == NoRole {
+		n.Excuse(p)
+	} else {
 		n.Policies = append(n.Policies, p)
-		return
 	}
+}
+
+// Excuse records that the two regions of a row with [NoRole] are meant.
+func (n *Network) Excuse(p Policy) {
 	if n.Exempt == nil {
 		n.Exempt = map[string]bool{}
 	}
