@@ -32,6 +32,14 @@ func eachFlow[T any](ctx context.Context, c *Client, only string, describe func(
 		default:
 			return lookup.UnknownSwitch(only)
 		}
+		if len(ranges) > rangesAtOnce {
+			done, err := c.secure(ctx, h)
+			defer done()
+			if err != nil {
+				return err
+			}
+		}
+		visited := false
 		err := scanMany(ctx, c, h, ranges, func(e merkle.Entry) (held, error) {
 			flow, err := fact.DecodeFlow(e.Key, e.Value)
 			if err != nil {
@@ -39,10 +47,13 @@ func eachFlow[T any](ctx context.Context, c *Client, only string, describe func(
 			}
 			sw, _, _ := fact.Owner(e.Key)
 			return held{p.Switch(sw).Name, describe(flow)}, nil
-		}, func(f held) error { return visit(f.sw, f.flow) })
-		if err != nil {
+		}, func(f held) error {
+			visited = true
+			return visit(f.sw, f.flow)
+		})
+		if err != nil && visited {
 			return finalError{err}
 		}
-		return nil
+		return err
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -61,6 +62,8 @@ type head struct {
 	orLater bool
 	// proofTimeout, unless 0, cuts short the wait for each proof.
 	proofTimeout time.Duration
+	// crowded, in a read, counts the controllers that had no room to hold the version.
+	crowded *atomic.Int64
 }
 
 // once returns h for a read of one request. Unless the version was named, any later one does as well, so that a request

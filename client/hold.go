@@ -19,7 +19,7 @@ const (
 	keepAfter = 100 * time.Millisecond
 	// renewEvery is how often all controllers are told that a version is in use. They wait longer than a minute by more than this.
 	renewEvery = 5 * time.Second
-	// holdAtMost is how long controllers keep a version, however much it is used.
+	// holdAtMost is how long controllers keep a version for Hold, however much it is used. A read waits so long for room.
 	holdAtMost = 10 * time.Minute
 )
 
@@ -29,7 +29,7 @@ const (
 func (c *Client) Hold(ctx context.Context, options ...ReadOption) (AsOf, error) {
 	return c.read(ctx, gatherOptions(options), func(ctx context.Context, h head) (stamp, error) {
 		var of stamp
-		err := c.hold(ctx, h)
+		err := c.hold(ctx, h, false)
 		if err == nil {
 			_, of, err = c.scan(ctx, h, nil)
 		}
@@ -59,10 +59,10 @@ func (c *Client) Release(version uint64) {
 
 // hold returns nil once as many hold h's version as must sign a route, or all in reach if those are fewer.
 // It gives the rest a moment, so that the version outlasts faults.
-func (c *Client) hold(ctx context.Context, h head) error {
+func (c *Client) hold(ctx context.Context, h head, reading bool) error {
 	results := make(chan error, len(h.peers))
 	c.holds.begin(h, func(p *peer, holder uint64) {
-		results <- c.tell(h, p, &pb.HeadRequest{Hold: h.version, Holder: holder})
+		results <- c.tell(h, p, &pb.HeadRequest{Hold: h.version, Holder: holder, Reading: reading})
 	})
 	need, taken := max(1, min(h.need, h.inReach())), 0
 	var refusals []error
@@ -88,7 +88,7 @@ func (c *Client) hold(ctx context.Context, h head) error {
 }
 
 // keep holds h's version for a read of many requests, if that takes long, until done is called. Where there is
-// no room, the read may still end in time.
+// no room, the read may still end in time. If it does not, it starts again.
 func (c *Client) keep(h head) (done func()) {
 	reading, end := context.WithCancel(c.ctx)
 	holder := rand.Uint64()
@@ -98,8 +98,12 @@ func (c *Client) keep(h head) (done func()) {
 			if !elapsed.Pause(reading, keepAfter) {
 				return
 			}
-			for again := true; again; again = elapsed.Pause(reading, renewEvery) {
-				_ = c.tell(h, p, &pb.HeadRequest{Hold: h.version, Holder: holder})
+			request := &pb.HeadRequest{Hold: h.version, Holder: holder, Reading: true}
+			if errors.Is(c.tell(h, p, request), errFull) {
+				h.crowded.Add(1)
+			}
+			for elapsed.Pause(reading, renewEvery) {
+				_ = c.tell(h, p, request)
 			}
 			_ = c.tell(h, p, &pb.HeadRequest{Release: h.version, Holder: holder})
 		})
@@ -108,6 +112,25 @@ func (c *Client) keep(h head) (done func()) {
 		end()
 		waitBriefly(&keeping, 2*h.roundTrips()) // The program may be about to exit.
 	}
+}
+
+var errNoRoom = errors.New("the read could not have its version held")
+
+// secure holds h's version before a read that cannot start again, or gives errNoRoom. A stale version is not about to go.
+func (c *Client) secure(ctx context.Context, h head) (done func(), _ error) {
+	if h.stale || h.exact {
+		return func() {}, nil
+	}
+	done = func() { c.Release(h.version) }
+	if err := c.hold(ctx, h, true); errors.Is(err, errFull) {
+		return done, fmt.Errorf("%w: %w", errNoRoom, err)
+	}
+	return done, nil
+}
+
+// lackedRoom reports whether a read has failed only because other reads had taken the room for holds.
+func (h head) lackedRoom(err error) bool {
+	return errors.Is(err, errNoRoom) || errors.Is(err, errGone) && !h.exact && h.crowded.Load() >= int64(max(h.need, 1))
 }
 
 // tell sends a request about a hold. Close does not cut it short, as a release may then be lost.

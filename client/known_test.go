@@ -68,7 +68,7 @@ func TestALongReadOutlivesItsVersionThoughItsKeyHasNoRoomForAHold(t *testing.T) 
 			return nil
 		})
 	})
-	known.Error(t, "long-read-loses-version", failure, "no longer held")
+	must.Pass(t, failure)
 }
 
 // deafened is a connection that has lost a segment in a cut, and whose sender will not repeat it for a long time.

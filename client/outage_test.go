@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"net/http"
 	"testing"
 	"time"
@@ -30,5 +31,26 @@ func TestManyRoutesOutlastAShortOutage(t *testing.T) {
 			t.Error(err)
 		}
 		time.Sleep(time.Minute)
+	})
+}
+
+// Of four controllers in reach, one has a version more.
+func TestAStaleRouteIsSignedAtAnOlderVersionIfTheNewestLoadsTooSlowly(t *testing.T) {
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		for _, s := range cluster.Servers[1:] {
+			s.Frozen = true
+		}
+		cluster.PortDown("w", "1")
+		leaveInReach(cluster, 4)
+		slowAt(cluster, pbconnect.ViewServiceProveProcedure, 900*time.Millisecond)
+		c := open(t, cluster)
+		for _, want := range []uint64{1, 2} {
+			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+			r, err := c.Route(ctx, "w", "e")
+			if cancel(); err != nil || r.Version != want || !r.Stale {
+				t.Errorf("got %+v and %v, and want version %d", r, err, want)
+			}
+			time.Sleep(time.Minute)
+		}
 	})
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -30,6 +31,19 @@ var errSignersBack = errors.New("enough controllers are in reach again to sign r
 // signable reports whether 2f+1 controllers are in reach. Enough of those are honest to sign a route, so
 // a failure is theirs too, and loading the network would not help.
 func (h head) signable() bool { return h.need == 1 || h.inReach() >= 2*h.need-1 }
+
+// errSlowLoad sends a read that has used half of its time on to an older version. The load goes on.
+var errSlowLoad = fmt.Errorf("%w: the network takes too long to load", ErrUnavailable)
+
+// olderIsSignable reports whether too few in reach have h's version to sign it, and enough have an older one that the read may be of.
+func (h head) olderIsSignable() bool {
+	_, older := h.claims()
+	if len(older) == 0 || h.inReach() >= h.need {
+		return false
+	}
+	h.version = older[len(older)-1]
+	return h.inReach() >= h.need
+}
 
 // ownRoutes is what the client finds routes from when too few controllers are in reach to sign them.
 // One controller can prove all that a route depends on.
@@ -96,6 +110,10 @@ func (c *Client) derived(ctx context.Context, o readOptions, needed extent, sign
 
 // provedNetwork returns one that serves h, if there is time to load it. Only one of each extent is loaded at a time.
 func (c *Client) provedNetwork(ctx context.Context, h head, needed extent) (*provedNetwork, error) {
+	var giveWay <-chan time.Time
+	if deadline, ok := neededBy(ctx); ok && h.olderIsSignable() {
+		giveWay = time.After(time.Until(deadline) - deadline.Sub(h.began)/2)
+	}
 	for {
 		if n := c.own.last.Load(); n.serves(h, needed) {
 			return n, nil
@@ -119,6 +137,8 @@ func (c *Client) provedNetwork(ctx context.Context, h head, needed extent) (*pro
 		select {
 		case <-ctx.Done():
 			return nil, ctx.Err()
+		case <-giveWay:
+			return nil, errSlowLoad
 		case r := <-loaded:
 			if n := r.Val.(*provedNetwork); n.serves(h, needed) {
 				return n, r.Err

@@ -128,8 +128,12 @@ func (e peerError) Error() string {
 // errGone matches a server's word that it no longer holds the version.
 var errGone = errors.New("the version has gone")
 
+// errFull matches its word that it has no room.
+var errFull = errors.New("the server has no room")
+
 func (e peerError) Is(target error) bool {
-	return target == errGone && connect.CodeOf(e.err) == connect.CodeOutOfRange
+	code := connect.CodeOf(e.err)
+	return target == errGone && code == connect.CodeOutOfRange || target == errFull && code == connect.CodeResourceExhausted
 }
 
 func (e peerError) Unwrap() error { return e.err }

@@ -145,6 +145,9 @@ func (c *Client) scan(ctx context.Context, h head, ranges []merkle.Range) (entri
 
 func undecoded(e merkle.Entry) (merkle.Entry, error) { return e, nil }
 
+// rangesAtOnce is how many ranges scanMany reads in full before it visits any of their records.
+const rangesAtOnce = lookup.MaxRanges / 2
+
 // scanMany is scan for any number of ranges, several requests at a time. It
 // decodes the records on several cores, and calls visit with each, in order.
 func scanMany[T any](ctx context.Context, c *Client, h head, ranges []merkle.Range, decode func(merkle.Entry) (T, error), visit func(T) error) error {
@@ -160,7 +163,7 @@ func scanMany[T any](ctx context.Context, c *Client, h head, ranges []merkle.Ran
 	runs := make(chan chan run, ahead)
 	fetching.Go(func() {
 		defer close(runs)
-		for chunk := range slices.Chunk(ranges, lookup.MaxRanges/2) {
+		for chunk := range slices.Chunk(ranges, rangesAtOnce) {
 			done := make(chan run, 1)
 			select {
 			case runs <- done:

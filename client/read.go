@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/process/elapsed"
@@ -13,6 +14,7 @@ import (
 const (
 	readAttempts = 3
 	retryPause   = 30 * time.Millisecond
+	roomPause    = 500 * time.Millisecond
 	// savedWithin is how long an answer of a version past the poll's waits for that to be saved, before it is tagged stale.
 	savedWithin = 250 * time.Millisecond
 )
@@ -108,10 +110,10 @@ func mayPass(err error) bool {
 func (c *Client) read(ctx context.Context, o readOptions, fetch fetcher) (AsOf, error) {
 	ctx, cancel := c.untilClosed(ctx)
 	defer cancel()
-	for attempt, floor := 1, c.floor.Load(); ; attempt++ {
+	for attempt, floor, began := 1, c.floor.Load(), time.Now(); ; {
 		h, err := c.choose(ctx, o, attempt == 1)
 		var of stamp
-		if err == nil {
+		if h.crowded = new(atomic.Int64); err == nil {
 			of, err = c.fetchBest(ctx, h, fetch)
 		}
 		if err == nil || errors.Is(err, ErrNotFound) {
@@ -127,10 +129,15 @@ func (c *Client) read(ctx context.Context, o readOptions, fetch fetcher) (AsOf, 
 		if ctx.Err() != nil {
 			return AsOf{}, ctx.Err()
 		}
-		if attempt == readAttempts || !mayPass(err) {
+		switch {
+		case mayPass(err) && h.lackedRoom(err) && time.Since(began) < holdAtMost:
+			elapsed.Pause(ctx, roomPause)
+		case mayPass(err) && attempt < readAttempts:
+			attempt++
+			elapsed.Pause(ctx, retryPause)
+		default:
 			return AsOf{}, err
 		}
-		elapsed.Pause(ctx, retryPause)
 	}
 }
 

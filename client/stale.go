@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 )
@@ -33,6 +34,8 @@ func (c *Client) fetchFirst(ctx context.Context, h head, versions []uint64, fetc
 		h.version = versions[i]
 		if of, err := c.fetchClaimed(ctx, h, fetch); !mayPass(err) {
 			return of, err
+		} else if errors.Is(err, errSlowLoad) {
+			continue
 		}
 		for _, p := range h.holders() {
 			p.failedClaim()

@@ -3307,10 +3307,14 @@ func (x *Step) GetNext() string {
 }
 
 type NextHopTableRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Switch        string                 `protobuf:"bytes,2,opt,name=switch,proto3" json:"switch,omitempty"`
-	Avoid         *Avoid                 `protobuf:"bytes,3,opt,name=avoid,proto3" json:"avoid,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Switch  string                 `protobuf:"bytes,2,opt,name=switch,proto3" json:"switch,omitempty"`
+	Avoid   *Avoid                 `protobuf:"bytes,3,opt,name=avoid,proto3" json:"avoid,omitempty"`
+	// Give about 2 MiB of the entries, and not all.
+	Paged bool `protobuf:"varint,4,opt,name=paged,proto3" json:"paged,omitempty"`
+	// The next_page of the page before, whose version must be named. It implies paged.
+	Page          uint32 `protobuf:"varint,5,opt,name=page,proto3" json:"page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3366,11 +3370,27 @@ func (x *NextHopTableRequest) GetAvoid() *Avoid {
 	return nil
 }
 
+func (x *NextHopTableRequest) GetPaged() bool {
+	if x != nil {
+		return x.Paged
+	}
+	return false
+}
+
+func (x *NextHopTableRequest) GetPage() uint32 {
+	if x != nil {
+		return x.Page
+	}
+	return 0
+}
+
 type NextHopTableResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	AsOf  *AsOf                  `protobuf:"bytes,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	// One for each destination that the switch can reach, in the order of their ids.
-	Entries       []*TableEntry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	Entries []*TableEntry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	// 0 on the last page.
+	NextPage      uint32 `protobuf:"varint,3,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3417,6 +3437,13 @@ func (x *NextHopTableResponse) GetEntries() []*TableEntry {
 		return x.Entries
 	}
 	return nil
+}
+
+func (x *NextHopTableResponse) GetNextPage() uint32 {
+	if x != nil {
+		return x.NextPage
+	}
+	return 0
 }
 
 // TableEntry is what a switch does with the packets for one destination.
@@ -3520,7 +3547,10 @@ type HeadRequest struct {
 	Using uint64 `protobuf:"varint,7,opt,name=using,proto3" json:"using,omitempty"`
 	// The newest commit certificate that the reader has verified, if any. It shows
 	// a controller that its disk is old, or that the log has forked.
-	Newest        *Certificate `protobuf:"bytes,8,opt,name=newest,proto3" json:"newest,omitempty"`
+	Newest *Certificate `protobuf:"bytes,8,opt,name=newest,proto3" json:"newest,omitempty"`
+	// The hold is for one read that is under way. It may take a place that is kept
+	// for such, and lasts past ten minutes if it is asked for again.
+	Reading       bool `protobuf:"varint,9,opt,name=reading,proto3" json:"reading,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3609,6 +3639,13 @@ func (x *HeadRequest) GetNewest() *Certificate {
 		return x.Newest
 	}
 	return nil
+}
+
+func (x *HeadRequest) GetReading() bool {
+	if x != nil {
+		return x.Reading
+	}
+	return false
 }
 
 type HeadResponse struct {
@@ -5040,21 +5077,24 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\asegment\x18\a \x01(\rR\asegment\".\n" +
 	"\x04Step\x12\x12\n" +
 	"\x04port\x18\x01 \x01(\tR\x04port\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"n\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\x98\x01\n" +
 	"\x13NextHopTableRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06switch\x18\x02 \x01(\tR\x06switch\x12%\n" +
-	"\x05avoid\x18\x03 \x01(\v2\x0f.cairn.v1.AvoidR\x05avoid\"k\n" +
+	"\x05avoid\x18\x03 \x01(\v2\x0f.cairn.v1.AvoidR\x05avoid\x12\x14\n" +
+	"\x05paged\x18\x04 \x01(\bR\x05paged\x12\x12\n" +
+	"\x04page\x18\x05 \x01(\rR\x04page\"\x88\x01\n" +
 	"\x14NextHopTableResponse\x12#\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x0e.cairn.v1.AsOfR\x04asOf\x12.\n" +
-	"\aentries\x18\x02 \x03(\v2\x14.cairn.v1.TableEntryR\aentries\"\x9f\x01\n" +
+	"\aentries\x18\x02 \x03(\v2\x14.cairn.v1.TableEntryR\aentries\x12\x1b\n" +
+	"\tnext_page\x18\x03 \x01(\rR\bnextPage\"\x9f\x01\n" +
 	"\n" +
 	"TableEntry\x12\x10\n" +
 	"\x03dst\x18\x01 \x01(\tR\x03dst\x12#\n" +
 	"\x03hop\x18\x02 \x01(\v2\x11.cairn.v1.HopInfoR\x03hop\x12\x12\n" +
 	"\x04cost\x18\x03 \x01(\x04R\x04cost\x12(\n" +
 	"\atransit\x18\x04 \x01(\v2\x0e.cairn.v1.StepR\atransit\x12\x1c\n" +
-	"\twaypoints\x18\x05 \x03(\tR\twaypoints\"\xea\x01\n" +
+	"\twaypoints\x18\x05 \x03(\tR\twaypoints\"\x84\x02\n" +
 	"\vHeadRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04hold\x18\x02 \x01(\x04R\x04hold\x12 \n" +
@@ -5063,7 +5103,8 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x06holder\x18\x05 \x01(\x04R\x06holder\x12\x18\n" +
 	"\arelease\x18\x06 \x01(\x04R\arelease\x12\x14\n" +
 	"\x05using\x18\a \x01(\x04R\x05using\x12-\n" +
-	"\x06newest\x18\b \x01(\v2\x15.cairn.v1.CertificateR\x06newest\"\xbd\x02\n" +
+	"\x06newest\x18\b \x01(\v2\x15.cairn.v1.CertificateR\x06newest\x12\x18\n" +
+	"\areading\x18\t \x01(\bR\areading\"\xbd\x02\n" +
 	"\fHeadResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05stale\x18\x02 \x01(\bR\x05stale\x12+\n" +

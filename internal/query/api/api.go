@@ -244,7 +244,7 @@ func (s *service) tendHolds(ctx context.Context, req *pb.HeadRequest) error {
 	if err != nil {
 		return err
 	}
-	return s.held.add(readerOf(ctx).identity, req.Holder, v)
+	return s.held.add(readerOf(ctx).identity, req.Holder, v, req.Reading)
 }
 
 // admit returns why a plan change could not go into the next block.

@@ -13,6 +13,7 @@ import (
 
 const (
 	// A held version may keep a whole copy of the view alive, so there are few. An enrolled reader's first is taken even past maxHolds.
+	// Reads under way have one place more of each, so that idle holds cannot keep them waiting.
 	maxHolds, maxHoldsPerReader = 8, 4
 	// maxHolders bounds one reader's holds of one version.
 	maxHolders = 256
@@ -40,11 +41,11 @@ type hold struct {
 }
 
 // add holds v, or says why it cannot. It displaces nothing.
-func (hs *holds) add(reader string, holder uint64, v *versions.Version) error {
+func (hs *holds) add(reader string, holder uint64, v *versions.Version, reading bool) error {
 	hs.mu.Lock()
 	defer hs.mu.Unlock()
 	h := hs.find(v.Header.Version())
-	switch err := hs.room(reader, h); {
+	switch err := hs.room(reader, h, reading); {
 	case err != nil:
 		return err
 	case h == nil:
@@ -55,7 +56,7 @@ func (hs *holds) add(reader string, holder uint64, v *versions.Version) error {
 			hs.drop(h)
 		})
 		hs.list = append(hs.list, h)
-	case hs.ring.At(v.Header.Version()) != nil: // So far the hold has cost nothing.
+	case reading, hs.ring.At(v.Header.Version()) != nil: // While the ring has the version, the hold has cost nothing.
 		h.until = time.Now().Add(holdAtMost)
 		h.expiry.Reset(holdIdle)
 	}
@@ -69,17 +70,20 @@ func (hs *holds) add(reader string, holder uint64, v *versions.Version) error {
 }
 
 // room returns nil if a reader may join a hold, or start one for nil.
-func (hs *holds) room(reader string, h *hold) error {
-	own := 0
+func (hs *holds) room(reader string, h *hold, reading bool) error {
+	own, spare := 0, 0
+	if reading {
+		spare = 1
+	}
 	for _, other := range hs.list {
 		if other != h && len(other.holders[reader]) > 0 {
 			own++
 		}
 	}
 	switch {
-	case own == maxHoldsPerReader:
+	case own >= maxHoldsPerReader+spare:
 		return noRoom("this reader holds %d versions already", own)
-	case h == nil && len(hs.list) >= maxHolds && (own > 0 || hs.anonymous):
+	case h == nil && len(hs.list) >= maxHolds+spare && (own > 0 || hs.anonymous):
 		return noRoom("readers hold %d versions already", len(hs.list))
 	}
 	return nil

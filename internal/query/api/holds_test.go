@@ -19,11 +19,11 @@ func TestNoHoldMakesWayForAnother(t *testing.T) {
 		{"b", 1, true}, {"b", 1, true}, {"b", 1, true}, {"b", 1, true},
 		{"b", 0, false}, {"c", 0, true}, {"c", 1, false}, {"d", 0, true},
 	} {
-		if err := hs.add(step.reader, step.holder, &versions.Version{Header: cert.Header{Height: uint64(i + 1)}}); (err == nil) != step.taken {
+		if err := hs.add(step.reader, step.holder, &versions.Version{Header: cert.Header{Height: uint64(i + 1)}}, false); (err == nil) != step.taken {
 			t.Errorf("the hold of version %d gave %v", i+1, err)
 		}
 	}
-	if hs.anonymous = true; hs.add("e", 0, &versions.Version{Header: cert.Header{Height: 99}}) == nil {
+	if hs.anonymous = true; hs.add("e", 0, &versions.Version{Header: cert.Header{Height: 99}}, false) == nil {
 		t.Error("one more address got one more version held")
 	}
 	for number, want := range map[uint64]bool{1: true, 2: true, 3: true, 4: true, 5: false, 6: false, 7: true, 11: false, 12: true} {

@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -10,7 +11,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/standin"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -36,7 +36,8 @@ func TestAKeyThatIsRemovedDuringItsCallGetsNoAnswer(t *testing.T) {
 }
 
 // readAfterALoss makes a plain read at a server that has heard of a recovery, which gave up so many of its versions.
-func readAfterALoss(t *testing.T, lost int) (asOf *pb.AsOf, err error) {
+// The recovered view takes so long to fetch.
+func readAfterALoss(t *testing.T, lost int, fetch time.Duration) (asOf *pb.AsOf, err error) {
 	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
 		kept := cluster.Head
 		for range lost {
@@ -45,6 +46,7 @@ func readAfterALoss(t *testing.T, lost int) (asOf *pb.AsOf, err error) {
 		}
 		cluster.RecoverFrom(kept)
 		cluster.Servers[0].Ring.SetLineage(cluster.Lineage)
+		defer time.AfterFunc(fetch, func() { cluster.Certify() }).Stop()
 		var r *pb.SwitchResponse
 		r, err = firstServer(t, cluster).Switch(t.Context(), &pb.SwitchRequest{Name: "w"})
 		asOf = r.GetAsOf()
@@ -53,12 +55,16 @@ func readAfterALoss(t *testing.T, lost int) (asOf *pb.AsOf, err error) {
 }
 
 func TestAfterALossAServerGivesTheLastKeptVersion(t *testing.T) {
-	if asOf, err := readAfterALoss(t, 2); err != nil || asOf.Version != 1 || !asOf.Stale {
+	if asOf, err := readAfterALoss(t, 2, time.Hour); err != nil || asOf.Version != 1 || !asOf.Stale {
 		t.Errorf("got %v, %v", asOf, err)
 	}
 }
 
 func TestAfterALongLossAServerWithNoArchiveStillAnswers(t *testing.T) {
-	_, err := readAfterALoss(t, 10)
-	known.Error(t, "no-mirror-read-after-loss", err, "a recovery gave up this server's newest version")
+	if asOf, err := readAfterALoss(t, 10, 10*time.Second); err != nil || asOf.Epoch != 2 {
+		t.Errorf("got %v, %v", asOf, err)
+	}
+	if asOf, err := readAfterALoss(t, 10, time.Hour); err == nil || !strings.Contains(err.Error(), "a recovery gave up") {
+		t.Errorf("one that is cut off gives %v, %v", asOf, err)
+	}
 }

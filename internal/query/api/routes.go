@@ -30,6 +30,8 @@ const (
 	usualAnswer = 384
 	// A long answer, such as a table, counts as one more request for every so many bytes.
 	tableBytesPerRequest = 8 << 10
+	// tablePage is half of what gRPC's clients take by default.
+	tablePage = 2 << 20
 	// answersField is the number of the answers in a RouteAnswers.
 	answersField = 4
 )
@@ -111,11 +113,29 @@ func (s *service) NextHop(ctx context.Context, req *pb.NextHopRequest) (*pb.Next
 }
 
 func (s *service) NextHopTable(ctx context.Context, req *pb.NextHopTableRequest) (*pb.NextHopTableResponse, error) {
+	if req.Page > 0 && req.Version == 0 {
+		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("a later page must name the version of the first"))
+	}
 	answer, asOf, err := s.answerPlainly(ctx, req.Version, &pb.RouteQuestion{Src: req.Switch, Table: true, Avoid: req.Avoid})
 	if err != nil {
 		return nil, err
 	}
-	return &pb.NextHopTableResponse{AsOf: asOf, Entries: answer.Table}, readerOf(ctx).charge(ctx, answer.SizeVT()/bytesPerRequest)
+	table := &pb.NextHopTableResponse{AsOf: asOf, Entries: answer.Table}
+	if req.Paged || req.Page > 0 {
+		table.Entries, table.NextPage = pageOf(answer.Table, req.Page)
+	}
+	return table, readerOf(ctx).charge(ctx, table.SizeVT()/bytesPerRequest)
+}
+
+func pageOf(table []*pb.TableEntry, first uint32) (page []*pb.TableEntry, next uint32) {
+	rest, size := table[min(first, uint32(len(table))):], 0
+	for i, entry := range rest {
+		if size >= tablePage {
+			return rest[:i], first + uint32(i)
+		}
+		size += entry.SizeVT()
+	}
+	return rest, 0
 }
 
 func (s *service) answerPlainly(ctx context.Context, version uint64, q *pb.RouteQuestion) (*pb.RouteAnswer, *pb.AsOf, error) {

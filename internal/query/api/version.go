@@ -18,23 +18,14 @@ import (
 // awaitVersion is how long a request waits for a version that others have already.
 const awaitVersion = time.Second
 
+// awaitRecovered leaves a request a third of its time.
+const awaitRecovered = requestTimeout * 2 / 3
+
 // Version returns the version with that number, or for 0 the newest that no recovery gave up. It waits so long for one that
 // has yet to come. Its errors are fit to give a caller.
 func (c Config) Version(ctx context.Context, number uint64, patience time.Duration) (*versions.Version, error) {
 	if number == 0 {
-		switch v := c.Ring.Latest(); {
-		case v == nil:
-			return nil, connect.NewError(connect.CodeUnavailable, errors.New("this server holds no certified version yet"))
-		case c.Ring.Lineage().GivenUp(v.Header):
-			if kept := c.Ring.Lineage().LastKept(v.Header.Epoch); kept > 0 {
-				if v, err := c.Version(ctx, kept, 0); err == nil {
-					return v, nil
-				}
-			}
-			return nil, connect.NewError(connect.CodeUnavailable, errors.New("a recovery gave up this server's newest version, and it has yet to fetch another"))
-		default:
-			return v, nil
-		}
+		return c.newest(ctx)
 	}
 	waiting, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -48,6 +39,34 @@ func (c Config) Version(ctx context.Context, number uint64, patience time.Durati
 		return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("version %d has not been reached", number))
 	}
 	return v, nil
+}
+
+// newest waits for the recovered view if a recovery has given up all that the server holds.
+func (c Config) newest(ctx context.Context) (*versions.Version, error) {
+	v := c.Ring.Latest()
+	if v == nil {
+		return nil, connect.NewError(connect.CodeUnavailable, errors.New("this server holds no certified version yet"))
+	} else if !c.Ring.Lineage().GivenUp(v.Header) {
+		return v, nil
+	}
+	if kept := c.Ring.Lineage().LastKept(v.Header.Epoch); kept > 0 {
+		if v, err := c.Version(ctx, kept, 0); err == nil {
+			return v, nil
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, awaitRecovered)
+	defer cancel()
+	for {
+		changed := c.Ring.Changed()
+		if v := c.Ring.Latest(); !c.Ring.Lineage().GivenUp(v.Header) {
+			return v, nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil, connect.NewError(connect.CodeUnavailable, errors.New("a recovery gave up this server's newest version, and it has yet to fetch another"))
+		}
+	}
 }
 
 // version is Version, with the versions that readers hold, and the ring's milestones. OrLater lets one of those stand in for another version.

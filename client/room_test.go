@@ -1,0 +1,68 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/lab/kit/standin"
+	"github.com/cairn-sdn/cairn/proto/pb"
+	"github.com/cairn-sdn/cairn/proto/pb/pbconnect"
+)
+
+// countFlows takes so long over each flow.
+func countFlows(ctx context.Context, c *client.Client, only string, want int, each time.Duration) error {
+	got := 0
+	_, err := c.FlowEntries(ctx, only, func(string, *pb.Flow) error {
+		got++
+		time.Sleep(each)
+		return nil
+	})
+	if err == nil && got != want {
+		return fmt.Errorf("%d flows of %d", got, want)
+	}
+	return err
+}
+
+// widen adds more switches than a read of all flows fetches ahead.
+func widen(cluster *standin.Cluster) {
+	edit := new(pb.PlanEdit)
+	for i := range 1100 {
+		edit.Switches = append(edit.Switches, &pb.PlanSwitchEdit{Name: fmt.Sprint("s", i), Region: "r", Role: "core", Key: keys.Generate[keys.Switch]().Public().Bytes()})
+	}
+	cluster.Change(edit)
+}
+
+// More reads than a key has room for begin, each at another version.
+func TestLongReadsWaitForRoom(t *testing.T) {
+	for _, only := range []string{"w", ""} {
+		standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+			c := open(t, cluster)
+			cluster.AddFlows("w", 2)
+			widen(cluster)
+			slowAt(cluster, pbconnect.ViewServiceProveProcedure, 5*time.Second)
+			during(t, cluster, func(ctx context.Context) error {
+				var reads errgroup.Group
+				for range 12 {
+					reads.Go(func() error { return countFlows(ctx, c, only, 2, time.Minute) })
+					time.Sleep(time.Second)
+				}
+				return reads.Wait()
+			})
+		})
+	}
+}
+
+func TestAReadMayTakeOverTenMinutes(t *testing.T) {
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		c := open(t, cluster)
+		cluster.AddFlows("w", 11)
+		widen(cluster)
+		during(t, cluster, func(ctx context.Context) error { return countFlows(ctx, c, "", 11, time.Minute) })
+	})
+}
