@@ -45,7 +45,9 @@ func (r *Replica) catchUp() {
 		patience = 2 * r.limits.Promise
 	}
 	far := !base.Checked() || target.Height > base.Header.Height+consensus.Reach || r.awake-c.moved > patience
-	if far && (target != c.wanted || !c.follower.Active()) {
+	if end := r.missedEnd(); end != nil {
+		c.follower.WantFrom(r.now, r.roster(), r.lineage.At(end.header.Epoch), end.header, end.Certificate)
+	} else if far && (target != c.wanted || !c.follower.Active()) {
 		header := base.Header
 		if certificate != nil {
 			header, _ = cert.ParseHeader(certificate.Header) // It has been verified.
@@ -58,6 +60,19 @@ func (r *Replica) catchUp() {
 	}
 	r.haltIfTooOld(c.follower.Progress().Err)
 	r.core.PauseFetching(c.follower.Active())
+}
+
+// missedEnd returns the last block of the epoch before this one, if the head is of that epoch and blocks may yet lead there.
+// They cannot cross to the next epoch, so any later target takes a transfer.
+func (r *Replica) missedEnd() *certified {
+	c, epoch := &r.recovery, r.head.Header.Epoch
+	if epoch+1 != r.roster().Epoch || c.follower.Leaping() {
+		return nil
+	}
+	if end := readCommit(r.lineage.End(epoch)); end != nil && !c.wanted.After(end.header.Mark()) {
+		return end
+	}
+	return nil
 }
 
 func (r *Replica) follow(out catchup.Output) {
@@ -83,7 +98,8 @@ func (r *Replica) follow(out catchup.Output) {
 // advance adopts a version that the follower has checked against its certificate.
 func (r *Replica) advance(a *catchup.Advance) {
 	head := a.Head
-	if head.Header.Epoch != r.roster().Epoch || r.halted() {
+	ended := head.Header.Epoch != r.roster().Epoch
+	if ended && (a.Blocks == nil || r.missedEnd() == nil) || r.halted() {
 		return
 	}
 	for _, b := range a.Blocks {
@@ -95,8 +111,15 @@ func (r *Replica) advance(a *catchup.Advance) {
 		r.disk.unsaved, r.disk.saving = true, false
 		r.core.Suspend()
 	}
-	r.core.Rebase(head.Header, head.Certificate, emptyBlock(head.View))
-	r.publish(Commit{Head: head, Blocks: a.Blocks, CaughtUp: true})
+	commit := Commit{Head: head, Blocks: a.Blocks, CaughtUp: true}
+	if ended {
+		r.publish(commit)
+		if commit = (Commit{Head: head.Enter(r.lineage), CaughtUp: true}); commit.Head.Header == head.Header {
+			return
+		}
+	}
+	r.core.Rebase(commit.Head.Header, commit.Head.Certificate, emptyBlock(commit.Head.View))
+	r.publish(commit)
 	r.reached()
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/lab/workload"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // pardon has a member pardoned, and starts its successor as a gang of its own, honest so far.
@@ -50,5 +51,27 @@ func TestAPardonedControllerIsConvictedOnlyIfItLiesAgain(t *testing.T) {
 		gang.Lie(next, lieOf(kind))
 		s.run(2 * promise)
 		s.wantConvicted(next)
+	}
+}
+
+func TestAShortGapThatEndsAnEpochIsClosedByBlocks(t *testing.T) {
+	t.Parallel()
+	s := stage(t, Config{Seed: 1}).boot()
+	s.Load(200)
+	away := s.Nodes[3]
+	away.Kill()
+	s.run(3 * time.Second)
+	next, _ := s.pardon(s.Nodes[6])
+	s.awaitVote(next, 2*promise)
+	s.run(3 * time.Second)
+	pieces := s.sent(Transfers, func(m *pb.PeerMessage) bool { return m.GetCatchupRequest().GetPiece() != nil })
+	s.Network.Impose(Rule{Kinds: Transfers | Blocks, To: []*Node{away}, By: promise / 3, For: time.Hour}) // It enters the epoch before any block comes.
+	away.Start()
+	s.awaitVote(away, 4*promise)
+	shown := away.Shown.Place()
+	away.CutPower()
+	away.Start()
+	if s.run(time.Millisecond); *pieces > 0 || away.Head.Place().Compare(shown) < 0 {
+		t.Errorf("it asked for %d pieces, and its disk leads to %v of %v", *pieces, away.Head.Place(), shown)
 	}
 }
