@@ -46,6 +46,7 @@ and a lineage that an earlier release stored is in force by its own blocks. Ther
 
 A survivor may give its evidence and then refuse its promise. The order cannot do without that. With three promises of four, one may be the liar's and the silent one honest, and those two and the three lost ones are a quorum of the old epoch.
 The desk cannot tell that run from the one in which the silent survivor is the liar. So `apply` names it, and the operators draft again without it. The three that are sealed may pass to that order, since they would suffice to renounce the first.
+No rule does better, so this is in the threat model.
 
 ## The seeded test
 

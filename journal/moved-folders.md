@@ -36,7 +36,7 @@ No copy of files keeps a folder's time of birth, so this also finds a move betwe
 rewritten for a new format, and somebody may delete a lock. A recovery counts the controllers that it removes as answers, and not those that are only down.
 
 **What no rule can stop.** A clone of a whole volume, on a machine with the same id or none, has the bytes of the original after a reboot, and gets the same messages. A site that reboots must vote, so its clones do too.
-To lose data then takes a failback of three such folders at once, with two peers that missed the same writes, and the other two out of reach. Those are three old disks.
+To lose data then takes a failback of three such folders at once, with two peers that missed the same writes, and the other two out of reach. Those are three old disks, so this is in the threat model.
 
 **Cost.** With no id, `vouch` does nothing: if two peers stay down, the way on is a recovery that removes them. Folders that are copied to new disks across a reboot must rejoin, two at a time at most.
 Clones with random host names used to wait after any recovery, and now vote if it removed the missing peers. That is unsafe only if a removed controller and the old volumes are all started again.

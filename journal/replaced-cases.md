@@ -13,3 +13,6 @@ A mirror now asks every caller for a token. So the `curl` lines of `clients/bad-
 `ovs/fragments-take-anothers-label` has a flow that passes fragments. [The userspace datapath no longer reassembles](fragments.md), so its `ct` calls them invalid, and the filter as it was dropped them all. The case then had no verdict.
 
 The second readers of the tests that changed with these fixes were the model testers of [reads](leads-reads.md), of [changes](leads-changes.md), of [paths](leads-paths.md) and of [delivery](leads-delivery.md). Their verdicts are on those pages.
+
+A mirror at `HOST:PORT` is reached by mutual TLS, so `admitted/balanced-mirrors-refuse-clients` and `TestAWatchEndsWhenAnotherClustersMirrorTakesTheAddress` name their proxies by URL.
+The lead (a model) read those changes, and the ones to the tests of [early receipts](early-receipts.md), [removed keys](bugs/removed-keys-halt-recovery.md) and [short promises](bugs/short-promise-stops-writes.md).
