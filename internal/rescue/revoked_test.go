@@ -64,3 +64,28 @@ func TestASupersededRivalsChangesAreListedAsLost(t *testing.T) {
 		t.Errorf("it goes on from epoch %d, and loses %v", salvage.Lineage.Roster().Epoch, salvage.Lost)
 	}
 }
+
+// Lost changes gave a new switch and a new application three keys each. The first was replaced, and the second revoked.
+func TestCardsThatCameAndWentInLostChangesAreRefused(t *testing.T) {
+	for name, edit := range map[string]func(key []byte) *pb.PlanEdit{
+		"a switch": func(key []byte) *pb.PlanEdit {
+			return &pb.PlanEdit{Switches: []*pb.PlanSwitchEdit{{Name: "new", Region: "r", Role: "core", Key: key, Revoke: key == nil}}}
+		},
+		"an application": func(key []byte) *pb.PlanEdit {
+			return &pb.PlanEdit{Grants: []*pb.PlanGrant{{Name: "new", Key: key, Revoked: key == nil}}}
+		},
+	} {
+		s, card := newSite(t), func() []byte { return keys.Generate[keys.Switch]().Public().Bytes() }
+		replaced, revoked, present := card(), card(), card()
+		first, second := s.change(edit(replaced), false), s.change(edit(revoked), false)
+		third, fourth := s.change(edit(nil), false), s.change(edit(present), false)
+		salvage := must.Get(Gather(recovery, s.Lineage, s.evidence(survivors...), fourth, second, third, first))
+		_, start, err := salvage.Draft(s.keeping(salvage, 6, 7), true, now)
+		must.Pass(t, err)
+		for i, key := range [][]byte{present, replaced, revoked} {
+			if _, err := start.Head.View.Plan().NewChange(edit(key), ""); (err == nil) != (i == 0) {
+				t.Errorf("key %d of %s gives %v", i, name, err)
+			}
+		}
+	}
+}

@@ -191,6 +191,8 @@ func (p *Plan) editGrant(wire *pb.PlanGrant) error {
 		return fmt.Errorf("a plan has at most %d applications", MaxGrants)
 	case g.Generation == 0 || g.Generation > old.Generation+1:
 		return errors.New("it needs one key")
+	case p.isBuried(wire.Key):
+		return errRemovedKey
 	case p.hasGranted(wire.Key):
 		return errors.New("that key has been granted before; make a new one")
 	case q.Services > MaxQuota.Services || q.PerSwitch > MaxQuota.PerSwitch || q.Rate > MaxQuota.Rate:

@@ -21,13 +21,24 @@ const maxRevoked = 1024
 func (p *Plan) EndedBy(later []*Change, lineage *cert.Lineage) [][]byte {
 	var removed, replaced [][]byte
 	note := func(present []byte, revoked bool, next []byte) {
-		if revoked {
+		switch {
+		case present == nil:
+		case revoked:
 			removed = append(removed, present)
-		} else if len(next) > 0 && !bytes.Equal(next, present) {
+		case len(next) > 0 && !bytes.Equal(next, present):
 			replaced = append(replaced, present)
 		}
 	}
-	for _, c := range later {
+	// follow takes the edit of a switch or an application, whose key may itself be from a later change.
+	follow := func(present map[string][]byte, name string, next []byte, revoked bool) {
+		if len(next) == keys.PublicSize {
+			note(present[name], revoked, next)
+			present[name] = next
+		}
+		note(present[name], revoked, nil)
+	}
+	switches, applications := p.workingKeys()
+	for _, c := range slices.SortedFunc(slices.Values(later), func(a, b *Change) int { return cmp.Compare(a.Follows.Serial, b.Follows.Serial) }) {
 		edit, _ := c.Edit() // A damaged one ends no key.
 		for _, a := range edit.GetAccess() {
 			if len(a.Key) == keys.PublicSize && !p.hasRemoved([keys.PublicSize]byte(a.Key)) {
@@ -35,14 +46,10 @@ func (p *Plan) EndedBy(later []*Change, lineage *cert.Lineage) [][]byte {
 			}
 		}
 		for _, e := range edit.GetSwitches() {
-			if id, known := p.Named(e.Name); known && !p.Switch(id).Revoked {
-				note(p.SwitchKey(id, p.Switch(id).Generation).Public().Bytes(), e.Revoke, e.Key)
-			}
+			follow(switches, e.Name, e.Key, e.Revoke)
 		}
 		for _, e := range edit.GetGrants() {
-			if g := p.GrantNamed(e.Name); g != nil && !g.Revoked {
-				note(g.Key(g.Generation).Public().Bytes(), e.Revoked, e.Key)
-			}
+			follow(applications, e.Name, e.Key, e.Revoked)
 		}
 	}
 	for roster := range lineage.Rosters() {
@@ -56,6 +63,27 @@ func (p *Plan) EndedBy(later []*Change, lineage *cert.Lineage) [][]byte {
 	slices.SortFunc(removed, bytes.Compare)
 	removed = slices.CompactFunc(removed, bytes.Equal)
 	return removed[:min(len(removed), maxRevoked)]
+}
+
+// workingKeys returns those of the switches and the applications that are not revoked, by name.
+func (p *Plan) workingKeys() (switches, applications map[string][]byte) {
+	switches, applications = map[string][]byte{}, map[string][]byte{}
+	for _, s := range p.switches.list {
+		if !s.Revoked {
+			switches[s.Name] = s.keys[len(s.keys)-1].Public().Bytes()
+		}
+	}
+	for _, g := range p.grants {
+		if !g.Revoked {
+			applications[g.Name] = g.Key(g.Generation).Public().Bytes()
+		}
+	}
+	return switches, applications
+}
+
+// isBuried reports whether a new key of a switch or an application has been removed for good.
+func (p *Plan) isBuried(key []byte) bool {
+	return len(key) == keys.PublicSize && p.hasRemoved([keys.PublicSize]byte(key))
 }
 
 // revoke ends some keys in a plan that nobody else holds yet. The last reader stays, or nobody could submit the next change.
@@ -101,5 +129,5 @@ func (p *Plan) Whose(key [keys.PublicSize]byte) string {
 			return fmt.Sprintf("the application %q", g.Name)
 		}
 	}
-	return "the reader's, on-call or former operator's key " + Access{Key: key}.KeyText()
+	return "the key " + Access{Key: key}.KeyText()
 }

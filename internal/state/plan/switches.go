@@ -104,7 +104,11 @@ func (p *Plan) editSwitches(edit *pb.PlanEdit) error {
 	maps.Copy(p.switches.names, old.names)
 	maps.Copy(p.switches.keys, old.keys)
 	for _, e := range edit.Switches {
-		if err := p.switches.edit(e); err != nil {
+		err := errRemovedKey
+		if !p.isBuried(e.Key) {
+			err = p.switches.edit(e)
+		}
+		if err != nil {
 			return fmt.Errorf("switch %.80q: %w", e.Name, err)
 		}
 	}
