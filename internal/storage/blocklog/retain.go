@@ -210,9 +210,14 @@ func (l *series) fill(blocks []catchup.Kept) error {
 	s.size, s.synced = int64(len(content)), int64(len(content))
 	var err error
 	if l.open != nil && s.first.Compare(l.open.first) >= 0 { // A crash may tear only the last segment.
-		err = l.closeFile()
+		if err = l.blankTail(); err == nil {
+			err = l.closeFile()
+		}
 	}
-	if err = cmp.Or(err, vfs.WriteBytes(l.disk, l.path(s.first), content)); err == nil {
+	if err == nil {
+		err = vfs.WriteBytes(l.disk, l.path(s.first), content)
+	}
+	if err == nil {
 		l.insert(s)
 	}
 	l.note(err)

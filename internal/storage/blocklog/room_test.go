@@ -7,6 +7,9 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/query/backfill"
+	"github.com/cairn-sdn/cairn/internal/replica/catchup"
+	"github.com/cairn-sdn/cairn/internal/replica/durable"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/storage/vfs"
 	"github.com/cairn-sdn/cairn/lab/kit/memfs"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
@@ -82,5 +85,36 @@ func TestBlocksWithNoRoomAreAGapAndNoFailure(t *testing.T) {
 	must.Pass(t, l.Flush())
 	if missing, _ := l.Missing(history); reach(t, l, 0) != 4 || reach(t, l, 8) != 12 || !slices.Equal(missing, lacking(4, 8)) {
 		t.Errorf("it asks for %v", missing)
+	}
+}
+
+// cramped has room for only half of each write.
+type cramped struct{ vfs.File }
+
+func (f cramped) WriteAt(p []byte, offset int64) (int, error) {
+	return must.Get(f.File.WriteAt(p[:len(p)/2], offset)), syscall.ENOSPC
+}
+
+func TestAWriteThatFoundNoRoomLeavesNoDamage(t *testing.T) {
+	for name, goOn := range map[string]func(*Log){
+		"a peer gives the block": func(l *Log) { must.Pass(t, l.blocks.fill(catchup.Keep([]durable.Final{block(3)}))) },
+		"a shorter one follows":  func(l *Log) { l.Add([]catchup.Kept{{Place: at(4), Block: []byte("short")}}) },
+	} {
+		disk := memfs.New()
+		l := openOn(t, disk)
+		add(l, 1, 2)
+		must.Pass(t, l.Flush())
+		roomy := l.blocks.file
+		l.blocks.file = cramped{roomy}
+		add(l, 3, 3)
+		must.Pass(t, l.Flush())
+		l.blocks.file = roomy
+		goOn(l)
+		must.Pass(t, l.Flush())
+		must.Pass(t, l.blocks.fill(catchup.Keep([]durable.Final{block(9)})))
+		must.Pass(t, l.Close())
+		if err := Check(disk, "data", ident.Cluster{1}, at(2)); err != nil {
+			t.Errorf("after %s: %v", name, err)
+		}
 	}
 }

@@ -110,12 +110,28 @@ func (l *series) reopen(synced map[string]int64) error {
 	if l.file, err = l.disk.Edit(l.path(l.open.first)); err != nil {
 		return err
 	}
-	// What a crash left, once partly written over, would look like damage.
-	size, err := l.file.Size()
-	if err == nil && size > l.offset {
-		_, err = l.file.WriteAt(make([]byte, size-l.offset), l.offset)
+	return l.blankTail()
+}
+
+// blankTail erases what a crash or a full disk has left of a write. Once that was partly written over, or no longer
+// in the last segment, it would look like damage.
+func (l *series) blankTail() error {
+	if l.file == nil {
+		return nil
 	}
-	return err
+	size, err := l.file.Size()
+	if err != nil || size <= l.offset {
+		return err
+	}
+	tail := make([]byte, size-l.offset)
+	if _, err := l.file.ReadAt(tail, l.offset); err == nil && blank(tail) {
+		return nil
+	}
+	clear(tail)
+	if _, err := l.file.WriteAt(tail, l.offset); err != nil {
+		return err
+	}
+	return l.file.Sync()
 }
 
 // measure finds a segment's size, given the later ones, newest first. Until it has found the newest block, it counts only what is sound.
@@ -190,6 +206,9 @@ func unlessFull(err error) error {
 }
 
 func (l *series) write(queue []catchup.Kept) error {
+	if err := l.blankTail(); err != nil {
+		return err
+	}
 	written := 0
 	l.buffer = l.buffer[:0]
 	for i, f := range queue {
