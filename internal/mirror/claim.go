@@ -17,7 +17,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/query/backfill"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
-	"github.com/cairn-sdn/cairn/internal/storage/vfs"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -34,17 +33,10 @@ func (m *Mirror) claim(ctx context.Context) error {
 	)
 	defer calls.Wait()
 	lenders := map[string]*lender{}
-	number, err := archiveNumber(m.config.DataDir)
-	for ; vfs.IsFull(err); number, err = archiveNumber(m.config.DataDir) {
-		if !elapsed.Pause(ctx, claimEvery) {
-			return nil
-		}
-	}
-	if err != nil {
-		return err
-	}
 	var sought time.Time
-	claimant := backfill.Claimant{Key: m.config.Key, Cluster: m.config.Lineage.Cluster(), Archive: number}
+	var inGaps uint64
+	var unnamed sync.Once
+	claimant := backfill.Claimant{Key: m.config.Key, Cluster: m.config.Lineage.Cluster()}
 	for rest := time.Duration(0); elapsed.Pause(ctx, rest); rest = claimEvery {
 		lineage := m.ring.Lineage()
 		if lineage.Detours() > 0 && time.Since(sought) > seekEvery { // This comes first, since a claim would leave that history out.
@@ -54,14 +46,23 @@ func (m *Mirror) claim(ctx context.Context) error {
 			sought = time.Now()
 		}
 		gaps, err := m.archive.Gaps(lineage)
-		if err != nil { // The filler says so, and the controllers go by the last claim.
-			continue
+		if err == nil {
+			inGaps = gaps.Blocks.Blocks() + uint64(len(gaps.Recoveries))
 		}
-		missing := gaps.Blocks.Blocks() + uint64(len(gaps.Recoveries))
+		missing := inGaps
 		if v := m.ring.Latest(); v != nil && m.archive.Stalled() {
 			missing += backfill.Extents(lineage).Between(gaps.Newest, durable.Head{Header: v.Header}.Place()).Blocks()
 		}
 		m.metrics.missing.Set(float64(missing))
+		if err != nil { // The filler says so, and the controllers go by the last claim.
+			continue
+		}
+		if claimant.Archive == 0 {
+			if claimant.Archive, err = archiveNumber(m.config.DataDir); err != nil {
+				unnamed.Do(func() { m.log.Error("cannot name the archive yet, so no controller keeps blocks for it", "error", err) })
+				continue
+			}
+		}
 		if gaps.Newest.Epoch == 0 { // It is yet to begin, and a claim with no epoch would retire it.
 			gaps.Newest.Epoch = lineage.Roster().Epoch
 		}

@@ -52,7 +52,7 @@ type Mirror struct {
 	archive  *archive.Archive // nil unless it is configured
 	follower *follow.Follower
 	metrics  *metrics
-	unsaved  unsavedRosters
+	rosters  rosters
 	// claimed is what the archive last said that it lacks.
 	claimed atomic.Pointer[pb.ArchiveClaim]
 	// leapt wakes the filler.
@@ -65,7 +65,7 @@ type Mirror struct {
 // Open reads the archive, if there is one, and takes the mirror's addresses. The caller must call Run.
 func Open(conf *config.Mirror, log *slog.Logger) (_ *Mirror, err error) {
 	m := &Mirror{config: conf, log: log, census: census.New(new(forwarding.Deriver)), leapt: make(chan struct{}, 1)}
-	m.unsaved.byPath = map[string]*cert.Lineage{}
+	m.rosters.unsaved = map[string]error{}
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, m.close())

@@ -48,7 +48,7 @@ func (m *Mirror) advanced(step follow.Step) error {
 func (m *Mirror) flush(ctx context.Context) {
 	for rest, failing := flushEvery, false; elapsed.Pause(ctx, rest); {
 		began := time.Now()
-		err := cmp.Or(m.saveRoster(nil), m.archive.Flush())
+		err := cmp.Or(m.retryRosters(failing), m.archive.Flush())
 		switch {
 		case err != nil && !failing:
 			m.log.Error("the archive takes no more versions for now; reads go on", "error", err)
@@ -80,35 +80,55 @@ func (m *Mirror) entered(lineage *cert.Lineage) error {
 	return m.keepRoster(lineage, m.config.Trust)
 }
 
-// unsavedRosters has the lineage that each trust file is yet to get.
-type unsavedRosters struct {
+// rosters has the newest lineage, and the trust files that are yet to get it, each with its last failure.
+type rosters struct {
 	sync.Mutex
-	byPath map[string]*cert.Lineage
+	newest  *cert.Lineage
+	unsaved map[string]error
 }
 
-// keepRoster saves a lineage in the archive, and at some other paths. If the archive has filled the disk, that waits for room.
+// keepRoster saves a lineage at some paths, and in the archive. The archive's copy waits while its disk has failed, and
+// all wait while it has filled the disk.
 func (m *Mirror) keepRoster(lineage *cert.Lineage, paths ...string) error {
-	if m.archive != nil {
-		paths = append(paths, filepath.Join(m.config.DataDir, config.TrustFile))
+	r := &m.rosters
+	r.Lock()
+	defer r.Unlock()
+	r.newest = lineage
+	for _, path := range paths {
+		r.unsaved[path] = nil
 	}
-	if err := m.saveRoster(lineage, paths...); m.archive == nil || !vfs.IsFull(err) {
-		return err
+	if m.archive != nil {
+		r.unsaved[m.archivedTrust()] = nil
+	}
+	_ = r.save() // Each file's failure is noted.
+	for _, path := range paths {
+		if err := r.unsaved[path]; err != nil && (m.archive == nil || !vfs.IsFull(err)) {
+			return err
+		}
 	}
 	return nil
 }
 
-// saveRoster writes some trust files, and those that could not be written before.
-func (m *Mirror) saveRoster(lineage *cert.Lineage, paths ...string) (failure error) {
-	m.unsaved.Lock()
-	defer m.unsaved.Unlock()
-	for _, path := range paths {
-		m.unsaved.byPath[path] = lineage
+func (m *Mirror) archivedTrust() string { return filepath.Join(m.config.DataDir, config.TrustFile) }
+
+// retryRosters writes the trust files that could not be written before. An archive that has failed may be on a new disk.
+func (m *Mirror) retryRosters(archiveFailed bool) error {
+	r := &m.rosters
+	r.Lock()
+	defer r.Unlock()
+	if archiveFailed {
+		r.unsaved[m.archivedTrust()] = nil
 	}
-	for path, lineage := range m.unsaved.byPath {
-		if err := config.SaveTrust(path, lineage); err != nil {
+	return r.save()
+}
+
+func (r *rosters) save() (failure error) {
+	for path := range r.unsaved {
+		if err := config.SaveTrust(path, r.newest); err != nil {
 			failure = fmt.Errorf("cannot save the new roster: %w", err)
+			r.unsaved[path] = failure
 		} else {
-			delete(m.unsaved.byPath, path)
+			delete(r.unsaved, path)
 		}
 	}
 	return failure

@@ -66,10 +66,14 @@ type Archive struct {
 	stalled bool
 	// passed is the newest version that has come meanwhile. The archive leaps to it afterwards.
 	passed *snapshot.Snapshot
+	// last is the version that the queue ends in.
+	last *snapshot.Snapshot
 
 	writing sync.Mutex
 	end     writer
 	closed  bool
+	// base is the version that the queue follows, or nil in a new archive.
+	base *snapshot.Snapshot
 
 	survey *survey
 	past   past
@@ -156,7 +160,7 @@ func (a *Archive) load(lineage *cert.Lineage) (durable.Head, error) {
 	if head, a.sinceView, err = a.replay(context.Background(), head, fromView(files, first), newest); err != nil {
 		return head, err
 	}
-	a.tip, a.tipPlace = versionOf(head), head.Place()
+	a.tip, a.tipPlace, a.base = versionOf(head), head.Place(), snapshotOf(head, lineage)
 	if head.Certificate != nil && !lineage.GivenUp(head.Header) {
 		if certified, err := lineage.VerifyCommit(head.Certificate); err != nil || certified != head.Header {
 			return head, fmt.Errorf("the trust file does not vouch for its version %d: %w", head.Header.Version(), cmp.Or(err, errDamaged))
@@ -179,7 +183,7 @@ func (a *Archive) Append(s Step) error {
 		q.view, a.sinceView = snapshotOf(s.From, s.Lineage), 0
 	}
 	a.queue, a.tip, a.tipPlace = append(a.queue, q), versionOf(s.To), s.To.Place()
-	a.queued, a.sinceView = a.queued+size, a.sinceView+int64(size)
+	a.queued, a.sinceView, a.last = a.queued+size, a.sinceView+int64(size), snapshotOf(s.To, s.Lineage)
 	full := a.queued > maxQueued
 	a.queueing.Unlock()
 	if full {
@@ -203,7 +207,7 @@ func (a *Archive) leap() {
 	}
 	head := a.passed.Head
 	a.queue = append(a.queue, queued{view: a.passed, after: head.Header.Version(), last: head.Header.Version()})
-	a.tip, a.tipPlace, a.sinceView, a.passed = versionOf(head), head.Place(), 0, nil
+	a.tip, a.tipPlace, a.sinceView, a.last, a.passed = versionOf(head), head.Place(), 0, a.passed, nil
 }
 
 func (a *Archive) explain(err error) error {
@@ -221,10 +225,13 @@ func (a *Archive) Flush() error {
 		return errors.New("the archive is closed")
 	}
 	a.queueing.Lock()
-	queue := a.queue
+	queue, last := a.queue, a.last
 	a.queue, a.queued = nil, 0
 	a.queueing.Unlock()
 	var err error
+	if len(queue) > 0 {
+		err = a.keepBase()
+	}
 	for len(queue) > 0 && err == nil {
 		n, size := 1, queue[0].run.SizeVT()
 		for ; n < len(queue) && queue[n].view == nil && size < fullFrame; n++ {
@@ -234,11 +241,27 @@ func (a *Archive) Flush() error {
 			queue = queue[n:]
 		}
 	}
+	if err == nil {
+		a.base = cmp.Or(last, a.base)
+	}
 	a.queueing.Lock()
 	defer a.queueing.Unlock()
 	a.queue, a.stalled = slices.Concat(queue, a.queue), err != nil
 	a.leap()
 	return a.explain(err)
+}
+
+// keepBase gives a folder that has lost all its views, as on a new disk, the one that the queue follows. Otherwise all
+// before its next view would pass for pruned.
+func (a *Archive) keepBase() error {
+	if a.base == nil || a.end.log != nil && a.end.logIsThere() {
+		return nil
+	}
+	files, err := a.files()
+	if err != nil || slices.ContainsFunc(files, func(f file) bool { return f.kind == viewKind }) {
+		return err
+	}
+	return a.end.writeView(a.base)
 }
 
 // Stalled reports whether the last flush failed. What is on the disk can still be read.

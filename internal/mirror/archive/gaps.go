@@ -22,7 +22,7 @@ type Gaps struct {
 	Views []uint64
 }
 
-// Gaps returns what the archive lacks, as far as damage has been met.
+// Gaps returns what the archive lacks, as far as damage has been met. Newest is set even if it fails.
 func (a *Archive) Gaps(l *cert.Lineage) (Gaps, error) {
 	a.queueing.Lock()
 	g := Gaps{Newest: a.tipPlace}

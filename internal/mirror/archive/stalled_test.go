@@ -2,6 +2,7 @@ package archive
 
 import (
 	"errors"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -29,15 +30,47 @@ func TestADiskThatIsFullForAWhileLeavesOnlyAGapToFill(t *testing.T) {
 		for _, step := range s.steps[steps/2:] {
 			must.Pass(t, a.Append(step))
 		}
-		for _, gap := range must.Get(a.Gaps(s.Lineage)).Blocks {
-			patch := must.Get(a.Patch(gap.Start()))
-			for _, step := range s.steps[gap.After/2 : gap.Last/2] {
-				must.Pass(t, patch.Append(step))
-			}
-			must.Pass(t, patch.Close())
-		}
+		s.fill(t, a)
 		if missing := s.lacking(t, a); len(missing) > 0 || s.unsearched(t, a) > 0 {
 			t.Fatalf("after the disk filled at write %d it lacks %v", n, missing)
 		}
+	}
+}
+
+func TestAnArchiveOnANewDiskFetchesWhatItCouldNotWrite(t *testing.T) {
+	for _, away := range []int{0, 4} {
+		s, disk := newStory(), memfs.New()
+		a, _, err := Open(disk, dir, s.Lineage, DefaultStretch)
+		must.Pass(t, err)
+		write := func(steps []Step) (err error) {
+			for _, step := range steps {
+				err = errors.Join(a.Append(step), a.Flush())
+			}
+			return err
+		}
+		must.Pass(t, write(s.steps[:2]))
+		disk.SetFault(memfs.FailAfter(0, syscall.EIO))
+		if err := write(s.steps[2 : 2+away]); (err != nil) != (away > 0) {
+			t.Fatal(err)
+		}
+		disk.SetFault(nil)
+		for _, f := range must.Get(a.files()) {
+			must.Pass(t, disk.Remove(a.path(f)))
+		}
+		must.Pass(t, write(s.steps[2+away:]))
+		s.fill(t, a)
+		if missing := s.lacking(t, a); !slices.Equal(missing, []uint64{1, 2, 3}) {
+			t.Errorf("after %d steps with no disk it lacks %v", away, missing)
+		}
+	}
+}
+
+func (s story) fill(t *testing.T, a *Archive) {
+	for _, gap := range must.Get(a.Gaps(s.Lineage)).Blocks {
+		patch := must.Get(a.Patch(gap.Start()))
+		for _, step := range s.steps[gap.After/2 : gap.Last/2] {
+			must.Pass(t, patch.Append(step))
+		}
+		must.Pass(t, patch.Close())
 	}
 }
