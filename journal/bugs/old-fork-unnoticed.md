@@ -20,9 +20,6 @@ For those that stay idle, each controller samples one switch a second, and none 
 **Third fix.** One witness among 120,000 switches took hours. So each controller now keeps 8 bytes of the hash of each of its last 524,288 headers, and asks at once when a probe names another. That takes about 5 MB.
 The list is not stored. A rollback starts the controllers afresh, so it covers the heights that the two branches share. After a second restart of all, only the sample is left.
 
-**Fourth fix** (another model). The rule is turned round: a switch is asked unless the list has its header. Only one that is ahead of the controller waits for the sample, which the other switches no longer use up.
-So a restart loses nothing. It costs a restarted controller what any change of leader does: up to 400 certificates a second from idle switches. The test is `TestTheOneWitnessOfAnOldForkIsAskedAtOnce`.
-
 **The limit.** Two certificates of one term, far apart, contradict each other only through the blocks between them. So a block that no controller keeps shows nothing, nor one that is kept with no certificate of its own or of the next block.
 
 **Tests.** `TestAnOldCertificateOfAnotherBranchShowsAFork` in internal/controller, `TestEachSwitchIsAskedInTurnForACertificateOfThisTermThatMayBeOfAnotherBranch` and `TestEverySwitchThatNamesAnotherBranchIsAskedAtOnce` in its package delivery, and the reporter's `TestALostReceiptIsKeptAsProofAndIsNoTheft`.
