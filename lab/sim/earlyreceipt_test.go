@@ -50,10 +50,11 @@ func giveEarlyReceipt(t *testing.T, seed uint64) earlyReceipt {
 	s.await("the switch turns to a liar", time.Minute, func() bool { return sw.Pending() == 0 })
 	s.settle().run(promise / 10)
 
+	sw.ReportFlows(1, 1)
+	s.await("a liar has the report", time.Minute, func() bool { return liars[0].Status.Pending+liars[1].Status.Pending > 0 })
 	liars[0].Faulty, liars[1].Faulty = true, true
 	s.Network.Isolate(honest[3:]...)
 	s.Network.Impose(Rule{Kinds: Commits | Certificates | Transfers, From: liars, To: honest, For: time.Hour})
-	sw.ReportFlows(1, 1)
 	s.await("a liar gives the receipt", promise, func() bool { return sw.Pending() == 0 })
 	saved := sw.Saved
 	holds := func(h durable.Head) bool { return h.View != nil && h.View.Position(sw.ID).Compare(saved) >= 0 }
