@@ -16,3 +16,4 @@ The second readers of the tests that changed with these fixes were the model tes
 
 A mirror at `HOST:PORT` is reached by mutual TLS, so `admitted/balanced-mirrors-refuse-clients` and `TestAWatchEndsWhenAnotherClustersMirrorTakesTheAddress` name their proxies by URL.
 The lead (a model) read those changes, and the ones to the tests of [early receipts](early-receipts.md), [removed keys](bugs/removed-keys-halt-recovery.md) and [short promises](bugs/short-promise-stops-writes.md).
+It also read those to the tests of [long reads](bugs/long-read-loses-version.md), [tables](bugs/table-over-grpc-limit.md), [reads after a loss](bugs/no-mirror-read-after-loss.md) and [missed epochs](bugs/missed-epoch-costs-a-view.md).

@@ -1,6 +1,7 @@
 package mirror_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
+	"github.com/cairn-sdn/cairn/lab/kit/standin"
 )
 
 func TestAMirrorCountsWhatItsFailedDiskMissesAndSetsUpTheNextOne(t *testing.T) {
@@ -22,12 +24,32 @@ func TestAMirrorCountsWhatItsFailedDiskMissesAndSetsUpTheNextOne(t *testing.T) {
 	}
 	must.Eventually(t, exists("name.inode"))
 	must.Pass(t, os.Rename(dir, dir+".failed"))
-	must.Await(t, "it counts missing versions", func() bool {
+	m.awaitMissing(cluster)
+	must.Pass(t, os.MkdirAll(dir, 0o700))
+	must.Eventually(t, exists(config.TrustFile))
+}
+
+// A folder stands in the place of the archive's trust file, and its open log can still grow.
+func TestAnArchiveTakesNoBlockOfAnEpochThatItCannotSave(t *testing.T) {
+	cluster := sample(t)
+	m := follow(t, cluster, true)
+	blocked := filepath.Join(m.dir, config.ArchiveFolder, config.TrustFile)
+	must.Pass(t, errors.Join(os.Remove(blocked), os.Mkdir(blocked, 0o700)))
+	last, _ := cluster.Remove(7)
+	cluster.Publish(last)
+	m.awaitMissing(cluster)
+	must.Pass(t, os.Remove(blocked))
+	m.awaitMetric("\ncairn_mirror_missing_versions 0\n")
+	if epoch := must.Get(config.ReadTrust(blocked)).Roster().Epoch; epoch != 2 {
+		t.Errorf("its trust file is of epoch %d", epoch)
+	}
+}
+
+func (m *running) awaitMissing(cluster *standin.Cluster) {
+	must.Await(m.t, "it counts missing versions", func() bool {
 		cluster.Certify()
 		m.await(cluster.Head.Header.Version(), false)
 		_, metrics := m.get("/metrics")
 		return !strings.Contains(metrics, "\ncairn_mirror_missing_versions 0\n")
 	})
-	must.Pass(t, os.MkdirAll(dir, 0o700))
-	must.Eventually(t, exists(config.TrustFile))
 }

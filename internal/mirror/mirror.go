@@ -100,7 +100,7 @@ func Open(conf *config.Mirror, log *slog.Logger) (_ *Mirror, err error) {
 		Routes: true, Flows: true, FeedBytes: feedBytes, Log: log, Advanced: m.advanced, Entered: m.entered, Caught: m.caught,
 	}
 	if m.archive != nil {
-		following.Patience = archivePatience
+		following.Patience, m.archive.Prepare = archivePatience, m.retryRosters
 	}
 	m.follower = follow.New(following)
 	m.ring, m.metrics = m.follower.Ring, newMetrics(m.follower.Ring)

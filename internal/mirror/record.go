@@ -48,7 +48,7 @@ func (m *Mirror) advanced(step follow.Step) error {
 func (m *Mirror) flush(ctx context.Context) {
 	for rest, failing := flushEvery, false; elapsed.Pause(ctx, rest); {
 		began := time.Now()
-		err := cmp.Or(m.retryRosters(failing), m.archive.Flush())
+		err := m.archive.Flush()
 		switch {
 		case err != nil && !failing:
 			m.log.Error("the archive takes no more versions for now; reads go on", "error", err)
@@ -111,12 +111,13 @@ func (m *Mirror) keepRoster(lineage *cert.Lineage, paths ...string) error {
 
 func (m *Mirror) archivedTrust() string { return filepath.Join(m.config.DataDir, config.TrustFile) }
 
-// retryRosters writes the trust files that could not be written before. An archive that has failed may be on a new disk.
-func (m *Mirror) retryRosters(archiveFailed bool) error {
+// retryRosters writes the trust files that could not be written before. The archive takes no block until then, as a start
+// would refuse one of an epoch that they lack. One that has stalled may be on a new disk.
+func (m *Mirror) retryRosters() error {
 	r := &m.rosters
 	r.Lock()
 	defer r.Unlock()
-	if archiveFailed {
+	if m.archive.Stalled() {
 		r.unsaved[m.archivedTrust()] = nil
 	}
 	return r.save()

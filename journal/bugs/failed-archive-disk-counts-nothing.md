@@ -10,3 +10,7 @@ It showed in 3 of 3 runs. In 2 of 2 controls the volume was full instead, and th
 **Class.** wrong
 
 **Cause.** `Mirror.claim` (mirror/claim.go) sets the gauge only after `Gaps` succeeds, and `Gaps` lists the folder. It also sends no claim, so by the code only `CairnArchiveAway` would fire, if the controllers count a repeated claim as silence.
+
+**Fix** (another model). The gauge no longer needs the folder. It is the gaps that were last seen, and all since the archive stalled.
+
+**Test.** `TestAMirrorCountsWhatItsFailedDiskMissesAndSetsUpTheNextOne` in internal/mirror.

@@ -11,4 +11,6 @@ It showed in 4 of 4 runs. In 2 of 2 controls, with room on the disk, `inspect` p
 **Cause.** A write that finds no room leaves part of a frame past `series.offset` (`internal/storage/blocklog/series.go`), and `note` forgives the error. Only `reopen` blanks such a tail, and only in the newest segment.
 When the missing block comes from a peer, `fill` closes the file and starts a later one, so the torn segment is never the newest again. By reading, a shorter write over the tail, and `.blocks` files, can do the same.
 
-**Test.** `lab/cases/admitted/full-disk-looks-like-damage`. AREA: admitted.
+**Fix** (another model). The tail is blanked before each write, and before a later segment is begun, as it was at a start. A segment that is already torn stays so.
+
+**Test.** `TestAWriteThatFoundNoRoomLeavesNoDamage`, and `lab/cases/admitted/full-disk-looks-like-damage`. AREA: admitted.

@@ -10,3 +10,7 @@ It showed in 3 of 3 runs, and 2 of 2 controls with room throughout passed. In on
 **Class.** refusal. The fix of full-archive-ends-reads opened it.
 
 **Cause.** `keepRoster` (mirror/record.go) puts off both trust files when the disk is full. But `flush` still appends the new epoch's blocks to the open log, since `cmp.Or` evaluates both calls. `Archive.load` then refuses a head that is newer than the trust file.
+
+**Fix** (another model). Each flush first saves the trust files that wait, and stalls if it cannot. That is inside `Archive.Flush`, since reads and long queues flush too.
+
+**Test.** `TestAnArchiveTakesNoBlockOfAnEpochThatItCannotSave` in internal/mirror.

@@ -12,3 +12,10 @@ It showed in 3 of 3 runs. In 2 of 2 controls the mirror was stopped before the n
 
 **Cause.** When writes work again, `Archive.leap` saves the newest view. That is now the folder's oldest, and `Gaps` (mirror/archive/gaps.go) wants nothing before the oldest view: it takes those versions for pruned ones.
 So they are neither fetched nor counted. By the code the next claim also frees the controllers to delete them.
+
+**Fix** (another model). The archive keeps in memory the version that it last wrote. A flush that finds no view in the folder saves that one first, so all after it is an ordinary gap. That also covers files that vanish with no failed write.
+To save the founding view was the other way. It would ask for the whole history again, and in an old cluster nothing could be replayed from it. What was on the old volume counts as pruned.
+
+**Cost.** One old view stays in memory while the archive is stalled.
+
+**Test.** `TestAnArchiveOnANewDiskFetchesWhatItCouldNotWrite` in internal/mirror/archive.

@@ -11,4 +11,7 @@ It showed in 3 of 3 runs. In 2 of 2 controls, with a later backup, both cards we
 **Cause.** For switches and applications `EndedBy` (`internal/state/plan/revoked.go`) lists only the key that the kept plan has. A key that a lost change gave, and another revoked or replaced, is in no list.
 Nor do `switchTable.edit` and `editGrant` look at the keys that `revoke` buries. By reading, the same holds for a switch or application that was enrolled after the backup.
 
-**Test.** `lab/cases/admitted/recovery-forgets-revoked-cards`. AREA: admitted.
+**Fix** (another model). `EndedBy` follows the key of each switch and application through the lost changes, in their order. No switch or application may take a buried key. The last key that a lost change gave, and none ended, can be added again.
+No released plan has a buried key, so stored blocks give the same roots.
+
+**Test.** `TestCardsThatCameAndWentInLostChangesAreRefused`, and `lab/cases/admitted/recovery-forgets-revoked-cards`. AREA: admitted.

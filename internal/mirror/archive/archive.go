@@ -48,6 +48,9 @@ type Step struct {
 
 // Archive is an open archive. It is safe for concurrent use.
 type Archive struct {
+	// Prepare, if set before any use, runs at the start of each flush, which fails if it does.
+	Prepare func() error
+
 	disk    vfs.FS
 	dir     string
 	stretch int64
@@ -229,7 +232,10 @@ func (a *Archive) Flush() error {
 	a.queue, a.queued = nil, 0
 	a.queueing.Unlock()
 	var err error
-	if len(queue) > 0 {
+	if a.Prepare != nil {
+		err = a.Prepare()
+	}
+	if err == nil && len(queue) > 0 {
 		err = a.keepBase()
 	}
 	for len(queue) > 0 && err == nil {
