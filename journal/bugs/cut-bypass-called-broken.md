@@ -11,4 +11,6 @@ It showed in 2 of 2 runs, and in two runs of random faults on five bridges. With
 
 **Cause.** An audit follows a packet over a link that is down, as doubtful. The far port is now `Dark`, so that way ends as `NotTaken`, which `Way.strays` in `internal/state/trace/protection.go` counts as a fault.
 
-**Test.** The case `ovs/cut-bypass-called-broken`. Its area is `ovs`.
+**Fix.** A way that has crossed a link which is down, and is then not taken, counts as cut. The audit's other checks already pass over such ways.
+
+**Tests.** `TestABypassOverACutLinkIsOnlyNotReady`, and the case `ovs/cut-bypass-called-broken`.

@@ -10,3 +10,7 @@ It showed in 3 of 3 runs. In 2 of 2 controls both commands named the same end, a
 **Class.** drop. It is a relative of force-overrules-everything.
 
 **Cause.** `refusal` in `onCall` (cli/operate/drain.go) names the file of objections by the typed arguments, and not by the target that `Aim` gives.
+
+**Fix.** The file is named by the link, as the plan has it. That costs a drain one more read.
+
+**Tests.** `TestForceForALinkIsTheSameByEitherEnd`, and the case.

@@ -16,7 +16,7 @@ func Drain(base *plan.Plan, now time.Time, target netfile.Port, length time.Dura
 	if length < time.Second || length > plan.MaxDrain {
 		return nil, fmt.Errorf("a drain lasts from 1s to %.0fh, not %v", plan.MaxDrain.Hours(), length)
 	}
-	d, err := aim(base, target)
+	d, err := Aim(base, target)
 	if err != nil {
 		return nil, err
 	}
@@ -27,7 +27,7 @@ func Drain(base *plan.Plan, now time.Time, target netfile.Port, length time.Dura
 
 // Undrain returns the on-call change that ends a drain. It gives ErrEmpty if there is none.
 func Undrain(base *plan.Plan, now time.Time, target netfile.Port) (*Proposal, error) {
-	d, err := aim(base, target)
+	d, err := Aim(base, target)
 	if err != nil {
 		return nil, err
 	}
@@ -47,7 +47,8 @@ func drainOf(p *plan.Plan, d plan.Drain, now time.Time) (plan.Drain, bool) {
 	return plan.Drain{}, false
 }
 
-func aim(base *plan.Plan, target netfile.Port) (plan.Drain, error) {
+// Aim returns the drain of a target, with no end. It is the same for both ends of a link.
+func Aim(base *plan.Plan, target netfile.Port) (plan.Drain, error) {
 	id, ok := base.Named(target.Switch)
 	if !ok {
 		return plan.Drain{}, fmt.Errorf("there is no switch %.80q", target.Switch)

@@ -60,6 +60,15 @@ func TestForceForADrainOrAnApplyCoversNoFurtherService(t *testing.T) {
 	}
 }
 
+func TestForceForALinkIsTheSameByEitherEnd(t *testing.T) {
+	s := founded(t)
+	s.change("--service near,10.3.0.0/16,w1,w2")
+	s.refuses("cairnctl drain e1 1"+onCallKey, "--force")
+	s.order("web", "w1", "e1", nil)
+	s.refuses("cairnctl drain e2 1 --force"+onCallKey, "shop/web", "--force again")
+	s.says("cairnctl drain e1 1 --force"+onCallKey, "certified")
+}
+
 func TestForceCoversNothingThatArisesBetweenTwoSendings(t *testing.T) {
 	s := founded(t)
 	file := s.signed("--unwire w2,2")

@@ -3,6 +3,7 @@ package operate
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -57,8 +58,10 @@ func (connect Connect) onCall(cmd *cobra.Command, draft func(*plan.Plan, time.Ti
 		}
 		return nil
 	})
-	refusal := func(cluster *Connection) desk.Objections {
-		return cluster.Desk.Objections(append([]string{cmd.Name()}, cmd.Flags().Args()...)...)
+	var target netfile.Port
+	refusal := func(cluster *Connection, base *plan.Plan) desk.Objections {
+		d, _ := change.Aim(base, target) // The draft refuses a wrong one.
+		return cluster.Desk.Objections(cmd.Name(), fmt.Sprint(d.Switch), d.Port)
 	}
 	preview := func(ctx context.Context, draft change.Drafter) error {
 		cluster, err := connect()
@@ -81,7 +84,7 @@ func (connect Connect) onCall(cmd *cobra.Command, draft func(*plan.Plan, time.Ti
 		if err := showReview(show, changeDocument{p}, asOf.Time); err != nil {
 			return err
 		}
-		if err = leave.trying(refusal(cluster), func() error { return vet(ctx, cluster, p) }); change.IsObjection(err) {
+		if err = leave.trying(refusal(cluster, base), func() error { return vet(ctx, cluster, p) }); change.IsObjection(err) {
 			cmd.PrintErrf("It would be refused: %v.\n", err)
 			return nil
 		}
@@ -93,7 +96,11 @@ func (connect Connect) onCall(cmd *cobra.Command, draft func(*plan.Plan, time.Ti
 			return err
 		}
 		return write(func(ctx context.Context, cluster *Connection) error {
-			return leave.during(refusal(cluster), func() error {
+			base, _, err := change.Present(ctx, cluster)
+			if err != nil {
+				return err
+			}
+			return leave.during(refusal(cluster, base), func() error {
 				p, asOf, err := change.CommitOnCall(ctx, cluster, key, draft, func(ctx context.Context, p *change.Proposal) error { return vet(ctx, cluster, p) })
 				if err != nil {
 					return err
@@ -104,8 +111,8 @@ func (connect Connect) onCall(cmd *cobra.Command, draft func(*plan.Plan, time.Ti
 		})
 	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		target, run := netfile.Port{Switch: args[0]}, commit
-		if len(args) == 2 {
+		run := commit
+		if target.Switch = args[0]; len(args) == 2 {
 			target.Name = args[1]
 		}
 		if *dryRun {

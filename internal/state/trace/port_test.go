@@ -163,6 +163,19 @@ func TestAuditHoldsAPathAgainstItsConstraints(t *testing.T) {
 	}
 }
 
+func TestABypassOverACutLinkIsOnlyNotReady(t *testing.T) {
+	s := pair()
+	s.AddLink(&pb.LinkInfo{A: "w", APort: "round", B: "e", BPort: "round"})
+	lay(s, rule.Match{Prefix: served})
+	s.Table("w").Add(rule.Protection{Port: "e", Via: "round", Ring: 77, Hops: 1}.Flow())
+	s.Table("e").Add(rule.BypassEnd())
+	s.Table("e").Add(rule.PortTrait{Port: "round", Trait: rule.Dark}.Flow())
+	faults, coverage := auditPair(&netfile.Network{Services: []netfile.Service{{Name: "web", Prefix: served, From: "w", To: "e"}}}, s)
+	if slices.Contains(faults, trace.BrokenProtection) || coverage.Unready != 1 {
+		t.Errorf("audit finds %v, with %+v", faults, coverage)
+	}
+}
+
 func TestTheBypassOfATaggedFirstRuleIsFollowed(t *testing.T) {
 	s := pair()
 	s.AddLink(&pb.LinkInfo{A: "w", APort: "round", B: "e", BPort: "round", Up: true})

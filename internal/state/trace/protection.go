@@ -132,7 +132,7 @@ func (a *auditor) checkProtections(id ident.Switch) {
 		ways := a.standby(p, name, e).Ways
 		a.Protections++
 		if i := slices.IndexFunc(ways, Way.strays); i >= 0 {
-			a.findings = append(a.findings, Finding{BrokenProtection, service.Name, p, Way{Steps: slices.Clone(ways[i].Steps), Fate: ways[i].Fate}})
+			a.findings = append(a.findings, Finding{BrokenProtection, service.Name, p, ways[i].clone()})
 		} else if slices.ContainsFunc(ways, func(w Way) bool { return w.Fate == Unknown }) {
 			a.Unfollowed++
 		} else if slices.ContainsFunc(ways, func(w Way) bool { return w.Fate != Rejoined }) {
@@ -150,5 +150,6 @@ func (w Way) strays() bool {
 	if slices.ContainsFunc(w.Steps[1:], func(s Step) bool { return s.again || s.entry != nil && !s.entry.isTunnels() && !s.entry.isAgents() }) {
 		return true
 	}
-	return w.Fate != LinkDown && w.Fate != Dropped && w.Fate != Unmatched
+	cut := w.Fate == LinkDown || w.Fate == NotTaken && w.doubtful()
+	return !cut && w.Fate != Dropped && w.Fate != Unmatched
 }
