@@ -21,7 +21,9 @@ func (f Folder) Objections(command ...string) Objections {
 	if f == "" {
 		return ""
 	}
-	return Objections(filepath.Join(string(f), "objections", fmt.Sprintf("%.12x", sha256.Sum256(fmt.Appendf(nil, "%q", command)))))
+	// They are not among the receipts, since each file there may be given to a recovery.
+	receipts, cluster := filepath.Split(string(f))
+	return Objections(filepath.Join(filepath.Dir(filepath.Clean(receipts)), "objections", cluster, fmt.Sprintf("%.12x", sha256.Sum256(fmt.Appendf(nil, "%q", command)))))
 }
 
 // Read returns the harms, or nil if the command has not been refused.
