@@ -26,6 +26,7 @@ func Run(ctx context.Context, conf *config.Controller, parts Parts, log *slog.Lo
 		err := run(ctx, conf, parts, chores, log)
 		if due, ok := errors.AsType[chore](err); ok {
 			chores.do(due, log)
+			conf = retrusted(conf)
 			continue
 		}
 		move, ok := errors.AsType[moved](err)
@@ -36,6 +37,16 @@ func Run(ctx context.Context, conf *config.Controller, parts Parts, log *slog.Lo
 		next := *conf
 		next.Lineage, conf = move.lineage, &next
 	}
+}
+
+// retrusted returns the configuration with the trust file as the last run has left it. Under the rosters of the process's start,
+// each caller would send all the changes since, and the checking of those would starve the reading of the folder.
+func retrusted(conf *config.Controller) *config.Controller {
+	next := *conf
+	if saved, err := config.ReadTrust(conf.Trust); err == nil && saved.Knows(conf.Lineage.Roster().Hash[:]) {
+		next.Lineage = saved
+	}
+	return &next
 }
 
 // moves reports whether a later lineage has the controller listen elsewhere.
