@@ -2,7 +2,6 @@ package controller
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -51,8 +50,8 @@ func (c *controller) setStatus(now time.Time, s replica.Status) {
 	default:
 		c.log.Info("changed phase", "phase", s.Phase, "why", s.Why)
 	}
-	if !errors.Is(old.VoidOrder, s.VoidOrder) && s.VoidOrder != nil {
-		c.log.Warn("refused a recovery order; stop the controllers that have applied it", "why", s.VoidOrder)
+	if s.VoidOrder != nil && (old.VoidOrder == nil || old.VoidOrder.Error() != s.VoidOrder.Error()) {
+		c.log.Warn("refused a recovery order; stop the controllers that have applied it, or if nothing was saved without them, erase this one's data", "why", s.VoidOrder)
 	}
 	if s.Outlived != old.Outlived {
 		c.metrics.outlived.Inc()

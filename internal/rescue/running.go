@@ -78,6 +78,11 @@ func (o *Order) In(l *cert.Lineage) bool {
 	return roster != nil && roster.Hash == o.Roster.Hash
 }
 
+// BegunIn reports whether a lineage proves that the order's epoch has certified a block.
+func (o *Order) BegunIn(l *cert.Lineage) bool {
+	return o.In(l) && len(l.News(o.Roster.Epoch-1, nil)) > 0
+}
+
 // checkAhead refuses an order whose place in a lineage another epoch has taken. A lineage that supersedes it still joins with it.
 func (o *Order) checkAhead(l *cert.Lineage) error {
 	if epoch := l.Roster().Epoch; epoch >= o.Roster.Epoch && !o.In(l) {

@@ -92,7 +92,8 @@ func (c caller) apply(dir string, order *rescue.Order) error {
 		return err
 	}
 	if undecided != nil && len(order.Kept()) > 0 {
-		return fmt.Errorf("nobody has been moved, since the order takes the consent of %d of its controllers; applying it again is safe:\n%w", order.Panel().Consents, undecided)
+		return fmt.Errorf("nobody has been moved, since the order takes the consent of %d of its controllers; applying it again is safe:\n%w\n"+
+			"A restored controller admits only the readers of its backup. If this desk is newer, stop that controller and apply the order on its machine", order.Panel().Consents, undecided)
 	}
 
 	view, err := os.Open(filepath.Join(dir, viewFile))

@@ -150,11 +150,11 @@ func applyCommand(configPath func() string) *cobra.Command {
 		if len(args) == 1 {
 			return call.apply(args[0], order)
 		}
-		if err := order.CheckTime(time.Now()); err != nil {
-			return err
-		}
 		c, err := locateToChange(args[1])
 		if err != nil {
+			return err
+		}
+		if err := c.checkTime(order, configPath()); err != nil {
 			return err
 		}
 		if err := c.consent(args[0], order, *acceptLoss); err != nil {
@@ -188,6 +188,18 @@ func (c controller) consent(dir string, order *rescue.Order, acceptLoss bool) er
 		return fmt.Errorf("%w; %s now holds that of %s, so apply it on the desk or to other survivors, and then here again", err, dir, c.Name)
 	}
 	return nil
+}
+
+// checkTime keeps an expired order from beginning. It passes one that has begun, by the trust file of the controller or of a reader.
+func (c controller) checkTime(order *rescue.Order, readerPath string) error {
+	late := order.CheckTime(time.Now())
+	if late == nil || order.BegunIn(c.Lineage) {
+		return nil
+	}
+	if reader, err := config.LoadClient(readerPath); err == nil && order.BegunIn(reader.Lineage) {
+		return nil
+	}
+	return fmt.Errorf("%w. If the cluster already runs under this order, copy a reader's trust file to %s instead, and apply it again", late, c.Trust)
 }
 
 // readOrder returns an order that has been checked against its view, and the state that it starts from.
