@@ -12,4 +12,7 @@ It showed in 3 of 3 runs. In 2 of 2 controls, before the expiry, it voted.
 **Cause.** `applyCommand` (`internal/cli/repair/recover.go`) calls `CheckTime` for every folder, and takes no proof that the order is in force. A running survivor's seal stands for that check, and one by hand does not.
 `Abandon` then raises the vote counter, so `Lineage.Binds` (`internal/signed/cert/order.go`) calls the order void for good, though it has certified blocks and the survivor has cast no vote.
 
-**Test.** `lab/cases/admitted/late-survivor-locked-out`. AREA: admitted.
+**Fix** (another model). Expiry keeps an abandoned order from beginning, so it has no point once the order has a certified block. `recover apply` takes that proof from the controller's trust file, or a reader's, and says how to bring it.
+An unsealed survivor still refuses the order, since its folder does not show that it cast no vote. It now logs that once, and names the way out.
+
+**Test.** `TestALateSurvivorEntersAnExpiredOrderThatHasBegun`, and `lab/cases/admitted/late-survivor-locked-out`. AREA: admitted.

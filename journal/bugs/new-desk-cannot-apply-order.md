@@ -10,4 +10,7 @@
 **Cause.** The restored controller admits only the readers of its backup's plan, in TLS and in `recoveryStep` (`internal/controller/recovery.go`), even for an order that the operators have signed. It is the only one that can consent.
 `Remote.post` also loses the refusal's cause. By reading, a kept controller with an empty folder refuses every reader since the founding in the same way.
 
+**Open.** The error and the manual now name the way round. To admit any key that brings a signed order was weighed, and not built: a lying controller has the order too, and could then begin one that the operators never applied.
+A safe rule would admit the readers of the order's view, which a request for consent does not carry.
+
 **Test.** `lab/cases/admitted/new-desk-cannot-apply-order`. AREA: admitted.

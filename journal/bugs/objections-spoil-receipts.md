@@ -10,3 +10,7 @@ It showed in 3 of 3 runs, and 2 of 2 controls with no refusal passed.
 **Class.** refusal
 
 **Cause.** `Folder.Objections` (setup/desk/objections.go) keeps refusals among the receipts, and `readEvidence` takes any file without `.receipt` for a backup.
+
+**Fix** (another model). They have a folder of their own, `objections`, beside `receipts`.
+
+**Test.** `TestObjectionsAreKeptApartFromReceipts` in internal/setup/desk.

@@ -11,3 +11,5 @@ It showed in 3 of 3 runs. In 2 of 2 controls the backup had the second key, and 
 **Class.** security. It is a relative of recovery-revives-removed-key.
 
 **Cause.** `EndedBy` (state/plan/revoked.go) lists only the key that the kept plan has for a switch or an application. It does not follow the keys that the lost changes gave.
+
+**Fix and test.** Those of [recovery-forgets-revoked-cards](recovery-forgets-revoked-cards.md).

@@ -12,4 +12,6 @@ All this was on six busy cores, so the case may need more `EPOCHS` on idle ones.
 **Cause.** By reading; no profile was taken. After a chore, `Run` (`internal/controller/move.go`) starts again with the trust file that the process read at its start. While the folder is read, the mesh serves under that old list.
 So it tells each caller that it is in epoch 1, and is sent every change since. `takeNews` verifies them all for each call, with no bound on how many run at once. The three waiting newcomers call about 40 times a second, which starves the reading.
 
-**Test.** `lab/cases/admitted/survivor-forgets-its-epochs`, which takes about two minutes. AREA: admitted.
+**Fix** (another model). After a chore the controller reads its trust file again, as a new process would. On four busy cores the case then took 6 s, and the survivors 11 s of CPU. The checks of strangers' news are still not bounded.
+
+**Test.** Only `lab/cases/admitted/survivor-forgets-its-epochs`, which takes about two minutes. AREA: admitted.
