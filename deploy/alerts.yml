@@ -214,6 +214,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: The controllers have not heard from the archive {{ $labels.archive }} for 15 minutes, and keep its blocks.
+          description: Start its mirror. If it is gone for good, remove its key from the plan, or run `cairn mirror --retire`.
       - alert: CairnArchiveGap
         expr: max by (job, instance) (cairn_mirror_missing_versions{job!="cairn"}) > 0
         for: 15m
@@ -227,7 +228,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: The mirror {{ $labels.instance }} does not answer.
-          description: A mirror stops on a disk error. The last line of its log gives the cause.
+          description: If it has stopped, the last line of its log gives the cause.
       - alert: CairnMirrorStale
         expr: min by (job, instance) (cairn_mirror_fresh{job!="cairn"}) == 0
         for: 1m

@@ -66,3 +66,9 @@ Eleven had been settled before I came.
 | D10 | Neither `--force` nor `unseal` lifts a signed order's seal. |
 | D11 | The commands that read the view take `--json`. |
 | D12 | Only a reader hands in a change, but for the two kinds that mend a lock-out. The preview's table still left those out, and now names them. |
+
+## Alerts, BGP and sockets
+
+I played their ten cases once each, and all were right: the four in which liars invent or hide series, `old-count-pages-again`, `no-spare-unpaged`, `open-refused`, `no-ttl-security`, `end-of-rib-starved` and `unprivileged-ovs-unreachable`. Every rule that pages takes a median, or needs more than f controllers.
+
+Two fixes for the kernel's datapath are in the code and **untested**: the package loads `mpls_gso`, and a first rule clears the tag before it pushes a label. It clears only one. By the same reading of the kernel, a frame with two tags may still be lost there.

@@ -17,3 +17,8 @@ The second readers of the tests that changed with these fixes were the model tes
 A mirror at `HOST:PORT` is reached by mutual TLS, so `admitted/balanced-mirrors-refuse-clients` and `TestAWatchEndsWhenAnotherClustersMirrorTakesTheAddress` name their proxies by URL.
 The lead (a model) read those changes, and the ones to the tests of [early receipts](early-receipts.md), [removed keys](bugs/removed-keys-halt-recovery.md) and [short promises](bugs/short-promise-stops-writes.md).
 It also read those to the tests of [long reads](bugs/long-read-loses-version.md), [tables](bugs/table-over-grpc-limit.md), [reads after a loss](bugs/no-mirror-read-after-loss.md) and [missed epochs](bugs/missed-epoch-costs-a-view.md).
+
+A model that wrote neither has read these two changes.
+
+- **`TestASwitchThatHearsNothingSendsEverLess`, whose ceiling went from 230 to 450 in 9ebbdf0a, is as strict.** The first counted reports, and the second counts all messages. I added that count to c901d70c, which sent 252 reports in 485 messages. 7abe3d43 sends 479. So the room above the measure fell from 7% to 2%, and reports got a limit of their own.
+- **`TestAServiceInheritsNoPathThatBreaksItsConstraints`, renamed in 0259bedd, asserts all that it did.** But its old name was [the fix of a bug](bugs/heir-searches-without-bound.md), which that commit took away. The test went on passing, since it never counted searches. `seenUnroutable` bounded those instead, and at 7abe3d43 I found no test of that. I told the model that works on paths.
