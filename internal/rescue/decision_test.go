@@ -190,3 +190,16 @@ func TestAWitnessOfALaterVersionStopsALosslessDraft(t *testing.T) {
 		t.Errorf("its doubts are %q", doubts)
 	}
 }
+
+func TestAFolderThatEnteredAnUnprovedOrderCostsASecondDraftNoLoss(t *testing.T) {
+	s := newSite(t)
+	backups := s.backups(survivors...)
+	first, _, err := must.Get(Gather(recovery, s.Lineage, backups)).Draft(withoutDC1(s.gather(survivors...)), false, now)
+	must.Pass(t, errors.Join(err, first.Sign(s.Operators[0]), first.Sign(s.Operators[1])))
+	entered := backups["c4"]
+	entered.Lineage = must.Get(first.Signed())
+	backups["c4"] = entered
+	if got := must.Get(Gather(recovery, s.Lineage, backups)); len(got.Doubts) > 0 || len(got.Survivors) != 3 {
+		t.Errorf("it has the survivors %v, and the doubts %q", got.Survivors, got.Doubts)
+	}
+}

@@ -38,6 +38,8 @@ func (s *Salvage) heedOrders(backups map[string]snapshot.Snapshot, receipts []de
 	for name, b := range backups {
 		l := proved(b.Lineage)
 		if claimed := b.Lineage.Roster(); l.Roster() != claimed && !s.Lineage.Knows(claimed.Hash[:]) {
+			own := func(p *pb.Pledge) bool { return store.ByHand(p) && p.Token == b.Seal && p.Order == nil }
+			b.Pledges = slices.DeleteFunc(slices.Clone(b.Pledges), own) // It would pass for another recovery's.
 			b.Seal = ""
 		}
 		unproved = unproved && !l.Knows(trusted.Hash[:])

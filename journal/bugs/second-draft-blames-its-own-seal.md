@@ -14,4 +14,8 @@ The manual allows `unseal --abandon` only before an order is applied anywhere, b
 **Cause.** `heedOrders` (`internal/rescue/force.go`) blanks the `Seal` of a folder that has entered an unproved order. `doubtPledges` then compares each pledge's token with that blank, and takes the present seal for another's.
 The second order neither supersedes the first nor skips its epoch's number, so `Order.after` refuses c4's folder.
 
+**Fixed in part** (another model). The draft no longer takes its own seal for another's, so three survivors need no accepted loss. `TestAFolderThatEnteredAnUnprovedOrderCostsASecondDraftNoLoss` shows that.
+
+**Open.** c4 still cannot enter the second order. To supersede whatever order a folder claims was not built: any liar can make that claim, and superseding takes an accepted loss.
+
 **Test.** `lab/cases/admitted/second-draft-blames-its-own-seal`. AREA: admitted.
