@@ -57,6 +57,9 @@ func (s *session) alter(n openflow.PortNumber, change func(*link)) {
 	if (was.far^is.far)&frame.AdmitsNone != 0 {
 		s.owe(groupChore)
 	}
+	if was.width.tight() != is.width.tight() {
+		s.tellTraits(s.ports.numbered[n].Name)
+	}
 	if was.echoing != is.echoing {
 		s.owe(alarmChore)
 	}

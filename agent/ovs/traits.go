@@ -52,6 +52,9 @@ func (s *session) hindrances(name string) (traits []rule.Trait) {
 	case p.NoReceive:
 		traits = append(traits, rule.Deaf)
 	}
+	if s.links[p.Number].width.tight() {
+		traits = append(traits, rule.OneLabel)
+	}
 	if s.links[p.Number].onward {
 		traits = append(traits, rule.Onward)
 	}

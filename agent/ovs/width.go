@@ -11,6 +11,8 @@ const (
 	probeEvery = 5
 	// narrowAfter is how many probes in a row must be lost.
 	narrowAfter = 6
+	// tightAfter is how many of oneLabelMTU must come, with none of linkMTU between them.
+	tightAfter = 3
 )
 
 // width is what is known of the size of frames that a port's link carries. The zero value asks for no proof.
@@ -21,6 +23,8 @@ type width struct {
 	owed       bool
 	widest     uint16
 	sent, lost int
+	// short counts the probes of oneLabelMTU since then, or since the last full one.
+	short int
 	// probe and farProbe are the numbers of the two ends' last probes.
 	probe, farProbe uint8
 }
@@ -29,9 +33,12 @@ func (w width) mtu() uint16 { return min(w.own, w.far) }
 
 func (w width) proved() bool { return w.widest > 0 && w.widest >= w.mtu() }
 
+// tight reports whether the link has room for a service's label, and not for a bypass's too.
+func (w width) tight() bool { return w.mtu() == linkMTU && w.short >= tightAfter }
+
 // passes reports whether a gate may open, or stay open. One that an earlier run left is given time for its proof.
 func (w width) passes(open bool) bool {
-	return w.mtu() == 0 || w.proved() || open && w.lost < narrowAfter
+	return w.mtu() == 0 || w.proved() || w.tight() || open && w.lost < narrowAfter
 }
 
 // send returns the frames that carry a payload.
@@ -43,20 +50,27 @@ func (w *width) send(payload []byte) []frame.Frame {
 	if w.sent++; w.mtu() == 0 || !w.owed && w.sent%probeEvery != 0 {
 		return []frame.Frame{f}
 	}
-	w.probe++
-	return []frame.Frame{f, {MTU: w.own, Flags: f.Flags | frame.IsProbe, Probe: w.probe, PadTo: w.mtu()}}
+	size := w.mtu()
+	if w.probe++; w.owed && size == linkMTU && w.probe%2 == 0 {
+		size = oneLabelMTU
+	}
+	return []frame.Frame{f, {MTU: w.own, Flags: f.Flags | frame.IsProbe, Probe: w.probe, PadTo: size}}
 }
 
 // receive takes a frame, and reports whether it has just shown the link to be narrow.
 func (w *width) receive(f frame.Frame) (narrow bool) {
 	w.far, w.owed = f.MTU, f.Flags&frame.LacksProof != 0
 	switch {
+	case f.Flags&frame.IsProbe != 0 && f.PadTo == oneLabelMTU && w.mtu() == linkMTU:
+		if !w.proved() {
+			w.short, w.lost = w.short+1, 0
+		}
 	case f.Flags&frame.IsProbe != 0:
-		w.widest, w.lost = f.PadTo, 0
+		w.widest, w.short, w.lost = f.PadTo, 0, 0
 	case f.Probe != w.farProbe && w.lost < narrowAfter:
 		w.lost++ // An outage counts as one.
 		if narrow = w.lost == narrowAfter; narrow {
-			w.widest = 0
+			w.widest, w.short = 0, 0
 		}
 	}
 	w.farProbe = f.Probe

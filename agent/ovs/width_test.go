@@ -71,3 +71,16 @@ func TestNeitherLossNorAnOutageIsTakenForANarrowCircuit(t *testing.T) {
 		c.want(t, true, true, 0)
 	}
 }
+
+func TestACircuitWithRoomForOneLabelGetsAGateAndIsKnownForTight(t *testing.T) {
+	c := &circuit{ends: [2]width{{own: linkMTU}, {own: 9000}}}
+	for _, mtu := range []int{oneLabelMTU, linkMTU, oneLabelMTU, oneLabelMTU - 1, linkMTU - 1} {
+		c.mtu = mtu
+		c.exchange(100)
+		for _, w := range c.ends {
+			if opens := mtu >= oneLabelMTU; w.passes(false) != opens || w.passes(true) != opens || w.tight() != (opens && mtu < linkMTU) {
+				t.Errorf("a circuit of %d has the end %+v", mtu, w)
+			}
+		}
+	}
+}

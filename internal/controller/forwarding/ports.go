@@ -40,6 +40,8 @@ func (x *index) noteTrait(sw ident.Switch, trait rule.PortTrait, delta int) {
 				x.touch(s)
 			}
 		}
+	case rule.OneLabel:
+		x.refenced.put(sw, true)
 	case rule.CutOff:
 		h.cutOff.put(trait.Port, rule.Traits(h.traits).Has(trait.Port, rule.CutOff))
 		x.refenced.put(sw, true)

@@ -113,3 +113,21 @@ func TestAllControllersGiveABridgeTheSameBarsAndAdmissions(t *testing.T) {
 		t.Errorf("it has %d bars, and admissions to %d zones", bars, len(zones))
 	}
 }
+
+func TestALinkWithRoomForOneLabelHasABypassAndIsInNone(t *testing.T) {
+	w := wired(t, "w-e:1 w-a:2 a-e:2").failOver()
+	for _, c := range []struct {
+		sw    string
+		state forwarding.State
+		why   forwarding.Reason
+	}{{"w", forwarding.Protected, forwarding.None}, {"a", forwarding.Carrying, forwarding.NoBypass}} {
+		trait := []*pb.Flow{rule.PortTrait{Port: "e", Trait: rule.OneLabel}.Flow()}
+		w.write(c.sw, &pb.RuleChange{Set: trait})
+		w.settle()
+		w.checkPure(w.decide())
+		w.wantStatus(c.state, c.why)
+		w.write(c.sw, &pb.RuleChange{Remove: trait})
+		w.settle()
+		w.wantStatus(forwarding.Protected, forwarding.None)
+	}
+}

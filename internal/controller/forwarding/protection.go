@@ -40,6 +40,11 @@ type surroundings struct{ *index }
 
 func (x surroundings) Deaf(sw ident.Switch) bool { return x.deaf(sw) }
 
+func (x surroundings) Narrow(link uint32) bool {
+	l := x.plan.Link(link)
+	return rule.Traits(x.switches[l.A].traits).Has(l.APort, rule.OneLabel) || rule.Traits(x.switches[l.B].traits).Has(l.BPort, rule.OneLabel)
+}
+
 func (x surroundings) Storm() bool {
 	now := x.view.Time()
 	return x.weather.storm(now) || x.pathless > manyNew || x.severed > rejoinWork/8 && x.weather.aftermath(now)

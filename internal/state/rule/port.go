@@ -21,6 +21,8 @@ const (
 	Dark Trait = "dark or blocked"
 	// Protected ports send each other nothing.
 	Protected Trait = "protected"
+	// OneLabel is all that a full-size packet has room for on the port's link.
+	OneLabel Trait = "has room for one label"
 	// Onward is a patch port or a tunnel, so a switch is beyond it, and no host.
 	Onward Trait = "leads to a switch"
 	// Appliance is the port to one, even while the switch lacks it.

@@ -23,6 +23,8 @@ type grade struct {
 	open bool
 	// drained says that none is to stay on it, though there be no other.
 	drained bool
+	// narrow says that it has no room for a bypass's label, though it may have a bypass itself.
+	narrow bool
 }
 
 type link struct {
@@ -88,7 +90,8 @@ func (r *round) regrade(link uint32) {
 		from := r.near(a)
 		if is.passes = r.holders[from].failsOver && r.holders[r.far(a)].failsOver && r.env.Forwards(from, link); is.passes {
 			is.usable, is.unsteady = r.view.Costs().At(link) != costs.Unusable, r.links[link].unsteady
-			is.open = is.usable && !r.env.Deaf(from)
+			is.narrow = r.env.Narrow(link)
+			is.open = is.usable && !is.narrow && !r.env.Deaf(from)
 		}
 		is.drained = !is.usable && lawful.IsDrained(r.plan, link, r.view.Time())
 		if is != r.grades[a] {

@@ -72,7 +72,7 @@ func (p *Planner) walk(g *guard, protection *protection, bans *restriction) {
 		if g.drained = g.drained || p.grades[hop].drained; bans != nil {
 			bans.links = append(bans.links, link)
 		}
-		at, passes, flaws = p.far(hop), passes && p.grades[hop].passes, flaws+p.flawsOf(hop, g.arc)
+		at, passes, flaws = p.far(hop), passes && p.grades[hop].passes && !p.grades[hop].narrow, flaws+p.flawsOf(hop, g.arc)
 		if g.risky = g.risky || p.shareRisk(hop, g.arc); !p.grades[hop].usable {
 			flaws = unfit
 		}

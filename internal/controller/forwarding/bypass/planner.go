@@ -20,6 +20,8 @@ import (
 type Env interface {
 	// Forwards reports whether the packets that a switch sends over a link itself arrive. It need not be usable.
 	Forwards(from ident.Switch, link uint32) bool
+	// Narrow reports whether a link loses the full-size packets that have two labels.
+	Narrow(link uint32) bool
 	// Deaf reports whether a switch can be given no rules.
 	Deaf(sw ident.Switch) bool
 	// Storm reports whether work that can wait should be slowed.
@@ -135,7 +137,7 @@ func (p *Planner) Carry(from ident.Switch, link uint32, carries bool) {
 // TouchLink says that [Env.Forwards] may have changed for a link. There is no need if its cost has.
 func (p *Planner) TouchLink(link uint32) { p.touched.add(link) }
 
-// Touch says that [Env.Deaf] may have changed for a switch, or [Env.Forwards] for any of its links.
+// Touch says that [Env.Deaf] may have changed for a switch, or [Env.Forwards] or [Env.Narrow] for any of its links.
 func (p *Planner) Touch(sw ident.Switch) {
 	for _, link := range p.plan.LinksOf(sw) {
 		p.TouchLink(link)

@@ -135,7 +135,9 @@ func (w *world) Forwards(_ ident.Switch, link uint32) bool {
 }
 
 func (w *world) Deaf(sw ident.Switch) bool { return w.devices[sw].deaf }
-func (w *world) Storm() bool               { return w.storm }
+
+func (*world) Narrow(uint32) bool { return false }
+func (w *world) Storm() bool      { return w.storm }
 
 // decided is a round's result.
 type decided map[ident.Switch]*pb.RuleChange
