@@ -6,8 +6,11 @@
 
 **Cause.** The agent took any request for 1,504 to be that release's, and raised it. The padded probes were then lost.
 
-**Fix.** `external_ids:cairn-keep-mtu=true` marks the request as the operator's. The default stays, so such a circuit still carries no service after an upgrade until it is marked or widened. Falling back unasked would have bypasses over it lose full-size packets, with their services shown as protected.
+**The first fix.** `external_ids:cairn-keep-mtu=true` marks the request as the operator's. Such a circuit still carried no service after an upgrade until it was marked or widened. Falling back unasked would have bypasses over it lose full-size packets, with their services shown as protected.
 
-**Test.** `TestTheMTUOfAnEarlierReleaseIsRaisedAndTheOperatorsIsNot` in agent/ovs.
+**Fix.** While a link of 1,508 lacks its proof, every second probe has 1,504 bytes. Three of those with no full one open the gate, and give the port a trait. The controllers lay no bypass over such a link, so no service is shown as protected by it.
+To lower `mtu_request` was dropped on paper: the agent would never see the circuit widened.
 
-**Still open.** Such a circuit carries no service by default. The test is `lab/cases/ovs/circuit-of-1504-unusable`.
+**Cost.** Such a link gets a large probe with every keep-alive. Both ends need the new agent.
+
+**Test.** `TestACircuitWithRoomForOneLabelGetsAGateAndIsKnownForTight` and `TestTheMTUOfAnEarlierReleaseIsRaisedAndTheOperatorsIsNot` in agent/ovs, `TestALinkWithRoomForOneLabelHasABypassAndIsInNone`, and `lab/cases/ovs/circuit-of-1504-unusable`.
