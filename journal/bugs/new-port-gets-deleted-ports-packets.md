@@ -15,6 +15,7 @@ Only the userspace datapath of Open vSwitch 3.1.0 was tried. No way is known for
 
 **What was tried.** The same swap was made on a bare bridge with one flow, `in_port=host,actions=output:red`, and no program of Cairn's. The new port got 32 packets in each of three swaps. So the leak is in Open vSwitch, below every flow.
 A cached action names only the datapath's number, and no field of a packet depends on the port that it leaves by. So no rule or group can check it, and the agent hears of the swap only when it is over. Delete a port and add the next in two commands.
+With the cache off, by `other_config:flow-limit=0`, the case leaked nothing in its three swaps, in one run. That confirms the cause. The agent does not set it: every packet of every bridge of the daemon would take the slow path.
 
 One part is fixed. Each port's [door](../guards.md) notes its name, so an agent that starts removes the rules of a number that has changed hands, with no quorum. `TestATenantsRuleGoesIfAnotherPortTookItsNumberWhileNoAgentRan` shows that. Until it starts, the newcomer inherits them.
 

@@ -45,7 +45,7 @@ func (j *judge) explain(f finding, events []event, calm float64) string {
 		case f.symptom == shared && f.sent < calm:
 			return "pair-shares-a-risk"
 		case f.at == uplink && e.restarts(uplink.sw) && f.fate == spoofed && !j.anyEntered(uplink.sw, e.made, f.sent-cached):
-			return "[lost while no agent runs]"
+			return "table-0-before-agent"
 		case f.symptom == fellOut && (e.replugs(f.sender) || e.restarts(f.sender.sw)) && !between(j.entered[f.service], e.made, f.sent-cached):
 			return "replugged-tenant-falls-to-table-0"
 		case (f.symptom == wrongPort || f.symptom == fellOut) && e.replugs(f.at) && e.replugs(f.exit()) && f.sent < e.made+cached:
