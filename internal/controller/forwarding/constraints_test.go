@@ -170,11 +170,12 @@ func (w *world) checkPair(both [2]plan.Service) (carrying int) {
 func TestPairsComeToRestApartWhateverTheLinksDo(t *testing.T) {
 	t.Parallel()
 	var outcomes [3]int
-	for seed := range uint64(16) {
+	for seed := range seeds(16) {
+		t.Log("seed", seed)
 		rng := rand.New(rand.NewPCG(seed, 7))
 		net := randomNetwork(rng)
 		net.Services, net.Policies = nil, net.Policies[1:]
-		if seed >= 12 {
+		if seed%16 >= 12 {
 			addRoles(net, rng)
 		}
 		for i := range net.Links {

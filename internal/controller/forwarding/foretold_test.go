@@ -2,7 +2,6 @@ package forwarding_test
 
 import (
 	"errors"
-	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -17,11 +16,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
-)
-
-var (
-	deskSeed  = flag.Uint64("desk.seed", 0, "the first seed of the test of previews and guards")
-	deskSeeds = flag.Uint64("desk.seeds", 60, "how many it tries")
 )
 
 // orderAtRandom has an application put services with every kind of constraint. Some of the puts are refused.
@@ -113,7 +107,7 @@ func foretell(p *change.Proposal, now time.Time) (names []string) {
 func TestTheDeskNamesEveryServiceThatTheControllersThenStop(t *testing.T) {
 	t.Parallel()
 	stops := 0
-	for seed := *deskSeed; seed < *deskSeed+*deskSeeds; seed++ {
+	for seed := range seeds(60) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			rng := rand.New(rand.NewPCG(seed, 47))
 			net := randomNetwork(rng)

@@ -1,7 +1,6 @@
 package forwarding_test
 
 import (
-	"flag"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -17,8 +16,6 @@ import (
 	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
-
-var restartSeed = flag.Uint64("restart-seed", 1, "the seed of TestNoRuleReturnsToARestartedSwitchBeforeThoseThatOutrankIt")
 
 func (w *world) sendFrom(sw string, in plan.Attachment, to netip.Addr) (trace.Packet, trace.Way) {
 	p := trace.Packet{End: trace.End{Switch: sw, Port: in.Port}, Dst: to, Tag: trace.Tag{VLAN: in.VLAN, Known: true}}
@@ -42,7 +39,12 @@ func within(s *pb.PlanService, p netip.Prefix) *pb.PlanService {
 // The view hears of the lost flows a few at a time.
 func TestNoRuleReturnsToARestartedSwitchBeforeThoseThatOutrankIt(t *testing.T) {
 	t.Parallel()
-	rng := rand.New(rand.NewPCG(*restartSeed, 47))
+	for seed := range seeds(1) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { restartUnseen(t, rand.New(rand.NewPCG(seed+1, 47))) })
+	}
+}
+
+func restartUnseen(t *testing.T, rng *rand.Rand) {
 	w := wired(t, "w-e:1")
 	services := []*pb.PlanService{
 		w.circuit("web", "w", tenants[1], "w", tenants[2]),

@@ -1,7 +1,6 @@
 package forwarding_test
 
 import (
-	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -15,11 +14,9 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-var firstSeed = flag.Uint64("seed", 0, "the first seed of each test's random worlds")
-
-func eachSeed(t *testing.T, seeds uint64, test func(*world, *rand.Rand)) {
-	for seed := range seeds {
-		withSeed(t, *firstSeed+seed, test)
+func eachSeed(t *testing.T, usual uint64, test func(*world, *rand.Rand)) {
+	for seed := range seeds(usual) {
+		withSeed(t, seed, test)
 	}
 }
 
@@ -70,8 +67,8 @@ func TestNoOrderOfChangesLoopsOrBypasses(t *testing.T) {
 func TestMovingAPathLosesNoPacket(t *testing.T) {
 	t.Parallel()
 	var steady atomic.Uint64
-	const seeds = 30
-	eachSeedWithTenants(t, seeds, 15, func(w *world, rng *rand.Rand) {
+	const usual = 30
+	eachSeedWithTenants(t, usual, 15, func(w *world, rng *rand.Rand) {
 		w.run(3)
 		changes, down, first := 0, uint32(0), w.routes()
 		rerouted, longest := 0, 0 // These count the rounds on end in which some route is not the first one.
@@ -104,7 +101,7 @@ func TestMovingAPathLosesNoPacket(t *testing.T) {
 			}
 		}
 		// Now and then a network's services are all so short that no cut touches them, and no cost lasts until a review.
-		if changes == 0 && (longest > 64 || steady.Add(1) > seeds/1000) || changes > 0 && longest == 0 {
+		if changes == 0 && (longest > 64 || steady.Add(1) > tries(usual)/1000) || changes > 0 && longest == 0 {
 			w.t.Errorf("%d changes of rules, where a route differed for %d rounds", changes, longest)
 		}
 	})
@@ -164,7 +161,7 @@ func (w *world) routes() (text string) {
 // The policies come while paths are moving, and some switches never hear of them.
 func TestNewPoliciesHoldWhileAnySwitchOfAPathListens(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(40) {
+	for seed := range seeds(40) {
 		rng := rand.New(rand.NewPCG(seed, 2))
 		network := randomNetwork(rng)
 		edit := new(pb.PlanEdit)

@@ -19,7 +19,8 @@ import (
 // Past 2,048 switches, a first reading of the view uses its buffers again.
 func TestRestartedAndSlowControllersAgreeUnderABacklog(t *testing.T) {
 	t.Parallel()
-	for seed, switches := range []int{2200, 60} {
+	for seed := range seeds(2) {
+		switches := []int{2200, 60}[seed%2]
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			made := must.Get(gen.Generate(map[bool]string{true: "national", false: "small"}[switches > 1000], uint64(seed), gen.Overrides{Switches: &switches, Services: new(2500), Seconds: new(1)}))

@@ -31,10 +31,10 @@ func (w *world) letTo(tenant int, rng *rand.Rand) {
 }
 
 // eachSeedWithTenants is eachSeed, and then so many more worlds that have tenants. In two of three, the policies name several roles.
-func eachSeedWithTenants(t *testing.T, seeds, more uint64, test func(*world, *rand.Rand)) {
-	eachSeed(t, seeds, test)
-	for seed := range more {
-		withTenants(t, *firstSeed+seed, test)
+func eachSeedWithTenants(t *testing.T, usual, more uint64, test func(*world, *rand.Rand)) {
+	eachSeed(t, usual, test)
+	for seed := range seeds(more) {
+		withTenants(t, seed, test)
 	}
 }
 

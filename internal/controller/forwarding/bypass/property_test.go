@@ -16,7 +16,10 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-var seeds = flag.Uint64("seeds", 48, "how many random worlds to try")
+var (
+	firstSeed = flag.Uint64("seed", 0, "the seed of the first random world")
+	seeds     = flag.Uint64("seeds", 48, "how many random worlds to try")
+)
 
 // randomNetwork is a ring with chords, some of them in ducts.
 func randomNetwork(rng *rand.Rand) *netfile.Network {
@@ -119,7 +122,7 @@ func (w *world) whole(from port) bool {
 
 // Rounds are also compared with a new planner's.
 func TestNoChangeBreaksABypassHoweverLateAndAllComeToRest(t *testing.T) {
-	for seed := range *seeds {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			rng := rand.New(rand.NewPCG(seed, 35))
