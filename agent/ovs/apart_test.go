@@ -60,7 +60,7 @@ func TestARealBridgeGivesGuardsBackAsTheyWereGiven(t *testing.T) {
 	for _, p := range []netip.Prefix{shared, rule.Everywhere(false), rule.Everywhere(true), netip.MustParsePrefix("2001:db8::1/128")} {
 		for _, g := range []rule.Guard{
 			rule.Bar(rule.Attachment{Port: "absent"}, p), rule.Bar(rule.Attachment{Port: "a-name-of-over-15-bytes", VLAN: rule.MaxVLAN}, p),
-			rule.Admission(rule.MaxService, rule.Attachment{Port: "absent"}, p, 7),
+			rule.Admission(rule.MaxService, rule.Attachment{Port: "absent"}, p, 7), rule.Bar(rule.Attachment{Port: "absent", VLAN: rule.AnyVLAN}, p),
 			rule.Pass(rule.MaxService, p, 65535), rule.Pass(1, p, 0), rule.Refusal(rule.MaxService, p.Addr().Is6()),
 		} {
 			flows = append(flows, g.Flow())

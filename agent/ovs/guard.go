@@ -30,7 +30,9 @@ var (
 func guardFlow(g rule.Guard) openflow.Flow {
 	f := openflow.Flow{Table: rule.GuardTable, Priority: uint16(g.Flow().Priority), Cookie: rule.GuardCookie, Match: prefixMatch(g.Prefix)}
 	if g.From.Port != "" {
-		f.Match = append(f.Match, named(g.From.Port), openflow.OfVLAN(g.From.VLAN))
+		if f.Match = append(f.Match, named(g.From.Port)); g.From.VLAN != rule.AnyVLAN {
+			f.Match = append(f.Match, openflow.OfVLAN(g.From.VLAN))
+		}
 		f.Actions = []openflow.Action{openflow.Note([]byte(g.From.Port)), openflow.Exit()}
 		if g.Passes {
 			f.Match = append(f.Match, seeksAdmission)
@@ -67,6 +69,8 @@ func (ports portTable) guardOf(f openflow.Flow) (g rule.Guard, _ bool) {
 		if service, _ := f.Actions[len(f.Actions)-1].Noted(); len(f.Actions) == 4 && len(service) == 4 {
 			loaded, _ := zone.Loaded(f.Actions[1])
 			g = rule.Admission(binary.BigEndian.Uint32(service), g.From, g.Prefix, uint16(loaded))
+		} else if _, byTag := f.Match.Find(openflow.OfVLAN(0).ID); !byTag {
+			g.From.VLAN = rule.AnyVLAN
 		}
 	}
 	if !g.Prefix.IsValid() {

@@ -146,7 +146,14 @@ func (c *Cabling) absent(sw ident.Switch) bool {
 // BearsOnRoutes reports whether the change's effect depends on the cabling.
 func (p *Proposal) BearsOnRoutes() bool {
 	e, err := p.Change.Edit()
-	return err == nil && len(e.Wire)+len(e.Unwire)+len(e.Switches)+len(e.Policies)+len(e.Services)+len(e.Drains)+len(e.Undrain) > 0
+	return err == nil && (len(e.Wire)+len(e.Unwire)+len(e.Switches)+len(e.Policies)+len(e.Services)+len(e.Drains)+len(e.Undrain) > 0 || p.withdrawsPort())
+}
+
+// withdrawsPort reports whether a grant ceases to name a port, which stops a service that needs that leave.
+func (p *Proposal) withdrawsPort() bool {
+	return slices.ContainsFunc(p.Base.Grants(), func(g *plan.Grant) bool {
+		return slices.ContainsFunc(g.Sites, func(s plan.Site) bool { return s.Port != "" && !slices.Contains(p.Next.Grant(g.ID).Sites, s) })
+	})
 }
 
 // CheckPreview objects to each harm that a change would do now, and that its signers were not shown: links may have

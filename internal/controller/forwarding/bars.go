@@ -3,6 +3,7 @@ package forwarding
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"net/netip"
 	"slices"
 	"sort"
@@ -24,12 +25,8 @@ func (g *guarded) bars() (bars []rule.Guard) {
 	if len(g.portless) == 0 || len(g.ends) == 0 {
 		return nil
 	}
-	var all []netip.Prefix
-	portless := map[ident.Application][]netip.Prefix{}
-	for s := range g.portless {
-		all, portless[s.Owner] = append(all, s.Prefix), append(portless[s.Owner], s.Prefix)
-	}
-	taken, owners := coverOf(all), map[plan.Attachment][]ident.Application{}
+	portless := g.portlessByOwner()
+	taken, owners := coverOf(slices.Concat(slices.Collect(maps.Values(portless))...)), map[plan.Attachment][]ident.Application{}
 	for s := range g.attached {
 		if taken.overlaps(s.Prefix) {
 			bars = append(bars, rule.Bar(rule.Attachment(s.In), s.Prefix))
@@ -52,10 +49,26 @@ func (g *guarded) bars() (bars []rule.Guard) {
 	return bars
 }
 
+func (g *guarded) portlessByOwner() map[ident.Application][]netip.Prefix {
+	portless := map[ident.Application][]netip.Prefix{}
+	for s := range g.portless {
+		portless[s.Owner] = append(portless[s.Owner], s.Prefix)
+	}
+	return portless
+}
+
 // foreignTo returns few prefixes that cover those of all applications but some. If no more than limit are
 // needed for it, they cover none of the operators', nor of those applications'.
 func foreignTo(own []ident.Application, portless map[ident.Application][]netip.Prefix, limit int) []netip.Prefix {
-	var foreign, usable []netip.Prefix
+	foreign, spared := divide(own, portless)
+	if wide := widened(foreign); !slices.ContainsFunc(wide, spared.overlaps) {
+		return wide
+	}
+	return sparing(spared, foreign, limit)
+}
+
+func divide(own []ident.Application, portless map[ident.Application][]netip.Prefix) (foreign []netip.Prefix, _ cover) {
+	var usable []netip.Prefix
 	for owner, prefixes := range portless {
 		if owner == 0 || slices.Contains(own, owner) {
 			usable = append(usable, prefixes...)
@@ -63,17 +76,18 @@ func foreignTo(own []ident.Application, portless map[ident.Application][]netip.P
 			foreign = append(foreign, prefixes...)
 		}
 	}
-	wide, spared := widened(foreign), coverOf(usable)
-	if !slices.ContainsFunc(wide, spared.overlaps) {
-		return wide
-	}
+	return foreign, coverOf(usable)
+}
+
+// sparing widens each prefix as far as it can without covering a spared address. If that leaves over limit, it spares none.
+func sparing(spared cover, foreign []netip.Prefix, limit int) []netip.Prefix {
 	var fine []netip.Prefix
 	for _, p := range foreign {
 		cut := func(bits int) netip.Prefix { return netip.PrefixFrom(p.Addr(), bits).Masked() }
 		fine = append(fine, cut(sort.Search(p.Bits(), func(bits int) bool { return !spared.overlaps(cut(bits)) })))
 	}
 	if fine = coverOf(fine); len(fine) > limit {
-		return wide
+		return widened(foreign)
 	}
 	return fine
 }

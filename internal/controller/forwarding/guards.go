@@ -129,7 +129,7 @@ func (w *work) guardAt(sw ident.Switch, entering, filtered []*service) (settled 
 	if !h.TakesGuards() {
 		return true
 	}
-	wanted := append(h.bars(), w.passes(sw, filtered)...)
+	wanted := slices.Concat(h.bars(), w.transitBars(sw), w.passes(sw, filtered))
 	if len(wanted)+len(h.guards) == 0 {
 		return true
 	}

@@ -70,5 +70,5 @@ func (w *work) spliced(s *service, without []uint32) (route.Route, bool) {
 		r.Switches, r.Links, r.Cost, at = append(r.Switches, way.Switches[1:]...), append(r.Links, way.Links...), r.Cost+way.Cost, target
 	}
 	r = w.along(r, s.path[last:])
-	return r, w.terms(s).Oversteps(r) == lawful.None && !w.endsAtLink(s)
+	return r, w.terms(s).Oversteps(r) == lawful.None && !w.misplaced(s)
 }

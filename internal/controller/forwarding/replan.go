@@ -23,6 +23,7 @@ type catalogue struct {
 	byEntrance   map[entrance]*service
 	byRegions    map[regions]set[*service]
 	via          map[regions]plan.Role
+	undercutting map[regions]bool
 	names        names
 	servicesEver int
 	constrained  constrained
@@ -61,7 +62,7 @@ func (x *index) replan(was merkle.Tree) (switches []ident.Switch) {
 	x.era++
 	x.names.extend(p)
 	former := x.via
-	x.via = map[regions]plan.Role{}
+	x.via, x.undercutting = map[regions]plan.Role{}, map[regions]bool{}
 	for _, policy := range p.Policies() {
 		x.via[regions{policy.FromRegion, policy.ToRegion}] = policy.Via
 	}
@@ -84,6 +85,7 @@ func (x *index) replan(was merkle.Tree) (switches []ident.Switch) {
 		x.touch(s)
 	}
 	x.rewire(old, switches)
+	x.rejudgeEnds(old)
 	return switches
 }
 
@@ -117,7 +119,6 @@ func (x *index) rewire(old *plan.Plan, switches []ident.Switch) {
 				x.touchUsers(w)
 			}
 		}
-		x.touchRewiredExits(old)
 		for _, s := range x.constrained.byName {
 			s.limits.Limits = x.plan.Limits(s.Constraints)
 			x.touch(s)

@@ -3,6 +3,7 @@ package forwarding
 import (
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/costs"
+	"github.com/cairn-sdn/cairn/internal/state/lawful"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/view"
 )
@@ -47,6 +48,7 @@ const (
 	NoPort
 	Exempt
 	FilterLacking
+	TakesTransit
 )
 
 func (r Reason) String() string {
@@ -56,7 +58,7 @@ func (r Reason) String() string {
 		None: "", NotLaid: "its first switch has no rule for it", Dropped: "its first switch drops it", MissingRule: "a switch lacks its rule",
 		LinkDown: "a link is not usable", GateShut: "a link's far end takes no labels", Evades: "its path evades its policy",
 		Unknown: "a switch is not back from a recovery", OnBypass: "a link is down, and its bypass is in use",
-		NoBypass: "a link has no bypass", Spur: "a link can have no bypass", EndsAtLink: "its last port has a link to another switch",
+		NoBypass: "a link has no bypass", Spur: "a link can have no bypass", EndsAtLink: lawful.EndsAtLink.String(), TakesTransit: lawful.TakesTransit.String(),
 		Exempt: "a link's bypass would break its constraints",
 		NoPort: "a switch lacks its port", FilterLacking: "a filter is lost, or has not followed its port",
 		Displaced: "one of the operators' services has taken its traffic", Strays: "its path breaks its constraints",
@@ -154,8 +156,11 @@ func (x *index) status(s *service) Status {
 		}
 	}
 	port, lacks := x.lacksPort(s)
-	switch last := (end{sw: s.last().sw}); {
-	case x.endsAtLink(s):
+	switch last, ends := (end{sw: s.last().sw}), x.terms(s).Ends(); {
+	case ends == lawful.TakesTransit:
+		blame(Down, TakesTransit, end{s.From, s.In.Port})
+		status.Breach = x.breaches(s)
+	case ends == lawful.EndsAtLink:
 		blame(Down, EndsAtLink, end{s.To, s.Out.Port})
 	case s.evades:
 		blame(Down, Evades, last)
@@ -219,7 +224,7 @@ func (x *index) breaches(s *service) bool {
 	if s.strays() && s.arrives {
 		return carryAll(s.path)
 	}
-	if !s.planned || !s.evades || s.role == "" {
+	if !s.planned || !s.evades || s.role == "" && !x.terms(s).TakesTransit() {
 		return false
 	}
 	for e := s.path[0].rule; e != nil; {

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/cairn-sdn/cairn/internal/state/lawful"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 )
@@ -17,20 +18,8 @@ func (e entrance) overlaps(o entrance) bool {
 	return e.prefix.Overlaps(o.prefix) && (e.from == o.from || e.from.Port == "" || o.from.Port == "")
 }
 
-// endsAtLink reports whether a service's last port leads to another switch, past every policy.
-func (x *index) endsAtLink(s *service) bool { return x.terms(s).EndsAtLink() }
-
-// touchRewiredExits touches the services whose last port has gained or lost a link.
-func (x *index) touchRewiredExits(old *plan.Plan) {
-	for _, s := range x.byEntrance {
-		if s.Out.Port == "" || s.touched {
-			continue
-		}
-		if _, was := old.LinkAt(s.To, s.Out.Port); was != x.endsAtLink(s) {
-			x.touch(s)
-		}
-	}
-}
+// misplaced reports whether a service's ports allow it no path.
+func (x *index) misplaced(s *service) bool { return x.terms(s).Ends() != lawful.None }
 
 // missingPort is a tenant's port that its switch says it lacks.
 type missingPort struct {

@@ -1,30 +1,102 @@
 package forwarding_test
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
 
+	"github.com/cairn-sdn/cairn/internal/controller/forwarding"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/trace"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// The operators' own flows bring an unlabelled packet from w to m, on its way to the firewall.
-func TestAnApplicationTakesNoPassingPacketRoundItsFirewall(t *testing.T) {
-	t.Parallel()
+var passing = netip.MustParseAddr("11.0.0.1")
+
+// inTransit is a world in which the operators' own flows bring unlabelled packets from w to m, on their way to the firewall.
+func inTransit(t *testing.T) *world {
 	net := wiring(t, "w-m:1 m-fw:5 fw-e:5 m-e:1")
 	for i, s := range net.Switches {
 		net.Switches[i].Region = s.Name
 	}
 	net.Switches[net.Index()["fw"]].Role = netfile.Firewall
 	net.Policies = []netfile.Policy{{FromRegion: "w", ToRegion: "e", Via: netfile.Firewall}}
-	w := newWorld(t, net)
-	w.Grant(&pb.PlanGrant{Name: "shop"}).Write(viewtest.Put("short", "11.0.0.0/8", "m", "e"))
-	w.settle()
-	_, way := w.sendFrom("m", plan.Attachment{Port: "w"}, netip.MustParseAddr("11.0.0.1"))
-	known.Wrong(t, "application-takes-transit", way.Fate == trace.Delivered && !slices.Contains(way.Switches(), "fw"), false, true)
+	return newWorld(t, net)
+}
+
+func (w *world) wantFromM(in plan.Attachment, to netip.Addr, delivered bool) {
+	w.t.Helper()
+	if _, way := w.sendFrom("m", in, to); (way.Fate == trace.Delivered) != delivered {
+		w.t.Errorf("a packet from %v to %v is %s after %v", in, to, way.Fate, way.Switches())
+	}
+}
+
+func TestAnApplicationTakesNoPassingPacketRoundItsFirewall(t *testing.T) {
+	t.Parallel()
+	w := inTransit(t)
+	w.put(w.service("own", netip.MustParsePrefix("12.0.0.0/8"), "m", "e"))
+	w.Grant(&pb.PlanGrant{Name: "other"}).Write(viewtest.Put("harmless", "13.0.0.0/8", "m", "fw"))
+	shop := w.Grant(&pb.PlanGrant{Name: "shop"})
+	shop.Write(viewtest.Put("short", "11.0.0.0/8", "m", "e"))
+	for round := range 16 {
+		if round == 8 {
+			w.wipe(int(w.id("m")))
+			w.report(int(w.id("m")))
+		}
+		w.runPurely(1)
+		for _, vlan := range []uint16{0, 7} {
+			if _, way := w.sendFrom("m", plan.Attachment{Port: "w", VLAN: vlan}, passing); way.Fate == trace.Delivered && !slices.Contains(way.Switches(), "fw") {
+				t.Fatalf("in round %d, VLAN %d goes by %v", round, vlan, way.Switches())
+			}
+		}
+	}
+	w.wantFromM(plan.Attachment{Port: "host"}, passing, true)
+	w.wantFromM(plan.Attachment{Port: "w"}, netip.MustParseAddr("12.0.0.1"), true)
+	w.wantFromM(plan.Attachment{Port: "w"}, netip.MustParseAddr("13.0.0.1"), true)
+	shop.Write(viewtest.Remove("short"))
+	if w.settle(); len(w.guards("m")) > 0 {
+		t.Errorf("%v are left", w.guards("m"))
+	}
+}
+
+func TestAnApplicationLosesPassingPacketsWithTheChangeThatForbidsThem(t *testing.T) {
+	t.Parallel()
+	policy := func(from, via string) *pb.PlanEdit {
+		return &pb.PlanEdit{Policies: []*pb.PlanPolicy{{FromRegion: from, ToRegion: "e", ViaRole: via}}}
+	}
+	grant := func(sites ...*pb.PlanSite) *pb.PlanEdit {
+		return &pb.PlanEdit{Grants: []*pb.PlanGrant{{Name: "shop", Sites: sites}}}
+	}
+	ids := inTransit(t)
+	link := &pb.PlanLink{A: uint32(ids.id("w")), APort: "m", B: uint32(ids.id("m")), BPort: "w", Floor: 1}
+	for name, edits := range map[string]struct{ allows, forbids *pb.PlanEdit }{
+		"a new policy":        {policy("w", ""), policy("w", "firewall")},
+		"its own policy goes": {policy("m", "firewall"), policy("m", "")},
+		"a longer policy":     {&pb.PlanEdit{Policies: append(policy("m", "firewall").Policies, policy("w", "firewall").Policies...)}, policy("w", "firewall;edge")},
+		"a narrower grant":    {grant(&pb.PlanSite{}, &pb.PlanSite{Switch: "m", Port: "w"}), grant()},
+		"a new link":          {&pb.PlanEdit{Unwire: []*pb.PlanPort{{Switch: link.A, Port: link.APort}}}, &pb.PlanEdit{Wire: []*pb.PlanLink{link}}},
+	} {
+		for _, port := range []string{"", "w"} {
+			t.Run(fmt.Sprintf("%s, from the port %q", name, port), func(t *testing.T) {
+				w, put := inTransit(t), viewtest.Put("short", "11.0.0.0/8", "m", "e")
+				shop := w.Grant(&pb.PlanGrant{Name: "shop"})
+				put.Put.From.Port = port
+				shop.Write(put)
+				for range 2 {
+					w.Commit(w.Change(edits.allows))
+					w.runPurely(8)
+					w.wantFromM(plan.Attachment{Port: "w"}, passing, true)
+					w.Commit(w.Change(edits.forbids))
+					w.runPurely(2) // A switch is sent its withdrawals first.
+					if w.wantFromM(plan.Attachment{Port: "w"}, passing, false); port != "" {
+						w.wantWay(shop, "short", forwarding.TakesTransit.String())
+					}
+					w.settle()
+				}
+			})
+		}
+	}
 }

@@ -212,7 +212,7 @@ func (x *index) keepsStage(s *service, e *entry) bool {
 	}
 	switch last := leg >= legs-1; {
 	case e.Deliver:
-		return at.sw == s.To && stage != rule.Awaiting && last && e.action() == s.exit().Action() && !x.endsAtLink(s)
+		return at.sw == s.To && stage != rule.Awaiting && last && e.action() == s.exit().Action() && !x.misplaced(s)
 	case stage == rule.Filtering && (!last || legs == 0 && next.Stage() == rule.Awaiting):
 		return !e.Filter && next.Stage() == rule.Awaiting && (legs == 0 || next.Leg(legs) == leg+1) && x.vouches(s, next)
 	}

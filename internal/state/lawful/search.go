@@ -24,7 +24,7 @@ func (t Terms) Search(router *route.Router) (route.Route, bool) {
 		router = router.Avoiding(t.Limits.Switches, t.Limits.AllLinks(t.Plan))
 	}
 	r, ok := router.Route(uint32(t.Service.From), uint32(t.Service.To))
-	return r, ok && t.Oversteps(r) == None && !t.EndsAtLink()
+	return r, ok && t.Oversteps(r) == None && t.Ends() == None
 }
 
 // Network is a version's links, as services can use them.

@@ -18,6 +18,7 @@ type Breach uint8
 const (
 	None Breach = iota
 	EndsAtLink
+	TakesTransit
 	Evades
 	Avoided
 	TooDear
@@ -27,7 +28,8 @@ const (
 func (b Breach) String() string {
 	return [...]string{
 		EndsAtLink: "its last port has a link to another switch", Evades: "its path evades its policy",
-		Avoided: "its path crosses what it must avoid", TooDear: "its path costs more than it may", Drained: "its path crosses a drained link",
+		TakesTransit: "its first port has a link, whose packets it could take round a waypoint",
+		Avoided:      "its path crosses what it must avoid", TooDear: "its path costs more than it may", Drained: "its path crosses a drained link",
 	}[b]
 }
 
@@ -69,20 +71,24 @@ func (t Terms) Oversteps(r route.Route) Breach {
 	return Avoided
 }
 
-// EndsAtLink reports whether the last port leads to another switch, past every policy.
-func (t Terms) EndsAtLink() bool {
-	if t.Service.Out.Port == "" {
-		return false
+// Ends returns the breach that the service's ports make of any path. A last port that leads to another switch does so past every policy.
+func (t Terms) Ends() Breach {
+	if out := t.Service.Out.Port; out != "" {
+		if _, planned := t.Plan.LinkAt(t.Service.To, out); planned {
+			return EndsAtLink
+		}
 	}
-	_, planned := t.Plan.LinkAt(t.Service.To, t.Service.Out.Port)
-	return planned
+	if t.TakesTransit() {
+		return TakesTransit
+	}
+	return None
 }
 
 // Judge returns the worst breach of a whole path at a block time. It reads the route's switches, links and cost.
 func (t Terms) Judge(r route.Route, now int64) Breach {
-	switch overstep := t.Oversteps(r); {
-	case t.EndsAtLink():
-		return EndsAtLink
+	switch ends, overstep := t.Ends(), t.Oversteps(r); {
+	case ends != None:
+		return ends
 	case t.evades(r.Switches):
 		return Evades
 	case overstep != None:
@@ -94,18 +100,31 @@ func (t Terms) Judge(r route.Route, now int64) Breach {
 }
 
 func (t Terms) evades(switches []uint32) bool {
-	var roles []plan.Role
-	for _, policy := range t.Plan.Policies() {
-		if policy.FromRegion == t.Plan.Switch(t.Service.From).Region && policy.ToRegion == t.Plan.Switch(t.Service.To).Region {
-			roles = policy.Via.List()
+	roles := make([]plan.Role, len(switches))
+	for i, sw := range switches {
+		roles[i] = t.Plan.Switch(ident.Switch(sw)).Role
+	}
+	return !meets(roles, via(t.Plan, t.Plan.Switch(t.Service.From).Region, t.Plan.Switch(t.Service.To).Region))
+}
+
+func via(p *plan.Plan, from, to string) plan.Role {
+	for _, policy := range p.Policies() {
+		if policy.FromRegion == from && policy.ToRegion == to {
+			return policy.Via
 		}
 	}
-	for _, sw := range switches {
-		if len(roles) > 0 && t.Plan.Switch(ident.Switch(sw)).Role == roles[0] {
-			roles = roles[1:]
+	return ""
+}
+
+// meets reports whether some roles include a policy's, in its order.
+func meets(roles []plan.Role, via plan.Role) bool {
+	due := via.List()
+	for _, role := range roles {
+		if len(due) > 0 && role == due[0] {
+			due = due[1:]
 		}
 	}
-	return len(roles) > 0
+	return len(due) == 0
 }
 
 // IsDrained reports whether a drain covers a link at a block time.

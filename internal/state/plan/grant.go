@@ -243,9 +243,9 @@ func (g *Grant) Reaches(sw *Switch, at Attachment) bool {
 	return len(g.Sites) == 0 || slices.ContainsFunc(g.Sites, func(s Site) bool { return s.covers(sw, at) })
 }
 
-// Shares reports whether the operators have named a place's port, which lets the application use it beside other owners.
+// Shares reports whether the operators have named a place's port, which lets the application use it beside other owners. The grant may be nil.
 func (g *Grant) Shares(sw *Switch, at Attachment) bool {
-	return slices.ContainsFunc(g.Sites, func(s Site) bool { return s.Port != "" && s.covers(sw, at) })
+	return g != nil && slices.ContainsFunc(g.Sites, func(s Site) bool { return s.Port != "" && s.covers(sw, at) })
 }
 
 // Covers reports whether a service of the application may have a prefix.

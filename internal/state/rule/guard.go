@@ -26,6 +26,9 @@ const (
 	// StopTenants is the text of their action. Any other packet goes on as if they were not there.
 	StopTenants = "stop if it has an admission"
 
+	// AnyVLAN is that of a bar for all of a port's packets, whatever their tag.
+	AnyVLAN = 1<<16 - 1
+
 	ofService, setZone = "service=", "zone:"
 )
 
@@ -81,6 +84,8 @@ func (g Guard) Flow() *pb.Flow {
 	match := &pb.Match{Prefix: evidence.PrefixBytes(g.Prefix), InPort: g.From.Port, Other: VLANCondition(g.From.VLAN)}
 	if g.From.Port == "" {
 		match.Other = ofService + strconv.Itoa(int(g.Service))
+	} else if g.From.VLAN == AnyVLAN {
+		match.Other = ""
 	}
 	f := &pb.Flow{Table: GuardTable, Priority: GuardPriority, Cookie: GuardCookie, Match: match}
 	if g.Passes {
@@ -110,7 +115,9 @@ func ParseGuard(f *pb.Flow) (g Guard, _ bool) {
 		g.For = serviceIn(f.Actions[1].GetOther())
 	}
 	if g.From.Port = f.GetMatch().GetInPort(); g.From.Port != "" {
-		g.From.VLAN, _ = VLANOf(f.Match.Other)
+		if g.From.VLAN, _ = VLANOf(f.Match.Other); f.Match.Other == "" && !g.Passes {
+			g.From.VLAN = AnyVLAN
+		}
 	} else {
 		g.Service = serviceIn(f.GetMatch().GetOther())
 	}
@@ -118,5 +125,5 @@ func ParseGuard(f *pb.Flow) (g Guard, _ bool) {
 		zone, _ := strconv.ParseUint(strings.TrimPrefix(f.Actions[0].GetOther(), setZone), 10, 16)
 		g.Zone = uint16(zone)
 	}
-	return g, g.Prefix.IsValid() && g.From.VLAN <= MaxVLAN && proto.Equal(f, g.Flow())
+	return g, g.Prefix.IsValid() && (g.From.VLAN <= MaxVLAN || g.From.VLAN == AnyVLAN) && proto.Equal(f, g.Flow())
 }

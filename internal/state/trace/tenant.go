@@ -54,12 +54,16 @@ func (t *Table) lacksSentry() bool {
 // bar ends a way, and reports so, if a bar or a sentry keeps the packet from what its last step has found.
 func (f *follower) bar(steps []Step) bool {
 	at := steps[len(steps)-1]
-	if !at.tag.Known || at.table != 0 || len(at.labels) > 0 {
+	if at.table != 0 || len(at.labels) > 0 {
 		return false
 	}
 	e, table := at.entry, f.Table(at.Switch)
 	asks := e != nil && e.isRule() && e.inPort == "" && len(e.actions) > 0
-	for _, bar := range table.bars[rule.Attachment{Port: at.Port, VLAN: at.tag.VLAN}] {
+	bars := table.bars[rule.Attachment{Port: at.Port, VLAN: rule.AnyVLAN}]
+	if at.tag.Known {
+		bars = slices.Concat(bars, table.bars[rule.Attachment{Port: at.Port, VLAN: at.tag.VLAN}])
+	}
+	for _, bar := range bars {
 		switch admission := len(bar.actions) > 0; {
 		case !bar.prefix.Contains(f.packet.Dst):
 			continue

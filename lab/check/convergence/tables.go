@@ -138,7 +138,7 @@ func (r *replay) observe(sw int, o *pb.Observation) bool {
 // slotOf goes by table and priority, since the report of a removal has no cookie.
 func (r *replay) slotOf(sw int, f *pb.Flow) (slot, bool) {
 	switch priority, match := f.GetPriority(), f.GetMatch(); {
-	case f.GetTable() == protectionTable:
+	case f.GetTable() == protectionTable && priority == 60300:
 		link, wired := r.linkAt(sw, match.GetInPort())
 		return slot{ofDarkness, uint64(link)}, wired
 	case f.GetTable() != 0:
