@@ -84,6 +84,13 @@ func (c *changes) drop(service uint32, at entrance) {
 	c.add(urgent, at.sw, step{flow: rule.Rule{Service: service, Match: at.match()}.Flow()})
 }
 
+// keep sets a flow, whatever the switch has, in the change that has its other work.
+func (c *changes) keep(sw ident.Switch, flow *pb.Flow) {
+	if o := c.of(sw); len(o.kept) < maxFlows/4 {
+		o.kept = append(o.kept, step{flow: flow})
+	}
+}
+
 func (c *changes) remove(u urgency, service uint32, sw ident.Switch, match rule.Match) {
 	c.add(u, sw, step{flow: rule.Rule{Service: service, Match: match}.Flow(), remove: true})
 }
@@ -125,7 +132,7 @@ func (c *changes) decide(r Round) map[ident.Switch]*pb.RuleChange {
 	for sw, o := range c.bySwitch {
 		forced := page(o.steps[urgent], r.Tick+uint64(sw)) // Any one hop stops a path, so they start at different pages.
 		others := o.others(r.Tick)
-		if len(o.ahead) > 0 {
+		if len(o.ahead)+len(o.kept) > 0 {
 			others = append(o.ahead, others...)[:min(len(o.ahead)+len(others), maxFlows-len(o.kept))]
 		}
 		if len(forced) > 0 && (r.Tick%shareEvery != 0 || len(forced)+len(others)+len(o.kept) > maxFlows) {

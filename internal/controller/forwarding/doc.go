@@ -23,8 +23,8 @@
 //  2. Traffic is turned only into rules that are on the path, or that no sweep can have taken. The view dates each rule, and
 //     no sweep takes one within a window of its date. None is decided while a path is broken, so a repair may also use an
 //     older rule, once its switch has acknowledged the time of the break, or if the view shows that the path led there.
-//  3. A service's spare rules are swept once that window has closed after its last change, and each switch that could be
-//     turned into one has acknowledged the window's end. Then no such turn is on its way, and by 2 none will be decided.
+//  3. A service's spare rules are swept once that window has closed after its last change, and each switch that has one, or could be
+//     turned into one, has acknowledged the window's end. Then no such turn is on its way, and by 2 none will be decided.
 //
 // # Guards
 //

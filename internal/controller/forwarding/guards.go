@@ -169,8 +169,8 @@ func (w *work) guardAt(sw ident.Switch, entering, filtered []*service) (settled 
 		}
 	}
 	for _, g := range wanted { // If a change has been undone, the removal of their other guards may be on its way.
-		if thinned.has(rule.GuardMatch{From: g.From, Service: g.Service}) && len(w.out.of(sw).kept) < maxFlows/4 {
-			w.out.of(sw).kept = append(w.out.of(sw).kept, step{flow: g.Flow()})
+		if thinned.has(rule.GuardMatch{From: g.From, Service: g.Service}) {
+			w.out.keep(sw, g.Flow())
 		}
 	}
 	if steps = append(steps, repeats...); len(steps) > 0 {

@@ -11,7 +11,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 )
 
-// Neither of a diverse pair is turned onto a route that shares a risk with the other's working path. If the two paths
+// Neither of a diverse pair is turned onto a route that shares a risk with the other's path, while that is whole. If the two paths
 // share one all the same, as when the pair is newer than they are, one is stopped: the one that does not work, or else the second by name.
 
 func (s *service) partner() *service {
@@ -172,15 +172,39 @@ func (w *work) offerTurn(u urgency, s *service, detours []detour, turns []rule.A
 	return forks
 }
 
-// turnPairs makes all the turns that were offered, but those of a pair's second that share a risk with one of the first's.
+// turnPairs makes the turns that were offered, but those of a pair's second that share a risk with one of the first's.
+// A path that the view has broken may carry packets all the same, so one that is in a turn's way is stopped first.
 func (w *work) turnPairs() {
-	for _, s := range slices.SortedFunc(maps.Keys(w.offers), byID) {
-		for _, own := range w.offers[s] {
-			if !s.isSecond() || !slices.ContainsFunc(w.offers[s.partner()], func(other offer) bool {
+	ready := slices.SortedFunc(maps.Keys(w.offers), byID)
+	for _, s := range ready {
+		w.offers[s] = slices.DeleteFunc(w.offers[s], func(own offer) bool {
+			return s.isSecond() && slices.ContainsFunc(w.offers[s.partner()], func(other offer) bool {
 				return lawful.Share(w.plan, &s.Service, &s.partner().Service, own.Route, other.Route)
-			}) {
+			})
+		})
+	}
+	obstructed := func(s *service) bool {
+		return s.partner().arrives && slices.ContainsFunc(w.offers[s], func(own offer) bool { return w.share(s, own.Route) })
+	}
+	for _, s := range ready {
+		switch other := s.partner(); {
+		case obstructed(s):
+			w.stop(other)
+		case !obstructed(other) && len(w.offers[s]) > 0:
+			for _, own := range w.offers[s] {
 				own.turn()
 			}
+			if other.drops() && other.hasSpare() && len(w.offers[other]) == 0 { // It may have been turned, and not yet be reported so.
+				w.out.keep(other.From, rule.Rule{Service: other.ID, Match: other.entrance().match()}.Flow())
+			}
 		}
+	}
+}
+
+// stop takes a path away at every hop, and leaves the rules beside it.
+func (w *work) stop(s *service) {
+	w.out.drop(s.ID, s.entrance())
+	for _, h := range s.path[1:] {
+		w.out.remove(urgent, s.ID, h.sw, s.match(h.place))
 	}
 }

@@ -110,7 +110,7 @@ func TestMovingAPathLosesNoPacket(t *testing.T) {
 // The same, but switches stand still for up to 16 s at a time, with their reports, and then take any part of what they were sent.
 func TestNoStallOfASwitchLosesAPacket(t *testing.T) {
 	t.Parallel()
-	eachSeedWithTenants(t, 30, 6, func(w *world, rng *rand.Rand) {
+	test := func(w *world, rng *rand.Rand) {
 		w.run(3)
 		down, wakes := uint32(0), make([]int, len(w.S))
 		for round := range 1500 {
@@ -146,7 +146,9 @@ func TestNoStallOfASwitchLosesAPacket(t *testing.T) {
 		w.outlastFlaps()
 		w.settle()
 		w.checkSettled()
-	})
+	}
+	eachSeedWithTenants(t, 30, 6, test)
+	withSeed(t, 700147, test)
 }
 
 // routes describes the links of every service's route.

@@ -98,8 +98,8 @@ func (w *work) sweep(s *service) {
 			done = false
 		}
 	}
-	if done {
-		for _, e := range spare {
+	for _, e := range spare { // A late turn of one would give it a new date, while its removal is on its way.
+		if w.acknowledged(e.sw, changed+window) && done {
 			w.out.remove(routine, s.ID, e.sw, s.match(e.place))
 		}
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/route"
 )
 
-// maxSearches bounds those for one route, each of which avoids what was wrong with those before.
+// maxSearches bounds those for one route that avoid only what was wrong with those before.
 const maxSearches = 8
 
 // Searcher finds a route with some router.
@@ -36,6 +36,7 @@ type Network struct {
 }
 
 // Clear searches again until a route has no shut link. Each time it also avoids all the shut links of each switch that the last left by one.
+// If that takes too long, it reads the whole network, and avoids each link that is shut either way.
 func (n Network) Clear(r route.Route, search Searcher) (_ route.Route, ok bool) {
 	var avoided []uint32
 	for range maxSearches {
@@ -49,10 +50,15 @@ func (n Network) Clear(r route.Route, search Searcher) (_ route.Route, ok bool) 
 			return r, true
 		}
 		if r, ok = search(n.Router.Avoiding(nil, avoided)); !ok {
-			break
+			return route.Route{}, false
 		}
 	}
-	return route.Route{}, false
+	for link := range uint32(n.Plan.NumLinks()) {
+		if l := n.Plan.Link(link); n.Shut(l.A, link) || n.Shut(l.B, link) {
+			avoided = append(avoided, link)
+		}
+	}
+	return search(n.Router.Avoiding(nil, avoided))
 }
 
 // Route returns that of a service, whatever its partner does.

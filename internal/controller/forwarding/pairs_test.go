@@ -1,0 +1,87 @@
+package forwarding_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/cairn-sdn/cairn/internal/state/trace"
+	"github.com/cairn-sdn/cairn/lab/kit/known"
+	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// bothCross reports whether the packets of a pair both arrive through a switch.
+func (w *world) bothCross(a *viewtest.Application, sw string) bool {
+	return !slices.ContainsFunc([]string{"0", "1"}, func(name string) bool {
+		s, _ := w.View.Service(a.ID, name)
+		way, _ := w.send(s)
+		return way.Fate != trace.Delivered || !slices.Contains(way.Switches(), sw)
+	})
+}
+
+// The first's link is down in the view, but carries packets. Then the second needs a switch of that path.
+func TestOneOfAPairTakesItsPartnersSwitchOnlyOnceThatPathIsStopped(t *testing.T) {
+	t.Parallel()
+	w := wired(t, "w-a:1 a-e:1 w-b:2 b-e:2 a-c:3 c-e:3")
+	a, puts := w.Grant(&pb.PlanGrant{Name: "a"}), pairs(1)
+	puts[0].Put.Constraints.AvoidSwitches = []string{"b", "c"}
+	a.Write(puts...)
+	w.settle()
+	w.cut(w.linkAt("a", "e"))
+	w.cut(w.linkAt("b", "e"))
+	for round := range 6 {
+		if w.runPurely(1); w.bothCross(a, "a") {
+			t.Fatalf("both cross a in round %d", round)
+		}
+	}
+	w.wantWay(a, "1", "w a c e")
+}
+
+// roundsOnOneWay counts those in which both cross m. The second has been turned, and the first gets ready before that is reported.
+func roundsOnOneWay(t *testing.T, firstFrom string) (shared int) {
+	w := wired(t, "w-m:1 v-m:1 m-e:1 m-x:1")
+	a, puts := w.Grant(&pb.PlanGrant{Name: "a"}), pairs(1)
+	w.settle()
+	puts[0].Put.From.Switch, puts[0].Put.To.Switch, w.devices[w.id("x")].full = firstFrom, "x", true
+	a.Write(puts...)
+	second, _ := w.View.Service(a.ID, "1")
+	west := w.devices[w.id("w")]
+	w.runPurely(3)
+	var untold []*pb.Observation
+	for range 40 {
+		w.checkPure(w.decide())
+		for _, change := range west.inbox {
+			if west.takes(change) {
+				west.install(change)
+			}
+		}
+		west.inbox, west.unreported, untold = nil, nil, append(untold, west.unreported...)
+		if w.deliver(); w.arrives(second) {
+			w.devices[w.id("x")].full, west.deaf = false, firstFrom != "w"
+		}
+		if w.bothCross(a, "m") {
+			shared++
+		}
+	}
+	if w.devices[w.id("x")].full {
+		t.Fatal("the second was never turned")
+	}
+	west.unreported = untold
+	if w.runPurely(3); w.bothCross(a, "m") {
+		t.Fatal("both cross m, though the view shows it")
+	}
+	w.wantWay(a, "0", firstFrom+" m x")
+	return shared
+}
+
+func TestTheTurnOfOneOfAPairUndoesItsPartnersUnreportedOne(t *testing.T) {
+	t.Parallel()
+	if shared := roundsOnOneWay(t, "w"); shared > 0 {
+		t.Errorf("both cross m for %d rounds", shared)
+	}
+}
+
+func TestAPairStaysApartWhileASwitchThatHasTurnedIsSilent(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "unreported-turn-joins-pair", "rounds in which both cross one switch", roundsOnOneWay(t, "v"), 30)
+}
