@@ -68,6 +68,8 @@ type work struct {
 	stalled []func()
 	// offers has the turns that the services of pairs are ready for.
 	offers map[*service][]offer
+	// rejoined has the paths that those of pairs are being given back.
+	rejoined map[*service]route.Route
 	// finished has the services that were visited ahead of their queues.
 	finished set[*service]
 	// unjoined has the severed ones that are left to a repair. The others wait to be rejoined, which takes a tenth of the rules.
@@ -91,7 +93,7 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 		router: d.routes.Follow(router, nil), steady: d.steadyRoutes.Follow(router, slices.Collect(maps.Keys(x.unsteady))),
 		out:  changes{index: x, bySwitch: map[ident.Switch]*orders{}},
 		ways: map[gap]route.Route{}, answers: map[*service]answer{}, incumbents: map[*service]*entry{}, parking: map[*service]*lot{},
-		offers: map[*service][]offer{},
+		offers: map[*service][]offer{}, rejoined: map[*service]route.Route{},
 	}
 	x.protect(r.Tick, &w.out)
 	x.settle()

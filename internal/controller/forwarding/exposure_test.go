@@ -30,3 +30,18 @@ func TestAPolicyThatNoSwitchOfAPathHearsIsCountedUntilOneDoes(t *testing.T) {
 		expect(0)
 	}
 }
+
+func TestAPathThroughARevokedFirewallIsABreachUntilAnySwitchStopsIt(t *testing.T) {
+	t.Parallel()
+	w := wired(t, "w-fw:1 fw-e:1")
+	w.demand("firewall")
+	w.settle()
+	w.devices[w.id("w")].deaf, w.devices[w.id("fw")].deaf = true, true
+	fw := w.View.Plan().Switch(w.id("fw"))
+	w.Commit(w.Change(&pb.PlanEdit{Switches: []*pb.PlanSwitchEdit{{Name: fw.Name, Region: fw.Region, Role: string(fw.Role), Revoke: true}}}))
+	for _, breaches := range []int{1, 0} {
+		if w.runPurely(1); w.deriver.Summary().Exposure.Services != breaches {
+			t.Fatalf("%+v; want %d in breach", w.deriver.Summary(), breaches)
+		}
+	}
+}

@@ -247,7 +247,7 @@ func TestNoPacketCrossesWhatItMustAvoid(t *testing.T) {
 // Links fail and return, tables fill, and switches boot. Only a link's return can put both paths of a pair on one risk, until the next round.
 func TestNoPairSharesARiskAfterAnyRound(t *testing.T) {
 	t.Parallel()
-	eachSeed(t, 6, func(w *world, rng *rand.Rand) {
+	test := func(w *world, rng *rand.Rand) {
 		w.exempting()
 		p, a, puts := w.View.Plan(), w.Grant(&pb.PlanGrant{Name: "a"}), pairs(3)
 		ends := rng.Perm(len(w.S))
@@ -276,7 +276,9 @@ func TestNoPairSharesARiskAfterAnyRound(t *testing.T) {
 				}
 			}
 		}
-	})
+	}
+	eachSeed(t, 6, test)
+	withSeed(t, 700724, test)
 }
 
 func TestAPathLeavesAFirewallWhoseApplianceIsDownIfItCan(t *testing.T) {

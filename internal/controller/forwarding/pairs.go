@@ -47,6 +47,18 @@ func (x *index) besideRoute(s *service, r route.Route) diverse.Ban {
 // fit reports whether a path works, within its service's own constraints.
 func (x *index) fit(s *service) bool { return s.works(0, len(s.path)) && !x.oversteps(s) }
 
+// delivers reports whether a path is fit, and loses its packets at no port of its ends or its appliances.
+func (x *index) delivers(s *service) bool {
+	return x.fit(s) && x.serves(s, x.taken(s))
+}
+
+// serves reports whether a path on a route would deliver.
+func (x *index) serves(s *service, r route.Route) bool {
+	shut, _ := x.shutEnd(s)
+	_, filtered := x.waypointsBut(x.cutOffAt, s, r.Switches)
+	return filtered && shut == None
+}
+
 // givesWay reports whether a path is to be stopped for its partner's sake.
 func (x *index) givesWay(s *service) bool {
 	other := s.partner()
@@ -86,8 +98,13 @@ func (w *work) pairedRoute(s *service) (route.Route, bool) {
 		return r, ok
 	}
 	holds, yields := w.fit(s), w.fit(other)
-	switch {
-	case yields && (!holds || s.onBypass()):
+	switch stuck := !w.delivers(s) || s.onBypass(); {
+	case stuck && (yields || holds && !w.delivers(s)) && !w.delivers(other) && w.serves(s, alone): // No room is kept for a path that loses its packets.
+		if r, ok := find(side, w.beside(other)); ok && w.serves(s, r) {
+			return r, true
+		}
+		return alone, true
+	case stuck && yields:
 		if r, ok := find(side, w.beside(other)); ok {
 			return r, true
 		}
@@ -103,8 +120,9 @@ func (w *work) pairedRoute(s *service) (route.Route, bool) {
 	case yields:
 		s.limits.blocked = ok
 		return w.taken(s), holds && !s.onBypass()
-	case !holds && side == 1: // There is no pair, and neither carries.
-		_, s.limits.defers = find(0, diverse.Ban{})
+	case !holds && (side == 1 || !w.serves(s, alone)): // There is no pair, and neither carries.
+		theirs, routed := find(1-side, diverse.Ban{})
+		s.limits.defers = routed && (w.serves(other, theirs) || side == 1 && !w.serves(s, alone))
 	}
 	return alone, true
 }
@@ -172,15 +190,17 @@ func (w *work) offerTurn(u urgency, s *service, detours []detour, turns []rule.A
 	return forks
 }
 
-// turnPairs makes the turns that were offered, but those of a pair's second that share a risk with one of the first's.
+// turnPairs makes the turns that were offered, but none that shares a risk with a partner that is being rejoined, or that comes first and turns too.
 // A path that the view has broken may carry packets all the same, so one that is in a turn's way is stopped first.
 func (w *work) turnPairs() {
 	ready := slices.SortedFunc(maps.Keys(w.offers), byID)
 	for _, s := range ready {
 		w.offers[s] = slices.DeleteFunc(w.offers[s], func(own offer) bool {
-			return s.isSecond() && slices.ContainsFunc(w.offers[s.partner()], func(other offer) bool {
+			clashes := func(other offer) bool {
 				return lawful.Share(w.plan, &s.Service, &s.partner().Service, own.Route, other.Route)
-			})
+			}
+			theirs, rejoined := w.rejoined[s.partner()]
+			return rejoined && clashes(offer{Route: theirs}) || s.isSecond() && slices.ContainsFunc(w.offers[s.partner()], clashes)
 		})
 	}
 	obstructed := func(s *service) bool {

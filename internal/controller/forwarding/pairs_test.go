@@ -1,9 +1,11 @@
 package forwarding_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
+	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/state/trace"
 	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
@@ -84,4 +86,48 @@ func TestTheTurnOfOneOfAPairUndoesItsPartnersUnreportedOne(t *testing.T) {
 func TestAPairStaysApartWhileASwitchThatHasTurnedIsSilent(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "unreported-turn-joins-pair", "rounds in which both cross one switch", roundsOnOneWay(t, "v"), 30)
+}
+
+func (w *world) showTrait(sw, port string, trait rule.Trait) {
+	w.write(sw, &pb.RuleChange{Set: []*pb.Flow{rule.PortTrait{Port: port, Trait: trait}.Flow()}})
+}
+
+func TestOneOfAPairWhosePortIsDarkGivesUpTheOnlyWay(t *testing.T) {
+	t.Parallel()
+	w := wired(t, "w-m:1 m-e:1")
+	a, puts := w.Grant(&pb.PlanGrant{Name: "a"}), pairs(1)
+	for i, put := range puts {
+		put.Put.To.Port, put.Put.ToMac = fmt.Sprint("host", i), "06:00:00:00:00:02"
+	}
+	a.Write(puts...)
+	w.settle()
+	for holder := range 2 {
+		w.wantWay(a, fmt.Sprint(holder), "w m e")
+		dark := []*pb.Flow{rule.PortTrait{Port: fmt.Sprint("host", holder), Trait: rule.Dark}.Flow()}
+		w.write("e", &pb.RuleChange{Set: dark})
+		w.runPurely(4)
+		w.wantWay(a, fmt.Sprint(1-holder), "w m e")
+		w.settle()
+		w.write("e", &pb.RuleChange{Remove: dark})
+		w.settle()
+	}
+}
+
+func TestOneOfAPairLeavesADeadApplianceForWhatItsPartnerDoesNotUse(t *testing.T) {
+	t.Parallel()
+	for idle := range 2 {
+		w := wired(t, "w-fw:1 fw-e:1 w-m:2 m-e:2 fw-x:1 m-x:2")
+		w.cast("m", "firewall")
+		w.demand("firewall")
+		a, puts := w.Grant(&pb.PlanGrant{Name: "a"}), pairs(1)
+		puts[idle].Put.To.Switch, w.devices[w.id("x")].full = "x", true
+		a.Write(puts...)
+		w.runPurely(40)
+		s, _ := w.View.Service(a.ID, fmt.Sprint(1-idle))
+		way, _ := w.send(s)
+		dead := way.Switches()[1]
+		w.showTrait(dead, "wall", rule.CutOff)
+		w.runPurely(4)
+		w.wantWay(a, s.Name, map[string]string{"fw": "w m e", "m": "w fw e"}[dead])
+	}
 }

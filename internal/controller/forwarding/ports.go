@@ -73,10 +73,9 @@ func (x *index) touchUnheard(sw ident.Switch) {
 	}
 }
 
-// obstacle returns why a path that arrives is not known to carry packets, and where.
-func (x *index) obstacle(s *service) (Reason, end) {
+// shutEnd returns why a service's first or last port passes none of its packets, and which.
+func (x *index) shutEnd(s *service) (Reason, end) {
 	first, last := &x.switches[s.From], &x.switches[s.To]
-	absent := func(sw ident.Switch) bool { return x.deaf(sw) && x.view.Absent(sw) }
 	switch {
 	case s.In.Port != "" && !rule.Traits(first.traits).Takes(s.In.Port):
 		return PortDown, end{s.From, s.In.Port}
@@ -84,6 +83,17 @@ func (x *index) obstacle(s *service) (Reason, end) {
 		return FilterLacking, end{s.From, s.In.Port}
 	case s.Out.Port != "" && !rule.Traits(last.traits).Sends(s.Out.Port):
 		return PortDown, end{s.To, s.Out.Port}
+	}
+	return None, end{}
+}
+
+// obstacle returns why a path that arrives is not known to carry packets, and where.
+func (x *index) obstacle(s *service) (Reason, end) {
+	last := &x.switches[s.To]
+	absent := func(sw ident.Switch) bool { return x.deaf(sw) && x.view.Absent(sw) }
+	switch why, port := x.shutEnd(s); {
+	case why != None:
+		return why, port
 	case s.Out.Port != "" && last.IsBridge() && !s.exit().MAC.Unicast():
 		return NoMAC, end{s.To, s.Out.Port}
 	case s.From == s.To && absent(s.To):

@@ -103,7 +103,11 @@ func (j *joint) allowed() bool {
 		at.label = e.Next
 	}
 	other := s.partner()
-	return j.terms(s).Oversteps(r) == lawful.None && (other == nil || j.fit(other) && !other.onBypass() && !j.share(s, r))
+	ok := j.terms(s).Oversteps(r) == lawful.None && (other == nil || j.fit(other) && !other.onBypass() && !j.share(s, r))
+	if ok && other != nil {
+		j.rejoined[s] = r
+	}
+	return ok
 }
 
 // bridge works out the rules for the gap that begins at a place, and returns where the next one does.

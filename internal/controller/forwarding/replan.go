@@ -98,7 +98,7 @@ func (x *index) recast(old *plan.Plan, former map[regions]plan.Role, switches []
 			continue
 		}
 		left[was.Region] = left[was.Region] || was.Region != is.Region
-		roles[was.Role] = roles[was.Role] || was.Role != is.Role
+		roles[was.Role] = roles[was.Role] || was.Role != is.Role || was.Revoked != is.Revoked
 	}
 	for pair, services := range x.byRegions {
 		if role := x.via[pair]; role != former[pair] || role.Any(roles) || role.Len() > 1 && role.Any(gained) || left[pair[0]] || left[pair[1]] {

@@ -1,6 +1,7 @@
 package forwarding_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/cairn-sdn/cairn/internal/state/rule"
@@ -26,4 +27,16 @@ func TestNoLabelIsSentToASwitchThatHasTurnedReportOnly(t *testing.T) {
 		w.run(3)
 		w.want("w m e", trace.Delivered)
 	}
+}
+
+func TestAPathIsFoundPastAnyNumberOfSwitchesThatHaveNoGate(t *testing.T) {
+	t.Parallel()
+	links := "w-m:2 m-e:2"
+	for i := range 20 {
+		links += fmt.Sprintf(" w-r%d:1 r%[1]d-e:1", i)
+	}
+	w, wall := wired(t, links), &pb.Flow{Priority: rule.FencePriority, Cookie: rule.FenceCookie, Match: &pb.Match{Label: rule.AnyLabel}}
+	w.write("e", &pb.RuleChange{Set: []*pb.Flow{wall, rule.TokenGate("m")}})
+	w.runPurely(3)
+	w.want("w m e", trace.Delivered)
 }

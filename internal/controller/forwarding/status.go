@@ -1,6 +1,8 @@
 package forwarding
 
 import (
+	"slices"
+
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/costs"
 	"github.com/cairn-sdn/cairn/internal/state/lawful"
@@ -241,6 +243,9 @@ func (x *index) breaches(s *service) bool {
 		}
 		if next.rank() >= e.rank() {
 			return false
+		}
+		if x.plan.Switch(next.sw).Revoked { // Its rules are unknown.
+			return slices.ContainsFunc(s.rules, func(e entry) bool { return e.Deliver })
 		}
 		e = s.find(next)
 	}

@@ -113,11 +113,11 @@ func (x *index) nameFor(s *service, sw ident.Switch) rule.Waypoint {
 	return shifted(x.names.of[sw], x.shiftsOf(s)[0])
 }
 
-// bearer returns the switch that a leg's label names, if it has the role that the policy asks for there.
+// bearer returns the switch that a leg's label names, if it has the role that the policy asks for there, and is not revoked.
 func (x *index) bearer(s *service, leg int, via rule.Waypoint) (ident.Switch, bool) {
 	for _, by := range x.shiftsOf(s) {
 		sw, named := x.names.bearers[shifted(via, nameCount-by%nameCount)]
-		if named && x.plan.Switch(sw) != nil && x.plan.Switch(sw).Role == s.role.At(leg) {
+		if named && x.plan.Switch(sw) != nil && !x.plan.Switch(sw).Revoked && x.plan.Switch(sw).Role == s.role.At(leg) {
 			return sw, true
 		}
 	}
