@@ -204,19 +204,24 @@ func (w *work) turnPairs() {
 		})
 	}
 	obstructed := func(s *service) bool {
-		return s.partner().arrives && slices.ContainsFunc(w.offers[s], func(own offer) bool { return w.share(s, own.Route) })
+		other := s.partner()
+		return (len(other.path) > 1 || other.arrives) && slices.ContainsFunc(w.offers[s], func(own offer) bool { return w.share(s, own.Route) })
 	}
 	for _, s := range ready {
-		switch other := s.partner(); {
-		case obstructed(s):
-			w.stop(other)
-		case !obstructed(other) && len(w.offers[s]) > 0:
-			for _, own := range w.offers[s] {
-				own.turn()
+		other := s.partner()
+		if obstructed(s) {
+			if w.stop(other); other.arrives {
+				continue
 			}
-			if other.drops() && other.hasSpare() && len(w.offers[other]) == 0 { // It may have been turned, and not yet be reported so.
-				w.out.keep(other.From, rule.Rule{Service: other.ID, Match: other.entrance().match()}.Flow())
-			}
+		}
+		if obstructed(other) || len(w.offers[s]) == 0 {
+			continue
+		}
+		for _, own := range w.offers[s] {
+			own.turn()
+		}
+		if other.drops() && other.hasSpare() && len(w.offers[other]) == 0 { // It may have been turned, and not yet be reported so.
+			w.out.keep(other.From, rule.Rule{Service: other.ID, Match: other.entrance().match()}.Flow())
 		}
 	}
 }
