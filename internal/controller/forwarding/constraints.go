@@ -212,6 +212,7 @@ func (w *work) conform() {
 		searches = laySearches
 	}
 	w.mendFairly(w.constrained.dropping, searches, unripe)
+	w.mendFairly(w.heirs, searches, func(*service) bool { return true })
 	if w.storm {
 		return
 	}

@@ -64,13 +64,15 @@ type work struct {
 	// incumbents has the ingress rules that stay until their heirs' paths are ready, and entering the services whose own is seen to.
 	incumbents map[*service]*entry
 	entering   set[*service]
+	// heirs has those with constraints, whose searches no queue would bound.
+	heirs byOwner
 	// stalled lays the rivals of the repairs that may need some.
 	stalled []func()
 	// offers has the turns that the services of pairs are ready for.
 	offers map[*service][]offer
 	// rejoined has the paths that those of pairs are being given back.
 	rejoined map[*service]route.Route
-	// finished has the services that were visited ahead of their queues.
+	// finished has the services that were visited apart from their queues.
 	finished set[*service]
 	// unjoined has the severed ones that are left to a repair. The others wait to be rejoined, which takes a tenth of the rules.
 	unjoined set[*service]

@@ -14,6 +14,8 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -153,5 +155,37 @@ func TestTheDeskNamesEveryServiceThatTheControllersThenStop(t *testing.T) {
 	}
 	if t.Logf("%d services stopped", stops); stops == 0 {
 		t.Error("the changes did no harm")
+	}
+}
+
+func TestTheGuardOfADrainKnowsThatACrowdedSwitchGetsNoRules(t *testing.T) {
+	t.Parallel()
+	w := wired(t, "w-e:1 w-m:1 m-e:1")
+	w.settle()
+	crowd := new(pb.RuleChange)
+	for i := range uint32(9000) {
+		crowd.Set = append(crowd.Set, &pb.Flow{Priority: rule.FencePriority, Cookie: rule.StampCookie, Match: &pb.Match{Other: fmt.Sprint(i)}})
+	}
+	w.write("m", crowd)
+	now := time.UnixMicro(w.View.Time())
+	p := must.Get(change.Drain(w.View.Plan(), now, netfile.Port{Switch: "w", Name: "e"}, time.Hour, ""))
+	p.Cabling = w.cabling()
+	named := foretell(p, now)
+	w.Commit(w.Change(must.Get(p.Change.Edit())))
+	w.settle()
+	known.Bug(t, "drain-misses-crowded-switch", "services that stop unannounced", w.deriver.Summary().Down-len(named), 1)
+}
+
+func TestThePreviewNamesAServiceThatANarrowerGrantStops(t *testing.T) {
+	t.Parallel()
+	w, put := inTransit(t), putWith("x", "11.0.0.0/8", "m", "e", nil)
+	put.Put.From.Port = "w"
+	w.Grant(&pb.PlanGrant{Name: "a", Sites: []*pb.PlanSite{{Switch: "e"}, {Switch: "m", Port: "w"}}}).Write(put)
+	d := change.NewDraft(w.View.Plan())
+	d.Grant(&pb.PlanGrant{Name: "a", Sites: []*pb.PlanSite{{Switch: "e"}, {Switch: "m"}}})
+	p := must.Get(d.Finish(""))
+	p.Cabling = w.cabling()
+	if named := foretell(p, time.UnixMicro(w.View.Time())); !p.BearsOnRoutes() || !slices.Equal(named, []string{"a/x"}) {
+		t.Errorf("the desk named %v", named)
 	}
 }

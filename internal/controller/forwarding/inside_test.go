@@ -47,3 +47,13 @@ func TestAFormerWaypointsLabelNamesNoOther(t *testing.T) {
 	}
 	known.Bug(t, "stale-leg-passes-for-lawful", "judgments, of 500,500, in which a former firewall's label names a present one", mistaken, 200)
 }
+
+// Routed counts the services whose routes have been searched for since the links last changed.
+func (d *Deriver) Routed() (services int) {
+	for _, s := range d.index.byEntrance {
+		if s.routed == d.index.era {
+			services++
+		}
+	}
+	return services
+}

@@ -15,6 +15,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/route"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/state/trace"
+	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -279,6 +280,7 @@ func TestNoPairSharesARiskAfterAnyRound(t *testing.T) {
 	}
 	eachSeed(t, 6, test)
 	withSeed(t, 700724, test)
+	withSeed(t, 700780, test)
 }
 
 func TestAPathLeavesAFirewallWhoseApplianceIsDownIfItCan(t *testing.T) {
@@ -296,4 +298,18 @@ func TestAPathLeavesAFirewallWhoseApplianceIsDownIfItCan(t *testing.T) {
 	if w.settle(); w.out() > 0 {
 		t.Error("with no appliance left, the path is taken away")
 	}
+}
+
+// The sixth release's agents take no exemptions.
+func TestANewPathMeetsNoForbiddenBypassAtAnOlderAgent(t *testing.T) {
+	t.Parallel()
+	w := wired(t, "w-e:1 w-m:1 m-e:1").failOver()
+	w.settle()
+	x, exposed := w.avoiding(w.Grant(&pb.PlanGrant{Name: "a"}), "m"), 0
+	for range 64 {
+		if w.step(); slices.Contains(w.reach(x).Switches, uint32(w.id("m"))) {
+			exposed++
+		}
+	}
+	known.Bug(t, "old-agent-takes-forbidden-bypass", "rounds in which a cut would send it through m", exposed, 1)
 }

@@ -120,3 +120,28 @@ func TestHardPairsKeepToARoundsBoundOnSearches(t *testing.T) {
 		t.Errorf("one round makes %d searches", searches)
 	}
 }
+
+func TestManyConstrainedHeirsKeepToARoundsBoundOnSearches(t *testing.T) {
+	t.Parallel()
+	const services = 1000
+	w := wired(t, "w-m:1 m-e:1 m-x:5")
+	a := w.Grant(&pb.PlanGrant{Name: "a"})
+	putMany(a, services, "e")
+	w.settle()
+	var puts []*pb.Operation
+	for i := range services {
+		puts = append(puts, putWith(fmt.Sprint(i), fmt.Sprintf("12.%d.%d.0/24", i/256, i%256), "w", "x", &pb.ServiceConstraints{MaxCost: 2}))
+	}
+	for some := range slices.Chunk(puts, 200) {
+		a.Write(some...)
+	}
+	for range 4 {
+		before := w.deriver.Routed()
+		if w.runPurely(1); w.deriver.Routed() > before+256 {
+			t.Fatalf("one round searches for %d routes", w.deriver.Routed()-before)
+		}
+	}
+	if w.deriver.Routed() == 0 {
+		t.Error("none is searched for")
+	}
+}

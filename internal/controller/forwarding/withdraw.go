@@ -38,7 +38,10 @@ func (w *work) enforce() {
 	w.contain()
 	for _, s := range slices.SortedFunc(maps.Keys(w.agenda.unlawful), byID) {
 		if heir := w.heirOf(s); heir != nil {
-			w.incumbents[heir] = s.path[0].rule
+			if w.incumbents[heir] = s.path[0].rule; heir.limits != nil {
+				w.heirs.put(heir, true)
+				w.finished.put(heir, true)
+			}
 			continue
 		}
 		// Nothing is laid for an ingress rule until it is in, so until then every label is an old one.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/controller/forwarding"
@@ -191,6 +192,9 @@ func describe(v *view.View, s *forwarding.Status) *pb.ServiceInfo {
 	}
 	if gradeOf(s) != protected {
 		info.Why, info.Switch, info.Port = s.Why.String(), v.Plan().Switch(s.Switch).Name, s.Port
+	}
+	if gone := v.Plan().Limits(s.Service.Constraints).Gone; len(gone) > 0 {
+		info.Why = strings.TrimPrefix(info.Why+"; it no longer avoids what has left the plan: "+strings.Join(gone, ", "), "; ")
 	}
 	return info
 }

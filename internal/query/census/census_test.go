@@ -66,3 +66,19 @@ func TestAnswersAreBoundedInBytes(t *testing.T) {
 		t.Errorf("%d are listed in %d bytes, and %d are not", len(status.Listed), status.SizeVT(), status.Unlisted)
 	}
 }
+
+func TestAnApplicationIsToldOfAnAvoidedLinkThatHasGone(t *testing.T) {
+	n, put := vt.New(t, vt.Ring(3, 1)).Boot().Connect(), vt.Put("x", "10.0.0.0/8", "s0", "s0")
+	l := n.Plan.Link(0)
+	avoided := n.Plan.Switch(l.A).Name + ":" + l.APort
+	put.Put.Constraints = &pb.ServiceConstraints{AvoidLinks: []string{avoided}}
+	a := n.Grant(&pb.PlanGrant{Name: "a"})
+	a.Write(put)
+	s, _ := n.View.Service(a.ID, "x")
+	n.Commit(n.S[0].Report(vt.Set(rule.Rule{Service: s.ID, Match: rule.Match{Prefix: s.Prefix}, Action: rule.Action{Deliver: true}}.Flow())))
+	n.Commit(n.Change(&pb.PlanEdit{Unwire: []*pb.PlanPort{{Switch: uint32(l.A), Port: l.APort}}}))
+	status := must.Get(census.New(new(forwarding.Deriver)).Take(t.Context(), n.View, &pb.ServicesQuestion{Application: "a", Limit: 1}))
+	if x := status.Listed[0]; x.State != "protected" || !strings.Contains(x.Why, avoided) {
+		t.Errorf("got %v", x)
+	}
+}
