@@ -120,6 +120,8 @@ func (w *work) pairedRoute(s *service) (route.Route, bool) {
 	case yields:
 		s.limits.blocked = ok
 		return w.taken(s), holds && !s.onBypass()
+	case other.arrives && w.delivers(s) && !s.onBypass() && w.share(s, alone): // A cheaper route is not worth the partner's path.
+		return w.taken(s), true
 	case !holds && (side == 1 || !w.serves(s, alone)): // There is no pair, and neither carries.
 		theirs, routed := find(1-side, diverse.Ban{})
 		s.limits.defers = routed && (w.serves(other, theirs) || side == 1 && !w.serves(s, alone))

@@ -78,7 +78,7 @@ func TestNoLateSweepBreaksARejoinedPath(t *testing.T) {
 	t.Parallel()
 	test := func(w *world, rng *rand.Rand) { must.Pass(w.t, w.sweepLate(rng)) }
 	eachSeedWithTenants(t, 8, 4, test)
-	for _, seed := range []uint64{91006, 91022, 91035} {
+	for _, seed := range []uint64{91006, 91022, 91035, 700983} {
 		withSeed(t, seed, test)
 	}
 	withTenants(t, 91006, test)

@@ -93,8 +93,10 @@ func (w *work) sweep(s *service) {
 		return
 	}
 	spare, done := slices.Collect(s.spare()), true
+	oldest := w.past(slices.MinFunc(spare, func(a, b *entry) int { return byDate(*a, *b) }).date)
 	for _, h := range s.path {
-		if slices.ContainsFunc(spare, func(e *entry) bool { return w.couldTurn(h.place, e.place) }) && !w.acknowledged(h.sw, changed+window) {
+		direct := slices.ContainsFunc(spare, func(e *entry) bool { return w.couldTurn(h.place, e.place) })
+		if (direct || !h.rule.Deliver && w.besideEmptied(h.sw, oldest)) && !w.acknowledged(h.sw, changed+window) {
 			done = false
 		}
 	}
@@ -103,6 +105,11 @@ func (w *work) sweep(s *service) {
 			w.out.remove(routine, s.ID, e.sw, s.match(e.place))
 		}
 	}
+}
+
+// besideEmptied reports whether a neighbour has lost its rules since some time. A late turn into one of those would be rejoined to the spare rules beyond.
+func (x *index) besideEmptied(sw ident.Switch, since int64) bool {
+	return slices.ContainsFunc(x.plan.LinksOf(sw), func(link uint32) bool { return x.switches[x.plan.Across(link, sw)].tableDate > since })
 }
 
 // couldTurn reports whether a decision could point the rule at one place to another.
