@@ -16,7 +16,7 @@ Services name links, ducts and partners, and switches name regions. A name was c
 
 A name can also come to mean another link, when its port is wired anew and the old cable moves. The preview lists a service that may then use either port of a link which it had to avoid.
 
-**Cost.** Operators who sign such a change do lift an application's constraint, and Cairn does not tell the application.
+**Cost.** Operators who sign such a change do lift an application's constraint. The service's status [says so](bugs/avoided-link-goes-untold.md).
 
 ## Regions
 

@@ -12,7 +12,6 @@
 
 It reported all nine planted defects (`PLANT=zone`, `port`, `tag`, `twice`, `firewall`, `ingress`, `uplink`, `avoid`, `loop`).
 A million frames take about five minutes. A seed does not fix the timing, so one seed can show different bugs.
-It excuses every avoided switch on a bypass, and every switch that a pair shares between the first fault and the last mend, as open bugs. A new cause of either would hide there.
 
 ## What held
 
@@ -32,4 +31,4 @@ It excuses every avoided switch on a bypass, and every switch that a pair shares
 
 ## A later run
 
-At 4002ede3 the trial, with its default seed, counted 16 times that a diverse pair shared a switch, and nothing else that was new. That is not traced. [One such count](leads-paths.md) was a mistake of the judge.
+At 4002ede3 the trial, with its default seed, counted 16 times that a diverse pair shared a switch, and nothing else that was new. That was [partly the judge, and partly the product](bugs/unreported-turn-joins-pair.md).

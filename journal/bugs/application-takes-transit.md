@@ -1,19 +1,23 @@
 # application-takes-transit
 
-**Open.** Found by model testers who read the design. A test shows it on the controllers' rules; it was not tried with real packets.
+**Found by** model testers who read the design. On real bridges, 20 of 20 packets then went round the firewall.
 
-**How it shows.** The operators' own flows carry unlabelled packets from west through m to a firewall. An application whose grant has all of m, and that prefix, puts a service from m. No policy covers m's region, so the packets go round the firewall.
+**How it showed.** The operators' own flows carried unlabelled packets from west through m to a firewall. An application whose grant had all of m, and that prefix, put a service from m. No policy covered m's region.
 
-**Cause.** A service with no first port takes packets from every port, links included, and its policy goes by its own ends.
+**Cause.** A service with no first port takes packets from every port, links included, and its policy goes by its own ends. Nothing in a packet says where it entered the network.
 
-**Fixes that were weighed, and not built.**
+**Fix.** An application's service gets nothing from a link if its policy is weaker than any other into its last region, unless the grant names that port. One that starts at the link's port is stopped. One with no port is barred at each link, for every VLAN.
+Rounds judge this, and not the write, since a policy, link or grant can change afterwards.
 
 | Option | Verdict |
 |---|---|
-| Refuse an application's service that starts at a link's port | One with no port takes the same packets. |
-| Bar applications' services at every link's port | That is 360,000 more flows for each family at full size. It also stops the plain use in which a router hands its packets to a service over a planned link. |
-| Give the service the strictest policy into its last region | Policies have no order, and traffic that truly starts at m would be sent through a firewall that nobody asked for. |
+| Refuse a service that starts at a link's port | One with no port takes the same packets. |
+| Bar all applications at every link | It stops every service that a router feeds over a link, though no policy is at stake. |
+| Give the service the strictest policy into its last region | Traffic that truly starts at m would pass a firewall that nobody asked for. |
+| Bar just the prefixes that could evade a policy | In the drills that is about four services in five, mixed with the others, so most writes would add a flow at each link. |
+| Bar such an application's prefixes at that switch, as widely as others' allow | Chosen. It is mostly one flow for each link and family. |
 
-Nothing in the packet says where it entered the network. Traffic that a service carries has a label, and is safe. A grant that names ports keeps an application from the rest.
+**Cost.** Barred packets are dropped, so an application can still stop the transit for a prefix that it was granted. Its other portless services at that switch get nothing from links either.
+A released agent takes no bars. The drills with writes were not timed again.
 
-**Test.** `TestAnApplicationTakesNoPassingPacketRoundItsFirewall`.
+**Tests.** `TestAnApplicationTakesNoPassingPacketRoundItsFirewall`, `TestAnApplicationLosesPassingPacketsWithTheChangeThatForbidsThem`, and the case of this name.

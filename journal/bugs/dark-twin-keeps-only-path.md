@@ -11,4 +11,6 @@ It showed in 2 of 2 runs. With the port removed instead, the other service took 
 
 **Cause.** `index.fit` in `internal/controller/forwarding/pairs.go` looks at rules and links, but not at `obstacle`. So `pairedRoute` makes the other yield to a path that the status itself calls down.
 
-**Test.** The case `ovs/dark-twin-keeps-only-path`. Its area is `ovs`.
+**Fix.** No room is kept for a path that loses its packets at a port or an appliance, if the partner's route would deliver. Of two halves with no path, the one that would deliver comes first, or they would take the way from each other in turn.
+
+**Tests.** `TestOneOfAPairWhosePortIsDarkGivesUpTheOnlyWay`, and the case of this name.

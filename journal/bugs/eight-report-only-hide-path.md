@@ -9,6 +9,8 @@ It showed in 2 of 2 runs. With seven such spines it carried in 1 control. So it 
 
 **Class.** lasting drop, by plain use.
 
-**Cause.** `Network.Clear` in `internal/state/lawful/find.go` makes at most `maxSearches`, 8, and each search learns only of the switches on the last route. By the code, Linux routers in the plan count the same. The links that take no labels are known beforehand, so one search without all of them would do.
+**Cause.** `Network.Clear` in `internal/state/lawful/search.go` makes at most `maxSearches`, 8, and each search learns only of the switches on the last route. By the code, Linux routers in the plan count the same. The links that take no labels are known beforehand, so one search without all of them would do.
 
-**Test.** The case `ovs/eight-report-only-hide-path`. Its area is `ovs`.
+**Fix.** A ninth search avoids every link that is shut either way. It reads all the links, so it does not come first. A way that needs a link which is open in only one direction is still missed by then.
+
+**Tests.** `TestAPathIsFoundPastAnyNumberOfSwitchesThatHaveNoGate`, and the case of this name.

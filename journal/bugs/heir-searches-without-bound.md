@@ -6,6 +6,7 @@
 
 **Cause.** Whether a removed service's path may stay depends on whether its heir has a route. That is asked while policies are enforced, where no bound on searches holds. The old path also stayed if it broke the heir's constraints.
 
-**Fix.** A service with constraints inherits no path. Those rounds then took 5, 33, 39 and 20 ms. Such a service now drops its traffic for a few rounds when it gets another last switch.
+**Fix.** At first a service with constraints inherited no path, and those rounds took 5, 33, 39 and 20 ms. But it then dropped its traffic when it got another last switch, so 0259bedd let it inherit again.
+That commit's second reader asked for a count, and one round searched for 786 of 1,000 heirs' routes. Such heirs now have a bounded list, as other constrained services do.
 
-**Test.** `TestAServiceWithConstraintsInheritsNoPath` in internal/controller/forwarding.
+**Test.** `TestManyConstrainedHeirsKeepToARoundsBoundOnSearches`.

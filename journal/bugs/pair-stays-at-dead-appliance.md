@@ -11,4 +11,6 @@ It showed in 2 of 2 runs. As two plain services, the traffic moved in 1 control.
 
 **Cause.** `index.fit` in `internal/controller/forwarding/pairs.go` holds for a path through a dead appliance, as in `dark-twin-keeps-only-path`. `pairedRoute` then pins that path for as long as the partner has no path and could have one beside it.
 
-**Test.** The case `ovs/pair-stays-at-dead-appliance`. Its area is `ovs`.
+**Fix.** That of [dark-twin-keeps-only-path](dark-twin-keeps-only-path.md).
+
+**Tests.** `TestOneOfAPairLeavesADeadApplianceForWhatItsPartnerDoesNotUse`, and the case of this name.

@@ -11,6 +11,6 @@
 
 **Cause.** `newlyBound` (cli/operate/enforce.go) counts a waypoint as lost only if its role changes, and a revoked switch keeps its role.
 
-**Fix.** A revoked switch's role counts as lost.
+**Fix.** A revoked switch's role counts as lost, at the desk and in the rounds. So such a path is stopped at every hop, and is in breach until then.
 
-**Tests.** `TestApplySaysWhetherAPolicyIsInForce`, and the case.
+**Tests.** `TestApplySaysWhetherAPolicyIsInForce`, `TestAPathThroughARevokedFirewallIsABreachUntilAnySwitchStopsIt`, and the case.

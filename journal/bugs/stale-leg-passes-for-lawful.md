@@ -13,6 +13,8 @@
 | Names with no shift | Exact for a leg's own waypoint, but a later leg then never sees that an earlier one is stale. |
 | A switch's number and a short digest | With 14 bits for the number, a stale earlier leg passes one time in 64. |
 | Five classes of names, so that any one change of role is seen | Several changes at once then have five times the chance. |
+| Ask the named switch, if it is in sight, whether it filters the service | Not exact while that switch is out of sight too, and it would take away a leg that is still being laid. |
+| A flow on each switch with the whole digest that its rules were laid under | Released agents would not install it, and a switch has rules of two digests while paths move. |
 | Stop every such path that is not wholly in sight | Exact, but every recovery would stop all services under several roles. |
 
 No test of 20 bits can tell all sets of switches apart. An exact fix needs a longer mark in each rule, which agents of the last release would not install.
