@@ -23,8 +23,8 @@ func TestRestartedAndSlowControllersAgreeUnderABacklog(t *testing.T) {
 		switches := []int{2200, 60}[seed%2]
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			made := must.Get(gen.Generate(map[bool]string{true: "national", false: "small"}[switches > 1000], uint64(seed), gen.Overrides{Switches: &switches, Services: new(2500), Seconds: new(1)}))
-			w, rng := newWorld(t, made.Network), rand.New(rand.NewPCG(uint64(seed), 9))
+			made := must.Get(gen.Generate(map[bool]string{true: "national", false: "small"}[switches > 1000], seed, gen.Overrides{Switches: &switches, Services: new(2500), Seconds: new(1)}))
+			w, rng := newWorld(t, made.Network), rand.New(rand.NewPCG(seed, 9))
 			if seed%2 == 1 {
 				w.failOver()
 			}
