@@ -14,7 +14,7 @@
 //
 // A cookie names the client's address. A datagram from any other is not acted on: it gets a smaller answer, which holds a
 // cookie for that address, sealed for the client alone. So a replay redirects nothing, and a new address costs one round trip.
-// The same goes for a cookie that first comes after a newer one of its client's, since that may lead to where the client no longer is.
+// The same goes for a cookie that comes after a newer one of its client's, since that may lead to where the client no longer is.
 // Datagrams are numbered, and each end takes each once. A server that has restarted may take one once more.
 // A hello that is replayed draws a welcome, which only its first sender can use.
 //

@@ -17,14 +17,11 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 )
 
-// pathsPerHolder is how many of one identity's paths a server remembers. That bounds its memory.
-const pathsPerHolder = 4
-
 // A server answers only so many of the datagrams that it does not act on, since an answer costs more than all else that a false one
 // does. The burst is enough for every switch of the largest network to learn at once that the server's disk is lost.
 const answersPerSecond, answersAtOnce = 20_000, 1 << 17
 
-var errPath = errors.New("the saved path is malformed, or its cookie key is gone")
+var errPath = errors.New("the saved path is malformed or has been left, or its cookie key is gone")
 
 // Host is who a server is, and whom it serves.
 type Host struct {
@@ -44,9 +41,9 @@ type Server struct {
 
 	mu   sync.RWMutex
 	keys []serverKey
-	// paths spare it the opening of cookies, and stop replays. held lists each identity's, oldest first.
+	// paths spare it the opening of cookies, and stop replays. Each identity has one, which is in held.
 	paths map[pathName]*Path
-	held  map[transport.Key][]*Path
+	held  map[transport.Key]*Path
 }
 
 // pathName has a cookie's whole nonce, since one client can choose another's association.
@@ -79,7 +76,7 @@ type Path struct {
 func NewServer(host Host, keys ...CookieKey) *Server {
 	return &Server{
 		refusals: rate.NewLimiter(answersPerSecond, answersAtOnce), rebinds: rate.NewLimiter(answersPerSecond, answersAtOnce),
-		host: host, keys: serverKeys(keys), paths: map[pathName]*Path{}, held: map[transport.Key][]*Path{},
+		host: host, keys: serverKeys(keys), paths: map[pathName]*Path{}, held: map[transport.Key]*Path{},
 	}
 }
 
@@ -148,27 +145,29 @@ func (s *Server) admit(conn transport.UDPConn, datagram []byte, from transport.E
 	if content, opened = open(aead, datagram, cookieSize); !opened {
 		return nil, content, false
 	}
-	newest := s.newestSerial(g.holder)
-	if g.address == name.address && g.serial >= newest {
-		return s.remember(conn, from, cookie, g), content, true
+	if g.address == name.address {
+		if p = s.remember(conn, from, cookie, g); p != nil {
+			return p, content, true
+		}
 	}
 	// The client gets a cookie for where it is now, unless that would take more bytes than it sent.
 	if len(content.data) > len(prefix) && s.rebinds.Allow() {
-		g.address, g.serial = name.address, nextSerial(newest)
+		g.address, g.serial = name.address, nextSerial(s.newestSerial(g.holder))
 		part{number: content.number, data: key.seal(associationOf(cookie), g)}.send(func(b []byte) { conn.Send(b, from) }, aead, prefix)
 	}
 	return nil, content, true
 }
 
-func (s *Server) newestSerial(holder transport.Key) (newest int64) {
+func (s *Server) newestSerial(holder transport.Key) int64 {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	for _, p := range s.held[holder] {
-		newest = max(newest, p.serial)
+	if p := s.held[holder]; p != nil {
+		return p.serial
 	}
-	return newest
+	return 0
 }
 
+// remember makes a cookie's path its holder's only one. It returns nil if the holder has gone on to another.
 func (s *Server) remember(conn transport.UDPConn, ends transport.Ends, cookie []byte, g grant) *Path {
 	p := &Path{
 		conn: conn, remote: ends.Remote, socket: ends.Socket, local: ends.Local,
@@ -180,18 +179,19 @@ func (s *Server) remember(conn transport.UDPConn, ends transport.Ends, cookie []
 	if known := s.paths[p.name()]; known != nil {
 		return known
 	}
-	if held := s.held[p.holder]; len(held) == pathsPerHolder {
-		s.forget(held[0])
+	if held := s.held[p.holder]; held != nil {
+		if held.serial >= p.serial {
+			return nil
+		}
+		s.forget(held)
 	}
-	s.paths[p.name()], s.held[p.holder] = p, append(s.held[p.holder], p)
+	s.paths[p.name()], s.held[p.holder] = p, p
 	return p
 }
 
 func (s *Server) forget(p *Path) {
 	delete(s.paths, p.name())
-	if s.held[p.holder] = slices.DeleteFunc(s.held[p.holder], func(o *Path) bool { return o == p }); len(s.held[p.holder]) == 0 {
-		delete(s.held, p.holder)
-	}
+	delete(s.held, p.holder)
 }
 
 // Restore returns the path that Append has described.
@@ -209,7 +209,10 @@ func (s *Server) Restore(conn transport.UDPConn, raw []byte) (*Path, error) {
 	if key == nil || g.address != addressBytes(ends.Remote) {
 		return nil, errPath
 	}
-	return s.remember(conn, ends, raw, g), nil
+	if p := s.remember(conn, ends, raw, g); p != nil {
+		return p, nil
+	}
+	return nil, errPath
 }
 
 func (p *Path) name() pathName {
