@@ -6,6 +6,8 @@ import (
 	"iter"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -156,6 +158,7 @@ func (l *Lineage) Since(epoch uint64) []*pb.EpochChange {
 // an order that may have been abandoned: see InForce and Advance.
 func (l *Lineage) Follow(change *pb.EpochChange) (*Lineage, error) {
 	old := l.Roster()
+	change = proto.CloneOf(change) // One that was decoded in place would keep its whole message for ever.
 	next, err := ParseRoster(old.Cluster, change.GetRoster())
 	if err != nil {
 		return nil, err
