@@ -63,6 +63,8 @@ type courier struct {
 	since time.Time
 	// tries counts the times that the timer has run out in this wait, and unheard those since any controller answered.
 	tries, unheard int
+	// adrift says that, as of the last Flush, nobody had answered a retry that asked for an answer.
+	adrift bool
 	// hushed says that most retries are only probes, as the switch has been alone for longer than a burst lasts.
 	// If an overload has lost the answers, reports would feed it.
 	hushed bool
@@ -316,7 +318,17 @@ func (c *courier) shortened(d time.Duration) time.Duration {
 	return d - time.Duration(c.random.Int64N(int64(d/4)))
 }
 
-// resume begins a wait anew, once a switch that was alone has been answered. Others may have a backlog too, so the pause stays long.
+// resumes reports whether a switch that was adrift has just been answered.
+func (c *courier) resumes() bool { return c.adrift && c.unheard == 0 }
+
+// spreadProbes has all homes but one probed at even steps until the next retry, so that the end of an outage is soon found.
+func (c *courier) spreadProbes(now time.Time) {
+	for step := 1; step < c.homes; step++ {
+		c.all[(c.tries+step)%c.homes].probeAt = now.Add(c.pause * time.Duration(step) / time.Duration(c.homes))
+	}
+}
+
+// resume begins its wait anew. Others may have a backlog too, so the pause stays long.
 func (c *courier) resume(now time.Time) {
 	if !c.waits() {
 		return

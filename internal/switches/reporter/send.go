@@ -136,11 +136,11 @@ func (m *Machine) send(retry bool) {
 			c.bulkIsLate()
 		}
 	}
-	if c.hushed && !c.alone() {
+	if c.resumes() {
 		c.resume(m.now)
 		o.late, o.sent, asked = false, 0, false
 	}
-	c.hushed = c.alone() && (!c.waits() || m.now.Sub(c.since) > believeFor)
+	c.adrift, c.hushed = c.unheard > 1, c.alone() && (!c.waits() || m.now.Sub(c.since) > believeFor)
 	// While more receipts are late, those changes have yet to be signed.
 	if m.sendReports(); c.tries == 0 && !m.late() {
 		o.late = false
@@ -152,18 +152,20 @@ func (m *Machine) send(retry bool) {
 		m.sound()
 	}
 	if contest := m.contestDue(retry); retry || contest != nil {
-		for i, id := range c.order(m.now) {
+		order := c.order(m.now)
+		for i, id := range order {
 			if contest != nil {
 				m.to(ident.Member(id), false, 0).Contest = contest
 			}
 			// A report's first retry may be one of a whole slow burst's, and asks for nothing but the receipt.
 			switch k := c.find(ident.Member(id)); {
 			case c.tries <= 1 && m.stream.stoodBy() || k.quiet(m.now):
-			case c.hushed && i > 0 && c.place(k.id) < c.homes: // The same probes find an outage's end in half the time.
-				k.probeAt = m.now.Add(c.pause / 2)
-			default:
+			case !c.hushed || i == len(order)-1:
 				m.probe(k.id)
 			}
+		}
+		if c.adrift {
+			c.spreadProbes(m.now)
 		}
 	}
 	if former := c.lender; c.queue(m.now, o.backlog > MaxSmall) {

@@ -141,10 +141,10 @@ func (m *Machine) late() bool {
 // signReports signs the waiting changes, as far as the credit goes. What must wait
 // goes on merging, so an overloaded cluster gets fewer and fuller reports. A switch that is late or has no credit still
 // signs a link-down, unless two are under way: controllers let those overtake, so the next need not wait long.
-// What has waited also goes along with the first retry, or two slow commits in a row would add up.
+// What has waited also goes along with the first retry, and with what is sent again after an outage, or two slow commits in a row would add up.
 func (m *Machine) signReports(retry bool) {
 	s := &m.stream
-	late := m.late() && (!retry || m.courier.tries > 1 || s.downsUnderWay() >= lateDowns)
+	late := m.late() && !m.courier.resumes() && (!retry || m.courier.tries > 1 || s.downsUnderWay() >= lateDowns)
 	for s.booted && len(s.window) < evidence.Window {
 		room, full := m.room(), len(m.flows.queue) >= evidence.MaxObservations || m.backlog() >= evidence.MaxReportSize
 		d := draft{bulk: room > MaxSmall && full}
