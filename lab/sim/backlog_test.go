@@ -10,9 +10,13 @@ import (
 // With cores to spare, only the protocol's own waits remain.
 func TestNoChangeWaitsOutABackOffAfterAnOutage(t *testing.T) {
 	t.Parallel()
+	seeds := []uint64{7, 10, 13} // In these, a switch that had waited for under 3 s sat out its timer.
 	for seed := range *deliverySeeds {
+		seeds = append(seeds, seed+1)
+	}
+	for _, seed := range seeds {
 		for _, crash := range []bool{true, false} {
-			s := deploy(t, seed+1, Reference, 100)
+			s := deploy(t, seed, Reference, 100)
 			if crash {
 				each(s.Nodes, (*Node).Kill)
 			} else {

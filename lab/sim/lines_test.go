@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/state/receipt"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -112,24 +111,39 @@ func TestALinkDownIsSavedWheneverSomeWayWorks(t *testing.T) {
 
 func TestALinkDownIsSavedWhileATableCrossesANarrowLine(t *testing.T) {
 	t.Parallel()
-	s := deploy(t, 1, Reference, 6)
-	sw := s.Switches[0]
-	s.Network.Access.Lines = map[*Switch]*Line{sw: {Up: Direction{Rate: 24_000}, Down: Direction{Rate: 24_000}}}
-	for _, n := range s.Nodes {
-		n.Doorman = dropsPolls
+	for seed := range *deliverySeeds {
+		for _, rate := range []int{16_000, 24_000} {
+			for _, after := range []time.Duration{200 * ms, 3 * time.Second} {
+				s := deploy(t, seed+1, Reference, 6)
+				sw := s.Switches[0]
+				s.Network.Access.Lines = map[*Switch]*Line{sw: {Up: Direction{Rate: rate}, Down: Direction{Rate: rate}}}
+				for _, n := range s.Nodes {
+					n.Doorman = dropsPolls
+				}
+				began := s.Now()
+				sw.ReportFlows(0, 20_000)
+				s.run(after)
+				down := s.darken(sw.ports[0], "a table", 10*time.Second)
+				s.await("the table is saved", 3*time.Minute, func() bool { return s.Oracle.Top.View.Stream(sw.ID).Flows == 20_000 })
+				t.Logf("%d bytes a second, cut after %v: the link took %v, and the table %v", rate, after, down, s.Now()-began)
+			}
+		}
 	}
-	sw.ReportFlows(0, 20_000)
-	s.run(3 * time.Second)
-	known.Bug(t, "table-holds-link-on-slow-line", "its wait beyond 10 s", s.darken(sw.ports[0], "a table", 2*time.Minute)-10*time.Second, 15*time.Second)
 }
 
 func TestALinkDownIsSavedBehindATableThatNoStreamCarries(t *testing.T) {
 	t.Parallel()
-	s := deploy(t, 1, Reference, 6)
-	sw, l := s.Switches[0], &Line{NoStreams: true}
-	s.Network.Access.Lines = map[*Switch]*Line{sw: l}
-	sw.ReportFlows(0, 2000)
-	s.run(time.Second)
-	s.After(20*time.Second, func() { l.NoStreams = false })
-	known.Bug(t, "table-with-no-stream-holds-link", "its wait beyond 10 s", s.darken(sw.ports[0], "no streams", time.Minute)-10*time.Second, 17*time.Second)
+	for seed := range *deliverySeeds {
+		for _, flows := range []int{2000, 20_000} {
+			for _, after := range []time.Duration{200 * ms, time.Second, 5 * time.Second} {
+				s := deploy(t, seed+1, Reference, 6)
+				sw := s.Switches[0]
+				s.Network.Access.Lines = map[*Switch]*Line{sw: {NoStreams: true}}
+				sw.ReportFlows(0, flows)
+				s.run(after)
+				t.Logf("%d flows, cut after %v: the link took %v", flows, after, s.darken(sw.ports[0], "no streams", 10*time.Second))
+				s.await("the table is saved", 10*time.Second, func() bool { return s.Oracle.Top.View.Stream(sw.ID).Flows == int64(flows) })
+			}
+		}
+	}
 }

@@ -136,9 +136,9 @@ func (l *Link) Close() {
 	}
 }
 
-// Send sends a message by a link that has been welcomed, unless it is over MaxMessage. It keeps the bytes.
+// Send sends a message by a link that has been welcomed, unless it is over MaxRequest. It keeps the bytes.
 func (l *Link) Send(message []byte) bool {
-	if len(message) > MaxMessage {
+	if len(message) > MaxRequest {
 		return false
 	}
 	l.mu.Lock()

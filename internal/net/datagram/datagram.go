@@ -47,13 +47,15 @@ import (
 )
 
 const (
-	// MaxMessage bounds a message, which is split if it must be. It is lost if any part is.
+	// MaxMessage bounds a server's message, which is split if it must be. It is lost if any part is.
 	MaxMessage = 12 << 10
+	// MaxRequest bounds a client's. The largest report fits, so a switch is heard where no stream passes.
+	MaxRequest = 34 << 10
 
 	keySize, nonceSize = chacha20poly1305.KeySize, chacha20poly1305.NonceSizeX
 	headerSize         = 8 + 2
 	sealSize           = nonceSize + headerSize + chacha20poly1305.Overhead
-	maxParts           = MaxMessage/(transport.MaxDatagram-cookieSize-sealSize) + 1
+	maxParts           = MaxRequest/(transport.MaxDatagram-cookieSize-sealSize) + 1
 )
 
 func newCipher(key []byte) cipher.AEAD {

@@ -145,7 +145,10 @@ func TestMessagesOfEverySizeOutlastCopiesAndReordering(t *testing.T) {
 			t.Fatalf("of two messages of %d bytes, %d and %d came", size, len(p.up), len(p.down))
 		}
 	}
-	if large := make([]byte, datagram.MaxMessage+1); p.link.Send(large) || p.path.Send(large) || p.path.Holder() != p.sw.Public().Array() {
+	if p.toServer(p.sent(make([]byte, datagram.MaxRequest)), here); len(p.up[len(p.up)-1]) != datagram.MaxRequest {
+		t.Error("the largest request is lost")
+	}
+	if large := make([]byte, datagram.MaxRequest+1); p.link.Send(large) || p.path.Send(large[:datagram.MaxMessage+1]) || p.path.Holder() != p.sw.Public().Array() {
 		t.Error("too large a message is sent, or the path is another's")
 	}
 	if p.path.Send(make([]byte, 1392)); len(p.far.out) != 1 {

@@ -39,7 +39,7 @@ type search struct {
 	message []byte
 }
 
-// Seek sends a message of up to MaxMessage, or else the hello, from a port to each of the server's addresses. The link moves to the first
+// Seek sends a message of up to MaxRequest, or else the hello, from a port to each of the server's addresses. The link moves to the first
 // of those ways that is answered, and until then keeps its own. It closes the port, which may be nil, once it has no use for it.
 func (l *Link) Seek(port *Port, addresses []netip.AddrPort, message []byte) {
 	l.mu.Lock()

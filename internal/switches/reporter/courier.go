@@ -63,8 +63,8 @@ type courier struct {
 	since time.Time
 	// tries counts the times that the timer has run out in this wait, and unheard those since any controller answered.
 	tries, unheard int
-	// adrift says that, as of the last Flush, nobody had answered a retry that asked for an answer.
-	adrift bool
+	// back says that a switch that was adrift has just had a prompt echo. So what it sent before is lost, and not in a queue.
+	back bool
 	// hushed says that most retries are only probes, as the switch has been alone for longer than a burst lasts.
 	// If an overload has lost the answers, reports would feed it.
 	hushed bool
@@ -87,6 +87,8 @@ type courier struct {
 	left    int
 	// excused says that the last delay of bulk was put down to chance. The next is not.
 	excused bool
+	// bulkByDatagrams lasts until that fails too, or nothing waits.
+	bulkByDatagrams bool
 
 	// longest bounds the timer in an outage. Each home is probed at the times that are a multiple of idle from its share of phase.
 	longest, idle time.Duration
@@ -291,6 +293,7 @@ func (c *courier) tick(now time.Time, stoodBy bool) (retry bool) {
 
 // arm starts or stops the timer, once all that is due has been sent. A first wait is cut by what has been spent of it.
 func (c *courier) arm(now time.Time, waits bool, extra, spent time.Duration) {
+	c.bulkByDatagrams = c.bulkByDatagrams && waits
 	if waits && !c.waits() {
 		c.errand, c.since, c.tries, c.retryAt = waiting, now, 0, time.Time{}
 	} else if !waits && c.errand != probing {
@@ -318,8 +321,11 @@ func (c *courier) shortened(d time.Duration) time.Duration {
 	return d - time.Duration(c.random.Int64N(int64(d/4)))
 }
 
-// resumes reports whether a switch that was adrift has just been answered.
-func (c *courier) resumes() bool { return c.adrift && c.unheard == 0 }
+// adrift reports whether nobody has answered a retry that asked for an answer.
+func (c *courier) adrift() bool { return c.waits() && c.unheard > 1 }
+
+// resumes reports whether an outage has just ended.
+func (c *courier) resumes() bool { return c.back || c.hushed && !c.alone() }
 
 // spreadProbes has all homes but one probed at even steps until the next retry, so that the end of an outage is soon found.
 func (c *courier) spreadProbes(now time.Time) {
@@ -463,10 +469,16 @@ func (c *courier) queue(now time.Time, table bool) bool {
 	return c.left > 0
 }
 
-// bulkIsLate takes a first retry of bulk. One may be chance, but a lender must not keep a table by granting what it then drops.
-func (c *courier) bulkIsLate() {
-	if c.excused = !c.excused; !c.excused {
-		c.lender = 0
+// bulkIsLate takes a retry of bulk. One may be chance, but a lender must not keep a table by granting what it then drops.
+// Once the controllers' answers leave no other cause, streams and datagrams take turns.
+func (c *courier) bulkIsLate(now time.Time) {
+	switch {
+	case c.tries == 1:
+		if c.excused = !c.excused; !c.excused {
+			c.lender = 0
+		}
+	case c.reachesHonest() && !c.mayBeSlow(now) && !c.overloaded(now) && !c.strainedSince(now.Add(-patienceLimit)):
+		c.bulkByDatagrams = !c.bulkByDatagrams
 	}
 }
 
@@ -501,6 +513,7 @@ func (c *courier) probed(now time.Time, id ident.Member) {
 
 // echoed takes the answer to a probe. The homes' next ones are evenly spaced, so that a switch soon finds that it is cut off.
 func (c *courier) echoed(now time.Time, from ident.Member, roundTrip time.Duration) {
+	c.back = c.back || c.adrift() && roundTrip < RetryAfter/2
 	if c.measured(from, roundTrip); c.find(from) != nil {
 		share := c.idle * time.Duration(c.place(from)) / time.Duration(c.homes)
 		c.find(from).probeAt = now.Add(c.idle - (now.Sub(c.phase)+share)%c.idle)

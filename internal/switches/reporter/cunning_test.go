@@ -19,14 +19,19 @@ func (n *node) tell(from ident.Member, message *pb.HomeMessage) {
 }
 
 // tableWithLiar has a switch begin a table, with a carrier that grants credit, drops every report, and is first with every receipt.
+// It is honest until it has drawn out a deep window, none of which has reached it yet.
 func tableWithLiar(t *testing.T) (*world, *node, ident.Member) {
 	w := started(t, 2, 1)
 	n := w.nodes[0]
 	liar := nearestOf(n)
-	w.lies[liar] = func(_ *conn, honest *pb.HomeMessage) []*pb.HomeMessage { return []*pb.HomeMessage{honest} }
 	n.fill(0, 50_000, "east")
 	n.do(func(m *reporter.Machine) { m.Reconcile(w.now, 0) })
-	w.within(time.Second, "bulk is under way", func() bool { return n.machine.Status().Unconfirmed > 8 })
+	for began := w.now; n.machine.Status().Unconfirmed <= 8; w.run(hop / 10) {
+		if w.now.Sub(began) > time.Second {
+			t.Fatal("no bulk is under way")
+		}
+	}
+	w.lies[liar] = func(_ *conn, honest *pb.HomeMessage) []*pb.HomeMessage { return []*pb.HomeMessage{honest} }
 	return w, n, liar
 }
 

@@ -1,6 +1,7 @@
 package reporter
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
@@ -11,26 +12,42 @@ const (
 	minDepth, maxDepth = 4 * evidence.MaxObservations, 16 * evidence.MaxObservations
 	// timePerFlow is about half of what controllers take over each flow of one switch's table.
 	timePerFlow = 10 * time.Microsecond
+	// A table has as many bytes under way as were last saved in lineTime. It begins with firstLoad, which takes 128 kbit/s two seconds.
+	lineTime, firstLoad = 500 * time.Millisecond, 30 << 10
+	// slowLine is what 1 Mbit/s carries in that time.
+	slowLine = 64 << 10
 )
 
 // depth says how many of a table's flows may be under way. Reports commit in order, so a link's waits for all of
 // those, and more than the controllers take in a round trip only stand in line. See journal/linux-routers.md.
 type depth struct {
 	quickest time.Duration
-	// paced says that a table has begun to be saved. A switch's first window goes at once, and holds most tables.
+	// paced says that a table has had more than minDepth under way. Until then its whole window may go, which holds most tables.
 	paced bool
+	// carries is how many bytes are saved in lineTime, or 0 until a table's receipt has shown that. No liar can raise it.
+	carries int
 }
 
-func (d *depth) allows(unconfirmed int) bool {
-	return unconfirmed < maxDepth && (!d.paced || unconfirmed < max(int(d.quickest/timePerFlow), minDepth))
+func (d *depth) allows(unconfirmed, load int) bool {
+	return load < cmp.Or(d.carries, firstLoad) &&
+		unconfirmed < maxDepth && (!d.paced || unconfirmed < max(int(d.quickest/timePerFlow), minDepth))
 }
 
-// saved takes the time that a report took, and the flows that were under way once it was signed.
-func (d *depth) saved(took time.Duration, flows int) {
-	switch d.paced = d.paced || flows >= evidence.MaxObservations; {
+// awaitsGrant reports whether a table must wait until it can go as bulk. Small reports go to the standbys too, and would overflow a slow line.
+func (m *Machine) awaitsGrant() bool {
+	carries := m.flows.depth.carries
+	return carries > 0 && carries < slowLine && m.courier.credit <= MaxSmall && len(m.flows.express) == 0 && m.backlog() > evidence.MaxReportSize
+}
+
+// saved takes the time that a report took.
+func (d *depth) saved(took time.Duration, r *report) {
+	if r.isBulk() {
+		d.carries = max(int(time.Duration(r.load)*lineTime/max(took, time.Millisecond)), MaxSmall)
+	}
+	switch d.paced = d.paced || r.depth > minDepth; {
 	case d.quickest <= 0, took < d.quickest:
 		d.quickest = took
-	case flows == 0: // The controllers may be further off than they were.
+	case r.depth == 0: // The controllers may be further off than they were.
 		d.quickest = min(took, d.quickest+d.quickest/4)
 	}
 }

@@ -186,7 +186,7 @@ func (m *Machine) forgetFlowChanges() {
 }
 
 func (m *Machine) roomForFlows() bool {
-	return len(m.stream.window) < flowWindow && m.flows.depth.allows(m.flows.unconfirmed)
+	return len(m.stream.window) < flowWindow && m.flows.depth.allows(m.flows.unconfirmed, m.stream.unsaved)
 }
 
 func (m *Machine) draftFlows(d *draft) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/net/datagram"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -155,7 +156,7 @@ func (n *node) do(call func(*reporter.Machine)) {
 	e := m.Flush(w.now)
 	n.send(e.Frames)
 	for _, envelope := range e.Send {
-		if size := envelope.Message.SizeVT(); size > receipt.MaxSwitchMessage || !envelope.Stream && size > 2*reporter.MaxSmall {
+		if size := envelope.Message.SizeVT(); size > receipt.MaxSwitchMessage || !envelope.Stream && (size > datagram.MaxRequest || size > 2*reporter.MaxSmall && len(envelope.Message.Order) != 1) {
 			w.Fatalf("a message has %d bytes", size)
 		}
 		n.travel(envelope.To, hop, func() { n.conn(envelope.To).receive(envelope.Message) })

@@ -122,6 +122,9 @@ func (m *Machine) room() int {
 	if r := &m.relaying; r.cutOff && m.now.Sub(r.answeredAt) < answerLasts {
 		return evidence.MaxReportSize
 	}
+	if m.awaitsGrant() {
+		return 0
+	}
 	return m.courier.credit - m.stream.unsaved
 }
 

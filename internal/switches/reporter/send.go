@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// MaxSmall is the most bytes of reports in a message that goes by datagrams. A larger report is bulk, and goes by a
-	// stream to the carrier alone.
+	// MaxSmall is the most bytes of reports in a message that the standbys get too. A larger report is bulk, and goes to
+	// the carrier alone, usually by a stream.
 	MaxSmall = receipt.RestingCredit
 
 	// A switch's number is a measure of its network's size. So the first switches probe their homes every probeOften,
@@ -97,10 +97,28 @@ func (m *Machine) Lost(now time.Time, id ident.Member) {
 func (m *Machine) failedBy(id ident.Member) {
 	if slices.ContainsFunc(m.stream.window, (*report).isBulk) {
 		m.courier.giveUpOn(m.now, id)
+		m.stream.forgetCopies()
 	}
 }
 
 func (r *report) isBulk() bool { return len(r.entry) > MaxSmall }
+
+// mayCopy reports whether bulk may go by one more stream, and counts that. Once an honest controller's stream has it, the line is
+// most likely slow, and a stream keeps each copy until it has crossed.
+func (r *report) mayCopy(now time.Time, homes int) bool {
+	if r.copies >= homes && now.Sub(r.copiedAt) < patienceLimit {
+		return false
+	}
+	r.copies, r.copiedAt = r.copies+1, now
+	return true
+}
+
+// forgetCopies is for when some are known to be lost.
+func (s *stream) forgetCopies() {
+	for _, r := range s.window {
+		r.copiedAt = time.Time{}
+	}
+}
 
 // stoodBy reports whether the switch waits for a receipt, and the standbys have all its reports.
 func (s *stream) stoodBy() bool {
@@ -132,15 +150,16 @@ func (m *Machine) send(retry bool) {
 		o.backlog = m.backlog()
 	}
 	if retry && (!c.hushed || c.tries%stayFor == 0) { // The line may have failed only on the way back.
-		if o.late, o.sent = o.late || o.sent > 0, 0; c.tries == 1 && slices.ContainsFunc(m.stream.window, (*report).isBulk) {
-			c.bulkIsLate()
+		if o.late, o.sent = o.late || o.sent > 0, 0; slices.ContainsFunc(m.stream.window, (*report).isBulk) {
+			c.bulkIsLate(m.now)
 		}
 	}
 	if c.resumes() {
 		c.resume(m.now)
+		m.stream.forgetCopies()
 		o.late, o.sent, asked = false, 0, false
 	}
-	c.adrift, c.hushed = c.unheard > 1, c.alone() && (!c.waits() || m.now.Sub(c.since) > believeFor)
+	c.back, c.hushed = false, c.alone() && (!c.waits() || m.now.Sub(c.since) > believeFor)
 	// While more receipts are late, those changes have yet to be signed.
 	if m.sendReports(); c.tries == 0 && !m.late() {
 		o.late = false
@@ -164,7 +183,7 @@ func (m *Machine) send(retry bool) {
 				m.probe(k.id)
 			}
 		}
-		if c.adrift {
+		if c.alone() || c.adrift() {
 			c.spreadProbes(m.now)
 		}
 	}
@@ -210,7 +229,7 @@ func (m *Machine) allowance() time.Duration {
 		slices.ContainsFunc(window, func(r *report) bool { return len(r.ports) > 0 }) {
 		return least
 	}
-	return min(slowFactor*least, longest)
+	return min(slowFactor*(least+time.Duration(m.backlog())*perByte), longest)
 }
 
 // sendReports sends those that have not gone out. Of bulk, a retry has only the first report, unless a link-down waits behind it.
@@ -226,7 +245,9 @@ func (m *Machine) sendReports() {
 		}
 		order := all
 		if r.isBulk() {
-			order = all[:1]
+			if order = all[:1]; !m.courier.bulkByDatagrams && !r.mayCopy(m.now, m.courier.homes) {
+				order = nil
+			}
 		}
 		spared := !r.saysDown() && m.courier.find(m.courier.carrier()).quiet(m.now)
 		for i, id := range order {
@@ -242,7 +263,7 @@ func (m *Machine) sendReports() {
 }
 
 func (m *Machine) sendReport(to ident.Member, r *report, order []uint32) {
-	message := m.to(to, r.isBulk(), len(r.entry))
+	message := m.to(to, r.isBulk() && !m.courier.bulkByDatagrams, len(r.entry))
 	message.Late = m.outbox.late
 	message.Reports, message.Order = append(message.Reports, r.entry), order
 	m.observer.Sent(to, r.at)

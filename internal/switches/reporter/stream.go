@@ -84,11 +84,14 @@ type report struct {
 	signedAt time.Time
 	// carrier is the last that it was sent to.
 	carrier ident.Member
+	// copies counts the times that it has gone by a stream as bulk, the last at copiedAt.
+	copies   int
+	copiedAt time.Time
 	// timedFrom is when it was last sent, or zero if it may take as long as bulk does.
 	timedFrom time.Time
 	ports     []statement
-	// flows counts its changes of flows, and depth those and the ones ahead of it when it was signed.
-	flows, depth int
+	// flows counts its changes of flows, and depth those and the ones ahead of it when it was signed. load is the size of all those reports.
+	flows, depth, load int
 	// flowBytes is the most that it can add to the flows in the view.
 	flowBytes int64
 	tags      []Tag
@@ -202,7 +205,7 @@ func (m *Machine) sign(body *pb.Report, r *report) {
 	entry := evidence.SignReport(m.lineage.Cluster(), m.config.Key, body)
 	s.last.hash = evidence.Chain(s.last.hash, ident.Sum(entry[len(entry)-body.SizeVT():]))
 	r.link, r.entry, r.signedAt, s.unsaved = s.last, entry, m.now, s.unsaved+len(entry)
-	r.depth = m.flows.unconfirmed
+	r.depth, r.load = m.flows.unconfirmed, s.unsaved
 	if s.window = append(s.window, r); len(s.window) == 1 {
 		m.streamMoved()
 	}
@@ -252,7 +255,7 @@ func (m *Machine) streamSeen(seen fact.Stream, proof Receipt, blockTime int64) {
 // confirm retires the oldest n reports of the window.
 func (m *Machine) confirm(n int) {
 	s := &m.stream
-	m.flows.depth.saved(m.now.Sub(s.window[n-1].signedAt), s.window[n-1].depth)
+	m.flows.depth.saved(m.now.Sub(s.window[n-1].signedAt), s.window[n-1])
 	for _, r := range s.window[:n] {
 		m.certifyFlows(r.tags)
 		m.flows.unconfirmed -= r.flows
@@ -262,7 +265,9 @@ func (m *Machine) confirm(n int) {
 			m.upReported(said, r.at.Seq)
 		}
 	}
-	s.window = slices.Delete(s.window, 0, n)
+	if s.window = slices.Delete(s.window, 0, n); len(s.window) == 0 && m.flows.idle() {
+		m.flows.depth.carries = 0 // The next table may find another line.
+	}
 	m.streamMoved()
 	m.outbox.sent = max(m.outbox.sent-n, 0)
 	if !s.booted {
@@ -314,7 +319,7 @@ type draft struct {
 	report
 	observations []*pb.Observation
 	size, ups    int
-	// bulk says that it is a boot's links or part of a table, and need not fit in datagrams.
+	// bulk says that it is a boot's links or part of a table, and may be over MaxSmall.
 	bulk bool
 }
 
