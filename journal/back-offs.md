@@ -56,3 +56,19 @@ Calling the switches back from a restarted controller's saved contacts would sav
 | p99 with a quorum, ms | 1,846, 1,376, 1,207 | 1,533, 1,365, 1,332 |
 
 That is within the noise, and promise 4 is still broken there.
+
+## Young waits
+
+The rules for outages began only 3 s into a wait. A switch whose change came later in the outage sat out up to 800 ms, even once a controller had answered it. And the probe between retries went only to a home that had a standby's place in that turn.
+
+Each row is `TestNoChangeWaitsOutABackOffAfterAnOutage` with all killed, on 20 seeds.
+
+| Design | Drained, ms | Verdict |
+|---|---|---|
+| As it was | over 500 with 7 seeds | |
+| Probes in thirds, and waiting changes are signed at the first answer | 251 to 692 | My first guess. Young waits still got neither. |
+| And both from the second unanswered retry, with any answer as the sign | 248 to 273 | It takes a burst for an outage: 544 ms in `TestCarriersThatFailAfterAnOverloadHoldNoChange`. |
+| From the third, which comes sooner | 250 to 280 | One of four overloads outlasted its cause. |
+| **From the second, with an echo within 120 ms as the sign** | 243 to 275 | Kept. A prompt echo shows that nothing is in a queue. |
+
+It costs two more probes for each retry between about 1 and 3 s of silence. A long silence has as many as before.

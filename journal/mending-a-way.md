@@ -49,7 +49,7 @@ I had guessed that the shorter belief was the cause. It was mostly the probes.
 ## The result
 
 `go test ./lab/sim -run SomeWayWorks -line-seed 70000 -line-seeds 1000` gives one of six switches one or two faults of its line, reorders frames, and may restart its agent. On those fresh seeds every link-down was saved within 9.0 s, and the median was 45 ms.
-The switch has at most 100 new flows under way there. [A whole table on a slow line](bugs/table-holds-link-on-slow-line.md) still holds a link-down for longer.
+The switch has at most 100 new flows under way there. [A whole table on a slow line](bugs/table-holds-link-on-slow-line.md) has a test of its own.
 
 On real processes, once each and with no neighbour, 100 flows were saved after 2.0 s with UDP barred, after 4.2 s with large datagrams lost on the way up, and after 3.7 s on the way down. A restart then took about 10 s.
 

@@ -62,5 +62,10 @@ It seems to have grown by half a second with the rules of [late-reports](../late
 
 **The timer's part is fixed,** and so are the receipts that every standby gave after an outage: see [back-offs](../back-offs.md). With cores to spare, the simulator now drains within the promise. What is left is work.
 
+**A young wait was left out of that,** as the model that mends the core found: the timer's test failed with 7 of 20 seeds. That is [fixed too](../back-offs.md#young-waits).
+
+**The floor of the open test.** Its switches sign about 930 reports, and each controller takes 0.6 ms over each. That is 560 ms before any of the 8,300 messages. To sign the waiting changes at the first answer left the drain at about 930 ms.
+Two fifths of the messages are probes and their echoes. Only fewer reports could meet the promise there: 709 are signed during the outage, by 300 switches.
+
 **Test.** `TestTheBacklogOfAnOutageIsSavedWithinThePromise` in lab/sim is expected to fail: 300 switches on slowed cores need about 1 s once five controllers are connected, where they needed 1.4.
 `TestNoChangeWaitsOutABackOffAfterAnOutage` there, and `TestABacklogIsSavedWithinASecondOfTheControllersRestart` in internal/switches/reporter, hold the timer's part.

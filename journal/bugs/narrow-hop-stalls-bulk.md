@@ -12,6 +12,6 @@ Only the UDP sockets allow fragments, so a stream's full segments are lost. `Mac
 
 **Fix.** An agent's streams use segments that fit an MTU of 1,280, both ways. To allow fragments would have done nothing for IPv6, and broken paths that pass ICMP and drop fragments.
 
-**What is left.** A switch whose datagrams pass, and whose streams fail for another reason, [still has no cure](table-with-no-stream-holds-link.md): a narrower IPv4 hop, barred TCP, or a program's own `Dial`.
+**What is left.** A switch whose datagrams pass, and whose streams fail for another reason, [needed another cure](table-with-no-stream-holds-link.md): a narrower IPv4 hop, barred TCP, or a program's own `Dial`.
 
 **Test.** `TestBothEndsOfANarrowDialSendSegmentsThatFitTheLeastMTU` in internal/net/transport, and `lab/cases/agents/narrow-hop-stalls-bulk`.

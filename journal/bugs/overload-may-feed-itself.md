@@ -11,4 +11,6 @@ Probes cost no submission, copy or receipt. At the first answer it sends all to 
 
 **Open.** The probes go on at the old rate, so a silent overload still gets as many datagrams. The national storm was not played again.
 
+The test's bound of 40 messages a minute leaves gaps of 1.5 s. A switch that is to be heard within a second of a long cut's end needs over 60, so the two cannot both hold.
+
 **Test.** `TestASwitchThatHearsNothingSendsEverLess` in internal/switches/reporter. It bounds the reports, is expected to fail for the probes, and does not show the collapse.

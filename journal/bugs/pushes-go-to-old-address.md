@@ -4,8 +4,10 @@
 
 **How it shows.** Somebody on the way withholds a datagram, and delivers it after the switch has moved. Rules then go to the old address until the switch next speaks.
 
-**Cause.** A controller remembers four paths of a switch, and pushes by that of the last message.
+**Cause.** A controller remembered four paths of a switch, and pushes by that of the last message.
 
-**Open.** No fix was tried. To refuse all but the newest path would have two holders of one key fetch a cookie for every message.
+**Fix.** It remembers one. An older cookie draws a new one, which only a client that is really there can use.
 
-**Test.** `TestAWithheldDatagramCannotBringBackAPathThatTheClientHasLeft` in internal/net/datagram is expected to fail.
+**Cost.** Two holders of one key lose a round trip whenever they take turns, and then only the last message is sent again at once.
+
+**Test.** `TestAWithheldDatagramCannotBringBackAPathThatTheClientHasLeft` and `TestTwoHoldersOfAKeyAreEachHeardWithinARoundTrip` in internal/net/datagram.

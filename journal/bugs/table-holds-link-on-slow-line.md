@@ -9,6 +9,6 @@
 **Tried.** A table began with 512 flows under way, doubled that while receipts came in time, and fell back when one was late. In one run the link was down after 2 s.
 But the table was not saved after 105 s, where it had taken 80, as most reports were still sent several times. Four tests of the reporter also need a deep first window. It was taken out.
 
-**Open.** Both the window and the timer need a measure of the line that no f controllers can bend.
+**Fix.** A table begins with 30 KiB under way, and then has what was last saved in 500 ms. A report that f+1 streams have had goes by another only each 6.4 s. See [tables-on-slow-lines](../tables-on-slow-lines.md).
 
-**Test.** `TestALinkDownIsSavedWhileATableCrossesANarrowLine` in lab/sim is expected to fail.
+**Test.** `TestALinkDownIsSavedWhileATableCrossesANarrowLine` in lab/sim. The case on real processes was not played again.

@@ -124,7 +124,7 @@ func TestALinkDownIsSavedWhileATableCrossesANarrowLine(t *testing.T) {
 				sw.ReportFlows(0, 20_000)
 				s.run(after)
 				down := s.darken(sw.ports[0], "a table", 10*time.Second)
-				s.await("the table is saved", 3*time.Minute, func() bool { return s.Oracle.Top.View.Stream(sw.ID).Flows == 20_000 })
+				s.await("the table is saved", time.Minute, func() bool { return s.Oracle.Top.View.Stream(sw.ID).Flows == 20_000 })
 				t.Logf("%d bytes a second, cut after %v: the link took %v, and the table %v", rate, after, down, s.Now()-began)
 			}
 		}
