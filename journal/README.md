@@ -98,6 +98,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [missing-first-rules](missing-first-rules.md): The driver knows which first rules are missing.
 - [ledger](ledger.md): What must drop is kept in a ledger.
 - [back-offs](back-offs.md): Back-offs that outlasted their cause.
+- [tables-on-slow-lines](tables-on-slow-lines.md): Tables on slow lines.
 - [leads-paths](leads-paths.md): Leads, and what held.
 - [leads-delivery](leads-delivery.md): Leads, and what held.
 - [service-status](service-status.md), [judging-services](judging-services.md), [lists-of-services](lists-of-services.md): How operators, and the lab, learn whether services are carried and protected.
