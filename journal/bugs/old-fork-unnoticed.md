@@ -20,6 +20,10 @@ For those that stay idle, each controller samples one switch a second, and none 
 **Third fix.** One witness among 120,000 switches took hours. So each controller now keeps 8 bytes of the hash of each of its last 524,288 headers, and asks at once when a probe names another. That takes about 5 MB.
 The list is not stored. A rollback starts the controllers afresh, so it covers the heights that the two branches share. After a second restart of all, only the sample is left.
 
+**A fourth fix, not kept** (another model). The rule was turned round: a switch is asked unless the list has its header, and only one that is ahead of the controller waits for the sample. The one witness was then asked at once.
+But `TestLateReportsDoNotFeedAnOverload` failed: its last reports took 567 ms, and 137 without the change, with 9.9 messages for each against 8.6. I did not find whether the rule causes that, or only shifts the seed's luck.
+It had also failed `TestNoChangeWaitsOutABackOffAfterAnOutage`, which then failed on 7 of 20 seeds without it. `TestTheOneWitnessOfAnOldForkIsAskedAtOnce` is expected to fail.
+
 **The limit.** Two certificates of one term, far apart, contradict each other only through the blocks between them. So a block that no controller keeps shows nothing, nor one that is kept with no certificate of its own or of the next block.
 
 **Tests.** `TestAnOldCertificateOfAnotherBranchShowsAFork` in internal/controller, `TestEachSwitchIsAskedInTurnForACertificateOfThisTermThatMayBeOfAnotherBranch` and `TestEverySwitchThatNamesAnotherBranchIsAskedAtOnce` in its package delivery, and the reporter's `TestALostReceiptIsKeptAsProofAndIsNoTheft`.
