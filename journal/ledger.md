@@ -38,4 +38,5 @@ With `other_config:flow-restore-wait=true` left in the database, the next daemon
 - A key for each service that starts at the bridge, and for each bar. The agent reads them all once a second, and the database waits for its disk when they change.
   In one run on a busy machine, an idle driver took 0.2% of a core with 10 entries, 0.6% with 1,000, 3% with 10,000 and 15% with 50,000. A new agent had those 50,000 back in 1.1 s.
 - A service that was removed while its switch was away drops its prefix until a quorum is heard.
+- In a table that is too small for them all, the drops take the room of the gates, so the bridge carries no service. At first they also took that of the fence, and a model tester saw its links stay down.
 - The drops of a switch that has left the cluster stay until its agent has run once with `report_only`.

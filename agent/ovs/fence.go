@@ -154,10 +154,13 @@ func (s *session) standingGates() (gates []agent.Gate) {
 	return s.remembered(gates)
 }
 
+// fixedFence is the parts that every bridge has.
+var fixedFence = []openflow.Flow{fence, addressed, departed, stray, unstamped, toBypassTable, bypassEnd, unknownRing, noDoor, noGuard, noAdmission}
+
 // wantedFence returns, by key, the fence, the bypasses' fixed flows, the doors, and the agent's gates with their echoes and stamps. A link that is too narrow gets no gate.
 func (s *session) wantedFence() map[string]openflow.Flow {
 	parts := map[string]openflow.Flow{}
-	for _, f := range []openflow.Flow{fence, addressed, departed, stray, unstamped, toBypassTable, bypassEnd, unknownRing, noDoor, noGuard, noAdmission} {
+	for _, f := range fixedFence {
 		parts[f.Key()] = f
 	}
 	for n, p := range s.ports.numbered {

@@ -81,9 +81,9 @@ func (l *ledger) inherit(older ledger) {
 }
 
 // mendLedger returns the entries that the bridge lacks. If table 0 is short of room, the wider rules are made to
-// drop, and it gets as many as fit, the widest first.
+// drop, and it gets as many as fit, the widest first. The fence goes before them, since no link comes up without it.
 func (s *session) mendLedger() (j job) {
-	var guards []openflow.Change
+	var guards, fencing []openflow.Change
 	for key, g := range s.ledger.guards {
 		if _, present := s.rules[key]; !present {
 			guards = append(guards, openflow.Change{Flow: guardFlow(g)})
@@ -97,7 +97,12 @@ func (s *session) mendLedger() (j job) {
 	}
 	slices.SortFunc(lost, func(a, b step) int { return cmp.Compare(a.prefix.Bits(), b.prefix.Bits()) })
 	drops := changesOf(lost)
-	j.changes, j.fallbacks = slices.Concat(guards, drops), [][]openflow.Change{changesOf(s.shutWider(nil, lost)), guards}
+	for _, f := range fixedFence {
+		if len(drops) > 0 && !s.has(f) {
+			fencing = append(fencing, openflow.Change{Flow: f})
+		}
+	}
+	j.changes, j.fallbacks = slices.Concat(guards, fencing, drops), [][]openflow.Change{changesOf(s.shutWider(nil, lost)), guards, fencing}
 	for size := len(drops) / 2; size > 0; size /= 2 {
 		j.fallbacks = append(j.fallbacks, drops[:size])
 	}

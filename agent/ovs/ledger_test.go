@@ -85,3 +85,19 @@ func TestADamagedEntryKeepsNoOtherOut(t *testing.T) {
 	b.sends(t, servicePacket, "priority 60016")
 	b.records(t, 1)
 }
+
+func TestTheLedgersDropsLeaveRoomForTheFence(t *testing.T) {
+	t.Parallel()
+	const services = 30
+	b := newBridge(t)
+	a := attach(t, ovs.Config{Socket: b.Socket()})
+	for service := range uint32(services) {
+		a.Install([]*pb.Flow{entrance(service+1, "")}, nil)
+	}
+	b.records(t, services)
+	a.stop()
+	must.Pass(t, errors.Join(b.Exec(t.Context(), "ovs-ofctl del-flows br0"),
+		b.Configure(t.Context(), "-- --id=@t create Flow_Table flow_limit=%d overflow_policy=refuse -- set Bridge br0 flow_tables=0=@t", services+5)))
+	runAlone(t, ovs.Config{Socket: b.Socket()})
+	b.sends(t, "dl_src=02:ca:12:00:00:01", "priority 65530")
+}
