@@ -12,3 +12,6 @@
 **Cost.** Each switch that is swept sends up to one more acknowledgement a second. A dead agent beside a switch that has booted keeps its paths' spare rules in place. Neither was timed.
 
 **Tests.** Those seeds of `TestNoStallOfASwitchLosesAPacket` and `TestNoLateSweepBreaksARejoinedPath`.
+
+**The campaign.** `-seed 700000 -seeds 1000` took about 90 core-minutes with `GOGC=1000`, and left out `TestRestartedAndSlowControllersAgreeUnderABacklog` and the package bypass. Four worlds failed: these, and [two of pairs](unreported-turn-joins-pair.md).
+Most of it ran before the fixes. After them, five tests of pairs, sweeps and previews passed on 150 or 300 seeds from 710000.
