@@ -33,6 +33,8 @@ type frameRecord struct {
 	hops, exits int32
 	// way names the switches of its first hops.
 	way string
+	// crossed has those between the ends of its path, if its service is one of a pair.
+	crossed []string
 }
 
 type finding struct {
@@ -49,9 +51,7 @@ type judge struct {
 	findings []finding
 	// entered and delivered have the times at which those packets of each service were sent.
 	entered, delivered map[*service][]float64
-	// visited has that time for the last packet of a pair's service at each switch.
-	visited map[visit]float64
-	tally   map[string]int
+	tally              map[string]int
 }
 
 func (j *judge) find(symptom string, s sighting, at end) {
@@ -85,12 +85,25 @@ func (j *judge) onLink(s sighting, at end) {
 		j.find([...]string{1: trespassed, 2: detoured}[s.labels], s, at)
 	}
 	if d.service.twin != "" && s.labels == 1 && at.sw != d.service.from.sw && at.sw != d.service.to.sw {
-		// The twin must have been there between two of this one's packets, or else they have only changed places.
-		own, twins := j.visited[visit{d.service.name, at.sw}], j.visited[visit{d.service.twin, at.sw}]
-		if own < twins && twins < d.sent && d.sent-own < 0.1 {
-			j.find(shared, s, at)
+		j.frames[s.serial].crossed = append(j.frames[s.serial].crossed, at.sw)
+	}
+}
+
+// comparePairs goes by the packets that came out. One of a pair may take a switch at which the other, being down, loses its packets.
+func (j *judge) comparePairs() {
+	visited := map[visit]float64{}
+	for serial, f := range j.frames {
+		if f.exits == 0 {
+			continue
 		}
-		j.visited[visit{d.service.name, at.sw}] = d.sent
+		for _, sw := range f.crossed {
+			// The twin must have been there between two of this one's packets, or else they have only changed places.
+			own, twins := visited[visit{f.service.name, sw}], visited[visit{f.service.twin, sw}]
+			if own < twins && twins < f.sent && f.sent-own < 0.1 {
+				j.findings = append(j.findings, finding{shared, fmt.Sprintf("frame %d at %s, by [%s ]", serial, sw, f.way), f.datagram, end{sw: sw}, f.sent})
+			}
+			visited[visit{f.service.name, sw}] = f.sent
+		}
 	}
 }
 

@@ -34,16 +34,11 @@ func (e event) replugs(at end) bool {
 func (e event) restarts(sw string) bool { return e.fault == "restart_daemon" && e.hit[0] == sw }
 
 // explain returns the README's name for the bug that has a finding's symptom, if its trigger came before it.
-func (j *judge) explain(f finding, events []event, calm float64) string {
+func (j *judge) explain(f finding, events []event) string {
 	const cached = 1 // For so many seconds, a bridge may go by its cache.
-	if f.symptom == detoured {
-		return "bypass-ignores-constraints"
-	}
 	for _, e := range events {
 		switch {
 		case e.began > f.seen:
-		case f.symptom == shared && f.sent < calm:
-			return "pair-shares-a-risk"
 		case f.at == uplink && e.restarts(uplink.sw) && f.fate == spoofed && !j.anyEntered(uplink.sw, e.made, f.sent-cached):
 			return "table-0-before-agent"
 		case f.symptom == fellOut && (e.replugs(f.sender) || e.restarts(f.sender.sw)) && !between(j.entered[f.service], e.made, f.sent-cached):
@@ -78,7 +73,7 @@ func (j *judge) anyEntered(sw string, from, to float64) bool {
 }
 
 // report prints the findings by symptom, with the first of each burst of a new one, and reports whether any is new. findings.log gets them all.
-func (j *judge) report(events []event, issues string, calm float64) (news bool) {
+func (j *judge) report(events []event, issues string) (news bool) {
 	for _, times := range j.entered {
 		slices.Sort(times)
 	}
@@ -86,7 +81,7 @@ func (j *judge) report(events []event, issues string, calm float64) (news bool) 
 	var all []byte
 	for _, f := range j.findings {
 		title := "NEW: " + f.symptom
-		if name := j.explain(f, events, calm); name != "" && strings.Contains(issues, name) {
+		if name := j.explain(f, events); name != "" && strings.Contains(issues, name) {
 			title = "open bug " + name + ": " + f.symptom
 		} else if news = true; f.seen-last[title] > 2 || f.symptom == stayedDown {
 			bursts[title] = append(bursts[title], f)

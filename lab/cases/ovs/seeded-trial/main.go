@@ -86,8 +86,8 @@ func (t *trial) prove() (idle []*service) {
 	return idle
 }
 
-// storm returns the time by which run.sh had mended all of its faults.
-func (t *trial) storm() (calm float64) {
+// storm lasts until run.sh has mended all of its faults.
+func (t *trial) storm() {
 	check(os.WriteFile("stormy", nil, 0o600))
 	began := now()
 	t.run(*rate, func() bool { return len(t.frames) >= *packets && now() > began+1 })
@@ -96,34 +96,33 @@ func (t *trial) storm() (calm float64) {
 		_, err := os.Stat("calm")
 		return err == nil
 	})
-	calm = now()
 	for _, s := range t.prove() {
 		t.findings = append(t.findings, finding{symptom: stayedDown, detail: s.name, seen: now()})
 	}
-	return calm
 }
 
 func main() {
 	flag.Parse()
 	_, issues, _ := strings.Cut(string(must.Get(os.ReadFile(*readme))), "## Known issues")
 	t := &trial{layout: readLayout("layout"), random: rand.New(rand.NewPCG(*seed, 0)), judge: judge{
-		entered: map[*service][]float64{}, delivered: map[*service][]float64{}, visited: map[visit]float64{}, tally: map[string]int{},
+		entered: map[*service][]float64{}, delivered: map[*service][]float64{}, tally: map[string]int{},
 	}}
 	t.connect()
-	idle, calm := t.prove(), 0.0
+	idle := t.prove()
 	for _, s := range idle {
 		fmt.Println(s.name, "carried nothing before the first fault")
 	}
 	if len(idle) == 0 {
-		calm = t.storm()
+		t.storm()
 	}
 	ended := now()
 	t.run(0, func() bool { return now() > ended+1 })
+	t.comparePairs()
 	t.tally["sent"], t.tally["missed by the taps"] = len(t.frames), t.sockets.overflowed()
 	for _, what := range slices.Sorted(maps.Keys(t.tally)) {
 		fmt.Printf("%9d %s\n", t.tally[what], what)
 	}
-	if t.report(readEvents("events.log"), issues, calm) {
+	if t.report(readEvents("events.log"), issues) {
 		os.Exit(1)
 	}
 	if len(idle) > 0 {

@@ -72,7 +72,7 @@ restore() {
 }
 plant() {
 	case $PLANT in
-	'' | zone) ;;
+	'' | zone | pair) ;;
 	port) flow e 'table=1,priority=9,actions=output:red' ;;
 	tag) flow e 'table=1,priority=9,actions=push_vlan:0x8100,set_field:4103->vlan_vid,output:lan' ;;
 	twice) flow e 'table=1,priority=9,actions=output:lan,output:lan' ;;
@@ -87,6 +87,7 @@ plant() {
 
 for sw in $SWITCHES; do restore "$sw"; done
 agents; end TERM agent-f2; printf 'to_appliance = "to"\nfrom_appliance = "from"\n' >> f2/agent.toml; revive f2
+[ "$PLANT" != pair ] || SERVICES=("${SERVICES[@]%,diverse_from=*}")
 change "${SERVICES[@]}"; carrying ${#SERVICES[@]}; plant
 
 # The program makes the file "stormy" once every service has carried, and removes it near the end. It sends the rest when "calm" is there.
