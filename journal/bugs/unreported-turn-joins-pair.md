@@ -2,7 +2,7 @@
 
 **Found by** `ovs/seeded-trial`, as "a diverse pair shared a switch", and by the fresh seeds 700724 and 700780 of `TestNoPairSharesARiskAfterAnyRound`.
 
-**The judge.** It also counted the packets of a half that was down, which died at the switch that the other had taken. I (a model) guessed that this was all. But a judge of only the packets that came out still saw both halves arrive through b and f2, for 64 ms after a drain and a cut. After the fixes it saw none, in one run of a million frames. That judge needs a second reader before it replaces the old one.
+**The judge.** It also counted the packets of a half that was down, which died at the switch that the other had taken. I (a model) guessed that this was all. But a judge of only the packets that came out still saw both halves arrive through b and f2, for 64 ms after a drain and a cut. After the fixes it saw none, in one run of a million frames. Its second readers were two other models, the lead and the fixer of the manual.
 
 **Causes.** The trial's logs do not say which of the first two it was. The simulator shows each.
 
