@@ -23,4 +23,4 @@ A model that wrote neither has read these two changes.
 - **`TestASwitchThatHearsNothingSendsEverLess`, whose ceiling went from 230 to 450 in 9ebbdf0a, is as strict.** The first counted reports, and the second counts all messages. I added that count to c901d70c, which sent 252 reports in 485 messages. 7abe3d43 sends 479. So the room above the measure fell from 7% to 2%, and reports got a limit of their own.
 - **`TestAServiceInheritsNoPathThatBreaksItsConstraints`, renamed in 0259bedd, asserts all that it did.** But its old name was [the fix of a bug](bugs/heir-searches-without-bound.md), which that commit took away. The test went on passing, since it never counted searches. `seenUnroutable` bounded those instead, and at 7abe3d43 I found no test of that. I told the model that works on paths.
 
-[A table now begins with a small window](tables-on-slow-lines.md), so the reporter tests' `tableWithLiar` is honest until more than eight reports are under way. Their harness lets a table's report go by datagrams, and a client's message may have 34 KiB. The lead (a model) read those changes.
+[A table now begins with a small window](tables-on-slow-lines.md), so the reporter tests' `tableWithLiar` is honest until more than eight reports are under way. Their harness lets a table's report go by datagrams, and a client's message may have 34 KiB. The lead and the writer of the manual (both models) read those changes.
