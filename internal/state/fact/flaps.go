@@ -2,10 +2,12 @@ package fact
 
 import "time"
 
-// Flap damping. A lossy link misses keep-alives now and then, so it shows as one that flaps.
+// Flap damping. An agent reports a lossy link as one that flaps.
 const (
-	// firstHoldDown is how long a link is unsteady once it is back from its second fall.
-	firstHoldDown = 12 * time.Second
+	// UnsteadyFalls make a link unsteady.
+	UnsteadyFalls = 2
+	// FirstHoldDown is how long that lasts once it is back.
+	FirstHoldDown = 12 * time.Second
 	// Each fall after patientFalls doubles the hold-down. A storm cuts few links so often.
 	patientFalls = 6
 	maxFalls     = patientFalls + 6
@@ -24,10 +26,10 @@ type Flaps struct {
 }
 
 func (f Flaps) holdDown() time.Duration {
-	if f.Falls < 2 {
+	if f.Falls < UnsteadyFalls {
 		return 0
 	}
-	return firstHoldDown << (max(f.Falls, patientFalls) - patientFalls)
+	return FirstHoldDown << (max(f.Falls, patientFalls) - patientFalls)
 }
 
 // Until returns the block time at which the port is steady again, or 0 if it is down or has no hold-down.

@@ -215,6 +215,7 @@ func (m *Machine) acceptSeen(p *port, up *pb.LinkUp, data []byte) error {
 		m.retract(p)
 	default:
 		p.sayUp(peer)
+		m.sayStumble(p)
 		p.frame = nil
 		// A new message leaves out whatever else the neighbour put in the frame.
 		signed := &pb.LinkUp{Statement: up.Statement, Countersignature: up.Countersignature}

@@ -51,6 +51,7 @@ type pulse struct {
 	// tag is that of this port's link to tagged.
 	tag, partnersTag wireTag
 	tagged           farEnd
+	loss             loss
 }
 
 func (m *Machine) health(p *port) health {
@@ -124,6 +125,9 @@ func (m *Machine) keepAliveSeen(p *port, alive *pb.LinkKeepAlive) (err error) {
 		p.forgetPrice()
 		m.doubt(p, k.goodUntil)
 	}
+	if k.health == working && alive.Nonce == k.heard && alive.Seq > k.newest+1 && echo && !newPartner {
+		k.loss.noteGap(m.now)
+	}
 	answer := newPartner && p.bond.formed || alive.Nonce != k.heard || alive.Doubts && !k.asked
 	k.heard, k.newest, k.heardUntil, k.asked = alive.Nonce, alive.Seq, until, alive.Doubts
 	if echo {
@@ -177,6 +181,7 @@ func (m *Machine) tickPulse(p *port) {
 	if m.due(p.pulse.sendAt) {
 		p.pulse.answers = 0
 		m.sendKeepAlive(p, m.holdTime())
+		m.tickLoss(p)
 	}
 	if m.due(p.pulse.goodUntil) {
 		p.pulse.goodUntil, p.pulse.health = time.Time{}, broken

@@ -254,7 +254,11 @@ func (m *Machine) sayDown(p *port) {
 		}
 	}
 	p.up, p.frame, p.mayBeUp, p.saidDown, p.unsigned = false, nil, false, true, nil
-	m.enqueue(p, far, &pb.Observation{Kind: &pb.Observation_PortDown{PortDown: &pb.PortDown{Port: p.name, N: p.n}}})
+	m.enqueue(p, far, p.down(p.n))
+}
+
+func (p *port) down(n uint64) *pb.Observation {
+	return &pb.Observation{Kind: &pb.Observation_PortDown{PortDown: &pb.PortDown{Port: p.name, N: n}}}
 }
 
 // retract takes back what the view may hold of a port, and starts afresh if something answers there.
@@ -315,13 +319,16 @@ func (m *Machine) draftPorts(d *draft) {
 	m.ports.queue = slices.Delete(m.ports.queue, 0, taken)
 }
 
-// draftPort reports whether the draft had room for all of a port's statements.
+// draftPort adds all of a port's statements or none, and reports whether the draft had room. An empty one has.
 func (m *Machine) draftPort(d *draft, p *port) bool {
-	for ; len(p.unsigned) > 0; p.unsigned = p.unsigned[1:] {
-		s := p.unsigned[0]
-		if !d.add(s.observation) {
+	with := *d
+	for _, s := range p.unsigned {
+		if !with.add(s.observation) {
 			return false
 		}
+	}
+	*d = with
+	for _, s := range p.unsigned {
 		if d.ports = append(d.ports, s.statement); s.n == p.n {
 			m.enter(p, reported)
 			p.seq = m.stream.last.at.Seq + 1
