@@ -1,16 +1,16 @@
 package ovs_test
 
 import (
-	"errors"
+	"maps"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/cairn-sdn/cairn/agent/ovs"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
+	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
-	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
 )
 
 const echoes = "mod_dl_src:" + ovs.TokenIn + ",mod_dl_dst:01:80:c2:00:00:0e,in_port"
@@ -43,20 +43,29 @@ func TestWhileBFDIsDownTrafficTakesTheWayThatEchoes(t *testing.T) {
 	b.sends(t, servicePacket, leavesEast)
 }
 
-// The test stops the agent, and puts back the group that a kill would have left.
+// The test stops the agent, and puts back the group and the flow that a kill would have left.
 func TestAPortFailsOverThoughItsAgentWasKilledDuringAnAlarm(t *testing.T) {
 	t.Parallel()
 	b, a := alarmed(t)
-	ctx, left := t.Context(), ""
-	must.Pass(t, b.Exec(ctx, "ovs-ofctl add-flow br1 dl_type=0x88b5,dl_src=%s,actions=%s", ovs.TokenOut, echoes))
-	must.Pass(t, testbed.Until(ctx, func() error {
-		if left = regexp.MustCompile(`group_id=\d+,type=ff,bucket=watch_group\S+,bucket=watch_group\S+push_mpls\S+,bucket=\S+`).FindString(b.groups(t)); left == "" {
-			return errors.New("the agent does not stand in for BFD")
-		}
-		return nil
-	}))
+	ctx := t.Context()
+	for _, step := range []struct{ port, way string }{{"north", leavesByNorth}, {"east", leavesEast}} {
+		must.Pass(t, b.Exec(ctx, "ovs-ofctl add-flow br1 in_port=far-%s,dl_type=0x88b5,dl_src=%s,actions=%s", step.port, ovs.TokenOut, echoes))
+		b.sends(t, servicePacket, step.way)
+	}
+	group := regexp.MustCompile(`group_id=\d+,type=ff\S+`).FindString(b.groups(t))
+	flows := must.Get(b.Output(ctx, "ovs-ofctl -O OpenFlow14 --no-stats dump-flows br0 table=252,in_port=1"))
+	shown := slices.Collect(a.Flows())
 	a.stop()
-	must.Pass(t, errors.Join(b.Exec(ctx, "ovs-ofctl -O OpenFlow14 mod-group br0 %s", left), b.Exec(ctx, "ip link set dev far-east down")))
+	for _, f := range slices.AppendSeq(shown, maps.Values(a.flows)) {
+		if f.GetCookie() == rule.FailoverCookie && f.Match.InPort != "" {
+			t.Errorf("the view is given %v", f)
+		}
+	}
+	must.Pass(t, b.Exec(ctx, "ovs-ofctl -O OpenFlow14 mod-group br0 %s", group))
+	for flow := range strings.Lines(flows) {
+		must.Pass(t, b.Exec(ctx, "ovs-ofctl -O OpenFlow14 add-flow br0 %s", strings.Join(strings.Fields(flow), ",")))
+	}
+	must.Pass(t, b.Exec(ctx, "ip link set dev far-east down"))
 	must.Pass(t, b.Configure(ctx, "wait-until Interface east link_state=down"))
-	known.Bug(t, "killed-during-alarm", "packets sent to a dead port", 1-min(1, strings.Count(b.sends(t, servicePacket, "group:"), "label=77,")), 1)
+	b.sends(t, servicePacket, leavesByNorth)
 }

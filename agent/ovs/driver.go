@@ -119,7 +119,7 @@ func (d *driver) Ports() (ports []agent.Port) {
 func (d *driver) Flows() iter.Seq[*pb.Flow] {
 	s := d.current.Load()
 	_ = s.monitor.Check() // If the bridge is out of reach, the next session is listed too.
-	flows := s.monitor.Flows()
+	flows := slices.DeleteFunc(s.monitor.Flows(), isOverride)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.gone {

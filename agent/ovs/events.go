@@ -93,6 +93,12 @@ func (s *session) flowChanged(e openflow.Change) {
 	key := e.Key()
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if isOverride(e.Flow) {
+		if e.Replaces == nil || isOverride(*e.Replaces) {
+			return
+		}
+		e = openflow.Change{Flow: *e.Replaces, Remove: true}
+	}
 	s.noteForCache(key, e.Flow)
 	s.noteForFilter(key, e)
 	s.noteForSentries(key, e)

@@ -17,7 +17,7 @@ func (s *session) group(p protection) openflow.Group {
 	token, direct := s.wayOut(p.Port)
 	viaToken, round := s.wayOut(p.Via)
 	ways := []openflow.Bucket{
-		s.watching(p.Port, setSource(token), openflow.Output(p.Port)),
+		{WatchPort: p.Port, Actions: []openflow.Action{setSource(token), openflow.Output(p.Port)}},
 		s.watching(p.Via,
 			openflow.PushMPLS(typeMPLS), openflow.SetField(openflow.Exactly(openflow.MPLSLabel, uint32(p.Ring))), openflow.SetMPLSTTL(p.Hops),
 			setSource(viaToken), openflow.Output(p.Via),
@@ -43,11 +43,12 @@ func (s *session) wayOut(n openflow.PortNumber) (_ agent.Token, admitted bool) {
 	return g.Out, s.links[n].far&frame.AdmitsNone == 0
 }
 
-// mendGroups returns the groups that are not as their protections call for, and the protections that an earlier agent has left.
+// mendGroups returns the groups and overrides that are not as their protections call for, and the protections that an earlier agent has left.
 func (s *session) mendGroups() (j job) {
 	for n := range s.ports.numbered {
 		f := s.rules[protection{Port: n}.flow().Key()]
-		if p, ok := protectionOf(f); ok {
+		p, protected := protectionOf(f)
+		if j.changes = append(j.changes, s.mendOverride(n, protected)...); protected {
 			if !sameEffect(f, p.flow()) {
 				j.changes = append(j.changes, openflow.Change{Flow: p.flow()})
 			}

@@ -137,7 +137,8 @@ func (s *session) nextJob(installs bool) (chore chores, j job, err error) {
 		j = s.mendGroups()
 		wake.Signal(s.alarm) // A gate may be new at a port whose session was down already.
 	case chore == alarmChore:
-		j = job{groups: s.mendGroups().groups, unswept: true}
+		j = s.mendGroups()
+		j.unswept = true
 	case chore == fenceChore:
 		j = s.mendFence()
 	case chore == sentryChore && installs:

@@ -42,6 +42,7 @@ type link struct {
 	// echoing says that it works though its BFD is down, and unanswered counts the requests since that was last shown.
 	echoing    bool
 	unanswered int
+	overridden overridden
 	renewal
 }
 
