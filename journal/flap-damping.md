@@ -23,5 +23,5 @@ The view keeps a derived list of holds in order of their ends, so finding those 
 | Up for 3 s and down for 1, eight times | the path at 8 falls | at 2 |
 | Drops 40% of its packets one way, for 58 s | the path most of the time | at none of 58 looks, a second apart; 43 of 12,000 packets lost |
 
-**What it misses.** Loss shows only as missed keep-alives, so a link that loses a few percent is never unsteady. Neither is one that falls less than once a minute.
+**What it misses.** A link that falls less than once a minute is never unsteady. Nor was one that loses a few percent, until [agents counted the gaps](bugs/lossy-link-keeps-paths.md).
 An agent that dies twice in a minute makes its links unsteady, though they went on forwarding. A link that a storm cuts eight times holds its services off their routes for 48 s, and the drill then counts them as `off_route`.

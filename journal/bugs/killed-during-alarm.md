@@ -5,8 +5,14 @@
 **How it shows.** An agent is killed or paused while a sound link's BFD session is down: for a second or two after a stall of over 40 ms, or after its gate opens. If that link fails before the agent is back, its traffic takes no bypass.
 It is lost until the controllers move the services, and `trace` shows the bypass meanwhile. No packet loops or misses its firewall.
 
-**Cause.** While the agent stands in for BFD, the port's bucket is always live, and a group has no timeout. No bucket can watch the carrier without BFD.
+**Cause.** While the agent stood in for BFD, the port's bucket was always live, and a group has no timeout. No bucket can watch the carrier without BFD.
 
-**Why it stays.** It takes a stall, a kill and a cut, where the bug that it replaced took a stall and a cut. A flow with a hard timeout could hold the override in place of the bucket. That was not built.
+**Fix.** That bucket now always watches its port. The override is a flow with a hard timeout of 2 s, which the agent writes again every 0.8 s. It lies where a protection already looks for an exemption, so no rule changed.
+It does just what the bucket did, and like the bucket it is not reported and asks for no sweep. Any flow that differs from it is reported.
 
-**Test.** `TestAPortFailsOverThoughItsAgentWasKilledDuringAnAlarm` in agent/ovs shows it.
+An exemption's actions would have kept the token out of the flow. They push and pop a label, which [makes the bridge delete its cached flows](../failover-groups.md), so I did not try them.
+
+**What is left.** A cut in the first seconds after the kill loses packets until the flow lapses. The bypass's own bucket can still be left always live. That matters only if the bypass's link is dead and the port then has another false alarm, and only for as long as that.
+
+**Tests.** `lab/cases/ovs/killed-during-alarm`, and `TestAPortFailsOverThoughItsAgentWasKilledDuringAnAlarm` in agent/ovs, which fails without the fix. That test used to wait for the always-live bucket. It now puts back whatever group and flow
+the agent had, and waits for the bypass.
