@@ -15,4 +15,4 @@ An exemption's actions would have kept the token out of the flow. They push and 
 **What is left.** A cut in the first seconds after the kill loses packets until the flow lapses. The bypass's own bucket can still be left always live. That matters only if the bypass's link is dead and the port then has another false alarm, and only for as long as that.
 
 **Tests.** `lab/cases/ovs/killed-during-alarm`, and `TestAPortFailsOverThoughItsAgentWasKilledDuringAnAlarm` in agent/ovs, which fails without the fix. That test used to wait for the always-live bucket. It now puts back whatever group and flow
-the agent had, and waits for the bypass.
+the agent had, and waits for the bypass. The lead (a model) read that change. The case was right in 5 runs of 5, and showed the bug in 2 of 2 before.

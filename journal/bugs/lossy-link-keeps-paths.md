@@ -22,3 +22,4 @@ Loss of well under 1% is seldom seen. Congestion that drops keep-alives counts a
 
 **Tests.** `TestALossyLinkIsUnsteadyButNeverDown` and `TestNoReportEndsInTheMiddleOfAStumble` in internal/switches/reporter fail without their fixes. The case is `lab/cases/ovs/lossy-link-keeps-paths`.
 Which frames it drops is chance, so by arithmetic about one run in a hundred has too few gaps in time.
+It was right in 7 runs of 7. Five lost none of 400 packets, and two lost one, which I did not trace.
