@@ -10,6 +10,9 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
+// maxUnheld is how many flows a read keeps in memory before it waits for a hold instead.
+const maxUnheld = 1 << 18
+
 // FlowEntries is AllFlows for a program that interprets the flows: it gives them as their switches
 // reported them. It reads only the switch with the given name, unless that is empty.
 func (c *Client) FlowEntries(ctx context.Context, only string, visit func(sw string, flow *pb.Flow) error, options ...ReadOption) (AsOf, error) {
@@ -32,14 +35,19 @@ func eachFlow[T any](ctx context.Context, c *Client, only string, describe func(
 		default:
 			return lookup.UnknownSwitch(only)
 		}
+		var unheld error
 		if len(ranges) > rangesAtOnce {
-			done, err := c.secure(ctx, h)
+			var done func()
+			done, unheld = c.secure(ctx, h)
 			defer done()
-			if err != nil {
-				return err
-			}
 		}
+		// With no hold, the caller sees nothing until all has come, so that the read can start again.
+		var waiting []held
 		visited := false
+		give := func(f held) error {
+			visited = true
+			return visit(f.sw, f.flow)
+		}
 		err := scanMany(ctx, c, h, ranges, func(e merkle.Entry) (held, error) {
 			flow, err := fact.DecodeFlow(e.Key, e.Value)
 			if err != nil {
@@ -48,9 +56,18 @@ func eachFlow[T any](ctx context.Context, c *Client, only string, describe func(
 			sw, _, _ := fact.Owner(e.Key)
 			return held{p.Switch(sw).Name, describe(flow)}, nil
 		}, func(f held) error {
-			visited = true
-			return visit(f.sw, f.flow)
+			switch {
+			case unheld == nil:
+				return give(f)
+			case len(waiting) == maxUnheld:
+				return unheld
+			}
+			waiting = append(waiting, f)
+			return nil
 		})
+		for i := 0; i < len(waiting) && err == nil; i++ {
+			err = give(waiting[i])
+		}
 		if err != nil && visited {
 			return finalError{err}
 		}

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -64,5 +65,23 @@ func TestAReadMayTakeOverTenMinutes(t *testing.T) {
 		cluster.AddFlows("w", 11)
 		widen(cluster)
 		during(t, cluster, func(ctx context.Context) error { return countFlows(ctx, c, "", 11, time.Minute) })
+	})
+}
+
+func TestAQuickReadOfAllFlowsNeedsNoRoom(t *testing.T) {
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		c := open(t, cluster)
+		cluster.AddFlows("w", 2)
+		widen(cluster)
+		during(t, cluster, func(ctx context.Context) error {
+			var slow errgroup.Group
+			for range 5 {
+				slow.Go(func() error { return countFlows(ctx, c, "", 2, time.Minute) })
+				time.Sleep(2500 * time.Millisecond)
+			}
+			brief, cancel := context.WithTimeout(ctx, 3*time.Second)
+			defer cancel()
+			return errors.Join(countFlows(brief, c, "", 2, 0), slow.Wait())
+		})
 	})
 }

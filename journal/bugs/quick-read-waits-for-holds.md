@@ -9,3 +9,7 @@ It showed in 2 of 2 runs. In the control, after four interruptions, the read too
 
 **Cause.** Since 305a655b, `eachFlow` calls `secure` whenever there are over 64 switches, and does not begin until it has a hold, even if it would end well within the 5 s for which every version is kept. A dead program's holds last 70 s.
 By the code, five slow readers with one key hold up a quick one for up to ten minutes in the same way, and at a mirror so do five at one address.
+
+**Fix** (the model that caused it). With no room, the read goes ahead, and keeps up to 262,144 flows from its caller until all have come. It waits only if there are more, or its version goes.
+
+**Test.** `TestAQuickReadOfAllFlowsNeedsNoRoom` in client.
