@@ -53,6 +53,7 @@ type Mirror struct {
 	follower *follow.Follower
 	metrics  *metrics
 	rosters  rosters
+	volume   volume
 	// claimed is what the archive last said that it lacks.
 	claimed atomic.Pointer[pb.ArchiveClaim]
 	// leapt wakes the filler.
@@ -65,7 +66,7 @@ type Mirror struct {
 // Open reads the archive, if there is one, and takes the mirror's addresses. The caller must call Run.
 func Open(conf *config.Mirror, log *slog.Logger) (_ *Mirror, err error) {
 	m := &Mirror{config: conf, log: log, census: census.New(new(forwarding.Deriver)), leapt: make(chan struct{}, 1)}
-	m.rosters.unsaved = map[string]error{}
+	m.rosters.unsaved = map[string]bool{}
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, m.close())
@@ -100,7 +101,10 @@ func Open(conf *config.Mirror, log *slog.Logger) (_ *Mirror, err error) {
 		Routes: true, Flows: true, FeedBytes: feedBytes, Log: log, Advanced: m.advanced, Entered: m.entered, Caught: m.caught,
 	}
 	if m.archive != nil {
-		following.Patience, m.archive.Prepare = archivePatience, m.retryRosters
+		following.Patience, m.archive.Prepare = archivePatience, m.prepareFlush
+		if m.volume, err = volumeOf(conf.DataDir); err != nil {
+			return nil, err
+		}
 	}
 	m.follower = follow.New(following)
 	m.ring, m.metrics = m.follower.Ring, newMetrics(m.follower.Ring)

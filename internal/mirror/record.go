@@ -14,7 +14,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/query/follow"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
-	"github.com/cairn-sdn/cairn/internal/storage/vfs"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -80,36 +79,40 @@ func (m *Mirror) entered(lineage *cert.Lineage) error {
 	return m.keepRoster(lineage, m.config.Trust)
 }
 
-// rosters has the newest lineage, and the trust files that are yet to get it, each with its last failure.
+// rosters has the newest lineage, and the trust files that are yet to get it.
 type rosters struct {
 	sync.Mutex
 	newest  *cert.Lineage
-	unsaved map[string]error
+	unsaved map[string]bool
 }
 
-// keepRoster saves a lineage at some paths, and in the archive. The archive's copy waits while its disk has failed, and
-// all wait while it has filled the disk.
+// keepRoster saves a lineage at some paths, and in the archive. If there is one, a file that cannot be written waits, and stalls it.
 func (m *Mirror) keepRoster(lineage *cert.Lineage, paths ...string) error {
 	r := &m.rosters
 	r.Lock()
 	defer r.Unlock()
 	r.newest = lineage
 	for _, path := range paths {
-		r.unsaved[path] = nil
+		r.unsaved[path] = true
 	}
 	if m.archive != nil {
-		r.unsaved[m.archivedTrust()] = nil
+		r.unsaved[m.archivedTrust()] = true
 	}
-	_ = r.save() // Each file's failure is noted.
-	for _, path := range paths {
-		if err := r.unsaved[path]; err != nil && (m.archive == nil || !vfs.IsFull(err)) {
-			return err
-		}
+	if err := r.save(); m.archive == nil {
+		return err
 	}
 	return nil
 }
 
 func (m *Mirror) archivedTrust() string { return filepath.Join(m.config.DataDir, config.TrustFile) }
+
+// prepareFlush fails while the archive must take no block.
+func (m *Mirror) prepareFlush() error {
+	if err := m.volume.check(); err != nil {
+		return err
+	}
+	return m.retryRosters()
+}
 
 // retryRosters writes the trust files that could not be written before. The archive takes no block until then, as a start
 // would refuse one of an epoch that they lack. One that has stalled may be on a new disk.
@@ -118,7 +121,7 @@ func (m *Mirror) retryRosters() error {
 	r.Lock()
 	defer r.Unlock()
 	if m.archive.Stalled() {
-		r.unsaved[m.archivedTrust()] = nil
+		r.unsaved[m.archivedTrust()] = true
 	}
 	return r.save()
 }
@@ -127,7 +130,6 @@ func (r *rosters) save() (failure error) {
 	for path := range r.unsaved {
 		if err := config.SaveTrust(path, r.newest); err != nil {
 			failure = fmt.Errorf("cannot save the new roster: %w", err)
-			r.unsaved[path] = failure
 		} else {
 			delete(r.unsaved, path)
 		}

@@ -12,3 +12,5 @@ It is the remainder of new-archive-disk-skips-backlog. That case's control resta
 
 **Cause.** `Archive.base` (1328a0e2) lives only in memory. After a restart the folder is empty, the mirror cannot replay from the founding view, and leaps. `Gaps` wants nothing before that oldest view.
 By the code, the archive has the same number as before (host and path), so its first claim replaces the one that held the backlog, and frees the controllers to delete it. They know where the old claim ended, and the blocks could be kept as loose ones.
+
+**Open.** No fix has been tried. A new archive would have to ask the controllers for its last claim, and store that place beside its files.
