@@ -33,12 +33,7 @@ func TestAForgerIsEvictedFromTheAlarmToItsReplacement(t *testing.T) {
 	s.StartSwitches()
 	s.AwaitSaved()
 	s.run("cairnctl backup c3 nightly")
-	s.Until(func() error {
-		if status := s.run("cairnctl status"); !strings.Contains(status, "CONVICTED: c2 ") {
-			return errors.New(status)
-		}
-		return nil
-	})
+	s.awaitConvicted("c2")
 	s.run("cairnctl accusations --export proofs")
 	s.run("cairnctl verify proofs/c2-1.json --trust trust")
 
@@ -65,12 +60,7 @@ func TestAPardonedForgerVotesUnderItsNextKey(t *testing.T) {
 	stopForger := s.startForger("c2")
 	s.StartSwitches()
 	s.AwaitSaved()
-	s.Until(func() error {
-		if status := s.run("cairnctl status"); !strings.Contains(status, "CONVICTED: c2 ") {
-			return errors.New(status)
-		}
-		return nil
-	})
+	s.awaitConvicted("c2")
 	s.must(stopForger())
 	s.start("c2")
 
@@ -92,4 +82,14 @@ func TestAPardonedForgerVotesUnderItsNextKey(t *testing.T) {
 	s.kill("c1") // Nothing commits now without the vote of c2.
 	s.AwaitSaved()
 	s.CheckSaved("c2", "c3", "c4")
+}
+
+func (s *site) awaitConvicted(name string) {
+	s.t.Helper()
+	s.Until(func() error {
+		if status := s.run("cairnctl status"); !strings.Contains(status, "CONVICTED: "+name+" ") {
+			return errors.New(status)
+		}
+		return nil
+	})
 }

@@ -1,9 +1,7 @@
 package runbook
 
 import (
-	"errors"
 	"regexp"
-	"strings"
 	"testing"
 )
 
@@ -13,12 +11,7 @@ func TestALiarsNamesakeIsNotListedAsConvicted(t *testing.T) {
 	s.startForger("c2")
 	s.StartSwitches()
 	s.AwaitSaved()
-	s.Until(func() error {
-		if status := s.run("cairnctl status"); !strings.Contains(status, "CONVICTED: c2 ") {
-			return errors.New(status)
-		}
-		return nil
-	})
+	s.awaitConvicted("c2")
 	s.run("cairnctl keygen controller c2 successor --at dc1=127.0.0.1:1")
 	s.change("--remove-controller c2 --add successor/c2.pub")
 

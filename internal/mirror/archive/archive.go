@@ -117,15 +117,14 @@ func Open(disk vfs.FS, dir string, lineage *cert.Lineage, stretch int64) (*Archi
 	if err := disk.MkdirAll(dir); err != nil {
 		return nil, durable.Head{}, err
 	}
-	lock, err := disk.Lock(filepath.Join(dir, "lock"))
-	if err != nil {
-		return nil, durable.Head{}, fmt.Errorf("the archive in %s: %w", dir, err)
+	a := unopened(disk, dir)
+	if err := a.takeLock(); err != nil {
+		return nil, durable.Head{}, err
 	}
-	a := &Archive{disk: zeroing{disk}, dir: dir, stretch: stretch, lock: lock, survey: newSurvey(), past: past{rebuilding: semaphore.NewWeighted(1)}}
-	a.end.Archive = a
+	a.stretch, a.end.Archive = stretch, a
 	head, err := a.reopen(lineage)
 	if err != nil {
-		return nil, durable.Head{}, errors.Join(fmt.Errorf("the archive in %s: %w", dir, err), lock.Close())
+		return nil, durable.Head{}, errors.Join(fmt.Errorf("the archive in %s: %w", dir, err), a.lock.Close())
 	}
 	return a, head, nil
 }
@@ -284,4 +283,16 @@ func (a *Archive) Close() error {
 	defer a.writing.Unlock()
 	a.closed = true
 	return errors.Join(err, a.end.closeLog(), a.lock.Close())
+}
+
+// unopened returns the archive in dir, which it has neither locked nor read.
+func unopened(disk vfs.FS, dir string) *Archive {
+	return &Archive{disk: zeroing{disk}, dir: dir, survey: newSurvey(), past: past{rebuilding: semaphore.NewWeighted(1)}}
+}
+
+func (a *Archive) takeLock() (err error) {
+	if a.lock, err = a.disk.Lock(filepath.Join(a.dir, "lock")); err != nil {
+		return fmt.Errorf("the archive in %s: %w", a.dir, err)
+	}
+	return nil
 }

@@ -2,7 +2,6 @@ package archive
 
 import (
 	"errors"
-	"path/filepath"
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
@@ -17,12 +16,11 @@ const rivalSuffix = ".rival"
 // SetAside takes the blocks and views of some epochs out of a closed archive, so that those of another history with
 // the same numbers can take their place. It deletes nothing, and may be repeated until then.
 func SetAside(disk vfs.FS, dir string, rival func(epoch uint64) bool) error {
-	lock, err := disk.Lock(filepath.Join(dir, "lock"))
-	if err != nil {
+	a := unopened(disk, dir)
+	if err := a.takeLock(); err != nil {
 		return err
 	}
-	defer lock.Close()
-	a := &Archive{disk: zeroing{disk}, dir: dir, survey: newSurvey()}
+	defer a.lock.Close()
 	files, err := a.files()
 	if err != nil {
 		return err

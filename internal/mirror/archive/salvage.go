@@ -25,7 +25,9 @@ type Salvage struct {
 // Newest salvages the archive in dir. It changes nothing, so a mirror may be using the folder. Nobody can fill a gap now, so it reads
 // on past damage, and may go on from any of some other versions, which it does not trust.
 func Newest(disk vfs.FS, dir string, lineage *cert.Lineage, others ...durable.Head) (Salvage, error) {
-	s, err := (&Archive{disk: zeroing{disk}, dir: dir, survey: newSurvey(), salvaging: true}).salvage(lineage, others)
+	a := unopened(disk, dir)
+	a.salvaging = true
+	s, err := a.salvage(lineage, others)
 	if err != nil {
 		return Salvage{}, fmt.Errorf("the archive in %s: %w", dir, err)
 	}
