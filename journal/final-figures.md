@@ -26,3 +26,5 @@ It matters: `grid-with-dc3` had a p99 of 12.8 s with a wait of 1,414 s, and of 3
 **A wrong try.** `rate-30k+cores-4` gives the controllers 28 cores and leaves the simulated switches 4, where they need 8. It measures only them.
 
 **Not played:** 8 cores for a controller; the grid's failure, pauses, cuts, lies and nine controllers with services; the other shapes of network; twice the services; etcd.
+
+The fifth release, played in turn with 5602b9c6, had a p99 of 108, 93 and 96 ms in `storm`, and 241, 226 and 248 with crashes.

@@ -13,6 +13,6 @@ It showed in 3 of 3 runs. In 2 of 2 controls the lists were in quotes, and the s
 
 NetworkX writes a list to GML by repeating the key, and such a file is refused. It writes a missing number as `nan`, which becomes a duct that all such links share.
 
-**Fix.** A list is skipped only if its key means nothing to an import. One of ducts is read if it holds numbers or quoted names. Any other is refused, as is a list for a cost, a port or a role, which was dropped in the same way. `nan` is no duct.
+**Fix.** A list is skipped only if its key means nothing to an import. One of ducts is read if it holds numbers or quoted names. Any other is refused, as is a list for a cost, a port or a role, which was dropped in the same way. An unquoted `nan` is no duct.
 
 **Test.** `TestAGMLListIsReadOrRefusedUnlessItsKeyMeansNothing` in internal/cli/importer, and the case.

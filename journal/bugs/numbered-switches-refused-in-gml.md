@@ -8,3 +8,7 @@ The script writes the file; no graph tool was run. It showed in 2 of 2 runs. In 
 **Promise.** P204: `import` reads GML. **Class:** refusal.
 
 **Cause.** `wirer.orient` (`internal/cli/importer/links.go`, 24b17dde) matches a name against ids and labels at once. The name `1` is one end's label and the other's id, so the edge is both straight and crossed. The labels alone settle it.
+
+**Fix.** The labels decide, and the ids only if those cannot.
+
+**Test.** `TestASwitchsNameMayBeAnothersID` in internal/cli/importer, and the case.

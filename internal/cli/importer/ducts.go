@@ -27,15 +27,12 @@ func (a attributes) ducts() (netfile.Ducts, error) {
 	return netfile.ParseDucts(strings.Join(lists, ";"))
 }
 
-// ductList gives a duct one name, however a program has printed the list that it is in. NaN is how a table marks an empty cell.
+// ductList gives a duct one name, however a program has printed the list that it is in.
 func ductList(text string) string {
 	if text = constructor.ReplaceAllString(text, "$1"); printedList.MatchString(text) {
 		text = unquoted.Replace(text[1 : len(text)-1])
 	}
-	switch {
-	case strings.EqualFold(text, "nan"):
-		return ""
-	case numbers.MatchString(text):
+	if numbers.MatchString(text) {
 		return afterNumber.ReplaceAllString(text, ";")
 	}
 	return text

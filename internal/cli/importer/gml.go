@@ -91,9 +91,12 @@ func (p *gmlParser) item(attrs attributes, inner func(key string) error) error {
 		p.depth++
 		return inner(key)
 	}
-	text, _, err := p.value(key)
+	text, quoted, err := p.value(key)
 	if err != nil || attrs == nil {
 		return err
+	}
+	if !quoted && strings.EqualFold(text, "nan") && slices.Contains(ductKeys, key) {
+		return nil // This number stands for an empty cell.
 	}
 	return attrs.set(key, text)
 }

@@ -56,7 +56,7 @@ func gmlEdge(data string) (*Result, error) {
 func TestAGMLListIsReadOrRefusedUnlessItsKeyMeansNothing(t *testing.T) {
 	for data, want := range map[string]netfile.Ducts{
 		`srlg [101, 102]`: "101;102", `srlg [ 101 102 ]`: "101;102", `SRLG [101.0,"102"]`: "101;102", `duct ["a [b]", 7.0]`: "7;a [b]",
-		`srlg []`: "", `srlg NAN`: "", `graphics [ srlg [ x 1 ] ]`: "",
+		`srlg []`: "", `srlg NAN`: "", `duct "NAN"`: "NAN", `graphics [ srlg [ x 1 ] ]`: "",
 	} {
 		if r, err := gmlEdge("source 0 target 1 " + data); err != nil || r.Network.Links[0].Ducts != want {
 			t.Errorf("%s gives %+v, %v", data, r, err)
@@ -82,5 +82,14 @@ func TestAPortStaysOnTheSwitchThatItsEdgeNames(t *testing.T) {
 				t.Errorf("%s with %s gives %v", ends, owners, err)
 			}
 		}
+	}
+}
+
+func TestASwitchsNameMayBeAnothersID(t *testing.T) {
+	const input = `graph [ node [ id 0 label "1" ] node [ id 1 label "2" ] edge [ source 0 target 1 a "1" a_port "of-1" b "2" b_port "of-2" ] ]`
+	r, err := Options{}.Import(strings.NewReader(input), "x")
+	must.Pass(t, err)
+	if l := r.Network.Links[0]; l.APort != "of-"+l.A {
+		t.Errorf("got %+v", l)
 	}
 }

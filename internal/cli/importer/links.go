@@ -67,18 +67,18 @@ func wire(g *graph, o Options, value func(edge) float64) ([]cable, error) {
 
 // orient gives each of a cable's ports to the switch that the edge names for it. One name is enough, since a node may have been renamed.
 func (w *wirer) orient(c *cable, owners [2]string) error {
-	is := func(side int, name string) bool {
-		n := w.nodes[c.ends[side].node]
-		return name != "" && (name == n.id || name == n.attrs.first("label", "name"))
+	from, to := w.nodes[c.ends[0].node], w.nodes[c.ends[1].node]
+	labels, ids := [2]string{from.attrs.first("label", "name"), to.attrs.first("label", "name")}, [2]string{from.id, to.id}
+	for _, names := range [][2]string{labels, ids} {
+		is := func(end, owner int) bool { return names[end] != "" && names[end] == owners[owner] }
+		if straight, crossed := is(0, 0) || is(1, 1), is(0, 1) || is(1, 0); straight != crossed {
+			if crossed {
+				c.ends[0].name, c.ends[1].name = c.ends[1].name, c.ends[0].name
+			}
+			return nil
+		}
 	}
-	straight, crossed := is(0, owners[0]) || is(1, owners[1]), is(0, owners[1]) || is(1, owners[0])
-	if straight == crossed {
-		return w.errorf(c.line, "the edge's a and b, %.80q and %.80q, do not tell which of its ends has which port; correct them", owners[0], owners[1])
-	}
-	if crossed {
-		c.ends[0].name, c.ends[1].name = c.ends[1].name, c.ends[0].name
-	}
-	return nil
+	return w.errorf(c.line, "the edge's a and b, %.80q and %.80q, do not tell which of its ends has which port; correct them", owners[0], owners[1])
 }
 
 // pairDirections merges each one-way cable into an earlier opposite one.
