@@ -1,8 +1,9 @@
 // Package blackbox tests Cairn's promises from outside. It runs the real programs, and plays switches, applications
 // and readers through the packages that any other module may use. It records all that they send and get
-// while controllers fail and lie, and then judges the record. It imports nothing from internal/ or the rest of lab/.
+// while controllers fail and lie, and then judges the record. It imports nothing from internal/.
 //
-// The short form, which 'go test' plays, judges only safety, so a slow machine cannot fail it. The long form
+// The short form, which 'go test' plays, judges safety, stalls and failed reads. It leaves the last two unjudged
+// for the times at which the machine itself stalled. The long form
 // takes about ten seconds an episode, and on an idle machine can judge promise 4 too:
 //
 //	go test ./lab/blackbox -v -run Promises -timeout 1h -seed 7 -episodes 30 -switches 200 -rate 2000 -latency -keep /tmp/run7

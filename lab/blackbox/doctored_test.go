@@ -70,7 +70,10 @@ func sample() *record {
 		{span: second(3), AsOf: asOf, Routes: []route{{"s0", "s1", 3, []string{"s0", "s2", "s0", "s1"}, []string{"p2", "p2", "p0"}}}},
 		{span: second(4), AsOf: asOf, Services: map[string]services{"bank": {"a": {contested, "s0", "s2", 1}}}},
 		{span: second(5), AsOf: client.AsOf{Version: 4, Stale: true}, Client: 1, Facts: map[int]uint64{1: 1}},
+		{span: second(6), Err: "nobody answers"},
 	}
+	r.Lapses = []span{{4 * time.Second, 10 * time.Second}}
+	r.Blackouts = r.Lapses
 	r.Walks = []walk{{Path: []int{0, 2, 1}, Filters: []int{2}, Delivered: true}}
 	r.Outages, r.Liars, r.Blamed = []span{{4 * time.Second, 9 * time.Second}}, []string{"c1"}, []string{"c1 is convicted"}
 	return r
@@ -183,8 +186,14 @@ func TestEachRuleCatchesADoctoredRecord(t *testing.T) {
 			"a stalled update":        func(r *record) { r.Updates[0].Certified = 15 * time.Second },
 		},
 		speed: {
-			"a late update": func(r *record) { r.Updates[0].Certified += promise },
-			"a late write":  func(r *record) { r.Writes[0].Ended += promise },
+			"a late update":              func(r *record) { r.Updates[0].Certified += promise },
+			"a late write":               func(r *record) { r.Writes[0].Ended += promise },
+			"a slow backlog":             func(r *record) { r.Updates[0].Issued, r.Updates[0].Certified = 5*time.Second, 11*time.Second },
+			"a wait that an outage ends": func(r *record) { r.Writes[0].Ended = 10 * time.Second },
+		},
+		answering: {
+			"in an outage":     func(r *record) { r.Blackouts = nil },
+			"after a blackout": func(r *record) { r.Reads[4].span = second(11) },
 		},
 	}
 	for _, broken := range rules {

@@ -49,6 +49,8 @@ type nemesis struct {
 	desk  *client.Client
 	// lying are those who lie in this episode.
 	lying []*seat
+	// shocked has the times of its aftershocks.
+	shocked []moment
 }
 
 func (n *nemesis) play(what string, hold time.Duration) {
@@ -79,7 +81,8 @@ func (n *nemesis) play(what string, hold time.Duration) {
 		n.mirror.end(syscall.SIGKILL)
 		mends = append(mends, n.startMirror)
 	}
-	if time.Sleep(hold); len(faults)-len(n.lying) > 2 {
+	outage := len(faults)-len(n.lying) > 2
+	if time.Sleep(hold); outage {
 		add(n.record, &n.Outages, span{struck, now()})
 	} else {
 		n.awaitProgress()
@@ -91,14 +94,44 @@ func (n *nemesis) play(what string, hold time.Duration) {
 	if n.lying = nil; faults[0] == "lose" {
 		n.recover(victims[:3])
 	}
-	n.aftershock()
+	if n.aftershock(); outage {
+		n.awaitQuorum(e.Began, len(faults) == len(n.seats))
+	}
 	for i, fault := range faults {
 		if fault == "replace" {
 			n.replace(victims[i])
 		}
 	}
 	n.await(n.allVote)
+	if len(n.shocked) > 0 { // Those that were spared may have had no view yet.
+		n.awaitQuorum(n.shocked[0], true)
+		n.shocked = nil
+	}
 	e.Ended = now()
+}
+
+// awaitQuorum records a lapse, once five controllers say that they vote.
+func (n *nemesis) awaitQuorum(since moment, blackout bool) {
+	n.await(func() error {
+		ctx, cancel := context.WithTimeout(n.t.Context(), 10*time.Second)
+		defer cancel()
+		voting := 0
+		for _, s := range n.seats {
+			if s.process == nil || s.doomed.Load() {
+				continue
+			}
+			if status, err := n.desk.Controller(ctx, s.name); err == nil && status.Phase == "voting" {
+				if voting++; voting == 5 {
+					return nil
+				}
+			}
+		}
+		return fmt.Errorf("only %d vote", voting)
+	})
+	lapse := span{since, now()}
+	if add(n.record, &n.Lapses, lapse); blackout {
+		add(n.record, &n.Blackouts, lapse)
+	}
 }
 
 func names(seats []*seat) (all []string) {
@@ -198,11 +231,15 @@ func (n *nemesis) aftershock() {
 	}
 	time.Sleep(delay)
 	struck = slices.DeleteFunc(struck, func(i int) bool { return n.seats[i].process == nil || n.seats[i].doomed.Load() })
+	began := now()
 	for _, i := range struck {
 		n.seats[i].end(syscall.SIGKILL)
 	}
 	for _, i := range struck {
 		n.start(n.seats[i])
+	}
+	if len(struck) > 0 {
+		n.shocked = append(n.shocked, began)
 	}
 }
 

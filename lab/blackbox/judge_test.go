@@ -30,19 +30,18 @@ const (
 	blame       rule = "only liars are blamed, and nothing raises an alarm"
 	speed       rule = "with a quorum, 99% of updates and of writes are saved within 500 ms"
 	motion      rule = "with a quorum, no update or write waits for 5 s"
+	answering   rule = "with an honest controller in reach, a plain read gets an answer"
 )
 
 var rules = []rule{
 	agreement, certificate, evidence, durability, settling, freshness, linearity, monotony, refusal, routing, forwarding,
-	once, ordering, outcomes, listing, blame, speed, motion,
+	once, ordering, outcomes, listing, blame, speed, motion, answering,
 }
 
 const (
 	promise, stall = 500 * time.Millisecond, 5 * time.Second
 	// freshFor adds the time for which a client shares one poll.
 	freshFor = promise + 15*time.Millisecond
-	// backlog is how long after an outage no latency is promised.
-	backlog = 3 * time.Second
 	// A recovery moves each switch's boot and each application's last number to a multiple of these.
 	bootsPerEpoch, writesPerEpoch = 1e9, 1e12
 )
@@ -51,7 +50,9 @@ type verdict struct {
 	*record
 	checks   map[rule]int
 	breaches map[rule][]string
-	answers  []read
+	// spans has the times of the breaches that a starved machine can cause.
+	spans   map[rule][]span
+	answers []read
 	// held says when anyone first had each version, and confirmed when one had it in a receipt or a fresh answer.
 	held, confirmed ladder[moment, uint64]
 }
@@ -62,8 +63,19 @@ func (v *verdict) expect(r rule, holds bool, format string, args ...any) {
 	}
 }
 
+func (v *verdict) expectWithin(s span, r rule, holds bool, format string, args ...any) {
+	if v.expect(r, holds, format, args...); holds {
+		return
+	}
+	if i := slices.IndexFunc(v.spans[r], s.meets); i >= 0 {
+		v.spans[r][i] = span{min(s.Began, v.spans[r][i].Began), max(s.Ended, v.spans[r][i].Ended)}
+	} else {
+		v.spans[r] = append(v.spans[r], s)
+	}
+}
+
 func judge(r *record, timed bool) *verdict {
-	v := &verdict{record: r, checks: map[rule]int{}, breaches: map[rule][]string{}}
+	v := &verdict{record: r, checks: map[rule]int{}, breaches: map[rule][]string{}, spans: map[rule][]span{}}
 	v.answers = slices.DeleteFunc(slices.Clone(r.Reads), func(a read) bool { return a.Err != "" })
 	for _, r := range r.Receipts {
 		v.confirmed.add(r.At, r.Version)
@@ -91,16 +103,10 @@ func judge(r *record, timed bool) *verdict {
 	}
 	v.expect(blame, len(r.Alarms) == 0, "%s", strings.Join(r.Alarms, "\n"))
 	if timed {
-		updates, writes := v.updateWaits(span{0, never}), v.writeWaits()
-		v.expect(speed, updates.percentile(99) <= promise, "updates' %v", updates)
-		v.expect(speed, writes.percentile(99) <= promise, "writes' %v", writes)
+		v.judgeSpeed()
 	}
-	for _, u := range r.Updates {
-		v.expect(motion, u.Forgotten || v.sinceQuorum(span{u.Issued, u.Certified}) <= stall, "%+v stood still", u)
-	}
-	for _, w := range r.Writes {
-		v.expect(motion, v.sinceQuorum(w.span) <= stall, "the write %s stood still: %v", w.ID, w.span)
-	}
+	v.judgeMotion()
+	v.judgeFailedReads()
 	return v
 }
 
@@ -238,50 +244,4 @@ func (v *verdict) judgeOutages() {
 			}
 		}
 	}
-}
-
-type waits []time.Duration
-
-func (w waits) percentile(p int) time.Duration {
-	if len(w) == 0 {
-		return 0
-	}
-	slices.Sort(w)
-	return w[(len(w)*p+99)/100-1].Round(time.Millisecond)
-}
-
-func (w waits) String() string {
-	return fmt.Sprintf("p50 %v, p99 %v and worst %v, of %d", w.percentile(50), w.percentile(99), w.percentile(100), len(w))
-}
-
-func (v *verdict) promised(began moment) bool {
-	return !slices.ContainsFunc(slices.Concat(v.Outages, v.Recoveries), func(o span) bool { return began > o.Began-promise && began < o.Ended+backlog })
-}
-
-// sinceQuorum returns how much of a wait came after the last outage that it met.
-func (v *verdict) sinceQuorum(wait span) time.Duration {
-	for _, o := range slices.Concat(v.Outages, v.Recoveries) {
-		if o.Began < wait.Ended {
-			wait.Began = max(wait.Began, o.Ended)
-		}
-	}
-	return wait.Ended - wait.Began
-}
-
-func (v *verdict) updateWaits(in span) (all waits) {
-	for _, u := range v.Updates {
-		if u.Issued >= in.Began && u.Issued < in.Ended && v.promised(u.Issued) && !u.Forgotten {
-			all = append(all, u.Certified-u.Issued)
-		}
-	}
-	return all
-}
-
-func (v *verdict) writeWaits() (all waits) {
-	for _, w := range v.Writes {
-		if wait := w.Ended - w.Began; v.promised(w.Began) && (w.Outcome == saved || wait > promise) {
-			all = append(all, wait)
-		}
-	}
-	return all
 }

@@ -88,10 +88,10 @@ func startLoad(f *fleet, draws func() *rand.Rand) (stop func()) {
 		}
 	}
 	shared := c.connect()
-	start((&reader{c, 0, shared, draws(), false}).run)
-	start((&reader{c, 0, shared, draws(), false}).watch)
-	start((&reader{c, 1, c.connect(), draws(), false}).run)
-	start((&reader{c, 2, c.connect(client.WithMirror(c.mirrorAddress())), draws(), true}).run)
+	start((&reader{c, 0, shared, draws()}).run)
+	start((&reader{c, 0, shared, draws()}).watch)
+	start((&reader{c, 1, c.connect(), draws()}).run)
+	start((&reader{c, mirrorClient, c.connect(client.WithMirror(c.mirrorAddress())), draws()}).run)
 	return func() { cancel(); running.Wait() }
 }
 
@@ -123,15 +123,16 @@ func (c *cluster) conclude(trust []byte, machine *starved.Machine) {
 	c.t.Logf("with a quorum: updates' %v; writes' %v", v.updateWaits(span{0, never}), v.writeWaits())
 	for _, r := range rules {
 		c.t.Logf("%8d checks: %s", v.checks[r], r)
-		if breaches := v.breaches[r]; len(breaches) > 0 {
-			fail := c.t.Errorf
-			if r == motion && !*latency {
-				fail = machine.Errorf
+		breaches := v.breaches[r]
+		if spans := v.spans[r]; len(spans) > 0 && !*latency {
+			for _, s := range spans {
+				machine.ErrorfDuring(processBegan.Add(s.Began), processBegan.Add(min(s.Ended, now())), "BROKEN within %v: %s", s, r)
 			}
-			fail("BROKEN %d times: %s", len(breaches), r)
-			for _, breach := range breaches[:min(5, len(breaches))] {
-				c.t.Log("  ", breach)
-			}
+		} else if len(breaches) > 0 {
+			c.t.Errorf("BROKEN %d times: %s", len(breaches), r)
+		}
+		for _, breach := range breaches[:min(5, len(breaches))] {
+			c.t.Log("  ", breach)
 		}
 	}
 }

@@ -14,10 +14,9 @@ import (
 // reader is one client.Client, which asks one question at a time.
 type reader struct {
 	*cluster
-	id        int
-	client    *client.Client
-	rng       *rand.Rand
-	viaMirror bool
+	id     int
+	client *client.Client
+	rng    *rand.Rand
 }
 
 func (c *cluster) connect(options ...client.Option) *client.Client {
@@ -41,7 +40,7 @@ func (r *reader) run(ctx context.Context) {
 		case 2:
 			q.AtLeast = r.lastReceipt()
 		case 3:
-			if !r.viaMirror && q.Kind != "services" && q.Kind != "routes" {
+			if r.id != mirrorClient && q.Kind != "services" && q.Kind != "routes" {
 				q.From = pick(r.rng, r.client.Membership().Names)
 			}
 		}
@@ -83,6 +82,7 @@ func (r *reader) ask(ctx context.Context, q read) read {
 	var err error
 	q = r.begin(q)
 	q.AsOf, err = r.answer(ctx, &q, options)
+	q.Cancelled = errors.Is(ctx.Err(), context.Canceled)
 	return r.end(q, err)
 }
 

@@ -21,6 +21,8 @@ func now() moment { return time.Since(processBegan) }
 
 type span struct{ Began, Ended moment }
 
+func (s span) meets(other span) bool { return s.Began <= other.Ended && other.Began <= s.Ended }
+
 // record is all that the parties outside the cluster did and were told. The judge reads nothing else.
 type record struct {
 	mu sync.Mutex
@@ -44,6 +46,8 @@ type record struct {
 	Episodes []episode
 	// Outages are the spans in which no five controllers were connected. Each recovery follows one.
 	Outages, Recoveries []span
+	// Lapses are wider: from an outage's first fault until five vote again. Blackouts are those that may have left no honest controller in reach.
+	Lapses, Blackouts []span
 	// Liars were told to lie. Blamed were convicted, or called liars by a client.
 	Liars, Blamed []string
 	// Alarms are what nothing in the run should cause: a program that ends by itself, or an agent that cries theft or fork.
@@ -111,6 +115,9 @@ type archived struct {
 	Result  pb.WriteResult
 }
 
+// mirrorClient is the one that asks the mirror.
+const mirrorClient = 2
+
 // read is one answer, or one update of a watch.
 type read struct {
 	span
@@ -123,6 +130,8 @@ type read struct {
 	From string
 	// Last means that the load had ended, and every agent had settled.
 	Last bool
+	// Cancelled means that the load ended during the call.
+	Cancelled bool
 
 	Facts map[int]uint64 `json:",omitempty"`
 	// Unvouched are the links that routes avoid, as all are just after a recovery.

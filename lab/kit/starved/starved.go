@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"testing"
 	"time"
 )
@@ -17,13 +17,22 @@ const (
 	beat = 50 * time.Millisecond
 	// stall is how late a beat may be on a machine that works.
 	stall = 100 * time.Millisecond
+	// aftermath is for how long a stall's timeouts and backlog may be felt.
+	aftermath = 5 * time.Second
 )
 
 // Machine watches the processors and the disk for as long as a test lasts.
 type Machine struct {
-	tb      testing.TB
-	longest atomic.Int64
-	slowed  bool
+	tb     testing.TB
+	slowed bool
+
+	mu     sync.Mutex
+	stalls []stalled
+}
+
+type stalled struct {
+	ended  time.Time
+	length time.Duration
 }
 
 // Watch starts watching.
@@ -49,17 +58,37 @@ func Watch(tb testing.TB) *Machine {
 
 // Saw tells of a wait for the machine that something else has measured.
 func (m *Machine) Saw(wait time.Duration) {
-	for old := m.longest.Load(); int64(wait) > old && !m.longest.CompareAndSwap(old, int64(wait)); {
-		old = m.longest.Load()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if wait > stall {
+		m.stalls = append(m.stalls, stalled{time.Now(), wait})
 	}
+}
+
+// longest returns the longest stall that can have been felt in a span.
+func (m *Machine) longest(from, to time.Time) (longest time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, s := range m.stalls {
+		if !s.ended.Add(aftermath).Before(from) && !s.ended.Add(-s.length-beat).After(to) {
+			longest = max(longest, s.length)
+		}
+	}
+	return longest
 }
 
 // Errorf fails the test, unless the machine has stalled or the race detector is on. The test then goes on, and ends as skipped if nothing else fails.
 func (m *Machine) Errorf(format string, args ...any) {
 	m.tb.Helper()
-	longest := time.Duration(m.longest.Load())
+	m.ErrorfDuring(time.Time{}, time.Now(), format, args...)
+}
+
+// ErrorfDuring is Errorf for a claim about one span of a long test, which a stall at another time does not excuse.
+func (m *Machine) ErrorfDuring(from, to time.Time, format string, args ...any) {
+	m.tb.Helper()
+	longest := m.longest(from, to)
 	switch what := fmt.Sprintf(format, args...); {
-	case longest > stall:
+	case longest > 0:
 		NotJudged(m.tb, fmt.Sprintf("the machine stalled for %v, and %s", longest, what))
 	case m.slowed:
 		NotJudged(m.tb, "the race detector slows the programs past their timers, and "+what)

@@ -28,3 +28,14 @@ func TestABrokenClaimFailsUnlessTheMachineStalledAndNeverPasses(t *testing.T) {
 		}
 	}
 }
+
+func TestAStallExcusesOnlyTheTimeInWhichItIsFelt(t *testing.T) {
+	ended := time.Now()
+	for since, judged := range map[time.Duration]bool{-3 * time.Second: true, -2 * time.Second: false, aftermath: false, aftermath + 1: true} {
+		var v verdict
+		m := &Machine{tb: &v, stalls: []stalled{{ended, time.Second}}}
+		if m.ErrorfDuring(ended.Add(since), ended.Add(since+time.Second), "late"); v.failed != judged || v.skipped == judged {
+			t.Errorf("a second that begins %v after a stall's end: %+v", since, v)
+		}
+	}
+}
