@@ -34,9 +34,19 @@ I (a model) put them back. A test that then fails is marked as a known issue, wi
 - **`known.Bug`** with a harm of 0 or 1 took any failure for the known one. `known.Error` and `known.Wrong` take only their own symptom.
 - **The cases** of open bugs run in CI, and must show their bug in one of three tries. One try would let a race or a slow start refuse sound work. With no demand at all, a fixed bug would stay on the list.
 
+## The black box, later
+
+Another model made it stricter in three ways, and the model that led the work was the second reader.
+
+- It counts a backlog from the moment that five vote, where it left out 3 s. Only `-latency` judges that.
+- A plain read must be answered, unless all seven were struck or an aftershock is under way.
+- A stall of the machine excuses only what happened during it, or in the 5 s after.
+
+Of 48 runs on six shared cores, 47 passed. In the other, a paused controller died of SIGHUP just as the shell that had started the run in the background ended. A stopped `sleep`, started in that way, died alike. So keep that shell alive.
+
 ## Not done
 
-The black box still leaves 3 s after an outage out of its p99, and has no rule for failed reads. `starved.Machine` still excuses by any stall in a test, and the stage `ovs` may still end unjudged.
+In the short tests of the drills and the console, `starved.Machine` still excuses by any stall. The stage `ovs` may still end unjudged.
 The fuzz targets have no stored corpus, and a model that must fail may fail by any assertion. Of the hundred tests of the old transport, most were of code that is gone; they have not all been read for claims that still apply.
 
 `restart-ignores-constraints` is marked "sometimes". It showed on a busy machine, and in none of three tries on a quiet one. The code that causes it has not changed, so the bug stays listed. That mark has had no second reader.

@@ -143,7 +143,7 @@ func (n *Network) policyReader() func(*Row) {
 	}
 }
 
-// NoRole, in a row of policies.csv, says that the lack of a policy is meant.
+// NoRole in a policy's row says that the lack of a policy is meant.
 const NoRole Role = "none"
 
 func (n *Network) addPolicy(p Policy) {
