@@ -237,4 +237,4 @@ No test's limit, timing, workload or seed changed, and a crash of the fake disk 
 Two more came to light beside those:
 
 - **Cases ended their processes by remembered id.** With 32,768 ids, a busy machine reuses one within a minute, so a case could kill a stranger. Each now has a process namespace of its own.
-- **`TestAThiefGetsNoPacket…`** once found, on starved cores, a route by a link that the preview lacked. I guessed that its set-up did not wait for the links, but it does. The link probably lapsed and came back. I did not reproduce it, and changed nothing.
+- **`TestAThiefGetsNoPacket…`** once found, on starved cores, a route by a link that the preview lacked. I guessed that its set-up did not wait for the links, but it does. It then failed 2 of 25 runs. The link was up, and the preview's longer way can only have been a service's, which also needs the link's gate. The set-up now waits for the gates, as the other tests of previews do.

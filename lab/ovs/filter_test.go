@@ -31,6 +31,7 @@ type checkpoint struct {
 func newCheckpoint(t *testing.T, o testbed.Options) *checkpoint {
 	bed := must.Get(testbed.New(t.Context(), o))
 	t.Cleanup(func() { must.Pass(t, bed.Close()) })
+	awaitGates(t, bed)
 	c := &checkpoint{worksite: &worksite{scene: &scene{Testbed: bed}, t: t}, receiver: map[int]*net.UDPConn{}}
 	c.open("udp4")
 	return c

@@ -84,15 +84,20 @@ func busyWith(t *testing.T, o testbed.Options) *scene {
 func awaitReady(t *testing.T, s *scene) {
 	t.Helper()
 	ctx := t.Context()
-	for _, l := range s.Network.Links {
+	awaitGates(t, s.Testbed)
+	must.Pass(t, errors.Join(s.AwaitLinks(ctx), s.taking(ctx, "a", back), s.taking(ctx, "b", direct)))
+}
+
+func awaitGates(t *testing.T, bed *testbed.Testbed) {
+	t.Helper()
+	for _, l := range bed.Network.Links {
 		for _, end := range l.Ends() {
-			certifiedFlows(t, s.Testbed, end.Switch, func(flows []*client.Flow) bool {
+			certifiedFlows(t, bed, end.Switch, func(flows []*client.Flow) bool {
 				return slices.ContainsFunc(flows, func(f *client.Flow) bool { return f.Cookie == rule.FenceCookie && f.InPort == end.Name })
 			})
-			must.Pass(t, s.Bridges[end.Switch].Configure(ctx, "wait-until Interface %s mtu=%d", end.Name, linkMTU))
+			must.Pass(t, bed.Bridges[end.Switch].Configure(t.Context(), "wait-until Interface %s mtu=%d", end.Name, linkMTU))
 		}
 	}
-	must.Pass(t, errors.Join(s.AwaitLinks(ctx), s.taking(ctx, "a", back), s.taking(ctx, "b", direct)))
 }
 
 // certain returns what a read gives once the controllers can answer it. On a busy machine they may not at first.
