@@ -238,3 +238,4 @@ Two more came to light beside those:
 
 - **Cases ended their processes by remembered id.** With 32,768 ids, a busy machine reuses one within a minute, so a case could kill a stranger. Each now has a process namespace of its own.
 - **`TestAThiefGetsNoPacket…`** once found, on starved cores, a route by a link that the preview lacked. I guessed that its set-up did not wait for the links, but it does. It then failed 2 of 25 runs. The link was up, and the preview's longer way can only have been a service's, which also needs the link's gate. The set-up now waits for the gates, as the other tests of previews do.
+- **`TestAnArchiveTakesNoBlockOfAnEpoch…`** failed once in CI, and in none of 72 runs beside it. It took a count of no missing versions for a written trust file, but by the code, versions that wait in the queue are not counted. It now waits for the file.
