@@ -90,6 +90,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [leads-reads](leads-reads.md): Leads from a model tester of the fixes, at 0effc1ae and c1e9e844.
 - [leads-record](leads-record.md): The record check: runs and leads.
 - [leads-wires](leads-wires.md): Agents and bridges: the trial, what held, and leads.
+- [leads-disks](leads-disks.md): Archives on failed disks, catch-up and long reads: what held, and leads.
 - [leads-ledger](leads-ledger.md): The ledger of drops: leads.
 - [leads-orders](leads-orders.md): Twelve record checks and recoveries by hand: what held, and leads.
 - [leads-ports](leads-ports.md): Ports, pairs and connectors: what held, and leads.
