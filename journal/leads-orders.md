@@ -1,7 +1,7 @@
 # The record check and recoveries, at 7abe3d43
 
 A model tester made these runs of `lab/recordcheck` on six busy cores. They say nothing of latency.
-`recordcheck.patch` adds the flags `-init`, `-promises` and `-new`, and the episodes `upgrade` and `lied/STEP`.
+The tester added an upgrade and liars during recoveries to its own copy of the checker. Those additions were not kept.
 
 | Seed | Controllers | Faults | Episodes | Breaches, and their cause |
 |--:|---|---|--:|---|

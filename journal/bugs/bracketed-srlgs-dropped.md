@@ -1,6 +1,6 @@
 # A GML list of shared risk groups is dropped
 
-**Found by** a tester (a model) of the operator's tools, at 7abe3d43. The area is `plan`.
+**Found by** a tester (a model) of the operator's tools, at 7abe3d43.
 
 **How it showed.** A typed GML file had `srlg [101, 102]` on one link and `srlg [102, 103]` on another. `import` wrote no ducts, and said nothing of them. `service status` then called a service `protected`, by a link in the same duct.
 It showed in 3 of 3 runs. In 2 of 2 controls the lists were in quotes, and the service was on a spur. `srlg [ 101 102 ]` is dropped too.

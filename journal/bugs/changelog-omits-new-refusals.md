@@ -1,6 +1,6 @@
 # The changelog omits three new refusals
 
-**Found by** a tester (a model) of the operator's tools, at 7abe3d43. The area is `plan`.
+**Found by** a tester (a model) of the operator's tools, at 7abe3d43.
 
 **How it showed.** These commands succeed with the `cairnctl` of 13b75d06, and now exit with 1. It showed in 3 of 3 runs, and 2 of 2 controls with the released program passed.
 

@@ -1,6 +1,6 @@
 # A drain hides the harm of a change that outlasts it
 
-**Found by** a tester (a model) of the operator's tools, at 7abe3d43. The area is `plan`.
+**Found by** a tester (a model) of the operator's tools, at 7abe3d43.
 
 **How it showed.** The switch s was drained for work. A change removed its only link. The preview said "no route changes", with no `CUT OFF`, and `apply` needed no `--force`. After `undrain`, s had no route.
 With `HARM=service` the change added a policy that a service to s could not obey within its `max_cost`. The preview said only "no route changes", `apply` said "It is in force", and the service stayed down after the drain.

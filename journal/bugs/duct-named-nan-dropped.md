@@ -1,6 +1,6 @@
 # An import drops a duct that is named NAN
 
-**Found by** a tester (a model) of recent fixes, at 87562db2. AREA: plan.
+**Found by** a tester (a model) of recent fixes, at 87562db2.
 
 **How it showed.** Two links shared the duct `NAN`. `export graphml` wrote it, and `import` of that file gave links with no duct, and said nothing. Two links in one duct then pass for diverse.
 It showed in 2 of 2 runs. In 2 of 2 controls the duct was `LYS`, and was kept. The sixth release keeps `NAN`, so this is a regression.

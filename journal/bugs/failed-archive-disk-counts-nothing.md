@@ -1,6 +1,6 @@
 # A failed archive disk counts no missing version
 
-**Found by** a tester (a model) of the operator's tools, at 7abe3d43. The area is `admitted`.
+**Found by** a tester (a model) of the operator's tools, at 7abe3d43.
 
 **How it showed.** The volume of a running mirror's archive went away. The mirror logged `the archive takes no more versions`, and stayed ready. For the 20 s that the case waits, `cairn_mirror_missing_versions` stayed 0.
 It showed in 3 of 3 runs. In 2 of 2 controls the volume was full instead, and the count rose.

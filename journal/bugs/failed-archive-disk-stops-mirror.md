@@ -1,6 +1,6 @@
 # A failed archive disk stops the mirror at the next epoch
 
-**Found by** a tester (a model) of the operator's tools, at 7abe3d43. The area is `admitted`.
+**Found by** a tester (a model) of the operator's tools, at 7abe3d43.
 
 **How it showed.** The volume of a running mirror's archive went away, and the mirror went on answering. The operators then changed their threshold, and it exited with `cannot save the new roster`.
 It showed in 3 of 3 runs. In 2 of 2 controls the volume was full instead, and the mirror went on.

@@ -1,6 +1,6 @@
 # In the manual's layout, a failed disk still stops the mirror at the next epoch
 
-**Found by** a tester (a model) of recent fixes, at 87562db2. AREA: admitted.
+**Found by** a tester (a model) of recent fixes, at 87562db2.
 
 **How it showed.** A mirror was set up as in "Running one", with `trust` and `archive` in one folder. That volume went away, and the mirror went on answering. The operators changed their threshold, and it exited with `cannot save the new roster`.
 It showed in 3 of 3 runs. In 2 of 2 controls the same disk was full instead, and the mirror went on.

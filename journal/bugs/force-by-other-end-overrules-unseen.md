@@ -1,6 +1,6 @@
 # A drain that is forced by its other end overrules unseen harm
 
-**Found by** a tester (a model) of the operator's tools, at 7abe3d43. The area is `plan`.
+**Found by** a tester (a model) of the operator's tools, at 7abe3d43.
 
 **How it showed.** `drain b 2` was refused, since it would strand s1. The service s2 was added. `drain c 1 --force`, which is the same link, then stranded both.
 It showed in 3 of 3 runs. In 2 of 2 controls both commands named the same end, and the second was refused again.

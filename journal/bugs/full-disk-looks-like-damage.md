@@ -13,4 +13,4 @@ When the missing block comes from a peer, `fill` closes the file and starts a la
 
 **Fix** (another model). The tail is blanked before each write, and before a later segment is begun, as it was at a start. A segment that is already torn stays so.
 
-**Test.** `TestAWriteThatFoundNoRoomLeavesNoDamage`, and `lab/cases/admitted/full-disk-looks-like-damage`. AREA: admitted.
+**Test.** `TestAWriteThatFoundNoRoomLeavesNoDamage`, and `lab/cases/admitted/full-disk-looks-like-damage`.

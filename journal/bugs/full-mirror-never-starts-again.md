@@ -1,6 +1,6 @@
 # A mirror whose disk was full refuses its own archive
 
-**Found by** a tester (a model) of the operator's tools, at 7abe3d43. The area is `admitted`.
+**Found by** a tester (a model) of the operator's tools, at 7abe3d43.
 
 **How it showed.** A mirror's disk ran out of inodes, and the operators changed their threshold. The mirror went on. It was stopped, the disk was cleared, and its start failed with `the trust file does not vouch for its version`.
 It showed in 3 of 3 runs, and 2 of 2 controls with room throughout passed. In one more run, a copy of the desk's trust file let it start.

@@ -15,4 +15,4 @@ It showed in 3 of 3 runs. In 2 of 2 controls, before the expiry, it voted.
 **Fix** (another model). Expiry keeps an abandoned order from beginning, so it has no point once the order has a certified block. `recover apply` takes that proof from the controller's trust file, or a reader's, and says how to bring it.
 An unsealed survivor still refuses the order, since its folder does not show that it cast no vote. It now logs that once, and names the way out.
 
-**Test.** `TestALateSurvivorEntersAnExpiredOrderThatHasBegun`, and `lab/cases/admitted/late-survivor-locked-out`. AREA: admitted.
+**Test.** `TestALateSurvivorEntersAnExpiredOrderThatHasBegun`, and `lab/cases/admitted/late-survivor-locked-out`.

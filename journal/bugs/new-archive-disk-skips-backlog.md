@@ -1,6 +1,6 @@
 # An archive on a replaced disk never fetches what it could not write
 
-**Found by** a tester (a model) of the operator's tools, at 7abe3d43. The area is `admitted`.
+**Found by** a tester (a model) of the operator's tools, at 7abe3d43.
 
 **How it showed.** The volume of a running mirror's archive went away. A link was cut and mended, and the plan was changed. An empty volume was then mounted in its place, and the mirror logged `the archive can be written again`.
 The controllers had every block. But `history` showed neither the cut nor the change, also after a restart, and said `NOT SEARCHED`. `cairn_mirror_missing_versions` was 0.

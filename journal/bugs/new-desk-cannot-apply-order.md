@@ -13,4 +13,4 @@
 **Open.** The error and the manual now name the way round. To admit any key that brings a signed order was weighed, and not built: a lying controller has the order too, and could then begin one that the operators never applied.
 A safe rule would admit the readers of the order's view, which a request for consent does not carry.
 
-**Test.** `lab/cases/admitted/new-desk-cannot-apply-order`. AREA: admitted.
+**Test.** `lab/cases/admitted/new-desk-cannot-apply-order`.

@@ -1,6 +1,6 @@
 # GML with numbered switches is refused
 
-**Found by** a tester (a model) of recent fixes, at 87562db2. AREA: plan.
+**Found by** a tester (a model) of recent fixes, at 87562db2.
 
 **How it showed.** A GML file had the ids 0, 1 and 2, the labels 1, 2 and 3, and an export's keys `a`, `a_port`, `b` and `b_port`. `import` said that `a` and `b` "do not tell which of its ends has which port; correct them", though they are correct.
 The script writes the file; no graph tool was run. It showed in 2 of 2 runs. In 2 of 2 controls the names were s1, s2 and s3. The sixth release imports the same file, so this is a regression.

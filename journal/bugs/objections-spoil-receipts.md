@@ -1,6 +1,6 @@
 # A refused command spoils a desk's receipts as evidence
 
-**Found by** a tester (a model) of the operator's tools, at 7abe3d43. The area is `admitted`.
+**Found by** a tester (a model) of the operator's tools, at 7abe3d43.
 
 **How it showed.** A second desk had once had a drain refused. After the loss of a site, `recover draft` was given every file in that desk's `receipts` folder. It failed with `objections/...: the snapshot is damaged, or the file is not a snapshot`.
 It showed in 3 of 3 runs, and 2 of 2 controls with no refusal passed.

@@ -1,6 +1,6 @@
 # A quick read of all flows waits a minute for a hold that it does not need
 
-**Found by** a tester (a model) of recent fixes, at 87562db2. AREA: admitted.
+**Found by** a tester (a model) of recent fixes, at 87562db2.
 
 **How it showed.** On 66 switches, a Go program that calls `AllFlows` was ended by SIGTERM in mid-read five times. Its next read took 66 s, with no word, though nothing else was reading.
 It showed in 2 of 2 runs. In the control, after four interruptions, the read took under a second. `cairnctl export` and `audit` took 1 s, since they go on without a hold.

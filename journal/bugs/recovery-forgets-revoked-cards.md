@@ -14,4 +14,4 @@ Nor do `switchTable.edit` and `editGrant` look at the keys that `revoke` buries.
 **Fix** (another model). `EndedBy` follows the key of each switch and application through the lost changes, in their order. No switch or application may take a buried key. The last key that a lost change gave, and none ended, can be added again.
 No released plan has a buried key, so stored blocks give the same roots.
 
-**Test.** `TestCardsThatCameAndWentInLostChangesAreRefused`, and `lab/cases/admitted/recovery-forgets-revoked-cards`. AREA: admitted.
+**Test.** `TestCardsThatCameAndWentInLostChangesAreRefused`, and `lab/cases/admitted/recovery-forgets-revoked-cards`.

@@ -1,6 +1,6 @@
 # A recovery forgets a stolen key that the backup never had
 
-**Found by** a tester (a model) of the operator's tools, at 7abe3d43. The area is `admitted`.
+**Found by** a tester (a model) of the operator's tools, at 7abe3d43.
 
 **How it showed.** After the last backup a switch got a second key, and then a third, since the second was stolen. Every disk was lost, and the desk had both receipts. The order revoked the switch.
 `--add` of the stolen key's card then ended that revocation, with no objection. The draft advises this step: it lists that lost change, with "Make it again afterwards".

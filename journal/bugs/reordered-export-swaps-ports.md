@@ -1,6 +1,6 @@
 # An export that a graph tool has saved imports with swapped ports
 
-**Found by** a tester (a model) of the operator's tools, at 7abe3d43. The area is `plan`.
+**Found by** a tester (a model) of the operator's tools, at 7abe3d43.
 
 **How it showed.** NetworkX read a file of `export graphml`, relabelled one node in place and saved it. It wrote that node's edges with source and target the other way round, as it may in an undirected graph.
 The case makes that edit itself. `import` then gave each switch the other's port, and said nothing. It showed in 3 of 3 runs, and 2 of 2 controls with the unedited file passed.

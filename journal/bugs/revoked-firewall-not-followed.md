@@ -1,6 +1,6 @@
 # apply does not follow the services of a revoked firewall
 
-**Found by** a tester (a model) of the operator's tools, at 7abe3d43. The area is `plan`.
+**Found by** a tester (a model) of the operator's tools, at 7abe3d43.
 
 **How it showed.** A service passed the firewall fw, and the switches were paused. `--revoke fw` was applied, and `apply` printed only "certified". `trace` still delivered the packet through fw, and `audit` reported a bypass.
 `service status` said `down`, and not `IN BREACH`. It showed in 3 of 3 runs, with simulated switches. In 2 of 2 controls the change made fw a core switch instead, and `apply` printed `NOT YET IN FORCE`.

@@ -18,4 +18,4 @@ The second order neither supersedes the first nor skips its epoch's number, so `
 
 **Open.** c4 still cannot enter the second order. To supersede whatever order a folder claims was not built: any liar can make that claim, and superseding takes an accepted loss.
 
-**Test.** `lab/cases/admitted/second-draft-blames-its-own-seal`. AREA: admitted.
+**Test.** `lab/cases/admitted/second-draft-blames-its-own-seal`.

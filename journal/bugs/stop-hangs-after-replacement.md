@@ -7,7 +7,7 @@ With 40 switches, 3 agents hung in each of 2 of 3 runs. With 100, 16 hung. With 
 
 **The promise that it breaks.** `Agent.Run` returns once its context has ended, and an orderly restart keeps the links up. The hung agent has said its farewell, so its neighbours take all its links down after 10 s, while systemd by default waits 90 s before it kills it and starts the next.
 
-**Class.** hang. The case belongs in `agents`.
+**Class.** hang.
 
 **Cause.** Since 65b1f868, `uplink.greet` opens a socket with a reader that the runner waits for. The newcomer refuses the old cookie at the same moment as another home brings the news. If the refusal is posted during the turn that takes the news, `uplink.Refused` runs after `setHomes` has closed that uplink, and greets again. The uplink is no longer in `runner.uplinks`, so nothing closes its new socket. `Welcomed` checks for a dropped uplink, and `uplink.await` does not.
 

@@ -7,7 +7,7 @@ It showed in 2 of 6 runs with one restart, and at the fourth restart in a run wi
 
 **The promise that it breaks.** A link outlasts an orderly restart of its agent that takes under 10 s. The manual was not seen to rule out a shared LAN.
 
-**Class.** wrong. The case belongs in `routers`.
+**Class.** wrong.
 
 **Cause.** By the code, a farewell or one late keep-alive ends `pulse.engagedUntil`. Whoever echoes next is the partner, whether or not the plan names it. `pulse.interrupts` then ignores the planned neighbour for as long as the stranger is on time.
 

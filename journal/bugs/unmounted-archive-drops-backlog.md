@@ -1,6 +1,6 @@
 # An archive whose volume is unmounted for a time has a gap for good
 
-**Found by** a tester (a model) of recent fixes, at 80c3be0a. AREA: admitted.
+**Found by** a tester (a model) of recent fixes, at 80c3be0a.
 
 **How it showed.** A volume was mounted on the archive's own folder. It went away, a link was cut and mended, and the same volume came back, whole. Meanwhile the mirror logged no error and counted 0 missing versions.
 Afterwards `history a 1` lacked the cut, said `NOT SEARCHED`, and over 300 versions were still missing after 25 s. `kept_blocks_mib = 1` stands for a longer absence.
