@@ -64,7 +64,7 @@ func (s *session) writeFlows(ctx context.Context, installs bool) {
 		case <-s.wake:
 		}
 		chore, j, err := s.nextJob(installs)
-		if err = cmp.Or(err, s.write(j)); err == nil {
+		if err = cmp.Or(err, s.write(j)); err == nil || chore != sentryChore && s.writeOverSentries(j) {
 			continue
 		}
 		for _, part := range j.fallbacks {
@@ -77,13 +77,25 @@ func (s *session) writeFlows(ctx context.Context, installs bool) {
 	}
 }
 
+// writeOverSentries reports whether the bridge has taken a refused job in the room of some sentries.
+func (s *session) writeOverSentries(j job) bool {
+	s.mu.Lock()
+	room := s.sentries.giveWay(j.changes)
+	s.mu.Unlock()
+	if len(room) == 0 {
+		return false
+	}
+	j.changes = slices.Concat(room, j.changes)
+	return s.write(j) == nil
+}
+
 func (s *session) write(j job) error {
 	changes, groups := j.changes, j.groups
 	if len(changes)+len(groups) == 0 {
 		return nil
 	}
 	s.mu.Lock()
-	groups = append(groups, s.groupsFor(changes)...)
+	groups = slices.Concat(groups, s.groupsFor(changes))
 	for _, g := range groups {
 		s.groups[g.ID] = g // Afterwards, this could hide another's change.
 	}

@@ -112,6 +112,28 @@ func (all *sentries) mend() (j job) {
 	return j
 }
 
+// giveWay returns what makes room for some changes: the relief goes on duty, and a sentry goes for each flow that they set in table 0.
+// Both must be in one bundle with those changes, or the sentries would take the room back.
+func (all *sentries) giveWay(changes []openflow.Change) (room []openflow.Change) {
+	needed := 0
+	for _, c := range changes {
+		if !c.Remove && c.Table == 0 {
+			needed++
+		}
+	}
+	for key, f := range all.standing {
+		if len(room) == needed {
+			break
+		} else if key != reliefKey {
+			room = append(room, openflow.Change{Flow: f, Remove: true})
+		}
+	}
+	if len(room) == 0 {
+		return nil
+	}
+	return append(room, openflow.Change{Flow: relief(challenge)})
+}
+
 // describeSentry returns the view's form of a flow that does just what a sentry or the relief does, or else nil.
 func (ports portTable) describeSentry(f openflow.Flow) *pb.Flow {
 	if f.Cookie != rule.SentryCookie {

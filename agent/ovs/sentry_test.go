@@ -1,6 +1,10 @@
 package ovs_test
 
 import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cairn-sdn/cairn/agent/ovs"
@@ -36,4 +40,31 @@ func TestNoFlowOfTheOperatorsTakesATenantsPacket(t *testing.T) {
 			a.await(t, rule.SentryCookie, ":1")
 		})
 	}
+}
+
+func TestSentriesGiveTheirRoomToRules(t *testing.T) {
+	t.Parallel()
+	const services = 4
+	b := newBridge(t)
+	b.cable(t, "red", "uplink")
+	must.Pass(t, b.AddFlow(t.Context(), "priority=1,ip,actions=output:uplink"))
+	var admissions, rules []*pb.Flow
+	for i := range byte(services) {
+		m := rule.Match{Prefix: netip.PrefixFrom(netip.AddrFrom4([4]byte{10, i}), 16), From: rule.Attachment{Port: "red"}}
+		admissions, rules = append(admissions, rule.Admission(1, m.From, m.Prefix, 7).Flow()), append(rules, rule.Rule{Service: 1, Match: m}.Flow())
+	}
+	a, allWithRelief := attach(t, ovs.Config{Socket: b.Socket()}), append(slices.Repeat([]string{"vlan_vid=0x0000/0x0fff:1"}, services), ":1")
+	a.Install(admissions, nil)
+	a.await(t, rule.SentryCookie, allWithRelief...)
+	flows := strings.Count(must.Get(b.Output(t.Context(), "ovs-ofctl -O OpenFlow14 dump-flows br0 table=0")), "actions=")
+	must.Pass(t, b.Configure(t.Context(), "-- --id=@t create Flow_Table flow_limit=%d overflow_policy=refuse -- set Bridge br0 flow_tables=0=@t", flows))
+	a.Install(rules, nil)
+	a.await(t, rule.Cookie|1, slices.Repeat([]string{":0"}, services)...)
+	a.stop()
+	must.Pass(t, b.Configure(t.Context(), "del-port br0 red -- add-port br0 red -- set Interface red ofport_request=77"))
+	for i := range services {
+		b.sends(t, fmt.Sprintf("in_port=77,ip,nw_dst=10.%d.0.1", i), dropped)
+	}
+	a = attach(t, ovs.Config{Socket: b.Socket()}) // It removes the rules of the old number, which makes room.
+	a.await(t, rule.SentryCookie, allWithRelief...)
 }
