@@ -12,7 +12,7 @@ ends=from_port=host,from_vlan=100,to_port=host,to_vlan=100 call="src=10.2.0.2 ds
 change --service "red,10.1.0.0/24,e,w,$ends,to_mac=$MAC" --service "red-back,10.2.0.0/24,w,e,$ends,to_mac=$MAC"; carrying 3
 within 20 reaches h-e h-w@100 "$(tag 100)" $call sport=5001 && within 20 reaches h-e h-w $call sport=5002 || broken "no connection"
 within 20 reaches h-w h-e@100 "$(tag 100)" dport=5001 && ! reaches h-w h-e@100 "$(tag 100)" dport=5002 || broken "the filter does not work"
-sleep 4; fill e
+sleep 4; cram e
 control || change --service "red-back,10.2.0.0/24,w,e,$ends,to_mac=06:00:00:00:00:07"
 sleep 3
 probe h-w h-e@100 "$(tag 100)" dport=5001; own=$GOT

@@ -7,7 +7,7 @@ network "$WEST v,west,edge $FW $EAST" "w-v:1 w-fw:1 fw-e:1" "$POLICY"; hosts; cu
 change --service "wide,10.0.0.0/8,w,v,from_port=host,to_port=other,to_mac=$MAC"; carrying 1
 ctl drain w v --force --key t/operators/oncall.key > drain.log 2>&1 || broken "$(cat drain.log)"
 within 10 not reaches h-w h-other || broken "the drain stopped nothing"
-control || fill w
+control || cram w
 change --service "$PAY,from_port=host,to_port=host,to_mac=$MAC"; sleep 3
 ctl undrain w v --key t/operators/oncall.key > drain.log 2>&1 || broken "$(cat drain.log)"
 sleep 8; probe h-w h-other,h-e; echo "of pay's 20 packets, ${GOT[0]} left by wide's port and ${GOT[1]} by its own"; ctl service status; audit

@@ -8,7 +8,7 @@ change --service "wide,10.0.0.0/8,w,w,from_port=host,to_port=other,to_mac=$MAC" 
 	--service "more,10.3.0.0/24,w,e,from_port=host,to_port=host,to_mac=$MAC"
 carrying 3; carried
 vsctl w del-port br0 host; within 10 not shows 'in_port.*nw_dst=10' dump w table=0 || broken "the port's rules stay"
-flow w priority=1,arp,actions=drop; control || fill w; ofctl w del-flows table=0,arp
+flow w priority=1,arp,actions=drop; control || cram w; ofctl w del-flows table=0,arp
 vsctl w add-port br0 host
 for stalls in $(seq 40); do
 	kill -STOP "${PID[vswitchd-w]}"; sleep 0.15; kill -CONT "${PID[vswitchd-w]}"; sleep 0.5
