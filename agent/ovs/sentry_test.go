@@ -59,7 +59,7 @@ func TestSentriesGiveTheirRoomToRules(t *testing.T) {
 	flows := strings.Count(must.Get(b.Output(t.Context(), "ovs-ofctl -O OpenFlow14 dump-flows br0 table=0")), "actions=")
 	must.Pass(t, b.Configure(t.Context(), "-- --id=@t create Flow_Table flow_limit=%d overflow_policy=refuse -- set Bridge br0 flow_tables=0=@t", flows))
 	a.Install(rules, nil)
-	a.await(t, rule.Cookie|1, slices.Repeat([]string{":0"}, services)...)
+	a.await(t, rule.Cookie|1, slices.Repeat([]string{"vlan_vid=0x0000:0"}, services)...)
 	a.stop()
 	must.Pass(t, b.Configure(t.Context(), "del-port br0 red -- add-port br0 red -- set Interface red ofport_request=77"))
 	for i := range services {
