@@ -11,4 +11,6 @@ It showed in 3 of 3 runs. Without the five flows the link returned, in one run. 
 
 **Cause.** By the code, `ledgerChore` comes before `fenceChore`, so the drops take the room, and the fence's bundle is refused in every try. `driver.Send` sends no keep-alive with no fence, on any port. The controllers still want a first rule for each service, so nothing makes room.
 
-**Test.** `lab/cases/ovs/drops-take-fences-room`.
+**Fix.** Since 5689c668, `mendLedger` writes the missing fixed parts of the fence ahead of its drops, in its bundle and in its fallbacks. The link then returned in 5 of 5 runs. The drops can still take the room of the gates, so such a bridge [carries no service](../ledger.md#what-it-costs).
+
+**Test.** `lab/cases/ovs/drops-take-fences-room`, and `TestTheLedgersDropsLeaveRoomForTheFence`.

@@ -14,4 +14,14 @@ The 20 missing rules then come in one decision, with room for 14. `carryOut` has
 
 That second half is older. With 7abe3d43, 41 services with no port, and a table that was five flows short after a reboot, none carried.
 
-**Test.** `lab/cases/ovs/restart-at-full-table-stops-all`.
+**Fix.** A refused bundle is tried once more, in the room of sentries: one goes for each flow that it sets in table 0, and the relief goes on duty. All of that is one bundle, so no tenant is ever unguarded, and a second refusal changes nothing. The sentries return when all fit. The fence, the gates and the ledger's drops get room in the same way. All 23 services then carried in 5 of 5 runs, and none in one run without the fix.
+
+Two other ways were dropped on paper. Adding a part of the decision would bring back only 17 services, and splits first rules that must come together. Writing the sentries last would leave tenants unguarded until a quorum is heard.
+
+**Cost.** Any flow of Cairn's that lacks room can now put the relief on duty, where only a sentry could. Meanwhile a miss in table 0 drops, and so does a packet of a port that has no door yet. The agent logs the sentries' refusal each second. A bundle that is refused twice holds its fallbacks up for one more exchange.
+
+**Not fixed.** A decision's new rules still come all or none, if the sentries' room is not enough.
+
+**Test.** `lab/cases/ovs/restart-at-full-table-stops-all`, and `TestSentriesGiveTheirRoomToRules`.
+
+The fix would have given room to three cases that need a table with none: `wider-prefix-returns-at-full-table`, `wider-prefix-takes-last-room` and `changed-service-loses-its-zone`. They now use `cram`, which leaves no sentry to give way. The lead (a model) read that change.
