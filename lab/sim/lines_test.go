@@ -78,6 +78,7 @@ func (s scene) spoil(sw *Switch) (names []string) {
 func TestALinkDownIsSavedWheneverSomeWayWorks(t *testing.T) {
 	t.Parallel()
 	seeds := []uint64{50391, 50831} // Liars kept these from a stream that worked.
+	seeds = append(seeds, 940690)   // A restarted agent asked for its ports by datagrams, which it knew to fail.
 	for i := range *lineSeeds {
 		seeds = append(seeds, *lineSeed+i)
 	}

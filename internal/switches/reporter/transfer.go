@@ -80,6 +80,8 @@ func (t *transfer) dueAt() time.Time {
 
 // tickTransfer asks for a page if that is due. A small one is asked of the carrier and then of all, or of all at once if there is
 // haste. Copies of a large one would fill a slow line, so that is asked of one controller at a time.
+// Where datagrams are known to fail on some way, a small page is first asked for as a large one is: a controller whose short
+// answers arrive may still lose it. The second ask goes to all, in case that controller lies.
 func (m *Machine) tickTransfer(t *transfer, large, haste bool) {
 	if !t.active() || !m.due(t.dueAt()) {
 		return
@@ -87,7 +89,8 @@ func (m *Machine) tickTransfer(t *transfer, large, haste bool) {
 	c := &m.courier
 	t.base = cmp.Or(t.base, m.stream.newest)
 	q, quickAsks := &pb.RecordQuery{MinVersion: t.base.version, Scope: t.scope}, 1
-	if large || t.asks >= datagramAsks && c.reachesHonest() && !m.strained() {
+	doubtsDatagrams := t.asks >= datagramAsks || t.asks == 0 && c.needsStreams()
+	if large || doubtsDatagrams && c.reachesHonest() && !m.strained() {
 		m.relaying.ask(q)
 		m.askSource(t, q)
 		quickAsks = c.homes - 1
