@@ -35,5 +35,5 @@
 - A hushed switch that can send but not receive, and has no relay, no longer gets its link-downs saved.
 - A released agent that is relayed, with a wrong clock and a certificate over a minute old, gets no rules or pages until it has a newer one.
 - `finish` in lab/cases/cluster/lib.sh kills every id left in `PID`, even one whose process has exited and whose number has been used again.
-- `go test ./lab/sim -run SomeWayWorks -line-seed 940690 -line-seeds 1` fails, alone of the 1,000 seeds from 940000: a restarted agent with no relay, on a narrow line that loses large datagrams on the way down, needs over 10 s for a link-down. It is not traced, and has no test. Before the rules for [young waits](back-offs.md#young-waits) and slow lines, that seed drew other faults, so whether they are the cause is not known.
+- Seed 940690 of `TestALinkDownIsSavedWheneverSomeWayWorks` failed, alone of the 1,000 from 940000. It is traced in [ports-asked-by-failing-datagrams](bugs/ports-asked-by-failing-datagrams.md).
 - A thief of a switch's key who takes a new cookie within each of the switch's round trips keeps its datagrams from being acted on: 0 of 20 were in a unit trial, and 0 when four paths were kept. At half that pace it was 10, against 16. The switch should then turn to a stream, which was not played.

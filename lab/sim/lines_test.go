@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/state/receipt"
+	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -147,4 +148,19 @@ func TestALinkDownIsSavedBehindATableThatNoStreamCarries(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestARestartedAgentSoonTriesAStream(t *testing.T) {
+	t.Parallel()
+	s := deploy(t, 260, Reference, 6)
+	sw := s.Switches[0]
+	sw.ReportFlows(0, 5000)
+	s.converge(5 * time.Second)
+	s.Network.Access.Lines = map[*Switch]*Line{sw: {Up: Direction{Rate: 16_000}, Down: Direction{Rate: 16_000, Largest: 858}}}
+	for _, n := range s.Nodes {
+		n.Doorman = dropsPolls
+	}
+	sw.startAgent()
+	took := s.darken(sw.ports[0], "small datagrams and a restart", time.Minute)
+	known.Bug(t, "restarted-agent-tries-streams-late", "the link-down took over 4 s by", took-4*time.Second, 8*time.Second)
 }

@@ -1,0 +1,16 @@
+# restarted-agent-tries-streams-late
+
+**Found by** the model that fixed [ports-asked-by-failing-datagrams](ports-asked-by-failing-datagrams.md), in the simulator.
+
+**How it shows.** An agent with no relay restarts behind 128 kbit/s, where large datagrams are lost on the way down. A link-down then takes 5.8 to 10.3 s. Of 400 seeds, 260 and 359 took over 10 s.
+
+**Cause.** Each answer to an agent that lacks its number holds its record, of 1,496 bytes, so the agent hears nothing. It takes that for an outage, and waits 4 to 8 s (`unnumberedPause`) before it tries a stream, since it may be one of very many.
+
+**Open.** Neither of these was tried:
+
+- A shorter pause. It would multiply the handshakes when a whole network starts during an outage, and needs a measurement at that size.
+- A short answer beside the record, by which the agent could tell its line from an outage.
+
+**A lead from the same trace.** A controller that was reached by a stream went back to datagrams, though no full one had passed. By the code, a second probe before the first one's echo makes it `silent`, and its next answer makes it `answering`, even if that came by the stream.
+
+**Test.** `TestARestartedAgentSoonTriesAStream` in lab/sim, which is expected to fail.
