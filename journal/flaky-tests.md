@@ -239,3 +239,12 @@ Two more came to light beside those:
 - **Cases ended their processes by remembered id.** With 32,768 ids, a busy machine reuses one within a minute, so a case could kill a stranger. Each now has a process namespace of its own.
 - **`TestAThiefGetsNoPacket…`** once found, on starved cores, a route by a link that the preview lacked. I guessed that its set-up did not wait for the links, but it does. It then failed 2 of 25 runs. The link was up, and the preview's longer way can only have been a service's, which also needs the link's gate. The set-up now waits for the gates, as the other tests of previews do.
 - **`TestAnArchiveTakesNoBlockOfAnEpoch…`** failed once in CI, and in none of 72 runs beside it. It took a count of no missing versions for a written trust file, but by the code, versions that wait in the queue are not counted. It now waits for the file.
+
+A second reader (a model), who wrote none of these changes, read them. It ran no test, and planted no bug.
+
+| Change | Verdict |
+|---|---|
+| The race stage, 183566a4 | As strict in what it demands. Its three lists hold 8, 100 and 1 of the 109 packages, with the same flags for the detector. |
+| The fake disk, 98c04d2a | As strict. Reads, sizes and flips give the same bytes. A write of zeros is still noted for each sector, so a crash draws the same numbers. |
+| The wait for gates, af0be823 | As strict. No assertion changed, and a gate that never comes now fails. It applies to every test of `newCheckpoint`, so none of them meets a network's first moments by chance any more. |
+| The wait for the trust file, 2208ca65 | **Less strict in one point.** The stall and the file's epoch are still demanded, but the gauge may now read 0 before the file, and so any block of its epoch, is written. The manual says that it counts what the mirror could not write, so the failure may have been the gauge's fault. |

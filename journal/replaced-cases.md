@@ -24,3 +24,14 @@ A model that wrote neither has read these two changes.
 - **`TestAServiceInheritsNoPathThatBreaksItsConstraints`, renamed in 0259bedd, asserts all that it did.** But its old name was [the fix of a bug](bugs/heir-searches-without-bound.md), which that commit took away. The test went on passing, since it never counted searches. `seenUnroutable` bounded those instead, and at 7abe3d43 I found no test of that. I told the model that works on paths.
 
 [A table now begins with a small window](tables-on-slow-lines.md), so the reporter tests' `tableWithLiar` is honest until more than eight reports are under way. Their harness lets a table's report go by datagrams, and a client's message may have 34 KiB. The lead and the writer of the manual (both models) read those changes.
+
+A second reader (a model), who wrote none of the changes below, read them. It ran no test, and planted no bug.
+
+| Change | Verdict |
+|---|---|
+| lab/check/convergence takes only priority 60300 of table 252 for a protection, ac4f118a | As strict. Every protection has that priority. A bar on a link's port would otherwise have taken the protection's place in the replay. This checker does not judge bars. |
+| The seeded trial's excuse is named `table-0-before-agent`, 9c3ff2e7 | As strict as at 7abe3d43. Its condition is the same, and it still ends when the README drops the name. It had been out of use since bf5bcec9 reworded the README. |
+| cmd/cairn-agent | Stricter. A copy of the key must be refused, while another key, and the same one once it is free, must pass. The older test now draws its key by chance, as the lock goes by the key, and asserts what it did. |
+| lab/carrier turns `rp_filter` off | As strict. No assertion changed, and the kernel can no longer hide a stray packet by dropping it. `routers/source-checks-unseen` turns it on. |
+| The importer's junk is `z[]`, and was `a[]`, 24b17dde | As strict. The key `a` now has a meaning, and `z` keeps the reader skipping all 24 MiB under the same limit. |
+| `TestALinksOwnCostDoesNotBecomeItsFloorUnasked`, 24b17dde | **It demands less of `init`, on purpose:** success with a note, where it demanded a refusal. [The refusal broke released use](bugs/changelog-omits-new-refusals.md). So the test's name now holds only for `plan draft`, whose lines are unchanged. |
