@@ -45,6 +45,12 @@ func (m *Mirror) claim(ctx context.Context) error {
 			}
 			sought = time.Now()
 		}
+		if claimant.Archive == 0 { // This may add a gap, which the first claim must name.
+			var err error
+			if claimant.Archive, err = m.takeOver(ctx, lineage); err != nil && !errors.Is(err, errTooEarly) {
+				unnamed.Do(func() { m.log.Error("cannot name the archive yet, so no controller keeps blocks for it", "error", err) })
+			}
+		}
 		gaps, err := m.archive.Gaps(lineage)
 		if err == nil {
 			inGaps = gaps.Blocks.Blocks() + uint64(len(gaps.Recoveries))
@@ -54,14 +60,8 @@ func (m *Mirror) claim(ctx context.Context) error {
 			missing += backfill.Extents(lineage).Between(gaps.Newest, durable.Head{Header: v.Header}.Place()).Blocks()
 		}
 		m.metrics.missing.Set(float64(missing))
-		if err != nil { // The filler says so, and the controllers go by the last claim.
+		if err != nil || claimant.Archive == 0 { // The filler reports the error, and the controllers go by the last claim.
 			continue
-		}
-		if claimant.Archive == 0 {
-			if claimant.Archive, err = archiveNumber(m.config.DataDir); err != nil {
-				unnamed.Do(func() { m.log.Error("cannot name the archive yet, so no controller keeps blocks for it", "error", err) })
-				continue
-			}
 		}
 		if gaps.Newest.Epoch == 0 { // It is yet to begin, and a claim with no epoch would retire it.
 			gaps.Newest.Epoch = lineage.Roster().Epoch

@@ -16,21 +16,23 @@ import (
 	"github.com/cairn-sdn/cairn/internal/storage/vfs"
 )
 
+const nameFile = "name"
+
 // archiveNumber names the archive in a folder. It is made from the folder's place, so that a new archive there takes over from one
 // that is lost. It is then stored, so that its host can be renamed. A copy or a moved folder gets its own:
 // the stored name counts only beside a note of its file's path, inode and time of birth.
 func archiveNumber(dir string) (uint64, error) {
-	path := filepath.Join(dir, "name")
+	path := filepath.Join(dir, nameFile)
 	name, nameErr := os.ReadFile(path)
 	noted, notedErr := os.ReadFile(path + ".inode")
 	if err := cmp.Or(nameErr, notedErr); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return 0, err
 	}
 	if inode, err := inodeOf(path); err != nil || !bytes.Equal(inode, noted) {
-		host, hostErr := os.Hostname()
-		place, placeErr := filepath.Abs(dir)
-		name = fmt.Appendf(nil, "%s:%s\n", host, place)
-		if err := cmp.Or(hostErr, placeErr, vfs.WriteBytes(vfs.OS{}, path, name)); err != nil {
+		if name, err = placeName(dir); err != nil {
+			return 0, err
+		}
+		if err := vfs.WriteBytes(vfs.OS{}, path, name); err != nil {
 			return 0, err
 		}
 		if inode, err = inodeOf(path); err == nil {
@@ -40,8 +42,18 @@ func archiveNumber(dir string) (uint64, error) {
 			return 0, err
 		}
 	}
+	return numberOf(name), nil
+}
+
+func placeName(dir string) ([]byte, error) {
+	host, hostErr := os.Hostname()
+	place, placeErr := filepath.Abs(dir)
+	return fmt.Appendf(nil, "%s:%s\n", host, place), cmp.Or(hostErr, placeErr)
+}
+
+func numberOf(name []byte) uint64 {
 	hash := ident.Sum(name)
-	return binary.BigEndian.Uint64(hash[:]) | 1, nil
+	return binary.BigEndian.Uint64(hash[:]) | 1
 }
 
 func inodeOf(path string) ([]byte, error) {

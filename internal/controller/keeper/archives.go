@@ -71,6 +71,9 @@ type service struct{ *Keeper }
 
 func (s service) Exchange(ctx context.Context, m *pb.KeptMessage) (*pb.KeptMessage, error) {
 	caller := ctx.Value(callerKey{}).(key)
+	if m.SizeVT() == 0 { // A new archive asks what was kept for the one before it.
+		return &pb.KeptMessage{Claims: s.claimsOf(caller)}, nil
+	}
 	if len(m.Claims) != 1 || string(m.Claims[0].Key) != string(caller[:]) {
 		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("an archive must send its own claim, and no other"))
 	}

@@ -70,6 +70,16 @@ func (k *Keeper) take(c *pb.ArchiveClaim, firstHand bool) (*line, error) {
 	return a.line, nil
 }
 
+// claimsOf returns the last claim of each archive that has a key.
+func (k *Keeper) claimsOf(reader key) (claims []*pb.ArchiveClaim) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for _, a := range k.archives[reader] {
+		claims = append(claims, a.claim)
+	}
+	return claims
+}
+
 // admits says why a claim is not worth checking.
 func (k *Keeper) admits(c *pb.ArchiveClaim, firstHand bool) error {
 	k.mu.Lock()

@@ -10,7 +10,8 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// Gaps is what an archive lacks between its oldest view and its newest version. The files are its only record.
+// Gaps is what an archive lacks between its oldest view and its newest version, and of a backlog that it has inherited.
+// The files are its only record.
 type Gaps struct {
 	// Newest is the last block on the disk, or zero.
 	Newest durable.Place
@@ -56,7 +57,8 @@ func (a *Archive) Gaps(l *cert.Lineage) (Gaps, error) {
 	for i := range wanted {
 		wanted[i].After = max(wanted[i].After, oldest)
 	}
-	g.Blocks = backfill.Union(wanted...).Minus(held)
+	// Two gaps that meet at the oldest view stay apart, since the later can be replayed.
+	g.Blocks = slices.Concat(inherited(files, l, oldest).Minus(g.Loose), backfill.Union(wanted...).Minus(held))
 	g.Recoveries = slices.DeleteFunc(backfill.Recoveries(l), func(r backfill.Recovery) bool {
 		return r.Kept < oldest || r.Anchor.Epoch > g.Newest.Epoch || crossed[r.Anchor.Epoch] && views[r.Anchor.Height]
 	})

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
@@ -28,7 +29,7 @@ type Stop struct {
 // The walk is complete if the archive holds the version right after the last one.
 func (a *Archive) Walk(ctx context.Context, l *cert.Lineage, since, until time.Time, visit func(Stop) error) (complete bool, _ error) {
 	files, err := a.flushed()
-	if err != nil || len(files) == 0 {
+	if files = slices.DeleteFunc(files, file.isInherited); err != nil || len(files) == 0 {
 		return false, cmp.Or(err, ErrMissing)
 	}
 	legs, err := a.legs(files, l, period{since.UnixMicro(), until.UnixMicro()})
