@@ -13,4 +13,21 @@ It is the remainder of new-archive-disk-skips-backlog. That case's control resta
 **Cause.** `Archive.base` (1328a0e2) lives only in memory. After a restart the folder is empty, the mirror cannot replay from the founding view, and leaps. `Gaps` wants nothing before that oldest view.
 By the code, the archive has the same number as before (host and path), so its first claim replaces the one that held the backlog, and frees the controllers to delete it. They know where the old claim ended, and the blocks could be kept as loose ones.
 
-**Open.** No fix has been tried. A new archive would have to ask the controllers for its last claim, and store that place beside its files.
+**Fix** (another model). A folder with no `name` file is a new archive. Before its first claim it makes an empty `Exchange` call to every controller, which returns the claims held for its key.
+It waits for f+1 answers and a second more, and takes the latest claim that its own key signed with its own number. From that claim's first missing block up to its oldest view is then a gap:
+it is claimed, counted, and fetched as loose blocks. The record is an empty `.loose` file with the number 0, so it outlasts a restart, and pruning ends it. `name` is written after it, so a crash in between asks again.
+
+Other ways, thought through and not built:
+- Save the founding view in every new archive. It needs no call, but each new archive of an old cluster would count the whole history as missing for good.
+- Let controllers keep the replaced claim for a week. Nothing would ever fetch those blocks.
+
+Two mistakes were found by reading the first draft. It listed the gaps before it inherited, so its first claim still left the backlog out. And `Walk` took the first file for the oldest view.
+
+**Cost.** A new archive claims nothing until f+1 controllers have answered. A backlog that the controllers have already dropped stays in `cairn_mirror_missing_versions` until the files numbered 0 are deleted.
+If the old archive had an earlier gap, all from that gap on is asked for, with what the old disk held.
+
+**What it does not do.** No view comes before these blocks, so `history` shows their reports with the state unknown, and `why` and reads of those versions fail.
+Nothing is inherited from controllers of 13b75d06, which refuse the call, or from those that hold no claim. A mirror with another host name or path is another archive: the old claim stands, and nobody fetches its blocks.
+Blocks that a recovery folded in during the backlog are not asked for.
+
+**Test.** The case, and `TestAnInheritedBacklogIsAGapUntilItIsFetchedOrPruned` in internal/mirror/archive.

@@ -41,7 +41,7 @@ const (
 type ArchiveServiceClient interface {
 	// Exchange takes the caller's claim, and its reply to the last request that it was given. It returns
 	// the controller's next request for blocks, or nothing after a second. A call with a request of its own,
-	// for a header or a piece, gets another archive's reply instead.
+	// for a header or a piece, gets another archive's reply instead. An empty call gets the claims held for the caller's key.
 	Exchange(context.Context, *pb.KeptMessage) (*pb.KeptMessage, error)
 }
 
@@ -83,7 +83,7 @@ func (c *archiveServiceClient) Exchange(ctx context.Context, req *pb.KeptMessage
 type ArchiveServiceHandler interface {
 	// Exchange takes the caller's claim, and its reply to the last request that it was given. It returns
 	// the controller's next request for blocks, or nothing after a second. A call with a request of its own,
-	// for a header or a piece, gets another archive's reply instead.
+	// for a header or a piece, gets another archive's reply instead. An empty call gets the claims held for the caller's key.
 	Exchange(context.Context, *pb.KeptMessage) (*pb.KeptMessage, error)
 }
 
