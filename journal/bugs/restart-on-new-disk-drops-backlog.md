@@ -31,3 +31,5 @@ Nothing is inherited from controllers of 13b75d06, which refuse the call, or fro
 Blocks that a recovery folded in during the backlog are not asked for.
 
 **Test.** The case, and `TestAnInheritedBacklogIsAGapUntilItIsFetchedOrPruned` in internal/mirror/archive.
+The case failed in 1 of 1 runs before the fix, and passed in 5 of 5 after it. Of 28 other cases on archives, run eight at a time on four cores, 27 passed.
+`why-after-repair` failed, with no patch written in its 14 s. In three more runs of each, it failed once without this fix and never with it.
