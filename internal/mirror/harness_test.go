@@ -19,6 +19,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/net/remote"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/signed/token"
+	"github.com/cairn-sdn/cairn/lab/drill/wan"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/standin"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -40,9 +41,10 @@ type running struct {
 
 // start runs a mirror with the reader's key in dir, at a free port.
 func start(t testing.TB, dir string, archive bool) *running {
-	m := &running{t: t, dir: dir, address: "127.0.0.1:0", archive: archive}
+	host, _, err := wan.FreePorts(1) // At an address of its own, nothing takes its port while it restarts.
+	must.Pass(t, err)
+	m := &running{t: t, dir: dir, address: host + ":0", archive: archive}
 	m.start()
-	var err error
 	m.Client, err = client.Open(filepath.Join(dir, config.ClientFile), client.WithMirror(m.address))
 	must.Pass(t, err)
 	t.Cleanup(m.Close)
