@@ -256,7 +256,10 @@ func (m *running) beginAt(version uint64) string {
 	whole, _, err := archive.Open(vfs.OS{}, dir, lineage, archive.DefaultStretch)
 	must.Pass(m.t, err)
 	first, next := must.Get(whole.At(m.t.Context(), version)), must.Get(whole.At(m.t.Context(), version+1))
-	must.Pass(m.t, errors.Join(whole.Close(), os.RemoveAll(dir)))
+	must.Pass(m.t, whole.Close())
+	for _, path := range must.Get(filepath.Glob(filepath.Join(dir, "[0-9]*"))) { // Its name stays, or it would be a new archive.
+		must.Pass(m.t, os.Remove(path))
+	}
 	trimmed, _, err := archive.Open(vfs.OS{}, dir, lineage, archive.DefaultStretch)
 	must.Pass(m.t, err)
 	trimmed.Leap(first, lineage)
