@@ -36,4 +36,29 @@ With crashes, every run is worse than every one of the release: by 13% in the me
 
 In all three runs of `storm+lies`, b36f5b1a's drill says that promise 4 is broken. The switch whose key was stolen had a p99 of 4.6, 6.8 and 5.5 s. The release's drill does not fail on that, and its figure was not kept, so the two cannot be compared.
 
+## With the ledger, and the fixes of transit and tables
+
+18abcdf2 was timed in the same way, with seed 7841. No run lost an update, failed a read or had a violation.
+
+| | 13b75d06 | 18abcdf2 |
+|---|---|---|
+| `storm`: p99, ms | 119, 94, 92 | 92, 96, 104 |
+| Its worst 5 s | 124, 100, 95 | 95, 103, 107 |
+| A controller's cores | 1.69, 1.56, 1.62 | 1.64, 1.59, 1.57 |
+| A controller's MiB | 532, 513, 527 | 518, 593, 594 |
+| `storm+crashes`: p99, ms | 176, 184, 168 | 178, 179, 161 |
+| Its worst 5 s | 181, 187, 173 | 186, 183, 167 |
+| A controller's cores | 1.74, 1.79, 1.66 | 1.75, 1.78, 1.71 |
+| A controller's MiB | 533, 526, 505 | 532, 554, 526 |
+| `storm+lies`: p99, ms | 128, 156, 129 | 126, 106, 137 |
+| Its worst 5 s | 134, 191, 132 | 130, 140, 139 |
+| A controller's cores | 1.65, 1.64, 1.58 | 1.67, 1.57, 1.65 |
+| A controller's MiB | 515, 518, 511 | 540, 574, 521 |
+| The robbed switch's p99, s | not printed | **19.4, 1.6, 6.1** |
+
+The p99s and the cores overlap in every drill. Median memory is higher by 13%, 1% and 5%. All three runs of `storm+lies` again break promise 4 for the robbed switch.
+
+The 13% with crashes did not show again, but that is no proof of a gain: the median stayed at 178 against b36f5b1a's 177, while the release's rose from 156 to 176.
+The host kept the release's runs waiting longer: 18 s in its first `storm`, 11 and 25 in its first two with crashes, and 39 and 150 in its first two with lies. 18abcdf2's first with lies waited 30 s, and every other run 5 s at most.
+
 A write's extra round trip, the new records of services, the laying of constrained paths and the bridges' extra flows are still **not timed**.
