@@ -248,3 +248,12 @@ A second reader (a model), who wrote none of these changes, read them. It ran no
 | The fake disk, 98c04d2a | As strict. Reads, sizes and flips give the same bytes. A write of zeros is still noted for each sector, so a crash draws the same numbers. |
 | The wait for gates, af0be823 | As strict. No assertion changed, and a gate that never comes now fails. It applies to every test of `newCheckpoint`, so none of them meets a network's first moments by chance any more. |
 | The wait for the trust file, 2208ca65 | **Less strict in one point.** The stall and the file's epoch are still demanded, but the gauge may now read 0 before the file, and so any block of its epoch, is written. The manual says that it counts what the mirror could not write, so the failure may have been the gauge's fault. |
+
+## Two more in the mirror's tests
+
+The lead (a model) saw these in 12 runs. A second reader (a model) read the changes, and ran nothing.
+
+| Failure | Change | Verdict |
+|---|---|---|
+| Twice, a restarting mirror's ephemeral port was taken. | Each mirror has a loopback address of its own, 1dee2250. | As strict. It still restarts at the same address and port, and no assertion changed. |
+| Once, `TestAnArchiveMendsItsOldestViewFromAnother` was not served a version. | `beginAt` keeps the archive's name, 85b4ff6e. | As strict about mending a view, with the same assertions. **But it covers less:** it no longer plays a new archive, which is the case that failed. [That bug](bugs/new-archive-lacked-version.md) is untraced and has no test, so the change may not end the failures either. |
