@@ -47,6 +47,6 @@ Of 48 runs on six shared cores, 47 passed. In the other, a paused controller die
 ## Not done
 
 In the short tests of the drills and the console, `starved.Machine` still excuses by any stall. The stage `ovs` may still end unjudged.
-The fuzz targets have no stored corpus, and a model that must fail may fail by any assertion. Of the hundred tests of the old transport, most were of code that is gone; they have not all been read for claims that still apply.
+The fuzz targets have no stored corpus, and a model that must fail may fail by any of its assertions, though no longer by an index out of range. Of the hundred tests of the old transport, most were of code that is gone; they have not all been read for claims that still apply.
 
 `restart-ignores-constraints` is marked "sometimes". It showed on a busy machine, and in none of three tries on a quiet one. The code that causes it has not changed, so the bug stays listed. That mark has had no second reader.
