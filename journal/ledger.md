@@ -16,6 +16,8 @@ The timers were there because the controllers never remove a rule that they cann
 | Write each lost entry again at once, as a drop | Chosen. The controllers then see it, and remove it if it is stale. So an entry goes only by a removal, and needs no clock. |
 | The same for a rule with a first port | Dropped on paper. Its port may never return, and a flow's number may by now be another port's. Its admission has the same facts by name, and the controllers keep that current. |
 
+A full table can refuse that drop, which [hid the entry for good](bugs/removed-service-haunts-ledger.md). Such a one is now reported as a trait.
+
 The ledger also has a waypoint's guards, since a stale copy of the table can make the agent skip those in the same way. That was read in the code, and not shown.
 
 ## Where it is kept

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // connect returns once the session holds the bridge's whole state.
@@ -22,7 +23,7 @@ func connect(ctx context.Context, c *Config, userspace bool, log *slog.Logger) (
 		waypoint: newWaypoint(c.Filter), links: map[openflow.PortNumber]link{}, vacated: map[openflow.PortNumber]bool{},
 		groups: map[openflow.GroupID]openflow.Group{}, bfd: cmp.Or(c.BFD, DefaultBFD), bulkDue: make(chan struct{}, 1), alarm: make(chan struct{}, 1),
 		unnamed: map[openflow.PortNumber]*openflow.Port{}, sentries: newSentries(), traits: map[string][]rule.Trait{},
-		ledger: newLedger(), asked: map[rule.Match]asked{}, inFlows: map[openflow.PortNumber]bool{}, priorities: map[uint16]bool{},
+		ledger: newLedger(), refused: map[string]*pb.Flow{}, asked: map[rule.Match]asked{}, inFlows: map[openflow.PortNumber]bool{}, priorities: map[uint16]bool{},
 		missing: map[string]time.Time{}, queue: newQueue(), cache: cache{stale: make(chan struct{}, 1), aged: make(chan struct{}, 1)},
 	}
 	if s.waypoint.userspace = userspace; c.ReportOnly {
@@ -44,7 +45,9 @@ func connect(ctx context.Context, c *Config, userspace bool, log *slog.Logger) (
 		return nil, err
 	}
 	if s.readNameplates(); userspace {
-		err = cmp.Or(s.checkCache(ctx, c), s.stopHoldingFragments(ctx, c))
+		if err = s.checkCache(ctx, c); err == nil {
+			err = s.stopHoldingFragments(ctx, c)
+		}
 	}
 	if err != nil {
 		s.close()

@@ -127,6 +127,7 @@ func (d *driver) Flows() iter.Seq[*pb.Flow] {
 	}
 	ports := portTable{numbered: maps.Clone(s.ports.numbered)}
 	standIns := cmp.Or(d.hidden.Load(), new(hidden)).standIns()
+	standIns = slices.AppendSeq(standIns, maps.Values(s.refused))
 	for port := range s.missing {
 		standIns = append(standIns, rule.NoPort(port))
 	}

@@ -11,8 +11,8 @@ import (
 )
 
 // ledger has, by key, the flows that keep services' packets from other flows. An entry goes only when the agent itself removes its flow.
-// If the bridge loses one in any other way, it is written again before any decision and with no quorum. So the controllers
-// see every entry, and remove those that they no longer want.
+// If the bridge loses one in any other way, it is written again before any decision and with no quorum. One that the bridge
+// refuses has a stand-in. So the controllers see every entry, and remove those that they no longer want.
 type ledger struct {
 	// drops has one for each first rule that names no port. The others have admissions, which need no port's number.
 	drops  map[string]rule.Rule
@@ -61,12 +61,33 @@ func (s *session) strike(key string) {
 	}
 	delete(s.ledger.drops, key)
 	delete(s.ledger.guards, key)
+	s.withdrawStandIn(key)
+}
+
+// reportRefused gives a stand-in to each drop that the bridge lacks.
+func (s *session) reportRefused() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for key, r := range s.ledger.drops {
+		if _, present := s.rules[key]; !present && s.refused[key] == nil {
+			s.refused[key] = rule.PortTrait{Trait: rule.NoRoom, Prefix: r.Prefix}.Flow()
+			s.warn(s.sink.SetFlow(s.refused[key], 0))
+		}
+	}
+}
+
+func (s *session) withdrawStandIn(key string) {
+	if f := s.refused[key]; f != nil {
+		delete(s.refused, key)
+		s.warn(s.sink.DeleteFlow(f, 0))
+	}
 }
 
 // noteForLedger takes in any change of a flow.
 func (s *session) noteForLedger(key string, e openflow.Change) {
 	if !e.Remove && (isRule(e.Flow) || e.Cookie == rule.GuardCookie) {
 		s.enter(e.Flow)
+		s.withdrawStandIn(key)
 	} else if s.ledger.drops[key].Prefix.IsValid() || s.ledger.guards[key].Prefix.IsValid() {
 		s.owe(ledgerChore)
 	}

@@ -101,3 +101,21 @@ func TestTheLedgersDropsLeaveRoomForTheFence(t *testing.T) {
 	runAlone(t, ovs.Config{Socket: b.Socket()})
 	b.sends(t, "dl_src=02:ca:12:00:00:01", "priority 65530")
 }
+
+func TestADropThatHasNoRoomIsReportedUntilItIsInOrRemoved(t *testing.T) {
+	t.Parallel()
+	b := newBridge(t)
+	a, drops := attach(t, ovs.Config{Socket: b.Socket()}), []*pb.Flow{entrance(1, ""), entrance(2, "")}
+	a.Install(drops, nil)
+	a.await(t, rule.Cookie|2, ":0")
+	b.fill(t)
+	must.Pass(t, b.Exec(t.Context(), "ovs-ofctl del-flows br0 table=0,ip,nw_dst=10.0.0.0/8"))
+	a.await(t, rule.TraitCookie, "has no room to drop: 10.1.0.0/16:0", "has no room to drop: 10.2.0.0/16:0")
+	a.Install(nil, drops[:1])
+	a.await(t, rule.TraitCookie, "has no room to drop: 10.2.0.0/16:0")
+	b.records(t, 1)
+	must.Pass(t, b.Configure(t.Context(), "clear Bridge br0 flow_tables"))
+	a.await(t, rule.TraitCookie)
+	a.await(t, rule.Cookie|2, ":0")
+	a.await(t, rule.Cookie|1)
+}

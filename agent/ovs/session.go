@@ -54,6 +54,8 @@ type session struct {
 	waypoint      waypoint
 	sentries      sentries
 	ledger        ledger
+	// refused has, by key, the stand-ins of the ledger's drops that the bridge would not take.
+	refused map[string]*pb.Flow
 	// gates is nil until the agent's first word, which never comes if it only reports.
 	gates []agent.Gate
 	// shut has those whose neighbours are to be remembered.

@@ -11,4 +11,8 @@ It showed in 3 of 3 runs, two of which were cut short after the wait. If the ser
 
 **Cause.** By the code, an entry goes only when the agent removes its flow. The bridge refuses this drop, so the controllers never see it and never remove it. `mendLedger` and `withNarrower` go on shutting the wider rule, with no timer.
 
-**Test.** `lab/cases/ovs/removed-service-haunts-ledger`.
+**Fix.** A drop that the bridge refuses is reported as a trait, `has no room to drop`, and the controllers remove it unless a service has that entrance. The removal needs no room, and strikes the entry. So the ledger still has no timer.
+
+Two other forms of the report were dropped on paper. As the drop itself, it would make `audit` say that packets are dropped which go to the operator's flows. As a rule with an unknown action, the controllers would count the service as entered, and retire an older drop that still covers it.
+
+**Test.** `lab/cases/ovs/removed-service-haunts-ledger`, `TestADropThatHasNoRoomIsReportedUntilItIsInOrRemoved` and `TestAFirstRuleWithNoRoomIsRemovedOnlyIfNoServiceHasIt`.

@@ -7,7 +7,7 @@ import "github.com/cairn-sdn/cairn/internal/state/view"
 // of Cairn's own flows, and reads everything again when it first has work.
 
 func (x *index) workless(v *view.View) bool {
-	return !v.HadServices() && len(x.services)+len(x.porous)+len(x.heavy) == 0 && x.bypassFlows+x.guardFlows == 0
+	return !v.HadServices() && len(x.services)+len(x.porous)+len(x.heavy)+len(x.roomless) == 0 && x.bypassFlows+x.guardFlows == 0
 }
 
 // sleepTo moves to a version without reading it, and reports whether it could.

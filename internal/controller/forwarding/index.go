@@ -60,6 +60,8 @@ type index struct {
 	// heavy has the switches with so many flows that their limit may matter.
 	heavy   set[ident.Switch]
 	missing map[end]*missingPort
+	// roomless has the first rules that their switches still hold to, and have no room for.
+	roomless set[entrance]
 	// unguarded has those whose guards may differ from what they need.
 	unguarded set[ident.Switch]
 	// porous has those with a gate that the plan does not allow.

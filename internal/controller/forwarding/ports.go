@@ -40,6 +40,10 @@ func (x *index) noteTrait(sw ident.Switch, trait rule.PortTrait, delta int) {
 				x.touch(s)
 			}
 		}
+	case rule.NoRoom:
+		if trait == (rule.PortTrait{Trait: rule.NoRoom, Prefix: trait.Prefix.Masked()}) && trait.Prefix.IsValid() {
+			x.roomless.put(entrance{sw: sw, prefix: trait.Prefix}, h.traits[trait] > 0)
+		}
 	case rule.OneLabel:
 		x.refenced.put(sw, true)
 	case rule.CutOff:

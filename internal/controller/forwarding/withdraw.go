@@ -62,6 +62,21 @@ func (w *work) enforce() {
 	for sw := range w.heavy {
 		w.thin(sw)
 	}
+	w.releaseRoomless()
+}
+
+// releaseRoomless removes the first rules that neither the plan nor the table has. A bridge keeps wider ones shut for each until then.
+func (w *work) releaseRoomless() {
+	var stale []entrance
+	for at := range w.roomless {
+		if w.byEntrance[at] == nil {
+			stale = append(stale, at)
+		}
+	}
+	slices.SortFunc(stale, func(a, b entrance) int { return comparePrefixes(a.prefix, b.prefix) })
+	for _, at := range stale {
+		w.out.remove(urgent, 0, at.sw, at.match())
+	}
 }
 
 // heirOf returns the service that has taken over a removed one's prefix, if the old path may stay until the new is ready.

@@ -32,6 +32,8 @@ const (
 	// The agent keeps the packets of a port with one of these from a filter that lacks its flows. With no port, the ingress filter is lost.
 	ShutAtIngress  Trait = "shut at the ingress filter"
 	ShutAtWaypoint Trait = "shut at the waypoint's filter"
+	// NoRoom comes with the prefix of a first rule for any port, which the bridge has lost and will not take back as a drop.
+	NoRoom Trait = "has no room to drop"
 	// At a port with one of these, a router takes only the packets for its own addresses. With no port, they hold for all.
 	NoIPv4 Trait = "forwards no IPv4"
 	NoIPv6 Trait = "forwards no IPv6"
@@ -53,6 +55,7 @@ type PortTrait struct {
 	Trait   Trait
 	Address netip.Addr
 	Station MAC
+	Prefix  netip.Prefix
 }
 
 // The controllers read no flow below their own rules.
@@ -67,6 +70,8 @@ func (p PortTrait) Flow() *pb.Flow {
 		text += beforeAddress + p.Address.String()
 	} else if p.Station != (MAC{}) {
 		text += beforeAddress + p.Station.String()
+	} else if p.Prefix.IsValid() {
+		text += beforeAddress + p.Prefix.String()
 	}
 	return &pb.Flow{Priority: standInPriority, Cookie: TraitCookie, Match: &pb.Match{InPort: p.Port, Other: text}}
 }
@@ -77,9 +82,10 @@ func ParseTrait(f *pb.Flow) (PortTrait, bool) {
 		return PortTrait{}, false
 	}
 	trait, text, _ := strings.Cut(f.GetMatch().GetOther(), beforeAddress)
-	address, _ := netip.ParseAddr(text) // It has one of these two at most.
+	address, _ := netip.ParseAddr(text) // It has one of these three at most.
 	station, _ := ParseMAC(text)
-	return PortTrait{f.GetMatch().GetInPort(), Trait(trait), address, station}, true
+	prefix, _ := netip.ParsePrefix(text)
+	return PortTrait{f.GetMatch().GetInPort(), Trait(trait), address, station, prefix}, true
 }
 
 // Traits counts those of one switch's ports.
