@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 	"github.com/cairn-sdn/cairn/lab/workload"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -56,5 +57,68 @@ func TestALargeSwitchRebootsWithinThePromise(t *testing.T) {
 		if s.converge(10 * time.Second); slices.Max(s.Waits) > promise || queries > links/10 { // Their answers would overflow its socket.
 			t.Errorf("seed %d: a change waited for %v, and there were %d queries", seed+1, slices.Max(s.Waits), queries)
 		}
+	}
+}
+
+// The same switch ends 6,000 services, whose rules the view still has from before its reboot, and which are laid again once its links are up.
+// The leader has had time to find its longest delay.
+func TestAHubOfServicesRebootsWithinThePromise(t *testing.T) {
+	t.Parallel()
+	const edges, links, services = 30, 750, 6000
+	network := viewtest.Ring(edges+1, 0)
+	for i := range links {
+		network.Links = append(network.Links, netfile.Link{A: "s0", APort: fmt.Sprint("e", i), B: fmt.Sprint("s", 1+i%edges), BPort: fmt.Sprint("w", i), Cost: viewtest.Floor})
+	}
+	for seed := range *deliverySeeds {
+		s := stage(t, Config{Seed: seed + 1, Switches: edges + 1, Agents: true, Network: network})
+		hub := s.Switches[0]
+		layRules := func() {
+			rules := flowReport(1<<20, services).Observations
+			for _, o := range rules {
+				o.GetFlowSet().Priority, o.GetFlowSet().Cookie = 200, rule.FenceCookie
+			}
+			hub.agent.setFlows(rules...)
+			delete(hub.changed, hub.tags) // No time is promised for them.
+		}
+		gang := NewGang(s.Nodes[:2]...)
+		s.run(time.Second)
+		layRules()
+		for _, p := range hub.ports {
+			p.toggle()
+		}
+		s.converge(5 * time.Second)
+		s.run(10 * time.Second) // Its first boot's loans are paid back.
+		gang.Lie(s.Nodes[0], lieOf(workload.Creep))
+		gang.Lie(s.Nodes[1], lieOf(workload.Mute))
+		for i := range 300 {
+			s.After(time.Duration(i)*20*ms, func() { pick(s.World, s.Switches[1:]).ReportFlows(0, 1) })
+		}
+		s.run(4 * time.Second)
+		s.Waits = nil
+		hub.powerOn()
+		hub.ReportFlows(2000, 100) // It has learnt these by the time that it has shaken hands.
+		for i := range uint32(1300) {
+			s.After(time.Duration(i)*1500*ms/1300, func() { hub.ReportFlows(i, 1) })
+		}
+		s.After(600*ms, layRules)
+		s.run(1500 * ms)
+		if s.converge(10 * time.Second); slices.Max(s.Waits) > promise {
+			t.Errorf("seed %d: a change waited for %v", seed+1, slices.Max(s.Waits))
+		}
+	}
+}
+
+// powerOn starts a switch with no flows, and gives light to its links, each of which is timed.
+func (s *Switch) powerOn() {
+	w := s.world
+	clear(s.flows)
+	for _, p := range s.ports {
+		p.Light, p.peer.Light = true, true
+		p.peer.owner.agent.machine.SetPort(w.clock(), p.peer.Port, 0)
+		w.After(0, p.peer.owner.agent.flush)
+	}
+	s.startAgent()
+	for _, p := range s.ports {
+		s.agent.machine.SetPort(w.clock(), p.Port, s.newTag())
 	}
 }

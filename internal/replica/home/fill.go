@@ -1,6 +1,8 @@
 package home
 
 import (
+	"time"
+
 	"github.com/cairn-sdn/cairn/internal/replica/lanes"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -8,35 +10,45 @@ import (
 
 // offer gives a switch a turn, if it has a report that may go.
 func (h *Home) offer(sw ident.Switch) {
-	if s := &h.streams[sw]; !s.queued && h.next(sw) != nil {
-		s.queued = true
-		h.turns.push(sw)
+	if s := &h.streams[sw]; !s.queued {
+		if it, _ := h.next(sw); it != nil {
+			s.queued = true
+			h.turns.push(sw)
+		}
 	}
 }
 
-// next returns a switch's report that may go into the lane, or nil. It must follow the switch's final
-// position, or a report in this lane. Other lanes do not count, as a liar's copy may never commit.
-func (h *Home) next(sw ident.Switch) *item {
+// next returns a switch's report that may go into the lane, or nil, and the switch's repaidAt once it has gone. It must follow the
+// switch's final position, or a report in this lane. Other lanes do not count, as a liar's copy may never commit.
+func (h *Home) next(sw ident.Switch) (*item, time.Duration) {
 	s := &h.streams[sw]
 	if len(s.items) == 0 {
-		return nil
+		return nil, 0
 	}
-	out, share := evidence.Work(0), laneShare
-	if h.Surge {
-		share = surgeShare
-	}
-	for i, at := 0, h.view.Position(sw); i < len(s.items) && out < share; i++ {
+	out := evidence.Work(0)
+	for i, at := 0, h.view.Position(sw); i < len(s.items) && out < surgeShare; i++ {
 		switch it := &s.items[i]; {
 		case !it.Report.Follows(at):
 		case it.stage == sent:
 			at, out = it.Report.Position, out+it.length
-		case it.stage == verified:
-			return it
+		case it.stage != verified:
+			return nil, 0
+		case out < laneShare || h.Surge:
+			return it, s.repaidAt
 		default:
-			return nil
+			return s.borrowFor(it)
 		}
 	}
-	return nil
+	return nil, 0
+}
+
+// borrowFor is next's answer for a report that is past its switch's share.
+func (s *stream) borrowFor(it *item) (*item, time.Duration) {
+	repaidAt := max(s.repaidAt, it.since) + repayIn*time.Duration(it.length)/time.Duration(loan)
+	if len(it.Report.Links) == 0 || repaidAt > it.since+repayIn {
+		return nil, 0
+	}
+	return it, repaidAt
 }
 
 // Fill returns the entries of the next batch and their length, which is within the lane's room. All are valid
@@ -63,8 +75,11 @@ func (h *Home) Fill(room evidence.Work) (entries []*evidence.Entry, length evide
 	}
 	for h.turns.len() > 0 {
 		sw := h.turns.first()
-		if it := h.next(sw); it != nil && !take(it) {
-			break
+		if it, repaidAt := h.next(sw); it != nil {
+			if !take(it) {
+				break
+			}
+			h.streams[sw].repaidAt = repaidAt
 		}
 		h.streams[h.turns.pop()].queued = false
 		h.offer(sw)

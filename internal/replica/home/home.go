@@ -23,6 +23,9 @@ const (
 	// In a surge no time is promised, and it may fill surgeShare: when a network boots, the longest table
 	// would otherwise end seconds after all the rest.
 	laneShare, surgeShare = lanes.Window / 16, lanes.Window / 4
+	// At other times its link-ups may borrow the difference, which is paid back in repayIn. So the 900 links of a
+	// large switch's boot take one commit and not four, while a thief can add to the delay only now and then.
+	loan, repayIn = surgeShare - laneShare, 15 * time.Second
 	// streamReports bounds one switch's reports. A switch may be several windows ahead of a lagging home.
 	streamReports = 4 * evidence.Window
 	// abandonAfter is how long a report is held whose predecessor does not come.
@@ -58,6 +61,8 @@ type stream struct {
 	length evidence.Work
 	// queued is set while the switch waits for its turn in a batch.
 	queued bool
+	// repaidAt is when it will owe nothing for what it has had past its share.
+	repaidAt time.Duration
 }
 
 // Refusal is an entry that was taken and then found to be invalid.

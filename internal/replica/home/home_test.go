@@ -192,6 +192,27 @@ func TestInASurgeALongTableGetsALargerShare(t *testing.T) {
 	}
 }
 
+func TestASwitchsLinksBorrowALargerShareOnlyNowAndThen(t *testing.T) {
+	b := newBench(t, 2)
+	up, _ := vt.Handshake(b.net.S[0], "e0", b.net.S[1], "w0", vt.Floor)
+	ups := slices.Repeat([]*pb.Observation{up}, 20*evidence.MaxLinkUps)
+	for _, c := range []struct {
+		after time.Duration
+		share evidence.Work
+	}{{0, surgeShare}, {0, laneShare}, {repayIn, surgeShare}} {
+		b.now += c.after
+		x := b.net.S[0].Reports(ups)
+		b.submit(x...)
+		sent, each := len(b.batch())+len(b.batch())+len(b.batch())+len(b.batch()), lanes.Length(x[0])
+		if length := evidence.Work(sent) * each; length < c.share-each || length > c.share+each {
+			t.Errorf("after %v it has sent %d, and its share is %d", b.now, length, c.share)
+		}
+		for _, e := range x {
+			b.commit(e)
+		}
+	}
+}
+
 func TestABatchKeepsWithinItsLengthAndTheLanesRoom(t *testing.T) {
 	b := newBench(t, 20)
 	for _, s := range b.net.S {

@@ -55,21 +55,23 @@ func (m *Machine) tickBoot() {
 	}
 	if until := s.claim.gatherUntil; !until.IsZero() && (m.due(until) || len(s.window) == 0 || !slices.ContainsFunc(m.ports.all, m.mayYetAgree)) {
 		d := draft{bulk: true}
-		m.draftLostTable(&d)
 		m.draftPorts(&d)
+		m.draftLostTable(&d)
 		s.claim.gatherUntil = time.Time{}
 		m.signDraft(&d)
 	}
 }
 
 // draftLostTable replaces the view's flows with the few that a switch has after a loss of power, if they all fit.
+// That spares it a deletion for each of the old ones. The links wait for this report, so only a handful of flows may make it bulk.
 func (m *Machine) draftLostTable(d *draft) {
-	if n := m.flows.entries.Len(); !m.flows.listing.complete() || n > maxRiders || int64(2*n) >= m.stream.saved.Flows {
+	n, table := m.flows.entries.Len(), *d
+	table.bulk = n <= maxRiders || d.size > MaxSmall
+	if !m.flows.listing.complete() || int64(2*n) >= m.stream.saved.Flows ||
+		!table.add(&pb.Observation{Kind: &pb.Observation_FlowsClear{FlowsClear: &pb.FlowsClear{}}}) {
 		return
 	}
-	table := *d
-	table.add(&pb.Observation{Kind: &pb.Observation_FlowsClear{FlowsClear: &pb.FlowsClear{}}})
-	for i := range m.flows.entries.Len() {
+	for i := range n {
 		if !table.add((&flowChange{Flow: m.flows.at(i).Flow}).observation()) {
 			return
 		}

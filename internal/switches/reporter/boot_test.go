@@ -9,6 +9,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/view"
+	"github.com/cairn-sdn/cairn/internal/switches/reporter"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -170,4 +171,26 @@ func ownHashes(signed []*evidence.Entry) map[ident.Hash]bool {
 		hashes[hash] = true
 	}
 	return hashes
+}
+
+func TestASwitchThatHasLearntSomeFlowsAnewStillClearsItsLostTable(t *testing.T) {
+	for learnt, want := range map[int]int64{100: 100, 400: 1000} { // So many would make its links' report bulk.
+		w := started(t, 3, 1)
+		n := w.nodes[1]
+		n.fill(0, 1000, "east")
+		n.do(func(m *reporter.Machine) { m.Reconcile(w.now, 0) })
+		w.settle()
+		n.setDead(true)
+		w.run(time.Second)
+		w.halted, n.dead = true, false
+		n.fill(950, 950+learnt, "west")
+		n.start()
+		w.run(50 * time.Millisecond)
+		if w.commit(); w.View().Stream(1).Flows != want {
+			t.Errorf("with %d learnt, the boot leaves the view with %d flows, not %d", learnt, w.View().Stream(1).Flows, want)
+		}
+		w.halted = false
+		n.eachFibre(func(f *fibre, end int) { f.tell(1-end, 0) })
+		w.settle()
+	}
 }

@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/reporter"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // slowTable has a switch begin a table, with controllers that take so long over each flow.
@@ -45,5 +47,42 @@ func TestAFarSwitchKeepsItsWholeWindowUnderWay(t *testing.T) {
 	w, table := slowTable(t, 50*time.Millisecond, 5*time.Microsecond)
 	if took := w.timeTo(table); took > time.Second {
 		t.Errorf("the table took %v", took)
+	}
+}
+
+func ownFlow(i int) *pb.Flow {
+	f := flow(1000+i, "east")
+	f.Cookie = rule.FenceCookie
+	return f
+}
+
+func TestAFewFlowsDoNotWaitForATableOfCairnsOwn(t *testing.T) {
+	const rules = 3 * evidence.Window * evidence.MaxObservations
+	w := started(t, 1, 1)
+	n := w.nodes[0]
+	n.do(func(m *reporter.Machine) {
+		for i := range rules {
+			f := ownFlow(i)
+			n.flows[flowKey(f)] = f
+			m.SetFlow(w.now, must.Get(reporter.NewFlow(f)), 0)
+		}
+	})
+	if w.timeTo(n.setFlow(1, "east")); w.View().Stream(n.id).Flows > rules*2/3 {
+		t.Errorf("the flow has waited for %d rules", w.View().Stream(n.id).Flows-1)
+	}
+	w.settle()
+}
+
+func TestTheEndOfASurveyWaitsForCairnsOwnFlows(t *testing.T) {
+	const rules = 30_000
+	w := started(t, 1, 1)
+	n, tag := w.nodes[0], w.tag()
+	for i := range rules {
+		f := ownFlow(i)
+		n.flows[flowKey(f)] = f
+	}
+	n.do(func(m *reporter.Machine) { m.Reconcile(w.now, tag) })
+	if w.timeTo(tag); w.View().Stream(n.id).Flows != rules {
+		t.Errorf("the survey has ended with %d rules in the view", w.View().Stream(n.id).Flows)
 	}
 }

@@ -47,10 +47,11 @@ type flowTable struct {
 	// entries is in no order.
 	entries packed.Table[flowMarks]
 	// The queues are oldest first, and queued finds a flow's change in them. Express has the changes of
-	// Cairn's own flows, which repairs wait for, and goes first.
+	// Cairn's own flows, which repairs wait for, and goes first unless it gives way.
 	queue, express []*flowChange
 	queued         map[string]*flowChange
 	deletes        int
+	gaveWay        bool
 	// clear says that the next report must empty the certified table first.
 	clear bool
 	// unconfirmed counts the flow changes in the window.
@@ -202,6 +203,9 @@ func (m *Machine) draftFlows(d *draft) {
 		}
 		t.clear = false
 	}
+	if t.gaveWay = t.givesWay(); t.gaveWay {
+		t.queue = m.draftChanges(d, t.queue)
+	}
 	if t.express = m.draftChanges(d, t.express); bulk && len(t.express) == 0 {
 		t.queue = m.draftChanges(d, t.queue)
 	}
@@ -210,6 +214,13 @@ func (m *Machine) draftFlows(d *draft) {
 		// A map never shrinks, and a whole table has just passed through this one.
 		t.queue, t.express, t.queued = nil, nil, map[string]*flowChange{}
 	}
+}
+
+// givesWay reports whether the operator's changes go first, as a few would otherwise wait for a whole table of Cairn's.
+// They never do twice in a row, so repairs keep half of a line. The end of a survey stays behind, since it vouches for Cairn's flows too.
+func (t *flowTable) givesWay() bool {
+	return !t.gaveWay && len(t.queue) > 0 && len(t.express) >= evidence.MaxObservations && len(t.queue) < evidence.MaxObservations &&
+		!slices.ContainsFunc(t.queue, func(c *flowChange) bool { return c.key == "" })
 }
 
 // draftChanges returns those that did not fit.
