@@ -56,7 +56,7 @@ In all three runs of `storm+lies`, b36f5b1a's drill says that promise 4 is broke
 | A controller's MiB | 515, 518, 511 | 540, 574, 521 |
 | The robbed switch's p99, s | not printed | **19.4, 1.6, 6.1** |
 
-The p99s and the cores overlap in every drill. Median memory is higher by 13%, 1% and 5%. All three runs of `storm+lies` again break promise 4 for the robbed switch.
+The p99s and the cores overlap in every drill. Median memory is higher by 13%, 1% and 5%. All three runs of `storm+lies` again break promise 4 for the robbed switch, which is [traced](bugs/robbed-switch-reports-late.md).
 
 The 13% with crashes did not show again, but that is no proof of a gain: the median stayed at 178 against b36f5b1a's 177, while the release's rose from 156 to 176.
 The host kept the release's runs waiting longer: 18 s in its first `storm`, 11 and 25 in its first two with crashes, and 39 and 150 in its first two with lies. 18abcdf2's first with lies waited 30 s, and every other run 5 s at most.
