@@ -27,17 +27,24 @@ const (
 // name it. They keep it for a minute after its last use, and ten minutes at most. Hold fails if they have no room:
 // they keep 4 versions for one reader's key, and 8 in all. A Hold that fails holds nothing. A single read needs no Hold, however long it is.
 func (c *Client) Hold(ctx context.Context, options ...ReadOption) (AsOf, error) {
-	return c.read(ctx, gatherOptions(options), func(ctx context.Context, h head) (stamp, error) {
-		var of stamp
-		err := c.hold(ctx, h, false)
-		if err == nil {
-			_, of, err = c.scan(ctx, h, nil)
+	var held uint64 // The caller learns only the version of a last try that succeeds, and so can release no other.
+	asOf, err := c.read(ctx, gatherOptions(options), func(ctx context.Context, h head) (stamp, error) {
+		c.Release(held)
+		held = h.version
+		answers := make(chan error, len(h.peers))
+		c.holds.begin(h, func(p *peer, holder uint64) {
+			answers <- c.tell(h, p, &pb.HeadRequest{Hold: h.version, Holder: holder})
+		})
+		if err := h.awaitHolds(ctx, answers); err != nil {
+			return stamp{}, err
 		}
-		if err != nil { // Its caller never learns the version, and so cannot release it.
-			c.Release(h.version)
-		}
+		_, of, err := c.scan(ctx, h, nil)
 		return of, err
 	})
+	if err != nil {
+		c.Release(held)
+	}
+	return asOf, err
 }
 
 // Release undoes one call of Hold that gave a version. Callers that share the Client may hold the same one, so
@@ -57,13 +64,9 @@ func (c *Client) Release(version uint64) {
 	waitBriefly(&telling, headLinger)
 }
 
-// hold returns nil once as many hold h's version as must sign a route, or all in reach if those are fewer.
-// It gives the rest a moment, so that the version outlasts faults.
-func (c *Client) hold(ctx context.Context, h head, reading bool) error {
-	results := make(chan error, len(h.peers))
-	c.holds.begin(h, func(p *peer, holder uint64) {
-		results <- c.tell(h, p, &pb.HeadRequest{Hold: h.version, Holder: holder, Reading: reading})
-	})
+// awaitHolds takes each peer's answer to a request to hold h's version. It returns nil once as many hold it as must sign
+// a route, or all in reach if those are fewer. It gives the rest a moment, so that the version outlasts faults.
+func (h head) awaitHolds(ctx context.Context, answers <-chan error) error {
 	need, taken := max(1, min(h.need, h.inReach())), 0
 	var refusals []error
 	var enough <-chan time.Time
@@ -73,7 +76,7 @@ func (c *Client) hold(ctx context.Context, h head, reading bool) error {
 			return ctx.Err()
 		case <-enough:
 			return nil
-		case err := <-results:
+		case err := <-answers:
 			if err != nil {
 				refusals = append(refusals, err)
 			} else if taken++; taken == need {
@@ -90,16 +93,24 @@ func (c *Client) hold(ctx context.Context, h head, reading bool) error {
 // keep holds h's version for a read of many requests, if that takes long, until done is called. Where there is
 // no room, the read may still end in time. If it does not, it starts again.
 func (c *Client) keep(h head) (done func()) {
+	_, done = c.keepFrom(h, keepAfter)
+	return done
+}
+
+// keepFrom is keep with any delay. It also gives each peer's first answer.
+func (c *Client) keepFrom(h head, delay time.Duration) (_ <-chan error, done func()) {
+	answers := make(chan error, len(h.peers))
 	reading, end := context.WithCancel(c.ctx)
 	holder := rand.Uint64()
 	var keeping sync.WaitGroup
 	for _, p := range h.peers {
 		keeping.Go(func() {
-			if !elapsed.Pause(reading, keepAfter) {
+			if !elapsed.Pause(reading, delay) {
 				return
 			}
 			request := &pb.HeadRequest{Hold: h.version, Holder: holder, Reading: true}
-			if errors.Is(c.tell(h, p, request), errFull) {
+			err := c.tell(h, p, request)
+			if answers <- err; errors.Is(err, errFull) {
 				h.crowded.Add(1)
 			}
 			for elapsed.Pause(reading, renewEvery) {
@@ -108,25 +119,26 @@ func (c *Client) keep(h head) (done func()) {
 			_ = c.tell(h, p, &pb.HeadRequest{Release: h.version, Holder: holder})
 		})
 	}
-	return func() {
+	return answers, func() {
 		end()
 		waitBriefly(&keeping, 2*h.roundTrips()) // The program may be about to exit.
 	}
 }
 
-var errNoRoom = errors.New("the read could not have its version held")
-
-// secure holds h's version before a read that cannot start again, or gives errNoRoom. A stale version is not about to go.
+// secure is keep for a read that cannot start again: it waits for the hold, and says why there is none. A stale version is not about to go.
 func (c *Client) secure(ctx context.Context, h head) (done func(), _ error) {
 	if h.stale || h.exact {
 		return func() {}, nil
 	}
-	done = func() { c.Release(h.version) }
-	if err := c.hold(ctx, h, true); errors.Is(err, errFull) {
-		return done, fmt.Errorf("%w: %w", errNoRoom, err)
+	answers, done := c.keepFrom(h, 0)
+	err := h.awaitHolds(ctx, answers)
+	if errors.Is(err, errFull) {
+		err = fmt.Errorf("%w: %w", errNoRoom, err)
 	}
-	return done, nil
+	return done, err
 }
+
+var errNoRoom = errors.New("the read could not have its version held")
 
 // lackedRoom reports whether a read has failed only because other reads had taken the room for holds.
 func (h head) lackedRoom(err error) bool {

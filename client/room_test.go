@@ -1,9 +1,12 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"testing"
 	"time"
 
@@ -11,6 +14,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/standin"
 	"github.com/cairn-sdn/cairn/proto/pb"
 	"github.com/cairn-sdn/cairn/proto/pb/pbconnect"
@@ -83,5 +87,28 @@ func TestAQuickReadOfAllFlowsNeedsNoRoom(t *testing.T) {
 			defer cancel()
 			return errors.Join(countFlows(brief, c, "", 2, 0), slow.Wait())
 		})
+	})
+}
+
+// The controllers fail every request to hold. The version is gone long before the caller has taken its first flow.
+func TestAReadWithNoHoldGivesNoFlowUntilItHasAll(t *testing.T) {
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		c := open(t, cluster)
+		cluster.AddFlows("w", 2)
+		widen(cluster)
+		for _, s := range cluster.Servers {
+			s.Behave(func(honest http.Handler) http.Handler {
+				return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+					body, request := must.Get(io.ReadAll(r.Body)), new(pb.HeadRequest)
+					if r.URL.Path == pbconnect.ViewServiceHeadProcedure && request.UnmarshalVT(body) == nil && request.Hold != 0 {
+						w.WriteHeader(http.StatusServiceUnavailable)
+						return
+					}
+					r.Body = io.NopCloser(bytes.NewReader(body))
+					honest.ServeHTTP(w, r)
+				})
+			})
+		}
+		during(t, cluster, func(ctx context.Context) error { return countFlows(ctx, c, "", 2, time.Minute) })
 	})
 }
