@@ -95,7 +95,7 @@ func CheckPromise(p *Proposal, speed health.Speed) error {
 	case tooFar:
 		return object("a quorum answers in %v, which needs a promise of %v, not %v",
 			speed.RoundTrip.Round(100*time.Microsecond), (trips * speed.RoundTrip).Round(time.Millisecond), promise)
-	case speed.Commit == 0 && promise < plan.DefaultLatency:
+	case !speed.Timed && promise < plan.DefaultLatency:
 		return object("too few controllers have timed the commits of switches' reports, and a promise under %v needs that", plan.DefaultLatency)
 	case speed.Commit > promise/commits:
 		return object("commits take over %v, which needs a promise of %v, not %v", speed.Commit, commits*speed.Commit, promise)

@@ -28,7 +28,7 @@ func TestTwoLiarsCannotMoveTheSpeed(t *testing.T) {
 				}
 			}
 		}
-		if got := Sum(members, nil, liars, 5).Speed; got != (Speed{honest, honest}) {
+		if got := Sum(members, nil, liars, 5).Speed; got != (Speed{honest, honest, true}) {
 			t.Errorf("with a lie of %v: %v", lie, got)
 		}
 	}
