@@ -7,6 +7,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
 	"github.com/cairn-sdn/cairn/internal/storage/store"
 )
@@ -49,11 +50,15 @@ func (f Folder) Recover(order *Order, view snapshot.Snapshot, acceptLoss bool) (
 		return err
 	}
 	own := order.place(snapshot.Snapshot{Member: f.Owner.Member, Pledges: pledges})
+	held := state.Head.Header.Version()
+	if before := order.outdates(f.Owner.Member, state); before != nil {
+		held, state.Lineage = min(held, state.Lineage.Roster().Kept()), before
+	}
 	lineage, err := order.after(state.Lineage)
 	if err != nil {
 		return err
 	}
-	switch held := state.Head.Header.Version(); {
+	switch {
 	case state.Lineage.Roster().Epoch < anchor.Epoch:
 		if held > order.Roster.Kept() && !acceptLoss {
 			return fmt.Errorf("%w: this folder holds version %d, and the order keeps only up to %d", ErrLoss, held, order.Roster.Kept())
@@ -84,6 +89,18 @@ func (f Folder) Recover(order *Order, view snapshot.Snapshot, acceptLoss bool) (
 		return err
 	}
 	return f.liftAfter(lineage, len(pledges))
+}
+
+// outdates returns a folder's lineage without the order at its end, if it may leave that for this one. Otherwise it returns nil.
+// It may if it has cast no vote there, knows of no decision, and is none of this order's survivors. To both orders it is then like
+// any controller that was out of reach. It moves only to a later order, so it cannot come back to one whose votes it has dropped.
+func (o *Order) outdates(self ident.Member, held durable.State) *cert.Lineage {
+	own := held.Lineage
+	voted := held.Head.Certificate != nil || held.Lock != nil || held.Prepared != nil || held.TermEnd != nil
+	if voted || own.Decided() || o.Follows(own) || o.survivor(self) != nil || own.Roster().Terms.GetStart() >= o.Roster.Terms.Start {
+		return nil
+	}
+	return own.BeforeOrder()
 }
 
 func checkpoint(s *store.Store, state durable.State) error {

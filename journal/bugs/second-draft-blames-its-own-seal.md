@@ -16,6 +16,10 @@ The second order neither supersedes the first nor skips its epoch's number, so `
 
 **Fixed in part** (another model). The draft no longer takes its own seal for another's, so three survivors need no accepted loss. `TestAFolderThatEnteredAnUnprovedOrderCostsASecondDraftNoLoss` shows that.
 
-**Open.** c4 still cannot enter the second order. To supersede whatever order a folder claims was not built: any liar can make that claim, and superseding takes an accepted loss.
+**The rest** (a third model). c4 still could not enter the second order. To supersede whatever order a folder claims was not built: any liar can make that claim, and superseding takes an accepted loss.
+The folder now decides by itself, in `Order.outdates`. It leaves an order if it has cast no vote there, holds no decision of it, and is no survivor of the new one. Neither order then rests on it.
+It moves only to a later order, so it cannot return to one whose votes it has dropped. If the first order kept a version that the second lacks, it takes `--accept-loss`.
 
-**Test.** `lab/cases/admitted/second-draft-blames-its-own-seal`.
+**Limit.** That works on the stopped folder only, which is how it entered the first order. A controller that runs refuses the desk's second order, as before.
+
+**Tests.** internal/rescue/outdated_test.go, with a power cut at each write. `lab/cases/admitted/second-draft-blames-its-own-seal` was right 5 times of 5, and so was its control.
