@@ -31,9 +31,18 @@ func TestAMirrorCountsWhatItsFailedDiskMissesAndSetsUpTheNextOne(t *testing.T) {
 
 // A folder stands in the place of the archive's trust file, and its open log can still grow.
 func TestAnArchiveTakesNoBlockOfAnEpochThatItCannotSave(t *testing.T) {
+	outlastUnwritable(t, filepath.Join(config.ArchiveFolder, config.TrustFile))
+}
+
+// By default the mirror's own trust file is on the archive's disk, and fails with it.
+func TestAMirrorWithAnArchiveOutlastsTheFailureOfItsOwnTrustFile(t *testing.T) {
+	outlastUnwritable(t, config.TrustFile)
+}
+
+func outlastUnwritable(t *testing.T, trust string) {
 	cluster := sample(t)
 	m := follow(t, cluster, true)
-	blocked := filepath.Join(m.dir, config.ArchiveFolder, config.TrustFile)
+	blocked := filepath.Join(m.dir, trust)
 	must.Pass(t, errors.Join(os.Remove(blocked), os.Mkdir(blocked, 0o700)))
 	last, _ := cluster.Remove(7)
 	cluster.Publish(last)

@@ -11,4 +11,4 @@ It showed in 3 of 3 runs. In 2 of 2 controls the same disk was full instead, and
 
 **Fix** (another model). With an archive, any trust file that cannot be written waits, and stalls the archive, which is logged and counted.
 
-**Test.** The case.
+**Tests.** The case, and `TestAMirrorWithAnArchiveOutlastsTheFailureOfItsOwnTrustFile`.

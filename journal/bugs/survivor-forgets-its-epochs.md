@@ -14,4 +14,4 @@ So it tells each caller that it is in epoch 1, and is sent every change since. `
 
 **Fix** (another model). After a chore the controller reads its trust file again, as a new process would. On four busy cores the case then took 6 s, and the survivors 11 s of CPU. The checks of strangers' news are still not bounded.
 
-**Test.** Only `lab/cases/admitted/survivor-forgets-its-epochs`, which takes about two minutes.
+**Tests.** `TestAfterAChoreAControllerBeginsInItsNewestEpoch`, and `lab/cases/admitted/survivor-forgets-its-epochs`, which takes about two minutes.
