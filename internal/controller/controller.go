@@ -11,6 +11,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"iter"
 	"log/slog"
 	"net/http"
 	"slices"
@@ -50,6 +51,7 @@ const maxWorkers = 16
 type Gateway interface {
 	Serve(context.Context, gateway.Sockets) error
 	Follow(*replica.Effects)
+	Remember(iter.Seq[cert.Header])
 	Decide(sw ident.Switch, version uint64, prove func() *pb.Decision)
 	Census() gateway.Census
 }
@@ -91,8 +93,8 @@ type controller struct {
 	chores   *chores
 	// sealedUntil is the epoch of the last order that the folder was sealed for at the start, or 0.
 	sealedUntil uint64
-	// opened is the epoch of the folder's view at the start. The ring shows none that has no certificate.
-	opened uint64
+	// opened is the place of the folder's view at the start. The ring shows none that has no certificate.
+	opened durable.Place
 
 	// Only the loop touches these.
 	machine replica.Machine
@@ -239,6 +241,7 @@ func (c *controller) serve(ctx context.Context, parts Parts, sockets *listeners,
 	group.Go(func() error { return c.blocks.Run(running) })
 	group.Go(func() error { return c.keeper.Run(running) })
 	group.Go(func() error { return c.recall(running) })
+	group.Go(func() error { c.gateway.Remember(c.keptHeaders(running)); return nil })
 	group.Go(func() error { return c.heedVouchers(running, parts.Disk) })
 	group.Go(func() error { return c.chores.await(running) })
 	group.Go(func() error { return c.meetOthers(running) })

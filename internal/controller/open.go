@@ -44,7 +44,7 @@ func (c *controller) open() (*store.Store, durable.State, error) {
 	if err != nil {
 		return nil, state, errors.Join(err, s.Close())
 	}
-	c.opened = state.Head.Header.Epoch
+	c.opened = durable.Place{Epoch: state.Head.Header.Epoch, Height: state.Head.Header.Height}
 	go c.warm(state.Head.View) // It holds nothing that a stop must wait for.
 	return s, state, nil
 }

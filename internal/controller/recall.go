@@ -3,10 +3,13 @@ package controller
 import (
 	"bytes"
 	"context"
+	"iter"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/controller/delivery"
 	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/replica"
+	"github.com/cairn-sdn/cairn/internal/replica/catchup"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -17,6 +20,8 @@ const (
 	maxUnsettled = 64
 	// A look-up reads a whole file. The next comes after recallRest, and recallEase times as long as that took.
 	recallRest, recallEase = 100 * time.Millisecond, 100
+	// A start reads the kept blocks once, with rememberRest after every rememberAtOnce bytes: half a minute for 512 MiB.
+	rememberRest, rememberAtOnce = 250 * time.Millisecond, 4 << 20
 )
 
 // queueUnsettled never waits.
@@ -43,6 +48,25 @@ func (c *controller) recall(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// keptHeaders yields those of the kept blocks that a trail would have, had the controller not been started, until ctx ends.
+func (c *controller) keptHeaders(ctx context.Context) iter.Seq[cert.Header] {
+	return func(yield func(cert.Header) bool) {
+		from, read := c.opened, 0
+		from.Height -= min(from.Height, delivery.TrailLength)
+		// A disk that fails for real stops the controller at its next write.
+		_ = c.blocks.Each(from, func(k catchup.Kept) bool {
+			if read += len(k.Block); read >= rememberAtOnce {
+				read = 0
+				elapsed.Pause(ctx, rememberRest)
+			}
+			var block pb.Block
+			_ = block.UnmarshalVTUnsafe(k.Block) // It has passed its checksum.
+			h, err := cert.ParseHeader(block.Header)
+			return ctx.Err() == nil && k.Compare(c.opened) <= 0 && (err != nil || yield(h))
+		})
+	}
 }
 
 // keptRival returns a certificate of the same height or the next, if another block is kept at that height.

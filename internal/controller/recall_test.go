@@ -1,6 +1,8 @@
 package controller_test
 
 import (
+	"iter"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -8,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-sdn/cairn/internal/controller"
+	"github.com/cairn-sdn/cairn/internal/controller/gateway"
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
@@ -50,4 +53,34 @@ func TestAnOldCertificateOfAnotherBranchShowsAFork(t *testing.T) {
 		_, _ = server.Head(t.Context(), request) // The first may meet the old connection.
 		return strings.Contains(s.Why, "the log has forked")
 	})
+}
+
+// reminded passes on the headers that its controller remembers.
+type reminded struct {
+	controller.Gateway
+	headers chan<- []cert.Header
+}
+
+func (g reminded) Remember(headers iter.Seq[cert.Header]) { g.headers <- slices.Collect(headers) }
+
+func TestAStartRemembersTheHeadersOfItsKeptBlocks(t *testing.T) {
+	c := newCluster(t, 4)
+	c.start(c.Names...)
+	c.AwaitReady(c.Names...)
+	server, request := c.remote("c1"), &pb.HeadRequest{Epoch: c.Plan.Roster().Epoch, Certificate: true}
+	first := must.Get(server.Head(t.Context(), request)).Version
+	var old *pb.HeadResponse
+	must.Await(t, "the log moves on", func() bool {
+		old = must.Get(server.Head(t.Context(), request))
+		return old.Version > first
+	})
+	c.stop("c1")
+	headers := make(chan []cert.Header, 1)
+	c.startWith("c1", func(p *controller.Parts) {
+		standard := p.Gateway
+		p.Gateway = func(config gateway.Config) controller.Gateway { return reminded{standard(config), headers} }
+	})
+	if got := <-headers; !slices.Contains(got, must.Get(cert.ParseHeader(old.Certificate.Header))) {
+		t.Errorf("version %d is not among the %d headers", old.Version, len(got))
+	}
 }

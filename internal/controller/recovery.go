@@ -218,7 +218,7 @@ func (c *controller) pledgeFor(order *rescue.Order) (*pb.Pledge, error) {
 // entered reports whether the controller knows that the order is in force, and holds its view or a later one.
 func (c *controller) entered(order *rescue.Order) bool {
 	epoch, latest := order.Roster.Epoch, c.ring.Latest()
-	return order.In(c.lineage.Load().InForce(c.status.Load().Newest)) && (c.opened >= epoch || latest != nil && latest.Header.Epoch >= epoch)
+	return order.In(c.lineage.Load().InForce(c.status.Load().Newest)) && (c.opened.Epoch >= epoch || latest != nil && latest.Header.Epoch >= epoch)
 }
 
 // judge reads the folder, and returns a chore if a check passes on it. The chore checks again, as votes go on until it starts.

@@ -22,8 +22,16 @@ The list is not stored. A rollback starts the controllers afresh, so it covers t
 
 **A fourth fix, not kept** (another model). The rule was turned round: a switch is asked unless the list has its header, and only one that is ahead of the controller waits for the sample. The one witness was then asked at once.
 But `TestLateReportsDoNotFeedAnOverload` failed: its last reports took 567 ms, and 137 without the change, with 9.9 messages for each against 8.6. I did not find whether the rule causes that, or only shifts the seed's luck.
-It had also failed `TestNoChangeWaitsOutABackOffAfterAnOutage`, which then failed on 7 of 20 seeds without it. `TestTheOneWitnessOfAnOldForkIsAskedAtOnce` is expected to fail.
+It had also failed `TestNoChangeWaitsOutABackOffAfterAnOutage`, which then failed on 7 of 20 seeds without it.
+It would also have sent every idle switch's certificate to the 64 places for look-ups, where the witness's could be dropped.
+
+**Fifth fix** (another model). A start builds the list again from its kept blocks, in the background. Those are just the blocks against which a certificate can be held, so the list now misses no fork that could be proved from them.
+No switch is asked that was not asked before, unless it names another block, and so no delivery changes. The list also began afresh whenever the controller fetched a view. It now leaves a gap.
+
+**Cost.** Each start reads its kept blocks of the last 524,288 heights once more, at 16 MiB a second at most, and the second list takes up to 5 MB. Until that is done, which by arithmetic is half a minute for 512 MiB, only the sample works.
+This was not run on real processes with switches.
 
 **The limit.** Two certificates of one term, far apart, contradict each other only through the blocks between them. So a block that no controller keeps shows nothing, nor one that is kept with no certificate of its own or of the next block.
 
-**Tests.** `TestAnOldCertificateOfAnotherBranchShowsAFork` in internal/controller, `TestEachSwitchIsAskedInTurnForACertificateOfThisTermThatMayBeOfAnotherBranch` and `TestEverySwitchThatNamesAnotherBranchIsAskedAtOnce` in its package delivery, and the reporter's `TestALostReceiptIsKeptAsProofAndIsNoTheft`.
+**Tests.** delivery/oldfork_test.go and `TestAStartRemembersTheHeadersOfItsKeptBlocks`. The first replaces the test that was expected to fail, and now also demands that the other switches are left alone. The lead (a model) is its second reader.
+`TestAnOldCertificateOfAnotherBranchShowsAFork` in internal/controller, `TestEachSwitchIsAskedInTurnForACertificateOfThisTermThatMayBeOfAnotherBranch` and `TestEverySwitchThatNamesAnotherBranchIsAskedAtOnce` in its package delivery, and the reporter's `TestALostReceiptIsKeptAsProofAndIsNoTheft`.

@@ -135,7 +135,7 @@ func (s *shard) wantsCertificate(a *account, h *cert.Header) bool {
 	rate := s.part(witnessRate)
 	if !s.writable(s.now) {
 		rate *= staleFactor
-	} else if own := &s.latest.Header; h.Epoch == own.Epoch && h.Term == own.Term && !s.trail.contradicts(h) {
+	} else if own := &s.latest.Header; h.Epoch == own.Epoch && h.Term == own.Term && !s.trail.contradicts(h) && !s.core.earlier.Load().contradicts(h) {
 		return *h != *own && s.sample(a)
 	}
 	if s.witnesses.Ahead(s.now) > time.Second {

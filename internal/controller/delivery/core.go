@@ -79,11 +79,14 @@ type Core struct {
 	state  atomic.Pointer[state]
 	shards []shard
 	polls  polls
+	// earlier is the trail from before the start.
+	earlier atomic.Pointer[trail]
 }
 
 // New returns a Core that knows no switch.
 func New(config Config) *Core {
 	c := &Core{self: config.Self, secret: config.Secret, shards: make([]shard, max(config.Shards, 1))}
+	c.earlier.Store(new(trail))
 	c.state.Store(&state{plan: config.Plan, lineage: config.Lineage})
 	for i := range c.shards {
 		s := &c.shards[i]

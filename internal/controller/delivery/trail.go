@@ -2,16 +2,17 @@ package delivery
 
 import (
 	"encoding/binary"
+	"iter"
 
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 )
 
-// trailLength is how many headers a trail keeps at least. At 20 blocks a second that is seven hours.
-const trailLength = 1 << 19
+// TrailLength is how many headers a trail keeps. At 20 blocks a second that is seven hours.
+const TrailLength = 1 << 19
 
-// trail holds short hashes of consecutive final headers, so that the one which a switch names shows a fork at once.
-// Its copies share their hashes, which only the newest copy adds to.
+// trail holds short hashes of an epoch's final headers, by height, so that the one which a switch names shows a fork at once.
+// A header that it has missed has 0. Its copies share their hashes, which only the newest copy adds to.
 type trail struct {
 	epoch, first uint64
 	hashes       []uint64
@@ -22,7 +23,7 @@ func shortHash(h *cert.Header) uint64 {
 	return binary.BigEndian.Uint64(hash[:])
 }
 
-// with returns the trail after some commits. It begins afresh after a gap.
+// with returns the trail after some commits.
 func (t trail) with(commits []replica.Commit) trail {
 	for _, c := range commits {
 		for _, b := range c.Blocks[:max(len(c.Blocks)-1, 0)] {
@@ -34,17 +35,29 @@ func (t trail) with(commits []replica.Commit) trail {
 	return t
 }
 
+// add takes a header that is later than all before.
 func (t *trail) add(h *cert.Header) {
-	if h.Epoch != t.epoch || h.Height != t.first+uint64(len(t.hashes)) {
-		*t = trail{epoch: h.Epoch, first: h.Height}
-	} else if len(t.hashes) > trailLength {
-		t.first, t.hashes = t.first+1, t.hashes[1:]
+	missed := h.Height - t.first - uint64(len(t.hashes))
+	if h.Epoch != t.epoch || missed > TrailLength {
+		*t, missed = trail{epoch: h.Epoch, first: h.Height}, 0
 	}
-	t.hashes = append(t.hashes, shortHash(h))
+	t.hashes = append(append(t.hashes, make([]uint64, missed)...), shortHash(h))
+	if over := len(t.hashes) - TrailLength; over > 0 {
+		t.first, t.hashes = t.first+uint64(over), t.hashes[over:]
+	}
 }
 
 // contradicts reports whether the trail has another header at that height.
 func (t *trail) contradicts(h *cert.Header) bool {
 	i := h.Height - t.first
-	return h.Epoch == t.epoch && i < uint64(len(t.hashes)) && t.hashes[i] != shortHash(h)
+	return h.Epoch == t.epoch && i < uint64(len(t.hashes)) && t.hashes[i] != 0 && t.hashes[i] != shortHash(h)
+}
+
+// Remember takes the final headers from before the controller's start, in order. They count once the last has come.
+func (c *Core) Remember(headers iter.Seq[cert.Header]) {
+	var earlier trail
+	for h := range headers {
+		earlier.add(&h)
+	}
+	c.earlier.Store(&earlier)
 }

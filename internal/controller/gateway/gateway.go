@@ -8,6 +8,7 @@ package gateway
 import (
 	"context"
 	"crypto/rand"
+	"iter"
 	"log/slog"
 	"slices"
 	"sync"
@@ -114,6 +115,9 @@ func (g *Gateway) Follow(e *replica.Effects) {
 		wake.Signal(g.due)
 	}
 }
+
+// Remember takes the final headers from before the controller's start, in order.
+func (g *Gateway) Remember(headers iter.Seq[cert.Header]) { g.core.Remember(headers) }
 
 // advance takes the shards in turn, since to wake a goroutine for each would cost more than their usual work.
 func (g *Gateway) advance(ctx context.Context) {

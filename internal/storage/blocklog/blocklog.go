@@ -168,6 +168,11 @@ func (l *Log) After(at, last durable.Place) (run catchup.Run, err error) {
 	return run, err
 }
 
+// Each gives use the blocks after a place, in order and with any gaps, until it returns false.
+func (l *Log) Each(after durable.Place, use func(catchup.Kept) bool) error {
+	return l.blocks.after(after, func(blocks iter.Seq[catchup.Kept]) { blocks(use) })
+}
+
 // Answer returns the reply to a request for a run up to last, or for a change, or nil if the log has nothing for it.
 func (l *Log) Answer(request *pb.CatchupRequest, last durable.Place) (*pb.CatchupReply, error) {
 	at := durable.Place{Epoch: request.Epoch, Height: request.Height}
