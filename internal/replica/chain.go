@@ -29,6 +29,8 @@ type applied struct {
 	switches []ident.Switch
 	// parcels are what it was made from.
 	parcels []*derive.Parcel
+	// due is derive.Content.Due.
+	due int64
 }
 
 // Incarnation implements consensus.State.

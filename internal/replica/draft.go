@@ -70,7 +70,7 @@ func (d *draft) applyTo(parent content, parcels []*derive.Parcel) content {
 	made := d.derive(parent.State.view, parcels, h.Height, h.Time)
 	return content{
 		Entries: made.Entries, EntriesHash: made.Hash, Root: made.View.Root(), NextRoster: derive.NextRoster(made.View, h.Epoch),
-		Time: h.Time, State: applied{made.View, made.Switches, parcels},
+		Time: h.Time, State: applied{made.View, made.Switches, parcels, made.Due},
 	}
 }
 
@@ -80,6 +80,7 @@ func (r *Replica) finishDrafts(last *draft) {
 		d := c.drafts[0]
 		var block *node
 		if made := d.result(); d.parent != nil {
+			r.shunIfOverdue(&d.header, made.State.due)
 			block = d.take(d.parent, made)
 		}
 		r.checked(d.check)

@@ -7,6 +7,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/replica/blocktime"
 	"github.com/cairn-sdn/cairn/internal/replica/lanes"
 	"github.com/cairn-sdn/cairn/internal/replica/pace"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 )
 
@@ -37,6 +38,8 @@ type monitor struct {
 	// fallen is set while it complains that the leader fell with another, which it has done since fallenAt.
 	fallen   bool
 	fallenAt time.Duration
+	// shunned is the height of this term's last block that the controller will not help to certify, or 0.
+	shunned uint64
 }
 
 func (r *Replica) deadline() time.Duration { return r.monitor.judge.Deadline(r.monitor.least) }
@@ -44,7 +47,7 @@ func (r *Replica) deadline() time.Duration { return r.monitor.judge.Deadline(r.m
 func (r *Replica) monitorTerm() {
 	w := &r.monitor
 	w.least, w.plain = max(w.least, r.limits.Deadline), max(w.plain, r.limits.Deadline)
-	w.began, w.complained, w.fallen, w.dates = r.awake, false, false, blocktime.Monitor{}
+	w.began, w.complained, w.fallen, w.shunned, w.dates = r.awake, false, false, 0, blocktime.Monitor{}
 	if !r.quorumVotes() { // No leader could have saved the term that ends.
 		w.judge.Skip()
 	}
@@ -102,9 +105,21 @@ func (r *Replica) abstain() {
 	w.fallen = r.status.Complaint == pace.Fallen
 	until := w.fallenAt + r.limits.RoundTrip
 	waits := w.fallen && r.awake < until
-	if r.core.Abstain(waits); waits {
+	_, certified := r.core.Target()
+	if r.core.Abstain(waits || certified.Height < w.shunned); waits {
 		r.wakeWhen(until)
 	}
+}
+
+// shunIfOverdue casts no more votes in a block's term, unless others certify it, if it has a change of the plan whose time has run out
+// by this controller's clock. After an outage a leader may date a block at its parent's time, and so get such a change into it.
+func (r *Replica) shunIfOverdue(h *cert.Header, due int64) {
+	if due == 0 || h.Term != r.core.Term() || due >= r.wall().Add(-blocktime.MaxSkew).UnixMicro() {
+		return
+	}
+	r.followTerm()
+	r.monitor.shunned = max(r.monitor.shunned, h.Height)
+	r.core.Abstain(true)
 }
 
 func (r *Replica) complaint() pace.ComplaintReason {

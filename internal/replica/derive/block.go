@@ -7,6 +7,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/view"
 )
 
@@ -17,6 +18,8 @@ type Content struct {
 	// Hash commits to the entries, and Switches lists their reporters, with repeats.
 	Hash     ident.Hash
 	Switches []ident.Switch
+	// Due is when the first of its changes of the plan runs out of the time that its reader gave it, or 0.
+	Due int64
 }
 
 // Cut is Block for the batches of a cut, which make a new block. That is always under the current rules.
@@ -49,10 +52,23 @@ func Block(parent *view.View, parcels []*Parcel, height uint64, time int64) Cont
 		}
 		if c.Entries, s.ids = append(c.Entries, e.Raw), append(s.ids, e.ID); r != nil {
 			c.Switches = append(c.Switches, r.Switch)
+		} else if until := handedInUntil(e); until != 0 && (c.Due == 0 || until < c.Due) {
+			c.Due = until
 		}
 	}
 	c.View, c.Hash = ed.Finish(height, time), cert.ListHash(s.ids)
 	return c
+}
+
+func handedInUntil(e *evidence.Entry) int64 {
+	if e.Kind != evidence.KindChange {
+		return 0
+	}
+	change, err := plan.ParseChange(e.Body)
+	if err != nil {
+		return 0
+	}
+	return change.Submission.GetUntil()
 }
 
 type scratch struct {
@@ -72,7 +88,7 @@ func (s *scratch) release() {
 // earlier view. Keys are never withdrawn from the plan, so a report that passed then passes now. Any other
 // verdict stands only under the same plan.
 func appendVerified(entries []*evidence.Entry, parent *view.View, parcels []*Parcel) []*evidence.Entry {
-	plan := parent.Plan().Hash()
+	under := parent.Plan().Hash()
 	for _, p := range parcels {
 		if p.spent {
 			panic("derive: a block is made from a retired parcel")
@@ -83,7 +99,7 @@ func appendVerified(entries []*evidence.Entry, parent *view.View, parcels []*Par
 			if !valid {
 				refuted = refuted[1:]
 			}
-			if !p.trusted && p.plan != plan && (!valid || e.Report == nil) {
+			if !p.trusted && p.plan != under && (!valid || e.Report == nil) {
 				valid = parent.Verify([]*evidence.Entry{e})[0] == nil
 			}
 			if valid {
