@@ -126,7 +126,7 @@ controller in reach are asked for their newest certificates. A mirror that is na
 		}
 		salvage.Now = time.Now()
 		salvage.ApplyBy = salvage.Now.Add(*life)
-		order, _, err := salvage.Draft(roster, *acceptLoss, cmp.Or(*until, salvage.Now))
+		order, start, err := salvage.Draft(roster, *acceptLoss, cmp.Or(*until, salvage.Now))
 		if err != nil {
 			describeLost(cmd.ErrOrStderr(), salvage.Lost, salvage.View.Plan())
 			return hintAtLoss(err)
@@ -146,7 +146,7 @@ controller in reach are asked for their newest certificates. A mirror that is na
 		if len(salvage.Doubts) == 0 {
 			fmt.Fprintf(out, "No saved update is lost, if at most %d of these %d survivors lie or run on an old copy of their disk.\n", salvage.Liars, len(salvage.Survivors))
 		}
-		describe(out, order, salvage.View.Plan())
+		describe(out, order, start.Head.View.Plan())
 		return nil
 	}
 	return cmd

@@ -165,7 +165,7 @@ func applyCommand(configPath func() string) *cobra.Command {
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "%s has entered epoch %d, which starts at version %d. Start it.\n", c.Name, order.Roster.Epoch, view.Head.Header.Version())
 		if order.CheckDecided() != nil {
-			fmt.Fprintf(cmd.OutOrStdout(), "Nobody votes in that epoch until %d of the survivors have entered it, and run.\n", order.Panel().Consents)
+			fmt.Fprintf(cmd.OutOrStdout(), "Unless that epoch has begun, nobody votes in it until %d of the survivors have entered it, and run.\n", order.Panel().Consents)
 		}
 		return nil
 	}
@@ -230,7 +230,7 @@ func saveOrder(dir string, order *rescue.Order) error {
 	return err
 }
 
-// describe shows all that an order changes. Its text is not trusted, so it is quoted.
+// describe shows all that an order changes, given the plan that it starts with. Its text is not trusted, so it is quoted.
 func describe(w io.Writer, o *rescue.Order, kept *plan.Plan) {
 	old, next, recovery := o.Lineage.Roster(), o.Roster, o.Change.GetRecovery()
 	fmt.Fprintf(w, "Recovery %.12s of cluster %.12s\n", o.Digest(), next.Cluster)
@@ -246,7 +246,11 @@ func describe(w io.Writer, o *rescue.Order, kept *plan.Plan) {
 	}
 	describeLost(w, o.Lost, kept)
 	for _, raw := range next.Terms.Revoked {
-		fmt.Fprintf(w, "It REVOKES %s, as a lost change did, unless no reader would be left.\n", kept.Whose([keys.PublicSize]byte(raw)))
+		if key := [keys.PublicSize]byte(raw); kept.MayRead(key) {
+			fmt.Fprintf(w, "It KEEPS %s, which a lost change removed, since no other reader is left. Replace it at once.\n", kept.Whose(key))
+		} else {
+			fmt.Fprintf(w, "It REVOKES %s, as a lost change did.\n", kept.Whose(key))
+		}
 	}
 	if by := next.Terms.ApplyBy; by != 0 {
 		fmt.Fprintf(w, "It expires at %s.\n", time.UnixMicro(by).UTC().Format(time.RFC3339))

@@ -105,6 +105,12 @@ func unsealCommand() *cobra.Command {
 			fmt.Fprintf(cmd.OutOrStdout(), "%s is still sealed for another recovery. Delete this one's folder: its evidence is void.\n", c.Name)
 			return nil
 		}
+		if held, err := c.folder.Backup(); err != nil {
+			return err
+		} else if held.Lineage.IsOrdered(held.Head.Header) {
+			fmt.Fprintf(cmd.OutOrStdout(), "%s is unsealed, but stays in the order for epoch %d, which it has entered.\n", c.Name, held.Head.Header.Epoch)
+			return nil
+		}
 		fmt.Fprintf(cmd.OutOrStdout(), "%s may vote again. Delete the recovery's folder: its evidence is void.\n", c.Name)
 		return nil
 	}

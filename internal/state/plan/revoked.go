@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
@@ -129,5 +130,6 @@ func (p *Plan) Whose(key [keys.PublicSize]byte) string {
 			return fmt.Sprintf("the application %q", g.Name)
 		}
 	}
-	return "the key " + Access{Key: key}.KeyText()
+	_, bare, _ := strings.Cut(Access{Key: key}.KeyText(), ":") // The plan may never have known its role.
+	return "the key " + bare
 }
