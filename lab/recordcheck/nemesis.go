@@ -228,10 +228,13 @@ func (n *nemesis) play(what string) {
 		time.Sleep(time.Duration(n.IntN(400)) * time.Millisecond)
 		n.aftershock()
 	}
+	for i, fault := range faults { // These come first, since their victims are dead, and a move waits until all vote.
+		if fault == "replace" {
+			n.replace(victims[i])
+		}
+	}
 	for i, fault := range faults {
 		switch fault {
-		case "replace":
-			n.replace(victims[i])
 		case "pardon":
 			n.pardon(victims[i])
 		case "move":
