@@ -109,6 +109,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 ## Applications and tenants
 
 - [guards](guards.md), [filters-fail-shut](filters-fail-shut.md): Where a tenant's rule or a filter is absent, packets drop.
+- [second-reading-of-receipts](second-reading-of-receipts.md): Two tests that closed bugs with no change to the product, and why each stands.
 - [early-receipts](early-receipts.md): A liar's early receipt loses nothing, so a switch needs no second word.
 - [one-test-of-saved](one-test-of-saved.md), [one-loop-for-numbers](one-loop-for-numbers.md): A client says "saved" only of what a quorum has on disk, and one loop owns a writer's numbers.
 - [application-writes](application-writes.md): Applications write in streams of their own, and the operators' services stay in the plan.
