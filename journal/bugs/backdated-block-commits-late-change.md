@@ -21,4 +21,5 @@ No block's content changes, so no version of the rules does.
 
 **What no rule can mend.** A block that a quorum had locked when the outage began may have been certified, so it commits however long the outage lasts. Its votes were cast in time. The manual now says so.
 
-**Tests.** lab/sim/backdated_test.go.
+**Tests.** lab/sim/backdated_test.go. On 200 fresh seeds, with pauses or crashes of all and two clocks held back, the change never committed, and to offer it without end cost an honest leader no term.
+An honest leader dates a block by its own clock, and so leaves an overdue change out. The models in spec/ count no time, and are unchanged.

@@ -61,3 +61,43 @@ func TestAVoterWhoseClockIsAheadSitsOutOnlyTheChange(t *testing.T) {
 	s.save(time.Second)
 	s.wantTerm(1)
 }
+
+// Two controllers, the leader among them, keep their clocks through an outage. All are offered the overdue change for as long as the test runs.
+func TestAnOverdueChangeHoldsUpNoHonestLeader(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		s, behind := stage(t, Config{Seed: seed}), time.Duration(0)
+		for _, n := range []*Node{s.Nodes[0], s.Nodes[1+s.Rand.IntN(6)]} {
+			n.Wall = func(now time.Time) time.Time { return now.Add(-behind) }
+		}
+		s.boot()
+		change, before := s.handIn(), s.Oracle.Top.View.Plan().Hash()
+		s.run(time.Duration(s.Rand.IntN(500)) * time.Millisecond)
+		stop, resume := (*Node).Pause, (*Node).Resume
+		if seed%2 == 1 {
+			stop, resume = (*Node).Crash, (*Node).Start
+		}
+		for _, n := range s.Nodes {
+			stop(n)
+		}
+		behind = plan.SubmissionLife + time.Duration(11+s.Rand.IntN(60))*time.Second
+		s.run(behind)
+		var offer func()
+		offer = func() {
+			for _, n := range where(s.Nodes, (*Node).Running) {
+				n.Deliver(change)
+			}
+			s.After(20*time.Millisecond, offer)
+		}
+		for _, n := range s.Nodes {
+			resume(n)
+		}
+		offer()
+		s.awaitRightTime(5 * time.Second)
+		s.save(5 * time.Second)
+		terms := s.Oracle.Terms
+		if s.run(2 * time.Second); s.Oracle.Terms != terms || s.Oracle.Top.View.Plan().Hash() != before {
+			t.Errorf("seed %d: %d more terms; the change committed: %t", seed, s.Oracle.Terms-terms, s.Oracle.Top.View.Plan().Hash() != before)
+		}
+	}
+}
