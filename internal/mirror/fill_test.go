@@ -229,6 +229,13 @@ func secondArchive(t *testing.T, c cluster) *running {
 
 func TestAnArchiveMendsItsOldestViewFromAnother(t *testing.T) {
 	t.Parallel()
+	t.Run("trimmed", func(t *testing.T) { mendFromAnother(t, "[0-9]*") })
+	t.Run("new", func(t *testing.T) { mendFromAnother(t, "*") }) // With no name, it inherits a gap before that view.
+}
+
+// mendFromAnother begins an archive again, without the files that match a pattern.
+func mendFromAnother(t *testing.T, deleted string) {
+	t.Parallel()
 	c, m := archivedCluster(t)
 	other := secondArchive(t, c)
 	oldest := must.Get(c.Client.Version(t.Context())).Version
@@ -238,7 +245,7 @@ func TestAnArchiveMendsItsOldestViewFromAnother(t *testing.T) {
 		each.awaitGaps(0)
 	}
 	m.stop()
-	view := m.beginAt(oldest)
+	view := m.beginAt(oldest, deleted)
 	must.Pass(t, os.Truncate(view, 100))
 	m.start()
 	for _, version := range []uint64{oldest, oldest + 1} {
@@ -251,13 +258,13 @@ func TestAnArchiveMendsItsOldestViewFromAnother(t *testing.T) {
 }
 
 // beginAt leaves a stopped mirror's archive with a view of one version, and one of the next with no blocks between. It returns the first.
-func (m *running) beginAt(version uint64) string {
+func (m *running) beginAt(version uint64, deleted string) string {
 	dir, lineage := filepath.Join(m.dir, config.ArchiveFolder), must.Get(config.ReadTrust(filepath.Join(m.dir, config.TrustFile)))
 	whole, _, err := archive.Open(vfs.OS{}, dir, lineage, archive.DefaultStretch)
 	must.Pass(m.t, err)
 	first, next := must.Get(whole.At(m.t.Context(), version)), must.Get(whole.At(m.t.Context(), version+1))
 	must.Pass(m.t, whole.Close())
-	for _, path := range must.Get(filepath.Glob(filepath.Join(dir, "[0-9]*"))) { // Its name stays, or it would be a new archive.
+	for _, path := range must.Get(filepath.Glob(filepath.Join(dir, deleted))) {
 		must.Pass(m.t, os.Remove(path))
 	}
 	trimmed, _, err := archive.Open(vfs.OS{}, dir, lineage, archive.DefaultStretch)

@@ -172,17 +172,55 @@ func fromView(files []file, view int) []file {
 
 // savedView returns a version that has no block here: one that the mirror leapt to, or that a recovery made.
 func (a *Archive) savedView(files []file, l *cert.Lineage, number uint64) (*versions.Version, error) {
-	head, _, err := a.newestView(slices.DeleteFunc(files, func(f file) bool { return f.version != number }), number)
+	head, _, err := a.newestView(slices.DeleteFunc(slices.Clone(files), func(f file) bool { return f.version != number }), number)
 	if err != nil {
 		return nil, err
 	}
 	if l.GivenUp(head.Header) {
 		return nil, errGivenUp
 	}
-	if v := versions.Of(head, l); v != nil && v.Header.Version() == number {
+	if head.Header.Version() != number {
+		return nil, ErrMissing
+	}
+	if v := versions.Of(head, l); v != nil {
 		return v, nil
 	}
-	return nil, ErrMissing
+	// A view that was mended has no certificate of its own if its block lay within a run. The next block proves it.
+	next, err := a.childOf(files, head.Header)
+	if err != nil {
+		return nil, err
+	}
+	proof := next.proof()
+	proof.Ancestors = append(proof.Ancestors, head.Header.Bytes())
+	return &versions.Version{View: head.View, Header: head.Header, Proof: proof}, nil
+}
+
+// childOf returns the block after a header, from a log or from loose blocks.
+func (a *Archive) childOf(files []file, parent cert.Header) (child block, _ error) {
+	number, hash := parent.Version(), parent.Hash()
+	for _, f := range slices.Backward(files) {
+		if f.kind != logKind && f.kind != looseKind || f.version > number {
+			continue
+		}
+		err := a.readLog(f, func(r logReader) error {
+			for _, f := range r.frames {
+				if f.First > number+1 || f.Last < number { // A block that closes an epoch has its parent's version.
+					continue
+				}
+				c, err := r.content(f)
+				if i := slices.IndexFunc(c.blocks, func(b block) bool { return b.header.Parent == hash }); i >= 0 {
+					child = c.blocks[i]
+				} else if err := unlessDamaged(err); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+		if child.Block != nil || err != nil {
+			return child, err
+		}
+	}
+	return child, ErrMissing
 }
 
 // findFrame returns the frame with the block of that number, and the index of its file. After a recovery two
