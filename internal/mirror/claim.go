@@ -55,11 +55,7 @@ func (m *Mirror) claim(ctx context.Context) error {
 		if err == nil {
 			inGaps = gaps.Blocks.Blocks() + uint64(len(gaps.Recoveries))
 		}
-		missing := inGaps
-		if v := m.ring.Latest(); v != nil && m.archive.Stalled() {
-			missing += backfill.Extents(lineage).Between(gaps.Newest, durable.Head{Header: v.Header}.Place()).Blocks()
-		}
-		m.metrics.missing.Set(float64(missing))
+		m.metrics.missing.Set(float64(inGaps + gaps.Unwritten))
 		if err != nil || claimant.Archive == 0 { // The filler reports the error, and the controllers go by the last claim.
 			continue
 		}

@@ -49,7 +49,6 @@ func outlastUnwritable(t *testing.T, trust string) {
 	m.awaitMissing(cluster)
 	must.Pass(t, os.Remove(blocked))
 	m.awaitMetric("\ncairn_mirror_missing_versions 0\n")
-	must.Eventually(t, func() error { _, err := os.Stat(blocked); return err }) // Versions that are queued do not count as missing.
 	if epoch := must.Get(config.ReadTrust(blocked)).Roster().Epoch; epoch != 2 {
 		t.Errorf("its trust file is of epoch %d", epoch)
 	}

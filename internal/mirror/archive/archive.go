@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -63,8 +64,9 @@ type Archive struct {
 	queued   int
 	// tip is the last version appended, and sinceView the bytes of log since a view.
 	tip       rootedVersion
-	tipPlace  durable.Place
 	sinceView int64
+	// given is the last place that has come, whether or not it was queued.
+	given durable.Place
 	// stalled says that the last flush failed. The queue then waits for the next, and takes nothing more.
 	stalled bool
 	// passed is the newest version that has come meanwhile. The archive leaps to it afterwards.
@@ -76,7 +78,7 @@ type Archive struct {
 	end     writer
 	closed  bool
 	// base is the version that the queue follows, or nil in a new archive.
-	base *snapshot.Snapshot
+	base atomic.Pointer[snapshot.Snapshot]
 
 	survey *survey
 	past   past
@@ -162,7 +164,8 @@ func (a *Archive) load(lineage *cert.Lineage) (durable.Head, error) {
 	if head, a.sinceView, err = a.replay(context.Background(), head, fromView(files, first), newest); err != nil {
 		return head, err
 	}
-	a.tip, a.tipPlace, a.base = versionOf(head), head.Place(), snapshotOf(head, lineage)
+	a.tip = versionOf(head)
+	a.base.Store(snapshotOf(head, lineage))
 	if head.Certificate != nil && !lineage.GivenUp(head.Header) {
 		if certified, err := lineage.VerifyCommit(head.Certificate); err != nil || certified != head.Header {
 			return head, fmt.Errorf("the trust file does not vouch for its version %d: %w", head.Header.Version(), cmp.Or(err, errDamaged))
@@ -176,7 +179,7 @@ func (a *Archive) load(lineage *cert.Lineage) (durable.Head, error) {
 func (a *Archive) Append(s Step) error {
 	q, size := s.queued()
 	a.queueing.Lock()
-	if a.stalled {
+	if a.given = s.To.Place(); a.stalled {
 		a.passed = snapshotOf(s.To, s.Lineage)
 		a.queueing.Unlock()
 		return nil
@@ -184,7 +187,7 @@ func (a *Archive) Append(s Step) error {
 	if a.tip != versionOf(s.From) || a.sinceView >= max(a.stretch, s.From.View.Tree().Size()) {
 		q.view, a.sinceView = snapshotOf(s.From, s.Lineage), 0
 	}
-	a.queue, a.tip, a.tipPlace = append(a.queue, q), versionOf(s.To), s.To.Place()
+	a.queue, a.tip = append(a.queue, q), versionOf(s.To)
 	a.queued, a.sinceView, a.last = a.queued+size, a.sinceView+int64(size), snapshotOf(s.To, s.Lineage)
 	full := a.queued > maxQueued
 	a.queueing.Unlock()
@@ -198,7 +201,7 @@ func (a *Archive) Append(s Step) error {
 func (a *Archive) Leap(head durable.Head, l *cert.Lineage) {
 	a.queueing.Lock()
 	defer a.queueing.Unlock()
-	a.passed = snapshotOf(head, l)
+	a.passed, a.given = snapshotOf(head, l), head.Place()
 	a.leap()
 }
 
@@ -209,7 +212,7 @@ func (a *Archive) leap() {
 	}
 	head := a.passed.Head
 	a.queue = append(a.queue, queued{view: a.passed, after: head.Header.Version(), last: head.Header.Version()})
-	a.tip, a.tipPlace, a.sinceView, a.last, a.passed = versionOf(head), head.Place(), 0, a.passed, nil
+	a.tip, a.sinceView, a.last, a.passed = versionOf(head), 0, a.passed, nil
 }
 
 func (a *Archive) explain(err error) error {
@@ -246,8 +249,8 @@ func (a *Archive) Flush() error {
 			queue = queue[n:]
 		}
 	}
-	if err == nil {
-		a.base = cmp.Or(last, a.base)
+	if err == nil && last != nil {
+		a.base.Store(last)
 	}
 	a.queueing.Lock()
 	defer a.queueing.Unlock()
@@ -259,14 +262,15 @@ func (a *Archive) Flush() error {
 // keepBase gives a folder that has lost all its views, as on a new disk, the one that the queue follows. Otherwise all
 // before its next view would pass for pruned.
 func (a *Archive) keepBase() error {
-	if a.base == nil || a.end.log != nil && a.end.logIsThere() {
+	base := a.base.Load()
+	if base == nil || a.end.log != nil && a.end.logIsThere() {
 		return nil
 	}
 	files, err := a.files()
 	if err != nil || slices.ContainsFunc(files, func(f file) bool { return f.kind == viewKind }) {
 		return err
 	}
-	return a.end.writeView(a.base)
+	return a.end.writeView(base)
 }
 
 // Stalled reports whether the last flush failed. What is on the disk can still be read.

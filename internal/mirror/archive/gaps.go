@@ -15,6 +15,8 @@ import (
 type Gaps struct {
 	// Newest is the last block on the disk, or zero.
 	Newest durable.Place
+	// Unwritten counts the blocks after that which the archive has been given, and could not write.
+	Unwritten uint64
 	// Blocks are those that no replay reaches, and Loose those that are kept without a view.
 	Blocks, Loose backfill.Spans
 	// Recoveries are those whose own version is missing, oldest first.
@@ -23,12 +25,15 @@ type Gaps struct {
 	Views []uint64
 }
 
-// Gaps returns what the archive lacks, as far as damage has been met. Newest is set even if it fails.
+// Gaps returns what the archive lacks, as far as damage has been met. Newest and Unwritten are set even if it fails.
 func (a *Archive) Gaps(l *cert.Lineage) (Gaps, error) {
 	a.queueing.Lock()
-	g := Gaps{Newest: a.tipPlace}
+	given := a.given
 	a.queueing.Unlock()
-	files, err := a.flushed()
+	a.tryFlush()
+	g := Gaps{Newest: a.written()}
+	g.Unwritten = backfill.Extents(l).Between(g.Newest, given).Blocks()
+	files, err := a.files()
 	if err != nil {
 		return g, err
 	}
@@ -63,6 +68,14 @@ func (a *Archive) Gaps(l *cert.Lineage) (Gaps, error) {
 		return r.Kept < oldest || r.Anchor.Epoch > g.Newest.Epoch || crossed[r.Anchor.Epoch] && views[r.Anchor.Height]
 	})
 	return g, nil
+}
+
+// written returns the place up to which flushes have succeeded, or zero.
+func (a *Archive) written() durable.Place {
+	if base := a.base.Load(); base != nil {
+		return base.Head.Place()
+	}
+	return durable.Place{}
 }
 
 // Wanted returns all the blocks that others must give to fill the gaps.

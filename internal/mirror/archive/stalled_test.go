@@ -74,3 +74,25 @@ func (s story) fill(t *testing.T, a *Archive) {
 		must.Pass(t, patch.Close())
 	}
 }
+
+// The controllers keep only what an archive says that it lacks, and its queue does not outlive a restart.
+func TestWhatWaitsForTheDiskIsWantedAndCountedEvenWithNoView(t *testing.T) {
+	s := newStory()
+	for _, written := range []int{0, 2} {
+		disk := memfs.New()
+		a, _, err := Open(disk, dir, s.Lineage, DefaultStretch)
+		for _, step := range s.steps[:written] {
+			must.Pass(t, errors.Join(err, a.Append(step), a.Flush()))
+		}
+		for _, f := range must.Get(a.files()) { // As on a bare mount point.
+			must.Pass(t, disk.Remove(a.path(f)))
+		}
+		disk.SetFault(memfs.FailAfter(0, syscall.ENOSPC))
+		for i, step := range s.steps[written : written+3] {
+			must.Pass(t, a.Append(step))
+			if g := must.Get(a.Gaps(s.Lineage)); g.Newest.Height != uint64(2*written) || g.Unwritten != uint64(2*i+2) {
+				t.Errorf("with %d steps written and %d more given, it claims to have %v, and counts %d blocks", written, i+1, g.Newest, g.Unwritten)
+			}
+		}
+	}
+}

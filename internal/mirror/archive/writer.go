@@ -54,10 +54,14 @@ func (a *Archive) files() (files []file, err error) {
 
 // flushed lists the files once all that was appended is in them, or could not be written.
 func (a *Archive) flushed() ([]file, error) {
+	a.tryFlush()
+	return a.files()
+}
+
+func (a *Archive) tryFlush() {
 	if !a.Stalled() {
 		_ = a.Flush() // The owner's next Flush tries again, and reports the failure.
 	}
-	return a.files()
 }
 
 // writer writes one file after another: at the archive's end, or in a gap.
