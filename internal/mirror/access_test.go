@@ -77,15 +77,22 @@ func TestEveryCallerNeedsATokenOfOneOfThePlansReaders(t *testing.T) {
 		_, err := c.Version(t.Context(), client.AtLeast(2))
 		return err
 	})
-	watcher := remote.Mirror(url, id, other)
-	defer watcher.Close()
+	mustEndWithItsKey(t, cluster, url, other)
+}
+
+// mustEndWithItsKey watches a mirror with a reader's key, and takes that out of the plan. It returns the reader's connection.
+func mustEndWithItsKey(t *testing.T, cluster *standin.Cluster, address string, key keys.Private[keys.Reader]) *remote.Server {
+	t.Helper()
+	watcher := remote.Mirror(address, cluster.Plan.Cluster(), key)
+	t.Cleanup(watcher.Close)
 	stream := must.Get(watcher.Watch(t.Context(), new(pb.WatchRequest)))
 	defer stream.Close()
 	if !stream.Receive() {
 		t.Fatal(stream.Err())
 	}
-	cluster.Change(&pb.PlanEdit{Access: []*pb.PlanAccess{{Key: other.Public().Bytes()}}})
+	cluster.Change(&pb.PlanEdit{Access: []*pb.PlanAccess{{Key: key.Public().Bytes()}}})
 	must.Await(t, "a watch ends with its key", func() bool { return !stream.Receive() })
+	return watcher
 }
 
 func TestWhatAClientSendsToAFalseMirrorOpensNoTrueOne(t *testing.T) {
@@ -145,15 +152,7 @@ func TestAKeyThatIsProvedByTLSReadsOnlyWhileThePlanListsIt(t *testing.T) {
 	m, other := follow(t, cluster, false), keys.Generate[keys.Reader]()
 	cluster.Change(&pb.PlanEdit{Access: []*pb.PlanAccess{{Key: other.Public().Bytes(), Role: plan.Reader, Name: "other"}}})
 	m.await(2, false)
-	watcher := remote.Mirror(m.address, cluster.Plan.Cluster(), other)
-	defer watcher.Close()
-	stream := must.Get(watcher.Watch(t.Context(), new(pb.WatchRequest)))
-	defer stream.Close()
-	if !stream.Receive() {
-		t.Fatal(stream.Err())
-	}
-	cluster.Change(&pb.PlanEdit{Access: []*pb.PlanAccess{{Key: other.Public().Bytes()}}})
-	must.Await(t, "a watch ends with its key", func() bool { return !stream.Receive() })
+	watcher := mustEndWithItsKey(t, cluster, m.address, other)
 	if _, err := watcher.Status(t.Context(), new(pb.StatusRequest)); connect.CodeOf(err) != connect.CodeUnauthenticated {
 		t.Errorf("a call gives %v", err)
 	}

@@ -4,9 +4,11 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/cairn-sdn/cairn/internal/mirror"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/standin"
@@ -52,6 +54,33 @@ func outlastUnwritable(t *testing.T, trust string) {
 	if epoch := must.Get(config.ReadTrust(blocked)).Roster().Epoch; epoch != 2 {
 		t.Errorf("its trust file is of epoch %d", epoch)
 	}
+}
+
+func TestAnArchiveWaitsForItsVolumeToBeMountedAgain(t *testing.T) {
+	cluster := sample(t)
+	m := follow(t, cluster, true)
+	m.stop()
+	point := filepath.Join(t.TempDir(), "volume")
+	lead := func(to string) {
+		must.Pass(t, errors.Join(os.Symlink(to, point+".new"), os.Rename(point+".new", point)))
+	}
+	var mounted string
+	m.opened = func(opened *mirror.Mirror) {
+		if mounted = opened.Volume(); !strings.HasPrefix(must.Get(filepath.EvalSymlinks(m.dir)), mounted) {
+			t.Fatalf("it takes %q for the volume of %s", mounted, m.dir)
+		}
+		lead(t.TempDir())
+		opened.MountAt(point)
+	}
+	files := func() []string { return must.Get(filepath.Glob(filepath.Join(m.dir, config.ArchiveFolder, "*.log"))) }
+	before := files()
+	m.start()
+	if m.awaitMissing(cluster); !slices.Equal(files(), before) {
+		t.Errorf("on a bare mount point it went from %v to %v", before, files())
+	}
+	lead(mounted)
+	m.awaitMetric("\ncairn_mirror_missing_versions 0\n")
+	m.mustReadAll(cluster.Head.Header.Version())
 }
 
 func (m *running) awaitMissing(cluster *standin.Cluster) {

@@ -37,6 +37,8 @@ type running struct {
 	token   string
 	archive bool
 	stop    func()
+	// opened, if set, sees the mirror before each run.
+	opened func(*mirror.Mirror)
 }
 
 // start runs a mirror with the reader's key in dir, at a free port.
@@ -58,6 +60,9 @@ func (m *running) start() {
 	m.token = token.New(conf.Key, conf.Lineage.Cluster(), conf.Key.Public().Array(), time.Now().Add(time.Hour))
 	opened, err := mirror.Open(conf, slog.New(slog.NewTextHandler(m.t.Output(), nil)))
 	must.Pass(m.t, err)
+	if m.opened != nil {
+		m.opened(opened)
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error)
 	go func() { result <- opened.Run(ctx) }()

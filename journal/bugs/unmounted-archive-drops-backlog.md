@@ -14,4 +14,4 @@ The archive never checks that the folder still has its `name` or `lock`. A mount
 
 **Fix** (another model). The mirror notes the mount point above its archive at its start, and the archive stalls while nothing is mounted there. A missing `name` would not do: a new disk lacks it too. A mirror that starts on a bare mount point cannot tell.
 
-**Test.** Only the case, since it takes a mount.
+**Test.** The case, and `TestAnArchiveWaitsForItsVolumeToBeMountedAgain`, in which a symbolic link stands for the mount.

@@ -1,0 +1,7 @@
+package mirror
+
+// MountAt makes a mirror take a path for the mount point of its archive. A symbolic link can then stand in for a mount.
+func (m *Mirror) MountAt(path string) { m.volume = volume(path) }
+
+// Volume returns the mount point of the mirror's archive.
+func (m *Mirror) Volume() string { return string(m.volume) }
