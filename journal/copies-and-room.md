@@ -31,4 +31,4 @@ On a small disk an absent archive now gets half of the room, where it used to ge
 | **Fetch it from another archive** | Built. Controllers pass the requests on, and the asker checks the proof and each piece. |
 
 An archive answers a controller four times a second, so by arithmetic a view comes at a few megabytes a second. Only the pieces that differ from the newest view are fetched.
-A controller that made an archive rebuild a version waits 20 times as long for the next. A lone archive cannot mend its oldest view.
+A controller that made an archive rebuild a version waits 20 times as long for the next. A lone archive has only [parity](parity-of-views.md) to mend its oldest view from.

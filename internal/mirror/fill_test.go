@@ -123,6 +123,9 @@ func TestAnArchiveThatWasLongAwayLeapsAndFillsAfterwards(t *testing.T) {
 	m.awaitMetric("cairn_mirror_leaps_total 1")
 }
 
+// ruin leaves nothing that a view could be restored from.
+func ruin(view string) error { return errors.Join(os.Truncate(view, 100), os.Remove(view+".parity")) }
+
 func TestDamagedFilesOfAnArchiveAreFetchedAgain(t *testing.T) {
 	for name, damage := range map[string]func(log, view string) error{
 		"a flipped byte": func(log, _ string) error {
@@ -132,7 +135,7 @@ func TestDamagedFilesOfAnArchiveAreFetchedAgain(t *testing.T) {
 		},
 		"a cut":         func(log, _ string) error { return os.Truncate(log, 20) },
 		"a deleted log": func(log, _ string) error { return os.Remove(log) },
-		"the only view": func(_, view string) error { return os.Truncate(view, 100) },
+		"the only view": func(_, view string) error { return ruin(view) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster := sample(t)
@@ -246,7 +249,7 @@ func mendFromAnother(t *testing.T, deleted string) {
 	}
 	m.stop()
 	view := m.beginAt(oldest, deleted)
-	must.Pass(t, os.Truncate(view, 100))
+	must.Pass(t, ruin(view))
 	m.start()
 	for _, version := range []uint64{oldest, oldest + 1} {
 		c.Until(func() error {

@@ -14,8 +14,8 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// No block leads to an archive's oldest view, or to one after a gap. If that is damaged, only another archive can
-// give it. Archives do not know each other, so the controllers pass the requests on, and the asker checks each reply.
+// No block leads to an archive's oldest view, or to one after a gap. If that is damaged beyond its parity, only
+// another archive can give it. Archives do not know each other, so the controllers pass the requests on, and the asker checks each reply.
 
 // lendEase is how many times as long as a view took to rebuild the same controller then waits for another.
 const lendEase = 20

@@ -184,7 +184,7 @@ func (m *Mirror) run(ctx context.Context) error {
 }
 
 func (m *Mirror) scrub(ctx context.Context) {
-	m.archive.Scrub(ctx, func(err error) { m.log.Warn("a file of the archive cannot be read", "error", err) })
+	m.archive.Scrub(ctx, func(err error) { m.log.Warn("a file of the archive cannot be read or mended", "error", err) })
 }
 
 func (m *Mirror) close() error {

@@ -137,7 +137,7 @@ func (a *Archive) reopen(lineage *cert.Lineage) (durable.Head, error) {
 		return durable.Head{}, err
 	}
 	for _, name := range names {
-		if final, temporary := strings.CutSuffix(name, vfs.TempSuffix); temporary && slices.Contains(kinds, filepath.Ext(final)) {
+		if final, temporary := strings.CutSuffix(name, vfs.TempSuffix); temporary && slices.Contains(kinds, filepath.Ext(strings.TrimSuffix(final, paritySuffix))) {
 			if err := a.disk.Remove(filepath.Join(a.dir, name)); err != nil {
 				return durable.Head{}, err
 			}

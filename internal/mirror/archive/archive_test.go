@@ -144,6 +144,7 @@ func TestDamageIsAGapAndNeverAWrongAnswer(t *testing.T) {
 		for offset := prefaceSize; offset < len(content); offset += 997 {
 			disk := whole.Clone()
 			disk.Flip(a.path(f), offset)
+			must.Pass(t, vfs.RemoveIfThere(disk, a.path(f)+paritySuffix))
 			damaged, _, _, err := s.resume(disk, dir)
 			must.Pass(t, err)
 			missing := s.lacking(t, damaged)
@@ -334,6 +335,7 @@ func TestAskingAgainGoesOnFromWhereTheLastAskerLeft(t *testing.T) {
 	a, _, _, err := s.resume(counting{vfs.OS{}, &views}, t.TempDir())
 	must.Pass(t, err)
 	defer a.Close()
+	views = 0 // Each was read once for its parity.
 	gone, leave := context.WithCancel(t.Context())
 	leave()
 	if _, err := a.headAt(gone, must.Get(a.flushed()), last); !errors.Is(err, context.Canceled) {

@@ -87,6 +87,7 @@ func TestAnUnreadableFileIsDamageLikeAnyOther(t *testing.T) {
 	must.Pass(t, errors.Join(err, a.Close()))
 	lacking := 0
 	for _, f := range must.Get(a.files()) {
+		must.Pass(t, vfs.RemoveIfThere(whole, a.path(f)+paritySuffix))
 		damaged, _, _, err := s.resume(badSector{whole.Clone(), a.path(f)}, dir)
 		must.Pass(t, err)
 		s.lacking(t, damaged)
@@ -104,6 +105,7 @@ func TestAnArchiveWithAnUnreadableFileIsStillEvidence(t *testing.T) {
 	must.Pass(t, errors.Join(err, a.Close()))
 	files := must.Get(a.files())
 	for _, f := range files[:len(files)-1] {
+		must.Pass(t, vfs.RemoveIfThere(disk, a.path(f)+paritySuffix))
 		if head, err := Newest(badSector{disk, a.path(f)}, dir, s.Lineage); err != nil || head.Header.Version() != last {
 			t.Errorf("without %s the newest version is %d: %v", f.name(), head.Header.Version(), err)
 		}

@@ -15,6 +15,11 @@
 // whose link the frame changes, and eight for each operation in a write, so that a search reads few bodies. Four zero bytes may follow, which
 // say that the frame holds no change of the plan.
 //
+// Beside a view lies NAME.parity, from which damage to it is restored. Sectors have 4 KiB, and number i is in stripe i mod n.
+// There is a stripe for every 16 sectors, but 256 at least, or one for each if they are fewer.
+//
+//	parity: view-size:8, a checksum of each sector, the exclusive or of each stripe's sectors
+//
 // A file that fills a gap is named NUMBER-VERSION-EPOCH-PART, with the number of the file before the gap. Such files come
 // after that one, in order of epoch, version and part. They may repeat blocks that the next file has.
 //
@@ -32,6 +37,6 @@
 // order has superseded end in .rival, and are never read.
 //
 // A frame is synced before the next is written, and each start opens a new log. So a crash can tear
-// only a log's last frame, and nothing but a damaged view is ever written over. Whatever cannot be read,
+// only a log's last frame, and nothing but a damaged view or its parity is ever written over. Whatever cannot be read,
 // because it is torn, damaged or deleted, is a gap, like one that a leap leaves. The files are the only record of the gaps.
 package archive

@@ -178,7 +178,7 @@ func (a *Archive) MendView(head durable.Head, l *cert.Lineage) error {
 	files, err := a.files()
 	for _, f := range files {
 		if f.kind == viewKind && f.version == head.Header.Version() && a.survey.isSpoilt(f) {
-			if err := snapshotOf(head, l).Save(a.disk, a.path(f)); err != nil {
+			if err := a.saveView(snapshotOf(head, l), a.path(f)); err != nil {
 				return a.explain(err)
 			}
 			a.survey.setSpoilt(f, false)

@@ -14,7 +14,7 @@ import (
 const rivalSuffix = ".rival"
 
 // SetAside takes the blocks and views of some epochs out of a closed archive, so that those of another history with
-// the same numbers can take their place. It deletes nothing, and may be repeated until then.
+// the same numbers can take their place. It deletes only parity, and may be repeated until then.
 func SetAside(disk vfs.FS, dir string, rival func(epoch uint64) bool) error {
 	a := unopened(disk, dir)
 	if err := a.takeLock(); err != nil {
@@ -29,21 +29,31 @@ func SetAside(disk vfs.FS, dir string, rival func(epoch uint64) bool) error {
 		var stray bool
 		if f.kind == viewKind {
 			var h cert.Header
-			if h, err = snapshot.HeaderOf(a.disk, a.path(f)); errors.Is(err, snapshot.ErrDamaged) {
+			if h, err = a.headerOf(f); errors.Is(err, snapshot.ErrDamaged) {
 				continue
 			}
 			stray = rival(h.Epoch)
 		} else {
 			stray, err = a.keepShared(f, rival)
 		}
-		if err == nil && stray {
-			err = vfs.RenameDurably(disk, a.path(f), a.path(f)+rivalSuffix)
+		if err == nil && stray { // A later view may get the same name, and must not be restored to this one.
+			err = errors.Join(vfs.RemoveIfThere(disk, a.path(f)+paritySuffix), vfs.RenameDurably(disk, a.path(f), a.path(f)+rivalSuffix))
 		}
 		if err != nil {
 			return a.explain(err)
 		}
 	}
 	return nil
+}
+
+// headerOf returns the header of a view's version. It reads the whole view only if it must.
+func (a *Archive) headerOf(view file) (cert.Header, error) {
+	h, err := snapshot.HeaderOf(a.disk, a.path(view))
+	if errors.Is(err, snapshot.ErrDamaged) {
+		s, err := a.loadView(view)
+		return s.Head.Header, err
+	}
+	return h, err
 }
 
 // keepShared reports whether a file ends in a rival's block. If it is a log that began earlier, it copies that part to a new one.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cairn-sdn/cairn/internal/storage/vfs"
 	"github.com/cairn-sdn/cairn/lab/kit/memfs"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 )
@@ -19,6 +20,7 @@ func TestDamageBeforeABackupCostsARecoveryNothingAndIsNamedWithoutOne(t *testing
 		for _, offset := range []int{prefaceSize, prefaceSize + headerSize + 100} {
 			disk := whole.Clone()
 			disk.Flip(a.path(f), offset)
+			must.Pass(t, vfs.RemoveIfThere(disk, a.path(f)+paritySuffix))
 			if alone := must.Get(Newest(disk, dir, s.Lineage)); alone.Beyond != last || !slices.Equal(alone.Damaged, []string{f.name()}) {
 				t.Errorf("byte %d of %s: it names %v, and version %d", offset, f.name(), alone.Damaged, alone.Beyond)
 			}

@@ -11,6 +11,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/query/backfill"
 	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
+	"github.com/cairn-sdn/cairn/internal/storage/vfs"
 )
 
 const (
@@ -118,9 +119,9 @@ func (a *Archive) extent(f file) (h extent, err error) {
 	return h, err
 }
 
-// loadView reads a view, and notes if it is damaged.
+// loadView reads a view, and notes if it is damaged beyond what its parity restores.
 func (a *Archive) loadView(f file) (snapshot.Snapshot, error) {
-	s, err := snapshot.Load(a.disk, a.path(f))
+	s, _, err := a.readView(a.path(f))
 	a.survey.setSpoilt(f, errors.Is(err, snapshot.ErrDamaged))
 	return s, err
 }
@@ -166,10 +167,21 @@ func (a *Archive) derived(files []file) map[file]bool {
 	return views
 }
 
+// scrubView restores a view from its parity, or the parity from the view.
+func (a *Archive) scrubView(f file) error {
+	_, restored, err := a.readView(a.path(f))
+	if a.survey.setSpoilt(f, errors.Is(err, snapshot.ErrDamaged)); err != nil {
+		return err
+	}
+	if restored == nil {
+		return a.explain(a.protect(a.path(f)))
+	}
+	return a.explain(vfs.WriteBytes(a.disk, a.path(f), restored))
+}
+
 func (a *Archive) scrub(ctx context.Context, f file) error {
 	if f.kind == viewKind {
-		_, err := a.loadView(f)
-		return err
+		return a.scrubView(f)
 	}
 	return a.readLog(f, func(r logReader) error {
 		for _, f := range r.frames {

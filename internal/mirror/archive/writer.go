@@ -133,7 +133,7 @@ func (w *writer) writeView(view *snapshot.Snapshot) error {
 	if err != nil {
 		return err
 	}
-	return view.Save(w.disk, path)
+	return w.saveView(view, path)
 }
 
 // writeAlone writes a file that has only one version's frame.

@@ -1,6 +1,6 @@
 #!/bin/bash
 # A second archive is added to a cluster that is older than its kept blocks (4 MiB here, in place of 512),
-# so its first view is not the founding one. One byte of that file is then damaged.
+# so its first view is not the founding one. One byte of that file is then damaged, and its parity lost.
 # The first archive has every version, and the controllers still have all the blocks since. CONTROL=1: the byte is in the log after that view.
 # Right: the second archive is repaired, and gives a version from after its start.
 PROGRAM=rig
@@ -15,7 +15,7 @@ sw pull a 1; must await 10 unusable a 1; cut=$(ctl link a 1 --json | jq .version
 stop second; second; must past 7481; stop second
 
 file=$(ls m2/archive/*.$(control && echo log || echo view) | head -1); at=$(($(stat -c %s $file) / 4))
-printf "\\$(printf %o $(($(od -An -tu1 -j$at -N1 $file) ^ 1)))" | dd of=$file bs=1 seek=$at conv=notrunc status=none
+printf "\\$(printf %o $(($(od -An -tu1 -j$at -N1 $file) ^ 1)))" | dd of=$file bs=1 seek=$at conv=notrunc status=none; rm -f $file.parity
 second; must past 7480
 await 30 past 7481 && right "the second archive gives version $cut again"
 past 7481; ctl why a c $(date +%H:%M) --mirror 127.0.0.1:7481; grep WARN second.log | tail -1
