@@ -17,4 +17,4 @@ Each view is read once more when it is written. The parity is never trusted: wha
 
 - A failure to write the parity does not stall the archive, since a retry would write the view again under another number. The scrub makes up for it once no log leads to that view. An earlier release's views get theirs in the same way.
 - A rival history's view could once be left in place if its header was damaged, since nothing could read it. Parity would have brought it back. So `SetAside` reads through the parity too, and deletes that, as a later view may get the same name.
-- Older tests and one case that damage a view now delete its parity too. Otherwise they would no longer reach the repair from blocks or from another archive.
+- Older tests and one case that damage a view now delete its parity too. Otherwise they would no longer reach the repair from blocks or from another archive. The lead (a model) read those changes.

@@ -140,3 +140,15 @@ func TestARivalsViewIsSetAsideThoughOnlyItsParityTellsItsEpoch(t *testing.T) {
 		t.Error("the view can still be read")
 	}
 }
+
+func FuzzParity(f *testing.F) {
+	disk := memfs.New()
+	content := bytes.Repeat([]byte("view"), 1100)
+	must.Pass(f, vfs.WriteBytes(disk, "/view", content))
+	f.Add(must.Get(parityOf(must.Get(disk.Open("/view")))).bytes(), content[:sector])
+	f.Fuzz(func(t *testing.T, raw, damaged []byte) {
+		if p, ok := parseParity(slices.Clone(raw)); ok && (!bytes.Equal(p.bytes(), raw) || int64(len(must.Get(p.restore(bytes.NewReader(damaged))))) != p.size) {
+			t.Error("the parity was misread")
+		}
+	})
+}
