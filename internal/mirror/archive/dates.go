@@ -121,7 +121,7 @@ func (a *Archive) dates(f file, p period) (dates []dated, _ error) {
 		return nil, nil
 	}
 	h, err := a.extent(f)
-	if err != nil {
+	if err != nil || h.epoch == 0 { // A log with no sound frame must not stand in for its repair.
 		return nil, err
 	}
 	if known, ok := a.calendars.Load(f); ok {

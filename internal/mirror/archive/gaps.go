@@ -90,8 +90,12 @@ func (g Gaps) Wanted() backfill.Spans {
 // held returns the blocks of the cluster's history that some kinds of file have before any damage.
 func (a *Archive) held(files []file, l *cert.Lineage, in ...string) (backfill.Spans, error) {
 	var spans []backfill.Span
-	extents := backfill.Extents(l)
-	for i, f := range files {
+	// Searches and replays go by the order of the files, so they find none of a log's blocks past a later log or view.
+	extents, taken := backfill.Extents(l), uint64(newest)
+	for i, f := range slices.Backward(files) {
+		if f.kind == viewKind {
+			taken = min(taken, f.version)
+		}
 		if !slices.Contains(in, f.kind) && f.kind != recoveryKind {
 			continue
 		}
@@ -99,8 +103,14 @@ func (a *Archive) held(files []file, l *cert.Lineage, in ...string) (backfill.Sp
 		if err != nil {
 			return nil, err
 		}
-		if f.kind == logKind && f.part != 0 {
-			h.sound = min(h.sound, a.overtaken(f, h.epoch, files[i+1:]))
+		if f.kind == logKind {
+			until := taken
+			if f.part != 0 {
+				until = a.overtaken(f, h.epoch, files[i+1:])
+			}
+			if h.sound = min(h.sound, until); h.epoch != 0 {
+				taken = min(taken, f.version)
+			}
 		}
 		for _, e := range extents {
 			if f.kind != recoveryKind && h.epoch != 0 {
@@ -114,21 +124,18 @@ func (a *Archive) held(files []file, l *cert.Lineage, in ...string) (backfill.Sp
 // overtaken returns the version at which some later files take over from a patch. Its last run may have gone on
 // past its gap, but searches go by the order of the files, and would not find those blocks.
 func (a *Archive) overtaken(patch file, epoch uint64, later []file) uint64 {
+	until := uint64(newest)
 	for _, f := range later {
-		if f.kind != logKind && f.kind != viewKind {
-			continue
+		takesOver := (f.kind == logKind || f.kind == viewKind) && f.version > patch.version
+		if !takesOver && f.kind == logKind {
+			h, _ := a.extent(f) // What cannot be read takes over nothing.
+			takesOver = h.epoch != 0 && h.epoch <= epoch
 		}
-		if f.version > patch.version {
-			return f.version
-		}
-		if f.kind == viewKind {
-			continue
-		}
-		if h, _ := a.extent(f); h.epoch == epoch && h.sound > f.version { // What cannot be read takes over nothing.
-			return f.version
+		if takesOver {
+			until = min(until, f.version)
 		}
 	}
-	return newest
+	return until
 }
 
 // Answer returns the reply to a request for a run of blocks. It may hold blocks that lie beyond damage.

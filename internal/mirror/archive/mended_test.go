@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cairn-sdn/cairn/internal/storage/vfs"
 	"github.com/cairn-sdn/cairn/lab/kit/memfs"
@@ -64,4 +65,51 @@ func (s story) mend(t *testing.T, a *Archive, rng *rand.Rand) {
 		must.Pass(t, patch.Close())
 	}
 	t.Fatal("the gaps never end")
+}
+
+// A start behind damage follows again from there, in a later file. It may stop or leap before it has passed what it had.
+func TestRestartsBehindDamageAndLeapsLoseNothing(t *testing.T) {
+	s := newStory()
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		disk, rng := memfs.New(), rand.New(rand.NewPCG(seed, 1))
+		var a *Archive
+		for at, round := 0, 0; at < steps; round++ {
+			disk.Kill()
+			opened, head, err := Open(disk, dir, s.Lineage, []int64{stretch, DefaultStretch}[seed%2])
+			must.Pass(t, err)
+			a, at = opened, int(head.Header.Version()/2)
+			for end := min(steps, at+1+rng.IntN(3)); at < end; at++ {
+				must.Pass(t, errors.Join(a.Append(s.steps[at]), a.Flush()))
+			}
+			if logs := slices.DeleteFunc(must.Get(a.files()), func(f file) bool { return f.kind != logKind }); rng.IntN(3) == 0 && at < steps {
+				path := a.path(logs[rng.IntN(len(logs))])
+				disk.Flip(path, prefaceSize+rng.IntN(len(must.Get(vfs.ReadFile(disk, path)))-prefaceSize))
+			} else if round > 2 && rng.IntN(3) == 0 {
+				at = steps
+				a.Leap(s.Head, s.Lineage)
+			}
+		}
+		for _, f := range must.Get(a.flushed()) {
+			must.Pass(t, a.scrub(t.Context(), f))
+		}
+		s.mend(t, a, rng)
+		for at := range uint64(last) { // The filler starts from these.
+			if _, err := a.At(t.Context(), at); err != nil {
+				t.Fatalf("seed %d: no replay reaches version %d in %v", seed, at, must.Get(disk.List(dir)))
+			}
+		}
+		if missing, unsearched := s.lacking(t, a), s.unsearched(t, a); len(missing) > 0 || unsearched > 0 {
+			t.Fatalf("seed %d: with no gap it lacks %v, and cannot search %d versions, in %v", seed, missing, unsearched, must.Get(disk.List(dir)))
+		}
+		first, followed := 1+rng.IntN(last), 0
+		must.Get(a.Walk(t.Context(), s.Lineage, time.UnixMicro(s.heads[first].Header.Time), time.UnixMicro(s.Head.Header.Time+1), func(v Stop) error {
+			if v.Follows && v.Header.Version() >= uint64(first) {
+				followed++
+			}
+			return nil
+		}))
+		if followed != last-first+1 {
+			t.Fatalf("seed %d: a walk from version %d followed %d, in %v", seed, first, followed, must.Get(disk.List(dir)))
+		}
+	}
 }
