@@ -77,6 +77,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [failover-groups](failover-groups.md): How a bridge takes a bypass by itself, and why fresh cache entries took 500 ms.
 - [dead-agents](dead-agents.md): A bridge echoes its tokens, so its gates outlast its agent.
 - [flap-damping](flap-damping.md): Each port counts its falls, and paths keep off it for a time.
+- [parity-of-views](parity-of-views.md): How a lone archive outlives damage to its oldest view.
 - [copies-and-room](copies-and-room.md): Why archives and kept blocks never stop the service.
 - [lawful-bypasses](lawful-bypasses.md): A bypass keeps to constraints, or the service is exempt from it.
 - [lawful-paths](lawful-paths.md): One package says which paths a service may take.
