@@ -70,9 +70,7 @@ func (s *session) writeFlows(ctx context.Context, installs bool) {
 		for _, part := range j.fallbacks {
 			err = errors.Join(err, s.write(job{changes: part}))
 		}
-		if chore == ledgerChore {
-			s.reportRefused()
-		}
+		err = errors.Join(err, s.write(job{changes: s.lastResort(chore)}))
 		s.log.Error("rules were not installed", "error", err)
 		if refused |= chore; retry == nil {
 			retry = time.After(retryAfter)

@@ -66,8 +66,6 @@ func (s *session) strike(key string) {
 
 // reportRefused gives a stand-in to each drop that the bridge lacks.
 func (s *session) reportRefused() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	for key, r := range s.ledger.drops {
 		if _, present := s.rules[key]; !present && s.refused[key] == nil {
 			s.refused[key] = rule.PortTrait{Trait: rule.NoRoom, Prefix: r.Prefix}.Flow()

@@ -88,6 +88,19 @@ func (all *sentries) has(f openflow.Flow) bool {
 	return ok && sameEffect(held, f) && held.HardTimeout == 0
 }
 
+// leavesUnguarded reports whether some admission has neither its sentry nor a relief to stand in for it.
+func (all *sentries) leavesUnguarded() bool {
+	if _, relieved := all.standing[reliefKey]; relieved {
+		return false
+	}
+	for key := range all.admissions {
+		if !all.has(sentry(all.standing[key].Match.Without(openflow.LastRegister))) {
+			return true
+		}
+	}
+	return false
+}
+
 // mend returns the way to just the sentries that the admissions need, and failing that, to their relief.
 func (all *sentries) mend() (j job) {
 	var removals, additions []openflow.Change

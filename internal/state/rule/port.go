@@ -66,11 +66,12 @@ const beforeAddress = ": "
 // Flow returns the stand-in.
 func (p PortTrait) Flow() *pb.Flow {
 	text := string(p.Trait)
-	if p.Address.IsValid() {
+	switch {
+	case p.Address.IsValid():
 		text += beforeAddress + p.Address.String()
-	} else if p.Station != (MAC{}) {
+	case p.Station != MAC{}:
 		text += beforeAddress + p.Station.String()
-	} else if p.Prefix.IsValid() {
+	case p.Prefix.IsValid():
 		text += beforeAddress + p.Prefix.String()
 	}
 	return &pb.Flow{Priority: standInPriority, Cookie: TraitCookie, Match: &pb.Match{InPort: p.Port, Other: text}}
