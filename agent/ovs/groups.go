@@ -1,6 +1,8 @@
 package ovs
 
 import (
+	"slices"
+
 	"github.com/cairn-sdn/cairn/agent"
 	"github.com/cairn-sdn/cairn/agent/internal/frame"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
@@ -66,7 +68,7 @@ func (s *session) groupsFor(changes []openflow.Change) (groups []openflow.Group)
 		if n, ok := protects(c.Flow); ok && c.Remove {
 			groups = append(groups, openflow.NoGroup(groupOf(n)))
 		} else if p, ok := protectionOf(c.Flow); ok {
-			groups = append(groups, s.group(p))
+			groups = append(slices.DeleteFunc(groups, func(g openflow.Group) bool { return g.ID == groupOf(p.Port) }), s.group(p))
 		}
 	}
 	return groups

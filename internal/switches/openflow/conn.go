@@ -212,6 +212,8 @@ func (c *Conn) Watch(listener uint16) error {
 
 // Apply sets the groups and then makes the changes, in order and as one bundle: a packet meets all of them or none. After an
 // [Error] none was made, and the connection goes on.
+//
+// Groups are deleted last. Open vSwitch aborts if a refused change makes it undo the deletion of one that a flow named.
 func (c *Conn) Apply(changes []Change, groups ...Group) error {
 	const open, commit, discard, atomicAndOrdered, overhead = 0, 4, 6, 3, 2*headerSize + 8
 	bodies := make([][]byte, len(changes))
@@ -231,12 +233,18 @@ func (c *Conn) Apply(changes []Change, groups ...Group) error {
 	// A bundle stays open without a message that it refuses, so the commit must wait for the verdict.
 	err := c.call(func(xid uint32) []byte {
 		b, head := control(open)(xid), slices.Clip(pack(bundle, uint16(0), uint16(atomicAndOrdered)))
-		for _, g := range groups {
-			b = appendMessage(b, typeBundleAdd, xid, appendMessage(head, typeGroupMod, xid, g.encode()))
+		addGroups := func(deletions bool) {
+			for _, g := range groups {
+				if (g == NoGroup(g.ID)) == deletions {
+					b = appendMessage(b, typeBundleAdd, xid, appendMessage(head, typeGroupMod, xid, g.encode()))
+				}
+			}
 		}
+		addGroups(false)
 		for _, body := range bodies {
 			b = appendMessage(b, typeBundleAdd, xid, appendMessage(head, typeFlowMod, xid, body))
 		}
+		addGroups(true)
 		return b
 	})
 	if err != nil {
