@@ -26,6 +26,6 @@ An exemption is one flow for a service at a switch. A driver says that it takes 
 ## Costs and what is left
 
 - An exempt service waits for the controllers after a cut, and carries nothing while they have no quorum.
-- An exemption first followed its path by a round, and a fresh seed found that gap. Now one goes with each rule of a constrained service, and is removed once the bypass is seen to be lawful. So such a path takes three changes of flows at a hop, and not one. At a switch with an older agent the gap remains.
+- An exemption first followed its path by a round, and a fresh seed found that gap. Now one goes with each rule of a constrained service, and is removed once the bypass is seen to be lawful. So such a path takes three changes of flows at a hop, and not one. At a switch with an older agent the gap remains. Late switches [opened it again](bugs/trial-takes-forbidden-bypass.md), until exemptions had serials.
 - A bypass counts towards `max_cost` at its planned costs, and by itself. Two that are in use at once can pass the limit until a round stops the path.
 - A bypass over a drained link is removed at once, so its link is unprotected until the next is laid.

@@ -108,7 +108,7 @@ func protectionOf(f openflow.Flow) (p protection, _ bool) {
 }
 
 // encodeBypass returns the change that a protection, an exemption or a transit rule calls for, if the flow has the match of one. Without all
-// its ports or actions a protection is removed, and a transit rule drops.
+// its ports or actions a protection or an exemption is removed, and a transit rule drops.
 func (ports portTable) encodeBypass(f *pb.Flow) (_ openflow.Change, ok bool) {
 	cookie := cmp.Or(f.Cookie, rule.BypassCookie) // A removal has none.
 	f = &pb.Flow{Table: f.Table, Priority: f.Priority, Match: f.Match, Actions: f.Actions, Cookie: cookie}
@@ -117,8 +117,10 @@ func (ports portTable) encodeBypass(f *pb.Flow) (_ openflow.Change, ok bool) {
 		via, hasVia := ports.named[p.Via]
 		return openflow.Change{Flow: protection{port.Number, via.Number, p.Ring, p.Hops}.flow(), Remove: !hasPort || !hasVia}, true
 	}
-	if e, _ := rule.ParseExemption(f); e != 0 {
-		return openflow.Change{Flow: exemption(e)}, true
+	if e, exact := rule.ParseExemption(f); e != 0 {
+		flow := exemption(e)
+		flow.Cookie = cookie
+		return openflow.Change{Flow: flow, Remove: !exact}, true
 	}
 	t, _ := rule.ParseTransit(f)
 	if t.Ring == 0 {

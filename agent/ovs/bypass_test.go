@@ -221,6 +221,36 @@ func TestAnExemptServiceTakesNoBypassAndAnotherDoes(t *testing.T) {
 	b.sends(t, servicePacket, leavesByNorth)
 }
 
+func TestAFullTableTakesATurnOnlyWithItsExemption(t *testing.T) {
+	t.Parallel()
+	b, a := protected(t)
+	a.Install([]*pb.Flow{entrance(2, "north")}, nil)
+	a.reports(t, entrance(2, "north"))
+	b.fill(t)
+	must.Pass(t, b.Exec(t.Context(), "ip link set dev far-east down"))
+	a.Install([]*pb.Flow{entrance(3, ""), entrance(2, "east"), rule.Exemption(2).Issued(7)}, nil)
+	a.reports(t, entrance(2, "east"))
+	const packet = "in_port=LOCAL,ip,nw_dst=10.2.0.1"
+	if way := b.sends(t, packet, "Datapath actions"); regexp.MustCompile(leavesByNorth).MatchString(way) {
+		t.Fatal("it takes the bypass:", way)
+	}
+	a.Install([]*pb.Flow{rule.Exemption(2).Issued(8)}, nil)
+	a.reports(t, rule.Exemption(2).Issued(8))
+	a.Install([]*pb.Flow{rule.Exemption(2).Lapsed()}, nil)
+	b.sends(t, packet, leavesByNorth)
+}
+
+// Open vSwitch aborts if it has to undo the deletion of a group that a flow named.
+func TestABridgeOutlivesARefusedChangeThatRemovesAProtection(t *testing.T) {
+	t.Parallel()
+	b, a := protected(t)
+	b.fill(t)
+	must.Pass(t, b.Exec(t.Context(), "ip link set dev far-east down"))
+	b.sends(t, servicePacket, leavesByNorth)
+	a.Install([]*pb.Flow{entrance(3, "")}, []*pb.Flow{eastByNorth.Flow()})
+	b.sends(t, servicePacket, "Datapath actions: drop")
+}
+
 func TestAProtectionThatAnEarlierAgentLeftHeedsExemptions(t *testing.T) {
 	t.Parallel()
 	b, a := protected(t)

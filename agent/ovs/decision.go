@@ -21,6 +21,8 @@ type step struct {
 	prefix netip.Prefix
 	// growth is the number of flows that the step adds to the table: 1, 0 or -1.
 	growth int
+	// renews says that it issues an exemption again, for the sake of another step.
+	renews bool
 }
 
 // carryOut returns the job for a decision. Any part of one is safe by itself, but for a swap of first rules.
@@ -36,6 +38,9 @@ func (s *session) carryOut(d decided) (job, error) {
 	rest = s.shutWider(slices.DeleteFunc(rest, func(c step) bool { return c.growth > 0 }), roomless)
 	if !s.has(fence) || s.waypoint.ingress.inUse() && !s.waypoint.canScreen() {
 		return job{changes: changesOf(slices.DeleteFunc(rest, func(c step) bool { return len(c.Actions) > 0 || c.Goto != 0 }))}, nil
+	}
+	if !slices.ContainsFunc(slices.Concat(rest, swaps), func(c step) bool { return len(c.Actions) > 0 && !c.renews }) {
+		rest = slices.DeleteFunc(rest, func(c step) bool { return c.renews }) // Else each refusal would be reported.
 	}
 	// A table that is over its limit refuses even the swaps, which must not keep the rest out.
 	return job{changes: whole, fallbacks: [][]openflow.Change{changesOf(rest), changesOf(swaps)}}, nil
@@ -64,9 +69,13 @@ func (s *session) stepsOf(d decided) (steps []step, err error) {
 		change.Remove = change.Remove || remove
 		c := step{Change: change}
 		c.prefix, _ = evidence.ParsePrefix(f.Match.Prefix) // It has just been encoded.
-		if _, present := s.rules[c.Key()]; present && c.Remove {
+		_, exempting := exempts(c.Flow)
+		switch _, present := s.rules[c.Key()]; {
+		case exempting: // It takes no room in table 0, and the steps that need none must not go without it.
+			c.renews = present && !c.Remove
+		case present && c.Remove:
 			c.growth = -1
-		} else if !present && !c.Remove {
+		case !present && !c.Remove:
 			c.growth = 1
 		}
 		steps = append(steps, c)

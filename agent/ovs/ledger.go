@@ -111,7 +111,7 @@ func (s *session) mendLedger() (j job) {
 	var lost []step
 	for key, r := range s.ledger.drops {
 		if _, present := s.rules[key]; !present {
-			lost = append(lost, step{openflow.Change{Flow: portlessDrop(r)}, r.Prefix, 1})
+			lost = append(lost, step{Change: openflow.Change{Flow: portlessDrop(r)}, prefix: r.Prefix, growth: 1})
 		}
 	}
 	slices.SortFunc(lost, func(a, b step) int { return cmp.Compare(a.prefix.Bits(), b.prefix.Bits()) })

@@ -14,3 +14,9 @@ While x's table was full, 20 of 20 still did so 10 s after the move, in both run
 
 **Cause.** By the code, `transitBars` goes by the planned services alone, so the bar goes in the round of the write. `heirOf` keeps the old path until the new one is ready, since `heir.role == s.role`: neither has a policy. It does not ask whether the old path undercuts one.
 `guarded.bars` also goes by the planned services' owners, and `sameTenant` does not compare owners. So an heir of another owner should open a tenant's bars to the old path in the same way. That was not run.
+
+**Fix.** A path stays for an heir with another last switch only if both have one owner, and the heir is barred from passing packets wherever the old service was. A removed service's owner is read from its number and its tombstone. The simulator showed the second case too.
+
+**Cost.** Any other such move loses packets until the new path is laid.
+
+**Tests.** `TestAMovedServiceLeavesNoPathThatItsBarsNoLongerCover` and `TestOnlyAnOwnersOwnPathStaysWhileAnotherLastSwitchIsAwaited` in internal/controller/forwarding, and the case of this name.

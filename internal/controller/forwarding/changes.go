@@ -36,6 +36,9 @@ type step struct {
 	expect uint32
 	// of is the service whose rule it sets, unless it is urgent.
 	of *service
+	// port is where that rule sends packets, or the one that a protection is for. Only a protection has a way, which is its bypass's links.
+	port string
+	way  []uint32
 }
 
 // orders is one switch's work.
@@ -47,14 +50,15 @@ type orders struct {
 	guarded bool
 	// kept goes wherever ahead does, and is set whatever the switch has.
 	kept []step
-	// exempted has the services whose exemptions are seen to, and protects says that a protection is set.
+	// exempted has the services whose exemptions are seen to.
 	exempted set[*service]
-	protects bool
 }
 
 // changes gathers a round's result.
 type changes struct {
-	index    *index
+	index *index
+	// serial is that of the round's exemptions.
+	serial   uint32
 	bySwitch map[ident.Switch]*orders
 	// steps counts a switch's barrier once, and barriers each time that one is asked for.
 	steps, barriers int
@@ -71,11 +75,10 @@ func (c *changes) of(sw ident.Switch) *orders {
 
 // set adds a rule, or puts it in the place of one. A switch that has anything else there by then skips the step.
 func (c *changes) set(u urgency, s *service, at place, action rule.Action, replaces *entry) {
-	next := step{flow: rule.Rule{Service: s.ID, Match: s.match(at), Action: action}.Flow(), of: s}
+	next := step{flow: rule.Rule{Service: s.ID, Match: s.match(at), Action: action}.Flow(), of: s, port: action.Port}
 	if replaces != nil {
 		next.expect = replaces.print
 	}
-	c.exemptAhead(u, s, end{at.sw, action.Port})
 	c.add(u, at.sw, next)
 }
 
@@ -135,10 +138,11 @@ func (c *changes) decide(r Round) map[ident.Switch]*pb.RuleChange {
 		if len(o.ahead)+len(o.kept) > 0 {
 			others = append(o.ahead, others...)[:min(len(o.ahead)+len(others), maxFlows-len(o.kept))]
 		}
-		if len(forced) > 0 && (r.Tick%shareEvery != 0 || len(forced)+len(others)+len(o.kept) > maxFlows) {
+		others, escorts := c.escort(sw, others, maxFlows-len(o.kept))
+		if len(forced) > 0 && (r.Tick%shareEvery != 0 || len(forced)+len(others)+len(o.kept)+len(escorts) > maxFlows) {
 			others = nil
 		} else {
-			forced = slices.Concat(forced, o.kept)
+			forced = slices.Concat(forced, o.kept, escorts)
 		}
 		if c.index.restored(sw) || len(forced)+len(others) == 0 && o.barrier == 0 {
 			continue

@@ -48,6 +48,8 @@ type constrained struct {
 	reviews [slowReviewEvery]sorted
 	// exempting has the services, planned or not, whose exemptions are not as they should be.
 	exempting set[*service]
+	// senders has, by port, those with a rule that sends packets there, on their paths or off them.
+	senders map[end]sorted
 }
 
 // byOwner has a list for each owner with any services in it, so that one's cannot crowd out another's.

@@ -93,7 +93,7 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 	w := &work{
 		Round: r, index: x, now: r.View.Time(), storm: x.weather.storm(r.View.Time()),
 		router: d.routes.Follow(router, nil), steady: d.steadyRoutes.Follow(router, slices.Collect(maps.Keys(x.unsteady))),
-		out:  changes{index: x, bySwitch: map[ident.Switch]*orders{}},
+		out:  changes{index: x, serial: uint32(r.Tick), bySwitch: map[ident.Switch]*orders{}},
 		ways: map[gap]route.Route{}, answers: map[*service]answer{}, incumbents: map[*service]*entry{}, parking: map[*service]*lot{},
 		offers: map[*service][]offer{}, rejoined: map[*service]route.Route{},
 	}

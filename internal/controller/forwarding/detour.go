@@ -148,11 +148,11 @@ func (w *work) build(u urgency, s *service, detours []detour) (awaited []ident.S
 				return stop.via.Label(s.ID, s.Prefix.Addr().Is6(), stop.stage, rank, salt)
 			}
 			var ready bool
-			if next, ready = w.lay(u, s, stop.sw, label, s.action(stop, next)); !ready {
-				awaited = append(awaited, stop.sw)
+			if next, ready = w.lay(u, s, stop.sw, label, s.action(stop, next)); ready && s.limits != nil && !s.onPath(place{stop.sw, next}) {
+				ready = w.out.exemptAhead(u, s, end{stop.sw, stop.port})
 			}
-			if s.limits != nil && !s.onPath(place{stop.sw, next}) {
-				w.out.exemptAhead(u, s, end{stop.sw, stop.port})
+			if !ready {
+				awaited = append(awaited, stop.sw)
 			}
 			if next == 0 {
 				return awaited

@@ -1,6 +1,7 @@
 package forwarding
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -14,17 +15,31 @@ import (
 // A link has one bypass for all its services, which keeps to all their constraints if any can. A service that
 // may not take it gets a [rule.Exemption], and the link gets no bypass that would break the constraints of one that has none.
 
-func (x *index) noteExemption(sw ident.Switch, e rule.Exemption, delta int) {
-	s := x.service(uint32(e))
+// exemption is one that the view has.
+type exemption struct {
+	sw    ident.Switch
+	print uint32
+	date  int64
+}
+
+func (s *service) findExemption(sw ident.Switch) (int, bool) {
+	return slices.BinarySearchFunc(s.exemptAt, sw, func(e exemption, sw ident.Switch) int { return cmp.Compare(e.sw, sw) })
+}
+
+func (x *index) noteExemption(id uint32, e exemption, delta int) {
+	s := x.service(id)
 	// A change of a flow's date is noted as its going and its coming, in that order.
-	if i, found := slices.BinarySearch(s.exemptAt, sw); delta > 0 && !found {
-		s.exemptAt = slices.Insert(s.exemptAt, i, sw)
+	if i, found := s.findExemption(e.sw); delta > 0 && !found {
+		s.exemptAt = slices.Insert(s.exemptAt, i, e)
 	} else if delta < 0 && found {
 		s.exemptAt = slices.Delete(s.exemptAt, i, i+1)
 	}
 }
 
-func (s *service) exempt(sw ident.Switch) bool { return slices.Contains(s.exemptAt, sw) }
+func (s *service) exempt(sw ident.Switch) bool {
+	_, found := s.findExemption(sw)
+	return found
+}
 
 func (s *service) noteWires(wires *set[*wire]) {
 	for _, h := range s.path {
@@ -72,12 +87,17 @@ func (x *index) restrict(w *wire) {
 
 // mayBypass reports whether a service's constraints allow as much of a wire's bypass as there is.
 func (x *index) mayBypass(s *service, w *wire) bool {
-	if s.limits == nil || s.limits.margin == nil || len(w.round) == 0 {
+	return x.allows(s, w.link, w.round)
+}
+
+// allows reports whether a service may take a way round a link.
+func (x *index) allows(s *service, link uint32, way []uint32) bool {
+	if s.limits == nil || s.limits.margin == nil || len(way) == 0 {
 		return true
 	}
 	own := lawful.NewLeeway(x.plan)
-	own.Narrow(*s.limits.margin, x.costOf(w.link))
-	return own.Allows(w.round)
+	own.Narrow(*s.limits.margin, x.costOf(link))
+	return own.Allows(way)
 }
 
 // exposes reports whether the failure of a hop's link would send a service's packets where they must not go.
@@ -91,23 +111,23 @@ func (x *index) wantsExemption(s *service, h hop) bool {
 		(!x.mayBypass(s, h.wire) || !h.wire.delivers && !x.bypasses.Spur(h.wire.link))
 }
 
-// exemptionsDue returns the switches that are to get an exemption for a service, and those that are to lose theirs.
-func (x *index) exemptionsDue(s *service) (add, remove []ident.Switch) {
+// exemptionsDue returns the switches that are to get an exemption for a service, and the exemptions that are to go.
+func (x *index) exemptionsDue(s *service) (add []ident.Switch, remove []exemption) {
 	remove = slices.Clone(s.exemptAt)
 	for _, h := range s.path {
 		if !x.wantsExemption(s, h) {
 			continue
 		}
-		if remove = slices.DeleteFunc(remove, func(sw ident.Switch) bool { return sw == h.sw }); !h.exempt && !slices.Contains(add, h.sw) {
+		if remove = slices.DeleteFunc(remove, func(at exemption) bool { return at.sw == h.sw }); !h.exempt && !slices.Contains(add, h.sw) {
 			add = append(add, h.sw)
 		}
 	}
 	// Packets may yet come to a rule that is off the path. And those of a service that has gone keep to its constraints until its rules go.
 	for _, e := range s.rules {
-		remove = slices.DeleteFunc(remove, func(sw ident.Switch) bool { return sw == e.sw && (!e.used || !s.planned) })
+		remove = slices.DeleteFunc(remove, func(at exemption) bool { return at.sw == e.sw && (!e.used || !s.planned) })
 	}
 	for _, in := range s.ingresses {
-		remove = slices.DeleteFunc(remove, func(sw ident.Switch) bool { return sw == in.sw && !s.planned })
+		remove = slices.DeleteFunc(remove, func(at exemption) bool { return at.sw == in.sw && !s.planned })
 	}
 	return add, remove
 }
@@ -119,6 +139,7 @@ func (x *index) fileExemptions(s *service) {
 		due = len(add)+len(remove) > 0 || slices.ContainsFunc(s.path, func(h hop) bool { return x.exposes(s, h) })
 	}
 	x.constrained.exempting.put(s, due)
+	x.fileOutlets(s)
 }
 
 // exempt keeps each service out of the bypasses that it may not take. Where a switch takes no exemption, the link loses its bypass.
@@ -129,9 +150,10 @@ func (w *work) exempt() {
 		for _, sw := range add {
 			w.out.exempt(repair, s, sw)
 		}
-		for _, sw := range remove {
-			if o := w.out.of(sw); !o.protects && !o.exempted.has(s) { // Else another bypass may be about to apply.
-				w.out.Remove(sw, rule.Exemption(s.ID).Flow())
+		for _, e := range remove {
+			// A bypass that was decided before the view had the service's rule did not renew the exemption.
+			if !w.out.of(e.sw).exempted.has(s) && w.acknowledged(e.sw, max(w.past(e.date), w.past(s.laid))) {
+				w.out.add(routine, e.sw, step{flow: rule.Exemption(s.ID).Lapsed(), expect: e.print})
 			}
 		}
 		refused := w.now-w.past(s.laid) > patience && w.due(s.ID, tidyEvery)
@@ -156,17 +178,25 @@ func (x *index) touchConstrainedAt(sw ident.Switch) {
 func (c *changes) exempt(u urgency, s *service, sw ident.Switch) {
 	o := c.of(sw)
 	if !o.exempted.has(s) && !s.exempt(sw) {
-		c.add(u, sw, step{flow: rule.Exemption(s.ID).Flow()})
+		c.add(u, sw, c.issue(s))
 	}
 	o.exempted.put(s, true)
 }
 
-// exemptAhead goes before each rule that sends a constrained service to a link. The link's bypass is judged only once the path crosses it.
-func (c *changes) exemptAhead(u urgency, s *service, out end) {
-	if s.limits == nil || c.index.switches[out.sw].exempting == 0 {
-		return
+func (c *changes) issue(s *service) step { return step{flow: rule.Exemption(s.ID).Issued(c.serial)} }
+
+// mayHaveBypass reports whether a port's packets could ever take one.
+func (x *index) mayHaveBypass(out end) bool {
+	link, planned := x.plan.LinkAt(out.sw, out.port)
+	return planned && !x.bypasses.Spur(link)
+}
+
+// exemptAhead is for a rule that is to carry a constrained service's packets, since a link's bypass is judged only once its path crosses that. It
+// reports whether the rule is ready for that.
+func (c *changes) exemptAhead(u urgency, s *service, out end) bool {
+	if c.index.switches[out.sw].exempting == 0 || !c.index.mayHaveBypass(out) {
+		return true
 	}
-	if link, planned := c.index.plan.LinkAt(out.sw, out.port); planned && !c.index.bypasses.Spur(link) {
-		c.exempt(u, s, out.sw)
-	}
+	c.exempt(u, s, out.sw)
+	return s.exempt(out.sw)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/mem/prefetch"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/costs"
+	"github.com/cairn-sdn/cairn/internal/state/decision"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/internal/state/merkle"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
@@ -399,7 +400,7 @@ func (x *index) note(sw ident.Switch, r *report) {
 			x.bypassFlows += r.delta
 		}
 		if e, exact := rule.ParseExemption(r.flow); exact {
-			x.noteExemption(sw, e, r.delta)
+			x.noteExemption(uint32(e), exemption{sw, decision.Fingerprint(r.flow), r.rule.date}, r.delta)
 		} else if rule.Exempts(r.flow) {
 			x.switches[sw].exempting += r.delta
 			x.touchConstrainedAt(sw)

@@ -63,14 +63,19 @@ func (x surroundings) Forwards(from ident.Switch, link uint32) bool {
 
 // Set implements bypass.Out.
 func (c *changes) Set(awaited bool, sw ident.Switch, flow, replaces *pb.Flow) {
-	u := routine
+	c.add(urgencyOf(awaited), sw, step{flow: flow, expect: decision.Fingerprint(replaces)})
+}
+
+// Protect implements bypass.Out.
+func (c *changes) Protect(awaited bool, sw ident.Switch, p rule.Protection, replaces *pb.Flow, way []uint32) {
+	c.add(urgencyOf(awaited), sw, step{flow: p.Flow(), expect: decision.Fingerprint(replaces), port: p.Port, way: way})
+}
+
+func urgencyOf(awaited bool) urgency {
 	if awaited {
-		u = repair
+		return repair
 	}
-	if flow.Table == rule.ProtectionTable {
-		c.of(sw).protects = true
-	}
-	c.add(u, sw, step{flow: flow, expect: decision.Fingerprint(replaces)})
+	return routine
 }
 
 // Remove implements bypass.Out.

@@ -69,7 +69,7 @@ func (j *joint) rejoin(s *service) bool {
 	if sure && yields && s.entered() || !sure && (yields || !j.storm) {
 		return false
 	}
-	if s.limits != nil { // Nothing has kept the bypasses beyond the gap to its constraints.
+	if s.limits != nil { // Its constraints may be newer than the bypasses beyond the gap.
 		for e := range s.spare() {
 			j.out.exemptAhead(repair, s, end{e.sw, e.action().Port})
 		}

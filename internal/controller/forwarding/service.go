@@ -112,8 +112,9 @@ type service struct {
 	notes     *note
 	rules     []entry
 	ingresses []ingress
-	// exemptAt has the switches with an exemption for it, in order.
-	exemptAt []ident.Switch
+	// exemptAt has its exemptions, in the order of their switches, and outlets the ports that it is under in constrained.senders.
+	exemptAt []exemption
+	outlets  []end
 	// touched says that all below is to be worked out again.
 	unsorted, touched bool
 

@@ -70,10 +70,15 @@ func (w *work) awaitsPort(s *service) bool {
 	return true
 }
 
-// sameTenant reports whether the packets of an heir to a service's entrance may go where that service's went. A port
+// mayStandIn reports whether the packets of an heir to a service's entrance may go where that service's went. A port
 // may have passed to another customer, so where one is named, only the same last end shows that it has not.
-func (s *service) sameTenant(heir *service) bool {
-	return s.Out == heir.Out && (s.To == heir.To || s.In == plan.Attachment{} && s.Out == plan.Attachment{})
+// Where none is, the bars are the heir's by now, and must keep out all that the old service's did.
+func (x *index) mayStandIn(s, heir *service) bool {
+	if s.Out != heir.Out || s.To == heir.To {
+		return s.Out == heir.Out
+	}
+	barred := func(s *service) bool { return heir.Owner != 0 && x.undercuts(regionsOf(x.plan, s)) }
+	return s.In == plan.Attachment{} && s.Out == plan.Attachment{} && x.view.Owned(heir.Owner, s.ID, s.From) && (barred(heir) || !barred(s))
 }
 
 // guessExit takes the last end of a service that the plan lacks from a rule, if that delivers.

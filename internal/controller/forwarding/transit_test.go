@@ -100,3 +100,47 @@ func TestAnApplicationLosesPassingPacketsWithTheChangeThatForbidsThem(t *testing
 		}
 	}
 }
+
+// The new last switch takes no rules, so an old path that could stay would.
+func TestAMovedServiceLeavesNoPathThatItsBarsNoLongerCover(t *testing.T) {
+	t.Parallel()
+	w := inTransit(t)
+	shop := w.Grant(&pb.PlanGrant{Name: "shop"})
+	shop.Write(viewtest.Put("short", "11.0.0.0/8", "m", "e"))
+	w.settle()
+	w.devices[w.id("fw")].full = true
+	shop.Write(viewtest.Put("short", "11.0.0.0/8", "m", "fw"))
+	for range 8 {
+		w.runPurely(1)
+		w.wantFromM(plan.Attachment{Port: "w"}, passing, false)
+	}
+}
+
+func TestOnlyAnOwnersOwnPathStaysWhileAnotherLastSwitchIsAwaited(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ former, next string }{{"a", "a"}, {"a", "b"}, {"a", ""}, {"", "b"}, {"", ""}} {
+		w := wired(t, "w-e:1 w-x:1")
+		apps := map[string]*viewtest.Application{"a": w.Grant(&pb.PlanGrant{Name: "a"}), "b": w.Grant(&pb.PlanGrant{Name: "b"})}
+		put := func(owner, last string) {
+			if owner == "" {
+				w.put(w.service("s", netip.MustParsePrefix("11.0.0.0/8"), "w", last))
+			} else {
+				apps[owner].Write(viewtest.Put("s", "11.0.0.0/8", "w", last))
+			}
+		}
+		put(c.former, "e")
+		w.settle()
+		switch w.devices[w.id("x")].full = true; c.former {
+		case c.next:
+		case "":
+			w.put(&pb.PlanService{Name: "s"})
+		default:
+			apps[c.former].Write(viewtest.Remove("s"))
+		}
+		put(c.next, "x")
+		w.runPurely(4)
+		if _, way := w.sendFrom("w", plan.Attachment{Port: "host"}, passing); (way.Fate == trace.Delivered) != (c.former == c.next) {
+			t.Errorf("from the owner %q to %q, a packet is %s after %v", c.former, c.next, way.Fate, way.Switches())
+		}
+	}
+}

@@ -41,6 +41,9 @@ func (w *work) enforce() {
 			if w.incumbents[heir] = s.path[0].rule; heir.limits != nil {
 				w.heirs.put(heir, true)
 				w.finished.put(heir, true)
+				for _, h := range s.path { // No bypass is judged for a removed service.
+					w.out.exemptAhead(repair, s, end{h.sw, h.rule.action().Port})
+				}
 			}
 			continue
 		}
@@ -84,7 +87,7 @@ func (w *work) releaseRoomless() {
 // It must also keep to the heir's constraints.
 func (w *work) heirOf(s *service) *service {
 	heir := w.byEntrance[s.entrance()]
-	if s.planned || heir == nil || !s.works(0, len(s.path)) || heir.role != s.role || !s.sameTenant(heir) || w.suspect(s) || w.suspect(heir) {
+	if s.planned || heir == nil || !s.works(0, len(s.path)) || heir.role != s.role || !w.mayStandIn(s, heir) || w.suspect(s) || w.suspect(heir) {
 		return nil
 	}
 	if slices.ContainsFunc([]ident.Switch{heir.From, heir.To}, w.deaf) || !w.suits(s, heir) || w.seenUnroutable(heir) {

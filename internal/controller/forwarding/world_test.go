@@ -143,6 +143,10 @@ func (d *device) force(change *pb.RuleChange) {
 		d.unreported = append(d.unreported, viewtest.Delete(f))
 	}
 	for _, f := range change.Set {
+		if e, exact := rule.ParseExemption(f); e != 0 && !exact {
+			d.force(&pb.RuleChange{Remove: []*pb.Flow{f}})
+			continue
+		}
 		d.flows[string(fact.AppendFlowKey(nil, 0, f))] = f
 		d.unreported = append(d.unreported, viewtest.Set(f))
 	}

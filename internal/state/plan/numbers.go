@@ -29,10 +29,12 @@ func (h *Head) RingNumber(passed uint64) uint32 {
 
 // usesRing reports whether the plan has numbers of the ring, as it can only after an earlier release's recovery into a late epoch.
 func (p *Plan) usesRing() bool {
-	inRing := func(number uint32) bool {
-		return number >= runLength && (number+(runs-1)*runLength-p.head.firstRun())%(runs*runLength) >= planRuns*runLength
-	}
-	return inRing(p.head.lastService) || slices.ContainsFunc(p.services, func(s Service) bool { return inRing(s.ID) })
+	return p.InRing(p.head.lastService) || slices.ContainsFunc(p.services, func(s Service) bool { return p.InRing(s.ID) })
+}
+
+// InRing reports whether a number is of those for applications' services.
+func (p *Plan) InRing(number uint32) bool {
+	return number >= runLength && (number+(runs-1)*runLength-p.head.firstRun())%(runs*runLength) >= planRuns*runLength
 }
 
 // HadServices reports whether the plan has, or ever had, a service.

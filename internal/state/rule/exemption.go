@@ -17,6 +17,20 @@ func (e Exemption) Flow() *pb.Flow {
 	}
 }
 
+// Issued returns the flow with a serial in its cookie, by which a later step can tell one issue from another.
+func (e Exemption) Issued(serial uint32) *pb.Flow {
+	f := e.Flow()
+	f.Cookie |= uint64(serial)
+	return f
+}
+
+// Lapsed returns the flow with no action. A driver that is to set that removes the exemption. Unlike a removal, such a step can name the issue that it ends.
+func (e Exemption) Lapsed() *pb.Flow {
+	f := e.Flow()
+	f.Actions = nil
+	return f
+}
+
 // ParseExemption returns the exemption that a flow entry is, if it is exactly one. If only its actions are wrong, the result is still not 0.
 func ParseExemption(f *pb.Flow) (Exemption, bool) {
 	label := Label(f.GetMatch().GetLabel())

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"iter"
+	"slices"
 	"sort"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -130,6 +131,25 @@ func (t *transaction) isSpent(stone fact.Tombstone) bool {
 	t.flush()
 	flow := t.record(stone.Ingress)
 	return flow == nil || must(fact.DecodeFlow(stone.Ingress, flow)).Cookie != rule.Cookie|uint64(stone.Number)
+}
+
+// Owned reports whether a removed service, which began at a switch, is known to have been an owner's. The operators are 0.
+func (v *View) Owned(owner ident.Application, number uint32, first ident.Switch) bool {
+	if owner == 0 {
+		return !v.plan.InRing(number)
+	}
+	here := fact.TombstonesAt(owner, first)
+	at := func(stone fact.Tombstone) []byte {
+		return binary.BigEndian.AppendUint64(slices.Clip(here), stone.Place())
+	}
+	for key, _ := v.tree.Seek(here); bytes.HasPrefix(key, here); {
+		due := fact.DecodeTombstone(key, nil).Due
+		if v.tree.Has(at(fact.Tombstone{Number: number, Due: due})) {
+			return true
+		}
+		key, _ = v.tree.Seek(at(fact.Tombstone{Due: due + 1}))
+	}
+	return false
 }
 
 // Awaited yields those of the switches from one number up to another whose tombstones wait for them to acknowledge a time, and that time.

@@ -178,7 +178,7 @@ func (r *round) build(g *guard, arcs []arc, label rule.Ring, missing []arc) (cha
 	has, wants := r.protectionOf(g.arc), rule.Protection{Port: r.port(g.arc), Via: r.port(arcs[0]), Ring: label, Hops: uint8(len(arcs))}
 	if has == nil || has.Protection != wants && len(missing) == 0 {
 		r.replaced[g.arc] = true
-		r.out.Set(urgent, head, wants.Flow(), has.flow())
+		r.out.Protect(urgent, head, wants, has.flow(), linksOf(arcs))
 		changes++
 	}
 	return changes

@@ -32,6 +32,8 @@ type Env interface {
 type Out interface {
 	// Set holds only if the flow in its place is still replaces, which is nil for none. Traffic is waiting for an urgent one.
 	Set(urgent bool, sw ident.Switch, flow, replaces *pb.Flow)
+	// Protect is Set for a protection, whose bypass is to have those links.
+	Protect(urgent bool, sw ident.Switch, p rule.Protection, replaces *pb.Flow, way []uint32)
 	Remove(sw ident.Switch, flow *pb.Flow)
 	// Barrier asks a switch to acknowledge a block time.
 	Barrier(sw ident.Switch, time int64)

@@ -154,6 +154,10 @@ func (d decided) Set(_ bool, sw ident.Switch, flow, replaces *pb.Flow) {
 	c.Set, c.Expect = append(c.Set, flow), append(c.Expect, decision.Fingerprint(replaces))
 }
 
+func (d decided) Protect(urgent bool, sw ident.Switch, p rule.Protection, replaces *pb.Flow, _ []uint32) {
+	d.Set(urgent, sw, p.Flow(), replaces)
+}
+
 func (d decided) Remove(sw ident.Switch, flow *pb.Flow) {
 	d.of(sw).Remove = append(d.of(sw).Remove, flow)
 }
