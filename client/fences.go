@@ -9,18 +9,21 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/merkle"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // PortName names a port of a switch.
 type PortName = pb.PortName
 
-// Fences says which links carry routes, but no service.
+// Fences says which links and switches carry routes, but no service.
 type Fences struct {
 	// Shut has the planned ports at which a fence has no gate.
 	Shut []*PortName
 	// ReportOnly has the switches whose agents install nothing. No fence opens towards one.
 	ReportOnly map[string]bool
+	// Crowded has those with so many flows under Cairn's cookies that no new path may cross them.
+	Crowded map[string]bool
 }
 
 // Fences reads the fence of every switch.
@@ -48,7 +51,42 @@ func (c *Client) Fences(ctx context.Context, options ...ReadOption) (all Fences,
 				}
 			}
 		}
-		return nil
+		all.Crowded, err = c.crowded(ctx, h, p)
+		return err
 	})
 	return all, asOf, err
+}
+
+// crowded reads the flows of only those switches that have enough in all.
+func (c *Client) crowded(ctx context.Context, h head, p *plan.Plan) (map[string]bool, error) {
+	ever, own, crowded := p.ServicesEver(), map[ident.Switch]int{}, map[string]bool{}
+	ring, _, err := c.scan(ctx, h, []merkle.Range{merkle.Prefix(fact.RingKey())})
+	if err != nil {
+		return nil, err
+	}
+	for _, e := range ring {
+		ever += fact.DecodeRing(e.Value).Peak
+	}
+	var spans []merkle.Range
+	streams := rangesOf(p, func(sw ident.Switch) merkle.Range { return merkle.Prefix(fact.AppendStreamKey(nil, sw)) })
+	err = scanMany(ctx, c, h, streams, undecoded, func(e merkle.Entry) error {
+		stream, err := fact.DecodeStream(e.Value)
+		if sw, _, _ := fact.Owner(e.Key); view.Crowded(int(stream.Flows), ever) {
+			both := view.OwnSpans(sw)
+			spans = append(spans, both[:]...)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return crowded, scanMany(ctx, c, h, spans, undecoded, func(e merkle.Entry) error {
+		flow, err := fact.DecodeFlow(e.Key, e.Value)
+		if sw, _, _ := fact.Owner(e.Key); err == nil && fact.Cairns(flow.Cookie) {
+			if own[sw]++; view.Crowded(own[sw], ever) {
+				crowded[p.Switch(sw).Name] = true
+			}
+		}
+		return err
+	})
 }

@@ -14,5 +14,5 @@ A seeded test runs the controllers' rounds on random networks, makes one of eigh
 ## What it does not see
 
 - A pair that already has only one path may change which half takes it. The test found three such swaps in 300 seeds, and now allows them. The desk does not read the installed paths, and to name such a pair each time would refuse every drain in the network.
-- A switch that holds too many flows to be given more. Absent and restored switches are allowed for.
+- A table that is full, which the view does not show. Absent, restored and [crowded](bugs/drain-misses-crowded-switch.md) switches are allowed for.
 - A service that still crosses a link which the view has down, because its agent is dead.

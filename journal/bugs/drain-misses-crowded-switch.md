@@ -6,6 +6,8 @@
 
 **Cause.** The desk has each switch's count of all its flows, and the controllers count only those under Cairn's cookies.
 
-**Open.** No fix was built. By the whole count, every router with a large table would seem crowded. The desk would have to read the flows of each such switch before a drain.
+**Fix.** `Client.Fences` also counts Cairn's flows, and the desk takes a crowded switch for one that gets no rules. The limit is in one place, `view.Crowded`. By the whole count, every router with a large table would seem crowded, so that only picks the switches whose flows are read.
 
-**Test.** `TestTheGuardOfADrainKnowsThatACrowdedSwitchGetsNoRules`.
+**Cost.** `Fences` reads one more record for each switch, and Cairn's flows of each that has enough in all.
+
+**Tests.** `TestOnlyCairnsOwnFlowsCrowdASwitch` in client, and `TestTheGuardOfADrainKnowsThatACrowdedSwitchGetsNoRules`, whose stand-in for the client now names the switch.

@@ -58,7 +58,7 @@ func CablingOf(p *plan.Plan, network client.Network, fences client.Fences, asOf 
 		if known && s.Absent {
 			wire.Absent = append(wire.Absent, uint32(id))
 		}
-		if known && (s.Absent || s.Restored) {
+		if known && (s.Absent || s.Restored || fences.Crowded[s.Name]) {
 			wire.Deaf = append(wire.Deaf, uint32(id))
 		}
 	}

@@ -15,7 +15,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -47,8 +46,8 @@ func deskName(s plan.Service) string {
 	return "a/" + s.Name
 }
 
-// cabling is what the desk would read of the view.
-func (w *world) cabling() *change.Cabling {
+// cabling is what the desk would read of the view, if the client finds those switches crowded.
+func (w *world) cabling(crowded ...string) *change.Cabling {
 	p := w.View.Plan()
 	var network client.Network
 	for id := range uint32(p.NumLinks()) {
@@ -58,13 +57,17 @@ func (w *world) cabling() *change.Cabling {
 			A: p.Switch(l.A).Name, APort: l.APort, B: p.Switch(l.B).Name, BPort: l.BPort, Up: fact.Joined(&a, &b), Cost: a.Cost, PlanCost: a.PlanCost,
 		})
 	}
+	fences := client.Fences{Crowded: map[string]bool{}}
+	for _, sw := range crowded {
+		fences.Crowded[sw], network.Switches = true, append(network.Switches, &client.Switch{Name: sw})
+	}
 	var written []plan.Service
 	for s := range w.View.Services() {
 		if s.Name = deskName(s); s.Owner != 0 {
 			written = append(written, s)
 		}
 	}
-	return change.CablingOf(p, network, client.Fences{}, client.AsOf{Time: time.UnixMicro(w.View.Time())}, written...)
+	return change.CablingOf(p, network, fences, client.AsOf{Time: time.UnixMicro(w.View.Time())}, written...)
 }
 
 func proposeAtRandom(rng *rand.Rand, net *netfile.Network, base *plan.Plan, now time.Time) (*change.Proposal, error) {
@@ -169,11 +172,12 @@ func TestTheGuardOfADrainKnowsThatACrowdedSwitchGetsNoRules(t *testing.T) {
 	w.write("m", crowd)
 	now := time.UnixMicro(w.View.Time())
 	p := must.Get(change.Drain(w.View.Plan(), now, netfile.Port{Switch: "w", Name: "e"}, time.Hour, ""))
-	p.Cabling = w.cabling()
+	p.Cabling = w.cabling("m")
 	named := foretell(p, now)
 	w.Commit(w.Change(must.Get(p.Change.Edit())))
-	w.settle()
-	known.Bug(t, "drain-misses-crowded-switch", "services that stop unannounced", w.deriver.Summary().Down-len(named), 1)
+	if w.settle(); w.deriver.Summary().Down != 1 || len(named) != 1 {
+		t.Errorf("%d services stop, and the guard named %v", w.deriver.Summary().Down, named)
+	}
 }
 
 func TestThePreviewNamesAServiceThatANarrowerGrantStops(t *testing.T) {

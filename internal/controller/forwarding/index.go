@@ -16,10 +16,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/view"
 )
 
-// A switch may report this many flows under Cairn's cookies, and so many more for each service that the
-// view counts in ServicesEver. It is given none past half of that, so one that has more did not get them from us.
-const flowsPerSwitch, flowsPerService = 1 << 14, 16
-
 const servicesPerPart = 128
 
 // foreign stands for the actions of a flow that has a rule's cookie and match, but does what no rule
@@ -329,10 +325,9 @@ func (x *index) followLinks(before *view.View) {
 	}
 }
 
-func (x *index) limit() int { return flowsPerSwitch + flowsPerService*x.servicesEver }
+func (x *index) limit() int { return view.OwnFlowLimit(x.servicesEver) }
 
-// crowded reports whether a switch is to be given no more labels.
-func (x *index) crowded(sw ident.Switch) bool { return x.switches[sw].flows > x.limit()/2 }
+func (x *index) crowded(sw ident.Switch) bool { return view.Crowded(x.switches[sw].flows, x.servicesEver) }
 
 // restored reports whether a switch has yet to be surveyed after a recovery or with a new key, so that its flows may be quite others.
 func (x *index) restored(sw ident.Switch) bool {
@@ -347,7 +342,7 @@ func (x *index) take(sw ident.Switch, was merkle.Tree, reports []report) {
 		h.flows += reports[i].delta
 	}
 	trusted, overfull := !x.plan.Switch(sw).Revoked && !x.restored(sw), h.flows > x.limit()
-	x.heavy.put(sw, h.flows > flowsPerSwitch/2)
+	x.heavy.put(sw, view.Crowded(h.flows, 0))
 	defer x.listen(sw)
 	switch heed := trusted && !overfull; {
 	case heed && !h.heeded:

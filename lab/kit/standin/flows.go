@@ -5,5 +5,11 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// SetFlow certifies one flow of a switch.
-func (c *Cluster) SetFlow(sw string, f *pb.Flow) { c.report(c.named(sw), viewtest.Set(f)) }
+// SetFlow certifies some flows of a switch.
+func (c *Cluster) SetFlow(sw string, flows ...*pb.Flow) {
+	var observations []*pb.Observation
+	for _, f := range flows {
+		observations = append(observations, viewtest.Set(f))
+	}
+	c.report(c.named(sw), observations...)
+}
