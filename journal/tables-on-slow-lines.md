@@ -17,7 +17,7 @@ The simulator played 20,000 flows. Each row adds to the last.
 
 I also cut reports to 11 KiB, so that they would [fit in datagrams](bugs/table-with-no-stream-holds-link.md). Large flows then took a third more reports, so the datagrams' limit was raised instead.
 
-The timer learns nothing from the line, since a liar could then lengthen it. A liar can only narrow the window, until the next receipt.
+The timer learns nothing from the line, since a liar could then lengthen it. A liar can only narrow the window, until the next receipt. That rule [starved far switches](bugs/far-switch-falls-behind.md), and now allows for distance.
 
 ## The cost
 

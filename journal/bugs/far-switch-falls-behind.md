@@ -18,3 +18,18 @@ Those are single runs. At 250 ms a second run, with `--latency 5s`, kept up, so 
 **Cause.** `depth.saved` (internal/switches/reporter/depth.go) takes a receipt's whole time for the line's time: `carries = load * 500 ms / took`. Once the round trip and the commit alone take 500 ms, each receipt shrinks the window, down to one report, however wide the line.
 `awaitsGrant` then adds a round trip for each grant, and stops small reports. Only an empty queue resets `carries`, and under steady changes there is none. `lineTime` does not follow the plan's latency, and the quickest round trip is not taken off.
 By reading, slow commits do the same to a near switch, as in a cluster whose own sites are that far apart.
+
+**Fix.** The window is what is saved in 500 ms and four of the switch's quickest receipts. A late receipt of a load that did not fill the window shrinks it only in proportion, and a timely one never does.
+
+**A wrong guess.** I first allowed two of the quickest receipts. That passed in the reporter's test, whose streams cost nothing, and failed on the real programs. There a stream ends after an idle second, and the lender changes often, so most bulk took three round trips, and some four.
+
+| Real programs, on a busy machine | With the fix |
+|---|---|
+| The case, five times | right each time; the last change took 0.8 to 1.0 s |
+| 600 ms, a table of 20,000 flows, once | 15 s |
+| 250 ms, 1,000 changes a second, once | 0.3 to 0.5 s |
+
+**Cost.** On a line that is both far and slow, a link-down may wait for four more round trips' worth of a table. A liar that delays every receipt can widen the window by four times that delay. Neither was timed.
+On the simulator's near, slow lines the longest wait is as it was: 5.7 s at 128 kbit/s.
+
+**Test.** `lab/cases/agents/far-switch-falls-behind`, and `TestAFarSwitchKeepsUpWithSteadyChanges` in internal/switches/reporter, which took 11.8 s without the fix.

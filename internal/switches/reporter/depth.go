@@ -12,9 +12,9 @@ const (
 	minDepth, maxDepth = 4 * evidence.MaxObservations, 16 * evidence.MaxObservations
 	// timePerFlow is about half of what controllers take over each flow of one switch's table.
 	timePerFlow = 10 * time.Microsecond
-	// A table has as many bytes under way as were last saved in lineTime. It begins with firstLoad, which takes 128 kbit/s two seconds.
+	// A table has as many bytes under way as are saved in lineTime and four of the quickest receipts. It begins with firstLoad, which takes 128 kbit/s two seconds.
 	lineTime, firstLoad = 500 * time.Millisecond, 30 << 10
-	// slowLine is what 1 Mbit/s carries in that time.
+	// slowLine is what 1 Mbit/s carries in lineTime.
 	slowLine = 64 << 10
 )
 
@@ -24,7 +24,7 @@ type depth struct {
 	quickest time.Duration
 	// paced says that a table has had more than minDepth under way. Until then its whole window may go, which holds most tables.
 	paced bool
-	// carries is how many bytes are saved in lineTime, or 0 until a table's receipt has shown that. No liar can raise it.
+	// carries is how many bytes may be under way, or 0 until a table's receipt has shown that.
 	carries int
 }
 
@@ -41,13 +41,18 @@ func (m *Machine) awaitsGrant() bool {
 
 // saved takes the time that a report took.
 func (d *depth) saved(took time.Duration, r *report) {
-	if r.isBulk() {
-		d.carries = max(int(time.Duration(r.load)*lineTime/max(took, time.Millisecond)), MaxSmall)
-	}
 	switch d.paced = d.paced || r.depth > minDepth; {
 	case d.quickest <= 0, took < d.quickest:
 		d.quickest = took
 	case r.depth == 0: // The controllers may be further off than they were.
 		d.quickest = min(took, d.quickest+d.quickest/4)
 	}
+	if !r.isBulk() {
+		return
+	}
+	// Distance and commits take their time on any line. A new stream takes two round trips to open, and may take one to widen.
+	span := lineTime + 4*d.quickest
+	scaled := func(bytes int) int { return int(time.Duration(bytes) * span / max(took, time.Millisecond)) }
+	// A load that did not fill the window says little against the window.
+	d.carries = max(scaled(r.load), min(scaled(d.carries), d.carries), MaxSmall)
 }

@@ -86,3 +86,22 @@ func TestTheEndOfASurveyWaitsForCairnsOwnFlows(t *testing.T) {
 		t.Errorf("the survey has ended with %d rules in the view", w.View().Stream(n.id).Flows)
 	}
 }
+
+// Its line has no limit, and it changes 600 flows a second on top of a table.
+func TestAFarSwitchKeepsUpWithSteadyChanges(t *testing.T) {
+	for _, roundTrip := range []time.Duration{500 * time.Millisecond, time.Second} {
+		w := newWorld(t, 1, 1)
+		n := w.nodes[0]
+		n.far = roundTrip / 2
+		w.start()
+		n.fill(0, 5000, "east")
+		n.do(func(m *reporter.Machine) { m.Reconcile(w.now, 0) })
+		for i := range 12_000 {
+			n.setFlow(5000+i, "east")
+			w.run(time.Second / 600)
+		}
+		if took := w.timeTo(n.setFlow(0, "west")); took > 4*roundTrip {
+			t.Errorf("with a round trip of %v, a change took %v", roundTrip, took)
+		}
+	}
+}
