@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"net/http/httptrace"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -136,8 +138,12 @@ func (w *watch) follow(ctx context.Context, flows, replacing bool) error {
 	defer cancel()
 	w.parts = nil
 	request := &pb.WatchRequest{After: w.last.Version, Root: w.last.knownRoot(), Flows: flows}
-	sent, responses, ended := time.Now(), make(chan *pb.WatchResponse), make(chan error, 1)
-	go func() { ended <- w.client.receive(ctx, request, responses) }()
+	// The mirror counts from when the request comes, which is not before its last try has a connection.
+	var sent atomic.Pointer[time.Time]
+	sent.Store(new(time.Now()))
+	traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { sent.Store(new(time.Now())) }})
+	responses, ended := make(chan *pb.WatchResponse), make(chan error, 1)
+	go func() { ended <- w.client.receive(traced, request, responses) }()
 	quiet, silence := time.NewTimer(watchQuiet), time.NewTimer(mirrorSilence)
 	for {
 		select {
@@ -154,7 +160,7 @@ func (w *watch) follow(ctx context.Context, flows, replacing bool) error {
 				replacing = false
 				continue
 			}
-			age, freshUntil := elapsed.Between(sent, time.Now()), r.FreshUntil.AsDuration()
+			age, freshUntil := elapsed.Between(*sent.Load(), time.Now()), r.FreshUntil.AsDuration()
 			late := !r.AsOf.GetStale() && age >= freshUntil
 			if err := w.take(r, late); err != nil {
 				return err
@@ -165,7 +171,7 @@ func (w *watch) follow(ctx context.Context, flows, replacing bool) error {
 			if age > streamLife || late && age > lateStreamLife {
 				return errOldStream
 			}
-			quiet.Reset(max(watchQuiet, freshUntil-time.Since(sent)))
+			quiet.Reset(max(watchQuiet, freshUntil-time.Since(*sent.Load())))
 		}
 	}
 }

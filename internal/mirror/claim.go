@@ -51,8 +51,12 @@ func (m *Mirror) claim(ctx context.Context) error {
 				unnamed.Do(func() { m.log.Error("cannot name the archive yet, so no controller keeps blocks for it", "error", err) })
 			}
 		}
+		nameless := m.isNameless() // A volume may come or go while it is listed.
 		gaps, err := m.archive.Gaps(lineage)
-		if err == nil {
+		if err == nil && (nameless || m.isNameless()) {
+			claimant.Archive = 0
+		}
+		if err == nil && (claimant.Archive != 0 || m.claimed.Load() == nil) {
 			inGaps = gaps.Blocks.Blocks() + uint64(len(gaps.Recoveries))
 		}
 		m.metrics.missing.Set(float64(inGaps + gaps.Unwritten))

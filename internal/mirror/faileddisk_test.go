@@ -2,6 +2,7 @@ package mirror_test
 
 import (
 	"errors"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/mirror"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
+	"github.com/cairn-sdn/cairn/lab/kit/chain"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/standin"
 )
@@ -81,6 +83,51 @@ func TestAnArchiveWaitsForItsVolumeToBeMountedAgain(t *testing.T) {
 	lead(mounted)
 	m.awaitMetric("\ncairn_mirror_missing_versions 0\n")
 	m.mustReadAll(cluster.Head.Header.Version())
+}
+
+func TestAMirrorDoesNotStartOnItsArchivesBareMountPoint(t *testing.T) {
+	cluster := sample(t)
+	conf := must.Get(config.LoadMirror(cluster.Config))
+	conf.Listen, conf.Archive = "127.0.0.1:0", true
+	must.Pass(t, os.Mkdir(conf.DataDir, 0o700))
+	note := must.Get(mirror.NoteVolume(conf, conf.DataDir))
+	if _, err := mirror.Open(conf, slog.New(slog.DiscardHandler)); err == nil || !strings.Contains(err.Error(), note) {
+		t.Fatalf("it starts with %v", err)
+	}
+	if written := must.Get(os.ReadDir(conf.DataDir)); len(written) > 0 {
+		t.Errorf("it wrote %v", written)
+	}
+	must.Get(mirror.NoteVolume(conf, "/proc")) // Something is mounted there.
+	follow(t, cluster, true)
+}
+
+func TestAnArchiveKeepsAskingForItsGapOnAnEmptyDisk(t *testing.T) {
+	cluster := sample(t)
+	m := follow(t, cluster, true)
+	m.stop()
+	gap := []chain.Step{cluster.UnseenPortDown("hub", "1"), cluster.Commit()}
+	cluster.Certify()
+	var run *mirror.Mirror
+	m.opened = func(opened *mirror.Mirror) { run = opened }
+	m.start()
+	must.Await(t, "it claims a gap", func() bool { return len(run.Claimed().GetGaps()) > 0 })
+
+	dir := filepath.Join(m.dir, config.ArchiveFolder)
+	must.Pass(t, errors.Join(os.Rename(dir, dir+".failed"), os.Mkdir(dir, 0o700)))
+	must.Await(t, "it claims a version on the new disk", func() bool {
+		cluster.Certify()
+		claim := run.Claimed()
+		if len(claim.Gaps) == 0 || claim.Gaps[0].After != 1 {
+			t.Fatalf("it gave up its gap, and claims %v", claim)
+		}
+		_, err := os.Stat(filepath.Join(dir, "name.inode"))
+		return err == nil && claim.Height > 4
+	})
+	keepOnDisk(t, cluster, true, gap...)
+	must.Await(t, "it has the gap's report", func() bool {
+		h, err := m.History(t.Context(), "hub", "1", 0, 10)
+		return err == nil && len(h.Events) == 1 && h.Events[0].Version == 2
+	})
 }
 
 func (m *running) awaitMissing(cluster *standin.Cluster) {

@@ -124,6 +124,7 @@ func guard(hosts []string, next http.Handler) http.Handler {
 		}
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Cache-Control", "no-store")
+		w.Header().Set("X-Accel-Buffering", "no") // Otherwise nginx holds a stream's small messages back.
 		next.ServeHTTP(w, r)
 	})
 }

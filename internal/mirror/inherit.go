@@ -27,24 +27,27 @@ var errTooEarly = errors.New("the archive cannot yet tell what was kept for it")
 // takeOver returns the archive's number. A new archive first inherits the backlog of the one that had its place, since
 // its own claim will replace that one's. The stored name says that this is done.
 func (m *Mirror) takeOver(ctx context.Context, lineage *cert.Lineage) (uint64, error) {
-	_, err := os.Stat(filepath.Join(m.config.DataDir, nameFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		err = m.inherit(ctx, lineage)
-	}
-	if err != nil {
-		return 0, err
+	if m.isNameless() {
+		if err := m.inherit(ctx, lineage); err != nil {
+			return 0, err
+		}
 	}
 	return archiveNumber(m.config.DataDir)
 }
 
-func (m *Mirror) inherit(ctx context.Context, lineage *cert.Lineage) error {
-	name, err := placeName(m.config.DataDir)
-	if err != nil {
-		return err
-	}
-	last, err := m.lastClaim(ctx, lineage, numberOf(name))
+// isNameless reports whether the folder is not yet the archive that the controllers keep blocks for. It may be a new
+// disk or a bare mount point, and its files then say nothing of that archive's gaps.
+func (m *Mirror) isNameless() bool {
+	_, err := os.Stat(filepath.Join(m.config.DataDir, nameFile))
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+func (m *Mirror) inherit(ctx context.Context, lineage *cert.Lineage) (err error) {
+	last := m.claimed.Load() // It is set if the disk was changed under this run.
 	if last == nil {
-		return err
+		if last, err = m.lastClaim(ctx, lineage); last == nil {
+			return err
+		}
 	}
 	if lacks := backfill.Lacks(last, lineage); len(lacks) > 0 {
 		err = m.archive.Inherit(lacks[0].Start())
@@ -55,9 +58,13 @@ func (m *Mirror) inherit(ctx context.Context, lineage *cert.Lineage) error {
 	return err
 }
 
-// lastClaim returns the latest claim of an archive with the mirror's key that the controllers hold, or nil. More than f must
-// answer, so liars alone cannot hide it.
-func (m *Mirror) lastClaim(ctx context.Context, lineage *cert.Lineage, number uint64) (last *pb.ArchiveClaim, _ error) {
+// lastClaim returns the latest claim of an archive with the mirror's key and place that the controllers hold, or nil. More
+// than f must answer, so liars alone cannot hide it.
+func (m *Mirror) lastClaim(ctx context.Context, lineage *cert.Lineage) (last *pb.ArchiveClaim, _ error) {
+	name, err := placeName(m.config.DataDir)
+	if err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
 	var (
@@ -75,7 +82,7 @@ func (m *Mirror) lastClaim(ctx context.Context, lineage *cert.Lineage, number ui
 			if code := connect.CodeOf(err); err != nil && code != connect.CodeInvalidArgument && code != connect.CodeUnimplemented {
 				return
 			}
-			claim := m.ownClaim(held, number)
+			claim := m.ownClaim(held, numberOf(name))
 			mu.Lock()
 			defer mu.Unlock()
 			if claim.GetTime() > last.GetTime() {

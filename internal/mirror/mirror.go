@@ -85,6 +85,11 @@ func Open(conf *config.Mirror, log *slog.Logger) (_ *Mirror, err error) {
 			return nil, fmt.Errorf("cannot serve metrics: %w", err)
 		}
 	}
+	if conf.Archive {
+		if err := checkNotedVolume(conf); err != nil {
+			return nil, err
+		}
+	}
 	lineage, err := m.archivedLineage()
 	if err != nil {
 		return nil, err
@@ -104,6 +109,9 @@ func Open(conf *config.Mirror, log *slog.Logger) (_ *Mirror, err error) {
 		following.Patience, m.archive.Prepare = archivePatience, m.prepareFlush
 		if m.volume, err = volumeOf(conf.DataDir); err != nil {
 			return nil, err
+		}
+		if err := m.volume.note(conf); err != nil { // A full disk must not stop the reads.
+			log.Warn("cannot note the archive's volume, so the next start may not miss it", "error", err)
 		}
 	}
 	m.follower = follow.New(following)

@@ -1,10 +1,18 @@
 package mirror
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
+	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/cairn-sdn/cairn/internal/setup/config"
+	"github.com/cairn-sdn/cairn/internal/storage/vfs"
 )
 
 // volume is the mount point under which an archive was opened. Once that is bare, all that is written there lands on
@@ -22,6 +30,44 @@ func volumeOf(dir string) (volume, error) {
 		path = filepath.Dir(path)
 	}
 	return volume(path), err
+}
+
+// The volume is noted beside the trust file, which outlives it. An empty folder alone could be a new disk, which takes over
+// the archive's claim and lets the controllers delete what the absent volume lacks.
+const volumeSuffix = ".volume"
+
+// volumeNote returns the path of the note, and how it begins if it is of this archive's folder.
+func volumeNote(conf *config.Mirror) (path, start string, _ error) {
+	dir, err := filepath.Abs(conf.DataDir)
+	return conf.Trust + volumeSuffix, dir + "\n", err
+}
+
+// checkNotedVolume fails unless the volume that the archive was last opened on is mounted.
+func checkNotedVolume(conf *config.Mirror) error {
+	path, start, err := volumeNote(conf)
+	if err != nil {
+		return err
+	}
+	note, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if point, ours := strings.CutPrefix(string(note), start); ours {
+		if err := volume(strings.TrimSuffix(point, "\n")).check(); err != nil {
+			return fmt.Errorf("%w: mount the archive's, or delete %s if the archive has left it for good", err, path)
+		}
+	}
+	return nil
+}
+
+// note leaves the volume for the next start to check, unless the note itself lies on it.
+func (v volume) note(conf *config.Mirror) error {
+	path, start, err := volumeNote(conf)
+	own, ownErr := volumeOf(filepath.Dir(path))
+	if err := cmp.Or(err, ownErr); err != nil || v == own {
+		return err
+	}
+	return vfs.WriteBytes(vfs.OS{}, path, []byte(start+string(v)+"\n"))
 }
 
 // check fails unless something is mounted there.

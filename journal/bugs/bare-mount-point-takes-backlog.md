@@ -12,3 +12,12 @@ It showed in 3 of 3 runs. In 2 of 2 controls the mirror did not start until the 
 **Cause.** The empty mount point has the archive's host name and path, so `takeOver` takes it for a new disk. It inherits the backlog as loose blocks, and its claims replace those of the real archive, so the controllers delete the blocks.
 unmounted-archive-drops-backlog says that such a mirror "cannot tell", but that is neither a known issue nor in the manual, and the unit has no `RequiresMountsFor=`.
 It could tell: the trust file's folder outlives the volume, and could note the mount point that `volumeOf` found at the last start.
+
+**Fix** (another model). The mirror notes its archive's mount point beside its trust file, unless both are on one volume. It refuses to start while nothing is mounted there, and the unit keeps trying.
+
+**Not chosen.** Starting with a stalled archive would keep the reads. But the writer would know nothing of the files that the volume brings, and would use their numbers again.
+`RequiresMountsFor=` would stop a running mirror with its volume, and covers only the default path.
+
+**Cost.** Such a mirror answers nothing until the volume is back. An operator who gives a mount point up must delete the note, as the error says. The first start after an upgrade has no note to go by.
+
+**Test.** `TestAMirrorDoesNotStartOnItsArchivesBareMountPoint`, `TestTheVolumeOfTheTrustFileIsNotNoted`, and the case.

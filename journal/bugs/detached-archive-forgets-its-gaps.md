@@ -16,3 +16,11 @@ The next claim says that the archive has everything up to `tipPlace`, which also
 
 By the code, a new disk under a running mirror drops the gaps in either layout. `keepBase` writes only the newest view, so older gaps pass for pruned, and `takeOver` does not run again, since the number is known.
 It is the remainder of unmounted-archive-drops-backlog and restart-on-new-disk-drops-backlog, whose archives had no gap when their disks failed.
+
+**Fix** (another model). A folder without the archive's name is never claimed for, at a start or later. The last claim stands until the name is back.
+If the folder gets a view, it is a new disk, and inherits what that claim lacked, as after a restart. That also keeps a gap through the loss of a second disk, which [another tester](../leads-disks.md) suspected.
+The queue had [a fix of its own](stalled-archive-claims-its-queue.md).
+
+**Cost.** On a new disk those blocks stay loose, since no view comes before them.
+
+**Test.** `TestAnArchiveKeepsAskingForItsGapOnAnEmptyDisk`, and the case.

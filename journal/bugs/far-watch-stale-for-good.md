@@ -18,3 +18,8 @@ The case uses 170 ms. It showed in RUNS. A watch beside the mirror was never sta
 **Cause.** `watch.follow` times freshness from before the call, so the opening of the connection counts against the 500 ms. TLS adds a round trip to that.
 A late stream is replaced after a second "in case it was only slow to start". But the transport speaks HTTP/1.1, so ending a stream closes its connection, and each replacement pays for TCP and TLS again.
 Timing the call from when its request is written (`httptrace`), or HTTP/2, should leave only one round trip.
+
+**Fix** (another model). The client counts from when the request's last try got its connection. The mirror cannot have the request before that.
+The moment at which it was written would be unsafe: a client that is paused just then would note it late, and call old updates fresh.
+
+**Test.** `TestAWatchIsFreshHoweverLongItsConnectionTakesToOpen`, and the case.

@@ -10,3 +10,7 @@ It showed in 2 of 2 runs of the case with nginx, and by hand with TLS, with HTTP
 
 **Cause.** nginx buffers a response by default, and a watch's messages are small. The mirror does not send `X-Accel-Buffering: no` on its streams, which turns that off, and the manual does not mention buffering.
 The header was not tried. The `cairnctl` of 13b75d06 was silent through the same proxy too.
+
+**Fix** (another model). The mirror sends that header with every answer. The fixer had no nginx, so the case ran with its stand-in.
+
+**Test.** `TestAProxyIsToldNotToHoldAWatchBack`, and the case.

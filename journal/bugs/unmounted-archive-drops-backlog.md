@@ -12,6 +12,6 @@ It showed in 2 of 2 runs. In 2 of 2 controls the volume was mounted one folder u
 **Cause.** The bare mount point is an empty folder that the mirror can write. `Archive.keepBase` takes it for a new disk, with no word, and the claims go on, so the controllers delete their blocks.
 The archive never checks that the folder still has its `name` or `lock`. A mount point that the mirror's user cannot write should stall it instead; that was not tried.
 
-**Fix** (another model). The mirror notes the mount point above its archive at its start, and the archive stalls while nothing is mounted there. A missing `name` would not do: a new disk lacks it too. A mirror that starts on a bare mount point cannot tell.
+**Fix** (another model). The mirror notes the mount point above its archive at its start, and the archive stalls while nothing is mounted there. A missing `name` would not do: a new disk lacks it too. A mirror that starts on a bare mount point needed [another fix](bare-mount-point-takes-backlog.md).
 
 **Test.** The case, and `TestAnArchiveWaitsForItsVolumeToBeMountedAgain`, in which a symbolic link stands for the mount.
