@@ -11,7 +11,7 @@
 | 160 ms | 100% | 11% | 0% |
 | 200 ms | 100% | 21% | 20% |
 
-The case uses 170 ms. It showed in RUNS. A watch beside the mirror was never stale.
+The case uses 170 ms. It showed in 5 of 5 runs, and in none of 4 controls by URL, which were stale for 6 to 25%. A watch beside the mirror was never stale.
 
 **Promise.** docs/operating/mirror.md allows `HOST:PORT` for any desk, CHANGELOG.md allows "a tunnel", and P50 has answers fresh while a quorum is in reach. The same command was fresh with 13b75d06, and the changelog names no such cost. **Class:** refusal, caused by a fix (ea1f9b58).
 

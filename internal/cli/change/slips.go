@@ -39,7 +39,8 @@ func CheckNames(earlier, n *netfile.Network) error {
 	if ports := slices.Concat(newlyFormatted(earlier, n), respelt(earlier, n)); len(ports) > 0 {
 		doubts = append(doubts, objectTo("rewritten", ports, "a spreadsheet may have rewritten %s; a port's name must be just as its switch has it", some(ports, ", ")))
 	}
-	return Together(doubts...)
+	alike := Beyond(earlier.DuctsAlike(), n.DuctsAlike())
+	return Together(append(doubts, objectTo("alike", alike, "the ducts %s may be one, as a spreadsheet or a script has saved it; as two, they could protect each other", some(alike, "; ")))...)
 }
 
 // CheckColumns objects to the columns that were not read, and may have been meant to limit a service or a policy.

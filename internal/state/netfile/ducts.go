@@ -2,6 +2,10 @@ package netfile
 
 import (
 	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -33,6 +37,43 @@ func (seen ductSpellings) add(d Ducts) error {
 		seen[key] = name
 	}
 	return nil
+}
+
+var ductNumbers = regexp.MustCompile(`^(\d+(\.\d+)?([eE]\+?\d\d?)?( +|$))+$`)
+
+// meanings returns what a duct's name may have been before a spreadsheet took it for a number, or a script printed the list that it was in.
+func meanings(name string) []string {
+	bare := strings.Trim(name, `[]{}()'" `)
+	if !ductNumbers.MatchString(bare) {
+		return []string{bare}
+	}
+	numbers := strings.Fields(bare)
+	for i, text := range numbers {
+		x, _ := strconv.ParseFloat(text, 64) // The pattern admits only floats.
+		numbers[i] = FormatFloat(x)
+	}
+	return numbers
+}
+
+// DuctsAlike describes the pairs of ducts that may be one, such as 417 and 0417, or 417 and [417].
+func (n *Network) DuctsAlike() (pairs []string) {
+	names := map[string]bool{}
+	for _, l := range n.Links {
+		for _, name := range List(l.Ducts).Items() {
+			names[name] = true
+		}
+	}
+	first := map[string]string{}
+	for _, name := range slices.Sorted(maps.Keys(names)) {
+		for _, meaning := range meanings(name) {
+			if other, seen := first[meaning]; !seen {
+				first[meaning] = name
+			} else if other != name {
+				pairs = append(pairs, fmt.Sprintf("%q and %q", other, name))
+			}
+		}
+	}
+	return pairs
 }
 
 // Meets reports whether two lists have a name in common.
