@@ -19,11 +19,14 @@ A tester (a model) tried these at 7abe3d43, on the userspace datapath of Open vS
 - With `ovsdb-server` killed, a bridge carried nothing until it returned. The status said so. Likely that is Open vSwitch's doing too.
 - One check of the random steps failed for 15 s after a cut, and then passed. Which part failed was not recorded.
 
+## A lead that was run
+
+A replugged port stayed shut though its old number had passed to another port with flows of the same shapes. But [the second port escaped](bugs/shared-number-hides-filtered-port.md) after a restart of the agent.
+
 ## Leads, none run
 
 - Two bridges on a shared LAN, or an output to `br0`, should pass `audit` as a patch port does.
 - An appliance on internal ports in a container should count as cut off.
-- If a replugged port's old number passes to another port whose ingress flows have the same shapes, the first should come back unshut.
 - After a restart, an ingress filter with its own flow at priority 0 counts as whole, even if it matches old numbers.
 - MLD queries under a service for `::/0` should stop a snooping appliance's IPv6.
 - Bridges of one daemon share connection zones, and a tenant has the same zone in both filters of a bridge.

@@ -104,3 +104,32 @@ func TestFlowsThatAreWrittenAgainForAnOldNumberOpenNoPort(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryPortThatHadFlowsUnderOneNumberIsKnownAfterARestart(t *testing.T) {
+	for _, earlier := range []string{"a", "z"} {
+		s := unconnected()
+		other := openflow.Port{Number: 1, Name: earlier, Live: true}
+		s.portChanged(openflow.PortChange{Port: other})
+		s.editFilter(1, false, 10).portChanged(openflow.PortChange{Port: other, Remove: true})
+		s.plugHost(1, 10)
+		if next := unconnected().plugHost(1, 10).succeed(s); next.shutsHost() || !next.plugHost(2).shutsHost() {
+			t.Errorf("after %s, it is shut at its number, or not once it has left that", earlier)
+		}
+		if !unconnected().plugHost(2).editFilter(1, false, 10).succeed(s.plugHost(2)).shutsHost() {
+			t.Errorf("after %s, a restart opens it", earlier)
+		}
+	}
+}
+
+func TestFlowsThatWereWrittenWhileNoAgentRanKeepToTheirPort(t *testing.T) {
+	s := unconnected().plugHost(2).editFilter(1, false, 10)
+	s.fences = map[string]openflow.Flow{door(1, "").Key(): door(1, "host")}
+	if !s.succeed(unconnected()).shutsHost() {
+		t.Error("a port that was also replugged meanwhile is open")
+	}
+	earlier := unconnected()
+	earlier.portChanged(openflow.PortChange{Port: openflow.Port{Number: 1, Name: "other", Live: true}})
+	if s := unconnected().plugHost(1, 10).succeed(earlier.editFilter(1, false, 10)); s.shutsHost() || !s.plugHost(2).shutsHost() {
+		t.Error("a port that took another's number meanwhile is shut there, or open once it has left that")
+	}
+}

@@ -37,13 +37,17 @@ func (all filteredPorts) add(p filteredPort, table uint8, shape [sha256.Size]byt
 	all[p][table][shape] = true
 }
 
-// name files under a port's name the flows that were written for its number before it came.
-func (all filteredPorts) name(p filteredPort) {
-	for table, early := range all[filteredPort{number: p.number}] {
-		for shape := range early {
+func (all filteredPorts) addAll(p filteredPort, more shapes) {
+	for table, of := range more {
+		for shape := range of {
 			all.add(p, table, shape)
 		}
 	}
+}
+
+// name files under a port's name the flows that were written for its number before it came.
+func (all filteredPorts) name(p filteredPort) {
+	all.addAll(p, all[filteredPort{number: p.number}])
 	delete(all, filteredPort{number: p.number})
 }
 
@@ -83,9 +87,9 @@ func (s *session) noteFilteredPort(e openflow.Change) {
 	}
 }
 
-// nameplate keeps a filtered port's name for the agent's next run. No packet gets past noDoor to it.
+// nameplate keeps a filtered port's name for the agent's next run. A number has one for each port that had flows under it. It matches no packet.
 func nameplate(p filteredPort) filterPart {
-	part := newPart(noDoor.Table, noDoor.Priority-1, openflow.Match{openflow.Exactly(openflow.Metadata, uint64(p.number))}, nil)
+	part := newPart(noDoor.Table, noDoor.Priority-1, openflow.Match{named(p.name), openflow.Exactly(openflow.LastRegister, p.number)}, nil)
 	part.Actions = []openflow.Action{openflow.Note([]byte(p.name))}
 	return part
 }
@@ -97,16 +101,33 @@ func followedPlate(p filteredPort) filterPart {
 	return part
 }
 
-// readNameplates gives the flows that a new session has found the names that an earlier one knew.
+// readNameplates gives the flows that a new session has found the names that an earlier one knew. Each of a number's names gets them all.
 func (s *session) readNameplates() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	w, named := &s.waypoint, filteredPorts{}
-	for p, shapes := range w.ports {
-		p.name = cmp.Or(notedName(w.parts[nameplate(p).Key()]), p.name)
-		named[p], w.lastNames[p.number] = shapes, cmp.Or(w.lastNames[p.number], p.name)
-		if s.nameEarlyFlows(p); w.stands(followedPlate(p).Key()) {
-			w.followed[p] = true
+	w, named, plates, plated := &s.waypoint, filteredPorts{}, map[openflow.PortNumber][]string{}, map[string]bool{}
+	for key, f := range w.parts {
+		n, _ := f.Match.Number(openflow.LastRegister)
+		if p := (filteredPort{openflow.PortNumber(n), notedName(f)}); p.name != "" && key == nameplate(p).Key() {
+			plates[p.number], plated[p.name] = append(plates[p.number], p.name), true
+		}
+	}
+	for found, shapes := range w.ports {
+		// Some may have been written since, for the port that last had the number or has it now. They do not open one that has left its own behind.
+		names := slices.DeleteFunc([]string{notedName(s.fences[door(found.number, "").Key()]), found.name}, func(name string) bool {
+			return name == "" || plated[name] && len(plates[found.number]) > 0
+		})
+		if names = append(names, plates[found.number]...); len(names) == 0 {
+			names = []string{""}
+		}
+		last := filteredPort{found.number, slices.Max(names)}
+		w.lastNames[last.number] = cmp.Or(w.lastNames[last.number], last.name)
+		s.nameEarlyFlows(last)
+		for _, name := range names {
+			p := filteredPort{found.number, name}
+			if named.addAll(p, shapes); w.stands(followedPlate(p).Key()) {
+				w.followed[p] = true
+			}
 		}
 	}
 	w.ports = named
@@ -150,9 +171,9 @@ func (w *waypoint) leftBehind(old filteredPort, now openflow.Port) (tables []uin
 	return tables
 }
 
-// movedPorts returns the flows that shut ports, and the nameplates. Of two ports that have had one number, the plate names the one that has left it.
+// movedPorts returns the flows that shut ports, and the nameplates.
 func (s *session) movedPorts() (parts []filterPart) {
-	w, plates, bearers := &s.waypoint, map[openflow.PortNumber]string{}, map[openflow.PortNumber]int{}
+	w := &s.waypoint
 	filtered := maps.Clone(w.ports)
 	maps.DeleteFunc(filtered, func(_ filteredPort, of shapes) bool {
 		return !slices.ContainsFunc(slices.Collect(maps.Keys(of)), w.tables.has)
@@ -160,11 +181,11 @@ func (s *session) movedPorts() (parts []filterPart) {
 	for p := range filtered {
 		name := cmp.Or(p.name, w.lastNames[p.number])
 		port, present := s.ports.named[name]
-		if bearers[p.number]++; port.Number == p.number {
+		if port.Number == p.number {
 			delete(w.followed, p)
 			continue
 		}
-		if plates[p.number] = max(plates[p.number], name); !present || w.followed[p] {
+		if !present || w.followed[p] {
 			continue
 		}
 		tables := w.leftBehind(p, port)
@@ -178,9 +199,13 @@ func (s *session) movedPorts() (parts []filterPart) {
 			}
 		}
 	}
+	behind := map[filteredPort]bool{}
 	for p := range filtered {
-		parts = append(parts, nameplate(filteredPort{p.number, cmp.Or(plates[p.number], p.name)}))
-		if w.followed[p] && bearers[p.number] == 1 {
+		plate := filteredPort{p.number, cmp.Or(p.name, w.lastNames[p.number])}
+		behind[plate] = behind[plate] || !w.followed[p]
+	}
+	for p, is := range behind {
+		if parts = append(parts, nameplate(p)); !is {
 			parts = append(parts, followedPlate(p))
 		}
 	}

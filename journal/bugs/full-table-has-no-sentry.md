@@ -1,6 +1,6 @@
 # A table that was full before the agent came had no sentry
 
-**Found by** the model that fixed [upgrade-leaves-no-room-for-sentry](upgrade-leaves-no-room-for-sentry.md), as what that left.
+**Found by** a model, which wrote a case for this admitted limit.
 
 **How it showed.** Table 0 had no room at all when the agent started. The agent died, and a tenant's port was taken out and put in again. All 20 of its packets left by the operator's default route.
 
