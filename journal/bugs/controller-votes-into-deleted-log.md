@@ -13,3 +13,13 @@ It showed in 3 of 3 runs. In 2 of 2 controls, with nothing deleted, the service 
 By reading, no later checkpoint mends it: `owner` is written only at a start, and `Series.Save` appends changes to a `snapshot.a` that it makes anew, with a hole where the view was. So such folders can add up unseen until the next restart.
 If the folder itself is deleted, the controller exits at its next new file, which took 9 s in one run.
 The mirror had the same bug, in [archive-writes-to-deleted-log](archive-writes-to-deleted-log.md).
+
+**Fix** (another model). After a sync, ten times a second at most, and before each checkpoint, the writer has `Store.Verify` look for every file that a start would need: the owner, the snapshot, its view and each segment since.
+It also reads the log's last trailer through the segment's name, which shows a copy that has taken its place. If anything is amiss, the controller exits with 1 and names the file. Its next start finds the memory lost, and rejoins.
+A check at every sync would buy nothing: a file can as well be deleted just after one.
+
+To write the folder afresh from memory was weighed, and not built. Votes would have to wait for that, and a folder that has been replaced or unmounted must not be written over.
+
+**Cost.** About ten opens of a file in a tenth of a second, which was not timed. If files are deleted under three controllers at once, they now stop, and it takes a recovery. Before, they ran on and confirmed writes that they could not keep.
+
+**Tests.** internal/storage/store/verify_test.go deletes each file in turn, and holds the verdict against that of a start. `TestAControllerStopsWhenItLosesAFileThatAStartWouldNeed`. The case was right 5 times of 5, and so was its control.

@@ -86,6 +86,17 @@ func editOrCreate(disk FS, path string) (f File, created bool, err error) {
 	return f, false, err
 }
 
+// Missing returns an error only if there is no such file.
+func Missing(disk FS, path string) error {
+	f, err := disk.Open(path)
+	if err == nil {
+		_ = f.Close() // Nothing was written.
+	} else if errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
 // RemoveIfThere deletes a file, unless it is missing.
 func RemoveIfThere(disk FS, path string) error {
 	if err := disk.Remove(path); !errors.Is(err, fs.ErrNotExist) {
