@@ -11,3 +11,4 @@
 **What is left.** Damage to more than a sixteenth of a view larger than 16 MiB, or to two sectors of one stripe, still takes a second archive. So does a damaged log that no controller holds any more.
 
 **Test.** `TestALoneArchiveOutlivesDamageToItsOldestView` and the others in internal/mirror/archive/parity_test.go. With no parity written, its three kinds of damage each cost seven versions.
+On the real programs, 80 KiB of a late archive's first view of 8.7 MB were zeroed. It served its past and restored the file in 3 of 3 runs, and lost it in one run with the parity deleted.
