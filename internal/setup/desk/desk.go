@@ -97,11 +97,8 @@ func (f Folder) Keep(trust []byte, certificate *pb.Certificate, change *plan.Cha
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(string(f), 0o755); err != nil {
-		return err
-	}
 	name := fmt.Sprintf("%06d-%020d-%.12s%s", r.Header.Epoch, r.Header.Version(), change.Digest(), Suffix)
-	if err := config.ReplaceFile(filepath.Join(string(f), name), raw); err != nil {
+	if err := store(filepath.Join(string(f), name), raw); err != nil {
 		return err
 	}
 	if paths := f.Paths(); len(paths) > most {

@@ -8,8 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-
-	"github.com/cairn-sdn/cairn/internal/setup/config"
 )
 
 // Objections is the file that lists the harms for which a desk last refused one command. The empty name is that of a
@@ -40,10 +38,7 @@ func (o Objections) Write(harms []string) error {
 	if o == "" {
 		return nil
 	}
-	if err := os.MkdirAll(filepath.Dir(string(o)), 0o700); err != nil {
-		return err
-	}
-	return config.ReplaceFile(string(o), []byte(strings.Join(harms, "\n")))
+	return store(string(o), []byte(strings.Join(harms, "\n")))
 }
 
 // Forget is for a command that has been carried out.
