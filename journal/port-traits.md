@@ -31,6 +31,6 @@ Only the chosen options were built.
 ## What is left
 
 `rp_filter` and tc's hooks became traits later, in `routers/source-checks-unseen`. A traced packet has no source, so both only add a way that cannot be followed.
-Linux lists nftables only for `CAP_NET_ADMIN`, with which the agent could also change routes. To doubt every router for want of it would leave no audit sound. So `routers/nftables-unseen` stays open.
+Linux lists nftables only for `CAP_NET_ADMIN`, with which the agent could also change routes. To doubt every router for want of it would leave no audit sound. So an agent reads it only [if it is given that](bugs/nftables-unseen.md).
 
-The agents do not read nftables, XDP or IPsec, nor whether a bridge's own port is up. Whether a host answers on a lit port is not known.
+The agents do not read IPsec, nor whether a bridge's own port is up. Whether a host answers on a lit port is not known.

@@ -25,8 +25,12 @@ type device struct {
 	plain, enslaved bool
 	// sink says that a packet which is routed there is lost.
 	sink bool
+	// noARP says that it neither asks for neighbours nor answers them.
+	noARP, noIPv6, xdp bool
 	// bridge is the index of the one that it is a member of, and parent that of the interface whose wire it shares, untagged.
 	bridge, parent uint32
+	// master is that of any bridge, bond or VRF that it is in, and lower that of any interface that it is built on.
+	master, lower uint32
 }
 
 func parseDevice(message []byte) (d device, _ error) {
@@ -35,12 +39,12 @@ func parseDevice(message []byte) (d device, _ error) {
 		return d, err
 	}
 	medium, flags, kind := binary.NativeEndian.Uint16(message[2:]), binary.NativeEndian.Uint32(message[8:]), ""
-	var master, link uint32
+	var link uint32
 	masterKind, linksElsewhere := "", false
 	for list.Next() {
 		switch list.Type() {
 		case unix.IFLA_MASTER:
-			master = list.Uint32()
+			d.master = list.Uint32()
 		case unix.IFLA_LINK:
 			link = list.Uint32()
 		case unix.IFLA_LINK_NETNSID:
@@ -49,6 +53,11 @@ func parseDevice(message []byte) (d device, _ error) {
 			d.name = portName(list.String())
 		case unix.IFLA_ADDRESS:
 			copy(d.address[:], list.Bytes())
+		case unix.IFLA_XDP:
+			d.xdp = slices.ContainsFunc(nested(list.Bytes(), unix.IFLA_XDP_ATTACHED), func(mode byte) bool { return mode != 0 })
+		case unix.IFLA_AF_SPEC:
+			setting := nested(nested(list.Bytes(), unix.AF_INET6), unix.IFLA_INET6_CONF)
+			d.noIPv6 = len(setting) >= disableIPv6At+4 && binary.NativeEndian.Uint32(setting[disableIPv6At:]) != 0
 		case unix.IFLA_LINKINFO:
 			list.Nested(func(info *netlink.AttributeDecoder) error {
 				for info.Next() {
@@ -64,14 +73,31 @@ func parseDevice(message []byte) (d device, _ error) {
 		}
 	}
 	d.index, d.light = binary.NativeEndian.Uint32(message[4:]), flags&unix.IFF_UP != 0 && flags&unix.IFF_LOWER_UP != 0
+	d.noARP = flags&unix.IFF_NOARP != 0
 	d.plain, d.sink = medium == unix.ARPHRD_ETHER && slices.Contains(plainKinds, kind), medium == unix.ARPHRD_LOOPBACK || kind == "dummy"
 	if d.enslaved = masterKind != "" && masterKind != "vrf"; masterKind == "bridge" {
-		d.bridge = master
+		d.bridge = d.master
 	}
-	if (kind == "macvlan" || kind == "ipvlan") && !linksElsewhere {
-		d.parent = link
+	if kind != "veth" && !linksElsewhere {
+		d.lower = link
+	}
+	if kind == "macvlan" || kind == "ipvlan" {
+		d.parent = d.lower
 	}
 	return d, list.Err()
+}
+
+// disableIPv6At is the place of DEVCONF_DISABLE_IPV6 among an interface's settings for IPv6.
+const disableIPv6At = 4 * 26
+
+// nested returns one of some attributes, or nil.
+func nested(list []byte, kind uint16) []byte {
+	for each, err := netlink.NewAttributeDecoder(list); err == nil && each.Next(); {
+		if each.Type() == kind {
+			return each.Bytes()
+		}
+	}
+	return nil
 }
 
 // portName quotes an interface's name if it is not text. The kernel takes any bytes.

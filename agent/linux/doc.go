@@ -1,7 +1,7 @@
 // Package linux runs a switch's agent on a Linux router, beside whatever does its routing.
 //
 // It only reports. Its ports are the Ethernet interfaces, and its flows the kernel's routes. It needs CAP_NET_RAW, for
-// the handshakes on its links, and nothing that would let it change a route.
+// the handshakes on its links, and nothing that would let it change a route. Only with CAP_NET_ADMIN does it see nftables.
 package linux
 
 import (

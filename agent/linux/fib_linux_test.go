@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/fstest"
 
 	"github.com/mdlayher/netlink"
 	"golang.org/x/sys/unix"
@@ -67,7 +68,7 @@ func newRouter(tb testing.TB) *router {
 	}
 	file := must.Get(os.Open(space.Path()))
 	tb.Cleanup(func() { _, _ = file.Close(), space.Close() })
-	r := &router{space, kernel{int(file.Fd()), slog.New(slog.DiscardHandler)}, tb}
+	r := &router{space, kernel{int(file.Fd()), fstest.MapFS{}, slog.New(slog.DiscardHandler)}, tb}
 	for _, n := range []string{"1", "2"} {
 		must.Pass(tb, r.ip(strings.ReplaceAll(`link add eN type veth peer name fN
 			link set eN addrgenmode none
@@ -155,7 +156,7 @@ func TestTheCopyEqualsTheKernelAfterAnyCommands(t *testing.T) {
 	}
 	for seed := range uint64(12) {
 		r, random := newRouter(t), rand.New(rand.NewPCG(seed, 0))
-		events := must.Get(r.dial(fibGroups))
+		events := must.Get(r.dial(unix.NETLINK_ROUTE, fibGroups))
 		f, h := r.read()
 		var done []string
 		for range 40 {
@@ -192,7 +193,7 @@ func TestARouteThatIsMadeBeforeTheOldOneGoesLeavesNoGap(t *testing.T) {
 	r := newRouter(t)
 	must.Pass(t, r.ip("route add default via 10.0.1.2 metric 1"))
 	f, h := r.read()
-	events := must.Get(r.dial([]uint32{unix.RTNLGRP_IPV4_ROUTE}))
+	events := must.Get(r.dial(unix.NETLINK_ROUTE, []uint32{unix.RTNLGRP_IPV4_ROUTE}))
 	defer events.Close()
 	must.Pass(t, r.ip("route add default via 10.0.2.2 metric 2\nroute del default metric 1"))
 	for range 2 {
@@ -252,7 +253,7 @@ func TestAPrefixThatChangesDuringEachSurveyIsReadAgain(t *testing.T) {
 	r := newRouter(t)
 	f, h := r.read()
 	must.Pass(t, r.ip("route add default via 10.0.2.2 metric 2"))
-	events := must.Get(r.dial([]uint32{unix.RTNLGRP_IPV4_ROUTE}))
+	events := must.Get(r.dial(unix.NETLINK_ROUTE, []uint32{unix.RTNLGRP_IPV4_ROUTE}))
 	defer events.Close()
 	again := false
 	for _, verb := range []string{"add", "del"} {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"time"
 
@@ -25,15 +26,17 @@ var errShort = errors.New("a netlink message is cut short")
 type kernel struct {
 	// space is the namespace's file descriptor, or 0 for the process's own.
 	space int
-	log   *slog.Logger
+	// procNet is its folder /proc/net.
+	procNet fs.FS
+	log     *slog.Logger
 }
 
-func (k kernel) dial(groups []uint32) (*netlink.Conn, error) {
+func (k kernel) dial(family int, groups []uint32) (*netlink.Conn, error) {
 	config := netlink.Config{NetNS: k.space, MessageBufferSize: messageBytes}
 	for _, group := range groups {
 		config.Groups |= 1 << (group - 1)
 	}
-	return netlink.Dial(unix.NETLINK_ROUTE, &config)
+	return netlink.Dial(family, &config)
 }
 
 // dump calls each with every object of a kind, in all address families.
@@ -42,7 +45,11 @@ func (k kernel) dump(kind netlink.HeaderType, headerBytes int, each func(netlink
 }
 
 func (k kernel) ask(kind netlink.HeaderType, flags netlink.HeaderFlags, header []byte, each func(netlink.Message) error) error {
-	conn, err := k.dial(nil)
+	return k.askBy(unix.NETLINK_ROUTE, kind, flags, header, each)
+}
+
+func (k kernel) askBy(family int, kind netlink.HeaderType, flags netlink.HeaderFlags, header []byte, each func(netlink.Message) error) error {
+	conn, err := k.dial(family, nil)
 	if err != nil {
 		return err
 	}
@@ -84,7 +91,7 @@ func (k kernel) watch(ctx context.Context, groups []uint32, missed func() error,
 }
 
 func (k kernel) subscribe(ctx context.Context, groups []uint32, missed func() error, hear func(netlink.Message) error) error {
-	conn, err := k.dial(groups)
+	conn, err := k.dial(unix.NETLINK_ROUTE, groups)
 	if err != nil {
 		return err
 	}

@@ -83,7 +83,7 @@ func TestATraceTakesEveryWayThatTheKernelTakes(t *testing.T) {
 		_ = r.ip(strings.Join(commands, "\n"), family, "-force") // The kernel refuses those that clash.
 
 		f, _ := r.read()
-		view, conn := trace.NewSnapshot(), must.Get(r.dial(nil))
+		view, conn := trace.NewSnapshot(), must.Get(r.dial(unix.NETLINK_ROUTE, nil))
 		for flow := range f.Flows() {
 			view.Table("r").Add(flow)
 		}

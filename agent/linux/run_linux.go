@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"os"
 	"path"
 
 	"github.com/mdlayher/netlink"
@@ -28,7 +29,7 @@ func Run(ctx context.Context, c Config) error {
 		}
 	}
 	log := cmp.Or(c.Log, slog.New(slog.DiscardHandler))
-	k := kernel{log: log}
+	k := kernel{procNet: os.DirFS("/proc/net"), log: log}
 	d := driver{newPorts(k, c.Interfaces), newFIB(k)}
 	c.Agent.Driver, c.Agent.Installer, c.Agent.Observer = d, nil, logging.Observer(log, c.Agent.Observer)
 	a, err := agent.New(c.Agent)
@@ -44,6 +45,9 @@ func Run(ctx context.Context, c Config) error {
 		return err
 	}
 	log.Info("read the kernel's state", "ports", len(d.open), "routes", len(d.routes))
+	if _, err := k.netfilter(); err != nil {
+		log.Warn("nftables cannot be read, so traces and audits know nothing of it; the agent needs CAP_NET_ADMIN for that", "error", err)
+	}
 	group, running := errgroup.WithContext(ctx)
 	group.Go(func() error { return a.Run(running) })
 	group.Go(func() error { return k.watch(running, portGroups, d.list, d.ports.hear) })

@@ -197,7 +197,11 @@ func (k kernel) traitsOf(devices map[uint32]device) (all []rule.PortTrait, _ err
 		set[of] = is
 		return err
 	})
-	hooked, failure := k.classified()
+	hooked, failure := k.classified(devices)
+	filters, _ := k.netfilter() // Run has warned if the agent may not read it all.
+	for _, trait := range filters {
+		all = append(all, rule.PortTrait{Trait: trait})
+	}
 	var plain []device
 	for _, d := range devices {
 		if hooked[d.index] {
@@ -209,6 +213,12 @@ func (k kernel) traitsOf(devices map[uint32]device) (all []rule.PortTrait, _ err
 		if plain = append(plain, d); !d.light {
 			all = append(all, rule.PortTrait{Port: d.name, Trait: rule.Dark})
 			continue
+		}
+		if d.noARP {
+			all = append(all, rule.PortTrait{Port: d.name, Trait: rule.NoARP})
+		}
+		if d.noIPv6 {
+			all = append(all, rule.PortTrait{Port: d.name, Trait: rule.IPv6Disabled})
 		}
 		if set[setting{unix.AF_INET, d.index}].checksSources || set[setting{unix.AF_INET, allInterfaces}].checksSources {
 			all = append(all, rule.PortTrait{Port: d.name, Trait: rule.ChecksSources})
@@ -229,19 +239,4 @@ func (k kernel) traitsOf(devices map[uint32]device) (all []rule.PortTrait, _ err
 		}
 	}
 	return all, cmp.Or(err, failure)
-}
-
-// classified returns the indexes of the interfaces that have the qdisc ingress or clsact.
-func (k kernel) classified() (map[uint32]bool, error) {
-	const headerBytes, indexAt, parentAt, ingress = 20, 4, 12, 0xfffffff1
-	hooked := map[uint32]bool{}
-	return hooked, k.dump(unix.RTM_GETQDISC, headerBytes, func(m netlink.Message) error {
-		if len(m.Data) < headerBytes {
-			return errShort
-		}
-		if binary.NativeEndian.Uint32(m.Data[parentAt:]) == ingress {
-			hooked[binary.NativeEndian.Uint32(m.Data[indexAt:])] = true
-		}
-		return nil
-	})
 }

@@ -4,13 +4,17 @@ import (
 	"encoding/binary"
 	"fmt"
 	"maps"
+	"os/exec"
+	"slices"
 	"strings"
 	"testing"
+	"testing/fstest"
 
 	"github.com/mdlayher/netlink"
 	"golang.org/x/sys/unix"
 
 	"github.com/cairn-sdn/cairn/agent"
+	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 )
@@ -21,6 +25,7 @@ func TestWhatNoRouteShowsIsReported(t *testing.T) {
 	const route = "route add 10.9.0.0/16 via 10.0.1.2\n"
 	for commands, want := range map[string]string{
 		"link set f1 down":                                               "e1 dark or blocked",
+		"link set e1 arp off":                                            "e1 has ARP off",
 		"link set e1 address 06:00:00:00:00:01":                          "e1 own address: 06:00:00:00:00:01",
 		"address add fe80::7/64 dev e2 nodad":                            "e2 own address: fe80::7",
 		"route add 10.9.0.0/16 via inet6 fe80::2 dev e1":                 "e1 gateway for IPv4: fe80::2",
@@ -68,6 +73,85 @@ func TestChecksOfSourcesAreReported(t *testing.T) {
 	r.sysctl("ipv4/conf/all/rp_filter", "1")
 	if f.survey(); !h.hasTrait("e2 has rp_filter") {
 		t.Error("the setting for all does not count")
+	}
+}
+
+func TestAPortWithNoIPv6IsReported(t *testing.T) {
+	r := newRouter(t)
+	r.sysctl("ipv6/conf/e1/disable_ipv6", "1")
+	if _, h := r.read(); !h.hasTrait("e1 has IPv6 disabled") || h.hasTrait("e2 has IPv6 disabled") {
+		t.Errorf("the flows are %v", h.flows)
+	}
+}
+
+func TestOnlyChainsThatCanStopAPacketAreReported(t *testing.T) {
+	if _, err := exec.LookPath("nft"); err != nil {
+		t.Skip("skipped:", err)
+	}
+	for chain, want := range map[string][]rule.Trait{
+		"inet t { chain c { type filter hook forward priority 0; policy drop; }; }":              {rule.Netfilter},
+		"ip6 t { chain c { type filter hook prerouting priority 0; udp dport 7 drop; }; }":       {rule.Netfilter},
+		"ip t { chain c { type filter hook input priority 0; policy drop; }; }":                  {rule.NetfilterAtInput},
+		"ip t { chain c { type filter hook output priority 0; policy drop; }; }":                 nil,
+		"inet t { chain c { type filter hook forward priority 0; }; chain uncalled { drop; }; }": nil,
+	} {
+		r := newRouter(t)
+		must.Get(r.Run(exec.Command("nft", "table "+chain)))
+		if got := must.Get(r.netfilter()); !slices.Equal(got, want) {
+			t.Errorf("%s gives %q", chain, got)
+		}
+	}
+}
+
+func TestAHookCountsForEveryInterfaceWhosePacketsMeetIt(t *testing.T) {
+	if _, err := exec.LookPath("tc"); err != nil {
+		t.Skip("skipped:", err)
+	}
+	for commands, want := range map[string]string{
+		"qdisc add dev e1 root pfifo":    "",
+		"qdisc add dev e1 root htb":      "e1",
+		"qdisc add dev f1 clsact":        "f1 hub",
+		"qdisc add dev e2 ingress":       "e2 twin",
+		"qdisc add dev e1 root fq_codel": "",
+		"qdisc add dev e1 root handle 1: fq_codel\nfilter add dev e1 parent 1: protocol ip u32 match u32 0 0": "e1",
+	} {
+		r, tc := newRouter(t), exec.Command("tc", "-batch", "-")
+		must.Pass(t, r.ip("link add hub type bridge\nlink set f1 master hub\nlink add twin link e2 type macvlan"))
+		tc.Stdin = strings.NewReader(commands)
+		if _, err := r.Run(tc); err != nil {
+			t.Logf("this kernel cannot do %q: %v", commands, err)
+			continue
+		}
+		var got []string
+		devices := must.Get(r.devices(nil))
+		for index := range must.Get(r.classified(devices)) {
+			got = append(got, devices[index].name)
+		}
+		if slices.Sort(got); strings.Join(got, " ") != want {
+			t.Errorf("%q hooks %v", commands, got)
+		}
+	}
+}
+
+func TestAProgramForXDPIsAHook(t *testing.T) {
+	for mode := range byte(2) {
+		list := netlink.NewAttributeEncoder()
+		list.Nested(unix.IFLA_XDP, func(xdp *netlink.AttributeEncoder) error {
+			xdp.Uint8(unix.IFLA_XDP_ATTACHED, mode)
+			return nil
+		})
+		d := must.Get(parseDevice(append(make([]byte, unix.SizeofIfInfomsg), must.Get(list.Encode())...)))
+		if hooked := spreadHooks(map[uint32]bool{}, map[uint32]device{0: d}); len(hooked) != int(mode) {
+			t.Errorf("in the mode %d, %v are hooked", mode, hooked)
+		}
+	}
+}
+
+func TestOlderTablesAreReported(t *testing.T) {
+	r := newRouter(t)
+	r.procNet = fstest.MapFS{"ip6_tables_names": {Data: []byte("filter\n")}}
+	if _, h := r.read(); !h.hasTrait(string(rule.Netfilter)) {
+		t.Errorf("the flows are %v", h.flows)
 	}
 }
 
@@ -123,7 +207,7 @@ func TestARouteGoesWhenItsLifetimeEnds(t *testing.T) {
 	if f.expiry.IsZero() {
 		t.Error("no survey is due for it")
 	}
-	conn := must.Get(r.dial([]uint32{unix.RTNLGRP_IPV6_ROUTE}))
+	conn := must.Get(r.dial(unix.NETLINK_ROUTE, []uint32{unix.RTNLGRP_IPV6_ROUTE}))
 	defer conn.Close()
 	must.Await(t, "the dearer route is reported", func() bool {
 		f.survey()

@@ -73,9 +73,10 @@ var mislabelled, misplaced = func() (labels, ports []filterPart) {
 	return labels, ports
 }()
 
+// differing shows the condition rule.GivenBack too, since the sixth release's tracer takes an unknown one as possibly met.
 func differing(what uint32, own, given openflow.Field) filterPart {
 	match := openflow.Match{openflow.Exactly(openflow.Register13, what), own, given}
-	part := newPart(rule.PassTable, trap.Priority, match, &pb.Match{Other: rule.Mislabelled + "," + own.String()})
+	part := newPart(rule.PassTable, trap.Priority, match, &pb.Match{Other: rule.GivenBack + "," + rule.Mislabelled + "," + own.String()})
 	part.Actions = []openflow.Action{openflow.Exit()}
 	return part
 }

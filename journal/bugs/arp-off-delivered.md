@@ -11,3 +11,7 @@
 **Class.** wrong. It is a relative of `dead-gateway-delivered`. The case belongs in `routers`.
 
 **Cause.** The kernel then gives each gateway an entry in the state `NOARP`, with the port's own address. `parseDevice` does not read `IFF_NOARP`. Likely the kernel sends no event for such an entry, so the gateway is judged by its IP address alone. That was not traced.
+
+**Fix.** `arp off` is a trait of its port, and a packet that comes or leaves by that port is also unfollowed. `disable_ipv6`, from the same lead, is one for the IPv6 packets that come in.
+
+**Tests.** `TestWhatNoRouteShowsIsReported` and `TestAPortWithNoIPv6IsReported` in agent/linux, `TestWhatARouterMayDoUnseenIsNotFollowed` in internal/state/trace, and the case of this name.

@@ -12,3 +12,7 @@
 **Class.** wrong. It is a relative of `source-checks-unseen`. The case belongs in `routers`.
 
 **Cause.** `traitsOf` gives `Classified` to the hooked interface's own name, and not to its master, or to the interfaces that lie on it. A bond's member and the parent of a VLAN or macvlan should do the same. Those were not run.
+
+**Fix.** A hook counts for a member's bond or bridge, for what is built on the interface, and for a VRF's members. XDP counts as a hook too. Only the bridge and the macvlan were run on a kernel.
+
+**Tests.** `TestAHookCountsForEveryInterfaceWhosePacketsMeetIt` and `TestAProgramForXDPIsAHook` in agent/linux, and the case of this name.

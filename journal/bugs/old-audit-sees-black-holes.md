@@ -8,6 +8,8 @@
 
 **Class.** wrong. The area is ovs. The case needs `RELEASED`.
 
-**Cause.** The old tracer does not know the new agent's flows. It probably takes the `mislabelled` flows of table 251 for drops. The changelog could have `cairnctl` upgraded before the agents.
+**Cause.** The old tracer does not know the condition `mislabelled`, so it followed each such flow of table 251 to its drop.
+
+**Fix.** The view shows those flows with the condition `given back` as well, which the old tracer knows to be false of a packet that the ingress filter has passed. The old `audit` now exits with 3, since it cannot follow all of the new agent's flows.
 
 **Test.** `lab/cases/ovs/old-audit-sees-black-holes`.

@@ -11,3 +11,10 @@
 **Class.** wrong. It is a relative of `source-checks-unseen`. The case belongs in `routers`.
 
 **Cause.** `kernel.classified` looks only for a qdisc whose parent is the ingress. Any classful qdisc takes the same filters and actions.
+
+**Fix.** Every qdisc is doubted unless its kind only queues. The classless kinds that take filters, such as `fq_codel`, which is many systems' default, are doubted once they have one. The kernel at hand has none of those, so that part was run only with `htb` put in their list.
+An event of tc now starts a survey: without that, the case's trace once came before the next.
+
+**Cost.** A port that is only shaped by `htb` is unfollowed too. Its classes can have filters of their own, and those are not read.
+
+**Tests.** `TestAHookCountsForEveryInterfaceWhosePacketsMeetIt` in agent/linux, and the case of this name.

@@ -40,6 +40,13 @@ const (
 	// By ChecksSources a router may drop the IPv4 packets that come in. Classified ones, either way, may be dropped or sent anywhere.
 	ChecksSources Trait = "has rp_filter"
 	Classified    Trait = "has a hook for tc"
+	// These have no port. Netfilter may drop or change any of a router's packets, or with NetfilterAtInput those for the router itself.
+	Netfilter        Trait = "has rules for netfilter"
+	NetfilterAtInput Trait = "has rules for netfilter's input"
+	// A router's port with NoARP passes packets only if neighbours were entered by hand.
+	NoARP Trait = "has ARP off"
+	// IPv6Disabled ports take no IPv6, even for the router itself.
+	IPv6Disabled Trait = "has IPv6 disabled"
 	// These come with the address of a gateway that a router's routes of that family have on the port, or with the station that it stands for.
 	IPv4Gateway Trait = "gateway for IPv4"
 	IPv6Gateway Trait = "gateway for IPv6"

@@ -88,7 +88,7 @@ func (f *follower) look(steps []Step, at Step) {
 		f.fromFilter(steps, at)
 		return
 	}
-	if table.router && (table.mayComeBy(at.Port, rule.Classified) || f.packet.Dst.Is4() && table.mayComeBy(at.Port, rule.ChecksSources)) {
+	if table.router && table.mayNotRoute(at.Port, &f.packet) {
 		f.end(append(steps, at), Unknown)
 	}
 	if f.auditing && at.table == 0 && !at.addressed && !at.again && table.ruleTails[top(at.labels)] {

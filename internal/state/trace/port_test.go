@@ -72,6 +72,20 @@ func TestNoPacketIsDeliveredThatAPortLoses(t *testing.T) {
 	}
 }
 
+func TestWhatARouterMayDoUnseenIsNotFollowed(t *testing.T) {
+	for trait, doubted := range map[rule.PortTrait]bool{
+		{Trait: rule.Netfilter}: true, {Trait: rule.NetfilterAtInput}: false,
+		{Port: "w", Trait: rule.NoARP}: true, {Port: "out", Trait: rule.NoARP}: true, {Port: "w", Trait: rule.IPv6Disabled}: false,
+	} {
+		s, want := pair(), []trace.Fate{trace.Delivered}
+		addRoutes(s, "w 10.1.0.0/16 e,e 10.1.0.0/16 on_link out")
+		if s.Table("e").Add(trait.Flow()); doubted {
+			want = []trace.Fate{trace.Unknown, trace.Delivered}
+		}
+		wantOutcomes(t, trait, s, want...)
+	}
+}
+
 func TestAGatewayIsFollowedOnlyIfItIsTheNeighbour(t *testing.T) {
 	for address, want := range map[string]trace.Fate{"10.0.0.2": trace.Delivered, "fe80::2": trace.Delivered, "10.0.0.3": trace.Unknown, "fe80::3": trace.Unknown} {
 		s, gateway := pair(), netip.MustParseAddr(address)

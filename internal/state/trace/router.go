@@ -26,7 +26,7 @@ func (f *follower) route(steps []Step, port string, w wrapping) {
 	if w.gateways = nil; byGateway {
 		w.gateways = table.gateways[rule.PortTrait{Port: port, Trait: gateway}]
 	}
-	if table.traits.Has(port, rule.Classified) {
+	if table.mayLose(at.Port, port, &f.packet) {
 		f.end(steps, Unknown)
 	}
 	if at.Port == "" && port != rule.OwnPort && table.someHostPortHas(off) {
@@ -48,6 +48,17 @@ func (f *follower) route(steps []Step, port string, w wrapping) {
 	default:
 		f.send(steps, port, w)
 	}
+}
+
+// mayNotRoute reports whether something that the view does not hold may decide a packet's fate before a router's routes do.
+func (t *Table) mayNotRoute(in string, p *Packet) bool {
+	return t.traits.Has("", rule.Netfilter) || t.mayComeBy(in, rule.Classified) || p.Dst.Is4() && t.mayComeBy(in, rule.ChecksSources)
+}
+
+// mayLose is that for a packet that a route sends to a port.
+func (t *Table) mayLose(in, out string, p *Packet) bool {
+	return t.traits.Has(out, rule.Classified) || out == rule.OwnPort && t.traits.Has("", rule.NetfilterAtInput) ||
+		t.traits.Has(out, rule.NoARP) || t.mayComeBy(in, rule.NoARP) || p.Dst.Is6() && t.mayComeBy(in, rule.IPv6Disabled)
 }
 
 func (e *entry) hasGateway(port string) bool {
