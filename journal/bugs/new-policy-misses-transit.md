@@ -13,3 +13,14 @@ The same showed once with no fault, in an upgrade from 13b75d06. With new contro
 **Class.** packet. It is a relative of `new-policy-with-first-agent-down`. The case belongs in `ovs`.
 
 **Cause.** By the code, `Terms.TakesTransit` is false for a service with no first port. Only the bars at its first switch hold that, and nothing stops the path further on while that switch lacks a bar that `transitBars` wants. So a full table 252 should do the same. That was not run.
+
+**Fix.** While the view does not show every bar that such a service needs, its path is stopped at every hop and not laid again. The simulator showed the case of a full table too.
+
+A wait before the stop would spare a healthy switch. But the view has no date for a policy, and a switch that is cut off from the controllers looks healthy for 90 s.
+My (a model's) first form also stopped paths whenever the bars changed their shape and the switch reported the removals first. Old bars now go only once the new are reported.
+
+**Cost.** A policy, a narrower grant or a new link that calls for a new bar loses that application's packets at that switch for a few rounds.
+
+**What is left.** An agent of the sixth release takes no bars, and its services are not stopped, since an upgrade must stop none. It has 3 s to take them once it is upgraded. The changelog says so.
+
+**Tests.** `TestAnyOneSwitchStopsAPathWhoseFirstSwitchTakesNoNewBar`, `TestAChangeInTheShapeOfBarsStopsNoPath` and `TestTheUpgradeOfAnAgentBringsItsBarsAndStopsNoPath` in internal/controller/forwarding, and the case of this name.

@@ -12,3 +12,7 @@ Then 0 of 20 packets arrive, while `service status` says "carrying" and "protect
 **Class.** wrong. The case belongs in `ovs`.
 
 **Cause.** The preview and the status ask `Terms.Ends`, whose `TakesTransit` is false for a service with no first port. Only `transitBars` in the controllers knows of the bar.
+
+**Fix.** `lawful.BarredPorts` serves the controllers and the desk. A preview lists the services that get a bar at one more port, and `apply` counts that as a harm. The status still says "carrying", as the service does for its switch's other ports.
+
+**Tests.** `TestThePreviewNamesTheServicesThatANewBarCovers` in internal/controller/forwarding, and the case of this name.

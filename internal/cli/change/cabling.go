@@ -177,7 +177,7 @@ func CheckPreview(p *Proposal, current *plan.Plan, cabling *Cabling, now time.Ti
 		return err
 	}
 	if p.Cabling != nil && p.Cabling.wire.Time == 0 { // The release that drafted it showed none of these.
-		was.Stopped, was.Loosened, was.Stranded = nil, nil, nil
+		was.Stopped, was.Loosened, was.Barred, was.Stranded = nil, nil, nil, nil
 	}
 	var objections []error
 	for i, shown := range was.harms() {

@@ -186,6 +186,11 @@ func (c cover) overlaps(p netip.Prefix) bool {
 	return i < len(c) && c[i].Overlaps(p) || c.exceeds(p)
 }
 
+func (c cover) includes(p netip.Prefix) bool {
+	_, found := slices.BinarySearchFunc(c, p, comparePrefixes)
+	return found || c.exceeds(p)
+}
+
 // exceeds reports whether a shorter prefix covers p.
 func (c cover) exceeds(p netip.Prefix) bool {
 	i, _ := slices.BinarySearchFunc(c, p, comparePrefixes)

@@ -64,6 +64,8 @@ type work struct {
 	// incumbents has the ingress rules that stay until their heirs' paths are ready, and entering the services whose own is seen to.
 	incumbents map[*service]*entry
 	entering   set[*service]
+	// unbarred has those that would take passing packets round a waypoint.
+	unbarred set[*service]
 	// heirs has those with constraints, whose searches no queue would bound.
 	heirs byOwner
 	// stalled lays the rivals of the repairs that may need some.
@@ -339,7 +341,7 @@ func (w *work) moves(share uint16) iter.Seq[*service] {
 
 // move takes the next step in moving a working path onto its route.
 func (w *work) move(s *service) {
-	if s.settled == w.era || s.limits != nil && (s.strays() || s.onBypass() || w.finished.has(s)) {
+	if s.settled == w.era || w.unbarred.has(s) || s.limits != nil && (s.strays() || s.onBypass() || w.finished.has(s)) {
 		return
 	}
 	if s.limits != nil { // Its partner may move it too.

@@ -23,6 +23,8 @@ type guarded struct {
 	filtered  counts[uint32]
 	appliance int
 	guards    map[rule.GuardMatch]heldGuard
+	// trapDate is that of the flow which says whether it takes guards. An honest switch has one, so this is kept as a sum.
+	trapDate int64
 }
 
 type heldGuard struct {
@@ -87,7 +89,9 @@ func (x *index) noteForGuards(sw ident.Switch, r *report) {
 		h.filtered.add(r.service, r.delta)
 	case r.flow.GetCookie() == rule.TraitCookie && rule.Trait(r.flow.Match.Other) == rule.Appliance:
 		h.appliance += r.delta
-	case r.flow.GetCookie() != rule.TrapCookie:
+	case r.flow.GetCookie() == rule.TrapCookie:
+		h.trapDate += int64(r.delta) * r.rule.date
+	default:
 		return
 	}
 	x.unguarded.put(sw, true)
@@ -154,7 +158,9 @@ func (w *work) guardAt(sw ident.Switch, entering, filtered []*service) (settled 
 		}
 		delete(unwanted, g.GuardMatch)
 	}
-	settled = len(steps)+len(unwanted) == 0
+	if settled = len(steps)+len(unwanted) == 0; len(steps) > 0 { // A view that showed a link's old bars gone, and not yet the new, would stop paths.
+		maps.DeleteFunc(unwanted, func(m rule.GuardMatch, _ heldGuard) bool { return m.From.VLAN == rule.AnyVLAN })
+	}
 	var thinned set[rule.GuardMatch] // These are circuits and services.
 	if len(steps) < maxFlows {
 		for _, g := range slices.SortedFunc(maps.Values(unwanted), func(a, b heldGuard) int { return compareGuards(a.Guard, b.Guard) }) {

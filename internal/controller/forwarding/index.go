@@ -327,7 +327,9 @@ func (x *index) followLinks(before *view.View) {
 
 func (x *index) limit() int { return view.OwnFlowLimit(x.servicesEver) }
 
-func (x *index) crowded(sw ident.Switch) bool { return view.Crowded(x.switches[sw].flows, x.servicesEver) }
+func (x *index) crowded(sw ident.Switch) bool {
+	return view.Crowded(x.switches[sw].flows, x.servicesEver)
+}
 
 // restored reports whether a switch has yet to be surveyed after a recovery or with a new key, so that its flows may be quite others.
 func (x *index) restored(sw ident.Switch) bool {

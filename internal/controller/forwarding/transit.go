@@ -25,12 +25,13 @@ func (x *index) transitBars(sw ident.Switch) (bars []rule.Guard) {
 		return nil
 	}
 	portless, links, byTrusted := x.switches[sw].portlessByOwner(), x.plan.LinksOf(sw), map[string][]netip.Prefix{}
-	owners := slices.Sorted(maps.Keys(portless))
+	owners, barred := slices.Sorted(maps.Keys(portless)), map[ident.Application][]string{}
+	for owner := range undercutting {
+		barred[owner] = lawful.BarredPorts(x.plan, owner, sw)
+	}
 	for _, link := range links {
 		port := x.plan.Link(link).From(sw).Port
-		trusted := slices.DeleteFunc(slices.Clone(owners), func(owner ident.Application) bool {
-			return undercutting.has(owner) && !x.plan.Grant(owner).Shares(x.plan.Switch(sw), plan.Attachment{Port: port})
-		})
+		trusted := slices.DeleteFunc(slices.Clone(owners), func(owner ident.Application) bool { return slices.Contains(barred[owner], port) })
 		key := fmt.Sprint(trusted)
 		if _, known := byTrusted[key]; !known {
 			foreign, spared := divide(trusted, portless)
@@ -41,6 +42,44 @@ func (x *index) transitBars(sw ident.Switch) (bars []rule.Guard) {
 		}
 	}
 	return bars
+}
+
+// findUnbarred finds the services whose first switches lack such a bar. Their paths are stopped at every hop, and not laid until the bar is
+// reported. An agent that has only just been upgraded to take bars is given a window for them.
+func (w *work) findUnbarred() {
+	for sw := range w.unguarded {
+		h := &w.switches[sw]
+		if !h.heeded || !h.TakesGuards() || w.fresh(h.trapDate, w.now) {
+			continue
+		}
+		needed := map[ident.Application][]cover{}
+		for s := range h.portless {
+			if s.Owner == 0 || !w.undercuts(regionsOf(w.plan, s)) {
+				continue
+			}
+			if _, known := needed[s.Owner]; !known {
+				needed[s.Owner] = h.barredAt(lawful.BarredPorts(w.plan, s.Owner, sw))
+			}
+			if slices.ContainsFunc(needed[s.Owner], func(c cover) bool { return !c.includes(s.Prefix) }) {
+				w.unbarred.put(s, true)
+				w.entering.put(s, s.entered())
+			}
+		}
+	}
+}
+
+// barredAt returns what the view's bars keep out at each of some ports.
+func (g *guarded) barredAt(ports []string) (covers []cover) {
+	byPort := map[string][]netip.Prefix{}
+	for m, held := range g.guards {
+		if m.From.VLAN == rule.AnyVLAN && held.Guard == rule.Bar(m.From, m.Prefix) {
+			byPort[m.From.Port] = append(byPort[m.From.Port], m.Prefix)
+		}
+	}
+	for _, port := range ports {
+		covers = append(covers, coverOf(byPort[port]))
+	}
+	return covers
 }
 
 func (x *index) undercuts(pair regions) bool {

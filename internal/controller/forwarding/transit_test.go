@@ -4,12 +4,19 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cairn-sdn/cairn/internal/cli/change"
 	"github.com/cairn-sdn/cairn/internal/controller/forwarding"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/state/trace"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -141,6 +148,90 @@ func TestOnlyAnOwnersOwnPathStaysWhileAnotherLastSwitchIsAwaited(t *testing.T) {
 		w.runPurely(4)
 		if _, way := w.sendFrom("w", plan.Attachment{Port: "host"}, passing); (way.Fate == trace.Delivered) != (c.former == c.next) {
 			t.Errorf("from the owner %q to %q, a packet is %s after %v", c.former, c.next, way.Fate, way.Switches())
+		}
+	}
+}
+
+func TestAnyOneSwitchStopsAPathWhoseFirstSwitchTakesNoNewBar(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []func(*device) *bool{func(d *device) *bool { return &d.deaf }, func(d *device) *bool { return &d.full }} {
+		w := inTransit(t)
+		policy := func(via string) {
+			w.Commit(w.Change(&pb.PlanEdit{Policies: []*pb.PlanPolicy{{FromRegion: "w", ToRegion: "e", ViaRole: via}}}))
+		}
+		policy("")
+		w.Grant(&pb.PlanGrant{Name: "shop"}).Write(viewtest.Put("short", "11.0.0.0/8", "m", "e"))
+		w.settle()
+		*fault(w.devices[w.id("m")]) = true
+		policy("firewall")
+		for range 64 {
+			w.runPurely(1)
+			w.wantFromM(plan.Attachment{Port: "w"}, passing, false)
+		}
+		*fault(w.devices[w.id("m")]) = false
+		w.runPurely(8)
+		w.wantFromM(plan.Attachment{Port: "w"}, passing, false)
+		w.wantFromM(plan.Attachment{Port: "host"}, passing, true)
+	}
+}
+
+// The operators' new service needs the wide bars to make way for finer ones, and the switch reports a flow at a time.
+func TestAChangeInTheShapeOfBarsStopsNoPath(t *testing.T) {
+	t.Parallel()
+	w := inTransit(t)
+	w.Grant(&pb.PlanGrant{Name: "shop"}).Write(viewtest.Put("short", "11.0.0.0/8", "m", "e"))
+	w.settle()
+	w.put(w.service("own", netip.MustParsePrefix("12.0.0.0/8"), "m", "e"))
+	m := w.devices[w.id("m")]
+	for range 128 {
+		w.checkPure(w.decide())
+		if len(m.unreported) == 0 && len(m.inbox) > 0 {
+			m.install(m.inbox[0])
+		}
+		first := min(1, len(m.unreported))
+		untold := slices.Clone(m.unreported[first:])
+		m.inbox, m.unreported = nil, m.unreported[:first]
+		w.deliver()
+		m.unreported = untold
+		w.wantFromM(plan.Attachment{Port: "host"}, passing, true)
+	}
+	w.wantFromM(plan.Attachment{Port: "w"}, netip.MustParseAddr("12.0.0.1"), true)
+}
+
+func TestTheUpgradeOfAnAgentBringsItsBarsAndStopsNoPath(t *testing.T) {
+	t.Parallel()
+	w, trap := inTransit(t), &pb.Flow{Priority: 65535, Cookie: rule.TrapCookie, Match: &pb.Match{Other: "eth_type=0x88b5"}}
+	w.write("m", &pb.RuleChange{Set: []*pb.Flow{trap, rule.TokenGate("e")}})
+	w.Grant(&pb.PlanGrant{Name: "shop"}).Write(viewtest.Put("short", "11.0.0.0/8", "m", "e"))
+	w.settle()
+	trap = proto.CloneOf(trap)
+	trap.Actions = []*pb.Action{{Kind: &pb.Action_Other{Other: rule.ToAgent}}}
+	w.write("m", &pb.RuleChange{Set: []*pb.Flow{trap}})
+	for range 128 {
+		w.runPurely(1)
+		w.wantFromM(plan.Attachment{Port: "host"}, passing, true)
+	}
+	w.wantFromM(plan.Attachment{Port: "w"}, passing, false)
+}
+
+func TestThePreviewNamesTheServicesThatANewBarCovers(t *testing.T) {
+	t.Parallel()
+	w := inTransit(t)
+	sites := []*pb.PlanSite{{}, {Switch: "m", Port: "w"}}
+	w.Grant(&pb.PlanGrant{Name: "a", Sites: sites}).Write(
+		viewtest.Put("short", "11.0.0.0/8", "m", "e"), viewtest.Put("beside", "12.0.0.0/8", "m", "fw"), viewtest.Put("elsewhere", "13.0.0.0/8", "e", "fw"))
+	for want, edit := range map[string]func(*change.Draft){
+		"a/beside a/short": func(d *change.Draft) { d.Grant(&pb.PlanGrant{Name: "a", Sites: sites[:1]}) },
+		"a/elsewhere": func(d *change.Draft) {
+			d.SetPolicy(netfile.Policy{FromRegion: "w", ToRegion: "fw", Via: netfile.Firewall})
+		},
+	} {
+		d := change.NewDraft(w.View.Plan())
+		edit(d)
+		p := must.Get(d.Finish(""))
+		p.Cabling = w.cabling()
+		if got := must.Get(change.EffectOf(p, time.UnixMicro(w.View.Time()))).Barred; strings.Join(slices.Sorted(slices.Values(got)), " ") != want {
+			t.Errorf("it names %v; want %s", got, want)
 		}
 	}
 }

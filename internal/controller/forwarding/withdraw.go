@@ -36,7 +36,15 @@ func (x *index) lawful(s *service, e *entry) bool {
 // acknowledgement: a switch that no longer listens may be sending packets into those rules.
 func (w *work) enforce() {
 	w.contain()
-	for _, s := range slices.SortedFunc(maps.Keys(w.agenda.unlawful), byID) {
+	w.findUnbarred()
+	due := slices.Collect(maps.Keys(w.agenda.unlawful))
+	for s := range w.unbarred {
+		if !w.agenda.unlawful.has(s) && s.entered() && (len(s.rules) > 0 || !s.drops()) { // A lost first rule comes back with its bars.
+			due = append(due, s)
+		}
+	}
+	slices.SortFunc(due, byID)
+	for _, s := range due {
 		if heir := w.heirOf(s); heir != nil {
 			if w.incumbents[heir] = s.path[0].rule; heir.limits != nil {
 				w.heirs.put(heir, true)
@@ -48,7 +56,7 @@ func (w *work) enforce() {
 			continue
 		}
 		// Nothing is laid for an ingress rule until it is in, so until then every label is an old one.
-		all := !s.planned || w.forbidden(s) || !s.entered() && !w.restored(s.From)
+		all := !s.planned || w.forbidden(s) || w.unbarred.has(s) || !s.entered() && !w.restored(s.From)
 		for i := range s.ingresses {
 			if in := &s.ingresses[i]; !s.planned || in.entrance() != s.entrance() {
 				w.retire(s.ID, in)
@@ -87,7 +95,7 @@ func (w *work) releaseRoomless() {
 // It must also keep to the heir's constraints.
 func (w *work) heirOf(s *service) *service {
 	heir := w.byEntrance[s.entrance()]
-	if s.planned || heir == nil || !s.works(0, len(s.path)) || heir.role != s.role || !w.mayStandIn(s, heir) || w.suspect(s) || w.suspect(heir) {
+	if s.planned || heir == nil || !s.works(0, len(s.path)) || heir.role != s.role || !w.mayStandIn(s, heir) || w.suspect(s) || w.suspect(heir) || w.unbarred.has(heir) {
 		return nil
 	}
 	if slices.ContainsFunc([]ident.Switch{heir.From, heir.To}, w.deaf) || !w.suits(s, heir) || w.seenUnroutable(heir) {

@@ -3,6 +3,7 @@ package lawful
 import (
 	"slices"
 
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 )
 
@@ -15,6 +16,16 @@ func Undercuts(p *plan.Plan, from, to string) bool {
 	return slices.ContainsFunc(p.Policies(), func(other plan.Policy) bool {
 		return other.ToRegion == to && other.Via != own && !meets(own.List(), other.Via)
 	})
+}
+
+// BarredPorts returns those of a switch's links whose packets an application's services with no first port must not get, if any of them undercuts.
+func BarredPorts(p *plan.Plan, owner ident.Application, sw ident.Switch) (ports []string) {
+	for _, link := range p.LinksOf(sw) {
+		if port := p.Link(link).From(sw).Port; !p.Grant(owner).Shares(p.Switch(sw), plan.Attachment{Port: port}) {
+			ports = append(ports, port)
+		}
+	}
+	return ports
 }
 
 // TakesTransit reports whether an application's service would do so at its first port, with no leave.
