@@ -12,8 +12,8 @@ import (
 )
 
 // The token bucket of one channel of one peer, in bytes of decoded memory. An honest leader at ten times
-// the promised rate sends about 2,000 messages and 15 MB a second. Two lying lanes can make an honest peer pass on
-// 8,200 batches or 32 MiB besides.
+// the promised rate sends about 2,000 messages and 15 MB a second. The lying lanes can make an honest peer pass on
+// 12,288 batches or 48 MiB besides.
 const (
 	refillRate = 96 << 20 // a second
 	burst      = refillRate / 2

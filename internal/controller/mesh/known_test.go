@@ -12,7 +12,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/lab/kit/known"
-	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -25,16 +24,6 @@ func TestPaddingHoldsNoVoteUpOnANarrowLink(t *testing.T) {
 		e.hear(origin.Add(sent+late), append(binary.BigEndian.AppendUint64([]byte{0}, uint64(sent)), make([]byte, padding)...), Bulk)
 	}
 	known.Bug(t, "padding-fills-narrow-links", "the time that one heartbeat holds the link, past the slack", longest-paddingSlack, 75*time.Millisecond)
-}
-
-func TestAnHonestHolderAmongSixteenCanPassOnFiveLyingLanes(t *testing.T) {
-	const lanes, batchesASecond, ownASecond = 5, 4096, 2000
-	in, frame := newInbox(), transport.AppendMessage(nil, batchOf(4096))
-	allowance := float64(in.limiter.Limit())
-	in.limiter.SetLimit(0)
-	must.Pass(t, in.put(t.Context(), frame[transport.FrameHeaderSize:], Normal))
-	taken := int(allowance / (burst - in.limiter.Tokens()))
-	known.Bug(t, "sole-holder-throttled", "messages a second that are not read", lanes*batchesASecond+ownASecond-taken, 2480)
 }
 
 // stalling is a connection that carries nothing from its caller while stalled is set.

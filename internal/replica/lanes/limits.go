@@ -33,9 +33,9 @@ const (
 	// shortLength is the longest batch that shares a connection, and a packet, with acks and votes. A cut
 	// may enclose batches while it is at most twice as long: that covers three times the default rate.
 	shortLength, enclosingLength = BlockLength / 32, BlockLength / 16
-	// leastTopRate is the length a second that a lane may always have: 20,000 reports, or 16 MiB. Two lying lanes
-	// can make one honest holder pass on all their bytes, and that must fit in a connection's allowance.
-	leastTopRate = 16 * BlockLength
+	// leastTopRate is the length a second that a lane may always have: 20,000 reports, or 16 MiB. The lying lanes can make one
+	// honest holder pass on all their batches, and a connection has room for topLanes of them. If more can lie, each lane has less.
+	leastTopRate, topLanes = 16 * BlockLength, 3
 	// loadShare is how much less than the whole load a lane may have while a controller is behind. A home has up to a
 	// third of it when its neighbour lags.
 	loadShare = 3
@@ -122,7 +122,7 @@ func NewLimits(promise time.Duration, rate, n int) Limits {
 		acks: 2 * n * heldWindows * WindowBatches, horizon: uint64(n+2) * WindowBatches,
 	}
 	l.idle = 2 * l.Heartbeat
-	l.topRate = max(4*l.Rate, leastTopRate)
+	l.topRate = max(4*l.Rate, leastTopRate) * topLanes / evidence.Work(max((n-1)/3, topLanes))
 	l.cutRate = freeLength * evidence.Work(time.Second*5/4/l.Interval)
 	return l.Across(l.RoundTrip)
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
@@ -163,6 +164,18 @@ func TestALaneIsHeldToItsRate(t *testing.T) {
 		}
 		if want := int((Window + c.rate/2) / length); acked < want-2 || acked > want+1 {
 			t.Errorf("%s: %d batches were acked, not %d", name, acked, want)
+		}
+	}
+}
+
+// Package mesh tests that a connection takes so much.
+func TestAllLyingLanesTogetherFitOneConnection(t *testing.T) {
+	const mostBatches, mostBytes = 12_288, 48 << 20
+	for n := 4; n <= cert.MaxMembers; n++ {
+		l := NewLimits(500*ms, 5000, n)
+		all := int(l.topRate) * ((n - 1) / 3)
+		if batches := all / int(leastCharge); batches > mostBatches || all*BytesPerWork > mostBytes || l.topRate < l.Rate {
+			t.Errorf("among %d, a lane has %d, and the liars %d batches and %d bytes a second", n, l.topRate, batches, all*BytesPerWork)
 		}
 	}
 }
