@@ -3,6 +3,7 @@ package sim
 import (
 	"flag"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -163,4 +164,23 @@ func TestARestartedAgentSoonTriesAStream(t *testing.T) {
 	sw.startAgent()
 	took := s.darken(sw.ports[0], "small datagrams and a restart", time.Minute)
 	known.Bug(t, "restarted-agent-tries-streams-late", "the link-down took over 4 s by", took-4*time.Second, 8*time.Second)
+}
+
+// The carrier and another home stop while a table is on its way, and more of it follows.
+func TestALinkDownIsSavedBehindATableWhoseHomesStop(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{5, 10, 12} { // In these, the retries went to the two alone.
+		for _, after := range []time.Duration{40 * ms, 80 * ms} {
+			for spared := range 3 {
+				s := deploy(t, seed, Reference, 3)
+				sw := s.Switches[(seed-1)%3]
+				sw.ReportFlows(0, 2000)
+				s.run(after)
+				each(slices.Delete(slices.Clone(sw.Homes()), spared, spared+1), (*Node).CutPower)
+				sw.ReportFlows(2000, 2000)
+				s.run(700 * ms)
+				s.darken(sw.ports[0], "two homes down", 2*time.Second)
+			}
+		}
+	}
 }

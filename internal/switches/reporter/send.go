@@ -97,26 +97,29 @@ func (m *Machine) Lost(now time.Time, id ident.Member) {
 func (m *Machine) failedBy(id ident.Member) {
 	if slices.ContainsFunc(m.stream.window, (*report).isBulk) {
 		m.courier.giveUpOn(m.now, id)
-		m.stream.forgetCopies()
+		m.stream.forgetCopies(func(holder ident.Member) bool { return holder == id })
 	}
 }
 
 func (r *report) isBulk() bool { return len(r.entry) > MaxSmall }
 
-// mayCopy reports whether bulk may go by one more stream, and counts that. Once an honest controller's stream has it, the line is
-// most likely slow, and a stream keeps each copy until it has crossed.
-func (r *report) mayCopy(now time.Time, homes int) bool {
-	if r.copies >= homes && now.Sub(r.copiedAt) < patienceLimit {
+// mayCopy reports whether bulk may go by a controller's stream once more, and counts that. Once f+1 controllers' streams have it, one of
+// which is honest, the line is most likely slow, and a stream keeps each copy until it has crossed. To send one the same again gains less.
+func (r *report) mayCopy(now time.Time, to ident.Member, homes int) bool {
+	repeats := slices.Contains(r.holders, to)
+	if r.copies >= homes && (repeats || len(r.holders) >= homes) && now.Sub(r.copiedAt) < patienceLimit {
 		return false
 	}
-	r.copies, r.copiedAt = r.copies+1, now
+	if r.copies, r.copiedAt = r.copies+1, now; !repeats {
+		r.holders = append(r.holders, to)
+	}
 	return true
 }
 
-// forgetCopies is for when some are known to be lost.
-func (s *stream) forgetCopies() {
+// forgetCopies is for when those that some controllers had are known to be lost.
+func (s *stream) forgetCopies(lost func(ident.Member) bool) {
 	for _, r := range s.window {
-		r.copiedAt = time.Time{}
+		r.holders = slices.DeleteFunc(r.holders, lost)
 	}
 }
 
@@ -156,7 +159,7 @@ func (m *Machine) send(retry bool) {
 	}
 	if c.resumes() {
 		c.resume(m.now)
-		m.stream.forgetCopies()
+		m.stream.forgetCopies(func(ident.Member) bool { return true })
 		o.late, o.sent, asked = false, 0, false
 	}
 	c.back, c.hushed = false, c.alone() && (!c.waits() || m.now.Sub(c.since) > believeFor)
@@ -245,7 +248,7 @@ func (m *Machine) sendReports() {
 		}
 		order := all
 		if r.isBulk() {
-			if order = all[:1]; !m.courier.bulkByDatagrams && !r.mayCopy(m.now, m.courier.homes) {
+			if order = all[:1]; !m.courier.bulkByDatagrams && !r.mayCopy(m.now, ident.Member(all[0]), m.courier.homes) {
 				order = nil
 			}
 		}

@@ -84,9 +84,10 @@ type report struct {
 	signedAt time.Time
 	// carrier is the last that it was sent to.
 	carrier ident.Member
-	// copies counts the times that it has gone by a stream as bulk, the last at copiedAt.
+	// copies counts the times that it has gone by a stream as bulk, the last at copiedAt. The streams of holders are taken to have it.
 	copies   int
 	copiedAt time.Time
+	holders  []ident.Member
 	// timedFrom is when it was last sent, or zero if it may take as long as bulk does.
 	timedFrom time.Time
 	ports     []statement
