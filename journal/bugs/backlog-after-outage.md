@@ -67,5 +67,17 @@ It seems to have grown by half a second with the rules of [late-reports](../late
 **The floor of the open test.** Its switches sign about 930 reports, and each controller takes 0.6 ms over each. That is 560 ms before any of the 8,300 messages. To sign the waiting changes at the first answer left the drain at about 930 ms.
 Two fifths of the messages are probes and their echoes. Only fewer reports could meet the promise there: 709 are signed during the outage, by 300 switches.
 
+**What each cost adds,** with seed 1 of that test, in ms from when five are connected:
+
+| A message; an entry, µs | Drained |
+|---|--:|
+| 200; 600, as the test has it | 1,025 |
+| 0; 600 | 713 |
+| 200; 0 | 268 |
+| 50; 150 | 266 |
+| 0; 0 | 266 |
+
+So no saving of messages can meet the promise there, and cores four times as fast meet it as it is. To sign fewer reports a switch would have to hold back link-downs while it hears nothing, which loses them on a line that has failed one way. Nothing was changed.
+
 **Test.** `TestTheBacklogOfAnOutageIsSavedWithinThePromise` in lab/sim is expected to fail: 300 switches on slowed cores need about 1 s once five controllers are connected, where they needed 1.4.
 `TestNoChangeWaitsOutABackOffAfterAnOutage` there, and `TestABacklogIsSavedWithinASecondOfTheControllersRestart` in internal/switches/reporter, hold the timer's part.

@@ -36,6 +36,8 @@ with free CPU and no services. The rest was not traced. The links' commit follow
 
 The low figures are of seeds in which the leader fell. The test gained ten idle seconds between the second row and the third.
 
+The whole case, on 32 quiet cores at a9b02f8f, had a worst window of 281, 276 and 204 ms, and no update took over 390. Its control was not played.
+
 **Tried and dropped.** At first any report could borrow. A table then used up the loan that the links needed, and a thief needed no neighbour's signature to have it.
 The operator's flows at first went ahead only when a table of theirs would have had room, which behind Cairn's rules is almost never.
 

@@ -11,6 +11,10 @@
 - A shorter pause. It would multiply the handshakes when a whole network starts during an outage, and needs a measurement at that size.
 - A short answer beside the record, by which the agent could tell its line from an outage.
 
+The second was weighed again, and not built. Proofs are made after the echo would leave, so in a network's boot an echo with no record would send many switches to streams.
+
+Seed 8111 of `TestALinkDownIsSavedWheneverSomeWayWorks` also takes over 10 s, and was the only one of 300 fresh seeds to do so. It has a restart, no relay, no datagrams on the way up, and two homes that feign an overload. It was not traced.
+
 **A lead from the same trace.** A controller that was reached by a stream went back to datagrams, though no full one had passed. By the code, a second probe before the first one's echo makes it `silent`, and its next answer makes it `answering`, even if that came by the stream.
 
 **Test.** `TestARestartedAgentSoonTriesAStream` in lab/sim, which is expected to fail.

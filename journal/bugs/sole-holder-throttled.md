@@ -13,4 +13,4 @@
 **Cost.** Among 31, a lane has 1.2 times the promised rate, where it had four. Verified load is paid back, and each lane has a smaller part of it, but no large cluster was timed.
 A plan that promises over 5,000 a second raises the lanes' rates and not the allowance, as before.
 
-**Test.** `TestAllLyingLanesTogetherFitOneConnection` in internal/replica/lanes, and `TestAnHonestHolderCanPassOnAllLyingLanes` in internal/controller/mesh. Both are arithmetic, as was the one that they replace, which had a lane's rate as a constant.
+**Test.** `TestAllLyingLanesTogetherFitOneConnection` in internal/replica/lanes, and `TestAnHonestHolderCanPassOnAllLyingLanes` in internal/controller/mesh. Both are arithmetic, as was the one that they replace, which had a lane's rate as a constant. The lead (a model) read that change.
