@@ -28,7 +28,7 @@ const (
 
 // large are the cases that need ten cores or more, and are played alone.
 var large = []string{
-	"large-switch-reboots-late", "only-silent-homes", "deadline-doubles", "slow-link-then-stall", "unlit-links-fail-reads", "bulk-routes-time-out",
+	"cram-misses-promise", "large-switch-reboots-late", "only-silent-homes", "deadline-doubles", "slow-link-then-stall", "unlit-links-fail-reads", "bulk-routes-time-out",
 }
 
 func TestCases(t *testing.T) {
