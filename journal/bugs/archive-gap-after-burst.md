@@ -22,3 +22,4 @@ A first design kept the parts only in the request. The server's allowance drops 
 
 **The case needs many cores.** On four, one of its 20 rounds took 17 to 24 s with 13b75d06, and 19 to 26 s with the later fixes, in three rounds each. Beside other work a round passed the set-up's limit of 60 s.
 A run of 16 rounds, which was then cut short, had no leap and so no gap.
+On three cores of a crowded machine, nine rounds took 35 to 51 s each, again with no leap and no gap, before that run was ended. Twenty such rounds do not fit the 600 s that a case gets, so a timeout there shows no fault of the archive.
