@@ -28,7 +28,8 @@ const (
 
 // large are the cases that need ten cores or more, and are played alone.
 var large = []string{
-	"cram-misses-promise", "large-switch-reboots-late", "only-silent-homes", "deadline-doubles", "slow-link-then-stall", "unlit-links-fail-reads", "bulk-routes-time-out",
+	"archive-gap-after-burst", "cram-misses-promise", "large-switch-reboots-late", "only-silent-homes", "deadline-doubles", "slow-link-then-stall",
+	"unlit-links-fail-reads", "bulk-routes-time-out",
 }
 
 func TestCases(t *testing.T) {

@@ -1,0 +1,14 @@
+# An upgrade loses packets in a table that has the room which the changelog asks for
+
+**Found by** a tester (a model), at 77c65aec.
+
+**How it showed.** Five bridges ran 13b75d06 with six services. Each table 0 was limited to the room of the changelog's step 3. The upgrade of an agent in the middle of a path then lost its packets for 145 to 795 ms, in 3 of 3 runs.
+Every new agent logged that its table was full, in the one run that counted. Two smaller networks with one service logged that too, and lost nothing in 4 runs.
+
+**Control.** With no limits, no packet was lost in 3 of 3 runs.
+
+**The promise that it breaks.** "Services keep carrying through the upgrade", given "room in table 0 for four more flows, one for each link, and one for each prefix and VLAN" (CHANGELOG.md).
+
+**Class.** A short drop. The case belongs in `ovs`.
+
+**Cause.** Not traced. In the smaller networks the table ended only three flows larger, so the agent needs more than the stated room for a while. A guess: the renewal of tokens adds a gate and an echo for each link.
