@@ -34,6 +34,8 @@ type link struct {
 	// onward says that it is a patch port or a tunnel.
 	onward bool
 	width  width
+	// neighbour tells the far end's frames from those of other agents on a LAN.
+	neighbour neighbour
 	// far has the flags of the far end's last frame, and quiet says that none has come since this end's.
 	far   frame.Flags
 	quiet bool
@@ -114,6 +116,7 @@ func (s *session) send(p openflow.Port, payload []byte) {
 			s.put(p.Number, frame.Frame{Flags: frame.IsEcho}.Wrap(echoAddress, g.Out))
 		}
 		l.quiet = true
+		l.neighbour.sending(payload)
 		for _, f := range l.width.send(payload) {
 			f.Flags |= flags
 			s.put(p.Number, f.Wrap(frame.NearestBridge, p.Address))
@@ -142,6 +145,9 @@ func (s *session) frameSeen(port openflow.Port, f frame.Frame) {
 		return
 	}
 	s.alter(port.Number, func(l *link) {
+		if !l.neighbour.sent(f) {
+			return
+		}
 		if l.far, l.quiet, l.shunned = f.Flags, false, false; l.width.receive(f) {
 			s.log.Error("a link is too narrow for its ports' MTU, and carries no service until it is widened, or their mtu_request is lowered", "port", port.Name, "mtu", l.width.mtu())
 		}

@@ -59,7 +59,7 @@ func (own wireTag) standingOf(other wireTag) standing {
 }
 
 // interrupts reports whether a keep-alive is a third agent's. A stranger waits for as long as a likelier partner's link
-// holds, and an equal while the partner is on time. The partner's numbers go on under a new nonce.
+// holds or its gate is open, and an equal while the partner is on time. The partner's numbers go on under a new nonce.
 func (m *Machine) interrupts(p *port, alive *pb.LinkKeepAlive) bool {
 	k := &p.pulse
 	if alive.Nonce == k.partner {
@@ -70,7 +70,7 @@ func (m *Machine) interrupts(p *port, alive *pb.LinkKeepAlive) bool {
 	case sender > partner:
 		return false
 	case sender == stranger && partner > stranger:
-		return k.health == working
+		return k.health == working || p.gate.open()
 	}
 	return m.now.Before(k.engagedUntil) && (alive.Heard != k.nonce || alive.Seq-k.newest > maxAnswers)
 }

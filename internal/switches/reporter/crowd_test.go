@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/state/view"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 func TestAThirdAgentOnAWireCausesNoStormAndTakesNoLink(t *testing.T) {
@@ -47,6 +49,29 @@ func TestThePlannedNeighbourComesBeforeAThirdAgent(t *testing.T) {
 			if w.run(2 * time.Second); w.View().Costs().At(0) == 0 || orderly && fell {
 				t.Errorf("seed %d: after a restart of switch %d the link costs %d, and it has fallen: %v", seed, n.id, w.View().Costs().At(0), fell)
 			}
+		}
+	}
+}
+
+// The driver asks for echoes only while the agent that the keep-alives name is quiet.
+func TestAThirdAgentDoesNotTakeThePlaceOfOneWhoseBridgeStillEchoes(t *testing.T) {
+	w := echoing(t)
+	wire, third := w.fibres[0], w.nodes[2]
+	third.stop()
+	for end, n := range wire.ends {
+		w.fibres = append(w.fibres, &fibre{ends: [2]*node{n, third}, port: [2]string{wire.port[end], "lan"}})
+	}
+	third.start()
+	w.run(2 * time.Second)
+	w.nodes[1].stop()
+	w.run(2 * time.Second)
+	w.nodes[0].frames = nil
+	w.run(5 * time.Second)
+	w.wantGates(w.nodes[0], "east")
+	for _, f := range w.nodes[0].frames {
+		var sent pb.LinkFrame
+		if must.Pass(t, sent.UnmarshalVT(f)); sent.GetKeepAlive().GetHeard() != 0 {
+			t.Fatal("it answers the third agent")
 		}
 	}
 }
