@@ -13,3 +13,11 @@ With two planned links on one LAN, all 2,400 packets of 12 s were lost in the sa
 
 **Cause.** By the code, `session.frameSeen` in `agent/ovs/link.go` takes any agent's frame for the neighbour's, before the reporter chooses among them. So the third agent's frames clear `link.quiet`, and `send` asks for too few echoes.
 They also set `far` and clear `shunned`. [third-agent-shuts-gate](third-agent-shuts-gate.md) has the same root.
+
+**Fix** (another model). The driver reads from its own agent's keep-alives which nonce that listens to, and takes the source of that nonce for the neighbour. No other source's frame bears on the link's state. All still go to the agent.
+That alone was not enough: once the dead agent's link was broken, the reporter paired with the third agent and shut the gate. It now keeps a stranger out for as long as the gate is open. A cable that has really moved ends the echoes, and so the gate.
+
+**Cost.** The driver decodes each frame once more. A neighbour with a new address and a new nonce is heeded from its second keep-alive.
+**Left.** A third agent of the sixth release names no link, so it can still take a dead neighbour's place.
+
+**Tests.** `TestOnlyTheChosenAgentsFramesBearOnALink` and `TestAThirdAgentDoesNotTakeThePlaceOfOneWhoseBridgeStillEchoes`. The case was right 5 times of 5.
