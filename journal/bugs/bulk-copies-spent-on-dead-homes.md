@@ -14,7 +14,7 @@ Only the turn to datagrams, 3 s later, or the 6.4 s ends that, and those copies 
 
 **Fix.** A report keeps the controllers whose streams have had it. It may go to another until f+1 do, and one whose stream fails or that refuses it no longer counts. Before, such a failure bought one more send, which could go to a dead home too.
 
-In 360 simulated runs with two homes down, four link-downs took 4.0 to 4.5 s. Those now take 0.6 to 0.7 s. The case was right five times of five, on a busy machine, and the slowest of its 100 link-downs took 1.4 s; in the other four runs, 0.9 s. Its control was not played again.
+In 360 simulated runs with two homes down, four link-downs took 4.0 to 4.5 s. Those now take 0.6 to 0.7 s. The case was right five times of five, on a busy machine, and the slowest of its 100 link-downs took 1.4 s; in the other four runs, 0.9 s. Its control was right too.
 
 **Not mended.** No standby has bulk, so a link-down behind it still waits out a timer for each dead home that is tried. Eleven of the 360 took over 500 ms.
 
