@@ -29,7 +29,7 @@ type step struct {
 // So a full table still gets what needs no room, and a bridge that has no fence what stops packets: any
 // other rule would take a host's own label. So does one that has had no room to lead packets to its ingress filter.
 func (s *session) carryOut(d decided) (job, error) {
-	steps, err := s.stepsOf(s.withNarrower(d))
+	steps, err := s.stepsOf(s.withNarrower(s.withIncumbents(d)))
 	if err != nil {
 		return job{}, err
 	}
@@ -43,7 +43,7 @@ func (s *session) carryOut(d decided) (job, error) {
 		rest = slices.DeleteFunc(rest, func(c step) bool { return c.renews }) // Else each refusal would be reported.
 	}
 	// A table that is over its limit refuses even the swaps, which must not keep the rest out.
-	return job{changes: whole, fallbacks: [][]openflow.Change{changesOf(rest), changesOf(swaps)}}, nil
+	return job{changes: whole, fallbacks: append([][]openflow.Change{changesOf(rest), changesOf(swaps)}, halvings(s.incumbentsOf(roomless))...)}, nil
 }
 
 func (s *session) stepsOf(d decided) (steps []step, err error) {

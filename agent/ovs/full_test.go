@@ -68,3 +68,44 @@ func TestFirstRulesDropWhileNoRoomLeadsToTheIngressFilter(t *testing.T) {
 	must.Pass(t, b.AddFlow(t.Context(), "table=250,priority=10,udp,actions=drop"))
 	a.await(t, rule.Cookie|1, ":0")
 }
+
+func TestLostRulesGoBeforeNewOnesAtAFullTable(t *testing.T) {
+	tenant := func(service uint32, port string) rule.Rule {
+		return rule.Rule{Service: service, Match: rule.Match{Prefix: shared, From: rule.Attachment{Port: "red", VLAN: uint16(service)}}, Action: rule.Action{Port: port, Next: rule.NewLabel(service, false, rule.Cleared, 9, 0)}}
+	}
+	// Two rules stand, with no sentry that could give way, and are then deleted.
+	lose := func(t *testing.T, restart bool) (*bridge, *attached) {
+		t.Parallel()
+		b := newBridge(t)
+		b.cable(t, "red", "east")
+		a := attach(t, ovs.Config{Socket: b.Socket()})
+		b.fenceHas(t, withOneGate-perGate)
+		a.Install([]*pb.Flow{tenant(1, "east").Flow(), tenant(2, "east").Flow()}, nil)
+		a.await(t, rule.Cookie|2, "vlan_vid=0x1002:3")
+		if b.leaveNoRoom(t); restart {
+			a.stop()
+		}
+		must.Pass(t, b.Exec(t.Context(), "ovs-ofctl del-flows br0 table=0,in_port=red"))
+		if restart {
+			a = attach(t, ovs.Config{Socket: b.Socket()})
+		}
+		a.await(t, rule.Cookie|1)
+		a.await(t, rule.Cookie|2)
+		return b, a
+	}
+	t.Run("a newcomer is asked for first", func(t *testing.T) {
+		_, a := lose(t, false)
+		a.Install([]*pb.Flow{rule.Admission(1, tenant(1, "").From, shared, 7).Flow(), rule.Admission(2, tenant(2, "").From, shared, 8).Flow()}, nil)
+		a.await(t, rule.SentryCookie, ":1", "vlan_vid=0x1001:1", "vlan_vid=0x1002:1")
+		a.Install([]*pb.Flow{tenant(3, "").Flow()}, nil)
+		a.await(t, rule.Cookie|1, "vlan_vid=0x1001:0")
+		a.await(t, rule.Cookie|2, "vlan_vid=0x1002:0")
+		a.await(t, rule.Cookie|3)
+	})
+	t.Run("more come back than fit", func(t *testing.T) {
+		_, a := lose(t, true)
+		a.Install([]*pb.Flow{tenant(1, "east").Flow(), tenant(2, "east").Flow(), tenant(3, "east").Flow(), tenant(4, "east").Flow()}, nil)
+		a.await(t, rule.Cookie|1, "vlan_vid=0x1001:0")
+		a.await(t, rule.Cookie|2, "vlan_vid=0x1002:0")
+	})
+}

@@ -68,7 +68,9 @@ func (s *session) writeFlows(ctx context.Context, installs bool) {
 			continue
 		}
 		for _, part := range j.fallbacks {
-			err = errors.Join(err, s.write(job{changes: part}))
+			if failure := s.write(job{changes: part}); failure != nil && (chore != decisionChore || !s.writeOverSentries(job{changes: part})) {
+				err = errors.Join(err, failure)
+			}
 		}
 		err = errors.Join(err, s.write(job{changes: s.lastResort(chore)}))
 		s.log.Error("rules were not installed", "error", err)

@@ -17,9 +17,13 @@ type ledger struct {
 	// drops has one for each first rule that names no port. The others have admissions, which need no port's number.
 	drops  map[string]rule.Rule
 	guards map[string]rule.Guard
+	// incumbents has the keys that the tenants' first rules last had. They are no entries, and only go before new rules at a full table.
+	incumbents map[rule.Match]string
 }
 
-func newLedger() ledger { return ledger{map[string]rule.Rule{}, map[string]rule.Guard{}} }
+func newLedger() ledger {
+	return ledger{map[string]rule.Rule{}, map[string]rule.Guard{}, map[rule.Match]string{}}
+}
 
 func portlessDrop(r rule.Rule) openflow.Flow {
 	f, _ := portTable{}.encode(r.Flow()) // It needs no port.
@@ -34,7 +38,9 @@ func (s *session) enter(f openflow.Flow) {
 				wake.Signal(s.retrusted)
 			}
 		}
-	} else if m, ok := s.ports.entranceOf(f); ok && m.From.Port == "" {
+	} else if m, ok := s.ports.entranceOf(f); ok && m.From.Port != "" {
+		s.ledger.incumbents[m] = f.Key()
+	} else if ok {
 		if key, drop := f.Key(), (rule.Rule{Service: uint32(f.Cookie), Match: m}); s.ledger.drops[key] != drop {
 			s.ledger.drops[key] = drop
 			wake.Signal(s.retrusted)
@@ -93,9 +99,10 @@ func (s *session) noteForLedger(key string, e openflow.Change) {
 
 // inherit adds the entries of an older ledger that this one lacks.
 func (l *ledger) inherit(older ledger) {
-	all := ledger{maps.Clone(older.drops), maps.Clone(older.guards)}
+	all := ledger{maps.Clone(older.drops), maps.Clone(older.guards), maps.Clone(older.incumbents)}
 	maps.Copy(all.drops, l.drops)
 	maps.Copy(all.guards, l.guards)
+	maps.Copy(all.incumbents, l.incumbents)
 	*l = all
 }
 
@@ -122,8 +129,6 @@ func (s *session) mendLedger() (j job) {
 		}
 	}
 	j.changes, j.fallbacks = slices.Concat(guards, fencing, drops), [][]openflow.Change{changesOf(s.shutWider(nil, lost)), guards, fencing}
-	for size := len(drops) / 2; size > 0; size /= 2 {
-		j.fallbacks = append(j.fallbacks, drops[:size])
-	}
+	j.fallbacks = append(j.fallbacks, halvings(drops[:len(drops)/2])...)
 	return j
 }

@@ -20,7 +20,7 @@ Two other ways were dropped on paper. Adding a part of the decision would bring 
 
 **Cost.** Any flow of Cairn's that lacks room can now put the relief on duty, where only a sentry could. Meanwhile a miss in table 0 drops, and so does a packet of a port that has no door yet. The agent logs the sentries' refusal each second. A bundle that is refused twice holds its fallbacks up for one more exchange.
 
-**Not fixed.** A decision's new rules still come all or none, if the sentries' room is not enough.
+A decision's new rules still came all or none if the sentries' room was not enough, which was [mended later](shared-prefix-restart-stops-all.md).
 
 **Test.** `lab/cases/ovs/restart-at-full-table-stops-all`, and `TestSentriesGiveTheirRoomToRules`.
 
