@@ -12,7 +12,7 @@ Two other forms did the same, in one run each: `417.0` beside `417;520`, and `[4
 **Cause.** `ductSpellings.add` (state/netfile/ducts.go) compares only letter case, and `CheckNames` looks for `07` beside `7` and for `12.0` only among ports. The fix of listed-srlgs-misread, `ductList`, is in the importer, so `links.csv` does not get it.
 It is a relative of shared-duct-misread and port-saved-as-decimal.
 
-**Fix.** `init` and `plan draft` object to two ducts that are the same number, or the same but for brackets and quotes (`Network.DuctsAlike`). It is an objection, as for ports, since `4.1` and `4.10` may be two, and a plan that has such a pair keeps it.
+**Fix.** `init` and `plan draft` object to two ducts that are the same number, or the same but for brackets, quotes, spaces and the kind of a dash (`Network.DuctsAlike`). It is an objection, as for ports, since `4.1` and `4.10` may be two, and a plan that has such a pair keeps it.
 To read the cells as the importer does would have renamed ducts that stored plans and `avoid_ducts` name. To compare skeletons, as for regions, would refuse `D1-12` beside `D11-2`.
 A name that a spreadsheet has made a date, such as `3-4`, is still not noticed.
 

@@ -12,3 +12,6 @@ Every new agent logged that its table was full, in the one run that counted. Two
 **Class.** A short drop. The case belongs in `ovs`.
 
 **Cause.** Not traced. In the smaller networks the table ended only three flows larger, so the agent needs more than the stated room for a while. A guess: the renewal of tokens adds a gate and an echo for each link.
+
+**Fix.** The changelog's figure was wrong, and no code changed. With room for three flows a link, in place of one, no agent met a full table and no packet was lost, in 5 of 5 runs. That fits the guess, which was not traced further, and two a link was not tried.
+The step now asks for three, and the case gives its tables that room. With less, an upgrade still loses packets as above.

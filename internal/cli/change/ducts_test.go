@@ -72,7 +72,7 @@ func TestAPlanRefusesBadDucts(t *testing.T) {
 func TestDuctsThatMayBeOneAreRefusedUnlessThePlanHadThem(t *testing.T) {
 	for cells, refused := range map[[2]string]bool{
 		{"417", "0417;0520"}: true, {"417.0", "417;520"}: true, {"4.1", "4.10;x"}: true, {"1.20E+05", "12E4;x"}: true,
-		{"[417]", "[417, 520]"}: true, {"['north']", "north"}: true, {"417 520", "520"}: true,
+		{"[417]", "[417, 520]"}: true, {"['north']", "north"}: true, {"417 520", "520"}: true, {"D 1", "D1"}: true, {"D-1", "D–1"}: true,
 		{"0417", "0417;0520"}: false, {"D1-12", "D11-2"}: false, {"417", "4170"}: false, {"ring 1", "ring 2"}: false, {"", "0"}: false,
 	} {
 		n := inDucts(must.Get(netfile.ParseDucts(cells[0])), must.Get(netfile.ParseDucts(cells[1])))

@@ -39,13 +39,17 @@ func (seen ductSpellings) add(d Ducts) error {
 	return nil
 }
 
-var ductNumbers = regexp.MustCompile(`^(\d+(\.\d+)?([eE]\+?\d\d?)?( +|$))+$`)
+var (
+	ductNumbers = regexp.MustCompile(`^(\d+(\.\d+)?([eE]\+?\d\d?)?( +|$))+$`)
+	ductDashes  = regexp.MustCompile(`\p{Pd}`)
+)
 
 // meanings returns what a duct's name may have been before a spreadsheet took it for a number, or a script printed the list that it was in.
+// Spaces and the kind of a dash do not count.
 func meanings(name string) []string {
 	bare := strings.Trim(name, `[]{}()'" `)
 	if !ductNumbers.MatchString(bare) {
-		return []string{bare}
+		return []string{ductDashes.ReplaceAllString(strings.Join(strings.Fields(bare), ""), "-")}
 	}
 	numbers := strings.Fields(bare)
 	for i, text := range numbers {

@@ -17,7 +17,7 @@ printf '%s\n' name,prefix,from,from_port,to,to_port,to_mac "short,10.9.0.0/24,m,
 flow w priority=1,ip,in_port=host,nw_dst=10.9.0.0/24,actions=output:m
 carrying 6; sleep 5
 pass_all fw; pass_all fw2
-control || for room in w:9 m:8 fw:6 fw2:6 e:7; do # Four, one for each link, and one for each tenant's prefix.
+control || for room in w:13 m:14 fw:10 fw2:10 e:13; do # Four, three for each link, and one for each tenant's prefix.
 	s=${room%:*}; vsctl $s -- --id=@t create Flow_Table "flow_limit=$(($(dump $s table=0 | wc -l) + ${room#*:}))" overflow_policy=refuse -- set Bridge br0 flow_tables=0=@t > /dev/null
 done
 end TERM c{1..7}; BIN=$NEW; controllers c{1..7}; sleep 6
