@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -48,9 +49,20 @@ func keyOf(f *pb.Flow) ruleKey {
 
 func isFirstRule(f *pb.Flow) bool { return f.GetTable() == 0 && f.GetMatch().GetLabel() == 0 }
 
+// lifts reports whether a step takes away a guard or an exemption. The rules that need it must have gone first.
+func (s queuedStep) lifts() bool {
+	if service, _ := rule.ParseExemption(s.flow); service != 0 {
+		return s.remove || len(s.flow.Actions) == 0
+	}
+	return s.remove && s.flow.GetCookie() == rule.GuardCookie
+}
+
 // stops reports whether a step is a drop, or removes any rule but a first one. Without a first rule, packets would go on by other flows.
 func (s queuedStep) stops() bool {
-	if s.remove {
+	switch {
+	case s.lifts():
+		return false
+	case s.remove:
 		return !isFirstRule(s.flow)
 	}
 	return len(s.flow.Actions) == 0
@@ -81,7 +93,11 @@ func (q *queue) push(d decided) {
 		q.oldest()
 	}
 	var fresh decided
-	q.admit(&fresh, d.remove, true, false) // A decision's removals come first.
+	// A decision's removals come first. One that lifts a guard keeps those of first rules, whose earlier decision may give way.
+	q.admit(&fresh, d.remove, true, slices.ContainsFunc(d.remove, func(f *pb.Flow) bool {
+		step := queuedStep{f, true}
+		return step.lifts() && !q.repeats(step)
+	}))
 	together := fresh.swaps() || slices.ContainsFunc(d.set, func(f *pb.Flow) bool { return opens(f) && !q.repeats(queuedStep{flow: f}) })
 	if q.admit(&fresh, d.set, false, together); len(fresh.set)+len(fresh.remove) > 0 {
 		q.decisions = append(q.decisions, fresh)

@@ -113,3 +113,24 @@ func TestAFirstRuleThatOpensTakesAlongThoseThatAreQueuedAlready(t *testing.T) {
 		}
 	}
 }
+
+func TestNoGuardOrExemptionGoesBeforeTheRuleThatNeedsIt(t *testing.T) {
+	prefix, from := netip.MustParsePrefix("10.0.0.0/8"), rule.Attachment{Port: "red"}
+	first := rule.Rule{Service: 1, Match: rule.Match{Prefix: prefix}, Action: rule.Action{Deliver: true}}.Flow()
+	for _, guard := range []*pb.Flow{rule.Bar(from, prefix).Flow(), rule.Admission(1, from, prefix, 7).Flow(), rule.Pass(1, prefix, 7).Flow(), rule.Refusal(1, false).Flow(), rule.Exemption(1).Flow()} {
+		for _, later := range []int{1, maxQueuedDecisions - 1} { // The second makes the oldest give way.
+			q, bridge := newQueue(), model{keyOf(first): first, keyOf(guard): guard}
+			q.push(decided{remove: []*pb.Flow{first}})
+			q.push(decided{remove: []*pb.Flow{guard, first}})
+			for n := range later {
+				q.push(decided{set: []*pb.Flow{rule.Rule{Service: 2, Match: rule.Match{Label: rule.Label(1<<40 + n)}, Action: rule.Action{Port: "east", Next: 1}}.Flow()}})
+			}
+			for len(q.decisions) > 0 {
+				if bridge.apply(q.pop()); bridge[keyOf(first)] != nil && bridge[keyOf(guard)] == nil {
+					t.Errorf("with %d later decisions, %v goes first", later, guard)
+					break
+				}
+			}
+		}
+	}
+}

@@ -14,3 +14,8 @@ With no stall, 83 ms of packets leaked once in 40 removals. That one was not tra
 
 **Cause.** `queuedStep.stops` in `agent/ovs/queue.go` counts the removal of any flow but a first rule as one that stops packets. A bar's removal lets them through. So whenever more than one decision waits, `pop` sends it ahead of the removal of the rule that it guards.
 The bars between owners take the same way, so one application's tenant should reach another's service likewise. That was not run.
+
+**Fix.** A step that takes away a guard or an exemption keeps its place in the queue. An admission, a pass, a refusal and an exemption had the same fault, which only the queue's own test showed.
+That test found a second way. The rule's removal was left out of the bar's decision as a repeat, and a full queue then lost the earlier decision that had it. Such a decision now keeps its removals of first rules.
+
+**Test.** `lab/cases/ovs/bar-goes-before-its-rule`, which passed in 5 of 5 runs, and `TestNoGuardOrExemptionGoesBeforeTheRuleThatNeedsIt`.

@@ -12,3 +12,7 @@ The tenant's packets for that prefix then came to the application's host, for 23
 **Class.** packet. The case belongs in `ovs`.
 
 **Cause.** That of [bar-goes-before-its-rule](bar-goes-before-its-rule.md): `queuedStep.stops` takes a bar's removal for a step that stops packets, and sends it ahead of the first rule's removal.
+
+**Fix.** That bug's.
+
+**Test.** `lab/cases/ovs/tenants-bar-goes-first`, which passed in 5 of 5 runs.
