@@ -134,6 +134,7 @@ type Application struct {
 	mu sync.Mutex
 	// waiting has the writes that have had no number yet, in order.
 	waiting []*write
+	pushed  uint64
 	running bool
 }
 
@@ -154,17 +155,27 @@ func (c *Client) Application(key string) (*Application, error) {
 // Write saves operations, which apply in order and hold or fail together. It returns once it has verified
 // the receipt, and knows that a quorum has its version on disk. With a *RefusedError it returns that receipt too.
 func (a *Application) Write(ctx context.Context, operations ...*Operation) (Saved, error) {
-	return a.Begin(ctx, operations...)()
+	return a.begin(ctx, operations, nil)() // Its caller waits, so any write beside it may go first.
 }
 
 // Begin sends a write, and returns a function that does the rest of Write. The caller may then reuse the operations. Writes
-// apply in the order in which they began, unless another holder of the key comes between.
+// apply in the order in which they began, unless another holder of the key comes between, as this program may from before a restart.
+// Even then, writes of one service keep their order: one that could apply only after a later one fails, and changes nothing.
 func (a *Application) Begin(ctx context.Context, operations ...*Operation) (wait func() (Saved, error)) {
+	services := map[string]bool{}
+	for _, o := range operations {
+		services[serviceOf(o)] = true
+	}
+	return a.begin(ctx, operations, services)
+}
+
+// begin keeps the write ahead of later ones that name any of some services.
+func (a *Application) begin(ctx context.Context, operations []*Operation, services map[string]bool) (wait func() (Saved, error)) {
 	own, err := copyOperations(operations)
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return func() (Saved, error) { return Saved{}, err }
 	}
-	w := &write{ctx: ctx, began: time.Now(), operations: own, left: make(chan struct{}), ended: make(chan struct{})}
+	w := &write{ctx: ctx, began: time.Now(), operations: own, services: services, left: make(chan struct{}), ended: make(chan struct{})}
 	a.push(w)
 	select {
 	case <-w.left:

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -16,6 +17,11 @@ type write struct {
 	operations []*Operation
 	// losses counts the numbers that another holder of the key took from it.
 	losses int
+	// serial is its place among the application's writes. Services has the names in it, if its caller relies on that order.
+	serial   uint64
+	services map[string]bool
+	// overtaken says that a write which it precedes has gone ahead.
+	overtaken bool
 
 	// left is closed once it waits no more for its first number, and ended once saved and err are set.
 	left, ended chan struct{}
@@ -28,10 +34,20 @@ func (w *write) end(saved Saved, err error) {
 	close(w.ended)
 }
 
+func serviceOf(o *Operation) string { return cmp.Or(o.GetPut().GetName(), o.GetRemove()) }
+
+// precedes reports whether a write must not apply after another. Either may be nil, for an empty one.
+func (w *write) precedes(other *write) bool {
+	return w != nil && other != nil && w.serial < other.serial &&
+		slices.ContainsFunc(other.operations, func(o *Operation) bool { return w.services[serviceOf(o)] })
+}
+
 // push puts a write in line for a number, and sees that the loop runs.
 func (a *Application) push(w *write) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	a.pushed++
+	w.serial = a.pushed
 	if a.waiting = append(a.waiting, w); !a.running {
 		a.running = true
 		go a.numbering.run()

@@ -30,6 +30,8 @@ const (
 
 var errBarred = fmt.Errorf("%w: it has been revoked or replaced", ErrNotGranted)
 
+var errOvertaken = errors.New("nothing was saved: another holder of the key took its number, and a later write of the same service has gone ahead")
+
 // numbering is the loop that gives an application's writes their numbers, and tells each how it ended. It runs while there
 // are writes, and alone touches these fields.
 //
@@ -100,7 +102,8 @@ func (n *numbering) underWay() (numbers int) {
 // A rival with several writes in flight is always some numbers ahead. So writes that keep losing their numbers leap,
 // further each time, and the numbers between are filled in case the rival does not take them.
 func (n *numbering) admit() {
-	if n.sure() && len(n.lost) > 0 {
+	if n.sure() && len(n.lost) > 0 && !slices.ContainsFunc(n.lost, n.awaitsAnother) {
+		slices.SortFunc(n.lost, func(a, b *write) int { return cmp.Compare(a.serial, b.serial) })
 		losses := 0
 		for _, w := range n.lost {
 			losses = max(losses, w.losses)
@@ -109,13 +112,15 @@ func (n *numbering) admit() {
 		for _, w := range n.lost { // They have kept their room.
 			if w.ctx.Err() != nil {
 				w.end(Saved{}, w.ctx.Err())
+			} else if w.overtaken {
+				w.end(Saved{}, errOvertaken)
 			} else {
 				n.sign(w, n.next)
 			}
 		}
 		n.lost = nil
 	}
-	for room := n.window - n.underWay(); n.sure() && room > 0; room-- {
+	for room := n.window - n.underWay(); n.sure() && len(n.lost) == 0 && room > 0; room-- {
 		w := n.app.pop()
 		if w == nil {
 			break
@@ -123,6 +128,27 @@ func (n *numbering) admit() {
 		n.sign(w, n.next)
 	}
 	n.fill()
+}
+
+// awaitsAnother reports whether a write that must precede or follow a lost one is under way. If that loses its number too, both can be signed again, in order.
+func (n *numbering) awaitsAnother(w *write) bool {
+	tied := func(other *write) bool { return w.precedes(other) || other.precedes(w) }
+	return slices.ContainsFunc(n.convoys, func(c *convoy) bool { return slices.ContainsFunc(c.writes, tied) })
+}
+
+// noteAhead takes a write that has kept its number, or may have. None that must precede it is signed again, as that would undo it.
+func (n *numbering) noteAhead(ahead *write) {
+	note := func(writes []*write) {
+		for _, w := range writes {
+			if w.precedes(ahead) {
+				w.overtaken = true
+			}
+		}
+	}
+	note(n.lost)
+	for _, c := range n.convoys {
+		note(c.writes)
+	}
 }
 
 // fill signs an empty write for each open number that a caller's write waits for. That takes no room.
@@ -209,6 +235,9 @@ func (n *numbering) arrive(a arrival) {
 // land ends the write that has a place in a convoy, unless it must be signed again.
 func (n *numbering) land(w *write, a arrival, place int) {
 	number := a.first + uint64(place)
+	if a.err != nil || !a.receipt.value[place].GetSuperseded() {
+		n.noteAhead(w)
+	}
 	if a.err != nil {
 		if n.grant.Revoked && number >= n.taken {
 			w.end(Saved{}, errBarred)

@@ -13,3 +13,17 @@ One may read the dead process as such a holder. Then the promise fails an applic
 **Cause.** A new `Application` takes `NextNumber` from the grant, while the dead process's last writes are still on their way to a commit. `numbering.admit` (client/writes.go) signs a whole window from that number.
 The first few lose their numbers and the rest keep theirs. `land` then signs the losers again, behind those that began after them. [given-up-write-reorders-later-ones](given-up-write-reorders-later-ones.md) had the same effect within one process.
 To send the first write alone would narrow it, but not close it: the record also had a dead process's writes saved after its successor's first. A write could instead name the one that it must follow.
+
+| Option (another model) | Result |
+|---|---|
+| A write names the one that it must follow | Not built. It changes what a block does, and it was too late to prove that. |
+| Among its first 1,024 numbers, a write waits for any of the same service | Built and dropped. `Begin` then blocks for a commit, 100 writes took 100 calls, and two tests failed. |
+| **Sign no lost write again behind a later one of its service** | Chosen. |
+
+**Fix.** A write from `Begin` that has lost its number waits until all that share a service with it have landed. If they all lost theirs, they are signed again in order. If a later one kept its number, or may have, it fails with "nothing was saved".
+The first build waited only for later ones. Receipts come in any order, so it signed those again first, and failed writes for no need.
+
+**Cost.** Such a write now fails, where it was confirmed and undid a newer one. That takes another holder of the key or a restart: a lone writer signs operations under each number only once, so none loses its number. `Write` never fails so.
+**Left.** Writes of different services can still change places after a restart, as `Begin` says of another holder.
+
+**Tests.** `TestAWriteThatLosesItsNumberUndoesNoLaterOne`, and the case. That now lets any put but the last fail with this one error. The lead (a model) was the second reader of that change.

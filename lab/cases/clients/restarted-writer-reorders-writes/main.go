@@ -1,5 +1,5 @@
 // With "steady" it changes the service "old" until it is killed. With "after" it begins 30 puts of the service "new", and exits
-// with 1 if all were saved, no other write came between them, and the service is not as the last one put it.
+// with 1 if no other write came between those that were saved, and the service is not as the last one put it.
 package main
 
 import (
@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cairn-sdn/cairn/client"
@@ -41,8 +42,12 @@ func main() {
 		waits = append(waits, app.Begin(ctx, put("new", fmt.Sprintf("10.2.%d.0/24", i))))
 	}
 	var revisions []uint64
-	for _, wait := range waits {
+	for i, wait := range waits {
 		saved, err := wait()
+		if err != nil && i < last && strings.Contains(err.Error(), "a later write of the same service has gone ahead") {
+			fmt.Println("put", i, "was overtaken")
+			continue
+		}
 		must(err)
 		revisions = append(revisions, saved.Revision)
 	}
