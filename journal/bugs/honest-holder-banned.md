@@ -18,3 +18,6 @@ The case's liars now send entries of an unknown kind, which are no certain offen
 **Cost.** A liar may send twice as many small messages, 20,000 a second on each connection.
 
 **Left.** [sole-holder-throttled](sole-holder-throttled.md).
+
+**Its set-up needs an idle core.** Another model ran it twice on three cores. Alone it was right, with 212% of a core idle. Beside another case it ended with "these cores are too slow to tell", at 49%.
+That is the case's own guard, since the liars never reach the rate of the bug. So run it alone. Neither the case nor the product was changed.

@@ -15,3 +15,5 @@ So it tells each caller that it is in epoch 1, and is sent every change since. `
 **Fix** (another model). After a chore the controller reads its trust file again, as a new process would. On four busy cores the case then took 6 s, and the survivors 11 s of CPU. The checks of strangers' news are still not bounded.
 
 **Tests.** `TestAfterAChoreAControllerBeginsInItsNewestEpoch`, and `lab/cases/admitted/survivor-forgets-its-epochs`, which takes about two minutes.
+
+The case once missed its 20 s in a sweep, whose log is gone. Another model could not repeat that. On three cores it took 8 s, as did its control, and 11 s beside another case. Its limit is in wall-clock time, and was left as it is.
