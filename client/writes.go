@@ -110,11 +110,12 @@ func (n *numbering) admit() {
 		}
 		n.next += rand.Uint64N(1 << min(losses, maxLosses))
 		for _, w := range n.lost { // They have kept their room.
-			if w.ctx.Err() != nil {
+			switch {
+			case w.ctx.Err() != nil:
 				w.end(Saved{}, w.ctx.Err())
-			} else if w.overtaken {
+			case w.overtaken:
 				w.end(Saved{}, errOvertaken)
-			} else {
+			default:
 				n.sign(w, n.next)
 			}
 		}
