@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/cairn-sdn/cairn/internal/setup/config"
@@ -52,10 +53,17 @@ func checkNotedVolume(conf *config.Mirror) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if point, ours := strings.CutPrefix(string(note), start); ours {
-		if err := volume(strings.TrimSuffix(point, "\n")).check(); err != nil {
-			return fmt.Errorf("%w: mount the archive's, or delete %s if the archive has left it for good", err, path)
-		}
+	noted, ours := strings.CutPrefix(string(note), start)
+	if !ours {
+		return nil
+	}
+	point, was, _ := strings.Cut(strings.TrimSuffix(noted, "\n"), "\n")
+	is, err := volume(point).origin()
+	if err == nil && is != was {
+		err = fmt.Errorf("%s is now the folder %s of its file system, and was %s", point, is, was)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: mount the archive's volume, or delete %s if the archive has left it for good", err, path)
 	}
 	return nil
 }
@@ -67,7 +75,27 @@ func (v volume) note(conf *config.Mirror) error {
 	if err := cmp.Or(err, ownErr); err != nil || v == own {
 		return err
 	}
-	return vfs.WriteBytes(vfs.OS{}, path, []byte(start+string(v)+"\n"))
+	origin, err := v.origin()
+	if err != nil {
+		return err
+	}
+	return vfs.WriteBytes(vfs.OS{}, path, []byte(start+string(v)+"\n"+origin+"\n"))
+}
+
+// origin returns which folder of its file system is mounted. A container has a mount even where its host has a bare mount
+// point, but that is a folder of another file system. A new disk has the same origin as the old one.
+func (v volume) origin() (string, error) {
+	var stat unix.Statx_t
+	mounts, err := procfs.GetMounts()
+	if err := cmp.Or(v.check(), err, unix.Statx(unix.AT_FDCWD, string(v), 0, unix.STATX_MNT_ID, &stat)); err != nil {
+		return "", err
+	}
+	for _, m := range mounts {
+		if uint64(m.MountID) == stat.Mnt_id {
+			return m.Root, nil
+		}
+	}
+	return "", fmt.Errorf("no mount is listed at %s", v)
 }
 
 // check fails unless something is mounted there.

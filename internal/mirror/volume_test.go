@@ -1,6 +1,8 @@
 package mirror
 
 import (
+	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,9 +11,23 @@ import (
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 )
 
-// NoteVolume leaves the note of a run whose archive was mounted at a path. It returns the note's.
+// NoteVolume leaves the note of a run whose archive was on a whole file system, mounted at a path. It returns the note's.
 func NoteVolume(conf *config.Mirror, point string) (string, error) {
-	return conf.Trust + volumeSuffix, volume(point).note(conf)
+	path, start, err := volumeNote(conf)
+	return path, errors.Join(err, os.WriteFile(path, []byte(start+point+"\n/\n"), 0o600))
+}
+
+func TestAnotherFolderAtTheMountPointIsNotTheVolume(t *testing.T) {
+	dir := t.TempDir()
+	conf := &config.Mirror{DataDir: dir}
+	conf.Trust = filepath.Join(dir, config.TrustFile)
+	must.Pass(t, volume("/proc").note(conf))
+	must.Pass(t, checkNotedVolume(conf))
+	note := must.Get(os.ReadFile(conf.Trust + volumeSuffix))
+	must.Pass(t, os.WriteFile(conf.Trust+volumeSuffix, append(bytes.TrimSpace(note), "srv\n"...), 0o600))
+	if checkNotedVolume(conf) == nil {
+		t.Error("it passes")
+	}
 }
 
 // A folder that is moved to another disk as a whole must not miss the old one.
