@@ -15,3 +15,5 @@ Every new agent logged that its table was full, in the one run that counted. Two
 
 **Fix.** The changelog's figure was wrong, and no code changed. With room for three flows a link, in place of one, no agent met a full table and no packet was lost, in 5 of 5 runs. That fits the guess, which was not traced further, and two a link was not tried.
 The step now asks for three, and the case gives its tables that room. With less, an upgrade still loses packets as above.
+
+**Second reader.** Another model read the change to the case, and ran nothing. It found the figures right and the judge as strict, but calls this a corrected requirement, not a fix: a fault test's limit was eased, with no change of code and no traced cause.
