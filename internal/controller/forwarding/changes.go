@@ -82,6 +82,15 @@ func (c *changes) set(u urgency, s *service, at place, action rule.Action, repla
 	c.add(u, at.sw, next)
 }
 
+// withhold takes back the labels' rules that the round has added for a service at a switch.
+func (c *changes) withhold(s *service, sw ident.Switch) {
+	if o := c.bySwitch[sw]; o != nil {
+		for u := range o.steps {
+			o.steps[u] = slices.DeleteFunc(o.steps[u], func(next step) bool { return next.of == s && next.expect == 0 && next.flow.Match.Label != 0 })
+		}
+	}
+}
+
 // drop has an ingress rule drop, whatever it does by then.
 func (c *changes) drop(service uint32, at entrance) {
 	c.add(urgent, at.sw, step{flow: rule.Rule{Service: service, Match: at.match()}.Flow()})

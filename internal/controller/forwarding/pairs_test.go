@@ -2,9 +2,11 @@ package forwarding_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
+	"github.com/cairn-sdn/cairn/internal/state/lawful"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/state/trace"
 	"github.com/cairn-sdn/cairn/lab/kit/known"
@@ -39,14 +41,17 @@ func TestOneOfAPairTakesItsPartnersSwitchOnlyOnceThatPathIsStopped(t *testing.T)
 	w.wantWay(a, "1", "w a c e")
 }
 
-// roundsOnOneWay counts those in which both cross m. The second has been turned, and the first gets ready before that is reported.
-func roundsOnOneWay(t *testing.T, firstFrom string) (shared int) {
-	w := wired(t, "w-m:1 v-m:1 m-e:1 m-x:1")
+const throughM = "w-m:1 v-m:1 m-e:1 m-x:1"
+
+// roundsOnOneWay counts those in which both arrive, though any two ways of theirs share a risk. The second has been turned, and the first gets ready before that is reported.
+func roundsOnOneWay(t *testing.T, w *world, firstWay string) (shared int) {
+	firstFrom := firstWay[:1]
 	a, puts := w.Grant(&pb.PlanGrant{Name: "a"}), pairs(1)
 	w.settle()
 	puts[0].Put.From.Switch, puts[0].Put.To.Switch, w.devices[w.id("x")].full = firstFrom, "x", true
 	a.Write(puts...)
 	second, _ := w.View.Service(a.ID, "1")
+	first, _ := w.View.Service(a.ID, "0")
 	west := w.devices[w.id("w")]
 	w.runPurely(3)
 	var untold []*pb.Observation
@@ -61,7 +66,7 @@ func roundsOnOneWay(t *testing.T, firstFrom string) (shared int) {
 		if w.deliver(); w.arrives(second) {
 			w.devices[w.id("x")].full, west.deaf = false, firstFrom != "w"
 		}
-		if w.bothCross(a, "m") {
+		if w.arrives(first) && w.arrives(second) {
 			shared++
 		}
 	}
@@ -69,23 +74,74 @@ func roundsOnOneWay(t *testing.T, firstFrom string) (shared int) {
 		t.Fatal("the second was never turned")
 	}
 	west.unreported = untold
-	if w.runPurely(3); w.bothCross(a, "m") {
-		t.Fatal("both cross m, though the view shows it")
+	if w.runPurely(3); w.arrives(first) && w.arrives(second) {
+		t.Fatal("both arrive, though the view shows it")
 	}
-	w.wantWay(a, "0", firstFrom+" m x")
+	w.wantWay(a, "0", firstWay)
 	return shared
 }
 
 func TestTheTurnOfOneOfAPairUndoesItsPartnersUnreportedOne(t *testing.T) {
 	t.Parallel()
-	if shared := roundsOnOneWay(t, "w"); shared > 0 {
+	if shared := roundsOnOneWay(t, wired(t, throughM), "w m x"); shared > 0 {
 		t.Errorf("both cross m for %d rounds", shared)
 	}
 }
 
 func TestAPairStaysApartWhileASwitchThatHasTurnedIsSilent(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "unreported-turn-joins-pair", "rounds in which both cross one switch", roundsOnOneWay(t, "v"), 30)
+	if shared := roundsOnOneWay(t, wired(t, throughM), "v m x"); shared > 0 {
+		t.Errorf("both cross m for %d rounds", shared)
+	}
+}
+
+// Links fail and return. Each switch takes its changes in order, but late or never, and reports late.
+func TestLateSwitchesPutNoPairOnOneRisk(t *testing.T) {
+	t.Parallel()
+	test := func(w *world, rng *rand.Rand) {
+		w.exempting()
+		p, a, puts, ends := w.View.Plan(), w.Grant(&pb.PlanGrant{Name: "a"}), pairs(3), rng.Perm(len(w.S))
+		for i, put := range puts {
+			puts[i] = putWith(put.Put.Name, fmt.Sprintf("11.%d.0.0/16", i), fmt.Sprint("s", ends[i/2]), fmt.Sprint("s", ends[i/2+1+i/5]), put.Put.Constraints)
+		}
+		a.Write(puts...)
+		for round := range 400 {
+			if link, draw := rng.Uint32N(uint32(p.NumLinks())), rng.IntN(40); draw < 2 {
+				w.cut(link)
+			} else if draw < 8 {
+				w.raise(link, rng.Uint32N(4))
+			}
+			w.checkPure(w.decide())
+			for sw, d := range w.devices {
+				for ; len(d.inbox) > 0 && rng.IntN(3) > 0; d.inbox = d.inbox[1:] {
+					if rng.IntN(4) > 0 {
+						d.install(d.inbox[0])
+					}
+				}
+				if rng.IntN(3) == 0 {
+					w.report(sw)
+				}
+			}
+			for i := 0; i < len(puts); i += 2 {
+				first, _ := w.View.Service(a.ID, fmt.Sprint(i))
+				second, _ := w.View.Partner(first)
+				one, works := w.laid(first)
+				if other, both := w.laid(second); works && both && lawful.Share(p, &first, &second, one, other) {
+					w.t.Fatalf("in round %d, the pair of %d takes %v and %v", round, i, one, other)
+				}
+			}
+		}
+	}
+	eachSeed(t, 2, test)
+	withSeed(t, 34, test)
+}
+
+// The only ways of the two have no switch in common, but lie in one duct.
+func TestAPairStaysOutOfOneDuctWhileASwitchThatHasTurnedIsSilent(t *testing.T) {
+	t.Parallel()
+	net := wiring(t, "w-e:1 v-x:1")
+	net.Links[0].Ducts, net.Links[1].Ducts = "a", "a"
+	known.Bug(t, "unreported-turn-joins-pair", "rounds in which both use one duct", roundsOnOneWay(t, newWorld(t, net), "v x"), 30)
 }
 
 func (w *world) showTrait(sw, port string, trait rule.Trait) {
