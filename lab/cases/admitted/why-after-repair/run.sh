@@ -9,7 +9,8 @@ sw pull a 1; must await 10 unusable a 1; sleep 3; since=$(date +%FT%T); sleep 4
 why() { ctl why a c $since --for 1s; }
 must why; cp step.log before; stop mirror; mirror; must mirror_fresh; sleep 2
 control || printf 'XX' | dd of=$file bs=1 seek=$at conv=notrunc status=none
-sleep 14; ls -l t/archive; ctl history a 1 | grep -v signed
+sleep 14; control || await 120 grep -q 'filled a gap' mirror.log || bug "the log is not repaired"
+ls -l t/archive; ctl history a 1 | grep -v signed
 why > after 2>&1; echo "--- Before:"; cat before; echo "--- After:"; cat after
 cmp -s before after && right "why answers as before"
 bug "why answers otherwise after the repair"
