@@ -14,8 +14,8 @@ A model tester ran these at f750c924, on the userspace datapath.
 ## Leads
 
 - Once the controllers are upgraded, a link of an old agent loses its bypass if a constrained service may not take it. 7 of 10 services were unprotected until that agent was upgraded, three of them with no constraint. The reference says so, but the changelog does not.
-- `trace` said "delivered" for packets that a router lost, with `disable_ipv6=1` on the in-port, and with `arp off` on a link's port. Each was seen once.
-- `trace` with `--in-port` and no `--vlan` heeds no bar, and shows one way only.
+- `trace` said "delivered" for packets that a router lost, with `disable_ipv6=1` on the in-port, and with `arp off` on a link's port. Each was seen once. Both are [fixed](bugs/arp-off-delivered.md).
+- `trace` with `--in-port` and no `--vlan` heeds no bar, and shows one way only. That is [fixed](bugs/trace-without-vlan-misses-bars.md).
 - Cairn's own rules send between two protected ports, though the table of traits says that such a port does not.
 - By the code, a former token stays good for as long as the neighbour's agent is dead, and a second start then renews nothing.
 - By the code, sentries never give their room back to a service's rule.

@@ -14,3 +14,6 @@ It showed in 2 of 2 runs. The control, with no damage, passed. So does 13b75d06,
 **Fix.** A later log's frames take the place of the earlier frames whose versions they repeat, so the leg starts in the patch. Frames beyond the later log's end stay, since a run that filled a gap may outlast the next log.
 
 **Test.** `TestAWalkStartsAtItsSpanThoughTheLogWasRepairedBeforeIt` in internal/mirror/archive, and `lab/cases/admitted/why-after-repair`.
+
+**The case failed now and then,** in 1 of 24 runs on a very busy machine. No patch had been written in its 14 s, and `why` said "NOT SEARCHED", as it should of a gap. With no wait at all it said the same in 2 of 2 runs, and was right 5 s later.
+The likely cause is the scrub, which rests for 50 times as long as each read took, stalls included. The failed run's log was not kept. The case now also waits for the repair, and compares as before. It passed 10 of 10 times, none of which needed the wait. Its second reader was the lead, a model.

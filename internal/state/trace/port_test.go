@@ -125,6 +125,23 @@ func TestASentryKeepsATenantsPacketFromTheOperatorsFlows(t *testing.T) {
 	wantOutcomes(t, "with an admission", s, trace.Barred)
 }
 
+func TestAPacketWhoseVLANIsNotGivenMeetsEachBarOfItsPort(t *testing.T) {
+	s, other, own := pair("e 65535 frames", "e 1 any out"), rule.Attachment{Port: "in", VLAN: 100}, rule.Attachment{Port: "in", VLAN: 200}
+	lay(s, rule.Match{Prefix: served})
+	s.Table("w").Add(rule.Bar(other, served).Flow())
+	s.Table("w").Add(rule.Bar(own, served).Flow())
+	s.Table("w").Add(rule.Rule{Service: 2, Match: rule.Match{Prefix: served, From: own}}.Flow())
+	barred := 0
+	for _, w := range trace.Follow(s, trace.Packet{End: trace.End{Switch: "w", Port: "in"}, Dst: served.Addr()}) {
+		if w.Fate == trace.Barred {
+			barred++
+		}
+	}
+	if barred != 1 {
+		t.Errorf("%d ways end at a bar", barred)
+	}
+}
+
 // lay gives the pair the rules of service 1, from some first one on.
 func lay(s *trace.Snapshot, first rule.Match) {
 	label := rule.NewLabel(1, false, rule.Cleared, 5, 0)

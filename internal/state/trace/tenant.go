@@ -75,7 +75,28 @@ func (f *follower) bar(steps []Step) bool {
 		f.end(append(steps, Step{End: at.End, table: bar.table, wrapping: at.wrapping, entry: bar, doubtful: at.doubtful}), Barred)
 		return true
 	}
+	if asks && !at.tag.Known && !f.auditing { // An audit sends a packet for each of those VLANs.
+		f.barByVLAN(steps)
+	}
 	return false
+}
+
+// barByVLAN adds a way for each VLAN of the in-port whose packet would come to the last step's rule, and be barred from it.
+func (f *follower) barByVLAN(steps []Step) {
+	at := steps[len(steps)-1]
+	table, tagged, vlans := f.Table(at.Switch), f.packet, []uint16(nil)
+	for from := range table.bars {
+		if from.Port == at.Port && from.VLAN != rule.AnyVLAN {
+			vlans = append(vlans, from.VLAN)
+		}
+	}
+	slices.Sort(vlans)
+	for _, vlan := range vlans {
+		at.tag, tagged.Tag = Tag{vlan, true}, Tag{vlan, true}
+		if len(f.ways) < maxWays/2 && !slices.ContainsFunc(table.matching(&at, &tagged), func(e *entry) bool { return e.isRule() && e.priority > at.entry.priority }) {
+			f.bar(append(slices.Clip(steps[:len(steps)-1]), at))
+		}
+	}
 }
 
 // trespasses reports whether an application's service with no first port would take a packet from a circuit that only others use.
