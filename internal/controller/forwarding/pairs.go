@@ -234,20 +234,20 @@ func (w *work) turnPairs() {
 // clearFor keeps the rules that a partner may have been turned into off the switches that a service is ready to turn onto, and reports whether
 // the view has none there. A turn that is yet to be reported then leads nowhere, and the switch that took it need not answer.
 func (w *work) clearFor(s *service) bool {
-	other, clear := s.partner(), true
+	other, free := s.partner(), true
 	for _, own := range w.offers[s] {
 		taken := w.besideRoute(s, own.Route).Switches
 		for e := range other.spare() {
 			if slices.Contains(taken, uint32(e.sw)) && (e.date > other.laid || !w.fit(other)) {
 				w.out.remove(urgent, other.ID, e.sw, other.match(e.place))
-				clear = false
+				free = false
 			}
 		}
 		for i := 0; i < len(taken) && !s.isSecond(); i++ { // The second's fork may never answer, and must not keep the first down.
 			w.out.withhold(other, ident.Switch(taken[i]))
 		}
 	}
-	return clear
+	return free
 }
 
 // stop takes a path away at every hop, and leaves the rules beside it.
