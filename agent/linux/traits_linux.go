@@ -197,7 +197,7 @@ func (k kernel) traitsOf(devices map[uint32]device) (all []rule.PortTrait, _ err
 		set[of] = is
 		return err
 	})
-	hooked, failure := k.classified(devices)
+	hooked, shaped, failure := k.classified(devices)
 	filters, _ := k.netfilter() // Run has warned if the agent may not read it all.
 	for _, trait := range filters {
 		all = append(all, rule.PortTrait{Trait: trait})
@@ -206,6 +206,9 @@ func (k kernel) traitsOf(devices map[uint32]device) (all []rule.PortTrait, _ err
 	for _, d := range devices {
 		if hooked[d.index] {
 			all = append(all, rule.PortTrait{Port: d.name, Trait: rule.Classified})
+		}
+		if shaped[d.index] {
+			all = append(all, rule.PortTrait{Port: d.name, Trait: rule.Shaped})
 		}
 		if !d.plain {
 			continue

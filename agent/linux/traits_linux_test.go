@@ -109,11 +109,11 @@ func TestAHookCountsForEveryInterfaceWhosePacketsMeetIt(t *testing.T) {
 	}
 	for commands, want := range map[string]string{
 		"qdisc add dev e1 root pfifo":    "",
-		"qdisc add dev e1 root htb":      "e1",
+		"qdisc add dev e1 root htb":      "out of e1",
 		"qdisc add dev f1 clsact":        "f1 hub",
 		"qdisc add dev e2 ingress":       "e2 twin",
 		"qdisc add dev e1 root fq_codel": "",
-		"qdisc add dev e1 root handle 1: fq_codel\nfilter add dev e1 parent 1: protocol ip u32 match u32 0 0": "e1",
+		"qdisc add dev e1 root handle 1: fq_codel\nfilter add dev e1 parent 1: protocol ip u32 match u32 0 0": "out of e1",
 	} {
 		r, tc := newRouter(t), exec.Command("tc", "-batch", "-")
 		must.Pass(t, r.ip("link add hub type bridge\nlink set f1 master hub\nlink add twin link e2 type macvlan"))
@@ -124,8 +124,13 @@ func TestAHookCountsForEveryInterfaceWhosePacketsMeetIt(t *testing.T) {
 		}
 		var got []string
 		devices := must.Get(r.devices(nil))
-		for index := range must.Get(r.classified(devices)) {
+		hooked, shaped, err := r.classified(devices)
+		must.Pass(t, err)
+		for index := range hooked {
 			got = append(got, devices[index].name)
+		}
+		for index := range shaped {
+			got = append(got, "out of "+devices[index].name)
 		}
 		if slices.Sort(got); strings.Join(got, " ") != want {
 			t.Errorf("%q hooks %v", commands, got)
@@ -141,8 +146,8 @@ func TestAProgramForXDPIsAHook(t *testing.T) {
 			return nil
 		})
 		d := must.Get(parseDevice(append(make([]byte, unix.SizeofIfInfomsg), must.Get(list.Encode())...)))
-		if hooked := spreadHooks(map[uint32]bool{}, map[uint32]device{0: d}); len(hooked) != int(mode) {
-			t.Errorf("in the mode %d, %v are hooked", mode, hooked)
+		if hooked, _, err := newRouter(t).classified(map[uint32]device{0: d}); err != nil || len(hooked) != int(mode) {
+			t.Errorf("in the mode %d, %v are hooked: %v", mode, hooked, err)
 		}
 	}
 }

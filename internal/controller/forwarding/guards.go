@@ -158,7 +158,8 @@ func (w *work) guardAt(sw ident.Switch, entering, filtered []*service) (settled 
 		}
 		delete(unwanted, g.GuardMatch)
 	}
-	if settled = len(steps)+len(unwanted) == 0; len(steps) > 0 { // A view that showed a link's old bars gone, and not yet the new, would stop paths.
+	// A view that showed a link's old bars gone, and not yet the new, would stop paths. But a full table takes them only in exchange.
+	if settled = len(steps)+len(unwanted) == 0; len(steps) > 0 && !w.due(uint32(sw), reviewEvery) {
 		maps.DeleteFunc(unwanted, func(m rule.GuardMatch, _ heldGuard) bool { return m.From.VLAN == rule.AnyVLAN })
 	}
 	var thinned set[rule.GuardMatch] // These are circuits and services.

@@ -40,6 +40,8 @@ const (
 	// By ChecksSources a router may drop the IPv4 packets that come in. Classified ones, either way, may be dropped or sent anywhere.
 	ChecksSources Trait = "has rp_filter"
 	Classified    Trait = "has a hook for tc"
+	// Shaped is Classified for only the packets that leave.
+	Shaped Trait = "has a qdisc that may divert"
 	// These have no port. Netfilter may drop or change any of a router's packets, or with NetfilterAtInput those for the router itself.
 	Netfilter        Trait = "has rules for netfilter"
 	NetfilterAtInput Trait = "has rules for netfilter's input"

@@ -76,6 +76,7 @@ func TestWhatARouterMayDoUnseenIsNotFollowed(t *testing.T) {
 	for trait, doubted := range map[rule.PortTrait]bool{
 		{Trait: rule.Netfilter}: true, {Trait: rule.NetfilterAtInput}: false,
 		{Port: "w", Trait: rule.NoARP}: true, {Port: "out", Trait: rule.NoARP}: true, {Port: "w", Trait: rule.IPv6Disabled}: false,
+		{Port: "w", Trait: rule.Shaped}: false, {Port: "out", Trait: rule.Shaped}: true,
 	} {
 		s, want := pair(), []trace.Fate{trace.Delivered}
 		addRoutes(s, "w 10.1.0.0/16 e,e 10.1.0.0/16 on_link out")

@@ -55,10 +55,10 @@ func (t *Table) mayNotRoute(in string, p *Packet) bool {
 	return t.traits.Has("", rule.Netfilter) || t.mayComeBy(in, rule.Classified) || p.Dst.Is4() && t.mayComeBy(in, rule.ChecksSources)
 }
 
-// mayLose is that for a packet that a route sends to a port.
+// mayLose is that for a packet that a route sends to a port. One whose in-port is not given came by a port that takes it.
 func (t *Table) mayLose(in, out string, p *Packet) bool {
-	return t.traits.Has(out, rule.Classified) || out == rule.OwnPort && t.traits.Has("", rule.NetfilterAtInput) ||
-		t.traits.Has(out, rule.NoARP) || t.mayComeBy(in, rule.NoARP) || p.Dst.Is6() && t.mayComeBy(in, rule.IPv6Disabled)
+	return t.traits.Has(out, rule.Classified) || t.traits.Has(out, rule.Shaped) || out == rule.OwnPort && t.traits.Has("", rule.NetfilterAtInput) ||
+		t.traits.Has(out, rule.NoARP) || t.traits.Has(in, rule.NoARP) || p.Dst.Is6() && t.traits.Has(in, rule.IPv6Disabled)
 }
 
 func (e *entry) hasGateway(port string) bool {
