@@ -78,10 +78,10 @@ func receive(conn *netlink.Conn, each func(netlink.Message) error) error {
 
 // watch passes on the events of some groups until ctx ends. It calls missed before the first, and whenever some were lost.
 // It then starts on a new socket, since the events that wait on the old one are older than what missed will read.
-func (k kernel) watch(ctx context.Context, groups []uint32, missed func() error, hear func(netlink.Message) error) error {
+func (k kernel) watch(ctx context.Context, family int, groups []uint32, missed func() error, hear func(netlink.Message) error) error {
 	rarely := rate.Sometimes{Interval: time.Minute}
 	for ctx.Err() == nil {
-		if err := k.subscribe(ctx, groups, missed, hear); errors.Is(err, unix.ENOBUFS) {
+		if err := k.subscribe(ctx, family, groups, missed, hear); errors.Is(err, unix.ENOBUFS) {
 			rarely.Do(func() { k.log.Info("the kernel has dropped events, so its state is read again") })
 		} else if ctx.Err() == nil {
 			return fmt.Errorf("following the kernel: %w", err)
@@ -90,8 +90,8 @@ func (k kernel) watch(ctx context.Context, groups []uint32, missed func() error,
 	return nil
 }
 
-func (k kernel) subscribe(ctx context.Context, groups []uint32, missed func() error, hear func(netlink.Message) error) error {
-	conn, err := k.dial(unix.NETLINK_ROUTE, groups)
+func (k kernel) subscribe(ctx context.Context, family int, groups []uint32, missed func() error, hear func(netlink.Message) error) error {
+	conn, err := k.dial(family, groups)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package linux
 
 import (
+	"context"
 	"encoding/binary"
 	"io/fs"
 	"slices"
@@ -37,6 +38,18 @@ func (k kernel) netfilter() (traits []rule.Trait, _ error) {
 		return list.Err()
 	})
 	return traits, err
+}
+
+// watchNftables calls changed whenever a chain may have, until ctx ends.
+func (k kernel) watchNftables(ctx context.Context, changed func()) error {
+	return k.watch(ctx, unix.NETLINK_NETFILTER, []uint32{unix.NFNLGRP_NFTABLES}, func() error { changed(); return nil }, func(m netlink.Message) error {
+		switch uint8(m.Header.Type) {
+		case unix.NFT_MSG_NEWSETELEM, unix.NFT_MSG_DELSETELEM, unix.NFT_MSG_NEWGEN: // A list of addresses may change all the time.
+		default:
+			changed()
+		}
+		return nil
+	})
 }
 
 // traitOfChain returns none for a chain that no hook calls, that is empty and accepts, or that sees only the router's own packets leave.

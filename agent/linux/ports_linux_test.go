@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/mdlayher/netlink"
+	"golang.org/x/sys/unix"
 
 	"github.com/cairn-sdn/cairn/agent"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
@@ -19,7 +20,7 @@ func TestThePortsFollowTheInterfaces(t *testing.T) {
 	ps.agent = must.Get(agent.New(agent.Config{Key: cluster.S[0].Key, Trust: cluster.Lineage(), Driver: driver{ports: ps}}))
 	ended := make(chan error)
 	go func() {
-		ended <- r.watch(t.Context(), portGroups, func() error { return r.Do(ps.list) }, func(m netlink.Message) error {
+		ended <- r.watch(t.Context(), unix.NETLINK_ROUTE, portGroups, func() error { return r.Do(ps.list) }, func(m netlink.Message) error {
 			return r.Do(func() error { return ps.hear(m) })
 		})
 	}()

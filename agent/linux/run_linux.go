@@ -10,6 +10,7 @@ import (
 
 	"github.com/mdlayher/netlink"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/cairn-sdn/cairn/agent"
 	"github.com/cairn-sdn/cairn/agent/internal/logging"
@@ -45,16 +46,21 @@ func Run(ctx context.Context, c Config) error {
 		return err
 	}
 	log.Info("read the kernel's state", "ports", len(d.open), "routes", len(d.routes))
-	if _, err := k.netfilter(); err != nil {
-		log.Warn("nftables cannot be read, so traces and audits know nothing of it; the agent needs CAP_NET_ADMIN for that", "error", err)
-	}
 	group, running := errgroup.WithContext(ctx)
 	group.Go(func() error { return a.Run(running) })
-	group.Go(func() error { return k.watch(running, portGroups, d.list, d.ports.hear) })
+	group.Go(func() error { return k.watch(running, unix.NETLINK_ROUTE, portGroups, d.list, d.ports.hear) })
 	group.Go(func() error {
-		return k.watch(running, fibGroups, func() error { d.doubt(); return nil }, func(m netlink.Message) error { d.fib.hear(m); return nil })
+		return k.watch(running, unix.NETLINK_ROUTE, fibGroups, func() error { d.doubt(); return nil }, func(m netlink.Message) error { d.fib.hear(m); return nil })
 	})
-	group.Go(func() error { return k.watch(running, neighbourGroups, d.listNeighbours, d.hearNeighbour) })
+	group.Go(func() error {
+		return k.watch(running, unix.NETLINK_ROUTE, neighbourGroups, d.listNeighbours, d.hearNeighbour)
+	})
+	group.Go(func() error {
+		if err := k.watchNftables(running, d.doubt); err != nil {
+			log.Warn("nftables cannot be read, so traces and audits know nothing of it; the agent needs CAP_NET_ADMIN for that", "error", err)
+		}
+		return nil
+	})
 	d.settle(running)
 	return group.Wait()
 }

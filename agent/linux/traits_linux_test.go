@@ -1,12 +1,14 @@
 package linux
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
 	"maps"
 	"os/exec"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/fstest"
 
@@ -150,6 +152,21 @@ func TestAProgramForXDPIsAHook(t *testing.T) {
 			t.Errorf("in the mode %d, %v are hooked: %v", mode, hooked, err)
 		}
 	}
+}
+
+func TestANewChainIsHeardOf(t *testing.T) {
+	if _, err := exec.LookPath("nft"); err != nil {
+		t.Skip("skipped:", err)
+	}
+	r, ended := newRouter(t), make(chan error)
+	ctx, stop := context.WithCancel(t.Context())
+	var calls atomic.Int64
+	go func() { ended <- r.watchNftables(ctx, func() { calls.Add(1) }) }()
+	must.Await(t, "the watch begins", func() bool { return calls.Load() == 1 })
+	must.Get(r.Run(exec.Command("nft", "table inet t { chain c { type filter hook forward priority 0; policy drop; }; }")))
+	must.Await(t, "the chain is heard of", func() bool { return calls.Load() > 1 })
+	stop()
+	must.Pass(t, <-ended)
 }
 
 func TestOlderTablesAreReported(t *testing.T) {
