@@ -111,6 +111,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 ## Applications and tenants
 
 - [guards](guards.md), [filters-fail-shut](filters-fail-shut.md): Where a tenant's rule or a filter is absent, packets drop.
+- [settled-leads](settled-leads.md): What came of the leads on the core, and of two stuck record checks.
 - [second-reading-of-receipts](second-reading-of-receipts.md): Two tests that closed bugs with no change to the product, and why each stands.
 - [early-receipts](early-receipts.md): A liar's early receipt loses nothing, so a switch needs no second word.
 - [one-test-of-saved](one-test-of-saved.md), [one-loop-for-numbers](one-loop-for-numbers.md): A client says "saved" only of what a quorum has on disk, and one loop owns a writer's numbers.

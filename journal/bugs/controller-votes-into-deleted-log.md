@@ -15,7 +15,7 @@ If the folder itself is deleted, the controller exits at its next new file, whic
 The mirror had the same bug, in [archive-writes-to-deleted-log](archive-writes-to-deleted-log.md).
 
 **Fix** (another model). After a sync, ten times a second at most, and before each checkpoint, the writer has `Store.Verify` look for every file that a start would need: the owner, the snapshot, its view and each segment since.
-It also reads the log's last trailer through the segment's name, which shows a copy that has taken its place. If anything is amiss, the controller exits with 1 and names the file. Its next start finds the memory lost, and rejoins.
+It also [reads the log back](controller-votes-into-emptied-log.md) through its name, which shows a copy that has taken its place. If anything is amiss, the controller exits with 1 and names the file. Its next start finds the memory lost, and rejoins.
 A check at every sync would buy nothing: a file can as well be deleted just after one.
 
 To write the folder afresh from memory was weighed, and not built. Votes would have to wait for that, and a folder that has been replaced or unmounted must not be written over.

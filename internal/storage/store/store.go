@@ -92,7 +92,7 @@ func (s *Store) Append(records []*pb.Record) error {
 // last Sync, or none.
 func (s *Store) Sync() error { return s.explain(s.log.Sync()) }
 
-// Verify fails if a file that a start would need has been deleted, or if the folder is no longer the one that was opened.
+// Verify fails if a file that a start would need has been deleted or emptied, or if the folder is no longer the one that was opened.
 // What is synced after that is lost too, and no Sync says so.
 func (s *Store) Verify() error {
 	first, files := s.log.Current(), []string{s.path(ownerFile)}

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -57,5 +58,26 @@ func TestAnOpenFolderNoticesACopyInPlaceOfItsLog(t *testing.T) {
 	}
 	if must.Pass(t, errors.Join(st.Append(s.records), st.Sync())); st.Verify() == nil {
 		t.Error("it writes to a file that has no name")
+	}
+}
+
+func TestAnOpenFolderNoticesItsLogPutBackInPlace(t *testing.T) {
+	for _, emptied := range []bool{false, true} {
+		s, dir := newScript(3), t.TempDir()
+		must.Pass(t, Create(vfs.OS{}, dir, s.owner, 1))
+		st, _, err := Open(vfs.OS{}, dir, s.owner, s.Genesis)
+		must.Pass(t, err)
+		defer st.Close()
+		log := must.Get(filepath.Glob(filepath.Join(dir, "*.wal")))[0]
+		must.Pass(t, errors.Join(st.Append(s.records[:1]), st.Sync(), st.Verify()))
+		earlier := must.Get(os.ReadFile(log))
+		if emptied {
+			earlier = nil
+		}
+		must.Pass(t, errors.Join(st.Append(s.records[1:2]), st.Sync(), st.Append(s.records[2:3]), st.Sync(), st.Verify()))
+		must.Pass(t, errors.Join(os.WriteFile(log, earlier, 0o600), st.Append(s.records[3:]), st.Sync()))
+		if st.Verify() == nil {
+			t.Errorf("emptied is %t, and it goes on", emptied)
+		}
 	}
 }

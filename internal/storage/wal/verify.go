@@ -1,32 +1,44 @@
 package wal
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
-
-	"github.com/cairn-sdn/cairn/internal/storage/vfs"
+	"io/fs"
 )
 
-// Verify fails if the segment that is being written no longer has its name, or if one is gone from first on. Writes and syncs
-// go through an open file, and succeed all the same. It is for the goroutine that calls Sync, and nothing may trim those segments meanwhile.
+// Verify fails if a segment from first on has been deleted, emptied, or replaced by an earlier copy. Writes and syncs go through
+// an open file, and succeed all the same. It is for the goroutine that calls Sync, and nothing may trim those segments meanwhile.
 func (l *Log) Verify(first Segment) error {
+	// The newest frame may have been written since the harm, and the one that the last call saw was not.
+	marks := []extent{l.verified, l.written}
 	for s := first; s <= l.Current(); s++ {
-		if err := vfs.Missing(l.disk, s.path(l.dir)); err != nil {
+		marks = append(marks, extent{in: s, bytes: []byte(magic)})
+	}
+	for _, mark := range marks {
+		if mark.in < first {
+			continue
+		}
+		if err := l.verify(mark); err != nil {
 			return err
 		}
 	}
-	path := l.Current().path(l.dir)
-	named, err := l.disk.Open(path)
-	if err != nil { // The process may only be short of files.
+	l.verified = l.written
+	return nil
+}
+
+func (l *Log) verify(mark extent) error {
+	path := mark.in.path(l.dir)
+	f, err := l.disk.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return err
+	} else if err != nil { // The process may only be short of files.
 		return nil
 	}
-	defer named.Close()
-	// A copy from before the last sync lacks its trailer.
-	var own, found [frameHeader]byte
-	if _, err := l.current.file.ReadAt(own[:], l.current.offset); err != nil {
-		return err
-	}
-	if _, _ = named.ReadAt(found[:], l.current.offset); found != own {
-		return fmt.Errorf("%s has been replaced", path)
+	defer f.Close()
+	found := make([]byte, len(mark.bytes))
+	if _, err := f.ReadAt(found, int64(mark.offset)); !bytes.Equal(found, mark.bytes) {
+		return errors.Join(fmt.Errorf("%s no longer holds what was written at byte %d", path, mark.offset), err)
 	}
 	return nil
 }
