@@ -133,3 +133,23 @@ func TestFlowsThatWereWrittenWhileNoAgentRanKeepToTheirPort(t *testing.T) {
 		t.Error("a port that took another's number meanwhile is shut there, or open once it has left that")
 	}
 }
+
+func TestAnotherPortsFlowsOpenNoPort(t *testing.T) {
+	visit := func(s *session, number openflow.PortNumber) *session {
+		admin := openflow.Port{Number: number, Name: "admin", Live: true}
+		s.portChanged(openflow.PortChange{Port: admin})
+		s.editFilter(number, false, 10).portChanged(openflow.PortChange{Port: admin, Remove: true})
+		return s
+	}
+	earlier := visit(unconnected().plugHost(1, 10), 2).plugHost(2, 20)
+	for name, s := range map[string]*session{
+		"the agent restarts":                    unconnected().plugHost(2, 10, 20).editFilter(1, false, 10).succeed(earlier),
+		"the agent then restarts":               unconnected().plugHost(1, 10).succeed(visit(unconnected().plugHost(1, 10).plugHost(2), 1).plugHost(1)),
+		"it returns to its first number":        visit(unconnected().plugHost(1, 10).plugHost(2, 10), 1).plugHost(1),
+		"it returns with no flows from between": visit(unconnected().plugHost(1, 10).plugHost(2), 1).plugHost(1),
+	} {
+		if !s.shutsHost() || s.editFilter(s.ports.named["host"].Number, false, 10, 20).shutsHost() {
+			t.Errorf("if %s, it is open, or stays shut with its flow back", name)
+		}
+	}
+}

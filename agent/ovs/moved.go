@@ -25,29 +25,51 @@ type filteredPort struct {
 type filteredPorts map[filteredPort]shapes
 
 // shapes has, by table, hashes of flows' keys less the port.
-type shapes map[uint8]map[[sha256.Size]byte]bool
+type shapes map[uint8]map[[sha256.Size]byte]claim
 
-func (all filteredPorts) add(p filteredPort, table uint8, shape [sha256.Size]byte) {
+// claim says whether the flow that a number now has is a port's. Only one of its own opens the port.
+type claim uint8
+
+const (
+	ownFlow claim = iota + 1
+	// sharedFlow was found at the start, under a number that several ports have had.
+	sharedFlow
+	// takenFlow has since been written for another port.
+	takenFlow
+)
+
+func (all shapes) anyTaken() bool {
+	for _, of := range all {
+		for _, c := range of {
+			if c == takenFlow {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (all filteredPorts) add(p filteredPort, table uint8, shape [sha256.Size]byte, c claim) {
 	if all[p] == nil {
 		all[p] = shapes{}
 	}
 	if all[p][table] == nil {
-		all[p][table] = map[[sha256.Size]byte]bool{}
+		all[p][table] = map[[sha256.Size]byte]claim{}
 	}
-	all[p][table][shape] = true
+	all[p][table][shape] = c
 }
 
-func (all filteredPorts) addAll(p filteredPort, more shapes) {
+func (all filteredPorts) addAll(p filteredPort, more shapes, c claim) {
 	for table, of := range more {
 		for shape := range of {
-			all.add(p, table, shape)
+			all.add(p, table, shape, c)
 		}
 	}
 }
 
 // name files under a port's name the flows that were written for its number before it came.
 func (all filteredPorts) name(p filteredPort) {
-	all.addAll(p, all[filteredPort{number: p.number}])
+	all.addAll(p, all[filteredPort{number: p.number}], ownFlow)
 	delete(all, filteredPort{number: p.number})
 }
 
@@ -66,12 +88,16 @@ func (s *session) noteFilteredPort(e openflow.Change) {
 	if w.tables.has(e.Table) {
 		s.owe(filterChore)
 	}
-	shape, at, filed := shapeOf(e.Flow), filteredPort{number: openflow.PortNumber(n)}, false
+	shape, at, filed := shapeOf(e.Flow), filteredPort{openflow.PortNumber(n), s.ports.numbered[openflow.PortNumber(n)].Name}, false
 	for p, shapes := range w.ports {
 		if p.number != at.number {
 			continue
 		}
-		if filed = filed || shapes[e.Table][shape]; !e.Remove {
+		_, had := shapes[e.Table][shape]
+		if filed = filed || had; !e.Remove {
+			if had && at.name != "" {
+				shapes[e.Table][shape] = takenFlow
+			}
 			continue
 		}
 		if delete(shapes[e.Table], shape); len(shapes[e.Table]) == 0 {
@@ -82,8 +108,8 @@ func (s *session) noteFilteredPort(e openflow.Change) {
 			delete(w.followed, p)
 		}
 	}
-	if at.name = s.ports.numbered[at.number].Name; !e.Remove && (at.name != "" || !filed) {
-		w.ports.add(at, e.Table, shape)
+	if !e.Remove && (at.name != "" || !filed) {
+		w.ports.add(at, e.Table, shape, ownFlow)
 	}
 }
 
@@ -120,12 +146,18 @@ func (s *session) readNameplates() {
 		if names = append(names, plates[found.number]...); len(names) == 0 {
 			names = []string{""}
 		}
-		last := filteredPort{found.number, slices.Max(names)}
+		last, c := filteredPort{found.number, slices.Max(names)}, ownFlow
+		if slices.Min(names) != last.name {
+			c = sharedFlow
+		}
 		w.lastNames[last.number] = cmp.Or(w.lastNames[last.number], last.name)
 		s.nameEarlyFlows(last)
 		for _, name := range names {
-			p := filteredPort{found.number, name}
-			if named.addAll(p, shapes); w.stands(followedPlate(p).Key()) {
+			p, c := filteredPort{found.number, name}, c
+			if port := s.ports.numbered[p.number]; c == sharedFlow && name == port.Name && (w.shuts(atIngress, port) || w.shuts(atWaypoint, port)) {
+				c = takenFlow // It may have been shut for that.
+			}
+			if named.addAll(p, shapes, c); w.stands(followedPlate(p).Key()) {
 				w.followed[p] = true
 			}
 		}
@@ -162,7 +194,7 @@ func (st stage) shut(port openflow.Port) []filterPart {
 func (w *waypoint) leftBehind(old filteredPort, now openflow.Port) (tables []uint8) {
 	for table, shapes := range w.ports[old] {
 		for shape := range shapes {
-			if w.tables.has(table) && !w.ports[filteredPort{now.Number, now.Name}][table][shape] {
+			if w.tables.has(table) && w.ports[filteredPort{now.Number, now.Name}][table][shape] != ownFlow {
 				tables = append(tables, table)
 				break
 			}
@@ -182,8 +214,9 @@ func (s *session) movedPorts() (parts []filterPart) {
 		name := cmp.Or(p.name, w.lastNames[p.number])
 		port, present := s.ports.named[name]
 		if port.Number == p.number {
-			delete(w.followed, p)
-			continue
+			if delete(w.followed, p); !filtered[p].anyTaken() {
+				continue
+			}
 		}
 		if !present || w.followed[p] {
 			continue
