@@ -235,3 +235,26 @@ func TestThePreviewNamesTheServicesThatANewBarCovers(t *testing.T) {
 		}
 	}
 }
+
+// The old path needs no bar and the new one does. One switch has no room: the first for that bar, or the last for the path.
+func TestAnOldPathStaysWhileItsHeirAwaitsABar(t *testing.T) {
+	t.Parallel()
+	for _, full := range []string{"m", "e"} {
+		w := inTransit(t)
+		shop := w.Grant(&pb.PlanGrant{Name: "shop"})
+		shop.Write(viewtest.Put("short", "11.0.0.0/8", "m", "fw"))
+		w.settle()
+		w.devices[w.id(full)].full = true
+		shop.Write(viewtest.Put("short", "11.0.0.0/8", "m", "e"))
+		for range 8 {
+			w.runPurely(1)
+			if _, way := w.sendFrom("m", plan.Attachment{Port: "host"}, passing); way.Fate != trace.Delivered || slices.Contains(way.Switches(), "e") {
+				t.Fatalf("with %s full, a packet is %s after %v", full, way.Fate, way.Switches())
+			}
+		}
+		w.devices[w.id(full)].full = false
+		w.settle()
+		w.wantWay(shop, "short", "m e")
+		w.wantFromM(plan.Attachment{Port: "w"}, passing, false)
+	}
+}

@@ -46,6 +46,9 @@ func (w *work) enforce() {
 	slices.SortFunc(due, byID)
 	for _, s := range due {
 		if heir := w.heirOf(s); heir != nil {
+			if w.unbarred.has(heir) {
+				w.entering.put(heir, true)
+			}
 			if w.incumbents[heir] = s.path[0].rule; heir.limits != nil {
 				w.heirs.put(heir, true)
 				w.finished.put(heir, true)
@@ -95,7 +98,10 @@ func (w *work) releaseRoomless() {
 // It must also keep to the heir's constraints.
 func (w *work) heirOf(s *service) *service {
 	heir := w.byEntrance[s.entrance()]
-	if s.planned || heir == nil || !s.works(0, len(s.path)) || heir.role != s.role || !w.mayStandIn(s, heir) || w.suspect(s) || w.suspect(heir) || w.unbarred.has(heir) {
+	if s.planned || heir == nil || !s.works(0, len(s.path)) || heir.role != s.role || !w.mayStandIn(s, heir) || w.suspect(s) || w.suspect(heir) {
+		return nil
+	}
+	if w.unbarred.has(heir) && w.undercuts(regionsOf(w.plan, s)) { // The old path needs those bars too.
 		return nil
 	}
 	if slices.ContainsFunc([]ident.Switch{heir.From, heir.To}, w.deaf) || !w.suits(s, heir) || w.seenUnroutable(heir) {
