@@ -107,11 +107,8 @@ func Open(conf *config.Mirror, log *slog.Logger) (_ *Mirror, err error) {
 	}
 	if m.archive != nil {
 		following.Patience, m.archive.Prepare = archivePatience, m.prepareFlush
-		if m.volume, err = volumeOf(conf.DataDir); err != nil {
+		if err := m.followVolume(); err != nil {
 			return nil, err
-		}
-		if err := m.volume.note(conf); err != nil { // A full disk must not stop the reads.
-			log.Warn("cannot note the archive's volume, so the next start may not miss it", "error", err)
 		}
 	}
 	m.follower = follow.New(following)

@@ -111,6 +111,9 @@ func (m *Mirror) prepareFlush() error {
 	if err := m.volume.check(); err != nil {
 		return err
 	}
+	if err := m.followVolume(); err != nil {
+		return err
+	}
 	return m.retryRosters()
 }
 

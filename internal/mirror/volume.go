@@ -33,6 +33,19 @@ func volumeOf(dir string) (volume, error) {
 	return volume(path), err
 }
 
+// followVolume takes and notes the archive's volume at first, and then any that is mounted below it. One above would only show that it has gone.
+func (m *Mirror) followVolume() error {
+	now, err := volumeOf(m.config.DataDir)
+	if err != nil || len(now) <= len(m.volume) {
+		return err
+	}
+	m.volume = now
+	if err := now.note(m.config); err != nil { // A full disk must not stop the reads.
+		m.log.Warn("cannot note the archive's volume, so the next start may not miss it", "error", err)
+	}
+	return nil
+}
+
 // The volume is noted beside the trust file, which outlives it. An empty folder alone could be a new disk, which takes over
 // the archive's claim and lets the controllers delete what the absent volume lacks.
 const volumeSuffix = ".volume"

@@ -39,3 +39,15 @@ func TestTheVolumeOfTheTrustFileIsNotNoted(t *testing.T) {
 		t.Error("it was noted")
 	}
 }
+
+func TestAVolumeThatIsMountedUnderARunningMirrorIsNoted(t *testing.T) {
+	conf := &config.Mirror{DataDir: "/proc"}
+	conf.Trust = filepath.Join(t.TempDir(), config.TrustFile)
+	m := &Mirror{config: conf, volume: rootVolume}
+	must.Pass(t, m.followVolume())
+	conf.DataDir = "/" // As when that volume has gone.
+	must.Pass(t, m.followVolume())
+	if note := must.Get(os.ReadFile(conf.Trust + volumeSuffix)); m.volume != "/proc" || string(note) != "/proc\n/proc\n/\n" {
+		t.Errorf("it is on %s, and has noted %q", m.volume, note)
+	}
+}
