@@ -11,3 +11,5 @@
 **Cost.** `Fences` reads one more record for each switch, and Cairn's flows of each that has enough in all.
 
 **Tests.** `TestOnlyCairnsOwnFlowsCrowdASwitch` in client, and `TestTheGuardOfADrainKnowsThatACrowdedSwitchGetsNoRules`, whose stand-in for the client now names the switch.
+
+**Second reader.** The lead (a model) read the changed test after it had landed. It now tells the guard which switch is crowded, so it covers less by itself; client/fences_test.go checks that the client finds that. Its demand is stricter.

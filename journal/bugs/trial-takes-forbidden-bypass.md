@@ -34,3 +34,5 @@ An heir with constraints has no bypass until its own path is ready.
 
 **Tests.** `TestNoLateSwitchOpensAForbiddenBypass` passes on 300 fresh seeds. `TestABypassBringsBackAnExemptionThatIsOnItsWayOut` and `TestAPathThatAwaitsAConstrainedHeirTakesNoForbiddenBypass` play one cause each.
 `TestAFullTableTakesATurnOnlyWithItsExemption` in agent/ovs shows the fourth on a real bridge.
+
+The simulator's device now takes a lapsed exemption for a removal, as the driver does. The lead (a model) read that change after it had landed.

@@ -16,6 +16,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/state/trace"
+	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -198,12 +199,25 @@ func TestAChangeInTheShapeOfBarsStopsNoPath(t *testing.T) {
 	w.wantFromM(plan.Attachment{Port: "w"}, netip.MustParseAddr("12.0.0.1"), true)
 }
 
-func TestTheUpgradeOfAnAgentBringsItsBarsAndStopsNoPath(t *testing.T) {
-	t.Parallel()
+// atAnOldAgent has an application's service start at a switch whose agent takes no bars. It returns the flow that says so.
+func atAnOldAgent(t *testing.T) (*world, *pb.Flow) {
 	w, trap := inTransit(t), &pb.Flow{Priority: 65535, Cookie: rule.TrapCookie, Match: &pb.Match{Other: "eth_type=0x88b5"}}
 	w.write("m", &pb.RuleChange{Set: []*pb.Flow{trap, rule.TokenGate("e")}})
 	w.Grant(&pb.PlanGrant{Name: "shop"}).Write(viewtest.Put("short", "11.0.0.0/8", "m", "e"))
 	w.settle()
+	return w, trap
+}
+
+func TestAnOldAgentGivesAnApplicationNoPassingPacket(t *testing.T) {
+	t.Parallel()
+	w, _ := atAnOldAgent(t)
+	_, way := w.sendFrom("m", plan.Attachment{Port: "w"}, passing)
+	known.Wrong(t, "old-agent-takes-no-bars", way.Fate == trace.Delivered, false, true)
+}
+
+func TestTheUpgradeOfAnAgentBringsItsBarsAndStopsNoPath(t *testing.T) {
+	t.Parallel()
+	w, trap := atAnOldAgent(t)
 	trap = proto.CloneOf(trap)
 	trap.Actions = []*pb.Action{{Kind: &pb.Action_Other{Other: rule.ToAgent}}}
 	w.write("m", &pb.RuleChange{Set: []*pb.Flow{trap}})
