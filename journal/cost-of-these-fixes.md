@@ -62,3 +62,37 @@ The 13% with crashes did not show again, but that is no proof of a gain: the med
 The host kept the release's runs waiting longer: 18 s in its first `storm`, 11 and 25 in its first two with crashes, and 39 and 150 in its first two with lies. 18abcdf2's first with lies waited 30 s, and every other run 5 s at most.
 
 A write's extra round trip, the new records of services, the laying of constrained paths and the bridges' extra flows are still **not timed**.
+
+## At 15d477bd
+
+15d477bd was timed in the same way, again with seed 7841, on 32 cores of an AMD EPYC. These are all the runs. None lost an update, failed a read or had a violation.
+
+| | 13b75d06 | 15d477bd |
+|---|---|---|
+| `storm`: median, ms | 38.1, 38.0, 37.5 | 37.7, 38.0, 37.7 |
+| Its p99 | 110, 99, 97 | 102, 104, 99 |
+| Its worst 5 s | 115, 109, 98 | 107, 108, 107 |
+| From a cut to a verified route, p99 | 120, 120, 116 | 113, 134, 109 |
+| A controller's cores | 1.58, 1.60, 1.55 | 1.58, 1.61, 1.58 |
+| A controller's MiB | 527, 537, 519 | 532, 557, 557 |
+| The wait for the host, s | 1.4, 1.7, 0.7 | 1.4, 1.5, 1.2 |
+| `storm+crashes`: p99, ms | 183, 161, 170 | 180, 211, 165 |
+| Its worst 5 s | 188, 171, 173 | 185, 216, 167 |
+| From a cut to a verified route, p99 | 199, 181, 193 | 199, 220, 187 |
+| A controller's cores | 1.68, 1.65, 1.63 | 1.69, 1.74, 1.75 |
+| A controller's MiB | 512, 514, 529 | 592, 528, 532 |
+| The wait for the host, s | 1.1, 2.1, 0.8 | 1.4, 2.5, 1.0 |
+| `storm+lies`: p99, ms | 358, 238, 230 | 167, 211, 118 |
+| Its worst 5 s | 379, 341, 331 | 211, 256, 143 |
+| A controller's cores | 1.60, 1.70, 1.62 | 1.66, 1.63, 1.68 |
+| A controller's MiB | 531, 508, 526 | 522, 553, 610 |
+| The robbed switch's p99, s | not printed | **12.8, 3.7, 5.8** |
+| The wait for the host, s | **424, 380, 179** | **247, 217, 116** |
+
+Without faults the median p99 is 3% higher, and with crashes 6%, but the ranges overlap in both. With crashes every run took more cores than every one of the release, by 5% in the median.
+Median memory is higher by 6%, 4% and 5%. It was higher in every drill of 18abcdf2 too, so that cost is probably real.
+
+**The latencies with lies cannot be compared.** The host kept all six runs waiting for over 100 s, and the release's longer in each pair, so the lower p99s show no gain. That series was not repeated.
+All three of 15d477bd's runs with lies failed by the drill's own verdict, since they break promise 4 for the [robbed switch](bugs/robbed-switch-reports-late.md). The release's drill does not judge that.
+
+What the previous section lists as not timed is still not timed.
