@@ -97,6 +97,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [leads-ports](leads-ports.md): Ports, pairs and connectors: what held, and leads.
 - [leads-archives](leads-archives.md): Archives, upgrades and the desk: what held, and leads.
 - [leads-bars](leads-bars.md), [leads-writers](leads-writers.md), [leads-backlogs](leads-backlogs.md): Bridges, the core and the desk at 77c65aec: what held, and leads.
+- [last-record-check](last-record-check.md), [last-sweep](last-sweep.md): The record check and the cases, after the last fix.
 - [leads-nameplates](leads-nameplates.md): Bars, nameplates and routers: what held, and leads.
 - [leads-volumes](leads-volumes.md): Deleted files, volumes and slow lines: what held, and leads.
 - [writes-within-grants](writes-within-grants.md): Writes within their grants.
