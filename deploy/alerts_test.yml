@@ -398,3 +398,121 @@ tests:
     promql_expr_test:
       - {expr: 'ALERTS{alertname="CairnLiedToMirror"}', eval_time: 40m}
       - {expr: 'count(ALERTS{alertname="CairnLiedToMirror"})', eval_time: 95m, exp_samples: [{labels: '{}', value: 1}]}
+
+  - name: a label keeps clusters apart, so neither outvotes the other and their liars do not add up
+    interval: 1m
+    input_series:
+      - {series: 'up{job="cairn", cluster="live", instance="c1"}', values: 1x10 stale}
+      - {series: 'cairn_fresh{job="cairn", cluster="live", instance="c1"}', values: 0x10 stale}
+      - {series: 'cairn_margin_controllers{job="cairn", cluster="live", instance="c1"}', values: -1x10 stale}
+      - {series: 'up{job="cairn", cluster="live", instance="c2"}', values: 1x10 stale}
+      - {series: 'cairn_fresh{job="cairn", cluster="live", instance="c2"}', values: 0x10 stale}
+      - {series: 'cairn_margin_controllers{job="cairn", cluster="live", instance="c2"}', values: -1x10 stale}
+      - {series: 'up{job="cairn", cluster="live", instance="c3"}', values: 1x10 stale}
+      - {series: 'cairn_fresh{job="cairn", cluster="live", instance="c3"}', values: 0x10 stale}
+      - {series: 'cairn_margin_controllers{job="cairn", cluster="live", instance="c3"}', values: -1x10 stale}
+      - {series: 'up{job="cairn", cluster="live", instance="c4"}', values: 1x10 stale}
+      - {series: 'cairn_fresh{job="cairn", cluster="live", instance="c4"}', values: 0x10 stale}
+      - {series: 'cairn_margin_controllers{job="cairn", cluster="live", instance="c4"}', values: -1x10 stale}
+      - {series: 'cairn_halted{job="cairn", cluster="live", instance="c4"}', values: 1x20}
+      - {series: 'up{job="cairn", cluster="staging", instance="c1"}', values: 1x20}
+      - {series: 'cairn_fresh{job="cairn", cluster="staging", instance="c1"}', values: 1x20}
+      - {series: 'cairn_margin_controllers{job="cairn", cluster="staging", instance="c1"}', values: 1x20}
+      - {series: 'up{job="cairn", cluster="staging", instance="c2"}', values: 1x20}
+      - {series: 'cairn_fresh{job="cairn", cluster="staging", instance="c2"}', values: 1x20}
+      - {series: 'cairn_margin_controllers{job="cairn", cluster="staging", instance="c2"}', values: 1x20}
+      - {series: 'up{job="cairn", cluster="staging", instance="c3"}', values: 1x20}
+      - {series: 'cairn_fresh{job="cairn", cluster="staging", instance="c3"}', values: 1x20}
+      - {series: 'cairn_margin_controllers{job="cairn", cluster="staging", instance="c3"}', values: 1x20}
+      - {series: 'up{job="cairn", cluster="staging", instance="c4"}', values: 1x20}
+      - {series: 'cairn_fresh{job="cairn", cluster="staging", instance="c4"}', values: 1x20}
+      - {series: 'cairn_margin_controllers{job="cairn", cluster="staging", instance="c4"}', values: 1x20}
+      - {series: 'cairn_halted{job="cairn", cluster="staging", instance="c4"}', values: 1x20}
+    promql_expr_test:
+      - expr: group by (alertname, cluster, cluster_id) (ALERTS{instance="", alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="CairnNoQuorum", cluster="live"}', value: 1}
+          - {labels: '{alertname="CairnNoSpareController", cluster="live"}', value: 1}
+      - expr: group by (alertname, cluster, cluster_id) (ALERTS{instance="", alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="CairnQuorumOutOfReach", cluster="live"}', value: 1}
+
+  - name: with no label, the clusters that controllers last named do, and a liar cannot name one of its own
+    interval: 1m
+    input_series:
+      - {series: 'up{job="cairn", instance="a1"}', values: 1x5 0x25}
+      - {series: 'cairn_fresh{job="cairn", instance="a1"}', values: 1x5 stale}
+      - {series: 'cairn_cluster_info{job="cairn", instance="a1", cluster_id="a"}', values: 1x5 stale}
+      - {series: 'up{job="cairn", instance="a2"}', values: 1x5 0x25}
+      - {series: 'cairn_fresh{job="cairn", instance="a2"}', values: 1x5 stale}
+      - {series: 'cairn_cluster_info{job="cairn", instance="a2", cluster_id="a"}', values: 1x5 stale}
+      - {series: 'up{job="cairn", instance="a3"}', values: 1x5 0x25}
+      - {series: 'cairn_fresh{job="cairn", instance="a3"}', values: 1x5 stale}
+      - {series: 'cairn_cluster_info{job="cairn", instance="a3", cluster_id="a"}', values: 1x5 stale}
+      - {series: 'up{job="cairn", instance="a4"}', values: 1x5 0x25}
+      - {series: 'cairn_fresh{job="cairn", instance="a4"}', values: 1x5 stale}
+      - {series: 'cairn_cluster_info{job="cairn", instance="a4", cluster_id="a"}', values: 1x5 stale}
+      - {series: 'up{job="cairn", instance="b1"}', values: 1x30}
+      - {series: 'cairn_fresh{job="cairn", instance="b1"}', values: 1x30}
+      - {series: 'cairn_cluster_info{job="cairn", instance="b1", cluster_id="b"}', values: 1x30}
+      - {series: 'up{job="cairn", instance="b2"}', values: 1x30}
+      - {series: 'cairn_fresh{job="cairn", instance="b2"}', values: 1x30}
+      - {series: 'cairn_cluster_info{job="cairn", instance="b2", cluster_id="b"}', values: 1x30}
+      - {series: 'up{job="cairn", instance="b3"}', values: 1x30}
+      - {series: 'cairn_fresh{job="cairn", instance="b3"}', values: 1x30}
+      - {series: 'cairn_cluster_info{job="cairn", instance="b3", cluster_id="b"}', values: 1x30}
+      - {series: 'up{job="cairn", instance="b4"}', values: 1x30}
+      - {series: 'cairn_fresh{job="cairn", instance="b4"}', values: 1x30}
+      - {series: 'cairn_cluster_info{job="cairn", instance="b4", cluster_id="b"}', values: 1x30}
+      - {series: 'up{job="cairn", instance="b5"}', values: 1x30}
+      - {series: 'cairn_cluster_info{job="cairn", instance="b5", cluster_id="mine"}', values: 1x30}
+      - {series: 'cairn_halted{job="cairn", instance="b5"}', values: 1x30}
+    promql_expr_test:
+      - expr: group by (alertname, cluster, cluster_id) (ALERTS{instance="", alertstate="firing"})
+        eval_time: 4m
+      - expr: group by (alertname, cluster, cluster_id) (ALERTS{instance="", alertstate="firing"})
+        eval_time: 29m
+        exp_samples:
+          - {labels: '{alertname="CairnQuorumOutOfReach", cluster_id="a"}', value: 1}
+      - expr: group by (instance) (ALERTS{alertname="CairnControllerUncounted", alertstate="firing"})
+        eval_time: 29m
+        exp_samples: [{labels: '{instance="b5"}', value: 1}]
+
+  - name: a label that a liar serves pages nobody, nor does one that the operator adds
+    interval: 1m
+    input_series:
+      - {series: 'up{job="cairn", instance="c1"}', values: 1x9 stale}
+      - {series: 'cairn_fresh{job="cairn", instance="c1"}', values: 1x9 stale}
+      - {series: 'up{job="cairn", instance="c1", cluster="live"}', values: _x10 1x10}
+      - {series: 'cairn_fresh{job="cairn", instance="c1", cluster="live"}', values: _x10 1x10}
+      - {series: 'up{job="cairn", instance="c2"}', values: 1x9 stale}
+      - {series: 'cairn_fresh{job="cairn", instance="c2"}', values: 1x9 stale}
+      - {series: 'up{job="cairn", instance="c2", cluster="live"}', values: _x10 1x10}
+      - {series: 'cairn_fresh{job="cairn", instance="c2", cluster="live"}', values: _x10 1x10}
+      - {series: 'up{job="cairn", instance="c3"}', values: 1x9 stale}
+      - {series: 'cairn_fresh{job="cairn", instance="c3"}', values: 1x9 stale}
+      - {series: 'up{job="cairn", instance="c3", cluster="live"}', values: _x10 1x10}
+      - {series: 'cairn_fresh{job="cairn", instance="c3", cluster="live"}', values: _x10 1x10}
+      - {series: 'up{job="cairn", instance="c4"}', values: 1x9 stale}
+      - {series: 'cairn_fresh{job="cairn", instance="c4"}', values: 1x9 stale}
+      - {series: 'up{job="cairn", instance="c4", cluster="live"}', values: _x10 1x10}
+      - {series: 'cairn_fresh{job="cairn", instance="c4", cluster="live"}', values: _x10 1x10}
+      - {series: 'up{job="cairn", instance="c4", cluster="mine"}', values: 1x9 stale}
+      - {series: 'cairn_fresh{job="cairn", instance="c4", cluster="mine"}', values: 0x9 stale}
+    promql_expr_test:
+      - expr: group by (alertname, cluster, cluster_id) (ALERTS{instance="", alertstate="firing"})
+        eval_time: 8m
+      - expr: group by (alertname, cluster, cluster_id) (ALERTS{instance="", alertstate="firing"})
+        eval_time: 14m
+
+  - name: a BGP-LS session that stays down
+    interval: 1m
+    input_series:
+      - {series: 'cairn_mirror_bgp_established{job="cairn-mirror", instance="m1", peer="192.0.2.1:179"}', values: 1x2 0x10}
+      - {series: 'cairn_mirror_bgp_established{job="cairn-mirror", instance="m1", peer="192.0.2.2:179"}', values: 1 0x2 1x10}
+    promql_expr_test:
+      - expr: group by (peer) (ALERTS{alertname="CairnBGPSessionDown", alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{peer="192.0.2.1:179"}', value: 1}]

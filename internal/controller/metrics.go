@@ -101,6 +101,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s, roster := c.status.Load(), c.ring.Lineage().Roster()
 	fresh, age := c.ring.Fresh()
 	promise, _ := c.ring.Plan().Promise()
+	emit(prometheus.GaugeValue, prometheus.Labels{"cluster_id": roster.Cluster.String()[:12]}, "cairn_cluster_info", "1, with the cluster's ID as `cairnctl status` prints it.", 1)
 	gauge("cairn_fresh", "1 if answers are fresh and writes are taken.", number(fresh))
 	gauge("cairn_voting", "1 if the controller votes.", number(s.Phase == replica.Voting))
 	gauge("cairn_halted", "1 if the controller has stopped until a recovery, as it does when the log has forked.", number(s.Phase == replica.Halted))

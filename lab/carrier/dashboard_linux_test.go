@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -45,10 +46,11 @@ func TestPrometheusAnswersEveryQueryOfTheDashboard(t *testing.T) {
 	s := newSite(t)
 	s.startMirror()
 	s.start("prometheus --storage.tsdb.path metrics --web.listen-address 127.0.0.1:9090 --config.file %s", s.write("prometheus.yml", `
-global: { scrape_interval: 1s }
+global: { scrape_interval: 1s, evaluation_interval: 1s }
+rule_files: [%q]
 scrape_configs:
   - { job_name: cairn, static_configs: [{ targets: %s }] }
-  - { job_name: cairn-mirror, static_configs: [{ targets: [%q] }] }`, must.Get(json.Marshal(s.metrics)), config.DefaultMirrorAddress))
+  - { job_name: cairn-mirror, static_configs: [{ targets: [%q] }] }`, must.Get(filepath.Abs("../../deploy/alerts.yml")), must.Get(json.Marshal(s.metrics)), config.DefaultMirrorAddress))
 
 	queries := map[string]string{}
 	for _, panel := range dashboard.Panels {
