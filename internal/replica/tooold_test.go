@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -33,7 +34,7 @@ func TestAControllerThatIsTooOldHaltsAndAccusesNobody(t *testing.T) {
 	c.run(5 * ms)
 	c.step(old, Received{From: 1, Message: &pb.PeerMessage{Kind: &pb.PeerMessage_Block{Block: &pb.Block{Header: h.Bytes(), Entries: entries}}}})
 	c.run(time.Second)
-	if s := old.last; s.Phase != Halted || !strings.Contains(s.Why, "rules version 4") || len(old.offences) > 0 {
+	if s := old.last; s.Phase != Halted || !strings.Contains(s.Why, fmt.Sprint("rules version ", evidence.CurrentRules+1)) || len(old.offences) > 0 {
 		t.Errorf("it is %s (%s), and holds %v against its peers", s.Phase, s.Why, old.offences)
 	}
 }

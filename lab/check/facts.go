@@ -35,11 +35,7 @@ func numberedKey(area byte, n uint32, rest ...byte) []byte {
 
 // commonEntries returns all that lies under the root before the switches' own entries, in format 1 and in no order.
 func (m *model) commonEntries() []entry {
-	rules := []byte{1}
-	if m.newRules {
-		rules = newRules[1:]
-	}
-	entries := slices.Concat([]entry{{key: []byte{formatArea}, value: rules}}, m.plan.entries(), m.convictions, m.roll.entries(), m.applicationEntries())
+	entries := slices.Concat([]entry{{key: []byte{formatArea}, value: []byte{m.rules}}}, m.plan.entries(), m.convictions, m.roll.entries(), m.applicationEntries())
 	for sw, time := range m.acknowledged {
 		entries = append(entries, entry{key: numberedKey(barrierArea, sw), value: binary.BigEndian.AppendUint64(nil, uint64(time))})
 	}

@@ -75,8 +75,11 @@ func (c *checker) checkLanes() {
 }
 
 func (c *checker) checkNamed(b *block, batches map[hash]*ownBatch) {
-	move := sha256.Sum256(newRules)
-	left, known := bytes.TrimPrefix(b.body.Ids, move[:]), true
+	left, known := b.body.Ids, true
+	for rules := byte(baseRules); rules <= lastRules; rules++ {
+		move := sha256.Sum256([]byte{rulesEntry, rules})
+		left = bytes.TrimPrefix(left, move[:])
+	}
 	for _, named := range b.cut.Batches {
 		batch := batches[hashOf(named.GetDigest())]
 		ids := batch.entries()

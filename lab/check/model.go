@@ -9,8 +9,8 @@ import (
 type model struct {
 	plan *plan
 	time int64
-	// newRules is set from the entry that moves the log to the present version of the rules.
-	newRules bool
+	// rules is the version of the rules that the log has moved to.
+	rules byte
 	// streams holds each switch's newest report.
 	streams map[uint32]stream
 	// ports holds each port's newest statement.
@@ -70,7 +70,7 @@ type linkUp struct {
 }
 
 func newModel(p *plan) *model {
-	m := &model{plan: p, streams: map[uint32]stream{}, ports: map[port]statement{}, aboutFlows: map[uint32][]flowReport{}, acknowledged: map[uint32]int64{}}
+	m := &model{plan: p, rules: 1, streams: map[uint32]stream{}, ports: map[port]statement{}, aboutFlows: map[uint32][]flowReport{}, acknowledged: map[uint32]int64{}}
 	m.standings, m.book = map[uint32]standing{}, newBook()
 	m.replan()
 	return m
@@ -142,7 +142,7 @@ func (m *model) state(at port, s statement) {
 	if !s.after(m.ports[at].counter) {
 		return
 	}
-	if s.time = m.time; m.newRules {
+	if s.time = m.time; m.newRules() {
 		s.flaps = flapsAfter(m.ports[at], s)
 	}
 	m.ports[at] = s

@@ -54,14 +54,26 @@ func (o *others) play(b *block, entry []byte) {
 	}
 }
 
-// newRules is the one move that a log may hold: from the first version of the rules to the present one.
-var newRules = []byte{rulesEntry, 3}
+// A log moves from the first version of the rules to the one that its plan names, which is baseRules if it names none.
+const baseRules, lastRules = 3, 4
+
+func (m *model) newRules() bool { return m.rules >= baseRules }
+
+// checkRules checks that a block has left the log under no later rules than the operators have signed for.
+func (o *others) checkRules(b *block) {
+	if signed := max(o.model.plan.facts.head.Rules, baseRules); uint32(o.model.rules) > signed {
+		o.violate(Evidence, "version %d is under rules %d, and the operators have signed for %d", b.version(), o.model.rules, signed)
+	}
+}
 
 func (o *others) playRules(entry []byte) error {
-	if o.model.newRules || !bytes.Equal(entry, newRules) {
-		return errors.New("it does not lead from the first rules to the present ones")
+	if len(entry) != 2 || entry[1] <= o.model.rules || entry[1] < baseRules || entry[1] > lastRules {
+		return errors.New("it does not lead to later rules that blocks are made under")
 	}
-	o.model.newRules = true
+	had := o.model.newRules()
+	if o.model.rules = entry[1]; had {
+		return nil
+	}
 	for _, a := range o.model.plan.applications {
 		for _, s := range a.services {
 			for _, c := range s.circuits() {
@@ -117,7 +129,7 @@ func (o *others) playChange(b *block, raw []byte) error {
 	defer o.model.replan()
 	for id, sw := range p.switches {
 		rekeyed := func(e *pb.PlanSwitchEdit) bool { return e.Name == sw.name && len(e.Key) > 0 }
-		if o.model.newRules && o.model.streams[uint32(id)].generation > 0 && slices.ContainsFunc(edit.Switches, rekeyed) {
+		if o.model.newRules() && o.model.streams[uint32(id)].generation > 0 && slices.ContainsFunc(edit.Switches, rekeyed) {
 			sw.doubted = sw.generation()
 		}
 	}

@@ -86,7 +86,7 @@ func (f *planFacts) set(key string, present bool, value []byte) {
 }
 
 func (f *planFacts) edit(e *pb.PlanEdit) {
-	f.head.Promise = cmp.Or(e.Promise, f.head.Promise)
+	f.head.Promise, f.head.Rules = cmp.Or(e.Promise, f.head.Promise), cmp.Or(e.Rules, f.head.Rules)
 	for _, s := range e.Switches {
 		was := f.enrolled[s.Name]
 		f.enrolled[s.Name] = &pb.PlanSwitch{

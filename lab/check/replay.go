@@ -58,6 +58,7 @@ func (c *checker) replay(at func(version uint64)) {
 				c.violate(Evidence, "version %d holds the report %x, which no switch signed", version, e.id)
 			}
 		}
+		others.checkRules(b)
 		c.checkReceipts(b, receipts[index])
 		at(version)
 	}
@@ -93,7 +94,7 @@ func (c *checker) playReport(version uint64, e *logged) {
 	if seq == 0 {
 		was.chain, was.nonce, was.lapsed = hash{}, r.Nonce, 0
 	}
-	m.streams[r.Switch] = stream{r.Generation, boot, seq, sha256.Sum256(append(was.chain[:], digest[:]...)), was.nonce, m.time, was.surveyed, m.newRules, was.lapsed}
+	m.streams[r.Switch] = stream{r.Generation, boot, seq, sha256.Sum256(append(was.chain[:], digest[:]...)), was.nonce, m.time, was.surveyed, m.newRules(), was.lapsed}
 	m.hear(r.Switch)
 
 	aboutFlows := false
@@ -119,7 +120,7 @@ func (c *checker) playReport(version uint64, e *logged) {
 		}
 	}
 	if aboutFlows {
-		m.aboutFlows[r.Switch] = append(m.aboutFlows[r.Switch], flowReport{e.body, m.time, m.newRules})
+		m.aboutFlows[r.Switch] = append(m.aboutFlows[r.Switch], flowReport{e.body, m.time, m.newRules()})
 	}
 }
 

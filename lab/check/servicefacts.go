@@ -172,7 +172,7 @@ func (m *model) applicationEntries() (entries []entry) {
 		for name, s := range a.services {
 			if add(numberedKey(serviceArea, a.id, []byte(name)...), encoded(s)); s.Id != 0 {
 				add(append([]byte{claimArea}, s.claim()...), numberedKey(serviceArea, a.id, []byte(name)...))
-				if starts[s.From]++; m.newRules && s.FromPort != "" {
+				if starts[s.From]++; m.newRules() && s.FromPort != "" {
 					add(append([]byte{spanArea}, s.spanKey()...), []byte{1})
 				}
 			}
@@ -194,7 +194,7 @@ func (m *model) applicationEntries() (entries []entry) {
 		}
 		for _, place := range a.tombstones {
 			s := b.buried[place]
-			if m.newRules {
+			if m.newRules() {
 				add(binary.BigEndian.AppendUint64(append(numberedKey(applicationArea, a.id, buriedAtPart), fourBytes(s.From)...), place), []byte{1})
 			}
 			add(binary.BigEndian.AppendUint64(numberedKey(applicationArea, a.id, tombstonePart), place), flowFact(s.From, heldFlow{Flow: s.firstRule()}).key)

@@ -82,7 +82,7 @@ func (m *model) transact(a *application, operations []*pb.Operation) (r refusal,
 	defer func() { m.book.end(r == 0) }()
 	named := map[string][]string{}
 	for i, o := range operations {
-		if s := a.services[o.Put.GetName()+o.Remove]; s != nil && m.newRules {
+		if s := a.services[o.Put.GetName()+o.Remove]; s != nil && m.newRules() {
 			named[s.Name] = append(named[s.Name], s.Constraints.GetDiverseFrom())
 		}
 		if r, detail := m.operate(a, o); r != 0 {
@@ -138,7 +138,7 @@ func (m *model) operate(a *application, o *pb.Operation) (_ refusal, detail stri
 		return tooManyServices, ""
 	}
 	if s.Revision = a.position; s.Id == 0 || s.traffic() != old.traffic() {
-		first := slices.DeleteFunc(s.circuits(), func(c circuit) bool { return !m.newRules || a.guest[c] || !a.uses(c) })
+		first := slices.DeleteFunc(s.circuits(), func(c circuit) bool { return !m.newRules() || a.guest[c] || !a.uses(c) })
 		m.withdraw(old)
 		r, detail = m.admit(s, first)
 	}
@@ -163,7 +163,7 @@ func (m *model) admit(s *service, first []circuit) (_ refusal, detail string) {
 	if m.countEnds(s, 1); max(s.owner.ends[s.From], s.owner.ends[s.To]) > s.owner.ServicesPerSwitch {
 		return tooManyAtSwitch, ""
 	}
-	seeks := meter{put: s, reached: map[*service]bool{}, bySpans: m.newRules && s.FromPort == ""}
+	seeks := meter{put: s, reached: map[*service]bool{}, bySpans: m.newRules() && s.FromPort == ""}
 	seeks.search(m.plan.startingAt(s.From))
 	rivals := map[string]string{} // A refusal names one of the operators' if it can, and next one with the same claim.
 	for _, o := range m.plan.startingAt(s.From) {
@@ -189,12 +189,12 @@ func (m *model) admit(s *service, first []circuit) (_ refusal, detail string) {
 	}
 	for _, c := range s.circuits() {
 		guest := !slices.Contains(first, c) && m.usedByOthers(c, s.owner)
-		assign(&m.book, s.owner.guest, c, true, guest && m.newRules)
+		assign(&m.book, s.owner.guest, c, true, guest && m.newRules())
 		if sw := m.plan.switches[c.sw]; guest && !s.owner.reaches(sw, c.port, c.vlan, true) {
 			return circuitTaken, sw.name + ":" + c.port
 		}
 	}
-	if len(s.owner.tombstones) >= int(s.owner.Services)+128*int(s.owner.Rate) && (!m.newRules || !m.roomAt(s.owner, s.From)) {
+	if len(s.owner.tombstones) >= int(s.owner.Services)+128*int(s.owner.Rate) && (!m.newRules() || !m.roomAt(s.owner, s.From)) {
 		return tooManyRemoved, ""
 	}
 	s.Id = m.takeNumber()
@@ -212,7 +212,7 @@ func (s *service) circuits() []circuit {
 }
 
 // holdsEnds reports whether an application's service counts at its switches and circuits. Under the new rules a displaced one does.
-func (m *model) holdsEnds(s *service) bool { return s.GetId() != 0 || s.owner != nil && m.newRules }
+func (m *model) holdsEnds(s *service) bool { return s.GetId() != 0 || s.owner != nil && m.newRules() }
 
 func (m *model) usedByOthers(c circuit, owner *application) bool {
 	all := slices.Collect(maps.Values(m.plan.starting))

@@ -785,7 +785,9 @@ type PlanEdit struct {
 	Withdrawal *PlanWithdrawal `protobuf:"bytes,13,opt,name=withdrawal,proto3" json:"withdrawal,omitempty"`
 	Grants     []*PlanGrant    `protobuf:"bytes,14,rep,name=grants,proto3" json:"grants,omitempty"`
 	// The keys of readers, on-call staff and operators that it removes stay in the plan with no role, and are never listed again.
-	ForGood       bool `protobuf:"varint,15,opt,name=for_good,json=forGood,proto3" json:"for_good,omitempty"`
+	ForGood bool `protobuf:"varint,15,opt,name=for_good,json=forGood,proto3" json:"for_good,omitempty"`
+	// If set, the later version of the rules that the cluster runs under from this edit's block on.
+	Rules         uint32 `protobuf:"varint,16,opt,name=rules,proto3" json:"rules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -923,6 +925,13 @@ func (x *PlanEdit) GetForGood() bool {
 		return x.ForGood
 	}
 	return false
+}
+
+func (x *PlanEdit) GetRules() uint32 {
+	if x != nil {
+		return x.Rules
+	}
+	return 0
 }
 
 // PlanPromise is the latency that the cluster promises, and up to what rate.
@@ -1798,7 +1807,9 @@ type PlanHead struct {
 	// One less than the number of the next service.
 	LastService uint32 `protobuf:"varint,10,opt,name=last_service,json=lastService,proto3" json:"last_service,omitempty"`
 	// Of changes whose turn has not passed.
-	Withdrawals   []*PlanWithdrawal `protobuf:"bytes,11,rep,name=withdrawals,proto3" json:"withdrawals,omitempty"`
+	Withdrawals []*PlanWithdrawal `protobuf:"bytes,11,rep,name=withdrawals,proto3" json:"withdrawals,omitempty"`
+	// The version of the rules that the operators have signed for. A plan that names none is under version 3.
+	Rules         uint32 `protobuf:"varint,12,opt,name=rules,proto3" json:"rules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1908,6 +1919,13 @@ func (x *PlanHead) GetWithdrawals() []*PlanWithdrawal {
 		return x.Withdrawals
 	}
 	return nil
+}
+
+func (x *PlanHead) GetRules() uint32 {
+	if x != nil {
+		return x.Rules
+	}
+	return 0
 }
 
 // PlanPardon is the nonce of a controller's latest pardon.
@@ -2164,7 +2182,7 @@ const file_cairn_v1_plan_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"6\n" +
 	"\bPlanMark\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hash\"\x83\x05\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\"\x99\x05\n" +
 	"\bPlanEdit\x12\x16\n" +
 	"\x06roster\x18\x01 \x01(\fR\x06roster\x12\x18\n" +
 	"\apardons\x18\x02 \x03(\rR\apardons\x12/\n" +
@@ -2183,7 +2201,8 @@ const file_cairn_v1_plan_proto_rawDesc = "" +
 	"withdrawal\x18\r \x01(\v2\x18.cairn.v1.PlanWithdrawalR\n" +
 	"withdrawal\x12+\n" +
 	"\x06grants\x18\x0e \x03(\v2\x13.cairn.v1.PlanGrantR\x06grants\x12\x19\n" +
-	"\bfor_good\x18\x0f \x01(\bR\aforGood\"d\n" +
+	"\bfor_good\x18\x0f \x01(\bR\aforGood\x12\x14\n" +
+	"\x05rules\x18\x10 \x01(\rR\x05rules\"d\n" +
 	"\vPlanPromise\x12\x1d\n" +
 	"\n" +
 	"latency_ms\x18\x01 \x01(\rR\tlatencyMs\x12\x12\n" +
@@ -2254,7 +2273,7 @@ const file_cairn_v1_plan_proto_rawDesc = "" +
 	"\tPlanDrain\x12*\n" +
 	"\x06target\x18\x01 \x01(\v2\x12.cairn.v1.PlanPortR\x06target\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xaf\x03\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xc5\x03\n" +
 	"\bPlanHead\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\fR\acluster\x12\x18\n" +
@@ -2267,7 +2286,8 @@ const file_cairn_v1_plan_proto_rawDesc = "" +
 	"\x06drains\x18\t \x03(\v2\x13.cairn.v1.PlanDrainR\x06drains\x12!\n" +
 	"\flast_service\x18\n" +
 	" \x01(\rR\vlastService\x12:\n" +
-	"\vwithdrawals\x18\v \x03(\v2\x18.cairn.v1.PlanWithdrawalR\vwithdrawals\":\n" +
+	"\vwithdrawals\x18\v \x03(\v2\x18.cairn.v1.PlanWithdrawalR\vwithdrawals\x12\x14\n" +
+	"\x05rules\x18\f \x01(\rR\x05rules\":\n" +
 	"\n" +
 	"PlanPardon\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x14\n" +

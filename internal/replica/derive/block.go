@@ -22,17 +22,35 @@ type Content struct {
 	Due int64
 }
 
-// Cut is Block for the batches of a cut, which make a new block. That is always under the current rules.
+// Cut is Block for the batches of a cut, which make a new block. That is under the rules that its plan names. So the
+// block of a change that names later rules is made twice, and begins with the move: earlier programs stop at that.
 func Cut(parent *view.View, parcels []*Parcel, height uint64, time int64) Content {
-	if parent.Rules() < evidence.CurrentRules {
-		parcels = slices.Concat([]*Parcel{Own(nil, []*evidence.Entry{evidence.CurrentRules.Entry()})}, parcels)
+	under := func(rules evidence.Rules) Content {
+		if rules <= parent.Rules() {
+			return apply(parent, parcels, height, time)
+		}
+		return apply(parent, slices.Concat([]*Parcel{Own(nil, []*evidence.Entry{rules.Entry()})}, parcels), height, time)
 	}
-	return Block(parent, parcels, height, time)
+	c := under(parent.Plan().Rules())
+	if named := c.View.Plan().Rules(); named > c.View.Rules() {
+		if moved := under(named); moved.View.Plan().Rules() == named {
+			return moved
+		}
+	}
+	return c
 }
 
-// Block applies the valid entries of checked parcels to a view, as the block of that height and time.
-// It may be called on any goroutine.
+// Block applies the valid entries of checked parcels to a view, as the block of that height and time. None is valid
+// in a block that moves to rules which the operators have not signed for. It may be called on any goroutine.
 func Block(parent *view.View, parcels []*Parcel, height uint64, time int64) Content {
+	c := apply(parent, parcels, height, time)
+	if c.View.Rules() > c.View.Plan().Rules() {
+		return apply(parent, nil, height, time)
+	}
+	return c
+}
+
+func apply(parent *view.View, parcels []*Parcel, height uint64, time int64) Content {
 	s := scratches.Get().(*scratch)
 	defer s.release()
 	s.entries = appendVerified(s.entries, parent, parcels)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/process/cores"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
@@ -40,6 +41,8 @@ type Options struct {
 	Seed uint64
 	// Earlier gives the roster the format of earlier releases, so that a Seed founds the cluster of their stored test data.
 	Earlier bool
+	// Rules are those that the cluster is founded under: the current ones unless set, or with Earlier the base.
+	Rules evidence.Rules
 }
 
 // Cluster is a founding plan with every private key.

@@ -13,6 +13,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/setup/placement"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
@@ -116,6 +117,8 @@ func draft(spec Spec, opts Options) (*plan.Genesis, error) {
 	roster := &pb.Roster{Epoch: 1, Format: cert.RosterFormat, Threshold: plan.WireCount(cmp.Or(spec.Threshold, len(spec.Operators)/2+1))}
 	if opts.Earlier {
 		roster.Format = 0
+	} else if rules := cmp.Or(opts.Rules, evidence.CurrentRules); rules > evidence.BaseRules {
+		edit.Rules = uint32(rules)
 	}
 	for i, m := range spec.Members {
 		roster.Members = append(roster.Members, m.Wire(ident.Member(i+1)))

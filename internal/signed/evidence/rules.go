@@ -4,17 +4,23 @@ import "fmt"
 
 // Rules is a version of the rules by which entries are judged and applied. A view records the one that it is under.
 //
-// Every log starts under Rules1. A program makes blocks under CurrentRules only, and so begins its first with
-// the entry that moves the view there. Older rules serve only to replay stored blocks.
+// Every log starts under Rules1, and follows its plan: a block in which the plan names later rules begins with the
+// entry that moves the view there. Code that differs between versions compares the Rules of the view, or of the plan
+// if it has no view, with a version below.
 type Rules uint8
 
-// The versions. To add one, raise transport.PeerProtocol too: controllers that connect must make the same blocks.
+// The versions. While a cluster is under earlier rules than its program knows, the program sends and stores only what
+// the release of those rules can read.
 const (
 	Rules1 Rules = 1 + iota
 	Rules2
 	Rules3
+	Rules4
 
-	CurrentRules = Rules3
+	// BaseRules are those of a plan that names none. Earlier ones serve only to replay stored blocks.
+	BaseRules = Rules3
+	// CurrentRules are the latest that this program knows. It founds clusters under them.
+	CurrentRules = Rules4
 )
 
 // Entry returns the entry that moves a view to these rules. Nobody signs or sends it. Each voter puts it in

@@ -318,7 +318,7 @@ func (p *Plan) edit(edit *pb.PlanEdit) error {
 		}
 	}
 	for _, step := range []func(*pb.PlanEdit) error{
-		p.editRoster, p.editSwitches, p.editWiring, p.editPolicies, p.editServices, p.editAccess, p.editDrains, p.editWithdrawals, p.editGrants,
+		p.editRoster, p.editSwitches, p.editWiring, p.editPolicies, p.editServices, p.editAccess, p.editDrains, p.editWithdrawals, p.editGrants, p.editRules,
 	} {
 		if err := step(edit); err != nil {
 			return err

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -31,6 +32,8 @@ type Head struct {
 	Withdrawals []Withdrawal
 
 	lastService uint32
+	// rules is 0 unless the plan names some.
+	rules evidence.Rules
 }
 
 // Revision names a point in a plan's history.
@@ -58,7 +61,7 @@ func parseRevision(m *pb.PlanMark) (Revision, error) {
 func (h *Head) record() []byte {
 	wire := &pb.PlanHead{
 		Format: format, Cluster: h.Cluster[:], Founded: h.Founded, Latest: h.Latest.wire(), Base: h.Base.wire(),
-		Roster: h.Roster.Raw, LastService: h.lastService,
+		Roster: h.Roster.Raw, LastService: h.lastService, Rules: uint32(h.rules),
 		Promise: WirePromiseAcross(h.Latency, h.Rate, h.StatedRoundTrip),
 	}
 	for _, p := range h.Pardons {
@@ -95,7 +98,7 @@ func DecodeHead(value []byte) (*Head, error) {
 	roster, rosterErr := cert.ParseRoster(ident.Cluster(cluster), wire.Roster)
 	h := &Head{
 		Cluster: ident.Cluster(cluster), Founded: wire.Founded, Latest: latest, Base: base, Roster: roster,
-		lastService: wire.LastService,
+		lastService: wire.LastService, rules: evidence.Rules(min(wire.Rules, math.MaxUint8)),
 	}
 	if err := errors.Join(clusterErr, latestErr, baseErr, rosterErr, h.setPromise(wire.Promise)); err != nil {
 		return nil, fmt.Errorf("the head of the plan: %w", err)

@@ -74,8 +74,8 @@ func (n *Notary) Commit(now time.Time) (*versions.Version, []ident.Switch) {
 	defer n.mu.Unlock()
 	parent, switches := n.View(), []ident.Switch{}
 	editor := parent.Edit()
-	if parent.Rules() < evidence.CurrentRules {
-		n.pending = slices.Insert(n.pending, 0, evidence.CurrentRules.Entry())
+	if rules := parent.Plan().Rules(); parent.Rules() < rules {
+		n.pending = slices.Insert(n.pending, 0, rules.Entry())
 	}
 	for held := -1; held != len(n.pending); {
 		held = len(n.pending)

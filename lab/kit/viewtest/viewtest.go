@@ -47,7 +47,7 @@ type Net struct {
 	Blocks []*pb.Block
 	// Unsigned makes the switches sign with zeros, for benchmarks that never call Verify.
 	Unsigned bool
-	// Rules are those that blocks are made under. They start as the current ones.
+	// Rules are those that blocks are made under. They start as the founding plan's.
 	Rules evidence.Rules
 
 	tb testing.TB
@@ -65,7 +65,7 @@ func New(tb testing.TB, network *netfile.Network) *Net {
 
 // Of is New for a cluster that has been founded.
 func Of(tb testing.TB, cluster *bootstrap.Cluster) *Net {
-	n := &Net{Cluster: cluster, View: view.Genesis(cluster.Plan), Rules: evidence.CurrentRules, tb: tb}
+	n := &Net{Cluster: cluster, View: view.Genesis(cluster.Plan), Rules: cluster.Plan.Rules(), tb: tb}
 	for i, key := range cluster.Switches {
 		n.S = append(n.S, &Switch{ID: ident.Switch(i), Key: key, Generation: 1, net: n, counters: map[string]uint64{}})
 	}
