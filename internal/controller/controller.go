@@ -105,6 +105,7 @@ type controller struct {
 	events    mailbox[replica.Event]
 	submitted chan replica.Submitted
 	disk      vfs.Timed
+	watched   *vfs.Watched
 	writer    *writer
 	pool      *pool
 	mesh      *mesh.Mesh
@@ -137,10 +138,11 @@ func run(ctx context.Context, conf *config.Controller, parts Parts, chores *chor
 	if err != nil {
 		return err
 	}
-	room := &blocklog.Yielding{FS: parts.Disk, Dir: conf.DataDir}
+	watched := vfs.Watch(parts.Disk, conf.DataDir, store.Vital)
+	room := &blocklog.Yielding{FS: watched, Dir: conf.DataDir}
 	parts.Disk = room
 	c := newController(conf, parts, log, self.ID)
-	c.chores = chores
+	c.chores, c.watched = chores, watched
 	defer c.mesh.Close()
 	sockets := new(listeners)
 	defer sockets.close()
@@ -242,7 +244,7 @@ func (c *controller) serve(ctx context.Context, parts Parts, sockets *listeners,
 	group.Go(func() error { return c.keeper.Run(running) })
 	group.Go(func() error { return c.recall(running) })
 	group.Go(func() error { c.gateway.Remember(c.keptHeaders(running)); return nil })
-	group.Go(func() error { return c.heedVouchers(running, parts.Disk) })
+	group.Go(func() error { return c.watchFolder(running, parts.Disk) })
 	group.Go(func() error { return c.chores.await(running) })
 	group.Go(func() error { return c.meetOthers(running) })
 	group.Go(func() error { return c.keepTrust(running) })

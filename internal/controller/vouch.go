@@ -13,8 +13,8 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// voucherEvery is how often the data folder is looked at for a voucher.
-const voucherEvery = 250 * time.Millisecond
+// watchEvery is how often the data folder is looked at. For so long a controller may go on voting after a file that it is not writing has been changed.
+const watchEvery = 100 * time.Millisecond
 
 // openWatermark returns nil if there is nowhere to keep one. Each start is then as safe, and as slow, as one after a reboot.
 // One that the folder last voted under, at another path, is deleted: it would pass a copy that was left behind.
@@ -43,9 +43,13 @@ func hostOf(place watermark.Place, dataDir string, mark *watermark.File) *pb.Hos
 	return &pb.Host{Machine: hash(place.Machine), Boot: hash(place.Boot), Born: watermark.Born(dataDir), Watermark: mark.Path()}
 }
 
-// heedVouchers passes on the word of 'cairnctl vouch', and removes it once the watermark has taken its place.
-func (c *controller) heedVouchers(ctx context.Context, disk vfs.FS) error {
-	for wait := time.Duration(0); elapsed.Pause(ctx, wait); wait = voucherEvery {
+// watchFolder fails once the data folder has been changed from outside. Meanwhile it passes on the word of 'cairnctl vouch',
+// and removes that once the watermark has taken its place.
+func (c *controller) watchFolder(ctx context.Context, disk vfs.FS) error {
+	for wait := time.Duration(0); elapsed.Pause(ctx, wait); wait = watchEvery {
+		if err := c.watched.Verify(); err != nil {
+			return err
+		}
 		if !store.Vouched(disk, c.config.DataDir) {
 			continue
 		}

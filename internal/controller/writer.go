@@ -23,8 +23,6 @@ const (
 	maxUnsynced = 4 << 20
 	// remindEvery spaces the requests for a checkpoint that the replica has put off.
 	remindEvery = time.Second
-	// verifyEvery is for how long a controller may go on voting after its files have been deleted.
-	verifyEvery = 100 * time.Millisecond
 )
 
 // write is the disk's share of one Effects.
@@ -54,8 +52,8 @@ type writer struct {
 	unwritten atomic.Int64
 	asked     atomic.Bool
 
-	unsynced           int64
-	reminded, verified time.Time
+	unsynced int64
+	reminded time.Time
 }
 
 func newWriter(s *store.Store, mark *watermark.File, keepBlocks func() error, post, bring func(replica.Event), m *metrics, log *slog.Logger) *writer {
@@ -130,12 +128,6 @@ func (w *writer) commit(group []write, background *errgroup.Group) error {
 	if err := w.store.Sync(); err != nil {
 		return err
 	}
-	if began.Sub(w.verified) >= verifyEvery {
-		if err := w.store.Verify(); err != nil {
-			return err
-		}
-		w.verified = began
-	}
 	if mark != nil {
 		if err := w.watermark.Set(*mark); err != nil {
 			return err
@@ -156,9 +148,6 @@ func (w *writer) commit(group []write, background *errgroup.Group) error {
 
 func (w *writer) checkpoint(state durable.State, background *errgroup.Group) error {
 	began := time.Now()
-	if err := w.store.Verify(); err != nil { // A view's file would be made anew, with only the changes in it.
-		return err
-	}
 	save, err := w.store.Checkpoint(state)
 	if err != nil {
 		return err

@@ -150,14 +150,6 @@ func (s *Series) Save(snap *Snapshot) error {
 	return err
 }
 
-// Files returns those of the snapshot that was last loaded or saved.
-func (s *Series) Files() []string {
-	if s.saved.side == 0 {
-		return []string{s.path}
-	}
-	return []string{s.path, s.viewPath(s.saved.side)}
-}
-
 // RemoveSpares deletes the files that only a later Save would use. The snapshot's name must be durable.
 func (s *Series) RemoveSpares() error {
 	err := vfs.RemoveSpare(s.disk, s.path)

@@ -117,7 +117,7 @@ func (s *Store) recover(genesis Genesis, segmentSize int64) (state durable.State
 	if err != nil {
 		return state, err
 	}
-	s.first, s.growth, s.viewSize = c.first, c.log.growth, state.Head.View.Tree().Size()
+	s.growth, s.viewSize = c.log.growth, state.Head.View.Tree().Size()
 	return state, s.owner.save(s.disk, s.dir)
 }
 

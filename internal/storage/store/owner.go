@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"hash/crc32"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/storage/vfs"
+	"github.com/cairn-sdn/cairn/internal/storage/wal"
 )
 
 // The files of a data folder, beside the log's segments.
@@ -18,6 +20,13 @@ const (
 	sealFile     = "seal"
 	snapshotFile = "snapshot"
 )
+
+// Vital reports whether a file of a data folder bears on what its controller has promised. The others are copies and hints.
+func Vital(name string) bool {
+	name = strings.TrimSuffix(name, vfs.TempSuffix)
+	_, segment := wal.ParseName(name)
+	return segment || slices.Contains([]string{ownerFile, sealFile, snapshotFile, snapshotFile + ".a", snapshotFile + ".b"}, name)
+}
 
 // The owner file is one line of text, and then that line's CRC-32 on a second.
 const (

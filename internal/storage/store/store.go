@@ -7,7 +7,6 @@
 package store
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -15,7 +14,6 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
-	"github.com/cairn-sdn/cairn/internal/storage/vfs"
 	"github.com/cairn-sdn/cairn/internal/storage/wal"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -27,8 +25,6 @@ type Store struct {
 	log       *wal.Log
 	snapshots *snapshot.Series
 	scratch   []byte
-	// first is the oldest segment that a start would need. Like snapshots, it belongs to a checkpoint while one is being written.
-	first wal.Segment
 
 	replayed []durable.Final
 
@@ -92,25 +88,6 @@ func (s *Store) Append(records []*pb.Record) error {
 // last Sync, or none.
 func (s *Store) Sync() error { return s.explain(s.log.Sync()) }
 
-// Verify fails if a file that a start would need has been deleted or emptied, or if the folder is no longer the one that was opened.
-// What is synced after that is lost too, and no Sync says so.
-func (s *Store) Verify() error {
-	first, files := s.log.Current(), []string{s.path(ownerFile)}
-	if !s.checkpointing.Load() {
-		if first = s.first; first != firstSegment {
-			files = append(files, s.snapshots.Files()...)
-		}
-	}
-	err := s.log.Verify(first)
-	for _, path := range files {
-		err = cmp.Or(err, vfs.Missing(s.disk, path))
-	}
-	if err != nil {
-		return s.explain(fmt.Errorf("it has lost a file while in use: %w", err))
-	}
-	return nil
-}
-
 // Due reports whether the log has grown enough for a checkpoint to pay.
 func (s *Store) Due() bool {
 	entryLimit := max(minEntryBytes, s.viewSize/entryShare)
@@ -140,7 +117,6 @@ func (s *Store) Checkpoint(state durable.State) (write func() error, err error) 
 		if err := s.snapshots.Save(&snap); err != nil {
 			return s.explain(fmt.Errorf("cannot write a snapshot: %w", err))
 		}
-		s.first = first
 		// The first segment is never kept, so that a folder that loses its snapshot is seen to be damaged.
 		return s.explain(errors.Join(s.log.Trim(firstSegment+1), s.log.Retire(first)))
 	}, nil

@@ -3,7 +3,6 @@ package vfs
 import (
 	"bufio"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"path/filepath"
@@ -85,21 +84,6 @@ func editOrCreate(disk FS, path string) (f File, created bool, err error) {
 		return f, true, err
 	}
 	return f, false, err
-}
-
-// Missing returns an error only if there is no such file, or it is empty.
-func Missing(disk FS, path string) error {
-	f, err := disk.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return err
-	} else if err != nil {
-		return nil
-	}
-	defer f.Close()
-	if size, err := f.Size(); err == nil && size == 0 {
-		return fmt.Errorf("%s is empty", path)
-	}
-	return nil
 }
 
 // RemoveIfThere deletes a file, unless it is missing.

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/gofrs/flock"
 )
@@ -33,6 +34,16 @@ func (OS) Link(from, to string) error { return os.Link(from, to) }
 
 // Remove implements [FS].
 func (OS) Remove(path string) error { return os.Remove(path) }
+
+// Stamp implements [FS].
+func (OS) Stamp(path string) (Stamp, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return Stamp{}, err
+	}
+	stat := info.Sys().(*syscall.Stat_t)
+	return Stamp{uint64(stat.Dev), stat.Ino, info.Size(), info.ModTime().UnixNano()}, nil //nolint:unconvert // Dev is narrower on some systems.
+}
 
 // List implements [FS].
 func (OS) List(dir string) ([]string, error) {

@@ -32,6 +32,8 @@ type FS interface {
 	Link(from, to string) error
 	// Remove deletes a file. Those who have it open can go on reading it.
 	Remove(path string) error
+	// Stamp returns the present stamp of a file or folder.
+	Stamp(path string) (Stamp, error)
 	// List returns the names in a folder, sorted.
 	List(dir string) ([]string, error)
 	// MkdirAll makes a folder and its parents, durably.
@@ -41,6 +43,13 @@ type FS interface {
 	// Lock takes an exclusive lock until it is closed or the process ends. It
 	// fails at once with [ErrLocked] if the lock is held.
 	Lock(path string) (io.Closer, error)
+}
+
+// Stamp changes when a file is written, or another takes its name. A new owner, mode or second name leaves it as it is.
+// It is only ever compared with an earlier one, so the clock need not be right.
+type Stamp struct {
+	Device, Inode  uint64
+	Size, Modified int64
 }
 
 // File is an open file.

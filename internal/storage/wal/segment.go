@@ -15,10 +15,33 @@ type segment struct {
 	header
 	file   vfs.File
 	offset int64 // of the next frame
+	// newest is the header of the last frame that this process wrote, at newestAt. That is 0 before the first.
+	newest   [frameHeader]byte
+	newestAt int64
+}
+
+// checkNewest fails if the file has been put back since the last frame. Its time of change would not always show that:
+// it moves in ticks of some milliseconds, and a busy log is written in most of them.
+func (s *segment) checkNewest() error {
+	var found [frameHeader]byte
+	if s.newestAt == 0 {
+		return nil
+	}
+	if _, err := s.file.ReadAt(found[:], s.newestAt); err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	if found != s.newest {
+		return fmt.Errorf("%s %w", s.number.path(""), vfs.ErrChanged)
+	}
+	return nil
 }
 
 func (s *segment) write(frame []byte, last bool) error {
+	if err := s.checkNewest(); err != nil {
+		return err
+	}
 	finishFrame(frame, s.salt, s.offset, last)
+	s.newest, s.newestAt = [frameHeader]byte(frame), s.offset
 	if _, err := s.file.WriteAt(frame, s.offset); err != nil {
 		return err
 	}

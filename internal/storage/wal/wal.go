@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -32,8 +31,6 @@ type Log struct {
 	current *segment
 	frame   []byte // room for a frame header, then the unsynced records
 	err     error
-	// written is the header of the newest frame, and verified that of the newest at the last Verify.
-	written, verified extent
 
 	preparing sync.Mutex // held while next is made or taken
 	number    atomic.Uint64
@@ -121,9 +118,7 @@ func (l *Log) Rotate() (Segment, error) {
 }
 
 func (l *Log) flush(last bool) error {
-	at := int(l.current.offset)
 	err := l.current.write(l.frame, last)
-	l.written = extent{l.current.number, at, bytes.Clone(l.frame[:frameHeader])}
 	l.frame = l.frame[:frameHeader]
 	if err == nil && last {
 		err = l.advance()

@@ -142,6 +142,13 @@ func (d *Disk) Remove(path string) error {
 	return d.replace(path, func() error { return os.Remove(path) }, func() error { return nil })
 }
 
+// Stamp implements vfs.FS. After a crash it waits for ever too, since the undoing would pass for another program's work.
+func (d *Disk) Stamp(path string) (vfs.Stamp, error) {
+	d.power.RLock()
+	defer d.power.RUnlock()
+	return d.OS.Stamp(path)
+}
+
 // SyncDir implements vfs.FS.
 func (d *Disk) SyncDir(dir string) error {
 	return d.sync(owner{folder: filepath.Clean(dir)}, func() error { return d.OS.SyncDir(dir) })

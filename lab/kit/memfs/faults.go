@@ -106,11 +106,12 @@ func (d *FS) Clone() *FS {
 	copies := map[*inode]*inode{}
 	copyOf := func(n *inode) *inode {
 		if copies[n] == nil {
-			copies[n] = &inode{data: bytes.Clone(n.data), size: n.size, syncedSize: n.syncedSize, undo: slices.Clone(n.undo)}
+			copies[n] = &inode{number: n.number, writes: n.writes, data: bytes.Clone(n.data), size: n.size, syncedSize: n.syncedSize, undo: slices.Clone(n.undo)}
 		}
 		return copies[n]
 	}
 	c := New()
+	c.created = d.created
 	maps.Copy(c.dirs, d.dirs)
 	for path, n := range d.names {
 		c.names[path] = copyOf(n)

@@ -14,6 +14,8 @@ const sector = 512
 // inode is a file's content, with what is needed to take back each write
 // since the last sync.
 type inode struct {
+	number uint64
+	writes int64
 	// data may be shorter than size. The rest is zeros, which fill most of a log's file.
 	data       []byte
 	size       int
@@ -32,7 +34,7 @@ func (n *inode) write(p []byte, offset int) {
 	for at := offset - offset%sector; at < end; at += sector {
 		n.undo = append(n.undo, oldSector{at, bytes.Clone(n.sector(at))})
 	}
-	n.size = max(n.size, end)
+	n.size, n.writes = max(n.size, end), n.writes+1
 	if offset < len(n.data) || bytes.Count(p, []byte{0}) < len(p) {
 		copy(n.upTo(end)[offset:], p)
 	}

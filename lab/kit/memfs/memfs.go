@@ -28,6 +28,7 @@ type FS struct {
 	locks   map[string]bool
 	boot    int // rises at each Crash or Kill, which voids open files and locks
 	fault   Fault
+	created uint64 // counts the files, to number them
 }
 
 // change is one unsynced change to a folder. A rename has both paths, and
@@ -69,7 +70,8 @@ func (d *FS) Create(path string) (vfs.File, error) {
 	if err := d.inject(OpCreate, path); err != nil {
 		return nil, err
 	}
-	n := &inode{}
+	d.created++
+	n := &inode{number: d.created}
 	d.change(change{link: path, file: n})
 	return &file{disk: d, inode: n, path: path, boot: d.boot, writable: true}, nil
 }
@@ -133,6 +135,20 @@ func (d *FS) unlink(op Op, from, to string) error {
 func (d *FS) change(c change) {
 	c.apply(d.names)
 	d.changes = append(d.changes, c)
+}
+
+// Stamp implements [vfs.FS]. A count of writes stands in for the time.
+func (d *FS) Stamp(path string) (vfs.Stamp, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	path = filepath.Clean(path)
+	if n := d.names[path]; n != nil {
+		return vfs.Stamp{Device: 1, Inode: n.number, Size: int64(n.size), Modified: n.writes}, nil
+	}
+	if !d.dirs[path] {
+		return vfs.Stamp{}, missing("stat", path)
+	}
+	return vfs.Stamp{Device: 1}, nil
 }
 
 // List implements [vfs.FS].

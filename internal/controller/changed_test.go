@@ -1,0 +1,43 @@
+package controller_test
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cairn-sdn/cairn/internal/controller"
+	"github.com/cairn-sdn/cairn/internal/storage/vfs"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
+)
+
+func TestAControllerStopsWhenItsFolderIsChangedFromOutside(t *testing.T) {
+	for name, harm := range map[string]func(dir string) error{
+		"a file is deleted": func(dir string) error { return os.Remove(filepath.Join(dir, "owner")) },
+		"a file is written over": func(dir string) error {
+			return os.WriteFile(filepath.Join(dir, "owner"), []byte("another's"), 0o600)
+		},
+		"a snapshot is put in": func(dir string) error { return os.WriteFile(filepath.Join(dir, "snapshot"), []byte("old"), 0o600) },
+		"the folder is moved":  func(dir string) error { return os.Rename(dir, dir+".old") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 4)
+			c.start("c2", "c3", "c4")
+			conf, ended := c.config("c1"), make(chan error, 1)
+			c.Go(func(ctx context.Context) error {
+				ended <- controller.Run(ctx, conf, controller.Standard(), slog.New(slog.DiscardHandler))
+				return nil
+			})
+			c.AwaitReady(c.Names...)
+			c.must(harm(conf.DataDir))
+			must.Await(t, "it stops", func() bool { return len(ended) > 0 })
+			if err := <-ended; !errors.Is(err, vfs.ErrChanged) {
+				t.Errorf("got %v", err)
+			}
+			c.start("c1")
+			c.AwaitReady(c.Names...)
+		})
+	}
+}

@@ -1,0 +1,33 @@
+# Watching a running controller's folder
+
+**Problem.** Three bugs in a row let a controller vote into a folder that no start could use: a [deleted log](bugs/controller-votes-into-deleted-log.md), an [emptied one](bugs/controller-votes-into-emptied-log.md), and an [old snapshot](bugs/old-copy-over-running-folder.md).
+Each fix added one more question to `Store.Verify`. It asked whether chosen bytes were still right, when the question is whether anybody else has touched the files. It also ran only after a sync, so a controller that wrote nothing never looked.
+
+## Options
+
+Only the last was built. The others were turned down by reading.
+
+| Option | Verdict |
+|---|---|
+| Read back the head and the last write of each file | Finds a whole copy, but not a write into the middle. To read all of a view ten times a second is out of the question. |
+| inotify | Does not say who wrote, and says nothing of a mount on top. |
+| fanotify | Says who wrote, but is in systemd's `@privileged` set, which the unit forbids. |
+| The time of the last change of status (ctime) | Cannot be forged, but `chown -R`, `chmod` and a backup by hard links would stop controllers, perhaps all at once. |
+| **Device, inode, size and time of the last write, of each file that bears on a promise; device and inode of the folder** | Chosen: `vfs.Watched`. |
+
+`cp -a` and `rsync -a` set the time to the copy's. That is ours only if we have not written since, and then the bytes are the same too.
+
+## What is easy to get wrong
+
+- **Our own write hides another's.** So each write compares first, and takes the new stamp straight after. The stamp is not taken again after a sync, since a busy log spends most of its time there.
+- **Time moves in ticks** of up to 4 ms before Linux 6.13, and a busy log is written in most of them. So the log also reads its newest frame's header back before it writes the next. That is all that is left of the old check.
+- **Stopping did harm.** A clean stop deletes spare files by name. On a volume that had just been mounted over a new folder, it would delete the real view. After a change, no write goes through.
+- The lab's fragile disk undoes writes behind the controller's back at a power cut. It now holds up the stamps, as it does the writes.
+
+Kept blocks, contacts and cookie keys are not watched: they are copies, and the manual lets an operator delete them.
+
+## Left
+
+- Until it is noticed, a tenth of a second at most, the change counts as one of the two faults. No check can do better than that in kind, since the copy may come just after a receipt.
+- A write that keeps the size and puts our time back, or one to the block device beneath, shows only at the next start or `inspect`. So may a few bytes written into the log's current segment in the same tick as our own.
+- A file system that moves a file's time after the write has returned would stop the controller for nothing. Only ext4 and tmpfs were tried.
