@@ -105,7 +105,7 @@ func (r *Replica) checkWhole() bool {
 		parcels, known := c.whole[n.Hash]
 		if !known {
 			// What passed under earlier rules may be locked, and has to go through, although these might not admit it.
-			parcels = derive.Split(n.Block.Entries, n.Certified() || n.Vetted() && r.head.View.Rules() < evidence.CurrentRules)
+			parcels = derive.Split(n.Block.Entries, n.Certified() || n.Vetted() && r.head.View.Rules() < evidence.BaseRules)
 			c.whole[n.Hash] = parcels
 		}
 		if c.checker.Hurry(parcels); n.Parent() == nil || c.busy() {
