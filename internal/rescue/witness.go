@@ -8,6 +8,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/net/remote"
 	"github.com/cairn-sdn/cairn/internal/setup/desk"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -18,7 +19,7 @@ const lostPatience = 3 * time.Second
 
 // Witness returns a server's proof of its newest version, as a receipt that holds no change. Its Certificate is nil if the server has none.
 func Witness(ctx context.Context, server *remote.Server, known *cert.Lineage) (r desk.Receipt, err error) {
-	head, err := server.Head(ctx, &pb.HeadRequest{Epoch: known.Roster().Epoch, Certificate: true})
+	head, err := server.Head(ctx, &pb.HeadRequest{Epoch: known.Roster().Epoch, Certificate: true, KnownRules: uint32(evidence.CurrentRules)})
 	if err != nil || len(head.Certificate.GetVotes()) == 0 {
 		return r, err
 	}

@@ -256,6 +256,10 @@ type ServerStatus struct {
 	Release string `protobuf:"bytes,27,opt,name=release,proto3" json:"release,omitempty"`
 	// The times from a report's arrival until it was final, since the start.
 	CommitLatency []*LatencyBucket `protobuf:"bytes,30,rep,name=commit_latency,json=commitLatency,proto3" json:"commit_latency,omitempty"`
+	// The latest version of the rules that its program knows. With 0, that is version 3 or earlier.
+	KnownRules uint32 `protobuf:"varint,60,opt,name=known_rules,json=knownRules,proto3" json:"known_rules,omitempty"`
+	// Those that have lately asked this controller for blocks to follow, the oldest programs first.
+	Followers     []*FollowerStatus `protobuf:"bytes,61,rep,name=followers,proto3" json:"followers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -444,6 +448,83 @@ func (x *ServerStatus) GetCommitLatency() []*LatencyBucket {
 	return nil
 }
 
+func (x *ServerStatus) GetKnownRules() uint32 {
+	if x != nil {
+		return x.KnownRules
+	}
+	return 0
+}
+
+func (x *ServerStatus) GetFollowers() []*FollowerStatus {
+	if x != nil {
+		return x.Followers
+	}
+	return nil
+}
+
+// FollowerStatus is a mirror, or a client that keeps a copy of the view, by its own account.
+type FollowerStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The name of its reader's key, and the address that it calls from.
+	Reader string `protobuf:"bytes,1,opt,name=reader,proto3" json:"reader,omitempty"`
+	Host   string `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
+	// As in ServerStatus.
+	KnownRules    uint32 `protobuf:"varint,3,opt,name=known_rules,json=knownRules,proto3" json:"known_rules,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FollowerStatus) Reset() {
+	*x = FollowerStatus{}
+	mi := &file_cairn_v1_api_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FollowerStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FollowerStatus) ProtoMessage() {}
+
+func (x *FollowerStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_api_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FollowerStatus.ProtoReflect.Descriptor instead.
+func (*FollowerStatus) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *FollowerStatus) GetReader() string {
+	if x != nil {
+		return x.Reader
+	}
+	return ""
+}
+
+func (x *FollowerStatus) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *FollowerStatus) GetKnownRules() uint32 {
+	if x != nil {
+		return x.KnownRules
+	}
+	return 0
+}
+
 // LatencyBucket counts the times that were at most so long.
 type LatencyBucket struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -455,7 +536,7 @@ type LatencyBucket struct {
 
 func (x *LatencyBucket) Reset() {
 	*x = LatencyBucket{}
-	mi := &file_cairn_v1_api_proto_msgTypes[5]
+	mi := &file_cairn_v1_api_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -467,7 +548,7 @@ func (x *LatencyBucket) String() string {
 func (*LatencyBucket) ProtoMessage() {}
 
 func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[5]
+	mi := &file_cairn_v1_api_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -480,7 +561,7 @@ func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyBucket.ProtoReflect.Descriptor instead.
 func (*LatencyBucket) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{5}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LatencyBucket) GetSeconds() float64 {
@@ -511,7 +592,7 @@ type PeerStatus struct {
 
 func (x *PeerStatus) Reset() {
 	*x = PeerStatus{}
-	mi := &file_cairn_v1_api_proto_msgTypes[6]
+	mi := &file_cairn_v1_api_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -523,7 +604,7 @@ func (x *PeerStatus) String() string {
 func (*PeerStatus) ProtoMessage() {}
 
 func (x *PeerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[6]
+	mi := &file_cairn_v1_api_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -536,7 +617,7 @@ func (x *PeerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStatus.ProtoReflect.Descriptor instead.
 func (*PeerStatus) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{6}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PeerStatus) GetName() string {
@@ -581,7 +662,7 @@ type OffenceRecord struct {
 
 func (x *OffenceRecord) Reset() {
 	*x = OffenceRecord{}
-	mi := &file_cairn_v1_api_proto_msgTypes[7]
+	mi := &file_cairn_v1_api_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +674,7 @@ func (x *OffenceRecord) String() string {
 func (*OffenceRecord) ProtoMessage() {}
 
 func (x *OffenceRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[7]
+	mi := &file_cairn_v1_api_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +687,7 @@ func (x *OffenceRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OffenceRecord.ProtoReflect.Descriptor instead.
 func (*OffenceRecord) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{7}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OffenceRecord) GetWho() string {
@@ -647,7 +728,7 @@ type SwitchRequest struct {
 
 func (x *SwitchRequest) Reset() {
 	*x = SwitchRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[8]
+	mi := &file_cairn_v1_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +740,7 @@ func (x *SwitchRequest) String() string {
 func (*SwitchRequest) ProtoMessage() {}
 
 func (x *SwitchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[8]
+	mi := &file_cairn_v1_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +753,7 @@ func (x *SwitchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchRequest.ProtoReflect.Descriptor instead.
 func (*SwitchRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{8}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SwitchRequest) GetVersion() uint64 {
@@ -699,7 +780,7 @@ type SwitchResponse struct {
 
 func (x *SwitchResponse) Reset() {
 	*x = SwitchResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[9]
+	mi := &file_cairn_v1_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +792,7 @@ func (x *SwitchResponse) String() string {
 func (*SwitchResponse) ProtoMessage() {}
 
 func (x *SwitchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[9]
+	mi := &file_cairn_v1_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +805,7 @@ func (x *SwitchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchResponse.ProtoReflect.Descriptor instead.
 func (*SwitchResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{9}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SwitchResponse) GetAsOf() *AsOf {
@@ -777,7 +858,7 @@ type SwitchInfo struct {
 
 func (x *SwitchInfo) Reset() {
 	*x = SwitchInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[10]
+	mi := &file_cairn_v1_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +870,7 @@ func (x *SwitchInfo) String() string {
 func (*SwitchInfo) ProtoMessage() {}
 
 func (x *SwitchInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[10]
+	mi := &file_cairn_v1_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +883,7 @@ func (x *SwitchInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchInfo.ProtoReflect.Descriptor instead.
 func (*SwitchInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{10}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SwitchInfo) GetName() string {
@@ -950,7 +1031,7 @@ type LinkRequest struct {
 
 func (x *LinkRequest) Reset() {
 	*x = LinkRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[11]
+	mi := &file_cairn_v1_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1043,7 @@ func (x *LinkRequest) String() string {
 func (*LinkRequest) ProtoMessage() {}
 
 func (x *LinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[11]
+	mi := &file_cairn_v1_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1056,7 @@ func (x *LinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkRequest.ProtoReflect.Descriptor instead.
 func (*LinkRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{11}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LinkRequest) GetVersion() uint64 {
@@ -1009,7 +1090,7 @@ type LinkResponse struct {
 
 func (x *LinkResponse) Reset() {
 	*x = LinkResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[12]
+	mi := &file_cairn_v1_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1102,7 @@ func (x *LinkResponse) String() string {
 func (*LinkResponse) ProtoMessage() {}
 
 func (x *LinkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[12]
+	mi := &file_cairn_v1_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1115,7 @@ func (x *LinkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkResponse.ProtoReflect.Descriptor instead.
 func (*LinkResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LinkResponse) GetAsOf() *AsOf {
@@ -1089,7 +1170,7 @@ type LinkInfo struct {
 
 func (x *LinkInfo) Reset() {
 	*x = LinkInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[13]
+	mi := &file_cairn_v1_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1101,7 +1182,7 @@ func (x *LinkInfo) String() string {
 func (*LinkInfo) ProtoMessage() {}
 
 func (x *LinkInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[13]
+	mi := &file_cairn_v1_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1114,7 +1195,7 @@ func (x *LinkInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkInfo.ProtoReflect.Descriptor instead.
 func (*LinkInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LinkInfo) GetA() string {
@@ -1243,7 +1324,7 @@ type ServicesRequest struct {
 
 func (x *ServicesRequest) Reset() {
 	*x = ServicesRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[14]
+	mi := &file_cairn_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1336,7 @@ func (x *ServicesRequest) String() string {
 func (*ServicesRequest) ProtoMessage() {}
 
 func (x *ServicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[14]
+	mi := &file_cairn_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1268,7 +1349,7 @@ func (x *ServicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServicesRequest.ProtoReflect.Descriptor instead.
 func (*ServicesRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ServicesRequest) GetVersion() uint64 {
@@ -1316,7 +1397,7 @@ type ServicesResponse struct {
 
 func (x *ServicesResponse) Reset() {
 	*x = ServicesResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[15]
+	mi := &file_cairn_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1409,7 @@ func (x *ServicesResponse) String() string {
 func (*ServicesResponse) ProtoMessage() {}
 
 func (x *ServicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[15]
+	mi := &file_cairn_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1422,7 @@ func (x *ServicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServicesResponse.ProtoReflect.Descriptor instead.
 func (*ServicesResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ServicesResponse) GetAsOf() *AsOf {
@@ -1374,7 +1455,7 @@ type ServicesQuestion struct {
 
 func (x *ServicesQuestion) Reset() {
 	*x = ServicesQuestion{}
-	mi := &file_cairn_v1_api_proto_msgTypes[16]
+	mi := &file_cairn_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1467,7 @@ func (x *ServicesQuestion) String() string {
 func (*ServicesQuestion) ProtoMessage() {}
 
 func (x *ServicesQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[16]
+	mi := &file_cairn_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1480,7 @@ func (x *ServicesQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServicesQuestion.ProtoReflect.Descriptor instead.
 func (*ServicesQuestion) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ServicesQuestion) GetLimit() uint32 {
@@ -1457,7 +1538,7 @@ type ServicesInfo struct {
 
 func (x *ServicesInfo) Reset() {
 	*x = ServicesInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[17]
+	mi := &file_cairn_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1550,7 @@ func (x *ServicesInfo) String() string {
 func (*ServicesInfo) ProtoMessage() {}
 
 func (x *ServicesInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[17]
+	mi := &file_cairn_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1563,7 @@ func (x *ServicesInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServicesInfo.ProtoReflect.Descriptor instead.
 func (*ServicesInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ServicesInfo) GetServices() uint32 {
@@ -1583,7 +1664,7 @@ type ServiceInfo struct {
 
 func (x *ServiceInfo) Reset() {
 	*x = ServiceInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[18]
+	mi := &file_cairn_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +1676,7 @@ func (x *ServiceInfo) String() string {
 func (*ServiceInfo) ProtoMessage() {}
 
 func (x *ServiceInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[18]
+	mi := &file_cairn_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +1689,7 @@ func (x *ServiceInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceInfo.ProtoReflect.Descriptor instead.
 func (*ServiceInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ServiceInfo) GetName() string {
@@ -1734,7 +1815,7 @@ type ApplicationRequest struct {
 
 func (x *ApplicationRequest) Reset() {
 	*x = ApplicationRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[19]
+	mi := &file_cairn_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1746,7 +1827,7 @@ func (x *ApplicationRequest) String() string {
 func (*ApplicationRequest) ProtoMessage() {}
 
 func (x *ApplicationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[19]
+	mi := &file_cairn_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1759,7 +1840,7 @@ func (x *ApplicationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplicationRequest.ProtoReflect.Descriptor instead.
 func (*ApplicationRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ApplicationRequest) GetVersion() uint64 {
@@ -1786,7 +1867,7 @@ type ApplicationResponse struct {
 
 func (x *ApplicationResponse) Reset() {
 	*x = ApplicationResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[20]
+	mi := &file_cairn_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1798,7 +1879,7 @@ func (x *ApplicationResponse) String() string {
 func (*ApplicationResponse) ProtoMessage() {}
 
 func (x *ApplicationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[20]
+	mi := &file_cairn_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1811,7 +1892,7 @@ func (x *ApplicationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplicationResponse.ProtoReflect.Descriptor instead.
 func (*ApplicationResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ApplicationResponse) GetAsOf() *AsOf {
@@ -1847,7 +1928,7 @@ type ApplicationInfo struct {
 
 func (x *ApplicationInfo) Reset() {
 	*x = ApplicationInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[21]
+	mi := &file_cairn_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1859,7 +1940,7 @@ func (x *ApplicationInfo) String() string {
 func (*ApplicationInfo) ProtoMessage() {}
 
 func (x *ApplicationInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[21]
+	mi := &file_cairn_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1872,7 +1953,7 @@ func (x *ApplicationInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplicationInfo.ProtoReflect.Descriptor instead.
 func (*ApplicationInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ApplicationInfo) GetName() string {
@@ -1945,7 +2026,7 @@ type WriteRequest struct {
 
 func (x *WriteRequest) Reset() {
 	*x = WriteRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[22]
+	mi := &file_cairn_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1957,7 +2038,7 @@ func (x *WriteRequest) String() string {
 func (*WriteRequest) ProtoMessage() {}
 
 func (x *WriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[22]
+	mi := &file_cairn_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1970,7 +2051,7 @@ func (x *WriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRequest.ProtoReflect.Descriptor instead.
 func (*WriteRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WriteRequest) GetWrite() []byte {
@@ -2005,7 +2086,7 @@ type SignedWrite struct {
 
 func (x *SignedWrite) Reset() {
 	*x = SignedWrite{}
-	mi := &file_cairn_v1_api_proto_msgTypes[23]
+	mi := &file_cairn_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +2098,7 @@ func (x *SignedWrite) String() string {
 func (*SignedWrite) ProtoMessage() {}
 
 func (x *SignedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[23]
+	mi := &file_cairn_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +2111,7 @@ func (x *SignedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedWrite.ProtoReflect.Descriptor instead.
 func (*SignedWrite) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SignedWrite) GetWrite() []byte {
@@ -2064,7 +2145,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[24]
+	mi := &file_cairn_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2076,7 +2157,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[24]
+	mi := &file_cairn_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2089,7 +2170,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *WriteResponse) GetSuperseded() bool {
@@ -2148,7 +2229,7 @@ type FlowsRequest struct {
 
 func (x *FlowsRequest) Reset() {
 	*x = FlowsRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[25]
+	mi := &file_cairn_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2160,7 +2241,7 @@ func (x *FlowsRequest) String() string {
 func (*FlowsRequest) ProtoMessage() {}
 
 func (x *FlowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[25]
+	mi := &file_cairn_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2173,7 +2254,7 @@ func (x *FlowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowsRequest.ProtoReflect.Descriptor instead.
 func (*FlowsRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FlowsRequest) GetVersion() uint64 {
@@ -2218,7 +2299,7 @@ type FlowsResponse struct {
 
 func (x *FlowsResponse) Reset() {
 	*x = FlowsResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[26]
+	mi := &file_cairn_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2230,7 +2311,7 @@ func (x *FlowsResponse) String() string {
 func (*FlowsResponse) ProtoMessage() {}
 
 func (x *FlowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[26]
+	mi := &file_cairn_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2243,7 +2324,7 @@ func (x *FlowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowsResponse.ProtoReflect.Descriptor instead.
 func (*FlowsResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FlowsResponse) GetAsOf() *AsOf {
@@ -2295,7 +2376,7 @@ type FlowInfo struct {
 
 func (x *FlowInfo) Reset() {
 	*x = FlowInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[27]
+	mi := &file_cairn_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2307,7 +2388,7 @@ func (x *FlowInfo) String() string {
 func (*FlowInfo) ProtoMessage() {}
 
 func (x *FlowInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[27]
+	mi := &file_cairn_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2320,7 +2401,7 @@ func (x *FlowInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowInfo.ProtoReflect.Descriptor instead.
 func (*FlowInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *FlowInfo) GetTable() uint32 {
@@ -2395,7 +2476,7 @@ type AccusationsRequest struct {
 
 func (x *AccusationsRequest) Reset() {
 	*x = AccusationsRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[28]
+	mi := &file_cairn_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2407,7 +2488,7 @@ func (x *AccusationsRequest) String() string {
 func (*AccusationsRequest) ProtoMessage() {}
 
 func (x *AccusationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[28]
+	mi := &file_cairn_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2420,7 +2501,7 @@ func (x *AccusationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccusationsRequest.ProtoReflect.Descriptor instead.
 func (*AccusationsRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AccusationsRequest) GetVersion() uint64 {
@@ -2440,7 +2521,7 @@ type AccusationsResponse struct {
 
 func (x *AccusationsResponse) Reset() {
 	*x = AccusationsResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[29]
+	mi := &file_cairn_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2452,7 +2533,7 @@ func (x *AccusationsResponse) String() string {
 func (*AccusationsResponse) ProtoMessage() {}
 
 func (x *AccusationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[29]
+	mi := &file_cairn_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2465,7 +2546,7 @@ func (x *AccusationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccusationsResponse.ProtoReflect.Descriptor instead.
 func (*AccusationsResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AccusationsResponse) GetAsOf() *AsOf {
@@ -2500,7 +2581,7 @@ type AccusationInfo struct {
 
 func (x *AccusationInfo) Reset() {
 	*x = AccusationInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[30]
+	mi := &file_cairn_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2512,7 +2593,7 @@ func (x *AccusationInfo) String() string {
 func (*AccusationInfo) ProtoMessage() {}
 
 func (x *AccusationInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[30]
+	mi := &file_cairn_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2525,7 +2606,7 @@ func (x *AccusationInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccusationInfo.ProtoReflect.Descriptor instead.
 func (*AccusationInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AccusationInfo) GetController() string {
@@ -2579,7 +2660,7 @@ type PoliciesRequest struct {
 
 func (x *PoliciesRequest) Reset() {
 	*x = PoliciesRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[31]
+	mi := &file_cairn_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2591,7 +2672,7 @@ func (x *PoliciesRequest) String() string {
 func (*PoliciesRequest) ProtoMessage() {}
 
 func (x *PoliciesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[31]
+	mi := &file_cairn_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2604,7 +2685,7 @@ func (x *PoliciesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoliciesRequest.ProtoReflect.Descriptor instead.
 func (*PoliciesRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PoliciesRequest) GetVersion() uint64 {
@@ -2625,7 +2706,7 @@ type PoliciesResponse struct {
 
 func (x *PoliciesResponse) Reset() {
 	*x = PoliciesResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[32]
+	mi := &file_cairn_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2637,7 +2718,7 @@ func (x *PoliciesResponse) String() string {
 func (*PoliciesResponse) ProtoMessage() {}
 
 func (x *PoliciesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[32]
+	mi := &file_cairn_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2650,7 +2731,7 @@ func (x *PoliciesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoliciesResponse.ProtoReflect.Descriptor instead.
 func (*PoliciesResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *PoliciesResponse) GetAsOf() *AsOf {
@@ -2681,7 +2762,7 @@ type PolicyInfo struct {
 
 func (x *PolicyInfo) Reset() {
 	*x = PolicyInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[33]
+	mi := &file_cairn_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2693,7 +2774,7 @@ func (x *PolicyInfo) String() string {
 func (*PolicyInfo) ProtoMessage() {}
 
 func (x *PolicyInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[33]
+	mi := &file_cairn_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2706,7 +2787,7 @@ func (x *PolicyInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyInfo.ProtoReflect.Descriptor instead.
 func (*PolicyInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *PolicyInfo) GetFromRegion() string {
@@ -2742,7 +2823,7 @@ type RouteRequest struct {
 
 func (x *RouteRequest) Reset() {
 	*x = RouteRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[34]
+	mi := &file_cairn_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2754,7 +2835,7 @@ func (x *RouteRequest) String() string {
 func (*RouteRequest) ProtoMessage() {}
 
 func (x *RouteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[34]
+	mi := &file_cairn_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2767,7 +2848,7 @@ func (x *RouteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteRequest.ProtoReflect.Descriptor instead.
 func (*RouteRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RouteRequest) GetVersion() uint64 {
@@ -2810,7 +2891,7 @@ type Avoid struct {
 
 func (x *Avoid) Reset() {
 	*x = Avoid{}
-	mi := &file_cairn_v1_api_proto_msgTypes[35]
+	mi := &file_cairn_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2822,7 +2903,7 @@ func (x *Avoid) String() string {
 func (*Avoid) ProtoMessage() {}
 
 func (x *Avoid) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[35]
+	mi := &file_cairn_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2835,7 +2916,7 @@ func (x *Avoid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Avoid.ProtoReflect.Descriptor instead.
 func (*Avoid) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Avoid) GetSwitches() []string {
@@ -2863,7 +2944,7 @@ type RouteResponse struct {
 
 func (x *RouteResponse) Reset() {
 	*x = RouteResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[36]
+	mi := &file_cairn_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2875,7 +2956,7 @@ func (x *RouteResponse) String() string {
 func (*RouteResponse) ProtoMessage() {}
 
 func (x *RouteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[36]
+	mi := &file_cairn_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2888,7 +2969,7 @@ func (x *RouteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteResponse.ProtoReflect.Descriptor instead.
 func (*RouteResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RouteResponse) GetAsOf() *AsOf {
@@ -2925,7 +3006,7 @@ type RouteInfo struct {
 
 func (x *RouteInfo) Reset() {
 	*x = RouteInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[37]
+	mi := &file_cairn_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2937,7 +3018,7 @@ func (x *RouteInfo) String() string {
 func (*RouteInfo) ProtoMessage() {}
 
 func (x *RouteInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[37]
+	mi := &file_cairn_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2950,7 +3031,7 @@ func (x *RouteInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteInfo.ProtoReflect.Descriptor instead.
 func (*RouteInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RouteInfo) GetCost() uint64 {
@@ -3016,7 +3097,7 @@ type NextHopRequest struct {
 
 func (x *NextHopRequest) Reset() {
 	*x = NextHopRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[38]
+	mi := &file_cairn_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3028,7 +3109,7 @@ func (x *NextHopRequest) String() string {
 func (*NextHopRequest) ProtoMessage() {}
 
 func (x *NextHopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[38]
+	mi := &file_cairn_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3041,7 +3122,7 @@ func (x *NextHopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopRequest.ProtoReflect.Descriptor instead.
 func (*NextHopRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *NextHopRequest) GetVersion() uint64 {
@@ -3111,7 +3192,7 @@ type NextHopResponse struct {
 
 func (x *NextHopResponse) Reset() {
 	*x = NextHopResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[39]
+	mi := &file_cairn_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3123,7 +3204,7 @@ func (x *NextHopResponse) String() string {
 func (*NextHopResponse) ProtoMessage() {}
 
 func (x *NextHopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[39]
+	mi := &file_cairn_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3136,7 +3217,7 @@ func (x *NextHopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopResponse.ProtoReflect.Descriptor instead.
 func (*NextHopResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *NextHopResponse) GetAsOf() *AsOf {
@@ -3176,7 +3257,7 @@ type HopInfo struct {
 
 func (x *HopInfo) Reset() {
 	*x = HopInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[40]
+	mi := &file_cairn_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3188,7 +3269,7 @@ func (x *HopInfo) String() string {
 func (*HopInfo) ProtoMessage() {}
 
 func (x *HopInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[40]
+	mi := &file_cairn_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3201,7 +3282,7 @@ func (x *HopInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopInfo.ProtoReflect.Descriptor instead.
 func (*HopInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *HopInfo) GetPort() string {
@@ -3264,7 +3345,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_cairn_v1_api_proto_msgTypes[41]
+	mi := &file_cairn_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3276,7 +3357,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[41]
+	mi := &file_cairn_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3289,7 +3370,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Step) GetPort() string {
@@ -3321,7 +3402,7 @@ type NextHopTableRequest struct {
 
 func (x *NextHopTableRequest) Reset() {
 	*x = NextHopTableRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[42]
+	mi := &file_cairn_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3333,7 +3414,7 @@ func (x *NextHopTableRequest) String() string {
 func (*NextHopTableRequest) ProtoMessage() {}
 
 func (x *NextHopTableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[42]
+	mi := &file_cairn_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3346,7 +3427,7 @@ func (x *NextHopTableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopTableRequest.ProtoReflect.Descriptor instead.
 func (*NextHopTableRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *NextHopTableRequest) GetVersion() uint64 {
@@ -3397,7 +3478,7 @@ type NextHopTableResponse struct {
 
 func (x *NextHopTableResponse) Reset() {
 	*x = NextHopTableResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[43]
+	mi := &file_cairn_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3409,7 +3490,7 @@ func (x *NextHopTableResponse) String() string {
 func (*NextHopTableResponse) ProtoMessage() {}
 
 func (x *NextHopTableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[43]
+	mi := &file_cairn_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3422,7 +3503,7 @@ func (x *NextHopTableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopTableResponse.ProtoReflect.Descriptor instead.
 func (*NextHopTableResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *NextHopTableResponse) GetAsOf() *AsOf {
@@ -3464,7 +3545,7 @@ type TableEntry struct {
 
 func (x *TableEntry) Reset() {
 	*x = TableEntry{}
-	mi := &file_cairn_v1_api_proto_msgTypes[44]
+	mi := &file_cairn_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3476,7 +3557,7 @@ func (x *TableEntry) String() string {
 func (*TableEntry) ProtoMessage() {}
 
 func (x *TableEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[44]
+	mi := &file_cairn_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3489,7 +3570,7 @@ func (x *TableEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableEntry.ProtoReflect.Descriptor instead.
 func (*TableEntry) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *TableEntry) GetDst() string {
@@ -3550,14 +3631,16 @@ type HeadRequest struct {
 	Newest *Certificate `protobuf:"bytes,8,opt,name=newest,proto3" json:"newest,omitempty"`
 	// The hold is for one read that is under way. It may take a place that is kept
 	// for such, and lasts past ten minutes if it is asked for again.
-	Reading       bool `protobuf:"varint,9,opt,name=reading,proto3" json:"reading,omitempty"`
+	Reading bool `protobuf:"varint,9,opt,name=reading,proto3" json:"reading,omitempty"`
+	// With certificate: the latest version of the rules that the caller knows.
+	KnownRules    uint32 `protobuf:"varint,20,opt,name=known_rules,json=knownRules,proto3" json:"known_rules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[45]
+	mi := &file_cairn_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3569,7 +3652,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[45]
+	mi := &file_cairn_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3582,7 +3665,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *HeadRequest) GetEpoch() uint64 {
@@ -3648,6 +3731,13 @@ func (x *HeadRequest) GetReading() bool {
 	return false
 }
 
+func (x *HeadRequest) GetKnownRules() uint32 {
+	if x != nil {
+		return x.KnownRules
+	}
+	return 0
+}
+
 type HeadResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -3668,7 +3758,7 @@ type HeadResponse struct {
 
 func (x *HeadResponse) Reset() {
 	*x = HeadResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[46]
+	mi := &file_cairn_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3680,7 +3770,7 @@ func (x *HeadResponse) String() string {
 func (*HeadResponse) ProtoMessage() {}
 
 func (x *HeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[46]
+	mi := &file_cairn_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3693,7 +3783,7 @@ func (x *HeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadResponse.ProtoReflect.Descriptor instead.
 func (*HeadResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *HeadResponse) GetVersion() uint64 {
@@ -3771,7 +3861,7 @@ type RouteQuestion struct {
 
 func (x *RouteQuestion) Reset() {
 	*x = RouteQuestion{}
-	mi := &file_cairn_v1_api_proto_msgTypes[47]
+	mi := &file_cairn_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3783,7 +3873,7 @@ func (x *RouteQuestion) String() string {
 func (*RouteQuestion) ProtoMessage() {}
 
 func (x *RouteQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[47]
+	mi := &file_cairn_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3796,7 +3886,7 @@ func (x *RouteQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteQuestion.ProtoReflect.Descriptor instead.
 func (*RouteQuestion) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RouteQuestion) GetSrc() string {
@@ -3872,7 +3962,7 @@ type RouteAnswer struct {
 
 func (x *RouteAnswer) Reset() {
 	*x = RouteAnswer{}
-	mi := &file_cairn_v1_api_proto_msgTypes[48]
+	mi := &file_cairn_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3884,7 +3974,7 @@ func (x *RouteAnswer) String() string {
 func (*RouteAnswer) ProtoMessage() {}
 
 func (x *RouteAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[48]
+	mi := &file_cairn_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3897,7 +3987,7 @@ func (x *RouteAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteAnswer.ProtoReflect.Descriptor instead.
 func (*RouteAnswer) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *RouteAnswer) GetQuestion() *RouteQuestion {
@@ -3957,7 +4047,7 @@ type AskRequest struct {
 
 func (x *AskRequest) Reset() {
 	*x = AskRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[49]
+	mi := &file_cairn_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3969,7 +4059,7 @@ func (x *AskRequest) String() string {
 func (*AskRequest) ProtoMessage() {}
 
 func (x *AskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[49]
+	mi := &file_cairn_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3982,7 +4072,7 @@ func (x *AskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskRequest.ProtoReflect.Descriptor instead.
 func (*AskRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *AskRequest) GetVersion() uint64 {
@@ -4032,7 +4122,7 @@ type RouteAnswers struct {
 
 func (x *RouteAnswers) Reset() {
 	*x = RouteAnswers{}
-	mi := &file_cairn_v1_api_proto_msgTypes[50]
+	mi := &file_cairn_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4044,7 +4134,7 @@ func (x *RouteAnswers) String() string {
 func (*RouteAnswers) ProtoMessage() {}
 
 func (x *RouteAnswers) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[50]
+	mi := &file_cairn_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4057,7 +4147,7 @@ func (x *RouteAnswers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteAnswers.ProtoReflect.Descriptor instead.
 func (*RouteAnswers) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *RouteAnswers) GetVersion() uint64 {
@@ -4123,7 +4213,7 @@ type SignedAnswers struct {
 
 func (x *SignedAnswers) Reset() {
 	*x = SignedAnswers{}
-	mi := &file_cairn_v1_api_proto_msgTypes[51]
+	mi := &file_cairn_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4135,7 +4225,7 @@ func (x *SignedAnswers) String() string {
 func (*SignedAnswers) ProtoMessage() {}
 
 func (x *SignedAnswers) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[51]
+	mi := &file_cairn_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4148,7 +4238,7 @@ func (x *SignedAnswers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedAnswers.ProtoReflect.Descriptor instead.
 func (*SignedAnswers) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *SignedAnswers) GetAnswers() []byte {
@@ -4195,7 +4285,7 @@ type ProveRequest struct {
 
 func (x *ProveRequest) Reset() {
 	*x = ProveRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[52]
+	mi := &file_cairn_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4207,7 +4297,7 @@ func (x *ProveRequest) String() string {
 func (*ProveRequest) ProtoMessage() {}
 
 func (x *ProveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[52]
+	mi := &file_cairn_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4220,7 +4310,7 @@ func (x *ProveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveRequest.ProtoReflect.Descriptor instead.
 func (*ProveRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ProveRequest) GetVersion() uint64 {
@@ -4369,7 +4459,7 @@ type PortName struct {
 
 func (x *PortName) Reset() {
 	*x = PortName{}
-	mi := &file_cairn_v1_api_proto_msgTypes[53]
+	mi := &file_cairn_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4381,7 +4471,7 @@ func (x *PortName) String() string {
 func (*PortName) ProtoMessage() {}
 
 func (x *PortName) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[53]
+	mi := &file_cairn_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4394,7 +4484,7 @@ func (x *PortName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PortName.ProtoReflect.Descriptor instead.
 func (*PortName) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *PortName) GetSwitch() string {
@@ -4421,7 +4511,7 @@ type KeyRanges struct {
 
 func (x *KeyRanges) Reset() {
 	*x = KeyRanges{}
-	mi := &file_cairn_v1_api_proto_msgTypes[54]
+	mi := &file_cairn_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4433,7 +4523,7 @@ func (x *KeyRanges) String() string {
 func (*KeyRanges) ProtoMessage() {}
 
 func (x *KeyRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[54]
+	mi := &file_cairn_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4446,7 +4536,7 @@ func (x *KeyRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRanges.ProtoReflect.Descriptor instead.
 func (*KeyRanges) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *KeyRanges) GetRanges() []*KeyRange {
@@ -4467,7 +4557,7 @@ type KeyRange struct {
 
 func (x *KeyRange) Reset() {
 	*x = KeyRange{}
-	mi := &file_cairn_v1_api_proto_msgTypes[55]
+	mi := &file_cairn_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4479,7 +4569,7 @@ func (x *KeyRange) String() string {
 func (*KeyRange) ProtoMessage() {}
 
 func (x *KeyRange) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[55]
+	mi := &file_cairn_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4492,7 +4582,7 @@ func (x *KeyRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
 func (*KeyRange) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *KeyRange) GetFrom() []byte {
@@ -4519,7 +4609,7 @@ type ProveResponse struct {
 
 func (x *ProveResponse) Reset() {
 	*x = ProveResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[56]
+	mi := &file_cairn_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4531,7 +4621,7 @@ func (x *ProveResponse) String() string {
 func (*ProveResponse) ProtoMessage() {}
 
 func (x *ProveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[56]
+	mi := &file_cairn_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4544,7 +4634,7 @@ func (x *ProveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveResponse.ProtoReflect.Descriptor instead.
 func (*ProveResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ProveResponse) GetVersion() *VersionProof {
@@ -4577,7 +4667,7 @@ type Exhibit struct {
 
 func (x *Exhibit) Reset() {
 	*x = Exhibit{}
-	mi := &file_cairn_v1_api_proto_msgTypes[57]
+	mi := &file_cairn_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4589,7 +4679,7 @@ func (x *Exhibit) String() string {
 func (*Exhibit) ProtoMessage() {}
 
 func (x *Exhibit) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[57]
+	mi := &file_cairn_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4602,7 +4692,7 @@ func (x *Exhibit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exhibit.ProtoReflect.Descriptor instead.
 func (*Exhibit) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Exhibit) GetFormat() uint32 {
@@ -4666,7 +4756,7 @@ type ReceiptExhibit struct {
 
 func (x *ReceiptExhibit) Reset() {
 	*x = ReceiptExhibit{}
-	mi := &file_cairn_v1_api_proto_msgTypes[58]
+	mi := &file_cairn_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4678,7 +4768,7 @@ func (x *ReceiptExhibit) String() string {
 func (*ReceiptExhibit) ProtoMessage() {}
 
 func (x *ReceiptExhibit) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[58]
+	mi := &file_cairn_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4691,7 +4781,7 @@ func (x *ReceiptExhibit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptExhibit.ProtoReflect.Descriptor instead.
 func (*ReceiptExhibit) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ReceiptExhibit) GetVersion() *VersionProof {
@@ -4724,7 +4814,7 @@ type SubmitChangeRequest struct {
 
 func (x *SubmitChangeRequest) Reset() {
 	*x = SubmitChangeRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[59]
+	mi := &file_cairn_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4736,7 +4826,7 @@ func (x *SubmitChangeRequest) String() string {
 func (*SubmitChangeRequest) ProtoMessage() {}
 
 func (x *SubmitChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[59]
+	mi := &file_cairn_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4749,7 +4839,7 @@ func (x *SubmitChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitChangeRequest.ProtoReflect.Descriptor instead.
 func (*SubmitChangeRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *SubmitChangeRequest) GetChange() []byte {
@@ -4767,7 +4857,7 @@ type SubmitChangeResponse struct {
 
 func (x *SubmitChangeResponse) Reset() {
 	*x = SubmitChangeResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[60]
+	mi := &file_cairn_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4779,7 +4869,7 @@ func (x *SubmitChangeResponse) String() string {
 func (*SubmitChangeResponse) ProtoMessage() {}
 
 func (x *SubmitChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[60]
+	mi := &file_cairn_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4792,7 +4882,7 @@ func (x *SubmitChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitChangeResponse.ProtoReflect.Descriptor instead.
 func (*SubmitChangeResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 var File_cairn_v1_api_proto protoreflect.FileDescriptor
@@ -4809,7 +4899,7 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x03age\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x03age\x12.\n" +
 	"\x04time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\"\x0f\n" +
-	"\rStatusRequest\"\x99\x06\n" +
+	"\rStatusRequest\"\xf2\x06\n" +
 	"\fServerStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
@@ -4833,7 +4923,15 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x12contested_switches\x182 \x01(\rR\x11contestedSwitches\x124\n" +
 	"\x16contested_switch_names\x183 \x03(\tR\x14contestedSwitchNames\x12\x18\n" +
 	"\arelease\x18\x1b \x01(\tR\arelease\x12>\n" +
-	"\x0ecommit_latency\x18\x1e \x03(\v2\x17.cairn.v1.LatencyBucketR\rcommitLatency\"?\n" +
+	"\x0ecommit_latency\x18\x1e \x03(\v2\x17.cairn.v1.LatencyBucketR\rcommitLatency\x12\x1f\n" +
+	"\vknown_rules\x18< \x01(\rR\n" +
+	"knownRules\x126\n" +
+	"\tfollowers\x18= \x03(\v2\x18.cairn.v1.FollowerStatusR\tfollowers\"]\n" +
+	"\x0eFollowerStatus\x12\x16\n" +
+	"\x06reader\x18\x01 \x01(\tR\x06reader\x12\x12\n" +
+	"\x04host\x18\x02 \x01(\tR\x04host\x12\x1f\n" +
+	"\vknown_rules\x18\x03 \x01(\rR\n" +
+	"knownRules\"?\n" +
 	"\rLatencyBucket\x12\x18\n" +
 	"\aseconds\x18\x01 \x01(\x01R\aseconds\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"\xac\x01\n" +
@@ -5094,7 +5192,7 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x03hop\x18\x02 \x01(\v2\x11.cairn.v1.HopInfoR\x03hop\x12\x12\n" +
 	"\x04cost\x18\x03 \x01(\x04R\x04cost\x12(\n" +
 	"\atransit\x18\x04 \x01(\v2\x0e.cairn.v1.StepR\atransit\x12\x1c\n" +
-	"\twaypoints\x18\x05 \x03(\tR\twaypoints\"\x84\x02\n" +
+	"\twaypoints\x18\x05 \x03(\tR\twaypoints\"\xa5\x02\n" +
 	"\vHeadRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04hold\x18\x02 \x01(\x04R\x04hold\x12 \n" +
@@ -5104,7 +5202,9 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\arelease\x18\x06 \x01(\x04R\arelease\x12\x14\n" +
 	"\x05using\x18\a \x01(\x04R\x05using\x12-\n" +
 	"\x06newest\x18\b \x01(\v2\x15.cairn.v1.CertificateR\x06newest\x12\x18\n" +
-	"\areading\x18\t \x01(\bR\areading\"\xbd\x02\n" +
+	"\areading\x18\t \x01(\bR\areading\x12\x1f\n" +
+	"\vknown_rules\x18\x14 \x01(\rR\n" +
+	"knownRules\"\xbd\x02\n" +
 	"\fHeadResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05stale\x18\x02 \x01(\bR\x05stale\x12+\n" +
@@ -5224,195 +5324,197 @@ func file_cairn_v1_api_proto_rawDescGZIP() []byte {
 	return file_cairn_v1_api_proto_rawDescData
 }
 
-var file_cairn_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
+var file_cairn_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
 var file_cairn_v1_api_proto_goTypes = []any{
 	(*BackedRequest)(nil),         // 0: cairn.v1.BackedRequest
 	(*BackedResponse)(nil),        // 1: cairn.v1.BackedResponse
 	(*AsOf)(nil),                  // 2: cairn.v1.AsOf
 	(*StatusRequest)(nil),         // 3: cairn.v1.StatusRequest
 	(*ServerStatus)(nil),          // 4: cairn.v1.ServerStatus
-	(*LatencyBucket)(nil),         // 5: cairn.v1.LatencyBucket
-	(*PeerStatus)(nil),            // 6: cairn.v1.PeerStatus
-	(*OffenceRecord)(nil),         // 7: cairn.v1.OffenceRecord
-	(*SwitchRequest)(nil),         // 8: cairn.v1.SwitchRequest
-	(*SwitchResponse)(nil),        // 9: cairn.v1.SwitchResponse
-	(*SwitchInfo)(nil),            // 10: cairn.v1.SwitchInfo
-	(*LinkRequest)(nil),           // 11: cairn.v1.LinkRequest
-	(*LinkResponse)(nil),          // 12: cairn.v1.LinkResponse
-	(*LinkInfo)(nil),              // 13: cairn.v1.LinkInfo
-	(*ServicesRequest)(nil),       // 14: cairn.v1.ServicesRequest
-	(*ServicesResponse)(nil),      // 15: cairn.v1.ServicesResponse
-	(*ServicesQuestion)(nil),      // 16: cairn.v1.ServicesQuestion
-	(*ServicesInfo)(nil),          // 17: cairn.v1.ServicesInfo
-	(*ServiceInfo)(nil),           // 18: cairn.v1.ServiceInfo
-	(*ApplicationRequest)(nil),    // 19: cairn.v1.ApplicationRequest
-	(*ApplicationResponse)(nil),   // 20: cairn.v1.ApplicationResponse
-	(*ApplicationInfo)(nil),       // 21: cairn.v1.ApplicationInfo
-	(*WriteRequest)(nil),          // 22: cairn.v1.WriteRequest
-	(*SignedWrite)(nil),           // 23: cairn.v1.SignedWrite
-	(*WriteResponse)(nil),         // 24: cairn.v1.WriteResponse
-	(*FlowsRequest)(nil),          // 25: cairn.v1.FlowsRequest
-	(*FlowsResponse)(nil),         // 26: cairn.v1.FlowsResponse
-	(*FlowInfo)(nil),              // 27: cairn.v1.FlowInfo
-	(*AccusationsRequest)(nil),    // 28: cairn.v1.AccusationsRequest
-	(*AccusationsResponse)(nil),   // 29: cairn.v1.AccusationsResponse
-	(*AccusationInfo)(nil),        // 30: cairn.v1.AccusationInfo
-	(*PoliciesRequest)(nil),       // 31: cairn.v1.PoliciesRequest
-	(*PoliciesResponse)(nil),      // 32: cairn.v1.PoliciesResponse
-	(*PolicyInfo)(nil),            // 33: cairn.v1.PolicyInfo
-	(*RouteRequest)(nil),          // 34: cairn.v1.RouteRequest
-	(*Avoid)(nil),                 // 35: cairn.v1.Avoid
-	(*RouteResponse)(nil),         // 36: cairn.v1.RouteResponse
-	(*RouteInfo)(nil),             // 37: cairn.v1.RouteInfo
-	(*NextHopRequest)(nil),        // 38: cairn.v1.NextHopRequest
-	(*NextHopResponse)(nil),       // 39: cairn.v1.NextHopResponse
-	(*HopInfo)(nil),               // 40: cairn.v1.HopInfo
-	(*Step)(nil),                  // 41: cairn.v1.Step
-	(*NextHopTableRequest)(nil),   // 42: cairn.v1.NextHopTableRequest
-	(*NextHopTableResponse)(nil),  // 43: cairn.v1.NextHopTableResponse
-	(*TableEntry)(nil),            // 44: cairn.v1.TableEntry
-	(*HeadRequest)(nil),           // 45: cairn.v1.HeadRequest
-	(*HeadResponse)(nil),          // 46: cairn.v1.HeadResponse
-	(*RouteQuestion)(nil),         // 47: cairn.v1.RouteQuestion
-	(*RouteAnswer)(nil),           // 48: cairn.v1.RouteAnswer
-	(*AskRequest)(nil),            // 49: cairn.v1.AskRequest
-	(*RouteAnswers)(nil),          // 50: cairn.v1.RouteAnswers
-	(*SignedAnswers)(nil),         // 51: cairn.v1.SignedAnswers
-	(*ProveRequest)(nil),          // 52: cairn.v1.ProveRequest
-	(*PortName)(nil),              // 53: cairn.v1.PortName
-	(*KeyRanges)(nil),             // 54: cairn.v1.KeyRanges
-	(*KeyRange)(nil),              // 55: cairn.v1.KeyRange
-	(*ProveResponse)(nil),         // 56: cairn.v1.ProveResponse
-	(*Exhibit)(nil),               // 57: cairn.v1.Exhibit
-	(*ReceiptExhibit)(nil),        // 58: cairn.v1.ReceiptExhibit
-	(*SubmitChangeRequest)(nil),   // 59: cairn.v1.SubmitChangeRequest
-	(*SubmitChangeResponse)(nil),  // 60: cairn.v1.SubmitChangeResponse
-	(*durationpb.Duration)(nil),   // 61: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 62: google.protobuf.Timestamp
-	(*VersionProof)(nil),          // 63: cairn.v1.VersionProof
-	(*ServiceConstraints)(nil),    // 64: cairn.v1.ServiceConstraints
-	(WriteResult)(0),              // 65: cairn.v1.WriteResult
-	(*Certificate)(nil),           // 66: cairn.v1.Certificate
-	(*EpochChange)(nil),           // 67: cairn.v1.EpochChange
-	(*CatchupRequest)(nil),        // 68: cairn.v1.CatchupRequest
-	(*FollowRequest)(nil),         // 69: cairn.v1.FollowRequest
-	(*CatchupReply)(nil),          // 70: cairn.v1.CatchupReply
-	(*CertifiedRun)(nil),          // 71: cairn.v1.CertifiedRun
+	(*FollowerStatus)(nil),        // 5: cairn.v1.FollowerStatus
+	(*LatencyBucket)(nil),         // 6: cairn.v1.LatencyBucket
+	(*PeerStatus)(nil),            // 7: cairn.v1.PeerStatus
+	(*OffenceRecord)(nil),         // 8: cairn.v1.OffenceRecord
+	(*SwitchRequest)(nil),         // 9: cairn.v1.SwitchRequest
+	(*SwitchResponse)(nil),        // 10: cairn.v1.SwitchResponse
+	(*SwitchInfo)(nil),            // 11: cairn.v1.SwitchInfo
+	(*LinkRequest)(nil),           // 12: cairn.v1.LinkRequest
+	(*LinkResponse)(nil),          // 13: cairn.v1.LinkResponse
+	(*LinkInfo)(nil),              // 14: cairn.v1.LinkInfo
+	(*ServicesRequest)(nil),       // 15: cairn.v1.ServicesRequest
+	(*ServicesResponse)(nil),      // 16: cairn.v1.ServicesResponse
+	(*ServicesQuestion)(nil),      // 17: cairn.v1.ServicesQuestion
+	(*ServicesInfo)(nil),          // 18: cairn.v1.ServicesInfo
+	(*ServiceInfo)(nil),           // 19: cairn.v1.ServiceInfo
+	(*ApplicationRequest)(nil),    // 20: cairn.v1.ApplicationRequest
+	(*ApplicationResponse)(nil),   // 21: cairn.v1.ApplicationResponse
+	(*ApplicationInfo)(nil),       // 22: cairn.v1.ApplicationInfo
+	(*WriteRequest)(nil),          // 23: cairn.v1.WriteRequest
+	(*SignedWrite)(nil),           // 24: cairn.v1.SignedWrite
+	(*WriteResponse)(nil),         // 25: cairn.v1.WriteResponse
+	(*FlowsRequest)(nil),          // 26: cairn.v1.FlowsRequest
+	(*FlowsResponse)(nil),         // 27: cairn.v1.FlowsResponse
+	(*FlowInfo)(nil),              // 28: cairn.v1.FlowInfo
+	(*AccusationsRequest)(nil),    // 29: cairn.v1.AccusationsRequest
+	(*AccusationsResponse)(nil),   // 30: cairn.v1.AccusationsResponse
+	(*AccusationInfo)(nil),        // 31: cairn.v1.AccusationInfo
+	(*PoliciesRequest)(nil),       // 32: cairn.v1.PoliciesRequest
+	(*PoliciesResponse)(nil),      // 33: cairn.v1.PoliciesResponse
+	(*PolicyInfo)(nil),            // 34: cairn.v1.PolicyInfo
+	(*RouteRequest)(nil),          // 35: cairn.v1.RouteRequest
+	(*Avoid)(nil),                 // 36: cairn.v1.Avoid
+	(*RouteResponse)(nil),         // 37: cairn.v1.RouteResponse
+	(*RouteInfo)(nil),             // 38: cairn.v1.RouteInfo
+	(*NextHopRequest)(nil),        // 39: cairn.v1.NextHopRequest
+	(*NextHopResponse)(nil),       // 40: cairn.v1.NextHopResponse
+	(*HopInfo)(nil),               // 41: cairn.v1.HopInfo
+	(*Step)(nil),                  // 42: cairn.v1.Step
+	(*NextHopTableRequest)(nil),   // 43: cairn.v1.NextHopTableRequest
+	(*NextHopTableResponse)(nil),  // 44: cairn.v1.NextHopTableResponse
+	(*TableEntry)(nil),            // 45: cairn.v1.TableEntry
+	(*HeadRequest)(nil),           // 46: cairn.v1.HeadRequest
+	(*HeadResponse)(nil),          // 47: cairn.v1.HeadResponse
+	(*RouteQuestion)(nil),         // 48: cairn.v1.RouteQuestion
+	(*RouteAnswer)(nil),           // 49: cairn.v1.RouteAnswer
+	(*AskRequest)(nil),            // 50: cairn.v1.AskRequest
+	(*RouteAnswers)(nil),          // 51: cairn.v1.RouteAnswers
+	(*SignedAnswers)(nil),         // 52: cairn.v1.SignedAnswers
+	(*ProveRequest)(nil),          // 53: cairn.v1.ProveRequest
+	(*PortName)(nil),              // 54: cairn.v1.PortName
+	(*KeyRanges)(nil),             // 55: cairn.v1.KeyRanges
+	(*KeyRange)(nil),              // 56: cairn.v1.KeyRange
+	(*ProveResponse)(nil),         // 57: cairn.v1.ProveResponse
+	(*Exhibit)(nil),               // 58: cairn.v1.Exhibit
+	(*ReceiptExhibit)(nil),        // 59: cairn.v1.ReceiptExhibit
+	(*SubmitChangeRequest)(nil),   // 60: cairn.v1.SubmitChangeRequest
+	(*SubmitChangeResponse)(nil),  // 61: cairn.v1.SubmitChangeResponse
+	(*durationpb.Duration)(nil),   // 62: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 63: google.protobuf.Timestamp
+	(*VersionProof)(nil),          // 64: cairn.v1.VersionProof
+	(*ServiceConstraints)(nil),    // 65: cairn.v1.ServiceConstraints
+	(WriteResult)(0),              // 66: cairn.v1.WriteResult
+	(*Certificate)(nil),           // 67: cairn.v1.Certificate
+	(*EpochChange)(nil),           // 68: cairn.v1.EpochChange
+	(*CatchupRequest)(nil),        // 69: cairn.v1.CatchupRequest
+	(*FollowRequest)(nil),         // 70: cairn.v1.FollowRequest
+	(*CatchupReply)(nil),          // 71: cairn.v1.CatchupReply
+	(*CertifiedRun)(nil),          // 72: cairn.v1.CertifiedRun
 }
 var file_cairn_v1_api_proto_depIdxs = []int32{
-	61, // 0: cairn.v1.AsOf.age:type_name -> google.protobuf.Duration
-	62, // 1: cairn.v1.AsOf.time:type_name -> google.protobuf.Timestamp
-	61, // 2: cairn.v1.ServerStatus.age:type_name -> google.protobuf.Duration
-	63, // 3: cairn.v1.ServerStatus.proof:type_name -> cairn.v1.VersionProof
-	61, // 4: cairn.v1.ServerStatus.deadline:type_name -> google.protobuf.Duration
-	6,  // 5: cairn.v1.ServerStatus.peers:type_name -> cairn.v1.PeerStatus
-	7,  // 6: cairn.v1.ServerStatus.offences:type_name -> cairn.v1.OffenceRecord
-	5,  // 7: cairn.v1.ServerStatus.commit_latency:type_name -> cairn.v1.LatencyBucket
-	61, // 8: cairn.v1.PeerStatus.silent_for:type_name -> google.protobuf.Duration
-	61, // 9: cairn.v1.PeerStatus.round_trip:type_name -> google.protobuf.Duration
-	62, // 10: cairn.v1.OffenceRecord.time:type_name -> google.protobuf.Timestamp
-	2,  // 11: cairn.v1.SwitchResponse.as_of:type_name -> cairn.v1.AsOf
-	10, // 12: cairn.v1.SwitchResponse.switch:type_name -> cairn.v1.SwitchInfo
-	62, // 13: cairn.v1.SwitchInfo.last_report:type_name -> google.protobuf.Timestamp
-	13, // 14: cairn.v1.SwitchInfo.links:type_name -> cairn.v1.LinkInfo
-	2,  // 15: cairn.v1.LinkResponse.as_of:type_name -> cairn.v1.AsOf
-	13, // 16: cairn.v1.LinkResponse.link:type_name -> cairn.v1.LinkInfo
-	62, // 17: cairn.v1.LinkInfo.down_since:type_name -> google.protobuf.Timestamp
-	62, // 18: cairn.v1.LinkInfo.unsteady_until:type_name -> google.protobuf.Timestamp
-	2,  // 19: cairn.v1.ServicesResponse.as_of:type_name -> cairn.v1.AsOf
-	17, // 20: cairn.v1.ServicesResponse.status:type_name -> cairn.v1.ServicesInfo
-	18, // 21: cairn.v1.ServicesInfo.listed:type_name -> cairn.v1.ServiceInfo
-	64, // 22: cairn.v1.ServiceInfo.constraints:type_name -> cairn.v1.ServiceConstraints
-	2,  // 23: cairn.v1.ApplicationResponse.as_of:type_name -> cairn.v1.AsOf
-	21, // 24: cairn.v1.ApplicationResponse.application:type_name -> cairn.v1.ApplicationInfo
-	23, // 25: cairn.v1.WriteRequest.following:type_name -> cairn.v1.SignedWrite
-	65, // 26: cairn.v1.WriteResponse.result:type_name -> cairn.v1.WriteResult
-	56, // 27: cairn.v1.WriteResponse.receipt:type_name -> cairn.v1.ProveResponse
-	2,  // 28: cairn.v1.FlowsResponse.as_of:type_name -> cairn.v1.AsOf
-	27, // 29: cairn.v1.FlowsResponse.flows:type_name -> cairn.v1.FlowInfo
-	2,  // 30: cairn.v1.AccusationsResponse.as_of:type_name -> cairn.v1.AsOf
-	30, // 31: cairn.v1.AccusationsResponse.accusations:type_name -> cairn.v1.AccusationInfo
-	62, // 32: cairn.v1.AccusationInfo.time:type_name -> google.protobuf.Timestamp
-	2,  // 33: cairn.v1.PoliciesResponse.as_of:type_name -> cairn.v1.AsOf
-	33, // 34: cairn.v1.PoliciesResponse.policies:type_name -> cairn.v1.PolicyInfo
-	35, // 35: cairn.v1.RouteRequest.avoid:type_name -> cairn.v1.Avoid
-	53, // 36: cairn.v1.Avoid.links:type_name -> cairn.v1.PortName
-	2,  // 37: cairn.v1.RouteResponse.as_of:type_name -> cairn.v1.AsOf
-	37, // 38: cairn.v1.RouteResponse.route:type_name -> cairn.v1.RouteInfo
-	35, // 39: cairn.v1.NextHopRequest.avoid:type_name -> cairn.v1.Avoid
-	2,  // 40: cairn.v1.NextHopResponse.as_of:type_name -> cairn.v1.AsOf
-	40, // 41: cairn.v1.NextHopResponse.hop:type_name -> cairn.v1.HopInfo
-	41, // 42: cairn.v1.HopInfo.equal_cost:type_name -> cairn.v1.Step
-	35, // 43: cairn.v1.NextHopTableRequest.avoid:type_name -> cairn.v1.Avoid
-	2,  // 44: cairn.v1.NextHopTableResponse.as_of:type_name -> cairn.v1.AsOf
-	44, // 45: cairn.v1.NextHopTableResponse.entries:type_name -> cairn.v1.TableEntry
-	40, // 46: cairn.v1.TableEntry.hop:type_name -> cairn.v1.HopInfo
-	41, // 47: cairn.v1.TableEntry.transit:type_name -> cairn.v1.Step
-	66, // 48: cairn.v1.HeadRequest.newest:type_name -> cairn.v1.Certificate
-	61, // 49: cairn.v1.HeadResponse.age:type_name -> google.protobuf.Duration
-	67, // 50: cairn.v1.HeadResponse.changes:type_name -> cairn.v1.EpochChange
-	61, // 51: cairn.v1.HeadResponse.fresh_for:type_name -> google.protobuf.Duration
-	66, // 52: cairn.v1.HeadResponse.certificate:type_name -> cairn.v1.Certificate
-	35, // 53: cairn.v1.RouteQuestion.avoid:type_name -> cairn.v1.Avoid
-	47, // 54: cairn.v1.RouteAnswer.question:type_name -> cairn.v1.RouteQuestion
-	37, // 55: cairn.v1.RouteAnswer.route:type_name -> cairn.v1.RouteInfo
-	40, // 56: cairn.v1.RouteAnswer.hop:type_name -> cairn.v1.HopInfo
-	53, // 57: cairn.v1.RouteAnswer.unknown_link:type_name -> cairn.v1.PortName
-	44, // 58: cairn.v1.RouteAnswer.table:type_name -> cairn.v1.TableEntry
-	47, // 59: cairn.v1.AskRequest.questions:type_name -> cairn.v1.RouteQuestion
-	16, // 60: cairn.v1.AskRequest.services:type_name -> cairn.v1.ServicesQuestion
-	48, // 61: cairn.v1.RouteAnswers.answers:type_name -> cairn.v1.RouteAnswer
-	16, // 62: cairn.v1.RouteAnswers.services_question:type_name -> cairn.v1.ServicesQuestion
-	17, // 63: cairn.v1.RouteAnswers.services:type_name -> cairn.v1.ServicesInfo
-	53, // 64: cairn.v1.ProveRequest.link:type_name -> cairn.v1.PortName
-	54, // 65: cairn.v1.ProveRequest.scan:type_name -> cairn.v1.KeyRanges
-	55, // 66: cairn.v1.KeyRanges.ranges:type_name -> cairn.v1.KeyRange
-	63, // 67: cairn.v1.ProveResponse.version:type_name -> cairn.v1.VersionProof
-	58, // 68: cairn.v1.Exhibit.receipt:type_name -> cairn.v1.ReceiptExhibit
-	63, // 69: cairn.v1.ReceiptExhibit.version:type_name -> cairn.v1.VersionProof
-	3,  // 70: cairn.v1.ViewService.Status:input_type -> cairn.v1.StatusRequest
-	8,  // 71: cairn.v1.ViewService.Switch:input_type -> cairn.v1.SwitchRequest
-	11, // 72: cairn.v1.ViewService.Link:input_type -> cairn.v1.LinkRequest
-	25, // 73: cairn.v1.ViewService.Flows:input_type -> cairn.v1.FlowsRequest
-	28, // 74: cairn.v1.ViewService.Accusations:input_type -> cairn.v1.AccusationsRequest
-	31, // 75: cairn.v1.ViewService.Policies:input_type -> cairn.v1.PoliciesRequest
-	34, // 76: cairn.v1.ViewService.Route:input_type -> cairn.v1.RouteRequest
-	38, // 77: cairn.v1.ViewService.NextHop:input_type -> cairn.v1.NextHopRequest
-	42, // 78: cairn.v1.ViewService.NextHopTable:input_type -> cairn.v1.NextHopTableRequest
-	14, // 79: cairn.v1.ViewService.Services:input_type -> cairn.v1.ServicesRequest
-	19, // 80: cairn.v1.ViewService.Application:input_type -> cairn.v1.ApplicationRequest
-	22, // 81: cairn.v1.ViewService.Write:input_type -> cairn.v1.WriteRequest
-	45, // 82: cairn.v1.ViewService.Head:input_type -> cairn.v1.HeadRequest
-	49, // 83: cairn.v1.ViewService.Ask:input_type -> cairn.v1.AskRequest
-	52, // 84: cairn.v1.ViewService.Prove:input_type -> cairn.v1.ProveRequest
-	59, // 85: cairn.v1.ViewService.SubmitChange:input_type -> cairn.v1.SubmitChangeRequest
-	68, // 86: cairn.v1.ViewService.Catchup:input_type -> cairn.v1.CatchupRequest
-	69, // 87: cairn.v1.ViewService.Follow:input_type -> cairn.v1.FollowRequest
-	0,  // 88: cairn.v1.ViewService.Backed:input_type -> cairn.v1.BackedRequest
-	4,  // 89: cairn.v1.ViewService.Status:output_type -> cairn.v1.ServerStatus
-	9,  // 90: cairn.v1.ViewService.Switch:output_type -> cairn.v1.SwitchResponse
-	12, // 91: cairn.v1.ViewService.Link:output_type -> cairn.v1.LinkResponse
-	26, // 92: cairn.v1.ViewService.Flows:output_type -> cairn.v1.FlowsResponse
-	29, // 93: cairn.v1.ViewService.Accusations:output_type -> cairn.v1.AccusationsResponse
-	32, // 94: cairn.v1.ViewService.Policies:output_type -> cairn.v1.PoliciesResponse
-	36, // 95: cairn.v1.ViewService.Route:output_type -> cairn.v1.RouteResponse
-	39, // 96: cairn.v1.ViewService.NextHop:output_type -> cairn.v1.NextHopResponse
-	43, // 97: cairn.v1.ViewService.NextHopTable:output_type -> cairn.v1.NextHopTableResponse
-	15, // 98: cairn.v1.ViewService.Services:output_type -> cairn.v1.ServicesResponse
-	20, // 99: cairn.v1.ViewService.Application:output_type -> cairn.v1.ApplicationResponse
-	24, // 100: cairn.v1.ViewService.Write:output_type -> cairn.v1.WriteResponse
-	46, // 101: cairn.v1.ViewService.Head:output_type -> cairn.v1.HeadResponse
-	51, // 102: cairn.v1.ViewService.Ask:output_type -> cairn.v1.SignedAnswers
-	56, // 103: cairn.v1.ViewService.Prove:output_type -> cairn.v1.ProveResponse
-	60, // 104: cairn.v1.ViewService.SubmitChange:output_type -> cairn.v1.SubmitChangeResponse
-	70, // 105: cairn.v1.ViewService.Catchup:output_type -> cairn.v1.CatchupReply
-	71, // 106: cairn.v1.ViewService.Follow:output_type -> cairn.v1.CertifiedRun
-	1,  // 107: cairn.v1.ViewService.Backed:output_type -> cairn.v1.BackedResponse
-	89, // [89:108] is the sub-list for method output_type
-	70, // [70:89] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	62, // 0: cairn.v1.AsOf.age:type_name -> google.protobuf.Duration
+	63, // 1: cairn.v1.AsOf.time:type_name -> google.protobuf.Timestamp
+	62, // 2: cairn.v1.ServerStatus.age:type_name -> google.protobuf.Duration
+	64, // 3: cairn.v1.ServerStatus.proof:type_name -> cairn.v1.VersionProof
+	62, // 4: cairn.v1.ServerStatus.deadline:type_name -> google.protobuf.Duration
+	7,  // 5: cairn.v1.ServerStatus.peers:type_name -> cairn.v1.PeerStatus
+	8,  // 6: cairn.v1.ServerStatus.offences:type_name -> cairn.v1.OffenceRecord
+	6,  // 7: cairn.v1.ServerStatus.commit_latency:type_name -> cairn.v1.LatencyBucket
+	5,  // 8: cairn.v1.ServerStatus.followers:type_name -> cairn.v1.FollowerStatus
+	62, // 9: cairn.v1.PeerStatus.silent_for:type_name -> google.protobuf.Duration
+	62, // 10: cairn.v1.PeerStatus.round_trip:type_name -> google.protobuf.Duration
+	63, // 11: cairn.v1.OffenceRecord.time:type_name -> google.protobuf.Timestamp
+	2,  // 12: cairn.v1.SwitchResponse.as_of:type_name -> cairn.v1.AsOf
+	11, // 13: cairn.v1.SwitchResponse.switch:type_name -> cairn.v1.SwitchInfo
+	63, // 14: cairn.v1.SwitchInfo.last_report:type_name -> google.protobuf.Timestamp
+	14, // 15: cairn.v1.SwitchInfo.links:type_name -> cairn.v1.LinkInfo
+	2,  // 16: cairn.v1.LinkResponse.as_of:type_name -> cairn.v1.AsOf
+	14, // 17: cairn.v1.LinkResponse.link:type_name -> cairn.v1.LinkInfo
+	63, // 18: cairn.v1.LinkInfo.down_since:type_name -> google.protobuf.Timestamp
+	63, // 19: cairn.v1.LinkInfo.unsteady_until:type_name -> google.protobuf.Timestamp
+	2,  // 20: cairn.v1.ServicesResponse.as_of:type_name -> cairn.v1.AsOf
+	18, // 21: cairn.v1.ServicesResponse.status:type_name -> cairn.v1.ServicesInfo
+	19, // 22: cairn.v1.ServicesInfo.listed:type_name -> cairn.v1.ServiceInfo
+	65, // 23: cairn.v1.ServiceInfo.constraints:type_name -> cairn.v1.ServiceConstraints
+	2,  // 24: cairn.v1.ApplicationResponse.as_of:type_name -> cairn.v1.AsOf
+	22, // 25: cairn.v1.ApplicationResponse.application:type_name -> cairn.v1.ApplicationInfo
+	24, // 26: cairn.v1.WriteRequest.following:type_name -> cairn.v1.SignedWrite
+	66, // 27: cairn.v1.WriteResponse.result:type_name -> cairn.v1.WriteResult
+	57, // 28: cairn.v1.WriteResponse.receipt:type_name -> cairn.v1.ProveResponse
+	2,  // 29: cairn.v1.FlowsResponse.as_of:type_name -> cairn.v1.AsOf
+	28, // 30: cairn.v1.FlowsResponse.flows:type_name -> cairn.v1.FlowInfo
+	2,  // 31: cairn.v1.AccusationsResponse.as_of:type_name -> cairn.v1.AsOf
+	31, // 32: cairn.v1.AccusationsResponse.accusations:type_name -> cairn.v1.AccusationInfo
+	63, // 33: cairn.v1.AccusationInfo.time:type_name -> google.protobuf.Timestamp
+	2,  // 34: cairn.v1.PoliciesResponse.as_of:type_name -> cairn.v1.AsOf
+	34, // 35: cairn.v1.PoliciesResponse.policies:type_name -> cairn.v1.PolicyInfo
+	36, // 36: cairn.v1.RouteRequest.avoid:type_name -> cairn.v1.Avoid
+	54, // 37: cairn.v1.Avoid.links:type_name -> cairn.v1.PortName
+	2,  // 38: cairn.v1.RouteResponse.as_of:type_name -> cairn.v1.AsOf
+	38, // 39: cairn.v1.RouteResponse.route:type_name -> cairn.v1.RouteInfo
+	36, // 40: cairn.v1.NextHopRequest.avoid:type_name -> cairn.v1.Avoid
+	2,  // 41: cairn.v1.NextHopResponse.as_of:type_name -> cairn.v1.AsOf
+	41, // 42: cairn.v1.NextHopResponse.hop:type_name -> cairn.v1.HopInfo
+	42, // 43: cairn.v1.HopInfo.equal_cost:type_name -> cairn.v1.Step
+	36, // 44: cairn.v1.NextHopTableRequest.avoid:type_name -> cairn.v1.Avoid
+	2,  // 45: cairn.v1.NextHopTableResponse.as_of:type_name -> cairn.v1.AsOf
+	45, // 46: cairn.v1.NextHopTableResponse.entries:type_name -> cairn.v1.TableEntry
+	41, // 47: cairn.v1.TableEntry.hop:type_name -> cairn.v1.HopInfo
+	42, // 48: cairn.v1.TableEntry.transit:type_name -> cairn.v1.Step
+	67, // 49: cairn.v1.HeadRequest.newest:type_name -> cairn.v1.Certificate
+	62, // 50: cairn.v1.HeadResponse.age:type_name -> google.protobuf.Duration
+	68, // 51: cairn.v1.HeadResponse.changes:type_name -> cairn.v1.EpochChange
+	62, // 52: cairn.v1.HeadResponse.fresh_for:type_name -> google.protobuf.Duration
+	67, // 53: cairn.v1.HeadResponse.certificate:type_name -> cairn.v1.Certificate
+	36, // 54: cairn.v1.RouteQuestion.avoid:type_name -> cairn.v1.Avoid
+	48, // 55: cairn.v1.RouteAnswer.question:type_name -> cairn.v1.RouteQuestion
+	38, // 56: cairn.v1.RouteAnswer.route:type_name -> cairn.v1.RouteInfo
+	41, // 57: cairn.v1.RouteAnswer.hop:type_name -> cairn.v1.HopInfo
+	54, // 58: cairn.v1.RouteAnswer.unknown_link:type_name -> cairn.v1.PortName
+	45, // 59: cairn.v1.RouteAnswer.table:type_name -> cairn.v1.TableEntry
+	48, // 60: cairn.v1.AskRequest.questions:type_name -> cairn.v1.RouteQuestion
+	17, // 61: cairn.v1.AskRequest.services:type_name -> cairn.v1.ServicesQuestion
+	49, // 62: cairn.v1.RouteAnswers.answers:type_name -> cairn.v1.RouteAnswer
+	17, // 63: cairn.v1.RouteAnswers.services_question:type_name -> cairn.v1.ServicesQuestion
+	18, // 64: cairn.v1.RouteAnswers.services:type_name -> cairn.v1.ServicesInfo
+	54, // 65: cairn.v1.ProveRequest.link:type_name -> cairn.v1.PortName
+	55, // 66: cairn.v1.ProveRequest.scan:type_name -> cairn.v1.KeyRanges
+	56, // 67: cairn.v1.KeyRanges.ranges:type_name -> cairn.v1.KeyRange
+	64, // 68: cairn.v1.ProveResponse.version:type_name -> cairn.v1.VersionProof
+	59, // 69: cairn.v1.Exhibit.receipt:type_name -> cairn.v1.ReceiptExhibit
+	64, // 70: cairn.v1.ReceiptExhibit.version:type_name -> cairn.v1.VersionProof
+	3,  // 71: cairn.v1.ViewService.Status:input_type -> cairn.v1.StatusRequest
+	9,  // 72: cairn.v1.ViewService.Switch:input_type -> cairn.v1.SwitchRequest
+	12, // 73: cairn.v1.ViewService.Link:input_type -> cairn.v1.LinkRequest
+	26, // 74: cairn.v1.ViewService.Flows:input_type -> cairn.v1.FlowsRequest
+	29, // 75: cairn.v1.ViewService.Accusations:input_type -> cairn.v1.AccusationsRequest
+	32, // 76: cairn.v1.ViewService.Policies:input_type -> cairn.v1.PoliciesRequest
+	35, // 77: cairn.v1.ViewService.Route:input_type -> cairn.v1.RouteRequest
+	39, // 78: cairn.v1.ViewService.NextHop:input_type -> cairn.v1.NextHopRequest
+	43, // 79: cairn.v1.ViewService.NextHopTable:input_type -> cairn.v1.NextHopTableRequest
+	15, // 80: cairn.v1.ViewService.Services:input_type -> cairn.v1.ServicesRequest
+	20, // 81: cairn.v1.ViewService.Application:input_type -> cairn.v1.ApplicationRequest
+	23, // 82: cairn.v1.ViewService.Write:input_type -> cairn.v1.WriteRequest
+	46, // 83: cairn.v1.ViewService.Head:input_type -> cairn.v1.HeadRequest
+	50, // 84: cairn.v1.ViewService.Ask:input_type -> cairn.v1.AskRequest
+	53, // 85: cairn.v1.ViewService.Prove:input_type -> cairn.v1.ProveRequest
+	60, // 86: cairn.v1.ViewService.SubmitChange:input_type -> cairn.v1.SubmitChangeRequest
+	69, // 87: cairn.v1.ViewService.Catchup:input_type -> cairn.v1.CatchupRequest
+	70, // 88: cairn.v1.ViewService.Follow:input_type -> cairn.v1.FollowRequest
+	0,  // 89: cairn.v1.ViewService.Backed:input_type -> cairn.v1.BackedRequest
+	4,  // 90: cairn.v1.ViewService.Status:output_type -> cairn.v1.ServerStatus
+	10, // 91: cairn.v1.ViewService.Switch:output_type -> cairn.v1.SwitchResponse
+	13, // 92: cairn.v1.ViewService.Link:output_type -> cairn.v1.LinkResponse
+	27, // 93: cairn.v1.ViewService.Flows:output_type -> cairn.v1.FlowsResponse
+	30, // 94: cairn.v1.ViewService.Accusations:output_type -> cairn.v1.AccusationsResponse
+	33, // 95: cairn.v1.ViewService.Policies:output_type -> cairn.v1.PoliciesResponse
+	37, // 96: cairn.v1.ViewService.Route:output_type -> cairn.v1.RouteResponse
+	40, // 97: cairn.v1.ViewService.NextHop:output_type -> cairn.v1.NextHopResponse
+	44, // 98: cairn.v1.ViewService.NextHopTable:output_type -> cairn.v1.NextHopTableResponse
+	16, // 99: cairn.v1.ViewService.Services:output_type -> cairn.v1.ServicesResponse
+	21, // 100: cairn.v1.ViewService.Application:output_type -> cairn.v1.ApplicationResponse
+	25, // 101: cairn.v1.ViewService.Write:output_type -> cairn.v1.WriteResponse
+	47, // 102: cairn.v1.ViewService.Head:output_type -> cairn.v1.HeadResponse
+	52, // 103: cairn.v1.ViewService.Ask:output_type -> cairn.v1.SignedAnswers
+	57, // 104: cairn.v1.ViewService.Prove:output_type -> cairn.v1.ProveResponse
+	61, // 105: cairn.v1.ViewService.SubmitChange:output_type -> cairn.v1.SubmitChangeResponse
+	71, // 106: cairn.v1.ViewService.Catchup:output_type -> cairn.v1.CatchupReply
+	72, // 107: cairn.v1.ViewService.Follow:output_type -> cairn.v1.CertifiedRun
+	1,  // 108: cairn.v1.ViewService.Backed:output_type -> cairn.v1.BackedResponse
+	90, // [90:109] is the sub-list for method output_type
+	71, // [71:90] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_api_proto_init() }
@@ -5423,10 +5525,10 @@ func file_cairn_v1_api_proto_init() {
 	file_cairn_v1_application_proto_init()
 	file_cairn_v1_catchup_proto_init()
 	file_cairn_v1_cert_proto_init()
-	file_cairn_v1_api_proto_msgTypes[10].OneofWrappers = []any{}
-	file_cairn_v1_api_proto_msgTypes[37].OneofWrappers = []any{}
-	file_cairn_v1_api_proto_msgTypes[48].OneofWrappers = []any{}
-	file_cairn_v1_api_proto_msgTypes[52].OneofWrappers = []any{
+	file_cairn_v1_api_proto_msgTypes[11].OneofWrappers = []any{}
+	file_cairn_v1_api_proto_msgTypes[38].OneofWrappers = []any{}
+	file_cairn_v1_api_proto_msgTypes[49].OneofWrappers = []any{}
+	file_cairn_v1_api_proto_msgTypes[53].OneofWrappers = []any{
 		(*ProveRequest_Switch)(nil),
 		(*ProveRequest_Link)(nil),
 		(*ProveRequest_Named)(nil),
@@ -5435,7 +5537,7 @@ func file_cairn_v1_api_proto_init() {
 		(*ProveRequest_Scan)(nil),
 		(*ProveRequest_Application)(nil),
 	}
-	file_cairn_v1_api_proto_msgTypes[57].OneofWrappers = []any{
+	file_cairn_v1_api_proto_msgTypes[58].OneofWrappers = []any{
 		(*Exhibit_Accusation)(nil),
 		(*Exhibit_Receipt)(nil),
 	}
@@ -5445,7 +5547,7 @@ func file_cairn_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_api_proto_rawDesc), len(file_cairn_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   61,
+			NumMessages:   62,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -9,6 +9,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/net/remote"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -77,7 +78,7 @@ func (s *source) poll(ctx context.Context, lineage *cert.Lineage, known func() *
 	defer cancel()
 	sent := time.Now()
 	o.lineage = lineage
-	reply, err := s.api.Head(ctx, &pb.HeadRequest{Epoch: lineage.Roster().Epoch, Certificate: true, Newest: newest})
+	reply, err := s.api.Head(ctx, &pb.HeadRequest{Epoch: lineage.Roster().Epoch, Certificate: true, Newest: newest, KnownRules: uint32(evidence.CurrentRules)})
 	if err != nil {
 		o.failure = err
 		return o
