@@ -2,6 +2,7 @@ package main
 
 import (
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -52,11 +53,20 @@ func (v *verdict) mayBeDown(link int, step, until moment) bool {
 	return slices.ContainsFunc(v.Gaps[link], func(g Span) bool { return g.Began < until && g.Ended+4*v.KeepAlive > step })
 }
 
+// isSpare says whether a link is one of the few that the plan lacks at times.
+func isSpare(link int) bool { return link%20 == 19 }
+
 // mayBeShunned says whether the one end that still says "up" was revoked between one of a link's steps and a later time.
 // The other end cannot finish a new cost's handshake with it, and reports the link down.
-func (v *verdict) mayBeShunned(l LinkV, step, until moment) bool {
+// An answer says nothing of a link that is neither planned nor up, so then either end may be that one.
+func (v *verdict) mayBeShunned(link int, l LinkV, step, until moment) bool {
+	ends := []string{l.StillUp}
+	if link < len(v.Links) && isSpare(link) && l == (LinkV{}) {
+		ends = []string{sw(v.Links[link].Ends[0]), sw(v.Links[link].Ends[1])}
+	}
 	return slices.ContainsFunc(v.Changes, func(c Change) bool {
-		return c.Edits == "--revoke "+l.StillUp && c.Began < until && c.Ended > step
+		revoked, revokes := strings.CutPrefix(c.Edits, "--revoke ")
+		return revokes && slices.Contains(ends, revoked) && c.Began < until && c.Ended > step
 	})
 }
 

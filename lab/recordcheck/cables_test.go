@@ -15,7 +15,30 @@ func TestOnlyItsFarEndsRevocationExcusesADownLink(t *testing.T) {
 		"down before the revocation":   {"s1", 5, 8, false},
 		"saved after the revocation":   {"s1", 22, 25, false},
 	} {
-		if got := v.mayBeShunned(LinkV{StillUp: c.stillUp}, c.step, c.until); got != c.want {
+		if got := v.mayBeShunned(0, LinkV{StillUp: c.stillUp}, c.step, c.until); got != c.want {
+			t.Errorf("%s: excused is %v", name, got)
+		}
+	}
+}
+
+func TestEitherEndsRevocationExcusesOnlyASpareLinkThatIsNotDescribed(t *testing.T) {
+	const planned, spare, otherSpare, flow = 18, 19, 39, 59
+	v := &verdict{Record: &Record{Links: make([]Cable, 40), Changes: []Change{{Span: Span{10, 20}, Edits: "--revoke s1"}}}}
+	v.Links[planned].Ends, v.Links[spare].Ends, v.Links[otherSpare].Ends = [2]int{2, 1}, [2]int{2, 1}, [2]int{2, 3}
+	for name, c := range map[string]struct {
+		link  int
+		shown LinkV
+		step  moment
+		want  bool
+	}{
+		"a spare link is left out":          {spare, LinkV{}, 5, true},
+		"it was saved after the revocation": {spare, LinkV{}, 22, false},
+		"it is planned, and both say down":  {spare, LinkV{Floor: 10}, 5, false},
+		"neither end was revoked":           {otherSpare, LinkV{}, 5, false},
+		"a planned link is left out":        {planned, LinkV{}, 5, false},
+		"a flow is left out":                {flow, LinkV{}, 5, false},
+	} {
+		if got := v.mayBeShunned(c.link, c.shown, c.step, 25); got != c.want {
 			t.Errorf("%s: excused is %v", name, got)
 		}
 	}

@@ -81,23 +81,6 @@ func ctl(format string, args ...any) (string, error) {
 
 func try(format string, args ...any) error { _, err := ctl(format, args...); return err }
 
-type stuck string
-
-// await ends the run if something that must happen does not.
-func await(what string, try func() error) {
-	for t0 := now(); ; time.Sleep(100 * time.Millisecond) {
-		err := try()
-		if err == nil {
-			if now()-t0 > 8*time.Second {
-				logf("   slow: %s took %.1f s", what, (now() - t0).Seconds())
-			}
-			return
-		} else if now()-t0 > *patience {
-			panic(stuck(fmt.Sprintf("%s, from %.1f to %.1f s: %v", what, t0.Seconds(), now().Seconds(), err)))
-		}
-	}
-}
-
 func newSeat(site int) *seat {
 	named++
 	return &seat{name: fmt.Sprint("c", named), host: newHost(netip.AddrFrom4([4]byte{10, 9, 0, byte(named)}), site)}
@@ -195,7 +178,7 @@ func found() {
 		switches += fmt.Sprintf("s%d,%s,%s\n", i, region(i), role)
 	}
 	for i, l := range rec.Links {
-		if i%20 != 19 {
+		if !isSpare(i) {
 			links += fmt.Sprintf("s%d,p%d,s%d,p%d,%d\n", l.Ends[0], i, l.Ends[1], i, l.Floor)
 		}
 	}

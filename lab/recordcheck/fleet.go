@@ -178,7 +178,7 @@ func storm(ctx context.Context, rng *rand.Rand) {
 		if time.Sleep(due - now()); due > until && !*timed {
 			pace, until = pick(rng, 1, 1, 1, 1, 0.3, 0.01, 3), due+time.Duration(rng.IntN(3000))*time.Millisecond
 		}
-		if lull.Load() {
+		if lull.Load() || thinned.Load() && rng.IntN(thinning) > 0 {
 			continue
 		}
 		d := pick(rng, devices...)

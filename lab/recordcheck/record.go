@@ -46,6 +46,7 @@ type Record struct {
 	Outages                      []Span
 	Calls                        []Call
 	Liars, Blamed, Alarms, Stuck []string
+	Overloads                    []string
 	Samples                      []Sample
 	Complete                     bool
 	Carried                      []Carried

@@ -17,6 +17,9 @@ func percentiles(w []time.Duration) string {
 	return fmt.Sprintf("%d/%d/%d ms of %d", at(50), at(99), at(100), len(w))
 }
 
+// notJudged is the exit status of a run that broke no rule, but was overloaded.
+const notJudged = 3
+
 var digits = regexp.MustCompile(`[0-9][0-9a-f.:]*`)
 
 func (v *verdict) print() (status int) {
@@ -112,6 +115,10 @@ func (v *verdict) print() (status int) {
 		}
 	}
 	fmt.Println("versions given up:", v.lost)
+	for _, text := range v.Overloads {
+		fmt.Println("NOT JUDGED whether all get going again in time, as the cores were saturated:", text)
+		status = notJudged
+	}
 	for _, rule := range slices.Sorted(maps.Keys(v.checks)) {
 		fmt.Printf("RULE %9d checks, %5d broken: %s\n", v.checks[rule], len(v.breaches[rule]), rule)
 		for _, text := range v.breaches[rule][:min(3, len(v.breaches[rule]))] {
