@@ -1,12 +1,24 @@
 // Package cases holds scripts that each show one bug on the unchanged programs, as separate processes.
 //
-// A case is AREA/NAME/run.sh PROGRAMS CHECKOUT. It needs root, and makes namespaces of its own. It exits with 0 if the
-// result is right, 1 on the bug, and 2 if its set-up failed. CONTROL=1 leaves the trigger out, so that it must be right.
-// The story of a fixed bug is in journal/bugs/NAME.md.
+// A case is AREA/NAME/run.sh PROGRAMS CHECKOUT. It needs root, and makes namespaces of its own. CONTROL=1 leaves the
+// trigger out, so that it must be right. The story of a fixed bug is in journal/bugs/NAME.md. Its exit status is
 //
-// open.txt lists the cases of open bugs. "sometimes" marks one that needs a race or a kind of machine.
+//	0  if the result is right,
+//	1  on the bug,
+//	2  if its set-up failed,
+//	3  if it measured that this machine cannot judge it, for want of speed or of a feature of the kernel.
 //
-//	go test ./lab/cases -timeout 1h -play open     each must still show its bug, as in .ci/run cases
-//	go test ./lab/cases -timeout 1h -play fixed    each must be right
-//	go test ./lab/cases -play fixed -run Cases/ovs/table-1 -count 5
+// open.txt lists the cases of open bugs, which must still show them. "sometimes" marks one that needs a race or a kind of machine.
+//
+// A case is taken to keep 0.7 cores busy for 40 s. One that needs much more says so in a line of its script.
+// With "exclusive" it shares its cores with nothing, which is for a case that holds programs to a latency.
+//
+//	# needs: cores=2 seconds=150
+//	# needs: cores=12 seconds=60 exclusive
+//
+// To play them:
+//
+//	.ci/run cases
+//	.ci/run --count 5 cases/ovs/NAME
+//	CONTROL=1 .ci/run 'cases/ovs/*'
 package cases

@@ -1,33 +1,23 @@
 package known
 
 import (
+	"iter"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 )
 
-// Shows says how surely a case shows its bug.
-type Shows int
-
-// A case that shows it only Sometimes needs a race or a kind of machine.
-const (
-	Always Shows = iota
-	Sometimes
-)
-
-// Cases reads the list of the cases of open bugs, lab/cases/open.txt. It returns them by AREA/NAME.
-func Cases(tb testing.TB, path string) map[string]Shows {
+// Cases reads the list of the cases of open bugs, lab/cases/open.txt. It gives each as AREA/NAME.
+func Cases(tb testing.TB, path string) iter.Seq[string] {
 	tb.Helper()
 	list, err := os.ReadFile(path)
 	if err != nil {
 		tb.Fatal(err)
 	}
-	open := map[string]Shows{}
+	var names []string
 	for line := range strings.Lines(string(list)) {
-		name, sometimes := strings.CutSuffix(strings.TrimSpace(line), " sometimes")
-		if open[name] = Always; sometimes {
-			open[name] = Sometimes
-		}
+		names = append(names, strings.TrimSuffix(strings.TrimSpace(line), " sometimes"))
 	}
-	return open
+	return slices.Values(names)
 }

@@ -1,0 +1,108 @@
+//go:build linux
+
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	tableName = "jobs.tsv"
+	// A log is printed without its middle if it has more than twice these lines.
+	logEnds = 120
+	slowest = 15
+	// progressEvery is the least time between two lines that count the jobs.
+	progressEvery = time.Minute
+)
+
+// report tells of each play that did not go as expected, as soon as it ends, and sums all up afterwards.
+type report struct {
+	out         io.Writer
+	began, told time.Time
+	left        int
+	results     []result
+	endings     []time.Duration
+}
+
+func newReport(out io.Writer, jobs int) *report {
+	return &report{out: out, began: time.Now(), told: time.Now(), left: jobs}
+}
+
+func (r *report) add(one result) {
+	at := time.Since(r.began)
+	r.results, r.endings = append(r.results, one), append(r.endings, at)
+	if one.verdict != noVerdict {
+		r.left--
+	}
+	if one.verdict != passed && one.verdict != known {
+		fmt.Fprintf(r.out, "== %s at %.0f s: %s: %s\n%s", one.verdict, at.Seconds(), one.name, one.why, excerpt(one.log))
+	}
+	if time.Since(r.told) >= progressEvery {
+		r.told = time.Now()
+		fmt.Fprintf(r.out, "-- %d jobs are left at %.0f s\n", r.left, at.Seconds())
+	}
+}
+
+func excerpt(path string) string {
+	if path == "" {
+		return ""
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err.Error() + "\n"
+	}
+	lines := strings.Split(strings.TrimRight(string(text), "\n"), "\n")
+	if over := len(lines) - 2*logEnds; over > 0 {
+		lines = slices.Replace(lines, logEnds, logEnds+over, fmt.Sprintf("... %d more lines are in %s", over, path))
+	}
+	return "   " + strings.Join(lines, "\n   ") + "\n"
+}
+
+// sumUp prints the summary, and says whether no job failed.
+func (r *report) sumUp(cores int) bool {
+	var cpu time.Duration
+	counts, stalled := map[verdict]int{}, 0
+	for _, one := range r.results {
+		counts[one.verdict]++
+		if cpu += one.cpu; one.stall > 0 {
+			stalled++
+		}
+	}
+	byLength := slices.SortedStableFunc(slices.Values(r.results), func(a, b result) int { return cmp.Compare(b.wall, a.wall) })
+	fmt.Fprintln(r.out, "== The slowest jobs\n   seconds  stated  cores used  reserved")
+	for _, one := range byLength[:min(slowest, len(byLength))] {
+		fmt.Fprintf(r.out, "   %7.0f %7.0f %11.1f %9.1f  %s\n", one.wall.Seconds(), one.length.Seconds(), one.cpu.Seconds()/max(one.wall.Seconds(), 1), one.cores, one.name)
+	}
+	for _, one := range r.results {
+		if one.verdict != passed && one.verdict != known {
+			fmt.Fprintf(r.out, "== %s: %s: %s\n", one.verdict, one.name, one.why)
+		} else if one.played > 0 {
+			fmt.Fprintf(r.out, "== PLAYED AGAIN, on cores of its own: %s: %s\n", one.name, one.verdict)
+		}
+	}
+	fmt.Fprintf(r.out, "== %d passed, %d failed, %d known issues, %d not judged, %d not run, %d finds of hunts; %d plays had no verdict, and %d of all %d met a stall\n",
+		counts[passed], counts[failed], counts[known], counts[notJudged], counts[notRun], counts[found], counts[noVerdict], stalled, len(r.results))
+	fmt.Fprintf(r.out, "== %.0f s on %d cores, with %.0f s of CPU\n", time.Since(r.began).Seconds(), cores, cpu.Seconds())
+	return counts[failed] == 0
+}
+
+// writeTable writes a row for each play.
+func (r *report) writeTable(folder string) error {
+	var table strings.Builder
+	table.WriteString("job\tverdict\tended_s\twall_s\tcpu_s\tstall_ms\tstated_s\treserved_cores\n")
+	for i, one := range r.results {
+		fmt.Fprintf(&table, "%s\t%s\t%.0f\t%.1f\t%.1f\t%d\t%.0f\t%g\n",
+			one.name, one.verdict, r.endings[i].Seconds(), one.wall.Seconds(), one.cpu.Seconds(), one.stall.Milliseconds(), one.length.Seconds(), one.cores)
+	}
+	if err := os.MkdirAll(folder, 0o750); err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(folder, tableName), []byte(table.String()), 0o600)
+}
