@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/net/web"
 	"github.com/cairn-sdn/cairn/internal/replica"
+	"github.com/cairn-sdn/cairn/internal/rescue"
 )
 
 // stuckAfter is how long the loop may go without a turn before the process counts as unhealthy.
@@ -19,22 +21,34 @@ const stuckAfter = 10 * maxSleep
 
 var errNotReader = errors.New("the plan does not let this key read")
 
-// serveAPI serves HTTP/2 and HTTP/1.1 to the plan's readers.
+// serveAPI serves HTTP/2 and HTTP/1.1 to the plan's readers. The controller's own key is let in too, and gets only tellCurrent.
 func (c *controller) serveAPI(ctx context.Context, l net.Listener, connections int, handler http.Handler) error {
 	go c.routers.KeepReady(ctx, c.ring) // It holds nothing that a stop must wait for.
 	mux := http.NewServeMux()
 	mux.Handle("/", handler)
 	mux.Handle(c.keeper.Handler())
 	mux.Handle(c.recoveryHandler())
+	mux.HandleFunc("POST "+rescue.CurrentPath, c.tellCurrent)
 	server := web.NewServer(mux, connections, c.log)
 	server.TLSConfig = c.identity.Server(func(key transport.Key) error {
-		if !c.ring.Plan().MayRead(key) {
+		if !c.ring.Plan().MayRead(key) && key != c.config.Key.Public().Array() {
 			c.tally.record("stranger at the API", errNotReader)
 			return errNotReader
 		}
 		return nil
 	})
 	return web.Serve(ctx, server, l)
+}
+
+// tellCurrent tells a backup which version it must hold.
+func (c *controller) tellCurrent(w http.ResponseWriter, r *http.Request) {
+	if key, err := transport.PeerKey(*r.TLS); err != nil || key != c.config.Key.Public().Array() {
+		http.NotFound(w, r)
+	} else if v, fresh, _ := c.ring.Current(); fresh {
+		_, _ = w.Write(v.Header.Bytes()) // The caller finds a short one.
+	} else {
+		http.Error(w, cmp.Or(c.ready(), replica.ErrStale).Error(), rescue.StatusAgain)
+	}
 }
 
 // serveMonitoring serves metrics, health checks and profiles, in plain HTTP.

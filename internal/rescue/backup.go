@@ -62,6 +62,8 @@ func checkReplaceable(disk vfs.FS, path string, backup snapshot.Snapshot) error 
 		return nil // Its view is damaged, so any backup is better.
 	case backup.Memory.GetLost() != "":
 		return fmt.Errorf("%s is kept, since this controller has lost its memory and may be far behind; back up another controller", path)
+	case backup.Memory.GetFork() != nil && old.Memory.GetFork() == nil:
+		return fmt.Errorf("%s is kept, since this controller has halted, and may be on another branch of the log; choose another name", path)
 	}
 	if err := spares(backup.Lineage, old); err != nil {
 		return fmt.Errorf("%s is kept, since %w; back up another controller", path, err)

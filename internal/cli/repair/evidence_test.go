@@ -94,7 +94,7 @@ func TestASupersededFolderIsBackedUpAsItWas(t *testing.T) {
 	order := c.Drafted(c.Head.View, c.Head.Header.Time, 1).Since(1)[0]
 	s := open(t, "c1")
 	must.Pass(t, errors.Join(s.Append(append(c.Records(1, c.Next(1, 1)), &pb.Record{Kind: &pb.Record_Epoch{Epoch: order}})), s.Close()))
-	expect(t, "backup c1 superseded", "version  2")
+	expect(t, "backup c1 superseded", "!superseded is written, but a recovery has given up its versions after 1")
 	expect(t, "inspect superseded", "epoch 1")
 }
 

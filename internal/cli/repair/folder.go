@@ -15,6 +15,7 @@ import (
 	"github.com/gofrs/flock"
 	"github.com/spf13/cobra"
 
+	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/rescue"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/setup/install"
@@ -39,6 +40,7 @@ func Commands(configPath func() string) []*cobra.Command {
 type controller struct {
 	*config.Controller
 	folder rescue.Folder
+	member cert.Member
 }
 
 // locate finds a controller's data folder. The member is looked up in its own
@@ -58,7 +60,7 @@ func locate(path string) (controller, error) {
 	for r := range c.Lineage.Rosters() {
 		if m := r.WithKey(c.Key.Public().Array()); m != nil {
 			owner := store.Owner{Cluster: r.Cluster, Member: m.ID}
-			return controller{c, rescue.Folder{Disk: disk, Dir: c.DataDir, Owner: owner, Genesis: genesis}}, nil
+			return controller{c, rescue.Folder{Disk: disk, Dir: c.DataDir, Owner: owner, Genesis: genesis}, *m}, nil
 		}
 	}
 	return controller{}, fmt.Errorf("%s does not list the key of %s", c.Trust, c.Name)
@@ -102,14 +104,18 @@ func backupCommand() *cobra.Command {
 		Use:   "backup CONTROLLER FILE",
 		Short: "Save a controller's view and log in one file",
 		Long: "Save a controller's view and log in one file, which holds no secret key. An older backup of the\n" +
-			"cluster at FILE is replaced, once the new one is on the disk and has been read back.\nThe controller may be running. " + controllerHelp,
+			"cluster at FILE is replaced, once the new one is on the disk and has been read back. The command fails\n" +
+			"unless the controller is running, and says that the view is current. It then still saves what it can.\n" + controllerHelp,
 		Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			c, err := locate(args[0])
 			if err != nil {
 				return err
 			}
-			backup, err := c.folder.Backup()
+			c.member.APIAddress = cmp.Or(c.Listen.API, c.member.APIAddress)
+			own := rescue.Reach(transport.NewIdentity(c.Key), transport.TCP{}.Dial, &c.member)
+			defer own.Close()
+			backup, doubt, err := c.folder.CurrentBackup(cmd.Context(), own)
 			if err != nil {
 				return err
 			}
@@ -120,12 +126,8 @@ func backupCommand() *cobra.Command {
 			if err := saveBackup(args[1], backup); err != nil {
 				return fmt.Errorf("cannot write the backup %s: %w", args[1], err)
 			}
-			if rescue.Superseded(backup) {
-				cmd.PrintErrf("A recovery has given up the versions after %d. The backup has them, and 'cairnctl plan export --backup' gives their plan.\n",
-					backup.Lineage.LastKept(backup.Head.Header.Epoch))
-			}
-			if s.print(cmd.OutOrStdout()); s.Lost != "" {
-				return fmt.Errorf("%s is written, but %s has lost its memory and may be far behind; back up another controller", args[1], c.Name)
+			if s.print(cmd.OutOrStdout()); doubt != nil {
+				return fmt.Errorf("%s is written, but %w; back up another controller", args[1], doubt)
 			}
 			return nil
 		},
@@ -177,7 +179,7 @@ func inspectCommand() *cobra.Command {
 		Use:   "inspect CONTROLLER|FILE",
 		Short: "Check a data folder or a backup, and say what it holds",
 		Long: "Check every checksum and hash of a data folder or a backup, and say what it holds. It changes\n" +
-			"nothing, and fails on damage or lost memory. " + controllerHelp,
+			"nothing, and fails on damage, or if the controller has lost its memory, halted or been removed.\n" + controllerHelp,
 		Args: cobra.ExactArgs(1),
 	}
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
@@ -192,8 +194,8 @@ func inspectCommand() *cobra.Command {
 		} else {
 			s.print(cmd.OutOrStdout())
 		}
-		if err == nil && s.Lost != "" {
-			err = errors.New("the controller has lost its memory, and must rejoin before it votes")
+		if held.Seal == "" || s.Lost != "" { // Evidence is never current.
+			err = errors.Join(err, rescue.Outdated(held))
 		}
 		return errors.Join(err, flaw)
 	}

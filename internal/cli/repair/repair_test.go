@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cairn-sdn/cairn/internal/replica/catchup"
+	"github.com/cairn-sdn/cairn/internal/rescue"
 	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/setup/install"
@@ -24,7 +25,7 @@ import (
 )
 
 // expect runs a command line. A want that starts with "!" is part of its error,
-// and any other is part of its output.
+// and any other is part of its output. One that starts with "?" is for a backup that is written, but not known to be current.
 func expect(t *testing.T, line, want string) {
 	t.Helper()
 	root := &cobra.Command{SilenceUsage: true, SilenceErrors: true}
@@ -33,6 +34,12 @@ func expect(t *testing.T, line, want string) {
 	root.SetOut(&out)
 	root.SetArgs(strings.Fields(strings.Replace(line, "recover draft", "recover draft --mirror=", 1))) // The default mirror is not the test's.
 	err := root.Execute()
+	want, doubted := strings.CutPrefix(want, "?")
+	if doubted != errors.Is(err, rescue.ErrNotCurrent) {
+		t.Fatalf("%s: got %v", line, err)
+	} else if doubted {
+		err = nil
+	}
 	want, fails := strings.CutPrefix(want, "!")
 	if fails != (err != nil) || fails && !strings.Contains(err.Error(), want) || !fails && !strings.Contains(out.String(), want) {
 		t.Fatalf("%s: want %q, got %v\n%s", line, want, err, &out)
@@ -98,7 +105,7 @@ func TestInspectReadsTheBlocksKeptForMirrors(t *testing.T) {
 func TestBackUpAndRestore(t *testing.T) {
 	trial(t)
 	running := open(t, "c1")
-	expect(t, "backup c1/cairn.toml saved", "version  1 of 2020")
+	expect(t, "backup c1/cairn.toml saved", "?version  1 of 2020")
 	must.Pass(t, running.Close())
 	expect(t, "inspect saved --json", `"version":1`)
 	expect(t, "inspect plan", "!not a snapshot")
@@ -118,14 +125,14 @@ func TestANightlyBackupReplacesOnlyAnOlderBackup(t *testing.T) {
 	trial(t)
 	must.Pass(t, os.RemoveAll("c3/data"))
 	must.Pass(t, os.Mkdir("c3/data", 0o700))
-	expect(t, "backup c1 nightly", "version  1")
-	expect(t, "backup c2 nightly", "member 2")
+	expect(t, "backup c1 nightly", "?version  1")
+	expect(t, "backup c2 nightly", "?member 2")
 	good := must.Get(os.ReadFile("nightly"))
 
 	expect(t, "restore nightly c3", "Restored")
 	expect(t, "backup c3 nightly", "!nightly is kept")
 	founded(t, "ahead", 1, 2)
-	expect(t, "backup ahead/c1 newer", "version  2")
+	expect(t, "backup ahead/c1 newer", "?version  2")
 	expect(t, "backup c1 newer", "!holds version 2")
 	founded(t, "other", 2, 1)
 	expect(t, "backup other/c1 nightly", "!a backup of cluster")
@@ -142,7 +149,7 @@ func TestANightlyBackupReplacesOnlyAnOlderBackup(t *testing.T) {
 
 	must.Pass(t, os.WriteFile("nightly", good[:len(good)-9], 0o600))
 	must.Pass(t, os.WriteFile("nightly.new", good[:9], 0o600)) // as a crash leaves it
-	expect(t, "backup c1 nightly", "version  1")
+	expect(t, "backup c1 nightly", "?version  1")
 	expect(t, "inspect nightly", "member 1")
 }
 
@@ -175,7 +182,7 @@ func TestRootLeavesAServicesFolderAlone(t *testing.T) {
 	}
 	trial(t)
 	must.Pass(t, os.Chown("c1", 1234, 1234))
-	expect(t, "backup c1 saved", "memory   whole")
+	expect(t, "backup c1 saved", "?memory   whole")
 	expect(t, "recover seal c1 evidence --for any", "!sudo -u '#1234'")
 	must.Pass(t, os.RemoveAll("c1/data"))
 	expect(t, "restore saved c1", "!sudo -u '#1234'")
@@ -193,7 +200,7 @@ func TestRecoverFromTheLossOfASite(t *testing.T) {
 	expect(t, "recover seal c4 c4.sealed --for "+recovery, "!stop c4 first")
 	must.Pass(t, running.Close())
 	for _, name := range []string{"c4", "c5", "c6", "c7"} {
-		expect(t, "backup "+name+" "+name+".bak", "memory   whole")
+		expect(t, "backup "+name+" "+name+".bak", "?memory   whole")
 		expect(t, "recover seal "+name+" "+name+".sealed --for "+recovery, "memory   whole")
 	}
 	expect(t, "inspect c4", "sealed   for a recovery")
@@ -238,7 +245,7 @@ func TestABackupIsWrittenThroughALink(t *testing.T) {
 	must.Pass(t, os.Mkdir("elsewhere", 0o700))
 	must.Pass(t, os.Symlink("elsewhere/backup", "nightly"))
 	for _, member := range []string{"1", "2"} { // The link leads nowhere on the first night.
-		expect(t, "backup c"+member+" nightly", "version  1")
+		expect(t, "backup c"+member+" nightly", "?version  1")
 		expect(t, "inspect elsewhere/backup", "member "+member)
 	}
 	must.Pass(t, os.Symlink("loop", "loop"))
