@@ -14,4 +14,7 @@ It showed in 2 of 2 runs. Red's packets arrived in 1 control with no query, and 
 **Fix.** The manual's command now turns snooping off, and the case follows it. The programs did not change, so an appliance that snoops still drops services.
 I weighed dropping link-local multicast at the first switch. That would also end OSPF and VRRP across a service for 0.0.0.0/0, which work today.
 
-**Test.** The case `ovs/querier-stops-appliance`. `SNOOPING=1` gives it the old command.
+**Opened again.** A review found that this closed the case by turning its trigger off. The trigger is back, and the bug is a known issue. It showed in 1 of 1 runs at 42bdc56f, and the control passed.
+The cause is that labels ride in a multicast address, which the [new pipeline](../pipeline-contract.md) does not do, so the old one is not patched.
+
+**Test.** The case `ovs/querier-stops-appliance`, which is expected to fail. `SNOOPING=0` gives it the manual's command.
