@@ -32,6 +32,7 @@ type RuleChange struct {
 	Remove []*Flow `protobuf:"bytes,3,rep,name=remove,proto3" json:"remove,omitempty"`
 	// set[i] is skipped unless the flow that it replaces has the fingerprint
 	// expect[i], which is 0 for no flow. Those past the last are never skipped.
+	// A change of table entries has one for each of set, and then for each of remove.
 	Expect []uint32 `protobuf:"varint,4,rep,packed,name=expect,proto3" json:"expect,omitempty"`
 	// Unless 0, a block time that the switch is to acknowledge. It is no later
 	// than the version's.

@@ -24,7 +24,7 @@
 //	0x17, span, application, name the mark of a service with a first port, by its switch and prefix
 //	0x80, switch, 0x00            a switch's stream
 //	0x80, switch, 0x80, name      its newest statement about a port
-//	0x80, switch, 0xc0, flow key  one of its flows
+//	0x80, switch, 0xc0, flow key  one of its flows; in table 255, an entry of package segment
 //
 // Numbers in keys have four bytes, big-endian. All that one report changes on its
 // own switch shares a path, and the stream is the first thing to branch off it,

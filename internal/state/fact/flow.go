@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -25,6 +26,9 @@ const dateTag = 0x7f
 // Cairns reports whether a cookie is in the range that Cairn keeps for its own flows.
 func Cairns(cookie uint64) bool { return cookie>>48 == 0xca12 }
 
+// Own reports whether a flow is Cairn's, and so has a date in the view.
+func Own(f *pb.Flow) bool { return f.GetTable() == evidence.EntryTable || Cairns(f.GetCookie()) }
+
 // ReservedFlowBytes is the room past MaxFlowBytes that only Cairn's own flows may take.
 const ReservedFlowBytes = 16 << 20
 
@@ -40,6 +44,9 @@ func Fingerprint(record []byte) uint32 { return max(crc32.ChecksumIEEE(record), 
 // table, priority and prefix, and a hash of its other conditions if it has any.
 // Two flows of a switch have one key if, and only if, one replaces the other.
 func AppendFlowKey(dst []byte, sw ident.Switch, f *pb.Flow) []byte {
+	if f.GetTable() == evidence.EntryTable {
+		return AppendEntryKey(dst, sw, f.Entry.GetKey())
+	}
 	dst = append(AppendFlowPrefix(dst, sw), byte(f.GetTable()))
 	dst = binary.BigEndian.AppendUint32(dst, f.GetPriority())
 	m := f.GetMatch()
@@ -61,6 +68,9 @@ func appendConditions(dst []byte, m *pb.Match) []byte {
 
 // AppendFlow appends a flow's record: what its key does not say.
 func AppendFlow(dst []byte, f *pb.Flow) []byte {
+	if f.GetTable() == evidence.EntryTable {
+		return appendText(dst, f.Entry.GetValue())
+	}
 	if hasConditions(f.GetMatch()) {
 		dst = appendConditions(dst, f.Match)
 	}
@@ -115,6 +125,11 @@ func DecodeFlowInto(f *pb.Flow, key, value []byte) (date int64, _ error) {
 	}
 	spare := f.Actions
 	f.Table, f.Priority, f.Actions, *f.Match = uint32(key[switchKeySize]), FlowPriority(key), spare[:0], pb.Match{}
+	if f.Entry = nil; f.Table == evidence.EntryTable {
+		content, date, err := DecodeEntry(value)
+		f.Cookie, f.Entry = 0, &pb.SegmentEntry{Key: k.rest, Value: content}
+		return date, err
+	}
 	if prefix := k.bytes(); len(prefix) > 0 {
 		f.Match.Prefix = prefix
 	}

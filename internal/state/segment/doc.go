@@ -14,4 +14,9 @@
 //  2. No missed waypoint. A leg's end takes only its [Leg], whose tag only the rule before it writes. A backup skips no leg's end.
 //  3. No other tenant. A Leg names the service and binds its ends, and an ingress rule never takes what a narrower [Claim] covers.
 //  4. Nothing avoided is crossed. An adjacency's number and a [Class] never change their meaning.
+//
+// # Entries
+//
+// Each part of a [Table], and each [Condition] of a switch, travels as an [Entry] in a flow of table 255. So it is decided, reported,
+// proved and surveyed as any flow is. An agent keeps what it was told in [Decided], and reports the entries that it has installed.
 package segment

@@ -1,7 +1,7 @@
 package segment
 
-// Adjacency is a switch's number for one link, or for the parallel links of one duct to one neighbour. It is never used
-// again for anything else. Numbers start at 1, and low ones take less room in a header.
+// Adjacency is a switch's number for one link, or for its parallel links of one planned cost to one neighbour. A number
+// never comes to name another link, or to lead to another neighbour. Numbers start at 1, and low ones take less room in a header.
 type Adjacency uint16
 
 // Hops lists the adjacency that each switch of a way takes, from the first.
@@ -48,6 +48,9 @@ const (
 	// Unprotected is the class for which no backup is ever laid.
 	Unprotected Class = 1
 )
+
+// Turn is a hop, and the one after it or 0 at the end of a leg.
+type Turn struct{ Hop, Next Adjacency }
 
 // Backup is a fast reroute. A switch takes it by itself while no link of the adjacency Failed is live.
 type Backup struct {

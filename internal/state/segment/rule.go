@@ -1,6 +1,10 @@
 package segment
 
-import "net/netip"
+import (
+	"net/netip"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+)
 
 // Widths of a [Leg]'s fields, in bits.
 const (
@@ -14,7 +18,7 @@ type Leg struct {
 	Service uint32
 	// Index rises along a path.
 	Index uint8
-	// Tag cannot be guessed by a switch that has not carried the leg. It changes with the service's ends and terms.
+	// Tag cannot be guessed by a switch that has not carried the leg. It binds the service's ends and the whole [Chain].
 	Tag uint64
 }
 
@@ -27,6 +31,9 @@ const (
 	// WholePort stands for every frame, with its tags. Only an Ethernet line has it.
 	WholePort VLAN = 4095
 )
+
+// HandOver is the name by which a grant allows an application the patch port to the operator's bridge.
+const HandOver = "hand-over"
 
 // Circuit is where a service meets its customer.
 type Circuit struct {
@@ -42,6 +49,18 @@ type Payload struct{ Prefix netip.Prefix }
 type Claim struct {
 	Circuit Circuit
 	Payload Payload
+}
+
+// Covers reports whether a claim takes all that a narrower one does.
+func (c Claim) Covers(o Claim) bool {
+	wide, narrow := c.Payload.Prefix, o.Payload.Prefix
+	switch {
+	case c == o || c.Circuit.Port != o.Circuit.Port:
+		return false
+	case !wide.IsValid():
+		return c.Circuit.VLAN == WholePort || c.Circuit == o.Circuit
+	}
+	return c.Circuit == o.Circuit && wide.Bits() < narrow.Bits() && wide.Contains(narrow.Addr())
 }
 
 // Rule is all that one switch does with one service's packets, at the ingress or at the end of a leg.
@@ -61,6 +80,43 @@ type Rule struct {
 
 	Send    *Send
 	Deliver *Delivery
+
+	// Chain, Retired and Reserved are the controllers' memory. A switch only reports them back.
+	Chain Chain
+	// Retired is set at an ingress. It will never turn to another chain whose Serial is this or less.
+	Retired uint64
+	// Reserved is set at the egress of one of a diverse pair. It has every way that the chain's packets may take.
+	Reserved []Way
+}
+
+// Chain names the rules that carry a service together, one at each stop. Each of them has all of it, and its tags bind it.
+// So any one rule shows which waypoints its packets pass. A repair changes a leg's hops, and a new waypoint takes a new chain.
+type Chain struct {
+	// From is the circuit at the first stop.
+	From  Circuit
+	Stops []Stop
+	// Serial rises from one chain of a service to the next.
+	Serial uint64
+	// Terms is a digest of the service's constraints, and Shape one of the hops, which under constraints never change. Both are 0 if it has none.
+	Terms, Shape uint64
+}
+
+// MaxStops bounds those of a chain.
+const MaxStops = 1<<IndexBits + 1
+
+// Stop is a switch that has a rule of a chain.
+type Stop struct {
+	Switch ident.Switch
+	// Filter says that it is one of the policy's waypoints.
+	Filter bool
+}
+
+// Way is a leg, or a backup, from a switch.
+type Way struct {
+	From ident.Switch
+	// Protects is zero for a leg.
+	Protects Turn
+	Hops     Hops
 }
 
 // Inspection is how a filter is to see a service's packets.
@@ -91,7 +147,7 @@ type Table struct {
 	Rules   []Rule
 	Backups []Backup
 	Members []Members
-	// Nested holds every claim at the switch that lies within another, whether or not it has a rule. It is certified as a whole,
-	// and comes with every decision that sets an ingress rule, so a rule that is missing never widens another.
+	// Nested holds every claim at the switch that lies within another, whether or not it has a rule. A decision that sets an ingress rule
+	// also sets those within it, and one stays while a service has it. So a rule that is missing never widens another.
 	Nested []Claim
 }

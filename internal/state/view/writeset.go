@@ -325,7 +325,7 @@ func (w *writer) changeFlows(o *pb.Observation, time int64) (applied bool) {
 	case *pb.Observation_FlowSet:
 		key, value := fact.AppendFlowKey(w.key[:0], w.sw, kind.FlowSet), fact.AppendFlow(w.value[:0], kind.FlowSet)
 		room := int64(fact.MaxFlowBytes)
-		if w.rules != evidence.Rules1 && fact.Cairns(kind.FlowSet.GetCookie()) {
+		if w.rules != evidence.Rules1 && fact.Own(kind.FlowSet) {
 			value, room = fact.AppendDate(value, time), room+fact.ReservedFlowBytes
 		}
 		if w.stream.FlowBytes >= room {

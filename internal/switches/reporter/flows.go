@@ -39,7 +39,7 @@ func NewFlow(f *pb.Flow) (Flow, error) {
 func encodeFlow(f *pb.Flow) Flow {
 	key := fact.AppendFlowKey(make([]byte, 0, 96), 0, f)
 	both := string(fact.AppendFlow(key, f))
-	return Flow{both[:len(key)], both[len(key):], fact.Cairns(f.Cookie)}
+	return Flow{both[:len(key)], both[len(key):], fact.Own(f)}
 }
 
 // flowTable is the switch's flows, and the changes to them that are not signed yet.
