@@ -23,7 +23,9 @@ import (
 // crew is the processes that play switches and readers on this machine.
 type crew struct {
 	folders
-	cpus []int
+	// program is as in child.Spec.
+	program string
+	cpus    []int
 	// fail is told of a process that exits by itself.
 	fail context.CancelCauseFunc
 
@@ -81,7 +83,7 @@ func (c *crew) startReaders(sites []string) error {
 
 func (c *crew) start(name string, args []string, threads int, env []string, hear func([]byte)) error {
 	p, err := child.Start(child.Spec{
-		Args: append(args, "--history", c.history, "--profiles", c.profiles), Env: append(env, "GOMAXPROCS="+strconv.Itoa(threads), "GOGC=300"),
+		Program: c.program, Args: append(args, "--history", c.history, "--profiles", c.profiles), Env: append(env, "GOMAXPROCS="+strconv.Itoa(threads), "GOGC=300"),
 		Log: filepath.Join(c.logs, name+".log"), CPUs: c.cpus, Hear: hear,
 	})
 	if err != nil {

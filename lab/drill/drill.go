@@ -84,9 +84,14 @@ func (d Drill) conduct(r *rig, w *workload.Workload, stopNarrating func()) (trou
 		defer func() { note(stop()) }()
 	}
 	r.say("the whole network is certified; the schedule takes %.0f s", r.folder.Span.Seconds())
+	upgraded := func() error { return nil }
+	if d.UpgradeFrom != "" {
+		d.alongside, upgraded = r.upgrading()
+	}
 	if err := r.play(d.alongside); err != nil {
 		return nil, err
 	}
+	note(upgraded())
 	note(r.crew.await(r.ctx, history.Stage_STAGE_SETTLED, r.Patience))
 	r.crew.awaitCalm(r.ctx, cmp.Or(d.quiet, stormQuiet))
 	stopNarrating()

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/lab/check/history"
 	"github.com/cairn-sdn/cairn/lab/drill/child"
 	"github.com/cairn-sdn/cairn/lab/drill/clock"
@@ -33,6 +34,8 @@ type Options struct {
 	// Every is the time between lines of progress, which go to Output.
 	Every  time.Duration
 	Output io.Writer
+	// UpgradeFrom, unless empty, is the last release's cairn-lab. It plays the switches, readers and applications, and at first the controllers.
+	UpgradeFrom string
 }
 
 // rig is every part of a run, on this machine.
@@ -55,10 +58,13 @@ type rig struct {
 func assemble(ctx context.Context, w *workload.Workload, o Options, to folders) (*rig, error) {
 	var err error
 	r := &rig{Options: o, services: len(w.Network.Services), switches: len(w.Network.Switches)}
+	if o.UpgradeFrom != "" {
+		o.Rules = evidence.CurrentRules - 1
+	}
 	if r.folder, err = to.run.Prepare(w, o.Options); err != nil {
 		return nil, err
 	}
-	so := supervise.Options{Logs: to.logs, History: to.history, Profiles: to.profiles, Say: func(s string) { r.say("%s", s) }}
+	so := supervise.Options{Program: o.UpgradeFrom, Logs: to.logs, History: to.history, Profiles: to.profiles, Say: func(s string) { r.say("%s", s) }}
 	for _, c := range r.folder.Controllers {
 		so.Names = append(so.Names, c.Name)
 	}
@@ -70,7 +76,7 @@ func assemble(ctx context.Context, w *workload.Workload, o Options, to folders) 
 		return nil, err
 	}
 	r.ctx, r.cancel = context.WithCancelCause(r.controllers.Context())
-	r.crew = &crew{folders: to, cpus: rest, fail: r.cancel}
+	r.crew = &crew{folders: to, program: o.UpgradeFrom, cpus: rest, fail: r.cancel}
 	r.say("%d controllers, and %d switches in %d processes: %d links, %d flows, %d events, %d faults",
 		o.Controllers, len(w.Network.Switches), len(r.folder.Shares), len(w.Network.Links), len(w.Flows), len(w.Events), len(w.Faults))
 	return r, nil

@@ -32,16 +32,25 @@ type upgrade struct {
 	// typed is the standard input of switch a, and lines counts the flows that it has been given.
 	typed io.Writer
 	lines int
+	// blameless matches the refusals that honest programs may cause.
+	blameless string
 }
 
-func TestUpgradeFromAnEarlierRelease(t *testing.T) {
+func newUpgrade(t *testing.T) *upgrade {
 	source := os.Getenv("CAIRN_EARLIER")
 	if source == "" {
 		t.Skip("CAIRN_EARLIER names no folder with an earlier release's source, and its programs in bin")
 	}
-	u := &upgrade{site: siteOf(t, &rig.Rig{Dir: filepath.Join(t.TempDir(), "cluster")}), source: source}
+	return &upgrade{site: siteOf(t, &rig.Rig{Dir: filepath.Join(t.TempDir(), "cluster")}), source: source, blameless: "perhaps only late"}
+}
+
+func TestUpgradeAllControllersTogether(t *testing.T) {
+	u := newUpgrade(t)
+	if u.runsBeside() {
+		t.Skip("the earlier release's controllers are upgraded one at a time")
+	}
 	defer u.showLogsIfFailed()
-	earlier, present := filepath.Join(source, "bin"), programs
+	earlier, present := filepath.Join(u.source, "bin"), programs
 	rebuilt := u.buildExamples()
 
 	u.programs = earlier
@@ -75,13 +84,7 @@ func TestUpgradeFromAnEarlierRelease(t *testing.T) {
 	u.kill("c2", "c3", "c5")
 	u.controllers("c2", "c3", "c5")
 	u.awaitVoting()
-	saved := regexp.MustCompile(`line (\d+) is saved`).FindAllStringSubmatch(u.log("a"), -1)
-	flows := u.run("cairnctl flows a")
-	for _, line := range saved {
-		if prefix := flowPrefix(must.Get(strconv.Atoi(line[1]))); !strings.Contains(flows, prefix) {
-			t.Errorf("the saved flow for %s is lost:\n%s", prefix, flows)
-		}
-	}
+	u.wantSavedFlows()
 
 	u.programs = earlier
 	if sameProtocol { // The earlier agents and readers go on working.
@@ -119,26 +122,67 @@ func TestUpgradeFromAnEarlierRelease(t *testing.T) {
 	u.await("cairnctl accusations", pardoned)
 	u.run("cairnctl verify proofs/c2-1.json --trust trust")
 	u.run("cairnctl inspect founders")
-	u.stop("c3")
-	u.remove("c3/data")
-	u.run("cairnctl restore nightly c3")
-	u.controllers("c3")
-	u.awaitVoting()
+	u.restore("c3", "nightly")
+	u.finalize()
 	u.kill("c1") // Nothing commits now without the votes of the pardoned one and the restored one.
 	u.saveFlow()
-	for _, name := range all {
+	u.wantNoBlame(all...)
+}
+
+// wantSavedFlows checks that the view has every flow that switch a has a receipt for.
+func (u *upgrade) wantSavedFlows() {
+	u.t.Helper()
+	saved := regexp.MustCompile(`line (\d+) is saved`).FindAllStringSubmatch(u.log("a"), -1)
+	flows := u.run("cairnctl flows a")
+	for _, line := range saved {
+		if prefix := flowPrefix(must.Get(strconv.Atoi(line[1]))); !strings.Contains(flows, prefix) {
+			u.t.Errorf("the saved flow for %s is lost:\n%s", prefix, flows)
+		}
+	}
+}
+
+func (u *upgrade) wantNoBlame(names ...string) {
+	u.t.Helper()
+	for _, name := range names {
 		for line := range strings.Lines(u.log(name)) {
-			if strings.Contains(line, "refused bad input") && !strings.Contains(line, "perhaps only late") {
-				t.Errorf("%s blames someone: %s", name, line)
+			if strings.Contains(line, "refused bad input") && !regexp.MustCompile(u.blameless).MatchString(line) {
+				u.t.Errorf("%s blames someone: %s", name, line)
 			}
 		}
 	}
 }
 
-// speaksOurProtocol reports whether the earlier release's switches and readers do.
-func (u *upgrade) speaksOurProtocol() bool {
+func (u *upgrade) restore(name, backup string) {
+	u.t.Helper()
+	u.stop(name)
+	u.remove(name + "/data")
+	u.run("cairnctl restore " + backup + " " + name)
+	u.controllers(name)
+	u.awaitVoting()
+}
+
+// draftFinalize waits until all are ready, and has the operators sign.
+func (u *upgrade) draftFinalize() {
+	u.t.Helper()
+	u.await("cairnctl upgrade finalize", "")
+	u.run("cairnctl plan sign finalize --key operators/operator1.key")
+	u.run("cairnctl plan sign finalize --key operators/operator2.key")
+}
+
+func (u *upgrade) finalize() {
+	u.t.Helper()
+	u.draftFinalize()
+	u.await("cairnctl plan apply finalize", "is certified")
+	u.await("cairnctl upgrade status", "nothing to finalize")
+}
+
+// speaksOurProtocol reports whether the earlier release's switches and readers do, and runsBeside whether its controllers do.
+func (u *upgrade) speaksOurProtocol() bool { return u.speaks("Protocol", transport.Protocol) }
+func (u *upgrade) runsBeside() bool        { return u.speaks("PeerProtocol", transport.PeerProtocol) }
+
+func (u *upgrade) speaks(constant string, version int) bool {
 	source, _ := os.ReadFile(filepath.Join(u.source, "internal/net/transport/protocol.go")) // The releases of protocol 1 lack it.
-	return strings.Contains(string(source), fmt.Sprintf(" Protocol = %d\n", transport.Protocol))
+	return regexp.MustCompile(fmt.Sprintf(`\b%s = %d\n`, constant, version)).Match(source)
 }
 
 // buildExamples builds the earlier release's examples against this tree, and returns their folder.
@@ -195,11 +239,17 @@ func (u *upgrade) pardon() {
 		u.change("--pardon c2")
 		return
 	}
-	u.run("cairnctl rekey c2")
-	u.change("--pardon c2 --add c2/c2.pub")
-	u.stop("c2")
-	u.run("cairnctl join c2 c2/plan trust")
-	u.controllers("c2")
+	u.rekey("c2")
+}
+
+// rekey pardons a controller, which makes it a new member.
+func (u *upgrade) rekey(name string) {
+	u.t.Helper()
+	u.run("cairnctl rekey " + name)
+	u.change(fmt.Sprintf("--pardon %s --add %[1]s/%[1]s.pub", name))
+	u.stop(name)
+	u.run(fmt.Sprintf("cairnctl join %s %[1]s/plan trust", name))
+	u.controllers(name)
 	u.awaitVoting()
 }
 

@@ -26,7 +26,7 @@ const (
 // Line is one difference between two plans.
 type Line struct {
 	Op Op `json:"op"`
-	// Kind is controller, operator, threshold, promise, reader, on-call, application, switch, link,
+	// Kind is rules, controller, operator, threshold, promise, reader, on-call, application, switch, link,
 	// policy, service, region or drain.
 	Kind string `json:"kind"`
 	Text string `json:"text"`
@@ -46,6 +46,9 @@ func (d *describer) add(op Op, kind, format string, args ...any) {
 // Describe lists everything that a change does, matters of trust first.
 func Describe(p *Proposal) []Line {
 	d := &describer{old: p.Base, next: p.Next}
+	if was, is := d.old.Rules(), d.next.Rules(); was != is {
+		d.add(Altered, "rules", "version %d -> %d; from then on NO EARLIER RELEASE can run the cluster", was, is)
+	}
 	d.roster()
 	d.access()
 	d.grants()

@@ -56,7 +56,7 @@ func (d *Draft) Finish(note string) (*Proposal, error) {
 	if d.err != nil {
 		return nil, d.err
 	}
-	edit := &pb.PlanEdit{Promise: d.edit.Promise, Access: d.edit.Access}
+	edit := &pb.PlanEdit{Promise: d.edit.Promise, Access: d.edit.Access, Rules: d.edit.Rules}
 	if err := cmp.Or(d.compareRoster(edit), d.compareNetwork(edit), d.compareGrants(edit)); err != nil {
 		return nil, err
 	}

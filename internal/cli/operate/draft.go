@@ -131,6 +131,19 @@ func (w wish) grant(d *change.Draft, value string, earlier settled) error {
 	return nil
 }
 
+// draftFlags gives cmd the flags of every draft.
+func draftFlags(cmd *cobra.Command) (note *string, life *time.Duration) {
+	return cmd.Flags().String("note", "", "a line of `TEXT` for the signers and the log"),
+		cmd.Flags().Duration("expires", 24*time.Hour, "how long the change may wait to be signed and applied")
+}
+
+func checkLife(life time.Duration) error {
+	if life <= 0 {
+		return errors.New("--expires takes a time above 0, such as 72h")
+	}
+	return nil
+}
+
 func (connect Connect) draft() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "draft FILE",
@@ -150,19 +163,15 @@ be repeated. A change may add, remove, replace or move one controller at most.`,
 	rate := flags.Int("rate", 0, "the updates a second up to which the promise holds")
 	var roundTrip time.Duration
 	roundTripFlag(flags, &roundTrip)
-	note := flags.String("note", "", "a line of `TEXT` for the signers and the log")
-	life := flags.Duration("expires", 24*time.Hour, "how long the change may wait to be signed and applied")
+	note, life := draftFlags(cmd)
 	leave := forcing(cmd, "draft it even if a folder may undo newer changes, the new wiring ends a drain, a region looks mistyped, a port is named like 12.0, or a column of the services or policies is not read")
 	values := make([]*[]string, len(wishes))
 	for i, w := range wishes {
 		values[i] = flags.StringArray(w.flag, nil, w.usage+": `"+w.columns+"`")
 	}
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
-		if err := config.RefuseExisting(args[0]); err != nil {
+		if err := errors.Join(config.RefuseExisting(args[0]), checkLife(*life)); err != nil {
 			return err
-		}
-		if *life <= 0 {
-			return errors.New("--expires takes a time above 0, such as 72h")
 		}
 		added, err := card.Read(*cards...)
 		if err != nil {

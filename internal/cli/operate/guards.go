@@ -31,6 +31,9 @@ func judge(ctx context.Context, cluster Cluster, p *change.Proposal, forced bool
 	if err := change.CheckAdmission(p, current, asOf.Time); err != nil {
 		return err
 	}
+	if p.Next.Rules() != p.Base.Rules() { // It comes by itself, and its check is never forgone.
+		return judgeHealth(ctx, cluster, p, !forced)
+	}
 	return gather(ctx, forced,
 		func(ctx context.Context) error { return judgeRoutes(ctx, cluster, p, current, asOf.Time) },
 		func(ctx context.Context) error { return judgeHealth(ctx, cluster, p, !forced) })
@@ -64,26 +67,29 @@ func judgeRoutes(ctx context.Context, cluster Cluster, p *change.Proposal, curre
 	return change.CheckPreview(p, current, cabling, now)
 }
 
-// judgeHealth looks at the voters and their speed. If patient, it gives them a few seconds to pass, as some are slow to vote again after an earlier change of members.
+// judgeHealth looks at the voters, their speed and their releases. If patient, it gives them a few seconds to pass, as some are slow to vote again after an earlier change of members.
 func judgeHealth(ctx context.Context, cluster Cluster, p *change.Proposal, patient bool) error {
 	const patience, pause = 5 * time.Second, 250 * time.Millisecond
-	newRoster := p.Next.Roster().Epoch != p.Base.Roster().Epoch
-	if !newRoster && !p.ShortensPromise() {
+	newRoster, newRules := p.Next.Roster().Epoch != p.Base.Roster().Epoch, p.Next.Rules() != p.Base.Rules()
+	if !newRoster && !newRules && !p.ShortensPromise() {
 		return nil
 	}
 	for start := time.Now(); ; {
-		sum, err := healthOf(ctx, cluster)
+		members, sum, err := healthOf(ctx, cluster)
 		if err != nil {
 			return err
 		}
-		var voters, promise error
+		var voters, promise, ready error
+		if newRules {
+			ready = change.ReadinessOf(members, sum, p.Base.Roster().F(), p.Next.Rules()).Check()
+		}
 		if newRoster {
 			voters = change.CheckVoters(p, sum.InTouch)
 		}
 		if p.ShortensPromise() {
 			promise = change.CheckPromise(p, sum.Speed)
 		}
-		if err = change.Together(voters, promise); err == nil || !patient || time.Since(start) > patience {
+		if err = change.Together(voters, promise, ready); err == nil || !patient || time.Since(start) > patience {
 			return err
 		}
 		if !elapsed.Pause(ctx, pause) {
@@ -93,17 +99,17 @@ func judgeHealth(ctx context.Context, cluster Cluster, p *change.Proposal, patie
 }
 
 // healthOf returns the controllers' health, as 'cairnctl status' has it.
-func healthOf(ctx context.Context, cluster Cluster) (health.Summary, error) {
+func healthOf(ctx context.Context, cluster Cluster) ([]health.Member, health.Summary, error) {
 	accusations, _, err := cluster.Accusations(ctx)
 	if err != nil {
-		return health.Summary{}, err
+		return nil, health.Summary{}, err
 	}
 	var members []health.Member
 	for _, c := range cluster.Controllers(ctx) {
 		members = append(members, health.Member{ID: ident.Member(c.Member), Name: c.Name, Site: c.Site, Status: c.Status})
 	}
 	membership := cluster.Membership()
-	return health.Sum(members, accusations, membership.F, membership.Quorum), nil
+	return members, health.Sum(members, accusations, membership.F, membership.Quorum), nil
 }
 
 // judgeDrain looks at a drain on the cluster's present links and clock.

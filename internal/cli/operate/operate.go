@@ -96,7 +96,7 @@ func Commands(connect Connect) []*cobra.Command {
 		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	group.AddCommand(connect.show(), connect.export(), connect.draft(), checkCommand(), signCommand(), connect.apply(), connect.withdraw())
-	return []*cobra.Command{group, connect.drain(), connect.undrain()}
+	return []*cobra.Command{group, connect.drain(), connect.undrain(), connect.upgrade()}
 }
 
 // writing runs write against the cluster, within the time that the command's --timeout allows.

@@ -265,7 +265,7 @@ says whether the switches have reported that it is in force.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	write, show := connect.writing(cmd), reporting(cmd)
-	leave := forcing(cmd, "apply it even if it now loses routes that the signers did not see, leaves too few controllers voting, or promises a latency that they are too slow for")
+	leave := forcing(cmd, "apply it even if it now loses routes that the signers did not see, leaves too few controllers voting, promises a latency that they are too slow for, or finalizes an upgrade that mirrors or up to f controllers are not ready for")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		p, err := readProposal(args[0])
 		if err != nil {

@@ -86,10 +86,11 @@ type Config struct {
 
 type service struct {
 	Config
-	turns   *scheduler
-	held    holds
-	waiters waiters
-	past    census.Past
+	turns     *scheduler
+	held      holds
+	waiters   waiters
+	past      census.Past
+	followers followers
 }
 
 // New returns the handler of the ViewService.
@@ -106,6 +107,7 @@ func New(config Config) http.Handler {
 		slots /= 2
 	}
 	s := &service{Config: config, turns: newScheduler(max(1, slots)), held: holds{ring: config.Ring, anonymous: config.Anonymous}}
+	s.followers.seen = map[follower]time.Time{}
 	s.turns.pressed, s.turns.late = config.Pressed, config.Late
 	_, handler := pbconnect.NewViewServiceHandler(s, web.CallOptions(maxChangeRequest))
 	return web.Speaking(s.guard(handler))
@@ -187,7 +189,9 @@ func (s *service) Status(context.Context, *pb.StatusRequest) (*pb.ServerStatus, 
 	}
 	v, fresh, age := s.Ring.Current()
 	status.Stale, status.Age, status.Epoch = !fresh, durationpb.New(age), s.Ring.Lineage().Roster().Epoch
+	status.KnownRules = uint32(evidence.CurrentRules)
 	if v != nil {
+		status.Followers = s.followers.list(time.Now(), v.View.Plan())
 		status.Version, status.Proof, status.Quarantined = v.View.Version(), v.Proof, uint32(v.View.NumQuarantined())
 		count := func(switches []ident.Switch) (_ uint32, names []string) {
 			for _, sw := range switches[:min(len(switches), maxNames)] {
@@ -203,6 +207,7 @@ func (s *service) Status(context.Context, *pb.StatusRequest) (*pb.ServerStatus, 
 
 func (s *service) Head(ctx context.Context, req *pb.HeadRequest) (*pb.HeadResponse, error) {
 	if req.Certificate && s.Feed != nil {
+		s.followers.note(time.Now(), callerOf(ctx), req.KnownRules)
 		if err := s.Feed.polls.pass(ctx, readerOf(ctx), pollCost); err != nil {
 			return nil, err
 		}

@@ -291,6 +291,9 @@ func (c *Change) Edit() (*pb.PlanEdit, error) {
 	} else if drains := (&pb.PlanEdit{Drains: edit.Drains, Undrain: edit.Undrain}); c.OnCall && drains.SizeVT() != edit.SizeVT() {
 		return nil, errors.New("an on-call key may only drain and undrain")
 	}
+	if edit.Rules != 0 && (&pb.PlanEdit{Rules: edit.Rules}).SizeVT() != edit.SizeVT() {
+		return nil, errors.New("a change of the rules must come by itself")
+	}
 	for _, s := range edit.Switches {
 		if _, err := keys.NewPublic[keys.Switch](s.Key); len(s.Key) > 0 && err != nil {
 			return nil, fmt.Errorf("switch %.80q: %w", s.Name, err)

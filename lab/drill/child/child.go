@@ -20,7 +20,9 @@ const grace = 20 * time.Second
 
 // Spec describes a process. The child must exit when its standard input closes.
 type Spec struct {
-	Args []string
+	// Program is the path of another release of this program, or empty for this one.
+	Program string
+	Args    []string
 	// Env is added to the parent's environment, which wins where both name a variable.
 	Env []string
 	// Log is the file that its standard error is appended to.
@@ -53,7 +55,7 @@ func Start(spec Spec) (*Process, error) {
 		return nil, err
 	}
 	defer log.Close()
-	cmd := exec.Command(self, spec.Args...)
+	cmd := exec.Command(cmp.Or(spec.Program, self), spec.Args...)
 	cmd.Env, cmd.Stderr = slices.Concat(spec.Env, os.Environ()), log
 	in, inErr := cmd.StdinPipe()
 	out, outErr := cmd.StdoutPipe()

@@ -17,6 +17,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/setup/install"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/lab/drill/wan"
 	"github.com/cairn-sdn/cairn/lab/workload"
 )
@@ -34,6 +35,8 @@ const (
 // Options says how to lay a run out.
 type Options struct {
 	Controllers int
+	// Rules are those that the cluster is founded under, or 0 for the current ones.
+	Rules evidence.Rules
 	// Cores pins each controller to that many cores of its own, unless it is 0.
 	Cores      int
 	RoundTrips wan.RoundTrips
@@ -105,7 +108,7 @@ func (d Dir) Prepare(w *workload.Workload, o Options) (*Folder, error) {
 	questions := chooseQuestions(w, o)
 	var group errgroup.Group
 	group.Go(func() error {
-		cluster, err := bootstrap.New(w.Network, bootstrap.Options{Controllers: f.Controllers, RoundTrip: max(statedRoundTrip(o.RoundTrips), statedRoundTrip(o.RealTrips)), Rate: promisedRate(w), Applications: append([]string{LabApplication}, questions.Writes.Applications...)})
+		cluster, err := bootstrap.New(w.Network, bootstrap.Options{Rules: o.Rules, Controllers: f.Controllers, RoundTrip: max(statedRoundTrip(o.RoundTrips), statedRoundTrip(o.RealTrips)), Rate: promisedRate(w), Applications: append([]string{LabApplication}, questions.Writes.Applications...)})
 		if err != nil {
 			return err
 		}

@@ -40,6 +40,7 @@ type controller struct {
 
 	// Only jobs touch these.
 	process *child.Process
+	program string
 	// orders holds all that it has been told since the schedule last started it.
 	orders []wire.Order
 	// crashed says that the process only stands for a dead machine, and holds its sockets.
@@ -49,7 +50,7 @@ type controller struct {
 }
 
 func newController(s *Supervisor, name string, cpus []int) *controller {
-	c := &controller{s: s, name: name, cpus: cpus, record: s.newRecord(name), jobs: make(chan func() error, 1024), closed: make(chan struct{})}
+	c := &controller{s: s, name: name, program: s.Program, cpus: cpus, record: s.newRecord(name), jobs: make(chan func() error, 1024), closed: make(chan struct{})}
 	c.copies, c.silent = map[int]chan struct{}{}, make(chan struct{}, 1)
 	c.last.Store(new(wire.Event))
 	go c.work()
@@ -155,7 +156,7 @@ func (c *controller) launch(paused bool) (err error) {
 	}
 	c.last.Store(new(wire.Event))
 	c.process, err = child.Start(child.Spec{
-		Args: args, Env: []string{"RUNTIME_DIRECTORY=" + c.path(runtimeFolder), fmt.Sprint("GOMAXPROCS=", c.threads())},
+		Program: c.program, Args: args, Env: []string{"RUNTIME_DIRECTORY=" + c.path(runtimeFolder), fmt.Sprint("GOMAXPROCS=", c.threads())},
 		Log: filepath.Join(c.s.Logs, c.name+".log"), CPUs: c.cpus, Hear: c.hear,
 	})
 	if err != nil {

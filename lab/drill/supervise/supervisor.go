@@ -28,6 +28,8 @@ type Options struct {
 	Names []string
 	// Logs is the folder for their logs. History and Profiles are folders too, or empty for none.
 	Logs, History, Profiles string
+	// Program is what they first run: see child.Spec.
+	Program string
 	// CPUs pins controllers, by name.
 	CPUs map[string][]int
 	// Say is told of each fault, from any goroutine.
@@ -45,6 +47,8 @@ type Supervisor struct {
 	// signing lets the operators draft one change at a time, and errands counts their work and the copying of disks.
 	signing sync.Mutex
 	errands sync.WaitGroup
+	// rolled counts the restarts by Roll.
+	rolled int
 
 	mu      sync.Mutex // guards the slices, which only grow
 	members []*member
