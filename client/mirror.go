@@ -93,5 +93,9 @@ func (c *Client) Diff(ctx context.Context, from, to uint64, flows bool) (diff Di
 
 // relay passes on the tag that a mirror or a copy gave, which the caller is about to see. Late makes it stale.
 func (c *Client) relay(a *pb.AsOf, root [32]byte, late bool) AsOf {
-	return c.giving(stamp{a.GetVersion(), root, a.GetTime().AsTime().UnixMicro()}.tag(a.GetStale() || late, a.GetAge().AsDuration()))
+	tag := stamp{a.GetVersion(), root, a.GetTime().AsTime().UnixMicro()}.tag(a.GetStale() || late, a.GetAge().AsDuration())
+	if a.GetStale() { // Its word is taken for all else, and its clock need not agree with this one.
+		tag.Age = max(a.GetAge().AsDuration(), 0)
+	}
+	return c.giving(tag)
 }

@@ -51,7 +51,11 @@ func (s stamp) tag(stale bool, leastAge time.Duration) AsOf {
 	return a
 }
 
-func (h head) asOf(of stamp) AsOf { return of.tag(h.stale, h.leastAge(of.version)) }
+func (h head) asOf(of stamp) AsOf {
+	a := of.tag(h.stale, h.leastAge(of.version))
+	a.Age = min(a.Age, h.greatestAge(of.version))
+	return a
+}
 
 // lacks adds the tag to an ErrNotFound.
 func (a AsOf) lacks(err error) error { return lookup.Tagged(err, a.Version, a.Stale, a.Age) }

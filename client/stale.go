@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 )
@@ -116,4 +117,19 @@ func (h head) leastAge(version uint64) time.Duration {
 		return 0
 	}
 	return slices.Min(ages)
+}
+
+// greatestAge returns how old a version is at most, by the word of an honest controller that has no newer one. That covers a clock that is ahead here.
+func (h head) greatestAge(version uint64) time.Duration {
+	var ages []time.Duration
+	for _, r := range h.replies {
+		if r.Version != 0 && r.Version <= version {
+			ages = append(ages, max(r.Age.AsDuration(), 0))
+		}
+	}
+	if len(ages) < h.need {
+		return math.MaxInt64
+	}
+	slices.Sort(ages)
+	return max(ages[h.need-1], ages[h.need-1]+time.Since(h.began)) // A liar's may overflow.
 }

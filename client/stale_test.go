@@ -34,6 +34,29 @@ func sleepUntilHead(cluster *standin.Cluster) {
 	time.Sleep(time.Until(time.UnixMicro(cluster.Head.Header.Time)))
 }
 
+// publishAt publishes a version to fresh servers, when the clock is that far ahead of its time.
+func publishAt(cluster *standin.Cluster, ahead time.Duration) {
+	step := cluster.Pause(time.Minute)
+	sleepUntilHead(cluster)
+	time.Sleep(ahead)
+	for _, s := range cluster.Servers {
+		s.SetFresh(true)
+	}
+	cluster.Publish(step)
+}
+
+func TestAClockThatIsAheadDoesNotAgeAStaleAnswer(t *testing.T) {
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		publishAt(cluster, time.Hour)
+		cluster.Servers[0].Behave(standin.Tamper(pbconnect.ViewServiceHeadProcedure, func(h *pb.HeadResponse) { h.Age = nil }))
+		leaveInReach(cluster, 4)
+		time.Sleep(time.Minute)
+		if asOf := must.Get(open(t, cluster).Version(t.Context())); !asOf.Stale || asOf.Age.Round(time.Second) != time.Minute {
+			t.Errorf("got %+v", asOf)
+		}
+	})
+}
+
 func TestAStaleAnswerIsTheBestInReachWithItsOwnAge(t *testing.T) {
 	claims := func(version uint64, age time.Duration) standin.Behaviour {
 		return standin.Tamper(pbconnect.ViewServiceHeadProcedure, func(h *pb.HeadResponse) { h.Version, h.Stale, h.Age = version, false, durationpb.New(age) })
@@ -51,9 +74,7 @@ func TestAStaleAnswerIsTheBestInReachWithItsOwnAge(t *testing.T) {
 					cluster.Servers[i].Frozen = true
 					cluster.Servers[i].Behave(behaviour)
 				}
-				cluster.Publish(cluster.Pause(time.Minute))
-				sleepUntilHead(cluster)
-				cluster.Servers[2].Ring.Add(time.Now(), cluster.Servers[2].Ring.Latest())
+				publishAt(cluster, 0)
 				leaveInReach(cluster, 3)
 				time.Sleep(16 * time.Second)
 				_, fact, err := open(t, cluster).Link(t.Context(), "w", "1")

@@ -36,6 +36,9 @@ func (c *controller) publish(now time.Time, e *replica.Effects) {
 	for _, commit := range e.Commits {
 		c.metrics.count(commit.Blocks)
 	}
+	if e.DroppedChange {
+		c.log.Warn("gave up a change of the plan that too few controllers vote for; if one's clock is ahead, put it right")
+	}
 	if e.Status.FreshUntil.Before(c.ring.FreshUntil()) { // What it shows now may not be backed.
 		c.ring.SetFreshUntil(e.Status.FreshUntil)
 	}

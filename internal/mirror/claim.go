@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -66,7 +67,7 @@ func (m *Mirror) claim(ctx context.Context) error {
 		if gaps.Newest.Epoch == 0 { // It is yet to begin, and a claim with no epoch would retire it.
 			gaps.Newest.Epoch = lineage.Roster().Epoch
 		}
-		m.claimed.Store(claimant.Claim(time.Now(), gaps.Newest, gaps.Wanted()))
+		m.claimed.Store(claimant.Claim(after(m.claimed.Load()), gaps.Newest, gaps.Wanted()))
 		for name, controller := range m.follower.Controllers() {
 			if _, calling := busy.LoadOrStore(name, true); !calling {
 				l := cmp.Or(lenders[name], &lender{archive: m.archive})
@@ -107,7 +108,6 @@ func Retire(ctx context.Context, conf *config.Mirror) error {
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
 	roster := conf.Lineage.Roster()
-	message := &pb.KeptMessage{Claims: []*pb.ArchiveClaim{backfill.Claimant{Key: conf.Key, Cluster: roster.Cluster}.Claim(time.Now(), durable.Place{}, nil)}}
 	var calls sync.WaitGroup
 	var told atomic.Int32
 	failures := make([]error, roster.N())
@@ -115,7 +115,7 @@ func Retire(ctx context.Context, conf *config.Mirror) error {
 		calls.Go(func() {
 			controller := remote.Controller(transport.NewIdentity(conf.Key), transport.TCP{}.Dial, &roster.Members[i])
 			defer controller.Close()
-			if _, failures[i] = controller.Exchange(ctx, message); failures[i] == nil {
+			if failures[i] = retireAt(ctx, controller, backfill.Claimant{Key: conf.Key, Cluster: roster.Cluster}); failures[i] == nil {
 				told.Add(1)
 			}
 		})
@@ -124,4 +124,28 @@ func Retire(ctx context.Context, conf *config.Mirror) error {
 		return fmt.Errorf("only %d controllers were told: %w", told.Load(), errors.Join(failures...))
 	}
 	return nil
+}
+
+// retireAt outdates the claims that a controller holds, whatever clocks they were dated by.
+func retireAt(ctx context.Context, controller *remote.Server, claimant backfill.Claimant) error {
+	held, err := controller.Exchange(ctx, new(pb.KeptMessage))
+	if err != nil {
+		return err
+	}
+	own := slices.DeleteFunc(held.Claims, func(c *pb.ArchiveClaim) bool {
+		c.Key = claimant.Key.Public().Bytes()
+		_, err := backfill.VerifyClaim(claimant.Cluster, c)
+		return err != nil
+	})
+	_, err = controller.Exchange(ctx, &pb.KeptMessage{Claims: []*pb.ArchiveClaim{claimant.Claim(after(own...), durable.Place{}, nil)}})
+	return err
+}
+
+// after dates a claim that must count as later than others.
+func after(claims ...*pb.ArchiveClaim) time.Time {
+	date := time.Now().UnixMicro()
+	for _, c := range claims {
+		date = max(date, c.GetTime()+1)
+	}
+	return time.UnixMicro(date)
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
-	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -49,9 +48,10 @@ type chain struct {
 	sweep bool
 	// committed is when the newest certificate was applied.
 	committed time.Time
-	// clock dates blocks. It holds the drains of the plan in dated.
+	// clock dates blocks, and ages knows when they came. That is so from the first that was made from a cut, which sets live.
 	clock blocktime.Clock
-	dated *plan.Plan
+	ages  blocktime.Ages
+	live  bool
 }
 
 // makeBlocks goes on with the next block, and has signatures checked for those after it.
@@ -154,7 +154,10 @@ func (r *Replica) deriveNext() bool {
 		return false
 	}
 	header := cert.Header{Epoch: cut.Wire.Epoch, Term: cut.Wire.Term, Height: next, Time: cut.Wire.Time, Opening: cut.Hash}
-	take := func(parent *node, made content) *node { return core.Add(parent, header.Term, cut.Encoded, made) }
+	take := func(parent *node, made content) *node {
+		c.live = true
+		return core.Add(parent, header.Term, cut.Encoded, made)
+	}
 	return r.build(&draft{parent: parent, header: header, derive: derive.Cut, take: take}, cut.Records)
 }
 
@@ -185,6 +188,13 @@ func (r *Replica) publish(c Commit) {
 	shown := r.head.Certificate != nil && r.head.View.Version() == c.Head.View.Version()
 	if r.head = c.Head; replanned {
 		r.setLimits()
+		r.monitor.failures = 0
+	}
+	if c.CaughtUp {
+		r.chain.ages.Missed(c.Head.Header.Time)
+	}
+	if replanned || c.CaughtUp {
+		r.followDrains()
 	}
 	r.syncHead()
 	if c.CaughtUp {

@@ -81,7 +81,11 @@ func (r *Replica) finishDrafts(last *draft) {
 		var block *node
 		if made := d.result(); d.parent != nil {
 			r.shunIfOverdue(&d.header, made.State.due)
-			block = d.take(d.parent, made)
+			if block = d.take(d.parent, made); c.live {
+				c.ages.Saw(r.now, r.timeOfDay(), d.header.Time)
+			} else {
+				c.ages.Missed(d.header.Time)
+			}
 		}
 		r.checked(d.check)
 		if c.drafts = slices.Delete(c.drafts, 0, 1); c.busy() {

@@ -128,6 +128,8 @@ type Effects struct {
 	Shown, Backed []Commit
 	Refusals      []Refusal
 	Offences      []Offence
+	// DroppedChange says that a change of the plan has been given up, and that the lane has started afresh without it.
+	DroppedChange bool
 	// Carried lists the reports that have been verified in peers' lanes.
 	Carried [][]Carried
 	// Unsettled are witnesses' certificates, unverified, that only the kept blocks can tell from a fork. Recalled may follow.

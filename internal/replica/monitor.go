@@ -40,6 +40,10 @@ type monitor struct {
 	fallenAt time.Duration
 	// shunned is the height of this term's last block that the controller will not help to certify, or 0.
 	shunned uint64
+	// changed is the height of this term's last block with a change of the plan that a reader handed in, or 0.
+	// Failures counts the terms that have ended short of such a block, since the plan last changed.
+	changed  uint64
+	failures int
 }
 
 func (r *Replica) deadline() time.Duration { return r.monitor.judge.Deadline(r.monitor.least) }
@@ -47,7 +51,7 @@ func (r *Replica) deadline() time.Duration { return r.monitor.judge.Deadline(r.m
 func (r *Replica) monitorTerm() {
 	w := &r.monitor
 	w.least, w.plain = max(w.least, r.limits.Deadline), max(w.plain, r.limits.Deadline)
-	w.began, w.complained, w.fallen, w.shunned, w.dates = r.awake, false, false, 0, blocktime.Monitor{}
+	w.began, w.complained, w.fallen, w.shunned, w.changed, w.dates = r.awake, false, false, 0, 0, blocktime.Monitor{}
 	if !r.quorumVotes() { // No leader could have saved the term that ends.
 		w.judge.Skip()
 	}
@@ -111,15 +115,28 @@ func (r *Replica) abstain() {
 	}
 }
 
-// shunIfOverdue casts no more votes in a block's term, unless others certify it, if it has a change of the plan whose time has run out
-// by this controller's clock. After an outage a leader may date a block at its parent's time, and so get such a change into it.
+// shunIfOverdue casts no more votes in a block's term, unless others certify it, if it has a change of the plan whose time has run out.
 func (r *Replica) shunIfOverdue(h *cert.Header, due int64) {
-	if due == 0 || h.Term != r.core.Term() || due >= r.wall().Add(-blocktime.MaxSkew).UnixMicro() {
+	if due == 0 || h.Term != r.core.Term() {
 		return
 	}
 	r.followTerm()
-	r.monitor.shunned = max(r.monitor.shunned, h.Height)
-	r.core.Abstain(true)
+	w := &r.monitor
+	if w.changed = max(w.changed, h.Height); r.chain.ages.Overdue(r.now, r.timeOfDay(), due) {
+		w.shunned = w.changed
+		r.core.Abstain(true)
+	}
+}
+
+// givesUpChange is asked as a term ends. It reports whether a change of the plan has failed under more leaders than may lie.
+// Needed voters then take it for overdue, and it would stop all writes until it is. Its reader can hand it in afresh.
+func (r *Replica) givesUpChange() bool {
+	w := &r.monitor
+	if _, certified := r.core.Target(); certified.Height >= w.changed {
+		return false
+	}
+	w.failures++
+	return w.failures > r.roster().F()
 }
 
 func (r *Replica) complaint() pace.ComplaintReason {

@@ -35,6 +35,11 @@ func (r *Replica) beginTerm() {
 	if _, target := r.core.Target(); r.lanes != nil && target.Term == r.lanes.Number() {
 		r.followCertificates() // The last may have come with the term's end.
 	}
+	if r.givesUpChange() { // Any of the batches that would be put back may have it.
+		r.lanes, r.order.passed, r.out.DroppedChange = nil, nil, true
+		r.home.DropChanges()
+		r.home.Restart()
+	}
 	config := lanes.Config[*derive.Parcel]{
 		Signer: r.self, Roster: r.roster(), Term: r.core.Term(), Limits: r.limits, Host: laneHost{r},
 		Drained: r.drained(), Abstained: r.monitor.fallen, Silent: r.peersThat(r.silent),
@@ -104,21 +109,26 @@ func (r *Replica) runLanes() {
 	r.wakeWhen(out.Wake)
 }
 
+// timeOfDay returns what the machine's clock shows.
+func (r *Replica) timeOfDay() time.Time {
+	if r.wallAt != nil {
+		return r.wallAt(r.now)
+	}
+	return r.now
+}
+
 // wall returns the time of day that blocks are dated and judged by.
 func (r *Replica) wall() time.Time {
-	c, wall := &r.chain, r.now
-	if r.wallAt != nil {
-		wall = r.wallAt(r.now)
+	return r.chain.clock.Read(r.now, r.timeOfDay(), r.head.Header.Time)
+}
+
+// followDrains tells the clock of the head's drains.
+func (r *Replica) followDrains() {
+	var ends []int64
+	for _, d := range r.head.View.Plan().Drains() {
+		ends = append(ends, d.Until)
 	}
-	if p := r.head.View.Plan(); p != c.dated {
-		var ends []int64
-		for _, d := range p.Drains() {
-			ends = append(ends, d.Until)
-		}
-		c.clock.SetEnds(ends)
-		c.dated = p
-	}
-	return c.clock.Read(r.now, wall, r.head.Header.Time)
+	r.chain.clock.SetEnds(ends, r.head.Header.Time, r.chain.ages.Young(r.head.Header.Time))
 }
 
 // laneHost implements lanes.Host.

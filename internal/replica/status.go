@@ -73,6 +73,10 @@ func (r *Replica) phase() (Phase, string) {
 		return CatchingUp, "fetching the blocks that its peers have certified"
 	case r.head.Header.Time > r.wall().Add(blocktime.MaxSkew).UnixMicro():
 		return Voting, fmt.Sprintf("its clock is over %v behind the certified blocks, and it prepares none from that far ahead", blocktime.MaxSkew)
+	case r.timeOfDay().Sub(r.wall()) > blocktime.MaxSkew:
+		return Voting, fmt.Sprintf("its clock has jumped over %v ahead, and the cluster's time follows no jump until the last drain has ended", blocktime.MaxSkew)
+	case r.now.Before(r.status.FreshUntil) && r.head.Header.Time < r.wall().Add(-blocktime.MaxSkew-r.limits.Promise).UnixMicro():
+		return Voting, fmt.Sprintf("its clock is over %v ahead of the certified blocks", blocktime.MaxSkew)
 	case r.monitor.trip > r.limits.RoundTrip*3/2:
 		return Voting, fmt.Sprintf("a quorum answers it in %v, and the plan allows round trips of %v",
 			r.monitor.trip.Round(time.Millisecond), r.limits.RoundTrip)

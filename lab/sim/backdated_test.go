@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -99,5 +100,79 @@ func TestAnOverdueChangeHoldsUpNoHonestLeader(t *testing.T) {
 		if s.run(2 * time.Second); s.Oracle.Terms != terms || s.Oracle.Top.View.Plan().Hash() != before {
 			t.Errorf("seed %d: %d more terms; the change committed: %t", seed, s.Oracle.Terms-terms, s.Oracle.Top.View.Plan().Hash() != before)
 		}
+	}
+}
+
+// Two controllers are down, so every vote is needed.
+func TestAChangeCommitsThoughNeededClocksAreWrong(t *testing.T) {
+	t.Parallel()
+	const off = 5 * time.Minute
+	for _, skews := range [][]time.Duration{{off}, {off, 1000 * off}, {-off}, {off, -off}, {off, 2 * off, -off, -2 * off}} {
+		for seed := range uint64(4) {
+			s, ahead := steppedAtRest(t, seed)
+			s.Nodes[5].Kill()
+			s.Nodes[6].Kill()
+			for i, skew := range skews {
+				n := (int(seed/2)*3 + i) % 5 // The leader is among them, or is not.
+				if ahead[n] = skew; seed%2 == 1 {
+					s.Nodes[n].Kill()
+					s.Nodes[n].Start()
+				}
+			}
+			s.save(10 * time.Second)
+			s.run(3 * time.Second)
+			s.save(10 * time.Second)
+			change, before := s.handIn(), s.Oracle.Top.View.Plan().Hash()
+			for _, n := range s.Nodes[:5] {
+				n.Deliver(change)
+			}
+			s.await(fmt.Sprint("the change commits with ", skews, " and seed ", seed), 10*time.Second, func() bool { return s.Oracle.Top.View.Plan().Hash() != before })
+			s.save(10 * time.Second)
+		}
+	}
+}
+
+// The monotonic clocks stand still, and a drain keeps block time from following the others.
+func TestNoChangeCommitsLateAfterAllAreSuspendedDuringADrain(t *testing.T) {
+	t.Parallel()
+	s, ahead := steppedAtRest(t, 1)
+	s.drain(time.Hour)
+	change, before := s.handIn(), s.Oracle.Top.View.Plan().Hash()
+	for i := range ahead {
+		ahead[i] = 3 * time.Minute
+	}
+	s.Nodes[0].Deliver(change)
+	if s.run(2 * time.Second); s.Oracle.Top.View.Plan().Hash() != before {
+		t.Error("the change committed")
+	}
+	s.save(5 * time.Second)
+}
+
+// To that voter a step of its clock looks like a suspension, and a restart like an outage.
+func TestAChangeThatANeededVoterTakesForOverdueHoldsUpNoWrites(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(10) {
+		s, ahead := steppedAtRest(t, seed)
+		s.Nodes[5].Kill()
+		s.Nodes[6].Kill()
+		s.save(time.Second)
+		before, fast := s.Oracle.Top.View.Plan().Hash(), s.Nodes[seed/2]
+		offer := func(change replica.Submitted) {
+			for _, n := range s.Nodes[:5] {
+				n.Deliver(change)
+			}
+		}
+		change := s.handIn()
+		if ahead[seed/2] = 5 * time.Minute; seed%2 == 1 {
+			fast.Kill()
+			fast.Start()
+		}
+		offer(change)
+		if s.save(5 * time.Second); s.Oracle.Top.View.Plan().Hash() != before {
+			t.Fatalf("seed %d: the voter had no doubt", seed)
+		}
+		s.run(time.Second)
+		offer(s.handIn())
+		s.await("a new copy commits", 2*time.Second, func() bool { return s.Oracle.Top.View.Plan().Hash() != before })
 	}
 }

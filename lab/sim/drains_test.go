@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -29,13 +30,18 @@ func (s scene) drain(length time.Duration) (endsOnTime func()) {
 
 // stepped returns a booted scene under load, and what each node's time of day is ahead by.
 func stepped(t *testing.T) (scene, []time.Duration) {
-	s := stage(t, Config{Seed: 1})
+	s, ahead := steppedAtRest(t, 1)
+	s.Load(100)
+	return s, ahead
+}
+
+func steppedAtRest(t *testing.T, seed uint64) (scene, []time.Duration) {
+	s := stage(t, Config{Seed: seed})
 	ahead := make([]time.Duration, len(s.Nodes))
 	for i, n := range s.Nodes {
 		n.Wall = func(now time.Time) time.Time { return now.Add(ahead[i]) }
 	}
-	s.boot().Load(100)
-	return s, ahead
+	return s.boot(), ahead
 }
 
 func TestTwoLeadersCannotEndADrainEarly(t *testing.T) {
@@ -76,4 +82,40 @@ func TestAClockThatIsPutRightDuringADrainCounts(t *testing.T) {
 	s.run(4 * time.Second)
 	s.wantTerm(2)
 	endsOnTime()
+}
+
+func TestClocksThatAreSetAfterABootEndADrainThatRanOutMeanwhile(t *testing.T) {
+	t.Parallel()
+	const outage = time.Hour
+	for _, atBoot := range []time.Duration{-1000 * 24 * time.Hour, -time.Minute, 0, outage / 4} {
+		s, ahead := stepped(t)
+		s.drain(outage / 2)
+		for i, n := range s.Nodes {
+			n.Crash()
+			ahead[i] = atBoot
+		}
+		for _, n := range s.Nodes {
+			n.Start()
+		}
+		s.run(2 * time.Second)
+		for i := range ahead {
+			ahead[i] = outage
+		}
+		s.await("block time follows the clocks", time.Second, func() bool { return (s.blockTimeError() - outage).Abs() < time.Second })
+	}
+}
+
+func TestAControllerSaysWhyItsClockAndTheBlocksDiffer(t *testing.T) {
+	t.Parallel()
+	s, ahead := stepped(t)
+	says := func(n *Node, text string) {
+		s.await(n.String()+" says "+text, time.Second, func() bool { return strings.Contains(n.Status.Why, text) })
+	}
+	ahead[5] = time.Minute
+	says(s.Nodes[5], "ahead of the certified blocks")
+	s.drain(time.Hour)
+	ahead[6] = time.Minute
+	if says(s.Nodes[6], "until the last drain has ended"); s.Nodes[4].Status.Why != "" {
+		t.Errorf("one whose clock is right says %q", s.Nodes[4].Status.Why)
+	}
 }

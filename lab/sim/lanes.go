@@ -49,7 +49,7 @@ func (o *Oracle) isNew(n *Node, digest ident.Hash) bool {
 }
 
 // checkNamed checks that the batches of an honest process become final in the order in which it sent
-// them, with none left out, whatever terms come between.
+// them, with none left out, whatever terms come between, unless it has given up a change of the plan.
 func (o *Oracle) checkNamed(b *pb.Block, h *cert.Header) {
 	var cut pb.Cut
 	if cut.UnmarshalVTUnsafe(b.Opening) != nil || cutMark(&cut) != h.Mark() {

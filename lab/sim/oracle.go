@@ -127,6 +127,9 @@ func (o *Oracle) observe(n *Node, effects *replica.Effects) {
 	for _, e := range effects.Send {
 		o.hear(n, e, &head.Header)
 	}
+	for b := o.ledger(n).batch; effects.DroppedChange && b != nil; b = b.before {
+		b.named = true // Its entries go again in new batches.
+	}
 	if o.padded {
 		for _, r := range effects.Store {
 			o.passesOn(n, r)

@@ -158,7 +158,7 @@ type ArchiveClaim struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A reader's key.
 	Key []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	// Microseconds since 1970, by the archive's clock.
+	// It orders one key's claims. Microseconds since 1970, by the archive's clock.
 	Time int64 `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
 	// It lacks every block after this one, unless the epoch is 0. That retires all of the key's archives that claim nothing later.
 	Epoch  uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -318,7 +318,9 @@ type KeptIndex struct {
 	Files  []*KeptFile            `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
 	Claims []*ArchiveClaim        `protobuf:"bytes,2,rep,name=claims,proto3" json:"claims,omitempty"`
 	// Until this time, in microseconds since 1970, there may be archives that no claim tells of.
-	DoubtUntil    int64 `protobuf:"varint,3,opt,name=doubt_until,json=doubtUntil,proto3" json:"doubt_until,omitempty"`
+	DoubtUntil int64 `protobuf:"varint,3,opt,name=doubt_until,json=doubtUntil,proto3" json:"doubt_until,omitempty"`
+	// When each of the claims came, in microseconds since 1970 by the controller's own clock.
+	ClaimsCame    []int64 `protobuf:"varint,4,rep,packed,name=claims_came,json=claimsCame,proto3" json:"claims_came,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -372,6 +374,13 @@ func (x *KeptIndex) GetDoubtUntil() int64 {
 		return x.DoubtUntil
 	}
 	return 0
+}
+
+func (x *KeptIndex) GetClaimsCame() []int64 {
+	if x != nil {
+		return x.ClaimsCame
+	}
+	return nil
 }
 
 // KeptFile says how many bytes of a file have been synced.
@@ -453,12 +462,14 @@ const file_cairn_v1_archive_proto_rawDesc = "" +
 	"\tBlockSpan\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\x04R\x04last\"\x86\x01\n" +
+	"\x04last\x18\x03 \x01(\x04R\x04last\"\xa7\x01\n" +
 	"\tKeptIndex\x12(\n" +
 	"\x05files\x18\x01 \x03(\v2\x12.cairn.v1.KeptFileR\x05files\x12.\n" +
 	"\x06claims\x18\x02 \x03(\v2\x16.cairn.v1.ArchiveClaimR\x06claims\x12\x1f\n" +
 	"\vdoubt_until\x18\x03 \x01(\x03R\n" +
-	"doubtUntil\"2\n" +
+	"doubtUntil\x12\x1f\n" +
+	"\vclaims_came\x18\x04 \x03(\x03R\n" +
+	"claimsCame\"2\n" +
 	"\bKeptFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size2J\n" +

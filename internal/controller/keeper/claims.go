@@ -8,6 +8,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/query/backfill"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/internal/storage/blocklog"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -30,13 +31,18 @@ var (
 // archive is what is known of one. Its fields are under the keeper's lock.
 type archive struct {
 	*line
-	claim *pb.ArchiveClaim
+	claim blocklog.Claim
 	// heard is when it last called.
 	heard time.Time
 }
 
 // take keeps a claim if it is a reader's own, and is first-hand or newer than what is held. It returns the line to its archive.
 func (k *Keeper) take(c *pb.ArchiveClaim, firstHand bool) (*line, error) {
+	return k.takeAt(time.Now(), c, firstHand)
+}
+
+// takeAt is take for a claim that came at a time. An archive's clock only orders its claims: their ages go by this one.
+func (k *Keeper) takeAt(came time.Time, c *pb.ArchiveClaim, firstHand bool) (*line, error) {
 	if len(c.Key) != keys.PublicSize || !k.Ring.Plan().MayRead(key(c.Key)) { // A peer may have a later plan.
 		return nil, errUnlisted
 	}
@@ -56,7 +62,7 @@ func (k *Keeper) take(c *pb.ArchiveClaim, firstHand bool) (*line, error) {
 	}
 	ofKey := k.archives[key(c.Key)]
 	if c.Archive == retirement {
-		k.Blocks.Doubt(time.UnixMicro(min(c.Time, time.Now().UnixMicro()))) // One of them may only have moved, or be stopped.
+		k.Blocks.Doubt(came) // One of them may only have moved, or be stopped.
 		k.news = true
 		maps.DeleteFunc(ofKey, func(_ uint64, a *archive) bool { return a.claim.Time <= c.Time })
 	}
@@ -64,7 +70,10 @@ func (k *Keeper) take(c *pb.ArchiveClaim, firstHand bool) (*line, error) {
 	if a == nil {
 		a, k.news = &archive{line: newLine(fmt.Sprintf("archive %x-%x", c.Key[:8], c.Archive))}, true
 	}
-	if a.claim, ofKey[c.Archive] = c, a; firstHand {
+	if a.claim.ArchiveClaim != nil && a.claim.Time == c.Time { // An archive that cannot list its blocks repeats its last claim.
+		came = a.claim.Came
+	}
+	if a.claim, ofKey[c.Archive] = (blocklog.Claim{ArchiveClaim: c, Came: came}), a; firstHand {
 		a.heard = time.Now()
 	}
 	return a.line, nil
@@ -75,7 +84,7 @@ func (k *Keeper) claimsOf(reader key) (claims []*pb.ArchiveClaim) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	for _, a := range k.archives[reader] {
-		claims = append(claims, a.claim)
+		claims = append(claims, a.claim.ArchiveClaim)
 	}
 	return claims
 }

@@ -63,7 +63,7 @@ func (k *Keeper) sources(ctx context.Context, gap backfill.Span, archives bool) 
 		sources = append(sources, l.source(func(m *pb.KeptMessage) { k.Send(peer, m) }))
 	}
 	return append(sources, k.calling(func(a *archive) bool {
-		return archives && len(backfill.Spans{gap}.Minus(backfill.Lacks(a.claim, k.Ring.Lineage()))) > 0
+		return archives && len(backfill.Spans{gap}.Minus(backfill.Lacks(a.claim.ArchiveClaim, k.Ring.Lineage()))) > 0
 	})...)
 }
 

@@ -72,7 +72,7 @@ type Keeper struct {
 func New(config Config) *Keeper {
 	k := &Keeper{Config: config, archives: map[key]map[uint64]*archive{}, calls: map[key]int{}, lines: map[ident.Member]*line{}}
 	for _, c := range config.Blocks.Claims() {
-		_, _ = k.take(c, false) // If it is refused, the archive and the peers tell it again.
+		_, _ = k.takeAt(time.Now().Add(-max(time.Since(c.Came), 0)), c.ArchiveClaim, false) // If it is refused, the archive and the peers tell it again.
 	}
 	k.news = false
 	k.report.Store(new(report))
@@ -98,7 +98,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 // review tells the log what to keep, and the peers who the archives are and which changes of the plan it has.
 func (k *Keeper) review(ctx context.Context) error {
 	plan, lineage := k.Ring.Plan(), k.Ring.Lineage()
-	var claims []*pb.ArchiveClaim
+	var claims []blocklog.Claim
 	retention := blocklog.Retention{Now: time.Now()}
 	next := new(report)
 	k.mu.Lock()
@@ -106,7 +106,7 @@ func (k *Keeper) review(ctx context.Context) error {
 		var lacks []backfill.Spans
 		for _, a := range k.archives[reader.Key] {
 			if claims = append(claims, a.claim); a.claim.Epoch != 0 {
-				lacks, next.archives = append(lacks, backfill.Lacks(a.claim, lineage)), append(next.archives, claimant{reader.Name, a.claim})
+				lacks, next.archives = append(lacks, backfill.Lacks(a.claim.ArchiveClaim, lineage)), append(next.archives, claimant{reader.Name, a.claim})
 			}
 		}
 		if lacks != nil {
@@ -130,7 +130,10 @@ func (k *Keeper) review(ctx context.Context) error {
 	}
 	changes, keepsChanges := k.inventory()
 	for peer, l := range k.meet(ctx) {
-		m := &pb.KeptMessage{Claims: claims}
+		m := new(pb.KeptMessage)
+		for _, c := range claims {
+			m.Claims = append(m.Claims, c.ArchiveClaim)
+		}
 		if keepsChanges {
 			changes.tell(l, m)
 		}

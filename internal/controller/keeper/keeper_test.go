@@ -3,11 +3,14 @@ package keeper
 import (
 	"context"
 	"log/slog"
+	"math"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/cairn-sdn/cairn/internal/query/backfill"
 	"github.com/cairn-sdn/cairn/internal/query/versions"
@@ -202,4 +205,35 @@ func TestACrashForgetsNoOldClaim(t *testing.T) {
 			t.Errorf("the disk holds %v", claims)
 		}
 	})
+}
+
+func TestAnArchivesSilenceGoesByTheControllersClock(t *testing.T) {
+	for _, ahead := range []time.Duration{-20 * time.Minute, time.Hour} {
+		simulate(t, func(t *testing.T, w *world) {
+			wantSilence := func(k *Keeper, want time.Duration) {
+				t.Helper()
+				registry := prometheus.NewRegistry()
+				registry.MustRegister(k)
+				var seconds float64
+				for _, family := range must.Get(registry.Gather()) {
+					if family.GetName() == "cairn_archive_silent_seconds" {
+						seconds = family.Metric[0].Gauge.GetValue()
+					}
+				}
+				if math.Abs(seconds-want.Seconds()) > 2 {
+					t.Errorf("with a clock %v ahead it is silent for %v s, not %v", ahead, seconds, want)
+				}
+			}
+			first, disk := w.alone(t)
+			w.run(t, func() { must.Get(first.take(w.claim(w.Reader, ahead, 5), true)) })
+			for _, k := range w.keepers {
+				wantSilence(k, time.Minute)
+			}
+			config := first.Config
+			config.Blocks = must.Get(blocklog.Open(disk, "data", w.Plan.Cluster(), 1))
+			w.keepers[1] = New(config)
+			w.run(t, func() {})
+			wantSilence(w.keepers[1], 2*time.Minute)
+		})
+	}
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/cairn-sdn/cairn/internal/storage/blocklog"
-	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // report is what the last review found.
@@ -19,7 +18,7 @@ type report struct {
 // claimant is an archive's claim, and the plan's name for its key.
 type claimant struct {
 	name string
-	*pb.ArchiveClaim
+	blocklog.Claim
 }
 
 // Describe names nothing in advance, as archives come and go.
@@ -37,6 +36,6 @@ func (k *Keeper) Collect(out chan<- prometheus.Metric) {
 	for i, a := range r.archives {
 		labels := prometheus.Labels{"archive": a.name, "id": fmt.Sprintf("%x-%x", a.Key[:8], a.Archive)} // Names need not be unique.
 		emit(prometheus.GaugeValue, labels, "cairn_archive_backlog_bytes", "The kept blocks that the archive lacks.", float64(r.Backlog[i]))
-		emit(prometheus.GaugeValue, labels, "cairn_archive_silent_seconds", "The time since the archive last said which blocks it has.", time.Since(time.UnixMicro(a.Time)).Seconds())
+		emit(prometheus.GaugeValue, labels, "cairn_archive_silent_seconds", "The time since the archive last said which blocks it has.", time.Since(a.Came).Seconds())
 	}
 }

@@ -54,10 +54,17 @@ type slot struct {
 	work   int
 }
 
+// sighting is the time of a version's block, and when that version was added.
+type sighting struct {
+	proposed int64
+	added    time.Time
+}
+
 // Ring holds the recent versions. One goroutine writes to it, and any number read.
 type Ring struct {
 	first      *plan.Plan
 	latest     atomic.Pointer[slot]
+	live       atomic.Pointer[sighting]
 	lineage    atomic.Pointer[cert.Lineage]
 	freshUntil atomic.Pointer[time.Time]
 	confirmed  confirmation
@@ -98,7 +105,9 @@ func (r *Ring) Add(now time.Time, versions ...*Version) {
 	}
 	r.dropMilestones(now)
 	last := r.slots[len(r.slots)-1]
-	r.latest.Store(&last)
+	if before := r.latest.Swap(&last); before != nil && before.number != last.number && now.Before(r.FreshUntil()) {
+		r.live.Store(&sighting{last.Header.Time, now})
+	}
 	close(r.changed)
 	r.changed = make(chan struct{})
 }
@@ -192,8 +201,7 @@ func (r *Ring) Fresh() (fresh bool, age time.Duration) {
 	if s == nil {
 		return false, 0
 	}
-	// The block's time covers a restart; our own clock covers a proposer whose clock runs ahead.
-	return elapsed.Between(until, now) < 0, max(now.Sub(s.added), now.Sub(time.UnixMicro(s.Header.Time)), 0)
+	return elapsed.Between(until, now) < 0, r.Age(s.number, s.Header.Time)
 }
 
 // Current returns the latest version, and whether it is fresh. That is asked both before and after the version is taken, since
@@ -213,13 +221,17 @@ func (r *Ring) FreshView() *view.View {
 	return r.Latest().View
 }
 
-// Age returns how old a version is, given its block's time.
+// Age returns how old a version is, given its block's time. It counts from the last version that came while the ring was fresh,
+// and so was new. Only before there is one does it compare this machine's clock with the cluster's.
 func (r *Ring) Age(version uint64, proposed int64) time.Duration {
-	age := max(time.Since(time.UnixMicro(proposed)), 0)
+	age := time.Since(time.UnixMicro(proposed))
+	if live := r.live.Load(); live != nil {
+		age = elapsed.Between(live.added, time.Now()) + time.UnixMicro(live.proposed).Sub(time.UnixMicro(proposed))
+	}
 	if s := r.latest.Load(); s != nil && s.number >= version {
 		age = max(age, time.Since(s.added))
 	}
-	return age
+	return max(age, 0)
 }
 
 // Lineage returns the known rosters.

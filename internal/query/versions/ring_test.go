@@ -75,3 +75,24 @@ func TestFreshnessLapsesWithoutAWriter(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAgeNeedsNoRightClockOnceAVersionHasComeWhileFresh(t *testing.T) {
+	for _, ahead := range []time.Duration{-time.Hour, time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			r := NewRing(nil, new(cert.Lineage))
+			var times []int64
+			for n := range uint64(3) {
+				v := version(1+n, 0)
+				v.Header.Time = time.Now().Add(-ahead).UnixMicro()
+				times = append(times, v.Header.Time)
+				r.Add(time.Now(), v)
+				r.SetFreshUntil(time.Now().Add(2 * time.Second))
+				time.Sleep(time.Second)
+			}
+			time.Sleep(time.Minute)
+			if _, age := r.Fresh(); age != 61*time.Second || r.Age(1, times[0]) != 63*time.Second {
+				t.Errorf("with a clock %v ahead the newest is %v old, and the first %v", ahead, age, r.Age(1, times[0]))
+			}
+		})
+	}
+}

@@ -256,7 +256,7 @@ func (h *Home) screen(items []item) {
 	}
 }
 
-// Restart forgets what was sent and verified. It is for a new epoch, which has new lanes.
+// Restart forgets what was sent and verified. It is for lanes that start empty, as in a new epoch.
 func (h *Home) Restart() {
 	h.verifier.restart()
 	for sw := range h.streams {

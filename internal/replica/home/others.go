@@ -29,6 +29,15 @@ func (h *Home) Defer(e *evidence.Entry, wait time.Duration) {
 	}
 }
 
+// DropChanges forgets the changes of the plan.
+func (h *Home) DropChanges() {
+	for _, it := range slices.Clone(h.others) {
+		if it.Kind == evidence.KindChange {
+			h.drop(it.Entry, nil)
+		}
+	}
+}
+
 func (h *Home) endWaits(now time.Duration) {
 	for i := range h.others {
 		if it := &h.others[i]; it.stage == verified {

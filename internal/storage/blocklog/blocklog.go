@@ -51,7 +51,7 @@ var errStuck = errors.New("the disk does not finish with the blocks kept for mir
 type Log struct {
 	cluster         ident.Cluster
 	blocks, changes *series
-	claims          atomic.Pointer[[]*pb.ArchiveClaim]
+	claims          atomic.Pointer[[]Claim]
 	// unindexed says that the log was opened without an index that could be read.
 	unindexed  bool
 	doubtUntil atomic.Int64
@@ -85,7 +85,7 @@ func Open(disk vfs.FS, dir string, cluster ident.Cluster, budget int64) (*Log, e
 		return nil, errors.Join(err, l.changes.close(), l.blocks.close())
 	}
 	l.proven = l.blocks.last
-	if l.claims.Store(new(index.GetClaims())); len(l.Claims()) > 0 || index.GetDoubtUntil() != 0 {
+	if l.claims.Store(new(claimsIn(index))); len(l.Claims()) > 0 || index.GetDoubtUntil() != 0 {
 		l.blocks.retention = nil
 	}
 	return l, vfs.RemoveSpare(disk, filepath.Join(dir, indexName))

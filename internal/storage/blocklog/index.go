@@ -65,11 +65,29 @@ func (l *Log) Doubt(since time.Time) {
 	l.doubtUntil.Store(max(l.doubtUntil.Load(), since.Add(doubtFor).UnixMicro()))
 }
 
+// Claim is an archive's claim, and when it came by this machine's clock.
+type Claim struct {
+	*pb.ArchiveClaim
+	Came time.Time
+}
+
+// claimsIn reads an index. An earlier release's has only the archives' own dates.
+func claimsIn(index *pb.KeptIndex) (claims []Claim) {
+	for i, c := range index.GetClaims() {
+		came := c.Time
+		if i < len(index.ClaimsCame) {
+			came = index.ClaimsCame[i]
+		}
+		claims = append(claims, Claim{c, time.UnixMicro(came)})
+	}
+	return claims
+}
+
 // Claims returns the archives' claims, as they were last set.
-func (l *Log) Claims() []*pb.ArchiveClaim { return *l.claims.Load() }
+func (l *Log) Claims() []Claim { return *l.claims.Load() }
 
 // SetClaims sets what the index holds from the next checkpoint on, or with now from the call's end.
-func (l *Log) SetClaims(claims []*pb.ArchiveClaim, now bool) error {
+func (l *Log) SetClaims(claims []Claim, now bool) error {
 	if l.claims.Store(&claims); now {
 		return unlessFull(l.record())
 	}
@@ -80,7 +98,10 @@ func (l *Log) SetClaims(claims []*pb.ArchiveClaim, now bool) error {
 func (l *Log) record() error {
 	l.recording.Lock()
 	defer l.recording.Unlock()
-	index := &pb.KeptIndex{Claims: l.Claims(), DoubtUntil: l.doubtUntil.Load()}
+	index := &pb.KeptIndex{DoubtUntil: l.doubtUntil.Load()}
+	for _, c := range l.Claims() {
+		index.Claims, index.ClaimsCame = append(index.Claims, c.ArchiveClaim), append(index.ClaimsCame, c.Came.UnixMicro())
+	}
 	for _, s := range []*series{l.blocks, l.changes} {
 		s.mu.Lock()
 		for _, segment := range s.segments {

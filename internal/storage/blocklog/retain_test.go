@@ -74,7 +74,7 @@ func TestWhatIsKeptForArchives(t *testing.T) {
 		"one that is long gone":   {byKey{{lacking(0, backfill.Endless)}, {lacking(11000, backfill.Endless)}}, segment, []uint64{1, 6, 7, 8}, true},
 	} {
 		disk := memfs.New()
-		must.Pass(t, small(t, disk, 8).SetClaims([]*pb.ArchiveClaim{{Epoch: 1}}, true))
+		must.Pass(t, small(t, disk, 8).SetClaims([]Claim{{ArchiveClaim: &pb.ArchiveClaim{Epoch: 1}}}, true))
 		l := small(t, disk, 0)
 		if must.Pass(t, l.Flush()); len(ends(disk)) != 8 {
 			t.Fatalf("before it knew what the archives lack, a start left %v", ends(disk))
