@@ -27,6 +27,8 @@ type device struct {
 	sink bool
 	// noARP says that it neither asks for neighbours nor answers them.
 	noARP, noIPv6, xdp bool
+	// privateVLAN says that it answers ARP for the other hosts on its own wire.
+	privateVLAN bool
 	// bridge is the index of the one that it is a member of, and parent that of the interface whose wire it shares, untagged.
 	bridge, parent uint32
 	// master is that of any bridge, bond or VRF that it is in, and lower that of any interface that it is built on.
@@ -56,8 +58,8 @@ func parseDevice(message []byte) (d device, _ error) {
 		case unix.IFLA_XDP:
 			d.xdp = slices.ContainsFunc(nested(list.Bytes(), unix.IFLA_XDP_ATTACHED), func(mode byte) bool { return mode != 0 })
 		case unix.IFLA_AF_SPEC:
-			setting := nested(nested(list.Bytes(), unix.AF_INET6), unix.IFLA_INET6_CONF)
-			d.noIPv6 = len(setting) >= disableIPv6At+4 && binary.NativeEndian.Uint32(setting[disableIPv6At:]) != 0
+			d.noIPv6 = isSet(nested(nested(list.Bytes(), unix.AF_INET6), unix.IFLA_INET6_CONF), disableIPv6At)
+			d.privateVLAN = isSet(nested(nested(list.Bytes(), unix.AF_INET), unix.IFLA_INET_CONF), privateVLANAt)
 		case unix.IFLA_LINKINFO:
 			list.Nested(func(info *netlink.AttributeDecoder) error {
 				for info.Next() {
@@ -87,8 +89,12 @@ func parseDevice(message []byte) (d device, _ error) {
 	return d, list.Err()
 }
 
-// disableIPv6At is the place of DEVCONF_DISABLE_IPV6 among an interface's settings for IPv6.
-const disableIPv6At = 4 * 26
+// These are the places of disable_ipv6 and proxy_arp_pvlan among an interface's settings for their families.
+const disableIPv6At, privateVLANAt = 4 * 26, 4 * 24
+
+func isSet(settings []byte, at int) bool {
+	return len(settings) >= at+4 && binary.NativeEndian.Uint32(settings[at:]) != 0
+}
 
 // nested returns one of some attributes, or nil.
 func nested(list []byte, kind uint16) []byte {
@@ -131,18 +137,17 @@ func (k kernel) devices(known map[uint32]device) (map[uint32]device, error) {
 	return devices, nil
 }
 
-// eachDevice repeats a dump that a change has interrupted, since that may leave out an interface of which no event will tell.
-// It gives up after a few, as the links' events wait meanwhile.
-func (k kernel) eachDevice(visit func(device)) (err error) {
-	const maxDumps = 5
-	for i, interrupted := 0, true; i < maxDumps && interrupted && err == nil; i++ {
-		interrupted = false
-		err = k.dump(unix.RTM_GETLINK, unix.SizeofIfInfomsg, func(m netlink.Message) error {
-			interrupted = interrupted || m.Header.Flags&netlink.DumpInterrupted != 0
+// eachDevice visits those of interrupted dumps too, so that endless changes cost no port. Events tell of the new ones.
+func (k kernel) eachDevice(visit func(device)) error {
+	err := untilWhole(func() error {
+		return k.ask(unix.RTM_GETLINK, netlink.Dump, make([]byte, unix.SizeofIfInfomsg), func(m netlink.Message) error {
 			d, err := parseDevice(m.Data)
 			visit(d)
 			return err
 		})
+	})
+	if errors.Is(err, errInterrupted) {
+		return nil
 	}
 	return err
 }

@@ -1,7 +1,8 @@
 // Package linux runs a switch's agent on a Linux router, beside whatever does its routing.
 //
 // It only reports. Its ports are the Ethernet interfaces, and its flows the kernel's routes. It needs CAP_NET_RAW, for
-// the handshakes on its links, and nothing that would let it change a route. Only with CAP_NET_ADMIN does it see nftables.
+// the handshakes on its links. Linux shows nftables, IPsec and tcx only to a process with CAP_NET_ADMIN. Whatever the agent
+// cannot read it reports as such, and no packet through the router then counts as sound.
 package linux
 
 import (

@@ -37,6 +37,9 @@ type fib struct {
 	agent   flowSink
 	doubted chan struct{}
 
+	// neighbourly keeps neighbours' events waiting while they are listed. It is taken before mu, and the stations change only under both.
+	neighbourly sync.Mutex
+
 	mu       sync.Mutex
 	devices  map[uint32]device
 	policies []policy
@@ -46,10 +49,12 @@ type fib struct {
 	traits traits
 	// expiry is when the first lifetime ends that the last survey found, if it found any. Only surveys use it.
 	expiry time.Time
+	// unreadable has what the last survey of traits could not read. Only surveys use it.
+	unreadable map[string]bool
 }
 
 func newFIB(k kernel) *fib {
-	return &fib{kernel: k, doubted: make(chan struct{}, 1), routes: map[target]route{}, traits: newTraits()}
+	return &fib{kernel: k, doubted: make(chan struct{}, 1), routes: map[target]route{}, unreadable: map[string]bool{}, traits: newTraits()}
 }
 
 func (f *fib) Flows() iter.Seq[*pb.Flow] {

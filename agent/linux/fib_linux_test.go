@@ -68,7 +68,11 @@ func newRouter(tb testing.TB) *router {
 	}
 	file := must.Get(os.Open(space.Path()))
 	tb.Cleanup(func() { _, _ = file.Close(), space.Close() })
-	r := &router{space, kernel{int(file.Fd()), fstest.MapFS{}, slog.New(slog.DiscardHandler)}, tb}
+	tcx := func(index, hook uint32) (count uint32, err error) {
+		must.Pass(tb, space.Do(func() error { count, err = countPrograms(index, hook); return nil }))
+		return count, err
+	}
+	r := &router{space, kernel{int(file.Fd()), fstest.MapFS{}, tcx, slog.New(slog.DiscardHandler)}, tb}
 	for _, n := range []string{"1", "2"} {
 		must.Pass(tb, r.ip(strings.ReplaceAll(`link add eN type veth peer name fN
 			link set eN addrgenmode none
@@ -237,7 +241,7 @@ func FuzzKernelsMessages(f *testing.F) {
 	f.Fuzz(func(t *testing.T, message []byte) {
 		_, _ = parseDevice(message)
 		_, _, _ = parseTreatment(message)
-		_, _ = noteNeighbour(map[neighbour]rule.MAC{}, netlink.Message{Data: message})
+		_, _ = noteNeighbour(map[neighbour]rule.MAC{}, nil, netlink.Message{Data: message})
 		if p, forwards, err := parsePolicy(message); err == nil && forwards {
 			must.Pass(t, evidence.CheckFlow(p.ownFlow()))
 		}

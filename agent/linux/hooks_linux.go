@@ -2,10 +2,14 @@ package linux
 
 import (
 	"encoding/binary"
+	"errors"
 	"slices"
+	"unsafe"
 
 	"github.com/mdlayher/netlink"
 	"golang.org/x/sys/unix"
+
+	"github.com/cairn-sdn/cairn/internal/state/rule"
 )
 
 // A qdisc of a plain kind only queues packets, and so does one of a classless kind until it is given a filter. Any other may drop or divert them.
@@ -17,12 +21,10 @@ var (
 // These are the layout of struct tcmsg.
 const tcBytes, tcIndexAt, tcHandleAt, tcParentAt = 20, 4, 8, 12
 
-// classified returns the indexes of the interfaces whose packets meet such a qdisc or XDP, there or at another interface that they pass.
-// At those in shaped, only the packets that leave do.
-func (k kernel) classified(devices map[uint32]device) (hooked, shaped map[uint32]bool, _ error) {
+// qdiscs returns the traits of the interfaces whose packets meet such a qdisc or XDP.
+func (k kernel) qdiscs(devices map[uint32]device) ([]rule.PortTrait, error) {
 	type qdisc struct{ index, handle uint32 }
-	hooked, shaped = map[uint32]bool{}, map[uint32]bool{}
-	classless := map[qdisc]bool{}
+	hooked, shaped, classless := map[uint32]bool{}, map[uint32]bool{}, map[qdisc]bool{}
 	for _, d := range devices {
 		if d.xdp {
 			hooked[d.index] = true
@@ -44,25 +46,58 @@ func (k kernel) classified(devices map[uint32]device) (hooked, shaped map[uint32
 		return nil
 	})
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	for q := range classless {
 		header := make([]byte, tcBytes)
 		binary.NativeEndian.PutUint32(header[tcIndexAt:], q.index)
 		binary.NativeEndian.PutUint32(header[tcParentAt:], q.handle)
-		if err := k.ask(unix.RTM_GETTFILTER, netlink.Dump, header, func(netlink.Message) error {
+		if err := k.dumpBy(unix.NETLINK_ROUTE, unix.RTM_GETTFILTER, header, func(netlink.Message) error {
 			shaped[q.index] = true
 			return nil
 		}); err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 	}
-	return spreadHooks(hooked, devices), spreadHooks(shaped, devices), nil
+	return append(spread(rule.Classified, hooked, devices), spread(rule.Shaped, shaped, devices)...), nil
 }
 
-// spreadHooks adds the interfaces whose packets pass a hooked one: a member's bond or bridge, a VLAN or macvlan on it, and a VRF's members.
-// The view has a macvlan's packets come in by its parent, so that is added too.
-func spreadHooks(hooked map[uint32]bool, devices map[uint32]device) map[uint32]bool {
+// programs is that for BPF programs on tcx, which no qdisc shows.
+func (k kernel) programs(devices map[uint32]device) (all []rule.PortTrait, _ error) {
+	for hook, trait := range map[uint32]rule.Trait{unix.BPF_TCX_INGRESS: rule.Classified, unix.BPF_TCX_EGRESS: rule.Shaped} {
+		hooked := map[uint32]bool{}
+		for index := range devices {
+			switch count, err := k.tcx(index, hook); {
+			case errors.Is(err, unix.EINVAL), errors.Is(err, unix.ENOSYS): // The kernel has no tcx, or no BPF.
+				return all, nil
+			case err != nil && !errors.Is(err, unix.ENODEV):
+				return all, err
+			case count > 0:
+				hooked[index] = true
+			}
+		}
+		all = append(all, spread(trait, hooked, devices)...)
+	}
+	return all, nil
+}
+
+// countPrograms asks in the calling thread's namespace.
+func countPrograms(index, hook uint32) (uint32, error) {
+	query := struct {
+		index, hook uint32
+		_           [16]byte
+		count       uint32
+		_           [36]byte // The kernel writes here too.
+	}{index: index, hook: hook}
+	if _, _, errno := unix.Syscall(unix.SYS_BPF, unix.BPF_PROG_QUERY, uintptr(unsafe.Pointer(&query)), unsafe.Sizeof(query)); errno != 0 {
+		return 0, errno
+	}
+	return query.count, nil
+}
+
+// spread gives a trait to the hooked interfaces, and to those whose packets pass one: a member's bond or bridge, a VLAN or macvlan on it, and a VRF's members.
+// The view has a macvlan's packets come in by its parent, so that gets it too.
+func spread(trait rule.Trait, hooked map[uint32]bool, devices map[uint32]device) (all []rule.PortTrait) {
 	for known := -1; known != len(hooked); {
 		known = len(hooked)
 		for _, d := range devices {
@@ -77,5 +112,10 @@ func spreadHooks(hooked map[uint32]bool, devices map[uint32]device) map[uint32]b
 			}
 		}
 	}
-	return hooked
+	for _, d := range devices {
+		if hooked[d.index] {
+			all = append(all, rule.PortTrait{Port: d.name, Trait: trait})
+		}
+	}
+	return all
 }

@@ -1,6 +1,7 @@
 package linux
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,7 +21,13 @@ const (
 	messageBytes = 128 << 10
 )
 
-var errShort = errors.New("a netlink message is cut short")
+// maxDumps bounds the tries at a dump that changes keep interrupting, since other work waits meanwhile.
+const maxDumps = 5
+
+var (
+	errShort       = errors.New("a netlink message is cut short")
+	errInterrupted = errors.New("changes interrupted the kernel's list")
+)
 
 // kernel is the way to a namespace's routing state.
 type kernel struct {
@@ -28,7 +35,9 @@ type kernel struct {
 	space int
 	// procNet is its folder /proc/net.
 	procNet fs.FS
-	log     *slog.Logger
+	// tcx counts the BPF programs on a hook of one of its interfaces.
+	tcx func(index, hook uint32) (uint32, error)
+	log *slog.Logger
 }
 
 func (k kernel) dial(family int, groups []uint32) (*netlink.Conn, error) {
@@ -41,13 +50,35 @@ func (k kernel) dial(family int, groups []uint32) (*netlink.Conn, error) {
 
 // dump calls each with every object of a kind, in all address families.
 func (k kernel) dump(kind netlink.HeaderType, headerBytes int, each func(netlink.Message) error) error {
-	return k.ask(kind, netlink.Dump, make([]byte, headerBytes), each)
+	return k.dumpBy(unix.NETLINK_ROUTE, kind, make([]byte, headerBytes), each)
+}
+
+// dumpBy repeats a dump that a change has interrupted, since that may leave out any object. Only a whole one is passed on.
+func (k kernel) dumpBy(family int, kind netlink.HeaderType, header []byte, each func(netlink.Message) error) error {
+	var all []netlink.Message
+	err := untilWhole(func() error {
+		all = all[:0]
+		return k.askBy(family, kind, netlink.Dump, header, func(m netlink.Message) error { all = append(all, m); return nil })
+	})
+	for i := 0; i < len(all) && err == nil; i++ {
+		err = each(all[i])
+	}
+	return err
+}
+
+func untilWhole(dump func() error) error {
+	err := dump()
+	for n := 1; n < maxDumps && errors.Is(err, errInterrupted); n++ {
+		err = dump()
+	}
+	return err
 }
 
 func (k kernel) ask(kind netlink.HeaderType, flags netlink.HeaderFlags, header []byte, each func(netlink.Message) error) error {
 	return k.askBy(unix.NETLINK_ROUTE, kind, flags, header, each)
 }
 
+// askBy gives errInterrupted, after the last message, if the kernel marked any as part of an interrupted dump.
 func (k kernel) askBy(family int, kind netlink.HeaderType, flags netlink.HeaderFlags, header []byte, each func(netlink.Message) error) error {
 	conn, err := k.dial(family, nil)
 	if err != nil {
@@ -61,7 +92,14 @@ func (k kernel) askBy(family int, kind netlink.HeaderType, flags netlink.HeaderF
 	if _, err := conn.Send(netlink.Message{Header: netlink.Header{Type: kind, Flags: netlink.Request | flags}, Data: header}); err != nil {
 		return err
 	}
-	return receive(conn, each)
+	var interrupted error
+	err = receive(conn, func(m netlink.Message) error {
+		if m.Header.Flags&netlink.DumpInterrupted != 0 {
+			interrupted = errInterrupted
+		}
+		return each(m)
+	})
+	return cmp.Or(err, interrupted)
 }
 
 func receive(conn *netlink.Conn, each func(netlink.Message) error) error {
@@ -102,6 +140,17 @@ func (k kernel) subscribe(ctx context.Context, family int, groups []uint32, miss
 	}
 	for err == nil {
 		err = receive(conn, hear)
+	}
+	return err
+}
+
+// needing names the capability or the limit that an error comes of, if it does.
+func needing(capability string, err error) error {
+	switch {
+	case errors.Is(err, unix.EPERM):
+		return fmt.Errorf("%w: the agent needs %s", err, capability)
+	case errors.Is(err, unix.EMFILE):
+		return fmt.Errorf("%w: the agent needs a file for each interface, and about 100 more; raise LimitNOFILE", err)
 	}
 	return err
 }

@@ -3,6 +3,7 @@ package linux
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"io/fs"
 	"slices"
 
@@ -15,28 +16,37 @@ import (
 // legacyTables are the files that name the tables of the iptables that came before nftables.
 var legacyTables = []string{"ip_tables_names", "ip6_tables_names", "arp_tables_names"}
 
-// netfilter returns the traits that say which packets meet some rule of it. Linux shows nftables only to a process with CAP_NET_ADMIN.
-func (k kernel) netfilter() (traits []rule.Trait, _ error) {
-	const listChains, headerBytes = unix.NFNL_SUBSYS_NFTABLES<<8 | unix.NFT_MSG_GETCHAIN, 4
+// iptables returns a trait if the older iptables has a table. Only root may read their names.
+func (k kernel) iptables() ([]rule.Trait, error) {
+	if _, err := fs.Stat(k.procNet, "."); err != nil {
+		return nil, err
+	}
 	for _, name := range legacyTables {
-		if tables, _ := fs.ReadFile(k.procNet, name); len(tables) > 0 { // A kernel may have none of them.
+		if tables, err := fs.ReadFile(k.procNet, name); len(tables) > 0 {
 			return []rule.Trait{rule.Netfilter}, nil
+		} else if err != nil && !errors.Is(err, fs.ErrNotExist) { // A kernel may have none of them.
+			return nil, err
 		}
 	}
-	err := k.askBy(unix.NETLINK_NETFILTER, listChains, netlink.Dump, make([]byte, headerBytes), func(m netlink.Message) error {
+	return nil, nil
+}
+
+// nftables returns the traits that say which packets meet some rule of it.
+func (k kernel) nftables() (traits []rule.Trait, _ error) {
+	const listChains, headerBytes = unix.NFNL_SUBSYS_NFTABLES<<8 | unix.NFT_MSG_GETCHAIN, 4
+	err := k.dumpBy(unix.NETLINK_NETFILTER, listChains, make([]byte, headerBytes), func(m netlink.Message) error {
 		list, err := attributes(m.Data, headerBytes)
 		if err != nil {
 			return err
 		}
-		trait := traitOfChain(m.Data[0], list)
-		if m.Header.Flags&netlink.DumpInterrupted != 0 { // It may have left out any chain.
-			trait = rule.Netfilter
-		}
-		if trait != "" && !slices.Contains(traits, trait) {
+		if trait := traitOfChain(m.Data[0], list); trait != "" && !slices.Contains(traits, trait) {
 			traits = append(traits, trait)
 		}
 		return list.Err()
 	})
+	if errors.Is(err, unix.EPROTONOSUPPORT) || errors.Is(err, unix.EINVAL) { // The kernel has no netlink for netfilter, or no nftables.
+		return traits, nil
+	}
 	return traits, err
 }
 

@@ -2,6 +2,7 @@ package linux
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"net/netip"
@@ -90,14 +91,30 @@ func parsePolicy(message []byte) (p policy, forwards bool, _ error) {
 	return p, p.to.IsValid() && !unmet && message[7] != unix.FR_ACT_NOP, list.Err()
 }
 
-func (k kernel) policies(devices map[uint32]device) (all []policy, _ error) {
-	err := k.dump(unix.RTM_GETRULE, unix.SizeofRtMsg, func(m netlink.Message) error {
+// policiesIn returns a family's rules, from the dump of them. A kernel with no policy routing refuses that, and looks in two tables.
+func policiesIn(family uint8, dump func(each func(netlink.Message) error) error) (all []policy, _ error) {
+	err := dump(func(m netlink.Message) error {
 		p, forwards, err := parsePolicy(m.Data)
 		if forwards {
 			all = append(all, p)
 		}
 		return err
 	})
+	if errors.Is(err, unix.EAFNOSUPPORT) || errors.Is(err, unix.EOPNOTSUPP) {
+		everywhere := netip.PrefixFrom(unspecified(family), 0)
+		return []policy{{to: everywhere, table: unix.RT_TABLE_LOCAL}, {to: everywhere, table: unix.RT_TABLE_MAIN}}, nil
+	}
+	return all, err
+}
+
+func (k kernel) policies(devices map[uint32]device) (all []policy, _ error) {
+	for _, family := range []uint8{unix.AF_INET, unix.AF_INET6} {
+		some, err := policiesIn(family, k.rulesOf(family))
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, some...)
+	}
 	later, plain := map[int]uint32{}, map[string]bool{}
 	for _, d := range devices {
 		plain[d.name] = d.plain
@@ -109,7 +126,14 @@ func (k kernel) policies(devices map[uint32]device) (all []policy, _ error) {
 			all[i].inPort, all[i].condition = "", "from "+p.inPort
 		}
 	}
-	return append(all, labels), err
+	return append(all, labels), nil
+}
+
+func (k kernel) rulesOf(family uint8) func(each func(netlink.Message) error) error {
+	header := [unix.SizeofRtMsg]byte{family}
+	return func(each func(netlink.Message) error) error {
+		return k.dumpBy(unix.NETLINK_ROUTE, unix.RTM_GETRULE, header[:], each)
+	}
 }
 
 func (p policy) flow(prefix netip.Prefix, actions []*pb.Action) *pb.Flow {

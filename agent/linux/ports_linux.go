@@ -135,8 +135,8 @@ func (ps *ports) level() (err error) {
 		}
 	}
 	for index := range ps.devices {
-		if port := portOf(index); port != "" && ps.sockets[index] == nil {
-			err = errors.Join(err, ps.listen(index, port))
+		if port := portOf(index); port != "" && ps.sockets[index] == nil && err == nil {
+			err = ps.listen(index, port)
 		}
 	}
 	for _, d := range speakers {
@@ -158,7 +158,7 @@ func (ps *ports) closeAll() {
 func (ps *ports) listen(index uint32, port string) error {
 	fd, err := unix.Socket(unix.AF_PACKET, unix.SOCK_RAW|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
-		return fmt.Errorf("cannot open a packet socket on %s, which needs CAP_NET_RAW: %w", port, err)
+		return fmt.Errorf("cannot open a packet socket on %s: %w", port, needing("CAP_NET_RAW", err))
 	}
 	if err := bind(fd, index); errors.Is(err, unix.ENODEV) {
 		return unix.Close(fd) // The event of its removal is on its way.

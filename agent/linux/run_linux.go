@@ -30,7 +30,7 @@ func Run(ctx context.Context, c Config) error {
 		}
 	}
 	log := cmp.Or(c.Log, slog.New(slog.DiscardHandler))
-	k := kernel{procNet: os.DirFS("/proc/net"), log: log}
+	k := kernel{procNet: os.DirFS("/proc/net"), tcx: countPrograms, log: log}
 	d := driver{newPorts(k, c.Interfaces), newFIB(k)}
 	c.Agent.Driver, c.Agent.Installer, c.Agent.Observer = d, nil, logging.Observer(log, c.Agent.Observer)
 	a, err := agent.New(c.Agent)
@@ -57,7 +57,7 @@ func Run(ctx context.Context, c Config) error {
 	})
 	group.Go(func() error {
 		if err := k.watchNftables(running, d.doubt); err != nil {
-			log.Warn("nftables cannot be read, so traces and audits know nothing of it; the agent needs CAP_NET_ADMIN for that", "error", err)
+			log.Debug("nftables tells of no changes, so only surveys find them", "error", err)
 		}
 		return nil
 	})

@@ -23,6 +23,7 @@ const (
 // settle surveys until ctx ends. Surveys take half of a core at most.
 func (f *fib) settle(ctx context.Context) {
 	var due <-chan time.Time
+	traitsDue := time.After(confirmAfter)
 	for {
 		doubted := false
 		select {
@@ -31,6 +32,15 @@ func (f *fib) settle(ctx context.Context) {
 		case <-f.doubted:
 			doubted = true
 		case <-due:
+		case <-traitsDue: // No event tells of tcx, the older iptables or a proxy's entry, and a survey of many routes is rare.
+			start := time.Now()
+			if devices, err := f.kernel.devices(f.devices); err == nil {
+				f.surveyTraits(devices)
+			} else {
+				f.doubt()
+			}
+			traitsDue = time.After(max(confirmAfter, restFactor*time.Since(start)))
+			continue
 		}
 		start := time.Now()
 		changed := f.survey()
@@ -73,12 +83,9 @@ func (f *fib) trySurvey() (changed bool, _ error) {
 	if err != nil {
 		return false, err
 	}
-	ofDevices, err := f.kernel.traitsOf(devices)
-	if err != nil {
-		return false, err
-	}
+	f.surveyTraits(devices)
 	f.mu.Lock()
-	f.devices, f.newer, f.traits.ofDevices, f.traits.outdated = devices, map[target]route{}, ofDevices, true
+	f.newer = map[target]route{}
 	expected := len(f.routes)
 	f.mu.Unlock()
 	f.expiry = time.Time{}

@@ -2,7 +2,7 @@ package linux
 
 import (
 	"cmp"
-	"encoding/binary"
+	"maps"
 	"math"
 	"net/netip"
 	"slices"
@@ -15,11 +15,10 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 )
 
-var neighbourGroups = []uint32{unix.RTNLGRP_NEIGH}
-
 // traits is what decides a packet's fate beside its route. The fib's lock guards it.
 type traits struct {
-	ofDevices []rule.PortTrait
+	// surveyed has those that come from no route or neighbour.
+	surveyed map[rule.PortTrait]bool
 	// ways counts the routes that have each set of them, and gateways has those that they name.
 	ways     map[waysOf]int
 	gateways map[neighbour]bool
@@ -56,9 +55,7 @@ func (ts *traits) count(t target, r route, delta int) {
 
 func (ts *traits) list(devices map[uint32]device) map[rule.PortTrait]bool {
 	all, indexes := map[rule.PortTrait]bool{}, map[string]uint32{}
-	for _, trait := range ts.ofDevices {
-		all[trait] = true
-	}
+	maps.Copy(all, ts.surveyed)
 	for _, d := range devices {
 		indexes[d.name] = d.index
 	}
@@ -110,51 +107,40 @@ func (f *fib) tellTraits() {
 	}
 }
 
-// noteNeighbour returns the one that a message is about. One that has failed stays so while the kernel asks again.
-func noteNeighbour(stations map[neighbour]rule.MAC, m netlink.Message) (n neighbour, _ error) {
-	list, err := attributes(m.Data, unix.SizeofNdMsg)
-	if err != nil || !unspecified(m.Data[0]).IsValid() {
-		return n, err
-	}
-	var station rule.MAC
-	for n.index = binary.NativeEndian.Uint32(m.Data[4:]); list.Next(); {
-		switch list.Type() {
-		case unix.NDA_DST:
-			n.address, _ = netip.AddrFromSlice(list.Bytes())
-		case unix.NDA_LLADDR:
-			copy(station[:], list.Bytes())
+// surveyTraits reads all that decides a packet's fate beside routes and rules. What it cannot read is a trait too.
+func (f *fib) surveyTraits(devices map[uint32]device) {
+	k, found := f.kernel, map[rule.PortTrait]bool{}
+	everywhere := func(read func() ([]rule.Trait, error)) func(map[uint32]device) ([]rule.PortTrait, error) {
+		return func(map[uint32]device) (all []rule.PortTrait, _ error) {
+			traits, err := read()
+			for _, trait := range traits {
+				all = append(all, rule.PortTrait{Trait: trait})
+			}
+			return all, err
 		}
 	}
-	if m.Header.Type == unix.RTM_DELNEIGH {
-		delete(stations, n)
-	} else if station != (rule.MAC{}) || binary.NativeEndian.Uint16(m.Data[8:])&unix.NUD_FAILED != 0 {
-		stations[n] = station
+	for what, read := range map[string]func(map[uint32]device) ([]rule.PortTrait, error){
+		"settings": k.settings, "tc": k.qdiscs, "tcx": k.programs, "proxy ARP": k.proxies,
+		"nftables": everywhere(k.nftables), "iptables": everywhere(k.iptables), "IPsec": everywhere(k.ipsec),
+		"neighbours": func(map[uint32]device) ([]rule.PortTrait, error) { return nil, f.listNeighbours() },
+	} {
+		traits, err := read(devices)
+		if err != nil {
+			traits = append(traits, rule.PortTrait{Trait: rule.Unread + rule.Trait(what)})
+		}
+		if err != nil && !f.unreadable[what] {
+			k.log.Warn(what+" cannot be read, so no trace or audit through this router is sound", "error", needing("CAP_NET_ADMIN", err))
+		}
+		f.unreadable[what] = err != nil
+		for _, trait := range traits {
+			found[trait] = true
+		}
 	}
-	return n, list.Err()
-}
-
-func (f *fib) listNeighbours() error {
-	stations := map[neighbour]rule.MAC{}
-	err := f.kernel.dump(unix.RTM_GETNEIGH, unix.SizeofNdMsg, func(m netlink.Message) error {
-		_, err := noteNeighbour(stations, m)
-		return err
-	})
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.traits.stations, f.traits.outdated = stations, true
+	f.traits.outdated = f.traits.outdated || !maps.Equal(f.traits.surveyed, found) || !maps.Equal(f.devices, devices)
+	f.devices, f.traits.surveyed = devices, found
 	f.tellTraits()
-	return err
-}
-
-func (f *fib) hearNeighbour(m netlink.Message) error {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	n, err := noteNeighbour(f.traits.stations, m)
-	if f.traits.gateways[n] {
-		f.traits.outdated = true
-		f.tellTraits()
-	}
-	return err
 }
 
 // setting names an interface's, or with allInterfaces the router's, for one family.
@@ -166,11 +152,11 @@ type setting struct {
 const allInterfaces = math.MaxUint32
 
 // treatment is what becomes of the packets that come in by an interface.
-type treatment struct{ forwards, checksSources bool }
+type treatment struct{ forwards, checksSources, proxies bool }
 
 // parseTreatment knows that for IPv6 forwarding is one setting for all, unless it is forced.
 func parseTreatment(message []byte) (of setting, is treatment, _ error) {
-	const headerBytes, index, forwarding, reversePath, forced = 4, 1, 2, 3, 9
+	const headerBytes, index, forwarding, reversePath, proxy, forced = 4, 1, 2, 3, 5, 9
 	list, err := attributes(message, headerBytes)
 	if err != nil {
 		return of, is, err
@@ -184,32 +170,27 @@ func parseTreatment(message []byte) (of setting, is treatment, _ error) {
 			is.forwards = list.Uint32() != 0 || is.forwards
 		case kind == reversePath:
 			is.checksSources = list.Uint32() != 0
+		case kind == proxy:
+			is.proxies = list.Uint32() != 0
 		}
 	}
 	return of, is, list.Err()
 }
 
-// traitsOf returns the interfaces' own.
-func (k kernel) traitsOf(devices map[uint32]device) (all []rule.PortTrait, _ error) {
+// settings returns the interfaces' own traits.
+func (k kernel) settings(devices map[uint32]device) (all []rule.PortTrait, _ error) {
 	set := map[setting]treatment{}
 	err := k.dump(unix.RTM_GETNETCONF, 4, func(m netlink.Message) error {
 		of, is, err := parseTreatment(m.Data)
 		set[of] = is
 		return err
 	})
-	hooked, shaped, failure := k.classified(devices)
-	filters, _ := k.netfilter() // Run has warned if the agent may not read it all.
-	for _, trait := range filters {
-		all = append(all, rule.PortTrait{Trait: trait})
+	if err != nil {
+		return nil, err
 	}
 	var plain []device
+	proxies := map[uint32]bool{}
 	for _, d := range devices {
-		if hooked[d.index] {
-			all = append(all, rule.PortTrait{Port: d.name, Trait: rule.Classified})
-		}
-		if shaped[d.index] {
-			all = append(all, rule.PortTrait{Port: d.name, Trait: rule.Shaped})
-		}
 		if !d.plain {
 			continue
 		}
@@ -226,6 +207,9 @@ func (k kernel) traitsOf(devices map[uint32]device) (all []rule.PortTrait, _ err
 		if set[setting{unix.AF_INET, d.index}].checksSources || set[setting{unix.AF_INET, allInterfaces}].checksSources {
 			all = append(all, rule.PortTrait{Port: d.name, Trait: rule.ChecksSources})
 		}
+		if d.privateVLAN || set[setting{unix.AF_INET, d.index}].proxies || set[setting{unix.AF_INET, allInterfaces}].proxies {
+			proxies[d.index] = true
+		}
 		for _, port := range []string{d.name, cmp.Or(devices[d.parent].name, d.name)} {
 			all = append(all, rule.PortTrait{Port: port, Trait: rule.OwnAddress, Station: d.address})
 		}
@@ -241,5 +225,5 @@ func (k kernel) traitsOf(devices map[uint32]device) (all []rule.PortTrait, _ err
 			all = append(all, rule.PortTrait{Port: d.name, Trait: trait})
 		}
 	}
-	return all, cmp.Or(err, failure)
+	return append(all, spread(rule.ProxyARP, proxies, devices)...), nil
 }

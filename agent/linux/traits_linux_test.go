@@ -26,7 +26,12 @@ func (h *heard) hasTrait(text string) bool { return h.flows["60399 invalid Prefi
 func TestWhatNoRouteShowsIsReported(t *testing.T) {
 	const route = "route add 10.9.0.0/16 via 10.0.1.2\n"
 	for commands, want := range map[string]string{
-		"link set f1 down":                                               "e1 dark or blocked",
+		"link set f1 down":                    "e1 dark or blocked",
+		"neighbour add proxy 10.9.0.1 dev e1": "e1 has proxy ARP",
+		"neighbour add proxy 10.9.0.1 dev e2\nlink add twin link e2 type macvlan": "twin has proxy ARP",
+		"neighbour add proxy fd09::1 dev e1":                                      "e1 has proxy NDP",
+		"xfrm policy add dst 10.9.0.0/16 dir fwd action block":                    "has IPsec policies",
+		"xfrm policy add dst fd09::/16 dir out tmpl proto esp":                    "has IPsec policies",
 		"link set e1 arp off":                                            "e1 has ARP off",
 		"link set e1 address 06:00:00:00:00:01":                          "e1 own address: 06:00:00:00:00:01",
 		"address add fe80::7/64 dev e2 nodad":                            "e2 own address: fe80::7",
@@ -40,8 +45,7 @@ func TestWhatNoRouteShowsIsReported(t *testing.T) {
 		}
 		must.Pass(t, r.ip(commands))
 		must.Await(t, want, func() bool {
-			f, h := r.read()
-			must.Pass(t, f.listNeighbours())
+			_, h := r.read()
 			return h.hasTrait(want)
 		})
 	}
@@ -99,7 +103,7 @@ func TestOnlyChainsThatCanStopAPacketAreReported(t *testing.T) {
 	} {
 		r := newRouter(t)
 		must.Get(r.Run(exec.Command("nft", "table "+chain)))
-		if got := must.Get(r.netfilter()); !slices.Equal(got, want) {
+		if got := must.Get(r.nftables()); !slices.Equal(got, want) {
 			t.Errorf("%s gives %q", chain, got)
 		}
 	}
@@ -125,14 +129,8 @@ func TestAHookCountsForEveryInterfaceWhosePacketsMeetIt(t *testing.T) {
 			continue
 		}
 		var got []string
-		devices := must.Get(r.devices(nil))
-		hooked, shaped, err := r.classified(devices)
-		must.Pass(t, err)
-		for index := range hooked {
-			got = append(got, devices[index].name)
-		}
-		for index := range shaped {
-			got = append(got, "out of "+devices[index].name)
+		for _, found := range must.Get(r.qdiscs(must.Get(r.devices(nil)))) {
+			got = append(got, map[rule.Trait]string{rule.Shaped: "out of "}[found.Trait]+found.Port)
 		}
 		if slices.Sort(got); strings.Join(got, " ") != want {
 			t.Errorf("%q hooks %v", commands, got)
@@ -148,7 +146,7 @@ func TestAProgramForXDPIsAHook(t *testing.T) {
 			return nil
 		})
 		d := must.Get(parseDevice(append(make([]byte, unix.SizeofIfInfomsg), must.Get(list.Encode())...)))
-		if hooked, _, err := newRouter(t).classified(map[uint32]device{0: d}); err != nil || len(hooked) != int(mode) {
+		if hooked, err := newRouter(t).qdiscs(map[uint32]device{0: d}); err != nil || len(hooked) != int(mode) {
 			t.Errorf("in the mode %d, %v are hooked: %v", mode, hooked, err)
 		}
 	}

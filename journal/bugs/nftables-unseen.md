@@ -1,19 +1,22 @@
 # `trace` does not see a router's nftables
 
-**Found by** the model that wrote [port-traits](../port-traits.md).
+**Found by** the model that wrote [port-traits](../port-traits.md). A study (by a model) added IPsec, `tcx`, proxy ARP and discarded errors.
 
-**How it shows.** A router's forward chain drops every packet, and `trace` says "delivered".
+**How it showed.** A router's forward chain drops every packet, `trace` says "delivered", and `audit` exits with 0.
 
-**Cause.** The agent read only routes and ports. Linux lists nftables, and tells of its changes, only to a process with `CAP_NET_ADMIN`, and the package gives the agent only `CAP_NET_RAW`. I (a model) know of no sign of a chain that needs less.
+**Cause.** Linux lists nftables, IPsec's policies and `tcx` only to a process with `CAP_NET_ADMIN`, and the package gave only `CAP_NET_RAW`. The agent took every error for "no rules". It never asked about the other three.
 
-**Fixed for an agent that has that capability.** Each survey lists the chains. One that a hook calls, and that has a rule or drops by default, adds a way that cannot be followed. Input chains do so only for the router's own addresses, and output chains never.
-The tables of the older iptables count too, and root can see those with no capability.
-
-**Open for one that lacks it,** which only warns at its start.
+**Fix.** One table in `surveyTraits` lists all that the agent reads beside routes. A reader that fails gives the trait `cannot read WHAT`, so no later reader can forget to. Only the errors that mean "this kernel has no such thing" count as none.
+`trace` and `audit` name the router and the thing. The table is read each second, apart from the routes: `tcx`, the older iptables and proxy entries have no events, and with 100,000 routes a survey comes minutes apart.
 
 | Option | Verdict |
 |---|---|
-| Doubt every router whose agent cannot read nftables | Built, and the case passed. The lead, a model, refused it: no audit that follows the released manual would exit with 0 again, and operators would learn to ignore 3. |
-| Give the capability in the package | An agent that talks to the network could then change routes. It is left to the operator, as a drop-in. |
+| Warn in the agent's log | It was so. The answer stays wrong. |
+| Doubt every router that cannot read, and keep the package's one capability | Built earlier, and refused: no audit that follows the manual would exit with 0, and operators would learn to ignore 3. |
+| That, and the package gives `CAP_NET_ADMIN` and the call `bpf` | Chosen. A thief of the process could now change routes, as that of a bridge's agent can change flows. An operator who takes the capability away gets 3, and the reason. |
+| A second process that holds the capability and only reads | Not built. It is the better design if that theft matters. Opening the sockets and then dropping the capability should not do, since netlink checks the sender at each message. |
+| A trait for each policy's prefix | Not built. `audit` picks its packets by the flows' prefixes, and would pass a narrower policy by. So one policy doubts the whole router. |
 
-**Tests.** `lab/cases/routers/nftables-unseen` shows what is open. `TestOnlyChainsThatCanStopAPacketAreReported` in agent/linux reads real chains, and `TestWhatARouterMayDoUnseenIsNotFollowed` follows the trait.
+**Left.** An agent of an earlier release says nothing of what it cannot read. No agent looks for IPVS, the older ebtables, BPF on netfilter's hooks or a switching chip. The unit's new lines were not run under systemd.
+
+**Tests.** `lab/cases/routers/nftables-unseen`; `agent/linux/unseen_linux_test.go`, on a real kernel; `TestWhatARouterMayDoUnseenIsNotFollowed` and `TestANeighbourThatMayBeAProxyIsFollowed`.

@@ -98,7 +98,7 @@ func (s *site) cable(i int) {
 
 // startAgent allows no more than the package's unit for routers does.
 func (s *site) startAgent(name string) {
-	s.agents[name] = s.switches[name].start("setpriv --bounding-set=-all,+net_raw --inh-caps=-all cairn-agent")
+	s.agents[name] = s.switches[name].start("setpriv --bounding-set=-all,+net_raw,+net_admin --inh-caps=-all cairn-agent")
 }
 
 // awaitLinks waits until all links are usable but those that are listed.

@@ -94,7 +94,8 @@ func (a app) audit() *cobra.Command {
 			return nil, err
 		}
 		r.note(asOf.Time, network.Switches, network.Links)
-		if r.Unfollowed += len(r.Full) + len(r.Unheard) + len(r.Contested); len(tally.counts) > 0 {
+		r.noteUnread(network.Switches, snapshot)
+		if r.Unfollowed += len(r.Full) + len(r.Unheard) + len(r.Contested) + len(r.Unread); len(tally.counts) > 0 {
 			return r, errAudit
 		}
 		if r.Unfollowed > 0 {

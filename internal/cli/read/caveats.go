@@ -1,12 +1,15 @@
 package read
 
 import (
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/internal/state/trace"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -17,6 +20,8 @@ type caveats struct {
 	Unheard []string `json:"unheard_switches,omitempty"`
 	// Contested has those whose keys have two holders.
 	Contested []string `json:"contested_switches,omitempty"`
+	// Unread has, by router, what its agent cannot read.
+	Unread map[string][]string `json:"unread,omitempty"`
 }
 
 // A switch has lateBy to report a heartbeat, and answerWithin to report a link down once its other end has.
@@ -54,7 +59,25 @@ func (c *caveats) note(now time.Time, switches []*client.Switch, links []*pb.Lin
 	}
 }
 
+func (c *caveats) noteUnread(switches []*client.Switch, flows *trace.Snapshot) {
+	c.Unread = map[string][]string{}
+	for _, sw := range switches {
+		if unread := flows.Unread(sw.Name); len(unread) > 0 {
+			c.Unread[sw.Name] = unread
+		}
+	}
+}
+
 func (c caveats) print(p *printer) {
+	routers := map[string][]string{}
+	for name, unread := range c.Unread {
+		what := strings.Join(unread, ", ")
+		routers[what] = append(routers[what], name)
+	}
+	for _, what := range slices.Sorted(maps.Keys(routers)) {
+		slices.Sort(routers[what])
+		p.line("their agents cannot read %s, which may drop or divert any packet (their logs say why): %s", what, strings.Join(routers[what], " "))
+	}
 	for _, name := range c.Full {
 		p.line("%s has reached the view's limit on flows, so it may have others that were not followed", name)
 	}

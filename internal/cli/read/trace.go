@@ -102,6 +102,7 @@ func (a app) trace() *cobra.Command {
 			return nil, network.err
 		}
 		r.note(asOf.Time, network.switches, network.links)
+		r.noteUnread(network.switches, network.Snapshot)
 		return r, nil
 	})
 }

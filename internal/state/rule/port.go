@@ -45,6 +45,13 @@ const (
 	// These have no port. Netfilter may drop or change any of a router's packets, or with NetfilterAtInput those for the router itself.
 	Netfilter        Trait = "has rules for netfilter"
 	NetfilterAtInput Trait = "has rules for netfilter's input"
+	// IPsec has no port either, and may do the same.
+	IPsec Trait = "has IPsec policies"
+	// Unread is followed by the name of something that may decide the fate of any packet, and that the agent cannot read.
+	Unread Trait = "cannot read "
+	// A router's port with one of these may answer for addresses that are not the router's, and forward their packets.
+	ProxyARP Trait = "has proxy ARP"
+	ProxyNDP Trait = "has proxy NDP"
 	// A router's port with NoARP passes packets only if neighbours were entered by hand.
 	NoARP Trait = "has ARP off"
 	// IPv6Disabled ports take no IPv6, even for the router itself.

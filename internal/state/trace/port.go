@@ -1,11 +1,16 @@
 package trace
 
 import (
+	"strings"
+
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 )
 
 func (t *Table) addTrait(p rule.PortTrait) {
 	put((*map[rule.PortTrait]int)(&t.traits), p, 1)
+	if what, unread := strings.CutPrefix(string(p.Trait), string(rule.Unread)); unread {
+		t.unread = append(t.unread, what)
+	}
 	if of := (rule.PortTrait{Port: p.Port, Trait: p.Trait}); p.Trait == rule.IPv4Gateway || p.Trait == rule.IPv6Gateway {
 		put(&t.gateways, of, append(t.gateways[of], p))
 	}

@@ -74,7 +74,7 @@ func TestNoPacketIsDeliveredThatAPortLoses(t *testing.T) {
 
 func TestWhatARouterMayDoUnseenIsNotFollowed(t *testing.T) {
 	for trait, doubted := range map[rule.PortTrait]bool{
-		{Trait: rule.Netfilter}: true, {Trait: rule.NetfilterAtInput}: false,
+		{Trait: rule.Netfilter}: true, {Trait: rule.NetfilterAtInput}: false, {Trait: rule.IPsec}: true, {Trait: rule.Unread + "nftables"}: true,
 		{Port: "w", Trait: rule.NoARP}: true, {Port: "out", Trait: rule.NoARP}: true, {Port: "w", Trait: rule.IPv6Disabled}: false,
 		{Port: "w", Trait: rule.Shaped}: false, {Port: "out", Trait: rule.Shaped}: true,
 	} {
@@ -83,6 +83,19 @@ func TestWhatARouterMayDoUnseenIsNotFollowed(t *testing.T) {
 		if s.Table("e").Add(trait.Flow()); doubted {
 			want = []trace.Fate{trace.Unknown, trace.Delivered}
 		}
+		wantOutcomes(t, trait, s, want...)
+	}
+}
+
+func TestANeighbourThatMayBeAProxyIsFollowed(t *testing.T) {
+	for trait, want := range map[rule.PortTrait][]trace.Fate{
+		{Port: "w", Trait: rule.ProxyARP}:   {trace.Unknown, trace.Delivered},
+		{Port: "w", Trait: rule.ProxyNDP}:   {trace.Unclaimed},
+		{Port: "out", Trait: rule.ProxyARP}: {trace.Unclaimed},
+	} {
+		s := pair()
+		addRoutes(s, "w 10.1.0.0/16 on_link e,e 10.1.0.0/16 on_link out")
+		s.Table("e").Add(trait.Flow())
 		wantOutcomes(t, trait, s, want...)
 	}
 }

@@ -19,9 +19,9 @@ const (
 func (f *follower) route(steps []Step, port string, w wrapping) {
 	at := steps[len(steps)-1]
 	table, byGateway := f.Table(at.Switch), at.entry.hasGateway(port)
-	off, gateway := rule.NoIPv4, rule.IPv4Gateway
+	off, gateway, proxy := rule.NoIPv4, rule.IPv4Gateway, rule.ProxyARP
 	if f.packet.Dst.Is6() {
-		off, gateway = rule.NoIPv6, rule.IPv6Gateway
+		off, gateway, proxy = rule.NoIPv6, rule.IPv6Gateway, rule.ProxyNDP
 	}
 	if w.gateways = nil; byGateway {
 		w.gateways = table.gateways[rule.PortTrait{Port: port, Trait: gateway}]
@@ -44,7 +44,12 @@ func (f *follower) route(steps []Step, port string, w wrapping) {
 	case !linked && byGateway:
 		f.end(steps, PassedOn)
 	case linked && !byGateway && f.read(far.Switch).disowns(far, &f.packet):
-		f.end(steps, Unclaimed)
+		if !f.read(far.Switch).traits.Has(far.Port, proxy) {
+			f.end(steps, Unclaimed)
+			return
+		}
+		f.end(steps, Unknown) // It may answer for the address, or not.
+		f.send(steps, port, w)
 	default:
 		f.send(steps, port, w)
 	}
@@ -52,7 +57,8 @@ func (f *follower) route(steps []Step, port string, w wrapping) {
 
 // mayNotRoute reports whether something that the view does not hold may decide a packet's fate before a router's routes do.
 func (t *Table) mayNotRoute(in string, p *Packet) bool {
-	return t.traits.Has("", rule.Netfilter) || t.mayComeBy(in, rule.Classified) || p.Dst.Is4() && t.mayComeBy(in, rule.ChecksSources)
+	return len(t.unread) > 0 || t.traits.Has("", rule.Netfilter) || t.traits.Has("", rule.IPsec) ||
+		t.mayComeBy(in, rule.Classified) || p.Dst.Is4() && t.mayComeBy(in, rule.ChecksSources)
 }
 
 // mayLose is that for a packet that a route sends to a port. One whose in-port is not given came by a port that takes it.

@@ -1,6 +1,10 @@
 package trace
 
-import "github.com/cairn-sdn/cairn/proto/pb"
+import (
+	"slices"
+
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
 
 // Snapshot is a Network that is held in memory.
 type Snapshot struct {
@@ -38,6 +42,11 @@ func (s *Snapshot) Table(sw string) *Table {
 		s.tables[sw] = t
 	}
 	return t
+}
+
+// Unread returns what a switch's agent has said that it cannot read, in order.
+func (s *Snapshot) Unread(sw string) []string {
+	return slices.Sorted(slices.Values(s.Table(sw).unread))
 }
 
 // Link implements Network.

@@ -84,6 +84,7 @@ type Table struct {
 	applianceIn    string
 	appliancePorts map[string]bool
 	traits         rule.Traits
+	unread         []string
 	// gateways has those of each port and family.
 	gateways map[rule.PortTrait][]rule.PortTrait
 	// continues has a stand-in for each table that sends its misses on to the next. MissesUnknown says that any may.

@@ -4,8 +4,6 @@
 . "$(dirname "$0")/../lib.sh"; needs nft
 triangle
 awk 'BEGIN { for (i = 0; i < 100000; i++) printf "route add blackhole %d.%d.%d.0/24\n", 20 + i / 65536, i / 256 % 256, i % 256 }' | at e ip -batch - || broken "no routes"
-printf 'name = "e"\nkey = "t/switches/e.key"\ntrust = "t/trust"\ndriver = "linux"\n' > e.toml
-start agent-e nsenter --net=ns/e setpriv --bounding-set=-all,+net_raw,+net_admin --inh-caps=-all "$BIN/cairn-agent" --config e.toml
 agents; delivered() { trace w 10.3.0.7 && [ "$FATES" = delivered ]; }
 within 120 eval '(delivered)' || broken "the view is not whole"; sleep 20; delivered || broken "the view is not whole"
 ! grep -q 'nftables cannot be read' agent-e.log || broken "the agent may not read nftables"
