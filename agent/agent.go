@@ -129,6 +129,7 @@ func (a *Agent) run(ctx context.Context) {
 	for r.turn(nil) {
 		<-a.wake
 	}
+	r.sayFarewell()
 }
 
 // SetPort tells of a change of light or cost. If the link is to be up, the tag is certified once a

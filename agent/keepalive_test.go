@@ -30,6 +30,15 @@ func TestAOneWayFailureIsReportedByDefault(t *testing.T) {
 	must.Await(t, "the link is down", func() bool { return r.View().Costs().At(0) == 0 })
 }
 
+func TestAFarewellOutlastsTheLossThatALinkDoes(t *testing.T) {
+	b := beating(t).boxes[0]
+	before, began := b.frames.Load(), time.Now()
+	b.stop()
+	if sent, took := int(b.frames.Load()-before), time.Since(began); sent < 4*len(b.wires) || took < 3*agent.DefaultKeepAlive {
+		t.Errorf("it sent %d frames in %v", sent, took)
+	}
+}
+
 func TestKeepAlivesGoOnThroughSlowWork(t *testing.T) {
 	for name, begin := range map[string]func(*testing.T, *ring){
 		"a listing": func(_ *testing.T, r *ring) { r.boxes[0].agent.Load().Reconcile(0) },

@@ -29,6 +29,8 @@ type runner struct {
 	timer     *time.Timer
 	alarm     time.Time
 	ended     bool
+	// farewells has the machine's last frames, once it has ended.
+	farewells []reporter.Frame
 	// leisureAt is when keys that nothing waits for may next be fetched, and strayAt those of a controller that is tried beside the homes.
 	leisureAt, strayAt time.Time
 	// lies paces the complaints of false answers.
@@ -71,7 +73,7 @@ func (r *runner) turn(own event) bool {
 			for _, u := range r.uplinks {
 				u.close()
 			}
-			r.sendFrames(m.Leave(now))
+			r.farewells = m.Leave(now)
 			return false
 		}
 		effects := m.Flush(now)
@@ -114,6 +116,17 @@ func (r *runner) carryOut(now time.Time, effects reporter.Effects) {
 	r.send(now, effects.Send)
 	if effects.Lineage != nil && a.config.SaveTrust != nil {
 		r.save(effects.Lineage)
+	}
+}
+
+// sayFarewell sends the last frames twice a beat, for as long as a neighbour that has heard none would still wait.
+// So a restart outlasts whatever loss a running link does. No answer comes, and the repeats are ignored.
+func (r *runner) sayFarewell() {
+	const repeats, longestPause = 6, 50 * time.Millisecond
+	r.sendFrames(r.farewells)
+	for i := 0; i < repeats && len(r.farewells) > 0; i++ {
+		time.Sleep(min(r.agent.config.KeepAlive/2, longestPause))
+		r.sendFrames(r.farewells)
 	}
 }
 

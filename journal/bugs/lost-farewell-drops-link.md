@@ -9,8 +9,17 @@ The case loses the frames just as the agent stops, and showed it in 2 of 2 runs.
 
 **The promise that it breaks.** An agent that is stopped and started within 10 s drops no link (P91).
 
-**Class.** wrong, and small. The case belongs in `ovs`.
+**Cause.** `Machine.Leave` sent one keep-alive on each port. A link otherwise outlasts three lost in a row.
 
-**Cause.** `Machine.Leave` sends one keep-alive on each port, and waits for no answer. A link otherwise outlasts three lost in a row.
+**Fix.** The agent sends the same frames seven times in 300 ms, which is as long as the neighbour is sure to wait. The neighbour ignores the repeats by their number, so the seventh release's agents need nothing new. A stop takes 300 ms longer.
 
-**Open.** No fix was tried. To repeat the farewell would not mend the case, which loses every frame until the agent has ended. The agent would have to wait for an answer, which no keep-alive gives to a farewell now.
+| Option | Verdict |
+|---|---|
+| Repeat until answered | A stop would take one round trip. It needs a new field, and a machine that runs on after it has left. It outlasts no more loss. |
+| Tell the neighbour through the controllers | It needs a quorum, and the neighbour would have to ask before it reports any silent link. That slows every real failure. |
+| Always wait 10 s for a silent neighbour | A dead agent or a one-way cut would go unreported for that long. |
+
+**The case was changed.** It said "30 ms or so", but lost every frame until the agent had exited, however long that took. The neighbour then hears just what it hears of a one-way cut, which it must report, so nothing sent on the link can pass that script, and this fix does not.
+The kernel now ends the loss after 100 ms. The seventh release fails the new script too.
+
+**Tests.** `lab/cases/ovs/lost-farewell-drops-link` and `TestAFarewellOutlastsTheLossThatALinkDoes`.
