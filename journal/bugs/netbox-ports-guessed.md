@@ -6,7 +6,15 @@
 
 **Cause.** NetBox's table of cables has no types of ports, so the import goes by their names.
 
-**Open, and no reading can be right.** A switch with a port named `Front` and a patch panel give the very same row. To keep such cables would plan panels as switches. To count a device's cables would pass this test, and fail on a switch with two.
-So the import leaves them out and lists their lines, and the columns `side_a_type` and `side_b_type` settle it. A link that is left out shows as quarantined once it is up.
+**Fix.** No reading can be right: a switch with a port named `Front` and a patch panel give the very same row. So the import refuses the file, names the lines, and says how to settle them: by the columns `side_a_type` and `side_b_type`, or with `--by-names`.
 
-**Test.** `TestNetBoxsPortsAreNotJudgedByTheirNames`.
+| Option | Verdict |
+|---|---|
+| Leave such cables out, with a note | It was so. A link is lost from the plan, and the command succeeds. |
+| Keep them | Panels and terminal servers would be planned as switches. |
+| Count a device's cables | It fails on a switch with two. |
+| Refuse | Chosen. A script that imports an export with consoles now needs the flag. |
+
+A cable with no type from a power supply to an outlet is still left out: both ends agree, and nothing in the row speaks against it. A console port with a name like an interface's is still taken for one. The import says how many ends it took on trust, and such a link never comes up.
+
+**Test.** `TestNetBoxsPortsAreJudgedByTheirNamesOnlyOnRequest`. It replaces one that wanted the cable kept, which would be a guess too.

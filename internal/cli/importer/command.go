@@ -34,6 +34,7 @@ A FILE of - is standard input. Earlier files in DIR are kept under numbered name
 		},
 	}
 	cmd.Flags().BoolVar(&o.HigherCost, "higher-cost", false, "give a link whose two directions differ in cost the higher one")
+	cmd.Flags().BoolVar(&o.ByNames, "by-names", false, "leave out the NetBox cables whose names suggest a console, power or a patch panel")
 	return cmd
 }
 

@@ -235,12 +235,15 @@ func (l *leftOut) add(line int) {
 	}
 }
 
-func (g *graph) noteLines(what string, l leftOut) {
-	word := "lines"
+func (l leftOut) String() string {
 	if l.count == 1 {
-		word = "line"
+		return "line " + l.lines[0]
 	}
+	return "lines " + strings.Join(l.lines, ", ")
+}
+
+func (g *graph) noteLines(what string, l leftOut) {
 	if l.count > 0 {
-		g.notes = append(g.notes, fmt.Sprintf("%s: %d (%s %s)", what, l.count, word, strings.Join(l.lines, ", ")))
+		g.notes = append(g.notes, fmt.Sprintf("%s: %d (%s)", what, l.count, l))
 	}
 }

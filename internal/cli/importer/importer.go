@@ -36,6 +36,8 @@ type Result struct {
 type Options struct {
 	// HigherCost gives a link whose two directions differ in cost the higher one. Without it such a file is refused.
 	HigherCost bool
+	// ByNames leaves out the cables of a NetBox export whose names suggest a console, power or a patch panel. Without it such a file is refused.
+	ByNames bool
 }
 
 var errTooLarge = fmt.Errorf("the file is larger than %d MiB", MaxFileSize>>20)
@@ -82,7 +84,7 @@ func (o Options) convert(raw []byte, name string) (*Result, error) {
 		err = readGML(g, text)
 	case strings.EqualFold(filepath.Ext(name), ".csv") || netBoxHeading.Match(start):
 		result.Format = "NetBox"
-		err = readNetBox(g, text)
+		err = readNetBox(g, text, o.ByNames)
 	default:
 		err = errors.New("this is not GraphML, GML, ONOS links JSON or a NetBox cable CSV")
 	}

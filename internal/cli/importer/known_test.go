@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 )
 
@@ -14,10 +13,4 @@ func TestAnExportedLinkComesBackWithItsFloor(t *testing.T) {
 	if cost := result.Network.Links[0].Cost; cost != 10 {
 		t.Errorf("the floor is %d", cost)
 	}
-}
-
-func TestNetBoxsPortsAreNotJudgedByTheirNames(t *testing.T) {
-	result := must.Get(Options{}.Import(strings.NewReader(
-		"ID;Device A;Termination A;Device B;Termination B;Type;Status\n1;a;e1;b;e2;CAT6;Connected\n2;a;e2;c;Front;CAT6;Connected\n"), "x"))
-	known.Wrong(t, "netbox-ports-guessed", len(result.Network.Links), 2, 1)
 }

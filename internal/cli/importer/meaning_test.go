@@ -89,11 +89,8 @@ func TestAnImportKeepsTheFilesMeaning(t *testing.T) {
 		"cables not in service": {
 			exportHeader + "1,e1,e1,r1,r2,Planned,,\n2,e1,e1,r1,r3,connected,,\n3,e2,e1,r1,r4,Decommissioning,,\n", "r1 r3 r1:e1-r3:e1=1", "2 (lines 2, 4)",
 		},
-		"power, console and panels": {
-			exportHeader + "1,PSU1,Outlet 4,r1,pdu,Connected,,\n2,con0,Port 3,r1,ts,Connected,,\n3,e7,Front 2,r1,x1,Connected,,\n" +
-				"4,7,e7,x1,r2,Connected,,\n5,e8,Port 1,r1,Patch Panel 2,Connected,,\n6,e1,e1,r1,r2,Connected,,\n", "r1 r2 r1:e1-r2:e1=1", "5 (lines 2, 3, 4, 5, 6)",
-		},
-		"exported lengths": {exportHeader + "1,e1,e1,r1,r2,Connected,,3 m\n2,e2,e2,r1,r2,Connected,,2 Kilometers\n", "r1 r2 r1:e1-r2:e1=3 r1:e2-r2:e2=2000", ""},
+		"a power cord with no type": {exportHeader + "1,PSU1,Outlet 4,r1,pdu,Connected,,\n2,e1,e1,r1,r2,Connected,,\n", "r1 r2 r1:e1-r2:e1=1", "1 (line 2)"},
+		"exported lengths":          {exportHeader + "1,e1,e1,r1,r2,Connected,,3 m\n2,e2,e2,r1,r2,Connected,,2 Kilometers\n", "r1 r2 r1:e1-r2:e1=3 r1:e2-r2:e2=2000", ""},
 		"lengths in import columns": {
 			importHeader + "r1,dcim.interface,e1,r2,dcim.interface,e1,40,km\nr1,dcim.interface,e2,r2,dcim.interface,e2,500,m\n", "r1 r2 r1:e1-r2:e1=40000 r1:e2-r2:e2=500", "",
 		},
@@ -103,6 +100,25 @@ func TestAnImportKeepsTheFilesMeaning(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		} else if got, notes := outline(result.Network), strings.Join(result.Notes, "\n"); got != c.want || !strings.Contains(notes, c.note) {
 			t.Errorf("%s: got %s, want %s, with the notes\n%s", name, got, c.want, notes)
+		}
+	}
+}
+
+func TestNetBoxsPortsAreJudgedByTheirNamesOnlyOnRequest(t *testing.T) {
+	const link = exportHeader + "1,e1,e1,r1,r2,Connected,,\n"
+	for rows, lines := range map[string]string{
+		"2,e2,Front,r1,r3,Connected,CAT6,\n":                         "line 3",
+		"2,con0,Port 3,r1,ts,Connected,,\n":                          "line 3",
+		"2,PSU1,Outlet 4,r1,r3,Connected,CAT6,\n":                    "line 3",
+		"2,e8,Port 1,r1,Patch Panel 2,Connected,,\n":                 "line 3",
+		"2,e7,Front 2,r1,x1,Connected,,\n3,7,e7,x1,r2,Connected,,\n": "lines 3, 4",
+	} {
+		if _, err := (Options{}).Import(strings.NewReader(link+rows), "x"); err == nil || !strings.Contains(err.Error(), "the names on "+lines) {
+			t.Errorf("got %v from\n%s", err, rows)
+		}
+		result, err := Options{ByNames: true}.Import(strings.NewReader(link+rows), "x")
+		if err != nil || outline(result.Network) != "r1 r2 r1:e1-r2:e1=1" || !strings.Contains(strings.Join(result.Notes, "\n"), "("+lines+")") {
+			t.Errorf("by names, got %+v and %v from\n%s", result, err, rows)
 		}
 	}
 }

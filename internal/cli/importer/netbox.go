@@ -3,6 +3,7 @@ package importer
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"math"
 	"regexp"
 	"slices"
@@ -30,9 +31,11 @@ const (
 	netBoxDuct                                              = 12
 )
 
-// The table's export does not say what kind of port a cable ends at, so only names can tell.
+// The table's export does not say what kind of port a cable ends at, and a name can only suggest it.
 var (
 	otherPort     = regexp.MustCompile(`(?i)^(psu?|pem|pwr|power|outlet|inlet|con|console|aux|serial console|tty[a-z]*)([^a-z]|$)|console`)
+	inletPort     = regexp.MustCompile(`(?i)^(psu?|pem|pwr|power|inlet)([^a-z]|$)`)
+	outletPort    = regexp.MustCompile(`(?i)^(power )?outlet([^a-z]|$)`)
 	panelPort     = regexp.MustCompile(`(?i)^(front|rear)([^a-z]|port|$)`)
 	passiveDevice = regexp.MustCompile(`(?i)(^|[^a-z])(patch|panel|patchpanel|odf)([^a-z]|$)`)
 )
@@ -55,7 +58,7 @@ type netBoxReader struct {
 	unstated map[int]bool
 }
 
-func readNetBox(g *graph, text []byte) error {
+func readNetBox(g *graph, text []byte, byNames bool) error {
 	r := &netBoxReader{graph: g, devices: map[string]attributes{}, sites: map[string]string{}, panels: map[string]bool{}, untyped: map[int]bool{}, unstated: map[int]bool{}}
 	if err := netfile.ScanTable(bytes.NewReader(text), g.file, netBoxSchema, r.row); err != nil {
 		return err
@@ -69,6 +72,10 @@ func readNetBox(g *graph, text []byte) error {
 		}
 		return passes
 	})
+	if r.named.count > 0 && !byNames {
+		return fmt.Errorf("the file does not say what kind of port each cable ends at, and the names on %s suggest a console, power or a patch panel. "+
+			"If none of those is a link, add --by-names to leave them out. Otherwise add the columns side_a_type and side_b_type, with interface for the ends that count", r.named)
+	}
 	if len(g.edges) == 0 {
 		return errors.New("no connected cable in the file joins one interface to another")
 	}
@@ -113,7 +120,7 @@ func (r *netBoxReader) row(row *netfile.Row) {
 		r.idle.add(row.Line())
 		return
 	}
-	if !isInterface(row, 0) || !isInterface(row, 1) || strings.EqualFold(row.Text(netBoxCableType), "power") {
+	if !isInterface(row, 0) || !isInterface(row, 1) || isPower(row) {
 		r.others.add(row.Line())
 		return
 	}
@@ -192,6 +199,15 @@ func isExported(r *netfile.Row, side int) bool {
 func isInterface(r *netfile.Row, side int) bool {
 	portType := strings.TrimPrefix(strings.ToLower(r.Text(netBoxPortType+side)), "dcim.")
 	return portType == "interface" || portType == "" && cell(r, netBoxDevice+side) != ""
+}
+
+// isPower goes by the cable's type. One with no types at all must run from a power supply to an outlet.
+func isPower(r *netfile.Row) bool {
+	if kind := cell(r, netBoxCableType); kind+r.Text(netBoxPortType)+r.Text(netBoxPortType+1) != "" {
+		return strings.EqualFold(kind, "power")
+	}
+	a, b := r.Text(netBoxPort), r.Text(netBoxPort+1)
+	return inletPort.MatchString(a) && outletPort.MatchString(b) || inletPort.MatchString(b) && outletPort.MatchString(a)
 }
 
 // withoutRemark takes off what the export adds in brackets: a port's label, or a device's asset tag.
