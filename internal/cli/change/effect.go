@@ -66,7 +66,7 @@ type harm struct {
 func (e *Effect) harms() []harm {
 	var lost []string
 	for _, c := range e.Changes {
-		if c.After == nil {
+		if c.After == nil && c.Service == "" {
 			lost = append(lost, c.Src+" to "+c.Dst)
 		}
 	}
@@ -93,10 +93,12 @@ type Tally struct {
 
 // RouteChange is one route before and after. Nil means that there is none.
 type RouteChange struct {
-	Src    string `json:"src"`
-	Dst    string `json:"dst"`
-	Before *Path  `json:"before"`
-	After  *Path  `json:"after"`
+	// Service is set if this is a service's path, which its constraints may keep off the route between its ends.
+	Service string `json:"service,omitempty"`
+	Src     string `json:"src"`
+	Dst     string `json:"dst"`
+	Before  *Path  `json:"before"`
+	After   *Path  `json:"after"`
 
 	sameLinks bool
 }
@@ -107,11 +109,8 @@ type Path struct {
 	Switches []string `json:"path"`
 }
 
-func (p *Path) switches() []string {
-	if p == nil {
-		return nil
-	}
-	return p.Switches
+func (p *Path) equal(other *Path) bool {
+	return p == other || p != nil && other != nil && p.Cost == other.Cost && slices.Equal(p.Switches, other.Switches)
 }
 
 // EffectOf compares routes before and after a change, on its cabling and with the drains that held then, so that
@@ -126,7 +125,7 @@ func EffectOf(p *Proposal, now time.Time) (*Effect, error) {
 		return nil, err
 	}
 	before, after := base(now), next(now)
-	c := comparison{before: before, after: after, changes: map[pair]RouteChange{}}
+	c := comparison{before: before, after: after, changes: map[pair]RouteChange{}, paths: map[pair]RouteChange{}}
 	e := &Effect{CutOff: []string{}, Quarantined: []string{}, NotUp: []string{}, Changes: []RouteChange{}}
 	if p.Cabling != nil {
 		e.Version = new(p.Cabling.wire.Version)
@@ -160,8 +159,13 @@ func EffectOf(p *Proposal, now time.Time) (*Effect, error) {
 	for _, change := range c.changes {
 		e.Changes = append(e.Changes, change)
 	}
+	for ends, path := range c.paths {
+		if route, seen := c.changes[ends]; !seen || !route.Before.equal(path.Before) || !route.After.equal(path.After) {
+			e.Changes = append(e.Changes, path)
+		}
+	}
 	slices.SortFunc(e.Changes, func(a, b RouteChange) int {
-		return cmp.Or(cmp.Compare(b.rise(), a.rise()), cmp.Compare(a.Src, b.Src), cmp.Compare(a.Dst, b.Dst), slices.Compare(a.Before.switches(), b.Before.switches()))
+		return cmp.Or(cmp.Compare(b.rise(), a.rise()), cmp.Compare(a.Src, b.Src), cmp.Compare(a.Dst, b.Dst), cmp.Compare(a.Service, b.Service))
 	})
 	return e, nil
 }
@@ -226,7 +230,8 @@ func sample(n int) (pairs []pair, complete bool) {
 
 type comparison struct {
 	before, after *world
-	changes       map[pair]RouteChange
+	// changes has the routes that differ, and paths the worst of the services' between each two ends.
+	changes, paths map[pair]RouteChange
 }
 
 // nearby returns the ends of links whose cost changes, which a sample of a large network would miss.
@@ -249,7 +254,7 @@ func (c *comparison) services(fates []fate) Tally {
 		if f.is.Unpaired && !f.was.Unpaired && ownName(f.Service) > f.DiverseFrom() { // One of the two is lost.
 			f.is.Found = false
 		}
-		c.compare(&t, pair{f.From, f.To}, f.was, f.is, f.new)
+		c.compare(&t, f.Name, pair{f.From, f.To}, f.was, f.is, f.new)
 	}
 	return t
 }
@@ -267,21 +272,24 @@ func (c *comparison) tally(pairs []pair) Tally {
 	wg.Wait()
 	t := Tally{Total: len(pairs)}
 	for i, ends := range pairs {
-		c.compare(&t, ends, ways[i][0], ways[i][1], false)
+		c.compare(&t, "", ends, ways[i][0], ways[i][1], false)
 	}
 	return t
 }
 
 // compare counts a route if it differs or is newly wanted, and keeps the worst change that was seen between its ends.
-func (c *comparison) compare(t *Tally, ends pair, was, is lawful.Way, wanted bool) {
+func (c *comparison) compare(t *Tally, service string, ends pair, was, is lawful.Way, wanted bool) {
 	same := !wanted && was.Found == is.Found && (!is.Found || slices.Equal(was.Switches, is.Switches) && slices.Equal(c.before.links(was.Route), c.after.links(is.Route)))
 	if same && (!is.Found || was.Cost == is.Cost) {
 		return
 	}
 	name := func(sw ident.Switch) string { return c.after.Plan.Switch(sw).Name }
-	change := RouteChange{name(ends[0]), name(ends[1]), c.before.path(was), c.after.path(is), same}
-	if other, seen := c.changes[ends]; !seen || change.rise() > other.rise() {
-		c.changes[ends] = change
+	change, worst := RouteChange{service, name(ends[0]), name(ends[1]), c.before.path(was), c.after.path(is), same}, c.changes
+	if service != "" {
+		worst = c.paths
+	}
+	if other, seen := worst[ends]; !seen || change.rise() > other.rise() {
+		worst[ends] = change
 	}
 	t.count(change)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/cli/change"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
+	"github.com/cairn-sdn/cairn/internal/setup/placement"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -120,7 +121,12 @@ func (d changeDocument) review(now time.Time) (report, error) {
 	if d.Change.Expires != 0 {
 		expires = time.UnixMicro(d.Change.Expires).UTC().Truncate(time.Second)
 	}
+	var fatal []string
+	if d.Next.Roster().Epoch != d.Base.Roster().Epoch {
+		fatal = placement.Of(d.Next.Roster()).Fatal()
+	}
 	return changeReview{
+		WithoutApplications: !d.Change.OnCall && d.Cabling == nil && d.BearsOnRoutes() && len(d.Base.Grants()) > 0, FatalSites: fatal,
 		Change: d.Change.Digest().String(), Cluster: d.Change.Cluster.String(), Note: d.Change.Note, Expires: expires, WithdrawnBy: d.WithdrawnBy(),
 		Differences: change.Describe(d.Proposal), Routes: effect, signing: signingOf(d.Change.Signatures, d.Base), proposal: d.Proposal,
 	}, err
@@ -134,6 +140,10 @@ type changeReview struct {
 	WithdrawnBy string         `json:"withdrawn_by,omitempty"`
 	Differences []change.Line  `json:"differences"`
 	Routes      *change.Effect `json:"routes"`
+	// WithoutApplications says that Routes leaves out the applications' services.
+	WithoutApplications bool `json:"without_applications,omitempty"`
+	// FatalSites is set for a change of the controllers or operators.
+	FatalSites []string `json:"fatal_sites,omitempty"`
 	signing
 
 	proposal *change.Proposal
@@ -154,7 +164,7 @@ func (r changeReview) print(line printer) {
 	if r.proposal.Change.OnCall {
 		return
 	}
-	if p := r.proposal; p.Cabling == nil && p.BearsOnRoutes() && len(p.Base.Grants()) > 0 {
+	if r.WithoutApplications {
 		line("This leaves out the applications' services. 'plan apply' objects if the change harms one.")
 	}
 	switch {
@@ -212,13 +222,17 @@ func printEffect(line printer, e *change.Effect) {
 	list("STRANDED", "; ", e.Stranded)
 	byName()
 	for _, c := range e.Changes[:min(len(e.Changes), examples)] {
-		line("  %s to %s: %s -> %s", c.Src, c.Dst, pathText(c.Before), pathText(c.After))
+		if c.Service == "" {
+			line("  %s to %s: %s -> %s", c.Src, c.Dst, pathText(c.Before, "no route"), pathText(c.After, "no route"))
+		} else {
+			line("  service %s, %s to %s: %s -> %s", c.Service, c.Src, c.Dst, pathText(c.Before, "no path"), pathText(c.After, "no path"))
+		}
 	}
 }
 
-func pathText(p *change.Path) string {
+func pathText(p *change.Path, none string) string {
 	if p == nil {
-		return "no route"
+		return none
 	}
 	return fmt.Sprintf("%s (%d)", strings.Join(p.Switches, " "), p.Cost)
 }

@@ -24,5 +24,5 @@ func TestApplyReadsTheFencesForAFirstService(t *testing.T) {
 	s := founded(t)
 	file := s.signed("--service web,10.0.0.0/8,e1,w1")
 	s.cluster.fences.ReportOnly = map[string]bool{"w1": true}
-	s.refuses("cairnctl plan apply "+file, "leave no route from e1 to w1")
+	s.refuses("cairnctl plan apply "+file, "would stop web")
 }
