@@ -39,6 +39,11 @@ func (f Flow) doesAs(g Flow) bool {
 	return f.Cookie == g.Cookie && f.HardTimeout == g.HardTimeout && bytes.Equal(f.instructions(), g.instructions())
 }
 
+// Equal reports whether two flows are the same entry, and do the same.
+func (f Flow) Equal(g Flow) bool {
+	return f.Table == g.Table && f.Priority == g.Priority && f.Match.Equal(g.Match) && f.doesAs(g)
+}
+
 // Change adds a flow in place of any with its table, priority and match, or removes that one.
 type Change struct {
 	Flow

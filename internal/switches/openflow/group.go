@@ -26,24 +26,34 @@ type Group struct {
 // FastFailover returns a group that gives a packet to the first of its buckets that is live.
 func FastFailover(id GroupID, buckets ...Bucket) Group {
 	const fastFailover = 3
+	return Group{id, fastFailover, encodeBuckets(0, buckets...)}
+}
+
+// Select returns a group that spreads flows evenly over its buckets. Open vSwitch has the datapath hash their addresses and ports.
+func Select(id GroupID, buckets ...Bucket) Group {
+	const selects = 1
+	return Group{id, selects, encodeBuckets(1, buckets...)}
+}
+
+func encodeBuckets(weight uint16, buckets ...Bucket) string {
 	var b []byte
 	for _, bucket := range buckets {
-		b = append(b, bucket.encode()...)
+		b = append(b, bucket.encode(weight)...)
 	}
-	return Group{id, fastFailover, string(b)}
+	return string(b)
 }
 
 // AlwaysLive returns a group for a bucket of last resort to watch.
 func AlwaysLive(id GroupID) Group {
 	const indirect = 2
-	return Group{id, indirect, string(Bucket{}.encode())}
+	return Group{id, indirect, encodeBuckets(0, Bucket{})}
 }
 
 // NoGroup deletes a group, and with it the flows that use it.
 func NoGroup(id GroupID) Group { return Group{ID: id} }
 
-func (b Bucket) encode() []byte {
-	const fixedSize, weight = 16, uint16(0)
+func (b Bucket) encode(weight uint16) []byte {
+	const fixedSize = 16
 	watched := [2]uint32{uint32(b.WatchPort), uint32(b.WatchGroup)}
 	for i, n := range watched {
 		if n == 0 {

@@ -3,7 +3,9 @@ package openflow
 // Bits is a run of a field's bits, counted from the lowest. The actions that take one are extensions of Open vSwitch.
 type Bits struct {
 	// header names the field as Open vSwitch does when it lists such an action.
-	header        uint32
+	header uint32
+	// experimenter follows the header of a field of that class. Such bits can only be moved.
+	experimenter  uint32
 	offset, count uint16
 }
 
@@ -23,13 +25,17 @@ var (
 const Register13 FieldID = 1<<7 | 13
 
 // RegisterBit returns one bit of a register.
-func RegisterBit(register FieldID, bit uint16) Bits { return Bits{uint32(register)<<9 | 4, bit, 1} }
+func RegisterBit(register FieldID, bit uint16) Bits {
+	return Bits{header: uint32(register)<<9 | 4, offset: bit, count: 1}
+}
 
 // Low returns so many bits from the run's start.
 func (b Bits) Low(count uint16) Bits { return b.Run(0, count) }
 
 // Run returns so many bits from a place in the run.
-func (b Bits) Run(offset, count uint16) Bits { return Bits{b.header, b.offset + offset, count} }
+func (b Bits) Run(offset, count uint16) Bits {
+	return Bits{b.header, b.experimenter, b.offset + offset, count}
+}
 
 // Load gives the bits a value.
 func (b Bits) Load(value uint64) Action {

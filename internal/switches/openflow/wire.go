@@ -40,6 +40,7 @@ const (
 	typeBarrierRequest   messageType = 20
 	typeBarrierReply     messageType = 21
 	typeSetAsync         messageType = 28
+	typeMeterMod         messageType = 29
 	typeRequestForward   messageType = 32
 	typeBundleControl    messageType = 33
 	typeBundleAdd        messageType = 34
@@ -130,7 +131,7 @@ type Error struct{ Type, Code uint16 }
 
 var errorTypes = map[uint16]string{
 	0: "the greeting", 1: "a request", 2: "an action", 3: "an instruction", 4: "a match", 5: "a change of flows",
-	6: "a change of groups", 10: "a setting", 16: "the flow monitor", 17: "a bundle",
+	6: "a change of groups", 10: "a setting", 12: "a meter", 16: "the flow monitor", 17: "a bundle",
 }
 
 func (e Error) Error() string {

@@ -43,12 +43,16 @@ func Require(t testing.TB) {
 	}
 }
 
+const userspace = "netdev"
+
+// Datapath returns the type of the bridges' datapath. It is the one in user space, unless CAIRN_DATAPATH=system asks for the kernel's.
+func Datapath() string { return cmp.Or(os.Getenv("CAIRN_DATAPATH"), userspace) }
+
 // portQueue is the room for the frames that wait at a port. A bridge in user space forwards nothing while it waits for
 // a core, the disk or a lock in the kernel. The default of 208 KiB holds half a second of the lab's traffic, and this over ten.
 const portQueue = 16 << 20
 
-// Bridge is a switch of its own: a namespace with a whole Open vSwitch in it, in user space, whose
-// one bridge is br0.
+// Bridge is a switch of its own: a namespace with a whole Open vSwitch in it, whose first bridge is br0.
 type Bridge struct {
 	*netns.Space
 	dir                 string
@@ -81,7 +85,7 @@ func (b *Bridge) found(ctx context.Context) (err error) {
 		return err
 	}
 	return cmp.Or(b.Configure(ctx, `--no-wait init -- set Open_vSwitch . other_config:n-handler-threads=1 other_config:n-revalidator-threads=1
-		-- add-br br0 -- set Bridge br0 datapath_type=netdev fail_mode=secure`), b.Boot(ctx))
+		-- add-br br0 -- set Bridge br0 datapath_type=%s fail_mode=secure`, Datapath()), b.Boot(ctx))
 }
 
 func (b *Bridge) command(ctx context.Context, line string) *exec.Cmd {
@@ -141,14 +145,18 @@ func (b *Bridge) Socket() string { return filepath.Join(b.dir, "br0.mgmt") }
 
 // Boot starts the forwarding daemon, with the configured ports and no flows, and waits for it.
 func (b *Bridge) Boot(ctx context.Context) (err error) {
-	if b.forwarder, err = b.daemon("ovs-vswitchd --disable-system"); err != nil {
+	line := "ovs-vswitchd"
+	if Datapath() == userspace {
+		line += " --disable-system"
+	}
+	if b.forwarder, err = b.daemon(line); err != nil {
 		return err
 	}
-	return b.openPorts(ctx, fmt.Sprintf("set Bridge br0 external_ids:process=%d", b.forwarder.Process.Pid))
+	return b.Change(ctx, fmt.Sprintf("set Bridge br0 external_ids:process=%d", b.forwarder.Process.Pid))
 }
 
-// openPorts waits for a change after which the bridge may have new ports, and gives them their queues.
-func (b *Bridge) openPorts(ctx context.Context, change string) error {
+// Change waits for a change after which the bridge may have new ports, and gives them their queues.
+func (b *Bridge) Change(ctx context.Context, change string) error {
 	if err := b.Configure(ctx, "%s", change); err != nil {
 		return err
 	}
@@ -196,5 +204,5 @@ func (b *Bridge) Plug(ctx context.Context, names ...string) error {
 		}
 		add += " -- add-port br0 " + name
 	}
-	return b.openPorts(ctx, add)
+	return b.Change(ctx, add)
 }

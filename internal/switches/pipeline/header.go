@@ -1,0 +1,183 @@
+package pipeline
+
+import (
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/state/segment"
+	"github.com/cairn-sdn/cairn/internal/switches/openflow"
+)
+
+// On a link, a service's packet is
+//
+//	[Ethernet, a backup's headers]  Ethernet, [outer NSH headers], the leg's NSH header, an IP packet or a whole frame
+//
+// The kernel's datapath cannot change an NSH header. So the hops stay as they were written, in nibbles, and a cursor in the
+// destination address says how many nibbles are left. The next one to be read is the highest of those.
+//
+// The leg's header has the service and the leg's index in the path and index fields. Its context has the tag in the high 48 bits,
+// and the last 20 nibbles of the path. An outer header has 32 nibbles, and in its index field the cursor for the header within.
+//
+// A backup of up to 15 nibbles is an MPLS header, with the address as more room. Writing that reads nothing of the leg's
+// header, so all the services on a backup share the datapath's cache entries. A longer backup has outer NSH headers.
+const (
+	legRoom, outerRoom, labelRoom = 20, 32, 15
+	// widestHop is in nibbles. A header may have up to one less unused, since no hop is split.
+	widestHop = 4
+
+	cursorBits, entropyBits = 6, 3
+)
+
+// The parts of the destination address. The source address is the link's token.
+var (
+	// class is a leg's. An MPLS backup has hops there.
+	class  = openflow.EthDstBits.Low(32)
+	cursor = openflow.EthDstBits.Run(32, cursorBits)
+	// onBackup is set in a backup's Ethernet header.
+	onBackup = openflow.EthDstBits.Run(38, 1)
+	// marked holds [Mark].
+	marked = openflow.EthDstBits.Run(40, 4)
+	// spread is the hash of the packet's flow, by which parallel links share the load.
+	spread = openflow.EthDstBits.Run(44, entropyBits)
+)
+
+// Mark is the low half of the first byte of the destination address, in all of Cairn's frames on a link but link frames.
+// No frame with it passes between a link and its twin. BFD is to use such an address too.
+const Mark = 0x7
+
+// LinkMTU is the MTU that a link needs for the longest leg on the longest backup, round a frame of 1,500 bytes with two tags.
+const LinkMTU = ethernetSize + 2*tagSize + 1500 + legHeaders*nshSize + ethernetSize + backupHeaders*nshSize
+
+const (
+	ethernetSize, tagSize, nshSize = 14, 4, 24
+	// Each header but the last that is filled holds at least this much.
+	leastInLeg, leastInOuter = legRoom - (widestHop - 1), outerRoom - (widestHop - 1)
+
+	legHeaders    = 2 + (segment.MaxLegSize-leastInLeg-outerRoom+leastInOuter-1)/leastInOuter
+	backupHeaders = 1 + (segment.MaxBackupSize-outerRoom+leastInOuter-1)/leastInOuter
+)
+
+// A hop's code has 1, 2 or 4 nibbles, and the first says how many. None starts with 0, so its value alone says whether a code
+// has been read to its end. The code 1 is free.
+const firstShort, firstMedium, firstLong = 0x2, 0xc0, 0xf000
+
+func codeOf(a segment.Adjacency) uint64 {
+	switch {
+	case a <= segment.MaxShortAdjacency:
+		return firstShort + uint64(a-1)
+	case a <= segment.MaxMediumAdjacency:
+		return firstMedium + uint64(a-segment.MaxShortAdjacency-1)
+	}
+	return firstLong + uint64(a-segment.MaxMediumAdjacency-1)
+}
+
+// path is the hops of one header, in words of eight nibbles, from the lowest.
+type path struct {
+	words   [4]uint32
+	nibbles int
+}
+
+// pack spreads hops over headers, from the innermost, which has that much room.
+func pack(hops segment.Hops, room int) []path {
+	headers := []path{{}}
+	for _, hop := range slices.Backward(hops) {
+		if headers[len(headers)-1].nibbles+hop.Size() > room {
+			headers, room = append(headers, path{}), outerRoom
+		}
+		h := &headers[len(headers)-1]
+		for c := codeOf(hop); c != 0; c >>= 4 {
+			h.words[h.nibbles/8] |= uint32(c&0xf) << (h.nibbles % 8 * 4)
+			h.nibbles++
+		}
+	}
+	return headers
+}
+
+// nshNibble and labelNibble return the place of a nibble in each kind of header.
+func nshNibble(n int) openflow.Bits {
+	return openflow.NSHContext(n/8).Bits().Run(uint16(n%8*4), 4)
+}
+
+func labelNibble(n int) openflow.Bits {
+	at := uint16(4 * n)
+	for _, bits := range []openflow.Bits{class, openflow.MPLSLabelBits} {
+		if at < bits.Len() {
+			return bits.Run(at, 4)
+		}
+		at -= bits.Len()
+	}
+	return openflow.MPLSTTLBits.Run(at, 4)
+}
+
+// pushNSH adds a header, whose path and index fields together hold name.
+func pushNSH(p path, name uint32) actions {
+	do := actions{openflow.Encap(openflow.NSH), openflow.SetField(openflow.NSHPath.Is(name >> 8)), openflow.SetField(openflow.NSHIndex.Is(name & 0xff))}
+	for i, word := range p.words {
+		if word != 0 {
+			do = append(do, openflow.SetField(openflow.NSHContext(i).Is(word)))
+		}
+	}
+	return do
+}
+
+// pushHeaders adds NSH headers, of which the innermost has a name, and an Ethernet header with more bits in its address.
+func pushHeaders(headers []path, name uint32, more uint64) (do actions) {
+	for _, p := range headers {
+		do, name = append(do, pushNSH(p, name)...), uint32(p.nibbles)
+	}
+	return append(do, pushEthernet(headers[len(headers)-1], more)...)
+}
+
+func pushEthernet(p path, more uint64) actions {
+	address := marked.Into(Mark) | cursor.Into(uint64(p.nibbles)) | more
+	return actions{openflow.Encap(openflow.Ethernet), openflow.EthDstBits.Load(address), entropy.MoveTo(spread)}
+}
+
+func nameOf(l segment.Leg) uint32 { return l.Service<<segment.IndexBits | uint32(l.Index) }
+
+// pushLeg puts a bare IP packet, or a frame, in a leg's headers.
+func pushLeg(s *segment.Send) actions {
+	headers := pack(s.Hops, legRoom)
+	headers[0].words[2] |= uint32(s.Leg.Tag << 16)
+	headers[0].words[3] = uint32(s.Leg.Tag >> 16)
+	return pushHeaders(headers, nameOf(s.Leg), class.Into(uint64(s.Class)))
+}
+
+// bears returns the conditions that a packet be on a leg, with a payload of that kind.
+func bears(l segment.Leg, p segment.Payload) match {
+	next := uint32(openflow.NextIsEthernet)
+	if p.Prefix.Addr().Is4() {
+		next = openflow.NextIsIPv4
+	} else if p.Prefix.IsValid() {
+		next = openflow.NextIsIPv6
+	}
+	return match{
+		ofType(openflow.TypeNSH), openflow.NSHNext.Is(next), openflow.NSHPath.Is(nameOf(l) >> 8), openflow.NSHIndex.Is(nameOf(l) & 0xff),
+		openflow.NSHContext(2).Has(uint32(l.Tag<<16), 0xffff0000), openflow.NSHContext(3).Is(uint32(l.Tag >> 16)),
+	}
+}
+
+// pushBackup wraps a frame in a backup's headers. The token that it came with is wiped, since the backup's switches must not learn it.
+func pushBackup(hops segment.Hops) actions {
+	do, headers := actions{openflow.EthSrcBits.Load(0), spread.MoveTo(entropy)}, pack(hops, outerRoom)
+	if hops.Size() > labelRoom {
+		return append(do, pushHeaders(headers, 0, onBackup.Into(1))...)
+	}
+	p, labelBits := headers[0], openflow.MPLSLabelBits.Len()
+	do = append(do, openflow.Encap(openflow.MPLS),
+		openflow.MPLSLabelBits.Load(uint64(p.words[1]&(1<<labelBits-1))), openflow.MPLSTTLBits.Load(uint64(p.words[1]>>labelBits)))
+	return append(do, pushEthernet(p, onBackup.Into(1)|class.Into(uint64(p.words[0])))...)
+}
+
+// popNSH removes an Ethernet header and the NSH header after it.
+func popNSH() actions {
+	return actions{openflow.Decap(openflow.NextHeader), openflow.Decap(openflow.NextHeader)}
+}
+
+// address is a condition on some parts of the destination address.
+type address struct{ value, mask uint64 }
+
+func (a address) with(part openflow.Bits, value uint64) address {
+	return address{a.value | part.Into(value), a.mask | part.Mask()}
+}
+
+func (a address) field() openflow.Field { return openflow.Masked(openflow.EthDst, 6, a.value, a.mask) }

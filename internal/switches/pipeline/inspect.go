@@ -1,0 +1,115 @@
+package pipeline
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/state/segment"
+	"github.com/cairn-sdn/cairn/internal/switches/openflow"
+)
+
+// A filter and an appliance get a packet with its [Ticket], and it goes on only if it comes back with it. In a filter the ticket is
+// the packet's mark, and on the way to an appliance a VLAN tag outside any others, so a line's frame stays as it is.
+// An IP packet's Ethernet header is Cairn's own. There the ticket is also the destination address, and the packet must still be
+// bound for the service's prefix, so one slip of the filter's cannot give it to another tenant.
+var (
+	// ZoneBits is where a filter finds the zone for its ct actions: NXM_NX_PKT_MARK[0..15].
+	ZoneBits      = openflow.MarkBits.Low(16)
+	stepInMark    = openflow.MarkBits.Run(16, stepBits)
+	markedEntropy = openflow.MarkBits.Run(16+stepBits, entropyBits)
+)
+
+// setOwnSource gives the source address to the frames that Cairn makes for IP packets.
+var setOwnSource = openflow.SetField(openflow.Exactly(openflow.EthSrc, [6]byte{0x02, 0xca, 0x12}))
+
+// stop is a place to which a rule sends its packets, to have them back.
+type stop struct {
+	// there takes a packet to it, back knows the packet again, and then takes off the ticket.
+	there actions
+	back  match
+	then  actions
+}
+
+// forIP adds what an IP packet bears and must show.
+func (s stop) forIP(t Ticket, p segment.Payload, in *segment.Inspection) stop {
+	if !p.Prefix.IsValid() {
+		return s
+	}
+	address := openflow.Exactly(openflow.EthDst, [3]uint16{0x06ca, t.Zone, t.Step})
+	packet := openflow.BoundFor(p.Prefix)
+	if in.Translated {
+		packet = packet[:1]
+	}
+	return stop{slices.Insert(s.there, 0, openflow.SetField(address)), slices.Concat(s.back, match{address}, packet), s.then}
+}
+
+func (f Filter) stop(t Ticket) (stop, error) {
+	if f.Shut {
+		return stop{}, errors.New("the filter tracks connections outside the tenants' zones")
+	}
+	var fragments uint64
+	if f.Fragments {
+		fragments = 1
+	}
+	mark := ZoneBits.Into(uint64(t.Zone)) | stepInMark.Into(uint64(t.Step))
+	return stop{
+		there: actions{
+			openflow.MarkBits.Load(mark), entropy.MoveTo(markedEntropy),
+			openflow.EthTypeBits.MoveTo(ethType), takesFragments.Load(fragments), outPort.Load(uint64(f.Port)), Inspect.next(),
+		},
+		back: match{from(f.Port), openflow.Masked(openflow.Mark, 4, mark, ZoneBits.Mask()|stepInMark.Mask())},
+		then: actions{openflow.MarkBits.Load(0)},
+	}, nil
+}
+
+func (w Waypoint) applianceStop(t Ticket, p segment.Payload) (stop, error) {
+	vlan, has := t.VLAN()
+	if !has {
+		return stop{}, errors.New("the appliance has no VLAN left for another tenant")
+	}
+	s := stop{openflow.PushVLAN(uint16(vlan)), match{from(w.FromAppliance), openflow.InVLAN(uint16(vlan))}, actions{openflow.PopVLAN()}}
+	if !p.Prefix.IsValid() {
+		step := openflow.TagPriority(uint8(t.Step))
+		s.there, s.back = append(s.there, openflow.SetField(step)), s.back.With(step)
+	}
+	s.there = append(s.there, leave(w.ToAppliance)...)
+	return s, nil
+}
+
+// inspectFlows hand a filter only what its rules on ports can judge. A datagram's ports are in its first fragment, and no later
+// one can overwrite them, so the later ones are of no use without it. A first fragment that is cut short shows the port 0,
+// and an IPv6 packet whose extension headers are cut short may show no protocol, and not even that it is a fragment.
+func inspectFlows() (flows []openflow.Flow) {
+	for _, other := range allBut(ethType, uint64(openflow.TypeIPv4), uint64(openflow.TypeIPv6)) {
+		flows = append(flows, Inspect.permit(match{other}, leaveByOutPort()...))
+	}
+	for _, notZero := range allBut(shown, 0) {
+		flows = append(flows, Visible.permit(match{notZero}, leaveByOutPort()...))
+	}
+	mustShow := func(b openflow.Bits) actions { return actions{shown.Load(0), b.MoveTo(shown), Visible.next()} }
+	for _, version := range []uint16{openflow.TypeIPv4, openflow.TypeIPv6} {
+		part := func(f openflow.Fragment) match { return match{ethType.Is(uint64(version)), ofType(version), f.Field()} }
+		first := func(protocol uint8) match {
+			return append(part(openflow.FirstFragment), takesFragments.Is(1), openflow.Exactly(openflow.IPProtocol, protocol))
+		}
+		whole := leaveByOutPort()
+		if version == openflow.TypeIPv6 {
+			whole = mustShow(openflow.IPProtocolBits)
+		}
+		flows = append(flows,
+			Inspect.permit(part(openflow.WholeDatagram), whole...),
+			Inspect.permit(part(openflow.LaterFragment).With(takesFragments.Is(1)), leaveByOutPort()...),
+			Inspect.permit(first(tcp), mustShow(openflow.TCPDstBits)...),
+			Inspect.permit(first(udp), mustShow(openflow.UDPDstBits)...),
+			Inspect.permit(first(sctp), mustShow(openflow.SCTPDstBits)...))
+		for _, protocol := range portless {
+			flows = append(flows, Inspect.permit(first(protocol), leaveByOutPort()...))
+		}
+	}
+	return flows
+}
+
+const tcp, udp, sctp = 6, 17, 132
+
+// portless are the protocols without ports whose fragments pass: ICMP, IPv4, IPv6, GRE, ESP, ICMPv6, OSPF, PIM and L2TP.
+var portless = []uint8{1, 4, 41, 47, 50, 58, 89, 103, 115}

@@ -1,0 +1,102 @@
+package pipeline
+
+import "github.com/cairn-sdn/cairn/internal/switches/openflow"
+
+// Stage is a table of the bridge.
+type Stage uint8
+
+// The stages, which [Stages] describes.
+const (
+	Admit Stage = iota
+	Sort
+	Claim
+	Start
+	Arrive
+	Inspect
+	Visible
+	Untagged
+	Read
+	Choose
+	Backup
+	Send
+)
+
+// Stages has the name and the job of every table, by its number.
+var Stages = [...]struct{ Name, Job string }{
+	Admit:    {"Admit", "Takes frames from adopted ports, and hashes the flows of tenants' ports. Joins shared VLANs to their twins."},
+	Sort:     {"Sort", "Sorts a link's frames: services' if they bear its token, link frames, echoes, and the operator's."},
+	Claim:    {"Claim", "Says whose a packet is: by its circuit and destination, or by its ticket if a filter or an appliance gave it back."},
+	Start:    {"Start", "Does what a service's ingress rule says, or a line's rule at the end of a leg."},
+	Arrive:   {"Arrive", "Takes a packet at the end of its leg, if it bears the leg's tag, and does what the rule there says."},
+	Inspect:  {"Inspect", "Hands a packet to a filter, unless it is a fragment that the filter could not judge."},
+	Visible:  {"Visible", "Does the same for a packet that has to show a port or a protocol."},
+	Untagged: {"Untagged", "Delivers a line's frame to an untagged circuit, unless it has a tag."},
+	Read:     {"Read", "Reads four more bits of the path, or removes a header that is used up."},
+	Choose:   {"Choose", "Picks a live link of the adjacency that has been read."},
+	Backup:   {"Backup", "Wraps a packet whose adjacency has no live link in the hops of a backup."},
+	Send:     {"Send", "Stamps a packet with the link's token, and sends it."},
+}
+
+func (s Stage) String() string { return Stages[s].Name }
+
+// permit returns one of the stage's flows.
+func (s Stage) permit(match openflow.Match, do ...openflow.Action) openflow.Flow {
+	return openflow.Flow{Table: uint8(s), Cookie: cookie, Match: match, Actions: do}
+}
+
+// next is the action that goes on to the stage.
+func (s Stage) next() openflow.Action { return openflow.Resubmit(uint8(s)) }
+
+// cookie marks the flows. Those of a rule have its service's number in the low bits.
+const cookie uint64 = 0xca12 << 48
+
+// The registers. A field is named once in a match, so each thing that is matched has one to itself.
+var (
+	// ethType is a copy of the frame's, since only a copy can be matched under a mask.
+	ethType = openflow.Register(0).Low(16)
+	// outPort is where the packet is to leave.
+	outPort = openflow.Register(1).Low(16)
+	// takenAs is the length of the prefix whose claim has taken the packet, or one of the values for lines.
+	takenAs = openflow.Register(2).Low(8)
+	// code is what has been read of a hop, and failed is the hop that has no live link.
+	code   = openflow.Register(3).Low(16)
+	failed = openflow.Register(4).Low(16)
+	// lookingAhead is set while the hop after the failed one is read.
+	lookingAhead = openflow.Register(5).Low(1)
+	// takesFragments is [Filter.Fragments], and shown is the port or protocol that [Visible] looks at.
+	takesFragments = openflow.Register(6).Low(1)
+	shown          = openflow.Register(7).Low(16)
+	// These name the leg by which a line's frame has arrived.
+	legName, tagLow, tagHigh = openflow.Register(11), openflow.Register(12), openflow.Register(13).Low(16)
+
+	// These are never matched.
+
+	// entropy is the hash of the packet's flow, while it has no header to hold that.
+	entropy = openflow.Register(8).Low(entropyBits)
+	// resume is the cursor just after the failed hop.
+	resume = openflow.Register(8).Run(8, cursorBits)
+	// lastResort is the link to use if none is live and no backup takes the packet.
+	lastResort = openflow.Register(8).Run(16, 16)
+	// These hold the destination address while its Ethernet header is off.
+	savedLow, savedHigh = openflow.Register(9), openflow.Register(10).Low(16)
+)
+
+// The values of takenAs for a line's frame, at its ingress and at the end of a leg.
+const asLine, asArrivedLine = 0xfe, 0xff
+
+// leave sends the packet out of a port. Every port is protected, and only a packet with no in-port gets past that.
+func leave(port openflow.PortNumber) actions {
+	return actions{openflow.ForgetInPort(), openflow.Output(port)}
+}
+
+// leaveByOutPort is leave for the port that an earlier stage has named.
+func leaveByOutPort() actions { return actions{openflow.ForgetInPort(), outPort.Output()} }
+
+type (
+	actions = []openflow.Action
+	match   = openflow.Match
+)
+
+func from(port openflow.PortNumber) openflow.Field { return openflow.Exactly(openflow.InPort, port) }
+
+func ofType(ethType uint16) openflow.Field { return openflow.Exactly(openflow.EthType, ethType) }

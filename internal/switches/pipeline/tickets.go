@@ -1,0 +1,130 @@
+package pipeline
+
+import "github.com/cairn-sdn/cairn/internal/state/segment"
+
+// Ticket is what a packet bears through a filter or an appliance, and says how it goes on.
+type Ticket struct {
+	// Zone is the tenant's, for connection tracking. Step tells that tenant's rules apart.
+	Zone, Step uint16
+}
+
+// Visit is one rule's use of the ingress filter or the waypoint.
+type Visit struct {
+	Tenancy
+	Service uint32
+	Payload segment.Payload
+	Rule    RuleID
+}
+
+// Tenancy is what has a zone. A tenant has one at the ingress filter and another at the waypoint, so that a connection
+// which the first has let by is new to the second.
+type Tenancy struct {
+	Tenant [16]byte
+	Screen bool
+}
+
+// Tickets are those that a switch has given out. The zero value has none. They are a value, and encoding/gob can store them.
+type Tickets struct {
+	Held map[Visit]Ticket
+	// Latest has each tenancy's zone, and the step that it was given last.
+	Latest map[Tenancy]Ticket
+	// These are the numbers of the zones that were given out last.
+	LastWaypoint, LastScreen uint16
+}
+
+// The zones below 32768 are left to the operator. Cairn's are numbered from 1, above one of two bases.
+// At an appliance, that number is the tenant's VLAN, so those that can be one are used first.
+const (
+	waypointZones, screenZones = 0x8000, 0xc000
+	maxZones, maxVLAN          = 0x3fff, 4094
+
+	// A line's step must fit in a tag's priority.
+	stepBits, lineSteps = 13, 8
+)
+
+func visitOf(r *segment.Rule, screen bool) (v Visit, visits bool) {
+	inspection := r.Filter
+	if screen {
+		inspection = r.Screen
+	}
+	if inspection == nil {
+		return v, false
+	}
+	return Visit{Tenancy{inspection.Tenant, screen}, r.Service, r.Payload, IDOf(r)}, true
+}
+
+// For returns the tickets for a switch's rules, and the zones that have a new tenant. A rule keeps the ticket that it has.
+// Numbers are given out in turn, so one that was given up rests for as long as it can: a packet may still bear it.
+func (t Tickets) For(rules []segment.Rule) (next Tickets, fresh []uint16) {
+	next = Tickets{map[Visit]Ticket{}, map[Tenancy]Ticket{}, t.LastWaypoint, t.LastScreen}
+	zones, taken := map[uint16]bool{}, map[Ticket]bool{}
+	for _, latest := range t.Latest {
+		zones[latest.Zone] = true
+	}
+	for _, ticket := range t.Held {
+		taken[ticket] = true
+	}
+	for i := range rules {
+		for _, screen := range []bool{true, false} {
+			v, visits := visitOf(&rules[i], screen)
+			if _, done := next.Held[v]; !visits || done {
+				continue
+			}
+			latest, known := next.Latest[v.Tenancy]
+			if !known {
+				latest, known = t.Latest[v.Tenancy]
+			}
+			if !known {
+				if latest.Zone, known = next.newZone(screen, zones); !known {
+					continue
+				}
+				zones[latest.Zone], fresh = true, append(fresh, latest.Zone)
+			}
+			ticket, held := t.Held[v]
+			if !held {
+				if ticket, held = latest.newStep(v.Payload, taken); held {
+					latest, taken[ticket] = ticket, true
+				}
+			}
+			if next.Latest[v.Tenancy] = latest; held {
+				next.Held[v] = ticket
+			}
+		}
+	}
+	return next, fresh
+}
+
+func (t *Tickets) newZone(screen bool, taken map[uint16]bool) (zone uint16, found bool) {
+	base, last, limits := uint16(waypointZones), &t.LastWaypoint, []uint16{maxVLAN, maxZones}
+	if screen {
+		base, last, limits = screenZones, &t.LastScreen, limits[1:]
+	}
+	for _, limit := range limits {
+		for i := range limit {
+			if n := (*last+i)%limit + 1; !taken[base+n] {
+				*last = n
+				return base + n, true
+			}
+		}
+	}
+	return 0, false
+}
+
+func (t Ticket) newStep(p segment.Payload, taken map[Ticket]bool) (_ Ticket, found bool) {
+	limit := uint16(lineSteps)
+	if p.Prefix.IsValid() {
+		limit = 1 << stepBits
+	}
+	for range limit {
+		if t.Step = (t.Step + 1) % limit; !taken[t] {
+			return t, true
+		}
+	}
+	return t, false
+}
+
+// VLAN returns the tenant's at an appliance, if there was one left for it.
+func (t Ticket) VLAN() (_ segment.VLAN, has bool) {
+	n := t.Zone - waypointZones
+	return segment.VLAN(n), n <= maxVLAN
+}

@@ -1,0 +1,167 @@
+package pipeline
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/state/segment"
+	"github.com/cairn-sdn/cairn/internal/switches/openflow"
+)
+
+// nextHop starts to read a hop.
+func nextHop() actions { return actions{code.Load(0), Read.next()} }
+
+// tryBackups is the one place where a miss leads on. A flow of [Backup] ends in an exit, so a packet takes at most one of the ways.
+func tryBackups() actions {
+	return actions{
+		Backup.next(),
+		code.Load(0), resume.MoveTo(cursor), Backup.next(),
+		lastResort.MoveTo(outPort), Send.next(),
+	}
+}
+
+// readFlows move the cursor, and deal with a header that is used up.
+func readFlows() (flows []openflow.Flow) {
+	read := func(ethType uint16, room int, nibble func(int) openflow.Bits) {
+		for n := range room {
+			flows = append(flows, Read.permit(match{ofType(ethType), address{}.with(cursor, uint64(n+1)).field()},
+				code.Low(12).MoveTo(code.Run(4, 12)), nibble(n).MoveTo(code), cursor.Load(uint64(n)), Choose.next()))
+		}
+	}
+	read(openflow.TypeNSH, outerRoom, nshNibble)
+	read(openflow.TypeMPLS, labelRoom, labelNibble)
+
+	end := address{}.with(cursor, 0)
+	ofLeg, ofBackup := end.with(onBackup, 0), end.with(onBackup, 1)
+	usedUp := func(a address, next uint32) match {
+		return match{code.Is(0), a.field(), ofType(openflow.TypeNSH), openflow.NSHNext.Is(next)}
+	}
+	low, high := openflow.EthDstBits.Low(32), openflow.EthDstBits.Run(32, 16)
+	flows = append(flows,
+		Read.permit(usedUp(end, openflow.NextIsNSH), slices.Concat(
+			actions{openflow.NSHIndex.Bits().Low(cursorBits).MoveTo(resume), low.MoveTo(savedLow), high.MoveTo(savedHigh)}, popNSH(),
+			actions{openflow.Encap(openflow.Ethernet), savedLow.MoveTo(low), savedHigh.MoveTo(high), resume.MoveTo(cursor), Read.next()})...),
+		Read.permit(usedUp(ofBackup, openflow.NextIsEthernet), append(popNSH(), Read.next())...),
+		Read.permit(match{code.Is(0), ofBackup.field(), ofType(openflow.TypeMPLS)},
+			openflow.Decap(openflow.NextHeader), openflow.Decap(openflow.Ethernet), Read.next()))
+	for _, next := range []uint32{openflow.NextIsIPv4, openflow.NextIsIPv6, openflow.NextIsEthernet} {
+		flows = append(flows,
+			Read.permit(usedUp(ofLeg, next).With(lookingAhead.Is(0)), Arrive.next()),
+			Read.permit(usedUp(ofLeg, next).With(lookingAhead.Is(1)), tryBackups()...))
+	}
+	return flows
+}
+
+// codeFlows go on reading a code that is not whole yet, and turn to the backups once the hop after a failed one is.
+func codeFlows() (flows []openflow.Flow) {
+	partial := [][2]uint64{{firstMedium >> 4, 0xf}, {firstLong >> 8, 0xff}, {firstLong >> 4, 0xfff}}
+	for _, r := range partial {
+		for _, f := range between(code, r[0], r[1]) {
+			flows = append(flows, Choose.permit(match{f}, Read.next()))
+		}
+	}
+	whole := [][2]uint64{
+		{firstShort, codeOf(segment.MaxShortAdjacency)}, {firstMedium, codeOf(segment.MaxMediumAdjacency)}, {firstLong, codeOf(segment.MaxAdjacency)},
+	}
+	for _, r := range whole {
+		for _, f := range between(code, r[0], r[1]) {
+			flows = append(flows, Choose.permit(match{f, lookingAhead.Is(1)}, tryBackups()...))
+		}
+	}
+	return flows
+}
+
+// deadEndFlows take a packet whose adjacency has no live link. One that is on a backup takes no other.
+func deadEndFlows() []openflow.Flow {
+	dead := func(backup uint64) match {
+		return match{outPort.Is(openflow.NoLivePort), address{}.with(onBackup, backup).field()}
+	}
+	return []openflow.Flow{
+		Send.permit(dead(0), append(actions{code.MoveTo(failed), cursor.MoveTo(resume), lookingAhead.Load(1)}, nextHop()...)...),
+		Send.permit(dead(1), lastResort.MoveTo(outPort), Send.next()),
+	}
+}
+
+// adjacencyFlows choose among each adjacency's links.
+func (c *Compiler) adjacencyFlows() (flows []openflow.Flow) {
+	members := map[segment.Adjacency][]string{}
+	for _, m := range c.sw.Table.Members {
+		members[m.Adjacency] = m.Ports
+	}
+	for _, a := range slices.Sorted(maps.Keys(c.sw.Adjacencies)) {
+		if !isAdjacency(a) {
+			continue
+		}
+		var links []Link
+		only, narrowed := members[a]
+		for _, name := range slices.Sorted(slices.Values(c.sw.Adjacencies[a])) {
+			if l := c.sw.Links[name]; l.carries() && l.Health != Down && (!narrowed || slices.Contains(only, name)) {
+				links = append(links, l)
+			}
+		}
+		read := match{code.Is(codeOf(a)), lookingAhead.Is(0)}
+		if len(links) < 2 {
+			flows = append(flows, Choose.permit(read, choose(links)...))
+			continue
+		}
+		for hash := range 1 << entropyBits {
+			flows = append(flows, Choose.permit(read.With(address{}.with(spread, uint64(hash)).field()), choose(preference(links, hash))...))
+		}
+	}
+	return flows
+}
+
+// preference orders parallel links for the flows with one hash. The flows of a link that fails are spread over the others.
+func preference(links []Link, hash int) []Link {
+	first := hash % len(links)
+	others := slices.Concat(links[first+1:], links[:first])
+	second := hash / len(links) % len(others)
+	return slices.Concat(links[first:first+1], others[second:], others[:second])
+}
+
+// choose picks the first link that is live. The first of all is the last resort: a bridge that stalls loses all its BFD sessions
+// at once, though its links work.
+func choose(links []Link) actions {
+	if len(links) == 0 {
+		return actions{outPort.Load(openflow.NoLivePort), lastResort.Load(0), Send.next()}
+	}
+	if links[0].Health == Up {
+		return actions{outPort.Load(uint64(links[0].Number)), Send.next()}
+	}
+	numbers := make([]openflow.PortNumber, len(links))
+	for i, l := range links {
+		numbers[i] = l.Number
+	}
+	return actions{outPort.LoadFirstLive(numbers...), lastResort.Load(uint64(numbers[0])), Send.next()}
+}
+
+// BackupFlow returns a backup's one flow, which depends on nothing else.
+func BackupFlow(b *segment.Backup) (openflow.Flow, error) {
+	switch err := checkHops(b.Hops, segment.MaxBackupSize); {
+	case err != nil:
+		return openflow.Flow{}, err
+	case len(b.Hops) == 0 || !isAdjacency(b.Failed) || b.Next > segment.MaxAdjacency || b.Class == segment.Unprotected:
+		return openflow.Flow{}, errors.New("a backup needs hops, an adjacency, and a class that is protected")
+	}
+	var next uint64
+	if b.Next != 0 {
+		next = codeOf(b.Next)
+	}
+	return Backup.permit(
+		match{failed.Is(codeOf(b.Failed)), code.Is(next), ofType(openflow.TypeNSH), address{}.with(class, uint64(b.Class)).field()},
+		slices.Concat(pushBackup(b.Hops), actions{lookingAhead.Load(0)}, nextHop(), actions{openflow.Exit()})...), nil
+}
+
+func isAdjacency(a segment.Adjacency) bool { return a >= 1 && a <= segment.MaxAdjacency }
+
+func checkHops(hops segment.Hops, room int) error {
+	if i := slices.IndexFunc(hops, func(a segment.Adjacency) bool { return !isAdjacency(a) }); i >= 0 {
+		return fmt.Errorf("no adjacency can have the number %d", hops[i])
+	}
+	if hops.Size() > room {
+		return fmt.Errorf("the hops have the size %d, and a header has room for %d", hops.Size(), room)
+	}
+	return nil
+}
