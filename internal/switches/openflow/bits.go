@@ -11,6 +11,9 @@ var (
 	SCTPDstBits    = Bits{header: uint32(basic|18)<<9 | 2, count: 16}
 )
 
+// TagBits are the outer VLAN tag's: its priority, a bit that is set, and its number.
+var TagBits = Bits{header: uint32(vlanTCI)<<9 | 2, count: 16}
+
 // Register returns one of the sixteen registers of Open vSwitch. See [LastRegister].
 func Register(n uint8) Bits { return Bits{header: (1<<7|uint32(n))<<9 | 4, count: 32} }
 

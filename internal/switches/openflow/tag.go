@@ -33,7 +33,7 @@ func PopVLAN() Action { return Action{item(actionPopVLAN, nil)} }
 // Retag leaves a frame with just that tag, or with 0, none, however many it had. That takes an extension of Open vSwitch.
 func Retag(vlan uint16) []Action {
 	const dot1Q uint16 = 0x8100
-	actions := []Action{Bits{header: uint32(vlanTCI)<<9 | 2, count: 16}.Load(0)}
+	actions := []Action{TagBits.Load(0)}
 	if vlan != 0 {
 		actions = append(actions, Action{item(actionPushVLAN, pack(dot1Q))}, SetField(InVLAN(vlan)))
 	}

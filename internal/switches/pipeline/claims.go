@@ -28,7 +28,7 @@ type claims struct {
 
 func newClaims(t *segment.Table) claims {
 	prefixes, ruled := map[segment.Circuit][]netip.Prefix{}, map[segment.Claim]bool{}
-	add := func(c segment.Claim) { prefixes[c.Circuit] = append(prefixes[c.Circuit], c.Payload.Prefix.Masked()) }
+	add := func(c segment.Claim) { prefixes[c.Circuit] = append(prefixes[c.Circuit], c.Payload.Prefix) }
 	for _, c := range t.Nested {
 		add(c)
 	}

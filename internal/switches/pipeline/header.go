@@ -44,8 +44,9 @@ var (
 // No frame with it passes between a link and its twin. BFD is to use such an address too.
 const Mark = 0x7
 
-// LinkMTU is the MTU that a link needs for the longest leg on the longest backup, round a frame of 1,500 bytes with two tags.
-const LinkMTU = ethernetSize + 2*tagSize + 1500 + legHeaders*nshSize + ethernetSize + backupHeaders*nshSize
+// LinkMTU is the MTU that a link needs for the longest leg on the longest backup, round a frame of 1,500 bytes with two tags,
+// and for one tag outside it all.
+const LinkMTU = (ethernetSize + 2*tagSize + 1500) + legHeaders*nshSize + (ethernetSize + backupHeaders*nshSize) + tagSize
 
 const (
 	ethernetSize, tagSize, nshSize = 14, 4, 24
@@ -76,11 +77,16 @@ type path struct {
 	nibbles int
 }
 
-// pack spreads hops over headers, from the innermost, which has that much room.
+// pack spreads hops over headers, from the innermost, which has that much room. The first two hops share one, so the switch
+// that adds the headers never has to remove one in order to find a backup.
 func pack(hops segment.Hops, room int) []path {
 	headers := []path{{}}
-	for _, hop := range slices.Backward(hops) {
-		if headers[len(headers)-1].nibbles+hop.Size() > room {
+	for i, hop := range slices.Backward(hops) {
+		size := hop.Size()
+		if i == 1 {
+			size += hops[0].Size()
+		}
+		if headers[len(headers)-1].nibbles+size > room {
 			headers, room = append(headers, path{}), outerRoom
 		}
 		h := &headers[len(headers)-1]

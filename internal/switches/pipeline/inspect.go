@@ -67,13 +67,15 @@ func (w Waypoint) applianceStop(t Ticket, p segment.Payload) (stop, error) {
 	if !has {
 		return stop{}, errors.New("the appliance has no VLAN left for another tenant")
 	}
-	s := stop{openflow.PushVLAN(uint16(vlan)), match{from(w.FromAppliance), openflow.InVLAN(uint16(vlan))}, actions{openflow.PopVLAN()}}
+	const priorityShift, present = 13, 1 << 12
+	var priority uint8
 	if !p.Prefix.IsValid() {
-		step := openflow.TagPriority(uint8(t.Step))
-		s.there, s.back = append(s.there, openflow.SetField(step)), s.back.With(step)
+		priority = uint8(t.Step)
 	}
-	s.there = append(s.there, leave(w.ToAppliance)...)
-	return s, nil
+	return stop{
+		there: slices.Concat(openflow.PushVLAN(uint16(vlan)), actions{openflow.SetField(openflow.TagPriority(priority))}, leave(w.ToAppliance)),
+		back:  match{from(w.FromAppliance), applianceTag.Is(uint64(priority)<<priorityShift | present | uint64(vlan))},
+	}, nil
 }
 
 // inspectFlows hand a filter only what its rules on ports can judge. A datagram's ports are in its first fragment, and no later

@@ -60,9 +60,10 @@ func (l Link) flows() []openflow.Flow {
 		admit.Actions = slices.Insert(admit.Actions, 0, openflow.Note(l.Note))
 	}
 	sorted := func(kind uint16, to openflow.Field) match {
-		return match{from(l.Number), ethType.Is(uint64(kind)), openflow.InVLAN(0), to}
+		return match{from(l.Number), ethType.Is(uint64(kind)), to}
 	}
-	toAgent := Sort.permit(sorted(LinkFrameType, openflow.Exactly(openflow.EthDst, LinkFrameAddress)), openflow.ToListener(Listener))
+	carry := append(openflow.Retag(0), nextHop()...)
+	toAgent := Sort.permit(sorted(LinkFrameType, openflow.Exactly(openflow.EthDst, LinkFrameAddress)).With(openflow.InVLAN(0)), openflow.ToListener(Listener))
 	toAgent.Others = []openflow.Instruction{openflow.Metered(l.meter().ID)}
 	flows = append(flows, admit, toAgent)
 	if !l.carries() {
@@ -77,8 +78,8 @@ func (l Link) flows() []openflow.Flow {
 		}
 		hasToken, isMarked := openflow.Exactly(openflow.EthSrc, token), address{}.with(marked, Mark).field()
 		flows = append(flows,
-			Sort.permit(sorted(openflow.TypeNSH, isMarked).With(hasToken), nextHop()...),
-			Sort.permit(sorted(openflow.TypeMPLS, isMarked).With(hasToken), nextHop()...),
+			Sort.permit(sorted(openflow.TypeNSH, isMarked).With(hasToken), carry...),
+			Sort.permit(sorted(openflow.TypeMPLS, isMarked).With(hasToken), carry...),
 			Sort.permit(sorted(LinkFrameType, openflow.Exactly(openflow.EthDst, EchoAddress)).With(hasToken),
 				append(actions{openflow.SetField(openflow.Exactly(openflow.EthDst, LinkFrameAddress))}, stamp...)...))
 	}
@@ -139,7 +140,9 @@ func (c *Compiler) portFlows() (flows []openflow.Flow) {
 		flows = append(flows, Admit.permit(match{from(n), delivered.Is(0)}, openflow.ToGroup(hashGroup)))
 	}
 	if n := c.sw.Waypoint.FromAppliance; n != 0 {
-		flows = append(flows, Admit.permit(match{from(n)}, openflow.ToGroup(hashGroup)))
+		// The datapath reads the frame anew after the hash. With the tag off by then, a filter sees the frame as it would with no appliance.
+		flows = append(flows, Admit.permit(match{from(n), openflow.TaggedWithin(0, 0)},
+			openflow.TagBits.MoveTo(applianceTag), openflow.PopVLAN(), openflow.ToGroup(hashGroup)))
 	}
 	for _, n := range slices.Compact(slices.Sorted(slices.Values(filters))) {
 		if n != 0 {

@@ -43,7 +43,7 @@ func (c *chain) visit(s stop) {
 // RuleFlows returns a rule's flows, or why it can have none. Only the last depends on the rule's Send or Deliver, so a repair replaces that one.
 func (c *Compiler) RuleFlows(r *segment.Rule) ([]openflow.Flow, error) {
 	var ch chain
-	if err := check(r); err != nil {
+	if err := r.Check(); err != nil {
 		return nil, err
 	}
 	if c.ambiguous[IDOf(r)] {
@@ -54,32 +54,15 @@ func (c *Compiler) RuleFlows(r *segment.Rule) ([]openflow.Flow, error) {
 			return nil, err
 		}
 	}
-	flows := append(ch.done, ch.open)
-	for i := range flows {
-		flows[i].Cookie |= uint64(r.Service)
+	ch.done = append(ch.done, ch.open)
+	for i := range ch.done {
+		ch.done[i].Cookie |= uint64(r.Service)
 	}
-	return flows, nil
+	return ch.done, nil
 }
 
-func check(r *segment.Rule) error {
-	fits := func(l *segment.Leg) bool {
-		return l.Service == r.Service && l.Index < 1<<segment.IndexBits && l.Tag < 1<<segment.TagBits
-	}
-	switch {
-	case (r.Ingress == nil) == (r.Arrival == nil) || (r.Send == nil) == (r.Deliver == nil):
-		return errors.New("a rule needs one way in and one way out")
-	case r.Service >= 1<<segment.ServiceBits || r.Arrival != nil && !fits(r.Arrival) || r.Send != nil && !fits(&r.Send.Leg):
-		return errors.New("a leg is another service's, or does not fit in a header")
-	case r.Send == nil:
-		return nil
-	case r.Arrival != nil && r.Send.Leg.Index <= r.Arrival.Index:
-		return errors.New("a rule can start only a later leg")
-	}
-	return checkHops(r.Send.Hops, segment.MaxLegSize)
-}
-
-// portOf returns a circuit's port, if a service with that payload may use the circuit.
-func (c *Compiler) portOf(at segment.Circuit, p segment.Payload) (Port, error) {
+// portOf returns a circuit's port, if a service may use the circuit.
+func (c *Compiler) portOf(at segment.Circuit) (Port, error) {
 	port := c.sw.Ports[at.Port]
 	if at.Port == "" {
 		port = c.sw.Handover
@@ -88,8 +71,6 @@ func (c *Compiler) portOf(at segment.Circuit, p segment.Payload) (Port, error) {
 	switch {
 	case port.Number == 0:
 		return port, fmt.Errorf("the port %s has not been adopted for tenants", name)
-	case at.VLAN > segment.WholePort || at.VLAN == segment.WholePort && p.Prefix.IsValid():
-		return port, fmt.Errorf("this service cannot have the VLAN %d", at.VLAN)
 	case slices.Contains(port.Shared, at.VLAN) || at.VLAN == segment.WholePort && len(port.Shared) > 0:
 		return port, fmt.Errorf("the port %s shares that traffic with the operator's bridge", name)
 	}
@@ -103,7 +84,7 @@ func (c *Compiler) enter(ch *chain, r *segment.Rule) error {
 		return nil
 	}
 	claim := IDOf(r).Claim
-	port, err := c.portOf(claim.Circuit, claim.Payload)
+	port, err := c.portOf(claim.Circuit)
 	if err = cmp.Or(err, c.claims.refused[claim]); err != nil {
 		return err
 	}
@@ -211,6 +192,10 @@ func (c *Compiler) send(ch *chain, r *segment.Rule) error {
 	}
 	if r.Payload.Prefix.IsValid() {
 		ch.do(openflow.Decap(openflow.NextHeader))
+	} else if c.sw.Kernel {
+		// The kernel keeps a frame's outer tag beside it, and at the end puts that after whichever Ethernet header is then the first.
+		// So the frame gets a tag of VLAN 0, which takes that place. It leaves outside the leg's headers, and the next switch removes it.
+		ch.do(openflow.PushVLAN(0)[0])
 	}
 	ch.do(append(pushLeg(r.Send), nextHop()...)...)
 	return nil
@@ -221,7 +206,7 @@ func (c *Compiler) deliver(ch *chain, r *segment.Rule) error {
 		return nil
 	}
 	at := r.Deliver.Circuit
-	port, err := c.portOf(at, r.Payload)
+	port, err := c.portOf(at)
 	if err != nil {
 		return err
 	}

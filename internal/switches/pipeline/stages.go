@@ -68,6 +68,8 @@ var (
 	shown          = openflow.Register(7).Low(16)
 	// These name the leg by which a line's frame has arrived.
 	legName, tagLow, tagHigh = openflow.Register(11), openflow.Register(12), openflow.Register(13).Low(16)
+	// applianceTag is the one that a frame bore when the appliance gave it back.
+	applianceTag = openflow.Register(14).Low(16)
 
 	// These are never matched.
 

@@ -24,6 +24,8 @@ type Switch struct {
 	Handover Port
 	// Waypoint inspects the packets of the rules that have a Filter.
 	Waypoint Waypoint
+	// Kernel says that the bridge uses the kernel's datapath, and not the one in user space.
+	Kernel bool
 	// Tickets are what [Tickets.For] last returned for the table's rules.
 	Tickets Tickets
 }
@@ -113,7 +115,7 @@ type RuleID struct {
 // IDOf returns a rule's.
 func IDOf(r *segment.Rule) (id RuleID) {
 	if r.Ingress != nil {
-		id.Claim = segment.Claim{Circuit: *r.Ingress, Payload: segment.Payload{Prefix: r.Payload.Prefix.Masked()}}
+		id.Claim = segment.Claim{Circuit: *r.Ingress, Payload: r.Payload}
 	} else if r.Arrival != nil {
 		id.Arrival = *r.Arrival
 	}

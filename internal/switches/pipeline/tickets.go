@@ -38,8 +38,8 @@ const (
 	waypointZones, screenZones = 0x8000, 0xc000
 	maxZones, maxVLAN          = 0x3fff, 4094
 
-	// A line's step must fit in a tag's priority.
-	stepBits, lineSteps = 13, 8
+	// At an appliance a line's step is the tag's priority, which is 0 for IP packets.
+	stepBits, lastLineStep = 13, 7
 )
 
 func visitOf(r *segment.Rule, screen bool) (v Visit, visits bool) {
@@ -111,12 +111,15 @@ func (t *Tickets) newZone(screen bool, taken map[uint16]bool) (zone uint16, foun
 }
 
 func (t Ticket) newStep(p segment.Payload, taken map[Ticket]bool) (_ Ticket, found bool) {
-	limit := uint16(lineSteps)
+	first, last := uint16(1), uint16(lastLineStep)
 	if p.Prefix.IsValid() {
-		limit = 1 << stepBits
+		first, last = lastLineStep+1, 1<<stepBits-1
 	}
-	for range limit {
-		if t.Step = (t.Step + 1) % limit; !taken[t] {
+	for range last - first + 1 {
+		if t.Step++; t.Step < first || t.Step > last {
+			t.Step = first
+		}
+		if !taken[t] {
 			return t, true
 		}
 	}

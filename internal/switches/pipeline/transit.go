@@ -1,8 +1,6 @@
 package pipeline
 
 import (
-	"errors"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -91,7 +89,7 @@ func (c *Compiler) adjacencyFlows() (flows []openflow.Flow) {
 		members[m.Adjacency] = m.Ports
 	}
 	for _, a := range slices.Sorted(maps.Keys(c.sw.Adjacencies)) {
-		if !isAdjacency(a) {
+		if a == 0 || a > segment.MaxAdjacency {
 			continue
 		}
 		var links []Link
@@ -139,11 +137,8 @@ func choose(links []Link) actions {
 
 // BackupFlow returns a backup's one flow, which depends on nothing else.
 func BackupFlow(b *segment.Backup) (openflow.Flow, error) {
-	switch err := checkHops(b.Hops, segment.MaxBackupSize); {
-	case err != nil:
+	if err := b.Check(); err != nil {
 		return openflow.Flow{}, err
-	case len(b.Hops) == 0 || !isAdjacency(b.Failed) || b.Next > segment.MaxAdjacency || b.Class == segment.Unprotected:
-		return openflow.Flow{}, errors.New("a backup needs hops, an adjacency, and a class that is protected")
 	}
 	var next uint64
 	if b.Next != 0 {
@@ -152,16 +147,4 @@ func BackupFlow(b *segment.Backup) (openflow.Flow, error) {
 	return Backup.permit(
 		match{failed.Is(codeOf(b.Failed)), code.Is(next), ofType(openflow.TypeNSH), address{}.with(class, uint64(b.Class)).field()},
 		slices.Concat(pushBackup(b.Hops), actions{lookingAhead.Load(0)}, nextHop(), actions{openflow.Exit()})...), nil
-}
-
-func isAdjacency(a segment.Adjacency) bool { return a >= 1 && a <= segment.MaxAdjacency }
-
-func checkHops(hops segment.Hops, room int) error {
-	if i := slices.IndexFunc(hops, func(a segment.Adjacency) bool { return !isAdjacency(a) }); i >= 0 {
-		return fmt.Errorf("no adjacency can have the number %d", hops[i])
-	}
-	if hops.Size() > room {
-		return fmt.Errorf("the hops have the size %d, and a header has room for %d", hops.Size(), room)
-	}
-	return nil
 }

@@ -14,7 +14,7 @@ var be = binary.BigEndian
 // frame is an Ethernet frame. Its payload ends in a label, after which it gets a number when it is sent.
 type frame []byte
 
-const label, numberSize = "a trial's", 4
+const label, numberSize = "sent", 4
 
 var (
 	senderMAC, gatewayMAC = [6]byte{6, 0, 0, 0, 0, 1}, [6]byte{6, 0, 0, 0, 0, 0xfe}
@@ -114,6 +114,8 @@ func (p packet) frame() frame {
 		copy(body, words(p.fromPort, p.toPort))
 		if p.protocol == udp {
 			be.PutUint16(body[4:], uint16(len(body)))
+		} else if len(body) > 32 {
+			body[12] = 5 << 4 // The header's length, in words.
 		}
 	}
 	return ethernet(ethType, slices.Concat(header, body))

@@ -52,6 +52,21 @@ func TestFeatures(t *testing.T) {
 		run  func(*network)
 	}{
 		{"every kind of packet", carriesEveryKind},
+		{"dead links and switches", goesRoundFailures},
+		{"classes", takesOnlyItsClassesBackups},
+		{"a failure between two headers", findsTheNextHopInTheNextHeader},
+		{"the longest leg on the longest backup", fitsTheMTU},
+		{"parallel links", sharesLoadByFlow},
+		{"legs' tags", takesOnlyTheLegsTag},
+		{"link frames and tokens", tellsLinksFromTenants},
+		{"narrower claims", leavesOutNarrowerClaims},
+		{"tags of a customer's own", keepsTagsInTheirCircuit},
+		{"zones", keepsTenantsConnectionsApart},
+		{"fragments", letsNoFragmentSlipPast},
+		{"filters that err", dropsWhatAFilterSpoils},
+		{"an appliance", crossesAnAppliance},
+		{"the hand-over", handsOverOnce},
+		{"twins", carriesTheOperatorsTraffic},
 		{"backups, nested headers, frames and ct together", joinsEverything},
 	} {
 		t.Run(trial.name, func(t *testing.T) {

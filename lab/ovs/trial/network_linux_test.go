@@ -90,7 +90,7 @@ func newNetwork(t *testing.T) *network {
 	n := &network{T: t, switches: map[string]*node{}}
 	for name := range firstAdjacency {
 		n.switches[name] = &node{name: name, lastPort: pipeline.FirstPort - 1, towards: map[string]segment.Adjacency{}, frames: make(chan openflow.Frame, 1<<16),
-			Switch: pipeline.Switch{Adjacencies: map[segment.Adjacency][]string{}, Links: map[string]pipeline.Link{}, Ports: map[string]pipeline.Port{}}}
+			Switch: pipeline.Switch{Adjacencies: map[segment.Adjacency][]string{}, Links: map[string]pipeline.Link{}, Ports: map[string]pipeline.Port{}, Kernel: !inUserSpace()}}
 	}
 	logs := t.TempDir()
 	n.each(func(s *node) error { return s.start(t, filepath.Join(logs, s.name)) })

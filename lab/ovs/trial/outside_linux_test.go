@@ -195,7 +195,7 @@ func (n *network) expect(probes ...probe) {
 	}
 	if err != nil {
 		for name := range n.switches {
-			n.Logf("the cache of %s: %.6000s", name, fmt.Sprint(n.cache(name)))
+			n.Logf("the cache of %s has %d entries", name, len(n.cache(name)))
 		}
 		n.Fatal(err)
 	}

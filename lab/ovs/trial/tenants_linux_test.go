@@ -1,0 +1,205 @@
+package trial
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/state/segment"
+	"github.com/cairn-sdn/cairn/internal/switches/openflow"
+	"github.com/cairn-sdn/cairn/internal/switches/pipeline"
+)
+
+// wide has all of red's circuit that is left, and takes it to blue's port with no filter on the way.
+var wide = service{number: 6, from: red.from, to: end{"e.blue", 6}, prefix: "0.0.0.0/0", way: "a x e"}
+
+func leavesOutNarrowerClaims(n *network) {
+	n.add(wide, red)
+	a := &n.switches["a"].Table
+	a.Nested = []segment.Claim{pipeline.IDOf(&a.Rules[1]).Claim}
+	n.apply()
+	elsewhere := []probe{wide.carries(to("10.2.1.0", 80).frame()), wide.carries(to("10.1.255.255", 80).frame()), wide.drops(web6.frame())}
+	n.expect(append(elsewhere, red.carries(web.frame()))...)
+	a.Rules = a.Rules[:1]
+	n.apply()
+	n.expect(append(elsewhere, red.drops(web.frame()))...)
+}
+
+func keepsTagsInTheirCircuit(n *network) {
+	untagging := service{number: 7, from: end{"a.blue", 7}, to: end{"e.red", segment.Untagged}, way: usualWay}
+	local := service{number: 8, from: end{"a.blue", 8}, to: end{"a.red", segment.Untagged}, way: "a"}
+	retagging := service{number: 9, from: end{"a.blue", 9}, to: end{"a.red", 19}, way: "a"}
+	n.add(untagging, local, retagging, red, line)
+	n.apply()
+	const dot1AD, priority5 = 0x88a8, 5 << 13
+	f, lldp := web.frame(), ethernet(0x88cc, payload(60)).addressed(pipeline.LinkFrameAddress, senderMAC)
+	n.expect(
+		untagging.carries(f), untagging.drops(f.tagged(310)), untagging.drops(f.taggedAs(dot1AD, 310)),
+		local.carries(f), local.drops(f.tagged(100)), local.drops(f.taggedAs(dot1AD, 100)),
+		retagging.carries(f), retagging.carries(f.tagged(100, 101)),
+		red.carries(f), red.drops(f.tagged(7)), probe{from: "a.red", frame: f}, probe{from: "a.red", frame: f.tagged(101)},
+		line.carries(f.tagged(priority5)), line.carries(f.tagged(priority5|7).taggedAs(dot1AD, 8)), line.carries(f.tagged(1, 2, 3)),
+		line.carries(lldp), line.carries(ethernet(openflow.TypeMPLS, append(words(1, 0x0140), f[14:]...))), line.carries(ethernet(60, payload(60))))
+}
+
+func keepsTenantsConnectionsApart(n *network) {
+	redBack, blueBack, lineBack := red.reversed("10.1.0.0/24"), blue.reversed("10.1.0.0/24"), line.reversed("")
+	n.add(red, redBack, blue, blueBack, line, lineBack)
+	// The ingress filters commit everything, which the waypoint at the same switch must not see.
+	local := service{number: 7, from: end{"fw.red", 1}, to: end{"fw.red", 2}, prefix: red.prefix, way: "fw*"}
+	localBack := local.reversed("10.1.0.0/24").by("fw*")
+	n.add(local, localBack)
+	n.operate("fw", "filter",
+		fmt.Sprintf("in_port=%d,ip,actions=ct(commit,%s),in_port", screenPort, inZone),
+		fmt.Sprintf("in_port=%d,udp,tp_dst=443,actions=ct(commit,%s),in_port", waypointPort, inZone),
+		fmt.Sprintf("in_port=%d,udp,tp_dst=999,actions=ct(%s,table=1)", waypointPort, inZone),
+		"table=1,ct_state=+trk+est,actions=in_port")
+	n.apply()
+	request, reply := web.frame(), web.reply().frame()
+	n.expect(red.carries(request), local.drops(telnet.frame()))
+	n.expect(redBack.carries(reply), blueBack.drops(reply), lineBack.drops(reply), localBack.drops(reply), localBack.drops(telnet.reply().frame()))
+	n.expect(line.carries(request), local.carries(request))
+	n.expect(lineBack.carries(reply), localBack.carries(reply), blueBack.drops(reply))
+}
+
+func letsNoFragmentSlipPast(n *network) {
+	n.add(red, red6, line)
+	var passing, barred []probe
+	for _, try := range []struct {
+		service
+		packet
+	}{{red, web}, {red6, web6}, {line, web}, {line, web6}} {
+		first, later := try.sized(1004), try.sized(1004)
+		if try.packet.to.Is6() {
+			first = try.sized(1008)
+		}
+		first.more, later.offset = true, 2000
+		passing = append(passing, try.carries(first.frame()), try.carries(later.frame()))
+		first.toPort = 23
+		barred = append(barred, try.drops(first.frame()))
+		// This one ends within TCP's header, after the ports.
+		first.protocol, first.size = tcp, 20+16
+		if try.packet.to.Is6() {
+			first.size = 48 + 16
+		}
+		barred = append(barred, try.drops(first.frame()))
+	}
+	deny := []string{pass}
+	for _, protocol := range []string{"udp", "udp6", "tcp", "tcp6"} {
+		deny = append(deny, fmt.Sprintf("priority=9,%s,tp_dst=23,actions=drop", protocol))
+	}
+	n.operate("fw", "filter", deny...)
+	n.apply()
+	n.expect(slices.Concat(passing, barred)...)
+
+	fw := n.switches["fw"]
+	fw.Waypoint.Filter.Fragments = false
+	defer func() { fw.Waypoint.Filter.Fragments = true }()
+	n.apply()
+	n.expect(append(dropped(slices.Concat(passing, barred)...), red.carries(web.frame()))...)
+}
+
+func dropsWhatAFilterSpoils(n *network) {
+	translated := red6
+	translated.translated = true
+	n.add(red, blue, translated)
+	n.apply()
+	n.expect(red.carries(web.frame()), blue.carries(web.frame()))
+	var blues pipeline.Ticket
+	for visit, ticket := range n.switches["fw"].Tickets.Held {
+		if visit.Service == blue.number {
+			blues = ticket
+		}
+	}
+	n.operate("fw", "filter", fmt.Sprintf("actions=set_field:%d->pkt_mark,in_port", uint32(blues.Step)<<16|uint32(blues.Zone)))
+	n.expect(red.drops(web.frame()), blue.carries(web.frame()))
+
+	n.operate("fw", "filter", "ip,actions=set_field:10.3.0.2->nw_dst,in_port", "ipv6,actions=set_field:fd03::2->ipv6_dst,in_port")
+	moved := translated.carries(to("fd03::2", 443).frame())
+	moved.frame = translated.drops(web6.frame()).frame
+	n.expect(red.drops(web.frame()), moved)
+
+	n.operate("fw", "filter")
+	n.expect(red.drops(web.frame()), blue.drops(web.frame()))
+	n.operate("fw", "filter", pass)
+	// The ingress filter sees the port and the tag, and blue's port has none.
+	n.operate("a", "filter", fmt.Sprintf("in_port=%d,dl_vlan=100,ip,nw_src=10.1.0.0/24,actions=in_port", screenPort))
+	spoofed := web
+	spoofed.from = web.to
+	n.expect(red.carries(web.frame()), red.drops(spoofed.frame()), blue.carries(spoofed.frame()))
+}
+
+// crossesAnAppliance has a Linux bridge for one. It snoops multicast, as by default, but learns no addresses: both directions
+// of a line enter it by one port.
+func crossesAnAppliance(n *network) {
+	fw, lineBack := n.switches["fw"], line.reversed("")
+	fw.Waypoint.ToAppliance, fw.Waypoint.FromAppliance = fw.appliance[0], fw.appliance[1]
+	defer func() { fw.Waypoint.ToAppliance, fw.Waypoint.FromAppliance = 0, 0 }()
+	n.add(red, red6, blue, line, lineBack, subLine)
+	n.operate("fw", "filter", tracking...)
+	n.apply()
+	vlans := map[uint16]bool{}
+	n.divert("fw.to", func(f frame) {
+		if _, numbered := f.number(); numbered {
+			vlans[be.Uint16(f[14:])&0xfff] = true
+		}
+	})
+	n.divert("wall", func(frame) {})
+	n.expect(dropped(everyKind()...)...)
+
+	n.check(ip(n.outside.Space, []string{
+		"link add name wall type bridge", "link set dev wall addrgenmode none", "link set dev wall up", "link set dev fw.to master wall", "link set dev fw.from master wall",
+		"link set dev fw.to type bridge_slave learning off",
+	}))
+	defer func() { n.check(ip(n.outside.Space, []string{"link delete dev wall"})) }()
+	n.expect(append(everyKind(), lineBack.carries(web.reply().frame().addressed(senderMAC, gatewayMAC)))...)
+	n.divert("fw.to", func(frame) {})
+	if len(vlans) != 4 {
+		n.Errorf("four tenants had the VLANs %v at the appliance", vlans)
+	}
+}
+
+func handsOverOnce(n *network) {
+	through := service{number: 7, from: end{"a.uplink", 0}, to: end{"e.uplink", 0}, prefix: red.prefix, way: usualWay}
+	onward := service{number: 8, from: end{"e.uplink", 0}, to: end{"e.blue", 0}, prefix: red.prefix, way: "e"}
+	n.add(through, onward)
+	n.apply()
+	n.expect(through.drops(web.frame()))
+	handOver := fmt.Sprintf("in_port=%d,actions=output:%d", uplinkPort, handoverPort)
+	n.operate("a", "br0", handOver)
+	n.operate("e", "br0", handOver, fmt.Sprintf("in_port=%d,actions=in_port,output:%d", handoverPort, uplinkPort))
+	defer n.operate("a", "br0")
+	defer n.operate("e", "br0")
+	n.expect(through.carries(web.frame()), onward.carries(web.frame()))
+}
+
+func carriesTheOperatorsTraffic(n *network) {
+	tenant := service{number: 7, from: end{"a.shared", 301}, to: blue.to, prefix: red.prefix, way: "a x e"}
+	n.add(tenant, service{number: 8, from: end{"a.shared", sharedVLAN}, to: blue.to, prefix: red.prefix, way: "a x e"})
+	n.apply()
+	join := func(a, b int) []string {
+		return []string{fmt.Sprintf("in_port=%d,actions=output:%d", a, b), fmt.Sprintf("in_port=%d,actions=output:%d", b, a)}
+	}
+	n.operate("a", "br0", join(sharedTwin, linkTwin)...)
+	n.operate("x", "br0", join(uplinkPort, linkTwin)...)
+	defer n.operate("a", "br0")
+	defer n.operate("x", "br0")
+	f, own := web.frame(), web.frame().tagged(sharedVLAN)
+	n.expect(probe{"a.shared", own, "x.uplink", own}, probe{"x.uplink", own, "a.shared", own}, tenant.carries(f),
+		probe{from: "a.shared", frame: f}, probe{from: "a.shared", frame: f.tagged(302)}, probe{from: "x.uplink", frame: f}, probe{from: "x.uplink", frame: f.tagged(301)})
+
+	// Cairn's frames do not cross a twin, and those of a link that is shut do not fall to it.
+	a, x := n.switches["a"], n.switches["x"]
+	n.operate("a", "br0", join(uplinkPort, linkTwin)...)
+	port := x.linksTo("a")[0]
+	open := x.Links[port]
+	x.alter("a", func(l *pipeline.Link) { l.Admit = nil })
+	defer func() { x.Links[port] = open }()
+	n.apply()
+	lldp, labelled := ethernet(0x88cc, payload(60)).addressed(pipeline.LinkFrameAddress, senderMAC), ethernet(openflow.TypeMPLS, append(words(1, 0x0140), f[14:]...))
+	hello := ethernet(pipeline.LinkFrameType, payload(60)).addressed(pipeline.LinkFrameAddress, senderMAC)
+	n.expect(probe{"a.uplink", lldp, "x.uplink", lldp}, probe{"x.uplink", labelled, "a.uplink", labelled}, tenant.drops(f),
+		probe{from: "a.uplink", frame: hello}, probe{from: "x.uplink", frame: labelled.addressed([6]byte{pipeline.Mark}, a.Links[port].Admit[0])})
+	if len(x.frames) > 0 {
+		n.Error("a frame from a twin reached the far agent")
+	}
+}
