@@ -52,7 +52,7 @@ func (c *Client) proofTimeout(h head) time.Duration {
 func prove[T any](ctx context.Context, c *Client, h head, q question[T]) (result proved[T], err error) {
 	ctx, cancel := context.WithTimeout(ctx, c.proofTimeout(h))
 	defer cancel()
-	request := &pb.ProveRequest{Version: h.version, OrLater: h.orLater, Lookup: q.request.Lookup}
+	request := &pb.ProveRequest{Version: h.version, OrLater: h.orLater, Ducts: q.request.Ducts, Lookup: q.request.Lookup}
 	in, work := quickQueue, time.Duration(0)
 	if len(request.GetScan().GetRanges()) > 1 {
 		in, work = bulkQueue, timePerProof
@@ -124,7 +124,14 @@ func look[T any](ctx context.Context, c *Client, options []ReadOption, q questio
 			return stamp{}, err
 		}
 		value = got.value.Value
-		return got.stamp, got.value.Err
+		if got.value.Err != nil {
+			return got.stamp, got.value.Err
+		}
+		h.version = got.stamp.version
+		return got.stamp, got.value.Ductless.Fill(func(ranges []merkle.Range) ([]merkle.Entry, error) {
+			entries, _, err := c.scan(ctx, h, ranges)
+			return entries, err
+		})
 	})
 	return value, asOf, err
 }

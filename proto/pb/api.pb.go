@@ -1161,8 +1161,7 @@ type LinkInfo struct {
 	// It is up, but has flapped or lost packets. Until this time services' paths
 	// keep off it if there is another way. Routes take no notice.
 	UnsteadyUntil *timestamppb.Timestamp `protobuf:"bytes,24,opt,name=unsteady_until,json=unsteadyUntil,proto3" json:"unsteady_until,omitempty"`
-	// Its shared risk groups, with semicolons between. Only a read of the whole
-	// network and a difference give them.
+	// Its shared risk groups, with semicolons between.
 	Ducts         string `protobuf:"bytes,25,opt,name=ducts,proto3" json:"ducts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4269,6 +4268,8 @@ type ProveRequest struct {
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// As in AskRequest.
 	OrLater bool `protobuf:"varint,10,opt,name=or_later,json=orLater,proto3" json:"or_later,omitempty"`
+	// For a switch or a link: end the proof with the ducts of the planned links.
+	Ducts bool `protobuf:"varint,12,opt,name=ducts,proto3" json:"ducts,omitempty"`
 	// Types that are valid to be assigned to Lookup:
 	//
 	//	*ProveRequest_Switch
@@ -4323,6 +4324,13 @@ func (x *ProveRequest) GetVersion() uint64 {
 func (x *ProveRequest) GetOrLater() bool {
 	if x != nil {
 		return x.OrLater
+	}
+	return false
+}
+
+func (x *ProveRequest) GetDucts() bool {
+	if x != nil {
+		return x.Ducts
 	}
 	return false
 }
@@ -5251,11 +5259,12 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\rSignedAnswers\x12\x18\n" +
 	"\aanswers\x18\x01 \x01(\fR\aanswers\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x14\n" +
-	"\x05stale\x18\x03 \x01(\bR\x05stale\"\xc2\x02\n" +
+	"\x05stale\x18\x03 \x01(\bR\x05stale\"\xd8\x02\n" +
 	"\fProveRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x19\n" +
 	"\bor_later\x18\n" +
-	" \x01(\bR\aorLater\x12\x18\n" +
+	" \x01(\bR\aorLater\x12\x14\n" +
+	"\x05ducts\x18\f \x01(\bR\x05ducts\x12\x18\n" +
 	"\x06switch\x18\x02 \x01(\tH\x00R\x06switch\x12(\n" +
 	"\x04link\x18\x03 \x01(\v2\x12.cairn.v1.PortNameH\x00R\x04link\x12\x16\n" +
 	"\x05named\x18\x04 \x01(\tH\x00R\x05named\x12\x18\n" +

@@ -3961,6 +3961,16 @@ func (m *ProveRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.Ducts {
+		i--
+		if m.Ducts {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.OrLater {
 		i--
 		if m.OrLater {
@@ -6051,6 +6061,9 @@ func (m *ProveRequest) SizeVT() (n int) {
 		n += vtmsg.SizeVT()
 	}
 	if m.OrLater {
+		n += 2
+	}
+	if m.Ducts {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -16795,6 +16808,26 @@ func (m *ProveRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Lookup = &ProveRequest_Application{Application: string(dAtA[iNdEx:postIndex])}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ducts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Ducts = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -28485,6 +28518,26 @@ func (m *ProveRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Lookup = &ProveRequest_Application{Application: stringValue}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ducts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Ducts = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

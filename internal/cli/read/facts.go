@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
 )
 
 type switchReport struct {
@@ -40,6 +41,12 @@ func (r switchReport) print(p *printer) {
 	p.line("last report: %s (boot %d, seq %d)", when(sw.LastReport), sw.Boot, sw.Seq)
 	if sw.Silent {
 		p.line("SILENT: it has missed its heartbeats, so what the view says of it may be out of date")
+	}
+	if sw.Absent {
+		p.line("ABSENT: it has stayed silent while other switches were heard, and vouches for none of its links")
+	}
+	if sw.Restored {
+		p.line("RESTORED: it has not been heard in full since a recovery or a new key, so its flows may not be as reported")
 	}
 	if sw.Contested {
 		p.line(contestedLine)
@@ -100,7 +107,7 @@ func (a app) link() *cobra.Command {
 func (r linkReport) print(p *printer) {
 	l := r.Link.of
 	r.tag.print(p)
-	p.line("%s port %s to %s port %s: cost %v, floor %v", l.A, l.APort, l.B, l.BPort, orDash(l.Cost), orDash(l.Floor))
+	p.line("%s port %s to %s port %s: cost %v, floor %v%s", l.A, l.APort, l.B, l.BPort, orDash(l.Cost), orDash(l.Floor), netfile.Ducts(l.Ducts).Phrase())
 	if l.Usable {
 		p.line("%s", usability(l))
 	} else {

@@ -1,6 +1,7 @@
 package read
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"strconv"
@@ -12,6 +13,8 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/cairn-sdn/cairn/client"
 )
 
 // printer writes lines and aligned rows. Flush reports any failure to write.
@@ -57,7 +60,18 @@ type message[M proto.Message] struct{ of M }
 
 // MarshalJSON implements json.Marshaler.
 func (m message[M]) MarshalJSON() ([]byte, error) {
-	return protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(m.of)
+	text, err := protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(m.of)
+	if d, _ := any(m.of).(*client.Difference); err != nil || d.GetSwitch() == nil {
+		return text, err
+	}
+	var difference map[string]map[string]map[string]json.RawMessage
+	if err := json.Unmarshal(text, &difference); err != nil {
+		return nil, err
+	}
+	for _, sw := range difference["switch"] { // It comes without its links, and an empty list would say that it has none.
+		delete(sw, "links")
+	}
+	return json.Marshal(difference)
 }
 
 func messages[M proto.Message](list []M) []message[M] {

@@ -3,6 +3,7 @@ package read
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -18,6 +19,8 @@ type whyReport struct {
 	Since  time.Time                     `json:"since"`
 	Until  time.Time                     `json:"until"`
 	Events []message[*client.RouteEvent] `json:"events"`
+	// Complete is false if the archive lacks any part of that time.
+	Complete bool `json:"complete"`
 }
 
 func (a app) why() *cobra.Command {
@@ -46,6 +49,7 @@ in this machine's time zone, unless it ends in Z or an offset such as +01:00.`,
 			}
 			r.Events = append(r.Events, message[*client.RouteEvent]{event})
 		}
+		r.Complete = r.complete()
 		return r, nil
 	})
 }
@@ -99,6 +103,14 @@ func routeText(r *pb.RouteInfo) string {
 	return text
 }
 
+func (r whyReport) complete() bool {
+	return len(r.Events) > 0 && r.Events[len(r.Events)-1].of.Complete && !slices.ContainsFunc(r.Events, r.followsGap)
+}
+
+func (r whyReport) followsGap(e message[*client.RouteEvent]) bool {
+	return e.of.Kind == pb.RouteEvent_KIND_FOUND && e.of.Time.AsTime().After(r.Since)
+}
+
 func (r whyReport) print(p *printer) {
 	p.line("the route from %s to %s, from %s until %s", r.Src, r.Dst, r.Since.Format(preciseTime), r.Until.Format(preciseTime))
 	changes, searched, complete := 0, r.Since, false
@@ -107,7 +119,7 @@ func (r whyReport) print(p *printer) {
 		at := e.Time.AsTime()
 		switch e.Kind {
 		case pb.RouteEvent_KIND_FOUND:
-			if at.After(r.Since) {
+			if r.followsGap(event) {
 				p.line("NOT SEARCHED: the archive lacks what came between %s and version %d", searched.Format(preciseTime), e.Version)
 			}
 			p.line("%s %d was %s", at.Format(preciseTime), e.Version, routeText(e.Route))

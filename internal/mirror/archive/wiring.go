@@ -43,6 +43,7 @@ func (s *search) linkIn(p *plan.Plan, version uint64) *pb.ArchivedLink {
 		if id, wired := p.LinkAt(sw, s.req.Port); wired {
 			row := p.LinkRow(p.Link(id))
 			link.A, link.APort, link.B, link.BPort = row.A, row.APort, row.B, row.BPort
+			link.Ducts = string(p.Ducts(p.Link(id)))
 		}
 	}
 	return &pb.ArchivedLink{Version: version, Link: link}

@@ -42,13 +42,13 @@ func plain[T any, R proto.Message](ctx context.Context, s *service, version uint
 }
 
 func (s *service) Switch(ctx context.Context, req *pb.SwitchRequest) (*pb.SwitchResponse, error) {
-	return plain(ctx, s, req.Version, lookup.Switch(req.Name), func(asOf *pb.AsOf, sw *pb.SwitchInfo) *pb.SwitchResponse {
+	return plain(ctx, s, req.Version, lookup.WithDucts(lookup.Switch(req.Name)), func(asOf *pb.AsOf, sw *pb.SwitchInfo) *pb.SwitchResponse {
 		return &pb.SwitchResponse{AsOf: asOf, Switch: sw}
 	})
 }
 
 func (s *service) Link(ctx context.Context, req *pb.LinkRequest) (*pb.LinkResponse, error) {
-	return plain(ctx, s, req.Version, lookup.Link(req.Switch, req.Port), func(asOf *pb.AsOf, link *pb.LinkInfo) *pb.LinkResponse {
+	return plain(ctx, s, req.Version, lookup.WithDucts(lookup.Link(req.Switch, req.Port)), func(asOf *pb.AsOf, link *pb.LinkInfo) *pb.LinkResponse {
 		return &pb.LinkResponse{AsOf: asOf, Link: link}
 	})
 }
@@ -114,12 +114,19 @@ func proving[T any](query lookup.Lookup[T]) prover {
 	}
 }
 
+func provingLinks[T any](query lookup.Lookup[lookup.Result[T]], ducts bool) prover {
+	if ducts {
+		query = lookup.WithDucts(query)
+	}
+	return proving(query)
+}
+
 func proverOf(req *pb.ProveRequest) (prover, error) {
 	switch l := req.Lookup.(type) {
 	case *pb.ProveRequest_Switch:
-		return proving(lookup.Switch(l.Switch)), nil
+		return provingLinks(lookup.Switch(l.Switch), req.Ducts), nil
 	case *pb.ProveRequest_Link:
-		return proving(lookup.Link(l.Link.GetSwitch(), l.Link.GetPort())), nil
+		return provingLinks(lookup.Link(l.Link.GetSwitch(), l.Link.GetPort()), req.Ducts), nil
 	case *pb.ProveRequest_Named:
 		return proving(lookup.Named(l.Named)), nil
 	case *pb.ProveRequest_Stream:

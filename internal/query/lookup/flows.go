@@ -16,7 +16,7 @@ const flowPageBytes = 2 << 20
 
 // Flows looks up a page of a switch's flows.
 func Flows(name string, from []byte, limit int) Lookup[Result[fact.Page[*pb.FlowInfo]]] {
-	return about(name, func(r *fact.Reader, sw ident.Switch, _ int64) (fact.Page[*pb.FlowInfo], error) {
+	return about(name, func(r *fact.Reader, sw ident.Switch, _ int64) Result[fact.Page[*pb.FlowInfo]] {
 		page := fact.FlowsOf(sw, from, limit)(r)
 		out, size := fact.Page[*pb.FlowInfo]{Next: page.Next}, 0
 		for i, f := range page.Items {
@@ -27,7 +27,7 @@ func Flows(name string, from []byte, limit int) Lookup[Result[fact.Page[*pb.Flow
 			info := DescribeFlow(f)
 			out.Items, size = append(out.Items, info), size+info.SizeVT()
 		}
-		return out, nil
+		return Result[fact.Page[*pb.FlowInfo]]{Value: out}
 	})
 }
 

@@ -45,16 +45,19 @@ func readerSource(r *fact.Reader, now int64) source {
 	return s
 }
 
-// Link looks up the link at a port: the one that is up there, or else the planned one.
+// Link looks up the link at a port: the one that is up there, or else the planned one. [WithDucts] completes it.
 func Link(name, port string) Lookup[Result[*pb.LinkInfo]] {
-	return about(name, func(r *fact.Reader, sw ident.Switch, now int64) (*pb.LinkInfo, error) {
+	return about(name, func(r *fact.Reader, sw ident.Switch, now int64) (found Result[*pb.LinkInfo]) {
 		l := fact.LinkAt(sw, port, now)(r)
 		if l == nil {
-			return nil, fmt.Errorf("%w: port %.80q of %s has no link, planned or up", ErrNotFound, port, name)
+			return Result[*pb.LinkInfo]{Err: fmt.Errorf("%w: port %.80q of %s has no link, planned or up", ErrNotFound, port, name)}
 		}
 		info := readerSource(r, now).describe(l)
 		info.Unvouched = info.Usable && r.Absent(l.A.Switch) && r.Absent(l.B.Switch)
-		return info, nil
+		if found.Value = info; l.Floor != 0 {
+			found.Ductless = Ductless{{plan.Wire{Port: port, Peer: l.B.Switch, PeerPort: l.B.Name}.Link(sw), info}}
+		}
+		return found
 	})
 }
 

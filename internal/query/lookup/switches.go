@@ -13,13 +13,12 @@ import (
 )
 
 // about returns a lookup of something about the switch with that name.
-func about[T any](name string, read func(r *fact.Reader, sw ident.Switch, now int64) (T, error)) Lookup[Result[T]] {
+func about[T any](name string, read func(r *fact.Reader, sw ident.Switch, now int64) Result[T]) Lookup[Result[T]] {
 	return func(now int64) fact.Query[Result[T]] {
 		return func(r *fact.Reader) Result[T] {
 			if netfile.CheckName(name) == nil {
 				if sw, ok := r.Named(name); ok {
-					value, err := read(r, sw, now)
-					return Result[T]{value, err}
+					return read(r, sw, now)
 				}
 			}
 			return Result[T]{Err: UnknownSwitch(name)}
@@ -29,18 +28,21 @@ func about[T any](name string, read func(r *fact.Reader, sw ident.Switch, now in
 
 // Named looks up a switch's number.
 func Named(name string) Lookup[Result[ident.Switch]] {
-	return about(name, func(_ *fact.Reader, sw ident.Switch, _ int64) (ident.Switch, error) { return sw, nil })
+	return about(name, func(_ *fact.Reader, sw ident.Switch, _ int64) Result[ident.Switch] {
+		return Result[ident.Switch]{Value: sw}
+	})
 }
 
-// Switch looks up a switch with its planned links, and then those that are up against the plan.
+// Switch looks up a switch with its planned links, and then those that are up against the plan. [WithDucts] completes it.
 func Switch(name string) Lookup[Result[*pb.SwitchInfo]] {
-	return about(name, func(r *fact.Reader, sw ident.Switch, now int64) (*pb.SwitchInfo, error) {
+	return about(name, func(r *fact.Reader, sw ident.Switch, now int64) Result[*pb.SwitchInfo] {
 		s := readerSource(r, now)
 		info := s.describeSwitch(sw, r.Stream(sw))
-		planned := map[string]plan.Wire{}
+		planned, ductless := map[string]plan.Wire{}, Ductless(nil)
 		for _, w := range r.Wiring(sw) {
 			planned[w.Port] = w
-			info.Links = append(info.Links, s.wire(r.Port(sw, w.Port), w))
+			link := s.wire(r.Port(sw, w.Port), w)
+			info.Links, ductless = append(info.Links, link), append(ductless, plannedLink{w.Link(sw), link})
 		}
 		for _, p := range fact.PortsOf(sw, nil, fact.MaxPage)(r).Items {
 			if link := s.unplanned(p.Port, planned[p.Name]); link != nil {
@@ -51,7 +53,7 @@ func Switch(name string) Lookup[Result[*pb.SwitchInfo]] {
 		for _, l := range info.Links {
 			l.Unvouched = info.Absent && l.Usable && absent(r, l.B)
 		}
-		return info, nil
+		return Result[*pb.SwitchInfo]{Value: info, Ductless: ductless}
 	})
 }
 

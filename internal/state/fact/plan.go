@@ -56,6 +56,12 @@ func (r *Reader) Wiring(sw ident.Switch) []plan.Wire {
 	return wires
 }
 
+// Ducts reads those of a planned link.
+func (r *Reader) Ducts(l plan.Link) string {
+	ducts, _ := r.get(PlanKey(plan.DuctsKey(l)))
+	return string(ducts)
+}
+
 // Standing reads the standing of a member of the roster in head.
 func (r *Reader) Standing(head *plan.Head, m ident.Member) Standing {
 	if head == nil || head.Roster.Member(m) == nil {

@@ -26,6 +26,9 @@ func compareDucted(a, b ducted) int {
 
 func (d ducted) key() []byte { return append(numbered(ductsTag, uint32(d.sw)), d.port...) }
 
+// DuctsKey returns the key of the record that has a planned link's ducts, if it has any.
+func DuctsKey(l Link) []byte { return ducted{sw: l.A, port: l.APort}.key() }
+
 func (d ducted) record() []byte { return []byte(d.ducts) }
 
 // Ducts returns those of a planned link.
