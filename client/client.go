@@ -35,6 +35,9 @@ import (
 var (
 	// ErrUnavailable means that too few controllers gave an answer that could be verified.
 	ErrUnavailable = errors.New("no verified answer")
+	// ErrDenied means that the cluster or the mirror refuses this client, as it does once the key has left the plan.
+	// Trying again does not help.
+	ErrDenied = errors.New("access is denied")
 	// ErrNotFound means that the view verifiably lacks the switch or port that was named. Its text says
 	// of which version that is, and whether it is stale.
 	ErrNotFound = lookup.ErrNotFound

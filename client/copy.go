@@ -75,6 +75,8 @@ func (c *Copy) load(ctx context.Context) error {
 		case c.follower.Ring.Latest() != nil && (fresh || time.Since(lacking) > freshWithin):
 			return nil
 		case c.follower.Ring.Latest() != nil:
+		case progress.Denied:
+			return fmt.Errorf("%w: %w: %s", ErrUnavailable, ErrDenied, progress.Why)
 		case progress.Stuck:
 			return fmt.Errorf("%w: %s", ErrUnavailable, progress.Why)
 		default:
@@ -153,6 +155,9 @@ func (c *Copy) Sync(ctx context.Context) (AsOf, error) {
 	if err == nil {
 		asOf.Stale, asOf.Age = false, 0
 	} else if errors.Is(err, follow.ErrNoQuorum) {
+		if progress := c.follower.Progress(); progress.Denied {
+			err = fmt.Errorf("%w: %s", ErrDenied, progress.Why)
+		}
 		err = fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
 	return asOf, err
@@ -163,7 +168,7 @@ func (c *Copy) Sync(ctx context.Context) (AsOf, error) {
 // AsOf for the newest version. Watchers share the differences, and must not alter them.
 //
 // It also yields four times a second if nothing changes, which tells when the copy turns stale. It ends
-// with an error: ErrStartAgain, or the context's.
+// with an error: ErrStartAgain, ErrDenied, or the context's.
 func (c *Copy) Watch(ctx context.Context, after AsOf) iter.Seq2[Update, error] {
 	return func(yield func(Update, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
@@ -175,10 +180,12 @@ func (c *Copy) Watch(ctx context.Context, after AsOf) iter.Seq2[Update, error] {
 		}
 		w := watch{client: c.client, yield: yield, last: from}
 		err := c.follower.Watch(ctx, from.Version, from.knownRoot(), false, func(r *pb.WatchResponse) error { return w.take(r, false) })
-		switch {
+		switch _, denied := errors.AsType[follow.DeniedError](err); {
 		case errors.Is(err, errEnough):
 		case ctx.Err() != nil:
 			yield(Update{}, ctx.Err())
+		case denied:
+			yield(Update{}, fmt.Errorf("%w: %w", ErrDenied, err))
 		default:
 			yield(Update{}, fmt.Errorf("%w: %w", ErrStartAgain, err))
 		}

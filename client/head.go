@@ -286,6 +286,9 @@ waiting:
 	if !h.stale {
 		h.replies = nil
 	}
+	if remote.DeniedByAll(count(failures, remote.Denied), f) {
+		return fmt.Errorf("%w: %w: %w", ErrUnavailable, ErrDenied, failures[slices.IndexFunc(failures, remote.Denied)])
+	}
 	if len(replies) == 0 && len(failures) == 1 {
 		err := fmt.Errorf("%w: %w", ErrUnavailable, failures[0])
 		if connect.CodeOf(err) == connect.CodeInvalidArgument { // The only server's reply is malformed, and may be huge.

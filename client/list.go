@@ -75,7 +75,7 @@ type ServicesUpdate struct {
 
 // WatchServices yields all of an application's services, and then those that change, in what they are or in how they stand.
 // It compares one list with the next, so it may miss a state that is soon over. A list that took over two seconds is tagged stale,
-// and so is the last version, once no list has come for that long. It ends with an error: the context's, or why it could not begin.
+// and so is the last version, once no list has come for that long. It ends with an error: the context's, ErrDenied, or why it could not begin.
 func (c *Client) WatchServices(ctx context.Context, application string) iter.Seq2[ServicesUpdate, error] {
 	return func(yield func(ServicesUpdate, error) bool) {
 		ctx, cancel := c.untilClosed(ctx)
@@ -103,7 +103,7 @@ func (c *Client) WatchServices(ctx context.Context, application string) iter.Seq
 			switch rest = listEvery; {
 			case l.err == nil:
 				known, rest = u.compare(known, l.services), min(max(listEvery, listRest*l.took), longestRest)
-			case known == nil || !errors.Is(l.err, ErrUnavailable):
+			case known == nil || !errors.Is(l.err, ErrUnavailable) || errors.Is(l.err, ErrDenied):
 				yield(ServicesUpdate{}, l.err)
 				return
 			default:

@@ -11,6 +11,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/cairn-sdn/cairn/internal/net/remote"
 	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -61,7 +62,7 @@ func (a AsOf) aged() AsOf { return stamp{a.Version, a.Root, a.Time.UnixMicro()}.
 // it the AsOf of a read or of the last update, or the zero AsOf for the newest version.
 //
 // If the mirror falls silent or the connection breaks, it yields the last version again, tagged stale, and
-// resumes when it can. It ends with an error: ErrStartAgain, the context's, or why it could not begin.
+// resumes when it can. It ends with an error: ErrStartAgain, ErrDenied, the context's, or why it could not begin.
 func (c *Client) Watch(ctx context.Context, after AsOf, flows bool) iter.Seq2[Update, error] {
 	return func(yield func(Update, error) bool) {
 		if c.mirror == nil {
@@ -79,7 +80,7 @@ func (c *Client) Watch(ctx context.Context, after AsOf, flows bool) iter.Seq2[Up
 				yield(Update{}, ctx.Err())
 				return
 			case errors.Is(err, errOldStream):
-			case !w.begun || errors.Is(err, ErrStartAgain):
+			case !w.begun || errors.Is(err, ErrStartAgain) || errors.Is(err, ErrDenied):
 				yield(Update{}, err)
 				return
 			case w.turnStale() != nil:
@@ -183,7 +184,8 @@ func (c *Client) receive(ctx context.Context, request *pb.WatchRequest, response
 		return c.mirror.failed(err)
 	}
 	defer stream.Close()
-	for stream.Receive() {
+	admitted := false
+	for ; stream.Receive(); admitted = true {
 		select {
 		case responses <- stream.Msg():
 		case <-ctx.Done():
@@ -195,6 +197,8 @@ func (c *Client) receive(ctx context.Context, request *pb.WatchRequest, response
 		return errors.New("the mirror ended the watch")
 	case connect.CodeOf(err) == connect.CodeOutOfRange || connect.CodeOf(err) == connect.CodeFailedPrecondition:
 		return fmt.Errorf("%w: %w", ErrStartAgain, c.mirror.failed(err))
+	case !admitted && remote.Denied(err): // A stream that outlived its token can be followed by one with a new token.
+		return fmt.Errorf("%w: %w", ErrDenied, c.mirror.failed(err))
 	default:
 		return c.mirror.failed(err)
 	}

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"net/http"
 	"slices"
@@ -18,7 +19,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/net/remote"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/net/web"
-	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/signed/token"
 	"github.com/cairn-sdn/cairn/proto/pb/pbconnect"
 )
@@ -43,42 +43,65 @@ func newAccess(m *Mirror) *access {
 
 var errUnlisted = errors.New("the plan does not list the caller's key as a reader's")
 
+var errNoToken = errors.New("this mirror needs a token")
+
 // guard refuses the other callers. A browser then asks for a password, which is the token.
 func (a *access) guard(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		check := a.checkOf(r)
 		reader, err := check()
 		if err != nil {
-			if r.Header.Get("Sec-Fetch-Dest") != "empty" { // A prompt would keep the refusal from the console's script.
-				w.Header().Set("WWW-Authenticate", `Basic realm="Cairn"`)
-			}
-			w.Header().Set(remote.KeyHeader, a.key.String())
-			w.Header().Set(remote.ChallengeHeader, a.challenge.String())
-			if !errors.Is(err, errUnlisted) {
-				err = fmt.Errorf("%w; run `cairnctl token`, and give that as the password or the bearer token", err)
-			}
-			_ = connect.NewErrorWriter().Write(w, r, connect.NewError(connect.CodeUnauthenticated, err)) // It fails only if the caller has gone.
+			maps.Copy(w.Header(), a.challenges(r, err))                    // A stream's error would have them only in its body.
+			_ = connect.NewErrorWriter().Write(w, r, unauthenticated(err)) // It fails only if the caller has gone.
 			return
 		}
 		if r.URL.Path == pbconnect.MirrorServiceWatchProcedure { // No other call outlasts its token for long.
-			ctx, end := context.WithCancel(r.Context())
-			defer end()
-			go func() {
-				defer end()
-				for lapsed := error(nil); lapsed == nil && elapsed.Pause(ctx, time.Second); {
-					_, lapsed = check()
-				}
-			}()
-			r = r.WithContext(ctx)
+			next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), checkKey{}, check)))
+			return
 		}
-		w = web.Rechecking(w, r, func() error {
+		next.ServeHTTP(web.Rechecking(w, r, func() error {
 			if a.ring.Plan().MayRead(reader) {
 				return nil
 			}
-			return connect.NewError(connect.CodeUnauthenticated, errUnlisted)
-		})
-		next.ServeHTTP(w, r)
+			refusal := unauthenticated(errUnlisted)
+			maps.Copy(refusal.Meta(), a.challenges(r, errUnlisted))
+			return refusal
+		}), r)
 	})
+}
+
+// challenges returns the headers of a refusal, by RFC 9110 and RFC 6750.
+func (a *access) challenges(r *http.Request, cause error) http.Header {
+	h := http.Header{remote.KeyHeader: {a.key.String()}, remote.ChallengeHeader: {a.challenge.String()}}
+	if r.Header.Get("Sec-Fetch-Dest") != "empty" { // A prompt would keep the refusal from the console's script.
+		h.Add("WWW-Authenticate", `Basic realm="Cairn"`)
+	}
+	if errors.Is(cause, errNoToken) {
+		h.Add("WWW-Authenticate", `Bearer realm="Cairn"`)
+	} else {
+		h.Add("WWW-Authenticate", `Bearer realm="Cairn", error="invalid_token"`)
+	}
+	if errors.Is(cause, errUnlisted) && !a.ring.FreshUntil().After(time.Time{}) { // Its first plan may be older than the key.
+		h.Set("Retry-After", "1")
+	}
+	return h
+}
+
+func unauthenticated(cause error) *connect.Error {
+	if !errors.Is(cause, errUnlisted) {
+		cause = fmt.Errorf("%w; run `cairnctl token`, and give that as the password or the bearer token", cause)
+	}
+	return connect.NewError(connect.CodeUnauthenticated, cause)
+}
+
+type checkKey struct{}
+
+// admission fails once the caller of a watch may no longer read.
+func admission(ctx context.Context) error {
+	if _, err := ctx.Value(checkKey{}).(check)(); err != nil {
+		return unauthenticated(err)
+	}
+	return nil
 }
 
 type connKey struct{}
@@ -87,13 +110,30 @@ func withConn(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, connKey{}, conn)
 }
 
-// checkOf returns what names a request's caller, and refuses one who may not read at the time.
-func (a *access) checkOf(r *http.Request) func() (transport.Key, error) {
+// provedKey returns the key that a request's caller has proved by TLS, if any.
+func provedKey(r *http.Request) (transport.Key, bool) {
 	conn, _ := r.Context().Value(connKey{}).(net.Conn)
-	key, proved := transport.CallerOf(conn)
+	return transport.CallerOf(conn)
+}
+
+// bearerToken leaves alone the credentials of other schemes, which may be for a proxy.
+func bearerToken(r *http.Request) string {
+	switch scheme, credentials, spaced := strings.Cut(r.Header.Get("Authorization"), " "); {
+	case strings.EqualFold(scheme, "Bearer"):
+		return strings.TrimLeft(credentials, " ")
+	case !spaced:
+		return scheme
+	}
+	return ""
+}
+
+// check names a request's caller, and refuses one who may not read at the time.
+type check func() (transport.Key, error)
+
+func (a *access) checkOf(r *http.Request) check {
+	key, proved := provedKey(r)
 	_, password, _ := r.BasicAuth()
-	bearer, _ := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
-	text := cmp.Or(r.Header.Get(remote.TokenHeader), password, bearer)
+	text := cmp.Or(r.Header.Get(remote.TokenHeader), password, bearerToken(r))
 	return func() (_ transport.Key, err error) {
 		grant := token.Grant{Reader: key}
 		if !proved {
@@ -111,7 +151,7 @@ func (a *access) grantOf(text string) (token.Grant, error) {
 	grant, known := a.grants[text]
 	a.mu.Unlock()
 	if text == "" {
-		return grant, errors.New("this mirror needs a token")
+		return grant, errNoToken
 	} else if !known {
 		var err error
 		if grant, err = a.own(text); err != nil {

@@ -18,6 +18,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/mirror"
 	"github.com/cairn-sdn/cairn/internal/net/remote"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/signed/token"
 	"github.com/cairn-sdn/cairn/lab/drill/wan"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
@@ -39,6 +40,8 @@ type running struct {
 	stop    func()
 	// opened, if set, sees the mirror before each run.
 	opened func(*mirror.Mirror)
+	// key, if set, is the mirror's in place of the reader's.
+	key *keys.Private[keys.Reader]
 }
 
 // start runs a mirror with the reader's key in dir, at a free port.
@@ -57,6 +60,9 @@ func (m *running) start() {
 	conf, err := config.LoadMirror(filepath.Join(m.dir, config.ClientFile))
 	must.Pass(m.t, err)
 	conf.Listen, conf.Archive, conf.Hosts = m.address, m.archive, []string{"Cairn.example"}
+	if m.key != nil {
+		conf.Key = *m.key
+	}
 	m.token = token.New(conf.Key, conf.Lineage.Cluster(), conf.Key.Public().Array(), time.Now().Add(time.Hour))
 	opened, err := mirror.Open(conf, slog.New(slog.NewTextHandler(m.t.Output(), nil)))
 	must.Pass(m.t, err)

@@ -18,6 +18,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/mirror/console"
 	"github.com/cairn-sdn/cairn/internal/net/remote"
+	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/net/web"
 	"github.com/cairn-sdn/cairn/internal/query/api"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -35,7 +36,10 @@ const (
 
 func (m *Mirror) serve(ctx context.Context, l net.Listener, connections int, handler http.Handler) error {
 	server := web.NewServer(handler, connections, m.log)
-	server.ConnContext = withConn
+	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		transport.LimitBackoff(conn, writeLimit) // Heartbeats to a machine that has gone would take minutes to fill its socket.
+		return withConn(ctx, conn)
+	}
 	server.Protocols = new(http.Protocols)
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
@@ -48,7 +52,7 @@ func (m *Mirror) handler() http.Handler {
 	path, calls := pbconnect.NewMirrorServiceHandler(&service{Mirror: m, watchers: make(limit, maxWatchers), searches: make(limit, maxSearches), listings: make(limit, maxListings)},
 		web.CallOptions(maxRequest))
 	mux.Handle(path, impatiently(calls))
-	mux.Handle("/", console.New(console.Config{Ring: m.ring, Controllers: m.controllers}))
+	mux.Handle("/", console.New(console.Config{Ring: m.ring, Controllers: m.controllers, Progress: m.follower.Progress}))
 	open := m.monitor()
 	open.Handle("/", newAccess(m).guard(mux))
 	return web.Speaking(guard(m.config.Hosts, only(m.config.Lineage.Cluster().String(), open)))
@@ -109,17 +113,15 @@ func (m *Mirror) controllers(ctx context.Context) map[string]*pb.ServerStatus {
 }
 
 // guard keeps the pages of other sites from using a browser to reach the mirror. Such a page can
-// have its own name resolve to this machine, but cannot make the browser call it by another name.
+// have its own name resolve to this machine, but cannot make the browser call it by another name, or prove a key.
 func guard(hosts []string, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		name := (&url.URL{Host: r.Host}).Hostname()
-		is := func(host string) bool { return strings.EqualFold(host, name) }
-		if _, err := netip.ParseAddr(name); err != nil && !is("localhost") && !slices.ContainsFunc(hosts, is) {
-			http.Error(w, fmt.Sprintf("this mirror does not answer to the name %.80q; list it under hosts in its configuration", name), http.StatusMisdirectedRequest)
+		if _, proved := provedKey(r); !proved && !answersTo(hosts, r.Host) {
+			refuse(w, r, http.StatusMisdirectedRequest, fmt.Errorf("this mirror does not answer to the name %.80q; list it under hosts in its configuration", nameIn(r.Host)))
 			return
 		}
 		if foreign(r) {
-			http.Error(w, "this mirror does not answer the pages of other sites", http.StatusForbidden)
+			refuse(w, r, http.StatusForbidden, errors.New("this mirror does not answer the pages of other sites"))
 			return
 		}
 		w.Header().Set("X-Content-Type-Options", "nosniff")
@@ -127,6 +129,33 @@ func guard(hosts []string, next http.Handler) http.Handler {
 		w.Header().Set("X-Accel-Buffering", "no") // Otherwise nginx holds a stream's small messages back.
 		next.ServeHTTP(w, r)
 	})
+}
+
+func nameIn(host string) string { return strings.TrimSuffix((&url.URL{Host: host}).Hostname(), ".") }
+
+// answersTo takes a request with no Host, which HTTP/1.0 allows and no browser sends.
+func answersTo(hosts []string, host string) bool {
+	name := nameIn(host)
+	is := func(listed string) bool { return strings.EqualFold(strings.TrimSuffix(listed, "."), name) }
+	_, err := netip.ParseAddr(name)
+	return err == nil || host == "" || is("localhost") || slices.ContainsFunc(hosts, is)
+}
+
+// refuse denies a request in the caller's own protocol, with a status where that has one for errors.
+func refuse(w http.ResponseWriter, r *http.Request, status int, why error) {
+	_ = connect.NewErrorWriter().Write(refusing{w, status}, r, connect.NewError(connect.CodePermissionDenied, why)) // It fails only if the caller has gone.
+}
+
+type refusing struct {
+	http.ResponseWriter
+	status int
+}
+
+func (w refusing) WriteHeader(status int) {
+	if status != http.StatusOK {
+		status = w.status
+	}
+	w.ResponseWriter.WriteHeader(status)
 }
 
 // foreign reports whether a page of another origin made the request. It may link to the console.

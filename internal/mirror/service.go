@@ -90,9 +90,16 @@ func (s *service) Watch(ctx context.Context, req *pb.WatchRequest, stream *conne
 		}
 		after, root = v.View.Version(), v.Header.Root[:]
 	}
-	err := s.follower.Watch(ctx, after, root, req.Flows, stream.Send)
+	err := s.follower.Watch(ctx, after, root, req.Flows, func(r *pb.WatchResponse) error {
+		if err := admission(ctx); err != nil {
+			return err
+		}
+		return stream.Send(r)
+	})
 	if _, gap := errors.AsType[follow.GapError](err); gap {
 		return connect.NewError(connect.CodeOutOfRange, err)
+	} else if _, denied := errors.AsType[follow.DeniedError](err); denied {
+		return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("this mirror cannot follow the cluster: %w", err))
 	} else if errors.Is(err, follow.ErrNotReached) {
 		return connect.NewError(connect.CodeUnavailable, err)
 	}

@@ -149,7 +149,7 @@ func (a app) watch() *cobra.Command {
 		Short: "Print each change of the view as it commits, through a mirror",
 		Long: `Watch prints every change in order until it is interrupted, and says when the view turns stale
 or fresh. It resumes by itself if the connection breaks. If it cannot do so without a gap, it fails
-and says to start again. With --json each line is one version.`,
+and says to start again. It also fails once its key is refused. With --json each line is one version.`,
 		Args: cobra.NoArgs,
 	}
 	flows, after := flowsFlag(cmd), cmd.Flags().Uint64("after", 0, "start after this `VERSION` instead of the newest")

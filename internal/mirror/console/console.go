@@ -15,6 +15,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"github.com/cairn-sdn/cairn/internal/query/follow"
 	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/accuse"
@@ -32,6 +33,8 @@ type Config struct {
 	Ring *versions.Ring
 	// Controllers returns, soon, the statuses of those controllers that answer, by name.
 	Controllers func(context.Context) map[string]*pb.ServerStatus
+	// Progress, unless nil, returns the state of the mirror's follower.
+	Progress func() follow.Progress
 }
 
 type console struct {

@@ -87,6 +87,9 @@ func (c *console) state(ctx context.Context) state {
 	}
 	if s.Stale {
 		s.Why = whyStale(members, s.Version, roster.F(), roster.Quorum())
+		if c.Progress != nil && c.Progress().Denied {
+			s.Why = "the controllers refuse this mirror's key or release, so it will get no newer version"
+		}
 	}
 	sum := health.Sum(members, proven, roster.F(), roster.Quorum())
 	s.Well, s.Leader, s.Term, s.FatalSites = sum.Well, sum.Leader, sum.Term, sum.FatalSites

@@ -51,6 +51,7 @@ type optionalConn struct {
 	stream func() io.ReadWriter
 }
 
+func (c *optionalConn) Inner() net.Conn             { return c.Conn }
 func (c *optionalConn) Read(b []byte) (int, error)  { return c.stream().Read(b) }
 func (c *optionalConn) Write(b []byte) (int, error) { return c.stream().Write(b) }
 

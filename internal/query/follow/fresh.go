@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/net/remote"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 )
@@ -16,6 +17,8 @@ type Progress struct {
 	Why string
 	// Stuck says that no controller answers, or that what they certified cannot be read.
 	Stuck bool
+	// Denied says that the controllers refuse its key or its protocol.
+	Denied bool
 }
 
 // Progress returns the follower's state.
@@ -38,7 +41,12 @@ func (f *Follower) judge() {
 	fresh, _ := f.Ring.Fresh()
 	next := &Progress{At: time.Now()}
 	if !fresh {
-		next.Why = f.whyStale(sources, roster)
+		denying := slices.DeleteFunc(slices.Clone(sources), func(s *source) bool { return !remote.Denied(s.failure) })
+		if next.Denied = remote.DeniedByAll(len(denying), roster.F()); next.Denied {
+			next.Why = fmt.Sprintf("%d of %d controllers do not answer, as they deny access %s", len(denying), len(sources), denying[0].excuse())
+		} else {
+			next.Why = f.whyStale(sources, roster)
+		}
 		next.Stuck = f.catchup.Progress().Err != nil || !slices.ContainsFunc(sources, func(s *source) bool { return s.failure == nil })
 	}
 	newlyStuck := !f.progress.Swap(next).Stuck && next.Stuck
@@ -52,6 +60,10 @@ func (f *Follower) judge() {
 	f.fresh = fresh
 }
 
+func (s *source) excuse() string {
+	return fmt.Sprintf("(%s: %.200q)", s.Name, transport.Explain(s.failure))
+}
+
 // whyStale says that the quorum is lost only on the word of those that answer. The rest may be at work out of its reach.
 func (f *Follower) whyStale(sources []*source, roster *cert.Roster) string {
 	failed := slices.DeleteFunc(slices.Clone(sources), func(s *source) bool { return s.failure == nil })
@@ -62,7 +74,7 @@ func (f *Follower) whyStale(sources []*source, roster *cert.Roster) string {
 	case len(mayBeFresh) < roster.Quorum():
 		return "too few controllers are in touch with a quorum"
 	case len(failed) > 0:
-		return fmt.Sprintf("%d of %d controllers do not answer (%s: %.200q)", len(failed), len(sources), failed[0].Name, transport.Explain(failed[0].failure))
+		return fmt.Sprintf("%d of %d controllers do not answer %s", len(failed), len(sources), failed[0].excuse())
 	}
 	return "the controllers have not confirmed it in time"
 }

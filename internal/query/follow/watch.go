@@ -28,6 +28,9 @@ const (
 // GapError means that a watch cannot go on from its version, ever.
 type GapError struct{ error }
 
+// DeniedError means that no change will come, as the controllers refuse the follower.
+type DeniedError struct{ error }
+
 // ErrNotReached means that a follower that is stale has yet to reach a watch's version.
 var ErrNotReached = errors.New("the version has not been reached")
 
@@ -40,6 +43,9 @@ func (f *Follower) Watch(ctx context.Context, after uint64, root []byte, flows b
 		feed = f.feeds[len(f.feeds)-1]
 	}
 	for seen := after; ; {
+		if progress := f.Progress(); progress.Denied {
+			return DeniedError{errors.New(progress.Why)}
+		}
 		updates, changed, err := feed.from(seen, root)
 		switch {
 		case err != nil:

@@ -94,14 +94,14 @@ export function blank(canvas) {
 
 const patience = 3000;
 
-/** The mirror does not take the page's token. The message says why. */
+/** The mirror does not take the page's token, or the name that it was called by. The message says why. */
 export class Refusal extends Error {}
 
 /** Gets JSON from the mirror. @param {string} path @param {number} timeout in milliseconds */
 export async function get(path, timeout = patience) {
   const response = await fetch(path, { signal: AbortSignal.timeout(timeout) });
   const body = await response.json();
-  if (!response.ok) throw new (response.status === 401 ? Refusal : Error)(body.message);
+  if (!response.ok) throw new ([401, 403, 421].includes(response.status) ? Refusal : Error)(body.message);
   return body;
 }
 
