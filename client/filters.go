@@ -3,12 +3,12 @@ package client
 import (
 	"context"
 
+	"github.com/cairn-sdn/cairn/internal/query/lookup"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/internal/state/merkle"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
-	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // Unfiltered names the switches in use whose role a policy asks for, and that have no filter in their
@@ -35,7 +35,7 @@ func (c *Client) Unfiltered(ctx context.Context, options ...ReadOption) (names [
 		}
 		var tables []merkle.Range
 		for _, w := range waypoints {
-			tables = append(tables, tableOf(w.id, rule.LocalTable))
+			tables = append(tables, lookup.FilterTable(w.id))
 		}
 		filters := map[ident.Switch]bool{}
 		err = scanMany(ctx, c, h, tables, undecoded, func(e merkle.Entry) error {
@@ -55,10 +55,6 @@ func (c *Client) Unfiltered(ctx context.Context, options ...ReadOption) (names [
 	return names, asOf, err
 }
 
-func tableOf(sw ident.Switch, table uint32) merkle.Range {
-	return merkle.Range{From: fact.AppendFlowKey(nil, sw, &pb.Flow{Table: table}), To: fact.AppendFlowKey(nil, sw, &pb.Flow{Table: table + 1})}
-}
-
 type waypoint struct {
 	id   ident.Switch
 	name string
@@ -66,12 +62,10 @@ type waypoint struct {
 
 func (c *Client) waypoints(ctx context.Context, h head) (found []waypoint, _ error) {
 	under := func(key []byte) []merkle.Range { return []merkle.Range{merkle.Prefix(fact.PlanKey(key))} }
-	asked := map[plan.Role]bool{}
+	asked := lookup.Waypoints{}
 	err := scanMany(ctx, c, h, under(plan.PoliciesKey()), undecoded, func(e merkle.Entry) error {
 		policy, err := plan.DecodePolicy(e.Value)
-		for _, role := range policy.Via.List() {
-			asked[role] = true
-		}
+		asked.Add(policy)
 		return err
 	})
 	if err != nil || len(asked) == 0 {
@@ -80,7 +74,7 @@ func (c *Client) waypoints(ctx context.Context, h head) (found []waypoint, _ err
 	var id ident.Switch
 	err = scanMany(ctx, c, h, under(plan.EnrolmentsKey()), undecoded, func(e merkle.Entry) error {
 		sw, err := plan.DecodeSwitch(e.Value)
-		if err == nil && asked[sw.Role] && !sw.Revoked {
+		if err == nil && asked.Has(sw) {
 			found = append(found, waypoint{id, sw.Name})
 		}
 		id++

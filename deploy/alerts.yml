@@ -180,6 +180,13 @@ groups:
         annotations:
           summary: "{{ $value }} services carry no traffic."
           description: "`cairnctl service status` says which, and where each is broken."
+      - alert: CairnNoFilter
+        expr: quantile without (instance) (0.5, cairn:member{job=""} * on (cluster, instance) group_left () max by (cluster, instance) (cairn_unfiltered_waypoints{job="cairn"})) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} waypoints have no filter, and drop the traffic that policies send through them."
+          description: "`cairnctl status` names them. Put their filters back."
       - alert: CairnServicesUnprotected
         expr: quantile without (instance) (0.5, cairn:member{job=""} * on (cluster, instance) group_left () max by (cluster, instance) (cairn_services{job="cairn", state="unprotected"})) > 0
         for: 10m

@@ -516,3 +516,16 @@ tests:
       - expr: group by (peer) (ALERTS{alertname="CairnBGPSessionDown", alertstate="firing"})
         eval_time: 10m
         exp_samples: [{labels: '{peer="192.0.2.1:179"}', value: 1}]
+
+  - name: a waypoint with no filter pages, but not on a liar's word
+    interval: 1m
+    input_series:
+      - {series: 'cairn_unfiltered_waypoints{job="cairn", instance="c1"}', values: 0x4 1x5}
+      - {series: 'cairn_unfiltered_waypoints{job="cairn", instance="c2"}', values: 0x4 1x5}
+      - {series: 'cairn_unfiltered_waypoints{job="cairn", instance="c3"}', values: 0x4 1x5}
+      - {series: 'cairn_unfiltered_waypoints{job="cairn", instance="c4"}', values: 9x10}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="CairnNoFilter"}', eval_time: 4m}
+      - expr: ALERTS{alertname="CairnNoFilter"}
+        eval_time: 8m
+        exp_samples: [{labels: 'ALERTS{alertname="CairnNoFilter", alertstate="firing", severity="page"}', value: 1}]

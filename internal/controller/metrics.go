@@ -11,6 +11,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/mem/arena"
 	"github.com/cairn-sdn/cairn/internal/query/health"
+	"github.com/cairn-sdn/cairn/internal/query/lookup"
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
@@ -131,6 +132,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		gauge("cairn_quarantined_links", "Links that are up against the plan.", float64(latest.View.NumQuarantined()))
 		gauge("cairn_contested_switches", "Unrevoked switches whose keys have two holders.", float64(len(latest.View.Contested())))
 		gauge("cairn_silent_switches", "Unrevoked switches that have not reported for 90 s, or ever.", float64(latest.View.NumSilent()))
+		gauge("cairn_unfiltered_waypoints", "Waypoints that have no filter, and so drop what is sent through them.", float64(len(lookup.Unfiltered(latest.View))))
 		p, now := latest.View.Plan(), latest.View.Time()
 		for _, d := range p.Drains() {
 			if d.Holds(now) {

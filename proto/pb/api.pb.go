@@ -1387,11 +1387,14 @@ func (x *ServicesRequest) GetPage() string {
 }
 
 type ServicesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AsOf          *AsOf                  `protobuf:"bytes,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
-	Status        *ServicesInfo          `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	AsOf   *AsOf                  `protobuf:"bytes,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	Status *ServicesInfo          `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
+	// The waypoints that have no filter. They drop the packets of the services
+	// that pass them, though those count as carrying.
+	UnfilteredWaypoints []string `protobuf:"bytes,3,rep,name=unfiltered_waypoints,json=unfilteredWaypoints,proto3" json:"unfiltered_waypoints,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ServicesResponse) Reset() {
@@ -1434,6 +1437,13 @@ func (x *ServicesResponse) GetAsOf() *AsOf {
 func (x *ServicesResponse) GetStatus() *ServicesInfo {
 	if x != nil {
 		return x.Status
+	}
+	return nil
+}
+
+func (x *ServicesResponse) GetUnfilteredWaypoints() []string {
+	if x != nil {
+		return x.UnfilteredWaypoints
 	}
 	return nil
 }
@@ -5020,10 +5030,11 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12 \n" +
 	"\vapplication\x18\x04 \x01(\tR\vapplication\x12\x12\n" +
-	"\x04page\x18\x05 \x01(\tR\x04page\"g\n" +
+	"\x04page\x18\x05 \x01(\tR\x04page\"\x9a\x01\n" +
 	"\x10ServicesResponse\x12#\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x0e.cairn.v1.AsOfR\x04asOf\x12.\n" +
-	"\x06status\x18\x02 \x01(\v2\x16.cairn.v1.ServicesInfoR\x06status\"r\n" +
+	"\x06status\x18\x02 \x01(\v2\x16.cairn.v1.ServicesInfoR\x06status\x121\n" +
+	"\x14unfiltered_waypoints\x18\x03 \x03(\tR\x13unfilteredWaypoints\"r\n" +
 	"\x10ServicesQuestion\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\rR\x05limit\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +

@@ -34,12 +34,14 @@ func owning(cmd *cobra.Command) (application func(call) (string, error)) {
 
 type listReport struct {
 	tag
-	Services []message[*client.ServiceStatus] `json:"services"`
-	Removed  []string                         `json:"removed,omitempty"`
+	Services   []message[*client.ServiceStatus] `json:"services"`
+	Removed    []string                         `json:"removed,omitempty"`
+	Unfiltered []string                         `json:"unfiltered_waypoints,omitempty"`
 }
 
 func (r listReport) print(p *printer) {
 	r.tag.print(p)
+	printUnfiltered(p, r.Unfiltered, 8)
 	printServices(p, r.Services...)
 	for _, name := range r.Removed {
 		p.line("%s is removed", name)
@@ -58,7 +60,11 @@ func (a app) serviceList() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		return listReport{tag: tagOf(asOf), Services: messages(list)}, nil
+		unfiltered, _, err := c.Unfiltered(c.ctx, c.options...)
+		if err != nil {
+			return nil, err
+		}
+		return listReport{tag: tagOf(asOf), Services: messages(list), Unfiltered: unfiltered}, nil
 	})
 }
 
@@ -75,7 +81,7 @@ func (a app) serviceWatch() *cobra.Command {
 			return nil, err
 		}
 		for u, err := range c.WatchServices(c.ctx, owner) {
-			switch r := (listReport{tagOf(u.AsOf), messages(u.Changed), u.Removed}); {
+			switch r := (listReport{tag: tagOf(u.AsOf), Services: messages(u.Changed), Removed: u.Removed}); {
 			case c.ctx.Err() != nil:
 				return nil, nil
 			case err != nil:

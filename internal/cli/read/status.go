@@ -69,7 +69,7 @@ type controllerReport struct {
 	Pending uint32 `json:"pending"`
 }
 
-const unreachable, rejoining = "unreachable", "rejoining"
+const unreachable = "unreachable"
 
 func (a app) status() *cobra.Command {
 	return a.reading(&cobra.Command{
@@ -150,7 +150,7 @@ func describeController(c client.Controller, phase, why string) controllerReport
 // rejoining names the controllers that say that they have lost their memory.
 func (r statusReport) rejoining() (names []string) {
 	for _, c := range r.Controllers {
-		if c.Phase == rejoining {
+		if c.Phase == health.Rejoining {
 			names = append(names, c.Name)
 		}
 	}
@@ -172,29 +172,13 @@ func (r statusReport) print(p *printer) {
 	if len(r.FatalSites) > 0 && r.Spare >= 0 {
 		p.line("writes stop if this site is lost: %s", strings.Join(r.FatalSites, " or "))
 	}
-	if lost := r.rejoining(); len(lost) > len(r.Controllers)-r.Quorum {
-		p.line("RECOVERY NEEDED: too few are left to commit the rejoins of %s; begin with 'cairnctl recover draft recovery --remove %[1]s'", strings.Join(lost, ","))
+	troubles := health.Troubles{
+		Controllers: len(r.Controllers), Quorum: r.Quorum, Rejoining: r.rejoining(), Convicted: r.Convicted, Cuts: r.Cuts, Quarantined: r.Quarantined,
+		Silent: r.Silent, SilentNames: r.SilentNames, Contested: r.Contested, ContestedNames: r.ContestedNames, Unfiltered: r.Unfiltered,
 	}
-	if len(r.Cuts) > 0 {
-		var pairs []string
-		for _, pair := range r.Cuts {
-			pairs = append(pairs, pair[0]+" and "+pair[1])
-		}
-		p.line("OUT OF TOUCH, so at most one of each pair is counted: %s", strings.Join(pairs, "; "))
+	for _, warning := range troubles.Warnings() {
+		p.line("%s", warning)
 	}
-	if len(r.Convicted) > 0 {
-		p.line("CONVICTED: %s (see cairnctl accusations)", strings.Join(r.Convicted, ", "))
-	}
-	if r.Quarantined > 0 {
-		p.line("QUARANTINED links: %d (see cairnctl links)", r.Quarantined)
-	}
-	if r.Contested > 0 {
-		p.line("CONTESTED switches, whose keys two agents hold: %d (%s)", r.Contested, someOf(r.ContestedNames, r.Contested))
-	}
-	if r.Silent > 0 {
-		p.line("SILENT switches: %d (%s)", r.Silent, someOf(r.SilentNames, r.Silent))
-	}
-	printUnfiltered(p, r.Unfiltered, 8)
 	p.row()
 	p.row("CONTROLLER", "SITE", "RELEASE", "VERSION", "TERM", "PENDING", "STATE")
 	for _, c := range r.Controllers {
@@ -214,16 +198,6 @@ func (r statusReport) print(p *printer) {
 	for _, d := range r.Drains {
 		p.row(d.Switch, cmp.Or(d.Port, "all"), d.Until.Format(time.RFC3339), hoursAndMinutes(d.RemainingSeconds), orDash(d.Reason))
 	}
-}
-
-// someOf names as many switches as fit a line or two.
-func someOf(known []string, count uint32) string {
-	const most = 8
-	names := slices.Clone(known[:min(len(known), most)])
-	if len(names) < int(count) {
-		names = append(names, "see cairnctl links for all")
-	}
-	return strings.Join(names, ", ")
 }
 
 func hoursAndMinutes(seconds int64) string {

@@ -10,6 +10,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -34,6 +35,9 @@ type state struct {
 	Promise     int64        `json:"promise"`
 	Latency     latency      `json:"latency"`
 	Accusations []accusation `json:"accusations"`
+	// Warnings are those of cairnctl status.
+	Warnings   []string `json:"warnings"`
+	Unfiltered []string `json:"unfiltered"`
 
 	// Chart is the id of the chart that Links goes with.
 	Chart string `json:"chart"`
@@ -94,14 +98,35 @@ func (c *console) state(ctx context.Context) state {
 	sum := health.Sum(members, proven, roster.F(), roster.Quorum())
 	s.Well, s.Leader, s.Term, s.FatalSites = sum.Well, sum.Leader, sum.Term, sum.FatalSites
 	s.Known = health.Known(members, sum.Well, s.Quorum)
+	troubles := health.Troubles{Controllers: len(members), Quorum: s.Quorum, Convicted: sum.Convicted, Cuts: sum.Cuts}
+	if latest != nil {
+		noteTroubles(&troubles, latest.View)
+	}
 	for _, m := range members {
 		phase, why := sum.State(m)
+		if phase == health.Rejoining {
+			troubles.Rejoining = append(troubles.Rejoining, m.Name)
+		}
 		s.Controllers = append(s.Controllers, controller{
 			m.Name, m.Site, fmt.Sprintf("%.64s", m.Status.GetRelease()), fmt.Sprintf("%.24s", phase), fmt.Sprintf("%.200s", why),
 			m.Status.GetStale(), m.Status.GetVersion(), slices.Contains(sum.Convicted, m.Name),
 		})
 	}
+	s.Warnings, s.Unfiltered = troubles.Warnings(), append([]string{}, troubles.Unfiltered...)
 	return s
+}
+
+// noteTroubles takes the network's from the mirror's own view.
+func noteTroubles(t *health.Troubles, v *view.View) {
+	named := func(switches []ident.Switch) (_ uint32, names []string) {
+		for _, sw := range switches {
+			names = append(names, v.Plan().Switch(sw).Name)
+		}
+		return uint32(len(names)), names
+	}
+	t.Silent, t.SilentNames = named(v.Silent())
+	t.Contested, t.ContestedNames = named(v.Contested())
+	t.Quarantined, t.Unfiltered = uint32(v.NumQuarantined()), lookup.Unfiltered(v)
 }
 
 func accusations(v *versions.Version) []*pb.AccusationInfo {

@@ -37,7 +37,11 @@ func (s *service) Services(ctx context.Context, req *pb.ServicesRequest) (*pb.Se
 	if err := lookup.UnknownService(q, status); err != nil {
 		return nil, NotFound(err, asOf)
 	}
-	return &pb.ServicesResponse{AsOf: asOf, Status: status}, readerOf(ctx).charge(ctx, status.SizeVT()/bytesPerRequest)
+	response := &pb.ServicesResponse{AsOf: asOf, Status: status}
+	if err := readerOf(ctx).run(ctx, s.turns.quick, func() { response.UnfilteredWaypoints = lookup.Unfiltered(v.View) }); err != nil {
+		return nil, err
+	}
+	return response, readerOf(ctx).charge(ctx, response.SizeVT()/bytesPerRequest)
 }
 
 func (s *service) servicesAt(ctx context.Context, v *versions.Version, q *pb.ServicesQuestion) (*pb.ServicesInfo, error) {

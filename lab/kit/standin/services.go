@@ -21,7 +21,10 @@ func SampleWithServices() *netfile.Network {
 func (c *Cluster) LayServices() {
 	c.Certify(evidence.CurrentRules.Entry().Raw)
 	for name, port := range map[string]string{"leak": "4", "local": "", "tail": Sample().Links[4].APort} {
-		s, _ := c.Plan.Service(name)
+		s, planned := c.Plan.Service(name)
+		if !planned {
+			continue
+		}
 		row, label := c.Plan.ServiceRow(s), rule.NewLabel(s.ID, false, rule.Cleared, 1, 0)
 		door := rule.Rule{Service: s.ID, Match: rule.Match{Prefix: row.Prefix}, Action: rule.Action{Deliver: true}}
 		if port != "" {

@@ -197,13 +197,16 @@ export class Inspector {
   #route(route) {
     const { cost = "0", path, unvouched = [] } = route, waypoints = waypointsOf(route);
     if (path.length === 1) return [element("p", "", `${path[0]} is both ends, so no link is crossed.`)];
+    const unfiltered = waypoints.map((i) => path[i]).filter((name) => this.state?.unfiltered.includes(name));
+    const tone = `toned ${unfiltered.length ? "bad" : "good"}`;
     const stops = waypoints.map((i) => `${this.map.chart?.roles[this.map.ids.get(path[i]) ?? -1]} ${path[i]}`);
     return [
       element("p", "", element("b", "", `Cost ${count(Number(cost))}`), `, ${several(path.length - 1, "hop")}`,
-        waypoints.length > 0 && element("span", "toned good", `, through ${stops.join(", then ")}`)),
+        waypoints.length > 0 && element("span", tone, `, through ${stops.join(", then ")}`)),
+      unfiltered.length > 0 && element("p", tone, `No filter at ${unfiltered.join(", ")}, so services' packets are dropped there.`),
       unvouched.length > 0 && element("p", "toned warn",
         `Unvouched: ${unvouched.map((i) => `${path[i]} to ${path[i + 1]}`).join(", ")}. Both ends are silent, so it may be cut, but there is no other way.`),
-      element("ol", "path dim", ...path.map((name, i) => element("li", "", this.#link(name, waypoints.includes(i) ? "toned good" : "")))),
+      element("ol", "path dim", ...path.map((name, i) => element("li", "", this.#link(name, waypoints.includes(i) ? tone : "")))),
     ];
   }
 
@@ -217,7 +220,7 @@ export class Inspector {
 
   /** Its links are one line each, in the order of their ports, so that none moves when another fails. @param {SwitchInfo} info */
   #switch(info) {
-    const { name, role, region, flowCount = 0, links = [], silent, contested, revoked, drained } = info, dead = isDead(info), id = this.map.ids.get(name);
+    const { name, role, region, flowCount = 0, links = [], silent, contested, revoked, drained, flowsFull, restored } = info, dead = isDead(info), id = this.map.ids.get(name);
     const drainedPorts = this.state?.links.drainedDown.flatMap((l) => l.a === id ? [l.aPort] : l.b === id ? [l.bPort] : []) ?? [];
     const byPort = links.toSorted((a, b) => a.aPort.localeCompare(b.aPort, "en", { numeric: true }));
     const unusable = byPort.filter((l) => !l.usable);
@@ -227,7 +230,8 @@ export class Inspector {
     const state = (l) => l.usable ? `${l.unvouched ? "unvouched, " : ""}${l.unsteadyUntil ? "unsteady, " : ""}cost ${count(l.cost ?? 0)}`
       : l.quarantined ? "quarantined" : l.up ? "not in use" : drainedPorts.includes(l.aPort) ? "drained, down" : "down";
     show("switch-facts", `${role} in ${region} · ${count(links.length - unusable.length)}/${several(links.length, "link")} usable · ${several(flowCount, "flow")}`);
-    show("switch-troubles", element("b", "toned warn", Object.entries({ dead, silent, contested, revoked, drained }).filter(([, is]) => is).map(([word]) => word).join(", ")));
+    const troubles = { dead, silent, contested, revoked, drained, "no filter": this.state?.unfiltered.includes(name), "flows full": flowsFull, "not surveyed": restored };
+    show("switch-troubles", element("b", "toned warn", Object.entries(troubles).filter(([, is]) => is).map(([word]) => word).join(", ")));
     showRows("switch-links", byPort.map((l) => [JSON.stringify([l.aPort, l.b, l.bPort]),
       [element("span", "line", `port ${l.aPort} to `, this.#link(l.b)), element("span", tone(l), state(l))]]));
     show("switch-reasons", ...unusable.map((l) => element("li", "dim", element("b", tone(l), `port ${l.aPort} `), l.why ?? "")));

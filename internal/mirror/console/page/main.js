@@ -76,4 +76,4 @@ function visitNamed(name) {
 // None waits for another, so slow cards cannot put off the banner.
 repeat(poll, (error) => lose(error instanceof Refusal ? error : "mirror"));
 repeat(() => inspector.refresh());
-repeat(() => showServices(visitNamed), showServicesLost);
+repeat(() => showServices(visitNamed, inspector.state), showServicesLost);

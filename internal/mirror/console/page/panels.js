@@ -16,6 +16,8 @@ export function showState(state, chart) {
   };
   show("switches", count(chart.names.length));
   for (const [id, n] of Object.entries(counts)) show(id, state.version ? count(n) : "–");
+  byId("attention").hidden = !state.warnings.length;
+  show("warnings", ...state.warnings.map((warning) => element("li", "toned warn", warning)));
   showControllers(state);
   showLatency(state);
   show("accusations", ...state.accusations.map(accusation),

@@ -1,6 +1,6 @@
 // The side panel of services.
 
-import { button, byId, call, count, element, show, showRows } from "./dom.js";
+import { button, byId, call, count, element, several, show, showRows } from "./dom.js";
 
 const maxListed = 6;
 const worstFirst = ["breach", "down", "unprotected", "spur"];
@@ -11,14 +11,15 @@ const latest = new Map();
 /** Says whether the mirror would list one service after another. @param {ServiceInfo | undefined} a @param {ServiceInfo | undefined} b */
 const follows = (a, b) => !!a && !!b && (a.state === b.state ? a.name >= b.name : worstFirst.indexOf(a.state) > worstFirst.indexOf(b.state));
 
-/** @param {(name: string) => void} visit shows a switch */
-export async function showServices(visit) {
-  /** @type {{ status: ServicesInfo, asOf: { stale?: boolean } }} */
-  const { status, asOf } = await call("Services", { limit: maxListed });
+/** @param {(name: string) => void} visit shows a switch @param {State | undefined} state */
+export async function showServices(visit, state) {
+  /** @type {{ status: ServicesInfo, asOf: { stale?: boolean }, unfilteredWaypoints?: string[] }} */
+  const { status, asOf, unfilteredWaypoints: unfiltered = [] } = await call("Services", { limit: maxListed });
   const { services = 0, down = 0, unprotected = 0, spurs = 0, breaches = 0, listed = [], unlisted = 0 } = status;
   byId("services").hidden = !services;
   const [tone, worst] = breaches ? ["bad", `${count(breaches)} in breach of a policy`] : down ? ["bad", `${count(down)} down`]
-    : unprotected ? ["warn", `${count(unprotected)} unprotected`] : asOf.stale ? ["", "All were carrying"] : ["good", "All are carrying"];
+    : unfiltered.length ? ["bad", `No filter at ${several(unfiltered.length, "waypoint")}`] : unprotected ? ["warn", `${count(unprotected)} unprotected`]
+    : asOf.stale || !state || state.links.silent.length ? ["", "All were carrying"] : ["good", "All are carrying"];
   show("services-total", count(services));
   show("services-counts", element("p", `figure toned ${tone}`, worst),
     element("p", "dim", `${count(status.protected ?? 0)} protected, ${count(spurs)} on spurs, ${count(unprotected)} unprotected, ${count(down)} down.`));

@@ -22,7 +22,7 @@ interface State {
   cluster: string; epoch: number; version: number; stale: boolean; why: string; age: number; now: number;
   known: boolean; quorum: number; well: number; leader: string; term: number; fatalSites: string[]; controllers: Controller[];
   promise: number; latency: { points: { at: number; p50: number; p99: number; top: number }[]; window: number };
-  accusations: Accusation[]; chart: string; links: Links;
+  accusations: Accusation[]; warnings: string[]; unfiltered: string[]; chart: string; links: Links;
 }
 
 interface RouteInfo { cost?: string; path: string[]; waypoint?: number; furtherWaypoints?: number[]; unvouched?: number[] }
@@ -38,7 +38,7 @@ interface ServicesInfo {
 }
 interface SwitchInfo {
   name: string; region: string; role: string; flowCount?: number; links?: LinkInfo[];
-  silent?: boolean; contested?: boolean; revoked?: boolean; drained?: boolean;
+  silent?: boolean; contested?: boolean; revoked?: boolean; drained?: boolean; flowsFull?: boolean; restored?: boolean;
 }
 
 // A place on the chart is drawn at (x * scale + dx, y * scale + dy).
