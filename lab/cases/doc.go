@@ -10,7 +10,7 @@
 //
 // open.txt lists the cases of open bugs, which must still show them. "sometimes" marks one that needs a race or a kind of machine.
 //
-// A case is taken to keep 0.7 cores busy for 40 s. One that needs much more says so in a line of its script.
+// A case is taken to keep one core busy for 40 s. One that needs much more says so in a line of its script.
 // With "exclusive" it shares its cores with nothing, which is for a case that holds programs to a latency.
 //
 //	# needs: cores=2 seconds=150

@@ -32,15 +32,16 @@ func (s stage) play(ctx context.Context, j job, cores []int) outcome {
 	o := outcome{log: filepath.Join(s.logs, j.name+strings.Repeat(".again", j.played)+".log")}
 	ctx, cancel := context.WithTimeout(ctx, j.limit())
 	defer cancel()
+	var failures []span
+	var err error
 	began := time.Now()
-	state, failures, err := execute(ctx, j, cores, o.log)
+	o.cpu = metered(func() { o.status, failures, err = execute(ctx, j, cores, o.log) })
 	if err != nil {
 		fmt.Fprintf(os.Stderr, "%s: %v\n", j.name, err)
 		o.status = notStarted
 		return o
 	}
-	o.status, o.hung = state.ExitCode(), errors.Is(ctx.Err(), context.DeadlineExceeded)
-	o.wall, o.cpu = time.Since(began), state.UserTime()+state.SystemTime()
+	o.wall, o.hung = time.Since(began), errors.Is(ctx.Err(), context.DeadlineExceeded)
 	if o.stall = s.stalls.longest(cores, span{began, time.Now()}); j.kind == test && o.status != right {
 		o.stall = s.stalls.duringEach(cores, failures)
 	}
@@ -59,19 +60,19 @@ func (s *stalls) duringEach(cores []int, spans []span) time.Duration {
 	return slices.Min(met)
 }
 
-// execute runs a job with a folder for temporary files, which it removes. It returns when each Go test that failed was running.
-func execute(ctx context.Context, j job, cores []int, logPath string) (*os.ProcessState, []span, error) {
+// execute runs a job with a folder for temporary files, which it removes. It returns its exit status, and when each Go test that failed was running.
+func execute(ctx context.Context, j job, cores []int, logPath string) (int, []span, error) {
 	if err := os.MkdirAll(filepath.Dir(logPath), 0o750); err != nil {
-		return nil, nil, err
+		return 0, nil, err
 	}
 	log, err := os.Create(logPath)
 	if err != nil {
-		return nil, nil, err
+		return 0, nil, err
 	}
 	defer log.Close()
 	temp, err := os.MkdirTemp("", "j")
 	if err != nil {
-		return nil, nil, err
+		return 0, nil, err
 	}
 	defer os.RemoveAll(temp)
 	cmd := command(ctx, j, cores)
@@ -80,14 +81,14 @@ func execute(ctx context.Context, j job, cores []int, logPath string) (*os.Proce
 	cmd.Stderr = cmd.Stdout
 	// Some jobs run a program as another user.
 	if err := errors.Join(err, os.Chmod(temp, os.ModeSticky|0o777)); err != nil {
-		return nil, nil, err
+		return 0, nil, err
 	}
 	if err := cmd.Start(); err != nil {
-		return nil, nil, err
+		return 0, nil, err
 	}
 	failures := failedTests(io.TeeReader(output, log), time.Now)
 	_ = cmd.Wait() // The state tells.
-	return cmd.ProcessState, failures, nil
+	return cmd.ProcessState.ExitCode(), failures, nil
 }
 
 // command gives the job a namespace of processes, which all end with it, and a network that has only loopback.
