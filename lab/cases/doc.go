@@ -10,8 +10,9 @@
 //
 // open.txt lists the cases of open bugs, which must still show them. "sometimes" marks one that needs a race or a kind of machine.
 //
-// A case is taken to keep one core busy for 40 s. One that needs much more says so in a line of its script.
-// With "exclusive" it shares its cores with nothing, which is for a case that holds programs to a latency.
+// A case is taken to keep 1.2 cores busy for 35 s. One that needs much more says so in a line of its script.
+// A case that holds programs to a time adds "prompt", which puts it before the other jobs on its cores. One that sends a
+// stream of packets has that by itself. With "exclusive" it shares its cores with nothing.
 //
 //	# needs: cores=2 seconds=150
 //	# needs: cores=12 seconds=60 exclusive

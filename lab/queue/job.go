@@ -52,10 +52,22 @@ type job struct {
 	// cores is how many it keeps busy on average, or has to itself if it is exclusive.
 	cores     float64
 	exclusive bool
+	// prompt puts it before the other jobs on its cores. That costs less than exclusive, and serves a job that cannot bear to wait.
+	prompt bool
 	// length is about how long it takes.
 	length time.Duration
 	// played counts its earlier plays, which had no verdict.
 	played int
+}
+
+func (j job) niceness() int {
+	switch {
+	case j.prompt:
+		return -10
+	case j.kind.timed():
+		return 0
+	}
+	return 19
 }
 
 // limit is when a job is taken to hang.
@@ -82,7 +94,7 @@ func parseJobs(r io.Reader) (jobs []job, err error) {
 }
 
 // parseJob reads a line of the list. The needs are words, of which a later one overrides an earlier:
-// a kind, cores=N, seconds=N and exclusive.
+// a kind, cores=N, seconds=N, prompt and exclusive.
 func parseJob(line string) (job, error) {
 	fields := strings.SplitN(line, "\t", 3)
 	if len(fields) != 3 {
@@ -100,10 +112,12 @@ func parseJob(line string) (job, error) {
 			j.length = time.Duration(number * float64(time.Second))
 		case word == "exclusive":
 			j.exclusive = true
+		case word == "prompt":
+			j.prompt = true
 		case slices.Contains(kinds, kind(word)):
 			j.kind = kind(word)
 		default:
-			return job{}, fmt.Errorf("%s needs %q, which is none of cores=N, seconds=N, exclusive and %v", j.name, word, kinds)
+			return job{}, fmt.Errorf("%s needs %q, which is none of cores=N, seconds=N, prompt, exclusive and %v", j.name, word, kinds)
 		}
 	}
 	return j, nil

@@ -94,18 +94,15 @@ func execute(ctx context.Context, j job, cores []int, logPath string) (int, []sp
 // command gives the job a namespace of processes, which all end with it, and a network that has only loopback.
 func command(ctx context.Context, j job, cores []int) *exec.Cmd {
 	list := strings.ReplaceAll(strings.Trim(fmt.Sprint(cores), "[]"), " ", ",")
-	args := []string{"--cpu-list", list}
-	if !j.kind.timed() {
-		args = append(args, "nice", "-n", "19")
-	}
-	args = append(args, "unshare", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child")
+	args := []string{"--cpu-list", list, "nice", "-n", strconv.Itoa(j.niceness()), "unshare", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child"}
 	// The shell stays, as the first process, to reap orphans.
 	script := j.command + "\nexit"
 	if j.kind != build {
 		args, script = append(args, "--net"), "ip link set lo up\n"+script
 	}
 	cmd := exec.CommandContext(ctx, "taskset", append(args, "bash", "-euo", "pipefail", "-c", script)...)
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	// Not a session of its own: the kernel may share the cores evenly among sessions, whatever their niceness.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	return cmd
 }
 

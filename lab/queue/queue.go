@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"hash/crc32"
 	"slices"
 )
 
@@ -35,6 +36,7 @@ func (q queue) run(ctx context.Context, jobs []job) {
 }
 
 // inOrder puts the exclusive jobs first, while cores are still empty, and the widest first among them. Then length decides.
+// Equals are mixed, so that jobs which want the same lock of the kernel do not all run together.
 func inOrder(a, b job) int {
 	own := func(j job) int {
 		if j.exclusive {
@@ -42,7 +44,8 @@ func inOrder(a, b job) int {
 		}
 		return 0
 	}
-	return cmp.Or(cmp.Compare(own(b), own(a)), cmp.Compare(b.length, a.length))
+	mixed := func(j job) uint32 { return crc32.ChecksumIEEE([]byte(j.name)) }
+	return cmp.Or(cmp.Compare(own(b), own(a)), cmp.Compare(b.length, a.length), cmp.Compare(mixed(a), mixed(b)))
 }
 
 // pass plays each job once, and returns those that are to be played again.
