@@ -12,7 +12,8 @@
 //
 // A case is taken to keep 1.2 cores busy for 35 s. One that needs much more says so in a line of its script.
 // A case that holds programs to a time adds "prompt", which puts it before the other jobs on its cores. One that sends a
-// stream of packets has that by itself. With "exclusive" it shares its cores with nothing.
+// stream of packets has that by itself. With "exclusive" it shares its cores with nothing. "hunt" marks a search
+// whose seed does not fix its course: what it finds is reported, and fails no run.
 //
 //	# needs: cores=2 seconds=150
 //	# needs: cores=12 seconds=60 exclusive

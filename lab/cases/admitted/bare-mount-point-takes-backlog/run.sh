@@ -1,4 +1,5 @@
 #!/bin/bash
+# needs: seconds=110
 # A mirror's machine reboots, and its archive's volume is not mounted. A link is cut and mended. The mirror starts, as its unit would.
 # The operator stops it, mounts the volume, which is whole, and starts it again. Right: the archive has the cut.
 # CONTROL=1: the mirror does not start until the volume is back. kept_blocks_mib = 1 stands for 512 MiB of blocks, or a quarter of an hour.

@@ -1,4 +1,5 @@
 #!/bin/bash
+# needs: seconds=110
 # A mirror runs in a mount namespace of its own, with the host's folder srv bound to its archive, as "docker run -v" does.
 # The machine reboots, and the volume at srv is not mounted. A link is cut and mended. The mirror starts, as its restart policy has it.
 # The operator stops it, mounts the volume, which is whole, and starts it again. Right: the archive has the cut.

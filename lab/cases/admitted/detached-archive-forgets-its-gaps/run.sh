@@ -1,4 +1,5 @@
 #!/bin/bash
+# needs: seconds=90
 # An archive's disk is full while a link is cut and mended. It is given some room, leaps, and is full again before it has filled that gap.
 # Its volume, which is mounted on the archive's folder, is detached for a time and comes back whole and larger. The mirror runs throughout.
 # Right: the archive fetches the rest of its gap. NEW=1: an empty volume comes back. CONTROL=1: the volume grows in place.

@@ -1,4 +1,5 @@
 #!/bin/bash
+# needs: seconds=200
 # The switch a, 60 ms from the controllers, changes 2,000 flows. While their bulk report is on its way, two of its three homes are
 # paused, its carrier among them. It changes 2,000 more, and then its neighbour loses power. Five controllers are well and in reach throughout.
 # Right: in each of 20 rounds the link-down is saved within 2 s. CONTROL=1 pauses two controllers that are no homes.

@@ -1,4 +1,5 @@
 #!/bin/bash
+# needs: cores=3 seconds=30 prompt
 # A site with 100 switches is cut off from the management network while two controllers are replaced, by new ones at the same
 # addresses. The line returns, and all switches follow the change. Later their agents get SIGTERM.
 # Right: all have stopped within 15 s. CONTROL=1 gives the new controllers other addresses.

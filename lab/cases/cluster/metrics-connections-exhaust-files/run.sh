@@ -1,4 +1,5 @@
 #!/bin/bash
+# needs: cores=2 seconds=130
 # A health checker leaks its kept-alive connections to the metrics address of a controller that may open 2,048 files.
 # Right: the controller keeps the files that its disk needs, and is still running after a snapshot falls due.
 . "$(dirname "$0")/../lib.sh"

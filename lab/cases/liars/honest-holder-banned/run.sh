@@ -1,4 +1,5 @@
 #!/bin/bash
+# needs: cores=6 seconds=90 exclusive
 . "$(dirname "$0")/../lib.sh"
 build standin
 HONEST="c1 c2 c3 c4 c5"
@@ -24,4 +25,4 @@ if [ $n -gt 0 ]; then
 fi
 [ $best -gt 0 ] || setup_failed "c2 took no batches"
 # Under about 6,700 batches a second nothing is shown, unless it is the controllers that held the rate down and not the machine.
-[ -n "$CONTROL" ] || [ $best -ge 7000 ] || [ $spare -ge 100 ] || setup_failed "these cores are too slow to tell"
+[ -n "$CONTROL" ] || [ $best -ge 7000 ] || [ $spare -ge 100 ] || { echo "these cores are too slow to tell"; exit 3; }

@@ -1,4 +1,5 @@
 #!/bin/bash
+# needs: cores=1 seconds=150
 . "$(dirname "$0")/../lib.sh"
 build trickle
 behind() { echo $(($(metric c2 'cairn_version ') - $(metric c1 'cairn_version '))); }

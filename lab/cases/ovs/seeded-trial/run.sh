@@ -1,4 +1,5 @@
 #!/bin/bash
+# needs: cores=2 seconds=380 prompt hunt
 # A seeded trial on six bridges. Tenants with the same addresses send marked packets through portless services, stateful filters, an appliance, constraints
 # and a diverse pair, while faults overlap at random. The program in this folder sends the packets, and judges each on every link and where it comes out.
 #   SEED=1 PACKETS=1000000 RATE=4000   A seed fixes the packets and the order of the faults, but not their timing.
