@@ -2,6 +2,7 @@
 name: cairn
 arch: ${ARCH}
 version: ${VERSION}
+version_schema: none
 section: net
 maintainer: The Cairn authors
 description: |
@@ -26,6 +27,7 @@ contents:
   - { src: deploy/systemd/modules-load.conf, dst: /usr/lib/modules-load.d/cairn.conf }
   - { src: deploy/systemd/sysusers.conf, dst: /usr/lib/sysusers.d/cairn.conf }
   - { src: deploy/systemd/tmpfiles.conf, dst: /usr/lib/tmpfiles.d/cairn.conf }
+  - { src: deploy/needrestart.conf, dst: /etc/needrestart/conf.d/cairn.conf, type: config }
   - { src: deploy/alerts.yml, dst: /usr/share/cairn/alerts.yml }
   - { src: deploy/dashboard.json, dst: /usr/share/cairn/dashboard.json }
   - { src: docs, dst: /usr/share/doc/cairn/docs, type: tree }
