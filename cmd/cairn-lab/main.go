@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/cairn-sdn/cairn/internal/process/program"
 	"github.com/cairn-sdn/cairn/lab/bench/timing"
 	"github.com/cairn-sdn/cairn/lab/check"
 	"github.com/cairn-sdn/cairn/lab/check/result"
@@ -36,8 +37,7 @@ func root() *cobra.Command {
 		Use:           "cairn-lab",
 		Short:         "Try Cairn on simulated networks, with storms, faults and lying controllers",
 		SilenceErrors: true,
-		// Usage is for mistakes in the command line, which come to light before this runs.
-		PersistentPreRun: func(cmd *cobra.Command, _ []string) { cmd.SilenceUsage = true },
+		SilenceUsage:  true,
 	}
 	cmd.AddCommand(gen.Command(), ovs.Command(), check.Command(), sim.Command(), timing.Command())
 	cmd.AddCommand(drill.Commands()...)
@@ -48,7 +48,12 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// A second interrupt ends the lab at once, and its children follow.
 	context.AfterFunc(ctx, stop)
-	if err := root().ExecuteContext(ctx); err != nil {
+	lab, begun := root(), false
+	lab.PersistentPreRun = func(*cobra.Command, []string) { begun = true }
+	if cmd, err := program.Execute(ctx, lab); err != nil {
+		if !begun { // Usage is for mistakes in the command line.
+			fmt.Fprintln(os.Stderr, cmd.UsageString())
+		}
 		fmt.Fprintln(os.Stderr, "cairn-lab:", err)
 		os.Exit(exitStatus(err))
 	}

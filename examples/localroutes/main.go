@@ -72,18 +72,23 @@ func (t *table) follow(ctx context.Context, local *client.Copy) error {
 		}
 		// In a storm versions come faster than routes can be found, so searching gets half of the time.
 		if began := time.Now(); changed && began.After(rested) {
-			t.print(g, update.Version)
+			if err := t.print(g, update.Version); err != nil {
+				return err
+			}
 			changed, rested = false, time.Now().Add(time.Since(began))
 		}
 	}
 	return nil
 }
 
-func (t *table) print(g *graph, version uint64) {
+func (t *table) print(g *graph, version uint64) error {
 	for i, pair := range t.pairs {
 		if now := g.route(pair[0], pair[1]); now != t.shown[i] {
 			t.shown[i] = now
-			_, _ = fmt.Fprintf(t.out, "version %d: %s to %s: %s\n", version, pair[0], pair[1], now)
+			if _, err := fmt.Fprintf(t.out, "version %d: %s to %s: %s\n", version, pair[0], pair[1], now); err != nil {
+				return err
+			}
 		}
 	}
+	return nil
 }

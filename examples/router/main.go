@@ -54,7 +54,9 @@ func follow(config string, pairs []client.Pair) error {
 		for i, route := range routes {
 			if now := describe(route); now != installed[i] {
 				installed[i] = now
-				fmt.Printf("version %d: %s to %s: %s\n", route.Version, pairs[i].Src, pairs[i].Dst, now)
+				if _, err := fmt.Printf("version %d: %s to %s: %s\n", route.Version, pairs[i].Src, pairs[i].Dst, now); err != nil {
+					return err
+				}
 			}
 		}
 	}

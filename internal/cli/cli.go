@@ -70,15 +70,17 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 		begun = err == nil
 		return err
 	}
-	cmd, err := root.ExecuteContextC(ctx)
+	cmd, err := program.Execute(ctx, root)
 	if err == nil {
 		return OK
 	}
 	fmt.Fprintln(stderr, "cairnctl:", err)
-	if errors.Is(err, read.ErrInDoubt) {
+	switch {
+	case errors.Is(err, program.ErrOutput):
+		return Failed
+	case errors.Is(err, read.ErrInDoubt):
 		return InDoubt
-	}
-	if begun {
+	case begun:
 		return Failed
 	}
 	fmt.Fprintf(stderr, "usage: %s\nSee '%s --help'.\n", cmd.UseLine(), cmd.CommandPath())

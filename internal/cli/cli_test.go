@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/cairn-sdn/cairn/internal/cli"
@@ -33,6 +34,20 @@ func TestExitStatusAndMessages(t *testing.T) {
 		status := cli.Run(t.Context(), args, strings.NewReader(""), &stdout, &stderr)
 		if status != test.status || !strings.Contains(stdout.String(), test.stdout) || !strings.Contains(stderr.String(), test.stderr) {
 			t.Errorf("%q: status %d\nstdout: %.300s\nstderr: %s", test.args, status, &stdout, &stderr)
+		}
+	}
+}
+
+type fullDisk struct{}
+
+func (fullDisk) Write([]byte) (int, error) { return 0, syscall.ENOSPC }
+
+func TestACommandWhoseOutputIsLostFails(t *testing.T) {
+	t.Chdir(t.TempDir())
+	for _, args := range []string{"--help", "--version", "completion bash", "keygen operator ada ada"} {
+		var stderr strings.Builder
+		if status := cli.Run(t.Context(), strings.Fields(args), strings.NewReader(""), fullDisk{}, &stderr); status != cli.Failed || strings.Count(stderr.String(), "no space") != 1 {
+			t.Errorf("%q: status %d: %s", args, status, &stderr)
 		}
 	}
 }

@@ -1,4 +1,4 @@
-// Package program is what the main functions of Cairn's long-running programs share.
+// Package program is what the main functions of Cairn's programs share.
 package program
 
 import (
@@ -22,7 +22,7 @@ func Main(root *cobra.Command) {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// A second interrupt ends the process at once, which loses nothing that was saved.
 	context.AfterFunc(ctx, stop)
-	if err := root.ExecuteContext(ctx); err != nil {
+	if _, err := Execute(ctx, root); err != nil {
 		time.AfterFunc(logqueue.Farewell, func() { os.Exit(1) }) // The reader may have stalled.
 		fmt.Fprintf(os.Stderr, "%s: %v\n", root.Name(), err)
 		os.Exit(1)
