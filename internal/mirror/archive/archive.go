@@ -263,7 +263,7 @@ func (a *Archive) Flush() error {
 // before its next view would pass for pruned.
 func (a *Archive) keepBase() error {
 	base := a.base.Load()
-	if base == nil || a.end.log != nil && a.end.logIsThere() {
+	if base == nil || a.end.log != nil && a.end.logIsOurs() {
 		return nil
 	}
 	files, err := a.files()

@@ -37,6 +37,7 @@ func (a *Archive) Gaps(l *cert.Lineage) (Gaps, error) {
 	if err != nil {
 		return g, err
 	}
+	a.forgetChanged(files)
 	held, err := a.held(files, l, logKind)
 	if err != nil {
 		return g, err

@@ -26,10 +26,15 @@ type extent struct {
 	epoch uint64
 	// sound is the last version before any damage that has been met, and end the last of all.
 	sound, end uint64
+	// stamp is that of the file of which this is true.
+	stamp vfs.Stamp
 }
 
 // survey remembers what has been seen of the files. Every read adds to it.
 type survey struct {
+	// extending is read-locked from a write to a log until its extent says so.
+	extending sync.RWMutex
+
 	mu   sync.Mutex
 	logs map[file]extent
 	// spoilt has the views that are damaged.
@@ -52,11 +57,11 @@ func (s *survey) set(f file, h extent) {
 }
 
 // extend notes a frame that has been added to a log.
-func (s *survey) extend(f file, after, last uint64) {
+func (s *survey) extend(f file, after, last uint64, stamp vfs.Stamp) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	h := s.logs[f]
-	if h.end = last; h.sound == after {
+	if h.end, h.stamp = last, stamp; h.sound == after {
 		h.sound = last
 	}
 	s.logs[f] = h
@@ -84,9 +89,34 @@ func (s *survey) setSpoilt(view file, spoilt bool) {
 	s.spoilt[view] = spoilt
 }
 
+// forgetChanged has the logs surveyed afresh that another program has written or replaced, as by putting a copy back.
+func (a *Archive) forgetChanged(files []file) {
+	changed := func(f file) bool {
+		h, known := a.survey.of(f)
+		if !known {
+			return false
+		}
+		stamp, err := a.disk.Stamp(a.path(f))
+		return err == nil && stamp != h.stamp
+	}
+	for _, f := range files {
+		if !changed(f) {
+			continue
+		}
+		if a.survey.extending.Lock(); changed(f) {
+			a.survey.mu.Lock()
+			delete(a.survey.logs, f)
+			a.survey.mu.Unlock()
+			a.calendars.Delete(f)
+		}
+		a.survey.extending.Unlock()
+	}
+}
+
 // readLog calls visit with a log, and notes the damage that it meets.
 func (a *Archive) readLog(f file, visit func(logReader) error) error {
 	before, known := a.survey.of(f)
+	stamp, _ := a.disk.Stamp(a.path(f)) // The reading meets the same failure.
 	return readLog(a.disk, a.path(f), a.salvaging, func(r logReader) error {
 		r.lose = func(after uint64) { a.survey.lose(f, after) }
 		end := f.version
@@ -98,7 +128,7 @@ func (a *Archive) readLog(f file, visit func(logReader) error) error {
 			if err != nil {
 				return err
 			}
-			a.survey.set(f, extent{epoch, end, end})
+			a.survey.set(f, extent{epoch, end, end, stamp})
 		} else if end < before.end {
 			r.lose(end)
 		}

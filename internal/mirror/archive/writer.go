@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"path/filepath"
 	"slices"
 
@@ -70,10 +69,19 @@ type writer struct {
 	newest file
 	log    vfs.File // of newest, unless nil
 	offset int64
+	stamp  vfs.Stamp // of the log, after the last write to it
 }
 
 // next ends the log, so that what follows comes in a later file, and names that.
 func (w *writer) next(kind string, version uint64) (string, error) {
+	if w.newest.epoch == 0 { // Another archive may have been put in the folder's place.
+		files, err := w.files()
+		if err != nil {
+			return "", err
+		} else if len(files) > 0 {
+			w.newest.number = max(w.newest.number, files[len(files)-1].number)
+		}
+	}
 	if w.newest.kind, w.newest.version = kind, version; w.newest.epoch == 0 {
 		w.newest.number++
 	} else {
@@ -101,7 +109,9 @@ func (w *writer) write(kind string, steps []queued) error {
 	if body.Runs == nil {
 		return nil
 	}
-	if known, _ := w.survey.of(w.newest); w.log == nil || known.sound != after || !w.logIsThere() { // No replay gets past damage.
+	w.survey.extending.RLock()
+	defer w.survey.extending.RUnlock()
+	if known, _ := w.survey.of(w.newest); w.log == nil || known.sound != after || !w.logIsOurs() { // No replay gets past damage.
 		if err := w.startLog(kind, after, steps[len(steps)-1].epoch); err != nil {
 			return err
 		}
@@ -109,23 +119,26 @@ func (w *writer) write(kind string, steps []queued) error {
 	raw := encodeFrame(after+1, last, body)
 	_, err := w.log.WriteAt(raw, w.offset)
 	if err == nil {
+		// What another program does from here on shows in the stamp, and so does another file under the name.
+		if stamp, _ := w.disk.Stamp(w.path(w.newest)); stamp.Inode == w.stamp.Inode && stamp.Device == w.stamp.Device {
+			w.stamp = stamp
+		} else {
+			w.stamp = vfs.Stamp{}
+		}
 		err = w.log.Sync()
 	}
 	if err != nil {
 		return errors.Join(err, w.abandonLog())
 	}
 	w.offset += int64(len(raw))
-	w.survey.extend(w.newest, after, last)
+	w.survey.extend(w.newest, after, last, w.stamp)
 	return nil
 }
 
-// logIsThere reports whether the open log still has its name. Writes to one that has been deleted would succeed.
-func (w *writer) logIsThere() bool {
-	named, err := w.disk.Open(w.path(w.newest))
-	if err == nil {
-		_ = named.Close() // Nothing was written through it.
-	}
-	return !errors.Is(err, fs.ErrNotExist)
+// logIsOurs reports whether the open log is as it was last written. Writes to one that has been deleted, replaced or put back would succeed.
+func (w *writer) logIsOurs() bool {
+	stamp, err := w.disk.Stamp(w.path(w.newest))
+	return err == nil && stamp == w.stamp
 }
 
 func (w *writer) writeView(view *snapshot.Snapshot) error {
@@ -150,12 +163,14 @@ func (w *writer) startLog(kind string, after, epoch uint64) error {
 	if err != nil {
 		return err
 	}
-	w.survey.set(w.newest, extent{epoch, after, after})
+	w.survey.set(w.newest, extent{epoch: epoch, sound: after, end: after})
 	if err := vfs.WriteBytes(w.disk, path, preface()); err != nil {
 		return err
 	}
 	w.offset = int64(prefaceSize)
-	w.log, err = w.disk.Edit(path)
+	if w.stamp, err = w.disk.Stamp(path); err == nil {
+		w.log, err = w.disk.Edit(path)
+	}
 	return err
 }
 
