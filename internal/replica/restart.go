@@ -219,7 +219,8 @@ func (r *Replica) rejoin(named uint64) {
 		}
 		return
 	}
-	if r.behind() || r.now.Sub(r.chain.committed) > r.limits.Promise {
+	// A request that waited at the peers for a quorum would outlive this run, and disown the right folder when that returns.
+	if r.behind() || !r.peers.freshness.Advancing(r.head.Header.Mark(), r.roster().Quorum()) {
 		return
 	}
 	if s.rejoin == nil || s.rejoin.Rejoin.Replaces != named {

@@ -98,5 +98,19 @@ func (f *Freshness) Confirmed(applied cert.Mark, at time.Time, quorum int) time.
 	return f.confirmed
 }
 
+// Advancing reports whether the applied certificate was made since one of the open pings: enough voters to make a quorum with
+// the controller had not locked it then. So the others are committing, and the controller has not merely caught up with them.
+func (f *Freshness) Advancing(applied cert.Mark, quorum int) bool {
+	return slices.ContainsFunc(f.questions, func(q question) bool {
+		below := 1
+		for _, a := range q.answers {
+			if a.counts && applied.After(a.lock) {
+				below++
+			}
+		}
+		return below >= quorum
+	})
+}
+
 // Forget drops the open pings, whose answers came from another roster, or were judged by lost memory.
 func (f *Freshness) Forget() { f.questions = nil }
