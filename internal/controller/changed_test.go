@@ -6,10 +6,13 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/cairn-sdn/cairn/internal/controller"
 	"github.com/cairn-sdn/cairn/internal/storage/vfs"
+	"github.com/cairn-sdn/cairn/internal/storage/volume"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 )
 
@@ -39,5 +42,19 @@ func TestAControllerStopsWhenItsFolderIsChangedFromOutside(t *testing.T) {
 			c.start("c1")
 			c.AwaitReady(c.Names...)
 		})
+	}
+}
+
+func TestAControllerDoesNotStartOnItsBareMountPoint(t *testing.T) {
+	conf := newCluster(t, 4).config("c1")
+	note := volume.Note{Dir: conf.DataDir, Trust: conf.Trust}.Path()
+	must.Pass(t, errors.Join(os.RemoveAll(conf.DataDir), os.Mkdir(conf.DataDir, 0o700), os.WriteFile(note, []byte(conf.DataDir+"\n"+conf.DataDir+"\n/\n"), 0o600)))
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	if err := controller.Run(ctx, conf, controller.Standard(), slog.New(slog.DiscardHandler)); err == nil || !strings.Contains(err.Error(), note) {
+		t.Errorf("it ends with %v", err)
+	}
+	if written := must.Get(os.ReadDir(conf.DataDir)); len(written) > 0 {
+		t.Errorf("it wrote %v", written)
 	}
 }

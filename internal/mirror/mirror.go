@@ -27,6 +27,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/storage/vfs"
+	"github.com/cairn-sdn/cairn/internal/storage/volume"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -53,7 +54,7 @@ type Mirror struct {
 	follower *follow.Follower
 	metrics  *metrics
 	rosters  rosters
-	volume   volume
+	volume   volume.Point
 	// claimed is what the archive last said that it lacks.
 	claimed atomic.Pointer[pb.ArchiveClaim]
 	// leapt wakes the filler.
@@ -86,7 +87,7 @@ func Open(conf *config.Mirror, log *slog.Logger) (_ *Mirror, err error) {
 		}
 	}
 	if conf.Archive {
-		if err := checkNotedVolume(conf); err != nil {
+		if err := m.volumeNote().Check(); err != nil {
 			return nil, err
 		}
 	}

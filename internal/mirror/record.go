@@ -108,7 +108,7 @@ func (m *Mirror) archivedTrust() string { return filepath.Join(m.config.DataDir,
 
 // prepareFlush fails while the archive must take no block.
 func (m *Mirror) prepareFlush() error {
-	if err := m.volume.check(); err != nil {
+	if err := m.volume.Check(); err != nil {
 		return err
 	}
 	if err := m.followVolume(); err != nil {
