@@ -98,6 +98,7 @@ func (r *Replica) follow(out catchup.Output) {
 // advance adopts a version that the follower has checked against its certificate.
 func (r *Replica) advance(a *catchup.Advance) {
 	head := a.Head
+	r.haltIfTooOld(head.View.Rules().Within(r.chain.checker.Rules))
 	ended := head.Header.Epoch != r.roster().Epoch
 	if ended && (a.Blocks == nil || r.missedEnd() == nil) || r.halted() {
 		return

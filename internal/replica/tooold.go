@@ -6,6 +6,9 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 )
 
+// LimitRules makes a new replica act as a release that knows no later rules, so that a simulator can mix releases.
+func (r *Replica) LimitRules(latest evidence.Rules) { r.chain.checker.Rules = latest }
+
 // haltIfTooOld stops the controller if err says that a quorum has moved to rules that it does not know.
 func (r *Replica) haltIfTooOld(err error) {
 	if tooOld, is := errors.AsType[evidence.TooOldError](err); is && !r.halted() {
@@ -24,7 +27,7 @@ func (r *Replica) canJudge(n *node) bool {
 	if err != nil {
 		return true
 	}
-	if err = move.Rules().Check(); n.Locked() {
+	if err = move.Rules().Within(r.chain.checker.Rules); n.Locked() {
 		r.haltIfTooOld(err)
 	}
 	return err == nil

@@ -154,6 +154,7 @@ func (o *Oracle) checkStart(n *Node, s *replica.Status) {
 	case n.Faulty:
 	case s.Unvouched && o.ledger(n).spokeSinceBoot && !n.Forgetful:
 		o.world.Fail("%v waits as after a reboot, and has had none: %s", n, s.Why)
+	case s.Phase == replica.Halted && n.Rules != 0 && n.Rules < o.world.Operators.rules:
 	case s.Phase == replica.Halted && s.Lineage.Roster().Epoch != o.voided:
 		o.world.Fail("%v halts: %s", n, s.Why)
 	}

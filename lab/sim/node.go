@@ -10,6 +10,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/storage/store"
 	"github.com/cairn-sdn/cairn/lab/kit/memfs"
@@ -29,6 +30,8 @@ type Node struct {
 	Faulty bool
 	// Wrap, if set, stands between the driver and the replica from the next start on.
 	Wrap func(replica.Machine, durable.State) replica.Machine
+	// Rules, if set, are the latest that its release knows, from the next start on.
+	Rules evidence.Rules
 	// Doorman, if set, may change or drop what the switches and the controller say to each other.
 	Doorman Doorman
 	// SyncTime bounds how long a sync takes, and JobTime a job. Skew is added to the wall clock.
@@ -122,7 +125,9 @@ func (n *Node) Start() {
 	w.Oracle.started(n, &state)
 	config := replica.Config{Signer: n.Signer, Workers: cmp.Or(w.config.Workers, 1+w.Rand.IntN(4)), Wall: n.Wall, Watermark: n.watermark, Replayed: s.Replayed()}
 	binary.LittleEndian.PutUint64(config.Seed[:], w.Rand.Uint64())
-	p := &process{machine: replica.New(n.clock(), config, state), store: s}
+	r := replica.New(n.clock(), config, state)
+	r.LimitRules(cmp.Or(n.Rules, evidence.CurrentRules))
+	p := &process{machine: r, store: s}
 	p.core = delivery.New(delivery.Config{Self: n.Signer.ID, Shards: 2, Plan: state.Head.View.Plan(), Lineage: state.Lineage})
 	if n.Wrap != nil {
 		p.machine = n.Wrap(p.machine, state)

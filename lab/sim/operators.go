@@ -3,6 +3,7 @@ package sim
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -23,6 +24,8 @@ type Operators struct {
 	world *World
 	// follows is the plan that the newest change follows.
 	follows ident.Hash
+	// rules are the latest that they have signed a change to, or 0.
+	rules evidence.Rules
 }
 
 func (op *Operators) plan() *plan.Plan { return op.world.Oracle.Top.View.Plan() }
@@ -42,12 +45,14 @@ func (op *Operators) Change(edit *pb.PlanEdit) {
 		return
 	}
 	w.log("the operators change the plan")
-	op.follows = follows
+	op.follows, op.rules = follows, max(op.rules, evidence.Rules(min(edit.Rules, math.MaxUint8)))
 	var submit func()
 	submit = func() {
 		if op.plan().Hash() == follows {
 			for _, n := range w.some(0.5) {
-				n.Deliver(replica.Submitted{Entry: entry})
+				if n.Rules == 0 || edit.Rules <= uint32(n.Rules) { // An earlier release's API refuses it.
+					n.Deliver(replica.Submitted{Entry: entry})
+				}
 			}
 			w.After(resendEvery/4, submit)
 		}

@@ -36,6 +36,8 @@ type Config struct {
 	Network *netfile.Network
 	// Rate, if set, is the promised rate, so that a small load can pass for a storm.
 	Rate int
+	// Rules, if set, are those that the cluster is founded under, and the latest that its founders know.
+	Rules evidence.Rules
 	// Workers, if set, is how many jobs each controller runs at once.
 	Workers int
 	// Agents has each switch run the real reporter. Otherwise a script signs for it.
@@ -84,7 +86,7 @@ func New(config Config) (*World, error) {
 		config.Switches = 6
 	}
 	config.RoundTrips = cmp.Or(config.RoundTrips, Reference)
-	options := bootstrap.Options{N: config.Controllers, Rate: config.Rate, Seed: config.Seed%16 + 1}
+	options := bootstrap.Options{Rules: config.Rules, N: config.Controllers, Rate: config.Rate, Seed: config.Seed%16 + 1}
 	if config.RoundTrips != Reference {
 		options.RoundTrip = slices.Max(config.RoundTrips[:])
 	}
@@ -98,7 +100,9 @@ func New(config Config) (*World, error) {
 	}
 	w.Network, w.Oracle, w.Operators = newNetwork(w), newOracle(w), Operators{world: w}
 	for _, m := range cluster.Plan.Roster().Members {
-		w.After(w.Within(20*time.Millisecond), w.addNode(cluster.Signer(m.ID), m.FirstIncarnation).Start)
+		n := w.addNode(cluster.Signer(m.ID), m.FirstIncarnation)
+		n.Rules = config.Rules
+		w.After(w.Within(20*time.Millisecond), n.Start)
 	}
 	for id := range config.Switches {
 		w.Switches = append(w.Switches, newSwitch(w, ident.Switch(id)))

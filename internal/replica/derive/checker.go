@@ -1,7 +1,9 @@
 package derive
 
 import (
+	"errors"
 	"iter"
+	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/replica/lanes"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
@@ -22,6 +24,9 @@ type Views interface {
 
 // Checker queues the parcels that have not been checked.
 type Checker struct {
+	// Rules are the latest that a change may name. They start as the current ones.
+	Rules evidence.Rules
+
 	views            Views
 	memo             *view.Memo
 	workers, running int
@@ -35,7 +40,7 @@ type Checker struct {
 
 // NewChecker returns a checker that runs that many jobs at once.
 func NewChecker(views Views, memo *view.Memo, workers int) *Checker {
-	return &Checker{views: views, memo: memo, workers: max(workers, 1), resting: map[uint32]evidence.Work{}}
+	return &Checker{Rules: evidence.CurrentRules, views: views, memo: memo, workers: max(workers, 1), resting: map[uint32]evidence.Work{}}
 }
 
 // Add queues a batch that a cut is likely to name. If its owner has no room, it is checked once a cut does.
@@ -78,6 +83,7 @@ func (c *Checker) Clear() {
 type Job struct {
 	head        *view.View
 	memo        *view.Memo
+	rules       evidence.Rules
 	inspections []inspection
 	length      evidence.Work
 	counted     bool
@@ -105,7 +111,7 @@ func (c *Checker) Next(all bool) *Job {
 	if free <= 0 || c.waiting == 0 || c.waiting < minJob && !all {
 		return nil
 	}
-	j, limit := &Job{head: c.views.Head(), memo: c.memo, counted: true}, min(max(c.waiting/evidence.Work(free), minJob), lanes.BatchLength)
+	j, limit := &Job{head: c.views.Head(), memo: c.memo, rules: c.Rules, counted: true}, min(max(c.waiting/evidence.Work(free), minJob), lanes.BatchLength)
 	for _, queue := range []*[]*Parcel{&c.urgent, &c.rest} {
 		for ; len(*queue) > 0 && j.length < limit; *queue = (*queue)[1:] {
 			p := (*queue)[0]
@@ -136,7 +142,7 @@ func (c *Checker) Finish(parcels []*Parcel) *Job {
 	if left >= minJob {
 		return nil
 	}
-	j := &Job{head: c.views.Head(), memo: c.memo, reads: parcels}
+	j := &Job{head: c.views.Head(), memo: c.memo, rules: c.Rules, reads: parcels}
 	for _, p := range parcels {
 		p.readers++
 		c.take(j, p)
@@ -174,13 +180,29 @@ func (j *Job) Run() {
 		if in.trusted {
 			continue
 		}
+		var later []*evidence.Entry
 		for k, err := range verdicts[:len(in.entries)] {
-			if err != nil {
+			if e := in.entries[k]; e.Kind == evidence.KindChange && j.namesLaterRules(e, err) {
+				later = append(later, e)
+			} else if err != nil {
 				in.refute(j.head, k, err)
 			}
 		}
 		in.plan, verdicts = j.head.Plan().Hash(), verdicts[len(in.entries):]
+		for _, e := range later {
+			in.entries = slices.DeleteFunc(in.entries, func(other *evidence.Entry) bool { return other == e })
+		}
 	}
+}
+
+// namesLaterRules reports whether the operators have signed a change to rules that the controller does not know. It can
+// make no block with that, but an upgraded peer is right to send it.
+func (j *Job) namesLaterRules(change *evidence.Entry, verdict error) bool {
+	if verdict != nil {
+		return errors.As(verdict, new(evidence.TooOldError))
+	}
+	next, err := j.head.Plan().Apply(change.Body)
+	return err == nil && next.Rules() > j.rules
 }
 
 // Verified yields the batches in which a job that has run found no bad signature.

@@ -31,16 +31,19 @@ func (r Rules) Entry() *Entry {
 }
 
 // Check returns a TooOldError unless this program knows the rules.
-func (r Rules) Check() error {
-	if r > CurrentRules {
-		return TooOldError{r}
+func (r Rules) Check() error { return r.Within(CurrentRules) }
+
+// Within is Check for a program whose latest rules are known.
+func (r Rules) Within(known Rules) error {
+	if r > known {
+		return TooOldError{r, known}
 	}
 	return nil
 }
 
 // TooOldError says that the view is under rules that came after this program. It is nobody's fault, and nothing is damaged.
-type TooOldError struct{ Needs Rules }
+type TooOldError struct{ Needs, Knows Rules }
 
 func (e TooOldError) Error() string {
-	return fmt.Sprintf("the view is under rules version %d, and this program knows only up to %d; install the release that the cluster runs", e.Needs, CurrentRules)
+	return fmt.Sprintf("the view is under rules version %d, and this program knows only up to %d; install the release that the cluster runs", e.Needs, e.Knows)
 }
