@@ -30,7 +30,7 @@ var (
 	// ErrNotGranted means that the plan does not let the key write. Nothing was saved.
 	ErrNotGranted = errors.New("this key may not write")
 	// ErrUnconfirmed means that a write was sent, and no saved version was seen to say what came of it.
-	// It may have been saved, or may yet be, but only once.
+	// It may have been saved, or may yet be, but only once, and not after a write that begins later.
 	// Every other error of a write means that it changed nothing.
 	ErrUnconfirmed = errors.New("the write may or may not be saved")
 )
@@ -159,8 +159,8 @@ func (a *Application) Write(ctx context.Context, operations ...*Operation) (Save
 }
 
 // Begin sends a write, and returns a function that does the rest of Write. The caller may then reuse the operations. Writes
-// apply in the order in which they began, unless another holder of the key comes between, as this program may from before a restart.
-// Even then, writes of one service keep their order: one that could apply only after a later one fails, and changes nothing.
+// apply in the order in which they began, also when others hold the key. Until a cluster's upgrade to rules version 4 is final, another
+// holder, or this program from before a restart, can upset that. Then one that would apply after a later one of its service fails, and changes nothing.
 func (a *Application) Begin(ctx context.Context, operations ...*Operation) (wait func() (Saved, error)) {
 	services := map[string]bool{}
 	for _, o := range operations {

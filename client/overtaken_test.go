@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/standin"
 )
@@ -15,7 +16,7 @@ import (
 func TestAWriteThatLosesItsNumberUndoesNoLaterOne(t *testing.T) {
 	for taken, wantFailed := range map[int]int{3: 3, 7: 0} {
 		standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
-			key := cluster.Grant("shop")
+			key := cluster.GrantUnder(evidence.Rules3, "shop")
 			former, app := writer(t, cluster, key), writer(t, cluster, key)
 			for i := range taken {
 				former.Begin(t.Context(), create(100+i))

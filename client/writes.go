@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -39,6 +40,9 @@ var errOvertaken = errors.New("nothing was saved: another holder of the key took
 // taken up to its own. A number whose write was given up gets an empty one. One with operations could lose it to the
 // write that was given up, and so lose its place in the order.
 //
+// The callers' writes form runs, in which each names the one before. If another holder of the key takes a number, the rest of the run
+// does nothing, and is signed again as a new one. That begins only when the last has ended, so no write passes another.
+//
 // A write that has been sent ends by what a saved version proves, or else with ErrUnconfirmed.
 type numbering struct {
 	app      *Application
@@ -49,6 +53,9 @@ type numbering struct {
 	grant *Grant
 	// All numbers below taken are known to be so, and none from next on has been signed.
 	taken, next uint64
+	// last is the hash of the newest write with operations, and runEnd the number after it.
+	last   ident.Hash
+	runEnd uint64
 	// convoys has those that are boarding or under way, and departed is when the last one left.
 	convoys  []*convoy
 	departed time.Time
@@ -102,13 +109,13 @@ func (n *numbering) underWay() (numbers int) {
 // A rival with several writes in flight is always some numbers ahead. So writes that keep losing their numbers leap,
 // further each time, and the numbers between are filled in case the rival does not take them.
 func (n *numbering) admit() {
-	if n.sure() && len(n.lost) > 0 && !slices.ContainsFunc(n.lost, n.awaitsAnother) {
+	if n.sure() && len(n.lost) > 0 && !n.running() {
 		slices.SortFunc(n.lost, func(a, b *write) int { return cmp.Compare(a.serial, b.serial) })
 		losses := 0
 		for _, w := range n.lost {
 			losses = max(losses, w.losses)
 		}
-		n.next += rand.Uint64N(1 << min(losses, maxLosses))
+		n.next, n.runEnd = n.next+rand.Uint64N(1<<min(losses, maxLosses)), 0
 		for _, w := range n.lost { // They have kept their room.
 			switch {
 			case w.ctx.Err() != nil:
@@ -121,7 +128,7 @@ func (n *numbering) admit() {
 		}
 		n.lost = nil
 	}
-	for room := n.window - n.underWay(); n.sure() && len(n.lost) == 0 && room > 0; room-- {
+	for room := n.window - n.underWay(); n.sure() && len(n.lost) == 0 && room > 0 && (n.next == n.runEnd || !n.running()); room-- {
 		w := n.app.pop()
 		if w == nil {
 			break
@@ -131,13 +138,13 @@ func (n *numbering) admit() {
 	n.fill()
 }
 
-// awaitsAnother reports whether a write that must precede or follow a lost one is under way. If that loses its number too, both can be signed again, in order.
-func (n *numbering) awaitsAnother(w *write) bool {
-	tied := func(other *write) bool { return w.precedes(other) || other.precedes(w) }
-	return slices.ContainsFunc(n.convoys, func(c *convoy) bool { return slices.ContainsFunc(c.writes, tied) })
+// running reports whether a caller's write is under way.
+func (n *numbering) running() bool {
+	return slices.ContainsFunc(n.convoys, func(c *convoy) bool { return cmp.Or(c.writes...) != nil })
 }
 
 // noteAhead takes a write that has kept its number, or may have. None that must precede it is signed again, as that would undo it.
+// A cluster knows no runs until its upgrade to rules version 4 is final.
 func (n *numbering) noteAhead(ahead *write) {
 	note := func(writes []*write) {
 		for _, w := range writes {
@@ -172,9 +179,15 @@ func (n *numbering) fill() {
 func (n *numbering) sign(w *write, number uint64) {
 	signed := &pb.Write{Application: n.grant.Name, Generation: n.grant.Generation, Number: number, Nonce: rand.Uint64()}
 	if w != nil {
-		signed.Operations = w.operations
+		signed.Operations, signed.Nonce = w.operations, evidence.NonceLeaping(number-n.taken, signed.Nonce)
+		if number == n.runEnd {
+			signed.Nonce = evidence.NonceAfter(n.last)
+		}
 	}
 	entry := evidence.SignWrite(n.app.client.cluster, n.app.key, signed)
+	if w != nil {
+		n.last, n.runEnd = ident.Sum(entry), number+1
+	}
 	i := slices.IndexFunc(n.convoys, func(c *convoy) bool { return c.takes(number, entry) })
 	if i < 0 {
 		i, n.convoys = len(n.convoys), append(n.convoys, &convoy{grant: n.grant, first: number, moved: time.Now()})
@@ -220,6 +233,8 @@ func (n *numbering) arrive(a arrival) {
 		for _, r := range a.receipt.value {
 			n.advance(r.GetNextNumber())
 		}
+	} else if a.end() == n.runEnd { // Its numbers are likely to be filled.
+		n.runEnd = 0
 	}
 	for i, w := range a.writes {
 		if a.late {
@@ -328,7 +343,7 @@ func (n *numbering) follow(grant *Grant) {
 		n.carriers.forget()
 	}
 	if grant.Id != n.grant.GetId() {
-		n.taken, n.next = 0, 0
+		n.taken, n.next, n.runEnd = 0, 0, 0
 	}
 	n.grant, n.heard = grant, time.Now()
 	if n.advance(grant.NextNumber); !grant.Revoked {

@@ -24,6 +24,10 @@ To send the first write alone would narrow it, but not close it: the record also
 The first build waited only for later ones. Receipts come in any order, so it signed those again first, and failed writes for no need.
 
 **Cost.** Such a write now fails, where it was confirmed and undid a newer one. That takes another holder of the key or a restart: a lone writer signs operations under each number only once, so none loses its number. `Write` never fails so.
-**Left.** Writes of different services can still change places after a restart, as `Begin` says of another holder.
 
-**Tests.** `TestAWriteThatLosesItsNumberUndoesNoLaterOne`, and the case. That now lets any put but the last fail with this one error. The lead (a model) was the second reader of that change.
+That left writes of different services changing places, and let a dead process's write apply after its successor's. The case was eased to let puts fail.
+
+**Second fix** (another model). Under rules version 4 a write names the one that it must follow: see [runs-of-writes](../runs-of-writes.md). No write fails for this, and the case demands that again, with two services.
+
+**Tests.** `TestARestartedWritersWritesKeepTheirOrder`, `TestADeadWritersLastWriteDoesNotApplyAfterItsSuccessors` and `TestHoldersOfOneKeyEachKeepTheirOrder` in client, `TestAWriteAppliesOnlyInItsRunsOrder` in view, and the case.
+`TestAWriteThatLosesItsNumberUndoesNoLaterOne` has the first fix, under rules 3.

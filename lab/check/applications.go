@@ -19,6 +19,8 @@ type application struct {
 
 	position, operations, second, searched, swept uint64
 	services                                      map[string]*service
+	// run is the number of the last write that began one.
+	run uint64
 	// ends counts its services at each switch, and tombstones has the places of its removed ones, in order.
 	ends       map[uint32]uint32
 	tombstones []uint64
@@ -28,6 +30,8 @@ type application struct {
 }
 
 type savedWrite struct {
+	// entry is zero for one that came out of its order.
+	entry   hash
 	content hash
 	version uint64
 	refusal refusal
@@ -80,12 +84,32 @@ func (o *others) playWrite(b *block, entry []byte) error {
 	}
 	a.position, a.operations, a.second = w.Number, a.operations+uint64(charge), uint64(m.time/1e6)
 	m.sweep(a, 2*charge)
-	refused, operation, detail := m.transact(a, w.Operations)
-	a.saved[w.Number] = savedWrite{contentOf(w), b.version(), refused}
 	id := sha256.Sum256(entry)
+	if m.rules > baseRules && len(w.Operations) > 0 && !m.inOrder(a, w) {
+		id, w.Operations = hash{}, nil
+	}
+	refused, operation, detail := m.transact(a, w.Operations)
+	a.saved[w.Number] = savedWrite{id, contentOf(w), b.version(), refused}
 	outcome := slices.Concat(id[:], numbers(w.Number, uint64(refused), uint64(operation)), text(detail))
 	m.book.records[string(binary.BigEndian.AppendUint16(numberedKey(applicationArea, a.id, outcomePart), uint16(w.Number)))] = outcome
 	return nil
+}
+
+// inOrder reads what a write's nonce says must have come before it, and notes a run that it begins.
+func (m *model) inOrder(a *application, w *pb.Write) bool {
+	const runPart = 5
+	switch nonce := binary.BigEndian.AppendUint64(nil, w.Nonce); string(nonce[:4]) {
+	case "foll":
+		before := a.saved[w.Number-1].entry
+		return before != hash{} && string(before[:4]) == string(nonce[4:])
+	case "leap":
+		if open := w.Nonce % 1024; a.run > 0 && (a.run+open >= w.Number || open == 1023) {
+			return false
+		}
+	}
+	a.run = w.Number
+	m.book.records[string(numberedKey(applicationArea, a.id, runPart))] = binary.BigEndian.AppendUint64(nil, a.run)
+	return true
 }
 
 // checkWrites holds the applications' calls against the whole log. A receipt must be of the log's write, and a call is saved at most once.

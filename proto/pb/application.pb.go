@@ -98,6 +98,7 @@ type Write struct {
 	Number     uint64       `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
 	Operations []*Operation `protobuf:"bytes,4,rep,name=operations,proto3" json:"operations,omitempty"`
 	// Random. Two holders of the key that signed equal writes would both be given the one receipt, and so both win a condition.
+	// A write that is sent ahead of its turn can instead say here what it must follow: see "Signed writes" in docs/reference/api.md.
 	Nonce         uint64 `protobuf:"varint,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -42,6 +42,7 @@ func decodeWriter(value []byte) (Writer, error) {
 type Outcome struct {
 	Number uint64
 	// Entry is the hash of the whole entry. If it is not the sender's, another holder of the key took that number.
+	// It is zero for a write that did nothing because another holder had come between.
 	Entry ident.Hash
 	// Refusal is 0 if the write was applied. Otherwise Operation is the index of the one at fault, and Detail
 	// may have the service's revision, or the service that takes its traffic.
@@ -75,6 +76,9 @@ func applicationKey(app ident.Application, part byte) []byte {
 
 // WriterKey returns the key of an application's Writer.
 func WriterKey(app ident.Application) []byte { return applicationKey(app, partWriter) }
+
+// RunKey returns the key of the number at which an application's newest run of writes began. It has eight bytes, big-endian.
+func RunKey(app ident.Application) []byte { return applicationKey(app, partRun) }
 
 // OutcomeKey returns the key of a write's Outcome, which a later one takes over.
 func OutcomeKey(app ident.Application, number uint64) []byte {

@@ -33,6 +33,7 @@ const (
 	partTallies    = 0x02
 	partTombstones = 0x03
 	partBuriedAt   = 0x04
+	partRun        = 0x05
 
 	switchKeySize = SwitchPrefixSize + 1
 )

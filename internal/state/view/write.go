@@ -1,9 +1,11 @@
 package view
 
 import (
+	"encoding/binary"
 	"fmt"
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
@@ -71,11 +73,31 @@ func (ed *Editor) applyWrite(e *evidence.Entry, time int64) error {
 	}
 	t := transaction{Editor: ed, grant: g, writer: at, now: time, partners: map[string][]string{}}
 	t.sweep(sweptPerOperation * e.Charge())
-	outcome := t.run(w.Operations)
-	outcome.Number, outcome.Entry = w.Number, e.ID
+	var outcome fact.Outcome
+	if ed.rules < evidence.Rules4 || ed.keepsOrder(g.ID, w) {
+		outcome = t.run(w.Operations)
+		outcome.Entry = e.ID
+	}
+	outcome.Number = w.Number
 	ed.store(fact.OutcomeKey(g.ID, w.Number), outcome.Append(ed.value[:0]))
 	ed.store(fact.WriterKey(g.ID), t.writer.Append(ed.value[:0]))
 	return nil
+}
+
+// keepsOrder reports whether a write goes on with a run, or may begin one, which it then notes. Otherwise it only takes up its number.
+func (ed *Editor) keepsOrder(app ident.Application, w *pb.Write) bool {
+	if len(w.Operations) == 0 {
+		return true
+	}
+	if evidence.Follows(w.Nonce) {
+		before, err := fact.DecodeOutcome(ed.record(fact.OutcomeKey(app, w.Number-1)))
+		return err == nil && before.Number == w.Number-1 && !before.Entry.IsZero() && w.Nonce == evidence.NonceAfter(before.Entry)
+	}
+	if began := ed.record(fact.RunKey(app)); began != nil && w.Number-binary.BigEndian.Uint64(began) <= evidence.Leap(w.Nonce) {
+		return false
+	}
+	ed.store(fact.RunKey(app), binary.BigEndian.AppendUint64(ed.value[:0], w.Number))
+	return true
 }
 
 // store writes a record. A nil value deletes it.

@@ -123,8 +123,8 @@ func TestARefusedWriteIsSavedAndChangesNothingElse(t *testing.T) {
 		if got.Refusal != c.want || got.Operation != 1+len(c.ops) || got.Reason == "" || got.Result <= pb.WriteResult_WRITE_RESULT_APPLIED {
 			t.Errorf("case %d gave %+v, want %q", i, got, c.want)
 		}
-		if changed := slices.Collect(merkle.Diff(before, n.View.Tree(), merkle.Range{})); len(changed) != 2 {
-			t.Errorf("case %d changed more than its position and outcome: %q", i, changed)
+		if changed := slices.Collect(merkle.Diff(before, n.View.Tree(), merkle.Range{})); len(changed) != 3 {
+			t.Errorf("case %d changed more than its position, run and outcome: %q", i, changed)
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -33,9 +34,18 @@ func (o *offers) add(e *evidence.Entry) error {
 
 // Grant lets a new application use the whole network, and returns its key.
 func (c *Cluster) Grant(name string) keys.Private[keys.Application] {
+	return c.GrantUnder(evidence.CurrentRules, name)
+}
+
+// GrantUnder is Grant, in a block that moves the view to some rules if it is under earlier ones.
+func (c *Cluster) GrantUnder(rules evidence.Rules, name string) keys.Private[keys.Application] {
 	key, grant := keys.FromSeed[keys.Application](ident.Sum([]byte(name))), (&plan.Grant{Name: name, Quota: plan.MaxQuota}).Wire()
 	grant.Key = key.Public().Bytes()
-	c.Change(&pb.PlanEdit{Grants: []*pb.PlanGrant{grant}})
+	block := [][]byte{must.Get(c.Sign(c.Head.View.Plan(), &pb.PlanEdit{Grants: []*pb.PlanGrant{grant}})).Entry()}
+	if c.Head.View.Rules() < rules {
+		block = slices.Insert(block, 0, rules.Entry().Raw)
+	}
+	c.Certify(block...)
 	return key
 }
 

@@ -1,5 +1,5 @@
-// With "steady" it changes the service "old" until it is killed. With "after" it begins 30 puts of the service "new", and exits
-// with 1 if no other write came between those that were saved, and the service is not as the last one put it.
+// With "steady" it changes the service "old" until it is killed. With "after" it begins 30 puts, of two services in turn, and exits
+// with 1 unless all are saved in that order, and after every write of the dead process that did anything.
 package main
 
 import (
@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/cairn-sdn/cairn/client"
@@ -39,23 +38,22 @@ func main() {
 	const last = 29
 	var waits []func() (client.Saved, error)
 	for i := range last + 1 {
-		waits = append(waits, app.Begin(ctx, put("new", fmt.Sprintf("10.2.%d.0/24", i))))
+		waits = append(waits, app.Begin(ctx, put(fmt.Sprint("new", i%2), fmt.Sprintf("10.2.%d.0/24", i))))
 	}
 	var revisions []uint64
-	for i, wait := range waits {
+	for _, wait := range waits {
 		saved, err := wait()
-		if err != nil && i < last && strings.Contains(err.Error(), "a later write of the same service has gone ahead") {
-			fmt.Println("put", i, "was overtaken")
-			continue
+		if err != nil {
+			fmt.Println("WRONG: a put failed:", err)
+			os.Exit(1)
 		}
-		must(err)
 		revisions = append(revisions, saved.Revision)
 	}
 	old, _, err := c.Revision(ctx, "shop", "old", client.Linearizable())
 	must(err)
-	service, _, err := c.ServiceStatus(ctx, "shop/new", client.Linearizable())
+	service, _, err := c.ServiceStatus(ctx, "shop/new1", client.Linearizable())
 	must(err)
-	if old < slices.Min(revisions) && service.Prefix != fmt.Sprintf("10.2.%d.0/24", last) {
+	if old > revisions[0] || !slices.IsSorted(revisions) || service.Prefix != fmt.Sprintf("10.2.%d.0/24", last) {
 		fmt.Printf("WRONG: the last put was of 10.2.%d.0/24, and the service has %s\nthe dead process's last write is %d, and these were saved as %v\n", last, service.Prefix, old, revisions)
 		os.Exit(1)
 	}

@@ -1,8 +1,8 @@
 #!/bin/bash
 # A Go application that writes steadily is killed, and started again at once. The new process, which alone holds the key, begins 30 puts
-# of one service. No controller fails. CONTROL=1 waits a second before each start.
+# of two services. No controller fails. CONTROL=1 waits a second before each start.
 # Each sync is made to take 20 ms, so that a commit takes longer than a start, as it does between real sites.
-# Right: in each of 15 rounds the service is as the last put left it, unless a write of the dead process came between the 30.
+# Right: in each of 15 rounds all 30 are saved in order, and no write of the dead process applies after the first of them.
 . "$(dirname "$0")/../applications.sh"
 found
 for c in $ALL; do
@@ -15,4 +15,4 @@ for round in $(seq 15); do
 	[ -z "$CONTROL" ] || sleep 1
 	"$PROBE" after || { result=$?; echo "in round $round"; exit $result; }
 done
-echo "right: the last put always stood"
+echo "right: the puts always kept their order"
