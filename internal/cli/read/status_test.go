@@ -62,7 +62,7 @@ func TestStatusNamesTheRecoveryOnceNoRejoinCanCommit(t *testing.T) {
 			}
 			s.Behave(standin.Tamper(pbconnect.ViewServiceStatusProcedure, func(s *pb.ServerStatus) { s.Phase = string(replica.Rejoining) }))
 		}
-		want(t, cluster, "status", "RECOVERY NEEDED: ", "'cairnctl recover draft recovery --remove c1,c2,c3'")
+		want(t, cluster, "status", "RECOVERY NEEDED: ", "its volume mounted", "'cairnctl recover draft recovery --remove c1,c2,c3'")
 	})
 }
 

@@ -36,7 +36,8 @@ func (t Troubles) Warnings() []string {
 		pairs = append(pairs, pair[0]+" and "+pair[1])
 	}
 	warn(len(t.Rejoining) > t.Controllers-t.Quorum,
-		"RECOVERY NEEDED: too few are left to commit the rejoins of %s; begin with 'cairnctl recover draft recovery --remove %[1]s'", strings.Join(t.Rejoining, ","))
+		"RECOVERY NEEDED: too few are left to commit the rejoins of %s, unless their own data folders come back. Check that each has its volume mounted. "+
+			"Only if their disks are gone for good, begin with 'cairnctl recover draft recovery --remove %[1]s'", strings.Join(t.Rejoining, ","))
 	warn(len(pairs) > 0, "OUT OF TOUCH, so at most one of each pair is counted: %s", strings.Join(pairs, "; "))
 	warn(len(t.Convicted) > 0, "CONVICTED: %s (see cairnctl accusations)", strings.Join(t.Convicted, ", "))
 	warn(t.Quarantined > 0, "QUARANTINED links: %d (see cairnctl links)", t.Quarantined)
