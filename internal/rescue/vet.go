@@ -45,9 +45,9 @@ func (v vetting) Manifest(m *pb.SnapshotManifest, l *cert.Lineage, head cert.Hea
 	return nil
 }
 
-// Tree holds a founding view, which nobody has signed, to a plan and the version of the rules. Both are decoded with care.
+// Tree holds a founding view, which nobody has signed, to a plan, a seed and the version of the rules. All are decoded with care.
 func (vetting) Tree(t merkle.Tree, head cert.Header) error {
-	if head.Height == 0 && (!t.Has(fact.RulesKey()) || t.Len() != t.Count(merkle.Prefix(fact.PlanKey(nil)))+1) {
+	if head.Height == 0 && (!t.Has(fact.RulesKey()) || t.Len() != t.Count(merkle.Prefix(fact.PlanKey(nil)))+t.Count(merkle.Prefix(fact.SeedKey()))+1) {
 		return errUnsignedView
 	}
 	return nil

@@ -35,7 +35,7 @@ func numberedKey(area byte, n uint32, rest ...byte) []byte {
 
 // commonEntries returns all that lies under the root before the switches' own entries, in format 1 and in no order.
 func (m *model) commonEntries() []entry {
-	entries := slices.Concat([]entry{{key: []byte{formatArea}, value: []byte{m.rules}}}, m.plan.entries(), m.convictions, m.roll.entries(), m.applicationEntries())
+	entries := slices.Concat([]entry{{key: []byte{formatArea}, value: []byte{m.rules}}}, m.plan.entries(), m.plan.segments.entries(), m.convictions, m.roll.entries(), m.applicationEntries())
 	for sw, time := range m.acknowledged {
 		entries = append(entries, entry{key: numberedKey(barrierArea, sw), value: binary.BigEndian.AppendUint64(nil, uint64(time))})
 	}
@@ -99,6 +99,9 @@ func (m *model) portValue(at port, s statement) []byte {
 
 // flowFact returns the entry of a flow.
 func flowFact(sw uint32, f heldFlow) (e entry) {
+	if f.GetTable() == entryTable {
+		return segmentFact(sw, f)
+	}
 	match := f.GetMatch()
 	e.key = slices.Concat(numberedKey(switchArea, sw, flowPart, byte(f.GetTable())), fourBytes(f.GetPriority()), text(string(match.GetPrefix())))
 	if match.GetLabel() != 0 || match.GetInPort()+match.GetOther() != "" {

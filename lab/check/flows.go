@@ -22,6 +22,9 @@ type flowKey struct {
 }
 
 func keyOf(f *pb.Flow) flowKey {
+	if f.GetTable() == entryTable {
+		return flowKey{rest: "entry " + string(f.Entry.GetKey())}
+	}
 	match := f.GetMatch()
 	k := flowKey{priority: f.GetPriority()}
 	err := k.prefix.UnmarshalBinary(match.GetPrefix())
@@ -60,7 +63,7 @@ func playFlows(table map[flowKey]heldFlow, reports []flowReport) {
 			switch o := o.Kind.(type) {
 			case *pb.Observation_FlowSet:
 				held := heldFlow{Flow: o.FlowSet}
-				if report.dates && o.FlowSet.GetCookie()>>48 == serviceCookie>>16 {
+				if report.dates && o.FlowSet.GetCookie()>>48 == serviceCookie>>16 || o.FlowSet.GetTable() == entryTable {
 					held.date = report.time
 				}
 				table[keyOf(o.FlowSet)] = held

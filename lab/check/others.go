@@ -133,7 +133,7 @@ func (o *others) playChange(b *block, raw []byte) error {
 			sw.doubted = sw.generation()
 		}
 	}
-	if err := p.edit(&edit); err != nil {
+	if err := p.editSegments(&edit, raw); err != nil {
 		return err
 	}
 	o.model.displace(edit.Services)

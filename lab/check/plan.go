@@ -68,6 +68,8 @@ type plan struct {
 	drains map[port]*pb.PlanDrain
 	facts  *planFacts
 
+	segments segmentFacts
+
 	applications map[string]*application
 	// starting holds the services of all owners by their first switch, and firstSwitch that of each of the operators'.
 	starting    map[uint32]map[string]*service
@@ -98,7 +100,9 @@ func (c *checker) found(dir string) error {
 	if genesis.Edit.Renumber {
 		p.facts.renumber(0)
 	}
-	if err := p.edit(genesis.Edit); err != nil {
+	var envelope pb.SignedPlan
+	_ = envelope.UnmarshalVT(raw) // It has been opened.
+	if err := p.editSegments(genesis.Edit, envelope.Body); err != nil {
 		return err
 	}
 	c.cluster, c.founded, c.model, c.rosters[p.roster.Epoch] = digest, genesis.Founded, newModel(p), p.roster

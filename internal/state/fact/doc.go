@@ -22,6 +22,8 @@
 //	0x15, switch                  the time that its tombstones want a switch to acknowledge
 //	0x16, circuit, application    how many ends its services have at a switch's port and VLAN
 //	0x17, span, application, name the mark of a service with a first port, by its switch and prefix
+//	0x20, switch                  its adjacency numbers, unless they follow from its wiring
+//	0x40                          the seed of the legs' tags, which no switch is sent
 //	0x80, switch, 0x00            a switch's stream
 //	0x80, switch, 0x80, name      its newest statement about a port
 //	0x80, switch, 0xc0, flow key  one of its flows; in table 255, an entry of package segment

@@ -59,6 +59,7 @@ func newGenesis(signed *Signed, wire *pb.PlanGenesis) (*Genesis, error) {
 		},
 		switches: new(switchTable), wiring: new(wiring), layout: new(layout), claims: new(claimIndex),
 	}}
+	p.foundingSeed = SeedOf(signed.Body)
 	if wire.Edit.Renumber {
 		p.head.startRun(0)
 	}

@@ -46,6 +46,8 @@ type Plan struct {
 	// applied lets Apply reuse the work of VerifyChange.
 	applied   atomic.Pointer[successor]
 	preparing sync.Mutex
+
+	foundingSeed ident.Hash
 }
 
 // parts is a plan's content. An edit copies each part that it touches.

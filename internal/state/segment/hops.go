@@ -20,6 +20,9 @@ const (
 	MaxAdjacency                 = MaxMediumAdjacency + 4096
 )
 
+// Nowhere is the one number that no link is given. A packet that comes to it is dropped, as at any number that is not in use.
+const Nowhere = MaxAdjacency
+
 // Size is the room that the number takes in a header.
 func (a Adjacency) Size() int {
 	switch {

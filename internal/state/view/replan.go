@@ -41,7 +41,9 @@ func (ed *Editor) applyChange(body []byte) error {
 	if err != nil {
 		return spentIsReplayed(err)
 	}
+	old := ed.plan
 	ed.replan(next)
+	ed.keepSegments(old, body)
 	return nil
 }
 

@@ -65,6 +65,9 @@ func Genesis(p *plan.Plan) *View {
 	b := merkle.Tree{}.Edit()
 	b.Put(fact.RulesKey(), []byte{byte(evidence.Rules1)})
 	mount(b, p.Records())
+	if p.Rules() >= evidence.Rules4 {
+		b.Put(fact.SeedKey(), fact.SeedRecord(p.FoundingSeed()))
+	}
 	v := &View{state: state{tree: b.Commit(), rules: evidence.Rules1, plan: p, time: p.Founded(), ownFlows: new(byte)}}
 	v.links.Store(&links{costs: costs.New(p.NumLinks())})
 	v.deriveStandings()
