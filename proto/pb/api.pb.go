@@ -258,6 +258,8 @@ type ServerStatus struct {
 	CommitLatency []*LatencyBucket `protobuf:"bytes,30,rep,name=commit_latency,json=commitLatency,proto3" json:"commit_latency,omitempty"`
 	// The latest version of the rules that its program knows. With 0, that is version 3 or earlier.
 	KnownRules uint32 `protobuf:"varint,60,opt,name=known_rules,json=knownRules,proto3" json:"known_rules,omitempty"`
+	// The version that its plan names, or a later one if it has taken a change to that which may still commit.
+	NeededRules uint32 `protobuf:"varint,62,opt,name=needed_rules,json=neededRules,proto3" json:"needed_rules,omitempty"`
 	// Those that have lately asked this controller for blocks to follow, the oldest programs first.
 	Followers     []*FollowerStatus `protobuf:"bytes,61,rep,name=followers,proto3" json:"followers,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -451,6 +453,13 @@ func (x *ServerStatus) GetCommitLatency() []*LatencyBucket {
 func (x *ServerStatus) GetKnownRules() uint32 {
 	if x != nil {
 		return x.KnownRules
+	}
+	return 0
+}
+
+func (x *ServerStatus) GetNeededRules() uint32 {
+	if x != nil {
+		return x.NeededRules
 	}
 	return 0
 }
@@ -4917,7 +4926,7 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x03age\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x03age\x12.\n" +
 	"\x04time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\"\x0f\n" +
-	"\rStatusRequest\"\xf2\x06\n" +
+	"\rStatusRequest\"\x95\a\n" +
 	"\fServerStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
@@ -4943,7 +4952,8 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\arelease\x18\x1b \x01(\tR\arelease\x12>\n" +
 	"\x0ecommit_latency\x18\x1e \x03(\v2\x17.cairn.v1.LatencyBucketR\rcommitLatency\x12\x1f\n" +
 	"\vknown_rules\x18< \x01(\rR\n" +
-	"knownRules\x126\n" +
+	"knownRules\x12!\n" +
+	"\fneeded_rules\x18> \x01(\rR\vneededRules\x126\n" +
 	"\tfollowers\x18= \x03(\v2\x18.cairn.v1.FollowerStatusR\tfollowers\"]\n" +
 	"\x0eFollowerStatus\x12\x16\n" +
 	"\x06reader\x18\x01 \x01(\tR\x06reader\x12\x12\n" +

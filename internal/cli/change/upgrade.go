@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 
@@ -56,16 +55,11 @@ func (m MirrorReadiness) String() string {
 	return m.Reader + " at " + some(m.Hosts, " ")
 }
 
-// knownRules reads a program's word. The releases that give none know the base rules at most.
-func knownRules(said uint32) evidence.Rules {
-	return max(evidence.Rules(min(said, math.MaxUint8)), evidence.BaseRules)
-}
-
 // ReadinessOf judges a cluster of which f controllers may lie. They can make only as many controllers unready, and no mirror.
 func ReadinessOf(members []health.Member, sum health.Summary, f int, rules evidence.Rules) Readiness {
 	var knowing []string
 	for _, m := range members {
-		if knownRules(m.Status.GetKnownRules()) >= rules {
+		if health.Rules(m.Status.GetKnownRules()) >= rules {
 			knowing = append(knowing, m.Name)
 		}
 	}
@@ -73,7 +67,7 @@ func ReadinessOf(members []health.Member, sum health.Summary, f int, rules evide
 	for _, m := range members {
 		c := ControllerReadiness{Name: m.Name, Site: m.Site, Release: fmt.Sprintf("%.64s", m.Status.GetRelease()), Ready: slices.Contains(ready, m.Name)}
 		if m.Status != nil {
-			c.KnownRules = knownRules(m.Status.KnownRules)
+			c.KnownRules = health.Rules(m.Status.KnownRules)
 		}
 		switch {
 		case c.Ready:
@@ -102,7 +96,7 @@ func mirrorsOf(members []health.Member, f int, rules evidence.Rules) []MirrorRea
 	for _, m := range members {
 		own := map[sighting]bool{}
 		for _, s := range m.Status.GetFollowers() {
-			own[sighting{s.Reader, knownRules(s.KnownRules), ""}], own[sighting{s.Reader, knownRules(s.KnownRules), s.Host}] = true, true
+			own[sighting{s.Reader, health.Rules(s.KnownRules), ""}], own[sighting{s.Reader, health.Rules(s.KnownRules), s.Host}] = true, true
 		}
 		for s := range own {
 			witnesses[s]++

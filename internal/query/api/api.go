@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -91,6 +92,7 @@ type service struct {
 	waiters   waiters
 	past      census.Past
 	followers followers
+	move      atomic.Pointer[move]
 }
 
 // New returns the handler of the ViewService.
@@ -191,7 +193,7 @@ func (s *service) Status(context.Context, *pb.StatusRequest) (*pb.ServerStatus, 
 	status.Stale, status.Age, status.Epoch = !fresh, durationpb.New(age), s.Ring.Lineage().Roster().Epoch
 	status.KnownRules = uint32(evidence.CurrentRules)
 	if v != nil {
-		status.Followers = s.followers.list(time.Now(), v.View.Plan())
+		status.Followers, status.NeededRules = s.followers.list(time.Now(), v.View.Plan()), uint32(s.neededRules(v.View))
 		status.Version, status.Proof, status.Quarantined = v.View.Version(), v.Proof, uint32(v.View.NumQuarantined())
 		count := func(switches []ident.Switch) (_ uint32, names []string) {
 			for _, sw := range switches[:min(len(switches), maxNames)] {
@@ -281,5 +283,6 @@ func (s *service) SubmitChange(ctx context.Context, req *pb.SubmitChangeRequest)
 	if err := s.Submit(req.Change); err != nil {
 		return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("refused: %w", err))
 	}
+	s.noteMove(req.Change)
 	return &pb.SubmitChangeResponse{}, nil
 }

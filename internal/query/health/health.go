@@ -4,9 +4,11 @@
 package health
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -45,11 +47,13 @@ type Summary struct {
 	Speed                       Speed
 
 	well []Member
+	// rules are those that a controller must know.
+	rules evidence.Rules
 }
 
 // Sum describes a cluster in which f controllers may lie, and a quorum must vote.
 func Sum(members []Member, accusations []*pb.AccusationInfo, f, quorum int) Summary {
-	sum := Summary{Convicted: []string{}, Unheard: map[string][]string{}}
+	sum := Summary{Convicted: []string{}, Unheard: map[string][]string{}, rules: neededRules(members, f)}
 	for _, a := range accusations {
 		if i := slices.IndexFunc(members, func(m Member) bool { return m.ID == ident.Member(a.Member) }); i >= 0 && !a.Pardoned {
 			sum.Convicted = append(sum.Convicted, members[i].Name)
@@ -67,7 +71,7 @@ func Sum(members []Member, accusations []*pb.AccusationInfo, f, quorum int) Summ
 			continue
 		}
 		quarantined, silent, contested = append(quarantined, s.Quarantined), append(silent, s.SilentSwitches), append(contested, s.ContestedSwitches)
-		if s.Phase == Voting && !s.Stale {
+		if s.Phase == Voting && !s.Stale && !sum.tooOld(m) {
 			if missing := missedBy(members, m.Name); len(missing) > f {
 				sum.Unheard[m.Name] = missing
 			} else if !slices.Contains(sum.Convicted, m.Name) {
@@ -118,6 +122,9 @@ func (m Member) misses(name string) bool {
 
 // State returns a member's phase and the reason for it: its own word, unless its peers contradict it.
 func (s Summary) State(m Member) (phase, why string) {
+	if s.tooOld(m) {
+		return Stalled, fmt.Sprintf("its release does not know rules version %d; upgrade it", s.rules)
+	}
 	if missing := s.Unheard[m.Name]; missing != nil {
 		return Stalled, "its votes do not reach " + strings.Join(missing, ", ")
 	}
