@@ -52,3 +52,23 @@ c1 has the same disk and gets the same messages in both, whatever a stop writes 
 
 The second run has two liars and an old disk. A rule could give it up: vote on four answers, if the stop was clean and none of the four has rebooted. By argument, that stops the failback too, and is safe with one liar.
 But an old disk would then no longer be found beside two liars, which the manual promises. The wait costs only time, and `cairnctl vouch` ends it, so it stays.
+
+### A second attempt: let the stop name its witnesses
+
+The argument above has a way out. In its second run c1 goes on with c4 to c7, and a rule could forbid that. At a clean stop, c1 would write down the four peers that it then hears. Peers would store each start before they answer it.
+After a reboot those four would be enough, and the case would pass.
+
+Count what that costs. Two starts from one image of a disk must share three of the six peers, so that an honest one tells the second of the first. A start with no watermark may always be the second.
+So each set of answers that it accepts must share three peers with each set that *any* start accepts, a plain restart's included. There are 15 ways for two of six peers to be down:
+
+| Rule | A restart votes in | A reboot votes in |
+|---|--:|--:|
+| Today's | 15 | 0 |
+| The stop names four peers | 9 | 1 |
+| The stop names five, of which any four will do | 5 | 5 |
+| What promise 4 asks | 15 | 15 |
+
+Any four peers share only two with some other four, so one outage gained for a reboot loses six for a restart. And `vouch` could not end those waits, since the image would still name its four.
+The four named are the likeliest to be up, so the second row might wait less often in practice. But it only moves the bug, and it needs a new signed message that peers store. It was not built.
+
+A counter outside the disk would settle it, but a snapshot of a virtual machine takes its TPM and its firmware's variables along. So no rule meets promise 4 here and also finds an old disk beside two liars.

@@ -8,7 +8,6 @@ import (
 	"time"
 	"weak"
 
-	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/state/view"
@@ -38,11 +37,14 @@ func (e *exhibit) share(head durable.Head) (*view.View, <-chan struct{}) {
 	return head.View, e.outdated
 }
 
-func (c *controller) giveEvidence(w http.ResponseWriter, _ io.Reader, reader transport.Key) error {
+func (c *controller) giveEvidence(w http.ResponseWriter, _ io.Reader, reader desk) error {
+	if reader.only != nil {
+		return errNotReader
+	}
 	var evidence snapshot.Snapshot
 	var outdated <-chan struct{}
 	if err := c.reading(func(held snapshot.Snapshot) error {
-		if !held.Head.View.Plan().MayRead(reader) { // The ring may still have an older plan.
+		if !held.Head.View.Plan().MayRead(reader.key) { // The ring may still have an older plan.
 			return errNotReader
 		}
 		evidence = held

@@ -3,6 +3,7 @@ package controller
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -21,7 +22,7 @@ const stuckAfter = 10 * maxSleep
 
 var errNotReader = errors.New("the plan does not let this key read")
 
-// serveAPI serves HTTP/2 and HTTP/1.1 to the plan's readers. The controller's own key is let in too, and gets only tellCurrent.
+// serveAPI serves HTTP/2 and HTTP/1.1 to the plan's readers.
 func (c *controller) serveAPI(ctx context.Context, l net.Listener, connections int, handler http.Handler) error {
 	go c.routers.KeepReady(ctx, c.ring) // It holds nothing that a stop must wait for.
 	mux := http.NewServeMux()
@@ -30,14 +31,21 @@ func (c *controller) serveAPI(ctx context.Context, l net.Listener, connections i
 	mux.Handle(c.recoveryHandler())
 	mux.HandleFunc("POST "+rescue.CurrentPath, c.tellCurrent)
 	server := web.NewServer(mux, connections, c.log)
-	server.TLSConfig = c.identity.Server(func(key transport.Key) error {
-		if !c.ring.Plan().MayRead(key) && key != c.config.Key.Public().Array() {
-			c.tally.record("stranger at the API", errNotReader)
-			return errNotReader
-		}
-		return nil
-	})
+	server.TLSConfig = c.identity.Server(nil)
+	server.TLSConfig.VerifyConnection = c.admitToAPI
 	return web.Serve(ctx, server, l)
+}
+
+// admitToAPI lets in readers, and two callers that each handler but their own refuses: the controller's backup, and a desk with a pass.
+func (c *controller) admitToAPI(conn tls.ConnectionState) error {
+	key, err := transport.PeerKey(conn)
+	if err != nil || key == c.config.Key.Public().Array() {
+		return err
+	}
+	if _, err = c.deskOf(conn); err != nil {
+		c.tally.record("stranger at the API", err)
+	}
+	return err
 }
 
 // tellCurrent tells a backup which version it must hold.

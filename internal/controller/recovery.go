@@ -3,6 +3,7 @@ package controller
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -17,6 +18,8 @@ import (
 	"github.com/cairn-sdn/cairn/internal/net/web"
 	"github.com/cairn-sdn/cairn/internal/rescue"
 	"github.com/cairn-sdn/cairn/internal/setup/install"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
 	"github.com/cairn-sdn/cairn/internal/storage/store"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -130,14 +133,44 @@ func (c *controller) recoveryHandler() (string, http.Handler) {
 	return rescue.Path, web.Speaking(mux)
 }
 
+// desk is a caller that may take the steps of a recovery.
+type desk struct {
+	key transport.Key
+	// only is the digest of the order that it has a pass for. It is nil for a reader, who may bring any.
+	only *ident.Hash
+}
+
+func (c *controller) deskOf(conn tls.ConnectionState) (desk, error) {
+	key, err := transport.PeerKey(conn)
+	plan := c.ring.Plan()
+	if err != nil || plan.MayRead(key) {
+		return desk{key: key}, err
+	}
+	order, err := rescue.CheckPass(c.lineage.Load().Roster(), key, transport.PeerPass(conn))
+	if err != nil || plan.HasRemoved(key) {
+		return desk{}, errNotReader
+	}
+	return desk{key, &order}, nil
+}
+
+// readOrder is rescue.ReadOrder for an order that the desk may bring.
+func (d desk) readOrder(r io.Reader, trusted *cert.Lineage) (*rescue.Order, error) {
+	order, err := rescue.ReadOrder(r, trusted)
+	if order != nil && d.only != nil && *d.only != order.Digest() {
+		return nil, errNotReader
+	}
+	return order, err
+}
+
 // recoveryStep serves a step, which answers, refuses or returns a chore. The desk then asks again.
-func (c *controller) recoveryStep(step func(http.ResponseWriter, io.Reader, transport.Key) error) http.Handler {
+func (c *controller) recoveryStep(step func(http.ResponseWriter, io.Reader, desk) error) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		key, err := transport.PeerKey(*r.TLS)
-		if err != nil || !c.ring.Plan().MayRead(key) {
-			http.Error(w, errNotReader.Error(), http.StatusForbidden)
+		caller, err := c.deskOf(*r.TLS)
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusForbidden)
 			return
 		}
+		key := caller.key
 		ok, err := c.chores.begin(key)
 		if !ok {
 			http.Error(w, errBusy.Error(), rescue.StatusAgain)
@@ -146,7 +179,7 @@ func (c *controller) recoveryStep(step func(http.ResponseWriter, io.Reader, tran
 		deadline, control := time.Now().Add(recoveryTimeout), http.NewResponseController(w)
 		_, _ = control.SetReadDeadline(deadline), control.SetWriteDeadline(deadline) // Both protocols have deadlines.
 		if err == nil {
-			err = step(w, bufio.NewReader(r.Body), key)
+			err = step(w, bufio.NewReader(r.Body), caller)
 		}
 		if due, ok := errors.AsType[chore](err); ok {
 			http.Error(w, "it is about to "+due.what, rescue.StatusAgain)
@@ -183,9 +216,9 @@ func (c *controller) inspect(use func(snapshot.Snapshot) error) error {
 }
 
 // withOrder passes on the order that starts a request, once that is shown to be signed.
-func (c *controller) withOrder(step func(io.Writer, *rescue.Order, io.Reader) error) func(http.ResponseWriter, io.Reader, transport.Key) error {
-	return func(w http.ResponseWriter, r io.Reader, _ transport.Key) error {
-		order, err := rescue.ReadOrder(r, c.lineage.Load())
+func (c *controller) withOrder(step func(io.Writer, *rescue.Order, io.Reader) error) func(http.ResponseWriter, io.Reader, desk) error {
+	return func(w http.ResponseWriter, r io.Reader, d desk) error {
+		order, err := d.readOrder(r, c.lineage.Load())
 		if err != nil {
 			return err
 		}
@@ -194,9 +227,9 @@ func (c *controller) withOrder(step func(io.Writer, *rescue.Order, io.Reader) er
 }
 
 // withAnyOrder is withOrder for an order that the old cluster may have left behind. It passes on the controller's pledge for it, or nil.
-func (c *controller) withAnyOrder(step func(io.Writer, *rescue.Order, *pb.Pledge) error) func(http.ResponseWriter, io.Reader, transport.Key) error {
-	return func(w http.ResponseWriter, r io.Reader, _ transport.Key) error {
-		order, err := rescue.ReadOrder(r, c.lineage.Load())
+func (c *controller) withAnyOrder(step func(io.Writer, *rescue.Order, *pb.Pledge) error) func(http.ResponseWriter, io.Reader, desk) error {
+	return func(w http.ResponseWriter, r io.Reader, d desk) error {
+		order, err := d.readOrder(r, c.lineage.Load())
 		if order == nil {
 			return err
 		}

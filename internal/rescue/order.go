@@ -34,6 +34,8 @@ type Order struct {
 	Overtaking *pb.Testimony
 	// Withdrawal is nil unless a signer has withdrawn the order.
 	Withdrawal *pb.OperatorSignature
+	// Desk is the reader's key of the drafter, if any. Pass is a signer's word for it; see CheckPass.
+	Desk, Pass []byte
 	// Lost are the changes of the plan that the drafter says it loses.
 	Lost []*plan.Change
 }
@@ -113,7 +115,7 @@ func ParseOrder(raw []byte) (*Order, error) {
 	if err != nil || wire.Format != orderFormat || len(wire.Change.GetRecovery().GetRoot()) != len(ident.Hash{}) {
 		return nil, errors.New("not a recovery order, or damaged")
 	}
-	o := &Order{Change: wire.Change, Seals: wire.Seals, Withdrawal: wire.Withdrawal, Overtaking: wire.Overtaking}
+	o := &Order{Change: wire.Change, Seals: wire.Seals, Withdrawal: wire.Withdrawal, Overtaking: wire.Overtaking, Desk: wire.Desk, Pass: wire.Pass}
 	o.Promises, o.Consents, o.Renunciations = wordsOf(wire.Promises), wordsOf(wire.Consents), wordsOf(wire.Renunciations)
 	for _, body := range wire.LostChanges {
 		lost, err := plan.ParseChange(body)
@@ -147,7 +149,7 @@ func ParseOrder(raw []byte) (*Order, error) {
 
 // Bytes encodes the order.
 func (o *Order) Bytes() []byte {
-	wire := &pb.RecoveryOrder{Format: orderFormat, Trust: o.Lineage.Bytes(), Change: o.Change, Seals: o.Seals, Withdrawal: o.Withdrawal, Overtaking: o.Overtaking}
+	wire := &pb.RecoveryOrder{Format: orderFormat, Trust: o.Lineage.Bytes(), Change: o.Change, Seals: o.Seals, Withdrawal: o.Withdrawal, Overtaking: o.Overtaking, Desk: o.Desk, Pass: o.Pass}
 	wire.Promises, wire.Consents, wire.Renunciations = o.Promises, o.Consents, o.Renunciations
 	for _, lost := range o.Lost {
 		wire.LostChanges = append(wire.LostChanges, lost.Bytes())

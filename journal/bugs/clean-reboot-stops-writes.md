@@ -6,6 +6,6 @@
 
 **Cause.** The reboot takes the watermark, and without one a start needs five answers.
 
-**Open.** Any rule that lets it vote also lets an old disk vote beside two liars, and erase what was saved. The argument is in [moved-folders](../moved-folders.md). The wait stays.
+**Open.** Any rule that lets it vote also lets an old disk vote beside two liars, and erase what was saved. The argument is in [moved-folders](../moved-folders.md). So is a second attempt, in which the stop names its witnesses: by argument it would pass this case, and make six other outages wait. The wait stays.
 
 **Test.** `lab/cases/admitted/clean-reboot-stops-writes`.

@@ -10,7 +10,16 @@
 **Cause.** The restored controller admits only the readers of its backup's plan, in TLS and in `recoveryStep` (`internal/controller/recovery.go`), even for an order that the operators have signed. It is the only one that can consent.
 `Remote.post` also loses the refusal's cause. By reading, a kept controller with an empty folder refuses every reader since the founding in the same way.
 
-**Open.** The error and the manual now name the way round. To admit any key that brings a signed order was weighed, and not built: a lying controller has the order too, and could then begin one that the operators never applied.
-A safe rule would admit the readers of the order's view, which a request for consent does not carry.
+**Fix** (another model). The order names the desk that drafted it. Each signer signs a pass for that key and that order, if the order's plan lets the key read. The desk shows the pass in its TLS certificate, and gets the steps of that one order.
 
-**Test.** `lab/cases/admitted/new-desk-cannot-apply-order`.
+| Option | Verdict |
+|---|---|
+| Admit any key that brings a signed order | A lying controller has the order too, and could begin one that the operators never applied. |
+| The desk sends the order's view, and is admitted if that lists it | Safe, but the API must let strangers past the handshake, and take a whole view from them, in an outage. |
+| The order's signed terms name the desk | Changes the roster's format, and still needs strangers let in. |
+| `apply --key` with an operator's key | Brings that key to a machine with a connection. |
+| **A pass in the certificate** | Chosen. A stranger is still refused in the handshake, at the cost of one more signature check at most. |
+
+**Left.** If another new desk applies the order, or the controller's trust file is older than the last signer's key, the order must be applied on the controller's machine.
+
+**Tests.** `lab/cases/admitted/new-desk-cannot-apply-order`; `TestAPassLetsOneDeskBringOneOrderAndReadNothing`.

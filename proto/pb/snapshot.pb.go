@@ -358,7 +358,10 @@ type RecoveryOrder struct {
 	Consents      map[uint32][]byte `protobuf:"bytes,8,rep,name=consents,proto3" json:"consents,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Renunciations map[uint32][]byte `protobuf:"bytes,9,rep,name=renunciations,proto3" json:"renunciations,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// In place of renunciations: a version that the old cluster has saved, and that a lossless order lacks.
-	Overtaking    *Testimony `protobuf:"bytes,10,opt,name=overtaking,proto3" json:"overtaking,omitempty"`
+	Overtaking *Testimony `protobuf:"bytes,10,opt,name=overtaking,proto3" json:"overtaking,omitempty"`
+	// The reader's key of the desk that drafted the order, and a signer's word for it, to controllers whose plan is older than that key.
+	Desk          []byte `protobuf:"bytes,11,opt,name=desk,proto3" json:"desk,omitempty"`
+	Pass          []byte `protobuf:"bytes,12,opt,name=pass,proto3" json:"pass,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -463,6 +466,20 @@ func (x *RecoveryOrder) GetOvertaking() *Testimony {
 	return nil
 }
 
+func (x *RecoveryOrder) GetDesk() []byte {
+	if x != nil {
+		return x.Desk
+	}
+	return nil
+}
+
+func (x *RecoveryOrder) GetPass() []byte {
+	if x != nil {
+		return x.Pass
+	}
+	return nil
+}
+
 // ChangeReceipt is what a desk keeps of a change of the plan that it saw certified.
 type ChangeReceipt struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -561,7 +578,7 @@ const file_cairn_v1_snapshot_proto_rawDesc = "" +
 	"\x05start\x18\x04 \x01(\x04R\x05start\x12-\n" +
 	"\x06change\x18\x05 \x01(\v2\x15.cairn.v1.EpochChangeR\x06change\x12\x1a\n" +
 	"\bpromised\x18\x06 \x01(\bR\bpromised\x12(\n" +
-	"\x06stance\x18\a \x01(\x0e2\x10.cairn.v1.StanceR\x06stance\"\x89\x06\n" +
+	"\x06stance\x18\a \x01(\x0e2\x10.cairn.v1.StanceR\x06stance\"\xb1\x06\n" +
 	"\rRecoveryOrder\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05trust\x18\x02 \x01(\fR\x05trust\x12-\n" +
@@ -577,7 +594,9 @@ const file_cairn_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
 	"overtaking\x18\n" +
 	" \x01(\v2\x13.cairn.v1.TestimonyR\n" +
-	"overtaking\x1a8\n" +
+	"overtaking\x12\x12\n" +
+	"\x04desk\x18\v \x01(\fR\x04desk\x12\x12\n" +
+	"\x04pass\x18\f \x01(\fR\x04pass\x1a8\n" +
 	"\n" +
 	"SealsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +

@@ -35,16 +35,17 @@ func calling(cmd *cobra.Command, configPath func() string) caller {
 	return caller{configPath, cmd.Flags().Duration("timeout", 2*time.Minute, "how long to wait for a running controller that has answered"), cmd}
 }
 
-func (c caller) desk() (rescue.Desk, error) {
+// desk shows controllers an order's pass, if it is given one.
+func (c caller) desk(pass []byte) (rescue.Desk, error) {
 	reader, err := config.LoadClient(c.configPath())
 	if err != nil {
 		return rescue.Desk{}, err
 	}
-	return rescue.Desk{Reader: transport.NewIdentity(reader.Key), Dial: transport.TCP{}.Dial, Timeout: *c.timeout}, nil
+	return rescue.Desk{Reader: transport.NewIdentity(reader.Key).Bearing(pass), Dial: transport.TCP{}.Dial, Timeout: *c.timeout}, nil
 }
 
 func (c caller) collect(found *rescue.Evidence, recovery string, lost []string) error {
-	desk, err := c.desk()
+	desk, err := c.desk(nil)
 	if err != nil {
 		return err
 	}
@@ -75,7 +76,7 @@ func (c caller) askMirror(found *rescue.Evidence, reader *config.Client, address
 
 // apply seals every survivor and gathers their consents, and only then moves the controllers that the order keeps.
 func (c caller) apply(dir string, order *rescue.Order) error {
-	desk, err := c.desk()
+	desk, err := c.desk(order.Pass)
 	if err != nil {
 		return err
 	}
@@ -93,7 +94,7 @@ func (c caller) apply(dir string, order *rescue.Order) error {
 	}
 	if undecided != nil && len(order.Kept()) > 0 {
 		return fmt.Errorf("nobody has been moved, since the order takes the consent of %d of its controllers; applying it again is safe:\n%w\n"+
-			"A restored controller admits only the readers of its backup. If this desk is newer, stop that controller and apply the order on its machine", order.Panel().Consents, undecided)
+			"A restored controller admits only the readers of its backup, and the desk that drafted the order. From any other, stop it and apply the order on its machine", order.Panel().Consents, undecided)
 	}
 
 	view, err := os.Open(filepath.Join(dir, viewFile))
@@ -120,7 +121,7 @@ func (c caller) apply(dir string, order *rescue.Order) error {
 
 // withdraw saves a signed withdrawal, and takes it to the survivors.
 func (c caller) withdraw(dir string, order *rescue.Order, force bool) error {
-	desk, err := c.desk()
+	desk, err := c.desk(order.Pass)
 	if err != nil {
 		return err
 	}

@@ -131,6 +131,9 @@ controller in reach are asked for their newest certificates. A mirror that is na
 			describeLost(cmd.ErrOrStderr(), salvage.Lost, salvage.View.Plan())
 			return hintAtLoss(err)
 		}
+		if noReader == nil {
+			order.Desk = reader.Key.Public().Bytes()
+		}
 		if err := disk.MkdirAll(dir); err != nil {
 			return err
 		}

@@ -100,6 +100,7 @@ func signCommand() *cobra.Command {
 		if err := order.Sign(key); err != nil {
 			return err
 		}
+		order.GivePass(key, start.Head.View.Plan())
 		if err := signlog.NoteOrder(*keyPath, order, *force); err != nil {
 			return err
 		}

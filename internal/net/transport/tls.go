@@ -27,7 +27,7 @@ type Identity struct {
 	protocol    int64
 }
 
-// NewIdentity wraps a key in a certificate. Only the key and the Protocol in it matter: names and dates are never
+// NewIdentity wraps a key in a certificate. Only the key, the Protocol and any pass in it matter: names and dates are never
 // read, because the plan says which keys are trusted, and for how long.
 func NewIdentity[R keys.Role](key keys.Private[R]) *Identity {
 	return newIdentity(key.Signer(), Protocol)
@@ -37,12 +37,28 @@ func NewIdentity[R keys.Role](key keys.Private[R]) *Identity {
 func (id *Identity) AmongPeers() *Identity { return newIdentity(id.signer, PeerProtocol) }
 
 func newIdentity(signer crypto.Signer, protocol int64) *Identity {
-	return &Identity{tls.Certificate{Certificate: [][]byte{selfSign(signer, protocol)}, PrivateKey: signer}, signer, protocol}
+	return &Identity{tls.Certificate{Certificate: [][]byte{selfSign(signer, protocol, nil)}, PrivateKey: signer}, signer, protocol}
 }
 
-func selfSign(signer crypto.Signer, protocol int64) []byte {
+// Bearing returns the same identity with a pass in its certificate, for a server that does not know the key.
+func (id *Identity) Bearing(pass []byte) *Identity {
+	bearer := *id
+	bearer.certificate.Certificate = [][]byte{selfSign(id.signer, id.protocol, pass)}
+	return &bearer
+}
+
+// PeerPass returns the pass that a connection's other end bears, or nil.
+func PeerPass(state tls.ConnectionState) []byte {
+	if len(state.PeerCertificates) == 0 {
+		return nil
+	}
+	return state.PeerCertificates[0].SubjectKeyId
+}
+
+func selfSign(signer crypto.Signer, protocol int64, pass []byte) []byte {
 	template := &x509.Certificate{
 		SerialNumber: big.NewInt(protocol),
+		SubjectKeyId: pass, // X.509 leaves the content of this field open.
 		Subject:      pkix.Name{CommonName: "cairn"},
 		NotBefore:    time.Unix(0, 0),
 		NotAfter:     time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC),

@@ -69,6 +69,7 @@ const (
 	PlanChange    Purpose[Operator]    = "cairn/1 plan change"
 	Recovery      Purpose[Operator]    = "cairn/1 recovery"
 	Withdrawal    Purpose[Operator]    = "cairn/1 withdrawal"
+	Pass          Purpose[Operator]    = "cairn/1 desk may apply an order"
 	Submission    Purpose[Reader]      = "cairn/1 submission"
 	Promise       Purpose[Controller]  = "cairn/1 sealed for an order"
 	Consent       Purpose[Controller]  = "cairn/1 consents to an order"

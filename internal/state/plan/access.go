@@ -53,7 +53,8 @@ func (p *Plan) roleOf(key [keys.PublicSize]byte) AccessRole {
 
 var errRemovedKey = errors.New("that key was removed, and may have been stolen; make a new one")
 
-func (p *Plan) hasRemoved(key [keys.PublicSize]byte) bool {
+// HasRemoved reports whether a key has had a role, and has lost it for good.
+func (p *Plan) HasRemoved(key [keys.PublicSize]byte) bool {
 	i, ok := slices.BinarySearchFunc(p.access, Access{Key: key}, compareAccess)
 	return ok && p.access[i].Role == noAccess
 }
@@ -67,7 +68,7 @@ func (p *Plan) bury(key [keys.PublicSize]byte) {
 func (p *Plan) retireOperators(old *cert.Roster, forGood bool) error {
 	present := p.Roster().Operators
 	for _, key := range present {
-		if p.hasRemoved(key.Array()) && !slices.Contains(old.Operators, key) {
+		if p.HasRemoved(key.Array()) && !slices.Contains(old.Operators, key) {
 			return about(key.String(), errRemovedKey)
 		}
 	}
@@ -85,7 +86,7 @@ func (p *Plan) editAccess(edit *pb.PlanEdit) error {
 		key, err := keys.NewPublic[keys.Reader](wire.Key)
 		switch {
 		case err != nil:
-		case wire.Role != noAccess && p.hasRemoved(key.Array()):
+		case wire.Role != noAccess && p.HasRemoved(key.Array()):
 			err = errRemovedKey
 		case wire.Role == Reader || wire.Role == OnCall:
 			err = about("name", netfile.CheckLabel(wire.Name))
@@ -101,7 +102,7 @@ func (p *Plan) editAccess(edit *pb.PlanEdit) error {
 		}
 		edits = append(edits, Access{key.Array(), wire.Role, wire.Name})
 	}
-	p.access = upsert(p.access, edits, compareAccess, func(a Access) bool { return a.Role == noAccess && !edit.ForGood && !p.hasRemoved(a.Key) })
+	p.access = upsert(p.access, edits, compareAccess, func(a Access) bool { return a.Role == noAccess && !edit.ForGood && !p.HasRemoved(a.Key) })
 	if !slices.ContainsFunc(p.access, func(a Access) bool { return a.Role == Reader }) {
 		return errors.New("the plan must list a reader, or nobody could read it or submit the next change")
 	}

@@ -42,7 +42,7 @@ func (p *Plan) EndedBy(later []*Change, lineage *cert.Lineage) [][]byte {
 	for _, c := range slices.SortedFunc(slices.Values(later), func(a, b *Change) int { return cmp.Compare(a.Follows.Serial, b.Follows.Serial) }) {
 		edit, _ := c.Edit() // A damaged one ends no key.
 		for _, a := range edit.GetAccess() {
-			if len(a.Key) == keys.PublicSize && !p.hasRemoved([keys.PublicSize]byte(a.Key)) {
+			if len(a.Key) == keys.PublicSize && !p.HasRemoved([keys.PublicSize]byte(a.Key)) {
 				note(a.Key, a.Role == noAccess, nil)
 			}
 		}
@@ -55,7 +55,7 @@ func (p *Plan) EndedBy(later []*Change, lineage *cert.Lineage) [][]byte {
 	}
 	for roster := range lineage.Rosters() {
 		for _, key := range roster.Operators {
-			note(key.Bytes(), !slices.Contains(lineage.Roster().Operators, key) && !p.hasRemoved(key.Array()), nil)
+			note(key.Bytes(), !slices.Contains(lineage.Roster().Operators, key) && !p.HasRemoved(key.Array()), nil)
 		}
 	}
 	if len(removed)+len(replaced) <= maxRevoked {
@@ -84,7 +84,7 @@ func (p *Plan) workingKeys() (switches, applications map[string][]byte) {
 
 // isBuried reports whether a new key of a switch or an application has been removed for good.
 func (p *Plan) isBuried(key []byte) bool {
-	return len(key) == keys.PublicSize && p.hasRemoved([keys.PublicSize]byte(key))
+	return len(key) == keys.PublicSize && p.HasRemoved([keys.PublicSize]byte(key))
 }
 
 // revoke ends some keys in a plan that nobody else holds yet. The last reader stays, or nobody could submit the next change.
