@@ -21,6 +21,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [peer-connections](peer-connections.md): Replace a silent connection, and do not wait for TCP.
 - [health](health.md): A controller counts as well only while its votes arrive.
 - [stalls](stalls.md): The smallest fixes for three ways in which liars held reports up.
+- [wrong-clocks](wrong-clocks.md): Ages in place of two machines' clocks.
 
 ## Disks, membership and recovery
 
@@ -33,6 +34,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [epochs](epochs.md): An epoch exists only with its first certificate, and no version's number is used twice.
 - [leaving-an-epoch](leaving-an-epoch.md), [after-a-recovery](after-a-recovery.md): What must outlive a change of members, and what must not outlive a recovery.
 - [recovery-from-one-desk](recovery-from-one-desk.md), [voiding-an-order](voiding-an-order.md): A recovery takes three commands, and a later certificate voids its order.
+- [watching-the-folder](watching-the-folder.md): Watching a running controller's folder.
 
 ## The view and the plan
 
@@ -110,6 +112,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [leads-delivery](leads-delivery.md): Leads, and what held.
 - [service-status](service-status.md), [judging-services](judging-services.md), [lists-of-services](lists-of-services.md): How operators, and the lab, learn whether services are carried and protected.
 - [open-vswitch](open-vswitch.md): How the agent drives a bridge.
+- [pipeline-contract](pipeline-contract.md): What passes between the controllers and a bridge.
 
 ## Applications and tenants
 
@@ -126,6 +129,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [tenants](tenants.md): A port and a VLAN on the first and last rules, and the operator's ingress filter.
 - [several-roles](several-roles.md): A leg of labels for each role, and the two designs that let a demoted waypoint hide.
 - [diverse-pairs](diverse-pairs.md): A search by conflicts finds the pairs, and a round bounds the searches by owner.
+- [runs-of-writes](runs-of-writes.md): A write names the one that it must follow.
 
 ## Reads
 
