@@ -28,6 +28,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [deciding-an-order](deciding-an-order.md): The survivors' signed words decide whether a recovery order is entered or withdrawn.
 - [meetings](meetings.md): Controllers of different epochs show each other their proofs, also before a first vote.
 - [moved-folders](moved-folders.md): A folder on another machine votes as a new incarnation, and a clean reboot still waits.
+- [watching-the-folder](watching-the-folder.md): A running controller knows each file's inode, size and time, and stops at another's change.
 - [write-ahead-log](write-ahead-log.md), [checkpoints](checkpoints.md), [restart](restart.md): The log, checkpoints of only what changed, and a quick start.
 - [catch-up](catch-up.md): How a wiped controller votes again while peers lie.
 - [old-disks](old-disks.md): A watermark, five peers or a witness shows an old disk.
