@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/standin"
 	"github.com/cairn-sdn/cairn/lab/workload/gen"
+	"github.com/cairn-sdn/cairn/proto/pb/pbconnect"
 )
 
 // BenchmarkReads runs a client and all seven controllers' APIs in one process, on the reference network.
@@ -76,4 +78,21 @@ func BenchmarkReads(b *testing.B) {
 		_, _, err := c.Network(b.Context())
 		return err
 	})
+}
+
+// BenchmarkFirstRouteFromTwoControllers times a new client's first route, for which it must load the network. A proof takes a round trip of 30 ms.
+func BenchmarkFirstRouteFromTwoControllers(b *testing.B) {
+	for _, preset := range []string{"meridian", "national"} {
+		b.Run(preset, func(b *testing.B) {
+			network := must.Get(gen.Generate(preset, 1, gen.Overrides{Seconds: new(1)})).Network
+			cluster := standin.New(b, network)
+			leaveInReach(cluster, 2)
+			slowAt(cluster, pbconnect.ViewServiceProveProcedure, 30*time.Millisecond)
+			for b.Loop() {
+				c := open(b, cluster)
+				must.Get(c.Route(b.Context(), network.Switches[0].Name, network.Switches[len(network.Switches)-1].Name))
+				c.Close()
+			}
+		})
+	}
 }

@@ -31,7 +31,7 @@ func eachFlow[T any](ctx context.Context, c *Client, only string, describe func(
 		case known:
 			ranges = []merkle.Range{lookup.FlowRange(id)}
 		case only == "":
-			ranges = rangesOf(p, lookup.FlowRange)
+			ranges = rangesOf(p.NumSwitches(), lookup.FlowRange)
 		default:
 			return lookup.UnknownSwitch(only)
 		}

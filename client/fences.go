@@ -30,7 +30,7 @@ type Fences struct {
 func (c *Client) Fences(ctx context.Context, options ...ReadOption) (all Fences, asOf AsOf, err error) {
 	asOf, err = c.aboutPlan(ctx, options, func(ctx context.Context, h head, p *plan.Plan, _ stamp) error {
 		fences := make([]rule.Fence, p.NumSwitches())
-		err := scanMany(ctx, c, h, rangesOf(p, lookup.FenceRange), undecoded, func(e merkle.Entry) error {
+		err := scanMany(ctx, c, h, rangesOf(p.NumSwitches(), lookup.FenceRange), undecoded, func(e merkle.Entry) error {
 			flow, err := fact.DecodeFlow(e.Key, e.Value)
 			if sw, _, _ := fact.Owner(e.Key); err == nil {
 				fences[sw].Count(flow, 1)
@@ -68,7 +68,7 @@ func (c *Client) crowded(ctx context.Context, h head, p *plan.Plan) (map[string]
 		ever += fact.DecodeRing(e.Value).Peak
 	}
 	var spans []merkle.Range
-	streams := rangesOf(p, func(sw ident.Switch) merkle.Range { return merkle.Prefix(fact.AppendStreamKey(nil, sw)) })
+	streams := rangesOf(p.NumSwitches(), func(sw ident.Switch) merkle.Range { return merkle.Prefix(fact.AppendStreamKey(nil, sw)) })
 	err = scanMany(ctx, c, h, streams, undecoded, func(e merkle.Entry) error {
 		stream, err := fact.DecodeStream(e.Value)
 		if sw, _, _ := fact.Owner(e.Key); view.Crowded(int(stream.Flows), ever) {

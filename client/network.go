@@ -23,7 +23,7 @@ type Network struct {
 func (c *Client) Network(ctx context.Context, options ...ReadOption) (network Network, asOf AsOf, err error) {
 	asOf, err = c.aboutPlan(ctx, options, func(ctx context.Context, h head, p *plan.Plan, of stamp) error {
 		whole := lookup.NewNetwork(p, of.time)
-		err := scanMany(ctx, c, h, append([]merkle.Range{lookup.AbsentRange()}, rangesOf(p, lookup.StateRange)...), undecoded, whole.Add)
+		err := scanMany(ctx, c, h, append([]merkle.Range{lookup.AbsentRange()}, rangesOf(p.NumSwitches(), lookup.StateRange)...), undecoded, whole.Add)
 		if err == nil {
 			network = Network{whole.Switches(), whole.Links(), lookup.Policies(p)}
 		}
@@ -37,8 +37,8 @@ func (c *Client) AllFlows(ctx context.Context, visit func(sw string, flow *Flow)
 	return eachFlow(ctx, c, "", lookup.DescribeFlow, visit, options)
 }
 
-func rangesOf(p *plan.Plan, of func(ident.Switch) merkle.Range) []merkle.Range {
-	ranges := make([]merkle.Range, p.NumSwitches())
+func rangesOf(switches int, of func(ident.Switch) merkle.Range) []merkle.Range {
+	ranges := make([]merkle.Range, switches)
 	for id := range ranges {
 		ranges[id] = of(ident.Switch(id))
 	}

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/cairn-sdn/cairn/internal/controller/forwarding"
@@ -173,21 +174,37 @@ func (c *Client) load(ctx context.Context, h head, n *provedNetwork) error {
 	defer cancel()
 	defer c.keep(h)()
 	began := time.Now()
-	p, of, err := c.planAt(ctx, h)
+	var planned *view.View
+	var of stamp
+	var entries []merkle.Entry
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		p, at, err := c.planAt(ctx, h)
+		if err == nil {
+			planned, of = view.Genesis(p), at
+		}
+		return err
+	})
+	group.Go(func() error {
+		switches, err := c.switchesAtMost(ctx, h)
+		if err != nil {
+			return err
+		}
+		return scanMany(ctx, c, h, n.extent.ranges(switches), undecoded, func(e merkle.Entry) error {
+			entries = append(entries, e)
+			return nil
+		})
+	})
+	err := group.Wait()
 	if err != nil {
 		return err
 	}
-	planned := view.Genesis(p)
 	tree := planned.Tree().Edit()
 	if n.extent == wholeView {
 		tree = merkle.Tree{}.Edit()
 	}
-	err = scanMany(ctx, c, h, n.extent.ranges(p), undecoded, func(e merkle.Entry) error {
+	for _, e := range entries {
 		tree.Put(e.Key, e.Value)
-		return nil
-	})
-	if err != nil {
-		return err
 	}
 	if n.view, err = view.FromTree(tree.Commit(), of.version, of.time, planned); err == nil {
 		n.stamp, n.loadedAt, n.took = of, time.Now(), time.Since(began)
@@ -195,15 +212,26 @@ func (c *Client) load(ctx context.Context, h head, n *provedNetwork) error {
 	return err
 }
 
-// ranges returns the keys to load. Those of withoutFlows leave out what the plan gives.
-func (e extent) ranges(p *plan.Plan) []merkle.Range {
-	first, end := fact.SwitchPrefix(0), fact.SwitchPrefix(ident.Switch(p.NumSwitches()))
-	if e == withoutFlows {
-		return append([]merkle.Range{merkle.Prefix(fact.RulesKey()), {From: merkle.Prefix(fact.PlanKey(nil)).To, To: first[:]}}, rangesOf(p, lookup.StateRange)...)
+// switchesAtMost bounds the number of switches in one request, so that their records need not wait for the plan. Their numbers have no gaps.
+func (c *Client) switchesAtMost(ctx context.Context, h head) (int, error) {
+	numbers, probes := []int{0}, []merkle.Range{}
+	for n := 0; len(probes) < lookup.MaxRanges; numbers = append(numbers, n) { // That reaches hundreds of millions.
+		probes = append(probes, merkle.Prefix(fact.PlanKey(plan.EnrolmentKey(ident.Switch(n)))))
+		n += 1 + n/6
 	}
-	switches := rangesOf(p, func(sw ident.Switch) merkle.Range {
+	found, _, err := c.scan(ctx, h, probes)
+	return numbers[len(found)], err
+}
+
+// ranges returns the keys to load. Those of withoutFlows leave out what the plan gives.
+func (e extent) ranges(switches int) []merkle.Range {
+	first, end := fact.SwitchPrefix(0), fact.SwitchPrefix(ident.Switch(switches))
+	if e == withoutFlows {
+		return append([]merkle.Range{merkle.Prefix(fact.RulesKey()), {From: merkle.Prefix(fact.PlanKey(nil)).To, To: first[:]}}, rangesOf(switches, lookup.StateRange)...)
+	}
+	whole := rangesOf(switches, func(sw ident.Switch) merkle.Range {
 		prefix := fact.SwitchPrefix(sw)
 		return merkle.Prefix(prefix[:])
 	})
-	return slices.Concat([]merkle.Range{{To: first[:]}}, switches, []merkle.Range{{From: end[:], To: []byte{0xff}}})
+	return slices.Concat([]merkle.Range{{To: first[:]}}, whole, []merkle.Range{{From: end[:], To: []byte{0xff}}})
 }

@@ -53,7 +53,7 @@ func TestAReadWaitsForNoLoadOnceTheControllersAreBack(t *testing.T) {
 				if took := time.Since(began); took < backAfter || took > 2*backAfter {
 					t.Errorf("the read took %v", took)
 				}
-				if time.Sleep(time.Minute); proving.Load() != 1 {
+				if time.Sleep(time.Minute); proving.Load() != 2 { // It begins with the plan's head and the number of switches.
 					t.Errorf("the load asked for %d proofs", proving.Load())
 				}
 			})
