@@ -18,7 +18,7 @@ import (
 
 const (
 	// copyFeedBytes is about how many bytes of differences wait for a slow watcher: half a minute of a storm.
-	copyFeedBytes = 32 << 20
+	copyFeedBytes = 12 << 20
 	// A copy that has been loaded gets freshWithin to catch up with what committed meanwhile.
 	freshWithin, loadPoll = time.Second, 5 * time.Millisecond
 	// floorWithin is how long a read of the copy waits for a version that its client has given. That is usually a few milliseconds away.
@@ -165,7 +165,7 @@ func (c *Copy) Sync(ctx context.Context) (AsOf, error) {
 
 // Watch yields every change of a switch, a link, a policy or the plan after a version, and each
 // conviction, in order and with no gap. Give it the AsOf of Network or of the last update, or the zero
-// AsOf for the newest version. Watchers share the differences, and must not alter them.
+// AsOf for the newest version.
 //
 // It also yields four times a second if nothing changes, which tells when the copy turns stale. It ends
 // with an error: ErrStartAgain, ErrDenied, or the context's.

@@ -36,14 +36,14 @@ func (f *Follower) adopt(a *catchup.Advance) error {
 	}
 	step.Run = &pb.CertifiedRun{Blocks: a.Blocks, Certificate: a.Head.Certificate}
 	made := make([]*versions.Version, len(a.Blocks))
-	var updates []update
+	var updates []news
 	before := step.From.View
 	for i, proof := range versions.Proofs(step.Run) {
 		after := a.Views[i]
 		header, _ := cert.ParseHeader(a.Blocks[i].Header) // It has been checked.
 		made[i] = &versions.Version{View: after, Header: header, Block: a.Blocks[i], Proof: proof}
 		if header.Closing == 0 {
-			u := newUpdate(&header, slices.Collect(f.series.Next(before, after, f.config.Flows)))
+			u := news{newUpdate(&header), slices.Collect(f.series.Next(before, after, f.config.Flows))}
 			updates, step.Differences = append(updates, u), append(step.Differences, u.differences)
 		}
 		before = after
@@ -66,6 +66,6 @@ func (f *Follower) leap(head durable.Head) {
 		f.Ring.Add(time.Now(), v)
 	}
 	for _, feed := range f.feeds {
-		feed.restart(newUpdate(&head.Header, nil))
+		feed.restart(newUpdate(&head.Header))
 	}
 }

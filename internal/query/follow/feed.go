@@ -11,12 +11,9 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// A version counts as so many bytes of memory, and a difference as so many at least.
 const (
-	updateSize     = 128
-	differenceSize = 400
-	// decodedFactor is about how much more memory a long difference takes than its encoding.
-	decodedFactor = 3
+	// updateSize is the memory that a version takes besides its differences, with the slack of the list that it is in.
+	updateSize = 256
 	// maxBatch bounds the versions that a watcher takes at once, and so keeps alive.
 	maxBatch = 256
 	// hugeFor is how long a version that would take half of a feed is kept on top of its limit.
@@ -25,27 +22,47 @@ const (
 
 // update is what one version changed.
 type update struct {
-	epoch       uint64
-	version     uint64
-	root        ident.Hash
-	time        int64
-	differences []*pb.Difference
+	epoch   uint64
+	version uint64
+	root    ident.Hash
+	time    int64
+	// parts has the differences, as those of encoded responses. Decoded, they would take several times the memory.
+	parts [][]byte
 	// until is how long the version could pass for fresh, or its predecessor could.
 	until time.Time
-	// size is what a feed has counted for it.
-	size int
 }
 
-func newUpdate(h *cert.Header, differences []*pb.Difference) update {
-	return update{epoch: h.Epoch, version: h.Version(), root: h.Root, time: h.Time, differences: differences}
+func newUpdate(h *cert.Header) update {
+	return update{epoch: h.Epoch, version: h.Version(), root: h.Root, time: h.Time}
 }
 
-func sizeOf(differences []*pb.Difference) int {
+func (u update) size() int {
 	size := updateSize
-	for _, d := range differences {
-		size += max(differenceSize, decodedFactor*d.SizeVT())
+	for _, part := range u.parts {
+		size += cap(part)
 	}
 	return size
+}
+
+// news is a version and its differences, on their way to the feeds.
+type news struct {
+	update
+	differences []*pb.Difference
+}
+
+// encoded leaves out the differences of flows, unless they are wanted.
+func (n news) encoded(flows bool) update {
+	wanted := n.differences
+	if !flows {
+		wanted = slices.DeleteFunc(slices.Clone(wanted), func(d *pb.Difference) bool { return d.GetFlow() != nil })
+	}
+	for part := range Parts(slices.Values(wanted)) {
+		if len(part) > 0 {
+			raw, _ := (&pb.WatchResponse{Differences: part}).MarshalVT() // It never fails.
+			n.parts = append(n.parts, raw)
+		}
+	}
+	return n.update
 }
 
 // feed holds the recent updates, with no gap, for watchers. It never waits for one.
@@ -79,7 +96,11 @@ func (f *feed) restart(at update) {
 	f.announce()
 }
 
-func (f *feed) add(updates []update) {
+func (f *feed) add(all []news) {
+	updates := make([]update, len(all))
+	for i, n := range all {
+		updates[i] = n.encoded(f.flows)
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	now := time.Now()
@@ -87,30 +108,19 @@ func (f *feed) add(updates []update) {
 		f.spare, f.loans = f.spare-f.loans[0].size, f.loans[1:]
 	}
 	for _, u := range updates {
-		if !f.flows {
-			u.differences = withoutFlows(u.differences)
-		}
-		if u.size = sizeOf(u.differences); u.size > f.limit/2 {
-			f.spare, f.loans = f.spare+u.size, append(f.loans, loan{u.size, now.Add(hugeFor)})
+		size := u.size()
+		if size > f.limit/2 {
+			f.spare, f.loans = f.spare+size, append(f.loans, loan{size, now.Add(hugeFor)})
 		}
 		u.until = f.updates[len(f.updates)-1].until
-		f.updates, f.size = append(f.updates, u), f.size+u.size
+		f.updates, f.size = append(f.updates, u), f.size+size
 	}
 	for f.size > f.limit+f.spare && len(f.updates) > 1 {
 		f.updates[0], f.updates = update{}, f.updates[1:]
-		f.size -= f.updates[0].size
-		f.updates[0].differences = nil
+		f.size -= f.updates[0].size()
+		f.updates[0].parts = nil
 	}
 	f.announce()
-}
-
-func withoutFlows(all []*pb.Difference) (rest []*pb.Difference) {
-	for _, d := range all {
-		if d.GetFlow() == nil {
-			rest = append(rest, d)
-		}
-	}
-	return rest
 }
 
 // renew says until when the newest version may pass for fresh.

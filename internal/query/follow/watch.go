@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -35,7 +34,7 @@ type DeniedError struct{ error }
 var ErrNotReached = errors.New("the version has not been reached")
 
 // Watch calls send with every change after a version, whose root may be empty, until send fails or ctx
-// ends. All watchers share the differences.
+// ends.
 func (f *Follower) Watch(ctx context.Context, after uint64, root []byte, flows bool, send func(*pb.WatchResponse) error) error {
 	w := watcher{ring: f.Ring, send: send, began: time.Now(), told: update{version: after}}
 	feed := f.feeds[0]
@@ -84,18 +83,22 @@ type watcher struct {
 
 // tell sends the updates after the first, leaving out those with nothing in them unless a heartbeat is due.
 func (w *watcher) tell(updates []update) error {
-	updates[0].differences = nil
+	updates[0].parts = nil
 	for i, u := range updates {
 		due := w.sent.IsZero() || i == len(updates)-1 && time.Since(w.sent) >= heartbeat
-		if len(u.differences) == 0 && !due {
+		if len(u.parts) == 0 && !due {
 			continue
 		}
-		for part, more := range Parts(slices.Values(u.differences)) {
-			if err := w.send(w.response(u, part, more)); err != nil {
+		for p := range max(len(u.parts), 1) {
+			var part pb.WatchResponse
+			if p < len(u.parts) {
+				_ = part.UnmarshalVT(u.parts[p]) // The feed has encoded it.
+			}
+			if err := w.send(w.response(u, part.Differences, p < len(u.parts)-1)); err != nil {
 				return err
 			}
 		}
-		u.differences = nil
+		u.parts = nil
 		w.told, w.sent = u, time.Now()
 	}
 	return nil
@@ -115,20 +118,20 @@ func (w *watcher) response(u update, part []*pb.Difference, more bool) *pb.Watch
 	return r
 }
 
-// Parts yields differences in parts that each fit a response, and whether more follow. There is one part at least.
-func Parts(differences iter.Seq[*pb.Difference]) iter.Seq2[[]*pb.Difference, bool] {
-	return func(yield func([]*pb.Difference, bool) bool) {
+// Parts yields differences in parts that each fit a response. There is one part at least.
+func Parts(differences iter.Seq[*pb.Difference]) iter.Seq[[]*pb.Difference] {
+	return func(yield func([]*pb.Difference) bool) {
 		var part []*pb.Difference
 		size := 0
 		for d := range differences {
 			if size >= partBytes {
-				if !yield(part, true) {
+				if !yield(part) {
 					return
 				}
 				part, size = nil, 0
 			}
 			part, size = append(part, d), size+d.SizeVT()
 		}
-		yield(part, false)
+		yield(part)
 	}
 }

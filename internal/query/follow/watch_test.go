@@ -18,17 +18,17 @@ var (
 	aLink = &pb.Difference{Kind: &pb.Difference_Link{}}
 )
 
-// fed returns a follower at version 1, whose feeds have room for so many differences, and a way to add versions.
+// fed returns a follower at version 1, whose feeds have room for so many flows, and a way to add versions.
 func fed(room int) (*Follower, func(...[]*pb.Difference)) {
 	c := chain.New(2, 1)
 	c.Commit()
-	f := New(Config{Identity: transport.NewIdentity(c.Reader), Lineage: c.Lineage, Head: c.Head, Flows: true, FeedBytes: room * differenceSize})
+	f := New(Config{Identity: transport.NewIdentity(c.Reader), Lineage: c.Lineage, Head: c.Head, Flows: true, FeedBytes: room * aFlow.SizeVT()})
 	version := uint64(1)
 	return f, func(each ...[]*pb.Difference) {
-		var updates []update
+		var updates []news
 		for _, differences := range each {
 			version++
-			updates = append(updates, update{version: version, differences: differences})
+			updates = append(updates, news{update{version: version}, differences})
 		}
 		for _, feed := range f.feeds {
 			feed.add(updates)
