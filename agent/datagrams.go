@@ -8,6 +8,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/net/datagram"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/process/backoff"
 	"github.com/cairn-sdn/cairn/internal/switches/reporter"
 )
 
@@ -154,7 +155,7 @@ func (u *uplink) greet(now time.Time) {
 	if u.home {
 		longest = greetHome
 	}
-	if u.closed || now.Sub(u.greetedAt) < min(greetAgain<<min(u.hellos, 16)/2, longest) {
+	if u.closed || now.Sub(u.greetedAt) < (backoff.Doubling{First: greetAgain / 2, Longest: longest}).After(u.hellos) {
 		return
 	}
 	if config := &r.agent.config; u.next == nil {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/process/backoff"
 	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -14,8 +15,8 @@ import (
 // fresh, since an honest one does that only when a quorum has it on disk. Where none is fresh, it is saved once a quorum show it, since each
 // shows only what its own disk has. No receipt and no fresh tag is given before.
 
-// The polls that wait for a version to be saved are from firstPause to longestPause apart.
-const firstPause, longestPause = 4 * time.Millisecond, 200 * time.Millisecond
+// savedPolls spaces the polls that wait for a version to be saved.
+var savedPolls = backoff.Doubling{First: 4 * time.Millisecond, Longest: 200 * time.Millisecond}
 
 // claimedBy returns the newest version that so many replies have reached, or 0. Stale ones count only if asked for.
 func claimedBy(replies []*pb.HeadResponse, many int, staleToo bool) uint64 {
@@ -68,7 +69,7 @@ func (c *Client) isSaved(ctx context.Context, h head, version uint64) bool {
 		now, _ := c.ownHead(ctx, h.from, c.poll(0))
 		backed = now.backed
 	} else if backed = c.backed.Load(); backed < version {
-		now, _ := c.headSince(ctx, time.Now().Add(-firstPause))
+		now, _ := c.headSince(ctx, time.Now().Add(-savedPolls.First))
 		backed = now.backed
 	}
 	// The versions after a recovery say nothing of those that it gave up.
@@ -77,7 +78,7 @@ func (c *Client) isSaved(ctx context.Context, h head, version uint64) bool {
 
 // awaitSaved polls until isSaved holds. It gives false once ctx ends, or a recovery has come between.
 func (c *Client) awaitSaved(ctx context.Context, h head, version uint64) bool {
-	for pause := firstPause; !c.isSaved(ctx, h, version); pause = min(2*pause, longestPause) {
+	for pause := savedPolls.First; !c.isSaved(ctx, h, version); pause = savedPolls.Next(pause) {
 		if version > c.members.Load().lineage.LastKept(h.lineage.Roster().Epoch) || !elapsed.Pause(ctx, pause) {
 			return false
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/mirror/archive"
+	"github.com/cairn-sdn/cairn/internal/process/backoff"
 	"github.com/cairn-sdn/cairn/internal/query/backfill"
 	"github.com/cairn-sdn/cairn/internal/query/lookup"
 	"github.com/cairn-sdn/cairn/internal/replica/catchup"
@@ -70,7 +71,7 @@ func (f *filler) pass(ctx context.Context, gaps archive.Gaps) (gained bool) {
 		}
 		done, err := work()
 		if gained = gained || done; err != nil && ctx.Err() == nil {
-			f.stuck[key] = setback{time.Now(), min(2*f.stuck[key].rest+fillEvery, stuckRest)}
+			f.stuck[key] = setback{time.Now(), backoff.Doubling{First: fillEvery, Longest: stuckRest}.Next(f.stuck[key].rest)}
 			f.log.Warn("cannot fill a gap in the archive", "error", err)
 		}
 	}

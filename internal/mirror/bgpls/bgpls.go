@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"syscall"
@@ -17,19 +18,22 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/cairn-sdn/cairn/internal/process/backoff"
 	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 )
 
 const (
-	redial      = 2 * time.Second
 	dialTimeout = 5 * time.Second
 	staleCheck  = 100 * time.Millisecond
 	// batchBytes and socketBytes bound what a withdrawal can find ahead of it on this machine.
 	batchBytes  = 32 << 10
 	socketBytes = 128 << 10
 )
+
+// redial starts afresh after a session that has lasted for its longest wait, or that the mirror itself has ended.
+var redial = backoff.Doubling{First: 2 * time.Second, Longest: time.Minute}
 
 // Speaker keeps one peer up to date.
 type Speaker struct {
@@ -70,16 +74,19 @@ func (s *Speaker) dialTCP(ctx context.Context) (net.Conn, netip.Addr, error) {
 
 // Run holds a session whenever the view is fresh and the peer is willing, until ctx ends.
 func (s *Speaker) Run(ctx context.Context) {
-	var logged time.Time
-	for {
+	for wait := time.Duration(0); ; {
 		pause := staleCheck
 		if fresh, _ := s.ring.Fresh(); fresh {
+			began := time.Now()
 			wasUp, err := s.connect(ctx)
-			if ctx.Err() == nil && (wasUp || time.Since(logged) > time.Minute) {
-				s.log.Warn("no BGP-LS session", "why", err)
-				logged = time.Now()
+			if errors.Is(err, errStale) || wasUp && time.Since(began) >= redial.Longest {
+				wait = 0
 			}
-			pause = redial
+			wait = redial.Next(wait)
+			pause = wait - rand.N(wait/4) // The jitter of RFC 4271, section 10.
+			if ctx.Err() == nil {
+				s.log.Warn("no BGP-LS session", "why", err, "next_try", pause.Round(time.Second))
+			}
 		}
 		if !elapsed.Pause(ctx, pause) {
 			return
@@ -114,6 +121,8 @@ func (s *Speaker) connect(ctx context.Context) (wasUp bool, _ error) {
 	return wasUp, context.Cause(running)
 }
 
+var errStale = cease("the mirror's view is stale")
+
 // guard returns once the mirror stops, its view has been stale for too long, or the session has ended.
 func (s *Speaker) guard(mirror, session context.Context) error {
 	for ticks := time.Tick(staleCheck); time.Since(s.ring.FreshUntil()) < s.peer.StaleAfter; {
@@ -125,7 +134,7 @@ func (s *Speaker) guard(mirror, session context.Context) error {
 		case <-ticks:
 		}
 	}
-	return cease("the mirror's view is stale")
+	return errStale
 }
 
 // advertise sends the topology and then its changes. It turns to the newest version after every batch.

@@ -8,14 +8,16 @@ import (
 	"net/netip"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/osrg/gobgp/v4/pkg/packet/bgp"
+	"golang.org/x/net/idna"
 
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 )
 
-const usualLocalPref = 100
+const usualLocalPref, maxName = 100, 255
 
 // encoder gathers the messages for one peer.
 type encoder struct {
@@ -39,6 +41,18 @@ func number(name string) uint32 {
 		return uint32(n)
 	}
 	return crc32.ChecksumIEEE([]byte(name))
+}
+
+// asciiName gives a port's name in 7-bit ASCII, as RFC 9552 asks.
+func asciiName(port string) string {
+	labels := strings.Split(port, ".")
+	for i, label := range labels {
+		if len(label) != utf8.RuneCountInString(label) {
+			labels[i], _ = idna.Punycode.ToASCII(label) // A name that it faults still comes back as ASCII.
+		}
+	}
+	name := strings.Join(labels, ".")
+	return name[:min(len(name), maxName)]
 }
 
 // descriptor names a switch by an IS-IS system ID: 0200, as in a locally administered MAC address, and its number.
@@ -82,7 +96,7 @@ func (e *encoder) link(l link, metric uint32) {
 		if len(risks) > 0 {
 			attributes = append(attributes, bgp.NewLsTLVSrlg(&risks))
 		}
-		e.announce(nlri, append(attributes, bgp.NewLsTLVLinkName(&wire.Port))...)
+		e.announce(nlri, append(attributes, bgp.NewLsTLVLinkName(new(asciiName(wire.Port))))...)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/cairn-sdn/cairn/internal/process/backoff"
 	"github.com/cairn-sdn/cairn/internal/query/lookup"
 	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
@@ -41,7 +42,8 @@ func (s *service) Write(ctx context.Context, req *pb.WriteRequest) (*pb.WriteRes
 	defer cancel()
 	saved, leave := s.waiters.add(s.Ring, w.Application, w.last())
 	defer leave()
-	for pause := offerAgain; ; pause *= 2 {
+	offers := backoff.Doubling{First: offerAgain, Longest: writeTimeout}
+	for pause := offers.First; ; pause = offers.Next(pause) {
 		// A stale controller's newest version may be on its disk alone, and so settles nothing.
 		v, fresh, _ := s.Ring.Current()
 		if !fresh || s.Ring.Lineage().GivenUp(v.Header) {

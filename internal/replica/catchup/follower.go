@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/process/backoff"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/replica/lag"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
@@ -249,7 +250,7 @@ func (f *Follower) chooseWay(now time.Time, have durable.Head) {
 	if t == nil && (stuck || f.have.Epoch != f.target.Header.Epoch || f.runs.failed) ||
 		t != nil && stuck && t.head.Header.Root != f.target.Header.Root {
 		if stalled {
-			f.stall = min(2*f.stall, maxStall)
+			f.stall = backoff.Doubling{Longest: maxStall}.Next(f.stall)
 		}
 		f.restart(now)
 		f.transfer = newTransfer(f.target, have)

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/cairn-sdn/cairn/internal/process/backoff"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -116,7 +117,7 @@ func (p *peer) answered(id uint64) *request {
 		}
 	}
 	if id <= p.lost && p.lost > 0 {
-		p.timeout, p.lost = min(2*p.timeout, maxTimeout), 0
+		p.timeout, p.lost = backoff.Doubling{Longest: maxTimeout}.Next(p.timeout), 0
 	}
 	return nil
 }

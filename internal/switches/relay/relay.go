@@ -25,6 +25,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/cairn-sdn/cairn/internal/process/backoff"
 	"github.com/cairn-sdn/cairn/internal/state/receipt"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -355,7 +356,7 @@ func (n *Node) say(now time.Time, l *link, hops uint32) time.Time {
 		case l.owed, l.says == 0 && repeats():
 			return l.saidAt.Add(sayGap)
 		case repeats():
-			return l.saidAt.Add(min(sayAgain<<min(2*(l.says-1), 8), sayLimit))
+			return l.saidAt.Add(backoff.Doubling{First: sayAgain, Longest: sayLimit}.After(2 * (l.says - 1)))
 		}
 		return time.Time{}
 	}
@@ -376,7 +377,7 @@ func (n *Node) poll(now time.Time, every time.Duration) (next time.Time) {
 	if i := slices.IndexFunc(n.links, func(l *link) bool { return l.hops > 0 && due(now, at(l)) }); i >= 0 {
 		l := n.links[i]
 		n.queue(&l.polls, &pb.RelayParcel{Content: n.sw.Poll(), Turn: l.turn, Explores: n.random.IntN(exploreEvery) == 0})
-		n.polledAt, l.awaited = now, now.Add(min(answerWithin<<min(max(l.misses-1, 0), 8), answerLimit))
+		n.polledAt, l.awaited = now, now.Add(backoff.Doubling{First: answerWithin, Longest: answerLimit}.After(l.misses-1))
 		l.turn, l.misses, l.polledAt = l.turn+1, l.misses+1, now
 		n.links = append(slices.Delete(n.links, i, i+1), l)
 	}

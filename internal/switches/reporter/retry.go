@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/process/backoff"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/receipt"
 )
@@ -61,7 +62,8 @@ func (c *courier) tick(now time.Time, stoodBy bool) (retry bool) {
 	if c.believes(now, func(k *contact) bool { return k.working && k.inReach() }) {
 		longest = patienceLimit
 	}
-	if c.pause = min(2*c.pause, longest); c.tries == 1 || c.unheard == 1 && c.tries == 2 {
+	c.pause = backoff.Doubling{Longest: longest}.Next(c.pause)
+	if c.tries == 1 || c.unheard == 1 && c.tries == 2 {
 		c.pause = retryAgain
 	}
 	for i := range c.all {
