@@ -99,7 +99,7 @@ func (m *model) portValue(at port, s statement) []byte {
 
 // flowFact returns the entry of a flow.
 func flowFact(sw uint32, f heldFlow) (e entry) {
-	if f.GetTable() == entryTable {
+	if f.segment {
 		return segmentFact(sw, f)
 	}
 	match := f.GetMatch()

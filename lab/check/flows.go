@@ -22,9 +22,6 @@ type flowKey struct {
 }
 
 func keyOf(f *pb.Flow) flowKey {
-	if f.GetTable() == entryTable {
-		return flowKey{rest: "entry " + string(f.Entry.GetKey())}
-	}
 	match := f.GetMatch()
 	k := flowKey{priority: f.GetPriority()}
 	err := k.prefix.UnmarshalBinary(match.GetPrefix())
@@ -39,12 +36,22 @@ type flowReport struct {
 	body  []byte
 	time  int64
 	dates bool
+	// segments says that the rules knew the entries of source routing.
+	segments bool
+}
+
+func (r *flowReport) keyOf(f *pb.Flow) flowKey {
+	if key, _ := segmentOf(f, r.segments); key != nil {
+		return flowKey{rest: "entry " + string(key)}
+	}
+	return keyOf(f)
 }
 
 // heldFlow is a flow, and its date or 0.
 type heldFlow struct {
 	*pb.Flow
-	date int64
+	date    int64
+	segment bool
 }
 
 // flowsOf plays a switch's reports about flows. No model keeps the tables, since all of them at once
@@ -62,13 +69,14 @@ func playFlows(table map[flowKey]heldFlow, reports []flowReport) {
 		for _, o := range r.Observations {
 			switch o := o.Kind.(type) {
 			case *pb.Observation_FlowSet:
-				held := heldFlow{Flow: o.FlowSet}
-				if report.dates && o.FlowSet.GetCookie()>>48 == serviceCookie>>16 || o.FlowSet.GetTable() == entryTable {
+				key, _ := segmentOf(o.FlowSet, report.segments)
+				held := heldFlow{Flow: o.FlowSet, segment: key != nil}
+				if report.dates && o.FlowSet.GetCookie()>>48 == serviceCookie>>16 || key != nil {
 					held.date = report.time
 				}
-				table[keyOf(o.FlowSet)] = held
+				table[report.keyOf(o.FlowSet)] = held
 			case *pb.Observation_FlowDelete:
-				delete(table, keyOf(o.FlowDelete))
+				delete(table, report.keyOf(o.FlowDelete))
 			case *pb.Observation_FlowsClear:
 				clear(table)
 			}

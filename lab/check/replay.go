@@ -120,7 +120,7 @@ func (c *checker) playReport(version uint64, e *logged) {
 		}
 	}
 	if aboutFlows {
-		m.aboutFlows[r.Switch] = append(m.aboutFlows[r.Switch], flowReport{e.body, m.time, m.newRules()})
+		m.aboutFlows[r.Switch] = append(m.aboutFlows[r.Switch], flowReport{e.body, m.time, m.newRules(), m.rules >= segmentRules})
 	}
 }
 

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
@@ -132,10 +133,27 @@ func (s *segmentFacts) entries() (entries []entry) {
 	return entries
 }
 
-// segmentFact is flowFact for a flow of entryTable.
+// segmentOf returns the key and value that a flow holds in its sixth field, if the rules know of such.
+func segmentOf(f *pb.Flow, known bool) (key, value []byte) {
+	if !known || f.GetTable() != entryTable-1 || f.Priority != 0 || f.Cookie != 0 || len(f.Actions)+f.Match.SizeVT() > 0 {
+		return nil, nil
+	}
+	raw, tagged := bytes.CutPrefix(f.ProtoReflect().GetUnknown(), []byte{6<<3 | 2})
+	size, n := binary.Uvarint(raw)
+	if !tagged || n <= 0 || size < 2 || size != uint64(len(raw)-n) {
+		return nil, nil
+	}
+	if length, rest := int(raw[n]), raw[n+1:]; length > 0 && length <= min(128, len(rest)) && len(rest)-length <= 2048 {
+		return rest[:length], rest[length:]
+	}
+	return nil, nil
+}
+
+// segmentFact is flowFact for such a flow.
 func segmentFact(sw uint32, f heldFlow) entry {
+	key, value := segmentOf(f.Flow, true)
 	return entry{
-		key:   slices.Concat(numberedKey(switchArea, sw, flowPart, entryTable), fourBytes(0), f.Entry.GetKey()),
-		value: slices.Concat(numbers(uint64(len(f.Entry.GetValue()))), f.Entry.GetValue(), numbers(0x7f, uint64(f.date))),
+		key:   slices.Concat(numberedKey(switchArea, sw, flowPart, entryTable), fourBytes(0), key),
+		value: slices.Concat(numbers(uint64(len(value))), value, numbers(0x7f, uint64(f.date))),
 	}
 }

@@ -771,10 +771,8 @@ type Flow struct {
 	Priority uint32                 `protobuf:"varint,2,opt,name=priority,proto3" json:"priority,omitempty"`
 	Match    *Match                 `protobuf:"bytes,3,opt,name=match,proto3" json:"match,omitempty"`
 	// No action means drop.
-	Actions []*Action `protobuf:"bytes,4,rep,name=actions,proto3" json:"actions,omitempty"`
-	Cookie  uint64    `protobuf:"varint,5,opt,name=cookie,proto3" json:"cookie,omitempty"`
-	// Set only in table 255, whose flows have no other field. They need rules version 4.
-	Entry         *SegmentEntry `protobuf:"bytes,6,opt,name=entry,proto3" json:"entry,omitempty"`
+	Actions       []*Action `protobuf:"bytes,4,rep,name=actions,proto3" json:"actions,omitempty"`
+	Cookie        uint64    `protobuf:"varint,5,opt,name=cookie,proto3" json:"cookie,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -844,68 +842,6 @@ func (x *Flow) GetCookie() uint64 {
 	return 0
 }
 
-func (x *Flow) GetEntry() *SegmentEntry {
-	if x != nil {
-		return x.Entry
-	}
-	return nil
-}
-
-// SegmentEntry is a service's rule, a backup or a condition of a switch. It replaces the one with its key.
-// The first byte of the key gives its kind, and package segment the fields that follow.
-type SegmentEntry struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	// Empty in a removal.
-	Value         []byte `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SegmentEntry) Reset() {
-	*x = SegmentEntry{}
-	mi := &file_cairn_v1_evidence_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SegmentEntry) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SegmentEntry) ProtoMessage() {}
-
-func (x *SegmentEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_evidence_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SegmentEntry.ProtoReflect.Descriptor instead.
-func (*SegmentEntry) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_evidence_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *SegmentEntry) GetKey() []byte {
-	if x != nil {
-		return x.Key
-	}
-	return nil
-}
-
-func (x *SegmentEntry) GetValue() []byte {
-	if x != nil {
-		return x.Value
-	}
-	return nil
-}
-
 // Match selects packets. An empty field matches anything.
 type Match struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -923,7 +859,7 @@ type Match struct {
 
 func (x *Match) Reset() {
 	*x = Match{}
-	mi := &file_cairn_v1_evidence_proto_msgTypes[12]
+	mi := &file_cairn_v1_evidence_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +871,7 @@ func (x *Match) String() string {
 func (*Match) ProtoMessage() {}
 
 func (x *Match) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_evidence_proto_msgTypes[12]
+	mi := &file_cairn_v1_evidence_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +884,7 @@ func (x *Match) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Match.ProtoReflect.Descriptor instead.
 func (*Match) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_evidence_proto_rawDescGZIP(), []int{12}
+	return file_cairn_v1_evidence_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Match) GetPrefix() []byte {
@@ -997,7 +933,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_cairn_v1_evidence_proto_msgTypes[13]
+	mi := &file_cairn_v1_evidence_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +945,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_evidence_proto_msgTypes[13]
+	mi := &file_cairn_v1_evidence_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +958,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_evidence_proto_rawDescGZIP(), []int{13}
+	return file_cairn_v1_evidence_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Action) GetKind() isAction_Kind {
@@ -1140,7 +1076,7 @@ type Rejoin struct {
 
 func (x *Rejoin) Reset() {
 	*x = Rejoin{}
-	mi := &file_cairn_v1_evidence_proto_msgTypes[14]
+	mi := &file_cairn_v1_evidence_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1088,7 @@ func (x *Rejoin) String() string {
 func (*Rejoin) ProtoMessage() {}
 
 func (x *Rejoin) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_evidence_proto_msgTypes[14]
+	mi := &file_cairn_v1_evidence_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1101,7 @@ func (x *Rejoin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejoin.ProtoReflect.Descriptor instead.
 func (*Rejoin) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_evidence_proto_rawDescGZIP(), []int{14}
+	return file_cairn_v1_evidence_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Rejoin) GetMember() uint32 {
@@ -1200,7 +1136,7 @@ type Contest struct {
 
 func (x *Contest) Reset() {
 	*x = Contest{}
-	mi := &file_cairn_v1_evidence_proto_msgTypes[15]
+	mi := &file_cairn_v1_evidence_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1148,7 @@ func (x *Contest) String() string {
 func (*Contest) ProtoMessage() {}
 
 func (x *Contest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_evidence_proto_msgTypes[15]
+	mi := &file_cairn_v1_evidence_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1161,7 @@ func (x *Contest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contest.ProtoReflect.Descriptor instead.
 func (*Contest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_evidence_proto_rawDescGZIP(), []int{15}
+	return file_cairn_v1_evidence_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Contest) GetSwitch() uint32 {
@@ -1300,17 +1236,13 @@ const file_cairn_v1_evidence_proto_rawDesc = "" +
 	"\n" +
 	"FlowsClear\"\x0f\n" +
 	"\rFlowsSurveyed\"\v\n" +
-	"\tHeartbeat\"\xd1\x01\n" +
+	"\tHeartbeat\"\xa9\x01\n" +
 	"\x04Flow\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\rR\x05table\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\rR\bpriority\x12%\n" +
 	"\x05match\x18\x03 \x01(\v2\x0f.cairn.v1.MatchR\x05match\x12*\n" +
 	"\aactions\x18\x04 \x03(\v2\x10.cairn.v1.ActionR\aactions\x12\x16\n" +
-	"\x06cookie\x18\x05 \x01(\x04R\x06cookie\x12,\n" +
-	"\x05entry\x18\x06 \x01(\v2\x16.cairn.v1.SegmentEntryR\x05entry\"6\n" +
-	"\fSegmentEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"d\n" +
+	"\x06cookie\x18\x05 \x01(\x04R\x06cookieJ\x04\b\x06\x10\a\"d\n" +
 	"\x05Match\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x17\n" +
 	"\ain_port\x18\x02 \x01(\tR\x06inPort\x12\x14\n" +
@@ -1348,7 +1280,7 @@ func file_cairn_v1_evidence_proto_rawDescGZIP() []byte {
 	return file_cairn_v1_evidence_proto_rawDescData
 }
 
-var file_cairn_v1_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_cairn_v1_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_cairn_v1_evidence_proto_goTypes = []any{
 	(*Report)(nil),        // 0: cairn.v1.Report
 	(*ReportOutline)(nil), // 1: cairn.v1.ReportOutline
@@ -1361,11 +1293,10 @@ var file_cairn_v1_evidence_proto_goTypes = []any{
 	(*FlowsSurveyed)(nil), // 8: cairn.v1.FlowsSurveyed
 	(*Heartbeat)(nil),     // 9: cairn.v1.Heartbeat
 	(*Flow)(nil),          // 10: cairn.v1.Flow
-	(*SegmentEntry)(nil),  // 11: cairn.v1.SegmentEntry
-	(*Match)(nil),         // 12: cairn.v1.Match
-	(*Action)(nil),        // 13: cairn.v1.Action
-	(*Rejoin)(nil),        // 14: cairn.v1.Rejoin
-	(*Contest)(nil),       // 15: cairn.v1.Contest
+	(*Match)(nil),         // 11: cairn.v1.Match
+	(*Action)(nil),        // 12: cairn.v1.Action
+	(*Rejoin)(nil),        // 13: cairn.v1.Rejoin
+	(*Contest)(nil),       // 14: cairn.v1.Contest
 }
 var file_cairn_v1_evidence_proto_depIdxs = []int32{
 	2,  // 0: cairn.v1.Report.observations:type_name -> cairn.v1.Observation
@@ -1379,14 +1310,13 @@ var file_cairn_v1_evidence_proto_depIdxs = []int32{
 	9,  // 8: cairn.v1.Observation.heartbeat:type_name -> cairn.v1.Heartbeat
 	3,  // 9: cairn.v1.LinkStatement.low:type_name -> cairn.v1.End
 	3,  // 10: cairn.v1.LinkStatement.high:type_name -> cairn.v1.End
-	12, // 11: cairn.v1.Flow.match:type_name -> cairn.v1.Match
-	13, // 12: cairn.v1.Flow.actions:type_name -> cairn.v1.Action
-	11, // 13: cairn.v1.Flow.entry:type_name -> cairn.v1.SegmentEntry
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	11, // 11: cairn.v1.Flow.match:type_name -> cairn.v1.Match
+	12, // 12: cairn.v1.Flow.actions:type_name -> cairn.v1.Action
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_evidence_proto_init() }
@@ -1405,7 +1335,7 @@ func file_cairn_v1_evidence_proto_init() {
 		(*Observation_PacedHeartbeat)(nil),
 		(*Observation_Heartbeat)(nil),
 	}
-	file_cairn_v1_evidence_proto_msgTypes[13].OneofWrappers = []any{
+	file_cairn_v1_evidence_proto_msgTypes[12].OneofWrappers = []any{
 		(*Action_Output)(nil),
 		(*Action_PushLabel)(nil),
 		(*Action_PopLabel)(nil),
@@ -1419,7 +1349,7 @@ func file_cairn_v1_evidence_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_evidence_proto_rawDesc), len(file_cairn_v1_evidence_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

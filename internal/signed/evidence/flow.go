@@ -19,26 +19,6 @@ const (
 	MaxText = 256
 )
 
-// EntryTable is that of the flows which hold a pb.SegmentEntry. No switch has a table of that number.
-const EntryTable = MaxTable + 1
-
-// Limits of a pb.SegmentEntry.
-const (
-	MaxEntryKey   = 128
-	MaxEntryValue = 2048
-)
-
-// checkEntry leaves the content to its readers, so a new kind of entry needs no new rules.
-func checkEntry(f *pb.Flow) error {
-	switch e, m := f.Entry, f.Match; {
-	case len(e.GetKey()) == 0 || len(e.Key) > MaxEntryKey || len(e.Value) > MaxEntryValue:
-		return fmt.Errorf("table %d holds entries, with a key of 1 to %d bytes and a value of up to %d", EntryTable, MaxEntryKey, MaxEntryValue)
-	case f.Priority != 0 || f.Cookie != 0 || len(f.Actions) > 0 || m.SizeVT() > 0:
-		return errors.New("an entry has no priority, cookie, match or action")
-	}
-	return nil
-}
-
 // CheckPort checks the name of a port.
 func CheckPort(name string) error {
 	if name == "" {
@@ -61,8 +41,6 @@ func checkText(what, text string, limit int) error {
 func CheckFlow(f *pb.Flow) error {
 	m := f.GetMatch()
 	switch {
-	case f.GetTable() == EntryTable:
-		return checkEntry(f)
 	case f.GetTable() > MaxTable:
 		return fmt.Errorf("table %d is past the last, %d", f.Table, MaxTable)
 	case len(f.GetActions()) > MaxActions:

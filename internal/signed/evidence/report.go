@@ -69,8 +69,6 @@ type Report struct {
 	Links []Link
 	// Surveyed says that it holds a pb.FlowsSurveyed.
 	Surveyed bool
-	// Entries says that it has a flow of EntryTable, which takes Rules4.
-	Entries bool
 	// Acknowledged is the latest barrier that it answers, or 0.
 	Acknowledged int64
 	// Heartbeat says that the report ends with a pb.Heartbeat, which does not count among its observations.
@@ -175,9 +173,9 @@ func (r *Report) check(index int, o *pb.Observation, p *parser) error {
 		r.Statements = append(r.Statements, Statement{index, o.PortDown.GetPort(), o.PortDown.GetN()})
 		return CheckPort(o.PortDown.GetPort())
 	case *pb.Observation_FlowSet:
-		return r.checkFlow(o.FlowSet)
+		return CheckFlow(o.FlowSet)
 	case *pb.Observation_FlowDelete:
-		return r.checkFlow(o.FlowDelete)
+		return CheckFlow(o.FlowDelete)
 	case *pb.Observation_FlowsClear:
 		return nil
 	case *pb.Observation_FlowsSurveyed:
@@ -194,11 +192,6 @@ func (r *Report) check(index int, o *pb.Observation, p *parser) error {
 		return nil
 	}
 	return fmt.Errorf("%w of observation", ErrUnknownKind)
-}
-
-func (r *Report) checkFlow(f *pb.Flow) error {
-	r.Entries = r.Entries || f.GetTable() == EntryTable
-	return CheckFlow(f)
 }
 
 func (r *Report) addLink(up *pb.LinkUp, p *parser) error {

@@ -5,8 +5,11 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 )
 
+// entryTable is where the view keeps the flows that hold entries. No switch has a table of that number.
+const entryTable = evidence.MaxTable + 1
+
 // entryKeyStart follows the flows' prefix in the key of a table entry: its table, and the priority 0.
-var entryKeyStart = [...]byte{evidence.EntryTable, 0, 0, 0, 0}
+var entryKeyStart = [...]byte{entryTable, 0, 0, 0, 0}
 
 // AppendEntryKey appends where a switch's table entry lies. With no key, that is the prefix of them all.
 func AppendEntryKey[T string | []byte](dst []byte, sw ident.Switch, key T) []byte {
@@ -15,7 +18,7 @@ func AppendEntryKey[T string | []byte](dst []byte, sw ident.Switch, key T) []byt
 
 // EntryKey returns a table entry's own key, if that is what lies at a key of the view.
 func EntryKey(key []byte) ([]byte, bool) {
-	if _, part, _ := Owner(key); part != PartFlow || key[switchKeySize] != evidence.EntryTable {
+	if _, part, _ := Owner(key); part != PartFlow || key[switchKeySize] != entryTable {
 		return nil, false
 	}
 	return key[switchKeySize+len(entryKeyStart):], true

@@ -27,7 +27,10 @@ const dateTag = 0x7f
 func Cairns(cookie uint64) bool { return cookie>>48 == 0xca12 }
 
 // Own reports whether a flow is Cairn's, and so has a date in the view.
-func Own(f *pb.Flow) bool { return f.GetTable() == evidence.EntryTable || Cairns(f.GetCookie()) }
+func Own(f *pb.Flow) bool {
+	_, _, isEntry := evidence.EntryOf(f)
+	return isEntry || Cairns(f.GetCookie())
+}
 
 // ReservedFlowBytes is the room past MaxFlowBytes that only Cairn's own flows may take.
 const ReservedFlowBytes = 16 << 20
@@ -44,8 +47,8 @@ func Fingerprint(record []byte) uint32 { return max(crc32.ChecksumIEEE(record), 
 // table, priority and prefix, and a hash of its other conditions if it has any.
 // Two flows of a switch have one key if, and only if, one replaces the other.
 func AppendFlowKey(dst []byte, sw ident.Switch, f *pb.Flow) []byte {
-	if f.GetTable() == evidence.EntryTable {
-		return AppendEntryKey(dst, sw, f.Entry.GetKey())
+	if key, _, isEntry := evidence.EntryOf(f); isEntry {
+		return AppendEntryKey(dst, sw, key)
 	}
 	dst = append(AppendFlowPrefix(dst, sw), byte(f.GetTable()))
 	dst = binary.BigEndian.AppendUint32(dst, f.GetPriority())
@@ -68,8 +71,8 @@ func appendConditions(dst []byte, m *pb.Match) []byte {
 
 // AppendFlow appends a flow's record: what its key does not say.
 func AppendFlow(dst []byte, f *pb.Flow) []byte {
-	if f.GetTable() == evidence.EntryTable {
-		return appendText(dst, f.Entry.GetValue())
+	if _, value, isEntry := evidence.EntryOf(f); isEntry {
+		return appendText(dst, value)
 	}
 	if hasConditions(f.GetMatch()) {
 		dst = appendConditions(dst, f.Match)
@@ -123,11 +126,15 @@ func DecodeFlowInto(f *pb.Flow, key, value []byte) (date int64, _ error) {
 	if f.Match == nil {
 		f.Match = new(pb.Match)
 	}
+	if f.Table == evidence.MaxTable {
+		f.ProtoReflect().SetUnknown(nil)
+	}
 	spare := f.Actions
 	f.Table, f.Priority, f.Actions, *f.Match = uint32(key[switchKeySize]), FlowPriority(key), spare[:0], pb.Match{}
-	if f.Entry = nil; f.Table == evidence.EntryTable {
+	if f.Table == entryTable {
 		content, date, err := DecodeEntry(value)
-		f.Cookie, f.Entry = 0, &pb.SegmentEntry{Key: k.rest, Value: content}
+		f.Table, f.Cookie = evidence.MaxTable, 0
+		f.ProtoReflect().SetUnknown(evidence.EntryFlow(k.rest, content).ProtoReflect().GetUnknown())
 		return date, err
 	}
 	if prefix := k.bytes(); len(prefix) > 0 {

@@ -80,8 +80,8 @@ func (t *Table) Check() error {
 			return fmt.Errorf("%T: %w", item, err)
 		}
 		e := item.Entry()
-		if err := evidence.CheckFlow(e.Flow()); err != nil {
-			return fmt.Errorf("%T: %w", item, err)
+		if len(e.Key) > evidence.MaxEntryKey || len(e.Value) > evidence.MaxEntryValue {
+			return fmt.Errorf("%T: it does not fit in an entry", item)
 		}
 		if seen[e.Key] {
 			return fmt.Errorf("%T: two take the same packets", item)

@@ -17,6 +17,6 @@
 //
 // # Entries
 //
-// Each part of a [Table], and each [Condition] of a switch, travels as an [Entry] in a flow of table 255. So it is decided, reported,
+// Each part of a [Table], and each [Condition] of a switch, travels as an [Entry] in a flow. So it is decided, reported,
 // proved and surveyed as any flow is. An agent keeps what it was told in [Decided], and reports the entries that it has installed.
 package segment

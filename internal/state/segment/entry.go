@@ -37,14 +37,12 @@ const (
 func KindOf(key string) Kind { return Kind(key[0]) }
 
 // Flow returns the entry's form in a decision or a report. For a removal, leave out the Value.
-func (e Entry) Flow() *pb.Flow {
-	return &pb.Flow{Table: evidence.EntryTable, Entry: &pb.SegmentEntry{Key: []byte(e.Key), Value: []byte(e.Value)}}
-}
+func (e Entry) Flow() *pb.Flow { return evidence.EntryFlow(e.Key, e.Value) }
 
 // EntryOf returns the entry that a flow holds, if it holds one.
 func EntryOf(f *pb.Flow) (Entry, bool) {
-	e := f.GetEntry()
-	return Entry{string(e.GetKey()), string(e.GetValue())}, f.GetTable() == evidence.EntryTable && len(e.GetKey()) > 0
+	key, value, ok := evidence.EntryOf(f)
+	return Entry{string(key), string(value)}, ok
 }
 
 // Fingerprint is what a decision expects of the entry that a step replaces. It is never 0, which stands for none.

@@ -3,8 +3,10 @@ package segment_test
 import (
 	"net/netip"
 	"reflect"
-	"strings"
+	"slices"
 	"testing"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	. "github.com/cairn-sdn/cairn/internal/state/segment" //nolint:revive // The tables would be twice as wide.
@@ -63,12 +65,29 @@ func TestATableSurvivesADecisionAndAReport(t *testing.T) {
 	}
 }
 
-func TestEarlierRulesTakeNoEntry(t *testing.T) {
-	n := viewtest.New(t, viewtest.Ring(3, 1))
-	n.Rules = evidence.Rules3
-	n.Boot()
-	if err := n.Try(n.S[0].Report(viewtest.Set(Condition{Kind: Forwards}.Entry().Flow()))); err == nil || !strings.Contains(err.Error(), "finalized") {
-		t.Error(err)
+func TestToEarlierRulesAnEntryIsAnOrdinaryFlow(t *testing.T) {
+	var flows []*pb.Flow
+	for _, f := range []*pb.Flow{Condition{Kind: Forwards}.Entry().Flow(), {Table: evidence.MaxTable}} {
+		n := viewtest.New(t, viewtest.Ring(3, 1))
+		n.Rules = evidence.Rules3
+		n.Boot().Commit(n.S[0].Report(viewtest.Set(f)))
+		flows = slices.AppendSeq(flows, n.View.Flows(0))
+	}
+	if len(flows) != 2 || !proto.Equal(flows[0], flows[1]) {
+		t.Error(flows)
+	}
+}
+
+// A proof that a report is malformed holds under any rules, so the field of an entry may not make one so.
+func TestOtherBytesInAnEntrysFieldLeaveAnOrdinaryFlow(t *testing.T) {
+	for _, raw := range []string{"\x30\x01", "\x32\x00", "\x32\x01\x00", "\x32\x02\x05a", "\x32\x02\x01a\x38\x01", "\x32\x02\xff\xff"} {
+		f, n := &pb.Flow{Table: evidence.MaxTable}, viewtest.New(t, viewtest.Ring(3, 1)).Boot()
+		f.ProtoReflect().SetUnknown([]byte(raw))
+		n.Commit(n.S[0].Report(viewtest.Set(f)))
+		flows := slices.Collect(n.View.Flows(0))
+		if _, isEntry := EntryOf(flows[0]); isEntry {
+			t.Errorf("%q is an entry", raw)
+		}
 	}
 }
 

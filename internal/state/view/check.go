@@ -60,8 +60,6 @@ func (s *state) screenReport(r *evidence.Report, stream progress) error {
 		return s.reportError(r, fmt.Errorf("its key is of generation %d, not %d: %w", r.Generation, enrolled.Generation, ErrNotEnrolled))
 	case r.Boot == stream.Boot && r.Generation != stream.Generation:
 		return s.reportError(r, errors.New("a new key must start a new boot"))
-	case r.Entries && s.rules < evidence.Rules4:
-		return s.reportError(r, errors.New("its table entries need the upgrade to be finalized"))
 	}
 	return s.knowsSigners(r)
 }

@@ -316,6 +316,14 @@ func (w *writer) hasRoomFor(port string) bool {
 	return planned || w.batch.Uncommitted().Count(merkle.Prefix(fact.AppendPortKey(nil, w.sw, ""))) < fact.MaxPorts
 }
 
+// understood returns a flow as the rules see it. Those before 4 know of no entry.
+func (w *writer) understood(f *pb.Flow) *pb.Flow {
+	if _, _, isEntry := evidence.EntryOf(f); isEntry && w.rules < evidence.Rules4 {
+		return &pb.Flow{Table: f.Table}
+	}
+	return f
+}
+
 func (w *writer) changeFlows(o *pb.Observation, time int64) (applied bool) {
 	if !w.ownFlowsChanged.Load() && w.mayChangeOwnFlows(o) {
 		w.ownFlowsChanged.Store(true)
@@ -323,9 +331,10 @@ func (w *writer) changeFlows(o *pb.Observation, time int64) (applied bool) {
 	count, size := w.batch.Uncommitted().Len(), w.batch.Uncommitted().Size()
 	switch kind := o.Kind.(type) {
 	case *pb.Observation_FlowSet:
-		key, value := fact.AppendFlowKey(w.key[:0], w.sw, kind.FlowSet), fact.AppendFlow(w.value[:0], kind.FlowSet)
+		flow := w.understood(kind.FlowSet)
+		key, value := fact.AppendFlowKey(w.key[:0], w.sw, flow), fact.AppendFlow(w.value[:0], flow)
 		room := int64(fact.MaxFlowBytes)
-		if w.rules != evidence.Rules1 && fact.Own(kind.FlowSet) {
+		if w.rules != evidence.Rules1 && fact.Own(flow) {
 			value, room = fact.AppendDate(value, time), room+fact.ReservedFlowBytes
 		}
 		if w.stream.FlowBytes >= room {
@@ -335,7 +344,7 @@ func (w *writer) changeFlows(o *pb.Observation, time int64) (applied bool) {
 		}
 		w.batch.Put(key, value)
 	case *pb.Observation_FlowDelete:
-		w.batch.Delete(fact.AppendFlowKey(w.key[:0], w.sw, kind.FlowDelete))
+		w.batch.Delete(fact.AppendFlowKey(w.key[:0], w.sw, w.understood(kind.FlowDelete)))
 	case *pb.Observation_FlowsClear:
 		w.batch.DeletePrefix(fact.AppendFlowPrefix(w.key[:0], w.sw))
 	}
