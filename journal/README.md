@@ -18,6 +18,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [pardon-by-new-key](pardon-by-new-key.md): A pardon gives the controller a new key.
 - [restored-tests](restored-tests.md), [second-reading-of-tests](second-reading-of-tests.md): Eased tests are strict again, and a drill fails on a broken promise.
 - [rules-version](rules-version.md): The view records the version of its rules, and the wire broke once.
+- [rolling-upgrade](rolling-upgrade.md): The plan names the rules, so two releases run together until the operators finalize.
 - [peer-connections](peer-connections.md): Replace a silent connection, and do not wait for TCP.
 - [health](health.md): A controller counts as well only while its votes arrive.
 - [stalls](stalls.md): The smallest fixes for three ways in which liars held reports up.
