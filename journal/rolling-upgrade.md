@@ -38,12 +38,12 @@ All on four cores of a busy machine, with the real programs of 5be4ffd7. Each ra
 |---|---|
 | Seven controllers forward, back, forward and finalized; 100 updates and 40 writes a second from old agents and clients; one liar | 6,000 of 6,000 updates, no violation, and a longest gap of 270 ms. The worst 5 s had a p99 of 554 ms, with other tests on the same cores. |
 | The same: how long it took | 94 s, and the load lasted 60. The test's load now lasts 120 s, and it is "not judged" if that is too short. |
-| Finalize with three of seven old, by a `cairnctl` with the check cut out | About one version a second for two minutes, until the hand-in lapsed. Then all went on under rules 3, with nobody convicted. `status` said "7 of 7" in three looks of five. |
+| Finalize with three of seven old, by a `cairnctl` with the check cut out | About one version a second for two minutes, until the hand-in lapsed. Then all went on under rules 3, with nobody convicted. `status` said "7 of 7" in two looks of four. |
 | The same, once controllers say which rules a change in their hands needs | "4 of 7" at best in four looks, and the old ones are named. |
 | 1,000 seeds of the simulator: releases change at random around the move, with up to two liars | No fork, and each finalized once all were upgraded. |
 | `spec/upgrade.pml` | Holds. It forks if the old release drops a lock that it cannot read, so halting on that lock is needed. |
 
-I expected `status` to be right by itself, since an old controller halts. But with over f old the move is never locked, so nobody halts, and each term's first, empty block keeps all of them fresh.
+I expected `status` to be right by itself, since an old controller halts. But with over f old the move is never locked, so nobody halts. Each term still saved about one version, which kept them fresh half of the time.
 
 5be4ffd7 logs the finalizing change as an offence of each peer that carries it. That cannot convict, as no proof covers changes. This release leaves out a signed change to unknown rules, and blames nobody.
 
