@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/cairn-sdn/cairn/internal/query/health"
 	"github.com/cairn-sdn/cairn/internal/state/trace"
 )
 
@@ -135,11 +136,8 @@ func (t *auditTally) worst() []findingReport {
 
 // printUnfiltered names at most so many.
 func printUnfiltered(p *printer, names []string, most int) {
-	if more := len(names) - most; more > 0 {
-		names = append(names[:most:most], fmt.Sprintf("and %d more (see cairnctl audit)", more))
-	}
 	if len(names) > 0 {
-		p.line("NO FILTER at %s: a policy sends traffic there, but no flow of table 1 passes it", strings.Join(names, ", "))
+		p.line("%s", health.NoFilter(names, most))
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/process/backoff"
 	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/query/backfill"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
@@ -42,7 +43,7 @@ func (k *Keeper) fill(ctx context.Context) error {
 			r := earlier[gap]
 			if run == nil && !time.Now().Before(r.due) {
 				run = fetcher.Fetch(ctx, k.sources(ctx, gap, forArchives.Overlaps(gap)), lineage, gap)
-				r.wait = min(2*r.wait+lookEvery, askEvery)
+				r.wait = backoff.Doubling{First: lookEvery, Longest: askEvery}.Next(r.wait)
 				r.due = time.Now().Add(r.wait)
 			}
 			retries[gap] = r
