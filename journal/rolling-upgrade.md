@@ -58,7 +58,7 @@ A proof that an entry is malformed is checked with no view. So **`evidence.Parse
 | An ordinary flow with junk in field 6 | well-formed | malformed | With one stolen switch key, new controllers convict the honest old one that forwards it. A stored block that holds it does not replay. |
 | A flow of table 255 with an entry | malformed | well-formed | A liar's batch gives a proof that only old controllers take, so they make other blocks than the new ones. |
 
-New content has to travel in what was already well-formed, and get its meaning when it is applied.
+New content has to travel in what was already well-formed, and get its meaning when it is applied. Entries now do. `TestUpgradeKeepsWhatIsMalformed` has both trees parse each message of an entry with one more field, and fails on the tree that had field 6.
 
 ## Where forwarding must hook in
 

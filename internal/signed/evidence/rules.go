@@ -10,7 +10,7 @@ import "fmt"
 type Rules uint8
 
 // The versions. While a cluster is under earlier rules than its program knows, the program sends and stores only what
-// the release of those rules can read.
+// the release of those rules can read. No version may change what Parse calls malformed, as that is proved with no view.
 const (
 	Rules1 Rules = 1 + iota
 	Rules2
