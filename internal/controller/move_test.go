@@ -92,17 +92,24 @@ func TestAControllerLearnsThatItWasRemovedWhileItWasDown(t *testing.T) {
 func TestAnUnwritableTrustFileEndsNoController(t *testing.T) {
 	c := newCluster(t, 5)
 	folder := filepath.Join(t.TempDir(), "missing")
-	for _, name := range c.Names {
+	start := func(name string) {
 		conf := c.config(name)
 		conf.Trust = filepath.Join(folder, name)
 		c.stops[name] = c.Go(func(ctx context.Context) error {
 			return controller.Run(ctx, conf, controller.Standard(), slog.New(slog.DiscardHandler))
 		})
 	}
+	for _, name := range c.Names {
+		start(name)
+	}
 	roster := c.Plan.NextRoster()
 	roster.Members = roster.Members[1:]
 	c.Change(&pb.PlanEdit{Roster: must.Get(roster.MarshalVT())})
-	c.AwaitStatus("c2", func(s *pb.ServerStatus) bool { return s.Epoch == 2 && !s.Stale })
+	moved := func(s *pb.ServerStatus) bool { return s.Epoch == 2 && !s.Stale }
+	c.AwaitStatus("c2", moved)
+	c.stop("c2")
+	start("c2")
+	c.AwaitStatus("c2", moved)
 	c.must(os.Mkdir(folder, 0o700))
 	c.stop("c2")
 	if got := must.Get(config.ReadTrust(filepath.Join(folder, "c2"))).Roster().Epoch; got != 2 {

@@ -84,7 +84,8 @@ func reconcile(s *store.Store, state durable.State, conf *config.Controller, sel
 	case err != nil:
 		return state, fmt.Errorf("%s and %s list different controllers: %w", conf.Trust, conf.DataDir, err)
 	case stored > trusted:
-		return state, config.SaveTrust(conf.Trust, state.Lineage)
+		_ = config.SaveTrust(conf.Trust, state.Lineage) // keepTrust tries again, and logs a failure.
+		return state, nil
 	case stored == trusted:
 		return state, nil
 	}

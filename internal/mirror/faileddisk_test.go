@@ -138,3 +138,19 @@ func (m *running) awaitMissing(cluster *standin.Cluster) {
 		return !strings.Contains(metrics, "\ncairn_mirror_missing_versions 0\n")
 	})
 }
+
+func TestAMirrorWithNoArchiveOutlastsTheFailureOfItsTrustFile(t *testing.T) {
+	cluster := sample(t)
+	m := follow(t, cluster, false)
+	blocked := filepath.Join(m.dir, config.TrustFile)
+	must.Pass(t, errors.Join(os.Remove(blocked), os.Mkdir(blocked, 0o700)))
+	last, _ := cluster.Remove(7)
+	cluster.Publish(last)
+	cluster.Certify()
+	m.await(cluster.Head.Header.Version(), false)
+	must.Pass(t, os.Remove(blocked))
+	must.Await(t, "it saves the new roster", func() bool {
+		saved, err := config.ReadTrust(blocked)
+		return err == nil && saved.Roster().Epoch == 2
+	})
+}

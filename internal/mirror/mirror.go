@@ -40,7 +40,7 @@ const (
 	// leaps, and goes on asking for them.
 	archivePatience = time.Second
 	// feedBytes is the bytes of differences kept for watchers: a minute of a storm, or six of an ordinary day.
-	feedBytes = 128 << 20
+	feedBytes = 48 << 20
 )
 
 // Mirror is a mirror that is ready to run.
@@ -96,12 +96,10 @@ func Open(conf *config.Mirror, log *slog.Logger) (_ *Mirror, err error) {
 		return nil, err
 	}
 	head, err := m.firstHead(lineage)
-	if err == nil {
-		err = m.keepRoster(lineage)
-	}
 	if err != nil {
 		return nil, err
 	}
+	m.keepRoster(lineage)
 	following := follow.Config{
 		Identity: transport.NewIdentity(conf.Key), Dial: transport.TCP{}.Dial, Lineage: lineage, Head: head,
 		Routes: true, Flows: true, FeedBytes: feedBytes, Log: log, Advanced: m.advanced, Entered: m.entered, Caught: m.caught,
@@ -138,7 +136,7 @@ func (m *Mirror) founding() (head durable.Head, _ error) {
 // Address returns where the API and the console are served.
 func (m *Mirror) Address() string { return m.listener.Addr().String() }
 
-// Run follows the cluster and serves until ctx ends, when it returns nil, or until a trust file cannot be written.
+// Run follows the cluster and serves until ctx ends, when it returns nil.
 func (m *Mirror) Run(ctx context.Context) error {
 	err := m.run(ctx)
 	found, ok := errors.AsType[straighter](err)
@@ -147,13 +145,11 @@ func (m *Mirror) Run(ctx context.Context) error {
 	}
 	conf := *m.config
 	conf.Listen, conf.Lineage = m.Address(), found.way
-	if err := config.SaveTrust(conf.Trust, found.way); err != nil {
-		return err
-	}
 	next, err := Open(&conf, m.log)
 	if err != nil {
 		return err
 	}
+	next.keepRoster(found.way, conf.Trust)
 	return next.Run(ctx)
 }
 
@@ -177,14 +173,16 @@ func (m *Mirror) run(ctx context.Context) error {
 	if m.monitoring != nil {
 		group.Go(func() error { return m.serve(running, m.monitoring, web.MonitoringConnections, m.monitor()) })
 	}
+	chores := []func(context.Context){m.keepTrust}
 	if m.archive != nil {
 		group.Go(func() error { return m.claim(running) })
-		for _, tend := range []func(context.Context){m.flush, m.fill, m.scrub} {
-			group.Go(func() error {
-				tend(running)
-				return nil
-			})
-		}
+		chores = []func(context.Context){m.flush, m.fill, m.scrub}
+	}
+	for _, tend := range chores {
+		group.Go(func() error {
+			tend(running)
+			return nil
+		})
 	}
 	return cmp.Or(group.Wait(), m.close())
 }

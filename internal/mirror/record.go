@@ -76,7 +76,8 @@ func linkAfter(l *pb.LinkDifference) *pb.LinkInfo {
 
 func (m *Mirror) entered(lineage *cert.Lineage) error {
 	m.log.Info("entered a new epoch", "epoch", lineage.Roster().Epoch, "controllers", lineage.Roster().N())
-	return m.keepRoster(lineage, m.config.Trust)
+	m.keepRoster(lineage, m.config.Trust)
+	return nil
 }
 
 // rosters has the newest lineage, and the trust files that are yet to get it.
@@ -86,8 +87,8 @@ type rosters struct {
 	unsaved map[string]bool
 }
 
-// keepRoster saves a lineage at some paths, and in the archive. If there is one, a file that cannot be written waits, and stalls it.
-func (m *Mirror) keepRoster(lineage *cert.Lineage, paths ...string) error {
+// keepRoster saves a lineage at some paths, and in the archive. A file that cannot be written waits for flush or keepTrust.
+func (m *Mirror) keepRoster(lineage *cert.Lineage, paths ...string) {
 	r := &m.rosters
 	r.Lock()
 	defer r.Unlock()
@@ -98,10 +99,18 @@ func (m *Mirror) keepRoster(lineage *cert.Lineage, paths ...string) error {
 	if m.archive != nil {
 		r.unsaved[m.archivedTrust()] = true
 	}
-	if err := r.save(); m.archive == nil {
-		return err
+	_ = r.save() // The next try reports it.
+}
+
+// keepTrust is for a mirror with no archive, which can learn the roster again from those in an old trust file.
+func (m *Mirror) keepTrust(ctx context.Context) {
+	for failing := false; elapsed.Pause(ctx, flushEvery); {
+		err := m.retryRosters()
+		if err != nil && !failing {
+			m.log.Error("the trust file is out of date; reads go on", "error", err)
+		}
+		failing = err != nil
 	}
-	return nil
 }
 
 func (m *Mirror) archivedTrust() string { return filepath.Join(m.config.DataDir, config.TrustFile) }
@@ -123,7 +132,7 @@ func (m *Mirror) retryRosters() error {
 	r := &m.rosters
 	r.Lock()
 	defer r.Unlock()
-	if m.archive.Stalled() {
+	if m.archive != nil && m.archive.Stalled() {
 		r.unsaved[m.archivedTrust()] = true
 	}
 	return r.save()

@@ -59,5 +59,5 @@ func (m *Mirror) archivedLineage() (*cert.Lineage, error) {
 	if err := archive.SetAside(vfs.OS{}, m.config.DataDir, func(epoch uint64) bool { return taken.Strays(trusted, epoch) }); err != nil {
 		return nil, err
 	}
-	return trusted, config.SaveTrust(path, trusted)
+	return trusted, nil // The archive takes no block until its copy has been written afresh.
 }
