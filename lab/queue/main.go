@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -47,12 +48,20 @@ func run(ctx context.Context, logs string) (ok bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	r := newReport(os.Stdout, len(jobs))
+	if err := os.MkdirAll(logs, 0o750); err != nil {
+		return false, err
+	}
+	table, err := os.Create(filepath.Join(logs, tableName))
+	if err != nil {
+		return false, err
+	}
+	defer table.Close()
+	r := newReport(os.Stdout, table, len(jobs))
 	q := queue{cores: cores, play: stage{logs, stalls}.play, ended: r.add}
 	if q.run(ctx, jobs); ctx.Err() != nil {
 		return false, context.Cause(ctx)
 	}
-	return r.sumUp(len(cores)), r.writeTable(logs)
+	return r.sumUp(len(cores)), nil
 }
 
 func allowedCores() (cores []int, err error) {

@@ -5,6 +5,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -178,7 +179,7 @@ func TestAFailureIsPrintedAtOnceWithItsLog(t *testing.T) {
 		t.Skip("this needs root, to make namespaces:", err)
 	}
 	var out strings.Builder
-	r, s := newReport(&out, 1), stage{t.TempDir(), new(stalls)}
+	r, s := newReport(&out, io.Discard, 1), stage{t.TempDir(), new(stalls)}
 	j := must.Get(parseJob("cases/a/b\tcase\tsleep 1000 & echo \"$(nproc) core, $(ip -o link | grep -c ',UP') link\"; false; echo unseen"))
 	r.add(judge(j, s.play(t.Context(), j, must.Get(allowedCores())[:1])))
 	if text := out.String(); !strings.Contains(text, "FAILED") || !strings.HasSuffix(text, "cases/a/b: its exit status is 1\n   1 core, 1 link\n") {

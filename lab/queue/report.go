@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -24,20 +23,23 @@ const (
 
 // report tells of each play that did not go as expected, as soon as it ends, and sums all up afterwards.
 type report struct {
-	out         io.Writer
+	// table gets a row for each play.
+	out, table  io.Writer
 	began, told time.Time
 	left        int
 	results     []result
-	endings     []time.Duration
 }
 
-func newReport(out io.Writer, jobs int) *report {
-	return &report{out: out, began: time.Now(), told: time.Now(), left: jobs}
+func newReport(out, table io.Writer, jobs int) *report {
+	fmt.Fprintln(table, "job\tverdict\tended_s\twall_s\tcpu_s\tstall_ms\tstated_s\treserved_cores")
+	return &report{out: out, table: table, began: time.Now(), told: time.Now(), left: jobs}
 }
 
 func (r *report) add(one result) {
 	at := time.Since(r.began)
-	r.results, r.endings = append(r.results, one), append(r.endings, at)
+	r.results = append(r.results, one)
+	fmt.Fprintf(r.table, "%s\t%s\t%.0f\t%.1f\t%.1f\t%d\t%.0f\t%g\n",
+		one.name, one.verdict, at.Seconds(), one.wall.Seconds(), one.cpu.Seconds(), one.stall.Milliseconds(), one.length.Seconds(), one.cores)
 	if one.verdict != noVerdict {
 		r.left--
 	}
@@ -91,18 +93,4 @@ func (r *report) sumUp(cores int) bool {
 		counts[passed], counts[failed], counts[known], counts[notJudged], counts[notRun], counts[found], counts[noVerdict], stalled, len(r.results))
 	fmt.Fprintf(r.out, "== %.0f s on %d cores, with %.0f s of CPU\n", time.Since(r.began).Seconds(), cores, cpu.Seconds())
 	return counts[failed] == 0
-}
-
-// writeTable writes a row for each play.
-func (r *report) writeTable(folder string) error {
-	var table strings.Builder
-	table.WriteString("job\tverdict\tended_s\twall_s\tcpu_s\tstall_ms\tstated_s\treserved_cores\n")
-	for i, one := range r.results {
-		fmt.Fprintf(&table, "%s\t%s\t%.0f\t%.1f\t%.1f\t%d\t%.0f\t%g\n",
-			one.name, one.verdict, r.endings[i].Seconds(), one.wall.Seconds(), one.cpu.Seconds(), one.stall.Milliseconds(), one.length.Seconds(), one.cores)
-	}
-	if err := os.MkdirAll(folder, 0o750); err != nil {
-		return err
-	}
-	return os.WriteFile(filepath.Join(folder, tableName), []byte(table.String()), 0o600)
 }
