@@ -9,7 +9,7 @@ type Hops []Adjacency
 
 // The room in a header, in units of [Hops.Size]. Every link that carries services has room for both at once.
 const (
-	MaxLegSize    = 80
+	MaxLegSize    = 78
 	MaxBackupSize = 40
 )
 
