@@ -1,0 +1,90 @@
+// Package fabric follows the certified rules over the certified links: where a service's packets go, and why they do not arrive.
+// It also says which rules a service may have. The controllers decide by it, and readers judge by it, so the two cannot disagree.
+package fabric
+
+import (
+	"sync"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/internal/state/merkle"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
+	"github.com/cairn-sdn/cairn/internal/state/view"
+)
+
+// Fabric is one version. It reads each switch and link when that is first needed, and so is for one goroutine,
+// until [Fabric.Load] has read them all.
+type Fabric struct {
+	view  *view.View
+	plan  *plan.Plan
+	seed  ident.Hash
+	nodes []*node
+	links []link
+	// hops has the adjacencies of the switches that have been read, and spans where each switch's are. They lie apart from the nodes,
+	// since following paths is most of the work, and that waits for memory.
+	hops  []hop
+	spans []span
+	// policies has a policy for each pair of regions that has been asked about.
+	policies *sync.Map
+}
+
+// New returns the fabric of a version.
+func New(v *view.View) *Fabric {
+	seed, _ := v.Seed()
+	p := v.Plan()
+	return &Fabric{view: v, plan: p, seed: seed, nodes: make([]*node, p.NumSwitches()), links: make([]link, p.NumLinks()), spans: make([]span, p.NumSwitches()), policies: new(sync.Map)}
+}
+
+// View returns the version.
+func (f *Fabric) View() *view.View { return f.view }
+
+// Spread calls do for each number below n, on any goroutines, and waits.
+type Spread func(n int, do func(i int))
+
+// Load reads all switches and links of a new fabric. From then on any number of goroutines may read the fabric.
+func (f *Fabric) Load(spread Spread) {
+	hops := make([][]hop, len(f.nodes))
+	spread(len(f.nodes), func(sw int) { f.nodes[sw], hops[sw] = f.number(ident.Switch(sw)) })
+	f.hops = make([]hop, 0, 3*len(f.links))
+	for sw := range hops {
+		f.place(ident.Switch(sw), hops[sw])
+	}
+	spread(len(f.nodes), func(sw int) { f.read(ident.Switch(sw)) })
+	spread(len(f.links), func(id int) { f.LinkState(uint32(id)) })
+	spread(len(f.nodes), func(sw int) {
+		for i := range f.spans[sw].count {
+			f.Hop(ident.Switch(sw), segment.Adjacency(i+1))
+		}
+	})
+}
+
+// Place is where an entry is.
+type Place struct {
+	Switch ident.Switch
+	Key    string
+}
+
+// Entry returns the one at a place, and the time of the block that reported it. A restored switch has none that is known.
+func (f *Fabric) Entry(at Place) (e segment.Entry, date int64, ok bool) {
+	record, ok := f.view.Tree().Get(fact.AppendEntryKey(make([]byte, 0, 96), at.Switch, at.Key))
+	if !ok || f.Restored(at.Switch) {
+		return e, 0, false
+	}
+	value, date, _ := fact.DecodeEntry(record) // The view wrote it.
+	return segment.Entry{Key: at.Key, Value: string(value)}, date, true
+}
+
+// Entries visits those of a switch in the order of their keys, until visit returns false. With a kind, it visits only those.
+func (f *Fabric) Entries(sw ident.Switch, only segment.Kind, visit func(e segment.Entry, date int64) bool) {
+	prefix := fact.AppendEntryKey(make([]byte, 0, 16), sw, "")
+	if only != 0 {
+		prefix = append(prefix, byte(only))
+	}
+	for key, record := range f.view.Tree().Scan(merkle.Prefix(prefix)) {
+		own, _ := fact.EntryKey(key)
+		if value, date, _ := fact.DecodeEntry(record); !visit(segment.Entry{Key: string(own), Value: string(value)}, date) {
+			return
+		}
+	}
+}

@@ -1,0 +1,141 @@
+package fabric
+
+import (
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/costs"
+	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
+)
+
+// LinkState is what becomes of the packets that are sent over a link. An adjacency has the last of its members' states in this order.
+type LinkState uint8
+
+// The states.
+const (
+	unread LinkState = iota
+	// Down links are known to their switches to be so, and those take a backup.
+	Down
+	Open
+	// Unknown links are up, and have a restored end. A path that has one is left alone, and no path gets one.
+	Unknown
+	// Drained links still carry packets, but paths must leave them.
+	Drained
+	// Shut links are usable by routes, and lose a service's packets. So does a number that is not in use.
+	Shut
+	// Barred links are up, and against the plan or not to be trusted. No packet is to be sent over one.
+	Barred
+)
+
+// Carries reports whether packets cross.
+func (s LinkState) Carries() bool { return s == Open || s == Unknown || s == Drained }
+
+// Withheld reports whether the plan wants no packet to.
+func (s LinkState) Withheld() bool { return s == Drained || s == Barred }
+
+// Numbers is those of a link at one end.
+type Numbers struct{ Own, Bundle segment.Adjacency }
+
+type link struct {
+	ends  [2]Numbers
+	state LinkState
+}
+
+func side(sw, peer ident.Switch) int {
+	if sw < peer {
+		return 0
+	}
+	return 1
+}
+
+// Numbers returns those of a link at a switch.
+func (f *Fabric) Numbers(sw ident.Switch, id uint32) Numbers {
+	if !f.spans[sw].read {
+		f.node(sw)
+	}
+	return f.links[id].ends[side(sw, f.plan.Across(id, sw))]
+}
+
+// LinkState returns that of a planned link.
+func (f *Fabric) LinkState(id uint32) LinkState {
+	l := &f.links[id]
+	if l.state == unread {
+		l.state = f.judge(id)
+	}
+	return l.state
+}
+
+func (f *Fabric) judge(id uint32) LinkState {
+	state := Open
+	if f.view.Costs().At(id) == costs.Unusable {
+		switch l := f.view.Link(id); l.Status() {
+		case fact.Down:
+			return Down
+		case fact.Drained:
+			state = Drained
+		default:
+			return Barred
+		}
+	}
+	l := f.plan.Link(id)
+	for _, sw := range [...]ident.Switch{l.A, l.B} {
+		switch n, port := f.node(sw), l.From(sw).Port; {
+		case n.restored && !n.overdue:
+			state = max(state, Unknown)
+		case n.overdue || n.forwardsSince == 0 || f.Has(sw, segment.GateShut, port) || f.Has(sw, segment.NoRoom, port) || f.Numbers(sw, id).Own == 0:
+			state = Shut
+		}
+	}
+	return state
+}
+
+// Links returns those that a switch's number stands for, in the order of its ports. There are none if it is not in use.
+func (f *Fabric) Links(sw ident.Switch, a segment.Adjacency) []uint32 {
+	i := f.hopAt(sw, a)
+	if i < 0 {
+		return nil
+	}
+	h := f.hops[i]
+	return f.nodes[sw].links[h.first:][:h.count:h.count]
+}
+
+// Members returns those of them that the switch sends packets over.
+func (f *Fabric) Members(sw ident.Switch, a segment.Adjacency) []uint32 {
+	if i := f.hopAt(sw, a); i >= 0 && f.hops[i].narrowed {
+		return f.nodes[sw].members[a]
+	}
+	return f.Links(sw, a)
+}
+
+// Hop returns where a switch's number leads, and its state. It is not ok if the number is not in use.
+func (f *Fabric) Hop(sw ident.Switch, a segment.Adjacency) (peer ident.Switch, _ LinkState, ok bool) {
+	i := f.hopAt(sw, a)
+	if i < 0 {
+		return 0, Shut, false
+	}
+	if f.hops[i].state == unread {
+		state := Down
+		for _, id := range f.Members(sw, a) {
+			state = max(state, f.LinkState(id))
+		}
+		f.hops[i].state = state
+	}
+	return f.hops[i].peer, f.hops[i].state, true
+}
+
+// Cost returns the most that a packet pays for a hop. While no member is usable, that is the plan's cost.
+func (f *Fabric) Cost(sw ident.Switch, a segment.Adjacency) uint64 {
+	var cost uint32
+	for _, id := range f.Members(sw, a) {
+		cost = max(cost, f.view.Costs().At(id), f.plan.Link(id).Floor)
+	}
+	return uint64(cost)
+}
+
+// Since returns the time of the newest statement about any of some links.
+func (f *Fabric) Since(links []uint32) (at int64) {
+	for _, id := range links {
+		l := f.view.Link(id)
+		at = max(at, l.A.Time, l.B.Time)
+	}
+	return at
+}

@@ -1,0 +1,178 @@
+package fabric
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/lawful"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
+)
+
+// Terms is what a version asks of one service's rules.
+type Terms struct {
+	lawful.Terms
+	Identity
+	// Roles are those that its packets must pass, in order.
+	Roles []plan.Role
+	// Breach is the one that its ends make of any path.
+	Breach lawful.Breach
+	// Digest is the segment.Chain's Terms under its constraints.
+	Digest uint64
+
+	fabric *Fabric
+}
+
+type policy struct {
+	roles     []plan.Role
+	undercuts bool
+}
+
+// Terms returns those of a service.
+func (f *Fabric) Terms(s *plan.Service) *Terms {
+	t := &Terms{Terms: lawful.TermsOf(f.plan, *s), Identity: f.Identity(s), fabric: f}
+	first := f.plan.Switch(s.From)
+	policy := f.policy(first.Region, f.plan.Switch(s.To).Region)
+	t.Roles, t.Breach = policy.roles, t.Ends()
+	// The patch port hides which port a packet came by, and so whether it has a policy of its own to meet.
+	if s.Owner != 0 && s.In.Port == "" && policy.undercuts && !f.plan.Grant(s.Owner).Shares(first, plan.Attachment{Port: segment.HandOver}) {
+		t.Breach = cmp.Or(t.Breach, lawful.TakesTransit)
+	}
+	if s.Constraints != "" {
+		t.Digest = max(1, first64(sha256.Sum256([]byte(s.Constraints))))
+	}
+	return t
+}
+
+func (f *Fabric) policy(from, to string) policy {
+	if known, ok := f.policies.Load([2]string{from, to}); ok {
+		return known.(policy)
+	}
+	p := policy{undercuts: lawful.Undercuts(f.plan, from, to)}
+	for _, listed := range f.plan.Policies() {
+		if listed.FromRegion == from && listed.ToRegion == to {
+			p.roles = listed.Via.List()
+		}
+	}
+	f.policies.Store([2]string{from, to}, p)
+	return p
+}
+
+func first64(sum [sha256.Size]byte) uint64 { return binary.BigEndian.Uint64(sum[:]) }
+
+func circuit(at plan.Attachment) segment.Circuit {
+	return segment.Circuit{Port: at.Port, VLAN: segment.VLAN(at.VLAN)}
+}
+
+// ClaimOf returns the traffic that a service takes at its first switch.
+func ClaimOf(s *plan.Service) segment.Claim {
+	return segment.Claim{Circuit: circuit(s.In), Payload: segment.Payload{Prefix: s.Prefix}}
+}
+
+// IngressOf returns where a service's first rule belongs.
+func IngressOf(s *plan.Service) Place { return Place{s.From, segment.IngressKey(ClaimOf(s))} }
+
+// Identity is what all tags of a service bind: the seed, its owner, its claim and its last end. Its name is not part of it. So when a service
+// is put in the place of one with the same ends, as for a new to_mac, the old chain carries until the new one does.
+type Identity struct {
+	service *plan.Service
+	bytes   []byte
+}
+
+// Identity returns that of a service.
+func (f *Fabric) Identity(s *plan.Service) Identity {
+	b := append(make([]byte, 0, 128), f.seed[:]...)
+	for _, n := range [...]uint32{uint32(s.Owner), uint32(s.To), uint32(s.Out.VLAN), uint32(len(s.Out.Port)), uint32(s.From)} {
+		b = binary.AppendUvarint(b, uint64(n))
+	}
+	return Identity{s, append(append(b, s.Out.Port...), segment.IngressKey(ClaimOf(s))...)}
+}
+
+// The last byte of what is hashed is a leg's index, or this.
+const forClass = 0xff
+
+func (id Identity) hash(number uint32, c *segment.Chain, last byte) uint64 {
+	b := binary.BigEndian.AppendUint32(append(make([]byte, 0, 256), id.bytes...), number)
+	return first64(sha256.Sum256(append(c.Append(b), last)))
+}
+
+// Leg returns the one that starts at a stop of a chain, under the service's present or former number.
+func (id Identity) Leg(number uint32, c *segment.Chain, stop int) segment.Leg {
+	return segment.Leg{Service: number, Index: uint8(stop), Tag: id.hash(number, c, byte(stop)) >> (64 - segment.TagBits)}
+}
+
+// Stop returns which of its chain's stops a switch's rule is for, if the controllers made it for these ends. No switch can make up such a rule
+// at another stop, or for another chain.
+func (id Identity) Stop(sw ident.Switch, r *segment.Rule) (stop int, ok bool) {
+	s, stops := id.service, r.Chain.Stops
+	if r.Arrival != nil {
+		stop = int(r.Arrival.Index) + 1
+	}
+	switch last := len(stops) - 1; {
+	case stop > last || stops[stop].Switch != sw || stops[0].Switch != s.From || stops[last].Switch != s.To || (stop == last) != (r.Deliver != nil):
+	case r.Payload.Prefix != s.Prefix || r.Chain.From != circuit(s.In) || r.Ingress != nil && *r.Ingress != r.Chain.From:
+	case r.Arrival != nil && *r.Arrival != id.Leg(r.Service, &r.Chain, stop-1):
+	case r.Deliver != nil:
+		return stop, r.Deliver.Circuit == circuit(s.Out)
+	default:
+		return stop, r.Send.Leg == id.Leg(r.Service, &r.Chain, stop)
+	}
+	return 0, false
+}
+
+// Class returns that of the packets of a chain that was made under these terms. Services that only avoid the same things share
+// one. What a cost or a partner allows depends on the path, so there each chain has its own.
+func (t *Terms) Class(c *segment.Chain) segment.Class {
+	if t.Limits == nil {
+		return segment.Unconstrained
+	}
+	hash := t.hash(t.Service.ID, c, forClass)
+	if t.Limits.MaxCost == 0 && t.Service.DiverseFrom() == "" {
+		hash = first64(sha256.Sum256(append(t.fabric.seed[:len(t.fabric.seed):len(t.fabric.seed)], t.Service.Constraints...)))
+	}
+	return max(segment.Class(hash), segment.Unprotected+1)
+}
+
+// Rule returns the one for a stop of a chain. Hops are those of the leg that starts there.
+func (t *Terms) Rule(c *segment.Chain, stop int, hops segment.Hops) segment.Rule {
+	s := t.Service
+	r := segment.Rule{Service: s.ID, Payload: segment.Payload{Prefix: s.Prefix}, Chain: *c}
+	if stop == 0 {
+		r.Ingress, r.Screen = new(circuit(s.In)), &segment.Inspection{Tenant: t.tenant()}
+	} else {
+		r.Arrival = new(t.Leg(s.ID, c, stop-1))
+	}
+	if c.Stops[stop].Filter {
+		r.Filter = &segment.Inspection{Tenant: t.tenant(), Translated: t.Translates(c, stop)}
+	}
+	if stop == len(c.Stops)-1 {
+		r.Deliver = &segment.Delivery{Circuit: circuit(s.Out), MAC: s.ToMAC}
+	} else {
+		r.Send = &segment.Send{Leg: t.Leg(s.ID, c, stop), Class: t.Class(c), Hops: hops}
+	}
+	return r
+}
+
+// Translates reports whether a lawful chain's packets have passed a NAT by the time that a stop is done with them.
+func (t *Terms) Translates(c *segment.Chain, stop int) bool {
+	return slices.ContainsFunc(c.Stops[:stop+1], func(at segment.Stop) bool { return at.Filter && t.Plan.Switch(at.Switch).Role == netfile.NAT })
+}
+
+// tenant tells owners apart too, since two may share the patch port.
+func (t *Terms) tenant() [16]byte {
+	end := func(sw ident.Switch, at plan.Attachment) []byte {
+		b := binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint32(make([]byte, 0, 32), uint32(sw)), at.VLAN)
+		return append(append(b, byte(len(at.Port))), at.Port...)
+	}
+	a, b := end(t.Service.From, t.Service.In), end(t.Service.To, t.Service.Out)
+	if bytes.Compare(a, b) > 0 {
+		a, b = b, a
+	}
+	sum := sha256.Sum256(append(append(binary.BigEndian.AppendUint32(make([]byte, 0, 96), uint32(t.Service.Owner)), a...), b...))
+	return [16]byte(sum[:])
+}
