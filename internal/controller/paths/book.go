@@ -1,0 +1,133 @@
+package paths
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/state/fabric"
+	"github.com/cairn-sdn/cairn/internal/state/lawful"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
+)
+
+// book is all of one service's rules, read from the view and sorted into chains.
+type book struct {
+	*fabric.Terms
+	service *service
+	// ingress is its first rule, lawful or not, and entered that rule's chain. current is the same chain if it may stay, and is not parked.
+	ingress          *fabric.Held
+	entered, current *fabric.Chain
+	// others has the rest of the chains that may stay, newest first.
+	others    []*fabric.Chain
+	condemned []fabric.Place
+	// highest is the greatest serial that it has, or has retired.
+	highest uint64
+}
+
+func (x *index) book(s *service) *book {
+	b := x.ownBook(s)
+	// Two paths that were laid apart can come to share a risk, by a change of the ducts or of the services. The second by name gives way.
+	if first := x.partner(s); first != nil && first.Name < s.Name && x.delivers(b.current) {
+		if other := x.ownBook(first); x.delivers(other.current) && lawful.Share(x.plan, &first.Service, &s.Service, x.footprint(other.current), x.footprint(b.current)) {
+			b.condemn(b.current)
+			b.current = nil
+		}
+	}
+	return b
+}
+
+// delivers reports whether a chain of one of a pair does, or may come to. One whose egress has no rule never will.
+func (x *index) delivers(c *fabric.Chain) bool {
+	return c != nil && !c.Parked() && (c.Egress() != nil || x.Restored(c.Stops[len(c.Stops)-1].Switch))
+}
+
+// ownBook takes no notice of a partner.
+func (x *index) ownBook(s *service) *book {
+	b := &book{Terms: x.Terms(&s.Service), service: s}
+	var chains []*fabric.Chain
+	for _, at := range s.held {
+		r, stop := b.Read(at)
+		i := slices.IndexFunc(chains, func(c *fabric.Chain) bool { return c.Is(r.Service, &r.Chain) })
+		if i < 0 {
+			i, chains = len(chains), append(chains, fabric.NewChain(r.Service, r.Chain))
+		}
+		if chains[i].Rules[stop], b.highest = r, max(b.highest, r.Chain.Serial, r.Retired); stop == 0 {
+			b.ingress, b.entered = r, chains[i]
+		}
+	}
+	for _, c := range chains {
+		switch {
+		case b.Judge(c) != lawful.None || b.ingress == nil && !b.Fresh(c):
+			b.condemn(c)
+		case c != b.entered:
+			b.others = append(b.others, c)
+		case !c.Parked():
+			b.current = c
+		}
+	}
+	slices.SortFunc(b.others, func(c, d *fabric.Chain) int {
+		return cmp.Or(cmp.Compare(d.Serial, c.Serial), cmp.Compare(c.Number, d.Number), bytes.Compare(c.Append(nil), d.Append(nil)))
+	})
+	return b
+}
+
+func (b *book) condemn(c *fabric.Chain) {
+	for _, s := range removals(c) {
+		b.condemned = append(b.condemned, fabric.Place{Switch: s.sw, Key: s.Key})
+	}
+}
+
+// staged returns the other chains that the ingress may yet turn to.
+func (b *book) staged() []*fabric.Chain {
+	i := slices.IndexFunc(b.others, func(c *fabric.Chain) bool { return b.ingress != nil && c.Serial <= b.ingress.Retired })
+	if i < 0 {
+		return b.others
+	}
+	return b.others[:i]
+}
+
+// fits reports whether a chain's rules are as they would be made now, hops aside.
+func (b *book) fits(c *fabric.Chain) bool {
+	filters := 0
+	for i, r := range c.Rules {
+		if c.Stops[i].Filter {
+			filters++
+		}
+		if r != nil && r.Filter != nil && r.Filter.Translated != b.Translates(&c.Chain, i) {
+			return false
+		}
+	}
+	return b.Fresh(c) && filters == len(b.Roles)
+}
+
+// chain returns the one to lay for some stops and shape: one that the service has and has not retired, or else a new one.
+func (b *book) chain(stops []segment.Stop, shape uint64) *fabric.Chain {
+	wanted := segment.Chain{From: b.service.claim().Circuit, Stops: stops, Terms: b.Digest, Shape: shape}
+	for _, c := range append([]*fabric.Chain{b.current}, b.staged()...) {
+		if c != nil {
+			if wanted.Serial = c.Serial; c.Is(b.service.ID, &wanted) {
+				return c
+			}
+		}
+	}
+	// The serial must not depend on which rules of this very chain have been reported.
+	if wanted.Serial = b.highest + 1; b.ingress != nil {
+		wanted.Serial = b.ingress.Retired + 1
+	}
+	return fabric.NewChain(b.service.ID, wanted)
+}
+
+// overstayed returns the removal of the chains of former constraints, once their successor has had its time. The view shows
+// that they keep to the new ones, but a first switch that does not answer may have other hops by now.
+func (b *book) overstayed(now int64) (steps []step) {
+	if b.current == nil || b.current.Terms == b.Digest || b.Limits == nil ||
+		!slices.ContainsFunc(b.others, func(c *fabric.Chain) bool { return b.Fresh(c) && c.Egress() != nil && now-c.Egress().Date > grace }) {
+		return nil
+	}
+	for _, c := range append([]*fabric.Chain{b.current}, b.others...) {
+		if c.Terms != b.Digest {
+			steps = append(steps, removals(c)...)
+		}
+	}
+	return steps
+}

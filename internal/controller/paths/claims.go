@@ -1,0 +1,104 @@
+package paths
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/fabric"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
+)
+
+// A claim that lies within another has an entry of its own, so that the wider one leaves its packets alone even while it has no rule.
+// The entry stays for as long as a service has the claim, since a switch may still have a wider rule that the view does not show.
+
+// maxNested bounds the claims that go with an ingress rule. One with more within it waits until the view has them all.
+const maxNested = 512
+
+// compareClaims puts all that lies within a claim right after it.
+func compareClaims(a *service, b segment.Claim) int {
+	return cmp.Or(cmp.Compare(a.In.Port, b.Circuit.Port), cmp.Compare(segment.VLAN(a.In.VLAN), b.Circuit.VLAN),
+		a.Prefix.Addr().Compare(b.Payload.Prefix.Addr()), cmp.Compare(a.Prefix.Bits(), b.Payload.Prefix.Bits()))
+}
+
+func (s *service) claim() segment.Claim { return fabric.ClaimOf(&s.Service) }
+
+func (x *index) claim(s *service, has bool) {
+	st := &x.stations[s.From]
+	if i, _ := slices.BinarySearchFunc(st.claims, s.claim(), compareClaims); has {
+		st.claims = slices.Insert(st.claims, i, s)
+	} else {
+		st.claims = slices.Delete(st.claims, i, i+1)
+	}
+	x.reclaimed.put(s.From, true)
+}
+
+// claimsRead is how a switch's nested entries differ from what its services need.
+type claimsRead struct {
+	lacking []segment.Claim
+	former  []string
+}
+
+func (x *index) readClaims(sw ident.Switch) (read claimsRead) {
+	if x.Restored(sw) {
+		return read
+	}
+	claims, has := x.stations[sw].claims, set[segment.Claim]{}
+	x.Entries(sw, segment.KindNested, func(e segment.Entry, _ int64) bool {
+		if item, err := e.Item(); err == nil {
+			if _, claimed := slices.BinarySearchFunc(claims, item.(segment.Claim), compareClaims); claimed {
+				has.put(item.(segment.Claim), true)
+			} else {
+				read.former = append(read.former, e.Key)
+			}
+		}
+		return true
+	})
+	var widest segment.Claim
+	for i, s := range claims {
+		if c := s.claim(); i == 0 || !widest.Covers(c) {
+			widest = c
+		} else if !has.has(c) {
+			read.lacking = append(read.lacking, c)
+		}
+	}
+	return read
+}
+
+func (x *index) reclaim(sw ident.Switch, read claimsRead) {
+	st := &x.stations[sw]
+	for _, key := range st.former {
+		x.condemn(fabric.Place{Switch: sw, Key: key}, -1)
+	}
+	for _, key := range read.former {
+		x.condemn(fabric.Place{Switch: sw, Key: key}, +1)
+	}
+	st.lacking, st.former = read.lacking, read.former
+	x.unnested.put(sw, len(st.lacking) > 0)
+}
+
+func nesting(sw ident.Switch, c segment.Claim) step { return step{sw, segment.Step{Entry: c.Entry()}} }
+
+// nestings returns the steps that give a switch the first of the claims that it lacks.
+func (x *index) nestings(sw ident.Switch) (steps []step) {
+	lacking := x.stations[sw].lacking
+	for _, c := range lacking[:min(len(lacking), maxEnforced/2)] {
+		steps = append(steps, nesting(sw, c))
+	}
+	return steps
+}
+
+// within returns the steps that must go with a service's first ingress rule. It is not ok if the rule has to wait.
+func (x *index) within(s *service) (steps []step, ok bool) {
+	st, wide := &x.stations[s.From], s.claim()
+	i, _ := slices.BinarySearchFunc(st.claims, wide, compareClaims)
+	for _, other := range st.claims[i+1:] {
+		if !wide.Covers(other.claim()) {
+			break
+		}
+		if steps = append(steps, nesting(s.From, other.claim())); len(steps) > maxNested {
+			return nil, !slices.ContainsFunc(st.lacking, wide.Covers)
+		}
+	}
+	return steps, true
+}

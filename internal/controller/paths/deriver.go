@@ -1,0 +1,227 @@
+package paths
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/fabric"
+	"github.com/cairn-sdn/cairn/internal/state/route"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// A round's work is counted in searches for a route. What is over these bounds waits for a later round.
+const (
+	repairWork, layWork, moveWork, reviewWork = 2048, 1024, 1024, 1024
+	// mendWork is in searches for a backup.
+	mendWork = 1024
+)
+
+// These are in microseconds, as block time is.
+const (
+	// patience is how long a switch may take to install its part, before another way is tried.
+	patience = int64(1200 * time.Millisecond / time.Microsecond)
+	// lingering is how long a retired chain stays, for the packets that are on their way.
+	lingering = int64(time.Second / time.Microsecond)
+	// grace is how long a chain of former constraints outlives the egress rule of its successor.
+	grace = int64(3 * time.Second / time.Microsecond)
+	// riding is how long a path stays on a backup in a storm, since most links soon return.
+	riding = int64(10 * time.Second / time.Microsecond)
+)
+
+// many is the services, or the switches, past which each is looked at less often.
+const many = 20_000
+
+// Deriver decides rounds, in any order. Its zero value is ready for use, and it is safe for concurrent use.
+type Deriver struct {
+	mu    sync.Mutex
+	index *index
+	// open is over the links that take services, and steady over those of them that are not shaky.
+	open, steady route.Hierarchy
+}
+
+// work is one round's derivation.
+type work struct {
+	Round
+	*index
+	pace
+	routers
+	now int64
+	out orders
+	// visited has the services that the round has seen to.
+	visited set[*service]
+	mended  map[*turn]*mending
+}
+
+// Derive returns the change for each switch that needs one. The router must be the round's. Nothing is decided under earlier rules than 4.
+func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.RuleChange {
+	if r.View.Rules() < evidence.Rules4 {
+		return nil
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.index != nil && d.index.Reaches(r.View) {
+		d.index.advance(r.View)
+	} else {
+		d.index = nil // It is large.
+		d.index = newIndex(r.View)
+	}
+	x := d.index
+	w := &work{
+		Round: r, index: x, pace: x.weather.pace(r.View, r.ticks()), routers: d.routers(router), now: r.View.Time(),
+		out: orders{}, mended: map[*turn]*mending{},
+	}
+	w.enforce()
+	repairs, unlaid := w.urgent()
+	w.serve(w.unmended(w.fairly(repairs)), repairWork)
+	w.serve(w.fairly(unlaid), layWork)
+	w.serve(w.fairly(slices.DeleteFunc(slices.Collect(maps.Keys(x.moving)), func(s *service) bool { return !x.TakesRules(s.From) })), moveWork)
+	w.review()
+	w.protect()
+	w.sweep()
+	return w.decide()
+}
+
+// urgent returns the services that do not deliver, or must leave a link, and for which something can be done: those that have had a
+// path, and those that have not. In a disaster most have no route at all, and they must not use up the others' share of the round.
+func (w *work) urgent() (repairs, unlaid []*service) {
+	if len(w.broken) > 0 {
+		w.mapIslands()
+	}
+	for i := range w.broken {
+		switch n := &w.broken[i]; {
+		case !n.withheld && !w.mayConnect(n):
+		case n.unlaid:
+			unlaid = append(unlaid, n.service)
+		default:
+			repairs = append(repairs, n.service)
+		}
+	}
+	return repairs, unlaid
+}
+
+// serve sees to the first services of a list, within a bound.
+func (w *work) serve(services []*service, bound int) {
+	for _, steps := range mapped(w.take(services, bound), w.visit) {
+		w.out.add(steps)
+	}
+}
+
+// take returns the first services of a list that the round has yet to see to, within a bound. One stands for both of a pair.
+func (w *work) take(services []*service, bound int) (taken []*service) {
+	for _, s := range services {
+		if bound <= 0 {
+			break
+		}
+		if w.visited.put(s, true) {
+			w.visited.put(w.partner(s), true)
+			taken, bound = append(taken, s), bound-s.weight()
+		}
+	}
+	return taken
+}
+
+// review starts to move the paths whose turn it is onto their routes. In a storm routes change faster than paths could
+// follow, so only those move that have long been on a backup, and have no second one.
+func (w *work) review() {
+	p := shortPeriod
+	if len(w.services) > many {
+		p = longPeriod
+	}
+	var due []*service
+	for _, phase := range w.phases(p) {
+		for ; phase < len(w.byPhase); phase += int(p) {
+			for s := range w.byPhase[phase] {
+				if s.works && !w.moving.has(s) && w.TakesRules(s.From) && (w.calm || s.onBackup) && !w.outOfSight(s) {
+					due = append(due, s)
+				}
+			}
+		}
+	}
+	if due = w.fairly(due); !w.calm {
+		var ripe []*service
+		for i := 0; i < len(due) && len(ripe) < w.allowance; i++ {
+			if w.now-w.ridingSince(due[i]) >= riding {
+				ripe = append(ripe, due[i])
+			}
+		}
+		due = ripe
+	}
+	w.allow(mapped(w.take(due, w.ticks()*reviewWork), w.visit), w.allowance)
+}
+
+// allow adds the first lists of steps that are not empty, up to so many, and returns how many more it would.
+func (w *work) allow(lists [][]step, left int) int {
+	for _, steps := range lists {
+		if len(steps) > 0 && left > 0 {
+			left--
+			w.out.add(steps)
+		}
+	}
+	return left
+}
+
+// outOfSight reports whether a path crosses a switch that is not back from a recovery.
+func (w *work) outOfSight(s *service) bool {
+	return len(w.closed) > 0 && slices.ContainsFunc(s.turns, func(t *turn) bool {
+		_, state, _ := w.Hop(t.Switch, t.Hop)
+		return state == fabric.Unknown
+	})
+}
+
+// ridingSince returns when a path went onto the backup that it has been on for longest.
+func (w *work) ridingSince(s *service) int64 {
+	since := w.now
+	for _, t := range s.turns {
+		if t.passage.Way != fabric.Direct {
+			since = min(since, w.Since(w.Members(t.Switch, t.Hop)))
+		}
+	}
+	return since
+}
+
+// sweep removes the retired chains of the services whose turn it is.
+func (w *work) sweep() {
+	var due []*service
+	for s := range w.untidy {
+		if w.due(s.ID, shortPeriod) {
+			due = append(due, s)
+		}
+	}
+	w.allow(mapped(w.fairly(due)[:min(len(due), 4*w.allowance)], w.retiredRules), w.allowance)
+}
+
+func (w *work) retiredRules(s *service) (steps []step) {
+	b := w.book(s)
+	if b.ingress == nil || w.now-b.ingress.Date < lingering {
+		return nil
+	}
+	for _, c := range b.others {
+		if c.Serial <= b.ingress.Retired {
+			steps = append(steps, removals(c)...)
+		}
+	}
+	return slices.DeleteFunc(steps, func(s step) bool { return w.stations[s.sw].isolated })
+}
+
+// Summary counts the services of a version, by what the rules and links do for them. fabric.Status also knows of ports and backups.
+type Summary struct {
+	Services int
+	// Broken ones do not deliver, or must leave a link. Moving ones deliver, and are on their way to another chain.
+	Broken, Moving int
+	// Exposed counts the switches that still have something that the plan forbids.
+	Exposed int
+}
+
+// Summary returns that of the last round.
+func (d *Deriver) Summary() Summary {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if x := d.index; x != nil {
+		return Summary{len(x.services), len(x.broken), len(x.moving), len(x.unwanted)}
+	}
+	return Summary{}
+}

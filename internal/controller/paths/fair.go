@@ -1,0 +1,68 @@
+package paths
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+)
+
+// golden is 2^32 over the golden ratio. Its multiples spread evenly.
+const golden = 2654435769
+
+// fairly puts services in the order in which a round takes them. The owners take turns, so none can hold up another.
+//
+// A round cannot know what the one before decided, and that takes several rounds to show in the view. So an owner's services lie on a
+// circle, with those of one switch together, and each round starts far from where the last few did.
+func (r Round) fairly(services []*service) []*service {
+	type placed struct {
+		place uint64
+		*service
+	}
+	start, byOwner := uint32(r.Tick)*golden, map[ident.Application][]placed{}
+	for _, s := range services {
+		byOwner[s.Owner] = append(byOwner[s.Owner], placed{uint64(scatter(uint32(s.From))-start)<<32 | uint64(scatter(s.ID)-start), s})
+	}
+	owners := slices.SortedFunc(maps.Keys(byOwner), func(a, b ident.Application) int {
+		return cmp.Compare(scatter(uint32(a))-start, scatter(uint32(b))-start)
+	})
+	queues := make([][]placed, len(owners))
+	for i, owner := range owners {
+		queues[i] = byOwner[owner]
+		slices.SortFunc(queues[i], func(a, b placed) int { return cmp.Compare(a.place, b.place) })
+	}
+	// An owner's turn is worth the same work, whatever its services need.
+	credit := make([]int, len(queues))
+	for services = services[:0]; len(queues) > 0; {
+		kept := 0
+		for i, q := range queues {
+			c := credit[i] + 1
+			if c > 0 {
+				services, c, q = append(services, q[0].service), c-q[0].weight(), q[1:]
+			}
+			if len(q) > 0 {
+				queues[kept], credit[kept], kept = q, c, kept+1
+			}
+		}
+		queues = queues[:kept]
+	}
+	return services
+}
+
+// scatter is a bijection that takes neighbouring numbers far apart.
+func scatter(n uint32) uint32 {
+	n *= 0x85ebca6b
+	return (n ^ n>>15) * 0xc2b2ae35
+}
+
+// weight is the work of seeing to a service. Others share their searches' preparation, and one with constraints cannot.
+func (s *service) weight() int {
+	switch {
+	case s.paired:
+		return 64
+	case s.Constraints != "":
+		return 8
+	}
+	return 1
+}

@@ -1,0 +1,277 @@
+package paths
+
+import (
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/fabric"
+	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/internal/state/merkle"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
+	"github.com/cairn-sdn/cairn/internal/state/view"
+)
+
+// index is what needs doing at one version. It is the same whether it was made for that version, or has advanced to it.
+type index struct {
+	*fabric.Fabric
+	plan *plan.Plan
+	// era rises whenever a search may come to give another answer.
+	era      uint64
+	stations []station
+	weather  weather
+	terrain
+	turns
+	agenda
+
+	// services has each by the place of its ingress rule, and byPhase by its number.
+	services map[fabric.Place]*service
+	byPhase  [longPeriod]set[*service]
+	// strays has the rules that are no service's, by the ingress that they name. Malformed entries name none.
+	strays map[fabric.Place]set[fabric.Place]
+	// unwanted counts the reasons to remove each entry of a switch at once.
+	unwanted map[ident.Switch]map[string]int
+	// unnested has the switches that lack a nested claim, and unbundled those with a bundle that loses packets for want of other members.
+	unnested, unbundled set[ident.Switch]
+	// reclaimed has those whose claims are to be looked at again.
+	reclaimed set[ident.Switch]
+}
+
+// station is what the index knows of one switch.
+type station struct {
+	// claims has the services that start here, in the order of compareClaims.
+	claims []*service
+	// lacking has the nested claims that it has not reported, and former the keys of those that no service has any more.
+	lacking   []segment.Claim
+	former    []string
+	turns     []*turn
+	unbundled []segment.Adjacency
+	// isolated says that no link carries packets, and unfiltering that its filter loses them.
+	isolated, unfiltering bool
+	// protected is an era in which its backups needed nothing.
+	protected uint64
+}
+
+func newIndex(v *view.View) *index {
+	p := v.Plan()
+	x := &index{
+		Fabric: fabric.New(v), plan: p, era: 1, stations: make([]station, p.NumSwitches()), weather: weather{}, terrain: newTerrain(p),
+		turns: turns{map[fabric.Crossing]*turn{}, map[ident.Switch][]ident.Switch{}, make([]uint64, p.NumSwitches())}, services: make(map[fabric.Place]*service, v.NumServices()),
+		strays: map[fabric.Place]set[fabric.Place]{}, unwanted: map[ident.Switch]map[string]int{},
+	}
+	x.Load(spread)
+	for s := range v.Services() {
+		x.addService(s)
+	}
+	all := fabric.News{Links: make([]uint32, p.NumLinks()), Switches: make([]ident.Switch, p.NumSwitches())}
+	for i := range all.Links {
+		all.Links[i] = uint32(i)
+	}
+	for i := range all.Switches {
+		all.Switches[i], x.role[i] = ident.Switch(i), rolesOf(p.Switch(ident.Switch(i)).Role)
+	}
+	x.survey(all, v.Unsteady())
+	for some := range slices.Chunk(all.Switches, 4096) {
+		for _, read := range mapped(some, x.readSwitch) {
+			for _, second := range read.seconds {
+				x.weather.count(second, +1)
+			}
+			for _, f := range read.filings {
+				x.file(f, true)
+			}
+		}
+	}
+	x.settle()
+	return x
+}
+
+type switchRead struct {
+	filings []filing
+	seconds []int64
+}
+
+func (x *index) readSwitch(sw ident.Switch) (read switchRead) {
+	for _, record := range x.View().Tree().Scan(merkle.Prefix(fact.AppendPortKey(nil, sw, ""))) {
+		p, _ := fact.DecodePortOf(sw, "", record) // The view wrote it.
+		read.seconds = append(read.seconds, second(p.Time))
+	}
+	x.Entries(sw, 0, func(e segment.Entry, _ int64) bool {
+		if f := x.filing(sw, e); f.filed || segment.KindOf(e.Key) == segment.KindNested {
+			read.filings = append(read.filings, f)
+		}
+		return !x.Restored(sw)
+	})
+	return read
+}
+
+// advance moves to a version with the same wiring.
+func (x *index) advance(v *view.View) {
+	old := x.View()
+	news := x.Advance(v)
+	x.plan = v.Plan()
+	for _, change := range news.Ports {
+		x.weather.note(change)
+	}
+	x.survey(news, slices.Collect(v.UnsteadyChanges(old)))
+	var added []plan.Service
+	for was, is := range v.ServiceChanges(old.Tree()) {
+		x.removeService(was)
+		added = append(added, is)
+	}
+	for _, s := range added {
+		x.addService(s)
+	}
+	for _, both := range mapped(news.Entries, x.refiling) {
+		x.file(both[0], false)
+		x.file(both[1], false)
+		x.file(both[1], true)
+	}
+	var backed set[ident.Switch]
+	for _, change := range news.Entries {
+		if segment.KindOf(change.Key) == segment.KindBackup && backed.put(change.Switch, true) {
+			x.noteBackups(change.Switch)
+		}
+	}
+	if old.Plan().Hash() != x.plan.Hash() {
+		x.replan(old.Plan())
+	}
+	x.settle()
+}
+
+// replan has all services judged again, unless a change of the plan bears on none that it leaves as they were.
+func (x *index) replan(old *plan.Plan) {
+	x.era++
+	same := slices.Equal(old.Policies(), x.plan.Policies()) && slices.Equal(old.Grants(), x.plan.Grants()[:min(len(old.Grants()), len(x.plan.Grants()))])
+	for sw := range ident.Switch(len(x.stations)) {
+		was, is := old.Switch(sw), x.plan.Switch(sw)
+		same = same && was.Role == is.Role && was.Region == is.Region && was.Revoked == is.Revoked
+		x.role[sw] = rolesOf(is.Role)
+	}
+	if !same {
+		for _, s := range x.services {
+			x.touch(s)
+		}
+	}
+}
+
+func (x *index) addService(planned plan.Service) {
+	if planned.ID == 0 {
+		return
+	}
+	s, at := &service{Service: planned, paired: planned.DiverseFrom() != ""}, fabric.IngressOf(&planned)
+	x.services[at] = s
+	x.byPhase[s.ID%uint32(longPeriod)].put(s, true)
+	x.claim(s, true)
+	x.touch(s)
+	strays := x.strays[at]
+	delete(x.strays, at)
+	for place := range strays {
+		x.condemn(place, -1)
+		if e, _, has := x.Entry(place); has {
+			x.file(x.filing(place.Switch, e), true)
+		}
+	}
+}
+
+func (x *index) removeService(planned plan.Service) {
+	if planned.ID == 0 {
+		return
+	}
+	at := fabric.IngressOf(&planned)
+	s := x.services[at]
+	x.touch(s)
+	delete(x.services, at)
+	x.byPhase[s.ID%uint32(longPeriod)].put(s, false)
+	x.claim(s, false)
+	for _, place := range s.held {
+		x.file(filing{Place: place, filed: true, ingress: at}, true)
+	}
+	s.held, s.removed = nil, true
+}
+
+// partner returns the other of a pair, or nil.
+func (x *index) partner(s *service) *service {
+	if !s.paired {
+		return nil
+	}
+	if other, ok := x.View().Partner(s.Service); ok && other.ID != 0 {
+		return x.services[fabric.IngressOf(&other)]
+	}
+	return nil
+}
+
+// filing says whose an entry is.
+type filing struct {
+	fabric.Place
+	// filed says that it is a rule, or malformed. One of a service is genuine, and any other a stray.
+	filed, genuine bool
+	ingress        fabric.Place
+}
+
+func (x *index) filing(sw ident.Switch, e segment.Entry) filing {
+	f := filing{Place: fabric.Place{Switch: sw, Key: e.Key}}
+	item, err := e.Item()
+	r, isRule := item.(segment.Rule)
+	if f.filed = isRule || err != nil && segment.KindOf(e.Key) != segment.KindCondition; isRule && len(r.Chain.Stops) > 0 {
+		f.ingress = fabric.Place{Switch: r.Chain.Stops[0].Switch, Key: segment.IngressKey(segment.Claim{Circuit: r.Chain.From, Payload: r.Payload})}
+		if s := x.services[f.ingress]; s != nil {
+			_, f.genuine = x.Identity(&s.Service).Stop(sw, &r)
+		}
+	}
+	return f
+}
+
+// refiling returns the filings of an entry before and after a change.
+func (x *index) refiling(change fabric.EntryChange) (both [2]filing) {
+	for i, value := range [...][]byte{change.Old, change.New} {
+		if both[i].Place = change.Place; value != nil {
+			both[i] = x.filing(change.Switch, segment.Entry{Key: change.Key, Value: string(value)})
+		}
+	}
+	return both
+}
+
+// file takes in that a switch has an entry, or no longer has it. Either may be said again.
+func (x *index) file(f filing, has bool) {
+	if segment.KindOf(f.Key) == segment.KindNested {
+		x.reclaimed.put(f.Switch, true)
+	}
+	if !f.filed || has && x.Restored(f.Switch) {
+		return
+	}
+	if s := x.services[f.ingress]; s != nil && slices.Contains(s.held, f.Place) != has && (f.genuine || !has) {
+		if x.touch(s); has {
+			s.held = append(s.held, f.Place)
+		} else {
+			s.held = slices.DeleteFunc(s.held, func(p fabric.Place) bool { return p == f.Place })
+		}
+	}
+	if has && f.genuine {
+		return
+	}
+	strays := x.strays[f.ingress]
+	switch {
+	case !strays.put(f.Place, has):
+	case has:
+		x.condemn(f.Place, +1)
+		x.strays[f.ingress] = strays
+	default:
+		if x.condemn(f.Place, -1); len(strays) == 0 {
+			delete(x.strays, f.ingress)
+		}
+	}
+}
+
+// condemn adds a reason to remove an entry at once, or with -1 takes one back.
+func (x *index) condemn(at fabric.Place, delta int) {
+	keys := x.unwanted[at.Switch]
+	if keys == nil {
+		keys = map[string]int{}
+		x.unwanted[at.Switch] = keys
+	}
+	if keys[at.Key] += delta; keys[at.Key] == 0 {
+		if delete(keys, at.Key); len(keys) == 0 {
+			delete(x.unwanted, at.Switch)
+		}
+	}
+}

@@ -1,0 +1,126 @@
+package paths
+
+import (
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/fabric"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+const (
+	// A switch is given no more work once its change has so many steps or bytes, since that has to fit in a message.
+	maxSteps, maxBytes = 3072, 256 << 10
+	// maxEnforced leaves room for other work beside removals and nested claims, which a switch may never report as done.
+	maxEnforced = 2048
+)
+
+// step is one for some switch.
+type step struct {
+	sw ident.Switch
+	segment.Step
+}
+
+func removal(sw ident.Switch, e segment.Entry) step {
+	return step{sw, segment.Step{Entry: segment.Entry{Key: e.Key}, Remove: true, Expect: e.Fingerprint()}}
+}
+
+func removals(c *fabric.Chain) (steps []step) {
+	for i, r := range c.Rules {
+		if r != nil {
+			steps = append(steps, removal(c.Stops[i].Switch, r.Entry))
+		}
+	}
+	return steps
+}
+
+// setting returns the step that puts an entry in the place of whatever the view has at its key, and whether that is a change.
+func (x *index) setting(sw ident.Switch, e segment.Entry) (_ step, changes bool) {
+	s := step{sw, segment.Step{Entry: e}}
+	was, _, has := x.Entry(fabric.Place{Switch: sw, Key: e.Key})
+	if has {
+		s.Expect = was.Fingerprint()
+	}
+	return s, !has || was != e
+}
+
+// orders gathers a round's result.
+type orders map[ident.Switch]*order
+
+type order struct {
+	steps   []segment.Step
+	bytes   int
+	barrier int64
+}
+
+func (o orders) of(sw ident.Switch) *order {
+	if o[sw] == nil {
+		o[sw] = new(order)
+	}
+	return o[sw]
+}
+
+// add takes steps that belong together: all of them, or none if a switch has no room.
+func (o orders) add(steps []step) {
+	for _, s := range steps {
+		if to := o[s.sw]; to != nil && (len(to.steps) >= maxSteps || to.bytes >= maxBytes) {
+			return
+		}
+	}
+	for _, s := range steps {
+		to := o.of(s.sw)
+		to.steps, to.bytes = append(to.steps, s.Step), to.bytes+len(s.Key)+len(s.Value)
+	}
+}
+
+// enforce begins the round with what may not wait.
+func (w *work) enforce() {
+	heeds := func(sw ident.Switch) bool {
+		return w.TakesRules(sw) && (!w.Absent(sw) || w.due(uint32(sw), shortPeriod))
+	}
+	for sw, keys := range w.unwanted {
+		if heeds(sw) {
+			w.out.add(w.unwantedAt(sw, keys))
+		}
+	}
+	for sw := range w.unnested {
+		if heeds(sw) {
+			w.out.add(w.nestings(sw))
+		}
+	}
+	for sw := range w.unbundled {
+		for _, a := range w.stations[sw].unbundled {
+			if s, changes := w.membership(sw, a); changes && heeds(sw) {
+				w.out.add([]step{s})
+			}
+		}
+	}
+}
+
+// unwantedAt returns the first removals of a switch, in the order of their keys.
+func (w *work) unwantedAt(sw ident.Switch, keys map[string]int) (steps []step) {
+	w.Entries(sw, 0, func(e segment.Entry, _ int64) bool {
+		if keys[e.Key] > 0 {
+			steps = append(steps, removal(sw, e))
+		}
+		return len(steps) < min(len(keys), maxEnforced/2)
+	})
+	return steps
+}
+
+// decide also asks for the acknowledgements by which the view frees the numbers of removed services.
+func (w *work) decide() map[ident.Switch]*pb.RuleChange {
+	for _, phase := range w.phases(shortPeriod) {
+		share := func(phase int) ident.Switch { return ident.Switch(len(w.stations) * phase / int(shortPeriod)) }
+		for sw, at := range w.View.Awaited(share(phase), share(phase+1)) {
+			w.out.of(sw).barrier = at
+		}
+	}
+	decided := make(map[ident.Switch]*pb.RuleChange, len(w.out))
+	for sw, o := range w.out {
+		if w.TakesRules(sw) {
+			decided[sw] = segment.Change(w.View.Position(sw).Boot, o.steps)
+			decided[sw].Barrier = o.barrier
+		}
+	}
+	return decided
+}

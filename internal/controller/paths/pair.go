@@ -1,0 +1,346 @@
+package paths
+
+import (
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/state/fabric"
+	"github.com/cairn-sdn/cairn/internal/state/lawful"
+	"github.com/cairn-sdn/cairn/internal/state/lawful/diverse"
+	"github.com/cairn-sdn/cairn/internal/state/route"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
+)
+
+// maxReserved bounds the hops of a chain's reserved backups, which have to fit in its egress rule.
+const maxReserved = 400
+
+// pair is two services that may share no risk, in the order of their names. The second is nil if it is displaced.
+//
+// Each may have a turn on its way when the other moves, so neither can go by the paths in the view alone. Instead a chain's egress
+// rule reserves all its ways, backups included. The ingress turns to a chain only if the view has its reservation, and that is
+// apart from each of the partner's that is not retired. Of two that meet, the later is thus never used.
+//
+// A turn must name the rule that it replaces. So the ingress of a service with no path has a parked rule, which sends its packets nowhere.
+type pair struct {
+	*work
+	sides [2]*side
+	out   []step
+}
+
+type side struct {
+	*book
+	// held is all that its chains may use. It grows by what the round reserves.
+	held route.Route
+	// sound says that it has a path which may stay, and busy that the round can start no move for it.
+	sound, busy bool
+}
+
+func (w *work) pairOf(s, partner *service) *pair {
+	p := &pair{work: w}
+	if partner != nil && partner.Name < s.Name {
+		s, partner = partner, s
+	}
+	for i, s := range [...]*service{s, partner} {
+		if s != nil {
+			b := w.book(s)
+			p.sides[i] = &side{book: b, held: w.holdings(b), sound: s.works && !s.withheld || w.awaits(b)}
+		}
+	}
+	return p
+}
+
+// footprint returns all that a chain's packets may cross, as far as the view shows.
+func (x *index) footprint(c *fabric.Chain) route.Route {
+	r := x.Reach(c)
+	if egress := c.Egress(); egress != nil {
+		for _, way := range egress.Reserved {
+			x.Extend(&r, way.From, way.Hops)
+		}
+	}
+	return r
+}
+
+func join(a, b route.Route) route.Route {
+	return route.Route{Switches: slices.Concat(a.Switches, b.Switches), Links: slices.Concat(a.Links, b.Links)}
+}
+
+// holdings returns the footprints of the chains that deliver, or may come to.
+func (x *index) holdings(b *book) (held route.Route) {
+	s := b.service
+	if s.From == s.To && rolesOf(b.Roles...)&^x.role[s.From] == 0 { // Its one rule is laid with no reservation.
+		held.Switches = []uint32{uint32(s.From)}
+	}
+	if b.ingress == nil && !x.Restored(s.From) {
+		return held
+	}
+	for _, c := range append([]*fabric.Chain{b.entered}, b.staged()...) {
+		if x.delivers(c) {
+			held = join(held, x.footprint(c))
+		}
+	}
+	return held
+}
+
+func (p *pair) clashes(i int, r route.Route) bool {
+	other := p.sides[1-i]
+	return other != nil && lawful.Share(p.plan, p.sides[i].Service, other.Service, r, other.held)
+}
+
+// beside returns all that either side must do without while the other may use r.
+func (p *pair) beside(r route.Route) diverse.Ban {
+	if p.sides[1] == nil {
+		return diverse.Ban{}
+	}
+	return lawful.PairOf(p.plan, p.sides[0].Service, p.sides[1].Service, nil).Beside(r)
+}
+
+func (p *pair) heldByOther(i int) (r route.Route) {
+	if other := p.sides[1-i]; other != nil {
+		r = other.held
+	}
+	return r
+}
+
+func (p *pair) steps() []step {
+	for i, s := range p.sides {
+		if s != nil {
+			s.busy = p.goOn(i)
+			p.out = append(p.out, s.overstayed(p.now)...)
+		}
+	}
+	targets := p.targets()
+	for i, s := range p.sides {
+		switch target, other := targets[i], p.sides[1-i]; {
+		case s == nil || s.busy:
+		case target == nil && s.service.withheld:
+			p.evict(s)
+		case target == nil:
+		case !p.clashes(i, *target):
+			var room route.Route
+			if targets[1-i] != nil {
+				room = *targets[1-i]
+			}
+			p.stage(i, *target, room)
+		case !other.sound && !other.busy:
+			p.evict(other)
+			other.busy = true
+		}
+	}
+	return p.out
+}
+
+// goOn takes the next step of what a side has begun, and reports whether it has to wait.
+func (p *pair) goOn(i int) (busy bool) {
+	s := p.sides[i]
+	switch {
+	case s.service.barred || !p.TakesRules(s.service.From) || p.awaits(s.book):
+		return true
+	case s.current == nil && (s.ingress == nil || !s.entered.Parked()):
+		p.out = append(p.out, p.park(s)...)
+		return true
+	}
+	staged := s.staged()
+	if c := s.current; c != nil && !s.service.whole && len(staged) == 0 { // A waypoint may only have lost its rule.
+		if l, ok := p.usable(i, c); ok {
+			p.out = append(p.out, p.lay(s.book, c, l, true)...)
+			return true
+		}
+	}
+	for _, c := range staged {
+		if l, ok := p.usable(i, c); ok {
+			p.out = append(p.out, p.lay(s.book, c, l, p.ready(c))...)
+			return true
+		}
+	}
+	if !slices.ContainsFunc(staged, func(c *fabric.Chain) bool { return c.Egress() == nil && p.now-c.Date() <= patience }) {
+		p.out = append(p.out, p.retire(s.book)...)
+		return len(staged) > 0
+	}
+	return false
+}
+
+// usable returns the layout that a chain has reserved, if that is apart from the partner's, lawful, and would deliver.
+func (p *pair) usable(i int, c *fabric.Chain) (l layout, ok bool) {
+	s, egress := p.sides[i], c.Egress()
+	if egress == nil || !s.fits(c) || len(egress.Reserved) < len(c.Stops)-1 || p.clashes(i, p.footprint(c)) {
+		return l, false
+	}
+	l = layout{stops: c.Stops, reserved: egress.Reserved}
+	var path route.Route
+	for k, stop := range c.Stops[1:] {
+		from, hops := c.Stops[k].Switch, l.reserved[k].Hops
+		if end, state := p.Travel(from, hops); end != stop.Switch || state != fabric.Open || p.fails(s.book, stop.Switch) && c.Rules[k+1] == nil {
+			return l, false
+		}
+		l.legs = append(l.legs, hops)
+		p.Extend(&path, from, hops)
+	}
+	// The shape shows that the egress has reported the ways that were decided.
+	return l, l.shape(p.salt(s)) == c.Shape && s.Oversteps(path) == lawful.None && (c != s.current || slices.Contains(c.Rules, nil))
+}
+
+// salt keeps a chain whose reservation was lost in a boot from ever being laid again.
+func (p *pair) salt(s *side) uint64 { return p.View.Position(s.service.To).Boot }
+
+// targets returns the route that each side is to move to, or nil.
+func (p *pair) targets() (targets [2]*route.Route) {
+	needs := func(i int) bool { return p.sides[i] != nil && !p.sides[i].sound }
+	if needs(0) && needs(1) {
+		if targets, ok := p.jointly(); ok {
+			return targets
+		}
+		for i, s := range p.sides { // The first that can be carries traffic.
+			if targets[i] = p.apart(i, route.Route{}); targets[i] != nil && !s.service.barred {
+				return targets
+			}
+			targets[i] = nil
+		}
+		return targets
+	}
+	for i := range p.sides {
+		if !needs(i) {
+			continue
+		}
+		if targets[i] = p.apart(i, p.heldByOther(i)); targets[i] != nil || p.sides[1-i] == nil {
+			return targets
+		}
+		// The other makes room: by giving up backups if that will do, and else by moving.
+		if path := p.pathOf(p.sides[1-i]); path != nil {
+			if targets[i], targets[1-i] = p.apart(i, *path), path; targets[i] != nil {
+				return targets
+			}
+		}
+		if targets, ok := p.jointly(); ok {
+			return targets
+		}
+		targets = [2]*route.Route{}
+	}
+	for i, s := range p.sides {
+		if s != nil && s.sound && !s.busy {
+			if r := p.apart(i, p.heldByOther(i)); r != nil && p.improves(i, *r) {
+				targets[i] = r
+				break
+			}
+		}
+	}
+	return targets
+}
+
+// apart returns a side's route beside what the other uses, or nil.
+func (p *pair) apart(i int, used route.Route) *route.Route {
+	if r, ok := p.route(p.sides[i].book, p.beside(used)); ok && p.sides[i].Breach == lawful.None && p.TakesRules(p.sides[i].service.To) {
+		return &r
+	}
+	return nil
+}
+
+func (p *pair) jointly() (targets [2]*route.Route, ok bool) {
+	for _, s := range p.sides {
+		if s.service.barred || !p.TakesRules(s.service.From) || !p.TakesRules(s.service.To) {
+			return targets, false
+		}
+	}
+	routes, ok, _ := lawful.PairOf(p.plan, p.sides[0].Service, p.sides[1].Service, func(i int, ban diverse.Ban) (route.Route, bool) {
+		return p.route(p.sides[i].book, ban)
+	}).Find()
+	return [2]*route.Route{&routes[0], &routes[1]}, ok
+}
+
+// pathOf returns a side's present path as a route, if it could be laid again as it is.
+func (p *pair) pathOf(s *side) *route.Route {
+	c := s.current
+	if !s.service.works || s.service.onBackup || !s.fits(c) {
+		return nil
+	}
+	r, waypoints := route.Route{Switches: []uint32{uint32(s.service.From)}, Waypoint: route.NoWaypoint}, []int(nil)
+	for i, stop := range c.Stops {
+		if stop.Filter {
+			waypoints = append(waypoints, len(r.Links))
+		}
+		if send := c.Rules[i].Send; send != nil {
+			p.Extend(&r, stop.Switch, send.Hops)
+		}
+	}
+	if len(waypoints) > 0 {
+		r.Waypoint, r.Further = waypoints[0], waypoints[1:]
+	}
+	if len(r.Links) != len(r.Switches)-1 || slices.ContainsFunc(r.Links, func(id uint32) bool { return p.going[id] == never }) {
+		return nil
+	}
+	return &r
+}
+
+// improves reports whether a sound side would gain by a route. Each gain is strict, so the two cannot chase each other.
+func (p *pair) improves(i int, r route.Route) bool {
+	s := p.sides[i]
+	path := p.pathOf(s)
+	if path == nil {
+		return true
+	}
+	isShaky := func(id uint32) bool { return p.going[id] == shaky }
+	if was, is := slices.ContainsFunc(path.Links, isShaky), slices.ContainsFunc(r.Links, isShaky); was != is || r.Cost != path.Cost {
+		return was && !is || was == is && r.Cost < path.Cost
+	}
+	working := 0
+	for _, way := range s.current.Egress().Reserved {
+		if _, state := p.Travel(way.From, way.Hops); way.Protects.Hop != 0 && state == fabric.Open {
+			working++
+		}
+	}
+	l, ok := p.reservation(i, r, route.Route{})
+	return ok && len(l.reserved)-len(l.legs) > working
+}
+
+// reservation lays out a route, with a backup for each hop that can have one apart from the partner and from some room for it.
+func (p *pair) reservation(i int, r, room route.Route) (l layout, ok bool) {
+	s := p.sides[i]
+	if l, ok = p.layout(s.book, r); !ok {
+		return l, false
+	}
+	var crossings []fabric.Crossing
+	for k, leg := range l.legs {
+		l.reserved = append(l.reserved, segment.Way{From: l.stops[k].Switch, Hops: leg})
+		crossings, _, _ = p.AppendCrossings(crossings, l.stops[k].Switch, segment.Unprotected, leg)
+	}
+	ban, size := p.beside(join(p.heldByOther(i), room)), 0
+	for _, c := range crossings {
+		var within leeway
+		p.narrow(&within, s.Terms, r.Cost, ban, c)
+		if hops := p.backup(p.guard(c), &within, useless); hops != nil && size+len(hops)+3 <= maxReserved {
+			l.reserved, size = append(l.reserved, segment.Way{From: c.Switch, Protects: c.Turn, Hops: hops}), size+len(hops)+3
+		}
+	}
+	return l, true
+}
+
+// stage reserves a route for a side, and lays all its rules but the first.
+func (p *pair) stage(i int, r, room route.Route) {
+	s := p.sides[i]
+	l, ok := p.reservation(i, r, room)
+	if !ok {
+		return
+	}
+	c := s.chain(l.stops, l.shape(p.salt(s)))
+	if c != s.current {
+		p.out = append(p.out, p.lay(s.book, c, l, len(c.Stops) == 1)...)
+	}
+	s.held = join(s.held, r)
+	for _, way := range l.reserved {
+		p.Extend(&s.held, way.From, way.Hops)
+	}
+}
+
+// park returns the steps that have a side's ingress send its packets nowhere, and retire all its chains.
+func (p *pair) park(s *side) []step {
+	c := segment.Chain{From: s.service.claim().Circuit, Stops: []segment.Stop{{Switch: s.service.From}, {Switch: s.service.To}}, Terms: s.Digest}
+	r := s.Rule(&c, 0, segment.Hops{segment.Nowhere})
+	r.Send.Class, r.Retired = segment.Unprotected, s.highest
+	first, _ := p.setting(s.service.From, r.Entry())
+	return p.entering(s.book, []step{first})
+}
+
+// evict has a side give up a path that is of no use. Either end can do that.
+func (p *pair) evict(s *side) {
+	if s.current != nil {
+		p.out = slices.Concat(p.out, p.park(s), removals(s.current)[1:])
+	}
+}

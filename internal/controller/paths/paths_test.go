@@ -1,0 +1,438 @@
+package paths_test
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cairn-sdn/cairn/internal/controller/paths"
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/state/fabric"
+	"github.com/cairn-sdn/cairn/internal/state/lawful"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
+	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
+	"github.com/cairn-sdn/cairn/lab/workload/gen"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// network reads links such as "a-b:15", which cost 10 unless they say. A port is named after the neighbour.
+// Switches whose names start with f are firewalls. The switch z is in the region south, and the others in north.
+func network(links string) *netfile.Network {
+	n := new(netfile.Network)
+	for link := range strings.FieldsSeq(links) {
+		l := netfile.Link{Cost: 10}
+		_, _ = fmt.Sscan(strings.NewReplacer("-", " ", ":", " ").Replace(link), &l.A, &l.B, &l.Cost)
+		l.APort, l.BPort = l.B, l.A
+		n.Links = append(n.Links, l)
+		for _, name := range [...]string{l.A, l.B} {
+			sw := netfile.Switch{Name: name, Region: "north", Role: netfile.Core}
+			if name[0] == 'f' {
+				sw.Role = netfile.Firewall
+			} else if name == "z" {
+				sw.Region = "south"
+			}
+			if !slices.Contains(n.Switches, sw) {
+				n.Switches = append(n.Switches, sw)
+			}
+		}
+	}
+	return n
+}
+
+// laid returns a settled world with the service "pay", from a to z.
+func laid(t *testing.T, links string, via netfile.Role) *world {
+	n := network(links)
+	n.Services = []netfile.Service{{Name: "pay", Prefix: netip.MustParsePrefix("10.0.0.0/8"), From: "a", To: "z"}}
+	if via != "" {
+		n.Policies = []netfile.Policy{{FromRegion: "north", ToRegion: "south", Via: via}}
+	}
+	w := newWorld(t, n, 1)
+	w.settle()
+	return w
+}
+
+const twoFirewalls = "a-f1 f1-z a-f2:20 f2-z"
+
+func (w *world) pay() *plan.Service { return &w.View.Plan().Services()[0] }
+
+func (w *world) device(name string) *device { return w.devices[w.id(name)] }
+
+// linkTo returns that from a to a neighbour.
+func (w *world) linkTo(b string) plan.Link {
+	id, _ := w.View.Plan().LinkAt(w.id("a"), b)
+	return w.View.Plan().Link(id)
+}
+
+// expect checks the switches that pay's packets cross, which are none if they are lost.
+func (w *world) expect(want string) {
+	w.tb.Helper()
+	var names []string
+	if trip := w.plane().send(probeOf(*w.pay())); trip.out != nil {
+		for _, sw := range trip.switches {
+			names = append(names, w.View.Plan().Switch(sw).Name)
+		}
+	}
+	if got := strings.Join(names, " "); got != want {
+		w.tb.Fatalf("the path is %q, and not %q", got, want)
+	}
+}
+
+func (w *world) expectStatus(state fabric.State, why fabric.Reason, sw, port string) {
+	w.tb.Helper()
+	w.report(time.Millisecond, 1)
+	if s := fabric.New(w.View).Status(w.pay()); s.State != state || s.Why != why || why != fabric.None && (s.Switch != w.id(sw) || s.Port != port) {
+		w.tb.Fatalf("the status is %+v: %v", s, s.Why)
+	}
+}
+
+// decided has the world decide a round, and returns the kinds of the steps by switch.
+func (w *world) decided() map[string][]segment.Kind {
+	w.report(paths.Tick, 1)
+	kinds := map[string][]segment.Kind{}
+	for sw, change := range w.decide(nil) {
+		for _, s := range must(segment.Steps(change)) {
+			name := w.View.Plan().Switch(sw).Name
+			kinds[name] = append(kinds[name], segment.KindOf(s.Key))
+		}
+	}
+	return kinds
+}
+
+func TestADeadSwitchIsPassedWithNoDecision(t *testing.T) {
+	w := laid(t, "a-b b-z a-c c-d d-z", "")
+	w.expectStatus(fabric.Protected, fabric.None, "", "")
+	if rules := w.device("b").table.Rules; len(rules) > 0 {
+		t.Errorf("a transit switch has %v", rules)
+	}
+	w.device("b").dead = true
+	w.expect("a c d z")
+	w.expectStatus(fabric.Carrying, fabric.OnBackup, "a", "b")
+}
+
+func TestABrokenBackupInUseIsMendedAndItsServiceLeftAlone(t *testing.T) {
+	w := laid(t, "a-b b-z a-c:20 c-z a-d d-e e-z", "")
+	w.device("b").dead, w.device("c").dead = true, true
+	w.expect("")
+	if kinds := w.decided(); len(kinds) != 1 || !slices.Equal(kinds["a"], []segment.Kind{segment.KindBackup}) {
+		t.Fatal(kinds)
+	}
+	w.deliver()
+	w.expect("a d e z")
+}
+
+func TestAServiceGoesRoundASwitchThatMendsNothing(t *testing.T) {
+	w := laid(t, "a-b b-c c-z b-d:20 d-z b-e e-g g-z a-h:50 h-z", "")
+	w.device("b").deaf, w.device("c").dead, w.device("d").dead = true, true, true
+	for range 55 {
+		w.step(paths.Tick)
+	}
+	w.expect("a b e g z")
+}
+
+func TestADeadFirewallIsReplacedInOneRound(t *testing.T) {
+	w := laid(t, twoFirewalls, "firewall")
+	w.device("f1").dead = true
+	w.expect("")
+	w.step(paths.Tick)
+	w.expect("a f2 z")
+}
+
+func TestAWorkingPathTurnsToANewFirewallOnlyOnceThatIsReported(t *testing.T) {
+	w := laid(t, twoFirewalls, "firewall")
+	w.dear[wireOf(w.linkTo("f1"))], w.device("z").deaf = 100, true
+	for range 40 {
+		w.step(longest)
+		w.expect("a f1 z")
+	}
+	w.device("z").deaf = false
+	w.settle()
+	w.expect("a f2 z")
+	if len(w.device("f1").table.Rules) > 0 || len(w.device("z").table.Rules) != 1 {
+		t.Error("the old chain stays")
+	}
+}
+
+func TestEitherEndAloneStopsADemotedFirewall(t *testing.T) {
+	for _, hears := range []string{"a", "z"} {
+		w := laid(t, "a-f1 f1-z f1-f2:90", "firewall")
+		for _, d := range w.devices {
+			d.deaf = d.id != w.id(hears)
+		}
+		w.change(&pb.PlanEdit{Switches: []*pb.PlanSwitchEdit{{Name: "f1", Region: "north", Role: "core"}}})
+		if s := fabric.New(w.View).Status(w.pay()); s.Breach != lawful.Evades || s.Path == nil {
+			t.Errorf("the status is %+v", s)
+		}
+		w.step(paths.Tick)
+		w.expect("")
+	}
+}
+
+func TestARevokedFirewallKnowsNoTagThatIsStillTaken(t *testing.T) {
+	w := laid(t, twoFirewalls, "firewall")
+	stolen := w.device("f1").table.Rules[0]
+	w.Revoke(w.S[w.id("f1")])
+	w.device("f1").dead = true
+	w.settle()
+	w.expect("a f2 z")
+	for _, name := range []string{"f2", "z"} {
+		for _, r := range w.device(name).table.Rules {
+			if r.Arrival.Tag == stolen.Arrival.Tag || r.Arrival.Tag == stolen.Send.Leg.Tag {
+				t.Errorf("%s takes a tag that the thief knows", name)
+			}
+		}
+	}
+}
+
+func TestASwitchIsToldNoTagForRulesThatItMakesUp(t *testing.T) {
+	w := laid(t, "a-f1 f1-z a-f2:20 f2-z", "firewall")
+	forged, liar := w.device("f1").table.Rules[0], w.device("f2")
+	forged.Chain.Stops = slices.Clone(forged.Chain.Stops)
+	forged.Chain.Stops[1].Switch, forged.Chain.Serial = liar.id, 7
+	liar.decided[forged.Entry().Key], liar.decided["\x06junk"] = forged.Entry().Value, "junk"
+	w.report(paths.Tick, 1)
+	changes := w.decide(nil)
+	if change := changes[liar.id]; len(changes) != 1 || len(change.Set) > 0 || len(change.Remove) != 2 {
+		t.Fatal(changes)
+	}
+}
+
+func TestAPathLeavesAFirewallThatLosesItsPackets(t *testing.T) {
+	w := laid(t, twoFirewalls, "firewall")
+	fault := segment.Condition{Kind: segment.ApplianceCutOff, Port: "box"}
+	w.device("f1").faults[fault] = true
+	w.expectStatus(fabric.Stopped, fabric.ApplianceDown, "f1", "box")
+	w.step(paths.Tick)
+	w.expect("a f2 z")
+	w.device("f1").faults[fault] = false
+	w.settle()
+	w.expect("a f1 z")
+}
+
+func TestAPathLeavesAFirewallThatInstallsNothing(t *testing.T) {
+	w := laid(t, twoFirewalls, "firewall")
+	w.device("f1").restart(true)
+	w.device("f1").deaf = true
+	w.expectStatus(fabric.Stopped, fabric.MissingRule, "f1", "")
+	for range 35 {
+		w.step(paths.Tick)
+	}
+	for range 60 {
+		w.expect("a f2 z")
+		w.step(longest)
+	}
+}
+
+func TestALinkThatLosesHeadersCarriesNoService(t *testing.T) {
+	for kind, why := range map[segment.ConditionKind]fabric.Reason{segment.NoRoom: fabric.NoRoom, segment.GateShut: fabric.GateShut} {
+		w := laid(t, "a-b b-z a-c:20 c-z", "")
+		w.device("z").faults[segment.Condition{Kind: kind, Port: "b"}] = true
+		w.expectStatus(fabric.Stopped, why, "z", "b")
+		w.step(paths.Tick)
+		w.expect("a c z")
+		w.settle()
+		w.expectStatus(fabric.Carrying, fabric.NoBackup, "a", "c")
+	}
+}
+
+func TestAPortsFaultIsNamed(t *testing.T) {
+	for kind, why := range map[segment.ConditionKind]fabric.Reason{segment.PortMissing: fabric.NoPort, segment.PortDark: fabric.PortDown} {
+		w := laid(t, "a-z", "")
+		w.device("z").faults[segment.Condition{Kind: kind}] = true
+		w.expectStatus(fabric.Stopped, why, "z", "")
+	}
+}
+
+func TestAPathWithNoRouteStaysUnlessItIsDrained(t *testing.T) {
+	w := laid(t, "a-b b-z", "")
+	w.cut[wireOf(w.linkTo("b"))] = true
+	w.settle()
+	w.expectStatus(fabric.Stopped, fabric.LinkDown, "a", "b")
+	clear(w.cut)
+	w.expect("a b z")
+	w.change(&pb.PlanEdit{Drains: []*pb.PlanDrain{{Target: &pb.PlanPort{Switch: uint32(w.id("b"))}, Until: w.View.Time() + 1e9, Reason: "work"}}})
+	w.step(paths.Tick)
+	w.expect("")
+}
+
+func TestPathsKeepOffAnUnsteadyLinkAndASilentSwitch(t *testing.T) {
+	w := laid(t, "a-b b-z a-c:20 c-z", "")
+	for range 4 {
+		w.cut[wireOf(w.linkTo("b"))] = !w.cut[wireOf(w.linkTo("b"))]
+		w.report(paths.Tick, 1)
+	}
+	w.settle()
+	w.expect("a c z")
+	w.report(20*time.Second, 1)
+	w.settle()
+	w.expect("a b z")
+	w.device("b").mute = true
+	for range 30 {
+		w.report(11*time.Second, 1)
+	}
+	w.settle()
+	w.expect("a c z")
+}
+
+func TestAPathTooLongForAHeaderIsCutIntoLegs(t *testing.T) {
+	links, want := "a-n1 n199-z", "a"
+	for i := 1; i < 199; i++ {
+		links, want = links+fmt.Sprintf(" n%d-n%d", i, i+1), want+fmt.Sprint(" n", i)
+	}
+	w := laid(t, links, "")
+	w.expect(want + " n199 z")
+	if legs := w.plane().send(probeOf(*w.pay())).legs; len(legs) != 3 {
+		t.Errorf("it has %d legs", len(legs))
+	}
+}
+
+func TestAfterARecoveryPathsAreLeftAloneWhileSwitchesComeBack(t *testing.T) {
+	w := laid(t, twoFirewalls+" a-z", "firewall")
+	next := w.View.Plan().NextRoster()
+	next.LastRecovery = next.Epoch
+	w.View = must(w.View.Recover(must(next.MarshalVT())))
+	for _, d := range w.devices {
+		d.mute, w.S[d.id].At = true, w.View.Position(d.id)
+	}
+	w.expectStatus(fabric.Stopped, fabric.NotBack, "a", "")
+	for _, name := range []string{"f2", "a", "z", "f1"} {
+		w.device(name).mute = false
+		w.device(name).restart(false)
+		for range 20 {
+			w.report(longest, 1)
+			if difference := w.differs(w.decide(nil)); difference != "" {
+				t.Fatal(difference)
+			}
+			w.deliver()
+			w.expect("a f1 z")
+		}
+	}
+	w.settle()
+	w.expectStatus(fabric.Protected, fabric.None, "", "")
+}
+
+func TestANewConstraintBindsThoughTheIngressHearsNothing(t *testing.T) {
+	for _, deaf := range []bool{false, true} {
+		w := laid(t, "a-b b-z a-c:20 c-z", "")
+		w.device("a").deaf = deaf
+		s := &pb.PlanService{Name: "pay", Prefix: evidence.PrefixBytes(w.pay().Prefix), To: uint32(w.id("z")), Constraints: &pb.ServiceConstraints{AvoidSwitches: []string{"c"}}}
+		w.change(&pb.PlanEdit{Services: []*pb.PlanService{s}})
+		for range 8 {
+			w.step(longest)
+			w.expect("a b z")
+		}
+		w.settle()
+		w.device("b").dead = true
+		w.expect("")
+	}
+}
+
+func TestAnApplicationNeedsLeaveForAHandOverThatCouldEvadeAPolicy(t *testing.T) {
+	for _, sites := range [][]*pb.PlanSite{nil, {{}, {Port: segment.HandOver}}} {
+		w := laid(t, twoFirewalls, "firewall")
+		app := w.Grant(&pb.PlanGrant{Name: "app", Sites: sites})
+		w.commit(time.Millisecond, app.Sign(viewtest.Put("local", "10.9.0.0/16", "z", "z")))
+		w.settle()
+		s, _ := w.View.Service(app.ID, "local")
+		if delivered := w.plane().send(probeOf(s)).out != nil; delivered != (sites != nil) || (fabric.New(w.View).Status(&s).Breach == lawful.None) != delivered {
+			t.Errorf("with the sites %v it is delivered: %v", sites, delivered)
+		}
+	}
+}
+
+func TestOneOwnersBacklogDoesNotHoldUpAnothers(t *testing.T) {
+	w := laid(t, "a-b b-z", "")
+	big, small := w.Grant(&pb.PlanGrant{Name: "big", ServicesPerSwitch: 9000, Rate: 9000}), w.Grant(&pb.PlanGrant{Name: "small"})
+	for i := range 30 {
+		var operations []*pb.Operation
+		for k := range 100 {
+			operations = append(operations, viewtest.Put(fmt.Sprint("n", i, "-", k), fmt.Sprintf("11.%d.%d.0/24", i, k), "a", "z"))
+		}
+		w.commit(time.Millisecond, big.Sign(operations...))
+	}
+	w.commit(time.Millisecond, small.Sign(viewtest.Put("one", "12.0.0.0/8", "a", "z")))
+	w.step(paths.Tick)
+	s, _ := w.View.Service(small.ID, "one")
+	if rules := len(w.device("a").table.Rules); w.plane().send(probeOf(s)).out == nil || rules > 1100 || w.View.NumServices() != 3002 {
+		t.Fatalf("the first round lays %d of %d, and not the small owner's", rules, w.View.NumServices())
+	}
+	w.settle()
+	if rules := len(w.device("a").table.Rules); rules != 3002 {
+		t.Errorf("%d are laid in the end", rules)
+	}
+}
+
+func TestAWideClaimWaitsForAllThatLieWithinIt(t *testing.T) {
+	n := network("a-z a-b")
+	for i := range 1500 { // They have no route.
+		n.Services = append(n.Services, netfile.Service{Name: fmt.Sprint("q", i), Prefix: netip.MustParsePrefix(fmt.Sprintf("10.%d.%d.0/24", 1+i/250, i%250)), From: "a", To: "b"})
+	}
+	n.Services = append(n.Services, netfile.Service{Name: "pay", Prefix: netip.MustParsePrefix("10.0.0.0/8"), From: "a", To: "z"})
+	w := newWorld(t, n, 1)
+	w.device("b").dead = true
+	for range 4 {
+		w.step(paths.Tick)
+		for _, s := range w.View.Plan().Services()[1:] {
+			if w.plane().send(probeOf(s)).out != nil {
+				t.Fatalf("pay takes the packets of %s", s.Name)
+			}
+		}
+	}
+	w.expect("a z")
+}
+
+func TestARemovedServicesFirstSwitchIsAskedToAcknowledge(t *testing.T) {
+	w := laid(t, "a-z", "")
+	app := w.Grant(&pb.PlanGrant{Name: "app"})
+	w.commit(time.Millisecond, app.Sign(viewtest.Put("brief", "11.0.0.0/8", "a", "z")))
+	w.commit(time.Millisecond, app.Sign(viewtest.Remove("brief")))
+	w.report(40*time.Second, 1)
+	if w.settle(); w.View.Acknowledged(w.id("a")) == 0 {
+		t.Error("it has acknowledged nothing, so the number is never free")
+	}
+}
+
+func TestNothingIsDecidedBeforeTheUpgradeIsFinal(t *testing.T) {
+	n := network("a-z")
+	n.Services = []netfile.Service{{Name: "pay", Prefix: netip.MustParsePrefix("10.0.0.0/8"), From: "a", To: "z"}}
+	net := viewtest.Of(t, must(bootstrap.New(n, bootstrap.Options{Seed: 1, Rules: evidence.Rules3}))).Boot().Connect()
+	for _, s := range net.S {
+		net.Commit(s.Report(viewtest.Set(segment.Condition{Kind: segment.Forwards}.Entry().Flow())))
+	}
+	r, _ := paths.RoundAt(net.View, 0)
+	if changes := new(paths.Deriver).Derive(r, nil); changes != nil {
+		t.Error(changes)
+	}
+}
+
+// The property test's networks are too small to have a storm, or to meet a round's bounds.
+func TestAFreshDeriverAgreesInAStorm(t *testing.T) {
+	made := must(gen.Generate("national-grid", 1, gen.Overrides{Switches: new(2400), Services: new(4000), Rate: new(3000), Seconds: new(8)}))
+	s, events := newStorm(t, made.Network, 3000), made.Events
+	for i := -80; len(events) > 0; i++ {
+		for ; len(events) > 0 && events[0].At < time.Duration(i)*paths.Tick; events = events[1:] {
+			s.play(events[0])
+		}
+		before := s.View.Time()
+		if s.tick(); i%13 != 0 {
+			continue
+		}
+		r, _ := paths.RoundAt(s.View, before)
+		decided, again := s.decisions[deliveryTicks-1], new(paths.Deriver).Derive(r, s.routers.At(s.View))
+		for sw := range s.S {
+			if id := s.S[sw].ID; !proto.Equal(decided[id], again[id]) {
+				t.Fatalf("at tick %d switch %d gets %s, or else %s", i, sw, show(decided[id]), show(again[id]))
+			}
+		}
+	}
+	if sum, _ := s.account("in all", 80); sum.rules == 0 || sum.backups == 0 {
+		t.Error("the storm needed no repair")
+	}
+}

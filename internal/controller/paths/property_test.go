@@ -1,0 +1,629 @@
+package paths_test
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/controller/paths"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/fabric"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
+	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+var (
+	firstSeed = flag.Uint64("paths.seed", 1, "the first seed of the property test")
+	numSeeds  = flag.Uint64("paths.seeds", 16, "how many seeds it plays")
+	verbose   = flag.Bool("paths.trace", false, "print its events and decisions")
+)
+
+// trial is a random history of one world, with its judge. It has spells of turmoil, each followed by one in which all must settle.
+type trial struct {
+	*world
+	defect defect
+	apps   []*viewtest.Application
+	epochs []epoch
+	probes []probe
+	// settled is the first epoch since all was last settled, and shocks counts the failures.
+	settled, shocks int
+	// repriced says that a link's cost has changed since then.
+	repriced bool
+	tally    map[string]int
+}
+
+// violation is what a trial panics with.
+type violation string
+
+func (t *trial) violate(kind, format string, args ...any) {
+	t.tally["caught "+kind]++
+	panic(violation(fmt.Sprintf("%s: at version %d, ", kind, t.View.Version()) + fmt.Sprintf(format, args...)))
+}
+
+func (t *trial) trace(format string, args ...any) {
+	if *verbose {
+		fmt.Printf("%d: %s\n", t.View.Version(), fmt.Sprintf(format, args...))
+	}
+}
+
+func pick[T any](rng *rand.Rand, items ...T) T { return items[rng.IntN(len(items))] }
+
+func randomNetwork(rng *rand.Rand) *netfile.Network {
+	n, size := new(netfile.Network), 7+rng.IntN(6)
+	for i := range size {
+		role := netfile.Core
+		if i < 5 {
+			role = []netfile.Role{netfile.Firewall, netfile.NAT}[i%2]
+		}
+		n.Switches = append(n.Switches, netfile.Switch{Name: fmt.Sprint("s", i), Region: []string{"a", "b"}[i/2%2], Role: role})
+	}
+	ring := rng.Perm(size)
+	join := func(a, b int) {
+		cost := 10 + rng.Uint32N(30)
+		for range pick(rng, 1, 1, 1, 2, 3) {
+			port := fmt.Sprint("l", len(n.Links))
+			n.Links = append(n.Links, netfile.Link{
+				A: n.Switches[a].Name, APort: port, B: n.Switches[b].Name, BPort: port,
+				Cost: cost + pick[uint32](rng, 0, 0, 0, 3), Ducts: pick[netfile.Ducts](rng, "", "", "", "", "", "", "d1", "d2", "d1;d3"),
+			})
+		}
+	}
+	for i := range size - 1 {
+		join(ring[i], ring[(i+1)%(size-1)])
+	}
+	join(ring[size-1], ring[0])
+	for range 2 + rng.IntN(size) {
+		if a, b := rng.IntN(size), rng.IntN(size); a != b {
+			join(a, b)
+		}
+	}
+	n.Policies = []netfile.Policy{{FromRegion: "a", ToRegion: "b", Via: pick[netfile.Role](rng, "firewall", "firewall;nat")}}
+	return n
+}
+
+func newTrial(tb testing.TB, seed uint64) *trial {
+	t := &trial{world: newWorld(tb, randomNetwork(rand.New(rand.NewPCG(seed, 0))), seed), tally: map[string]int{}}
+	t.apps = []*viewtest.Application{t.Grant(&pb.PlanGrant{Name: "one"}), t.Grant(&pb.PlanGrant{Name: "two"})}
+	for range 10 {
+		t.write()
+	}
+	t.note()
+	return t
+}
+
+func (t *trial) now() *epoch { return &t.epochs[len(t.epochs)-1] }
+
+// note begins an epoch.
+func (t *trial) note() {
+	t.epochs = append(t.epochs, epoch{t.View.Version(), t.View.Plan(), slices.Collect(t.View.Services())})
+	for _, s := range t.now().services {
+		if !slices.Contains(t.probes, probeOf(s)) {
+			t.probes = append(t.probes, probeOf(s))
+		}
+	}
+}
+
+func (t *trial) name() string { return fmt.Sprint("s", t.rng.IntN(len(t.devices))) }
+
+func (t *trial) constraints() *pb.ServiceConstraints {
+	c, l := new(pb.ServiceConstraints), pick(t.rng, t.links()...)
+	switch t.rng.IntN(9) {
+	case 0:
+		c.AvoidSwitches = []string{t.name()}
+	case 1:
+		c.AvoidLinks = []string{t.View.Plan().Switch(l.A).Name + ":" + l.APort}
+	case 2:
+		c.AvoidDucts = []string{"d1"}
+	case 3:
+		c.MaxCost = 60 + t.rng.Uint64N(100)
+	}
+	return c
+}
+
+// write puts, changes or removes a service or a pair. Few first ends and prefixes make claims nest, and come back.
+func (t *trial) write() {
+	k := t.rng.IntN(len(t.apps))
+	spec := func(name string) *pb.ServiceSpec {
+		if s, has := t.View.Service(t.apps[k].ID, name); has && t.rng.IntN(2) == 0 {
+			spec := t.View.Plan().Spec(s)
+			if t.rng.IntN(2) == 0 {
+				spec.ToMac = fmt.Sprint("02:00:00:00:00:0", t.rng.IntN(9))
+			} else {
+				spec.Constraints = t.constraints()
+			}
+			return spec
+		}
+		return &pb.ServiceSpec{
+			Name: name, Prefix: pick(t.rng, "10.0.0.0/8", "10.1.0.0/16", "10.1.2.0/24", "10.2.0.0/16", "2001:db8::/32"), ToMac: "02:00:00:00:00:01",
+			From: &pb.ServiceEnd{Switch: pick(t.rng, "s5", "s6", t.name()), Port: fmt.Sprint("in", k)}, Constraints: t.constraints(),
+			To: &pb.ServiceEnd{Switch: t.name(), Port: fmt.Sprint("out", k), Vlan: t.rng.Uint32N(3)},
+		}
+	}
+	var operations []*pb.Operation
+	switch name := fmt.Sprint("n", t.rng.IntN(5)); t.rng.IntN(10) {
+	case 0:
+		operations = []*pb.Operation{viewtest.Remove(name)}
+	case 1:
+		s := &pb.PlanService{Name: name}
+		if t.rng.IntN(4) > 0 {
+			s.Prefix = must(netip.MustParsePrefix(pick(t.rng, "192.168.0.0/16", "192.168.1.0/24")).MarshalBinary())
+			s.From, s.To = 5+t.rng.Uint32N(2), uint32(t.id(t.name()))
+		}
+		t.trace("the operators put %v: %v", s, t.change(&pb.PlanEdit{Services: []*pb.PlanService{s}}))
+		return
+	case 2, 3:
+		a, b := spec("main"), spec("spare")
+		if t.rng.IntN(3) > 0 {
+			b.From.Switch, b.To.Switch = a.From.Switch, a.To.Switch
+		}
+		a.Constraints.DiverseFrom, b.Constraints.DiverseFrom = b.Name, a.Name
+		operations = []*pb.Operation{{Put: a}, {Put: b}}
+	default:
+		operations = []*pb.Operation{{Put: spec(name)}}
+	}
+	t.commit(time.Millisecond, t.apps[k].Sign(operations...))
+	t.trace("application %d writes %v", k+1, operations)
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// replan changes what the operators ask for.
+func (t *trial) replan() {
+	l, edit := pick(t.rng, t.links()...), new(pb.PlanEdit)
+	switch t.rng.IntN(6) {
+	case 0, 1:
+		edit.Policies = []*pb.PlanPolicy{{FromRegion: pick(t.rng, "a", "b"), ToRegion: pick(t.rng, "a", "b"), ViaRole: pick(t.rng, "", "firewall", "nat", "firewall;nat", "nat;firewall")}}
+	case 2:
+		row := t.View.Plan().Switch(ident.Switch(t.rng.IntN(7))).Row()
+		row.Role = pick(t.rng, netfile.Core, netfile.Firewall, netfile.NAT)
+		edit.Switches = []*pb.PlanSwitchEdit{plan.WireSwitch(row)}
+	case 3:
+		until := t.View.Time() + pick[int64](t.rng, 2e6, 1e9)
+		edit.Drains = []*pb.PlanDrain{{Target: &pb.PlanPort{Switch: uint32(l.A), Port: pick(t.rng, l.APort, l.APort, "")}, Until: until, Reason: "work"}}
+	case 4: // The cable moves to another neighbour.
+		edit.Unwire = []*pb.PlanPort{{Switch: uint32(l.A), Port: l.APort}}
+		edit.Wire = []*pb.PlanLink{{A: uint32(l.A), APort: l.APort, B: uint32(t.id(t.name())), BPort: fmt.Sprint("m", t.View.Version()), Floor: l.Floor, Ducts: string(t.View.Plan().Ducts(l))}}
+	case 5:
+		port := fmt.Sprint("m", t.View.Version())
+		edit.Wire = []*pb.PlanLink{{A: uint32(l.A), APort: port, B: uint32(l.B), BPort: port, Floor: l.Floor}}
+	}
+	t.trace("the plan gets %v: %v", edit, t.change(edit))
+}
+
+// fail breaks or mends something.
+func (t *trial) fail() {
+	l, d := pick(t.rng, t.links()...), pick(t.rng, t.devices...)
+	kind := t.rng.IntN(12)
+	t.trace("failure %d, of link %v or switch %d", kind, l, d.id)
+	switch kind {
+	case 0, 1, 2:
+		t.cut[wireOf(l)] = true
+	case 3, 4:
+		maps.DeleteFunc(t.cut, func(w wire, _ bool) bool { return int(w.a+w.b)%2 == kind%2 })
+	case 5, 6:
+		t.dear[wireOf(l)], t.repriced = pick[uint32](t.rng, 0, 5, 60), true
+	case 7:
+		d.dead = true
+	case 8:
+		for _, d := range t.devices {
+			if d.dead {
+				d.restart(true)
+			}
+		}
+	case 9:
+		d.restart(d.dead || t.rng.IntN(3) > 0)
+	case 10:
+		d.deaf = !d.deaf
+	case 11: // Its rules are unknown until it has booted and been surveyed.
+		if !d.dead {
+			t.Rekey(t.S[d.id])
+			d.restart(false)
+		}
+	}
+}
+
+// provocation is noted on a decision: the events so far, and the probes that got through by the reported tables.
+type provocation struct {
+	shocks  int
+	working []probe
+}
+
+// spell says which events a turmoil has.
+type spell int
+
+const (
+	anything spell = iota
+	failures
+	// nudges move paths, and give no reason to lose a packet.
+	nudges
+)
+
+func (t *trial) nudge() {
+	k := t.rng.IntN(len(t.apps))
+	if s, has := t.View.Service(t.apps[k].ID, pick(t.rng, "n0", "n1", "main")); has && t.rng.IntN(4) == 0 {
+		spec := t.View.Plan().Spec(s)
+		spec.ToMac = fmt.Sprint("02:00:00:00:01:0", t.rng.IntN(9))
+		t.commit(time.Millisecond, t.apps[k].Sign(&pb.Operation{Put: spec}))
+		t.note()
+		return
+	}
+	sw, extra := ident.Switch(t.rng.IntN(5)), pick[uint32](t.rng, 0, 0, 100)
+	for _, id := range t.View.Plan().LinksOf(sw) {
+		t.dear[wireOf(t.View.Plan().Link(id))], t.repriced = extra, true
+	}
+}
+
+// turmoil plays events while decisions and reports are late, lost and out of order.
+func (t *trial) turmoil(kind spell) {
+	haste := pick(t.rng, 0.15, 0.4, 0.8)
+	for range 150 {
+		switch {
+		case kind == nudges && t.rng.IntN(3) == 0:
+			t.nudge()
+		case kind == nudges || t.rng.IntN(9) > 0:
+		case kind == failures || t.rng.IntN(2) == 0:
+			t.shocks++
+			t.fail()
+		default:
+			pick(t.rng, t.replan, t.write)()
+			t.note()
+		}
+		informed := t.report(pick(t.rng, paths.Tick, longest), haste)
+		if t.rng.IntN(4) > 0 {
+			t.round(informed && kind != anything)
+		}
+		for _, i := range t.rng.Perm(len(t.devices)) {
+			if d := t.devices[i]; len(d.inbox) > 0 && t.rng.Float64() < haste {
+				k := t.rng.IntN(len(d.inbox))
+				l := d.inbox[k]
+				if d.inbox = slices.Delete(d.inbox, k, k+1); t.rng.IntN(5) > 0 {
+					t.install(d, l)
+				}
+			}
+		}
+		t.checkSafety()
+	}
+}
+
+func (t *trial) round(informed bool) {
+	var note *provocation
+	if informed {
+		note = &provocation{shocks: t.shocks}
+		shown := t.plane()
+		shown.table = func(sw ident.Switch) *segment.Table { return &t.devices[sw].shown }
+		for _, s := range t.now().services {
+			exempt := t.repriced && s.Constraints.Wire().GetMaxCost() > 0
+			if trip := shown.send(probeOf(s)); trip.out != nil && !exempt && !slices.ContainsFunc(trip.links, t.drained) {
+				note.working = append(note.working, probeOf(s))
+			}
+		}
+	}
+	changes := t.decide(note)
+	if t.rng.IntN(3) == 0 {
+		if difference := t.differs(changes); difference != "" {
+			t.violate("impure", "%s", difference)
+		}
+		t.tally["fresh derivers"]++
+	}
+}
+
+// install checks that a decision which knew of every failure breaks no path that worked then, and works now.
+func (t *trial) install(d *device, l *letter) {
+	var working []probe
+	p := t.plane()
+	if note, _ := l.note.(*provocation); note != nil && note.shocks == t.shocks {
+		working = slices.DeleteFunc(slices.Clone(note.working), func(in probe) bool { return p.send(in).out == nil })
+	}
+	if !t.take(d, l) {
+		return
+	}
+	t.trace("switch %d takes the decision of %d", d.id, l.version)
+	for _, in := range working {
+		if t.tally["working paths across a change"]++; p.send(in).out == nil {
+			t.violate("broken", "the decision of %d for switch %d stops %v: %s", l.version, d.id, in, show(l.change))
+		}
+	}
+}
+
+func (t *trial) drained(l plan.Link) bool {
+	return slices.ContainsFunc(t.View.Plan().Drains(), func(d plan.Drain) bool { return d.Holds(t.View.Time()) && d.Covers(l) })
+}
+
+// since returns the epochs that have been in force from a version on.
+func (t *trial) since(version uint64) []epoch {
+	i := len(t.epochs) - 1
+	for i > t.settled && t.epochs[i].from > version {
+		i--
+	}
+	return t.epochs[i:]
+}
+
+// checkSafety sends every probe as things are, and again after a further failure that nobody has heard of.
+func (t *trial) checkSafety() {
+	p := t.plane()
+	p.defect, p.entropy = t.defect, t.rng.IntN(6)
+	t.checkProbes(p)
+	l, sw := pick(t.rng, t.links()...), ident.Switch(t.rng.IntN(2*len(t.devices)))
+	p.live = func(o plan.Link) bool { return t.live(o) && (o.A != l.A || o.B != l.B) && o.A != sw && o.B != sw }
+	t.checkProbes(p)
+}
+
+func (t *trial) checkProbes(p *plane) {
+	trips := map[probe]*trip{}
+	for _, in := range t.probes {
+		if !t.devices[in.sw].dead {
+			trips[in] = new(p.send(in))
+			t.checkTrip(in, trips[in])
+		}
+	}
+	// A pair is judged once it has been as it is, with nothing within its claims, since all was settled.
+	for _, a := range t.now().services {
+		b := t.now().partner(a)
+		if b == nil || slices.ContainsFunc(t.since(0), func(e epoch) bool {
+			x, y := e.owner(probeOf(a)), e.owner(probeOf(*b))
+			return x == nil || y == nil || *x != a || *y != *b
+		}) {
+			continue
+		}
+		if ofA, ofB := trips[probeOf(a)], trips[probeOf(*b)]; ofA != nil && ofB != nil && ofA.out != nil && ofB.out != nil {
+			if t.tally["pairs"]++; t.now().shared(a, *b, ofA, ofB) != "" {
+				t.violate("shared", "%v and %v share %s", ofA.switches, ofB.switches, t.now().shared(a, *b, ofA, ofB))
+			}
+			t.tally["pairs on a backup"] += min(1, ofA.backups)
+		}
+	}
+}
+
+func (t *trial) checkTrip(in probe, trip *trip) {
+	some := func(since uint64, holds func(e *epoch, s plan.Service) bool) bool {
+		return slices.ContainsFunc(t.since(since), func(e epoch) bool {
+			return slices.ContainsFunc(e.services, func(s plan.Service) bool { return takes(s, in) && holds(&e, s) })
+		})
+	}
+	if t.tally["packets"]++; trip.looped {
+		t.violate("loop", "%v goes %v", in, trip.switches)
+	}
+	if len(trip.links) > 0 && !some(0, func(e *epoch, s plan.Service) bool { return e.keeps(s, trip) }) {
+		t.violate("constraints", "%v goes by %v", in, trip.links)
+	}
+	if trip.out == nil {
+		return
+	}
+	t.tally["packets on a backup"] += min(1, trip.backups)
+	first, last := t.devices[in.sw].heard, t.devices[trip.at()].heard
+	if !some(first, func(e *epoch, s plan.Service) bool { return *e.owner(in) == s && endsAt(s, trip) }) {
+		t.violate("tenant", "%v comes out at switch %d, %v", in, trip.at(), trip.out)
+	}
+	if !some(max(first, last), func(e *epoch, s plan.Service) bool { return endsAt(s, trip) && e.screened(s, trip) }) {
+		t.violate("waypoint", "%v goes %v, and is filtered at %v; its ends have heard of %d and %d", in, trip.switches, trip.filtered, first, last)
+	}
+}
+
+// calm lets everything settle, with the failures that there are, and checks the result.
+func (t *trial) calm() {
+	for _, d := range t.devices {
+		if d.deaf = false; d.dead && slices.ContainsFunc(t.links(), func(l plan.Link) bool { return t.devices[l.A].dead && t.devices[l.B].dead }) {
+			d.restart(true) // Nobody would report the link between two.
+		}
+	}
+	t.trace("calm")
+	t.report(time.Millisecond, 1)
+	for _, pass := range [...]time.Duration{longest, time.Minute, time.Minute} { // Hold-downs and short drains end.
+		t.report(pass, 1)
+	}
+	if !t.settle() {
+		t.violate("restless", "decisions go on")
+	}
+	if t.checkSettled(); !slices.ContainsFunc(t.devices, func(d *device) bool { return d.dead }) {
+		t.settled = len(t.epochs) - 1
+	}
+	t.repriced = false
+}
+
+func (t *trial) checkSettled() {
+	e, p, f := t.now(), t.plane(), fabric.New(t.View)
+	p.defect = t.defect
+	usable := slices.DeleteFunc(t.links(), func(l plan.Link) bool { return !t.live(l) || t.drained(l) })
+	cost := func(l plan.Link) uint64 { return uint64(l.Floor + t.dear[wireOf(l)]) }
+	steady, inUse := len(t.View.Unsteady()) == 0, map[segment.Leg]bool{}
+	allowed := func(s plan.Service) []plan.Link {
+		return slices.DeleteFunc(slices.Clone(usable), func(l plan.Link) bool { return e.forbids(s, l) })
+	}
+	best := func(s plan.Service) uint64 {
+		least, most := e.cheapest(allowed(s), cost, s.From, s.To, e.roles(s)), s.Constraints.Wire().GetMaxCost()
+		if most > 0 && least > most || t.devices[s.From].dead || t.devices[s.To].dead {
+			return unreachable
+		}
+		return least
+	}
+	for _, s := range e.services {
+		if s.ID == 0 || t.devices[s.From].dead {
+			continue
+		}
+		p.entropy++
+		trip, least := p.send(probeOf(s)), best(s)
+		if status := f.Status(&s); t.defect == sound && (trip.out != nil) != (status.Path != nil) || trip.out != nil && t.defect == sound && !slices.Equal(status.Path, trip.switches) {
+			t.violate("status", "%s goes %v, delivered by %v, and its status is %+v", s.Name, trip.switches, trip.out, status)
+		}
+		if partner := e.partner(s); partner != nil && trip.out == nil {
+			t.checkHalf(p, s, *partner, least < unreachable, allowed)
+		} else if trip.out == nil && least < unreachable {
+			t.violate("down", "%+v has a route, and its packets end at %v: %+v", s, trip.switches, f.Status(&s))
+		}
+		if trip.out == nil {
+			continue
+		}
+		var paid uint64
+		for _, l := range trip.links {
+			if paid += cost(l); t.drained(l) {
+				t.violate("drained", "%+v crosses %v", s, l)
+			}
+		}
+		if t.tally["settled paths"]++; trip.out.MAC != s.ToMAC || len(trip.filtered) != len(e.roles(s)) || !e.keeps(s, &trip) {
+			t.violate("stale", "%+v goes %v, filtered at %v, to %v", s, trip.switches, trip.filtered, trip.out)
+		}
+		for _, leg := range trip.legs {
+			inUse[leg] = true
+		}
+		if steady && e.partner(s) == nil && least < unreachable {
+			if paid != least || trip.backups > 0 {
+				t.violate("dear", "%+v goes by %v, which costs %d and not %d", s, trip.links, paid, least)
+			}
+			t.checkProtection(p, s, &trip, allowed(s))
+		}
+	}
+	for _, d := range t.devices {
+		for _, r := range d.table.Rules {
+			i := slices.IndexFunc(e.services, func(s plan.Service) bool { return s.ID == r.Service })
+			reached := slices.ContainsFunc(usable, func(l plan.Link) bool { return l.A == d.id || l.B == d.id })
+			if reached && r.Arrival != nil && !inUse[*r.Arrival] && i >= 0 && !t.devices[e.services[i].From].dead && p.send(probeOf(e.services[i])).out != nil {
+				t.violate("litter", "switch %d keeps a spare rule of %+v", d.id, e.services[i])
+			}
+		}
+	}
+}
+
+// checkHalf judges one of a pair that is down.
+func (t *trial) checkHalf(p *plane, s, partner plan.Service, routed bool, allowed func(plan.Service) []plan.Link) {
+	e := t.now()
+	if routed && (t.devices[partner.From].dead || p.send(probeOf(partner)).out == nil) && !t.devices[partner.From].dead && !t.devices[partner.To].dead {
+		t.violate("down", "%+v has a route, and neither of the pair carries", s)
+	}
+	plain := func(s plan.Service) bool {
+		return e.roles(s) == nil && s.Constraints.Wire().GetMaxCost() == 0 && !t.devices[s.From].dead && !t.devices[s.To].dead
+	}
+	if !plain(s) || !plain(partner) {
+		return
+	}
+	others := simplePaths(allowed(partner), trip{switches: []ident.Switch{partner.From}}, partner.To)
+	for _, a := range simplePaths(allowed(s), trip{switches: []ident.Switch{s.From}}, s.To) {
+		if i := slices.IndexFunc(others, func(b trip) bool { return e.shared(s, partner, &a, &b) == "" }); i >= 0 {
+			t.violate("down", "%+v could go by %v, and its partner by %v", s, a.links, others[i].links)
+		}
+	}
+}
+
+// checkProtection fails each link of a path, and each switch within a leg, that has a lawful way round.
+func (t *trial) checkProtection(p *plane, s plan.Service, path *trip, allowed []plan.Link) {
+	e := t.now()
+	for i, l := range path.links {
+		from, next, target := path.switches[i], path.switches[i+1], i+1
+		if !slices.Contains(path.stops, i+1) {
+			target++
+		}
+		between := func(o plan.Link) bool { return o.A == l.A && o.B == l.B }
+		fails := []func(plan.Link) bool{between, func(o plan.Link) bool { return o.A == next || o.B == next }}[target-i-1]
+		rest := slices.DeleteFunc(slices.Clone(allowed), func(o plan.Link) bool {
+			return fails(o) || slices.ContainsFunc(t.links(), func(beside plan.Link) bool { return between(beside) && e.fallTogether(beside, o) })
+		})
+		// A parallel link in a duct of its own is a backup as good as any, and a path that comes back meets the failure twice.
+		apart := slices.ContainsFunc(t.links(), func(o plan.Link) bool { return between(o) && !e.fallTogether(l, o) })
+		if apart && target == i+1 || s.Constraints.Wire().GetMaxCost() > 0 || len(slices.DeleteFunc(slices.Clone(path.links), func(o plan.Link) bool { return !fails(o) })) > target-i ||
+			e.cheapest(rest, func(plan.Link) uint64 { return 1 }, from, path.switches[target], nil) >= unreachable {
+			continue
+		}
+		struck := *p
+		struck.live = func(o plan.Link) bool { return t.live(o) && !fails(o) }
+		if t.tally["failures survived"]++; struck.send(probeOf(s)).out == nil {
+			t.violate("unprotected", "%+v goes %v, and has no backup from %d to %d among %v; its packets go %v, and the links left are %v",
+				s, path.switches, from, path.switches[target], t.devices[from].table.Backups, struck.send(probeOf(s)).switches, rest)
+		}
+	}
+}
+
+// play returns the first violation, if there is one.
+func (t *trial) play() (found violation) {
+	defer func() {
+		r := recover()
+		var is bool
+		if found, is = r.(violation); r != nil && !is {
+			panic(r)
+		}
+	}()
+	for _, kind := range [...]spell{anything, nudges, failures, anything, nudges, anything, failures} {
+		t.turmoil(kind)
+		t.calm()
+	}
+	return ""
+}
+
+func TestNoMixtureOfDecisionsMisleadsAPacketAndAllSettles(t *testing.T) {
+	total := map[string]int{}
+	for seed := *firstSeed; seed < *firstSeed+*numSeeds; seed++ {
+		trial := newTrial(t, seed)
+		if found := trial.play(); found != "" {
+			t.Errorf("-paths.seed %d: %s", seed, found)
+		}
+		for what, n := range trial.tally {
+			total[what] += n
+		}
+	}
+	t.Log(total)
+	for _, what := range []string{"packets on a backup", "pairs on a backup", "working paths across a change", "failures survived", "fresh derivers"} {
+		if total[what] == 0 && *numSeeds > 10 {
+			t.Errorf("there were no %s", what)
+		}
+	}
+}
+
+func TestThePropertyTestCatchesPlantedFaults(t *testing.T) {
+	rewriting := func(rewrite func(d *device, s *segment.Step) (keep bool)) func(*trial) {
+		return func(t *trial) {
+			t.tamper = func(d *device, change *pb.RuleChange) *pb.RuleChange {
+				var kept []segment.Step
+				for _, s := range must(segment.Steps(change)) {
+					if rewrite(d, &s) {
+						kept = append(kept, s)
+					}
+				}
+				return segment.Change(change.Boot, kept)
+			}
+		}
+	}
+	with := func(d defect) func(*trial) { return func(t *trial) { t.defect = d } }
+	for _, c := range []struct {
+		name, kind string
+		plant      func(*trial)
+	}{
+		{"no filter is applied", "waypoint", with(skipsFilters)},
+		{"nested claims are ignored", "tenant", with(ignoresNested)},
+		{"any class takes any backup", "constraints", with(ignoresClasses)},
+		{"any class takes a pair's backup", "shared", with(ignoresClasses)},
+		{"a leg's end takes any tag", "tenant", with(ignoresTags)},
+		{"a bundle keeps all its members", "drained", with(ignoresMembers)},
+		{"a waypoint starts a leg again", "loop", with(repeatsLegs)},
+		{"nothing is removed", "waypoint", rewriting(func(_ *device, s *segment.Step) bool { return !s.Remove })},
+		{"no backup is installed", "unprotected", rewriting(func(_ *device, s *segment.Step) bool { return segment.KindOf(s.Key) != segment.KindBackup })},
+		{"a step replaces whatever is there", "broken", rewriting(func(d *device, s *segment.Step) bool {
+			if value, has := d.decided[s.Key]; has {
+				s.Expect = segment.Entry{Value: value}.Fingerprint()
+			}
+			return true
+		})},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(400) {
+				trial := newTrial(t, seed)
+				if c.plant(trial); len(trial.play()) > 0 && trial.tally["caught "+c.kind] > 0 {
+					t.Log("caught by seed", seed)
+					return
+				}
+			}
+			t.Error("no seed catches it")
+		})
+	}
+}

@@ -1,0 +1,143 @@
+package paths
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/fabric"
+	"github.com/cairn-sdn/cairn/internal/state/lawful"
+	"github.com/cairn-sdn/cairn/internal/state/lawful/diverse"
+	"github.com/cairn-sdn/cairn/internal/state/route"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
+)
+
+// maxRivals bounds the waypoints that one route tries to do without.
+const maxRivals = 4
+
+// routers are a round's, made when they are first needed. steady gives nil if no link is shaky.
+type routers struct{ open, steady func() *route.Router }
+
+func (d *Deriver) routers(router *route.Router) routers {
+	x := d.index
+	return routers{
+		open: sync.OnceValue(func() *route.Router { return d.open.Follow(router, slices.Collect(maps.Keys(x.closed))) }),
+		steady: sync.OnceValue(func() *route.Router {
+			if len(x.shunned) == len(x.closed) {
+				return nil
+			}
+			return d.steady.Follow(router, slices.Collect(maps.Keys(x.shunned)))
+		}),
+	}
+}
+
+// find searches without the shaky links first. Every new leg comes from here, so this is where a bandwidth is
+// to be admitted: the links that lack room for it belong in the ban.
+func (r routers) find(search lawful.Searcher, ban diverse.Ban) (route.Route, bool) {
+	if steady := r.steady(); steady != nil {
+		if found, ok := search(steady.Avoiding(ban.Switches, ban.Links)); ok {
+			return found, true
+		}
+	}
+	return search(r.open().Avoiding(ban.Switches, ban.Links))
+}
+
+// route returns the one that a service should take within a ban. Where it can, that does without the waypoints that would not serve it.
+func (w *work) route(b *book, ban diverse.Ban) (route.Route, bool) {
+	if slices.Contains(ban.Switches, uint32(b.service.From)) {
+		return route.Route{}, false
+	}
+	first, ok := w.find(b.Search, ban)
+	for r, found, tries := first, ok, 0; found && tries < maxRivals; tries++ {
+		waypoints := r.Waypoints()
+		i := slices.IndexFunc(waypoints, func(i int) bool { return w.fails(b, ident.Switch(r.Switches[i])) })
+		if i < 0 {
+			return r, true
+		}
+		ban.Switches = append(slices.Clip(ban.Switches), r.Switches[waypoints[i]])
+		r, found = w.find(b.Search, ban)
+	}
+	return first, ok
+}
+
+// fails reports whether a switch between a service's ends loses what it is to filter, or has had its time to install a rule and has not.
+func (w *work) fails(b *book, sw ident.Switch) bool {
+	if sw == b.service.From || sw == b.service.To {
+		return false
+	}
+	stalls := func(c *fabric.Chain) bool {
+		if c == nil {
+			return false
+		}
+		i := slices.IndexFunc(c.Stops, func(stop segment.Stop) bool { return stop.Switch == sw })
+		return i >= 0 && c.Rules[i] == nil && w.now-max(c.Date(), w.ForwardsSince(sw)) > patience
+	}
+	tried := b.others
+	if b.service.works { // A dead switch may keep a retired chain for ever.
+		tried = b.staged()
+	}
+	return w.stations[sw].unfiltering || w.Absent(sw) || stalls(b.current) || slices.ContainsFunc(tried, stalls)
+}
+
+// hops returns those of some links from a switch. Only packets that may go anywhere take bundles, since those can gain links.
+func (x *index) hops(from ident.Switch, links []uint32, bundles bool) segment.Hops {
+	hops := make(segment.Hops, len(links))
+	for i, id := range links {
+		numbers := x.Numbers(from, id)
+		if hops[i] = numbers.Own; bundles && numbers.Bundle != 0 {
+			if _, state, _ := x.Hop(from, numbers.Bundle); state == fabric.Open {
+				hops[i] = numbers.Bundle
+			}
+		}
+		from = x.across(id, from)
+	}
+	return hops
+}
+
+// layout is a path as rules have it. The leg that starts at stops[i] is legs[i].
+type layout struct {
+	stops    []segment.Stop
+	legs     []segment.Hops
+	reserved []segment.Way
+}
+
+// layout cuts a route into legs, at its waypoints and wherever a header is full. It is not ok if that takes too many.
+func (x *index) layout(b *book, r route.Route) (l layout, ok bool) {
+	hops, waypoints := x.hops(b.service.From, r.Links, b.Limits == nil), r.Waypoints()
+	start, size := 0, 0
+	for i, sw := range r.Switches {
+		filter := slices.Contains(waypoints, i)
+		if i == 0 || i == len(hops) || filter || size+hops[i].Size() > segment.MaxLegSize {
+			if l.stops = append(l.stops, segment.Stop{Switch: ident.Switch(sw), Filter: filter}); i > 0 {
+				l.legs = append(l.legs, hops[start:i])
+			}
+			start, size = i, 0
+		}
+		if i < len(hops) {
+			size += hops[i].Size()
+		}
+	}
+	return l, len(l.stops) <= segment.MaxStops
+}
+
+// shape returns a digest of all the layout's hops, and of a number.
+func (l *layout) shape(salt uint64) uint64 {
+	b := binary.BigEndian.AppendUint64(nil, salt)
+	add := func(hops segment.Hops) {
+		for _, a := range append(slices.Clip(hops), 0) {
+			b = binary.BigEndian.AppendUint16(b, uint16(a))
+		}
+	}
+	for _, leg := range l.legs {
+		add(leg)
+	}
+	for _, way := range l.reserved {
+		b = binary.BigEndian.AppendUint32(b, uint32(way.From))
+		add(append(segment.Hops{way.Protects.Hop, way.Protects.Next}, way.Hops...))
+	}
+	sum := sha256.Sum256(b)
+	return max(1, binary.BigEndian.Uint64(sum[:]))
+}

@@ -1,0 +1,182 @@
+package paths
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/fabric"
+	"github.com/cairn-sdn/cairn/internal/state/lawful"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
+)
+
+// service is a planned one, and what the view's rules and links do for it.
+type service struct {
+	plan.Service
+	paired, removed bool
+	// held has the places of its rules, of whatever chain.
+	held []fabric.Place
+
+	// touched says that its verdict and turns are to be worked out again, and shaken that what follows from their passages is.
+	touched, shaken bool
+	verdict
+	turns []*turn
+	// works says that the rules deliver its packets, and withheld that the plan wants them off a link.
+	works, withheld, onBackup bool
+
+	// slot is its place among the broken, from 1.
+	slot int
+	// idle is an era in which seeing to it came to nothing.
+	idle uint64
+}
+
+// verdict is what a service's rules come to, whatever the links' states.
+type verdict struct {
+	// condemned has the rules, and the backups of its class, that its terms forbid.
+	condemned []fabric.Place
+	roles     roleSet
+	// class is that of its chain, if the chain is fresh, and cost what its legs cost.
+	class segment.Class
+	cost  uint64
+	// barred says that its ends allow it no path. whole says that it has a lawful chain with all its rules, and that no waypoint loses its packets.
+	barred, whole bool
+	// unfinished says that its chain is not as it would be made now, or that another is laid beside it. retired says that it has chains to remove.
+	unfinished, retired bool
+	// priced says that the verdict depends on the costs of links that are not among its turns.
+	priced bool
+}
+
+// agenda has the services by what they need.
+type agenda struct {
+	// broken has those that do not deliver, or must leave a link.
+	broken                 []need
+	moving, untidy, priced set[*service]
+	toJudge, toFile        []*service
+}
+
+// need is a broken service. It repeats all that each round asks of every one, since a disaster leaves a hundred thousand.
+type need struct {
+	service          *service
+	from, to         ident.Switch
+	roles            roleSet
+	withheld, unlaid bool
+}
+
+func (a *agenda) setBroken(s *service, is bool) {
+	if last := len(a.broken) - 1; s.slot != 0 {
+		moved := a.broken[last]
+		a.broken[s.slot-1], moved.service.slot = moved, s.slot
+		a.broken[last], a.broken, s.slot = need{}, a.broken[:last], 0
+	}
+	if is {
+		a.broken = append(a.broken, need{s, s.From, s.To, s.roles, s.withheld, len(s.held) == 0})
+		s.slot = len(a.broken)
+	}
+}
+
+func (x *index) touch(s *service) {
+	if s != nil && !s.touched {
+		s.touched, x.toJudge = true, append(x.toJudge, s)
+	}
+}
+
+func (x *index) shake(s *service) {
+	if !s.shaken {
+		s.shaken, x.toFile = true, append(x.toFile, s)
+	}
+}
+
+// settle works out again all that the news has put in doubt.
+func (x *index) settle() {
+	switches := slices.Collect(maps.Keys(x.reclaimed))
+	for i, read := range mapped(switches, x.readClaims) {
+		x.reclaim(switches[i], read)
+	}
+	for _, s := range x.toJudge {
+		if s.paired {
+			other, _ := x.View().Service(s.Owner, s.DiverseFrom())
+			x.touch(x.services[fabric.IngressOf(&other)])
+		}
+	}
+	for some := range slices.Chunk(x.toJudge, 8192) {
+		for i, j := range mapped(some, x.judge) {
+			x.record(some[i], j)
+		}
+	}
+	for _, s := range x.toFile {
+		x.enlist(s)
+	}
+	x.reclaimed, x.toJudge, x.toFile = nil, nil, nil
+}
+
+type judgement struct {
+	verdict
+	crossings []fabric.Crossing
+}
+
+func (x *index) judge(s *service) (j judgement) {
+	if s.removed {
+		return judgement{verdict: verdict{barred: true}}
+	}
+	b := x.book(s)
+	j.condemned, j.roles, j.barred, j.class = b.condemned, rolesOf(b.Roles...), b.Breach != lawful.None, segment.Unprotected
+	j.unfinished, j.retired = len(b.staged()) > 0, b.ingress != nil && len(b.others) > len(b.staged())
+	j.priced = b.entered != nil && !b.entered.Parked() && b.Limits != nil && b.Limits.MaxCost > 0
+	c := b.current
+	if c == nil {
+		return j
+	}
+	j.whole, j.unfinished, j.crossings = true, j.unfinished || !b.fits(c), make([]fabric.Crossing, 0, 24)
+	for i, stop := range c.Stops {
+		ok := c.Rules[i] != nil
+		if ok && i < len(c.Stops)-1 {
+			j.crossings, ok = x.AppendLeg(j.crossings, c, i)
+		}
+		j.whole = j.whole && ok && (!stop.Filter || !x.stations[stop.Switch].unfiltering)
+	}
+	if j.priced = j.priced && !j.whole; b.Fresh(c) {
+		j.class = b.Class(&c.Chain)
+	}
+	if b.Fresh(c) && b.Limits != nil {
+		j.cost = x.Reach(c).Cost
+		j.condemned = append(j.condemned, x.unlawfulBackups(b, &j)...)
+	}
+	return j
+}
+
+func (x *index) record(s *service, j judgement) {
+	for _, at := range s.condemned {
+		x.condemn(at, -1)
+	}
+	for _, at := range j.condemned {
+		x.condemn(at, +1)
+	}
+	s.verdict, s.touched = j.verdict, false
+	x.unprotect(s)
+	x.retrace(s, j.crossings)
+	x.unprotect(s)
+	x.shake(s)
+}
+
+// unprotect has the backups along a path looked at again, if they depend on its service.
+func (x *index) unprotect(s *service) {
+	for i := 0; s.Constraints != "" && i < len(s.turns); i++ {
+		x.stations[s.turns[i].Switch].protected = 0
+	}
+}
+
+// enlist follows a path's passages, and puts its service where it belongs.
+func (x *index) enlist(s *service) {
+	s.works, s.withheld, s.onBackup, s.shaken, s.idle = s.whole, false, false, false, 0
+	for i := 0; i < len(s.turns); i += s.turns[i].passage.Hops() {
+		p := s.turns[i].passage
+		s.works, s.withheld, s.onBackup = s.works && p.Carries(), s.withheld || p.Withheld, s.onBackup || p.Way != fabric.Direct
+	}
+	broken := !s.barred && (!s.works || s.withheld)
+	x.setBroken(s, broken)
+	// A cost is kept to for one backup at a time, so a path with constraints leaves one at once.
+	x.moving.put(s, !s.barred && !broken && (s.unfinished || s.onBackup && s.Constraints != ""))
+	x.untidy.put(s, s.retired)
+	x.priced.put(s, s.priced)
+}

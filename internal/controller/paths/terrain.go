@@ -1,0 +1,159 @@
+package paths
+
+import (
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/costs"
+	"github.com/cairn-sdn/cairn/internal/state/fabric"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
+)
+
+// terrain is the links as searches see them.
+type terrain struct {
+	ends  [][2]ident.Switch
+	role  []roleSet
+	going []going
+	// closed has the links that routes may use and services may not, and shunned those and the shaky ones.
+	closed, shunned set[uint32]
+	unsteady        set[uint32]
+
+	// island has a switch of each switch's island, and roles those that the island has, as of the era mapped.
+	island []ident.Switch
+	roles  []roleSet
+	mapped uint64
+}
+
+// going says whether a new path or backup may take a link.
+type going uint8
+
+const (
+	never going = iota
+	// A shaky link is taken only if there is no other way. It is unsteady, or an end is silent or has lost its filter.
+	shaky
+	good
+)
+
+// roleSet has a bit for each of netfile.Roles.
+type roleSet uint8
+
+func rolesOf(roles ...plan.Role) (set roleSet) {
+	for _, role := range roles {
+		set |= 1 << slices.Index(netfile.Roles, role)
+	}
+	return set
+}
+
+func newTerrain(p *plan.Plan) terrain {
+	t := terrain{ends: make([][2]ident.Switch, p.NumLinks()), going: make([]going, p.NumLinks()), role: make([]roleSet, p.NumSwitches())}
+	for id := range t.ends {
+		l := p.Link(uint32(id))
+		t.ends[id] = [2]ident.Switch{l.A, l.B}
+	}
+	return t
+}
+
+func (t *terrain) across(link uint32, from ident.Switch) ident.Switch {
+	return t.ends[link][0] ^ t.ends[link][1] ^ from
+}
+
+// survey takes in the news of switches and links, and of the links that may have turned unsteady or steady.
+func (x *index) survey(news fabric.News, wavering []uint32) {
+	if len(news.Links)+len(news.Switches)+len(wavering) == 0 {
+		return
+	}
+	x.era++
+	for _, sw := range slices.Compact(news.Switches) {
+		x.reclaimed.put(sw, true)
+		if _, is := x.Unfiltering(sw); is != x.stations[sw].unfiltering {
+			x.stations[sw].unfiltering = is
+			x.touchRulesAt(sw)
+		}
+	}
+	for _, id := range wavering {
+		x.unsteady.put(id, x.View().IsUnsteady(id))
+	}
+	var ends []ident.Switch
+	for _, id := range slices.Concat(news.Links, wavering) {
+		x.grade(id)
+		for _, sw := range x.ends[id] {
+			if x.stirred[sw] != x.era {
+				x.stirred[sw], ends = x.era, append(ends, sw)
+			}
+			numbers := x.Numbers(sw, id)
+			x.rebundle(sw, numbers.Bundle)
+			x.noteHop(sw, numbers)
+		}
+	}
+	for _, sw := range ends {
+		x.stations[sw].isolated = !slices.ContainsFunc(x.plan.LinksOf(sw), func(id uint32) bool { return x.LinkState(id).Carries() })
+	}
+	x.rejudgeDetoured(ends)
+	for s := range x.priced {
+		x.touch(s)
+	}
+}
+
+func (x *index) grade(id uint32) {
+	doubtful := func(sw ident.Switch) bool { return x.Absent(sw) || x.stations[sw].unfiltering }
+	switch {
+	case x.LinkState(id) != fabric.Open:
+		x.going[id] = never
+	case x.unsteady.has(id) || doubtful(x.ends[id][0]) || doubtful(x.ends[id][1]):
+		x.going[id] = shaky
+	default:
+		x.going[id] = good
+	}
+	usable := x.View().Costs().At(id) != costs.Unusable
+	x.closed.put(id, usable && x.going[id] == never)
+	x.shunned.put(id, usable && x.going[id] != good)
+}
+
+func (x *index) touchRulesAt(sw ident.Switch) {
+	x.Entries(sw, 0, func(e segment.Entry, _ int64) bool {
+		if f := x.filing(sw, e); f.genuine {
+			x.touch(x.services[f.ingress])
+		}
+		return true
+	})
+}
+
+// mayConnect reports whether a service's ends take rules, and lie on one island with the roles that it needs. That is far cheaper than a search that fails.
+func (x *index) mayConnect(n *need) bool {
+	return x.sameIsland(n.from, n.to) && x.roles[x.island[n.from]]&n.roles == n.roles && (n.from != n.to || x.TakesRules(n.from))
+}
+
+func (t *terrain) sameIsland(a, b ident.Switch) bool { return t.island[a] == t.island[b] }
+
+// mapIslands must come before mayConnect and sameIsland.
+func (x *index) mapIslands() {
+	if x.mapped == x.era {
+		return
+	}
+	if x.mapped = x.era; x.island == nil {
+		x.island, x.roles = make([]ident.Switch, len(x.stations)), make([]roleSet, len(x.stations))
+	}
+	island := x.island
+	for sw := range island {
+		island[sw] = ident.Switch(sw)
+	}
+	root := func(sw ident.Switch) ident.Switch {
+		for island[sw] != sw {
+			island[sw], sw = island[island[sw]], island[island[sw]]
+		}
+		return sw
+	}
+	for id, ends := range x.ends {
+		if x.going[id] != never && island[ends[0]] != island[ends[1]] {
+			a, b := root(ends[0]), root(ends[1])
+			island[max(a, b)] = min(a, b)
+		}
+	}
+	clear(x.roles)
+	for sw := range island { // Each points to a lower one, which is done.
+		island[sw] = island[island[sw]]
+		x.roles[island[sw]] |= x.role[sw]
+	}
+}
