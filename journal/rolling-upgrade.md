@@ -32,12 +32,16 @@ A block that came whole used to be free to move to any known rules, which was ha
 
 ## Trials
 
-All on four cores of a busy machine, with the real programs of 5be4ffd7. Each ran once unless it says otherwise.
+On four cores of a busy machine unless stated, with the real programs of 5be4ffd7. Each ran once, or as often as it says.
 
 | Trial | Result |
 |---|---|
 | Seven controllers forward, back, forward and finalized; 100 updates and 40 writes a second from old agents and clients; one liar | 6,000 of 6,000 updates, no violation, and a longest gap of 270 ms. The worst 5 s had a p99 of 554 ms, with other tests on the same cores. |
 | The same: how long it took | 94 s, and the load lasted 60. The test's load now lasts 120 s, and it is "not judged" if that is too short. |
+| The test, with 50 updates and 20 writes a second, twice | Finalized after 38 and 40 s, with nothing lost. The worst 5 s had a p99 of 136 ms, and of 1,120 ms with three failed reads while four old releases were being compiled. |
+| The test on two cores, beside two busy loops | Every check held. It finalized after 169 s, so it was "not judged". |
+| Four controllers by the manual, with a pardon, two recoveries, restores and an archive on both sides | Passed five of five on half a core. |
+| Why do 73 services end "off their routes"? | Not the upgrade: 5be4ffd7 alone leaves 74 on that workload. |
 | Finalize with three of seven old, by a `cairnctl` with the check cut out | About one version a second for two minutes, until the hand-in lapsed. Then all went on under rules 3, with nobody convicted. `status` said "7 of 7" in two looks of four. |
 | The same, once controllers say which rules a change in their hands needs | "4 of 7" at best in four looks, and the old ones are named. |
 | 1,000 seeds of the simulator: releases change at random around the move, with up to two liars | No fork, and each finalized once all were upgraded. |

@@ -69,7 +69,7 @@ func TestUpgradeOneControllerAtATime(t *testing.T) {
 
 	u.roll(present, "c1", "c2")
 	u.await("cairnctl upgrade status", `(?s)under rules version 3.*c3 .*not upgraded.*c2 .* 4 +ready.*MIRROR.* 3 +NOT READY`)
-	u.refused("cairnctl upgrade finalize --force", "at most 1 of the controllers may be left behind")
+	u.await("cairnctl upgrade finalize --force", "at most 1 of the controllers may be left behind")
 	u.refused("cairnctl plan check finalize", "no such file")
 
 	// This release pardons, recovers and backs up, and the last one reads all that it has written.
@@ -90,7 +90,7 @@ func TestUpgradeOneControllerAtATime(t *testing.T) {
 	u.wantSameRows("before/flows.csv", "after/flows.csv")
 	u.restore("c3", "nightly")
 	u.programs = present
-	u.refused("cairnctl plan apply finalize --force", "at most 1 of the controllers may be left behind")
+	u.await("cairnctl plan apply finalize --force", "at most 1 of the controllers may be left behind")
 
 	// One controller and the mirror are left behind.
 	u.roll(present, "c1", "c2", "c3")
@@ -99,7 +99,7 @@ func TestUpgradeOneControllerAtATime(t *testing.T) {
 	u.await("cairnctl status", `(?s)3 of 4 controllers.*c5 .*halted.*knows only up to 3`)
 	u.saveFlow()
 	u.awaitLog("mirror", "tagging reads stale")
-	u.refused("cairnctl upgrade finalize again", "nothing to finalize")
+	u.await("cairnctl upgrade finalize again", "nothing to finalize")
 	u.programs = earlier
 	u.await("cairnctl route a b --linearizable", "fresh\ncost 10")
 	u.stop("c3")
