@@ -45,7 +45,7 @@ A later correction still waits for the last drain, and `status` now says so.
 | An archive's silence, its retirement, and the week of doubt after that | By the controller's clock alone. The archive's dates only order its claims. |
 | A version's age at a controller, a mirror or a copy, and their metrics | Counted from the last version that came while it was fresh. Only a process that has never been fresh compares clocks. |
 | A stale answer's age at a client | Bounded on both sides by the controllers' ages. With fewer than three in reach, or when a watch's mirror falls silent, a fast clock still overstates it. |
-| A draft's expiry | From the cluster's time and the answer's age. A desk that was a year ahead made a change good for a year. |
+| A draft's expiry | A desk's clock adds at most a minute to the cluster's time and the answer's age. One that was a year ahead made a change good for a year. |
 | `drain` refuses if the desk and the cluster differ by a minute | Kept. Nothing says which is wrong, and a drain that is dated by a wrong cluster ends early once that restarts. |
 | A recovery order's times, and tokens | Kept. They pass between machines that share nothing but the time of day, and a refusal names the clock. |
 | Agents | They compare none. A link's price has a logical clock, a poll may show its certificate instead, and a round trip is by one clock. |

@@ -226,8 +226,8 @@ be repeated. A change may add, remove, replace or move one controller at most.`,
 		if p, err = change.EndingDrains(p, now); err != nil {
 			return err
 		}
-		// A stale plan's time is long past.
-		if p, err = p.Expiring(now.Add(max(time.Since(now), 0)).Add(*life)); err != nil {
+		// A stale plan's time is long past. But a clock that is ahead must not prolong the change.
+		if p, err = p.Expiring(now.Add(min(max(time.Since(now), 0), from.age+time.Minute)).Add(*life)); err != nil {
 			return err
 		}
 		if p.BearsOnRoutes() {

@@ -65,6 +65,8 @@ func warnIfStale(cmd *cobra.Command, asOf client.AsOf) {
 type outset struct {
 	plan *plan.Plan
 	now  time.Time
+	// age is how long ago now was, if the plan is stale.
+	age time.Duration
 	// cabling gives the state of the links, or nil for a network that is not built yet.
 	cabling func() (*change.Cabling, error)
 	// desk is empty if there is no connection.
@@ -88,7 +90,7 @@ func (connect Connect) starting(cmd *cobra.Command) func() (outset, error) {
 			defer cluster.Close()
 			p, asOf, err := cluster.Plan(cmd.Context())
 			warnIfStale(cmd, asOf)
-			return outset{p, asOf.Time, func() (*change.Cabling, error) {
+			return outset{p, asOf.Time, asOf.Age, func() (*change.Cabling, error) {
 				cluster, err := connect()
 				if err != nil {
 					return nil, err
@@ -101,7 +103,7 @@ func (connect Connect) starting(cmd *cobra.Command) func() (outset, error) {
 		if err != nil {
 			return outset{}, err
 		}
-		return outset{d.result(), time.Now(), func() (*change.Cabling, error) { return d.cabling(), nil }, ""}, nil
+		return outset{d.result(), time.Now(), 0, func() (*change.Cabling, error) { return d.cabling(), nil }, ""}, nil
 	}
 }
 
@@ -111,7 +113,7 @@ func outsetIn(path string) (outset, error) {
 	if err != nil {
 		return outset{}, err
 	}
-	return outset{held.Head.View.Plan(), time.Now(), func() (*change.Cabling, error) { return nil, nil }, ""}, nil
+	return outset{held.Head.View.Plan(), time.Now(), 0, func() (*change.Cabling, error) { return nil, nil }, ""}, nil
 }
 
 // liveCabling reads the links, and the fences too if it is for services, which alone heed them.
