@@ -26,6 +26,19 @@ Only the last was built. The others were turned down by reading.
 
 Kept blocks, contacts and cookie keys are not watched: they are copies, and the manual lets an operator delete them.
 
+## Measured
+
+An append of 3 KB and its sync, 3,000 times a run, in turn with and without the watch, on a busy shared machine:
+
+| Disk | Without, µs | With, µs |
+|---|---|---|
+| tmpfs | 6.6, 7.2, 7.9, 8.6 | 16.5, 26.4, 22.1, 21.4 |
+| ext4 | 788, 708, 621, 627 | 893, 651, 766, 695 |
+
+So the four stamps cost about 14 µs a sync. On ext4 the mean rose by 65 µs, which is less than the spread between runs. No storm was timed.
+
+The case of many changes was also run with five forms of `rsync`, with and without `--inplace`, and each stopped the controller. My first run seemed to miss `rsync -a`. In ten more it did so once: `rsync` had skipped the log, whose size and second were the copy's, and replaced only the kept blocks.
+
 ## Left
 
 - Until it is noticed, a tenth of a second at most, the change counts as one of the two faults. No check can do better than that in kind, since the copy may come just after a receipt.

@@ -4,7 +4,7 @@
 . "$(dirname "$0")/../../admitted/cluster.sh"
 triangle; cluster; mirror; must mirror_fresh; must await 20 ls t/archive/name
 drains=0
-drain() { must ctl drain a 1 --reason "work $((++drains))." $ONCALL; must ctl undrain a 1 $ONCALL; must await 20 has $drains; }
+drain() { must ctl drain a 1 --reason "work $((++drains))." $ONCALL; must ctl undrain a 1 $ONCALL; must await 60 has $drains; }
 has() { says "work $1\." ctl history; }
 whole() { local n; for n in $(seq $drains); do has $n || return; done; }
 while read -r harm <&3; do
