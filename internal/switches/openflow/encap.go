@@ -48,7 +48,6 @@ const (
 	NextIsIPv4 = 1 + iota
 	NextIsIPv6
 	NextIsEthernet
-	NextIsNSH
 )
 
 const (

@@ -9,19 +9,20 @@ import (
 
 // On a link, a service's packet is
 //
-//	[Ethernet, a backup's headers]  Ethernet, [outer NSH headers], the leg's NSH header, an IP packet or a whole frame
+//	[a backup: [a wrapper]  Ethernet, MPLS]  [wrappers]  Ethernet, the leg's NSH header, an IP packet or a whole frame
 //
 // The kernel's datapath cannot change an NSH header. So the hops stay as they were written, in nibbles, and a cursor in the
 // destination address says how many nibbles are left. The next one to be read is the highest of those.
 //
 // The leg's header has the service and the leg's index in the path and index fields. Its context has the tag in the high 48 bits,
-// and the last 20 nibbles of the path. An outer header has 32 nibbles, and in its index field the cursor for the header within.
+// and the last 20 nibbles of the path. Earlier hops are in wrappers. A wrapper is Ethernet and NSH round a whole frame, with
+// 32 nibbles in the context, and that frame's cursor in the index field.
 //
-// A backup of up to 15 nibbles is an MPLS header, with the address as more room. Writing that reads nothing of the leg's
-// header, so all the services on a backup share the datapath's cache entries. A longer backup has outer NSH headers.
+// A backup's last 15 nibbles are in an MPLS header and its address. Writing those reads nothing of the leg's header, so all the
+// services on a backup with no wrapper share the datapath's cache entries.
 const (
-	legRoom, outerRoom, labelRoom = 20, 32, 15
-	// widestHop is in nibbles. A header may have up to one less unused, since no hop is split.
+	legRoom, wrapperRoom, labelRoom = 20, 32, 15
+	// widestHop is in nibbles. No hop is split between two headers.
 	widestHop = 4
 
 	cursorBits, entropyBits = 6, 3
@@ -32,8 +33,8 @@ var (
 	// class is a leg's. An MPLS backup has hops there.
 	class  = openflow.EthDstBits.Low(32)
 	cursor = openflow.EthDstBits.Run(32, cursorBits)
-	// onBackup is set in a backup's Ethernet header.
-	onBackup = openflow.EthDstBits.Run(38, 1)
+	// onBackup is set in a backup's Ethernet headers, and wraps in all but the leg's own.
+	onBackup, wraps = openflow.EthDstBits.Run(38, 1), openflow.EthDstBits.Run(39, 1)
 	// marked holds [Mark].
 	marked = openflow.EthDstBits.Run(40, 4)
 	// spread is the hash of the packet's flow, by which parallel links share the load.
@@ -44,17 +45,16 @@ var (
 // No frame with it passes between a link and its twin. BFD is to use such an address too.
 const Mark = 0x7
 
-// LinkMTU is the MTU that a link needs for the longest leg on the longest backup, round a frame of 1,500 bytes with two tags,
-// and for one tag outside it all.
-const LinkMTU = (ethernetSize + 2*tagSize + 1500) + legHeaders*nshSize + (ethernetSize + backupHeaders*nshSize) + tagSize
+// LinkMTU is the MTU that a link needs for the longest leg on the longest backup, round a frame of 1,500 bytes with two tags.
+const LinkMTU = (ethernetSize + 2*tagSize + 1500) + nshSize + (ethernetSize + labelSize) + (legWrappers+backupWrappers)*(ethernetSize+nshSize)
 
 const (
-	ethernetSize, tagSize, nshSize = 14, 4, 24
-	// Each header but the last that is filled holds at least this much.
-	leastInLeg, leastInOuter = legRoom - (widestHop - 1), outerRoom - (widestHop - 1)
+	ethernetSize, tagSize, labelSize, nshSize = 14, 4, 4, 24
 
-	legHeaders    = 2 + (segment.MaxLegSize-leastInLeg-outerRoom+leastInOuter-1)/leastInOuter
-	backupHeaders = 1 + (segment.MaxBackupSize-outerRoom+leastInOuter-1)/leastInOuter
+	// Every header but the outermost may have this much room unused.
+	waste          = widestHop - 1
+	legWrappers    = (segment.MaxLegSize-legRoom-1)/(wrapperRoom-waste) + 1
+	backupWrappers = (segment.MaxBackupSize-labelRoom-1)/(wrapperRoom-waste) + 1
 )
 
 // A hop's code has 1, 2 or 4 nibbles, and the first says how many. None starts with 0, so its value alone says whether a code
@@ -78,7 +78,7 @@ type path struct {
 }
 
 // pack spreads hops over headers, from the innermost, which has that much room. The first two hops share one, so the switch
-// that adds the headers never has to remove one in order to find a backup.
+// that adds the headers never has to remove one in order to find a backup, which Linux would refuse.
 func pack(hops segment.Hops, room int) []path {
 	headers := []path{{}}
 	for i, hop := range slices.Backward(hops) {
@@ -87,7 +87,7 @@ func pack(hops segment.Hops, room int) []path {
 			size += hops[0].Size()
 		}
 		if headers[len(headers)-1].nibbles+size > room {
-			headers, room = append(headers, path{}), outerRoom
+			headers, room = append(headers, path{}), wrapperRoom
 		}
 		h := &headers[len(headers)-1]
 		for c := codeOf(hop); c != 0; c >>= 4 {
@@ -125,12 +125,12 @@ func pushNSH(p path, name uint32) actions {
 	return do
 }
 
-// pushHeaders adds NSH headers, of which the innermost has a name, and an Ethernet header with more bits in its address.
-func pushHeaders(headers []path, name uint32, more uint64) (do actions) {
-	for _, p := range headers {
-		do, name = append(do, pushNSH(p, name)...), uint32(p.nibbles)
+// pushWrappers adds all the headers but the innermost, with more bits in their addresses.
+func pushWrappers(headers []path, more uint64) (do actions) {
+	for inner, p := range headers[1:] {
+		do = slices.Concat(do, pushNSH(p, uint32(headers[inner].nibbles)), pushEthernet(p, more|wraps.Into(1)))
 	}
-	return append(do, pushEthernet(headers[len(headers)-1], more)...)
+	return do
 }
 
 func pushEthernet(p path, more uint64) actions {
@@ -145,7 +145,8 @@ func pushLeg(s *segment.Send) actions {
 	headers := pack(s.Hops, legRoom)
 	headers[0].words[2] |= uint32(s.Leg.Tag << 16)
 	headers[0].words[3] = uint32(s.Leg.Tag >> 16)
-	return pushHeaders(headers, nameOf(s.Leg), class.Into(uint64(s.Class)))
+	ofClass := class.Into(uint64(s.Class))
+	return slices.Concat(pushNSH(headers[0], nameOf(s.Leg)), pushEthernet(headers[0], ofClass), pushWrappers(headers, ofClass))
 }
 
 // bears returns the conditions that a packet be on a leg, with a payload of that kind.
@@ -164,14 +165,14 @@ func bears(l segment.Leg, p segment.Payload) match {
 
 // pushBackup wraps a frame in a backup's headers. The token that it came with is wiped, since the backup's switches must not learn it.
 func pushBackup(hops segment.Hops) actions {
-	do, headers := actions{openflow.EthSrcBits.Load(0), spread.MoveTo(entropy)}, pack(hops, outerRoom)
-	if hops.Size() > labelRoom {
-		return append(do, pushHeaders(headers, 0, onBackup.Into(1))...)
-	}
-	p, labelBits := headers[0], openflow.MPLSLabelBits.Len()
-	do = append(do, openflow.Encap(openflow.MPLS),
-		openflow.MPLSLabelBits.Load(uint64(p.words[1]&(1<<labelBits-1))), openflow.MPLSTTLBits.Load(uint64(p.words[1]>>labelBits)))
-	return append(do, pushEthernet(p, onBackup.Into(1)|class.Into(uint64(p.words[0])))...)
+	headers, labelBits := pack(hops, labelRoom), openflow.MPLSLabelBits.Len()
+	words := headers[0].words
+	return slices.Concat(
+		actions{
+			openflow.EthSrcBits.Load(0), spread.MoveTo(entropy), openflow.Encap(openflow.MPLS),
+			openflow.MPLSLabelBits.Load(uint64(words[1] & (1<<labelBits - 1))), openflow.MPLSTTLBits.Load(uint64(words[1] >> labelBits)),
+		},
+		pushEthernet(headers[0], onBackup.Into(1)|wraps.Into(1)|class.Into(uint64(words[0]))), pushWrappers(headers, onBackup.Into(1)))
 }
 
 // popNSH removes an Ethernet header and the NSH header after it.

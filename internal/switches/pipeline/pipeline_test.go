@@ -173,7 +173,7 @@ func TestARepairReplacesOneFlow(t *testing.T) {
 
 func TestHeadersHoldAnyHopsWithinTheLinksMTU(t *testing.T) {
 	d := newDice(1)
-	for _, limit := range []struct{ size, room, headers int }{{segment.MaxLegSize, legRoom, legHeaders}, {segment.MaxBackupSize, outerRoom, backupHeaders}} {
+	for _, limit := range []struct{ size, room, headers int }{{segment.MaxLegSize, legRoom, 1 + legWrappers}, {segment.MaxBackupSize, labelRoom, 1 + backupWrappers}} {
 		most := 0
 		for range 20_000 {
 			var hops segment.Hops
@@ -183,7 +183,7 @@ func TestHeadersHoldAnyHopsWithinTheLinksMTU(t *testing.T) {
 			}
 			headers := pack(hops, limit.room)
 			for _, h := range slices.Backward(headers) {
-				got += fmt.Sprintf("%08x%08x%08x%08x", h.words[3], h.words[2], h.words[1], h.words[0])[outerRoom-h.nibbles:]
+				got += fmt.Sprintf("%08x%08x%08x%08x", h.words[3], h.words[2], h.words[1], h.words[0])[wrapperRoom-h.nibbles:]
 			}
 			if most = max(most, len(headers)); got != want || headers[0].nibbles > limit.room {
 				t.Fatalf("the headers of %v hold %s, not %s", hops, got, want)
@@ -193,7 +193,7 @@ func TestHeadersHoldAnyHopsWithinTheLinksMTU(t *testing.T) {
 			t.Errorf("hops of the size %d took up to %d headers, and the MTU has room for %d", limit.size, most, limit.headers)
 		}
 	}
-	if LinkMTU != 1684 {
+	if LinkMTU != 1678 {
 		t.Errorf("the manual does not say that links need an MTU of %d", LinkMTU)
 	}
 }

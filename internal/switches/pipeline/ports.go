@@ -60,10 +60,9 @@ func (l Link) flows() []openflow.Flow {
 		admit.Actions = slices.Insert(admit.Actions, 0, openflow.Note(l.Note))
 	}
 	sorted := func(kind uint16, to openflow.Field) match {
-		return match{from(l.Number), ethType.Is(uint64(kind)), to}
+		return match{from(l.Number), ethType.Is(uint64(kind)), openflow.InVLAN(0), to}
 	}
-	carry := append(openflow.Retag(0), nextHop()...)
-	toAgent := Sort.permit(sorted(LinkFrameType, openflow.Exactly(openflow.EthDst, LinkFrameAddress)).With(openflow.InVLAN(0)), openflow.ToListener(Listener))
+	toAgent := Sort.permit(sorted(LinkFrameType, openflow.Exactly(openflow.EthDst, LinkFrameAddress)), openflow.ToListener(Listener))
 	toAgent.Others = []openflow.Instruction{openflow.Metered(l.meter().ID)}
 	flows = append(flows, admit, toAgent)
 	if !l.carries() {
@@ -78,8 +77,8 @@ func (l Link) flows() []openflow.Flow {
 		}
 		hasToken, isMarked := openflow.Exactly(openflow.EthSrc, token), address{}.with(marked, Mark).field()
 		flows = append(flows,
-			Sort.permit(sorted(openflow.TypeNSH, isMarked).With(hasToken), carry...),
-			Sort.permit(sorted(openflow.TypeMPLS, isMarked).With(hasToken), carry...),
+			Sort.permit(sorted(openflow.TypeNSH, isMarked).With(hasToken), nextHop()...),
+			Sort.permit(sorted(openflow.TypeMPLS, isMarked).With(hasToken), nextHop()...),
 			Sort.permit(sorted(LinkFrameType, openflow.Exactly(openflow.EthDst, EchoAddress)).With(hasToken),
 				append(actions{openflow.SetField(openflow.Exactly(openflow.EthDst, LinkFrameAddress))}, stamp...)...))
 	}

@@ -101,7 +101,7 @@ func (d *dice) state() Switch {
 	sw := Switch{
 		Table:       segment.Table{Rules: some(d, 60, d.rule), Backups: some(d, 20, d.backup), Nested: some(d, 10, d.claim)},
 		Adjacencies: map[segment.Adjacency][]string{}, Links: map[string]Link{}, Ports: map[string]Port{},
-		Handover: Port{Number: d.portOrNone(), Screen: screen}, Waypoint: Waypoint{Filter: filter()}, Kernel: d.IntN(2) == 0,
+		Handover: Port{Number: d.portOrNone(), Screen: screen}, Waypoint: Waypoint{Filter: filter()},
 	}
 	if sw.Waypoint.ToAppliance = d.portOrNone(); sw.Waypoint.ToAppliance != 0 {
 		sw.Waypoint.FromAppliance = oneOf(d, sw.Waypoint.ToAppliance, d.port())

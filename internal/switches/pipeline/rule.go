@@ -192,10 +192,6 @@ func (c *Compiler) send(ch *chain, r *segment.Rule) error {
 	}
 	if r.Payload.Prefix.IsValid() {
 		ch.do(openflow.Decap(openflow.NextHeader))
-	} else if c.sw.Kernel {
-		// The kernel keeps a frame's outer tag beside it, and at the end puts that after whichever Ethernet header is then the first.
-		// So the frame gets a tag of VLAN 0, which takes that place. It leaves outside the leg's headers, and the next switch removes it.
-		ch.do(openflow.PushVLAN(0)[0])
 	}
 	ch.do(append(pushLeg(r.Send), nextHop()...)...)
 	return nil

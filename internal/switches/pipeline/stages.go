@@ -67,9 +67,9 @@ var (
 	takesFragments = openflow.Register(6).Low(1)
 	shown          = openflow.Register(7).Low(16)
 	// These name the leg by which a line's frame has arrived.
-	legName, tagLow, tagHigh = openflow.Register(11), openflow.Register(12), openflow.Register(13).Low(16)
+	legName, tagLow, tagHigh = openflow.Register(9), openflow.Register(10), openflow.Register(11).Low(16)
 	// applianceTag is the one that a frame bore when the appliance gave it back.
-	applianceTag = openflow.Register(14).Low(16)
+	applianceTag = openflow.Register(12).Low(16)
 
 	// These are never matched.
 
@@ -79,8 +79,6 @@ var (
 	resume = openflow.Register(8).Run(8, cursorBits)
 	// lastResort is the link to use if none is live and no backup takes the packet.
 	lastResort = openflow.Register(8).Run(16, 16)
-	// These hold the destination address while its Ethernet header is off.
-	savedLow, savedHigh = openflow.Register(9), openflow.Register(10).Low(16)
 )
 
 // The values of takenAs for a line's frame, at its ingress and at the end of a leg.

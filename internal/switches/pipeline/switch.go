@@ -24,8 +24,6 @@ type Switch struct {
 	Handover Port
 	// Waypoint inspects the packets of the rules that have a Filter.
 	Waypoint Waypoint
-	// Kernel says that the bridge uses the kernel's datapath, and not the one in user space.
-	Kernel bool
 	// Tickets are what [Tickets.For] last returned for the table's rules.
 	Tickets Tickets
 }

@@ -28,28 +28,18 @@ func readFlows() (flows []openflow.Flow) {
 				code.Low(12).MoveTo(code.Run(4, 12)), nibble(n).MoveTo(code), cursor.Load(uint64(n)), Choose.next()))
 		}
 	}
-	read(openflow.TypeNSH, outerRoom, nshNibble)
+	read(openflow.TypeNSH, wrapperRoom, nshNibble)
 	read(openflow.TypeMPLS, labelRoom, labelNibble)
 
-	end := address{}.with(cursor, 0)
-	ofLeg, ofBackup := end.with(onBackup, 0), end.with(onBackup, 1)
-	usedUp := func(a address, next uint32) match {
-		return match{code.Is(0), a.field(), ofType(openflow.TypeNSH), openflow.NSHNext.Is(next)}
+	usedUp := func(ethType uint16, wrapping uint64) match {
+		return match{code.Is(0), ofType(ethType), address{}.with(cursor, 0).with(wraps, wrapping).field()}
 	}
-	low, high := openflow.EthDstBits.Low(32), openflow.EthDstBits.Run(32, 16)
-	flows = append(flows,
-		Read.permit(usedUp(end, openflow.NextIsNSH), slices.Concat(
-			actions{openflow.NSHIndex.Bits().Low(cursorBits).MoveTo(resume), low.MoveTo(savedLow), high.MoveTo(savedHigh)}, popNSH(),
-			actions{openflow.Encap(openflow.Ethernet), savedLow.MoveTo(low), savedHigh.MoveTo(high), resume.MoveTo(cursor), Read.next()})...),
-		Read.permit(usedUp(ofBackup, openflow.NextIsEthernet), append(popNSH(), Read.next())...),
-		Read.permit(match{code.Is(0), ofBackup.field(), ofType(openflow.TypeMPLS)},
-			openflow.Decap(openflow.NextHeader), openflow.Decap(openflow.Ethernet), Read.next()))
-	for _, next := range []uint32{openflow.NextIsIPv4, openflow.NextIsIPv6, openflow.NextIsEthernet} {
-		flows = append(flows,
-			Read.permit(usedUp(ofLeg, next).With(lookingAhead.Is(0)), Arrive.next()),
-			Read.permit(usedUp(ofLeg, next).With(lookingAhead.Is(1)), tryBackups()...))
-	}
-	return flows
+	return append(flows,
+		Read.permit(usedUp(openflow.TypeMPLS, 1), openflow.Decap(openflow.NextHeader), openflow.Decap(openflow.Ethernet), Read.next()),
+		Read.permit(usedUp(openflow.TypeNSH, 1).With(openflow.NSHNext.Is(openflow.NextIsEthernet)),
+			slices.Concat(actions{openflow.NSHIndex.Bits().Low(cursorBits).MoveTo(resume)}, popNSH(), actions{Read.next()})...),
+		Read.permit(usedUp(openflow.TypeNSH, 0).With(lookingAhead.Is(0)), Arrive.next()),
+		Read.permit(usedUp(openflow.TypeNSH, 0).With(lookingAhead.Is(1)), tryBackups()...))
 }
 
 // codeFlows go on reading a code that is not whole yet, and turn to the backups once the hop after a failed one is.

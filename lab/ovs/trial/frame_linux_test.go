@@ -42,11 +42,13 @@ func ethernet(ethType uint16, body []byte) frame {
 
 func (f frame) addressed(to, from [6]byte) frame { return slices.Concat(to[:], from[:], f[12:]) }
 
+const dot1Q, dot1AD = 0x8100, 0x88a8
+
 // tagged adds tags, from the outermost. 0 adds none.
 func (f frame) tagged(tags ...uint16) frame {
 	for _, tag := range slices.Backward(tags) {
 		if tag != 0 {
-			f = f.taggedAs(0x8100, tag)
+			f = f.taggedAs(dot1Q, tag)
 		}
 	}
 	return f

@@ -67,6 +67,8 @@ func TestFeatures(t *testing.T) {
 		{"an appliance", crossesAnAppliance},
 		{"the hand-over", handsOverOnce},
 		{"twins", carriesTheOperatorsTraffic},
+		{"the cache in transit", sharesTheTransitCache},
+		{"two hosts on a line", joinsTwoHosts},
 		{"backups, nested headers, frames and ct together", joinsEverything},
 	} {
 		t.Run(trial.name, func(t *testing.T) {
@@ -95,8 +97,8 @@ func joinsEverything(n *network) {
 	n.operate("fw", "filter", tracking...)
 	n.apply()
 	n.expect(everyKind()...)
-	defer n.cut("b")()
+	n.cut("b")
 	n.expect(everyKind()...)
-	defer n.cut("d")()
+	n.cut("d")
 	n.expect(everyKind()...)
 }

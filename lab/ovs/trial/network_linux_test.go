@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -31,7 +33,7 @@ var firstAdjacency = map[string]segment.Adjacency{"a": 1, "e": 1, "b": 11, "fw":
 // The ports that lead outside, where the test has their other ends under the name switch.port.
 // An uplink belongs to the operator's bridge. Red at a and e, and the hand-over at a, have an ingress filter.
 var (
-	tenantPorts = map[string][]string{"a": {"red", "blue", "line", "shared"}, "fw": {"red"}, "e": {"red", "blue", "line"}}
+	tenantPorts = map[string][]string{"a": {"red", "blue", "line", "shared", "host"}, "fw": {"red"}, "e": {"red", "blue", "line", "host"}}
 	uplinks     = []string{"a", "e", "x"}
 )
 
@@ -56,6 +58,8 @@ type node struct {
 	conn *openflow.Conn
 	// frames has the link frames that the agent would get.
 	frames chan openflow.Frame
+	// purges has the cache purged whenever a port changes.
+	purges atomic.Bool
 	// towards has the adjacency for each neighbour.
 	towards map[string]segment.Adjacency
 	// appliance has the ports that a test may put in the waypoint.
@@ -90,7 +94,7 @@ func newNetwork(t *testing.T) *network {
 	n := &network{T: t, switches: map[string]*node{}}
 	for name := range firstAdjacency {
 		n.switches[name] = &node{name: name, lastPort: pipeline.FirstPort - 1, towards: map[string]segment.Adjacency{}, frames: make(chan openflow.Frame, 1<<16),
-			Switch: pipeline.Switch{Adjacencies: map[segment.Adjacency][]string{}, Links: map[string]pipeline.Link{}, Ports: map[string]pipeline.Port{}, Kernel: !inUserSpace()}}
+			Switch: pipeline.Switch{Adjacencies: map[segment.Adjacency][]string{}, Links: map[string]pipeline.Link{}, Ports: map[string]pipeline.Port{}}}
 	}
 	logs := t.TempDir()
 	n.each(func(s *node) error { return s.start(t, filepath.Join(logs, s.name)) })
@@ -251,8 +255,13 @@ func (s *node) dial(t *testing.T, bridge string) (*openflow.Conn, error) {
 		return nil, err
 	}
 	conn, err := openflow.Open(socket, func(e openflow.Event) {
-		if f, is := e.(openflow.Frame); is {
-			s.frames <- f
+		switch e := e.(type) {
+		case openflow.Frame:
+			s.frames <- e
+		case openflow.PortChange:
+			if s.purges.Load() {
+				go func() { _, _ = s.Ask(t.Context(), "revalidator/purge") }() // A failure shows as loss.
+			}
 		}
 	})
 	if err != nil {
@@ -376,7 +385,8 @@ func (n *network) operate(name, bridge string, flows ...string) {
 	n.check(s.sweep(n.Context()))
 }
 
-// cut takes the carrier from the links between two switches, as in "a-b", or from all of one switch's. It returns the repair.
+// cut takes the carrier from the links between two switches, as in "a-b", or from all of one switch's. It returns the repair,
+// which is made when the test ends if not before.
 func (n *network) cut(what string) (repair func()) {
 	n.Helper()
 	name, neighbour, _ := strings.Cut(what, "-")
@@ -386,7 +396,9 @@ func (n *network) cut(what string) (repair func()) {
 func (n *network) cutPorts(name string, ports ...string) (repair func()) {
 	n.Helper()
 	n.check(set(n.switches[name].Space, "down", ports...))
-	return func() { n.check(set(n.switches[name].Space, "up", ports...)) }
+	repair = sync.OnceFunc(func() { n.check(set(n.switches[name].Space, "up", ports...)) })
+	n.Cleanup(repair)
+	return repair
 }
 
 // cache returns the entries of a switch's datapath.

@@ -175,28 +175,31 @@ func (n *network) takeStrays() (strays []string) {
 // linger is the time that a frame gets to come out where it should not. One that takes longer is caught by a later check.
 const linger = 50 * time.Millisecond
 
-// expect sends the probes again and again, until each that should come out has done so three times, since the first packets
-// of a flow take another way through a bridge than the later ones. Nothing else may come out.
+// expect is reach, and nothing else may come out.
 func (n *network) expect(probes ...probe) {
+	n.Helper()
+	defer func() {
+		n.Helper()
+		if strays := n.takeStrays(); len(strays) > 0 {
+			n.Errorf("%d stray frames, such as: %s", len(strays), strays[0])
+		}
+	}()
+	n.reach(probes...)
+}
+
+// reach sends the probes again and again, until each that should come out has done so three times, since the first packets
+// of a flow take another way through a bridge than the later ones.
+func (n *network) reach(probes ...probe) {
 	n.Helper()
 	const times = 3
 	journeys := make([][]*journey, len(probes))
-	err := testbed.Until(n.Context(), func() (missing error) {
+	n.check(testbed.Until(n.Context(), func() (missing error) {
 		for i, j := range n.send(probes...) {
 			if journeys[i] = append(journeys[i], j); len(journeys[i]) < times || j.to != "" && n.arrived(journeys[i]...) < times {
 				missing = errors.Join(missing, fmt.Errorf("probe %d from %s came out of %q %d times", i, j.from, j.to, n.arrived(journeys[i]...)))
 			}
 		}
 		return missing
-	})
+	}))
 	time.Sleep(linger)
-	if strays := n.takeStrays(); len(strays) > 0 {
-		n.Errorf("%d stray frames, such as: %s", len(strays), strays[0])
-	}
-	if err != nil {
-		for name := range n.switches {
-			n.Logf("the cache of %s has %d entries", name, len(n.cache(name)))
-		}
-		n.Fatal(err)
-	}
 }

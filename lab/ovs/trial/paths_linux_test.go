@@ -31,7 +31,7 @@ func goesRoundFailures(n *network) {
 		repair()
 	}
 	// b has a backup round fw, which no leg that ends there may take.
-	defer n.cut("fw")()
+	n.cut("fw")
 	n.expect(dropped(everyKind()...)...)
 }
 
@@ -50,10 +50,10 @@ func takesOnlyItsClassesBackups(n *network) {
 	repair := n.cut("d-e")
 	n.expect(append(dropped(all[0], all[2]), all[1])...)
 	repair()
-	defer n.cut("b")()
+	n.cut("b")
 	n.expect(append(dropped(all[1], all[2]), all[0])...)
 	// A packet on a backup takes no other.
-	defer n.cut("x-fw")()
+	n.cut("x-fw")
 	n.expect(dropped(all...)...)
 }
 
@@ -86,8 +86,7 @@ func findsTheNextHopInTheNextHeader(n *network) {
 }
 
 func fitsTheMTU(n *network) {
-	// These hops leave so much room unused that they need four headers.
-	const way = "a b x fw x a x e x a x e x fw b x e x b x fw b fw x b fw b fw b fw b x e"
+	way := "a b x b" + strings.Repeat(" x a", 13) + " x e"
 	long, around := line.by(way), "a"+strings.Repeat(" x a", 7)+" x b"
 	if leg, backup := n.hops(strings.Fields(way)...).Size(), n.hops(strings.Fields(around)...).Size(); leg != segment.MaxLegSize || backup != segment.MaxBackupSize {
 		n.Fatalf("the leg has the size %d, and the backup %d", leg, backup)
@@ -95,8 +94,8 @@ func fitsTheMTU(n *network) {
 	n.add(long)
 	n.protect(segment.Unconstrained, "a b", around)
 	n.apply()
-	defer n.cut("a-b")()
-	n.expect(long.carries(web.sized(1500).frame().tagged(7, 8)))
+	n.cut("a-b")
+	n.expect(long.carries(web.sized(1500).frame()), long.carries(web.sized(1500).frame().tagged(7, 8)))
 }
 
 func (n *network) sentBy(name, port string) int {

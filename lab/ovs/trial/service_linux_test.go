@@ -65,6 +65,9 @@ func (s service) carries(f frame) probe {
 	if s.prefix != "" {
 		f = f.addressed(receiverMAC, cairnMAC)
 	}
+	if kind := be.Uint16(f[12:]); !inUserSpace() && (kind == dot1Q || kind == dot1AD) && strings.Contains(s.way, " ") {
+		return p // Linux refuses to put an Ethernet header before a frame that has a tag.
+	}
 	p.to, p.as = s.to.port, s.to.tag(f)
 	return p
 }

@@ -30,7 +30,7 @@ func keepsTagsInTheirCircuit(n *network) {
 	retagging := service{number: 9, from: end{"a.blue", 9}, to: end{"a.red", 19}, way: "a"}
 	n.add(untagging, local, retagging, red, line)
 	n.apply()
-	const dot1AD, priority5 = 0x88a8, 5 << 13
+	const priority5 = 5 << 13
 	f, lldp := web.frame(), ethernet(0x88cc, payload(60)).addressed(pipeline.LinkFrameAddress, senderMAC)
 	n.expect(
 		untagging.carries(f), untagging.drops(f.tagged(310)), untagging.drops(f.taggedAs(dot1AD, 310)),
