@@ -70,6 +70,8 @@ type Port struct {
 }
 
 // Filter is a patch port to a bridge of the operator's flows, which pass a packet by sending it back.
+// On the kernel's datapath it is to be a veth pair within one namespace. There ct puts fragments together, and only an
+// output splits them again, which it cannot do once they are in a leg's header.
 type Filter struct {
 	Port openflow.PortNumber
 	// Fragments says that both that bridge and Cairn's show the ports in a datagram's first fragment, by

@@ -144,6 +144,17 @@ func (s *node) patch(name, bridge string, farNumber int) openflow.PortNumber {
 	return s.adopt(name, fmt.Sprintf("type=patch options:peer=%s-far", name))
 }
 
+// filter joins Cairn's bridge to the filters'. See [pipeline.Filter] for why the kernel's datapath needs a cable.
+func (s *node) filter(name string, farNumber int, veth func(*netns.Space, string, *netns.Space, string)) pipeline.Filter {
+	if inUserSpace() {
+		return pipeline.Filter{Port: s.patch(name, "filter", farNumber), Fragments: true}
+	}
+	veth(s.Space, name, s.Space, name+"-far")
+	s.ip = append(s.ip, name, name+"-far")
+	s.vsctl = append(s.vsctl, fmt.Sprintf("add-port filter %s-far -- set Interface %[1]s-far ofport_request=%d", name, farNumber))
+	return pipeline.Filter{Port: s.adopt(name, ""), Fragments: true}
+}
+
 func (n *network) wire() {
 	var lines []string
 	// With the same index at both ends, Linux may tell of a lost carrier a second late.
@@ -170,7 +181,7 @@ func (n *network) wire() {
 			toOutside(s, port)
 			s.Ports[port] = pipeline.Port{Number: s.adopt(port, "")}
 		}
-		screen := pipeline.Filter{Port: s.patch("screen", "filter", screenPort), Fragments: true}
+		screen := s.filter("screen", screenPort, veth)
 		s.Ports["red"] = pipeline.Port{Number: s.Ports["red"].Number, Screen: screen}
 		s.Handover = pipeline.Port{Number: s.patch("handover", "br0", handoverPort), Screen: screen}
 	}
@@ -184,7 +195,7 @@ func (n *network) wire() {
 	for s, far := range map[*node]string{a: "x", x: "a"} {
 		s.alter(far, func(l *pipeline.Link) { l.Twin = s.patch("link-twin", "br0", linkTwin) })
 	}
-	fw.Waypoint.Filter = pipeline.Filter{Port: fw.patch("waypoint", "filter", waypointPort), Fragments: true}
+	fw.Waypoint.Filter = fw.filter("waypoint", waypointPort, veth)
 	for i, port := range []string{"to", "from"} {
 		toOutside(fw, port)
 		fw.appliance[i] = fw.adopt(port, "")
