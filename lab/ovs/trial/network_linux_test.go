@@ -55,11 +55,11 @@ type node struct {
 	*testbed.Bridge
 	name string
 	pipeline.Switch
-	conn *openflow.Conn
+	conn, filters *openflow.Conn
 	// frames has the link frames that the agent would get.
 	frames chan openflow.Frame
-	// purges has the cache purged whenever a port changes.
-	purges atomic.Bool
+	// hasten, if set, is called whenever a port changes.
+	hasten atomic.Pointer[func()]
 	// towards has the adjacency for each neighbour.
 	towards map[string]segment.Adjacency
 	// appliance has the ports that a test may put in the waypoint.
@@ -270,8 +270,8 @@ func (s *node) dial(t *testing.T, bridge string) (*openflow.Conn, error) {
 		case openflow.Frame:
 			s.frames <- e
 		case openflow.PortChange:
-			if s.purges.Load() {
-				go func() { _, _ = s.Ask(t.Context(), "revalidator/purge") }() // A failure shows as loss.
+			if hasten := s.hasten.Load(); hasten != nil {
+				go (*hasten)()
 			}
 		}
 	})
@@ -296,16 +296,19 @@ func (s *node) plug(t *testing.T) (err error) {
 			}
 		}
 	}
-	if _, err := s.dial(t, "filter"); err != nil {
+	if s.filters, err = s.dial(t, "filter"); err != nil {
 		return err
 	}
 	if s.conn, err = s.dial(t, "cairn"); err != nil {
 		return err
 	}
-	if _, err := s.conn.ShowsFragmentsPorts(); err != nil {
+	if err := s.conn.Watch(pipeline.Listener); err != nil {
 		return err
 	}
-	return s.conn.Watch(pipeline.Listener)
+	if shows, err := s.conn.ShowsFragmentsPorts(); !shows {
+		return fmt.Errorf("%s hides the ports of fragments: %w", s.name, err)
+	}
+	return nil
 }
 
 func inUserSpace() bool { return testbed.Datapath() == "netdev" }

@@ -59,6 +59,20 @@ func keepsTenantsConnectionsApart(n *network) {
 	n.expect(redBack.carries(reply), blueBack.drops(reply), lineBack.drops(reply), localBack.drops(reply), localBack.drops(telnet.reply().frame()))
 	n.expect(line.carries(request), local.carries(request))
 	n.expect(lineBack.carries(reply), localBack.carries(reply), blueBack.drops(reply))
+
+	// An agent can tell a filter that would mix them, and shuts it.
+	fw := n.switches["fw"]
+	for zone, mixes := range map[string]bool{inZone: false, "": true, "zone=7": true, "zone=NXM_NX_PKT_MARK[16..31]": true, "zone=NXM_NX_REG0[0..15]": true} {
+		n.operate("fw", "filter", fmt.Sprintf("ip,actions=ct(commit,%s),in_port", zone))
+		flows, err := fw.filters.List(0, nil)
+		if n.check(err); slices.ContainsFunc(flows[0].Actions, func(a openflow.Action) bool { return a.TracksOutside(pipeline.ZoneBits) }) != mixes {
+			n.Errorf("ct(%s) is misjudged", zone)
+		}
+	}
+	fw.Waypoint.Filter.Shut = true
+	defer func() { fw.Waypoint.Filter.Shut = false }()
+	n.apply()
+	n.expect(red.drops(request), line.drops(request))
 }
 
 func letsNoFragmentSlipPast(n *network) {
