@@ -20,6 +20,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 	"github.com/cairn-sdn/cairn/internal/switches/pipeline"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/ovs/netns"
 	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
 )
@@ -58,6 +59,8 @@ type node struct {
 	conn, filters *openflow.Conn
 	// frames has the link frames that the agent would get.
 	frames chan openflow.Frame
+	// live says of each port's name whether the bridge would choose it.
+	live sync.Map
 	// hasten, if set, is called whenever a port changes.
 	hasten atomic.Pointer[func()]
 	// towards has the adjacency for each neighbour.
@@ -270,6 +273,7 @@ func (s *node) dial(t *testing.T, bridge string) (*openflow.Conn, error) {
 		case openflow.Frame:
 			s.frames <- e
 		case openflow.PortChange:
+			s.live.Store(e.Name, e.Chosen)
 			if hasten := s.hasten.Load(); hasten != nil {
 				go (*hasten)()
 			}
@@ -413,6 +417,18 @@ func (n *network) cutPorts(name string, ports ...string) (repair func()) {
 	repair = sync.OnceFunc(func() { n.check(set(n.switches[name].Space, "up", ports...)) })
 	n.Cleanup(repair)
 	return repair
+}
+
+func (n *network) awaitLinks() {
+	n.Helper()
+	for _, s := range n.switches {
+		for port := range s.Links {
+			must.Await(n, s.name+"'s "+port, func() bool {
+				live, _ := s.live.Load(port)
+				return live == true
+			})
+		}
+	}
 }
 
 // cache returns the entries of a switch's datapath.

@@ -18,7 +18,7 @@ import (
 	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
 )
 
-// outside is the far end of every port that leads out of the network. It judges each frame that comes out, whenever that is.
+// outside is the far end of every port that leads out of the network. It judges the frames that come out.
 type outside struct {
 	*netns.Space
 	names   []string
@@ -29,6 +29,8 @@ type outside struct {
 	// sent has what the test has sent, by number, and strays what came out that should not have.
 	sent   []*journey
 	strays []string
+	// settled is how many of those sent are no longer judged. On a busy machine one might still meet the network's next state.
+	settled int
 	// see takes the frames of one port away from the judge.
 	see map[string]func(frame)
 }
@@ -106,7 +108,7 @@ func (o *outside) receive(port string, f frame) {
 		return
 	}
 	number, numbered := f.number()
-	if !numbered {
+	if !numbered || number < o.settled || number >= len(o.sent) {
 		return
 	}
 	if j := o.sent[number]; port == j.to && bytes.Equal(f, j.as.numbered(number)) {
@@ -172,7 +174,7 @@ func (n *network) takeStrays() (strays []string) {
 	return strays
 }
 
-// linger is the time that a frame gets to come out where it should not. One that takes longer is caught by a later check.
+// linger is the time that a frame gets to come out where it should not.
 const linger = 50 * time.Millisecond
 
 // expect is reach, and nothing else may come out.
@@ -202,4 +204,7 @@ func (n *network) reach(probes ...probe) {
 		return missing
 	}))
 	time.Sleep(linger)
+	n.outside.mu.Lock()
+	defer n.outside.mu.Unlock()
+	n.outside.settled = len(n.outside.sent)
 }

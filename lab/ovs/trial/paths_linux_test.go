@@ -128,6 +128,9 @@ func sharesLoadByFlow(n *network) {
 		}
 		return probes
 	}
+	if counts := shares("a", red.carries(web.frame())); slices.Min(counts) != 0 {
+		n.Errorf("the links carried %v packets of one flow", counts)
+	}
 	for _, try := range []struct {
 		at     string
 		probes []probe
@@ -135,9 +138,6 @@ func sharesLoadByFlow(n *network) {
 		if counts := shares(try.at, try.probes...); slices.Min(counts) == 0 {
 			n.Errorf("at %s the links carried %v packets of 64 flows", try.at, counts)
 		}
-	}
-	if counts := shares("a", red.carries(web.frame())); slices.Min(counts) != 0 {
-		n.Errorf("the links carried %v packets of one flow", counts)
 	}
 	repair := n.cutPorts("a", links[0])
 	n.expect(flows(red, web)...)

@@ -136,9 +136,10 @@ func (n *network) protectAll() {
 	}
 }
 
-// reset empties the tables, and has the filters pass everything.
+// reset empties the tables, has the filters pass everything, and waits for the links.
 func (n *network) reset() {
 	n.Helper()
+	n.awaitLinks()
 	for _, s := range n.switches {
 		s.Table = segment.Table{}
 	}

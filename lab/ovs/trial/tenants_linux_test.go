@@ -50,11 +50,12 @@ func keepsTenantsConnectionsApart(n *network) {
 	n.add(local, localBack)
 	n.operate("fw", "filter",
 		fmt.Sprintf("in_port=%d,ip,actions=ct(commit,%s),in_port", screenPort, inZone),
-		fmt.Sprintf("in_port=%d,udp,tp_dst=443,actions=ct(commit,%s),in_port", waypointPort, inZone),
+		fmt.Sprintf("in_port=%d,udp,tp_dst=53,actions=ct(commit,%s),in_port", waypointPort, inZone),
 		fmt.Sprintf("in_port=%d,udp,tp_dst=999,actions=ct(%s,table=1)", waypointPort, inZone),
 		"table=1,ct_state=+trk+est,actions=in_port")
 	n.apply()
-	request, reply := web.frame(), web.reply().frame()
+	query := to("10.2.0.2", 53) // No other trial opens this connection.
+	request, reply := query.frame(), query.reply().frame()
 	n.expect(red.carries(request), local.drops(telnet.frame()))
 	n.expect(redBack.carries(reply), blueBack.drops(reply), lineBack.drops(reply), localBack.drops(reply), localBack.drops(telnet.reply().frame()))
 	n.expect(line.carries(request), local.carries(request))
