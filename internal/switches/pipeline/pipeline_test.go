@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"net/netip"
+	"os"
 	"reflect"
 	"slices"
 	"strings"
@@ -307,5 +308,14 @@ func BenchmarkRepair(b *testing.B) {
 	c := must.Get(NewCompiler(sw))
 	for b.Loop() {
 		must.Get(c.RuleFlows(&sw.Table.Rules[0]))
+	}
+}
+
+func TestTheManualNamesEveryStage(t *testing.T) {
+	page := string(must.Get(os.ReadFile("../../../journal/pipeline-manual-draft.md")))
+	for table, s := range Stages {
+		if row := fmt.Sprintf("| %d | %s | %s |", table, s.Name, s.Job); !strings.Contains(page, row) {
+			t.Errorf("the manual needs the row %s", row)
+		}
 	}
 }

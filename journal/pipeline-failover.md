@@ -1,0 +1,46 @@
+# Failover with the path in the packet
+
+## The problem
+
+A cut or a dead switch may lose 50 ms, with no controller. The old pipeline met that on Open vSwitch 3.1.0. The bridge study saw it lose 91 to 1,513 ms on 3.5.0.
+
+## No groups
+
+The prototype had two groups for each neighbour. Groups are a second thing to reconcile, no monitor reports them, and deleting one deletes the flows that name it.
+The action `bundle_load` picks the first live port of a list, by the same test of carrier and BFD, inside a flow. Parallel links get one such flow for each value of the entropy, each with its own order.
+
+If no link is live and no backup takes the packet, it is sent on the first link anyway. A bridge that stalls loses all its BFD sessions at once, though its links work.
+
+## The cause on 3.5.0
+
+A bridge forwards by its cache, and after a failure one thread goes over every entry. The packets of an entry that it has not reached are lost. So the loss grows with the entries, on both releases.
+The old agent hid that on 3.1.0, where it empties the cache for another defect's sake. It did not on 3.5.0. To check that, I forced it to, with `cairn-lab ovs failover`, and four cuts a cell:
+
+| The old pipeline on 3.5.0, ms lost | The carrier goes | A silent cut |
+|---|---|---|
+| As it is | 55 to 112 | 77 to 103 |
+| With the sweep forced | 0 to 7 | 51 to 70, and once 294 |
+
+I did not see the study's 1,513 ms. The pass is repeated every 500 ms, so that may be entries which three passes missed.
+
+## Figures
+
+From `go test ./lab/ovs/trial -run LossAtAFailure -cuts N`: 5,000 services, 5,000 packets a second, six switches in user space on three cores of a busy AMD EPYC machine.
+Each is the time from the first lost packet to the last, in ms. No return of a link lost a packet.
+
+| Failure | Entries where it is mended | 3.1.0 | With a purge | 3.5.0 | With a purge |
+|---|--:|---|---|---|---|
+| A cut in transit | 8 | 3, 9 | 4, 4 | 0 to 4 | 4 to 10 |
+| A dead switch in transit | 8 | 2, 6 | 0, 2 | 3 to 8 | 0 to 5 |
+| A frozen switch in transit, by BFD | 9 | 35, 39 | 38, 40 | 34 to 42 | 32 to 37 |
+| A cut, and a backup with a wrapper | 8, then 5,000 | 3, 106 | 2, 12 | 9 to 112 | 0 to 20 |
+| A dead switch just after the ingress | 5,001 | 75, 81 | 8, 23 | 84 to 143 | 5 to 19 |
+
+There were two failures a cell on 3.1.0, and four on 3.5.0. The long backup is slow when the cut comes again while the 5,000 entries of the last one are still there.
+
+**In transit the target is met with no agent.** Where services start, and so also at a waypoint, it takes the agent.
+
+**A purge is not enough on 3.5.0.** There it first waits for the pass to end, and the thread that waits is the one that forwards. Packets were held for 72 to 117 ms, which only the lab's deep queues survive.
+`dpctl/del-flows` does not wait. With that at once, and the purge 200 ms later, the last row lost 5 to 21 ms on 3.5.0, and held no packet longer than 21. So that is what an agent should ask for, on every release.
+
+**Not measured:** the kernel's datapath, since times under emulation mean nothing, and a frozen switch just after an ingress, where BFD's 40 ms and the emptying add up.
