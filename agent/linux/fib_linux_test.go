@@ -100,9 +100,17 @@ func (r *router) sysctl(name, value string) {
 func (r *router) read() (*fib, *heard) {
 	f, h := newFIB(r.kernel), new(heard)
 	f.agent, h.flows = h, map[string]string{}
-	f.survey()
+	r.survey(f)
 	h.list(f)
 	return f, h
+}
+
+// survey fails the test where the agent would report that it cannot read the routes, or anything else that every kernel shows.
+func (r *router) survey(f *fib) {
+	r.tb.Helper()
+	if _, err := f.trySurvey(); err != nil || f.unreadable["neighbours"] || f.unreadable["settings"] || f.unreadable["tc"] {
+		r.tb.Fatalf("the survey gives %v, and cannot read %v", err, f.unreadable)
+	}
 }
 
 func TestRoutesAndRulesBecomeFlows(t *testing.T) {
@@ -178,7 +186,7 @@ func TestTheCopyEqualsTheKernelAfterAnyCommands(t *testing.T) {
 			}
 			if len(f.doubted) > 0 {
 				<-f.doubted
-				f.survey()
+				r.survey(f)
 			}
 			if h.outdated {
 				h.list(f)
