@@ -1,0 +1,75 @@
+# One queue for all checks
+
+## The problem
+
+CI played none of the 463 cases of fixed bugs, and never ran the record check, so a redesign could undo any fix unseen. It took 1,625 s on 32 cores in three fixed lanes,
+and printed nothing until the first had ended. One chance failure refuses a whole batch of work, and 463 runs of real processes make that the main risk.
+
+## What a case costs
+
+I first guessed that cases mostly wait, so that two could share a core. They do wait, but their clusters do not: **seven idle controllers take 0.85 cores**, with
+`GOMAXPROCS` at 4, 2 or 1 alike (0.87, 0.79, 0.79, once each).
+
+| Sweep, each case once, on ten cores of a busy machine | Cases | Mean wall | Mean CPU | Did not go as expected |
+|---|--:|--:|--:|---|
+| 20 at a time, at 5be4ffd7 | 217 | 65 s | 31 s | 2 bugs shown, 8 set-ups failed, 1 ran out of time |
+| By the queue, with one core reserved for each | 253 | 32 s | 28 s | 2 bugs shown, 2 set-ups failed, and the case of a dummy interface |
+
+The means of the first row are of its first 168 metered cases. The second kept its cores 100% busy, so the default is now 1.2 cores for 35 s. About 40 cases state more in their scripts.
+
+The 761 fixed sleeps are not where the time goes. I read the twelve cases outside `ovs` that sleep longest. In each, the long wait is the trigger or the bug's chance: a grant's
+window, an archive's absence, 30 s of counting reports. I replaced three waits that stood for a condition, one of which had failed. About 60 lines still sleep for a second
+or a few after a start or a stop. Most are part of a set-up, whose failure gets a second play.
+
+## The design
+
+`.ci/run` lists jobs, and `lab/queue` plays them.
+
+| Choice | Why | Tried or weighed |
+|---|---|---|
+| A job reserves its mean use, and may run on twice as many cores, four at least | A case's start takes 3 cores for 3 s. Overlapping sets let the kernel balance. | Fixed groups of four had been the cases' rule. |
+| Exclusive jobs go first, and the others keep off the cores that one waits for | Later, shared jobs are on every core, and 24 empty ones would need a drain. | |
+| No shared job passes another | A wide job cannot starve. | It leaves some cores idle while a wide job waits. |
+| Work that ignores time runs at nice 19, and cases that stream packets at -10 | `role-change-drops-all-paths` lost 468 of 10,000 packets on saturated cores. Priority costs no cores. | Four cores each for 24 such cases would cost about 2,400 core-seconds more. |
+| Batch work has reservations too | | Letting it soak up all idle time would keep every core at 100% for the whole run. Time is not the scarce thing; verdicts are. |
+
+**Wrong guesses.**
+
+- That `nice` ranks jobs. With `sched_autogroup_enabled` it ranks only within a session, and each job had one of its own. They now share the queue's.
+- That `wait` gives a case's CPU time. Processes that die with their namespace are not counted: 2 s was shown for a case that had taken 9. A counter of the kernel is inherited instead.
+- That a sleeping thread sees a crowded core. It saw no stall in 256 plays on saturated cores, as the kernel serves sleepers first. Each beat now also works for 12 ms once a second.
+
+## Chance
+
+| Source | Now |
+|---|---|
+| Fuzzing. `fuzzseed` never made runs alike ([fuzzer-compares-remarks](bugs/fuzzer-compares-remarks.md)). | The gate replays 6,824 stored inputs, 394 KB packed, from 6 s of fuzzing for each target. As files in `testdata` they would outnumber the sources. The 10,000 new inputs for each are a hunt. |
+| rapid | Seed 1 in the gate, and a fresh one in a hunt |
+| `ovs/seeded-trial` | A hunt: its seed does not fix its timing. |
+| A set-up that fails, or a stall | One more play, on cores of its own, which decides. The summary names each. |
+
+A stall is measured by the queue's own threads, whatever the job does: 100 ms on one of its cores, or 500 ms for a sync. So that this is no blind rerun, a test program is excused only if
+each test that failed met a stall, a data race never is, and the summary counts the plays that met one. On a machine that others were using, 12 of 150 test jobs did, nearly all of them long ones.
+The measure is still generous for a long case, and it does not see mild crowding: the lost packets above came with no stall.
+
+Some tests draw from Go's global generator, which has no seed.
+
+**Not done: the clusters' tests on the fake clock.** A controller waits in a `timerfd` and reads datagrams by `recvmmsg`, and an agent opens its own UDP socket. `synctest` counts none of those as blocked.
+All three need a seam in the product first. Those tests wait for conditions, for up to a minute, and get more cores instead.
+
+## The record check
+
+| Fault | Mend |
+|---|---|
+| A false alarm for an unplanned link beside a revoked switch | The excuse covers a link that the answer does not describe, but only if it is one of the spare links that the plan may lack. |
+| Stuck in an overload | The storm keeps its pace however far behind the cluster is. A wait that runs out on cores that were 95% busy now slows it to a tenth, and waits once more. The run then exits with 3 at best. On cores with room, or if it does not catch up, it fails as before. |
+
+CI plays two runs of about 150 s, each on 3.3 cores: one with kills, old disks, splits, a recovery and a theft, and one with liars and a lossy recovery.
+
+## Finds and leads
+
+- `ovs/seeded-trial`, seed 1, on saturated cores: 197 frames of a service with no port fell to the operator's table 0, 7 s after its first bridge had restarted and a port was replugged.
+  A diverse pair shared a switch for 2 frames, 1.5 s after that switch's agent was paused at a full table. Neither matched an open bug.
+- `TestTwoBadLeadersInARow/jam:w1` failed once, with four clusters on four cores. For a minute the robbed switch had 581 flows in the view, and not all of the 456 with receipts. It passed 6 of 6 alone.
+- `TestAMirrorAndAReaderWhoseKeyIsNotInThePlanSaySo` failed 3 of 7. A refusal can arrive as a reset, and the mirror warned only once, so it might never log the true reason.
+- An idle controller's 0.12 cores are most of CI's cost for the cases.
