@@ -83,11 +83,14 @@ func (x *index) leewayOf(t *turn) (l leeway, ok bool) {
 		if s.class != t.Class || t.Class == segment.Unprotected || alike.has(string(s.Constraints)) {
 			continue
 		}
+		if s.costed && !s.whole { // What its path leaves of its cost is not known.
+			return l, false
+		}
 		terms := x.Terms(&s.Service)
 		if x.narrow(&l, terms, s.cost, diverse.Ban{}, t.Crossing); s.paired {
 			l.reserve(terms.Current(), t.Crossing)
 		}
-		alike.put(string(s.Constraints), !s.paired && terms.Limits.MaxCost == 0)
+		alike.put(string(s.Constraints), !s.paired && !s.costed)
 	}
 	return l, l.Leeway != nil
 }

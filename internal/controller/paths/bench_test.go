@@ -1,10 +1,12 @@
 package paths_test
 
 import (
+	"encoding/binary"
 	"flag"
 	"maps"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -29,6 +31,8 @@ var (
 	stormSeed    = flag.Uint64("paths.storm", 1, "its seed")
 	stormSeconds = flag.Int("paths.seconds", 30, "how much of its storm is played")
 	numServices  = flag.Int("paths.services", 200_000, "its services")
+	numAvoiding  = flag.Int("paths.avoiding", 0, "how many of them avoid a core switch")
+	numPairs     = flag.Int("paths.pairs", 0, "how many diverse pairs are among them")
 )
 
 // The delays of a simulated cluster, in ticks: from a switch to a block, and from a block to a switch.
@@ -65,6 +69,8 @@ type tick struct {
 	took                       time.Duration
 	ownReports, ruleReports    int
 	rules, backups, otherSteps int
+	// rebound counts the reports that are only of an egress's second rule for a service, which tags that bound no waypoint would spare.
+	rebound int
 }
 
 func newStorm(b testing.TB, network *netfile.Network, rate int) *storm {
@@ -167,6 +173,9 @@ func (s *storm) tick() {
 				s.news[sw] = append(s.news[sw], viewtest.Set(step.Flow()))
 			}
 		}
+		if len(taken) > 0 && !slices.ContainsFunc(taken, func(step segment.Step) bool { return !s.hasTwin(sw, step.Key) }) {
+			t.rebound++
+		}
 		t.ruleReports += min(1, len(taken))
 	}
 	for sw := ident.Switch(len(s.ticks) % 1000); int(sw) < len(s.S); sw += 1000 {
@@ -185,6 +194,20 @@ func (s *storm) tick() {
 	s.decisions = append(s.decisions[1:], s.deriver.Derive(r, s.routers.At(s.View)))
 	t.took = time.Since(began)
 	s.ticks = append(s.ticks, t)
+}
+
+// hasTwin reports whether a switch has another rule that ends a leg of the same service.
+func (s *storm) hasTwin(sw ident.Switch, key string) bool {
+	if segment.KindOf(key) != segment.KindArrival {
+		return false
+	}
+	_, size := binary.Uvarint([]byte(key[1:]))
+	for other := range s.tables[sw] {
+		if other != key && strings.HasPrefix(other, key[:1+size]) {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *storm) item(sw ident.Switch, key string) segment.Item {
@@ -214,9 +237,9 @@ func (s *storm) delivers(service *plan.Service) bool {
 			if at, ok = s.hop(at, hops[0]); ok {
 				continue
 			}
-			b, has := s.item(at, segment.Backup{Failed: hops[0], Next: hops[1]}.Entry().Key).(segment.Backup)
+			b, has := s.item(at, segment.Backup{Failed: hops[0], Next: hops[1], Class: r.Send.Class}.Entry().Key).(segment.Backup)
 			if !has {
-				b, has = s.item(at, segment.Backup{Failed: hops[0]}.Entry().Key).(segment.Backup)
+				b, has = s.item(at, segment.Backup{Failed: hops[0], Class: r.Send.Class}.Entry().Key).(segment.Backup)
 			}
 			for i := 0; has && i < len(b.Hops); i++ {
 				at, has = s.hop(at, b.Hops[i])
@@ -277,11 +300,11 @@ func (s *storm) account(name string, from int) (sum tick, rounds [3]time.Duratio
 	var took []time.Duration
 	for _, t := range s.ticks[from:] {
 		took = append(took, t.took)
-		sum = tick{sum.took + t.took, sum.ownReports + t.ownReports, sum.ruleReports + t.ruleReports, sum.rules + t.rules, sum.backups + t.backups, sum.otherSteps + t.otherSteps}
+		sum = tick{sum.took + t.took, sum.ownReports + t.ownReports, sum.ruleReports + t.ruleReports, sum.rules + t.rules, sum.backups + t.backups, sum.otherSteps + t.otherSteps, sum.rebound + t.rebound}
 	}
 	rounds = quantiles(took)
-	s.b.Logf("%s, %v: %d reports of its own, and %d of %d rules, %d backups and %d other entries; rounds take %v at the median, p99 and worst, and %v in all; %+v",
-		name, time.Duration(len(took))*paths.Tick, sum.ownReports, sum.ruleReports, sum.rules, sum.backups, sum.otherSteps, rounds, sum.took, s.deriver.Summary())
+	s.b.Logf("%s, %v: %d reports of its own, and %d (%d for new tags alone) of %d rules, %d backups and %d other entries; rounds take %v at the median, p99 and worst, and %v in all; %+v",
+		name, time.Duration(len(took))*paths.Tick, sum.ownReports, sum.ruleReports, sum.rebound, sum.rules, sum.backups, sum.otherSteps, rounds, sum.took, s.deriver.Summary())
 	return sum, rounds
 }
 
@@ -346,10 +369,36 @@ func (s *storm) restart() time.Duration {
 	return took
 }
 
+// replan times the rounds that follow a new link, and a new policy.
+func (s *storm) replan() {
+	from, to := s.plan.Switch(0).Region, s.plan.Switch(ident.Switch(len(s.S)-1)).Region
+	for _, edit := range []*pb.PlanEdit{
+		{Wire: []*pb.PlanLink{{APort: "~new", B: 1, BPort: "~new", Floor: 10}}},
+		{Policies: []*pb.PlanPolicy{{FromRegion: from, ToRegion: to, ViaRole: "firewall;core"}}},
+	} {
+		s.commit([]*evidence.Entry{s.Change(edit)})
+		s.routers.Prepare(s.View)
+		s.tick()
+		s.b.Logf("the round after %v takes %v", edit, s.ticks[len(s.ticks)-1].took)
+	}
+}
+
+func constrain(n *netfile.Network) {
+	cores := slices.DeleteFunc(slices.Clone(n.Switches), func(sw netfile.Switch) bool { return sw.Role != netfile.Core })
+	for i := range *numAvoiding {
+		n.Services[i].AvoidSwitches = netfile.List(cores[i*7%len(cores)].Name)
+	}
+	for i := range *numPairs {
+		a, b := &n.Services[*numAvoiding+2*i], &n.Services[*numAvoiding+2*i+1]
+		b.From, b.To, a.DiverseFrom, b.DiverseFrom = a.From, a.To, b.Name, a.Name
+	}
+}
+
 // BenchmarkStorm lays a preset's services, plays its storm, and lets it settle. Run it with -benchtime 1x -v.
 func BenchmarkStorm(b *testing.B) {
 	made := must(gen.Generate(*preset, *stormSeed, gen.Overrides{Services: numServices, Seconds: stormSeconds}))
 	network, events := made.Network, made.Events
+	constrain(network)
 	for b.Loop() {
 		s := newStorm(b, network, gen.Presets[slices.IndexFunc(gen.Presets, func(p gen.Preset) bool { return p.Name == *preset })].Rate)
 		s.rest("laying", 2*time.Minute)
@@ -370,7 +419,8 @@ func BenchmarkStorm(b *testing.B) {
 		b.Logf("one service in %d had %d outages, of %v ticks at the median, p99 and worst; %d are still out", sampleEvery, len(s.outages), quantiles(s.outages), len(s.down))
 		b.ReportMetric(float64(sum.ruleReports)/float64(sum.ownReports), "reports/report")
 		b.ReportMetric(rounds[2].Seconds()*1000, "ms/worst-round")
-		s.rest("afterwards", time.Minute)
+		s.rest("afterwards", min(45, 2*time.Duration(*stormSeconds))*time.Second)
 		s.census()
+		s.replan()
 	}
 }

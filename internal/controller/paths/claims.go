@@ -40,9 +40,6 @@ type claimsRead struct {
 }
 
 func (x *index) readClaims(sw ident.Switch) (read claimsRead) {
-	if x.Restored(sw) {
-		return read
-	}
 	claims, has := x.stations[sw].claims, set[segment.Claim]{}
 	x.Entries(sw, segment.KindNested, func(e segment.Entry, _ int64) bool {
 		if item, err := e.Item(); err == nil {

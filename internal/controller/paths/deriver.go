@@ -53,7 +53,6 @@ type work struct {
 	out orders
 	// visited has the services that the round has seen to.
 	visited set[*service]
-	mended  map[*turn]*mending
 }
 
 // Derive returns the change for each switch that needs one. The router must be the round's. Nothing is decided under earlier rules than 4.
@@ -72,7 +71,7 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 	x := d.index
 	w := &work{
 		Round: r, index: x, pace: x.weather.pace(r.View, r.ticks()), routers: d.routers(router), now: r.View.Time(),
-		out: orders{}, mended: map[*turn]*mending{},
+		out: orders{},
 	}
 	w.enforce()
 	repairs, unlaid := w.urgent()

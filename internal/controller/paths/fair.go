@@ -59,8 +59,8 @@ func scatter(n uint32) uint32 {
 // weight is the work of seeing to a service. Others share their searches' preparation, and one with constraints cannot.
 func (s *service) weight() int {
 	switch {
-	case s.paired:
-		return 64
+	case s.paired && !s.begun:
+		return 256
 	case s.Constraints != "":
 		return 8
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fabric"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/internal/state/lawful"
 	"github.com/cairn-sdn/cairn/internal/state/merkle"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
@@ -53,25 +54,17 @@ type station struct {
 }
 
 func newIndex(v *view.View) *index {
-	p := v.Plan()
 	x := &index{
-		Fabric: fabric.New(v), plan: p, era: 1, stations: make([]station, p.NumSwitches()), weather: weather{}, terrain: newTerrain(p),
-		turns: turns{map[fabric.Crossing]*turn{}, map[ident.Switch][]ident.Switch{}, make([]uint64, p.NumSwitches())}, services: make(map[fabric.Place]*service, v.NumServices()),
+		Fabric: fabric.New(v), plan: v.Plan(), weather: weather{}, services: make(map[fabric.Place]*service, v.NumServices()),
+		turns:  turns{byCrossing: map[fabric.Crossing]*turn{}},
 		strays: map[fabric.Place]set[fabric.Place]{}, unwanted: map[ident.Switch]map[string]int{},
 	}
 	x.Load(spread)
+	x.resurvey()
 	for s := range v.Services() {
 		x.addService(s)
 	}
-	all := fabric.News{Links: make([]uint32, p.NumLinks()), Switches: make([]ident.Switch, p.NumSwitches())}
-	for i := range all.Links {
-		all.Links[i] = uint32(i)
-	}
-	for i := range all.Switches {
-		all.Switches[i], x.role[i] = ident.Switch(i), rolesOf(p.Switch(ident.Switch(i)).Role)
-	}
-	x.survey(all, v.Unsteady())
-	for some := range slices.Chunk(all.Switches, 4096) {
+	for some := range slices.Chunk(x.allSwitches(), 4096) {
 		for _, read := range mapped(some, x.readSwitch) {
 			for _, second := range read.seconds {
 				x.weather.count(second, +1)
@@ -83,6 +76,14 @@ func newIndex(v *view.View) *index {
 	}
 	x.settle()
 	return x
+}
+
+func (x *index) allSwitches() []ident.Switch {
+	all := make([]ident.Switch, len(x.stations))
+	for i := range all {
+		all[i] = ident.Switch(i)
+	}
+	return all
 }
 
 type switchRead struct {
@@ -99,20 +100,24 @@ func (x *index) readSwitch(sw ident.Switch) (read switchRead) {
 		if f := x.filing(sw, e); f.filed || segment.KindOf(e.Key) == segment.KindNested {
 			read.filings = append(read.filings, f)
 		}
-		return !x.Restored(sw)
+		return true
 	})
 	return read
 }
 
-// advance moves to a version with the same wiring.
+// advance moves to a version that the fabric reaches.
 func (x *index) advance(v *view.View) {
 	old := x.View()
-	news := x.Advance(v)
+	news := x.Advance(v, spread)
 	x.plan = v.Plan()
 	for _, change := range news.Ports {
 		x.weather.note(change)
 	}
-	x.survey(news, slices.Collect(v.UnsteadyChanges(old)))
+	if news.Reloaded {
+		x.resurvey()
+	} else {
+		x.survey(news, slices.Collect(v.UnsteadyChanges(old)))
+	}
 	var added []plan.Service
 	for was, is := range v.ServiceChanges(old.Tree()) {
 		x.removeService(was)
@@ -132,23 +137,45 @@ func (x *index) advance(v *view.View) {
 			x.noteBackups(change.Switch)
 		}
 	}
-	if old.Plan().Hash() != x.plan.Hash() {
-		x.replan(old.Plan())
+	if old.Plan().Hash() != x.plan.Hash() || news.Reloaded {
+		x.replan(old.Plan(), news)
 	}
 	x.settle()
 }
 
-// replan has all services judged again, unless a change of the plan bears on none that it leaves as they were.
-func (x *index) replan(old *plan.Plan) {
+// replan has the services judged again on which a change of the plan may bear.
+func (x *index) replan(old *plan.Plan, news fabric.News) {
 	x.era++
-	same := slices.Equal(old.Policies(), x.plan.Policies()) && slices.Equal(old.Grants(), x.plan.Grants()[:min(len(old.Grants()), len(x.plan.Grants()))])
-	for sw := range ident.Switch(len(x.stations)) {
-		was, is := old.Switch(sw), x.plan.Switch(sw)
-		same = same && was.Role == is.Role && was.Region == is.Region && was.Revoked == is.Revoked
-		x.role[sw] = rolesOf(is.Role)
+	doubted := news.Reloaded
+	for sw := range ident.Switch(old.NumSwitches()) {
+		if was, is := old.Switch(sw), x.plan.Switch(sw); was.Role != is.Role || was.Region != is.Region || was.Revoked != is.Revoked {
+			x.role[sw], doubted = rolesOf(is.Role), true
+			x.touchRulesAt(sw)
+		}
 	}
-	if !same {
-		for _, s := range x.services {
+	for _, sw := range news.Rewired {
+		for _, t := range x.stations[sw].turns {
+			for _, s := range t.users {
+				x.touch(s)
+			}
+		}
+	}
+	// What a service's ends allow depends on every policy into its last region.
+	var regions set[string]
+	for _, both := range [...][2]*plan.Plan{{old, x.plan}, {x.plan, old}} {
+		for _, policy := range both[0].Policies() {
+			if !slices.Contains(both[1].Policies(), policy) {
+				regions.put(policy.ToRegion, true)
+			}
+		}
+	}
+	if !doubted && len(regions) == 0 && slices.Equal(old.Grants(), x.plan.Grants()) {
+		return
+	}
+	for _, s := range x.services {
+		plain := s.whole && !s.unfinished && !s.retired && len(s.condemned) == 0
+		if !plain || regions.has(x.plan.Switch(s.To).Region) || old.Grant(s.Owner) != x.plan.Grant(s.Owner) ||
+			news.Reloaded && (s.Constraints != "" || (lawful.Terms{Plan: x.plan, Service: &s.Service}).Ends() != lawful.None) {
 			x.touch(s)
 		}
 	}

@@ -43,6 +43,7 @@ func (w *work) pairOf(s, partner *service) *pair {
 		if s != nil {
 			b := w.book(s)
 			p.sides[i] = &side{book: b, held: w.holdings(b), sound: s.works && !s.withheld || w.awaits(b)}
+			p.sides[i].held = join(p.sides[i].held, w.pinned(p.sides[i]))
 		}
 	}
 	return p
@@ -56,19 +57,30 @@ func (x *index) footprint(c *fabric.Chain) route.Route {
 			x.Extend(&r, way.From, way.Hops)
 		}
 	}
-	return r
+	return join(r, route.Route{})
 }
 
+// join returns the switches and links of two routes, each once.
 func join(a, b route.Route) route.Route {
-	return route.Route{Switches: slices.Concat(a.Switches, b.Switches), Links: slices.Concat(a.Links, b.Links)}
+	union := func(a, b []uint32) []uint32 {
+		all := slices.Concat(a, b)
+		slices.Sort(all)
+		return slices.Compact(all)
+	}
+	return route.Route{Switches: union(a.Switches, b.Switches), Links: union(a.Links, b.Links)}
+}
+
+// pinned returns what a service holds even with no chain: its one switch, if a single rule there is its path, since that needs no reservation.
+func (x *index) pinned(s *side) (held route.Route) {
+	if s != nil && s.service.From == s.service.To && !s.service.barred && rolesOf(s.Roles...)&^x.role[s.service.From] == 0 {
+		held.Switches = []uint32{uint32(s.service.From)}
+	}
+	return held
 }
 
 // holdings returns the footprints of the chains that deliver, or may come to.
 func (x *index) holdings(b *book) (held route.Route) {
 	s := b.service
-	if s.From == s.To && rolesOf(b.Roles...)&^x.role[s.From] == 0 { // Its one rule is laid with no reservation.
-		held.Switches = []uint32{uint32(s.From)}
-	}
 	if b.ingress == nil && !x.Restored(s.From) {
 		return held
 	}
@@ -100,12 +112,16 @@ func (p *pair) heldByOther(i int) (r route.Route) {
 	return r
 }
 
-func (p *pair) steps() []step {
+// steps goes on with what either side has begun, and if it may search, begins what they need.
+func (p *pair) steps(search bool) []step {
 	for i, s := range p.sides {
 		if s != nil {
 			s.busy = p.goOn(i)
 			p.out = append(p.out, s.overstayed(p.now)...)
 		}
+	}
+	if !search {
+		return p.out
 	}
 	targets := p.targets()
 	for i, s := range p.sides {
@@ -153,9 +169,8 @@ func (p *pair) goOn(i int) (busy bool) {
 	}
 	if !slices.ContainsFunc(staged, func(c *fabric.Chain) bool { return c.Egress() == nil && p.now-c.Date() <= patience }) {
 		p.out = append(p.out, p.retire(s.book)...)
-		return len(staged) > 0
 	}
-	return false
+	return len(staged) > 0
 }
 
 // usable returns the layout that a chain has reserved, if that is apart from the partner's, lawful, and would deliver.
@@ -188,11 +203,10 @@ func (p *pair) targets() (targets [2]*route.Route) {
 		if targets, ok := p.jointly(); ok {
 			return targets
 		}
-		for i, s := range p.sides { // The first that can be carries traffic.
-			if targets[i] = p.apart(i, route.Route{}); targets[i] != nil && !s.service.barred {
+		for i := range p.sides { // The first that can be carries traffic.
+			if targets[i] = p.apart(i, p.pinned(p.sides[1-i])); targets[i] != nil {
 				return targets
 			}
-			targets[i] = nil
 		}
 		return targets
 	}
@@ -319,7 +333,11 @@ func (p *pair) stage(i int, r, room route.Route) {
 	if !ok {
 		return
 	}
-	c := s.chain(l.stops, l.shape(p.salt(s)))
+	known := *s.book
+	if !s.service.whole { // It may have lost its reservation, and would then deliver again before the view showed that.
+		known.current = nil
+	}
+	c := known.chain(l.stops, l.shape(p.salt(s)))
 	if c != s.current {
 		p.out = append(p.out, p.lay(s.book, c, l, len(c.Stops) == 1)...)
 	}

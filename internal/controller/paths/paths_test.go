@@ -436,3 +436,18 @@ func TestAFreshDeriverAgreesInAStorm(t *testing.T) {
 		t.Error("the storm needed no repair")
 	}
 }
+
+func TestNoBackupIsPricedByAPartOfItsPath(t *testing.T) {
+	w := laid(t, "a-f1 f1-z:30 a-b:15 b-f1:15", "firewall")
+	s := &pb.PlanService{Name: "pay", Prefix: evidence.PrefixBytes(w.pay().Prefix), To: uint32(w.id("z")), Constraints: &pb.ServiceConstraints{MaxCost: 45}}
+	w.change(&pb.PlanEdit{Services: []*pb.PlanService{s}})
+	w.settle()
+	w.device("f1").restart(true)
+	w.device("f1").deaf = true
+	w.settle()
+	w.device("a").deaf, w.device("f1").deaf = true, false
+	w.settle()
+	w.expect("a f1 z")
+	w.cut[wireOf(w.linkTo("f1"))] = true
+	w.expect("")
+}

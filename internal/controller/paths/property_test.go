@@ -1,6 +1,7 @@
 package paths_test
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
@@ -35,9 +36,9 @@ type trial struct {
 	probes []probe
 	// settled is the first epoch since all was last settled, and shocks counts the failures.
 	settled, shocks int
-	// repriced says that a link's cost has changed since then.
-	repriced bool
-	tally    map[string]int
+	// repriced and reducted say that a link's cost, or its ducts, have changed since then.
+	repriced, reducted bool
+	tally              map[string]int
 }
 
 // violation is what a trial panics with.
@@ -183,12 +184,17 @@ func must[T any](value T, err error) T {
 // replan changes what the operators ask for.
 func (t *trial) replan() {
 	l, edit := pick(t.rng, t.links()...), new(pb.PlanEdit)
-	switch t.rng.IntN(6) {
+	switch t.rng.IntN(7) {
+	case 6: // The link is found to lie in other ducts.
+		edit.Unwire = []*pb.PlanPort{{Switch: uint32(l.A), Port: l.APort}}
+		edit.Wire = []*pb.PlanLink{{A: uint32(l.A), APort: l.APort, B: uint32(l.B), BPort: l.BPort, Floor: l.Floor, Ducts: pick(t.rng, "", "d1", "d2")}}
+		t.reducted = true
 	case 0, 1:
 		edit.Policies = []*pb.PlanPolicy{{FromRegion: pick(t.rng, "a", "b"), ToRegion: pick(t.rng, "a", "b"), ViaRole: pick(t.rng, "", "firewall", "nat", "firewall;nat", "nat;firewall")}}
 	case 2:
 		row := t.View.Plan().Switch(ident.Switch(t.rng.IntN(7))).Row()
 		row.Role = pick(t.rng, netfile.Core, netfile.Firewall, netfile.NAT)
+		row.Region = pick(t.rng, row.Region, row.Region, "a", "b")
 		edit.Switches = []*pb.PlanSwitchEdit{plan.WireSwitch(row)}
 	case 3:
 		until := t.View.Time() + pick[int64](t.rng, 2e6, 1e9)
@@ -372,7 +378,7 @@ func (t *trial) checkProbes(p *plane) {
 	// A pair is judged once it has been as it is, with nothing within its claims, since all was settled.
 	for _, a := range t.now().services {
 		b := t.now().partner(a)
-		if b == nil || slices.ContainsFunc(t.since(0), func(e epoch) bool {
+		if b == nil || t.reducted || slices.ContainsFunc(t.since(0), func(e epoch) bool {
 			x, y := e.owner(probeOf(a)), e.owner(probeOf(*b))
 			return x == nil || y == nil || *x != a || *y != *b
 		}) {
@@ -428,7 +434,7 @@ func (t *trial) calm() {
 		t.violate("restless", "decisions go on")
 	}
 	if t.checkSettled(); !slices.ContainsFunc(t.devices, func(d *device) bool { return d.dead }) {
-		t.settled = len(t.epochs) - 1
+		t.settled, t.reducted = len(t.epochs)-1, false
 	}
 	t.repriced = false
 }
@@ -460,6 +466,8 @@ func (t *trial) checkSettled() {
 		}
 		if partner := e.partner(s); partner != nil && trip.out == nil {
 			t.checkHalf(p, s, *partner, least < unreachable, allowed)
+		} else if other := p.send(probeOf(*cmp.Or(partner, &s))); partner != nil && other.out != nil && !t.devices[partner.From].dead && e.shared(s, *partner, &trip, &other) != "" {
+			t.violate("shared", "%v and %v share a risk at rest", trip.switches, other.switches)
 		} else if trip.out == nil && least < unreachable {
 			t.violate("down", "%+v has a route, and its packets end at %v: %+v", s, trip.switches, f.Status(&s))
 		}
@@ -625,5 +633,35 @@ func TestThePropertyTestCatchesPlantedFaults(t *testing.T) {
 			}
 			t.Error("no seed catches it")
 		})
+	}
+}
+
+// A switch can report anything of itself, and whatever it reports, all controllers must decide alike and none may crash.
+func TestGarbledReportsLeaveTheDeriverPure(t *testing.T) {
+	for seed := range uint64(6) {
+		trial := newTrial(t, seed)
+		trial.settle()
+		for range 300 {
+			d := pick(trial.rng, trial.devices...)
+			keys := slices.Sorted(maps.Keys(d.decided))
+			for range min(len(keys), 3) {
+				key := pick(trial.rng, keys...)
+				both := []byte(key + d.decided[key])
+				both[trial.rng.IntN(len(both))] ^= 1 << trial.rng.IntN(8)
+				d.decided[string(both[:len(key)])] = string(both[len(key):])
+			}
+			if trial.rng.IntN(10) == 0 {
+				trial.fail()
+			}
+			trial.report(paths.Tick, 1)
+			if difference := trial.differs(trial.decide(nil)); difference != "" {
+				t.Fatalf("seed %d: %s", seed, difference)
+			}
+			f := fabric.New(trial.View)
+			for s := range trial.View.Services() {
+				f.Status(&s)
+			}
+			trial.deliver()
+		}
 	}
 }

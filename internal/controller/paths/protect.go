@@ -17,76 +17,77 @@ const (
 	unusedEvery = 9
 )
 
-// mending is what a round has found for a turn that loses packets.
-type mending struct {
-	// passage is what the turn will have. It does not carry if nothing can be done there.
-	passage fabric.Passage
-	// steps have yet to be added to the round's.
-	steps   []step
-	stalled bool
-}
-
 // unmended mends the backups that would make some services whole again, and returns the others, in their order.
+// A service for which the round has no search left waits.
 func (w *work) unmended(services []*service) (left []*service) {
-	for _, s := range services {
-		mendings, decided := w.mendings(s)
-		stalled := false
-		for _, m := range mendings {
-			w.out.add(m.steps)
-			m.steps, stalled = nil, stalled || m.stalled
+	gaps, wanted, places := mapped(services, (*service).gaps), []*turn(nil), map[*turn]int{}
+	for i := 0; i < len(gaps) && len(wanted) < mendWork; i++ {
+		for _, t := range gaps[i] {
+			if _, known := places[t]; !known {
+				places[t], wanted = len(wanted), append(wanted, t)
+			}
 		}
-		if decided && (mendings == nil || stalled && w.due(s.ID, stalledEvery)) {
+	}
+	mendings := mapped(wanted, w.mend)
+	for i, s := range services {
+		mendable, searched := gaps[i] != nil, true
+		for _, t := range gaps[i] {
+			at, known := places[t]
+			mendable, searched = mendable && (!known || mendings[at].ok), searched && known
+		}
+		if mendable && searched {
+			for _, t := range gaps[i] {
+				w.out.add(mendings[places[t]].steps)
+				mendings[places[t]].steps = nil
+			}
+		}
+		if !mendable || w.due(s.ID, stalledEvery) && slices.ContainsFunc(gaps[i], w.stalled) {
 			left = append(left, s)
 		}
 	}
 	return left
 }
 
-// mendings returns those that a path needs, or nil if they would not do. That is not decided if the round has no search left.
-func (w *work) mendings(s *service) (all []*mending, decided bool) {
-	if !s.whole || s.paired {
-		return nil, true
-	}
-	for i := 0; i < len(s.turns); {
-		t, p := s.turns[i], s.turns[i].passage
+// gaps returns the turns that would have to be mended for a path to deliver, or nil if no mending would do.
+func (s *service) gaps() (gaps []*turn) {
+	for i := 0; s.whole && !s.paired && i < len(s.turns); {
+		t := s.turns[i]
+		p := t.passage
 		if !p.Carries() || p.Withheld {
-			if w.mended[t] == nil && len(w.mended) >= mendWork {
-				return nil, false
-			} else if w.mended[t] == nil {
-				w.mended[t] = w.mend(t)
-			}
-			if all, p = append(all, w.mended[t]), w.mended[t].passage; !p.Carries() {
-				return nil, true
+			if gaps = append(gaps, t); p.Way == fabric.Cut && t.Next != 0 {
+				p.Way = fabric.RoundSwitch
 			}
 		}
 		i += p.Hops()
 	}
-	return all, true
+	return gaps
 }
 
-func (w *work) mend(t *turn) *mending {
-	m := &mending{passage: fabric.Passage{Way: fabric.Cut}}
+type mending struct {
+	steps []step
+	ok    bool
+}
+
+func (w *work) mend(t *turn) mending {
 	if !w.TakesRules(t.Switch) || w.Absent(t.Switch) {
-		return m
+		return mending{}
 	}
-	since := w.ForwardsSince(t.Switch)
-	if _, state, _ := w.Hop(t.Switch, t.Hop); slices.Contains(w.stations[t.Switch].unbundled, t.Hop) {
-		m.passage.Way = fabric.Direct
-	} else if l, ok := w.leewayOf(t); state == fabric.Down && ok {
-		hops := w.backup(w.guard(t.Crossing), &l, useless)
-		if hops == nil {
-			return m
-		}
-		s, _ := w.setting(t.Switch, t.Backup(hops).Entry())
-		if m.passage.Way, m.steps = fabric.RoundLink, []step{s}; t.Next != 0 {
-			m.passage.Way = fabric.RoundSwitch
-		}
-		since = max(since, w.brokenSince(t.Crossing))
-	} else {
-		return m
+	if slices.Contains(w.stations[t.Switch].unbundled, t.Hop) { // The round has given it other members.
+		return mending{ok: true}
 	}
-	m.stalled = w.now-max(since, w.Since(w.Links(t.Switch, t.Hop))) > patience
-	return m
+	_, state, _ := w.Hop(t.Switch, t.Hop)
+	if l, ok := w.leewayOf(t); ok && state == fabric.Down {
+		if hops := w.backup(w.guard(t.Crossing), &l, useless); hops != nil {
+			s, _ := w.setting(t.Switch, t.Backup(hops).Entry())
+			return mending{[]step{s}, true}
+		}
+	}
+	return mending{}
+}
+
+// stalled reports whether a switch has had its time to mend a turn.
+func (w *work) stalled(t *turn) bool {
+	return w.now-max(w.ForwardsSince(t.Switch), w.Since(w.Links(t.Switch, t.Hop)), w.brokenSince(t.Crossing)) > patience
 }
 
 // brokenSince returns when the backup of a crossing lost the first of its hops that is down, or 0.

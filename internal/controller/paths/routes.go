@@ -15,7 +15,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/segment"
 )
 
-// maxRivals bounds the waypoints that one route tries to do without.
+// maxRivals bounds the searches by which one route tries to do without a waypoint, or without shaky links.
 const maxRivals = 4
 
 // routers are a round's, made when they are first needed. steady gives nil if no link is shaky.
@@ -34,15 +34,46 @@ func (d *Deriver) routers(router *route.Router) routers {
 	}
 }
 
-// find searches without the shaky links first. Every new leg comes from here, so this is where a bandwidth is
-// to be admitted: the links that lack room for it belong in the ban.
-func (r routers) find(search lawful.Searcher, ban diverse.Ban) (route.Route, bool) {
+// between returns the cheapest way between two switches, with no shaky link if it can.
+func (r routers) between(search lawful.Searcher) (route.Route, bool) {
 	if steady := r.steady(); steady != nil {
-		if found, ok := search(steady.Avoiding(ban.Switches, ban.Links)); ok {
+		if found, ok := search(steady); ok {
 			return found, true
 		}
 	}
-	return search(r.open().Avoiding(ban.Switches, ban.Links))
+	return search(r.open())
+}
+
+// find returns the cheapest route that keeps to a service's terms and to a ban. Every new path comes from here, or for an unconstrained leg
+// from between. So this is where a bandwidth is to be admitted: the links that lack room for it belong in the ban.
+//
+// A router that avoids more links costs as much as all that it avoids, and in a storm tens of thousands are shaky. So the route that
+// needs none is tried first, and then only the shaky links that are met are avoided.
+func (w *work) find(b *book, ban diverse.Ban) (route.Route, bool) {
+	s := b.service
+	r, ok := w.between(func(router *route.Router) (route.Route, bool) { return router.Route(uint32(s.From), uint32(s.To)) })
+	if !ok || b.Oversteps(r) == lawful.None && !meets(r.Switches, ban.Switches) && !meets(r.Links, ban.Links) {
+		return r, ok
+	}
+	first, ok := b.Search(w.open().Avoiding(ban.Switches, ban.Links))
+	for r, found, tries := first, ok, 0; found && tries < maxRivals; tries++ {
+		known := len(ban.Links)
+		ban.Links = slices.Clip(ban.Links)
+		for i, link := range r.Links {
+			if w.going[link] == shaky { // So may be all that lie beside it.
+				ban.Links = append(ban.Links, slices.DeleteFunc(slices.Clone(w.plan.LinksOf(ident.Switch(r.Switches[i]))), func(id uint32) bool { return w.going[id] != shaky })...)
+			}
+		}
+		if len(ban.Links) == known {
+			return r, true
+		}
+		r, found = b.Search(w.open().Avoiding(ban.Switches, ban.Links))
+	}
+	return first, ok
+}
+
+func meets(few, many []uint32) bool {
+	return slices.ContainsFunc(many, func(id uint32) bool { return slices.Contains(few, id) })
 }
 
 // route returns the one that a service should take within a ban. Where it can, that does without the waypoints that would not serve it.
@@ -50,7 +81,7 @@ func (w *work) route(b *book, ban diverse.Ban) (route.Route, bool) {
 	if slices.Contains(ban.Switches, uint32(b.service.From)) {
 		return route.Route{}, false
 	}
-	first, ok := w.find(b.Search, ban)
+	first, ok := w.find(b, ban)
 	for r, found, tries := first, ok, 0; found && tries < maxRivals; tries++ {
 		waypoints := r.Waypoints()
 		i := slices.IndexFunc(waypoints, func(i int) bool { return w.fails(b, ident.Switch(r.Switches[i])) })
@@ -58,7 +89,7 @@ func (w *work) route(b *book, ban diverse.Ban) (route.Route, bool) {
 			return r, true
 		}
 		ban.Switches = append(slices.Clip(ban.Switches), r.Switches[waypoints[i]])
-		r, found = w.find(b.Search, ban)
+		r, found = w.find(b, ban)
 	}
 	return first, ok
 }

@@ -43,15 +43,19 @@ type verdict struct {
 	barred, whole bool
 	// unfinished says that its chain is not as it would be made now, or that another is laid beside it. retired says that it has chains to remove.
 	unfinished, retired bool
-	// priced says that the verdict depends on the costs of links that are not among its turns.
-	priced bool
+	// costed says that its constraints bound its cost.
+	costed bool
+	// begun says that one of a pair has a next step that takes no search.
+	begun bool
+	// unsure says that the verdict depends on more than its rules and turns: the cost of a path that is not followed, or a partner's egress.
+	unsure bool
 }
 
 // agenda has the services by what they need.
 type agenda struct {
 	// broken has those that do not deliver, or must leave a link.
 	broken                 []need
-	moving, untidy, priced set[*service]
+	moving, untidy, unsure set[*service]
 	toJudge, toFile        []*service
 }
 
@@ -70,7 +74,7 @@ func (a *agenda) setBroken(s *service, is bool) {
 		a.broken[last], a.broken, s.slot = need{}, a.broken[:last], 0
 	}
 	if is {
-		a.broken = append(a.broken, need{s, s.From, s.To, s.roles, s.withheld, len(s.held) == 0})
+		a.broken = append(a.broken, need{s, s.From, s.To, s.roles, s.withheld, len(s.held) == 0 || s.paired && len(s.turns) == 0 && !s.begun})
 		s.slot = len(a.broken)
 	}
 }
@@ -122,7 +126,9 @@ func (x *index) judge(s *service) (j judgement) {
 	b := x.book(s)
 	j.condemned, j.roles, j.barred, j.class = b.condemned, rolesOf(b.Roles...), b.Breach != lawful.None, segment.Unprotected
 	j.unfinished, j.retired = len(b.staged()) > 0, b.ingress != nil && len(b.others) > len(b.staged())
-	j.priced = b.entered != nil && !b.entered.Parked() && b.Limits != nil && b.Limits.MaxCost > 0
+	j.begun = s.paired && (len(b.staged()) > 0 || b.current == nil && (b.ingress == nil || !b.entered.Parked()))
+	j.costed = b.Limits != nil && b.Limits.MaxCost > 0
+	j.unsure = b.entered != nil && !b.entered.Parked() && (j.costed || s.paired)
 	c := b.current
 	if c == nil {
 		return j
@@ -135,7 +141,7 @@ func (x *index) judge(s *service) (j judgement) {
 		}
 		j.whole = j.whole && ok && (!stop.Filter || !x.stations[stop.Switch].unfiltering)
 	}
-	if j.priced = j.priced && !j.whole; b.Fresh(c) {
+	if j.unsure = j.unsure && !j.whole; b.Fresh(c) {
 		j.class = b.Class(&c.Chain)
 	}
 	if b.Fresh(c) && b.Limits != nil {
@@ -175,8 +181,11 @@ func (x *index) enlist(s *service) {
 	}
 	broken := !s.barred && (!s.works || s.withheld)
 	x.setBroken(s, broken)
-	// A cost is kept to for one backup at a time, so a path with constraints leaves one at once.
-	x.moving.put(s, !s.barred && !broken && (s.unfinished || s.onBackup && s.Constraints != ""))
+	// A cost is kept to for one backup at a time, so such a path leaves one at once.
+	x.moving.put(s, !s.barred && !broken && (s.unfinished || s.onBackup && s.costed))
 	x.untidy.put(s, s.retired)
-	x.priced.put(s, s.priced)
+	x.unsure.put(s, s.unsure)
+	if partner := x.partner(s); partner != nil {
+		partner.idle = 0
+	}
 }

@@ -46,13 +46,34 @@ func rolesOf(roles ...plan.Role) (set roleSet) {
 	return set
 }
 
-func newTerrain(p *plan.Plan) terrain {
-	t := terrain{ends: make([][2]ident.Switch, p.NumLinks()), going: make([]going, p.NumLinks()), role: make([]roleSet, p.NumSwitches())}
-	for id := range t.ends {
-		l := p.Link(uint32(id))
-		t.ends[id] = [2]ident.Switch{l.A, l.B}
+// resurvey is survey for when any switch or link may have changed, and the links' ids.
+func (x *index) resurvey() {
+	x.era++
+	links, switches := x.plan.NumLinks(), x.plan.NumSwitches()
+	x.terrain = terrain{ends: make([][2]ident.Switch, links), going: make([]going, links), role: make([]roleSet, switches)}
+	x.stations = append(x.stations, make([]station, switches-len(x.stations))...)
+	x.watching, x.stirred, x.unbundled = map[ident.Switch][]ident.Switch{}, make([]uint64, switches), nil
+	for sw := range ident.Switch(switches) {
+		x.role[sw], x.stations[sw].unbundled = rolesOf(x.plan.Switch(sw).Role), nil
+		x.noteFilter(sw)
 	}
-	return t
+	for _, id := range x.View().Unsteady() {
+		x.unsteady.put(id, true)
+	}
+	for id := range uint32(links) {
+		l := x.plan.Link(id)
+		x.ends[id] = [2]ident.Switch{l.A, l.B}
+		x.grade(id)
+	}
+	for sw := range ident.Switch(switches) {
+		x.noteIsolation(sw)
+		for _, id := range x.plan.LinksOf(sw) {
+			x.rebundle(sw, x.Numbers(sw, id).Bundle)
+		}
+		for _, t := range x.stations[sw].turns {
+			x.rejudge(t)
+		}
+	}
 }
 
 func (t *terrain) across(link uint32, from ident.Switch) ident.Switch {
@@ -66,11 +87,7 @@ func (x *index) survey(news fabric.News, wavering []uint32) {
 	}
 	x.era++
 	for _, sw := range slices.Compact(news.Switches) {
-		x.reclaimed.put(sw, true)
-		if _, is := x.Unfiltering(sw); is != x.stations[sw].unfiltering {
-			x.stations[sw].unfiltering = is
-			x.touchRulesAt(sw)
-		}
+		x.noteFilter(sw)
 	}
 	for _, id := range wavering {
 		x.unsteady.put(id, x.View().IsUnsteady(id))
@@ -88,12 +105,23 @@ func (x *index) survey(news fabric.News, wavering []uint32) {
 		}
 	}
 	for _, sw := range ends {
-		x.stations[sw].isolated = !slices.ContainsFunc(x.plan.LinksOf(sw), func(id uint32) bool { return x.LinkState(id).Carries() })
+		x.noteIsolation(sw)
 	}
 	x.rejudgeDetoured(ends)
-	for s := range x.priced {
+	for s := range x.unsure {
 		x.touch(s)
 	}
+}
+
+func (x *index) noteFilter(sw ident.Switch) {
+	if _, is := x.Unfiltering(sw); is != x.stations[sw].unfiltering {
+		x.stations[sw].unfiltering = is
+		x.touchRulesAt(sw)
+	}
+}
+
+func (x *index) noteIsolation(sw ident.Switch) {
+	x.stations[sw].isolated = !slices.ContainsFunc(x.plan.LinksOf(sw), func(id uint32) bool { return x.LinkState(id).Carries() })
 }
 
 func (x *index) grade(id uint32) {

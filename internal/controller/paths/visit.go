@@ -23,7 +23,7 @@ func (w *work) visit(s *service) []step {
 	timeless := s.timeless()
 	if s.paired {
 		partner := w.partner(s)
-		steps, timeless = w.pairOf(s, partner).steps(), timeless && (partner == nil || partner.timeless())
+		steps, timeless = w.pairOf(s, partner).steps(!s.begun), timeless && (partner == nil || partner.timeless())
 	} else {
 		b := w.book(s)
 		steps = append(w.next(b), b.overstayed(w.now)...)
@@ -132,9 +132,9 @@ func (w *work) repaired(b *book, c *fabric.Chain) (l layout, ok bool) {
 		if !w.sameIsland(from, end.Switch) {
 			return l, false
 		}
-		r, found := w.find(func(router *route.Router) (route.Route, bool) {
+		r, found := w.between(func(router *route.Router) (route.Route, bool) {
 			return router.Segment(uint32(from), uint32(end.Switch))
-		}, diverse.Ban{})
+		})
 		if l.legs = append(l.legs, w.hops(from, r.Links, true)); !found || l.legs[i].Size() > segment.MaxLegSize {
 			return l, false
 		}

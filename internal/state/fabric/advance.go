@@ -22,6 +22,10 @@ type News struct {
 	Switches []ident.Switch
 	Entries  []EntryChange
 	Ports    []merkle.Change
+	// Reloaded says that the links have other ids, and that any link or switch may have changed. Links and Switches are then empty.
+	// Rewired has the switches at which a number leads elsewhere, or no longer anywhere.
+	Reloaded bool
+	Rewired  []ident.Switch
 }
 
 // EntryChange is a place whose entry may have changed. A value is nil if there was, or is, none that is known.
@@ -30,14 +34,17 @@ type EntryChange struct {
 	Old, New []byte
 }
 
-// Reaches reports whether Advance can move to a version: it has the same switches, wiring and seed.
+// Reaches reports whether Advance can move to a version: it has the same seed, and all the switches.
 func (f *Fabric) Reaches(v *view.View) bool {
 	seed, _ := v.Seed()
-	return v.Plan().SameWiring(f.plan) && v.Plan().NumSwitches() == len(f.nodes) && seed == f.seed
+	return v.Plan().NumSwitches() >= len(f.nodes) && seed == f.seed
 }
 
-// Advance moves a loaded fabric to any version that it Reaches. The cost follows the differences.
-func (f *Fabric) Advance(v *view.View) (news News) {
+// Advance moves a loaded fabric to any version that it Reaches. The cost follows the differences, unless the wiring differs.
+func (f *Fabric) Advance(v *view.View, spread Spread) (news News) {
+	if !v.Plan().SameWiring(f.plan) || v.Plan().NumSwitches() != len(f.nodes) {
+		return f.reload(v, spread)
+	}
 	old := f.view
 	f.view, f.plan = v, v.Plan()
 	replanned := old.Plan().Hash() != f.plan.Hash()
@@ -80,6 +87,51 @@ func (f *Fabric) Advance(v *view.View) (news News) {
 	return news
 }
 
+func (f *Fabric) reload(v *view.View, spread Spread) News {
+	old, news, first := *f, News{Reloaded: true}, fact.SwitchPrefix(0)
+	*f = *New(v)
+	f.Load(spread)
+	for change := range merkle.Diff(old.view.Tree(), v.Tree(), merkle.Range{From: first[:]}) {
+		sw, part, _ := fact.Owner(change.Key)
+		if key, is := fact.EntryKey(change.Key); is {
+			values, _ := valuesOf(change)
+			news.Entries = append(news.Entries, EntryChange{Place{sw, string(key)}, values[0], values[1]})
+		} else if part == fact.PartPort {
+			news.Ports = append(news.Ports, change)
+		}
+	}
+	for sw := range ident.Switch(len(old.nodes)) {
+		if old.Restored(sw) != f.Restored(sw) {
+			f.doubtEntries(sw, &news)
+		}
+		for a := range segment.Adjacency(old.spans[sw].count) {
+			was, _, had := old.Hop(sw, a+1)
+			if is, _, has := f.Hop(sw, a+1); had && (!has || is != was) {
+				news.Rewired = append(news.Rewired, sw)
+			}
+		}
+	}
+	return news
+}
+
+// valuesOf returns an entry's before and after a change, and the date of the second.
+func valuesOf(change merkle.Change) (values [2][]byte, date int64) {
+	for i, record := range [...][]byte{change.Old, change.New} {
+		if record != nil {
+			values[i], date, _ = fact.DecodeEntry(record) // The view wrote it.
+		}
+	}
+	return values, date
+}
+
+func (f *Fabric) doubtEntries(sw ident.Switch, news *News) {
+	f.Entries(sw, 0, func(e segment.Entry, _ int64) bool {
+		value := append([]byte{}, e.Value...)
+		news.Entries = append(news.Entries, EntryChange{Place{sw, e.Key}, value, value})
+		return true
+	})
+}
+
 func (n *News) doubtPort(p *plan.Plan, sw ident.Switch, port string) {
 	if id, planned := p.LinkAt(sw, port); planned {
 		n.Links = append(n.Links, id)
@@ -92,12 +144,10 @@ func (n *News) doubtSwitch(p *plan.Plan, sw ident.Switch) {
 
 // restate takes in the change of an entry.
 func (f *Fabric) restate(at Place, change merkle.Change, news *News) {
-	var values [2][]byte
-	for i, record := range [...][]byte{change.Old, change.New} {
-		if record != nil {
-			var date int64
-			values[i], date, _ = fact.DecodeEntry(record) // The view wrote it.
-			f.note(at.Switch, segment.Entry{Key: at.Key, Value: string(values[i])}, date, i == 1)
+	values, date := valuesOf(change)
+	for i, value := range values {
+		if value != nil {
+			f.note(at.Switch, segment.Entry{Key: at.Key, Value: string(value)}, date, i == 1)
 		}
 	}
 	news.Entries = append(news.Entries, EntryChange{at, values[0], values[1]})
@@ -110,10 +160,7 @@ func (f *Fabric) restate(at Place, change merkle.Change, news *News) {
 func (f *Fabric) attend(sw ident.Switch, old *view.View, news *News) {
 	n, is := f.nodes[sw], f.presenceOf(sw)
 	if is.restored != n.restored {
-		f.Entries(sw, 0, func(e segment.Entry, _ int64) bool {
-			news.Entries = append(news.Entries, EntryChange{Place{sw, e.Key}, []byte(e.Value), []byte(e.Value)})
-			return true
-		})
+		f.doubtEntries(sw, news)
 	}
 	if is != n.presence || old.IsContested(sw) != f.view.IsContested(sw) {
 		n.presence = is

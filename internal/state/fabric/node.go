@@ -68,6 +68,9 @@ func (f *Fabric) place(sw ident.Switch, hops []hop) {
 
 // hopAt returns the index of a switch's adjacency among the hops, or -1 if it is not in use.
 func (f *Fabric) hopAt(sw ident.Switch, a segment.Adjacency) int {
+	if int(sw) >= len(f.spans) { // A rule may name any.
+		return -1
+	}
 	if !f.spans[sw].read {
 		f.node(sw)
 	}
