@@ -419,7 +419,7 @@ func BenchmarkStorm(b *testing.B) {
 		b.Logf("one service in %d had %d outages, of %v ticks at the median, p99 and worst; %d are still out", sampleEvery, len(s.outages), quantiles(s.outages), len(s.down))
 		b.ReportMetric(float64(sum.ruleReports)/float64(sum.ownReports), "reports/report")
 		b.ReportMetric(rounds[2].Seconds()*1000, "ms/worst-round")
-		s.rest("afterwards", min(45, 2*time.Duration(*stormSeconds))*time.Second)
+		s.rest("afterwards", time.Duration(min(45, 2**stormSeconds))*time.Second)
 		s.census()
 		s.replan()
 	}

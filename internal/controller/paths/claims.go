@@ -40,22 +40,20 @@ type claimsRead struct {
 }
 
 func (x *index) readClaims(sw ident.Switch) (read claimsRead) {
-	claims, has := x.stations[sw].claims, set[segment.Claim]{}
+	claims := x.stations[sw].claims
 	x.Entries(sw, segment.KindNested, func(e segment.Entry, _ int64) bool {
 		if item, err := e.Item(); err == nil {
-			if _, claimed := slices.BinarySearchFunc(claims, item.(segment.Claim), compareClaims); claimed {
-				has.put(item.(segment.Claim), true)
-			} else {
+			if _, claimed := slices.BinarySearchFunc(claims, item.(segment.Claim), compareClaims); !claimed {
 				read.former = append(read.former, e.Key)
 			}
 		}
-		return true
+		return len(read.former) < maxEnforced // A stolen key may have reported a million.
 	})
 	var widest segment.Claim
 	for i, s := range claims {
 		if c := s.claim(); i == 0 || !widest.Covers(c) {
 			widest = c
-		} else if !has.has(c) {
+		} else if !x.Reports(sw, c.Entry()) {
 			read.lacking = append(read.lacking, c)
 		}
 	}
@@ -79,7 +77,7 @@ func nesting(sw ident.Switch, c segment.Claim) step { return step{sw, segment.St
 // nestings returns the steps that give a switch the first of the claims that it lacks.
 func (x *index) nestings(sw ident.Switch) (steps []step) {
 	lacking := x.stations[sw].lacking
-	for _, c := range lacking[:min(len(lacking), maxEnforced/2)] {
+	for _, c := range lacking[:min(len(lacking), maxEnforced)] {
 		steps = append(steps, nesting(sw, c))
 	}
 	return steps

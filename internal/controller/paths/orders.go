@@ -10,8 +10,8 @@ import (
 const (
 	// A switch is given no more work once its change has so many steps or bytes, since that has to fit in a message.
 	maxSteps, maxBytes = 3072, 256 << 10
-	// maxEnforced leaves room for other work beside removals and nested claims, which a switch may never report as done.
-	maxEnforced = 2048
+	// maxEnforced bounds the removals of a change, and its nested claims.
+	maxEnforced = 1024
 )
 
 // step is one for some switch.
@@ -59,16 +59,19 @@ func (o orders) of(sw ident.Switch) *order {
 	return o[sw]
 }
 
-// add takes steps that belong together: all of them, or none if a switch has no room.
+// add takes steps that belong together. It sets nothing unless every switch has room, but no switch holds up another's removals.
 func (o orders) add(steps []step) {
+	var full set[ident.Switch]
 	for _, s := range steps {
 		if to := o[s.sw]; to != nil && (len(to.steps) >= maxSteps || to.bytes >= maxBytes) {
-			return
+			full.put(s.sw, true)
 		}
 	}
 	for _, s := range steps {
-		to := o.of(s.sw)
-		to.steps, to.bytes = append(to.steps, s.Step), to.bytes+len(s.Key)+len(s.Value)
+		if len(full) == 0 || s.Remove && !full.has(s.sw) {
+			to := o.of(s.sw)
+			to.steps, to.bytes = append(to.steps, s.Step), to.bytes+len(s.Key)+len(s.Value)
+		}
 	}
 }
 
@@ -77,14 +80,17 @@ func (w *work) enforce() {
 	heeds := func(sw ident.Switch) bool {
 		return w.TakesRules(sw) && (!w.Absent(sw) || w.due(uint32(sw), shortPeriod))
 	}
+	for sw := range w.unnested {
+		if heeds(sw) {
+			w.out.add(w.nestings(sw))
+		}
+	}
 	for sw, keys := range w.unwanted {
 		if heeds(sw) {
 			w.out.add(w.unwantedAt(sw, keys))
 		}
-	}
-	for sw := range w.unnested {
-		if heeds(sw) {
-			w.out.add(w.nestings(sw))
+		if len(keys) > maxEnforced || !heeds(sw) { // A port may have passed to another customer, so no rule comes before the old ones have gone.
+			w.out.of(sw).bytes = maxBytes
 		}
 	}
 	for sw := range w.unbundled {
@@ -102,7 +108,7 @@ func (w *work) unwantedAt(sw ident.Switch, keys map[string]int) (steps []step) {
 		if keys[e.Key] > 0 {
 			steps = append(steps, removal(sw, e))
 		}
-		return len(steps) < min(len(keys), maxEnforced/2)
+		return len(steps) < min(len(keys), maxEnforced)
 	})
 	return steps
 }
@@ -117,7 +123,7 @@ func (w *work) decide() map[ident.Switch]*pb.RuleChange {
 	}
 	decided := make(map[ident.Switch]*pb.RuleChange, len(w.out))
 	for sw, o := range w.out {
-		if w.TakesRules(sw) {
+		if w.TakesRules(sw) && (len(o.steps) > 0 || o.barrier != 0) {
 			decided[sw] = segment.Change(w.View.Position(sw).Boot, o.steps)
 			decided[sw].Barrier = o.barrier
 		}

@@ -451,3 +451,16 @@ func TestNoBackupIsPricedByAPartOfItsPath(t *testing.T) {
 	w.cut[wireOf(w.linkTo("f1"))] = true
 	w.expect("")
 }
+
+func TestASwitchGetsNoRuleWhileItHasMoreToRemoveThanFitsInAChange(t *testing.T) {
+	w := laid(t, "a-z", "")
+	z := w.device("z")
+	z.restart(true)
+	for i := range 1500 {
+		z.decided[fmt.Sprint("\x06junk", i)] = "junk"
+	}
+	w.step(paths.Tick)
+	w.expect("")
+	w.step(paths.Tick)
+	w.expect("a z")
+}

@@ -114,7 +114,7 @@ func (x *index) survey(news fabric.News, wavering []uint32) {
 }
 
 func (x *index) noteFilter(sw ident.Switch) {
-	if _, is := x.Unfiltering(sw); is != x.stations[sw].unfiltering {
+	if is := x.Unfiltering(sw); is != x.stations[sw].unfiltering {
 		x.stations[sw].unfiltering = is
 		x.touchRulesAt(sw)
 	}
@@ -139,8 +139,12 @@ func (x *index) grade(id uint32) {
 	x.shunned.put(id, usable && x.going[id] != good)
 }
 
+// touchRulesAt touches the services that have a rule at a switch, and may keep it.
 func (x *index) touchRulesAt(sw ident.Switch) {
 	x.Entries(sw, 0, func(e segment.Entry, _ int64) bool {
+		if segment.KindOf(e.Key) < segment.KindIngress || x.unwanted[sw][e.Key] > 0 {
+			return true
+		}
 		if f := x.filing(sw, e); f.genuine {
 			x.touch(x.services[f.ingress])
 		}

@@ -75,6 +75,13 @@ func (f *Fabric) Entry(at Place) (e segment.Entry, date int64, ok bool) {
 	return segment.Entry{Key: at.Key, Value: string(value)}, date, true
 }
 
+// Reports reports whether the view has an entry of a switch, even if that is restored.
+func (f *Fabric) Reports(sw ident.Switch, e segment.Entry) bool {
+	record, has := f.view.Tree().Get(fact.AppendEntryKey(make([]byte, 0, 96), sw, e.Key))
+	value, _, _ := fact.DecodeEntry(record) // The view wrote it, if there is one.
+	return has && string(value) == e.Value
+}
+
 // Entries visits those of a switch in the order of their keys, until visit returns false. With a kind, it visits only those.
 func (f *Fabric) Entries(sw ident.Switch, only segment.Kind, visit func(e segment.Entry, date int64) bool) {
 	prefix := fact.AppendEntryKey(make([]byte, 0, 16), sw, "")

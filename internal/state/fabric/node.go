@@ -13,7 +13,8 @@ type node struct {
 	links   []uint32
 	members map[segment.Adjacency][]uint32
 	backups map[BackupKey]segment.Hops
-	faults  map[segment.Condition]bool
+	// filterFaults has those of the faults that stop a filter.
+	faults, filterFaults map[segment.Condition]bool
 	// forwardsSince is the date of segment.Forwards, or 0.
 	forwardsSince int64
 	presence
@@ -130,6 +131,7 @@ func (f *Fabric) note(sw ident.Switch, e segment.Entry, date int64, has bool) {
 	case segment.Condition:
 		if item != (segment.Condition{Kind: segment.Forwards}) {
 			put(&n.faults, item, true, has)
+			put(&n.filterFaults, item, true, has && (item.Kind == segment.ApplianceCutOff || item.Kind == segment.FilterLost))
 		} else if n.forwardsSince = 0; has {
 			n.forwardsSince = date
 		}
@@ -178,15 +180,8 @@ func (f *Fabric) Has(sw ident.Switch, kind segment.ConditionKind, port string) b
 	return len(faults) > 0 && faults[segment.Condition{Kind: kind, Port: port}]
 }
 
-// Unfiltering returns the fault, if any, by which a waypoint loses all that it is to filter.
-func (f *Fabric) Unfiltering(sw ident.Switch) (fault segment.Condition, has bool) {
-	for c := range f.node(sw).faults {
-		if (c.Kind == segment.ApplianceCutOff || c.Kind == segment.FilterLost) && (!has || c.Entry().Key < fault.Entry().Key) {
-			fault, has = c, true
-		}
-	}
-	return fault, has
-}
+// Unfiltering reports whether a switch loses all that it is to filter as a waypoint.
+func (f *Fabric) Unfiltering(sw ident.Switch) bool { return len(f.node(sw).filterFaults) > 0 }
 
 // Backups returns a switch's. The caller must not change them.
 func (f *Fabric) Backups(sw ident.Switch) map[BackupKey]segment.Hops { return f.node(sw).backups }

@@ -1,6 +1,10 @@
 package fabric
 
 import (
+	"cmp"
+	"maps"
+	"slices"
+
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/lawful"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
@@ -127,9 +131,10 @@ func (f *Fabric) follow(status *Status, c *Chain) []ident.Switch {
 			status.blame(Stopped, MissingRule, stop.Switch, "")
 			return nil
 		}
-		if fault, has := f.Unfiltering(stop.Switch); has && fault.Kind == segment.FilterLost && (stop.Filter || i == 0) {
+		if f.Has(stop.Switch, segment.FilterLost, "") && (stop.Filter || i == 0) {
 			status.blame(Stopped, FilterLost, stop.Switch, "")
-		} else if has && stop.Filter {
+		} else if stop.Filter && f.Unfiltering(stop.Switch) {
+			fault := slices.MinFunc(slices.Collect(maps.Keys(f.node(stop.Switch).filterFaults)), func(a, b segment.Condition) int { return cmp.Compare(a.Port, b.Port) })
 			status.blame(Stopped, ApplianceDown, stop.Switch, fault.Port)
 		}
 		if i == len(c.Stops)-1 {
