@@ -50,6 +50,7 @@ A verdict rests on reading, unless it says what was run. No seed, load or time l
 
 | Find | Shown by | What came of it |
 |---|---|---|
+| After a suspension, a stale answer could give an age near zero: [suspension-resets-age](bugs/suspension-resets-age.md). | A new test | Fixed. |
 | A backup tool that puts a file's times back stops a running controller. `cpio -o -a` and `touch` do. `chown`, `chmod`, `rsync -a`, `touch -a` and GNU `tar --atime-preserve` do not. | One run of each, on seven real controllers | Nothing is lost, and it votes again after its restart. The stamp cannot tell this from an old copy that is put back in place, so safety wins. A nightly job of that kind on all seven would stop writes for their restart. |
 | "An unconfirmed write never applies after a later one" is false between two processes that hold one key together. A leap may pass a run that began before it. | `TestAWriteAppliesOnlyInItsRunsOrder` asserts just that. | The manual and the Go comment now promise it only within a process, and across a restart. |
 | Once an upgrade is final, a program of the last release cannot give a stale route or a service's status with fewer than three controllers in reach. It says that it is too old. The steps of an upgrade had only the users of `Client.Copy` rebuilt. | The old `cairnctl`, on a finalized cluster with five controllers stopped | The manual's step must name every program that uses the client. |

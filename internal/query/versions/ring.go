@@ -105,7 +105,7 @@ func (r *Ring) Add(now time.Time, versions ...*Version) {
 	}
 	r.dropMilestones(now)
 	last := r.slots[len(r.slots)-1]
-	if before := r.latest.Swap(&last); before != nil && before.number != last.number && now.Before(r.FreshUntil()) {
+	if before := r.latest.Swap(&last); before != nil && before.number != last.number && elapsed.Between(r.FreshUntil(), now) < 0 {
 		r.live.Store(&sighting{last.Header.Time, now})
 	}
 	close(r.changed)
