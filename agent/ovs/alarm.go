@@ -6,6 +6,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/agent"
 	"github.com/cairn-sdn/cairn/agent/internal/frame"
+	"github.com/cairn-sdn/cairn/agent/internal/wire"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 )
@@ -91,7 +92,7 @@ func (s *session) checkAlarms() (found bool) {
 		g, gated := s.gateAt(p.Name)
 		alarmed := gated && !p.Chosen && !l.operatorsBFD
 		s.alter(n, func(l *link) {
-			l.echoing = l.echoing && alarmed && l.unanswered < missedBFD
+			l.echoing = l.echoing && alarmed && l.unanswered < wire.MissedBFD
 			l.unanswered++
 		})
 		if l.echoing {

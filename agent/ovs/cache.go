@@ -3,48 +3,26 @@ package ovs
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
+	"github.com/cairn-sdn/cairn/agent/internal/vswitchd"
+	"github.com/cairn-sdn/cairn/agent/internal/wire"
 	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/process/wake"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 )
 
-// A bridge forwards by a cache of its flows. After a change it rewrites the entries' actions in place, and the userspace
-// datapath of some releases can miss an entry that lies inside a wider one, for as long as that has traffic.
-// So there each change is followed by a sweep, which empties the cache.
-const (
-	// sweepGap is the least time between sweeps.
-	sweepGap = 100 * time.Millisecond
-	// sweepAgain is the time from the last change's sweep to one more. The bridge may have been about to rewrite an entry
-	// for the change before, and then rewrites the one that has taken its place.
-	sweepAgain = time.Second
-)
-
-// missesEntries reports whether a release of Open vSwitch has that defect. One that cannot be read is taken to.
-func missesEntries(release string) bool {
-	var major, minor, patch uint
-	_, err := fmt.Sscanf(release, "%d.%d.%d", &major, &minor, &patch)
-	const development = 90 // 3.1.90 is any state of the source between 3.1 and 3.2.
-	fixedIn, affected := map[uint]uint{0: 5, 1: 3}[minor]
-	return err != nil || major == 3 && affected && (patch < fixedIn || patch >= development)
-}
-
-// sweep empties the userspace datapath's cache. A purge credits the entries' packets to the flows, but passes over an entry that
-// another thread is looking at. The deletion misses none, but until the next purge the daemon's records keep it from caching them again.
-func (d daemon) sweep(ctx context.Context) error {
-	purge := command{"revalidator/purge"}
-	return d.run(ctx, purge, command{"dpctl/del-flows", userspaceDatapath}, purge)
-}
+func (c *Config) daemon() vswitchd.Daemon { return vswitchd.Daemon(filepath.Dir(c.Socket)) }
 
 // cache is what a session knows of the need to sweep.
 type cache struct {
 	// daemon is empty if the cache needs no sweeps.
-	daemon daemon
+	daemon vswitchd.Daemon
 	// carried says that a rule or a part of the fence has changed since the last sweep. The session's lock guards it.
 	carried bool
-	// stale asks for a sweep at once, and aged, which is for the operator's flows, within sweepAgain.
+	// stale asks for a sweep at once, and aged, which is for the operator's flows, within vswitchd.SweepAgain.
 	stale, aged chan struct{}
 	// took is the last sweep's time.
 	took atomic.Int64
@@ -53,13 +31,13 @@ type cache struct {
 // checkCache finds out whether a userspace bridge needs sweeps, and gives ErrUnfit if it would carry services without them.
 func (s *session) checkCache(ctx context.Context, c *Config) error {
 	release, err := s.control.Software()
-	if err != nil || !missesEntries(release) {
+	if err != nil || !vswitchd.MissesEntries(release) {
 		return err
 	}
 	if s.cache.daemon = c.daemon(); c.ReportOnly {
 		return nil
 	}
-	return s.unfit(ctx, c, s.cache.daemon.sweep(ctx),
+	return s.unfit(ctx, c, s.cache.daemon.Sweep(ctx),
 		"the userspace datapath of Open vSwitch "+release+" can go on using a replaced rule, even round a firewall, and its cache cannot be emptied")
 }
 
@@ -78,7 +56,7 @@ func (s *session) noteForCache(key string, f openflow.Flow) {
 // hastenFailover asks for a sweep, which holds packets up where the bridge's own pass over its cache would lose them. One that
 // outlasted BFD's patience would cause the next failover.
 func (s *session) hastenFailover(n openflow.PortNumber) {
-	if _, protected := s.rules[protection{Port: n}.flow().Key()]; protected && time.Duration(s.cache.took.Load()) < missedBFD*s.bfd {
+	if _, protected := s.rules[protection{Port: n}.flow().Key()]; protected && time.Duration(s.cache.took.Load()) < wire.MissedBFD*s.bfd {
 		wake.Signal(s.cache.stale)
 	}
 }
@@ -94,12 +72,12 @@ func (s *session) sweepCache(ctx context.Context, installs bool) error {
 			return nil
 		case <-again:
 			if again = nil; changed {
-				again, changed = time.After(sweepAgain), false
+				again, changed = time.After(vswitchd.SweepAgain), false
 			}
 		case <-s.cache.aged:
 			changed = installs
 			if again == nil && changed {
-				again = time.After(sweepAgain)
+				again = time.After(vswitchd.SweepAgain)
 			}
 			continue
 		case <-s.cache.stale:
@@ -110,10 +88,10 @@ func (s *session) sweepCache(ctx context.Context, installs bool) error {
 			if !due {
 				continue
 			}
-			again = time.After(sweepAgain)
+			again = time.After(vswitchd.SweepAgain)
 		}
 		began := time.Now()
-		switch err := s.cache.daemon.sweep(ctx); {
+		switch err := s.cache.daemon.Sweep(ctx); {
 		case err == nil || ctx.Err() != nil:
 			s.cache.took.Store(int64(time.Since(began)))
 		case installs:
@@ -121,7 +99,7 @@ func (s *session) sweepCache(ctx context.Context, installs bool) error {
 		default:
 			s.log.Error("the bridge's cache may go on using rules that were removed; run 'ovs-appctl revalidator/purge'", "error", err)
 		}
-		if !elapsed.Pause(ctx, sweepGap) {
+		if !elapsed.Pause(ctx, vswitchd.SweepGap) {
 			return nil
 		}
 	}

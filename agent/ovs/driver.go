@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cairn-sdn/cairn/agent"
+	"github.com/cairn-sdn/cairn/agent/internal/ovsdb"
 	"github.com/cairn-sdn/cairn/internal/process/wake"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
@@ -22,7 +23,7 @@ type driver struct {
 	current atomic.Pointer[session]
 	// hidden is nil until the bridge's settings have been read.
 	hidden   atomic.Pointer[hidden]
-	database database
+	database ovsdb.Database
 	// used has the names of the ports that have had a gate or a tenant in this run.
 	used sync.Map
 	// installs is false if the agent only reports.

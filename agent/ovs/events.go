@@ -5,6 +5,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/agent"
 	"github.com/cairn-sdn/cairn/agent/internal/frame"
+	"github.com/cairn-sdn/cairn/agent/internal/wire"
 	"github.com/cairn-sdn/cairn/internal/process/wake"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
@@ -79,7 +80,7 @@ func (s *session) tell(p openflow.Port, light bool) {
 	if !light {
 		// The agent will say so too, but by then another port may have the name, or a host the cable.
 		s.gates = slices.DeleteFunc(slices.Clone(s.gates), func(g agent.Gate) bool { return g.Port == p.Name })
-		s.alter(p.Number, func(l *link) { l.width = width{own: l.width.own} })
+		s.alter(p.Number, func(l *link) { l.width = wire.Width{Own: l.width.Own} })
 		s.owe(groupChore | fenceChore)
 	}
 	if s.sink != nil && !p.Number.Reserved() {

@@ -7,6 +7,8 @@ import (
 
 	"github.com/cairn-sdn/cairn/agent"
 	"github.com/cairn-sdn/cairn/agent/internal/frame"
+	"github.com/cairn-sdn/cairn/agent/internal/ovsdb"
+	"github.com/cairn-sdn/cairn/agent/internal/vswitchd"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -25,7 +27,7 @@ func Attach(c Config, to sink) (d *Driver, stop func(), err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	d = &driver{installs: !c.ReportOnly, database: database(c.Database)}
+	d = &driver{installs: !c.ReportOnly, database: ovsdb.Database(c.Database)}
 	d.adopt(s, to)
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan struct{})
@@ -43,9 +45,9 @@ func Translators() (func(*pb.Flow) (openflow.Flow, error), func(openflow.Flow) *
 	return ports.encode, ports.describe
 }
 
-const SweepAgain = sweepAgain
+const SweepAgain = vswitchd.SweepAgain
 
-var MissesEntries = missesEntries
+var MissesEntries = vswitchd.MissesEntries
 
 func Wrap(from [6]byte, payload []byte) []byte {
 	return frame.Frame{Payload: payload}.Wrap(frame.NearestBridge, from)

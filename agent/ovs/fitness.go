@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+
+	"github.com/cairn-sdn/cairn/agent/internal/ovsdb"
 )
 
 const (
@@ -25,7 +27,7 @@ func (c *Config) bridge() string { return strings.TrimSuffix(filepath.Base(c.Soc
 // checkSettings reports what the bridge hides from OpenFlow, and gives ErrUnfit for one that may act as a learning switch. The
 // agent does not change that itself: doing so can empty the flow table, or cut the bridge off from its controller.
 func (d *driver) checkSettings(ctx context.Context, c *Config) (settings, error) {
-	s, err := readSettings(ctx, database(c.Database), c.bridge())
+	s, err := readSettings(ctx, ovsdb.Database(c.Database), c.bridge())
 	if err != nil {
 		return s, fmt.Errorf("reading the bridge's settings from %s: %w", c.Database, err)
 	}
@@ -73,7 +75,7 @@ func (c *Config) checkInBand(s settings) error {
 // reach changes nothing on the bridge.
 func (s *session) watchSettings(ctx context.Context, d *driver, c *Config) error {
 	var narrow, unbarred, unnamed, unrecorded, unscreened, unwatched complaint
-	for db := database(c.Database); ; {
+	for db := ovsdb.Database(c.Database); ; {
 		select {
 		case <-ctx.Done():
 			return nil

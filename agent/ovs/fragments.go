@@ -9,17 +9,12 @@ import (
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 )
 
-// userspaceDatapath is the name of the one that all of a daemon's userspace bridges share.
-const userspaceDatapath = "netdev@ovs-netdev"
-
 // stopHoldingFragments turns off the userspace datapath's reassembly, and gives ErrUnfit if the bridge would carry services with it.
-// That holds fragments back in ct, and lets them go on with the actions of a later packet, whoever's that is.
 func (s *session) stopHoldingFragments(ctx context.Context, c *Config) error {
 	if c.ReportOnly {
 		return nil
 	}
-	const disable = "dpctl/ipf-set-disabled"
-	return s.unfit(ctx, c, c.daemon().run(ctx, command{disable, userspaceDatapath, "v4"}, command{disable, userspaceDatapath, "v6"}),
+	return s.unfit(ctx, c, c.daemon().StopReassembly(ctx),
 		"the userspace datapath can hand one tenant's fragments to another, and its reassembly cannot be turned off")
 }
 
@@ -31,7 +26,7 @@ func (s *session) unfit(ctx context.Context, c *Config, failure error, danger st
 	if gone := s.control.Sync(); gone != nil {
 		return gone
 	}
-	return fmt.Errorf("%w: %s: %w; let the agent open the control socket of ovs-vswitchd, or a link to it, as %s", ErrUnfit, danger, failure, c.daemon().pattern())
+	return fmt.Errorf("%w: %s: %w; let the agent open the control socket of ovs-vswitchd, or a link to it, as %s", ErrUnfit, danger, failure, c.daemon().Pattern())
 }
 
 // noteTranslation takes in a change of a flow that may be a part of a filter.

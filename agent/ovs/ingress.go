@@ -10,6 +10,7 @@ import (
 	"maps"
 	"strings"
 
+	"github.com/cairn-sdn/cairn/agent/internal/ovsdb"
 	"github.com/cairn-sdn/cairn/internal/process/wake"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
@@ -36,21 +37,21 @@ type ingressRecord struct {
 }
 
 // ingressRecordOf tells a row from which the operator has removed the key from a new row under the same name.
-func ingressRecordOf(root, bridge row) ingressRecord {
+func ingressRecordOf(root, bridge ovsdb.Row) ingressRecord {
 	id, digest, kept := strings.Cut(root.ExternalIDs[ingressKey+bridge.Name], " ")
-	marked, sameRow := bridge.ExternalIDs[hadIngressKey] != "", id == bridge.id()
+	marked, sameRow := bridge.ExternalIDs[hadIngressKey] != "", id == bridge.UUID()
 	return ingressRecord{marked || kept && !sameRow, digest, marked && sameRow}
 }
 
-func recordIngress(ctx context.Context, db database, bridge row, digest string) error {
+func recordIngress(ctx context.Context, db ovsdb.Database, bridge ovsdb.Row, digest string) error {
 	key := ingressKey + bridge.Name
-	_, err := db.transact(ctx, mutateBridge(bridge.Name, [3]any{"external_ids", "insert", pair(hadIngressKey, "true")}),
-		mutateRoot([3]any{"external_ids", "delete", key}, [3]any{"external_ids", "insert", pair(key, bridge.id()+" "+digest)}))
+	_, err := db.Transact(ctx, mutateBridge(bridge.Name, [3]any{"external_ids", "insert", ovsdb.Pair(hadIngressKey, "true")}),
+		mutateRoot([3]any{"external_ids", "delete", key}, [3]any{"external_ids", "insert", ovsdb.Pair(key, bridge.UUID()+" "+digest)}))
 	return err
 }
 
-func mutateRoot(mutations ...[3]any) operation {
-	return operation{"op": "mutate", "table": "Open_vSwitch", "where": []condition{}, "mutations": mutations}
+func mutateRoot(mutations ...[3]any) ovsdb.Operation {
+	return ovsdb.Operation{"op": "mutate", "table": "Open_vSwitch", "where": []ovsdb.Condition{}, "mutations": mutations}
 }
 
 type filterState uint8
@@ -188,14 +189,14 @@ func (s *session) reviewIngress(record ingressRecord) (digest string) {
 }
 
 // keepIngress brings the session and the database's record into line, and gives an error while the filter is lost or unrecorded.
-func (s *session) keepIngress(ctx context.Context, db database, found settings) error {
+func (s *session) keepIngress(ctx context.Context, db ovsdb.Database, found settings) error {
 	if digest := s.reviewIngress(found.ingress); digest != "" {
 		if err := recordIngress(ctx, db, found.bridge, digest); err != nil {
 			return fmt.Errorf("it cannot be recorded, so after a restart the bridge could pass packets without it: %w", err)
 		}
 		s.reviewIngress(ingressRecord{true, digest, true})
 	} else if givenUp := !found.ingress.had && found.ingress.digest != ""; givenUp {
-		_, err := db.transact(ctx, mutateRoot([3]any{"external_ids", "delete", ingressKey + found.bridge.Name}))
+		_, err := db.Transact(ctx, mutateRoot([3]any{"external_ids", "delete", ingressKey + found.bridge.Name}))
 		return err
 	}
 	s.mu.Lock()

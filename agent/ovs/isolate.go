@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cairn-sdn/cairn/agent/internal/ovsdb"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -49,9 +50,9 @@ func (s *session) rejoin(ctx context.Context, c *Config, found settings) error {
 func noteIsolated(ctx context.Context, c *Config, numbers []string) error {
 	mutations := [][3]any{{"external_ids", "delete", isolatedKey}}
 	if len(numbers) > 0 {
-		mutations = append(mutations, [3]any{"external_ids", "insert", pair(isolatedKey, strings.Join(numbers, " "))})
+		mutations = append(mutations, [3]any{"external_ids", "insert", ovsdb.Pair(isolatedKey, strings.Join(numbers, " "))})
 	}
-	_, err := database(c.Database).transact(ctx, mutateBridge(c.bridge(), mutations...))
+	_, err := ovsdb.Database(c.Database).Transact(ctx, mutateBridge(c.bridge(), mutations...))
 	return err
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/agent"
 	"github.com/cairn-sdn/cairn/agent/internal/frame"
+	"github.com/cairn-sdn/cairn/agent/internal/wire"
 	"github.com/cairn-sdn/cairn/internal/process/wake"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
@@ -33,9 +34,9 @@ type link struct {
 	protected, blocked bool
 	// onward says that it is a patch port or a tunnel.
 	onward bool
-	width  width
+	width  wire.Width
 	// neighbour tells the far end's frames from those of other agents on a LAN.
-	neighbour neighbour
+	neighbour wire.Neighbour
 	// far has the flags of the far end's last frame, and quiet says that none has come since this end's.
 	far   frame.Flags
 	quiet bool
@@ -60,7 +61,7 @@ func (s *session) alter(n openflow.PortNumber, change func(*link)) {
 	if (was.far^is.far)&frame.AdmitsNone != 0 {
 		s.owe(groupChore)
 	}
-	if was.width.tight() != is.width.tight() {
+	if was.width.Tight() != is.width.Tight() {
 		s.tellTraits(s.ports.numbered[n].Name)
 	}
 	if was.echoing != is.echoing {
@@ -70,7 +71,7 @@ func (s *session) alter(n openflow.PortNumber, change func(*link)) {
 
 // passes reports whether the link is fit for its gate to open, or to stay open.
 func (l link) passes(open bool) bool {
-	return !l.shunned && (open || l.roomy) && l.width.passes(open)
+	return !l.shunned && (open || l.roomy) && l.width.Passes(open)
 }
 
 func (s *session) gateAt(port string) (agent.Gate, bool) {
@@ -116,8 +117,8 @@ func (s *session) send(p openflow.Port, payload []byte) {
 			s.put(p.Number, frame.Frame{Flags: frame.IsEcho}.Wrap(echoAddress, g.Out))
 		}
 		l.quiet = true
-		l.neighbour.sending(payload)
-		for _, f := range l.width.send(payload) {
+		l.neighbour.Sending(payload)
+		for _, f := range l.width.Send(payload) {
 			f.Flags |= flags
 			s.put(p.Number, f.Wrap(frame.NearestBridge, p.Address))
 		}
@@ -145,11 +146,11 @@ func (s *session) frameSeen(port openflow.Port, f frame.Frame) {
 		return
 	}
 	s.alter(port.Number, func(l *link) {
-		if !l.neighbour.sent(f) {
+		if !l.neighbour.Sent(f) {
 			return
 		}
-		if l.far, l.quiet, l.shunned = f.Flags, false, false; l.width.receive(f) {
-			s.log.Error("a link is too narrow for its ports' MTU, and carries no service until it is widened, or their mtu_request is lowered", "port", port.Name, "mtu", l.width.mtu())
+		if l.far, l.quiet, l.shunned = f.Flags, false, false; l.width.Receive(f) {
+			s.log.Error("a link is too narrow for its ports' MTU, and carries no service until it is widened, or their mtu_request is lowered", "port", port.Name, "mtu", l.width.MTU())
 		}
 	})
 	if len(f.Payload) > 0 {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cairn-sdn/cairn/agent/internal/ovsdb"
 	"github.com/cairn-sdn/cairn/internal/process/wake"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 )
@@ -53,23 +54,23 @@ func (s *session) namePorts(ctx context.Context, c *Config) error {
 
 // interfaceNames returns those of one bridge. The numbers of the database's other bridges start alike.
 func interfaceNames(ctx context.Context, c *Config) (map[openflow.PortNumber]string, error) {
-	found, err := database(c.Database).transact(ctx,
-		selection("Bridge", condition{"name", "==", c.bridge()}).with("ports"),
-		selection("Port").with("_uuid", "interfaces"),
-		selection("Interface", condition{"ofport", ">", 0}).with("_uuid", "name", "ofport"))
+	found, err := ovsdb.Database(c.Database).Transact(ctx,
+		ovsdb.Select("Bridge", ovsdb.Condition{"name", "==", c.bridge()}).With("ports"),
+		ovsdb.Select("Port").With("_uuid", "interfaces"),
+		ovsdb.Select("Interface", ovsdb.Condition{"ofport", ">", 0}).With("_uuid", "name", "ofport"))
 	if err != nil {
 		return nil, err
 	}
 	own, names := map[string]bool{}, map[openflow.PortNumber]string{}
 	for i, r := range slices.Concat(found...) {
-		if i >= len(found[0]) && !own[r.id()] {
+		if i >= len(found[0]) && !own[r.UUID()] {
 			continue
 		}
 		for _, part := range slices.Concat(r.Ports, r.Interfaces) {
 			own[part] = true
 		}
 		if r.Ofport != 0 {
-			names[openflow.FromShort(r.Ofport)] = r.Name
+			names[openflow.FromShort(uint16(r.Ofport))] = r.Name
 		}
 	}
 	return names, nil

@@ -16,6 +16,8 @@ import (
 
 	"github.com/cairn-sdn/cairn/agent"
 	"github.com/cairn-sdn/cairn/agent/internal/logging"
+	"github.com/cairn-sdn/cairn/agent/internal/ovsdb"
+	"github.com/cairn-sdn/cairn/agent/internal/wire"
 	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 )
 
@@ -49,13 +51,13 @@ type Config struct {
 // is not there yet, and for one that restarts. It gives ErrUnfit for a bridge that it cannot use. If
 // the bridge turns unfit later, its links are reported down until that is put right.
 func Run(ctx context.Context, c Config) error {
-	if err := cmp.Or(c.Filter.check(), checkBFD(cmp.Or(c.BFD, DefaultBFD))); err != nil {
+	if err := cmp.Or(c.Filter.check(), wire.CheckBFD(cmp.Or(c.BFD, DefaultBFD))); err != nil {
 		return err
 	}
 	d, log := &driver{installs: !c.ReportOnly}, cmp.Or(c.Log, slog.New(slog.DiscardHandler))
 	c.Agent.Driver, c.Agent.Installer = d, renewing{d}
 	c.Database = cmp.Or(c.Database, filepath.Join(filepath.Dir(c.Socket), "db.sock"))
-	d.database = database(c.Database)
+	d.database = ovsdb.Database(c.Database)
 	if c.ReportOnly {
 		c.Agent.Installer = nil
 	}

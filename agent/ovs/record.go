@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"strings"
 
+	"github.com/cairn-sdn/cairn/agent/internal/ovsdb"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 )
@@ -23,7 +24,7 @@ func recordStem(bridge string) string { return "cairn-shuts-" + bridge + "/" }
 func isRecorded(g rule.Guard) bool { return g.From.Port != "" }
 
 // recordOf returns a bridge's keys.
-func recordOf(root row, bridge string) (keys []string) {
+func recordOf(root ovsdb.Row, bridge string) (keys []string) {
 	stem := recordStem(bridge)
 	for key := range root.ExternalIDs {
 		if strings.HasPrefix(key, stem) {
@@ -80,8 +81,8 @@ func (s *session) recall(found settings) {
 }
 
 // keepRecord brings the record into line with the ledger.
-func (s *session) keepRecord(ctx context.Context, db database, found settings) error {
-	lacking, needless := textMap{}, []string{}
+func (s *session) keepRecord(ctx context.Context, db ovsdb.Database, found settings) error {
+	lacking, needless := ovsdb.TextMap{}, []string{}
 	for _, g := range s.entries() {
 		lacking[recordStem(found.bridge.Name)+fmt.Sprintf(entryFormat, g.Prefix, g.For, g.From.Port, g.From.VLAN, g.Zone)] = ""
 	}
@@ -94,7 +95,7 @@ func (s *session) keepRecord(ctx context.Context, db database, found settings) e
 	if len(lacking)+len(needless) == 0 {
 		return nil
 	}
-	_, err := db.transact(ctx, mutateRoot([3]any{"external_ids", "delete", []any{"set", needless}}, [3]any{"external_ids", "insert", lacking}),
-		operation{"op": "commit", "durable": true})
+	_, err := db.Transact(ctx, mutateRoot([3]any{"external_ids", "delete", []any{"set", needless}}, [3]any{"external_ids", "insert", lacking}),
+		ovsdb.Operation{"op": "commit", "durable": true})
 	return err
 }

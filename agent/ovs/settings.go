@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/cairn-sdn/cairn/agent/internal/ovsdb"
 )
 
 // settings is what the database says of a bridge, and OpenFlow does not.
@@ -19,7 +21,7 @@ type settings struct {
 	userspace bool
 	// isolated has the numbers of the ports that an agent has stopped.
 	isolated []string
-	bridge   row
+	bridge   ovsdb.Row
 	ingress  ingressRecord
 	// record has the keys that record the ledger.
 	record []string
@@ -28,18 +30,18 @@ type settings struct {
 
 const noInBand = "disable-in-band"
 
-func readSettings(ctx context.Context, db database, bridge string) (settings, error) {
-	named := condition{"name", "==", bridge}
-	inBand := condition{"connection_mode", "!=", "out-of-band"}
-	found, err := db.transact(ctx,
-		selection("Bridge", named).with("_uuid", "name", "controller", "other_config", "external_ids"),
-		selection("Bridge", named, condition{"fail_mode", "==", "secure"}).with("name"),
-		selection("Bridge", named, condition{"mirrors", "!=", unset}).with("name"),
-		selection("Controller", condition{"target", "!=", ""}).with("_uuid", "target", "type"),
-		selection("Bridge", named, condition{"datapath_type", "==", "netdev"}).with("name"),
-		selection("Controller", inBand).with("_uuid", "target"),
-		selection("Manager", inBand).with("target"),
-		selection("Open_vSwitch").with("external_ids"))
+func readSettings(ctx context.Context, db ovsdb.Database, bridge string) (settings, error) {
+	named := ovsdb.Condition{"name", "==", bridge}
+	inBand := ovsdb.Condition{"connection_mode", "!=", "out-of-band"}
+	found, err := db.Transact(ctx,
+		ovsdb.Select("Bridge", named).With("_uuid", "name", "controller", "other_config", "external_ids"),
+		ovsdb.Select("Bridge", named, ovsdb.Condition{"fail_mode", "==", "secure"}).With("name"),
+		ovsdb.Select("Bridge", named, ovsdb.Condition{"mirrors", "!=", ovsdb.Unset}).With("name"),
+		ovsdb.Select("Controller", ovsdb.Condition{"target", "!=", ""}).With("_uuid", "target", "type"),
+		ovsdb.Select("Bridge", named, ovsdb.Condition{"datapath_type", "==", "netdev"}).With("name"),
+		ovsdb.Select("Controller", inBand).With("_uuid", "target"),
+		ovsdb.Select("Manager", inBand).With("target"),
+		ovsdb.Select("Open_vSwitch").With("external_ids"))
 	if err != nil {
 		return settings{}, err
 	}
@@ -48,7 +50,7 @@ func readSettings(ctx context.Context, db database, bridge string) (settings, er
 	if len(bridges) == 0 || len(roots) == 0 {
 		return settings{}, fmt.Errorf("it has no bridge %q", bridge)
 	}
-	own := func(c row) bool { return len(c.ID) == 1 && slices.Contains(bridges[0].Controller, c.ID[0]) }
+	own := func(c ovsdb.Row) bool { return len(c.ID) == 1 && slices.Contains(bridges[0].Controller, c.ID[0]) }
 	s := settings{secure: len(secure) > 0, inBandDisabled: strings.EqualFold(bridges[0].OtherConfig[noInBand], "true"), userspace: len(userspace) > 0}
 	s.isolated, s.bridge, s.ingress = strings.Fields(bridges[0].ExternalIDs[isolatedKey]), bridges[0], ingressRecordOf(roots[0], bridges[0])
 	s.record = recordOf(roots[0], bridge)
@@ -74,13 +76,13 @@ func readSettings(ctx context.Context, db database, bridge string) (settings, er
 
 // disableInBand keeps in-band control from a bridge that has none yet, unless the operator has said otherwise. Later would
 // be too late: its flows come at once, even while no agent runs, and by then a controller may depend on them.
-func disableInBand(ctx context.Context, db database, bridge string) error {
-	_, err := db.transact(ctx, mutateBridge(bridge, [3]any{"other_config", "insert", pair(noInBand, "true")}))
+func disableInBand(ctx context.Context, db ovsdb.Database, bridge string) error {
+	_, err := db.Transact(ctx, mutateBridge(bridge, [3]any{"other_config", "insert", ovsdb.Pair(noInBand, "true")}))
 	return err
 }
 
-func mutateBridge(bridge string, mutations ...[3]any) operation {
-	return operation{"op": "mutate", "table": "Bridge", "where": []condition{{"name", "==", bridge}}, "mutations": mutations}
+func mutateBridge(bridge string, mutations ...[3]any) ovsdb.Operation {
+	return ovsdb.Operation{"op": "mutate", "table": "Bridge", "where": []ovsdb.Condition{{"name", "==", bridge}}, "mutations": mutations}
 }
 
 // mayBeIPv4 reports whether the bridge calls a target at an IPv4 address, or at a name that may come to have one.

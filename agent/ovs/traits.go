@@ -4,14 +4,15 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cairn-sdn/cairn/agent/internal/ovsdb"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 )
 
-var onwardTypes = []optionalText{"patch", "bareudp", "erspan", "geneve", "gre", "gtpu", "ip6erspan", "ip6gre", "lisp", "srv6", "stt", "vxlan"}
+var onwardTypes = []ovsdb.OptionalText{"patch", "bareudp", "erspan", "geneve", "gre", "gtpu", "ip6erspan", "ip6gre", "lisp", "srv6", "stt", "vxlan"}
 
 // blocked reports whether either kind of spanning tree keeps a row of the table Port from forwarding.
-func (r *row) blocked() bool {
+func blocked(r ovsdb.Row) bool {
 	return slices.ContainsFunc([]string{r.Status["stp_state"], r.RSTPStatus["rstp_port_state"]}, func(state string) bool {
 		return state != "" && !strings.EqualFold(state, "forwarding")
 	})
@@ -52,7 +53,7 @@ func (s *session) hindrances(name string) (traits []rule.Trait) {
 	case p.NoReceive:
 		traits = append(traits, rule.Deaf)
 	}
-	if s.links[p.Number].width.tight() {
+	if s.links[p.Number].width.Tight() {
 		traits = append(traits, rule.OneLabel)
 	}
 	if s.links[p.Number].onward {

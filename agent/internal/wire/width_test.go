@@ -1,4 +1,4 @@
-package ovs
+package wire
 
 import (
 	"math/rand/v2"
@@ -9,7 +9,7 @@ import (
 
 // circuit joins two ports, and passes frames up to an MTU.
 type circuit struct {
-	ends       [2]width
+	ends       [2]Width
 	mtu        int
 	complaints int
 	loses      func() bool
@@ -18,12 +18,12 @@ type circuit struct {
 // exchange has each end send some keep-alives.
 func (c *circuit) exchange(rounds int) {
 	for i := range 2 * rounds {
-		for _, f := range c.ends[i%2].send([]byte("alive")) {
+		for _, f := range c.ends[i%2].Send([]byte("alive")) {
 			wire := f.Wrap(frame.NearestBridge, [6]byte{})
 			if len(wire) > frame.EthernetHeader+c.mtu {
 				break // Open vSwitch loses the rest of a batch with a frame that is too long.
 			}
-			if f, _ = frame.Unwrap(wire); (c.loses == nil || !c.loses()) && c.ends[1-i%2].receive(f) {
+			if f, _ = frame.Unwrap(wire); (c.loses == nil || !c.loses()) && c.ends[1-i%2].Receive(f) {
 				c.complaints++
 			}
 		}
@@ -33,7 +33,7 @@ func (c *circuit) exchange(rounds int) {
 func (c *circuit) want(t *testing.T, opens, stays bool, complaints int) {
 	t.Helper()
 	for _, w := range c.ends {
-		if w.passes(false) != opens || w.passes(true) != stays || c.complaints != complaints {
+		if w.Passes(false) != opens || w.Passes(true) != stays || c.complaints != complaints {
 			t.Fatalf("a circuit of %d has the ends %+v, after %d complaints", c.mtu, c.ends, c.complaints)
 		}
 	}
@@ -43,7 +43,7 @@ func TestAGateNeedsACircuitAsWideAsTheLesserPort(t *testing.T) {
 	const untilNarrow = probeEvery * (narrowAfter + 1)
 	for _, ports := range [][2]uint16{{1504, 1504}, {1500, 9000}, {9004, 9004}} {
 		need := int(min(ports[0], ports[1]))
-		c := &circuit{ends: [2]width{{own: ports[0]}, {own: ports[1]}}, mtu: need - 1}
+		c := &circuit{ends: [2]Width{{Own: ports[0]}, {Own: ports[1]}}, mtu: need - 1}
 		c.exchange(2)
 		c.want(t, false, true, 0)
 		c.exchange(100)
@@ -61,7 +61,7 @@ func TestAGateNeedsACircuitAsWideAsTheLesserPort(t *testing.T) {
 }
 
 func TestNeitherLossNorAnOutageIsTakenForANarrowCircuit(t *testing.T) {
-	c, rng := &circuit{ends: [2]width{{own: 1504}, {own: 1504}}, mtu: 1504}, rand.New(rand.NewPCG(1, 1))
+	c, rng := &circuit{ends: [2]Width{{Own: 1504}, {Own: 1504}}, mtu: 1504}, rand.New(rand.NewPCG(1, 1))
 	c.exchange(3)
 	for outage := range 200 {
 		c.loses = func() bool { return true }
@@ -73,12 +73,12 @@ func TestNeitherLossNorAnOutageIsTakenForANarrowCircuit(t *testing.T) {
 }
 
 func TestACircuitWithRoomForOneLabelGetsAGateAndIsKnownForTight(t *testing.T) {
-	c := &circuit{ends: [2]width{{own: linkMTU}, {own: 9000}}}
-	for _, mtu := range []int{oneLabelMTU, linkMTU, oneLabelMTU, oneLabelMTU - 1, linkMTU - 1} {
+	c := &circuit{ends: [2]Width{{Own: TwoLabelMTU}, {Own: 9000}}}
+	for _, mtu := range []int{OneLabelMTU, TwoLabelMTU, OneLabelMTU, OneLabelMTU - 1, TwoLabelMTU - 1} {
 		c.mtu = mtu
 		c.exchange(100)
 		for _, w := range c.ends {
-			if opens := mtu >= oneLabelMTU; w.passes(false) != opens || w.passes(true) != opens || w.tight() != (opens && mtu < linkMTU) {
+			if opens := mtu >= OneLabelMTU; w.Passes(false) != opens || w.Passes(true) != opens || w.Tight() != (opens && mtu < TwoLabelMTU) {
 				t.Errorf("a circuit of %d has the end %+v", mtu, w)
 			}
 		}

@@ -1,4 +1,4 @@
-package ovs
+package wire
 
 import (
 	"testing"
@@ -7,12 +7,12 @@ import (
 )
 
 func TestAWiderMTUNeedsANewProof(t *testing.T) {
-	w := width{own: 9000}
-	if w.receive(frame.Frame{MTU: 1508, Flags: frame.IsProbe, PadTo: 1508}); !w.passes(false) {
+	w := Width{Own: 9000}
+	if w.Receive(frame.Frame{MTU: 1508, Flags: frame.IsProbe, PadTo: 1508}); !w.Passes(false) {
 		t.Fatal("a probe proves nothing")
 	}
-	w.receive(frame.Frame{MTU: 9000})
-	if w.passes(false) {
+	w.Receive(frame.Frame{MTU: 9000})
+	if w.Passes(false) {
 		t.Error("a narrow probe proves a wider MTU")
 	}
 }

@@ -1,4 +1,5 @@
-package ovs
+// Package vswitchd gives commands to the forwarding daemon of Open vSwitch, and keeps its cache true to its flows.
+package vswitchd
 
 import (
 	"context"
@@ -10,23 +11,26 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 )
+
+// patience is how long the daemon may take to answer, as on the OpenFlow socket.
+const patience = 30 * time.Second
 
 // controlSockets matches the name that ovs-vswitchd gives its control socket, with or without its process id.
 const controlSockets = "ovs-vswitchd*.ctl"
 
-// daemon is the folder in which ovs-vswitchd has its sockets.
-type daemon string
+// Daemon is the folder in which ovs-vswitchd has its sockets.
+type Daemon string
 
 // command is the words that ovs-appctl would be given.
 type command []string
 
-func (c *Config) daemon() daemon { return daemon(filepath.Dir(c.Socket)) }
-
-func (d daemon) pattern() string { return filepath.Join(string(d), controlSockets) }
+// Pattern matches the path of the control socket.
+func (d Daemon) Pattern() string { return filepath.Join(string(d), controlSockets) }
 
 // dial passes over the sockets that daemons which crashed have left.
-func (d daemon) dial(ctx context.Context) (net.Conn, error) {
+func (d Daemon) dial(ctx context.Context) (net.Conn, error) {
 	names, _ := fs.Glob(os.DirFS(string(d)), controlSockets) // Only a bad pattern is an error.
 	failures := []error{errors.New("no control socket answers")}
 	for _, name := range names {
@@ -40,7 +44,7 @@ func (d daemon) dial(ctx context.Context) (net.Conn, error) {
 }
 
 // run has commands carried out in order. They are sent at once, so that the daemon turns to nothing else between them.
-func (d daemon) run(ctx context.Context, commands ...command) error {
+func (d Daemon) run(ctx context.Context, commands ...command) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	conn, err := d.dial(ctx)
