@@ -113,6 +113,7 @@ func (a *Agent) run(ctx context.Context) {
 		KeepAlive: a.config.KeepAlive, Certificates: a.config.Certificates, Installs: a.config.Installer != nil,
 	}
 	config.Fences = fences(a.config.Installer)
+	_, config.Numbers = a.config.Installer.(SegmentRouter)
 	if driver, ok := a.config.Installer.(TokenFencer); ok {
 		config.Tokens, config.Gates = true, driver.Gates()
 	}

@@ -111,6 +111,7 @@ func (r *runner) install(now time.Time, d *pb.Decision) error {
 	status := m.Status()
 	change, err := r.decisions.Admit(a.config.Seals, m.Roster(), status.Switch, status.Saved.Boot, d)
 	if change != nil {
+		change = chosen(a.config.Installer, change)
 		if set := m.Admit(now, change); len(set)+len(change.Remove) > 0 {
 			a.config.Installer.Install(set, change.Remove)
 		}

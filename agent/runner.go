@@ -103,6 +103,9 @@ func (r *runner) turn(own event) bool {
 
 func (r *runner) carryOut(now time.Time, effects reporter.Effects) {
 	a := r.agent
+	if numbers := effects.Adjacencies; numbers != nil {
+		a.config.Installer.(SegmentRouter).SetAdjacencies(portsOf(numbers))
+	}
 	if effects.Gates != nil {
 		if driver, ok := a.config.Installer.(Rememberer); ok {
 			driver.Remember(effects.ShutGates)

@@ -399,7 +399,9 @@ type Holdings struct {
 	// The controllers that are convicted, in rising order.
 	Convicted []uint32 `protobuf:"varint,2,rep,packed,name=convicted,proto3" json:"convicted,omitempty"`
 	// The switch's own boot once that is saved, or else 0.
-	Boot          uint64 `protobuf:"varint,3,opt,name=boot,proto3" json:"boot,omitempty"`
+	Boot uint64 `protobuf:"varint,3,opt,name=boot,proto3" json:"boot,omitempty"`
+	// The switch needs its links' numbers too, and the digest covers them.
+	Adjacencies   bool `protobuf:"varint,4,opt,name=adjacencies,proto3" json:"adjacencies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -453,6 +455,13 @@ func (x *Holdings) GetBoot() uint64 {
 		return x.Boot
 	}
 	return 0
+}
+
+func (x *Holdings) GetAdjacencies() bool {
+	if x != nil {
+		return x.Adjacencies
+	}
+	return false
 }
 
 // RecordQuery asks for a SwitchRecord.
@@ -528,7 +537,9 @@ type RecordScope struct {
 	// Who is convicted.
 	Standings bool `protobuf:"varint,4,opt,name=standings,proto3" json:"standings,omitempty"`
 	// The switch's planned links, with their cost floors.
-	Floors        bool `protobuf:"varint,5,opt,name=floors,proto3" json:"floors,omitempty"`
+	Floors bool `protobuf:"varint,5,opt,name=floors,proto3" json:"floors,omitempty"`
+	// The numbers of those links, for the hops in a header.
+	Adjacencies   bool `protobuf:"varint,6,opt,name=adjacencies,proto3" json:"adjacencies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -594,6 +605,13 @@ func (x *RecordScope) GetStandings() bool {
 func (x *RecordScope) GetFloors() bool {
 	if x != nil {
 		return x.Floors
+	}
+	return false
+}
+
+func (x *RecordScope) GetAdjacencies() bool {
+	if x != nil {
+		return x.Adjacencies
 	}
 	return false
 }
@@ -1904,18 +1922,19 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\x04sent\x18\x01 \x01(\x06R\x04sent\x12\x16\n" +
 	"\x06roster\x18\x02 \x01(\fR\x06roster\x12\x16\n" +
 	"\x06header\x18\x03 \x01(\fR\x06header\x12\x18\n" +
-	"\apadding\x18\x04 \x01(\fR\apadding\"T\n" +
+	"\apadding\x18\x04 \x01(\fR\apadding\"v\n" +
 	"\bHoldings\x12\x16\n" +
 	"\x06wiring\x18\x01 \x01(\fR\x06wiring\x12\x1c\n" +
 	"\tconvicted\x18\x02 \x03(\rR\tconvicted\x12\x12\n" +
-	"\x04boot\x18\x03 \x01(\x04R\x04boot\"{\n" +
+	"\x04boot\x18\x03 \x01(\x04R\x04boot\x12 \n" +
+	"\vadjacencies\x18\x04 \x01(\bR\vadjacencies\"{\n" +
 	"\vRecordQuery\x12\x1f\n" +
 	"\vmin_version\x18\x01 \x01(\x04R\n" +
 	"minVersion\x12+\n" +
 	"\x05scope\x18\x02 \x01(\v2\x15.cairn.v1.RecordScopeR\x05scope\x12\x1e\n" +
 	"\n" +
 	"neighbours\x18\x03 \x01(\bR\n" +
-	"neighbours\"\xb7\x01\n" +
+	"neighbours\"\xd9\x01\n" +
 	"\vRecordScope\x12(\n" +
 	"\x05ports\x18\x01 \x01(\v2\x12.cairn.v1.PortSpanR\x05ports\x12(\n" +
 	"\x05flows\x18\x02 \x01(\v2\x12.cairn.v1.FlowSpanR\x05flows\x12\x1e\n" +
@@ -1923,7 +1942,8 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"enrolments\x18\x03 \x03(\rR\n" +
 	"enrolments\x12\x1c\n" +
 	"\tstandings\x18\x04 \x01(\bR\tstandings\x12\x16\n" +
-	"\x06floors\x18\x05 \x01(\bR\x06floors\"4\n" +
+	"\x06floors\x18\x05 \x01(\bR\x06floors\x12 \n" +
+	"\vadjacencies\x18\x06 \x01(\bR\vadjacencies\"4\n" +
 	"\bFlowSpan\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\fR\x04from\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"4\n" +

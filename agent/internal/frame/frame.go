@@ -34,6 +34,8 @@ const (
 	// AdmitsNone says that the sender's bridge has no gate for the link, and RefusesBFD that it will run none of Cairn's BFD there.
 	AdmitsNone
 	RefusesBFD
+	// AsksIfResting marks an echo that the far bridge sends back only if its agent has stopped in order.
+	AsksIfResting
 )
 
 // Frame is a link frame.

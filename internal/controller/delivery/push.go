@@ -32,14 +32,16 @@ type claims struct {
 	wiring               []byte
 	convicted            []uint32
 	unenrolled, installs bool
+	// adjacencies says that wiring also covers the links' numbers.
+	adjacencies bool
 }
 
 func claimsOf(m *pb.SwitchMessage) claims {
-	return claims{m.Epoch, m.Holds.GetBoot(), m.Holds.GetWiring(), m.Holds.GetConvicted(), m.Unenrolled, m.Decided != nil}
+	return claims{m.Epoch, m.Holds.GetBoot(), m.Holds.GetWiring(), m.Holds.GetConvicted(), m.Unenrolled, m.Decided != nil, m.Holds.GetAdjacencies()}
 }
 
 func (c *claims) equal(o *claims) bool {
-	return c.epoch == o.epoch && c.boot == o.boot && c.unenrolled == o.unenrolled && c.installs == o.installs &&
+	return c.epoch == o.epoch && c.boot == o.boot && c.unenrolled == o.unenrolled && c.installs == o.installs && c.adjacencies == o.adjacencies &&
 		bytes.Equal(c.wiring, o.wiring) && slices.Equal(c.convicted, o.convicted)
 }
 
@@ -188,6 +190,7 @@ func (c *Contact) Describe(m *pb.SwitchMessage) {
 		m.Holds = new(pb.Holdings)
 	}
 	m.Epoch, m.Holds.Wiring, m.Holds.Convicted, m.Holds.Boot = c.claims.epoch, c.claims.wiring, c.claims.convicted, c.claims.boot
+	m.Holds.Adjacencies = c.claims.adjacencies
 	if !c.claims.installs {
 		m.Decided = nil
 	} else if m.Decided == nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/receipt"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -142,10 +143,14 @@ func (st *state) lacks(sw ident.Switch, c *claims) (scopes []*pb.RecordScope) {
 		peer := st.plan.Switch(wire.Peer)
 		digest.Add(wire, peer.Generation, peer.Revoked)
 	}
+	if c.adjacencies {
+		record, _ := st.latest.View.Tree().Get(fact.AdjacenciesKey(sw))
+		digest.AddNumbers(record)
+	}
 	if bytes.Equal(digest[:], c.wiring) {
 		return scopes
 	}
-	return append(append(scopes, &pb.RecordScope{Floors: true}), neighbours(st.plan, sw)...)
+	return append(append(scopes, &pb.RecordScope{Floors: true, Adjacencies: c.adjacencies}), neighbours(st.plan, sw)...)
 }
 
 // ousts reports whether the latest version has a later boot than a switch's own, which another holder of its key may have begun.
@@ -163,7 +168,7 @@ func scopesOf(p *plan.Plan, sw ident.Switch, q *pb.RecordQuery) []*pb.RecordScop
 		return []*pb.RecordScope{nil}
 	}
 	// Proving a scope changes it, and the message is not the core's to change.
-	own := &pb.RecordScope{Ports: scope.Ports, Enrolments: scope.Enrolments, Standings: scope.Standings, Floors: scope.Floors}
+	own := &pb.RecordScope{Ports: scope.Ports, Enrolments: scope.Enrolments, Standings: scope.Standings, Floors: scope.Floors, Adjacencies: scope.Adjacencies}
 	if scope.Flows != nil {
 		own.Flows = &pb.FlowSpan{From: scope.Flows.From}
 	}

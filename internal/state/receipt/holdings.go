@@ -28,6 +28,15 @@ func (d *WiringDigest) Add(w plan.Wire, generation uint32, revoked bool) {
 	subtle.XORBytes(d[:], d[:], sum[:])
 }
 
+// AddNumbers takes in the record of the links' numbers, if there is one. A link that was unwired and wired again has another number,
+// though the plan is as before.
+func (d *WiringDigest) AddNumbers(record []byte) {
+	if len(record) > 0 {
+		sum := ident.Sum(record)
+		subtle.XORBytes(d[:], d[:], sum[:])
+	}
+}
+
 // CheckHoldings checks the form of what a switch says that it holds.
 func CheckHoldings(h *pb.Holdings) error {
 	if len(h.GetConvicted()) > cert.MaxMembers || len(h.GetWiring()) > len(WiringDigest{}) {

@@ -9,6 +9,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/internal/state/adjacency"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/internal/state/merkle"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
@@ -54,6 +55,8 @@ type Facts struct {
 	Convicted []ident.Member
 	// Wires gives the planned links by port.
 	Wires map[string]plan.Wire
+	// Adjacencies gives their numbers.
+	Adjacencies *adjacency.Table
 }
 
 // Key is a switch's current key.
@@ -176,6 +179,9 @@ func query(sw ident.Switch, scope *pb.RecordScope) fact.Query[Facts] {
 			for _, w := range r.Wiring(sw) {
 				f.Wires[w.Port] = w
 			}
+		}
+		if scope.GetAdjacencies() {
+			f.Adjacencies = new(fact.AdjacenciesOf(sw)(r))
 		}
 		return f
 	}

@@ -26,3 +26,16 @@ func (m *Machine) Echoed(now time.Time, name string) {
 
 // SetStall takes the longest time for which the switch may pass no frame though it works. Both ends of its links wait at least so long.
 func (m *Machine) SetStall(d time.Duration) { m.ports.stall = min(d, restartGrace) }
+
+// Resting takes proof that the switch at a port's far end answers, and that its agent stopped in order. It counts as a farewell,
+// once for each time that the agent falls silent.
+func (m *Machine) Resting(now time.Time, name string) {
+	m.now = now
+	p := m.ports.named[name]
+	if p == nil || !p.gate.open() || p.pulse.health != working || p.pulse.resting {
+		return
+	}
+	k, until := &p.pulse, now.Add(restartGrace)
+	k.resting, k.engagedUntil = true, now
+	k.heardUntil, k.goodUntil, p.gate.until = until, until, until
+}

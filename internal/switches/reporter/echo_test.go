@@ -101,3 +101,25 @@ func TestASwitchThatStallsNoLongerThanItSaidLosesNoLink(t *testing.T) {
 	w.run(lapse)
 	w.wantUnusable(0)
 }
+
+func TestARestingBridgeStandsInForOneLostFarewell(t *testing.T) {
+	w := echoing(t)
+	rests := func(d time.Duration) {
+		for range d / w.keepAlive {
+			w.run(w.keepAlive)
+			w.nodes[0].do(func(m *reporter.Machine) { m.Resting(w.now, "east") })
+			w.nodes[2].do(func(m *reporter.Machine) { m.Resting(w.now, "west") })
+		}
+	}
+	w.keepUp()
+	for range 2 {
+		w.nodes[1].stop()
+		rests(grace - 2*time.Second)
+		w.nodes[1].start()
+		w.settle()
+	}
+	w.onCommit = nil
+	w.nodes[1].stop()
+	rests(grace + time.Second)
+	w.wantUnusable(0)
+}

@@ -34,6 +34,7 @@ func (m *Machine) holds() *pb.Holdings {
 		for _, wire := range w.wires {
 			digest.Add(wire, m.peers.keys[wire.Peer].generation, w.neighbours[wire.Peer].revoked)
 		}
+		digest.AddNumbers(w.numbers)
 		if wiring = digest[:]; w.wires == nil {
 			wiring = []byte{0} // No plan has this.
 		}
@@ -49,7 +50,7 @@ func (m *Machine) holds() *pb.Holdings {
 		if was == m.holdings.told {
 			m.holdings.differ = m.now
 		}
-		m.holdings.now = &pb.Holdings{Wiring: wiring, Convicted: convicted, Boot: boot}
+		m.holdings.now = &pb.Holdings{Wiring: wiring, Convicted: convicted, Boot: boot, Adjacencies: m.config.Numbers}
 	}
 	return m.holdings.now
 }

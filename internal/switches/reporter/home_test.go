@@ -139,10 +139,13 @@ func (c *conn) wiring(p *plan.Plan) []*pb.RecordScope {
 		digest.Add(wire, p.Switch(wire.Peer).Generation, p.Switch(wire.Peer).Revoked)
 		peers.Enrolments = append(peers.Enrolments, uint32(wire.Peer))
 	}
+	if c.holds.GetAdjacencies() {
+		digest.AddNumbers(c.node.world.View().Adjacencies(c.node.id).Record())
+	}
 	if held := c.holds.GetWiring(); len(held) == 0 || slices.Equal(held, digest[:]) {
 		return nil
 	}
-	return []*pb.RecordScope{{Floors: true}, peers}
+	return []*pb.RecordScope{{Floors: true, Adjacencies: c.holds.GetAdjacencies()}, peers}
 }
 
 func (c *conn) committed() {

@@ -48,6 +48,8 @@ type pulse struct {
 	answers      int
 	// engagedUntil is when the partner's next keep-alive is overdue.
 	engagedUntil time.Time
+	// resting says that the partner's switch has told of its orderly stop, since its last keep-alive.
+	resting bool
 	// tag is that of this port's link to tagged.
 	tag, partnersTag wireTag
 	tagged           farEnd
@@ -142,6 +144,7 @@ func (m *Machine) keepAliveSeen(p *port, alive *pb.LinkKeepAlive) (err error) {
 	if !echo {
 		return nil
 	}
+	k.resting = false
 	k.partnersTag, k.goodUntil, m.ports.wake = wireTag(alive.Wire), until, earliest(m.ports.wake, until)
 	if k.engagedUntil = m.now.Add(m.config.KeepAlive * 3 / 2); until.Sub(m.now) >= restartGrace {
 		k.engagedUntil = m.now // It has said farewell.

@@ -8,6 +8,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/internal/state/adjacency"
 	"github.com/cairn-sdn/cairn/internal/state/receipt"
 	"github.com/cairn-sdn/cairn/internal/switches/relay"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -30,6 +31,8 @@ type Config struct {
 	// Tokens says that the fence goes by tokens too, and Gates has those that an earlier run left in it.
 	Tokens bool
 	Gates  []Gate
+	// Numbers asks for Effects.Adjacencies. It needs Fences.
+	Numbers bool
 	// Seed is the source of nonces and jitter. It must be secret, and new at every start.
 	Seed [32]byte
 }
@@ -46,6 +49,8 @@ type Effects struct {
 	Lineage *cert.Lineage
 	// Gates, if not nil, has all that are to be open, in the order of their ports. ShutGates then has the others whose neighbours are known.
 	Gates, ShutGates []Gate
+	// Adjacencies, if not nil, has the numbers of the switch's links from now on. The driver takes them before the gates.
+	Adjacencies *adjacency.Table
 	// Answers has encoded pb.HomeMessages from the neighbours, for Machine.ReceiveAnswer. They may be anything.
 	Answers [][]byte
 	// These ask for a call of the Machine's method of that name. ListFlows may come much later. The first Flush asks for both.

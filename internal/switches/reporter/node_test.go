@@ -1,6 +1,7 @@
 package reporter_test
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/internal/state/adjacency"
 	"github.com/cairn-sdn/cairn/internal/state/receipt"
 	"github.com/cairn-sdn/cairn/internal/switches/reporter"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
@@ -19,6 +21,9 @@ import (
 // node is a switch, and the driver of its machine.
 type node struct {
 	installs bool
+	// numbered switches ask for their links' numbers, and adjacencies has the last that they were told.
+	numbered    bool
+	adjacencies *adjacency.Table
 	reporter.NopObserver
 	world   *world
 	id      ident.Switch
@@ -95,7 +100,7 @@ func (n *node) Certified(tag reporter.Tag, _ uint64) {
 func (n *node) start() {
 	w := n.world
 	config := reporter.Config{Key: n.key, Lineage: n.lineage, Observer: n, KeepAlive: w.keepAlive, Certificates: &w.cache, Fences: w.fences && !n.reportOnly}
-	config.Installs = n.installs
+	config.Installs, config.Numbers = n.installs, n.numbered
 	if config.Tokens = config.Fences && !n.portsOnly; config.Tokens && n.gates != nil {
 		config.Gates = n.tokens
 	}
@@ -161,6 +166,7 @@ func (n *node) do(call func(*reporter.Machine)) {
 		}
 		n.travel(envelope.To, hop, func() { n.conn(envelope.To).receive(envelope.Message) })
 	}
+	n.adjacencies = cmp.Or(e.Adjacencies, n.adjacencies)
 	if e.Gates != nil {
 		ports := []string{}
 		for _, g := range e.Gates {

@@ -20,6 +20,8 @@ type wiringWatch struct {
 	// run has been read, since a liar could offer one from before any change.
 	wires map[string]plan.Wire
 	at    stamp
+	// numbers is the adjacency.Table.Record of that version, if the switch needs it.
+	numbers []byte
 	// neighbours has the far ends of the wires, if the wiring is watched. unproved counts those yet to be proved.
 	neighbours map[ident.Switch]neighbour
 	unproved   int
@@ -58,7 +60,7 @@ func (m *Machine) tickWiring() time.Time {
 	w.askAt = m.now.Add(wiringAgain)
 	query := &pb.RecordQuery{MinVersion: m.stream.newest.version, Neighbours: !lacksWires}
 	if lacksWires {
-		query.Scope = &pb.RecordScope{Floors: true}
+		query.Scope = &pb.RecordScope{Floors: true, Adjacencies: m.config.Numbers}
 	}
 	m.askAll(query)
 	return w.askAt
@@ -70,9 +72,13 @@ func (m *Machine) wantsWiring(at stamp) bool { return m.wiring.wires == nil || m
 func (m *Machine) wiringSeen(at stamp, facts *receipt.Facts) bool {
 	w := &m.wiring
 	current := facts.Stream.Boot > 0 && facts.Stream.Nonce == m.stream.nonce
-	rewired := facts.Wires != nil && m.wantsWiring(at) && (current || w.wires != nil)
+	whole := facts.Wires != nil && (facts.Adjacencies != nil || !m.config.Numbers)
+	rewired := whole && m.wantsWiring(at) && (current || w.wires != nil)
 	if rewired {
 		w.wires, w.at, w.askAt, w.review = facts.Wires, at, m.now.Add(wiringAgain), true
+		if m.config.Numbers {
+			w.numbers, m.out.Adjacencies = facts.Adjacencies.Record(), facts.Adjacencies
+		}
 	}
 	if !m.watchesWiring() {
 		return rewired
