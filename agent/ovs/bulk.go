@@ -3,6 +3,7 @@ package ovs
 import (
 	"time"
 
+	"github.com/cairn-sdn/cairn/agent/internal/vswitchd"
 	"github.com/cairn-sdn/cairn/internal/process/wake"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
@@ -11,8 +12,6 @@ import (
 const (
 	// bulkPerTurn bounds the reports of the operator's flows that a rule or a frame may wait for.
 	bulkPerTurn = 512
-	// stallPerFlow is more than a bridge was seen to take to list a flow or write it again. It passes no frame meanwhile.
-	stallPerFlow = 5 * time.Microsecond
 )
 
 // isReserved reports whether a flow lies where Cairn's do, whoever wrote it.
@@ -63,6 +62,5 @@ func (s *session) reportBulk() {
 
 // stall returns how long a listing of the tables, or a sweep of a cache that has grown, may hold up the bridge's frames.
 func (s *session) stall() time.Duration {
-	const growth, longestSweep = 4, 2 * time.Second
-	return time.Duration(s.monitor.Len())*stallPerFlow + min(growth*time.Duration(s.cache.took.Load()), longestSweep)
+	return vswitchd.Stall(s.monitor.Len(), time.Duration(s.cache.took.Load()))
 }

@@ -6,9 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"time"
 
+	"github.com/cairn-sdn/cairn/agent/internal/vswitchd"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -72,20 +72,9 @@ func monitor(ctx context.Context, path string, handle func(openflow.Change)) (*o
 
 // dial opens a connection, and makes its first request.
 func dial(ctx context.Context, path string, handle func(openflow.Event), first func(*openflow.Conn) error) (*openflow.Conn, error) {
-	socket, err := new(net.Dialer).DialContext(ctx, "unix", path)
-	if err != nil {
-		return nil, err
-	}
-	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
-	conn, err := openflow.Open(socket, handle)
+	conn, err := vswitchd.Dial(ctx, path, handle, first)
 	if errors.Is(err, openflow.ErrVersion) {
 		return nil, fmt.Errorf("%w: %w", ErrUnfit, err)
-	} else if err != nil {
-		return nil, err
 	}
-	if err := first(conn); err != nil {
-		_ = conn.Close()
-		return nil, err
-	}
-	return conn, nil
+	return conn, err
 }

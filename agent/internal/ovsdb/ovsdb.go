@@ -56,8 +56,9 @@ type (
 	UUIDs []string
 	// TextMap is a column that maps text to text.
 	TextMap map[string]string
-	// Optional and OptionalText are columns that may have no value, which is read as zero.
-	Optional     int
+	// Optional is a column that may have no value, which is read as zero.
+	Optional int
+	// OptionalText is the same for a text.
 	OptionalText string
 )
 

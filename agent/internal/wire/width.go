@@ -4,8 +4,9 @@ import "github.com/cairn-sdn/cairn/agent/internal/frame"
 
 // Ethernet's usual MTU, with room for the MPLS labels of package ovs. MaxProbe is the largest MTU that is tried: an OpenFlow message holds little more.
 const (
-	OneLabelMTU, TwoLabelMTU = 1500 + 4, 1500 + 2*4
-	MaxProbe                 = 65_000
+	OneLabelMTU = 1500 + 4
+	TwoLabelMTU = 1500 + 2*4
+	MaxProbe    = 65_000
 )
 
 // A circuit between two ports may pass less than they do, and then loses every full-size packet and no keep-alive. So the

@@ -1,0 +1,91 @@
+package bridge
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/cairn-sdn/cairn/agent/internal/vswitchd"
+	"github.com/cairn-sdn/cairn/internal/process/wake"
+	"github.com/cairn-sdn/cairn/internal/switches/openflow"
+	"github.com/cairn-sdn/cairn/internal/switches/pipeline"
+)
+
+// filterState is what the pipeline must know of a filter's bridge.
+type filterState struct {
+	// usable says that the bridge is there, and that no ct of its flows leaves the tenant's zone.
+	usable, hasFlows, translates bool
+}
+
+// filterWatch follows the flows of a filter's bridge. It writes none.
+type filterWatch struct {
+	conn    *openflow.Conn
+	monitor *openflow.Monitor
+
+	mu sync.Mutex
+	// These have the keys of the flows that do so.
+	tracksOutside, translates map[string]bool
+}
+
+func watchFilter(ctx context.Context, daemon vswitchd.Daemon, bridge string, due chan<- struct{}) (w *filterWatch, err error) {
+	w = &filterWatch{tracksOutside: map[string]bool{}, translates: map[string]bool{}}
+	if w.conn, err = daemon.Connect(ctx, bridge, func(openflow.Event) {}, (*openflow.Conn).ShowFragmentsPorts); err != nil {
+		return nil, err
+	}
+	w.monitor, err = daemon.Monitor(ctx, bridge, func(c openflow.Change) {
+		w.flowChanged(c)
+		wake.Signal(due)
+	})
+	if err != nil {
+		_ = w.conn.Close()
+		return nil, err
+	}
+	go func() {
+		<-w.monitor.Done()
+		wake.Signal(due)
+	}()
+	return w, nil
+}
+
+func (w *filterWatch) flowChanged(c openflow.Change) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	key := c.Key()
+	note := func(keys map[string]bool, does func(openflow.Action) bool) {
+		if delete(keys, key); !c.Remove && slices.ContainsFunc(c.Actions, does) {
+			keys[key] = true
+		}
+	}
+	note(w.tracksOutside, func(a openflow.Action) bool { return a.TracksOutside(pipeline.ZoneBits) })
+	note(w.translates, openflow.Action.Translates)
+}
+
+func (w *filterWatch) close() {
+	_, _ = w.conn.Close(), w.monitor.Close() // They say only why they ended.
+}
+
+// filters has a watch for each filter's bridge that is there, by its name. One that goes must not take the switch's links with it.
+type filters map[string]*filterWatch
+
+// state looks for a bridge that is away, at each call.
+func (fs filters) state(ctx context.Context, daemon vswitchd.Daemon, bridge string, due chan<- struct{}) filterState {
+	w := fs[bridge]
+	if w != nil {
+		select {
+		case <-w.monitor.Done():
+			w.close()
+			delete(fs, bridge)
+		default:
+		}
+	}
+	if fs[bridge] == nil {
+		var err error
+		if w, err = watchFilter(ctx, daemon, bridge, due); err != nil {
+			return filterState{}
+		}
+		fs[bridge] = w
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return filterState{len(w.tracksOutside) == 0, w.monitor.Len() > 0, len(w.translates) > 0}
+}

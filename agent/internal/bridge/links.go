@@ -1,0 +1,186 @@
+package bridge
+
+import (
+	"context"
+	"crypto/rand"
+	"slices"
+	"time"
+
+	"github.com/cairn-sdn/cairn/agent"
+	"github.com/cairn-sdn/cairn/agent/internal/frame"
+	"github.com/cairn-sdn/cairn/agent/internal/layout"
+	"github.com/cairn-sdn/cairn/agent/internal/wire"
+	"github.com/cairn-sdn/cairn/internal/process/elapsed"
+	"github.com/cairn-sdn/cairn/internal/process/wake"
+	"github.com/cairn-sdn/cairn/internal/switches/openflow"
+	"github.com/cairn-sdn/cairn/internal/switches/pipeline"
+	"github.com/cairn-sdn/cairn/internal/switches/reporter"
+)
+
+// alter changes a port's link, if it has one, and asks for the work that follows. It needs the lock.
+func (ps *ports) alter(p *port, change func(*wire.Link)) {
+	if p.link == nil {
+		return
+	}
+	was := p.link.Stance()
+	change(p.link)
+	is := p.link.Stance()
+	if is != was {
+		wake.Signal(ps.due)
+	}
+	if is.BFD != was.BFD {
+		wake.Signal(ps.databaseDue)
+	}
+	if p.link.Alarmed() {
+		wake.Signal(ps.alarmDue)
+	}
+}
+
+// eachLink alters them all.
+func (ps *ports) eachLink(change func(name string, p *port)) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	for name, p := range ps.named {
+		ps.alter(p, func(*wire.Link) { change(name, p) })
+	}
+}
+
+// restore takes up the notes in the flows that an earlier run left, the first time that it is called.
+func (ps *ports) restore(flows []openflow.Flow) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if ps.restored {
+		return
+	}
+	ps.restored = true
+	for _, f := range flows {
+		n, _ := f.Match.Number(openflow.InPort)
+		if p := ps.named[ps.names[openflow.PortNumber(n)]]; p != nil && f.Table == uint8(pipeline.Admit) && len(f.Actions) > 0 {
+			note, _ := f.Actions[0].Noted()
+			ps.alter(p, func(l *wire.Link) {
+				if l.Restore(note, reporter.NewToken(rand.Reader)); !p.Live {
+					l.Darken()
+				}
+			})
+		}
+	}
+	wake.Signal(ps.databaseDue)
+}
+
+// Gates implements agent.TokenFencer.
+func (ps *ports) Gates() (gates []agent.Gate) {
+	ps.eachLink(func(name string, p *port) {
+		if s := p.link.Stance(); s.Neighbour != "" {
+			gates = append(gates, agent.Gate{Port: name, In: s.In, Out: s.Out, Neighbour: s.Neighbour})
+		}
+	})
+	return gates
+}
+
+// Remember implements agent.Rememberer.
+func (ps *ports) Remember(shut []agent.Gate) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	ps.remembered = shut
+}
+
+// SetGates implements agent.TokenFencer.
+func (ps *ports) SetGates(open []agent.Gate) {
+	gates := map[string]agent.Gate{}
+	ps.mu.Lock()
+	for _, g := range slices.Concat(ps.remembered, open) {
+		gates[g.Port] = g
+	}
+	ps.mu.Unlock()
+	ps.eachLink(func(name string, p *port) {
+		if p.link.SetGate(gates[name]); !p.Live {
+			p.link.Darken()
+		}
+	})
+}
+
+// Send implements agent.Driver. Only links get frames.
+func (ps *ports) Send(name string, payload []byte) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if p := ps.named[name]; p != nil && p.link != nil {
+		ps.put(p, p.link.Send(payload, p.Address)...)
+	}
+}
+
+func (ps *ports) put(p *port, frames ...[]byte) {
+	for _, data := range frames {
+		if p.Live && len(ps.frames) < maxQueuedFrames { // The lock keeps other senders out.
+			ps.frames <- openflow.Frame{In: p.Number, Data: data}
+		}
+	}
+}
+
+func (ps *ports) frameSeen(e openflow.Frame) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	name := ps.names[e.In]
+	f, ok := frame.Unwrap(e.Data)
+	if p := ps.named[name]; ok && p != nil && p.Live && ps.sink != nil {
+		ps.alter(p, func(l *wire.Link) {
+			switch news := l.Receive(f); {
+			case news == wire.Echoed:
+				ps.sink.Echoed(name)
+			case news == wire.Rests:
+				ps.sink.Resting(name)
+			case len(f.Payload) > 0:
+				ps.sink.Deliver(name, f.Payload)
+			}
+		})
+	}
+}
+
+// laid takes the stances by which the bridge now forwards, and tells each neighbour at once if its frames are admitted, or no longer.
+func (ps *ports) laid(links map[string]wire.Stance, stall time.Duration) {
+	ps.eachLink(func(name string, p *port) {
+		if p.link.Laid(links[name].Open) {
+			ps.put(p, p.link.Send(nil, p.Address)...)
+		}
+	})
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if ps.sink != nil {
+		ps.sink.SetStall(stall)
+	}
+}
+
+// rest is for an agent that stops in order.
+func (ps *ports) rest() { ps.eachLink(func(_ string, p *port) { p.link.Rest() }) }
+
+// wantedBFD keeps a session on just the links that are open, where both ends will have one. Until it is known which those are, it is nil.
+func (ps *ports) wantedBFD() layout.BFD {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if !ps.restored {
+		return nil
+	}
+	wanted := layout.BFD{}
+	for name, p := range ps.named {
+		if p.link != nil && p.link.Stance().BFD {
+			wanted[name] = wire.BFDSettings(ps.bfd)
+		}
+	}
+	return wanted
+}
+
+// standInForBFD probes the links whose sessions are down, until ctx ends. It sleeps while there is none.
+func (ps *ports) standInForBFD(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ps.alarmDue:
+		}
+		ps.eachLink(func(_ string, p *port) {
+			if p.link.Alarmed() {
+				ps.put(p, p.link.Probe())
+			}
+		})
+		elapsed.Pause(ctx, ps.bfd) // Requests are counted, so they must not come faster.
+	}
+}

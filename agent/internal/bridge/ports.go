@@ -1,0 +1,176 @@
+package bridge
+
+import (
+	"sync"
+	"time"
+
+	"github.com/cairn-sdn/cairn/agent"
+	"github.com/cairn-sdn/cairn/agent/internal/layout"
+	"github.com/cairn-sdn/cairn/agent/internal/wire"
+	"github.com/cairn-sdn/cairn/internal/process/wake"
+	"github.com/cairn-sdn/cairn/internal/switches/openflow"
+)
+
+// Past this bound frames are lost, and sent again by those who sent them.
+const maxQueuedFrames = 4096
+
+// ports is the adopted ports, as both the database and the bridge show them. Its lock holds up frames, so no work under it grows with the flows.
+type ports struct {
+	bfd time.Duration
+	// frames are to be sent. In is the port to leave by.
+	frames chan openflow.Frame
+	// due wakes the worker, databaseDue the keeper of the layout, and alarmDue the stand-in for BFD.
+	due                   chan<- struct{}
+	databaseDue, alarmDue chan struct{}
+
+	mu   sync.Mutex
+	sink sink
+	// layout is nil until the database has been read. It is replaced, never changed.
+	layout *layout.Layout
+	// shown is what the bridge has said, in this session.
+	shown map[openflow.PortNumber]openflow.Port
+	// named has the adopted ports, and names those that have a number.
+	named map[string]*port
+	names map[openflow.PortNumber]string
+	// restored says that the links have taken up what an earlier run left.
+	restored bool
+	// remembered has the neighbours of the gates that are shut.
+	remembered []agent.Gate
+}
+
+type port struct {
+	// Port is zero while the bridge lacks it.
+	openflow.Port
+	// link is nil for a port in another role.
+	link *wire.Link
+}
+
+func newPorts(bfd time.Duration, due chan<- struct{}) *ports {
+	return &ports{
+		bfd: bfd, frames: make(chan openflow.Frame, maxQueuedFrames), due: due, databaseDue: make(chan struct{}, 1), alarmDue: make(chan struct{}, 1),
+		shown: map[openflow.PortNumber]openflow.Port{}, named: map[string]*port{},
+	}
+}
+
+func (ps *ports) tell(a sink) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	ps.sink = a
+}
+
+// Ports implements agent.Driver.
+func (ps *ports) Ports() (list []agent.Port) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	for name, p := range ps.named {
+		list = append(list, agent.Port{Name: name, Light: p.Live})
+	}
+	return list
+}
+
+func (ps *ports) setLayout(l *layout.Layout) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	ps.layout, ps.names = l, map[openflow.PortNumber]string{}
+	for name, p := range ps.named {
+		if adopted, stays := l.Ports[name]; !stays || (adopted.Role == layout.Link) != (p.link != nil) {
+			ps.setState(name, openflow.Port{})
+			delete(ps.named, name)
+		}
+	}
+	for name, adopted := range l.Ports {
+		if ps.named[name] == nil {
+			if ps.named[name] = new(port); adopted.Role == layout.Link {
+				ps.named[name].link = wire.NewLink(ps.bfd != wire.NoBFD)
+			}
+		}
+		if adopted.Number != 0 {
+			ps.names[adopted.Number] = name
+			ps.alter(ps.named[name], func(l *wire.Link) { l.SetPort(adopted.MTU, adopted.Resets) })
+		}
+		ps.settle(name)
+	}
+	wake.Signal(ps.due)
+}
+
+// portChanged reports whether an open link has just been lost to the bridge, or has come back.
+func (ps *ports) portChanged(e openflow.PortChange) (turns bool) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if ps.shown[e.Number] = e.Port; e.Remove {
+		delete(ps.shown, e.Number)
+	}
+	name, adopted := ps.names[e.Number]
+	if !adopted {
+		return false
+	}
+	p := ps.named[name]
+	chosen, open := p.Chosen, p.link != nil && p.link.Stance().Open
+	ps.settle(name)
+	return open && chosen != p.Chosen
+}
+
+// lose says that the bridge is away, so that no port is known to work.
+func (ps *ports) lose() {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	clear(ps.shown)
+	for name := range ps.named {
+		ps.settle(name)
+	}
+}
+
+// settle takes the bridge's word of a port's number only with its name, since the database lags. OpenFlow shows 15 bytes of that.
+func (ps *ports) settle(name string) {
+	const shownName = 15
+	is := ps.shown[ps.layout.Ports[name].Number]
+	if is.Name != name[:min(len(name), shownName)] {
+		is = openflow.Port{}
+	}
+	ps.setState(name, is)
+}
+
+func (ps *ports) setState(name string, is openflow.Port) {
+	p := ps.named[name]
+	if is.Live = is.Live && !is.NoForward && !is.NoReceive; is == p.Port {
+		return
+	}
+	light := func(lit bool) {
+		if ps.sink != nil {
+			_ = ps.sink.SetPort(agent.Port{Name: name, Light: lit}, 0) // Its name was checked when it was adopted.
+		}
+	}
+	stayedLit := p.Live && is.Live && p.Number == is.Number
+	if p.Live && !stayedLit {
+		ps.alter(p, (*wire.Link).Darken)
+		light(false)
+	}
+	if p.Port = is; is.Live && !stayedLit {
+		light(true)
+	}
+	ps.alter(p, func(l *wire.Link) { l.SetChosen(is.Chosen) })
+	wake.Signal(ps.due)
+}
+
+// sight is the ports at one moment.
+type sight struct {
+	*layout.Layout
+	// present has those that the bridge has, and whether each is lit.
+	present map[string]bool
+	links   map[string]wire.Stance
+}
+
+func (ps *ports) look() sight {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	s := sight{ps.layout, make(map[string]bool, len(ps.named)), map[string]wire.Stance{}}
+	for name, p := range ps.named {
+		if p.Number == 0 {
+			continue
+		}
+		if s.present[name] = p.Live; p.link != nil {
+			s.links[name] = p.link.Stance()
+		}
+	}
+	return s
+}

@@ -1,0 +1,140 @@
+package bridge
+
+import (
+	"github.com/cairn-sdn/cairn/agent/internal/layout"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
+	"github.com/cairn-sdn/cairn/internal/switches/openflow"
+	"github.com/cairn-sdn/cairn/internal/switches/pipeline"
+)
+
+// site is all that a switch's flows and conditions depend on, but for what the controllers decide.
+type site struct {
+	sight
+	ingress, waypoint filterState
+}
+
+// filter keeps the number of a filter that is lost. With none, the pipeline would take the port to have no filter.
+func (s *site) filter(n openflow.PortNumber, joined bool, f filterState) pipeline.Filter {
+	// With no reassembly, fragments would pass a translation unchanged.
+	return pipeline.Filter{Port: n, Shut: !joined || !f.usable, Fragments: !s.Userspace || !f.translates}
+}
+
+func (s *site) screen(filtered bool) pipeline.Filter {
+	if !filtered {
+		return pipeline.Filter{}
+	}
+	return s.filter(layout.IngressNumber, s.Ingress, s.ingress)
+}
+
+// appliance returns the names of its ports, which are empty if there is none.
+func (s *site) appliance() (to, from string) {
+	for name, p := range s.Ports {
+		if p.Role.Sends() {
+			to = name
+		}
+		if p.Role.Receives() {
+			from = name
+		}
+	}
+	return to, from
+}
+
+func (s *site) number(name string) openflow.PortNumber {
+	if _, present := s.present[name]; present {
+		return s.Ports[name].Number
+	}
+	return 0
+}
+
+// pipeline returns the switch's ports for the compiler.
+func (s *site) pipeline() pipeline.Switch {
+	sw := pipeline.Switch{Links: map[string]pipeline.Link{}, Ports: map[string]pipeline.Port{}}
+	for name := range s.present {
+		switch p := s.Ports[name]; p.Role {
+		case layout.Link:
+			l := s.links[name].Pipeline()
+			l.Number, l.Twin = p.Number, p.TwinNumber
+			sw.Links[name] = l
+		case layout.Tenant:
+			sw.Ports[name] = pipeline.Port{Number: p.Number, Shared: p.Shared, Twin: p.TwinNumber, Screen: s.screen(p.Filtered)}
+		}
+	}
+	if s.Handover {
+		sw.Handover = pipeline.Port{Number: layout.HandoverNumber, Screen: s.screen(s.HandoverFiltered)}
+	}
+	to, from := s.appliance()
+	if to+from == "" || s.Ports[from].Filtered {
+		sw.Waypoint.Filter = s.filter(layout.WaypointNumber, s.Waypoint, s.waypoint)
+	}
+	if sw.Waypoint.ToAppliance, sw.Waypoint.FromAppliance = s.number(to), s.number(from); to+from != "" && min(s.number(to), s.number(from)) == 0 {
+		sw.Waypoint = pipeline.Waypoint{} // It passes nothing.
+	}
+	return sw
+}
+
+// need is something that a rule needs of the switch: a circuit's port, that port's ingress filter, or the waypoint.
+type need struct {
+	kind needKind
+	port string
+}
+
+type needKind uint8
+
+const (
+	needsPort needKind = iota
+	needsScreen
+	needsWaypoint
+)
+
+func needsOf(r *segment.Rule) (needs []need) {
+	if r.Ingress != nil {
+		if needs = append(needs, need{needsPort, r.Ingress.Port}); r.Screen != nil {
+			needs = append(needs, need{needsScreen, r.Ingress.Port})
+		}
+	}
+	if r.Filter != nil {
+		needs = append(needs, need{kind: needsWaypoint})
+	}
+	if r.Deliver != nil {
+		needs = append(needs, need{needsPort, r.Deliver.Circuit.Port})
+	}
+	return needs
+}
+
+// fault returns the condition for which a need is not met, or a zero one.
+func (s *site) fault(n need, sw *pipeline.Switch) segment.Condition {
+	port := sw.Ports[n.port]
+	if n.port == "" {
+		port = sw.Handover
+	}
+	lost := func(f pipeline.Filter, state filterState) bool { return f.Port != 0 && (f.Shut || !state.hasFlows) }
+	switch {
+	case n.kind == needsPort && port.Number == 0:
+		return segment.Condition{Kind: segment.PortMissing, Port: n.port}
+	case n.kind == needsPort && n.port != "" && !s.present[n.port]:
+		return segment.Condition{Kind: segment.PortDark, Port: n.port}
+	case n.kind == needsScreen && lost(port.Screen, s.ingress), n.kind == needsWaypoint && lost(sw.Waypoint.Filter, s.waypoint):
+		return segment.Condition{Kind: segment.FilterLost}
+	case n.kind == needsWaypoint:
+		to, from := s.appliance()
+		for _, name := range []string{to, from} {
+			if to+from != "" && !s.present[name] {
+				return segment.Condition{Kind: segment.ApplianceCutOff, Port: name}
+			}
+		}
+	}
+	return segment.Condition{}
+}
+
+// linkFaults yields those of the links that have a carrier.
+func (s *site) linkFaults(yield func(segment.Condition) bool) {
+	for name, l := range s.links {
+		kind := segment.GateShut
+		if l.NoRoom {
+			kind = segment.NoRoom
+		}
+		if s.present[name] && !l.Open && !yield(segment.Condition{Kind: kind, Port: name}) {
+			return
+		}
+	}
+}

@@ -1,0 +1,183 @@
+package bridge
+
+import (
+	"context"
+	"iter"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/cairn-sdn/cairn/agent/internal/layout"
+	"github.com/cairn-sdn/cairn/agent/internal/reconcile"
+	"github.com/cairn-sdn/cairn/agent/internal/vswitchd"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
+	"github.com/cairn-sdn/cairn/internal/switches/pipeline"
+)
+
+// worker takes what the agent and the bridge have said, and makes the bridge follow. One session at a time calls it.
+type worker struct {
+	Config
+	book    *book
+	ports   *ports
+	report  *report
+	due     chan struct{}
+	file    *stateFile
+	program *program
+	// unlaid has the keys of the entries that were last reported gone though they are decided, and conditions those that were reported.
+	unlaid, conditions map[string]bool
+	complaints         struct{ foreign, refused, uncompiled rate.Sometimes }
+}
+
+func newWorker(c Config, d driver, file *stateFile, tickets *pipeline.Tickets, due chan struct{}) *worker {
+	w := &worker{Config: c, book: d.book, ports: d.ports, report: d.report, due: due, file: file, program: newProgram(*tickets)}
+	w.complaints.foreign.Interval, w.complaints.refused.Interval, w.complaints.uncompiled.Interval = time.Second, time.Minute, time.Minute
+	return w
+}
+
+// pass does all that is due, and reports whether it met another program's flows. A session's first reports every entry.
+func (w *worker) pass(ctx context.Context, s *session, first bool) (contested bool, _ error) {
+	here := site{ingress: s.filters.state(ctx, w.Switch.Daemon, layout.IngressBridge, w.due), waypoint: s.filters.state(ctx, w.Switch.Daemon, layout.WaypointBridge, w.due)}
+	// The agent gives the adjacencies before the gates that go with them, so they are read after.
+	here.sight = w.ports.look()
+	news := w.book.take()
+	if err := w.prepare(s, news, &here, first); err != nil {
+		return false, err
+	}
+	result, err := s.reconciler.Pass()
+	if err != nil {
+		return false, err
+	}
+	w.complain(result, first)
+
+	lacking := s.reconciler.Lacking()
+	change := w.account(news, &here, lacking, first)
+	if lacking[basePart] {
+		here.links = nil
+	}
+	stall := vswitchd.Stall(s.reconciler.Len(), s.cache.Took())
+	s.cache.After(first || result.Written > 0, func() {
+		w.report.publish(change, first)
+		w.ports.laid(here.links, stall)
+	})
+	if result.Written == 0 {
+		return false, nil
+	}
+	return len(result.Foreign) > 0, s.monitor.Sync()
+}
+
+// prepare compiles, and does what must come before the flows.
+func (w *worker) prepare(s *session, news update, here *site, first bool) error {
+	p := w.program
+	reissued, err := p.update(news, here.pipeline())
+	for err == nil && len(p.fresh) > 0 {
+		if err = s.control.FlushZone(p.fresh[0]); err == nil {
+			p.fresh = p.fresh[1:]
+		}
+	}
+	if err != nil {
+		// A zone that is not flushed must not pass for a known one in the next run. The next session writes all.
+		return err
+	}
+	change := state{Update: news}
+	if reissued {
+		change.Tickets = &p.sw.Tickets
+	}
+	if whole := first || news.Adjacencies != nil; whole || reissued || !news.empty() {
+		w.file.write(change, whole, p.state)
+	}
+	return nil
+}
+
+// account returns what a pass changes in the report. A rule with no flows is still reported if a condition says why it drops.
+func (w *worker) account(news update, here *site, lacking map[string]bool, whole bool) update {
+	p, change := w.program, newUpdate()
+	faulty := func(n need) bool {
+		kind := here.fault(n, &p.sw).Kind
+		return kind != 0 && kind != segment.PortDark
+	}
+	unlaid := maps.Clone(lacking)
+	delete(unlaid, basePart)
+	for key, cause := range p.refused {
+		if r, _ := p.entries[key].item.(segment.Rule); !slices.ContainsFunc(needsOf(&r), faulty) {
+			unlaid[key] = true
+			w.complaints.uncompiled.Do(func() { w.Log.Error("a rule cannot be carried out", "service", r.Service, "error", cause) })
+		}
+	}
+	w.book.setUnlaid(time.Now(), unlaid)
+
+	tell := func(keys iter.Seq[string]) {
+		for key := range keys {
+			if e, has := p.entries[key]; has && !unlaid[key] {
+				change.Set[key] = e.value
+			} else {
+				change.Removed[key] = true
+			}
+		}
+	}
+	tell(maps.Keys(news.Set))
+	tell(maps.Keys(news.Removed))
+	tell(differing(unlaid, w.unlaid))
+	if whole {
+		tell(maps.Keys(p.entries))
+		w.conditions = nil
+	}
+	conditions := w.conditionsOf(here, !lacking[basePart])
+	for key := range differing(conditions, w.conditions) {
+		if conditions[key] {
+			change.Set[key] = ""
+		} else {
+			change.Removed[key] = true
+		}
+	}
+	w.unlaid, w.conditions = unlaid, conditions
+	return change
+}
+
+// conditionsOf returns their keys.
+func (w *worker) conditionsOf(here *site, forwards bool) map[string]bool {
+	all := slices.Collect(here.linkFaults)
+	if forwards {
+		all = append(all, segment.Condition{Kind: segment.Forwards})
+	}
+	for n := range w.program.needs {
+		all = append(all, here.fault(n, &w.program.sw))
+	}
+	keys := map[string]bool{}
+	for _, c := range all {
+		if c.Kind != 0 {
+			keys[c.Entry().Key] = true
+		}
+	}
+	return keys
+}
+
+// differing yields the keys that only one of two sets has.
+func differing(a, b map[string]bool) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for _, sets := range [][2]map[string]bool{{a, b}, {b, a}} {
+			for key := range sets[0] {
+				if !sets[1][key] && !yield(key) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// complain names no flow's match or actions, which may hold a token.
+func (w *worker) complain(r reconcile.Result, first bool) {
+	if first {
+		w.Log.Info("connected to the bridge", "bridge", layout.Bridge, "flows_written", r.Written)
+	}
+	if len(r.Foreign) > 0 {
+		w.complaints.foreign.Do(func() {
+			f := r.Foreign[0]
+			w.Log.Warn("undid another program's flows in Cairn's bridge", "flows", len(r.Foreign), "table", f.Table, "priority", f.Priority, "cookie", f.Cookie)
+		})
+	}
+	if r.Refusal != nil {
+		w.complaints.refused.Do(func() { w.Log.Error("the bridge refuses flows, so some packets are dropped", "error", r.Refusal) })
+	}
+}

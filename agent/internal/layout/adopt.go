@@ -1,0 +1,179 @@
+package layout
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"sync/atomic"
+
+	"github.com/cairn-sdn/cairn/agent/internal/ovsdb"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/switches/openflow"
+)
+
+// A datapath gives a new port the lowest number that is free, and its cache goes on sending to that number what was meant for the
+// last port that had it. So the cache is emptied before a port joins a bridge, and a port is shut before it leaves one.
+
+// Adopt makes a port one of Cairn's bridge. It takes a device that no bridge has, or a port of the operator's bridge or of Cairn's.
+// A port that is adopted already in that role keeps its number, and gets the new settings.
+func (sw Switch) Adopt(ctx context.Context, name string, use Use) error {
+	if err := cmp.Or(evidence.CheckPort(name), use.check()); err != nil {
+		return err
+	}
+	s, err := sw.settle(ctx)
+	if err != nil {
+		return err
+	}
+	if err := s.adopt(new(edit), name, use); err != nil {
+		return err
+	}
+	i, existed := s.interfaces[name]
+	moves := existed && i.bridge != Bridge
+	if moves {
+		err = sw.setShut(ctx, i, true)
+	}
+	if err == nil {
+		err = sw.Daemon.Forget(ctx, s.userspace())
+	}
+	if err == nil {
+		_, _, err = sw.change(ctx, func(s *survey, e *edit) error { return s.adopt(e, name, use) })
+	}
+	if err != nil {
+		if moves {
+			err = errors.Join(err, sw.setShut(context.WithoutCancel(ctx), i, false))
+		}
+		return err
+	}
+	if s, err = sw.settle(ctx); err != nil || s.layout().Ports[name].Number != 0 {
+		return err
+	}
+	why := cmp.Or(string(s.interfaces[name].Error), "Open vSwitch has not given it its number")
+	if existed {
+		return fmt.Errorf("the port %s is adopted, but does not work: %s", name, why)
+	}
+	return errors.Join(fmt.Errorf("the port %s cannot be adopted: %s", name, why), sw.Release(ctx, name))
+}
+
+func (s *survey) adopt(e *edit, name string, use Use) (err error) {
+	if err := s.mayAdopt(name, use); err != nil {
+		return err
+	}
+	a := s.record.Ports[name]
+	if _, sealed := s.sealed(name); !sealed || a.Leaving {
+		if a.Number, err = s.record.nextNumber(); err != nil {
+			return err
+		}
+		if i, exists := s.interfaces[name]; exists {
+			e.takeOver(i, a.Number)
+			if i.bridge != Bridge {
+				a.Was = max(int(i.Ofport), 0)
+			}
+		} else {
+			e.attach(Bridge, e.newPort(name, true, ovsdb.Columns{"ofport_request": a.Number, "external_ids": seal(a.Number)}))
+		}
+	}
+	if !use.hasTwin() {
+		a.TwinNumber = 0
+	} else if a.TwinNumber == 0 {
+		a.TwinNumber, err = s.record.nextNumber()
+	}
+	a.Use, a.Leaving = use, false
+	s.record.Ports[name] = a
+	return err
+}
+
+// takeOver keeps an interface's row, and so its type and options.
+func (e *edit) takeOver(i attached, n openflow.PortNumber) {
+	ids := maps.Clone(i.ExternalIDs)
+	maps.Copy(ids, seal(n))
+	e.detach(i)
+	e.attach(Bridge, ovsdb.Ref(i.port.UUID()))
+	e.protect(i)
+	e.set(i.Name, ovsdb.Columns{"ofport_request": n, "external_ids": ids})
+}
+
+func (s *survey) mayAdopt(name string, use Use) error {
+	i, exists := s.interfaces[name]
+	_, isBridge := s.bridges[name]
+	twin, twinExists := s.interfaces[TwinName(name)]
+	switch a, adopted := s.record.Ports[name]; {
+	case isBridge || i.isCairnsPatch():
+		return fmt.Errorf("%s is a bridge's own port, or one of Cairn's patch ports", name)
+	case exists && i.bridge != Bridge && i.bridge != s.record.Operator:
+		return fmt.Errorf("%s is a port of the bridge %s", name, i.bridge)
+	case exists && len(i.port.Interfaces) != 1:
+		return fmt.Errorf("%s is a member of a bond", name)
+	case use.hasTwin() && twinExists && !twin.isCairnsPatch():
+		return fmt.Errorf("the name of its twin, %s, is taken", twin.Name)
+	case adopted && a.Role != use.Role:
+		return fmt.Errorf("%s has the role %s; release it first", name, a.Role)
+	}
+	for other, a := range s.record.Ports {
+		if other != name && (a.Role.Sends() && use.Role.Sends() || a.Role.Receives() && use.Role.Receives()) {
+			return fmt.Errorf("the switch has one appliance, on %s; release that first", other)
+		}
+	}
+	return nil
+}
+
+// Release deletes an adopted port, and its twin. The agent removes its flows at the first step. But it may be dead, so the port is
+// also shut, which leaves them no effect. If Release fails, the port carries nothing until it is released or adopted again.
+func (sw Switch) Release(ctx context.Context, name string) error {
+	s, _, err := sw.change(ctx, func(s *survey, _ *edit) error {
+		a, adopted := s.record.Ports[name]
+		if !adopted {
+			return fmt.Errorf("the port %s is not adopted", name)
+		}
+		a.Leaving = true
+		s.record.Ports[name] = a
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if i, sealed := s.sealed(name); sealed {
+		if err := sw.setShut(ctx, i, true); err != nil {
+			return err
+		}
+	}
+	if err := sw.Daemon.Forget(ctx, s.userspace()); err != nil {
+		return err
+	}
+	_, _, err = sw.change(ctx, func(s *survey, e *edit) error {
+		if !s.record.Ports[name].Leaving {
+			return fmt.Errorf("another program has released or adopted %s meanwhile", name)
+		}
+		if i, sealed := s.sealed(name); sealed {
+			e.detach(i)
+		}
+		delete(s.record.Ports, name)
+		return nil
+	})
+	if err == nil {
+		_, err = sw.settle(ctx)
+	}
+	return err
+}
+
+// setShut does nothing to an interface that has no device.
+func (sw Switch) setShut(ctx context.Context, i attached, shut bool) error {
+	var port atomic.Pointer[openflow.Port]
+	conn, err := sw.Daemon.Connect(ctx, i.bridge, func(e openflow.Event) {
+		if change, ok := e.(openflow.PortChange); ok && ovsdb.Optional(change.Number) == i.Ofport {
+			port.Store(&change.Port)
+		}
+	}, func(c *openflow.Conn) error {
+		const noFrames = 0xffff // No flow names this listener.
+		if err := c.Watch(noFrames); err != nil || port.Load() == nil {
+			return err
+		}
+		return c.SetShut(*port.Load(), shut)
+	})
+	if err != nil {
+		return fmt.Errorf("shutting or opening the port %s: %w", i.Name, err)
+	}
+	_ = conn.Close() // It says only that it was closed.
+	return nil
+}

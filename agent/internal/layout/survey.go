@@ -1,0 +1,136 @@
+package layout
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/agent/internal/ovsdb"
+	"github.com/cairn-sdn/cairn/internal/switches/openflow"
+)
+
+// These keys of an interface's external_ids say that it was adopted under a number, or that it is one of Cairn's patch ports.
+const numberKey, patchKey = "cairn-number", "cairn-patch"
+
+// watched has the columns that a survey reads, by table.
+var watched = map[string][]string{
+	"Open_vSwitch": {"external_ids"},
+	"Bridge":       {"name", "ports", "datapath_type", "fail_mode", "other_config", "controller", "mirrors"},
+	"Port":         {"interfaces", "protected"},
+	"Interface":    {"name", "type", "options", "external_ids", "ofport", "ofport_request", "error", "mtu", "mtu_request", "link_resets", "bfd"},
+}
+
+// survey is the database at one moment.
+type survey struct {
+	root    ovsdb.Row
+	record  record
+	bridges map[string]ovsdb.Row
+	// interfaces are by name, which no two in a database share.
+	interfaces map[string]attached
+}
+
+// attached is an interface, with its port and the name of its bridge.
+type attached struct {
+	ovsdb.Row
+	port   ovsdb.Row
+	bridge string
+}
+
+func read(ctx context.Context, db ovsdb.Database) (*survey, error) {
+	all := func(table string, more string) ovsdb.Operation {
+		return ovsdb.Select(table).With(append([]string{more}, watched[table]...)...)
+	}
+	found, err := db.Transact(ctx, all("Open_vSwitch", "next_cfg"), all("Bridge", "_uuid"), all("Port", "_uuid"), all("Interface", "_uuid"))
+	if err != nil {
+		return nil, err
+	} else if len(found[0]) == 0 {
+		return nil, errors.New("the database has not been initialized")
+	}
+	s := &survey{root: found[0][0], record: record{Ports: map[string]adoption{}}, bridges: map[string]ovsdb.Row{}, interfaces: map[string]attached{}}
+	if text, has := s.root.ExternalIDs[recordKey]; has {
+		if err := json.Unmarshal([]byte(text), &s.record); err != nil || s.record.Ports == nil {
+			return nil, errors.Join(fmt.Errorf("external_ids:%s of the table Open_vSwitch is damaged", recordKey), err)
+		}
+	}
+	rows := map[string]ovsdb.Row{}
+	for _, r := range slices.Concat(found[2], found[3]) {
+		rows[r.UUID()] = r
+	}
+	for _, b := range found[1] {
+		s.bridges[b.Name] = b
+		for _, port := range b.Ports {
+			for _, id := range rows[port].Interfaces {
+				s.interfaces[rows[id].Name] = attached{rows[id], rows[port], b.Name}
+			}
+		}
+	}
+	return s, nil
+}
+
+func (s *survey) userspace() bool { return s.bridges[Bridge].DatapathType == "netdev" }
+
+func seal(n openflow.PortNumber) ovsdb.TextMap { return ovsdb.Pair(numberKey, n.String()) }
+
+// sealed returns the row that was adopted under a name, if it is still in Cairn's bridge.
+func (s *survey) sealed(name string) (attached, bool) {
+	i := s.interfaces[name]
+	a, adopted := s.record.Ports[name]
+	return i, adopted && i.bridge == Bridge && i.ExternalIDs[numberKey] == a.Number.String() && len(i.port.Interfaces) == 1
+}
+
+func (s *survey) layout() Layout {
+	l := Layout{Userspace: s.userspace(), Ports: map[string]Port{}, HandoverFiltered: s.record.HandoverFiltered}
+	joined := map[openflow.PortNumber]bool{}
+	for _, p := range s.patches() {
+		joined[p.number()] = s.has(p.near) && s.has(p.far) && s.interfaces[p.near.name].Ofport == ovsdb.Optional(p.number())
+	}
+	l.Handover, l.Ingress, l.Waypoint = joined[HandoverNumber], joined[IngressNumber], joined[WaypointNumber]
+	for name, a := range s.record.Ports {
+		p := Port{Use: a.Use}
+		if i, ok := s.sealed(name); ok && !a.Leaving && i.Ofport == ovsdb.Optional(a.Number) {
+			if p.Number, p.MTU, p.Resets = a.Number, int(i.MTU), int(i.LinkResets); joined[a.TwinNumber] {
+				p.TwinNumber = a.TwinNumber
+			}
+		}
+		l.Ports[name] = p
+	}
+	return l
+}
+
+// patch joins Cairn's bridge to another.
+type patch struct{ near, far end }
+
+type end struct {
+	bridge, name, peer string
+	// number is 0 if any will do.
+	number int
+}
+
+func (p patch) number() openflow.PortNumber { return openflow.PortNumber(p.near.number) }
+
+// patches returns those that the record calls for.
+func (s *survey) patches() []patch {
+	join := func(near string, n openflow.PortNumber, bridge, far string, farNumber int) patch {
+		return patch{end{Bridge, near, far, int(n)}, end{bridge, far, near, farNumber}}
+	}
+	all := []patch{
+		join(Handover, HandoverNumber, s.record.Operator, FarHandover, 0),
+		join("cairn-to-ingress", IngressNumber, IngressBridge, "cairn-ingress-in", FilterPort),
+		join("cairn-to-waypoint", WaypointNumber, WaypointBridge, "cairn-waypoint-in", FilterPort),
+	}
+	for name, a := range s.record.Ports {
+		if a.TwinNumber != 0 {
+			all = append(all, join("cairn-twin-"+a.TwinNumber.String(), a.TwinNumber, s.record.Operator, TwinName(name), a.Was))
+		}
+	}
+	return all
+}
+
+func (s *survey) has(e end) bool {
+	i := s.interfaces[e.name]
+	return i.isCairnsPatch() && i.bridge == e.bridge && i.Type == "patch" && i.Options["peer"] == e.peer && (e.bridge != Bridge || int(i.OfportRequest) == e.number)
+}
+
+func (i attached) isCairnsPatch() bool { return i.ExternalIDs[patchKey] != "" }

@@ -1,0 +1,249 @@
+package wire
+
+import (
+	"encoding/binary"
+
+	"github.com/cairn-sdn/cairn/agent/internal/frame"
+	"github.com/cairn-sdn/cairn/internal/switches/pipeline"
+	"github.com/cairn-sdn/cairn/internal/switches/reporter"
+)
+
+// renewalEchoes must bear a renewed token before the former one goes. They come with the keep-alives, and so leave the
+// neighbour's cache time to follow.
+const renewalEchoes = 4
+
+// Link is this end of a link of Cairn's own bridge.
+type Link struct {
+	runsBFD bool
+	stance  Stance
+	// gated says that the agent wants the link to carry services, and laid that the bridge has the flows by which it does.
+	gated, laid bool
+	// echoes counts those that have borne the token since it was renewed.
+	echoes int
+
+	width     Width
+	neighbour Neighbour
+	// far has the flags of the far end's last frame, and quiet says that none has come since this end's.
+	far   frame.Flags
+	quiet bool
+	// heard says that one has come since the port had a carrier, so that the far end's MTU is known.
+	heard bool
+	alarm alarm
+}
+
+// Stance is all that a link asks of the bridge, and says of itself. Work is due whenever it changes.
+type Stance struct {
+	// Former is admitted beside In while that is new.
+	In, Former, Out reporter.Token
+	// Neighbour and Resets are kept for the agent's next run.
+	Neighbour string
+	Resets    uint32
+
+	Open, NoRoom, BFD bool
+	// Resting says that the agent has stopped in order.
+	Resting bool
+	Health  pipeline.Health
+}
+
+// alarm stands in for a BFD session that is down. One takes a second or two to come up, even after the briefest stall. Meanwhile it
+// would keep traffic on a backup, and could tell of no real cut. So echoes are asked for at BFD's pace, and while they come the link is live.
+type alarm struct {
+	raised, answered bool
+	unanswered       int
+}
+
+// News is what a frame tells the agent, beside its payload.
+type News uint8
+
+// The news.
+const (
+	Nothing News = iota
+	// Echoed says that the far bridge holds both tokens, and Rests also that its agent stopped in order.
+	Echoed
+	Rests
+)
+
+// NewLink returns one that carries nothing.
+func NewLink(runsBFD bool) *Link { return &Link{runsBFD: runsBFD} }
+
+// Stance returns the link's.
+func (l *Link) Stance() Stance {
+	s := l.stance
+	s.BFD = s.Open && l.runsBFD && l.far&frame.RefusesBFD == 0
+	switch {
+	case s.Resting: // Nobody would take back what the agent says now.
+	case l.far&frame.AdmitsNone != 0:
+		s.Health = pipeline.Down
+	case l.alarm.answered:
+		s.Health = pipeline.Up
+	}
+	return s
+}
+
+// review opens the link only once it has proved its room. One that is open stays so until it has proved too narrow.
+func (l *Link) review() {
+	short := func(mtu uint16) bool { return mtu != 0 && mtu < pipeline.LinkMTU }
+	s := &l.stance
+	s.NoRoom = short(l.width.Own) || short(l.width.far) || !l.width.Passes(true)
+	s.Open = l.gated && !s.NoRoom && (s.Open || l.heard) && l.width.Passes(s.Open)
+}
+
+// SetPort takes what the database says of the port: its MTU, and how often its carrier has changed.
+func (l *Link) SetPort(mtu, resets int) {
+	l.width.Own, l.stance.Resets = uint16(min(mtu, MaxProbe)), uint32(resets)
+	l.review()
+}
+
+// SetGate takes the agent's word. A gate with no tokens is shut.
+func (l *Link) SetGate(g reporter.Gate) {
+	s := &l.stance
+	if g.In != s.In {
+		s.Former = reporter.Token{}
+	}
+	s.In, s.Out, s.Neighbour, l.gated = g.In, g.Out, g.Neighbour, g.In != reporter.Token{}
+	l.review()
+}
+
+// Darken shuts the gate at once. The agent will say so too, but by then a host may be on the cable.
+func (l *Link) Darken() {
+	l.width, l.far, l.heard, l.alarm = Width{Own: l.width.Own}, 0, false, alarm{}
+	l.SetGate(reporter.Gate{Neighbour: l.stance.Neighbour})
+}
+
+// Rest has the bridge tell the neighbour, whenever it asks, that this agent stopped in order.
+func (l *Link) Rest() { l.stance.Resting = true }
+
+// Laid says whether the bridge now admits the link's frames, and reports whether that is news for the far end.
+func (l *Link) Laid(admits bool) (changed bool) {
+	changed, l.laid = l.laid != admits, admits
+	return changed
+}
+
+// restingToken is admitted beside a token only while the agent rests. So an echo that bears it says as much by coming back.
+func restingToken(t reporter.Token) reporter.Token {
+	t[len(t)-1] ^= 1
+	return t
+}
+
+// note is the start of what a bridge keeps of a link. The neighbour follows.
+type note struct {
+	In, Former, Out reporter.Token
+	Resets          uint32
+}
+
+// Pipeline returns the link for the compiler, less its ports' numbers.
+func (s Stance) Pipeline() pipeline.Link {
+	l, kept := pipeline.Link{Health: s.Health}, note{}
+	if s.Open {
+		l.Stamp, kept = pipeline.Token(s.Out), note{s.In, s.Former, s.Out, s.Resets}
+	}
+	for _, t := range []reporter.Token{kept.In, kept.Former} {
+		if t == (reporter.Token{}) {
+			continue
+		}
+		if l.Admit = append(l.Admit, pipeline.Token(t)); s.Resting {
+			l.Admit = append(l.Admit, pipeline.Token(restingToken(t)))
+		}
+	}
+	l.Note, _ = binary.Append(nil, binary.BigEndian, kept) // Its size is fixed.
+	l.Note = append(l.Note, s.Neighbour...)
+	return l
+}
+
+// Restore takes up the note that an earlier run left, after SetPort. If the carrier has changed since, a host may have been on the
+// cable and heard a token, so only the neighbour is kept. Even if not, a circuit may have been switched to a listener and back.
+// So the token is replaced by a fresh one, unless the last renewal is unfinished.
+func (l *Link) Restore(text []byte, fresh reporter.Token) {
+	var kept note
+	size, err := binary.Decode(text, binary.BigEndian, &kept)
+	if err != nil {
+		return
+	}
+	s := &l.stance
+	if s.Neighbour = string(text[size:]); kept.In == (reporter.Token{}) || kept.Resets != s.Resets {
+		return
+	}
+	if kept.Former == (reporter.Token{}) {
+		kept.In, kept.Former = fresh, kept.In
+	}
+	s.In, s.Former, s.Out, s.Open, l.gated = kept.In, kept.Former, kept.Out, true, true
+	l.review()
+}
+
+func request(flags frame.Flags, t reporter.Token) []byte {
+	return frame.Frame{Flags: frame.IsEcho | flags}.Wrap(pipeline.EchoAddress, t)
+}
+
+// Send returns the frames that carry the agent's payload, if any, from a port's address. They ask for echoes if the far agent is quiet.
+func (l *Link) Send(payload []byte, from [6]byte) (frames [][]byte) {
+	if l.gated && (l.quiet || l.stance.Former != reporter.Token{}) {
+		frames = append(frames, request(0, l.stance.Out))
+	}
+	if l.gated && l.quiet {
+		frames = append(frames, request(frame.AsksIfResting, restingToken(l.stance.Out)))
+	}
+	var flags frame.Flags
+	if !l.runsBFD {
+		flags |= frame.RefusesBFD
+	}
+	if !l.laid {
+		flags |= frame.AdmitsNone
+	}
+	l.quiet = true
+	l.neighbour.Sending(payload)
+	for _, f := range l.width.Send(payload) {
+		f.Flags |= flags
+		frames = append(frames, f.Wrap(pipeline.LinkFrameAddress, from))
+	}
+	return frames
+}
+
+// Receive takes a frame that has come by the link.
+func (l *Link) Receive(f frame.Frame) News {
+	if f.Flags&frame.IsEcho != 0 {
+		return l.receiveEcho(f)
+	}
+	if l.neighbour.Sent(f) {
+		l.far, l.quiet, l.heard = f.Flags, false, true
+		l.width.Receive(f)
+		l.review()
+	}
+	return Nothing
+}
+
+func (l *Link) receiveEcho(f frame.Frame) News {
+	s := &l.stance
+	switch {
+	case !l.gated || f.From == [6]byte{} || f.From != s.In && f.From != s.Former:
+		return Nothing
+	case f.Flags&frame.IsProbe != 0:
+		l.alarm.answered, l.alarm.unanswered = l.alarm.raised, 0
+		return Nothing
+	case f.Flags&frame.AsksIfResting != 0:
+		return Rests
+	}
+	if f.From == s.In {
+		if l.echoes++; l.echoes >= renewalEchoes {
+			s.Former = reporter.Token{}
+		}
+	}
+	l.far &^= frame.AdmitsNone
+	return Echoed
+}
+
+// SetChosen says whether the bridge takes the port for live, which with a carrier is BFD's verdict.
+func (l *Link) SetChosen(chosen bool) {
+	if l.alarm.raised == chosen {
+		l.alarm = alarm{raised: !chosen}
+	}
+}
+
+// Alarmed reports whether Probe is to be called at BFD's pace.
+func (l *Link) Alarmed() bool { return l.alarm.raised && l.Stance().BFD }
+
+// Probe returns the next request that stands in for BFD.
+func (l *Link) Probe() []byte {
+	l.alarm.answered = l.alarm.answered && l.alarm.unanswered < MissedBFD
+	l.alarm.unanswered++
+	return request(frame.IsProbe, l.stance.Out)
+}
