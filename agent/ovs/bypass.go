@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/cairn-sdn/cairn/agent/internal/describe"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -85,7 +86,7 @@ func exempts(f openflow.Flow) (rule.Exemption, bool) {
 	if f.Table != bypassTable || i < 0 {
 		return 0, false
 	}
-	e := rule.Exemption(rule.Label(highBits(binary.BigEndian.Uint64(f.Match[i].Data) >> 16)).Service())
+	e := rule.Exemption(rule.Label(describe.HighBits(binary.BigEndian.Uint64(f.Match[i].Data) >> 16)).Service())
 	return e, e != 0 && f.Key() == exemption(e).Key()
 }
 

@@ -3,6 +3,7 @@ package ovs
 import (
 	"crypto/sha256"
 
+	"github.com/cairn-sdn/cairn/agent/internal/describe"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -59,7 +60,7 @@ func (ports portTable) describeDoor(f openflow.Flow) *pb.Flow {
 	}
 	flow := &pb.Flow{Table: uint32(f.Table), Priority: uint32(f.Priority), Cookie: f.Cookie, Match: ports.describeMatch(f.Match)}
 	if sameEffect(f, door(0, flow.Match.InPort)) {
-		flow.Actions = []*pb.Action{otherAction("look for a bar")}
+		flow.Actions = []*pb.Action{describe.Other("look for a bar")}
 	} else if !sameEffect(f, noDoor) {
 		return nil
 	}

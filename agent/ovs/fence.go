@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/cairn-sdn/cairn/agent"
+	"github.com/cairn-sdn/cairn/agent/internal/describe"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -106,9 +107,9 @@ func (ports portTable) describeFence(f openflow.Flow) *pb.Flow {
 	flow := &pb.Flow{Table: uint32(f.Table), Priority: uint32(f.Priority), Cookie: f.Cookie, Match: port}
 	switch {
 	case port.Label == rule.AnyLabel && f.Match.Equal(gate(number, agent.Gate{In: noToken}, 0).Match) && admits(f):
-		flow.Match.Other, flow.Actions = rule.WithToken, []*pb.Action{otherAction(rule.Admit)}
+		flow.Match.Other, flow.Actions = rule.WithToken, []*pb.Action{describe.Other(rule.Admit)}
 	case f.Key() == stamp(number, noToken).Key() && sameEffect(f, stamp(number, noToken)):
-		flow.Actions = []*pb.Action{otherAction("set the neighbour's token")}
+		flow.Actions = []*pb.Action{describe.Other("set the neighbour's token")}
 	case f.Key() == unstamped.Key() && sameEffect(f, unstamped):
 	default:
 		return nil

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/cairn-sdn/cairn/agent/internal/describe"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
@@ -55,7 +56,7 @@ func newPart(table uint8, priority uint16, match openflow.Match, shown *pb.Match
 }
 
 func (p filterPart) does(shown string, actions ...openflow.Action) filterPart {
-	p.Actions, p.shown.Actions = actions, []*pb.Action{otherAction(shown)}
+	p.Actions, p.shown.Actions = actions, []*pb.Action{describe.Other(shown)}
 	return p
 }
 

@@ -3,6 +3,7 @@ package ovs
 import (
 	"slices"
 
+	"github.com/cairn-sdn/cairn/agent/internal/describe"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 )
@@ -60,7 +61,7 @@ var pushLabel = openflow.PushMPLS(typeMPLS)
 // labelPush returns the place of the action that gives a packet its first label, or -1.
 func labelPush(actions []openflow.Action) int {
 	i := slices.IndexFunc(actions, pushLabel.Equal)
-	if _, used := labelSet(actions[i+1:]); used == 0 {
+	if _, used := describe.LabelSet(actions[i+1:]); used == 0 {
 		return -1
 	}
 	return i

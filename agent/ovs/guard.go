@@ -3,6 +3,7 @@ package ovs
 import (
 	"encoding/binary"
 
+	"github.com/cairn-sdn/cairn/agent/internal/describe"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
@@ -63,7 +64,7 @@ func (ports portTable) guardOf(f openflow.Flow) (g rule.Guard, _ bool) {
 	if address, _ := f.Match.Find(openflow.EthDst); address.Masked {
 		value, _ := openflow.Field{Data: address.Data[:len(address.Data)/2]}.Number()
 		loaded, passes := zone.Loaded(f.Actions[0])
-		g.Service, g.Passes, g.Zone = rule.Label(highBits(value)).Service(), passes, uint16(loaded)
+		g.Service, g.Passes, g.Zone = rule.Label(describe.HighBits(value)).Service(), passes, uint16(loaded)
 	} else if name := notedName(f); evidence.CheckPort(name) == nil {
 		g.From = rule.Attachment{Port: name, VLAN: f.Match.VLAN()}
 		if service, _ := f.Actions[len(f.Actions)-1].Noted(); len(f.Actions) == 4 && len(service) == 4 {

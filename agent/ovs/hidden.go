@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 
+	"github.com/cairn-sdn/cairn/agent/internal/describe"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
@@ -32,7 +33,7 @@ type hidden struct {
 // standIns returns flows that say so in the view. But for those of misses, each may match or not, and has an action that no trace can follow.
 func (h hidden) standIns() (flows []*pb.Flow) {
 	add := func(match *pb.Match, action string) {
-		flows = append(flows, &pb.Flow{Priority: hiddenPriority, Match: match, Actions: []*pb.Action{otherAction(action)}})
+		flows = append(flows, &pb.Flow{Priority: hiddenPriority, Match: match, Actions: []*pb.Action{describe.Other(action)}})
 	}
 	if h.inBand {
 		add(&pb.Match{Prefix: evidence.PrefixBytes(netip.PrefixFrom(netip.IPv4Unspecified(), 0)), Other: "in-band control"}, "output:normal")

@@ -8,8 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"strings"
 
+	"github.com/cairn-sdn/cairn/agent/internal/move"
 	"github.com/cairn-sdn/cairn/agent/internal/ovsdb"
 	"github.com/cairn-sdn/cairn/internal/process/wake"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
@@ -20,32 +20,9 @@ import (
 // A table that has lost its ingress filter looks like one that never had any, and one that is half refilled like a whole one.
 // So the database has the filter's digest, and after a loss no miss passes until the table has that digest again.
 
-const (
-	// hadIngressKey is in the bridge's external_ids. The operator removes it to give the filter up.
-	hadIngressKey = "cairn-had-ingress-filter"
-	// ingressKey and the bridge's name make a key in the external_ids of the database's root, which outlives the bridge.
-	ingressKey = "cairn-ingress-filter-"
-)
-
-// ingressRecord is what the database says of the filter.
-type ingressRecord struct {
-	had bool
-	// digest is empty if it is not known.
-	digest string
-	// complete says that both keys are there, for this bridge's row.
-	complete bool
-}
-
-// ingressRecordOf tells a row from which the operator has removed the key from a new row under the same name.
-func ingressRecordOf(root, bridge ovsdb.Row) ingressRecord {
-	id, digest, kept := strings.Cut(root.ExternalIDs[ingressKey+bridge.Name], " ")
-	marked, sameRow := bridge.ExternalIDs[hadIngressKey] != "", id == bridge.UUID()
-	return ingressRecord{marked || kept && !sameRow, digest, marked && sameRow}
-}
-
 func recordIngress(ctx context.Context, db ovsdb.Database, bridge ovsdb.Row, digest string) error {
-	key := ingressKey + bridge.Name
-	_, err := db.Transact(ctx, mutateBridge(bridge.Name, [3]any{"external_ids", "insert", ovsdb.Pair(hadIngressKey, "true")}),
+	key := move.IngressKey + bridge.Name
+	_, err := db.Transact(ctx, mutateBridge(bridge.Name, [3]any{"external_ids", "insert", ovsdb.Pair(move.HadIngressKey, "true")}),
 		mutateRoot([3]any{"external_ids", "delete", key}, [3]any{"external_ids", "insert", ovsdb.Pair(key, bridge.UUID()+" "+digest)}))
 	return err
 }
@@ -161,7 +138,7 @@ func (s *session) noteIngress(key string, e openflow.Change) {
 }
 
 // reviewIngress takes in the database's word, and returns the digest that it is to be given, if any.
-func (s *session) reviewIngress(record ingressRecord) (digest string) {
+func (s *session) reviewIngress(record move.IngressRecord) (digest string) {
 	if s.monitor.Sync() != nil { // The flows of one command or bundle are judged together.
 		return ""
 	}
@@ -170,11 +147,11 @@ func (s *session) reviewIngress(record ingressRecord) (digest string) {
 	in := &s.waypoint.ingress
 	was, filled := in.state, len(in.flows) > 0
 	switch {
-	case !record.had && (filled || was == filterNew):
+	case !record.Had && (filled || was == filterNew):
 		in.state = filterNew
-	case !record.had:
+	case !record.Had:
 		in.state = filterNone
-	case filled && (in.digest() == record.digest || len(in.defaults) > 0 || was != filterLost && s.waypoint.stands(missesKey)):
+	case filled && (in.digest() == record.Digest || len(in.defaults) > 0 || was != filterLost && s.waypoint.stands(missesKey)):
 		in.state = filterWhole
 	default:
 		in.state = filterLost
@@ -182,7 +159,7 @@ func (s *session) reviewIngress(record ingressRecord) (digest string) {
 	if in.state != was {
 		s.owe(filterChore)
 	}
-	if in.state == filterNew || in.state == filterWhole && record != (ingressRecord{true, in.digest(), true}) {
+	if in.state == filterNew || in.state == filterWhole && record != (move.IngressRecord{Had: true, Digest: in.digest(), Complete: true}) {
 		return in.digest()
 	}
 	return ""
@@ -194,9 +171,9 @@ func (s *session) keepIngress(ctx context.Context, db ovsdb.Database, found sett
 		if err := recordIngress(ctx, db, found.bridge, digest); err != nil {
 			return fmt.Errorf("it cannot be recorded, so after a restart the bridge could pass packets without it: %w", err)
 		}
-		s.reviewIngress(ingressRecord{true, digest, true})
-	} else if givenUp := !found.ingress.had && found.ingress.digest != ""; givenUp {
-		_, err := db.Transact(ctx, mutateRoot([3]any{"external_ids", "delete", ingressKey + found.bridge.Name}))
+		s.reviewIngress(move.IngressRecord{Had: true, Digest: digest, Complete: true})
+	} else if givenUp := !found.ingress.Had && found.ingress.Digest != ""; givenUp {
+		_, err := db.Transact(ctx, mutateRoot([3]any{"external_ids", "delete", move.IngressKey + found.bridge.Name}))
 		return err
 	}
 	s.mu.Lock()
@@ -207,4 +184,4 @@ func (s *session) keepIngress(ctx context.Context, db ovsdb.Database, found sett
 	return nil
 }
 
-var errIngressLost = errors.New("table 250 has lost it, so the bridge drops what no flow there passes; put it back, or remove the bridge's external_ids:" + hadIngressKey)
+var errIngressLost = errors.New("table 250 has lost it, so the bridge drops what no flow there passes; put it back, or remove the bridge's external_ids:" + move.HadIngressKey)

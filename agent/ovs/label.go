@@ -3,18 +3,20 @@ package ovs
 import (
 	"slices"
 
+	"github.com/cairn-sdn/cairn/agent/internal/describe"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
+	"github.com/cairn-sdn/cairn/internal/switches/pipeline"
 )
 
 // A path label has 64 bits, more than a flow can match in a stack of MPLS labels. So the low 20
 // travel as one MPLS label, and the other 44 as the frame's destination address, which means nothing
 // on a link between two bridges. A label of up to 20 bits is plain MPLS.
 const (
-	mplsBits = 20
+	mplsBits = describe.MPLSBits
 	// The low half of the address's first byte says "locally administered, multicast", which no
 	// other MPLS frame does.
-	markShift, markMask, mark = 40, 0xf, 0x7
+	markShift, markMask, mark = describe.MarkShift, 0xf, pipeline.Mark
 )
 
 // The Ethernet types.
@@ -46,12 +48,4 @@ func addressWith(label, mask rule.Label) openflow.Field {
 func maskedAddress(id openflow.FieldID, value, mask uint64) openflow.Field {
 	v, m := tokenOf(value), tokenOf(mask)
 	return openflow.Field{ID: id, Masked: true, Data: slices.Concat(v[:], m[:])}
-}
-
-// highBits returns the part of a label that a destination address holds, or 0 if it holds none.
-func highBits(address uint64) uint64 {
-	if address>>markShift&markMask != mark {
-		return 0
-	}
-	return (address>>(markShift+4)<<markShift | address%(1<<markShift)) << mplsBits
 }

@@ -3,6 +3,7 @@ package ovs
 import (
 	"slices"
 
+	"github.com/cairn-sdn/cairn/agent/internal/describe"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -158,9 +159,9 @@ func (ports portTable) describeSentry(f openflow.Flow) *pb.Flow {
 	case !f.Match.Equal(sentry(m).Match):
 		return nil
 	case sameEffect(f, relief(challenge)):
-		shown.Actions = []*pb.Action{otherAction(rule.StopTenants)}
+		shown.Actions = []*pb.Action{describe.Other(rule.StopTenants)}
 	case sameEffect(f, relief(standBy)):
-		shown.Actions = []*pb.Action{otherAction(rule.Placeholder)}
+		shown.Actions = []*pb.Action{describe.Other(rule.Placeholder)}
 	default:
 		return nil
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cairn-sdn/cairn/agent/internal/move"
 	"github.com/cairn-sdn/cairn/agent/internal/ovsdb"
 )
 
@@ -22,7 +23,7 @@ type settings struct {
 	// isolated has the numbers of the ports that an agent has stopped.
 	isolated []string
 	bridge   ovsdb.Row
-	ingress  ingressRecord
+	ingress  move.IngressRecord
 	// record has the keys that record the ledger.
 	record []string
 	hidden
@@ -52,7 +53,7 @@ func readSettings(ctx context.Context, db ovsdb.Database, bridge string) (settin
 	}
 	own := func(c ovsdb.Row) bool { return len(c.ID) == 1 && slices.Contains(bridges[0].Controller, c.ID[0]) }
 	s := settings{secure: len(secure) > 0, inBandDisabled: strings.EqualFold(bridges[0].OtherConfig[noInBand], "true"), userspace: len(userspace) > 0}
-	s.isolated, s.bridge, s.ingress = strings.Fields(bridges[0].ExternalIDs[isolatedKey]), bridges[0], ingressRecordOf(roots[0], bridges[0])
+	s.isolated, s.bridge, s.ingress = strings.Fields(bridges[0].ExternalIDs[isolatedKey]), bridges[0], move.IngressRecordOf(roots[0], bridges[0])
 	s.record = recordOf(roots[0], bridge)
 	for _, c := range all {
 		method, _, _ := strings.Cut(c.Target, ":")

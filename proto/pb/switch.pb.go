@@ -87,6 +87,8 @@ const (
 	FenceKind_FENCE_KIND_PORTS FenceKind = 1
 	// There it takes only those that bear the link's token, and puts tokens on its own.
 	FenceKind_FENCE_KIND_TOKENS FenceKind = 2
+	// It has tokens too, and its frames bear their paths in headers, not labels.
+	FenceKind_FENCE_KIND_SEGMENTS FenceKind = 3
 )
 
 // Enum value maps for FenceKind.
@@ -95,11 +97,13 @@ var (
 		0: "FENCE_KIND_UNSPECIFIED",
 		1: "FENCE_KIND_PORTS",
 		2: "FENCE_KIND_TOKENS",
+		3: "FENCE_KIND_SEGMENTS",
 	}
 	FenceKind_value = map[string]int32{
 		"FENCE_KIND_UNSPECIFIED": 0,
 		"FENCE_KIND_PORTS":       1,
 		"FENCE_KIND_TOKENS":      2,
+		"FENCE_KIND_SEGMENTS":    3,
 	}
 )
 
@@ -2045,11 +2049,12 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\x1aREFUSAL_REASON_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14REFUSAL_REASON_STALE\x10\x01\x12\x17\n" +
 	"\x13REFUSAL_REASON_BUSY\x10\x02\x12\x1a\n" +
-	"\x16REFUSAL_REASON_INVALID\x10\x03*T\n" +
+	"\x16REFUSAL_REASON_INVALID\x10\x03*m\n" +
 	"\tFenceKind\x12\x1a\n" +
 	"\x16FENCE_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10FENCE_KIND_PORTS\x10\x01\x12\x15\n" +
-	"\x11FENCE_KIND_TOKENS\x10\x02B%Z#github.com/cairn-sdn/cairn/proto/pbb\x06proto3"
+	"\x11FENCE_KIND_TOKENS\x10\x02\x12\x17\n" +
+	"\x13FENCE_KIND_SEGMENTS\x10\x03B%Z#github.com/cairn-sdn/cairn/proto/pbb\x06proto3"
 
 var (
 	file_cairn_v1_switch_proto_rawDescOnce sync.Once

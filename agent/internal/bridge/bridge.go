@@ -6,6 +6,7 @@
 //
 // The agent's calls only change the book and the ports, and wake one worker. That compiles what has changed, writes the difference,
 // and reports it once the datapath's cache has followed. Package layout keeps the bridges and ports in the database.
+// The flows of the operator's bridge are reported too, and never written.
 //
 // All but a session outlives a restart of Open vSwitch. The decided table and the tickets are in a file, and the links' tokens
 // in the bridge's flows, so a restart of the agent loses no packet. Neither outlasts the machine's boot.
@@ -14,6 +15,7 @@ package bridge
 import (
 	"cmp"
 	"context"
+	"iter"
 	"log/slog"
 	"sync"
 	"time"
@@ -51,6 +53,7 @@ type sink interface {
 	SetPort(agent.Port, agent.Tag) error
 	SetFlow(*pb.Flow, agent.Tag) error
 	DeleteFlow(*pb.Flow, agent.Tag) error
+	Reconcile(agent.Tag)
 	Deliver(port string, frame []byte)
 	Echoed(port string)
 	Resting(port string)
@@ -62,7 +65,42 @@ type sink interface {
 type driver struct {
 	*book
 	*ports
-	*report
+	report   *report
+	operator *operator
+}
+
+// Flows implements agent.Driver.
+func (d driver) Flows() iter.Seq[*pb.Flow] {
+	return func(yield func(*pb.Flow) bool) {
+		for _, flows := range []iter.Seq[*pb.Flow]{d.report.flows(), d.operator.flows()} {
+			for f := range flows {
+				if !yield(f) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// latch says that something has happened once.
+type latch struct {
+	opened chan struct{}
+	open   func()
+}
+
+func newLatch() latch {
+	opened := make(chan struct{})
+	return latch{opened, sync.OnceFunc(func() { close(opened) })}
+}
+
+// await reports whether it opens before ctx ends.
+func (l latch) await(ctx context.Context) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-l.opened:
+		return true
+	}
 }
 
 var _ interface {
@@ -91,7 +129,7 @@ func assemble(c Config) (*worker, *agent.Agent, error) {
 		return nil, nil, err
 	}
 	due := make(chan struct{}, 1)
-	d := driver{newBook(kept, due), newPorts(c.BFD, due), newReport()}
+	d := driver{newBook(kept, due), newPorts(c.BFD, due), newReport(), newOperator()}
 	c.Agent.Driver, c.Agent.Installer, c.Agent.Observer = d, d, logging.Observer(c.Log, c.Agent.Observer)
 	a, err := agent.New(c.Agent)
 	if err != nil {
@@ -109,13 +147,21 @@ func (w *worker) serve(ctx context.Context, a sink) error {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer stop()
-	tasks.Go(func() { w.persist(serving, "the database", w.keepLayout) })
-	tasks.Go(func() { w.persist(serving, "the bridge", w.runSession) })
-	select {
-	case <-ctx.Done():
+	surveyed := newLatch()
+	tasks.Go(func() {
+		w.persist(serving, "the database", func(ctx context.Context) error { return w.keepLayout(ctx, surveyed) })
+	})
+	if !surveyed.await(ctx) {
 		return nil
-	case <-w.report.ready:
 	}
+	tasks.Go(func() {
+		w.persist(serving, "the operator's bridge", func(ctx context.Context) error { return w.operator.watch(ctx, w.Switch.Daemon) })
+	})
+	tasks.Go(func() { w.persist(serving, "the bridge", w.runSession) })
+	if !w.report.known.await(ctx) || !w.operator.tried.await(ctx) {
+		return nil
+	}
+	w.operator.tell(a)
 	w.ports.tell(a)
 	w.report.tell(a)
 	defer context.AfterFunc(ctx, w.ports.rest)()
@@ -136,7 +182,7 @@ func (w *worker) persist(ctx context.Context, what string, run func(context.Cont
 }
 
 // keepLayout mends the database whenever it changes, or the links' need of BFD does. While it is away the last layout holds.
-func (w *worker) keepLayout(ctx context.Context) error {
+func (w *worker) keepLayout(ctx context.Context, surveyed latch) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return w.Switch.Watch(ctx, func() { wake.Signal(w.ports.databaseDue) }) })
 	group.Go(func() error {
@@ -149,6 +195,8 @@ func (w *worker) keepLayout(ctx context.Context) error {
 			found, err := w.Switch.Mend(ctx, w.ports.wantedBFD())
 			if found != nil {
 				w.ports.setLayout(found)
+				w.operator.setLayout(found)
+				surveyed.open()
 			}
 			if err != nil {
 				return err

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,10 +17,12 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/fabric"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
+	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 	"github.com/cairn-sdn/cairn/internal/switches/pipeline"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // The trials share one network, and each leaves it whole. In none may a datagram reach the port that the firewall bars.
@@ -28,7 +32,9 @@ func TestOnRealBridges(t *testing.T) {
 		name string
 		run  func(*network)
 	}{
+		{"the operator's bridge", operatorsBridge},
 		{"another program's changes are undone", foreignChanges},
+		{"a cut with no decision", failover},
 		{"an agent's restart loses no packet", agentRestart},
 		{"a restart of the database loses none", databaseRestart},
 		{"a restart of the daemon needs no decision", daemonRestart},
@@ -37,17 +43,46 @@ func TestOnRealBridges(t *testing.T) {
 		{"an appliance that is lost is not skipped", lostAppliance},
 		{"a port that is replugged or released", replugging},
 		{"a link with no room", narrowLink},
-		{"a cut with no decision", failover},
 		{"a silent cut", silentCut},
 	} {
-		ok := t.Run(trial.name, func(t *testing.T) { trial.run(whole.in(t)) })
+		ok := t.Run(trial.name, func(t *testing.T) {
+			if !t.Run("trial", func(t *testing.T) { trial.run(whole.in(t)) }) {
+				return
+			}
+			if whole.in(t).awaitDelivery(); whole.barred.Load() > 0 {
+				t.Errorf("%d datagrams have passed round the firewall", whole.barred.Load())
+			}
+		})
 		if !ok {
 			return
 		}
-		if whole.awaitDelivery(); whole.barred.Load() > 0 {
-			t.Fatalf("%d datagrams have passed round the firewall, by the end of %q", whole.barred.Load(), trial.name)
-		}
 	}
+}
+
+func operatorsBridge(n *network) {
+	certified := func(out string) bool {
+		return slices.ContainsFunc(slices.Collect(n.view.Load().Flows(n.id("a"))), func(f *pb.Flow) bool {
+			return slices.ContainsFunc(f.Actions, func(a *pb.Action) bool { return a.GetOutput() == out })
+		})
+	}
+	n.until("the flow that was there", func() bool { return certified("fw-twin") })
+	// The move has left a drop for the service with no port. Once that hands its packets over, the filter lets one of two through.
+	n.ofctl("a", "mod-flows br0 ip,nw_dst=10.0.9.0/24,actions=output:to-cairn")
+	n.ofctl("b", "add-flow br0 in_port=to-cairn,actions=drop")
+	n.until("the changed flow", func() bool { return certified("to-cairn") && n.status("handed-over").State != fabric.Stopped })
+	const packet = "060000000001060000000002" + "0800" + "4500001c00000000401100000a0001020a000902" + "03e7%04x00080000"
+	n.ofctl("b", "add-flow br0 priority=40000,in_port=to-cairn,udp,tp_dst=443,actions=drop")
+	n.until("a packet to be handed over", func() bool {
+		for _, port := range []int{barredPort, openPort} {
+			n.ofctl("a", "packet-out br0 "+fmt.Sprintf("in_port=local,packet="+packet+",actions=table", port))
+		}
+		return !strings.Contains(n.ofctl("b", "dump-flows br0 udp,tp_dst=443"), "n_packets=0,")
+	})
+	if flows := n.ofctl("b", "dump-flows br0 in_port=to-cairn"); !strings.Contains(flows, "n_packets=0,") {
+		n.Errorf("a barred packet has come:\n%s", flows)
+	}
+	n.ofctl("a", "del-flows br0 udp")
+	n.until("the flow to go", func() bool { return !certified("fw-twin") })
 }
 
 func foreignChanges(n *network) {
@@ -69,7 +104,22 @@ func foreignChanges(n *network) {
 
 func agentRestart(n *network) {
 	n.silence()
-	connections := func() string { return must.Get(n.Bridges["fw"].Ask(n.Context(), "dpctl/dump-conntrack")) }
+	// A restart takes nothing out of the view, either.
+	var stopped atomic.Int64
+	n.inspect(func(v *view.View) {
+		if s, _ := v.Plan().Service("to-b"); fabric.New(v).Status(&s).State == fabric.Stopped {
+			stopped.Add(1)
+		}
+	})
+	defer func() {
+		if n.inspect(nil); stopped.Load() > 0 {
+			n.Errorf("the service is stopped in %d versions", stopped.Load())
+		}
+	}()
+	connections := func() string {
+		all := must.Get(n.Bridges["fw"].Ask(n.Context(), "dpctl/dump-conntrack"))
+		return regexp.MustCompile(".*dst=" + n.Hosts["b"].Address.String() + ",.*").FindString(all)
+	}
 	n.losingNothing(func() {
 		for _, ends := range [][2]string{{"fw", "a"}, {"a", "fw"}} {
 			name, far := ends[0], n.agents[ends[1]]
@@ -81,7 +131,8 @@ func agentRestart(n *network) {
 			})
 			r := n.start(name)
 			n.until("a new token", func() bool {
-				r.Send(ends[1], nil) // These hasten the echoes, which come with the keep-alives.
+				r.Send(ends[1], nil) // These hasten what comes with the keep-alives.
+				far.Send(name, nil)
 				s := n.stance(name, ends[1])
 				return s.Open && s.In != token && s.Former == agent.Token{} && r.Status().Settled
 			})
@@ -210,7 +261,7 @@ func (n *network) awaitBackup() {
 		v := n.view.Load()
 		f := fabric.New(v)
 		direct := v.Adjacencies(n.id("a")).Wires[1].Own
-		return f.Backups(n.id("a"))[fabric.KeyOf(segment.Backup{Failed: direct})] != nil
+		return len(n.status("to-b").Path) == 3 && f.Backups(n.id("a"))[fabric.KeyOf(segment.Backup{Failed: direct})] != nil
 	})
 }
 

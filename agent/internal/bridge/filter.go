@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"github.com/cairn-sdn/cairn/agent/internal/vswitchd"
-	"github.com/cairn-sdn/cairn/internal/process/wake"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 	"github.com/cairn-sdn/cairn/internal/switches/pipeline"
 )
@@ -27,14 +26,14 @@ type filterWatch struct {
 	tracksOutside, translates map[string]bool
 }
 
-func watchFilter(ctx context.Context, daemon vswitchd.Daemon, bridge string, due chan<- struct{}) (w *filterWatch, err error) {
+func watchFilter(ctx context.Context, daemon vswitchd.Daemon, bridge string, changed func()) (w *filterWatch, err error) {
 	w = &filterWatch{tracksOutside: map[string]bool{}, translates: map[string]bool{}}
 	if w.conn, err = daemon.Connect(ctx, bridge, func(openflow.Event) {}, (*openflow.Conn).ShowFragmentsPorts); err != nil {
 		return nil, err
 	}
 	w.monitor, err = daemon.Monitor(ctx, bridge, func(c openflow.Change) {
 		w.flowChanged(c)
-		wake.Signal(due)
+		changed()
 	})
 	if err != nil {
 		_ = w.conn.Close()
@@ -42,7 +41,7 @@ func watchFilter(ctx context.Context, daemon vswitchd.Daemon, bridge string, due
 	}
 	go func() {
 		<-w.monitor.Done()
-		wake.Signal(due)
+		changed()
 	}()
 	return w, nil
 }
@@ -68,7 +67,7 @@ func (w *filterWatch) close() {
 type filters map[string]*filterWatch
 
 // state looks for a bridge that is away, at each call.
-func (fs filters) state(ctx context.Context, daemon vswitchd.Daemon, bridge string, due chan<- struct{}) filterState {
+func (fs filters) state(ctx context.Context, daemon vswitchd.Daemon, bridge string, changed func()) filterState {
 	w := fs[bridge]
 	if w != nil {
 		select {
@@ -80,7 +79,7 @@ func (fs filters) state(ctx context.Context, daemon vswitchd.Daemon, bridge stri
 	}
 	if fs[bridge] == nil {
 		var err error
-		if w, err = watchFilter(ctx, daemon, bridge, due); err != nil {
+		if w, err = watchFilter(ctx, daemon, bridge, changed); err != nil {
 			return filterState{}
 		}
 		fs[bridge] = w

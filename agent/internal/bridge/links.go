@@ -135,10 +135,10 @@ func (ps *ports) frameSeen(e openflow.Frame) {
 	}
 }
 
-// laid takes the stances by which the bridge now forwards, and tells each neighbour at once if its frames are admitted, or no longer.
+// laid takes the stances by which the bridge now forwards, and tells each neighbour at once of what concerns it.
 func (ps *ports) laid(links map[string]wire.Stance, stall time.Duration) {
 	ps.eachLink(func(name string, p *port) {
-		if p.link.Laid(links[name].Open) {
+		if p.link.Laid(links[name]) {
 			ps.put(p, p.link.Send(nil, p.Address)...)
 		}
 	})

@@ -18,10 +18,9 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/cairn-sdn/cairn/agent"
 	"github.com/cairn-sdn/cairn/agent/internal/layout"
+	"github.com/cairn-sdn/cairn/agent/internal/move"
 	"github.com/cairn-sdn/cairn/agent/internal/wire"
 	"github.com/cairn-sdn/cairn/internal/controller/paths"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
@@ -29,6 +28,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/query/routers"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/adjacency"
 	"github.com/cairn-sdn/cairn/internal/state/fabric"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
@@ -59,6 +59,8 @@ type stage struct {
 	agents map[string]*running
 	// silent keeps all decisions from the switches.
 	silent bool
+	// inspector sees each version, if it is set.
+	inspector func(*view.View)
 }
 
 type running struct {
@@ -75,6 +77,7 @@ func (r *running) Resting(port string) {
 }
 
 const (
+	hostMAC              = "06:00:00:00:00:02"
 	openPort, barredPort = 443, 23
 	firewall             = "udp,tp_dst=443,actions=ct(commit,zone=NXM_NX_PKT_MARK[0..15]),in_port"
 )
@@ -94,13 +97,13 @@ func newNetwork(t *testing.T) *network {
 	}
 	for i, ends := range [][2]string{{"a", "b"}, {"b", "a"}} {
 		plan.Services = append(plan.Services, netfile.Service{
-			Name: "to-" + ends[1], Prefix: prefixOf(i), From: ends[0], To: ends[1], FromPort: testbed.HostPort, ToPort: testbed.HostPort, ToMAC: "06:00:00:00:00:02",
+			Name: "to-" + ends[1], Prefix: prefixOf(i), From: ends[0], To: ends[1], FromPort: testbed.HostPort, ToPort: testbed.HostPort, ToMAC: hostMAC,
 		})
 	}
+	plan.Services = append(plan.Services, netfile.Service{Name: "handed-over", Prefix: prefixOf(9), From: "a", To: "b"})
 	logs := t.TempDir()
-	// The switches start as ones that only report, with every port in the operator's bridge. Keep-alives are as slow as they can be,
-	// so that a busy machine is not taken for a broken link.
-	bed := must.Get(testbed.New(t.Context(), testbed.Options{Network: plan, Controllers: 4, Logs: logs, KeepAlive: agent.MaxKeepAlive, ReportOnly: true}))
+	// Keep-alives are as slow as they can be, and there is no BFD, so that a busy machine is not taken for a broken link.
+	bed := must.Get(testbed.New(t.Context(), testbed.Options{Network: plan, Controllers: 4, Logs: logs, KeepAlive: agent.MaxKeepAlive, BFD: wire.NoBFD, NoFilter: true}))
 	n := &network{t, bed, &stage{agents: map[string]*running{}}}
 	t.Cleanup(func() {
 		for _, r := range n.agents {
@@ -111,17 +114,10 @@ func newNetwork(t *testing.T) *network {
 		}
 		must.Pass(t, bed.Close())
 	})
-	var group errgroup.Group
-	for name := range bed.Bridges {
-		group.Go(func() error { return n.moveOver(name) })
-	}
-	must.Pass(t, group.Wait())
-	n.ofctl("fw", "add-flow cairn-waypoint "+firewall)
-	for name := range bed.Bridges {
-		n.start(name)
-	}
 	n.derive()
 	n.listen()
+	n.moveOver()
+	n.ofctl("fw", "add-flow cairn-waypoint "+firewall)
 	n.awaitDelivery()
 	return n
 }
@@ -130,17 +126,26 @@ func (n *network) in(t *testing.T) *network { return &network{t, n.Testbed, n.st
 
 func (n *network) at(name string) layout.Switch { return layout.At(n.Bridges[name].Folder(), "br0") }
 
-func (n *network) moveOver(name string) error {
-	err := n.StopAgent(name)
-	for port := range n.Network.Wired() {
-		if port.Switch == name {
-			err = errors.Join(err, n.at(name).Adopt(n.Context(), port.Name, layout.Use{Role: layout.Link}))
+// moveOver takes the switches to the new pipeline one at a time, while the hosts send.
+func (n *network) moveOver() {
+	must.Pass(n, n.Bridges["fw"].AddFlow(n.Context(), "table=1,reg13=1,udp,tp_dst=443,actions=goto_table:251"))
+	// These would carry the packets past the filter.
+	for name, port := range map[string]string{"a": "fw", "fw": "b", "b": testbed.HostPort} {
+		must.Pass(n, n.Bridges[name].AddFlow(n.Context(), "priority=1,udp,actions=set_field:%s->eth_dst,output:%s", hostMAC, port))
+	}
+	n.until("the old rules", func() bool { return strings.Count(n.ofctl("a", "dump-flows br0 table=0"), "push_mpls") >= 2 })
+	n.awaitPackets()
+	n.sending(time.Millisecond, func(bool) {}, func() {
+		for _, name := range []string{"fw", "a", "c", "b"} {
+			must.Pass(n, n.StopAgent(name))
+			sw := move.Switch{Switch: n.at(name), ID: n.id(name), Services: n.Cluster.Plan.Services()}
+			for _, w := range adjacency.WiresOf(n.Cluster.Plan, sw.ID) {
+				sw.Links = append(sw.Links, w.Port)
+			}
+			must.Pass(n, must.Get(move.Prepare(n.Context(), sw)).Apply(n.Context()))
+			n.start(name)
 		}
-	}
-	if n.Hosts[name] != nil {
-		err = errors.Join(err, n.at(name).Adopt(n.Context(), testbed.HostPort, layout.Use{Role: layout.Tenant}))
-	}
-	return err
+	})
 }
 
 func (n *network) id(name string) ident.Switch {
@@ -159,7 +164,7 @@ func (n *network) startWith(name string, bfd time.Duration) *running {
 	})
 	must.Pass(n, err)
 	ctx, cancel := context.WithCancel(context.Background())
-	r, ended := &running{driver: driver{w.book, w.ports, w.report}, Agent: a}, make(chan error)
+	r, ended := &running{driver: driver{w.book, w.ports, w.report, w.operator}, Agent: a}, make(chan error)
 	r.stop = sync.OnceValue(func() error {
 		cancel()
 		return errors.Join(<-ended, log.Close())
@@ -182,6 +187,11 @@ func (n *network) derive() {
 			if last := n.view.Swap(v); last != nil {
 				before = last.Time()
 			}
+			n.mu.Lock()
+			if n.inspector != nil {
+				n.inspector(v)
+			}
+			n.mu.Unlock()
 			if round, is := paths.RoundAt(v, before); is {
 				n.deliver(deriver.Derive(round, cache.At(v)))
 			}
@@ -202,6 +212,12 @@ func (n *network) deliver(changes map[ident.Switch]*pb.RuleChange) {
 			r.Install(r.Choose(change))
 		}
 	}
+}
+
+func (n *network) inspect(see func(*view.View)) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.inspector = see
 }
 
 // silence keeps decisions from the switches until the test ends.
@@ -319,27 +335,32 @@ func (n *network) awaitDelivery() {
 				return false
 			}
 		}
-		return len(n.status("to-b").Path) == 3 && min(n.status("to-b").State, n.status("to-a").State) != fabric.Stopped
+		return min(n.status("to-b").State, n.status("to-a").State) != fabric.Stopped
 	})
 	n.awaitPackets()
 }
 
-// losingNothing sends one datagram after another while a function runs, and fails if any is lost.
-func (n *network) losingNothing(do func()) {
-	n.Helper()
+// sending sends one datagram after another while a function runs, and one more. It tells whether each came in time.
+func (n *network) sending(patience time.Duration, came func(bool), do func()) {
 	var done atomic.Bool
-	var sending sync.WaitGroup
-	defer sending.Wait()
+	var sender sync.WaitGroup
+	defer sender.Wait()
 	defer done.Store(true)
-	sending.Go(func() {
+	sender.Go(func() {
 		for last := false; !last; time.Sleep(time.Millisecond) {
-			if last = done.Load(); !n.crosses(time.Minute) {
-				n.Errorf("datagram %d is lost", n.serial)
-				return
-			}
+			last = done.Load()
+			came(n.crosses(patience))
 		}
 	})
 	do()
+}
+
+func (n *network) losingNothing(do func()) {
+	n.sending(time.Minute, func(came bool) {
+		if !came {
+			n.Errorf("datagram %d is lost", n.serial)
+		}
+	}, do)
 }
 
 // flows returns those of a switch's own bridge, in order.

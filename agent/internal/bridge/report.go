@@ -12,9 +12,8 @@ import (
 
 // report is the entries by which the bridge is known to forward, and its conditions.
 type report struct {
-	// ready is closed once they are first known.
-	ready     chan struct{}
-	markReady func()
+	// known opens once they first are.
+	known latch
 
 	mu      sync.Mutex
 	entries map[string]string
@@ -22,8 +21,7 @@ type report struct {
 }
 
 func newReport() *report {
-	ready := make(chan struct{})
-	return &report{ready: ready, markReady: sync.OnceFunc(func() { close(ready) }), entries: map[string]string{}}
+	return &report{known: newLatch(), entries: map[string]string{}}
 }
 
 func (r *report) tell(a sink) {
@@ -32,8 +30,7 @@ func (r *report) tell(a sink) {
 	r.sink = a
 }
 
-// Flows implements agent.Driver.
-func (r *report) Flows() iter.Seq[*pb.Flow] {
+func (r *report) flows() iter.Seq[*pb.Flow] {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	entries := maps.Clone(r.entries)
@@ -53,7 +50,7 @@ func (r *report) Flows() iter.Seq[*pb.Flow] {
 func (r *report) publish(u update, whole bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	defer r.markReady()
+	defer r.known.open()
 	if whole {
 		for key := range r.entries {
 			if _, stays := u.Set[key]; !stays {

@@ -33,6 +33,8 @@ type session struct {
 	reconciler    *reconcile.Reconciler
 	cache         *vswitchd.Cache
 	filters       filters
+	// filtered is their state at the last pass.
+	filtered [2]filterState
 }
 
 // runSession serves the bridge until ctx or a connection ends.
@@ -66,13 +68,6 @@ func (w *worker) runSession(ctx context.Context) error {
 
 func (w *worker) connect(ctx context.Context, s *session) (err error) {
 	daemon, found := w.Switch.Daemon, w.ports.look().Layout
-	for ; found == nil; found = w.ports.look().Layout {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-w.due:
-		}
-	}
 	var reconciler atomic.Pointer[reconcile.Reconciler]
 	saw := func(e openflow.Event) {
 		if r := reconciler.Load(); r != nil {
@@ -91,6 +86,7 @@ func (w *worker) connect(ctx context.Context, s *session) (err error) {
 		return err
 	}
 	s.cache = daemon.NewCache(release, found.Userspace)
+	w.operator.cache.Store(s.cache)
 	s.conn, err = daemon.Connect(ctx, layout.Bridge, func(e openflow.Event) { w.handle(s.cache, e) }, func(c *openflow.Conn) error {
 		return cmp.Or(c.Watch(pipeline.Listener), c.ShowFragmentsPorts())
 	})

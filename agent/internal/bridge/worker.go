@@ -12,6 +12,7 @@ import (
 	"github.com/cairn-sdn/cairn/agent/internal/layout"
 	"github.com/cairn-sdn/cairn/agent/internal/reconcile"
 	"github.com/cairn-sdn/cairn/agent/internal/vswitchd"
+	"github.com/cairn-sdn/cairn/internal/process/wake"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/internal/switches/pipeline"
 )
@@ -19,26 +20,33 @@ import (
 // worker takes what the agent and the bridge have said, and makes the bridge follow. One session at a time calls it.
 type worker struct {
 	Config
-	book    *book
-	ports   *ports
-	report  *report
-	due     chan struct{}
-	file    *stateFile
-	program *program
+	book     *book
+	ports    *ports
+	report   *report
+	operator *operator
+	due      chan struct{}
+	file     *stateFile
+	program  *program
 	// unlaid has the keys of the entries that were last reported gone though they are decided, and conditions those that were reported.
 	unlaid, conditions map[string]bool
 	complaints         struct{ foreign, refused, uncompiled rate.Sometimes }
 }
 
 func newWorker(c Config, d driver, file *stateFile, tickets *pipeline.Tickets, due chan struct{}) *worker {
-	w := &worker{Config: c, book: d.book, ports: d.ports, report: d.report, due: due, file: file, program: newProgram(*tickets)}
+	w := &worker{Config: c, book: d.book, ports: d.ports, report: d.report, operator: d.operator, due: due, file: file, program: newProgram(*tickets)}
 	w.complaints.foreign.Interval, w.complaints.refused.Interval, w.complaints.uncompiled.Interval = time.Second, time.Minute, time.Minute
 	return w
 }
 
 // pass does all that is due, and reports whether it met another program's flows. A session's first reports every entry.
 func (w *worker) pass(ctx context.Context, s *session, first bool) (contested bool, _ error) {
-	here := site{ingress: s.filters.state(ctx, w.Switch.Daemon, layout.IngressBridge, w.due), waypoint: s.filters.state(ctx, w.Switch.Daemon, layout.WaypointBridge, w.due)}
+	filter := func(bridge string) filterState {
+		return s.filters.state(ctx, w.Switch.Daemon, bridge, func() {
+			s.cache.Age()
+			wake.Signal(w.due)
+		})
+	}
+	here := site{ingress: filter(layout.IngressBridge), waypoint: filter(layout.WaypointBridge)}
 	// The agent gives the adjacencies before the gates that go with them, so they are read after.
 	here.sight = w.ports.look()
 	news := w.book.take()
@@ -57,7 +65,10 @@ func (w *worker) pass(ctx context.Context, s *session, first bool) (contested bo
 		here.links = nil
 	}
 	stall := vswitchd.Stall(s.reconciler.Len(), s.cache.Took())
-	s.cache.After(first || result.Written > 0, func() {
+	// What is said of a filter holds for packets too only once the cache has followed its flows.
+	refiltered := s.filtered != [2]filterState{here.ingress, here.waypoint}
+	s.filtered = [2]filterState{here.ingress, here.waypoint}
+	s.cache.After(first || refiltered || result.Written > 0, func() {
 		w.report.publish(change, first)
 		w.ports.laid(here.links, stall)
 	})

@@ -36,6 +36,8 @@ const (
 	RefusesBFD
 	// AsksIfResting marks an echo that the far bridge sends back only if its agent has stopped in order.
 	AsksIfResting
+	// StampLags says that the sender has been told a new token, and that its bridge may still send by the last.
+	StampLags
 )
 
 // Frame is a link frame.

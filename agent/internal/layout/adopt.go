@@ -6,7 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"sync/atomic"
+	"slices"
+	"sync"
 
 	"github.com/cairn-sdn/cairn/agent/internal/ovsdb"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
@@ -19,41 +20,71 @@ import (
 // Adopt makes a port one of Cairn's bridge. It takes a device that no bridge has, or a port of the operator's bridge or of Cairn's.
 // A port that is adopted already in that role keeps its number, and gets the new settings.
 func (sw Switch) Adopt(ctx context.Context, name string, use Use) error {
-	if err := cmp.Or(evidence.CheckPort(name), use.check()); err != nil {
+	return sw.AdoptAll(ctx, map[string]Use{name: use})
+}
+
+// Rehearse returns the layout, and why AdoptAll would refuse some ports. It changes nothing.
+func (sw Switch) Rehearse(ctx context.Context, uses map[string]Use) (*Layout, error) {
+	s, err := sw.survey(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return new(s.layout()), s.adoptAll(new(edit), uses)
+}
+
+// AdoptAll is Adopt for several ports, in one transaction.
+func (sw Switch) AdoptAll(ctx context.Context, uses map[string]Use) error {
+	if _, err := sw.Rehearse(ctx, uses); err != nil {
 		return err
 	}
-	s, err := sw.settle(ctx)
+	before, err := sw.settle(ctx)
 	if err != nil {
 		return err
 	}
-	if err := s.adopt(new(edit), name, use); err != nil {
-		return err
-	}
-	i, existed := s.interfaces[name]
-	moves := existed && i.bridge != Bridge
-	if moves {
-		err = sw.setShut(ctx, i, true)
-	}
-	if err == nil {
-		err = sw.Daemon.Forget(ctx, s.userspace())
-	}
-	if err == nil {
-		_, _, err = sw.change(ctx, func(s *survey, e *edit) error { return s.adopt(e, name, use) })
-	}
-	if err != nil {
-		if moves {
-			err = errors.Join(err, sw.setShut(context.WithoutCancel(ctx), i, false))
+	var moving []attached
+	for name := range uses {
+		if i, exists := before.interfaces[name]; exists && i.bridge != Bridge {
+			moving = append(moving, i)
 		}
+	}
+	if err = sw.setShut(ctx, true, moving...); err == nil {
+		err = sw.Daemon.Forget(ctx, before.userspace())
+	}
+	if err == nil {
+		_, _, err = sw.change(ctx, func(s *survey, e *edit) error { return s.adoptAll(e, uses) })
+	}
+	if err != nil {
+		return errors.Join(err, sw.setShut(context.WithoutCancel(ctx), false, moving...))
+	}
+	after, err := sw.settle(ctx)
+	if err != nil {
 		return err
 	}
-	if s, err = sw.settle(ctx); err != nil || s.layout().Ports[name].Number != 0 {
-		return err
+	for name, p := range after.layout().Ports {
+		if _, asked := uses[name]; !asked || p.Number != 0 {
+			continue
+		}
+		why := cmp.Or(string(after.interfaces[name].Error), "Open vSwitch has not given it its number")
+		_, existed := before.interfaces[name]
+		if _, recorded := before.record.Ports[name]; existed || recorded {
+			err = errors.Join(err, fmt.Errorf("the port %s is adopted, but does not work: %s", name, why))
+		} else {
+			err = errors.Join(err, fmt.Errorf("the port %s cannot be adopted: %s", name, why), sw.Release(ctx, name))
+		}
 	}
-	why := cmp.Or(string(s.interfaces[name].Error), "Open vSwitch has not given it its number")
-	if existed {
-		return fmt.Errorf("the port %s is adopted, but does not work: %s", name, why)
+	return err
+}
+
+func (s *survey) adoptAll(e *edit, uses map[string]Use) error {
+	for _, name := range slices.Sorted(maps.Keys(uses)) {
+		if err := cmp.Or(evidence.CheckPort(name), uses[name].check()); err != nil {
+			return err
+		}
+		if err := s.adopt(e, name, uses[name]); err != nil {
+			return err
+		}
 	}
-	return errors.Join(fmt.Errorf("the port %s cannot be adopted: %s", name, why), sw.Release(ctx, name))
+	return nil
 }
 
 func (s *survey) adopt(e *edit, name string, use Use) (err error) {
@@ -134,7 +165,7 @@ func (sw Switch) Release(ctx context.Context, name string) error {
 		return err
 	}
 	if i, sealed := s.sealed(name); sealed {
-		if err := sw.setShut(ctx, i, true); err != nil {
+		if err := sw.setShut(ctx, true, i); err != nil {
 			return err
 		}
 	}
@@ -157,22 +188,28 @@ func (sw Switch) Release(ctx context.Context, name string) error {
 	return err
 }
 
-// setShut does nothing to an interface that has no device.
-func (sw Switch) setShut(ctx context.Context, i attached, shut bool) error {
-	var port atomic.Pointer[openflow.Port]
-	conn, err := sw.Daemon.Connect(ctx, i.bridge, func(e openflow.Event) {
-		if change, ok := e.(openflow.PortChange); ok && ovsdb.Optional(change.Number) == i.Ofport {
-			port.Store(&change.Port)
+// setShut takes interfaces of one bridge, and does nothing to one that has no device.
+func (sw Switch) setShut(ctx context.Context, shut bool, interfaces ...attached) error {
+	if len(interfaces) == 0 {
+		return nil
+	}
+	var ports sync.Map
+	conn, err := sw.Daemon.Connect(ctx, interfaces[0].bridge, func(e openflow.Event) {
+		if change, ok := e.(openflow.PortChange); ok {
+			ports.Store(ovsdb.Optional(change.Number), change.Port)
 		}
 	}, func(c *openflow.Conn) error {
 		const noFrames = 0xffff // No flow names this listener.
-		if err := c.Watch(noFrames); err != nil || port.Load() == nil {
-			return err
+		err := c.Watch(noFrames)
+		for _, i := range interfaces {
+			if p, present := ports.Load(i.Ofport); present && err == nil {
+				err = c.SetShut(p.(openflow.Port), shut)
+			}
 		}
-		return c.SetShut(*port.Load(), shut)
+		return err
 	})
 	if err != nil {
-		return fmt.Errorf("shutting or opening the port %s: %w", i.Name, err)
+		return fmt.Errorf("shutting or opening ports of %s: %w", interfaces[0].bridge, err)
 	}
 	_ = conn.Close() // It says only that it was closed.
 	return nil

@@ -93,6 +93,9 @@ func TwinName(port string) string { return port + "-twin" }
 type Layout struct {
 	// Userspace says that ovs-vswitchd forwards the packets itself, and not the kernel.
 	Userspace bool
+	// Operator is the name of the operator's bridge, and OperatorsPorts has the names of its ports.
+	Operator       string
+	OperatorsPorts map[openflow.PortNumber]string
 	// Ports has all that are adopted, by name.
 	Ports map[string]Port
 	// These say that the patch ports with the fixed numbers lead where they should.

@@ -82,6 +82,12 @@ func (s *survey) sealed(name string) (attached, bool) {
 
 func (s *survey) layout() Layout {
 	l := Layout{Userspace: s.userspace(), Ports: map[string]Port{}, HandoverFiltered: s.record.HandoverFiltered}
+	l.Operator, l.OperatorsPorts = s.record.Operator, map[openflow.PortNumber]string{}
+	for name, i := range s.interfaces {
+		if i.bridge == l.Operator && i.Ofport > 0 {
+			l.OperatorsPorts[openflow.FromShort(uint16(i.Ofport))] = name
+		}
+	}
 	joined := map[openflow.PortNumber]bool{}
 	for _, p := range s.patches() {
 		joined[p.number()] = s.has(p.near) && s.has(p.far) && s.interfaces[p.near.name].Ofport == ovsdb.Optional(p.number())

@@ -58,15 +58,23 @@ func (sw Switch) mend(ctx context.Context, bfd BFD) (s *survey, err error) {
 	return s, err
 }
 
+func (sw Switch) survey(ctx context.Context) (*survey, error) {
+	s, err := read(ctx, sw.Database)
+	if err != nil {
+		return nil, err
+	}
+	switch s.record.Operator = cmp.Or(sw.Operator, s.record.Operator); s.record.Operator {
+	case "", Bridge, IngressBridge, WaypointBridge:
+		return nil, fmt.Errorf("the operator's bridge cannot be %q", s.record.Operator)
+	}
+	return s, nil
+}
+
 // change has a function edit the rows and the record, as one transaction. If another comes between, it starts again.
 func (sw Switch) change(ctx context.Context, do func(*survey, *edit) error) (s *survey, wrote bool, err error) {
 	for {
-		if s, err = read(ctx, sw.Database); err != nil {
+		if s, err = sw.survey(ctx); err != nil {
 			return nil, false, err
-		}
-		switch s.record.Operator = cmp.Or(sw.Operator, s.record.Operator); s.record.Operator {
-		case "", Bridge, IngressBridge, WaypointBridge:
-			return nil, false, fmt.Errorf("the operator's bridge cannot be %q", s.record.Operator)
 		}
 		var e edit
 		if err := do(s, &e); err != nil {

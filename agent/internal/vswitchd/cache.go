@@ -30,9 +30,9 @@ type Cache struct {
 	daemon    Daemon
 	userspace bool
 	// twice says that the release needs a second sweep, after [SweepAgain].
-	twice       bool
-	due, urgent chan struct{}
-	took        atomic.Int64
+	twice             bool
+	due, urgent, aged chan struct{}
+	took              atomic.Int64
 
 	mu      sync.Mutex
 	stale   bool
@@ -41,7 +41,7 @@ type Cache struct {
 
 // NewCache returns one that does nothing until it is run.
 func (d Daemon) NewCache(release string, userspace bool) *Cache {
-	return &Cache{daemon: d, userspace: userspace, twice: userspace && MissesEntries(release), due: make(chan struct{}, 1), urgent: make(chan struct{}, 1)}
+	return &Cache{daemon: d, userspace: userspace, twice: userspace && MissesEntries(release), due: make(chan struct{}, 1), urgent: make(chan struct{}, 1), aged: make(chan struct{}, 1)}
 }
 
 // After has a function called once packets follow all the changes so far, and after those that were given before it. Changed says
@@ -51,6 +51,13 @@ func (c *Cache) After(changed bool, then func()) {
 	defer c.mu.Unlock()
 	c.stale, c.waiting = c.stale || changed, append(c.waiting, then)
 	wake.Signal(c.due)
+}
+
+// Age says that flows have changed which nothing waits for. A release that can miss entries is then swept within [SweepAgain].
+func (c *Cache) Age() {
+	if c.twice {
+		wake.Signal(c.aged)
+	}
 }
 
 // Hasten deletes the cache's entries at once, for a failover. That holds packets up where the bridge's own pass over its cache
@@ -72,7 +79,10 @@ func (c *Cache) Run(ctx context.Context) error {
 	const purgeAfter = 200 * time.Millisecond
 	var rest, again, purge <-chan time.Time
 	for {
-		due, forced := c.due, true
+		due, aged, forced := c.due, c.aged, true
+		if again != nil {
+			aged = nil
+		}
 		if rest != nil {
 			due = nil
 		}
@@ -84,6 +94,9 @@ func (c *Cache) Run(ctx context.Context) error {
 			continue
 		case <-again:
 			again = nil
+		case <-aged:
+			again = time.After(SweepAgain)
+			continue
 		case <-purge:
 			purge = nil
 		case <-c.urgent:

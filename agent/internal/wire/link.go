@@ -8,18 +8,19 @@ import (
 	"github.com/cairn-sdn/cairn/internal/switches/reporter"
 )
 
-// renewalEchoes must bear a renewed token before the former one goes. They come with the keep-alives, and so leave the
-// neighbour's cache time to follow.
-const renewalEchoes = 4
+// A former token goes once an echo has borne the new one, and renewalFrames since have said that the neighbour's cache has
+// followed. The first may have been on their way before.
+const renewalFrames = 4
 
 // Link is this end of a link of Cairn's own bridge.
 type Link struct {
 	runsBFD bool
 	stance  Stance
-	// gated says that the agent wants the link to carry services, and laid that the bridge has the flows by which it does.
-	gated, laid bool
-	// echoes counts those that have borne the token since it was renewed.
-	echoes int
+	// gated says that the agent wants the link to carry services.
+	gated bool
+	// laid is the stance by which the bridge is known to forward.
+	laid    Stance
+	renewal renewal
 
 	width     Width
 	neighbour Neighbour
@@ -43,6 +44,12 @@ type Stance struct {
 	// Resting says that the agent has stopped in order.
 	Resting bool
 	Health  pipeline.Health
+}
+
+// renewal is how far the neighbour has followed a new token.
+type renewal struct {
+	echoed bool
+	frames int
 }
 
 // alarm stands in for a BFD session that is down. One takes a second or two to come up, even after the briefest stall. Meanwhile it
@@ -113,10 +120,23 @@ func (l *Link) Darken() {
 // Rest has the bridge tell the neighbour, whenever it asks, that this agent stopped in order.
 func (l *Link) Rest() { l.stance.Resting = true }
 
-// Laid says whether the bridge now admits the link's frames, and reports whether that is news for the far end.
-func (l *Link) Laid(admits bool) (changed bool) {
-	changed, l.laid = l.laid != admits, admits
-	return changed
+// Laid takes the stance by which the bridge now forwards, and reports whether that is news for the far end.
+func (l *Link) Laid(s Stance) (news bool) {
+	was := l.flags()
+	l.laid = s
+	return l.flags() != was
+}
+
+func (l *Link) flags() (flags frame.Flags) {
+	if !l.runsBFD {
+		flags |= frame.RefusesBFD
+	}
+	if !l.laid.Open {
+		flags |= frame.AdmitsNone
+	} else if l.laid.Out != l.stance.Out {
+		flags |= frame.StampLags
+	}
+	return flags
 }
 
 // restingToken is admitted beside a token only while the agent rests. So an echo that bears it says as much by coming back.
@@ -182,17 +202,10 @@ func (l *Link) Send(payload []byte, from [6]byte) (frames [][]byte) {
 	if l.gated && l.quiet {
 		frames = append(frames, request(frame.AsksIfResting, restingToken(l.stance.Out)))
 	}
-	var flags frame.Flags
-	if !l.runsBFD {
-		flags |= frame.RefusesBFD
-	}
-	if !l.laid {
-		flags |= frame.AdmitsNone
-	}
 	l.quiet = true
 	l.neighbour.Sending(payload)
 	for _, f := range l.width.Send(payload) {
-		f.Flags |= flags
+		f.Flags |= l.flags()
 		frames = append(frames, f.Wrap(pipeline.LinkFrameAddress, from))
 	}
 	return frames
@@ -207,6 +220,11 @@ func (l *Link) Receive(f frame.Frame) News {
 		l.far, l.quiet, l.heard = f.Flags, false, true
 		l.width.Receive(f)
 		l.review()
+		if r := &l.renewal; r.echoed && f.Flags&frame.StampLags == 0 {
+			if r.frames++; r.frames >= renewalFrames {
+				l.stance.Former = reporter.Token{}
+			}
+		}
 	}
 	return Nothing
 }
@@ -222,11 +240,7 @@ func (l *Link) receiveEcho(f frame.Frame) News {
 	case f.Flags&frame.AsksIfResting != 0:
 		return Rests
 	}
-	if f.From == s.In {
-		if l.echoes++; l.echoes >= renewalEchoes {
-			s.Former = reporter.Token{}
-		}
-	}
+	l.renewal.echoed = l.renewal.echoed || f.From == s.In
 	l.far &^= frame.AdmitsNone
 	return Echoed
 }

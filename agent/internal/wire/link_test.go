@@ -15,8 +15,9 @@ var westToken, eastToken, freshToken = reporter.Token{2, 1}, reporter.Token{2, 2
 type cable struct {
 	ends [2]*Link
 	mtu  int
-	dead [2]bool
-	cut  bool
+	// An end that lags has yet to empty its cache.
+	dead, lags [2]bool
+	cut        bool
 }
 
 func newCable(mtu int) *cable {
@@ -48,7 +49,10 @@ func (c *cable) carry(from int, frames ...[]byte) (news []News) {
 func (c *cable) beats(n int) (news []News) {
 	for range n {
 		for i, l := range slices.Backward(c.ends[:]) {
-			if l.Laid(l.Stance().Open); !c.dead[i] {
+			if !c.lags[i] {
+				l.Laid(l.Stance())
+			}
+			if !c.dead[i] {
 				news = c.carry(i, l.Send(nil, [6]byte{6, byte(i)})...)
 			}
 		}
@@ -85,7 +89,7 @@ func TestARestartRenewsTheTokenAndAdmitsTheFormerUntilTheNeighbourHasTurned(t *t
 	}
 	admits := func(want ...pipeline.Token) {
 		t.Helper()
-		if c.beats(2 * renewalEchoes); !slices.Equal(c.ends[0].Stance().Pipeline().Admit, want) {
+		if c.beats(2 * renewalFrames); !slices.Equal(c.ends[0].Stance().Pipeline().Admit, want) {
 			t.Fatalf("%+v", c.ends[0].Stance())
 		}
 	}
@@ -93,7 +97,10 @@ func TestARestartRenewsTheTokenAndAdmitsTheFormerUntilTheNeighbourHasTurned(t *t
 	admits(pipeline.Token(freshToken), pipeline.Token(westToken))
 	restart(1, reporter.Token{2, 4})
 	admits(pipeline.Token(freshToken), pipeline.Token(westToken))
+	c.lags[1] = true
 	c.ends[1].SetGate(reporter.Gate{In: eastToken, Out: freshToken})
+	admits(pipeline.Token(freshToken), pipeline.Token(westToken))
+	c.lags[1] = false
 	admits(pipeline.Token(freshToken))
 	if restart(3, westToken); c.ends[0].Stance().Neighbour != "far" {
 		t.Error("the neighbour is forgotten")

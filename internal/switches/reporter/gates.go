@@ -78,6 +78,8 @@ func (m *Machine) shutGate(p *port) {
 
 func (m *Machine) fenceKind() pb.FenceKind {
 	switch {
+	case m.config.Numbers:
+		return pb.FenceKind_FENCE_KIND_SEGMENTS
 	case m.config.Tokens:
 		return pb.FenceKind_FENCE_KIND_TOKENS
 	case m.config.Fences:

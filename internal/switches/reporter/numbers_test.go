@@ -32,3 +32,11 @@ func TestASwitchLearnsItsLinksNumbersThoughTwoHomesLeaveThemOut(t *testing.T) {
 	must.Pass(t, w.Change(&pb.PlanEdit{Wire: wireWest("east", floor)}))
 	wantNumber(3)
 }
+
+func TestNoGateOpensBetweenLabelsAndHeaders(t *testing.T) {
+	w := fencedRow(t, 3, 1)
+	w.nodes[1].numbered, w.nodes[2].numbered = true, true
+	w.start().run(2 * time.Second)
+	w.wantGates(w.nodes[0])
+	w.wantGates(w.nodes[1], "east")
+}

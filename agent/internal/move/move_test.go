@@ -1,0 +1,70 @@
+package move_test
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cairn-sdn/cairn/agent/internal/layout"
+	"github.com/cairn-sdn/cairn/agent/internal/move"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
+	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
+)
+
+func TestADryRunChangesNothingAndSaysWhatTheMoveThenDoes(t *testing.T) {
+	testbed.Require(t)
+	ctx, log := t.Context(), must.Get(os.Create(filepath.Join(t.TempDir(), "log")))
+	b := must.Get(testbed.NewBridge(ctx, log))
+	defer func() { must.Pass(t, errors.Join(b.Close(), log.Close())) }()
+	for _, name := range []string{"east", "red", "own"} {
+		must.Pass(t, cmp.Or(testbed.Wire(ctx, b.Space, name, b.Space, name+"-far"), b.Plug(ctx, name)))
+	}
+	for _, flow := range []string{fmt.Sprintf("cookie=%#x,priority=65000,actions=drop", rule.FenceCookie), "priority=1,in_port=own,actions=output:east"} {
+		must.Pass(t, b.AddFlow(ctx, "%s", flow))
+	}
+	// The ingress filter has lost its flows, and only the old agent's record tells of it.
+	must.Pass(t, b.Configure(ctx, "set Bridge br0 external_ids:%s=true", move.HadIngressKey))
+	prefix := netip.MustParsePrefix("10.0.0.0/8")
+	sw := move.Switch{Switch: layout.At(b.Folder(), "br0"), ID: 1, Links: []string{"east", "unplugged"}, Services: []plan.Service{
+		{Name: "in", Prefix: prefix, From: 1, In: plan.Attachment{Port: "red"}},
+		{Name: "out", Prefix: prefix, To: 1, Out: plan.Attachment{Port: "red"}},
+		{Name: "gone", Prefix: prefix, To: 1, Out: plan.Attachment{Port: "blue"}},
+		{Name: "bare", Prefix: prefix, From: 1},
+	}}
+	flows := func() string { return must.Get(b.Output(ctx, "ovs-ofctl --no-stats --names --rsort dump-flows br0")) }
+	state := func() string { return must.Get(b.Output(ctx, "ovs-vsctl list Open_vSwitch -- show")) + flows() }
+	before := state()
+	m := must.Get(move.Prepare(ctx, sw))
+	var stranded []string
+	for _, s := range m.Stranded {
+		stranded = append(stranded, s.Service.Name+": "+string(s.Needs))
+	}
+	want := []string{"in: " + string(move.NeedsFilter), "gone: " + string(move.NeedsPort), "bare: " + string(move.NeedsHandover), "bare: " + string(move.NeedsFilter)}
+	if !slices.Equal(stranded, want) || m.OldFlows != 1 || len(m.Ports) != 2 || state() != before {
+		t.Fatalf("the dry run gives %+v, and leaves\n%s", m, state())
+	}
+	withAppliance := sw
+	withAppliance.ToAppliance, withAppliance.FromAppliance = "own", "unplugged"
+	if _, err := move.Prepare(ctx, withAppliance); err == nil {
+		t.Error("a waypoint would be moved without its appliance")
+	}
+
+	for range 2 {
+		must.Pass(t, must.Get(move.Prepare(ctx, sw)).Apply(ctx))
+		found := must.Get(sw.Mend(ctx, nil))
+		if red, east := found.Ports["red"], found.Ports["east"]; red.Number == 0 || !red.Filtered || !found.HandoverFiltered || east.TwinNumber == 0 {
+			t.Errorf("the layout is %+v", found)
+		}
+		if left := strings.Fields(strings.ReplaceAll(flows(), `"`, "")); !slices.Equal(left, strings.Fields("priority=60008,ip,nw_dst=10.0.0.0/8 actions=drop priority=1,in_port=own actions=output:east-twin")) {
+			t.Errorf("the operator's bridge has %q", left)
+		}
+	}
+}
