@@ -165,6 +165,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 
 ## How it is checked
 
+- [ci-queue](ci-queue.md): One queue for all checks and cases, and how chance is kept out of the gate.
 - [simulator](simulator.md), [liars](liars.md): Seeded runs of the real replica, with each lie as a wrapper.
 - [model](model.md), [lanes-model](lanes-model.md): The models, and what they leave out.
 - [drill-harness](drill-harness.md), [storm-generator](storm-generator.md), [checker](checker.md), [packet-census](packet-census.md): Drills on real processes, judged by a separate program.
