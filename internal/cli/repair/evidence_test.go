@@ -96,6 +96,7 @@ func TestASupersededFolderIsBackedUpAsItWas(t *testing.T) {
 	must.Pass(t, errors.Join(s.Append(append(c.Records(1, c.Next(1, 1)), &pb.Record{Kind: &pb.Record_Epoch{Epoch: order}})), s.Close()))
 	expect(t, "backup c1 superseded", "!superseded is written, but a recovery has given up its versions after 1")
 	expect(t, "inspect superseded", "epoch 1")
+	expect(t, "inspect superseded", "version  2")
 }
 
 // newCards makes new controllers, and returns the flags that add them.

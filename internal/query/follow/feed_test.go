@@ -21,7 +21,7 @@ func TestATrimmedFeedRefusesALateWatcher(t *testing.T) {
 		t.Error("a watcher at version 16 was served, though the changes of 17 are gone")
 	}
 	updates, _, err := b.from(17, nil)
-	if err != nil || len(updates) != 4 || updates[1].version != 18 || len(updates[1].parts[0]) < len(quarter)*aFlow.SizeVT() {
+	if err != nil || len(updates) != 4 || updates[1].version != 18 || len(slices.Concat(updates[1].parts...)) != (&pb.WatchResponse{Differences: quarter}).SizeVT() {
 		t.Errorf("a watcher at version 17 got %d updates, %v", len(updates), err)
 	}
 	if updates, _, err := b.from(21, nil); err != nil || len(updates) != 0 {
