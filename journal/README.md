@@ -181,6 +181,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [background-work](background-work.md): The heap grows by half at every size, and controllers write their whole views at different times.
 - [replaced-cases](replaced-cases.md): Reproductions of bugs that a redesign outdated, and the tests that took their place.
 - [generated-reference](generated-reference.md): The reference of commands, settings, metrics and alerts is written from the code.
+- [second-reading-eighth-release](second-reading-eighth-release.md): A second reading of the eighth release.
 
 ## Measurements
 
