@@ -20,6 +20,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
+	"github.com/cairn-sdn/cairn/lab/kit/cputime"
 	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 	"github.com/cairn-sdn/cairn/lab/workload"
 	"github.com/cairn-sdn/cairn/lab/workload/gen"
@@ -42,7 +43,7 @@ const commitTicks, deliveryTicks = 4, 2
 const sampleEvery = 25
 
 // storm plays a workload on one deriver, a block for each tick. It loads none of the workload's flows, and signs nothing.
-// A report is all that one switch has to say in one tick.
+// A report is all that one switch has to say in one tick. Times are of the CPU, on all cores together, and include the collector's.
 type storm struct {
 	*viewtest.Net
 	b       testing.TB
@@ -190,9 +191,9 @@ func (s *storm) tick() {
 	s.commit(s.blocks[0])
 	s.blocks, s.boots, s.news = append(s.blocks[1:], s.boots), nil, map[ident.Switch][]*pb.Observation{}
 	r, _ := paths.RoundAt(s.View, before)
-	began := time.Now()
+	began := cputime.Used()
 	s.decisions = append(s.decisions[1:], s.deriver.Derive(r, s.routers.At(s.View)))
-	t.took = time.Since(began)
+	t.took = cputime.Used() - began
 	s.ticks = append(s.ticks, t)
 }
 
@@ -343,13 +344,13 @@ func (s *storm) census() {
 		}
 		perSwitch = append(perSwitch, len(decided))
 	}
-	states, f, began := map[fabric.State]int{}, fabric.New(s.View), time.Now()
+	states, f, began := map[fabric.State]int{}, fabric.New(s.View), cputime.Used()
 	for i := range s.plan.Services() {
 		states[f.Status(&s.plan.Services()[i]).State]++
 	}
 	s.b.Logf("%d rules, %d legs and %d backups; at the median, p99 and most a rule has %v bytes, a leg the size %v, a backup %v, and a switch %v entries",
 		len(bytes), len(legs), len(backups), quantiles(bytes), quantiles(legs), quantiles(backups), quantiles(perSwitch))
-	s.b.Logf("  %d services are down, %d carry and %d are protected, as one core finds in %v", states[fabric.Stopped], states[fabric.Carrying], states[fabric.Protected], time.Since(began))
+	s.b.Logf("  %d services are down, %d carry and %d are protected, as one core finds in %v", states[fabric.Stopped], states[fabric.Carrying], states[fabric.Protected], cputime.Used()-began)
 }
 
 // restart replaces the deriver, and times the new one's first round.

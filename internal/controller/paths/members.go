@@ -54,6 +54,10 @@ func (x *index) membership(sw ident.Switch, bundle segment.Adjacency) (_ step, c
 	if wanted == nil || slices.Equal(wanted, x.Members(sw, bundle)) {
 		return step{}, false
 	}
+	// Packets that go round the neighbour would come to it again, and it may have no way on for them.
+	if slices.ContainsFunc(x.stations[sw].turns, func(t *turn) bool { return t.Hop == bundle && t.passage.Way == fabric.RoundSwitch }) {
+		return step{}, false
+	}
 	if len(wanted) == len(x.Links(sw, bundle)) {
 		e, _, has := x.Entry(fabric.Place{Switch: sw, Key: m.Entry().Key})
 		return removal(sw, e), has

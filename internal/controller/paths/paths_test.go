@@ -464,3 +464,19 @@ func TestASwitchGetsNoRuleWhileItHasMoreToRemoveThanFitsInAChange(t *testing.T) 
 	w.step(paths.Tick)
 	w.expect("a z")
 }
+
+func TestABundleIsNotWidenedUnderPacketsThatGoRoundItsNeighbour(t *testing.T) {
+	n := network("a-b b-z a-c:30 c-z:30")
+	n.Links = append(n.Links, netfile.Link{A: "a", APort: "b2", B: "b", BPort: "a2", Cost: 10})
+	n.Services = []netfile.Service{{Name: "pay", Prefix: netip.MustParsePrefix("10.0.0.0/8"), From: "a", To: "z"}}
+	w := newWorld(t, n, 1)
+	w.dear[wireOf(w.linkTo("b2"))] = 5
+	w.settle()
+	onward, _ := w.View.Plan().LinkAt(w.id("b"), "z")
+	w.device("b").restart(true)
+	w.device("b").deaf, w.cut[wireOf(w.linkTo("b"))], w.cut[wireOf(w.View.Plan().Link(onward))] = true, true, true
+	for range 20 {
+		w.expect("a c z")
+		w.step(longest)
+	}
+}

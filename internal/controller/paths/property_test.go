@@ -480,8 +480,10 @@ func (t *trial) checkSettled() {
 				t.violate("drained", "%+v crosses %v", s, l)
 			}
 		}
-		if t.tally["settled paths"]++; trip.out.MAC != s.ToMAC || len(trip.filtered) != len(e.roles(s)) || !e.keeps(s, &trip) {
-			t.violate("stale", "%+v goes %v, filtered at %v, to %v", s, trip.switches, trip.filtered, trip.out)
+		// A backup counts at the plan's costs, so one may still carry an old chain when no new one can be laid.
+		renewable := trip.backups == 0 || least < unreachable && e.partner(s) == nil
+		if t.tally["settled paths"]++; renewable && (trip.out.MAC != s.ToMAC || len(trip.filtered) != len(e.roles(s))) || !e.keeps(s, &trip) || !e.screened(s, &trip) {
+			t.violate("stale", "%+v goes %v, filtered at %v, to %v, by %d backups; it needs %v, and a route costs %d", s, trip.switches, trip.filtered, trip.out, trip.backups, e.roles(s), least)
 		}
 		for _, leg := range trip.legs {
 			inUse[leg] = true

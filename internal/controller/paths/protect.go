@@ -72,8 +72,10 @@ func (w *work) mend(t *turn) mending {
 	if !w.TakesRules(t.Switch) || w.Absent(t.Switch) {
 		return mending{}
 	}
-	if slices.Contains(w.stations[t.Switch].unbundled, t.Hop) { // The round has given it other members.
-		return mending{ok: true}
+	if slices.Contains(w.stations[t.Switch].unbundled, t.Hop) {
+		if _, changes := w.membership(t.Switch, t.Hop); changes { // The round has seen to that.
+			return mending{ok: true}
+		}
 	}
 	_, state, _ := w.Hop(t.Switch, t.Hop)
 	if l, ok := w.leewayOf(t); ok && state == fabric.Down {
