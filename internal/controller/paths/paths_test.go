@@ -480,3 +480,40 @@ func TestABundleIsNotWidenedUnderPacketsThatGoRoundItsNeighbour(t *testing.T) {
 		w.step(longest)
 	}
 }
+
+func TestOneOfAPairKeepsOffWhatTheOtherMayStillTurnTo(t *testing.T) {
+	n := network("a-p p-z c-q q-y a-m:20 m-z:20 c-m:20 m-y:20")
+	n.Services = []netfile.Service{
+		{Name: "pay", Prefix: netip.MustParsePrefix("10.0.0.0/8"), From: "a", To: "z", Constraints: netfile.Constraints{DiverseFrom: "spare"}},
+		{Name: "spare", Prefix: netip.MustParsePrefix("11.0.0.0/8"), From: "c", To: "y", Constraints: netfile.Constraints{DiverseFrom: "pay"}},
+	}
+	w := newWorld(t, n, 1)
+	a, spare := w.device("a"), probeOf(w.View.Plan().Services()[1])
+	toM, _ := w.View.Plan().LinkAt(w.id("c"), "m")
+	w.cut[wireOf(w.View.Plan().Link(toM))], w.cut[wireOf(w.linkTo("m"))] = true, true // So that neither reserves a backup there.
+	w.settle()
+	w.expect("a p z")
+	delete(w.cut, wireOf(w.linkTo("m")))
+	w.dear[wireOf(w.linkTo("p"))], a.deaf = 100, true
+	var turn *letter
+	for i := 0; turn == nil && i < 100; i++ {
+		w.report(longest, 1)
+		if w.decide(nil); len(a.inbox) > 0 {
+			turn = a.inbox[0]
+		}
+		w.deliver()
+	}
+	clear(w.cut)
+	w.device("q").dead = true
+	w.settle()
+	a.deaf = false
+	w.take(a, turn)
+	w.expect("a m z")
+	if trip := w.plane().send(spare); trip.out != nil {
+		t.Fatalf("the spare goes %v", trip.switches)
+	}
+	w.settle()
+	if w.expect("a p z"); w.plane().send(spare).out == nil {
+		t.Error("no room was made for the spare")
+	}
+}
