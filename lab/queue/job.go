@@ -25,6 +25,7 @@ const (
 	// test is a Go test program, which may depend on time.
 	test kind = "test"
 	// drill is a run of real processes. Its exit status is 3 if it measured that the machine was too slow to judge.
+	// It has no other excuse.
 	drill kind = "drill"
 	// fixedCase, openCase and rareCase are scripts of lab/cases. The bug of the last shows only sometimes.
 	fixedCase kind = "case"
@@ -58,6 +59,8 @@ type job struct {
 	length time.Duration
 	// played counts its earlier plays, which had no verdict.
 	played int
+	// twin numbers the plays that replace one together.
+	twin int
 }
 
 func (j job) niceness() int {

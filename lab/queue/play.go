@@ -3,7 +3,6 @@
 package main
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -11,7 +10,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -29,21 +27,21 @@ type stage struct {
 }
 
 func (s stage) play(ctx context.Context, j job, cores []int) outcome {
-	o := outcome{log: filepath.Join(s.logs, j.name+strings.Repeat(".again", j.played)+".log")}
+	o := outcome{log: filepath.Join(s.logs, j.name+strings.Repeat(".again"+strconv.Itoa(j.twin+1), j.played)+".log")}
 	ctx, cancel := context.WithTimeout(ctx, j.limit())
 	defer cancel()
-	var failures []span
+	var seen findings
 	var err error
 	began := time.Now()
-	o.cpu = metered(func() { o.status, failures, err = execute(ctx, j, cores, o.log) })
+	o.cpu = metered(func() { o.status, seen, err = execute(ctx, j, cores, o.log) })
 	if err != nil {
 		fmt.Fprintf(os.Stderr, "%s: %v\n", j.name, err)
 		o.status = notStarted
 		return o
 	}
-	o.wall, o.hung = time.Since(began), errors.Is(ctx.Err(), context.DeadlineExceeded)
+	o.wall, o.grave, o.hung = time.Since(began), seen.grave, errors.Is(ctx.Err(), context.DeadlineExceeded)
 	if o.stall = s.stalls.longest(cores, span{began, time.Now()}); j.kind == test && o.status != right {
-		o.stall = s.stalls.duringEach(cores, failures)
+		o.stall = s.stalls.duringEach(cores, seen.failures)
 	}
 	return o
 }
@@ -60,19 +58,19 @@ func (s *stalls) duringEach(cores []int, spans []span) time.Duration {
 	return slices.Min(met)
 }
 
-// execute runs a job with a folder for temporary files, which it removes. It returns its exit status, and when each Go test that failed was running.
-func execute(ctx context.Context, j job, cores []int, logPath string) (int, []span, error) {
+// execute runs a job with a folder for temporary files, which it removes. It returns its exit status, and what it printed of note.
+func execute(ctx context.Context, j job, cores []int, logPath string) (int, findings, error) {
 	if err := os.MkdirAll(filepath.Dir(logPath), 0o750); err != nil {
-		return 0, nil, err
+		return 0, findings{}, err
 	}
 	log, err := os.Create(logPath)
 	if err != nil {
-		return 0, nil, err
+		return 0, findings{}, err
 	}
 	defer log.Close()
 	temp, err := os.MkdirTemp("", "j")
 	if err != nil {
-		return 0, nil, err
+		return 0, findings{}, err
 	}
 	defer os.RemoveAll(temp)
 	cmd := command(ctx, j, cores)
@@ -81,14 +79,14 @@ func execute(ctx context.Context, j job, cores []int, logPath string) (int, []sp
 	cmd.Stderr = cmd.Stdout
 	// Some jobs run a program as another user.
 	if err := errors.Join(err, os.Chmod(temp, os.ModeSticky|0o777)); err != nil {
-		return 0, nil, err
+		return 0, findings{}, err
 	}
 	if err := cmd.Start(); err != nil {
-		return 0, nil, err
+		return 0, findings{}, err
 	}
-	failures := failedTests(io.TeeReader(output, log), time.Now)
+	seen := scan(io.TeeReader(output, log), time.Now)
 	_ = cmd.Wait() // The state tells.
-	return cmd.ProcessState.ExitCode(), failures, nil
+	return cmd.ProcessState.ExitCode(), seen, nil
 }
 
 // command gives the job a namespace of processes, which all end with it, and a network that has only loopback.
@@ -104,26 +102,4 @@ func command(ctx context.Context, j job, cores []int) *exec.Cmd {
 	// Not a session of its own: the kernel may share the cores evenly among sessions, whatever their niceness.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	return cmd
-}
-
-var failLine = regexp.MustCompile(`^( *)--- FAIL: \S+ \(([0-9.]+s)\)`)
-
-// failedTests reads a test program's output to its end, as it comes. It returns the span of each top-level test that failed.
-// Go leaves parallel subtests out of a test's length, so the span is as long as the longest that it lists.
-func failedTests(output io.Reader, now func() time.Time) (spans []span) {
-	for lines := bufio.NewReader(output); ; {
-		line, err := lines.ReadString('\n')
-		if match := failLine.FindStringSubmatch(line); match != nil {
-			if match[1] == "" || len(spans) == 0 {
-				spans = append(spans, span{now(), now()})
-			}
-			length, _ := time.ParseDuration(match[2])
-			if last := &spans[len(spans)-1]; length > last.to.Sub(last.from) {
-				last.from = last.to.Add(-length)
-			}
-		}
-		if err != nil {
-			return spans
-		}
-	}
 }

@@ -74,8 +74,9 @@ func (q queue) pass(ctx context.Context, waiting []job) (again []job) {
 		if running--; ctx.Err() != nil {
 			continue
 		}
-		if q.ended(e.result); e.verdict == noVerdict {
-			again = append(again, q.replay(e.job))
+		q.ended(e.result)
+		for twin := range e.replays {
+			again = append(again, q.replay(e.job, twin))
 		}
 	}
 }
@@ -97,11 +98,11 @@ func next(m machine, waiting []job) (index int, s seat, ok bool) {
 	return 0, seat{}, false
 }
 
-func (q queue) replay(j job) job {
+func (q queue) replay(j job, twin int) job {
 	if !j.exclusive {
 		j.cores = min(max(replayCores, spread*j.cores), float64(len(q.cores)))
 	}
-	j.exclusive = true
+	j.exclusive, j.twin = true, twin
 	j.played++
 	return j
 }

@@ -24,7 +24,8 @@ type played struct {
 	span
 }
 
-// simulate plays a list, in which each job takes the time that it states. Its command is the exit status of each play, as digits.
+// simulate plays a list, in which each job takes the time that it states. Its command is the exit status of each play, as digits,
+// with s for a failure beside a stall.
 func simulate(t *testing.T, cores int, list ...string) (plays []played, results []result) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
@@ -39,7 +40,10 @@ func simulate(t *testing.T, cores int, list ...string) (plays []played, results 
 			mu.Lock()
 			defer mu.Unlock()
 			plays = append(plays, played{j, on, span{began, time.Now()}})
-			return outcome{status: int(j.command[j.played] - '0')}
+			if status := j.command[j.played+j.twin]; status != 's' {
+				return outcome{status: int(status - '0')}
+			}
+			return outcome{status: buggy, stall: time.Second}
 		}
 		q.run(t.Context(), must.Get(parseJobs(strings.NewReader(strings.Join(list, "\n")))))
 	})
@@ -111,6 +115,37 @@ func TestAJobWithNoVerdictIsPlayedOnceMoreOnCoresOfItsOwn(t *testing.T) {
 	}
 }
 
+func TestAFailureBesideAStallMustBeRightInEachOfThreeMorePlays(t *testing.T) {
+	for statuses, want := range map[string]bool{"s000": true, "s100": false, "s00s": false, "s020": false} {
+		plays, results := simulate(t, 12, "a\tcase\t"+statuses)
+		r := newReport(io.Discard, io.Discard, 1)
+		for _, one := range results {
+			r.add(one)
+		}
+		if got := r.sumUp(12); got != want || r.left != 0 || len(plays) != 4 || !plays[1].from.Equal(plays[3].from) {
+			t.Errorf("%s: passing is %v, after the plays %+v", statuses, got, plays)
+		}
+	}
+}
+
+func TestCrashesRacesAndViolationsAreGrave(t *testing.T) {
+	for line, want := range map[string]bool{
+		"panic: index out of range":                               true,
+		"        c1: fatal error: concurrent map writes":          true,
+		"WARNING: DATA RACE":                                      true,
+		"      2 violation: a receipt was lost":                   true,
+		"violations   2":                                          true,
+		"updates      9 offered, 7 certified, 0 excused, 20 lost": true,
+		"violations   0":                                          false,
+		"updates      9 offered, 9 certified, 1 excused, 0 lost":  false,
+		"BUG: the repair waited 1200 ms":                          false,
+	} {
+		if got := scan(strings.NewReader(line+"\nFAIL\n"), time.Now).grave; (got != "") != want {
+			t.Errorf("of %q, %q is grave", line, got)
+		}
+	}
+}
+
 func TestVerdicts(t *testing.T) {
 	stalled := func(status int) outcome { return outcome{status: status, stall: time.Second} }
 	for _, c := range []struct {
@@ -132,7 +167,10 @@ func TestVerdicts(t *testing.T) {
 		{test, outcome{status: 2}, failed, failed}, // A panic.
 		{test, outcome{status: 3}, failed, failed},
 		{test, stalled(1), noVerdict, failed},
-		{test, stalled(raceFound), failed, failed},
+		{test, stalled(2), failed, failed},
+		{test, outcome{status: 1, stall: time.Second, grave: "DATA RACE"}, failed, failed},
+		{fixedCase, outcome{status: setUpFailed, grave: "panic:"}, failed, failed},
+		{drill, stalled(1), failed, failed},
 		{drill, outcome{status: unfitMachine}, noVerdict, notJudged},
 		{batch, stalled(1), failed, failed},
 		{hunt, outcome{status: 1}, found, found},
@@ -164,7 +202,7 @@ func TestAStallExcusesTestsOnlyIfEachThatFailedMetIt(t *testing.T) {
 		"--- FAIL: TestA (30.00s)\n--- FAIL: TestB (1.00s)\nFAIL\n": 0,
 		"panic: test timed out\n":                                   0,
 	} {
-		failures := failedTests(strings.NewReader(output), func() time.Time { return at(100) })
+		failures := scan(strings.NewReader(output), func() time.Time { return at(100) }).failures
 		if got := s.duringEach([]int{0, 1}, failures); got != want {
 			t.Errorf("%q met a stall of %v", output, got)
 		}

@@ -40,9 +40,7 @@ func (r *report) add(one result) {
 	r.results = append(r.results, one)
 	fmt.Fprintf(r.table, "%s\t%s\t%.0f\t%.1f\t%.1f\t%d\t%.0f\t%g\n",
 		one.name, one.verdict, at.Seconds(), one.wall.Seconds(), one.cpu.Seconds(), one.stall.Milliseconds(), one.length.Seconds(), one.cores)
-	if one.verdict != noVerdict {
-		r.left--
-	}
+	r.left += one.replays - 1
 	if one.verdict != passed && one.verdict != known {
 		fmt.Fprintf(r.out, "== %s at %.0f s: %s: %s\n%s", one.verdict, at.Seconds(), one.name, one.why, excerpt(one.log))
 	}
@@ -85,6 +83,9 @@ func (r *report) sumUp(cores int) bool {
 	for _, one := range r.results {
 		if one.verdict != passed && one.verdict != known {
 			fmt.Fprintf(r.out, "== %s: %s: %s\n", one.verdict, one.name, one.why)
+			if one.replays == afterStall {
+				fmt.Fprint(r.out, excerpt(one.log))
+			}
 		} else if one.played > 0 {
 			fmt.Fprintf(r.out, "== PLAYED AGAIN, on cores of its own: %s: %s\n", one.name, one.verdict)
 		}

@@ -7,16 +7,13 @@ import (
 	"time"
 )
 
-// The exit statuses of a case. A drill shares the first and the last.
+// The exit statuses of a case. A drill shares the first and the last, and a test program the first two.
 const (
 	right = iota
 	buggy
 	setUpFailed
 	unfitMachine
 )
-
-// raceFound is the exit status that the race detector gives a program.
-const raceFound = 66
 
 // outcome is what was measured of one play.
 type outcome struct {
@@ -26,6 +23,8 @@ type outcome struct {
 	wall, cpu time.Duration
 	// stall is the machine's longest that the job can have felt. For a test program that failed, it is the least such among the tests that did.
 	stall time.Duration
+	// grave is what it printed of a harm that no stall explains: a crash, a data race, or a checker's finding.
+	grave string
 	log   string
 }
 
@@ -44,39 +43,47 @@ const (
 	notRun    verdict = "NOT RUN"
 )
 
+// afterStall is how many plays must all be right to outweigh one that failed beside a stall. Most long jobs meet a stall, and
+// the queue cannot tell lateness from other harm, so a single play would pass too many bugs that show only sometimes.
+const afterStall = 3
+
 type result struct {
 	job
 	outcome
 	verdict verdict
 	why     string
+	// replays is how many plays take the place of one with no verdict.
+	replays int
 }
 
-// judge gives a play its verdict. A job that fails gets another play only if it never reached its check, or if
-// a measurement that owes nothing to its result shows that the machine stalled. Its last play has no such excuse.
+// judge gives a play its verdict. A job that fails is played again only if it never reached its check, or if a measurement
+// that owes nothing to its result shows that the machine stalled. Grave harm has no excuse, nor has a job's last play.
 func judge(j job, o outcome) result {
-	r := result{j, o, failed, fmt.Sprintf("its exit status is %d", o.status)}
-	excuse := func(why string, atLast verdict) {
-		if r.verdict, r.why = noVerdict, why; j.played+1 == j.kind.plays() {
-			r.verdict = atLast
+	r := result{job: j, outcome: o, verdict: failed, why: fmt.Sprintf("its exit status is %d", o.status)}
+	excuse := func(why string, replays int, atLast verdict) {
+		if r.verdict, r.why = atLast, why; j.played+1 < j.kind.plays() {
+			r.verdict, r.replays = noVerdict, replays
 		}
 	}
 	switch {
 	case o.hung:
 		r.why = fmt.Sprintf("it did not end within %v", j.limit())
 	case j.kind == openCase && o.status == right:
-		excuse("the known issue did not show: mend the case, or take it off open.txt and the known issues", failed)
+		excuse("the known issue did not show: mend the case, or take it off open.txt and the known issues", 1, failed)
 	case j.kind == rareCase && o.status == right:
 		r.verdict, r.why = known, "it did not show this time"
 	case (j.kind == openCase || j.kind == rareCase) && o.status == buggy:
 		r.verdict, r.why = known, ""
 	case o.status == right:
 		r.verdict, r.why = passed, ""
+	case o.grave != "":
+		r.why += fmt.Sprintf(", and it printed %q", o.grave)
 	case j.kind.isCase() && o.status == setUpFailed:
-		excuse("its set-up failed", failed)
+		excuse("its set-up failed", 1, failed)
 	case (j.kind.isCase() || j.kind == drill) && o.status == unfitMachine:
-		excuse("it found that this machine cannot judge it", notJudged)
-	case j.kind.timed() && o.stall > 0 && o.status != raceFound:
-		excuse(fmt.Sprintf("%s, and the machine stalled for %v", r.why, o.stall.Round(time.Millisecond)), failed)
+		excuse("it found that this machine cannot judge it", 1, notJudged)
+	case (j.kind == fixedCase || j.kind == test) && o.status == buggy && o.stall > 0:
+		excuse(fmt.Sprintf("%s, and the machine stalled for %v", r.why, o.stall.Round(time.Millisecond)), afterStall, failed)
 	}
 	if j.kind == hunt && r.verdict == failed {
 		r.verdict = found
