@@ -105,7 +105,7 @@ func oddEntries(t *testing.T) (entries [][]byte) {
 
 func oddFields() (fields [][]byte) {
 	for number := protowire.Number(1); number <= 64; number++ {
-		for _, value := range []uint64{0, 1, 254, 255, 1 << 40} {
+		for _, value := range []uint64{0, 1, 2, 3, 4, 5, 254, 255, 1 << 40} {
 			fields = append(fields, protowire.AppendVarint(protowire.AppendTag(nil, number, protowire.VarintType), value))
 		}
 		for _, value := range []string{"", "a", "\xff"} {
