@@ -30,7 +30,7 @@ func TestAMirrorAndAReaderWhoseKeyIsNotInThePlanSaySo(t *testing.T) {
 	defer reader.Close()
 	c.Until(func() error {
 		_, err := reader.Version(t.Context())
-		if logged := string(must.Get(os.ReadFile(log.Name()))); !strings.Contains(logged, "4 of 4 controllers do not answer") || !strings.Contains(fmt.Sprint(err), "key is not in") {
+		if logged := string(must.Get(os.ReadFile(log.Name()))); !strings.Contains(logged, "of 4 controllers do not answer, as they deny access") || !strings.Contains(fmt.Sprint(err), "key is not in") {
 			return fmt.Errorf("the mirror has logged %q, and the reader gets: %w", logged, err)
 		}
 		return nil

@@ -49,7 +49,9 @@ func (f *Follower) judge() {
 		}
 		next.Stuck = f.catchup.Progress().Err != nil || !slices.ContainsFunc(sources, func(s *source) bool { return s.failure == nil })
 	}
-	newlyStuck := !f.progress.Swap(next).Stuck && next.Stuck
+	// A refusal may first arrive as a reset, so the reason can become known only after the follower is stuck.
+	last := f.progress.Swap(next)
+	newlyStuck := !last.Stuck && next.Stuck || !last.Denied && next.Denied
 	switch {
 	case fresh == f.fresh && !newlyStuck:
 	case fresh:
