@@ -17,3 +17,7 @@ Every new agent logged that its table was full, in the one run that counted. Two
 The step now asks for three, and the case gives its tables that room. With less, an upgrade still loses packets as above.
 
 **Second reader.** Another model read the change to the case, and ran nothing. It found the figures right and the judge as strict, but calls this a corrected requirement, not a fix: a fault test's limit was eased, with no change of code and no traced cause.
+
+**Traced later.** The lead (a model) watched table 0 with `ovs-ofctl monitor` through one upgrade with no limits. At the switch with three links, the new agent added a second gate and a second echo for each link, and removed the old
+pair only once the neighbour used the new token. So the guess was right: a renewal takes two flows a link, where the changelog had allowed one. With less room `renewing.Gates` exchanges the tokens at once, and packets are lost until the neighbours hear of it.
+The changelog's three cover that, so its words are true, and the product stays as it is. That run was on saturated cores, and lost 102 of 6,400 packets with no table full, so it says nothing of loss.
