@@ -1,0 +1,330 @@
+// Package delivery judges a drill's source-routed services. It plays the schedule and the switches' own reports of
+// their entries side by side, and after each step follows a packet of every service that the step touched, through
+// legs, bundles and backups, over the fibres as they really were. It has its own code to read entries, to number
+// links and to find routes.
+//
+// An entry counts from when its switch signed the report of it, which is a little after it was installed. A switch
+// takes a backup the moment that a hop's last member goes dark. A switch that has lost power forwards nothing until it
+// reports that it does, though its links may be lit before. A service works only if it does by every live member of a bundle.
+package delivery
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/lab/workload"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// newsTakes is how long after a failure a change of rules may still come that was decided without knowing of it.
+const newsTakes = 2 * time.Second
+
+// Report is what a switch signed, at a time of the schedule. Switch is its place in the network.
+type Report struct {
+	At     time.Duration
+	Switch int
+	Boot   bool
+	// Observations is called once. All reports' together would not fit in memory.
+	Observations func() []*pb.Observation
+}
+
+// Record is what became of the services from time 0 on.
+type Record struct {
+	// Bypassed counts the times that a failure hit a working path, and a bypass took its packets at once.
+	Bypassed int
+	// Harmless is the failure that hit the most working paths, of those that stopped none.
+	Harmless Failure
+	// Waits has, for each other time that a service was out, how long that was while a route existed.
+	Waits []time.Duration
+	// Relapses counts the times that a working path stopped because a link was lit to a switch that did not forward yet.
+	// Their waits are among the others.
+	Relapses int
+	// Mended has the whole wait from each cut that broke a working path until new rules worked. Repaired has
+	// those that ended with the link's return instead, and Restarted those in which the service's own first or
+	// last switch was down.
+	Mended, Repaired, Restarted []time.Duration
+	// Laid has the wait from each put by an application until its packets would arrive, counted while a route existed.
+	Laid []time.Duration
+	// Unprovoked describes each time that a change of rules broke a working path. Overtaken counts those left
+	// out, since the change led into a failure that was less than newsTakes old.
+	Unprovoked []string
+	Overtaken  int
+	// Changes counts the rules set or removed, and StormChanges those up to the last event.
+	Changes, StormChanges int
+	End
+	// Paths has a row for each service that is there at the end, in the order in which they came.
+	Paths []Path
+	// Violations names each service whose packets ever looped, missed a waypoint, crossed what they must avoid or went to
+	// another end, and each diverse pair that shared a risk. It also tells of malformed entries, and of the services left out.
+	Violations []string
+}
+
+// Failure is a moment of the schedule, and how many working paths its events hit.
+type Failure struct {
+	At       time.Duration
+	Services int
+}
+
+type service struct {
+	probe
+	netfile.Service
+	*terms
+	// claim is the key of its ingress rule. It is reserved if the controllers must have heard of it, so that no wider one may take its packets.
+	claim    []byte
+	reserved bool
+	// path holds the turns that its own rules last gave a packet. The trail is kept only for one of a diverse pair.
+	path  []turn
+	trail trail
+
+	works, faulty, sharing, removed bool
+	outage                          *outage
+}
+
+// outage is a time in which a service that has worked does not.
+type outage struct {
+	since                         time.Duration
+	restarted, unprovoked, unlaid bool
+	// routed says whether there has been a route since counted, and waited how long there was one before.
+	routed          bool
+	counted, waited time.Duration
+}
+
+func (o *outage) count(now time.Duration, routed bool) {
+	if o.routed {
+		o.waited += now - o.counted
+	}
+	o.counted, o.routed = now, routed
+}
+
+type replay struct {
+	Record
+	*fibres
+	stations []station
+	now      time.Duration
+	services []*service
+	byEnd    [][]*service
+	byLink   [][]*adjacency
+	// journey is the room for the packet that is being followed.
+	journey journey
+	// bypasses is nil until the last event has been played.
+	bypasses map[turn]*bypass
+	// pairs has the diverse services that a review has followed.
+	pairs []*service
+	// touched holds the probes to send again, and byEvent says why.
+	touched []*probe
+	byEvent bool
+	// stopped counts the times that a working path has ceased to work.
+	stopped int
+	// powerCut marks the switches that have lost power since their agents last booted.
+	powerCut []bool
+	policies map[[2]string]netfile.Role
+	// writes are yet to be played, and named has the services that are there.
+	writes []Written
+	named  map[string]*service
+	// claims has the newest terms of each claim that there has been.
+	claims map[claim]*terms
+}
+
+type claim struct {
+	sw  int
+	key string
+}
+
+// Measure sorts the reports by time, and plays them with the workload's events and any writes, which must be in order.
+func Measure(w *workload.Workload, reports []Report, writes ...Written) Record {
+	n := w.Network
+	r := &replay{
+		fibres: newFibres(n, workload.Stolen(w.Faults)), stations: make([]station, len(n.Switches)),
+		byEnd: make([][]*service, len(n.Switches)), byLink: make([][]*adjacency, len(n.Links)), powerCut: make([]bool, len(n.Switches)),
+		policies: map[[2]string]netfile.Role{}, writes: writes, named: map[string]*service{}, claims: map[claim]*terms{},
+	}
+	for sw := range r.stations {
+		r.stations[sw].stopped = never
+		r.number(sw)
+	}
+	r.addServices()
+	slices.SortStableFunc(reports, func(a, b Report) int { return cmp.Compare(a.At, b.At) })
+	var calm time.Duration
+	for i, e := range w.Events {
+		for ; len(reports) > 0 && reports[0].At < e.At; reports = reports[1:] {
+			r.hear(reports[0])
+		}
+		r.catchUp(e.At)
+		r.now, calm = e.At, e.At
+		if r.play(e); i+1 == len(w.Events) || w.Events[i+1].At > e.At {
+			r.reviewEvents()
+		}
+	}
+	for ; len(reports) > 0 && reports[0].At < calm; reports = reports[1:] {
+		r.hear(reports[0])
+	}
+	r.catchUp(calm)
+	r.now, r.StormChanges = calm, r.Changes
+	r.bypasses = map[turn]*bypass{}
+	for _, s := range r.services {
+		r.watchBypasses(s.path)
+	}
+	for _, report := range reports {
+		r.hear(report)
+	}
+	r.catchUp(math.MaxInt64)
+	r.services = slices.DeleteFunc(r.services, func(s *service) bool { return s.removed })
+	r.judgeEnd(calm)
+	return r.Record
+}
+
+func (r *replay) addServices() {
+	for _, p := range r.network.Policies {
+		r.policies[[2]string{p.FromRegion, p.ToRegion}] = p.Via
+	}
+	for _, planned := range r.network.Services {
+		r.addService(planned, true)
+	}
+}
+
+func (r *replay) addService(row netfile.Service, planned bool) *service {
+	s := &service{Service: row, terms: r.termsOf(row), reserved: planned}
+	s.claim = claimKey(ofIngress, s.in, row.Prefix)
+	at := claim{s.from, string(s.claim)}
+	s.former, r.claims[at], r.named[s.Name] = r.claims[at], s.terms, s
+	s.send = func() { r.follow(s) }
+	r.services, r.byEnd[s.from] = append(r.services, s), append(r.byEnd[s.from], s)
+	r.byEnd[s.to] = append(r.byEnd[s.to], s)
+	s.send()
+	return s
+}
+
+func (r *replay) play(e workload.Event) {
+	if e.Kind.IsFlow() {
+		return
+	}
+	changed, moved := r.apply(e)
+	for _, link := range changed {
+		r.touchLink(link)
+	}
+	for _, sw := range moved {
+		for _, s := range r.byEnd[sw] {
+			if s.outage != nil {
+				s.outage.count(r.now, r.hasRoute(s))
+			}
+		}
+	}
+	if sw := r.index[e.Switch]; e.Kind == workload.SwitchDown || e.Kind == workload.SwitchUp {
+		r.powerCut[sw] = true
+		r.wipe(sw)
+		for _, s := range r.byEnd[sw] {
+			if s.outage != nil {
+				s.outage.restarted = true
+			}
+		}
+	}
+}
+
+func (r *replay) hear(report Report) {
+	r.catchUp(report.At)
+	sw := report.Switch
+	// An agent may sign a little after its switch has lost power. It also boots after a recovery, with its table whole.
+	if r.now = report.At; report.Boot && r.powerCut[sw] {
+		r.powerCut[sw] = false
+		r.wipe(sw)
+	}
+	if r.powerCut[sw] {
+		return
+	}
+	for _, o := range report.Observations() {
+		if r.observe(sw, o) && r.now >= 0 {
+			r.Changes++
+		}
+	}
+	r.review(false)
+}
+
+func (r *replay) reviewEvents() {
+	bypassed, stopped := r.Bypassed, r.stopped
+	r.review(true)
+	if hit := r.Bypassed - bypassed; r.stopped == stopped && hit > r.Harmless.Services {
+		r.Harmless = Failure{r.now, hit}
+	}
+}
+
+func (r *replay) review(byEvent bool) {
+	r.byEvent = byEvent
+	for _, p := range r.touched {
+		p.send()
+	}
+	for _, s := range r.pairs {
+		r.judgePair(s, false)
+	}
+	r.touched, r.pairs = r.touched[:0], r.pairs[:0]
+}
+
+// follow sends a packet, and notes whether the service has stopped working, or started to.
+func (r *replay) follow(s *service) {
+	worked, j := s.works, r.send(s)
+	delivered, fault := r.judge(s.terms, j)
+	if fault != "" && !s.faulty {
+		s.faulty, r.Violations = true, append(r.Violations, fmt.Sprintf("the rules of service %s %s", s.Name, fault))
+	}
+	if s.DiverseFrom != "" {
+		s.trail, r.pairs = trail{slices.Clone(j.switches), slices.Clone(j.links)}, append(r.pairs, s)
+	}
+	s.reserved = s.reserved || delivered && s.former == nil
+	moved := delivered != worked || !slices.Equal(j.path, s.path)
+	if moved {
+		s.works, s.path, s.changed = delivered, append(s.path[:0], j.path...), r.now
+	}
+	switch {
+	case r.now < 0:
+	case worked && s.works:
+		if r.byEvent && j.justBypassed {
+			r.Bypassed++
+		}
+	case worked:
+		r.begin(s, j.loss)
+	case s.works && s.outage != nil:
+		r.end(s)
+	}
+	if moved && r.bypasses != nil {
+		r.watchBypasses(s.path)
+	}
+}
+
+func (r *replay) begin(s *service, l loss) {
+	r.stopped++
+	s.outage = &outage{since: r.now, counted: r.now, routed: r.hasRoute(s)}
+	switch {
+	case r.byEvent:
+		if l.why == notForwarding {
+			r.Relapses++
+		}
+	case l.failed+newsTakes > r.now:
+		r.Overtaken++
+	default:
+		s.outage.unprovoked = true
+		r.Unprovoked = append(r.Unprovoked, fmt.Sprintf("%s at %.3f s: %s", s.Name, r.now.Seconds(), r.explain(l)))
+	}
+}
+
+func (r *replay) end(s *service) {
+	o := s.outage
+	if o.unlaid {
+		r.abandon(s)
+		return
+	}
+	if o.count(r.now, true); o.waited > 0 {
+		r.Waits = append(r.Waits, o.waited)
+	}
+	switch s.outage = nil; {
+	case o.restarted:
+		r.Restarted = append(r.Restarted, r.now-o.since)
+	case o.unprovoked:
+	case r.byEvent:
+		r.Repaired = append(r.Repaired, r.now-o.since)
+	default:
+		r.Mended = append(r.Mended, r.now-o.since)
+	}
+}

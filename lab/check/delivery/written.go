@@ -1,0 +1,47 @@
+package delivery
+
+import (
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
+)
+
+// Written is an application's put, at the time that it was due. A service with no prefix stands for its removal.
+type Written struct {
+	At time.Duration
+	netfile.Service
+}
+
+// catchUp plays the writes that were due by a time.
+func (r *replay) catchUp(until time.Duration) {
+	for ; len(r.writes) > 0 && r.writes[0].At <= until; r.writes = r.writes[1:] {
+		w := r.writes[0]
+		r.now = w.At
+		if old := r.named[w.Name]; old != nil {
+			r.abandon(old)
+			old.removed, old.send = true, func() {}
+			delete(r.named, w.Name)
+		}
+		if w.Prefix.IsValid() {
+			s := r.addService(w.Service, false)
+			if s.outage = (&outage{since: r.now, counted: r.now, routed: r.hasRoute(s), unlaid: true}); s.works {
+				r.abandon(s)
+			}
+		}
+	}
+}
+
+// abandon counts the wait so far of a service that is out, and will not be followed further.
+func (r *replay) abandon(s *service) {
+	switch o := s.outage; {
+	case o == nil:
+	case o.unlaid:
+		o.count(r.now, false)
+		r.Laid = append(r.Laid, o.waited)
+	default:
+		if o.count(r.now, false); o.waited > 0 {
+			r.Waits = append(r.Waits, o.waited)
+		}
+	}
+	s.outage = nil
+}
