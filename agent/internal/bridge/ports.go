@@ -58,12 +58,14 @@ func (ps *ports) tell(a sink) {
 	ps.sink = a
 }
 
-// Ports implements agent.Driver.
+// Ports implements agent.Driver. The agent hears of links alone: the state of a tenant's port is a condition.
 func (ps *ports) Ports() (list []agent.Port) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	for name, p := range ps.named {
-		list = append(list, agent.Port{Name: name, Light: p.Live})
+		if p.link != nil {
+			list = append(list, agent.Port{Name: name, Light: p.Live})
+		}
 	}
 	return list
 }
@@ -136,7 +138,7 @@ func (ps *ports) setState(name string, is openflow.Port) {
 		return
 	}
 	light := func(lit bool) {
-		if ps.sink != nil {
+		if ps.sink != nil && p.link != nil {
 			_ = ps.sink.SetPort(agent.Port{Name: name, Light: lit}, 0) // Its name was checked when it was adopted.
 		}
 	}
