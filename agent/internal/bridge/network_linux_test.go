@@ -2,6 +2,7 @@ package bridge
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -137,7 +138,7 @@ func (n *network) moveOver() {
 	n.awaitPackets()
 	n.sending(time.Millisecond, func(bool) {}, func() {
 		for _, name := range []string{"fw", "a", "c", "b"} {
-			must.Pass(n, n.StopAgent(name))
+			must.Pass(n, cmp.Or(n.Bridges[name].CableFilters(n.Context(), layout.FilterCables[:]), n.StopAgent(name)))
 			sw := move.Switch{Switch: n.at(name), ID: n.id(name), Services: n.Cluster.Plan.Services()}
 			for _, w := range adjacency.WiresOf(n.Cluster.Plan, sw.ID) {
 				sw.Links = append(sw.Links, w.Port)

@@ -2,8 +2,8 @@
 //
 //	br0              the operator's. It has to-cairn, and a twin for each port that it shares.
 //	cairn            the links, the tenants' ports and the appliance.
-//	cairn-ingress    the operator's ingress filter, with one patch port.
-//	cairn-waypoint   the operator's firewall, with one patch port.
+//	cairn-ingress    the operator's ingress filter, with one port.
+//	cairn-waypoint   the operator's firewall, with one port.
 //
 // Which ports are adopted, and as what, is recorded in the database's root row. So it outlasts any bridge or port, and a
 // filter or an appliance that is deleted drops packets and is not skipped. A port counts only while its own row bears the
@@ -39,6 +39,11 @@ const (
 
 	FilterPort = 1
 )
+
+// FilterCables names the two ends of the ways to the ingress filter and to the waypoint's. In user space each is a patch. On the kernel's
+// datapath it is a veth pair, since only an output to a device splits again a datagram that a ct has put together. Making those takes a
+// privilege that the agent lacks: they must be there, up, with an MTU for any tenant's frame. Without its pair a filter counts as lost.
+var FilterCables = [2][2]string{{"cairn-screen", "cairn-screen-in"}, {"cairn-filter", "cairn-filter-in"}}
 
 // Role is what a port is adopted for.
 type Role string

@@ -32,6 +32,7 @@ func newRig(t *testing.T, devices ...string) *rig {
 	log := must.Get(os.Create(filepath.Join(t.TempDir(), "log")))
 	b := must.Get(testbed.NewBridge(t.Context(), log))
 	t.Cleanup(func() { must.Pass(t, errors.Join(b.Close(), log.Close())) })
+	must.Pass(t, b.CableFilters(t.Context(), layout.FilterCables[:]))
 	for _, name := range devices {
 		must.Pass(t, testbed.Wire(t.Context(), b.Space, name, b.Space, name+"-far"))
 	}
@@ -93,7 +94,7 @@ func TestAPortOfTheOperatorsLeavesATwinWithItsNumber(t *testing.T) {
 func TestWhatIsChangedByHandIsPutRight(t *testing.T) {
 	r := newRig(t)
 	r.look()
-	r.vsctl("del-br cairn-ingress -- set Interface to-cairn options:peer=none -- del-port cairn-to-waypoint -- set Port cairn-handover protected=false" +
+	r.vsctl("del-br cairn-ingress -- set Interface to-cairn options:peer=none -- del-port cairn-filter -- set Port cairn-handover protected=false" +
 		" -- set Bridge cairn fail_mode=standalone other_config={} -- --id=@m create Mirror name=m -- add Bridge cairn mirrors @m")
 	must.Await(t, "the patch ports", func() bool { l := r.look(); return l.Handover && l.Ingress && l.Waypoint })
 	if got := strings.Fields(r.vsctl("get Bridge cairn fail_mode other_config:disable-in-band mirrors -- get Port cairn-handover protected")); !slices.Equal(got, []string{"secure", `"true"`, "[]", "true"}) {

@@ -98,7 +98,10 @@ func (s *survey) mendPatches(e *edit) {
 			if _, exists := s.bridges[end.bridge]; taken || !exists {
 				continue
 			}
-			columns := ovsdb.Columns{"type": "patch", "options": ovsdb.Pair("peer", end.peer), "external_ids": ovsdb.Pair(patchKey, "true")}
+			columns := ovsdb.Columns{"external_ids": ovsdb.Pair(patchKey, "true")}
+			if end.peer != "" {
+				columns["type"], columns["options"] = "patch", ovsdb.Pair("peer", end.peer)
+			}
 			if end.number != 0 {
 				columns["ofport_request"] = end.number
 			}

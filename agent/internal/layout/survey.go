@@ -90,7 +90,7 @@ func (s *survey) layout() Layout {
 	}
 	joined := map[openflow.PortNumber]bool{}
 	for _, p := range s.patches() {
-		joined[p.number()] = s.has(p.near) && s.has(p.far) && s.interfaces[p.near.name].Ofport == ovsdb.Optional(p.number())
+		joined[p.number()] = s.has(p.near) && s.has(p.far) && s.interfaces[p.far.name].Ofport > 0 && s.interfaces[p.near.name].Ofport == ovsdb.Optional(p.number())
 	}
 	l.Handover, l.Ingress, l.Waypoint = joined[HandoverNumber], joined[IngressNumber], joined[WaypointNumber]
 	for name, a := range s.record.Ports {
@@ -109,6 +109,7 @@ func (s *survey) layout() Layout {
 type patch struct{ near, far end }
 
 type end struct {
+	// peer is empty for the end of a veth pair.
 	bridge, name, peer string
 	// number is 0 if any will do.
 	number int
@@ -121,10 +122,17 @@ func (s *survey) patches() []patch {
 	join := func(near string, n openflow.PortNumber, bridge, far string, farNumber int) patch {
 		return patch{end{Bridge, near, far, int(n)}, end{bridge, far, near, farNumber}}
 	}
+	filter := func(cable [2]string, n openflow.PortNumber, bridge string) patch {
+		p := join(cable[0], n, bridge, cable[1], FilterPort)
+		if !s.userspace() {
+			p.near.peer, p.far.peer = "", ""
+		}
+		return p
+	}
 	all := []patch{
 		join(Handover, HandoverNumber, s.record.Operator, FarHandover, 0),
-		join("cairn-to-ingress", IngressNumber, IngressBridge, "cairn-ingress-in", FilterPort),
-		join("cairn-to-waypoint", WaypointNumber, WaypointBridge, "cairn-waypoint-in", FilterPort),
+		filter(FilterCables[0], IngressNumber, IngressBridge),
+		filter(FilterCables[1], WaypointNumber, WaypointBridge),
 	}
 	for name, a := range s.record.Ports {
 		if a.TwinNumber != 0 {
@@ -136,7 +144,7 @@ func (s *survey) patches() []patch {
 
 func (s *survey) has(e end) bool {
 	i := s.interfaces[e.name]
-	return i.isCairnsPatch() && i.bridge == e.bridge && i.Type == "patch" && i.Options["peer"] == e.peer && (e.bridge != Bridge || int(i.OfportRequest) == e.number)
+	return i.isCairnsPatch() && i.bridge == e.bridge && (i.Type == "patch") == (e.peer != "") && i.Options["peer"] == e.peer && (e.bridge != Bridge || int(i.OfportRequest) == e.number)
 }
 
 func (i attached) isCairnsPatch() bool { return i.ExternalIDs[patchKey] != "" }

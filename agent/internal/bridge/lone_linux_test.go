@@ -1,0 +1,237 @@
+package bridge
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cairn-sdn/cairn/agent"
+	"github.com/cairn-sdn/cairn/agent/internal/layout"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
+	"github.com/cairn-sdn/cairn/lab/ovs/netns"
+	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// lone is one switch with no controllers, and a stand-in for its agent. Each of its ports has a host, and all have the same addresses.
+type lone struct {
+	testing.TB
+	bridge *testbed.Bridge
+	config Config
+	hosts  map[string]*netns.Space
+	worker *worker
+	// rules has a signal for each ingress rule that is reported.
+	rules chan struct{}
+	stop  func()
+}
+
+type standIn struct {
+	sink
+	running, rules chan struct{}
+}
+
+func (s standIn) Run(ctx context.Context) error {
+	close(s.running)
+	<-ctx.Done()
+	return nil
+}
+
+func (s standIn) SetFlow(f *pb.Flow, _ agent.Tag) error {
+	if e, is := segment.EntryOf(f); is && segment.KindOf(e.Key) == segment.KindIngress {
+		s.rules <- struct{}{}
+	}
+	return nil
+}
+
+func newLone(tb testing.TB) *lone {
+	testbed.Require(tb)
+	log := must.Get(os.Create(filepath.Join(tb.TempDir(), "log")))
+	b := must.Get(testbed.NewBridge(tb.Context(), log))
+	s := &lone{TB: tb, bridge: b, hosts: map[string]*netns.Space{}, rules: make(chan struct{}, 1<<16), stop: func() {}}
+	tb.Cleanup(func() {
+		s.stop()
+		must.Pass(tb, errors.Join(b.Close(), log.Close()))
+	})
+	must.Pass(tb, b.CableFilters(tb.Context(), layout.FilterCables[:]))
+	s.config = Config{Switch: layout.At(b.Folder(), "br0"), State: filepath.Join(b.Folder(), "state")}
+	s.config.Agent.Key, s.config.Agent.Trust = keys.Generate[keys.Switch](), new(agent.Trust)
+	s.start()
+	return s
+}
+
+func (s *lone) start() {
+	w, a, err := assemble(s.config)
+	must.Pass(s, err)
+	in := standIn{a, make(chan struct{}), s.rules}
+	ctx, cancel := context.WithCancel(s.Context())
+	var serving sync.WaitGroup
+	serving.Go(func() { _ = w.serve(ctx, in) }) // The stand-in never fails.
+	<-in.running
+	s.worker, s.stop = w, func() { cancel(); serving.Wait() }
+}
+
+// plug gives a device of the switch a host.
+func (s *lone) plug(name string) {
+	host := must.Get(netns.New())
+	s.Cleanup(func() { _ = host.Close() })
+	s.hosts[name] = host
+	must.Pass(s, cmp.Or(testbed.Wire(s.Context(), s.bridge.Space, name, host, "eth0"), s.bridge.Exec(s.Context(), "ip link set dev %s up", name)))
+	for _, line := range []string{
+		"ip link set dev eth0 up address " + hostMAC, "ip address add 10.0.0.2/24 dev eth0", "ethtool -K eth0 tx off",
+		"ip neighbour add 10.0.0.1 lladdr 06:00:00:00:00:01 dev eth0", "ip route add default via 10.0.0.1",
+	} {
+		if name == sender {
+			line = strings.ReplaceAll(line, "10.0.0.", "10.1.0.")
+		}
+		words := strings.Fields(line)
+		must.Get(host.Run(exec.Command(words[0], words[1:]...)))
+	}
+}
+
+const sender = "sender"
+
+func (s *lone) adopt(name string, use layout.Use) {
+	s.plug(name)
+	must.Pass(s, s.config.Switch.Adopt(s.Context(), name, use))
+	s.until(func() bool { return s.worker.ports.look().present[name] })
+}
+
+func (s *lone) until(holds func() bool) {
+	s.Helper()
+	must.Pass(s, testbed.Until(s.Context(), func() error {
+		if !holds() {
+			return errors.New("it has not come about")
+		}
+		return nil
+	}))
+}
+
+// decide returns once the rules are reported.
+func (s *lone) decide(rules ...segment.Item) {
+	var set []*pb.Flow
+	for _, r := range rules {
+		set = append(set, r.Entry().Flow())
+	}
+	s.worker.book.Install(set, nil)
+	s.await(len(set))
+}
+
+func (s *lone) await(rules int) {
+	for range rules {
+		<-s.rules
+	}
+}
+
+// carry has the switch deliver the sender's packets to a port.
+func (s *lone) carry(to string) {
+	r := ingress(1, sender, prefixOf(0), 1)
+	r.Send, r.Deliver = nil, &segment.Delivery{Circuit: segment.Circuit{Port: to}, MAC: [6]byte(must.Get(net.ParseMAC(hostMAC)))}
+	s.decide(r)
+}
+
+// socket is a host's, and counts what it gets by size.
+type socket struct {
+	*net.UDPConn
+	got sync.Map
+}
+
+func (s *lone) listen(host string, port int) *socket {
+	c := new(socket)
+	must.Pass(s, s.hosts[host].Do(func() (err error) {
+		c.UDPConn, err = net.ListenUDP("udp4", &net.UDPAddr{Port: port})
+		return err
+	}))
+	s.Cleanup(func() { _ = c.Close() })
+	go func() {
+		for data := make([]byte, 1<<16); ; {
+			size, err := c.Read(data)
+			if err != nil {
+				return
+			}
+			c.got.Store(size, true)
+		}
+	}()
+	return c
+}
+
+func (c *socket) send(port uint16, size int) {
+	_, _ = c.WriteToUDPAddrPort(make([]byte, size), netip.AddrPortFrom(netip.MustParseAddr("10.0.0.2"), port)) // It may be lost anyway.
+}
+
+func (c *socket) has(size int) bool {
+	_, has := c.got.Load(size)
+	return has
+}
+
+func TestAnIngressFilterDropsAllUntilItIsWrittenAndThenJudgesFragmentsToo(t *testing.T) {
+	const early, whole, fragmented = 10, 100, 3000
+	s := newLone(t)
+	s.adopt(sender, layout.Use{Role: layout.Tenant, Filtered: true})
+	s.adopt("red", layout.Use{Role: layout.Tenant})
+	from, open, barred := s.listen(sender, 0), s.listen("red", openPort), s.listen("red", barredPort)
+	s.carry("red")
+	s.until(func() bool {
+		from.send(openPort, early)
+		return regexp.MustCompile("lookup=[1-9]").MatchString(must.Get(s.bridge.Output(t.Context(), "ovs-ofctl dump-tables cairn-ingress")))
+	})
+	for _, flow := range []string{"priority=9,udp,tp_dst=23,actions=drop", "priority=5,ip,actions=ct(commit,zone=NXM_NX_PKT_MARK[0..15]),in_port"} {
+		must.Pass(t, s.bridge.Exec(t.Context(), "ovs-ofctl add-flow cairn-ingress %s", flow))
+	}
+	for _, size := range []int{whole, fragmented} {
+		s.until(func() bool {
+			from.send(barredPort, size)
+			from.send(openPort, size)
+			return open.has(size)
+		})
+	}
+	if open.has(early) || barred.has(whole) || barred.has(fragmented) {
+		t.Error("a datagram has passed the filter")
+	}
+}
+
+// The newcomer gets the datapath's number of the port that has left.
+func TestAPortThatTakesAReleasedOnesPlaceGetsNoneOfItsPackets(t *testing.T) {
+	const size = 100
+	s := newLone(t)
+	s.adopt(sender, layout.Use{Role: layout.Tenant})
+	from := s.listen(sender, 0)
+	var sending sync.WaitGroup
+	t.Cleanup(sending.Wait)
+	sending.Go(func() {
+		for ; t.Context().Err() == nil; time.Sleep(200 * time.Microsecond) {
+			from.send(openPort, size)
+		}
+	})
+	for i, agentRuns := range []bool{true, false, false} {
+		old, newcomer := fmt.Sprint("old", i), fmt.Sprint("new", i)
+		s.adopt(old, layout.Use{Role: layout.Tenant})
+		s.plug(newcomer)
+		customer, stranger := s.listen(old, openPort), s.listen(newcomer, openPort)
+		s.carry(old)
+		if s.until(func() bool { return customer.has(size) }); !agentRuns {
+			s.stop()
+		}
+		must.Pass(t, s.config.Switch.Release(t.Context(), old))
+		must.Pass(t, s.bridge.Change(t.Context(), "add-port br0 "+newcomer))
+		if !agentRuns {
+			s.start()
+		}
+		must.Get(s.bridge.Ask(t.Context(), "revalidator/wait"))
+		if stranger.has(size) {
+			t.Errorf("%s has got a packet of %s", newcomer, old)
+		}
+	}
+}
