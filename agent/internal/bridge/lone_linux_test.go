@@ -16,8 +16,11 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/cairn-sdn/cairn/agent"
 	"github.com/cairn-sdn/cairn/agent/internal/layout"
+	"github.com/cairn-sdn/cairn/agent/internal/ovsdb"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
@@ -202,6 +205,16 @@ func TestAnIngressFilterDropsAllUntilItIsWrittenAndThenJudgesFragmentsToo(t *tes
 	}
 }
 
+// follow adds a port to the operator's bridge in the instant that another is deleted.
+func (s *lone) follow(old, newcomer string) error {
+	gone := ovsdb.Await("Interface", ovsdb.Named(old))
+	gone["until"] = "=="
+	_, err := s.config.Switch.Database.Transact(s.Context(), gone, ovsdb.Insert("Interface", "i", ovsdb.Columns{"name": newcomer}),
+		ovsdb.Insert("Port", "p", ovsdb.Columns{"name": newcomer, "interfaces": ovsdb.NewRef("i")}),
+		ovsdb.Mutate("Bridge", "ports", "insert", ovsdb.NewRef("p"), ovsdb.Named("br0")))
+	return err
+}
+
 // The newcomer gets the datapath's number of the port that has left.
 func TestAPortThatTakesAReleasedOnesPlaceGetsNoneOfItsPackets(t *testing.T) {
 	const size = 100
@@ -224,8 +237,10 @@ func TestAPortThatTakesAReleasedOnesPlaceGetsNoneOfItsPackets(t *testing.T) {
 		if s.until(func() bool { return customer.has(size) }); !agentRuns {
 			s.stop()
 		}
-		must.Pass(t, s.config.Switch.Release(t.Context(), old))
-		must.Pass(t, s.bridge.Change(t.Context(), "add-port br0 "+newcomer))
+		var swap errgroup.Group
+		swap.Go(func() error { return s.follow(old, newcomer) })
+		must.Pass(t, errors.Join(s.config.Switch.Release(t.Context(), old), swap.Wait()))
+		must.Pass(t, s.bridge.Change(t.Context(), "set Port "+newcomer+" protected=true"))
 		if !agentRuns {
 			s.start()
 		}
