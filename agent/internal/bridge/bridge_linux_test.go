@@ -81,6 +81,11 @@ func operatorsBridge(n *network) {
 	if flows := n.ofctl("b", "dump-flows br0 in_port=to-cairn"); !strings.Contains(flows, "n_packets=0,") {
 		n.Errorf("a barred packet has come:\n%s", flows)
 	}
+	n.ofctl("b", "add-flow br0 priority=40000,in_port=fw-twin,udp,tp_dst=7,actions=drop")
+	n.until("the operator's own packet to cross two links by their twins", func() bool {
+		n.ofctl("a", "packet-out br0 "+fmt.Sprintf("in_port=local,packet="+packet+",actions=output:fw-twin", 7))
+		return !strings.Contains(n.ofctl("b", "dump-flows br0 udp,tp_dst=7"), "n_packets=0,")
+	})
 	n.ofctl("a", "del-flows br0 udp")
 	n.until("the flow to go", func() bool { return !certified("fw-twin") })
 }

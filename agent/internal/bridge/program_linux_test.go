@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"context"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -11,8 +12,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cairn-sdn/cairn/agent"
 	"github.com/cairn-sdn/cairn/agent/internal/layout"
 	"github.com/cairn-sdn/cairn/agent/internal/reconcile"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 	"github.com/cairn-sdn/cairn/internal/switches/pipeline"
@@ -245,5 +248,26 @@ func TestAnEntryThatTheBridgeCannotHoldIsReplacedAsIfGoneAndInTheEndGivenUp(t *t
 	}
 	if b.setUnlaid(now.Add(keepUnlaid), unlaid); !b.take().Removed[old.Key] {
 		t.Error("it is kept for ever")
+	}
+}
+
+func TestRunRefusesBadSettingsAndWaitsForASwitch(t *testing.T) {
+	c := Config{Switch: layout.At(t.TempDir(), "br0"), State: filepath.Join(t.TempDir(), "state")}
+	c.Agent.Key, c.Agent.Trust = keys.Generate[keys.Switch](), new(agent.Trust)
+	for name, spoil := range map[string]func(*Config){
+		"no file":   func(c *Config) { c.State = "" },
+		"no folder": func(c *Config) { c.State = filepath.Join(c.State, "absent", "state") },
+		"slow BFD":  func(c *Config) { c.BFD = time.Hour },
+		"no trust":  func(c *Config) { c.Agent.Trust = nil },
+	} {
+		bad := c
+		if spoil(&bad); Run(t.Context(), bad) == nil {
+			t.Errorf("it runs with %s", name)
+		}
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 3*redial)
+	defer cancel()
+	if err := Run(ctx, c); err != nil || ctx.Err() == nil {
+		t.Errorf("with no Open vSwitch it ends by itself: %v", err)
 	}
 }
