@@ -55,6 +55,10 @@ func (r *ring) decide(sw ident.Switch, rules, signers int) {
 	for i := range rules {
 		change.Set = append(change.Set, flow(i, "+1"))
 	}
+	r.seal(sw, change, signers)
+}
+
+func (r *ring) seal(sw ident.Switch, change *pb.RuleChange, signers int) {
 	set, version := decision.NewSet(map[ident.Switch]*pb.RuleChange{sw: change}), r.View().Version()
 	seal := decision.Sign(r.Signer(1), 1, version, set.Root())
 	for id := range ident.Member(signers - 1) {

@@ -2,7 +2,7 @@
 
 The driver for Cairn's own bridge is `agent/internal/bridge`, with `layout`, `reconcile`, `move` and `wire` beside it. No program runs it yet.
 Its trial has four real switches and controllers. It starts on the old pipeline and moves each switch while the hosts send. The new deriver runs in the test, on the certified view,
-and hands its decisions straight to the drivers. So sealed decisions have not yet reached this driver through an agent.
+and hands its decisions straight to the drivers. So no sealed decision has yet reached this driver. The agent's part of that is tested with a stand-in for the driver.
 
 ## To wire
 
