@@ -120,6 +120,10 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [pipeline-failover](pipeline-failover.md): Backups with no groups, and why Open vSwitch 3.5.0 was slow.
 - [pipeline-tickets](pipeline-tickets.md), [pipeline-zones](pipeline-zones.md), [pipeline-fragments](pipeline-fragments.md): What a filter sees, and what it is kept from.
 - [pipeline-manual-draft](pipeline-manual-draft.md): The page of the manual, until switches use the pipeline.
+- [driver-ports](driver-ports.md): Adoption is recorded in the database, and a port is shut before it leaves.
+- [driver-reconciler](driver-reconciler.md): One pass writes the difference, and what outlives an agent, a daemon and a boot.
+- [driver-links](driver-links.md): Renewing tokens, an orderly stop that the bridge tells of, and proved adjacencies.
+- [driver-switch-over](driver-switch-over.md): What is still to be wired and measured.
 
 ## Applications and tenants
 
