@@ -55,9 +55,15 @@ func (v *verdict) writes() {
 			}
 			id := a.Ops[len(a.Ops)-1].Name
 			w := sent[id]
-			v.expect(once, w.App == a.App && slices.Equal(w.Ops, a.Ops) && w.Outcome != "failed" && kept[id].Number == 0, "%+v is saved; sent as %+v; saved before as %+v", a, w, kept[id])
+			// A write that came out of its turn has no outcome, and only takes up its number. It is left out of the ledger and of
+			// what is kept, so the lists of services and the receipts show if it did more.
+			idle := a.Result == 0
+			v.expect(once, w.App == a.App && slices.Equal(w.Ops, a.Ops) && (idle || w.Outcome != "failed") && kept[id].Number == 0, "%+v is saved; sent as %+v; saved before as %+v", a, w, kept[id])
 			v.expect(order, a.Version >= last.Version && a.Number > last.Number, "%+v follows %+v", a, last)
-			kept[id], last = a, a
+			if last = a; idle {
+				continue
+			}
+			kept[id] = a
 			next, right := maps.Clone(ledger[len(ledger)-1].value), []int32{}
 			least, most := quota(app, a.Version)
 			sure, c := false, claim{Archived: a}
