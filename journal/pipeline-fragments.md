@@ -14,7 +14,7 @@ A filter that dropped a UDP port passed 10 of 10 fragmented datagrams. By defaul
 With the setting `nx-match`, a rule on ports judges the first fragment. Later ones cannot overwrite the ports, and are of no use without it. That leaves three ways round, which the stage Inspect closes:
 
 - A first fragment that ends within TCP's header shows the port 0. Only a port that is not 0 is handed over.
-- One of IPv6 may end within its extension headers. By the source it then shows no protocol, and in user space not even that it is a fragment. IPv6 has to show a protocol, and a first fragment one of a list. The trial sends no such packet.
+- One of IPv6 may end within its extension headers. By the source it then shows no protocol, and in user space not even that it is a fragment. IPv6 has to show a protocol, and a first fragment one of a list.
 - A restart forgets the setting. Cairn's own bridge then sees the port 0 too, and drops.
 
 **What stays:** a controller can set the filter's bridge back by itself, and fragments slip past until the agent notices. An appliance has to judge fragments on its own.

@@ -94,17 +94,22 @@ func TestLossAtAFailure(t *testing.T) {
 	n.add(services...)
 	n.protectAll()
 	n.apply()
-	bfd := func(setting string) {
-		for _, link := range []string{"fw-d", "d-fw"} {
-			name, neighbour, _ := strings.Cut(link, "-")
-			n.check(n.switches[name].Configure(t.Context(), "set Interface %s bfd:min_tx=10 bfd:min_rx=10 bfd:mult=4 bfd:%s", n.switches[name].linksTo(neighbour)[0], setting))
+	bfd := func(a, b string) func() {
+		return func() {
+			for _, port := range n.switches[a].linksTo(b) {
+				for _, name := range []string{a, b} {
+					n.check(n.switches[name].Configure(t.Context(), "set Interface %s bfd:min_tx=10 bfd:min_rx=10 bfd:mult=4 bfd:enable=true", port))
+				}
+			}
+			time.Sleep(3 * time.Second)
 		}
-		time.Sleep(3 * time.Second)
 	}
-	freeze := func() func() {
-		resume, err := n.switches["d"].Pause()
-		n.check(err)
-		return func() { n.check(resume()) }
+	freeze := func(name string) func() func() {
+		return func() func() {
+			resume, err := n.switches[name].Pause()
+			n.check(err)
+			return func() { n.check(resume()) }
+		}
 	}
 	longBackup := func() {
 		n.switches["b"].Table.Backups = nil
@@ -120,7 +125,8 @@ func TestLossAtAFailure(t *testing.T) {
 		{"a dead switch in transit", "fw", func() {}, func() func() { return n.cut("d") }},
 		{"a dead switch after the ingress", "a", func() {}, func() func() { return n.cut("b") }},
 		{"a cut with a long backup", "b", longBackup, func() func() { return n.cut("fw-b") }},
-		{"a frozen switch in transit", "fw", func() { bfd("enable=true") }, freeze},
+		{"a frozen switch in transit", "fw", bfd("fw", "d"), freeze("d")},
+		{"a frozen switch after the ingress", "a", bfd("a", "b"), freeze("b")},
 	} {
 		for _, remedy := range []string{"", "revalidator/purge", "dpctl/del-flows revalidator/purge"} {
 			t.Run(fmt.Sprintf("%s, then %q", failure.name, strings.ReplaceAll(remedy, "/", " ")), func(t *testing.T) {

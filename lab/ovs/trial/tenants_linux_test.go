@@ -98,6 +98,11 @@ func letsNoFragmentSlipPast(n *network) {
 		}
 		barred = append(barred, try.drops(first.frame()))
 	}
+	// Here options come first, which say that they are 2 kB long, and that UDP follows.
+	const options = 60
+	hiding := web6.sized(1008)
+	hiding.more, hiding.protocol, hiding.fromPort = true, options, udp<<8|0xff
+	barred = append(barred, red6.drops(hiding.frame()), line.drops(hiding.frame()))
 	deny := []string{pass}
 	for _, protocol := range []string{"udp", "udp6", "tcp", "tcp6"} {
 		deny = append(deny, fmt.Sprintf("priority=9,%s,tp_dst=23,actions=drop", protocol))
