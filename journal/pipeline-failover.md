@@ -42,5 +42,14 @@ There were two failures a cell on 3.1.0, and four on 3.5.0. The long backup is s
 
 **A purge is not enough on 3.5.0.** There it first waits for the pass to end, and the thread that waits is the one that forwards. Packets were held for 72 to 117 ms, which only the lab's deep queues survive.
 `dpctl/del-flows` does not wait. With that at once, and the purge 200 ms later, the last row lost 5 to 21 ms on 3.5.0, and held no packet longer than 21. So that is what an agent should ask for, on every release.
+On 3.1.0 the same lost 7 to 24 ms.
 
-**Not measured:** the kernel's datapath, since times under emulation mean nothing, and a frozen switch just after an ingress, where BFD's 40 ms and the emptying add up.
+## What is missed
+
+**A frozen switch just after an ingress.** BFD's 40 ms and the emptying add up. With `del-flows` that lost 39 to 58 ms on 3.1.0 and 38 to 52 on 3.5.0, so 5 of 16 failures were over the target.
+Part of that is the start of `ovs-appctl`, which an agent does not need. With no agent it lost 197 to 283 ms on 3.1.0.
+
+**A BFD session that has just returned is slow.** My first runs of that case lost up to 562 ms. Listing the 5,000 cache entries between failures stalled the bridge, and its sessions fell. They were back within a second or so, but
+then took 340 to 460 ms to notice the freeze. The measurement now lists them last. Any false alarm opens the same gap.
+
+**Not measured:** the kernel's datapath, since times under emulation mean nothing, and a waypoint.

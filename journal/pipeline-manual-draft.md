@@ -62,11 +62,12 @@ Parallel links share the load by flow, in eight parts. In user space the hash le
 When an adjacency has no live link, the switch sends the packet round the next switch, or else round the link. It takes only a backup that was laid for the packet's class of constraints.
 A backup never skips a waypoint, and a packet on one takes no other.
 
-| Loss with 5,000 services, on Open vSwitch 3.1.0 and 3.5.0 | With the agent | With no agent |
+| Loss with 5,000 services, on Open vSwitch 3.1.0 and 3.5.0 | If the cache is emptied, as the agent does | If not |
 |---|---|---|
 | A transit switch's link loses its carrier | up to 10 ms | up to 9 ms |
 | Its neighbour goes silent | 32 to 40 ms | 34 to 42 ms |
-| An ingress switch's link loses its carrier | up to 23 ms | 75 to 143 ms |
+| An ingress switch's link loses its carrier | up to 24 ms | 75 to 143 ms |
+| Its neighbour goes silent | 38 to 58 ms | 197 to 283 ms |
 
 `go test ./lab/ovs/trial -run LossAtAFailure -cuts 4` measures these, here in user space on three cores of an AMD EPYC machine.
 

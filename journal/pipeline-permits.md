@@ -26,9 +26,10 @@ A line is refused if any other claim overlaps it. Cutting a prefix out of "every
 
 ## How it is checked
 
-- **Disjoint matches,** on random states. At its eleventh seed this found that a tenant's line and its IP service overlapped on the way back from an appliance.
+- **Disjoint matches,** on random states, 2,000 of them fresh. At its eleventh seed this found that a tenant's line and its IP service overlapped on the way back from an appliance.
 - **No action follows a look-up,** but for the backups'. Without that, disjoint permits are not enough: a miss would leave a register half filled.
-- **Flows, groups and meters lost at random,** under the packets of eight services, on six real switches.
+- **Flows, groups and meters lost at random,** under the packets of eight services, on six real switches. In 1,000 rounds of a fresh seed on Open vSwitch 3.1.0, none of 46,000 frames strayed,
+  and 9,788 of the 28,000 lawful ones arrived. It also passes, in 24 rounds, on 3.5.0 and on the kernel's datapath.
 - **Two planted leaks,** prefixes ranked by priority and a filter that fails open. With the losses aimed at random stages they showed in the rounds 18 and 70. The test aims at the leak's stage, to be short.
-- **Five guards taken out in turn:** the check of a short fragment, the meter, the mark of a delivered packet, the check of a hidden tag, and the ticket's address. Each failed its trial.
+- **Six guards taken out in turn:** the checks of a short fragment and of IPv6's protocol, the meter, the mark of a delivered packet, the check of a hidden tag, and the ticket's address. Each failed its trial.
   The first would not have at first: my short fragment overwrote its own label, so the judge ignored it.

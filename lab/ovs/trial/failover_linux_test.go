@@ -140,16 +140,17 @@ func TestLossAtAFailure(t *testing.T) {
 				}))
 				defer s.hasten.Store(nil)
 				var lost, delays, returns []int64
-				var entries [2]int
-				for range *cuts {
+				var entries int
+				for cut := range *cuts {
 					var repair func()
 					o := n.stream(frames, 1200*time.Millisecond, 1600*time.Millisecond, func() { repair = failure.fail() })
-					entries[1] = len(n.cache(failure.at))
+					if cut == *cuts-1 { // Listing thousands of entries stalls a bridge for longer than BFD allows.
+						entries = len(n.cache(failure.at))
+					}
 					back := n.stream(frames, 300*time.Millisecond, 2500*time.Millisecond, repair)
-					entries[0] = len(n.cache(failure.at))
 					lost, delays, returns = append(lost, o.span.Milliseconds()), append(delays, o.delay.Milliseconds()), append(returns, back.span.Milliseconds())
 				}
-				t.Logf("lost %v ms, delayed %v, at the return lost %v; %s caches %d entries, and %d on the backup", lost, delays, returns, failure.at, entries[0], entries[1])
+				t.Logf("lost %v ms, delayed %v, at the return lost %v; on the backup %s cached %d entries", lost, delays, returns, failure.at, entries)
 			})
 		}
 	}
