@@ -13,6 +13,8 @@ import (
 const (
 	applied  = pb.WriteResult_WRITE_RESULT_APPLIED
 	conflict = pb.WriteResult_WRITE_RESULT_CONFLICT
+	// outOfTurn is no outcome: the write took up its number, and did nothing. The listings and the receipts show if it did more.
+	outOfTurn = pb.WriteResult_WRITE_RESULT_UNSPECIFIED
 )
 
 // ledger has an application's services after each of its writes, by that write's version.
@@ -62,7 +64,7 @@ func (v *verdict) judgeWrites() {
 		for _, rival := range ledgers[grants[1-own].name].during(a.Version) {
 			right = append(right, grants[own].results(a.Write, before[a.Write], rival.value)...)
 		}
-		v.expect(outcomes, slices.Contains(right, a.Result), "%v came to %v in version %d, and not to %v, after %v", a.Write, a.Result, a.Version, right, before[a.Write])
+		v.expect(outcomes, a.Result == outOfTurn || slices.Contains(right, a.Result), "%v came to %v in version %d, and not to %v, after %v", a.Write, a.Result, a.Version, right, before[a.Write])
 		takers := 0
 		for _, l := range ledgers {
 			takers += l.at(a.Version).count(func(s service) bool { return s.Prefix == contested })
@@ -87,9 +89,11 @@ func (v *verdict) judgeWriteReceipts() (lapsed bool) {
 		id := a.Write.Operations[len(a.Write.Operations)-1].Remove
 		w := sent[id]
 		v.expect(once, w.Application == a.Write.Application && slices.EqualFunc(w.Operations, a.Write.Operations, sameOperation), "nobody sent %v", a.Write)
-		v.expect(once, w.Outcome != failed, "the write %s failed, and is in version %d", id, a.Version)
 		v.expect(once, kept[id].Write == nil, "the write %s is in versions %d and %d", id, kept[id].Version, a.Version)
-		kept[id] = a
+		if a.Result != outOfTurn {
+			v.expect(once, w.Outcome != failed, "the write %s failed, and is in version %d", id, a.Version)
+			kept[id] = a
+		}
 	}
 	for _, w := range v.Writes {
 		if a := kept[w.ID]; w.Outcome == saved {
