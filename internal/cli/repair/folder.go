@@ -25,6 +25,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
 	"github.com/cairn-sdn/cairn/internal/storage/store"
 	"github.com/cairn-sdn/cairn/internal/storage/vfs"
+	"github.com/cairn-sdn/cairn/internal/storage/volume"
 )
 
 const controllerHelp = "CONTROLLER is a controller's " + config.ControllerFile + ", or the folder that holds it."
@@ -54,6 +55,9 @@ func locate(path string) (controller, error) {
 	}
 	c, err := config.LoadController(path)
 	if err != nil {
+		return controller{}, err
+	}
+	if err := (volume.Note{Dir: c.DataDir, Trust: c.Trust}).Check(); err != nil { // An old copy in the bare mount point would pass for the folder.
 		return controller{}, err
 	}
 	genesis := install.Genesis(c.Genesis, c.Lineage)

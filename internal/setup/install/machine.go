@@ -21,6 +21,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/storage/store"
 	"github.com/cairn-sdn/cairn/internal/storage/vfs"
+	"github.com/cairn-sdn/cairn/internal/storage/volume"
 )
 
 // ticketFile holds a new controller's first incarnation until Join spends it. A data folder says
@@ -122,7 +123,7 @@ func Join(dir, genesisPath string, lineage *cert.Lineage) (*cert.Member, error) 
 	if err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(CheckUser(dir), CheckUser(conf.DataDir)); err != nil {
+	if err := cmp.Or(CheckUser(dir), CheckUser(conf.DataDir), volume.Note{Dir: conf.DataDir, Trust: conf.Trust}.Check()); err != nil {
 		return nil, err
 	}
 	incarnation, err := config.ReadFile(filepath.Join(dir, ticketFile), 64)
