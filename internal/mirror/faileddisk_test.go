@@ -35,18 +35,9 @@ func TestAMirrorCountsWhatItsFailedDiskMissesAndSetsUpTheNextOne(t *testing.T) {
 
 // A folder stands in the place of the archive's trust file, and its open log can still grow.
 func TestAnArchiveTakesNoBlockOfAnEpochThatItCannotSave(t *testing.T) {
-	outlastUnwritable(t, filepath.Join(config.ArchiveFolder, config.TrustFile))
-}
-
-// By default the mirror's own trust file is on the archive's disk, and fails with it.
-func TestAMirrorWithAnArchiveOutlastsTheFailureOfItsOwnTrustFile(t *testing.T) {
-	outlastUnwritable(t, config.TrustFile)
-}
-
-func outlastUnwritable(t *testing.T, trust string) {
 	cluster := sample(t)
 	m := follow(t, cluster, true)
-	blocked := filepath.Join(m.dir, trust)
+	blocked := filepath.Join(m.dir, config.ArchiveFolder, config.TrustFile)
 	must.Pass(t, errors.Join(os.Remove(blocked), os.Mkdir(blocked, 0o700)))
 	last, _ := cluster.Remove(7)
 	cluster.Publish(last)
@@ -56,6 +47,59 @@ func outlastUnwritable(t *testing.T, trust string) {
 	if epoch := must.Get(config.ReadTrust(blocked)).Roster().Epoch; epoch != 2 {
 		t.Errorf("its trust file is of epoch %d", epoch)
 	}
+}
+
+func TestAMirrorWithAnArchiveOutlastsTheFailureOfItsOwnTrustFile(t *testing.T) {
+	cluster := sample(t)
+	m := follow(t, cluster, true)
+	blocked := filepath.Join(m.dir, config.TrustFile)
+	must.Pass(t, errors.Join(os.Remove(blocked), os.Mkdir(blocked, 0o700)))
+	m.enterEpoch2(cluster)
+	must.Pass(t, os.Remove(blocked))
+	awaitEpoch2(t, blocked)
+}
+
+func TestAnArchiveOpensAfterItsTrustFilesWerePutBackAnEpoch(t *testing.T) {
+	cluster := sample(t)
+	m := follow(t, cluster, true)
+	own, archived := filepath.Join(m.dir, config.TrustFile), filepath.Join(m.dir, config.ArchiveFolder, config.TrustFile)
+	founding := must.Get(config.ReadTrust(own))
+	m.enterEpoch2(cluster)
+	must.Pass(t, errors.Join(config.SaveTrust(own, founding), config.SaveTrust(archived, founding)))
+	cluster.Certify()
+	awaitEpoch2(t, archived)
+	m.stop()
+	m.start()
+	m.await(cluster.Head.Header.Version(), false)
+	awaitEpoch2(t, own)
+}
+
+// enterEpoch2 returns once the archive has written blocks of that epoch.
+func (m *running) enterEpoch2(cluster *standin.Cluster) {
+	last, _ := cluster.Remove(7)
+	cluster.Publish(last)
+	for range 2 { // The first growth may be of earlier blocks.
+		before := m.logged()
+		must.Await(m.t, "the archive grows", func() bool {
+			cluster.Certify()
+			m.await(cluster.Head.Header.Version(), false)
+			return m.logged() > before
+		})
+	}
+}
+
+func (m *running) logged() (bytes int64) {
+	for _, path := range must.Get(filepath.Glob(filepath.Join(m.dir, config.ArchiveFolder, "*.log"))) {
+		bytes += must.Get(os.Stat(path)).Size()
+	}
+	return bytes
+}
+
+func awaitEpoch2(t *testing.T, trust string) {
+	must.Await(t, trust+" gets the new roster", func() bool {
+		saved, err := config.ReadTrust(trust)
+		return err == nil && saved.Roster().Epoch == 2
+	})
 }
 
 func TestAnArchiveWaitsForItsVolumeToBeMountedAgain(t *testing.T) {
@@ -149,8 +193,5 @@ func TestAMirrorWithNoArchiveOutlastsTheFailureOfItsTrustFile(t *testing.T) {
 	cluster.Certify()
 	m.await(cluster.Head.Header.Version(), false)
 	must.Pass(t, os.Remove(blocked))
-	must.Await(t, "it saves the new roster", func() bool {
-		saved, err := config.ReadTrust(blocked)
-		return err == nil && saved.Roster().Epoch == 2
-	})
+	awaitEpoch2(t, blocked)
 }

@@ -67,7 +67,6 @@ type Mirror struct {
 // Open reads the archive, if there is one, and takes the mirror's addresses. The caller must call Run.
 func Open(conf *config.Mirror, log *slog.Logger) (_ *Mirror, err error) {
 	m := &Mirror{config: conf, log: log, census: census.New(new(forwarding.Deriver)), leapt: make(chan struct{}, 1)}
-	m.rosters.unsaved = map[string]bool{}
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, m.close())
@@ -99,7 +98,7 @@ func Open(conf *config.Mirror, log *slog.Logger) (_ *Mirror, err error) {
 	if err != nil {
 		return nil, err
 	}
-	m.keepRoster(lineage)
+	m.keepRoster(lineage, lineage.Roster().Hash != conf.Lineage.Roster().Hash)
 	following := follow.Config{
 		Identity: transport.NewIdentity(conf.Key), Dial: transport.TCP{}.Dial, Lineage: lineage, Head: head,
 		Routes: true, Flows: true, FeedBytes: feedBytes, Log: log, Advanced: m.advanced, Entered: m.entered, Caught: m.caught,
@@ -149,7 +148,7 @@ func (m *Mirror) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	next.keepRoster(found.way, conf.Trust)
+	next.keepRoster(found.way, true)
 	return next.Run(ctx)
 }
 
@@ -176,7 +175,7 @@ func (m *Mirror) run(ctx context.Context) error {
 	chores := []func(context.Context){m.keepTrust}
 	if m.archive != nil {
 		group.Go(func() error { return m.claim(running) })
-		chores = []func(context.Context){m.flush, m.fill, m.scrub}
+		chores = append(chores, m.flush, m.fill, m.scrub)
 	}
 	for _, tend := range chores {
 		group.Go(func() error {

@@ -1,9 +1,11 @@
 package mirror
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
+	"os"
 	"path/filepath"
 	"sync"
 	"time"
@@ -76,36 +78,33 @@ func linkAfter(l *pb.LinkDifference) *pb.LinkInfo {
 
 func (m *Mirror) entered(lineage *cert.Lineage) error {
 	m.log.Info("entered a new epoch", "epoch", lineage.Roster().Epoch, "controllers", lineage.Roster().N())
-	m.keepRoster(lineage, m.config.Trust)
+	m.keepRoster(lineage, true)
 	return nil
 }
 
-// rosters has the newest lineage, and the trust files that are yet to get it.
+// rosters has the newest lineage.
 type rosters struct {
 	sync.Mutex
-	newest  *cert.Lineage
-	unsaved map[string]bool
+	newest *cert.Lineage
+	// unsaved says that the mirror's own trust file is yet to get it.
+	unsaved bool
 }
 
-// keepRoster saves a lineage at some paths, and in the archive. A file that cannot be written waits for flush or keepTrust.
-func (m *Mirror) keepRoster(lineage *cert.Lineage, paths ...string) {
-	r := &m.rosters
-	r.Lock()
-	defer r.Unlock()
-	r.newest = lineage
-	for _, path := range paths {
-		r.unsaved[path] = true
-	}
+// keepRoster saves a lineage in the archive, and in the trust file if it is news to that. What cannot be written waits for flush or keepTrust.
+func (m *Mirror) keepRoster(lineage *cert.Lineage, news bool) {
+	m.rosters.Lock()
+	m.rosters.newest, m.rosters.unsaved = lineage, news
+	m.rosters.Unlock()
+	_ = m.saveTrust() // The next try reports a failure.
 	if m.archive != nil {
-		r.unsaved[m.archivedTrust()] = true
+		_ = m.saveArchivedTrust()
 	}
-	_ = r.save() // The next try reports it.
 }
 
-// keepTrust is for a mirror with no archive, which can learn the roster again from those in an old trust file.
+// keepTrust holds nothing up: a start learns the roster again from the archive, or from the controllers in an old trust file.
 func (m *Mirror) keepTrust(ctx context.Context) {
 	for failing := false; elapsed.Pause(ctx, flushEvery); {
-		err := m.retryRosters()
+		err := m.saveTrust()
 		if err != nil && !failing {
 			m.log.Error("the trust file is out of date; reads go on", "error", err)
 		}
@@ -113,9 +112,34 @@ func (m *Mirror) keepTrust(ctx context.Context) {
 	}
 }
 
+func (m *Mirror) saveTrust() (err error) {
+	r := &m.rosters
+	r.Lock()
+	defer r.Unlock()
+	if r.unsaved {
+		err = config.SaveTrust(m.config.Trust, r.newest)
+		r.unsaved = err != nil
+	}
+	return err
+}
+
 func (m *Mirror) archivedTrust() string { return filepath.Join(m.config.DataDir, config.TrustFile) }
 
-// prepareFlush fails while the archive must take no block.
+// saveArchivedTrust goes by what the file holds, since it may be on a new disk, or have been put back from an old copy.
+func (m *Mirror) saveArchivedTrust() error {
+	r := &m.rosters
+	r.Lock()
+	defer r.Unlock()
+	if held, _ := os.ReadFile(m.archivedTrust()); bytes.Equal(held, r.newest.Bytes()) {
+		return nil
+	}
+	if err := config.SaveTrust(m.archivedTrust(), r.newest); err != nil {
+		return fmt.Errorf("cannot save the roster: %w", err)
+	}
+	return nil
+}
+
+// prepareFlush fails while the archive must take no block. A start would refuse one of an epoch that it has no roster for.
 func (m *Mirror) prepareFlush() error {
 	if err := m.volume.Check(); err != nil {
 		return err
@@ -123,30 +147,7 @@ func (m *Mirror) prepareFlush() error {
 	if err := m.followVolume(); err != nil {
 		return err
 	}
-	return m.retryRosters()
-}
-
-// retryRosters writes the trust files that could not be written before. The archive takes no block until then, as a start
-// would refuse one of an epoch that they lack. One that has stalled may be on a new disk.
-func (m *Mirror) retryRosters() error {
-	r := &m.rosters
-	r.Lock()
-	defer r.Unlock()
-	if m.archive != nil && m.archive.Stalled() {
-		r.unsaved[m.archivedTrust()] = true
-	}
-	return r.save()
-}
-
-func (r *rosters) save() (failure error) {
-	for path := range r.unsaved {
-		if err := config.SaveTrust(path, r.newest); err != nil {
-			failure = fmt.Errorf("cannot save the new roster: %w", err)
-		} else {
-			delete(r.unsaved, path)
-		}
-	}
-	return failure
+	return m.saveArchivedTrust()
 }
 
 func (m *Mirror) caught(name string, err error) {

@@ -2,7 +2,6 @@ package mirror
 
 import (
 	"context"
-	"path/filepath"
 	"sync"
 	"time"
 
@@ -41,15 +40,15 @@ func (m *Mirror) seekStraighter(ctx context.Context, taken *cert.Lineage) (found
 	return found
 }
 
-// archivedLineage returns the way to the trust file's newest roster that the archive's blocks are of. If the trust
+// archivedLineage returns the way that the archive's blocks are of, to the newest roster in its copy or in the trust file. If the trust
 // file's own is straighter, it first makes the archive fit that.
 func (m *Mirror) archivedLineage() (*cert.Lineage, error) {
-	trusted, path := m.config.Lineage, filepath.Join(m.config.DataDir, config.TrustFile)
-	taken, err := config.ReadTrust(path)
+	trusted := m.config.Lineage
+	taken, err := config.ReadTrust(m.archivedTrust())
 	if err == nil {
 		taken, err = taken.Join(trusted)
 	}
-	switch usable := err == nil && m.config.Archive && taken.Founders() == trusted.Founders() && taken.Roster().Hash == trusted.Roster().Hash; {
+	switch usable := err == nil && m.config.Archive && taken.Founders() == trusted.Founders(); {
 	case !usable:
 		return trusted, nil // A missing or damaged copy is written afresh.
 	case !trusted.Straightens(taken):

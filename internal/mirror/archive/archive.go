@@ -168,7 +168,7 @@ func (a *Archive) load(lineage *cert.Lineage) (durable.Head, error) {
 	a.base.Store(snapshotOf(head, lineage))
 	if head.Certificate != nil && !lineage.GivenUp(head.Header) {
 		if certified, err := lineage.VerifyCommit(head.Certificate); err != nil || certified != head.Header {
-			return head, fmt.Errorf("the trust file does not vouch for its version %d: %w", head.Header.Version(), cmp.Or(err, errDamaged))
+			return head, fmt.Errorf("the trust file does not vouch for its version %d: %w; give the mirror a reader's present trust file", head.Header.Version(), cmp.Or(err, errDamaged))
 		}
 	}
 	return head, nil
