@@ -98,6 +98,8 @@ func (a *attempt) step(ctx context.Context) (asOf client.AsOf, done bool, err er
 	case tip != follows:
 		err := a.fate(ctx, tip, asOf.Version)
 		return asOf, err != nil || a.cluster.Membership().Epoch >= head.Roster.Epoch, err
+	case !a.Change.OnCall && head.Rules() != a.Base.Rules():
+		return asOf, true, fmt.Errorf("the change can never apply: an earlier cairnctl drafted it, which knows nothing of rules version %d. Draft it again with this one", head.Rules())
 	}
 	if err := a.CheckUnwithdrawn(); err != nil {
 		return asOf, true, err

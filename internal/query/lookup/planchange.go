@@ -95,6 +95,9 @@ func (w *editWriter) trust(edit *pb.PlanEdit) {
 		}
 		w.add("changes need %d of the operators %s", roster.Threshold, strings.Join(operators, " "))
 	}
+	if edit.Rules != 0 {
+		w.add("finalize the upgrade to rules version %d", edit.Rules)
+	}
 	for _, member := range edit.Pardons {
 		w.add("pardon %s", cmp.Or(w.plan.Controller(ident.Member(member)), new(plan.Controller)).Name)
 	}
