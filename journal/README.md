@@ -115,6 +115,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [service-status](service-status.md), [judging-services](judging-services.md), [lists-of-services](lists-of-services.md): How operators, and the lab, learn whether services are carried and protected.
 - [open-vswitch](open-vswitch.md): How the agent drives a bridge.
 - [pipeline-contract](pipeline-contract.md): What passes between the controllers and a bridge.
+- [judging-source-routes](judging-source-routes.md): The lab's judge of source-routed services, and what it found in the deriver.
 - [pipeline-permits](pipeline-permits.md): Every flow is a permit, what nested claims cost, and how both are checked.
 - [pipeline-header](pipeline-header.md): The path in the packet, and what Linux would not do with it.
 - [pipeline-failover](pipeline-failover.md): Backups with no groups, and why Open vSwitch 3.5.0 was slow.
