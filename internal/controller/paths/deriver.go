@@ -16,8 +16,8 @@ import (
 // A round's work is counted in searches for a route. What is over these bounds waits for a later round.
 const (
 	repairWork, layWork, moveWork, reviewWork = 2048, 1024, 1024, 1024
-	// mendWork is in searches for a backup.
-	mendWork = 1024
+	// mendWork is in searches for a backup, and mendedServices is about how many are looked at for them.
+	mendWork, mendedServices = 1024, 8192
 )
 
 // These are in microseconds, as block time is.
@@ -86,7 +86,8 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 
 // urgent returns the services that do not deliver, or must leave a link, and for which something can be done: those that have had a
 // path, and those that have not. In a disaster most have no route at all, and they must not use up the others' share of the round.
-func (w *work) urgent() (repairs, unlaid []*service) {
+func (w *work) urgent() (_, _ []*service) {
+	var repairs, unlaid []*need
 	if len(w.broken) > 0 {
 		w.mapIslands()
 	}
@@ -94,12 +95,12 @@ func (w *work) urgent() (repairs, unlaid []*service) {
 		switch n := &w.broken[i]; {
 		case !n.withheld && !w.mayConnect(n):
 		case n.unlaid:
-			unlaid = append(unlaid, n.service)
+			unlaid = append(unlaid, n)
 		default:
-			repairs = append(repairs, n.service)
+			repairs = append(repairs, n)
 		}
 	}
-	return repairs, unlaid
+	return w.foremost(repairs, mendedServices), w.foremost(unlaid, layWork)
 }
 
 // serve sees to the first services of a list, within a bound.

@@ -50,6 +50,24 @@ func (r Round) fairly(services []*service) []*service {
 	return services
 }
 
+// foremost returns the services of some needs, less most of those that fairly would put after the first so many. That
+// spares a round the sorting of a whole network's.
+func (r Round) foremost(needs []*need, wanted int) (services []*service) {
+	counts := map[ident.Application]uint64{}
+	for i := 0; len(needs) > 2*wanted && i < len(needs); i++ {
+		counts[needs[i].owner]++
+	}
+	for _, n := range needs {
+		if place := uint64(scatter(uint32(n.from)) - uint32(r.Tick)*golden); len(counts) == 0 || place*counts[n.owner]>>32 < 2*uint64(wanted) {
+			services = append(services, n.service)
+		}
+	}
+	if len(services) < min(wanted, len(needs)) { // They start at few switches.
+		return r.foremost(needs, len(needs))
+	}
+	return services
+}
+
 // scatter is a bijection that takes neighbouring numbers far apart.
 func scatter(n uint32) uint32 {
 	n *= 0x85ebca6b

@@ -62,6 +62,7 @@ type agenda struct {
 // need is a broken service. It repeats all that each round asks of every one, since a disaster leaves a hundred thousand.
 type need struct {
 	service          *service
+	owner            ident.Application
 	from, to         ident.Switch
 	roles            roleSet
 	withheld, unlaid bool
@@ -74,7 +75,7 @@ func (a *agenda) setBroken(s *service, is bool) {
 		a.broken[last], a.broken, s.slot = need{}, a.broken[:last], 0
 	}
 	if is {
-		a.broken = append(a.broken, need{s, s.From, s.To, s.roles, s.withheld, len(s.held) == 0 || s.paired && len(s.turns) == 0 && !s.begun})
+		a.broken = append(a.broken, need{s, s.Owner, s.From, s.To, s.roles, s.withheld, len(s.held) == 0 || s.paired && len(s.turns) == 0 && !s.begun})
 		s.slot = len(a.broken)
 	}
 }
