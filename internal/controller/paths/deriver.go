@@ -15,9 +15,9 @@ import (
 
 // A round's work is counted in searches for a route. What is over these bounds waits for a later round.
 const (
-	repairWork, layWork, moveWork, reviewWork = 2048, 1024, 1024, 1024
+	repairWork, layWork, moveWork, reviewWork = 1024, 1024, 1024, 1024
 	// mendWork is in searches for a backup, and mendedServices is about how many are looked at for them.
-	mendWork, mendedServices = 1024, 8192
+	mendWork, mendedServices = 512, 8192
 )
 
 // These are in microseconds, as block time is.
