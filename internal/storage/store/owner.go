@@ -21,11 +21,11 @@ const (
 	snapshotFile = "snapshot"
 )
 
-// Vital reports whether a file of a data folder bears on what its controller has promised. The others are copies and hints.
+// Vital reports whether a file of a data folder bears on what its controller has promised, or keeps other programs out. The others are copies and hints.
 func Vital(name string) bool {
 	name = strings.TrimSuffix(name, vfs.TempSuffix)
 	_, segment := wal.ParseName(name)
-	return segment || slices.Contains([]string{ownerFile, sealFile, snapshotFile, snapshotFile + ".a", snapshotFile + ".b"}, name)
+	return segment || slices.Contains([]string{ownerFile, lockFile, sealFile, snapshotFile, snapshotFile + ".a", snapshotFile + ".b"}, name)
 }
 
 // The owner file is one line of text, and then that line's CRC-32 on a second.

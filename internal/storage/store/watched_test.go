@@ -86,3 +86,21 @@ func TestAnOpenFolderNoticesItsLogPutBackInPlace(t *testing.T) {
 		}
 	}
 }
+
+// Another process could then open the folder, or seal it, while this one votes.
+func TestAWatchedFolderNoticesThatItsLockIsDeleted(t *testing.T) {
+	s, dir := newScript(1), t.TempDir()
+	must.Pass(t, Create(vfs.OS{}, dir, s.owner, 1))
+	watched := vfs.Watch(vfs.OS{}, dir, Vital)
+	st, _, err := Open(watched, dir, s.owner, s.Genesis)
+	must.Pass(t, err)
+	defer st.Close()
+	if _, _, err := Open(vfs.OS{}, dir, s.owner, s.Genesis); !errors.Is(err, vfs.ErrLocked) {
+		t.Errorf("a second opening ends with %v", err)
+	}
+	must.Pass(t, watched.Verify())
+	must.Pass(t, os.Remove(filepath.Join(dir, lockFile)))
+	if err := watched.Verify(); !errors.Is(err, vfs.ErrChanged) {
+		t.Errorf("it goes on with no lock: %v", err)
+	}
+}

@@ -23,6 +23,7 @@ cp -a copy/. $DATA
 cp -r --remove-destination copy/. $DATA
 tar -C copy -cf - . | tar -C $DATA -xf -
 mv copy/*.wal $DATA
+rm $DATA/lock
 for f in $DATA/*.wal; do dd if=/dev/zero of=$f bs=1 count=1 seek=600 conv=notrunc; done
 mount --bind copy/owner $DATA/owner; await 20 ended; umount $DATA/owner
 mv $DATA gone; mv copy $DATA
