@@ -23,7 +23,7 @@
 //     gone, and so can no longer take effect.
 //  3. Only retired chains are removed, unless the plan forbids them.
 //
-// A service that does not deliver has nothing to lose, and gets all its rules in one round.
+// A service that has no chain, or has lost its waypoint, gets all its rules in one round.
 //
 // Under constraints a chain's hops never change, so a packet never takes one leg of one path and the next of another. The two of a
 // diverse pair also reserve their ways before they use them. See [pair].

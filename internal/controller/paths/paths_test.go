@@ -517,3 +517,29 @@ func TestOneOfAPairKeepsOffWhatTheOtherMayStillTurnTo(t *testing.T) {
 		t.Error("no room was made for the spare")
 	}
 }
+
+func TestAPathThatHealsIsNotBrokenByItsRepair(t *testing.T) {
+	w := laid(t, "a-b b-z a-c:20 c-z:20 a-d:90 d-z", "")
+	s := &pb.PlanService{Name: "pay", Prefix: evidence.PrefixBytes(w.pay().Prefix), To: uint32(w.id("z")), Constraints: &pb.ServiceConstraints{MaxCost: 45}}
+	w.change(&pb.PlanEdit{Services: []*pb.PlanService{s}})
+	w.settle()
+	w.cut[wireOf(w.linkTo("b"))], w.device("z").deaf = true, true
+	w.report(paths.Tick, 1)
+	w.decide(nil)
+	clear(w.cut)
+	w.deliver()
+	w.expect("a b z")
+}
+
+func TestNoTwoOwnersShareAClass(t *testing.T) {
+	w := laid(t, "a-b b-z", "")
+	f, s, owners := fabric.New(w.View), *w.pay(), map[segment.Class]bool{}
+	s.Constraints = plan.ConstraintsOf(&pb.ServiceConstraints{AvoidSwitches: []string{"b"}})
+	for s.Owner = 0; s.Owner <= plan.MaxGrants; s.Owner++ {
+		class := f.Terms(&s).Class(new(segment.Chain))
+		if owners[class>>19] || class <= segment.Unprotected {
+			t.Fatalf("owner %d has the class %x", s.Owner, class)
+		}
+		owners[class>>19] = true
+	}
+}

@@ -125,7 +125,7 @@ func (id Identity) Stop(sw ident.Switch, r *segment.Rule) (stop int, ok bool) {
 	return 0, false
 }
 
-// Class returns that of the packets of a chain that was made under these terms. Services that only avoid the same things share
+// Class returns that of the packets of a chain that was made under these terms. An owner's services that only avoid the same things share
 // one. What a cost or a partner allows depends on the path, so there each chain has its own.
 func (t *Terms) Class(c *segment.Chain) segment.Class {
 	if t.Limits == nil {
@@ -135,7 +135,13 @@ func (t *Terms) Class(c *segment.Chain) segment.Class {
 	if t.Limits.MaxCost == 0 && t.Service.DiverseFrom() == "" {
 		hash = first64(sha256.Sum256(append(t.fabric.seed[:len(t.fabric.seed):len(t.fabric.seed)], t.Service.Constraints...)))
 	}
-	return max(segment.Class(hash), segment.Unprotected+1)
+	// The high bits name the owner, or one could search for constraints that have another's class. The first few leave more bits to the hash.
+	const few, fewBits, manyBits = 16, 27, 19
+	owner := segment.Class(t.Service.Owner)
+	if owner >= few {
+		return 1<<31 | (owner-few)<<manyBits | segment.Class(hash>>(64-manyBits))
+	}
+	return max(owner<<fewBits|segment.Class(hash>>(64-fewBits)), segment.Unprotected+1)
 }
 
 // Rule returns the one for a stop of a chain. Hops are those of the leg that starts there.
