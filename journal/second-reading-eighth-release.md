@@ -1,19 +1,21 @@
 # A second reading of the eighth release
 
-A second reader (a model), who wrote none of the changes, read the difference from 5be4ffd7 up to 10b9798e: every changed test, case, oracle and check of CI, and then the product outside the new forwarding packages.
-A verdict rests on reading, unless it says what was run. No seed, load or time limit of a released test has changed.
+A second reader (a model), who wrote none of the changes, read the difference from 5be4ffd7 up to 2fa105f9: every changed test, case, oracle and check of CI, and then the product outside the new forwarding packages.
+A verdict rests on reading, unless it says what was run. No seed, load or time limit of a released test has changed. One new case, `old-copy-over-running-archive`, gave a wait of its set-up 60 s in place of 20.
 
 ## Looser
 
 | Test or check | How | What came of it |
 |---|---|---|
-| CI's second play (not declared) | A Go test, drill or case that fails is played once more if its cores stalled for 100 ms, or the disk for 500 ms, at any time in it. So is a case whose set-up fails. The old CI gave that only to open bugs. The excuse does not ask why the test failed, and a stall is just what brings a race out: a lost write that shows once passes. | Stands. No exit status tells a late answer from a wrong one. The first log is kept and printed, and the summary says `PLAYED AGAIN`. **Read each such log as a failure until it shows a timeout.** |
+| CI's further plays (not declared) | A Go test, drill or case that failed was played once more if it had met a stall, of 100 ms on its cores or 500 ms on the disk. So is a case whose set-up fails. The old CI gave that only to open bugs. The excuse did not ask why the test failed, and a stall is just what brings a race out. | **Narrowed,** by d852ef78: three plays of three must be right, and a crash, a race, a checker's finding and a drill have no excuse. It is still looser than no second play, since no exit status tells a late answer from a wrong one. Read each excused log as a failure until it shows a timeout. |
 | Fuzzing and property tests (not declared) | 10,000 new inputs for each target, and fresh seeds of `rapid`, used to fail the run. The gate now has a stored corpus and one seed, and new inputs are hunts that fail nothing. | Stands. They are still run and reported. A find must become a stored input. |
 | `ovs/seeded-trial` | It is a hunt, and it has shown leaks on starved cores. The old CI did not play it at all. | Stands, with a known issue. |
 | `ovs/lost-farewell-drops-link` | The loss lasted until the agent had exited, and now lasts 100 ms. **The fix does not pass the old script.** On a slow machine the loss can also be over before the signal comes, and the case then passes unearned. | Right. A loss for as long as the agent runs is a one-way cut, which must take the link down. `TestAFarewellOutlastsTheLossThatALinkDoes` does not depend on that race. |
 | The simulator's `checkNamed` | Once a replica says that it has dropped a change, its earlier batches may be left out. The oracle takes the replica's word. | Right: the lane starts afresh by design, and the checks that every report commits are unchanged. Nothing checks that the drop was called for. |
 | The record check's `mayBeShunned` | Either end's revocation excuses a spare link that an answer does not describe. | Right. Five new rows hold the excuse to that. |
 | The record check's `await` | One wait may run out on saturated cores. The run then exits with 3, which does not fail CI. | Right. It never exits with 0, and a breach still gives 1. The old CI did not run it. |
+| The judges of writes, in the record check and in `lab/blackbox` (the second not declared) | A write that is archived with no outcome passes, and may be one whose caller was told that it failed. Neither asks whether its nonce called for that. | Right. Rules 4 make such writes. They stay out of the ledger, so a listing or a receipt shows any effect, and `lab/check` judges the nonces. |
+| `TestAMirrorWithAnArchiveOutlastsTheFailureOfItsOwnTrustFile` | It is inverted: the archive must grow while the mirror's own trust file cannot be written. | Right. The stall was there so that a start could open the archive, and a new test starts it from an old trust file. The stall is still demanded for the archive's own copy. |
 | `TestUpgradeAndGoBackUnderLoadWithALiar` | It leaves out promise 4 and the timed rule of staleness. | It is new. So nothing shows that a rolling upgrade keeps promise 4. |
 | `TestTheCopyEqualsTheKernelAfterAnyCommands`, `router.read` | A survey's error did not fail them. An [earlier reading](leads-paths.md) named the mend, and nobody made it. | **Mended,** and run. |
 | `TestWhatNoRouteShowsIsReported` (not declared) | It no longer failed if the neighbours could not be listed. | **Mended** by the same helper, and run. |
@@ -34,6 +36,8 @@ A verdict rests on reading, unless it says what was run. No seed, load or time l
 | The two tests of NetBox's names | Every old row is there, and is now judged with and without `--by-names`. |
 | `TestApplyReadsTheFencesForAFirstService`, `network.txt` | The refusal stays, and names the service. |
 | `routers/nftables-unseen`, and the agents' capabilities | The case keeps its trigger, and asks for more. The other cases follow the unit. `TestAnUnwritableTrustFileEndsNoController` is stricter too. |
+| `TestAMirrorAndAReaderWhoseKeyIsNotInThePlanSaySo` | It takes three refusals of four, which is when a denial is sure, and now demands the reason. |
+| The tests of `Width`, which have left `agent/ovs` | Only names changed. |
 | `TestUpgradeAllControllersTogether` | It has the same assertions for the same four releases, and a finalize. |
 | `lab/check` | It allows the moves to rules 4, and now demands that the operators have signed for them. |
 | The simulator's excuse for a halt | It covers only a node that is limited to earlier rules than were signed for, which no old test has. |
@@ -50,10 +54,11 @@ A verdict rests on reading, unless it says what was run. No seed, load or time l
 
 | Find | Shown by | What came of it |
 |---|---|---|
+| With its data outside the unit's own folder, a controller could not be backed up: [backup-outside-the-unit](bugs/backup-outside-the-unit.md). | A new case | Fixed. |
 | After a suspension, a stale answer could give an age near zero: [suspension-resets-age](bugs/suspension-resets-age.md). | A new test | Fixed. |
 | A backup tool that puts a file's times back stops a running controller. `cpio -o -a` and `touch` do. `chown`, `chmod`, `rsync -a`, `touch -a` and GNU `tar --atime-preserve` do not. | One run of each, on seven real controllers | Nothing is lost, and it votes again after its restart. The stamp cannot tell this from an old copy that is put back in place, so safety wins. A nightly job of that kind on all seven would stop writes for their restart. |
 | "An unconfirmed write never applies after a later one" is false between two processes that hold one key together. A leap may pass a run that began before it. | `TestAWriteAppliesOnlyInItsRunsOrder` asserts just that. | The manual and the Go comment now promise it only within a process, and across a restart. |
-| Once an upgrade is final, a program of the last release cannot give a stale route or a service's status with fewer than three controllers in reach. It says that it is too old. The steps of an upgrade had only the users of `Client.Copy` rebuilt. | The old `cairnctl`, on a finalized cluster with five controllers stopped | The manual's step must name every program that uses the client. |
+| Once an upgrade is final, a program of the last release cannot give a stale route or a service's status with fewer than three controllers in reach. It says that it is too old. The steps of an upgrade had only the users of `Client.Copy` rebuilt. | The old `cairnctl`, on a finalized cluster with five controllers stopped | The step now names every program that uses the client. |
 | Before Linux 5.19, `kernel.unprivileged_bpf_disabled` refuses every call of `bpf` without `CAP_BPF`. A router's agent then reports that it cannot read `tcx`, which such a kernel lacks, and each audit exits with 3. Its log blames `CAP_NET_ADMIN`. | Reading, and the kernel's patches. No such kernel was at hand. | It errs to the safe side. The manual now says what to give the agent. |
 
 Also run, with nothing wrong: nine reads by the new `cairnctl` of seven old controllers, ducts included; a roll forward and a finalize; then the same reads, a drain and an export by the old `cairnctl`. The old one reads a new backup from before the finalize.

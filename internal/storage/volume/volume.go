@@ -41,20 +41,32 @@ func (p Point) Check() error {
 	return fmt.Errorf("no volume is mounted at %s any more", p)
 }
 
-// origin returns which folder of its file system is mounted. A container has a mount even where its host has a bare mount
-// point, but that is a folder of another file system. A new disk has the same origin as the old one.
-func (p Point) origin() (string, error) {
+// mount returns what is mounted there. Its Root, the origin, says which folder of its file system that is. A container has a mount
+// even where its host has a bare mount point, but that is a folder of another file system. A new disk has the same origin as the old one.
+func (p Point) mount() (*procfs.MountInfo, error) {
 	var stat unix.Statx_t
 	mounts, err := procfs.GetMounts()
 	if err := cmp.Or(p.Check(), err, unix.Statx(unix.AT_FDCWD, string(p), 0, unix.STATX_MNT_ID, &stat)); err != nil {
-		return "", err
+		return nil, err
 	}
 	for _, m := range mounts {
 		if uint64(m.MountID) == stat.Mnt_id {
-			return m.Root, nil
+			return m, nil
 		}
 	}
-	return "", fmt.Errorf("no mount is listed at %s", p)
+	return nil, fmt.Errorf("no mount is listed at %s", p)
+}
+
+// outermost passes over folders that are bound onto themselves. A unit's sandbox has such mounts, and the commands outside it lack them.
+func (p Point) outermost() Point {
+	outer, err := Of(filepath.Dir(string(p)))
+	in, inErr := p.mount()
+	out, outErr := outer.mount()
+	if cmp.Or(err, inErr, outErr) != nil || outer == p || in.MajorMinorVer != out.MajorMinorVer ||
+		in.Root != filepath.Join(out.Root, strings.TrimPrefix(in.MountPoint, out.MountPoint)) {
+		return p
+	}
+	return outer.outermost()
 }
 
 // Note remembers a data folder's volume from one start to the next. It lies beside the trust file, which outlives the volume.
@@ -79,9 +91,9 @@ func (n Note) Check() error {
 		return nil
 	}
 	point, was, _ := strings.Cut(strings.TrimSuffix(noted, "\n"), "\n")
-	is, err := Point(point).origin()
-	if err == nil && is != was {
-		err = fmt.Errorf("%s is now the folder %s of its file system, and was %s", point, is, was)
+	is, err := Point(point).mount()
+	if err == nil && is.Root != was {
+		err = fmt.Errorf("%s is now the folder %s of its file system, and was %s", point, is.Root, was)
 	}
 	if err != nil {
 		return fmt.Errorf("%w: mount the volume of %s, or delete %s if the folder has left it for good", err, n.Dir, n.Path())
@@ -93,14 +105,14 @@ func (n Note) Check() error {
 func (n Note) Save(p Point) error {
 	dir, err := filepath.Abs(n.Dir)
 	own, ownErr := Of(filepath.Dir(n.Path()))
-	if err := cmp.Or(err, ownErr); err != nil || p == own {
-		return err
+	if p = p.outermost(); cmp.Or(err, ownErr) != nil || p == own.outermost() {
+		return cmp.Or(err, ownErr)
 	}
-	origin, err := p.origin()
+	m, err := p.mount()
 	if err != nil {
 		return err
 	}
-	note := dir + "\n" + string(p) + "\n" + origin + "\n"
+	note := dir + "\n" + string(p) + "\n" + m.Root + "\n"
 	if old, _ := os.ReadFile(n.Path()); string(old) == note {
 		return nil
 	}
