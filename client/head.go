@@ -230,7 +230,7 @@ func (c *Client) poll(using uint64) poller {
 				}
 				r := c.askHead(ctx, m, p, &pb.HeadRequest{Using: using})
 				// After a partition it is often the old connection that has failed, and a new one works at once.
-				if r.err != nil && connect.CodeOf(r.err) == connect.CodeUnavailable {
+				if r.err != nil && connect.CodeOf(r.err) == connect.CodeUnavailable && !remote.Denied(r.err) {
 					r = c.askHead(ctx, m, p, &pb.HeadRequest{Using: using})
 				}
 				done()

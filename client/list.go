@@ -133,7 +133,21 @@ func (c *Client) listAfter(ctx context.Context, rest time.Duration, application 
 	if l.took = elapsed.Between(began, time.Now()); l.took > listGood {
 		l.asOf = l.asOf.aged()
 	}
+	if l.err == nil && l.asOf.Stale && c.mirror != nil {
+		l.err = c.mirrorDenied(ctx)
+	}
 	return l
+}
+
+// mirrorDenied returns ErrDenied if the mirror is stale because the controllers refuse it. It says so only to a watch.
+func (c *Client) mirrorDenied(ctx context.Context) error {
+	for _, err := range c.Watch(ctx, AsOf{}, false) {
+		if errors.Is(err, ErrDenied) {
+			return err
+		}
+		break
+	}
+	return nil
 }
 
 // compare fills in what differs from the known services, and returns those that are known then.

@@ -82,6 +82,9 @@ func TestWhatFollowsTheControllersSaysThatItsKeyIsRemoved(t *testing.T) {
 	c.start(c.Names...)
 	c.AwaitReady(c.Names...)
 	c.Change(admitting(key))
+	grant := (&plan.Grant{Name: "shop", Quota: plan.MaxQuota}).Wire()
+	grant.Key = keys.Generate[keys.Application]().Public().Bytes()
+	c.Change(&pb.PlanEdit{Grants: []*pb.PlanGrant{grant}})
 	reader := clientWith(t, c.Dir, key)
 	var local *client.Copy
 	c.Until(func() (err error) {
@@ -94,10 +97,16 @@ func TestWhatFollowsTheControllersSaysThatItsKeyIsRemoved(t *testing.T) {
 	m.start()
 	m.await(1, false)
 	ofCopy, ofMirror := begin(t, "a copy's watch", local.Watch(ctx, client.AsOf{})), begin(t, "a watch of the removed mirror", m.Watch(ctx, client.AsOf{}, false))
+	c.Until(func() error {
+		_, _, err := m.ListServices(ctx, "shop")
+		return err
+	})
+	ofServices := begin(t, "a watch of services at the removed mirror", m.WatchServices(ctx, "shop"))
 
 	c.Change(removing(key))
 	ofCopy()
 	ofMirror()
+	ofServices()
 	for what, read := range map[string]func() (client.AsOf, error){
 		"a read": func() (client.AsOf, error) { return reader.Version(ctx) }, "a sync": func() (client.AsOf, error) { return local.Sync(ctx) },
 	} {

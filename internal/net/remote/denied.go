@@ -1,7 +1,10 @@
 package remote
 
 import (
+	"context"
 	"errors"
+	"net"
+	"syscall"
 
 	"connectrpc.com/connect"
 
@@ -29,3 +32,27 @@ func Denied(err error) bool {
 
 // DeniedByAll reports whether so many denials speak for a cluster in which f controllers may lie, and f more be behind.
 func DeniedByAll(denials, f int) bool { return denials > 2*f }
+
+type dialContext = func(ctx context.Context, network, address string) (net.Conn, error)
+
+// hearingOut dials connections that report a reset only to their reader, after what came before it. Under TLS 1.3 a
+// server refuses a key once the caller has begun to write, and a write that failed would hide that alert.
+func hearingOut(dial dialContext) dialContext {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return heardOut{conn}, nil
+	}
+}
+
+type heardOut struct{ net.Conn }
+
+func (c heardOut) Write(p []byte) (int, error) {
+	n, err := c.Conn.Write(p)
+	if errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ECONNRESET) {
+		return len(p), nil
+	}
+	return n, err
+}

@@ -58,6 +58,7 @@ func Controller(self *transport.Identity, dial transport.DialFunc, m *cert.Membe
 		}
 	}
 	shared, brisk := secure(), secure()
+	shared.DialContext = hearingOut(shared.DialContext)
 	shared.ForceAttemptHTTP2, shared.MaxConnsPerHost, shared.IdleConnTimeout = true, 1, time.Minute
 	shared.HTTP2 = &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: dialTimeout}
 	brisk.MaxConnsPerHost, brisk.MaxIdleConnsPerHost, brisk.IdleConnTimeout = briskConnections, briskConnections, briskIdle
