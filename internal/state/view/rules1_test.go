@@ -65,7 +65,7 @@ func TestLaterRulesAreToldFromDamage(t *testing.T) {
 	n := ring(t)
 	later := evidence.CurrentRules + 1
 	block := n.Propose(1, n.View.Root(), later.Entry().Raw, []byte("\xffa kind of entry that came with them"))
-	if _, err := view.Replay(n.View, []*pb.Block{block}); !errors.Is(err, evidence.TooOldError{Needs: later}) {
+	if _, err := view.Replay(n.View, []*pb.Block{block}); !errors.Is(err, evidence.TooOldError{Needs: later, Knows: evidence.CurrentRules}) {
 		t.Errorf("the replay gives %v", err)
 	}
 	for _, rules := range []evidence.Rules{0, evidence.Rules1, evidence.CurrentRules, later} {
