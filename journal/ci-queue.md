@@ -15,7 +15,7 @@ I first guessed that cases mostly wait, so that two could share a core. They do 
 | 20 at a time, at 5be4ffd7 | 217 | 65 s | 31 s | 2 bugs shown, 8 set-ups failed, 1 ran out of time |
 | By the queue, with one core reserved for each | 253 | 32 s | 28 s | 2 bugs shown, 2 set-ups failed, and the case of a dummy interface |
 
-The means of the first row are of its first 168 metered cases. The second kept its cores 100% busy, so the default is now 1.2 cores for 35 s. About 40 cases state more in their scripts.
+The means of the first row are of its first 168 metered cases. The second kept its cores 100% busy. With 1.2 cores each they were still about 93% busy, so the default is 1.8. About 40 cases state more in their scripts.
 
 The 761 fixed sleeps are not where the time goes. I read the twelve cases outside `ovs` that sleep longest. In each, the long wait is the trigger or the bug's chance: a grant's
 window, an archive's absence, 30 s of counting reports. I replaced three waits that stood for a condition, one of which had failed. About 60 lines still sleep for a second
@@ -46,16 +46,42 @@ or a few after a start or a stop. Most are part of a set-up, whose failure gets 
 | Fuzzing. `fuzzseed` never made runs alike ([fuzzer-compares-remarks](bugs/fuzzer-compares-remarks.md)). | The gate replays 6,824 stored inputs, 394 KB packed, from 6 s of fuzzing for each target. As files in `testdata` they would outnumber the sources. The 10,000 new inputs for each are a hunt. |
 | rapid | Seed 1 in the gate, and a fresh one in a hunt |
 | `ovs/seeded-trial` | A hunt: its seed does not fix its timing. |
-| A set-up that fails, or a stall | One more play, on cores of its own, which decides. The summary names each. |
+| A set-up that fails | One more play, on cores of its own, which decides |
+| A failure beside a stall | Three more plays, which must all be right. The summary prints the first log. |
 
-A stall is measured by the queue's own threads, whatever the job does: 100 ms on one of its cores, or 500 ms for a sync. So that this is no blind rerun, a test program is excused only if
-each test that failed met a stall, a data race never is, and the summary counts the plays that met one. On a machine that others were using, 12 of 150 test jobs did, nearly all of them long ones.
-The measure is still generous for a long case, and it does not see mild crowding: the lost packets above came with no stall.
+A stall is measured by the queue's own threads, whatever the job does: 250 ms on one of its cores, or 500 ms for a sync. A test program is excused only if each test that failed met one.
+A crash, a data race, a checker's violation and the record check never are.
+
+**My first rule was nearly a blind rerun:** one more play after a stall of 100 ms. In the first whole run 476 of 834 plays met such a stall, and it excused four failures, none of which was the machine's doing.
+At 250 ms it is 67 of 834, and 28 of the 59 that took over a minute. A job's own load can cause a stall, and the queue cannot tell lateness from a leak. So a bug that shows one time in ten
+still passes 73% of the runs in which it shows beside a stall. Nor does the measure see mild crowding: the lost packets above came with no stall, before the beats did any work.
 
 Some tests draw from Go's global generator, which has no seed.
 
 **Not done: the clusters' tests on the fake clock.** A controller waits in a `timerfd` and reads datagrams by `recvmmsg`, and an agent opens its own UDP socket. `synctest` counts none of those as blocked.
 All three need a seam in the product first. Those tests wait for conditions, for up to a minute, and get more cores instead.
+
+## The first whole run
+
+At 10b9798e, on 24 cores, beside other work on the machine's other eight. The builds took 69 s, with a warm cache. After 2,215 s all but 9 of 838 jobs had a verdict.
+
+| Stage | Plays | Core-seconds reserved | CPU seconds |
+|---|--:|--:|--:|
+| cases | 506 | 26,297 | 19,859 |
+| race | 104 | 10,118 | 6,192 |
+| test | 150 | 4,417 | 3,523 |
+| planted | 1 | 3,670 | 3,854 |
+| hunt | 53 | 2,196 | 1,608 |
+| upgrade | 5 | 1,470 | 949 |
+| record | 2 | 1,168 | 1,111 |
+| the rest | 13 | 971 | 779 |
+| **All** | 834 | 50,313 | 37,880 |
+
+With 1.8 cores for a case that is about 56,000 core-seconds, or **29 minutes on 32 cores** before builds and second plays. That is computed, not measured.
+
+No case failed, and none of their set-ups did. The 464 that state no length took 18 s on average. `archive-gap-after-burst` finished for the first time, in 270 s on 5.4 cores.
+The three cases that have 24 cores to themselves took 297 s, and kept 8 to 11 of them busy. `dummy-counts-as-delivery` is not judged on this kernel, which has no dummy interfaces.
+The failures were true ones: three tests that other changes had outdated, two judges that did not know a new kind of write, and the mirror's warning below.
 
 ## The record check
 
@@ -71,5 +97,5 @@ CI plays two runs of about 150 s, each on 3.3 cores: one with kills, old disks, 
 - `ovs/seeded-trial`, seed 1, on saturated cores: 197 frames of a service with no port fell to the operator's table 0, 7 s after its first bridge had restarted and a port was replugged.
   A diverse pair shared a switch for 2 frames, 1.5 s after that switch's agent was paused at a full table. Neither matched an open bug.
 - `TestTwoBadLeadersInARow/jam:w1` failed once, with four clusters on four cores. For a minute the robbed switch had 581 flows in the view, and not all of the 456 with receipts. It passed 6 of 6 alone.
-- `TestAMirrorAndAReaderWhoseKeyIsNotInThePlanSaySo` failed 3 of 7. A refusal can arrive as a reset, and the mirror warned only once, so it might never log the true reason.
+- `TestAMirrorAndAReaderWhoseKeyIsNotInThePlanSaySo` failed 3 of 7. A refusal can arrive as a reset, and the mirror warned only once, so it might never log the true reason. It now warns again, and the test passed 40 of 40.
 - An idle controller's 0.12 cores are most of CI's cost for the cases.

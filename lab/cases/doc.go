@@ -10,7 +10,8 @@
 //
 // open.txt lists the cases of open bugs, which must still show them. "sometimes" marks one that needs a race or a kind of machine.
 //
-// A case is taken to keep 1.2 cores busy for 35 s. One that needs much more says so in a line of its script.
+// A case has 1.8 cores reserved, of which most use 1.2, and is taken to last 25 s.
+// One that needs much more says so in a line of its script.
 // A case that holds programs to a time adds "prompt", which puts it before the other jobs on its cores. One that sends a
 // stream of packets has that by itself. With "exclusive" it shares its cores with nothing. "hunt" marks a search
 // whose seed does not fix its course: what it finds is reported, and fails no run.

@@ -17,7 +17,7 @@ import (
 const (
 	beat = 50 * time.Millisecond
 	// A beat is a stall if it comes this late on a core, or waits this long for the disk.
-	lateCore, slowDisk = 100 * time.Millisecond, 500 * time.Millisecond
+	lateCore, slowDisk = 250 * time.Millisecond, 500 * time.Millisecond
 	// A thread that only sleeps is served at once even on a crowded core. So once a second it works, for several of the kernel's turns.
 	spinEvery, spinFor = 20, 12 * time.Millisecond
 	// aftermath is for how long a stall's timeouts and backlog may be felt.

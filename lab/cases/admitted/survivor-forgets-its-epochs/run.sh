@@ -1,5 +1,5 @@
 #!/bin/bash
-# needs: cores=2 seconds=300
+# needs: cores=2 seconds=80
 # The controllers run through many changes of the operators' threshold with no restart. Three are then lost, and the operators follow "Recovering".
 # Right: "Writes resume about 3 s later"; the case allows 20. CONTROL=1: the survivors are restarted once before the recovery.
 . "$(dirname "$0")/../cluster.sh"

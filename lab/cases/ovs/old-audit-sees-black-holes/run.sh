@@ -1,5 +1,4 @@
 #!/bin/bash
-# needs: seconds=150
 # The controllers and agents are new, and cairnctl is still that of 13b75d06, as between steps of the upgrade. The service pay carries, through an ingress filter.
 # CONTROL=1: the agents are still the released ones. RELEASED=FOLDER has the released programs. Right: the old audit reports no fault.
 . "$(dirname "$0")/../../released.sh"

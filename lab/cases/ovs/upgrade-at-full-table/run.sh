@@ -1,5 +1,4 @@
 #!/bin/bash
-# needs: seconds=150
 # w runs the released agent, and its table 0 has no room at all when that is upgraded. The new agent dies, and the tenant's port is taken out and put
 # in again. CONTROL=1: the table has no limit. RELEASED=FOLDER has the released programs.
 # Right: a packet leaves by its own service's port, or not at all, and the service carries once there is room.
