@@ -29,7 +29,7 @@ func (c *Client) PlanHistory(ctx context.Context, before uint64, limit int) (His
 	return c.history(ctx, &pb.HistoryRequest{Plan: true, Before: before, AllEdits: true}, limit)
 }
 
-// WriteHistory is History for an application's saved writes, refused ones too, or only those that name a service.
+// WriteHistory is History for an application's saved writes, refused and superseded ones too, or only those that name a service.
 // The writes are proved, and their outcomes are the mirror's word.
 func (c *Client) WriteHistory(ctx context.Context, application, service string, before uint64, limit int) (History, error) {
 	return c.history(ctx, &pb.HistoryRequest{Application: application, Service: service, Before: before}, limit)

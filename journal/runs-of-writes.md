@@ -25,6 +25,17 @@ A second holder must still leap ahead of a busy one, and a leap names no predece
 Each run's first write stores one more record. A lone Go writer has one run. A voided write counts against the rate, like a refused one.
 A second holder's slowest write, beside one that writes 100 times a second and with receipts that take 150 ms, was 1.06 to 1.38 s in 20 runs before, and 1.06 to 1.52 s in 60 after, on the fake clock.
 
+A checker (a model) later counted the voided writes in two records under faults. A sole holder had none in 2,152, though it gave up 401. Two busy holders of one key had 1,336 in 4,408.
+It also ran one client under both rules, on the fake clock, with batches of 1 to 6 writes about 120 ms apart, three times each:
+
+| Holders | Rules | Numbers used | Writes saved before their predecessor | p50 | p99 |
+|---|---|---|---|---|---|
+| One, 200 writes | 3 or 4 | 200 | 0 | 35 ms | 50 ms |
+| Two, 400 writes | 3 | 477 to 479 | 32 to 39 | 65 to 72 ms | 90 to 142 ms |
+| Two, 400 writes | 4 | 606 to 619 | 0 | 71 to 72 ms | 106 to 154 ms |
+
+So two busy holders pay for their order with 28% more numbers, and one pays nothing. The archive [did not say which writes were voided](bugs/history-hides-superseded-writes.md).
+
 **A wrong guess.** At first a write named its predecessor even if that had been given up. The filler then took that number, and the write was signed twice. It now begins a new run.
 
 Until an upgrade is final the nonce does nothing, so the client keeps the earlier check.

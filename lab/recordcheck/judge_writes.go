@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sort"
 	"strings"
+
+	"github.com/cairn-sdn/cairn/lab/kit/nonces"
 )
 
 func (v *verdict) writes() {
@@ -14,6 +16,7 @@ func (v *verdict) writes() {
 		return
 	}
 	const once, order, outcome, plan = "P33 P137 P139 a write is saved once, as its receipt says", "P143 P144 writes keep their order", "P138 P140 outcomes follow from conditions and grants", "P161 P165 apply tells the truth"
+	const void = "P144 a write is superseded just if its nonce says so"
 	logged, drafted := map[string]uint64{}, map[string]bool{}
 	slices.SortFunc(v.Logged, func(a, b Logged) int { return cmp.Compare(a.Version, b.Version) })
 	v.Logged = slices.DeleteFunc(v.Logged, func(l Logged) bool { return v.givenUp(l.Version) })
@@ -49,18 +52,20 @@ func (v *verdict) writes() {
 	ledgers := map[string]ledger{}
 	for _, app := range apps {
 		ledger, last := ledger{{0, map[string]Service{}}}, Archived{}
+		var log nonces.Log
 		for _, a := range v.Archived {
 			if a.App != app.name || v.givenUp(a.Version) {
 				continue
 			}
 			id := a.Ops[len(a.Ops)-1].Name
 			w := sent[id]
-			// A write that came out of its turn has no outcome, and only takes up its number. It is left out of the ledger and of
-			// what is kept, so the lists of services and the receipts show if it did more.
-			idle := a.Result == 0
-			v.expect(once, w.App == a.App && slices.Equal(w.Ops, a.Ops) && (idle || w.Outcome != "failed") && kept[id].Number == 0, "%+v is saved; sent as %+v; saved before as %+v", a, w, kept[id])
+			v.expect(once, w.App == a.App && slices.Equal(w.Ops, a.Ops) && (a.Superseded || w.Outcome != "failed") && kept[id].Number == 0, "%+v is saved; sent as %+v; saved before as %+v", a, w, kept[id])
 			v.expect(order, a.Version >= last.Version && a.Number > last.Number, "%+v follows %+v", a, last)
-			if last = a; idle {
+			applies := log.Next(a.Number, a.Nonce, a.Entry)
+			v.expect(void, a.Superseded != applies && (applies || a.Result == 0), "%+v follows %+v", a, last)
+			// A superseded write stays out of the ledger and of what is kept, so the lists, watches and receipts show if it did anything.
+			if last = a; a.Superseded {
+				v.checks["P144 superseded writes of "+app.name+" (counted, not judged)"]++
 				continue
 			}
 			kept[id] = a
@@ -133,6 +138,13 @@ func (v *verdict) writes() {
 		l.sorted()
 	}
 	for _, w := range v.Writes {
+		if a, is := kept[w.ID]; is { // So are some that were given up.
+			before := w.After
+			for before != "" && kept[before].Number == 0 {
+				before = sent[before].After
+			}
+			v.expect(order, a.Number > kept[before].Number, "%+v has overtaken %+v", a, kept[before])
+		}
 		if a := kept[w.ID]; w.Outcome == "saved" && !v.givenUp(w.Version) {
 			v.expect(once, a.Number == w.Revision && a.Result == w.Result && a.Version <= w.Version, "%+v is kept as %+v", w, a)
 			v.expect(order, w.Revision > told[w.App].by(w.Began) && w.Revision > sent[w.After].Revision, "%+v has overtaken %+v", w, sent[w.After])

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -46,6 +47,13 @@ func plantAll(load func() *Record) (status int) {
 	}
 	result := func(r *Record, from, to int32) {
 		r.Archived[slices.IndexFunc(r.Archived, func(a Archived) bool { return a.Result == from })].Result = to
+	}
+	// void returns a superseded write that was signed again, and saved.
+	void := func(r *Record) *Archived {
+		slices.SortFunc(r.Archived, func(a, b Archived) int { return cmp.Compare(a.Version, b.Version) }) // The newest may be given up.
+		return &r.Archived[slices.IndexFunc(r.Archived, func(a Archived) bool {
+			return a.Superseded && slices.ContainsFunc(r.Writes, func(w Write) bool { return w.Outcome == "saved" && slices.Equal(w.Ops, a.Ops) })
+		})]
 	}
 	tenant := func(r *Record) *Walk {
 		return &r.Walks[slices.IndexFunc(r.Walks, func(w Walk) bool { return w.Out.Port != "" })]
@@ -117,7 +125,21 @@ func plantAll(load func() *Record) (status int) {
 			}
 		}},
 		{"P33 P137", func(r *Record) { saved(r).Outcome = "failed" }},
+		{"P33 P137", func(r *Record) { a := void(r); a.Superseded, a.Result = false, 1 }}, // It applies twice.
 		{"P143", func(r *Record) { saved(r).Began = time.Hour }},
+		{"P143", func(r *Record) { // A write that was given up applies after the next.
+			w := saved(r)
+			next := r.Writes[slices.IndexFunc(r.Writes, func(n Write) bool { return n.After == w.ID && n.Outcome == "saved" })]
+			w.Outcome, w.After = "unconfirmed", next.ID
+		}},
+		{"P144", func(r *Record) { void(r).Nonce = 7 }},
+		{"P144", func(r *Record) { a := void(r); a.Superseded, a.Result = false, 1 }},
+		{"P138", func(r *Record) { void(r).Superseded = false }}, // The archive does not say what came of it.
+		{"P147", func(r *Record) { // A superseded write's put shows.
+			a := r.Archived[slices.IndexFunc(r.Archived, func(a Archived) bool { return a.Superseded && !a.Ops[0].Remove })]
+			a.Ops[0].Put.Revision = a.Number
+			read(r, func(q *Read) bool { return q.App == a.App && len(q.Services) > 0 }).Services[a.App+"/"+a.Ops[0].Name] = a.Ops[0].Put
+		}},
 		{"P138", func(r *Record) {
 			r.Archived[slices.IndexFunc(r.Archived, func(a Archived) bool { return a.Result == 3 })].Result = 1
 		}},

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"iter"
@@ -382,7 +383,8 @@ func (r *reader) readArchive(ctx context.Context, rng *rand.Rand, version uint64
 		if err == nil {
 			err = pages(func(before uint64) (client.History, error) { return r.WriteHistory(ctx, a.name, "", before, 500) }, func(e *client.LinkEvent) {
 				for _, x := range e.Evidence {
-					archived = append(archived, Archived{a.name, x.Write.Number, e.Version, fromWire(x.Write.Operations), int32(x.Outcome.GetResult())})
+					archived = append(archived, Archived{a.name, x.Write.Number, e.Version, fromWire(x.Write.Operations), int32(x.Outcome.GetResult()),
+						x.Write.Nonce, sha256.Sum256(x.Entry), x.Outcome.GetSuperseded()})
 				}
 			})
 		}

@@ -125,6 +125,9 @@ type Archived struct {
 	Number, Version uint64
 	Ops             []Op
 	Result          int32
+	Nonce           uint64
+	Entry           [32]byte
+	Superseded      bool
 }
 type LinkV struct {
 	Cost, Floor                        uint32

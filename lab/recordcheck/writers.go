@@ -43,13 +43,14 @@ func fromWire(operations []*pb.Operation) (ops []Op) {
 func (a *app) write(ctx context.Context, r *reader, rng *rand.Rand) {
 	var key *string
 	var writer *client.Application
+	var after string
 	believed := map[string]uint64{}
 	for ; ctx.Err() == nil; time.Sleep(*think) {
 		if lull.Load() {
 			continue
 		}
 		if next := a.key.Load(); next != key {
-			key, writer = next, get(r.Application(*next))
+			key, writer, after = next, get(r.Application(*next)), ""
 		}
 		ctx, cancel := context.WithTimeout(ctx, pick(rng, 30*time.Millisecond, 2*time.Second, time.Minute, time.Minute, time.Minute))
 		size := pick(rng, 1, 1, 2, 6)
@@ -74,10 +75,8 @@ func (a *app) write(ctx context.Context, r *reader, rng *rand.Rand) {
 				}
 				operations = append(operations, o)
 			}
-			if operations = append(operations, &pb.Operation{Remove: w.ID}); i > 0 && a.holders == 1 {
-				w.After = writes[i-1].ID
-			}
-			w.Ops = fromWire(operations)
+			operations = append(operations, &pb.Operation{Remove: w.ID})
+			w.Ops, w.After, after = fromWire(operations), after, w.ID
 			writes[i], waits[i] = w, writer.Begin(ctx, operations...)
 		}
 		for i, w := range writes {

@@ -1395,10 +1395,12 @@ func (x *LinkEvidence) GetOutcome() *WriteOutcome {
 type WriteOutcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The SHA-256 hash of the write's entry.
-	Entry         []byte      `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
-	Result        WriteResult `protobuf:"varint,2,opt,name=result,proto3,enum=cairn.v1.WriteResult" json:"result,omitempty"`
-	Operation     uint32      `protobuf:"varint,3,opt,name=operation,proto3" json:"operation,omitempty"`
-	Reason        string      `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	Entry     []byte      `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
+	Result    WriteResult `protobuf:"varint,2,opt,name=result,proto3,enum=cairn.v1.WriteResult" json:"result,omitempty"`
+	Operation uint32      `protobuf:"varint,3,opt,name=operation,proto3" json:"operation,omitempty"`
+	Reason    string      `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	// It came out of its order, did nothing, and has no result. Its writer may have signed it again, with a later number.
+	Superseded    bool `protobuf:"varint,5,opt,name=superseded,proto3" json:"superseded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1459,6 +1461,13 @@ func (x *WriteOutcome) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *WriteOutcome) GetSuperseded() bool {
+	if x != nil {
+		return x.Superseded
+	}
+	return false
 }
 
 // PlanChangeInfo spells out a signed change of the plan.
@@ -1925,12 +1934,15 @@ const file_cairn_v1_mirror_proto_rawDesc = "" +
 	"\x04what\x18\x02 \x01(\tR\x04what\x120\n" +
 	"\x06change\x18\x03 \x01(\v2\x18.cairn.v1.PlanChangeInfoR\x06change\x12%\n" +
 	"\x05write\x18\x04 \x01(\v2\x0f.cairn.v1.WriteR\x05write\x120\n" +
-	"\aoutcome\x18\x05 \x01(\v2\x16.cairn.v1.WriteOutcomeR\aoutcome\"\x89\x01\n" +
+	"\aoutcome\x18\x05 \x01(\v2\x16.cairn.v1.WriteOutcomeR\aoutcome\"\xa9\x01\n" +
 	"\fWriteOutcome\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12-\n" +
 	"\x06result\x18\x02 \x01(\x0e2\x15.cairn.v1.WriteResultR\x06result\x12\x1c\n" +
 	"\toperation\x18\x03 \x01(\rR\toperation\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"}\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x1e\n" +
+	"\n" +
+	"superseded\x18\x05 \x01(\bR\n" +
+	"superseded\"}\n" +
 	"\x0ePlanChangeInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04note\x18\x02 \x01(\tR\x04note\x12\x17\n" +

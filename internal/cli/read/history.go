@@ -112,11 +112,13 @@ func printWrite(p *printer, e *pb.LinkEvidence) {
 		} else {
 			p.line("        remove %s", o.Remove)
 		}
-		if reason := e.Outcome.GetReason(); reason != "" && int(e.Outcome.Operation) == i {
+		if reason := e.Outcome.GetReason(); reason != "" && !e.Outcome.Superseded && int(e.Outcome.Operation) == i {
 			p.line("        REFUSED, and the whole write with it: %s", reason)
 		}
 	}
-	if e.Write != nil && e.Outcome == nil {
+	if e.Outcome.GetSuperseded() {
+		p.line("        SUPERSEDED, and changed nothing: %s", e.Outcome.Reason)
+	} else if e.Write != nil && e.Outcome == nil {
 		p.line("        the archive cannot tell whether it was refused")
 	}
 }

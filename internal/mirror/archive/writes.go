@@ -49,7 +49,11 @@ func outcomesOf(run *pb.CertifiedRun, after *view.View) (outcomes []*pb.WriteOut
 	}
 	return fact.Read(after.Tree(), func(r *fact.Reader) []*pb.WriteOutcome {
 		for e := range writesIn(run.GetBlocks()...) {
-			if o, kept := r.Outcome(after.Plan().GrantNamed(e.Write.Application).ID, e.Write.Number); kept {
+			switch o, kept := r.Outcome(after.Plan().GrantNamed(e.Write.Application).ID, e.Write.Number); {
+			case !kept:
+			case o.Entry.IsZero(): // A reader that knows no Superseded takes an outcome with no reason for applied.
+				outcomes = append(outcomes, &pb.WriteOutcome{Entry: e.ID[:], Superseded: true, Reason: "another write with this key had come between"})
+			default:
 				outcomes = append(outcomes, &pb.WriteOutcome{Entry: o.Entry[:], Result: o.Result, Operation: uint32(o.Operation), Reason: o.Reason})
 			}
 		}
