@@ -125,6 +125,10 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [driver-reconciler](driver-reconciler.md): One pass writes the difference, and what outlives an agent, a daemon and a boot.
 - [driver-links](driver-links.md): Renewing tokens, an orderly stop that the bridge tells of, and proved adjacencies.
 - [driver-switch-over](driver-switch-over.md): What is still to be wired and measured.
+- [adjacency-numbers](adjacency-numbers.md): Numbering links, and the seed of the tags.
+- [chains-and-tags](chains-and-tags.md): Changing a path while decisions are late.
+- [segment-entries](segment-entries.md): How a switch's rules travel.
+- [switching-to-segments](switching-to-segments.md): What the switch-over must still wire.
 
 ## Applications and tenants
 
