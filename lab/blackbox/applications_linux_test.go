@@ -2,6 +2,7 @@ package blackbox
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -37,7 +38,7 @@ func (w *writer) batch(ctx context.Context, size int) {
 		for range pick(w.rng, []int{1, 1, 2, 5}) {
 			next.Operations = append(next.Operations, w.operation())
 		}
-		if next.Operations = append(next.Operations, &pb.Operation{Remove: next.ID}); i > 0 && w.holders == 1 {
+		if next.Operations = append(next.Operations, &pb.Operation{Remove: next.ID}); i > 0 {
 			next.After = writes[i-1].ID
 		}
 		writes[i], waits[i] = next, w.app.Begin(ctx, next.Operations...)
@@ -109,7 +110,7 @@ func (c *cluster) readArchive(mirror *client.Client, version uint64) error {
 			}
 			for _, event := range history.Events {
 				for _, e := range event.Evidence {
-					c.Archived = append(c.Archived, archived{e.Write, event.Version, e.Outcome.GetResult()})
+					c.Archived = append(c.Archived, archived{e.Write, event.Version, e.Outcome.GetResult(), sha256.Sum256(e.Entry), e.Outcome.GetSuperseded()})
 				}
 			}
 			before = history.Next

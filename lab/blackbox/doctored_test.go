@@ -3,6 +3,7 @@ package blackbox
 import (
 	"bytes"
 	"crypto/ed25519"
+	"encoding/binary"
 	"slices"
 	"testing"
 	"time"
@@ -49,7 +50,14 @@ func (r *record) save(application string, number uint64, operations ...*pb.Opera
 	id := portName(len(r.Writes))
 	operations = append(operations, &pb.Operation{Remove: id})
 	r.Writes = append(r.Writes, write{second(1), client.Saved{Revision: number, Version: 5, Root: sampleBlock.Root}, id, application, operations, "", saved, applied})
-	r.Archived = append(r.Archived, archived{&pb.Write{Application: application, Number: number, Operations: slices.Clone(operations)}, 5, applied})
+	r.Archived = append(r.Archived, archived{Write: &pb.Write{Application: application, Number: number, Operations: slices.Clone(operations)}, Version: 5, Result: applied})
+}
+
+// supersede has the last write name one that is not there, and be given up.
+func (r *record) supersede() {
+	a := &r.Archived[len(r.Archived)-1]
+	a.Write.Nonce, a.Superseded, a.Result = binary.BigEndian.Uint64([]byte("follnone")), true, 0
+	r.Writes[len(r.Writes)-1].Outcome = failed
 }
 
 // sample is a right record of a triangle, whose switch s2 is the firewall. Version 5 saves a cost, a flow and two writes, in the second from 1 s.
@@ -65,6 +73,8 @@ func sample() *record {
 	r.Certificates = [][]byte{certify(sampleBlock, 1, 2, 3, 4, 5)}
 	r.save("bank", 1, put("a", contested, "s0", "s2"))
 	r.save("bank", 2, put("a", contested, "s0", "s2"))
+	r.save("shop", 1, put("v", "10.0.0.0/24", "s0", "s2"))
+	r.supersede()
 	r.Reads = []read{
 		{span: second(2), AsOf: asOf, Kind: "network", Facts: map[int]uint64{0: 1, 1: 4, 2: 1}, Streams: map[int]uint64{0: 2}, Last: true},
 		{span: second(3), AsOf: asOf, Routes: []route{{"s0", "s1", 3, []string{"s0", "s2", "s0", "s1"}, []string{"p2", "p2", "p0"}}}},
@@ -149,11 +159,12 @@ func TestEachRuleCatchesADoctoredRecord(t *testing.T) {
 			"no filter": func(r *record) { r.Walks[0].Filters = []int{0} },
 		},
 		once: {
-			"lost":           func(r *record) { r.Archived = r.Archived[:1] },
-			"twice":          func(r *record) { r.Archived = append(r.Archived, r.Archived[1]) },
-			"altered":        func(r *record) { r.Archived[1].Write.Operations[0] = put("a", contested, "s2", "s0") },
-			"said to fail":   func(r *record) { r.Writes[0].Outcome = failed },
-			"another result": func(r *record) { r.Writes[0].Result = conflict },
+			"lost":            func(r *record) { r.Archived = r.Archived[:1] },
+			"twice":           func(r *record) { r.Archived = append(r.Archived, r.Archived[1]) },
+			"altered":         func(r *record) { r.Archived[1].Write.Operations[0] = put("a", contested, "s2", "s0") },
+			"only superseded": func(r *record) { r.Writes[2].Outcome = saved },
+			"said to fail":    func(r *record) { r.Writes[0].Outcome = failed },
+			"another result":  func(r *record) { r.Writes[0].Result = conflict },
 		},
 		ordering: {
 			"a gap":            func(r *record) { r.save("bank", 4) },
@@ -161,11 +172,14 @@ func TestEachRuleCatchesADoctoredRecord(t *testing.T) {
 			"against the time": func(r *record) { r.Writes[0].span = second(2) },
 		},
 		outcomes: {
-			"a false condition": func(r *record) { r.save("bank", 3, &pb.Operation{Remove: "a", IfRevision: new(uint64)}) },
-			"another's traffic": func(r *record) { r.save("shop", 1, put("b", contested, "s0", "s1")); r.Archived[2].Version++ },
-			"a foreign end":     func(r *record) { r.save("bank", 3, put("b", "10.1.0.0/24", "s0", "s1")) },
-			"a foreign prefix":  func(r *record) { r.save("bank", 3, put("b", "10.2.0.0/24", "s0", "s2")) },
-			"no ground":         func(r *record) { r.Archived[1].Result = conflict },
+			"a false condition":  func(r *record) { r.save("bank", 3, &pb.Operation{Remove: "a", IfRevision: new(uint64)}) },
+			"another's traffic":  func(r *record) { r.save("shop", 2, put("b", contested, "s0", "s1")); r.Archived[3].Version++ },
+			"a foreign end":      func(r *record) { r.save("bank", 3, put("b", "10.1.0.0/24", "s0", "s1")) },
+			"a foreign prefix":   func(r *record) { r.save("bank", 3, put("b", "10.2.0.0/24", "s0", "s2")) },
+			"wrongly superseded": func(r *record) { r.Archived[2].Write.Nonce = 7 },
+			"out of its order":   func(r *record) { r.Archived[2].Superseded, r.Archived[2].Result = false, applied },
+			"no outcome":         func(r *record) { r.Archived[2].Superseded = false },
+			"no ground":          func(r *record) { r.Archived[1].Result = conflict },
 			"past the quota": func(r *record) {
 				for i := range 5 {
 					r.save("bank", uint64(3+i), put(portName(i), contested, switchName(4+2*i), "s0"))
@@ -175,7 +189,8 @@ func TestEachRuleCatchesADoctoredRecord(t *testing.T) {
 		listing: {
 			"a lost service":   func(r *record) { r.Reads[2].Services["bank"] = nil },
 			"an early service": func(r *record) { r.Reads[3].Services = r.Reads[2].Services },
-			"two owners":       func(r *record) { r.save("shop", 1, put("b", contested, "s0", "s1")) },
+			"a superseded put": func(r *record) { r.Reads[2].Services["shop"] = services{"v": {"10.0.0.0/24", "s0", "s2", 1}} },
+			"two owners":       func(r *record) { r.save("shop", 2, put("b", contested, "s0", "s1")) },
 		},
 		blame: {
 			"an honest convict": func(r *record) { r.Liars = nil },

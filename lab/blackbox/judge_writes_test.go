@@ -7,14 +7,13 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/cairn-sdn/cairn/lab/kit/nonces"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 const (
 	applied  = pb.WriteResult_WRITE_RESULT_APPLIED
 	conflict = pb.WriteResult_WRITE_RESULT_CONFLICT
-	// outOfTurn is no outcome: the write took up its number, and did nothing. The listings and the receipts show if it did more.
-	outOfTurn = pb.WriteResult_WRITE_RESULT_UNSPECIFIED
 )
 
 // ledger has an application's services after each of its writes, by that write's version.
@@ -57,6 +56,7 @@ func (v *verdict) judgeWrites() {
 		}
 		before[a.Write], ledgers[a.Write.Application] = last.value, append(l, rung[uint64, services]{a.Version, next})
 	}
+	logs := make([]nonces.Log, len(grants))
 	for _, a := range v.Archived {
 		// Within a block, the record does not say which of the other application's writes came first.
 		own := grantOf(a.Write.Application)
@@ -64,7 +64,11 @@ func (v *verdict) judgeWrites() {
 		for _, rival := range ledgers[grants[1-own].name].during(a.Version) {
 			right = append(right, grants[own].results(a.Write, before[a.Write], rival.value)...)
 		}
-		v.expect(outcomes, a.Result == outOfTurn || slices.Contains(right, a.Result), "%v came to %v in version %d, and not to %v, after %v", a.Write, a.Result, a.Version, right, before[a.Write])
+		applies := logs[own].Next(a.Write.Number, a.Write.Nonce, a.Entry)
+		if v.expect(outcomes, a.Superseded != applies, "%v has superseded %v, against its nonce", a.Write, a.Superseded); !applies {
+			right = []pb.WriteResult{pb.WriteResult_WRITE_RESULT_UNSPECIFIED}
+		}
+		v.expect(outcomes, slices.Contains(right, a.Result), "%v came to %v in version %d, and not to %v, after %v", a.Write, a.Result, a.Version, right, before[a.Write])
 		takers := 0
 		for _, l := range ledgers {
 			takers += l.at(a.Version).count(func(s service) bool { return s.Prefix == contested })
@@ -89,9 +93,9 @@ func (v *verdict) judgeWriteReceipts() (lapsed bool) {
 		id := a.Write.Operations[len(a.Write.Operations)-1].Remove
 		w := sent[id]
 		v.expect(once, w.Application == a.Write.Application && slices.EqualFunc(w.Operations, a.Write.Operations, sameOperation), "nobody sent %v", a.Write)
+		v.expect(once, w.Outcome != failed || a.Superseded, "the write %s failed, and is in version %d", id, a.Version)
 		v.expect(once, kept[id].Write == nil, "the write %s is in versions %d and %d", id, kept[id].Version, a.Version)
-		if a.Result != outOfTurn {
-			v.expect(once, w.Outcome != failed, "the write %s failed, and is in version %d", id, a.Version)
+		if !a.Superseded {
 			kept[id] = a
 		}
 	}

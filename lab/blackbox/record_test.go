@@ -103,7 +103,7 @@ type write struct {
 	client.Saved
 	ID, Application string
 	Operations      []*pb.Operation
-	// After is the write that was begun just before it in a batch, by the only holder of the key.
+	// After is the write that was begun just before it in a batch.
 	After   string
 	Outcome outcome
 	Result  pb.WriteResult
@@ -113,6 +113,9 @@ type archived struct {
 	Write   *pb.Write
 	Version uint64
 	Result  pb.WriteResult
+	// Entry is the hash of the write as it was signed.
+	Entry      [32]byte
+	Superseded bool
 }
 
 // mirrorClient is the one that asks the mirror.
