@@ -15,11 +15,11 @@ All seven are fixed. None lost a confirmed write in a run.
 | [removed-key-called-unreachable](bugs/removed-key-called-unreachable.md), [service-watch-hides-removed-mirror](bugs/service-watch-hides-removed-mirror.md), [old-draft-called-safe-to-repeat](bugs/old-draft-called-safe-to-repeat.md) | A lasting refusal looks like a passing fault. |
 | [history-omits-finalize](bugs/history-omits-finalize.md) | The record does not say what a change did. |
 
-Three were a check that one caller made and its siblings did not. A fourth was hidden by a test that asked again until the answer was right.
+Two were a check that one caller made and its siblings did not. Another was hidden by a test that asked again until the answer was right.
 
 ## The upgrade's promises
 
-An application put a new service about three times a second, by the old and the new `cairnctl` in turn, and an old agent added a flow each time. I compared their receipts with the view at the end.
+In the longer trials an application put a new service about twice a second, by the old and the new `cairnctl` in turn, and an old agent added a flow each time. I compared their receipts with the view at the end.
 
 | The manual promises | Tried | Result |
 |---|---|---|
@@ -27,7 +27,7 @@ An application put a new service about three times a second, by the old and the 
 | Finalizing is refused until all are ready | Seven old controllers; one; old mirrors; a draft from before a change of members | Refused each time, with names. `--force` passed only what the table allows. |
 | An old controller that is left behind halts, and an old mirror turns stale | Both, also restarted, and on an empty disk | So they did, and said why. Once upgraded they caught up. Two archives had no gap, and a watch went on across it. |
 | The old release refuses later data | A folder, a backup and an archive | Clear errors. The checksums of the folder and the archive did not change. |
-| A crash around the move is safe | All seven killed during `plan apply`, and two started again as old, 36 times | 24 found the move on every disk, and 11 ended under rules 3. In one no disk had it final, and it then committed. No confirmed put was lost, and nobody was convicted. |
+| A crash around the move is safe | All seven killed during `plan apply`, and two started again as old, 36 times | 23 found the move on every disk, and 12 ended under rules 3. In one no disk had it final, and it then committed. No confirmed put was lost, and nobody was convicted. |
 | A recovery in between | Three lost of a mixed cluster; a new desk, an old and a new signer, old and new newcomers | Nothing lost. The manual says to finish a recovery first, and it worked all the same. |
 | The way back after finalizing is a recovery | Old programs alone, from an earlier backup | It worked, and named the lost finalize. The old mirror refuses its archive, as stated. |
 | An old `cairnctl` does no harm afterwards | Reads, puts, drains, a draft, a signature, a recovery's draft | Puts and drains work. The recovery's draft is refused with the cause. |
