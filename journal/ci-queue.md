@@ -98,4 +98,5 @@ CI plays two runs of about 150 s, each on 3.3 cores: one with kills, old disks, 
   A diverse pair shared a switch for 2 frames, 1.5 s after that switch's agent was paused at a full table. Neither matched an open bug.
 - `TestTwoBadLeadersInARow/jam:w1` failed once, with four clusters on four cores. For a minute the robbed switch had 581 flows in the view, and not all of the 456 with receipts. It passed 6 of 6 alone.
 - `TestAMirrorAndAReaderWhoseKeyIsNotInThePlanSaySo` failed 3 of 7. A refusal can arrive as a reset, and the mirror warned only once, so it might never log the true reason. It now warns again, and the test passed 40 of 40.
+- The hunt in `client` had not ended after 800 s at the lowest priority, when that run was stopped. A hunt is now ended after 20 minutes, and reported, so that it cannot hold up the gate.
 - An idle controller's 0.12 cores are most of CI's cost for the cases.

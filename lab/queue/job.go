@@ -75,8 +75,11 @@ func (j job) niceness() int {
 
 // limit is when a job is taken to hang.
 func (j job) limit() time.Duration {
-	if j.kind.isCase() {
+	switch {
+	case j.kind.isCase():
 		return max(10*time.Minute, 3*j.length)
+	case j.kind == hunt:
+		return 20 * time.Minute
 	}
 	return 45 * time.Minute
 }
