@@ -119,8 +119,9 @@ func (b *book) chain(stops []segment.Stop, shape uint64) *fabric.Chain {
 
 // overstayed returns the removal of the chains of former constraints, once their successor has had its time. The view shows
 // that they keep to the new ones, but a first switch that does not answer may have other hops by now.
+// They go at once if a link is down, since their backups were laid for other terms.
 func (b *book) overstayed(now int64) (steps []step) {
-	if b.current == nil || b.current.Terms == b.Digest || b.Limits == nil ||
+	if b.current == nil || b.current.Terms == b.Digest || b.Limits == nil || !b.service.onBackup &&
 		!slices.ContainsFunc(b.others, func(c *fabric.Chain) bool { return b.Fresh(c) && c.Egress() != nil && now-c.Egress().Date > grace }) {
 		return nil
 	}

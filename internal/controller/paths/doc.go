@@ -23,7 +23,7 @@
 //     gone, and so can no longer take effect.
 //  3. Only retired chains are removed, unless the plan forbids them.
 //
-// A service that has no chain, or has lost its waypoint, gets all its rules in one round.
+// The first holds for a broken path too, which may heal before the ingress takes its step. Only a service with no chain gets all its rules at once.
 //
 // Under constraints a chain's hops never change, so a packet never takes one leg of one path and the next of another. The two of a
 // diverse pair also reserve their ways before they use them. See [pair].

@@ -139,6 +139,11 @@ func (p *pair) steps(search bool) []step {
 		case !other.sound && !other.busy:
 			p.evict(other)
 			other.busy = true
+			fallthrough
+		case !other.sound:
+			if s.service.withheld && p.stations[other.service.From].isolated && p.stations[other.service.To].isolated { // Neither may ever answer.
+				p.evict(s)
+			}
 		}
 	}
 	return p.out
@@ -204,8 +209,10 @@ func (p *pair) targets() (targets [2]*route.Route) {
 			return targets
 		}
 		for i := range p.sides { // The first that can be carries traffic.
-			if targets[i] = p.apart(i, p.pinned(p.sides[1-i])); targets[i] != nil {
-				return targets
+			for _, kept := range [...]route.Route{p.heldByOther(i), p.pinned(p.sides[1-i])} {
+				if targets[i] = p.apart(i, kept); targets[i] != nil {
+					return targets
+				}
 			}
 		}
 		return targets

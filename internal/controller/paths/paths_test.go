@@ -18,6 +18,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
+	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 	"github.com/cairn-sdn/cairn/lab/workload/gen"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -137,10 +138,11 @@ func TestAServiceGoesRoundASwitchThatMendsNothing(t *testing.T) {
 	w.expect("a b e g z")
 }
 
-func TestADeadFirewallIsReplacedInOneRound(t *testing.T) {
+func TestADeadFirewallIsReplacedInTwoRounds(t *testing.T) {
 	w := laid(t, twoFirewalls, "firewall")
 	w.device("f1").dead = true
 	w.expect("")
+	w.step(paths.Tick)
 	w.step(paths.Tick)
 	w.expect("a f2 z")
 }
@@ -209,6 +211,7 @@ func TestAPathLeavesAFirewallThatLosesItsPackets(t *testing.T) {
 	fault := segment.Condition{Kind: segment.ApplianceCutOff, Port: "box"}
 	w.device("f1").faults[fault] = true
 	w.expectStatus(fabric.Stopped, fabric.ApplianceDown, "f1", "box")
+	w.step(paths.Tick)
 	w.step(paths.Tick)
 	w.expect("a f2 z")
 	w.device("f1").faults[fault] = false
@@ -518,19 +521,6 @@ func TestOneOfAPairKeepsOffWhatTheOtherMayStillTurnTo(t *testing.T) {
 	}
 }
 
-func TestAPathThatHealsIsNotBrokenByItsRepair(t *testing.T) {
-	w := laid(t, "a-b b-z a-c:20 c-z:20 a-d:90 d-z", "")
-	s := &pb.PlanService{Name: "pay", Prefix: evidence.PrefixBytes(w.pay().Prefix), To: uint32(w.id("z")), Constraints: &pb.ServiceConstraints{MaxCost: 45}}
-	w.change(&pb.PlanEdit{Services: []*pb.PlanService{s}})
-	w.settle()
-	w.cut[wireOf(w.linkTo("b"))], w.device("z").deaf = true, true
-	w.report(paths.Tick, 1)
-	w.decide(nil)
-	clear(w.cut)
-	w.deliver()
-	w.expect("a b z")
-}
-
 func TestNoTwoOwnersShareAClass(t *testing.T) {
 	w := laid(t, "a-b b-z", "")
 	f, s, owners := fabric.New(w.View), *w.pay(), map[segment.Class]bool{}
@@ -542,4 +532,54 @@ func TestNoTwoOwnersShareAClass(t *testing.T) {
 		}
 		owners[class>>19] = true
 	}
+}
+
+func TestAFirewallThatComesBackKeepsItsPathUntilTheNextIsReady(t *testing.T) {
+	w := laid(t, twoFirewalls, "firewall")
+	for _, id := range w.View.Plan().LinksOf(w.id("f1")) {
+		w.cut[wireOf(w.View.Plan().Link(id))] = true
+	}
+	w.device("z").deaf = true
+	w.report(paths.Tick, 1)
+	w.decide(nil)
+	clear(w.cut)
+	w.deliver()
+	w.expect("a f1 z")
+}
+
+func TestOneOfAPairThatHealsWhileItMakesRoomKeepsItsPath(t *testing.T) {
+	n := network("a-m m-z a-n n-z m-n")
+	n.Services = []netfile.Service{
+		{Name: "other", Prefix: netip.MustParsePrefix("11.0.0.0/8"), From: "a", To: "z", Constraints: netfile.Constraints{DiverseFrom: "pay"}},
+		{Name: "pay", Prefix: netip.MustParsePrefix("10.0.0.0/8"), From: "a", To: "z", Constraints: netfile.Constraints{DiverseFrom: "other"}},
+	}
+	w := newWorld(t, n, 1)
+	w.settle()
+	down := func() (count int) {
+		for _, s := range w.View.Plan().Services() {
+			if w.plane().send(probeOf(s)).out == nil {
+				count++
+			}
+		}
+		return count
+	}
+	onward, _ := w.View.Plan().LinkAt(w.id("m"), "z")
+	w.cut[wireOf(w.linkTo("n"))], w.cut[wireOf(w.View.Plan().Link(onward))] = true, true
+	w.report(paths.Tick, 1)
+	w.decide(nil)
+	if clear(w.cut); down() > 0 {
+		t.Fatal("the paths have not healed")
+	}
+	w.deliver()
+	known.Bug(t, "healed-half-is-stopped", "working paths stopped", down(), 1)
+}
+
+func TestANewConstraintStopsAPathWhoseBackupInUseBreaksIt(t *testing.T) {
+	w := laid(t, "a-b b-z a-c:20 c-z", "")
+	w.cut[wireOf(w.linkTo("b"))] = true
+	s := &pb.PlanService{Name: "pay", Prefix: evidence.PrefixBytes(w.pay().Prefix), To: uint32(w.id("z")), Constraints: &pb.ServiceConstraints{AvoidSwitches: []string{"c"}}}
+	w.change(&pb.PlanEdit{Services: []*pb.PlanService{s}})
+	w.expect("a c z")
+	w.step(paths.Tick)
+	w.expect("")
 }

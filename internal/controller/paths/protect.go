@@ -50,7 +50,7 @@ func (w *work) unmended(services []*service) (left []*service) {
 
 // gaps returns the turns that would have to be mended for a path to deliver, or nil if no mending would do.
 func (s *service) gaps() (gaps []*turn) {
-	for i := 0; s.whole && !s.paired && i < len(s.turns); {
+	for i := 0; s.whole && !s.paired && (s.Constraints == "" || s.class != segment.Unprotected) && i < len(s.turns); {
 		t := s.turns[i]
 		p := t.passage
 		if !p.Carries() || p.Withheld {
@@ -171,7 +171,8 @@ func (w *work) protection(sw ident.Switch, tidy bool) (steps []step) {
 	}
 	if used < len(backups) && tidy && w.calm {
 		for _, key := range slices.SortedFunc(maps.Keys(backups), compareKeys) {
-			if w.byCrossing[fabric.Crossing{Switch: sw, BackupKey: key}] == nil {
+			// One round a link that is down may be taking the packets of a turn that has none of its own.
+			if _, state, _ := w.Hop(sw, key.Hop); state != fabric.Down && w.byCrossing[fabric.Crossing{Switch: sw, BackupKey: key}] == nil {
 				remove(key)
 			}
 		}

@@ -71,20 +71,13 @@ func (w *work) next(b *book) []step {
 		shape = l.shape(0)
 	}
 	switch c := b.chain(l.stops, shape); {
-	case c == b.current || b.beyondHealing() || w.ready(c):
+	case c == b.current || b.current == nil || w.ready(c):
 		return w.lay(b, c, l, true)
 	case c.Date() == 0 && len(b.staged()) >= maxStaged:
 		return w.retire(b)
 	default:
 		return w.lay(b, c, l, false)
 	}
-}
-
-// beyondHealing reports whether a service may get all the rules of a new chain at once. Its old one must not start to deliver before they are
-// in, as it could by a rule that is on its way or a link's return. A path with no constraints changes its chain only for a lost waypoint.
-func (b *book) beyondHealing() bool {
-	c := b.current
-	return c == nil || !b.service.works && b.Limits == nil && b.fits(c) && !slices.Contains(c.Rules, nil)
 }
 
 // awaits reports whether a path is sound as far as it is known, and leads to a switch that is not back from a recovery.

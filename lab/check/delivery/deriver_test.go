@@ -113,8 +113,8 @@ func TestTheDeriversTablesAreJudgedAsTheProductFollowsThem(t *testing.T) {
 		w.settle()
 		got := agree()
 		bypassed, mended, restarted = bypassed+got.Bypassed, mended+len(got.Mended), restarted+len(got.Restarted)
-		if len(got.Unprovoked) > 0 { // A late repair can break a path that has healed meanwhile. That is the deriver's fault, and the judge is right.
-			t.Logf("seed %d: %q", seed, got.Unprovoked)
+		if len(got.Unprovoked) > 0 {
+			t.Errorf("seed %d: %q", seed, got.Unprovoked)
 		}
 	}
 	if min(bypassed, mended, restarted) == 0 {
