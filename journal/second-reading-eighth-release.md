@@ -1,20 +1,20 @@
 # A second reading of the eighth release
 
-A second reader (a model), who wrote none of the changes, read the difference from 5be4ffd7 up to 2fa105f9: every changed test, case, oracle and check of CI, and then the product outside the new forwarding packages.
+A second reader (a model), who wrote none of the changes, read the difference from 5be4ffd7 up to 1f5bd10c: every changed test, case, oracle and check of CI, and then the product outside the new forwarding packages. Tests that came with those packages were not read.
 A verdict rests on reading, unless it says what was run. No seed, load or time limit of a released test has changed. One new case, `old-copy-over-running-archive`, gave a wait of its set-up 60 s in place of 20.
 
 ## Looser
 
 | Test or check | How | What came of it |
 |---|---|---|
-| CI's further plays (not declared) | A Go test, drill or case that failed was played once more if it had met a stall, of 100 ms on its cores or 500 ms on the disk. So is a case whose set-up fails. The old CI gave that only to open bugs. The excuse did not ask why the test failed, and a stall is just what brings a race out. | **Narrowed,** by d852ef78: three plays of three must be right, and a crash, a race, a checker's finding and a drill have no excuse. It is still looser than no second play, since no exit status tells a late answer from a wrong one. Read each excused log as a failure until it shows a timeout. |
+| CI's further plays (not declared) | A Go test, drill or case that failed was played once more if it had met a stall, of 100 ms on its cores or 500 ms on the disk. So is a case whose set-up fails. The old CI gave that only to open bugs. The excuse did not ask why the test failed, and a stall is just what brings a race out. | **Narrowed,** by d852ef78 and 6306ce11: a core's stall must last 250 ms, three plays of three must be right, and a crash, a race, a checker's finding and a drill have no excuse. It is still looser than no second play, since no exit status tells a late answer from a wrong one. Read each excused log as a failure until it shows a timeout. |
 | Fuzzing and property tests (not declared) | 10,000 new inputs for each target, and fresh seeds of `rapid`, used to fail the run. The gate now has a stored corpus and one seed, and new inputs are hunts that fail nothing. | Stands. They are still run and reported. A find must become a stored input. |
 | `ovs/seeded-trial` | It is a hunt, and it has shown leaks on starved cores. The old CI did not play it at all. | Stands, with a known issue. |
 | `ovs/lost-farewell-drops-link` | The loss lasted until the agent had exited, and now lasts 100 ms. **The fix does not pass the old script.** On a slow machine the loss can also be over before the signal comes, and the case then passes unearned. | Right. A loss for as long as the agent runs is a one-way cut, which must take the link down. `TestAFarewellOutlastsTheLossThatALinkDoes` does not depend on that race. |
 | The simulator's `checkNamed` | Once a replica says that it has dropped a change, its earlier batches may be left out. The oracle takes the replica's word. | Right: the lane starts afresh by design, and the checks that every report commits are unchanged. Nothing checks that the drop was called for. |
 | The record check's `mayBeShunned` | Either end's revocation excuses a spare link that an answer does not describe. | Right. Five new rows hold the excuse to that. |
 | The record check's `await` | One wait may run out on saturated cores. The run then exits with 3, which does not fail CI. | Right. It never exits with 0, and a breach still gives 1. The old CI did not run it. |
-| The judges of writes, in the record check and in `lab/blackbox` (the second not declared) | A write that is archived with no outcome passes, and may be one whose caller was told that it failed. Neither asks whether its nonce called for that. | Right. Rules 4 make such writes. They stay out of the ledger, so a listing or a receipt shows any effect, and `lab/check` judges the nonces. |
+| The judges of writes, in the record check and in `lab/blackbox` | For a while any write that was archived with no outcome passed, whatever its nonce. | **Replaced,** by 26404ea4 and e045492c. Both now work out from the nonces which writes must be superseded, fail a missing outcome, and hold two holders of a key to their order, which is stricter than before. A write whose caller was told that it failed may be in the log, but only superseded. That is right, since it changed nothing. |
 | `TestAMirrorWithAnArchiveOutlastsTheFailureOfItsOwnTrustFile` | It is inverted: the archive must grow while the mirror's own trust file cannot be written. | Right. The stall was there so that a start could open the archive, and a new test starts it from an old trust file. The stall is still demanded for the archive's own copy. |
 | `TestUpgradeAndGoBackUnderLoadWithALiar` | It leaves out promise 4 and the timed rule of staleness. | It is new. So nothing shows that a rolling upgrade keeps promise 4. |
 | `TestTheCopyEqualsTheKernelAfterAnyCommands`, `router.read` | A survey's error did not fail them. An [earlier reading](leads-paths.md) named the mend, and nobody made it. | **Mended,** and run. |
@@ -30,7 +30,7 @@ A verdict rests on reading, unless it says what was run. No seed, load or time l
 | The backup tests with `?` | They want the same output, and the new error too. |
 | The mirror's two tests of volumes | They have moved to `storage/volume`. |
 | `TestAWriteThatLosesItsNumberUndoesNoLaterOne` | It keeps its rows, under rules 3, where such a write can still fail. `restarted-writer-reorders-writes` is stricter for rules 4. |
-| `TestARefusedWriteIsSavedAndChangesNothingElse`, `TestAReadWaitsForNoLoadOnceTheControllersAreBack`, `TestAControllerThatIsTooOldHaltsAndAccusesNobody`, `founding.txt` | Each number is still exact, and follows from the change. |
+| `TestARefusedWriteIsSavedAndChangesNothingElse`, `TestAReadWaitsForNoLoadOnceTheControllersAreBack`, `TestAControllerThatIsTooOldHaltsAndAccusesNobody`, `TestLaterRulesAreToldFromDamage`, `founding.txt` | Each number is still exact, and follows from the change. |
 | `TestAStaleAnswerIsTheBestInReachWithItsOwnAge`, `TestTwoStolenKeysCannotCertifyAFalseView`, the dashboard's test, `LayServices` | Only the set-up changed. |
 | `TestAStaleRouteKeepsItsDeadlineWhileTheNetworkLoads` | It now demands the answer. It shows fewer round trips, not that a large network loads in time; the README states that limit. |
 | The two tests of NetBox's names | Every old row is there, and is now judged with and without `--by-names`. |
@@ -42,7 +42,7 @@ A verdict rests on reading, unless it says what was run. No seed, load or time l
 | `lab/check` | It allows the moves to rules 4, and now demands that the operators have signed for them. |
 | The simulator's excuse for a halt | It covers only a node that is limited to earlier rules than were signed for, which no old test has. |
 | Four cases that exit with 3, not 2, on an unfit machine; `plain`, `shop` and `leftover-seal-halts-survivor` | The thresholds are the same, and sleeps became waits. |
-| `.ci/run` | Each old stage is there, over the same packages, with the same mend of the race detector. It adds the fixed cases, the record check, two linters and a fifth release. A test program may take 40 minutes, not 30. A job that needs more cores than there are is `NOT RUN`, which does not fail. |
+| `.ci/run` | Each old stage is there, over the same packages, with the same mend of the race detector. It adds the fixed cases, the record check, two linters and a fifth release. A test program may take 40 minutes, not 30, and a hunt is ended after 20. A job that needs more cores than there are is `NOT RUN`, which does not fail. |
 
 ## Two that had no reader
 
