@@ -115,6 +115,9 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [service-status](service-status.md), [judging-services](judging-services.md), [lists-of-services](lists-of-services.md): How operators, and the lab, learn whether services are carried and protected.
 - [open-vswitch](open-vswitch.md): How the agent drives a bridge.
 - [pipeline-contract](pipeline-contract.md): What passes between the controllers and a bridge.
+- [segment-entries](segment-entries.md), [adjacency-numbers](adjacency-numbers.md): A rule travels as a flow that every release parses alike. Links have numbers that are never used again.
+- [chains-and-tags](chains-and-tags.md): Tags bind all of a path's waypoints, and a diverse pair reserves its ways.
+- [deriving-source-routes](deriving-source-routes.md), [switching-to-segments](switching-to-segments.md): The new deriver's counts, and what is left to wire.
 - [judging-source-routes](judging-source-routes.md): The lab's judge of source-routed services, and what it found in the deriver.
 - [pipeline-permits](pipeline-permits.md): Every flow is a permit, what nested claims cost, and how both are checked.
 - [pipeline-header](pipeline-header.md): The path in the packet, and what Linux would not do with it.
