@@ -194,6 +194,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [replaced-cases](replaced-cases.md): Reproductions of bugs that a redesign outdated, and the tests that took their place.
 - [generated-reference](generated-reference.md): The reference of commands, settings, metrics and alerts is written from the code.
 - [second-reading-eighth-release](second-reading-eighth-release.md): A second reading of the eighth release.
+- [eighth-release-trial](eighth-release-trial.md): A trial of the eighth release.
 
 ## Measurements
 
