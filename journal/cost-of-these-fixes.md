@@ -96,3 +96,24 @@ Median memory is higher by 6%, 4% and 5%. It was higher in every drill of 18abcd
 All three of 15d477bd's runs with lies failed by the drill's own verdict, since they break promise 4 for the [robbed switch](bugs/robbed-switch-reports-late.md). The release's drill does not judge that.
 
 What the previous section lists as not timed is still not timed.
+
+## After 5be4ffd7
+
+The fixes of folders, clocks and writes, and rules 4, were timed in turn with 5be4ffd7 on 32 cores, with `figures --gen '--seed N' ./cairn-lab storm+crashes`. These are all the runs. None lost an update, failed a read or had a violation.
+
+| Seed 30417 | 5be4ffd7 | 10b9798e |
+|---|---|---|
+| p99, ms | 172, 223, 164 | **825**, 168, 195 |
+| Worst 5 s | 174, 263, 166 | **858**, 175, 199 |
+| The wait for the host, s | 8, 549, 7 | 558, 34, 58 |
+
+| Seed 61283 | 5be4ffd7 | b8f76be3 |
+|---|---|---|
+| p99, ms | 159, 169, 159, 161 | 169, 162, 169, 168 |
+| Worst 5 s | 167, 174, 170, 168 | 177, 170, 172, 171 |
+| A controller's cores | 1.83, 1.75, 1.72, 1.81 | 1.84, 1.90, 1.75, 1.87 |
+| Its MiB | 520, 563, 549, 570 | 572, 542, 538, 560 |
+| The wait for the host, s | 6, 3, 3, 3 | 5, 2, 1, 15 |
+
+One run broke promise 4, while the host withheld nearly half of the CPU that was asked for. The release met as long a wait once and kept the promise, but its loading took 25 s in place of 10, so much of that wait may have come before its storm.
+So I (a model) timed a second series, and that host was quiet. There the median p99 is 5% higher, inside the release's range, and the cores 4% higher. The watch of the folder is the likely cost; it was not timed by itself in a storm.
