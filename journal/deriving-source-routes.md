@@ -59,6 +59,8 @@ So each round finds the islands afresh, and leaves those services out. What is r
 ## The property test
 
 Each seed plays seven spells of failures, writes and changes of the plan, with decisions late, lost and out of order. A packet model that knows only the tables sends every tenant's packets after each step.
+At commit 0863833d, 1,000 fresh seeds passed: 21 million packets, 740,000 of them on a backup, and 260,000 comparisons with a fresh deriver.
+That is no proof. An earlier 1,000 had passed too, and the next few thousand found the four rarest faults of this table, one of which was fixed after that commit. Only 130 fresh seeds have run since.
 
 | It found | At about |
 |---|---|
@@ -68,7 +70,9 @@ Each seed plays seven spells of failures, writes and changes of the plan, with d
 | Widening a bundle sent packets to a neighbour that they had been going round | 1 in 600 |
 | A running deriver went on removing a path whose cost had fallen again | 1 in 4 |
 | A dead switch's retired rule kept a good firewall shunned for ever | 1 in 24 |
-| Five ways in which a pair stayed down, kept moving, or stayed on a drained link | 1 in 24 to 1 in 200 |
+| Four ways in which a pair stayed down or kept moving | 1 in 24 to 1 in 200 |
+| One of a pair stayed on a drained link while its partner's ends were dead | 1 in 3,000 |
+| One of a pair kept an old chain while its partner installed nothing | 1 in 3,000 |
 
 Two of its own checks were too strict, and were eased: a switch with no live link may keep a retired rule, and an old chain may stay on a backup while no route exists.
 

@@ -110,14 +110,16 @@ func (w *work) serve(services []*service, bound int) {
 	}
 }
 
-// take returns the first services of a list that the round has yet to see to, within a bound. One stands for both of a pair.
+// take returns the first services of a list that the round has yet to see to, within a bound. One that searches stands for both of a pair.
 func (w *work) take(services []*service, bound int) (taken []*service) {
 	for _, s := range services {
 		if bound <= 0 {
 			break
 		}
 		if w.visited.put(s, true) {
-			w.visited.put(w.partner(s), true)
+			if !s.begun {
+				w.visited.put(w.partner(s), true)
+			}
 			taken, bound = append(taken, s), bound-s.weight()
 		}
 	}

@@ -222,6 +222,10 @@ func (p *pair) targets() (targets [2]*route.Route) {
 			continue
 		}
 		if targets[i] = p.apart(i, p.heldByOther(i)); targets[i] != nil || p.sides[1-i] == nil {
+			// This side may never install its part, and the other's chain of former terms cannot wait for that.
+			if other := p.sides[1-i]; other != nil && !other.busy && other.current != nil && !other.fits(other.current) {
+				targets[1-i] = p.apart(1-i, join(p.sides[i].held, *targets[i]))
+			}
 			return targets
 		}
 		// The other makes room: by giving up backups if that will do, and else by moving.

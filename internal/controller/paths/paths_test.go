@@ -583,3 +583,21 @@ func TestANewConstraintStopsAPathWhoseBackupInUseBreaksIt(t *testing.T) {
 	w.step(paths.Tick)
 	w.expect("")
 }
+
+func TestOneOfAPairIsRenewedThoughItsPartnerInstallsNothing(t *testing.T) {
+	n := network("a-z a-b b-z")
+	n.Services = []netfile.Service{
+		{Name: "pay", Prefix: netip.MustParsePrefix("10.0.0.0/8"), From: "a", To: "z", Constraints: netfile.Constraints{DiverseFrom: "spare"}},
+		{Name: "spare", Prefix: netip.MustParsePrefix("11.0.0.0/8"), From: "b", To: "b", Constraints: netfile.Constraints{DiverseFrom: "pay"}},
+	}
+	w := newWorld(t, n, 1)
+	w.device("b").deaf = true
+	w.settle()
+	was := w.device("a").table.Rules[0].Chain.Terms
+	c := &pb.ServiceConstraints{DiverseFrom: "spare", MaxCost: 99}
+	w.change(&pb.PlanEdit{Services: []*pb.PlanService{{Name: "pay", Prefix: evidence.PrefixBytes(w.pay().Prefix), To: uint32(w.id("z")), Constraints: c}}})
+	w.settle()
+	if w.expect("a z"); w.device("a").table.Rules[0].Chain.Terms == was {
+		t.Error("it keeps the chain of its former terms")
+	}
+}
