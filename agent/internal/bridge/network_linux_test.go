@@ -325,14 +325,16 @@ func (n *network) awaitPackets() {
 func (n *network) awaitDelivery() {
 	n.Helper()
 	n.until("all to work", func() bool {
-		f := fabric.New(n.view.Load())
+		v := n.view.Load()
+		f := fabric.New(v)
 		for id := range n.Network.Links {
 			if f.LinkState(uint32(id)) != fabric.Open {
 				return false
 			}
 		}
-		for _, r := range n.agents {
-			if !r.Status().Settled {
+		for name, r := range n.agents {
+			// The follower lags the receipts, so its version may be from before the last fault.
+			if s := r.Status(); !s.Settled || v.Position(n.id(name)) != s.Saved {
 				return false
 			}
 		}
