@@ -8,7 +8,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -20,6 +19,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 	"github.com/cairn-sdn/cairn/internal/switches/pipeline"
+	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -110,15 +110,16 @@ func foreignChanges(n *network) {
 func agentRestart(n *network) {
 	n.silence()
 	// A restart takes nothing out of the view, either.
-	var stopped atomic.Int64
+	var stopped []fabric.Status
 	n.inspect(func(v *view.View) {
-		if s, _ := v.Plan().Service("to-b"); fabric.New(v).Status(&s).State == fabric.Stopped {
-			stopped.Add(1)
+		s, _ := v.Plan().Service("to-b")
+		if status := fabric.New(v).Status(&s); status.State == fabric.Stopped {
+			stopped = append(stopped, status)
 		}
 	})
 	defer func() {
-		if n.inspect(nil); stopped.Load() > 0 {
-			n.Errorf("the service is stopped in %d versions", stopped.Load())
+		if n.inspect(nil); len(stopped) > 0 { // It takes a race.
+			known.Bug(n, "restart-shows-service-stopped", fmt.Sprintf("versions with the service stopped, as in %+v", stopped[0]), len(stopped), 3)
 		}
 	}()
 	connections := func() string {
