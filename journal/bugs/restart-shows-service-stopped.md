@@ -12,3 +12,5 @@ so the wait now needs each agent's last saved report. A second reader (a model) 
 **Open.** It must be fixed before the switch-over, as the deriver could move a working path for it.
 
 **Test.** That trial, which is marked as a known issue when it shows, and then prints the status. It still fails on any lost packet, or on more than three such versions.
+
+**Second reader.** Another model read the mark, and ran nothing. It is looser: up to three such versions pass for this bug whatever their cause, and the mark does not fail once the bug is gone. A lost packet still fails.

@@ -118,7 +118,7 @@ func agentRestart(n *network) {
 		}
 	})
 	defer func() {
-		if n.inspect(nil); len(stopped) > 0 { // It takes a race.
+		if n.inspect(nil); len(stopped) > 0 { // It shows only in some runs.
 			known.Bug(n, "restart-shows-service-stopped", fmt.Sprintf("versions with the service stopped, as in %+v", stopped[0]), len(stopped), 3)
 		}
 	}()
