@@ -7,7 +7,7 @@
 **A wrong guess.** The lead (a model) first blamed the test. The trial before cuts and repairs a link, and `awaitDelivery` could take a version from before the cut for one after the repair. With a follower that was made to lag, that did fail one run in five,
 so the wait now needs each agent's last saved report. A second reader (a model) found that as strict. But the three failures above came after that change.
 
-**Cause.** Not traced. With log lines added, 73 runs of the first trials under the detector did not show it. A guess: a restarted driver's first report has a gate as shut, or the last one of the stopping driver does.
+**Cause.** Not traced. With log lines added, 73 runs of the first trials under the detector did not show it. One of 24 later runs under it printed the status: `GateShut` at the switch `a`, port `fw`, for one version. So `a` reports that gate as shut for a moment. Which of the two restarts causes that is not known.
 
 **Open.** It must be fixed before the switch-over, as the deriver could move a working path for it.
 
