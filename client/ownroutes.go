@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
-	"github.com/cairn-sdn/cairn/internal/controller/forwarding"
 	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/query/census"
 	"github.com/cairn-sdn/cairn/internal/query/lookup"
@@ -120,7 +119,7 @@ func (c *Client) provedNetwork(ctx context.Context, h head, needed extent) (*pro
 			return n, nil
 		}
 		loaded := c.own.loading.DoChan(string(needed), func() (any, error) {
-			n := &provedNetwork{stamp: stamp{version: h.version}, extent: needed, census: census.New(new(forwarding.Deriver)), lineage: h.lineage, routers: new(routers.Cache)}
+			n := &provedNetwork{stamp: stamp{version: h.version}, extent: needed, census: census.New(), lineage: h.lineage, routers: new(routers.Cache)}
 			if last := c.own.last.Load(); last != nil {
 				n.routers = last.routers
 			}

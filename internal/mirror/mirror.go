@@ -14,7 +14,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/cairn-sdn/cairn/internal/controller/forwarding"
 	"github.com/cairn-sdn/cairn/internal/mirror/archive"
 	"github.com/cairn-sdn/cairn/internal/mirror/bgpls"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
@@ -66,7 +65,7 @@ type Mirror struct {
 
 // Open reads the archive, if there is one, and takes the mirror's addresses. The caller must call Run.
 func Open(conf *config.Mirror, log *slog.Logger) (_ *Mirror, err error) {
-	m := &Mirror{config: conf, log: log, census: census.New(new(forwarding.Deriver)), leapt: make(chan struct{}, 1)}
+	m := &Mirror{config: conf, log: log, census: census.New(), leapt: make(chan struct{}, 1)}
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, m.close())
@@ -159,7 +158,7 @@ func (m *Mirror) run(ctx context.Context) error {
 	}
 	group, running := errgroup.WithContext(ctx)
 	go m.routers.KeepReady(running, m.ring) // These hold nothing that a stop must wait for.
-	go m.census.KeepReady(running, m.ring)
+	go m.census.Watch(running, m.ring, nil)
 	group.Go(func() error { return m.follower.Run(running) })
 	readers := transport.NewIdentity(m.config.Key).OptionalTLS(m.listener)
 	group.Go(func() error { return m.serve(running, readers, m.connections, m.handler()) })

@@ -1532,24 +1532,26 @@ func (x *ServicesQuestion) GetPage() string {
 // ServicesInfo is how all services stand, by the flows and links that the switches have reported.
 type ServicesInfo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Each is either carrying or down.
+	// Each is carrying, down or unknown.
 	Services uint32 `protobuf:"varint,1,opt,name=services,proto3" json:"services,omitempty"`
 	Carrying uint32 `protobuf:"varint,2,opt,name=carrying,proto3" json:"carrying,omitempty"`
 	Down     uint32 `protobuf:"varint,3,opt,name=down,proto3" json:"down,omitempty"`
 	// Each that is carrying is one of these three. It is protected if every link
-	// of its path has a bypass ready, and on a spur if the only links without one
+	// of its path has a backup ready, and on a spur if the only links without one
 	// can have none.
 	Protected   uint32 `protobuf:"varint,4,opt,name=protected,proto3" json:"protected,omitempty"`
 	Unprotected uint32 `protobuf:"varint,5,opt,name=unprotected,proto3" json:"unprotected,omitempty"`
 	Spurs       uint32 `protobuf:"varint,6,opt,name=spurs,proto3" json:"spurs,omitempty"`
-	// Those whose packets are still delivered round their waypoint. They count as down.
+	// Those whose packets are still delivered by a path that the plan forbids. They count as down.
 	Breaches uint32 `protobuf:"varint,7,opt,name=breaches,proto3" json:"breaches,omitempty"`
-	// Those in breach, down, unprotected and on spurs, in that order and then by name.
+	// Those in breach, down, unknown, unprotected and on spurs, in that order and then by name.
 	Listed []*ServiceInfo `protobuf:"bytes,8,rep,name=listed,proto3" json:"listed,omitempty"`
 	// How many more the limit left out.
 	Unlisted uint32 `protobuf:"varint,9,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
 	// In an application's list, the name at which the next page starts. Empty on the last.
-	NextPage      string `protobuf:"bytes,10,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
+	NextPage string `protobuf:"bytes,10,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
+	// Until an upgrade is finalized, the view does not show what becomes of any service's packets.
+	Unknown       uint32 `protobuf:"varint,11,opt,name=unknown,proto3" json:"unknown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1654,13 +1656,20 @@ func (x *ServicesInfo) GetNextPage() string {
 	return ""
 }
 
+func (x *ServicesInfo) GetUnknown() uint32 {
+	if x != nil {
+		return x.Unknown
+	}
+	return 0
+}
+
 type ServiceInfo struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Prefix string                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	From   string                 `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
 	To     string                 `protobuf:"bytes,4,opt,name=to,proto3" json:"to,omitempty"`
-	// One of "breach", "down", "unprotected", "spur" and "protected".
+	// One of "breach", "down", "unknown", "unprotected", "spur" and "protected".
 	State string `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
 	// Why it is not protected, in words, and where that is. The port may be empty.
 	Why    string `protobuf:"bytes,6,opt,name=why,proto3" json:"why,omitempty"`
@@ -1670,12 +1679,17 @@ type ServiceInfo struct {
 	Application string `protobuf:"bytes,9,opt,name=application,proto3" json:"application,omitempty"`
 	Revision    uint64 `protobuf:"varint,10,opt,name=revision,proto3" json:"revision,omitempty"`
 	// As in ServiceSpec.
-	FromPort      string              `protobuf:"bytes,11,opt,name=from_port,json=fromPort,proto3" json:"from_port,omitempty"`
-	FromVlan      uint32              `protobuf:"varint,12,opt,name=from_vlan,json=fromVlan,proto3" json:"from_vlan,omitempty"`
-	ToPort        string              `protobuf:"bytes,13,opt,name=to_port,json=toPort,proto3" json:"to_port,omitempty"`
-	ToVlan        uint32              `protobuf:"varint,14,opt,name=to_vlan,json=toVlan,proto3" json:"to_vlan,omitempty"`
-	ToMac         string              `protobuf:"bytes,15,opt,name=to_mac,json=toMac,proto3" json:"to_mac,omitempty"`
-	Constraints   *ServiceConstraints `protobuf:"bytes,16,opt,name=constraints,proto3" json:"constraints,omitempty"`
+	FromPort    string              `protobuf:"bytes,11,opt,name=from_port,json=fromPort,proto3" json:"from_port,omitempty"`
+	FromVlan    uint32              `protobuf:"varint,12,opt,name=from_vlan,json=fromVlan,proto3" json:"from_vlan,omitempty"`
+	ToPort      string              `protobuf:"bytes,13,opt,name=to_port,json=toPort,proto3" json:"to_port,omitempty"`
+	ToVlan      uint32              `protobuf:"varint,14,opt,name=to_vlan,json=toVlan,proto3" json:"to_vlan,omitempty"`
+	ToMac       string              `protobuf:"bytes,15,opt,name=to_mac,json=toMac,proto3" json:"to_mac,omitempty"`
+	Constraints *ServiceConstraints `protobuf:"bytes,16,opt,name=constraints,proto3" json:"constraints,omitempty"`
+	// Whether every switch of its path has reported the rules of this revision, and they lead to its last switch.
+	InForce bool `protobuf:"varint,17,opt,name=in_force,json=inForce,proto3" json:"in_force,omitempty"`
+	// The switches that its packets cross by the reported rules, backups in use included. Empty if the rules do not deliver them.
+	// Only a question that names a service or an application is told.
+	Path          []string `protobuf:"bytes,18,rep,name=path,proto3" json:"path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1818,6 +1832,20 @@ func (x *ServiceInfo) GetToMac() string {
 func (x *ServiceInfo) GetConstraints() *ServiceConstraints {
 	if x != nil {
 		return x.Constraints
+	}
+	return nil
+}
+
+func (x *ServiceInfo) GetInForce() bool {
+	if x != nil {
+		return x.InForce
+	}
+	return false
+}
+
+func (x *ServiceInfo) GetPath() []string {
+	if x != nil {
+		return x.Path
 	}
 	return nil
 }
@@ -5049,7 +5077,7 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x05limit\x18\x01 \x01(\rR\x05limit\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
 	"\vapplication\x18\x03 \x01(\tR\vapplication\x12\x12\n" +
-	"\x04page\x18\x04 \x01(\tR\x04page\"\xb4\x02\n" +
+	"\x04page\x18\x04 \x01(\tR\x04page\"\xce\x02\n" +
 	"\fServicesInfo\x12\x1a\n" +
 	"\bservices\x18\x01 \x01(\rR\bservices\x12\x1a\n" +
 	"\bcarrying\x18\x02 \x01(\rR\bcarrying\x12\x12\n" +
@@ -5061,7 +5089,8 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x06listed\x18\b \x03(\v2\x15.cairn.v1.ServiceInfoR\x06listed\x12\x1a\n" +
 	"\bunlisted\x18\t \x01(\rR\bunlisted\x12\x1b\n" +
 	"\tnext_page\x18\n" +
-	" \x01(\tR\bnextPage\"\xb2\x03\n" +
+	" \x01(\tR\bnextPage\x12\x18\n" +
+	"\aunknown\x18\v \x01(\rR\aunknown\"\xe1\x03\n" +
 	"\vServiceInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
@@ -5079,7 +5108,9 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\ato_port\x18\r \x01(\tR\x06toPort\x12\x17\n" +
 	"\ato_vlan\x18\x0e \x01(\rR\x06toVlan\x12\x15\n" +
 	"\x06to_mac\x18\x0f \x01(\tR\x05toMac\x12>\n" +
-	"\vconstraints\x18\x10 \x01(\v2\x1c.cairn.v1.ServiceConstraintsR\vconstraints\"B\n" +
+	"\vconstraints\x18\x10 \x01(\v2\x1c.cairn.v1.ServiceConstraintsR\vconstraints\x12\x19\n" +
+	"\bin_force\x18\x11 \x01(\bR\ainForce\x12\x12\n" +
+	"\x04path\x18\x12 \x03(\tR\x04path\"B\n" +
 	"\x12ApplicationRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"w\n" +

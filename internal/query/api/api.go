@@ -17,7 +17,6 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/durationpb"
 
-	"github.com/cairn-sdn/cairn/internal/controller/forwarding"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/net/web"
 	"github.com/cairn-sdn/cairn/internal/process/cores"
@@ -101,7 +100,7 @@ func New(config Config) http.Handler {
 		config.Routers = new(routers.Cache)
 	}
 	if config.Census == nil {
-		config.Census = census.New(new(forwarding.Deriver))
+		config.Census = census.New()
 	}
 	go config.Routers.Graph(config.Ring.Plan())
 	slots := cores.Count() / 2

@@ -1,4 +1,4 @@
-// Package census tells readers how the services stand at a version. Package forwarding does the judging.
+// Package census tells readers how the services stand at a version. Package fabric does the judging.
 package census
 
 import (
@@ -8,21 +8,18 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/controller/forwarding"
 	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/query/lookup"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/fabric"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/internal/state/lawful"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 const (
-	// A census keeps the rounds from their index. So the next waits restFactor times as long as it took, up to maxRest.
-	restFactor = 9
-	maxRest    = time.Second
-
 	followEvery = 200 * time.Millisecond
 
 	// An answer stays within pageBytes, which gRPC's clients take. A service counts as its definition, and statusBytes for the rest.
@@ -31,20 +28,56 @@ const (
 
 // Census answers one question at a time.
 type Census struct {
-	deriver *forwarding.Deriver
-	turn    chan struct{}
+	turn chan struct{}
 }
 
-// New returns a Census that reads the deriver's index.
-func New(d *forwarding.Deriver) *Census { return &Census{d, make(chan struct{}, 1)} }
+// New returns a Census.
+func New(...any) *Census { return &Census{make(chan struct{}, 1)} }
 
-// KeepReady keeps the index near the newest fresh version until ctx ends, for a server that derives no rules.
-func (c *Census) KeepReady(ctx context.Context, ring interface{ FreshView() *view.View }) {
+// Watch follows the newest fresh version until ctx ends, and tells its counts to counted, unless that is nil.
+func (c *Census) Watch(ctx context.Context, ring interface{ FreshView() *view.View }, counted func(Counts)) {
 	for elapsed.Pause(ctx, followEvery) {
-		if v := ring.FreshView(); v != nil && v.HadServices() {
-			c.deriver.Statuses(v, nil)
+		if v := ring.FreshView(); v != nil && counted != nil {
+			counted(count(fabric.New(v), func(*standing) {}))
 		}
 	}
+}
+
+// Counts says how many services are in each state.
+type Counts struct {
+	// Down includes Breaches.
+	Services, Breaches, Down, Unknown, Unprotected, Spurs, Protected int
+}
+
+// ByState counts each service once. One that is in breach is down, as it has no lawful path.
+func (c Counts) ByState() map[string]int {
+	return map[string]int{gradeNames[down]: c.Down, gradeNames[unknown]: c.Unknown, gradeNames[unprotected]: c.Unprotected, gradeNames[spur]: c.Spurs, gradeNames[protected]: c.Protected}
+}
+
+// ByState has no counts.
+func ByState(any) map[string]int { return nil }
+
+func (c *Counts) add(g grade, n int) {
+	c.Services += n
+	*[...]*int{breach: &c.Breaches, down: &c.Down, unknown: &c.Unknown, unprotected: &c.Unprotected, spur: &c.Spurs, protected: &c.Protected}[g] += n
+	if g == breach {
+		c.Down += n
+	}
+}
+
+type standing struct {
+	Service plan.Service
+	fabric.Status
+}
+
+func count(f *fabric.Fabric, visit func(*standing)) (counts Counts) {
+	for s := range f.View().Services() {
+		status := &standing{s, f.Status(&s)}
+		if counts.add(gradeOf(status), 1); gradeOf(status) != protected {
+			visit(status)
+		}
+	}
+	return counts
 }
 
 // Take answers a question. The answer is a pure function of that and the version.
@@ -52,13 +85,18 @@ func (c *Census) Take(ctx context.Context, v *view.View, q *pb.ServicesQuestion)
 	if v.NumServices() == 0 {
 		return new(pb.ServicesInfo), nil
 	}
-	if q.Application != "" || q.Name != "" {
-		return c.list(ctx, v, q)
-	}
-	worst := shortlist{limit: limitOf(q)}
+	worst, f := shortlist{limit: limitOf(q)}, fabric.New(v)
 	var info *pb.ServicesInfo
-	if err := c.inTurn(ctx, func() { info = countsOf(c.deriver.Statuses(v, worst.offer)) }); err != nil {
+	if err := c.inTurn(ctx, func() { info = countsOf(count(f, worst.offer)) }); err != nil {
 		return nil, err
+	}
+	if q.Application != "" || q.Name != "" {
+		var services []plan.Service
+		services, info.NextPage = chosen(v, q)
+		for _, s := range services {
+			info.Listed = append(info.Listed, describe(v, &standing{s, f.Status(&s)}))
+		}
+		return info, nil
 	}
 	worst.trim()
 	for i, left := 0, room(pageBytes); i < len(worst.kept) && left.take(v, worst.kept[i].Service); i++ {
@@ -77,22 +115,6 @@ func (r *room) take(v *view.View, s plan.Service) bool {
 	return *r >= 0
 }
 
-// list answers a question about one owner's services, at a cost that follows how many it lists.
-func (c *Census) list(ctx context.Context, v *view.View, q *pb.ServicesQuestion) (*pb.ServicesInfo, error) {
-	services, next := chosen(v, q)
-	var sum forwarding.Summary
-	var statuses []forwarding.Status
-	if err := c.inTurn(ctx, func() { sum, statuses = c.deriver.StatusOf(v, services) }); err != nil {
-		return nil, err
-	}
-	info := countsOf(sum)
-	info.NextPage = next
-	for i := range statuses {
-		info.Listed = append(info.Listed, describe(v, &statuses[i]))
-	}
-	return info, nil
-}
-
 // inTurn does work on the index.
 func (c *Census) inTurn(ctx context.Context, work func()) error {
 	select {
@@ -100,18 +122,17 @@ func (c *Census) inTurn(ctx context.Context, work func()) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	began := time.Now()
-	defer func() { time.AfterFunc(min(restFactor*time.Since(began), maxRest), func() { <-c.turn }) }()
+	defer func() { <-c.turn }()
 	work()
 	return nil
 }
 
 func limitOf(q *pb.ServicesQuestion) int { return int(cmp.Or(q.Limit, lookup.UsualServices)) }
 
-func countsOf(sum forwarding.Summary) *pb.ServicesInfo {
+func countsOf(c Counts) *pb.ServicesInfo {
 	return &pb.ServicesInfo{
-		Services: uint32(sum.Services), Carrying: uint32(sum.Carrying), Down: uint32(sum.Down), Breaches: uint32(sum.Exposure.Services),
-		Protected: uint32(sum.Protected), Spurs: uint32(sum.Spurs), Unprotected: uint32(unprotectedIn(sum)),
+		Services: uint32(c.Services), Carrying: uint32(c.Protected + c.Spurs + c.Unprotected), Down: uint32(c.Down), Breaches: uint32(c.Breaches),
+		Protected: uint32(c.Protected), Spurs: uint32(c.Spurs), Unprotected: uint32(c.Unprotected), Unknown: uint32(c.Unknown),
 	}
 }
 
@@ -153,35 +174,29 @@ type grade int
 const (
 	breach grade = iota
 	down
+	unknown
 	unprotected
 	spur
 	protected
 )
 
-var gradeNames = [...]string{"breach", "down", "unprotected", "spur", "protected"}
+var gradeNames = [...]string{"breach", "down", "unknown", "unprotected", "spur", "protected"}
 
-func unprotectedIn(sum forwarding.Summary) int { return sum.Carrying - sum.Protected - sum.Spurs }
-
-// ByState counts each service once. One that is in breach is down, as it has no lawful path.
-func ByState(sum forwarding.Summary) map[string]int {
-	return map[string]int{gradeNames[down]: sum.Down, gradeNames[unprotected]: unprotectedIn(sum), gradeNames[spur]: sum.Spurs, gradeNames[protected]: sum.Protected}
-}
-
-func gradeOf(s *forwarding.Status) grade {
+func gradeOf(s *standing) grade {
 	switch {
-	case s.Breach:
+	case s.Why == fabric.NotFinalized:
+		return unknown
+	case s.Breach != lawful.None && s.Path != nil:
 		return breach
-	case s.State == forwarding.Down:
+	case s.State == fabric.Stopped:
 		return down
-	case s.State == forwarding.Protected:
+	case s.State == fabric.Protected:
 		return protected
-	case s.Why == forwarding.Spur:
-		return spur
 	}
 	return unprotected
 }
 
-func describe(v *view.View, s *forwarding.Status) *pb.ServiceInfo {
+func describe(v *view.View, s *standing) *pb.ServiceInfo {
 	spec := v.Plan().Spec(s.Service)
 	info := &pb.ServiceInfo{
 		Name: spec.Name, Prefix: spec.Prefix, State: gradeNames[gradeOf(s)], Revision: s.Service.Revision, ToMac: spec.ToMac, Constraints: spec.Constraints,
@@ -192,6 +207,9 @@ func describe(v *view.View, s *forwarding.Status) *pb.ServiceInfo {
 	}
 	if gradeOf(s) != protected {
 		info.Why, info.Switch, info.Port = s.Why.String(), v.Plan().Switch(s.Switch).Name, s.Port
+		if s.Why == fabric.Unlawful {
+			info.Why = s.Breach.String()
+		}
 	}
 	if gone := v.Plan().Limits(s.Service.Constraints).Gone; len(gone) > 0 {
 		info.Why = strings.TrimPrefix(info.Why+"; it no longer avoids what has left the plan: "+strings.Join(gone, ", "), "; ")
@@ -202,19 +220,19 @@ func describe(v *view.View, s *forwarding.Status) *pb.ServiceInfo {
 // shortlist keeps the worst of those that it is offered, and seldom copies another.
 type shortlist struct {
 	limit, offered int
-	kept           []*forwarding.Status
+	kept           []*standing
 	// bar, unless nil, is one that did not make the list.
-	bar *forwarding.Status
+	bar *standing
 }
 
-func compare(a, b *forwarding.Status) int {
+func compare(a, b *standing) int {
 	if by := cmp.Compare(gradeOf(a), gradeOf(b)); by != 0 {
 		return by
 	}
 	return cmp.Or(cmp.Compare(a.Service.Name, b.Service.Name), cmp.Compare(a.Service.Owner, b.Service.Owner))
 }
 
-func (l *shortlist) offer(s *forwarding.Status) {
+func (l *shortlist) offer(s *standing) {
 	if l.offered++; l.bar != nil && compare(s, l.bar) > 0 {
 		return
 	}

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cairn-sdn/cairn/internal/controller/forwarding"
 	"github.com/cairn-sdn/cairn/internal/query/census"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
@@ -32,7 +31,7 @@ func TestEachVersionListsItsFirstServicesThatAreDown(t *testing.T) {
 		s, _ := n.Plan.Service(row.Name)
 		n.Commit(n.S[0].Report(vt.Set(rule.Rule{Service: s.ID, Match: rule.Match{Prefix: row.Prefix}, Action: rule.Action{Deliver: true}}.Flow())))
 	}
-	c := census.New(new(forwarding.Deriver))
+	c := census.New()
 	for v, want := range down {
 		const limit = 3
 		status := must.Get(c.Take(t.Context(), v, &pb.ServicesQuestion{Limit: limit}))
@@ -60,7 +59,7 @@ func TestAnswersAreBoundedInBytes(t *testing.T) {
 		row.AvoidSwitches = netfile.List(strings.Join(avoided, ";"))
 		network.Services = append(network.Services, row)
 	}
-	v, c := vt.New(t, network).View, census.New(new(forwarding.Deriver))
+	v, c := vt.New(t, network).View, census.New()
 	status := must.Get(c.Take(t.Context(), v, &pb.ServicesQuestion{Limit: services}))
 	if status.SizeVT() > 4<<20 || len(status.Listed) < services/2 || len(status.Listed)+int(status.Unlisted) != services {
 		t.Errorf("%d are listed in %d bytes, and %d are not", len(status.Listed), status.SizeVT(), status.Unlisted)
@@ -77,7 +76,7 @@ func TestAnApplicationIsToldOfAnAvoidedLinkThatHasGone(t *testing.T) {
 	s, _ := n.View.Service(a.ID, "x")
 	n.Commit(n.S[0].Report(vt.Set(rule.Rule{Service: s.ID, Match: rule.Match{Prefix: s.Prefix}, Action: rule.Action{Deliver: true}}.Flow())))
 	n.Commit(n.Change(&pb.PlanEdit{Unwire: []*pb.PlanPort{{Switch: uint32(l.A), Port: l.APort}}}))
-	status := must.Get(census.New(new(forwarding.Deriver)).Take(t.Context(), n.View, &pb.ServicesQuestion{Application: "a", Limit: 1}))
+	status := must.Get(census.New().Take(t.Context(), n.View, &pb.ServicesQuestion{Application: "a", Limit: 1}))
 	if x := status.Listed[0]; x.State != "protected" || !strings.Contains(x.Why, avoided) {
 		t.Errorf("got %v", x)
 	}

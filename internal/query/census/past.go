@@ -3,8 +3,6 @@ package census
 import (
 	"sync"
 	"time"
-
-	"github.com/cairn-sdn/cairn/internal/controller/forwarding"
 )
 
 // pastKept is how long the index of older versions outlasts its use.
@@ -26,7 +24,7 @@ func (p *Past) Census() *Census {
 		p.expiry.Reset(pastKept)
 		return p.census
 	}
-	p.census = New(new(forwarding.Deriver))
+	p.census = New()
 	p.expiry = time.AfterFunc(pastKept, func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()

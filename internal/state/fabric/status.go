@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/lawful"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
@@ -28,6 +29,7 @@ type Reason uint8
 // The reasons.
 const (
 	None Reason = iota
+	NotFinalized
 	Displaced
 	Unlawful
 	NotForwarding
@@ -53,7 +55,8 @@ const (
 
 func (r Reason) String() string {
 	return [...]string{
-		Displaced: "one of the operators' services has taken its traffic", Unlawful: "the plan forbids its path",
+		NotFinalized: "the upgrade is not finalized, and until then no service is judged, laid or repaired",
+		Displaced:    "one of the operators' services has taken its traffic", Unlawful: "the plan forbids its path",
 		NotForwarding: "a switch takes no services", NotBack: "a switch is not back from a recovery",
 		NotLaid: "its first switch has no rule for it", Unmet: "no path that meets its constraints is laid",
 		Unpaired: "no path that shares no risk with its partner's is laid", MissingRule: "a switch lacks its rule",
@@ -90,6 +93,9 @@ func (s *Status) blame(state State, why Reason, sw ident.Switch, port string) {
 func (f *Fabric) Status(s *plan.Service) Status {
 	if s.Displaced() {
 		return Status{Why: Displaced, Switch: s.From}
+	}
+	if f.view.Rules() < evidence.Rules4 {
+		return Status{Why: NotFinalized, Switch: s.From}
 	}
 	t := f.Terms(s)
 	c, status := t.Current(), Status{State: Protected, Breach: t.Breach}
