@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cairn-sdn/cairn/internal/controller/dispatch"
+	"github.com/cairn-sdn/cairn/internal/controller/forwarding"
 	"github.com/cairn-sdn/cairn/internal/controller/gateway"
 	"github.com/cairn-sdn/cairn/internal/controller/keeper"
 	"github.com/cairn-sdn/cairn/internal/controller/mesh"
@@ -234,7 +235,7 @@ func (c *controller) serve(ctx context.Context, parts Parts, sockets *listeners,
 	defer c.mesh.Close() // The peers hear of the end before the disk is closed.
 	handler := parts.API(api.Config{
 		Ring: c.ring, Routers: &c.routers, Feed: c.feed, Signer: &c.signer, Status: c.serverStatus, Submit: c.submitChange, Offer: c.submitCall, Witnessed: c.witnessed, Pressed: c.strain.pressedUntil.ahead,
-		Late: c.strain.lateUntil.ahead, Census: census.New(c.rules.Deriver()),
+		Late: c.strain.lateUntil.ahead, Census: census.New(new(forwarding.Deriver)),
 	})
 
 	group, running := errgroup.WithContext(ctx)

@@ -4,9 +4,8 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/controller/dispatch"
-	"github.com/cairn-sdn/cairn/internal/controller/forwarding"
 	"github.com/cairn-sdn/cairn/internal/controller/mesh"
-	"github.com/cairn-sdn/cairn/internal/query/census"
+	"github.com/cairn-sdn/cairn/internal/controller/paths"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -17,13 +16,9 @@ func (c *controller) newDispatcher() *dispatch.Dispatcher {
 		Ring: c.ring, Routers: &c.routers, Signer: c.signer, Share: c.shareSignature, Decide: c.gateway.Decide,
 		Slow:    c.strain.slowAt.get,
 		Offence: func(m ident.Member, err error) { c.tally.record(c.nameOf(m), err) },
-		Derived: func(took time.Duration, s forwarding.Summary) {
+		Derived: func(took time.Duration, s paths.Summary) {
 			c.metrics.round.Observe(took.Seconds())
-			c.metrics.bypassing.Set(float64(s.Exposure.Services))
-			c.metrics.wrongGates.Set(float64(s.Exposure.Gates))
-			for state, count := range census.ByState(s) {
-				c.metrics.services.WithLabelValues(state).Set(float64(count))
-			}
+			c.metrics.wrongGates.Set(float64(s.Exposed))
 		},
 	})
 }

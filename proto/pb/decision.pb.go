@@ -114,7 +114,9 @@ type DecisionSeal struct {
 	// The root of a Merkle tree from each switch to the hash of its RuleChange.
 	Root []byte `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`
 	// In rising order of member.
-	Signatures    []*DecisionSignature `protobuf:"bytes,4,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	Signatures []*DecisionSignature `protobuf:"bytes,4,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	// The version of the rules that the view names, which says how they derived it.
+	Rules         uint32 `protobuf:"varint,5,opt,name=rules,proto3" json:"rules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -177,6 +179,13 @@ func (x *DecisionSeal) GetSignatures() []*DecisionSignature {
 	return nil
 }
 
+func (x *DecisionSeal) GetRules() uint32 {
+	if x != nil {
+		return x.Rules
+	}
+	return 0
+}
+
 // DecisionSignature is one controller's part of a DecisionSeal.
 type DecisionSignature struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -237,7 +246,7 @@ type Decision struct {
 	Change []byte `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
 	// Leads from the change to the seal's root.
 	Proof         []byte        `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
-	Seal          *DecisionSeal `protobuf:"bytes,3,opt,name=seal,proto3" json:"seal,omitempty"`
+	Seal          *DecisionSeal `protobuf:"bytes,4,opt,name=seal,proto3" json:"seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -304,21 +313,22 @@ const file_cairn_v1_decision_proto_rawDesc = "" +
 	"\x03set\x18\x02 \x03(\v2\x0e.cairn.v1.FlowR\x03set\x12&\n" +
 	"\x06remove\x18\x03 \x03(\v2\x0e.cairn.v1.FlowR\x06remove\x12\x16\n" +
 	"\x06expect\x18\x04 \x03(\rR\x06expect\x12\x18\n" +
-	"\abarrier\x18\x05 \x01(\x03R\abarrier\"\x8f\x01\n" +
+	"\abarrier\x18\x05 \x01(\x03R\abarrier\"\xa5\x01\n" +
 	"\fDecisionSeal\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04root\x18\x03 \x01(\fR\x04root\x12;\n" +
 	"\n" +
 	"signatures\x18\x04 \x03(\v2\x1b.cairn.v1.DecisionSignatureR\n" +
-	"signatures\"I\n" +
+	"signatures\x12\x14\n" +
+	"\x05rules\x18\x05 \x01(\rR\x05rules\"I\n" +
 	"\x11DecisionSignature\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"d\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"j\n" +
 	"\bDecision\x12\x16\n" +
 	"\x06change\x18\x01 \x01(\fR\x06change\x12\x14\n" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\x12*\n" +
-	"\x04seal\x18\x03 \x01(\v2\x16.cairn.v1.DecisionSealR\x04sealB%Z#github.com/cairn-sdn/cairn/proto/pbb\x06proto3"
+	"\x04seal\x18\x04 \x01(\v2\x16.cairn.v1.DecisionSealR\x04sealJ\x04\b\x03\x10\x04B%Z#github.com/cairn-sdn/cairn/proto/pbb\x06proto3"
 
 var (
 	file_cairn_v1_decision_proto_rawDescOnce sync.Once

@@ -41,7 +41,10 @@ type round struct {
 
 // Receive takes a peer's signature. It is cheap, and never blocks.
 func (d *Dispatcher) Receive(from ident.Member, share *pb.DecisionSeal) {
-	if len(share.GetSignatures()) != 1 || share.Signatures[0].GetMember() != uint32(from) || share.SizeVT() > maxShareSize {
+	if share.GetRules() != uint32(decision.Rules) {
+		return // Until an upgrade is finalized, the former release signs its own.
+	}
+	if len(share.Signatures) != 1 || share.Signatures[0].GetMember() != uint32(from) || share.SizeVT() > maxShareSize {
 		d.config.Offence(from, errShare)
 		return
 	}
@@ -100,7 +103,7 @@ func (d *Dispatcher) gather(r *round, shares map[ident.Member][]*pb.DecisionSeal
 		}
 		if r.signatures = append(slices.Clip(r.signatures), theirs[i].Signatures[0]); len(r.signatures) > r.roster.F() {
 			slices.SortFunc(r.signatures, func(a, b *pb.DecisionSignature) int { return cmp.Compare(a.Member, b.Member) })
-			return &pb.DecisionSeal{Epoch: r.own.Epoch, Version: r.own.Version, Root: r.own.Root, Signatures: r.signatures}
+			return &pb.DecisionSeal{Epoch: r.own.Epoch, Version: r.own.Version, Root: r.own.Root, Rules: r.own.Rules, Signatures: r.signatures}
 		}
 	}
 	return nil

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/controller/forwarding"
+	"github.com/cairn-sdn/cairn/internal/controller/paths"
 	"github.com/cairn-sdn/cairn/internal/query/routers"
 	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
@@ -41,16 +41,15 @@ type Config struct {
 	Slow func() time.Time
 	// Offence records a peer's bad input.
 	Offence func(ident.Member, error)
-	// Derived is told how long each round took, and how the services then stood.
-	Derived func(time.Duration, forwarding.Summary)
+	// Derived is told how long each round took, and what it found left to do.
+	Derived func(time.Duration, paths.Summary)
 }
 
 // Dispatcher is one controller's part in deciding rules.
 type Dispatcher struct {
 	config  Config
 	wake    chan struct{}
-	deriver forwarding.Deriver
-	laying  laying
+	deriver paths.Deriver
 	// took is how long the last round did.
 	took time.Duration
 	// signing has one round signed while the next is derived.
@@ -67,9 +66,6 @@ func New(config Config) *Dispatcher {
 	return &Dispatcher{config: config, wake: make(chan struct{}, 1), shares: map[ident.Member][]*pb.DecisionSeal{}}
 }
 
-// Deriver returns the one that decides the rounds.
-func (d *Dispatcher) Deriver() *forwarding.Deriver { return &d.deriver }
-
 // Run works until ctx ends, and returns its error.
 func (d *Dispatcher) Run(ctx context.Context) error {
 	var certifying sync.WaitGroup
@@ -84,7 +80,7 @@ func (d *Dispatcher) Run(ctx context.Context) error {
 			begun, _ = d.config.Ring.Fresh()
 		}
 		r, seen, ok := d.next(time.Now(), done)
-		if done = seen; ok && begun && d.affords(r) {
+		if done = seen; ok && begun {
 			d.derive(r)
 			continue
 		}
@@ -97,19 +93,19 @@ func (d *Dispatcher) Run(ctx context.Context) error {
 }
 
 // next chooses a round after the version done, and says up to which version none is left to do.
-// Controllers that cannot keep up must skip the same rounds, or no f+1 would sign any one, so they
+// No version of earlier rules is a round. Controllers that cannot keep up must skip the same rounds, or no f+1 would sign any one, so they
 // prefer the round with the tick that the highest power of two divides.
-func (d *Dispatcher) next(now time.Time, done uint64) (best forwarding.Round, seen uint64, ok bool) {
+func (d *Dispatcher) next(now time.Time, done uint64) (best paths.Round, seen uint64, ok bool) {
 	latest := d.config.Ring.Latest()
 	if latest == nil {
 		return best, done, false
 	}
-	for v, found := latest.View, 0; v.Version() > done && found < backlog; {
+	for v, found := latest.View, 0; v.Version() > done && v.Rules() == decision.Rules && found < backlog; {
 		before := d.config.Ring.At(v.Version() - 1)
 		if before == nil {
 			break
 		}
-		if r, is := forwarding.RoundAt(v, before.View.Time()); is {
+		if r, is := paths.RoundAt(v, before.View.Time()); is {
 			if found++; !ok || r.Rarity() > best.Rarity() {
 				best, ok = r, true
 			}
@@ -122,21 +118,16 @@ func (d *Dispatcher) next(now time.Time, done uint64) (best forwarding.Round, se
 	return best, latest.View.Version(), false
 }
 
-// affords reports whether there are cores for a round. A rare one is needed for its repairs.
-func (d *Dispatcher) affords(r forwarding.Round) bool {
-	return !r.Lays() || r.Rarity() >= rarest || !d.deriver.Backlogged() || d.laying.admits(r, time.Now(), d.config.Slow())
-}
-
 // leastRarity returns that of the rounds to decide. It spares few, if they are cheap.
 func (d *Dispatcher) leastRarity(now time.Time) int {
-	ticks := uint(slowShare * d.took / forwarding.Tick)
+	ticks := uint(slowShare * d.took / paths.Tick)
 	if ticks == 0 || now.Sub(d.config.Slow()) >= slowFor {
 		return 0
 	}
 	return min(bits.Len(ticks)+1, rarest)
 }
 
-func (d *Dispatcher) derive(r forwarding.Round) {
+func (d *Dispatcher) derive(r paths.Round) {
 	router, began := d.config.Routers.At(r.View), time.Now()
 	defer func() {
 		d.took = time.Since(began)
@@ -147,7 +138,7 @@ func (d *Dispatcher) derive(r forwarding.Round) {
 	d.signing.Go(func() { d.sign(r, changes) })
 }
 
-func (d *Dispatcher) sign(r forwarding.Round, changes map[ident.Switch]*pb.RuleChange) {
+func (d *Dispatcher) sign(r paths.Round, changes map[ident.Switch]*pb.RuleChange) {
 	roster := r.View.Plan().Roster()
 	if len(changes) == 0 || roster.Member(d.config.Signer.ID) == nil {
 		return

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/controller/forwarding"
+	"github.com/cairn-sdn/cairn/internal/controller/paths"
 	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
@@ -24,7 +24,7 @@ func ticking(t *testing.T) (*Dispatcher, func()) {
 	ring := versions.NewRing(n.Plan, n.Lineage())
 	v := n.View
 	return New(Config{Ring: ring, Slow: func() time.Time { return slowAt }}), func() {
-		v = v.At(v.Version()+1, v.Time()+forwarding.Tick.Microseconds())
+		v = v.At(v.Version()+1, v.Time()+paths.Tick.Microseconds())
 		var header cert.Header
 		header.Height = v.Version()
 		ring.Add(time.UnixMicro(v.Time()), &versions.Version{View: v, Header: header, Block: new(pb.Block)})

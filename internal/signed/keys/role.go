@@ -64,7 +64,7 @@ const (
 	Seal          Purpose[Controller]  = "cairn/1 place in a lane"
 	Rejoin        Purpose[Controller]  = "cairn/1 rejoin"
 	Answer        Purpose[Controller]  = "cairn/1 answer"
-	Decision      Purpose[Controller]  = "cairn/1 decision"
+	Decision      Purpose[Controller]  = "cairn/1 decision of entries"
 	Genesis       Purpose[Operator]    = "cairn/1 founding plan"
 	PlanChange    Purpose[Operator]    = "cairn/1 plan change"
 	Recovery      Purpose[Operator]    = "cairn/1 recovery"

@@ -7,28 +7,32 @@ import (
 	"sync"
 
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
+
+// Rules are those of the only views that this program decides from, and whose decisions it takes.
+const Rules = evidence.Rules4
 
 // ErrUncertified reports a decision that too few controllers have signed.
 var ErrUncertified = errors.New("the decision lacks the signatures of f+1 controllers")
 
 // Sign returns a certificate that holds one controller's signature.
 func Sign(signer cert.Signer, epoch, version uint64, root ident.Hash) *pb.DecisionSeal {
-	certificate := &pb.DecisionSeal{Epoch: epoch, Version: version, Root: root[:]}
+	certificate := &pb.DecisionSeal{Epoch: epoch, Version: version, Root: root[:], Rules: uint32(Rules)}
 	signature := signer.Key.Sign(keys.Decision, signer.Cluster, digest(certificate))
 	certificate.Signatures = []*pb.DecisionSignature{{Member: uint32(signer.ID), Signature: signature}}
 	return certificate
 }
 
 func digest(certificate *pb.DecisionSeal) ident.Hash {
-	b := binary.BigEndian.AppendUint64(make([]byte, 0, 48), certificate.Epoch)
+	b := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(make([]byte, 0, 52), certificate.Rules), certificate.Epoch)
 	return ident.Sum(append(binary.BigEndian.AppendUint64(b, certificate.Version), certificate.Root...))
 }
 
-// Signed reports whether s is a member's signature of the certificate's epoch, version and root.
+// Signed reports whether s is a member's signature of the certificate's rules, epoch, version and root.
 func Signed(roster *cert.Roster, certificate *pb.DecisionSeal, s *pb.DecisionSignature) bool {
 	return roster.Key(ident.Member(s.GetMember())).Verify(keys.Decision, roster.Cluster, digest(certificate), s.GetSignature())
 }

@@ -57,10 +57,10 @@ func (s *Set) Prove(sw ident.Switch, certificate *pb.DecisionSeal) *pb.Decision 
 type ReplayGuard struct{ epoch, version uint64 }
 
 // Admit returns the change that a decision proves. It returns neither change nor error for one that
-// is no newer than the last, or is of another epoch or boot, as an honest home's may be.
+// is no newer than the last, or is of other rules, or another epoch or boot, as an honest home's may be.
 func (g *ReplayGuard) Admit(checker Checker, roster *cert.Roster, sw ident.Switch, boot uint64, d *pb.Decision) (*pb.RuleChange, error) {
 	certificate := d.GetSeal()
-	if certificate.GetEpoch() != roster.Epoch || certificate.Epoch == g.epoch && certificate.Version <= g.version {
+	if certificate.GetRules() != uint32(Rules) || certificate.Epoch != roster.Epoch || certificate.Epoch == g.epoch && certificate.Version <= g.version {
 		return nil, nil
 	}
 	root, err := ident.HashOf(certificate.Root)

@@ -25,7 +25,7 @@ func (c *cluster) decide(version uint64, port string, signers ...ident.Member) *
 		0: {Boot: boot}, 1: {Boot: boot, Set: []*pb.Flow{viewtest.Flow(1, port)}},
 	})
 	root := set.Root()
-	certificate := &pb.DecisionSeal{Epoch: 1, Version: version, Root: root[:]}
+	certificate := &pb.DecisionSeal{Epoch: 1, Version: version, Root: root[:], Rules: uint32(decision.Rules)}
 	for _, m := range signers {
 		certificate.Signatures = append(certificate.Signatures, decision.Sign(c.Signer(m), 1, version, root).Signatures...)
 	}
