@@ -21,7 +21,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cairn-sdn/cairn/internal/controller/dispatch"
-	"github.com/cairn-sdn/cairn/internal/controller/forwarding"
 	"github.com/cairn-sdn/cairn/internal/controller/gateway"
 	"github.com/cairn-sdn/cairn/internal/controller/keeper"
 	"github.com/cairn-sdn/cairn/internal/controller/mesh"
@@ -233,9 +232,10 @@ func (c *controller) assemble(parts Parts, disk *store.Store, mark *watermark.Fi
 func (c *controller) serve(ctx context.Context, parts Parts, sockets *listeners, files fileBudget) error {
 	defer c.pool.close()
 	defer c.mesh.Close() // The peers hear of the end before the disk is closed.
+	services := census.New()
 	handler := parts.API(api.Config{
 		Ring: c.ring, Routers: &c.routers, Feed: c.feed, Signer: &c.signer, Status: c.serverStatus, Submit: c.submitChange, Offer: c.submitCall, Witnessed: c.witnessed, Pressed: c.strain.pressedUntil.ahead,
-		Late: c.strain.lateUntil.ahead, Census: census.New(new(forwarding.Deriver)),
+		Late: c.strain.lateUntil.ahead, Census: services,
 	})
 
 	group, running := errgroup.WithContext(ctx)
@@ -250,6 +250,7 @@ func (c *controller) serve(ctx context.Context, parts Parts, sockets *listeners,
 	group.Go(func() error { return c.meetOthers(running) })
 	group.Go(func() error { return c.keepTrust(running) })
 	group.Go(func() error { return c.rules.Run(running) })
+	group.Go(func() error { services.Watch(running, c.ring, c.metrics.countServices); return nil })
 	group.Go(func() error { return c.gateway.Serve(running, sockets.switches) })
 	group.Go(func() error { return c.serveAPI(running, sockets.api, files.readers, handler) })
 	if parts.Change != nil {

@@ -10,6 +10,7 @@ import (
 	dto "github.com/prometheus/client_model/go"
 
 	"github.com/cairn-sdn/cairn/internal/mem/arena"
+	"github.com/cairn-sdn/cairn/internal/query/census"
 	"github.com/cairn-sdn/cairn/internal/query/health"
 	"github.com/cairn-sdn/cairn/internal/query/lookup"
 	"github.com/cairn-sdn/cairn/internal/replica"
@@ -27,6 +28,13 @@ type metrics struct {
 	refusals, offences, doubts            *prometheus.CounterVec
 	services                              *prometheus.GaugeVec
 	bypassing, wrongGates                 prometheus.Gauge
+}
+
+func (m *metrics) countServices(counts census.Counts) {
+	m.bypassing.Set(float64(counts.Breaches))
+	for state, count := range counts.ByState() {
+		m.services.WithLabelValues(state).Set(float64(count))
+	}
 }
 
 func newMetrics() *metrics {
@@ -55,8 +63,8 @@ func newMetrics() *metrics {
 		turn:       histogram("cairn_loop_turn_seconds", "One turn of the event loop.", prometheus.ExponentialBuckets(.00001, 4, 9)...),
 		round:      histogram("cairn_rule_round_seconds", "Deriving the services' rules at one version.", prometheus.ExponentialBuckets(.00025, 2, 13)...),
 		bypassing:  gauge("cairn_bypassing_services", "Services whose reported rules still deliver packets round their waypoint."),
-		wrongGates: gauge("cairn_wrong_gates", "Reported gates whose link has left the plan, or leads to a revoked switch."),
-		services:   auto.NewGaugeVec(prometheus.GaugeOpts{Name: "cairn_services", Help: "Services, by what their reported rules do: protected, spur, unprotected or down."}, []string{"state"}),
+		wrongGates: gauge("cairn_wrong_gates", "Switches that still report an entry which the plan forbids."),
+		services:   auto.NewGaugeVec(prometheus.GaugeOpts{Name: "cairn_services", Help: "Services, by what their reported rules do: protected, spur, unprotected, down or unknown."}, []string{"state"}),
 		blocks:     counter("cairn_blocks_total", "Blocks that became final."),
 		entries:    counter("cairn_entries_total", "Reports and other entries that became final."),
 		late:       counter("cairn_late_commits_total", "Commits that took longer than the plan's promise."),
@@ -110,11 +118,11 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	gauge("cairn_epoch", "The newest known epoch.", float64(roster.Epoch))
 	gauge("cairn_term", "The current term.", float64(s.Term))
 	gauge("cairn_pending_entries", "Entries that this controller has taken as a home, and that are not yet final.", float64(s.Pending))
-	census := c.gateway.Census()
-	gauge("cairn_switch_connections", "Open TLS streams from switches.", float64(census.Streams))
-	gauge("cairn_switch_contacts", "Switches that have lately spoken to this controller, and that it can push to.", float64(census.Contacts))
-	gauge("cairn_relayed_switches", "Switches that have reached this controller through their neighbours in the last minute.", float64(census.Relayed))
-	emit(prometheus.CounterValue, nil, "cairn_rejected_datagrams_total", "Datagrams that were false, or sealed under keys that this controller has lost. A steady rate is a flood.", float64(census.Rejected))
+	heard := c.gateway.Census()
+	gauge("cairn_switch_connections", "Open TLS streams from switches.", float64(heard.Streams))
+	gauge("cairn_switch_contacts", "Switches that have lately spoken to this controller, and that it can push to.", float64(heard.Contacts))
+	gauge("cairn_relayed_switches", "Switches that have reached this controller through their neighbours in the last minute.", float64(heard.Relayed))
+	emit(prometheus.CounterValue, nil, "cairn_rejected_datagrams_total", "Datagrams that were false, or sealed under keys that this controller has lost. A steady rate is a flood.", float64(heard.Rejected))
 	gauge("cairn_leader_deadline_seconds", "How long this controller waits before it asks for another leader. It rises after failed leaders, with slow peers, and in a surge.", s.Deadline.Seconds())
 	gauge("cairn_signatures_accelerated", "1 if signatures are made and checked with AVX2 or AVX-512 IFMA. If it is 0 on a processor that has either, suspect the machine.", number(keys.Accelerated() == nil))
 	used, mapped := arena.Usage()
