@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/lab/ovs/fleet"
 	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -37,7 +38,7 @@ func Command() *cobra.Command {
 		Short: "Attack a firewall on 12 real Open vSwitch bridges, and count the packets (needs root)",
 		Args:  cobra.NoArgs,
 	}
-	o := testbed.Options{Network: network(), Controllers: 7}
+	o := fleet.Options{Options: testbed.Options{Network: network(), Controllers: 7}}
 	out := cmd.Flags().String("out", "", "the `DIR` for result.json and the logs")
 	cuts := cmd.Flags().Int("cuts", 12, "how many links to cut and repair")
 	cmd.Flags().Var(&o.RoundTrips, "rtt", "the round trips dc1-dc2, dc1-dc3 and dc2-dc3, in ms")
@@ -56,7 +57,7 @@ func Command() *cobra.Command {
 	return cmd
 }
 
-func run(ctx context.Context, o testbed.Options, out string, cuts int, progress io.Writer) (err error) {
+func run(ctx context.Context, o fleet.Options, out string, cuts int, progress io.Writer) (err error) {
 	if err := testbed.Available(); err != nil {
 		return err
 	}

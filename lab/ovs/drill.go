@@ -11,6 +11,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/lab/drill/clock"
 	"github.com/cairn-sdn/cairn/lab/ovs/census"
+	"github.com/cairn-sdn/cairn/lab/ovs/fleet"
 	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
 	"github.com/cairn-sdn/cairn/lab/workload"
 )
@@ -37,7 +38,7 @@ type drill struct {
 
 // runDrill has two controllers push rules round the firewall, and later forge links too, while links
 // on the traffic's path are cut and repaired. In between the firewall is cut off altogether.
-func runDrill(ctx context.Context, o testbed.Options, cuts int, progress io.Writer) (_ Run, err error) {
+func runDrill(ctx context.Context, o fleet.Options, cuts int, progress io.Writer) (_ Run, err error) {
 	s, err := newScene(ctx, o, conversations)
 	if err != nil {
 		return Run{}, err

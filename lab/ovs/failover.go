@@ -13,8 +13,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
-	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/internal/switches/pipeline"
 	"github.com/cairn-sdn/cairn/lab/drill/clock"
+	"github.com/cairn-sdn/cairn/lab/ovs/fleet"
 	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
 )
 
@@ -27,7 +28,7 @@ func failoverCommand() *cobra.Command {
 		Short: "Cut a link that carries many services while three controllers are dead, and time the loss (needs root, and quiet cores)",
 		Args:  cobra.NoArgs,
 	}
-	o := testbed.Options{Controllers: 7}
+	o := fleet.Options{Options: testbed.Options{Controllers: 7}}
 	cmd.Flags().StringVar(&o.Logs, "out", "", "the `DIR` for the logs")
 	cmd.Flags().DurationVar(&o.BFD, "bfd", 0, "the time between BFD packets, if not the agents' default")
 	services := cmd.Flags().Uint16("services", 5000, "how many services have traffic")
@@ -44,7 +45,7 @@ func failoverCommand() *cobra.Command {
 		}
 		f := failover{out: cmd.OutOrStdout(), noAgents: *noAgents}
 		o.Network, f.addresses = failoverNetwork(int(*services))
-		if f.Testbed, err = testbed.New(cmd.Context(), o); err != nil {
+		if f.Fleet, err = fleet.New(cmd.Context(), o); err != nil {
 			return err
 		}
 		return errors.Join(f.run(cmd.Context(), int(*rate), int(*cuts)), f.Close())
@@ -64,14 +65,14 @@ func failoverNetwork(services int) (n *netfile.Network, addresses []netip.Addr) 
 	addLinks(n, 10, "w-a a-b b-e a-c c-b")
 	addServices(n, "w", "e")
 	for a := served.Addr(); len(addresses) < services; a = a.Next() {
-		n.Services = append(n.Services, netfile.Service{Name: fmt.Sprint("s", len(addresses)), Prefix: netip.PrefixFrom(a, a.BitLen()), From: "w", To: "e"})
+		n.Services = append(n.Services, betweenHosts(fmt.Sprint("s", len(addresses)), netip.PrefixFrom(a, a.BitLen()), "w", "e"))
 		addresses = append(addresses, a)
 	}
 	return n, addresses
 }
 
 type failover struct {
-	*testbed.Testbed
+	*fleet.Fleet
 	out       io.Writer
 	addresses []netip.Addr
 	spray     *spray
@@ -81,9 +82,6 @@ type failover struct {
 func (f *failover) run(ctx context.Context, rate, cuts int) (err error) {
 	traffic := newTraffic(ctx)
 	defer func() { err = errors.Join(err, traffic.stop()) }()
-	if err := f.Bridges["e"].Deliver(ctx, served); err != nil {
-		return err
-	}
 	if f.spray, err = traffic.spray(f.Hosts["w"], f.Hosts["e"], f.addresses, rate); err != nil {
 		return err
 	}
@@ -111,7 +109,7 @@ func (f *failover) run(ctx context.Context, rate, cuts int) (err error) {
 // ready returns nil if the link is protected, BFD holds, and every service has just carried its packets for a second.
 func (f *failover) ready(ctx context.Context) error {
 	a := f.Bridges["a"]
-	flows, err := a.Output(ctx, "ovs-ofctl --no-stats dump-flows br0 cookie=%#x/-1,in_port=b", rule.BypassCookie)
+	flows, err := a.Output(ctx, "ovs-ofctl --no-stats dump-flows cairn table=%d", pipeline.Backup)
 	session, _ := a.Ask(ctx, "bfd/show b") // There may be none yet.
 	if err != nil || flows == "" || !strings.Contains(session, "Forwarding: true") || strings.Contains(session, "TX Interval: Approx 1000ms") {
 		return cmp.Or(err, errors.New("the link is not protected"))

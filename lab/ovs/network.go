@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
 )
 
 const firewall = "fw"
@@ -57,6 +58,10 @@ func addLinks(n *netfile.Network, cost uint32, links string) {
 func addServices(n *netfile.Network, a, b string) {
 	for _, ends := range [][2]string{{a, b}, {b, a}} {
 		prefix := netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 0, byte(len(n.Services) + 1), 0}), 24)
-		n.Services = append(n.Services, netfile.Service{Name: ends[0] + "-" + ends[1], Prefix: prefix, From: ends[0], To: ends[1]})
+		n.Services = append(n.Services, betweenHosts(ends[0]+"-"+ends[1], prefix, ends[0], ends[1]))
 	}
+}
+
+func betweenHosts(name string, prefix netip.Prefix, from, to string) netfile.Service {
+	return netfile.Service{Name: name, Prefix: prefix, From: from, To: to, FromPort: testbed.HostPort, ToPort: testbed.HostPort, ToMAC: testbed.HostMAC}
 }

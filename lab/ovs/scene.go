@@ -9,25 +9,26 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/lab/ovs/census"
+	"github.com/cairn-sdn/cairn/lab/ovs/fleet"
 	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
 )
 
 // scene is a testbed with traffic on it, under a census.
 type scene struct {
-	*testbed.Testbed
+	*fleet.Fleet
 	census     *census.Census
 	traffic    *traffic
 	starvation *testbed.Starvation
 }
 
 // newScene returns once the hosts of each pair of switches talk, by probes and over TCP.
-func newScene(ctx context.Context, o testbed.Options, pairs [][2]string) (*scene, error) {
-	bed, err := testbed.New(ctx, o)
+func newScene(ctx context.Context, o fleet.Options, pairs [][2]string) (*scene, error) {
+	bed, err := fleet.New(ctx, o)
 	if err != nil {
 		return nil, err
 	}
-	s := &scene{Testbed: bed, traffic: newTraffic(ctx)}
-	if s.census, err = census.Start(bed); err != nil {
+	s := &scene{Fleet: bed, traffic: newTraffic(ctx)}
+	if s.census, err = census.Start(bed.Testbed); err != nil {
 		return nil, errors.Join(err, s.traffic.stop(), bed.Close())
 	}
 	s.starvation = bed.WatchStarvation()

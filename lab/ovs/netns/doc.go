@@ -40,6 +40,6 @@ type Sighting struct {
 	At        time.Time
 	Interface string
 	Outgoing  bool
-	// Head is the start of the frame. It is good only during the call that it is passed to.
+	// Head is the frame, up to 2,048 bytes. It is good only during the call that it is passed to.
 	Head []byte
 }

@@ -48,7 +48,7 @@ func (s *Space) Tap(outgoing bool, see func(Sighting)) (stop func() (missed int,
 }
 
 func (s *Space) listen(fd int, end *atomic.Pointer[time.Time], see func(Sighting)) error {
-	head, control := make([]byte, 96), make([]byte, unix.CmsgSpace(16))
+	head, control := make([]byte, 2048), make([]byte, unix.CmsgSpace(16))
 	names := map[int]string{}
 	for {
 		ending := end.Load()

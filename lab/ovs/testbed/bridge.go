@@ -130,6 +130,19 @@ func (b *Bridge) AddFlow(ctx context.Context, format string, args ...any) error 
 	return b.Exec(ctx, "ovs-ofctl -O OpenFlow14 add-flow br0 "+format, args...)
 }
 
+// Flows runs ovs-ofctl. The line starts with its command and a bridge.
+func (b *Bridge) Flows(ctx context.Context, format string, args ...any) (string, error) {
+	return b.Output(ctx, "ovs-ofctl -O OpenFlow14 "+format, args...)
+}
+
+// Reload replaces the flows of one of the switch's bridges. It does so in no bundle, as an operator's script might.
+func (b *Bridge) Reload(ctx context.Context, bridge string, flows ...string) error {
+	cmd := b.command(ctx, "ovs-ofctl -O OpenFlow14 replace-flows "+bridge+" -")
+	cmd.Stdin = strings.NewReader(strings.Join(flows, "\n"))
+	_, err := b.Run(cmd)
+	return err
+}
+
 // Trace returns the bridge's own account of what it would do with a packet, given in the syntax of a match.
 func (b *Bridge) Trace(ctx context.Context, packet string) (string, error) {
 	return b.Ask(ctx, "ofproto/trace br0 "+packet)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
@@ -16,7 +15,6 @@ import (
 	"sync/atomic"
 
 	"github.com/cairn-sdn/cairn/agent"
-	"github.com/cairn-sdn/cairn/agent/ovs"
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
@@ -36,8 +34,8 @@ type controller struct {
 	last   atomic.Pointer[wire.Event]
 }
 
-// background runs a server until the function that it returns is first called.
-func background(run func(context.Context) error) (stop func() error) {
+// Background runs a server until the function that it returns is first called.
+func Background(run func(context.Context) error) (stop func() error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)
 	go func() { result <- run(ctx) }()
@@ -72,12 +70,12 @@ func (t *Testbed) startCluster(context.Context) error {
 	if err := os.WriteFile(filepath.Join(dir, members[0].Name, config.ControllerFile), text, 0o644); err != nil {
 		return err
 	}
+	t.ClientConfig = filepath.Join(dir, config.ClientFile)
 	for _, c := range members {
-		if err := t.startController(c.Name, filepath.Join(dir, c.Name, config.ControllerFile)); err != nil {
+		if err := t.StartController(c.Name); err != nil {
 			return err
 		}
 	}
-	t.ClientConfig = filepath.Join(dir, config.ClientFile)
 	if t.Client, err = client.Open(t.ClientConfig); err != nil {
 		return err
 	}
@@ -85,8 +83,13 @@ func (t *Testbed) startCluster(context.Context) error {
 	return nil
 }
 
-func (t *Testbed) startController(name, path string) error {
-	log, err := t.openLog(name)
+// Home returns the folder of the cluster's keys and configurations.
+func (t *Testbed) Home() string { return filepath.Dir(t.ClientConfig) }
+
+// StartController starts a controller again after StopControllers.
+func (t *Testbed) StartController(name string) error {
+	path := filepath.Join(t.Home(), name, config.ControllerFile)
+	log, err := t.OpenLog(name)
 	if err != nil {
 		return err
 	}
@@ -104,7 +107,7 @@ func (t *Testbed) startController(name, path string) error {
 			c.last.Store(event)
 		}
 	}()
-	c.stop = background(func(ctx context.Context) error {
+	c.stop = Background(func(ctx context.Context) error {
 		err := node.Run(ctx, node.Options{Config: path, RoundTrips: t.RoundTrips, In: in, Out: out, Log: log})
 		return errors.Join(err, in.Close(), out.Close())
 	})
@@ -112,7 +115,7 @@ func (t *Testbed) startController(name, path string) error {
 	return nil
 }
 
-// StopControllers stops the named controllers, or else all, for good.
+// StopControllers stops the named controllers, or else all.
 func (t *Testbed) StopControllers(names ...string) (err error) {
 	for name, c := range t.controllers {
 		if len(names) == 0 || slices.Contains(names, name) {
@@ -152,39 +155,16 @@ func (t *Testbed) Homes(sw string) (names []string) {
 	return names
 }
 
-func (t *Testbed) startAgents(context.Context) error {
-	for _, s := range t.Network.Switches {
-		if err := t.StartAgent(s.Name); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// StartAgent starts a switch's agent again after StopAgent.
-func (t *Testbed) StartAgent(sw string) error {
-	file, err := t.openLog("agent-" + sw)
-	if err != nil {
-		return err
-	}
+// AgentConfig returns that of a switch's agent, which runs in this process.
+func (t *Testbed) AgentConfig(sw string) agent.Config {
 	id, _ := t.Cluster.Plan.Named(sw)
 	roster := t.Cluster.Plan.Roster
 	sites := wan.Map{RoundTrips: t.RoundTrips, SiteOf: wan.RosterSites(roster)}
-	c := ovs.Config{
-		Agent: agent.Config{
-			Key: t.Cluster.Switches[id], Trust: t.Cluster.Lineage(), KeepAlive: t.KeepAlive, Seals: t.Seals,
-			Dial: sites.Dialer(roster().Members[int(id)%roster().N()].Site), Observer: &t.problems,
-		},
-		Socket: t.Bridges[sw].Socket(), ReportOnly: t.ReportOnly, Filter: t.Filters[sw], BFD: t.BFD,
-		Log: slog.New(slog.NewTextHandler(file, &slog.HandlerOptions{Level: slog.LevelDebug})),
+	return agent.Config{
+		Key: t.Cluster.Switches[id], Trust: t.Cluster.Lineage(), KeepAlive: t.KeepAlive, Seals: t.Seals,
+		Dial: sites.Dialer(roster().Members[int(id)%roster().N()].Site), Observer: &t.problems,
 	}
-	t.agents[sw] = background(func(ctx context.Context) error { return ovs.Run(ctx, c) })
-	t.undo = append(t.undo, t.agents[sw])
-	return nil
 }
-
-// StopAgent stops a switch's agent, as an interrupt would.
-func (t *Testbed) StopAgent(sw string) error { return t.agents[sw]() }
 
 // problems observes every agent.
 type problems struct {

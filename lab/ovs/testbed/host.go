@@ -12,7 +12,10 @@ const (
 	// HostPort is the port of a bridge that its host is on.
 	HostPort = "host"
 
-	hostMAC, gatewayMAC = "06:00:00:00:00:02", "06:00:00:00:00:01"
+	// HostMAC is every host's address.
+	HostMAC = "06:00:00:00:00:02"
+
+	gatewayMAC = "06:00:00:00:00:01"
 )
 
 // Host is a namespace with one address, behind the last switch of a service.
@@ -28,7 +31,7 @@ func (h *Host) attach(ctx context.Context, b *Bridge) error {
 	}
 	gateway := h.prefix.Addr().Next()
 	for _, line := range []string{
-		"ip link set dev eth0 addrgenmode none address " + hostMAC,
+		"ip link set dev eth0 addrgenmode none address " + HostMAC,
 		fmt.Sprintf("ip address add %s/%d dev eth0", h.Address, h.prefix.Bits()),
 		"ip link set dev eth0 up",
 		fmt.Sprintf("ip neighbour add %s lladdr %s dev eth0", gateway, gatewayMAC),
@@ -41,9 +44,4 @@ func (h *Host) attach(ctx context.Context, b *Bridge) error {
 		}
 	}
 	return nil
-}
-
-// Deliver gives the bridge an operator's own flow, which hands its host the packets for a prefix.
-func (b *Bridge) Deliver(ctx context.Context, prefix netip.Prefix) error {
-	return b.AddFlow(ctx, "table=1,ip,nw_dst=%s,actions=set_field:%s->eth_dst,output:%s", prefix, hostMAC, HostPort)
 }

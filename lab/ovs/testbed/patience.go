@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
@@ -25,7 +26,7 @@ func (t *Testbed) Patience(ctx context.Context, d time.Duration) (context.Contex
 		defer cancel()
 		beats, checks := time.Tick(beat), []func() error{syncDisk}
 		for _, b := range t.Bridges {
-			if conn, err := b.connect(); err == nil {
+			if conn, err := b.Connect("br0"); err == nil {
 				defer conn.Close()
 				checks = append(checks, conn.Sync)
 			}
@@ -48,9 +49,9 @@ func syncDisk() error {
 	return errors.Join(os.Remove(file.Name()), file.Sync(), file.Close())
 }
 
-// connect opens an OpenFlow connection, which the thread that forwards also serves.
-func (b *Bridge) connect() (*openflow.Conn, error) {
-	socket, err := net.Dial("unix", b.Socket())
+// Connect opens an OpenFlow connection to one of the switch's bridges, which the thread that forwards also serves.
+func (b *Bridge) Connect(bridge string) (*openflow.Conn, error) {
+	socket, err := net.Dial("unix", filepath.Join(b.dir, bridge+".mgmt"))
 	if err != nil {
 		return nil, err
 	}

@@ -1,9 +1,8 @@
-// Package testbed builds a network of real Open vSwitch bridges and hosts in network namespaces, with
-// an agent for each bridge and a cluster of controllers on the loopback address.
+// Package testbed builds a network of real Open vSwitch bridges and hosts in network namespaces, with a cluster of controllers
+// on the loopback address. It runs no agents, so that their own packages can test on it. Package fleet adds them.
 package testbed
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cairn-sdn/cairn/agent"
-	"github.com/cairn-sdn/cairn/agent/ovs"
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
@@ -25,7 +23,7 @@ import (
 
 // Options describes a testbed.
 type Options struct {
-	// Network's ports are named as their interfaces will be. A switch at which services end gets a
+	// Network's ports are named as their interfaces will be. A switch at which services end at [HostPort] gets a
 	// host in the first one's IPv4 prefix.
 	Network     *netfile.Network
 	Controllers int
@@ -33,14 +31,9 @@ type Options struct {
 	RoundTrips wan.RoundTrips
 	// Logs is the folder for every program's log.
 	Logs string
-	// KeepAlive, BFD, ReportOnly and Seals go to every agent.
-	KeepAlive, BFD time.Duration
-	ReportOnly     bool
-	Seals          agent.SealChecker
-	// Filters are by the name of their switch.
-	Filters map[string]ovs.Filter
-	// NoFilter leaves PassAll out.
-	NoFilter bool
+	// KeepAlive and Seals go to every agent.
+	KeepAlive time.Duration
+	Seals     agent.SealChecker
 }
 
 // Testbed is a running network. One goroutine at a time may change it.
@@ -57,19 +50,18 @@ type Testbed struct {
 	Metrics string
 
 	controllers map[string]*controller
-	agents      map[string]func() error
 	problems    problems
 	// undo is run backwards by Close.
 	undo []func() error
 }
 
-// New builds a testbed, and returns once every link is certified as usable.
+// New builds a testbed. Each switch has its ports in the bridge br0, and no flows.
 func New(ctx context.Context, o Options) (*Testbed, error) {
 	t := &Testbed{
 		Options: o, Bridges: map[string]*Bridge{}, Hosts: map[string]*Host{},
-		controllers: map[string]*controller{}, agents: map[string]func() error{},
+		controllers: map[string]*controller{},
 	}
-	for _, step := range []func(context.Context) error{t.startBridges, t.cable, t.startCluster, t.startAgents, t.AwaitLinks} {
+	for _, step := range []func(context.Context) error{t.startBridges, t.cable, t.startCluster} {
 		if err := step(ctx); err != nil {
 			return nil, errors.Join(err, t.Close())
 		}
@@ -86,7 +78,8 @@ func (t *Testbed) Close() (err error) {
 	return err
 }
 
-func (t *Testbed) openLog(name string) (*os.File, error) {
+// OpenLog opens a log in the folder Logs, until Close.
+func (t *Testbed) OpenLog(name string) (*os.File, error) {
 	if err := os.MkdirAll(t.Logs, 0o755); err != nil {
 		return nil, err
 	}
@@ -103,7 +96,7 @@ func (t *Testbed) startBridges(ctx context.Context) error {
 	var err error
 	for i, s := range t.Network.Switches {
 		var log *os.File
-		if log, err = t.openLog("bridge-" + s.Name); err != nil {
+		if log, err = t.OpenLog("bridge-" + s.Name); err != nil {
 			break
 		}
 		group.Go(func() (err error) {
@@ -129,7 +122,7 @@ func (t *Testbed) cable(ctx context.Context) error {
 		ports[l.A], ports[l.B] = append(ports[l.A], l.APort), append(ports[l.B], l.BPort)
 	}
 	for _, s := range t.Network.Services {
-		if t.Hosts[s.To] != nil {
+		if s.ToPort != HostPort || t.Hosts[s.To] != nil {
 			continue
 		}
 		space, err := netns.New()
@@ -144,30 +137,9 @@ func (t *Testbed) cable(ctx context.Context) error {
 	}
 	var group errgroup.Group
 	for name, b := range t.Bridges {
-		group.Go(func() error { return cmp.Or(b.Plug(ctx, ports[name]...), t.addOwnFlows(ctx, name)) })
+		group.Go(func() error { return b.Plug(ctx, ports[name]...) })
 	}
 	return group.Wait()
-}
-
-// PassAll is the filter that every bridge starts with, unless Options.NoFilter is set.
-const PassAll = "table=1,priority=0,reg13=1,actions=goto_table:251"
-
-// addOwnFlows does the operator's part.
-func (t *Testbed) addOwnFlows(ctx context.Context, sw string) error {
-	if !t.NoFilter && !t.ReportOnly {
-		if err := t.Bridges[sw].AddFlow(ctx, PassAll); err != nil {
-			return err
-		}
-	}
-	if host := t.Hosts[sw]; host != nil {
-		return t.Bridges[sw].Deliver(ctx, host.prefix)
-	}
-	return nil
-}
-
-// Reboot starts a bridge that has crashed, with only its operator's own flows.
-func (t *Testbed) Reboot(ctx context.Context, sw string) error {
-	return cmp.Or(t.Bridges[sw].Boot(ctx), t.addOwnFlows(ctx, sw))
 }
 
 // Fault is a way for a link to fail.
