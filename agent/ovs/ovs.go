@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/agent"
+	"github.com/cairn-sdn/cairn/agent/internal/bridge"
 	"github.com/cairn-sdn/cairn/agent/internal/logging"
 	"github.com/cairn-sdn/cairn/agent/internal/ovsdb"
 	"github.com/cairn-sdn/cairn/agent/internal/wire"
@@ -39,6 +40,8 @@ type Config struct {
 	// ReportOnly installs no rule. The only flow written is the one that traps link frames, and any rules
 	// and fence that an earlier agent left are removed.
 	ReportOnly bool
+	// State is the path of the file that the agent leaves for its next run. The default is cairn-agent.state beside Socket.
+	State string
 	// Filter matters only on a waypoint.
 	Filter Filter
 	// BFD is the time between the BFD packets on each link, 0 for DefaultBFD, or NoBFD.
@@ -51,6 +54,10 @@ type Config struct {
 // is not there yet, and for one that restarts. It gives ErrUnfit for a bridge that it cannot use. If
 // the bridge turns unfit later, its links are reported down until that is put right.
 func Run(ctx context.Context, c Config) error {
+	if !c.ReportOnly {
+		state := cmp.Or(c.State, filepath.Join(filepath.Dir(c.Socket), "cairn-agent.state"))
+		return bridge.Run(ctx, bridge.Config{Agent: c.Agent, Switch: c.Switch(), State: state, BFD: c.BFD, Log: c.Log})
+	}
 	if err := cmp.Or(c.Filter.check(), wire.CheckBFD(cmp.Or(c.BFD, DefaultBFD))); err != nil {
 		return err
 	}

@@ -26,9 +26,11 @@ func command() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	path := cmd.Flags().String("config", config.AgentFile, "the configuration `FILE` that cairnctl wrote")
+	path := cmd.PersistentFlags().String("config", config.AgentFile, "the configuration `FILE` that cairnctl wrote")
 	reportOnly := cmd.Flags().Bool("report-only", false, "report ports and flows, and install no rules")
 	openLog := program.LogFlags(cmd)
+	cmd.CompletionOptions.DisableDefaultCmd = true
+	cmd.AddCommand(portCommand(path), handOverCommand(path))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		conf, err := config.LoadAgent(*path)
 		if err != nil {
@@ -46,7 +48,7 @@ func command() *cobra.Command {
 				Key: conf.Key, Trust: conf.Lineage, KeepAlive: conf.KeepAlive,
 				SaveTrust: func(trust *agent.Trust) error { return config.SaveTrust(conf.Trust, trust) },
 			},
-			Filter: ovs.Filter(conf.Filter), BFD: conf.BFD,
+			Filter: ovs.Filter(conf.Filter), BFD: conf.BFD, State: conf.State,
 			Socket: conf.Socket, Database: conf.Database, ReportOnly: conf.ReportOnly || *reportOnly || conf.Router, Log: log.With("switch", conf.Name),
 		}
 		if conf.TCPOnly {

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"path/filepath"
 
 	"github.com/gofrs/flock"
 
@@ -46,8 +47,8 @@ func openState(path string, log *slog.Logger) (*stateFile, state, error) {
 		return nil, kept, errors.New("the agent needs a file for its state")
 	}
 	boot, err := os.ReadFile(bootPath)
-	if err != nil {
-		return nil, kept, err
+	if err = cmp.Or(err, os.MkdirAll(filepath.Dir(path), 0o700)); err != nil {
+		return nil, kept, fmt.Errorf("the agent's state file: %w", err)
 	}
 	f := &stateFile{path: path, boot: string(boot), log: log, lock: flock.New(path + ".lock")}
 	if locked, err := f.lock.TryLock(); !locked {

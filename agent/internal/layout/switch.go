@@ -117,3 +117,6 @@ func (sw Switch) FilterHandover(ctx context.Context, filtered bool) error {
 	})
 	return err
 }
+
+// Layout returns what the switch has, and changes nothing.
+func (sw Switch) Layout(ctx context.Context) (*Layout, error) { return sw.Rehearse(ctx, nil) }

@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"path/filepath"
 	"strings"
 	"time"
@@ -56,6 +57,8 @@ type Agent struct {
 	Socket string
 	// Database is the path of the OVSDB socket, or empty for the one beside Socket.
 	Database string
+	// State is the path of the file that the agent leaves for its next run.
+	State string
 	// ReportOnly installs no rules.
 	ReportOnly bool
 	// TCPOnly sends no datagrams.
@@ -80,8 +83,8 @@ type Filter struct {
 	DropMisses bool `toml:"drop_filter_misses"`
 }
 
-// A bridge's socket is in this folder unless a configuration says otherwise.
-const bridgeSockets = "/var/run/openvswitch"
+// A bridge's socket and an agent's state are in these folders unless a configuration says otherwise.
+const bridgeSockets, agentStates = "/var/run/openvswitch", "/run/cairn-agent"
 
 // Controller configures a controller.
 type Controller struct {
@@ -171,6 +174,8 @@ func LoadAgent(path string) (*Agent, error) {
 		Socket string `toml:"socket"`
 		// The path of the OVSDB socket, if it is not db.sock beside the bridge's.
 		Database string `toml:"database"`
+		// The file that lets the agent restart without losing a packet, if not one in /run/cairn-agent. It need not outlast a boot.
+		State string `toml:"state"`
 		// Report ports and flows, and install no rules. Default: false
 		ReportOnly bool `toml:"report_only"`
 		// Use TLS streams alone, where UDP is barred. It is slower when a controller restarts. Default: false
@@ -197,7 +202,7 @@ func LoadAgent(path string) (*Agent, error) {
 		return nil, fmt.Errorf(`%s: the driver is "ovs" or "linux", not %.40q`, path, f.Driver)
 	case !router && f.Interfaces != nil:
 		return nil, fmt.Errorf(`%s lists interfaces, which needs driver = "linux"`, path)
-	case router && (f.Bridge+f.Socket+f.Database != "" || f.BFDMS != nil || f.Filter != Filter{}):
+	case router && (f.Bridge+f.Socket+f.Database+f.State != "" || f.BFDMS != nil || f.Filter != Filter{}):
 		return nil, fmt.Errorf(`%s has driver = "linux", and settings of a bridge, its BFD or its filter; remove those`, path)
 	case f.Bridge != "" && f.Socket != "":
 		return nil, fmt.Errorf("%s gives both a bridge and a socket; keep one", path)
@@ -210,7 +215,15 @@ func LoadAgent(path string) (*Agent, error) {
 	if f.BFDMS != nil {
 		bfd = cmp.Or(time.Duration(*f.BFDMS)*time.Millisecond, -1)
 	}
-	return &Agent{party, f.Name, beside(path, socket, ""), f.Database, f.ReportOnly, f.TCPOnly, time.Duration(f.KeepAliveMS) * time.Millisecond, bfd, f.Filter, router, f.Interfaces}, nil
+	if socket = beside(path, socket, ""); f.State == "" {
+		// Switches of two networks may have one name and one machine, but not one socket.
+		whole, err := filepath.Abs(socket)
+		if err != nil {
+			return nil, err
+		}
+		f.State = filepath.Join(agentStates, fmt.Sprintf("%s-%08x", filepath.Base(f.Name), crc32.ChecksumIEEE([]byte(whole))))
+	}
+	return &Agent{party, f.Name, socket, f.Database, beside(path, f.State, ""), f.ReportOnly, f.TCPOnly, time.Duration(f.KeepAliveMS) * time.Millisecond, bfd, f.Filter, router, f.Interfaces}, nil
 }
 
 // LoadController reads a controller's configuration.

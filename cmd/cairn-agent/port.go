@@ -1,0 +1,196 @@
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cairn-sdn/cairn/agent/ovs"
+	"github.com/cairn-sdn/cairn/internal/setup/config"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
+)
+
+// loadBridge reads the configuration of an agent that has bridges.
+func loadBridge(path string) (*config.Agent, ovs.Switch, error) {
+	conf, err := config.LoadAgent(path)
+	if err != nil {
+		return nil, ovs.Switch{}, err
+	} else if conf.Router {
+		return nil, ovs.Switch{}, fmt.Errorf(`%s has driver = "linux", and this command is for Open vSwitch`, path)
+	}
+	return conf, ovs.Config{Socket: conf.Socket, Database: conf.Database}.Switch(), nil
+}
+
+// onSwitch makes a command's action from one that needs the switch.
+func onSwitch(path *string, do func(cmd *cobra.Command, sw ovs.Switch, args []string) error) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		_, sw, err := loadBridge(*path)
+		if err != nil {
+			return err
+		}
+		return do(cmd, sw, args)
+	}
+}
+
+func portCommand(path *string) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "port",
+		Short: "Give ports to Cairn's bridge, list them, and take them back",
+		Args:  cobra.NoArgs,
+		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	cmd.AddCommand(adoptCommand(path), releaseCommand(path), listCommand(path))
+	return cmd
+}
+
+func adoptCommand(path *string) *cobra.Command {
+	var use ovs.Use
+	cmd := &cobra.Command{
+		Use:     "adopt PORT...",
+		Short:   "Move devices, or ports of your bridge, into Cairn's bridge, or replace the settings of adopted ports",
+		Example: "  cairn-agent port adopt eth1 eth2 --role link\n  cairn-agent port adopt eth5 --role tenant --filtered --shared 0,99",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	cmd.Flags().StringVar((*string)(&use.Role), "role", "", "the ports' `ROLE`: link, tenant, appliance, to-appliance or from-appliance")
+	cmd.Flags().BoolVar(&use.Filtered, "filtered", false, "send a tenant's packets through the ingress filter, or an appliance's through the waypoint's")
+	cmd.Flags().BoolVar(&use.Twin, "twin", false, "let your bridge use a link too, by the port PORT-twin")
+	shared := cmd.Flags().StringSlice("shared", nil, "leave these `VLANS` of a tenant's port to your bridge, by the port PORT-twin; 0 means untagged")
+	_ = cmd.MarkFlagRequired("role") // It exists.
+	cmd.RunE = onSwitch(path, func(cmd *cobra.Command, sw ovs.Switch, names []string) error {
+		for _, text := range *shared {
+			vlan, err := strconv.ParseUint(text, 10, 16)
+			if err != nil {
+				return fmt.Errorf("--shared takes numbers of VLANs, such as 0,99, and not %q", text)
+			}
+			use.Shared = append(use.Shared, segment.VLAN(vlan))
+		}
+		slices.Sort(use.Shared)
+		use.Shared = slices.Compact(use.Shared)
+		uses := map[string]ovs.Use{}
+		for _, name := range names {
+			uses[name] = use
+		}
+		return sw.AdoptAll(cmd.Context(), uses)
+	})
+	return cmd
+}
+
+func releaseCommand(path *string) *cobra.Command {
+	return &cobra.Command{
+		Use:     "release PORT...",
+		Short:   "Take ports out of Cairn's bridge, and leave their devices in no bridge",
+		Example: "  cairn-agent port release eth5",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: onSwitch(path, func(cmd *cobra.Command, sw ovs.Switch, names []string) error {
+			found, err := sw.Layout(cmd.Context())
+			if err != nil {
+				return err
+			}
+			for _, name := range names {
+				if _, adopted := found.Ports[name]; !adopted {
+					return fmt.Errorf("the port %s is not adopted, so none was released", name)
+				}
+			}
+			for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+				if err := sw.Release(cmd.Context(), name); err != nil {
+					return err
+				}
+			}
+			return nil
+		}),
+	}
+}
+
+// portJSON is a port, as the commands print it.
+type portJSON struct {
+	Name     string         `json:"name"`
+	Role     ovs.Role       `json:"role"`
+	Filtered bool           `json:"filtered"`
+	Shared   []segment.VLAN `json:"shared"`
+	// Twin is the name of its twin, if it has one.
+	Twin string `json:"twin"`
+	// Number is 0 while the bridge lacks the very port that was adopted.
+	Number uint32 `json:"number"`
+}
+
+func describePort(name string, use ovs.Use) portJSON {
+	p := portJSON{Name: name, Role: use.Role, Filtered: use.Filtered, Shared: append([]segment.VLAN{}, use.Shared...)}
+	if use.Twin || len(use.Shared) > 0 {
+		p.Twin = ovs.TwinName(name)
+	}
+	return p
+}
+
+func listCommand(path *string) *cobra.Command {
+	cmd := &cobra.Command{Use: "list", Short: "List the adopted ports", Example: "  cairn-agent port list --json", Args: cobra.NoArgs}
+	asJSON := cmd.Flags().Bool("json", false, "print JSON")
+	cmd.RunE = onSwitch(path, func(cmd *cobra.Command, sw ovs.Switch, _ []string) error {
+		found, err := sw.Layout(cmd.Context())
+		if err != nil {
+			return err
+		}
+		ports := []portJSON{}
+		for _, name := range slices.Sorted(maps.Keys(found.Ports)) {
+			p := describePort(name, found.Ports[name].Use)
+			p.Number = uint32(found.Ports[name].Number)
+			ports = append(ports, p)
+		}
+		if *asJSON {
+			return printJSON(cmd.OutOrStdout(), map[string]any{"ports": ports, "hand_over_filtered": found.HandoverFiltered})
+		}
+		return printPorts(cmd.OutOrStdout(), ports, found.HandoverFiltered, true)
+	})
+	return cmd
+}
+
+func printJSON(w io.Writer, value any) error {
+	out := json.NewEncoder(w)
+	out.SetIndent("", "  ")
+	return out.Encode(value)
+}
+
+// printPorts ends with the hand-over, which every switch has.
+func printPorts(w io.Writer, ports []portJSON, handoverFiltered, numbers bool) error {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	row := func(cells ...string) {
+		if !numbers {
+			cells = cells[:len(cells)-1]
+		}
+		fmt.Fprintln(table, strings.Join(cells, "\t"))
+	}
+	yes := map[bool]string{true: "yes", false: "no"}
+	row("PORT", "ROLE", "FILTERED", "TWIN", "SHARED VLANS", "NUMBER")
+	for _, p := range ports {
+		number := "missing: adopt it again"
+		if p.Number != 0 {
+			number = fmt.Sprint(p.Number)
+		}
+		shared := strings.Join(strings.Fields(strings.Trim(fmt.Sprint(p.Shared), "[]")), ",")
+		row(p.Name, string(p.Role), yes[p.Filtered], cmp.Or(p.Twin, "-"), cmp.Or(shared, "-"), number)
+	}
+	row(ovs.HandoverPort, "hand-over", yes[handoverFiltered], "-", "-", "-")
+	return table.Flush()
+}
+
+func handOverCommand(path *string) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "hand-over",
+		Short:   "Say whether what your bridge sends to " + ovs.HandoverPort + " goes through the ingress filter",
+		Example: "  cairn-agent hand-over --filtered=true",
+		Args:    cobra.NoArgs,
+	}
+	filtered := cmd.Flags().Bool("filtered", false, "true or false")
+	_ = cmd.MarkFlagRequired("filtered") // It exists.
+	cmd.RunE = onSwitch(path, func(cmd *cobra.Command, sw ovs.Switch, _ []string) error {
+		return sw.FilterHandover(cmd.Context(), *filtered)
+	})
+	return cmd
+}
