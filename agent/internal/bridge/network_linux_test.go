@@ -2,7 +2,6 @@ package bridge
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -104,7 +103,7 @@ func newNetwork(t *testing.T) *network {
 	plan.Services = append(plan.Services, netfile.Service{Name: "handed-over", Prefix: prefixOf(9), From: "a", To: "b"})
 	logs := t.TempDir()
 	// Keep-alives are as slow as they can be, and there is no BFD, so that a busy machine is not taken for a broken link.
-	bed := must.Get(testbed.New(t.Context(), testbed.Options{Network: plan, Controllers: 4, Logs: logs, KeepAlive: agent.MaxKeepAlive, BFD: wire.NoBFD, NoFilter: true}))
+	bed := must.Get(testbed.New(t.Context(), testbed.Options{Network: plan, Controllers: 4, Logs: logs, KeepAlive: agent.MaxKeepAlive}))
 	n := &network{t, bed, &stage{agents: map[string]*running{}}}
 	t.Cleanup(func() {
 		for _, r := range n.agents {
@@ -138,7 +137,7 @@ func (n *network) moveOver() {
 	n.awaitPackets()
 	n.sending(time.Millisecond, func(bool) {}, func() {
 		for _, name := range []string{"fw", "a", "c", "b"} {
-			must.Pass(n, cmp.Or(n.Bridges[name].CableFilters(n.Context(), layout.FilterCables[:]), n.StopAgent(name)))
+			must.Pass(n, n.Bridges[name].CableFilters(n.Context(), layout.FilterCables[:]))
 			sw := move.Switch{Switch: n.at(name), ID: n.id(name), Services: n.Cluster.Plan.Services()}
 			for _, w := range adjacency.WiresOf(n.Cluster.Plan, sw.ID) {
 				sw.Links = append(sw.Links, w.Port)
