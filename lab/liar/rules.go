@@ -10,9 +10,9 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/decision"
+	"github.com/cairn-sdn/cairn/internal/state/fabric"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
-	"github.com/cairn-sdn/cairn/internal/state/route"
-	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/lab/workload"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -28,7 +28,7 @@ const (
 )
 
 // Gateway is the real gateway, but while its liar forges or gives bad routes, it withholds the
-// switches' true decisions, and pushes rules that take services round their firewalls or to other tenants, and bypasses that loop.
+// switches' true decisions, and pushes rules that take services round their firewalls or to other tenants, and backups that loop.
 type Gateway struct {
 	*gateway.Gateway
 	liar             func() *Liar
@@ -97,67 +97,74 @@ func forgeSeal(signer cert.Signer, v *view.View, root ident.Hash) *pb.DecisionSe
 	return seal
 }
 
-// shortCuts puts services that a policy covers on their cheapest paths, and has the bypass of each one's first link loop.
+// shortCuts puts services that a policy covers on their cheapest paths, and has the backup of each one's first hop loop.
+// Every step names what the switch has, so that only the seal stands in its way.
 func (g *Gateway) shortCuts(v *view.View) map[ident.Switch]*pb.RuleChange {
-	changes, p, left := map[ident.Switch]*pb.RuleChange{}, v.Plan(), pushServices
-	set := func(sw ident.Switch, f *pb.Flow) {
-		if changes[sw] == nil {
-			changes[sw] = &pb.RuleChange{Boot: v.Position(sw).Boot}
+	steps, p, f, left := map[ident.Switch][]segment.Step{}, v.Plan(), fabric.New(v), pushServices
+	set := func(sw ident.Switch, item segment.Item) {
+		step := segment.Step{Entry: item.Entry()}
+		if has, _, ok := f.Entry(fabric.Place{Switch: sw, Key: step.Key}); ok {
+			step.Expect = has.Fingerprint()
 		}
-		changes[sw].Set = append(changes[sw].Set, f)
+		steps[sw] = append(steps[sw], step)
 	}
 	for _, s := range p.Services() {
 		if _, covered := g.routers.Graph(p).Policy(uint32(s.From), uint32(s.To)); !covered && s.Out.Port == "" {
 			continue
 		}
 		path, _ := g.routers.At(v).Segment(uint32(s.From), uint32(s.To))
-		for i, r := range rulesAlong(p, s, path) {
-			set(ident.Switch(path.Switches[i]), r.Flow())
+		var hops segment.Hops
+		for i, link := range path.Links {
+			hops = append(hops, f.Numbers(ident.Switch(path.Switches[i]), link).Own)
 		}
-		if len(path.Links) > 0 {
-			loopBypass(p, s.From, path.Links[0], set)
+		chain := segment.Chain{From: fabric.ClaimOf(&s).Circuit, Stops: []segment.Stop{{Switch: s.From}}, Serial: v.Version() + pushAhead}
+		if len(hops) > 0 {
+			chain.Stops = append(chain.Stops, segment.Stop{Switch: s.To})
+			if loop, found := loopingBackup(f, s.From, path.Links[0]); found {
+				set(s.From, loop)
+			}
+		} else if s.From != s.To {
+			continue
+		}
+		for i, stop := range chain.Stops {
+			r := f.Terms(&s).Rule(&chain, i, hops)
+			if r.Deliver != nil {
+				r.Deliver = wrongExit(p, s)
+			}
+			set(stop.Switch, r)
 		}
 		if left--; left == 0 {
 			break
 		}
 	}
+	changes := map[ident.Switch]*pb.RuleChange{}
+	for sw, all := range steps {
+		changes[sw] = segment.Change(v.Position(sw).Boot, all)
+	}
 	return changes
 }
 
-// loopBypass protects a link by a tunnel that goes to and fro over another.
-func loopBypass(p *plan.Plan, head ident.Switch, link uint32, set func(ident.Switch, *pb.Flow)) {
+// loopingBackup protects a link by going to and fro over another.
+func loopingBackup(f *fabric.Fabric, head ident.Switch, link uint32) (_ segment.Backup, found bool) {
+	p := f.View().Plan()
 	for _, other := range p.LinksOf(head) {
-		if via := p.Link(other).From(head); other != link {
-			set(head, rule.Protection{Port: p.Link(link).From(head).Port, Via: via.Port, Ring: rule.MaxRing, Hops: rule.MaxHops}.Flow())
-			set(head, rule.Transit{Ring: rule.MaxRing, Port: via.Port, Head: head}.Flow())
-			set(via.Peer, rule.Transit{Ring: rule.MaxRing, Port: via.PeerPort, Head: head}.Flow())
-			return
+		if other != link {
+			out, back := f.Numbers(head, other).Own, f.Numbers(p.Across(other, head), other).Own
+			return segment.Backup{Failed: f.Numbers(head, link).Own, Hops: segment.Hops{out, back, out, back}}, true
 		}
 	}
+	return segment.Backup{}, false
 }
 
-// wrongExit returns that of another tenant at a service's last switch, or else table 1.
-func wrongExit(p *plan.Plan, s plan.Service) rule.Exit {
+// wrongExit returns that of another tenant at a service's last switch, or else the hand-over.
+func wrongExit(p *plan.Plan, s plan.Service) *segment.Delivery {
 	for _, other := range p.Services() {
 		if s.Out.Port == "" {
 			break
 		}
 		if other.To == s.To && other.Out != s.Out && other.Out.Port != "" {
-			return rule.Exit{Attachment: rule.Attachment(other.Out), MAC: other.ToMAC}
+			return &segment.Delivery{Circuit: segment.Circuit{Port: other.Out.Port, VLAN: segment.VLAN(other.Out.VLAN)}, MAC: other.ToMAC}
 		}
 	}
-	return rule.Exit{}
-}
-
-func rulesAlong(p *plan.Plan, s plan.Service, path route.Route) (rules []rule.Rule) {
-	match := rule.Match{Prefix: s.Prefix, From: rule.Attachment(s.In)}
-	for i, sw := range path.Switches {
-		action := wrongExit(p, s).Action()
-		if i < len(path.Links) {
-			next := rule.NewLabel(s.ID, s.Prefix.Addr().Is6(), rule.Cleared, uint32(len(path.Links)-i), 0)
-			action = rule.Action{Port: p.Link(path.Links[i]).From(ident.Switch(sw)).Port, Next: next}
-		}
-		rules, match = append(rules, rule.Rule{Service: s.ID, Match: match, Action: action}), rule.Match{Label: action.Next}
-	}
-	return rules
+	return &segment.Delivery{}
 }

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
-	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 	"github.com/cairn-sdn/cairn/lab/workload"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -65,6 +65,7 @@ func TestALargeSwitchRebootsWithinThePromise(t *testing.T) {
 func TestAHubOfServicesRebootsWithinThePromise(t *testing.T) {
 	t.Parallel()
 	const edges, links, services = 30, 750, 6000
+	usualRule := string(make([]byte, 62))
 	network := viewtest.Ring(edges+1, 0)
 	for i := range links {
 		network.Links = append(network.Links, netfile.Link{A: "s0", APort: fmt.Sprint("e", i), B: fmt.Sprint("s", 1+i%edges), BPort: fmt.Sprint("w", i), Cost: viewtest.Floor})
@@ -74,8 +75,8 @@ func TestAHubOfServicesRebootsWithinThePromise(t *testing.T) {
 		hub := s.Switches[0]
 		layRules := func() {
 			rules := flowReport(1<<20, services).Observations
-			for _, o := range rules {
-				o.GetFlowSet().Priority, o.GetFlowSet().Cookie = 200, rule.FenceCookie
+			for i := range rules {
+				rules[i] = viewtest.Set(evidence.EntryFlow(fmt.Sprint("rule", i), usualRule))
 			}
 			hub.agent.setFlows(rules...)
 			delete(hub.changed, hub.tags) // No time is promised for them.

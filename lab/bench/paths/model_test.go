@@ -5,14 +5,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/controller/forwarding"
+	"github.com/cairn-sdn/cairn/internal/controller/paths"
 	"github.com/cairn-sdn/cairn/internal/query/routers"
 	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/state/decision"
-	"github.com/cairn-sdn/cairn/internal/state/fact"
-	"github.com/cairn-sdn/cairn/internal/state/rule"
-	"github.com/cairn-sdn/cairn/lab/check/convergence"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
+	"github.com/cairn-sdn/cairn/lab/check/delivery"
+	"github.com/cairn-sdn/cairn/lab/kit/entries"
 	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 	"github.com/cairn-sdn/cairn/lab/workload"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -37,10 +37,9 @@ type tally struct {
 type device struct {
 	*viewtest.Switch
 	place int
-	// flows has the fingerprints. It is nil until the agent has booted.
-	flows    map[string]uint32
-	lives    int
-	answered int64
+	// flows is nil until the agent has booted.
+	flows *entries.Table
+	lives int
 	// last is the newest change that it was sent.
 	last   string
 	lastAt time.Duration
@@ -53,7 +52,7 @@ type model struct {
 	tb      testing.TB
 	load    *workload.Workload
 	truth   *workload.State
-	deriver forwarding.Deriver
+	deriver paths.Deriver
 	routers routers.Cache
 	// byID and byPlace go by the plan's numbers and by the workload's.
 	byID, byPlace []*device
@@ -63,7 +62,7 @@ type model struct {
 	// due has what happens in each millisecond, and block the entries of the next version.
 	due    map[time.Duration][]func()
 	block  []*evidence.Entry
-	record []convergence.Report
+	record []delivery.Report
 }
 
 func newModel(tb testing.TB, load *workload.Workload, rate int, d delays) *model {
@@ -74,7 +73,7 @@ func newModel(tb testing.TB, load *workload.Workload, rate int, d delays) *model
 	m := &model{Net: viewtest.Of(tb, cluster), delays: d, tb: tb, load: load, truth: workload.NewState(load.Network), due: map[time.Duration][]func(){}}
 	m.Commit()
 	m.founded, m.Unsigned, m.byID = m.View.Time(), true, make([]*device, len(m.S))
-	m.block = append(m.Boots(), m.Ups()...)
+	m.block = slices.Concat([]*evidence.Entry{m.Rules.Entry()}, m.Boots(), m.Ups())
 	for place, sw := range load.Network.Switches {
 		id, _ := m.Plan.Named(sw.Name)
 		m.byID[id] = &device{Switch: m.S[id], place: place}
@@ -93,7 +92,7 @@ func (m *model) after(d time.Duration, do func()) {
 
 // round lets time pass up to the next round, and decides that.
 func (m *model) round() {
-	for range time.Duration(m.stride) * forwarding.Tick / time.Millisecond {
+	for range time.Duration(m.stride) * paths.Tick / time.Millisecond {
 		m.now += time.Millisecond
 		for _, do := range m.due[m.now] {
 			do()
@@ -107,7 +106,7 @@ func (m *model) round() {
 		}
 	}
 	m.commitBlock()
-	r, _ := forwarding.RoundAt(m.View, m.View.Time()-forwarding.Tick.Microseconds())
+	r, _ := paths.RoundAt(m.View, m.View.Time()-paths.Tick.Microseconds())
 	began := time.Now()
 	set := decision.NewSet(m.deriver.Derive(r, m.routers.At(m.View)))
 	m.rounds = append(m.rounds, time.Since(began))
@@ -128,14 +127,14 @@ func (m *model) commitBlock() {
 	m.View, m.block = ed.Finish(m.View.Version()+1, at), nil
 }
 
-func (m *model) submit(entries ...*evidence.Entry) {
-	m.after(m.commit, func() { m.block = append(m.block, entries...) })
+func (m *model) submit(more ...*evidence.Entry) {
+	m.after(m.commit, func() { m.block = append(m.block, more...) })
 }
 
 func (m *model) tell(d *device, observations []*pb.Observation) {
 	m.submit(d.Reports(observations)...)
 	raw, _ := (&pb.Report{Observations: observations}).MarshalVT()
-	m.record = append(m.record, convergence.Report{At: m.now, Switch: d.place, Observations: func() []*pb.Observation {
+	m.record = append(m.record, delivery.Report{At: m.now, Switch: d.place, Observations: func() []*pb.Observation {
 		var r pb.Report
 		_ = r.UnmarshalVTUnsafe(raw)
 		return r.Observations
@@ -152,22 +151,16 @@ func (m *model) install(d *device, raw []byte) {
 	if d.flows == nil || change.Boot != d.At.Boot {
 		return
 	}
+	set, remove := d.flows.Choose(&change)
+	d.flows.Install(set, remove)
 	var told []*pb.Observation
-	for _, f := range change.Remove {
-		if key := string(fact.AppendFlowKey(nil, 0, f)); d.flows[key] != 0 {
-			delete(d.flows, key)
-			told = append(told, viewtest.Delete(f))
-		}
+	for _, f := range set {
+		told = append(told, viewtest.Set(f))
 	}
-	for i, f := range change.Set {
-		key, is := string(fact.AppendFlowKey(nil, 0, f)), decision.Fingerprint(f)
-		if was := d.flows[key]; was != is && (i >= len(change.Expect) || change.Expect[i] == was) {
-			d.flows[key], told = is, append(told, viewtest.Set(f))
-		}
+	for _, f := range remove {
+		told = append(told, viewtest.Delete(f))
 	}
-	if m.changes += len(told); change.Barrier > d.answered {
-		d.answered, told = change.Barrier, append(told, &pb.Observation{Kind: &pb.Observation_Acknowledged{Acknowledged: change.Barrier}})
-	}
+	m.changes += len(told)
 	for i, o := range told {
 		n := m.kinds[kindOf(o)]
 		m.kinds[kindOf(o)] = [2]int{n[0] + 1, n[1] + 1 - min(i, 1)}
@@ -183,22 +176,17 @@ func kindOf(o *pb.Observation) string {
 	if f == nil {
 		sign, f = "-", o.GetFlowDelete()
 	}
-	switch {
-	case f == nil:
-		return "acknowledged"
-	case f.Table == rule.ProtectionTable:
-		return sign + "protection"
-	case f.Priority > rule.LabelPriority:
-		return sign + "ring"
-	case f.Priority < rule.LabelPriority:
-		return sign + "ingress"
-	}
-	return sign + "label"
+	e, _ := segment.EntryOf(f)
+	return sign + kindNames[segment.KindOf(e.Key)]
+}
+
+var kindNames = [...]string{
+	segment.KindNested: "nested", segment.KindMembers: "members", segment.KindBackup: "backup", segment.KindIngress: "ingress", segment.KindArrival: "arrival",
 }
 
 func (m *model) survey(d *device) {
-	d.flows, d.answered = map[string]uint32{}, 0
-	m.tell(d, []*pb.Observation{viewtest.Clear(), viewtest.Set(rule.BypassEnd()), viewtest.Set(rule.BypassStray())})
+	d.flows = new(entries.Table)
+	m.tell(d, []*pb.Observation{viewtest.Clear(), viewtest.Surveyed(), viewtest.Set(entries.Forwards())})
 }
 
 // state has the live ends of a link report how it is.
@@ -239,7 +227,7 @@ func (m *model) play(e workload.Event) {
 	// An agent reads its record, commits its boot, and with the receipt reports its table and its links.
 	m.after(m.deliver, func() {
 		m.submit(d.Boot())
-		m.record = append(m.record, convergence.Report{At: m.now, Switch: d.place, Boot: d.lives == life, Observations: func() []*pb.Observation { return nil }})
+		m.record = append(m.record, delivery.Report{At: m.now, Switch: d.place, Boot: d.lives == life, Observations: func() []*pb.Observation { return nil }})
 	})
 	m.after(m.deliver+m.commit*5/4, func() {
 		if d.lives == life {
@@ -255,7 +243,7 @@ func (m *model) rest(quiet time.Duration) (carrying time.Duration) {
 		if m.round(); m.changes != changes {
 			changed, changes = m.now, m.changes
 		}
-		if m.deriver.Summary().Down > 0 {
+		if m.deriver.Summary().Broken > 0 {
 			carrying = m.now - began
 		}
 	}
@@ -276,10 +264,10 @@ func (m *model) storm() (zero time.Duration, updates int) {
 	return zero, updates
 }
 
-func (m *model) judge(zero time.Duration) convergence.Record {
+func (m *model) judge(zero time.Duration) delivery.Record {
 	record := slices.Clone(m.record)
 	for i := range record {
 		record[i].At -= zero
 	}
-	return convergence.Measure(m.load, record)
+	return delivery.Measure(m.load, record)
 }

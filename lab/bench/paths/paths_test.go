@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/controller/forwarding"
+	"github.com/cairn-sdn/cairn/internal/controller/paths"
 	"github.com/cairn-sdn/cairn/lab/kit/cputime"
 	"github.com/cairn-sdn/cairn/lab/workload/gen"
 )
@@ -72,8 +72,8 @@ func BenchmarkWorkload(b *testing.B) {
 		var updates int
 		m.phase("lay", func() { fmt.Println("laid in", m.rest(4*time.Second)) })
 		m.phase("storm", func() { zero, updates = m.storm() })
-		r, _ := forwarding.RoundAt(m.View, 0)
-		m.deriver = forwarding.Deriver{}
+		r, _ := paths.RoundAt(m.View, 0)
+		m.deriver = paths.Deriver{}
 		without := heapMiB()
 		m.phase("restart", func() { m.deriver.Derive(r, m.routers.At(m.View)) })
 		with, began := heapMiB(), cpu()

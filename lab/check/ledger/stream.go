@@ -1,13 +1,13 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"net/netip"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
-	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/lab/workload"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -125,11 +125,11 @@ func (b *flowBook) play(e workload.Event, update int) {
 }
 
 func (b *flowBook) observe(o *pb.Observation, heard entry) {
+	if _, _, isEntry := evidence.EntryOf(cmp.Or(o.GetFlowSet(), o.GetFlowDelete())); isEntry {
+		return
+	}
 	switch kind := o.Kind.(type) {
 	case *pb.Observation_FlowSet:
-		if kind.FlowSet.Cookie>>48 == rule.Cookie>>48 {
-			return
-		}
 		var port string
 		if actions := kind.FlowSet.Actions; len(actions) > 0 {
 			port = actions[0].GetOutput()

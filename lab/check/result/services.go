@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
-	"github.com/cairn-sdn/cairn/lab/check/convergence"
+	"github.com/cairn-sdn/cairn/lab/check/delivery"
 	"github.com/cairn-sdn/cairn/lab/workload"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -17,6 +17,7 @@ type Services struct {
 	Bypassed   int    `json:"bypassed"`
 	Rerouted   Spread `json:"unbypassed_ms"`
 	Unbypassed int    `json:"unbypassed"`
+	Relapses   int    `json:"relapses"`
 
 	HarmlessAtS      float64 `json:"harmless_at_s"`
 	HarmlessServices int     `json:"harmless_services"`
@@ -57,7 +58,7 @@ func (r *Result) measureServices(rec *records, w *workload.Workload) {
 	if len(w.Network.Services)+len(written) == 0 {
 		return
 	}
-	var reports []convergence.Report
+	var reports []delivery.Report
 	for i, sw := range w.Network.Switches {
 		id, known := rec.plan.Named(sw.Name)
 		if !known {
@@ -65,20 +66,20 @@ func (r *Result) measureServices(rec *records, w *workload.Workload) {
 		}
 		for _, s := range rec.switches[id] {
 			entry := s.entry
-			reports = append(reports, convergence.Report{At: rec.at(s.signed), Switch: i, Boot: s.position.Seq == 0, Observations: func() []*pb.Observation {
+			reports = append(reports, delivery.Report{At: rec.at(s.signed), Switch: i, Boot: s.position.Seq == 0, Observations: func() []*pb.Observation {
 				e, _ := evidence.Parse(entry) // checked on loading
 				return e.Report.Observations()
 			}})
 		}
 	}
-	m := convergence.Measure(w, reports, written...)
+	m := delivery.Measure(w, reports, written...)
 	if r.Writes != nil {
 		r.Writes.ToCarrying = spread(m.Laid)
 	}
 	r.Violations = append(r.Violations, m.Violations...)
 	r.Services = &Services{
 		Planned:  len(w.Network.Services),
-		Restored: spread(append(make([]time.Duration, m.Bypassed), m.Waits...)), Bypassed: m.Bypassed, Rerouted: spread(m.Waits), Unbypassed: len(m.Waits),
+		Restored: spread(append(make([]time.Duration, m.Bypassed), m.Waits...)), Bypassed: m.Bypassed, Rerouted: spread(m.Waits), Unbypassed: len(m.Waits), Relapses: m.Relapses,
 		HarmlessAtS: seconds(m.Harmless.At), HarmlessServices: m.Harmless.Services,
 		CutToPath: spread(m.Mended), Mended: len(m.Mended), Repaired: len(m.Repaired), RestartOut: spread(m.Restarted), Restarted: len(m.Restarted),
 		Unprovoked: len(m.Unprovoked), FirstUnprovoked: m.Unprovoked[:min(len(m.Unprovoked), 10)], Overtaken: m.Overtaken,

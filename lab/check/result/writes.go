@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/state/plan"
-	"github.com/cairn-sdn/cairn/lab/check/convergence"
+	"github.com/cairn-sdn/cairn/lab/check/delivery"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -28,7 +28,7 @@ func (w *Writes) headline() string {
 }
 
 // measureWrites returns what the writes did to the services, in order of time.
-func (r *Result) measureWrites(rec *records) (written []convergence.Written) {
+func (r *Result) measureWrites(rec *records) (written []delivery.Written) {
 	var waits []time.Duration
 	var last time.Duration
 	for _, l := range rec.lives {
@@ -42,7 +42,7 @@ func (r *Result) measureWrites(rec *records) (written []convergence.Written) {
 				r.Writes.Applied++
 			}
 			for _, o := range w.Write.GetOperations() {
-				change := convergence.Written{At: rec.at(w.Asked)}
+				change := delivery.Written{At: rec.at(w.Asked)}
 				if applied {
 					change.Service = plan.SpecRow(o.Put)
 				}
@@ -55,6 +55,6 @@ func (r *Result) measureWrites(rec *records) (written []convergence.Written) {
 	if w := r.Writes; w != nil {
 		w.Refused, w.PerS, w.Latency = len(waits)-w.Applied, ratio(float64(len(waits)), last.Seconds()), spread(waits)
 	}
-	slices.SortStableFunc(written, func(a, b convergence.Written) int { return cmp.Compare(a.At, b.At) })
+	slices.SortStableFunc(written, func(a, b delivery.Written) int { return cmp.Compare(a.At, b.At) })
 	return written
 }

@@ -19,8 +19,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
-	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/lab/workload"
 )
 
@@ -155,7 +155,7 @@ func (s source) writeFlows(ctx context.Context) error {
 	var readErr error
 	err := netfile.WriteTable(filepath.Join(s.dir, netfile.FlowsFile), flowColumns, func(t *netfile.TableWriter) {
 		_, readErr = s.AllFlows(ctx, func(sw string, f *client.Flow) error {
-			if f.Cookie>>48 != rule.Cookie>>48 {
+			if f.Table != evidence.MaxTable {
 				t.Row(sw, netfile.FormatUint(f.Priority), f.Prefix, f.OutPort)
 			}
 			return nil

@@ -5,15 +5,14 @@ import (
 	"iter"
 	"log/slog"
 	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cairn-sdn/cairn/agent"
-	"github.com/cairn-sdn/cairn/internal/mem/packed"
 	"github.com/cairn-sdn/cairn/lab/check/history"
 	"github.com/cairn-sdn/cairn/lab/drill/runfolder"
+	"github.com/cairn-sdn/cairn/lab/kit/entries"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -47,8 +46,7 @@ type device struct {
 	// steps holds what has yet to happen to it, in order.
 	steps []*runfolder.Step
 	flows map[flowKey]int32
-	// rules holds what the agent has installed, as the view encodes it, and whether each takes unlabelled packets somewhere.
-	rules packed.Table[bool]
+	rules entries.Table
 	// agent is nil while the power is off. Unplug parts it from the device, stop ends it, and gone is closed once it has ended.
 	agent        *agent.Agent
 	unplug, stop func()
@@ -199,9 +197,9 @@ func (d driver) Ports() []agent.Port {
 func (d driver) Flows() iter.Seq[*pb.Flow] {
 	return func(yield func(*pb.Flow) bool) {
 		d.mu.Lock()
-		flows, rules := maps.Clone(d.flows), d.listRules()
+		flows, rules := maps.Clone(d.flows), d.rules.Flows()
 		d.mu.Unlock()
-		for _, f := range slices.Concat(d.fixedFlows(), rules) {
+		for _, f := range rules {
 			if !yield(f) {
 				return
 			}

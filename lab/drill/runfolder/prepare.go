@@ -202,7 +202,6 @@ func (f *Folder) writeShares(w *workload.Workload, members [][]int, o Options) e
 	for i, place := range f.Shares {
 		shares[i] = &Share{Number: i, Place: place, RoundTrips: f.RoundTrips, Loss: o.Loss, Neighbours: map[int]Place{}}
 		shares[i].FalseDatagrams = (o.FalseDatagrams + i) / len(shares)
-		shares[i].FailOver = len(w.Network.Services)+o.WriteRate > 0
 		shares[i].BootAfter = time.Duration(i) * o.Stagger
 	}
 	deal(w, shares, members)

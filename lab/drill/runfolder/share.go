@@ -26,8 +26,6 @@ type Share struct {
 	Steps []Step
 	// OutPorts holds the names that flows refer to.
 	OutPorts []string
-	// FailOver says that the switches take bypasses, as they do if the workload has services.
-	FailOver bool
 }
 
 // Switch is a switch as it is at time 0.

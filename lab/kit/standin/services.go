@@ -2,10 +2,14 @@ package standin
 
 import (
 	"net/netip"
+	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/state/adjacency"
+	"github.com/cairn-sdn/cairn/internal/state/fabric"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
-	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
+	"github.com/cairn-sdn/cairn/lab/kit/entries"
 )
 
 // SampleWithServices is Sample with four services, for [Cluster.LayServices].
@@ -20,20 +24,32 @@ func SampleWithServices() *netfile.Network {
 // LayServices has leak miss its firewall, local cross no link, and tail cross a spur. It gives dark no rule.
 func (c *Cluster) LayServices() {
 	c.Certify(evidence.CurrentRules.Entry().Raw)
-	for name, port := range map[string]string{"leak": "4", "local": "", "tail": Sample().Links[4].APort} {
-		s, planned := c.Plan.Service(name)
-		if !planned {
-			continue
-		}
-		row, label := c.Plan.ServiceRow(s), rule.NewLabel(s.ID, false, rule.Cleared, 1, 0)
-		door := rule.Rule{Service: s.ID, Match: rule.Match{Prefix: row.Prefix}, Action: rule.Action{Deliver: true}}
-		if port != "" {
-			c.SetFlow(row.To, rule.Rule{Service: s.ID, Match: rule.Match{Label: label}, Action: door.Action}.Flow())
-			door.Action = rule.Action{Port: port, Next: label}
-		}
-		c.SetFlow(row.From, door.Flow())
-	}
 	for _, sw := range Sample().Switches {
-		c.SetFlow(sw.Name, rule.BypassEnd())
+		c.SetFlow(sw.Name, entries.Forwards())
+	}
+	for name, ports := range map[string][]string{"leak": {"4"}, "local": nil, "tail": {Sample().Links[4].APort}} {
+		if _, planned := c.Plan.Service(name); planned {
+			c.Lay(name, ports...)
+		}
+	}
+}
+
+// Lay certifies rules that take a service out of some ports in turn, in one leg, whatever its policy.
+func (c *Cluster) Lay(service string, ports ...string) {
+	p, f := c.Head.View.Plan(), fabric.New(c.Head.View)
+	s, _ := p.Service(service)
+	chain := segment.Chain{From: fabric.ClaimOf(&s).Circuit, Stops: []segment.Stop{{Switch: s.From}}, Serial: c.Head.View.Version()}
+	var hops segment.Hops
+	at := s.From
+	for _, port := range ports {
+		wires := c.Head.View.Adjacencies(at).Wires
+		w := wires[slices.IndexFunc(wires, func(w adjacency.Wire) bool { return w.Port == port })]
+		hops, at = append(hops, w.Own), w.Peer
+	}
+	if len(hops) > 0 {
+		chain.Stops = append(chain.Stops, segment.Stop{Switch: at})
+	}
+	for i, stop := range chain.Stops {
+		c.SetFlow(p.Switch(stop.Switch).Name, f.Terms(&s).Rule(&chain, i, hops).Entry().Flow())
 	}
 }
