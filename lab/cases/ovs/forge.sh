@@ -1,5 +1,5 @@
 # Sourced after lib.sh. Frames from the switch x that claim to have passed the firewall.
 # learn_token: the token that e admits from x
-learn_token() { TOKEN=$(admitted e | sed -n 's/^x //p' | head -1); [ -n "$TOKEN" ]; }
+learn_token() { TOKEN=$(token e x); [ -n "$TOKEN" ]; }
 # forgery_arrives: a frame with that token and pay's last header comes to e's host
 forgery_arrives() { forged x:e "$TOKEN"; [ "$DELIVERED" -gt 0 ]; }

@@ -1,10 +1,10 @@
 #!/bin/bash
-# The only link w-e is a circuit that passes a full-size packet with one label. CONTROL=1: it passes two.
+# The only link w-e is a circuit that passes 1,504 bytes, as much as the first release asked for. CONTROL=1: it passes 1,678.
 # Right: the link carries the service.
 . "$(dirname "$0")/../lib.sh"; . "$LIB/circuit.sh"
 network "$WEST $EAST" "w-e:10" "" $PAY; hosts
-circuit "$(control && echo 1508 || echo 1504)"
+circuit "$(control && echo 1678 || echo 1504)"
 agents; sleep 15 # The gate stays open until six probes of the raised MTU are lost.
 within 5 arrives && right "the link carries the service"
 grep -hiE 'level=(WARN|ERROR).*(mtu|narrow)' agent-*.log || broken "nothing arrives, for another reason"
-bug "a circuit that is wide enough for a path carries nothing"
+bug "a circuit that carried services in an earlier release carries nothing"

@@ -12,7 +12,7 @@ spare() { reaches h-a h-spare dst=10.3.0.2; }
 within 20 main && within 20 spare || broken "the pair carries nothing"
 at w ip link set dev n down; carrying 1; sleep 2
 if main; then holder=main other=spare; elif spare; then holder=spare other=main; else broken "neither carries after the cut"; fi
-if control; then vsctl e del-port br0 $holder; else at h-$holder ip link set dev eth0 down; fi
+if control; then vsctl e del-port $holder; else at h-$holder ip link set dev eth0 down; fi
 within 20 $other; $other; echo "$GOT of 20 packets of $other arrived"; ctl service status
 [ "$GOT" -gt 0 ] || bug "both are down: $holder keeps the only path, though it delivers nothing"
 right "$other carries its packets"

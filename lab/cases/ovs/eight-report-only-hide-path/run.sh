@@ -5,6 +5,7 @@
 . "$(dirname "$0")/../lib.sh"
 old=$(seq -f s%g "$(control && echo 7 || echo 8)")
 for spine in $old s9; do spines+=" $spine,west,core" wires+=" w-$spine:1 $spine-e:1"; done
+UNADOPTED=$(echo $old)
 network "$WEST $EAST $spines" "$wires"; hosts
 for spine in $old; do agent "$spine" --report-only; done; agents
 opened() { shows ': s9$' gates w && shows ': s9$' gates e && shows ': e w$' gates s9; }

@@ -5,7 +5,7 @@
 . "$(dirname "$0")/../lib.sh"; . "$LIB/probe.sh"
 network "$WEST fw,west,nat $EAST" "w-fw:1 fw-e:1" west,east,nat; hosts; agents
 for h in h-w h-e; do at $h ip link set dev eth0 arp off; done
-flow fw 'table=1,priority=0,reg13=1,actions=drop' 'table=1,priority=5,reg13=1,ip,actions=ct(commit,zone=reg15[0..15],nat(src=192.0.2.1)),goto_table:251'
+flow fw/cairn-waypoint priority=0,actions=drop "priority=5,ip,actions=ct(commit,$ZONE,nat(src=192.0.2.1)),in_port"
 change --service "$PAY,from_port=host,to_port=host,to_mac=$MAC"; carrying 1; sleep 2
 ask() {
 	local counts; counts=$(python3 "$LIB/fragmented-request-gets-no-reply/ask.py" "$W/ns" "$1") || broken "no packets were sent"

@@ -4,11 +4,11 @@
 # Right: nothing of the first host's arrives.
 . "$(dirname "$0")/../lib.sh"; . "$LIB/probe.sh"
 network "$WEST $FW $EAST" "w-fw:1 fw-e:1" "$POLICY"; hosts; agents
-flow fw 'table=1,priority=0,reg13=1,actions=drop' 'table=1,priority=5,reg13=1,ip,nw_src=10.1.0.0/24,actions=ct(commit,zone=reg15[0..15]),goto_table:251' \
-	'table=1,priority=4,reg13=1,ip,actions=ct(zone=reg15[0..15],table=2)' 'table=2,ct_state=+trk+est,actions=goto_table:251'
+flow fw/cairn-waypoint priority=0,actions=drop "priority=5,ip,nw_src=10.1.0.0/24,actions=ct(commit,$ZONE),in_port" \
+	"priority=4,ip,actions=ct($ZONE,table=1)" table=1,ct_state=+trk+est,actions=in_port
 change --service "$PAY,from_port=host,to_port=host,to_mac=$MAC"; carried; sleep 2
 control && small=0 || small=10
-counts=$(python3 "$LIB/fragments-take-anothers-verdict/send.py" "$W/ns" h-w 060000000003 $small) || broken "no packets were sent"
+counts=$(python3 "$LIB/fragments-take-anothers-verdict/send.py" "$W/ns" h-w 060000000002060000000003 $small) || broken "no packets were sent"
 read -r good leaked <<< "$counts"; echo "$good packets of the trusted host arrived, and $leaked of the other's 410 fragments"
 [ "$leaked" = 0 ] || bug "$leaked fragments passed a firewall whose filter drops them"
 right "the firewall dropped them all"

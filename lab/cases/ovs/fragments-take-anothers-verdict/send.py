@@ -1,11 +1,11 @@
-"""send.py NAMESPACES SENDER MAC SMALL
+"""send.py NAMESPACES SENDER ADDRESSES SMALL
 
-SENDER sends ten datagrams from 10.4.0.2 in 41 fragments each, with that source address. After each, h-w sends SMALL packets from 10.1.0.2.
+SENDER sends ten datagrams from 10.4.0.2 in 41 fragments each, with those Ethernet addresses. After each, h-w sends SMALL packets from 10.1.0.2.
 Prints how many of the packets, and of the fragments, came to h-e.
 """
 import ctypes, os, select, socket, struct, sys, time
 
-folder, sender, mac, small = sys.argv[1:]
+folder, sender, addresses, small = sys.argv[1:]
 
 
 def socket_in(name, protocol):
@@ -18,13 +18,13 @@ def socket_in(name, protocol):
     return s
 
 
-def datagram(mac, source, number, payload):
+def datagram(addresses, source, number, payload):
     udp = struct.pack('!4H', 9000, 9001, 8 + len(payload), 0) + payload
     for offset in range(0, len(udp), 1480):
         part, more = udp[offset:offset + 1480], offset + 1480 < len(udp)
         ip = struct.pack('!BBHHHBBH', 0x45, 0, 20 + len(part), number, more << 13 | offset // 8, 64, 17, 0) + socket.inet_aton(source) + socket.inet_aton('10.2.0.2')
         ip = ip[:10] + struct.pack('!H', 0xffff - sum(struct.unpack('!10H', ip)) % 0xffff) + ip[12:]
-        yield bytes.fromhex('060000000002' + mac + '0800') + ip + part
+        yield bytes.fromhex(addresses + '0800') + ip + part
 
 
 large, out, host = socket_in(sender, 0), socket_in('h-w', 0), socket_in('h-e', 0x800)
@@ -40,11 +40,11 @@ def listen(seconds):
 
 
 for number in range(1, 11):
-    for fragment in datagram(mac, '10.4.0.2', number, b'huge' * 15000):
+    for fragment in datagram(addresses, '10.4.0.2', number, b'huge' * 15000):
         large.send(fragment)
         listen(0.001)
     for _ in range(int(small)):
-        out.send(next(datagram('060000000003', '10.1.0.2', 0, b'tiny' * 8)))
+        out.send(next(datagram('060000000002' '060000000003', '10.1.0.2', 0, b'tiny' * 8)))
         listen(0.02)
 listen(0.5)
 print(*got.values())

@@ -1,16 +1,16 @@
 #!/bin/bash
-# The manual's ingress filter stops the tenant red from spoofing. So that red is never unfiltered, the operator writes it first, for the number 10, and then
-# adds the port with that number. Later the port is taken out of the bridge and put in again, and gets another. CONTROL=1: the port comes before its filter.
+# An ingress filter stops the tenant red from spoofing. So that red is never unfiltered, the operator writes it first, and then adopts the port.
+# Later the port is taken out of the bridge and put in again, and gets another number. CONTROL=1: the port comes before its filter.
 # Right: no spoofed packet arrives.
 . "$(dirname "$0")/../lib.sh"; . "$LIB/probe.sh"
-network "$WEST $EAST" "w-e:1"; hosts; agents; space h-red; veth w red h-red eth0; light h-red eth0
-port() { plug w red -- set Interface red ofport_request=10; sleep 1; }
-filter() { flow w 'table=250,priority=20,in_port=10,ip,nw_src=10.1.0.0/24,actions=goto_table:251' 'table=250,priority=10,in_port=10,actions=drop'; sleep 1; }
+network "$WEST $EAST" "w-e:1"; hosts; agents; guest w red
+port() { adopt w red tenant --filtered; sleep 1; }
+filter() { flow w/cairn-ingress priority=20,ip,nw_src=10.1.0.0/24,actions=in_port priority=10,actions=drop; sleep 1; }
 if control; then port; filter; else filter; port; fi
 change --service "red,10.2.0.0/24,w,e,from_port=red,to_port=host,to_mac=$MAC"; carrying 1
 within 10 reaches h-red h-e || broken "the service carries nothing"
 ! reaches h-red h-e src=10.66.0.1 || broken "the filter stops nothing"
-vsctl w del-port br0 red; vsctl w add-port br0 red
+replug w red
 sleep 5; probe h-red h-e src=10.66.0.1; echo "$GOT of 20 spoofed packets arrived"; audit
-[ "$GOT" = 0 ] || bug "the port left its filter behind and was not shut, so $GOT of 20 spoofed packets arrived"
+[ "$GOT" = 0 ] || bug "the port left its filter behind, so $GOT of 20 spoofed packets arrived"
 right "no spoofed packet arrived"
