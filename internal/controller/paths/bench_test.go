@@ -20,6 +20,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
+	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/lab/kit/cputime"
 	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 	"github.com/cairn-sdn/cairn/lab/workload"
@@ -64,6 +65,8 @@ type storm struct {
 	// down counts the ticks for which each sampled service has had a route and no path, and outages has those that have ended.
 	down    map[int]int
 	outages []int
+	// observe, unless nil, is shown each version.
+	observe func(*view.View)
 }
 
 type tick struct {
@@ -102,7 +105,9 @@ func (s *storm) commit(entries []*evidence.Entry) {
 			s.b.Fatal(err)
 		}
 	}
-	s.View = ed.Finish(s.View.Version()+1, at)
+	if s.View = ed.Finish(s.View.Version()+1, at); s.observe != nil {
+		s.observe(s.View)
+	}
 }
 
 func (s *storm) live(id uint32) bool {

@@ -47,9 +47,8 @@ func (x *index) setting(sw ident.Switch, e segment.Entry) (_ step, changes bool)
 type orders map[ident.Switch]*order
 
 type order struct {
-	steps   []segment.Step
-	bytes   int
-	barrier int64
+	steps []segment.Step
+	bytes int
 }
 
 func (o orders) of(sw ident.Switch) *order {
@@ -113,19 +112,11 @@ func (w *work) unwantedAt(sw ident.Switch, keys map[string]int) (steps []step) {
 	return steps
 }
 
-// decide also asks for the acknowledgements by which the view frees the numbers of removed services.
 func (w *work) decide() map[ident.Switch]*pb.RuleChange {
-	for _, phase := range w.phases(shortPeriod) {
-		share := func(phase int) ident.Switch { return ident.Switch(len(w.stations) * phase / int(shortPeriod)) }
-		for sw, at := range w.View.Awaited(share(phase), share(phase+1)) {
-			w.out.of(sw).barrier = at
-		}
-	}
 	decided := make(map[ident.Switch]*pb.RuleChange, len(w.out))
 	for sw, o := range w.out {
-		if w.TakesRules(sw) && (len(o.steps) > 0 || o.barrier != 0) {
+		if w.TakesRules(sw) && len(o.steps) > 0 {
 			decided[sw] = segment.Change(w.View.Position(sw).Boot, o.steps)
-			decided[sw].Barrier = o.barrier
 		}
 	}
 	return decided

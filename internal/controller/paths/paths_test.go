@@ -391,17 +391,6 @@ func TestAWideClaimWaitsForAllThatLieWithinIt(t *testing.T) {
 	w.expect("a z")
 }
 
-func TestARemovedServicesFirstSwitchIsAskedToAcknowledge(t *testing.T) {
-	w := laid(t, "a-z", "")
-	app := w.Grant(&pb.PlanGrant{Name: "app"})
-	w.commit(time.Millisecond, app.Sign(viewtest.Put("brief", "11.0.0.0/8", "a", "z")))
-	w.commit(time.Millisecond, app.Sign(viewtest.Remove("brief")))
-	w.report(40*time.Second, 1)
-	if w.settle(); w.View.Acknowledged(w.id("a")) == 0 {
-		t.Error("it has acknowledged nothing, so the number is never free")
-	}
-}
-
 func TestNothingIsDecidedBeforeTheUpgradeIsFinal(t *testing.T) {
 	n := network("a-z")
 	n.Services = []netfile.Service{{Name: "pay", Prefix: netip.MustParsePrefix("10.0.0.0/8"), From: "a", To: "z"}}

@@ -19,6 +19,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
+	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -41,6 +42,8 @@ type world struct {
 	before int64
 	// tamper, unless nil, changes each decision on its way.
 	tamper func(*device, *pb.RuleChange) *pb.RuleChange
+	// observe, unless nil, is shown each version.
+	observe func(*view.View)
 }
 
 // wire is a planned link, whatever it costs.
@@ -62,7 +65,6 @@ type device struct {
 	inbox                     []*letter
 	// applied is the version of the newest decision that it has taken, and heard that of the newest which was made from its very table.
 	applied, heard uint64
-	acknowledged   int64
 }
 
 // letter is a decision on its way.
@@ -94,6 +96,9 @@ func (w *world) commit(after time.Duration, entries ...*evidence.Entry) {
 		}
 	}
 	w.before, w.View = w.View.Time(), ed.Finish(w.View.Version()+1, at)
+	if w.observe != nil {
+		w.observe(w.View)
+	}
 }
 
 // change commits an edit of the plan, and reports whether that took it.
@@ -194,9 +199,6 @@ func (w *world) tell(d *device) (entries []*evidence.Entry) {
 			news = append(news, viewtest.Delete(segment.Entry{Key: key}.Flow()))
 		}
 	}
-	if d.acknowledged > w.View.Acknowledged(d.id) {
-		news = append(news, &pb.Observation{Kind: &pb.Observation_Acknowledged{Acknowledged: d.acknowledged}})
-	}
 	if len(news) == 0 && w.View.Time()-w.View.LastReport(d.id) > 10e6 {
 		return []*evidence.Entry{s.Report()}
 	}
@@ -270,7 +272,7 @@ func (w *world) take(d *device, l *letter) bool {
 	if err != nil {
 		w.tb.Fatal(err)
 	}
-	if d.acknowledged = max(d.acknowledged, change.Barrier); len(taken) > 0 {
+	if len(taken) > 0 {
 		d.table = d.decided.Table()
 	}
 	return len(taken) > 0

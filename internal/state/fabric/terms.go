@@ -2,7 +2,6 @@ package fabric
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -28,39 +27,24 @@ type Terms struct {
 	fabric *Fabric
 }
 
-type policy struct {
-	roles     []plan.Role
-	undercuts bool
-}
-
 // Terms returns those of a service.
 func (f *Fabric) Terms(s *plan.Service) *Terms {
 	t := &Terms{Terms: lawful.TermsOf(f.plan, *s), Identity: f.Identity(s), fabric: f}
-	first := f.plan.Switch(s.From)
-	policy := f.policy(first.Region, f.plan.Switch(s.To).Region)
-	t.Roles, t.Breach = policy.roles, t.Ends()
-	// The patch port hides which port a packet came by, and so whether it has a policy of its own to meet.
-	if s.Owner != 0 && s.In.Port == "" && policy.undercuts && !f.plan.Grant(s.Owner).Shares(first, plan.Attachment{Port: segment.HandOver}) {
-		t.Breach = cmp.Or(t.Breach, lawful.TakesTransit)
-	}
+	t.Roles, t.Breach = f.roles(s.From, s.To), t.Ends()
 	if s.Constraints != "" {
 		t.Digest = max(1, first64(sha256.Sum256([]byte(s.Constraints))))
 	}
 	return t
 }
 
-func (f *Fabric) policy(from, to string) policy {
-	if known, ok := f.policies.Load([2]string{from, to}); ok {
-		return known.(policy)
+// roles returns those that the policy between two switches asks for.
+func (f *Fabric) roles(from, to ident.Switch) []plan.Role {
+	regions := [2]string{f.plan.Switch(from).Region, f.plan.Switch(to).Region}
+	known, ok := f.policies.Load(regions)
+	if !ok {
+		known, _ = f.policies.LoadOrStore(regions, lawful.Via(f.plan, regions[0], regions[1]).List())
 	}
-	p := policy{undercuts: lawful.Undercuts(f.plan, from, to)}
-	for _, listed := range f.plan.Policies() {
-		if listed.FromRegion == from && listed.ToRegion == to {
-			p.roles = listed.Via.List()
-		}
-	}
-	f.policies.Store([2]string{from, to}, p)
-	return p
+	return known.([]plan.Role)
 }
 
 func first64(sum [sha256.Size]byte) uint64 { return binary.BigEndian.Uint64(sum[:]) }

@@ -28,7 +28,7 @@ const (
 func (b Breach) String() string {
 	return [...]string{
 		EndsAtLink: "its last port has a link to another switch", Evades: "its path evades its policy",
-		TakesTransit: "its first port has a link, whose packets it could take round a waypoint",
+		TakesTransit: "it could take passing packets round a waypoint, and its grant does not name its first port, or `hand-over` if it has none",
 		Avoided:      "its path crosses what it must avoid", TooDear: "its path costs more than it may", Drained: "its path crosses a drained link",
 	}[b]
 }
@@ -104,10 +104,11 @@ func (t Terms) evades(switches []uint32) bool {
 	for i, sw := range switches {
 		roles[i] = t.Plan.Switch(ident.Switch(sw)).Role
 	}
-	return !meets(roles, via(t.Plan, t.Plan.Switch(t.Service.From).Region, t.Plan.Switch(t.Service.To).Region))
+	return !meets(roles, Via(t.Plan, t.Plan.Switch(t.Service.From).Region, t.Plan.Switch(t.Service.To).Region))
 }
 
-func via(p *plan.Plan, from, to string) plan.Role {
+// Via returns the roles of the policy between two regions, if they have one.
+func Via(p *plan.Plan, from, to string) plan.Role {
 	for _, policy := range p.Policies() {
 		if policy.FromRegion == from && policy.ToRegion == to {
 			return policy.Via

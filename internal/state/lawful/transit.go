@@ -5,14 +5,15 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
 )
 
-// Nothing says where a packet entered the network that a link brings with no label. So a service that takes such packets
-// could spare them any policy into its last region. The operators may choose that. An application needs a grant that names the port.
+// Nothing says where a packet entered the network that the operator's bridge hands over, or that a link brings. So a service that takes such
+// packets could spare them any policy into its last region. The operators may choose that. An application needs a grant that names the port.
 
 // Undercuts reports whether a way between two regions can meet their policy, and still evade that from some other region.
 func Undercuts(p *plan.Plan, from, to string) bool {
-	own := via(p, from, to)
+	own := Via(p, from, to)
 	return slices.ContainsFunc(p.Policies(), func(other plan.Policy) bool {
 		return other.ToRegion == to && other.Via != own && !meets(own.List(), other.Via)
 	})
@@ -28,13 +29,17 @@ func BarredPorts(p *plan.Plan, owner ident.Application, sw ident.Switch) (ports 
 	return ports
 }
 
-// TakesTransit reports whether an application's service would do so at its first port, with no leave.
+// TakesTransit reports whether an application's service would do so at its first port or at the hand-over, with no leave.
 func (t Terms) TakesTransit() bool {
-	s := t.Service
-	if s.Owner == 0 || s.In.Port == "" {
+	s, in := t.Service, t.Service.In
+	if s.Owner == 0 {
 		return false
 	}
-	_, planned := t.Plan.LinkAt(s.From, s.In.Port)
+	if in.Port == "" {
+		in.Port = segment.HandOver
+	} else if _, planned := t.Plan.LinkAt(s.From, in.Port); !planned {
+		return false
+	}
 	first := t.Plan.Switch(s.From)
-	return planned && !t.Plan.Grant(s.Owner).Shares(first, s.In) && Undercuts(t.Plan, first.Region, t.Plan.Switch(s.To).Region)
+	return Undercuts(t.Plan, first.Region, t.Plan.Switch(s.To).Region) && !t.Plan.Grant(s.Owner).Shares(first, in)
 }
