@@ -1326,6 +1326,7 @@ type ServicesRequest struct {
 	Name          string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	Application   string `protobuf:"bytes,4,opt,name=application,proto3" json:"application,omitempty"`
 	Page          string `protobuf:"bytes,5,opt,name=page,proto3" json:"page,omitempty"`
+	All           bool   `protobuf:"varint,6,opt,name=all,proto3" json:"all,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1393,6 +1394,13 @@ func (x *ServicesRequest) GetPage() string {
 		return x.Page
 	}
 	return ""
+}
+
+func (x *ServicesRequest) GetAll() bool {
+	if x != nil {
+		return x.All
+	}
+	return false
 }
 
 type ServicesResponse struct {
@@ -1465,8 +1473,10 @@ type ServicesQuestion struct {
 	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// List this application's services by name, protected ones too. Without it, name is one of the operators'.
 	Application string `protobuf:"bytes,3,opt,name=application,proto3" json:"application,omitempty"`
-	// With application: the next_page of the page before.
-	Page          string `protobuf:"bytes,4,opt,name=page,proto3" json:"page,omitempty"`
+	// With application or all: the next_page of the page before.
+	Page string `protobuf:"bytes,4,opt,name=page,proto3" json:"page,omitempty"`
+	// Without application and name: list the operators' services by name, protected ones too.
+	All           bool `protobuf:"varint,5,opt,name=all,proto3" json:"all,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1529,6 +1539,13 @@ func (x *ServicesQuestion) GetPage() string {
 	return ""
 }
 
+func (x *ServicesQuestion) GetAll() bool {
+	if x != nil {
+		return x.All
+	}
+	return false
+}
+
 // ServicesInfo is how all services stand, by the flows and links that the switches have reported.
 type ServicesInfo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1548,7 +1565,7 @@ type ServicesInfo struct {
 	Listed []*ServiceInfo `protobuf:"bytes,8,rep,name=listed,proto3" json:"listed,omitempty"`
 	// How many more the limit left out.
 	Unlisted uint32 `protobuf:"varint,9,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
-	// In an application's list, the name at which the next page starts. Empty on the last.
+	// In a list by name, the name at which the next page starts. Empty on the last.
 	NextPage string `protobuf:"bytes,10,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
 	// Until an upgrade is finalized, the view does not show what becomes of any service's packets.
 	Unknown       uint32 `protobuf:"varint,11,opt,name=unknown,proto3" json:"unknown,omitempty"`
@@ -1688,7 +1705,7 @@ type ServiceInfo struct {
 	// Whether every switch of its path has reported the rules of this revision, and they lead to its last switch.
 	InForce bool `protobuf:"varint,17,opt,name=in_force,json=inForce,proto3" json:"in_force,omitempty"`
 	// The switches that its packets cross by the reported rules, backups in use included. Empty if the rules do not deliver them.
-	// Only a question that names a service or an application is told.
+	// Only a list by name, or of one service, has it.
 	Path          []string `protobuf:"bytes,18,rep,name=path,proto3" json:"path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -5062,22 +5079,24 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"down_since\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\tdownSince\x12A\n" +
 	"\x0eunsteady_until\x18\x18 \x01(\v2\x1a.google.protobuf.TimestampR\runsteadyUntil\x12\x14\n" +
-	"\x05ducts\x18\x19 \x01(\tR\x05ducts\"\x8b\x01\n" +
+	"\x05ducts\x18\x19 \x01(\tR\x05ducts\"\x9d\x01\n" +
 	"\x0fServicesRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12 \n" +
 	"\vapplication\x18\x04 \x01(\tR\vapplication\x12\x12\n" +
-	"\x04page\x18\x05 \x01(\tR\x04page\"\x9a\x01\n" +
+	"\x04page\x18\x05 \x01(\tR\x04page\x12\x10\n" +
+	"\x03all\x18\x06 \x01(\bR\x03all\"\x9a\x01\n" +
 	"\x10ServicesResponse\x12#\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x0e.cairn.v1.AsOfR\x04asOf\x12.\n" +
 	"\x06status\x18\x02 \x01(\v2\x16.cairn.v1.ServicesInfoR\x06status\x121\n" +
-	"\x14unfiltered_waypoints\x18\x03 \x03(\tR\x13unfilteredWaypoints\"r\n" +
+	"\x14unfiltered_waypoints\x18\x03 \x03(\tR\x13unfilteredWaypoints\"\x84\x01\n" +
 	"\x10ServicesQuestion\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\rR\x05limit\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
 	"\vapplication\x18\x03 \x01(\tR\vapplication\x12\x12\n" +
-	"\x04page\x18\x04 \x01(\tR\x04page\"\xce\x02\n" +
+	"\x04page\x18\x04 \x01(\tR\x04page\x12\x10\n" +
+	"\x03all\x18\x05 \x01(\bR\x03all\"\xce\x02\n" +
 	"\fServicesInfo\x12\x1a\n" +
 	"\bservices\x18\x01 \x01(\rR\bservices\x12\x1a\n" +
 	"\bcarrying\x18\x02 \x01(\rR\bcarrying\x12\x12\n" +

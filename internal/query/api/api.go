@@ -70,7 +70,7 @@ type Config struct {
 	Late func() bool
 	// Routers may be shared with others who compute routes.
 	Routers *routers.Cache
-	// Census may share its index with the rounds that derive rules.
+	// Census may be one that is kept near the newest version.
 	Census *census.Census
 	// Feed serves mirrors.
 	Feed *Feed

@@ -15,7 +15,7 @@ import (
 // censusReach is how far back the newest version's index is moved for a reader. It has to undo all that happened since.
 const censusReach = 5 * time.Second
 
-// inReach reports whether the index can be moved back to a version. Past an enrolment or a recovery it would be built afresh, while repairs wait.
+// inReach reports whether the index can be moved back to a version. Past an enrolment or a recovery it would be built afresh, while other readers wait.
 func inReach(v, latest *view.View) bool {
 	then, now := v.Plan(), latest.Plan()
 	return latest.Time()-v.Time() <= censusReach.Microseconds() && then.NumSwitches() == now.NumSwitches() && then.Roster().LastRecovery == now.Roster().LastRecovery
@@ -26,7 +26,7 @@ func (s *service) Services(ctx context.Context, req *pb.ServicesRequest) (*pb.Se
 	if err != nil {
 		return nil, err
 	}
-	q := &pb.ServicesQuestion{Limit: req.Limit, Name: req.Name, Application: req.Application, Page: req.Page}
+	q := &pb.ServicesQuestion{Limit: req.Limit, Name: req.Name, Application: req.Application, Page: req.Page, All: req.All}
 	if q.Application != "" && v.View.Plan().GrantNamed(q.Application) == nil {
 		return nil, NotFound(lookup.UnknownApplication(q.Application), asOf)
 	}

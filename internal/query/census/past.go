@@ -8,8 +8,8 @@ import (
 // pastKept is how long the index of older versions outlasts its use.
 const pastKept = time.Minute
 
-// Past lends a Census of versions that are far from the newest. It has an index of its own, so that the one which the rounds
-// wait for need not undo all that happened since. The zero Past is ready for use.
+// Past lends a Census of versions that are far from the newest. It has an index of its own, so that the one which the metrics
+// and most readers wait for need not undo all that happened since. The zero Past is ready for use.
 type Past struct {
 	mu     sync.Mutex
 	census *Census

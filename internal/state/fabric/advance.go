@@ -49,7 +49,7 @@ func (f *Fabric) Advance(v *view.View, spread Spread) (news News) {
 	f.view, f.plan = v, v.Plan()
 	replanned := old.Plan().Hash() != f.plan.Hash()
 	if replanned {
-		f.policies = new(sync.Map)
+		f.policies, f.spurs = new(sync.Map), new(sync.Map)
 	}
 	first, last := fact.SwitchPrefix(0), ident.Switch(0)
 	for change := range merkle.Diff(old.Tree(), v.Tree(), merkle.Range{From: first[:]}) {

@@ -27,13 +27,15 @@ type Fabric struct {
 	spans []span
 	// policies has a policy for each pair of regions that has been asked about.
 	policies *sync.Map
+	// spurs says, of each pair of neighbours that has been asked about, whether their links can have no backup.
+	spurs *sync.Map
 }
 
 // New returns the fabric of a version.
 func New(v *view.View) *Fabric {
 	seed, _ := v.Seed()
 	p := v.Plan()
-	return &Fabric{view: v, plan: p, seed: seed, nodes: make([]*node, p.NumSwitches()), links: make([]link, p.NumLinks()), spans: make([]span, p.NumSwitches()), policies: new(sync.Map)}
+	return &Fabric{view: v, plan: p, seed: seed, nodes: make([]*node, p.NumSwitches()), links: make([]link, p.NumLinks()), spans: make([]span, p.NumSwitches()), policies: new(sync.Map), spurs: new(sync.Map)}
 }
 
 // View returns the version.

@@ -23,59 +23,31 @@ const (
 	Protected
 )
 
-// Reason says why a service is down, or is not protected.
-type Reason uint8
-
-// The reasons.
-const (
-	None Reason = iota
-	NotFinalized
-	Displaced
-	Unlawful
-	NotForwarding
-	NotBack
-	NotLaid
-	Unmet
-	Unpaired
-	MissingRule
-	Rewired
-	LinkDown
-	LinkBarred
-	GateShut
-	NoRoom
-	NoPort
-	PortDown
-	ApplianceDown
-	FilterLost
-	NoMAC
-	Unheard
-	OnBackup
-	NoBackup
-)
-
-func (r Reason) String() string {
-	return [...]string{
-		NotFinalized: "the upgrade is not finalized, and until then no service is judged, laid or repaired",
-		Displaced:    "one of the operators' services has taken its traffic", Unlawful: "the plan forbids its path",
-		NotForwarding: "a switch takes no services", NotBack: "a switch is not back from a recovery",
-		NotLaid: "its first switch has no rule for it", Unmet: "no path that meets its constraints is laid",
-		Unpaired: "no path that shares no risk with its partner's is laid", MissingRule: "a switch lacks its rule",
-		Rewired: "a link of its path has left the plan", LinkDown: "a link is down", LinkBarred: "a link is not usable",
-		GateShut: "a link's end lets no service in", NoRoom: "a link has no room for the header",
-		NoPort: "a switch lacks its port", PortDown: "one of its ports is dark or blocked",
-		ApplianceDown: "a port of its appliance is dark or missing", FilterLost: "a filter has lost its flows",
-		NoMAC: "it has no to_mac, so routers and TCP ignore its frames", Unheard: "its switch, or each end of a link, is silent",
-		OnBackup: "a link is down, and its backup is in use", NoBackup: "a link has no backup",
-	}[r]
-}
-
-// Status is that of one service.
-type Status struct {
+// Finding is a state, and why it is no better.
+type Finding struct {
 	State State
 	// Why is about Switch, and its Port if that is set.
 	Why    Reason
 	Switch ident.Switch
 	Port   string
+}
+
+var flawless = Finding{State: Protected}
+
+// add keeps the worse of two findings. Of those that stop a service, that is the first.
+func (s *Finding) add(other Finding) {
+	if other.State < s.State || other.State == Carrying && s.State == Carrying && other.Why < s.Why {
+		*s = other
+	}
+}
+
+func (s *Finding) stop(why Reason, sw ident.Switch, port string) {
+	s.add(Finding{Stopped, why, sw, port})
+}
+
+// Status is that of one service.
+type Status struct {
+	Finding
 	// Breach is how the plan forbids its path, if it does.
 	Breach lawful.Breach
 	// Path has the switches that its packets cross by the rules, backups in use included. It is nil if the rules do not deliver them.
@@ -83,131 +55,167 @@ type Status struct {
 	Path []ident.Switch
 }
 
-func (s *Status) blame(state State, why Reason, sw ident.Switch, port string) {
-	if state < s.State || state == s.State && why == OnBackup && s.Why == NoBackup {
-		s.State, s.Why, s.Switch, s.Port = state, why, sw, port
+// Course is what a service's rules come to. Of the links it depends only on where they lead, and on what they cost if the service bounds that.
+type Course struct {
+	// Stops is empty if the service's first switch does not let it in, and Unlaid then says why.
+	Stops  []Stop
+	Unlaid Reason
+	Breach lawful.Breach
+	// InForce says that every stop has the rule that the service's present definition asks for, and that each leads to the next.
+	InForce bool
+}
+
+// Stop is a switch of a Course, and the leg that starts there.
+type Stop struct {
+	segment.Stop
+	// Fault is MissingRule or Rewired, if it sends the packets to no next stop.
+	Fault     Reason
+	Crossings uint8
+}
+
+// Course reads a service's rules. It also returns the crossings of one leg after another, as far as each leads.
+func (f *Fabric) Course(s *plan.Service) (course Course, crossings []Crossing) {
+	if s.Displaced() {
+		return Course{Unlaid: Displaced}, nil
 	}
+	if f.view.Rules() < evidence.Rules4 {
+		return Course{Unlaid: NotFinalized}, nil
+	}
+	t := f.Terms(s)
+	c := t.Current()
+	if course.Breach = t.Breach; c == nil || c.Parked() {
+		if course.Unlaid = NotLaid; s.DiverseFrom() != "" {
+			course.Unlaid = Unpaired
+		} else if t.Limits != nil {
+			course.Unlaid = Unmet
+		}
+		return course, nil
+	}
+	course.Breach, course.Stops, crossings = t.Judge(c), make([]Stop, len(c.Stops)), make([]Crossing, 0, 32)
+	course.InForce = course.Breach == lawful.None && t.Fresh(c)
+	for i, at := range c.Stops {
+		stop, before := Stop{Stop: at}, len(crossings)
+		if r := c.Rules[i]; r == nil {
+			stop.Fault = MissingRule
+		} else if r.Send != nil {
+			more, end, ok := f.AppendCrossings(crossings, at.Switch, r.Send.Class, r.Send.Hops)
+			if crossings, stop.Crossings = more, uint8(len(more)-before); !ok || end != c.Stops[i+1].Switch {
+				stop.Fault = Rewired
+			}
+		}
+		course.Stops[i], course.InForce = stop, course.InForce && stop.Fault == None
+	}
+	return course, crossings
 }
 
 // Status follows a service's packets. Of several faults it names the first that they meet.
 func (f *Fabric) Status(s *plan.Service) Status {
-	if s.Displaced() {
-		return Status{Why: Displaced, Switch: s.From}
-	}
-	if f.view.Rules() < evidence.Rules4 {
-		return Status{Why: NotFinalized, Switch: s.From}
-	}
-	t := f.Terms(s)
-	c, status := t.Current(), Status{State: Protected, Breach: t.Breach}
-	if c != nil {
-		status.Breach = t.Judge(c)
-	}
-	if status.Breach != lawful.None {
-		status.blame(Stopped, Unlawful, s.From, "")
-	}
-	f.blamePort(&status, s.From, s.In.Port)
-	if c == nil || c.Parked() {
-		why := NotLaid
-		if s.DiverseFrom() != "" {
-			why = Unpaired
-		} else if t.Limits != nil {
-			why = Unmet
-		}
-		f.blameSwitch(&status, s.From)
-		f.blameSwitch(&status, s.To)
-		status.blame(Stopped, why, s.From, "")
-		return status
-	}
-	status.Path = f.follow(&status, c)
-	f.blamePort(&status, s.To, s.Out.Port)
-	if s.Out.Port != "" && s.ToMAC == [6]byte{} {
-		status.blame(Stopped, NoMAC, s.To, s.Out.Port)
-	}
-	if len(c.Stops) == 1 && f.Absent(s.From) {
-		status.blame(Stopped, Unheard, s.From, "")
+	course, crossings := f.Course(s)
+	finding, delivered := f.Assess(s, &course, func(i int) *Outcome { return new(f.Outcome(crossings[i])) })
+	status := Status{Finding: finding, Breach: course.Breach}
+	if delivered {
+		status.Path = f.Path(s.From, crossings)
 	}
 	return status
 }
 
-func (f *Fabric) follow(status *Status, c *Chain) []ident.Switch {
-	path := []ident.Switch{c.Stops[0].Switch}
+// Assess judges a course by the Outcome of each of its crossings, and by the conditions of its stops and of the service's two ends.
+// It also reports whether the rules lead the packets to the last switch.
+func (f *Fabric) Assess(s *plan.Service, c *Course, outcome func(crossing int) *Outcome) (_ Finding, delivered bool) {
+	if c.Unlaid == Displaced || c.Unlaid == NotFinalized {
+		return Finding{Why: c.Unlaid, Switch: s.From}, false
+	}
+	found := flawless
+	if c.Breach != lawful.None {
+		found.stop(Unlawful, s.From, "")
+	}
+	f.blamePort(&found, s.From, s.In.Port)
+	if c.Unlaid != None {
+		f.blameSwitch(&found, s.From)
+		f.blameSwitch(&found, s.To)
+		found.stop(c.Unlaid, s.From, "")
+		return found, false
+	}
+	delivered = f.follow(&found, c, outcome)
+	f.blamePort(&found, s.To, s.Out.Port)
+	if s.Out.Port != "" && s.ToMAC == [6]byte{} {
+		found.stop(NoMAC, s.To, s.Out.Port)
+	}
+	if len(c.Stops) == 1 && f.Absent(s.From) {
+		found.stop(Unheard, s.From, "")
+	}
+	return found, delivered
+}
+
+func (f *Fabric) follow(found *Finding, c *Course, outcome func(int) *Outcome) (delivered bool) {
+	next := 0
 	for i, stop := range c.Stops {
-		if c.Rules[i] == nil {
-			f.blameSwitch(status, stop.Switch)
-			status.blame(Stopped, MissingRule, stop.Switch, "")
-			return nil
+		if stop.Fault == MissingRule {
+			f.blameSwitch(found, stop.Switch)
+			found.stop(MissingRule, stop.Switch, "")
+			return false
 		}
-		if f.Has(stop.Switch, segment.FilterLost, "") && (stop.Filter || i == 0) {
-			status.blame(Stopped, FilterLost, stop.Switch, "")
-		} else if stop.Filter && f.Unfiltering(stop.Switch) {
-			fault := slices.MinFunc(slices.Collect(maps.Keys(f.node(stop.Switch).filterFaults)), func(a, b segment.Condition) int { return cmp.Compare(a.Port, b.Port) })
-			status.blame(Stopped, ApplianceDown, stop.Switch, fault.Port)
+		if stop.Filter {
+			f.blameWaypoint(found, stop.Switch)
+		} else if i == 0 && f.Has(stop.Switch, segment.FilterLost, "") {
+			found.stop(FilterLost, stop.Switch, "")
 		}
-		if i == len(c.Stops)-1 {
-			break
+		if stop.Fault == Rewired {
+			found.stop(Rewired, stop.Switch, "")
+			return false
 		}
-		crossings, ok := f.AppendLeg(nil, c, i)
-		if !ok {
-			status.blame(Stopped, Rewired, stop.Switch, "")
-			return nil
-		}
-		for len(crossings) > 0 {
-			x := crossings[0]
-			p, hops := f.Passage(x), segment.Hops{x.Hop}
-			if f.blameCrossing(status, x, p); !p.Carries() {
-				return nil
-			} else if p.Way != Direct {
-				_, hops = f.Backup(x)
+		for end := next + int(stop.Crossings); next < end; {
+			o := outcome(next)
+			if found.add(o.Finding); !o.Carries() {
+				return false
 			}
-			path, crossings = append(path, f.Switches(x.Switch, hops)...), crossings[p.Hops():]
+			next += o.Hops()
 		}
+	}
+	return true
+}
+
+// Path returns the switches that packets cross, given all the crossings of a course that delivers them.
+func (f *Fabric) Path(from ident.Switch, crossings []Crossing) []ident.Switch {
+	path := append(make([]ident.Switch, 0, len(crossings)+1), from)
+	for len(crossings) > 0 {
+		x := crossings[0]
+		p, hops := f.Passage(x), segment.Hops{x.Hop}
+		if p.Way != Direct {
+			_, hops = f.Backup(x)
+		}
+		path, crossings = append(path, f.Switches(x.Switch, hops)...), crossings[p.Hops():]
 	}
 	return path
 }
 
-func (f *Fabric) blameCrossing(status *Status, x Crossing, p Passage) {
-	links := f.Links(x.Switch, x.Hop)
-	wire := f.plan.Link(links[0]).From(x.Switch)
-	switch p.Way {
-	case Direct:
-		if f.Absent(x.Switch) && f.Absent(wire.Peer) {
-			status.blame(Stopped, Unheard, x.Switch, wire.Port)
-		} else if !f.Standby(x).Carries() {
-			status.blame(Carrying, NoBackup, x.Switch, wire.Port)
-		}
-	case RoundLink, RoundSwitch:
-		status.blame(Carrying, OnBackup, x.Switch, wire.Port)
-	case Cut:
-		status.blame(Stopped, LinkDown, x.Switch, wire.Port)
-	case Lost:
-		for _, id := range f.Members(x.Switch, x.Hop) {
-			l := f.plan.Link(id)
-			for _, sw := range [...]ident.Switch{x.Switch, wire.Peer} {
-				if port := l.From(sw).Port; f.LinkState(id) == Barred {
-					status.blame(Stopped, LinkBarred, sw, port)
-				} else if f.blameSwitch(status, sw); f.Has(sw, segment.NoRoom, port) {
-					status.blame(Stopped, NoRoom, sw, port)
-				} else if f.Has(sw, segment.GateShut, port) {
-					status.blame(Stopped, GateShut, sw, port)
-				}
-			}
-		}
-		status.blame(Stopped, LinkBarred, x.Switch, wire.Port)
+func (f *Fabric) blameSwitch(found *Finding, sw ident.Switch) {
+	switch {
+	case f.plan.Switch(sw).Revoked:
+		found.stop(Revoked, sw, "")
+	case f.Restored(sw):
+		found.stop(NotBack, sw, "")
+	case !f.TakesRules(sw):
+		found.stop(NotForwarding, sw, "")
 	}
 }
 
-func (f *Fabric) blameSwitch(status *Status, sw ident.Switch) {
-	if f.Restored(sw) {
-		status.blame(Stopped, NotBack, sw, "")
-	} else if !f.TakesRules(sw) {
-		status.blame(Stopped, NotForwarding, sw, "")
+func (f *Fabric) blameWaypoint(found *Finding, sw ident.Switch) {
+	if f.Has(sw, segment.FilterLost, "") {
+		found.stop(FilterLost, sw, "")
+	} else if f.Unfiltering(sw) {
+		fault := slices.MinFunc(slices.Collect(maps.Keys(f.node(sw).filterFaults)), func(a, b segment.Condition) int { return cmp.Compare(a.Port, b.Port) })
+		found.stop(ApplianceDown, sw, fault.Port)
 	}
 }
 
-func (f *Fabric) blamePort(status *Status, sw ident.Switch, port string) {
-	if f.Has(sw, segment.PortMissing, port) {
-		status.blame(Stopped, NoPort, sw, port)
-	} else if f.Has(sw, segment.PortDark, port) {
-		status.blame(Stopped, PortDown, sw, port)
+func (f *Fabric) blamePort(found *Finding, sw ident.Switch, port string) {
+	switch missing := f.Has(sw, segment.PortMissing, port); {
+	case missing && port == "":
+		found.stop(NoHandOver, sw, "")
+	case missing:
+		found.stop(NoPort, sw, port)
+	case f.Has(sw, segment.PortDark, port):
+		found.stop(PortDown, sw, port)
 	}
 }

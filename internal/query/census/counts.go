@@ -1,0 +1,62 @@
+package census
+
+import (
+	"github.com/cairn-sdn/cairn/internal/state/fabric"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// grade is a service's state as readers see it, worst first.
+type grade uint8
+
+const (
+	breach grade = iota
+	down
+	unknown
+	unprotected
+	spur
+	protected
+)
+
+var gradeNames = [...]string{"breach", "down", "unknown", "unprotected", "spur", "protected"}
+
+func gradeOf(f fabric.Finding, breaches bool) grade {
+	switch {
+	case breaches:
+		return breach
+	case f.Why == fabric.NotFinalized:
+		return unknown
+	case f.State == fabric.Stopped:
+		return down
+	case f.State == fabric.Protected:
+		return protected
+	case f.Why == fabric.Spur || f.Why == fabric.SharedRisk:
+		return spur
+	}
+	return unprotected
+}
+
+// Counts says how many services are in each state.
+type Counts struct {
+	// Down includes Breaches.
+	Services, Breaches, Down, Unknown, Unprotected, Spurs, Protected int
+}
+
+// ByState counts each service once. One that is in breach is down, as it has no lawful path.
+func (c Counts) ByState() map[string]int {
+	return map[string]int{gradeNames[down]: c.Down, gradeNames[unknown]: c.Unknown, gradeNames[unprotected]: c.Unprotected, gradeNames[spur]: c.Spurs, gradeNames[protected]: c.Protected}
+}
+
+func (c *Counts) add(g grade, n int) {
+	c.Services += n
+	*[...]*int{breach: &c.Breaches, down: &c.Down, unknown: &c.Unknown, unprotected: &c.Unprotected, spur: &c.Spurs, protected: &c.Protected}[g] += n
+	if g == breach {
+		c.Down += n
+	}
+}
+
+func (c Counts) info() *pb.ServicesInfo {
+	return &pb.ServicesInfo{
+		Services: uint32(c.Services), Carrying: uint32(c.Protected + c.Spurs + c.Unprotected), Down: uint32(c.Down), Breaches: uint32(c.Breaches),
+		Protected: uint32(c.Protected), Spurs: uint32(c.Spurs), Unprotected: uint32(c.Unprotected), Unknown: uint32(c.Unknown),
+	}
+}

@@ -1,0 +1,243 @@
+package census
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/process/cores"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/fabric"
+	"github.com/cairn-sdn/cairn/internal/state/lawful"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
+	"github.com/cairn-sdn/cairn/internal/state/view"
+)
+
+// index has every service's standing at one version. It is the same whether it was made for that version, or has moved to it.
+//
+// Reading a service's rules is dear, so that is done again only when they or its terms change. All else is found by passes over the
+// crossings and the services, which cost little for each, and need no lists of who depends on what.
+type index struct {
+	*fabric.Fabric
+	turns
+	services []*service
+	byKey    map[fabric.Place]*service
+	counts   Counts
+	// unread has the services whose rules are to be read again.
+	unread []*service
+	// obstacles is nil until it is needed.
+	obstacles *fabric.Obstacles
+}
+
+type service struct {
+	// turns has its course's crossings.
+	turns  []turnID
+	course fabric.Course
+	plan.Service
+	finding fabric.Finding
+	// roles and ends are what the plan asked of it when its rules were read.
+	roles []plan.Role
+	ends  lawful.Breach
+	grade grade
+	// costed says that its constraints bound its cost.
+	costed, delivered, unread bool
+	// slot is its place among the index's services.
+	slot int
+}
+
+// keyOf returns the place of a service's ingress rule. A displaced one has none, and gets a key that no entry has.
+func keyOf(s *plan.Service) fabric.Place {
+	if s.Displaced() {
+		return fabric.Place{Key: string(binary.BigEndian.AppendUint32([]byte{0}, uint32(s.Owner))) + s.Name}
+	}
+	return fabric.IngressOf(s)
+}
+
+func newIndex(v *view.View) *index {
+	x := &index{Fabric: fabric.New(v), byKey: make(map[fabric.Place]*service, v.NumServices()), turns: turns{ids: map[fabric.Crossing]turnID{}}}
+	x.Load(cores.Spread)
+	for s := range v.Services() {
+		x.add(s)
+	}
+	x.read()
+	return x
+}
+
+func (x *index) reaches(v *view.View) bool { return v.Rules() == x.View().Rules() && x.Reaches(v) }
+
+// advance moves to a version that the index reaches.
+func (x *index) advance(v *view.View) {
+	old := x.View()
+	news := x.Advance(v, cores.Spread)
+	var added []plan.Service
+	for was, is := range v.ServiceChanges(old.Tree()) {
+		if was.Name != "" {
+			x.remove(x.byKey[keyOf(&was)])
+		}
+		if is.Name != "" {
+			added = append(added, is)
+		}
+	}
+	for _, s := range added {
+		x.add(s)
+	}
+	replanned := news.Reloaded || old.Plan().Hash() != v.Plan().Hash()
+	if replanned {
+		x.replan(old.Plan())
+	}
+	if replanned || len(news.Links) > 0 {
+		x.obstacles = nil
+	}
+	var stirred []ident.Switch
+	for _, change := range news.Entries {
+		if kind := segment.KindOf(change.Key); kind == segment.KindBackup {
+			stirred = append(stirred, change.Switch)
+		} else if kind >= segment.KindIngress {
+			x.doubtOwners(change)
+		}
+	}
+	for _, id := range news.Links {
+		l := v.Plan().Link(id)
+		stirred = append(stirred, l.A, l.B)
+	}
+	if stirred = append(stirred, news.Switches...); replanned || len(stirred) > 0 {
+		if shifts := x.rejudge(x.Fabric, x.marks(stirred, replanned)); shifts != nil || len(news.Switches) > 0 || replanned {
+			x.reassess(shifts, x.marks(news.Switches, replanned))
+		}
+	}
+	x.read()
+}
+
+// marks has a mark for each of some switches, or for all.
+type marks []bool
+
+func (x *index) marks(switches []ident.Switch, all bool) marks {
+	m := slices.Repeat([]bool{all}, x.View().Plan().NumSwitches())
+	for _, sw := range switches {
+		m[sw] = true
+	}
+	return m
+}
+
+func (m marks) has(sw ident.Switch) bool { return int(sw) < len(m) && m[sw] } // A rule may name any switch.
+
+func (x *index) add(planned plan.Service) {
+	s := &service{Service: planned, slot: len(x.services)}
+	x.services, x.byKey[keyOf(&planned)] = append(x.services, s), s
+	x.counts.add(s.grade, +1)
+	x.doubt(s)
+}
+
+func (x *index) remove(s *service) {
+	last := x.services[len(x.services)-1]
+	x.services[s.slot], last.slot = last, s.slot
+	x.services = slices.Delete(x.services, len(x.services)-1, len(x.services))
+	delete(x.byKey, keyOf(&s.Service))
+	x.counts.add(s.grade, -1)
+	x.release(s.turns)
+}
+
+func (x *index) doubt(s *service) {
+	if s != nil && !s.unread {
+		s.unread, x.unread = true, append(x.unread, s)
+	}
+}
+
+// doubtOwners doubts the services whose rule an entry may be, or may have been.
+func (x *index) doubtOwners(change fabric.EntryChange) {
+	if segment.KindOf(change.Key) == segment.KindIngress {
+		x.doubt(x.byKey[change.Place])
+		return
+	}
+	for _, value := range [...][]byte{change.Old, change.New} {
+		item, _ := segment.Entry{Key: change.Key, Value: string(value)}.Item() // A malformed one is nobody's.
+		if r, is := item.(segment.Rule); is && len(r.Chain.Stops) > 0 {
+			x.doubt(x.byKey[fabric.Place{Switch: r.Chain.Stops[0].Switch, Key: segment.IngressKey(segment.Claim{Circuit: r.Chain.From, Payload: r.Payload})}])
+		}
+	}
+}
+
+// replan doubts the services whose course a change of the plan may alter, other than by where a crossing leads.
+func (x *index) replan(old *plan.Plan) {
+	now := x.View().Plan()
+	altered := func(stop fabric.Stop) bool {
+		was, is := old.Switch(stop.Switch), now.Switch(stop.Switch)
+		return stop.Fault != fabric.None || was == nil || was.Role != is.Role || was.Revoked != is.Revoked
+	}
+	for _, s := range x.services {
+		if s.Constraints != "" || slices.ContainsFunc(s.course.Stops, altered) {
+			x.doubt(s)
+		} else if t := x.Terms(&s.Service); t.Breach != s.ends || !slices.Equal(t.Roles, s.roles) {
+			x.doubt(s)
+		}
+	}
+}
+
+// reassess follows a change of some turns, and of some switches' conditions.
+func (x *index) reassess(shifts []shift, changed marks) {
+	for _, s := range x.services {
+		var all shift
+		for i := 0; shifts != nil && i < len(s.turns); i++ {
+			all |= shifts[s.turns[i]]
+		}
+		switch {
+		case s.unread:
+		case all&rewired != 0 || all&repriced != 0 && s.costed:
+			x.doubt(s)
+		case all&rejudged != 0 || changed.has(s.From) || changed.has(s.To) ||
+			len(s.course.Stops) > 2 && slices.ContainsFunc(s.course.Stops, func(stop fabric.Stop) bool { return changed.has(stop.Switch) }):
+			x.assess(s)
+		}
+	}
+}
+
+// read reads the rules of the doubted services.
+func (x *index) read() {
+	const atOnce = 8192 // That bounds the crossings that wait to be filed.
+	for some := range slices.Chunk(x.unread, atOnce) {
+		crossings := make([][]fabric.Crossing, len(some))
+		cores.Spread(len(some), func(i int) {
+			s := some[i]
+			t := x.Terms(&s.Service)
+			s.roles, s.ends, s.costed = t.Roles, t.Breach, t.Limits != nil && t.Limits.MaxCost > 0
+			s.course, crossings[i] = x.Course(&s.Service)
+		})
+		for i, s := range some {
+			former := s.turns
+			s.turns, s.unread = x.hold(x.Fabric, crossings[i]), false
+			x.release(former)
+			x.assess(s)
+		}
+	}
+	x.unread = nil
+}
+
+func (x *index) assess(s *service) {
+	x.counts.add(s.grade, -1)
+	s.finding, s.delivered = x.Assess(&s.Service, &s.course, func(i int) *fabric.Outcome { return &x.all[s.turns[i]].Outcome })
+	s.grade = gradeOf(s.finding, s.course.Breach != lawful.None && s.delivered)
+	x.counts.add(s.grade, +1)
+}
+
+// explain returns a service's finding as readers are told it.
+func (x *index) explain(s *service) fabric.Finding {
+	if !s.finding.Why.Unlaid() {
+		return s.finding
+	}
+	if x.obstacles == nil {
+		x.obstacles = x.Obstacles()
+	}
+	return x.obstacles.Explain(&s.Service, s.finding)
+}
+
+// path returns the switches that a service's packets cross, or nil.
+func (x *index) path(s *service) []ident.Switch {
+	if !s.delivered {
+		return nil
+	}
+	crossings := make([]fabric.Crossing, len(s.turns))
+	for i, id := range s.turns {
+		crossings[i] = x.all[id].Crossing
+	}
+	return x.Path(s.From, crossings)
+}

@@ -1,0 +1,141 @@
+package fabric
+
+import (
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
+)
+
+// Outcome is what a crossing means for each service that has it.
+type Outcome struct {
+	Passage
+	Finding
+}
+
+// Outcome judges a crossing. That depends on the plan, and on the links and entries of its [Fabric.Witnesses].
+func (f *Fabric) Outcome(x Crossing) Outcome {
+	o, links := Outcome{f.Passage(x), flawless}, f.Links(x.Switch, x.Hop)
+	if len(links) == 0 {
+		o.stop(Rewired, x.Switch, "")
+		return o
+	}
+	wire := f.plan.Link(links[0]).From(x.Switch)
+	switch o.Way {
+	case Direct:
+		if f.Absent(x.Switch) && f.Absent(wire.Peer) {
+			o.stop(Unheard, x.Switch, wire.Port)
+		} else if f.Restored(wire.Peer) {
+			o.stop(NotBack, wire.Peer, "")
+		} else if why := f.exposure(x, wire.Peer); why != None {
+			o.add(Finding{Carrying, why, x.Switch, wire.Port})
+		}
+	case RoundLink, RoundSwitch:
+		o.add(Finding{Carrying, OnBackup, x.Switch, wire.Port})
+	case Cut:
+		o.stop(LinkDown, x.Switch, wire.Port)
+	case Lost:
+		for _, id := range f.Members(x.Switch, x.Hop) {
+			f.blameLink(&o.Finding, x.Switch, id)
+		}
+		o.stop(LinkBarred, x.Switch, wire.Port)
+	}
+	return o
+}
+
+// Witnesses appends the switches at which a change may alter a crossing's Outcome.
+func (f *Fabric) Witnesses(switches []ident.Switch, x Crossing) []ident.Switch {
+	_, backup := f.Backup(x)
+	return append(append(append(switches, x.Switch), f.Switches(x.Switch, segment.Hops{x.Hop})...), f.Switches(x.Switch, backup)...)
+}
+
+// blameLink says why a link that is up loses services' packets, if it does.
+func (f *Fabric) blameLink(found *Finding, from ident.Switch, id uint32) {
+	l := f.plan.Link(id)
+	for _, sw := range [...]ident.Switch{from, f.plan.Across(id, from)} {
+		if port := l.From(sw).Port; f.LinkState(id) == Barred {
+			found.stop(LinkBarred, sw, port)
+		} else if f.blameSwitch(found, sw); f.Has(sw, segment.NoRoom, port) {
+			found.stop(NoRoom, sw, port)
+		} else if f.Has(sw, segment.GateShut, port) {
+			found.stop(GateShut, sw, port)
+		}
+	}
+}
+
+// exposure returns why one failure could stop a crossing's packets, or None.
+func (f *Fabric) exposure(x Crossing, peer ident.Switch) Reason {
+	members := f.Members(x.Switch, x.Hop)
+	ready := f.Standby(x).Carries()
+	if _, backup := f.Backup(x); ready && !f.sharesRisk(x.Switch, backup, members) {
+		return None
+	}
+	// Parallel links in different ducts back each other up.
+	if len(members) > 1 && slices.ContainsFunc(members, func(id uint32) bool {
+		return f.LinkState(id).Carries() && !f.sharesRisk(x.Switch, segment.Hops{x.Hop}, []uint32{id})
+	}) {
+		return None
+	}
+	switch {
+	case ready:
+		return SharedRisk
+	case f.isSpur(x.Switch, peer):
+		return Spur
+	case x.Class != segment.Unconstrained:
+		return NoLawfulBackup
+	}
+	return NoBackup
+}
+
+// sharesRisk reports whether at one of some hops, all the links that carry could fail together with one of some others.
+func (f *Fabric) sharesRisk(at ident.Switch, hops segment.Hops, others []uint32) bool {
+	apart := func(id uint32) bool {
+		risk := f.plan.Risk(id)
+		return f.LinkState(id).Carries() && !slices.ContainsFunc(others, func(other uint32) bool { return risk.Shares(new(f.plan.Risk(other))) })
+	}
+	for _, a := range hops {
+		if !slices.ContainsFunc(f.Members(at, a), apart) {
+			return true
+		}
+		at, _, _ = f.Hop(at, a)
+	}
+	return false
+}
+
+// isSpur reports whether the wiring has no other way between two neighbours that is short enough for a backup.
+// It searches from both, always on the side that has seen less, so a spur costs about as much as its smaller side.
+func (f *Fabric) isSpur(a, b ident.Switch) bool {
+	ends := [2]ident.Switch{min(a, b), max(a, b)}
+	if known, ok := f.spurs.Load(ends); ok {
+		return known.(bool)
+	}
+	spur := !f.joinedOtherwise(ends)
+	f.spurs.Store(ends, spur)
+	return spur
+}
+
+func (f *Fabric) joinedOtherwise(ends [2]ident.Switch) bool {
+	sides := map[ident.Switch]int{ends[0]: 0, ends[1]: 1}
+	fronts, seen := [2][]ident.Switch{{ends[0]}, {ends[1]}}, [2]int{}
+	for range segment.MaxBackupSize {
+		side := 0
+		if seen[1]+len(fronts[1]) < seen[0]+len(fronts[0]) {
+			side = 1
+		}
+		var next []ident.Switch
+		for _, sw := range fronts[side] {
+			for _, id := range f.plan.LinksOf(sw) {
+				peer := f.plan.Across(id, sw)
+				if found, is := sides[peer]; is && found != side && (sw != ends[side] || peer != ends[found]) {
+					return true
+				} else if !is && !f.plan.Switch(peer).Revoked {
+					sides[peer], next = side, append(next, peer)
+				}
+			}
+		}
+		if seen[side], fronts[side] = seen[side]+len(fronts[side]), next; len(next) == 0 {
+			break
+		}
+	}
+	return false
+}
