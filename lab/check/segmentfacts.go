@@ -33,6 +33,8 @@ type numbering struct {
 	last        uint16
 	own, bundle map[cable]uint16
 	record      []byte
+	// recovery is the last before its newest number.
+	recovery uint64
 }
 
 // editSegments is edit, for a founding plan or a change with those bytes.
@@ -59,6 +61,13 @@ func (p *plan) editSegments(e *pb.PlanEdit, signed []byte) error {
 			was = numbering{}.after(before[sw])
 		}
 		is := was.after(after[sw])
+		if recovery := p.roster.GetLastRecovery(); is.last != was.last && recovery != was.recovery {
+			if was.last > 0 {
+				was.last += uint16(min(16*(recovery-was.recovery), uint64(lastAdjacency+1-was.last)/2))
+			}
+			was.recovery = recovery
+			is = was.after(after[sw])
+		}
 		if slices.Equal(is.record, numbering{}.after(after[sw]).record) {
 			delete(s.numbered, sw)
 		} else {
@@ -83,7 +92,7 @@ func (p *plan) cables() map[uint32]map[cable]uint32 {
 }
 
 func (n numbering) after(floors map[cable]uint32) numbering {
-	next := numbering{last: n.last, own: map[cable]uint16{}, bundle: map[cable]uint16{}}
+	next := numbering{last: n.last, recovery: n.recovery, own: map[cable]uint16{}, bundle: map[cable]uint16{}}
 	orNew := func(number uint16) uint16 {
 		if number == 0 && next.last < lastAdjacency {
 			next.last++
@@ -120,6 +129,9 @@ func (n numbering) after(floors map[cable]uint32) numbering {
 		next.record = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(next.record, next.own[c]), next.bundle[c])
 	}
 	next.record = append(binary.BigEndian.AppendUint16(nil, next.last), next.record...)
+	if next.recovery != 0 {
+		next.record = binary.BigEndian.AppendUint64(next.record, next.recovery)
+	}
 	return next
 }
 

@@ -30,7 +30,12 @@ type Table struct {
 	Wires []Wire
 	// Last is the highest number that has ever been given.
 	Last segment.Adjacency
+	// Recovery is the epoch of the last recovery before that, or 0.
+	Recovery uint64
 }
+
+// leap is how many numbers the versions that a recovery loses may have given at one switch.
+const leap = 16
 
 // WiresOf returns a switch's planned links.
 func WiresOf(p *plan.Plan, sw ident.Switch) []plan.Wire {
@@ -44,7 +49,7 @@ func WiresOf(p *plan.Plan, sw ident.Switch) []plan.Wire {
 // Rewire returns the numbers after a change of the wiring. Those that most paths use are given first, and so are the shortest:
 // in the order of ports, each bundle's and each lone link's, and then those of the bundles' links.
 func (t Table) Rewire(wires []plan.Wire) Table {
-	next, old := Table{make([]Wire, len(wires)), t.Last}, t.Wires
+	next, old := Table{make([]Wire, len(wires)), t.Last, t.Recovery}, t.Wires
 	for i, w := range wires {
 		for len(old) > 0 && old[0].Port < w.Port {
 			old = old[1:]
@@ -75,6 +80,19 @@ func (t Table) Rewire(wires []plan.Wire) Table {
 		next.give(&next.Wires[i].Own)
 	}
 	return next
+}
+
+// RewireAfter is Rewire in a cluster whose last recovery began that epoch. Old headers may still hold the numbers that the lost versions
+// gave, so the first new one leaps past those. It leaps further for each epoch, since two recoveries may start from one backup.
+func (t Table) RewireAfter(recovery uint64, wires []plan.Wire) Table {
+	if next := t.Rewire(wires); next.Last == t.Last {
+		return next
+	}
+	if t.Last > 0 {
+		t.Last += segment.Adjacency(min(leap*(recovery-t.Recovery), uint64(segment.Nowhere-t.Last)/2))
+	}
+	t.Recovery = recovery
+	return t.Rewire(wires)
 }
 
 func (t *Table) give(number *segment.Adjacency) {
@@ -108,11 +126,15 @@ func (t Table) Ports(a segment.Adjacency) (ports []string) {
 	return ports
 }
 
-// Record returns what the view keeps: Last, and each wire's two numbers, in two bytes each. It is nil if the numbers follow from the wiring.
+// Record returns what the view keeps: Last, and each wire's two numbers, in two bytes each, and then any Recovery in eight.
+// It is nil if all that follows from the wiring.
 func (t Table) Record() []byte {
 	record, wires := binary.BigEndian.AppendUint16(nil, uint16(t.Last)), make([]plan.Wire, len(t.Wires))
 	for i, w := range t.Wires {
 		record, wires[i] = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(record, uint16(w.Own)), uint16(w.Bundle)), w.Wire
+	}
+	if t.Recovery != 0 {
+		return binary.BigEndian.AppendUint64(record, t.Recovery)
 	}
 	if first := (Table{}).Rewire(wires); first.Last == t.Last && slices.Equal(first.Wires, t.Wires) {
 		return nil
@@ -125,11 +147,14 @@ func Decode(wires []plan.Wire, record []byte) (Table, error) {
 	if record == nil {
 		return Table{}.Rewire(wires), nil
 	}
-	if len(record) != 2+4*len(wires) {
+	var recovery uint64
+	if size := 2 + 4*len(wires); len(record) == size+8 {
+		recovery = binary.BigEndian.Uint64(record[size:])
+	} else if len(record) != size {
 		return Table{}, errors.New("a switch's adjacency numbers do not fit its wiring")
 	}
 	at := func(i int) segment.Adjacency { return segment.Adjacency(binary.BigEndian.Uint16(record[2*i:])) }
-	t := Table{make([]Wire, len(wires)), at(0)}
+	t := Table{make([]Wire, len(wires)), at(0), recovery}
 	for i, w := range wires {
 		t.Wires[i] = Wire{w, at(1 + 2*i), at(2 + 2*i)}
 	}

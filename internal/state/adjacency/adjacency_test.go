@@ -15,6 +15,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -73,6 +74,33 @@ func TestNoRewiringGivesANumberAnotherMeaning(t *testing.T) {
 	}
 	if len(meanings) < 50 {
 		t.Errorf("only %d numbers were given", len(meanings))
+	}
+}
+
+func TestNoRecoveryGivesALostNumberAgain(t *testing.T) {
+	n, given := viewtest.New(t, viewtest.Ring(4, 1)), map[segment.Adjacency]string{}
+	wire := func(links int) {
+		for range links {
+			port := fmt.Sprint("p", len(given))
+			n.Commit(n.Change(&pb.PlanEdit{Wire: []*pb.PlanLink{{APort: port, B: 2, BPort: port, Floor: 10 + uint32(len(given))}}}))
+			table := n.View.Adjacencies(0)
+			if was, taken := given[table.Last]; taken {
+				t.Fatalf("%s has the number of %s", port, was)
+			}
+			given[table.Last] = port
+		}
+	}
+	backup, epoch := n.View, n.View.Plan().Roster().Epoch
+	for i := range 6 {
+		if wire(1); i%3 == 2 { // The other recoveries start from the same backup as the one before.
+			backup = n.View
+		}
+		wire(15)
+		next := backup.Plan().NextRoster()
+		epoch++
+		next.Epoch, next.LastRecovery = epoch, epoch
+		next.Terms = &pb.RecoveryTerms{Founders: make([]byte, 32), LossUntil: 1, Follows: []*pb.Predecessor{{Roster: backup.Plan().Roster().Hash[:]}}}
+		n.View = must.Get(backup.Recover(must.Get(next.MarshalVT())))
 	}
 }
 

@@ -42,7 +42,7 @@ func (ed *Editor) keepSegments(old *plan.Plan, body []byte) {
 				continue
 			}
 			done[sw] = true
-			if record := ed.adjacenciesUnder(old, sw).Rewire(adjacency.WiresOf(ed.plan, sw)).Record(); record != nil {
+			if record := ed.adjacenciesUnder(old, sw).RewireAfter(ed.plan.Head().Roster.LastRecovery, adjacency.WiresOf(ed.plan, sw)).Record(); record != nil {
 				ed.batch.Put(fact.AdjacenciesKey(sw), record)
 			} else {
 				ed.batch.Delete(fact.AdjacenciesKey(sw))
