@@ -60,7 +60,7 @@ func (b *book) end(keep bool) {
 	b.undo = nil
 }
 
-// takeNumber returns the ring's next free number, as docs/reference/flows.md gives it.
+// takeNumber returns the ring's next free number.
 func (m *model) takeNumber() (number uint32) {
 	const run, size = 1 << 20, 64 << 20
 	b, name := &m.book, uint64(binary.BigEndian.Uint32(m.plan.facts.head.Cluster))
@@ -86,7 +86,7 @@ func (s *service) firstRule() *pb.Flow {
 
 func (m *model) bury(s *service) {
 	b, a := &m.book, s.owner
-	if m.streams[s.From].boot == 0 {
+	if m.rules >= segmentRules || m.streams[s.From].boot == 0 {
 		assign(b, b.held, s.Id, false, false)
 		return
 	}
@@ -120,7 +120,7 @@ func (m *model) sweep(a *application, count int) {
 
 func (m *model) free(a *application, place uint64) bool {
 	b := &m.book
-	if !m.isRidOf(b.buried[place], int64(place>>27)*1e6) {
+	if m.rules < segmentRules && !m.isRidOf(b.buried[place], int64(place>>27)*1e6) {
 		return false
 	}
 	i, _ := slices.BinarySearch(a.tombstones, place)

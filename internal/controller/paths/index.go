@@ -3,6 +3,7 @@ package paths
 import (
 	"slices"
 
+	"github.com/cairn-sdn/cairn/internal/process/cores"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fabric"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
@@ -59,7 +60,7 @@ func newIndex(v *view.View) *index {
 		turns:  turns{byCrossing: map[fabric.Crossing]*turn{}},
 		strays: map[fabric.Place]set[fabric.Place]{}, unwanted: map[ident.Switch]map[string]int{},
 	}
-	x.Load(spread)
+	x.Load(cores.Spread)
 	x.resurvey()
 	for s := range v.Services() {
 		x.addService(s)
@@ -108,7 +109,7 @@ func (x *index) readSwitch(sw ident.Switch) (read switchRead) {
 // advance moves to a version that the fabric reaches.
 func (x *index) advance(v *view.View) {
 	old := x.View()
-	news := x.Advance(v, spread)
+	news := x.Advance(v, cores.Spread)
 	x.plan = v.Plan()
 	for _, change := range news.Ports {
 		x.weather.note(change)

@@ -246,7 +246,7 @@ func TestALinkThatLosesHeadersCarriesNoService(t *testing.T) {
 }
 
 func TestAPortsFaultIsNamed(t *testing.T) {
-	for kind, why := range map[segment.ConditionKind]fabric.Reason{segment.PortMissing: fabric.NoPort, segment.PortDark: fabric.PortDown} {
+	for kind, why := range map[segment.ConditionKind]fabric.Reason{segment.PortMissing: fabric.NoHandOver, segment.PortDark: fabric.PortDown} {
 		w := laid(t, "a-z", "")
 		w.device("z").faults[segment.Condition{Kind: kind}] = true
 		w.expectStatus(fabric.Stopped, why, "z", "")

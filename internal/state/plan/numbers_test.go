@@ -7,7 +7,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
-	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -42,7 +42,7 @@ func TestNoRecoveryGivesALostNumberOutAgain(t *testing.T) {
 			kept, first := withService(t, p, n)
 			_, second := withService(t, kept, n+1)
 			for _, id := range []uint32{first, second} {
-				if given[id] || id == 0 || id > rule.MaxService {
+				if given[id] || id == 0 || id >= 1<<segment.ServiceBits {
 					t.Fatalf("after %d recoveries a service takes %d", n, id)
 				}
 				given[id] = true

@@ -28,6 +28,8 @@ const (
 	ApplianceCutOff
 	// FilterLost says that a filter lacks its flows, so that its packets are dropped. It has no port.
 	FilterLost
+	// ForeignFlows says that another program has written flows in Cairn's bridge within the last minute. The agent has undone them. It has no port.
+	ForeignFlows
 
-	lastConditionKind = FilterLost
+	lastConditionKind = ForeignFlows
 )

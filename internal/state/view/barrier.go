@@ -8,11 +8,8 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 )
 
-// Acknowledged returns a block time, or 0. Each change of a switch's rules that was decided up to
-// then is in the view, or will never be installed.
-func (v *View) Acknowledged(sw ident.Switch) int64 { return v.acknowledged(sw, v.time) }
-
-// acknowledged believes nothing that is ahead of now, as a record is once block time has been set back.
+// acknowledged returns the block time up to which a switch has taken all its decisions, as agents of rules 3 said. It believes
+// nothing that is ahead of now, as a record is once block time has been set back.
 func (s *state) acknowledged(sw ident.Switch, now int64) int64 {
 	value, ok := s.tree.GetInto(make([]byte, 0, 8), fact.AppendBarrierKey(make([]byte, 0, 8), sw))
 	if !ok || int64(binary.BigEndian.Uint64(value)) > now {

@@ -3,20 +3,20 @@ package view
 import (
 	"bytes"
 	"encoding/binary"
-	"iter"
-	"slices"
+	"fmt"
 	"sort"
 
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/internal/state/merkle"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
-	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// Applications' services take their numbers from a ring. A first switch that is out of reach goes on giving its packets a
-// removed service's number, and would send them into the next service to have it. So a tombstone holds that number until the switch
-// has no such rule, and has acknowledged a later time, after which no late decision can give it one.
+// Applications' services take their numbers from a ring. From rules 4 on a removed service's number is free at once, since a packet's
+// tag binds its service's ends. Under earlier rules a tombstone holds it, until the first switch has no rule that could give it to a
+// packet and has acknowledged a later time. That stays for the blocks that were made under them.
 
 const (
 	microseconds = 1_000_000
@@ -69,15 +69,14 @@ func (s *state) heldFrom(number uint32) int {
 	})
 }
 
-// bury leaves the tombstone of a service. It needs none if its first switch has never booted.
+// bury frees a service's number, or leaves its tombstone. It needs none if its first switch has never booted.
 func (t *transaction) bury(s plan.Service) {
-	if t.Position(s.From).Boot == 0 {
+	if t.rules >= evidence.Rules4 || t.Position(s.From).Boot == 0 {
 		t.set(fact.NumberKey(s.ID), mark, nil)
 		return
 	}
-	ingress := rule.Rule{Match: rule.Match{Prefix: s.Prefix, From: rule.Attachment(s.In)}}.Flow()
 	due := uint64(t.now/microseconds) + dueEvery
-	stone := fact.Tombstone{Number: s.ID, Due: due - (due+uint64(s.From))%dueEvery, Ingress: fact.AppendFlowKey(nil, s.From, ingress)}
+	stone := fact.Tombstone{Number: s.ID, Due: due - (due+uint64(s.From))%dueEvery, Ingress: fact.AppendFlowKey(nil, s.From, labellingFlow(s))}
 	t.set(fact.TombstoneKey(s.Owner, stone.Place()), nil, stone.Ingress)
 	if t.hasRules3() {
 		t.set(stone.KeyBySwitch(s.Owner), nil, mark)
@@ -86,6 +85,18 @@ func (t *transaction) bury(s plan.Service) {
 	if record := t.record(key); bytes.Compare(record, awaited) < 0 {
 		t.set(key, record, awaited)
 	}
+}
+
+// labellingCookie, with a service's number, is that of its labellingFlow.
+const labellingCookie uint64 = 0xca12 << 48
+
+// labellingFlow returns the priority and match of the flow by which an agent of rules 3 gives a service's packets its number.
+func labellingFlow(s plan.Service) *pb.Flow {
+	f := &pb.Flow{Priority: 60000 + uint32(s.Prefix.Bits()), Match: &pb.Match{Prefix: evidence.PrefixBytes(s.Prefix), InPort: s.In.Port}}
+	if s.In.Port != "" {
+		f.Priority, f.Match.Other = f.Priority+400, fmt.Sprintf("vlan_vid=0x%x%03x", min(s.In.VLAN, 1), s.In.VLAN)
+	}
+	return f
 }
 
 // sweep looks at up to so many of the application's tombstones, in turn, and frees the numbers that it can.
@@ -124,47 +135,16 @@ func (t *transaction) tombstoneFrom(place uint64) (fact.Tombstone, bool) {
 
 // isSpent reports whether a tombstone's number may be given out again. No neighbour takes labels from a revoked switch.
 func (t *transaction) isSpent(stone fact.Tombstone) bool {
+	if t.rules >= evidence.Rules4 {
+		return true
+	}
 	sw, _, _ := fact.Owner(stone.Ingress)
 	if revoked := t.plan.Switch(sw).Revoked; revoked || t.Restored(sw) || t.acknowledged(sw, t.now) < int64(stone.Due)*microseconds {
 		return revoked
 	}
 	t.flush()
 	flow := t.record(stone.Ingress)
-	return flow == nil || must(fact.DecodeFlow(stone.Ingress, flow)).Cookie != rule.Cookie|uint64(stone.Number)
-}
-
-// Owned reports whether a removed service, which began at a switch, is known to have been an owner's. The operators are 0.
-func (v *View) Owned(owner ident.Application, number uint32, first ident.Switch) bool {
-	if owner == 0 {
-		return !v.plan.InRing(number)
-	}
-	here := fact.TombstonesAt(owner, first)
-	at := func(stone fact.Tombstone) []byte {
-		return binary.BigEndian.AppendUint64(slices.Clip(here), stone.Place())
-	}
-	for key, _ := v.tree.Seek(here); bytes.HasPrefix(key, here); {
-		due := fact.DecodeTombstone(key, nil).Due
-		if v.tree.Has(at(fact.Tombstone{Number: number, Due: due})) {
-			return true
-		}
-		key, _ = v.tree.Seek(at(fact.Tombstone{Due: due + 1}))
-	}
-	return false
-}
-
-// Awaited yields those of the switches from one number up to another whose tombstones wait for them to acknowledge a time, and that time.
-func (v *View) Awaited(from, to ident.Switch) iter.Seq2[ident.Switch, int64] {
-	return func(yield func(ident.Switch, int64) bool) {
-		for key, value := range v.tree.Scan(merkle.Range{From: fact.AwaitedKey(from), To: fact.AwaitedKey(to)}) {
-			sw, due := ident.Switch(binary.BigEndian.Uint32(key[1:])), int64(binary.BigEndian.Uint64(value))*microseconds
-			if due > v.time { // There may be older ones.
-				due -= dueEvery * microseconds
-			}
-			if due <= v.time && due > v.Acknowledged(sw) && !yield(sw, due) {
-				return
-			}
-		}
-	}
+	return flow == nil || must(fact.DecodeFlow(stone.Ingress, flow)).Cookie != labellingCookie|uint64(stone.Number)
 }
 
 // ServicesEver bounds the services that the switches can have rules of: all that the plan has had, and the most

@@ -28,16 +28,3 @@ func OwnSpans(sw ident.Switch) [2]merkle.Range {
 		{From: key(rule.ProtectionTable, rule.IngressPriority), To: key(rule.ProtectionTable+1, 0)},
 	}
 }
-
-// SameOwnFlows reports whether two views are known to have the same flows in those spans, and the same switches
-// surveyed. It reads no record, and so may miss that they do.
-func (v *View) SameOwnFlows(other *View) bool { return v.ownFlows == other.ownFlows }
-
-// mayChangeOwnFlows is asked before an observation is written.
-func (w *writer) mayChangeOwnFlows(o *pb.Observation) bool {
-	if o.GetFlowsClear() == nil {
-		return max(o.GetFlowSet().GetPriority(), o.GetFlowDelete().GetPriority()) >= rule.IngressPriority
-	}
-	spans := OwnSpans(w.sw)
-	return w.batch.Uncommitted().Count(spans[0])+w.batch.Uncommitted().Count(spans[1]) > 0
-}

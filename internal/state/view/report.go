@@ -93,9 +93,6 @@ func (ed *Editor) flush() {
 	ed.writeSet, b.plan, b.rules, b.last, b.wantsWires = nil, ed.plan, ed.rules, ed.last, ed.keepsLinks()
 	b.sort()
 	ed.batch.EditGroups(b, b.workers())
-	if b.ownFlowsChanged.Load() {
-		ed.ownFlows = new(byte)
-	}
 	ed.changed()
 	if ed.keepsLinks() {
 		ed.settleAll(b.statements)

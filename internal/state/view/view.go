@@ -56,8 +56,6 @@ type state struct {
 	progress  progressTable
 	standings map[ident.Member]Standing // of the roster's members; replaced, never changed
 	rollCall  fact.RollCall
-	// ownFlows is replaced whenever SameOwnFlows may cease to hold.
-	ownFlows *byte
 }
 
 // Genesis returns version 0: the founding plan, and no word from any switch.
@@ -68,7 +66,7 @@ func Genesis(p *plan.Plan) *View {
 	if p.Rules() >= evidence.Rules4 {
 		b.Put(fact.SeedKey(), fact.SeedRecord(p.FoundingSeed()))
 	}
-	v := &View{state: state{tree: b.Commit(), rules: evidence.Rules1, plan: p, time: p.Founded(), ownFlows: new(byte)}}
+	v := &View{state: state{tree: b.Commit(), rules: evidence.Rules1, plan: p, time: p.Founded()}}
 	v.links.Store(&links{costs: costs.New(p.NumLinks())})
 	v.deriveStandings()
 	return v
@@ -97,7 +95,7 @@ func FromTree(t merkle.Tree, version uint64, time int64, near *View) (*View, err
 	if err != nil {
 		return nil, fmt.Errorf("the view's plan: %w", err)
 	}
-	v := &View{state: state{tree: t, rules: rules, plan: p, time: time, ownFlows: new(byte)}, version: version}
+	v := &View{state: state{tree: t, rules: rules, plan: p, time: time}, version: version}
 	v.deriveStandings()
 	v.deriveProgress()
 	v.deriveRollCall()

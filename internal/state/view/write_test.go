@@ -3,19 +3,19 @@ package view_test
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/internal/state/merkle"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
-	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
@@ -246,22 +246,21 @@ func fullCircle(n *viewtest.Net) {
 	n.View = must.Get(view.FromTree(b.Commit(), n.View.Version(), n.View.Time(), n.View))
 }
 
-func TestANumberIsUsedAgainOnlyOnceItsFirstSwitchIsRidOfIt(t *testing.T) {
+func underRules3(t *testing.T) *viewtest.Net {
+	return viewtest.Of(t, must.Get(bootstrap.New(viewtest.Ring(4, 1), bootstrap.Options{Seed: 1, Rules: evidence.Rules3}))).Boot()
+}
+
+func TestUnderRules3ANumberIsUsedAgainOnlyOnceItsFirstSwitchIsRidOfIt(t *testing.T) {
 	for _, ruleGoesFirst := range []bool{false, true} {
-		n := viewtest.New(t, viewtest.Ring(4, 1)).Boot()
+		n := underRules3(t)
 		a := n.Grant(&pb.PlanGrant{Name: "a"})
 		writes(t, a, 0, put("old", "10.0.0.0/8", "s0", "s1"), put("stays", "11.0.0.0/8", "s0", "s1"))
 		old := serviceOf(n, a, "old")
-		ingress := rule.Rule{Service: old.ID, Match: rule.Match{Prefix: old.Prefix}}.Flow()
+		ingress := &pb.Flow{Priority: 60008, Cookie: 0xca12<<48 | uint64(old.ID), Match: &pb.Match{Prefix: evidence.PrefixBytes(old.Prefix)}}
 		n.Commit(n.S[0].Report(viewtest.Set(ingress)))
 		writes(t, a, 0, remove("old"))
-		removed := n.View.Time()
 		n.Pass(time.Minute)
-		awaited := maps.Collect(n.View.Awaited(0, 4))
-		if len(awaited) != 1 || awaited[0] < removed {
-			t.Fatalf("after a removal at %d the view awaits %v", removed, awaited)
-		}
-		steps := []*pb.Observation{{Kind: &pb.Observation_Acknowledged{Acknowledged: awaited[0]}}, viewtest.Delete(ingress)}
+		steps := []*pb.Observation{{Kind: &pb.Observation_Acknowledged{Acknowledged: n.View.Time()}}, viewtest.Delete(ingress)}
 		if ruleGoesFirst {
 			slices.Reverse(steps)
 		}
@@ -273,14 +272,27 @@ func TestANumberIsUsedAgainOnlyOnceItsFirstSwitchIsRidOfIt(t *testing.T) {
 				t.Errorf("after %v a service takes %d, and the removed one had %d", steps[:i+1], got, old.ID)
 			}
 		}
-		if left := maps.Collect(n.View.Awaited(0, 4)); len(left) > 0 {
-			t.Errorf("the view still awaits %v", left)
-		}
+	}
+}
+
+func TestUnderRules4ADeadSwitchHoldsNoNumber(t *testing.T) {
+	n := underRules3(t)
+	a := n.Grant(&pb.PlanGrant{Name: "a", Services: 1, Rate: 1})
+	churn := slices.Repeat([]*pb.Operation{put("x", "10.0.0.0/8", "s0", "s1"), remove("x")}, 100)
+	writes(t, a, 0, churn...)
+	n.Commit(n.Change(&pb.PlanEdit{Rules: uint32(evidence.Rules4)}))
+	n.Rules = evidence.Rules4
+	for range 3 {
+		n.Pass(5 * time.Minute)
+		writes(t, a, 0, churn...)
+	}
+	if held := n.View.Tree().Count(merkle.Prefix(fact.NumbersPrefix())); held != 0 {
+		t.Errorf("%d numbers are held", held)
 	}
 }
 
 func TestTombstonesAtADeadSwitchAreBounded(t *testing.T) {
-	n := viewtest.New(t, viewtest.Ring(4, 1)).Boot()
+	n := underRules3(t)
 	a := n.Grant(&pb.PlanGrant{Name: "a", Services: 1, Rate: 1})
 	churn := slices.Repeat([]*pb.Operation{put("x", "10.0.0.0/8", "s0", "s1"), remove("x")}, 100)
 	writes(t, a, 0, churn...)
@@ -310,7 +322,7 @@ func TestARecoveryGivesNoLostNumberOrTurnAgain(t *testing.T) {
 		n.Commit(n.Change(&pb.PlanEdit{Services: []*pb.PlanService{{Name: "own", Prefix: []byte{11, 0, 0, 0, 8}, To: uint32(epoch % 2)}}}))
 		own, _ := n.View.Service(0, "own")
 		for _, id := range []uint32{theirs, own.ID} {
-			if given[id] || id == 0 || id > rule.MaxService {
+			if given[id] || id == 0 || id >= 1<<segment.ServiceBits {
 				t.Fatalf("after %d recoveries a service takes %d", epoch, id)
 			}
 			given[id] = true

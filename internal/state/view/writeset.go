@@ -4,7 +4,6 @@ import (
 	"iter"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/cairn-sdn/cairn/internal/process/cores"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
@@ -30,9 +29,8 @@ type writeSet struct {
 	rules      evidence.Rules
 	wantsWires bool
 	// last is the report whose superseded observations are wanted, and fullFlows lists its flows that had no room.
-	last            *evidence.Entry
-	fullFlows       []int
-	ownFlowsChanged atomic.Bool
+	last      *evidence.Entry
+	fullFlows []int
 }
 
 // task is something to write under one switch: its own report, or else its end of a neighbour's link-up.
@@ -277,7 +275,6 @@ type writer struct {
 func (w *writer) report(t *task) {
 	if t.entry.Report.Surveyed {
 		w.stream.Surveyed, w.stream.Inherited = true, false
-		w.ownFlowsChanged.Store(true)
 	}
 	if w.stream.Padded = w.rules >= evidence.Rules2; t.entry.Report.Seq == 0 {
 		w.stream.Lapsed = 0
@@ -325,9 +322,6 @@ func (w *writer) understood(f *pb.Flow) *pb.Flow {
 }
 
 func (w *writer) changeFlows(o *pb.Observation, time int64) (applied bool) {
-	if !w.ownFlowsChanged.Load() && w.mayChangeOwnFlows(o) {
-		w.ownFlowsChanged.Store(true)
-	}
 	count, size := w.batch.Uncommitted().Len(), w.batch.Uncommitted().Size()
 	switch kind := o.Kind.(type) {
 	case *pb.Observation_FlowSet:
