@@ -38,7 +38,7 @@ func (x *index) book(s *service) *book {
 
 // delivers reports whether a chain of one of a pair does, or may come to. One whose egress has no rule never will.
 func (x *index) delivers(c *fabric.Chain) bool {
-	return c != nil && !c.Parked() && (c.Egress() != nil || x.Restored(c.Stops[len(c.Stops)-1].Switch))
+	return c != nil && !c.Parked() && (c.Egress() != nil || x.Restored(c.End()))
 }
 
 // ownBook takes no notice of a partner.
@@ -117,17 +117,21 @@ func (b *book) chain(stops []segment.Stop, shape uint64) *fabric.Chain {
 	return fabric.NewChain(b.service.ID, wanted)
 }
 
-// overstayed returns the removal of the chains of former constraints, once their successor has had its time. The view shows
-// that they keep to the new ones, but a first switch that does not answer may have other hops by now.
-// They go at once if a link is down, since their backups were laid for other terms.
+// outdated reports whether a chain only stands in for its successor: it has a former last switch, or was made before the present constraints.
+func (b *book) outdated(c *fabric.Chain) bool {
+	return c != nil && (c.End() != b.service.To || b.Limits != nil && c.Terms != b.Digest)
+}
+
+// overstayed returns the removal of the outdated chains, once their successor has had its time. The view shows that they keep to the
+// new constraints, but a first switch that does not answer may have other hops by now. They go at once if a link is down, since
+// their backups were laid for other terms.
 func (b *book) overstayed(now int64) (steps []step) {
-	if b.current == nil || b.current.Terms == b.Digest || b.Limits == nil || !b.service.onBackup &&
-		!slices.ContainsFunc(b.others, func(c *fabric.Chain) bool { return b.Fresh(c) && c.Egress() != nil && now-c.Egress().Date > grace }) {
-		return nil
-	}
-	for _, c := range append([]*fabric.Chain{b.current}, b.others...) {
-		if c.Terms != b.Digest {
-			steps = append(steps, removals(c)...)
+	ripe := func(c *fabric.Chain) bool { return b.Fresh(c) && c.Egress() != nil && now-c.Egress().Date > grace }
+	if b.outdated(b.current) && (b.service.onBackup && b.Limits != nil || slices.ContainsFunc(b.others, ripe)) {
+		for _, c := range append([]*fabric.Chain{b.current}, b.others...) {
+			if b.outdated(c) {
+				steps = append(steps, removals(c)...)
+			}
 		}
 	}
 	return steps

@@ -61,7 +61,7 @@ func (w *work) next(b *book) []step {
 		l, ok = w.layout(b, r)
 	}
 	switch {
-	case !ok && s.withheld:
+	case !ok && (s.withheld || b.current != nil && b.current.End() != s.To):
 		return removals(b.current)
 	case !ok:
 		return w.retire(b)

@@ -87,8 +87,22 @@ func (c *Chain) Parked() bool {
 	return c.Rules[0] != nil && c.Rules[0].Send != nil && c.Rules[0].Send.Hops[0] == segment.Nowhere
 }
 
-// Fresh reports whether a chain was made for the service's present number and constraints.
-func (t *Terms) Fresh(c *Chain) bool { return c.Number == t.Service.ID && c.Terms == t.Digest }
+// End returns the last stop's switch.
+func (c *Chain) End() ident.Switch { return c.Stops[len(c.Stops)-1].Switch }
+
+// Fresh reports whether a chain was made for the service's present number, constraints and last switch.
+func (t *Terms) Fresh(c *Chain) bool {
+	return c.Number == t.Service.ID && c.Terms == t.Digest && c.End() == t.Service.To
+}
+
+// mayStillEndAt reports whether a path to a former last switch may stand in until the next is ready.
+func (t *Terms) mayStillEndAt(sw ident.Switch) bool {
+	former := *t.Service
+	former.To = sw
+	grant, terms := t.Plan.Grant(former.Owner), t.fabric.Terms(&former)
+	return former.DiverseFrom() == "" && terms.Breach == lawful.None && slices.Equal(terms.Roles, t.Roles) &&
+		(grant == nil || grant.Reaches(t.Plan.Switch(sw), former.Out))
+}
 
 // Judge returns why a chain may not stay. Any one of its rules shows its waypoints. The constraints are judged by the legs that are in the view.
 func (t *Terms) Judge(c *Chain) lawful.Breach {
@@ -104,6 +118,9 @@ func (t *Terms) Judge(c *Chain) lawful.Breach {
 		if len(due) > 0 && stop.Filter && sw.Role == due[0] {
 			due = due[1:]
 		}
+	}
+	if c.End() != t.Service.To && !t.mayStillEndAt(c.End()) {
+		return cmp.Or(t.Breach, lawful.EndsElsewhere)
 	}
 	if len(due) > 0 {
 		return cmp.Or(t.Breach, lawful.Evades)

@@ -61,8 +61,9 @@ func ClaimOf(s *plan.Service) segment.Claim {
 // IngressOf returns where a service's first rule belongs.
 func IngressOf(s *plan.Service) Place { return Place{s.From, segment.IngressKey(ClaimOf(s))} }
 
-// Identity is what all tags of a service bind: the seed, its owner, its claim and its last end. Its name is not part of it. So when a service
-// is put in the place of one with the same ends, as for a new to_mac, the old chain carries until the new one does.
+// Identity is what all tags of a service bind: the seed, its owner, its claim and its last port. Its name is not part of it. So when a service
+// is put in the place of one with the same ends, as for a new to_mac, the old chain carries until the new one does. With no last port that
+// holds for another last switch too, which only the chain then binds. A port may have passed to another customer, and a hand-over cannot.
 type Identity struct {
 	service *plan.Service
 	bytes   []byte
@@ -71,7 +72,11 @@ type Identity struct {
 // Identity returns that of a service.
 func (f *Fabric) Identity(s *plan.Service) Identity {
 	b := append(make([]byte, 0, 128), f.seed[:]...)
-	for _, n := range [...]uint32{uint32(s.Owner), uint32(s.To), uint32(s.Out.VLAN), uint32(len(s.Out.Port)), uint32(s.From)} {
+	var to ident.Switch
+	if s.Out.Port != "" {
+		to = s.To
+	}
+	for _, n := range [...]uint32{uint32(s.Owner), uint32(to), uint32(s.Out.VLAN), uint32(len(s.Out.Port)), uint32(s.From)} {
 		b = binary.AppendUvarint(b, uint64(n))
 	}
 	return Identity{s, append(append(b, s.Out.Port...), segment.IngressKey(ClaimOf(s))...)}
@@ -98,7 +103,7 @@ func (id Identity) Stop(sw ident.Switch, r *segment.Rule) (stop int, ok bool) {
 		stop = int(r.Arrival.Index) + 1
 	}
 	switch last := len(stops) - 1; {
-	case stop > last || stops[stop].Switch != sw || stops[0].Switch != s.From || stops[last].Switch != s.To || (stop == last) != (r.Deliver != nil):
+	case stop > last || stops[stop].Switch != sw || stops[0].Switch != s.From || stops[last].Switch != s.To && s.Out.Port != "" || (stop == last) != (r.Deliver != nil):
 	case r.Payload.Prefix != s.Prefix || r.Chain.From != circuit(s.In) || r.Ingress != nil && *r.Ingress != r.Chain.From:
 	case r.Arrival != nil && *r.Arrival != id.Leg(r.Service, &r.Chain, stop-1):
 	case r.Deliver != nil:

@@ -19,6 +19,7 @@ const (
 	None Breach = iota
 	EndsAtLink
 	TakesTransit
+	EndsElsewhere
 	Evades
 	Avoided
 	TooDear
@@ -28,8 +29,9 @@ const (
 func (b Breach) String() string {
 	return [...]string{
 		EndsAtLink: "its last port has a link to another switch", Evades: "its path evades its policy",
-		TakesTransit: "it could take passing packets round a waypoint, and its grant does not name its first port, or `hand-over` if it has none",
-		Avoided:      "its path crosses what it must avoid", TooDear: "its path costs more than it may", Drained: "its path crosses a drained link",
+		TakesTransit:  "it could take passing packets round a waypoint, and its grant does not name its first port, or `hand-over` if it has none",
+		EndsElsewhere: "its path still ends at its former last switch",
+		Avoided:       "its path crosses what it must avoid", TooDear: "its path costs more than it may", Drained: "its path crosses a drained link",
 	}[b]
 }
 
