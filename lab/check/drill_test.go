@@ -72,7 +72,11 @@ var (
 func controller(id int) party { return party{history.Controller, fmt.Sprint("c", id)} }
 
 func newDrill(t testing.TB, w *workload.Workload) *drill {
-	d := &drill{TB: t, w: w, Cluster: must.Get(bootstrap.New(w.Network, bootstrap.Options{Seed: 1})), epoch: 1, files: map[party][]*history.Record{}}
+	return newDrillUnder(t, w, evidence.CurrentRules)
+}
+
+func newDrillUnder(t testing.TB, w *workload.Workload, rules evidence.Rules) *drill {
+	d := &drill{TB: t, w: w, Cluster: must.Get(bootstrap.New(w.Network, bootstrap.Options{Seed: 1, Rules: rules})), epoch: 1, files: map[party][]*history.Record{}}
 	d.roster = d.Plan.Roster().Hash
 	d.view, d.now = view.Genesis(d.Plan), d.Plan.Founded()
 	d.tip = cert.Anchor(1, 0, d.now, d.view.Root())
@@ -217,8 +221,8 @@ func (d *drill) propose(root ident.Hash, entries ...[]byte) cert.Header {
 
 // commit certifies a block of the entries, whether or not the view takes them, and gives receipts.
 func (d *drill) commit(entries ...[]byte) {
-	if d.view.Rules() < evidence.CurrentRules {
-		entries = append([][]byte{evidence.CurrentRules.Entry().Raw}, entries...)
+	if d.view.Rules() < d.Plan.Rules() {
+		entries = append([][]byte{d.Plan.Rules().Entry().Raw}, entries...)
 	}
 	editor := d.view.Edit()
 	var reporters []ident.Switch

@@ -8,9 +8,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
+	"github.com/cairn-sdn/cairn/lab/workload/gen"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -50,7 +53,13 @@ func TestCheckerAndViewAgreeOnLongSearches(t *testing.T) {
 }
 
 func TestCheckerAndViewAgreeOnPairsOnTooManyTombstonesAndOnNewKeys(t *testing.T) {
-	d, rng := smallDrill(t, 1, 1), rand.New(rand.NewPCG(1, 1))
+	agreeOnTombstones(t, evidence.Rules3)
+	agreeOnTombstones(t, evidence.Rules4)
+}
+
+func agreeOnTombstones(t *testing.T, rules evidence.Rules) {
+	d, rng := newDrillUnder(t, must.Get(gen.Generate("small", 1, gen.Overrides{Seconds: new(1)})), rules), rand.New(rand.NewPCG(1, 1))
+	d.play(100*time.Millisecond, 20)
 	d.grant(&pb.PlanGrant{Name: "a", Services: 3, Rate: 1})
 	put := func(n int, partner string) *pb.Operation {
 		o := viewtest.Put(fmt.Sprint(n), fmt.Sprintf("10.%d.0.0/16", n), d.Plan.Switch(ident.Switch(rng.IntN(4))).Name, d.Plan.Switch(0).Name)
@@ -73,7 +82,24 @@ func TestCheckerAndViewAgreeOnPairsOnTooManyTombstonesAndOnNewKeys(t *testing.T)
 	rekeyed.Key = keyOf("new").Public().Bytes()
 	d.commit(d.change(&pb.PlanEdit{Switches: []*pb.PlanSwitchEdit{rekeyed}}))
 	_, _ = d.call("a", slices.Repeat([]*pb.Operation{put(0, "")}, 200)...)
-	if d.expectClean(d.checkIn(d.write())); seen[0] == 0 || seen[plan.Unpaired] == 0 || seen[plan.TooManyRemoved] == 0 || !d.view.Restored(2) {
+	if d.expectClean(d.checkIn(d.write())); seen[0] == 0 || seen[plan.Unpaired] == 0 || (seen[plan.TooManyRemoved] == 0) != (rules == evidence.Rules4) || !d.view.Restored(2) {
 		t.Errorf("the writes showed too little: %v", seen)
+	}
+}
+
+func TestCheckerAndViewAgreeOnLinksThatAreWiredAfterARecovery(t *testing.T) {
+	d := smallDrill(t, 1, 1)
+	for i := range 6 {
+		if i%2 == 1 {
+			d.recover(2)
+		}
+		port := fmt.Sprint("new", i)
+		d.commit(d.change(&pb.PlanEdit{Wire: []*pb.PlanLink{{APort: port, B: uint32(1 + i%3), BPort: port, Floor: 1000}}}))
+	}
+	if d.view.Adjacencies(0).Recovery == 0 {
+		t.Error("no number has leapt")
+	}
+	for _, v := range d.checkIn(d.write()).Violations {
+		t.Error(v)
 	}
 }
