@@ -110,9 +110,10 @@ func (a *Agent) run(ctx context.Context) {
 	}
 	config := reporter.Config{
 		Key: a.config.Key, Lineage: a.config.Trust, Observer: a.config.Observer,
-		KeepAlive: a.config.KeepAlive, Certificates: a.config.Certificates, Installs: a.config.Installer != nil,
+		KeepAlive: a.config.KeepAlive, Certificates: a.config.Certificates,
 	}
 	config.Fences = fences(a.config.Installer)
+	_, config.Installs = a.config.Installer.(Chooser)
 	_, config.Numbers = a.config.Installer.(SegmentRouter)
 	if driver, ok := a.config.Installer.(TokenFencer); ok {
 		config.Tokens, config.Gates = true, driver.Gates()

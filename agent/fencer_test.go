@@ -24,12 +24,10 @@ type (
 		fencer
 		told
 	}
-	leasedFence struct{ portFence }
-	tokenFence  struct{ leasedFence }
+	tokenFence struct{ portFence }
 )
 
 func (f portFence) Fence([]string)         { f.tell("Fence") }
-func (f leasedFence) Lease(_, _ []string)  { f.tell("Lease") }
 func (f tokenFence) SetGates([]agent.Gate) { f.tell("SetGates") }
 func (tokenFence) Gates() []agent.Gate     { return nil }
 
@@ -37,8 +35,7 @@ func TestEachKindOfFenceIsToldByItsOwnCall(t *testing.T) {
 	r := newRing(t, 3, 1, 1)
 	for want, installer := range map[string]func(portFence) agent.Installer{
 		"Fence":    func(f portFence) agent.Installer { return f },
-		"Lease":    func(f portFence) agent.Installer { return leasedFence{f} },
-		"SetGates": func(f portFence) agent.Installer { return tokenFence{leasedFence{f}} },
+		"SetGates": func(f portFence) agent.Installer { return tokenFence{f} },
 	} {
 		b, calls := r.boxes[0], make(told, 1)
 		a := must.Get(agent.New(agent.Config{Key: b.key, Trust: r.Lineage(), Driver: b, Installer: installer(portFence{told: calls})}))

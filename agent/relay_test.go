@@ -17,7 +17,8 @@ import (
 // tally is an Installer that counts the flows which it is given.
 type tally struct{ atomic.Int64 }
 
-func (t *tally) Install(set, _ []*pb.Flow) { t.Add(int64(len(set))) }
+func (*tally) Choose(c *pb.RuleChange) (set, remove []*pb.Flow) { return c.Set, c.Remove }
+func (t *tally) Install(set, _ []*pb.Flow)                      { t.Add(int64(len(set))) }
 
 func (b *box) Problem(_ agent.Controller, err error) {
 	if errors.Is(err, decision.ErrUncertified) {

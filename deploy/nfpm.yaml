@@ -10,6 +10,7 @@ description: |
   This package holds the controller, the mirror, cairnctl, and the agent for
   Open vSwitch and Linux routers. No service starts until you enable it.
 depends: [systemd]
+recommends: [iproute2]
 umask: 0o022
 contents:
   - { src: "${STAGE}/cairn", dst: /usr/bin/cairn, expand: true }
@@ -24,7 +25,7 @@ contents:
   - { src: deploy/systemd/hardening.conf, dst: /lib/systemd/system/cairn-agent.service.d/hardening.conf }
   - { src: deploy/systemd/hardening.conf, dst: /lib/systemd/system/cairn-router-agent.service.d/hardening.conf }
   - { src: deploy/systemd/packets.conf, dst: /lib/systemd/system/cairn-router-agent.service.d/packets.conf }
-  - { src: deploy/systemd/modules-load.conf, dst: /usr/lib/modules-load.d/cairn.conf }
+  - { src: deploy/cable-filters, dst: /usr/lib/cairn/cable-filters, file_info: { mode: 0o755 } }
   - { src: deploy/systemd/sysusers.conf, dst: /usr/lib/sysusers.d/cairn.conf }
   - { src: deploy/systemd/tmpfiles.conf, dst: /usr/lib/tmpfiles.d/cairn.conf }
   - { src: deploy/needrestart.conf, dst: /etc/needrestart/conf.d/cairn.conf, type: config }

@@ -29,7 +29,7 @@ func command() *cobra.Command {
 	path := cmd.PersistentFlags().String("config", config.AgentFile, "the configuration `FILE` that cairnctl wrote")
 	reportOnly := cmd.Flags().Bool("report-only", false, "report ports and flows, and install no rules")
 	openLog := program.LogFlags(cmd)
-	cmd.AddCommand(portCommand(path), handOverCommand(path))
+	cmd.AddCommand(portCommand(path), handOverCommand(path), moveCommand(path))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		conf, err := config.LoadAgent(*path)
 		if err != nil {

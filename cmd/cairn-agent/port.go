@@ -55,7 +55,8 @@ func adoptCommand(path *string) *cobra.Command {
 	var use ovs.Use
 	cmd := &cobra.Command{
 		Use:     "adopt PORT...",
-		Short:   "Move devices, or ports of your bridge, into Cairn's bridge, or replace the settings of adopted ports",
+		Short:   "Move devices, or ports of your bridge, into Cairn's bridge, or change the settings of adopted ports",
+		Long:    "Move devices, or ports of your bridge, into Cairn's bridge. A port that is adopted already keeps each setting whose flag is not given.",
 		Example: "  cairn-agent port adopt eth1 eth2 --role link\n  cairn-agent port adopt eth5 --role tenant --filtered --shared 0,99",
 		Args:    cobra.MinimumNArgs(1),
 	}
@@ -74,9 +75,20 @@ func adoptCommand(path *string) *cobra.Command {
 		}
 		slices.Sort(use.Shared)
 		use.Shared = slices.Compact(use.Shared)
-		uses := map[string]ovs.Use{}
+		found, err := sw.Layout(cmd.Context())
+		if err != nil {
+			return err
+		}
+		uses, given := map[string]ovs.Use{}, cmd.Flags().Changed
 		for _, name := range names {
-			uses[name] = use
+			next, was := use, found.Ports[name]
+			if was.Role == use.Role { // Else a port that is plugged in again would lose its filter by a slip.
+				next.Filtered, next.Twin = use.Filtered || was.Filtered && !given("filtered"), use.Twin || was.Twin && !given("twin")
+				if !given("shared") {
+					next.Shared = was.Shared
+				}
+			}
+			uses[name] = next
 		}
 		return sw.AdoptAll(cmd.Context(), uses)
 	})

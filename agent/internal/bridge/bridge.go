@@ -15,6 +15,7 @@ package bridge
 import (
 	"cmp"
 	"context"
+	"errors"
 	"iter"
 	"log/slog"
 	"sync"
@@ -26,6 +27,7 @@ import (
 	"github.com/cairn-sdn/cairn/agent"
 	"github.com/cairn-sdn/cairn/agent/internal/layout"
 	"github.com/cairn-sdn/cairn/agent/internal/logging"
+	"github.com/cairn-sdn/cairn/agent/internal/move"
 	"github.com/cairn-sdn/cairn/agent/internal/wire"
 	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/process/wake"
@@ -40,6 +42,10 @@ type Config struct {
 	// Agent's Driver and Installer are set by Run.
 	Agent  agent.Config
 	Switch layout.Switch
+	// ReportOnly takes no rules and opens no gate. Unless links are adopted, it leaves Cairn's bridges alone too.
+	ReportOnly bool
+	// Appliance has the ports that must have been adopted for one.
+	Appliance move.Appliance
 	// State is the path of the file that the agent leaves for its next run. It is never synced, and is best kept in memory, as under /run.
 	State string
 	// BFD is the time between the BFD packets on each link, 0 for wire.DefaultBFD, or wire.NoBFD.
@@ -110,28 +116,76 @@ var _ interface {
 } = driver{}
 
 // Run speaks for a switch until ctx ends, and leaves its flows in place. It makes Cairn's bridges, and waits for an Open vSwitch
-// that is not there yet, or that restarts.
+// that is not there yet, or that restarts. It gives ErrUnfit for one that it cannot use.
 func Run(ctx context.Context, c Config) error {
-	w, a, err := assemble(c)
+	if err := c.complete(); err != nil {
+		return err
+	}
+	var own bool
+	var refusal error
+	inspecting, inspected := context.WithCancel(ctx)
+	defer inspected()
+	c.persist(inspecting, "the switch", func(ctx context.Context) (err error) {
+		if own, err = c.inspect(ctx); err == nil || isUnfit(err) {
+			refusal = err
+			inspected()
+		}
+		return err
+	})
+	if refusal != nil || ctx.Err() != nil {
+		return refusal
+	}
+	if own {
+		w, a, err := assemble(c)
+		if err != nil {
+			return err
+		}
+		return w.serve(ctx, a)
+	}
+	o := newObserver(c)
+	a, err := c.newAgent(o, nil)
 	if err != nil {
 		return err
 	}
-	return w.serve(ctx, a)
+	return o.serve(ctx, a)
+}
+
+func isUnfit(err error) bool { return errors.Is(err, ErrUnfit) }
+
+// complete fills in the defaults, and checks the rest.
+func (c *Config) complete() error {
+	c.BFD, c.Log = cmp.Or(c.BFD, wire.DefaultBFD), cmp.Or(c.Log, slog.New(slog.DiscardHandler))
+	_, err := c.newAgent(driver{}, driver{})
+	if c.ReportOnly { // It may need no file.
+		return cmp.Or(wire.CheckBFD(c.BFD), err)
+	}
+	return cmp.Or(wire.CheckBFD(c.BFD), err, makeStateFolder(c.State))
+}
+
+func (c *Config) newAgent(d agent.Driver, i agent.Installer) (*agent.Agent, error) {
+	config := c.Agent
+	if config.Driver, config.Installer, config.Observer = d, i, logging.Observer(c.Log, config.Observer); c.ReportOnly {
+		config.Installer = nil
+	}
+	return agent.New(config)
 }
 
 func assemble(c Config) (*worker, *agent.Agent, error) {
-	c.BFD, c.Log = cmp.Or(c.BFD, wire.DefaultBFD), cmp.Or(c.Log, slog.New(slog.DiscardHandler))
-	if err := wire.CheckBFD(c.BFD); err != nil {
+	if err := c.complete(); err != nil {
 		return nil, nil, err
 	}
 	file, kept, err := openState(c.State, c.Log)
 	if err != nil {
 		return nil, nil, err
 	}
-	due := make(chan struct{}, 1)
-	d := driver{newBook(kept, due), newPorts(c.BFD, due), newReport(), newOperator()}
-	c.Agent.Driver, c.Agent.Installer, c.Agent.Observer = d, d, logging.Observer(c.Log, c.Agent.Observer)
-	a, err := agent.New(c.Agent)
+	due, r := make(chan struct{}, 1), newReport()
+	faults := r
+	if c.ReportOnly {
+		kept.Update, faults = newUpdate(), nil
+	}
+	d := driver{newBook(kept, due), newPorts(c.BFD, due, faults), r, newOperator()}
+	d.restored = c.ReportOnly // So no gate of an earlier run stays open.
+	a, err := c.newAgent(d, d)
 	if err != nil {
 		file.close()
 		return nil, nil, err
@@ -139,9 +193,27 @@ func assemble(c Config) (*worker, *agent.Agent, error) {
 	return newWorker(c, d, file, kept.Tickets, due), a, nil
 }
 
-// serve runs the agent, once the bridge's ports and entries are known. If it started sooner, it would report them all gone.
 func (w *worker) serve(ctx context.Context, a sink) error {
 	defer w.file.close()
+	mend := func(ctx context.Context) (*layout.Layout, error) { return w.Switch.Mend(ctx, w.ports.wantedBFD()) }
+	return w.attend(ctx, a, duties{ports: w.ports, operator: w.operator, report: w.report, survey: mend, session: w.runSession, known: w.report.known})
+}
+
+// duties is what a driver does beside its agent.
+type duties struct {
+	ports    *ports
+	operator *operator
+	// report is nil on the operator's bridge.
+	report *report
+	// survey is called whenever the database changes, or the links' need of BFD does. It may give a layout with an error.
+	survey func(context.Context) (*layout.Layout, error)
+	// session serves the bridge that has the links, and opens known once its ports and entries are.
+	session func(context.Context) error
+	known   latch
+}
+
+// attend runs the agent, once the bridge is known. If it started sooner, it would report all gone.
+func (c *Config) attend(ctx context.Context, a sink, d duties) error {
 	// The bridge is served for longer than the agent runs, whose last act is to send frames.
 	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
 	var tasks sync.WaitGroup
@@ -149,53 +221,60 @@ func (w *worker) serve(ctx context.Context, a sink) error {
 	defer stop()
 	surveyed := newLatch()
 	tasks.Go(func() {
-		w.persist(serving, "the database", func(ctx context.Context) error { return w.keepLayout(ctx, surveyed) })
+		c.persist(serving, "the database", func(ctx context.Context) error { return c.followLayout(ctx, d, surveyed) })
 	})
 	if !surveyed.await(ctx) {
 		return nil
 	}
 	tasks.Go(func() {
-		w.persist(serving, "the operator's bridge", func(ctx context.Context) error { return w.operator.watch(ctx, w.Switch.Daemon) })
+		c.persist(serving, "the operator's bridge", func(ctx context.Context) error { return d.operator.watch(ctx, c.Switch.Daemon) })
 	})
-	tasks.Go(func() { w.persist(serving, "the bridge", w.runSession) })
-	if !w.report.known.await(ctx) || !w.operator.tried.await(ctx) {
+	tasks.Go(func() { c.persist(serving, "the bridge", d.session) })
+	if !d.known.await(ctx) || !d.operator.tried.await(ctx) {
 		return nil
 	}
-	w.operator.tell(a)
-	w.ports.tell(a)
-	w.report.tell(a)
-	defer context.AfterFunc(ctx, w.ports.rest)()
+	d.operator.tell(a)
+	if d.ports.tell(a); d.report != nil {
+		d.report.tell(a)
+	}
+	defer context.AfterFunc(ctx, d.ports.rest)()
 	return a.Run(ctx)
 }
 
-// persist calls a function again whenever it fails, until ctx ends.
-func (w *worker) persist(ctx context.Context, what string, run func(context.Context) error) {
-	complaints := rate.Sometimes{Interval: 10 * time.Second}
+// persist calls a function again whenever it returns, until ctx ends.
+func (c *Config) persist(ctx context.Context, what string, run func(context.Context) error) {
+	complaints, refusals := rate.Sometimes{Interval: 10 * time.Second}, rate.Sometimes{Interval: 10 * time.Second}
 	for {
-		if err := run(ctx); ctx.Err() == nil {
-			complaints.Do(func() { w.Log.Warn("waiting for "+what, "error", err) })
+		pause := redial
+		switch err := run(ctx); {
+		case ctx.Err() != nil:
+		case isUnfit(err):
+			pause = recheck
+			refusals.Do(func() { c.Log.Error("waiting for "+what, "error", err) })
+		default:
+			complaints.Do(func() { c.Log.Warn("waiting for "+what, "error", err) })
 		}
-		if !elapsed.Pause(ctx, redial) {
+		if !elapsed.Pause(ctx, pause) {
 			return
 		}
 	}
 }
 
-// keepLayout mends the database whenever it changes, or the links' need of BFD does. While it is away the last layout holds.
-func (w *worker) keepLayout(ctx context.Context, surveyed latch) error {
+// followLayout returns when the database goes. While that is away the last layout holds.
+func (c *Config) followLayout(ctx context.Context, d duties, surveyed latch) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return w.Switch.Watch(ctx, func() { wake.Signal(w.ports.databaseDue) }) })
+	group.Go(func() error { return c.Switch.Watch(ctx, func() { wake.Signal(d.ports.databaseDue) }) })
 	group.Go(func() error {
 		for {
 			select {
 			case <-ctx.Done():
 				return nil
-			case <-w.ports.databaseDue:
+			case <-d.ports.databaseDue:
 			}
-			found, err := w.Switch.Mend(ctx, w.ports.wantedBFD())
+			found, err := d.survey(ctx)
 			if found != nil {
-				w.ports.setLayout(found)
-				w.operator.setLayout(found)
+				d.ports.setLayout(found)
+				d.operator.setLayout(found)
 				surveyed.open()
 			}
 			if err != nil {

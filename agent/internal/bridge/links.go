@@ -12,6 +12,7 @@ import (
 	"github.com/cairn-sdn/cairn/agent/internal/wire"
 	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/process/wake"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 	"github.com/cairn-sdn/cairn/internal/switches/pipeline"
 	"github.com/cairn-sdn/cairn/internal/switches/reporter"
@@ -34,6 +35,53 @@ func (ps *ports) alter(p *port, change func(*wire.Link)) {
 	if p.link.Alarmed() {
 		wake.Signal(ps.alarmDue)
 	}
+	ps.reportFault(p)
+}
+
+// reportFault tells at once of a link that has a carrier and carries no service. Only its recovery waits for the bridge.
+func (ps *ports) reportFault(p *port) {
+	var kind segment.ConditionKind
+	switch {
+	case !p.Live || p.link.Carries():
+	case p.link.Stance().NoRoom:
+		kind = segment.NoRoom
+	default:
+		kind = segment.GateShut
+	}
+	if kind == p.fault.Kind || ps.faults == nil {
+		return
+	}
+	change := newUpdate()
+	if p.fault.Kind != 0 {
+		change.Removed[p.fault.Entry().Key] = true
+	}
+	if p.fault.Kind = kind; kind != 0 {
+		change.Set[p.fault.Entry().Key] = ""
+	}
+	ps.faults.publish(change)
+}
+
+// carry sends frames until ctx or the connection ends.
+func (ps *ports) carry(ctx context.Context, conn *openflow.Conn) error {
+	for {
+		select {
+		case f := <-ps.frames:
+			_ = conn.Send(f.In, f.Data) // Done tells of a failure.
+		case <-conn.Done():
+			return conn.Close()
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// sendLast follows carry. The agent's last frames ask its neighbours to wait for it.
+func (ps *ports) sendLast(conn *openflow.Conn) error {
+	for len(ps.frames) > 0 {
+		f := <-ps.frames
+		_ = conn.Send(f.In, f.Data) // Sync tells of a failure.
+	}
+	return conn.Sync()
 }
 
 // eachLink alters them all.

@@ -21,6 +21,8 @@ type operator struct {
 	tried latch
 	// cache is that of the last session. All the bridges of a datapath share one.
 	cache atomic.Pointer[vswitchd.Cache]
+	// changed hears of each change of the operator's bridge, if it is set.
+	changed func(openflow.Change)
 
 	mu     sync.Mutex
 	sink   sink
@@ -80,7 +82,20 @@ func (o *operator) watch(ctx context.Context, daemon vswitchd.Daemon) error {
 	return monitor.Close()
 }
 
+// count returns how many flows it follows.
+func (o *operator) count() int {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.monitor == nil {
+		return 0
+	}
+	return o.monitor.Len()
+}
+
 func (o *operator) flowChanged(c openflow.Change) {
+	if o.changed != nil {
+		o.changed(c)
+	}
 	if cache := o.cache.Load(); cache != nil {
 		cache.Age()
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/cairn-sdn/cairn/agent/internal/layout"
 	"github.com/cairn-sdn/cairn/agent/internal/wire"
 	"github.com/cairn-sdn/cairn/internal/process/wake"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 )
 
@@ -17,6 +18,8 @@ const maxQueuedFrames = 4096
 // ports is the adopted ports, as both the database and the bridge show them. Its lock holds up frames, so no work under it grows with the flows.
 type ports struct {
 	bfd time.Duration
+	// faults gets the links' conditions. It is nil if the agent only reports.
+	faults *report
 	// frames are to be sent. In is the port to leave by.
 	frames chan openflow.Frame
 	// due wakes the worker, databaseDue the keeper of the layout, and alarmDue the stand-in for BFD.
@@ -43,11 +46,13 @@ type port struct {
 	openflow.Port
 	// link is nil for a port in another role.
 	link *wire.Link
+	// fault is the link's condition, as last reported. Its kind is 0 for none.
+	fault segment.Condition
 }
 
-func newPorts(bfd time.Duration, due chan<- struct{}) *ports {
+func newPorts(bfd time.Duration, due chan<- struct{}, faults *report) *ports {
 	return &ports{
-		bfd: bfd, frames: make(chan openflow.Frame, maxQueuedFrames), due: due, databaseDue: make(chan struct{}, 1), alarmDue: make(chan struct{}, 1),
+		bfd: bfd, faults: faults, frames: make(chan openflow.Frame, maxQueuedFrames), due: due, databaseDue: make(chan struct{}, 1), alarmDue: make(chan struct{}, 1),
 		shown: map[openflow.PortNumber]openflow.Port{}, named: map[string]*port{},
 	}
 }
@@ -82,7 +87,7 @@ func (ps *ports) setLayout(l *layout.Layout) {
 	}
 	for name, adopted := range l.Ports {
 		if ps.named[name] == nil {
-			if ps.named[name] = new(port); adopted.Role == layout.Link {
+			if ps.named[name] = (&port{fault: segment.Condition{Port: name}}); adopted.Role == layout.Link {
 				ps.named[name].link = wire.NewLink(ps.bfd != wire.NoBFD)
 			}
 		}
@@ -93,6 +98,17 @@ func (ps *ports) setLayout(l *layout.Layout) {
 		ps.settle(name)
 	}
 	wake.Signal(ps.due)
+}
+
+// saw takes an event of the connection that watches the ports, and reports what portChanged does.
+func (ps *ports) saw(event openflow.Event) (turns bool) {
+	switch e := event.(type) {
+	case openflow.Frame:
+		ps.frameSeen(e)
+	case openflow.PortChange:
+		return ps.portChanged(e)
+	}
+	return false
 }
 
 // portChanged reports whether an open link has just been lost to the bridge, or has come back.
@@ -144,13 +160,16 @@ func (ps *ports) setState(name string, is openflow.Port) {
 	}
 	stayedLit := p.Live && is.Live && p.Number == is.Number
 	if p.Live && !stayedLit {
-		ps.alter(p, (*wire.Link).Darken)
 		light(false)
+		p.Live = false
+		ps.alter(p, (*wire.Link).Darken)
 	}
-	if p.Port = is; is.Live && !stayedLit {
+	// This reports that the gate is shut before the light is, or the view would show an open link meanwhile.
+	p.Port = is
+	ps.alter(p, func(l *wire.Link) { l.SetChosen(is.Chosen) })
+	if is.Live && !stayedLit {
 		light(true)
 	}
-	ps.alter(p, func(l *wire.Link) { l.SetChosen(is.Chosen) })
 	wake.Signal(ps.due)
 }
 

@@ -256,7 +256,7 @@ func TestRunRefusesBadSettingsAndWaitsForASwitch(t *testing.T) {
 	c.Agent.Key, c.Agent.Trust = keys.Generate[keys.Switch](), new(agent.Trust)
 	for name, spoil := range map[string]func(*Config){
 		"no file":   func(c *Config) { c.State = "" },
-		"no folder": func(c *Config) { c.State = filepath.Join(c.State, "absent", "state") },
+		"no folder": func(c *Config) { c.State = filepath.Join(os.DevNull, "state") },
 		"slow BFD":  func(c *Config) { c.BFD = time.Hour },
 		"no trust":  func(c *Config) { c.Agent.Trust = nil },
 	} {

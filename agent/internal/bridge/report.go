@@ -27,6 +27,11 @@ func newReport() *report {
 func (r *report) tell(a sink) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	// The first listing may be slow, and the links must not come up without this.
+	forwards := segment.Condition{Kind: segment.Forwards}.Entry()
+	if _, holds := r.entries[forwards.Key]; holds {
+		_ = a.SetFlow(forwards.Flow(), 0) // It is well formed.
+	}
 	r.sink = a
 }
 
@@ -43,21 +48,27 @@ func (r *report) flows() iter.Seq[*pb.Flow] {
 	}
 }
 
-// publish tells the agent of a change. If that is whole, it replaces all.
-//
-// Entries are set in the order of their keys, and removed after that in the reverse. So, however the changes are split among
-// reports, a rule is never in the view without the conditions and the nested claims that go with it.
-func (r *report) publish(u update, whole bool) {
+// dropAllBut makes a change remove every entry that it does not set, but for the links' conditions, which the ports keep.
+func (r *report) dropAllBut(u *update) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	defer r.known.open()
-	if whole {
-		for key := range r.entries {
-			if _, stays := u.Set[key]; !stays {
+	for key, value := range r.entries {
+		if _, stays := u.Set[key]; !stays {
+			item, _ := segment.Entry{Key: key, Value: value}.Item()
+			if c, _ := item.(segment.Condition); c.Kind != segment.GateShut && c.Kind != segment.NoRoom {
 				u.Removed[key] = true
 			}
 		}
 	}
+}
+
+// publish tells the agent of a change.
+//
+// Entries are set in the order of their keys, and removed after that in the reverse. So, however the changes are split among
+// reports, a rule is never in the view without the conditions and the nested claims that go with it.
+func (r *report) publish(u update) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	maps.Copy(r.entries, u.Set)
 	for key := range u.Removed {
 		delete(r.entries, key)

@@ -47,7 +47,8 @@ func (w *worker) runSession(ctx context.Context) error {
 	}
 	group, running := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.cache.Run(running) })
-	group.Go(func() error { return s.carry(running, w.ports.frames) })
+	group.Go(func() error { return w.ports.carry(running, s.conn) })
+	group.Go(func() error { return s.awaitEnd(running) })
 	group.Go(func() error { return w.work(running, s) })
 	group.Go(func() error { w.ports.standInForBFD(running); return nil })
 	if err := group.Wait(); err != nil || ctx.Err() == nil {
@@ -59,11 +60,7 @@ func (w *worker) runSession(ctx context.Context) error {
 	if err == nil {
 		_, err = s.cache.Flush(ctx, false)
 	}
-	for len(w.ports.frames) > 0 {
-		f := <-w.ports.frames
-		_ = s.conn.Send(f.In, f.Data) // Sync tells of a failure.
-	}
-	return cmp.Or(err, s.conn.Sync())
+	return cmp.Or(err, w.ports.sendLast(s.conn))
 }
 
 func (w *worker) connect(ctx context.Context, s *session) (err error) {
@@ -105,14 +102,9 @@ func (w *worker) connect(ctx context.Context, s *session) (err error) {
 }
 
 func (w *worker) handle(cache *vswitchd.Cache, event openflow.Event) {
-	switch e := event.(type) {
-	case openflow.Frame:
-		w.ports.frameSeen(e)
-	case openflow.PortChange:
-		// A sweep that outlasted BFD's patience would cause the next failover.
-		if w.ports.portChanged(e) && (w.BFD == wire.NoBFD || cache.Took() < wire.MissedBFD*w.BFD) {
-			cache.Hasten()
-		}
+	// A sweep that outlasted BFD's patience would cause the next failover.
+	if w.ports.saw(event) && (w.BFD == wire.NoBFD || cache.Took() < wire.MissedBFD*w.BFD) {
+		cache.Hasten()
 	}
 }
 
@@ -151,21 +143,15 @@ func (s *session) recheck() error {
 	return s.conn.ShowFragmentsPorts()
 }
 
-// carry sends frames until ctx or a connection ends.
-func (s *session) carry(ctx context.Context, frames <-chan openflow.Frame) error {
-	for {
-		select {
-		case f := <-frames:
-			_ = s.conn.Send(f.In, f.Data) // Done tells of a failure.
-		case <-s.conn.Done():
-			return s.conn.Close()
-		case <-s.control.Done():
-			return s.control.Close()
-		case <-s.monitor.Done():
-			return s.monitor.Close()
-		case <-ctx.Done():
-			return nil
-		}
+// awaitEnd returns when ctx does, or a connection for flows.
+func (s *session) awaitEnd(ctx context.Context) error {
+	select {
+	case <-s.control.Done():
+		return s.control.Close()
+	case <-s.monitor.Done():
+		return s.monitor.Close()
+	case <-ctx.Done():
+		return nil
 	}
 }
 

@@ -125,16 +125,3 @@ func (s *site) fault(n need, sw *pipeline.Switch) segment.Condition {
 	}
 	return segment.Condition{}
 }
-
-// linkFaults yields those of the links that have a carrier.
-func (s *site) linkFaults(yield func(segment.Condition) bool) {
-	for name, l := range s.links {
-		kind := segment.GateShut
-		if l.NoRoom {
-			kind = segment.NoRoom
-		}
-		if s.present[name] && !l.Open && !yield(segment.Condition{Kind: kind, Port: name}) {
-			return
-		}
-	}
-}

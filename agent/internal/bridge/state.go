@@ -41,14 +41,20 @@ type stateFile struct {
 	limit   int64
 }
 
+func makeStateFolder(path string) error {
+	if path == "" {
+		return errors.New("the agent needs a file for its state")
+	} else if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return fmt.Errorf("the folder for the agent's state, which its setting state names: %w", err)
+	}
+	return nil
+}
+
 func openState(path string, log *slog.Logger) (*stateFile, state, error) {
 	kept := state{newUpdate(), new(pipeline.Tickets)}
-	if path == "" {
-		return nil, kept, errors.New("the agent needs a file for its state")
-	}
 	boot, err := os.ReadFile(bootPath)
-	if err = cmp.Or(err, os.MkdirAll(filepath.Dir(path), 0o700)); err != nil {
-		return nil, kept, fmt.Errorf("the agent's state file: %w", err)
+	if err = cmp.Or(err, makeStateFolder(path)); err != nil {
+		return nil, kept, err
 	}
 	f := &stateFile{path: path, boot: string(boot), log: log, lock: flock.New(path + ".lock")}
 	if locked, err := f.lock.TryLock(); !locked {

@@ -29,7 +29,9 @@ type worker struct {
 	program  *program
 	// unlaid has the keys of the entries that were last reported gone though they are decided, and conditions those that were reported.
 	unlaid, conditions map[string]bool
-	complaints         struct{ foreign, refused, uncompiled rate.Sometimes }
+	// waypointFails says that it has failed a rule, and has not been mended since.
+	waypointFails bool
+	complaints    struct{ foreign, refused, uncompiled rate.Sometimes }
 }
 
 func newWorker(c Config, d driver, file *stateFile, tickets *pipeline.Tickets, due chan struct{}) *worker {
@@ -64,13 +66,17 @@ func (w *worker) pass(ctx context.Context, s *session, first bool) (contested bo
 	if lacking[basePart] {
 		here.links = nil
 	}
-	stall := vswitchd.Stall(s.reconciler.Len(), s.cache.Took())
+	stall := vswitchd.Stall(s.reconciler.Len()+w.operator.count(), s.cache.Took())
 	// What is said of a filter holds for packets too only once the cache has followed its flows.
 	refiltered := s.filtered != [2]filterState{here.ingress, here.waypoint}
 	s.filtered = [2]filterState{here.ingress, here.waypoint}
 	s.cache.After(first || refiltered || result.Written > 0, func() {
-		w.report.publish(change, first)
+		if first {
+			w.report.dropAllBut(&change)
+		}
+		w.report.publish(change)
 		w.ports.laid(here.links, stall)
+		w.report.known.open()
 	})
 	if result.Written == 0 {
 		return false, nil
@@ -148,12 +154,18 @@ func (w *worker) account(news update, here *site, lacking map[string]bool, whole
 
 // conditionsOf returns their keys.
 func (w *worker) conditionsOf(here *site, forwards bool) map[string]bool {
-	all := slices.Collect(here.linkFaults)
-	if forwards {
+	var all []segment.Condition
+	if forwards && !w.ReportOnly {
 		all = append(all, segment.Condition{Kind: segment.Forwards})
 	}
 	for n := range w.program.needs {
 		all = append(all, here.fault(n, &w.program.sw))
+	}
+	// The controllers take a waypoint's rules away for its fault, and would bring them back if that went with them.
+	waypoint := need{kind: needsWaypoint}
+	fault := here.fault(waypoint, &w.program.sw)
+	if w.waypointFails = fault.Kind != 0 && (w.waypointFails || w.program.needs[waypoint] > 0); w.waypointFails {
+		all = append(all, fault)
 	}
 	keys := map[string]bool{}
 	for _, c := range all {

@@ -3,6 +3,7 @@ package layout
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"strconv"
 
 	"github.com/cairn-sdn/cairn/agent/internal/ovsdb"
@@ -76,12 +77,16 @@ func (s *survey) mendBridges(e *edit) error {
 		if name == Bridge { // A filter may have a controller of the operator's.
 			columns["controller"], columns["mirrors"] = ovsdb.Set(), ovsdb.Set()
 		}
+		mute := len(b.Protocols) > 0 && !slices.Contains(b.Protocols, "OpenFlow14")
+		if mute {
+			columns["protocols"] = ovsdb.Set()
+		}
 		switch {
 		case !exists:
 			label := "bridge" + strconv.Itoa(len(*e))
 			columns["name"], columns["ports"] = name, e.newPort(name, true, ovsdb.Columns{"type": "internal"})
 			e.do(ovsdb.Insert("Bridge", label, columns), ovsdb.Mutate("Open_vSwitch", "bridges", "insert", ovsdb.NewRef(label)))
-		case b.DatapathType != model.DatapathType || b.FailMode != "secure" || b.OtherConfig[noInBand] != "true" || name == Bridge && len(b.Controller)+len(b.Mirrors) > 0:
+		case mute || b.DatapathType != model.DatapathType || b.FailMode != "secure" || b.OtherConfig[noInBand] != "true" || name == Bridge && len(b.Controller)+len(b.Mirrors) > 0:
 			e.do(ovsdb.Update("Bridge", columns, ovsdb.Named(name)))
 		}
 	}

@@ -17,7 +17,7 @@ const numberKey, patchKey = "cairn-number", "cairn-patch"
 // watched has the columns that a survey reads, by table.
 var watched = map[string][]string{
 	"Open_vSwitch": {"external_ids"},
-	"Bridge":       {"name", "ports", "datapath_type", "fail_mode", "other_config", "controller", "mirrors"},
+	"Bridge":       {"name", "ports", "datapath_type", "fail_mode", "other_config", "controller", "mirrors", "protocols"},
 	"Port":         {"interfaces", "protected"},
 	"Interface":    {"name", "type", "options", "external_ids", "ofport", "ofport_request", "error", "mtu", "mtu_request", "link_resets", "bfd"},
 }

@@ -14,6 +14,9 @@ import (
 	"github.com/cairn-sdn/cairn/agent/internal/vswitchd"
 )
 
+// ErrOperator says that a bridge cannot be the operator's.
+var ErrOperator = errors.New("the settings name the wrong bridge")
+
 // Switch is an Open vSwitch on this machine. Any number of programs may change it at once, and none needs the agent.
 type Switch struct {
 	Database ovsdb.Database
@@ -63,11 +66,27 @@ func (sw Switch) survey(ctx context.Context) (*survey, error) {
 	if err != nil {
 		return nil, err
 	}
-	switch s.record.Operator = cmp.Or(sw.Operator, s.record.Operator); s.record.Operator {
+	was := s.record.Operator
+	switch s.record.Operator = cmp.Or(sw.Operator, was); s.record.Operator {
 	case "", Bridge, IngressBridge, WaypointBridge:
-		return nil, fmt.Errorf("the operator's bridge cannot be %q", s.record.Operator)
+		return nil, fmt.Errorf("%w: it cannot be %q, so name a bridge of your own", ErrOperator, s.record.Operator)
+	}
+	if _, exists := s.bridges[was]; exists && was != s.record.Operator {
+		return nil, fmt.Errorf("%w: Cairn's bridge is joined to %s, not %s, and one Open vSwitch carries the services of one switch", ErrOperator, was, s.record.Operator)
 	}
 	return s, nil
+}
+
+// Observe is Layout for an agent that only reports, of which each bridge may have one. If Cairn's bridge is joined to another, it has no ports.
+func (sw Switch) Observe(ctx context.Context) (*Layout, error) {
+	s, err := read(ctx, sw.Database)
+	if err != nil {
+		return nil, err
+	}
+	if s.record.Operator != sw.Operator {
+		s.record = record{Operator: sw.Operator}
+	}
+	return new(s.layout()), nil
 }
 
 // change has a function edit the rows and the record, as one transaction. If another comes between, it starts again.
@@ -111,6 +130,9 @@ func (sw Switch) settle(ctx context.Context) (*survey, error) {
 
 // FilterHandover says whether what the operator's bridge hands over goes through the ingress filter.
 func (sw Switch) FilterHandover(ctx context.Context, filtered bool) error {
+	if _, err := sw.mend(ctx, nil); err != nil {
+		return err
+	}
 	_, _, err := sw.change(ctx, func(s *survey, _ *edit) error {
 		s.record.HandoverFiltered = filtered
 		return nil

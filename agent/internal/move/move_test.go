@@ -3,7 +3,6 @@ package move_test
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -14,7 +13,6 @@ import (
 	"github.com/cairn-sdn/cairn/agent/internal/layout"
 	"github.com/cairn-sdn/cairn/agent/internal/move"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
-	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
 )
@@ -27,11 +25,11 @@ func TestADryRunChangesNothingAndSaysWhatTheMoveThenDoes(t *testing.T) {
 	for _, name := range []string{"east", "red", "own"} {
 		must.Pass(t, cmp.Or(testbed.Wire(ctx, b.Space, name, b.Space, name+"-far"), b.Plug(ctx, name)))
 	}
-	for _, flow := range []string{fmt.Sprintf("cookie=%#x,priority=65000,actions=drop", rule.FenceCookie), "priority=1,in_port=own,actions=output:east"} {
+	for _, flow := range []string{"cookie=0xca12000200000000,priority=65000,actions=drop", "priority=1,in_port=own,actions=output:east"} {
 		must.Pass(t, b.AddFlow(ctx, "%s", flow))
 	}
 	// The ingress filter has lost its flows, and only the old agent's record tells of it.
-	must.Pass(t, b.Configure(ctx, "set Bridge br0 external_ids:%s=true", move.HadIngressKey))
+	must.Pass(t, b.Configure(ctx, "set Bridge br0 external_ids:cairn-had-ingress-filter=true"))
 	prefix := netip.MustParsePrefix("10.0.0.0/8")
 	sw := move.Switch{Switch: layout.At(b.Folder(), "br0"), ID: 1, Links: []string{"east", "unplugged"}, Services: []plan.Service{
 		{Name: "in", Prefix: prefix, From: 1, In: plan.Attachment{Port: "red"}},
@@ -52,7 +50,7 @@ func TestADryRunChangesNothingAndSaysWhatTheMoveThenDoes(t *testing.T) {
 		t.Fatalf("the dry run gives %+v, and leaves\n%s", m, state())
 	}
 	withAppliance := sw
-	withAppliance.ToAppliance, withAppliance.FromAppliance = "own", "unplugged"
+	withAppliance.Appliance = move.Appliance{ToAppliance: "own", FromAppliance: "unplugged"}
 	if _, err := move.Prepare(ctx, withAppliance); err == nil {
 		t.Error("a waypoint would be moved without its appliance")
 	}

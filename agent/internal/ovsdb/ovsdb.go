@@ -38,6 +38,7 @@ type (
 		DatapathType  string       `json:"datapath_type"`
 		NextCfg       int          `json:"next_cfg"`
 		Mirrors       UUIDs
+		Protocols     Texts
 		MTU           Optional
 		MTURequest    Optional `json:"mtu_request"`
 		LinkResets    Optional `json:"link_resets"`
@@ -54,6 +55,8 @@ type (
 	}
 	// UUIDs is a column that names rows.
 	UUIDs []string
+	// Texts is a column that has a set of them.
+	Texts []string
 	// TextMap is a column that maps text to text.
 	TextMap map[string]string
 	// Optional is a column that may have no value, which is read as zero.
@@ -89,6 +92,15 @@ func (u *UUIDs) UnmarshalJSON(b []byte) error {
 		*u = append(*u, fmt.Sprint(id[1]))
 	}
 	return nil
+}
+
+// UnmarshalJSON reads a set, or its only member.
+func (t *Texts) UnmarshalJSON(b []byte) error {
+	if b[0] == '[' {
+		return json.Unmarshal(b, &[2]any{new(string), (*[]string)(t)})
+	}
+	*t = Texts{""}
+	return json.Unmarshal(b, &(*t)[0])
 }
 
 // UnmarshalJSON reads a map.

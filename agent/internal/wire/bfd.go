@@ -16,7 +16,7 @@ const (
 	NoBFD time.Duration = -1
 
 	maxBFD = time.Second
-	// MissedBFD packets in a row send a port's traffic to its bypass.
+	// MissedBFD packets in a row send a port's traffic to its backup.
 	MissedBFD = 4
 	// BFDOwner is a key that Open vSwitch ignores. It tells the agent's settings from the operator's.
 	BFDOwner = "cairn"

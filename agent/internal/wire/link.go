@@ -127,6 +127,9 @@ func (l *Link) Laid(s Stance) (news bool) {
 	return l.flags() != was
 }
 
+// Carries reports whether the bridge is known to admit and stamp by the gate that is wanted.
+func (l *Link) Carries() bool { return l.stance.Open && l.laid.Open && l.laid.In == l.stance.In }
+
 func (l *Link) flags() (flags frame.Flags) {
 	if !l.runsBFD {
 		flags |= frame.RefusesBFD

@@ -2,12 +2,8 @@ package wire
 
 import "github.com/cairn-sdn/cairn/agent/internal/frame"
 
-// Ethernet's usual MTU, with room for the MPLS labels of package ovs. MaxProbe is the largest MTU that is tried: an OpenFlow message holds little more.
-const (
-	OneLabelMTU = 1500 + 4
-	TwoLabelMTU = 1500 + 2*4
-	MaxProbe    = 65_000
-)
+// MaxProbe is the largest MTU that is tried: an OpenFlow message holds little more.
+const MaxProbe = 65_000
 
 // A circuit between two ports may pass less than they do, and then loses every full-size packet and no keep-alive. So the
 // agents send each other probes that are padded to the lesser of the two ports' MTUs, as IS-IS pads its hellos. Every frame
@@ -18,8 +14,6 @@ const (
 	probeEvery = 5
 	// narrowAfter is how many probes in a row must be lost.
 	narrowAfter = 6
-	// tightAfter is how many of OneLabelMTU must come, with none of TwoLabelMTU between them.
-	tightAfter = 3
 )
 
 // Width is what is known of the size of frames that a port's link carries. The zero value asks for no proof.
@@ -30,8 +24,6 @@ type Width struct {
 	owed       bool
 	widest     uint16
 	sent, lost int
-	// short counts the probes of OneLabelMTU since then, or since the last full one.
-	short int
 	// probe and farProbe are the numbers of the two ends' last probes.
 	probe, farProbe uint8
 }
@@ -41,12 +33,9 @@ func (w Width) MTU() uint16 { return min(w.Own, w.far) }
 
 func (w Width) proved() bool { return w.widest > 0 && w.widest >= w.MTU() }
 
-// Tight reports whether the link has room for a service's label, and not for a bypass's too.
-func (w Width) Tight() bool { return w.MTU() == TwoLabelMTU && w.short >= tightAfter }
-
 // Passes reports whether a gate may open, or stay open. One that an earlier run left is given time for its proof.
 func (w Width) Passes(open bool) bool {
-	return w.MTU() == 0 || w.proved() || w.Tight() || open && w.lost < narrowAfter
+	return w.MTU() == 0 || w.proved() || open && w.lost < narrowAfter
 }
 
 // Send returns the frames that carry a payload.
@@ -58,27 +47,20 @@ func (w *Width) Send(payload []byte) []frame.Frame {
 	if w.sent++; w.MTU() == 0 || !w.owed && w.sent%probeEvery != 0 {
 		return []frame.Frame{f}
 	}
-	size := w.MTU()
-	if w.probe++; w.owed && size == TwoLabelMTU && w.probe%2 == 0 {
-		size = OneLabelMTU
-	}
-	return []frame.Frame{f, {MTU: w.Own, Flags: f.Flags | frame.IsProbe, Probe: w.probe, PadTo: size}}
+	w.probe++
+	return []frame.Frame{f, {MTU: w.Own, Flags: f.Flags | frame.IsProbe, Probe: w.probe, PadTo: w.MTU()}}
 }
 
 // Receive takes a frame, and reports whether it has just shown the link to be narrow.
 func (w *Width) Receive(f frame.Frame) (narrow bool) {
 	w.far, w.owed = f.MTU, f.Flags&frame.LacksProof != 0
 	switch {
-	case f.Flags&frame.IsProbe != 0 && f.PadTo == OneLabelMTU && w.MTU() == TwoLabelMTU:
-		if !w.proved() {
-			w.short, w.lost = w.short+1, 0
-		}
 	case f.Flags&frame.IsProbe != 0:
-		w.widest, w.short, w.lost = f.PadTo, 0, 0
+		w.widest, w.lost = f.PadTo, 0
 	case f.Probe != w.farProbe && w.lost < narrowAfter:
 		w.lost++ // An outage counts as one.
 		if narrow = w.lost == narrowAfter; narrow {
-			w.widest, w.short = 0, 0
+			w.widest = 0
 		}
 	}
 	w.farProbe = f.Probe

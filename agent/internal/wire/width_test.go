@@ -71,16 +71,3 @@ func TestNeitherLossNorAnOutageIsTakenForANarrowCircuit(t *testing.T) {
 		c.want(t, true, true, 0)
 	}
 }
-
-func TestACircuitWithRoomForOneLabelGetsAGateAndIsKnownForTight(t *testing.T) {
-	c := &circuit{ends: [2]Width{{Own: TwoLabelMTU}, {Own: 9000}}}
-	for _, mtu := range []int{OneLabelMTU, TwoLabelMTU, OneLabelMTU, OneLabelMTU - 1, TwoLabelMTU - 1} {
-		c.mtu = mtu
-		c.exchange(100)
-		for _, w := range c.ends {
-			if opens := mtu >= OneLabelMTU; w.Passes(false) != opens || w.Passes(true) != opens || w.Tight() != (opens && mtu < TwoLabelMTU) {
-				t.Errorf("a circuit of %d has the end %+v", mtu, w)
-			}
-		}
-	}
-}

@@ -73,13 +73,13 @@ type Agent struct {
 	Interfaces []string
 }
 
-// Filter is the part of an agent's configuration that concerns a waypoint.
+// Filter is the part of an agent's configuration that an earlier release had for a waypoint.
 type Filter struct {
-	// On a waypoint, the port that leads to an appliance which is to see the traffic.
+	// From an earlier release, for cairn-agent move: the port that leads to a waypoint's appliance. The agent does not start until it is adopted.
 	ToAppliance string `toml:"to_appliance"`
 	// The port by which that traffic comes back.
 	FromAppliance string `toml:"from_appliance"`
-	// It has no effect: a waypoint always drops the packets that no flow of table 1 takes. Default: false
+	// It has no effect: a filter always drops the packets that none of its flows takes. Default: false
 	DropMisses bool `toml:"drop_filter_misses"`
 }
 
@@ -168,7 +168,7 @@ func LoadAgent(path string) (*Agent, error) {
 		Filter
 		// The switch's name in the plan. Required.
 		Name string `toml:"name"`
-		// The Open vSwitch bridge, whose OpenFlow socket is in /var/run/openvswitch. Default: "br0"
+		// Your Open vSwitch bridge, whose OpenFlow socket is in /var/run/openvswitch. Default: "br0"
 		Bridge string `toml:"bridge"`
 		// The path of the bridge's OpenFlow socket, in place of its name.
 		Socket string `toml:"socket"`
@@ -182,7 +182,7 @@ func LoadAgent(path string) (*Agent, error) {
 		TCPOnly bool `toml:"tcp_only"`
 		// The time between keep-alives, up to 2,500. Four missed take a link down. The slower end decides. Default: 100
 		KeepAliveMS uint16 `toml:"keep_alive_ms"`
-		// The time between BFD packets, up to 1,000, or 0 for none. Four missed move traffic to a bypass. Default: 10
+		// The time between BFD packets, up to 1,000, or 0 for none. Four missed move traffic to a backup path. Default: 10
 		BFDMS *uint16 `toml:"bfd_ms"`
 		// Either "ovs", or "linux" for a router, which only reports. Default: "ovs"
 		Driver string `toml:"driver"`

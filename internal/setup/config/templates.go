@@ -56,7 +56,7 @@ data = %q
 func AgentText(name string) []byte {
 	return fmt.Appendf(ClientText(), `name = %q
 
-# The Open vSwitch bridge, or in its place the path of its OpenFlow socket.
+# Your Open vSwitch bridge, or in its place the path of its OpenFlow socket.
 # bridge = "br0"
 # socket = "%s/br0.mgmt"
 
@@ -69,9 +69,5 @@ func AgentText(name string) []byte {
 
 # Only where the management network bars UDP. It is slower when a controller restarts.
 # tcp_only = true
-
-# On a firewall: the ports of an appliance that is to see the traffic.
-# to_appliance = "eth8"
-# from_appliance = "eth9"
 `, name, bridgeSockets)
 }

@@ -56,7 +56,10 @@ func (m *Machine) tickBoot() {
 	if until := s.claim.gatherUntil; !until.IsZero() && (m.due(until) || len(s.window) == 0 || !slices.ContainsFunc(m.ports.all, m.mayYetAgree)) {
 		d := draft{bulk: true}
 		m.draftPorts(&d)
-		m.draftLostTable(&d)
+		if m.draftLostTable(&d); len(m.flows.express) <= maxRiders { // These say whether the links may carry services.
+			m.flows.express = m.draftChanges(&d, m.flows.express)
+			m.flows.unconfirmed += d.flows
+		}
 		s.claim.gatherUntil = time.Time{}
 		m.signDraft(&d)
 	}

@@ -8,8 +8,10 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/internal/switches/reporter"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -62,6 +64,21 @@ func TestASwitchThatHasLostItsTableSaysSoWithoutWaitingForItsBoot(t *testing.T) 
 		w.halted = false
 		n.eachFibre(func(f *fibre, end int) { f.tell(1-end, 0) })
 		w.settle()
+	}
+}
+
+// Without it, the links would be up for a while at a switch that is taken to carry nothing.
+func TestWhatTheDriverSaidBeforeABootGoesWithItsLinks(t *testing.T) {
+	w := started(t, 3, 1)
+	n, forwards := w.nodes[1], segment.Condition{Kind: segment.Forwards}.Entry().Flow()
+	n.setDead(true)
+	w.run(time.Second)
+	w.fibres[0].short, w.fibres[1].short, w.halted, w.tellsNeighbours, n.listingTakes = true, true, true, true, time.Minute
+	n.setDead(false)
+	n.do(func(m *reporter.Machine) { m.SetFlow(w.now, must.Get(reporter.NewFlow(forwards)), 0) })
+	w.run(50 * time.Millisecond)
+	if w.commit(); w.fibres[0].costIn(w.View()) == 0 || w.View().Stream(1).Flows != 1 {
+		t.Errorf("the view has the cost %d, and %d flows", w.fibres[0].costIn(w.View()), w.View().Stream(1).Flows)
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
-	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/reporter"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -52,7 +51,7 @@ func TestAFarSwitchKeepsItsWholeWindowUnderWay(t *testing.T) {
 
 func ownFlow(i int) *pb.Flow {
 	f := flow(1000+i, "east")
-	f.Cookie = rule.FenceCookie
+	f.Cookie = 0xca12 << 48
 	return f
 }
 

@@ -43,7 +43,7 @@
 // and it then needs signed greetings until the next handshake. A port with no bond takes back its "up".
 //
 // The switch tells its homes what it holds of its links and neighbours, and they prove any difference. From that and from the greetings
-// the machine tells a driver that fences which ports may bring labels, and with which tokens: see [Gate].
+// the machine tells a driver that fences which ports may bring services' packets, and with which tokens: see [Gate].
 //
 // # Surveys
 //

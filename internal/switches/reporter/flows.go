@@ -58,7 +58,6 @@ type flowTable struct {
 	unconfirmed int
 	depth       depth
 	listing     listing
-	installs    installs
 }
 
 // flowEntry is good until the table changes.
@@ -75,13 +74,12 @@ type flowMarks struct {
 	listed, surveyed uint32
 }
 
-// flowChange is a flow to set or delete. One with no flow answers a barrier, or ends a survey and carries its tags through the queue.
+// flowChange is a flow to set or delete. One with no flow ends a survey and carries its tags through the queue.
 type flowChange struct {
 	Flow
 	gone bool
 	// surveyed has the report say that the flows are a backup's no longer.
 	surveyed bool
-	barrier  int64
 	tags     []Tag
 }
 
@@ -112,6 +110,11 @@ func (t *flowTable) walk(left *int, visit func(flowEntry)) (done bool) {
 	return *left == 0
 }
 
+// TakesRules reports whether the driver may be given decisions. The controllers decide by the view, so its table must have been listed.
+func (m *Machine) TakesRules() bool {
+	return m.config.Installs && m.stream.booted && m.flows.listing.complete()
+}
+
 // SetFlow takes a flow that was added, or that replaced another.
 func (m *Machine) SetFlow(now time.Time, f Flow, tag Tag) {
 	m.now = now
@@ -119,7 +122,6 @@ func (m *Machine) SetFlow(now time.Time, f Flow, tag Tag) {
 	if m.keepFlow(f) || tag != 0 {
 		m.queueFlow(f, false, tag)
 	}
-	m.installed(f.key, f.value)
 }
 
 // DeleteFlow takes the removal of the flow with f's table, priority and match.
@@ -127,7 +129,6 @@ func (m *Machine) DeleteFlow(now time.Time, f Flow, tag Tag) {
 	m.now = now
 	m.flows.listing.overtake(f)
 	m.deleteFlow(f, tag)
-	m.installed(f.key, "")
 }
 
 // keepFlow puts a flow in the table, and reports whether that is a change.
@@ -229,9 +230,6 @@ func (m *Machine) draftChanges(d *draft, queue []*flowChange) []*flowChange {
 	for ; len(queue) > 0; queue = queue[1:] {
 		c := queue[0]
 		if c.surveyed && !d.add(&pb.Observation{Kind: &pb.Observation_FlowsSurveyed{FlowsSurveyed: &pb.FlowsSurveyed{}}}) {
-			break
-		}
-		if c.barrier != 0 && !d.add(&pb.Observation{Kind: &pb.Observation_Acknowledged{Acknowledged: c.barrier}}) {
 			break
 		}
 		if c.key != "" {

@@ -13,7 +13,7 @@ import (
 )
 
 // A gate is open while the planned neighbour's sealed keep-alives, or its switch's echoes, are recent. Each keep-alive carries the token that
-// its sender wants to see on labelled frames. An end chooses a new token whenever its gate has shut, and
+// its sender wants to see on services' frames. An end chooses a new token whenever its gate has shut, and
 // tells it to nobody else. So a gate that outlasts its agent still admits only that neighbour.
 
 // Token is a random unicast MAC address, which only the two ends of a link know.
@@ -27,7 +27,7 @@ func NewToken(entropy io.Reader) (t Token) {
 	return t
 }
 
-// Gate is a port that takes labelled frames from its neighbour.
+// Gate is a port that takes services' frames from its neighbour.
 type Gate struct {
 	Port string
 	// In is the source address of the frames to admit, and Out the one for those that are sent.
@@ -88,7 +88,7 @@ func (m *Machine) fenceKind() pb.FenceKind {
 	return pb.FenceKind_FENCE_KIND_UNSPECIFIED
 }
 
-// vouch is the one rule for gates. It reports whether the port's greeter may bring labels, and if so sees that there is a token for it.
+// vouch is the one rule for gates. It reports whether the port's greeter may bring services' frames, and if so sees that there is a token for it.
 // That is the plan's unrevoked neighbour, if it fences as this switch does. While the plan cannot be read, it is the last such one.
 func (m *Machine) vouch(p *port) bool {
 	if !m.replanGate(p) {

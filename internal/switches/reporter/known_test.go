@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/internal/switches/reporter"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 )
@@ -16,7 +16,7 @@ func TestARulesReportOvertakesTheOperatorsFlows(t *testing.T) {
 		for i := range flows {
 			n.setFlow(i, "east")
 		}
-		detour := rule.Rule{Service: 1, Match: rule.Match{Label: rule.NewLabel(1, false, rule.Cleared, 1, 0)}, Action: rule.Action{Deliver: true}}
+		detour := segment.Backup{Failed: 1, Hops: segment.Hops{2}}.Entry()
 		n.do(func(m *reporter.Machine) { m.SetFlow(w.now, must.Get(reporter.NewFlow(detour.Flow())), tag) })
 		return w.timeTo(tag)
 	}

@@ -80,7 +80,6 @@ func (m *Machine) tickListing() time.Time {
 	}
 	if l.stage == sweeping && t.walk(&l.unswept, m.sweep) {
 		l.stage, l.taken = notListing, l.number
-		m.answerBarrier()
 	}
 	if l.stage == notListing && l.wanted {
 		l.number++

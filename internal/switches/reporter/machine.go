@@ -26,7 +26,7 @@ type Config struct {
 	Certificates *receipt.Cache
 	// Installs asks the homes for decisions, which the driver handles itself.
 	Installs bool
-	// Fences asks for Effects.Gates, and tells the neighbours that they may take this switch's labels. It needs keep-alives.
+	// Fences asks for Effects.Gates, and tells the neighbours that they may send this switch services' packets. It needs keep-alives.
 	Fences bool
 	// Tokens says that the fence goes by tokens too, and Gates has those that an earlier run left in it.
 	Tokens bool

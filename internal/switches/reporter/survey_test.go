@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/switches/reporter"
-	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 func TestASlowFirstListingHoldsUpNoChangeAndCostsTheViewNoFlow(t *testing.T) {
@@ -82,22 +81,5 @@ func TestHomesThatTrickleAPageDelayASurveyOnlyOnce(t *testing.T) {
 	// Until then the first home's page may be all that a slow line has room for.
 	if took := w.timeTo(tag); took < 4*time.Second || took > 15*time.Second {
 		t.Errorf("15 pages took %v", took)
-	}
-}
-
-func TestABarrierWaitsOnlyForTheListingsThatWereWantedBeforeIt(t *testing.T) {
-	w := started(t, 1, 1)
-	n, barrier := w.nodes[0], &pb.RuleChange{Barrier: w.View().Time()}
-	n.listingTakes = 1500 * time.Millisecond
-	for second := range 5 {
-		if second == 1 { // The listing that is under way lacks this flow.
-			n.fill(0, 1, "east")
-		}
-		if n.do(func(m *reporter.Machine) { m.Reconcile(w.now, 0) }); second > 0 {
-			n.admit(barrier)
-		}
-		if w.run(time.Second); (w.View().Acknowledged(n.id) == barrier.Barrier) != (second >= 3) {
-			t.Fatalf("after %d s the view has the barrier %d, and %d flows", second+1, w.View().Acknowledged(n.id), w.View().Stream(n.id).Flows)
-		}
 	}
 }

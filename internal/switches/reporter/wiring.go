@@ -33,8 +33,10 @@ type wiringWatch struct {
 	crowded bool
 }
 
-// watchesWiring reports whether the switch needs its part of the plan: for its gates, or to choose among agents.
-func (m *Machine) watchesWiring() bool { return m.config.Fences || m.wiring.crowded }
+// watchesWiring reports whether the switch needs its part of the plan: for its gates or its adjacencies, or to choose among agents.
+func (m *Machine) watchesWiring() bool {
+	return m.config.Fences || m.config.Numbers || m.wiring.crowded
+}
 
 // neighbour is a switch's standing at a version. Until it is proved, at is the oldest version that will do.
 type neighbour struct {

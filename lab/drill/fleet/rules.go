@@ -8,16 +8,13 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-var _ agent.SegmentRouter = driver{}
+var _ agent.Chooser = driver{}
 
 func (d driver) Choose(change *pb.RuleChange) (set, remove []*pb.Flow) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.rules.Choose(change)
 }
-
-// SetAdjacencies has nothing to do. No packet crosses a simulated switch: package delivery follows them in the record.
-func (driver) SetAdjacencies(map[agent.Adjacency][]string) {}
 
 // Install takes effect at once.
 func (d driver) Install(set, remove []*pb.Flow) {

@@ -1,0 +1,17 @@
+package ovs
+
+import (
+	"context"
+
+	"github.com/cairn-sdn/cairn/agent/internal/move"
+)
+
+type (
+	// Unmoved is what the certified view and the old agent's settings say of a switch that ran an earlier release.
+	Unmoved = move.Switch
+	// Move is what would be done to it. Its method Apply does that.
+	Move = move.Move
+)
+
+// PrepareMove is the dry run of a move to Cairn's own bridge. It changes nothing.
+func PrepareMove(ctx context.Context, sw Unmoved) (*Move, error) { return move.Prepare(ctx, sw) }

@@ -1,0 +1,187 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/netip"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cairn-sdn/cairn/agent/ovs"
+	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/internal/cli/change"
+	"github.com/cairn-sdn/cairn/internal/setup/config"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/state/adjacency"
+)
+
+var errNotFinalized = errors.New("the controllers' upgrade is not finalized, so a switch that is moved would get no rules")
+
+func moveCommand(path *string) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "move",
+		Short:   "Move a switch of an earlier release to Cairn's own bridge, once its agent has stopped",
+		Example: "  cairn-agent move --reader client.toml --dry-run",
+		Args:    cobra.NoArgs,
+	}
+	reader := cmd.Flags().String("reader", "", "a reader's configuration `FILE`, since a switch's key cannot read the services (default $CAIRN_CONFIG)")
+	dryRun := cmd.Flags().Bool("dry-run", false, "only say what would be done, and which services would not return unaided")
+	asJSON := cmd.Flags().Bool("json", false, "print JSON")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		conf, sw, err := loadBridge(*path)
+		if err != nil {
+			return err
+		} else if conf.ReportOnly {
+			return fmt.Errorf("%s has report_only = true, and a switch that only reports needs no move", *path)
+		}
+		if !*dryRun {
+			unlock, err := lockKey(conf.KeyPath, conf.Key)
+			if errors.Is(err, errRunning) {
+				return errors.New("the switch's agent is running; stop it first, as with 'systemctl stop cairn-agent'")
+			} else if err != nil {
+				return err
+			}
+			defer unlock()
+		}
+		unmoved, finalized, err := readSwitch(cmd.Context(), cmp.Or(*reader, os.Getenv("CAIRN_CONFIG")), conf)
+		if err != nil {
+			return err
+		} else if !finalized && !*dryRun {
+			return errNotFinalized
+		}
+		unmoved.Switch = sw
+		m, err := ovs.PrepareMove(cmd.Context(), unmoved)
+		if err != nil {
+			return err
+		}
+		if !*dryRun {
+			if err := m.Apply(cmd.Context()); err != nil {
+				return fmt.Errorf("%w; put that right, and run this command again", err)
+			}
+		}
+		report := describeMove(m, *dryRun, finalized)
+		if *asJSON {
+			return printJSON(cmd.OutOrStdout(), report)
+		}
+		return report.print(cmd.OutOrStdout())
+	}
+	return cmd
+}
+
+// readSwitch returns what one current version says of a switch, and whether the controllers decide for Cairn's own bridge.
+func readSwitch(ctx context.Context, reader string, conf *config.Agent) (sw ovs.Unmoved, finalized bool, _ error) {
+	if reader == "" {
+		return sw, false, errors.New("the move reads the switch's links and services; give a reader's configuration with --reader FILE")
+	}
+	c, err := client.Open(reader)
+	if err != nil {
+		return sw, false, err
+	}
+	defer c.Close()
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	view := change.Reader{Client: c}
+	p, _, err := view.Plan(ctx, client.Linearizable())
+	if err != nil {
+		return sw, false, fmt.Errorf("reading the plan: %w", err)
+	}
+	services, err := view.Written(ctx, p)
+	if err != nil {
+		return sw, false, fmt.Errorf("reading the applications' services: %w", err)
+	}
+	services = slices.Concat(p.Services(), services)
+	id, named := p.Named(conf.Name)
+	if !named || p.Switch(id).Key(p.Switch(id).Generation).Public() != conf.Key.Public() {
+		return sw, false, fmt.Errorf("the plan that %s reads has no switch %q with the key in %s", reader, conf.Name, conf.KeyPath)
+	}
+	sw = ovs.Unmoved{ID: id, Services: services, Appliance: ovs.Filter(conf.Filter)}
+	for _, w := range adjacency.WiresOf(p, id) {
+		sw.Links = append(sw.Links, w.Port)
+	}
+	inspected := map[[2]string]bool{}
+	for _, policy := range p.Policies() {
+		inspected[[2]string{policy.FromRegion, policy.ToRegion}] = slices.Contains(policy.Via.List(), p.Switch(id).Role)
+	}
+	for _, s := range services {
+		if inspected[[2]string{p.Switch(s.From).Region, p.Switch(s.To).Region}] {
+			sw.Inspected = append(sw.Inspected, s)
+		}
+	}
+	return sw, p.Rules() >= evidence.Rules4, nil
+}
+
+type moveReport struct {
+	DryRun    bool       `json:"dry_run"`
+	Finalized bool       `json:"finalized"`
+	Done      bool       `json:"already_moved"`
+	Bridge    string     `json:"bridge"`
+	Ports     []portJSON `json:"ports"`
+	Unplugged []string   `json:"unplugged_links"`
+	OldFlows  int        `json:"old_flows"`
+	// Holds has the prefixes that get a flow which drops.
+	Holds    []netip.Prefix    `json:"dropped_prefixes"`
+	Screens  bool              `json:"ingress_filter"`
+	Filters  bool              `json:"waypoint_filter"`
+	Stranded []strandedService `json:"stranded"`
+}
+
+type strandedService struct {
+	Service string       `json:"service"`
+	Prefix  netip.Prefix `json:"prefix"`
+	Needs   string       `json:"needs"`
+}
+
+func describeMove(m *ovs.Move, dryRun, finalized bool) moveReport {
+	r := moveReport{
+		DryRun: dryRun, Finalized: finalized, Done: m.Done, Bridge: m.Operator, Ports: []portJSON{}, Unplugged: append([]string{}, m.Unplugged...),
+		OldFlows: m.OldFlows, Holds: append([]netip.Prefix{}, m.Holds...), Screens: m.Screens, Filters: m.Filters, Stranded: []strandedService{},
+	}
+	for _, name := range slices.Sorted(maps.Keys(m.Ports)) {
+		r.Ports = append(r.Ports, describePort(name, m.Ports[name]))
+	}
+	for _, s := range m.Stranded {
+		r.Stranded = append(r.Stranded, strandedService{s.Service.Name, s.Service.Prefix, string(s.Needs)})
+	}
+	return r
+}
+
+func (r moveReport) print(w io.Writer) error {
+	say := func(holds bool, format string, args ...any) {
+		if holds {
+			fmt.Fprintf(w, format+"\n", args...)
+		}
+	}
+	say(r.Done, "The switch has been moved before.")
+	say(len(r.Ports) > 0, "The move takes these ports from %s into the bridge %s:\n", r.Bridge, ovs.Bridge)
+	if len(r.Ports) > 0 {
+		if err := printPorts(w, r.Ports, r.Screens, false); err != nil {
+			return err
+		}
+		say(true, "")
+	}
+	say(r.OldFlows > 0, "It deletes %d flows of the old agent from %s, and none of yours.", r.OldFlows, r.Bridge)
+	for _, p := range r.Holds {
+		say(true, "It adds a flow to %s that drops the packets for %s. Change its action to output:%s.", r.Bridge, p, ovs.HandoverPort)
+	}
+	for _, port := range r.Unplugged {
+		say(true, "The plan has a link at %s, which %s lacks. Adopt that port when it is there.", port, r.Bridge)
+	}
+	say(r.Screens, "The ingress filter drops all packets until you write it in the bridge %s.", ovs.IngressBridge)
+	say(r.Filters, "The waypoint drops all packets until you write its filter in the bridge %s.", ovs.WaypointBridge)
+	say(len(r.Stranded) == 0, "Its services return unaided, once the other switches of their paths are moved.")
+	say(len(r.Stranded) > 0, "\nThese services do not return unaided:")
+	for _, s := range r.Stranded {
+		say(true, "  %s (%s) needs %s", s.Service, s.Prefix, s.Needs)
+	}
+	say(!r.Finalized, "\nIt cannot be made yet: %v.", errNotFinalized)
+	say(r.DryRun, "\nThis was a dry run. Nothing has changed.")
+	say(!r.DryRun, "\nThe switch is moved. Now start its agent.")
+	return nil
+}
