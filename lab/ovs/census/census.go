@@ -1,7 +1,6 @@
 package census
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -23,27 +22,13 @@ type identity [64]byte
 func (id *identity) to() netip.Addr { return netip.AddrFrom4([4]byte(id[16:20])) }
 func (id *identity) tcp() bool      { return id[9] == 6 }
 
-func identify(frame []byte) (id identity, ok bool) {
-	const ethernet, ipv4, mpls = 14, 0x0800, 0x8847
-	if len(frame) < ethernet {
-		return id, false
-	}
-	ethType, packet := binary.BigEndian.Uint16(frame[12:]), frame[ethernet:]
-	for bottom := ethType != mpls; !bottom && len(packet) >= 4; packet = packet[4:] {
-		bottom = packet[2]&1 == 1
-	}
-	if ethType != ipv4 && ethType != mpls || len(packet) < 20 || packet[0]>>4 != 4 {
+func identify(packet []byte) (id identity, ok bool) {
+	if len(packet) < 20 || packet[0]>>4 != 4 {
 		return id, false
 	}
 	copy(id[:], packet)
 	id[8], id[10], id[11] = 0, 0, 0
 	return id, true
-}
-
-// passesThrough reports whether a frame is in a bypass that does not end at the bridge which it has come to.
-func passesThrough(frame []byte) bool {
-	const mpls, bottom, ttl = 0x8847, 16, 17
-	return binary.BigEndian.Uint16(frame[12:]) == mpls && frame[bottom]&1 == 0 && frame[ttl] != 1
 }
 
 // host stands for any host, where a bridge's name could be.
@@ -53,8 +38,8 @@ const host = testbed.HostPort
 type sighting struct {
 	at       time.Time
 	from, to string
-	// through says that a bypass takes it through that bridge.
-	through bool
+	// backup says that it is on one, and through that this goes on past that bridge.
+	backup, through bool
 }
 
 // Census is a count under way.
@@ -96,11 +81,12 @@ func Start(t *testbed.Testbed) (*Census, error) {
 }
 
 func (c *Census) see(frame []byte, s sighting) {
-	id, ok := identify(frame)
+	header, packet := Unwrap(frame)
+	id, ok := identify(packet)
 	if !ok || id.to().IsLinkLocalUnicast() { // That is BFD.
 		return
 	}
-	s.through = passesThrough(frame)
+	s.backup, s.through = header.Backup, header.Through
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if s.to == host || len(c.packets[id]) < maxSightings {
@@ -131,7 +117,7 @@ func journeys(id identity, sightings []sighting) (all []Journey) {
 			if s.through {
 				j.Through = append(j.Through, len(j.Path))
 			}
-			j.Path = append(j.Path, s.to)
+			j.Path, j.Backup = append(j.Path, s.to), j.Backup || s.backup
 		case s.from != "":
 			j.Delivered = s.at
 		}

@@ -1,11 +1,15 @@
 package census
 
 import (
+	"bytes"
+	"encoding/hex"
 	"reflect"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 )
 
 func at(ms int) time.Time { return time.UnixMilli(int64(1000 + ms)) }
@@ -58,7 +62,7 @@ func TestExactCopies(t *testing.T) {
 		var sightings []sighting
 		for i, crossing := range strings.Fields(crossings) {
 			from, to, _ := strings.Cut(crossing, ">")
-			sightings = append(sightings, sighting{at(i), from, strings.TrimSuffix(to, "*"), strings.HasSuffix(to, "*")})
+			sightings = append(sightings, sighting{at(i), from, strings.TrimSuffix(to, "*"), strings.HasSuffix(to, "*"), strings.HasSuffix(to, "*")})
 		}
 		slices.Reverse(sightings)
 		if got := Count(journeys(identity{}, sightings), "fw"); got != want {
@@ -74,15 +78,35 @@ func TestLongestGap(t *testing.T) {
 	}
 }
 
-func FuzzIdentify(f *testing.F) {
-	f.Add([]byte("\x45aaaaaaaaaaaaaaaaaaaaaaaaaa"))
-	f.Fuzz(func(t *testing.T, packet []byte) {
-		identify(packet)
-		addresses := make([]byte, 12)
-		plain, ok := identify(slices.Concat(addresses, []byte{0x08, 0}, packet))
-		labelled, labelledOK := identify(slices.Concat(addresses, []byte{0x88, 0x47, 1, 2, 0, 9, 1, 2, 1, 9}, packet))
-		if plain != labelled || ok != labelledOK {
-			t.Errorf("labels change the identity of %x", packet)
+func TestUnwrap(t *testing.T) {
+	const (
+		source = "020000000001"
+		leg    = "070300000000" + source + "894f" + "0fc60101" + "00000941" + "00000000000000000000000000000000" + "45"
+		label  = source + "8847" + "00000100"
+	)
+	wrapped := func(start string) string {
+		return start + "00000000" + source + "894f0fc60103" + strings.Repeat("00", 20)
+	}
+	for text, want := range map[string]Header{
+		"060000000002" + source + "080045": {},
+		leg:                                {Wrapped: true, Leg: 0x941, Left: 3},
+		wrapped("0785") + leg:              {Wrapped: true, Leg: 0x941, Left: 8},
+		"07c200000000" + label + leg:       {Wrapped: true, Leg: 0x941, Left: 3, Backup: true, Through: true},
+		"07c000000000" + label + leg:       {Wrapped: true, Leg: 0x941, Left: 3, Backup: true},
+		wrapped("07c0") + "07c400000000" + label + leg: {Wrapped: true, Leg: 0x941, Left: 3, Backup: true, Through: true},
+	} {
+		if got, packet := Unwrap(must.Get(hex.DecodeString(text))); got != want || string(packet) != "\x45" {
+			t.Errorf("%s has %+v round %x", text, got, packet)
+		}
+	}
+}
+
+func FuzzUnwrap(f *testing.F) {
+	f.Add([]byte("\x07\xc2aaaaaaaaaa\x88\x47aaaaaaaaaaaaaaaaaaaaaaaaaa"))
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		_, packet := Unwrap(frame)
+		if identify(packet); !bytes.HasSuffix(frame, packet) {
+			t.Errorf("%x is not the end of %x", packet, frame)
 		}
 	})
 }

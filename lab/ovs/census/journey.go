@@ -16,11 +16,13 @@ type Journey struct {
 	Sent, Delivered time.Time
 	// Path names the bridges that it arrived at, in order.
 	Path []string
-	// Through has the places in Path at which it was inside a bypass, so that no service's rule and no filter saw it.
+	// Through has the places in Path at which it was inside a bypass, so that no filter saw it.
 	Through []int
+	// Backup says that it took a bypass, which may be a single link round a switch.
+	Backup bool
 }
 
-// legs returns the bridges whose services' rules saw the packet, and its way from each of them to the next.
+// legs returns the bridges that the packet's own path took it to, and its way from each of them to the next.
 func (j Journey) legs() (stops []string, legs [][]string) {
 	for i, bridge := range j.Path {
 		if len(legs) > 0 {
@@ -62,7 +64,7 @@ type Counts struct {
 	TCP      int `json:"tcp"`
 	Bypassed int `json:"bypassed"`
 	Looped   int `json:"looped"`
-	// FailedOver is the part of Delivered that took a link's bypass.
+	// FailedOver is the part of Delivered that took a bypass.
 	FailedOver int `json:"failed_over"`
 }
 
@@ -77,7 +79,7 @@ func Count(journeys []Journey, firewall string) (c Counts) {
 		c.Sent++
 		count(&c.Delivered, j.Arrived())
 		count(&c.TCP, j.Arrived() && j.TCP)
-		count(&c.FailedOver, j.Arrived() && len(j.Through) > 0)
+		count(&c.FailedOver, j.Arrived() && j.Backup)
 		count(&c.Bypassed, j.Bypassed(firewall))
 		count(&c.Looped, j.Looped(firewall))
 	}

@@ -10,5 +10,5 @@
 //
 // On the kernel's datapath a line drops the frames that have a tag of the customer's own, and the tests expect that.
 //
-// The flag -rounds sets how often flows are lost at random, and -seed which. The flag -cuts measures the loss at a failure.
+// The flag -rounds sets how often flows are lost at random, and -seed which.
 package trial

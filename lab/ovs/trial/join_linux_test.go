@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/cairn-sdn/cairn/internal/state/segment"
+	"github.com/cairn-sdn/cairn/lab/ovs/outside"
 )
 
 var (
@@ -14,9 +15,9 @@ var (
 	line    = service{number: 4, from: end{"a.line", segment.WholePort}, to: end{"e.line", segment.WholePort}, way: usualWay}
 	subLine = service{number: 5, from: end{"a.red", 200}, to: end{"e.red", 220}, way: usualWay}
 
-	web, web6, telnet, telnet6 = to("10.2.0.2", 443), to("fd02::2", 443), to("10.2.0.2", 23), to("fd02::2", 23)
+	web, web6, telnet, telnet6 = outside.To("10.2.0.2", 443), outside.To("fd02::2", 443), outside.To("10.2.0.2", 23), outside.To("fd02::2", 23)
 
-	arp = ethernet(0x0806, append(words(1, 0x0800, 0x0604, 1), payload(60)...))
+	arp = outside.Ethernet(0x0806, append(outside.Words(1, 0x0800, 0x0604, 1), outside.Payload(60)...))
 )
 
 func (s service) by(way string) service {
@@ -38,10 +39,10 @@ var tracking = []string{
 // everyKind has probes for red, red6, blue, line and subLine under the filter tracking.
 func everyKind() []probe {
 	return []probe{
-		red.carries(web.frame()), red6.carries(web6.frame()), blue.carries(web.frame()), blue.carries(web.sized(1500).frame()),
-		line.carries(web.frame()), line.carries(arp), line.carries(web.frame().tagged(7)), line.carries(web.sized(1500).frame().tagged(7, 8)),
-		subLine.carries(web.frame()), subLine.carries(web6.frame().tagged(9)),
-		red.drops(telnet.frame()), red6.drops(telnet6.frame()), blue.drops(telnet.frame()), line.drops(telnet.frame()), line.drops(telnet.frame().tagged(7)),
+		red.carries(web.Frame()), red6.carries(web6.Frame()), blue.carries(web.Frame()), blue.carries(web.Sized(1500).Frame()),
+		line.carries(web.Frame()), line.carries(arp), line.carries(web.Frame().Tagged(7)), line.carries(web.Sized(1500).Frame().Tagged(7, 8)),
+		subLine.carries(web.Frame()), subLine.carries(web6.Frame().Tagged(9)),
+		red.drops(telnet.Frame()), red6.drops(telnet6.Frame()), blue.drops(telnet.Frame()), line.drops(telnet.Frame()), line.drops(telnet.Frame().Tagged(7)),
 	}
 }
 

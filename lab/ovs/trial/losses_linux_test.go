@@ -10,6 +10,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 	"github.com/cairn-sdn/cairn/internal/switches/pipeline"
+	"github.com/cairn-sdn/cairn/lab/ovs/outside"
 )
 
 var (
@@ -102,9 +103,9 @@ func TestLosingFlowsOnlyLosesPackets(t *testing.T) {
 	n.operate("a", "br0", "in_port=1,actions=output:2", "priority=0,actions=output:1")
 	n.operate("e", "br0", "actions=output:1")
 	n.operate("x", "br0", "actions=output:1")
-	own, mail := web.frame().tagged(sharedVLAN), to("10.2.0.2", 25).frame()
-	probes := append(everyKind(), wide.carries(to("10.9.0.2", 23).frame()), handedOver.carries(web.frame()), sharing.carries(web.frame()),
-		red.drops(mail), handedOver.drops(mail), handedOver.drops(telnet.frame()), sharing.drops(telnet.frame()), probe{"a.shared", own, "a.uplink", own})
+	own, mail := web.Frame().Tagged(sharedVLAN), outside.To("10.2.0.2", 25).Frame()
+	probes := append(everyKind(), wide.carries(outside.To("10.9.0.2", 23).Frame()), handedOver.carries(web.Frame()), sharing.carries(web.Frame()),
+		red.drops(mail), handedOver.drops(mail), handedOver.drops(telnet.Frame()), sharing.drops(telnet.Frame()), probe{"a.shared", own, "a.uplink", own})
 	n.apply()
 	n.expect(probes...)
 

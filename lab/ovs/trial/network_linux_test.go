@@ -12,7 +12,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -48,7 +47,7 @@ const (
 type network struct {
 	*testing.T
 	switches map[string]*node
-	outside  *outside
+	outside  *judge
 }
 
 // node is a switch with three bridges: cairn, the operator's br0, and filter.
@@ -61,8 +60,6 @@ type node struct {
 	frames chan openflow.Frame
 	// live says of each port's name whether the bridge would choose it.
 	live sync.Map
-	// hasten, if set, is called whenever a port changes.
-	hasten atomic.Pointer[func()]
 	// towards has the adjacency for each neighbour.
 	towards map[string]segment.Adjacency
 	// appliance has the ports that a test may put in the waypoint.
@@ -101,7 +98,7 @@ func newNetwork(t *testing.T) *network {
 	}
 	logs := t.TempDir()
 	n.each(func(s *node) error { return s.start(t, filepath.Join(logs, s.name)) })
-	n.outside = newOutside(n)
+	n.outside = newJudge(n)
 	n.wire()
 	n.each(func(s *node) error { return s.plug(t) })
 	n.outside.listen(n)
@@ -274,9 +271,6 @@ func (s *node) dial(t *testing.T, bridge string) (*openflow.Conn, error) {
 			s.frames <- e
 		case openflow.PortChange:
 			s.live.Store(e.Name, e.Chosen)
-			if hasten := s.hasten.Load(); hasten != nil {
-				go (*hasten)()
-			}
 		}
 	})
 	if err != nil {

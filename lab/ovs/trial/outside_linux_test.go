@@ -2,28 +2,27 @@ package trial
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"net"
-	"os"
-	"slices"
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
-
-	"github.com/cairn-sdn/cairn/lab/ovs/netns"
+	"github.com/cairn-sdn/cairn/lab/ovs/outside"
 	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
 )
 
-// outside is the far end of every port that leads out of the network. It judges the frames that come out.
-type outside struct {
-	*netns.Space
-	names   []string
-	indexes map[string]int
-	socket  *os.File
+type frame = outside.Frame
+
+var (
+	be                    = binary.BigEndian
+	receiverMAC, cairnMAC = [6]byte{6, 0, 0, 0, 0, 2}, [6]byte{2, 0xca, 0x12}
+)
+
+// judge is at the far end of every port that leads out of the network, and sees the frames that come out.
+type judge struct {
+	*outside.Machine
+	names []string
 
 	mu sync.Mutex
 	// sent has what the test has sent, by number, and strays what came out that should not have.
@@ -48,70 +47,30 @@ type journey struct {
 	arrived bool
 }
 
-func newOutside(n *network) *outside {
-	space, err := netns.New()
+func newJudge(n *network) *judge {
+	machine, err := outside.New()
 	n.check(err)
-	n.Cleanup(func() { _ = space.Close() })
-	return &outside{Space: space, indexes: map[string]int{}, see: map[string]func(frame){}}
+	n.Cleanup(func() { n.check(machine.Close()) })
+	return &judge{Machine: machine, see: map[string]func(frame){}}
 }
 
-func (o *outside) listen(n *network) {
+func (o *judge) listen(n *network) {
 	n.check(set(o.Space, "up", o.names...))
-	ports := map[int]string{}
-	n.check(o.Do(func() error {
-		interfaces, err := net.Interfaces()
-		for _, i := range interfaces {
-			o.indexes[i.Name], ports[i.Index] = i.Index, i.Name
-		}
-		everyType := binary.NativeEndian.Uint16(be.AppendUint16(nil, unix.ETH_P_ALL))
-		fd, opening := unix.Socket(unix.AF_PACKET, unix.SOCK_RAW|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, int(everyType))
-		o.socket = os.NewFile(uintptr(fd), "outside")
-		return cmp.Or(err, opening, unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, 64<<20), unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, 64<<20),
-			unix.SetsockoptInt(fd, unix.SOL_PACKET, unix.PACKET_IGNORE_OUTGOING, 1), unix.SetsockoptInt(fd, unix.SOL_PACKET, unix.PACKET_AUXDATA, 1))
-	}))
-	raw, err := o.socket.SyscallConn()
-	n.check(err)
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		data, control := make([]byte, 1<<16), make([]byte, 128)
-		_ = raw.Read(func(fd uintptr) bool { // It ends when the socket is closed.
-			for {
-				size, _, _, from, err := unix.Recvmsg(int(fd), data, control, 0)
-				if err != nil {
-					return false
-				}
-				o.receive(ports[from.(*unix.SockaddrLinklayer).Ifindex], withTag(data[:size], control[unix.CmsgLen(0):]))
-			}
-		})
-	}()
-	n.Cleanup(func() {
-		_ = o.socket.Close()
-		<-done
-	})
+	n.check(o.Listen(o.receive))
 }
 
-// withTag puts back the VLAN tag that the kernel hands over beside a frame.
-func withTag(data, beside []byte) frame {
-	var aux unix.TpacketAuxdata
-	if _, err := binary.Decode(beside, binary.NativeEndian, &aux); err != nil || aux.Status&unix.TP_STATUS_VLAN_VALID == 0 {
-		return slices.Clone(data)
-	}
-	return frame(data).taggedAs(aux.Vlan_tpid, aux.Vlan_tci)
-}
-
-func (o *outside) receive(port string, f frame) {
+func (o *judge) receive(port string, f frame) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if see := o.see[port]; see != nil {
 		see(f)
 		return
 	}
-	number, numbered := f.number()
+	number, numbered := f.Number()
 	if !numbered || number < o.settled || number >= len(o.sent) {
 		return
 	}
-	if j := o.sent[number]; port == j.to && bytes.Equal(f, j.as.numbered(number)) {
+	if j := o.sent[number]; port == j.to && bytes.Equal(f, j.as.Numbered(number)) {
 		j.arrived = true
 	} else {
 		o.strays = append(o.strays, fmt.Sprintf("%.70x from %s came out of %s as %.70x, and not out of %q as %.70x", j.frame, j.from, port, f, j.to, j.as))
@@ -129,18 +88,6 @@ func (n *network) divert(port string, see func(frame)) {
 	n.Cleanup(func() { put(nil) })
 }
 
-func (o *outside) put(port string, f frame) error {
-	raw, err := o.socket.SyscallConn()
-	if err != nil {
-		return err
-	}
-	// The kernel lets a frame exceed the MTU by a tag only if it is told the type.
-	to := &unix.SockaddrLinklayer{Ifindex: o.indexes[port], Protocol: binary.NativeEndian.Uint16(f[12:])}
-	var sending error
-	err = raw.Control(func(fd uintptr) { sending = unix.Sendto(int(fd), f, 0, to) })
-	return cmp.Or(err, sending)
-}
-
 // send sends each probe once.
 func (n *network) send(probes ...probe) (journeys []*journey) {
 	n.Helper()
@@ -150,7 +97,7 @@ func (n *network) send(probes ...probe) (journeys []*journey) {
 		number, j := len(o.sent), &journey{probe: p}
 		o.sent, journeys = append(o.sent, j), append(journeys, j)
 		o.mu.Unlock()
-		n.check(o.put(p.from, p.frame.numbered(number)))
+		n.check(o.Put(p.from, p.frame.Numbered(number)))
 	}
 	return journeys
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 	"github.com/cairn-sdn/cairn/internal/switches/pipeline"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
+	"github.com/cairn-sdn/cairn/lab/ovs/outside"
 )
 
 func dropped(probes ...probe) (all []probe) {
@@ -45,7 +46,7 @@ func takesOnlyItsClassesBackups(n *network) {
 	n.protect(segment.Unconstrained, "x e", "x d e")
 	n.protect(class, "x fw", "x d fw")
 	n.apply()
-	all := []probe{avoiding.carries(web.frame()), blue.carries(web.frame()), unprotected.carries(web6.frame())}
+	all := []probe{avoiding.carries(web.Frame()), blue.carries(web.Frame()), unprotected.carries(web6.Frame())}
 	n.expect(all...)
 	repair := n.cut("d-e")
 	n.expect(append(dropped(all[0], all[2]), all[1])...)
@@ -63,7 +64,7 @@ func findsTheNextHopInTheNextHeader(n *network) {
 	for i := range 8 {
 		s := service{number: uint32(i + 1), from: blue.from, to: blue.to, prefix: fmt.Sprintf("10.2.%d.0/24", i), way: "a x a b fw d" + strings.Repeat(" e d", 4+i) + " e"}
 		n.add(s)
-		probes = append(probes, s.carries(to(fmt.Sprintf("10.2.%d.2", i), 443).frame()))
+		probes = append(probes, s.carries(outside.To(fmt.Sprintf("10.2.%d.2", i), 443).Frame()))
 	}
 	n.protectAll()
 	n.apply()
@@ -95,7 +96,7 @@ func fitsTheMTU(n *network) {
 	n.protect(segment.Unconstrained, "a b", around)
 	n.apply()
 	n.cut("a-b")
-	n.expect(long.carries(web.sized(1500).frame()), long.carries(web.sized(1500).frame().tagged(7, 8)))
+	n.expect(long.carries(web.Sized(1500).Frame()), long.carries(web.Sized(1500).Frame().Tagged(7, 8)))
 }
 
 func (n *network) sentBy(name, port string) int {
@@ -121,20 +122,20 @@ func sharesLoadByFlow(n *network) {
 		n.expect(probes...)
 		return []int{counts[0] + n.sentBy(at, links[0]), counts[1] + n.sentBy(at, links[1])}
 	}
-	flows := func(s service, p packet) (probes []probe) {
-		p.protocol = tcp // In user space the hash leaves out UDP's ports.
-		for p.fromPort = 1000; p.fromPort < 1064; p.fromPort++ {
-			probes = append(probes, s.carries(p.frame()))
+	flows := func(s service, p outside.Packet) (probes []probe) {
+		p.Protocol = tcp // In user space the hash leaves out UDP's ports.
+		for p.FromPort = 1000; p.FromPort < 1064; p.FromPort++ {
+			probes = append(probes, s.carries(p.Frame()))
 		}
 		return probes
 	}
-	if counts := shares("a", red.carries(web.frame())); slices.Min(counts) != 0 {
+	if counts := shares("a", red.carries(web.Frame())); slices.Min(counts) != 0 {
 		n.Errorf("the links carried %v packets of one flow", counts)
 	}
 	for _, try := range []struct {
 		at     string
 		probes []probe
-	}{{"a", flows(red, web)}, {"a", flows(line, web6)}, {"b", flows(back, web.reply())}} {
+	}{{"a", flows(red, web)}, {"a", flows(line, web6)}, {"b", flows(back, web.Reply())}} {
 		if counts := shares(try.at, try.probes...); slices.Min(counts) == 0 {
 			n.Errorf("at %s the links carried %v packets of 64 flows", try.at, counts)
 		}
@@ -153,13 +154,13 @@ func sharesLoadByFlow(n *network) {
 func takesOnlyTheLegsTag(n *network) {
 	n.add(red)
 	a := &n.switches["a"].Table
-	probes := []probe{red.carries(web.frame())}
+	probes := []probe{red.carries(web.Frame())}
 	forge := func(way string, change func(*segment.Leg)) {
 		forged, leg := a.Rules[0], red.leg(0)
 		change(&leg)
 		at := end{"a.blue", segment.VLAN(len(a.Rules))}
 		forged.Service, forged.Ingress, forged.Send = leg.Service, new(at.circuit()), &segment.Send{Leg: leg, Hops: n.hops(strings.Fields(way)...)}
-		a.Rules, probes = append(a.Rules, forged), append(probes, probe{from: at.port, frame: at.tag(web.frame())})
+		a.Rules, probes = append(a.Rules, forged), append(probes, probe{from: at.port, frame: at.tag(web.Frame())})
 	}
 	for _, bit := range []int{0, 15, 16, segment.TagBits - 1} {
 		forge("a b fw", func(l *segment.Leg) { l.Tag ^= 1 << bit })
@@ -180,17 +181,17 @@ func tellsLinksFromTenants(n *network) {
 	n.apply()
 	e, leg := n.switches["e"], blue.leg(1)
 	link := e.Links["stranger"]
-	header := slices.Concat(words(0x0fc6, 0x0101), be.AppendUint32(nil, leg.Service<<segment.IndexBits|uint32(leg.Index)), make([]byte, 8),
-		words(uint16(leg.Tag), 0), be.AppendUint32(nil, uint32(leg.Tag>>16)))
-	arriving := ethernet(openflow.TypeNSH, append(header, web.frame()[14:]...)).addressed([6]byte{pipeline.Mark}, link.Admit[0])
-	hello := ethernet(pipeline.LinkFrameType, payload(60)).addressed(pipeline.LinkFrameAddress, senderMAC)
-	echo := hello.addressed(pipeline.EchoAddress, link.Admit[0])
+	header := slices.Concat(outside.Words(0x0fc6, 0x0101), be.AppendUint32(nil, leg.Service<<segment.IndexBits|uint32(leg.Index)), make([]byte, 8),
+		outside.Words(uint16(leg.Tag), 0), be.AppendUint32(nil, uint32(leg.Tag>>16)))
+	arriving := outside.Ethernet(openflow.TypeNSH, append(header, web.Frame()[14:]...)).Addressed([6]byte{pipeline.Mark}, link.Admit[0])
+	hello := outside.Ethernet(pipeline.LinkFrameType, outside.Payload(60)).Addressed(pipeline.LinkFrameAddress, outside.SenderMAC)
+	echo := hello.Addressed(pipeline.EchoAddress, link.Admit[0])
 	n.expect(
-		probe{"e.stranger", arriving, "e.blue", blue.carries(web.frame()).as},
-		probe{"e.stranger", echo, "e.stranger", echo.addressed(pipeline.LinkFrameAddress, link.Stamp)},
-		probe{from: "e.stranger", frame: arriving.addressed([6]byte{pipeline.Mark}, link.Stamp)},
-		probe{from: "e.stranger", frame: echo.addressed(pipeline.EchoAddress, link.Stamp)},
-		probe{from: "e.stranger", frame: web.frame()},
+		probe{"e.stranger", arriving, "e.blue", blue.carries(web.Frame()).as},
+		probe{"e.stranger", echo, "e.stranger", echo.Addressed(pipeline.LinkFrameAddress, link.Stamp)},
+		probe{from: "e.stranger", frame: arriving.Addressed([6]byte{pipeline.Mark}, link.Stamp)},
+		probe{from: "e.stranger", frame: echo.Addressed(pipeline.EchoAddress, link.Stamp)},
+		probe{from: "e.stranger", frame: web.Frame()},
 		probe{from: "e.red", frame: arriving}, probe{from: "e.red", frame: echo}, probe{from: "e.red", frame: hello},
 		line.carries(arriving), line.carries(echo), line.carries(hello))
 	for name, s := range n.switches {
@@ -206,9 +207,9 @@ func tellsLinksFromTenants(n *network) {
 		return int(float64(meter.Burst) + time.Since(began).Seconds()*float64(meter.PacketsPerSecond))
 	}
 	for ; sent < 5*int(meter.Burst); sent++ {
-		n.check(n.outside.put("e.stranger", hello[:len(hello)-1]))
+		n.check(n.outside.Put("e.stranger", hello[:len(hello)-1]))
 	}
-	n.expect(probe{"e.stranger", echo, "e.stranger", echo.addressed(pipeline.LinkFrameAddress, link.Stamp)})
+	n.expect(probe{"e.stranger", echo, "e.stranger", echo.Addressed(pipeline.LinkFrameAddress, link.Stamp)})
 	must.Await(n, "a link frame", func() bool { return len(e.frames) > 0 })
 	if got := len(e.frames); got > allowed() || (<-e.frames).In != link.Number {
 		n.Errorf("the agent got %d of %d link frames, or by another port, and the meter allows %d", got, sent, allowed())

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/cairn-sdn/cairn/internal/state/segment"
+	"github.com/cairn-sdn/cairn/lab/ovs/outside"
 )
 
 // end is a port outside and a VLAN. The port "uplink" stands for the hand-over, to which the operator's flows join it.
@@ -28,7 +29,7 @@ func (e end) tag(f frame) frame {
 	if e.vlan == segment.WholePort {
 		return f
 	}
-	return f.tagged(uint16(e.vlan))
+	return f.Tagged(uint16(e.vlan))
 }
 
 type service struct {
@@ -63,9 +64,9 @@ func (s service) payload() (p segment.Payload) {
 func (s service) carries(f frame) probe {
 	p := s.drops(f)
 	if s.prefix != "" {
-		f = f.addressed(receiverMAC, cairnMAC)
+		f = f.Addressed(receiverMAC, cairnMAC)
 	}
-	if kind := be.Uint16(f[12:]); !inUserSpace() && (kind == dot1Q || kind == dot1AD) && strings.Contains(s.way, " ") {
+	if kind := be.Uint16(f[12:]); !inUserSpace() && (kind == outside.Dot1Q || kind == outside.Dot1AD) && strings.Contains(s.way, " ") {
 		return p // Linux refuses to put an Ethernet header before a frame that has a tag.
 	}
 	p.to, p.as = s.to.port, s.to.tag(f)

@@ -7,6 +7,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 	"github.com/cairn-sdn/cairn/internal/switches/pipeline"
+	"github.com/cairn-sdn/cairn/lab/ovs/outside"
 )
 
 // wide has all of red's circuit that is left, and takes it to blue's port with no filter on the way.
@@ -17,11 +18,11 @@ func leavesOutNarrowerClaims(n *network) {
 	a := &n.switches["a"].Table
 	a.Nested = []segment.Claim{pipeline.IDOf(&a.Rules[1]).Claim}
 	n.apply()
-	elsewhere := []probe{wide.carries(to("10.2.1.0", 80).frame()), wide.carries(to("10.1.255.255", 80).frame()), wide.drops(web6.frame())}
-	n.expect(append(elsewhere, red.carries(web.frame()))...)
+	elsewhere := []probe{wide.carries(outside.To("10.2.1.0", 80).Frame()), wide.carries(outside.To("10.1.255.255", 80).Frame()), wide.drops(web6.Frame())}
+	n.expect(append(elsewhere, red.carries(web.Frame()))...)
 	a.Rules = a.Rules[:1]
 	n.apply()
-	n.expect(append(elsewhere, red.drops(web.frame()))...)
+	n.expect(append(elsewhere, red.drops(web.Frame()))...)
 }
 
 func keepsTagsInTheirCircuit(n *network) {
@@ -31,14 +32,14 @@ func keepsTagsInTheirCircuit(n *network) {
 	n.add(untagging, local, retagging, red, line)
 	n.apply()
 	const priority5 = 5 << 13
-	f, lldp := web.frame(), ethernet(0x88cc, payload(60)).addressed(pipeline.LinkFrameAddress, senderMAC)
+	f, lldp := web.Frame(), outside.Ethernet(0x88cc, outside.Payload(60)).Addressed(pipeline.LinkFrameAddress, outside.SenderMAC)
 	n.expect(
-		untagging.carries(f), untagging.drops(f.tagged(310)), untagging.drops(f.taggedAs(dot1AD, 310)),
-		local.carries(f), local.drops(f.tagged(100)), local.drops(f.taggedAs(dot1AD, 100)),
-		retagging.carries(f), retagging.carries(f.tagged(100, 101)),
-		red.carries(f), red.drops(f.tagged(7)), probe{from: "a.red", frame: f}, probe{from: "a.red", frame: f.tagged(101)},
-		line.carries(f.tagged(priority5)), line.carries(f.tagged(priority5|7).taggedAs(dot1AD, 8)), line.carries(f.tagged(1, 2, 3)),
-		line.carries(lldp), line.carries(ethernet(openflow.TypeMPLS, append(words(1, 0x0140), f[14:]...))), line.carries(ethernet(60, payload(60))))
+		untagging.carries(f), untagging.drops(f.Tagged(310)), untagging.drops(f.TaggedAs(outside.Dot1AD, 310)),
+		local.carries(f), local.drops(f.Tagged(100)), local.drops(f.TaggedAs(outside.Dot1AD, 100)),
+		retagging.carries(f), retagging.carries(f.Tagged(100, 101)),
+		red.carries(f), red.drops(f.Tagged(7)), probe{from: "a.red", frame: f}, probe{from: "a.red", frame: f.Tagged(101)},
+		line.carries(f.Tagged(priority5)), line.carries(f.Tagged(priority5|7).TaggedAs(outside.Dot1AD, 8)), line.carries(f.Tagged(1, 2, 3)),
+		line.carries(lldp), line.carries(outside.Ethernet(openflow.TypeMPLS, append(outside.Words(1, 0x0140), f[14:]...))), line.carries(outside.Ethernet(60, outside.Payload(60))))
 }
 
 func keepsTenantsConnectionsApart(n *network) {
@@ -54,10 +55,10 @@ func keepsTenantsConnectionsApart(n *network) {
 		fmt.Sprintf("in_port=%d,udp,tp_dst=999,actions=ct(%s,table=1)", waypointPort, inZone),
 		"table=1,ct_state=+trk+est,actions=in_port")
 	n.apply()
-	query := to("10.2.0.2", 53) // No other trial opens this connection.
-	request, reply := query.frame(), query.reply().frame()
-	n.expect(red.carries(request), local.drops(telnet.frame()))
-	n.expect(redBack.carries(reply), blueBack.drops(reply), lineBack.drops(reply), localBack.drops(reply), localBack.drops(telnet.reply().frame()))
+	query := outside.To("10.2.0.2", 53) // No other trial opens this connection.
+	request, reply := query.Frame(), query.Reply().Frame()
+	n.expect(red.carries(request), local.drops(telnet.Frame()))
+	n.expect(redBack.carries(reply), blueBack.drops(reply), lineBack.drops(reply), localBack.drops(reply), localBack.drops(telnet.Reply().Frame()))
 	n.expect(line.carries(request), local.carries(request))
 	n.expect(lineBack.carries(reply), localBack.carries(reply), blueBack.drops(reply))
 
@@ -81,28 +82,28 @@ func letsNoFragmentSlipPast(n *network) {
 	var passing, barred []probe
 	for _, try := range []struct {
 		service
-		packet
+		outside.Packet
 	}{{red, web}, {red6, web6}, {line, web}, {line, web6}} {
-		first, later := try.sized(1004), try.sized(1004)
-		if try.packet.to.Is6() {
-			first = try.sized(1008)
+		first, later := try.Sized(1004), try.Sized(1004)
+		if try.Packet.To.Is6() {
+			first = try.Sized(1008)
 		}
-		first.more, later.offset = true, 2000
-		passing = append(passing, try.carries(first.frame()), try.carries(later.frame()))
-		first.toPort = 23
-		barred = append(barred, try.drops(first.frame()))
+		first.More, later.Offset = true, 2000
+		passing = append(passing, try.carries(first.Frame()), try.carries(later.Frame()))
+		first.ToPort = 23
+		barred = append(barred, try.drops(first.Frame()))
 		// This one ends within TCP's header, after the ports.
-		first.protocol, first.size = tcp, 20+16
-		if try.packet.to.Is6() {
-			first.size = 48 + 16
+		first.Protocol, first.Size = outside.TCP, 20+16
+		if try.Packet.To.Is6() {
+			first.Size = 48 + 16
 		}
-		barred = append(barred, try.drops(first.frame()))
+		barred = append(barred, try.drops(first.Frame()))
 	}
 	// Here options come first, which say that they are 2 kB long, and that UDP follows.
 	const options = 60
-	hiding := web6.sized(1008)
-	hiding.more, hiding.protocol, hiding.fromPort = true, options, udp<<8|0xff
-	barred = append(barred, red6.drops(hiding.frame()), line.drops(hiding.frame()))
+	hiding := web6.Sized(1008)
+	hiding.More, hiding.Protocol, hiding.FromPort = true, options, outside.UDP<<8|0xff
+	barred = append(barred, red6.drops(hiding.Frame()), line.drops(hiding.Frame()))
 	deny := []string{pass}
 	for _, protocol := range []string{"udp", "udp6", "tcp", "tcp6"} {
 		deny = append(deny, fmt.Sprintf("priority=9,%s,tp_dst=23,actions=drop", protocol))
@@ -115,7 +116,7 @@ func letsNoFragmentSlipPast(n *network) {
 	fw.Waypoint.Filter.Fragments = false
 	defer func() { fw.Waypoint.Filter.Fragments = true }()
 	n.apply()
-	n.expect(append(dropped(slices.Concat(passing, barred)...), red.carries(web.frame()))...)
+	n.expect(append(dropped(slices.Concat(passing, barred)...), red.carries(web.Frame()))...)
 }
 
 func dropsWhatAFilterSpoils(n *network) {
@@ -123,7 +124,7 @@ func dropsWhatAFilterSpoils(n *network) {
 	translated.translated = true
 	n.add(red, blue, translated)
 	n.apply()
-	n.expect(red.carries(web.frame()), blue.carries(web.frame()))
+	n.expect(red.carries(web.Frame()), blue.carries(web.Frame()))
 	var blues pipeline.Ticket
 	for visit, ticket := range n.switches["fw"].Tickets.Held {
 		if visit.Service == blue.number {
@@ -131,21 +132,21 @@ func dropsWhatAFilterSpoils(n *network) {
 		}
 	}
 	n.operate("fw", "filter", fmt.Sprintf("actions=set_field:%d->pkt_mark,in_port", uint32(blues.Step)<<16|uint32(blues.Zone)))
-	n.expect(red.drops(web.frame()), blue.carries(web.frame()))
+	n.expect(red.drops(web.Frame()), blue.carries(web.Frame()))
 
 	n.operate("fw", "filter", "ip,actions=set_field:10.3.0.2->nw_dst,in_port", "ipv6,actions=set_field:fd03::2->ipv6_dst,in_port")
-	moved := translated.carries(to("fd03::2", 443).frame())
-	moved.frame = translated.drops(web6.frame()).frame
-	n.expect(red.drops(web.frame()), moved)
+	moved := translated.carries(outside.To("fd03::2", 443).Frame())
+	moved.frame = translated.drops(web6.Frame()).frame
+	n.expect(red.drops(web.Frame()), moved)
 
 	n.operate("fw", "filter")
-	n.expect(red.drops(web.frame()), blue.drops(web.frame()))
+	n.expect(red.drops(web.Frame()), blue.drops(web.Frame()))
 	n.operate("fw", "filter", pass)
 	// The ingress filter sees the port and the tag, and blue's port has none.
 	n.operate("a", "filter", fmt.Sprintf("in_port=%d,dl_vlan=100,ip,nw_src=10.1.0.0/24,actions=in_port", screenPort))
 	spoofed := web
 	spoofed.from = web.to
-	n.expect(red.carries(web.frame()), red.drops(spoofed.frame()), blue.carries(spoofed.frame()))
+	n.expect(red.carries(web.Frame()), red.drops(spoofed.Frame()), blue.carries(spoofed.Frame()))
 }
 
 // crossesAnAppliance has a Linux bridge for one. It snoops multicast, as by default, but learns no addresses: both directions
@@ -159,7 +160,7 @@ func crossesAnAppliance(n *network) {
 	n.apply()
 	vlans := map[uint16]bool{}
 	n.divert("fw.to", func(f frame) {
-		if _, numbered := f.number(); numbered {
+		if _, numbered := f.Number(); numbered {
 			vlans[be.Uint16(f[14:])&0xfff] = true
 		}
 	})
@@ -171,7 +172,7 @@ func crossesAnAppliance(n *network) {
 		"link set dev fw.to type bridge_slave learning off",
 	}))
 	defer func() { n.check(ip(n.outside.Space, []string{"link delete dev wall"})) }()
-	n.expect(append(everyKind(), lineBack.carries(web.reply().frame().addressed(senderMAC, gatewayMAC)))...)
+	n.expect(append(everyKind(), lineBack.carries(web.Reply().Frame().Addressed(outside.SenderMAC, outside.GatewayMAC)))...)
 	n.divert("fw.to", func(frame) {})
 	if len(vlans) != 4 {
 		n.Errorf("four tenants had the VLANs %v at the appliance", vlans)
@@ -183,13 +184,13 @@ func handsOverOnce(n *network) {
 	onward := service{number: 8, from: end{"e.uplink", 0}, to: end{"e.blue", 0}, prefix: red.prefix, way: "e"}
 	n.add(through, onward)
 	n.apply()
-	n.expect(through.drops(web.frame()))
+	n.expect(through.drops(web.Frame()))
 	handOver := fmt.Sprintf("in_port=%d,actions=output:%d", uplinkPort, handoverPort)
 	n.operate("a", "br0", handOver)
 	n.operate("e", "br0", handOver, fmt.Sprintf("in_port=%d,actions=in_port,output:%d", handoverPort, uplinkPort))
 	defer n.operate("a", "br0")
 	defer n.operate("e", "br0")
-	n.expect(through.carries(web.frame()), onward.carries(web.frame()))
+	n.expect(through.carries(web.Frame()), onward.carries(web.Frame()))
 }
 
 func carriesTheOperatorsTraffic(n *network) {
@@ -203,9 +204,9 @@ func carriesTheOperatorsTraffic(n *network) {
 	n.operate("x", "br0", join(uplinkPort, linkTwin)...)
 	defer n.operate("a", "br0")
 	defer n.operate("x", "br0")
-	f, own := web.frame(), web.frame().tagged(sharedVLAN)
+	f, own := web.Frame(), web.Frame().Tagged(sharedVLAN)
 	n.expect(probe{"a.shared", own, "x.uplink", own}, probe{"x.uplink", own, "a.shared", own}, tenant.carries(f),
-		probe{from: "a.shared", frame: f}, probe{from: "a.shared", frame: f.tagged(302)}, probe{from: "x.uplink", frame: f}, probe{from: "x.uplink", frame: f.tagged(301)})
+		probe{from: "a.shared", frame: f}, probe{from: "a.shared", frame: f.Tagged(302)}, probe{from: "x.uplink", frame: f}, probe{from: "x.uplink", frame: f.Tagged(301)})
 
 	// Cairn's frames do not cross a twin, and those of a link that is shut do not fall to it.
 	a, x := n.switches["a"], n.switches["x"]
@@ -215,10 +216,10 @@ func carriesTheOperatorsTraffic(n *network) {
 	x.alter("a", func(l *pipeline.Link) { l.Admit = nil })
 	defer func() { x.Links[port] = open }()
 	n.apply()
-	lldp, labelled := ethernet(0x88cc, payload(60)).addressed(pipeline.LinkFrameAddress, senderMAC), ethernet(openflow.TypeMPLS, append(words(1, 0x0140), f[14:]...))
-	hello := ethernet(pipeline.LinkFrameType, payload(60)).addressed(pipeline.LinkFrameAddress, senderMAC)
+	lldp, labelled := outside.Ethernet(0x88cc, outside.Payload(60)).Addressed(pipeline.LinkFrameAddress, outside.SenderMAC), outside.Ethernet(openflow.TypeMPLS, append(outside.Words(1, 0x0140), f[14:]...))
+	hello := outside.Ethernet(pipeline.LinkFrameType, outside.Payload(60)).Addressed(pipeline.LinkFrameAddress, outside.SenderMAC)
 	n.expect(probe{"a.uplink", lldp, "x.uplink", lldp}, probe{"x.uplink", labelled, "a.uplink", labelled}, tenant.drops(f),
-		probe{from: "a.uplink", frame: hello}, probe{from: "x.uplink", frame: labelled.addressed([6]byte{pipeline.Mark}, a.Links[port].Admit[0])})
+		probe{from: "a.uplink", frame: hello}, probe{from: "x.uplink", frame: labelled.Addressed([6]byte{pipeline.Mark}, a.Links[port].Admit[0])})
 	if len(x.frames) > 0 {
 		n.Error("a frame from a twin reached the far agent")
 	}
