@@ -1,12 +1,13 @@
-// Package fleet gives each switch of a testbed an agent, which runs in this process.
+// Package fleet gives each switch of a testbed Cairn's bridges and an agent.
 package fleet
 
 import (
 	"cmp"
 	"context"
 	"errors"
-	"log/slog"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/cairn-sdn/cairn/agent/ovs"
 	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
@@ -15,67 +16,101 @@ import (
 // Options describes a fleet.
 type Options struct {
 	testbed.Options
-	// BFD and ReportOnly go to every agent.
-	BFD        time.Duration
-	ReportOnly bool
+	// BFD goes to every agent.
+	BFD time.Duration
+	// Reporting lists the switches whose agents only report. Their ports stay in the operator's bridge.
+	Reporting []string
 	// NoFilter leaves PassAll out.
 	NoFilter bool
+	// Program is the path of cairn-agent. Without it the agents run in this process.
+	Program string
 }
 
-// PassAll is the filter that every waypoint starts with, unless Options.NoFilter is set.
+// PassAll is the waypoint's filter that every switch starts with, unless Options.NoFilter is set.
 const PassAll = "priority=0,actions=in_port"
 
 // Fleet is a running network. One goroutine at a time may change it.
 type Fleet struct {
 	*testbed.Testbed
-	// ReportOnly is for the agents that are started from now on.
-	ReportOnly bool
-
-	bfd      time.Duration
-	noFilter bool
-	agents   map[string]func() error
+	options Options
+	agents  map[string]running
 }
 
-// New builds a fleet, and returns once every link is certified as usable.
+// New builds a fleet, whose links and hosts are adopted, and returns once every link is certified as usable.
 func New(ctx context.Context, o Options) (*Fleet, error) {
 	bed, err := testbed.New(ctx, o.Options)
 	if err != nil {
 		return nil, err
 	}
-	f := &Fleet{bed, o.ReportOnly, o.BFD, o.NoFilter, map[string]func() error{}}
-	for sw := range f.Bridges {
-		err = cmp.Or(err, f.StartAgent(sw))
-	}
-	if err == nil {
-		err = f.AwaitLinks(ctx)
-	}
-	if err != nil {
+	f := &Fleet{bed, o, map[string]running{}}
+	if err := f.start(ctx); err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
 	return f, nil
 }
 
-// StartAgent starts a switch's agent again after StopAgent.
-func (f *Fleet) StartAgent(sw string) error {
-	file, err := f.OpenLog("agent-" + sw)
-	if err != nil {
+func (f *Fleet) start(ctx context.Context) error {
+	var group errgroup.Group
+	for sw, b := range f.Bridges {
+		if !f.reports(sw) {
+			group.Go(func() error {
+				return cmp.Or(b.CableFilters(ctx, ovs.FilterCables[:]), f.Adopt(ctx, sw, f.Planned(sw)), f.addFilter(ctx, sw))
+			})
+		}
+	}
+	if err := group.Wait(); err != nil {
 		return err
 	}
-	c := ovs.Config{
-		Agent: f.AgentConfig(sw), Socket: f.Bridges[sw].Socket(), ReportOnly: f.ReportOnly, BFD: f.bfd,
-		Log: slog.New(slog.NewTextHandler(file, &slog.HandlerOptions{Level: slog.LevelDebug})),
+	for sw := range f.Bridges {
+		if err := f.StartAgent(sw); err != nil {
+			return err
+		}
 	}
-	f.agents[sw] = testbed.Background(func(ctx context.Context) error { return ovs.Run(ctx, c) })
-	return nil
+	return f.AwaitLinks(ctx)
 }
 
-// StopAgent stops a switch's agent, as an interrupt would.
-func (f *Fleet) StopAgent(sw string) error { return f.agents[sw]() }
+// Planned returns the uses of a switch's links, and of its host's port.
+func (f *Fleet) Planned(sw string) map[string]ovs.Use {
+	uses := map[string]ovs.Use{}
+	for _, l := range f.Network.Links {
+		for _, end := range l.Ends() {
+			if end.Switch == sw {
+				uses[end.Name] = ovs.Use{Role: ovs.Link}
+			}
+		}
+	}
+	if f.Hosts[sw] != nil {
+		uses[testbed.HostPort] = ovs.Use{Role: ovs.Tenant}
+	}
+	return uses
+}
+
+// Switch returns what the commands of a switch's administrator work on.
+func (f *Fleet) Switch(sw string) ovs.Switch {
+	return ovs.Config{Socket: f.Bridges[sw].Socket()}.Switch()
+}
+
+// Adopt hands ports to Cairn.
+func (f *Fleet) Adopt(ctx context.Context, sw string, uses map[string]ovs.Use) error {
+	return cmp.Or(f.Switch(sw).AdoptAll(ctx, uses), f.Bridges[sw].DeepenQueues())
+}
+
+func (f *Fleet) addFilter(ctx context.Context, sw string) error {
+	if f.options.NoFilter || f.reports(sw) {
+		return nil
+	}
+	return f.Bridges[sw].Reload(ctx, ovs.WaypointBridge, PassAll)
+}
+
+// Reboot starts a daemon that has crashed, with only the filter that the switch started with.
+func (f *Fleet) Reboot(ctx context.Context, sw string) error {
+	return cmp.Or(f.Bridges[sw].Boot(ctx), f.addFilter(ctx, sw))
+}
 
 // Close stops and removes everything but the logs.
 func (f *Fleet) Close() (err error) {
-	for _, stop := range f.agents {
-		err = errors.Join(err, stop())
+	for sw := range f.agents {
+		err = errors.Join(err, f.StopAgent(sw))
 	}
 	return errors.Join(err, f.Testbed.Close())
 }

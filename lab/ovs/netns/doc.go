@@ -20,6 +20,9 @@ func (s *Space) Path() string { return fmt.Sprintf("/proc/%d/fd/%d", os.Getpid()
 // Close lets go of the namespace.
 func (s *Space) Close() error { return s.file.Close() }
 
+// Start is [StartHere] in the namespace.
+func (s *Space) Start(cmd *exec.Cmd) error { return s.Do(func() error { return StartHere(cmd) }) }
+
 // Run runs a program in the namespace to its end, and returns what it printed.
 func (s *Space) Run(cmd *exec.Cmd) (string, error) {
 	var out bytes.Buffer

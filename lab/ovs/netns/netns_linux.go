@@ -25,10 +25,10 @@ func New() (s *Space, err error) {
 // Do calls f inside the namespace. The sockets that f itself opens stay there.
 func (s *Space) Do(f func() error) error { return visit(func() error { return enter(s.file) }, f) }
 
-// Start starts a program in the namespace. It dies with this process, and Ctrl-C does not reach it.
-func (s *Space) Start(cmd *exec.Cmd) error {
+// StartHere starts a program that dies with this process, and that Ctrl-C does not reach.
+func StartHere(cmd *exec.Cmd) error {
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
-	return s.Do(cmd.Start)
+	return cmd.Start()
 }
 
 func enter(space *os.File) error { return unix.Setns(int(space.Fd()), unix.CLONE_NEWNET) }

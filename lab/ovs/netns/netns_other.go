@@ -16,8 +16,8 @@ func New() (*Space, error) { return nil, errNotLinux }
 // Do fails.
 func (*Space) Do(func() error) error { return errNotLinux }
 
-// Start fails.
-func (*Space) Start(*exec.Cmd) error { return errNotLinux }
+// StartHere fails.
+func StartHere(*exec.Cmd) error { return errNotLinux }
 
 // DeepenQueues fails.
 func DeepenQueues(*os.Process, int) error { return errNotLinux }

@@ -48,6 +48,9 @@ const userspace = "netdev"
 // Datapath returns the type of the bridges' datapath. It is the one in user space, unless CAIRN_DATAPATH=system asks for the kernel's.
 func Datapath() string { return cmp.Or(os.Getenv("CAIRN_DATAPATH"), userspace) }
 
+// InUserSpace reports whether the daemon forwards the packets itself.
+func InUserSpace() bool { return Datapath() == userspace }
+
 // portQueue is the room for the frames that wait at a port. A bridge in user space forwards nothing while it waits for
 // a core, the disk or a lock in the kernel. The default of 208 KiB holds half a second of the lab's traffic, and this over ten.
 const portQueue = 16 << 20
@@ -159,7 +162,7 @@ func (b *Bridge) Socket() string { return filepath.Join(b.dir, "br0.mgmt") }
 // Boot starts the forwarding daemon, with the configured ports and no flows, and waits for it.
 func (b *Bridge) Boot(ctx context.Context) (err error) {
 	line := "ovs-vswitchd"
-	if Datapath() == userspace {
+	if InUserSpace() {
 		line += " --disable-system"
 	}
 	if b.forwarder, err = b.daemon(line); err != nil {
@@ -173,8 +176,11 @@ func (b *Bridge) Change(ctx context.Context, change string) error {
 	if err := b.Configure(ctx, "%s", change); err != nil {
 		return err
 	}
-	return netns.DeepenQueues(b.forwarder.Process, portQueue)
+	return b.DeepenQueues()
 }
+
+// DeepenQueues gives their queues to the ports that another program has added.
+func (b *Bridge) DeepenQueues() error { return netns.DeepenQueues(b.forwarder.Process, portQueue) }
 
 // Pause stops the forwarding daemon, as a busy machine might, and returns the function that lets it go on.
 func (b *Bridge) Pause() (resume func() error, err error) {

@@ -18,7 +18,7 @@ func (b *Bridge) RestartDatabase() (err error) {
 
 // CableFilters makes the veth pairs that lead to the filters' bridges, if the datapath is the kernel's.
 func (b *Bridge) CableFilters(ctx context.Context, pairs [][2]string) (err error) {
-	if Datapath() == userspace {
+	if InUserSpace() {
 		return nil
 	}
 	for _, pair := range pairs {

@@ -13,6 +13,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/ovs/netns"
+	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
 )
 
 // hostPorts lead to Linux hosts, which have only their addresses.
@@ -27,7 +28,7 @@ func (n *network) startHost(port string) *netns.Space {
 		"link set dev " + port + " name eth0 mtu 1500 up",
 		"address add 10.3.0." + hostPorts[port] + "/24 dev eth0", "address add fd03::" + hostPorts[port] + "/64 dev eth0 nodad",
 	}))
-	if inUserSpace() { // There a bridge does not do the work that a host leaves to its card.
+	if testbed.InUserSpace() { // There a bridge does not do the work that a host leaves to its card.
 		_, err := space.Run(exec.Command("ethtool", "-K", "eth0", "tx", "off"))
 		n.check(err)
 	}
@@ -99,7 +100,7 @@ func joinsTwoHosts(n *network) {
 	n.operate("fw", "filter", tracking...)
 	n.apply()
 	a, e := n.startHost("a.host"), n.startHost("e.host")
-	if !inUserSpace() { // No card can segment a packet that has Cairn's headers.
+	if !testbed.InUserSpace() { // No card can segment a packet that has Cairn's headers.
 		n.each(func(s *node) (err error) {
 			for _, port := range s.linksTo("") {
 				err = cmp.Or(err, s.Exec(n.Context(), "ethtool -K %s tx off", port))

@@ -146,7 +146,7 @@ func (s *node) patch(name, bridge string, farNumber int) openflow.PortNumber {
 
 // filter joins Cairn's bridge to the filters'. See [pipeline.Filter] for why the kernel's datapath needs a cable.
 func (s *node) filter(name string, farNumber int, veth func(*netns.Space, string, *netns.Space, string)) pipeline.Filter {
-	if inUserSpace() {
+	if testbed.InUserSpace() {
 		return pipeline.Filter{Port: s.patch(name, "filter", farNumber), Fragments: true}
 	}
 	veth(s.Space, name, s.Space, name+"-far")
@@ -287,7 +287,7 @@ func (s *node) plug(t *testing.T) (err error) {
 	if err := s.Change(t.Context(), strings.Join(s.vsctl, " -- ")); err != nil {
 		return err
 	}
-	if inUserSpace() {
+	if testbed.InUserSpace() {
 		for _, version := range []string{"v4", "v6"} {
 			if _, err := s.Ask(t.Context(), "dpctl/ipf-set-disabled "+version); err != nil {
 				return err
@@ -308,8 +308,6 @@ func (s *node) plug(t *testing.T) (err error) {
 	}
 	return nil
 }
-
-func inUserSpace() bool { return testbed.Datapath() == "netdev" }
 
 // compile returns the switch's program. It gives out tickets as an agent would.
 func (s *node) compile() (p pipeline.Program, err error) {

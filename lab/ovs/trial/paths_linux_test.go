@@ -123,7 +123,7 @@ func sharesLoadByFlow(n *network) {
 		return []int{counts[0] + n.sentBy(at, links[0]), counts[1] + n.sentBy(at, links[1])}
 	}
 	flows := func(s service, p outside.Packet) (probes []probe) {
-		p.Protocol = tcp // In user space the hash leaves out UDP's ports.
+		p.Protocol = outside.TCP // In user space the hash leaves out UDP's ports.
 		for p.FromPort = 1000; p.FromPort < 1064; p.FromPort++ {
 			probes = append(probes, s.carries(p.Frame()))
 		}

@@ -145,7 +145,7 @@ func dropsWhatAFilterSpoils(n *network) {
 	// The ingress filter sees the port and the tag, and blue's port has none.
 	n.operate("a", "filter", fmt.Sprintf("in_port=%d,dl_vlan=100,ip,nw_src=10.1.0.0/24,actions=in_port", screenPort))
 	spoofed := web
-	spoofed.from = web.to
+	spoofed.From = web.To
 	n.expect(red.carries(web.Frame()), red.drops(spoofed.Frame()), blue.carries(spoofed.Frame()))
 }
 

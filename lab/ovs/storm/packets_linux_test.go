@@ -1,0 +1,98 @@
+package storm
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"github.com/cairn-sdn/cairn/lab/ovs/outside"
+	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
+)
+
+// The UDP ports that the filters tell apart. Packets for tracked open a connection, and those from it need one.
+const open, tracked, barred, barredByAppliance, barredByIDS = 443, 53, 23, 25, 26
+
+const vlanMask, noCircuit = 0xfff, 0xffff
+
+type datagram struct {
+	outside.Packet
+	sender string
+	// tags may have a priority alone.
+	tags []uint16
+	// spoofed says that no ingress filter passes its source address.
+	spoofed bool
+	sent    time.Time
+}
+
+func (d *datagram) String() string {
+	return fmt.Sprintf("sent at %s by %s with tags %v, %v:%d to %v:%d, offset %d, more %t",
+		d.sent.Format(clock), d.sender, d.tags, d.From, d.FromPort, d.To, d.ToPort, d.Offset, d.More)
+}
+
+// circuit returns the end that may take the datagram. One with no port takes any tag, and none a tag with only a priority.
+func (d *datagram) circuit() end {
+	e := end{port: d.sender}
+	if len(d.tags) > 0 && !e.handsOver() {
+		if e.vlan = d.tags[0] & vlanMask; e.vlan == 0 {
+			e.vlan = noCircuit
+		}
+	}
+	return e
+}
+
+func (d *datagram) frame() outside.Frame {
+	f := d.Frame()
+	for i := range d.tags {
+		f = f.TaggedAs(outside.Dot1Q, d.tags[len(d.tags)-1-i])
+	}
+	return f
+}
+
+func host(network netip.Addr, last byte) netip.Addr {
+	raw := network.AsSlice()
+	raw[len(raw)-1] = last
+	address, _ := netip.AddrFromSlice(raw)
+	return address
+}
+
+// draw starts from some service's packet, and may then change its port, tags or subnet, so that another service or none must take it.
+func (t terms) draw(dice *rand.Rand) *datagram {
+	const priority5 = 5 << 13
+	like := pick(dice, t.services...)
+	d := &datagram{sender: like.from.port, spoofed: dice.IntN(8) == 0}
+	if dice.IntN(10) == 0 {
+		d.sender = like.from.sw() + "." + pick(dice, senders(like.from.sw())...)
+	}
+	if like.from.vlan != 0 {
+		d.tags = []uint16{like.from.vlan | pick[uint16](dice, 0, 0, priority5)}
+	}
+	for len(d.tags) < 3 && dice.IntN(10) == 0 {
+		d.tags = append(d.tags, pick[uint16](dice, 0, priority5, 7, 100, 200, 300))
+	}
+
+	to, answers := like.prefix.Addr(), like.from.sw() == "e"
+	if like.prefix.Bits() == 16 {
+		to = netip.AddrFrom4([4]byte{10, 2, byte(dice.IntN(3))})
+	}
+	d.Packet = outside.To(host(to, 2).String(), pick[uint16](dice, open, open, open, tracked, tracked, barred, barredByAppliance, barredByIDS))
+	if answers {
+		d.From = outside.To(map[bool]string{true: "10.2.0.2", false: "fd02::2"}[to.Is4()], 0).To
+	}
+	if d.ToPort == tracked && answers {
+		d.FromPort, d.ToPort = tracked, pick(dice, like.to, pick(dice, t.services...).from).caller()
+	} else if d.ToPort == tracked {
+		d.FromPort = d.circuit().caller()
+	}
+	if d.spoofed {
+		d.From = host(d.From, 77)
+	}
+
+	// The kernel's ct would join the fragments of different datagrams, since all have one identifier.
+	if dice.IntN(12) == 0 && (testbed.InUserSpace() || d.ToPort != tracked && d.FromPort != tracked) {
+		d.Size = map[bool]int{true: 20, false: 48}[to.Is4()] + 1280
+		d.Offset = pick[uint16](dice, 0, 0, 1280)
+		d.More = d.Offset == 0 || dice.IntN(2) == 0
+	}
+	return d
+}
