@@ -209,7 +209,7 @@ func TestStormLeaksNothing(t *testing.T) {
 				}
 				t.Fatalf("%d findings, the last at %s, after:\n%s", len(leaks), leaks[len(leaks)-1].seen.Format(clock), s.story(leaks[0].seen))
 			}
-			if s.tally["lies told"] = int(s.Acts()["rules"]); s.liars != nil && s.tally["lies told"] == 0 {
+			if s.tally["lies told"] = int(s.Acts()[string(workload.BadRoute)+"/rule"]); s.liars != nil && s.tally["lies told"] == 0 {
 				t.Errorf("the liars pushed no rule: %v", s.Acts())
 			}
 		})
