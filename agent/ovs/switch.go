@@ -2,11 +2,13 @@ package ovs
 
 import (
 	"cmp"
+	"net"
 	"path/filepath"
 	"strings"
 
 	"github.com/cairn-sdn/cairn/agent/internal/layout"
 	"github.com/cairn-sdn/cairn/agent/internal/ovsdb"
+	"github.com/cairn-sdn/cairn/internal/switches/pipeline"
 )
 
 // The names of the bridges that the agent makes, and of the port that it gives the operator's.
@@ -42,6 +44,12 @@ const (
 
 // TwinName returns the name of the port that stands in for a shared one in the operator's bridge.
 func TwinName(port string) string { return layout.TwinName(port) }
+
+// SourceAtFilter returns the Ethernet address from which a port's IP packets come in the ingress filter. The hand-over's name is empty.
+func SourceAtFilter(port string) net.HardwareAddr {
+	address := pipeline.SourceAtFilter(port)
+	return address[:]
+}
 
 // Switch returns the switch that Socket and Database name.
 func (c Config) Switch() Switch {

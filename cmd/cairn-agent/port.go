@@ -129,6 +129,8 @@ type portJSON struct {
 	Shared   []segment.VLAN `json:"shared"`
 	// Twin is the name of its twin, if it has one.
 	Twin string `json:"twin"`
+	// Source is the address by which the ingress filter knows a tenant's port.
+	Source string `json:"filter_source"`
 	// Number is 0 while the bridge lacks the very port that was adopted.
 	Number uint32 `json:"number"`
 }
@@ -137,6 +139,9 @@ func describePort(name string, use ovs.Use) portJSON {
 	p := portJSON{Name: name, Role: use.Role, Filtered: use.Filtered, Shared: append([]segment.VLAN{}, use.Shared...)}
 	if use.Twin || len(use.Shared) > 0 {
 		p.Twin = ovs.TwinName(name)
+	}
+	if use.Role == ovs.Tenant {
+		p.Source = ovs.SourceAtFilter(name).String()
 	}
 	return p
 }
@@ -156,7 +161,7 @@ func listCommand(path *string) *cobra.Command {
 			ports = append(ports, p)
 		}
 		if *asJSON {
-			return printJSON(cmd.OutOrStdout(), map[string]any{"ports": ports, "hand_over_filtered": found.HandoverFiltered})
+			return printJSON(cmd.OutOrStdout(), map[string]any{"ports": ports, "hand_over_filtered": found.HandoverFiltered, "hand_over_filter_source": ovs.SourceAtFilter("").String()})
 		}
 		return printPorts(cmd.OutOrStdout(), ports, found.HandoverFiltered, true)
 	})
@@ -179,16 +184,16 @@ func printPorts(w io.Writer, ports []portJSON, handoverFiltered, numbers bool) e
 		fmt.Fprintln(table, strings.Join(cells, "\t"))
 	}
 	yes := map[bool]string{true: "yes", false: "no"}
-	row("PORT", "ROLE", "FILTERED", "TWIN", "SHARED VLANS", "NUMBER")
+	row("PORT", "ROLE", "FILTERED", "SOURCE IN FILTER", "TWIN", "SHARED VLANS", "NUMBER")
 	for _, p := range ports {
 		number := "missing: adopt it again"
 		if p.Number != 0 {
 			number = fmt.Sprint(p.Number)
 		}
 		shared := strings.Join(strings.Fields(strings.Trim(fmt.Sprint(p.Shared), "[]")), ",")
-		row(p.Name, string(p.Role), yes[p.Filtered], cmp.Or(p.Twin, "-"), cmp.Or(shared, "-"), number)
+		row(p.Name, string(p.Role), yes[p.Filtered], cmp.Or(p.Source, "-"), cmp.Or(p.Twin, "-"), cmp.Or(shared, "-"), number)
 	}
-	row(ovs.HandoverPort, "hand-over", yes[handoverFiltered], "-", "-", "-")
+	row(ovs.HandoverPort, "hand-over", yes[handoverFiltered], ovs.SourceAtFilter("").String(), "-", "-", "-")
 	return table.Flush()
 }
 

@@ -3,6 +3,7 @@ package bridge
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"net"
@@ -17,6 +18,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/cairn-sdn/cairn/agent"
 	"github.com/cairn-sdn/cairn/agent/internal/layout"
@@ -99,9 +101,28 @@ func (s *lone) plug(name string) {
 		if name == sender {
 			line = strings.ReplaceAll(line, "10.0.0.", "10.1.0.")
 		}
-		words := strings.Fields(line)
-		must.Get(host.Run(exec.Command(words[0], words[1:]...)))
+		s.onHost(name, line)
 	}
+}
+
+func (s *lone) onHost(name, line string) {
+	words := strings.Fields(line)
+	must.Get(s.hosts[name].Run(exec.Command(words[0], words[1:]...)))
+}
+
+// inject has a host send a frame, given in hex.
+func (s *lone) inject(host, frame string) {
+	must.Pass(s, s.hosts[host].Do(func() error {
+		device, err := net.InterfaceByName("eth0")
+		if err != nil {
+			return err
+		}
+		fd, err := unix.Socket(unix.AF_PACKET, unix.SOCK_RAW, 0)
+		if err != nil {
+			return err
+		}
+		return errors.Join(unix.Sendto(fd, must.Get(hex.DecodeString(frame)), 0, &unix.SockaddrLinklayer{Ifindex: device.Index}), unix.Close(fd))
+	}))
 }
 
 const sender = "sender"

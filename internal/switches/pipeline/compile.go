@@ -77,7 +77,7 @@ func (c *Compiler) Base() Program {
 }
 
 // fixedFlows are the same at every switch.
-var fixedFlows = slices.Concat(twinFlows(), inspectFlows(), untaggedFlows(), readFlows(), codeFlows(), deadEndFlows())
+var fixedFlows = slices.Concat(twinFlows(), inspectFlows(), untaggedFlows(), freshFlows(), readFlows(), codeFlows(), deadEndFlows())
 
 // checkPorts makes sure that no frame can be taken in two roles.
 func (sw *Switch) checkPorts() (err error) {

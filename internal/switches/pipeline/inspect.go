@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"crypto/sha256"
 	"errors"
 	"slices"
 
@@ -19,8 +20,18 @@ var (
 	markedEntropy = openflow.MarkBits.Run(16+stepBits, entropyBits)
 )
 
-// setOwnSource gives the source address to the frames that Cairn makes for IP packets.
-var setOwnSource = openflow.SetField(openflow.Exactly(openflow.EthSrc, [6]byte{0x02, 0xca, 0x12}))
+// ownVendor is the first half of the source address of the frames that Cairn makes for IP packets.
+const ownVendor = 0x02ca12
+
+// SourceAtFilter returns the source address with which a port's IP packets reach the ingress filter. That has one port for them
+// all, and knows theirs by this. It depends on the name alone, which is empty for the hand-over.
+func SourceAtFilter(port string) [6]byte {
+	sum := sha256.Sum256([]byte(port))
+	return [6]byte(append([]byte{0x02}, sum[:5]...))
+}
+
+// setOwnSource gives them that address.
+var setOwnSource = openflow.SetField(openflow.Exactly(openflow.EthSrc, [3]uint16{ownVendor >> 8, ownVendor & 0xff << 8}))
 
 // stop is a place to which a rule sends its packets, to have them back.
 type stop struct {

@@ -312,7 +312,7 @@ func BenchmarkRepair(b *testing.B) {
 }
 
 func TestTheManualNamesEveryStage(t *testing.T) {
-	page := string(must.Get(os.ReadFile("../../../journal/pipeline-manual-draft.md")))
+	page := string(must.Get(os.ReadFile("../../../docs/reference/pipeline.md")))
 	for table, s := range Stages {
 		if row := fmt.Sprintf("| %d | %s | %s |", table, s.Name, s.Job); !strings.Contains(page, row) {
 			t.Errorf("the manual needs the row %s", row)

@@ -95,7 +95,7 @@ func (c *Compiler) enter(ch *chain, r *segment.Rule) error {
 	circuit, prefix := tag.With(from(port.Number)), claim.Payload.Prefix
 	if prefix.IsValid() {
 		for piece := range c.claims.pieces(claim) {
-			ch.done = append(ch.done, Claim.permit(slices.Concat(circuit, openflow.BoundFor(piece)), takenAs.Load(uint64(prefix.Bits())), Start.next()))
+			ch.done = append(ch.done, Claim.permit(slices.Concat(circuit, openflow.BoundFor(piece)), takenAs.Load(uint64(prefix.Bits())), Fresh.next()))
 		}
 		ch.open = Start.permit(slices.Concat(circuit, openflow.BoundFor(prefix), match{takenAs.Is(uint64(prefix.Bits()))}))
 	} else {
@@ -109,11 +109,16 @@ func (c *Compiler) enter(ch *chain, r *segment.Rule) error {
 		if err = cmp.Or(err, shut); err != nil {
 			return err
 		}
-		s.back = append(s.back, tag...)
+		if s.back = append(s.back, tag...); prefix.IsValid() {
+			ch.do(openflow.SetField(openflow.Exactly(openflow.EthSrc, SourceAtFilter(claim.Circuit.Port))))
+		}
 		ch.visit(s.forIP(t, r.Payload, r.Screen))
 	}
 	if prefix.IsValid() {
-		ch.do(openflow.Retag(0)...)
+		// What a bridge has cached for a frame with one tag also takes a frame with two. Only the loss of its header rids that of both.
+		if ch.do(openflow.Retag(0)...); r.Send == nil || r.Filter != nil {
+			ch.do(openflow.Decap(openflow.NextHeader), openflow.Encap(openflow.Ethernet))
+		}
 	} else if isTag(claim.Circuit.VLAN) {
 		ch.do(openflow.PopVLAN())
 	}
@@ -222,6 +227,15 @@ func (c *Compiler) deliver(ch *chain, r *segment.Rule) error {
 	}
 	ch.do(leave(port.Number)...)
 	return nil
+}
+
+// freshFlows pass any frame but one that a service has delivered. A customer's LAN may flood that back to an ingress, for ever.
+func freshFlows() (flows []openflow.Flow) {
+	for _, other := range allBut(openflow.EthSrcBits.Run(24, 24), ownVendor) {
+		other.ID = openflow.EthSrc
+		flows = append(flows, Fresh.permit(match{other}, Start.next()))
+	}
+	return flows
 }
 
 // untaggedFlows keep a customer's own tag from naming another tenant's VLAN. A tag that the bridge has not parsed shows as the frame's type.

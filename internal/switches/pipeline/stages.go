@@ -19,6 +19,7 @@ const (
 	Choose
 	Backup
 	Send
+	Fresh
 )
 
 // Stages has the name and the job of every table, by its number.
@@ -35,6 +36,7 @@ var Stages = [...]struct{ Name, Job string }{
 	Choose:   {"Choose", "Picks a live link of the adjacency that has been read."},
 	Backup:   {"Backup", "Wraps a packet whose adjacency has no live link in the hops of a backup."},
 	Send:     {"Send", "Stamps a packet with the link's token, and sends it."},
+	Fresh:    {"Fresh", "Passes an IP packet from Claim to Start, unless a service has delivered it and a LAN has flooded it back."},
 }
 
 func (s Stage) String() string { return Stages[s].Name }
