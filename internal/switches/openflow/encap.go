@@ -35,6 +35,7 @@ type NSHField struct{ number, size uint8 }
 
 // The fields, but for the context. NSHPath has 24 bits.
 var (
+	NSHForm  = NSHField{2, 1}
 	NSHNext  = NSHField{3, 1}
 	NSHPath  = NSHField{4, 4}
 	NSHIndex = NSHField{5, 1}
@@ -42,6 +43,9 @@ var (
 
 // NSHContext returns one of the context's four words, from 0.
 func NSHContext(word int) NSHField { return NSHField{6 + uint8(word), 4} }
+
+// FixedContext is the [NSHForm] of a header whose context has four words. Open vSwitch prints a match on those only beside a match on this.
+const FixedContext = 1
 
 // The values of [NSHNext].
 const (

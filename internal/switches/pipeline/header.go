@@ -158,7 +158,8 @@ func bears(l segment.Leg, p segment.Payload) match {
 		next = openflow.NextIsIPv6
 	}
 	return match{
-		ofType(openflow.TypeNSH), openflow.NSHNext.Is(next), openflow.NSHPath.Is(nameOf(l) >> 8), openflow.NSHIndex.Is(nameOf(l) & 0xff),
+		ofType(openflow.TypeNSH), openflow.NSHForm.Is(openflow.FixedContext), openflow.NSHNext.Is(next),
+		openflow.NSHPath.Is(nameOf(l) >> 8), openflow.NSHIndex.Is(nameOf(l) & 0xff),
 		openflow.NSHContext(2).Has(uint32(l.Tag<<16), 0xffff0000), openflow.NSHContext(3).Is(uint32(l.Tag >> 16)),
 	}
 }
