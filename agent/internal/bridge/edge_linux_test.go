@@ -79,11 +79,15 @@ func TestASecondTagDoesNotOutlastAServiceWithinOneSwitch(t *testing.T) {
 	r.Ingress.VLAN = 500
 	r.Send, r.Deliver = nil, &segment.Delivery{Circuit: segment.Circuit{Port: "red"}, MAC: [6]byte(must.Get(net.ParseMAC(hostMAC)))}
 	s.decide(r)
-	for size, tags := range []string{"810001f4", "810001f4" + "81000007"} {
-		s.until(func() bool {
-			s.inject(sender, "060000000001060000000002"+tags+"0800"+datagram(size))
-			return to.has(size) // The host would drop one with a tag.
-		})
+	send := func(tags string, size int) { s.inject(sender, "060000000001060000000002"+tags+"0800"+datagram(size)) }
+	for size := 0; size < 20; size += 2 {
+		const one, two = "810001f4", "810001f4" + "81000007"
+		arrives := func(size int) { s.until(func() bool { send(one, size); return to.has(size) }) }
+		arrives(size)
+		send(two, size+1)
+		if arrives(100 + size); !to.has(size + 1) { // The host drops one that has a tag.
+			t.Fatal("a frame has kept its second tag")
+		}
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"strings"
 
 	"github.com/cairn-sdn/cairn/agent/internal/reconcile"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
@@ -11,8 +12,11 @@ import (
 	"github.com/cairn-sdn/cairn/internal/switches/pipeline"
 )
 
-// basePart names the flows of a switch that has no rules. It is the first to get room. Each other part has the key of its entry.
+// basePart names the flows that the whole switch needs. Those of some ports follow it, and then each entry's, under its key.
+// They get room in that order.
 const basePart = ""
+
+func partOf(ports []string) string { return strings.Join(append([]string{basePart}, ports...), "\x00") }
 
 // program keeps the wanted flows in step with the table and the ports, and compiles only what a change touches. It does no I/O.
 type program struct {
@@ -22,6 +26,8 @@ type program struct {
 	sw pipeline.Switch
 	// compiler has the claims and the ports of the last change that was more than a repair.
 	compiler *pipeline.Compiler
+	// parts has, by name, the ports of the parts that are no entry's.
+	parts map[string][]string
 	// refused has, by key, why a rule or a backup has no flows.
 	refused map[string]error
 	// needs counts the rules that have each.
@@ -76,19 +82,36 @@ func (p *program) update(u update, ports pipeline.Switch) (reissued bool, err er
 		stale = p.appendAffected(stale, replugged, overlap(r.claims, &table))
 	}
 	if replugged || r.members || u.Adjacencies != nil || !reflect.DeepEqual(was.Links, p.sw.Links) {
-		base, err := pipeline.Compile(p.sw)
-		if err != nil {
+		if err := p.compileBase(); err != nil {
 			p.compiler = nil
 			return reissued, err
 		}
-		p.wanted.Meters, p.wanted.Groups = base.Meters, base.Groups
-		p.wanted.Set(basePart, base.Flows)
 	}
 	slices.Sort(stale)
 	for _, key := range slices.Compact(stale) {
 		p.compile(key)
 	}
 	return reissued, nil
+}
+
+func (p *program) compileBase() error {
+	c, err := pipeline.NewCompiler(p.sw)
+	if err != nil {
+		return err
+	}
+	base, flows := c.Base(), map[string][]openflow.Flow{}
+	for name := range p.parts {
+		flows[name] = nil
+	}
+	p.wanted.Meters, p.wanted.Groups, p.parts = base.Meters, base.Groups, map[string][]string{}
+	for _, part := range c.Parts() {
+		name := partOf(part.Ports)
+		flows[name], p.parts[name] = append(flows[name], part.Flows...), part.Ports
+	}
+	for name, all := range flows {
+		p.wanted.Set(name, all)
+	}
+	return nil
 }
 
 // put replaces an entry, or removes it if the new one is zero.

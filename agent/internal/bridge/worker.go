@@ -62,10 +62,17 @@ func (w *worker) pass(ctx context.Context, s *session, first bool) (contested bo
 	w.complain(result, first)
 
 	lacking := s.reconciler.Lacking()
-	change := w.account(news, &here, lacking, first)
+	for part := range lacking {
+		for _, name := range w.program.parts[part] {
+			// A link is then reported shut, and a tenant's port dark.
+			delete(here.links, name)
+			here.present[name] = false
+		}
+	}
 	if lacking[basePart] {
 		here.links = nil
 	}
+	change := w.account(news, &here, lacking, first)
 	stall := vswitchd.Stall(s.reconciler.Len()+w.operator.count(), s.cache.Took())
 	// What is said of a filter holds for packets too only once the cache has followed its flows.
 	refiltered := s.filtered != [2]filterState{here.ingress, here.waypoint}
@@ -115,7 +122,7 @@ func (w *worker) account(news update, here *site, lacking map[string]bool, whole
 		return kind != 0 && kind != segment.PortDark
 	}
 	unlaid := maps.Clone(lacking)
-	delete(unlaid, basePart)
+	maps.DeleteFunc(unlaid, func(part string, _ bool) bool { _, is := p.parts[part]; return is })
 	for key, cause := range p.refused {
 		if r, _ := p.entries[key].item.(segment.Rule); !slices.ContainsFunc(needsOf(&r), faulty) {
 			unlaid[key] = true

@@ -64,11 +64,23 @@ func NewCompiler(sw Switch) (*Compiler, error) {
 	return c, nil
 }
 
+// Part is some of the flows of a switch that has no rules.
+type Part struct {
+	// Ports has the links, or the tenant's port, that need them. With none, the whole switch does.
+	Ports []string
+	Flows []openflow.Flow
+}
+
+// Parts returns the flows of [Compiler.Base].
+func (c *Compiler) Parts() []Part {
+	return slices.Concat([]Part{{Flows: slices.Concat(fixedFlows, c.patchFlows())}}, c.portParts(), c.adjacencyParts())
+}
+
 // Base returns the program of the switch with no rules and no backups.
 func (c *Compiler) Base() Program {
-	p := Program{
-		Groups: []openflow.Group{hashing()},
-		Flows:  slices.Concat(fixedFlows, c.portFlows(), c.adjacencyFlows()),
+	p := Program{Groups: []openflow.Group{hashing()}}
+	for _, part := range c.Parts() {
+		p.Flows = append(p.Flows, part.Flows...)
 	}
 	for _, name := range slices.Sorted(maps.Keys(c.sw.Links)) {
 		p.Meters = append(p.Meters, c.sw.Links[name].meter())

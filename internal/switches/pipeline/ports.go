@@ -126,14 +126,22 @@ func (p Port) flows() (flows []openflow.Flow) {
 
 const vlanBits = 12
 
-// portFlows are those that the adopted ports have, whatever the rules.
-func (c *Compiler) portFlows() (flows []openflow.Flow) {
+// portParts are the flows that the adopted ports have, whatever the rules.
+func (c *Compiler) portParts() (parts []Part) {
 	for _, name := range slices.Sorted(maps.Keys(c.sw.Links)) {
-		flows = append(flows, c.sw.Links[name].flows()...)
+		parts = append(parts, Part{[]string{name}, c.sw.Links[name].flows()})
 	}
-	filters := []openflow.PortNumber{c.sw.Waypoint.Filter.Port, c.sw.Handover.Screen.Port}
 	for _, name := range slices.Sorted(maps.Keys(c.sw.Ports)) {
-		flows, filters = append(flows, c.sw.Ports[name].flows()...), append(filters, c.sw.Ports[name].Screen.Port)
+		parts = append(parts, Part{[]string{name}, c.sw.Ports[name].flows()})
+	}
+	return parts
+}
+
+// patchFlows take packets from the hand-over, the appliance and the filters.
+func (c *Compiler) patchFlows() (flows []openflow.Flow) {
+	filters := []openflow.PortNumber{c.sw.Waypoint.Filter.Port, c.sw.Handover.Screen.Port}
+	for _, p := range c.sw.Ports {
+		filters = append(filters, p.Screen.Port)
 	}
 	if n := c.sw.Handover.Number; n != 0 {
 		flows = append(flows, Admit.permit(match{from(n), delivered.Is(0)}, openflow.ToGroup(hashGroup)))

@@ -72,8 +72,8 @@ func deadEndFlows() []openflow.Flow {
 	}
 }
 
-// adjacencyFlows choose among each adjacency's links.
-func (c *Compiler) adjacencyFlows() (flows []openflow.Flow) {
+// adjacencyParts choose among each adjacency's links.
+func (c *Compiler) adjacencyParts() (parts []Part) {
 	members := map[segment.Adjacency][]string{}
 	for _, m := range c.sw.Table.Members {
 		members[m.Adjacency] = m.Ports
@@ -83,22 +83,23 @@ func (c *Compiler) adjacencyFlows() (flows []openflow.Flow) {
 			continue
 		}
 		var links []Link
+		part := Part{Ports: slices.Sorted(slices.Values(c.sw.Adjacencies[a]))}
 		only, narrowed := members[a]
-		for _, name := range slices.Sorted(slices.Values(c.sw.Adjacencies[a])) {
+		for _, name := range part.Ports {
 			if l := c.sw.Links[name]; l.carries() && l.Health != Down && (!narrowed || slices.Contains(only, name)) {
 				links = append(links, l)
 			}
 		}
 		read := match{code.Is(codeOf(a)), lookingAhead.Is(0)}
 		if len(links) < 2 {
-			flows = append(flows, Choose.permit(read, choose(links)...))
-			continue
+			part.Flows = append(part.Flows, Choose.permit(read, choose(links)...))
 		}
-		for hash := range 1 << entropyBits {
-			flows = append(flows, Choose.permit(read.With(address{}.with(spread, uint64(hash)).field()), choose(preference(links, hash))...))
+		for hash := 0; len(links) >= 2 && hash < 1<<entropyBits; hash++ {
+			part.Flows = append(part.Flows, Choose.permit(read.With(address{}.with(spread, uint64(hash)).field()), choose(preference(links, hash))...))
 		}
+		parts = append(parts, part)
 	}
-	return flows
+	return parts
 }
 
 // preference orders parallel links for the flows with one hash. The flows of a link that fails are spread over the others.
