@@ -19,7 +19,7 @@ type (
 	Link = pb.LinkInfo
 	// Policy says that every route from one region to another must pass through a switch of some role.
 	Policy = pb.PolicyInfo
-	// Flow is an entry of a flow table.
+	// Flow is one of a switch's own or, if its Entry is set, something that Cairn has installed there or a condition of the switch.
 	Flow = pb.FlowInfo
 	// Accusation is a committed proof that a controller lied.
 	Accusation = pb.AccusationInfo

@@ -29,11 +29,20 @@ func (c *Client) ListServices(ctx context.Context, application string, options .
 	if err != nil {
 		return nil, asOf, err
 	}
+	return c.listOf(ctx, grant.Name, options)
+}
+
+// PlannedServices is ListServices for the operators' services.
+func (c *Client) PlannedServices(ctx context.Context, options ...ReadOption) ([]*ServiceStatus, AsOf, error) {
+	return c.listOf(ctx, "", options)
+}
+
+func (c *Client) listOf(ctx context.Context, application string, options []ReadOption) (all []*ServiceStatus, asOf AsOf, err error) {
 	asOf, err = c.derived(ctx, gatherOptions(options), wholeView,
 		func(ctx context.Context, h head) (of stamp, err error) {
 			defer c.keep(h)()
 			timeout := c.proofTimeout(h)
-			all, err = allPages(grant.Name, func(q *pb.ServicesQuestion) (page *Services, err error) {
+			all, err = allPages(application, func(q *pb.ServicesQuestion) (page *Services, err error) {
 				page, of, err = c.agreeOnServices(ctx, h, q, timeout)
 				timeout = max(timeout, bulkTimeout) // To start again would lose the pages so far.
 				return page, err
@@ -41,7 +50,7 @@ func (c *Client) ListServices(ctx context.Context, application string, options .
 			return of, err
 		},
 		func(ctx context.Context, n *provedNetwork) (err error) {
-			all, err = allPages(grant.Name, func(q *pb.ServicesQuestion) (*Services, error) { return n.census.Take(ctx, n.view, q) })
+			all, err = allPages(application, func(q *pb.ServicesQuestion) (*Services, error) { return n.census.Take(ctx, n.view, q) })
 			return err
 		})
 	if err != nil {
@@ -52,7 +61,7 @@ func (c *Client) ListServices(ctx context.Context, application string, options .
 
 func allPages(application string, ask func(*pb.ServicesQuestion) (*Services, error)) (all []*ServiceStatus, _ error) {
 	for next := ""; ; {
-		page, err := ask(&pb.ServicesQuestion{Application: application, Limit: lookup.MaxServices, Page: next})
+		page, err := ask(&pb.ServicesQuestion{Application: application, All: application == "", Limit: lookup.MaxServices, Page: next})
 		if err != nil {
 			return nil, err
 		}

@@ -124,14 +124,7 @@ func look[T any](ctx context.Context, c *Client, options []ReadOption, q questio
 			return stamp{}, err
 		}
 		value = got.value.Value
-		if got.value.Err != nil {
-			return got.stamp, got.value.Err
-		}
-		h.version = got.stamp.version
-		return got.stamp, got.value.Ductless.Fill(func(ranges []merkle.Range) ([]merkle.Entry, error) {
-			entries, _, err := c.scan(ctx, h, ranges)
-			return entries, err
-		})
+		return got.stamp, got.value.Err
 	})
 	return value, asOf, err
 }

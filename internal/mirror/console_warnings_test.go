@@ -9,15 +9,16 @@ import (
 	"testing"
 
 	"github.com/cairn-sdn/cairn/internal/cli"
-	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/standin"
-	"github.com/cairn-sdn/cairn/proto/pb"
 	"github.com/cairn-sdn/cairn/proto/pb/pbconnect"
 )
 
 func TestTheConsoleAndTheAPIWarnOfAllThatStatusDoes(t *testing.T) {
 	cluster := standin.New(t, standin.SampleWithServices())
+	cluster.LayServices()
+	cluster.SetFlow("fw", filterLost)
 	m := follow(t, cluster, false)
 	cluster.Contest("far")
 	cluster.Convict(3)
@@ -46,22 +47,20 @@ func TestTheConsoleAndTheAPIWarnOfAllThatStatusDoes(t *testing.T) {
 	}
 }
 
+var filterLost = segment.Condition{Kind: segment.FilterLost}.Entry().Flow()
+
 func TestTheConsoleCallsNothingWellBehindAWaypointWithNoFilter(t *testing.T) {
 	network := standin.SampleWithServices()
 	network.Services = network.Services[1:2]
 	cluster := standin.New(t, network)
 	cluster.LayServices()
 	m := follow(t, cluster, false)
-	unfiltered, _, err := m.Unfiltered(t.Context())
-	must.Pass(t, err)
 	b := newBrowser(t)
-	b.open(m.unlocked(), "#from=w&to=e&switch="+unfiltered[0])
+	b.open(m.unlocked(), "#from=w&to=e&switch=fw")
+	b.sees("services-counts", "All are carrying")
+	cluster.SetFlow("fw", filterLost)
 	b.sees("services-counts", "No filter at")
-	b.sees("warnings", "NO FILTER at "+unfiltered[0])
+	b.sees("warnings", "NO FILTER at fw")
 	b.sees("route", "No filter at")
 	b.sees("switch-troubles", "no filter")
-	for _, name := range unfiltered {
-		cluster.SetFlow(name, &pb.Flow{Table: rule.LocalTable, Priority: 1})
-	}
-	b.sees("services-counts", "All are carrying")
 }

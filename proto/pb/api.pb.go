@@ -1407,8 +1407,7 @@ type ServicesResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	AsOf   *AsOf                  `protobuf:"bytes,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	Status *ServicesInfo          `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
-	// The waypoints that have no filter. They drop the packets of the services
-	// that pass them, though those count as carrying.
+	// The waypoints that have lost a filter, and so drop what is sent through them.
 	UnfilteredWaypoints []string `protobuf:"bytes,3,rep,name=unfiltered_waypoints,json=unfilteredWaypoints,proto3" json:"unfiltered_waypoints,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -1706,7 +1705,9 @@ type ServiceInfo struct {
 	InForce bool `protobuf:"varint,17,opt,name=in_force,json=inForce,proto3" json:"in_force,omitempty"`
 	// The switches that its packets cross by the reported rules, backups in use included. Empty if the rules do not deliver them.
 	// Only a list by name, or of one service, has it.
-	Path          []string `protobuf:"bytes,18,rep,name=path,proto3" json:"path,omitempty"`
+	Path []string `protobuf:"bytes,18,rep,name=path,proto3" json:"path,omitempty"`
+	// A name for why, such as "link_down" or "no_room". The words may change from release to release, and this does not.
+	Reason        string `protobuf:"bytes,19,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1865,6 +1866,13 @@ func (x *ServiceInfo) GetPath() []string {
 		return x.Path
 	}
 	return nil
+}
+
+func (x *ServiceInfo) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
 }
 
 type ApplicationRequest struct {
@@ -2431,8 +2439,14 @@ type FlowInfo struct {
 	// The port of the first output action.
 	OutPort string `protobuf:"bytes,7,opt,name=out_port,json=outPort,proto3" json:"out_port,omitempty"`
 	// Such as "push_label:7" and "output:3". None means drop.
-	Actions       []string `protobuf:"bytes,8,rep,name=actions,proto3" json:"actions,omitempty"`
-	Cookie        uint64   `protobuf:"varint,9,opt,name=cookie,proto3" json:"cookie,omitempty"`
+	Actions []string `protobuf:"bytes,8,rep,name=actions,proto3" json:"actions,omitempty"`
+	Cookie  uint64   `protobuf:"varint,9,opt,name=cookie,proto3" json:"cookie,omitempty"`
+	// Set if this is no flow of the switch's own, but something that the controllers have decided for it: "ingress", "arrival", "backup",
+	// "members" or "nested". It may also be a "condition" that the switch reports, or "malformed". All have the table 254, and only
+	// other_match and actions describe them.
+	Entry string `protobuf:"bytes,10,opt,name=entry,proto3" json:"entry,omitempty"`
+	// The number of the service whose ingress or arrival this is.
+	Service       uint32 `protobuf:"varint,11,opt,name=service,proto3" json:"service,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2526,6 +2540,20 @@ func (x *FlowInfo) GetActions() []string {
 func (x *FlowInfo) GetCookie() uint64 {
 	if x != nil {
 		return x.Cookie
+	}
+	return 0
+}
+
+func (x *FlowInfo) GetEntry() string {
+	if x != nil {
+		return x.Entry
+	}
+	return ""
+}
+
+func (x *FlowInfo) GetService() uint32 {
+	if x != nil {
+		return x.Service
 	}
 	return 0
 }
@@ -5109,7 +5137,7 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\bunlisted\x18\t \x01(\rR\bunlisted\x12\x1b\n" +
 	"\tnext_page\x18\n" +
 	" \x01(\tR\bnextPage\x12\x18\n" +
-	"\aunknown\x18\v \x01(\rR\aunknown\"\xe1\x03\n" +
+	"\aunknown\x18\v \x01(\rR\aunknown\"\xf9\x03\n" +
 	"\vServiceInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
@@ -5129,7 +5157,8 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x06to_mac\x18\x0f \x01(\tR\x05toMac\x12>\n" +
 	"\vconstraints\x18\x10 \x01(\v2\x1c.cairn.v1.ServiceConstraintsR\vconstraints\x12\x19\n" +
 	"\bin_force\x18\x11 \x01(\bR\ainForce\x12\x12\n" +
-	"\x04path\x18\x12 \x03(\tR\x04path\"B\n" +
+	"\x04path\x18\x12 \x03(\tR\x04path\x12\x16\n" +
+	"\x06reason\x18\x13 \x01(\tR\x06reason\"B\n" +
 	"\x12ApplicationRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"w\n" +
@@ -5174,7 +5203,7 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x05as_of\x18\x01 \x01(\v2\x0e.cairn.v1.AsOfR\x04asOf\x12(\n" +
 	"\x05flows\x18\x02 \x03(\v2\x12.cairn.v1.FlowInfoR\x05flows\x12\x1b\n" +
 	"\tnext_page\x18\x03 \x01(\fR\bnextPage\x12\x1c\n" +
-	"\tcontested\x18\x04 \x01(\bR\tcontested\"\xf1\x01\n" +
+	"\tcontested\x18\x04 \x01(\bR\tcontested\"\xa1\x02\n" +
 	"\bFlowInfo\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\rR\x05table\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\rR\bpriority\x12\x16\n" +
@@ -5185,7 +5214,10 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"otherMatch\x12\x19\n" +
 	"\bout_port\x18\a \x01(\tR\aoutPort\x12\x18\n" +
 	"\aactions\x18\b \x03(\tR\aactions\x12\x16\n" +
-	"\x06cookie\x18\t \x01(\x04R\x06cookie\".\n" +
+	"\x06cookie\x18\t \x01(\x04R\x06cookie\x12\x14\n" +
+	"\x05entry\x18\n" +
+	" \x01(\tR\x05entry\x12\x18\n" +
+	"\aservice\x18\v \x01(\rR\aservice\".\n" +
 	"\x12AccusationsRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"v\n" +
 	"\x13AccusationsResponse\x12#\n" +

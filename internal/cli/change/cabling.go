@@ -8,7 +8,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
-	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -25,11 +24,14 @@ type Cabling struct {
 	written []plan.Service
 }
 
-// CablingOf takes the network of some version with its fences and its applications' services, and a plan that numbers its switches.
-func CablingOf(p *plan.Plan, network client.Network, fences client.Fences, asOf client.AsOf, written ...plan.Service) *Cabling {
-	wire, shut := &pb.PlanCabling{Version: asOf.Version, Time: asOf.Time.UnixMicro()}, map[netfile.Port]bool{}
-	for _, port := range fences.Shut {
-		shut[netfile.Port{Switch: port.Switch, Name: port.Port}] = true
+// CablingOf takes the network of some version with its switches' conditions and its applications' services, and a plan that numbers its
+// switches. With nil conditions, every switch and link is taken to carry services.
+func CablingOf(p *plan.Plan, network client.Network, conditions map[string]client.Conditions, asOf client.AsOf, written ...plan.Service) *Cabling {
+	wire := &pb.PlanCabling{Version: asOf.Version, Time: asOf.Time.UnixMicro()}
+	forwards := func(sw string) bool { return conditions == nil || conditions[sw].Forwards }
+	shuts := func(sw, port string, planned bool) bool {
+		fault, has := conditions[sw].Fault(port, "no_room", "gate_shut")
+		return !forwards(sw) || has && (planned || fault.Kind == "no_room") // A gate opens once its link is planned.
 	}
 	contested := map[string]bool{}
 	for _, s := range network.Switches {
@@ -42,24 +44,22 @@ func CablingOf(p *plan.Plan, network client.Network, fences client.Fences, asOf 
 			if wire.Up = append(wire.Up, up); l.PlanCost {
 				up.Floor = evidence.PlanCost
 			}
-			// A link that the change itself plans will get its gates, unless one end only reports.
-			if fences.ReportOnly[l.A] != fences.ReportOnly[l.B] {
+			if shuts(l.A, l.APort, l.Floor != 0) || shuts(l.B, l.BPort, l.Floor != 0) {
 				wire.Shut = append(wire.Shut, up)
-			}
-			for _, end := range []fact.End{{Switch: a, Name: l.APort}, {Switch: b, Name: l.BPort}} {
-				if shut[netfile.Port{Switch: p.Switch(end.Switch).Name, Name: end.Name}] {
-					wire.Gateless = append(wire.Gateless, &pb.PlanPort{Switch: uint32(end.Switch), Port: end.Name})
-				}
 			}
 		}
 	}
+	unheard := map[string]bool{}
 	for _, s := range network.Switches {
-		id, known := p.Named(s.Name)
-		if known && s.Absent {
+		if id, known := p.Named(s.Name); known && s.Absent {
 			wire.Absent = append(wire.Absent, uint32(id))
 		}
-		if known && (s.Absent || s.Restored || fences.Crowded[s.Name]) {
-			wire.Deaf = append(wire.Deaf, uint32(id))
+		unheard[s.Name] = s.Absent || s.Restored
+	}
+	unfiltering := func(f client.Fault) bool { return f.Kind == "filter_lost" || f.Kind == "appliance_cut_off" }
+	for id := range uint32(p.NumSwitches()) {
+		if name := p.Switch(ident.Switch(id)).Name; unheard[name] || !forwards(name) || slices.ContainsFunc(conditions[name].Faults, unfiltering) {
+			wire.Deaf = append(wire.Deaf, id)
 		}
 	}
 	for _, s := range written {
@@ -87,9 +87,6 @@ func parseCabling(wire *pb.PlanCabling) *Cabling {
 	}
 	for _, l := range wire.Shut {
 		c.shut[fact.End{Switch: ident.Switch(l.A), Name: l.APort}], c.shut[fact.End{Switch: ident.Switch(l.B), Name: l.BPort}] = true, true
-	}
-	for _, port := range wire.Gateless {
-		c.shut[fact.End{Switch: ident.Switch(port.Switch), Name: port.Port}] = true
 	}
 	slices.Sort(wire.Absent)
 	return c
@@ -177,7 +174,7 @@ func CheckPreview(p *Proposal, current *plan.Plan, cabling *Cabling, now time.Ti
 		return err
 	}
 	if p.Cabling != nil && p.Cabling.wire.Time == 0 { // The release that drafted it showed none of these.
-		was.Stopped, was.Loosened, was.Barred, was.Stranded = nil, nil, nil, nil
+		was.Stopped, was.Loosened, was.Stranded = nil, nil, nil
 	}
 	var objections []error
 	for i, shown := range was.harms() {

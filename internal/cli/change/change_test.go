@@ -263,7 +263,7 @@ func FuzzParseProposal(f *testing.F) {
 	f.Add(valid.Bytes())
 	full, up := *valid, []*client.Link{{A: "s0", APort: "r", B: "s1", BPort: "l", Up: true, PlanCost: true}}
 	must.Pass(f, full.Withdraw(c.Operators[0]))
-	full.Cabling = change.CablingOf(c.Plan, client.Network{Links: up, Switches: []*client.Switch{{Name: "s2", Absent: true}}}, client.Fences{}, client.AsOf{},
+	full.Cabling = change.CablingOf(c.Plan, client.Network{Links: up, Switches: []*client.Switch{{Name: "s2", Absent: true}}}, nil, client.AsOf{},
 		plan.Service{Owner: 1, Name: "a/x", Prefix: netip.MustParsePrefix("10.0.0.0/8"), To: 1, Constraints: plan.ConstraintsOf(&client.ServiceConstraints{DiverseFrom: "y", AvoidSwitches: []string{"s2"}})},
 		plan.Service{Owner: 1, Name: "a/y", Prefix: netip.MustParsePrefix("11.0.0.0/8"), To: 1, Constraints: plan.ConstraintsOf(&client.ServiceConstraints{DiverseFrom: "x"})})
 	f.Add(full.Bytes())
@@ -291,7 +291,7 @@ func TestApplySeesTheLossOfAPolicyThatNoSampledPairIsUnder(t *testing.T) {
 	for _, l := range n.Links[1:] {
 		live.Links = append(live.Links, &client.Link{A: l.A, APort: l.APort, B: l.B, BPort: l.BPort, Up: true, PlanCost: true})
 	}
-	err := change.CheckPreview(must.Get(d.Finish("")), base, change.CablingOf(base, live, client.Fences{}, client.AsOf{}), time.Time{})
+	err := change.CheckPreview(must.Get(d.Finish("")), base, change.CablingOf(base, live, nil, client.AsOf{}), time.Time{})
 	if !change.IsObjection(err) || !strings.HasSuffix(err.Error(), "no firewall in reach for the policy from small to tiny") {
 		t.Errorf("got %v", err)
 	}

@@ -37,8 +37,6 @@ type Effect struct {
 	Stopped []string `json:"stopped,omitempty"`
 	// Loosened names those whose constraints no longer cover all that they had to avoid.
 	Loosened []string `json:"loosened,omitempty"`
-	// Barred names the applications' services with no first port that will no longer get what some link brings to their first switch.
-	Barred []string `json:"barred,omitempty"`
 	// Displaced names the applications' services whose traffic one of the operators' would take.
 	Displaced []string `json:"displaced,omitempty"`
 	// Sharing names those that use a port and VLAN which the operators' services would start to use.
@@ -76,7 +74,6 @@ func (e *Effect) harms() []harm {
 		{"leave no route from", lost, ", "},
 		{"stop", e.Stopped, ", "},
 		{"loosen the constraints of", e.Loosened, ", "},
-		{"keep a link's packets from", e.Barred, ", "},
 		{"displace", e.Displaced, ", "},
 		{"use the port and VLAN of", e.Sharing, ", "},
 		{"quarantine", e.Quarantined, "; "},
@@ -138,7 +135,6 @@ func EffectOf(p *Proposal, now time.Time) (*Effect, error) {
 	were, services := p.Cabling.services(p.Base), p.Cabling.services(p.Next)
 	fates, names := stopped(before, after, were, services)
 	e.Services, e.Stopped, e.Loosened = c.services(fates), names, p.loosened(were, services)
-	e.Barred = p.barred(services)
 	for _, s := range services[len(p.Next.Services()):] {
 		for range p.Next.Claims(s.From).Overlapping(s) {
 			e.Displaced = append(e.Displaced, s.Name)

@@ -59,7 +59,7 @@ func CheckDrain(p *Proposal, now time.Time) error {
 		}
 		more = Beyond(services, more)
 		objections = append(objections, objectTo("stopped", more,
-			"this would drop the traffic of %s: the paths that are left cross a link that is not usable, a shut gate, or a switch that takes no new rules", some(more, ", ")))
+			"this would drop the traffic of %s: the paths that are left cross a link that is not usable or lets no service in, or a switch that takes no new rules or has lost its filter", some(more, ", ")))
 	}
 	return Together(objections...)
 }

@@ -9,6 +9,9 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/query/health"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/state/lawful"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
 )
 
 // Finalize moves the cluster to this release's rules, if it is under earlier ones. The draft can then hold nothing else.
@@ -16,6 +19,19 @@ func (d *Draft) Finalize() {
 	if d.base.Rules() < evidence.CurrentRules {
 		d.edit.Rules = uint32(evidence.CurrentRules)
 	}
+}
+
+// CheckHandOvers objects to finalizing while applications have services with no first port that could take passing packets round
+// a waypoint. Under rules 4 those get no path, unless their grant names the hand-over.
+func CheckHandOvers(p *plan.Plan, written []plan.Service) error {
+	var names []string
+	for _, s := range written {
+		if s.In.Port == "" && !s.Displaced() && p.Switch(max(s.From, s.To)) != nil && lawful.TermsOf(p, s).TakesTransit() {
+			names = append(names, s.Name)
+		}
+	}
+	return objectTo("stopped", names,
+		"these services would stop, unless they name a first port or their grant gets the term switch=FIRST_SWITCH:%s: %s", segment.HandOver, some(names, ", "))
 }
 
 // Readiness says who could go on under a version of the rules.

@@ -195,7 +195,6 @@ func printEffect(line printer, e *change.Effect) {
 	byName := func() {
 		list("STOPPED, for want of a path", ", ", e.Stopped)
 		list("NO LONGER KEPT from a link or duct that they avoid", ", ", e.Loosened)
-		list("NO LONGER GIVEN what some link brings to their first switch", ", ", e.Barred)
 		list("DISPLACED, so that they carry nothing", ", ", e.Displaced)
 		list("ALREADY AT a port and VLAN that the change uses", ", ", e.Sharing)
 		list("QUARANTINED", "; ", e.Quarantined)

@@ -67,12 +67,20 @@ func judgeRoutes(ctx context.Context, cluster Cluster, p *change.Proposal, curre
 	return change.CheckPreview(p, current, cabling, now)
 }
 
-// judgeHealth looks at the voters, their speed and their releases. If patient, it gives them a few seconds to pass, as some are slow to vote again after an earlier change of members.
+// judgeHealth looks at the voters, their speed and their releases, and at what new rules would stop. If patient, it gives them a few seconds to pass, as some are slow to vote again after an earlier change of members.
 func judgeHealth(ctx context.Context, cluster Cluster, p *change.Proposal, patient bool) error {
 	const patience, pause = 5 * time.Second, 250 * time.Millisecond
 	newRoster, newRules := p.Next.Roster().Epoch != p.Base.Roster().Epoch, p.Next.Rules() != p.Base.Rules()
 	if !newRoster && !newRules && !p.ShortensPromise() {
 		return nil
+	}
+	var stops error
+	if newRules && len(p.Base.Grants()) > 0 {
+		written, err := cluster.Written(ctx, p.Base)
+		if err != nil {
+			return err
+		}
+		stops = change.CheckHandOvers(p.Base, written)
 	}
 	for start := time.Now(); ; {
 		members, sum, err := healthOf(ctx, cluster)
@@ -90,7 +98,7 @@ func judgeHealth(ctx context.Context, cluster Cluster, p *change.Proposal, patie
 			promise = change.CheckPromise(p, sum.Speed)
 		}
 		if err = change.Together(voters, promise, ready); err == nil || !patient || time.Since(start) > patience {
-			return err
+			return change.Together(err, stops)
 		}
 		if !elapsed.Pause(ctx, pause) {
 			return err

@@ -28,7 +28,7 @@ import (
 type Cluster interface {
 	change.Cluster
 	Network(context.Context, ...client.ReadOption) (client.Network, client.AsOf, error)
-	Fences(context.Context, ...client.ReadOption) (client.Fences, client.AsOf, error)
+	AllConditions(context.Context, ...client.ReadOption) (map[string]client.Conditions, client.AsOf, error)
 	Accusations(context.Context, ...client.ReadOption) ([]*client.Accusation, client.AsOf, error)
 	Controllers(context.Context) []client.Controller
 	Written(context.Context, *plan.Plan) ([]plan.Service, error)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -20,6 +21,7 @@ import (
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/query/health"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
@@ -40,8 +42,8 @@ type cluster struct {
 	down []netfile.Port
 	// priced has the first end of each link whose cost is its own.
 	priced []netfile.Port
-	// fences is what the switches show of theirs.
-	fences client.Fences
+	// conditions has those of the switches that do not simply forward.
+	conditions map[string]client.Conditions
 	// cabled has links that are up, whether planned or not.
 	cabled []*client.Link
 	// written has the applications' services.
@@ -95,8 +97,13 @@ func (c *cluster) HeadAt(context.Context, uint64) (*plan.Head, error) {
 
 func (c *cluster) Written(context.Context, *plan.Plan) ([]plan.Service, error) { return c.written, nil }
 
-func (c *cluster) Fences(context.Context, ...client.ReadOption) (client.Fences, client.AsOf, error) {
-	return c.fences, client.AsOf{}, nil
+func (c *cluster) AllConditions(context.Context, ...client.ReadOption) (map[string]client.Conditions, client.AsOf, error) {
+	all := map[string]client.Conditions{}
+	for sw := range ident.Switch(c.plan.NumSwitches()) {
+		all[c.plan.Switch(sw).Name] = client.Conditions{Forwards: true}
+	}
+	maps.Copy(all, c.conditions)
+	return all, client.AsOf{}, nil
 }
 
 func (c *cluster) Accusations(context.Context, ...client.ReadOption) ([]*client.Accusation, client.AsOf, error) {

@@ -17,6 +17,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/rescue/signlog"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/setup/desk"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
@@ -116,7 +117,7 @@ func outsetIn(path string) (outset, error) {
 	return outset{held.Head.View.Plan(), time.Now(), 0, func() (*change.Cabling, error) { return nil, nil }, ""}, nil
 }
 
-// liveCabling reads the links, and the fences too if it is for services, which alone heed them.
+// liveCabling reads the links, and the switches' conditions too if it is for services, which alone heed them.
 func liveCabling(ctx context.Context, cluster Cluster, p *plan.Plan, forServices bool) (*change.Cabling, error) {
 	network, asOf, err := cluster.Network(ctx)
 	if err != nil {
@@ -127,14 +128,17 @@ func liveCabling(ctx context.Context, cluster Cluster, p *plan.Plan, forServices
 
 func cablingOf(ctx context.Context, cluster Cluster, p *plan.Plan, network client.Network, asOf client.AsOf, forServices bool) (*change.Cabling, error) {
 	if !forServices && len(p.Grants()) == 0 {
-		return change.CablingOf(p, network, client.Fences{}, asOf), nil
+		return change.CablingOf(p, network, nil, asOf), nil
 	}
-	fences, _, err := cluster.Fences(ctx)
-	if err != nil {
-		return nil, err
+	var conditions map[string]client.Conditions
+	if p.Rules() >= evidence.Rules4 { // No switch reports any before.
+		var err error
+		if conditions, _, err = cluster.AllConditions(ctx); err != nil {
+			return nil, err
+		}
 	}
 	written, err := cluster.Written(ctx, p)
-	return change.CablingOf(p, network, fences, asOf, written...), err
+	return change.CablingOf(p, network, conditions, asOf, written...), err
 }
 
 func (connect Connect) export() *cobra.Command {

@@ -59,6 +59,29 @@ type Tally struct {
 	Version            uint64
 	// Revision is the one that every service of the batch is proved to have, as it was put. It is 0 if there is no such one.
 	Revision uint64
+
+	// last is the newest of its writes.
+	last client.Saved
+}
+
+// Wait waits until a batch of puts that has been saved is in force, and returns a version by which it was.
+func (b Batch) Wait(ctx context.Context, c *client.Client, key keys.Private[keys.Application], tally Tally) (uint64, error) {
+	app, err := c.Application(key.Secret())
+	if err != nil {
+		return 0, err
+	}
+	asOf, err := app.WaitInForce(ctx, tally.last, b.names()...)
+	if err != nil {
+		return 0, err
+	}
+	return asOf.Version, nil
+}
+
+func (b Batch) names() (names []string) {
+	for _, item := range b {
+		names = append(names, item.name())
+	}
+	return names
 }
 
 // Save writes the batch. If that takes several writes it first checks them all against the plan, and begins no more once one fails even so.
@@ -107,6 +130,9 @@ func (b Batch) save(ctx context.Context, c *client.Client, key keys.Private[keys
 		saved, err := waits[i]()
 		if err == nil {
 			tally.Items, tally.Version = tally.Items+len(part), max(tally.Version, saved.Version)
+			if saved.Revision > tally.last.Revision {
+				tally.last = saved
+			}
 		} else if failure = cmp.Or(failure, part.explain(err)); errors.Is(err, client.ErrUnconfirmed) {
 			tally.Unconfirmed += len(part)
 		}
@@ -126,11 +152,7 @@ func (b Batch) save(ctx context.Context, c *client.Client, key keys.Private[keys
 // revision reads that of a batch which one write has put. The receipt cannot tell, as a put that changes nothing keeps the
 // old one. A later revision is of another write, which a condition must not pass over unseen.
 func (b Batch) revision(ctx context.Context, c *client.Client, key keys.Public[keys.Application], saved client.Saved) uint64 {
-	names := make([]string, len(b))
-	for i, item := range b {
-		names[i] = item.name()
-	}
-	revisions, _, err := c.Revisions(ctx, key.String(), names, client.AtLeast(saved.Version))
+	revisions, _, err := c.Revisions(ctx, key.String(), b.names(), client.AtLeast(saved.Version))
 	if distinct := slices.Compact(slices.Sorted(maps.Values(revisions))); err == nil && len(distinct) == 1 && distinct[0] <= saved.Revision {
 		return distinct[0]
 	}

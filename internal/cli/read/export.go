@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -12,10 +13,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/internal/process/opaque"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/storage/replace"
 )
+
+const entriesFile, pathsFile = "entries.csv", "paths.csv"
 
 // fileFormats are the formats that fit one file.
 var fileFormats = map[string]func(io.Writer, client.Network, client.AsOf) error{
@@ -29,7 +33,8 @@ func (a app) export() *cobra.Command {
 		Short: "Export the whole network at one version",
 		Long: `Export writes the network, every fact of it proved, in one of these formats:
 
-  csv      a folder with switches.csv, links.csv, policies.csv and flows.csv
+  csv      a folder with switches.csv, links.csv, policies.csv and flows.csv; entries.csv, with what
+           Cairn has installed; and paths.csv, with the switches that each service's packets cross
   graphml  one file, with every link and its state, and the policies
   rfc8345  one file of IETF network topology JSON, with the usable links and the policies
 
@@ -79,10 +84,11 @@ For one file, a PATH of - is standard output.`,
 func exportTargets(format, path string) ([]string, error) {
 	switch {
 	case format == "csv" && path == "-":
-		return nil, fmt.Errorf("a %s export is four files, so it needs a folder", format)
+		return nil, fmt.Errorf("a %s export is several files, so it needs a folder", format)
 	case format == "csv":
 		return []string{
 			filepath.Join(path, netfile.SwitchesFile), filepath.Join(path, netfile.LinksFile), filepath.Join(path, netfile.PoliciesFile), filepath.Join(path, netfile.FlowsFile),
+			filepath.Join(path, entriesFile), filepath.Join(path, pathsFile),
 		}, nil
 	case fileFormats[format] == nil:
 		return nil, fmt.Errorf("unknown format %q: use csv, graphml or rfc8345", format)
@@ -122,19 +128,29 @@ func degrees(value *float64) string {
 	return netfile.FormatFloat(*value)
 }
 
-// writeCSV writes the flows first, as only they can fail to be read.
+// writeCSV begins with the paths and the flows, as only they can fail to be read.
 func writeCSV(c call, dir string, network client.Network) error {
+	services, err := allServices(c)
+	if err != nil {
+		return err
+	}
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
-	if err := replace.File(filepath.Join(dir, netfile.FlowsFile), func(w io.Writer) error { return writeFlows(c, w, network) }); err != nil {
+	err = replace.File(filepath.Join(dir, netfile.FlowsFile), func(flows io.Writer) error {
+		return replace.File(filepath.Join(dir, entriesFile), func(entries io.Writer) error { return writeFlows(c, flows, entries, network) })
+	})
+	if err != nil {
+		return err
+	}
+	if err := writePaths(c, filepath.Join(dir, pathsFile), services); err != nil {
 		return err
 	}
 	if err := replace.File(filepath.Join(dir, netfile.PoliciesFile), func(w io.Writer) error { return writePolicies(w, network) }); err != nil {
 		return err
 	}
 	columns := []string{"name", "region", "role", "lat", "lon", "revoked", "drained", "silent", "flows_full"}
-	err := netfile.WriteTable(filepath.Join(dir, netfile.SwitchesFile), columns, func(t *netfile.TableWriter) {
+	err = netfile.WriteTable(filepath.Join(dir, netfile.SwitchesFile), columns, func(t *netfile.TableWriter) {
 		for _, s := range network.Switches {
 			if s.FlowsFull {
 				_, _ = fmt.Fprintf(c.progress, "warning: %s has reached the view's limit on flows, so it may have others that %s lacks\n", s.Name, netfile.FlowsFile)
@@ -161,20 +177,57 @@ func writePolicies(w io.Writer, network client.Network) error {
 	return t.Flush()
 }
 
-func writeFlows(c call, w io.Writer, network client.Network) error {
+// allServices returns the operators' services, and then each application's.
+func allServices(c call) ([]*client.ServiceStatus, error) {
+	whole, _, err := c.Plan(c.ctx, c.options...)
+	if err != nil {
+		return nil, err
+	}
+	p := opaque.Open(whole)
+	var all []*client.ServiceStatus
+	if len(p.Services()) > 0 {
+		all, _, err = c.PlannedServices(c.ctx, c.options...)
+	}
+	for _, g := range p.Grants() {
+		if err == nil && p.GrantNamed(g.Name) == g {
+			var own []*client.ServiceStatus
+			own, _, err = c.ListServices(c.ctx, g.Name, c.options...)
+			all = append(all, own...)
+		}
+	}
+	return all, err
+}
+
+func writePaths(c call, file string, services []*client.ServiceStatus) error {
+	if len(services) > 0 && services[0].State == "unknown" {
+		_, _ = fmt.Fprintf(c.progress, "warning: %s has no paths, since the upgrade is not finalized\n", pathsFile)
+	}
+	return netfile.WriteTable(file, []string{"name", "path"}, func(t *netfile.TableWriter) {
+		for _, s := range services {
+			t.Row(path.Join(s.Application, s.Name), strings.Join(s.Path, " "))
+		}
+	})
+}
+
+func writeFlows(c call, flows, entries io.Writer, network client.Network) error {
 	const progressEvery = 500_000
 	var done, total uint64
 	for _, sw := range network.Switches {
 		total += uint64(sw.FlowCount)
 	}
-	t := netfile.NewTableWriter(w, "switch", "priority", "prefix", "out_port", "table", "in_port", "label", "other_match", "actions")
+	t := netfile.NewTableWriter(flows, "switch", "priority", "prefix", "out_port", "table", "in_port", "label", "other_match", "actions")
+	installed := netfile.NewTableWriter(entries, "switch", "entry", "service", "match", "actions")
 	_, err := c.AllFlows(c.ctx, func(sw string, f *client.Flow) error {
-		t.Row(sw, netfile.FormatUint(f.Priority), f.Prefix, f.OutPort,
-			netfile.FormatUint(f.Table), f.InPort, strconv.FormatUint(f.Label, 10), f.OtherMatch, strings.Join(f.Actions, ","))
+		if f.Entry != "" {
+			installed.Row(sw, f.Entry, netfile.FormatUint(f.Service), f.OtherMatch, strings.Join(f.Actions, ","))
+		} else {
+			t.Row(sw, netfile.FormatUint(f.Priority), f.Prefix, f.OutPort,
+				netfile.FormatUint(f.Table), f.InPort, strconv.FormatUint(f.Label, 10), f.OtherMatch, strings.Join(f.Actions, ","))
+		}
 		if done++; done%progressEvery == 0 {
 			_, _ = fmt.Fprintf(c.progress, "%d of %d flows\n", done, total)
 		}
 		return nil
 	}, c.options...)
-	return cmp.Or(err, t.Flush())
+	return cmp.Or(err, t.Flush(), installed.Flush())
 }

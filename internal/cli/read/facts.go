@@ -4,29 +4,36 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/spf13/cobra"
 
 	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/internal/state/fabric"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 )
 
 type switchReport struct {
 	tag
 	Switch message[*client.Switch] `json:"switch"`
+	client.Conditions
 }
 
 func (a app) oneSwitch() *cobra.Command {
 	return a.reading(&cobra.Command{
 		Use:   "switch NAME",
-		Short: "Show a switch, its last report and its links",
+		Short: "Show a switch, its last report, its faults and its links",
 		Args:  cobra.ExactArgs(1),
 	}, func(c call) (report, error) {
 		sw, asOf, err := c.Switch(c.ctx, c.args[0], c.options...)
 		if err != nil {
 			return nil, err
 		}
-		return switchReport{tagOf(asOf), message[*client.Switch]{sw}}, nil
+		conditions, _, err := c.Conditions(c.ctx, sw.Name, append(c.options, client.At(asOf.Version))...)
+		if err != nil {
+			return nil, err
+		}
+		return switchReport{tagOf(asOf), message[*client.Switch]{sw}, conditions}, nil
 	})
 }
 
@@ -60,7 +67,37 @@ func (r switchReport) print(p *printer) {
 	if sw.Drained {
 		p.line("DRAINED: no route uses it")
 	}
+	if !r.Forwards {
+		p.line("no services: %v", fabric.NotForwarding)
+	}
+	for _, f := range r.Faults {
+		p.line("FAULT at %s: %s", endText(sw.Name, f.Port, 0), f.Why)
+	}
 	printLinks(p, messages(sw.Links))
+}
+
+// obstacle is why a usable link carries no service.
+type obstacle struct {
+	Switch string `json:"switch"`
+	client.Fault
+}
+
+// obstaclesOf returns those at a link's ends.
+func obstaclesOf(l *client.Link, conditions map[string]client.Conditions) (found []obstacle) {
+	for _, end := range [...][2]string{{l.A, l.APort}, {l.B, l.BPort}} {
+		if fault, has := conditions[end[0]].Fault(end[1], "no_room", "gate_shut"); l.Usable && !conditions[end[0]].Forwards {
+			found = append(found, obstacle{end[0], client.Fault{Kind: fabric.NotForwarding.Name(), Why: fabric.NotForwarding.String()}})
+		} else if l.Usable && has {
+			found = append(found, obstacle{end[0], fault})
+		}
+	}
+	return found
+}
+
+func printObstacles(p *printer, obstacles []obstacle) {
+	for _, o := range obstacles {
+		p.line("no services at %s: %s", endText(o.Switch, o.Port, 0), o.Why)
+	}
 }
 
 func printLinks(p *printer, links []message[*client.Link]) {
@@ -87,7 +124,8 @@ func usability(l *client.Link) string {
 
 type linkReport struct {
 	tag
-	Link message[*client.Link] `json:"link"`
+	Link      message[*client.Link] `json:"link"`
+	Obstacles []obstacle            `json:"obstacles,omitempty"`
 }
 
 func (a app) link() *cobra.Command {
@@ -100,7 +138,13 @@ func (a app) link() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		return linkReport{tagOf(asOf), message[*client.Link]{link}}, nil
+		conditions := map[string]client.Conditions{}
+		for _, sw := range [...]string{link.A, link.B} {
+			if conditions[sw], _, err = c.Conditions(c.ctx, sw, append(c.options, client.At(asOf.Version))...); err != nil {
+				return nil, err
+			}
+		}
+		return linkReport{tagOf(asOf), message[*client.Link]{link}, obstaclesOf(link, conditions)}, nil
 	})
 }
 
@@ -113,6 +157,7 @@ func (r linkReport) print(p *printer) {
 	} else {
 		p.line("not in use: %s", l.Why)
 	}
+	printObstacles(p, r.Obstacles)
 }
 
 type linksReport struct {
@@ -122,22 +167,36 @@ type linksReport struct {
 	Links    []message[*client.Link]   `json:"links"`
 	Silent   []string                  `json:"silent_switches"`
 	Policies []message[*client.Policy] `json:"policies"`
+	// Obstacles leaves out the links between two switches that both take no services.
+	Obstacles []obstacle `json:"obstacles,omitempty"`
 }
 
 func (a app) links() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "links",
-		Short: "List the links that are unvouched, unsteady or not in use, the silent switches and the policies",
+		Short: "List the links that are unvouched, unsteady, not in use or shut to services, the silent switches and the policies",
 		Args:  cobra.NoArgs,
 	}
 	all := cmd.Flags().Bool("all", false, "list the usable links too")
 	return a.reading(cmd, func(c call) (report, error) {
+		var conditions map[string]client.Conditions
+		var conditionsErr error
+		var asking sync.WaitGroup
+		asking.Go(func() { conditions, _, conditionsErr = c.AllConditions(c.ctx, c.options...) })
 		network, asOf, err := c.Network(c.ctx, c.options...)
-		if err != nil {
-			return nil, err
+		if asking.Wait(); cmp.Or(err, conditionsErr) != nil {
+			return nil, cmp.Or(err, conditionsErr)
 		}
 		unusable := slices.DeleteFunc(slices.Clone(network.Links), (*client.Link).GetUsable)
-		r := linksReport{tagOf(asOf), len(network.Links), len(network.Links) - len(unusable), nil, []string{}, messages(network.Policies)}
+		r := linksReport{tagOf(asOf), len(network.Links), len(network.Links) - len(unusable), nil, []string{}, messages(network.Policies), nil}
+		listed := map[obstacle]bool{}
+		for _, l := range network.Links {
+			for _, o := range obstaclesOf(l, conditions) {
+				if !listed[o] && (conditions[l.A].Forwards || conditions[l.B].Forwards) {
+					listed[o], r.Obstacles = true, append(r.Obstacles, o)
+				}
+			}
+		}
 		r.Links = messages(slices.DeleteFunc(network.Links, func(l *client.Link) bool { return l.Usable && !l.Unvouched && l.UnsteadyUntil == nil && !*all }))
 		for _, sw := range network.Switches {
 			if sw.Silent {
@@ -157,6 +216,7 @@ func (r linksReport) print(p *printer) {
 	for _, policy := range r.Policies {
 		p.line("policy from %s to %s: %s", policy.of.FromRegion, policy.of.ToRegion, policyState(policy.of))
 	}
+	printObstacles(p, r.Obstacles)
 	printLinks(p, r.Links)
 }
 
@@ -171,7 +231,7 @@ type flowsReport struct {
 func (a app) flows() *cobra.Command {
 	return a.reading(&cobra.Command{
 		Use:   "flows SWITCH",
-		Short: "List a switch's flows, proved complete",
+		Short: "List a switch's flows, and what Cairn has installed there, proved complete",
 		Args:  cobra.ExactArgs(1),
 	}, func(c call) (report, error) {
 		sw, asOf, err := c.Switch(c.ctx, c.args[0], c.options...)
@@ -198,9 +258,21 @@ func (r flowsReport) print(p *printer) {
 		p.line("%s has no flows", r.Switch)
 		return
 	}
-	p.row("TABLE", "PRIORITY", "PREFIX", "IN PORT", "LABEL", "OTHER", "ACTIONS")
-	for _, flow := range r.Flows {
+	// Entries come last.
+	own := len(slices.DeleteFunc(slices.Clone(r.Flows), func(f message[*client.Flow]) bool { return f.of.Entry != "" }))
+	if own > 0 {
+		p.row("TABLE", "PRIORITY", "PREFIX", "IN PORT", "LABEL", "OTHER", "ACTIONS")
+	}
+	for i, flow := range r.Flows {
 		f := flow.of
-		p.row(f.Table, f.Priority, orDash(f.Prefix), orDash(f.InPort), orDash(f.Label), orDash(f.OtherMatch), cmp.Or(strings.Join(f.Actions, ","), "drop"))
+		if i == own {
+			p.row()
+			p.row("ENTRY", "SERVICE", "MATCH", "ACTIONS")
+		}
+		if f.Entry != "" {
+			p.row(f.Entry, orDash(f.Service), f.OtherMatch, strings.Join(f.Actions, ","))
+		} else {
+			p.row(f.Table, f.Priority, orDash(f.Prefix), orDash(f.InPort), orDash(f.Label), orDash(f.OtherMatch), cmp.Or(strings.Join(f.Actions, ","), "drop"))
+		}
 	}
 }

@@ -118,6 +118,9 @@ func describeDifference(d *client.Difference) string {
 			}
 			return cmp.Or(strings.Join(f.Actions, ","), "drop")
 		}
+		if f.Entry != "" {
+			return fmt.Sprintf("%s %s %s: %s", f.Entry, kind.Flow.Switch, f.OtherMatch, contrast(actions(kind.Flow.Before), actions(kind.Flow.After), kind.Flow.Before, kind.Flow.After))
+		}
 		return fmt.Sprintf("flow %s table %d priority %d prefix %v in port %v label %v other %v: %s", kind.Flow.Switch,
 			f.Table, f.Priority, orDash(f.Prefix), orDash(f.InPort), orDash(f.Label), orDash(f.OtherMatch),
 			contrast(actions(kind.Flow.Before), actions(kind.Flow.After), kind.Flow.Before, kind.Flow.After))

@@ -2,12 +2,14 @@ package read
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -19,14 +21,25 @@ import (
 )
 
 func (a app) servicePut() *cobra.Command {
-	return a.writing(&cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "put FILE --key KEY",
 		Short: "Add or replace an application's services",
 		Long: fmt.Sprintf(`Put saves the rows of a services.csv, or of standard input for -, and returns once it has verified the receipts.
 Up to %d rows hold or fail together. A longer file is checked whole, and then saved in parts.
-A row that changes nothing keeps its revision, so put can safely be run again.`, client.MaxOperations),
+A row that changes nothing keeps its revision, so put can safely be run again.
+A service is saved before its switches have its rules. With --wait, put returns only once they have reported them.`, client.MaxOperations),
 		Args: cobra.ExactArgs(1),
-	}, "put", func(cmd *cobra.Command, args []string) (provision.Batch, error) {
+	}
+	var w waiting
+	cmd.Flags().BoolVar(&w.wanted, "wait", false, "wait until every service is in force, or fail and say why one is not")
+	cmd.Flags().DurationVar(&w.timeout, "timeout", 30*time.Second, "how long --wait waits")
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		if cmd.Flags().Changed("timeout") && (!w.wanted || w.timeout <= 0) {
+			return errors.New("--timeout needs --wait, and a time above 0")
+		}
+		return nil
+	}
+	return a.writing(cmd, "put", &w, func(cmd *cobra.Command, args []string) (provision.Batch, error) {
 		name, read := args[0], os.ReadFile
 		if name == "-" {
 			name, read = "standard input", func(string) ([]byte, error) { return io.ReadAll(cmd.InOrStdin()) }
@@ -48,7 +61,7 @@ func (a app) serviceRemove() *cobra.Command {
 		Short: "Remove an application's services",
 		Long:  "Remove makes sure that the application has no service with any of the names. It can safely be run again, so a name that it lacks gets only a warning.",
 		Args:  cobra.MinimumNArgs(1),
-	}, "removed or already gone", func(_ *cobra.Command, names []string) (batch provision.Batch, _ error) {
+	}, "removed or already gone", new(waiting), func(_ *cobra.Command, names []string) (batch provision.Batch, _ error) {
 		for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
 			if err := netfile.CheckName(name); err != nil {
 				return nil, fmt.Errorf("a service's name: %w", err)
@@ -59,8 +72,14 @@ func (a app) serviceRemove() *cobra.Command {
 	})
 }
 
+// waiting says whether a command waits until its write is in force.
+type waiting struct {
+	wanted  bool
+	timeout time.Duration
+}
+
 // writing makes cmd save a batch as an application.
-func (a app) writing(cmd *cobra.Command, done string, gather func(*cobra.Command, []string) (provision.Batch, error)) *cobra.Command {
+func (a app) writing(cmd *cobra.Command, done string, w *waiting, gather func(*cobra.Command, []string) (provision.Batch, error)) *cobra.Command {
 	keyPath := cmd.Flags().String("key", "", "the application's key `FILE`")
 	revision := cmd.Flags().Uint64("if-revision", 0, "change nothing unless each service has this revision; 0 means that it must not exist")
 	_ = cmd.MarkFlagRequired("key") // The flag exists.
@@ -87,6 +106,13 @@ func (a app) writing(cmd *cobra.Command, done string, gather func(*cobra.Command
 			r.Result, r.Reason = resultText(refused.Result), refused.Reason
 		} else if err != nil {
 			return nil, err
+		}
+		if err == nil && w.wanted && len(batch) > 0 {
+			ctx, cancel := context.WithTimeout(c.ctx, w.timeout)
+			defer cancel()
+			if r.InForceAt, err = batch.Wait(ctx, c.Client, key, tally); err != nil {
+				r.Reason, err = err.Error(), fmt.Errorf("it is saved, but %w", err)
+			}
 		}
 		return r, err
 	})
@@ -121,6 +147,8 @@ type writeReport struct {
 	Unconfirmed int    `json:"unconfirmed,omitempty"`
 	Revision    uint64 `json:"revision,omitempty"`
 	Version     uint64 `json:"version"`
+	// InForceAt is a version by which --wait saw every service in force.
+	InForceAt uint64 `json:"in_force_at,omitempty"`
 
 	done string
 }
@@ -135,4 +163,7 @@ func (r writeReport) print(p *printer) {
 		revision = fmt.Sprint(", revision ", r.Revision)
 	}
 	p.line("saved at version %d%s; services %s: %d", r.Version, revision, r.done, r.Saved)
+	if r.InForceAt != 0 {
+		p.line("in force by version %d", r.InForceAt)
+	}
 }

@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/query/lookup"
+	"github.com/cairn-sdn/cairn/internal/state/fabric"
 )
 
 func (a app) service() *cobra.Command {
@@ -47,7 +49,7 @@ func (a app) serviceStatus() *cobra.Command {
 		if *limit == 0 {
 			s.Listed, s.Unlisted = nil, s.Unlisted+uint32(len(s.Listed))
 		}
-		return servicesReport{tagOf(asOf), s.Services, s.Carrying, s.Protected, s.Unprotected, s.Spurs, s.Down, s.Breaches, messages(s.Listed), s.Unlisted, unfiltered}, nil
+		return servicesReport{tagOf(asOf), s.Services, s.Carrying, s.Protected, s.Unprotected, s.Spurs, s.Down, s.Breaches, s.Unknown, messages(s.Listed), s.Unlisted, unfiltered}, nil
 	})
 }
 
@@ -60,20 +62,25 @@ type servicesReport struct {
 	Spurs       uint32                           `json:"spurs"`
 	Down        uint32                           `json:"down"`
 	Breaches    uint32                           `json:"breaches"`
+	Unknown     uint32                           `json:"unknown,omitempty"`
 	Listed      []message[*client.ServiceStatus] `json:"listed"`
 	Unlisted    uint32                           `json:"unlisted"`
-	// Unfiltered has the waypoints that have no filter.
+	// Unfiltered has the waypoints that have lost a filter.
 	Unfiltered []string `json:"unfiltered_waypoints,omitempty"`
 }
 
 func (r servicesReport) print(p *printer) {
 	r.tag.print(p)
+	if r.Unknown > 0 {
+		p.line("services %d: %v", r.Services, fabric.NotFinalized)
+		return
+	}
 	p.line("services %d: carrying %d, down %d", r.Services, r.Carrying, r.Down)
 	if r.Carrying > 0 {
 		p.line("of those carrying: protected %d, unprotected %d, on spurs %d", r.Protected, r.Unprotected, r.Spurs)
 	}
 	if r.Breaches > 0 {
-		p.line("IN BREACH: %d still deliver packets round their waypoint", r.Breaches)
+		p.line("IN BREACH: %d still deliver packets by a path that the plan forbids", r.Breaches)
 	}
 	printUnfiltered(p, r.Unfiltered, 8)
 	if printServices(p, r.Listed...); r.Unlisted > 0 && len(r.Listed) > 0 {
@@ -90,6 +97,9 @@ type serviceReport struct {
 func (r serviceReport) print(p *printer) {
 	r.tag.print(p)
 	printUnfiltered(p, r.Unfiltered, 8)
+	if s := r.Service.of; len(s.Path) > 0 {
+		p.line("path: %s", strings.Join(s.Path, " "))
+	}
 	printServices(p, r.Service)
 }
 

@@ -90,6 +90,7 @@ func (x *index) describe(s *service) *pb.ServiceInfo {
 	}
 	if s.grade != protected {
 		found := x.explain(s)
+		info.Reason = found.Why.Name()
 		if info.Why, info.Switch, info.Port = found.Why.String(), p.Switch(found.Switch).Name, found.Port; found.Why == fabric.Unlawful {
 			info.Why = s.course.Breach.String()
 		}

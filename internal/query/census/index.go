@@ -162,10 +162,10 @@ func (x *index) replan(old *plan.Plan) {
 	now := x.View().Plan()
 	altered := func(stop fabric.Stop) bool {
 		was, is := old.Switch(stop.Switch), now.Switch(stop.Switch)
-		return stop.Fault != fabric.None || was == nil || was.Role != is.Role || was.Revoked != is.Revoked
+		return was.Role != is.Role || was.Revoked != is.Revoked
 	}
 	for _, s := range x.services {
-		if s.Constraints != "" || slices.ContainsFunc(s.course.Stops, altered) {
+		if s.Constraints != "" || len(s.course.Stops) > 0 && !s.course.InForce || slices.ContainsFunc(s.course.Stops, altered) {
 			x.doubt(s)
 		} else if t := x.Terms(&s.Service); t.Breach != s.ends || !slices.Equal(t.Roles, s.roles) {
 			x.doubt(s)
@@ -185,7 +185,7 @@ func (x *index) reassess(shifts []shift, changed marks) {
 		case all&rewired != 0 || all&repriced != 0 && s.costed:
 			x.doubt(s)
 		case all&rejudged != 0 || changed.has(s.From) || changed.has(s.To) ||
-			len(s.course.Stops) > 2 && slices.ContainsFunc(s.course.Stops, func(stop fabric.Stop) bool { return changed.has(stop.Switch) }):
+			(len(s.course.Stops) > 2 || !s.course.InForce) && slices.ContainsFunc(s.course.Stops, func(stop fabric.Stop) bool { return changed.has(stop.Switch) }):
 			x.assess(s)
 		}
 	}

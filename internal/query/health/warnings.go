@@ -52,7 +52,7 @@ func NoFilter(names []string, most int) string {
 	if more := len(names) - most; more > 0 {
 		names = append(names[:most:most], fmt.Sprintf("and %d more (see cairnctl audit)", more))
 	}
-	return fmt.Sprintf("NO FILTER at %s: a policy sends traffic there, but no flow of table 1 passes it", strings.Join(names, ", "))
+	return fmt.Sprintf("NO FILTER at %s: a policy sends traffic there, but the bridge cairn-waypoint or cairn-ingress lacks its flows, or has a ct outside Cairn's zone", strings.Join(names, ", "))
 }
 
 func someOf(known []string, count uint32) string {

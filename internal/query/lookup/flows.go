@@ -7,7 +7,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/internal/state/merkle"
-	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -34,11 +34,6 @@ func Flows(name string, from []byte, limit int) Lookup[Result[fact.Page[*pb.Flow
 // FlowRange returns the keys of a switch's flows.
 func FlowRange(sw ident.Switch) merkle.Range { return merkle.Prefix(fact.AppendFlowPrefix(nil, sw)) }
 
-// FenceRange returns the keys of a switch's fence, and of what else has so high a priority in table 0.
-func FenceRange(sw ident.Switch) merkle.Range {
-	return merkle.Range{From: fact.AppendFlowKey(nil, sw, &pb.Flow{Priority: rule.FencePriority}), To: fact.AppendFlowKey(nil, sw, &pb.Flow{Table: 1})}
-}
-
 // DecodeFlow reads a record from a FlowRange.
 func DecodeFlow(e merkle.Entry) (ident.Switch, *pb.FlowInfo, error) {
 	f, err := fact.DecodeFlow(e.Key, e.Value)
@@ -53,6 +48,9 @@ func DecodeFlow(e merkle.Entry) (ident.Switch, *pb.FlowInfo, error) {
 func DescribeFlow(f *pb.Flow) *pb.FlowInfo {
 	m := f.GetMatch()
 	info := &pb.FlowInfo{Table: f.Table, Priority: f.Priority, InPort: m.GetInPort(), Label: m.GetLabel(), OtherMatch: m.GetOther(), Cookie: f.Cookie}
+	if e, is := segment.EntryOf(f); is {
+		describeEntry(info, e)
+	}
 	if len(m.GetPrefix()) > 0 {
 		prefix, _ := evidence.ParsePrefix(m.Prefix) // The voters checked it.
 		info.Prefix = prefix.String()

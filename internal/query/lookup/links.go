@@ -55,7 +55,7 @@ func Link(name, port string) Lookup[Result[*pb.LinkInfo]] {
 		info := readerSource(r, now).describe(l)
 		info.Unvouched = info.Usable && r.Absent(l.A.Switch) && r.Absent(l.B.Switch)
 		if found.Value = info; l.Floor != 0 {
-			found.Ductless = Ductless{{plan.Wire{Port: port, Peer: l.B.Switch, PeerPort: l.B.Name}.Link(sw), info}}
+			found.ductless = []plannedLink{{plan.Wire{Port: port, Peer: l.B.Switch, PeerPort: l.B.Name}.Link(sw), info}}
 		}
 		return found
 	})

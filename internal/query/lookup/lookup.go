@@ -23,8 +23,8 @@ func UnknownSwitch(name string) error {
 type Result[T any] struct {
 	Value T
 	Err   error
-	// Ductless has the value's planned links whose ducts are yet to be read.
-	Ductless Ductless
+	// ductless has the value's planned links whose ducts are yet to be read.
+	ductless []plannedLink
 }
 
 // Lookup gives the query for a version, whose time in microseconds decides

@@ -38,7 +38,7 @@ func Switch(name string) Lookup[Result[*pb.SwitchInfo]] {
 	return about(name, func(r *fact.Reader, sw ident.Switch, now int64) Result[*pb.SwitchInfo] {
 		s := readerSource(r, now)
 		info := s.describeSwitch(sw, r.Stream(sw))
-		planned, ductless := map[string]plan.Wire{}, Ductless(nil)
+		planned, ductless := map[string]plan.Wire{}, []plannedLink(nil)
 		for _, w := range r.Wiring(sw) {
 			planned[w.Port] = w
 			link := s.wire(r.Port(sw, w.Port), w)
@@ -53,7 +53,7 @@ func Switch(name string) Lookup[Result[*pb.SwitchInfo]] {
 		for _, l := range info.Links {
 			l.Unvouched = info.Absent && l.Usable && absent(r, l.B)
 		}
-		return Result[*pb.SwitchInfo]{Value: info, Ductless: ductless}
+		return Result[*pb.SwitchInfo]{Value: info, ductless: ductless}
 	})
 }
 

@@ -1,5 +1,7 @@
 package fabric
 
+import "github.com/cairn-sdn/cairn/internal/state/segment"
+
 // Reason says why a service is down, or is not protected.
 type Reason uint8
 
@@ -19,6 +21,7 @@ const (
 	Unpaired
 	MissingRule
 	Rewired
+	FormerEnd
 	LinkDown
 	LinkBarred
 	GateShut
@@ -40,36 +43,51 @@ const (
 	Spur
 )
 
-var reasons = [...]string{
-	NotFinalized:   "the upgrade is not finalized, and until then no service is judged, laid or repaired: see 'cairnctl upgrade status'",
-	Displaced:      "one of the operators' services has taken its traffic",
-	Unlawful:       "the plan forbids its path",
-	NotForwarding:  "the switch takes no services: run 'cairn-agent move' on it, and its agent without report_only",
-	Revoked:        "the switch is revoked",
-	NotBack:        "a switch is not back from a recovery",
-	NotLaid:        "its first switch has no rule for it",
-	NoRoute:        "the plan has no links that join its switches",
-	NoWaypoint:     "no waypoint that its policy asks for is in reach",
-	Unmet:          "no path that meets its constraints is laid",
-	Unpaired:       "no path that shares no risk with its partner's is laid",
-	MissingRule:    "a switch lacks its rule",
-	Rewired:        "a link of its path has left the plan",
-	LinkDown:       "a link is down",
-	LinkBarred:     "a link is not usable: 'cairnctl link' says why",
-	GateShut:       "a link's end lets no service in: see that agent's log",
-	NoRoom:         "a link has no room for the header: give both ends, and all between them, an MTU of 1678",
-	NoPort:         "its port is missing, or not adopted: run 'cairn-agent port adopt PORT --role tenant' on the switch",
-	NoHandOver:     "it names no port here, and the switch has no hand-over: run 'cairn-agent move' or 'cairn-agent hand-over' on it",
-	PortDown:       "one of its ports is dark or blocked",
-	ApplianceDown:  "a port of its appliance is dark or missing",
-	FilterLost:     "a filter is lost: the bridge cairn-waypoint or cairn-ingress needs its flows, with Cairn's zone in every ct",
-	NoMAC:          "it has no to_mac, so routers and TCP ignore its frames",
-	Unheard:        "its switch, or each end of a link, is silent",
-	OnBackup:       "a link is down, and its backup is in use",
-	NoBackup:       "a link has no backup",
-	NoLawfulBackup: "a link has no backup that keeps to its constraints",
-	SharedRisk:     "a link's only backup could fail with it, as in one duct",
-	Spur:           "a link can have no backup",
+var reasons = [...]struct{ name, text string }{
+	NotFinalized:   {"not_finalized", "the upgrade is not finalized, and until then no service is judged, laid or repaired: see 'cairnctl upgrade status'"},
+	Displaced:      {"displaced", "one of the operators' services has taken its traffic"},
+	Unlawful:       {"unlawful", "the plan forbids its path"},
+	NotForwarding:  {"not_forwarding", "the switch takes no services: run 'cairn-agent move' on it, and its agent without report_only"},
+	Revoked:        {"revoked", "the switch is revoked"},
+	NotBack:        {"not_back", "a switch is not back from a recovery"},
+	NotLaid:        {"not_laid", "its first switch has no rule for it"},
+	NoRoute:        {"no_route", "the plan has no links that join its switches"},
+	NoWaypoint:     {"no_waypoint", "no waypoint that its policy asks for is in reach"},
+	Unmet:          {"unmet", "no path that meets its constraints is laid"},
+	Unpaired:       {"unpaired", "no path that shares no risk with its partner's is laid"},
+	MissingRule:    {"missing_rule", "a switch lacks its rule"},
+	Rewired:        {"rewired", "a link of its path has left the plan"},
+	FormerEnd:      {"former_end", "its packets still go to its former last switch"},
+	LinkDown:       {"link_down", "a link is down"},
+	LinkBarred:     {"link_barred", "a link is not usable: 'cairnctl link' says why"},
+	GateShut:       {"gate_shut", "a link's end lets no service in: see that agent's log"},
+	NoRoom:         {"no_room", "a link has no room for the header: give both ends, and all between them, an MTU of 1678"},
+	NoPort:         {"no_port", "its port is missing, or not adopted: run 'cairn-agent port adopt PORT --role tenant' on the switch"},
+	NoHandOver:     {"no_hand_over", "it names no port here, and the switch has no hand-over: run 'cairn-agent move' or 'cairn-agent hand-over' on it"},
+	PortDown:       {"port_down", "one of its ports is dark or blocked"},
+	ApplianceDown:  {"appliance_down", "a port of its appliance is dark or missing"},
+	FilterLost:     {"filter_lost", "a filter is lost: the bridge cairn-waypoint or cairn-ingress needs its flows, with Cairn's zone in every ct"},
+	NoMAC:          {"no_mac", "it has no to_mac, so routers and TCP ignore its frames"},
+	Unheard:        {"unheard", "its switch, or each end of a link, is silent"},
+	OnBackup:       {"on_backup", "a link is down, and its backup is in use"},
+	NoBackup:       {"no_backup", "a link has no backup"},
+	NoLawfulBackup: {"no_lawful_backup", "a link has no backup that keeps to its constraints"},
+	SharedRisk:     {"shared_risk", "a link's only backup could fail with it, as in one duct"},
+	Spur:           {"spur", "a link can have no backup"},
 }
 
-func (r Reason) String() string { return reasons[r] }
+func (r Reason) String() string { return reasons[r].text }
+
+// Name is what programs know the reason by.
+func (r Reason) Name() string { return reasons[r].name }
+
+// ReasonOf returns what a condition does to the services that it bears on.
+func ReasonOf(c segment.Condition) Reason {
+	if c == (segment.Condition{Kind: segment.PortMissing}) {
+		return NoHandOver
+	}
+	return map[segment.ConditionKind]Reason{
+		segment.GateShut: GateShut, segment.NoRoom: NoRoom, segment.PortMissing: NoPort, segment.PortDark: PortDown,
+		segment.ApplianceCutOff: ApplianceDown, segment.FilterLost: FilterLost,
+	}[c.Kind]
+}

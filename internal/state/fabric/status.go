@@ -137,6 +137,9 @@ func (f *Fabric) Assess(s *plan.Service, c *Course, outcome func(crossing int) *
 		return found, false
 	}
 	delivered = f.follow(&found, c, outcome)
+	if end := c.Stops[len(c.Stops)-1].Switch; delivered && end != s.To {
+		found.stop(FormerEnd, end, "")
+	}
 	f.blamePort(&found, s.To, s.Out.Port)
 	if s.Out.Port != "" && s.ToMAC == [6]byte{} {
 		found.stop(NoMAC, s.To, s.Out.Port)
@@ -210,12 +213,9 @@ func (f *Fabric) blameWaypoint(found *Finding, sw ident.Switch) {
 }
 
 func (f *Fabric) blamePort(found *Finding, sw ident.Switch, port string) {
-	switch missing := f.Has(sw, segment.PortMissing, port); {
-	case missing && port == "":
-		found.stop(NoHandOver, sw, "")
-	case missing:
-		found.stop(NoPort, sw, port)
-	case f.Has(sw, segment.PortDark, port):
-		found.stop(PortDown, sw, port)
+	for _, kind := range [...]segment.ConditionKind{segment.PortMissing, segment.PortDark} {
+		if f.Has(sw, kind, port) {
+			found.stop(ReasonOf(segment.Condition{Kind: kind, Port: port}), sw, port)
+		}
 	}
 }

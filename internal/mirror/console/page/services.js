@@ -3,7 +3,7 @@
 import { button, byId, call, count, element, several, show, showRows } from "./dom.js";
 
 const maxListed = 6;
-const worstFirst = ["breach", "down", "unprotected", "spur"];
+const worstFirst = ["breach", "down", "unknown", "unprotected", "spur"];
 
 /** The last word on each row's service. @type {Map<string, ServiceInfo>} */
 const latest = new Map();
@@ -15,14 +15,15 @@ const follows = (a, b) => !!a && !!b && (a.state === b.state ? a.name >= b.name 
 export async function showServices(visit, state) {
   /** @type {{ status: ServicesInfo, asOf: { stale?: boolean }, unfilteredWaypoints?: string[] }} */
   const { status, asOf, unfilteredWaypoints: unfiltered = [] } = await call("Services", { limit: maxListed });
-  const { services = 0, down = 0, unprotected = 0, spurs = 0, breaches = 0, listed = [], unlisted = 0 } = status;
+  const { services = 0, down = 0, unprotected = 0, spurs = 0, breaches = 0, unknown = 0, listed = [], unlisted = 0 } = status;
   byId("services").hidden = !services;
-  const [tone, worst] = breaches ? ["bad", `${count(breaches)} in breach of a policy`] : down ? ["bad", `${count(down)} down`]
+  const [tone, worst] = breaches ? ["bad", `${count(breaches)} in breach of the plan`] : down ? ["bad", `${count(down)} down`]
+    : unknown ? ["warn", "Not known until the upgrade is finalized"]
     : unfiltered.length ? ["bad", `No filter at ${several(unfiltered.length, "waypoint")}`] : unprotected ? ["warn", `${count(unprotected)} unprotected`]
     : asOf.stale || !state || state.links.silent.length ? ["", "All were carrying"] : ["good", "All are carrying"];
   show("services-total", count(services));
   show("services-counts", element("p", `figure toned ${tone}`, worst),
-    element("p", "dim", `${count(status.protected ?? 0)} protected, ${count(spurs)} on spurs, ${count(unprotected)} unprotected, ${count(down)} down.`));
+    !unknown && element("p", "dim", `${count(status.protected ?? 0)} protected, ${count(spurs)} on spurs, ${count(unprotected)} unprotected, ${count(down)} down.`));
   /** @type {[string, Node[]][]} */
   const rows = listed.map((s) => {
     const title = `${s.from} to ${s.to}: ${s.why}, at ${[s.switch, s.port].filter(Boolean).join(":")}`;
@@ -30,7 +31,7 @@ export async function showServices(visit, state) {
     latest.set(name, s);
     return [name, [
       Object.assign(button("link line", name, () => visit((latest.get(name) ?? s).switch)), { title }),
-      Object.assign(element("span", `toned ${{ spur: "", unprotected: "warn" }[s.state] ?? "bad"}`, s.state), { title }),
+      Object.assign(element("span", `toned ${{ spur: "", unprotected: "warn", unknown: "warn" }[s.state] ?? "bad"}`, s.state), { title }),
     ]];
   });
   // The list has the worst. So a row that it lacks has changed, unless it would come after the last.

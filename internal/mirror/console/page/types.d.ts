@@ -33,7 +33,7 @@ interface LinkInfo {
 }
 interface ServiceInfo { application?: string; name: string; from: string; to: string; state: string; why: string; switch: string; port?: string }
 interface ServicesInfo {
-  services?: number; down?: number; protected?: number; unprotected?: number; spurs?: number; breaches?: number;
+  services?: number; down?: number; protected?: number; unprotected?: number; spurs?: number; breaches?: number; unknown?: number;
   listed?: ServiceInfo[]; unlisted?: number;
 }
 interface SwitchInfo {

@@ -1,0 +1,109 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/process/elapsed"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+const (
+	// A wait for services rests for as long as its last look took, and at least for inForceEvery.
+	inForceEvery = 25 * time.Millisecond
+	// Up to fewAwaited services are asked for one by one, and more by listing all of their owner's.
+	fewAwaited = 4
+)
+
+// ErrReplaced means that a later write has changed or removed a service before it was seen to be in force.
+var ErrReplaced = errors.New("a later write has replaced it")
+
+// NotInForceError says that a wait ended with the context. The write stays saved, and the controllers go on trying.
+type NotInForceError struct {
+	// Waiting has the last status of each service that was not in force. It is empty if none could be read.
+	Waiting []*ServiceStatus
+	// Err is why the wait ended.
+	Err error
+}
+
+func (e *NotInForceError) Error() string {
+	if len(e.Waiting) == 0 {
+		return fmt.Sprint("not known to be in force: ", e.Err)
+	}
+	s := e.Waiting[0]
+	why := "it still has its former rules"
+	if slices.Contains([]string{"down", "breach", "unknown"}, s.State) {
+		why = fmt.Sprintf("at %s, %s", strings.TrimSuffix(s.Switch+":"+s.Port, ":"), s.Why)
+	}
+	if more := len(e.Waiting) - 1; more > 0 {
+		why += fmt.Sprintf(" (nor are %d more)", more)
+	}
+	return fmt.Sprintf("%s is not in force: %s", s.Name, why)
+}
+
+func (e *NotInForceError) Unwrap() error { return e.Err }
+
+// WaitInForce waits until some services that a write has put are in force: every switch of each one's path has reported the rules
+// of that definition, and they lead to its last switch. It returns a version by which each was so. Whether they then carry traffic
+// also depends on links and ports, which their status shows.
+//
+// It fails with ErrReplaced, or with a *NotInForceError once the context ends, so give that a deadline.
+func (a *Application) WaitInForce(ctx context.Context, saved Saved, names ...string) (AsOf, error) {
+	owner, last := a.key.Public().String(), &NotInForceError{}
+	for version := saved.Version; ; {
+		began := time.Now()
+		statuses, asOf, err := a.client.statusesOf(ctx, owner, names, AtLeast(version))
+		if err == nil {
+			if last.Waiting, err = notInForce(statuses, names, saved); err != nil || len(last.Waiting) == 0 {
+				return asOf, err
+			}
+			names, version = nil, max(version, asOf.Version)
+			for _, s := range last.Waiting {
+				names = append(names, s.Name)
+			}
+		} else if ctx.Err() == nil && (!errors.Is(err, ErrUnavailable) || errors.Is(err, ErrDenied)) {
+			return asOf, err
+		}
+		if !elapsed.Pause(ctx, max(inForceEvery, time.Since(began))) {
+			last.Err = errors.Join(ctx.Err(), err)
+			return asOf, last
+		}
+	}
+}
+
+func notInForce(statuses map[string]*ServiceStatus, names []string, saved Saved) (waiting []*ServiceStatus, _ error) {
+	for _, name := range names {
+		if s := statuses[name]; s == nil || s.Revision > saved.Revision {
+			return nil, fmt.Errorf("service %s: %w", name, ErrReplaced)
+		} else if !s.InForce {
+			waiting = append(waiting, s)
+		}
+	}
+	return waiting, nil
+}
+
+// statusesOf returns the status of those of some services that exist, and perhaps of others.
+func (c *Client) statusesOf(ctx context.Context, application string, names []string, option ReadOption) (map[string]*ServiceStatus, AsOf, error) {
+	statuses := map[string]*ServiceStatus{}
+	if len(names) > fewAwaited {
+		all, asOf, err := c.ListServices(ctx, application, option)
+		for _, s := range all {
+			statuses[s.Name] = s
+		}
+		return statuses, asOf, err
+	}
+	grant, asOf, err := c.Grant(ctx, application, option)
+	for i := 0; i < len(names) && err == nil; i++ {
+		var found *Services
+		if found, asOf, err = c.census(ctx, &pb.ServicesQuestion{Application: grant.Name, Name: names[i]}, []ReadOption{AtLeast(asOf.Version)}); err == nil {
+			statuses[names[i]] = found.Listed[0]
+		} else if errors.Is(err, ErrNotFound) {
+			err = nil
+		}
+	}
+	return statuses, asOf, err
+}

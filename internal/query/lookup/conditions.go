@@ -1,0 +1,96 @@
+package lookup
+
+import (
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/fabric"
+	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/internal/state/merkle"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
+	"github.com/cairn-sdn/cairn/internal/state/view"
+)
+
+// ConditionRange returns the keys of a switch's conditions.
+func ConditionRange(sw ident.Switch) merkle.Range {
+	return merkle.Prefix(fact.AppendEntryKey(nil, sw, []byte{byte(segment.KindCondition)}))
+}
+
+// DecodeCondition reads a record from a ConditionRange. A malformed one counts for nothing, and is not ok.
+func DecodeCondition(e merkle.Entry) (_ ident.Switch, _ segment.Condition, ok bool) {
+	sw, _, _ := fact.Owner(e.Key)
+	key, _ := fact.EntryKey(e.Key)
+	value, _, _ := fact.DecodeEntry(e.Value) // It is proved to be the view's.
+	item, _ := segment.Entry{Key: string(key), Value: string(value)}.Item()
+	c, ok := item.(segment.Condition)
+	return sw, c, ok
+}
+
+// DescribeCondition returns the name of its kind, and what it means.
+func DescribeCondition(c segment.Condition) (kind, meaning string) {
+	if meaning = fabric.ReasonOf(c).String(); c.Kind == segment.Forwards {
+		meaning = "the switch takes services"
+	}
+	return [...]string{
+		segment.Forwards: "forwards", segment.GateShut: "gate_shut", segment.NoRoom: "no_room", segment.PortMissing: "port_missing",
+		segment.PortDark: "port_dark", segment.ApplianceCutOff: "appliance_cut_off", segment.FilterLost: "filter_lost",
+	}[c.Kind], meaning
+}
+
+// Waypoints gathers the switches in use whose role a policy asks for.
+type Waypoints struct {
+	roles map[plan.Role]bool
+	names map[ident.Switch]string
+	// Ranges has the keys of their conditions.
+	Ranges []merkle.Range
+}
+
+// WaypointsOf returns those of some policies, with no switch yet. It is nil if there are no policies.
+func WaypointsOf(policies []plan.Policy) *Waypoints {
+	if len(policies) == 0 {
+		return nil
+	}
+	w := &Waypoints{roles: map[plan.Role]bool{}, names: map[ident.Switch]string{}}
+	for _, p := range policies {
+		for _, role := range p.Via.List() {
+			w.roles[role] = true
+		}
+	}
+	return w
+}
+
+// Offer takes in a switch. They must come in order.
+func (w *Waypoints) Offer(id ident.Switch, sw *plan.Switch) {
+	if w.roles[sw.Role] && !sw.Revoked {
+		w.names[id], w.Ranges = sw.Name, append(w.Ranges, ConditionRange(id))
+	}
+}
+
+// Unfiltered names those that have lost a filter, and so drop what is sent through them, given the records in Ranges.
+func (w *Waypoints) Unfiltered(records []merkle.Entry) (names []string) {
+	for _, e := range records {
+		if sw, c, _ := DecodeCondition(e); c == (segment.Condition{Kind: segment.FilterLost}) {
+			names = append(names, w.names[sw])
+		}
+	}
+	return names
+}
+
+// Unfiltered is [Waypoints.Unfiltered] for a version that is held whole.
+func Unfiltered(v *view.View) []string {
+	w := WaypointsOf(v.Plan().Policies())
+	if w == nil {
+		return nil
+	}
+	for id := range ident.Switch(v.Plan().NumSwitches()) {
+		w.Offer(id, v.Plan().Switch(id))
+	}
+	var records []merkle.Entry
+	for _, r := range w.Ranges {
+		for key, value := range v.Tree().Scan(r) {
+			records = append(records, merkle.Entry{Key: slices.Clone(key), Value: value})
+		}
+	}
+	return w.Unfiltered(records)
+}
