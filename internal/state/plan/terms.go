@@ -10,11 +10,12 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // TermsSyntax lists the terms of a grant.
-const TermsSyntax = "anywhere, region=REGION[@VLANS], switch=SWITCH[:PORT][@VLANS], prefix=PREFIX, services=N, per_switch=N and rate=N"
+const TermsSyntax = "anywhere, region=REGION[@VLANS], switch=SWITCH[:PORT][@VLANS], hand-over, prefix=PREFIX, services=N, per_switch=N and rate=N"
 
 const anywhere = "anywhere"
 
@@ -33,6 +34,9 @@ func Terms(g *pb.PlanGrant) string {
 		}
 		if s.LastVlan != 0 {
 			term += fmt.Sprintf("@%d-%d", s.FirstVlan, s.LastVlan)
+		}
+		if term == ":"+segment.HandOver {
+			term = segment.HandOver
 		}
 		terms = append(terms, cmp.Or(strings.TrimPrefix(term, " "), anywhere))
 	}
@@ -55,13 +59,19 @@ func ParseTerms(name string, terms []string) (*pb.PlanGrant, error) {
 	if slices.Contains(terms, anywhere) == (len(g.Sites) > 0) {
 		return nil, errors.New("a grant names the regions and switches where its services may start and end, or else says anywhere")
 	}
+	if slices.Contains(terms, segment.HandOver) { // Its site has no place, since the others say where a service may start.
+		if len(g.Sites) == 0 {
+			g.Sites = []*pb.PlanSite{{}}
+		}
+		g.Sites = append(g.Sites, &pb.PlanSite{Port: segment.HandOver})
+	}
 	return g, nil
 }
 
 func addTerm(g *pb.PlanGrant, term string) error {
 	kind, value, _ := strings.Cut(term, "=")
 	switch quota := map[string]*uint32{"services": &g.Services, "per_switch": &g.ServicesPerSwitch, "rate": &g.Rate}[kind]; {
-	case term == anywhere:
+	case term == anywhere || term == segment.HandOver:
 	case kind == "region" || kind == "switch":
 		site, err := parseSite(kind == "region", value)
 		g.Sites = append(g.Sites, site)

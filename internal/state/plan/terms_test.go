@@ -10,7 +10,7 @@ import (
 
 func TestTermsNeverGrantMoreThanTheySay(t *testing.T) {
 	for _, terms := range []string{
-		"rate=5", "anywhere,region=west", "region=", "switch=:3", "switch=e1:", "switch=e1:3@0", "switch=e1@", "switch=e1@9-8", "switch=e1@4095",
+		"rate=5", "hand-over", "anywhere,region=west", "region=", "switch=:3", "switch=e1:", "switch=e1:3@0", "switch=e1@", "switch=e1@9-8", "switch=e1@4095",
 		"anywhere,prefix=", "anywhere,prefix=10.0.0.1/8", "anywhere,services=0", "anywhere,rate=1,rate=2", "anywhere,vlan=3",
 	} {
 		if g, err := plan.ParseTerms("shop", strings.Split(terms, ",")); err == nil {
@@ -21,6 +21,8 @@ func TestTermsNeverGrantMoreThanTheySay(t *testing.T) {
 
 func FuzzTerms(f *testing.F) {
 	f.Add("region=North East@7,switch=e1:xe-0/0/1:2@100-199,switch=e2,prefix=2001:db8::/32,per_switch=5")
+	f.Add("anywhere,hand-over")
+	f.Add("hand-over,switch=e1")
 	f.Fuzz(func(t *testing.T, text string) {
 		g, err := plan.ParseTerms("shop", strings.Split(text, ","))
 		if err != nil {
