@@ -18,6 +18,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -32,7 +33,7 @@ type Options struct {
 	// Latency, RoundTrip and Rate are the promise.
 	Latency, RoundTrip time.Duration
 	Rate               int
-	// Applications names those that may use the whole network, with the largest quota.
+	// Applications names those that may use the whole network and its hand-overs, with the largest quota.
 	Applications []string
 	// Founded is the time of version 0. Unless set it is now, or with a Seed the start of 2020.
 	Founded time.Time
@@ -107,7 +108,7 @@ func New(net *netfile.Network, opts Options) (*Cluster, error) {
 		spec.Switches[s.Name] = c.Switches[i].Public()
 	}
 	for _, name := range opts.Applications {
-		a, most := Application{name, generate[keys.Application](random, 1)[0], generate[keys.Reader](random, 1)[0]}, plan.Grant{Name: name, Quota: plan.MaxQuota}
+		a, most := Application{name, generate[keys.Application](random, 1)[0], generate[keys.Reader](random, 1)[0]}, plan.Grant{Name: name, Quota: plan.MaxQuota, Sites: []plan.Site{{}, {Port: segment.HandOver}}}
 		grant := most.Wire()
 		grant.Key, spec.Readers[name] = a.Key.Public().Bytes(), a.Reader.Public()
 		c.Applications, spec.Grants = append(c.Applications, a), append(spec.Grants, grant)

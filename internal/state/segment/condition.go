@@ -30,6 +30,8 @@ const (
 	FilterLost
 	// ForeignFlows says that another program has written flows in Cairn's bridge within the last minute. The agent has undone them. It has no port.
 	ForeignFlows
+	// TableFull says that a rule which the switch was told to install waits for room. It has no port.
+	TableFull
 
-	lastConditionKind = ForeignFlows
+	lastConditionKind = TableFull
 )
