@@ -3,6 +3,7 @@
 # switch, which is cabled to e. So they never come to the firewall. CONTROL=1: the flow sends them through fw.
 # Right: audit does not exit with 0 while packets go round the firewall.
 . "$(dirname "$0")/../lib.sh"
+UNADOPTED="w fw e"
 network "$WEST $FW $EAST" "w-fw:1 fw-e:1" "$POLICY"; hosts
 veth w side e side; light w side; plug e side
 vsctl w add-br br1 -- set Bridge br1 datapath_type=netdev -- add-port br1 side \

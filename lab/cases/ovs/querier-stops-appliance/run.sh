@@ -1,13 +1,13 @@
 #!/bin/bash
 # The firewall's appliance is a Linux bridge, which snoops on multicast as it does by default. The tenant blue has a service for 0.0.0.0/0, and its router
-# sends one IGMP general query, as any multicast router does every 125 s. CONTROL=1: it sends none. SNOOPING=0: the appliance does not snoop, as the manual asks.
+# sends one IGMP general query, as any multicast router does every 125 s. CONTROL=1: it sends none.
 # Right: the packets of another tenant, red, still arrive.
 . "$(dirname "$0")/../lib.sh"; . "$LIB/probe.sh"
 command -v nft > /dev/null || broken "no nft"
 network "$WEST $FW $EAST" "w-fw:1 fw-e:1" "$POLICY"
 for p in a b; do customer w $p; done; for p in c d; do customer e $p; done
 agents; appliance fw
-at wall ip link add name wall up type bridge mcast_snooping "${SNOOPING:-1}" && at wall ip link set dev to master wall && at wall ip link set dev from master wall &&
+at wall ip link add name wall up type bridge && at wall ip link set dev to master wall && at wall ip link set dev from master wall &&
 	at wall nft 'table bridge wall { chain through { type filter hook forward priority 0; policy drop; udp dport 9000 accept; }; }' || broken "no appliance"
 sleep 2; agents
 change --service "red,10.2.0.0/24,w,e,from_port=a,to_port=c,to_mac=$MAC" --service "blue,0.0.0.0/0,w,e,from_port=b,to_port=d,to_mac=$MAC"; carrying 2

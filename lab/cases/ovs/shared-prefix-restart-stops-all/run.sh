@@ -1,5 +1,5 @@
 #!/bin/bash
-# Eight tenants have one prefix on eight ports of w, so they share one sentry, and their services fill table 0. Six more are added, and find no room.
+# Eight tenants have one prefix on eight ports of w, and their services fill Cairn's tables there. Six more are added, and find no room.
 # Then ovs-vswitchd restarts. CONTROL=1: it restarts with no more added. Right: at least half of the services that had room carry again.
 . "$(dirname "$0")/../lib.sh"; . "$LIB/probe.sh"
 network "$WEST $EAST" "w-e:1"; host e 10.2.0.2; for i in {1..14}; do customer w t$i; done; agents
@@ -8,8 +8,8 @@ count() { local i; CARRY=0; for i in {1..8}; do reaches h-t$i h-e@$i count=2 wai
 change $(services {1..8}); carrying 8; sleep 2; fill w
 control || change $(services {9..14})
 sleep 3; count; [ $CARRY -ge 8 ] || broken "the services do not carry"
+! reaches h-t9 h-e@9 || broken "there is room for more"
 end TERM vswitchd-w; vswitchd w; sleep 3; within 30 usable w e || broken "the link did not return"
 within 25 reaches h-t1 h-e@1; count; ctl service status | sed -n 2p
-echo "table 0 has $(dump w table=0 | wc -l) flows of $(vsctl w --bare --columns=flow_limit list Flow_Table)"
 [ $CARRY -ge 4 ] || bug "$CARRY services carry after the restart, where 8 did before"
 right "$CARRY services carry"

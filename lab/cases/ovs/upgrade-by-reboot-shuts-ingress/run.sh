@@ -1,16 +1,19 @@
 #!/bin/bash
-# w runs the released agent, and has an ingress filter that drops Telnet. Its machine reboots into the new agent, and the same filter is put back.
-# CONTROL=1: the new agent has run once before the reboot. RELEASED=FOLDER has the released programs. Right: the service carries again.
-# With no RELEASED, the agent of 13b75d06 is built from the checkout's history, before the case leaves the network.
-. "$(dirname "$0")/../../released.sh"
-. "$(dirname "$0")/../lib.sh"; . "$LIB/probe.sh"
-[ -x "$RELEASED/cairn-agent" ] || broken "RELEASED names no programs"
-network "$WEST $EAST" "w-e:1" "" "$PAY"; hosts
-filter() { flow w 'table=250,priority=10,tcp,tp_dst=23,actions=drop'; }
-filter; BIN=$RELEASED agent w; agents; carried; sleep 2
-control && { end TERM agent-w; agent w; sleep 3; }
-end TERM agent-w vswitchd-w; vswitchd w; filter; agent w
-within 30 shows push_mpls dump w table=0 || broken "the rule did not return"; laid
+# w runs the last release, and has an ingress filter that drops UDP port 23. Its machine reboots into the new release and is moved, and the filter is put back, in its new bridge.
+# CONTROL=1: it is moved before the reboot. RELEASED=FOLDER has the released programs. Right: nothing passes unfiltered, and the service carries again.
+RELEASE=5be4ffd7; . "$(dirname "$0")/../../released.sh"
+. "$(dirname "$0")/../lib.sh"; . "$LIB/probe.sh"; . "$LIB/upgrade.sh"
+network "$WEST $EAST" "w-e:1"; hosts
+flow w table=250,priority=10,udp,tp_dst=23,actions=drop
+agents; change --service "$PAY,$ENDS"; carried; sleep 2
+new_controllers; finalize; move e
+! control || { move w; sleep 3; }
+end TERM agent-w vswitchd-w; rm -f w/state; vswitchd w
+control || move w
+agents; within 30 shows 'encap\(nsh' dump w/cairn || broken "the rule did not return"
+held() { ! reaches h-w h-e dport=23 || bug "$GOT of 20 packets that the filter dropped arrive"; }
+held; flow w/cairn-ingress priority=10,udp,tp_dst=23,actions=drop priority=0,actions=in_port
 within 15 arrives; send h-w; audit; grep ERROR agent-w.log | tail -1
-[ "$DELIVERED" = 20 ] || bug "the same filter is back, and the bridge drops all that it should pass"
+[ "$DELIVERED" = 20 ] || bug "the filter is back, and the bridge drops all that it should pass"
+held
 right "the service carries again"

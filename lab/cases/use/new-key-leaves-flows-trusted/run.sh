@@ -1,6 +1,6 @@
 #!/bin/bash
-# The remainder of new-key-keeps-thiefs-flows. The view has a rule of a, under its first key, that its bridge lacks, as it would if
-# a thief had reported it. The operators replace that key, so a is "restored", and its flows are in doubt.
+# The remainder of new-key-keeps-thiefs-flows. The view says, under a's first key, that a forwards, and its bridge lacks the flows, as it would if
+# a thief had reported that. The operators replace that key, so a is "restored", and its flows are in doubt.
 # Right: service status no longer says that the service carries. CONTROL=1: the cluster has once been recovered.
 . "$(dirname "$0")/../lib.sh"
 network "w,west,edge a,west,core e,east,edge" "w-a:1 a-e:1" "" "$PAY"; hosts; agents; carried
@@ -11,7 +11,7 @@ if control; then
 	sleep 12; carried
 fi
 within 20 carrying pay || broken "the service is not listed as carrying"
-end KILL agent-a; ofctl a del-flows table=0,mpls
+end KILL agent-a; ofctl a/cairn del-flows table=8
 "$BIN/cairnctl" keygen switch a new > /dev/null || broken "no key"; change --add new/a.pub; sleep 15
 ctl switch a --json | jq -e .switch.restored > /dev/null || broken "a is not in doubt"
 send h-w; [ "$DELIVERED" = 0 ] || broken "packets still arrive"

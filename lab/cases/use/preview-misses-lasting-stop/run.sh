@@ -4,9 +4,9 @@
 # CONTROL=1: b-e is back before the draft.
 . "$(dirname "$0")/../lib.sh"
 square; application shop anywhere
-put shop name,prefix,from,to,to_port,to_mac,avoid_links web,10.3.0.0/24,w,e,host,$MAC,w:a || broken "not saved"
+put shop name,prefix,from,from_port,to,to_port,to_mac,avoid_links web,10.3.0.0/24,w,host,e,host,$MAC,w:a || broken "not saved"
 within 30 reaches 10.3.0.2 || broken "the service carries nothing"
-vsctl w del-port br0 a; at w ip link set dev a down; at b ip link set dev e down
+vsctl w del-port a; at w ip link set dev a down; at b ip link set dev e down
 within 10 not usable w a && within 10 not usable b e || broken "the links stay up"
 mend() { at b ip link set dev e up; within 40 usable b e || broken "b-e does not return"; }
 control && mend

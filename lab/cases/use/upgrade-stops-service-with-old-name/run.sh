@@ -5,12 +5,12 @@
 # RELEASED=FOLDER has the programs of 13b75d06. Otherwise they are built from the checkout's history.
 . "$(dirname "$0")/../../released.sh"
 . "$(dirname "$0")/../lib.sh"
-PRESENT=$BIN BIN=$RELEASED
+. "$LIB/upgrade.sh"
 square; application shop anywhere
-H=name,prefix,from,to,to_port,to_mac,avoid_links
-put shop $H web,10.3.0.0/24,w,e,host,$MAC,w:a || broken "not saved"
+H=name,prefix,from,from_port,to,to_port,to_mac,avoid_links
+put shop $H web,10.3.0.0/24,w,host,e,host,$MAC,w:a || broken "not saved"
 ctl plan export now > /dev/null || broken "no export"
-printf '%s\n' $H pay,10.2.0.0/24,w,e,host,$MAC,w:a > now/services.csv; change --network now
+printf '%s\n' $H pay,10.2.0.0/24,w,host,e,host,$MAC,w:a > now/services.csv; change --network now
 both() { reaches 10.2.0.2 && reaches 10.3.0.2; }
 within 30 both || broken "the services carry nothing"
 vsctl w del-port br0 a; at w ip link set dev a down; within 10 not usable w a || broken "the link stays up"
@@ -18,9 +18,8 @@ control || change --unwire w,a
 sleep 3; both || broken "the released programs stopped a service"
 
 say "the upgrade"
-BIN=$PRESENT; ALL="c1 c2 c3 c4 c5 c6 c7"
-end TERM $ALL; controllers $ALL; within 30 shows '2 more may fail' ctl status || broken "the cluster is not well"
-for s in $SWITCHES; do end TERM agent-$s; agent $s; done
+new_controllers; finalize
+for s in $SWITCHES; do move $s; done
 within 30 usable w b && within 30 usable b e || broken "the links are not usable"
 sleep 10; ctl service status
 within 15 both && right "both services carry"
