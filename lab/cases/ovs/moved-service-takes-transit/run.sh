@@ -5,7 +5,7 @@
 . "$(dirname "$0")/../stream.sh"; . "$(dirname "$0")/../lib.sh"; . "$LIB/probe.sh"
 control && region=east || region=middle
 TWINS=1 network "$WEST m,middle,core x,$region,edge $FW $EAST" "w-m:1 m-fw:5 fw-e:5 m-e:1 m-x:1" "$POLICY middle,middle,none"
-own_host w 10.1.0.2; host e 10.2.0.2; own_port m in; own_port m onward; agents
+own_host w 10.1.0.2; own_host e 10.2.0.2; own_port m in; own_port m onward; agents
 flow w priority=3,in_port=host,actions=output:m-twin
 flow m in_port=w-twin,ip,actions=output:onward in_port=in,actions=output:to-cairn
 "$BIN/cairnctl" keygen application shop shop > /dev/null && cp t/trust shop/ || broken "no key"
