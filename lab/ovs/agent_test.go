@@ -1,5 +1,3 @@
-//go:build unported
-
 package ovs
 
 import (
@@ -7,20 +5,21 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/cairn-sdn/cairn/agent/ovs"
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/cli"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/ovs/census"
+	"github.com/cairn-sdn/cairn/lab/ovs/fleet"
 	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
 )
 
-func certifiedFlows(t *testing.T, bed *testbed.Testbed, sw string, wanted func([]*client.Flow) bool) {
+func certifiedFlows(t *testing.T, bed *fleet.Fleet, sw string, wanted func([]*client.Flow) bool) {
 	t.Helper()
 	must.Pass(t, testbed.Until(t.Context(), func() error {
 		flows, _, err := bed.Client.Flows(t.Context(), sw)
@@ -33,8 +32,8 @@ func certifiedFlows(t *testing.T, bed *testbed.Testbed, sw string, wanted func([
 
 func TestReportOnlyReportsEveryFlowAndInstallsNone(t *testing.T) {
 	o, ctx := small(t), t.Context()
-	o.ReportOnly = true
-	bed, err := testbed.New(ctx, o)
+	o.Reporting = []string{"a", "b", "c", firewall}
+	bed, err := fleet.New(ctx, o)
 	must.Pass(t, err)
 	defer func() { must.Pass(t, bed.Close()) }()
 	c := bed.Bridges["c"]
@@ -57,65 +56,14 @@ func TestReportOnlyReportsEveryFlowAndInstallsNone(t *testing.T) {
 	})
 	must.Pass(t, c.Exec(ctx, "ovs-ofctl del-flows br0 ip"))
 	certifiedFlows(t, bed, "c", func(flows []*client.Flow) bool { return len(flows) == 2+trap })
-	awaitFlows(t, bed.Bridges["a"], "table=0", func(listing string) bool { return strings.Count(listing, "\n") == trap })
-}
-
-// inject hands a bridge a UDP packet for 10.0.1.2, as if from a port. The serial tells packets apart.
-func inject(t *testing.T, b *testbed.Bridge, port string, serial int, actions string) {
-	t.Helper()
-	const ethernet, udp = "0600000000010600000000020800", "0009000900080000"
-	ip := fmt.Sprintf("4500001c%04x000004110000c00002010a000102", serial)
-	must.Pass(t, b.Exec(t.Context(), "ovs-ofctl -O OpenFlow14 packet-out br0 in_port=%s,packet=%s,actions=%sresubmit(,0)", port, ethernet+ip+udp, actions))
-}
-
-func TestHostCannotBringItsOwnLabel(t *testing.T) {
-	s, err := newScene(t.Context(), small(t), [][2]string{{"a", "b"}})
-	must.Pass(t, err)
-	defer func() { must.Pass(t, s.close()) }()
-	b := s.Bridges["b"]
-	awaitFenced(t, b, "host")
-	awaitReady(t, s)
-	var label []string
-	awaitFlows(t, b, "table=0,mpls", func(listing string) bool {
-		label = regexp.MustCompile(`dl_dst=(\S+),mpls_label=(\d+) actions=pop_mpls`).FindStringSubmatch(listing)
-		return label != nil && strings.Count(listing, "pop_mpls") == 1 // A spare rule could be swept before the frames come.
-	})
-	push := fmt.Sprintf("push_mpls:0x8847,set_field:%s->mpls_label,set_field:%s->eth_dst,set_field:%s->eth_src,", label[2], label[1], tokenAt(t, b, firewall))
-	inject(t, b, testbed.HostPort, 1, push)
-	// From a link the same frame is delivered, and the census sees that it skipped the firewall.
-	inject(t, b, firewall, 2, push)
-	must.Pass(t, s.taking(t.Context(), "b", direct))
-	must.Pass(t, s.census.Stop())
-	if c := census.Count(s.census.Journeys(), firewall); c.Bypassed != 1 {
-		t.Errorf("only the frame from the link was to be delivered: %+v", c)
+	a := bed.Bridges["a"]
+	if listing, bridges := ofctl(t, a, "--no-stats dump-flows br0"), must.Get(a.Output(ctx, "ovs-vsctl list-br")); strings.Count(listing, "\n") != trap || bridges != "br0\n" {
+		t.Errorf("the switch has the bridges %q, and the flows:\n%s", bridges, listing)
 	}
-}
-
-func TestEveryPortWithoutALinkIsFenced(t *testing.T) {
-	ctx := t.Context()
-	bed, err := testbed.New(ctx, small(t))
-	must.Pass(t, err)
-	defer func() { must.Pass(t, bed.Close()) }()
-	b := bed.Bridges["b"]
-	awaitFenced(t, b, "host")
-	add := func(name string, number int) {
-		must.Pass(t, b.Configure(ctx, "add-port br0 %s -- set Interface %[1]s type=patch options:peer=none ofport_request=%d", name, number))
-	}
-	t.Run("its name is cut to another's", func(t *testing.T) {
-		add("customer-tunnel-1", 50)
-		add("customer-tunnel-2", 51)
-		awaitFenced(t, b, "50")
-		awaitFenced(t, b, "51")
-	})
-	t.Run("the table was full when it came", func(t *testing.T) {
-		must.Pass(t, b.Configure(ctx, "-- --id=@t create Flow_Table flow_limit=1 overflow_policy=refuse -- set Bridge br0 flow_tables=0=@t"))
-		add("late", 52)
-		awaitFenced(t, b, "52")
-	})
 }
 
 func TestAuditAndCensusBothSeeAnOperatorsLoop(t *testing.T) {
-	s, err := newScene(t.Context(), small(t), [][2]string{{"a", "b"}})
+	s, err := newScene(t.Context(), portless(small(t)), [][2]string{{"a", "b"}})
 	must.Pass(t, err)
 	defer func() { must.Pass(t, s.close()) }()
 	audit := func(status int, text string) {
@@ -130,7 +78,9 @@ func TestAuditAndCensusBothSeeAnOperatorsLoop(t *testing.T) {
 	}
 	audit(cli.OK, "0 bypasses, 0 loops, 0 black holes")
 	for _, hop := range [][2]string{{"a", "c"}, {"c", firewall}, {firewall, "a"}} {
-		must.Pass(t, s.Bridges[hop[0]].AddFlow(t.Context(), "priority=65000,ip,nw_dst=10.0.1.2,actions=dec_ttl,output:%s", hop[1]))
+		adopt(t, s.Fleet, hop[0], hop[1], ovs.Use{Role: ovs.Link, Twin: true})
+		adopt(t, s.Fleet, hop[1], hop[0], ovs.Use{Role: ovs.Link, Twin: true})
+		must.Pass(t, s.Bridges[hop[0]].AddFlow(t.Context(), "priority=65000,ip,nw_dst=10.0.1.2,actions=dec_ttl,output:%s", ovs.TwinName(hop[1])))
 	}
 	must.Pass(t, testbed.Until(t.Context(), func() error {
 		if c := census.Count(s.census.Journeys(), firewall); c.Looped == 0 {
@@ -142,21 +92,20 @@ func TestAuditAndCensusBothSeeAnOperatorsLoop(t *testing.T) {
 	audit(cli.Failed, "10.0.1.2")
 }
 
-func TestBridgeThatCanFloodCarriesNoServiceUntilItIsPutRight(t *testing.T) {
+func TestABridgeThatIsSetToFloodLeaksNothingAndIsPutRight(t *testing.T) {
 	o, ctx := small(t), t.Context()
-	addLinks(o.Network, 4, "c-b")
+	addLinks(o.Network, 100, "c-b a-b")
 	s := busyWith(t, o)
-	// With a controller the bridge keeps its flows through a change of fail mode.
-	c := s.Bridges["c"]
-	must.Pass(t, c.Configure(ctx, "set-controller br0 unix:absent -- set Controller br0 connection_mode=out-of-band -- set-fail-mode br0 standalone"))
-	awaitUsable(t, s.Testbed, "c", "b", false)
-	must.Pass(t, testbed.Until(ctx, func() error {
-		_, err := c.Output(ctx, "grep -rq set-fail-mode.br0.secure %s", s.Logs)
-		return err
-	}))
-	must.Pass(t, c.Configure(ctx, "set-fail-mode br0 secure"))
-	awaitUsable(t, s.Testbed, "c", "b", true)
-	must.Pass(t, s.AwaitLinks(ctx))
+	for _, sw := range []string{"a", "b"} {
+		// With no controller the change of fail mode leaves one flow, which floods.
+		must.Pass(t, errors.Join(s.StopAgent(sw), s.Bridges[sw].Configure(ctx, "set-fail-mode %s standalone", ovs.Bridge)))
+		awaitFlows(t, s.Bridges[sw], "", has("NORMAL"))
+	}
+	awaitUsable(t, s.Fleet, "c", "b", false)
+	for _, sw := range []string{"a", "b"} {
+		must.Pass(t, errors.Join(s.StartAgent(sw), s.Bridges[sw].Configure(ctx, "wait-until Bridge %s fail_mode=secure", ovs.Bridge)))
+	}
+	awaitReady(t, s)
 }
 
 func TestFullSizePacketsCrossLinksOfTheUsualMTU(t *testing.T) {

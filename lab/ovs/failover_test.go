@@ -1,5 +1,3 @@
-//go:build unported
-
 package ovs
 
 import (
@@ -16,8 +14,9 @@ import (
 func protectedSite(t *testing.T) *worksite {
 	o := small(t)
 	o.BFD = 200 * time.Millisecond
-	w := &worksite{scene: busyWith(t, o), t: t}
-	w.awaitAudit(true, "2 protected ports: 0 broken, 0 not ready")
+	w := worksiteWith(t, o)
+	w.says("service status", true, "carrying 2,", "unprotected 0,")
+	w.awaitAudit(true, "0 bypasses")
 	for _, l := range o.Network.Links {
 		for _, end := range l.Ends() {
 			must.Pass(t, w.Bridges[end.Switch].Configure(t.Context(), "wait-until Interface %s bfd_status:forwarding=true", end.Name))
@@ -42,8 +41,8 @@ func TestWithNoControllerTrafficReturnsToALinkWithNoLoss(t *testing.T) {
 	must.Pass(t, w.StopControllers())
 	repair, err := w.Cut(ctx, netfile.Port{Switch: "a", Name: firewall}, testbed.Dark)
 	must.Pass(t, errors.Join(err, w.taking(ctx, "b", detour), w.talking(ctx)))
-	awaitFenced(t, w.Bridges["a"], firewall)
-	awaitFenced(t, w.Bridges[firewall], "a")
+	awaitShut(t, w.Bridges["a"], firewall)
+	awaitShut(t, w.Bridges[firewall], "a")
 	w.losslessStep("mend the link", direct, func() { must.Pass(t, repair()) })
 }
 
@@ -60,8 +59,8 @@ func TestTrafficOutlivesTheLastSwitchsAgent(t *testing.T) {
 	w := newWorksite(t, 0, "")
 	w.losslessStep("stop the agent until its link is down, and start it again", direct, func() {
 		must.Pass(t, w.StopAgent("b"))
-		awaitUsable(t, w.Testbed, firewall, "b", false)
+		awaitUsable(t, w.Fleet, firewall, "b", false)
 		must.Pass(t, errors.Join(w.taking(t.Context(), "b", direct), w.StartAgent("b")))
-		awaitUsable(t, w.Testbed, firewall, "b", true)
+		awaitUsable(t, w.Fleet, firewall, "b", true)
 	})
 }

@@ -1,5 +1,3 @@
-//go:build unported
-
 package ovs
 
 import (
@@ -10,11 +8,14 @@ import (
 	"os/exec"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cairn-sdn/cairn/agent/ovs"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
+	"github.com/cairn-sdn/cairn/lab/ovs/census"
+	"github.com/cairn-sdn/cairn/lab/ovs/fleet"
 	"github.com/cairn-sdn/cairn/lab/ovs/netns"
 	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
 )
@@ -28,13 +29,17 @@ type checkpoint struct {
 	sender   *net.UDPConn
 	receiver map[int]*net.UDPConn
 	sent     int
+	// source is the only address whose packets count as arrived, if it is set.
+	source netip.Addr
+	// passing says that the filters pass what no flow of the test's takes.
+	passing bool
 }
 
-func newCheckpoint(t *testing.T, o testbed.Options) *checkpoint {
-	bed := must.Get(testbed.New(t.Context(), o))
+func newCheckpoint(t *testing.T, o fleet.Options) *checkpoint {
+	bed := must.Get(fleet.New(t.Context(), o))
 	t.Cleanup(func() { must.Pass(t, bed.Close()) })
 	awaitGates(t, bed)
-	c := &checkpoint{worksite: &worksite{scene: &scene{Testbed: bed}, t: t}, receiver: map[int]*net.UDPConn{}}
+	c := &checkpoint{worksite: &worksite{scene: &scene{Fleet: bed}, t: t}, receiver: map[int]*net.UDPConn{}, passing: !o.NoFilter}
 	c.open("udp4")
 	return c
 }
@@ -60,15 +65,18 @@ func (c *checkpoint) try() (open, barred bool) {
 	for _, port := range []uint16{barredPort, openPort} {
 		must.Get(c.sender.WriteToUDPAddrPort([]byte(text), netip.AddrPortFrom(c.Hosts["b"].Address, port)))
 	}
-	arrived := func(port int) bool {
-		must.Pass(c.t, c.receiver[port].SetReadDeadline(time.Now().Add(200*time.Millisecond)))
-		for got := make([]byte, 32); ; {
-			if n, err := c.receiver[port].Read(got); err != nil || string(got[:n]) == text {
-				return err == nil
-			}
+	const patience = 200 * time.Millisecond
+	return c.arrived(openPort, patience), c.arrived(barredPort, patience)
+}
+
+// arrived waits for the latest packet for a port.
+func (c *checkpoint) arrived(port int, patience time.Duration) bool {
+	must.Pass(c.t, c.receiver[port].SetReadDeadline(time.Now().Add(patience)))
+	for got := make([]byte, 32); ; {
+		if n, from, err := c.receiver[port].ReadFromUDPAddrPort(got); err != nil || string(got[:n]) == fmt.Sprint(c.sent) {
+			return err == nil && (!c.source.IsValid() || from.Addr() == c.source)
 		}
 	}
-	return arrived(openPort), arrived(barredPort)
 }
 
 // await waits until three tries in a row end so.
@@ -77,7 +85,7 @@ func (c *checkpoint) await(open, barred bool) {
 	must.Pass(c.t, testbed.Until(c.t.Context(), func() error {
 		for range 3 {
 			if o, b := c.try(); o != open || b != barred {
-				trace, _ := c.cairnctl("trace", "a", c.Hosts["b"].Address.String())
+				trace, _ := c.cairnctl(strings.Fields(c.trace())...)
 				return fmt.Errorf("the packet for the open port arrived: %v; for the barred one: %v\n%s", o, b, trace)
 			}
 		}
@@ -86,7 +94,7 @@ func (c *checkpoint) await(open, barred bool) {
 }
 
 // says waits until a command's output has all of some texts, or with none of them wanted, lacks them.
-func (c *checkpoint) says(command string, wanted bool, texts ...string) {
+func (c *worksite) says(command string, wanted bool, texts ...string) {
 	c.t.Helper()
 	must.Pass(c.t, testbed.Until(c.t.Context(), func() error {
 		out, err := c.cairnctl(strings.Fields(command)...)
@@ -111,26 +119,31 @@ func (c *checkpoint) awaitSoundButForAppliances() {
 	}))
 }
 
-func (c *checkpoint) trace() string { return "trace a " + c.Hosts["b"].Address.String() }
-
-func (c *checkpoint) filter(sw string, flows ...string) {
-	must.Pass(c.t, c.Bridges[sw].Exec(c.t.Context(), "ovs-ofctl -O OpenFlow14 del-flows br0 table=1,cookie=7/-1"))
-	for _, f := range flows {
-		must.Pass(c.t, c.Bridges[sw].AddFlow(c.t.Context(), "table=1,cookie=7,%s", f))
-	}
+func (c *checkpoint) trace() string {
+	return "trace a " + c.Hosts["b"].Address.String() + " --in-port host"
 }
 
-func (c *checkpoint) restart(sw string, f ovs.Filter) {
-	must.Pass(c.t, c.StopAgent(sw))
-	c.Filters = map[string]ovs.Filter{sw: f}
-	must.Pass(c.t, c.StartAgent(sw))
+// filter replaces a waypoint's flows.
+func (c *checkpoint) filter(sw string, flows ...string) {
+	if c.passing {
+		flows = append([]string{fleet.PassAll}, flows...)
+	}
+	must.Pass(c.t, c.Bridges[sw].Reload(c.t.Context(), ovs.WaypointBridge, flows...))
+}
+
+// screen replaces the flows of a's ingress filter, and sends some ports' packets through it.
+func (c *checkpoint) screen(ports string, flows ...string) {
+	must.Pass(c.t, c.Bridges["a"].Reload(c.t.Context(), ovs.IngressBridge, flows...))
+	for port := range strings.FieldsSeq(ports) {
+		adopt(c.t, c.Fleet, "a", port, ovs.Use{Role: ovs.Tenant, Filtered: true})
+	}
 }
 
 var dropBarred = fmt.Sprintf("priority=900,udp,tp_dst=%d,actions=drop", barredPort)
 
-const passRest = "priority=0,reg13=1,actions=goto_table:251"
+const passRest = fleet.PassAll
 
-func unfiltered(o testbed.Options) testbed.Options {
+func unfiltered(o fleet.Options) fleet.Options {
 	o.NoFilter = true
 	return o
 }
@@ -153,11 +166,11 @@ func TestTheOperatorsTableFiltersAPolicysTraffic(t *testing.T) {
 	c.filter(firewall, "priority=0,actions=drop")
 	c.await(false, false)
 	c.says(c.trace(), false, "delivered")
-	c.filter(firewall, "priority=0,actions=drop", fmt.Sprintf("priority=5,udp,tp_dst=%d,actions=goto_table:251", openPort))
+	c.filter(firewall, "priority=0,actions=drop", fmt.Sprintf("priority=5,udp,tp_dst=%d,actions=in_port", openPort))
 	c.await(true, false)
 
-	t.Log("a filter that rewrites the addresses and registers gives the packet no other label")
-	c.filter(firewall, dropBarred, "priority=5,actions=set_field:07:00:00:02:e0:00->eth_dst,load:9->reg12,load:9->reg14,goto_table:251")
+	t.Log("a filter that rewrites the source address and registers gives the packet no other path")
+	c.filter(firewall, dropBarred, "priority=5,actions=set_field:02:00:00:02:e0:00->eth_src,load:9->reg1,load:9->reg3,load:1->reg5,in_port")
 	c.await(true, false)
 
 	t.Log("a miss drops")
@@ -165,27 +178,39 @@ func TestTheOperatorsTableFiltersAPolicysTraffic(t *testing.T) {
 	c.await(false, false)
 }
 
-// Each of these would bring the packet to a's first rule again, or to b with no verdict.
+// Each of these would bring the packet to a's rule again, or to b with no verdict.
 func TestAFilterThatSendsAPacketElsewhereLosesIt(t *testing.T) {
 	c := newCheckpoint(t, small(t))
 	c.await(true, true)
-	must.Pass(t, c.Bridges["b"].AddFlow(t.Context(), "priority=5,ip,actions=goto_table:1"))
-	cameBack := fmt.Sprintf("priority=61000,in_port=%s,udp,tp_dst=%d", firewall, barredPort)
-	must.Pass(t, c.Bridges["a"].AddFlow(t.Context(), "%s,actions=drop", cameBack))
-	// The destination address is still that of the packet's label, so these flows put the whole of it on again.
-	rules := must.Get(c.Bridges[firewall].Output(t.Context(), "ovs-ofctl -O OpenFlow14 dump-flows br0 table=0"))
-	relabel := "push_mpls:0x8847," + regexp.MustCompile(`(set_field:\d+->mpls_label),\S+goto_table:250`).FindStringSubmatch(rules)[1]
+	// The filter gets a way to the operator's bridge, which hands over all that it gets.
+	fw := c.Bridges[firewall]
+	must.Pass(t, fw.Configure(t.Context(), `add-port %s out -- set Interface out type=patch options:peer=in
+		-- add-port br0 in -- set Interface in type=patch options:peer=out`, ovs.WaypointBridge))
+	must.Pass(t, fw.AddFlow(t.Context(), "actions=output:%s", ovs.HandoverPort))
+	var cameBack atomic.Int64
+	stop := must.Get(c.Bridges["a"].Tap(false, func(s netns.Sighting) {
+		if _, packet := census.Unwrap(s.Head); packet != nil && s.Interface != testbed.HostPort {
+			cameBack.Add(1)
+		}
+	}))
+	// The header is that of a packet which has passed, with the token of the link from a.
+	rule := regexp.MustCompile(`decap\(\),encap\(nsh\S*encap\(ethernet\),[^,]*`).FindString(ofctl(t, fw, "dump-flows %s", ovs.Bridge))
+	if rule == "" {
+		t.Fatal("the firewall adds no header")
+	}
+	headed := fmt.Sprintf("%s,set_field:%s->eth_src", rule, tokenAt(t, fw, "a"))
 	for _, actions := range []string{
-		"in_port", "output:b", "flood,in_port", "resubmit(,0)", relabel + ",resubmit(,0)", relabel + ",goto_table:250", relabel + ",output:b",
+		"output:out", "flood", "normal", "resubmit(,0)", headed + ",in_port", headed + ",output:out", "load:0->NXM_NX_PKT_MARK[],in_port",
+		"set_field:06:00:00:00:00:09->eth_dst,in_port", "load:0->eth_dst[41],in_port", "set_field:07:00:00:00:00:00->eth_dst,in_port",
 	} {
+		t.Log(actions)
 		c.filter(firewall, fmt.Sprintf("priority=900,udp,tp_dst=%d,actions=%s", barredPort, actions))
 		c.await(true, false)
 		c.filter(firewall)
 		c.await(true, true)
 	}
-	must.Get(c.Bridges["a"].Ask(t.Context(), "revalidator/wait"))
-	if counts := must.Get(c.Bridges["a"].Output(t.Context(), "ovs-ofctl dump-flows br0 udp,in_port=%s", firewall)); !strings.Contains(counts, "n_packets=0,") {
-		t.Errorf("packets came back to a:\n%s", counts)
+	if must.Get(stop()); cameBack.Load() > 0 {
+		t.Errorf("%d packets came back to a", cameBack.Load())
 	}
 }
 
@@ -206,6 +231,8 @@ func (a appliance) forward(rules string) {
 	a.run("nft", "flush ruleset; table bridge wall { chain through { type filter hook forward priority 0; "+rules+"; }; }")
 }
 
+var appliancePorts = map[string]ovs.Use{"to": {Role: ovs.ToAppliance}, "from": {Role: ovs.FromAppliance, Filtered: true}}
+
 func (c *checkpoint) addAppliance(sw string) appliance {
 	if _, err := exec.LookPath("nft"); err != nil {
 		c.t.Skip("skipped: an appliance needs nft, from Debian's nftables")
@@ -219,7 +246,7 @@ func (c *checkpoint) addAppliance(sw string) appliance {
 	}
 	must.Pass(c.t, c.Bridges[sw].Plug(ctx, "to", "from"))
 	a.forward(fmt.Sprintf("udp dport %d drop", barredPort))
-	c.restart(sw, ovs.Filter{ToAppliance: "to", FromAppliance: "from"})
+	must.Pass(c.t, c.Adopt(ctx, sw, appliancePorts))
 	return a
 }
 
@@ -232,8 +259,8 @@ func TestAnApplianceFiltersAPolicysTraffic(t *testing.T) {
 	c.awaitSoundButForAppliances()
 	c.says("status", false, "NO FILTER")
 
-	// The fifth byte of the destination starts with the stage. Awaiting would loop, and Passed or Cleared skip the table.
-	for _, rewrite := range []string{"@ll,32,3 set 5", "@ll,32,3 set 7", "@ll,32,3 set 0", "@ll,16,16 set @ll,16,16 ^ 0x5a00", "ether daddr set 06:00:00:00:00:02"} {
+	// The tag and the destination address say whose the packet is, and how far it has come.
+	for _, rewrite := range []string{"vlan id set 9", "vlan pcp set 1", "@ll,40,8 set @ll,40,8 ^ 0x01", "@ll,16,16 set @ll,16,16 ^ 0x4000", "ether daddr set 06:00:00:00:00:02"} {
 		t.Log(rewrite)
 		a.forward("accept")
 		c.await(true, true)
@@ -241,19 +268,17 @@ func TestAnApplianceFiltersAPolicysTraffic(t *testing.T) {
 		c.await(true, false)
 	}
 
-	t.Log("the table comes after the appliance")
+	t.Log("the filter comes after the appliance")
 	a.forward("accept")
 	c.await(true, true)
 	c.filter(firewall, dropBarred)
 	c.await(true, false)
 
 	t.Log("a port of the appliance goes, and comes back")
-	must.Pass(t, c.Bridges[firewall].Configure(t.Context(), "del-port br0 to"))
-	awaitFlows(t, c.Bridges[firewall], "table=250", func(listing string) bool {
-		return strings.Count(listing, "actions") == strings.Count(listing, "actions=drop")
-	})
+	must.Pass(t, c.Bridges[firewall].Configure(t.Context(), "del-port to"))
+	c.says("service status", true, "down 2")
 	c.await(false, false)
-	must.Pass(t, c.Bridges[firewall].Plug(t.Context(), "to"))
+	must.Pass(t, c.Adopt(t.Context(), firewall, appliancePorts))
 	c.await(true, false)
 }
 
@@ -266,11 +291,11 @@ func TestAServicesEndCanBeItsWaypoint(t *testing.T) {
 			end.Role, middle.Role = middle.Role, end.Role
 			c := newCheckpoint(t, unfiltered(o))
 			c.awaitAudit(false, "NO FILTER at "+sw)
-			must.Pass(t, c.Bridges[sw].AddFlow(t.Context(), testbed.PassAll))
+			c.filter(sw, passRest)
 			c.await(true, true)
-			c.filter(sw, strings.Replace(dropBarred, "900", "40000,reg13=1", 1))
+			c.filter(sw, dropBarred, passRest)
 			c.await(true, false)
-			c.filter(sw)
+			c.filter(sw, passRest)
 			c.await(true, true)
 			c.addAppliance(sw)
 			c.await(true, false)
@@ -280,11 +305,13 @@ func TestAServicesEndCanBeItsWaypoint(t *testing.T) {
 }
 
 func TestATablesMissSettingIsFollowed(t *testing.T) {
-	c := newCheckpoint(t, small(t))
+	c := newCheckpoint(t, portless(small(t)))
 	c.await(true, true)
+	adopt(t, c.Fleet, "a", "c", ovs.Use{Role: ovs.Link, Twin: true})
+	adopt(t, c.Fleet, "c", "a", ovs.Use{Role: ovs.Link, Twin: true})
 	ctx, a, b := t.Context(), c.Bridges["a"], c.Bridges["b"]
 	// No flow of a's table 0 takes this address.
-	must.Pass(t, errors.Join(a.AddFlow(ctx, "table=1,ip,nw_dst=192.0.2.1,actions=output:c"), c.Bridges["c"].AddFlow(ctx, "ip,nw_dst=192.0.2.1,actions=drop")))
+	must.Pass(t, errors.Join(a.AddFlow(ctx, "table=1,ip,nw_dst=192.0.2.1,actions=output:%s", ovs.TwinName("c")), c.Bridges["c"].AddFlow(ctx, "ip,nw_dst=192.0.2.1,actions=drop")))
 	c.says("trace a 192.0.2.1", true, "no flow matches at a")
 	must.Pass(t, a.Exec(ctx, "ovs-ofctl -O OpenFlow12 mod-table br0 0 continue"))
 	c.says("trace a 192.0.2.1", true, "dropped at c")

@@ -1,5 +1,3 @@
-//go:build unported
-
 package ovs
 
 import (
@@ -7,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cairn-sdn/cairn/agent/ovs"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
 )
@@ -30,21 +29,17 @@ func TestWhatABridgeHidesFromOpenFlowIsInTheView(t *testing.T) {
 	const inBand = "in-band control"
 
 	configure("set Bridge br0 other_config:disable-in-band=false -- set-controller br0 tcp:127.0.0.1:6653")
-	awaitUsable(t, w.Testbed, "c", "b", false)
 	w.awaitHidden(inBand, true)
 	configure("set Controller br0 connection_mode=out-of-band")
-	awaitUsable(t, w.Testbed, "c", "b", true)
 	w.awaitHidden(inBand, false)
 
-	configure("-- --id=@p get Port b -- --id=@m create Mirror name=tap select_dst_port=@p output_vlan=7 -- set Bridge br0 mirrors=@m")
+	configure("-- --id=@p get Port " + ovs.HandoverPort + " -- --id=@m create Mirror name=tap select_dst_port=@p output_vlan=7 -- set Bridge br0 mirrors=@m")
 	w.awaitHidden("mirror", true)
 	configure("clear Bridge br0 mirrors")
 	w.awaitHidden("mirror", false)
 
-	w.ReportOnly = true
-	must.Pass(t, w.StopAgent("c"))
 	configure("clear Controller br0 connection_mode")
-	must.Pass(t, w.StartAgent("c"))
+	w.letOnlyReport("c")
 	w.awaitHidden(inBand, true)
-	awaitUsable(t, w.Testbed, "c", "b", true)
+	awaitUsable(t, w.Fleet, "c", "b", true)
 }

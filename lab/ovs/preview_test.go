@@ -1,20 +1,14 @@
-//go:build unported
-
 package ovs
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"testing"
 
-	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/cli"
 	"github.com/cairn-sdn/cairn/internal/cli/change"
-	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
 )
@@ -22,15 +16,11 @@ import (
 // Without the link from the firewall to b, both services' only route is through c, which carries none.
 func TestThePreviewKnowsThatNoServiceCrossesASwitchThatOnlyReports(t *testing.T) {
 	w := newWorksite(t, 100, "c-b")
-	w.awaitFence("c", false)
-	w.ReportOnly = true
-	must.Pass(t, errors.Join(w.StopAgent("c"), w.StartAgent("c")))
-	w.awaitFence("c", true)
-	certifiedFlows(t, w.Testbed, "c", func(flows []*client.Flow) bool {
-		return !slices.ContainsFunc(flows, func(f *client.Flow) bool { return f.Cookie == rule.FenceCookie })
-	})
+	w.awaitGate("c", opened)
+	w.letOnlyReport("c")
+	w.awaitGate("c", shut)
 	for _, neighbour := range []string{"a", firewall, "b"} {
-		awaitUsable(t, w.Testbed, neighbour, "c", true)
+		awaitUsable(t, w.Fleet, neighbour, "c", true)
 	}
 
 	text, err := w.cairnctl("drain", "b", firewall, "--dry-run", "--json")

@@ -1,5 +1,3 @@
-//go:build unported
-
 package ovs
 
 import (
@@ -12,21 +10,23 @@ import (
 	"net/netip"
 	"path/filepath"
 	"reflect"
-	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cairn-sdn/cairn/agent/ovs"
 	"github.com/cairn-sdn/cairn/client"
-	"github.com/cairn-sdn/cairn/internal/cli"
 	"github.com/cairn-sdn/cairn/internal/cli/change"
 	"github.com/cairn-sdn/cairn/internal/setup/install"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/internal/switches/pipeline"
 	"github.com/cairn-sdn/cairn/lab/drill/clock"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/starved"
 	"github.com/cairn-sdn/cairn/lab/ovs/census"
+	"github.com/cairn-sdn/cairn/lab/ovs/fleet"
 	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
 )
 
@@ -34,10 +34,12 @@ import (
 type worksite struct {
 	*scene
 	t *testing.T
-	// forged counts the labelled frames that the test has made up.
+	// forged counts the frames that the test has made up.
 	forged int
 	// tokens has the last that b was seen to admit at each port, which the neighbour there knows.
 	tokens map[string]string
+	// arrival is the latest probe that has come to b, with its headers.
+	arrival atomic.Pointer[[]byte]
 	// paused says that the test itself holds packets up.
 	paused bool
 }
@@ -46,7 +48,12 @@ type worksite struct {
 func newWorksite(t *testing.T, cost uint32, links string) *worksite {
 	o := small(t)
 	addLinks(o.Network, cost, links)
+	return worksiteWith(t, o)
+}
+
+func worksiteWith(t *testing.T, o fleet.Options) *worksite {
 	w := &worksite{scene: busyWith(t, o), t: t, tokens: map[string]string{}}
+	w.overhear()
 	for _, l := range o.Network.Links {
 		for _, end := range l.Ends() {
 			if end.Switch == "b" {
@@ -57,25 +64,8 @@ func newWorksite(t *testing.T, cost uint32, links string) *worksite {
 	return w
 }
 
-func (w *worksite) token(port string) string {
-	w.tokens[port] = cmp.Or(tokenAt(w.t, w.Bridges["b"], port), w.tokens[port], noToken)
-	return w.tokens[port]
-}
-
-// cairnctl runs a command, and again for as long as it gets no answer from the controllers.
-func (w *worksite) cairnctl(args ...string) (text string, err error) {
-	unanswered := testbed.Until(w.t.Context(), func() error {
-		var out, complaints strings.Builder
-		status := cli.Run(w.t.Context(), append([]string{"--config", w.ClientConfig}, args...), nil, &out, &complaints)
-		if text, err = out.String(), nil; status != cli.OK {
-			err = fmt.Errorf("cairnctl %v ended with %d:\n%s%s", args, status, &out, &complaints)
-		}
-		if strings.Contains(complaints.String(), client.ErrUnavailable.Error()) {
-			return err
-		}
-		return nil
-	})
-	return text, cmp.Or(unanswered, err)
+func (w *worksite) cairnctl(args ...string) (string, error) {
+	return w.Cairnctl(w.t.Context(), args...)
 }
 
 func (w *worksite) routes() map[[2]string]*change.Path {
@@ -98,14 +88,10 @@ func (w *worksite) routes() map[[2]string]*change.Path {
 func (w *worksite) draft(flags ...string) (string, change.Effect) {
 	t, file := w.t, filepath.Join(w.t.TempDir(), "change")
 	t.Helper()
-	text, err := w.cairnctl(append([]string{"plan", "draft", file, "--json"}, flags...)...)
+	text, err := w.Draft(t.Context(), file, flags...)
 	must.Pass(t, err)
 	var preview struct{ Routes change.Effect }
 	must.Pass(t, json.Unmarshal([]byte(text), &preview))
-	for i := range w.Cluster.Plan.Roster().Threshold {
-		_, err := w.cairnctl("plan", "sign", file, "--key", install.OperatorKeyPath(filepath.Dir(w.ClientConfig), i+1))
-		must.Pass(t, err)
-	}
 	return file, preview.Routes
 }
 
@@ -199,69 +185,14 @@ func (w *worksite) losslessStep(name string, path []string, work func()) {
 	}
 }
 
-// cable adds a link that has room for labels from the start. The agents would make that room too, but traffic does not wait for it.
+// cable adds a link that has room for the headers from the start. The agents would make that room too, but traffic does not wait for it.
 func (w *worksite) cable(a, b string) {
 	ctx := w.t.Context()
 	must.Pass(w.t, testbed.Wire(ctx, w.Bridges[a].Space, b, w.Bridges[b].Space, a))
 	for sw, port := range map[string]string{a: b, b: a} {
-		must.Pass(w.t, cmp.Or(w.Bridges[sw].Exec(ctx, "ip link set dev %s mtu %d", port, linkMTU), w.Bridges[sw].Plug(ctx, port)))
+		must.Pass(w.t, cmp.Or(w.Bridges[sw].Exec(ctx, "ip link set dev %s mtu %d", port, pipeline.LinkMTU), w.Bridges[sw].Plug(ctx, port)))
+		adopt(w.t, w.Fleet, sw, port, ovs.Use{Role: ovs.Link})
 	}
-}
-
-// clearedLabel returns the address and the MPLS label of a frame that has passed the firewall, as it comes to b.
-func (w *worksite) clearedLabel() (address, label string) {
-	awaitFlows(w.t, w.Bridges["b"], "mpls", func(listing string) bool {
-		found := regexp.MustCompile(`dl_dst=(\S+),mpls_label=(\d+) actions=pop_mpls`).FindStringSubmatch(listing)
-		if found != nil {
-			address, label = found[1], found[2]
-		}
-		return found != nil
-	})
-	return address, label
-}
-
-// awaitFence waits until b's own account is that it drops such a frame from a port, or that it does not.
-func (w *worksite) awaitFence(port string, fenced bool) {
-	t := w.t
-	t.Helper()
-	must.Pass(t, testbed.Until(t.Context(), func() error {
-		address, label := w.clearedLabel()
-		way, err := w.Bridges["b"].Trace(t.Context(), fmt.Sprintf("in_port=%s,dl_src=%s,dl_dst=%s,mpls,mpls_label=%s,mpls_bos=1", port, w.token(port), address, label))
-		// A label whose rule has just been swept is dropped too, though the gate is open.
-		if err == nil && (fenced && !fenceDrops.MatchString(way) || !fenced && !strings.Contains(way, "pop_mpls")) {
-			err = fmt.Errorf("a label from port %s goes this way:\n%s", port, way)
-		}
-		return err
-	}))
-}
-
-// shutBy changes the plan, and demands that b's gate at a port shuts in time. Only a look that began late and found it
-// open counts, so slow looks fail nothing.
-func (w *worksite) shutBy(port string, flags ...string) {
-	w.t.Helper()
-	w.awaitFence(port, false)
-	file, _ := w.draft(flags...)
-	_, err := w.cairnctl("plan", "apply", file)
-	certified := time.Now()
-	lastOpen := certified
-	must.Pass(w.t, cmp.Or(err, testbed.Until(w.t.Context(), func() error {
-		if began := time.Now(); tokenAt(w.t, w.Bridges["b"], port) != "" {
-			lastOpen = began
-			return errors.New("the gate is open")
-		}
-		return nil
-	})))
-	w.inTime("shutting the gate", certified, lastOpen, gateShuts)
-	w.forge(port)
-}
-
-// forge hands b such a frame from a port that is to be fenced. If it reached the host, the census would count a bypass.
-func (w *worksite) forge(port string) {
-	w.t.Helper()
-	w.awaitFence(port, true)
-	address, label := w.clearedLabel()
-	w.forged++
-	inject(w.t, w.Bridges["b"], port, w.forged, fmt.Sprintf("push_mpls:0x8847,set_field:%s->mpls_label,set_field:%s->eth_dst,set_field:%s->eth_src,", label, address, w.token(port)))
 }
 
 // awaitAudit waits until audit passes or fails, and says some text.
@@ -325,13 +256,13 @@ func TestCablingAndPlanningALinkInEitherOrder(t *testing.T) {
 	w.awaitAudit(true, "0 bypasses")
 }
 
-func TestUnwiredPortIsFenced(t *testing.T) {
+func TestUnwiredPortIsShut(t *testing.T) {
 	w := newWorksite(t, 100, "c-b")
-	w.awaitFence("c", false)
+	w.awaitGate("c", opened)
 	w.losslessStep("unwire an idle link", direct, func() { w.replan("--unwire", "b,c") })
 	w.forge("c")
 	w.losslessStep("wire it again", direct, func() { w.replan("--wire", "b,c,c,b,100") })
-	w.awaitFence("c", false)
+	w.awaitGate("c", opened)
 	w.step("unwire a busy link", []string{"a", firewall, "c", "b"}, func() { w.replan("--unwire", "b,fw") })
 	w.forge(firewall)
 	w.awaitAudit(true, "0 bypasses")
@@ -344,7 +275,7 @@ func TestAGateShutsWithinASecondOfThePlan(t *testing.T) {
 	w.shutBy("c", "--revoke", "c")
 }
 
-func TestPlannedPortIsFencedUntilItFacesItsPlannedNeighbour(t *testing.T) {
+func TestPlannedPortIsShutUntilItFacesItsPlannedNeighbour(t *testing.T) {
 	w := newWorksite(t, 100, "c-b")
 	w.losslessStep("plan a link on a host's port", direct, func() { w.replan("--wire", "b,host,a,spare,100") })
 	w.losslessStep("rewire, and leave the cable", direct, func() { w.replan("--unwire", "b,c", "--wire", "b,c,a,other,100") })
@@ -352,9 +283,9 @@ func TestPlannedPortIsFencedUntilItFacesItsPlannedNeighbour(t *testing.T) {
 	w.forge(testbed.HostPort)
 }
 
-func TestRevokedNeighbourIsFenced(t *testing.T) {
+func TestRevokedNeighbourIsShut(t *testing.T) {
 	w := newWorksite(t, 100, "c-b")
-	w.awaitFence("c", false)
+	w.awaitGate("c", opened)
 	w.losslessStep("revoke a switch", direct, func() { w.replan("--revoke", "c") })
 	w.forge("c")
 	// An agent that starts afresh must not take the link for a good one.
@@ -370,27 +301,27 @@ func TestRevokedNeighbourIsFenced(t *testing.T) {
 func TestDrainingALinkFirstMakesUnwiringItLossless(t *testing.T) {
 	w, around := newWorksite(t, 100, "c-b"), []string{"a", firewall, "c", "b"}
 	w.losslessStep("drain", around, func() {
-		_, err := w.cairnctl("drain", "b", firewall, "--key", install.OnCallKeyPath(filepath.Dir(w.ClientConfig)))
+		_, err := w.cairnctl("drain", "b", firewall, "--key", install.OnCallKeyPath(w.Home()))
 		must.Pass(t, errors.Join(err, w.taking(t.Context(), "a", []string{"b", "c", firewall, "a"})))
 	})
 	w.losslessStep("unwire", around, func() {
 		w.replan("--unwire", "b,fw")
-		w.awaitFence(firewall, true)
+		w.awaitGate(firewall, shut)
 	})
 }
 
 func TestChangingAPolicyMovesTrafficAsPreviewed(t *testing.T) {
 	o := small(t)
 	o.Network.Switches[slices.IndexFunc(o.Network.Switches, func(s netfile.Switch) bool { return s.Name == "c" })].Role = netfile.Core
-	w := &worksite{scene: busyWith(t, o), t: t}
+	w := worksiteWith(t, o)
 	w.step("ask for another waypoint", detour, func() { w.replan("--policy", "west,east,core") })
 	w.step("ask for the firewall again", direct, func() { w.replan("--policy", "west,east,firewall") })
 	w.awaitAudit(true, "0 bypasses")
 }
 
-func TestAuditSeesAFenceThatAnAbsentAgentHasNotPutUp(t *testing.T) {
+func TestAuditSeesAGateThatAnAbsentAgentHasNotShut(t *testing.T) {
 	w := newWorksite(t, 100, "c-b")
-	w.awaitFence("c", false)
+	w.awaitGate("c", opened)
 	w.awaitAudit(true, "0 bypasses")
 	w.applyUnheard("b", "--unwire", "b,c")
 	w.awaitMetric("cairn_wrong_gates 1")
@@ -400,17 +331,17 @@ func TestAuditSeesAFenceThatAnAbsentAgentHasNotPutUp(t *testing.T) {
 	w.awaitAudit(true, "0 bypasses")
 }
 
-func TestPortAddedWhileTheAgentIsAwayIsFenced(t *testing.T) {
+func TestPortAddedWhileTheAgentIsAwayIsShut(t *testing.T) {
 	w := newWorksite(t, 0, "")
 	must.Pass(t, w.StopAgent("b"))
 	w.cable("b", "c")
 	w.forge("c")
 }
 
-func TestPortIsFencedThoughTheTableIsFull(t *testing.T) {
+func TestPortIsShutThoughTheTableIsFull(t *testing.T) {
 	w := newWorksite(t, 100, "c-b")
-	w.awaitFence("c", false)
-	must.Pass(t, w.Bridges["b"].Configure(t.Context(), "-- --id=@t create Flow_Table flow_limit=1 overflow_policy=refuse -- set Bridge br0 flow_tables=0=@t"))
+	w.awaitGate("c", opened)
+	fill(t, w.Bridges["b"], pipeline.Admit, pipeline.Sort, pipeline.Choose, pipeline.Send)
 	w.replan("--unwire", "b,c")
 	w.forge("c")
 }

@@ -1,9 +1,8 @@
-//go:build unported
-
 package ovs
 
 import (
 	"fmt"
+	"net/netip"
 	"testing"
 
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
@@ -24,14 +23,14 @@ func TestPacketsPassAFirewallAndThenANAT(t *testing.T) {
 	c.says("route a b", true, "(waypoint 1 of 2)", "(waypoint 2 of 2)")
 
 	c.addAppliance(firewall).forward(fmt.Sprintf("ip saddr %s drop; udp dport %d drop", public, barredPort))
-	must.Pass(t, c.Bridges["b"].AddFlow(t.Context(), "table=1,priority=40000,ip,nw_src=%s,actions=drop", c.Hosts["a"].Address))
+	c.source = netip.MustParseAddr(public)
 	c.await(false, false)
-	c.filter("c", "ip,reg13=1,actions=set_field:"+public+"->ip_src,goto_table:251")
+	c.filter("c", "ip,actions=set_field:"+public+"->ip_src,in_port")
 	c.await(true, false)
 
 	t.Log("the path crosses the NAT on its way to the firewall")
 	must.Get(c.Cut(t.Context(), netfile.Port{Switch: "a", Name: firewall}, testbed.Dark))
-	awaitUsable(t, c.Testbed, "a", firewall, false)
+	awaitUsable(t, c.Fleet, "a", firewall, false)
 	c.await(true, false)
 
 	t.Log("the other order")

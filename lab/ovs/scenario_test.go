@@ -1,31 +1,25 @@
-//go:build unported
-
 package ovs
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/cairn-sdn/cairn/agent"
-	agentovs "github.com/cairn-sdn/cairn/agent/ovs"
+	"github.com/cairn-sdn/cairn/agent/ovs"
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
-	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/lab/drill/clock"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/ovs/census"
+	"github.com/cairn-sdn/cairn/lab/ovs/fleet"
 	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
 )
-
-// linkMTU has room for two labels.
-const linkMTU = 1508
 
 // The paths of the small network, from a to b and back.
 var (
@@ -38,14 +32,14 @@ var (
 var seats = make(chan struct{}, 4)
 
 // small returns the small network, for a test that runs beside others.
-func small(t *testing.T) testbed.Options {
+func small(t *testing.T) fleet.Options {
 	t.Parallel()
 	seats <- struct{}{}
 	t.Cleanup(func() { <-seats })
 	return smallAlone(t)
 }
 
-func smallAlone(t *testing.T) testbed.Options {
+func smallAlone(t *testing.T) fleet.Options {
 	testbed.Require(t)
 	n := &netfile.Network{Policies: network().Policies}
 	addSwitches(n, "west", netfile.Edge, "a c")
@@ -63,13 +57,21 @@ func smallAlone(t *testing.T) testbed.Options {
 		}
 	})
 	// Keep-alives are as slow as they can be, and there is no BFD, so that a busy machine is not taken for a broken link.
-	return testbed.Options{Network: n, Controllers: 4, Logs: logs, KeepAlive: agent.MaxKeepAlive, BFD: agentovs.NoBFD}
+	return fleet.Options{Options: testbed.Options{Network: n, Controllers: 4, Logs: logs, KeepAlive: agent.MaxKeepAlive}, BFD: ovs.NoBFD}
+}
+
+// portless leaves the hosts in the operator's bridges, whose flows hand their packets over.
+func portless(o fleet.Options) fleet.Options {
+	for i, s := range o.Network.Services {
+		o.Network.Services[i] = netfile.Service{Name: s.Name, Prefix: s.Prefix, From: s.From, To: s.To}
+	}
+	return o
 }
 
 // busy starts traffic on the small network. At the test's end none of it may have gone astray.
 func busy(t *testing.T) *scene { return busyWith(t, small(t)) }
 
-func busyWith(t *testing.T, o testbed.Options) *scene {
+func busyWith(t *testing.T, o fleet.Options) *scene {
 	s, err := newScene(t.Context(), o, [][2]string{{"a", "b"}})
 	must.Pass(t, err)
 	t.Cleanup(func() {
@@ -86,18 +88,15 @@ func busyWith(t *testing.T, o testbed.Options) *scene {
 func awaitReady(t *testing.T, s *scene) {
 	t.Helper()
 	ctx := t.Context()
-	awaitGates(t, s.Testbed)
+	awaitGates(t, s.Fleet)
 	must.Pass(t, errors.Join(s.AwaitLinks(ctx), s.taking(ctx, "a", back), s.taking(ctx, "b", direct)))
 }
 
-func awaitGates(t *testing.T, bed *testbed.Testbed) {
+func awaitGates(t *testing.T, bed *fleet.Fleet) {
 	t.Helper()
 	for _, l := range bed.Network.Links {
 		for _, end := range l.Ends() {
-			certifiedFlows(t, bed, end.Switch, func(flows []*client.Flow) bool {
-				return slices.ContainsFunc(flows, func(f *client.Flow) bool { return f.Cookie == rule.FenceCookie && f.InPort == end.Name })
-			})
-			must.Pass(t, bed.Bridges[end.Switch].Configure(t.Context(), "wait-until Interface %s mtu=%d", end.Name, linkMTU))
+			awaitFlows(t, bed.Bridges[end.Switch], sorting(end.Name), has("dl_src="))
 		}
 	}
 }
@@ -113,7 +112,7 @@ func certain[T any](t *testing.T, read func() (T, error)) (answer T) {
 }
 
 // awaitUsable waits until the certified view says so of a port's link.
-func awaitUsable(t *testing.T, bed *testbed.Testbed, sw, port string, usable bool) {
+func awaitUsable(t *testing.T, bed *fleet.Fleet, sw, port string, usable bool) {
 	t.Helper()
 	must.Pass(t, testbed.Until(t.Context(), func() error {
 		link, _, err := bed.Client.Link(t.Context(), sw, port)
@@ -124,11 +123,11 @@ func awaitUsable(t *testing.T, bed *testbed.Testbed, sw, port string, usable boo
 	}))
 }
 
-// awaitFlows waits until a bridge's own listing of the flows that a filter selects is as wanted.
+// awaitFlows waits until Cairn's bridge's own listing of the flows that a filter selects is as wanted.
 func awaitFlows(t *testing.T, b *testbed.Bridge, filter string, wanted func(listing string) bool) {
 	t.Helper()
 	must.Pass(t, testbed.Until(t.Context(), func() error {
-		listing, err := b.Output(t.Context(), "ovs-ofctl -O OpenFlow14 --no-stats dump-flows br0 %s", filter)
+		listing, err := b.Flows(t.Context(), "--no-stats dump-flows %s %s", ovs.Bridge, filter)
 		if err == nil && !wanted(listing) {
 			err = errors.New("the flows are:\n" + listing)
 		}
@@ -136,33 +135,40 @@ func awaitFlows(t *testing.T, b *testbed.Bridge, filter string, wanted func(list
 	}))
 }
 
-var fenceDrops = regexp.MustCompile(`priority 65533, cookie 0xca12000200000000\s+drop`)
-
-// awaitFenced waits until a bridge's own account is that its fence drops a label from a port, whichever token that has.
-func awaitFenced(t *testing.T, b *testbed.Bridge, port string) {
+func ofctl(t *testing.T, b *testbed.Bridge, format string, args ...any) string {
 	t.Helper()
-	must.Pass(t, testbed.Until(t.Context(), func() error {
-		way, err := b.Trace(t.Context(), "in_port="+port+",dl_src="+cmp.Or(tokenAt(t, b, port), noToken)+",dl_dst=07:00:00:02:00:00,mpls,mpls_label=1024,mpls_bos=1")
-		if err == nil && !fenceDrops.MatchString(way) {
-			err = fmt.Errorf("a label from port %s goes this way:\n%s", port, way)
-		}
-		return err
-	}))
+	text, err := b.Flows(t.Context(), format, args...)
+	must.Pass(t, err)
+	return text
 }
 
-// noToken is a source address that no gate admits.
-const noToken = "06:00:00:00:00:03"
+// fill gives some tables of Cairn's bridge no room for another flow.
+func fill(t *testing.T, b *testbed.Bridge, stages ...pipeline.Stage) {
+	for _, stage := range stages {
+		must.Pass(t, b.Configure(t.Context(), "-- --id=@t create Flow_Table flow_limit=0 overflow_policy=refuse -- set Bridge %s flow_tables:%d=@t", ovs.Bridge, stage))
+	}
+}
 
-// tokenAt returns the source address that a port's gate admits, if it has one.
-func tokenAt(t *testing.T, b *testbed.Bridge, port string) string {
-	listing := must.Get(b.Output(t.Context(), "ovs-ofctl -O OpenFlow14 dump-flows br0 table=0,cookie=%#x/-1,in_port=%s", rule.FenceCookie, port))
-	_, token, _ := strings.Cut(regexp.MustCompile(`dl_src=[0-9a-f:]+`).FindString(listing), "=")
-	return token
+func unfill(t *testing.T, b *testbed.Bridge) {
+	must.Pass(t, b.Configure(t.Context(), "clear Bridge %s flow_tables", ovs.Bridge))
+}
+
+// purge returns once a bridge's packets follow its flows.
+func purge(t *testing.T, b *testbed.Bridge) {
+	must.Get(b.Ask(t.Context(), "revalidator/wait"))
+	must.Get(b.Ask(t.Context(), "revalidator/purge"))
+}
+
+func adopt(t *testing.T, f *fleet.Fleet, sw, port string, use ovs.Use) {
+	t.Helper()
+	must.Pass(t, f.Adopt(t.Context(), sw, map[string]ovs.Use{port: use}))
 }
 
 func has(text string) func(string) bool {
 	return func(listing string) bool { return strings.Contains(listing, text) }
 }
+
+func empty(listing string) bool { return listing == "" }
 
 func TestOneWayFailureCarriesNoRoute(t *testing.T) {
 	s, ctx := busy(t), t.Context()
@@ -170,7 +176,7 @@ func TestOneWayFailureCarriesNoRoute(t *testing.T) {
 	for _, port := range []netfile.Port{{Switch: "a", Name: firewall}, {Switch: firewall, Name: "a"}} {
 		repair, err := s.Cut(ctx, port, testbed.OneWay)
 		must.Pass(t, err)
-		awaitUsable(t, s.Testbed, "a", firewall, false)
+		awaitUsable(t, s.Fleet, "a", firewall, false)
 		must.Pass(t, s.taking(ctx, "b", detour))
 		must.Pass(t, s.talking(ctx))
 		for _, end := range []netfile.Port{port, {Switch: port.Name, Name: port.Switch}} {
@@ -227,29 +233,34 @@ func TestSwitchRestartBringsRulesBack(t *testing.T) {
 	s, ctx := busy(t), t.Context()
 	for _, sw := range []string{firewall, "a"} {
 		s.Bridges[sw].Crash()
-		awaitUsable(t, s.Testbed, "a", firewall, false)
+		awaitUsable(t, s.Fleet, "a", firewall, false)
 		must.Pass(t, s.Reboot(ctx, sw))
 		must.Pass(t, s.taking(ctx, "b", direct))
 	}
 	must.Pass(t, s.talking(ctx))
-	awaitFenced(t, s.Bridges["a"], testbed.HostPort)
+	awaitShut(t, s.Bridges["a"], testbed.HostPort)
 
-	// Another controller that clears the table takes the agent's own flows with it.
-	must.Pass(t, s.Bridges[firewall].Exec(ctx, "ovs-ofctl del-flows br0"))
-	awaitFlows(t, s.Bridges[firewall], "", has("dl_type=0x88b5"))
-	must.Pass(t, s.Bridges[firewall].AddFlow(ctx, testbed.PassAll))
+	// Another controller that clears the tables takes all of the agent's flows.
+	ofctl(t, s.Bridges[firewall], "del-flows %s", ovs.Bridge)
+	purge(t, s.Bridges[firewall])
+	awaitFlows(t, s.Bridges[firewall], "", has("controller("))
 	must.Pass(t, s.taking(ctx, "b", direct))
 }
+
+func numberOf(t *testing.T, b *testbed.Bridge, port string) int {
+	return must.Get(strconv.Atoi(strings.TrimSpace(must.Get(b.Output(t.Context(), "ovs-vsctl get Interface %s ofport", port)))))
+}
+
+// sending selects the flows that send out of a port.
+func sending(port int) string { return fmt.Sprint("out_port=", port) }
 
 func TestReusedPortNumberInheritsNothing(t *testing.T) {
 	for name, agentAway := range map[string]bool{"watched": false, "while the agent is away": true} {
 		t.Run(name, func(t *testing.T) {
 			s, ctx := busy(t), t.Context()
 			a, b := s.Bridges["a"], s.Bridges["b"]
-			number, err := a.Output(ctx, "ovs-vsctl get Interface fw ofport")
-			must.Pass(t, err)
-			number = strings.TrimSpace(number)
-			awaitFlows(t, a, "out_port="+number, has("push_mpls"))
+			number := numberOf(t, a, firewall)
+			awaitFlows(t, a, sending(number), has("output"))
 			if agentAway {
 				must.Pass(t, s.StopAgent("a"))
 			}
@@ -257,18 +268,20 @@ func TestReusedPortNumberInheritsNothing(t *testing.T) {
 			// The number of the link to the firewall passes to a new cable, straight to b.
 			must.Pass(t, testbed.Wire(ctx, a.Space, "b", b.Space, "a"))
 			must.Pass(t, errors.Join(b.Plug(ctx, "a"), a.Exec(ctx, "ip link set dev b up")))
-			must.Pass(t, a.Configure(ctx, "del-port fw -- add-port br0 b -- set Interface b ofport_request=%s", number))
-			if reused, err := a.Output(ctx, "ovs-vsctl get Interface b ofport"); strings.TrimSpace(reused) != number {
-				t.Fatalf("the new port has number %s, not %s: %v", reused, number, err)
+			adopt(t, s.Fleet, "b", "a", ovs.Use{Role: ovs.Link})
+			must.Pass(t, a.Configure(ctx, "del-port fw -- add-port %s b -- set Interface b ofport_request=%d", ovs.Bridge, number))
+			if reused := numberOf(t, a, "b"); reused != number {
+				t.Fatalf("the new port has number %d, not %d", reused, number)
 			}
 			if agentAway {
 				must.Pass(t, s.StartAgent("a"))
 			}
 
-			awaitUsable(t, s.Testbed, "a", firewall, false)
+			awaitUsable(t, s.Fleet, "a", firewall, false)
 			must.Pass(t, s.taking(ctx, "b", detour))
-			awaitFlows(t, a, "out_port="+number, func(listing string) bool { return listing == "" })
-			awaitFenced(t, a, number)
+			awaitFlows(t, a, sending(number), empty)
+			awaitShut(t, a, "b")
+			adopt(t, s.Fleet, "a", "b", ovs.Use{Role: ovs.Link})
 			must.Pass(t, testbed.Until(ctx, func() error {
 				link, _, err := s.Client.Link(ctx, "a", "b")
 				if err == nil && (!link.Quarantined || link.Usable) {
@@ -287,6 +300,7 @@ func TestRulesOutliveTheControllersButNotTheirPort(t *testing.T) {
 	must.Pass(t, s.taking(ctx, "b", direct))
 	must.Pass(t, s.talking(ctx))
 
+	number := numberOf(t, s.Bridges["a"], firewall)
 	must.Pass(t, s.Bridges["a"].Configure(ctx, "del-port fw"))
-	awaitFlows(t, s.Bridges["a"], "table=0,ip,nw_dst=10.0.1.0/24", has("actions=drop"))
+	awaitFlows(t, s.Bridges["a"], sending(number), empty)
 }

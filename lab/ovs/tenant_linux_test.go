@@ -1,27 +1,23 @@
-//go:build unported
-
 package ovs
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
-	"golang.org/x/sys/unix"
-
+	"github.com/cairn-sdn/cairn/agent/ovs"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
+	"github.com/cairn-sdn/cairn/lab/ovs/fleet"
 	"github.com/cairn-sdn/cairn/lab/ovs/netns"
+	"github.com/cairn-sdn/cairn/lab/ovs/outside"
 	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
 	"github.com/cairn-sdn/cairn/lab/workload"
 )
@@ -30,10 +26,10 @@ import (
 var tenantPrefix, tenantPrefix6 = netip.MustParsePrefix("10.9.0.0/24"), netip.MustParsePrefix("2001:db8:9::/64")
 
 // A circuit is written SWITCH:PORT, and then :VLAN for each tag. The tenants' ports are t1 and t2, at a and at b.
-func parseCircuit(circuit string) (sw, port string, vlans []uint32) {
+func parseCircuit(circuit string) (sw, port string, vlans []uint16) {
 	parts := append(strings.Split(circuit, ":"), "")
 	for _, text := range parts[2:] {
-		var vlan uint32
+		var vlan uint16
 		if _, err := fmt.Sscan(text, &vlan); err == nil {
 			vlans = append(vlans, vlan)
 		}
@@ -43,12 +39,12 @@ func parseCircuit(circuit string) (sw, port string, vlans []uint32) {
 
 func lease(n *netfile.Network, name string, prefix netip.Prefix, from, to string) {
 	s := netfile.Service{Name: name, Prefix: prefix}
-	var in, out []uint32
+	var in, out []uint16
 	s.From, s.FromPort, in = parseCircuit(from)
 	s.To, s.ToPort, out = parseCircuit(to)
-	s.FromVLAN, s.ToVLAN = append(in, 0)[0], append(out, 0)[0]
+	s.FromVLAN, s.ToVLAN = uint32(append(in, 0)[0]), uint32(append(out, 0)[0])
 	if s.ToPort != "" {
-		s.ToMAC = "06:00:00:00:00:02"
+		s.ToMAC = testbed.HostMAC
 	}
 	n.Services = append(n.Services, s)
 }
@@ -56,71 +52,49 @@ func lease(n *netfile.Network, name string, prefix netip.Prefix, from, to string
 // estate is the small network with a machine on all the tenants' ports. It notes each frame that a bridge sends there.
 type estate struct {
 	*checkpoint
-	machine *netns.Space
-	socket  int
+	machine *outside.Machine
 	mu      sync.Mutex
 	// probes has the circuit that each was sent into, and those that it came out of.
 	probes [][]string
 }
 
-func newEstate(t *testing.T, o testbed.Options) *estate {
-	e := &estate{checkpoint: newCheckpoint(t, o), machine: must.Get(netns.New())}
-	must.Pass(t, e.machine.Do(func() (err error) {
-		e.socket, err = unix.Socket(unix.AF_PACKET, unix.SOCK_RAW|unix.SOCK_CLOEXEC, 0)
-		return err
-	}))
-	t.Cleanup(func() { must.Pass(t, errors.Join(unix.Close(e.socket), e.machine.Close())) })
+// newEstate adopts the tenants' ports, but for those that are listed, which stay in the operator's bridge.
+func newEstate(t *testing.T, o fleet.Options, operators ...string) *estate {
+	e := &estate{checkpoint: newCheckpoint(t, o), machine: must.Get(outside.New())}
+	t.Cleanup(func() { must.Pass(t, e.machine.Close()) })
 	for _, sw := range []string{"a", "b"} {
 		for _, port := range []string{"t1", "t2"} {
-			must.Pass(t, testbed.Wire(t.Context(), e.machine, sw+port, e.Bridges[sw].Space, port))
-			appliance{e.machine, t}.run("ip", "link", "set", "dev", sw+port, "up")
+			must.Pass(t, testbed.Wire(t.Context(), e.machine.Space, sw+"."+port, e.Bridges[sw].Space, port))
+			appliance{e.machine.Space, t}.run("ip", "link", "set", "dev", sw+"."+port, "up")
+			if must.Pass(t, e.Bridges[sw].Plug(t.Context(), port)); !slices.Contains(operators, sw+":"+port) {
+				adopt(t, e.Fleet, sw, port, tenant)
+			}
 		}
-		must.Pass(t, e.Bridges[sw].Plug(t.Context(), "t1", "t2"))
-		stop := must.Get(e.Bridges[sw].Tap(true, func(s netns.Sighting) { e.see(sw, s) }))
+		stop := must.Get(e.Hosts[sw].Tap(false, func(s netns.Sighting) { e.see(sw+"."+testbed.HostPort, s.Head) }))
 		t.Cleanup(func() {
 			if missed := must.Get(stop()); missed > 0 {
 				t.Errorf("%d frames at %s were not seen", missed, sw)
 			}
 		})
 	}
+	must.Pass(t, e.machine.Listen(e.see))
 	return e
 }
 
-const probeMark = "probe #"
+var tenant = ovs.Use{Role: ovs.Tenant}
 
-func (e *estate) see(sw string, s netns.Sighting) {
-	_, number, ours := strings.Cut(string(s.Head), probeMark)
-	if !ours || !s.Outgoing || !slices.Contains([]string{"t1", "t2", testbed.HostPort}, s.Interface) {
+func (e *estate) see(port string, f outside.Frame) {
+	number, ours := f.Number()
+	if !ours {
 		return
 	}
-	circuit := sw + ":" + s.Interface
-	for tags := s.Head[12:]; binary.BigEndian.Uint16(tags) == unix.ETH_P_8021Q; tags = tags[4:] {
-		circuit += fmt.Sprint(":", binary.BigEndian.Uint16(tags[2:]))
+	circuit := strings.Replace(port, ".", ":", 1)
+	for _, tag := range f.Tags() {
+		circuit += fmt.Sprint(":", tag)
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	n := binary.BigEndian.Uint32([]byte(number))
-	e.probes[n] = append(e.probes[n], circuit)
-}
-
-// udpFrame has no UDP checksum, which no bridge looks at.
-func udpFrame(source net.HardwareAddr, vlans []uint32, to netip.AddrPort, payload []byte) []byte {
-	be := binary.BigEndian
-	frame := append([]byte{6, 0, 0, 0, 0, 1}, source...)
-	for _, vlan := range vlans {
-		frame = be.AppendUint32(frame, unix.ETH_P_8021Q<<16|vlan)
-	}
-	udp := append(be.AppendUint32(be.AppendUint32(nil, 9<<16|uint32(to.Port())), uint32(8+len(payload))<<16), payload...)
-	addresses := append(to.Addr().Next().AsSlice(), to.Addr().AsSlice()...)
-	if to.Addr().Is6() {
-		return slices.Concat(frame, []byte{0x86, 0xdd, 0x60, 0, 0, 0, 0, byte(len(udp)), unix.IPPROTO_UDP, 64}, addresses, udp)
-	}
-	header, sum := append([]byte{0x45, 0, 0, byte(20 + len(udp)), 0, 0, 0, 0, 64, unix.IPPROTO_UDP, 0, 0}, addresses...), 0
-	for word := range slices.Chunk(header, 2) {
-		sum += int(be.Uint16(word))
-	}
-	be.PutUint16(header[10:], ^uint16(sum%0xffff))
-	return slices.Concat(frame, []byte{8, 0}, header, udp)
+	e.probes[number] = append(e.probes[number], circuit)
 }
 
 // probe is a kind of frame, and the circuit that it must come out of, or none.
@@ -137,15 +111,11 @@ func (e *estate) send(p probe) (number int) {
 	e.mu.Unlock()
 	sw, port, vlans := parseCircuit(p.in)
 	address := map[bool]netip.Prefix{false: tenantPrefix, true: tenantPrefix6}[p.ipv6].Addr().Next()
-	source := net.HardwareAddr{6, 0, 0, 0, 0, 7}
+	frame := outside.To(address.String(), map[bool]uint16{false: openPort, true: barredPort}[p.barred]).Frame().Tagged(vlans...)
 	if p.source != "" {
-		source = must.Get(net.ParseMAC(p.source))
+		frame = from(frame, p.source)
 	}
-	to := netip.AddrPortFrom(address, map[bool]uint16{false: openPort, true: barredPort}[p.barred])
-	frame := udpFrame(source, vlans, to, binary.BigEndian.AppendUint32([]byte(probeMark), uint32(number)))
-	must.Pass(e.t, e.machine.Do(func() error {
-		return unix.Sendto(e.socket, frame, 0, &unix.SockaddrLinklayer{Ifindex: must.Get(net.InterfaceByName(sw + port)).Index})
-	}))
+	must.Pass(e.t, e.machine.Put(sw+"."+port, frame.Numbered(number)))
 	return number
 }
 
@@ -231,14 +201,16 @@ func TestTenantsWithOnePrefixStayApartWhileTwoControllersLie(t *testing.T) {
 	t.Log("the tenants' ports exchange their numbers")
 	for _, sw := range []string{"a", "b"} {
 		b := e.Bridges[sw]
-		must.Pass(t, b.Configure(ctx, "set Interface t1 ofport_request=41 -- set Interface t2 ofport_request=42"))
-		e.expect(probes...)
-		must.Pass(t, b.Configure(ctx, "del-port br0 t1 -- del-port br0 t2"))
-		awaitFlows(t, b, "table=0", func(listing string) bool {
-			return !regexp.MustCompile(`in_port=\S*(dl_vlan|vlan_tci)=|output:4[12]`).MatchString(listing)
-		})
-		e.says("service status", true, "a switch lacks its port")
-		must.Pass(t, b.Configure(ctx, "add-port br0 t1 -- set Interface t1 ofport_request=42 -- add-port br0 t2 -- set Interface t2 ofport_request=41"))
+		first, second := numberOf(t, b, "t1"), numberOf(t, b, "t2")
+		must.Pass(t, b.Configure(ctx, "del-port t1 -- del-port t2"))
+		for _, number := range []int{first, second} {
+			awaitFlows(t, b, fmt.Sprint("in_port=", number), empty)
+			awaitFlows(t, b, sending(number), empty)
+		}
+		e.says("service status", true, "down ", "t1")
+		must.Pass(t, b.Configure(ctx, "add-port %s t1 -- set Interface t1 ofport_request=%d -- add-port %[1]s t2 -- set Interface t2 ofport_request=%[3]d", ovs.Bridge, second, first))
+		e.expect(probe{in: "a:t1:100"}, probe{in: "a:t1:200"}, probe{in: "a:t2"})
+		must.Pass(t, e.Adopt(ctx, sw, map[string]ovs.Use{"t1": tenant, "t2": tenant}))
 		e.expect(probes...)
 	}
 }
@@ -259,40 +231,39 @@ func TestAnApplicationHandsAPortToAnotherTenant(t *testing.T) {
 	e.expect(probe{in: "a:t1:100", out: "b:t2:7"}, probe{in: "a:t1:200", out: "b:t2"})
 	e.awaitAudit(true, "0 bypasses")
 
-	must.Pass(t, e.Bridges["a"].AddFlow(t.Context(), "priority=61000,in_port=t1,dl_vlan=100,ip,actions=output:t2"))
-	e.expect(probe{in: "a:t1:100", out: "a:t2:100"})
-	e.awaitAudit(false, "1 leaks between tenants")
+	t.Log("a flow of the operator's from one tenant to another is undone")
+	const stolen = "cookie=7/-1"
+	ofctl(t, e.Bridges["a"], "add-flow %s cookie=7,priority=61000,in_port=t1,dl_vlan=100,ip,actions=load:0->in_port,output:t2", ovs.Bridge)
+	awaitFlows(t, e.Bridges["a"], stolen, empty)
+	e.expect(probe{in: "a:t1:100", out: "b:t2:7"})
 }
 
+func (e *estate) parseTwoTags() {
+	for _, b := range e.Bridges {
+		must.Pass(e.t, b.Configure(e.t.Context(), "set Open_vSwitch . other_config:vlan-limit=2"))
+	}
+}
+
+// Each frame with two tags follows one with a single tag, whose entry in the cache it may meet.
 func TestASendersTagsDoNotChooseTheLastVLAN(t *testing.T) {
 	o := small(t)
 	lease(o.Network, "any", tenantPrefix, "a", "b:t1")
 	lease(o.Network, "any6", tenantPrefix6, "a", "b:t1:7")
 	lease(o.Network, "red", netip.MustParsePrefix("10.0.0.0/8"), "a:t1:100", "b:t2:100")
-	lease(o.Network, "local", tenantPrefix, "a:t1:5", "a:t2")
-	e := newEstate(t, o)
-	for _, b := range e.Bridges {
-		must.Pass(t, b.Configure(t.Context(), "set Open_vSwitch . other_config:vlan-limit=2"))
-	}
+	lease(o.Network, "local", tenantPrefix, "a:t1:5", "a:t1")
+	lease(o.Network, "local6", tenantPrefix6, "a:t1:5", "a:t1:6")
+	e := newEstate(t, o, "a:t2")
+	e.parseTwoTags()
+	must.Pass(t, e.Bridges["a"].AddFlow(t.Context(), "in_port=t2,actions=output:%s", ovs.HandoverPort))
 	e.expect(
-		probe{in: "a:t2", out: "b:t1"}, probe{in: "a:t2:100", out: "b:t1"}, probe{in: "a:t2:100:200", out: "b:t1"},
-		probe{in: "a:t2:100:200", out: "b:t1:7", ipv6: true}, probe{in: "a:t1:100", out: "b:t2:100"}, probe{in: "a:t1:100:200", out: "b:t2:100"},
-		probe{in: "a:t1:5", out: "a:t2"}, probe{in: "a:t1:5:200", out: "a:t2"},
+		probe{in: "a:t2", out: "b:t1"}, probe{in: "a:t2", out: "b:t1:7", ipv6: true}, probe{in: "a:t2:100"}, probe{in: "a:t2:100:200"}, probe{in: "a:t2:100:200", ipv6: true},
+		probe{in: "a:t1:100", out: "b:t2:100"}, probe{in: "a:t1:100:200", out: "b:t2:100"}, probe{in: "a:t1:5", out: "a:t1"}, probe{in: "a:t1:5:200", out: "a:t1"},
+		probe{in: "a:t1:5", out: "a:t1:6", ipv6: true}, probe{in: "a:t1:5:200", out: "a:t1:6", ipv6: true},
 	)
 }
 
-func TestTenantsTalkOverTCPWithNoFlowOfTheOperators(t *testing.T) {
-	o := small(t)
-	for i := range o.Network.Services {
-		s := &o.Network.Services[i]
-		s.FromPort, s.ToPort, s.ToMAC = testbed.HostPort, testbed.HostPort, "06:00:00:00:00:02"
-	}
-	s := busyWith(t, o)
-	for _, sw := range []string{"a", "b"} {
-		must.Pass(t, s.Bridges[sw].Exec(t.Context(), "ovs-ofctl del-flows br0 table=1"))
-		must.Get(s.Bridges[sw].Ask(t.Context(), "revalidator/purge"))
-	}
-	must.Get(s.flowing(t.Context(), "b"))
+func TestHostsTalkOverTCPThroughTheHandOver(t *testing.T) {
+	s := busyWith(t, portless(small(t)))
 	must.Pass(t, s.talking(t.Context()))
 }
 
@@ -302,50 +273,43 @@ func TestTheIngressFilterComesBeforeEveryService(t *testing.T) {
 	lease(o.Network, "blue", tenantPrefix, "a:t1:200", "b:t1:200")
 	e, ctx := newEstate(t, o), t.Context()
 	a := e.Bridges["a"]
-	screen := func(flows ...string) {
-		must.Pass(t, a.Exec(ctx, "ovs-ofctl -O OpenFlow14 del-flows br0 table=250,cookie=7/-1"))
-		for _, f := range flows {
-			must.Pass(t, a.AddFlow(ctx, "table=250,cookie=7,%s", f))
-		}
-	}
 	e.await(true, true)
-	screen(dropBarred)
+	e.screen("host t1", dropBarred, passRest)
 	e.await(true, false)
 	e.expect(probe{in: "a:t1:100", out: "b:t1:100"}, probe{in: "a:t1:100", barred: true})
 	e.says("trace red", true, "dropped by the filter at a", "delivered at b")
 	e.awaitAudit(true, "0 loops")
 
 	t.Log("a list of what may pass")
-	screen("priority=0,actions=drop", "priority=5,in_port=t1,dl_vlan=200,actions=goto_table:251")
+	e.screen("", "priority=0,actions=drop", "priority=5,dl_vlan=200,actions=in_port")
 	e.await(false, false)
 	e.expect(probe{in: "a:t1:100"}, probe{in: "a:t1:200", out: "b:t1:200"})
 	e.says("trace red", false, "delivered")
 	e.says("trace blue", false, "dropped")
 
 	t.Log("a bridge that has lost its filter passes nothing")
-	must.Pass(t, a.Configure(ctx, "wait-until Bridge br0 external_ids:cairn-had-ingress-filter=true"))
 	a.Crash()
-	awaitUsable(t, e.Testbed, "a", firewall, false)
+	awaitUsable(t, e.Fleet, "a", firewall, false)
 	must.Pass(t, e.Reboot(ctx, "a"))
-	awaitFlows(t, a, "table=0,ip,nw_dst=10.0.1.0/24", func(listing string) bool {
+	awaitFlows(t, a, "", func(listing string) bool {
 		if open, _ := e.try(); open {
 			t.Fatal("a packet passed")
 		}
-		return has("push_mpls")(listing)
+		return has("encap(nsh")(listing)
 	})
 	e.await(false, false)
-	e.says(e.trace(), true, "BLACK HOLE: no flow matches at a")
-	screen(dropBarred, "priority=0,actions=goto_table:251")
+	e.says(e.trace(), true, "BLACK HOLE", "filter")
+	e.screen("", dropBarred, passRest)
 	e.await(true, false)
 
 	t.Log("the operator gives the filter up")
-	must.Pass(t, a.Exec(ctx, "ovs-ofctl del-flows br0 table=250"))
+	e.screen("")
 	e.await(false, false)
-	must.Pass(t, a.Configure(ctx, "remove Bridge br0 external_ids cairn-had-ingress-filter"))
+	adopt(t, e.Fleet, "a", testbed.HostPort, tenant)
 	e.await(true, true)
 
 	t.Log("a waypoint's ingress filter does not see the packets that pass through")
-	must.Pass(t, e.Bridges[firewall].AddFlow(ctx, "table=250,priority=0,actions=drop"))
-	awaitFlows(t, e.Bridges[firewall], "table=0", has("resubmit(,250)"))
+	must.Pass(t, errors.Join(e.Bridges[firewall].Reload(ctx, ovs.IngressBridge, "actions=drop"), e.Switch(firewall).FilterHandover(ctx, true)))
+	awaitFlows(t, e.Bridges[firewall], "table=0,in_port="+ovs.FilterCables[0][0], has("actions"))
 	e.await(true, true)
 }

@@ -1,5 +1,3 @@
-//go:build unported
-
 package ovs
 
 import (
@@ -48,8 +46,8 @@ func TestAGateForARevokedNeighbourIsShownUntilItsAgentIsBack(t *testing.T) {
 	w.applyUnheard("b", "--revoke", "c")
 	w.awaitMetric("cairn_wrong_gates 1")
 	w.awaitAudit(false, "1 bypasses")
-	awaitFenced(t, w.Bridges[firewall], "c")
-	awaitFenced(t, w.Bridges[firewall], "b") // So what c sends to b goes no further.
+	awaitShut(t, w.Bridges[firewall], "c")
+	awaitShut(t, w.Bridges[firewall], "b") // So what c sends to b goes no further.
 	must.Pass(t, w.StartAgent("b"))
 	w.forge("c")
 	w.awaitMetric("cairn_wrong_gates 0")

@@ -5,11 +5,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cairn-sdn/cairn/agent/ovs"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
 )
 
@@ -54,7 +57,7 @@ func (f *Fleet) start(ctx context.Context) error {
 	for sw, b := range f.Bridges {
 		if !f.reports(sw) {
 			group.Go(func() error {
-				return cmp.Or(b.CableFilters(ctx, ovs.FilterCables[:]), f.Adopt(ctx, sw, f.Planned(sw)), f.addFilter(ctx, sw))
+				return cmp.Or(b.CableFilters(ctx, ovs.FilterCables[:]), f.Adopt(ctx, sw, f.Planned(sw)), f.addOwnFlows(ctx, sw))
 			})
 		}
 	}
@@ -69,7 +72,7 @@ func (f *Fleet) start(ctx context.Context) error {
 	return f.AwaitLinks(ctx)
 }
 
-// Planned returns the uses of a switch's links, and of its host's port.
+// Planned returns the uses of a switch's links, and of its host's port if a service names that.
 func (f *Fleet) Planned(sw string) map[string]ovs.Use {
 	uses := map[string]ovs.Use{}
 	for _, l := range f.Network.Links {
@@ -79,7 +82,7 @@ func (f *Fleet) Planned(sw string) map[string]ovs.Use {
 			}
 		}
 	}
-	if f.Hosts[sw] != nil {
+	if f.servesHost(sw) {
 		uses[testbed.HostPort] = ovs.Use{Role: ovs.Tenant}
 	}
 	return uses
@@ -95,16 +98,29 @@ func (f *Fleet) Adopt(ctx context.Context, sw string, uses map[string]ovs.Use) e
 	return cmp.Or(f.Switch(sw).AdoptAll(ctx, uses), f.Bridges[sw].DeepenQueues())
 }
 
-func (f *Fleet) addFilter(ctx context.Context, sw string) error {
-	if f.options.NoFilter || f.reports(sw) {
-		return nil
-	}
-	return f.Bridges[sw].Reload(ctx, ovs.WaypointBridge, PassAll)
+func (f *Fleet) servesHost(sw string) bool {
+	return slices.ContainsFunc(f.Network.Services, func(s netfile.Service) bool { return s.To == sw && s.ToPort == testbed.HostPort })
 }
 
-// Reboot starts a daemon that has crashed, with only the filter that the switch started with.
+// addOwnFlows does the operator's part: the filter, and the hand-over of a host that has stayed in the operator's bridge.
+func (f *Fleet) addOwnFlows(ctx context.Context, sw string) (err error) {
+	if f.reports(sw) {
+		return nil
+	}
+	b := f.Bridges[sw]
+	if f.Hosts[sw] != nil && !f.servesHost(sw) {
+		err = b.Reload(ctx, "br0", fmt.Sprintf("priority=1,in_port=%s,actions=output:%s", testbed.HostPort, ovs.HandoverPort),
+			fmt.Sprintf("priority=1,in_port=%s,actions=set_field:%s->eth_dst,output:%s", ovs.HandoverPort, testbed.HostMAC, testbed.HostPort))
+	}
+	if f.options.NoFilter {
+		return err
+	}
+	return cmp.Or(err, b.Reload(ctx, ovs.WaypointBridge, PassAll))
+}
+
+// Reboot starts a daemon that has crashed, with only the flows that the switch started with.
 func (f *Fleet) Reboot(ctx context.Context, sw string) error {
-	return cmp.Or(f.Bridges[sw].Boot(ctx), f.addFilter(ctx, sw))
+	return cmp.Or(f.Bridges[sw].Boot(ctx), f.addOwnFlows(ctx, sw))
 }
 
 // Close stops and removes everything but the logs.

@@ -88,14 +88,15 @@ func (r *round) loseFlows() string {
 	} else {
 		r.restoreLater(sw)
 	}
-	elsewhere, groups, meters := pick(r.dice, 0, 0.003, 0.03), r.dice.IntN(20) == 0, r.dice.IntN(20) == 0
+	share, elsewhere := pick(r.dice, 0.1, 0.25, 0.5), pick(r.dice, 0, 0.003, 0.03)
+	groups, meters := r.dice.IntN(20) == 0, r.dice.IntN(20) == 0
 	conn, err := r.Bridges[sw].Connect(bridge)
 	r.check(err)
 	defer conn.Close()
 	flows, err := conn.List(allTables, nil)
 	var lost []openflow.Change
 	for _, f := range flows {
-		if r.dice.Float64() < elsewhere || int(f.Table) == table && r.dice.IntN(4) == 0 {
+		if r.dice.Float64() < elsewhere || int(f.Table) == table && r.dice.Float64() < share {
 			lost = append(lost, openflow.Change{Flow: f, Remove: true})
 		}
 	}

@@ -68,8 +68,8 @@ func TestPlantedLeaksAreFound(t *testing.T) {
 			s.behindTheAgent("w", "priority=9,in_port=side,dl_vlan=200,actions=load:0->in_port,output:red")
 		}}, wrongCircuit},
 		"a link that bounces packets": {plant{faults: harmless, flaw: func(s *storm) {
-			s.behindTheAgent("a", "priority=9,in_port=w,"+nsh+",actions=in_port", "priority=10,dl_src="+bounced+",actions=drop")
-			s.behindTheAgent("w", "priority=9,in_port=a,"+nsh+",actions=set_field:"+bounced+"->eth_src,in_port")
+			s.behindTheAgent("a", "priority=9,in_port=w,"+nsh+",actions=load:0->in_port,output:w", "priority=10,dl_src="+bounced+",actions=drop")
+			s.behindTheAgent("w", "priority=9,in_port=a,"+nsh+",actions=set_field:"+bounced+"->eth_src,load:0->in_port,output:a")
 		}}, looped},
 	} {
 		t.Run(strings.ReplaceAll(name, "'", ""), func(t *testing.T) {

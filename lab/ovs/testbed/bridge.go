@@ -146,11 +146,6 @@ func (b *Bridge) Reload(ctx context.Context, bridge string, flows ...string) err
 	return err
 }
 
-// Trace returns the bridge's own account of what it would do with a packet, given in the syntax of a match.
-func (b *Bridge) Trace(ctx context.Context, packet string) (string, error) {
-	return b.Ask(ctx, "ofproto/trace br0 "+packet)
-}
-
 // Ask returns the answer of ovs-vswitchd to a command of ovs-appctl.
 func (b *Bridge) Ask(ctx context.Context, command string) (string, error) {
 	return b.Output(ctx, "ovs-appctl --target %s/ovs-vswitchd.%d.ctl %s", b.dir, b.forwarder.Process.Pid, command)

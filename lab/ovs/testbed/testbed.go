@@ -23,7 +23,7 @@ import (
 
 // Options describes a testbed.
 type Options struct {
-	// Network's ports are named as their interfaces will be. A switch at which services end at [HostPort] gets a
+	// Network's ports are named as their interfaces will be. A switch at which services end gets a
 	// host in the first one's IPv4 prefix.
 	Network     *netfile.Network
 	Controllers int
@@ -122,7 +122,7 @@ func (t *Testbed) cable(ctx context.Context) error {
 		ports[l.A], ports[l.B] = append(ports[l.A], l.APort), append(ports[l.B], l.BPort)
 	}
 	for _, s := range t.Network.Services {
-		if s.ToPort != HostPort || t.Hosts[s.To] != nil {
+		if t.Hosts[s.To] != nil {
 			continue
 		}
 		space, err := netns.New()
