@@ -11,7 +11,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/agent"
 	"github.com/cairn-sdn/cairn/internal/process/wake"
-	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/internal/state/foreign"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -79,7 +79,7 @@ func (f *fib) Flows() iter.Seq[*pb.Flow] {
 				}
 			}
 		}
-		yield(rule.Router())
+		yield(foreign.Fact{Trait: foreign.IsRouter}.Flow())
 	}
 }
 

@@ -17,7 +17,8 @@ import (
 
 	"github.com/cairn-sdn/cairn/agent"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
-	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/internal/state/foreign"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/ovs/netns"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -31,6 +32,10 @@ type heard struct {
 }
 
 func keyOf(f *pb.Flow) string {
+	if e, isEntry := segment.EntryOf(f); isEntry {
+		fact, _ := foreign.FactOf(e)
+		return strings.TrimSpace(fact.Port + " " + fact.String())
+	}
 	prefix := must.Get(evidence.ParsePrefix(f.Match.Prefix))
 	return strings.Join(strings.Fields(fmt.Sprintln(f.Priority, prefix, f.Match.InPort, f.Match.Other)), " ")
 }
@@ -249,7 +254,7 @@ func FuzzKernelsMessages(f *testing.F) {
 	f.Fuzz(func(t *testing.T, message []byte) {
 		_, _ = parseDevice(message)
 		_, _, _ = parseTreatment(message)
-		_, _ = noteNeighbour(map[neighbour]rule.MAC{}, nil, netlink.Message{Data: message})
+		_, _ = noteNeighbour(map[neighbour]foreign.Station{}, nil, netlink.Message{Data: message})
 		if p, forwards, err := parsePolicy(message); err == nil && forwards {
 			must.Pass(t, evidence.CheckFlow(p.ownFlow()))
 		}

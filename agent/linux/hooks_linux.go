@@ -9,7 +9,7 @@ import (
 	"github.com/mdlayher/netlink"
 	"golang.org/x/sys/unix"
 
-	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/internal/state/foreign"
 )
 
 // A qdisc of a plain kind only queues packets, and so does one of a classless kind until it is given a filter. Any other may drop or divert them.
@@ -22,7 +22,7 @@ var (
 const tcBytes, tcIndexAt, tcHandleAt, tcParentAt = 20, 4, 8, 12
 
 // qdiscs returns the traits of the interfaces whose packets meet such a qdisc or XDP.
-func (k kernel) qdiscs(devices map[uint32]device) ([]rule.PortTrait, error) {
+func (k kernel) qdiscs(devices map[uint32]device) ([]foreign.Fact, error) {
 	type qdisc struct{ index, handle uint32 }
 	hooked, shaped, classless := map[uint32]bool{}, map[uint32]bool{}, map[qdisc]bool{}
 	for _, d := range devices {
@@ -59,12 +59,12 @@ func (k kernel) qdiscs(devices map[uint32]device) ([]rule.PortTrait, error) {
 			return nil, err
 		}
 	}
-	return append(spread(rule.Classified, hooked, devices), spread(rule.Shaped, shaped, devices)...), nil
+	return append(spread(foreign.Classified, hooked, devices), spread(foreign.Shaped, shaped, devices)...), nil
 }
 
 // programs is that for BPF programs on tcx, which no qdisc shows.
-func (k kernel) programs(devices map[uint32]device) (all []rule.PortTrait, _ error) {
-	for hook, trait := range map[uint32]rule.Trait{unix.BPF_TCX_INGRESS: rule.Classified, unix.BPF_TCX_EGRESS: rule.Shaped} {
+func (k kernel) programs(devices map[uint32]device) (all []foreign.Fact, _ error) {
+	for hook, trait := range map[uint32]foreign.Trait{unix.BPF_TCX_INGRESS: foreign.Classified, unix.BPF_TCX_EGRESS: foreign.Shaped} {
 		hooked := map[uint32]bool{}
 		for index := range devices {
 			switch count, err := k.tcx(index, hook); {
@@ -97,7 +97,7 @@ func countPrograms(index, hook uint32) (uint32, error) {
 
 // spread gives a trait to the hooked interfaces, and to those whose packets pass one: a member's bond or bridge, a VLAN or macvlan on it, and a VRF's members.
 // The view has a macvlan's packets come in by its parent, so that gets it too.
-func spread(trait rule.Trait, hooked map[uint32]bool, devices map[uint32]device) (all []rule.PortTrait) {
+func spread(trait foreign.Trait, hooked map[uint32]bool, devices map[uint32]device) (all []foreign.Fact) {
 	for known := -1; known != len(hooked); {
 		known = len(hooked)
 		for _, d := range devices {
@@ -114,7 +114,7 @@ func spread(trait rule.Trait, hooked map[uint32]bool, devices map[uint32]device)
 	}
 	for _, d := range devices {
 		if hooked[d.index] {
-			all = append(all, rule.PortTrait{Port: d.name, Trait: trait})
+			all = append(all, foreign.Fact{Port: d.name, Trait: trait})
 		}
 	}
 	return all

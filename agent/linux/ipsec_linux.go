@@ -8,11 +8,11 @@ import (
 	"github.com/mdlayher/netlink"
 	"golang.org/x/sys/unix"
 
-	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/internal/state/foreign"
 )
 
 // ipsec returns a trait if a policy may drop, wrap or divert packets. Those of single sockets do not count.
-func (k kernel) ipsec() (traits []rule.Trait, _ error) {
+func (k kernel) ipsec() (traits []foreign.Trait, _ error) {
 	const getPolicy, getDefault = 0x15, 0x28
 	const directionAt, directions, block = 160, 3, 1
 	err := k.dumpBy(unix.NETLINK_XFRM, getPolicy, nil, func(m netlink.Message) error {
@@ -20,7 +20,7 @@ func (k kernel) ipsec() (traits []rule.Trait, _ error) {
 			return errShort
 		}
 		if m.Data[directionAt] < directions {
-			traits = []rule.Trait{rule.IPsec}
+			traits = []foreign.Trait{foreign.IPsec}
 		}
 		return nil
 	})
@@ -34,7 +34,7 @@ func (k kernel) ipsec() (traits []rule.Trait, _ error) {
 	}
 	err = k.askBy(unix.NETLINK_XFRM, getDefault, 0, make([]byte, directions), func(m netlink.Message) error {
 		if slices.Contains(m.Data[:min(len(m.Data), directions)], block) {
-			traits = []rule.Trait{rule.IPsec}
+			traits = []foreign.Trait{foreign.IPsec}
 		}
 		return nil
 	})

@@ -85,7 +85,7 @@ func TestATraceTakesEveryWayThatTheKernelTakes(t *testing.T) {
 		f, _ := r.read()
 		view, conn := trace.NewSnapshot(), must.Get(r.dial(unix.NETLINK_ROUTE, nil))
 		for flow := range f.Flows() {
-			view.Table("r").Add(flow)
+			view.AddFlow("r", flow)
 		}
 		for _, d := range f.devices {
 			view.AddLink(&pb.LinkInfo{A: "r", APort: d.name, B: d.name, Up: true})

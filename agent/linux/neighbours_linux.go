@@ -8,7 +8,7 @@ import (
 	"github.com/mdlayher/netlink"
 	"golang.org/x/sys/unix"
 
-	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/internal/state/foreign"
 )
 
 var neighbourGroups = []uint32{unix.RTNLGRP_NEIGH}
@@ -17,12 +17,12 @@ var neighbourGroups = []uint32{unix.RTNLGRP_NEIGH}
 const neighbourIndexAt, neighbourStateAt, neighbourFlagsAt = 4, 8, 10
 
 // noteNeighbour returns the one that a message is about. While the kernel asks for one again, it stays as it was.
-func noteNeighbour(stations, were map[neighbour]rule.MAC, m netlink.Message) (n neighbour, _ error) {
+func noteNeighbour(stations, were map[neighbour]foreign.Station, m netlink.Message) (n neighbour, _ error) {
 	list, err := attributes(m.Data, unix.SizeofNdMsg)
 	if err != nil || !unspecified(m.Data[0]).IsValid() || m.Data[neighbourFlagsAt]&unix.NTF_PROXY != 0 {
 		return n, err
 	}
-	var station rule.MAC
+	var station foreign.Station
 	for n.index = binary.NativeEndian.Uint32(m.Data[neighbourIndexAt:]); list.Next(); {
 		switch list.Type() {
 		case unix.NDA_DST:
@@ -33,7 +33,7 @@ func noteNeighbour(stations, were map[neighbour]rule.MAC, m netlink.Message) (n 
 	}
 	if m.Header.Type == unix.RTM_DELNEIGH {
 		delete(stations, n)
-	} else if station != (rule.MAC{}) || binary.NativeEndian.Uint16(m.Data[neighbourStateAt:])&unix.NUD_FAILED != 0 {
+	} else if station != (foreign.Station{}) || binary.NativeEndian.Uint16(m.Data[neighbourStateAt:])&unix.NUD_FAILED != 0 {
 		stations[n] = station
 	} else if was, known := were[n]; known {
 		stations[n] = was
@@ -46,7 +46,7 @@ func noteNeighbour(stations, were map[neighbour]rule.MAC, m netlink.Message) (n 
 func (f *fib) listNeighbours() error {
 	f.neighbourly.Lock()
 	defer f.neighbourly.Unlock()
-	stations, were := map[neighbour]rule.MAC{}, f.traits.stations
+	stations, were := map[neighbour]foreign.Station{}, f.traits.stations
 	read := func() error {
 		return f.kernel.dump(unix.RTM_GETNEIGH, unix.SizeofNdMsg, func(m netlink.Message) error {
 			_, err := noteNeighbour(stations, were, m)
@@ -67,7 +67,7 @@ func (f *fib) listNeighbours() error {
 	return nil
 }
 
-func (f *fib) missesGateway(listed map[neighbour]rule.MAC) bool {
+func (f *fib) missesGateway(listed map[neighbour]foreign.Station) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for gateway := range f.traits.gateways {
@@ -93,7 +93,7 @@ func (f *fib) hearNeighbour(m netlink.Message) error {
 }
 
 // proxies returns the traits of the interfaces that answer for single addresses, as after "ip neighbour add proxy".
-func (k kernel) proxies(devices map[uint32]device) (all []rule.PortTrait, _ error) {
+func (k kernel) proxies(devices map[uint32]device) (all []foreign.Fact, _ error) {
 	header, ipv4, ipv6 := make([]byte, unix.SizeofNdMsg), map[uint32]bool{}, map[uint32]bool{}
 	header[neighbourFlagsAt] = unix.NTF_PROXY
 	err := k.dumpBy(unix.NETLINK_ROUTE, unix.RTM_GETNEIGH, header, func(m netlink.Message) error {
@@ -108,5 +108,5 @@ func (k kernel) proxies(devices map[uint32]device) (all []rule.PortTrait, _ erro
 		return nil
 	})
 	// An entry for any interface has the index 0, which spread takes for the one that all are built on.
-	return append(spread(rule.ProxyARP, ipv4, devices), spread(rule.ProxyNDP, ipv6, devices)...), err
+	return append(spread(foreign.ProxyARP, ipv4, devices), spread(foreign.ProxyNDP, ipv6, devices)...), err
 }

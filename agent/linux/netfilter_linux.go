@@ -10,20 +10,20 @@ import (
 	"github.com/mdlayher/netlink"
 	"golang.org/x/sys/unix"
 
-	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/internal/state/foreign"
 )
 
 // legacyTables are the files that name the tables of the iptables that came before nftables.
 var legacyTables = []string{"ip_tables_names", "ip6_tables_names", "arp_tables_names"}
 
 // iptables returns a trait if the older iptables has a table. Only root may read their names.
-func (k kernel) iptables() ([]rule.Trait, error) {
+func (k kernel) iptables() ([]foreign.Trait, error) {
 	if _, err := fs.Stat(k.procNet, "."); err != nil {
 		return nil, err
 	}
 	for _, name := range legacyTables {
 		if tables, err := fs.ReadFile(k.procNet, name); len(tables) > 0 {
-			return []rule.Trait{rule.Netfilter}, nil
+			return []foreign.Trait{foreign.Netfilter}, nil
 		} else if err != nil && !errors.Is(err, fs.ErrNotExist) { // A kernel may have none of them.
 			return nil, err
 		}
@@ -32,14 +32,14 @@ func (k kernel) iptables() ([]rule.Trait, error) {
 }
 
 // nftables returns the traits that say which packets meet some rule of it.
-func (k kernel) nftables() (traits []rule.Trait, _ error) {
+func (k kernel) nftables() (traits []foreign.Trait, _ error) {
 	const listChains, headerBytes = unix.NFNL_SUBSYS_NFTABLES<<8 | unix.NFT_MSG_GETCHAIN, 4
 	err := k.dumpBy(unix.NETLINK_NETFILTER, listChains, make([]byte, headerBytes), func(m netlink.Message) error {
 		list, err := attributes(m.Data, headerBytes)
 		if err != nil {
 			return err
 		}
-		if trait := traitOfChain(m.Data[0], list); trait != "" && !slices.Contains(traits, trait) {
+		if trait := traitOfChain(m.Data[0], list); trait != 0 && !slices.Contains(traits, trait) {
 			traits = append(traits, trait)
 		}
 		return list.Err()
@@ -63,7 +63,7 @@ func (k kernel) watchNftables(ctx context.Context, changed func()) error {
 }
 
 // traitOfChain returns none for a chain that no hook calls, that is empty and accepts, or that sees only the router's own packets leave.
-func traitOfChain(family uint8, list *netlink.AttributeDecoder) rule.Trait {
+func traitOfChain(family uint8, list *netlink.AttributeDecoder) foreign.Trait {
 	const accept = 1
 	hook, hooked, acts := uint32(0), false, false
 	for list.ByteOrder = binary.BigEndian; list.Next(); {
@@ -85,9 +85,9 @@ func traitOfChain(family uint8, list *netlink.AttributeDecoder) rule.Trait {
 	}
 	switch ip := family == unix.NFPROTO_INET || family == unix.NFPROTO_IPV4 || family == unix.NFPROTO_IPV6; {
 	case !hooked || !acts || ip && hook == unix.NF_INET_LOCAL_OUT:
-		return ""
+		return 0
 	case ip && hook == unix.NF_INET_LOCAL_IN:
-		return rule.NetfilterAtInput
+		return foreign.NetfilterAtInput
 	}
-	return rule.Netfilter
+	return foreign.Netfilter
 }

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
-	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/internal/state/foreign"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -68,7 +68,7 @@ func parseRoute(message []byte, devices map[uint32]device) (t target, r route, w
 			dst, _ = netip.AddrFromSlice(list.Bytes())
 		case unix.RTA_SRC:
 			src, _ := netip.AddrFromSlice(list.Bytes())
-			t.condition = unique.Make(rule.FromSources + netip.PrefixFrom(src, int(message[2])).String())
+			t.condition = unique.Make(foreign.FromSources + netip.PrefixFrom(src, int(message[2])).String())
 		case unix.RTA_CACHEINFO:
 			if info := list.Bytes(); len(info) >= 12 {
 				r.lifetime = int32(binary.NativeEndian.Uint32(info[8:]))
@@ -98,7 +98,7 @@ func parseRoute(message []byte, devices map[uint32]device) (t target, r route, w
 		t = target{}
 	case r.lifetime < 0: // The kernel passes it over long before it removes it.
 	case kind == unix.RTN_LOCAL, kind == unix.RTN_BROADCAST, kind == unix.RTN_ANYCAST:
-		ways = []string{toGateway + rule.OwnPort}
+		ways = []string{toGateway + foreign.OwnPort}
 	case kind == unix.RTN_BLACKHOLE, kind == unix.RTN_UNREACHABLE, kind == unix.RTN_PROHIBIT:
 		ways = []string{dropped}
 	case kind != unix.RTN_UNICAST:
@@ -213,7 +213,7 @@ func (r route) actions() (actions []*pb.Action) {
 	for _, way := range slices.Compact(ways) {
 		sign, rest := way[:1], way[1:]
 		if sign == toHost && !onLink {
-			actions, onLink = append(actions, text(rule.OnLink)), true
+			actions, onLink = append(actions, text(foreign.OnLink)), true
 		}
 		switch sign {
 		case toGateway, toHost:
@@ -222,7 +222,7 @@ func (r route) actions() (actions []*pb.Action) {
 			actions = append(actions, text(rest))
 		case dropped:
 			if len(actions) > 0 {
-				actions = append(actions, text(rule.DropSome))
+				actions = append(actions, text(foreign.DropSome))
 			}
 		}
 	}

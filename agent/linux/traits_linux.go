@@ -12,20 +12,20 @@ import (
 	"github.com/mdlayher/netlink"
 	"golang.org/x/sys/unix"
 
-	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/internal/state/foreign"
 )
 
 // traits is what decides a packet's fate beside its route. The fib's lock guards it.
 type traits struct {
 	// surveyed has those that come from no route or neighbour.
-	surveyed map[rule.PortTrait]bool
+	surveyed foreign.Facts
 	// ways counts the routes that have each set of them, and gateways has those that they name.
 	ways     map[waysOf]int
 	gateways map[neighbour]bool
 	// stations has the kernel's neighbours, and the zero address for one that has not answered.
-	stations map[neighbour]rule.MAC
+	stations map[neighbour]foreign.Station
 	// told is replaced, and never changed.
-	told     map[rule.PortTrait]bool
+	told     foreign.Facts
 	outdated bool
 }
 
@@ -40,7 +40,9 @@ type (
 	}
 )
 
-func newTraits() traits { return traits{ways: map[waysOf]int{}, stations: map[neighbour]rule.MAC{}} }
+func newTraits() traits {
+	return traits{ways: map[waysOf]int{}, stations: map[neighbour]foreign.Station{}}
+}
 
 func (ts *traits) count(t target, r route, delta int) {
 	if !r.works() {
@@ -53,31 +55,31 @@ func (ts *traits) count(t target, r route, delta int) {
 	}
 }
 
-func (ts *traits) list(devices map[uint32]device) map[rule.PortTrait]bool {
-	all, indexes := map[rule.PortTrait]bool{}, map[string]uint32{}
+func (ts *traits) list(devices map[uint32]device) foreign.Facts {
+	all, indexes := foreign.Facts{}, map[string]uint32{}
 	maps.Copy(all, ts.surveyed)
 	for _, d := range devices {
 		indexes[d.name] = d.index
 	}
 	ts.gateways = map[neighbour]bool{}
 	for of := range ts.ways {
-		use := rule.IPv4Gateway
+		use := foreign.IPv4Gateway
 		if of.ipv6 {
-			use = rule.IPv6Gateway
+			use = foreign.IPv6Gateway
 		}
 		for _, way := range (route{ways: of.ways}).split() {
 			port, text, _ := strings.Cut(way[1:], " ")
 			switch address, err := netip.ParseAddr(text); {
 			case err != nil:
 			case way[:1] == ownOnLink:
-				all[rule.PortTrait{Port: port, Trait: rule.OwnAddress, Address: address}] = true
+				all[foreign.Fact{Port: port, Trait: foreign.OwnAddress, Address: address}] = true
 			case way[:1] == toGateway:
 				gateway := neighbour{indexes[port], address}
-				all[rule.PortTrait{Port: port, Trait: use, Address: address}], ts.gateways[gateway] = true, true
-				if station, asked := ts.stations[gateway]; station != (rule.MAC{}) {
-					all[rule.PortTrait{Port: port, Trait: use, Station: station}] = true
+				all[foreign.Fact{Port: port, Trait: use, Address: address}], ts.gateways[gateway] = true, true
+				if station, asked := ts.stations[gateway]; station != (foreign.Station{}) {
+					all[foreign.Fact{Port: port, Trait: use, Station: station}] = true
 				} else if asked {
-					all[rule.PortTrait{Port: port, Trait: rule.Unanswered, Address: address}] = true
+					all[foreign.Fact{Port: port, Trait: foreign.Unanswered, Address: address}] = true
 				}
 			}
 		}
@@ -95,38 +97,34 @@ func (f *fib) tellTraits() {
 	if ts.told, ts.outdated = ts.list(f.devices), false; f.policies == nil {
 		return // The agent has yet to list the flows.
 	}
-	for trait := range ts.told {
-		if !was[trait] {
-			_ = f.agent.SetFlow(trait.Flow(), 0) // As for a route's.
-		}
+	for flow := range ts.told.Less(was) {
+		_ = f.agent.SetFlow(flow, 0) // As for a route's.
 	}
-	for trait := range was {
-		if !ts.told[trait] {
-			_ = f.agent.DeleteFlow(trait.Flow(), 0)
-		}
+	for flow := range was.Less(ts.told) {
+		_ = f.agent.DeleteFlow(flow, 0)
 	}
 }
 
 // surveyTraits reads all that decides a packet's fate beside routes and rules. What it cannot read is a trait too.
 func (f *fib) surveyTraits(devices map[uint32]device) {
-	k, found := f.kernel, map[rule.PortTrait]bool{}
-	everywhere := func(read func() ([]rule.Trait, error)) func(map[uint32]device) ([]rule.PortTrait, error) {
-		return func(map[uint32]device) (all []rule.PortTrait, _ error) {
+	k, found := f.kernel, foreign.Facts{}
+	everywhere := func(read func() ([]foreign.Trait, error)) func(map[uint32]device) ([]foreign.Fact, error) {
+		return func(map[uint32]device) (all []foreign.Fact, _ error) {
 			traits, err := read()
 			for _, trait := range traits {
-				all = append(all, rule.PortTrait{Trait: trait})
+				all = append(all, foreign.Fact{Trait: trait})
 			}
 			return all, err
 		}
 	}
-	for what, read := range map[string]func(map[uint32]device) ([]rule.PortTrait, error){
+	for what, read := range map[string]func(map[uint32]device) ([]foreign.Fact, error){
 		"settings": k.settings, "tc": k.qdiscs, "tcx": k.programs, "proxy ARP": k.proxies,
 		"nftables": everywhere(k.nftables), "iptables": everywhere(k.iptables), "IPsec": everywhere(k.ipsec),
-		"neighbours": func(map[uint32]device) ([]rule.PortTrait, error) { return nil, f.listNeighbours() },
+		"neighbours": func(map[uint32]device) ([]foreign.Fact, error) { return nil, f.listNeighbours() },
 	} {
 		traits, err := read(devices)
 		if err != nil {
-			traits = append(traits, rule.PortTrait{Trait: rule.Unread + rule.Trait(what)})
+			traits = append(traits, foreign.Fact{Trait: foreign.Unread, Text: what})
 		}
 		if err != nil && !f.unreadable[what] {
 			k.log.Warn(what+" cannot be read, so no trace or audit through this router is sound", "error", needing("CAP_NET_ADMIN", err))
@@ -178,7 +176,7 @@ func parseTreatment(message []byte) (of setting, is treatment, _ error) {
 }
 
 // settings returns the interfaces' own traits.
-func (k kernel) settings(devices map[uint32]device) (all []rule.PortTrait, _ error) {
+func (k kernel) settings(devices map[uint32]device) (all []foreign.Fact, _ error) {
 	set := map[setting]treatment{}
 	err := k.dump(unix.RTM_GETNETCONF, 4, func(m netlink.Message) error {
 		of, is, err := parseTreatment(m.Data)
@@ -195,26 +193,26 @@ func (k kernel) settings(devices map[uint32]device) (all []rule.PortTrait, _ err
 			continue
 		}
 		if plain = append(plain, d); !d.light {
-			all = append(all, rule.PortTrait{Port: d.name, Trait: rule.Dark})
+			all = append(all, foreign.Fact{Port: d.name, Trait: foreign.Dark})
 			continue
 		}
 		if d.noARP {
-			all = append(all, rule.PortTrait{Port: d.name, Trait: rule.NoARP})
+			all = append(all, foreign.Fact{Port: d.name, Trait: foreign.NoARP})
 		}
 		if d.noIPv6 {
-			all = append(all, rule.PortTrait{Port: d.name, Trait: rule.IPv6Disabled})
+			all = append(all, foreign.Fact{Port: d.name, Trait: foreign.IPv6Disabled})
 		}
 		if set[setting{unix.AF_INET, d.index}].checksSources || set[setting{unix.AF_INET, allInterfaces}].checksSources {
-			all = append(all, rule.PortTrait{Port: d.name, Trait: rule.ChecksSources})
+			all = append(all, foreign.Fact{Port: d.name, Trait: foreign.ChecksSources})
 		}
 		if d.privateVLAN || set[setting{unix.AF_INET, d.index}].proxies || set[setting{unix.AF_INET, allInterfaces}].proxies {
 			proxies[d.index] = true
 		}
 		for _, port := range []string{d.name, cmp.Or(devices[d.parent].name, d.name)} {
-			all = append(all, rule.PortTrait{Port: port, Trait: rule.OwnAddress, Station: d.address})
+			all = append(all, foreign.Fact{Port: port, Trait: foreign.OwnAddress, Station: d.address})
 		}
 	}
-	for family, trait := range map[uint8]rule.Trait{unix.AF_INET: rule.NoIPv4, unix.AF_INET6: rule.NoIPv6} {
+	for family, trait := range map[uint8]foreign.Trait{unix.AF_INET: foreign.NoIPv4, unix.AF_INET6: foreign.NoIPv6} {
 		off := slices.DeleteFunc(slices.Clone(plain), func(d device) bool {
 			return set[setting{family, d.index}].forwards || set[setting{family, allInterfaces}].forwards
 		})
@@ -222,8 +220,8 @@ func (k kernel) settings(devices map[uint32]device) (all []rule.PortTrait, _ err
 			off = []device{{}}
 		}
 		for _, d := range off {
-			all = append(all, rule.PortTrait{Port: d.name, Trait: trait})
+			all = append(all, foreign.Fact{Port: d.name, Trait: trait})
 		}
 	}
-	return append(all, spread(rule.ProxyARP, proxies, devices)...), nil
+	return append(all, spread(foreign.ProxyARP, proxies, devices)...), nil
 }

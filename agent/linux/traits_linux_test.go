@@ -16,12 +16,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/cairn-sdn/cairn/agent"
-	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/internal/state/foreign"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 )
 
-func (h *heard) hasTrait(text string) bool { return h.flows["60399 invalid Prefix "+text] != "" }
+func (h *heard) hasTrait(text string) bool { return h.flows[text] != "" }
 
 func TestWhatNoRouteShowsIsReported(t *testing.T) {
 	const route = "route add 10.9.0.0/16 via 10.0.1.2\n"
@@ -94,10 +94,10 @@ func TestOnlyChainsThatCanStopAPacketAreReported(t *testing.T) {
 	if _, err := exec.LookPath("nft"); err != nil {
 		t.Skip("skipped:", err)
 	}
-	for chain, want := range map[string][]rule.Trait{
-		"inet t { chain c { type filter hook forward priority 0; policy drop; }; }":              {rule.Netfilter},
-		"ip6 t { chain c { type filter hook prerouting priority 0; udp dport 7 drop; }; }":       {rule.Netfilter},
-		"ip t { chain c { type filter hook input priority 0; policy drop; }; }":                  {rule.NetfilterAtInput},
+	for chain, want := range map[string][]foreign.Trait{
+		"inet t { chain c { type filter hook forward priority 0; policy drop; }; }":              {foreign.Netfilter},
+		"ip6 t { chain c { type filter hook prerouting priority 0; udp dport 7 drop; }; }":       {foreign.Netfilter},
+		"ip t { chain c { type filter hook input priority 0; policy drop; }; }":                  {foreign.NetfilterAtInput},
 		"ip t { chain c { type filter hook output priority 0; policy drop; }; }":                 nil,
 		"inet t { chain c { type filter hook forward priority 0; }; chain uncalled { drop; }; }": nil,
 	} {
@@ -130,7 +130,7 @@ func TestAHookCountsForEveryInterfaceWhosePacketsMeetIt(t *testing.T) {
 		}
 		var got []string
 		for _, found := range must.Get(r.qdiscs(must.Get(r.devices(nil)))) {
-			got = append(got, map[rule.Trait]string{rule.Shaped: "out of "}[found.Trait]+found.Port)
+			got = append(got, map[foreign.Trait]string{foreign.Shaped: "out of "}[found.Trait]+found.Port)
 		}
 		if slices.Sort(got); strings.Join(got, " ") != want {
 			t.Errorf("%q hooks %v", commands, got)
@@ -170,7 +170,7 @@ func TestANewChainIsHeardOf(t *testing.T) {
 func TestOlderTablesAreReported(t *testing.T) {
 	r := newRouter(t)
 	r.procNet = fstest.MapFS{"ip6_tables_names": {Data: []byte("filter\n")}}
-	if _, h := r.read(); !h.hasTrait(string(rule.Netfilter)) {
+	if _, h := r.read(); !h.hasTrait(foreign.Netfilter.String()) {
 		t.Errorf("the flows are %v", h.flows)
 	}
 }

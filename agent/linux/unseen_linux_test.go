@@ -15,13 +15,13 @@ import (
 	"github.com/mdlayher/netlink"
 	"golang.org/x/sys/unix"
 
-	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/internal/state/foreign"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 )
 
 func (h *heard) unread() (all []string) {
 	for key := range h.flows {
-		if _, what, found := strings.Cut(key, string(rule.Unread)); found {
+		if _, what, found := strings.Cut(key, foreign.Unread.String()+" "); found {
 			all = append(all, what)
 		}
 	}
@@ -78,7 +78,7 @@ func TestADefaultOfIPsecThatBlocksIsReported(t *testing.T) {
 	if err := r.askBy(unix.NETLINK_XFRM, setDefault, netlink.Acknowledge, []byte{0, 1, 0}, func(netlink.Message) error { return nil }); err != nil {
 		t.Skip("skipped:", err)
 	}
-	if _, h := r.read(); !h.hasTrait(string(rule.IPsec)) {
+	if _, h := r.read(); !h.hasTrait(foreign.IPsec.String()) {
 		t.Errorf("the flows are %v", h.flows)
 	}
 }
@@ -128,7 +128,7 @@ func TestANewProgramOnTcxIsFoundWithNoSurveyOfRoutes(t *testing.T) {
 	must.Await(t, "both programs are reported", func() bool {
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		return h.hasTrait("in "+string(rule.Classified)) && h.hasTrait("out "+string(rule.Shaped))
+		return h.hasTrait("in "+foreign.Classified.String()) && h.hasTrait("out "+foreign.Shaped.String())
 	})
 }
 

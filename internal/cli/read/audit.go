@@ -9,7 +9,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cairn-sdn/cairn/internal/query/health"
+	"github.com/cairn-sdn/cairn/internal/query/lookup"
 	"github.com/cairn-sdn/cairn/internal/state/trace"
+	"github.com/cairn-sdn/cairn/internal/state/view"
 )
 
 var errAudit = errors.New("the flows have faults")
@@ -19,15 +21,14 @@ var ErrInDoubt = errors.New("no fault was found, but not everything could be fol
 
 type auditReport struct {
 	tag
-	Packets       int             `json:"packets"`
-	Unfollowed    int             `json:"unfollowed"`
-	Bypasses      int             `json:"bypasses"`
-	Leaks         int             `json:"leaks"`
-	MissingFences int             `json:"missing_fences"`
-	Loops         int             `json:"loops"`
-	BlackHoles    int             `json:"black_holes"`
-	Findings      []findingReport `json:"findings"`
-	// Protections counts the bypasses of links that were followed.
+	Packets    int             `json:"packets"`
+	Unfollowed int             `json:"unfollowed"`
+	Bypasses   int             `json:"bypasses"`
+	Leaks      int             `json:"leaks"`
+	Loops      int             `json:"loops"`
+	BlackHoles int             `json:"black_holes"`
+	Findings   []findingReport `json:"findings"`
+	// Protections counts the ports whose backup paths were followed.
 	Protections        int `json:"protections"`
 	UnreadyProtections int `json:"unready_protections"`
 	BrokenProtections  int `json:"broken_protections"`
@@ -36,6 +37,8 @@ type auditReport struct {
 	Unfiltered []string `json:"unfiltered_waypoints"`
 	// PastAppliances is the part of Unfollowed that has no other doubt.
 	PastAppliances int `json:"past_appliances,omitempty"`
+	// MissingFences is always 0. Programs that read it keep working.
+	MissingFences int `json:"missing_fences"`
 	// Each caveat counts as unfollowed.
 	caveats
 }
@@ -55,10 +58,11 @@ type findingReport struct {
 func (a app) audit() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "audit",
-		Short: "List the firewall bypasses, leaks, missing fences, loops and black holes in the certified flows",
+		Short: "List the firewall bypasses, leaks, loops and black holes in the certified flows",
 		Long: "Audit follows packets for every service and every flow, whoever installed it. It lists the worst faults\n" +
 			"first, each with a packet that `cairnctl trace` can show, and exits with status 1 if there are any.\n" +
-			"If there are none but it could not follow everything, the status is 3. It also names the waypoints that have no filter.",
+			"If there are none but it could not follow everything, the status is 3. It also names the waypoints\n" +
+			"that have no filter, and the switches that still hold rules from before Cairn had a bridge of its own.",
 		Example: "  cairnctl audit\n  cairnctl audit --limit 1000 --json",
 		Args:    cobra.NoArgs,
 	}
@@ -68,12 +72,17 @@ func (a app) audit() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		network, _, err := c.Network(c.ctx, c.options...)
+		v, err := c.view()
 		if err != nil {
 			return nil, err
 		}
-		snapshot := trace.NewSnapshot()
-		for _, l := range network.Links {
+		network, err := lookup.NetworkOf(v)
+		if err != nil {
+			return nil, err
+		}
+		snapshot, switches, links := trace.NewSnapshot(), network.Switches(), network.Links()
+		snapshot.View = func() *view.View { return v }
+		for _, l := range links {
 			snapshot.AddLink(l)
 		}
 		if err := c.readFlows("", snapshot); err != nil {
@@ -88,15 +97,18 @@ func (a app) audit() *cobra.Command {
 		r := auditReport{
 			tag: tagOf(asOf), Packets: coverage.Packets, Unfollowed: coverage.Unfollowed, PastAppliances: coverage.PastAppliances, Findings: tally.worst(),
 			Bypasses: tally.counts[trace.Bypass], Loops: tally.counts[trace.Loop], BlackHoles: tally.counts[trace.BlackHole],
-			MissingFences: tally.counts[trace.MissingFence], Leaks: tally.counts[trace.Leak], BrokenConstraints: tally.counts[trace.BrokenConstraint],
+			Leaks: tally.counts[trace.Leak], BrokenConstraints: tally.counts[trace.BrokenConstraint],
 			Protections: coverage.Protections, UnreadyProtections: coverage.Unready, BrokenProtections: tally.counts[trace.BrokenProtection],
 		}
 		if r.Unfiltered, _, err = c.Unfiltered(c.ctx, c.options...); err != nil {
 			return nil, err
 		}
-		r.note(asOf.Time, network.Switches, network.Links)
-		r.noteUnread(network.Switches, snapshot)
-		if r.Unfollowed += len(r.Full) + len(r.Unheard) + len(r.Contested) + len(r.Unread); len(tally.counts) > 0 {
+		r.note(asOf.Time, switches, links)
+		r.noteUnseen(p, switches, snapshot)
+		if r.NotFinalized {
+			r.Unfollowed++
+		}
+		if r.Unfollowed += len(r.Full) + len(r.Unheard) + len(r.Contested); len(tally.counts) > 0 {
 			return r, errAudit
 		}
 		if r.Unfollowed > 0 {
@@ -106,7 +118,7 @@ func (a app) audit() *cobra.Command {
 	})
 }
 
-var worstFirst = [...]trace.Fault{trace.Bypass, trace.Leak, trace.MissingFence, trace.BrokenConstraint, trace.Loop, trace.BlackHole, trace.BrokenProtection}
+var worstFirst = [...]trace.Fault{trace.Bypass, trace.Leak, trace.BrokenConstraint, trace.Loop, trace.BlackHole, trace.BrokenProtection}
 
 // auditTally counts findings, and keeps the first few of each fault, the services' apart from the rest.
 type auditTally struct {
@@ -143,7 +155,7 @@ func printUnfiltered(p *printer, names []string, most int) {
 
 func (r auditReport) print(p *printer) {
 	r.tag.print(p)
-	p.line("%d packets followed: %d bypasses, %d loops, %d black holes, %d missing fences", r.Packets, r.Bypasses, r.Loops, r.BlackHoles, r.MissingFences)
+	p.line("%d packets followed: %d bypasses, %d loops, %d black holes", r.Packets, r.Bypasses, r.Loops, r.BlackHoles)
 	if r.Leaks > 0 {
 		p.line("%d leaks between tenants", r.Leaks)
 	}
@@ -175,7 +187,7 @@ func (r auditReport) print(p *printer) {
 		}
 		p.row(f.Fault, orDash(f.Service), packet, orDash(f.InPort), f.Fate, strings.Join(f.Path, " "))
 	}
-	if more := r.Bypasses + r.Leaks + r.MissingFences + r.Loops + r.BlackHoles + r.BrokenConstraints + r.BrokenProtections - len(r.Findings); more > 0 {
+	if more := r.Bypasses + r.Leaks + r.Loops + r.BlackHoles + r.BrokenConstraints + r.BrokenProtections - len(r.Findings); more > 0 {
 		p.line("and %d more; raise --limit to list them", more)
 	}
 }

@@ -14,14 +14,17 @@ import (
 // It needs all of the applications' services, to choose a packet for each.
 func Bypassing(ctx context.Context, c *client.Client, p *plan.Plan, services []plan.Service, written ...plan.Service) (bypassing, doubtful []plan.Service, _ error) {
 	judge := trace.NewJudge(p, written...)
-	network := &lazyNetwork{Snapshot: trace.NewSnapshot(), call: call{Client: c, ctx: ctx}, read: map[string]bool{}}
+	network := newLazyNetwork(call{Client: c, ctx: ctx})
 	doubted, judged := map[string]bool{}, 0
 	for i, s := range services {
 		packet, carries := judge.Packet(s)
 		if !carries {
 			continue
 		}
-		ways := trace.Follow(network, packet)
+		ways := trace.Follow(network.Snapshot, packet)
+		if s.In.Port == "" { // The operator's flows may send its packets elsewhere.
+			ways = append(ways, trace.Follow(network.Snapshot, trace.Packet{End: trace.End{Switch: packet.Switch}, Dst: packet.Dst})...)
+		}
 		if network.err != nil {
 			return bypassing, append(doubtful, services[i:]...), network.err
 		}

@@ -1,14 +1,17 @@
 package read
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/trace"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -20,8 +23,14 @@ type caveats struct {
 	Unheard []string `json:"unheard_switches,omitempty"`
 	// Contested has those whose keys have two holders.
 	Contested []string `json:"contested_switches,omitempty"`
-	// Unread has, by router, what its agent cannot read.
+	// Unread has, by switch, what its agent cannot read, and Hidden what sends its packets on by no flow.
 	Unread map[string][]string `json:"unread,omitempty"`
+	Hidden map[string][]string `json:"hidden,omitempty"`
+	// OldRules counts, by switch, the flows that an agent wrote before Cairn had a bridge of its own.
+	OldRules map[string]int `json:"old_rules,omitempty"`
+	// Unrecorded has those whose entries came while the upgrade was NotFinalized.
+	Unrecorded   []string `json:"unrecorded_switches,omitempty"`
+	NotFinalized bool     `json:"not_finalized,omitempty"`
 }
 
 // A switch has lateBy to report a heartbeat, and answerWithin to report a link down once its other end has.
@@ -59,25 +68,55 @@ func (c *caveats) note(now time.Time, switches []*client.Switch, links []*pb.Lin
 	}
 }
 
-func (c *caveats) noteUnread(switches []*client.Switch, flows *trace.Snapshot) {
-	c.Unread = map[string][]string{}
-	for _, sw := range switches {
-		if unread := flows.Unread(sw.Name); len(unread) > 0 {
-			c.Unread[sw.Name] = unread
+// noteUnseen takes what the switches' own flows say that the view lacks.
+func (c *caveats) noteUnseen(p *plan.Plan, switches []*client.Switch, flows *trace.Snapshot) {
+	c.NotFinalized = p.Rules() < evidence.Rules4
+	c.Unread, c.Hidden, c.OldRules = map[string][]string{}, map[string][]string{}, map[string]int{}
+	for _, info := range switches {
+		sw := flows.Switch(info.Name)
+		if len(sw.Unread) > 0 {
+			c.Unread[info.Name] = sw.Unread
+		}
+		if len(sw.Hidden) > 0 {
+			c.Hidden[info.Name] = sw.Hidden
+		}
+		if sw.OldRules > 0 {
+			c.OldRules[info.Name] = sw.OldRules
+		}
+		if sw.Unrecorded {
+			c.Unrecorded = append(c.Unrecorded, info.Name)
 		}
 	}
 }
 
+// printAlike prints a line for each list, with the switches that have it.
+func printAlike(p *printer, format string, lists map[string][]string) {
+	switches := map[string][]string{}
+	for name, list := range lists {
+		what := strings.Join(list, ", ")
+		switches[what] = append(switches[what], name)
+	}
+	for _, what := range slices.Sorted(maps.Keys(switches)) {
+		slices.Sort(switches[what])
+		p.line(format, what, strings.Join(switches[what], " "))
+	}
+}
+
 func (c caveats) print(p *printer) {
-	routers := map[string][]string{}
-	for name, unread := range c.Unread {
-		what := strings.Join(unread, ", ")
-		routers[what] = append(routers[what], name)
+	if c.NotFinalized {
+		p.line("the upgrade is not finalized, so the view lacks some of what switches report")
+	} else if len(c.Unrecorded) > 0 {
+		p.line("last reported in full before the upgrade was finalized, so not followed (restart their agents): %s", strings.Join(c.Unrecorded, " "))
 	}
-	for _, what := range slices.Sorted(maps.Keys(routers)) {
-		slices.Sort(routers[what])
-		p.line("their agents cannot read %s, which may drop or divert any packet (their logs say why): %s", what, strings.Join(routers[what], " "))
+	var old []string
+	for _, name := range slices.Sorted(maps.Keys(c.OldRules)) {
+		old = append(old, fmt.Sprintf("%s (%d)", name, c.OldRules[name]))
 	}
+	if len(old) > 0 {
+		p.line("still hold rules of an earlier release, which are not followed (`cairnctl flows` lists them, and `cairn-agent move` removes them): %s", strings.Join(old, " "))
+	}
+	printAlike(p, "their agents cannot read %s, which may drop or divert any packet (their logs say why): %s", c.Unread)
+	printAlike(p, "%s, so packets may go on by no flow: %s", c.Hidden)
 	for _, name := range c.Full {
 		p.line("%s has reached the view's limit on flows, so it may have others that were not followed", name)
 	}

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
-	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/lab/kit/standin"
 )
 
@@ -16,9 +16,14 @@ func TestTraceSupposesACutAndShowsProtection(t *testing.T) {
 	cluster.LayServices()
 	want(t, cluster, "trace leak --protection", "no protection")
 	want(t, cluster, "trace leak --cut e,1", "sent to a link that is down at hub")
-	cluster.SetFlow("hub", rule.Protection{Port: "4", Via: "5", Ring: 99, Hops: 1}.Flow())
+	hub, _ := cluster.Plan.Named("hub")
+	numbers := map[string]segment.Adjacency{}
+	for _, wire := range cluster.Head.View.Adjacencies(hub).Wires {
+		numbers[wire.Port] = wire.Own
+	}
+	cluster.SetFlow("hub", segment.Backup{Failed: numbers["4"], Hops: segment.Hops{numbers["5"]}}.Entry().Flow())
 	want(t, cluster, "trace leak --protection", "rejoins its path at e")
-	want(t, cluster, "trace leak --cut e,1", "set_mpls_ttl:1", "delivered at e")
+	want(t, cluster, "trace leak --cut e,1", "backup_path,output:5", "delivered at e")
 	want(t, cluster, "trace leak --cut hub,4 --cut hub,5", "sent to a link that is down at hub")
 	if out, _ := run(t, cluster, "audit"); !strings.Contains(out, "1 protected ports: 0 broken, 0 not ready") {
 		t.Errorf("audit gives:\n%s", out)

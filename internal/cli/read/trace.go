@@ -13,8 +13,10 @@ import (
 	"github.com/cairn-sdn/cairn/internal/cli/change"
 	"github.com/cairn-sdn/cairn/internal/process/opaque"
 	"github.com/cairn-sdn/cairn/internal/query/lookup"
+	"github.com/cairn-sdn/cairn/internal/state/foreign"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/trace"
+	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -44,7 +46,9 @@ type wayReport struct {
 type stepReport struct {
 	Switch string `json:"switch"`
 	InPort string `json:"in_port"`
-	// Flow is nil if none matched.
+	// Bridge is empty for the operator's.
+	Bridge string `json:"bridge,omitempty"`
+	// Flow is nil if none matched. In Cairn's bridge it only says what was done.
 	Flow *message[*client.Flow] `json:"flow"`
 }
 
@@ -53,16 +57,16 @@ func (a app) trace() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "trace SWITCH ADDRESS | trace SERVICE",
 		Short: "Follow a packet through the certified flows",
-		Long: "Trace follows a packet for ADDRESS from SWITCH, or a packet of SERVICE, through the flows that the switches\n" +
-			"have reported, whoever installed them. Where a flow has further conditions, it shows both ways.",
+		Long: "Trace follows a packet for ADDRESS from SWITCH, or a packet of SERVICE, through the rules, filters and flows that\n" +
+			"the switches have reported, whoever installed them. Where a flow has further conditions, it shows both ways.",
 		Example: "  cairnctl trace ams-e1 10.2.0.7\n  cairnctl trace payments",
 		Args:    cobra.RangeArgs(1, 2),
 	}
 	cmd.Flags().StringVar(&packet.Port, "in-port", "", "the `PORT` on which the packet comes in")
 	cmd.Flags().Uint16Var(&packet.Tag.VLAN, "vlan", 0, "the VLAN that it is tagged with there, or 0 for none")
-	cmd.Flags().Uint64Var(&packet.Label, "label", 0, "the label that the packet bears")
+	cmd.Flags().Uint64Var(&packet.Label, "label", 0, "the MPLS label that the packet bears")
 	cuts := cmd.Flags().StringArray("cut", nil, "suppose that the link at `SWITCH,PORT` has just failed; may be repeated")
-	protection := cmd.Flags().Bool("protection", false, "also follow the bypass of each link that a service's packet crosses")
+	protection := cmd.Flags().Bool("protection", false, "also follow the backup path of each link that a service's packet crosses")
 	return a.reading(cmd, func(c call) (report, error) {
 		p, asOf, err := c.holdPlan()
 		if err != nil {
@@ -82,7 +86,7 @@ func (a app) trace() *cobra.Command {
 		if packet, err = complete(packet, p, judge, c.args); err != nil {
 			return nil, lookup.Tagged(err, asOf.Version, asOf.Stale, asOf.Age)
 		}
-		network := &lazyNetwork{Snapshot: trace.NewSnapshot(), call: c, read: map[string]bool{}}
+		network := newLazyNetwork(c)
 		for _, cut := range *cuts {
 			end, err := plannedEnd(p, cut)
 			if err != nil {
@@ -90,19 +94,20 @@ func (a app) trace() *cobra.Command {
 			}
 			network.Cut(end)
 		}
-		service, _ := judge.Service(packet)
+		ways := trace.Follow(network.Snapshot, packet)
+		service, _ := judge.ServiceOn(packet, ways[0])
 		r := traceReport{tag: tagOf(asOf), Service: service.Name}
-		for _, w := range trace.Follow(network, packet) {
-			r.Ways = append(r.Ways, describeWay(w, judge.FaultFrom(network, packet, w)))
+		for _, w := range ways {
+			r.Ways = append(r.Ways, describeWay(w, judge.FaultFrom(network.Snapshot, packet, w)))
 			if *protection {
-				r.addStandbys(trace.Standbys(network, packet, w))
+				r.addStandbys(trace.Standbys(network.Snapshot, w))
 			}
 		}
 		if network.err != nil {
 			return nil, network.err
 		}
 		r.note(asOf.Time, network.switches, network.links)
-		r.noteUnread(network.switches, network.Snapshot)
+		r.noteUnseen(p, network.switches, network.Snapshot)
 		return r, nil
 	})
 }
@@ -189,11 +194,10 @@ func complete(packet trace.Packet, p *plan.Plan, judge *trace.Judge, args []stri
 	return packet, nil
 }
 
-// lazyNetwork reads a switch when a packet first comes to it, and keeps the first error.
+// lazyNetwork reads a switch when a packet first comes to it, and the state of all when one first starts a leg. It keeps the first error.
 type lazyNetwork struct {
 	*trace.Snapshot
 	call call
-	read map[string]bool
 	err  error
 	// These are the switches that were read, and their links.
 	switches []*client.Switch
@@ -202,9 +206,14 @@ type lazyNetwork struct {
 	asOf client.AsOf
 }
 
-func (n *lazyNetwork) Table(sw string) *trace.Table {
-	if c := n.call; !n.read[sw] && n.err == nil {
-		n.read[sw] = true
+func newLazyNetwork(c call) *lazyNetwork {
+	n := &lazyNetwork{Snapshot: trace.NewSnapshot(), call: c}
+	n.Read, n.View = n.read, n.view
+	return n
+}
+
+func (n *lazyNetwork) read(sw string) {
+	if c := n.call; n.err == nil {
 		info, asOf, err := c.Switch(c.ctx, sw, c.options...)
 		n.asOf = asOf
 		for _, l := range info.GetLinks() {
@@ -213,13 +222,28 @@ func (n *lazyNetwork) Table(sw string) *trace.Table {
 		n.switches, n.links = append(n.switches, info), append(n.links, info.GetLinks()...)
 		n.err = cmp.Or(err, c.readFlows(sw, n.Snapshot))
 	}
-	return n.Snapshot.Table(sw)
+}
+
+func (n *lazyNetwork) view() (v *view.View) {
+	if n.err == nil {
+		v, n.err = n.call.view()
+	}
+	return v
+}
+
+// view returns the version less its flows, or nil.
+func (c call) view() (*view.View, error) {
+	state, _, err := c.State(c.ctx, c.options...)
+	if err != nil {
+		return nil, err
+	}
+	return opaque.Open(state), nil
 }
 
 // readFlows adds one switch's flows to a snapshot, or with no name, all.
 func (c call) readFlows(only string, into *trace.Snapshot) error {
 	_, err := c.FlowEntries(c.ctx, only, func(sw string, f *pb.Flow) error {
-		into.Table(sw).Add(f)
+		into.AddFlow(sw, f)
 		return nil
 	}, c.options...)
 	return err
@@ -228,7 +252,7 @@ func (c call) readFlows(only string, into *trace.Snapshot) error {
 func describeWay(w trace.Way, fault trace.Fault) wayReport {
 	r := wayReport{Fate: w.Outcome(), Fault: fault, Path: w.Switches()}
 	for _, s := range w.Steps {
-		step := stepReport{Switch: s.Switch, InPort: s.Port}
+		step := stepReport{Switch: s.Switch, InPort: s.Port, Bridge: s.Bridge.String()}
 		if f := s.Flow(); f != nil {
 			step.Flow = &message[*client.Flow]{lookup.DescribeFlow(f)}
 		}
@@ -256,12 +280,17 @@ func (r traceReport) print(p *printer) {
 	}
 	for _, w := range r.Ways {
 		p.line("")
-		p.row("SWITCH", "IN", "TABLE", "PRIORITY", "MATCH", "ACTIONS")
+		p.row("SWITCH", "IN", "BRIDGE", "TABLE", "PRIORITY", "MATCH", "ACTIONS")
 		for _, s := range w.Steps {
-			if s.Flow != nil {
-				f := s.Flow.of
-				p.row(s.Switch, orDash(s.InPort), f.Table, f.Priority, matchText(f), cmp.Or(strings.Join(f.Actions, ","), "drop"))
+			if s.Flow == nil {
+				continue
 			}
+			f := s.Flow.of
+			var table, priority any = f.Table, f.Priority
+			if s.Bridge == foreign.Cairns.String() {
+				table, priority = "-", "-"
+			}
+			p.row(s.Switch, orDash(s.InPort), orDash(s.Bridge), table, priority, matchText(f), cmp.Or(strings.Join(f.Actions, ","), "drop"))
 		}
 		if w.Fault == "" {
 			p.line("%s", w.ending())

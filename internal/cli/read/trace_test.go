@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/state/foreign"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
-	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/lab/kit/standin"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -21,15 +21,15 @@ func TestTraceAndAudit(t *testing.T) {
 	cluster := standin.New(t, network)
 	cluster.AddFlows("w", 3)
 	cluster.AddFlows("hub", 1)
-	want(t, cluster, "trace w 10.0.0.0", "hub 1 0 100 10.0.0.0/32 output:1", "BLACK HOLE: lost by an output to its in-port at hub")
+	want(t, cluster, "trace w 10.0.0.0", "hub 1 - 0 100 10.0.0.0/32 output:1", "BLACK HOLE: lost by an output to its in-port at hub")
 	for _, sw := range []string{"w", "hub"} {
 		cluster.SetFlow(sw, &pb.Flow{
 			Priority: 100, Match: &pb.Match{Prefix: evidence.PrefixBytes(netip.MustParsePrefix("10.0.0.0/32"))},
-			Actions: []*pb.Action{{Kind: &pb.Action_Other{Other: rule.ClearInPort}}, {Kind: &pb.Action_Output{Output: "1"}}},
+			Actions: []*pb.Action{{Kind: &pb.Action_Other{Other: foreign.ClearInPort}}, {Kind: &pb.Action_Output{Output: "1"}}},
 		})
 	}
 	want(t, cluster, "trace w 10.0.0.0", "LOOP: loops at hub")
-	want(t, cluster, "trace web", "service web", "BLACK HOLE: no flow matches at hub")
+	want(t, cluster, "trace web", "service web", "BLACK HOLE: no service's rule takes it at w")
 	want(t, cluster, "trace w 10.0.0.2 --json", `"fault": "black hole", "path": [ "w", "hub" ]`, `"flow": null`)
 	for command, text := range map[string]string{"trace w": "no service", "trace x ::1": "no switch", "trace w 10.0.0.0/8": "not an IPv4"} {
 		if _, err := run(t, cluster, strings.Fields(command)...); err == nil || !strings.Contains(err.Error(), text) {
@@ -37,7 +37,7 @@ func TestTraceAndAudit(t *testing.T) {
 		}
 	}
 	out, err := run(t, cluster, "audit", "--limit", "3")
-	for _, text := range []string{"0 bypasses, 2 loops, 2 black holes", "black hole web 10.0.0.1 - no flow matches w hub", "and 1 more"} {
+	for _, text := range []string{"0 bypasses, 2 loops, 3 black holes", "black hole web 10.0.0.1 cairn-handover no service's rule takes it w", "and 2 more"} {
 		if !errors.Is(err, errAudit) || !strings.Contains(strings.Join(strings.Fields(out), " "), text) {
 			t.Errorf("no %q in:\n%s\n%v", text, out, err)
 		}

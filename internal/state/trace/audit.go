@@ -1,11 +1,15 @@
 package trace
 
 import (
-	"golang.org/x/sync/errgroup"
+	"cmp"
+	"maps"
+	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/process/cores"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/foreign"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
 )
 
 // maxProbes bounds the packets of one kind that are tried from one port.
@@ -23,31 +27,22 @@ type Finding struct {
 // Coverage says how much an audit saw.
 type Coverage struct {
 	Packets int
-	// Unfollowed counts the ways that ended as Unknown or in a doubtful delivery, the kinds with too many parts to try all, the flows that
-	// outrank a fence, and the bypasses and gates that are faults only if a link that is down in the view
+	// Unfollowed counts the ways that ended as Unknown or in a doubtful delivery, the kinds with too many parts to try all, the
+	// switches that are unseen, and the bypasses that are faults only if a link that is down in the view
 	// carries packets or has a host in its place, or a table whose setting cannot be read passes its misses on.
 	Unfollowed int
 	// PastAppliances counts those of them whose outcome is UpToAppliance.
 	PastAppliances int
-	// Protections counts the ports that services use and that have one, and Unready those whose bypass the controllers have yet to mend.
+	// Protections counts the hops that have a backup path, and Unready those with one that the controllers have yet to mend.
 	Protections, Unready int
 }
 
-// Audit sends packets from every switch, for each service that starts there and each entry that it has.
+// Audit sends packets from every switch, for each service that starts there and each flow that it has.
 // Wherever a table on the way tells packets of one kind apart, it tries each part. It calls found once for
-// each fault, prefix and last switch, and for each port that lacks its fence, in the order of the switches.
+// each fault, prefix and last switch, in the order of the switches.
 // The others are the applications' services.
 func Audit(p *plan.Plan, n *Snapshot, found func(Finding), others ...plan.Service) (total Coverage) {
-	var sorting errgroup.Group
-	sorting.SetLimit(cores.Count())
-	for id := range ident.Switch(p.NumSwitches()) {
-		t := n.Table(p.Switch(id).Name)
-		sorting.Go(func() error {
-			t.sort()
-			return nil
-		})
-	}
-	_ = sorting.Wait() // From here on the snapshot is only read.
+	n.finish(p)
 	judge, places, audited := NewJudge(p, others...), localities(p, n), make(chan chan *auditor, 4*cores.Count())
 	go func() {
 		defer close(audited)
@@ -67,7 +62,7 @@ func Audit(p *plan.Plan, n *Snapshot, found func(Finding), others ...plan.Servic
 	return total
 }
 
-func auditSwitch(judge *Judge, n Network, places []*locality, id ident.Switch) *auditor {
+func auditSwitch(judge *Judge, n *Snapshot, places []*locality, id ident.Switch) *auditor {
 	a := &auditor{Judge: judge, follower: newAuditingFollower(n), localities: places, seen: map[sighting]bool{}}
 	origins := a.origins(id)
 	tried := make(map[origin]bool, len(origins))
@@ -77,10 +72,9 @@ func auditSwitch(judge *Judge, n Network, places []*locality, id ident.Switch) *
 			a.explore(o)
 		}
 	}
-	if n.Table(a.plan.Switch(id).Name).lacksSentry() {
+	if n.Switch(a.plan.Switch(id).Name).IsUnseen() {
 		a.Unfollowed++
 	}
-	a.checkFence(id)
 	a.checkProtections(id)
 	return a
 }
@@ -104,27 +98,40 @@ type sighting struct {
 
 func (a *auditor) origins(id ident.Switch) []origin {
 	name := a.plan.Switch(id).Name
-	table := a.Table(name)
-	entries := table.from(key{})
-	all := make([]origin, 0, len(entries)+len(a.services[id]))
+	sw := a.Switch(name)
+	entries := sw.bridges[foreign.Operators].entries
+	all := make([]origin, 0, len(entries)+2*len(a.services[id]))
 	for _, s := range a.services[id] {
 		all = append(all, a.originOf(s))
+		if s.In.Port == "" && sw.isBridge { // The operator's flows may send its packets elsewhere.
+			all = append(all, origin{End{Switch: name}, kind{prefix: s.Prefix}})
+		}
 	}
-	all = append(all, a.exposed(id)...)
-	// The view does not list a bridge's host ports, but its flows name them.
-	var hosts []End
-	if table.trapped {
-		for _, port := range table.knownPorts() {
-			if _, _, link := a.Link(name, port); !link && port != NewPort && !table.appliancePorts[port] && table.traits.Takes(port) {
-				hosts = append(hosts, End{name, port})
-				all = append(all, origin{End{name, port}, everywhere[0]}, origin{End{name, port}, everywhere[1]})
+	// A rule may outlive its service.
+	for _, c := range slices.SortedFunc(maps.Keys(sw.claims), func(a, b segment.Circuit) int {
+		return cmp.Or(cmp.Compare(a.Port, b.Port), cmp.Compare(a.VLAN, b.VLAN))
+	}) {
+		for _, e := range sw.claims[c].entries {
+			if e.rule != nil {
+				all = append(all, a.originOf(plan.Service{From: id, In: plan.Attachment{Port: c.Port, VLAN: uint16(c.VLAN)}, Prefix: e.prefix}))
 			}
 		}
 	}
+	var hosts []End
+	if sw.isBridge {
+		for _, port := range sw.hostPorts() {
+			hosts = append(hosts, End{name, port})
+			all = append(all, origin{End{name, port}, everywhere[0]}, origin{End{name, port}, everywhere[1]})
+		}
+	}
 	for i := range entries {
+		in := sw.outer(entries[i].inPort)
+		if sw.isHandOver(in) {
+			continue // Only services' packets come by it.
+		}
 		for _, k := range entries[i].kinds() {
-			all = append(all, origin{End{name, entries[i].inPort}, k})
-			if entries[i].inPort == "" && !k.prefix.IsValid() {
+			all = append(all, origin{End{name, in}, k})
+			if in == "" && !k.prefix.IsValid() {
 				for _, at := range hosts {
 					all = append(all, origin{at, k})
 				}
@@ -137,9 +144,9 @@ func (a *auditor) origins(id ident.Switch) []origin {
 // explore tries the first packet of a kind, and each one at which a table that is met starts or stops
 // treating packets alike.
 func (a *auditor) explore(o origin) {
-	probes, met := []Packet{o.first()}, map[*Table]bool{}
+	probes, met := []Packet{o.first()}, map[*table]bool{}
 	known, complete := map[Packet]bool{probes[0]: true}, true
-	split := func(t *Table) {
+	split := func(t *table) {
 		if met[t] {
 			return
 		}
@@ -157,7 +164,7 @@ func (a *auditor) explore(o origin) {
 	for i := 0; i < len(probes); i++ {
 		for _, w := range a.try(o, probes[i]) {
 			for l := range a.barred(probes[i], w) {
-				split(&l.Table)
+				split(l.routes())
 			}
 		}
 		for _, t := range a.consulted {
@@ -172,13 +179,13 @@ func (a *auditor) explore(o origin) {
 func (a *auditor) try(o origin, p Packet) []Way {
 	a.Packets++
 	ways := a.follow(p)
-	_, up, wired := a.Link(p.Switch, p.Port)
+	_, up, wired := a.link(p.Switch, p.Port)
 	for _, w := range ways {
-		fault := a.faultOn(a.Network, p, w)
-		if fault == Bypass && !a.entrance(a.Network, p) {
+		fault := a.faultOn(a.Snapshot, p, w)
+		if fault == Bypass && !a.entrance(a.Snapshot, p) {
 			continue
 		}
-		doubtful := w.doubtful() || fault == Bypass && wired && !up
+		doubtful := w.last().doubtful || fault == Bypass && wired && !up
 		if w.Fate == Unknown || fault == Bypass && doubtful || fault == "" && (w.Outcome() != w.Fate || a.mayBypassUnseen(p, w)) {
 			a.Unfollowed++
 		}
@@ -188,7 +195,7 @@ func (a *auditor) try(o origin, p Packet) []Way {
 		if fault == "" || doubtful {
 			continue
 		}
-		service, served := a.Service(p)
+		service, served := a.ServiceOn(p, w)
 		s := sighting{fault, o.kind, w.Last(), service.ID}
 		if served {
 			s.prefix = service.Prefix

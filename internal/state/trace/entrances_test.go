@@ -1,7 +1,6 @@
 package trace_test
 
 import (
-	"errors"
 	"net/netip"
 	"slices"
 	"strings"
@@ -16,8 +15,7 @@ import (
 
 // doubts returns errClean if an audit finds no bypass and counts nothing as unfollowed.
 func doubts(t *testing.T, flows ...string) error {
-	fence := []string{"hub 65533 labels", "hub 65534 labels,in=w admit", "hub 65534 labels,in=fw admit", "e 65533 labels", "e 65534 labels,in=hub admit"}
-	findings, coverage := audit(t, append(fence, flows...)...)
+	findings, coverage := audit(t, flows...)
 	if coverage.Unfollowed > 0 || slices.ContainsFunc(findings, func(f string) bool { return strings.Contains(f, "bypass") }) {
 		return nil
 	}
@@ -35,19 +33,6 @@ func TestAuditDoubtsWhatEntersWhereALinkIsDown(t *testing.T) {
 	}
 }
 
-// 12800 is the MPLS part of the service's label at hub after the firewall. The rest is in the destination address, which w leaves as the host wrote it.
-func TestAuditDoubtsAPushedLabelThatAHostCanComplete(t *testing.T) {
-	for push, want := range map[string]error{
-		"push=12800": nil, "push=12801": errClean, "set_field:eth_dst=02:00:00:00:00:01 push=12800": errClean,
-	} {
-		got := doubts(t, "w 5 dst=10.9.0.0/16,in=host "+push+" hub", "hub 5 label=12800,in=w fw", "fw 5 label=12800,in=hub host", "e 1 table=1,dst=10.0.0.0/8 host",
-			"fw 65533 labels", "fw 65534 labels,in=hub admit")
-		if !errors.Is(got, want) {
-			t.Errorf("with %s: %v; want %v", push, got, want)
-		}
-	}
-}
-
 func TestATraceFromALinkIsNoBypass(t *testing.T) {
 	network := &netfile.Network{
 		Switches: []netfile.Switch{{Name: "w", Region: "west", Role: netfile.Edge}, {Name: "fw", Region: "west", Role: netfile.Firewall}},
@@ -56,7 +41,7 @@ func TestATraceFromALinkIsNoBypass(t *testing.T) {
 	}
 	judge, s := trace.NewJudge(must.Get(bootstrap.New(network, bootstrap.Options{Seed: 1})).Plan), trace.NewSnapshot()
 	s.AddLink(&pb.LinkInfo{A: "w", APort: "fw", B: "fw", BPort: "w", Up: true})
-	s.Table("w").Add(parseFlow([]string{"5", "any", "out"}))
+	s.AddFlow("w", parseFlow([]string{"5", "any", "out"}))
 	for port, want := range map[string]trace.Fault{"fw": "", "host": trace.Bypass} {
 		p := trace.Packet{End: trace.End{Switch: "w", Port: port}, Dst: netip.MustParseAddr("10.9.0.1")}
 		if got := judge.FaultFrom(s, p, trace.Follow(s, p)[0]); got != want {

@@ -1,13 +1,17 @@
 package trace
 
 import (
+	"cmp"
+	"net/netip"
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/foreign"
 	"github.com/cairn-sdn/cairn/internal/state/lawful"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/route"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
 )
 
 // Fault is what is wrong with a way, or empty.
@@ -15,16 +19,15 @@ type Fault string
 
 // The faults, worst first.
 const (
+	// Bypass is a packet that gets from one region to another without passing the waypoints of their policy.
 	Bypass Fault = "bypass"
 	// Leak is a tenant's packet that is delivered elsewhere than at its service's port and VLAN, or another's that is delivered there.
 	Leak Fault = "leak"
-	// MissingFence is a port that takes services' labels, though no planned neighbour is on it.
-	MissingFence Fault = "missing fence"
 	// BrokenConstraint is a service's packet that is delivered by a path which its constraints forbid.
 	BrokenConstraint Fault = "broken constraint"
 	Loop             Fault = "loop"
 	BlackHole        Fault = "black hole"
-	// BrokenProtection is a port whose packets would go astray if it failed, for a cause that the controllers do not see.
+	// BrokenProtection is a port whose backup path leads elsewhere than back to the path.
 	BrokenProtection Fault = "broken protection"
 )
 
@@ -35,9 +38,6 @@ type Judge struct {
 	// services has those that start at each switch, and entrances those at each port and VLAN, the longest prefix first.
 	services  map[ident.Switch][]plan.Service
 	entrances map[entrance][]*plan.Service
-	numbered  map[uint32]plan.Service
-	// owners has those of the services that start or end at each switch's circuits.
-	owners map[ident.Switch]map[plan.Attachment][]ident.Application
 }
 
 type entrance struct {
@@ -47,17 +47,15 @@ type entrance struct {
 
 // NewJudge returns the judge for a plan, and the applications' services of its version.
 func NewJudge(p *plan.Plan, others ...plan.Service) *Judge {
-	j := &Judge{p, map[[2]string]plan.Role{}, map[ident.Switch][]plan.Service{}, map[entrance][]*plan.Service{}, map[uint32]plan.Service{},
-		map[ident.Switch]map[plan.Attachment][]ident.Application{}}
+	j := &Judge{p, map[[2]string]plan.Role{}, map[ident.Switch][]plan.Service{}, map[entrance][]*plan.Service{}}
 	for _, policy := range p.Policies() {
 		j.policies[[2]string{policy.FromRegion, policy.ToRegion}] = policy.Via
 	}
 	longestFirst := func(a, b plan.Service) int { return b.Prefix.Bits() - a.Prefix.Bits() }
 	for _, s := range slices.SortedStableFunc(slices.Values(slices.Concat(p.Services(), others)), longestFirst) {
-		j.noteOwner(s)
 		at := entrance{s.From, s.In}
 		j.entrances[at] = append(j.entrances[at], &s)
-		j.services[s.From], j.numbered[s.ID] = append(j.services[s.From], s), s
+		j.services[s.From] = append(j.services[s.From], s)
 	}
 	return j
 }
@@ -69,25 +67,28 @@ func (j *Judge) id(name string) ident.Switch {
 
 // Named returns the service that has a name.
 func (j *Judge) Named(name string) (plan.Service, bool) {
-	for _, s := range j.numbered {
-		if s.Name == name {
-			return s, true
+	for _, services := range j.services {
+		if i := slices.IndexFunc(services, func(s plan.Service) bool { return s.Name == name }); i >= 0 {
+			return services[i], true
 		}
 	}
 	return plan.Service{}, false
 }
 
-// Service returns the service that should carry a packet, if any. One for its port and VLAN comes before one for any port.
+// Service returns the service that should carry a packet, if any. One for its port and VLAN comes before one with no first port.
 func (j *Judge) Service(p Packet) (plan.Service, bool) {
-	ways := []plan.Attachment{{Port: p.Port, VLAN: p.Tag.VLAN}, {}}
-	if !p.Tag.Known {
-		ways = ways[1:]
+	if p.Tag.Known {
+		if s, served := j.serviceAt(p.Switch, plan.Attachment{Port: p.Port, VLAN: p.Tag.VLAN}, p.Dst); served {
+			return s, true
+		}
 	}
-	for _, in := range ways {
-		for _, s := range j.entrances[entrance{j.id(p.Switch), in}] {
-			if s.Prefix.Contains(p.Dst) {
-				return *s, true
-			}
+	return j.serviceAt(p.Switch, plan.Attachment{}, p.Dst)
+}
+
+func (j *Judge) serviceAt(sw string, in plan.Attachment, dst netip.Addr) (plan.Service, bool) {
+	for _, s := range j.entrances[entrance{j.id(sw), in}] {
+		if s.Prefix.Contains(dst) {
+			return *s, true
 		}
 	}
 	return plan.Service{}, false
@@ -106,30 +107,72 @@ func (j *Judge) Packet(s plan.Service) (Packet, bool) {
 }
 
 func (j *Judge) originOf(s plan.Service) origin {
-	return origin{End{j.plan.Switch(s.From).Name, s.In.Port}, kind{prefix: s.Prefix, tag: Tag{s.In.VLAN, s.In.Port != ""}}}
+	return origin{End{j.plan.Switch(s.From).Name, cmp.Or(s.In.Port, foreign.HandOver)}, kind{prefix: s.Prefix, tag: Tag{s.In.VLAN, s.In.Port != ""}}}
 }
 
-// Fault judges a way of a packet that comes into the network. A service's packet must be delivered at
-// its last switch. Any other may be dropped, or never taken, but not lost on its way.
+// claimant returns the service for which a step asks whose a packet is.
+func (j *Judge) claimant(at *Step, dst netip.Addr) (plan.Service, bool) {
+	if at.Port == "" || at.Port == foreign.HandOver {
+		return j.serviceAt(at.Switch, plan.Attachment{}, dst)
+	}
+	return j.serviceAt(at.Switch, plan.Attachment{Port: at.Port, VLAN: at.circuitVLAN}, dst)
+}
+
+// ServiceOn is Service for one way. Where that enters Cairn's bridge, it is the service that should take it there.
+func (j *Judge) ServiceOn(p Packet, w Way) (plan.Service, bool) {
+	for i := range w.Steps {
+		if w.Steps[i].claims {
+			return j.claimant(&w.Steps[i], p.Dst)
+		}
+	}
+	return j.Service(p)
+}
+
+// owed reports whether the packet is a service's. One with no first port has only what the operator's flows hand over.
+func (j *Judge) owed(p Packet, w Way) bool {
+	s, served := j.ServiceOn(p, w)
+	return served && (s.In.Port != "" || w.has(func(s *Step) bool { return s.claims }))
+}
+
+// Fault judges a way of a packet that comes into the network. A service's packet must be delivered, unless a filter drops it.
+// Any other may be dropped, or never taken, but not lost on its way.
 func (j *Judge) Fault(p Packet, w Way) Fault {
-	service, served := j.Service(p)
-	from, last := j.id(p.Switch), j.id(w.Last())
 	switch {
 	case w.Fate == Looped:
 		return Loop
-	case w.Fate == Unknown, w.Fate == Filtered, (w.Fate == Barred || w.Fate == NotTaken && len(w.Steps) == 1) && service.In.Port == "":
+	case w.Fate == Unknown, w.Fate == Filtered:
 		return ""
-	case w.handedOver() && j.misses(w, from, last):
+	case w.leaves() && j.misses(w, j.id(p.Switch), j.id(w.Last())):
 		return Bypass
-	case j.leaks(p, w):
+	case w.Fate == Delivered && j.leaks(p, w):
 		return Leak
-	case p.EthType != "": // Few networks mean to carry such frames everywhere.
+	case p.EthType != "", w.Fate == Delivered, w.Fate == PassedOn: // Few networks mean to carry other frames than IP everywhere.
 		return ""
-	case served && (w.Fate != Delivered || last != service.To), w.Fate == LinkDown, w.Fate == PortDown,
-		slices.Contains([]Fate{Unmatched, TurnedBack, NotTaken, NotForwarded}, w.Fate) && slices.ContainsFunc(w.Steps[1:], func(s Step) bool { return s.table == 0 && !s.again }):
+	case j.owed(p, w), w.Fate == LinkDown, w.Fate == PortDown, w.Fate == NoTwin && len(w.Steps) > 1,
+		slices.Contains([]Fate{Unmatched, NoRule, TurnedBack, NotTaken, NotForwarded}, w.Fate) && (Way{Steps: w.Steps[1:]}).has(func(s *Step) bool { return s.entered }):
 		return BlackHole
 	}
 	return ""
+}
+
+// leaks reports whether a tenant's packet is delivered elsewhere than at its service's end, or a tenant is handed another's.
+func (j *Judge) leaks(p Packet, w Way) bool {
+	var claim *Step
+	for i := range w.Steps {
+		at := &w.Steps[i]
+		if at.claims {
+			claim = at
+		}
+		if at.deed != toCircuit {
+			continue
+		}
+		s, served := j.claimant(claim, p.Dst)
+		exit := plan.Attachment{Port: at.rule.Deliver.Circuit.Port, VLAN: uint16(at.rule.Deliver.Circuit.VLAN)}
+		if served && (j.id(at.Switch) != s.To || exit != s.Out) || !served && claim.rule.Ingress.Port+exit.Port != "" {
+			return true
+		}
+	}
+	return claim == nil && j.owed(p, w)
 }
 
 // MayMiss reports whether a service's way cannot be followed further, and has yet to pass its waypoint.
@@ -140,27 +183,40 @@ func (j *Judge) MayMiss(s plan.Service, w Way) bool {
 func (j *Judge) misses(w Way, from, to ident.Switch) bool {
 	via, passed := j.policies[[2]string{j.plan.Switch(from).Region, j.plan.Switch(to).Region}], 0
 	for i := 0; i < len(w.Steps) && passed < via.Len(); i++ {
-		if s := &w.Steps[i]; s.inspects() && j.plan.Switch(j.id(s.Switch)).Role == via.At(passed) {
+		if w.inspects(i) && j.plan.Switch(j.id(w.Steps[i].Switch)).Role == via.At(passed) {
 			passed++
 		}
 	}
 	return passed < via.Len()
 }
 
-// faultOn is Fault, and also holds the links that a service's packet crosses against its constraints.
-func (j *Judge) faultOn(n Network, p Packet, w Way) Fault {
+// inspects reports whether a step lets its switch decide on the packet. For a service only the waypoint does, and for any other packet the operator's flows.
+func (w Way) inspects(step int) bool {
+	at := &w.Steps[step]
+	if at.Bridge != foreign.Operators || !at.entered {
+		return at.deed == toWaypoint || at.deed == toAppliance
+	}
+	for i := step + 1; i < len(w.Steps) && !w.Steps[i].entered; i++ {
+		if w.Steps[i].claims {
+			return false
+		}
+	}
+	return true
+}
+
+// faultOn is Fault, and also holds the links that a service's packet may cross against its constraints.
+func (j *Judge) faultOn(n *Snapshot, p Packet, w Way) Fault {
 	if fault := j.Fault(p, w); fault != "" || w.Fate != Delivered {
 		return fault
 	}
-	service, _ := j.Service(p)
-	if service.Constraints == "" {
+	service, _ := j.ServiceOn(p, w)
+	if service.Constraints == "" || !j.owed(p, w) {
 		return ""
 	}
 	taken := route.Route{Switches: []uint32{uint32(service.From)}}
-	for i, s := range w.Steps[1:] {
-		if link, planned := j.plan.LinkAt(j.id(s.Switch), s.Port); planned && s.Switch != w.Steps[i].Switch {
-			taken.Switches, taken.Links = append(taken.Switches, uint32(j.id(s.Switch))), append(taken.Links, link)
-			taken.Cost += uint64(n.Table(s.Switch).links[s.Port].cost)
+	for i := 0; i < len(w.Steps) && w.Steps[i].deed != toCircuit; i++ {
+		if s := &w.Steps[i]; s.deed == toLink || s.deed == toBackup {
+			n.fabric().Extend(&taken, s.crossing.Switch, segment.Hops{s.crossing.Hop})
 		}
 	}
 	if lawful.TermsOf(j.plan, service).Oversteps(taken) != lawful.None {
@@ -170,9 +226,9 @@ func (j *Judge) faultOn(n Network, p Packet, w Way) Fault {
 }
 
 // FaultFrom is that for a packet that may be on its way already. One that a link brings may have passed its firewall.
-func (j *Judge) FaultFrom(n Network, p Packet, w Way) Fault {
+func (j *Judge) FaultFrom(n *Snapshot, p Packet, w Way) Fault {
 	fault := j.faultOn(n, p, w)
-	if fault == Bypass && p.byLiveLink(n) && !p.hasServiceLabel() {
+	if fault == Bypass && p.byLiveLink(n) {
 		return ""
 	}
 	return fault
@@ -180,9 +236,9 @@ func (j *Judge) FaultFrom(n Network, p Packet, w Way) Fault {
 
 // entrance reports whether a packet could be new to the network, and not one that has passed its
 // firewall already. Anything may be plugged in where a link is down.
-func (j *Judge) entrance(n Network, p Packet) bool {
-	if p.byLiveLink(n) || p.hasServiceLabel() {
-		return false // A service's label is the fence's matter.
+func (j *Judge) entrance(n *Snapshot, p Packet) bool {
+	if p.byLiveLink(n) {
+		return false
 	}
 	_, served := j.Service(p)
 	return served || p.Port != "" || j.plan.Switch(j.id(p.Switch)).Role == netfile.Edge

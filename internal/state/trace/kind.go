@@ -5,8 +5,6 @@ import (
 	"iter"
 	"net/netip"
 	"strconv"
-
-	"github.com/cairn-sdn/cairn/internal/state/rule"
 )
 
 // kind is the packets for a prefix, or under a label, or the frames of another Ethernet type. Its zero
@@ -23,12 +21,10 @@ var everywhere = []kind{{prefix: netip.MustParsePrefix("0.0.0.0/0")}, {prefix: n
 // kinds returns what is sent to try an entry.
 func (e *entry) kinds() []kind {
 	switch ethType := e.ethType(); {
-	case e.table != 0, e.isAgents(), e.isTunnels():
-		return nil
-	case e.label != 0 && e.isRule(): // Only its service's packets bear that label.
+	case e.table != 0:
 		return nil
 	case e.label != 0 || e.prefix.IsValid():
-		return []kind{{label: e.label, prefix: e.prefix, tag: e.tag()}}
+		return []kind{{label: e.label, prefix: e.prefix}}
 	case ethType == "":
 		return []kind{everywhere[0], everywhere[1], {}}
 	case isIP(ethType):
@@ -36,11 +32,6 @@ func (e *entry) kinds() []kind {
 	default:
 		return []kind{{ethType: ethType}}
 	}
-}
-
-// isAgents reports whether the entry is one that an agent keeps for itself.
-func (e *entry) isAgents() bool {
-	return e.cookie == rule.TrapCookie || e.cookie == rule.FilterCookie || e.cookie == rule.FenceCookie || e.cookie == rule.StampCookie
 }
 
 func isIP(ethType string) bool { return ethType == typeIPv4 || ethType == typeIPv6 }
@@ -59,7 +50,7 @@ func (o origin) first() Packet {
 }
 
 // parts yields the packets of the kind at which a table starts or stops treating them alike.
-func (o origin) parts(t *Table) iter.Seq[Packet] {
+func (o origin) parts(t *table) iter.Seq[Packet] {
 	return func(yield func(Packet) bool) {
 		if o.prefix.IsValid() {
 			for part := range t.within(o.prefix) {
@@ -88,7 +79,6 @@ func (o origin) parts(t *Table) iter.Seq[Packet] {
 // that it names stands for those that it does not.
 func (e *entry) frames() (frames []kind) {
 	switch ethType := e.ethType(); {
-	case e.isAgents(), e.isTunnels(), rule.Label(e.label).Service() != 0:
 	case e.label != 0:
 		return []kind{{label: e.label, ethType: typeMPLS}}
 	case ethType != "" && !isIP(ethType):

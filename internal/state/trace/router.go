@@ -4,7 +4,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/internal/state/foreign"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -16,77 +16,110 @@ const (
 )
 
 // route carries out a router's output, which may be to the in-port.
-func (f *follower) route(steps []Step, port string, w wrapping) {
+func (f *follower) route(steps []Step, port string, c carriage) {
 	at := steps[len(steps)-1]
-	table, byGateway := f.Table(at.Switch), at.entry.hasGateway(port)
-	off, gateway, proxy := rule.NoIPv4, rule.IPv4Gateway, rule.ProxyARP
+	sw, byGateway := f.Switch(at.Switch), at.entry.hasGateway(port)
+	off, gateway, proxy := foreign.NoIPv4, foreign.IPv4Gateway, foreign.ProxyARP
 	if f.packet.Dst.Is6() {
-		off, gateway, proxy = rule.NoIPv6, rule.IPv6Gateway, rule.ProxyNDP
+		off, gateway, proxy = foreign.NoIPv6, foreign.IPv6Gateway, foreign.ProxyNDP
 	}
-	if w.gateways = nil; byGateway {
-		w.gateways = table.gateways[rule.PortTrait{Port: port, Trait: gateway}]
+	if c.gateways = nil; byGateway {
+		c.gateways = sw.gateways[foreign.Fact{Port: port, Trait: gateway}]
 	}
-	if table.mayLose(at.Port, port, &f.packet) {
+	if sw.mayLose(at.Port, port, &f.packet) {
 		f.end(steps, Unknown)
 	}
-	if at.Port == "" && port != rule.OwnPort && table.someHostPortHas(off) {
+	if at.Port == "" && port != foreign.OwnPort && sw.someHostPortHas(off) {
 		f.end(steps, NotForwarded)
 	}
-	switch far, up, linked := f.Link(at.Switch, port); {
-	case port == rule.OwnPort:
-		f.send(steps, port, w)
-	case table.traits.Has("", off) || table.traits.Has(at.Port, off):
+	switch far, up, linked := f.link(at.Switch, port); {
+	case port == foreign.OwnPort:
+		f.send(steps, port, c)
+	case sw.facts.Has("", off) || sw.facts.Has(at.Port, off):
 		f.end(steps, NotForwarded)
-	case !linked && !table.traits.Sends(port):
-		f.send(steps, port, w)
-	case up == linked && slices.ContainsFunc(w.gateways, table.unanswered):
+	case !linked && !sw.facts.Sends(port):
+		f.send(steps, port, c)
+	case up == linked && slices.ContainsFunc(c.gateways, sw.unanswered):
 		f.end(steps, Unknown)
 	case !linked && byGateway:
 		f.end(steps, PassedOn)
-	case linked && !byGateway && f.read(far.Switch).disowns(far, &f.packet):
-		if !f.read(far.Switch).traits.Has(far.Port, proxy) {
+	case linked && !byGateway && f.disowns(far):
+		if !f.Switch(far.Switch).facts.Has(far.Port, proxy) {
 			f.end(steps, Unclaimed)
 			return
 		}
 		f.end(steps, Unknown) // It may answer for the address, or not.
-		f.send(steps, port, w)
+		f.send(steps, port, c)
 	default:
-		f.send(steps, port, w)
+		f.send(steps, port, c)
 	}
 }
 
 // mayNotRoute reports whether something that the view does not hold may decide a packet's fate before a router's routes do.
-func (t *Table) mayNotRoute(in string, p *Packet) bool {
-	return len(t.unread) > 0 || t.traits.Has("", rule.Netfilter) || t.traits.Has("", rule.IPsec) ||
-		t.mayComeBy(in, rule.Classified) || p.Dst.Is4() && t.mayComeBy(in, rule.ChecksSources)
+func (sw *Switch) mayNotRoute(in string, p *Packet) bool {
+	return len(sw.Unread) > 0 || sw.facts.Has("", foreign.Netfilter) || sw.facts.Has("", foreign.IPsec) ||
+		sw.mayComeBy(in, foreign.Classified) || p.Dst.Is4() && sw.mayComeBy(in, foreign.ChecksSources)
 }
 
 // mayLose is that for a packet that a route sends to a port. One whose in-port is not given came by a port that takes it.
-func (t *Table) mayLose(in, out string, p *Packet) bool {
-	return t.traits.Has(out, rule.Classified) || t.traits.Has(out, rule.Shaped) || out == rule.OwnPort && t.traits.Has("", rule.NetfilterAtInput) ||
-		t.traits.Has(out, rule.NoARP) || t.traits.Has(in, rule.NoARP) || p.Dst.Is6() && t.traits.Has(in, rule.IPv6Disabled)
+func (sw *Switch) mayLose(in, out string, p *Packet) bool {
+	return sw.facts.Has(out, foreign.Classified) || sw.facts.Has(out, foreign.Shaped) || out == foreign.OwnPort && sw.facts.Has("", foreign.NetfilterAtInput) ||
+		sw.facts.Has(out, foreign.NoARP) || sw.facts.Has(in, foreign.NoARP) || p.Dst.Is6() && sw.facts.Has(in, foreign.IPv6Disabled)
 }
 
 func (e *entry) hasGateway(port string) bool {
-	first := slices.IndexFunc(e.actions, func(a *pb.Action) bool { return a.GetOutput() == port || a.GetOther() == rule.OnLink })
+	first := slices.IndexFunc(e.actions, func(a *pb.Action) bool { return a.GetOutput() == port || a.GetOther() == foreign.OnLink })
 	return first >= 0 && e.actions[first].GetOutput() == port
 }
 
 // insideOwn returns the longer routes that match, if the first is for a range of a router's own IPv4 addresses. Linux
 // prefers those until its rules are first changed, and does not show whether they ever were.
-func (t *Table) insideOwn(found []*entry) []*entry {
-	if !t.router || len(found) < 2 || !found[0].prefix.Addr().Is4() || found[0].other != "" || !found[0].hasGateway(rule.OwnPort) {
+func (sw *Switch) insideOwn(found []*entry) []*entry {
+	if !sw.isRouter || len(found) < 2 || !found[0].prefix.Addr().Is4() || found[0].other != "" || !found[0].hasGateway(foreign.OwnPort) {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(found), func(e *entry) bool { return e.prefix.Bits() <= found[0].prefix.Bits() })
 }
 
 // mayPassOver reports whether a route lies beside one for some sources.
-func (t *Table) mayPassOver(e *entry, found []*entry) bool {
-	return t.router && slices.ContainsFunc(found, func(o *entry) bool { return o.priority == e.priority && strings.Contains(o.other, rule.FromSources) })
+func (sw *Switch) mayPassOver(e *entry, found []*entry) bool {
+	return sw.isRouter && slices.ContainsFunc(found, func(o *entry) bool { return o.priority == e.priority && strings.Contains(o.other, foreign.FromSources) })
 }
 
 // disowns reports whether the switch is a router that does not have a packet's destination for an address.
-func (t *Table) disowns(in End, p *Packet) bool {
-	return t.router && !slices.ContainsFunc(t.matching(&Step{End: in}, p), func(e *entry) bool { return e.hasGateway(rule.OwnPort) })
+func (sw *Switch) disowns(in End, p *Packet) bool {
+	return sw.isRouter && !slices.ContainsFunc(sw.bridges[foreign.Operators].matching(&Step{End: in}, p), func(e *entry) bool { return e.hasGateway(foreign.OwnPort) })
+}
+
+// disowns is that for the packet being followed.
+func (f *follower) disowns(in End) bool {
+	sw := f.Switch(in.Switch)
+	f.consult(&sw.bridges[foreign.Operators])
+	return sw.disowns(in, &f.packet)
+}
+
+func (sw *Switch) unanswered(gateway foreign.Fact) bool {
+	gateway.Trait = foreign.Unanswered
+	return sw.facts[gateway]
+}
+
+// someHostPortHas reports whether a packet whose in-port is not given may have come by one with a trait.
+func (sw *Switch) someHostPortHas(trait foreign.Trait) bool {
+	for p := range sw.facts {
+		if _, linked := sw.links[p.Port]; p.Trait == trait && p.Port != "" && !linked {
+			return true
+		}
+	}
+	return false
+}
+
+// mayComeBy is that for any packet.
+func (sw *Switch) mayComeBy(port string, trait foreign.Trait) bool {
+	return sw.facts.Has(port, trait) || port == "" && sw.someHostPortHas(trait)
+}
+
+// answersTo reports whether a router takes the frames that come by a port for a gateway.
+func (sw *Switch) answersTo(in End, gateway foreign.Fact) bool {
+	gateway.Port, gateway.Trait = in.Port, foreign.OwnAddress
+	return sw.facts[gateway] || gateway.Address.IsValid() && !sw.disowns(in, &Packet{Dst: gateway.Address})
 }

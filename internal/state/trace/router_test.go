@@ -8,8 +8,8 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/state/foreign"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
-	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/state/trace"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -74,11 +74,11 @@ func addRoutes(s *trace.Snapshot, routes string) {
 	for route := range strings.SplitSeq(routes, ",") {
 		words := strings.Fields(route)
 		p := netip.MustParsePrefix(words[1])
-		actions := []*pb.Action{{Kind: &pb.Action_Other{Other: rule.OnLink}}, {Kind: &pb.Action_Output{Output: words[len(words)-1]}}}
-		if words[2] != rule.OnLink {
+		actions := []*pb.Action{{Kind: &pb.Action_Other{Other: foreign.OnLink}}, {Kind: &pb.Action_Output{Output: words[len(words)-1]}}}
+		if words[2] != foreign.OnLink {
 			actions = actions[1:]
 		}
-		s.Table(words[0]).Add(rule.Router())
-		s.Table(words[0]).Add(&pb.Flow{Priority: uint32(p.Bits()), Match: &pb.Match{Prefix: evidence.PrefixBytes(p)}, Actions: actions})
+		s.AddFlow(words[0], foreign.Fact{Trait: foreign.IsRouter}.Flow())
+		s.AddFlow(words[0], &pb.Flow{Priority: uint32(p.Bits()), Match: &pb.Match{Prefix: evidence.PrefixBytes(p)}, Actions: actions})
 	}
 }

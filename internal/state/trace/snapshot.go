@@ -1,66 +1,152 @@
 package trace
 
 import (
-	"slices"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/cairn-sdn/cairn/internal/process/cores"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/fabric"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
+	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// Snapshot is a Network that is held in memory.
+// Snapshot is one version's flows and links. Add all of a switch's before a packet comes to it.
 type Snapshot struct {
-	tables  map[string]*Table
-	outputs map[string]*details
-	hasCuts bool
+	// Read, if set, is to add a switch's flows and links. It is called when a packet first comes there.
+	Read func(sw string)
+	// View, if set, returns the version, which need not have flows, or nil. It is called when a packet first starts a leg.
+	View func() *view.View
+
+	switches map[string]*Switch
+	outputs  map[string]*details
+	cuts     map[End]bool
+	paths    *fabric.Fabric
+	// whole says that every switch has been read and learnt. From then on the snapshot is only read.
+	whole bool
 }
 
 type link struct {
-	far  End
-	up   bool
-	cost uint32
+	far End
+	up  bool
 }
 
 // NewSnapshot returns a network with no flows or links.
 func NewSnapshot() *Snapshot {
-	return &Snapshot{tables: map[string]*Table{}, outputs: map[string]*details{}}
+	return &Snapshot{switches: map[string]*Switch{}, outputs: map[string]*details{}, cuts: map[End]bool{}}
 }
 
 // AddLink adds a link. A port that is planned one way and cabled another keeps the link that is up.
 func (s *Snapshot) AddLink(l *pb.LinkInfo) {
 	ends := [2]End{{l.A, l.APort}, {l.B, l.BPort}}
 	for i, end := range ends {
-		if links := s.Table(end.Switch).links; !links[end.Port].up {
-			links[end.Port] = link{ends[1-i], l.Up, l.Cost}
+		if links := s.held(end.Switch).links; !links[end.Port].up {
+			links[end.Port] = link{ends[1-i], l.Up}
 		}
 	}
 }
 
-// Table implements Network. Flows may be added to its result.
-func (s *Snapshot) Table(sw string) *Table {
-	t := s.tables[sw]
-	if t == nil {
-		t = &Table{outputs: s.outputs, links: map[string]link{}}
-		s.tables[sw] = t
+// AddFlow adds a well-formed flow, or what one holds.
+func (s *Snapshot) AddFlow(sw string, f *pb.Flow) { s.held(sw).add(f, s.outputs) }
+
+func (s *Snapshot) held(name string) *Switch {
+	sw := s.switches[name]
+	if sw == nil {
+		sw = &Switch{links: map[string]link{}}
+		s.switches[name] = sw
 	}
-	return t
+	return sw
 }
 
-// Unread returns what a switch's agent has said that it cannot read, in order.
-func (s *Snapshot) Unread(sw string) []string {
-	return slices.Sorted(slices.Values(s.Table(sw).unread))
+// Switch returns what one has reported.
+func (s *Snapshot) Switch(name string) *Switch {
+	sw := s.held(name)
+	if !sw.ready {
+		if sw.ready = true; s.Read != nil {
+			s.Read(name)
+		}
+		sw.prepare()
+	}
+	return sw
 }
 
-// Link implements Network.
-func (s *Snapshot) Link(sw, port string) (far End, up, ok bool) {
-	l, ok := s.Table(sw).links[port]
-	isCut := func(end End) bool { return s.tables[end.Switch] != nil && s.tables[end.Switch].cut[end.Port] }
-	return l.far, l.up && (!s.hasCuts || !isCut(End{sw, port}) && !isCut(l.far)), ok
+// link returns the far end of the link at a port, if there is one, planned or not.
+func (s *Snapshot) link(sw, port string) (far End, up, ok bool) {
+	l, ok := s.Switch(sw).links[port]
+	return l.far, l.up && (len(s.cuts) == 0 || !s.cuts[End{sw, port}] && !s.cuts[l.far]), ok
 }
 
 // Cut supposes that the link at a port carries nothing.
-func (s *Snapshot) Cut(end End) {
-	t := s.Table(end.Switch)
-	if t.cut == nil {
-		t.cut = map[string]bool{}
+func (s *Snapshot) Cut(end End) { s.cuts[end] = true }
+
+// fabric is nil if there is no view.
+func (s *Snapshot) fabric() *fabric.Fabric {
+	if s.paths == nil && !s.whole && s.View != nil {
+		if v := s.View(); v != nil {
+			s.paths = fabric.New(v)
+		}
 	}
-	t.cut[end.Port], s.hasCuts = true, true
+	return s.paths
+}
+
+// learn tells the fabric of some switches' entries.
+func (s *Snapshot) learn(ids ...ident.Switch) {
+	p := s.paths.View().Plan()
+	for _, id := range ids {
+		if sw := s.Switch(p.Switch(id).Name); !sw.learnt {
+			s.paths.Learn(id, sw.entries)
+			sw.learnt, sw.entries = true, nil
+		}
+	}
+	for end := range s.cuts {
+		if sw, named := p.Named(end.Switch); named {
+			if id, planned := p.LinkAt(sw, end.Port); planned {
+				s.paths.Cut(id)
+			}
+		}
+	}
+}
+
+// passage is the fabric's, once it knows the switches that decide it.
+func (s *Snapshot) passage(x fabric.Crossing) fabric.Passage {
+	if !s.whole {
+		peer, _, _ := s.paths.Hop(x.Switch, x.Hop)
+		s.learn(x.Switch, peer)
+		if _, state, _ := s.paths.Hop(x.Switch, x.Hop); state == fabric.Down {
+			s.backup(x)
+		}
+	}
+	return s.paths.Passage(x)
+}
+
+// backup is the same for a backup, of a switch that it knows.
+func (s *Snapshot) backup(x fabric.Crossing) (fabric.BackupKey, segment.Hops) {
+	key, hops := s.paths.Backup(x)
+	if !s.whole {
+		s.learn(s.paths.Switches(x.Switch, hops)...)
+	}
+	return key, hops
+}
+
+// finish makes a snapshot that has been given all of a plan's switches safe for any number of goroutines.
+func (s *Snapshot) finish(p *plan.Plan) {
+	var preparing errgroup.Group
+	preparing.SetLimit(cores.Count())
+	all := make([]ident.Switch, p.NumSwitches())
+	for id := range ident.Switch(len(all)) {
+		if all[id] = id; !s.held(p.Switch(id).Name).ready {
+			sw := s.held(p.Switch(id).Name)
+			sw.ready = true
+			preparing.Go(func() error {
+				sw.prepare()
+				return nil
+			})
+		}
+	}
+	_ = preparing.Wait() // None fails.
+	if s.fabric() != nil {
+		s.learn(all...)
+	}
+	s.whole = true
 }

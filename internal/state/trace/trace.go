@@ -1,31 +1,25 @@
-// Package trace follows packets through flow entries, whoever installed them, and finds the loops,
-// black holes, missing fences and firewall bypasses that they make.
+// Package trace follows packets through the switches' bridges, and finds the loops, black holes, leaks and firewall bypasses
+// that they meet. A service's packet goes by the certified entries, as package fabric says. Any other goes by flows, whoever installed them.
 //
-// It knows an entry's table, priority, destination, port and label. An entry with further conditions
-// may match or not, so both cases are followed. So is each of several outputs, and each of several
-// entries with one priority. Whatever it cannot follow ends a way of its own, as [Unknown].
+// Of a flow it knows the table, priority, destination, port and label. One with further conditions may match or not, so both
+// cases are followed. So is each of several outputs, and each of several flows with one priority. Whatever it cannot follow ends
+// a way of its own, as [Unknown].
 package trace
 
 import (
 	"net/netip"
 	"slices"
 
-	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/internal/state/foreign"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
-
-// Network is one version's flows and links.
-type Network interface {
-	// Table returns a switch's flows.
-	Table(sw string) *Table
-	// Link returns the far end of the link at a port, if there is one, planned or not.
-	Link(sw, port string) (far End, up, ok bool)
-}
 
 // End is a port of a switch.
 type End struct{ Switch, Port string }
 
-// Packet is a packet as it comes to a switch. The port may be empty, and the label 0.
+// Packet is a packet as it comes to a switch. The port may be empty, and the MPLS label 0. At the port [foreign.HandOver],
+// it is one that the operator's bridge has handed over.
 type Packet struct {
 	End
 	Label uint64
@@ -34,6 +28,14 @@ type Packet struct {
 	EthType string
 	Tag     Tag
 }
+
+// Tag is what is known of a frame's VLAN, which is 0 if it has no tag.
+type Tag struct {
+	VLAN  uint16
+	Known bool
+}
+
+var untagged = Tag{Known: true}
 
 // typeUnder returns the packet's Ethernet type while that is its outermost label, or 0.
 func (p *Packet) typeUnder(label uint64) string {
@@ -50,11 +52,9 @@ func (p *Packet) typeUnder(label uint64) string {
 
 func (p *Packet) hasTwoTags() bool { return p.EthType == typeVLAN || p.EthType == typeOuterVLAN }
 
-func (p *Packet) hasServiceLabel() bool { return rule.Label(p.Label).Service() != 0 }
-
 // byLiveLink reports whether a link that is up brings the packet.
-func (p *Packet) byLiveLink(n Network) bool {
-	_, up, _ := n.Link(p.Switch, p.Port)
+func (p *Packet) byLiveLink(n *Snapshot) bool {
+	_, up, _ := n.link(p.Switch, n.Switch(p.Switch).outer(p.Port))
 	return up
 }
 
@@ -63,16 +63,22 @@ type Fate string
 
 // The fates.
 const (
-	// Delivered packets left by a port that has no link, or were handed over by a service's last rule on a
-	// switch that, unlike a bridge, needs no flow for its hosts.
+	// Delivered packets left by a port that has no link, or came to the end of a service on a switch that, unlike a bridge,
+	// needs no flow for its hosts.
 	Delivered Fate = "delivered"
 	Dropped   Fate = "dropped"
-	// Filtered packets were not passed by a waypoint's filter, which is no fault.
-	Filtered Fate = "dropped by the filter"
-	// Barred packets are a tenant's, which neither a service with no first port nor the operator's flows may take.
-	Barred    Fate = "kept from a service with no port"
 	Unmatched Fate = "no flow matches"
-	LinkDown  Fate = "sent to a link that is down"
+	// Filtered packets were not passed by a filter, which is no fault. With NoFilter, nobody has chosen to drop them.
+	Filtered   Fate = "dropped by the filter"
+	NoFilter   Fate = "dropped for want of a filter"
+	FilterShut Fate = "kept from a filter that is cut off or tracks outside its zone"
+	// NoRule packets came to Cairn's bridge, which has none for them.
+	NoRule Fate = "no service's rule takes it"
+	// NotHandedOver packets are a service's with no first port, which gets none.
+	NotHandedOver Fate = "no flow hands it to " + foreign.ToCairn
+	NoTwin        Fate = "not shared with the operator's bridge"
+	LinkDown      Fate = "sent to a link that is down"
+	LinkShut      Fate = "sent to a link that lets no service in"
 	// PortDown and NotTaken packets are lost to a port's carrier or settings.
 	PortDown Fate = "sent to a port that does not pass it"
 	NotTaken Fate = "not taken by its in-port"
@@ -81,8 +87,9 @@ const (
 	Looped       Fate = "loops"
 	// TurnedBack packets are lost, as a switch skips an output to the port that they came in by.
 	TurnedBack Fate = "lost by an output to its in-port"
-	// Rejoined is the fate of a [Standby] that works.
+	// Rejoined is the fate of a [Standby] that works, and Astray that of one whose backup path ends elsewhere.
 	Rejoined Fate = "rejoins its path"
+	Astray   Fate = "misses its path"
 	// Unknown is the fate of a packet that is left to an action that is only text, such as NORMAL, or
 	// that is past the limits of one trace.
 	Unknown Fate = "cannot be followed"
@@ -90,65 +97,66 @@ const (
 	// These are what [Way.Outcome] makes of a delivery that the view cannot vouch for.
 	UpToAppliance Fate = "may get past its appliance, and arrive"
 	Broadcast     Fate = "broadcast for want of a to_mac"
-	Unaddressed   Fate = "sent with its label for a destination MAC address"
 )
 
-// Step is one look-up in a table.
+// Step is one look-up in a table of flows, or one thing that Cairn's bridge does.
 type Step struct {
 	End
-	table uint32
-	wrapping
+	Bridge foreign.Bridge
+	table  uint32
+	// entered says that it is the packet's first since it came to the switch.
+	entered bool
+	carriage
 	entry *entry
+	move
+}
+
+// carriage is what the way so far has made of a packet.
+type carriage struct {
+	labels []uint64
+	// rule is the last that had the packet, while a service has it.
+	rule *segment.Rule
+	// gateways has those to one of which the last router has addressed the frame.
+	gateways []foreign.Fact
+	tag      Tag
+	// tagged says that this switch has pushed a VLAN tag, which may be the packet's second.
+	tagged bool
+	// unknown says that a label or a tag has come off a frame that may hold anything.
+	unknown bool
+	// departed says that a service has delivered the packet at this switch.
+	departed bool
+	// broadcast says that a service has left the frame an address that hosts and routers ignore.
+	broadcast bool
+	// readdressed says that a flow of this bridge has set the destination MAC address, and marked that it is one of Cairn's.
+	readdressed, marked bool
+	// tracked says that a ct action of this bridge has given the packet a state.
+	tracked bool
 	// doubtful says that the packet has crossed a link that is down in the view, which may yet carry it, or
 	// has gone on from a table whose setting for a miss is not known.
 	doubtful bool
-	// again says that the packet has not left the switch, but for its filter, since the last look in table 0.
-	again bool
-	// onBridge is false on a router, and on a switch that only holds what it is given.
-	onBridge bool
 }
 
-// wrapping is what the way so far has put round a packet, or taken off it.
-type wrapping struct {
-	labels []uint64
-	// hops is the TTL of the outermost, if it is known.
-	hops uint8
-	// aside is the label that a waypoint has taken off while its filter has the packet. Marked says that the
-	// destination address still holds a part of it.
-	aside  uint64
-	marked bool
-	// tagged says that this switch has pushed a VLAN tag, which may be the packet's second.
-	tagged bool
-	tag    Tag
-	// departed says that a service has delivered the packet, and resourced that a filter has rewritten the source address, which names its service.
-	departed, resourced bool
-	// unknown says that a label or a tag has come off a frame that may hold anything.
-	unknown bool
-	// addressed says that the sender cannot have left a part of a service's label in the destination address:
-	// a flow has set it, or the frame came in labelled, and so was the fence's matter.
-	addressed bool
-	// unheard is [Broadcast] or [Unaddressed] while a bridge has left the frame an address that hosts and routers ignore.
-	unheard Fate
-	// tracked says that a ct action of this switch has given the packet a state, and screening that its ingress filter has the packet.
-	tracked, screening bool
-	// gateways has those to one of which the last router has addressed the frame.
-	gateways []rule.PortTrait
-}
-
-// Flow returns the entry that matched, or nil.
+// Flow returns the flow that matched, or in Cairn's bridge one that says what was done. It is nil if nothing took the packet.
 func (s Step) Flow() *pb.Flow {
-	if s.entry == nil {
-		return nil
+	switch {
+	case s.entry != nil:
+		return s.entry.flow()
+	case s.deed != noDeed:
+		return s.describe()
 	}
-	return s.entry.flow()
+	return nil
+}
+
+func (s *Step) inFilter() bool {
+	return s.Bridge == foreign.IngressFilter || s.Bridge == foreign.WaypointFilter
 }
 
 // Way is one way that a packet may go. It has at least one step.
 type Way struct {
 	Steps []Step
 	Fate  Fate
-	// unheard is that of a delivered frame.
-	unheard Fate
+	// broadcast is that of a delivered frame.
+	broadcast bool
 }
 
 func (w Way) clone() Way {
@@ -156,40 +164,43 @@ func (w Way) clone() Way {
 	return w
 }
 
+func (w Way) last() *Step { return &w.Steps[len(w.Steps)-1] }
+
 // Last returns the switch at which the way ends.
-func (w Way) Last() string { return w.Steps[len(w.Steps)-1].Switch }
+func (w Way) Last() string { return w.last().Switch }
+
+// has reports whether a test holds of some step.
+func (w Way) has(test func(*Step) bool) bool {
+	for i := range w.Steps {
+		if test(&w.Steps[i]) {
+			return true
+		}
+	}
+	return false
+}
 
 // Outcome is the fate as a user is to be told it.
 func (w Way) Outcome() Fate {
 	switch {
 	case w.Fate != Delivered:
-	case w.unheard != "":
-		return w.unheard
-	case slices.ContainsFunc(w.Steps, func(s Step) bool { return s.entry.does(rule.ToAppliance) }):
+	case w.broadcast:
+		return Broadcast
+	case w.has(func(s *Step) bool { return s.deed == toAppliance }):
 		return UpToAppliance
 	}
 	return w.Fate
 }
 
-var toEveryone = rule.AddressTo + rule.Exit{}.Destination().String()
-
-func (w Way) doubtful() bool { return w.Steps[len(w.Steps)-1].doubtful }
-
-// handedOver reports whether the packet is delivered, or would be if a service's last switch had a flow for its host.
-func (w Way) handedOver() bool {
-	last := len(w.Steps) - 1
-	if w.Fate != Unmatched || w.Steps[last].table != rule.LocalTable {
-		return w.Fate == Delivered || w.Fate == PassedOn
-	}
-	before := w.Steps[last-1].entry
-	return before != nil && before.isRule()
+// leaves reports whether the packet is delivered, or would be if a service's last switch had a flow for its host.
+func (w Way) leaves() bool {
+	return w.Fate == Delivered || w.Fate == PassedOn || w.Fate == Unmatched && w.last().departed
 }
 
 // Switches returns the switches that the packet comes to, in order.
 func (w Way) Switches() (names []string) {
-	for _, s := range w.Steps {
-		if s.table == 0 && !s.again {
-			names = append(names, s.Switch)
+	for i := range w.Steps {
+		if w.Steps[i].entered {
+			names = append(names, w.Steps[i].Switch)
 		}
 	}
 	return names

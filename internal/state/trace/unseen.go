@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/foreign"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
-	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -16,41 +16,41 @@ import (
 // locality has the routes of one region's routers for their own addresses, their connected subnets, and what they hand to a
 // gateway outside the view. A default route says nothing of where an address is.
 type locality struct {
-	Table
+	Switch
 	// at is one of those routers.
 	at ident.Switch
 }
 
-func localities(p *plan.Plan, n Network) (all []*locality) {
+func (l *locality) routes() *table { return &l.bridges[foreign.Operators] }
+
+func localities(p *plan.Plan, n *Snapshot) (all []*locality) {
 	regions := map[string]*locality{}
 	for id := range ident.Switch(p.NumSwitches()) {
 		sw := p.Switch(id)
-		t := n.Table(sw.Name)
-		if !t.router {
+		t := n.Switch(sw.Name)
+		if !t.isRouter {
 			continue
 		}
 		if regions[sw.Region] == nil {
-			regions[sw.Region] = &locality{Table{router: true}, id}
+			regions[sw.Region] = &locality{Switch{isRouter: true}, id}
 			all = append(all, regions[sw.Region])
 		}
-		for i := range t.entries {
-			if e := &t.entries[i]; e.does(rule.OnLink) || e.prefix.Bits() > 0 && t.leavesView(e) {
-				f := e.flow()
-				f.Match.InPort, f.Match.Other = "", ""
-				regions[sw.Region].Add(f)
+		for _, e := range t.bridges[foreign.Operators].entries {
+			if e.does(foreign.OnLink) || e.prefix.Bits() > 0 && t.leavesView(&e) {
+				regions[sw.Region].routes().add(entry{e.key, e.priority, &details{actions: e.actions}})
 			}
 		}
 	}
 	for _, l := range all {
-		l.sort()
+		l.routes().sort()
 	}
 	return all
 }
 
 // leavesView reports whether a route has an output with no link, as that for a router's own address has.
-func (t *Table) leavesView(e *entry) bool {
+func (sw *Switch) leavesView(e *entry) bool {
 	return slices.ContainsFunc(e.actions, func(a *pb.Action) bool {
-		_, linked := t.links[a.GetOutput()]
+		_, linked := sw.links[a.GetOutput()]
 		return a.GetOutput() != "" && !linked
 	})
 }
@@ -58,8 +58,8 @@ func (t *Table) leavesView(e *entry) bool {
 // barred yields the localities that a way must not go on to, if it leaves a router by a port with no link, or is for someone else on a link's LAN.
 func (a *auditor) barred(p Packet, w Way) iter.Seq[*locality] {
 	return func(yield func(*locality) bool) {
-		last := &w.Steps[len(w.Steps)-1]
-		if len(a.localities) == 0 || !w.handedOver() && w.Fate != Unclaimed || !a.Table(last.Switch).router || last.entry == nil || last.entry.hasGateway(rule.OwnPort) || !a.entrance(a.Network, p) {
+		last := w.last()
+		if len(a.localities) == 0 || !w.leaves() && w.Fate != Unclaimed || !a.Switch(last.Switch).isRouter || last.entry == nil || last.entry.hasGateway(foreign.OwnPort) || !a.entrance(a.Snapshot, p) {
 			return
 		}
 		from := a.id(p.Switch)
@@ -74,7 +74,7 @@ func (a *auditor) barred(p Packet, w Way) iter.Seq[*locality] {
 // mayBypassUnseen reports whether a packet leaves the view short of its firewall, for an address that is beyond that.
 func (a *auditor) mayBypassUnseen(p Packet, w Way) bool {
 	for l := range a.barred(p, w) {
-		if w.Fate == PassedOn && len(l.matching(new(Step), &p)) > 0 || !l.disowns(End{}, &p) {
+		if w.Fate == PassedOn && len(l.routes().matching(new(Step), &p)) > 0 || !l.disowns(End{}, &p) {
 			return true
 		}
 	}

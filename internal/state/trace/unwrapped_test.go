@@ -2,58 +2,22 @@ package trace_test
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 
-	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
-	"github.com/cairn-sdn/cairn/internal/state/trace"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
-	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 var errClean = errors.New("audit finds no bypass, and counts nothing as unfollowed")
 
 // auditTriangle audits three bridges that take IP from w by way of fw to e's host, and have more flows
-// besides. A flow may end in "pop" and "local", which goes to table 1. It returns errClean if nothing is doubted.
+// besides. It returns errClean if nothing is doubted.
 func auditTriangle(t *testing.T, flows ...string) error {
-	network := &netfile.Network{
-		Switches: []netfile.Switch{
-			{Name: "w", Region: "west", Role: netfile.Edge}, {Name: "fw", Region: "west", Role: netfile.Firewall},
-			{Name: "e", Region: "east", Role: netfile.Edge},
-		},
-		Policies: []netfile.Policy{{FromRegion: "west", ToRegion: "east", Via: netfile.Firewall}},
-	}
-	s := trace.NewSnapshot()
-	for _, l := range [][2]string{{"w", "fw"}, {"fw", "e"}, {"e", "w"}} {
-		network.Links = append(network.Links, netfile.Link{A: l[0], APort: l[1], B: l[1], BPort: l[0], Cost: 1})
-		s.AddLink(&pb.LinkInfo{A: l[0], APort: l[1], B: l[1], BPort: l[0], Up: true})
-		flows = append(flows, l[0]+" 65535 frames")
-	}
-	cluster, err := bootstrap.New(network, bootstrap.Options{Seed: 1})
-	if err != nil {
-		t.Fatal(err)
-	}
-	flows = append(flows, "w 100 dst=10.2.0.0/24 fw", "fw 100 dst=10.2.0.0/24 e", "e 100 dst=10.2.0.0/24 local", "e 1 table=1,dst=10.2.0.0/24 host")
-	for _, text := range flows {
-		words := strings.Fields(text)
-		f := parseFlow(words[1:])
-		for _, a := range f.Actions {
-			switch word := a.GetOutput(); word {
-			case "pop":
-				a.Kind = &pb.Action_PopLabel{PopLabel: true}
-			case "push":
-				a.Kind = &pb.Action_PushLabel{PushLabel: 7}
-			case "local":
-				a.Kind = &pb.Action_GotoTable{GotoTable: 1}
-			case "pop_vlan", "push_vlan:0x8100":
-				a.Kind = &pb.Action_Other{Other: word}
-			}
-		}
-		s.Table(words[0]).Add(f)
-	}
-	bypassed := false
-	coverage := trace.Audit(cluster.Plan, s, func(f trace.Finding) { bypassed = bypassed || f.Fault == trace.Bypass })
+	flows = append(flows, "w bridge", "fw bridge", "e bridge", "w 100 dst=10.2.0.0/24 fw", "fw 100 dst=10.2.0.0/24 e", "e 100 dst=10.2.0.0/24 goto=1", "e 1 table=1,dst=10.2.0.0/24 host")
+	findings, coverage := newWorld(t, netfile.Network{Policies: westEastFirewall}, "w-fw fw-e e-w").flows(flows...).audit()
+	bypassed := slices.ContainsFunc(findings, func(f string) bool { return strings.HasPrefix(f, "bypass") })
 	if bypassed || coverage.Unfollowed > 0 {
 		return nil
 	}
@@ -65,10 +29,10 @@ func TestAuditDoubtsWhatIsUnderAnyLabel(t *testing.T) {
 	if auditTriangle(t, straight) == nil {
 		t.Fatal("a sound network is doubted")
 	}
-	if err := auditTriangle(t, straight, "e 50 label=100 pop local"); err != nil {
+	if err := auditTriangle(t, straight, "e 50 label=100 pop goto=1"); err != nil {
 		t.Fatal(err)
 	}
-	must.Pass(t, auditTriangle(t, straight, "e 50 eth_type=0x8847 pop local"))
+	must.Pass(t, auditTriangle(t, straight, "e 50 eth_type=0x8847 pop goto=1"))
 }
 
 // A bridge reads one VLAN tag, so IP under two is not IP to it until one has been popped.
@@ -90,7 +54,7 @@ func TestAuditTakesALabelAtAnEdgeSwitchAsNew(t *testing.T) {
 
 // The pop says that the frame is IP, whatever it was before the push.
 func TestAuditDoubtsAnyFrameOnceItsLabelIsPopped(t *testing.T) {
-	must.Pass(t, auditTriangle(t, "w 50 eth_type=0x0806,in=host push e", "e 50 eth_type=0x8847,in=w pop local"))
+	must.Pass(t, auditTriangle(t, "w 50 eth_type=0x0806,in=host push=7 e", "e 50 eth_type=0x8847,in=w pop goto=1"))
 }
 
 // A second tag hides an IP packet from the next switch's flows for IP.
