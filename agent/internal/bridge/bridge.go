@@ -6,7 +6,7 @@
 //
 // The agent's calls only change the book and the ports, and wake one worker. That compiles what has changed, writes the difference,
 // and reports it once the datapath's cache has followed. Package layout keeps the bridges and ports in the database.
-// The flows of the operator's bridge are reported too, and never written.
+// The operator's bridge and the filters' are reported too, and never written.
 //
 // All but a session outlives a restart of Open vSwitch. The decided table and the tickets are in a file, and the links' tokens
 // in the bridge's flows, so a restart of the agent loses no packet. Neither outlasts the machine's boot.
@@ -31,6 +31,7 @@ import (
 	"github.com/cairn-sdn/cairn/agent/internal/wire"
 	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/process/wake"
+	"github.com/cairn-sdn/cairn/internal/state/foreign"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -183,7 +184,7 @@ func assemble(c Config) (*worker, *agent.Agent, error) {
 	if c.ReportOnly {
 		kept.Update, faults = newUpdate(), nil
 	}
-	d := driver{newBook(kept, due), newPorts(c.BFD, due, faults), r, newOperator()}
+	d := driver{newBook(kept, due), newPorts(c.BFD, due, faults), r, newOperator(foreign.IngressFilter, foreign.WaypointFilter)}
 	d.restored = c.ReportOnly // So no gate of an earlier run stays open.
 	a, err := c.newAgent(d, d)
 	if err != nil {
@@ -226,9 +227,7 @@ func (c *Config) attend(ctx context.Context, a sink, d duties) error {
 	if !surveyed.await(ctx) {
 		return nil
 	}
-	tasks.Go(func() {
-		c.persist(serving, "the operator's bridge", func(ctx context.Context) error { return d.operator.watch(ctx, c.Switch.Daemon) })
-	})
+	tasks.Go(func() { d.operator.run(serving, c) })
 	tasks.Go(func() { c.persist(serving, "the bridge", d.session) })
 	if !d.known.await(ctx) || !d.operator.tried.await(ctx) {
 		return nil

@@ -174,7 +174,7 @@ func (w *worker) conditionsOf(here *site, forwards bool) map[string]bool {
 	if w.waypointFails = fault.Kind != 0 && (w.waypointFails || w.program.needs[waypoint] > 0); w.waypointFails {
 		all = append(all, fault)
 	}
-	keys := map[string]bool{}
+	keys := here.facts()
 	for _, c := range all {
 		if c.Kind != 0 {
 			keys[c.Entry().Key] = true

@@ -100,7 +100,7 @@ func (sw *Switch) prepare() {
 func (sw *Switch) addFact(f foreign.Fact) {
 	put((*map[foreign.Fact]bool)(&sw.facts), f, true)
 	switch f.Trait {
-	case foreign.IsBridge:
+	case foreign.IsBridge, foreign.HandsOver, foreign.Adopted: // These may be reported first.
 		sw.isBridge = true
 	case foreign.IsRouter:
 		sw.isRouter = true
