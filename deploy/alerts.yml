@@ -171,7 +171,7 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: Switches that take no orders carry traffic round a waypoint, or take labels from a port that the plan does not trust.
+          summary: Switches that take no orders still have rules that the plan forbids, such as a path round a waypoint.
           description: "`cairnctl service status` and `cairnctl audit` name them. Start their agents, or unplug and revoke them."
       - alert: CairnServicesDown
         expr: quantile without (instance) (0.5, cairn:member{job=""} * on (cluster, instance) group_left () max by (cluster, instance) (cairn_services{job="cairn", state="down"})) > 0
@@ -180,20 +180,27 @@ groups:
         annotations:
           summary: "{{ $value }} services carry no traffic."
           description: "`cairnctl service status` says which, and where each is broken."
+      - alert: CairnUpgradeNotFinalized
+        expr: quantile without (instance) (0.5, cairn:member{job=""} * on (cluster, instance) group_left () max by (cluster, instance) (cairn_services{job="cairn", state="unknown"})) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} services are neither watched nor repaired, since the upgrade is not finalized."
+          description: "Finish the upgrade, or go back. `cairnctl upgrade status` says who is not ready."
       - alert: CairnNoFilter
         expr: quantile without (instance) (0.5, cairn:member{job=""} * on (cluster, instance) group_left () max by (cluster, instance) (cairn_unfiltered_waypoints{job="cairn"})) > 0
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "{{ $value }} waypoints have no filter, and drop the traffic that policies send through them."
+          summary: "{{ $value }} waypoints have lost their filter, and drop the traffic that policies send through them."
           description: "`cairnctl status` names them. Put their filters back."
       - alert: CairnServicesUnprotected
         expr: quantile without (instance) (0.5, cairn:member{job=""} * on (cluster, instance) group_left () max by (cluster, instance) (cairn_services{job="cairn", state="unprotected"})) > 0
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $value }} services cross a link that has no bypass ready, so a cut there would stop them until the controllers acted."
-          description: "`cairnctl service status` names the links. Services on spurs, which can have no bypass, are not counted."
+          summary: "{{ $value }} services cross a link that has no backup ready, so a cut there would stop them until the controllers acted."
+          description: "`cairnctl service status` names the links. Services on spurs, which can have no backup, are not counted."
       - alert: CairnRelayedSwitches
         expr: max by (cluster, job, instance) (cairn_relayed_switches{job="cairn"}) > 0 and on (cluster, instance) cairn:target{job=""}
         for: 5m

@@ -175,6 +175,19 @@ tests:
         exp_samples:
           - {labels: 'ALERTS{alertname="CairnServicesUnprotected", alertstate="firing", severity="ticket"}', value: 1}
 
+  - name: an upgrade that is not finalized raises its own alert, which a liar cannot invent, and calls no service down
+    interval: 1m
+    input_series:
+      - {series: 'cairn_services{job="cairn", instance="c1", state="unknown"}', values: 0x11 4x12}
+      - {series: 'cairn_services{job="cairn", instance="c2", state="unknown"}', values: 0x11 4x12}
+      - {series: 'cairn_services{job="cairn", instance="c3", state="unknown"}', values: 9x11 0x12}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname=~"CairnServices.*|CairnUpgrade.*"}', eval_time: 11m}
+      - expr: ALERTS{alertname=~"CairnServices.*|CairnUpgrade.*"}
+        eval_time: 23m
+        exp_samples:
+          - {labels: 'ALERTS{alertname="CairnUpgradeNotFinalized", alertstate="firing", severity="ticket"}', value: 1}
+
   - name: a drain that is about to end raises an alert, which a liar can neither hide nor invent
     interval: 1m
     input_series:
