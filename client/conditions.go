@@ -23,9 +23,9 @@ type Conditions struct {
 	Faults   []Fault `json:"faults"`
 }
 
-// Fault is something at a switch that loses services' packets.
+// Fault is something at a switch that may lose services' packets.
 type Fault struct {
-	// Kind is gate_shut, no_room, port_missing, port_dark, appliance_cut_off or filter_lost.
+	// Kind is gate_shut, no_room, port_missing, port_dark, appliance_cut_off, filter_lost, foreign_flows or table_full.
 	Kind string `json:"kind"`
 	// Port is empty for the whole switch, or for its hand-over.
 	Port string `json:"port,omitempty"`

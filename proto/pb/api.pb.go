@@ -2442,8 +2442,8 @@ type FlowInfo struct {
 	Actions []string `protobuf:"bytes,8,rep,name=actions,proto3" json:"actions,omitempty"`
 	Cookie  uint64   `protobuf:"varint,9,opt,name=cookie,proto3" json:"cookie,omitempty"`
 	// Set if this is no flow of the switch's own, but something that the controllers have decided for it: "ingress", "arrival", "backup",
-	// "members" or "nested". It may also be a "condition" that the switch reports, or "malformed". All have the table 254, and only
-	// other_match and actions describe them.
+	// "members" or "nested". It may also be a "condition" or a "fact" that the switch reports of itself, or "malformed".
+	// All have the table 254, and only other_match and actions describe them.
 	Entry string `protobuf:"bytes,10,opt,name=entry,proto3" json:"entry,omitempty"`
 	// The number of the service whose ingress or arrival this is.
 	Service       uint32 `protobuf:"varint,11,opt,name=service,proto3" json:"service,omitempty"`

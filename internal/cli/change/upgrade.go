@@ -31,7 +31,7 @@ func CheckHandOvers(p *plan.Plan, written []plan.Service) error {
 		}
 	}
 	return objectTo("stopped", names,
-		"these services would stop, unless they name a first port or their grant gets the term switch=FIRST_SWITCH:%s: %s", segment.HandOver, some(names, ", "))
+		"these services would stop, unless they name a first port or their grant gets the term %s: %s", segment.HandOver, some(names, ", "))
 }
 
 // Readiness says who could go on under a version of the rules.

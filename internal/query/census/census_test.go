@@ -130,6 +130,7 @@ func TestAServiceWithNoPathIsToldWhatIsInTheWay(t *testing.T) {
 		{4, fault(segment.FilterLost, ""), "filter_lost s4 "},
 		{4, fault(segment.ApplianceCutOff, "box"), "appliance_down s4 box"},
 		{0, fault(segment.PortMissing, ""), "no_hand_over s0 "},
+		{3, fault(segment.TableFull, ""), "table_full s3 "},
 		{1, nil, "link_down s1 p1"},
 	} {
 		n := forwarding(t, network)

@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -29,13 +30,15 @@ func DecodeCondition(e merkle.Entry) (_ ident.Switch, _ segment.Condition, ok bo
 
 // DescribeCondition returns the name of its kind, and what it means.
 func DescribeCondition(c segment.Condition) (kind, meaning string) {
-	if meaning = fabric.ReasonOf(c).String(); c.Kind == segment.Forwards {
-		meaning = "the switch takes services"
-	}
-	return [...]string{
+	meaning = map[segment.ConditionKind]string{
+		segment.Forwards:     "the switch takes services",
+		segment.ForeignFlows: "another program has lately written flows in the bridge cairn, which the agent has undone: stop that program",
+	}[c.Kind]
+	return map[segment.ConditionKind]string{
 		segment.Forwards: "forwards", segment.GateShut: "gate_shut", segment.NoRoom: "no_room", segment.PortMissing: "port_missing",
 		segment.PortDark: "port_dark", segment.ApplianceCutOff: "appliance_cut_off", segment.FilterLost: "filter_lost",
-	}[c.Kind], meaning
+		segment.ForeignFlows: "foreign_flows", segment.TableFull: "table_full",
+	}[c.Kind], cmp.Or(meaning, fabric.ReasonOf(c).String())
 }
 
 // Waypoints gathers the switches in use whose role a policy asks for.

@@ -6,12 +6,20 @@ import (
 	"net"
 	"strings"
 
+	"github.com/cairn-sdn/cairn/internal/state/foreign"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// describeEntry spells out what the controllers have decided, or a condition of the switch. Two entries of a switch differ in their match.
+// describeEntry spells out what the controllers have decided, or what a switch reports of itself.
 func describeEntry(info *pb.FlowInfo, e segment.Entry) {
+	if f, is := foreign.FactOf(e); is {
+		info.Entry, info.OtherMatch, info.Actions = "fact", "bridge="+f.Bridge.String(), []string{f.String()}
+		if f.Port != "" {
+			info.OtherMatch += ",port=" + f.Port
+		}
+		return
+	}
 	switch item, _ := e.Item(); item := item.(type) {
 	case segment.Rule:
 		describeRule(info, &item)

@@ -111,7 +111,7 @@ func (o *Obstacles) nearest(from ident.Switch, role plan.Role) Finding {
 	best, soonest := Finding{Why: NoWaypoint, Switch: from}, never
 	for _, sw := range o.waypoints[role] {
 		found := flawless
-		o.f.blameSwitch(&found, sw)
+		o.f.blameStop(&found, sw)
 		o.f.blameWaypoint(&found, sw)
 		joined := o.between(from, sw).joined
 		if joined < o.open && found == flawless {

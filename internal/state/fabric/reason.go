@@ -20,6 +20,7 @@ const (
 	Unmet
 	Unpaired
 	MissingRule
+	TableFull
 	Rewired
 	FormerEnd
 	LinkDown
@@ -56,6 +57,7 @@ var reasons = [...]struct{ name, text string }{
 	Unmet:          {"unmet", "no path that meets its constraints is laid"},
 	Unpaired:       {"unpaired", "no path that shares no risk with its partner's is laid"},
 	MissingRule:    {"missing_rule", "a switch lacks its rule"},
+	TableFull:      {"table_full", "the switch has no room for a rule: raise its limit on flows, or remove services there"},
 	Rewired:        {"rewired", "a link of its path has left the plan"},
 	FormerEnd:      {"former_end", "its packets still go to its former last switch"},
 	LinkDown:       {"link_down", "a link is down"},
@@ -81,13 +83,13 @@ func (r Reason) String() string { return reasons[r].text }
 // Name is what programs know the reason by.
 func (r Reason) Name() string { return reasons[r].name }
 
-// ReasonOf returns what a condition does to the services that it bears on.
+// ReasonOf returns what a condition does to the services that it bears on, or None.
 func ReasonOf(c segment.Condition) Reason {
 	if c == (segment.Condition{Kind: segment.PortMissing}) {
 		return NoHandOver
 	}
 	return map[segment.ConditionKind]Reason{
 		segment.GateShut: GateShut, segment.NoRoom: NoRoom, segment.PortMissing: NoPort, segment.PortDark: PortDown,
-		segment.ApplianceCutOff: ApplianceDown, segment.FilterLost: FilterLost,
+		segment.ApplianceCutOff: ApplianceDown, segment.FilterLost: FilterLost, segment.TableFull: TableFull,
 	}[c.Kind]
 }

@@ -131,8 +131,8 @@ func (f *Fabric) Assess(s *plan.Service, c *Course, outcome func(crossing int) *
 	}
 	f.blamePort(&found, s.From, s.In.Port)
 	if c.Unlaid != None {
-		f.blameSwitch(&found, s.From)
-		f.blameSwitch(&found, s.To)
+		f.blameStop(&found, s.From)
+		f.blameStop(&found, s.To)
 		found.stop(c.Unlaid, s.From, "")
 		return found, false
 	}
@@ -154,7 +154,7 @@ func (f *Fabric) follow(found *Finding, c *Course, outcome func(int) *Outcome) (
 	next := 0
 	for i, stop := range c.Stops {
 		if stop.Fault == MissingRule {
-			f.blameSwitch(found, stop.Switch)
+			f.blameStop(found, stop.Switch)
 			found.stop(MissingRule, stop.Switch, "")
 			return false
 		}
@@ -200,6 +200,13 @@ func (f *Fabric) blameSwitch(found *Finding, sw ident.Switch) {
 		found.stop(NotBack, sw, "")
 	case !f.TakesRules(sw):
 		found.stop(NotForwarding, sw, "")
+	}
+}
+
+// blameStop says why a switch may lack a rule.
+func (f *Fabric) blameStop(found *Finding, sw ident.Switch) {
+	if f.blameSwitch(found, sw); f.Has(sw, segment.TableFull, "") {
+		found.stop(TableFull, sw, "")
 	}
 }
 
