@@ -23,7 +23,7 @@ const (
 var FilterCables = layout.FilterCables
 
 type (
-	// Switch is an Open vSwitch on this machine. Its methods Adopt, AdoptAll, Release, FilterHandover and Layout need no running agent.
+	// Switch is an Open vSwitch on this machine. Its methods Adopt, AdoptAll, Release, ForgoAppliance, FilterHandover and Layout need no running agent.
 	Switch = layout.Switch
 	// Use says what a port is adopted for: its Role, whether it is Filtered, whether a link has a Twin, and a tenant's Shared VLANs.
 	Use = layout.Use

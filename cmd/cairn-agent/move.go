@@ -126,10 +126,11 @@ type moveReport struct {
 	Unplugged []string   `json:"unplugged_links"`
 	OldFlows  int        `json:"old_flows"`
 	// Holds has the prefixes that get a flow which drops.
-	Holds    []netip.Prefix    `json:"dropped_prefixes"`
-	Screens  bool              `json:"ingress_filter"`
-	Filters  bool              `json:"waypoint_filter"`
-	Stranded []strandedService `json:"stranded"`
+	Holds     []netip.Prefix    `json:"dropped_prefixes"`
+	HandOvers []string          `json:"hand_over_commands"`
+	Screens   bool              `json:"ingress_filter"`
+	Filters   bool              `json:"waypoint_filter"`
+	Stranded  []strandedService `json:"stranded"`
 }
 
 type strandedService struct {
@@ -141,10 +142,13 @@ type strandedService struct {
 func describeMove(m *ovs.Move, dryRun, finalized bool) moveReport {
 	r := moveReport{
 		DryRun: dryRun, Finalized: finalized, Done: m.Done, Bridge: m.Operator, Ports: []portJSON{}, Unplugged: append([]string{}, m.Unplugged...),
-		OldFlows: m.OldFlows, Holds: append([]netip.Prefix{}, m.Holds...), Screens: m.Screens, Filters: m.Filters, Stranded: []strandedService{},
+		OldFlows: m.OldFlows, Holds: append([]netip.Prefix{}, m.Holds...), Screens: m.Screens, Filters: m.Filters, Stranded: []strandedService{}, HandOvers: []string{},
 	}
 	for _, name := range slices.Sorted(maps.Keys(m.Ports)) {
 		r.Ports = append(r.Ports, describePort(name, m.Ports[name]))
+	}
+	for _, p := range m.Holds {
+		r.HandOvers = append(r.HandOvers, m.HandOver(p))
 	}
 	for _, s := range m.Stranded {
 		r.Stranded = append(r.Stranded, strandedService{s.Service.Name, s.Service.Prefix, string(s.Needs)})
@@ -167,8 +171,8 @@ func (r moveReport) print(w io.Writer) error {
 		say(true, "")
 	}
 	say(r.OldFlows > 0, "It deletes %d flows of the old agent from %s, and none of yours.", r.OldFlows, r.Bridge)
-	for _, p := range r.Holds {
-		say(true, "It adds a flow to %s that drops the packets for %s. Change its action to output:%s.", r.Bridge, p, ovs.HandoverPort)
+	for i, p := range r.Holds {
+		say(true, "It adds a flow to %s that drops the packets for %s. To hand them to their service, then run:\n  %s", r.Bridge, p, r.HandOvers[i])
 	}
 	for _, port := range r.Unplugged {
 		say(true, "The plan has a link at %s, which %s lacks. Adopt that port when it is there.", port, r.Bridge)

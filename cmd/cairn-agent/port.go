@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -96,29 +97,51 @@ func adoptCommand(path *string) *cobra.Command {
 }
 
 func releaseCommand(path *string) *cobra.Command {
-	return &cobra.Command{
-		Use:     "release PORT...",
+	cmd := &cobra.Command{
+		Use:     "release [PORT...]",
 		Short:   "Take ports out of Cairn's bridge, and leave their devices in no bridge",
-		Example: "  cairn-agent port release eth5",
-		Args:    cobra.MinimumNArgs(1),
-		RunE: onSwitch(path, func(cmd *cobra.Command, sw ovs.Switch, names []string) error {
-			found, err := sw.Layout(cmd.Context())
-			if err != nil {
+		Example: "  cairn-agent port release eth5\n  cairn-agent port release eth7 eth8 --no-appliance",
+	}
+	forgo := cmd.Flags().Bool("no-appliance", false, "leave the waypoint to its filter alone; otherwise it drops all until its appliance has ports again")
+	cmd.RunE = onSwitch(path, func(cmd *cobra.Command, sw ovs.Switch, names []string) error {
+		if len(names) == 0 && !*forgo {
+			return errors.New("name the ports to release")
+		}
+		found, err := sw.Layout(cmd.Context())
+		if err != nil {
+			return err
+		}
+		for _, name := range names {
+			if _, adopted := found.Ports[name]; !adopted {
+				return fmt.Errorf("the port %s is not adopted, so none was released", name)
+			}
+		}
+		for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+			if err := sw.Release(cmd.Context(), name); err != nil {
 				return err
 			}
-			for _, name := range names {
-				if _, adopted := found.Ports[name]; !adopted {
-					return fmt.Errorf("the port %s is not adopted, so none was released", name)
-				}
-			}
-			for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
-				if err := sw.Release(cmd.Context(), name); err != nil {
-					return err
-				}
-			}
-			return nil
-		}),
+		}
+		if *forgo {
+			return sw.ForgoAppliance(cmd.Context())
+		}
+		return warnOfAppliance(cmd, sw)
+	})
+	return cmd
+}
+
+func warnOfAppliance(cmd *cobra.Command, sw ovs.Switch) error {
+	found, err := sw.Layout(cmd.Context())
+	if err != nil {
+		return err
 	}
+	sends, receives := false, false
+	for _, p := range found.Ports {
+		sends, receives = sends || p.Role.Sends(), receives || p.Role.Receives()
+	}
+	if found.Appliance && (!sends || !receives) {
+		cmd.PrintErrln("The waypoint drops all until its appliance has ports both ways. To do without one, run 'cairn-agent port release --no-appliance'.")
+	}
+	return nil
 }
 
 // portJSON is a port, as the commands print it.
@@ -161,9 +184,9 @@ func listCommand(path *string) *cobra.Command {
 			ports = append(ports, p)
 		}
 		if *asJSON {
-			return printJSON(cmd.OutOrStdout(), map[string]any{"ports": ports, "hand_over_filtered": found.HandoverFiltered, "hand_over_filter_source": ovs.SourceAtFilter("").String()})
+			return printJSON(cmd.OutOrStdout(), map[string]any{"ports": ports, "appliance": found.Appliance, "hand_over_filtered": found.HandoverFiltered, "hand_over_filter_source": ovs.SourceAtFilter("").String()})
 		}
-		return printPorts(cmd.OutOrStdout(), ports, found.HandoverFiltered, true)
+		return cmp.Or(printPorts(cmd.OutOrStdout(), ports, found.HandoverFiltered, true), warnOfAppliance(cmd, sw))
 	})
 	return cmd
 }

@@ -19,7 +19,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 	"github.com/cairn-sdn/cairn/internal/switches/pipeline"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -102,6 +101,7 @@ func foreignChanges(n *network) {
 		})
 		n.awaitPackets()
 	}
+	n.awaitCondition("a", segment.ForeignFlows, "", true)
 	if log := must.Get(os.ReadFile(filepath.Join(n.Logs, "agent-a.log"))); !strings.Contains(string(log), "priority=65535") {
 		n.Errorf("the foreign flow is not in the log:\n%s", log)
 	}
@@ -118,8 +118,8 @@ func agentRestart(n *network) {
 		}
 	})
 	defer func() {
-		if n.inspect(nil); len(stopped) > 0 { // It shows only in some runs.
-			known.Bug(n, "restart-shows-service-stopped", fmt.Sprintf("versions with the service stopped, as in %+v", stopped[0]), len(stopped), 3)
+		if n.inspect(nil); len(stopped) > 0 {
+			n.Errorf("the service is stopped in %d versions, as in %+v", len(stopped), stopped[0])
 		}
 	}()
 	connections := func() string {
@@ -177,8 +177,10 @@ func fullTable(n *network) {
 	n.ofctl("a", "del-flows cairn")
 	n.until("the rule to leave the view", func() bool { return !reported() })
 	n.awaitCondition("a", segment.Forwards, "", true)
+	n.awaitCondition("a", segment.TableFull, "", true)
 	n.vsctl("a", "clear Bridge cairn flow_tables")
 	n.until("the rule to come back", reported)
+	n.awaitCondition("a", segment.TableFull, "", false)
 	// It is reported only once it works.
 	n.losingNothing(func() {})
 }
@@ -220,6 +222,13 @@ func lostAppliance(n *network) {
 		n.Error("a datagram has passed with no appliance")
 	}
 	must.Pass(n, errors.Join(n.at("fw").Release(n.Context(), "out"), n.at("fw").Release(n.Context(), "back")))
+	// It may only be getting new cables.
+	n.awaitCondition("fw", segment.ApplianceCutOff, "out", false)
+	n.awaitCondition("fw", segment.ApplianceCutOff, "", true)
+	if n.crosses(100 * time.Millisecond) {
+		n.Error("a datagram has passed while the appliance had no ports")
+	}
+	must.Pass(n, n.at("fw").ForgoAppliance(n.Context()))
 }
 
 func replugging(n *network) {

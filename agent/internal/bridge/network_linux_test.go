@@ -4,12 +4,10 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -22,10 +20,8 @@ import (
 	"github.com/cairn-sdn/cairn/agent/internal/layout"
 	"github.com/cairn-sdn/cairn/agent/internal/move"
 	"github.com/cairn-sdn/cairn/agent/internal/wire"
-	"github.com/cairn-sdn/cairn/internal/controller/paths"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/query/follow"
-	"github.com/cairn-sdn/cairn/internal/query/routers"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/adjacency"
@@ -39,8 +35,7 @@ import (
 )
 
 // The network is a - fw - b, with a longer way a - c - fw. The hosts at a and b have a service each way, through the firewall.
-// The agents, the bridges and the controllers are real. The deriver runs in the test, on the certified view, and hands its
-// decisions straight to the drivers.
+// The agents, the bridges and the controllers are real.
 type network struct {
 	*testing.T
 	*testbed.Testbed
@@ -54,11 +49,11 @@ type stage struct {
 	// barred counts the datagrams that have come to the port which the firewall bars.
 	barred atomic.Int64
 	serial uint32
+	// silent keeps all decisions from the switches.
+	silent atomic.Bool
 
 	mu     sync.Mutex
 	agents map[string]*running
-	// silent keeps all decisions from the switches.
-	silent bool
 	// inspector sees each version, if it is set.
 	inspector func(*view.View)
 }
@@ -74,6 +69,19 @@ type running struct {
 func (r *running) Resting(port string) {
 	r.rested.Add(1)
 	r.Agent.Resting(port)
+}
+
+// muffled is a driver that can be kept from taking decisions.
+type muffled struct {
+	driver
+	silent *atomic.Bool
+}
+
+func (m muffled) Choose(change *pb.RuleChange) (set, remove []*pb.Flow) {
+	if m.silent.Load() {
+		return nil, nil
+	}
+	return m.driver.Choose(change)
 }
 
 const (
@@ -114,7 +122,7 @@ func newNetwork(t *testing.T) *network {
 		}
 		must.Pass(t, bed.Close())
 	})
-	n.derive()
+	n.follow()
 	n.listen()
 	n.moveOver()
 	n.ofctl("fw", "add-flow cairn-waypoint "+firewall)
@@ -126,15 +134,16 @@ func (n *network) in(t *testing.T) *network { return &network{t, n.Testbed, n.st
 
 func (n *network) at(name string) layout.Switch { return layout.At(n.Bridges[name].Folder(), "br0") }
 
-// moveOver takes the switches to the new pipeline one at a time, while the hosts send.
+// moveOver takes the switches to Cairn's bridges one at a time. Each has a flow of the old agent's, which stands for its rules.
 func (n *network) moveOver() {
 	must.Pass(n, n.Bridges["fw"].AddFlow(n.Context(), "table=1,reg13=1,udp,tp_dst=443,actions=goto_table:251"))
 	// These would carry the packets past the filter.
 	for name, port := range map[string]string{"a": "fw", "fw": "b", "b": testbed.HostPort} {
 		must.Pass(n, n.Bridges[name].AddFlow(n.Context(), "priority=1,udp,actions=set_field:%s->eth_dst,output:%s", hostMAC, port))
 	}
-	n.until("the old rules", func() bool { return strings.Count(n.ofctl("a", "dump-flows br0 table=0"), "push_mpls") >= 2 })
-	n.awaitPackets()
+	for _, b := range n.Bridges {
+		must.Pass(n, b.AddFlow(n.Context(), "cookie=0xca12000000000001,priority=60400,ip,actions=drop"))
+	}
 	n.sending(time.Millisecond, func(bool) {}, func() {
 		for _, name := range []string{"fw", "a", "c", "b"} {
 			must.Pass(n, n.Bridges[name].CableFilters(n.Context(), layout.FilterCables[:]))
@@ -157,17 +166,20 @@ func (n *network) id(name string) ident.Switch {
 func (n *network) start(name string) *running { return n.startWith(name, wire.NoBFD) }
 
 func (n *network) startWith(name string, bfd time.Duration) *running {
-	log := must.Get(os.OpenFile(filepath.Join(n.Logs, "agent-"+name+".log"), os.O_WRONLY|os.O_APPEND, 0))
-	w, a, err := assemble(Config{
+	log := must.Get(n.OpenLog("agent-" + name))
+	c := Config{
 		Agent:  agent.Config{Key: n.Cluster.Switches[n.id(name)], Trust: n.Cluster.Lineage(), KeepAlive: agent.MaxKeepAlive},
 		Switch: n.at(name), State: filepath.Join(n.Bridges[name].Folder(), "state"), BFD: bfd, Log: slog.New(slog.NewTextHandler(log, nil)),
-	})
+	}
+	w, _, err := assemble(c)
 	must.Pass(n, err)
+	d := driver{w.book, w.ports, w.report, w.operator}
+	a := must.Get(c.newAgent(d, muffled{d, &n.silent}))
 	ctx, cancel := context.WithCancel(context.Background())
-	r, ended := &running{driver: driver{w.book, w.ports, w.report, w.operator}, Agent: a}, make(chan error)
+	r, ended := &running{driver: d, Agent: a}, make(chan error)
 	r.stop = sync.OnceValue(func() error {
 		cancel()
-		return errors.Join(<-ended, log.Close())
+		return <-ended
 	})
 	go func() { ended <- w.serve(ctx, r) }()
 	n.mu.Lock()
@@ -176,24 +188,15 @@ func (n *network) startWith(name string, bfd time.Duration) *running {
 	return r
 }
 
-func (n *network) derive() {
-	var deriver paths.Deriver
-	var cache routers.Cache
+func (n *network) follow() {
 	follower := follow.New(follow.Config{
 		Identity: transport.NewIdentity(n.Cluster.Reader), Dial: transport.TCP{}.Dial, Lineage: n.Cluster.Lineage(), Routes: true, FeedBytes: 1 << 20,
 		Log: slog.New(slog.DiscardHandler), Entered: func(*cert.Lineage) error { return nil }, Caught: func(string, error) {},
 		Advanced: func(s follow.Step) error {
-			v, before := s.To.View, int64(0)
-			if last := n.view.Swap(v); last != nil {
-				before = last.Time()
-			}
 			n.mu.Lock()
-			if n.inspector != nil {
-				n.inspector(v)
-			}
-			n.mu.Unlock()
-			if round, is := paths.RoundAt(v, before); is {
-				n.deliver(deriver.Derive(round, cache.At(v)))
+			defer n.mu.Unlock()
+			if n.view.Store(s.To.View); n.inspector != nil {
+				n.inspector(s.To.View)
 			}
 			return nil
 		},
@@ -204,16 +207,6 @@ func (n *network) derive() {
 	must.Await(n, "a version", func() bool { return n.view.Load() != nil })
 }
 
-func (n *network) deliver(changes map[ident.Switch]*pb.RuleChange) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	for name, r := range n.agents {
-		if change := changes[n.id(name)]; change != nil && !n.silent && r.Status().Saved.Boot == change.Boot {
-			r.Install(r.Choose(change))
-		}
-	}
-}
-
 func (n *network) inspect(see func(*view.View)) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -222,13 +215,8 @@ func (n *network) inspect(see func(*view.View)) {
 
 // silence keeps decisions from the switches until the test ends.
 func (n *network) silence() {
-	set := func(silent bool) {
-		n.mu.Lock()
-		defer n.mu.Unlock()
-		n.silent = silent
-	}
-	set(true)
-	n.Cleanup(func() { set(false) })
+	n.silent.Store(true)
+	n.Cleanup(func() { n.silent.Store(false) })
 }
 
 func (n *network) run(name, line string) string {

@@ -26,7 +26,7 @@ func (s *site) screen(filtered bool) pipeline.Filter {
 	return s.filter(layout.IngressNumber, s.Ingress, s.ingress)
 }
 
-// appliance returns the names of its ports, which are empty if there is none.
+// appliance returns the names of its ports, which are empty while they are not adopted.
 func (s *site) appliance() (to, from string) {
 	for name, p := range s.Ports {
 		if p.Role.Sends() {
@@ -63,10 +63,10 @@ func (s *site) pipeline() pipeline.Switch {
 		sw.Handover = pipeline.Port{Number: layout.HandoverNumber, Screen: s.screen(s.HandoverFiltered)}
 	}
 	to, from := s.appliance()
-	if to+from == "" || s.Ports[from].Filtered {
+	if !s.Appliance || s.Ports[from].Filtered {
 		sw.Waypoint.Filter = s.filter(layout.WaypointNumber, s.Waypoint, s.waypoint)
 	}
-	if sw.Waypoint.ToAppliance, sw.Waypoint.FromAppliance = s.number(to), s.number(from); to+from != "" && min(s.number(to), s.number(from)) == 0 {
+	if sw.Waypoint.ToAppliance, sw.Waypoint.FromAppliance = s.number(to), s.number(from); s.Appliance && min(s.number(to), s.number(from)) == 0 {
 		sw.Waypoint = pipeline.Waypoint{} // It passes nothing.
 	}
 	return sw
@@ -118,7 +118,7 @@ func (s *site) fault(n need, sw *pipeline.Switch) segment.Condition {
 	case n.kind == needsWaypoint:
 		to, from := s.appliance()
 		for _, name := range []string{to, from} {
-			if to+from != "" && !s.present[name] {
+			if s.Appliance && !s.present[name] {
 				return segment.Condition{Kind: segment.ApplianceCutOff, Port: name}
 			}
 		}

@@ -31,7 +31,9 @@ type worker struct {
 	unlaid, conditions map[string]bool
 	// waypointFails says that it has failed a rule, and has not been mended since.
 	waypointFails bool
-	complaints    struct{ foreign, refused, uncompiled rate.Sometimes }
+	// contested is when another program's flows were last undone.
+	contested  time.Time
+	complaints struct{ foreign, refused, uncompiled rate.Sometimes }
 }
 
 func newWorker(c Config, d driver, file *stateFile, tickets *pipeline.Tickets, due chan struct{}) *worker {
@@ -59,7 +61,9 @@ func (w *worker) pass(ctx context.Context, s *session, first bool) (contested bo
 	if err != nil {
 		return false, err
 	}
-	w.complain(result, first)
+	if w.complain(result, first); len(result.Foreign) > 0 {
+		w.contested = time.Now()
+	}
 
 	lacking := s.reconciler.Lacking()
 	for part := range lacking {
@@ -147,7 +151,7 @@ func (w *worker) account(news update, here *site, lacking map[string]bool, whole
 		tell(maps.Keys(p.entries))
 		w.conditions = nil
 	}
-	conditions := w.conditionsOf(here, !lacking[basePart])
+	conditions := w.conditionsOf(here, lacking)
 	for key := range differing(conditions, w.conditions) {
 		if conditions[key] {
 			change.Set[key] = ""
@@ -160,9 +164,18 @@ func (w *worker) account(news update, here *site, lacking map[string]bool, whole
 }
 
 // conditionsOf returns their keys.
-func (w *worker) conditionsOf(here *site, forwards bool) map[string]bool {
+func (w *worker) conditionsOf(here *site, lacking map[string]bool) map[string]bool {
 	var all []segment.Condition
-	if forwards && !w.ReportOnly {
+	for part := range lacking {
+		if _, isRule := w.program.entries[part].item.(segment.Rule); isRule {
+			all = append(all, segment.Condition{Kind: segment.TableFull})
+			break
+		}
+	}
+	if time.Since(w.contested) < time.Minute {
+		all = append(all, segment.Condition{Kind: segment.ForeignFlows})
+	}
+	if !lacking[basePart] && !w.ReportOnly {
 		all = append(all, segment.Condition{Kind: segment.Forwards})
 	}
 	for n := range w.program.needs {

@@ -110,7 +110,7 @@ func (s *survey) adopt(e *edit, name string, use Use) (err error) {
 	} else if a.TwinNumber == 0 {
 		a.TwinNumber, err = s.record.nextNumber()
 	}
-	a.Use, a.Leaving = use, false
+	a.Use, a.Leaving, s.record.Appliance = use, false, s.record.Appliance || use.Role.Sends() || use.Role.Receives()
 	s.record.Ports[name] = a
 	return err
 }
@@ -185,6 +185,20 @@ func (sw Switch) Release(ctx context.Context, name string) error {
 	if err == nil {
 		_, err = sw.settle(ctx)
 	}
+	return err
+}
+
+// ForgoAppliance leaves the waypoint to its filter alone. Releasing the ports does not, since the appliance may only be getting new cables.
+func (sw Switch) ForgoAppliance(ctx context.Context) error {
+	_, _, err := sw.change(ctx, func(s *survey, _ *edit) error {
+		for name, a := range s.record.Ports {
+			if a.Role.Sends() || a.Role.Receives() {
+				return fmt.Errorf("the appliance still has the port %s; release that too", name)
+			}
+		}
+		s.record.Appliance = false
+		return nil
+	})
 	return err
 }
 

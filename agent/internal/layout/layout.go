@@ -107,6 +107,8 @@ type Layout struct {
 	Handover, Ingress, Waypoint bool
 	// HandoverFiltered sends what the operator's bridge hands over through the ingress filter.
 	HandoverFiltered bool
+	// Appliance says that the waypoint has one, even if its ports have been released.
+	Appliance bool
 }
 
 // Port is an adopted one.
@@ -124,6 +126,7 @@ const recordKey = "cairn-layout"
 type record struct {
 	Operator         string
 	HandoverFiltered bool `json:",omitempty"`
+	Appliance        bool `json:",omitempty"`
 	// Last is the highest number that has ever been given.
 	Last  openflow.PortNumber
 	Ports map[string]adoption

@@ -164,6 +164,15 @@ func (m *Move) choose(sw Switch, found *layout.Layout) (err error) {
 	return err
 }
 
+// HandOver returns the command that turns one of the holds into a flow that hands its packets over.
+func (m *Move) HandOver(p netip.Prefix) string {
+	match := "ip,nw_dst"
+	if p.Addr().Is6() {
+		match = "ipv6,ipv6_dst"
+	}
+	return fmt.Sprintf("ovs-ofctl add-flow %s 'priority=%d,%s=%s,actions=strip_vlan,output:%s'", m.Operator, drop(p).Priority, match, p, layout.FarHandover)
+}
+
 // Apply makes the move. The ports go first and at once, so the old flows guard them for as long as they are in the operator's bridge.
 func (m *Move) Apply(ctx context.Context) error {
 	sw := m.old.sw
