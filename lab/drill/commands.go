@@ -101,7 +101,7 @@ func drillCommand() *cobra.Command {
 	requiredFolder(cmd, &d.Out, "out", "folder for the results")
 	cmd.Flags().BoolVar(&d.Keep, "keep", false, "keep the run folder, with the controllers' keys and disks, as OUT/run")
 	cmd.Flags().BoolVar(&d.Mirror, "mirror", false, "run a mirror with an archive, and check its answers to 100 route questions a second too")
-	cmd.Flags().StringVar(&d.UpgradeFrom, "upgrade-from", "", "start on the last release's cairn-lab at `PATH`; roll the controllers forward, back and forward, and finalize")
+	cmd.Flags().StringVar(&d.UpgradeFrom, "upgrade-from", "", "start on the last release's cairn-lab at `PATH`; roll the controllers forward, back and forward, finalize, and move the switches")
 	cmd.Flags().BoolVar(&d.Profile, "profile", false, "write CPU profiles of each process, of the load and of the schedule, in OUT/profiles")
 	return cmd
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -29,10 +30,13 @@ type crew struct {
 	// fail is told of a process that exits by itself.
 	fail context.CancelCauseFunc
 
-	processes []*child.Process
-	mu        sync.Mutex
+	mu sync.Mutex
+	// processes has those that are meant to run, by name.
+	processes map[string]*child.Process
 	progress  map[int]fleet.Progress
-	stopping  bool
+	// threads and env are those of each process of switches.
+	threads int
+	env     []string
 }
 
 // startSwitches starts a process for each of those shares, which together may have that much memory.
@@ -43,29 +47,54 @@ func (c *crew) startSwitches(f *runfolder.Folder, shares []int, memory int64) er
 	}
 	// Real switches each have a processor, and a burst falls on a few of these processes. But many
 	// that each took every core would spend their time looking for work.
-	threads := min(cores, 20, 1+8*cores/max(len(shares), 1))
-	env := []string{fmt.Sprint("GOMEMLIMIT=", memory/int64(max(len(shares), 1)))}
+	c.threads = min(cores, 20, 1+8*cores/max(len(shares), 1))
+	c.env = []string{fmt.Sprint("GOMEMLIMIT=", memory/int64(max(len(shares), 1)))}
 	if !f.Large {
 		// A stack that is shrunk must grow again in the next burst. A very large network needs the memory more.
-		env = append(env, "GODEBUG=gcshrinkstackoff=1")
+		c.env = append(c.env, "GODEBUG=gcshrinkstackoff=1")
 	}
 	c.progress = map[int]fleet.Progress{}
 	for _, number := range shares {
 		c.progress[number] = fleet.Progress{}
 	}
 	for _, number := range shares {
-		err := c.start("switches-"+strconv.Itoa(number), []string{"switches", string(c.run), strconv.Itoa(number)}, threads, env, func(line []byte) {
-			var p fleet.Progress
-			if json.Unmarshal(line, &p) == nil {
-				c.mu.Lock()
-				defer c.mu.Unlock()
-				c.progress[number] = p
-			}
-		})
-		if err != nil {
+		if err := c.startShare(number); err != nil {
 			return err
 		}
 	}
+	return nil
+}
+
+func shareName(number int) string { return "switches-" + strconv.Itoa(number) }
+
+func (c *crew) startShare(number int, flags ...string) error {
+	return c.start(shareName(number), append([]string{"switches", string(c.run), strconv.Itoa(number)}, flags...), c.threads, c.env, func(line []byte) {
+		var p fleet.Progress
+		if json.Unmarshal(line, &p) == nil {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.progress[number] = p
+		}
+	})
+}
+
+// takeOver puts this program in the place of the one that has played a share's schedule from zero.
+func (c *crew) takeOver(number int, zero time.Time) error {
+	name, since := shareName(number), zero.Format(time.RFC3339Nano)
+	c.mu.Lock()
+	old := c.processes[name]
+	delete(c.processes, name)
+	c.mu.Unlock()
+	if err := old.Stop(); err != nil {
+		return err
+	}
+	c.mu.Lock()
+	c.program, c.progress[number] = "", fleet.Progress{}
+	c.mu.Unlock()
+	if err := c.startShare(number, "--played-from", since); err != nil {
+		return err
+	}
+	c.processes[name].Tell(since)
 	return nil
 }
 
@@ -83,18 +112,23 @@ func (c *crew) startReaders(sites []string) error {
 
 func (c *crew) start(name string, args []string, threads int, env []string, hear func([]byte)) error {
 	p, err := child.Start(child.Spec{
-		Program: c.program, Args: append(args, "--history", c.history, "--profiles", c.profiles), Env: append(env, "GOMAXPROCS="+strconv.Itoa(threads), "GOGC=300"),
+		Program: c.program, Args: append(args, "--history", c.history, "--profiles", c.profiles), Env: append(slices.Clip(env), "GOMAXPROCS="+strconv.Itoa(threads), "GOGC=300"),
 		Log: filepath.Join(c.logs, name+".log"), CPUs: c.cpus, Hear: hear,
 	})
 	if err != nil {
 		return fmt.Errorf("starting %s: %w", name, err)
 	}
-	c.processes = append(c.processes, p)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.processes == nil {
+		c.processes = map[string]*child.Process{}
+	}
+	c.processes[name] = p
 	go func() {
 		err := p.Wait()
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		if !c.stopping {
+		if c.processes[name] == p {
 			c.fail(errors.Join(fmt.Errorf("%s exited early", name), err))
 		}
 	}()
@@ -152,7 +186,7 @@ func (c *crew) await(ctx context.Context, stage history.Stage, patience time.Dur
 func (c *crew) stop() error {
 	c.mu.Lock()
 	processes := c.processes
-	c.stopping, c.processes = true, nil
+	c.processes = nil
 	c.mu.Unlock()
 	var group errgroup.Group
 	for _, p := range processes {

@@ -93,6 +93,9 @@ func (d Drill) conduct(r *rig, w *workload.Workload, stopNarrating func()) (trou
 	}
 	note(upgraded())
 	note(r.crew.await(r.ctx, history.Stage_STAGE_SETTLED, r.Patience))
+	if d.UpgradeFrom != "" && len(trouble) == 0 {
+		note(r.upgradeSwitches())
+	}
 	r.crew.awaitCalm(r.ctx, cmp.Or(d.quiet, stormQuiet))
 	stopNarrating()
 	if d.settled != nil {

@@ -79,6 +79,7 @@ func folderSize(dir string) (size uint64) {
 }
 
 func switchesProcess() *cobra.Command {
+	var played moment
 	name := func(args []string) string { return args[1] }
 	cmd := process("switches RUN SHARE", history.Switches, name, func(cmd *cobra.Command, args []string, record *history.Writer) error {
 		number, err := strconv.Atoi(args[1])
@@ -89,11 +90,15 @@ func switchesProcess() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if !played.IsZero() {
+			f.TakeOver(played.Time)
+		}
 		ctx, zero := obey(cmd)
 		out := json.NewEncoder(cmd.OutOrStdout())
 		return f.Run(ctx, zero, func(p fleet.Progress) { _ = out.Encode(p) })
 	})
 	cmd.Args = cobra.ExactArgs(2)
+	cmd.Flags().Var(&played, "played-from", "time 0 of a schedule that another process has played to its end")
 	return cmd
 }
 

@@ -34,7 +34,7 @@ type Options struct {
 	// Every is the time between lines of progress, which go to Output.
 	Every  time.Duration
 	Output io.Writer
-	// UpgradeFrom, unless empty, is the last release's cairn-lab. It plays the switches, readers and applications, and at first the controllers.
+	// UpgradeFrom, unless empty, is the last release's cairn-lab. It plays the readers and applications, and at first the controllers and switches.
 	UpgradeFrom string
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/cairn-sdn/cairn/lab/check/history"
 	"github.com/cairn-sdn/cairn/lab/drill/clock"
 )
 
@@ -20,6 +21,20 @@ func (r *rig) upgrade(ctx context.Context) error {
 		return fmt.Errorf("upgrade: %w", err)
 	}
 	return nil
+}
+
+// upgradeSwitches moves them to this release, one process at a time, once they have played the schedule and the upgrade is finalized.
+func (r *rig) upgradeSwitches() error {
+	for number := range r.folder.Shares {
+		if err := r.crew.takeOver(number, r.zero); err != nil {
+			return fmt.Errorf("upgrade: %w", err)
+		}
+		if err := r.crew.await(r.ctx, history.Stage_STAGE_SETTLED, r.Patience); err != nil {
+			return fmt.Errorf("upgrade: %w", err)
+		}
+	}
+	r.say("every switch runs this release")
+	return r.awaitServices()
 }
 
 // upgrading returns what upgrades the cluster while the schedule plays, and what waits for its end, however late that is.

@@ -36,7 +36,7 @@ func TestUpgradeAndGoBackUnderLoadWithALiar(t *testing.T) {
 	if out, err := exec.Command("go", "build", "-o", u.programs, "../../cmd/cairn-lab").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
-	u.run(fmt.Sprint("cairn-lab gen small net --rate 50 --seconds ", seconds))
+	u.run(fmt.Sprint("cairn-lab gen small net --services 40 --rate 50 --seconds ", seconds))
 	faults := "at_ms,action,target,arg\n0,lie,c4,equivocate\n0,lie,c4,forge\n0,lie,c4,bad-route\n0,lie,c4,bad-snapshot\n"
 	u.must(os.WriteFile(filepath.Join(u.Dir, "net/faults.csv"), []byte(faults), 0o644))
 
@@ -51,6 +51,10 @@ func TestUpgradeAndGoBackUnderLoadWithALiar(t *testing.T) {
 	r.Violations = slices.DeleteFunc(r.Violations, func(v string) bool { return strings.HasPrefix(v, string(check.Staleness)+": ") }) // That rule is timed too.
 	if !r.Safe() || r.Updates.Lost > 0 || len(r.Outages) > 0 || len(r.CatchUpS) != 3*7 || !slices.Equal(r.Convicted, []string{"c4"}) || r.Writes.Applied == 0 {
 		t.Fatalf("%s\n%s", out, strings.Join(r.Violations, "\n"))
+	}
+	// The last release laid the services, and this one has laid them again on the switches that moved. One that is left out is a violation.
+	if moved := regexp.MustCompile(`(?s)40 of 40 services have a path.*every switch runs this release`); !moved.Match(out) || r.Services.Protected == 0 {
+		t.Fatalf("the services did not come through the upgrade: %+v\n%s", r.Services, out)
 	}
 	t.Logf("finalized after %s s\n%s", finalized[1], r.Headline())
 	if must.Get(strconv.Atoi(string(finalized[1]))) >= seconds {

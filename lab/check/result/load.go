@@ -99,15 +99,24 @@ func (rec *records) load(dir string) error {
 
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for _, file := range files {
-		l := &life{stages: map[history.Stage]int64{}}
-		rec.lives = append(rec.lives, l)
+	// A process that takes over some switches adds to the reports of the one before it.
+	inTurn := map[string][]int{}
+	for i, file := range files {
+		name := file.Path
+		if file.Role == history.Switches {
+			name = file.Name
+		}
+		inTurn[name], rec.lives = append(inTurn[name], i), append(rec.lives, &life{stages: map[history.Stage]int64{}})
+	}
+	for _, turns := range inTurn {
 		group.Go(func() (err error) {
-			if l.Mapped, err = file.Map(); err != nil {
-				return err
-			}
-			if err := rec.scan(l); err != nil {
-				return fmt.Errorf("%s: %w", file.Path, err)
+			for _, i := range turns {
+				if rec.lives[i].Mapped, err = files[i].Map(); err != nil {
+					return err
+				}
+				if err := rec.scan(rec.lives[i]); err != nil {
+					return fmt.Errorf("%s: %w", files[i].Path, err)
+				}
 			}
 			return nil
 		})
@@ -257,7 +266,7 @@ func (rec *records) at(micros int64) time.Duration {
 func (rec *records) loadTime() time.Duration {
 	var first, last int64
 	for _, l := range rec.lives {
-		if started := l.stages[history.Stage_STAGE_STARTED]; l.Role == history.Switches {
+		if started := l.stages[history.Stage_STAGE_STARTED]; l.Role == history.Switches && started < rec.zero {
 			first, last = min(cmp.Or(first, started), started), max(last, l.stages[history.Stage_STAGE_LOADED])
 		}
 	}

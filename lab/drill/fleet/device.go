@@ -92,10 +92,14 @@ func (d *device) play(ctx context.Context, step *runfolder.Step, due time.Time) 
 		}
 	case runfolder.SetFlow:
 		d.flows[keyOf(step.Flow)] = int32(step.Flow.Out)
-		err = d.agent.SetFlow(d.entry(keyOf(step.Flow), int32(step.Flow.Out)), 0)
+		if d.agent != nil {
+			err = d.agent.SetFlow(d.entry(keyOf(step.Flow), int32(step.Flow.Out)), 0)
+		}
 	case runfolder.DeleteFlow:
 		delete(d.flows, keyOf(step.Flow))
-		err = d.agent.DeleteFlow(&pb.Flow{Priority: step.Flow.Priority, Match: &pb.Match{Prefix: step.Flow.Prefix}}, 0)
+		if d.agent != nil {
+			err = d.agent.DeleteFlow(&pb.Flow{Priority: step.Flow.Priority, Match: &pb.Match{Prefix: step.Flow.Prefix}}, 0)
+		}
 	case runfolder.PowerOff:
 		if d.agent != nil {
 			d.unplug()
@@ -109,6 +113,21 @@ func (d *device) play(ctx context.Context, step *runfolder.Step, due time.Time) 
 	if err != nil {
 		slog.Error("the agent refused a change", "switch", d.name, "err", err)
 	}
+}
+
+// skip leaves the hardware as its steps would have, and reports whether it has power.
+func (d *device) skip(zero time.Time) (powered bool) {
+	powered = true
+	for _, step := range d.steps {
+		if step.Deed == runfolder.PowerOn {
+			powered = true
+		} else {
+			powered = powered && step.Deed != runfolder.PowerOff
+			d.play(context.Background(), step, zero.Add(step.At))
+		}
+	}
+	d.steps = nil
+	return powered
 }
 
 func (d *device) boot(fleetCtx context.Context) {

@@ -59,6 +59,8 @@ type Progress struct {
 type Fleet struct {
 	share   *runfolder.Share
 	devices []*device
+	// powered has the devices that boot at the start.
+	powered []*device
 	fibres  *fibres
 	record  *history.Writer
 
@@ -107,7 +109,19 @@ func New(dir runfolder.Dir, number int, record *history.Writer) (*Fleet, error) 
 		d := f.devices[step.Switch]
 		d.steps = append(d.steps, &share.Steps[i])
 	}
+	f.powered = f.devices
 	return f, nil
+}
+
+// TakeOver has the fleet start where another process left the switches, once that had played their whole schedule from zero.
+// They have their ports and the operator's flows, and no rule of Cairn's, as after a move from an earlier release.
+func (f *Fleet) TakeOver(zero time.Time) {
+	f.share.Steps, f.share.BootAfter, f.powered = nil, 0, nil
+	for _, d := range f.devices {
+		if d.skip(zero) {
+			f.powered = append(f.powered, d)
+		}
+	}
 }
 
 // Run boots the switches, plays the schedule from the time that zero gives, and then keeps the
@@ -128,7 +142,7 @@ func (f *Fleet) Run(ctx context.Context, zero <-chan time.Time, tell func(Progre
 	if !clock.Until(ctx, time.Now().Add(f.share.BootAfter)) {
 		return nil
 	}
-	for _, d := range f.devices {
+	for _, d := range f.powered {
 		d.locked(ctx, (*device).boot)
 	}
 	played := make(chan struct{})
@@ -138,7 +152,7 @@ func (f *Fleet) Run(ctx context.Context, zero <-chan time.Time, tell func(Progre
 	}()
 	f.survey(ctx, played, tell)
 	<-played
-	for _, d := range f.devices {
+	for _, d := range f.powered {
 		d.locked(ctx, func(d *device, _ context.Context) { d.stop() })
 	}
 	f.agents.Wait()
