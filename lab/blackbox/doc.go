@@ -1,6 +1,7 @@
 // Package blackbox tests Cairn's promises from outside. It runs the real programs, and plays switches, applications
 // and readers through the packages that any other module may use. It records all that they send and get
-// while controllers fail and lie, and then judges the record. It imports nothing from internal/.
+// while controllers fail and lie, and then judges the record. It imports nothing from internal/, but that
+// the switches keep their entries in lab/kit/entries.
 //
 // The short form, which 'go test' plays, judges safety, stalls and failed reads. It leaves the last two unjudged
 // for the times at which the machine itself stalled. The long form

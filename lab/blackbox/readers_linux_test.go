@@ -161,7 +161,7 @@ func (q *read) noteFlows(n *network, sw int, flows []*client.Flow) {
 	for _, f := range flows {
 		if f.Table == ownTable && f.Priority < slots {
 			q.Facts[n.slot(sw, int(f.Priority))] = f.Cookie
-		} else if f.Cookie>>48 != 0xca12 {
+		} else if f.Table != entryTable {
 			q.Strays = append(q.Strays, f.String())
 		}
 	}

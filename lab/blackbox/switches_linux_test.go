@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"maps"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -16,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/agent"
+	"github.com/cairn-sdn/cairn/lab/kit/entries"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -28,8 +28,7 @@ type fleet struct {
 	lossPercent  atomic.Int32
 	checked      agent.CertificateCache
 	certificates map[string]bool
-	// entries has the switch and match of each service's first rules, by their cookie.
-	entries map[uint64]map[entry]bool
+	tables       entries.Network
 }
 
 // device is one switch: its agent's driver, installer and observer.
@@ -39,11 +38,12 @@ type device struct {
 	id    int
 	agent *agent.Agent
 	stop  func()
-	rules map[match]*pb.Flow
 }
 
 func startFleet(c *cluster) *fleet {
-	f := &fleet{cluster: c, costSet: make([]time.Time, len(c.Network.Links)), certificates: map[string]bool{}, entries: map[uint64]map[entry]bool{}}
+	f := &fleet{cluster: c, costSet: make([]time.Time, len(c.Network.Links)), certificates: map[string]bool{}}
+	f.tables.Switches = make([]entries.Switch, len(c.Network.LinksAt))
+	f.tables.Beyond = func(sw int, port string) int { return c.Network.Links[number(port)].beyond(sw) }
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, l := range c.Network.Links {
@@ -53,7 +53,7 @@ func startFleet(c *cluster) *fleet {
 		for range slots {
 			f.Steps = append(f.Steps, []step{{}})
 		}
-		f.devices = append(f.devices, &device{fleet: f, id: id, rules: map[match]*pb.Flow{}})
+		f.devices = append(f.devices, &device{fleet: f, id: id})
 		f.devices[id].boot()
 	}
 	return f
@@ -91,7 +91,7 @@ func (f *fleet) restart(sw int, loseRules bool) {
 		}
 	}
 	if loseRules {
-		clear(f.devices[sw].rules)
+		f.tables.Switches[sw].Table = entries.Table{}
 	}
 	f.devices[sw].boot()
 }
@@ -206,7 +206,8 @@ func (d *device) changeFlow(slot int, remove bool) {
 	}
 }
 
-const ownTable = 1
+// The storm changes the flows of ownTable. Cairn's entries are listed in entryTable.
+const ownTable, entryTable = 1, 254
 
 func flow(slot int, cookie uint64) *pb.Flow {
 	return &pb.Flow{Table: ownTable, Priority: uint32(slot), Cookie: cookie, Match: &pb.Match{Prefix: agent.PrefixBytes(netip.MustParsePrefix("192.0.2.0/24"))}}
@@ -228,7 +229,7 @@ func (d *device) Ports() (ports []agent.Port) {
 func (d *device) Flows() iter.Seq[*pb.Flow] {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	flows := slices.Collect(maps.Values(d.rules))
+	flows := d.table().Flows()
 	for slot := range slots {
 		if cookie := d.value(d.Network.slot(d.id, slot)); cookie != 0 {
 			flows = append(flows, flow(slot, cookie))

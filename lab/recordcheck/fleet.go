@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"maps"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -17,6 +16,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/agent"
+	"github.com/cairn-sdn/cairn/lab/kit/entries"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -30,26 +30,9 @@ type device struct {
 	trust   atomic.Pointer[agent.Trust]
 	agent   *agent.Agent
 	stop    func()
-	rules   map[place]*pb.Flow
 	pending map[int]bool
 	last    string
 	robbed  atomic.Bool
-}
-
-type match struct {
-	prefix string
-	label  uint64
-	in     Tenant
-}
-
-// place tells a switch's rules apart. A bar has the match of a tenant's first rule, in another table.
-type place struct {
-	table uint32
-	match
-}
-type entry struct {
-	sw int
-	match
 }
 
 var (
@@ -58,7 +41,6 @@ var (
 	checked  agent.CertificateCache
 	seals    agent.SealCache
 	certSeen = map[string]bool{}
-	entries  = map[uint64]map[entry]bool{}
 	relayed  atomic.Int64
 	island   atomic.Pointer[map[netip.Addr]bool]
 )
@@ -83,7 +65,7 @@ func (d *device) ip() netip.Addr {
 }
 
 func startFleet() {
-	costSet = make([]time.Time, len(rec.Links))
+	costSet, tables.Switches = make([]time.Time, len(rec.Links)), make([]entries.Switch, len(rec.LinksAt))
 	for _, l := range rec.Links {
 		rec.Steps = append(rec.Steps, []Step{{0, l.Floor}})
 	}
@@ -91,7 +73,7 @@ func startFleet() {
 		for range slots {
 			rec.Steps = append(rec.Steps, []Step{{}})
 		}
-		d := &device{id: id, rules: map[place]*pb.Flow{}, pending: map[int]bool{}, key: string(file("t/switches", sw(id)+".key"))}
+		d := &device{id: id, pending: map[int]bool{}, key: string(file("t/switches", sw(id)+".key"))}
 		d.trust.Store(get(agent.ParseTrust(file("t/trust"))))
 		devices = append(devices, d)
 	}
@@ -149,7 +131,7 @@ func (d *device) halt(wipe bool) {
 		rec.Updates[i].Forgotten = true
 	}
 	if clear(d.pending); wipe {
-		clear(d.rules)
+		d.table().Table = entries.Table{}
 		for slot := range slots {
 			d.change(rec.slot(d.id, slot), 0)
 		}
@@ -253,7 +235,7 @@ func (d *device) Ports() (ports []agent.Port) {
 func (d *device) Flows() iter.Seq[*pb.Flow] {
 	mu.Lock()
 	defer mu.Unlock()
-	flows := slices.Collect(maps.Values(d.rules))
+	flows := d.table().Flows()
 	for slot := range slots {
 		if cookie := value(rec.slot(d.id, slot)); cookie != 0 {
 			flows = append(flows, flow(slot, cookie))
@@ -307,71 +289,4 @@ func (d *device) Problem(home agent.Controller, err error) {
 	} else if errors.Is(err, agent.ErrRelayed) {
 		relayed.Add(1)
 	}
-}
-
-func placeOf(f *pb.Flow) place {
-	m := match{string(f.Match.GetPrefix()), f.Match.GetLabel(), Tenant{Port: f.Match.GetInPort()}}
-	_, _ = fmt.Sscanf(f.Match.GetOther(), "vlan_vid=0x%x", &m.in.VLAN)
-	m.in.VLAN &= 0xfff
-	return place{f.Table, m}
-}
-
-// Install follows a packet of each service whose rules have changed.
-func (d *device) Install(set, remove []*pb.Flow) {
-	mu.Lock()
-	defer mu.Unlock()
-	for _, rule := range remove {
-		delete(d.rules, placeOf(rule))
-		get(0, d.agent.DeleteFlow(rule, 0))
-	}
-	for _, rule := range set {
-		d.rules[placeOf(rule)] = rule
-		get(0, d.agent.SetFlow(rule, 0))
-		if entries[rule.Cookie] == nil {
-			entries[rule.Cookie] = map[entry]bool{}
-		}
-		if at := placeOf(rule); at.table == 0 && at.prefix != "" {
-			entries[rule.Cookie][entry{d.id, at.match}] = true
-		}
-	}
-	for _, rule := range set {
-		for e := range entries[rule.Cookie] {
-			rec.Walks = append(rec.Walks, follow(e))
-		}
-	}
-}
-
-func follow(at entry) Walk {
-	w := Walk{At: now(), Path: []int{at.sw}, Prefix: at.prefix, In: at.in}
-	for met := map[entry]bool{}; !met[at]; {
-		met[at] = true
-		actions := devices[at.sw].rules[place{0, at.match}].GetActions()
-		for _, action := range actions {
-			switch a := action.Kind.(type) {
-			case *pb.Action_PushLabel:
-				at.match = match{label: a.PushLabel}
-			case *pb.Action_SetLabel:
-				at.match = match{label: a.SetLabel}
-			case *pb.Action_Other:
-				_, _ = fmt.Sscanf(a.Other, "set_vlan:%d", &w.Out.VLAN)
-			case *pb.Action_Output:
-				if number(a.Output) < 0 {
-					w.Delivered, w.Out.Port = true, a.Output
-					break
-				}
-				w.Links = append(w.Links, number(a.Output))
-				at.sw = rec.Links[number(a.Output)].beyond(at.sw)
-				w.Path = append(w.Path, at.sw)
-			case *pb.Action_GotoTable:
-				if w.Delivered = a.GotoTable != 250; !w.Delivered {
-					w.Filters = append(w.Filters, at.sw)
-				}
-			}
-		}
-		if len(actions) == 0 || w.Delivered {
-			return w
-		}
-	}
-	w.Looped = true
-	return w
 }

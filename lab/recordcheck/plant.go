@@ -160,7 +160,7 @@ func plantAll(load func() *Record) (status int) {
 			for _, w := range r.Writes {
 				if s := w.Ops[0].Put; w.Result == 1 && s.Limits.Switches != "" {
 					path := []int{number(s.From), number(strings.Split(s.Limits.Switches, ";")[0]), number(s.To)}
-					r.Walks = append(r.Walks, Walk{At: w.Ended, Path: path, Delivered: true, Prefix: s.entry().prefix, In: s.In, Out: s.Out})
+					r.Walks = append(r.Walks, Walk{At: w.Ended, Path: path, Delivered: true, Start: s.start(), Out: s.Out})
 					return
 				}
 			}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/lab/kit/entries"
 )
 
 type moment = time.Duration
@@ -216,9 +217,11 @@ type Walk struct {
 	At                moment
 	Path, Filters     []int
 	Delivered, Looped bool
-	Links             []int
-	Prefix            string
-	In, Out           Tenant
+	// Links has all that its hops' numbers stand for, and Used those of each hop that take packets.
+	Links []int
+	Used  [][]int
+	Start entries.Start
+	Out   Tenant
 }
 type Episode struct {
 	Span

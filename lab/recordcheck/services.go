@@ -8,15 +8,12 @@ import (
 	"sort"
 	"strings"
 
-	"github.com/cairn-sdn/cairn/agent"
+	"github.com/cairn-sdn/cairn/lab/kit/entries"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// Tenant is a customer's port and VLAN. The zero value is the whole switch.
-type Tenant struct {
-	Port string
-	VLAN uint32
-}
+// Tenant is a customer's port and VLAN. The zero value is the hand-over.
+type Tenant = entries.Circuit
 
 // Limits is a service's constraints. Its lists are sorted, and joined by ";".
 type Limits struct {
@@ -36,7 +33,7 @@ func serviceOf(s *pb.ServiceSpec, revision uint64) Service {
 	if s == nil {
 		return Service{}
 	}
-	return Service{s.Prefix, s.From.Switch, s.To.Switch, revision, Tenant{s.From.Port, s.From.Vlan}, Tenant{s.To.Port, s.To.Vlan}, limitsOf(s.Constraints)}
+	return Service{s.Prefix, s.From.Switch, s.To.Switch, revision, Tenant{Port: s.From.Port, VLAN: s.From.Vlan}, Tenant{Port: s.To.Port, VLAN: s.To.Vlan}, limitsOf(s.Constraints)}
 }
 
 func limitsOf(c *pb.ServiceConstraints) Limits {
@@ -80,8 +77,8 @@ func twin(s *pb.ServiceSpec, name, prefix string) *pb.Operation {
 	return &pb.Operation{Put: &pb.ServiceSpec{Name: name, Prefix: prefix, From: s.From, To: s.To, Constraints: &pb.ServiceConstraints{DiverseFrom: s.Name}}}
 }
 
-func (s Service) entry() entry {
-	return entry{number(s.From), match{prefix: string(agent.PrefixBytes(netip.MustParsePrefix(s.Prefix))), in: s.In}}
+func (s Service) start() entries.Start {
+	return entries.Start{Switch: number(s.From), Circuit: s.In, Prefix: netip.MustParsePrefix(s.Prefix)}
 }
 
 // clashes says whether two services cannot both be in the view.
@@ -142,20 +139,20 @@ func (l Limits) allow(w Walk) bool {
 
 // packets holds each delivered packet against the puts that may have been applied by then.
 func (v *verdict) packets() {
-	puts := map[entry][]rung[moment, Service]{}
+	puts := map[entries.Start][]rung[moment, Service]{}
 	for _, w := range v.Writes {
 		for _, o := range w.Ops {
 			if !o.Remove && (w.Result == 1 || w.Outcome == "unconfirmed") {
-				puts[o.Put.entry()] = append(puts[o.Put.entry()], rung[moment, Service]{w.Began, o.Put})
+				puts[o.Put.start()] = append(puts[o.Put.start()], rung[moment, Service]{w.Began, o.Put})
 			}
 		}
 	}
 	for _, w := range v.Walks {
-		if !w.Delivered || !strings.HasPrefix(w.Prefix, "\x0a") { // The operators' prefixes are outside 10/8.
+		if !w.Delivered || !netip.MustParsePrefix("10.0.0.0/8").Overlaps(w.Start.Prefix) { // The operators' prefixes are outside it.
 			continue
 		}
 		arrived, allowed := false, false
-		for _, put := range puts[entry{w.Path[0], match{prefix: w.Prefix, in: w.In}}] {
+		for _, put := range puts[w.Start] {
 			if s := put.value; put.key <= w.At && number(s.To) == w.Path[len(w.Path)-1] && s.Out == w.Out {
 				arrived, allowed = true, allowed || s.Limits.allow(w)
 			}
@@ -205,9 +202,13 @@ func carried(network *Read, lists []*Read) (err error) {
 	for _, list := range lists {
 		for name, s := range list.Services {
 			from, to := number(s.From), number(s.To)
-			c := Carried{Name: name, Service: s, Walk: follow(s.entry())}
-			for _, i := range c.Walk.Links {
-				c.Cost += uint64(network.Links[i].Cost)
+			c := Carried{Name: name, Service: s, Walk: follow(s.start())}
+			for _, used := range c.Walk.Used {
+				var dearest uint64
+				for _, i := range used {
+					dearest = max(dearest, uint64(network.Links[i].Cost))
+				}
+				c.Cost += dearest
 			}
 			rec.Carried = append(rec.Carried, c)
 			w, roles := c.Walk, network.roles(from, to)
