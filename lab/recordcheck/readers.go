@@ -194,7 +194,7 @@ func (r *reader) answer(ctx context.Context, rng *rand.Rand, q *Read, options []
 	}
 	list, asOf, err := r.ListServices(ctx, q.App, options...)
 	for _, s := range list {
-		q.Services[q.App+"/"+s.Name] = Service{s.Prefix, s.From, s.To, s.Revision, Tenant{s.FromPort, s.FromVlan}, Tenant{s.ToPort, s.ToVlan}, limitsOf(s.Constraints)}
+		q.Services[q.App+"/"+s.Name] = Service{s.Prefix, s.From, s.To, s.Revision, Tenant{Port: s.FromPort, VLAN: s.FromVlan}, Tenant{Port: s.ToPort, VLAN: s.ToVlan}, limitsOf(s.Constraints)}
 	}
 	return asOf, err
 }
