@@ -59,6 +59,7 @@ func merge(o out, run runfolder.Dir, read reading, trouble []string) (*result.Re
 	}
 	r.Violations = append(r.Violations, slices.Concat(verdict.Violations, trouble)...)
 	r.Checked = verdict.Checked
+	r.Checked["exported paths"] = r.CheckPaths(o.export())
 	r.Promise.Broken = append(r.Promise.Broken, export.Failures(o.export())...)
 
 	text, err := json.MarshalIndent(r, "", "  ")

@@ -82,6 +82,7 @@ type service struct {
 
 	works, faulty, sharing, removed bool
 	outage                          *outage
+	followed                        time.Duration
 }
 
 // outage is a time in which a service that has worked does not.
@@ -265,6 +266,7 @@ func (r *replay) review(byEvent bool) {
 // follow sends a packet, and notes whether the service has stopped working, or started to.
 func (r *replay) follow(s *service) {
 	worked, j := s.works, r.send(s)
+	s.followed = r.now
 	delivered, fault := r.judge(s.terms, j)
 	if fault != "" && !s.faulty {
 		s.faulty, r.Violations = true, append(r.Violations, fmt.Sprintf("the rules of service %s %s", s.Name, fault))

@@ -50,6 +50,8 @@ type Result struct {
 	// Series and Marks are what the report draws.
 	Series []Slice `json:"-"`
 	Marks  []Mark  `json:"-"`
+
+	ending ending
 }
 
 // Updates counts what the workload offered by what became of it.

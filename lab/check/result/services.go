@@ -6,6 +6,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/lab/check/delivery"
+	"github.com/cairn-sdn/cairn/lab/check/ledger"
 	"github.com/cairn-sdn/cairn/lab/workload"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -54,10 +55,17 @@ func (s *Services) headline() string {
 }
 
 func (r *Result) measureServices(rec *records, w *workload.Workload) {
+	r.ending = ending{unsaved: ledger.Never, unknown: map[string]bool{}, unheard: map[string]bool{workload.Stolen(w.Faults): true}}
 	written := r.measureWrites(rec)
 	if len(w.Network.Services)+len(written) == 0 {
 		return
 	}
+	for _, e := range w.Events {
+		if e.Kind == workload.SwitchDown || e.Kind == workload.SwitchUp {
+			r.ending.unheard[e.Switch] = e.Kind == workload.SwitchDown || e.Switch == workload.Stolen(w.Faults)
+		}
+	}
+	span := w.Span()
 	var reports []delivery.Report
 	for i, sw := range w.Network.Switches {
 		id, known := rec.plan.Named(sw.Name)
@@ -66,6 +74,9 @@ func (r *Result) measureServices(rec *records, w *workload.Workload) {
 		}
 		for _, s := range rec.switches[id] {
 			entry := s.entry
+			if at := rec.at(s.signed); at > span && s.receipt == 0 && !r.ending.unheard[sw.Name] {
+				r.ending.unsaved = min(r.ending.unsaved, at)
+			}
 			reports = append(reports, delivery.Report{At: rec.at(s.signed), Switch: i, Boot: s.position.Seq == 0, Observations: func() []*pb.Observation {
 				e, _ := evidence.Parse(entry) // checked on loading
 				return e.Report.Observations()
@@ -76,7 +87,7 @@ func (r *Result) measureServices(rec *records, w *workload.Workload) {
 	if r.Writes != nil {
 		r.Writes.ToCarrying = spread(m.Laid)
 	}
-	r.Violations = append(r.Violations, m.Violations...)
+	r.Violations, r.ending.paths = append(r.Violations, m.Violations...), m.Paths
 	r.Services = &Services{
 		Planned:  len(w.Network.Services),
 		Restored: spread(append(make([]time.Duration, m.Bypassed), m.Waits...)), Bypassed: m.Bypassed, Rerouted: spread(m.Waits), Unbypassed: len(m.Waits), Relapses: m.Relapses,

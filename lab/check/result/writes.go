@@ -47,7 +47,7 @@ func (r *Result) measureWrites(rec *records) (written []delivery.Written) {
 					change.Service = plan.SpecRow(o.Put)
 				}
 				if change.Name = w.Write.Application + "/" + o.Put.GetName() + o.Remove; applied || w.Unconfirmed {
-					written = append(written, change)
+					written, r.ending.unknown[change.Name] = append(written, change), r.ending.unknown[change.Name] || !applied
 				}
 			}
 		}
