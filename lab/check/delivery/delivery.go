@@ -58,6 +58,8 @@ type Record struct {
 	End
 	// Paths has a row for each service that is there at the end, in the order in which they came.
 	Paths []Path
+	// Followed has, for each of those, when something last changed that its packets depend on.
+	Followed []time.Duration
 	// Violations names each service whose packets ever looped, missed a waypoint, crossed what they must avoid or went to
 	// another end, and each diverse pair that shared a risk. It also tells of malformed entries, and of the services left out.
 	Violations []string

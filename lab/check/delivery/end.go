@@ -26,8 +26,6 @@ type Path struct {
 	Name string
 	// Path has the switches that the service's packets cross, joined by spaces. It is empty if they do not arrive.
 	Path string
-	// Followed is when something last changed that its packets depend on.
-	Followed time.Duration
 }
 
 // bypass is a probe of the way round one turn, whether or not that is dark.
@@ -81,15 +79,16 @@ func (r *replay) judgeEnd(calm time.Duration) {
 	last := calm
 	for _, s := range r.services {
 		j := r.send(s)
+		r.Followed = append(r.Followed, s.followed)
 		if !s.works {
 			if r.Out++; r.hasRoute(s) {
 				leftOut = append(leftOut, fmt.Sprintf("%s (%s)", s.Name, r.explain(j.loss)))
 			}
-			r.Paths = append(r.Paths, Path{Name: s.Name, Followed: s.followed})
+			r.Paths = append(r.Paths, Path{Name: s.Name})
 			r.abandon(s)
 			continue
 		}
-		r.Paths = append(r.Paths, Path{s.Name, r.names(j.switches), s.followed})
+		r.Paths = append(r.Paths, Path{s.Name, r.names(j.switches)})
 		r.judgePair(s, true)
 		bare, exposed := false, false
 		last = max(last, s.changed)

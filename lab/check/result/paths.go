@@ -12,9 +12,13 @@ import (
 	"github.com/cairn-sdn/cairn/lab/check/delivery"
 )
 
+// PathsFile is the table of an export that has each service's path.
+const PathsFile = "paths.csv"
+
 // ending is what the exports' paths are held against.
 type ending struct {
-	paths []delivery.Path
+	paths    []delivery.Path
+	followed []time.Duration
 	// unsaved is when the first report after the schedule was signed that has no receipt. The exports may lack what it did.
 	unsaved time.Duration
 	// unknown names the services whose last write has no known outcome, and unheard the switches that the view may be wrong about:
@@ -31,7 +35,7 @@ func (r *Result) CheckPaths(dir string) (compared int) {
 			continue
 		}
 		exported := map[string]string{}
-		err := netfile.ReadTable(filepath.Join(dir, folder.Name(), netfile.PathsFile), netfile.Schema{Required: []string{"name", "path"}}, func(row *netfile.Row) {
+		err := netfile.ReadTable(filepath.Join(dir, folder.Name(), PathsFile), netfile.Schema{Required: []string{"name", "path"}}, func(row *netfile.Row) {
 			exported[strings.Clone(row.Text(0))] = strings.Clone(row.Text(1))
 		})
 		if err != nil {
@@ -49,14 +53,14 @@ func (r *Result) CheckPaths(dir string) (compared int) {
 // compare empties exported.
 func (e *ending) compare(exported map[string]string) (rows int, wrong []string) {
 	isUnheard := func(sw string) bool { return e.unheard[sw] }
-	for _, p := range e.paths {
+	for i, p := range e.paths {
 		path, listed := exported[p.Name]
 		delete(exported, p.Name)
 		switch {
 		case !listed:
 			wrong = append(wrong, p.Name+" is missing")
 		case path == p.Path:
-		case p.Followed >= e.unsaved, slices.ContainsFunc(strings.Fields(path+" "+p.Path), isUnheard):
+		case e.followed[i] >= e.unsaved, slices.ContainsFunc(strings.Fields(path+" "+p.Path), isUnheard):
 			continue
 		default:
 			wrong = append(wrong, fmt.Sprintf("%s has %q, and its packets take %q", p.Name, path, p.Path))

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/lab/check/delivery"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 )
@@ -29,11 +28,12 @@ func TestAnExportedPathMustBeTheOneThatPacketsTake(t *testing.T) {
 		dir := t.TempDir()
 		for name, text := range map[string]string{"c1": right, "c2": strings.Replace(right, c.old, c.new, 1), "c3": "a lie"} {
 			must.Pass(t, os.Mkdir(filepath.Join(dir, name), 0o700))
-			must.Pass(t, os.WriteFile(filepath.Join(dir, name, netfile.PathsFile), []byte(text), 0o600))
+			must.Pass(t, os.WriteFile(filepath.Join(dir, name, PathsFile), []byte(text), 0o600))
 		}
 		r := Result{Liars: []string{"c3"}, ending: ending{
-			paths:   []delivery.Path{{Name: "up", Path: "a b c"}, {Name: "down"}, {Name: "late", Path: "a c", Followed: time.Minute}, {Name: "lone"}},
-			unsaved: time.Minute, unknown: map[string]bool{"app/maybe": true}, unheard: map[string]bool{"dead": true},
+			paths:    []delivery.Path{{Name: "up", Path: "a b c"}, {Name: "down"}, {Name: "late", Path: "a c"}, {Name: "lone"}},
+			followed: []time.Duration{0, 0, time.Minute, 0},
+			unsaved:  time.Minute, unknown: map[string]bool{"app/maybe": true}, unheard: map[string]bool{"dead": true},
 		}}
 		compared, said := r.CheckPaths(dir), strings.Join(r.Violations, "\n")
 		if compared < 4 || (said == "") != (c.says == "") || !strings.Contains(said, c.says) || len(r.Violations) > 1 {

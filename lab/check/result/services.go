@@ -87,7 +87,7 @@ func (r *Result) measureServices(rec *records, w *workload.Workload) {
 	if r.Writes != nil {
 		r.Writes.ToCarrying = spread(m.Laid)
 	}
-	r.Violations, r.ending.paths = append(r.Violations, m.Violations...), m.Paths
+	r.Violations, r.ending.paths, r.ending.followed = append(r.Violations, m.Violations...), m.Paths, m.Followed
 	r.Services = &Services{
 		Planned:  len(w.Network.Services),
 		Restored: spread(append(make([]time.Duration, m.Bypassed), m.Waits...)), Bypassed: m.Bypassed, Rerouted: spread(m.Waits), Unbypassed: len(m.Waits), Relapses: m.Relapses,
