@@ -1,5 +1,5 @@
-// Command planted tests the simulator. It builds cairn-lab once for each of a table of bugs, with the
-// bug laid over the source, and fails unless a schedule or a scenario catches it. No bug is ever written to the tree.
+// Command planted tests the simulator and the drills' judge. It builds cairn-lab once for each of a table of bugs, with the
+// bug laid over the source, and fails unless a schedule, a scenario or a drill catches it. No bug is ever written to the tree.
 //
 // Run it from the root of the repository. Arguments, if any, pick the bugs whose names contain them.
 package main
@@ -43,7 +43,7 @@ func run(ctx context.Context, seeds uint64, names []string) error {
 	hunts.SetLimit(max(1, runtime.GOMAXPROCS(0)/coresPerBug))
 	var missed atomic.Int64
 	tried := 0
-	for _, b := range slices.Concat(bugs, subtle) {
+	for _, b := range slices.Concat(bugs, subtle, misrouting) {
 		if ctx.Err() != nil || len(names) > 0 && !slices.ContainsFunc(names, func(s string) bool { return strings.Contains(b.name, s) }) {
 			continue
 		}
@@ -105,7 +105,7 @@ func (b bug) catch(ctx context.Context, seeds uint64) (string, error) {
 	return b.lastCaughtBy.search(ctx, overlay, seeds)
 }
 
-// catcher is a seed or a scenario.
+// catcher is a seed, a scenario or a drill.
 type catcher interface {
 	// search tries it and then others of its kind under an overlay, and says how one failed.
 	search(ctx context.Context, overlay string, seeds uint64) (string, error)
