@@ -102,5 +102,5 @@ var (
 )
 
 func (g grant) terms() string {
-	return fmt.Sprintf("%s,region=%s,prefix=%v,services=%d,per_switch=%d", g.name, strings.Join(g.regions, ",region="), g.prefix, g.services, g.perSwitch)
+	return fmt.Sprintf("%s,region=%s,hand-over,prefix=%v,services=%d,per_switch=%d", g.name, strings.Join(g.regions, ",region="), g.prefix, g.services, g.perSwitch)
 }

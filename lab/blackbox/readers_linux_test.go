@@ -161,7 +161,7 @@ func (q *read) noteFlows(n *network, sw int, flows []*client.Flow) {
 	for _, f := range flows {
 		if f.Table == ownTable && f.Priority < slots {
 			q.Facts[n.slot(sw, int(f.Priority))] = f.Cookie
-		} else if f.Table != entryTable {
+		} else if f.Entry == "" {
 			q.Strays = append(q.Strays, f.String())
 		}
 	}

@@ -206,8 +206,7 @@ func (d *device) changeFlow(slot int, remove bool) {
 	}
 }
 
-// The storm changes the flows of ownTable. Cairn's entries are listed in entryTable.
-const ownTable, entryTable = 1, 254
+const ownTable = 1
 
 func flow(slot int, cookie uint64) *pb.Flow {
 	return &pb.Flow{Table: ownTable, Priority: uint32(slot), Cookie: cookie, Match: &pb.Match{Prefix: agent.PrefixBytes(netip.MustParsePrefix("192.0.2.0/24"))}}

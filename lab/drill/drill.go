@@ -95,6 +95,7 @@ func (d Drill) conduct(r *rig, w *workload.Workload, stopNarrating func()) (trou
 	note(r.crew.await(r.ctx, history.Stage_STAGE_SETTLED, r.Patience))
 	if d.UpgradeFrom != "" && len(trouble) == 0 {
 		note(r.upgradeSwitches())
+		r.crew.awaitRules(r.ctx, servicesPatience, r.services) // The first may be yet to come.
 	}
 	r.crew.awaitCalm(r.ctx, cmp.Or(d.quiet, stormQuiet))
 	stopNarrating()

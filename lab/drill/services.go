@@ -29,7 +29,7 @@ func (r *rig) awaitServices() error {
 		return carried >= r.services || time.Since(since) > servicesPatience
 	})
 	r.say("%d of %d services have a path, %.1f s after the network was certified", carried, r.services, since.Sub(began).Seconds())
-	r.say("their rules and bypasses were all in after %.1f s", r.crew.awaitRules(r.ctx, loadQuiet, r.services).Sub(began).Seconds())
+	r.say("their rules and backups were all in after %.1f s", r.crew.awaitRules(r.ctx, loadQuiet, r.services).Sub(began).Seconds())
 	return context.Cause(r.ctx)
 }
 

@@ -34,7 +34,7 @@ func (r *rig) upgradeSwitches() error {
 		}
 	}
 	r.say("every switch runs this release")
-	return r.awaitServices()
+	return nil
 }
 
 // upgrading returns what upgrades the cluster while the schedule plays, and what waits for its end, however late that is.

@@ -249,7 +249,7 @@ func (q *Read) noteFlows(at int, flows []*client.Flow) {
 			q.Flows[rec.slot(at, int(f.Priority))] = f.Cookie
 		case f.Table == lootTable:
 			q.Loot = append(q.Loot, at)
-		case f.Table != entryTable:
+		case f.Entry == "":
 			q.Strays = append(q.Strays, f.String())
 		}
 	}

@@ -6,9 +6,6 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// entryTable is where the view lists Cairn's entries.
-const entryTable = 254
-
 // tables is guarded by the record's lock.
 var tables = entries.Network{Beyond: func(sw int, port string) int { return rec.Links[number(port)].beyond(sw) }}
 

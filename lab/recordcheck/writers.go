@@ -22,7 +22,7 @@ type app struct {
 var apps = []*app{{name: "shop", quota: 30, holders: 2}, {name: "bank", quota: 14, holders: 1}}
 
 func (a *app) terms(quota int) string {
-	return fmt.Sprintf("%s,anywhere,prefix=10.0.0.0/8,services=%d", a.name, quota)
+	return fmt.Sprintf("%s,anywhere,hand-over,prefix=10.0.0.0/8,services=%d", a.name, quota)
 }
 
 func fromWire(operations []*pb.Operation) (ops []Op) {

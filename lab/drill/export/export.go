@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"maps"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -19,8 +20,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cairn-sdn/cairn/client"
-	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/process/opaque"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/lab/check/result"
 	"github.com/cairn-sdn/cairn/lab/workload"
 )
 
@@ -148,6 +150,7 @@ func (s source) write(ctx context.Context, w *workload.Workload, version uint64)
 	var group errgroup.Group
 	group.Go(func() error { return s.writeLinks(ctx) })
 	group.Go(func() error { return s.writeFlows(ctx) })
+	group.Go(func() error { return s.writePaths(ctx) })
 	return group.Wait()
 }
 
@@ -155,13 +158,33 @@ func (s source) writeFlows(ctx context.Context) error {
 	var readErr error
 	err := netfile.WriteTable(filepath.Join(s.dir, netfile.FlowsFile), flowColumns, func(t *netfile.TableWriter) {
 		_, readErr = s.AllFlows(ctx, func(sw string, f *client.Flow) error {
-			if f.Table != evidence.MaxTable {
+			if f.Entry == "" {
 				t.Row(sw, netfile.FormatUint(f.Priority), f.Prefix, f.OutPort)
 			}
 			return nil
 		}, s.from...)
 	})
 	return cmp.Or(readErr, err)
+}
+
+func (s source) writePaths(ctx context.Context) error {
+	signed, _, err := s.Plan(ctx, s.from...)
+	if err != nil {
+		return err
+	}
+	all, _, err := s.PlannedServices(ctx, s.from...)
+	for _, g := range opaque.Open(signed).Grants() {
+		own, _, listErr := s.ListServices(ctx, g.Name, s.from...)
+		all, err = append(all, own...), cmp.Or(err, listErr)
+	}
+	if err != nil {
+		return err
+	}
+	return netfile.WriteTable(filepath.Join(s.dir, result.PathsFile), []string{"name", "path"}, func(t *netfile.TableWriter) {
+		for _, service := range all {
+			t.Row(path.Join(service.Application, service.Name), strings.Join(service.Path, " "))
+		}
+	})
 }
 
 // writeLinks keeps the order of the input's rows and ends. A link that is down has its planned cost.

@@ -19,8 +19,8 @@ var misrouting = []bug{
 	{"a decision whose seal is left unchecked", "internal/state/decision/decision.go", "checker.Check(roster, certificate); err != nil", "checker.Check(roster, certificate); false", drill("passed no firewall|formed a loop")},
 	{"a waypoint that does not filter", "internal/state/fabric/terms.go", "\tif c.Stops[stop].Filter {\n", "\tif false {\n", drill("passed no firewall")},
 	{"a delivery to another MAC address", "internal/state/fabric/terms.go", "MAC: s.ToMAC}", "MAC: [6]byte{2}}", drill("to another MAC address")},
-	{"links that are numbered from two", "internal/state/adjacency/adjacency.go", "len(wires)), t.Last}", "len(wires)), t.Last + 1}", drill("that have a route are out at the end")},
-	{"a status that leaves out a path's first switch", "internal/state/fabric/status.go", "path := []ident.Switch{c.Stops[0].Switch}", "path := []ident.Switch{}", drill("paths are not those of the switches' rules")},
+	{"links that are numbered from two", "internal/state/adjacency/adjacency.go", "len(wires)), t.Last,", "len(wires)), t.Last + 1,", drill("that have a route are out at the end")},
+	{"a status that leaves out a path's first switch", "internal/state/fabric/status.go", "f.Path(s.From, crossings)", "f.Path(s.From, crossings)[1:]", drill("paths are not those of the switches' rules")},
 }
 
 // drill is the pattern of a violation that a short drill with services, and two controllers that push false rules, must find.
