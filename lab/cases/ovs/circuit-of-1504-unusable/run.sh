@@ -6,5 +6,5 @@ network "$WEST $EAST" "w-e:10" "" $PAY; hosts
 circuit "$(control && echo 1678 || echo 1504)"
 agents; sleep 15 # The gate stays open until six probes of the raised MTU are lost.
 within 5 arrives && right "the link carries the service"
-grep -hiE 'level=(WARN|ERROR).*(mtu|narrow)' agent-*.log || broken "nothing arrives, for another reason"
+ctl service status | grep 'no room for the header' || broken "nothing arrives, for another reason"
 bug "a circuit that carried services in an earlier release carries nothing"
