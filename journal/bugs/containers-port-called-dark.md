@@ -14,3 +14,5 @@ It showed in 2 of 2 runs, and once for a first port too. With a veth pair all wa
 **Fix.** A port whose address cannot be read either is not called dark. Whether its far end is up is not known.
 
 **Test.** The case `ovs/containers-port-called-dark`.
+
+**It came back with Cairn's own bridge,** before any release, and the case showed it. `unreadable` in `agent/internal/bridge/ports.go` is the same fix.

@@ -16,3 +16,6 @@ An exemption's actions would have kept the token out of the flow. They push and 
 
 **Tests.** `lab/cases/ovs/killed-during-alarm`, and `TestAPortFailsOverThoughItsAgentWasKilledDuringAnAlarm` in agent/ovs, which fails without the fix. That test used to wait for the always-live bucket. It now puts back whatever group and flow
 the agent had, and waits for the bypass. The lead (a model) read that change. The case was right in 5 runs of 5, and showed the bug in 2 of 2 before.
+
+**It came back with Cairn's own bridge,** before any release, and the case showed it. There the agent's word was a plain output in the flow that chooses a link. Now that flow always asks BFD. A flow among the backups, with a hard timeout of 2 s, takes the
+packets that find no live link. Nothing renews it: the reconciler writes it again when it has gone, as it would any flow, and meanwhile the packets take the backups. A full table may refuse it, and the switch still counts as forwarding.

@@ -181,6 +181,9 @@ type sight struct {
 	links   map[string]wire.Stance
 }
 
+// unreadable reports whether a port's device is in another namespace, such as a container's. Open vSwitch shows it as down, and still forwards by it.
+func unreadable(p openflow.Port) bool { return p.Address == [6]byte{} && !p.NoForward && !p.NoReceive }
+
 func (ps *ports) look() sight {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
@@ -189,7 +192,7 @@ func (ps *ports) look() sight {
 		if p.Number == 0 {
 			continue
 		}
-		if s.present[name] = p.Live; p.link != nil {
+		if s.present[name] = p.Live || p.link == nil && unreadable(p.Port); p.link != nil {
 			s.links[name] = p.link.Stance()
 		}
 	}

@@ -80,11 +80,13 @@ func (r *Reconciler) Len() int { return len(r.held) }
 // Retry has the next pass offer again what the bridge has refused.
 func (r *Reconciler) Retry() { maps.Copy(r.wanted.changed, r.refused) }
 
-// Lacking returns the names of the parts of which the bridge has refused a flow.
+// Lacking returns the names of the parts of which the bridge has refused a flow. A part can do without one that lapses.
 func (r *Reconciler) Lacking() map[string]bool {
 	parts := map[string]bool{}
 	for key := range r.refused {
-		parts[r.wanted.flows[key].part] = true
+		if f := r.wanted.flows[key]; f.HardTimeout == 0 {
+			parts[f.part] = true
+		}
 	}
 	return parts
 }

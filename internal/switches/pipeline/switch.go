@@ -52,7 +52,7 @@ type Health uint8
 const (
 	// Watched leaves that to the link's carrier and BFD.
 	Watched Health = iota
-	// Up is for a link that works though its BFD is down.
+	// Up is for a link that works though its BFD is down. Its flow lapses, unless it is written again.
 	Up
 	// Down is for a link whose far end admits nothing.
 	Down

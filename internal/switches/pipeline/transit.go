@@ -61,13 +61,13 @@ func codeFlows() (flows []openflow.Flow) {
 	return flows
 }
 
-// deadEndFlows take a packet whose adjacency has no live link. One that is on a backup takes no other.
+// deadEndFlows take a packet whose adjacency has no live link, unless a [standIn] does. One that is on a backup takes no other.
 func deadEndFlows() []openflow.Flow {
 	dead := func(backup uint64) match {
 		return match{outPort.Is(openflow.NoLivePort), address{}.with(onBackup, backup).field()}
 	}
 	return []openflow.Flow{
-		Send.permit(dead(0), append(actions{code.MoveTo(failed), cursor.MoveTo(resume), lookingAhead.Load(1)}, nextHop()...)...),
+		Send.permit(dead(0), append(actions{Backup.next(), code.MoveTo(failed), cursor.MoveTo(resume), lookingAhead.Load(1)}, nextHop()...)...),
 		Send.permit(dead(1), lastResort.MoveTo(outPort), Send.next()),
 	}
 }
@@ -97,10 +97,23 @@ func (c *Compiler) adjacencyParts() (parts []Part) {
 		for hash := 0; len(links) >= 2 && hash < 1<<entropyBits; hash++ {
 			part.Flows = append(part.Flows, Choose.permit(read.With(address{}.with(spread, uint64(hash)).field()), choose(preference(links, hash))...))
 		}
+		if i := slices.IndexFunc(links, func(l Link) bool { return l.Health == Up }); i >= 0 {
+			part.Flows = append(part.Flows, standIn(a, links[i]))
+		}
 		parts = append(parts, part)
 	}
 	return parts
 }
+
+// standIn keeps an adjacency's packets off its backups, on a link that works though its BFD is down. Only a running agent knows that,
+// so the flow lapses, and the agent writes it again. Between the two the packets take the backups.
+func standIn(a segment.Adjacency, l Link) openflow.Flow {
+	f := Backup.permit(match{failed.Is(0), code.Is(codeOf(a))}, outPort.Load(uint64(l.Number)), Send.next(), openflow.Exit())
+	f.HardTimeout = standInSeconds
+	return f
+}
+
+const standInSeconds = 2
 
 // preference orders parallel links for the flows with one hash. The flows of a link that fails are spread over the others.
 func preference(links []Link, hash int) []Link {
@@ -115,9 +128,6 @@ func preference(links []Link, hash int) []Link {
 func choose(links []Link) actions {
 	if len(links) == 0 {
 		return actions{outPort.Load(openflow.NoLivePort), lastResort.Load(0), Send.next()}
-	}
-	if links[0].Health == Up {
-		return actions{outPort.Load(uint64(links[0].Number)), Send.next()}
 	}
 	numbers := make([]openflow.PortNumber, len(links))
 	for i, l := range links {
