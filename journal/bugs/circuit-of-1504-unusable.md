@@ -14,3 +14,6 @@ To lower `mtu_request` was dropped on paper: the agent would never see the circu
 **Cost.** Such a link gets a large probe with every keep-alive. Both ends need the new agent.
 
 **Test.** `TestACircuitWithRoomForOneLabelGetsAGateAndIsKnownForTight` and `TestTheMTUOfAnEarlierReleaseIsRaisedAndTheOperatorsIsNot` in agent/ovs, `TestALinkWithRoomForOneLabelHasABypassAndIsInNone`, and `lab/cases/ovs/circuit-of-1504-unusable`.
+
+**Open again, with the path in the packet.** The header of the shortest leg takes 24 bytes, so no circuit of 1,504 can pass a full-size packet. A link [either has room for the longest headers or carries nothing](../pipeline-contract.md), which takes an MTU of 1,678.
+`service status` says so, and names the link. The case keeps its trigger and its verdict, and is expected to fail. The three Go tests above went with the labels.

@@ -8,6 +8,6 @@
 
 **Cause.** By default Open vSwitch shows the port 0 for every fragment, the first included. So the drop does not match, and a miss in the ingress filter goes on.
 
-**Open.** The shared table 0 is not patched again. In the [new pipeline](../pipeline-contract.md) a filter's miss drops, and fragments need a verdict that a rule on ports cannot give by mistake.
+**Fix.** In the [new pipeline](../pipeline-contract.md) the agent has the filter's bridge show a first fragment's ports, and a first fragment that is too short to show them is dropped before the filter. So the drop matches the first fragment, and the later ones are of no use without it.
 
-**Test.** The case `ovs/fragments-pass-port-filter`, which is expected to fail.
+**Test.** The case `ovs/fragments-pass-port-filter`.

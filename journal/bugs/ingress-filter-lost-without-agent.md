@@ -16,6 +16,8 @@
 
 So one kind of loss stays open, and every correct reload would stop the whole bridge until the agent has acted. It was not built. To let the flow lapse unless an agent renews it would stop each filtered bridge whose agent dies.
 
-**Open.** A last flow of your own at priority 0, under the filter's cookie, leaves the agent no miss to pass. It goes with the filter, and comes back with it.
+**Fix.** The filter is now a bridge of the operator's flows alone, and a miss there drops. The agent has no flow for misses that could stay.
+
+**What is left.** A script that deletes a filter's drops and leaves its last flow, which passes the rest, has written a filter that passes everything. A list of what is allowed has no such flow.
 
 **Test.** The case `ovs/ingress-filter-lost-without-agent`.

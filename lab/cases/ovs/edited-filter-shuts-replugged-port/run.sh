@@ -3,7 +3,7 @@
 # Later the operator takes the second prefix away. CONTROL=1: the port stays. Right: packets from the first prefix still arrive.
 . "$(dirname "$0")/../lib.sh"; . "$LIB/probe.sh"
 network "$WEST $EAST" "w-e:1"; host w 10.1.0.2 --filtered; host e 10.2.0.2; agents; change --service "$PAY,$ENDS"
-flow w/cairn-ingress priority=20,ip,nw_src=10.{1,5}.0.0/24,actions=in_port; carried
+its=$(from_port w host); flow w/cairn-ingress priority=0,actions=in_port priority=10,$its,actions=drop priority=20,$its,ip,nw_src=10.{1,5}.0.0/24,actions=in_port; carried
 control || { replug w host; sleep 1; adopt w host tenant --filtered; }
 carried; sleep 2; reaches h-w h-e src=10.5.0.2 || broken "the second prefix does not pass"
 ofctl w/cairn-ingress del-flows ip,nw_src=10.5.0.0/24 || broken "the flow was not deleted"

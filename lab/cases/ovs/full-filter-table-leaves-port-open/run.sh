@@ -4,7 +4,7 @@
 # Right: no spoofed packet is delivered.
 . "$(dirname "$0")/../lib.sh"; . "$LIB/probe.sh"
 network "$WEST $EAST" "w-e:1"; customer w a --filtered; customer e c
-flow w/cairn-ingress priority=20,ip,nw_src=10.1.0.0/24,actions=in_port priority=10,actions=drop
+its=$(from_port w a); flow w/cairn-ingress priority=20,$its,ip,nw_src=10.1.0.0/24,actions=in_port priority=10,$its,actions=drop priority=0,actions=in_port
 agents; change --service "red,10.2.0.0/24,w,e,from_port=a,to_port=c,to_mac=$MAC"; carrying 1
 within 20 reaches h-a h-c && ! reaches h-a h-c src=10.66.0.1 || broken "the filter does not work"
 control || limit w/cairn-ingress 0

@@ -5,7 +5,8 @@
 . "$(dirname "$0")/../lib.sh"; . "$LIB/probe.sh"
 network "$WEST $EAST" "w-e:1"; hosts; agents; guest w red
 port() { adopt w red tenant --filtered; sleep 1; }
-filter() { flow w/cairn-ingress priority=20,ip,nw_src=10.1.0.0/24,actions=in_port priority=10,actions=drop; sleep 1; }
+port; its=$(from_port w red); release w red # This shows the address that the port will have.
+filter() { flow w/cairn-ingress priority=20,$its,ip,nw_src=10.1.0.0/24,actions=in_port priority=10,$its,actions=drop priority=0,actions=in_port; sleep 1; }
 if control; then port; filter; else filter; port; fi
 change --service "red,10.2.0.0/24,w,e,from_port=red,to_port=host,to_mac=$MAC"; carrying 1
 within 10 reaches h-red h-e || broken "the service carries nothing"
@@ -13,4 +14,6 @@ within 10 reaches h-red h-e || broken "the service carries nothing"
 replug w red
 sleep 5; probe h-red h-e src=10.66.0.1; echo "$GOT of 20 spoofed packets arrived"; audit
 [ "$GOT" = 0 ] || bug "the port left its filter behind, so $GOT of 20 spoofed packets arrived"
+port; within 10 reaches h-red h-e || bug "the port stays shut though it is adopted again"
+! reaches h-red h-e src=10.66.0.1 || bug "the adopted port has escaped its filter"
 right "no spoofed packet arrived"
