@@ -194,6 +194,19 @@ groups:
         annotations:
           summary: "{{ $value }} waypoints have lost their filter, and drop the traffic that policies send through them."
           description: "`cairnctl status` names them. Put their filters back."
+      - alert: CairnForeignFlows
+        expr: quantile without (instance) (0.5, cairn:member{job=""} * on (cluster, instance) group_left () max by (cluster, instance) (cairn_switch_faults{job="cairn", kind="foreign_flows"})) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: Another program writes flows in Cairn's bridge, and they act until the agent undoes them.
+          description: "`cairnctl links` names the switches. Stop that program."
+      - alert: CairnSwitchFaults
+        expr: quantile without (instance) (0.5, cairn:member{job=""} * on (cluster, instance) group_left () max by (cluster, instance) (cairn_switch_faults{job="cairn", kind=~"no_room|gate_shut|table_full"})) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: Links take no services, or a switch has no room for its rules, so fewer ways are left for a repair.
+          description: "`cairnctl links` names them, and says what to do."
       - alert: CairnServicesUnprotected
         expr: quantile without (instance) (0.5, cairn:member{job=""} * on (cluster, instance) group_left () max by (cluster, instance) (cairn_services{job="cairn", state="unprotected"})) > 0
         for: 10m

@@ -188,6 +188,26 @@ tests:
         exp_samples:
           - {labels: 'ALERTS{alertname="CairnUpgradeNotFinalized", alertstate="firing", severity="ticket"}', value: 1}
 
+  - name: the switches' faults raise alerts, which a liar can neither hide nor invent
+    interval: 1m
+    input_series:
+      - {series: 'cairn_switch_faults{job="cairn", instance="c1", kind="foreign_flows"}', values: 0x3 1 0x20}
+      - {series: 'cairn_switch_faults{job="cairn", instance="c2", kind="foreign_flows"}', values: 0x3 1 0x20}
+      - {series: 'cairn_switch_faults{job="cairn", instance="c3", kind="foreign_flows"}', values: 9x3 0x21}
+      - {series: 'cairn_switch_faults{job="cairn", instance="c1", kind="no_room"}', values: 0x11 2x12}
+      - {series: 'cairn_switch_faults{job="cairn", instance="c2", kind="no_room"}', values: 0x11 2x12}
+      - {series: 'cairn_switch_faults{job="cairn", instance="c3", kind="no_room"}', values: 9x11 0x12}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname=~"CairnForeignFlows|CairnSwitchFaults"}', eval_time: 3m}
+      - expr: ALERTS{alertname=~"CairnForeignFlows|CairnSwitchFaults"}
+        eval_time: 4m30s
+        exp_samples:
+          - {labels: 'ALERTS{alertname="CairnForeignFlows", alertstate="firing", severity="ticket"}', value: 1}
+      - expr: ALERTS{alertname=~"CairnForeignFlows|CairnSwitchFaults"}
+        eval_time: 23m
+        exp_samples:
+          - {labels: 'ALERTS{alertname="CairnSwitchFaults", alertstate="firing", severity="ticket"}', value: 1}
+
   - name: a drain that is about to end raises an alert, which a liar can neither hide nor invent
     interval: 1m
     input_series:

@@ -169,6 +169,8 @@ type linksReport struct {
 	Policies []message[*client.Policy] `json:"policies"`
 	// Obstacles leaves out the links between two switches that both take no services.
 	Obstacles []obstacle `json:"obstacles,omitempty"`
+	// Faults has those of whole switches that no service's status need show.
+	Faults []obstacle `json:"faults,omitempty"`
 }
 
 func (a app) links() *cobra.Command {
@@ -188,7 +190,7 @@ func (a app) links() *cobra.Command {
 			return nil, cmp.Or(err, conditionsErr)
 		}
 		unusable := slices.DeleteFunc(slices.Clone(network.Links), (*client.Link).GetUsable)
-		r := linksReport{tagOf(asOf), len(network.Links), len(network.Links) - len(unusable), nil, []string{}, messages(network.Policies), nil}
+		r := linksReport{tagOf(asOf), len(network.Links), len(network.Links) - len(unusable), nil, []string{}, messages(network.Policies), nil, nil}
 		listed := map[obstacle]bool{}
 		for _, l := range network.Links {
 			for _, o := range obstaclesOf(l, conditions) {
@@ -199,6 +201,9 @@ func (a app) links() *cobra.Command {
 		}
 		r.Links = messages(slices.DeleteFunc(network.Links, func(l *client.Link) bool { return l.Usable && !l.Unvouched && l.UnsteadyUntil == nil && !*all }))
 		for _, sw := range network.Switches {
+			if fault, has := conditions[sw.Name].Fault("", "foreign_flows", "table_full"); has {
+				r.Faults = append(r.Faults, obstacle{sw.Name, fault})
+			}
 			if sw.Silent {
 				r.Silent = append(r.Silent, sw.Name)
 			}
@@ -215,6 +220,9 @@ func (r linksReport) print(p *printer) {
 	}
 	for _, policy := range r.Policies {
 		p.line("policy from %s to %s: %s", policy.of.FromRegion, policy.of.ToRegion, policyState(policy.of))
+	}
+	for _, f := range r.Faults {
+		p.line("FAULT at %s: %s", f.Switch, f.Why)
 	}
 	printObstacles(p, r.Obstacles)
 	printLinks(p, r.Links)

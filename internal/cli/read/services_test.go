@@ -48,7 +48,7 @@ func TestEntriesAndConditionsAreShownAsWhatTheyAre(t *testing.T) {
 	want(t, cluster, "link hub 4", "no services at hub: the switch takes no services")
 	cluster.LayServices()
 	cluster.AddFlows("hub", 1)
-	cluster.SetFlow("w", segment.Condition{Kind: segment.NoRoom, Port: "1"}.Entry().Flow())
+	cluster.SetFlow("w", segment.Condition{Kind: segment.NoRoom, Port: "1"}.Entry().Flow(), segment.Condition{Kind: segment.ForeignFlows}.Entry().Flow())
 	cluster.SetFlow("hub", segment.Backup{Failed: 1, Hops: segment.Hops{2, 3}}.Entry().Flow(), segment.Entry{Key: "\x09"}.Flow())
 	want(t, cluster, "flows hub", "TABLE PRIORITY", "ENTRY SERVICE MATCH ACTIONS", "condition - forwards", "backup - failed=1,next=0,class=0x0 hops:2/3",
 		"from=hand-over,prefix=10.0.0.0/16 leg:0,", "malformed - key=09")
@@ -56,7 +56,7 @@ func TestEntriesAndConditionsAreShownAsWhatTheyAre(t *testing.T) {
 	want(t, cluster, "switch w", "FAULT at w:1: a link has no room", "MTU of 1678")
 	want(t, cluster, "switch w --json", `"forwards": true`, `"kind": "no_room"`)
 	want(t, cluster, "link w 1", "no services at w:1: a link has no room")
-	want(t, cluster, "links", "no services at w:1: a link has no room")
+	want(t, cluster, "links", "FAULT at w: another program", "no services at w:1: a link has no room")
 	want(t, cluster, "export csv "+dir)
 	read := func(name string) string { return string(must.Get(os.ReadFile(filepath.Join(dir, name)))) }
 	if paths := read("paths.csv"); paths != "name,path\ndark,\nleak,hub e\nlocal,w\ntail,e far\n" {

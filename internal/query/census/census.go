@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/process/elapsed"
+	"github.com/cairn-sdn/cairn/internal/query/lookup"
 	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -40,7 +41,15 @@ func (c *Census) Watch(ctx context.Context, ring interface{ FreshView() *view.Vi
 
 // Count counts all the services of a version.
 func (c *Census) Count(ctx context.Context, v *view.View) (counts Counts, err error) {
-	err = c.at(ctx, v, func(x *index) { counts = x.counts })
+	faults := map[string]int{}
+	for _, name := range lookup.FaultNames {
+		faults[name] = 0
+	}
+	err = c.at(ctx, v, func(x *index) {
+		counts = x.counts
+		x.countFaults(faults)
+	})
+	counts.Version, counts.Faults = v.Version(), faults
 	return counts, err
 }
 

@@ -140,6 +140,9 @@ func TestAServiceWithNoPathIsToldWhatIsInTheWay(t *testing.T) {
 		moving, q := census.New(), &pb.ServicesQuestion{Name: "x"}
 		must.Get(moving.Take(t.Context(), n.View, q))
 		n.Commit(n.S[c.sw].Report(c.says))
+		if counts := must.Get(moving.Count(t.Context(), n.View)); counts.Version != n.View.Version() || (counts.Faults["no_room"] == 1) != strings.HasPrefix(c.want, "no_room") {
+			t.Errorf("with %s it counts %+v", c.want, counts)
+		}
 		if x := must.Get(moving.Take(t.Context(), n.View, q)).Listed[0]; x.State != "down" || x.InForce || x.Reason+" "+x.Switch+" "+x.Port != c.want {
 			t.Errorf("got %v, want %s", x, c.want)
 		}

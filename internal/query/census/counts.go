@@ -1,6 +1,8 @@
 package census
 
 import (
+	"github.com/cairn-sdn/cairn/internal/query/lookup"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fabric"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -39,11 +41,26 @@ func gradeOf(f fabric.Finding, breaches bool) grade {
 type Counts struct {
 	// Down includes Breaches.
 	Services, Breaches, Down, Unknown, Unprotected, Spurs, Protected int
+	// Version is the one that was counted.
+	Version uint64
+	// Faults counts those that unrevoked switches report, by the name of their kind. It has every kind.
+	Faults map[string]int
 }
 
 // ByState counts each service once. One that is in breach is down, as it has no lawful path.
 func (c Counts) ByState() map[string]int {
 	return map[string]int{gradeNames[down]: c.Down, gradeNames[unknown]: c.Unknown, gradeNames[unprotected]: c.Unprotected, gradeNames[spur]: c.Spurs, gradeNames[protected]: c.Protected}
+}
+
+func (x *index) countFaults(faults map[string]int) {
+	p := x.View().Plan()
+	for sw := range ident.Switch(p.NumSwitches()) {
+		for c := range x.Faults(sw) {
+			if name, is := lookup.FaultNames[c.Kind]; is && !p.Switch(sw).Revoked {
+				faults[name]++
+			}
+		}
+	}
 }
 
 func (c *Counts) add(g grade, n int) {

@@ -23,6 +23,8 @@ type index struct {
 	services []*service
 	byKey    map[fabric.Place]*service
 	counts   Counts
+	// states has each link's, by which the turns were judged.
+	states []fabric.LinkState
 	// unread has the services whose rules are to be read again.
 	unread []*service
 	// obstacles is nil until it is needed.
@@ -56,6 +58,7 @@ func keyOf(s *plan.Service) fabric.Place {
 func newIndex(v *view.View) *index {
 	x := &index{Fabric: fabric.New(v), byKey: make(map[fabric.Place]*service, v.NumServices()), turns: turns{ids: map[fabric.Crossing]turnID{}}}
 	x.Load(cores.Spread)
+	x.noteStates()
 	for s := range v.Services() {
 		x.add(s)
 	}
@@ -81,31 +84,66 @@ func (x *index) advance(v *view.View) {
 	for _, s := range added {
 		x.add(s)
 	}
-	replanned := news.Reloaded || old.Plan().Hash() != v.Plan().Hash()
-	if replanned {
-		x.replan(old.Plan())
-	}
-	if replanned || len(news.Links) > 0 {
-		x.obstacles = nil
-	}
-	var stirred []ident.Switch
 	for _, change := range news.Entries {
-		if kind := segment.KindOf(change.Key); kind == segment.KindBackup {
-			stirred = append(stirred, change.Switch)
-		} else if kind >= segment.KindIngress {
+		if segment.KindOf(change.Key) >= segment.KindIngress {
 			x.doubtOwners(change)
 		}
 	}
-	for _, id := range news.Links {
-		l := v.Plan().Link(id)
-		stirred = append(stirred, l.A, l.B)
-	}
-	if stirred = append(stirred, news.Switches...); replanned || len(stirred) > 0 {
-		if shifts := x.rejudge(x.Fabric, x.marks(stirred, replanned)); shifts != nil || len(news.Switches) > 0 || replanned {
-			x.reassess(shifts, x.marks(news.Switches, replanned))
+	if news.Reloaded || old.Plan().Hash() != v.Plan().Hash() {
+		x.replan(old.Plan())
+		x.noteStates()
+		x.reassess(x.rejudge(x.Fabric, nil), x.marks(nil, true))
+	} else if stirs := x.stirs(news); stirs != nil {
+		if shifts := x.rejudge(x.Fabric, stirs); shifts != nil || len(news.Switches) > 0 {
+			x.reassess(shifts, x.marks(news.Switches, false))
 		}
 	}
 	x.read()
+}
+
+func (x *index) noteStates() {
+	x.states, x.obstacles = make([]fabric.LinkState, x.View().Plan().NumLinks()), nil
+	for id := range x.states {
+		x.states[id] = x.LinkState(uint32(id))
+	}
+}
+
+// stirs returns what the news of an unchanged plan does to each link, or nil if it bears on no link or switch.
+func (x *index) stirs(news fabric.News) []stir {
+	own := slices.Clip(news.Links)
+	for _, change := range news.Entries {
+		for _, value := range [...][]byte{change.Old, change.New} {
+			if segment.KindOf(change.Key) == segment.KindBackup && value != nil {
+				if backup, is := itemOf(change.Key, value).(segment.Backup); is {
+					own = append(own, x.Links(change.Switch, backup.Failed)...)
+				}
+			}
+		}
+	}
+	if len(own)+len(news.Switches) == 0 {
+		return nil
+	}
+	stirs := make([]stir, len(x.states))
+	for _, id := range own {
+		stirs[id] = forOwn
+	}
+	for _, id := range news.Links {
+		if state := x.LinkState(id); state != x.states[id] {
+			stirs[id], x.states[id], x.obstacles = forAll, state, nil
+		}
+	}
+	for _, sw := range news.Switches {
+		for _, id := range x.View().Plan().LinksOf(sw) {
+			stirs[id] = forAll
+		}
+	}
+	return stirs
+}
+
+// itemOf returns nil for a malformed entry, which counts for nothing.
+func itemOf(key string, value []byte) segment.Item {
+	item, _ := segment.Entry{Key: key, Value: string(value)}.Item()
+	return item
 }
 
 // marks has a mark for each of some switches, or for all.
@@ -150,8 +188,7 @@ func (x *index) doubtOwners(change fabric.EntryChange) {
 		return
 	}
 	for _, value := range [...][]byte{change.Old, change.New} {
-		item, _ := segment.Entry{Key: change.Key, Value: string(value)}.Item() // A malformed one is nobody's.
-		if r, is := item.(segment.Rule); is && len(r.Chain.Stops) > 0 {
+		if r, is := itemOf(change.Key, value).(segment.Rule); is && len(r.Chain.Stops) > 0 {
 			x.doubt(x.byKey[fabric.Place{Switch: r.Chain.Stops[0].Switch, Key: segment.IngressKey(segment.Claim{Circuit: r.Chain.From, Payload: r.Payload})}])
 		}
 	}

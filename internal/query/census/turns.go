@@ -1,8 +1,6 @@
 package census
 
 import (
-	"slices"
-
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fabric"
 )
@@ -19,12 +17,13 @@ type turnID int32
 type turn struct {
 	fabric.Crossing
 	fabric.Outcome
-	witnesses []ident.Switch
-	// wired says that its number is in use. It then leads to peer.
-	wired bool
-	peer  ident.Switch
-	cost  uint64
-	uses  int
+	// witnesses has the links on which the outcome depends. The first own are those of its hop.
+	witnesses []uint32
+	own       int
+	// peer is where it leads, if it has any links.
+	peer ident.Switch
+	cost uint64
+	uses int
 }
 
 // shift says how a turn has changed.
@@ -39,7 +38,8 @@ const (
 func (t *turn) judge(f *fabric.Fabric) (s shift) {
 	was := *t
 	t.Outcome, t.witnesses, t.cost = f.Outcome(t.Crossing), f.Witnesses(t.witnesses[:0], t.Crossing), f.Cost(t.Crossing.Switch, t.Hop)
-	if t.peer, _, t.wired = f.Hop(t.Crossing.Switch, t.Hop); t.peer != was.peer || t.wired != was.wired {
+	t.own = len(f.Links(t.Crossing.Switch, t.Hop))
+	if t.peer, _, _ = f.Hop(t.Crossing.Switch, t.Hop); t.peer != was.peer || t.own != was.own {
 		s |= rewired
 	}
 	if t.cost != was.cost {
@@ -81,10 +81,28 @@ func (ts *turns) release(held []turnID) {
 	}
 }
 
-// rejudge judges again the turns that have a marked witness. It returns how each turn has changed, or nil if none has.
-func (ts *turns) rejudge(f *fabric.Fabric, stirred marks) (shifts []shift) {
+// stir says which turns a link's news may change.
+type stir uint8
+
+const (
+	// Its cost, or a backup for it, matters to the turns that cross it. Its state also does to those whose backups do.
+	forOwn stir = 1 + iota
+	forAll
+)
+
+func (t *turn) stirred(links []stir) bool {
+	for i, id := range t.witnesses {
+		if links[id] == forAll || links[id] == forOwn && i < t.own {
+			return true
+		}
+	}
+	return false
+}
+
+// rejudge judges again the turns that some links stir, or with nil all. It returns how each turn has changed, or nil if none has.
+func (ts *turns) rejudge(f *fabric.Fabric, links []stir) (shifts []shift) {
 	for id := range ts.all {
-		if t := &ts.all[id]; slices.ContainsFunc(t.witnesses, stirred.has) {
+		if t := &ts.all[id]; t.uses > 0 && (links == nil || t.stirred(links)) {
 			if s := t.judge(f); s != 0 {
 				if shifts == nil {
 					shifts = make([]shift, len(ts.all))

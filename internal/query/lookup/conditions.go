@@ -28,17 +28,19 @@ func DecodeCondition(e merkle.Entry) (_ ident.Switch, _ segment.Condition, ok bo
 	return sw, c, ok
 }
 
+// FaultNames has the name of each kind of condition but Forwards.
+var FaultNames = map[segment.ConditionKind]string{
+	segment.GateShut: "gate_shut", segment.NoRoom: "no_room", segment.PortMissing: "port_missing", segment.PortDark: "port_dark",
+	segment.ApplianceCutOff: "appliance_cut_off", segment.FilterLost: "filter_lost", segment.ForeignFlows: "foreign_flows", segment.TableFull: "table_full",
+}
+
 // DescribeCondition returns the name of its kind, and what it means.
 func DescribeCondition(c segment.Condition) (kind, meaning string) {
 	meaning = map[segment.ConditionKind]string{
 		segment.Forwards:     "the switch takes services",
 		segment.ForeignFlows: "another program has lately written flows in the bridge cairn, which the agent has undone: stop that program",
 	}[c.Kind]
-	return map[segment.ConditionKind]string{
-		segment.Forwards: "forwards", segment.GateShut: "gate_shut", segment.NoRoom: "no_room", segment.PortMissing: "port_missing",
-		segment.PortDark: "port_dark", segment.ApplianceCutOff: "appliance_cut_off", segment.FilterLost: "filter_lost",
-		segment.ForeignFlows: "foreign_flows", segment.TableFull: "table_full",
-	}[c.Kind], cmp.Or(meaning, fabric.ReasonOf(c).String())
+	return cmp.Or(FaultNames[c.Kind], "forwards"), cmp.Or(meaning, fabric.ReasonOf(c).String())
 }
 
 // Waypoints gathers the switches in use whose role a policy asks for.

@@ -1,6 +1,8 @@
 package fabric
 
 import (
+	"iter"
+	"maps"
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -178,6 +180,11 @@ func (f *Fabric) TakesRules(sw ident.Switch) bool {
 func (f *Fabric) Has(sw ident.Switch, kind segment.ConditionKind, port string) bool {
 	faults := f.node(sw).faults
 	return len(faults) > 0 && faults[segment.Condition{Kind: kind, Port: port}]
+}
+
+// Faults yields those that a switch has reported, in no order.
+func (f *Fabric) Faults(sw ident.Switch) iter.Seq[segment.Condition] {
+	return maps.Keys(f.node(sw).faults)
 }
 
 // Unfiltering reports whether a switch loses all that it is to filter as a waypoint.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
 )
 
@@ -13,7 +14,8 @@ type Outcome struct {
 	Finding
 }
 
-// Outcome judges a crossing. That depends on the plan, and on the links and entries of its [Fabric.Witnesses].
+// Outcome judges a crossing. Besides the plan and the backups of its own hop, that depends only on its [Fabric.Witnesses]:
+// on their states, and on the conditions, members and presence of their ends.
 func (f *Fabric) Outcome(x Crossing) Outcome {
 	o, links := Outcome{f.Passage(x), flawless}, f.Links(x.Switch, x.Hop)
 	if len(links) == 0 {
@@ -43,10 +45,15 @@ func (f *Fabric) Outcome(x Crossing) Outcome {
 	return o
 }
 
-// Witnesses appends the switches at which a change may alter a crossing's Outcome.
-func (f *Fabric) Witnesses(switches []ident.Switch, x Crossing) []ident.Switch {
+// Witnesses appends the links of a crossing's hop, and then those of its backup.
+func (f *Fabric) Witnesses(links []uint32, x Crossing) []uint32 {
+	links = append(links, f.Links(x.Switch, x.Hop)...)
 	_, backup := f.Backup(x)
-	return append(append(append(switches, x.Switch), f.Switches(x.Switch, segment.Hops{x.Hop})...), f.Switches(x.Switch, backup)...)
+	for at, ok := x.Switch, true; ok && len(backup) > 0; backup = backup[1:] {
+		links = append(links, f.Links(at, backup[0])...)
+		at, _, ok = f.Hop(at, backup[0])
+	}
+	return links
 }
 
 // blameLink says why a link that is up loses services' packets, if it does.
@@ -87,17 +94,24 @@ func (f *Fabric) exposure(x Crossing, peer ident.Switch) Reason {
 	return NoBackup
 }
 
-// sharesRisk reports whether at one of some hops, all the links that carry could fail together with one of some others.
-func (f *Fabric) sharesRisk(at ident.Switch, hops segment.Hops, others []uint32) bool {
+// sharesRisk reports whether at one of some hops, all the links that carry could fail together with one of some parallel links.
+func (f *Fabric) sharesRisk(at ident.Switch, hops segment.Hops, parallel []uint32) bool {
+	risks := make([]plan.Risk, 0, 4)
+	for _, id := range parallel {
+		risks = append(risks, f.plan.Risk(id))
+	}
+	ducted := slices.ContainsFunc(risks, func(r plan.Risk) bool { return r.Ducts != "" })
 	apart := func(id uint32) bool {
 		risk := f.plan.Risk(id)
-		return f.LinkState(id).Carries() && !slices.ContainsFunc(others, func(other uint32) bool { return risk.Shares(new(f.plan.Risk(other))) })
+		return f.LinkState(id).Carries() && !slices.ContainsFunc(risks, func(other plan.Risk) bool { return risk.Shares(&other) })
 	}
 	for _, a := range hops {
-		if !slices.ContainsFunc(f.Members(at, a), apart) {
+		peer, _, _ := f.Hop(at, a)
+		beside := min(at, peer) == min(risks[0].A, risks[0].B) && max(at, peer) == max(risks[0].A, risks[0].B)
+		if (ducted || beside) && !slices.ContainsFunc(f.Members(at, a), apart) {
 			return true
 		}
-		at, _, _ = f.Hop(at, a)
+		at = peer
 	}
 	return false
 }
