@@ -111,7 +111,7 @@ func TestOutagesAreTimedByCause(t *testing.T) {
 	want := record{
 		Waits: waits{7 * sec, 2 * sec, 4 * sec, sec, 3 * sec}, Mended: waits{7 * sec}, Repaired: waits{2 * sec}, Restarted: waits{5 * sec},
 		Unprovoked: []string{"web at 40.000 s: s0 has no rule that forwards it", "web at 46.000 s: s0 sends it to a dark link with no bypass"},
-		Changes:    7, StormChanges: 2, End: end{Unprotected: 1}, Paths: path("s0 s1 s2 s3"),
+		Changes:    7, StormChanges: 2, End: end{Unprotected: 1}, Paths: path("s0 s1 s2 s3"), Followed: waits{49 * sec},
 	}
 	if !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v\nwant %+v", got, want)
@@ -166,7 +166,8 @@ func TestBackupsAreFollowed(t *testing.T) {
 		if c.want.Bypassed > 0 {
 			c.want.Harmless = delivery.Failure{At: cut.At, Services: 1}
 		}
-		if got := measure(guarded(5, 1), c.events, slices.Concat(laid, c.reports)); !reflect.DeepEqual(got, c.want) {
+		got := measure(guarded(5, 1), c.events, slices.Concat(laid, c.reports))
+		if got.Followed = nil; !reflect.DeepEqual(got, c.want) {
 			t.Errorf("%s: got %+v\nwant %+v", name, got, c.want)
 		}
 	}
@@ -436,6 +437,30 @@ func TestOnlyTimeWithARouteIsCounted(t *testing.T) {
 		}
 		if got := measure(n, schedule, reports{remove(0, 0, ingress(0))}).Waits; !slices.Equal(got, waits{want}) {
 			t.Fatalf("seed %d: it waited %v; want %v", seed, got, want)
+		}
+	}
+}
+
+func TestAServiceIsLeftOutOnlyIfItsConstraintsAllowARoute(t *testing.T) {
+	for name, c := range map[string]struct {
+		netfile.Constraints
+		leftOut int
+	}{
+		"one way avoided":   {netfile.Constraints{AvoidSwitches: "s1"}, 1},
+		"both ways avoided": {netfile.Constraints{AvoidSwitches: "s1", AvoidLinks: "s4:e0"}, 0},
+		"no firewall":       {netfile.Constraints{AvoidSwitches: "s2"}, 0},
+		"cost enough":       {netfile.Constraints{MaxCost: 3 * viewtest.Floor}, 1},
+		"cost too low":      {netfile.Constraints{MaxCost: 3*viewtest.Floor - 1}, 0},
+		"a dear detour":     {netfile.Constraints{MaxCost: 3 * viewtest.Floor, AvoidSwitches: "s1"}, 0},
+		"a partner's risks": {netfile.Constraints{DiverseFrom: "web"}, 0},
+	} {
+		n := guarded(5, 1)
+		unlaid := netfile.Service{Name: "unlaid", Prefix: netip.MustParsePrefix("11.0.0.0/8"), From: "s0", To: "s3", Constraints: c.Constraints}
+		if n.Services = append(n.Services, unlaid); c.DiverseFrom != "" {
+			n.Services[0].DiverseFrom = unlaid.Name
+		}
+		if got := measure(n, nil, nil); got.Out != 1 || got.LeftOut != c.leftOut || len(got.Violations) != c.leftOut {
+			t.Errorf("%s: %+v, %q", name, got.End, got.Violations)
 		}
 	}
 }

@@ -95,7 +95,7 @@ func TestTheDeriversTablesAreJudgedAsTheProductFollowsThem(t *testing.T) {
 					t.Fatalf("seed %d, at %v: the judge has %v, and the product %q", seed, w.now, p, want[p.Name])
 				}
 			}
-			// Whether a service has a route leaves out its constraints.
+			// Until they have settled, some are left out.
 			if unsafe := len(got.Violations) - min(got.LeftOut, 1); unsafe > 0 || len(got.Paths) != len(want) {
 				t.Fatalf("seed %d, at %v: %d paths, and %q", seed, w.now, len(got.Paths), got.Violations)
 			}
@@ -113,8 +113,8 @@ func TestTheDeriversTablesAreJudgedAsTheProductFollowsThem(t *testing.T) {
 		w.settle()
 		got := agree()
 		bypassed, mended, restarted = bypassed+got.Bypassed, mended+len(got.Mended), restarted+len(got.Restarted)
-		if len(got.Unprovoked) > 0 {
-			t.Errorf("seed %d: %q", seed, got.Unprovoked)
+		if len(got.Unprovoked)+got.LeftOut > 0 {
+			t.Errorf("seed %d: %q; %q", seed, got.Unprovoked, got.Violations)
 		}
 	}
 	if min(bypassed, mended, restarted) == 0 {

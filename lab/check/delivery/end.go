@@ -9,7 +9,7 @@ import (
 
 // End is how the services stand when the drill ends.
 type End struct {
-	// Out counts those that do not work, and LeftOut those of them that have a route.
+	// Out counts those that do not work, and LeftOut those of them that have a route within their constraints.
 	Out, LeftOut int
 	// OffRoute counts those that work by a bypass, or by a path that costs more than their route.
 	OffRoute int
@@ -81,7 +81,7 @@ func (r *replay) judgeEnd(calm time.Duration) {
 		j := r.send(s)
 		r.Followed = append(r.Followed, s.followed)
 		if !s.works {
-			if r.Out++; r.hasRoute(s) {
+			if r.Out++; r.hasAllowedRoute(s) {
 				leftOut = append(leftOut, fmt.Sprintf("%s (%s)", s.Name, r.explain(j.loss)))
 			}
 			r.Paths = append(r.Paths, Path{Name: s.Name})
