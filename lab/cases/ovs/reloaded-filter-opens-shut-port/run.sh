@@ -5,7 +5,7 @@
 # Right: the port stays shut, or is filtered. No spoofed packet is delivered.
 . "$(dirname "$0")/../lib.sh"; . "$LIB/probe.sh"
 network "$WEST $EAST" "w-e:1"; customer w a --filtered; customer e c
-flow w/cairn-ingress 'priority=20,ip,nw_src=10.1.0.0/24,actions=in_port' priority=10,actions=drop
+flow w/cairn-ingress "priority=20,$(from_port w a),ip,nw_src=10.1.0.0/24,actions=in_port" "priority=10,$(from_port w a),actions=drop" priority=0,actions=in_port
 own() { ofctl w/cairn-ingress dump-flows --no-stats | sed "s/reset_counts //" | sort; }
 own > saved
 agents; change --service "red,10.2.0.0/24,w,e,from_port=a,to_port=c,to_mac=$MAC"; carrying 1

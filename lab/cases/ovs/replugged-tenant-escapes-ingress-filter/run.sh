@@ -4,7 +4,8 @@
 . "$(dirname "$0")/../lib.sh"; . "$LIB/probe.sh"
 network "$WEST $EAST" "w-e:1"; hosts; adopt w host tenant --filtered; agents
 change --service "red,10.2.0.0/24,w,e,from_port=host,from_vlan=100,to_port=host,to_mac=$MAC"
-flow w/cairn-ingress priority=20,dl_vlan=100,ip,nw_src=10.1.0.0/24,actions=in_port priority=10,actions=drop; carrying 1
+flow w/cairn-ingress "priority=20,$(from_port w host),dl_vlan=100,ip,nw_src=10.1.0.0/24,actions=in_port" "priority=10,$(from_port w host),actions=drop" priority=0,actions=in_port
+carrying 1
 sleep 3; within 10 reaches h-w h-e "$(tag 100)" || broken "the service carries nothing"
 ! reaches h-w h-e "$(tag 100)" src=10.66.0.1 || broken "the filter stops nothing"
 control || replug w host

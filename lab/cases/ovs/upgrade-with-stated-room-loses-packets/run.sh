@@ -21,7 +21,9 @@ all_carry() {
 }
 carrying 6; sleep 5; all_carry || broken "the released programs do not carry"
 control || for s in $SWITCHES; do limit $s 0; done
-stream 20 200 1500; sleep 1; new_controllers; finalize; alive stream || broken "the stream ended too soon"
+stream 20 200 1500; sleep 1; new_controllers
+change --grant shop,region=middle,region=east,switch=m:hand-over # Finalizing asks for this.
+finalize; alive stream || broken "the stream ended too soon"
 counted; [ "$LOST" = 0 ] || bug "the upgrade of the controllers loses $LOST packets"
 
 forbidden() { until [ -e moved ]; do probe "$@" dport=666 count=100 wait=0.1; echo "$GOT" >> passed; done; }
@@ -31,7 +33,6 @@ for s in e fw2 m w fw; do move $s; sleep 2; done
 # What the moves leave to the operator. The old flows have made room.
 for f in fw fw2; do flow $f/cairn-waypoint priority=5,udp,tp_dst=666,actions=drop; pass_all $f; done
 deliver e; flow w priority=60024,ip,nw_dst=10.2.0.0/24,actions=output:to-cairn; flow m priority=60024,ip,nw_dst=10.9.0.0/24,actions=output:to-cairn
-change --grant shop,region=middle,region=east,switch=m:hand-over
 within 20 all_carry || { ctl service status; bug "a service has not returned"; }
 touch moved; wait "${PID[own]}" "${PID[red]}"; unset 'PID[own]' 'PID[red]'
 ! grep -v '^0$' passed || bug "packets missed the firewall's filter during the moves"
