@@ -9,7 +9,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/internal/state/merkle"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
-	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -41,24 +40,20 @@ func (c Conditions) Fault(port string, kinds ...string) (Fault, bool) {
 	return Fault{}, false
 }
 
-func (c *Conditions) add(condition segment.Condition) {
-	if kind, why := lookup.DescribeCondition(condition); condition.Kind != segment.Forwards {
-		c.Faults = append(c.Faults, Fault{kind, condition.Port, why})
-	} else if condition.Port == "" {
-		c.Forwards = true
+func conditionsOf(records []merkle.Entry) Conditions {
+	forwards, faults := lookup.Conditions(records)
+	c := Conditions{forwards, []Fault{}}
+	for _, f := range faults {
+		c.Faults = append(c.Faults, Fault{f.Kind, f.Port, f.Why})
 	}
+	return c
 }
 
 // Conditions returns those of the switch with that name.
 func (c *Client) Conditions(ctx context.Context, sw string, options ...ReadOption) (found Conditions, asOf AsOf, err error) {
 	asOf, err = c.aboutSwitch(ctx, sw, options, func(ctx context.Context, h head, id ident.Switch) error {
 		records, _, err := c.scan(ctx, h, []merkle.Range{lookup.ConditionRange(id)})
-		found = Conditions{Faults: []Fault{}}
-		for _, e := range records {
-			if _, condition, ok := lookup.DecodeCondition(e); ok {
-				found.add(condition)
-			}
-		}
+		found = conditionsOf(records)
 		return err
 	})
 	return found, asOf, err
@@ -67,15 +62,17 @@ func (c *Client) Conditions(ctx context.Context, sw string, options ...ReadOptio
 // AllConditions returns those of each switch that has reported any, by its name.
 func (c *Client) AllConditions(ctx context.Context, options ...ReadOption) (all map[string]Conditions, asOf AsOf, err error) {
 	asOf, err = c.aboutPlan(ctx, options, func(ctx context.Context, h head, p *plan.Plan, _ stamp) error {
-		all = map[string]Conditions{}
-		return scanMany(ctx, c, h, rangesOf(p.NumSwitches(), lookup.ConditionRange), undecoded, func(e merkle.Entry) error {
-			if sw, condition, ok := lookup.DecodeCondition(e); ok {
-				found := all[p.Switch(sw).Name]
-				found.add(condition)
-				all[p.Switch(sw).Name] = found
-			}
+		records := map[ident.Switch][]merkle.Entry{}
+		err := scanMany(ctx, c, h, rangesOf(p.NumSwitches(), lookup.ConditionRange), undecoded, func(e merkle.Entry) error {
+			sw, _, _ := fact.Owner(e.Key)
+			records[sw] = append(records[sw], e)
 			return nil
 		})
+		all = make(map[string]Conditions, len(records))
+		for sw, own := range records {
+			all[p.Switch(sw).Name] = conditionsOf(own)
+		}
+		return err
 	})
 	return all, asOf, err
 }

@@ -63,4 +63,5 @@ func TestTheConsoleCallsNothingWellBehindAWaypointWithNoFilter(t *testing.T) {
 	b.sees("warnings", "NO FILTER at fw")
 	b.sees("route", "No filter at")
 	b.sees("switch-troubles", "no filter")
+	b.sees("switch-reasons", "a filter is lost")
 }

@@ -780,9 +780,13 @@ func (x *SwitchRequest) GetName() string {
 }
 
 type SwitchResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AsOf          *AsOf                  `protobuf:"bytes,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
-	Switch        *SwitchInfo            `protobuf:"bytes,2,opt,name=switch,proto3" json:"switch,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	AsOf   *AsOf                  `protobuf:"bytes,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	Switch *SwitchInfo            `protobuf:"bytes,2,opt,name=switch,proto3" json:"switch,omitempty"`
+	// It takes services.
+	Forwards bool `protobuf:"varint,3,opt,name=forwards,proto3" json:"forwards,omitempty"`
+	// What it reports that may lose services' packets.
+	Faults        []*FaultInfo `protobuf:"bytes,4,rep,name=faults,proto3" json:"faults,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -831,6 +835,82 @@ func (x *SwitchResponse) GetSwitch() *SwitchInfo {
 	return nil
 }
 
+func (x *SwitchResponse) GetForwards() bool {
+	if x != nil {
+		return x.Forwards
+	}
+	return false
+}
+
+func (x *SwitchResponse) GetFaults() []*FaultInfo {
+	if x != nil {
+		return x.Faults
+	}
+	return nil
+}
+
+type FaultInfo struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Such as "no_room" or "filter_lost".
+	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	// Empty for the whole switch, or for its hand-over.
+	Port          string `protobuf:"bytes,2,opt,name=port,proto3" json:"port,omitempty"`
+	Why           string `protobuf:"bytes,3,opt,name=why,proto3" json:"why,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FaultInfo) Reset() {
+	*x = FaultInfo{}
+	mi := &file_cairn_v1_api_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FaultInfo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FaultInfo) ProtoMessage() {}
+
+func (x *FaultInfo) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_api_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FaultInfo.ProtoReflect.Descriptor instead.
+func (*FaultInfo) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *FaultInfo) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *FaultInfo) GetPort() string {
+	if x != nil {
+		return x.Port
+	}
+	return ""
+}
+
+func (x *FaultInfo) GetWhy() string {
+	if x != nil {
+		return x.Why
+	}
+	return ""
+}
+
 // SwitchInfo is a switch's enrolment and the position of its stream of reports.
 type SwitchInfo struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -867,7 +947,7 @@ type SwitchInfo struct {
 
 func (x *SwitchInfo) Reset() {
 	*x = SwitchInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[11]
+	mi := &file_cairn_v1_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +959,7 @@ func (x *SwitchInfo) String() string {
 func (*SwitchInfo) ProtoMessage() {}
 
 func (x *SwitchInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[11]
+	mi := &file_cairn_v1_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +972,7 @@ func (x *SwitchInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchInfo.ProtoReflect.Descriptor instead.
 func (*SwitchInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{11}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SwitchInfo) GetName() string {
@@ -1040,7 +1120,7 @@ type LinkRequest struct {
 
 func (x *LinkRequest) Reset() {
 	*x = LinkRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[12]
+	mi := &file_cairn_v1_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1132,7 @@ func (x *LinkRequest) String() string {
 func (*LinkRequest) ProtoMessage() {}
 
 func (x *LinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[12]
+	mi := &file_cairn_v1_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1145,7 @@ func (x *LinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkRequest.ProtoReflect.Descriptor instead.
 func (*LinkRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LinkRequest) GetVersion() uint64 {
@@ -1099,7 +1179,7 @@ type LinkResponse struct {
 
 func (x *LinkResponse) Reset() {
 	*x = LinkResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[13]
+	mi := &file_cairn_v1_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1191,7 @@ func (x *LinkResponse) String() string {
 func (*LinkResponse) ProtoMessage() {}
 
 func (x *LinkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[13]
+	mi := &file_cairn_v1_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1204,7 @@ func (x *LinkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkResponse.ProtoReflect.Descriptor instead.
 func (*LinkResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LinkResponse) GetAsOf() *AsOf {
@@ -1178,7 +1258,7 @@ type LinkInfo struct {
 
 func (x *LinkInfo) Reset() {
 	*x = LinkInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[14]
+	mi := &file_cairn_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1190,7 +1270,7 @@ func (x *LinkInfo) String() string {
 func (*LinkInfo) ProtoMessage() {}
 
 func (x *LinkInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[14]
+	mi := &file_cairn_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1203,7 +1283,7 @@ func (x *LinkInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkInfo.ProtoReflect.Descriptor instead.
 func (*LinkInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LinkInfo) GetA() string {
@@ -1333,7 +1413,7 @@ type ServicesRequest struct {
 
 func (x *ServicesRequest) Reset() {
 	*x = ServicesRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[15]
+	mi := &file_cairn_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1425,7 @@ func (x *ServicesRequest) String() string {
 func (*ServicesRequest) ProtoMessage() {}
 
 func (x *ServicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[15]
+	mi := &file_cairn_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1438,7 @@ func (x *ServicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServicesRequest.ProtoReflect.Descriptor instead.
 func (*ServicesRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ServicesRequest) GetVersion() uint64 {
@@ -1415,7 +1495,7 @@ type ServicesResponse struct {
 
 func (x *ServicesResponse) Reset() {
 	*x = ServicesResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[16]
+	mi := &file_cairn_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1507,7 @@ func (x *ServicesResponse) String() string {
 func (*ServicesResponse) ProtoMessage() {}
 
 func (x *ServicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[16]
+	mi := &file_cairn_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1520,7 @@ func (x *ServicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServicesResponse.ProtoReflect.Descriptor instead.
 func (*ServicesResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ServicesResponse) GetAsOf() *AsOf {
@@ -1482,7 +1562,7 @@ type ServicesQuestion struct {
 
 func (x *ServicesQuestion) Reset() {
 	*x = ServicesQuestion{}
-	mi := &file_cairn_v1_api_proto_msgTypes[17]
+	mi := &file_cairn_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1494,7 +1574,7 @@ func (x *ServicesQuestion) String() string {
 func (*ServicesQuestion) ProtoMessage() {}
 
 func (x *ServicesQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[17]
+	mi := &file_cairn_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1507,7 +1587,7 @@ func (x *ServicesQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServicesQuestion.ProtoReflect.Descriptor instead.
 func (*ServicesQuestion) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ServicesQuestion) GetLimit() uint32 {
@@ -1574,7 +1654,7 @@ type ServicesInfo struct {
 
 func (x *ServicesInfo) Reset() {
 	*x = ServicesInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[18]
+	mi := &file_cairn_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1666,7 @@ func (x *ServicesInfo) String() string {
 func (*ServicesInfo) ProtoMessage() {}
 
 func (x *ServicesInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[18]
+	mi := &file_cairn_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1679,7 @@ func (x *ServicesInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServicesInfo.ProtoReflect.Descriptor instead.
 func (*ServicesInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ServicesInfo) GetServices() uint32 {
@@ -1714,7 +1794,7 @@ type ServiceInfo struct {
 
 func (x *ServiceInfo) Reset() {
 	*x = ServiceInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[19]
+	mi := &file_cairn_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1806,7 @@ func (x *ServiceInfo) String() string {
 func (*ServiceInfo) ProtoMessage() {}
 
 func (x *ServiceInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[19]
+	mi := &file_cairn_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1819,7 @@ func (x *ServiceInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceInfo.ProtoReflect.Descriptor instead.
 func (*ServiceInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ServiceInfo) GetName() string {
@@ -1886,7 +1966,7 @@ type ApplicationRequest struct {
 
 func (x *ApplicationRequest) Reset() {
 	*x = ApplicationRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[20]
+	mi := &file_cairn_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1898,7 +1978,7 @@ func (x *ApplicationRequest) String() string {
 func (*ApplicationRequest) ProtoMessage() {}
 
 func (x *ApplicationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[20]
+	mi := &file_cairn_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1911,7 +1991,7 @@ func (x *ApplicationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplicationRequest.ProtoReflect.Descriptor instead.
 func (*ApplicationRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ApplicationRequest) GetVersion() uint64 {
@@ -1938,7 +2018,7 @@ type ApplicationResponse struct {
 
 func (x *ApplicationResponse) Reset() {
 	*x = ApplicationResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[21]
+	mi := &file_cairn_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1950,7 +2030,7 @@ func (x *ApplicationResponse) String() string {
 func (*ApplicationResponse) ProtoMessage() {}
 
 func (x *ApplicationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[21]
+	mi := &file_cairn_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1963,7 +2043,7 @@ func (x *ApplicationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplicationResponse.ProtoReflect.Descriptor instead.
 func (*ApplicationResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ApplicationResponse) GetAsOf() *AsOf {
@@ -1999,7 +2079,7 @@ type ApplicationInfo struct {
 
 func (x *ApplicationInfo) Reset() {
 	*x = ApplicationInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[22]
+	mi := &file_cairn_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2011,7 +2091,7 @@ func (x *ApplicationInfo) String() string {
 func (*ApplicationInfo) ProtoMessage() {}
 
 func (x *ApplicationInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[22]
+	mi := &file_cairn_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2024,7 +2104,7 @@ func (x *ApplicationInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplicationInfo.ProtoReflect.Descriptor instead.
 func (*ApplicationInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ApplicationInfo) GetName() string {
@@ -2097,7 +2177,7 @@ type WriteRequest struct {
 
 func (x *WriteRequest) Reset() {
 	*x = WriteRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[23]
+	mi := &file_cairn_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2109,7 +2189,7 @@ func (x *WriteRequest) String() string {
 func (*WriteRequest) ProtoMessage() {}
 
 func (x *WriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[23]
+	mi := &file_cairn_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2122,7 +2202,7 @@ func (x *WriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRequest.ProtoReflect.Descriptor instead.
 func (*WriteRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WriteRequest) GetWrite() []byte {
@@ -2157,7 +2237,7 @@ type SignedWrite struct {
 
 func (x *SignedWrite) Reset() {
 	*x = SignedWrite{}
-	mi := &file_cairn_v1_api_proto_msgTypes[24]
+	mi := &file_cairn_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2169,7 +2249,7 @@ func (x *SignedWrite) String() string {
 func (*SignedWrite) ProtoMessage() {}
 
 func (x *SignedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[24]
+	mi := &file_cairn_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2182,7 +2262,7 @@ func (x *SignedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedWrite.ProtoReflect.Descriptor instead.
 func (*SignedWrite) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SignedWrite) GetWrite() []byte {
@@ -2216,7 +2296,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[25]
+	mi := &file_cairn_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2228,7 +2308,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[25]
+	mi := &file_cairn_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2241,7 +2321,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *WriteResponse) GetSuperseded() bool {
@@ -2300,7 +2380,7 @@ type FlowsRequest struct {
 
 func (x *FlowsRequest) Reset() {
 	*x = FlowsRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[26]
+	mi := &file_cairn_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2312,7 +2392,7 @@ func (x *FlowsRequest) String() string {
 func (*FlowsRequest) ProtoMessage() {}
 
 func (x *FlowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[26]
+	mi := &file_cairn_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2325,7 +2405,7 @@ func (x *FlowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowsRequest.ProtoReflect.Descriptor instead.
 func (*FlowsRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FlowsRequest) GetVersion() uint64 {
@@ -2370,7 +2450,7 @@ type FlowsResponse struct {
 
 func (x *FlowsResponse) Reset() {
 	*x = FlowsResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[27]
+	mi := &file_cairn_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2382,7 +2462,7 @@ func (x *FlowsResponse) String() string {
 func (*FlowsResponse) ProtoMessage() {}
 
 func (x *FlowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[27]
+	mi := &file_cairn_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2395,7 +2475,7 @@ func (x *FlowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowsResponse.ProtoReflect.Descriptor instead.
 func (*FlowsResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *FlowsResponse) GetAsOf() *AsOf {
@@ -2453,7 +2533,7 @@ type FlowInfo struct {
 
 func (x *FlowInfo) Reset() {
 	*x = FlowInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[28]
+	mi := &file_cairn_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2465,7 +2545,7 @@ func (x *FlowInfo) String() string {
 func (*FlowInfo) ProtoMessage() {}
 
 func (x *FlowInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[28]
+	mi := &file_cairn_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2478,7 +2558,7 @@ func (x *FlowInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowInfo.ProtoReflect.Descriptor instead.
 func (*FlowInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FlowInfo) GetTable() uint32 {
@@ -2567,7 +2647,7 @@ type AccusationsRequest struct {
 
 func (x *AccusationsRequest) Reset() {
 	*x = AccusationsRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[29]
+	mi := &file_cairn_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2579,7 +2659,7 @@ func (x *AccusationsRequest) String() string {
 func (*AccusationsRequest) ProtoMessage() {}
 
 func (x *AccusationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[29]
+	mi := &file_cairn_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2592,7 +2672,7 @@ func (x *AccusationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccusationsRequest.ProtoReflect.Descriptor instead.
 func (*AccusationsRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AccusationsRequest) GetVersion() uint64 {
@@ -2612,7 +2692,7 @@ type AccusationsResponse struct {
 
 func (x *AccusationsResponse) Reset() {
 	*x = AccusationsResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[30]
+	mi := &file_cairn_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2624,7 +2704,7 @@ func (x *AccusationsResponse) String() string {
 func (*AccusationsResponse) ProtoMessage() {}
 
 func (x *AccusationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[30]
+	mi := &file_cairn_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2637,7 +2717,7 @@ func (x *AccusationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccusationsResponse.ProtoReflect.Descriptor instead.
 func (*AccusationsResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AccusationsResponse) GetAsOf() *AsOf {
@@ -2672,7 +2752,7 @@ type AccusationInfo struct {
 
 func (x *AccusationInfo) Reset() {
 	*x = AccusationInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[31]
+	mi := &file_cairn_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2684,7 +2764,7 @@ func (x *AccusationInfo) String() string {
 func (*AccusationInfo) ProtoMessage() {}
 
 func (x *AccusationInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[31]
+	mi := &file_cairn_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2697,7 +2777,7 @@ func (x *AccusationInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccusationInfo.ProtoReflect.Descriptor instead.
 func (*AccusationInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AccusationInfo) GetController() string {
@@ -2751,7 +2831,7 @@ type PoliciesRequest struct {
 
 func (x *PoliciesRequest) Reset() {
 	*x = PoliciesRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[32]
+	mi := &file_cairn_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2763,7 +2843,7 @@ func (x *PoliciesRequest) String() string {
 func (*PoliciesRequest) ProtoMessage() {}
 
 func (x *PoliciesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[32]
+	mi := &file_cairn_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2776,7 +2856,7 @@ func (x *PoliciesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoliciesRequest.ProtoReflect.Descriptor instead.
 func (*PoliciesRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *PoliciesRequest) GetVersion() uint64 {
@@ -2797,7 +2877,7 @@ type PoliciesResponse struct {
 
 func (x *PoliciesResponse) Reset() {
 	*x = PoliciesResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[33]
+	mi := &file_cairn_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2809,7 +2889,7 @@ func (x *PoliciesResponse) String() string {
 func (*PoliciesResponse) ProtoMessage() {}
 
 func (x *PoliciesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[33]
+	mi := &file_cairn_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2822,7 +2902,7 @@ func (x *PoliciesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoliciesResponse.ProtoReflect.Descriptor instead.
 func (*PoliciesResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *PoliciesResponse) GetAsOf() *AsOf {
@@ -2853,7 +2933,7 @@ type PolicyInfo struct {
 
 func (x *PolicyInfo) Reset() {
 	*x = PolicyInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[34]
+	mi := &file_cairn_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2865,7 +2945,7 @@ func (x *PolicyInfo) String() string {
 func (*PolicyInfo) ProtoMessage() {}
 
 func (x *PolicyInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[34]
+	mi := &file_cairn_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2878,7 +2958,7 @@ func (x *PolicyInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyInfo.ProtoReflect.Descriptor instead.
 func (*PolicyInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *PolicyInfo) GetFromRegion() string {
@@ -2914,7 +2994,7 @@ type RouteRequest struct {
 
 func (x *RouteRequest) Reset() {
 	*x = RouteRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[35]
+	mi := &file_cairn_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2926,7 +3006,7 @@ func (x *RouteRequest) String() string {
 func (*RouteRequest) ProtoMessage() {}
 
 func (x *RouteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[35]
+	mi := &file_cairn_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2939,7 +3019,7 @@ func (x *RouteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteRequest.ProtoReflect.Descriptor instead.
 func (*RouteRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RouteRequest) GetVersion() uint64 {
@@ -2982,7 +3062,7 @@ type Avoid struct {
 
 func (x *Avoid) Reset() {
 	*x = Avoid{}
-	mi := &file_cairn_v1_api_proto_msgTypes[36]
+	mi := &file_cairn_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2994,7 +3074,7 @@ func (x *Avoid) String() string {
 func (*Avoid) ProtoMessage() {}
 
 func (x *Avoid) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[36]
+	mi := &file_cairn_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3007,7 +3087,7 @@ func (x *Avoid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Avoid.ProtoReflect.Descriptor instead.
 func (*Avoid) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Avoid) GetSwitches() []string {
@@ -3035,7 +3115,7 @@ type RouteResponse struct {
 
 func (x *RouteResponse) Reset() {
 	*x = RouteResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[37]
+	mi := &file_cairn_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3047,7 +3127,7 @@ func (x *RouteResponse) String() string {
 func (*RouteResponse) ProtoMessage() {}
 
 func (x *RouteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[37]
+	mi := &file_cairn_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3060,7 +3140,7 @@ func (x *RouteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteResponse.ProtoReflect.Descriptor instead.
 func (*RouteResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RouteResponse) GetAsOf() *AsOf {
@@ -3097,7 +3177,7 @@ type RouteInfo struct {
 
 func (x *RouteInfo) Reset() {
 	*x = RouteInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[38]
+	mi := &file_cairn_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3109,7 +3189,7 @@ func (x *RouteInfo) String() string {
 func (*RouteInfo) ProtoMessage() {}
 
 func (x *RouteInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[38]
+	mi := &file_cairn_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3122,7 +3202,7 @@ func (x *RouteInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteInfo.ProtoReflect.Descriptor instead.
 func (*RouteInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RouteInfo) GetCost() uint64 {
@@ -3188,7 +3268,7 @@ type NextHopRequest struct {
 
 func (x *NextHopRequest) Reset() {
 	*x = NextHopRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[39]
+	mi := &file_cairn_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3200,7 +3280,7 @@ func (x *NextHopRequest) String() string {
 func (*NextHopRequest) ProtoMessage() {}
 
 func (x *NextHopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[39]
+	mi := &file_cairn_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3213,7 +3293,7 @@ func (x *NextHopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopRequest.ProtoReflect.Descriptor instead.
 func (*NextHopRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *NextHopRequest) GetVersion() uint64 {
@@ -3283,7 +3363,7 @@ type NextHopResponse struct {
 
 func (x *NextHopResponse) Reset() {
 	*x = NextHopResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[40]
+	mi := &file_cairn_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3295,7 +3375,7 @@ func (x *NextHopResponse) String() string {
 func (*NextHopResponse) ProtoMessage() {}
 
 func (x *NextHopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[40]
+	mi := &file_cairn_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3308,7 +3388,7 @@ func (x *NextHopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopResponse.ProtoReflect.Descriptor instead.
 func (*NextHopResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *NextHopResponse) GetAsOf() *AsOf {
@@ -3348,7 +3428,7 @@ type HopInfo struct {
 
 func (x *HopInfo) Reset() {
 	*x = HopInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[41]
+	mi := &file_cairn_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3360,7 +3440,7 @@ func (x *HopInfo) String() string {
 func (*HopInfo) ProtoMessage() {}
 
 func (x *HopInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[41]
+	mi := &file_cairn_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3373,7 +3453,7 @@ func (x *HopInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopInfo.ProtoReflect.Descriptor instead.
 func (*HopInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *HopInfo) GetPort() string {
@@ -3436,7 +3516,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_cairn_v1_api_proto_msgTypes[42]
+	mi := &file_cairn_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3448,7 +3528,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[42]
+	mi := &file_cairn_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3461,7 +3541,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Step) GetPort() string {
@@ -3493,7 +3573,7 @@ type NextHopTableRequest struct {
 
 func (x *NextHopTableRequest) Reset() {
 	*x = NextHopTableRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[43]
+	mi := &file_cairn_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3505,7 +3585,7 @@ func (x *NextHopTableRequest) String() string {
 func (*NextHopTableRequest) ProtoMessage() {}
 
 func (x *NextHopTableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[43]
+	mi := &file_cairn_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3518,7 +3598,7 @@ func (x *NextHopTableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopTableRequest.ProtoReflect.Descriptor instead.
 func (*NextHopTableRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *NextHopTableRequest) GetVersion() uint64 {
@@ -3569,7 +3649,7 @@ type NextHopTableResponse struct {
 
 func (x *NextHopTableResponse) Reset() {
 	*x = NextHopTableResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[44]
+	mi := &file_cairn_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3581,7 +3661,7 @@ func (x *NextHopTableResponse) String() string {
 func (*NextHopTableResponse) ProtoMessage() {}
 
 func (x *NextHopTableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[44]
+	mi := &file_cairn_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3594,7 +3674,7 @@ func (x *NextHopTableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopTableResponse.ProtoReflect.Descriptor instead.
 func (*NextHopTableResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *NextHopTableResponse) GetAsOf() *AsOf {
@@ -3636,7 +3716,7 @@ type TableEntry struct {
 
 func (x *TableEntry) Reset() {
 	*x = TableEntry{}
-	mi := &file_cairn_v1_api_proto_msgTypes[45]
+	mi := &file_cairn_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3648,7 +3728,7 @@ func (x *TableEntry) String() string {
 func (*TableEntry) ProtoMessage() {}
 
 func (x *TableEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[45]
+	mi := &file_cairn_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3661,7 +3741,7 @@ func (x *TableEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableEntry.ProtoReflect.Descriptor instead.
 func (*TableEntry) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *TableEntry) GetDst() string {
@@ -3731,7 +3811,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[46]
+	mi := &file_cairn_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3743,7 +3823,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[46]
+	mi := &file_cairn_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3756,7 +3836,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *HeadRequest) GetEpoch() uint64 {
@@ -3849,7 +3929,7 @@ type HeadResponse struct {
 
 func (x *HeadResponse) Reset() {
 	*x = HeadResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[47]
+	mi := &file_cairn_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3861,7 +3941,7 @@ func (x *HeadResponse) String() string {
 func (*HeadResponse) ProtoMessage() {}
 
 func (x *HeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[47]
+	mi := &file_cairn_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3874,7 +3954,7 @@ func (x *HeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadResponse.ProtoReflect.Descriptor instead.
 func (*HeadResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *HeadResponse) GetVersion() uint64 {
@@ -3952,7 +4032,7 @@ type RouteQuestion struct {
 
 func (x *RouteQuestion) Reset() {
 	*x = RouteQuestion{}
-	mi := &file_cairn_v1_api_proto_msgTypes[48]
+	mi := &file_cairn_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3964,7 +4044,7 @@ func (x *RouteQuestion) String() string {
 func (*RouteQuestion) ProtoMessage() {}
 
 func (x *RouteQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[48]
+	mi := &file_cairn_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3977,7 +4057,7 @@ func (x *RouteQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteQuestion.ProtoReflect.Descriptor instead.
 func (*RouteQuestion) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *RouteQuestion) GetSrc() string {
@@ -4053,7 +4133,7 @@ type RouteAnswer struct {
 
 func (x *RouteAnswer) Reset() {
 	*x = RouteAnswer{}
-	mi := &file_cairn_v1_api_proto_msgTypes[49]
+	mi := &file_cairn_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4065,7 +4145,7 @@ func (x *RouteAnswer) String() string {
 func (*RouteAnswer) ProtoMessage() {}
 
 func (x *RouteAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[49]
+	mi := &file_cairn_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4078,7 +4158,7 @@ func (x *RouteAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteAnswer.ProtoReflect.Descriptor instead.
 func (*RouteAnswer) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *RouteAnswer) GetQuestion() *RouteQuestion {
@@ -4138,7 +4218,7 @@ type AskRequest struct {
 
 func (x *AskRequest) Reset() {
 	*x = AskRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[50]
+	mi := &file_cairn_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4150,7 +4230,7 @@ func (x *AskRequest) String() string {
 func (*AskRequest) ProtoMessage() {}
 
 func (x *AskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[50]
+	mi := &file_cairn_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4163,7 +4243,7 @@ func (x *AskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskRequest.ProtoReflect.Descriptor instead.
 func (*AskRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *AskRequest) GetVersion() uint64 {
@@ -4213,7 +4293,7 @@ type RouteAnswers struct {
 
 func (x *RouteAnswers) Reset() {
 	*x = RouteAnswers{}
-	mi := &file_cairn_v1_api_proto_msgTypes[51]
+	mi := &file_cairn_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4225,7 +4305,7 @@ func (x *RouteAnswers) String() string {
 func (*RouteAnswers) ProtoMessage() {}
 
 func (x *RouteAnswers) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[51]
+	mi := &file_cairn_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4238,7 +4318,7 @@ func (x *RouteAnswers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteAnswers.ProtoReflect.Descriptor instead.
 func (*RouteAnswers) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *RouteAnswers) GetVersion() uint64 {
@@ -4304,7 +4384,7 @@ type SignedAnswers struct {
 
 func (x *SignedAnswers) Reset() {
 	*x = SignedAnswers{}
-	mi := &file_cairn_v1_api_proto_msgTypes[52]
+	mi := &file_cairn_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4316,7 +4396,7 @@ func (x *SignedAnswers) String() string {
 func (*SignedAnswers) ProtoMessage() {}
 
 func (x *SignedAnswers) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[52]
+	mi := &file_cairn_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4329,7 +4409,7 @@ func (x *SignedAnswers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedAnswers.ProtoReflect.Descriptor instead.
 func (*SignedAnswers) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *SignedAnswers) GetAnswers() []byte {
@@ -4378,7 +4458,7 @@ type ProveRequest struct {
 
 func (x *ProveRequest) Reset() {
 	*x = ProveRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[53]
+	mi := &file_cairn_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4390,7 +4470,7 @@ func (x *ProveRequest) String() string {
 func (*ProveRequest) ProtoMessage() {}
 
 func (x *ProveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[53]
+	mi := &file_cairn_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4403,7 +4483,7 @@ func (x *ProveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveRequest.ProtoReflect.Descriptor instead.
 func (*ProveRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ProveRequest) GetVersion() uint64 {
@@ -4559,7 +4639,7 @@ type PortName struct {
 
 func (x *PortName) Reset() {
 	*x = PortName{}
-	mi := &file_cairn_v1_api_proto_msgTypes[54]
+	mi := &file_cairn_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4571,7 +4651,7 @@ func (x *PortName) String() string {
 func (*PortName) ProtoMessage() {}
 
 func (x *PortName) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[54]
+	mi := &file_cairn_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4584,7 +4664,7 @@ func (x *PortName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PortName.ProtoReflect.Descriptor instead.
 func (*PortName) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *PortName) GetSwitch() string {
@@ -4611,7 +4691,7 @@ type KeyRanges struct {
 
 func (x *KeyRanges) Reset() {
 	*x = KeyRanges{}
-	mi := &file_cairn_v1_api_proto_msgTypes[55]
+	mi := &file_cairn_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4623,7 +4703,7 @@ func (x *KeyRanges) String() string {
 func (*KeyRanges) ProtoMessage() {}
 
 func (x *KeyRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[55]
+	mi := &file_cairn_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4636,7 +4716,7 @@ func (x *KeyRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRanges.ProtoReflect.Descriptor instead.
 func (*KeyRanges) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *KeyRanges) GetRanges() []*KeyRange {
@@ -4657,7 +4737,7 @@ type KeyRange struct {
 
 func (x *KeyRange) Reset() {
 	*x = KeyRange{}
-	mi := &file_cairn_v1_api_proto_msgTypes[56]
+	mi := &file_cairn_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4669,7 +4749,7 @@ func (x *KeyRange) String() string {
 func (*KeyRange) ProtoMessage() {}
 
 func (x *KeyRange) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[56]
+	mi := &file_cairn_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4682,7 +4762,7 @@ func (x *KeyRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
 func (*KeyRange) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *KeyRange) GetFrom() []byte {
@@ -4709,7 +4789,7 @@ type ProveResponse struct {
 
 func (x *ProveResponse) Reset() {
 	*x = ProveResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[57]
+	mi := &file_cairn_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4721,7 +4801,7 @@ func (x *ProveResponse) String() string {
 func (*ProveResponse) ProtoMessage() {}
 
 func (x *ProveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[57]
+	mi := &file_cairn_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4734,7 +4814,7 @@ func (x *ProveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveResponse.ProtoReflect.Descriptor instead.
 func (*ProveResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ProveResponse) GetVersion() *VersionProof {
@@ -4767,7 +4847,7 @@ type Exhibit struct {
 
 func (x *Exhibit) Reset() {
 	*x = Exhibit{}
-	mi := &file_cairn_v1_api_proto_msgTypes[58]
+	mi := &file_cairn_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4779,7 +4859,7 @@ func (x *Exhibit) String() string {
 func (*Exhibit) ProtoMessage() {}
 
 func (x *Exhibit) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[58]
+	mi := &file_cairn_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4792,7 +4872,7 @@ func (x *Exhibit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exhibit.ProtoReflect.Descriptor instead.
 func (*Exhibit) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Exhibit) GetFormat() uint32 {
@@ -4856,7 +4936,7 @@ type ReceiptExhibit struct {
 
 func (x *ReceiptExhibit) Reset() {
 	*x = ReceiptExhibit{}
-	mi := &file_cairn_v1_api_proto_msgTypes[59]
+	mi := &file_cairn_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4868,7 +4948,7 @@ func (x *ReceiptExhibit) String() string {
 func (*ReceiptExhibit) ProtoMessage() {}
 
 func (x *ReceiptExhibit) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[59]
+	mi := &file_cairn_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4881,7 +4961,7 @@ func (x *ReceiptExhibit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptExhibit.ProtoReflect.Descriptor instead.
 func (*ReceiptExhibit) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ReceiptExhibit) GetVersion() *VersionProof {
@@ -4914,7 +4994,7 @@ type SubmitChangeRequest struct {
 
 func (x *SubmitChangeRequest) Reset() {
 	*x = SubmitChangeRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[60]
+	mi := &file_cairn_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4926,7 +5006,7 @@ func (x *SubmitChangeRequest) String() string {
 func (*SubmitChangeRequest) ProtoMessage() {}
 
 func (x *SubmitChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[60]
+	mi := &file_cairn_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4939,7 +5019,7 @@ func (x *SubmitChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitChangeRequest.ProtoReflect.Descriptor instead.
 func (*SubmitChangeRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *SubmitChangeRequest) GetChange() []byte {
@@ -4957,7 +5037,7 @@ type SubmitChangeResponse struct {
 
 func (x *SubmitChangeResponse) Reset() {
 	*x = SubmitChangeResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[61]
+	mi := &file_cairn_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4969,7 +5049,7 @@ func (x *SubmitChangeResponse) String() string {
 func (*SubmitChangeResponse) ProtoMessage() {}
 
 func (x *SubmitChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[61]
+	mi := &file_cairn_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4982,7 +5062,7 @@ func (x *SubmitChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitChangeResponse.ProtoReflect.Descriptor instead.
 func (*SubmitChangeResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{61}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 var File_cairn_v1_api_proto protoreflect.FileDescriptor
@@ -5051,10 +5131,16 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x04time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"=\n" +
 	"\rSwitchRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"c\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\xac\x01\n" +
 	"\x0eSwitchResponse\x12#\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x0e.cairn.v1.AsOfR\x04asOf\x12,\n" +
-	"\x06switch\x18\x02 \x01(\v2\x14.cairn.v1.SwitchInfoR\x06switch\"\xaa\x04\n" +
+	"\x06switch\x18\x02 \x01(\v2\x14.cairn.v1.SwitchInfoR\x06switch\x12\x1a\n" +
+	"\bforwards\x18\x03 \x01(\bR\bforwards\x12+\n" +
+	"\x06faults\x18\x04 \x03(\v2\x13.cairn.v1.FaultInfoR\x06faults\"E\n" +
+	"\tFaultInfo\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
+	"\x04port\x18\x02 \x01(\tR\x04port\x12\x10\n" +
+	"\x03why\x18\x03 \x01(\tR\x03why\"\xaa\x04\n" +
 	"\n" +
 	"SwitchInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
@@ -5436,7 +5522,7 @@ func file_cairn_v1_api_proto_rawDescGZIP() []byte {
 	return file_cairn_v1_api_proto_rawDescData
 }
 
-var file_cairn_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
+var file_cairn_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
 var file_cairn_v1_api_proto_goTypes = []any{
 	(*BackedRequest)(nil),         // 0: cairn.v1.BackedRequest
 	(*BackedResponse)(nil),        // 1: cairn.v1.BackedResponse
@@ -5449,184 +5535,186 @@ var file_cairn_v1_api_proto_goTypes = []any{
 	(*OffenceRecord)(nil),         // 8: cairn.v1.OffenceRecord
 	(*SwitchRequest)(nil),         // 9: cairn.v1.SwitchRequest
 	(*SwitchResponse)(nil),        // 10: cairn.v1.SwitchResponse
-	(*SwitchInfo)(nil),            // 11: cairn.v1.SwitchInfo
-	(*LinkRequest)(nil),           // 12: cairn.v1.LinkRequest
-	(*LinkResponse)(nil),          // 13: cairn.v1.LinkResponse
-	(*LinkInfo)(nil),              // 14: cairn.v1.LinkInfo
-	(*ServicesRequest)(nil),       // 15: cairn.v1.ServicesRequest
-	(*ServicesResponse)(nil),      // 16: cairn.v1.ServicesResponse
-	(*ServicesQuestion)(nil),      // 17: cairn.v1.ServicesQuestion
-	(*ServicesInfo)(nil),          // 18: cairn.v1.ServicesInfo
-	(*ServiceInfo)(nil),           // 19: cairn.v1.ServiceInfo
-	(*ApplicationRequest)(nil),    // 20: cairn.v1.ApplicationRequest
-	(*ApplicationResponse)(nil),   // 21: cairn.v1.ApplicationResponse
-	(*ApplicationInfo)(nil),       // 22: cairn.v1.ApplicationInfo
-	(*WriteRequest)(nil),          // 23: cairn.v1.WriteRequest
-	(*SignedWrite)(nil),           // 24: cairn.v1.SignedWrite
-	(*WriteResponse)(nil),         // 25: cairn.v1.WriteResponse
-	(*FlowsRequest)(nil),          // 26: cairn.v1.FlowsRequest
-	(*FlowsResponse)(nil),         // 27: cairn.v1.FlowsResponse
-	(*FlowInfo)(nil),              // 28: cairn.v1.FlowInfo
-	(*AccusationsRequest)(nil),    // 29: cairn.v1.AccusationsRequest
-	(*AccusationsResponse)(nil),   // 30: cairn.v1.AccusationsResponse
-	(*AccusationInfo)(nil),        // 31: cairn.v1.AccusationInfo
-	(*PoliciesRequest)(nil),       // 32: cairn.v1.PoliciesRequest
-	(*PoliciesResponse)(nil),      // 33: cairn.v1.PoliciesResponse
-	(*PolicyInfo)(nil),            // 34: cairn.v1.PolicyInfo
-	(*RouteRequest)(nil),          // 35: cairn.v1.RouteRequest
-	(*Avoid)(nil),                 // 36: cairn.v1.Avoid
-	(*RouteResponse)(nil),         // 37: cairn.v1.RouteResponse
-	(*RouteInfo)(nil),             // 38: cairn.v1.RouteInfo
-	(*NextHopRequest)(nil),        // 39: cairn.v1.NextHopRequest
-	(*NextHopResponse)(nil),       // 40: cairn.v1.NextHopResponse
-	(*HopInfo)(nil),               // 41: cairn.v1.HopInfo
-	(*Step)(nil),                  // 42: cairn.v1.Step
-	(*NextHopTableRequest)(nil),   // 43: cairn.v1.NextHopTableRequest
-	(*NextHopTableResponse)(nil),  // 44: cairn.v1.NextHopTableResponse
-	(*TableEntry)(nil),            // 45: cairn.v1.TableEntry
-	(*HeadRequest)(nil),           // 46: cairn.v1.HeadRequest
-	(*HeadResponse)(nil),          // 47: cairn.v1.HeadResponse
-	(*RouteQuestion)(nil),         // 48: cairn.v1.RouteQuestion
-	(*RouteAnswer)(nil),           // 49: cairn.v1.RouteAnswer
-	(*AskRequest)(nil),            // 50: cairn.v1.AskRequest
-	(*RouteAnswers)(nil),          // 51: cairn.v1.RouteAnswers
-	(*SignedAnswers)(nil),         // 52: cairn.v1.SignedAnswers
-	(*ProveRequest)(nil),          // 53: cairn.v1.ProveRequest
-	(*PortName)(nil),              // 54: cairn.v1.PortName
-	(*KeyRanges)(nil),             // 55: cairn.v1.KeyRanges
-	(*KeyRange)(nil),              // 56: cairn.v1.KeyRange
-	(*ProveResponse)(nil),         // 57: cairn.v1.ProveResponse
-	(*Exhibit)(nil),               // 58: cairn.v1.Exhibit
-	(*ReceiptExhibit)(nil),        // 59: cairn.v1.ReceiptExhibit
-	(*SubmitChangeRequest)(nil),   // 60: cairn.v1.SubmitChangeRequest
-	(*SubmitChangeResponse)(nil),  // 61: cairn.v1.SubmitChangeResponse
-	(*durationpb.Duration)(nil),   // 62: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 63: google.protobuf.Timestamp
-	(*VersionProof)(nil),          // 64: cairn.v1.VersionProof
-	(*ServiceConstraints)(nil),    // 65: cairn.v1.ServiceConstraints
-	(WriteResult)(0),              // 66: cairn.v1.WriteResult
-	(*Certificate)(nil),           // 67: cairn.v1.Certificate
-	(*EpochChange)(nil),           // 68: cairn.v1.EpochChange
-	(*CatchupRequest)(nil),        // 69: cairn.v1.CatchupRequest
-	(*FollowRequest)(nil),         // 70: cairn.v1.FollowRequest
-	(*CatchupReply)(nil),          // 71: cairn.v1.CatchupReply
-	(*CertifiedRun)(nil),          // 72: cairn.v1.CertifiedRun
+	(*FaultInfo)(nil),             // 11: cairn.v1.FaultInfo
+	(*SwitchInfo)(nil),            // 12: cairn.v1.SwitchInfo
+	(*LinkRequest)(nil),           // 13: cairn.v1.LinkRequest
+	(*LinkResponse)(nil),          // 14: cairn.v1.LinkResponse
+	(*LinkInfo)(nil),              // 15: cairn.v1.LinkInfo
+	(*ServicesRequest)(nil),       // 16: cairn.v1.ServicesRequest
+	(*ServicesResponse)(nil),      // 17: cairn.v1.ServicesResponse
+	(*ServicesQuestion)(nil),      // 18: cairn.v1.ServicesQuestion
+	(*ServicesInfo)(nil),          // 19: cairn.v1.ServicesInfo
+	(*ServiceInfo)(nil),           // 20: cairn.v1.ServiceInfo
+	(*ApplicationRequest)(nil),    // 21: cairn.v1.ApplicationRequest
+	(*ApplicationResponse)(nil),   // 22: cairn.v1.ApplicationResponse
+	(*ApplicationInfo)(nil),       // 23: cairn.v1.ApplicationInfo
+	(*WriteRequest)(nil),          // 24: cairn.v1.WriteRequest
+	(*SignedWrite)(nil),           // 25: cairn.v1.SignedWrite
+	(*WriteResponse)(nil),         // 26: cairn.v1.WriteResponse
+	(*FlowsRequest)(nil),          // 27: cairn.v1.FlowsRequest
+	(*FlowsResponse)(nil),         // 28: cairn.v1.FlowsResponse
+	(*FlowInfo)(nil),              // 29: cairn.v1.FlowInfo
+	(*AccusationsRequest)(nil),    // 30: cairn.v1.AccusationsRequest
+	(*AccusationsResponse)(nil),   // 31: cairn.v1.AccusationsResponse
+	(*AccusationInfo)(nil),        // 32: cairn.v1.AccusationInfo
+	(*PoliciesRequest)(nil),       // 33: cairn.v1.PoliciesRequest
+	(*PoliciesResponse)(nil),      // 34: cairn.v1.PoliciesResponse
+	(*PolicyInfo)(nil),            // 35: cairn.v1.PolicyInfo
+	(*RouteRequest)(nil),          // 36: cairn.v1.RouteRequest
+	(*Avoid)(nil),                 // 37: cairn.v1.Avoid
+	(*RouteResponse)(nil),         // 38: cairn.v1.RouteResponse
+	(*RouteInfo)(nil),             // 39: cairn.v1.RouteInfo
+	(*NextHopRequest)(nil),        // 40: cairn.v1.NextHopRequest
+	(*NextHopResponse)(nil),       // 41: cairn.v1.NextHopResponse
+	(*HopInfo)(nil),               // 42: cairn.v1.HopInfo
+	(*Step)(nil),                  // 43: cairn.v1.Step
+	(*NextHopTableRequest)(nil),   // 44: cairn.v1.NextHopTableRequest
+	(*NextHopTableResponse)(nil),  // 45: cairn.v1.NextHopTableResponse
+	(*TableEntry)(nil),            // 46: cairn.v1.TableEntry
+	(*HeadRequest)(nil),           // 47: cairn.v1.HeadRequest
+	(*HeadResponse)(nil),          // 48: cairn.v1.HeadResponse
+	(*RouteQuestion)(nil),         // 49: cairn.v1.RouteQuestion
+	(*RouteAnswer)(nil),           // 50: cairn.v1.RouteAnswer
+	(*AskRequest)(nil),            // 51: cairn.v1.AskRequest
+	(*RouteAnswers)(nil),          // 52: cairn.v1.RouteAnswers
+	(*SignedAnswers)(nil),         // 53: cairn.v1.SignedAnswers
+	(*ProveRequest)(nil),          // 54: cairn.v1.ProveRequest
+	(*PortName)(nil),              // 55: cairn.v1.PortName
+	(*KeyRanges)(nil),             // 56: cairn.v1.KeyRanges
+	(*KeyRange)(nil),              // 57: cairn.v1.KeyRange
+	(*ProveResponse)(nil),         // 58: cairn.v1.ProveResponse
+	(*Exhibit)(nil),               // 59: cairn.v1.Exhibit
+	(*ReceiptExhibit)(nil),        // 60: cairn.v1.ReceiptExhibit
+	(*SubmitChangeRequest)(nil),   // 61: cairn.v1.SubmitChangeRequest
+	(*SubmitChangeResponse)(nil),  // 62: cairn.v1.SubmitChangeResponse
+	(*durationpb.Duration)(nil),   // 63: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 64: google.protobuf.Timestamp
+	(*VersionProof)(nil),          // 65: cairn.v1.VersionProof
+	(*ServiceConstraints)(nil),    // 66: cairn.v1.ServiceConstraints
+	(WriteResult)(0),              // 67: cairn.v1.WriteResult
+	(*Certificate)(nil),           // 68: cairn.v1.Certificate
+	(*EpochChange)(nil),           // 69: cairn.v1.EpochChange
+	(*CatchupRequest)(nil),        // 70: cairn.v1.CatchupRequest
+	(*FollowRequest)(nil),         // 71: cairn.v1.FollowRequest
+	(*CatchupReply)(nil),          // 72: cairn.v1.CatchupReply
+	(*CertifiedRun)(nil),          // 73: cairn.v1.CertifiedRun
 }
 var file_cairn_v1_api_proto_depIdxs = []int32{
-	62, // 0: cairn.v1.AsOf.age:type_name -> google.protobuf.Duration
-	63, // 1: cairn.v1.AsOf.time:type_name -> google.protobuf.Timestamp
-	62, // 2: cairn.v1.ServerStatus.age:type_name -> google.protobuf.Duration
-	64, // 3: cairn.v1.ServerStatus.proof:type_name -> cairn.v1.VersionProof
-	62, // 4: cairn.v1.ServerStatus.deadline:type_name -> google.protobuf.Duration
+	63, // 0: cairn.v1.AsOf.age:type_name -> google.protobuf.Duration
+	64, // 1: cairn.v1.AsOf.time:type_name -> google.protobuf.Timestamp
+	63, // 2: cairn.v1.ServerStatus.age:type_name -> google.protobuf.Duration
+	65, // 3: cairn.v1.ServerStatus.proof:type_name -> cairn.v1.VersionProof
+	63, // 4: cairn.v1.ServerStatus.deadline:type_name -> google.protobuf.Duration
 	7,  // 5: cairn.v1.ServerStatus.peers:type_name -> cairn.v1.PeerStatus
 	8,  // 6: cairn.v1.ServerStatus.offences:type_name -> cairn.v1.OffenceRecord
 	6,  // 7: cairn.v1.ServerStatus.commit_latency:type_name -> cairn.v1.LatencyBucket
 	5,  // 8: cairn.v1.ServerStatus.followers:type_name -> cairn.v1.FollowerStatus
-	62, // 9: cairn.v1.PeerStatus.silent_for:type_name -> google.protobuf.Duration
-	62, // 10: cairn.v1.PeerStatus.round_trip:type_name -> google.protobuf.Duration
-	63, // 11: cairn.v1.OffenceRecord.time:type_name -> google.protobuf.Timestamp
+	63, // 9: cairn.v1.PeerStatus.silent_for:type_name -> google.protobuf.Duration
+	63, // 10: cairn.v1.PeerStatus.round_trip:type_name -> google.protobuf.Duration
+	64, // 11: cairn.v1.OffenceRecord.time:type_name -> google.protobuf.Timestamp
 	2,  // 12: cairn.v1.SwitchResponse.as_of:type_name -> cairn.v1.AsOf
-	11, // 13: cairn.v1.SwitchResponse.switch:type_name -> cairn.v1.SwitchInfo
-	63, // 14: cairn.v1.SwitchInfo.last_report:type_name -> google.protobuf.Timestamp
-	14, // 15: cairn.v1.SwitchInfo.links:type_name -> cairn.v1.LinkInfo
-	2,  // 16: cairn.v1.LinkResponse.as_of:type_name -> cairn.v1.AsOf
-	14, // 17: cairn.v1.LinkResponse.link:type_name -> cairn.v1.LinkInfo
-	63, // 18: cairn.v1.LinkInfo.down_since:type_name -> google.protobuf.Timestamp
-	63, // 19: cairn.v1.LinkInfo.unsteady_until:type_name -> google.protobuf.Timestamp
-	2,  // 20: cairn.v1.ServicesResponse.as_of:type_name -> cairn.v1.AsOf
-	18, // 21: cairn.v1.ServicesResponse.status:type_name -> cairn.v1.ServicesInfo
-	19, // 22: cairn.v1.ServicesInfo.listed:type_name -> cairn.v1.ServiceInfo
-	65, // 23: cairn.v1.ServiceInfo.constraints:type_name -> cairn.v1.ServiceConstraints
-	2,  // 24: cairn.v1.ApplicationResponse.as_of:type_name -> cairn.v1.AsOf
-	22, // 25: cairn.v1.ApplicationResponse.application:type_name -> cairn.v1.ApplicationInfo
-	24, // 26: cairn.v1.WriteRequest.following:type_name -> cairn.v1.SignedWrite
-	66, // 27: cairn.v1.WriteResponse.result:type_name -> cairn.v1.WriteResult
-	57, // 28: cairn.v1.WriteResponse.receipt:type_name -> cairn.v1.ProveResponse
-	2,  // 29: cairn.v1.FlowsResponse.as_of:type_name -> cairn.v1.AsOf
-	28, // 30: cairn.v1.FlowsResponse.flows:type_name -> cairn.v1.FlowInfo
-	2,  // 31: cairn.v1.AccusationsResponse.as_of:type_name -> cairn.v1.AsOf
-	31, // 32: cairn.v1.AccusationsResponse.accusations:type_name -> cairn.v1.AccusationInfo
-	63, // 33: cairn.v1.AccusationInfo.time:type_name -> google.protobuf.Timestamp
-	2,  // 34: cairn.v1.PoliciesResponse.as_of:type_name -> cairn.v1.AsOf
-	34, // 35: cairn.v1.PoliciesResponse.policies:type_name -> cairn.v1.PolicyInfo
-	36, // 36: cairn.v1.RouteRequest.avoid:type_name -> cairn.v1.Avoid
-	54, // 37: cairn.v1.Avoid.links:type_name -> cairn.v1.PortName
-	2,  // 38: cairn.v1.RouteResponse.as_of:type_name -> cairn.v1.AsOf
-	38, // 39: cairn.v1.RouteResponse.route:type_name -> cairn.v1.RouteInfo
-	36, // 40: cairn.v1.NextHopRequest.avoid:type_name -> cairn.v1.Avoid
-	2,  // 41: cairn.v1.NextHopResponse.as_of:type_name -> cairn.v1.AsOf
-	41, // 42: cairn.v1.NextHopResponse.hop:type_name -> cairn.v1.HopInfo
-	42, // 43: cairn.v1.HopInfo.equal_cost:type_name -> cairn.v1.Step
-	36, // 44: cairn.v1.NextHopTableRequest.avoid:type_name -> cairn.v1.Avoid
-	2,  // 45: cairn.v1.NextHopTableResponse.as_of:type_name -> cairn.v1.AsOf
-	45, // 46: cairn.v1.NextHopTableResponse.entries:type_name -> cairn.v1.TableEntry
-	41, // 47: cairn.v1.TableEntry.hop:type_name -> cairn.v1.HopInfo
-	42, // 48: cairn.v1.TableEntry.transit:type_name -> cairn.v1.Step
-	67, // 49: cairn.v1.HeadRequest.newest:type_name -> cairn.v1.Certificate
-	62, // 50: cairn.v1.HeadResponse.age:type_name -> google.protobuf.Duration
-	68, // 51: cairn.v1.HeadResponse.changes:type_name -> cairn.v1.EpochChange
-	62, // 52: cairn.v1.HeadResponse.fresh_for:type_name -> google.protobuf.Duration
-	67, // 53: cairn.v1.HeadResponse.certificate:type_name -> cairn.v1.Certificate
-	36, // 54: cairn.v1.RouteQuestion.avoid:type_name -> cairn.v1.Avoid
-	48, // 55: cairn.v1.RouteAnswer.question:type_name -> cairn.v1.RouteQuestion
-	38, // 56: cairn.v1.RouteAnswer.route:type_name -> cairn.v1.RouteInfo
-	41, // 57: cairn.v1.RouteAnswer.hop:type_name -> cairn.v1.HopInfo
-	54, // 58: cairn.v1.RouteAnswer.unknown_link:type_name -> cairn.v1.PortName
-	45, // 59: cairn.v1.RouteAnswer.table:type_name -> cairn.v1.TableEntry
-	48, // 60: cairn.v1.AskRequest.questions:type_name -> cairn.v1.RouteQuestion
-	17, // 61: cairn.v1.AskRequest.services:type_name -> cairn.v1.ServicesQuestion
-	49, // 62: cairn.v1.RouteAnswers.answers:type_name -> cairn.v1.RouteAnswer
-	17, // 63: cairn.v1.RouteAnswers.services_question:type_name -> cairn.v1.ServicesQuestion
-	18, // 64: cairn.v1.RouteAnswers.services:type_name -> cairn.v1.ServicesInfo
-	54, // 65: cairn.v1.ProveRequest.link:type_name -> cairn.v1.PortName
-	55, // 66: cairn.v1.ProveRequest.scan:type_name -> cairn.v1.KeyRanges
-	56, // 67: cairn.v1.KeyRanges.ranges:type_name -> cairn.v1.KeyRange
-	64, // 68: cairn.v1.ProveResponse.version:type_name -> cairn.v1.VersionProof
-	59, // 69: cairn.v1.Exhibit.receipt:type_name -> cairn.v1.ReceiptExhibit
-	64, // 70: cairn.v1.ReceiptExhibit.version:type_name -> cairn.v1.VersionProof
-	3,  // 71: cairn.v1.ViewService.Status:input_type -> cairn.v1.StatusRequest
-	9,  // 72: cairn.v1.ViewService.Switch:input_type -> cairn.v1.SwitchRequest
-	12, // 73: cairn.v1.ViewService.Link:input_type -> cairn.v1.LinkRequest
-	26, // 74: cairn.v1.ViewService.Flows:input_type -> cairn.v1.FlowsRequest
-	29, // 75: cairn.v1.ViewService.Accusations:input_type -> cairn.v1.AccusationsRequest
-	32, // 76: cairn.v1.ViewService.Policies:input_type -> cairn.v1.PoliciesRequest
-	35, // 77: cairn.v1.ViewService.Route:input_type -> cairn.v1.RouteRequest
-	39, // 78: cairn.v1.ViewService.NextHop:input_type -> cairn.v1.NextHopRequest
-	43, // 79: cairn.v1.ViewService.NextHopTable:input_type -> cairn.v1.NextHopTableRequest
-	15, // 80: cairn.v1.ViewService.Services:input_type -> cairn.v1.ServicesRequest
-	20, // 81: cairn.v1.ViewService.Application:input_type -> cairn.v1.ApplicationRequest
-	23, // 82: cairn.v1.ViewService.Write:input_type -> cairn.v1.WriteRequest
-	46, // 83: cairn.v1.ViewService.Head:input_type -> cairn.v1.HeadRequest
-	50, // 84: cairn.v1.ViewService.Ask:input_type -> cairn.v1.AskRequest
-	53, // 85: cairn.v1.ViewService.Prove:input_type -> cairn.v1.ProveRequest
-	60, // 86: cairn.v1.ViewService.SubmitChange:input_type -> cairn.v1.SubmitChangeRequest
-	69, // 87: cairn.v1.ViewService.Catchup:input_type -> cairn.v1.CatchupRequest
-	70, // 88: cairn.v1.ViewService.Follow:input_type -> cairn.v1.FollowRequest
-	0,  // 89: cairn.v1.ViewService.Backed:input_type -> cairn.v1.BackedRequest
-	4,  // 90: cairn.v1.ViewService.Status:output_type -> cairn.v1.ServerStatus
-	10, // 91: cairn.v1.ViewService.Switch:output_type -> cairn.v1.SwitchResponse
-	13, // 92: cairn.v1.ViewService.Link:output_type -> cairn.v1.LinkResponse
-	27, // 93: cairn.v1.ViewService.Flows:output_type -> cairn.v1.FlowsResponse
-	30, // 94: cairn.v1.ViewService.Accusations:output_type -> cairn.v1.AccusationsResponse
-	33, // 95: cairn.v1.ViewService.Policies:output_type -> cairn.v1.PoliciesResponse
-	37, // 96: cairn.v1.ViewService.Route:output_type -> cairn.v1.RouteResponse
-	40, // 97: cairn.v1.ViewService.NextHop:output_type -> cairn.v1.NextHopResponse
-	44, // 98: cairn.v1.ViewService.NextHopTable:output_type -> cairn.v1.NextHopTableResponse
-	16, // 99: cairn.v1.ViewService.Services:output_type -> cairn.v1.ServicesResponse
-	21, // 100: cairn.v1.ViewService.Application:output_type -> cairn.v1.ApplicationResponse
-	25, // 101: cairn.v1.ViewService.Write:output_type -> cairn.v1.WriteResponse
-	47, // 102: cairn.v1.ViewService.Head:output_type -> cairn.v1.HeadResponse
-	52, // 103: cairn.v1.ViewService.Ask:output_type -> cairn.v1.SignedAnswers
-	57, // 104: cairn.v1.ViewService.Prove:output_type -> cairn.v1.ProveResponse
-	61, // 105: cairn.v1.ViewService.SubmitChange:output_type -> cairn.v1.SubmitChangeResponse
-	71, // 106: cairn.v1.ViewService.Catchup:output_type -> cairn.v1.CatchupReply
-	72, // 107: cairn.v1.ViewService.Follow:output_type -> cairn.v1.CertifiedRun
-	1,  // 108: cairn.v1.ViewService.Backed:output_type -> cairn.v1.BackedResponse
-	90, // [90:109] is the sub-list for method output_type
-	71, // [71:90] is the sub-list for method input_type
-	71, // [71:71] is the sub-list for extension type_name
-	71, // [71:71] is the sub-list for extension extendee
-	0,  // [0:71] is the sub-list for field type_name
+	12, // 13: cairn.v1.SwitchResponse.switch:type_name -> cairn.v1.SwitchInfo
+	11, // 14: cairn.v1.SwitchResponse.faults:type_name -> cairn.v1.FaultInfo
+	64, // 15: cairn.v1.SwitchInfo.last_report:type_name -> google.protobuf.Timestamp
+	15, // 16: cairn.v1.SwitchInfo.links:type_name -> cairn.v1.LinkInfo
+	2,  // 17: cairn.v1.LinkResponse.as_of:type_name -> cairn.v1.AsOf
+	15, // 18: cairn.v1.LinkResponse.link:type_name -> cairn.v1.LinkInfo
+	64, // 19: cairn.v1.LinkInfo.down_since:type_name -> google.protobuf.Timestamp
+	64, // 20: cairn.v1.LinkInfo.unsteady_until:type_name -> google.protobuf.Timestamp
+	2,  // 21: cairn.v1.ServicesResponse.as_of:type_name -> cairn.v1.AsOf
+	19, // 22: cairn.v1.ServicesResponse.status:type_name -> cairn.v1.ServicesInfo
+	20, // 23: cairn.v1.ServicesInfo.listed:type_name -> cairn.v1.ServiceInfo
+	66, // 24: cairn.v1.ServiceInfo.constraints:type_name -> cairn.v1.ServiceConstraints
+	2,  // 25: cairn.v1.ApplicationResponse.as_of:type_name -> cairn.v1.AsOf
+	23, // 26: cairn.v1.ApplicationResponse.application:type_name -> cairn.v1.ApplicationInfo
+	25, // 27: cairn.v1.WriteRequest.following:type_name -> cairn.v1.SignedWrite
+	67, // 28: cairn.v1.WriteResponse.result:type_name -> cairn.v1.WriteResult
+	58, // 29: cairn.v1.WriteResponse.receipt:type_name -> cairn.v1.ProveResponse
+	2,  // 30: cairn.v1.FlowsResponse.as_of:type_name -> cairn.v1.AsOf
+	29, // 31: cairn.v1.FlowsResponse.flows:type_name -> cairn.v1.FlowInfo
+	2,  // 32: cairn.v1.AccusationsResponse.as_of:type_name -> cairn.v1.AsOf
+	32, // 33: cairn.v1.AccusationsResponse.accusations:type_name -> cairn.v1.AccusationInfo
+	64, // 34: cairn.v1.AccusationInfo.time:type_name -> google.protobuf.Timestamp
+	2,  // 35: cairn.v1.PoliciesResponse.as_of:type_name -> cairn.v1.AsOf
+	35, // 36: cairn.v1.PoliciesResponse.policies:type_name -> cairn.v1.PolicyInfo
+	37, // 37: cairn.v1.RouteRequest.avoid:type_name -> cairn.v1.Avoid
+	55, // 38: cairn.v1.Avoid.links:type_name -> cairn.v1.PortName
+	2,  // 39: cairn.v1.RouteResponse.as_of:type_name -> cairn.v1.AsOf
+	39, // 40: cairn.v1.RouteResponse.route:type_name -> cairn.v1.RouteInfo
+	37, // 41: cairn.v1.NextHopRequest.avoid:type_name -> cairn.v1.Avoid
+	2,  // 42: cairn.v1.NextHopResponse.as_of:type_name -> cairn.v1.AsOf
+	42, // 43: cairn.v1.NextHopResponse.hop:type_name -> cairn.v1.HopInfo
+	43, // 44: cairn.v1.HopInfo.equal_cost:type_name -> cairn.v1.Step
+	37, // 45: cairn.v1.NextHopTableRequest.avoid:type_name -> cairn.v1.Avoid
+	2,  // 46: cairn.v1.NextHopTableResponse.as_of:type_name -> cairn.v1.AsOf
+	46, // 47: cairn.v1.NextHopTableResponse.entries:type_name -> cairn.v1.TableEntry
+	42, // 48: cairn.v1.TableEntry.hop:type_name -> cairn.v1.HopInfo
+	43, // 49: cairn.v1.TableEntry.transit:type_name -> cairn.v1.Step
+	68, // 50: cairn.v1.HeadRequest.newest:type_name -> cairn.v1.Certificate
+	63, // 51: cairn.v1.HeadResponse.age:type_name -> google.protobuf.Duration
+	69, // 52: cairn.v1.HeadResponse.changes:type_name -> cairn.v1.EpochChange
+	63, // 53: cairn.v1.HeadResponse.fresh_for:type_name -> google.protobuf.Duration
+	68, // 54: cairn.v1.HeadResponse.certificate:type_name -> cairn.v1.Certificate
+	37, // 55: cairn.v1.RouteQuestion.avoid:type_name -> cairn.v1.Avoid
+	49, // 56: cairn.v1.RouteAnswer.question:type_name -> cairn.v1.RouteQuestion
+	39, // 57: cairn.v1.RouteAnswer.route:type_name -> cairn.v1.RouteInfo
+	42, // 58: cairn.v1.RouteAnswer.hop:type_name -> cairn.v1.HopInfo
+	55, // 59: cairn.v1.RouteAnswer.unknown_link:type_name -> cairn.v1.PortName
+	46, // 60: cairn.v1.RouteAnswer.table:type_name -> cairn.v1.TableEntry
+	49, // 61: cairn.v1.AskRequest.questions:type_name -> cairn.v1.RouteQuestion
+	18, // 62: cairn.v1.AskRequest.services:type_name -> cairn.v1.ServicesQuestion
+	50, // 63: cairn.v1.RouteAnswers.answers:type_name -> cairn.v1.RouteAnswer
+	18, // 64: cairn.v1.RouteAnswers.services_question:type_name -> cairn.v1.ServicesQuestion
+	19, // 65: cairn.v1.RouteAnswers.services:type_name -> cairn.v1.ServicesInfo
+	55, // 66: cairn.v1.ProveRequest.link:type_name -> cairn.v1.PortName
+	56, // 67: cairn.v1.ProveRequest.scan:type_name -> cairn.v1.KeyRanges
+	57, // 68: cairn.v1.KeyRanges.ranges:type_name -> cairn.v1.KeyRange
+	65, // 69: cairn.v1.ProveResponse.version:type_name -> cairn.v1.VersionProof
+	60, // 70: cairn.v1.Exhibit.receipt:type_name -> cairn.v1.ReceiptExhibit
+	65, // 71: cairn.v1.ReceiptExhibit.version:type_name -> cairn.v1.VersionProof
+	3,  // 72: cairn.v1.ViewService.Status:input_type -> cairn.v1.StatusRequest
+	9,  // 73: cairn.v1.ViewService.Switch:input_type -> cairn.v1.SwitchRequest
+	13, // 74: cairn.v1.ViewService.Link:input_type -> cairn.v1.LinkRequest
+	27, // 75: cairn.v1.ViewService.Flows:input_type -> cairn.v1.FlowsRequest
+	30, // 76: cairn.v1.ViewService.Accusations:input_type -> cairn.v1.AccusationsRequest
+	33, // 77: cairn.v1.ViewService.Policies:input_type -> cairn.v1.PoliciesRequest
+	36, // 78: cairn.v1.ViewService.Route:input_type -> cairn.v1.RouteRequest
+	40, // 79: cairn.v1.ViewService.NextHop:input_type -> cairn.v1.NextHopRequest
+	44, // 80: cairn.v1.ViewService.NextHopTable:input_type -> cairn.v1.NextHopTableRequest
+	16, // 81: cairn.v1.ViewService.Services:input_type -> cairn.v1.ServicesRequest
+	21, // 82: cairn.v1.ViewService.Application:input_type -> cairn.v1.ApplicationRequest
+	24, // 83: cairn.v1.ViewService.Write:input_type -> cairn.v1.WriteRequest
+	47, // 84: cairn.v1.ViewService.Head:input_type -> cairn.v1.HeadRequest
+	51, // 85: cairn.v1.ViewService.Ask:input_type -> cairn.v1.AskRequest
+	54, // 86: cairn.v1.ViewService.Prove:input_type -> cairn.v1.ProveRequest
+	61, // 87: cairn.v1.ViewService.SubmitChange:input_type -> cairn.v1.SubmitChangeRequest
+	70, // 88: cairn.v1.ViewService.Catchup:input_type -> cairn.v1.CatchupRequest
+	71, // 89: cairn.v1.ViewService.Follow:input_type -> cairn.v1.FollowRequest
+	0,  // 90: cairn.v1.ViewService.Backed:input_type -> cairn.v1.BackedRequest
+	4,  // 91: cairn.v1.ViewService.Status:output_type -> cairn.v1.ServerStatus
+	10, // 92: cairn.v1.ViewService.Switch:output_type -> cairn.v1.SwitchResponse
+	14, // 93: cairn.v1.ViewService.Link:output_type -> cairn.v1.LinkResponse
+	28, // 94: cairn.v1.ViewService.Flows:output_type -> cairn.v1.FlowsResponse
+	31, // 95: cairn.v1.ViewService.Accusations:output_type -> cairn.v1.AccusationsResponse
+	34, // 96: cairn.v1.ViewService.Policies:output_type -> cairn.v1.PoliciesResponse
+	38, // 97: cairn.v1.ViewService.Route:output_type -> cairn.v1.RouteResponse
+	41, // 98: cairn.v1.ViewService.NextHop:output_type -> cairn.v1.NextHopResponse
+	45, // 99: cairn.v1.ViewService.NextHopTable:output_type -> cairn.v1.NextHopTableResponse
+	17, // 100: cairn.v1.ViewService.Services:output_type -> cairn.v1.ServicesResponse
+	22, // 101: cairn.v1.ViewService.Application:output_type -> cairn.v1.ApplicationResponse
+	26, // 102: cairn.v1.ViewService.Write:output_type -> cairn.v1.WriteResponse
+	48, // 103: cairn.v1.ViewService.Head:output_type -> cairn.v1.HeadResponse
+	53, // 104: cairn.v1.ViewService.Ask:output_type -> cairn.v1.SignedAnswers
+	58, // 105: cairn.v1.ViewService.Prove:output_type -> cairn.v1.ProveResponse
+	62, // 106: cairn.v1.ViewService.SubmitChange:output_type -> cairn.v1.SubmitChangeResponse
+	72, // 107: cairn.v1.ViewService.Catchup:output_type -> cairn.v1.CatchupReply
+	73, // 108: cairn.v1.ViewService.Follow:output_type -> cairn.v1.CertifiedRun
+	1,  // 109: cairn.v1.ViewService.Backed:output_type -> cairn.v1.BackedResponse
+	91, // [91:110] is the sub-list for method output_type
+	72, // [72:91] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_api_proto_init() }
@@ -5637,10 +5725,10 @@ func file_cairn_v1_api_proto_init() {
 	file_cairn_v1_application_proto_init()
 	file_cairn_v1_catchup_proto_init()
 	file_cairn_v1_cert_proto_init()
-	file_cairn_v1_api_proto_msgTypes[11].OneofWrappers = []any{}
-	file_cairn_v1_api_proto_msgTypes[38].OneofWrappers = []any{}
-	file_cairn_v1_api_proto_msgTypes[49].OneofWrappers = []any{}
-	file_cairn_v1_api_proto_msgTypes[53].OneofWrappers = []any{
+	file_cairn_v1_api_proto_msgTypes[12].OneofWrappers = []any{}
+	file_cairn_v1_api_proto_msgTypes[39].OneofWrappers = []any{}
+	file_cairn_v1_api_proto_msgTypes[50].OneofWrappers = []any{}
+	file_cairn_v1_api_proto_msgTypes[54].OneofWrappers = []any{
 		(*ProveRequest_Switch)(nil),
 		(*ProveRequest_Link)(nil),
 		(*ProveRequest_Named)(nil),
@@ -5649,7 +5737,7 @@ func file_cairn_v1_api_proto_init() {
 		(*ProveRequest_Scan)(nil),
 		(*ProveRequest_Application)(nil),
 	}
-	file_cairn_v1_api_proto_msgTypes[58].OneofWrappers = []any{
+	file_cairn_v1_api_proto_msgTypes[59].OneofWrappers = []any{
 		(*Exhibit_Accusation)(nil),
 		(*Exhibit_Receipt)(nil),
 	}
@@ -5659,7 +5747,7 @@ func file_cairn_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_api_proto_rawDesc), len(file_cairn_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   62,
+			NumMessages:   63,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -60,6 +60,12 @@ For one file, a PATH of - is standard output.`,
 			return nil, err
 		}
 		c.options = append(c.options, client.At(asOf.Version))
+		var services []*client.ServiceStatus
+		if format == "csv" { // They come first, as their status is cheapest while the version is new.
+			if services, err = allServices(c); err != nil {
+				return nil, err
+			}
+		}
 		network, _, err := c.Network(c.ctx, c.options...)
 		if err != nil {
 			return nil, err
@@ -67,7 +73,7 @@ For one file, a PATH of - is standard output.`,
 		r := writtenReport{tagOf(asOf), fmt.Sprintf("%d switches, %d links and %d policies", len(network.Switches), len(network.Links), len(network.Policies)), path}
 		switch {
 		case format == "csv":
-			err = writeCSV(c, path, network)
+			err = writeCSV(c, path, network, services)
 		case path == "-":
 			return nil, cmp.Or(fileFormats[format](c.out, network, asOf), show(c.progress, r, false))
 		default:
@@ -128,16 +134,12 @@ func degrees(value *float64) string {
 	return netfile.FormatFloat(*value)
 }
 
-// writeCSV begins with the paths and the flows, as only they can fail to be read.
-func writeCSV(c call, dir string, network client.Network) error {
-	services, err := allServices(c)
-	if err != nil {
-		return err
-	}
+// writeCSV writes the flows first, as only they can fail to be read.
+func writeCSV(c call, dir string, network client.Network, services []*client.ServiceStatus) error {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
-	err = replace.File(filepath.Join(dir, netfile.FlowsFile), func(flows io.Writer) error {
+	err := replace.File(filepath.Join(dir, netfile.FlowsFile), func(flows io.Writer) error {
 		return replace.File(filepath.Join(dir, entriesFile), func(entries io.Writer) error { return writeFlows(c, flows, entries, network) })
 	})
 	if err != nil {

@@ -42,8 +42,19 @@ func plain[T any, R proto.Message](ctx context.Context, s *service, version uint
 }
 
 func (s *service) Switch(ctx context.Context, req *pb.SwitchRequest) (*pb.SwitchResponse, error) {
-	return plain(ctx, s, req.Version, lookup.WithDucts(lookup.Switch(req.Name)), func(asOf *pb.AsOf, sw *pb.SwitchInfo) *pb.SwitchResponse {
-		return &pb.SwitchResponse{AsOf: asOf, Switch: sw}
+	response := new(pb.SwitchResponse)
+	withConditions := func(now int64) fact.Query[lookup.Result[*pb.SwitchInfo]] {
+		return func(r *fact.Reader) lookup.Result[*pb.SwitchInfo] {
+			found := lookup.WithDucts(lookup.Switch(req.Name))(now)(r)
+			if found.Err == nil {
+				response.Forwards, response.Faults = lookup.Conditions(fact.Scan([]merkle.Range{lookup.ConditionRange(ident.Switch(found.Value.Id))})(r).Entries)
+			}
+			return found
+		}
+	}
+	return plain(ctx, s, req.Version, withConditions, func(asOf *pb.AsOf, sw *pb.SwitchInfo) *pb.SwitchResponse {
+		response.AsOf, response.Switch = asOf, sw
+		return response
 	})
 }
 

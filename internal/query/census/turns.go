@@ -36,10 +36,10 @@ const (
 )
 
 func (t *turn) judge(f *fabric.Fabric) (s shift) {
-	was := *t
-	t.Outcome, t.witnesses, t.cost = f.Outcome(t.Crossing), f.Witnesses(t.witnesses[:0], t.Crossing), f.Cost(t.Crossing.Switch, t.Hop)
-	t.own = len(f.Links(t.Crossing.Switch, t.Hop))
-	if t.peer, _, _ = f.Hop(t.Crossing.Switch, t.Hop); t.peer != was.peer || t.own != was.own {
+	was, at := *t, t.Crossing
+	t.Outcome, t.witnesses, t.cost = f.Outcome(at), f.Witnesses(t.witnesses[:0], at), f.Cost(at.Switch, at.Hop)
+	t.own = len(f.Links(at.Switch, at.Hop))
+	if t.peer, _, _ = f.Hop(at.Switch, at.Hop); t.peer != was.peer || t.own != was.own {
 		s |= rewired
 	}
 	if t.cost != was.cost {

@@ -11,6 +11,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/internal/state/view"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // ConditionRange returns the keys of a switch's conditions.
@@ -18,8 +19,21 @@ func ConditionRange(sw ident.Switch) merkle.Range {
 	return merkle.Prefix(fact.AppendEntryKey(nil, sw, []byte{byte(segment.KindCondition)}))
 }
 
-// DecodeCondition reads a record from a ConditionRange. A malformed one counts for nothing, and is not ok.
-func DecodeCondition(e merkle.Entry) (_ ident.Switch, _ segment.Condition, ok bool) {
+// Conditions describes the records of a ConditionRange.
+func Conditions(records []merkle.Entry) (forwards bool, faults []*pb.FaultInfo) {
+	for _, e := range records {
+		if _, c, ok := decodeCondition(e); ok && c.Kind != segment.Forwards {
+			kind, why := DescribeCondition(c)
+			faults = append(faults, &pb.FaultInfo{Kind: kind, Port: c.Port, Why: why})
+		} else if ok && c.Port == "" {
+			forwards = true
+		}
+	}
+	return forwards, faults
+}
+
+// decodeCondition reads a record from a ConditionRange. A malformed one counts for nothing, and is not ok.
+func decodeCondition(e merkle.Entry) (_ ident.Switch, _ segment.Condition, ok bool) {
 	sw, _, _ := fact.Owner(e.Key)
 	key, _ := fact.EntryKey(e.Key)
 	value, _, _ := fact.DecodeEntry(e.Value) // It is proved to be the view's.
@@ -75,7 +89,7 @@ func (w *Waypoints) Offer(id ident.Switch, sw *plan.Switch) {
 // Unfiltered names those that have lost a filter, and so drop what is sent through them, given the records in Ranges.
 func (w *Waypoints) Unfiltered(records []merkle.Entry) (names []string) {
 	for _, e := range records {
-		if sw, c, _ := DecodeCondition(e); c == (segment.Condition{Kind: segment.FilterLost}) {
+		if sw, c, _ := decodeCondition(e); c == (segment.Condition{Kind: segment.FilterLost}) {
 			names = append(names, w.names[sw])
 		}
 	}

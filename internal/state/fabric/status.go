@@ -97,7 +97,9 @@ func (f *Fabric) Course(s *plan.Service) (course Course, crossings []Crossing) {
 		stop, before := Stop{Stop: at}, len(crossings)
 		if r := c.Rules[i]; r == nil {
 			stop.Fault = MissingRule
-		} else if r.Send != nil {
+		} else if r.Deliver != nil {
+			course.InForce = course.InForce && r.Deliver.MAC == s.ToMAC
+		} else {
 			more, end, ok := f.AppendCrossings(crossings, at.Switch, r.Send.Class, r.Send.Hops)
 			if crossings, stop.Crossings = more, uint8(len(more)-before); !ok || end != c.Stops[i+1].Switch {
 				stop.Fault = Rewired

@@ -165,7 +165,7 @@ export class Inspector {
     const renewSwitch = async () => {
       const found = askable(wanted.switch) && await call("Switch", { name }).catch(() => false);
       if (!current()) return;
-      if (found) this.#switch(found.switch);
+      if (found) this.#switch(found.switch, found.faults ?? []);
       date("switch", found);
     };
     await Promise.all([renewRoute(), renewSwitch()]);
@@ -218,8 +218,8 @@ export class Inspector {
     for (const part of ["troubles", "links", "reasons"]) show(`switch-${part}`);
   }
 
-  /** Its links are one line each, in the order of their ports, so that none moves when another fails. @param {SwitchInfo} info */
-  #switch(info) {
+  /** Its links are one line each, in the order of their ports, so that none moves when another fails. @param {SwitchInfo} info @param {FaultInfo[]} faults */
+  #switch(info, faults) {
     const { name, role, region, flowCount = 0, links = [], silent, contested, revoked, drained, flowsFull, restored } = info, dead = isDead(info), id = this.map.ids.get(name);
     const drainedPorts = this.state?.links.drainedDown.flatMap((l) => l.a === id ? [l.aPort] : l.b === id ? [l.bPort] : []) ?? [];
     const byPort = links.toSorted((a, b) => a.aPort.localeCompare(b.aPort, "en", { numeric: true }));
@@ -234,6 +234,7 @@ export class Inspector {
     show("switch-troubles", element("b", "toned warn", Object.entries(troubles).filter(([, is]) => is).map(([word]) => word).join(", ")));
     showRows("switch-links", byPort.map((l) => [JSON.stringify([l.aPort, l.b, l.bPort]),
       [element("span", "line", `port ${l.aPort} to `, this.#link(l.b)), element("span", tone(l), state(l))]]));
-    show("switch-reasons", ...unusable.map((l) => element("li", "dim", element("b", tone(l), `port ${l.aPort} `), l.why ?? "")));
+    show("switch-reasons", ...faults.map(({ port, why }) => element("li", "dim", element("b", "toned bad", port ? `port ${port} ` : "fault "), why)),
+      ...unusable.map((l) => element("li", "dim", element("b", tone(l), `port ${l.aPort} `), l.why ?? "")));
   }
 }

@@ -32,6 +32,8 @@ interface LinkInfo {
   up?: boolean; usable?: boolean; unvouched?: boolean; quarantined?: boolean; why?: string; unsteadyUntil?: string;
 }
 interface ServiceInfo { application?: string; name: string; from: string; to: string; state: string; why: string; switch: string; port?: string }
+interface FaultInfo { kind: string; port?: string; why: string }
+
 interface ServicesInfo {
   services?: number; down?: number; protected?: number; unprotected?: number; spurs?: number; breaches?: number; unknown?: number;
   listed?: ServiceInfo[]; unlisted?: number;
