@@ -41,7 +41,7 @@ type Config struct {
 	Socket string
 	// Database is the path of the OVSDB socket. The default is db.sock beside Socket.
 	Database string
-	// ReportOnly installs no rule, and removes any that an earlier agent left. Unless links are adopted, the only flow written is
+	// ReportOnly installs no rule, and removes any that an earlier agent left. Unless ports are adopted, the only flow written is
 	// the one that traps link frames in the operator's bridge.
 	ReportOnly bool
 	// State is the path of the file that the agent leaves for its next run. The default is cairn-agent.state beside Socket.

@@ -43,7 +43,7 @@ type Config struct {
 	// Agent's Driver and Installer are set by Run.
 	Agent  agent.Config
 	Switch layout.Switch
-	// ReportOnly takes no rules and opens no gate. Unless links are adopted, it leaves Cairn's bridges alone too.
+	// ReportOnly takes no rules and opens no gate. Unless ports are adopted, it leaves Cairn's bridges alone too.
 	ReportOnly bool
 	// Appliance has the ports that must have been adopted for one.
 	Appliance move.Appliance

@@ -36,7 +36,7 @@ func (c *Config) inspect(ctx context.Context) (own bool, _ error) {
 	for _, p := range found.Ports {
 		hasLinks = hasLinks || p.Role == layout.Link
 	}
-	own = !c.ReportOnly || hasLinks
+	own = !c.ReportOnly || len(found.Ports) > 0
 	// Cairn's bridge forwards without the operator's.
 	if !hasLinks || len(found.OperatorsPorts) > 0 {
 		if err := c.inspectOperator(ctx, found); err != nil {
@@ -45,6 +45,17 @@ func (c *Config) inspect(ctx context.Context) (own bool, _ error) {
 	}
 	if !own {
 		return false, checkFailMode(ctx, c.Switch)
+	}
+	if err := c.Switch.Daemon.Answers(ctx); err != nil {
+		// A daemon that is away has no OpenFlow socket either.
+		conn, away := c.Switch.Daemon.Connect(ctx, found.Operator, func(openflow.Event) {}, (*openflow.Conn).Sync)
+		if away != nil {
+			return false, errors.Join(err, away)
+		}
+		_ = conn.Close() // It says only that it was closed.
+		if err := c.Switch.Daemon.Answers(ctx); err != nil {
+			return false, unfit("the datapath's cache cannot be emptied: %w", err)
+		}
 	}
 	for name, use := range c.Appliance.Uses() {
 		if found.Ports[name].Role != use.Role && !c.ReportOnly {

@@ -80,12 +80,17 @@ func newLone(tb testing.TB) *lone {
 func (s *lone) start() {
 	w, a, err := assemble(s.config)
 	must.Pass(s, err)
+	s.worker = w
+	s.serve(w.serve, a)
+}
+
+func (s *lone) serve(serve func(context.Context, sink) error, a sink) {
 	in := standIn{a, make(chan struct{}), s.rules}
 	ctx, cancel := context.WithCancel(s.Context())
 	var serving sync.WaitGroup
-	serving.Go(func() { _ = w.serve(ctx, in) }) // The stand-in never fails.
+	serving.Go(func() { _ = serve(ctx, in) }) // The stand-in never fails.
 	<-in.running
-	s.worker, s.stop = w, func() { cancel(); serving.Wait() }
+	s.stop = func() { cancel(); serving.Wait() }
 }
 
 // plug gives a device of the switch a host.

@@ -18,7 +18,7 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// observer is the driver of an agent that only reports, on a switch with no adopted link. It takes each port of the operator's
+// observer is the driver of an agent that only reports, on a switch with no adopted port. It takes each port of the operator's
 // bridge for a link whose gate never opens, and writes one flow there.
 type observer struct {
 	Config

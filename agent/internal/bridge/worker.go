@@ -12,6 +12,7 @@ import (
 	"github.com/cairn-sdn/cairn/agent/internal/layout"
 	"github.com/cairn-sdn/cairn/agent/internal/reconcile"
 	"github.com/cairn-sdn/cairn/agent/internal/vswitchd"
+	"github.com/cairn-sdn/cairn/agent/internal/wire"
 	"github.com/cairn-sdn/cairn/internal/process/wake"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/internal/switches/pipeline"
@@ -33,12 +34,13 @@ type worker struct {
 	waypointFails bool
 	// contested is when another program's flows were last undone.
 	contested  time.Time
-	complaints struct{ foreign, refused, uncompiled rate.Sometimes }
+	complaints struct{ foreign, refused, uncompiled, narrow rate.Sometimes }
 }
 
 func newWorker(c Config, d driver, file *stateFile, tickets *pipeline.Tickets, due chan struct{}) *worker {
 	w := &worker{Config: c, book: d.book, ports: d.ports, report: d.report, operator: d.operator, due: due, file: file, program: newProgram(*tickets)}
 	w.complaints.foreign.Interval, w.complaints.refused.Interval, w.complaints.uncompiled.Interval = time.Second, time.Minute, time.Minute
+	w.complaints.narrow.Interval = time.Minute
 	return w
 }
 
@@ -64,6 +66,8 @@ func (w *worker) pass(ctx context.Context, s *session, first bool) (contested bo
 	if w.complain(result, first); len(result.Foreign) > 0 {
 		w.contested = time.Now()
 	}
+
+	w.complainOfRoom(here.links)
 
 	lacking := s.reconciler.Lacking()
 	for part := range lacking {
@@ -206,6 +210,21 @@ func differing(a, b map[string]bool) iter.Seq[string] {
 				}
 			}
 		}
+	}
+}
+
+// complainOfRoom passes over a port that is only about to get its MTU.
+func (w *worker) complainOfRoom(links map[string]wire.Stance) {
+	var narrow []string
+	for name, l := range links {
+		if l.NoRoom && l.Neighbour != "" {
+			narrow = append(narrow, name)
+		}
+	}
+	if slices.Sort(narrow); narrow != nil {
+		w.complaints.narrow.Do(func() {
+			w.Log.Error("links carry no service until their ports and circuits pass full-size frames", "ports", narrow, "least_mtu", pipeline.LinkMTU)
+		})
 	}
 }
 

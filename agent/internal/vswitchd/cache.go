@@ -131,7 +131,7 @@ func (c *Cache) Flush(ctx context.Context, forced bool) (changed bool, _ error) 
 	if changed || forced {
 		began := time.Now()
 		if err := c.daemon.empty(ctx, c.userspace); err != nil {
-			return changed, fmt.Errorf("emptying the bridge's cache, by %s: %w", c.daemon.Pattern(), err)
+			return changed, fmt.Errorf("emptying the bridge's cache: %w", err)
 		}
 		c.took.Store(int64(time.Since(began)))
 	}

@@ -26,13 +26,15 @@ type Daemon string
 // command is the words that ovs-appctl would be given.
 type command []string
 
-// Pattern matches the path of the control socket.
-func (d Daemon) Pattern() string { return filepath.Join(string(d), controlSockets) }
+// Answers says why the daemon takes no commands.
+func (d Daemon) Answers(ctx context.Context) error { return d.run(ctx, command{"version"}) }
+
+func (d Daemon) pattern() string { return filepath.Join(string(d), controlSockets) }
 
 // dial passes over the sockets that daemons which crashed have left.
 func (d Daemon) dial(ctx context.Context) (net.Conn, error) {
 	names, _ := fs.Glob(os.DirFS(string(d)), controlSockets) // Only a bad pattern is an error.
-	failures := []error{errors.New("no control socket answers")}
+	failures := []error{fmt.Errorf("no control socket of ovs-vswitchd answers; it, or a link to it, must be at %s", d.pattern())}
 	for _, name := range names {
 		conn, err := new(net.Dialer).DialContext(ctx, "unix", filepath.Join(string(d), name))
 		if err == nil {
