@@ -78,6 +78,11 @@ func agreeOnTombstones(t *testing.T, rules evidence.Rules) {
 			d.commit(d.report(i/50, &pb.Observation{Kind: &pb.Observation_Acknowledged{Acknowledged: d.now}}))
 		}
 	}
+	first := d.Plan.Switch(0).Name
+	d.grant(&pb.PlanGrant{Name: "b", Sites: []*pb.PlanSite{{Switch: first, Port: "hand-over"}}})
+	if _, refusal := d.call("b", viewtest.Put("x", "11.0.0.0/8", first, first)); (refusal == 0) != (rules == evidence.Rules4) {
+		t.Errorf("under rules %d a service at the granted hand-over gets %v", rules, refusal)
+	}
 	rekeyed := plan.WireSwitch(d.Plan.Switch(2).Row())
 	rekeyed.Key = keyOf("new").Public().Bytes()
 	d.commit(d.change(&pb.PlanEdit{Switches: []*pb.PlanSwitchEdit{rekeyed}}))

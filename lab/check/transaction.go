@@ -128,7 +128,7 @@ func (m *model) operate(a *application, o *pb.Operation) (_ refusal, detail stri
 	switch {
 	case r != 0:
 		return r, ""
-	case !a.reaches(m.plan.switches[s.From], s.FromPort, s.FromVlan, false) || !a.reaches(m.plan.switches[s.To], s.ToPort, s.ToVlan, false):
+	case !m.mayEnd(a, s.From, s.FromPort, s.FromVlan) || !m.mayEnd(a, s.To, s.ToPort, s.ToVlan):
 		return endOutOfScope, ""
 	case !a.covers(s.prefix):
 		return prefixOutOfScope, ""
@@ -274,6 +274,14 @@ func (m *model) displace(changed []*pb.PlanService) {
 		}
 	}
 	m.book.end(true)
+}
+
+// mayEnd also knows that, once the plan names the rules of source routing, a site that names a switch's hand-over covers an end with no port.
+func (m *model) mayEnd(a *application, sw uint32, port string, vlan uint32) bool {
+	at := m.plan.switches[sw]
+	return a.reaches(at, port, vlan, false) || port == "" && m.plan.segments.seed != nil && slices.ContainsFunc(a.Sites, func(site *pb.PlanSite) bool {
+		return site.Switch == at.name && site.Port == "hand-over" && site.LastVlan == 0 && (site.Region == "" || site.Region == at.region)
+	})
 }
 
 func (a *application) reaches(sw *plannedSwitch, port string, vlan uint32, byName bool) bool {

@@ -101,7 +101,7 @@ func (t *Terms) mayStillEndAt(sw ident.Switch) bool {
 	former.To = sw
 	grant, terms := t.Plan.Grant(former.Owner), t.fabric.Terms(&former)
 	return former.DiverseFrom() == "" && terms.Breach == lawful.None && slices.Equal(terms.Roles, t.Roles) &&
-		(grant == nil || grant.Reaches(t.Plan.Switch(sw), former.Out))
+		(grant == nil || t.Plan.Reaches(grant, sw, former.Out))
 }
 
 // Judge returns why a chain may not stay. Any one of its rules shows its waypoints. The constraints are judged by the legs that are in the view.

@@ -13,6 +13,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -238,9 +239,13 @@ func (s Site) covers(sw *Switch, at Attachment) bool {
 		(s.LastVLAN == 0 || at.Port != "" && s.FirstVLAN <= uint32(at.VLAN) && uint32(at.VLAN) <= s.LastVLAN)
 }
 
-// Reaches reports whether a service of the application may start or end at a place.
-func (g *Grant) Reaches(sw *Switch, at Attachment) bool {
-	return len(g.Sites) == 0 || slices.ContainsFunc(g.Sites, func(s Site) bool { return s.covers(sw, at) })
+// Reaches reports whether a service of an application may start or end at a place. From rules 4 on, a site that names a switch's
+// hand-over covers an end with no port there.
+func (p *Plan) Reaches(g *Grant, sw ident.Switch, at Attachment) bool {
+	return len(g.Sites) == 0 || slices.ContainsFunc(g.Sites, func(s Site) bool {
+		handsOver := at.Port == "" && s.Switch != "" && p.Rules() >= evidence.Rules4
+		return s.covers(p.Switch(sw), at) || handsOver && s.covers(p.Switch(sw), Attachment{Port: segment.HandOver})
+	})
 }
 
 // Shares reports whether the operators have named a place's port, which lets the application use it beside other owners. The grant may be nil.

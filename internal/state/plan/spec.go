@@ -32,7 +32,7 @@ func (p *Plan) FromSpec(g *Grant, spec *pb.ServiceSpec) (Service, Refusal) {
 		return s, BadMAC
 	case p.checkConstraints(s) != nil:
 		return s, BadConstraint
-	case !g.Reaches(p.Switch(from), in) || !g.Reaches(p.Switch(to), out):
+	case !p.Reaches(g, from, in) || !p.Reaches(g, to, out):
 		return s, EndOutOfScope
 	case !g.Covers(prefix):
 		return s, PrefixOutOfScope
