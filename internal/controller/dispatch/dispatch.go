@@ -22,10 +22,10 @@ import (
 // has to choose from, and the rarer a tick it takes. So all take the same few, until a round lasts half this many ticks.
 const backlog = 128
 
-// For slowFor after reports were slow, rounds get one part in slowShare of the time. One in eight has the rarity rarest, and is never spared.
+// For slowFor after reports were slow, rounds get one part in slowShare of the time. A rare one is never spared.
 const (
-	slowFor           = 500 * time.Millisecond
-	slowShare, rarest = 2, 4
+	slowFor   = 500 * time.Millisecond
+	slowShare = 2
 )
 
 // Config is what a Dispatcher needs.
@@ -124,7 +124,7 @@ func (d *Dispatcher) leastRarity(now time.Time) int {
 	if ticks == 0 || now.Sub(d.config.Slow()) >= slowFor {
 		return 0
 	}
-	return min(bits.Len(ticks)+1, rarest)
+	return min(bits.Len(ticks)+1, paths.Rare)
 }
 
 func (d *Dispatcher) derive(r paths.Round) {

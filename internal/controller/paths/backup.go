@@ -95,22 +95,42 @@ func (x *index) leewayOf(t *turn) (l leeway, ok bool) {
 	return l, l.Leeway != nil
 }
 
-// unlawfulBackups returns the places of those that a fresh chain with constraints would take, and may not.
-func (x *index) unlawfulBackups(b *book, j *judgement) (places []fabric.Place) {
-	for _, c := range j.crossings {
+// unlawfulBackups returns the places of those that a fresh chain with constraints would take at its crossings, and may not.
+func (x *index) unlawfulBackups(b *book, chain *fabric.Chain, cost uint64, crossings []fabric.Crossing) (places []fabric.Place) {
+	class := b.Class(&chain.Chain)
+	for _, c := range crossings {
 		key, hops := x.Backup(c)
-		if c.BackupKey = key; hops == nil || c.Class != j.class {
+		if c.BackupKey = key; hops == nil || c.Class != class {
 			continue
 		}
 		var l leeway
-		if x.narrow(&l, b.Terms, j.cost, diverse.Ban{}, c); b.service.paired && b.current.Egress() != nil {
-			l.reserve(b.current, c)
+		if x.narrow(&l, b.Terms, cost, diverse.Ban{}, c); b.service.paired && chain.Egress() != nil {
+			l.reserve(chain, c)
 		}
 		if !x.allows(&l, c.Switch, hops) {
 			places = append(places, fabric.Place{Switch: c.Switch, Key: key.Backup(nil).Entry().Key})
 		}
 	}
 	return places
+}
+
+// clearing returns the removal of the backups that a chain may not take once it is laid. They are from before a change of the ducts, or
+// of another of the owner's services whose class is the same by chance.
+func (x *index) clearing(b *book, c *fabric.Chain, l layout) (steps []step) {
+	if b.Limits == nil {
+		return nil
+	}
+	var path route.Route
+	var crossings []fabric.Crossing
+	for i, leg := range l.legs {
+		x.Extend(&path, l.stops[i].Switch, leg)
+		crossings, _, _ = x.AppendCrossings(crossings, l.stops[i].Switch, b.Class(&c.Chain), leg)
+	}
+	for _, at := range x.unlawfulBackups(b, c, path.Cost, crossings) {
+		e, _, _ := x.Entry(at)
+		steps = append(steps, removal(at.Switch, e))
+	}
+	return steps
 }
 
 // guarded is a crossing, with what its backup should keep off.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"flag"
 	"maps"
+	"math"
 	"runtime"
 	"slices"
 	"strings"
@@ -316,21 +317,21 @@ func (s *storm) account(name string, from int) (sum tick, rounds [3]time.Duratio
 
 // rest goes on until no rule and few backups have changed for a turn of the reviews, or for at most so long.
 func (s *storm) rest(name string, most time.Duration) {
-	from, last, whole, laid := len(s.ticks), 0, 0, 0
+	from, last, whole, laid, fewest := len(s.ticks), 0, 0, 0, math.MaxInt
 	for n := 1; n-max(last, laid) < 330 && time.Duration(n)*paths.Tick < most; n++ {
 		if s.tick(); s.ticks[len(s.ticks)-1].rules > 0 {
 			last = n
 		}
-		if whole == 0 && s.deriver.Summary().Broken == 0 {
-			whole = n
+		if broken := s.deriver.Summary().Broken; broken < fewest {
+			whole, fewest = n, broken
 		}
 		if t := s.ticks[len(s.ticks)-1]; t.backups > 50 {
 			laid = n
 		}
 	}
 	s.account(name, from)
-	s.b.Logf("  all deliver after %v (0 for never); the last rule changes after %v, and the last tick with over 50 backups is after %v",
-		time.Duration(whole)*paths.Tick, time.Duration(last)*paths.Tick, time.Duration(laid)*paths.Tick)
+	s.b.Logf("  all but %d deliver after %v; the last rule changes after %v, and the last tick with over 50 backups is after %v",
+		fewest, time.Duration(whole)*paths.Tick, time.Duration(last)*paths.Tick, time.Duration(laid)*paths.Tick)
 }
 
 func (s *storm) census() {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fabric"
 	"github.com/cairn-sdn/cairn/internal/state/lawful"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
@@ -115,6 +116,16 @@ func (b *book) chain(stops []segment.Stop, shape uint64) *fabric.Chain {
 		wanted.Serial = b.ingress.Retired + 1
 	}
 	return fabric.NewChain(b.service.ID, wanted)
+}
+
+// makingRoom returns the removal of the rules by which chains other than c end a leg at a switch.
+func (b *book) makingRoom(c *fabric.Chain, sw ident.Switch) (steps []step) {
+	for _, other := range append([]*fabric.Chain{b.current}, b.others...) {
+		if other != nil && other != c {
+			steps = append(steps, slices.DeleteFunc(removals(other), func(s step) bool { return s.sw != sw || segment.KindOf(s.Key) != segment.KindArrival })...)
+		}
+	}
+	return steps
 }
 
 // outdated reports whether a chain only stands in for its successor: it has a former last switch, or was made before the present constraints.

@@ -16,6 +16,7 @@ import (
 // A round's work is counted in searches for a route. What is over these bounds waits for a later round.
 const (
 	repairWork, layWork, moveWork, reviewWork = 1024, 1024, 1024, 1024
+	rareRepairWork                            = 4 * repairWork
 	// mendWork is in searches for a backup, and mendedServices is about how many are looked at for them.
 	mendWork, mendedServices = 512, 8192
 )
@@ -24,6 +25,8 @@ const (
 const (
 	// patience is how long a switch may take to install its part, before another way is tried.
 	patience = int64(1200 * time.Millisecond / time.Microsecond)
+	// turnTaking is how long each of a pair has precedence, while neither gets a path.
+	turnTaking = 2 * patience
 	// lingering is how long a retired chain stays, for the packets that are on their way.
 	lingering = int64(time.Second / time.Microsecond)
 	// grace is how long a chain of former constraints outlives the egress rule of its successor.
@@ -53,6 +56,8 @@ type work struct {
 	out orders
 	// visited has the services that the round has seen to.
 	visited set[*service]
+	// thorough is the one of those being visited that may make the long search for a pair of routes.
+	thorough *service
 }
 
 // Derive returns the change for each switch that needs one. The router must be the round's. Nothing is decided under earlier rules than 4.
@@ -75,7 +80,11 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 	}
 	w.enforce()
 	repairs, unlaid := w.urgent()
-	w.serve(w.unmended(w.fairly(repairs)), repairWork)
+	bound := repairWork
+	if r.Rarity() >= Rare { // It stands for the rounds that busy controllers skip.
+		bound = rareRepairWork
+	}
+	w.serve(w.unmended(w.fairly(repairs)), bound)
 	w.serve(w.fairly(unlaid), layWork)
 	w.serve(w.fairly(slices.DeleteFunc(slices.Collect(maps.Keys(x.moving)), func(s *service) bool { return !x.TakesRules(s.From) })), moveWork)
 	w.review()
@@ -112,6 +121,7 @@ func (w *work) serve(services []*service, bound int) {
 
 // take returns the first services of a list that the round has yet to see to, within a bound. One that searches stands for both of a pair.
 func (w *work) take(services []*service, bound int) (taken []*service) {
+	w.thorough = nil
 	for _, s := range services {
 		if bound <= 0 {
 			break
@@ -120,7 +130,10 @@ func (w *work) take(services []*service, bound int) (taken []*service) {
 			if !s.begun {
 				w.visited.put(w.partner(s), true)
 			}
-			taken, bound = append(taken, s), bound-s.weight()
+			if w.thorough == nil && s.searchesForPair() {
+				w.thorough = s
+			}
+			taken, bound = append(taken, s), bound-w.weight(s)
 		}
 	}
 	return taken

@@ -15,12 +15,12 @@ const golden = 2654435769
 //
 // A round cannot know what the one before decided, and that takes several rounds to show in the view. So an owner's services lie on a
 // circle, with those of one switch together, and each round starts far from where the last few did.
-func (r Round) fairly(services []*service) []*service {
+func (w *work) fairly(services []*service) []*service {
 	type placed struct {
 		place uint64
 		*service
 	}
-	start, byOwner := uint32(r.Tick)*golden, map[ident.Application][]placed{}
+	start, byOwner := uint32(w.Tick)*golden, map[ident.Application][]placed{}
 	for _, s := range services {
 		byOwner[s.Owner] = append(byOwner[s.Owner], placed{uint64(scatter(uint32(s.From))-start)<<32 | uint64(scatter(s.ID)-start), s})
 	}
@@ -39,7 +39,7 @@ func (r Round) fairly(services []*service) []*service {
 		for i, q := range queues {
 			c := credit[i] + 1
 			if c > 0 {
-				services, c, q = append(services, q[0].service), c-q[0].weight(), q[1:]
+				services, c, q = append(services, q[0].service), c-w.weight(q[0].service), q[1:]
 			}
 			if len(q) > 0 {
 				queues[kept], credit[kept], kept = q, c, kept+1
@@ -74,13 +74,18 @@ func scatter(n uint32) uint32 {
 	return (n ^ n>>15) * 0xc2b2ae35
 }
 
-// weight is the work of seeing to a service. Others share their searches' preparation, and one with constraints cannot.
-func (s *service) weight() int {
+// weight is the work of seeing to a service. Others share their searches' preparation, and one with constraints cannot. A pair also
+// searches for all its backups. Fewer are seen to of those that need no repair: those that work, and in a storm those that have no path.
+func (w *work) weight(s *service) int {
 	switch {
-	case s.paired && !s.begun:
+	case s.searchesForPair() && (s.slot == 0 || !w.calm && len(s.turns) == 0):
 		return 256
+	case s.searchesForPair():
+		return 64
 	case s.Constraints != "":
 		return 8
 	}
 	return 1
 }
+
+func (s *service) searchesForPair() bool { return s.paired && !s.begun }

@@ -132,12 +132,7 @@ func (x *index) advance(v *view.View) {
 		x.file(both[1], false)
 		x.file(both[1], true)
 	}
-	var backed set[ident.Switch]
-	for _, change := range news.Entries {
-		if segment.KindOf(change.Key) == segment.KindBackup && backed.put(change.Switch, true) {
-			x.noteBackups(change.Switch)
-		}
-	}
+	x.noteBackups(news.Entries)
 	if old.Plan().Hash() != x.plan.Hash() || news.Reloaded {
 		x.replan(old.Plan(), news)
 	}

@@ -9,7 +9,7 @@ import (
 
 const (
 	// A switch is given no more work once its change has so many steps or bytes, since that has to fit in a message.
-	maxSteps, maxBytes = 3072, 256 << 10
+	maxSteps, maxBytes = 4096, 256 << 10
 	// maxEnforced bounds the removals of a change, and its nested claims.
 	maxEnforced = 1024
 )

@@ -60,6 +60,7 @@ const (
 	ignoresTags
 	ignoresMembers
 	repeatsLegs
+	heedsThreeLiars
 )
 
 func (w *world) plane() *plane {

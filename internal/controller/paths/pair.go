@@ -3,6 +3,7 @@ package paths
 import (
 	"slices"
 
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fabric"
 	"github.com/cairn-sdn/cairn/internal/state/lawful"
 	"github.com/cairn-sdn/cairn/internal/state/lawful/diverse"
@@ -24,6 +25,7 @@ type pair struct {
 	*work
 	sides [2]*side
 	out   []step
+	hasty bool
 }
 
 type side struct {
@@ -32,6 +34,8 @@ type side struct {
 	held route.Route
 	// sound says that it has a path which may stay, and busy that the round can start no move for it.
 	sound, busy bool
+	// unplugged says that a port of its own loses all its packets, so that its path is of use to nobody.
+	unplugged bool
 }
 
 func (w *work) pairOf(s, partner *service) *pair {
@@ -43,10 +47,31 @@ func (w *work) pairOf(s, partner *service) *pair {
 		if s != nil {
 			b := w.book(s)
 			p.sides[i] = &side{book: b, held: w.holdings(b), sound: s.works && !s.withheld || w.awaits(b)}
+			p.sides[i].unplugged = w.losesAt(s.From, s.In.Port) || w.losesAt(s.To, s.Out.Port)
 			p.sides[i].held = join(p.sides[i].held, w.pinned(p.sides[i]))
 		}
 	}
 	return p
+}
+
+func (x *index) losesAt(sw ident.Switch, port string) bool {
+	return x.Has(sw, segment.PortMissing, port) || x.Has(sw, segment.PortDark, port)
+}
+
+// yields reports whether a side must give up its ways, if the other has none besides.
+func (p *pair) yields(i int) bool {
+	return p.sides[i] != nil && p.sides[i].unplugged && p.sides[1-i] != nil && !p.sides[1-i].unplugged
+}
+
+// precedence returns the order in which two sides with no path are offered the only way. Once the first by name has had its time
+// they take turns, since either's switches may install nothing.
+func (p *pair) precedence() [2]int {
+	first := p.sides[0].ingress
+	overdue := first != nil && (first.Retired > 0 || p.now-first.Date > patience)
+	if p.yields(0) || !p.yields(1) && overdue && p.now/turnTaking%2 == 1 {
+		return [2]int{1, 0}
+	}
+	return [2]int{0, 1}
 }
 
 // footprint returns all that a chain's packets may cross, as far as the view shows.
@@ -113,7 +138,8 @@ func (p *pair) heldByOther(i int) (r route.Route) {
 }
 
 // steps goes on with what either side has begun, and if it may search, begins what they need.
-func (p *pair) steps(search bool) []step {
+func (p *pair) steps(search, thorough bool) []step {
+	p.hasty = !thorough
 	for i, s := range p.sides {
 		if s != nil {
 			s.busy = p.goOn(i)
@@ -136,6 +162,12 @@ func (p *pair) steps(search bool) []step {
 				room = *targets[1-i]
 			}
 			p.stage(i, *target, room)
+		case p.yields(i):
+			if s.service.withheld {
+				p.evict(s)
+			}
+		case p.yields(1-i) && other.sound && !other.busy: // Its last rule stays a while, and with it the report of its port.
+			p.out, other.busy = append(p.out, p.park(other)...), true
 		case !other.sound && !other.busy:
 			p.evict(other)
 			other.busy = true
@@ -208,7 +240,7 @@ func (p *pair) targets() (targets [2]*route.Route) {
 		if targets, ok := p.jointly(); ok {
 			return targets
 		}
-		for i := range p.sides { // The first that can be carries traffic.
+		for _, i := range p.precedence() { // The first that can be carries traffic.
 			for _, kept := range [...]route.Route{p.heldByOther(i), p.pinned(p.sides[1-i])} {
 				if targets[i] = p.apart(i, kept); targets[i] != nil {
 					return targets
@@ -237,7 +269,11 @@ func (p *pair) targets() (targets [2]*route.Route) {
 		if targets, ok := p.jointly(); ok {
 			return targets
 		}
-		targets = [2]*route.Route{}
+		if targets = ([2]*route.Route{}); p.yields(1 - i) {
+			if targets[i] = p.apart(i, p.pinned(p.sides[1-i])); targets[i] != nil {
+				return targets
+			}
+		}
 	}
 	for i, s := range p.sides {
 		if s != nil && s.sound && !s.busy {
@@ -250,9 +286,15 @@ func (p *pair) targets() (targets [2]*route.Route) {
 	return targets
 }
 
+// soundRoute returns a side's route within a ban, unless a waypoint would lose its packets. That would only keep the other from making room.
+func (p *pair) soundRoute(i int, ban diverse.Ban) (route.Route, bool) {
+	r, ok := p.route(p.sides[i].book, ban)
+	return r, ok && !slices.ContainsFunc(r.Waypoints(), func(at int) bool { return p.stations[r.Switches[at]].unfiltering })
+}
+
 // apart returns a side's route beside what the other uses, or nil.
 func (p *pair) apart(i int, used route.Route) *route.Route {
-	if r, ok := p.route(p.sides[i].book, p.beside(used)); ok && p.sides[i].Breach == lawful.None && p.TakesRules(p.sides[i].service.To) {
+	if r, ok := p.soundRoute(i, p.beside(used)); ok && p.sides[i].Breach == lawful.None && p.TakesRules(p.sides[i].service.To) {
 		return &r
 	}
 	return nil
@@ -264,9 +306,9 @@ func (p *pair) jointly() (targets [2]*route.Route, ok bool) {
 			return targets, false
 		}
 	}
-	routes, ok, _ := lawful.PairOf(p.plan, p.sides[0].Service, p.sides[1].Service, func(i int, ban diverse.Ban) (route.Route, bool) {
-		return p.route(p.sides[i].book, ban)
-	}).Find()
+	search := lawful.PairOf(p.plan, p.sides[0].Service, p.sides[1].Service, p.soundRoute)
+	search.Hasty = p.hasty
+	routes, ok, _ := search.Find()
 	return [2]*route.Route{&routes[0], &routes[1]}, ok
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -17,7 +18,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 	"github.com/cairn-sdn/cairn/lab/workload/gen"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -214,12 +214,7 @@ func TestAPathTooLongForAHeaderIsCutIntoLegs(t *testing.T) {
 
 func TestAfterARecoveryPathsAreLeftAloneWhileSwitchesComeBack(t *testing.T) {
 	w := laid(t, twoFirewalls+" a-z", "firewall")
-	next := w.View.Plan().NextRoster()
-	next.LastRecovery = next.Epoch
-	w.View = must(w.View.Recover(must(next.MarshalVT())))
-	for _, d := range w.devices {
-		d.mute, w.S[d.id].At = true, w.View.Position(d.id)
-	}
+	w.recover("a", "f1", "f2", "z")
 	w.expectStatus(fabric.Stopped, fabric.NotBack, "a", "")
 	for _, name := range []string{"f2", "a", "z", "f1"} {
 		w.device(name).mute = false
@@ -254,14 +249,16 @@ func TestANewConstraintBindsThoughTheIngressHearsNothing(t *testing.T) {
 }
 
 func TestAnApplicationNeedsLeaveForAHandOverThatCouldEvadeAPolicy(t *testing.T) {
-	for _, sites := range [][]*pb.PlanSite{nil, {{}, {Port: segment.HandOver}}} {
+	for terms, may := range map[string]bool{
+		"anywhere": false, "anywhere,hand-over": true, "switch=z,hand-over": true, "switch=z:hand-over": true, "switch=z,switch=a:hand-over": false,
+	} {
 		w := laid(t, twoFirewalls, "firewall")
-		app := w.Grant(&pb.PlanGrant{Name: "app", Sites: sites})
+		app := w.Grant(must(plan.ParseTerms("app", strings.Split(terms, ","))))
 		w.commit(time.Millisecond, app.Sign(viewtest.Put("local", "10.9.0.0/16", "z", "z")))
 		w.settle()
 		s, _ := w.View.Service(app.ID, "local")
-		if delivered := w.plane().send(probeOf(s)).out != nil; delivered != (sites != nil) || (fabric.New(w.View).Status(&s).Breach == lawful.None) != delivered {
-			t.Errorf("with the sites %v it is delivered: %v", sites, delivered)
+		if delivered := w.plane().send(probeOf(s)).out != nil; delivered != may || (fabric.New(w.View).Status(&s).Breach == lawful.None) != delivered {
+			t.Errorf("with %s it is delivered: %v", terms, delivered)
 		}
 	}
 }
@@ -389,43 +386,6 @@ func TestABundleIsNotWidenedUnderPacketsThatGoRoundItsNeighbour(t *testing.T) {
 	}
 }
 
-func TestOneOfAPairKeepsOffWhatTheOtherMayStillTurnTo(t *testing.T) {
-	n := network("a-p p-z c-q q-y a-m:20 m-z:20 c-m:20 m-y:20")
-	n.Services = []netfile.Service{
-		{Name: "pay", Prefix: netip.MustParsePrefix("10.0.0.0/8"), From: "a", To: "z", Constraints: netfile.Constraints{DiverseFrom: "spare"}},
-		{Name: "spare", Prefix: netip.MustParsePrefix("11.0.0.0/8"), From: "c", To: "y", Constraints: netfile.Constraints{DiverseFrom: "pay"}},
-	}
-	w := newWorld(t, n, 1)
-	a, spare := w.device("a"), probeOf(w.View.Plan().Services()[1])
-	toM, _ := w.View.Plan().LinkAt(w.id("c"), "m")
-	w.cut[wireOf(w.View.Plan().Link(toM))], w.cut[wireOf(w.linkTo("m"))] = true, true // So that neither reserves a backup there.
-	w.settle()
-	w.expect("a p z")
-	delete(w.cut, wireOf(w.linkTo("m")))
-	w.dear[wireOf(w.linkTo("p"))], a.deaf = 100, true
-	var turn *letter
-	for i := 0; turn == nil && i < 100; i++ {
-		w.report(longest, 1)
-		if w.decide(nil); len(a.inbox) > 0 {
-			turn = a.inbox[0]
-		}
-		w.deliver()
-	}
-	clear(w.cut)
-	w.device("q").dead = true
-	w.settle()
-	a.deaf = false
-	w.take(a, turn)
-	w.expect("a m z")
-	if trip := w.plane().send(spare); trip.out != nil {
-		t.Fatalf("the spare goes %v", trip.switches)
-	}
-	w.settle()
-	if w.expect("a p z"); w.plane().send(spare).out == nil {
-		t.Error("no room was made for the spare")
-	}
-}
-
 func TestNoTwoOwnersShareAClass(t *testing.T) {
 	w := laid(t, "a-b b-z", "")
 	f, s, owners := fabric.New(w.View), *w.pay(), map[segment.Class]bool{}
@@ -452,25 +412,6 @@ func TestAFirewallThatComesBackKeepsItsPathUntilTheNextIsReady(t *testing.T) {
 	w.expect("a f1 z")
 }
 
-func TestOneOfAPairThatHealsWhileItMakesRoomKeepsItsPath(t *testing.T) {
-	n := network("a-m m-z a-n n-z m-n")
-	n.Services = []netfile.Service{
-		{Name: "other", Prefix: netip.MustParsePrefix("11.0.0.0/8"), From: "a", To: "z", Constraints: netfile.Constraints{DiverseFrom: "pay"}},
-		{Name: "pay", Prefix: netip.MustParsePrefix("10.0.0.0/8"), From: "a", To: "z", Constraints: netfile.Constraints{DiverseFrom: "other"}},
-	}
-	w := newWorld(t, n, 1)
-	w.settle()
-	onward, _ := w.View.Plan().LinkAt(w.id("m"), "z")
-	w.cut[wireOf(w.linkTo("n"))], w.cut[wireOf(w.View.Plan().Link(onward))] = true, true
-	w.report(paths.Tick, 1)
-	w.decide(nil)
-	if clear(w.cut); w.down() > 0 {
-		t.Fatal("the paths have not healed")
-	}
-	w.deliver()
-	known.Bug(t, "healed-half-is-stopped", "working paths stopped", w.down(), 1)
-}
-
 func TestANewConstraintStopsAPathWhoseBackupInUseBreaksIt(t *testing.T) {
 	w := laid(t, "a-b b-z a-c:20 c-z", "")
 	w.cut[wireOf(w.linkTo("b"))] = true
@@ -479,22 +420,4 @@ func TestANewConstraintStopsAPathWhoseBackupInUseBreaksIt(t *testing.T) {
 	w.expect("a c z")
 	w.step(paths.Tick)
 	w.expect("")
-}
-
-func TestOneOfAPairIsRenewedThoughItsPartnerInstallsNothing(t *testing.T) {
-	n := network("a-z a-b b-z")
-	n.Services = []netfile.Service{
-		{Name: "pay", Prefix: netip.MustParsePrefix("10.0.0.0/8"), From: "a", To: "z", Constraints: netfile.Constraints{DiverseFrom: "spare"}},
-		{Name: "spare", Prefix: netip.MustParsePrefix("11.0.0.0/8"), From: "b", To: "b", Constraints: netfile.Constraints{DiverseFrom: "pay"}},
-	}
-	w := newWorld(t, n, 1)
-	w.device("b").deaf = true
-	w.settle()
-	was := w.device("a").table.Rules[0].Chain.Terms
-	c := &pb.ServiceConstraints{DiverseFrom: "spare", MaxCost: 99}
-	w.change(&pb.PlanEdit{Services: []*pb.PlanService{{Name: "pay", Prefix: evidence.PrefixBytes(w.pay().Prefix), To: uint32(w.id("z")), Constraints: c}}})
-	w.settle()
-	if w.expect("a z"); w.device("a").table.Rules[0].Chain.Terms == was {
-		t.Error("it keeps the chain of its former terms")
-	}
 }

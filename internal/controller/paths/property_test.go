@@ -12,6 +12,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/controller/paths"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/decision"
 	"github.com/cairn-sdn/cairn/internal/state/fabric"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
@@ -37,7 +38,12 @@ type trial struct {
 	settled, shocks int
 	// repriced and reducted say that a link's cost, or its ducts, have changed since then.
 	repriced, reducted bool
-	tally              map[string]int
+	// faulty says that a switch has had a fault which the packet model does not know.
+	faulty bool
+	tally  map[string]int
+	// seen has the decisions that the liars could keep.
+	seen    []*letter
+	checker decision.Cache
 }
 
 // violation is what a trial panics with.
@@ -211,7 +217,7 @@ func (t *trial) replan() {
 // fail breaks or mends something.
 func (t *trial) fail() {
 	l, d := pick(t.rng, t.links()...), pick(t.rng, t.devices...)
-	kind := t.rng.IntN(12)
+	kind := t.rng.IntN(14)
 	t.trace("failure %d, of link %v or switch %d", kind, l, d.id)
 	switch kind {
 	case 0, 1, 2:
@@ -237,6 +243,11 @@ func (t *trial) fail() {
 			t.Rekey(t.S[d.id])
 			d.restart(false)
 		}
+	case 12:
+		fault := pick(t.rng, segment.Condition{Kind: segment.ApplianceCutOff, Port: "box"}, segment.Condition{Kind: segment.PortDark, Port: fmt.Sprint("out", t.rng.IntN(2))})
+		d.faults[fault], t.faulty = !d.faults[fault], true
+	case 13:
+		d.room, t.faulty = max(1, len(d.table.Rules)), true
 	}
 }
 
@@ -288,7 +299,7 @@ func (t *trial) turmoil(kind spell) {
 		}
 		informed := t.report(pick(t.rng, paths.Tick, longest), haste)
 		if t.rng.IntN(4) > 0 {
-			t.round(informed && kind != anything)
+			t.round(informed && kind != anything && !t.faulty)
 		}
 		for _, i := range t.rng.Perm(len(t.devices)) {
 			if d := t.devices[i]; len(d.inbox) > 0 && t.rng.Float64() < haste {
@@ -298,6 +309,9 @@ func (t *trial) turmoil(kind spell) {
 					t.install(d, l)
 				}
 			}
+		}
+		if t.rng.IntN(4) == 0 {
+			t.lie(pick(t.rng, t.devices...))
 		}
 		t.checkSafety()
 	}
@@ -317,7 +331,7 @@ func (t *trial) round(informed bool) {
 		}
 	}
 	changes := t.decide(note)
-	if t.rng.IntN(3) == 0 {
+	if t.certify(changes); t.rng.IntN(3) == 0 {
 		if difference := t.differs(changes); difference != "" {
 			t.violate("impure", "%s", difference)
 		}
@@ -332,7 +346,7 @@ func (t *trial) install(d *device, l *letter) {
 	if note, _ := l.note.(*provocation); note != nil && note.shocks == t.shocks {
 		working = slices.DeleteFunc(slices.Clone(note.working), func(in probe) bool { return p.send(in).out == nil })
 	}
-	if !t.take(d, l) {
+	if !t.admits(d, l) || !t.apply(d, l) {
 		return
 	}
 	t.trace("switch %d takes the decision of %d", d.id, l.version)
@@ -451,7 +465,7 @@ func TestNoMixtureOfDecisionsMisleadsAPacketAndAllSettles(t *testing.T) {
 		}
 	}
 	t.Log(total)
-	for _, what := range []string{"packets on a backup", "pairs on a backup", "working paths across a change", "failures survived", "fresh derivers"} {
+	for _, what := range []string{"packets on a backup", "pairs on a backup", "working paths across a change", "failures survived", "fresh derivers", "forged decisions"} {
 		if total[what] == 0 && *numSeeds > 10 {
 			t.Errorf("there were no %s", what)
 		}
@@ -484,6 +498,7 @@ func TestThePropertyTestCatchesPlantedFaults(t *testing.T) {
 		{"a leg's end takes any tag", "tenant", with(ignoresTags)},
 		{"a bundle keeps all its members", "drained", with(ignoresMembers)},
 		{"a waypoint starts a leg again", "loop", with(repeatsLegs)},
+		{"three controllers lie", "waypoint", with(heedsThreeLiars)},
 		{"nothing is removed", "waypoint", rewriting(func(_ *device, s *segment.Step) bool { return !s.Remove })},
 		{"no backup is installed", "unprotected", rewriting(func(_ *device, s *segment.Step) bool { return segment.KindOf(s.Key) != segment.KindBackup })},
 		{"a step replaces whatever is there", "broken", rewriting(func(d *device, s *segment.Step) bool {

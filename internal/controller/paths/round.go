@@ -36,6 +36,9 @@ func RoundAt(v *view.View, before int64) (Round, bool) {
 	return r, tick > since || v.Version()%everyVersions == 0
 }
 
+// Rare is the Rarity of one round in eight. Controllers skip those only if they cannot keep up.
+const Rare = 4
+
 // Rarity is k for about one round in 2^k. Controllers that cannot keep up take the rarer ones.
 func (r Round) Rarity() int { return bits.Len64(r.since ^ r.Tick) }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
+	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -65,18 +66,44 @@ func (w *world) linkTo(b string) plan.Link {
 	return w.View.Plan().Link(id)
 }
 
-// expect checks the switches that pay's packets cross, which are none if they are lost.
-func (w *world) expect(want string) {
-	w.tb.Helper()
+// way returns the switches that a service's packets cross, which are none if they are lost.
+func (w *world) way(s plan.Service) string {
 	var names []string
-	if trip := w.plane().send(probeOf(*w.pay())); trip.out != nil {
+	if trip := w.plane().send(probeOf(s)); trip.out != nil {
 		for _, sw := range trip.switches {
 			names = append(names, w.View.Plan().Switch(sw).Name)
 		}
 	}
-	if got := strings.Join(names, " "); got != want {
+	return strings.Join(names, " ")
+}
+
+// expect checks pay's way.
+func (w *world) expect(want string) {
+	w.tb.Helper()
+	if got := w.way(*w.pay()); got != want {
 		w.tb.Fatalf("the path is %q, and not %q", got, want)
 	}
+}
+
+// write commits any number of operations.
+func (w *world) writeAll(app *viewtest.Application, operations []*pb.Operation) {
+	for some := range slices.Chunk(operations, 100) {
+		w.commit(time.Millisecond, app.Sign(some...))
+	}
+}
+
+// crowd writes so many services of a new application, from a to z.
+func (w *world) crowd(count int, c *pb.ServiceConstraints) *viewtest.Application {
+	app := w.Grant(&pb.PlanGrant{Name: "crowd", Services: 30_000, ServicesPerSwitch: 30_000, Rate: 30_000, Sites: []*pb.PlanSite{{}, {Port: segment.HandOver}}})
+	operations, before := make([]*pb.Operation, count), w.View.NumServices()
+	for i := range operations {
+		operations[i] = viewtest.Put(fmt.Sprint(i), fmt.Sprintf("11.%d.%d.0/24", i/256, i%256), "a", "z")
+		operations[i].Put.Constraints = c
+	}
+	if w.writeAll(app, operations); w.View.NumServices() != before+count {
+		w.tb.Fatalf("there are %d services", w.View.NumServices())
+	}
+	return app
 }
 
 func (w *world) expectStatus(state fabric.State, why fabric.Reason, sw, port string) {

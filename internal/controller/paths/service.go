@@ -27,9 +27,11 @@ type service struct {
 
 	// slot is its place among the broken, from 1.
 	slot int
-	// idle is an era in which seeing to it came to nothing.
-	idle uint64
+	idle idleness
 }
+
+// idleness has, for each kind of search, an era in which seeing to a service came to nothing.
+type idleness struct{ hasty, thorough uint64 }
 
 // verdict is what a service's rules come to, whatever the links' states.
 type verdict struct {
@@ -147,7 +149,7 @@ func (x *index) judge(s *service) (j judgement) {
 	}
 	if b.Fresh(c) && b.Limits != nil {
 		j.cost = x.Reach(c).Cost
-		j.condemned = append(j.condemned, x.unlawfulBackups(b, &j)...)
+		j.condemned = append(j.condemned, x.unlawfulBackups(b, c, j.cost, j.crossings)...)
 	}
 	return j
 }
@@ -175,7 +177,7 @@ func (x *index) unprotect(s *service) {
 
 // enlist follows a path's passages, and puts its service where it belongs.
 func (x *index) enlist(s *service) {
-	s.works, s.withheld, s.onBackup, s.shaken, s.idle = s.whole, false, false, false, 0
+	s.works, s.withheld, s.onBackup, s.shaken, s.idle = s.whole, false, false, false, idleness{}
 	for i := 0; i < len(s.turns); i += s.turns[i].passage.Hops() {
 		p := s.turns[i].passage
 		s.works, s.withheld, s.onBackup = s.works && p.Carries(), s.withheld || p.Withheld, s.onBackup || p.Way != fabric.Direct
@@ -187,6 +189,6 @@ func (x *index) enlist(s *service) {
 	x.untidy.put(s, s.retired)
 	x.unsure.put(s, s.unsure)
 	if partner := x.partner(s); partner != nil {
-		partner.idle = 0
+		partner.idle = idleness{}
 	}
 }

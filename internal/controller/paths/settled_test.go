@@ -13,7 +13,11 @@ import (
 
 // calm lets everything settle, with the failures that there are, and checks the result.
 func (t *trial) calm() {
+	t.faulty, t.seen = false, nil
 	for _, d := range t.devices {
+		clear(d.faults)
+		d.room = 0
+		d.install()
 		if d.deaf = false; d.dead && slices.ContainsFunc(t.links(), func(l plan.Link) bool { return t.devices[l.A].dead && t.devices[l.B].dead }) {
 			d.restart(true) // Nobody would report the link between two.
 		}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fabric"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
 )
 
 // turn is a crossing that some paths have. It stands between them and the links, so that a change which its passage hides costs them nothing.
@@ -147,12 +148,27 @@ func (x *index) rejudgeDetoured(stirred []ident.Switch) {
 	}
 }
 
-// noteBackups takes in that some of a switch's have changed.
-func (x *index) noteBackups(sw ident.Switch) {
-	x.stations[sw].protected = 0
-	for _, t := range x.stations[sw].turns {
-		if t.passage.Way != fabric.Direct || t.constrained > 0 {
-			x.reconsider(t)
+// noteBackups takes in the changes of backups among some.
+func (x *index) noteBackups(changes []fabric.EntryChange) {
+	changed := map[ident.Switch]set[segment.Class]{}
+	for _, change := range changes {
+		if segment.KindOf(change.Key) != segment.KindBackup {
+			continue
+		}
+		classes := changed[change.Switch]
+		for _, value := range [...][]byte{change.Old, change.New} {
+			if item, err := (segment.Entry{Key: change.Key, Value: string(value)}).Item(); err == nil {
+				classes.put(item.(segment.Backup).Class, true)
+			}
+		}
+		changed[change.Switch] = classes
+	}
+	for sw, classes := range changed {
+		x.stations[sw].protected = 0
+		for _, t := range x.stations[sw].turns {
+			if classes.has(t.Class) && (t.passage.Way != fabric.Direct || t.constrained > 0) {
+				x.reconsider(t)
+			}
 		}
 	}
 }

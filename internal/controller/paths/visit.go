@@ -16,20 +16,24 @@ const maxStaged = 3
 // visit returns the next steps that bring a service onto a working path, or if it has one onto its route.
 // It changes only the service, so that many can be visited at once.
 func (w *work) visit(s *service) []step {
-	if s.idle == w.era {
+	idle := &s.idle.hasty
+	if s == w.thorough {
+		idle = &s.idle.thorough
+	}
+	if *idle == w.era {
 		return nil
 	}
 	var steps []step
 	timeless := s.timeless()
 	if s.paired {
 		partner := w.partner(s)
-		steps, timeless = w.pairOf(s, partner).steps(!s.begun), timeless && (partner == nil || partner.timeless())
+		steps, timeless = w.pairOf(s, partner).steps(!s.begun, s == w.thorough), timeless && (partner == nil || partner.timeless() && (s.slot == 0 || partner.slot == 0))
 	} else {
 		b := w.book(s)
 		steps = append(w.next(b), b.overstayed(w.now)...)
 	}
 	if len(steps) == 0 && timeless && len(w.stations[s.From].lacking) == 0 {
-		s.idle = w.era
+		*idle = w.era
 	}
 	return steps
 }
@@ -144,6 +148,10 @@ func (w *work) repaired(b *book, c *fabric.Chain) (l layout, ok bool) {
 
 // lay returns the steps that give a chain its rules, with or without the one that turns the ingress to it.
 func (w *work) lay(b *book, c *fabric.Chain, l layout, turn bool) (steps []step) {
+	if turn && c != b.current {
+		steps = w.clearing(b, c, l)
+		turn = len(steps) == 0
+	}
 	// An ingress that has lost its rule no longer knows what it had retired. A decision to each switch voids any removal that is on its way.
 	again := b.ingress == nil && len(b.others) > 1
 	for i, stop := range c.Stops {
@@ -168,6 +176,9 @@ func (w *work) lay(b *book, c *fabric.Chain, l layout, turn bool) (steps []step)
 		if c.Rules[i] == nil || c.Rules[i].Entry != e || again {
 			s, _ := w.setting(stop.Switch, e)
 			steps = append(steps, s)
+		}
+		if i > 0 && c.Rules[i] == nil && !b.service.works && w.Has(stop.Switch, segment.TableFull, "") {
+			steps = append(steps, b.makingRoom(c, stop.Switch)...)
 		}
 	}
 	if turn {

@@ -15,6 +15,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/adjacency"
+	"github.com/cairn-sdn/cairn/internal/state/decision"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
@@ -62,7 +63,13 @@ type device struct {
 	faults            map[segment.Condition]bool
 	// A deaf one takes no decision, and a mute one reports nothing. Both forward. A booting one has yet to report its boot.
 	dead, deaf, mute, booting bool
-	inbox                     []*letter
+	// room, unless 0, is how many rules its table holds.
+	room    int
+	waiting []segment.Rule
+	// lacks is a last port that it does not have.
+	lacks string
+	guard decision.ReplayGuard
+	inbox []*letter
 	// applied is the version of the newest decision that it has taken, and heard that of the newest which was made from its very table.
 	applied, heard uint64
 }
@@ -73,7 +80,8 @@ type letter struct {
 	change  *pb.RuleChange
 	shown   segment.Decided
 	// note is the test's own.
-	note any
+	note  any
+	proof *pb.Decision
 }
 
 func newWorld(tb testing.TB, network *netfile.Network, seed uint64) *world {
@@ -131,14 +139,37 @@ func (w *world) live(l plan.Link) bool {
 
 // restart has an agent start again. With a power cut, its switch loses its table.
 func (d *device) restart(powerCut bool) {
-	if d.dead, d.booting, d.inbox = false, true, nil; powerCut {
+	if d.dead, d.booting, d.inbox, d.guard = false, true, nil, (decision.ReplayGuard{}); powerCut {
 		d.decided, d.table = segment.Decided{}, segment.Table{}
+		d.install()
 	}
+}
+
+// install gives the table what is decided. In a full one, the rules that it has keep their places.
+func (d *device) install() {
+	had := d.table.Rules
+	d.table, d.waiting = d.decided.Table(), nil
+	if d.room > 0 && len(d.table.Rules) > d.room {
+		isNew := func(r segment.Rule) int {
+			return 1 + min(0, -1-slices.IndexFunc(had, func(o segment.Rule) bool { return o.Entry().Key == r.Entry().Key }))
+		}
+		slices.SortStableFunc(d.table.Rules, func(a, b segment.Rule) int { return isNew(a) - isNew(b) })
+		d.table.Rules, d.waiting = d.table.Rules[:d.room], d.table.Rules[d.room:]
+	}
+	d.faults[segment.Condition{Kind: segment.TableFull}] = len(d.waiting) > 0
 }
 
 // entries returns all that a switch is to report.
 func (d *device) entries() segment.Decided {
 	all := maps.Clone(d.decided)
+	for _, r := range d.waiting {
+		delete(all, r.Entry().Key)
+	}
+	for _, r := range d.table.Rules {
+		if r.Deliver != nil && d.lacks != "" && r.Deliver.Circuit.Port == d.lacks {
+			all[segment.Condition{Kind: segment.PortMissing, Port: d.lacks}.Entry().Key] = ""
+		}
+	}
 	for c, has := range d.faults {
 		if has {
 			all[c.Entry().Key] = ""
@@ -213,7 +244,7 @@ func (w *world) decide(note any) (changes map[ident.Switch]*pb.RuleChange) {
 	}
 	for sw, d := range w.devices {
 		if change := changes[ident.Switch(sw)]; change != nil {
-			if d.inbox = append(d.inbox, &letter{w.View.Version(), change, d.reported, note}); *verbose {
+			if d.inbox = append(d.inbox, &letter{version: w.View.Version(), change: change, shown: d.reported, note: note}); *verbose {
 				fmt.Printf("%d: decided for %d: %s\n", w.View.Version(), sw, show(change))
 			}
 		}
@@ -261,6 +292,10 @@ func (w *world) take(d *device, l *letter) bool {
 	if d.dead || d.deaf || d.booting || l.version <= d.applied || l.change.Boot != w.S[d.id].At.Boot {
 		return false
 	}
+	return w.apply(d, l)
+}
+
+func (w *world) apply(d *device, l *letter) bool {
 	if d.applied = l.version; maps.Equal(l.shown, d.entries()) {
 		d.heard = l.version
 	}
@@ -273,7 +308,7 @@ func (w *world) take(d *device, l *letter) bool {
 		w.tb.Fatal(err)
 	}
 	if len(taken) > 0 {
-		d.table = d.decided.Table()
+		d.install()
 	}
 	return len(taken) > 0
 }

@@ -4,23 +4,25 @@ import (
 	"math"
 	"slices"
 
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/lawful/diverse"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/route"
 )
 
-// Leeway is what some services allow the bypass of a link that they cross. A nil Leeway allows any.
+// Leeway is what some services allow the backup of a link that they cross. A nil Leeway allows any.
 //
-// A bypass is laid ahead of a failure, and must hold with no controller there. So its links count at their floors.
+// A backup is laid ahead of a failure, and must hold with no controller there. So its links count at their floors.
 type Leeway struct {
-	plan            *plan.Plan
-	switches, links map[uint32]bool
-	maxCost         uint64
+	plan *plan.Plan
+	// links has those that are forbidden, by themselves or by an end.
+	links   map[uint32]bool
+	maxCost uint64
 }
 
 // NewLeeway returns that of no service yet.
 func NewLeeway(p *plan.Plan) *Leeway {
-	return &Leeway{p, map[uint32]bool{}, map[uint32]bool{}, math.MaxUint64}
+	return &Leeway{p, map[uint32]bool{}, math.MaxUint64}
 }
 
 // Margin is how far a service's packets may stray from its path.
@@ -46,7 +48,9 @@ func (t Terms) Margin(path route.Route, ban diverse.Ban) Margin {
 // Narrow adds a service, for which the link costs so much.
 func (l *Leeway) Narrow(m Margin, linkCost uint64) {
 	for _, sw := range m.Switches {
-		l.switches[sw] = true
+		for _, link := range l.plan.LinksOf(ident.Switch(sw)) {
+			l.links[link] = true
+		}
 	}
 	for _, link := range m.Links {
 		l.links[link] = true
@@ -54,16 +58,10 @@ func (l *Leeway) Narrow(m Margin, linkCost uint64) {
 	l.maxCost = min(l.maxCost, m.Cost+linkCost)
 }
 
-// MayUse reports whether a bypass may have a link.
-func (l *Leeway) MayUse(link uint32) bool {
-	if l == nil {
-		return true
-	}
-	ends := l.plan.Link(link)
-	return !l.links[link] && !l.switches[uint32(ends.A)] && !l.switches[uint32(ends.B)]
-}
+// MayUse reports whether a backup may have a link.
+func (l *Leeway) MayUse(link uint32) bool { return l == nil || !l.links[link] }
 
-// Allows reports whether a bypass may have all of some links.
+// Allows reports whether a backup may have all of some links.
 func (l *Leeway) Allows(links []uint32) bool {
 	if l == nil {
 		return true

@@ -39,6 +39,8 @@ type Side struct {
 type Pair struct {
 	Plan  *plan.Plan
 	Sides [2]Side
+	// Hasty gives up after the short search, and so may miss a pair.
+	Hasty bool
 }
 
 func (p *Pair) ends(side int, sw uint32) bool { return slices.Contains(p.Sides[side].Ends[:], sw) }
@@ -114,7 +116,7 @@ func (p *Pair) Find() (routes [2]route.Route, ok bool, searches int) {
 	settle := func() ([2]route.Route, bool) { return s.settle([2]Ban{}, alone) }
 	for i, method := range [...]func() ([2]route.Route, bool){settle, s.peel, settle} {
 		s.most = s.searches + budgets[i]
-		if routes, ok = method(); ok || i == 0 && s.searches < s.most {
+		if routes, ok = method(); ok || i == 0 && (p.Hasty || s.searches < s.most) {
 			break
 		}
 	}

@@ -1,0 +1,228 @@
+package paths_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/controller/paths"
+	"github.com/cairn-sdn/cairn/internal/state/fabric"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
+	"github.com/cairn-sdn/cairn/lab/kit/known"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+func TestAPathGetsAnotherFirewallThoughItsLastTableIsFull(t *testing.T) {
+	w := laid(t, twoFirewalls, "firewall")
+	w.device("z").room, w.dear[w.link("a", "f1")] = 1, 100
+	for range 20 {
+		w.step(longest)
+		w.expect("a f1 z")
+	}
+	w.device("f1").dead = true
+	w.outage(3 * paths.Tick)
+	w.expect("a f2 z")
+}
+
+// In each case a sound way exists, on which every switch that needs a new rule would take it.
+func TestARepairWaitsForNoSwitchThatItCanDoWithout(t *testing.T) {
+	w := laid(t, "a-z:1 a-b:1 b-z:1 a-c:2 c-z:2 a-d:3 d-z:3", "")
+	for _, sw := range []string{"b", "c", "d", "z"} {
+		w.device(sw).deaf = true
+	}
+	w.cut[w.link("a", "z")], w.cut[w.link("a", "b")] = true, true
+	w.tick()
+	w.expect("a c z")
+
+	w = laid(t, "a-m:1 m-z:1 a-x:5 x-z:5", "")
+	w.device("m").restart(true)
+	w.device("m").deaf = true
+	w.tick()
+	w.recover("m")
+	w.cut[w.link("m", "z")] = true
+	w.outage(time.Second)
+	w.expect("a x z")
+}
+
+func TestAPathGetsAnotherFirewallThoughItsLastSwitchHasNoAgent(t *testing.T) {
+	w := laid(t, twoFirewalls, "firewall")
+	w.device("z").deaf, w.device("f1").dead = true, true
+	w.outage(10 * time.Second)
+	known.Bug(t, "mend-waits-for-deaf-switch", "repairs that are not made in 10 s", w.down(), 1)
+}
+
+// recover starts the cluster again from its newest version, and has all switches come back but some.
+func (w *world) recover(away ...string) {
+	next := w.View.Plan().NextRoster()
+	next.LastRecovery = next.Epoch
+	w.View = must(w.View.Recover(must(next.MarshalVT())))
+	for _, d := range w.devices {
+		d.mute, w.S[d.id].At = slices.Contains(away, w.View.Plan().Switch(d.id).Name), w.View.Position(d.id)
+		if !d.mute {
+			d.restart(false)
+		}
+	}
+	w.report(time.Millisecond, 1)
+}
+
+func TestAnyOneStopThatIsBackFromARecoveryEnforcesANewPolicy(t *testing.T) {
+	for _, away := range [][]string{{"f1", "z"}, {"a", "z"}, {"a", "f1"}} {
+		w := laid(t, "a-f1 f1-z", "firewall")
+		w.recover(away...)
+		w.tick()
+		w.expect("a f1 z")
+		w.edit(&pb.PlanEdit{Policies: []*pb.PlanPolicy{{FromRegion: "north", ToRegion: "south", ViaRole: "firewall;core"}}})
+		w.tick()
+		w.expect("")
+	}
+}
+
+func TestARecoveryKeepsAPathThatHasMovedSinceTheBackupAndStopsOneThroughALostFirewall(t *testing.T) {
+	for waypoint, want := range map[string]string{"f2": "a f2 z", "x": ""} {
+		w := laid(t, twoFirewalls+" a-x x-z", "firewall")
+		backup := w.View
+		w.edit(&pb.PlanEdit{Switches: []*pb.PlanSwitchEdit{{Name: "x", Region: "north", Role: map[string]string{"f2": "edge", "x": "firewall"}[waypoint]}}})
+		w.dear[w.link("a", "f1")] = 100
+		w.settle()
+		w.expect("a " + waypoint + " z")
+		w.View = backup.At(w.View.Version(), w.View.Time())
+		w.recover("a", waypoint)
+		w.tick()
+		w.expect(want)
+	}
+}
+
+func TestAPathOutlastsItsPolicyUntilAnotherIsReady(t *testing.T) {
+	w := laid(t, "a-f1 f1-z a-z", "firewall")
+	w.edit(&pb.PlanEdit{Policies: []*pb.PlanPolicy{{FromRegion: "north", ToRegion: "south"}}})
+	for range 30 {
+		if w.step(longest); w.down() > 0 {
+			t.Fatal("packets are lost")
+		}
+	}
+	w.expect("a z")
+}
+
+func TestOnlyFromItsNATOnMayAPacketBeForAnotherPrefix(t *testing.T) {
+	n := network("a-f1 f1-n n-c c-z")
+	n.Switches[2].Role = netfile.NAT
+	n.Policies = []netfile.Policy{{FromRegion: "north", ToRegion: "south", Via: "firewall;nat;core"}}
+	w := newWorld(t, n, 1)
+	w.putPay("z", nil)
+	w.settle()
+	var translated []string
+	for _, d := range w.devices {
+		if slices.ContainsFunc(d.table.Rules, func(r segment.Rule) bool { return r.Filter != nil && r.Filter.Translated }) {
+			translated = append(translated, w.View.Plan().Switch(d.id).Name)
+		}
+	}
+	if w.expect("a f1 n c z"); len(translated) != 2 || translated[0] != "n" {
+		t.Errorf("%v pass on other prefixes", translated)
+	}
+}
+
+func TestEachTenantHasOneZoneForBothDirections(t *testing.T) {
+	w := laid(t, "a-z", "")
+	f := fabric.New(w.View)
+	tenant := func(s plan.Service) [16]byte {
+		return f.Terms(&s).Rule(&segment.Chain{Stops: []segment.Stop{{Switch: s.From}, {Switch: s.To}}}, 0, nil).Screen.Tenant
+	}
+	there := plan.Service{To: 1, In: plan.Attachment{Port: "p", VLAN: 5}, Out: plan.Attachment{Port: "q"}}
+	back, otherVLAN, otherOwner := plan.Service{From: 1, In: there.Out, Out: there.In}, there, there
+	otherVLAN.In.VLAN, otherOwner.Owner = 6, 1
+	if tenant(there) != tenant(back) || tenant(there) == tenant(otherVLAN) || tenant(there) == tenant(otherOwner) {
+		t.Error("the zones do not follow the tenants")
+	}
+}
+
+func TestRulesOfRemovedServicesAndOfAnotherClusterLeaveNothingBehind(t *testing.T) {
+	w, other := laid(t, twoFirewalls+" f1-f2", "firewall"), laid(t, twoFirewalls+" f1-f2 z-q", "firewall")
+	w.edit(&pb.PlanEdit{Services: []*pb.PlanService{{Name: "pay"}}})
+	for range 2 {
+		w.tick()
+		for _, d := range w.devices {
+			if len(d.table.Rules) > 0 {
+				t.Errorf("after a round switch %d has %v", d.id, d.table.Rules)
+			}
+		}
+		for range 100 {
+			w.step(longest)
+		}
+		for i, d := range w.devices {
+			if len(d.decided) > 0 {
+				t.Errorf("switch %d keeps %+v", d.id, d.table)
+			}
+			d.decided = other.devices[i].decided
+		}
+	}
+}
+
+func TestAServiceWhoseLastPortIsALinkIsStopped(t *testing.T) {
+	w := laid(t, "a-z a-b", "")
+	s := w.service("pay", "10.0.0.0/8", "a", "z", nil)
+	s.ToPort, s.ToMac = "out", []byte{2, 0, 0, 0, 0, 1}
+	w.edit(&pb.PlanEdit{Services: []*pb.PlanService{s}})
+	w.settle()
+	w.expect("a z")
+	w.edit(&pb.PlanEdit{Wire: []*pb.PlanLink{{A: uint32(w.id("z")), APort: "out", B: uint32(w.id("b")), BPort: "in", Floor: 10}}})
+	w.tick()
+	w.expect("")
+}
+
+func TestTheOldChainStaysForASecondAfterTheTurnIsReported(t *testing.T) {
+	for late := range 8 {
+		w := laid(t, twoFirewalls, "firewall")
+		for range 8 * late {
+			w.tick()
+		}
+		for w.dear[w.link("a", "f1")] = 100; w.way(*w.pay()) != "a f2 z"; {
+			w.tick()
+		}
+		for range time.Second / paths.Tick {
+			if w.tick(); len(w.device("f1").table.Rules) == 0 {
+				t.Fatal("it has gone")
+			}
+		}
+	}
+}
+
+// A class is a hash, so two of one owner's lists of what to avoid can have the same.
+func TestAPathTakesNoBackupThatWasLaidForAnotherOfItsClass(t *testing.T) {
+	links := "a-z a-c c-z a-d:20 d-z:20"
+	for i := range 16 {
+		links += fmt.Sprintf(" z-q%02d", i)
+	}
+	w := laid(t, links, "")
+	f, s, seen := fabric.New(w.View), *w.pay(), map[segment.Class]*pb.ServiceConstraints{}
+	var first, second *pb.ServiceConstraints
+	for bits := 0; first == nil; bits++ {
+		second = &pb.ServiceConstraints{AvoidSwitches: []string{[]string{"d", "c"}[bits>>16]}}
+		for i := range 16 {
+			if bits>>i&1 == 1 {
+				second.AvoidSwitches = append(second.AvoidSwitches, fmt.Sprintf("q%02d", i))
+			}
+		}
+		s.Constraints = plan.ConstraintsOf(second)
+		if class := f.Terms(&s).Class(new(segment.Chain)); bits>>16 == 0 {
+			seen[class] = second
+		} else {
+			first = seen[class]
+		}
+	}
+	w.putPay("z", first)
+	w.settle()
+	w.edit(&pb.PlanEdit{Services: []*pb.PlanService{w.service("second", "11.0.0.0/8", "a", "z", second)}})
+	var ways []string
+	for range 200 {
+		w.tick()
+		w.cut[w.link("a", "z")] = true
+		ways = slices.Compact(append(ways, w.way(w.View.Plan().Services()[1])))
+		clear(w.cut)
+	}
+	if slices.Contains(ways, "a c z") || w.down() > 0 {
+		t.Errorf("at a cut it would go %q, and %d are down", ways, w.down())
+	}
+}

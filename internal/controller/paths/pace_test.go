@@ -1,0 +1,202 @@
+package paths_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/controller/paths"
+	"github.com/cairn-sdn/cairn/internal/state/fabric"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
+	"github.com/cairn-sdn/cairn/lab/kit/known"
+	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// rareStep is a step of controllers that decide only one round in eight.
+func (w *world) rareStep() {
+	for w.report(paths.Tick, 1); w.View.Time()/paths.Tick.Microseconds()%8 != 0; {
+		w.report(paths.Tick, 1)
+	}
+	w.decide(nil)
+	w.deliver()
+}
+
+// untilWhole steps until the deriver finds no service broken, and returns the block time that this took. It suits more services than outage.
+func (w *world) untilWhole(step func()) time.Duration {
+	began := w.View.Time()
+	for step(); w.deriver.Summary().Broken > 0; step() {
+		if w.View.Time()-began > time.Minute.Microseconds() {
+			w.tb.Fatalf("after a minute: %+v", w.deriver.Summary())
+		}
+	}
+	return time.Duration(w.View.Time()-began) * time.Microsecond
+}
+
+func (w *world) tick() { w.step(paths.Tick) }
+
+// storm lasts for 2 s.
+func (w *world) storm() {
+	var downs []*pb.Observation
+	far := w.S[w.id("far")]
+	for port := range 600 {
+		downs = append(downs, far.Down(fmt.Sprint(port)))
+	}
+	w.commit(time.Millisecond, far.Reports(downs)...)
+}
+
+func TestLayingManyServicesDelaysNoRepair(t *testing.T) {
+	t.Parallel()
+	w := laid(t, twoFirewalls, "firewall")
+	w.crowd(10_000, nil)
+	w.tick()
+	w.device("f1").dead = true
+	w.tick()
+	w.tick()
+	if w.expect("a f2 z"); w.deriver.Summary().Broken < 5000 {
+		t.Fatalf("few were still to be laid: %+v", w.deriver.Summary())
+	}
+	if took := w.untilWhole(w.tick); took > 1500*time.Millisecond {
+		t.Errorf("the rest take %v", took)
+	}
+}
+
+func TestNewServicesCarryWithinASecondWhileCommitsAreSlow(t *testing.T) {
+	w := laid(t, "a-m m-z", "")
+	w.crowd(250, nil)
+	for range 3 {
+		w.rareStep()
+	}
+	if w.down() > 0 {
+		t.Errorf("%d are down", w.down())
+	}
+}
+
+func TestOneBackupMendsAnyNumberOfServices(t *testing.T) {
+	t.Parallel()
+	w := laid(t, "a-m m-z a-x:20 x-z:20 a-y:30 y-z:30", "")
+	w.crowd(8000, nil)
+	w.untilWhole(w.tick)
+	w.settle()
+	w.device("m").dead, w.device("x").dead = true, true
+	w.rareStep()
+	if w.rareStep(); w.deriver.Summary().Broken > 0 {
+		t.Errorf("%+v", w.deriver.Summary())
+	}
+}
+
+// No backup skips a waypoint, so each service needs a new chain.
+func TestTheServicesOfALostFirewallAreBackWithin400Milliseconds(t *testing.T) {
+	t.Parallel()
+	w := laid(t, twoFirewalls, "firewall")
+	w.crowd(9300, nil)
+	w.untilWhole(w.tick)
+	w.device("f1").dead = true
+	known.Bug(t, "lost-firewall-slow", "the time past 400 ms", w.untilWhole(w.tick)-400*time.Millisecond, 200*time.Millisecond)
+}
+
+func TestARareRoundRepairsForThoseThatWereSkipped(t *testing.T) {
+	t.Parallel()
+	const services = 8000
+	w := laid(t, "a-m m-z a-x:20 x-z:20", "")
+	w.crowd(services-1, nil)
+	w.untilWhole(w.tick)
+	w.device("z").faults[segment.Condition{Kind: segment.GateShut, Port: "m"}] = true // No backup helps.
+	w.rareStep()
+	w.rareStep()
+	known.Bug(t, "repairs-lag-in-disaster", "services that wait for a later round", w.deriver.Summary().Broken, 3904)
+}
+
+func TestRemovalsGiveWayToReports(t *testing.T) {
+	w := laid(t, "a-m m-z", "")
+	app := w.crowd(250, nil)
+	w.settle()
+	var removals []*pb.Operation
+	for i := range 250 {
+		removals = append(removals, viewtest.Remove(fmt.Sprint(i)))
+	}
+	w.writeAll(app, removals)
+	changed := 0
+	for _, kinds := range w.decided() {
+		changed += len(kinds)
+	}
+	known.Bug(t, "removals-outrank-reports", "rules that one round changes, past 100", changed-100, 400)
+}
+
+func TestManyConstrainedPathsReturnToTheirRoutesWithinTenSeconds(t *testing.T) {
+	t.Parallel()
+	w := laid(t, "a-z:1 a-x:2 x-z:2", "")
+	w.dear[w.link("a", "z")] = 10
+	w.crowd(2048, &pb.ServiceConstraints{MaxCost: 100})
+	w.untilWhole(w.tick)
+	clear(w.dear)
+	for range 10 * time.Second / paths.Tick {
+		w.tick()
+	}
+	if late := w.count(func(s fabric.Status) bool { return len(s.Path) != 2 }); late > 0 {
+		t.Errorf("%d are still on the dearer way", late)
+	}
+}
+
+func (w *world) count(holds func(fabric.Status) bool) (n int) {
+	f := fabric.New(w.View)
+	for s := range w.View.Services() {
+		if holds(f.Status(&s)) {
+			n++
+		}
+	}
+	return n
+}
+
+func TestALongStormLeavesNoServiceOnABackupAndMovesNoOther(t *testing.T) {
+	t.Parallel()
+	w := laid(t, "a-z a-x:20 x-z:20 z-far far-y:30 z-y", "")
+	w.crowd(200, nil)
+	w.edit(&pb.PlanEdit{Services: []*pb.PlanService{w.service("quiet", "12.0.0.0/8", "z", "far", nil)}})
+	w.settle()
+	w.cut[w.link("a", "z")], w.dear[w.link("z", "far")] = true, 100
+	for range 14 {
+		w.storm()
+		for range 25 {
+			w.tick()
+		}
+	}
+	if riding := w.count(func(s fabric.Status) bool { return s.Why == fabric.OnBackup }); riding > 0 {
+		t.Errorf("%d are still on it", riding)
+	}
+	quiet := w.View.Plan().Services()[1]
+	during := w.way(quiet)
+	if w.settle(); during != "z far" || w.way(quiet) != "z y far" {
+		t.Errorf("a path that got dearer goes %q in the storm, and %q after it", during, w.way(quiet))
+	}
+}
+
+func TestControllersThatSkipRoundsStillDoAllTheWork(t *testing.T) {
+	t.Parallel()
+	w := laid(t, twoFirewalls+" a-b b-f2 f2-c c-z", "firewall")
+	w.crowd(100, nil)
+	w.untilWhole(w.rareStep)
+	w.dear[w.link("a", "f1")] = 100
+	for range 4 * 63 {
+		w.rareStep()
+	}
+	moved := func(s fabric.Status) bool { return s.State == fabric.Protected && slices.Contains(s.Path, w.id("f2")) }
+	if left := len(w.device("f1").table.Rules); left > 0 || w.count(moved) != 101 {
+		t.Errorf("%d are moved and protected, and %d old rules are left", w.count(moved), left)
+	}
+}
+
+func TestServicesThatCanHaveNoPathHoldUpNoOther(t *testing.T) {
+	t.Parallel()
+	w := laid(t, twoFirewalls, "firewall")
+	w.crowd(5000, &pb.ServiceConstraints{MaxCost: 1})
+	w.tick()
+	w.device("f1").dead = true
+	w.edit(&pb.PlanEdit{Services: []*pb.PlanService{w.service("second", "12.0.0.0/8", "a", "z", nil)}})
+	w.tick()
+	w.tick()
+	if w.expect("a f2 z"); w.way(w.View.Plan().Services()[1]) != "a f2 z" {
+		t.Error("a new service waits")
+	}
+}
