@@ -26,12 +26,16 @@ type metrics struct {
 	blocks, entries, late, terms, pauses  prometheus.Counter
 	outlived, takenUp                     prometheus.Counter
 	refusals, offences, doubts            *prometheus.CounterVec
-	services                              *prometheus.GaugeVec
-	bypassing, wrongGates                 prometheus.Gauge
+	services, faults                      *prometheus.GaugeVec
+	bypassing, wrongGates, counted        prometheus.Gauge
 }
 
 func (m *metrics) countServices(counts census.Counts) {
 	m.bypassing.Set(float64(counts.Breaches))
+	m.counted.Set(float64(counts.Version))
+	for kind, count := range counts.Faults {
+		m.faults.WithLabelValues(kind).Set(float64(count))
+	}
 	for state, count := range counts.ByState() {
 		m.services.WithLabelValues(state).Set(float64(count))
 	}
@@ -65,6 +69,8 @@ func newMetrics() *metrics {
 		bypassing:  gauge("cairn_bypassing_services", "Services whose reported rules still deliver packets round their waypoint."),
 		wrongGates: gauge("cairn_wrong_gates", "Switches that still report an entry which the plan forbids."),
 		services:   auto.NewGaugeVec(prometheus.GaugeOpts{Name: "cairn_services", Help: "Services, by what their reported rules do: protected, spur, unprotected, down or unknown."}, []string{"state"}),
+		faults:     auto.NewGaugeVec(prometheus.GaugeOpts{Name: "cairn_switch_faults", Help: "Faults that switches report of themselves, by kind."}, []string{"kind"}),
+		counted:    gauge("cairn_services_version", "The version at which the services and faults were last counted."),
 		blocks:     counter("cairn_blocks_total", "Blocks that became final."),
 		entries:    counter("cairn_entries_total", "Reports and other entries that became final."),
 		late:       counter("cairn_late_commits_total", "Commits that took longer than the plan's promise."),
@@ -140,7 +146,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		gauge("cairn_quarantined_links", "Links that are up against the plan.", float64(latest.View.NumQuarantined()))
 		gauge("cairn_contested_switches", "Unrevoked switches whose keys have two holders.", float64(len(latest.View.Contested())))
 		gauge("cairn_silent_switches", "Unrevoked switches that have not reported for 90 s, or ever.", float64(latest.View.NumSilent()))
-		gauge("cairn_unfiltered_waypoints", "Waypoints that have no filter, and so drop what is sent through them.", float64(len(lookup.Unfiltered(latest.View))))
+		gauge("cairn_unfiltered_waypoints", "Waypoints that have lost a filter, and so drop what is sent through them.", float64(len(lookup.Unfiltered(latest.View))))
 		p, now := latest.View.Plan(), latest.View.Time()
 		for _, d := range p.Drains() {
 			if d.Holds(now) {

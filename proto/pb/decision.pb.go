@@ -21,22 +21,18 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// RuleChange is what one switch must do to the flows that a version shows it to have.
+// RuleChange is what one switch must do to the entries that a version shows it to have.
 type RuleChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The boot that the version shows. The agent of any other boot ignores the change.
 	Boot uint64 `protobuf:"varint,1,opt,name=boot,proto3" json:"boot,omitempty"`
-	// Each adds a flow, or replaces the one with its table, priority and match.
+	// Each adds an entry, or replaces the one with its key.
 	Set []*Flow `protobuf:"bytes,2,rep,name=set,proto3" json:"set,omitempty"`
-	// Only the table, priority and match count.
+	// Only the key counts.
 	Remove []*Flow `protobuf:"bytes,3,rep,name=remove,proto3" json:"remove,omitempty"`
-	// set[i] is skipped unless the flow that it replaces has the fingerprint
-	// expect[i], which is 0 for no flow. Those past the last are never skipped.
-	// A change of table entries has one for each of set, and then for each of remove.
-	Expect []uint32 `protobuf:"varint,4,rep,packed,name=expect,proto3" json:"expect,omitempty"`
-	// Unless 0, a block time that the switch is to acknowledge. It is no later
-	// than the version's.
-	Barrier       int64 `protobuf:"varint,5,opt,name=barrier,proto3" json:"barrier,omitempty"`
+	// One for each of set, and then for each of remove. A step is skipped unless
+	// the entry that it replaces has this fingerprint, which is 0 for no entry.
+	Expect        []uint32 `protobuf:"varint,4,rep,packed,name=expect,proto3" json:"expect,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -97,13 +93,6 @@ func (x *RuleChange) GetExpect() []uint32 {
 		return x.Expect
 	}
 	return nil
-}
-
-func (x *RuleChange) GetBarrier() int64 {
-	if x != nil {
-		return x.Barrier
-	}
-	return 0
 }
 
 // DecisionSeal holds controllers' signatures of all that they decided at one version.
@@ -306,14 +295,13 @@ var File_cairn_v1_decision_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_decision_proto_rawDesc = "" +
 	"\n" +
-	"\x17cairn/v1/decision.proto\x12\bcairn.v1\x1a\x17cairn/v1/evidence.proto\"\x9c\x01\n" +
+	"\x17cairn/v1/decision.proto\x12\bcairn.v1\x1a\x17cairn/v1/evidence.proto\"\x88\x01\n" +
 	"\n" +
 	"RuleChange\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x04R\x04boot\x12 \n" +
 	"\x03set\x18\x02 \x03(\v2\x0e.cairn.v1.FlowR\x03set\x12&\n" +
 	"\x06remove\x18\x03 \x03(\v2\x0e.cairn.v1.FlowR\x06remove\x12\x16\n" +
-	"\x06expect\x18\x04 \x03(\rR\x06expect\x12\x18\n" +
-	"\abarrier\x18\x05 \x01(\x03R\abarrier\"\xa5\x01\n" +
+	"\x06expect\x18\x04 \x03(\rR\x06expectJ\x04\b\x05\x10\x06\"\xa5\x01\n" +
 	"\fDecisionSeal\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +

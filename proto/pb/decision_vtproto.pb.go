@@ -48,11 +48,6 @@ func (m *RuleChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Barrier != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Barrier))
-		i--
-		dAtA[i] = 0x28
-	}
 	if len(m.Expect) > 0 {
 		var pksize2 int
 		for _, num := range m.Expect {
@@ -301,9 +296,6 @@ func (m *RuleChange) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
-	}
-	if m.Barrier != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Barrier))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -568,25 +560,6 @@ func (m *RuleChange) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Expect", wireType)
-			}
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Barrier", wireType)
-			}
-			m.Barrier = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Barrier |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
 			}
 		default:
 			iNdEx = preIndex
@@ -1236,25 +1209,6 @@ func (m *RuleChange) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Expect", wireType)
-			}
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Barrier", wireType)
-			}
-			m.Barrier = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Barrier |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
 			}
 		default:
 			iNdEx = preIndex

@@ -363,8 +363,8 @@ type Observation_FlowsSurveyed struct {
 }
 
 type Observation_Acknowledged struct {
-	// Answers the barrier of a RuleChange: each decision up to this block time
-	// has been reported, or will never be installed.
+	// From agents of rules 3: each decision up to this block time has been
+	// reported, or will never be installed.
 	Acknowledged int64 `protobuf:"varint,9,opt,name=acknowledged,proto3,oneof"`
 }
 

@@ -556,8 +556,6 @@ type PlanCabling struct {
 	Written [][]byte `protobuf:"bytes,5,rep,name=written,proto3" json:"written,omitempty"`
 	// The version's block time, in microseconds since 1970, or 0.
 	Time int64 `protobuf:"varint,6,opt,name=time,proto3" json:"time,omitempty"`
-	// The ends of links in up that let no service in, as their gates are shut.
-	Gateless []*PlanPort `protobuf:"bytes,7,rep,name=gateless,proto3" json:"gateless,omitempty"`
 	// The switches that take no new rules.
 	Deaf          []uint32 `protobuf:"varint,8,rep,packed,name=deaf,proto3" json:"deaf,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -634,13 +632,6 @@ func (x *PlanCabling) GetTime() int64 {
 		return x.Time
 	}
 	return 0
-}
-
-func (x *PlanCabling) GetGateless() []*PlanPort {
-	if x != nil {
-		return x.Gateless
-	}
-	return nil
 }
 
 func (x *PlanCabling) GetDeaf() []uint32 {
@@ -2166,16 +2157,15 @@ const file_cairn_v1_plan_proto_rawDesc = "" +
 	"\acabling\x18\x06 \x01(\v2\x15.cairn.v1.PlanCablingR\acabling\x128\n" +
 	"\n" +
 	"withdrawal\x18\t \x01(\v2\x18.cairn.v1.PlanWithdrawalR\n" +
-	"withdrawal\"\xfd\x01\n" +
+	"withdrawal\"\xd3\x01\n" +
 	"\vPlanCabling\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\"\n" +
 	"\x02up\x18\x02 \x03(\v2\x12.cairn.v1.PlanLinkR\x02up\x12\x16\n" +
 	"\x06absent\x18\x03 \x03(\rR\x06absent\x12&\n" +
 	"\x04shut\x18\x04 \x03(\v2\x12.cairn.v1.PlanLinkR\x04shut\x12\x18\n" +
 	"\awritten\x18\x05 \x03(\fR\awritten\x12\x12\n" +
-	"\x04time\x18\x06 \x01(\x03R\x04time\x12.\n" +
-	"\bgateless\x18\a \x03(\v2\x12.cairn.v1.PlanPortR\bgateless\x12\x12\n" +
-	"\x04deaf\x18\b \x03(\rR\x04deaf\"4\n" +
+	"\x04time\x18\x06 \x01(\x03R\x04time\x12\x12\n" +
+	"\x04deaf\x18\b \x03(\rR\x04deafJ\x04\b\a\x10\b\"4\n" +
 	"\n" +
 	"PlanRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
@@ -2361,35 +2351,34 @@ var file_cairn_v1_plan_proto_depIdxs = []int32{
 	3,  // 6: cairn.v1.PlanProposal.withdrawal:type_name -> cairn.v1.PlanWithdrawal
 	15, // 7: cairn.v1.PlanCabling.up:type_name -> cairn.v1.PlanLink
 	15, // 8: cairn.v1.PlanCabling.shut:type_name -> cairn.v1.PlanLink
-	14, // 9: cairn.v1.PlanCabling.gateless:type_name -> cairn.v1.PlanPort
-	11, // 10: cairn.v1.PlanEdit.promise:type_name -> cairn.v1.PlanPromise
-	12, // 11: cairn.v1.PlanEdit.switches:type_name -> cairn.v1.PlanSwitchEdit
-	14, // 12: cairn.v1.PlanEdit.unwire:type_name -> cairn.v1.PlanPort
-	15, // 13: cairn.v1.PlanEdit.wire:type_name -> cairn.v1.PlanLink
-	16, // 14: cairn.v1.PlanEdit.policies:type_name -> cairn.v1.PlanPolicy
-	17, // 15: cairn.v1.PlanEdit.services:type_name -> cairn.v1.PlanService
-	20, // 16: cairn.v1.PlanEdit.access:type_name -> cairn.v1.PlanAccess
-	14, // 17: cairn.v1.PlanEdit.undrain:type_name -> cairn.v1.PlanPort
-	21, // 18: cairn.v1.PlanEdit.drains:type_name -> cairn.v1.PlanDrain
-	3,  // 19: cairn.v1.PlanEdit.withdrawal:type_name -> cairn.v1.PlanWithdrawal
-	18, // 20: cairn.v1.PlanEdit.grants:type_name -> cairn.v1.PlanGrant
-	13, // 21: cairn.v1.PlanSwitchEdit.position:type_name -> cairn.v1.PlanPosition
-	26, // 22: cairn.v1.PlanService.constraints:type_name -> cairn.v1.ServiceConstraints
-	19, // 23: cairn.v1.PlanGrant.sites:type_name -> cairn.v1.PlanSite
-	0,  // 24: cairn.v1.PlanAccess.role:type_name -> cairn.v1.PlanAccessRole
-	14, // 25: cairn.v1.PlanDrain.target:type_name -> cairn.v1.PlanPort
-	9,  // 26: cairn.v1.PlanHead.latest:type_name -> cairn.v1.PlanMark
-	9,  // 27: cairn.v1.PlanHead.base:type_name -> cairn.v1.PlanMark
-	11, // 28: cairn.v1.PlanHead.promise:type_name -> cairn.v1.PlanPromise
-	23, // 29: cairn.v1.PlanHead.pardons:type_name -> cairn.v1.PlanPardon
-	21, // 30: cairn.v1.PlanHead.drains:type_name -> cairn.v1.PlanDrain
-	3,  // 31: cairn.v1.PlanHead.withdrawals:type_name -> cairn.v1.PlanWithdrawal
-	13, // 32: cairn.v1.PlanSwitch.position:type_name -> cairn.v1.PlanPosition
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	11, // 9: cairn.v1.PlanEdit.promise:type_name -> cairn.v1.PlanPromise
+	12, // 10: cairn.v1.PlanEdit.switches:type_name -> cairn.v1.PlanSwitchEdit
+	14, // 11: cairn.v1.PlanEdit.unwire:type_name -> cairn.v1.PlanPort
+	15, // 12: cairn.v1.PlanEdit.wire:type_name -> cairn.v1.PlanLink
+	16, // 13: cairn.v1.PlanEdit.policies:type_name -> cairn.v1.PlanPolicy
+	17, // 14: cairn.v1.PlanEdit.services:type_name -> cairn.v1.PlanService
+	20, // 15: cairn.v1.PlanEdit.access:type_name -> cairn.v1.PlanAccess
+	14, // 16: cairn.v1.PlanEdit.undrain:type_name -> cairn.v1.PlanPort
+	21, // 17: cairn.v1.PlanEdit.drains:type_name -> cairn.v1.PlanDrain
+	3,  // 18: cairn.v1.PlanEdit.withdrawal:type_name -> cairn.v1.PlanWithdrawal
+	18, // 19: cairn.v1.PlanEdit.grants:type_name -> cairn.v1.PlanGrant
+	13, // 20: cairn.v1.PlanSwitchEdit.position:type_name -> cairn.v1.PlanPosition
+	26, // 21: cairn.v1.PlanService.constraints:type_name -> cairn.v1.ServiceConstraints
+	19, // 22: cairn.v1.PlanGrant.sites:type_name -> cairn.v1.PlanSite
+	0,  // 23: cairn.v1.PlanAccess.role:type_name -> cairn.v1.PlanAccessRole
+	14, // 24: cairn.v1.PlanDrain.target:type_name -> cairn.v1.PlanPort
+	9,  // 25: cairn.v1.PlanHead.latest:type_name -> cairn.v1.PlanMark
+	9,  // 26: cairn.v1.PlanHead.base:type_name -> cairn.v1.PlanMark
+	11, // 27: cairn.v1.PlanHead.promise:type_name -> cairn.v1.PlanPromise
+	23, // 28: cairn.v1.PlanHead.pardons:type_name -> cairn.v1.PlanPardon
+	21, // 29: cairn.v1.PlanHead.drains:type_name -> cairn.v1.PlanDrain
+	3,  // 30: cairn.v1.PlanHead.withdrawals:type_name -> cairn.v1.PlanWithdrawal
+	13, // 31: cairn.v1.PlanSwitch.position:type_name -> cairn.v1.PlanPosition
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_plan_proto_init() }

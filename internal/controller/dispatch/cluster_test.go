@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"iter"
 	"log/slog"
-	"maps"
 	"net/netip"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -18,8 +18,8 @@ import (
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
-	"github.com/cairn-sdn/cairn/internal/state/fact"
-	"github.com/cairn-sdn/cairn/internal/state/trace"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/lab/kit/entries"
 	"github.com/cairn-sdn/cairn/lab/kit/rig"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -32,43 +32,61 @@ type network struct {
 	t       *testing.T
 	mu      sync.Mutex
 	devices map[string]*device
+	tables  entries.Network
 }
 
 type device struct {
 	*network
 	id    ident.Switch
 	ports []agent.Port
-	far   map[string]trace.End
-	flows map[string]*pb.Flow
-	agent *agent.Agent
-	stop  func() error
+	far   map[string]netfile.Port
+	// installs says that its agent takes decisions.
+	installs bool
+	agent    *agent.Agent
+	stop     func() error
 }
+
+func (d *device) table() *entries.Switch { return &d.tables.Switches[d.id] }
 
 func (d *device) Ports() []agent.Port { return d.ports }
 
 func (d *device) Flows() iter.Seq[*pb.Flow] {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return maps.Values(maps.Clone(d.flows))
+	if !d.installs {
+		return slices.Values([]*pb.Flow{})
+	}
+	return slices.Values(d.table().Flows())
 }
 
 func (d *device) Send(port string, frame []byte) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if far := d.devices[d.far[port].Switch].agent; far != nil {
-		far.Deliver(d.far[port].Port, frame)
+		far.Deliver(d.far[port].Name, frame)
 	}
+}
+
+func (d *device) SetAdjacencies(ports map[agent.Adjacency][]string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.table().Adjacencies = ports
+}
+
+func (d *device) Choose(change *pb.RuleChange) (set, remove []*pb.Flow) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.table().Choose(change)
 }
 
 func (d *device) Install(set, remove []*pb.Flow) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.table().Install(set, remove)
 	for _, f := range remove {
-		delete(d.flows, string(fact.AppendFlowKey(nil, 0, f)))
 		d.must(d.agent.DeleteFlow(f, 0))
 	}
 	for _, f := range set {
-		d.flows[string(fact.AppendFlowKey(nil, 0, f))] = f
 		d.must(d.agent.SetFlow(f, 0))
 	}
 }
@@ -87,28 +105,23 @@ func (d *device) restart(installer agent.Installer, wipe bool) {
 	a, err := agent.New(agent.Config{Key: d.Switches[d.id], Trust: d.Lineage(), Driver: d, Installer: installer, KeepAlive: agent.LightOnly})
 	d.must(err)
 	d.mu.Lock()
-	if d.agent = a; wipe {
-		clear(d.flows)
+	if d.agent, d.installs = a, installer != nil; wipe {
+		d.table().Table = entries.Table{}
 	}
 	d.mu.Unlock()
 	d.stop = d.Go(a.Run)
 }
 
-// way says what becomes of a packet of the service.
+// way says where a packet of the service goes, and whether it is delivered.
 func (n *network) way() string {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	s := trace.NewSnapshot()
-	for name, d := range n.devices {
-		for port, far := range d.far {
-			s.AddLink(&pb.LinkInfo{A: name, APort: port, B: far.Switch, BPort: far.Port, Up: true})
-		}
-		for _, f := range d.flows {
-			s.Table(name).Add(f)
-		}
+	j := n.tables.Follow(entries.Start{Switch: int(n.devices["w1"].id), Prefix: prefix})
+	var names []string
+	for _, sw := range j.Path {
+		names = append(names, n.Plan.Switch(ident.Switch(sw)).Name)
 	}
-	way := trace.Follow(s, trace.Packet{End: trace.End{Switch: "w1"}, Dst: prefix.Addr()})[0]
-	return fmt.Sprint(strings.Join(way.Switches(), " "), ": ", way.Fate)
+	return fmt.Sprint(strings.Join(names, " "), ": ", j.Delivered)
 }
 
 func (n *network) await(want string) {
@@ -141,21 +154,24 @@ func newNetwork(t *testing.T) (n *network, stops []func() error) {
 	}
 	for _, sw := range rig.Network().Switches {
 		id, _ := n.Plan.Named(sw.Name)
-		n.devices[sw.Name] = &device{network: n, id: id, far: map[string]trace.End{}, flows: map[string]*pb.Flow{}}
+		n.devices[sw.Name] = &device{network: n, id: id, far: map[string]netfile.Port{}}
 	}
+	n.tables = entries.Network{Switches: make([]entries.Switch, len(n.devices)), Beyond: func(sw int, port string) int {
+		return int(n.devices[n.devices[n.Plan.Switch(ident.Switch(sw)).Name].far[port].Switch].id)
+	}}
 	for _, l := range rig.Network().Links {
 		ends := l.Ends()
 		for i, end := range ends {
 			d := n.devices[end.Switch]
 			d.ports = append(d.ports, agent.Port{Name: end.Name, Light: true, Cost: l.Cost})
-			d.far[end.Name] = trace.End{Switch: ends[1-i].Switch, Port: ends[1-i].Name}
+			d.far[end.Name] = ends[1-i]
 		}
 	}
 	return n, stops
 }
 
 func TestRulesOutlastAgentsAndReturnToSwitches(t *testing.T) {
-	const carried = "w1 w2 fw e1: delivered"
+	const carried = "w1 w2 fw e1: true"
 	n, stops := newNetwork(t)
 	fw := n.devices["fw"]
 	for _, d := range n.devices {
@@ -168,14 +184,15 @@ func TestRulesOutlastAgentsAndReturnToSwitches(t *testing.T) {
 	service := &pb.PlanService{Name: "web", Prefix: evidence.PrefixBytes(prefix), From: uint32(n.devices["w1"].id), To: uint32(n.devices["e1"].id)}
 	n.Change(&pb.PlanEdit{Services: []*pb.PlanService{service}})
 
-	// While the firewall only reports, the rest of the path is laid but not used.
+	// While the firewall only reports, the service has no path.
 	n.Until(func() error {
-		if flows, _, _ := n.Client.Flows(t.Context(), "e1"); len(flows) == 0 {
-			return errors.New("e1 has no rule")
+		info, _, err := n.Client.Services(t.Context(), 1)
+		if err == nil && info.Down != 1 {
+			return errors.New("the service is not down")
 		}
-		return nil
+		return err
 	})
-	n.await("w1: dropped")
+	n.await("w1: false")
 	fw.restart(fw, false)
 	n.await(carried)
 

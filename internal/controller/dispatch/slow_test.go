@@ -8,8 +8,12 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/controller/paths"
 	"github.com/cairn-sdn/cairn/internal/query/versions"
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -17,10 +21,10 @@ import (
 var slowAt = time.Unix(1, 0)
 
 // ticking returns a dispatcher, and a function that gives it the version of the next tick.
-func ticking(t *testing.T) (*Dispatcher, func()) {
+func ticking(t *testing.T, rules evidence.Rules) (*Dispatcher, func()) {
 	network := viewtest.Ring(3, 1)
 	network.Services = []netfile.Service{{Name: "v", Prefix: netip.MustParsePrefix("10.0.0.0/8"), From: "s0", To: "s1"}}
-	n := viewtest.New(t, network)
+	n := viewtest.Of(t, must.Get(bootstrap.New(network, bootstrap.Options{Seed: 1, Rules: rules}))).Boot()
 	ring := versions.NewRing(n.Plan, n.Lineage())
 	v := n.View
 	return New(Config{Ring: ring, Slow: func() time.Time { return slowAt }}), func() {
@@ -31,12 +35,26 @@ func ticking(t *testing.T) (*Dispatcher, func()) {
 	}
 }
 
+func TestUntilAnUpgradeIsFinalNothingIsDecidedAndNoOldSignatureOffends(t *testing.T) {
+	d, tick := ticking(t, evidence.Rules3)
+	for range 64 {
+		tick()
+		if _, _, ok := d.next(slowAt, 0); ok {
+			t.Fatal("there is a round")
+		}
+	}
+	d.config.Offence = func(_ ident.Member, err error) { t.Error(err) }
+	if d.Receive(2, &pb.DecisionSeal{Signatures: []*pb.DecisionSignature{{Member: 2}}}); len(d.shares) > 0 {
+		t.Error("it is kept")
+	}
+}
+
 func TestDearRoundsAreSparedWhileReportsAreSlow(t *testing.T) {
 	for _, c := range []struct {
 		sinceSlow, took time.Duration
 		want            int
 	}{{slowFor, time.Second, 64}, {0, time.Millisecond, 64}, {0, 30 * time.Millisecond, 32}, {0, 70 * time.Millisecond, 16}, {0, time.Second, 8}} {
-		d, tick := ticking(t)
+		d, tick := ticking(t, evidence.Rules4)
 		decided, done := 0, uint64(0)
 		d.took = c.took
 		tick()
@@ -56,7 +74,7 @@ func TestDearRoundsAreSparedWhileReportsAreSlow(t *testing.T) {
 // Only three controllers are left, and each round takes each of them between 10 and 30 ticks.
 func TestSlowControllersDecideTheSameRounds(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 1))
-	d, tick := ticking(t)
+	d, tick := ticking(t, evidence.Rules4)
 	var done, busyUntil [3]uint64
 	signers, certified := map[uint64]int{}, uint64(0)
 	for version := uint64(1); version < 5000; version++ {

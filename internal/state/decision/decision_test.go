@@ -1,10 +1,15 @@
 package decision_test
 
 import (
+	"bytes"
 	"testing"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/decision"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -83,6 +88,28 @@ func TestAnOlderDecisionNeverFollowsANewer(t *testing.T) {
 	var restarted decision.ReplayGuard
 	if change, err := restarted.Admit(&c.checker, c.Plan.Roster(), 1, boot+1, c.decide(7, "e0", 1, 2, 3)); change != nil || err != nil {
 		t.Errorf("after a restart, a decision of the boot before gives %v, %v", change, err)
+	}
+}
+
+// Either release takes a seal whose signatures fail for its home's lie, so each must pass over the other's.
+func TestADecisionOfOtherRulesIsIgnored(t *testing.T) {
+	c := newCluster(t)
+	d := c.decide(5, "e0", 3, 4, 5)
+	seal := must.Get(d.Seal.MarshalVT())
+	formerField := protowire.AppendBytes(protowire.AppendTag(nil, 3, protowire.BytesType), seal)
+	if bytes.Contains(must.Get(d.MarshalVT()), formerField) {
+		t.Error("an agent of rules 3 would read the seal")
+	}
+	former, later := &pb.Decision{Change: d.Change, Proof: d.Proof}, proto.CloneOf(d)
+	must.Pass(t, former.UnmarshalVT(formerField))
+	later.Seal.Rules++
+	for _, other := range []*pb.Decision{former, later} {
+		if change, err := c.admit(other); change != nil || err != nil {
+			t.Errorf("%v gives %v, %v", other, change, err)
+		}
+	}
+	if decision.Signed(c.Plan.Roster(), later.Seal, later.Seal.Signatures[0]) {
+		t.Error("the signatures do not cover the rules")
 	}
 }
 

@@ -3,7 +3,6 @@ package fact
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"hash/crc32"
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -39,9 +38,6 @@ const ReservedFlowBytes = 16 << 20
 func AppendDate(record []byte, time int64) []byte {
 	return appendNumbers(record, dateTag, uint64(time))
 }
-
-// Fingerprint tells apart the records, without dates, that one key may have. It is never 0.
-func Fingerprint(record []byte) uint32 { return max(crc32.ChecksumIEEE(record), 1) }
 
 // AppendFlowKey appends the key of a flow that has passed evidence.CheckFlow: its
 // table, priority and prefix, and a hash of its other conditions if it has any.

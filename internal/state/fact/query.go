@@ -98,9 +98,6 @@ func Verify[T any](root ident.Hash, proof []byte, q Query[T]) (T, error) {
 	return result, nil
 }
 
-// Spent reports whether a proof is being checked, and has nothing left.
-func (r *Reader) Spent() bool { return r.mode == verifying && len(r.proof) == 0 }
-
 func (r *Reader) fail(err error) {
 	if r.err == nil {
 		r.err = err

@@ -3,7 +3,6 @@ package lawful
 import (
 	"slices"
 
-	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
 )
@@ -11,22 +10,12 @@ import (
 // Nothing says where a packet entered the network that the operator's bridge hands over, or that a link brings. So a service that takes such
 // packets could spare them any policy into its last region. The operators may choose that. An application needs a grant that names the port.
 
-// Undercuts reports whether a way between two regions can meet their policy, and still evade that from some other region.
-func Undercuts(p *plan.Plan, from, to string) bool {
+// undercuts reports whether a way between two regions can meet their policy, and still evade that from some other region.
+func undercuts(p *plan.Plan, from, to string) bool {
 	own := Via(p, from, to)
 	return slices.ContainsFunc(p.Policies(), func(other plan.Policy) bool {
 		return other.ToRegion == to && other.Via != own && !meets(own.List(), other.Via)
 	})
-}
-
-// BarredPorts returns those of a switch's links whose packets an application's services with no first port must not get, if any of them undercuts.
-func BarredPorts(p *plan.Plan, owner ident.Application, sw ident.Switch) (ports []string) {
-	for _, link := range p.LinksOf(sw) {
-		if port := p.Link(link).From(sw).Port; !p.Grant(owner).Shares(p.Switch(sw), plan.Attachment{Port: port}) {
-			ports = append(ports, port)
-		}
-	}
-	return ports
 }
 
 // TakesTransit reports whether an application's service would do so at its first port or at the hand-over, with no leave.
@@ -41,5 +30,5 @@ func (t Terms) TakesTransit() bool {
 		return false
 	}
 	first := t.Plan.Switch(s.From)
-	return Undercuts(t.Plan, first.Region, t.Plan.Switch(s.To).Region) && !t.Plan.Grant(s.Owner).Shares(first, in)
+	return undercuts(t.Plan, first.Region, t.Plan.Switch(s.To).Region) && !t.Plan.Grant(s.Owner).Shares(first, in)
 }

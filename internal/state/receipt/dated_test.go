@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/cairn-sdn/cairn/internal/state/receipt"
-	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -13,8 +13,7 @@ func TestAFullPageOfDatedRulesIsBelieved(t *testing.T) {
 	n := viewtest.New(t, viewtest.Ring(3, 1)).Boot()
 	var rules []*pb.Observation
 	for service := uint32(1); service < 3000; service++ {
-		label := rule.NewLabel(service, false, rule.Cleared, 2, 0)
-		rules = append(rules, viewtest.Set(rule.Rule{Service: service, Match: rule.Match{Label: label}, Action: rule.Action{Port: "e0", Next: label - 1}}.Flow()))
+		rules = append(rules, viewtest.Set(segment.Backup{Failed: 1, Class: segment.Class(service), Hops: segment.Hops{2, 1}}.Entry().Flow()))
 	}
 	n.Commit(n.S[0].Reports(rules)...)
 	scope := &pb.RecordScope{Flows: &pb.FlowSpan{}}

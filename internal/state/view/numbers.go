@@ -147,11 +147,5 @@ func (t *transaction) isSpent(stone fact.Tombstone) bool {
 	return flow == nil || must(fact.DecodeFlow(stone.Ingress, flow)).Cookie != labellingCookie|uint64(stone.Number)
 }
 
-// ServicesEver bounds the services that the switches can have rules of: all that the plan has had, and the most
-// numbers that applications have held at once.
-func (v *View) ServicesEver() int {
-	return v.plan.ServicesEver() + fact.DecodeRing(v.record(fact.RingKey())).Peak
-}
-
 // HadServices reports whether the operators or an application have, or ever had, a service.
 func (v *View) HadServices() bool { return v.plan.HadServices() || v.tree.Has(fact.RingKey()) }
