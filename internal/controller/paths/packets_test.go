@@ -123,6 +123,9 @@ func (p *plane) travel(t *trip, send *segment.Send) bool {
 			hops = hops[1:]
 			continue
 		}
+		if p.numbers[t.at()].Ports(hops[0]) == nil { // A switch has no flow for a number that is not in use.
+			return false
+		}
 		var taken *segment.Backup
 		for i, b := range p.table(t.at()).Backups {
 			if b.Failed == hops[0] && (b.Class == send.Class || p.defect == ignoresClasses) && (b.Next == 0 && taken == nil || len(hops) > 1 && b.Next == hops[1]) {

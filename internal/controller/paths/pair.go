@@ -63,15 +63,18 @@ func (p *pair) yields(i int) bool {
 	return p.sides[i] != nil && p.sides[i].unplugged && p.sides[1-i] != nil && !p.sides[1-i].unplugged
 }
 
-// precedence returns the order in which two sides with no path are offered the only way. Once the first by name has had its time
-// they take turns, since either's switches may install nothing.
-func (p *pair) precedence() [2]int {
-	first := p.sides[0].ingress
-	overdue := first != nil && (first.Retired > 0 || p.now-first.Date > patience)
-	if p.yields(0) || !p.yields(1) && overdue && p.now/turnTaking%2 == 1 {
-		return [2]int{1, 0}
+// overdue reports whether a side with no path has had its time to get one.
+func (p *pair) overdue(s *side) bool {
+	if s.ingress == nil {
+		return false
 	}
-	return [2]int{0, 1}
+	since := s.ingress.Date
+	for _, t := range s.service.turns {
+		if !t.passage.Carries() {
+			since = max(since, p.Since(p.Links(t.Switch, t.Hop)), p.brokenSince(t.Crossing))
+		}
+	}
+	return s.ingress.Retired > s.entered.Serial || p.now-since > patience
 }
 
 // footprint returns all that a chain's packets may cross, as far as the view shows.
@@ -232,130 +235,6 @@ func (p *pair) usable(i int, c *fabric.Chain) (l layout, ok bool) {
 
 // salt keeps a chain whose reservation was lost in a boot from ever being laid again.
 func (p *pair) salt(s *side) uint64 { return p.View.Position(s.service.To).Boot }
-
-// targets returns the route that each side is to move to, or nil.
-func (p *pair) targets() (targets [2]*route.Route) {
-	needs := func(i int) bool { return p.sides[i] != nil && !p.sides[i].sound }
-	if needs(0) && needs(1) {
-		if targets, ok := p.jointly(); ok {
-			return targets
-		}
-		for _, i := range p.precedence() { // The first that can be carries traffic.
-			for _, kept := range [...]route.Route{p.heldByOther(i), p.pinned(p.sides[1-i])} {
-				if targets[i] = p.apart(i, kept); targets[i] != nil {
-					return targets
-				}
-			}
-		}
-		return targets
-	}
-	for i := range p.sides {
-		if !needs(i) {
-			continue
-		}
-		if targets[i] = p.apart(i, p.heldByOther(i)); targets[i] != nil || p.sides[1-i] == nil {
-			// This side may never install its part, and the other's chain of former terms cannot wait for that.
-			if other := p.sides[1-i]; other != nil && !other.busy && other.current != nil && !other.fits(other.current) {
-				targets[1-i] = p.apart(1-i, join(p.sides[i].held, *targets[i]))
-			}
-			return targets
-		}
-		// The other makes room: by giving up backups if that will do, and else by moving.
-		if path := p.pathOf(p.sides[1-i]); path != nil {
-			if targets[i], targets[1-i] = p.apart(i, *path), path; targets[i] != nil {
-				return targets
-			}
-		}
-		if targets, ok := p.jointly(); ok {
-			return targets
-		}
-		if targets = ([2]*route.Route{}); p.yields(1 - i) {
-			if targets[i] = p.apart(i, p.pinned(p.sides[1-i])); targets[i] != nil {
-				return targets
-			}
-		}
-	}
-	for i, s := range p.sides {
-		if s != nil && s.sound && !s.busy {
-			if r := p.apart(i, p.heldByOther(i)); r != nil && p.improves(i, *r) {
-				targets[i] = r
-				break
-			}
-		}
-	}
-	return targets
-}
-
-// soundRoute returns a side's route within a ban, unless a waypoint would lose its packets. That would only keep the other from making room.
-func (p *pair) soundRoute(i int, ban diverse.Ban) (route.Route, bool) {
-	r, ok := p.route(p.sides[i].book, ban)
-	return r, ok && !slices.ContainsFunc(r.Waypoints(), func(at int) bool { return p.stations[r.Switches[at]].unfiltering })
-}
-
-// apart returns a side's route beside what the other uses, or nil.
-func (p *pair) apart(i int, used route.Route) *route.Route {
-	if r, ok := p.soundRoute(i, p.beside(used)); ok && p.sides[i].Breach == lawful.None && p.TakesRules(p.sides[i].service.To) {
-		return &r
-	}
-	return nil
-}
-
-func (p *pair) jointly() (targets [2]*route.Route, ok bool) {
-	for _, s := range p.sides {
-		if s.service.barred || !p.TakesRules(s.service.From) || !p.TakesRules(s.service.To) {
-			return targets, false
-		}
-	}
-	search := lawful.PairOf(p.plan, p.sides[0].Service, p.sides[1].Service, p.soundRoute)
-	search.Hasty = p.hasty
-	routes, ok, _ := search.Find()
-	return [2]*route.Route{&routes[0], &routes[1]}, ok
-}
-
-// pathOf returns a side's present path as a route, if it could be laid again as it is.
-func (p *pair) pathOf(s *side) *route.Route {
-	c := s.current
-	if !s.service.works || s.service.onBackup || !s.fits(c) {
-		return nil
-	}
-	r, waypoints := route.Route{Switches: []uint32{uint32(s.service.From)}, Waypoint: route.NoWaypoint}, []int(nil)
-	for i, stop := range c.Stops {
-		if stop.Filter {
-			waypoints = append(waypoints, len(r.Links))
-		}
-		if send := c.Rules[i].Send; send != nil {
-			p.Extend(&r, stop.Switch, send.Hops)
-		}
-	}
-	if len(waypoints) > 0 {
-		r.Waypoint, r.Further = waypoints[0], waypoints[1:]
-	}
-	if len(r.Links) != len(r.Switches)-1 || slices.ContainsFunc(r.Links, func(id uint32) bool { return p.going[id] == never }) {
-		return nil
-	}
-	return &r
-}
-
-// improves reports whether a sound side would gain by a route. Each gain is strict, so the two cannot chase each other.
-func (p *pair) improves(i int, r route.Route) bool {
-	s := p.sides[i]
-	path := p.pathOf(s)
-	if path == nil {
-		return true
-	}
-	isShaky := func(id uint32) bool { return p.going[id] == shaky }
-	if was, is := slices.ContainsFunc(path.Links, isShaky), slices.ContainsFunc(r.Links, isShaky); was != is || r.Cost != path.Cost {
-		return was && !is || was == is && r.Cost < path.Cost
-	}
-	working := 0
-	for _, way := range s.current.Egress().Reserved {
-		if _, state := p.Travel(way.From, way.Hops); way.Protects.Hop != 0 && state == fabric.Open {
-			working++
-		}
-	}
-	l, ok := p.reservation(i, r, route.Route{})
-	return ok && len(l.reserved)-len(l.legs) > working
-}
 
 // reservation lays out a route, with a backup for each hop that can have one apart from the partner and from some room for it.
 func (p *pair) reservation(i int, r, room route.Route) (l layout, ok bool) {

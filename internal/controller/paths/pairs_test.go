@@ -199,6 +199,28 @@ func TestOneOfAPairThatHealsWhileItMakesRoomKeepsItsPath(t *testing.T) {
 	known.Bug(t, "healed-half-is-stopped", "working paths stopped", w.down(), 1)
 }
 
+// The cheapest pair of routes that is left would cross the broken paths, and dearer ones do not.
+func TestNeitherOfABrokenPairIsStoppedWhileThereAreOtherWays(t *testing.T) {
+	w := paired(t, network("a-m m-z a-n n-z m-n a-p:50 p-z:50 a-q:50 q-z:50"), "a z a z")
+	others := []wire{w.link("m", "n"), w.link("a", "p"), w.link("a", "q")}
+	for _, l := range others { // So that neither reserves a backup.
+		w.cut[l] = true
+	}
+	w.settle()
+	clear(w.cut)
+	w.cut[w.link("a", "n")], w.cut[w.link("m", "z")] = true, true
+	w.report(paths.Tick, 1)
+	w.decide(nil)
+	cut := w.cut
+	w.cut = nil
+	if w.deliver(); w.down() > 0 {
+		t.Error("a path that has healed is stopped")
+	}
+	if w.cut = cut; w.outage(time.Second) > 2*paths.Tick {
+		t.Error("they are not both repaired at once")
+	}
+}
+
 func TestOneOfAPairIsRenewedThoughItsPartnerInstallsNothing(t *testing.T) {
 	n := network("a-z a-b b-z")
 	n.Services = []netfile.Service{

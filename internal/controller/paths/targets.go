@@ -1,0 +1,157 @@
+package paths
+
+import (
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/state/fabric"
+	"github.com/cairn-sdn/cairn/internal/state/lawful"
+	"github.com/cairn-sdn/cairn/internal/state/lawful/diverse"
+	"github.com/cairn-sdn/cairn/internal/state/route"
+)
+
+// targets returns the route that each side is to move to, or nil.
+func (p *pair) targets() (targets [2]*route.Route) {
+	needs := func(i int) bool { return p.sides[i] != nil && !p.sides[i].sound }
+	if needs(0) && needs(1) {
+		return p.restarts()
+	}
+	for i := range p.sides {
+		if !needs(i) {
+			continue
+		}
+		if targets[i] = p.apart(i, p.heldByOther(i)); targets[i] != nil || p.sides[1-i] == nil {
+			// This side may never install its part, and the other's chain of former terms cannot wait for that.
+			if other := p.sides[1-i]; other != nil && !other.busy && other.current != nil && !other.fits(other.current) {
+				targets[1-i] = p.apart(1-i, join(p.sides[i].held, *targets[i]))
+			}
+			return targets
+		}
+		// The other makes room: by giving up backups if that will do, and else by moving.
+		if path := p.pathOf(p.sides[1-i]); path != nil {
+			if targets[i], targets[1-i] = p.apart(i, *path), path; targets[i] != nil {
+				return targets
+			}
+		}
+		if targets, ok := p.jointly(); ok {
+			return targets
+		}
+		if targets = ([2]*route.Route{}); p.yields(1 - i) {
+			if targets[i] = p.apart(i, p.pinned(p.sides[1-i])); targets[i] != nil {
+				return targets
+			}
+		}
+	}
+	for i, s := range p.sides {
+		if s != nil && s.sound && !s.busy {
+			if r := p.apart(i, p.heldByOther(i)); r != nil && p.improves(i, *r) {
+				targets[i] = r
+				break
+			}
+		}
+	}
+	return targets
+}
+
+// restarts is targets for when neither side has a path. A broken one may heal at any moment, so it is given up only if nothing else will do.
+func (p *pair) restarts() (targets [2]*route.Route) {
+	both, joint := p.jointly()
+	if joint && !p.clashes(0, *both[0]) && !p.clashes(1, *both[1]) {
+		return both
+	}
+	// The first by name comes first, until it has had its time. They then take turns, since either's switches may install nothing.
+	order, turn := [2]int{0, 1}, p.now/turnTaking%2
+	if p.yields(0) || !p.yields(1) && turn == 1 && p.overdue(p.sides[0]) {
+		order = [2]int{1, 0}
+	}
+	for _, i := range order {
+		if i == order[1] && (p.yields(i) || p.overdue(p.sides[i])) {
+			break
+		}
+		if targets[i] = p.apart(i, p.heldByOther(i)); targets[i] != nil {
+			if other := 1 - i; joint {
+				targets[other] = p.apart(other, join(p.sides[i].held, *targets[i]))
+			}
+			return targets
+		}
+	}
+	if joint {
+		return both
+	}
+	for _, i := range order {
+		if targets[i] = p.apart(i, p.pinned(p.sides[1-i])); targets[i] != nil {
+			break
+		}
+	}
+	return targets
+}
+
+// soundRoute returns a side's route within a ban, unless a waypoint would lose its packets. That would only keep the other from making room.
+func (p *pair) soundRoute(i int, ban diverse.Ban) (route.Route, bool) {
+	r, ok := p.route(p.sides[i].book, ban)
+	return r, ok && !slices.ContainsFunc(r.Waypoints(), func(at int) bool { return p.stations[r.Switches[at]].unfiltering })
+}
+
+// apart returns a side's route beside what the other uses, or nil.
+func (p *pair) apart(i int, used route.Route) *route.Route {
+	if r, ok := p.soundRoute(i, p.beside(used)); ok && p.sides[i].Breach == lawful.None && p.TakesRules(p.sides[i].service.To) {
+		return &r
+	}
+	return nil
+}
+
+func (p *pair) jointly() (targets [2]*route.Route, ok bool) {
+	for _, s := range p.sides {
+		if s.service.barred || !p.TakesRules(s.service.From) || !p.TakesRules(s.service.To) {
+			return targets, false
+		}
+	}
+	search := lawful.PairOf(p.plan, p.sides[0].Service, p.sides[1].Service, p.soundRoute)
+	search.Hasty = p.hasty
+	routes, ok, _ := search.Find()
+	return [2]*route.Route{&routes[0], &routes[1]}, ok
+}
+
+// pathOf returns a side's present path as a route, if it could be laid again as it is.
+func (p *pair) pathOf(s *side) *route.Route {
+	c := s.current
+	if !s.service.works || s.service.onBackup || !s.fits(c) {
+		return nil
+	}
+	r, waypoints := route.Route{Switches: []uint32{uint32(s.service.From)}, Waypoint: route.NoWaypoint}, []int(nil)
+	for i, stop := range c.Stops {
+		if stop.Filter {
+			waypoints = append(waypoints, len(r.Links))
+		}
+		if send := c.Rules[i].Send; send != nil {
+			p.Extend(&r, stop.Switch, send.Hops)
+		}
+	}
+	if len(waypoints) > 0 {
+		r.Waypoint, r.Further = waypoints[0], waypoints[1:]
+	}
+	if len(r.Links) != len(r.Switches)-1 || slices.ContainsFunc(r.Links, func(id uint32) bool { return p.going[id] == never }) {
+		return nil
+	}
+	return &r
+}
+
+// improves reports whether a sound side would gain by a route. Each gain is strict, so the two cannot chase each other.
+func (p *pair) improves(i int, r route.Route) bool {
+	s := p.sides[i]
+	path := p.pathOf(s)
+	if path == nil {
+		return true
+	}
+	isShaky := func(id uint32) bool { return p.going[id] == shaky }
+	if was, is := slices.ContainsFunc(path.Links, isShaky), slices.ContainsFunc(r.Links, isShaky); was != is || r.Cost != path.Cost {
+		return was && !is || was == is && r.Cost < path.Cost
+	}
+	working := 0
+	for _, way := range s.current.Egress().Reserved {
+		if _, state := p.Travel(way.From, way.Hops); way.Protects.Hop != 0 && state == fabric.Open {
+			working++
+		}
+	}
+	l, ok := p.reservation(i, r, route.Route{})
+	return ok && len(l.reserved)-len(l.legs) > working
+}
