@@ -37,7 +37,15 @@ func network() *netfile.Network {
 	for _, c := range conversations {
 		addServices(n, c[0], c[1])
 	}
+	dropPorts(n) // The liars' rules deliver to the hand-over.
 	return n
+}
+
+// dropPorts leaves the hosts in the operator's bridges, whose flows hand their packets over.
+func dropPorts(n *netfile.Network) {
+	for i, s := range n.Services {
+		n.Services[i] = netfile.Service{Name: s.Name, Prefix: s.Prefix, From: s.From, To: s.To}
+	}
 }
 
 func addSwitches(n *netfile.Network, region string, role netfile.Role, names string) {

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net"
 	"net/netip"
+	"os/exec"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -277,10 +278,18 @@ func TestAGateShutsWithinASecondOfThePlan(t *testing.T) {
 
 func TestPlannedPortIsShutUntilItFacesItsPlannedNeighbour(t *testing.T) {
 	w := newWorksite(t, 100, "c-b")
-	w.losslessStep("plan a link on a host's port", direct, func() { w.replan("--wire", "b,host,a,spare,100") })
+	// The host on these two has no service, which a link on its port would stop.
+	b, ports := w.Bridges["b"], map[string]ovs.Use{"guest": {Role: ovs.Tenant}, "mistaken": {Role: ovs.Link}}
+	for port := range ports {
+		must.Pass(t, cmp.Or(testbed.Wire(t.Context(), w.Hosts["b"].Space, port, b.Space, port), b.Plug(t.Context(), port)))
+		must.Get(w.Hosts["b"].Run(exec.CommandContext(t.Context(), "ip", "link", "set", "dev", port, "up")))
+	}
+	must.Pass(t, w.Adopt(t.Context(), "b", ports))
+	w.losslessStep("plan links on a host's ports", direct, func() { w.replan("--wire", "b,guest,a,spare,100", "--wire", "b,mistaken,a,idle,100") })
 	w.losslessStep("rewire, and leave the cable", direct, func() { w.replan("--unwire", "b,c", "--wire", "b,c,a,other,100") })
 	w.forge("c")
-	w.forge(testbed.HostPort)
+	w.forge("guest")
+	w.forge("mistaken")
 }
 
 func TestRevokedNeighbourIsShut(t *testing.T) {
@@ -293,7 +302,7 @@ func TestRevokedNeighbourIsShut(t *testing.T) {
 	w.losslessStep("change a cost", direct, func() { w.replan("--wire", "fw,b,b,fw,12") })
 	w.forge("c")
 	// The one doubt is of c's own flows, which it can no longer report.
-	w.awaitAudit(false, "0 bypasses, 0 loops, 0 black holes, 0 missing fences\n")
+	w.awaitAudit(false, "0 bypasses, 0 loops, 0 black holes\n")
 	w.awaitAudit(false, " 0 broken")
 	w.awaitAudit(false, "\n1 could not be followed")
 }

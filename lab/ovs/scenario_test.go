@@ -61,11 +61,8 @@ func smallAlone(t *testing.T) fleet.Options {
 	return fleet.Options{Options: testbed.Options{Network: n, Controllers: 4, Logs: logs, KeepAlive: agent.MaxKeepAlive}, BFD: ovs.NoBFD}
 }
 
-// portless leaves the hosts in the operator's bridges, whose flows hand their packets over.
 func portless(o fleet.Options) fleet.Options {
-	for i, s := range o.Network.Services {
-		o.Network.Services[i] = netfile.Service{Name: s.Name, Prefix: s.Prefix, From: s.From, To: s.To}
-	}
+	dropPorts(o.Network)
 	return o
 }
 
