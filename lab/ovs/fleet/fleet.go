@@ -75,12 +75,8 @@ func (f *Fleet) start(ctx context.Context) error {
 // Planned returns the uses of a switch's links, and of its host's port if a service names that.
 func (f *Fleet) Planned(sw string) map[string]ovs.Use {
 	uses := map[string]ovs.Use{}
-	for _, l := range f.Network.Links {
-		for _, end := range l.Ends() {
-			if end.Switch == sw {
-				uses[end.Name] = ovs.Use{Role: ovs.Link}
-			}
-		}
+	for _, port := range f.Links(sw) {
+		uses[port] = ovs.Use{Role: ovs.Link}
 	}
 	if f.servesHost(sw) {
 		uses[testbed.HostPort] = ovs.Use{Role: ovs.Tenant}

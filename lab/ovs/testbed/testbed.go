@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -161,6 +162,33 @@ func (t *Testbed) Cut(ctx context.Context, port netfile.Port, fault Fault) (repa
 	}
 	b := t.Bridges[port.Switch]
 	return func() error { return b.Exec(ctx, undo, port.Name) }, b.Exec(ctx, do, port.Name)
+}
+
+// Darken takes the carrier from all of a switch's links at once, and returns the function that gives it back.
+func (t *Testbed) Darken(ctx context.Context, sw string) (repair func() error, err error) {
+	set := func(state string) error {
+		var lines strings.Builder
+		for _, port := range t.Links(sw) {
+			fmt.Fprintf(&lines, "link set dev %s %s\n", port, state)
+		}
+		cmd := command(ctx, "ip -batch -")
+		cmd.Stdin = strings.NewReader(lines.String())
+		_, err := t.Bridges[sw].Run(cmd)
+		return err
+	}
+	return func() error { return set("up") }, set("down")
+}
+
+// Links returns the ports at which a switch has one.
+func (t *Testbed) Links(sw string) (ports []string) {
+	for _, l := range t.Network.Links {
+		for _, end := range l.Ends() {
+			if end.Switch == sw {
+				ports = append(ports, end.Name)
+			}
+		}
+	}
+	return ports
 }
 
 // AwaitLinks waits until the certified view shows every planned link as usable.
