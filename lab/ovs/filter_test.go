@@ -255,7 +255,7 @@ func TestAnApplianceFiltersAPolicysTraffic(t *testing.T) {
 	c.await(true, true)
 	a := c.addAppliance(firewall)
 	c.await(true, false)
-	c.says(c.trace(), true, "to_appliance,output:to", "appliance, and arrive at b")
+	c.says(c.trace(), true, "other:appliance", "appliance, and arrive at b")
 	c.awaitSoundButForAppliances()
 	c.says("status", false, "NO FILTER")
 
@@ -299,7 +299,7 @@ func TestAServicesEndCanBeItsWaypoint(t *testing.T) {
 			c.await(true, true)
 			c.addAppliance(sw)
 			c.await(true, false)
-			c.says(c.trace(), true, "to_appliance", "appliance, and arrive at b")
+			c.says(c.trace(), true, "other:appliance", "appliance, and arrive at b")
 		})
 	}
 }

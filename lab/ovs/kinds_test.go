@@ -39,7 +39,7 @@ func TestIPv6MeetsTheFilter(t *testing.T) {
 	c.Hosts["b"].Address = netip.MustParseAddr("2001:db8:1::2")
 	c.open("udp6")
 	c.throughEither("udp6")
-	c.says("trace six", true, "to_appliance", "appliance, and arrive at b")
+	c.says("trace six", true, "other:appliance", "appliance, and arrive at b")
 }
 
 func TestAFilterMayTrackConnections(t *testing.T) {

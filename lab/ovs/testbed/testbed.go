@@ -158,7 +158,7 @@ const (
 func (t *Testbed) Cut(ctx context.Context, port netfile.Port, fault Fault) (repair func() error, err error) {
 	do, undo := "ip link set dev %s down", "ip link set dev %s up"
 	if fault == OneWay {
-		do, undo = "tc qdisc add dev %s root pfifo limit 0", "tc qdisc del dev %s root"
+		do, undo = "tc qdisc replace dev %s root pfifo limit 0", "tc qdisc replace dev %s root pfifo limit 1000" // A bridge that opens the port anew deletes it.
 	}
 	b := t.Bridges[port.Switch]
 	return func() error { return b.Exec(ctx, undo, port.Name) }, b.Exec(ctx, do, port.Name)
