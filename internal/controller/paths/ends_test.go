@@ -65,7 +65,7 @@ func TestAFormerLastPortOrAnotherOwnersPathStopsAtOnce(t *testing.T) {
 		"port": func(w *world, app *viewtest.Application) (*pb.Operation, func()) {
 			return ported("z"), func() { w.commit(time.Millisecond, app.Sign(ported("x"))) }
 		},
-		"owner": func(w *world, app *viewtest.Application) (*pb.Operation, func()) {
+		"owner": func(w *world, _ *viewtest.Application) (*pb.Operation, func()) {
 			return viewtest.Put("web", "11.0.0.0/8", "a", "z"), func() {
 				w.edit(&pb.PlanEdit{Services: []*pb.PlanService{w.service("web", "11.0.0.0/8", "a", "x", nil)}})
 			}

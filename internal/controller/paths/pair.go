@@ -68,13 +68,14 @@ func (p *pair) overdue(s *side) bool {
 	if s.ingress == nil {
 		return false
 	}
-	since := s.ingress.Date
+	var broken int64
 	for _, t := range s.service.turns {
 		if !t.passage.Carries() {
-			since = max(since, p.Since(p.Links(t.Switch, t.Hop)), p.brokenSince(t.Crossing))
+			broken = max(broken, p.Since(p.Links(t.Switch, t.Hop)), p.brokenSince(t.Crossing))
 		}
 	}
-	return s.ingress.Retired > s.entered.Serial || p.now-since > patience
+	gaveUp := s.ingress.Retired > s.entered.Serial && s.ingress.Date > broken
+	return gaveUp || p.now-max(s.ingress.Date, broken) > patience
 }
 
 // footprint returns all that a chain's packets may cross, as far as the view shows.

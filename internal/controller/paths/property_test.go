@@ -325,6 +325,9 @@ func (t *trial) round(informed bool) {
 		shown.table = func(sw ident.Switch) *segment.Table { return &t.devices[sw].shown }
 		for _, s := range t.now().services {
 			exempt := t.repriced && s.Constraints.Wire().GetMaxCost() > 0
+			if r := shown.admit(probeOf(s)); r != nil && s.Constraints != "" { // A chain of former constraints has only 3 s.
+				exempt = exempt || r.Chain.Terms != fabric.New(t.View).Terms(&s).Digest
+			}
 			if trip := shown.send(probeOf(s)); trip.out != nil && !exempt && !slices.ContainsFunc(trip.links, t.drained) {
 				note.working = append(note.working, probeOf(s))
 			}
