@@ -15,5 +15,5 @@ To lower `mtu_request` was dropped on paper: the agent would never see the circu
 
 **Test.** `TestACircuitWithRoomForOneLabelGetsAGateAndIsKnownForTight` and `TestTheMTUOfAnEarlierReleaseIsRaisedAndTheOperatorsIsNot` in agent/ovs, `TestALinkWithRoomForOneLabelHasABypassAndIsInNone`, and `lab/cases/ovs/circuit-of-1504-unusable`.
 
-**Open again, with the path in the packet.** The header of the shortest leg takes 24 bytes, so no circuit of 1,504 can pass a full-size packet. A link [either has room for the longest headers or carries nothing](../pipeline-contract.md), which takes an MTU of 1,678.
-`service status` says so, and names the link. The case keeps its trigger and its verdict, and is expected to fail. The three Go tests above went with the labels.
+**A limit, with the path in the packet.** The header of the shortest leg takes 24 bytes, so no circuit of 1,504 can pass a full-size packet. A link [either has room for the longest headers or carries nothing](../pipeline-contract.md), which takes an MTU of 1,678.
+`service status` says so, and names the link. The case keeps its trigger. It now demands that such a link carry no packet, small ones included, and full-size ones once it is widened. The three Go tests above went with the labels.
