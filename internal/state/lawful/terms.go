@@ -1,6 +1,6 @@
 // Package lawful says which paths a service may take, and finds the one that the controllers would lay.
 //
-// It is the only place that does. Searches, rejoins, bypasses, status, previews, guards and the audit all ask it, so they cannot disagree.
+// It is the only place that does. Searches, backups, status, previews, guards and the audit all ask it, so they cannot disagree.
 package lawful
 
 import (

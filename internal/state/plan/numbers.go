@@ -9,7 +9,7 @@ import (
 // that another has: one that a recovery lost, or an earlier cluster's. It takes them from a run that starts at a place
 // which the cluster's name picks, and each recovery moves on to the run of its epoch.
 //
-// Numbers have the 27 bits that a label has room for. Earlier releases counted from 1, so no run starts below runLength.
+// Numbers have the 27 bits that a header has room for. Earlier releases counted from 1, so no run starts below runLength.
 const runLength, runs = 1 << 20, 126
 
 // The plan keeps to the first planRuns from its cluster's place on. The others are the ring of applications' services.

@@ -54,7 +54,7 @@ var refusals = map[Refusal]struct {
 	TooManyAtSwitch:  {overQuota, "the application has as many services at one switch as its grant allows"},
 	TooManyRemoved:   {overQuota, "too many of the application's removed services wait for their first switches to confirm that; try again later"},
 	TooManyOverlaps:  {overQuota, "the application's writes of this second overlap too many services to search; try again later, or name a longer prefix"},
-	NoNumberLeft:     {overQuota, "the cluster has as many services as a label has room for"},
+	NoNumberLeft:     {overQuota, "the cluster has as many services as a header has room for"},
 	CircuitTaken:     {pb.WriteResult_WRITE_RESULT_CONFLICT, "another owner's service uses the port and VLAN of an end, and the grant does not name that port"},
 }
 

@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"encoding/binary"
 	"strings"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -10,14 +9,6 @@ import (
 // ServiceOfKey returns the name of the service that a record is about, if it is about one.
 func ServiceOfKey(key []byte) (string, bool) {
 	return strings.CutPrefix(string(key), string(serviceTag))
-}
-
-// SwitchOfKey returns the switch whose enrolment or wiring a record holds, if it holds either.
-func SwitchOfKey(key []byte) (ident.Switch, bool) {
-	if len(key) != 5 || key[0] != enrolmentTag && key[0] != wiringTag {
-		return 0, false
-	}
-	return ident.Switch(binary.BigEndian.Uint32(key[1:])), true
 }
 
 // Across returns the other switch of a link, for less than Link costs.

@@ -76,7 +76,7 @@ func (t *transaction) operate(op *pb.Operation) plan.Refusal {
 		return refusal
 	case record == nil && t.count(fact.ServiceKey(g.ID, "")) >= g.Quota.Services:
 		return plan.TooManyServices
-	// A tombstone knows of one first rule only, so another prefix takes another number too.
+	// Another prefix takes another number too, as a tombstone of rules 3 knows of one first rule only.
 	case old.Displaced() || !s.SameEnds(old) || s.Prefix != old.Prefix:
 		owned := t.owned(s)
 		t.withdraw(old)
