@@ -58,7 +58,8 @@ func TestAMovingCensusAnswersAsANewOne(t *testing.T) {
 	}
 }
 
-// BenchmarkCensus counts a preset's services five times a second through its storm, as a controller does. Run it with -benchtime 1x -v.
+// BenchmarkCensus counts a preset's services through its storm: five times a second, as for a reader who keeps asking, and as often as a
+// controller does for its metrics. Run it with -benchtime 1x -v.
 func BenchmarkCensus(b *testing.B) {
 	made := must(gen.Generate(*preset, *stormSeed, gen.Overrides{Services: numServices, Seconds: stormSeconds}))
 	constrain(made.Network)
@@ -67,10 +68,11 @@ func BenchmarkCensus(b *testing.B) {
 		s.rest("laying", 2*time.Minute)
 		s.census()
 		c := census.New()
-		take := func() (*pb.ServicesInfo, time.Duration) {
+		takeOf := func(c *census.Census) (*pb.ServicesInfo, time.Duration) {
 			began := cputime.Used()
 			return must(c.Take(b.Context(), s.View, new(pb.ServicesQuestion))), cputime.Used() - began
 		}
+		take := func() (*pb.ServicesInfo, time.Duration) { return takeOf(c) }
 		heap := func() int64 {
 			var stats runtime.MemStats
 			runtime.GC()
@@ -84,21 +86,28 @@ func BenchmarkCensus(b *testing.B) {
 		s.tick()
 		_, took = take()
 		b.Logf("one of a quiet network takes %v", took)
-		var all []time.Duration
-		var sum time.Duration
+		watched := census.New()
+		takeOf(watched)
+		var all, paced []time.Duration
+		var sum, pacedSum, due time.Duration
 		for left, now := made.Events, paths.Tick; len(left) > 0; now += paths.Tick {
 			for ; len(left) > 0 && left[0].At < now; left = left[1:] {
 				s.play(left[0])
 			}
 			if s.tick(); now%(200*time.Millisecond) == 0 {
-				info, took = take()
+				_, took = take()
 				all, sum = append(all, took), sum+took
+			}
+			if now >= due {
+				_, took = takeOf(watched)
+				paced, pacedSum, due = append(paced, took), pacedSum+took, now+took+census.WatchRest(took)
 			}
 		}
 		b.Logf("%d in the storm take %v at the median, p99 and worst, and %v in all", len(all), quantiles(all), sum)
+		b.Logf("%d for the metrics take %v, and %v in all", len(paced), quantiles(paced), pacedSum)
 		b.ReportMetric(sum.Seconds()*1000/float64(len(all)), "ms/census")
 		info, _ = take()
-		if fresh := must(census.New().Take(b.Context(), s.View, new(pb.ServicesQuestion))); !proto.Equal(info, fresh) {
+		if fresh, _ := takeOf(census.New()); !proto.Equal(info, fresh) {
 			b.Errorf("it ends with %v, and a new one has %v", info, fresh)
 		}
 		s.replan()

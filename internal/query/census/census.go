@@ -15,9 +15,12 @@ const (
 	// Readers must leave the cores to commits. So a census waits restFactor times as long as the last took, up to maxRest.
 	restFactor = 3
 	maxRest    = 500 * time.Millisecond
-
-	followEvery = 200 * time.Millisecond
 )
+
+// WatchRest is how long Watch waits after a count that took so long. So it takes about a tenth of the time, even in a storm.
+func WatchRest(took time.Duration) time.Duration {
+	return min(max(9*took, 200*time.Millisecond), 10*time.Second)
+}
 
 // Census answers one question at a time, from an index that it moves to the question's version.
 type Census struct {
@@ -30,12 +33,14 @@ func New() *Census { return &Census{turn: make(chan struct{}, 1)} }
 
 // Watch keeps the index near the newest fresh version until ctx ends, and tells each count to counted, unless that is nil.
 func (c *Census) Watch(ctx context.Context, ring interface{ FreshView() *view.View }, counted func(Counts)) {
-	for elapsed.Pause(ctx, followEvery) {
+	for took := time.Duration(0); elapsed.Pause(ctx, WatchRest(took)); {
+		began := time.Now()
 		if v := ring.FreshView(); v != nil {
 			if counts, err := c.Count(ctx, v); err == nil && counted != nil {
 				counted(counts)
 			}
 		}
+		took = time.Since(began)
 	}
 }
 
