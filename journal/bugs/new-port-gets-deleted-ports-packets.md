@@ -17,6 +17,27 @@ Only the userspace datapath of Open vSwitch 3.1.0 was tried. No way is known for
 A cached action names only the datapath's number, and no field of a packet depends on the port that it leaves by. So no rule or group can check it, and the agent hears of the swap only when it is over. Delete a port and add the next in two commands.
 With the cache off, by `other_config:flow-limit=0`, the case leaked nothing in its three swaps, in one run. That confirms the cause. The agent does not set it: every packet of every bridge of the daemon would take the slow path.
 
-One part is fixed. Each port's [door](../guards.md) notes its name, so an agent that starts removes the rules of a number that has changed hands, with no quorum. `TestATenantsRuleGoesIfAnotherPortTookItsNumberWhileNoAgentRan` shows that. Until it starts, the newcomer inherits them.
+**With Cairn's own bridge.** The OpenFlow half is gone: an adopted port's number is given once, and Open vSwitch never picks it. The datapath's half stays, in both directions ([stranger-takes-tenants-port](stranger-takes-tenants-port.md)).
+A model made ten swaps of each kind at each end, under 2,000 packets a second, on 3.1.0 in user space. In all but the last row the newcomer got the old port's datapath number.
 
-**Test.** The case `ovs/new-port-gets-deleted-ports-packets`. It is not fixed.
+| The swap | Packets that the newcomer got | Packets that it sent into the service |
+|---|--:|--:|
+| One `ovs-vsctl` command | 28 to 71, in each | 1 to 8, in 9 of 10 |
+| Two `ovs-vsctl` commands | 0 | 0 |
+| `cairn-agent port release`, then `port adopt` | 0 | 0 |
+| One command, while a lower datapath number is free (one swap at each end) | 0 | 0 |
+
+Two commands are safe only by the time between them. The agent's commands shut the port and empty the cache before its number is free, so they depend on no timing.
+
+**Why the rest stays.** The daemon deletes, adds and forwards on one thread, and tells of the change afterwards. These were weighed:
+
+| Option | Why not |
+|---|---|
+| Keep a lower number free | It works once, as the last row shows. The next port of any bridge takes that number, and in the nine later swaps the leak was back. A restart numbers all ports anew. The agent would have to make filler devices, and take tenants' ports out and in again, for ever. |
+| Ask for a high datapath number | The database has no column for it. From memory, and not tried: the daemon deletes a port that `dpctl/add-if` has added and no bridge has. |
+| Forbid the transaction | Only a bridge holds a strong reference to a port, so no row of Cairn's can veto its deletion. |
+| Empty the cache when the port goes | The agent hears of it no sooner than the daemon's own revalidators do. |
+
+**Open,** for one `ovs-vsctl` command that deletes an adopted port and adds any other.
+
+**Test.** The case `ovs/new-port-gets-deleted-ports-packets`, which is expected to fail.

@@ -8,6 +8,6 @@
 
 **Cause.** A service with no first port takes from every port that has no bar, and only the agent can add the bar.
 
-**Open.** The shared table 0 is not patched again. In the [new pipeline](../pipeline-contract.md) such a service takes only what the operator's bridge hands over.
+**Fix.** In [Cairn's own bridge](../pipeline-contract.md) such a service takes only what the operator's bridge hands over. A tenant's port is never in that bridge, so no agent has to act when a service comes to it.
 
-**Test.** The case `ovs/new-tenant-without-agent`, which is expected to fail.
+**Test.** The case `ovs/new-tenant-without-agent`.

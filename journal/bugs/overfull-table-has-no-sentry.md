@@ -6,6 +6,6 @@
 
 **Cause.** Open vSwitch refuses even an exchange of flows in such a table.
 
-**Open.** That file says why no flow was found that could take the place. `audit` counts the tenant as unfollowed.
+**Fix.** In [Cairn's own bridge](../pipeline-contract.md) a packet that matches no flow is dropped, so safety needs no room.
 
-**Test.** The case `ovs/overfull-table-has-no-sentry`, which is expected to fail.
+**Test.** The case `ovs/overfull-table-has-no-sentry`.

@@ -17,4 +17,6 @@ I weighed dropping link-local multicast at the first switch. That would also end
 **Opened again.** A review found that this closed the case by turning its trigger off. The trigger is back, and the bug is a known issue. It showed in 1 of 1 runs at 42bdc56f, and the control passed.
 The cause is that labels ride in a multicast address, which the [new pipeline](../pipeline-contract.md) does not do, so the old one is not patched.
 
-**Test.** The case `ovs/querier-stops-appliance`, which is expected to fail. `SNOOPING=0` gives it the manual's command.
+**Closed.** An appliance now gets each packet at a unicast address, in its tenant's VLAN. The case's appliance snoops, as a Linux bridge does by default.
+
+**Test.** The case `ovs/querier-stops-appliance`.

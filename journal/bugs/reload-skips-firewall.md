@@ -8,6 +8,6 @@
 
 **Cause.** The reload deletes Cairn's flows with the rest. Until the agent has put them back, the operator's flows take the tenant's packets.
 
-**Open.** The shared table 0 is not patched again. In the [new pipeline](../pipeline-contract.md) tenants' ports are on a bridge that has no flow of the operator's.
+**Fix.** Tenants' ports are in [a bridge of Cairn's own](../pipeline-contract.md), which has no flow of the operator's. If that one is reloaded too, packets are dropped until the agent has put it right. A plain output cannot leak meanwhile, since all its ports are `protected`.
 
-**Test.** The case `ovs/reload-skips-firewall`, which is expected to fail.
+**Test.** The case `ovs/reload-skips-firewall`. It reloads both bridges.

@@ -8,6 +8,6 @@
 
 **Cause.** Decisions are differences from the view. One removed the service and its bar. The next was derived while the view still showed that bar, so it added only the service.
 
-**Open.** The shared table 0 is not patched again. In the [new pipeline](../pipeline-contract.md) there are no bars, and the claims that an ingress rule depends on travel whole with it.
+**Fix.** In [Cairn's own bridge](../pipeline-contract.md) a service with no first port takes only what is handed over, so it depends on no other entry.
 
-**Test.** The case `ovs/returning-service-outruns-its-bar`, which is expected to fail.
+**Test.** The case `ovs/returning-service-outruns-its-bar`.

@@ -14,4 +14,6 @@ The journal's entry on sentries gives the second as a cost, but the manual says 
 
 **Half fixed.** A controller's own packets now have a door that stops nothing. The rest cannot be fixed together with `replugged-tenant-falls-to-table-0`: a flow sees only a port's number, so with no agent a stranger's new port and a tenant's replugged one look the same. The bridge drops for both, and the manual says so.
 
-**Test.** `lab/cases/ovs/sentry-drops-doorless-port`.
+**Closed.** The operator's ports and flows now have a bridge to themselves, in which Cairn writes nothing.
+
+**Test.** The case `ovs/sentry-drops-doorless-port`.

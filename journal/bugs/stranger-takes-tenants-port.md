@@ -8,6 +8,7 @@
 
 **Cause.** The datapath gives a new port the lowest free number, and its cache goes on treating that number as the tenant's until it is revalidated.
 
-**Open.** The shared table 0 is not patched again. No flow can prevent it, since the cache lies below the tables. The study of the new bridge saw no stray frame in 20 swaps in which the agent first removed the flows and purged the cache.
+**Open,** for one `ovs-vsctl` command that deletes an adopted port and adds any other. No flow can prevent it, since the cache lies below the tables. `cairn-agent port release` is safe.
+[new-port-gets-deleted-ports-packets](new-port-gets-deleted-ports-packets.md) has the measurements, and the options that were weighed.
 
 **Test.** The case `ovs/stranger-takes-tenants-port`, which is expected to fail.

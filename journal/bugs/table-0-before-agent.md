@@ -16,6 +16,7 @@
 
 So it mends half of the bug, and a machine that is managed through any bridge would be out of reach whenever its agent failed to start. The agent does not set it. A table's limit and a port's settings act at once, so they would have to be lifted while the agent runs, and a crash would leave them so.
 
-**Open.** Start the agent before you put your flows back.
+**Fix.** The setting that outlasts the daemon is the port's bridge. A tenant's port is now in [Cairn's own](../pipeline-contract.md), which starts empty and drops all.
+A service that names no first port is another matter: it gets only what the operator's flows hand over, so those must come back together with any default route.
 
 **Test.** The case `ovs/table-0-before-agent`.

@@ -12,4 +12,6 @@
 
 **Not fixed.** With no digest, the agent cannot tell the whole filter from a part. To accept whatever it finds would bring back `slow-refill-opens-filter` for that boot, so that was not built, and the bridge drops. An operator avoids it by running the new agent once before the reboot, or ends it by removing `cairn-had-ingress-filter`.
 
+**Closed.** A filter now has a bridge of its own, where a miss always drops. So a part of it passes no more than its flows say, and there is no digest to lack. `cairn-agent move` reads the old agent's record, and marks the ports as filtered though the flows are gone.
+
 **Test.** The case `ovs/upgrade-by-reboot-shuts-ingress`.

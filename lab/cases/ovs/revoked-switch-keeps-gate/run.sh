@@ -8,5 +8,6 @@ within 10 learn_token || broken "e has no gate for x"
 forgery_arrives || broken "the forgery is of no use"
 control || end KILL agent-e
 change --revoke x; sleep 10
+header=$(last_header "$TOKEN"); send x:e "${header%????????}00000000"; [ "$DELIVERED" = 0 ] || broken "the token is enough, with no tag"
 ! forgery_arrives || bug "10 s after its revocation, x reaches e's host past the firewall"
 right "the revoked switch is shut out"
