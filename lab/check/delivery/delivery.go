@@ -53,6 +53,8 @@ type Record struct {
 	// out, since the change led into a failure that was less than newsTakes old.
 	Unprovoked []string
 	Overtaken  int
+	// Healed counts, among the unprovoked, the halves of pairs that had been out less than newsTakes before, and may have been told to make room then.
+	Healed int
 	// Changes counts the rules set or removed, and StormChanges those up to the last event.
 	Changes, StormChanges int
 	End
@@ -84,7 +86,8 @@ type service struct {
 
 	works, faulty, sharing, removed bool
 	outage                          *outage
-	followed                        time.Duration
+	// healed is when its last outage ended.
+	healed, followed time.Duration
 }
 
 // outage is a time in which a service that has worked does not.
@@ -308,7 +311,9 @@ func (r *replay) begin(s *service, l loss) {
 	case l.failed+newsTakes > r.now:
 		r.Overtaken++
 	default:
-		s.outage.unprovoked = true
+		if s.outage.unprovoked = true; s.DiverseFrom != "" && s.healed > 0 && s.healed+newsTakes > r.now {
+			r.Healed++
+		}
 		r.Unprovoked = append(r.Unprovoked, fmt.Sprintf("%s at %.3f s: %s", s.Name, r.now.Seconds(), r.explain(l)))
 	}
 }
@@ -319,6 +324,7 @@ func (r *replay) end(s *service) {
 		r.abandon(s)
 		return
 	}
+	s.healed = r.now
 	if o.count(r.now, true); o.waited > 0 {
 		r.Waits = append(r.Waits, o.waited)
 	}

@@ -31,6 +31,7 @@ type Services struct {
 
 	Unprovoked      int      `json:"unprovoked"`
 	FirstUnprovoked []string `json:"first_unprovoked,omitempty"`
+	Healed          int      `json:"unprovoked_healed"`
 	Overtaken       int      `json:"overtaken"`
 
 	RuleChanges      int     `json:"rule_changes"`
@@ -93,7 +94,7 @@ func (r *Result) measureServices(rec *records, w *workload.Workload) {
 		Restored: spread(append(make([]time.Duration, m.Bypassed), m.Waits...)), Bypassed: m.Bypassed, Rerouted: spread(m.Waits), Unbypassed: len(m.Waits), Relapses: m.Relapses,
 		HarmlessAtS: seconds(m.Harmless.At), HarmlessServices: m.Harmless.Services,
 		CutToPath: spread(m.Mended), Mended: len(m.Mended), Repaired: len(m.Repaired), RestartOut: spread(m.Restarted), Restarted: len(m.Restarted),
-		Unprovoked: len(m.Unprovoked), FirstUnprovoked: m.Unprovoked[:min(len(m.Unprovoked), 10)], Overtaken: m.Overtaken,
+		Unprovoked: len(m.Unprovoked), FirstUnprovoked: m.Unprovoked[:min(len(m.Unprovoked), 10)], Healed: m.Healed, Overtaken: m.Overtaken,
 		RuleChanges: m.Changes, ChangesPerUpdate: float64(m.StormChanges) / float64(max(1, r.Updates.Offered)),
 		OutAtEnd: m.Out, LeftOut: m.LeftOut, OffRoute: m.OffRoute, Protected: m.Protected, Unprotected: m.Unprotected,
 	}
