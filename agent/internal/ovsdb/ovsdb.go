@@ -68,9 +68,6 @@ type (
 // UUID returns the row's own.
 func (r *Row) UUID() string { return strings.Join(r.ID, "") }
 
-// Unset is the value of an optional column that has none.
-var Unset = []any{"set", []any{}}
-
 // Pair is a map with one key.
 func Pair(key, value string) TextMap { return TextMap{key: value} }
 

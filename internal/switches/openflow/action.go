@@ -22,14 +22,13 @@ const (
 	actionExperimenter = 0xffff
 
 	// The extensions of Open vSwitch.
-	actionLoad        = 7
-	actionNote        = 8
-	actionResubmit    = 14
-	actionExit        = 17
-	actionController  = 20
-	actionConjunction = 34
-	actionTrack       = 35
-	actionNAT         = 36
+	actionLoad       = 7
+	actionNote       = 8
+	actionResubmit   = 14
+	actionExit       = 17
+	actionController = 20
+	actionTrack      = 35
+	actionNAT        = 36
 )
 
 var actionNames = map[uint16]string{
@@ -61,23 +60,11 @@ func PushMPLS(ethType uint16) Action { return Action{item(actionPushMPLS, pack(e
 // PopMPLS takes off a label, and gives the frame that Ethernet type.
 func PopMPLS(ethType uint16) Action { return Action{item(actionPopMPLS, pack(ethType))} }
 
-// SetMPLSTTL sets the top label's time to live.
-func SetMPLSTTL(ttl uint8) Action { return Action{item(actionSetMPLSTTL, []byte{ttl})} }
-
-// DecrementMPLSTTL lowers it, and drops a packet that has none left.
-func DecrementMPLSTTL() Action { return Action{item(actionDecMPLSTTL, nil)} }
-
 // ToGroup gives a copy of the packet to a group.
 func ToGroup(id GroupID) Action { return Action{item(actionGroup, pack(id))} }
 
 // Exit skips all further actions, also those of the flows that led here. It is an extension of Open vSwitch.
 func Exit() Action { return Action{item(actionExperimenter, pack(uint32(nicira), uint16(actionExit)))} }
-
-// TakeNothing has every look-up pass over a flow whose only action it is. It is one half of a conjunction, an extension of Open vSwitch.
-func TakeNothing() Action {
-	const clause, clauses, id = 0, 2, 0xca120000
-	return Action{item(actionExperimenter, pack(uint32(nicira), uint16(actionConjunction), uint8(clause), uint8(clauses), uint32(id)))}
-}
 
 // SetField changes a field of the packet.
 func SetField(f Field) Action { return Action{item(actionSetField, f.append(nil))} }
@@ -89,21 +76,10 @@ func ForgetInPort() Action {
 	return Action{item(actionExperimenter, pack(uint32(nicira), uint16(actionLoad), uint16(allBits), uint32(inPort), uint64(0)))}
 }
 
-// SetBit sets one bit of a register. It is an extension of Open vSwitch.
-func SetBit(register FieldID, bit uint16) Action {
-	const width = 4
-	return Action{item(actionExperimenter, pack(uint32(nicira), uint16(actionLoad), bit<<6, uint32(register)<<9|width, uint64(1)))}
-}
-
 // Resubmit looks the packet up in a table, which may be the present one. It is an extension of Open vSwitch.
 func Resubmit(table uint8) Action {
 	const samePort = 0xfff8
-	return ResubmitAs(samePort, table)
-}
-
-// ResubmitAs is Resubmit with another input port for that one look-up.
-func ResubmitAs(port PortNumber, table uint8) Action {
-	return Action{item(actionExperimenter, pack(uint32(nicira), uint16(actionResubmit), uint16(port), table))}
+	return Action{item(actionExperimenter, pack(uint32(nicira), uint16(actionResubmit), uint16(samePort), table))}
 }
 
 // Note keeps some bytes with a flow, and does nothing. It is an extension of Open vSwitch.

@@ -2,6 +2,38 @@ package openflow
 
 import "net/netip"
 
+// Bits is a run of a field's bits, counted from the lowest. The actions that take one are extensions of Open vSwitch.
+type Bits struct {
+	// header names the field as Open vSwitch does when it lists such an action.
+	header uint32
+	// experimenter follows the header of a field of that class. Such bits can only be moved.
+	experimenter  uint32
+	offset, count uint16
+}
+
+// The runs that callers build actions from.
+var (
+	EthDstBits    = Bits{header: 1<<9 | 6, count: 48}
+	EthSrcBits    = Bits{header: 2<<9 | 6, count: 48}
+	InPortBits    = Bits{header: 2, count: 16}
+	MarkBits      = Bits{header: uint32(Mark)<<9 | 4, count: 32}
+	MPLSLabelBits = Bits{header: uint32(MPLSLabel)<<9 | 4, count: 20}
+	MPLSTTLBits   = Bits{header: uint32(MPLSTTL)<<9 | 1, count: 8}
+)
+
+// Low returns so many bits from the run's start.
+func (b Bits) Low(count uint16) Bits { return b.Run(0, count) }
+
+// Run returns so many bits from a place in the run.
+func (b Bits) Run(offset, count uint16) Bits {
+	return Bits{b.header, b.experimenter, b.offset + offset, count}
+}
+
+// Load gives the bits a value.
+func (b Bits) Load(value uint64) Action {
+	return Action{item(actionExperimenter, pack(uint32(nicira), uint16(actionLoad), b.offset<<6|(b.count-1), b.header, value))}
+}
+
 // More runs of bits. These can be read, and not written.
 var (
 	EthTypeBits    = Bits{header: 3<<9 | 2, count: 16}
@@ -14,7 +46,7 @@ var (
 // TagBits are the outer VLAN tag's: its priority, a bit that is set, and its number.
 var TagBits = Bits{header: uint32(vlanTCI)<<9 | 2, count: 16}
 
-// Register returns one of the sixteen registers of Open vSwitch. See [LastRegister].
+// Register returns one of the sixteen registers of Open vSwitch. They are clear when a packet comes in, and never leave the switch.
 func Register(n uint8) Bits { return Bits{header: (1<<7|uint32(n))<<9 | 4, count: 32} }
 
 // Len is the number of bits.
@@ -120,4 +152,10 @@ func BoundFor(p netip.Prefix) Match {
 		mask[bit/8] |= 0x80 >> (bit % 8)
 	}
 	return append(m, Field{ID: id, Masked: true, Data: append(address, mask...)})
+}
+
+// Output sends the packet by the port whose number the bits hold. It is an extension of Open vSwitch.
+func (b Bits) Output() Action {
+	const outputRegister, maxLength = 15, 0
+	return Action{item(actionExperimenter, pack(uint32(nicira), uint16(outputRegister), b.offset<<6|(b.count-1), b.header, uint16(maxLength)))}
 }

@@ -264,20 +264,6 @@ func (c *Conn) Send(port PortNumber, frame []byte) error {
 	return c.write(appendMessage(nil, typePacketOut, 0, body))
 }
 
-// SetForwarding lets a port send frames, or has it drop them all. The setting lasts until the switch restarts.
-func (c *Conn) SetForwarding(p Port, forward bool) error {
-	const noForward uint32 = 1 << 5
-	config := noForward
-	if forward {
-		config = 0
-	}
-	c.calling.Lock()
-	defer c.calling.Unlock()
-	return c.call(func(xid uint32) []byte {
-		return appendMessage(nil, typePortMod, xid, pack(p.Number, [4]byte{}, p.Address, [2]byte{}, config, noForward))
-	})
-}
-
 // Sync returns once the switch has dealt with everything sent so far.
 func (c *Conn) Sync() error {
 	c.calling.Lock()

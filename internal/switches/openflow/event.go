@@ -39,12 +39,6 @@ const (
 	portController PortNumber = 0xfffffffd
 )
 
-// Back stands for the port that the packet came in by.
-const Back PortNumber = 0xfffffff8
-
-// Injected has the in-ports that a controller can give to a packet of its own.
-var Injected = [...]PortNumber{portController, none}
-
 var reservedPorts = []string{"in_port", "table", "normal", "flood", "all", "controller", "local", "any"}
 
 // FromShort returns the number for one of 16 bits, as Open vSwitch's database has them.

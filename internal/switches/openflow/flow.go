@@ -48,8 +48,6 @@ func (f Flow) Equal(g Flow) bool {
 type Change struct {
 	Flow
 	Remove bool
-	// Replaces is the flow that had the place, if a [Monitor] tells of the change.
-	Replaces *Flow
 }
 
 func (c Change) encode() []byte {

@@ -8,13 +8,8 @@ type GroupID uint32
 // AllGroups is in a request to delete every group.
 const AllGroups GroupID = 0xfffffffc
 
-// Bucket is one of a group's choices. Its actions are a set: at most one push, then the changes of fields, and then one output.
-type Bucket struct {
-	// The bucket is live while WatchPort or WatchGroup is. Zero watches nothing.
-	WatchPort  PortNumber
-	WatchGroup GroupID
-	Actions    []Action
-}
+// Bucket is one of a group's choices.
+type Bucket struct{ Actions []Action }
 
 // Group is an entry of the group table, or its absence. Two that are equal do the same.
 type Group struct {
@@ -23,45 +18,23 @@ type Group struct {
 	buckets string
 }
 
-// FastFailover returns a group that gives a packet to the first of its buckets that is live.
-func FastFailover(id GroupID, buckets ...Bucket) Group {
-	const fastFailover = 3
-	return Group{id, fastFailover, encodeBuckets(0, buckets...)}
-}
-
 // Select returns a group that spreads flows evenly over its buckets. Open vSwitch has the datapath hash their addresses and ports.
 func Select(id GroupID, buckets ...Bucket) Group {
 	const selects = 1
-	return Group{id, selects, encodeBuckets(1, buckets...)}
-}
-
-func encodeBuckets(weight uint16, buckets ...Bucket) string {
 	var b []byte
 	for _, bucket := range buckets {
-		b = append(b, bucket.encode(weight)...)
+		b = append(b, bucket.encode()...)
 	}
-	return string(b)
-}
-
-// AlwaysLive returns a group for a bucket of last resort to watch.
-func AlwaysLive(id GroupID) Group {
-	const indirect = 2
-	return Group{id, indirect, encodeBuckets(0, Bucket{})}
+	return Group{id, selects, string(b)}
 }
 
 // NoGroup deletes a group, and with it the flows that use it.
 func NoGroup(id GroupID) Group { return Group{ID: id} }
 
-func (b Bucket) encode(weight uint16) []byte {
-	const fixedSize = 16
-	watched := [2]uint32{uint32(b.WatchPort), uint32(b.WatchGroup)}
-	for i, n := range watched {
-		if n == 0 {
-			watched[i] = none
-		}
-	}
+func (b Bucket) encode() []byte {
+	const fixedSize, weight = 16, uint16(1)
 	actions := appendActions(nil, b.Actions)
-	return pack(uint16(fixedSize+len(actions)), weight, watched, [4]byte{}, actions)
+	return pack(uint16(fixedSize+len(actions)), weight, [2]uint32{none, none}, [4]byte{}, actions)
 }
 
 func (g Group) encode() []byte {

@@ -17,22 +17,19 @@ const basic FieldID = 0x8000 << 7
 // The fields that callers build rules from.
 const (
 	InPort    = basic
-	Metadata  = basic | 2
 	EthDst    = basic | 3
 	EthSrc    = basic | 4
 	EthType   = basic | 5
 	IPv4Dst   = basic | 12
 	IPv6Dst   = basic | 27
 	MPLSLabel = basic | 34
-	// MPLSBottom is 1 if no label lies under the top one.
-	MPLSBottom = basic | 36
 	// MPLSTTL is an extension of Open vSwitch.
 	MPLSTTL FieldID = 1<<7 | 30
 	// Mark is pkt_mark of Open vSwitch, which unlike a register stays with its packet in the datapath.
 	Mark FieldID = 1<<7 | 33
-	// LastRegister is reg15 of Open vSwitch: 32 bits that are clear when a packet comes in, and never leave the switch.
-	LastRegister FieldID = 1<<7 | 15
 
+	lastRegister  FieldID = 1<<7 | 15
+	register13    FieldID = 1<<7 | 13
 	trackingState FieldID = 1<<7 | 105
 	ipFragment    FieldID = 1<<7 | 26
 )
@@ -53,7 +50,7 @@ func (id FieldID) String() string {
 	switch id {
 	case vlanTCI:
 		return "vlan_tci"
-	case Register13:
+	case register13:
 		return "reg13"
 	case trackingState:
 		return "ct_state"
@@ -72,20 +69,6 @@ type Field struct {
 
 // Exactly returns a field with no mask. The value is an integer or byte array of the field's width.
 func Exactly(id FieldID, value any) Field { return Field{ID: id, Data: pack(value)} }
-
-// IsFragment returns the condition that an IP packet be one, first or not.
-func IsFragment() Field { return Field{ID: ipFragment, Masked: true, Data: []byte{1, 1}} }
-
-// IsTracked returns the condition that a packet's last ct have named a table.
-func IsTracked() Field { return BitIs(trackingState, 5, 1) }
-
-// BitClear returns the condition that one bit of a 32-bit field be 0.
-func BitClear(id FieldID, bit uint) Field { return BitIs(id, bit, 0) }
-
-// BitIs returns the condition that it be 0 or 1.
-func BitIs(id FieldID, bit uint, value uint32) Field {
-	return Field{ID: id, Masked: true, Data: pack(value<<bit, uint32(1)<<bit)}
-}
 
 // Number returns the value of a field of at most 8 bytes, if it has no mask.
 func (f Field) Number() (n uint64, ok bool) {

@@ -184,9 +184,6 @@ func (m *Monitor) apply(key string, c Change) {
 	if c.Remove {
 		delete(m.tables[c.Table], key)
 	} else {
-		if old, was := m.tables[c.Table][key]; was {
-			c.Replaces = new(old)
-		}
 		m.tables[c.Table][key] = c.Flow
 	}
 	m.mu.Unlock()

@@ -204,6 +204,6 @@ var maskable = func() (ids [64]bool) {
 }()
 
 func (id FieldID) takesMask() bool {
-	const firstRegister = LastRegister - 15
-	return id^basic < FieldID(len(maskable)) && maskable[id^basic] || id >= firstRegister && id <= LastRegister
+	const firstRegister = lastRegister - 15
+	return id^basic < FieldID(len(maskable)) && maskable[id^basic] || id >= firstRegister && id <= lastRegister
 }

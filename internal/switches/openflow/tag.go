@@ -11,22 +11,6 @@ func InVLAN(vlan uint16) Field {
 	return Exactly(vlanVID, vlan)
 }
 
-// OfVLAN is InVLAN, but 0 also takes the frames whose tag has only a priority.
-func OfVLAN(vlan uint16) Field {
-	if vlan == 0 {
-		return Field{ID: vlanVID, Masked: true, Data: pack(vlan, uint16(tagPresent-1))}
-	}
-	return InVLAN(vlan)
-}
-
-// VLAN is the inverse of both.
-func (m Match) VLAN() uint16 {
-	if vlan, exact := m.Number(vlanVID); exact {
-		return uint16(vlan &^ tagPresent)
-	}
-	return 0
-}
-
 // PopVLAN takes off the tag that the flow's match asks for.
 func PopVLAN() Action { return Action{item(actionPopVLAN, nil)} }
 
@@ -38,10 +22,4 @@ func Retag(vlan uint16) []Action {
 		actions = append(actions, Action{item(actionPushVLAN, pack(dot1Q))}, SetField(InVLAN(vlan)))
 	}
 	return actions
-}
-
-// SetsVLAN returns the number that an action gives to a tag.
-func (a Action) SetsVLAN() (uint16, bool) {
-	vlan, sets := a.Sets(vlanVID)
-	return uint16(vlan &^ tagPresent), sets
 }

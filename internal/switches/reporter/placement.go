@@ -43,15 +43,6 @@ func rank(roster *cert.Roster, key keys.Public[keys.Switch], convicted []ident.M
 	return slices.DeleteFunc(ranked, func(m *cert.Member) bool { return slices.Contains(convicted, m.ID) })
 }
 
-// MostHomed returns about how many of a network's switches have the busiest controller as a home.
-func MostHomed(roster *cert.Roster, switches int) int {
-	most := switches * (roster.F() + 1) / roster.N()
-	for _, site := range coveredSites(roster) {
-		most = max(most, switches/len(site))
-	}
-	return most
-}
-
 // coveredSites returns the controllers by site if every switch is to have a home in each. That is not
 // so if the sites are more than its homes, or if a controller would get over 1.5 times an equal share.
 func coveredSites(roster *cert.Roster) (covered [][]*cert.Member) {

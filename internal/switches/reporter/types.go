@@ -21,10 +21,6 @@ type Port struct {
 	// CostSet is when the cost was chosen. If the two ends disagree, the later choice holds. The
 	// zero time means now in a change, and long ago in a listing of ports.
 	CostSet time.Time
-	// Gated is ignored.
-	//
-	// Deprecated: A gate outlasts a restart only by its tokens.
-	Gated bool
 }
 
 // Status describes a switch's agent.
