@@ -42,3 +42,20 @@ func TestAnEchoWithoutTheGatesTokenCountsForNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestBFDRunsWhileTheGateIsOpenAndBothEndsWantIt(t *testing.T) {
+	for _, c := range []struct {
+		own, gated bool
+		far        frame.Flags
+		want       bool
+	}{{true, true, 0, true}, {true, false, 0, false}, {false, true, 0, false}, {true, true, frame.RefusesBFD, false}} {
+		l := NewLink(c.own)
+		if l.Receive(frame.Frame{Flags: c.far}); c.gated {
+			l.SetGate(reporter.Gate{In: [6]byte{6, 1}, Out: [6]byte{6, 2}})
+		}
+		sent, _ := frame.Unwrap(l.Send(nil, [6]byte{})[0])
+		if l.Stance().BFD != c.want || (sent.Flags&frame.RefusesBFD == 0) != c.own {
+			t.Errorf("%+v gives %+v, and sends the flags %#x", c, l.Stance(), sent.Flags)
+		}
+	}
+}
