@@ -11,9 +11,9 @@ func TestTheConsoleShowsServicesAndUnsteadyLinks(t *testing.T) {
 	cluster := standin.New(t, standin.SampleWithServices())
 	p, b := newProxy(t, follow(t, cluster, false)), newBrowser(t)
 	b.open(p.address, "")
-	b.sees("services-counts", "4 down")
+	b.sees("services-counts", "Not known until the upgrade is finalized")
 	cluster.LayServices()
-	b.sees("services-counts", "1 in breach of a policy", "1 protected, 1 on spurs")
+	b.sees("services-counts", "1 in breach of the plan", "1 protected, 1 on spurs, 0 unprotected, 2 down")
 	b.sees("services-list", "leak", "dark", "tail")
 	for range 2 {
 		cluster.PortDown("w", "1")
