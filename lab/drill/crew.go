@@ -155,7 +155,8 @@ func (c *crew) total() fleet.Progress {
 	for _, p := range c.progress {
 		total = fleet.Progress{
 			Stage: min(total.Stage, p.Stage), Unsettled: total.Unsettled + p.Unsettled,
-			Saved: total.Saved + p.Saved, Headway: total.Headway + p.Headway, Carried: total.Carried + p.Carried, Installs: total.Installs + p.Installs,
+			Saved: total.Saved + p.Saved, Headway: total.Headway + p.Headway, Carried: total.Carried + p.Carried,
+			Installs: total.Installs + p.Installs, Additions: total.Additions + p.Additions,
 		}
 	}
 	return total

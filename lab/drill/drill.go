@@ -32,8 +32,8 @@ type Drill struct {
 	// alongside, if set, runs while the schedule plays, and settled once all is certified.
 	alongside func(ctx context.Context, r *rig, zero time.Time)
 	settled   func(context.Context, *rig)
-	// quiet, if set, takes the place of stormQuiet.
-	quiet time.Duration
+	// calm, if set, takes the place of afterStorm.
+	calm calm
 }
 
 // Run plays w. It returns an error only if there is no result; the result says whether it passed.
@@ -95,9 +95,9 @@ func (d Drill) conduct(r *rig, w *workload.Workload, stopNarrating func()) (trou
 	note(r.crew.await(r.ctx, history.Stage_STAGE_SETTLED, r.Patience))
 	if d.UpgradeFrom != "" && len(trouble) == 0 {
 		note(r.upgradeSwitches())
-		r.crew.awaitRules(r.ctx, servicesPatience, r.services) // The first may be yet to come.
+		r.crew.awaitRules(r.ctx, calm{quiet: servicesPatience}, r.services) // The first may be yet to come.
 	}
-	r.crew.awaitCalm(r.ctx, cmp.Or(d.quiet, stormQuiet))
+	r.crew.awaitCalm(r.ctx, cmp.Or(d.calm, afterStorm))
 	stopNarrating()
 	if d.settled != nil {
 		d.settled(r.ctx, r)

@@ -176,10 +176,10 @@ func (p *part) switches(ctx context.Context, places []string) error {
 		}{{history.Stage_STAGE_LOADED, "loaded"}, {history.Stage_STAGE_SETTLED, "settled"}} {
 			if clock.Poll(ctx, 50*time.Millisecond, func() bool { return c.total().Stage >= stage.Stage }) {
 				if stage.Stage == history.Stage_STAGE_SETTLED {
-					c.awaitCalm(ctx, stormQuiet)
+					c.awaitCalm(ctx, afterStorm)
 				} else if p.folder.Services > 0 {
 					p.say("certified" + p.start.since())
-					c.awaitRules(ctx, servicesPatience, p.folder.Services)
+					c.awaitRules(ctx, calm{quiet: servicesPatience}, p.folder.Services)
 				}
 				p.say(stage.word + p.start.since())
 			}

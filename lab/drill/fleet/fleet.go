@@ -51,8 +51,8 @@ type Progress struct {
 	Headway uint64
 	// Carried counts the services that start at these switches, and have been given a path.
 	Carried int
-	// Installs counts the changes of rules that they have taken.
-	Installs int64
+	// Installs counts the changes of rules that they have taken, and Additions those that did more than remove.
+	Installs, Additions int64
 }
 
 // Fleet is the switches of one process.
@@ -71,6 +71,7 @@ type Fleet struct {
 	seals        agent.SealCache
 	carried      atomic.Int64
 	installs     atomic.Int64
+	additions    atomic.Int64
 	// recorded holds recent versions whose certificates are in the history.
 	recorded [1024]atomic.Uint64
 	problems rate.Sometimes
@@ -227,7 +228,7 @@ func (f *Fleet) survey(ctx context.Context, played <-chan struct{}, tell func(Pr
 		if next == p.Stage && time.Since(told) < time.Second {
 			return false
 		}
-		p.Unsettled, p.Carried, p.Installs = 0, int(f.carried.Load()), f.installs.Load()
+		p.Unsettled, p.Carried, p.Installs, p.Additions = 0, int(f.carried.Load()), f.installs.Load(), f.additions.Load()
 		for i, d := range f.devices {
 			newly := d.saved.Load() - counted[i]
 			if counted[i], p.Saved = counted[i]+newly, p.Saved+newly; !arrived[i] {

@@ -25,7 +25,9 @@ func (d driver) Install(set, remove []*pb.Flow) {
 	}
 	before := d.rules.Started()
 	d.rules.Install(set, remove)
-	d.fleet.installs.Add(1)
+	if d.fleet.installs.Add(1); len(set) > 0 {
+		d.fleet.additions.Add(1)
+	}
 	d.fleet.carried.Add(int64(d.rules.Started() - before))
 	tell := func(err error) {
 		if err != nil {
