@@ -185,7 +185,7 @@ func (r auditReport) print(p *printer) {
 		if f.VLAN != 0 {
 			packet += fmt.Sprint(",vlan:", f.VLAN)
 		}
-		p.row(f.Fault, orDash(f.Service), packet, orDash(f.InPort), f.Fate, strings.Join(f.Path, " "))
+		p.row(f.Fault, orDash(f.Service), orDash(packet), orDash(f.InPort), f.Fate, strings.Join(f.Path, " "))
 	}
 	if more := r.Bypasses + r.Leaks + r.Loops + r.BlackHoles + r.BrokenConstraints + r.BrokenProtections - len(r.Findings); more > 0 {
 		p.line("and %d more; raise --limit to list them", more)

@@ -23,7 +23,7 @@ type caveats struct {
 	Unheard []string `json:"unheard_switches,omitempty"`
 	// Contested has those whose keys have two holders.
 	Contested []string `json:"contested_switches,omitempty"`
-	// Unread has, by switch, what its agent cannot read, and Hidden what sends its packets on by no flow.
+	// Unread has, by switch, what its agent cannot read, and Hidden what else may decide the fate of its packets.
 	Unread map[string][]string `json:"unread,omitempty"`
 	Hidden map[string][]string `json:"hidden,omitempty"`
 	// OldRules counts, by switch, the flows that an agent wrote before Cairn had a bridge of its own.
@@ -113,10 +113,10 @@ func (c caveats) print(p *printer) {
 		old = append(old, fmt.Sprintf("%s (%d)", name, c.OldRules[name]))
 	}
 	if len(old) > 0 {
-		p.line("still hold rules of an earlier release, which are not followed (`cairnctl flows` lists them, and `cairn-agent move` removes them): %s", strings.Join(old, " "))
+		p.line("still hold rules of an earlier release, which are not followed ('cairnctl flows' lists them, and 'cairn-agent move' removes them): %s", strings.Join(old, " "))
 	}
 	printAlike(p, "their agents cannot read %s, which may drop or divert any packet (their logs say why): %s", c.Unread)
-	printAlike(p, "%s, so packets may go on by no flow: %s", c.Hidden)
+	printAlike(p, "%s, so packets may go otherwise than the view shows: %s", c.Hidden)
 	for _, name := range c.Full {
 		p.line("%s has reached the view's limit on flows, so it may have others that were not followed", name)
 	}

@@ -1,6 +1,7 @@
 package read
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/internal/state/foreign"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/standin"
@@ -102,4 +104,25 @@ func TestASwitchIsUnheardOnceItOwesAReport(t *testing.T) {
 			t.Errorf("after a missed heartbeat, the unheard are %q", got)
 		}
 	})
+}
+
+func TestAuditNamesWhatItCannotSee(t *testing.T) {
+	cluster := standin.New(t, standin.Sample())
+	cluster.LayServices()
+	want(t, cluster, "audit", "0 bypasses")
+	cluster.SetFlow("hub", &pb.Flow{Priority: 60200, Cookie: 0xca12<<48 | 7}, &pb.Flow{Priority: 65533, Cookie: 0xca12<<48 | 2<<32})
+	cluster.SetFlow("e", foreign.Fact{Trait: foreign.IsBridge}.Flow(), foreign.Fact{Trait: foreign.Mirrors, Bridge: foreign.WaypointFilter}.Flow())
+	cluster.SetFlow("far", &pb.Flow{Table: evidence.MaxTable})
+	for command, texts := range map[string][]string{
+		"audit":        {"3 could not be followed", "'cairn-agent move' removes them): hub (2)", "cairn-waypoint has a mirror, so", "(restart their agents): far"},
+		"audit --json": {`"old_rules": { "hub": 2 }`, `"hidden": { "e": [`, `"unrecorded_switches": [ "far" ]`, `"missing_fences": 0`},
+	} {
+		out, err := run(t, cluster, strings.Fields(command)...)
+		for _, text := range texts {
+			if !errors.Is(err, ErrInDoubt) || !strings.Contains(strings.Join(strings.Fields(out), " "), text) {
+				t.Errorf("no %q in:\n%s\n%v", text, out, err)
+			}
+		}
+	}
+	want(t, cluster, "trace hub 10.0.0.1", "hub (2)", "cannot be followed at hub")
 }

@@ -41,6 +41,8 @@ type wayReport struct {
 	Fault trace.Fault  `json:"fault"`
 	Path  []string     `json:"path"`
 	Steps []stepReport `json:"steps"`
+	// OutPort is that of a packet that is delivered.
+	OutPort string `json:"out_port,omitempty"`
 }
 
 type stepReport struct {
@@ -250,7 +252,7 @@ func (c call) readFlows(only string, into *trace.Snapshot) error {
 }
 
 func describeWay(w trace.Way, fault trace.Fault) wayReport {
-	r := wayReport{Fate: w.Outcome(), Fault: fault, Path: w.Switches()}
+	r := wayReport{Fate: w.Outcome(), Fault: fault, Path: w.Switches(), OutPort: w.Port}
 	for _, s := range w.Steps {
 		step := stepReport{Switch: s.Switch, InPort: s.Port, Bridge: s.Bridge.String()}
 		if f := s.Flow(); f != nil {

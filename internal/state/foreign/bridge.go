@@ -30,7 +30,10 @@ func (b Bridge) Port() string {
 }
 
 // The two ends of the hand-over, in the operator's bridge and in Cairn's.
-const ToCairn, HandOver = "to-cairn", "cairn-handover"
+const (
+	ToCairn  = "to-cairn"
+	HandOver = "cairn-handover"
+)
 
 // TwinSuffix follows the name of an adopted port in that of its twin in the operator's bridge.
 const TwinSuffix = "-twin"

@@ -80,6 +80,8 @@ func TestAuditNeverCountsAnUnseenSwitchAsWell(t *testing.T) {
 		"a bridge that fails open": foreign.Fact{Trait: foreign.FailsOpen}.Flow(),
 		"a bridge that is away":    foreign.Fact{Trait: foreign.Unread, Text: "it"}.Flow(),
 		"a later release's fact":   segment.Entry{Key: "\x01\x7f\x00\x00"}.Flow(),
+		"flows in Cairn's bridge":  segment.Condition{Kind: segment.ForeignFlows}.Entry().Flow(),
+		"no room there":            segment.Condition{Kind: segment.TableFull}.Entry().Flow(),
 		"an old rule":              parseFlow([]string{"60016", "cookie=0xca12000000000001,dst=10.7.0.0/16", "push=7", "hub"}),
 		"a trap that does more":    parseFlow([]string{"65535", "cookie=0xca12000100000000,eth_type=0x88b5", "hub"}),
 		"an entry under rules 3":   {Table: evidence.MaxTable},
@@ -96,5 +98,5 @@ func TestAuditNeverCountsAnUnseenSwitchAsWell(t *testing.T) {
 func TestAServiceOfASwitchWithOldRulesIsNotFollowed(t *testing.T) {
 	const old = "w 60016 cookie=0xca12000000000001,dst=10.1.0.0/16 push=7 e"
 	wantOutcomes(t, "not moved", pair(t, tenant, old).snapshot(false), trace.Unknown)
-	wantOutcomes(t, "moved", pair(t, tenant, old, "w moved").lay("web", "w e").snapshot(false), trace.Delivered)
+	wantOutcomes(t, "moved", pair(t, tenant, old, "w moved").lay("w e").snapshot(false), trace.Delivered)
 }

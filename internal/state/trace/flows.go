@@ -27,7 +27,7 @@ func (f *follower) look(steps []Step, at Step) {
 		f.end(steps, Unknown)
 		return
 	}
-	if sw.isRouter && sw.mayNotRoute(at.Port, &f.packet) || at.table == 0 && sw.mayDivert(at.Bridge, f.packet.typeUnder(top(at.labels))) {
+	if sw.isRouter && sw.mayNotRoute(at.Port, &f.packet) || at.table == 0 && sw.mayDivert(at.Bridge, f.packet.typeIn(&at.carriage)) {
 		f.end(append(steps, at), Unknown)
 	}
 	found, sure := f.consult(&sw.bridges[at.Bridge]).matching(&at, &f.packet), false
@@ -62,7 +62,7 @@ func (f *follower) look(steps []Step, at Step) {
 // repeats reports whether a look-up is an earlier one over again.
 func (s *Step) repeats(earlier *Step) bool {
 	return s.End == earlier.End && s.Bridge == earlier.Bridge && s.table == earlier.table && s.rule == earlier.rule &&
-		s.tracked == earlier.tracked && slices.Equal(s.labels, earlier.labels)
+		s.tracked == earlier.tracked && s.veiled == earlier.veiled && s.spent == earlier.spent && s.tag == earlier.tag && slices.Equal(s.labels, earlier.labels)
 }
 
 // goTo looks the last step's packet up in another table of its bridge.
@@ -166,7 +166,7 @@ func (f *follower) track(steps []Step, action string, c carriage) {
 	var table uint8
 	if _, err := fmt.Sscanf(action, track+"%d", &table); err != nil {
 		f.end(steps, Unknown)
-	} else if c.tracked = true; table != math.MaxUint8 {
+	} else if c.tracked, c.veiled = true, c.innerTags > 0; table != math.MaxUint8 {
 		f.goTo(steps, uint32(table), c)
 	}
 }

@@ -53,9 +53,10 @@ func (f *follower) end(steps []Step, fate Fate) {
 	f.ways = append(f.ways, Way{Steps: slices.Clip(f.ended[len(f.ended)-len(steps):]), Fate: fate})
 }
 
-func (f *follower) deliver(steps []Step, c carriage) {
+func (f *follower) deliver(steps []Step, port string, c carriage) {
 	f.end(steps, Delivered)
-	f.ways[len(f.ways)-1].broadcast = c.broadcast
+	w := &f.ways[len(f.ways)-1]
+	w.Port, w.broadcast = port, c.broadcast
 }
 
 // enter gives a packet that is no service's yet to the bridge that has its in-port.
@@ -98,7 +99,7 @@ func (c carriage) taggedAs(tag Tag) carriage {
 
 // passesTwin reports whether a frame is unlike Cairn's own, which pass between no link and its twin.
 func (f *follower) passesTwin(c carriage) bool {
-	return !c.marked && f.packet.typeUnder(top(c.labels)) != typeLinkFrame
+	return !c.marked && f.packet.typeIn(&c) != typeLinkFrame
 }
 
 // output sends a packet to a port of the operator's bridge.
@@ -110,6 +111,7 @@ func (f *follower) output(steps []Step, port string, c carriage) {
 	case !sw.facts.Sends(port) && (outer != port || port == foreign.ToCairn):
 		f.end(steps, PortDown)
 	case port == foreign.ToCairn && sw.facts.Has("", foreign.HandsOver):
+		c.veiled = c.innerTags > 0
 		f.claim(steps, Step{End: End{at.Switch, foreign.HandOver}, Bridge: foreign.Cairns, carriage: c}, "")
 	case outer == port, sw.facts.Has(outer, foreign.Twinned) && f.passesTwin(c):
 		f.send(steps, outer, c)
@@ -130,7 +132,7 @@ func (f *follower) send(steps []Step, port string, c carriage) {
 		f.end(steps, PortDown)
 		return
 	case !ok:
-		if f.deliver(steps, c); facts.Has(port, foreign.Onward) {
+		if f.deliver(steps, port, c); facts.Has(port, foreign.Onward) {
 			f.end(steps, Unknown)
 		}
 	case !up:
@@ -140,7 +142,7 @@ func (f *follower) send(steps []Step, port string, c carriage) {
 		if c.tagged && f.auditing && !f.packet.hasTwoTags() && f.carriesTwoTags(far) {
 			f.end(steps, Unknown)
 		}
-		c.tagged, c.departed, c.doubtful = false, false, c.doubtful || !up
+		c.tagged, c.departed, c.veiled, c.doubtful = false, false, c.innerTags > 0, c.doubtful || !up
 		f.enter(steps, far, c)
 	}
 }

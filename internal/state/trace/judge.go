@@ -183,7 +183,10 @@ func (j *Judge) MayMiss(s plan.Service, w Way) bool {
 func (j *Judge) misses(w Way, from, to ident.Switch) bool {
 	via, passed := j.policies[[2]string{j.plan.Switch(from).Region, j.plan.Switch(to).Region}], 0
 	for i := 0; i < len(w.Steps) && passed < via.Len(); i++ {
-		if w.inspects(i) && j.plan.Switch(j.id(w.Steps[i].Switch)).Role == via.At(passed) {
+		if !w.inspects(i) {
+			continue
+		}
+		if sw := j.plan.Switch(j.id(w.Steps[i].Switch)); sw.Role == via.At(passed) && !sw.Revoked {
 			passed++
 		}
 	}

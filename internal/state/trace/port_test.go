@@ -99,6 +99,13 @@ func TestAGatewayThatStandsForAnotherStationIsNotFollowed(t *testing.T) {
 	}
 }
 
+func TestASecondTagHidesAPacketFromTheNextSwitch(t *testing.T) {
+	const tag = "push_vlan:0x8100 set_field:vlan_vid=0x1007 "
+	for flow, want := range map[string]trace.Fate{"w 1 any " + tag + "e": trace.Delivered, "w 1 any " + tag + tag + "e": trace.Unmatched, "w 1 any " + tag + tag + "pop_vlan e": trace.Delivered} {
+		wantOutcomes(t, flow, pair(t, web, flow, "e 1 dst=10.0.0.0/8 out").snapshot(false), want)
+	}
+}
+
 func TestATraceFollowsConnectionTracking(t *testing.T) {
 	s := pair(t, web, "w 1 any ct:table=255:0x01 e", "e 1 any ct:table=0:0x00").snapshot(true)
 	s.AddFlow("e", &pb.Flow{Priority: 2, Match: &pb.Match{Other: "ct_state=0x00000020/0x00000020"}})

@@ -26,7 +26,7 @@ func (q square) look(t *testing.T) string {
 	for _, down := range strings.Fields(q.down) {
 		links = strings.ReplaceAll(links, down, strings.ReplaceAll(down, "-", "!"))
 	}
-	w := newWorld(t, netfile.Network{Services: []netfile.Service{web}, Policies: q.policies}, links).lay("web", "w e").flows(q.flows...)
+	w := newWorld(t, netfile.Network{Services: []netfile.Service{web}, Policies: q.policies}, links).lay("w e").flows(q.flows...)
 	w.has("w", segment.Backup{Failed: w.hops("w", "e")[0], Hops: w.hops(strings.Fields(cmp.Or(q.backup, "w x fw e"))...)})
 	w.has("x", segment.Backup{Failed: w.hops("x", "fw")[0], Class: 7, Hops: w.hops("x", "w", "e", "fw")})
 	w.has(q.shut, segment.Condition{Kind: segment.GateShut, Port: "w"}).cuts = []trace.End{{Switch: "w", Port: q.cut}}

@@ -23,7 +23,7 @@ func (f *follower) route(steps []Step, port string, c carriage) {
 	if f.packet.Dst.Is6() {
 		off, gateway, proxy = foreign.NoIPv6, foreign.IPv6Gateway, foreign.ProxyNDP
 	}
-	if c.gateways = nil; byGateway {
+	if c.gateways, c.spent = nil, false; byGateway {
 		c.gateways = sw.gateways[foreign.Fact{Port: port, Trait: gateway}]
 	}
 	if sw.mayLose(at.Port, port, &f.packet) {

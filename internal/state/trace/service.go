@@ -2,6 +2,7 @@ package trace
 
 import (
 	"fmt"
+	"net"
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
@@ -41,22 +42,24 @@ func (s *Step) describe() *pb.Flow {
 	if s.claims {
 		match.Prefix = evidence.PrefixBytes(s.rule.Payload.Prefix)
 	}
-	var before string
+	flow := &pb.Flow{Match: match}
+	say := func(action ...any) {
+		flow.Actions = append(flow.Actions, &pb.Action{Kind: &pb.Action_Other{Other: fmt.Sprint(action...)}})
+	}
 	switch s.deed {
 	case toIngressFilter, toWaypoint:
-		before = "filter"
+		say("filter")
 	case toAppliance:
-		before = "appliance"
+		say("appliance")
 	case toBackup:
-		before = "backup_path"
+		say("backup_path")
 	case toCircuit:
 		if vlan := s.rule.Deliver.Circuit.VLAN; vlan != segment.Untagged && vlan != segment.WholePort {
-			before = fmt.Sprint("set_vlan:", vlan)
+			say("set_vlan:", vlan)
 		}
-	}
-	flow := &pb.Flow{Match: match}
-	if before != "" {
-		flow.Actions = append(flow.Actions, &pb.Action{Kind: &pb.Action_Other{Other: before}})
+		if mac := s.rule.Deliver.MAC; mac != [6]byte{} {
+			say("address_to:", net.HardwareAddr(mac[:]))
+		}
 	}
 	if s.out != "" {
 		flow.Actions = append(flow.Actions, &pb.Action{Kind: &pb.Action_Output{Output: s.out}})
@@ -93,7 +96,7 @@ func (f *follower) claim(steps []Step, at Step, port string) {
 	switch {
 	case sw.lacks(port) || !sw.facts.Takes(port):
 		f.end(append(steps, at), NotTaken)
-	case claim == nil || claim.rule == nil || at.departed:
+	case claim == nil || claim.rule == nil || at.departed || at.spent && claim.prefix.IsValid():
 		f.end(append(steps, at), NoRule)
 	case port == "" && at.entered && sw.isBridge && !sw.mayHandOver(claim.prefix):
 		f.end(append(steps, at), NotHandedOver)
@@ -181,6 +184,7 @@ func (f *follower) leave(steps []Step, at Step) {
 	sw, to := f.Switch(at.Switch), at.rule.Deliver
 	c := carriage{
 		labels: at.labels, tag: Tag{uint16(to.Circuit.VLAN), to.Circuit.VLAN != segment.WholePort}, doubtful: at.doubtful, departed: true,
+		spent:     at.rule.Payload.Prefix.IsValid(),
 		broadcast: sw.isBridge && to.MAC == [6]byte{} && at.rule.Payload.Prefix.IsValid(),
 	}
 	port := to.Circuit.Port
@@ -193,7 +197,7 @@ func (f *follower) leave(steps []Step, at Step) {
 	case to.Circuit.Port == "" && sw.isBridge:
 		f.look(steps, Step{End: End{at.Switch, foreign.ToCairn}, carriage: c})
 	default:
-		f.deliver(steps, c)
+		f.deliver(steps, port, c)
 	}
 }
 
@@ -218,7 +222,7 @@ func (f *follower) travel(steps []Step, at Step) {
 				return
 			}
 			at.doubtful = true
-		} else if passage.Way == fabric.Lost && !(passage.Withheld && f.stillCarries(&steps[len(steps)-1], at.End)) {
+		} else if passage.Way == fabric.Lost && (!passage.Withheld || !f.stillCarries(&steps[len(steps)-1], at.End)) {
 			f.end(steps, LinkShut)
 			return
 		}
@@ -237,12 +241,8 @@ func (f *follower) travel(steps []Step, at Step) {
 
 // stillCarries reports whether a link that the plan has barred is up, and neither end has shut it yet.
 func (f *follower) stillCarries(from *Step, to End) bool {
-	open := func(end End) bool {
-		conditions := f.Switch(end.Switch).conditions
-		return conditions[segment.Condition{Kind: segment.Forwards}] && !conditions[segment.Condition{Kind: segment.GateShut, Port: end.Port}]
-	}
 	far, up, _ := f.link(from.Switch, from.out)
-	return up && far == to && open(End{from.Switch, from.out}) && open(to)
+	return up && far == to && f.Switch(from.Switch).admits(from.out) && f.Switch(to.Switch).admits(to.Port)
 }
 
 // cross appends the step by which a packet takes a hop, on the first of its links that carries, and returns the next switch's.

@@ -78,9 +78,13 @@ func TestAuditFollowsAServiceAcrossTheHandOver(t *testing.T) {
 		"Cairn's own address":   {append(round, "w 9 dst=10.1.7.0/24 set_field:eth_dst=07:00:00:00:00:00 hub-twin"), nil},
 		"from another switch":   {flows: append(sound, "hub 5 dst=10.1.0.0/16,in=host w-twin", "w 5 dst=10.1.0.0/16,in=hub-twin to-cairn")},
 		"and no service's":      {append(sound, "hub 5 dst=10.9.0.0/16,in=host w-twin", "w 5 in=hub-twin to-cairn"), []string{"black hole 10.9.0.0 [hub w]"}},
-		"a loop of both kinds": {
+		"flooded back": {
 			[]string{"w 5 dst=10.1.0.0/16 to-cairn", passAll, "e 5 in=to-cairn hub-twin", "hub 5 dst=10.1.0.0/16,in=e-twin w-twin"},
-			[]string{"web loop 10.1.0.0 [hub w hub fw hub e hub]", "web loop 10.1.0.0 [w hub fw hub e hub w hub fw]"},
+			[]string{"web black hole 10.1.0.0 [hub w hub fw hub e hub w]", "web black hole 10.1.0.0 [w hub fw hub e hub w]"},
+		},
+		"a loop of both kinds": {
+			[]string{"w 5 dst=10.1.0.0/16 to-cairn", passAll, "e 5 in=to-cairn set_field:eth_src=06:00:00:00:00:01 hub-twin", "hub 5 dst=10.1.0.0/16,in=e-twin w-twin"},
+			[]string{"web loop 10.1.0.0 [hub w hub fw hub e hub w hub fw]", "web loop 10.1.0.0 [w hub fw hub e hub w hub fw]"},
 		},
 	} {
 		star(t, web, slices.Concat(c.flows, allMoved)...).wantAudit(t, name, c.want)
@@ -89,10 +93,10 @@ func TestAuditFollowsAServiceAcrossTheHandOver(t *testing.T) {
 
 func TestOnlyAWaypointsFilterCountsForAService(t *testing.T) {
 	network := netfile.Network{Policies: westEastFirewall, Services: []netfile.Service{web}}
-	newWorld(t, network, "w-fw fw-e").lay("web", "w fw e").wantAudit(t, "crossed", []string{"web bypass 10.1.0.0 [w fw e]"})
+	newWorld(t, network, "w-fw fw-e").lay("w fw e").wantAudit(t, "crossed", []string{"web bypass 10.1.0.0 [w fw e]"})
 	network.Services[0].From = "fw"
 	flows := []string{"fw moved", "fw 5 dst=10.1.0.0/16,in=host to-cairn"}
-	newWorld(t, network, "w-fw fw-e").lay("web", "fw e").flows(flows...).wantAudit(t, "handed over", []string{"web bypass 10.1.0.0 [fw e]"})
+	newWorld(t, network, "w-fw fw-e").lay("fw e").flows(flows...).wantAudit(t, "handed over", []string{"web bypass 10.1.0.0 [fw e]"})
 }
 
 func TestWhatAConditionSaysIsLost(t *testing.T) {
@@ -122,19 +126,19 @@ func TestAnApplianceIsNeitherBlamedNorTrusted(t *testing.T) {
 func TestABroadcastIsNoDelivery(t *testing.T) {
 	service := tenant
 	service.ToMAC = ""
-	wantOutcomes(t, "at a port", pair(t, service, "e moved").lay("web", "w e").snapshot(false), trace.Broadcast)
+	wantOutcomes(t, "at a port", pair(t, service, "e moved").lay("w e").snapshot(false), trace.Broadcast)
 	service.ToPort = ""
 	const address = "set_field:eth_dst=06:00:00:00:00:02"
 	for actions, want := range map[string]trace.Fate{"host " + address: trace.Broadcast, address + " host": trace.Delivered} {
-		wantOutcomes(t, actions, pair(t, service, "e moved", "e 5 any "+actions).lay("web", "w e").snapshot(false), want)
+		wantOutcomes(t, actions, pair(t, service, "e moved", "e 5 any "+actions).lay("w e").snapshot(false), want)
 	}
 }
 
 func TestAMissingRuleWidensNoOther(t *testing.T) {
 	nested := segment.Claim{Circuit: segment.Circuit{Port: "in"}, Payload: segment.Payload{Prefix: netip.MustParsePrefix("10.1.0.0/24")}}
-	wantOutcomes(t, "nested", pair(t, tenant, "w moved").lay("web", "w e").has("w", nested).snapshot(false), trace.NoRule)
+	wantOutcomes(t, "nested", pair(t, tenant, "w moved").lay("w e").has("w", nested).snapshot(false), trace.NoRule)
 	wantOutcomes(t, "not laid", pair(t, tenant, "w moved", "w 5 any host").snapshot(false), trace.NoRule)
-	w := pair(t, tenant).lay("web", "w e")
+	w := pair(t, tenant).lay("w e")
 	w.reported["e"] = w.reported["e"][:1]
 	w.wantAudit(t, "no last rule", []string{"web black hole 10.1.0.0 [w e]"})
 }
@@ -163,6 +167,24 @@ func TestAuditHoldsAPathAgainstItsConstraints(t *testing.T) {
 	for most, want := range map[uint64][]string{4: {"web broken constraint 10.1.0.0 [w e]"}, 5: nil} {
 		service := web
 		service.MaxCost = most
-		pair(t, service).lay("web", "w e").wantAudit(t, "a limit on cost", want)
+		pair(t, service).lay("w e").wantAudit(t, "a limit on cost", want)
 	}
+}
+
+func TestAuditFindsALinkThatIsNotShutToARevokedNeighbour(t *testing.T) {
+	for want, policies := range map[string][]netfile.Policy{"bypass invalid IP [e]": westEastFirewall, "leak invalid IP [e]": nil} {
+		w := newWorld(t, netfile.Network{Policies: policies}, "w-fw fw-e e-x").flows("e moved", "x moved")
+		w.wantAudit(t, "trusted", nil)
+		w.Revoke(w.S[w.id("x")])
+		w.wantAudit(t, "revoked", []string{want})
+		w.has("e", segment.Condition{Kind: segment.GateShut, Port: "x"}).wantAudit(t, "shut", nil)
+	}
+}
+
+// The controllers count such a link as lost, but packets cross it until an end shuts it.
+func TestAServiceIsFollowedThroughARevokedWaypoint(t *testing.T) {
+	w := star(t, web)
+	w.Revoke(w.S[w.id("fw")])
+	w.wantAudit(t, "open", []string{"web bypass 10.1.0.0 [w hub fw hub e]"})
+	w.has("hub", segment.Condition{Kind: segment.GateShut, Port: "fw"}).wantAudit(t, "shut", []string{"web black hole 10.1.0.0 [w hub]"})
 }

@@ -24,7 +24,7 @@ type Switch struct {
 	isBridge, isRouter bool
 	// OldRules counts its flows that are of the pipeline before Cairn had a bridge of its own. Nothing is known of what they do.
 	OldRules int
-	// Unread says what its agent cannot read, and Hidden what sends packets on by no flow. Both are in order.
+	// Unread says what its agent cannot read, and Hidden what else may decide the fate of its packets. Both are in order.
 	Unread, Hidden []string
 	// Unrecorded says that the view has not kept some of its entries, as they came before the upgrade was finalized.
 	Unrecorded bool
@@ -129,7 +129,14 @@ func (sw *Switch) addItem(e segment.Entry) {
 	switch item, _ := e.Item(); item := item.(type) {
 	case segment.Condition:
 		put(&sw.conditions, item, true)
-		sw.cutOff = sw.cutOff || item.Kind == segment.ApplianceCutOff
+		switch item.Kind {
+		case segment.ApplianceCutOff:
+			sw.cutOff = true
+		case segment.ForeignFlows:
+			sw.Hidden = append(sw.Hidden, "another program has lately written flows in Cairn's bridge")
+		case segment.TableFull:
+			sw.Hidden = append(sw.Hidden, "Cairn's bridge has no room for some flows")
+		}
 	case segment.Claim:
 		claim(item, nil, 0)
 	case segment.Rule:
@@ -173,6 +180,14 @@ func (sw *Switch) outer(port string) string {
 // lacks reports whether a circuit's port is missing or dark.
 func (sw *Switch) lacks(port string) bool {
 	return sw.conditions[segment.Condition{Kind: segment.PortMissing, Port: port}] || sw.conditions[segment.Condition{Kind: segment.PortDark, Port: port}]
+}
+
+// admits reports whether services' packets may come in by a link that is up.
+func (sw *Switch) admits(port string) bool {
+	has := func(kind segment.ConditionKind, port string) bool {
+		return sw.conditions[segment.Condition{Kind: kind, Port: port}]
+	}
+	return has(segment.Forwards, "") && !has(segment.GateShut, port) && !has(segment.NoRoom, port)
 }
 
 func mayHandOver(a *pb.Action) bool {

@@ -115,8 +115,7 @@ func (t *table) from(k key) []entry {
 
 // matching returns the entries that may take a packet, by falling priority, and of equals the most specific first.
 func (t *table) matching(at *Step, p *Packet) (found []*entry) {
-	label := top(at.labels)
-	ethType := p.typeUnder(label)
+	label, ethType := top(at.labels), p.typeIn(&at.carriage)
 	look := func(label uint64, prefix netip.Prefix) {
 		k := key{at.table, label, prefix}
 		for rest := t.from(k); len(rest) > 0 && rest[0].key == k; rest = rest[1:] {
@@ -125,13 +124,13 @@ func (t *table) matching(at *Step, p *Packet) (found []*entry) {
 			}
 		}
 	}
-	if label != 0 {
+	if ethType == typeMPLS && label != 0 {
 		look(label, netip.Prefix{})
 	}
 	for _, s := range t.shapes {
 		if s.of == 0 {
 			look(0, netip.Prefix{})
-		} else if label == 0 && s.of == p.Dst.BitLen() {
+		} else if isIP(ethType) && s.of == p.Dst.BitLen() {
 			look(0, netip.PrefixFrom(p.Dst, s.bits).Masked())
 		}
 	}

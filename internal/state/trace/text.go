@@ -31,7 +31,7 @@ var harmless = []string{
 // unfollowedFields has the header fields of which the same holds when they are set. A flow that matches on
 // one is followed both ways, whatever its value.
 var unfollowedFields = []string{
-	"eth_src", "vlan_pcp", "ip_dscp", "ip_ecn", "ipv4_src", "ipv6_src", "ipv6_flabel", "mpls_tc", "metadata", "tunnel_id",
+	"vlan_pcp", "ip_dscp", "ip_ecn", "ipv4_src", "ipv6_src", "ipv6_flabel", "mpls_tc", "metadata", "tunnel_id",
 	"tcp_src", "tcp_dst", "udp_src", "udp_dst", "sctp_src", "sctp_dst",
 }
 
@@ -44,14 +44,19 @@ func (c *carriage) undergo(action string, p *Packet) bool {
 	switch field, value, _ := strings.Cut(argument, "="); {
 	case name == popVLAN:
 		// A frame with two tags is a kind of its own.
-		c.unknown, c.tag = c.unknown || p.hasTwoTags(), Tag{Known: c.tag.Known && !c.tagged}
-		c.tagged = false
+		c.unknown, c.tag = c.unknown || p.hasTwoTags(), Tag{Known: c.tag.Known && !c.tagged && c.innerTags == 0}
+		c.tagged, c.innerTags = false, max(c.innerTags, 1)-1
 	case name == pushVLAN:
+		if c.tag.VLAN != 0 {
+			c.innerTags++
+		}
 		c.tagged, c.tag = true, Tag{}
 	case name != "set_field":
 		return slices.Contains(harmless, name)
 	case field == "vlan_vid":
 		c.tag.VLAN, c.tag.Known = vlanOf(argument)
+	case field == "eth_src":
+		c.spent = false
 	case field == "eth_dst":
 		if c.readdressed = true; !strings.Contains(value, "/") {
 			c.gateways, c.broadcast, c.marked = nil, false, len(value) > 1 && value[1] == cairnsMark

@@ -37,10 +37,12 @@ type Tag struct {
 
 var untagged = Tag{Known: true}
 
-// typeUnder returns the packet's Ethernet type while that is its outermost label, or 0.
-func (p *Packet) typeUnder(label uint64) string {
+// typeIn returns the Ethernet type that a bridge reads of the packet.
+func (p *Packet) typeIn(c *carriage) string {
 	switch {
-	case label != 0:
+	case c.veiled:
+		return typeVLAN
+	case len(c.labels) > 0:
 		return typeMPLS
 	case p.EthType != "":
 		return p.EthType
@@ -79,6 +81,8 @@ const (
 	NoTwin        Fate = "not shared with the operator's bridge"
 	LinkDown      Fate = "sent to a link that is down"
 	LinkShut      Fate = "sent to a link that lets no service in"
+	// Admitted packets are a neighbour's that the plan does not trust. It may have seen the header of any leg that came its way.
+	Admitted Fate = "let in from a revoked or unplanned neighbour"
 	// PortDown and NotTaken packets are lost to a port's carrier or settings.
 	PortDown Fate = "sent to a port that does not pass it"
 	NotTaken Fate = "not taken by its in-port"
@@ -121,10 +125,14 @@ type carriage struct {
 	tag      Tag
 	// tagged says that this switch has pushed a VLAN tag, which may be the packet's second.
 	tagged bool
+	// innerTags counts those that it is known to have under that. A bridge reads only one tag, so the frame is veiled if it had any when it was last parsed.
+	innerTags uint8
+	veiled    bool
 	// unknown says that a label or a tag has come off a frame that may hold anything.
 	unknown bool
-	// departed says that a service has delivered the packet at this switch.
-	departed bool
+	// departed says that a service has delivered the packet at this switch, and spent that the frame still has the source address from that.
+	// No service takes either.
+	departed, spent bool
 	// broadcast says that a service has left the frame an address that hosts and routers ignore.
 	broadcast bool
 	// readdressed says that a flow of this bridge has set the destination MAC address, and marked that it is one of Cairn's.
@@ -155,7 +163,8 @@ func (s *Step) inFilter() bool {
 type Way struct {
 	Steps []Step
 	Fate  Fate
-	// broadcast is that of a delivered frame.
+	// Port is the one by which a delivered frame leaves, and broadcast is that frame's.
+	Port      string
 	broadcast bool
 }
 

@@ -12,7 +12,7 @@ import (
 // star has a service from w by way of hub, fw and hub to e, and more flows. The link from hub to dark is down.
 func star(t *testing.T, service netfile.Service, flows ...string) *world {
 	network := netfile.Network{Policies: westEastFirewall, Services: []netfile.Service{service}}
-	return newWorld(t, network, "hub-w hub-fw hub-e hub!dark").lay("web", "w hub fw* hub e").flows(flows...)
+	return newWorld(t, network, "hub-w hub-fw hub-e hub!dark").lay("w hub fw* hub e").flows(flows...)
 }
 
 func audit(t *testing.T, flows ...string) (findings []string, coverage trace.Coverage) {

@@ -94,9 +94,9 @@ func (w *world) hops(path ...string) (hops segment.Hops) {
 	return hops
 }
 
-// lay gives the plan's service of that name its rules along a path, as in "w hub fw* hub e". The star is a waypoint.
-func (w *world) lay(name, path string) *world {
-	s, _ := w.View.Plan().Service(name)
+// lay gives the plan's service web its rules along a path, as in "w hub fw* hub e". The star is a waypoint.
+func (w *world) lay(path string) *world {
+	s, _ := w.View.Plan().Service("web")
 	return w.layAs(s, path)
 }
 
