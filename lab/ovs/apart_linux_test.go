@@ -115,7 +115,7 @@ func TestAPortThatIsRepluggedByHandIsShutUntilItIsAdoptedAgain(t *testing.T) {
 		if agentAway {
 			must.Pass(t, e.StartAgent("a"))
 		}
-		e.says("trace red", true, "BLACK HOLE", "t1")
+		e.says("trace red", true, "BLACK HOLE: not taken by its in-port at a")
 		e.says("service status", true, "down 1", "adopt")
 		e.expect(probe{in: "a:t1"}, probe{in: "a:t1", barred: true}, probe{in: "a:t2", out: "b:t2"})
 	}

@@ -34,7 +34,7 @@ func (e *estate) grant(name string) (put func(rows ...string) error) {
 func TestAThiefGetsNoPacketWhileThePolicyAndItsRolesChange(t *testing.T) {
 	e := newEstate(t, small(t))
 	e.addAppliance(firewall)
-	e.filter("c", "ipv6,reg13=1,actions=drop")
+	e.filter("c", "ipv6,actions=drop")
 	shop, thief := e.grant("shop"), e.grant("thief")
 	must.Pass(t, shop("red,10.9.0.0/24,a,t1,100,b,t1,310", "red6,2001:db8:9::/64,a,t1,100,b,t1,310"))
 	if err := thief("inject,10.9.0.0/24,a,t2,1,b,t1,310"); err == nil || !strings.Contains(err.Error(), "another owner's service uses the port") {
