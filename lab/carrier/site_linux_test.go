@@ -82,6 +82,7 @@ func newSite(tb testing.TB) *site {
 		s.cable(i)
 	}
 	must.Pass(tb, bridge.Plug(tb.Context(), "to-e"))
+	s.switches["bridge"].run("cairn-agent port adopt to-e --role link")
 	for name := range s.switches {
 		s.startAgent(name)
 	}
