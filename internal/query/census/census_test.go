@@ -1,6 +1,7 @@
 package census_test
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/cairn-sdn/cairn/internal/query/census"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fabric"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
@@ -179,5 +181,44 @@ func TestTheOperatorsServicesComeInPages(t *testing.T) {
 	}
 	if !slices.Equal(got, want) {
 		t.Errorf("got %v", got)
+	}
+}
+
+func TestWhatCountsAsProtected(t *testing.T) {
+	link := func(a, b, port string, ducts netfile.Ducts) netfile.Link {
+		return netfile.Link{A: a, APort: port, B: b, BPort: port, Cost: 1, Ducts: ducts}
+	}
+	round := []netfile.Link{link("s0", "s1", "a", "d1"), link("s0", "s2", "b", ""), link("s2", "s1", "c", "d2")}
+	for _, c := range []struct {
+		links  []netfile.Link
+		backup bool
+		want   string
+	}{
+		{round, true, "protected "},
+		{round, false, "unprotected no_backup"},
+		{append(round[:2:2], link("s2", "s1", "c", "d1;d2")), true, "spur shared_risk"},
+		{round[:2], false, "spur spur"},
+		{[]netfile.Link{round[0], link("s0", "s1", "z", "d2")}, false, "protected "},
+		{[]netfile.Link{round[0], link("s0", "s1", "z", "")}, false, "spur spur"},
+	} {
+		network := vt.Ring(3, 1)
+		network.Links, network.Services = c.links, []netfile.Service{{Name: "x", From: "s0", To: "s1", Prefix: netip.MustParsePrefix("10.0.0.0/8")}}
+		n := forwarding(t, network)
+		hop := func(sw ident.Switch, port string) segment.Adjacency {
+			id, _ := n.View.Plan().LinkAt(sw, port)
+			numbers := fabric.New(n.View).Numbers(sw, id)
+			return cmp.Or(numbers.Bundle, numbers.Own)
+		}
+		s, _ := n.View.Plan().Service("x")
+		terms, chain := fabric.New(n.View).Terms(&s), &segment.Chain{Stops: []segment.Stop{{Switch: 0}, {Switch: 1}}}
+		for sw := range chain.Stops {
+			n.Commit(n.S[sw].Report(vt.Set(terms.Rule(chain, sw, segment.Hops{hop(0, "a")}).Entry().Flow())))
+		}
+		if c.backup {
+			n.Commit(n.S[0].Report(vt.Set(segment.Backup{Failed: hop(0, "a"), Hops: segment.Hops{hop(0, "b"), hop(2, "c")}}.Entry().Flow())))
+		}
+		if x := must.Get(census.New().Take(t.Context(), n.View, &pb.ServicesQuestion{Name: "x"})).Listed[0]; x.State+" "+x.Reason != c.want || !x.InForce {
+			t.Errorf("on %v got %v, want %s", c.links, x, c.want)
+		}
 	}
 }
