@@ -217,8 +217,15 @@ func TestWhatCountsAsProtected(t *testing.T) {
 		if c.backup {
 			n.Commit(n.S[0].Report(vt.Set(segment.Backup{Failed: hop(0, "a"), Hops: segment.Hops{hop(0, "b"), hop(2, "c")}}.Entry().Flow())))
 		}
-		if x := must.Get(census.New().Take(t.Context(), n.View, &pb.ServicesQuestion{Name: "x"})).Listed[0]; x.State+" "+x.Reason != c.want || !x.InForce {
+		moving, q := census.New(), &pb.ServicesQuestion{Name: "x"}
+		if x := must.Get(moving.Take(t.Context(), n.View, q)).Listed[0]; x.State+" "+x.Reason != c.want || !x.InForce {
 			t.Errorf("on %v got %v, want %s", c.links, x, c.want)
+		}
+		if c.backup {
+			n.Commit(n.Change(&pb.PlanEdit{Unwire: []*pb.PlanPort{{Port: "a"}}}))
+			if x := must.Get(moving.Take(t.Context(), n.View, q)).Listed[0]; x.Reason != "rewired" || x.InForce {
+				t.Errorf("without its link it is %v", x)
+			}
 		}
 	}
 }
