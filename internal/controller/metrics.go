@@ -67,7 +67,7 @@ func newMetrics() *metrics {
 		turn:       histogram("cairn_loop_turn_seconds", "One turn of the event loop.", prometheus.ExponentialBuckets(.00001, 4, 9)...),
 		round:      histogram("cairn_rule_round_seconds", "Deriving the services' rules at one version.", prometheus.ExponentialBuckets(.00025, 2, 13)...),
 		bypassing:  gauge("cairn_bypassing_services", "Services whose reported rules still deliver packets round their waypoint."),
-		wrongGates: gauge("cairn_wrong_gates", "Switches that still report an entry which the plan forbids."),
+		wrongGates: gauge("cairn_wrong_gates", "Reported gates whose link has left the plan, or leads to a revoked switch."),
 		services:   auto.NewGaugeVec(prometheus.GaugeOpts{Name: "cairn_services", Help: "Services, by what their reported rules do: protected, spur, unprotected, down or unknown."}, []string{"state"}),
 		faults:     auto.NewGaugeVec(prometheus.GaugeOpts{Name: "cairn_switch_faults", Help: "Faults that switches report of themselves, by kind."}, []string{"kind"}),
 		counted:    gauge("cairn_services_version", "The version at which the services and faults were last counted."),

@@ -18,7 +18,7 @@ func (c *controller) newDispatcher() *dispatch.Dispatcher {
 		Offence: func(m ident.Member, err error) { c.tally.record(c.nameOf(m), err) },
 		Derived: func(took time.Duration, s paths.Summary) {
 			c.metrics.round.Observe(took.Seconds())
-			c.metrics.wrongGates.Set(float64(s.Exposed))
+			c.metrics.wrongGates.Set(float64(s.WrongGates))
 		},
 	})
 }

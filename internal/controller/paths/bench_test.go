@@ -359,20 +359,21 @@ func (s *storm) census() {
 	s.b.Logf("  %d services are down, %d carry and %d are protected, as one core finds in %v", states[fabric.Stopped], states[fabric.Carrying], states[fabric.Protected], cputime.Used()-began)
 }
 
+func liveHeap() int64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
+}
+
 // restart replaces the deriver, and times the new one's first round.
 func (s *storm) restart() time.Duration {
-	heap := func() uint64 {
-		var stats runtime.MemStats
-		runtime.GC()
-		runtime.ReadMemStats(&stats)
-		return stats.HeapAlloc
-	}
 	s.deriver = new(paths.Deriver)
-	before := heap()
+	before := liveHeap()
 	s.tick()
 	took := s.ticks[len(s.ticks)-1].took
 	s.ticks[len(s.ticks)-1].took = 0
-	s.b.Logf("a new deriver's first round takes %v, and it holds %d MiB", took, (int64(heap())-int64(before))>>20)
+	s.b.Logf("a new deriver's first round takes %v, and it holds %d MiB", took, (liveHeap()-before)>>20)
 	return took
 }
 

@@ -136,8 +136,8 @@ func (b *book) outdated(c *fabric.Chain) bool {
 // overstayed returns the removal of the outdated chains, once their successor has had its time. The view shows that they keep to the
 // new constraints, but a first switch that does not answer may have other hops by now. They go at once if a link is down, since
 // their backups were laid for other terms.
-func (b *book) overstayed(now int64) (steps []step) {
-	ripe := func(c *fabric.Chain) bool { return b.Fresh(c) && c.Egress() != nil && now-c.Egress().Date > grace }
+func (w *work) overstayed(b *book) (steps []step) {
+	ripe := func(c *fabric.Chain) bool { return b.Fresh(c) && c.Egress() != nil && w.age(c.Egress().Date) > grace }
 	if b.outdated(b.current) && (b.service.onBackup && b.Limits != nil || slices.ContainsFunc(b.others, ripe)) {
 		for _, c := range append([]*fabric.Chain{b.current}, b.others...) {
 			if b.outdated(c) {

@@ -2,6 +2,7 @@ package paths
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -93,6 +94,17 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 	return w.decide()
 }
 
+// age returns the time since the latest of some dates. Any that lie ahead are from before block time was set back, and count as long ago.
+func (w *work) age(dates ...int64) int64 {
+	var latest int64
+	for _, date := range dates {
+		if date <= w.now {
+			latest = max(latest, date)
+		}
+	}
+	return w.now - latest
+}
+
 // urgent returns the services that do not deliver, or must leave a link, and for which something can be done: those that have had a
 // path, and those that have not. In a disaster most have no route at all, and they must not use up the others' share of the round.
 func (w *work) urgent() (_, _ []*service) {
@@ -159,7 +171,7 @@ func (w *work) review() {
 	if due = w.fairly(due); !w.calm {
 		var ripe []*service
 		for i := 0; i < len(due) && len(ripe) < w.allowance; i++ {
-			if w.now-w.ridingSince(due[i]) >= riding {
+			if w.age(w.ridingSince(due[i])) >= riding {
 				ripe = append(ripe, due[i])
 			}
 		}
@@ -189,7 +201,7 @@ func (w *work) outOfSight(s *service) bool {
 
 // ridingSince returns when a path went onto the backup that it has been on for longest.
 func (w *work) ridingSince(s *service) int64 {
-	since := w.now
+	since := int64(math.MaxInt64)
 	for _, t := range s.turns {
 		if t.passage.Way != fabric.Direct {
 			since = min(since, w.Since(w.Members(t.Switch, t.Hop)))
@@ -211,7 +223,7 @@ func (w *work) sweep() {
 
 func (w *work) retiredRules(s *service) (steps []step) {
 	b := w.book(s)
-	if b.ingress == nil || w.now-b.ingress.Date < lingering {
+	if b.ingress == nil || w.age(b.ingress.Date) < lingering {
 		return nil
 	}
 	for _, c := range b.others {
@@ -227,8 +239,8 @@ type Summary struct {
 	Services int
 	// Broken ones do not deliver, or must leave a link. Moving ones deliver, and are on their way to another chain.
 	Broken, Moving int
-	// Exposed counts the switches that still have something that the plan forbids.
-	Exposed int
+	// Exposed counts the switches that still have an entry that the plan forbids, and WrongGates all fabric.Fabric.WrongGates.
+	Exposed, WrongGates int
 }
 
 // Summary returns that of the last round.
@@ -236,7 +248,7 @@ func (d *Deriver) Summary() Summary {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if x := d.index; x != nil {
-		return Summary{len(x.services), len(x.broken), len(x.moving), len(x.unwanted)}
+		return Summary{len(x.services), len(x.broken), len(x.moving), len(x.unwanted), x.wrongGates}
 	}
 	return Summary{}
 }

@@ -37,6 +37,8 @@ type index struct {
 	unnested, unbundled set[ident.Switch]
 	// reclaimed has those whose claims are to be looked at again.
 	reclaimed set[ident.Switch]
+	// wrongGates is the sum of the stations'.
+	wrongGates int
 }
 
 // station is what the index knows of one switch.
@@ -51,7 +53,8 @@ type station struct {
 	// isolated says that no link carries packets, and unfiltering that its filter loses them.
 	isolated, unfiltering bool
 	// protected is an era in which its backups needed nothing.
-	protected uint64
+	protected  uint64
+	wrongGates int
 }
 
 func newIndex(v *view.View) *index {
@@ -75,6 +78,7 @@ func newIndex(v *view.View) *index {
 			}
 		}
 	}
+	x.countGates(x.allSwitches())
 	x.settle()
 	return x
 }
@@ -85,6 +89,13 @@ func (x *index) allSwitches() []ident.Switch {
 		all[i] = ident.Switch(i)
 	}
 	return all
+}
+
+func (x *index) countGates(switches []ident.Switch) {
+	for i, ports := range mapped(switches, x.WrongGates) {
+		st := &x.stations[switches[i]]
+		x.wrongGates, st.wrongGates = x.wrongGates+len(ports)-st.wrongGates, len(ports)
+	}
 }
 
 type switchRead struct {
@@ -111,14 +122,18 @@ func (x *index) advance(v *view.View) {
 	old := x.View()
 	news := x.Advance(v, cores.Spread)
 	x.plan = v.Plan()
+	stated := slices.Clone(news.Switches)
 	for _, change := range news.Ports {
 		x.weather.note(change)
+		sw, _, _ := fact.Owner(change.Key)
+		stated = append(stated, sw)
 	}
 	if news.Reloaded {
 		x.resurvey()
 	} else {
 		x.survey(news, slices.Collect(v.UnsteadyChanges(old)))
 	}
+	x.countGates(slices.Compact(stated))
 	var added []plan.Service
 	for was, is := range v.ServiceChanges(old.Tree()) {
 		x.removeService(was)
@@ -148,6 +163,9 @@ func (x *index) replan(old *plan.Plan, news fabric.News) {
 			x.role[sw], doubted = rolesOf(is.Role), true
 			x.touchRulesAt(sw)
 		}
+	}
+	if doubted {
+		x.countGates(x.allSwitches())
 	}
 	for _, sw := range news.Rewired {
 		for _, t := range x.stations[sw].turns {

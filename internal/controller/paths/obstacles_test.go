@@ -7,11 +7,13 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/controller/paths"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/fabric"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/lab/kit/known"
+	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -225,4 +227,118 @@ func TestAPathTakesNoBackupThatWasLaidForAnotherOfItsClass(t *testing.T) {
 	if slices.Contains(ways, "a c z") || w.down() > 0 {
 		t.Errorf("at a cut it would go %q, and %d are down", ways, w.down())
 	}
+}
+
+func TestAGateThatThePlanForbidsIsCountedUntilItIsShut(t *testing.T) {
+	for name, forbid := range map[string]func(*world){
+		"revoked": func(w *world) { w.Revoke(w.S[w.id("c")]); w.device("c").mute = true },
+		"unwired": func(w *world) {
+			w.edit(&pb.PlanEdit{Unwire: []*pb.PlanPort{{Switch: uint32(w.id("z")), Port: "c"}}})
+			w.device("c").faults[segment.Condition{Kind: segment.GateShut, Port: "z"}] = true
+		},
+	} {
+		w := laid(t, "a-z z-c", "")
+		counts := []int{w.deriver.Summary().WrongGates}
+		forbid(w)
+		for range 2 {
+			w.tick()
+			counts = append(counts, w.deriver.Summary().WrongGates)
+			w.device("z").faults[segment.Condition{Kind: segment.GateShut, Port: "c"}] = true
+		}
+		if !slices.Equal(counts, []int{0, 1, 0}) {
+			t.Errorf("%s: it counts %v", name, counts)
+		}
+	}
+}
+
+func TestADeriverFollowsARecoveryThatShrinksThePlan(t *testing.T) {
+	w := laid(t, "a-b b-z a-c:20 c-z", "")
+	backup := w.View
+	key := keys.Generate[keys.Switch]()
+	w.edit(&pb.PlanEdit{Switches: []*pb.PlanSwitchEdit{{Name: "new", Region: "north", Role: "core", Key: key.Public().Bytes()}}})
+	w.tick()
+	w.View = backup.At(w.View.Version(), w.View.Time())
+	w.recover()
+	w.report(paths.Tick, 1)
+	if difference := w.differs(w.decide(nil)); difference != "" {
+		t.Fatal(difference)
+	}
+	w.expectStatus(fabric.Protected, fabric.None, "", "")
+}
+
+func TestNoPathOrBackupCrossesASwitchThatTakesNoServicesOrIsRevoked(t *testing.T) {
+	for name, bar := range map[string]func(*world){
+		"it only reports": func(w *world) {
+			s := w.S[w.id("b")]
+			w.commit(time.Millisecond, s.Report(viewtest.Delete(segment.Condition{Kind: segment.Forwards}.Entry().Flow())))
+		},
+		"it is revoked": func(w *world) { w.Revoke(w.S[w.id("b")]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := laid(t, "a-b b-z a-c:20 c-z", "")
+			w.device("b").mute = true
+			bar(w)
+			w.tick()
+			w.expect("a c z")
+			w.settle()
+			w.device("c").dead = true
+			w.expect("")
+		})
+	}
+}
+
+func TestABackupKeepsOutOfItsLinksDuctAndOffADrainedLink(t *testing.T) {
+	n := network("a-z a-b b-z a-c c-d d-z")
+	n.Links[0].Ducts, n.Links[2].Ducts = "bridge", "bridge"
+	w := newWorld(t, n, 1)
+	w.putPay("z", nil)
+	atACut := func(want string) {
+		t.Helper()
+		w.settle()
+		w.cut[w.link("a", "z")] = true
+		w.expect(want)
+		clear(w.cut)
+	}
+	atACut("a c d z")
+	drain := func(sw string, lasts time.Duration) {
+		w.edit(&pb.PlanEdit{Drains: []*pb.PlanDrain{{Target: &pb.PlanPort{Switch: uint32(w.id(sw))}, Until: w.View.Time() + lasts.Microseconds(), Reason: "work"}}})
+	}
+	drain("c", time.Minute)
+	atACut("a b z")
+	drain("b", time.Hour)
+	atACut("")
+	w.report(time.Minute, 1)
+	atACut("a c d z")
+}
+
+func TestALegLeavesADrainedSwitchThoughThePathsEndsHearNothing(t *testing.T) {
+	w := laid(t, "a-f1 f1-m m-z f1-n:20 n-z", "firewall")
+	w.device("a").deaf, w.device("z").deaf = true, true
+	w.edit(&pb.PlanEdit{Drains: []*pb.PlanDrain{{Target: &pb.PlanPort{Switch: uint32(w.id("m"))}, Until: w.View.Time() + 1e9, Reason: "work"}}})
+	w.tick()
+	w.expect("a f1 n z")
+}
+
+// The view has the links of a switch whose agent is dead as down, though they carry packets.
+func TestADrainStopsNoPathWhoseEndHasNoAgent(t *testing.T) {
+	for _, end := range [][2]string{{"a", "x"}, {"z", "y"}} {
+		w := laid(t, "a-x x-m m-y y-z x-n:20 n-y", "")
+		w.device(end[0]).deaf, w.cut[w.link(end[0], end[1])] = true, true
+		w.edit(&pb.PlanEdit{Drains: []*pb.PlanDrain{{Target: &pb.PlanPort{Switch: uint32(w.id("m"))}, Until: w.View.Time() + 1e9, Reason: "work"}}})
+		w.settle()
+		clear(w.cut)
+		w.expect("a x m y z")
+		w.device("m").dead = true
+		w.expect("a x n y z")
+	}
+}
+
+func TestNothingWaitsForBlockTimeThatWasSetBack(t *testing.T) {
+	w := laid(t, twoFirewalls, "firewall")
+	w.device("f1").restart(true)
+	w.device("f1").deaf = true
+	w.tick()
+	w.commit(-time.Hour)
+	w.outage(2 * time.Second)
+	w.expect("a f2 z")
 }

@@ -10,8 +10,10 @@ import (
 const (
 	// A switch is given no more work once its change has so many steps or bytes, since that has to fit in a message.
 	maxSteps, maxBytes = 4096, 256 << 10
-	// maxEnforced bounds the removals of a change, and its nested claims.
+	// maxEnforced bounds the nested claims that a change sets or removes.
 	maxEnforced = 1024
+	// A switch with more to remove than fits in a change is sent up to so many parts in turn, without waiting for its reports. It is odd, as a period is.
+	maxParts = 9
 )
 
 // step is one for some switch.
@@ -88,7 +90,7 @@ func (w *work) enforce() {
 		if heeds(sw) {
 			w.out.add(w.unwantedAt(sw, keys))
 		}
-		if len(keys) > maxEnforced || !heeds(sw) { // A port may have passed to another customer, so no rule comes before the old ones have gone.
+		if len(keys) > maxSteps || !heeds(sw) { // A port may have passed to another customer, so no rule comes before the old ones have gone.
 			w.out.of(sw).bytes = maxBytes
 		}
 	}
@@ -101,13 +103,18 @@ func (w *work) enforce() {
 	}
 }
 
-// unwantedAt returns the first removals of a switch, in the order of their keys.
+// unwantedAt returns the removals of a switch whose turn it is.
 func (w *work) unwantedAt(sw ident.Switch, keys map[string]int) (steps []step) {
+	parts := min(maxParts, (len(keys)+maxSteps-1)/maxSteps|1)
+	part, met := int(w.Tick%uint64(parts)), 0
+	size := min(maxSteps, (len(keys)+parts-1)/parts)
 	w.Entries(sw, 0, func(e segment.Entry, _ int64) bool {
 		if keys[e.Key] > 0 {
-			steps = append(steps, removal(sw, e))
+			if met++; met > part*size {
+				steps = append(steps, removal(sw, e))
+			}
 		}
-		return len(steps) < min(len(keys), maxEnforced)
+		return met < min(len(keys), (part+1)*size)
 	})
 	return steps
 }

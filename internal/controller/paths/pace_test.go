@@ -2,6 +2,7 @@ package paths_test
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -199,4 +200,41 @@ func TestServicesThatCanHaveNoPathHoldUpNoOther(t *testing.T) {
 	if w.expect("a f2 z"); w.way(w.View.Plan().Services()[1]) != "a f2 z" {
 		t.Error("a new service waits")
 	}
+}
+
+func TestWithdrawingManyPathsWaitsForNoReport(t *testing.T) {
+	t.Parallel()
+	for _, every := range []time.Duration{paths.Tick, 4 * paths.Tick} {
+		w := laid(t, "a-z a-f1 f1-z", "")
+		w.crowd(8000, nil)
+		w.untilWhole(w.tick)
+		w.edit(&pb.PlanEdit{Policies: []*pb.PlanPolicy{{FromRegion: "north", ToRegion: "south", ViaRole: "firewall"}}})
+		w.device("a").deaf, w.device("z").mute = true, true
+		for range 3 {
+			w.step(every)
+		}
+		if left := len(w.device("z").table.Rules); left > 0 {
+			t.Errorf("with a round every %v, %d rules are left after three", every, left)
+		}
+	}
+}
+
+// A stolen key can report as many false entries as the view has room for.
+func TestFalseEntriesTakeLittleMemory(t *testing.T) {
+	const count = 100_000
+	w := laid(t, "a-z z-thief", "")
+	thief, r := w.device("thief"), w.device("z").table.Rules[0]
+	for i := range uint32(count) {
+		r.Service, r.Arrival, r.Chain.From.Port = i+2, &segment.Leg{Service: i + 2}, fmt.Sprint(i)
+		thief.decided[r.Entry().Key] = r.Entry().Value
+	}
+	w.report(paths.Tick, 1)
+	round, _ := paths.RoundAt(w.View, w.before)
+	before, fresh := liveHeap(), new(paths.Deriver)
+	fresh.Derive(round, w.routers.At(w.View))
+	grown := int(liveHeap()-before) >> 20
+	if runtime.KeepAlive(fresh); !w.settle() || len(thief.decided) > 0 {
+		t.Errorf("%d are left", len(thief.decided))
+	}
+	known.Bug(t, "false-entries-take-memory", "the MiB that a deriver holds, past 8", grown-8, 50)
 }

@@ -75,7 +75,7 @@ func (p *pair) overdue(s *side) bool {
 		}
 	}
 	gaveUp := s.ingress.Retired > s.entered.Serial && s.ingress.Date > broken
-	return gaveUp || p.now-max(s.ingress.Date, broken) > patience
+	return gaveUp || p.age(s.ingress.Date, broken) > patience
 }
 
 // footprint returns all that a chain's packets may cross, as far as the view shows.
@@ -147,7 +147,7 @@ func (p *pair) steps(search, thorough bool) []step {
 	for i, s := range p.sides {
 		if s != nil {
 			s.busy = p.goOn(i)
-			p.out = append(p.out, s.overstayed(p.now)...)
+			p.out = append(p.out, p.overstayed(s.book)...)
 		}
 	}
 	if !search {
@@ -208,7 +208,7 @@ func (p *pair) goOn(i int) (busy bool) {
 			return true
 		}
 	}
-	if !slices.ContainsFunc(staged, func(c *fabric.Chain) bool { return c.Egress() == nil && p.now-c.Date() <= patience }) {
+	if !slices.ContainsFunc(staged, func(c *fabric.Chain) bool { return c.Egress() == nil && p.age(c.Date()) <= patience }) {
 		p.out = append(p.out, p.retire(s.book)...)
 	}
 	return len(staged) > 0

@@ -361,7 +361,7 @@ func TestASwitchGetsNoRuleWhileItHasMoreToRemoveThanFitsInAChange(t *testing.T) 
 	w := laid(t, "a-z", "")
 	z := w.device("z")
 	z.restart(true)
-	for i := range 1500 {
+	for i := range 5000 {
 		z.decided[fmt.Sprint("\x06junk", i)] = "junk"
 	}
 	w.step(paths.Tick)

@@ -324,11 +324,7 @@ func (t *trial) round(informed bool) {
 		shown := t.plane()
 		shown.table = func(sw ident.Switch) *segment.Table { return &t.devices[sw].shown }
 		for _, s := range t.now().services {
-			exempt := t.repriced && s.Constraints.Wire().GetMaxCost() > 0
-			if r := shown.admit(probeOf(s)); r != nil && s.Constraints != "" { // A chain of former constraints has only 3 s.
-				exempt = exempt || r.Chain.Terms != fabric.New(t.View).Terms(&s).Digest
-			}
-			if trip := shown.send(probeOf(s)); trip.out != nil && !exempt && !slices.ContainsFunc(trip.links, t.drained) {
+			if trip := shown.send(probeOf(s)); trip.out != nil && !t.mayBeStopped(s, shown, &trip) {
 				note.working = append(note.working, probeOf(s))
 			}
 		}
@@ -340,6 +336,17 @@ func (t *trial) round(informed bool) {
 		}
 		t.tally["fresh derivers"]++
 	}
+}
+
+// mayBeStopped reports whether a path that works is drained, may be too dear, or has former constraints and so only 3 s.
+func (t *trial) mayBeStopped(s plan.Service, shown *plane, trip *trip) bool {
+	var cost uint64
+	for _, l := range trip.links {
+		cost += uint64(l.Floor + t.dear[wireOf(l)])
+	}
+	most := s.Constraints.Wire().GetMaxCost()
+	return slices.ContainsFunc(trip.links, t.drained) || most > 0 && (t.repriced || cost > most) ||
+		s.Constraints != "" && shown.admit(probeOf(s)).Chain.Terms != fabric.New(t.View).Terms(&s).Digest
 }
 
 // install checks that a decision which knew of every failure breaks no path that worked then, and works now.

@@ -89,7 +89,7 @@ func (w *work) mend(t *turn) mending {
 
 // stalled reports whether a switch has had its time to mend a turn.
 func (w *work) stalled(t *turn) bool {
-	return w.now-max(w.ForwardsSince(t.Switch), w.Since(w.Links(t.Switch, t.Hop)), w.brokenSince(t.Crossing)) > patience
+	return w.age(w.ForwardsSince(t.Switch), w.Since(w.Links(t.Switch, t.Hop)), w.brokenSince(t.Crossing)) > patience
 }
 
 // brokenSince returns when the backup of a crossing lost the first of its hops that is down, or 0.

@@ -104,7 +104,7 @@ func (w *work) fails(b *book, sw ident.Switch) bool {
 			return false
 		}
 		i := slices.IndexFunc(c.Stops, func(stop segment.Stop) bool { return stop.Switch == sw })
-		return i >= 0 && c.Rules[i] == nil && w.now-max(c.Date(), w.ForwardsSince(sw)) > patience
+		return i >= 0 && c.Rules[i] == nil && w.age(c.Date(), w.ForwardsSince(sw)) > patience
 	}
 	tried := b.others
 	if b.service.works { // A dead switch may keep a retired chain for ever.

@@ -178,10 +178,14 @@ func (x *index) unprotect(s *service) {
 // enlist follows a path's passages, and puts its service where it belongs.
 func (x *index) enlist(s *service) {
 	s.works, s.withheld, s.onBackup, s.shaken, s.idle = s.whole, false, false, false, idleness{}
+	drained := false
 	for i := 0; i < len(s.turns); i += s.turns[i].passage.Hops() {
 		p := s.turns[i].passage
-		s.works, s.withheld, s.onBackup = s.works && p.Carries(), s.withheld || p.Withheld, s.onBackup || p.Way != fabric.Direct
+		s.works, s.onBackup = s.works && p.Carries(), s.onBackup || p.Way != fabric.Direct
+		drained, s.withheld = drained || p.Withheld, s.withheld || p.Withheld && !p.Carries()
 	}
+	// A drain stops no path that is down already. That may only seem so, as while the agent at an end is dead.
+	s.withheld = s.withheld || drained && s.works
 	broken := !s.barred && (!s.works || s.withheld)
 	x.setBroken(s, broken)
 	// A cost is kept to for one backup at a time, so such a path leaves one at once.

@@ -30,7 +30,7 @@ func (w *work) visit(s *service) []step {
 		steps, timeless = w.pairOf(s, partner).steps(!s.begun, s == w.thorough), timeless && (partner == nil || partner.timeless() && (s.slot == 0 || partner.slot == 0))
 	} else {
 		b := w.book(s)
-		steps = append(w.next(b), b.overstayed(w.now)...)
+		steps = append(w.next(b), w.overstayed(b)...)
 	}
 	if len(steps) == 0 && timeless && len(w.stations[s.From].lacking) == 0 {
 		*idle = w.era
