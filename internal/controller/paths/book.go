@@ -133,9 +133,24 @@ func (b *book) outdated(c *fabric.Chain) bool {
 	return c != nil && (c.End() != b.service.To || b.Limits != nil && c.Terms != b.Digest)
 }
 
+// unprotecting returns the steps by which a chain from before the present constraints takes no more backups, as those were laid for other terms.
+func (b *book) unprotecting() (steps []step) {
+	if b.Limits == nil || b.current == nil || b.current.Terms == b.Digest {
+		return nil
+	}
+	for i, held := range b.current.Rules {
+		if held != nil && held.Send != nil && held.Send.Class != segment.Unprotected {
+			r := held.Rule
+			r.Send = &segment.Send{Leg: r.Send.Leg, Class: segment.Unprotected, Hops: r.Send.Hops}
+			steps = append(steps, step{b.current.Stops[i].Switch, segment.Step{Entry: r.Entry(), Expect: held.Entry.Fingerprint()}})
+		}
+	}
+	return steps
+}
+
 // overstayed returns the removal of the outdated chains, once their successor has had its time. The view shows that they keep to the
 // new constraints, but a first switch that does not answer may have other hops by now. They go at once if a link is down, since
-// their backups were laid for other terms.
+// that switch may still send them onto a backup.
 func (w *work) overstayed(b *book) (steps []step) {
 	ripe := func(c *fabric.Chain) bool { return b.Fresh(c) && c.Egress() != nil && w.age(c.Egress().Date) > grace }
 	if b.outdated(b.current) && (b.service.onBackup && b.Limits != nil || slices.ContainsFunc(b.others, ripe)) {

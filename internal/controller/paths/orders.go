@@ -1,6 +1,9 @@
 package paths
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fabric"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
@@ -93,6 +96,10 @@ func (w *work) enforce() {
 		if len(keys) > maxSteps || !heeds(sw) { // A port may have passed to another customer, so no rule comes before the old ones have gone.
 			w.out.of(sw).bytes = maxBytes
 		}
+	}
+	misclassed := w.fairly(slices.Collect(maps.Keys(w.misclassed)))
+	for _, steps := range mapped(misclassed[:min(len(misclassed), maxSteps)], func(s *service) []step { return w.book(s).unprotecting() }) {
+		w.out.add(steps)
 	}
 	for sw := range w.unbundled {
 		for _, a := range w.stations[sw].unbundled {

@@ -412,6 +412,16 @@ func TestAFirewallThatComesBackKeepsItsPathUntilTheNextIsReady(t *testing.T) {
 	w.expect("a f1 z")
 }
 
+func TestAPathThatAwaitsItsSuccessorTakesNoForbiddenBackup(t *testing.T) {
+	w := laid(t, "a-b b-z a-c:20 c-z", "")
+	w.device("z").deaf = true
+	w.putPay("z", &pb.ServiceConstraints{AvoidSwitches: []string{"c"}})
+	w.step(paths.Tick)
+	w.expect("a b z")
+	w.device("b").dead = true
+	w.expect("")
+}
+
 func TestANewConstraintStopsAPathWhoseBackupInUseBreaksIt(t *testing.T) {
 	w := laid(t, "a-b b-z a-c:20 c-z", "")
 	w.cut[wireOf(w.linkTo("b"))] = true

@@ -45,6 +45,8 @@ type verdict struct {
 	barred, whole bool
 	// unfinished says that its chain is not as it would be made now, or that another is laid beside it. retired says that it has chains to remove.
 	unfinished, retired bool
+	// misclassed says that its chain still takes the backups of former constraints.
+	misclassed bool
 	// costed says that its constraints bound its cost.
 	costed bool
 	// begun says that one of a pair has a next step that takes no search.
@@ -56,9 +58,9 @@ type verdict struct {
 // agenda has the services by what they need.
 type agenda struct {
 	// broken has those that do not deliver, or must leave a link.
-	broken                 []need
-	moving, untidy, unsure set[*service]
-	toJudge, toFile        []*service
+	broken                             []need
+	moving, untidy, unsure, misclassed set[*service]
+	toJudge, toFile                    []*service
 }
 
 // need is a broken service. It repeats all that each round asks of every one, since a disaster leaves a hundred thousand.
@@ -136,6 +138,7 @@ func (x *index) judge(s *service) (j judgement) {
 	if c == nil {
 		return j
 	}
+	j.misclassed = len(b.unprotecting()) > 0
 	j.whole, j.unfinished, j.crossings = true, j.unfinished || !b.fits(c), make([]fabric.Crossing, 0, 24)
 	for i, stop := range c.Stops {
 		ok := c.Rules[i] != nil
@@ -191,6 +194,7 @@ func (x *index) enlist(s *service) {
 	// A cost is kept to for one backup at a time, so such a path leaves one at once.
 	x.moving.put(s, !s.barred && !broken && (s.unfinished || s.onBackup && s.costed))
 	x.untidy.put(s, s.retired)
+	x.misclassed.put(s, s.misclassed)
 	x.unsure.put(s, s.unsure)
 	if partner := x.partner(s); partner != nil {
 		partner.idle = idleness{}
