@@ -20,7 +20,7 @@ With bundles planted for such services, the property test failed on 10 of 16 see
 
 A switch has 4,153 numbers for its life. A link that gets none carries no service.
 
-**Not solved.** A recovery that loses a change of the wiring can give a number out again. Rules that use it are unknown until their switch is surveyed, and are judged then.
+A recovery can lose a change of the wiring, so [the next number leaps](bugs/recovery-reuses-adjacency.md).
 
 ## The seed
 

@@ -40,7 +40,7 @@ A slower log makes the second round dearer than this. Commit c6940264 has a midd
 ## Constraints
 
 Under constraints a chain's hops never change, and are in its tags. Otherwise an old leg and a new one could together exceed a cost.
-A chain of former constraints stays while the view shows that it meets the new ones, and at most 3 s after its successor's egress rule is reported. It goes at once if it is on a backup. So a first switch that hears nothing loses its service, though its path may be lawful.
+A chain of former constraints stays while the view shows that it meets the new ones, and at most 3 s after its successor's egress rule is reported. It [gives up its backups](bugs/former-class-takes-forbidden-backup.md) first, and goes at once if it is on one. So a first switch that hears nothing loses its service, though its path may be lawful.
 
 An owner's services that only avoid the same things share a class. With a cost or a partner, each chain has its own.
 A class was first 32 bits of a hash, and a model pointed out that an application could search for constraints with another's. Now the high bits name the owner, which leaves the hash 27 bits, or 19 from the sixteenth application on.
@@ -61,6 +61,4 @@ If both are dead, its reservation stays, and the other may be down until one ret
 
 ## Narrower than before
 
-- A prefix that gets another last switch loses packets until its new rules are in. The old deriver kept the old path if neither named a port.
-- When no pair of paths exists, the one that carries stays even if its port is dark.
 - A link that is reported down counts as down, though its bridges may forward while an agent is dead.

@@ -9,3 +9,5 @@
 **Open.**
 
 **Test.** `TestManyConstrainedPathsReturnToTheirRoutesWithinTenSeconds`.
+
+**With source routes.** Fixed. A tick reviews up to 128 such services. The test is now in internal/controller/paths, and passes.

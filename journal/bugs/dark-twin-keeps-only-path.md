@@ -14,3 +14,5 @@ It showed in 2 of 2 runs. With the port removed instead, the other service took 
 **Fix.** No room is kept for a path that loses its packets at a port or an appliance, if the partner's route would deliver. Of two halves with no path, the one that would deliver comes first, or they would take the way from each other in turn.
 
 **Tests.** `TestOneOfAPairWhosePortIsDarkGivesUpTheOnlyWay`, and the case of this name.
+
+**With source routes.** It came back, and [was fixed again](../switching-to-segments.md#what-the-old-tests-found). The test is now in internal/controller/paths.

@@ -10,3 +10,5 @@ One application at the default rate, on 14 cores, waited 8 s, and took the repor
 **Test.** `TestNewServicesCarryWithinASecondWhileCommitsAreSlow` in internal/controller/forwarding. The delay to reports shows only in a drill.
 
 **Open.** [Writes under load](../writes-under-load.md) has the roofline, and what might close the gap.
+
+**With source routes.** The trickle is gone: every round that is decided lays up to 1,024. The test is now in internal/controller/paths, and passes. The drill with 5,000 writes a second has not been played for this entry.

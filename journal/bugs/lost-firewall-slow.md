@@ -10,3 +10,5 @@
 
 **Open.** [What bounds a repair](../repair-speed.md) has the figures, what was made faster, and why a path does not keep its rules. [Later work](../national-services.md) on the rounds left the drill's p99 as it was.
 With [larger rare rounds](../rounds-in-a-disaster.md) the model takes 2.8 s at one round in eight. The drill has not been played since.
+
+**With source routes.** Still open, and shorter. A service needs three new rules, in two commits. With no delay in the log, 9,300 are back after 560 ms of block time: `TestTheServicesOfALostFirewallAreBackWithin400Milliseconds` in internal/controller/paths.

@@ -25,3 +25,5 @@ Three deaf switches on three ways in turn still hold a path up.
 
 **Open.** The path must change its firewall, and one of its ends has no agent. (One with a full table [is served](new-firewall-waits-for-last-switch.md).) Labels [name their firewall](../naming-the-waypoint.md), so the whole path is laid again. A rule could rename the firewall on the way, and rejoin the old path.
 That was not built: the rules past it would name a firewall that their packets had not passed, and any one switch could no longer stop a path whose firewall has lost its role.
+
+**With source routes.** No transit switch needs a rule, so none can hold up a repair. Still open: a new firewall needs a new rule at both ends, since the tags bind it. `TestAPathGetsAnotherFirewallThoughItsLastSwitchHasNoAgent` in internal/controller/paths shows that.

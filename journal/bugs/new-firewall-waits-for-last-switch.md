@@ -9,3 +9,5 @@
 **Fix.** After 3 s, a switch that answers but has taken no rule gets the new one in exchange for the broken path's, which a full table allows. Joining the old rules instead would let them name a firewall that their packets had not passed, so that was not built. If the link returns while the exchange is on its way, the path loses packets until the repair ends.
 
 **Test.** `TestAPathGetsAnotherFirewallThoughItsLastTableIsFull` in internal/controller/forwarding, and the case of this name.
+
+**With source routes.** It came back, and [was fixed again](../switching-to-segments.md#what-the-old-tests-found). The test is now in internal/controller/paths.

@@ -14,3 +14,5 @@ It showed in 2 of 2 runs. As two plain services, the traffic moved in 1 control.
 **Fix.** That of [dark-twin-keeps-only-path](dark-twin-keeps-only-path.md).
 
 **Tests.** `TestOneOfAPairLeavesADeadApplianceForWhatItsPartnerDoesNotUse`, and the case of this name.
+
+**With source routes.** It came back, and [was fixed again](../switching-to-segments.md#what-the-old-tests-found). The test is now in internal/controller/paths.

@@ -9,3 +9,5 @@
 **Fix.** The second lays its rules too, and turns into them if the first does not carry 750 ms later. That also covers full tables, which the view does not show. See [lawful-paths](../lawful-paths.md).
 
 **Test.** `TestTheOnlyWayIsNotKeptForOneOfAPairThatCannotBeLaid` in internal/controller/forwarding, and the case of this name.
+
+**With source routes.** It came back, and [was fixed again](../switching-to-segments.md#what-the-old-tests-found). The test is now in internal/controller/paths.

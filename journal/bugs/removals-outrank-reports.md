@@ -10,3 +10,5 @@ Each switch on each path then reports, whether or not there are cores for that. 
 **Test.** `TestRemovalsGiveWayToReports` in internal/controller/forwarding counts the rules that one round removes.
 
 **Open.** Only the first rule could go at once, and the rest in the laying rounds. But a first switch that does not listen would then carry a former tenant's packets for as long as the overload lasts.
+
+**With source routes.** Still open, and smaller: a service has two or three rules, whatever the length of its path. The test is now in internal/controller/paths.

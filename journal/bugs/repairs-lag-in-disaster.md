@@ -11,3 +11,5 @@
 [Rounds in a disaster](../rounds-in-a-disaster.md) has the counts, what was fixed, and what might close the gap.
 
 **Test.** `TestARareRoundRepairsForThoseThatWereSkipped` in internal/controller/forwarding counts the services that wait for a later round.
+
+**With source routes.** One backup mends any number of services, as `TestOneBackupMendsAnyNumberOfServices` shows. Still open where no backup helps: a rare round repairs 4,096, and the test is now in internal/controller/paths. The national drill has not been played for this entry.

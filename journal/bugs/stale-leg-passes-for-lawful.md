@@ -20,3 +20,5 @@
 No test of 20 bits can tell all sets of switches apart. An exact fix needs a longer mark in each rule, which agents of the last release would not install.
 
 **Test.** `TestAFormerWaypointsLabelNamesNoOther`. Its 1,000 judgments passed by luck once one shift was left, so it now makes 500,500, of which 167 are wrong.
+
+**With source routes.** Gone. Each rule lists all its waypoints by their numbers, so there is no name to collide. `TestAnyOneStopThatIsBackFromARecoveryEnforcesANewPolicy` in internal/controller/paths has such a rule judged alone.

@@ -19,3 +19,5 @@ With late switches, 1 of 80 seeds put a pair on one risk before that last fix, a
 An exact fix would have each turn wait for an acknowledgement from the partner's switches, so a dead agent on one half would keep the other down. It was not built. By the code, a turn of the second can also meet rules that the first lays again in the same round.
 
 **Tests.** `TestAPairStaysOutOfOneDuctWhileASwitchThatHasTurnedIsSilent` shows what is open. The fixes have `TestAPairStaysApartWhileASwitchThatHasTurnedIsSilent`, `TestLateSwitchesPutNoPairOnOneRisk`, `TestOneOfAPairTakesItsPartnersSwitchOnlyOnceThatPathIsStopped`, `TestTheTurnOfOneOfAPairUndoesItsPartnersUnreportedOne`, and those seeds. The lead, a model, was the second reader of the change to their helper.
+
+**With source routes.** Fixed. Each half reserves its ways in its egress rule before its ingress turns, so an unreported turn changes nothing. The test of the duct is now in internal/controller/paths, and passes.

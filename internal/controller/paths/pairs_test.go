@@ -110,7 +110,7 @@ func TestAPairStaysOutOfOneDuctWhileASwitchThatHasTurnedIsSilent(t *testing.T) {
 	}
 }
 
-// Only the last two of these links share no duct, and the short search does not find them.
+// Few of these links share no duct, and the short search finds no two.
 func TestPairsThatNeedTheLongSearchGetItInTurn(t *testing.T) {
 	n := network("a-z")
 	n.Links = nil
