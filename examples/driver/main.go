@@ -1,9 +1,11 @@
 // Command driver shows how to connect a new kind of switch to Cairn. Its switch is a toy: each port
-// is a UDP socket, and its flow table changes by lines typed on standard input.
+// is a UDP socket, and its flow table changes by lines typed on standard input. It carries services too: the
+// last line below gives it a packet, as if from a customer on the port eth9.
 //
 //	driver -key s1.key -trust trust -port 1=127.0.0.1:9001,127.0.0.1:9002
 //	add 10.0.0.0/8 1
 //	delete 10.0.0.0/8
+//	send eth9 10.2.0.2 hello
 package main
 
 import (
@@ -54,18 +56,22 @@ func run(ctx context.Context, toy *toy, keyPath, trustPath string, commands io.R
 	}
 
 	a, err := agent.New(agent.Config{
-		Key: key, Trust: trust, Driver: toy, Observer: logger{},
+		Key: key, Trust: trust, Driver: toy, Installer: toy, Observer: logger{},
 		SaveTrust: func(t *agent.Trust) error { return renameio.WriteFile(trustPath, t.Bytes(), 0o644) },
 		// A UDP socket always has light, so only keep-alives can tell that the link works.
 	})
 	if err != nil {
 		return err
 	}
-	defer toy.listen(a)()
+	toy.agent = a
+	for _, f := range conditions() {
+		_ = a.SetFlow(f, 0) // It is well formed, and so comes no later than the links.
+	}
+	defer toy.listen()()
 	go func() {
 		lines := bufio.NewScanner(commands)
 		for number := agent.Tag(1); lines.Scan(); number++ {
-			if err := toy.obey(a, lines.Text(), number); err != nil {
+			if err := toy.obey(lines.Text(), number); err != nil {
 				log.Printf("line %d: %v", number, err)
 			}
 		}

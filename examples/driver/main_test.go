@@ -46,8 +46,8 @@ func TestTwoToysGetTheirLinkAndFlowsCertified(t *testing.T) {
 			}
 		})
 	}
-	must.Await(t, "the link and one flow each are certified", func() bool {
+	must.Await(t, "the link, the conditions and one flow each are certified", func() bool {
 		v := homes.View()
-		return v.Costs().At(0) == 42 && v.Stream(0).Flows == 1 && v.Stream(1).Flows == 1
+		return v.Costs().At(0) == 42 && v.Stream(0).Flows == 3 && v.Stream(1).Flows == 3
 	})
 }

@@ -1,8 +1,10 @@
 package main
 
 import (
+	"encoding/json"
 	"errors"
 	"iter"
+	"log"
 	"maps"
 	"net"
 	"net/netip"
@@ -11,19 +13,33 @@ import (
 	"sync"
 
 	"github.com/cairn-sdn/cairn/agent"
+	"github.com/cairn-sdn/cairn/agent/table"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
+
+// Each datagram starts with one of these.
+const linkFrame, servicePacket = 0, 1
 
 // toy is a switch and its agent.Driver.
 type toy struct {
 	ports map[string]*net.UDPConn
+	agent *agent.Agent
+	// deliver gets the packets of the services that end here.
+	deliver func(table.Circuit, packet)
 
 	mu    sync.Mutex
 	flows map[netip.Prefix]*pb.Flow
+	// decided is what the controllers have said, and table the same, decoded.
+	decided     table.Decided
+	table       table.Table
+	adjacencies map[agent.Adjacency][]string
 }
 
 func newToy() *toy {
-	return &toy{ports: map[string]*net.UDPConn{}, flows: map[netip.Prefix]*pb.Flow{}}
+	return &toy{
+		ports: map[string]*net.UDPConn{}, flows: map[netip.Prefix]*pb.Flow{}, decided: table.Decided{},
+		deliver: func(to table.Circuit, p packet) { log.Printf("delivered at %s, for %s: %s", to.Port, p.To, p.Text) },
+	}
 }
 
 // Ports gives no costs, so each link takes its planned one.
@@ -37,11 +53,17 @@ func (t *toy) Ports() (ports []agent.Port) {
 func (t *toy) Flows() iter.Seq[*pb.Flow] {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return slices.Values(slices.Collect(maps.Values(t.flows)))
+	flows := slices.AppendSeq(conditions(), maps.Values(t.flows))
+	for _, item := range t.table.Items() {
+		flows = append(flows, item.Entry().Flow())
+	}
+	return slices.Values(flows)
 }
 
-func (t *toy) Send(port string, frame []byte) {
-	_, _ = t.ports[port].Write(frame) // The agent sends a lost frame again.
+func (t *toy) Send(port string, frame []byte) { t.write(port, linkFrame, frame) }
+
+func (t *toy) write(port string, kind byte, data []byte) {
+	_, _ = t.ports[port].Write(append([]byte{kind}, data...)) // A link may lose it.
 }
 
 func (t *toy) addPort(text string) error {
@@ -57,17 +79,17 @@ func (t *toy) addPort(text string) error {
 	return err
 }
 
-// listen passes each port's frames to the agent until stop is called.
-func (t *toy) listen(a *agent.Agent) (stop func()) {
+// listen reads each port until stop is called.
+func (t *toy) listen() (stop func()) {
 	for name, conn := range t.ports {
 		go func() {
-			for frame := make([]byte, agent.MaxFrame); ; {
+			for frame := make([]byte, 1<<16); ; {
 				n, err := conn.Read(frame)
 				if errors.Is(err, net.ErrClosed) {
 					return
 				}
-				if err == nil {
-					a.Deliver(name, frame[:n])
+				if n > 0 {
+					t.receive(name, frame[0], frame[1:n])
 				}
 			}
 		}()
@@ -79,12 +101,30 @@ func (t *toy) listen(a *agent.Agent) (stop func()) {
 	}
 }
 
-// obey changes the flow table and tells the agent, under one lock so that the order is the same.
-func (t *toy) obey(a *agent.Agent, line string, tag agent.Tag) error {
+func (t *toy) receive(port string, kind byte, data []byte) {
+	var p packet
+	if kind == linkFrame {
+		t.agent.Deliver(port, data)
+	} else if json.Unmarshal(data, &p) == nil {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.forward(p)
+	}
+}
+
+// obey sends a packet, or changes the flow table and tells the agent, under one lock so that the order is the same.
+func (t *toy) obey(line string, tag agent.Tag) error {
 	words := strings.Fields(line)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(words) == 4 && words[0] == "send" {
+		to, err := netip.ParseAddr(words[2])
+		t.admit(table.Circuit{Port: words[1]}, packet{To: to, Text: words[3]})
+		return err
+	}
 	adding, deleting := len(words) == 3 && words[0] == "add", len(words) == 2 && words[0] == "delete"
 	if !adding && !deleting {
-		return errors.New(`expected "add PREFIX PORT" or "delete PREFIX"`)
+		return errors.New(`expected "add PREFIX PORT", "delete PREFIX" or "send PORT ADDRESS WORD"`)
 	}
 	prefix, err := netip.ParsePrefix(words[1])
 	if err != nil {
@@ -92,17 +132,14 @@ func (t *toy) obey(a *agent.Agent, line string, tag agent.Tag) error {
 	}
 	prefix = prefix.Masked()
 	flow := &pb.Flow{Priority: uint32(prefix.Bits()), Match: &pb.Match{Prefix: agent.PrefixBytes(prefix)}}
-
-	t.mu.Lock()
-	defer t.mu.Unlock()
 	if deleting {
 		delete(t.flows, prefix)
-		return a.DeleteFlow(flow, tag)
+		return t.agent.DeleteFlow(flow, tag)
 	}
 	if t.ports[words[2]] == nil {
 		return errors.New("no such port")
 	}
 	flow.Actions = []*pb.Action{{Kind: &pb.Action_Output{Output: words[2]}}}
 	t.flows[prefix] = flow
-	return a.SetFlow(flow, tag)
+	return t.agent.SetFlow(flow, tag)
 }
