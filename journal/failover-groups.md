@@ -62,7 +62,7 @@ Traffic returns once the far gate is open and the link answers.
 `cairn-lab ovs failover --out DIR [--no-agents]` measures these, here on an AMD EPYC virtual machine. A sweep delays packets by 15 to 100 ms. Expect the last column of a release that is not swept; it grows with the flows in the cache.
 
 The agent runs BFD on a port while its gate is open, and marks its settings with `bfd:cairn`. It leaves a port alone if you have set BFD there; do that at both ends. Your own groups that watch the port follow the session too.
-A false alarm takes no link down. The session needs a second or two to return, and meanwhile the agent watches the link by [echoes](../docs/design/forwarding.md#the-fence) at the same pace. So traffic takes the bypass only while the far bridge stalls.
+A false alarm takes no link down. The session needs a second or two to return, and meanwhile the agent watches the link by [echoes](../docs/design/forwarding.md#gates) at the same pace. So traffic takes the bypass only while the far bridge stalls.
 If both ports fail these checks, as when the bridge itself stalls, traffic stays on the link.
 
 With no agent, or with your own BFD, traffic stays on the bypass until the session is back, and is lost if that is broken. An agent that is killed during a false alarm leaves that port with no failover until it is back.

@@ -45,8 +45,8 @@ These are the details and figures of the design as it stood at 47547c68.
 
 ### Gates
 
-Switches that [fence](../docs/design/forwarding.md#the-fence) always greet each other. Their greetings also say how they fence, and carry X25519 shares, which give a key for each direction. If the greeter is the plan's neighbour, an end
-picks a random token, and sends it in each keep-alive under AES-GCM. A gate is open for as long as such keep-alives come, or the driver calls `Agent.Echoed` for the far switch's own [echoes](../docs/design/forwarding.md#the-fence). An agent that cannot read the plan takes only the key for which the gate was last open.
+Switches that [fence](../docs/design/forwarding.md#gates) always greet each other. Their greetings also say how they fence, and carry X25519 shares, which give a key for each direction. If the greeter is the plan's neighbour, an end
+picks a random token, and sends it in each keep-alive under AES-GCM. A gate is open for as long as such keep-alives come, or the driver calls `Agent.Echoed` for the far switch's own [echoes](../docs/design/forwarding.md#gates). An agent that cannot read the plan takes only the key for which the gate was last open.
 
 ### The fence
 
@@ -55,7 +55,7 @@ that bears a service's label, in a bypass or not, from every port, including por
 neighbours no frame, while the fence is not in place. It opens a *gate* at a port only while all of these hold:
 
 - The plan gives the port a link, to a switch that is not revoked.
-- That switch and port have [proved themselves](../docs/design/forwarding.md#the-fence) over the cable, and their keep-alives or echoes go on.
+- That switch and port have [proved themselves](../docs/design/forwarding.md#gates) over the cable, and their keep-alives or echoes go on.
 - That switch fences in the same way. One whose agent only reports does not, so no service crosses it.
 
 The gate shuts when one of them turns false, with or without a quorum. Each controller that the agent is connected to sends it proof of a plan change that concerns its switch, once the change is certified. So one

@@ -67,7 +67,7 @@ These are the details and figures of the design as it stood at 47547c68.
 
 ### Flows that the agent writes
 
-A bridge with a filter has [a few more](../docs/reference/flows.md#for-filters). They are in table 0 unless another is named. Leave priorities from 60,000 up to Cairn, there and in tables 252 and 253, and set no limit on those two.
+A bridge with a filter has a few more (in `docs/reference/flows.md` at 381e064b). They are in table 0 unless another is named. Leave priorities from 60,000 up to Cairn, there and in tables 252 and 253, and set no limit on those two.
 Leave it the groups from `0xca120000` to `0xca12ffff` too.
 
 Each [change of rules](../docs/design/forwarding.md#deciding-the-rules) is one atomic bundle. If the bridge refuses that, the agent writes the removals and
