@@ -12,8 +12,8 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// keepUnlaid is how long an entry that the bridge cannot hold is offered to it. The controllers do not see such an entry, so they
-// cannot remove it. They send it again if they still want it.
+// keepUnlaid is how long an entry that the bridge cannot hold is offered to it, unless a newer decision leaves it out. The
+// controllers do not see such an entry, so they cannot remove it. They send it again if they still want it.
 const keepUnlaid = time.Minute
 
 // book is what the controllers have decided.
@@ -58,12 +58,17 @@ func (b *book) Choose(change *pb.RuleChange) (set, remove []*pb.Flow) {
 		}
 	}
 	taken, _ := seen.Apply(change)
+	stale := maps.Clone(b.unlaid)
 	for _, s := range taken {
-		if s.Remove {
+		if delete(stale, s.Key); s.Remove {
 			remove = append(remove, s.Flow())
 		} else {
 			set = append(set, s.Flow())
 		}
+	}
+	for key := range stale {
+		b.remove(key)
+		wake.Signal(b.due)
 	}
 	return set, remove
 }

@@ -243,11 +243,17 @@ func TestAnEntryThatTheBridgeCannotHoldIsReplacedAsIfGoneAndInTheEndGivenUp(t *t
 		t.Error("it heeds no expectation")
 	}
 	now, unlaid := time.Unix(1, 0), map[string]bool{old.Key: true}
-	if b.setUnlaid(now, unlaid); !takes(0) || !takes(old.Fingerprint()) || takes(1) {
+	if b.setUnlaid(now, unlaid); !takes(0) || !takes(old.Fingerprint()) || len(b.take().Removed) > 0 {
 		t.Error("an entry that is reported gone cannot be replaced")
 	}
 	if b.setUnlaid(now.Add(keepUnlaid), unlaid); !b.take().Removed[old.Key] {
 		t.Error("it is kept for ever")
+	}
+	// The room that a newer decision makes must not go to a rule which that no longer wants.
+	b.Install([]*pb.Flow{old.Flow()}, nil)
+	b.take()
+	if b.setUnlaid(now, unlaid); takes(1) || !b.take().Removed[old.Key] {
+		t.Error("a step for another state is taken, or the entry outlasts a decision that does not set it")
 	}
 }
 
