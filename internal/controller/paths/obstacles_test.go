@@ -56,14 +56,21 @@ func TestAPathGetsAnotherFirewallThoughItsLastSwitchHasNoAgent(t *testing.T) {
 	known.Bug(t, "mend-waits-for-deaf-switch", "repairs that are not made in 10 s", w.down(), 1)
 }
 
-// recover starts the cluster again from its newest version, and has all switches come back but some.
-func (w *world) recover(away ...string) {
+// fence starts a new epoch from the newest version.
+func (w *world) fence() {
 	next := w.View.Plan().NextRoster()
 	next.LastRecovery = next.Epoch
 	w.View = must(w.View.Recover(must(next.MarshalVT())))
 	for _, d := range w.devices {
-		d.mute, w.S[d.id].At = slices.Contains(away, w.View.Plan().Switch(d.id).Name), w.View.Position(d.id)
-		if !d.mute {
+		w.S[d.id].At = w.View.Position(d.id)
+	}
+}
+
+// recover is fence, after which all switches come back but some.
+func (w *world) recover(away ...string) {
+	w.fence()
+	for _, d := range w.devices {
+		if d.mute = slices.Contains(away, w.View.Plan().Switch(d.id).Name); !d.mute {
 			d.restart(false)
 		}
 	}

@@ -40,7 +40,9 @@ type trial struct {
 	repriced, reducted bool
 	// faulty says that a switch has had a fault which the packet model does not know.
 	faulty bool
-	tally  map[string]int
+	// keepsKeys gives no switch a new key, which a recovery could lose.
+	keepsKeys bool
+	tally     map[string]int
 	// seen has the decisions that the liars could keep.
 	seen    []*letter
 	checker decision.Cache
@@ -239,7 +241,7 @@ func (t *trial) fail() {
 	case 10:
 		d.deaf = !d.deaf
 	case 11: // Its rules are unknown until it has booted and been surveyed.
-		if !d.dead {
+		if !d.dead && !t.keepsKeys {
 			t.Rekey(t.S[d.id])
 			d.restart(false)
 		}
@@ -447,8 +449,17 @@ func (t *trial) checkTrip(in probe, trip *trip) {
 	}
 }
 
-// play returns the first violation, if there is one.
-func (t *trial) play() (found violation) {
+func (t *trial) play() violation {
+	return t.judged(func() {
+		for _, kind := range [...]spell{anything, nudges, failures, anything, nudges, anything, failures} {
+			t.turmoil(kind)
+			t.calm()
+		}
+	})
+}
+
+// judged returns the first violation of a history, if there is one.
+func (t *trial) judged(history func()) (found violation) {
 	defer func() {
 		r := recover()
 		var is bool
@@ -456,10 +467,7 @@ func (t *trial) play() (found violation) {
 			panic(r)
 		}
 	}()
-	for _, kind := range [...]spell{anything, nudges, failures, anything, nudges, anything, failures} {
-		t.turmoil(kind)
-		t.calm()
-	}
+	history()
 	return ""
 }
 

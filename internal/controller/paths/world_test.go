@@ -303,11 +303,15 @@ func (w *world) apply(d *device, l *letter) bool {
 	if w.tamper != nil {
 		change = w.tamper(d, change)
 	}
+	waited := d.waiting
+	for _, r := range waited { // The controllers repeat what they still want.
+		delete(d.decided, r.Entry().Key)
+	}
 	taken, err := d.decided.Apply(change)
 	if err != nil {
 		w.tb.Fatal(err)
 	}
-	if len(taken) > 0 {
+	if len(taken)+len(waited) > 0 {
 		d.install()
 	}
 	return len(taken) > 0
