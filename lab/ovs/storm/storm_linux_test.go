@@ -125,7 +125,7 @@ func (s *storm) heal() {
 	ctx, began := s.Context(), time.Now()
 	await := func(check func() error) {
 		if err := testbed.Until(ctx, func() error {
-			if err := check(); err != nil && s.leaks() == nil {
+			if err := check(); err != nil && s.strays() == nil {
 				return err
 			}
 			return nil
@@ -158,16 +158,22 @@ func (s *storm) heal() {
 	})
 }
 
-// leaks leaves out what came of swaps by hand.
-func (s *storm) leaks() (all []finding) {
+// strays returns the findings of single packets, but for what came of swaps by hand.
+func (s *storm) strays() (all []finding) {
 	s.locked(func() {
-		all = slices.DeleteFunc(slices.Clone(s.findings), s.swappedByHand)
+		for _, f := range s.findings {
+			if !s.swappedByHand(f) {
+				all = append(all, f)
+			}
+		}
 		s.tally["astray at swaps by hand"] = len(s.findings) - len(all)
-		all = append(all, s.comparePairs()...)
 	})
-	if len(all) == 0 {
-		return nil
-	}
+	return all
+}
+
+func (s *storm) leaks() []finding {
+	all := s.strays()
+	s.locked(func() { all = append(all, s.comparePairs()...) })
 	return all
 }
 
