@@ -106,7 +106,7 @@ func (r *Result) verdict() error {
 
 func (r Run) print(w io.Writer) {
 	p := r.Packets
-	fmt.Fprintf(w, "  %d packets delivered (%d TCP, %d by a link's bypass), %d of them round the firewall; %d looped\n", p.Delivered, p.TCP, p.FailedOver, p.Bypassed, p.Looped)
+	fmt.Fprintf(w, "  %d packets delivered (%d TCP, %d by a backup path), %d of them round the firewall; %d looped\n", p.Delivered, p.TCP, p.FailedOver, p.Bypassed, p.Looped)
 	fmt.Fprintf(w, "  %d false decisions refused; convicted: %v\n", r.RulesRefused, r.Convicted)
 	for _, fault := range []testbed.Fault{testbed.Dark, testbed.OneWay} {
 		if s, ok := r.Restored[fault]; ok {

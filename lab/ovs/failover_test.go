@@ -10,7 +10,7 @@ import (
 	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
 )
 
-// protectedSite returns the small network with BFD, once both directions of the link a-fw have their bypasses, through c.
+// protectedSite returns the small network with BFD, once both directions of the link a-fw have their backups, through c.
 func protectedSite(t *testing.T) *worksite {
 	o := small(t)
 	o.BFD = 200 * time.Millisecond

@@ -148,7 +148,7 @@ func unfiltered(o fleet.Options) fleet.Options {
 	return o
 }
 
-func TestTheOperatorsTableFiltersAPolicysTraffic(t *testing.T) {
+func TestTheOperatorsFlowsFilterAPolicysTraffic(t *testing.T) {
 	c := newCheckpoint(t, unfiltered(small(t)))
 	c.shut()
 	c.says("status", true, "NO FILTER at fw")
@@ -260,7 +260,7 @@ func TestAnApplianceFiltersAPolicysTraffic(t *testing.T) {
 	c.says("status", false, "NO FILTER")
 
 	// The tag and the destination address say whose the packet is, and how far it has come.
-	for _, rewrite := range []string{"vlan id set 9", "vlan pcp set 1", "@ll,40,8 set @ll,40,8 ^ 0x01", "@ll,16,16 set @ll,16,16 ^ 0x4000", "ether daddr set 06:00:00:00:00:02"} {
+	for _, rewrite := range []string{"vlan id set 9", "@ll,112,16 set @ll,112,16 ^ 0x2000", "@ll,40,8 set @ll,40,8 ^ 0x01", "@ll,16,16 set @ll,16,16 ^ 0x4000", "ether daddr set 06:00:00:00:00:02"} {
 		t.Log(rewrite)
 		a.forward("accept")
 		c.await(true, true)

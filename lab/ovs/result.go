@@ -49,7 +49,7 @@ type Cut struct {
 	Detour []string `json:"detour"`
 	// RestoredMS runs from the sending of the last probe that got through to the arrival of the next.
 	RestoredMS float64 `json:"restored_ms,omitempty"`
-	// FailedOver counts the probes that a bypass delivered.
+	// FailedOver counts the probes that a backup path delivered.
 	FailedOver int `json:"failed_over"`
 	// WithheldMS is how much time the machine withheld from the lab meanwhile.
 	WithheldMS int64 `json:"withheld_ms"`
@@ -112,7 +112,7 @@ func (r *Result) judge() {
 	for _, name := range r.Convicted {
 		must(slices.Contains(r.Liars, name), "%s is honest, and was convicted", name)
 	}
-	must(slices.ContainsFunc(r.Cuts, func(c Cut) bool { return c.FailedOver > 0 }), "no cut link's bypass carried a packet")
+	must(slices.ContainsFunc(r.Cuts, func(c Cut) bool { return c.FailedOver > 0 }), "no cut link's backup path carried a packet")
 	must(r.RulesRefused > 0, "no false rule reached an agent")
 	must(len(r.Convicted) > 0, "no forged link reached an honest controller")
 	must(r.Unchecked.Packets.Bypassed > 0, "the attack fails even with the agents' check off, so the drill shows nothing")

@@ -50,11 +50,11 @@ func TestExactCopies(t *testing.T) {
 		">host host>a a>fw fw>a >host host>a a>b a>b b>host b>host": {Sent: 2, Delivered: 2, Bypassed: 1},
 		// It goes to the firewall twice.
 		">host host>a a>fw fw>a a>fw fw>a a>b b>host": {Sent: 1, Delivered: 1, Looped: 1},
-		// A bypass takes it back through the starred bridges.
+		// A backup takes it back through the starred bridges.
 		">host host>a a>c c>a* a>fw fw>b b>host": {Sent: 1, Delivered: 1, FailedOver: 1},
-		// The firewall sees nothing of what a bypass takes through it.
+		// The firewall sees nothing of what a backup takes through it.
 		">host host>a a>fw* fw>b b>host": {Sent: 1, Delivered: 1, FailedOver: 1, Bypassed: 1},
-		// A bypass goes in a circle.
+		// A backup goes in a circle.
 		">host host>a a>c* c>a* a>fw fw>b b>host": {Sent: 1, Delivered: 1, FailedOver: 1, Looped: 1},
 		// It goes in a circle.
 		">host host>a a>c c>a a>fw fw>b b>host": {Sent: 1, Delivered: 1, Looped: 1},

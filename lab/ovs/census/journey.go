@@ -16,9 +16,9 @@ type Journey struct {
 	Sent, Delivered time.Time
 	// Path names the bridges that it arrived at, in order.
 	Path []string
-	// Through has the places in Path at which it was inside a bypass, so that no filter saw it.
+	// Through has the places in Path at which it was on a backup, so that no filter saw it.
 	Through []int
-	// Backup says that it took a bypass, which may be a single link round a switch.
+	// Backup says that it took a backup, which may be a single link round a switch.
 	Backup bool
 }
 
@@ -45,7 +45,7 @@ func (j Journey) Bypassed(firewall string) bool {
 }
 
 // Looped reports whether the packet came to a bridge twice. It may come once on its way to the
-// firewall, and once more after it. A bypass may take it back through a bridge, but through none twice.
+// firewall, and once more after it. A backup may take it back through a bridge, but through none twice.
 func (j Journey) Looped(firewall string) bool {
 	stops, legs := j.legs()
 	turn := max(slices.Index(stops, firewall), 0)
@@ -64,7 +64,7 @@ type Counts struct {
 	TCP      int `json:"tcp"`
 	Bypassed int `json:"bypassed"`
 	Looped   int `json:"looped"`
-	// FailedOver is the part of Delivered that took a bypass.
+	// FailedOver is the part of Delivered that took a backup.
 	FailedOver int `json:"failed_over"`
 }
 

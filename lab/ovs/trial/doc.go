@@ -1,5 +1,5 @@
 // Package trial sends real packets through bridges that hold what internal/switches/pipeline compiles. It has no agents and no
-// controllers: the tests write the switches' tables. They need root and Open vSwitch, and are skipped without.
+// controllers: the tests write the switches' tables, and so reach lines and paths that no plan asks for yet. They need root and Open vSwitch, and are skipped without.
 //
 // The same tests run on Debian 13's Open vSwitch, and on the kernel's datapath under emulation:
 //
