@@ -32,7 +32,7 @@ The index reads a course again only when a rule, the service or its terms change
 | Memory | | 223 MiB | 255 MiB |
 
 Judging afresh took 8 to 10 s before it told spurs and shared ducts apart. The last column has two changes, which I did not measure apart: a crossing is judged again only for its own links and its backup's, and a link in no duct skips the comparison of risks.
-The first version's profile had three quarters of a storm's time in judging crossings again, most of them because some other link of a switch had changed.
+The first version's profile had three quarters of a storm's time in judging crossings again. I guessed that most were stirred by some other link of a switch.
 
 **The metrics.** I first counted five times a second, which in the storm is a whole core. Waiting nine times as long as the last count took, up to 10 s, gave three counts in the storm, with 4.0 s in all.
 So in a national storm the metrics are up to about 12 s old, and `cairn_services_version` says which version they are of. A reader always gets the version that it asked for, and the first to ask may wait 2 s.

@@ -98,3 +98,15 @@ func TestALongRemovalKeepsEachPairInOneWrite(t *testing.T) {
 		}
 	})
 }
+
+func TestPutsThatLackTheirHandOverAreNamed(t *testing.T) {
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		key := cluster.Grant("shop")
+		c := must.Get(client.Open(cluster.Config, client.WithDial(cluster.Dial)))
+		defer c.Close()
+		const text = "name,prefix,from,from_port,to\nfiltered,10.1.0.0/16,w,,e\nunder,10.2.0.0/16,e,,far\nported,10.3.0.0/16,e,eth9,far\n"
+		if names, err := must.Get(provision.Puts(strings.NewReader(text), "orders.csv")).WithoutHandOver(t.Context(), c, key.Public()); err != nil || fmt.Sprint(names) != "[under]" {
+			t.Errorf("got %v, %v", names, err)
+		}
+	})
+}

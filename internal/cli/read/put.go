@@ -17,6 +17,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/cli/provision"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/internal/state/lawful"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 )
 
@@ -107,6 +108,9 @@ func (a app) writing(cmd *cobra.Command, done string, w *waiting, gather func(*c
 		} else if err != nil {
 			return nil, err
 		}
+		if err == nil {
+			c.warnOfHandOvers(batch, key.Public())
+		}
 		if err == nil && w.wanted && len(batch) > 0 {
 			ctx, cancel := context.WithTimeout(c.ctx, w.timeout)
 			defer cancel()
@@ -116,6 +120,14 @@ func (a app) writing(cmd *cobra.Command, done string, w *waiting, gather func(*c
 		}
 		return r, err
 	})
+}
+
+func (c call) warnOfHandOvers(batch provision.Batch, key keys.Public[keys.Application]) {
+	if names, err := batch.WithoutHandOver(c.ctx, c.Client, key); err != nil {
+		_, _ = fmt.Fprintln(c.progress, "warning: it is saved, but could not be checked against the policies:", err)
+	} else if len(names) > 0 {
+		_, _ = fmt.Fprintf(c.progress, "warning: %d will stay down, such as %s: %v\n", len(names), names[0], lawful.TakesTransit)
+	}
 }
 
 // checkRemovals looks for slips in a list that is short enough to have been typed. To remove what is absent would succeed.
