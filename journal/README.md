@@ -117,21 +117,17 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [pipeline-contract](pipeline-contract.md): What passes between the controllers and a bridge.
 - [segment-entries](segment-entries.md), [adjacency-numbers](adjacency-numbers.md): A rule travels as a flow that every release parses alike. Links have numbers that are never used again.
 - [chains-and-tags](chains-and-tags.md): Tags bind all of a path's waypoints, and a diverse pair reserves its ways.
-- [deriving-source-routes](deriving-source-routes.md), [switching-to-segments](switching-to-segments.md): The new deriver's counts, and what is left to wire.
+- [deriving-source-routes](deriving-source-routes.md), [switching-to-segments](switching-to-segments.md): The new deriver's counts, and what wiring it in found.
 - [judging-source-routes](judging-source-routes.md): The lab's judge of source-routed services, and what it found in the deriver.
 - [pipeline-permits](pipeline-permits.md): Every flow is a permit, what nested claims cost, and how both are checked.
 - [pipeline-header](pipeline-header.md): The path in the packet, and what Linux would not do with it.
 - [pipeline-failover](pipeline-failover.md): Backups with no groups, and why Open vSwitch 3.5.0 was slow.
 - [pipeline-tickets](pipeline-tickets.md), [pipeline-zones](pipeline-zones.md), [pipeline-fragments](pipeline-fragments.md): What a filter sees, and what it is kept from.
-- [pipeline-manual-draft](pipeline-manual-draft.md): The page of the manual, until switches use the pipeline.
 - [driver-ports](driver-ports.md): Adoption is recorded in the database, and a port is shut before it leaves.
 - [driver-reconciler](driver-reconciler.md): One pass writes the difference, and what outlives an agent, a daemon and a boot.
 - [driver-links](driver-links.md): Renewing tokens, an orderly stop that the bridge tells of, and proved adjacencies.
-- [driver-switch-over](driver-switch-over.md): What is still to be wired and measured.
-- [adjacency-numbers](adjacency-numbers.md): Numbering links, and the seed of the tags.
-- [chains-and-tags](chains-and-tags.md): Changing a path while decisions are late.
-- [segment-entries](segment-entries.md): How a switch's rules travel.
-- [switching-to-segments](switching-to-segments.md): What the switch-over must still wire.
+- [driver-switch-over](driver-switch-over.md): Switching the agent to Cairn's own bridge, with the sizes before and after.
+- [census-index](census-index.md): How every service's status is kept without judging all again, and what "in force" means.
 
 ## Applications and tenants
 
