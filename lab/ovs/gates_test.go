@@ -61,11 +61,17 @@ func awaitShut(t *testing.T, b *testbed.Bridge, port string) {
 	}))
 }
 
+// endsLeg reports whether a frame is a probe on the last link of its leg.
+func endsLeg(frame []byte) bool {
+	const protocol = 9
+	h, packet := census.Unwrap(frame)
+	return h.Wrapped && !h.Backup && h.Left == 0 && packet[protocol] == outside.UDP
+}
+
 // overhear keeps the latest probe that has passed the firewall, as it comes to b.
 func (w *worksite) overhear() {
 	stop := must.Get(w.Bridges["b"].Tap(false, func(s netns.Sighting) {
-		const protocol = 9
-		if h, packet := census.Unwrap(s.Head); h.Wrapped && !h.Backup && h.Left == 0 && packet[protocol] == outside.UDP {
+		if endsLeg(s.Head) {
 			w.arrival.Store(new(slices.Clone(s.Head)))
 		}
 	}))

@@ -2,6 +2,7 @@ package ovs
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -168,4 +169,18 @@ func TestAnAgentThatStartsFindsAFirstIngressFilter(t *testing.T) {
 		return !barred
 	})
 	c.await(true, false)
+}
+
+// Each of these spoils the address by which the packet is known when it comes back.
+func TestAuditNamesAFilterThatSpoilsAPacket(t *testing.T) {
+	c := newCheckpoint(t, small(t))
+	c.await(true, true)
+	for _, address := range []string{"set_field:06:00:00:00:00:09->eth_dst", "mod_dl_dst:06:00:00:00:00:09", "load:0->eth_dst[41]", "set_field:00:00:00:00:00:00/02:00:00:00:00:00->eth_dst"} {
+		t.Log(address)
+		c.filter(firewall, fmt.Sprintf("priority=900,udp,tp_dst=%d,actions=%s,in_port", barredPort, address))
+		c.await(true, false)
+		c.awaitAudit(false, "0 loops")
+		c.filter(firewall)
+		c.awaitAudit(true, "0 loops")
+	}
 }

@@ -1,15 +1,22 @@
 package ovs
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
+	"github.com/cairn-sdn/cairn/agent/ovs"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/lab/drill/clock"
+	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
+	"github.com/cairn-sdn/cairn/lab/ovs/netns"
 	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
 )
 
@@ -47,11 +54,41 @@ func TestAGateForARevokedNeighbourIsShownUntilItsAgentIsBack(t *testing.T) {
 	w.awaitMetric("cairn_wrong_gates 1")
 	w.awaitAudit(false, "1 bypasses")
 	awaitShut(t, w.Bridges[firewall], "c")
-	awaitShut(t, w.Bridges[firewall], "b") // So what c sends to b goes no further.
 	must.Pass(t, w.StartAgent("b"))
 	w.forge("c")
 	w.awaitMetric("cairn_wrong_gates 0")
 	w.awaitAudit(false, "0 bypasses")
+}
+
+// The frame is one of b's own for the firewall, as c could send it if it had once carried that leg: with b's hop still to be read.
+func TestWhatARevokedNeighbourSendsToADeadAgentsBridgeGoesNoFurther(t *testing.T) {
+	w := newWorksite(t, 100, "c-b")
+	fw, b := w.Bridges[firewall], w.Bridges["b"]
+	var sent atomic.Pointer[[]byte]
+	stop := must.Get(fw.Tap(false, func(s netns.Sighting) {
+		if s.Interface == "b" && endsLeg(s.Head) {
+			sent.Store(new(slices.Clone(s.Head)))
+		}
+	}))
+	must.Await(t, "a probe from b", func() bool { return sent.Load() != nil })
+	must.Get(stop())
+	frame := from(*sent.Load(), w.token("c"))
+	frame[1], frame[len(frame)-8] = 1, 0xff // The cursor, and the highest byte of the probe's number.
+
+	w.applyUnheard("b", "--revoke", "c")
+	w.awaitMetric("cairn_wrong_gates 1")
+	awaitShut(t, fw, "c")
+	must.Pass(t, clock.Sleep(t.Context(), 2*w.KeepAlive))
+	var arrived atomic.Int32
+	stop = must.Get(w.Hosts["a"].Tap(false, func(s netns.Sighting) {
+		if bytes.HasSuffix(s.Head, frame[len(frame)-8:]) {
+			arrived.Add(1)
+		}
+	}))
+	ofctl(t, b, "packet-out %s in_port=c,packet=%x,actions=resubmit(,0)", ovs.Bridge, frame)
+	must.Pass(t, clock.Sleep(t.Context(), w.KeepAlive))
+	must.Get(stop())
+	known.Bug(t, "revoked-switch-reaches-past-dead-agent", "forged frames that reached a host two switches on", int(arrived.Load()), 1)
 }
 
 func TestAPathWithNoAgentIsShownUntilAnyOneIsBack(t *testing.T) {

@@ -18,7 +18,10 @@ type Frame []byte
 const label, numberSize = "sent", 4
 
 // A frame goes from SenderMAC to GatewayMAC, unless it is addressed anew.
-var SenderMAC, GatewayMAC = [6]byte{6, 0, 0, 0, 0, 1}, [6]byte{6, 0, 0, 0, 0, 0xfe}
+var (
+	SenderMAC  = [6]byte{6, 0, 0, 0, 0, 1}
+	GatewayMAC = [6]byte{6, 0, 0, 0, 0, 0xfe}
+)
 
 // Payload returns so many bytes, which end in the label and room for a number.
 func Payload(size int) []byte {

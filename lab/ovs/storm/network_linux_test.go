@@ -91,7 +91,7 @@ func operatorsFlows(sw, bridge string) (flows []string) {
 	case bridge == ovs.IngressBridge:
 		permit("ip,nw_src=10.1.0.2", "ip,nw_src=10.2.0.2", "ipv6,ipv6_src=fd01::2", "ipv6,ipv6_src=fd02::2")
 	case bridge == ovs.WaypointBridge:
-		ports := map[string][]int{"f1": {open, barredByIDS}, "f2": {open, barredByIDS, barredByAppliance}}[sw]
+		ports := map[string][]int{"f1": {open, barredByInspection}, "f2": {open, barredByInspection, barredByAppliance}}[sw]
 		isFirewall := ports != nil
 		if !isFirewall {
 			ports = []int{open, tracked, barred, barredByAppliance}

@@ -11,7 +11,7 @@ import (
 )
 
 // The UDP ports that the filters tell apart. Packets for tracked open a connection, and those from it need one.
-const open, tracked, barred, barredByAppliance, barredByIDS = 443, 53, 23, 25, 26
+const open, tracked, barred, barredByAppliance, barredByInspection = 443, 53, 23, 25, 26
 
 const vlanMask, noCircuit = 0xfff, 0xffff
 
@@ -75,7 +75,7 @@ func (t terms) draw(dice *rand.Rand) *datagram {
 	if like.prefix.Bits() == 16 {
 		to = netip.AddrFrom4([4]byte{10, 2, byte(dice.IntN(3))})
 	}
-	d.Packet = outside.To(host(to, 2).String(), pick[uint16](dice, open, open, open, tracked, tracked, barred, barredByAppliance, barredByIDS))
+	d.Packet = outside.To(host(to, 2).String(), pick[uint16](dice, open, open, open, tracked, tracked, barred, barredByAppliance, barredByInspection))
 	if answers {
 		d.From = outside.To(map[bool]string{true: "10.2.0.2", false: "fd02::2"}[to.Is4()], 0).To
 	}

@@ -99,7 +99,7 @@ func (s *storm) run(rounds int) (leaks []finding) {
 }
 
 func (s *storm) round() {
-	rest := func(times ...time.Duration) { time.Sleep(pick(s.dice, times...) * time.Millisecond) }
+	rest := func(ms ...int) { time.Sleep(time.Duration(pick(s.dice, ms...)) * time.Millisecond) }
 	r := &round{storm: s, held: map[string]bool{}}
 	for range 1 + s.dice.IntN(5) {
 		f := pick(s.dice, s.menu...)

@@ -172,8 +172,8 @@ func (t terms) stopper(s *service, d *datagram) symptom {
 		return pastFirewall
 	case passes("firewall") && d.FromPort == tracked && d.ToPort != s.to.caller():
 		return uninvited
-	case passes("ids") && d.ToPort == barredByIDS:
-		return pastIDS
+	case passes("ids") && d.ToPort == barredByInspection:
+		return pastInspection
 	}
 	return ""
 }

@@ -85,7 +85,7 @@ func letsNoFragmentSlipPast(n *network) {
 		outside.Packet
 	}{{red, web}, {red6, web6}, {line, web}, {line, web6}} {
 		first, later := try.Sized(1004), try.Sized(1004)
-		if try.Packet.To.Is6() {
+		if try.To.Is6() {
 			first = try.Sized(1008)
 		}
 		first.More, later.Offset = true, 2000
@@ -94,7 +94,7 @@ func letsNoFragmentSlipPast(n *network) {
 		barred = append(barred, try.drops(first.Frame()))
 		// This one ends within TCP's header, after the ports.
 		first.Protocol, first.Size = outside.TCP, 20+16
-		if try.Packet.To.Is6() {
+		if try.To.Is6() {
 			first.Size = 48 + 16
 		}
 		barred = append(barred, try.drops(first.Frame()))
