@@ -64,8 +64,17 @@ Failures now include dark ports, dead appliances and full tables.
 |---|--:|---|
 | 910,001 to 911,000 | 2 | The packet model took a backup at a number that is not in use, which no switch does. And the test did not know that a chain of former constraints has only 3 s. |
 | 920,001 to 921,000 | 2 | The test did not know of a `max_cost` that a returning link exceeds. And [a real leak](bugs/former-class-takes-forbidden-backup.md). |
+| 930,001 to 931,000 | 0 | |
+
+A second history has two recoveries that lose changes. Its seed 40 found that a rule which waited for room in a full table could go in after a newer decision, when nobody wanted it. An agent now forgets such a rule at its next decision. Seeds 1,000 to 1,599 then passed.
 
 So one real fault showed in a thousand or two, after several thousand had passed. More seeds would likely find more.
+
+## The national storm, again
+
+`BenchmarkStorm` with `-paths.storm 41` gave what it gave before these changes: 0.089 reports of rules for each of the storm's own, and outages of 6, 15 and 21 ticks at the median, p99 and worst. It decides every round, so rare rounds that repair four times as many gained nothing there, and its worst round rose from 326 to 471 ms of CPU.
+
+Drills with real controllers showed two things that were not traced. With a quarter of the services under constraints, the changes of rules for each update rose from 2.4 to 4.0 when pairs were sped up, in one run each. And seven controllers on five cores, with 100,000 services, installed no decision until their backlog had drained, 23 s after commits resumed.
 
 ## Not built
 

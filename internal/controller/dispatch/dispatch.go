@@ -15,6 +15,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/decision"
+	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -27,6 +28,9 @@ const (
 	slowFor   = 500 * time.Millisecond
 	slowShare = 2
 )
+
+// backlogTakes is how long the reports that waited through an outage need to commit.
+const backlogTakes = 3 * time.Second
 
 // Config is what a Dispatcher needs.
 type Config struct {
@@ -113,9 +117,27 @@ func (d *Dispatcher) next(now time.Time, done uint64) (best paths.Round, seen ui
 		v = before.View
 	}
 	if ok && best.Rarity() >= d.leastRarity(now) {
+		best.Resumed = d.resumed(best.View)
 		return best, best.View.Version(), true
 	}
 	return best, latest.View.Version(), false
+}
+
+// resumed reports whether the log stood still shortly before a version. A controller that lacks those versions may think not,
+// and for that long its signatures may match no other's.
+func (d *Dispatcher) resumed(v *view.View) bool {
+	latency, _ := v.Plan().Promise()
+	for later := v; v.Time()-later.Time() < backlogTakes.Microseconds(); {
+		before := d.config.Ring.At(later.Version() - 1)
+		if before == nil {
+			break
+		}
+		if later.Time()-before.View.Time() > max(time.Second, 2*latency).Microseconds() {
+			return true
+		}
+		later = before.View
+	}
+	return false
 }
 
 // leastRarity returns that of the rounds to decide. It spares few, if they are cheap.

@@ -3,6 +3,7 @@ package dispatch
 import (
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -20,15 +21,15 @@ import (
 
 var slowAt = time.Unix(1, 0)
 
-// ticking returns a dispatcher, and a function that gives it the version of the next tick.
-func ticking(t *testing.T, rules evidence.Rules) (*Dispatcher, func()) {
+// ticking returns a dispatcher, and a function that gives it the version of the next tick, or the one after a pause.
+func ticking(t *testing.T, rules evidence.Rules) (*Dispatcher, func(pause ...time.Duration)) {
 	network := viewtest.Ring(3, 1)
 	network.Services = []netfile.Service{{Name: "v", Prefix: netip.MustParsePrefix("10.0.0.0/8"), From: "s0", To: "s1"}}
 	n := viewtest.Of(t, must.Get(bootstrap.New(network, bootstrap.Options{Seed: 1, Rules: rules}))).Boot()
 	ring := versions.NewRing(n.Plan, n.Lineage())
 	v := n.View
-	return New(Config{Ring: ring, Slow: func() time.Time { return slowAt }}), func() {
-		v = v.At(v.Version()+1, v.Time()+paths.Tick.Microseconds())
+	return New(Config{Ring: ring, Slow: func() time.Time { return slowAt }}), func(pause ...time.Duration) {
+		v = v.At(v.Version()+1, v.Time()+slices.Max(append(pause, paths.Tick)).Microseconds())
 		var header cert.Header
 		header.Height = v.Version()
 		ring.Add(time.UnixMicro(v.Time()), &versions.Version{View: v, Header: header, Block: new(pb.Block)})
@@ -46,6 +47,24 @@ func TestUntilAnUpgradeIsFinalNothingIsDecidedAndNoOldSignatureOffends(t *testin
 	d.config.Offence = func(_ ident.Member, err error) { t.Error(err) }
 	if d.Receive(2, &pb.DecisionSeal{Signatures: []*pb.DecisionSignature{{Member: 2}}}); len(d.shares) > 0 {
 		t.Error("it is kept")
+	}
+}
+
+func TestRoundsKnowOfAnOutageForThreeSeconds(t *testing.T) {
+	d, tick := ticking(t, evidence.Rules4)
+	tick()
+	for pause, want := range map[time.Duration]int{250 * time.Millisecond: 0, 5 * time.Second: 75} {
+		tick(pause)
+		resumed := 0
+		for range 100 {
+			if r, _, _ := d.next(slowAt.Add(time.Hour), d.config.Ring.Latest().View.Version()-1); r.Resumed {
+				resumed++
+			}
+			tick()
+		}
+		if resumed != want {
+			t.Errorf("after a pause of %v, %d rounds know of it", pause, resumed)
+		}
 	}
 }
 

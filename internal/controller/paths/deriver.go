@@ -88,7 +88,9 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 	w.serve(w.unmended(w.fairly(repairs)), bound)
 	w.serve(w.fairly(unlaid), layWork)
 	w.serve(w.fairly(slices.DeleteFunc(slices.Collect(maps.Keys(x.moving)), func(s *service) bool { return !x.TakesRules(s.From) })), moveWork)
-	w.review()
+	if !r.Resumed {
+		w.review()
+	}
 	w.protect()
 	w.sweep()
 	return w.decide()

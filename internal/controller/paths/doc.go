@@ -1,6 +1,6 @@
 // Package paths decides the switches' entries: the rules of each service, the backups of each hop, and the members of each bundle.
 //
-// What it decides is a function of a version and of the time of the version before. A [Deriver] remembers only what it could read
+// What it decides is a function of a version and of the times of those before. A [Deriver] remembers only what it could read
 // again from the version, so a controller that has restarted, or skipped versions, agrees with the rest. For the same reason
 // no bound on a round's work depends on what is remembered.
 //

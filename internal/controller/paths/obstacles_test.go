@@ -349,3 +349,23 @@ func TestNothingWaitsForBlockTimeThatWasSetBack(t *testing.T) {
 	w.outage(2 * time.Second)
 	w.expect("a f2 z")
 }
+
+func TestJustAfterAnOutagePathsAreRepairedAndNoneIsMovedByChoice(t *testing.T) {
+	w := laid(t, "a-b b-z a-c:20 c-z", "")
+	resumed := func(rounds int) {
+		for range rounds {
+			w.report(paths.Tick, 1)
+			r, _ := paths.RoundAt(w.View, w.before)
+			r.Resumed = true
+			for sw, change := range w.deriver.Derive(r, w.routers.At(w.View)) {
+				w.take(w.devices[sw], &letter{version: w.View.Version(), change: change})
+			}
+		}
+	}
+	w.dear[w.link("a", "b")] = 100
+	resumed(75)
+	w.expect("a b z")
+	w.device("z").faults[segment.Condition{Kind: segment.GateShut, Port: "b"}] = true
+	resumed(1)
+	w.expect("a c z")
+}

@@ -23,13 +23,15 @@ type Round struct {
 	View *view.View
 	// The round stands for the ticks after since, up to Tick.
 	since, Tick uint64
+	// Resumed says that the log has lately stood still, so that the view may lack failures that are seconds old. No working path then moves by choice.
+	Resumed bool
 }
 
 // RoundAt returns the round of a version, if it is one, given the time of the version before. A cluster that
 // has never had a service has a few, for the rules that an earlier cluster may have left.
 func RoundAt(v *view.View, before int64) (Round, bool) {
 	tick, since := uint64(v.Time()/Tick.Microseconds()), uint64(before/Tick.Microseconds())
-	r := Round{v, min(tick, max(since, tick-min(tick, maxTicks))), tick}
+	r := Round{View: v, since: min(tick, max(since, tick-min(tick, maxTicks))), Tick: tick}
 	if !v.HadServices() {
 		return r, tick/idleEvery > since/idleEvery
 	}
