@@ -9,6 +9,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/agent/internal/layout"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
+	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 	"github.com/cairn-sdn/cairn/internal/switches/pipeline"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 )
@@ -65,6 +66,37 @@ func TestTheIngressFilterKnowsAPortByItsSourceAddress(t *testing.T) {
 	must.Get(s.bridge.Flows(t.Context(), "add-flow cairn-ingress dl_src=%s,actions=in_port", source(sender)))
 	if barrier(s, from, to, 30); to.has(asAnother) {
 		t.Error("a host has passed by another port's address")
+	}
+}
+
+func TestANewFilterIsNotSkippedWhileTheAgentIsDead(t *testing.T) {
+	const afterwards = 20
+	s, ctx := newLone(t), t.Context()
+	s.adopt(sender, layout.Use{Role: layout.Tenant})
+	s.adopt("red", layout.Use{Role: layout.Tenant})
+	s.plug("wall")
+	from, to := s.listen(sender, 0), s.listen("red", openPort)
+	s.carry("red")
+	barrier(s, from, to, 10)
+	s.stop()
+	must.Pass(t, s.config.Switch.Adopt(ctx, sender, layout.Use{Role: layout.Tenant, Filtered: true}))
+	from.send(openPort, afterwards)
+	for port, change := range map[openflow.PortNumber]func() error{
+		layout.HandoverNumber: func() error { return s.config.Switch.FilterHandover(ctx, true) },
+		layout.WaypointNumber: func() error { return s.config.Switch.Adopt(ctx, "wall", layout.Use{Role: layout.Appliance}) },
+	} {
+		admitted := func() bool {
+			return must.Get(s.bridge.Flows(ctx, "--no-stats dump-flows cairn table=0,in_port=%d", port)) != ""
+		}
+		before := admitted()
+		if must.Pass(t, change()); !before || admitted() {
+			t.Errorf("the port %d was admitted: %v, and is: %v", port, before, admitted())
+		}
+	}
+	s.start()
+	must.Get(s.bridge.Flows(ctx, "add-flow cairn-ingress actions=in_port"))
+	if barrier(s, from, to, 30); to.has(afterwards) {
+		t.Error("a datagram has passed an empty filter")
 	}
 }
 

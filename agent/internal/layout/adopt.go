@@ -51,7 +51,7 @@ func (sw Switch) AdoptAll(ctx context.Context, uses map[string]Use) error {
 		err = sw.Daemon.Forget(ctx, before.userspace())
 	}
 	if err == nil {
-		_, _, err = sw.change(ctx, func(s *survey, e *edit) error { return s.adoptAll(e, uses) })
+		err = sw.revoking(ctx, before.userspace(), before.outdated(uses), func(s *survey, e *edit) error { return s.adoptAll(e, uses) })
 	}
 	if err != nil {
 		return errors.Join(err, sw.setShut(context.WithoutCancel(ctx), false, moving...))

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/agent/internal/ovsdb"
 	"github.com/cairn-sdn/cairn/agent/internal/vswitchd"
+	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 )
 
 // ErrOperator says that a bridge cannot be the operator's.
@@ -130,14 +131,14 @@ func (sw Switch) settle(ctx context.Context) (*survey, error) {
 
 // FilterHandover says whether what the operator's bridge hands over goes through the ingress filter.
 func (sw Switch) FilterHandover(ctx context.Context, filtered bool) error {
-	if _, err := sw.mend(ctx, nil); err != nil {
+	s, err := sw.settle(ctx)
+	if err != nil || s.record.HandoverFiltered == filtered {
 		return err
 	}
-	_, _, err := sw.change(ctx, func(s *survey, _ *edit) error {
+	return sw.revoking(ctx, s.userspace(), []openflow.PortNumber{HandoverNumber}, func(s *survey, _ *edit) error {
 		s.record.HandoverFiltered = filtered
 		return nil
 	})
-	return err
 }
 
 // Layout returns what the switch has, and changes nothing.
