@@ -65,6 +65,7 @@ Failures now include dark ports, dead appliances and full tables.
 | 910,001 to 911,000 | 2 | The packet model took a backup at a number that is not in use, which no switch does. And the test did not know that a chain of former constraints has only 3 s. |
 | 920,001 to 921,000 | 2 | The test did not know of a `max_cost` that a returning link exceeds. And [a real leak](bugs/former-class-takes-forbidden-backup.md). |
 | 930,001 to 931,000 | 0 | |
+| 940,001 to 941,000, at 0d8703b4 | 0 | |
 
 A second history has two recoveries that lose changes. Its seed 40 found that a rule which waited for room in a full table could go in after a newer decision, when nobody wanted it. An agent now forgets such a rule at its next decision. Seeds 1,000 to 1,599 then passed.
 
@@ -80,4 +81,5 @@ Drills with real controllers showed two things that were not traced. With a quar
 
 - **Bandwidth.** Every new path comes from `work.find` or `routers.between`. Admission also needs an order across one round's searches, which now run at once.
 - **Ethernet lines.** `segment` has them. `fabric.ClaimOf`, the order of claims and a path for both directions do not.
+- **New tags at a revocation.** That would close [the way past a dead agent](bugs/revoked-switch-reaches-past-dead-agent.md), but lay every service in the network again.
 - **Repairs behind a dead agent.** Its links count as down, so the services that end there keep their backups and get no new ones mended. The old deriver went by the gates.
