@@ -3,7 +3,7 @@
 ## The problem
 
 `lab/check/convergence` reads a rule at every hop, and source routing lays none. `lab/check/delivery` is its successor, by an engineer (a model)
-who wrote none of the new forwarding. It has the same inputs and figures, and its own code for entries, links' numbers and routes. No drill uses it yet.
+who wrote none of the new forwarding. It has the same inputs and figures, and its own code for entries, links' numbers and routes. [The drills](drills-on-source-routes.md) now use it.
 
 ## Choices
 
@@ -27,17 +27,11 @@ who wrote none of the new forwarding. It has the same inputs and figures, and it
 1. **A late repair breaks a path that has healed.** A service that the view shows as down gets a new chain and its turn in one round, or is parked.
    If it works again before the ingress takes that step, the step stops it until the egress has its rule. That happened on 3 of the 400 meshes:
    `go test ./lab/check/delivery -run Derivers -v -seeds 100` shows 45, 61 and 83. In two a transit switch came back. In the third, the last repair's egress rule was still on its way.
-   The test only logs these. Make it fail on them once the deriver is mended.
+   The deriver was mended, but for [the half of a pair](bugs/healed-half-is-stopped.md), and the test fails on any other.
 2. **A class is 32 bits of a hash that a reader can compute.** So an application could search for constraints with another tenant's class, and have backups laid which that tenant may not take. This is from reading, and was not tried.
-
-## What the switch-over must wire
-
-- Import `delivery` in `lab/check/result` and `lab/bench/paths`. Delete `convergence`, from which the islands, the probes and the timing of outages were copied.
-- Simulated switches must report `Forwards` after each boot, or nothing is delivered.
-- `Record.Paths` follows the true fibres and the signed reports. Compare it with each export's `paths.csv`. Put `Relapses` in `result.json`, and rewrite `lab/docs/forwarding-drills.md`.
 
 ## Limits
 
-- As before, "has a route" and "could have a bypass" leave out constraints and partners. So a service that is lawfully down counts as left out, which is a violation, and one on a lawful detour as off its route.
+- The waits' "has a route", and "could have a bypass", leave out constraints and partners. So a service on a lawful detour counts as off its route.
 - `max_cost` is judged at planned costs, and without backups. Ethernet lines are not followed, since `services.csv` has none yet.
 - Links keep the founding plan's numbers, and policies do not change. An agent that restarts with its table whole is taken to keep every entry and condition.

@@ -128,7 +128,7 @@ func TestApplicationsWriteToARealCluster(t *testing.T) {
 		b.ctl(0, "drain "+link[0]+" --dry-run --for 1h --reason test", "strand these services", "lab/w0-0")
 	})
 	part("services between tenants' ports carry, and miss no waypoint", func(b bench) {
-		b.write("tenant.csv", "name,prefix,from,to,from_port,from_vlan,to_port\nt,10.60.0.0/16,"+ends+",in,7,out\nback,10.61.0.0/16,"+link[2]+","+link[0]+",out,,in\n")
+		b.write("tenant.csv", "name,prefix,from,to,from_port,from_vlan,to_port,to_mac\nt,10.60.0.0/16,"+ends+",in,7,out,02:00:00:00:00:01\nback,10.61.0.0/16,"+link[2]+","+link[0]+",out,,in,02:00:00:00:00:02\n")
 		b.ctl(0, "service put ~/tenant.csv"+asLab)
 		b.ctl(0, "service status lab/t --json", `protected"`)
 		b.ctl(0, "service status lab/back --json", `protected"`)
