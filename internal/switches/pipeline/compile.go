@@ -89,7 +89,7 @@ func (c *Compiler) Base() Program {
 }
 
 // fixedFlows are the same at every switch.
-var fixedFlows = slices.Concat(twinFlows(), inspectFlows(), untaggedFlows(), freshFlows(), readFlows(), codeFlows(), deadEndFlows())
+var fixedFlows = slices.Concat(twinFlows(), inspectFlows(), untaggedFlows(), legibleFlows(), freshFlows(), readFlows(), codeFlows(), deadEndFlows())
 
 // checkPorts makes sure that no frame can be taken in two roles.
 func (sw *Switch) checkPorts() (err error) {

@@ -91,7 +91,7 @@ func (w Waypoint) applianceStop(t Ticket, p segment.Payload) (stop, error) {
 
 // inspectFlows hand a filter only what its rules on ports can judge. A datagram's ports are in its first fragment, and no later
 // one can overwrite them, so the later ones are of no use without it. A first fragment that is cut short shows the port 0,
-// and an IPv6 packet whose extension headers are cut short may show no protocol, and not even that it is a fragment.
+// and a packet that is shorter than its IP headers say shows no protocol, and may not even show that it is a fragment.
 func inspectFlows() (flows []openflow.Flow) {
 	for _, other := range allBut(ethType, uint64(openflow.TypeIPv4), uint64(openflow.TypeIPv6)) {
 		flows = append(flows, Inspect.permit(match{other}, leaveByOutPort()...))
@@ -105,12 +105,8 @@ func inspectFlows() (flows []openflow.Flow) {
 		first := func(protocol uint8) match {
 			return append(part(openflow.FirstFragment), takesFragments.Is(1), openflow.Exactly(openflow.IPProtocol, protocol))
 		}
-		whole := leaveByOutPort()
-		if version == openflow.TypeIPv6 {
-			whole = mustShow(openflow.IPProtocolBits)
-		}
 		flows = append(flows,
-			Inspect.permit(part(openflow.WholeDatagram), whole...),
+			Inspect.permit(part(openflow.WholeDatagram), mustShow(openflow.IPProtocolBits)...),
 			Inspect.permit(part(openflow.LaterFragment).With(takesFragments.Is(1)), leaveByOutPort()...),
 			Inspect.permit(first(tcp), mustShow(openflow.TCPDstBits)...),
 			Inspect.permit(first(udp), mustShow(openflow.UDPDstBits)...),

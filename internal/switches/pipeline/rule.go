@@ -95,7 +95,8 @@ func (c *Compiler) enter(ch *chain, r *segment.Rule) error {
 	circuit, prefix := tag.With(from(port.Number)), claim.Payload.Prefix
 	if prefix.IsValid() {
 		for piece := range c.claims.pieces(claim) {
-			ch.done = append(ch.done, Claim.permit(slices.Concat(circuit, openflow.BoundFor(piece)), takenAs.Load(uint64(prefix.Bits())), Fresh.next()))
+			ch.done = append(ch.done, Claim.permit(slices.Concat(circuit, openflow.BoundFor(piece)),
+				takenAs.Load(uint64(prefix.Bits())), openflow.IPProtocolBits.MoveTo(shown), Legible.next()))
 		}
 		ch.open = Start.permit(slices.Concat(circuit, openflow.BoundFor(prefix), match{takenAs.Is(uint64(prefix.Bits()))}))
 	} else {
@@ -227,6 +228,15 @@ func (c *Compiler) deliver(ch *chain, r *segment.Rule) error {
 	}
 	ch.do(leave(port.Number)...)
 	return nil
+}
+
+// legibleFlows pass any packet whose IP header the bridge has read. One that is shorter than it says shows only zeros, and so would
+// fall to a default route. The padding that a network card adds to a short frame can make it whole afterwards.
+func legibleFlows() (flows []openflow.Flow) {
+	for _, notZero := range allBut(shown.Low(openflow.IPProtocolBits.Len()), 0) {
+		flows = append(flows, Legible.permit(match{notZero}, Fresh.next()))
+	}
+	return flows
 }
 
 // freshFlows pass any frame but one that a service has delivered. A customer's LAN may flood that back to an ingress, for ever.

@@ -20,6 +20,7 @@ const (
 	Backup
 	Send
 	Fresh
+	Legible
 )
 
 // Stages has the name and the job of every table, by its number.
@@ -36,7 +37,8 @@ var Stages = [...]struct{ Name, Job string }{
 	Choose:   {"Choose", "Picks a live link of the adjacency that has been read."},
 	Backup:   {"Backup", "Wraps a packet whose adjacency has no live link in the hops of a backup. During a false alarm of BFD, a flow that lapses in 2 s keeps it on the link."},
 	Send:     {"Send", "Stamps a packet with the link's token, and sends it."},
-	Fresh:    {"Fresh", "Passes an IP packet from Claim to Start, unless a service has delivered it and a LAN has flooded it back."},
+	Fresh:    {"Fresh", "Passes an IP packet on to Start, unless a service has delivered it and a LAN has flooded it back."},
+	Legible:  {"Legible", "Passes an IP packet from Claim to Fresh, unless it shows no protocol. The bridge may then have misread its destination too."},
 }
 
 func (s Stage) String() string { return Stages[s].Name }
@@ -65,7 +67,7 @@ var (
 	failed = openflow.Register(4).Low(16)
 	// lookingAhead is set while the hop after the failed one is read.
 	lookingAhead = openflow.Register(5).Low(1)
-	// takesFragments is [Filter.Fragments], and shown is the port or protocol that [Visible] looks at.
+	// takesFragments is [Filter.Fragments], and shown is the port or protocol that [Visible] or [Legible] looks at.
 	takesFragments = openflow.Register(6).Low(1)
 	shown          = openflow.Register(7).Low(16)
 	// These name the leg by which a line's frame has arrived.
