@@ -207,7 +207,7 @@ func (b *bench) reload(d dice) (s *trace.Snapshot, written string) {
 	}
 	must.Pass(b.t, b.Bridges["w"].Exec(ctx, "ovs-ofctl -O OpenFlow12 mod-table br0 0 %s", misses))
 	must.Pass(b.t, testbed.Until(ctx, func() error {
-		state, asOf, err := b.Client.State(ctx)
+		state, asOf, err := b.Client.State(ctx, client.State{}, nil)
 		if err != nil {
 			return err
 		}

@@ -8,6 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/internal/process/opaque"
 	"github.com/cairn-sdn/cairn/internal/query/health"
 	"github.com/cairn-sdn/cairn/internal/query/lookup"
 	"github.com/cairn-sdn/cairn/internal/state/trace"
@@ -72,10 +74,11 @@ func (a app) audit() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		v, err := c.view()
+		state, _, err := c.State(c.ctx, client.State{}, nil, c.options...)
 		if err != nil {
 			return nil, err
 		}
+		v := opaque.Open(state)
 		network, err := lookup.NetworkOf(v)
 		if err != nil {
 			return nil, err

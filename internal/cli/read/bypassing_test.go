@@ -1,7 +1,9 @@
 package read
 
 import (
+	"fmt"
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,8 +12,10 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/standin"
+	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -92,4 +96,27 @@ func TestBypassingFollowsAnApplicationsService(t *testing.T) {
 		bypassing, _, err := Bypassing(t.Context(), c, cluster.Plan, written[:1], written...)
 		return err == nil && len(bypassing) == 1
 	})
+}
+
+// So many switches are read first by name, and then all at once.
+func TestBypassingFollowsServicesAtManySwitches(t *testing.T) {
+	const switches = piecemeal + 20
+	network := viewtest.Ring(switches, 1)
+	network.Switches[0].Role, network.Policies = netfile.Firewall, []netfile.Policy{{FromRegion: "r", ToRegion: "r", Via: netfile.Firewall}}
+	for i := 0; i < switches; i += 23 {
+		network.Services = append(network.Services, netfile.Service{Name: fmt.Sprint("web", i), Prefix: netip.MustParsePrefix("10.0.0.0/24"), From: fmt.Sprint("s", i), To: fmt.Sprint("s", i+22)})
+	}
+	cluster := standin.New(t, network)
+	cluster.Certify(evidence.CurrentRules.Entry().Raw)
+	for _, sw := range network.Switches {
+		cluster.SetFlow(sw.Name, segment.Condition{Kind: segment.Forwards}.Entry().Flow())
+	}
+	for _, s := range network.Services {
+		cluster.Lay(s.Name, slices.Repeat([]string{"e0"}, 22)...)
+	}
+	c := must.Get(client.Open(cluster.Config, client.WithDial(cluster.Dial)))
+	defer c.Close()
+	if bypassing, _, err := Bypassing(t.Context(), c, cluster.Plan, cluster.Plan.Services()); err != nil || len(bypassing) != len(network.Services) {
+		t.Errorf("%d of %d are bypassing: %v", len(bypassing), len(network.Services), err)
+	}
 }

@@ -113,7 +113,7 @@ func (c caveats) print(p *printer) {
 		old = append(old, fmt.Sprintf("%s (%d)", name, c.OldRules[name]))
 	}
 	if len(old) > 0 {
-		p.line("still hold rules of an earlier release, which are not followed ('cairnctl flows' lists them, and 'cairn-agent move' removes them): %s", strings.Join(old, " "))
+		p.line("still hold rules of an earlier release, which are not followed ('cairnctl flows' lists them; upgrade their agents, and run 'cairn-agent move' where they carry services): %s", strings.Join(old, " "))
 	}
 	printAlike(p, "their agents cannot read %s, which may drop or divert any packet (their logs say why): %s", c.Unread)
 	printAlike(p, "%s, so packets may go otherwise than the view shows: %s", c.Hidden)

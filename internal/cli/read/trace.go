@@ -3,6 +3,7 @@ package read
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"net/netip"
 	"slices"
 	"strings"
@@ -196,7 +197,7 @@ func complete(packet trace.Packet, p *plan.Plan, judge *trace.Judge, args []stri
 	return packet, nil
 }
 
-// lazyNetwork reads a switch when a packet first comes to it, and the state of all when one first starts a leg. It keeps the first error.
+// lazyNetwork reads a switch when a packet first comes to it. It keeps the first error.
 type lazyNetwork struct {
 	*trace.Snapshot
 	call call
@@ -204,6 +205,9 @@ type lazyNetwork struct {
 	// These are the switches that were read, and their links.
 	switches []*client.Switch
 	links    []*pb.LinkInfo
+	// state has the links of the first so many.
+	state  client.State
+	stated int
 	// asOf is of the last read.
 	asOf client.AsOf
 }
@@ -226,20 +230,21 @@ func (n *lazyNetwork) read(sw string) {
 	}
 }
 
-func (n *lazyNetwork) view() (v *view.View) {
-	if n.err == nil {
-		v, n.err = n.call.view()
-	}
-	return v
-}
+// piecemeal is how many switches' links are read by name. Each such read is of them all again, so beyond that one is of the whole network.
+const piecemeal = 256
 
-// view returns the version less its flows, or nil.
-func (c call) view() (*view.View, error) {
-	state, _, err := c.State(c.ctx, c.options...)
-	if err != nil {
-		return nil, err
+func (n *lazyNetwork) view() *view.View {
+	if c := n.call; n.err == nil && n.stated < len(n.switches) {
+		var names []string
+		if n.stated = math.MaxInt; len(n.switches) <= piecemeal {
+			for _, sw := range n.switches {
+				names = append(names, sw.Name)
+			}
+			n.stated = len(names)
+		}
+		n.state, _, n.err = c.State(c.ctx, n.state, names, c.options...)
 	}
-	return opaque.Open(state), nil
+	return opaque.Open(n.state)
 }
 
 // readFlows adds one switch's flows to a snapshot, or with no name, all.

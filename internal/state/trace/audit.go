@@ -80,33 +80,19 @@ func auditSwitch(judge *Judge, n *Snapshot, places []*locality, id ident.Switch)
 	return a
 }
 
-// checkNeighbours finds the links that a bridge has yet to shut, as while its agent is away.
+// checkNeighbours finds the links that a switch has yet to shut, as while its agent is away.
 func (a *auditor) checkNeighbours(id ident.Switch) {
-	own := a.plan.Switch(id)
-	sw, fault := a.Switch(own.Name), Leak
-	if !sw.isBridge || own.Revoked { // Its neighbours shut it out.
+	if a.fabric() == nil {
 		return
 	}
+	fault := Leak
 	if len(a.policies) > 0 {
 		fault = Bypass
 	}
-	for _, port := range slices.Sorted(maps.Keys(sw.links)) {
-		if l := sw.links[port]; l.up && sw.facts.Has(port, foreign.Adopted) && sw.admits(port) && !a.trusts(id, port, l.far) {
-			at := End{own.Name, port}
-			a.findings = append(a.findings, Finding{Fault: fault, Packet: Packet{End: at}, Way: Way{Steps: []Step{{End: at, Bridge: foreign.Cairns, entered: true}}, Fate: Admitted}})
-		}
+	for _, port := range a.fabric().WrongGates(id) {
+		at := End{a.plan.Switch(id).Name, port}
+		a.findings = append(a.findings, Finding{Fault: fault, Packet: Packet{End: at}, Way: Way{Steps: []Step{{End: at, Bridge: foreign.Cairns, entered: true}}, Fate: Admitted}})
 	}
-}
-
-// trusts reports whether the plan wires a port to that far end, and has not revoked it.
-func (j *Judge) trusts(sw ident.Switch, port string, far End) bool {
-	id, planned := j.plan.LinkAt(sw, port)
-	if !planned {
-		return false
-	}
-	wire := j.plan.Link(id).From(sw)
-	peer := j.plan.Switch(wire.Peer)
-	return !peer.Revoked && far == End{peer.Name, wire.PeerPort}
 }
 
 // auditor follows the packets of one switch.

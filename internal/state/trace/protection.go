@@ -29,13 +29,12 @@ func Standbys(n *Snapshot, w Way) (all []Standby) {
 }
 
 func (f *follower) standby(sw string, x fabric.Crossing, rule *segment.Rule) []Way {
-	fab := f.fabric()
-	_, hops := f.backup(x)
+	hops := f.backup(x)
 	if hops == nil {
 		return nil
 	}
 	steps, at := f.detour(nil, Step{End: End{Switch: sw}, Bridge: foreign.Cairns, entered: true, carriage: carriage{rule: rule}}, x.Switch, hops)
-	return []Way{{Steps: append(steps, at), Fate: fateOnBackup(fab, x)}}
+	return []Way{{Steps: append(steps, at), Fate: fateOnBackup(f.fabric(), x)}}
 }
 
 func fateOnBackup(fab *fabric.Fabric, x fabric.Crossing) Fate {

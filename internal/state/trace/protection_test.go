@@ -29,8 +29,9 @@ func (q square) look(t *testing.T) string {
 	w := newWorld(t, netfile.Network{Services: []netfile.Service{web}, Policies: q.policies}, links).lay("w e").flows(q.flows...)
 	w.has("w", segment.Backup{Failed: w.hops("w", "e")[0], Hops: w.hops(strings.Fields(cmp.Or(q.backup, "w x fw e"))...)})
 	w.has("x", segment.Backup{Failed: w.hops("x", "fw")[0], Class: 7, Hops: w.hops("x", "w", "e", "fw")})
-	w.has(q.shut, segment.Condition{Kind: segment.GateShut, Port: "w"}).cuts = []trace.End{{Switch: "w", Port: q.cut}}
+	w.has(q.shut, segment.Condition{Kind: segment.GateShut, Port: "w"})
 	s := w.snapshot(false)
+	s.Cut(trace.End{Switch: "w", Port: q.cut})
 	way := trace.Follow(s, trace.Packet{End: trace.End{Switch: "w"}, Dst: served.Addr()})[0]
 	said := fmt.Sprint(way.Fate, way.Switches())
 	for _, standby := range trace.Standbys(s, way) {
@@ -51,7 +52,7 @@ func TestTraceAndAuditFollowBackupPaths(t *testing.T) {
 	}{
 		"not in use":              {square{}, protected},
 		"in use":                  {square{down: "w-e"}, "delivered[w x fw e]; unready"},
-		"a supposed cut":          {square{cut: "e"}, "delivered[w x fw e]; unready"},
+		"a supposed cut":          {square{cut: "e"}, "delivered[w x fw e]"},
 		"a shut link on the way":  {square{shut: "x"}, "delivered[w e], or sent to a link that lets no service in[w]; unready; unready"},
 		"a link of the backup":    {square{down: "fw-x"}, "delivered[w e], or " + down + "[w x]; unready"},
 		"no second backup":        {square{down: "w-e fw-x"}, down + "[w], or " + down + "[w x]; web black hole[w]; unready; unready"},

@@ -203,20 +203,24 @@ func (f *follower) leave(steps []Step, at Step) {
 
 // travel follows a leg, by the fabric's word on each of its hops.
 func (f *follower) travel(steps []Step, at Step) {
-	fab, send := f.fabric(), at.rule.Send
-	if fab == nil {
+	send := at.rule.Send
+	if f.fabric() == nil {
 		f.end(append(steps, at), Unknown)
 		return
 	}
-	from, _ := fab.View().Plan().Named(at.Switch)
+	from, _ := f.fabric().View().Plan().Named(at.Switch)
+	f.learnWay(from, send.Hops)
 	var room [32]fabric.Crossing
-	crossings, _, whole := fab.AppendCrossings(room[:0], from, send.Class, send.Hops)
+	crossings, _, whole := f.fabric().AppendCrossings(room[:0], from, send.Class, send.Hops)
 	for len(crossings) > 0 {
 		x := crossings[0]
 		passage := f.passage(x)
+		if len(f.fabric().Links(x.Switch, x.Hop)) == 0 { // A later view has come meanwhile.
+			f.end(append(steps, at), Unknown)
+			return
+		}
 		if passage.Way == fabric.RoundLink || passage.Way == fabric.RoundSwitch {
-			_, hops := fab.Backup(x)
-			steps, at = f.detour(steps, at, x.Switch, hops)
+			steps, at = f.detour(steps, at, x.Switch, f.backup(x))
 		} else if steps, at = f.cross(steps, at, x, toLink); passage.Way == fabric.Cut {
 			if f.end(steps, LinkDown); !f.auditing {
 				return

@@ -185,6 +185,6 @@ func TestAuditFindsALinkThatIsNotShutToARevokedNeighbour(t *testing.T) {
 func TestAServiceIsFollowedThroughARevokedWaypoint(t *testing.T) {
 	w := star(t, web)
 	w.Revoke(w.S[w.id("fw")])
-	w.wantAudit(t, "open", []string{"web bypass 10.1.0.0 [w hub fw hub e]"})
+	w.wantAudit(t, "open", []string{"bypass invalid IP [hub]", "web bypass 10.1.0.0 [w hub fw hub e]"})
 	w.has("hub", segment.Condition{Kind: segment.GateShut, Port: "fw"}).wantAudit(t, "shut", []string{"web black hole 10.1.0.0 [w hub]"})
 }

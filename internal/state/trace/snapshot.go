@@ -16,13 +16,16 @@ import (
 type Snapshot struct {
 	// Read, if set, is to add a switch's flows and links. It is called when a packet first comes there.
 	Read func(sw string)
-	// View, if set, returns the version, which need not have flows, or nil. It is called when a packet first starts a leg.
+	// View, if set, returns the version, or nil. That need have no flows, and the links of only the switches that have been Read.
+	// It is called whenever a service's packet comes to new ones.
 	View func() *view.View
 
 	switches map[string]*Switch
 	outputs  map[string]*details
 	cuts     map[End]bool
-	paths    *fabric.Fabric
+	// paths has learnt the entries of those switches.
+	paths  *fabric.Fabric
+	learnt []ident.Switch
 	// whole says that every switch has been read and learnt. From then on the snapshot is only read.
 	whole bool
 }
@@ -77,28 +80,48 @@ func (s *Snapshot) link(sw, port string) (far End, up, ok bool) {
 	return l.far, l.up && (len(s.cuts) == 0 || !s.cuts[End{sw, port}] && !s.cuts[l.far]), ok
 }
 
-// Cut supposes that the link at a port carries nothing.
+// Cut supposes that the link at a port carries nothing. It is for traces, and not for an audit.
 func (s *Snapshot) Cut(end End) { s.cuts[end] = true }
 
-// fabric is nil if there is no view.
+// fabric is nil if there is no view. It may be another after each call of learn.
 func (s *Snapshot) fabric() *fabric.Fabric {
-	if s.paths == nil && !s.whole && s.View != nil {
-		if v := s.View(); v != nil {
-			s.paths = fabric.New(v)
-		}
+	if s.paths == nil && !s.whole {
+		s.renew()
 	}
 	return s.paths
 }
 
-// learn tells the fabric of some switches' entries.
+// renew reports whether there is a new view, and so a fabric that has learnt nothing.
+func (s *Snapshot) renew() bool {
+	if s.View == nil {
+		return false
+	}
+	v := s.View()
+	if v == nil || s.paths != nil && v == s.paths.View() {
+		return false
+	}
+	s.paths = fabric.New(v)
+	return true
+}
+
+// learn tells the fabric of some switches' links and entries.
 func (s *Snapshot) learn(ids ...ident.Switch) {
-	p := s.paths.View().Plan()
+	if s.whole {
+		return
+	}
+	p, known := s.paths.View().Plan(), len(s.learnt)
 	for _, id := range ids {
 		if sw := s.Switch(p.Switch(id).Name); !sw.learnt {
-			s.paths.Learn(id, sw.entries)
-			sw.learnt, sw.entries = true, nil
+			sw.learnt, s.learnt = true, append(s.learnt, id)
 		}
 	}
+	if known < len(s.learnt) && s.renew() {
+		known = 0
+	}
+	for _, id := range s.learnt[known:] {
+		s.paths.Learn(id, s.Switch(p.Switch(id).Name).entries)
+	}
+	p = s.paths.View().Plan()
 	for end := range s.cuts {
 		if sw, named := p.Named(end.Switch); named {
 			if id, planned := p.LinkAt(sw, end.Port); planned {
@@ -108,25 +131,25 @@ func (s *Snapshot) learn(ids ...ident.Switch) {
 	}
 }
 
-// passage is the fabric's, once it knows the switches that decide it.
+// passage is the fabric's, for a hop between two switches that it knows.
 func (s *Snapshot) passage(x fabric.Crossing) fabric.Passage {
-	if !s.whole {
-		peer, _, _ := s.paths.Hop(x.Switch, x.Hop)
-		s.learn(x.Switch, peer)
-		if _, state, _ := s.paths.Hop(x.Switch, x.Hop); state == fabric.Down {
-			s.backup(x)
-		}
+	if _, state, _ := s.paths.Hop(x.Switch, x.Hop); state == fabric.Down {
+		s.backup(x)
 	}
 	return s.paths.Passage(x)
 }
 
-// backup is the same for a backup, of a switch that it knows.
-func (s *Snapshot) backup(x fabric.Crossing) (fabric.BackupKey, segment.Hops) {
-	key, hops := s.paths.Backup(x)
+// backup returns the hops of a crossing's, and has the fabric know its switches.
+func (s *Snapshot) backup(x fabric.Crossing) segment.Hops {
+	_, hops := s.paths.Backup(x)
+	s.learnWay(x.Switch, hops)
+	return hops
+}
+
+func (s *Snapshot) learnWay(from ident.Switch, hops segment.Hops) {
 	if !s.whole {
-		s.learn(s.paths.Switches(x.Switch, hops)...)
+		s.learn(append(s.paths.Switches(from, hops), from)...)
 	}
-	return key, hops
 }
 
 // finish makes a snapshot that has been given all of a plan's switches safe for any number of goroutines.

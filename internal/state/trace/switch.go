@@ -36,7 +36,6 @@ type Switch struct {
 	// handing has the destinations of the operator's flows that may hand packets over.
 	handing []netip.Prefix
 
-	// entries has those that are no facts, until the fabric has learnt them.
 	entries    []segment.Entry
 	conditions map[segment.Condition]bool
 	// cutOff says that the appliance is.
@@ -57,6 +56,7 @@ func (sw *Switch) add(f *pb.Flow, outputs map[string]*details) {
 	case f.Table == evidence.MaxTable && f.Priority == 0 && f.Cookie == 0 && len(f.Actions) == 0 && f.Match.SizeVT() == 0:
 		sw.Unrecorded = true
 	case bridge == foreign.Operators && isTrap(f):
+		sw.isBridge = true
 	case bridge == foreign.Operators && fact.Cairns(f.Cookie):
 		sw.OldRules++
 	default:

@@ -22,12 +22,13 @@ func audit(t *testing.T, flows ...string) (findings []string, coverage trace.Cov
 func TestAuditFindsWhatOtherRulesDo(t *testing.T) {
 	onward := []string{"hub 1 dst=10.1.0.0/16 e", "e 1 dst=10.1.0.0/16 host"}
 	for name, c := range map[string]struct{ flows, want []string }{
-		"the service alone":    {},
-		"a deliberate drop":    {flows: []string{"w 5 dst=10.9.0.0/16 hub", "hub 5 any"}},
-		"through the firewall": {flows: []string{"w 5 dst=10.9.0.0/16 hub", "hub 5 dst=10.9.0.0/16 e", "hub 6 dst=10.9.0.0/16,in=w fw", "fw 5 dst=10.9.0.0/16,in=hub output:in_port", "e 5 dst=10.9.0.0/16 host"}},
-		"a copy":               {[]string{"w 5 dst=10.9.0.0/16 hub", "hub 5 dst=10.9.0.0/16 host e", "e 5 dst=10.9.0.0/16 host"}, []string{"bypass 10.9.0.0 [w hub e]"}},
-		"the rest of a prefix": {[]string{"e 5 dst=2001:db8::/32 hub", "hub 5 dst=2001:db8::/33 host"}, []string{"black hole 2001:db8:8000:: [e hub]"}},
-		"a host on a bridge":   {append(onward, "hub bridge", "hub 1 dst=10.8.0.0/16 host"), []string{"bypass 10.1.0.0 [hub e]"}},
+		"the service alone":                 {},
+		"a deliberate drop":                 {flows: []string{"w 5 dst=10.9.0.0/16 hub", "hub 5 any"}},
+		"through the firewall":              {flows: []string{"w 5 dst=10.9.0.0/16 hub", "hub 5 dst=10.9.0.0/16 e", "hub 6 dst=10.9.0.0/16,in=w fw", "fw 5 dst=10.9.0.0/16,in=hub output:in_port", "e 5 dst=10.9.0.0/16 host"}},
+		"a copy":                            {[]string{"w 5 dst=10.9.0.0/16 hub", "hub 5 dst=10.9.0.0/16 host e", "e 5 dst=10.9.0.0/16 host"}, []string{"bypass 10.9.0.0 [w hub e]"}},
+		"the rest of a prefix":              {[]string{"e 5 dst=2001:db8::/32 hub", "hub 5 dst=2001:db8::/33 host"}, []string{"black hole 2001:db8:8000:: [e hub]"}},
+		"a host on a bridge":                {append(onward, "hub bridge", "hub 1 dst=10.8.0.0/16 host"), []string{"bypass 10.1.0.0 [hub e]"}},
+		"a bridge that only its trap shows": {append(onward, "hub 65535 cookie=0xca12000100000000,eth_type=0x88b5 to_agent", "hub 1 dst=10.8.0.0/16 host"), []string{"bypass 10.1.0.0 [hub e]"}},
 		"two of one priority": {
 			[]string{"w 5 dst=10.9.0.0/16 hub", "hub 5 dst=10.9.0.0/24,in=w", "hub 5 dst=10.8.0.0/15,in=w e", "e 5 dst=10.9.0.0/24 host", "e 1 any"},
 			[]string{"bypass 10.9.0.0 [w hub e]"},

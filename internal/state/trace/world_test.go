@@ -30,7 +30,6 @@ var served = netip.MustParsePrefix("10.1.0.0/16")
 type world struct {
 	*viewtest.Net
 	reported map[string][]*pb.Flow
-	cuts     []trace.End
 }
 
 var (
@@ -183,9 +182,6 @@ func (w *world) snapshot(whole bool) *trace.Snapshot {
 	s := trace.NewSnapshot()
 	for _, l := range must.Get(lookup.NetworkOf(w.View)).Links() {
 		s.AddLink(l)
-	}
-	for _, end := range w.cuts {
-		s.Cut(end)
 	}
 	read := func(sw string) {
 		for _, f := range w.reported[sw] {
