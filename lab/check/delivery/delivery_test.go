@@ -464,3 +464,11 @@ func TestAServiceIsLeftOutOnlyIfItsConstraintsAllowARoute(t *testing.T) {
 		}
 	}
 }
+
+// An agent that finds a rule in the view which its switch has lost removes it as the view has it.
+func TestARemovalMayHaveAValue(t *testing.T) {
+	got := measure(guarded(4, 1), nil, reports{say(1, 3, viewtest.Delete(egress().Entry().Flow())), set(2, 3, egress())})
+	if len(got.Violations) > 0 || len(got.Unprovoked) != 1 {
+		t.Errorf("%q; %q", got.Violations, got.Unprovoked)
+	}
+}

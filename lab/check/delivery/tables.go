@@ -108,6 +108,9 @@ func (r *replay) observe(sw int, o *pb.Observation) bool {
 	}
 	set, st := o.GetFlowSet() != nil, &r.stations[sw]
 	k, value := &fields{rest: key[1:]}, &fields{rest: rawValue}
+	if !set { // A removal may repeat what it removes.
+		value.rest = nil
+	}
 	var next *action
 	switch kind := key[0]; {
 	case kind == ofCondition:

@@ -146,6 +146,8 @@ func (d *device) boot(fleetCtx context.Context) {
 	if err != nil {
 		panic(err) // the key, trust and driver are all there
 	}
+	// As a real driver does, so that each boot says so, and no later than its links. The view may still have it from the last.
+	_ = a.SetFlow(entries.Forwards(), 0) // It is well formed.
 	before, gone := d.gone, make(chan struct{})
 	d.agent, d.unplug, d.stop, d.gone = a, unplug, stop, gone
 	f.agents.Go(func() {

@@ -20,7 +20,7 @@ var misrouting = []bug{
 	{"a waypoint that does not filter", "internal/state/fabric/terms.go", "\tif c.Stops[stop].Filter {\n", "\tif false {\n", drill("passed no firewall")},
 	{"a delivery to another MAC address", "internal/state/fabric/terms.go", "MAC: s.ToMAC}", "MAC: [6]byte{2}}", drill("to another MAC address")},
 	{"links that are numbered from two", "internal/state/adjacency/adjacency.go", "len(wires)), t.Last,", "len(wires)), t.Last + 1,", drill("that have a route are out at the end")},
-	{"a status that leaves out a path's first switch", "internal/state/fabric/status.go", "f.Path(s.From, crossings)", "f.Path(s.From, crossings)[1:]", drill("paths are not those of the switches' rules")},
+	{"a status that leaves out a path's first switch", "internal/query/census/index.go", "x.Path(s.From, crossings)", "x.Path(s.From, crossings)[1:]", drill("paths are not those of the switches' rules")},
 }
 
 // drill is the pattern of a violation that a short drill with services, and two controllers that push false rules, must find.
