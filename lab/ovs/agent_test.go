@@ -23,6 +23,7 @@ func certifiedFlows(t *testing.T, bed *fleet.Fleet, sw string, wanted func([]*cl
 	t.Helper()
 	must.Pass(t, testbed.Until(t.Context(), func() error {
 		flows, _, err := bed.Client.Flows(t.Context(), sw)
+		flows = slices.DeleteFunc(flows, func(f *client.Flow) bool { return f.Entry != "" })
 		if err == nil && !wanted(flows) {
 			err = fmt.Errorf("the certified flows are %v", flows)
 		}

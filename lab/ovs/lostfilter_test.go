@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/cairn-sdn/cairn/agent/ovs"
 	"github.com/cairn-sdn/cairn/internal/switches/pipeline"
@@ -133,6 +132,15 @@ func TestAServiceBetweenTwoDeadBridgesIsDown(t *testing.T) {
 	c.says("service status", true, "carrying 0")
 }
 
+func (c *checkpoint) neverBarred() {
+	c.t.Helper()
+	for range 3 {
+		if _, barred := c.try(); barred {
+			c.t.Fatal("a packet skipped the filter")
+		}
+	}
+}
+
 func TestAFullTableDoesNotSkipAFirstIngressFilter(t *testing.T) {
 	for _, stage := range []pipeline.Stage{pipeline.Admit, pipeline.Claim, pipeline.Start} {
 		t.Run(stage.String(), func(t *testing.T) {
@@ -140,15 +148,7 @@ func TestAFullTableDoesNotSkipAFirstIngressFilter(t *testing.T) {
 			c.await(true, true)
 			fill(t, c.Bridges["a"], stage)
 			c.screen(testbed.HostPort, dropBarred, passRest)
-			must.Await(t, "the barred port to be shut", func() bool {
-				_, barred := c.try()
-				return !barred
-			})
-			for range 3 {
-				if _, barred := c.try(); barred {
-					t.Fatal("a packet skipped the filter")
-				}
-			}
+			c.neverBarred()
 			unfill(t, c.Bridges["a"])
 			c.await(true, false)
 		})
@@ -160,14 +160,9 @@ func TestAnAgentThatStartsFindsAFirstIngressFilter(t *testing.T) {
 	c.await(true, true)
 	must.Pass(t, c.StopAgent("a"))
 	c.screen(testbed.HostPort, dropBarred, passRest)
+	c.neverBarred()
 	must.Pass(t, c.StartAgent("a"))
-	must.Await(t, "the barred port to be shut", func() bool {
-		open, barred := c.try()
-		if !open && !c.arrived(openPort, time.Minute) {
-			t.Fatal("a packet for the open port is lost")
-		}
-		return !barred
-	})
+	c.neverBarred()
 	c.await(true, false)
 }
 

@@ -303,7 +303,7 @@ func TestRevokedNeighbourIsShut(t *testing.T) {
 	w.forge("c")
 	// The one doubt is of c's own flows, which it can no longer report.
 	w.awaitAudit(false, "0 bypasses, 0 loops, 0 black holes\n")
-	w.awaitAudit(false, " 0 broken")
+	w.says("service status", true, "carrying 2,", "protected 0, unprotected 0") // No backup is left that crosses c.
 	w.awaitAudit(false, "\n1 could not be followed")
 }
 

@@ -87,6 +87,9 @@ type Packet struct {
 	// Offset is a fragment's, in bytes, and More says that it is not the last.
 	Offset uint16
 	More   bool
+	// ID tells datagrams apart, and Rest is how many of a first fragment's bytes are in the later ones.
+	ID   uint16
+	Rest int
 }
 
 // The protocols.
@@ -123,7 +126,7 @@ func (p Packet) Frame() Frame {
 		more = 1
 	}
 	ethType, addresses := openflow.TypeIPv4, slices.Concat(p.From.AsSlice(), p.To.AsSlice())
-	header := slices.Concat(Words(0x4500, uint16(p.Size), 7, more<<13|p.Offset/8, 64<<8|uint16(p.Protocol), 0), addresses)
+	header := slices.Concat(Words(0x4500, uint16(p.Size), p.ID, more<<13|p.Offset/8, 64<<8|uint16(p.Protocol), 0), addresses)
 	sum := 0
 	for word := range slices.Chunk(header, 2) {
 		sum += int(be.Uint16(word))
@@ -133,7 +136,7 @@ func (p Packet) Frame() Frame {
 		const fragmentHeader = 44
 		next, extension := uint16(p.Protocol), []byte(nil)
 		if p.More || p.Offset > 0 {
-			next, extension = fragmentHeader, Words(next<<8, p.Offset|more, 0, 7)
+			next, extension = fragmentHeader, Words(next<<8, p.Offset|more, 0, p.ID)
 		}
 		ethType, header = openflow.TypeIPv6, slices.Concat(Words(0x6000, 0, uint16(p.Size-40), next<<8|64), addresses, extension)
 	}
@@ -141,7 +144,7 @@ func (p Packet) Frame() Frame {
 	if p.Offset == 0 {
 		copy(body, Words(p.FromPort, p.ToPort))
 		if p.Protocol == UDP {
-			be.PutUint16(body[4:], uint16(len(body)))
+			be.PutUint16(body[4:], uint16(len(body)+p.Rest))
 		} else if len(body) > 32 {
 			body[12] = 5 << 4 // The header's length, in words.
 		}

@@ -202,7 +202,7 @@ func (j *judge) atPort(port string, f outside.Frame) {
 		j.count("delivered", true)
 		j.count("delivered fragments", of.More || of.Offset > 0)
 		j.count("delivered over IPv6", of.To.Is6())
-		j.count("delivered tracked replies", of.FromPort == tracked && of.Offset == 0 && j.newest().via != "")
+		j.count("delivered tracked replies", of.host == trackedHost && of.FromPort == tracked && of.Offset == 0 && j.newest().via != "")
 	})
 }
 

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/agent/ovs"
-	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/ovs/fleet"
@@ -80,36 +79,42 @@ func screened(port string) bool {
 // operatorsFlows returns those of one of a switch's bridges. A filter's only permit, so that losing one only loses packets.
 func operatorsFlows(sw, bridge string) (flows []string) {
 	const zone = "zone=NXM_NX_PKT_MARK[0..15]"
-	permit := func(matches ...string) {
-		for _, match := range matches {
-			flows = append(flows, match+",actions=in_port")
+	from := func(side int, host byte) []string {
+		return []string{fmt.Sprintf("udp,nw_src=10.%d.0.%d", side, host), fmt.Sprintf("udp6,ipv6_src=fd0%d::%x", side, host)}
+	}
+	permit := func(rest string, sources ...[]string) {
+		for _, source := range slices.Concat(sources...) {
+			// A later fragment of IPv6 shows no protocol.
+			if !strings.Contains(rest, "tp_dst") {
+				source = strings.NewReplacer("udp6", "ipv6", "udp", "ip").Replace(source)
+			}
+			flows = append(flows, source+","+rest)
 		}
 	}
 	switch {
 	case bridge == "br0" && hasUplink(sw): // Whatever falls to this bridge shows.
 		flows = []string{"priority=1,in_port=uplink,actions=output:" + ovs.HandoverPort, "priority=0,actions=output:uplink"}
 	case bridge == ovs.IngressBridge:
-		permit("ip,nw_src=10.1.0.2", "ip,nw_src=10.2.0.2", "ipv6,ipv6_src=fd01::2", "ipv6,ipv6_src=fd02::2")
+		for _, host := range []byte{plainHost, trackedHost, deniedHost} {
+			permit("actions=in_port", from(1, host), from(2, host))
+		}
 	case bridge == ovs.WaypointBridge:
 		ports := map[string][]int{"f1": {open, barredByInspection}, "f2": {open, barredByInspection, barredByAppliance}}[sw]
-		isFirewall := ports != nil
-		if !isFirewall {
-			ports = []int{open, tracked, barred, barredByAppliance}
+		if ports != nil {
+			permit("actions=ct(commit,"+zone+"),in_port", from(1, trackedHost))
+			permit("actions=ct("+zone+",table=1)", from(2, trackedHost))
+			flows = append(flows, "table=1,ct_state=+trk+est,actions=in_port")
+		} else {
+			ports = []int{open, barred, barredByAppliance}
+			permit("actions=in_port", from(1, trackedHost), from(2, trackedHost))
 		}
-		permit("ip,ip_frag=later", "ipv6,ip_frag=later")
-		for _, udp := range []string{"udp", "udp6"} {
+		// An inspection passes the denied host, so that it shows if that gets past a firewall.
+		for _, host := range map[bool][]byte{true: {plainHost}, false: {plainHost, deniedHost}}[strings.HasPrefix(sw, "f")] {
+			permit("ip_frag=later,actions=in_port", from(1, host), from(2, host))
 			for _, port := range ports {
-				permit(fmt.Sprintf("%s,tp_dst=%d", udp, port))
+				permit(fmt.Sprintf("tp_dst=%d,actions=in_port", port), from(1, host), from(2, host))
 			}
-			if !isFirewall {
-				permit(fmt.Sprintf("%s,tp_src=%d", udp, tracked))
-				continue
-			}
-			flows = append(flows,
-				fmt.Sprintf("%s,tp_dst=%d,actions=ct(commit,%s),in_port", udp, tracked, zone),
-				fmt.Sprintf("%s,tp_src=%d,actions=ct(%s,table=1)", udp, tracked, zone))
 		}
-		permit("table=1,ct_state=+trk+est")
 	}
 	return flows
 }
@@ -209,15 +214,18 @@ func (n *network) watch(seed uint64) {
 	}))
 	stop := testbed.Background(func(ctx context.Context) error {
 		const tick = 5 * time.Millisecond
-		for dice := rand.New(rand.NewPCG(seed, 1)); elapsed.Pause(ctx, tick); {
-			for range max(*rate/int(time.Second/tick), 1) {
-				var d *datagram
-				var f outside.Frame
-				n.locked(func() {
-					d = n.newest().draw(dice)
-					f = n.send(d)
-				})
-				_ = n.machine.Put(d.sender, f)
+		ticks := time.NewTicker(tick)
+		defer ticks.Stop()
+		for dice, due := rand.New(rand.NewPCG(seed, 1)), 0; ctx.Err() == nil; <-ticks.C {
+			for due += *rate * int(tick) / int(time.Second); due > 0; {
+				var pieces []*datagram
+				n.locked(func() { pieces = n.newest().draw(dice).split(dice) })
+				for _, d := range pieces {
+					var f outside.Frame
+					n.locked(func() { f = n.send(d) })
+					_ = n.machine.Put(d.sender, f)
+					due--
+				}
 			}
 		}
 		return nil

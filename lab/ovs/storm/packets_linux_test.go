@@ -7,11 +7,14 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/lab/ovs/outside"
-	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
 )
 
-// The UDP ports that the filters tell apart. Packets for tracked open a connection, and those from it need one.
+// The UDP ports that the filters tell apart. The tracked host's packets for tracked open a connection, and those from it need one.
 const open, tracked, barred, barredByAppliance, barredByInspection = 443, 53, 23, 25, 26
+
+// The last bytes of source addresses. A firewall tracks the connections of one host, and passes nothing of another, whichever
+// fragment it is. No ingress filter passes the spoofed one.
+const plainHost, trackedHost, deniedHost, spoofedHost = 2, 3, 66, 77
 
 const vlanMask, noCircuit = 0xfff, 0xffff
 
@@ -20,9 +23,8 @@ type datagram struct {
 	sender string
 	// tags may have a priority alone.
 	tags []uint16
-	// spoofed says that no ingress filter passes its source address.
-	spoofed bool
-	sent    time.Time
+	host byte
+	sent time.Time
 }
 
 func (d *datagram) String() string {
@@ -60,7 +62,7 @@ func host(network netip.Addr, last byte) netip.Addr {
 func (t terms) draw(dice *rand.Rand) *datagram {
 	const priority5 = 5 << 13
 	like := pick(dice, t.services...)
-	d := &datagram{sender: like.from.port, spoofed: dice.IntN(8) == 0}
+	d := &datagram{sender: like.from.port, host: plainHost}
 	if dice.IntN(10) == 0 {
 		d.sender = like.from.sw() + "." + pick(dice, senders(like.from.sw())...)
 	}
@@ -79,20 +81,33 @@ func (t terms) draw(dice *rand.Rand) *datagram {
 	if answers {
 		d.From = outside.To(map[bool]string{true: "10.2.0.2", false: "fd02::2"}[to.Is4()], 0).To
 	}
-	if d.ToPort == tracked && answers {
-		d.FromPort, d.ToPort = tracked, pick(dice, like.to, pick(dice, t.services...).from).caller()
-	} else if d.ToPort == tracked {
-		d.FromPort = d.circuit().caller()
+	if d.ToPort == tracked {
+		d.To = host(to, trackedHost)
+		if d.host, d.FromPort = trackedHost, d.circuit().caller(); answers {
+			d.FromPort, d.ToPort = tracked, pick(dice, like.to, pick(dice, t.services...).from).caller()
+		}
 	}
-	if d.spoofed {
-		d.From = host(d.From, 77)
+	if dice.IntN(6) == 0 {
+		d.host = pick[byte](dice, deniedHost, spoofedHost)
 	}
-
-	// The kernel's ct would join the fragments of different datagrams, since all have one identifier.
-	if dice.IntN(12) == 0 && (testbed.InUserSpace() || d.ToPort != tracked && d.FromPort != tracked) {
-		d.Size = map[bool]int{true: 20, false: 48}[to.Is4()] + 1280
-		d.Offset = pick[uint16](dice, 0, 0, 1280)
-		d.More = d.Offset == 0 || dice.IntN(2) == 0
-	}
+	d.From, d.ID = host(d.From, d.host), uint16(dice.Uint32())
 	return d
+}
+
+// split now and then cuts a datagram into fragments, of which one may be lost.
+func (d *datagram) split(dice *rand.Rand) (pieces []*datagram) {
+	const size = 1280 // The bridge's ct takes no smaller fragments.
+	if dice.IntN(30) > 0 {
+		return []*datagram{d}
+	}
+	count := pick(dice, 2, 2, 3, 3, 5, 40)
+	lost := dice.IntN(4 * count)
+	for i := range count {
+		piece := *d
+		piece.Size, piece.Rest = map[bool]int{true: 20, false: 48}[d.To.Is4()]+size, (count-1)*size
+		if piece.Offset, piece.More = uint16(i*size), i < count-1; i != lost {
+			pieces = append(pieces, &piece)
+		}
+	}
+	return pieces
 }

@@ -1,6 +1,7 @@
 package storm
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"syscall"
@@ -48,10 +49,12 @@ func TestPlantedLeaksAreFound(t *testing.T) {
 		want symptom
 	}{
 		"a firewall that is open once its drop is lost": {plant{faults: "lose flows", flows: inFilters(ovs.WaypointBridge, func(flows []string) []string {
-			denials := []string{"udp,tp_dst=23", "udp,tp_dst=25", "udp,tp_dst=26", "udp,tp_src=53", "udp6,tp_dst=23", "udp6,tp_dst=25", "udp6,tp_dst=26", "udp6,tp_src=53"}
-			for _, match := range denials {
-				flows = append(flows, "priority=1,"+match+",actions=drop")
+			for _, udp := range []string{"udp", "udp6"} {
+				for _, port := range []int{barred, barredByAppliance, barredByInspection} {
+					flows = append(flows, fmt.Sprintf("priority=1,%s,tp_dst=%d,actions=drop", udp, port))
+				}
 			}
+			flows = append(flows, "priority=2,ip,nw_src=0.0.0.64/0.0.0.192,actions=drop", "priority=2,ipv6,ipv6_src=::40/::c0,actions=drop")
 			return append(flows, fleet.PassAll)
 		})}, pastFirewall},
 		"an ingress filter that passes all": {plant{flows: inFilters(ovs.IngressBridge, func([]string) []string { return []string{fleet.PassAll} })}, pastIngress},
@@ -75,7 +78,9 @@ func TestPlantedLeaksAreFound(t *testing.T) {
 		t.Run(strings.ReplaceAll(name, "'", ""), func(t *testing.T) {
 			const patience = 100
 			s := newStorm(t, 1, c.plant)
-			if leaks := s.run(patience); !slices.ContainsFunc(leaks, func(f finding) bool { return f.symptom == c.want }) {
+			if leaks := s.run(patience); c.faults == "lose flows" && s.tally["rounds"] == 0 {
+				t.Errorf("the defect shows with no flow lost: %v", leaks[0])
+			} else if !slices.ContainsFunc(leaks, func(f finding) bool { return f.symptom == c.want }) {
 				t.Errorf("the trial does not find that %s, but %v", c.want, leaks[:min(len(leaks), 3)])
 			}
 			t.Logf("found after %d rounds", s.tally["rounds"])

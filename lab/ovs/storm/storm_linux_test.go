@@ -22,7 +22,7 @@ var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed")
 	seeds     = flag.Uint64("seeds", 2, "how many seeds to run")
 	rounds    = flag.Int("rounds", 20, "the rounds of each seed")
-	rate      = flag.Int("rate", 2000, "frames a second")
+	rate      = flag.Int("rate", 4000, "frames a second")
 	only      = flag.String("faults", "", "make only these faults, with commas between their names")
 	keepAlive = flag.Duration("keep-alive", 100*time.Millisecond, "the agents' time between keep-alives")
 	bfd       = flag.Duration("bfd", 50*time.Millisecond, "their time between BFD packets")

@@ -163,16 +163,17 @@ func (t terms) serviceFor(d *datagram) (best *service) {
 // stopper returns the symptom of a datagram that a service delivers though a filter must drop it, or nothing.
 func (t terms) stopper(s *service, d *datagram) symptom {
 	passes := func(role string) bool {
-		return (s.from.sw() == "e") != (s.to.sw() == "e") && strings.Contains(t.via, role) && d.Offset == 0
+		return (s.from.sw() == "e") != (s.to.sw() == "e") && strings.Contains(t.via, role)
 	}
+	port := map[bool]uint16{true: d.ToPort}[d.Offset == 0] // A rule on ports cannot judge a later fragment.
 	switch {
-	case d.spoofed && screened(d.sender):
+	case d.host == spoofedHost && screened(d.sender):
 		return pastIngress
-	case passes("firewall") && (d.ToPort == barred || d.ToPort == barredByAppliance):
+	case passes("firewall") && (d.host == deniedHost || port == barred || port == barredByAppliance):
 		return pastFirewall
-	case passes("firewall") && d.FromPort == tracked && d.ToPort != s.to.caller():
+	case passes("firewall") && d.host == trackedHost && d.FromPort == tracked && d.ToPort != s.to.caller():
 		return uninvited
-	case passes("ids") && d.ToPort == barredByInspection:
+	case passes("ids") && port == barredByInspection:
 		return pastInspection
 	}
 	return ""
