@@ -19,7 +19,7 @@ The deriver and [its judge](judging-source-routes.md) had met only in one proces
 
 ## Measured
 
-Each ran once, with every process on five threads of a busy AMD EPYC, so the waits say little. None had a violation, and every honest controller's paths were the judge's.
+Each ran once unless it says otherwise, with every process on five threads of a busy AMD EPYC, so the waits say little. None had a violation, and every honest controller's paths were the judge's.
 
 | Drill | Working paths broken | Relapses | Settled after |
 |---|--:|--:|--:|
@@ -28,8 +28,13 @@ Each ran once, with every process on five threads of a busy AMD EPYC, so the wai
 | 1,200 switches, 10,000 services, `crashes.csv`; paths were not yet exported | 0 | 12 of 6,561 | 18 s |
 | The same with `outages.csv` and writes | 2 | 42 of 4,387 | 19 s |
 | 12,000 switches, 100,000 services, `outages.csv`, 1,000 updates a second | 0 | 17 of 5,461 | 78 s |
+| The national network at 3,000 switches, 5,000 services, writes, a liar and a restart of all; the second run | 0 | 923 of 8,932 | 17 s |
 | 120 switches, 697 services, of which a third have constraints or a partner | 14 | 10 of 4,992 | never: `off_route` ignores constraints |
 
 - The two breaks are [a move after an outage](bugs/move-after-outage-meets-old-cut.md), since mended. Of the 14, the first ten were seven paths whose cost had passed their `max_cost`, and three halves of pairs.
+- The national drill's first run broke four paths by [a move through a switch that had just booted](bugs/move-meets-link-of-booted-switch.md).
 - The large drill was starved. No decision was installed from the first restart of all, at 15 s, until the backlog had drained, at 80 s.
+- The national network at 3,000 switches, with its grid failure, showed two faults of the lab's own. A switch that rebooted with almost nothing in the view did not repeat `Forwards`, so the judge took it for dead. It now says so before its first listing, as the real driver does.
+  And the survey's removals repeat the entry's value, which the judge took for malformed. The comparison with `paths.csv` caught the first as well.
+- Of five bugs planted in the product, a drill caught four at once. The fifth lay in `fabric.Status`, which the exports no longer use for their paths, so it was moved to the census.
 - The first upgrade left 182 applications' services out. Their grant was `anywhere`, which does not include the hand-over. `upgrade finalize` now objects to that.
