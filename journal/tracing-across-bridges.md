@@ -61,6 +61,9 @@ The first run failed in round 4, on [a second tag](bugs/second-tag-traced-as-del
 | One of several ways | 565 | 3,074 |
 | A way loops or cannot be followed, so nothing is checked | 123 | 745 |
 
+Later, 60 rounds from the seed 1001 agreed too. Two faults were planted in the tracer. One that skips the ingress filter failed at the seed 6. One that lets Cairn's MAC addresses pass a twin
+got through the default 8 rounds, and failed at the seed 16, so run more with `-rounds` after a change.
+
 It sends only UDP over IPv4, cuts no link, and has no appliance.
 
 ## Cost
