@@ -1,7 +1,8 @@
 #!/bin/bash
+# needs: cores=2 seconds=80
 # The operator changes a catch-all flow for IP with `mod-flows`, on their own bridge and on Cairn's, and forgets --strict. So Cairn's flows for IP are changed too.
 # Those are put right at once. CONTROL=1: the command has --strict.
-# Right: 20 s later the view has just the operator's flows, and audit finds no fault in a service whose packets arrive.
+# Right: 20 s later the view has just the operator's flows, and audit finds no fault in a service whose packets arrive. It exits with 0 once its minute's notice of the change is over.
 . "$(dirname "$0")/../lib.sh"; . "$LIB/probe.sh"
 network "$WEST $EAST" "w-e:1"; customer w a; customer e c; own_port w uplink
 flow w 'priority=1,ip,actions=output:uplink'
@@ -14,5 +15,6 @@ control || within 5 grep -q "another program" agent-w.log || broken "no flow of 
 sleep 3; within 17 same_count w; probe h-a h-c
 [ "$GOT" -gt 0 ] && claims | cmp -s - before || broken "the service has not returned"
 echo "$GOT of 20 packets arrived; the operator has $(dump w | wc -l) flows at w, and the view $(viewed w)"; ctl flows w; audit
+[ "$AUDIT" != 3 ] || ! shows 'another program' ctl audit || { within 65 ctl audit; audit; }
 same_count w && [ "$AUDIT" = 0 ] || bug "the view keeps flows that the bridge no longer has, and audit exits with $AUDIT"
 right "the view is the bridge's"
