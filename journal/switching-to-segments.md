@@ -81,5 +81,5 @@ Drills with real controllers showed two things that were not traced. With a quar
 
 - **Bandwidth.** Every new path comes from `work.find` or `routers.between`. Admission also needs an order across one round's searches, which now run at once.
 - **Ethernet lines.** `segment` has them. `fabric.ClaimOf`, the order of claims and a path for both directions do not.
-- **New tags at a revocation.** That would close [the way past a dead agent](bugs/revoked-switch-reaches-past-dead-agent.md), but lay every service in the network again.
+- **New tags at a revocation.** That would lay every service in the network again. [The way past a dead agent](bugs/revoked-switch-reaches-past-dead-agent.md) was closed otherwise.
 - **Repairs behind a dead agent.** Its links count as down, so the services that end there keep their backups and get no new ones mended. The old deriver went by the gates.

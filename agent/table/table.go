@@ -50,7 +50,7 @@ type (
 	// Backup has the Hops for the packets of a Class while no link of the adjacency Failed is live. Unless Next is 0, it is for
 	// those whose next hop is that, and replaces both hops. A packet on a backup takes no other.
 	Backup = segment.Backup
-	// Members narrows an Adjacency to some of its Ports.
+	// Members narrows an Adjacency to some of its Ports. With none, its links are to send no service's packet, and to admit none.
 	Members = segment.Members
 
 	// Condition is a Kind of fact that the driver reports by itself, of a Port or of the whole switch.

@@ -83,6 +83,13 @@ func (t *toy) follow(r table.Rule, p packet) {
 	}
 }
 
+// shuts reports whether a port is to admit no service's packet. It needs the lock.
+func (t *toy) shuts(port string) bool {
+	return slices.ContainsFunc(t.table.Members, func(m table.Members) bool {
+		return len(m.Ports) == 0 && slices.Contains(t.adjacencies[m.Adjacency], port)
+	})
+}
+
 // forward takes a packet's next hop, or ends its leg. It needs the lock.
 func (t *toy) forward(p packet) {
 	if len(p.Hops) == 0 {

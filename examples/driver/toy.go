@@ -108,7 +108,9 @@ func (t *toy) receive(port string, kind byte, data []byte) {
 	} else if json.Unmarshal(data, &p) == nil {
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		t.forward(p)
+		if !t.shuts(port) {
+			t.forward(p)
+		}
 	}
 }
 

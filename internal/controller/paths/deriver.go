@@ -30,7 +30,7 @@ const (
 	turnTaking = 2 * patience
 	// lingering is how long a retired chain stays, for the packets that are on their way.
 	lingering = int64(time.Second / time.Microsecond)
-	// grace is how long a chain of former constraints outlives the egress rule of its successor.
+	// grace is how long a chain of former constraints outlives the egress rule of its successor, and how long a revoked switch's neighbour has to shut it out.
 	grace = int64(3 * time.Second / time.Microsecond)
 	// riding is how long a path stays on a backup in a storm, since most links soon return.
 	riding = int64(10 * time.Second / time.Microsecond)

@@ -6,7 +6,7 @@
 //
 // # A round
 //
-//  1. Whatever the plan forbids is removed, a path with new constraints gives up its backups, and nested claims and bundles are put right. None of that waits.
+//  1. Whatever the plan forbids is removed, revoked switches are shut out, a path with new constraints gives up its backups, and nested claims and bundles are put right. None of that waits.
 //  2. A broken backup that is in use is mended, which is one entry for all its services.
 //  3. Each service that still does not deliver gets new hops, or else a new chain. So do new services.
 //  4. Moves that have begun go on.

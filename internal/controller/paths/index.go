@@ -37,8 +37,11 @@ type index struct {
 	unnested, unbundled set[ident.Switch]
 	// reclaimed has those whose claims are to be looked at again.
 	reclaimed set[ident.Switch]
-	// wrongGates is the sum of the stations'.
+	// wrongGates is the sum of the stations', and distrusted has the switches that have one, or are revoked.
 	wrongGates int
+	distrusted set[ident.Switch]
+	// shut has the entries that shut a link.
+	shut set[fabric.Place]
 }
 
 // station is what the index knows of one switch.
@@ -95,6 +98,7 @@ func (x *index) countGates(switches []ident.Switch) {
 	for i, ports := range mapped(switches, x.WrongGates) {
 		st := &x.stations[switches[i]]
 		x.wrongGates, st.wrongGates = x.wrongGates+len(ports)-st.wrongGates, len(ports)
+		x.distrusted.put(switches[i], len(ports) > 0 || x.plan.Switch(switches[i]).Revoked)
 	}
 }
 
@@ -109,7 +113,7 @@ func (x *index) readSwitch(sw ident.Switch) (read switchRead) {
 		read.seconds = append(read.seconds, second(p.Time))
 	}
 	x.Entries(sw, 0, func(e segment.Entry, _ int64) bool {
-		if f := x.filing(sw, e); f.filed || segment.KindOf(e.Key) == segment.KindNested {
+		if f := x.filing(sw, e); f.filed || f.shuts || segment.KindOf(e.Key) == segment.KindNested {
 			read.filings = append(read.filings, f)
 		}
 		return true
@@ -157,14 +161,14 @@ func (x *index) advance(v *view.View) {
 // replan has the services judged again on which a change of the plan may bear.
 func (x *index) replan(old *plan.Plan, news fabric.News) {
 	x.era++
-	doubted := news.Reloaded
+	recast := news.Reloaded
 	for sw := range ident.Switch(old.NumSwitches()) {
 		if was, is := old.Switch(sw), x.plan.Switch(sw); was.Role != is.Role || was.Region != is.Region || was.Revoked != is.Revoked {
-			x.role[sw], doubted = rolesOf(is.Role), true
+			x.role[sw], recast = rolesOf(is.Role), true
 			x.touchRulesAt(sw)
 		}
 	}
-	if doubted {
+	if recast {
 		x.countGates(x.allSwitches())
 	}
 	for _, sw := range news.Rewired {
@@ -183,7 +187,7 @@ func (x *index) replan(old *plan.Plan, news fabric.News) {
 			}
 		}
 	}
-	if !doubted && len(regions) == 0 && slices.Equal(old.Grants(), x.plan.Grants()) {
+	if !recast && len(regions) == 0 && slices.Equal(old.Grants(), x.plan.Grants()) {
 		return
 	}
 	for _, s := range x.services {
@@ -247,11 +251,16 @@ type filing struct {
 	// filed says that it is a rule, or malformed. One of a service is genuine, and any other a stray.
 	filed, genuine bool
 	ingress        fabric.Place
+	// shuts says that it leaves an adjacency no member.
+	shuts bool
 }
 
 func (x *index) filing(sw ident.Switch, e segment.Entry) filing {
 	f := filing{Place: fabric.Place{Switch: sw, Key: e.Key}}
 	item, err := e.Item()
+	if m, is := item.(segment.Members); is {
+		f.shuts = len(m.Ports) == 0
+	}
 	r, isRule := item.(segment.Rule)
 	if f.filed = isRule || err != nil && segment.KindOf(e.Key) != segment.KindCondition; isRule && len(r.Chain.Stops) > 0 {
 		f.ingress = fabric.Place{Switch: r.Chain.Stops[0].Switch, Key: segment.IngressKey(segment.Claim{Circuit: r.Chain.From, Payload: r.Payload})}
@@ -276,6 +285,9 @@ func (x *index) refiling(change fabric.EntryChange) (both [2]filing) {
 func (x *index) file(f filing, has bool) {
 	if segment.KindOf(f.Key) == segment.KindNested {
 		x.reclaimed.put(f.Switch, true)
+	}
+	if f.shuts {
+		x.shut.put(f.Place, has)
 	}
 	if !f.filed || has && x.Restored(f.Switch) {
 		return

@@ -84,6 +84,11 @@ func (w *work) enforce() {
 	heeds := func(sw ident.Switch) bool {
 		return w.TakesRules(sw) && (!w.Absent(sw) || w.due(uint32(sw), shortPeriod))
 	}
+	for _, s := range w.quarantine() {
+		if heeds(s.sw) {
+			w.out.add([]step{s})
+		}
+	}
 	for sw := range w.unnested {
 		if heeds(sw) {
 			w.out.add(w.nestings(sw))

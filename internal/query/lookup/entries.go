@@ -28,6 +28,9 @@ func describeEntry(info *pb.FlowInfo, e segment.Entry) {
 		info.OtherMatch = fmt.Sprintf("failed=%d,next=%d,class=%#x", item.Failed, item.Next, item.Class)
 	case segment.Members:
 		info.Entry, info.OtherMatch = "members", fmt.Sprint("adjacency=", item.Adjacency)
+		if len(item.Ports) == 0 {
+			info.Actions = []string{"shut"}
+		}
 		for _, port := range item.Ports {
 			info.Actions = append(info.Actions, "member:"+port)
 		}

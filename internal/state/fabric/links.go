@@ -81,11 +81,17 @@ func (f *Fabric) judge(id uint32) LinkState {
 		switch n, port := f.node(sw), l.From(sw).Port; {
 		case n.restored && !n.overdue:
 			state = max(state, Unknown)
-		case n.overdue || n.forwardsSince == 0 || f.Has(sw, segment.GateShut, port) || f.Has(sw, segment.NoRoom, port) || f.Numbers(sw, id).Own == 0:
+		case n.overdue || n.forwardsSince == 0 || f.Has(sw, segment.GateShut, port) || f.Has(sw, segment.NoRoom, port) || f.Numbers(sw, id).Own == 0 || f.shuts(sw, id):
 			state = Shut
 		}
 	}
 	return state
+}
+
+// shuts reports whether a switch has an entry that leaves one of its links no member.
+func (f *Fabric) shuts(sw ident.Switch, id uint32) bool {
+	members, narrowed := f.node(sw).members[f.Numbers(sw, id).Own]
+	return narrowed && len(members) == 0
 }
 
 // Links returns those that a switch's number stands for, in the order of its ports. There are none if it is not in use.

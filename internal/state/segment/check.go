@@ -47,9 +47,6 @@ func (b Backup) Check() error {
 
 // Check implements Item.
 func (m Members) Check() error {
-	if len(m.Ports) == 0 {
-		return errors.New("an adjacency has at least one member")
-	}
 	for i, port := range m.Ports {
 		if err := evidence.CheckPort(port); err != nil {
 			return err

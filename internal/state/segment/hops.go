@@ -67,6 +67,7 @@ type Backup struct {
 }
 
 // Members narrows an adjacency of parallel links to some of its ports, as when another is drained or costs more.
+// With no ports it shuts the adjacency's links: they send no service's packet, and admit none, whatever their gates.
 type Members struct {
 	Adjacency Adjacency
 	Ports     []string

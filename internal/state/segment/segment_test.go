@@ -26,7 +26,7 @@ func sample() Table {
 			{Service: 6, Arrival: &Leg{6, 31, 4}, Deliver: &Delivery{Circuit{"out", WholePort}, [6]byte{2, 5: 1}}, Reserved: []Way{{1, Turn{1, 2}, Hops{3}}}},
 		},
 		Backups: []Backup{{1, 0, 0, Hops{2, 3}}, {1, 2, 1 << 31, Hops{3}}},
-		Members: []Members{{4, []string{"a", "b"}}},
+		Members: []Members{{4, []string{"a", "b"}}, {Adjacency: 5}},
 		Nested:  []Claim{{Circuit{"in", 7}, payload("10.1.0.0/16")}},
 	}
 }
@@ -141,7 +141,6 @@ func TestCheckRefusesEachFlaw(t *testing.T) {
 		"a backup into its fault": func(t *Table) { t.Backups[0].Hops[0] = 1 },
 		"an unprotected backup":   func(t *Table) { t.Backups[0].Class = Unprotected },
 		"a rule twice":            func(t *Table) { t.Rules = append(t.Rules, t.Rules[1]) },
-		"no member":               func(t *Table) { t.Members[0].Ports = nil },
 	} {
 		table := sample()
 		if spoil(&table); table.Check() == nil {

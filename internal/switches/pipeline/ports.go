@@ -126,10 +126,21 @@ func (p Port) flows() (flows []openflow.Flow) {
 
 const vlanBits = 12
 
+// link returns the one with a name. It admits nothing if the table has shut it.
+func (c *Compiler) link(name string) Link {
+	l := c.sw.Links[name]
+	for _, m := range c.sw.Table.Members {
+		if len(m.Ports) == 0 && slices.Contains(c.sw.Adjacencies[m.Adjacency], name) {
+			l.Admit = nil
+		}
+	}
+	return l
+}
+
 // portParts are the flows that the adopted ports have, whatever the rules.
 func (c *Compiler) portParts() (parts []Part) {
 	for _, name := range slices.Sorted(maps.Keys(c.sw.Links)) {
-		parts = append(parts, Part{[]string{name}, c.sw.Links[name].flows()})
+		parts = append(parts, Part{[]string{name}, c.link(name).flows()})
 	}
 	for _, name := range slices.Sorted(maps.Keys(c.sw.Ports)) {
 		parts = append(parts, Part{[]string{name}, c.sw.Ports[name].flows()})

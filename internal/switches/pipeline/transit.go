@@ -86,7 +86,7 @@ func (c *Compiler) adjacencyParts() (parts []Part) {
 		part := Part{Ports: slices.Sorted(slices.Values(c.sw.Adjacencies[a]))}
 		only, narrowed := members[a]
 		for _, name := range part.Ports {
-			if l := c.sw.Links[name]; l.carries() && l.Health != Down && (!narrowed || slices.Contains(only, name)) {
+			if l := c.link(name); l.carries() && l.Health != Down && (!narrowed || slices.Contains(only, name)) {
 				links = append(links, l)
 			}
 		}

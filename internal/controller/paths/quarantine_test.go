@@ -1,0 +1,100 @@
+package paths_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cairn-sdn/cairn/internal/controller/paths"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// expectShut settles, and checks which switches have shut their links to which.
+func (w *world) expectShut(want string) {
+	w.tb.Helper()
+	for range 4 {
+		w.report(paths.Tick, 1)
+		if difference := w.differs(w.decide(nil)); difference != "" {
+			w.tb.Fatal(difference)
+		}
+		w.deliver()
+	}
+	var shut []string
+	settled := w.settle()
+	for _, d := range w.devices {
+		for _, m := range d.table.Members {
+			if len(m.Ports) == 0 {
+				shut = append(shut, w.View.Plan().Switch(d.id).Name+":"+strings.Join(w.View.Adjacencies(d.id).Ports(m.Adjacency), ","))
+			}
+		}
+	}
+	if slices.Sort(shut); strings.Join(shut, " ") != want || !settled {
+		w.tb.Fatalf("%q are shut, and not %q; settled: %v", shut, want, settled)
+	}
+}
+
+func (w *world) revoke(name string) {
+	w.device(name).dead = true
+	w.Revoke(w.S[w.id(name)])
+}
+
+func TestASwitchThatMayAdmitARevokedOneIsShutOutUntilItsAgentIsBack(t *testing.T) {
+	for name, before := range map[string]func(*world){
+		"their link is up": func(*world) {},
+		// Its gate outlives the thief's agent.
+		"their link is down": func(w *world) { w.device("thief").dead = true; w.settle() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := laid(t, "a-b b-z a-z:50 b-thief thief-z", "")
+			before(w)
+			w.device("b").dead = true
+			w.expectShut("")
+			w.revoke("thief")
+			w.expectShut("a:b z:b z:thief")
+			w.device("b").restart(false)
+			w.expectShut("b:thief z:thief")
+			for range 3 { // The hold-downs end.
+				w.report(60e9, 1)
+			}
+			w.settle()
+			w.expect("a b z")
+			// It has shown that it admits the thief no more.
+			w.device("b").dead = true
+			w.expectShut("b:thief z:thief")
+		})
+	}
+}
+
+func TestASecondDeadAgentOnTheWayIsShutOutToo(t *testing.T) {
+	w := laid(t, "a-z a-c c-b b-thief", "")
+	w.device("b").dead, w.device("c").dead = true, true
+	w.expectShut("")
+	w.revoke("thief")
+	w.expectShut("a:c")
+	w.expect("a z")
+}
+
+func TestASwitchWithAGateThatThePlanLacksIsShutOut(t *testing.T) {
+	w := laid(t, "a-z a-b b-c", "")
+	w.device("b").dead, w.device("c").mute = true, true
+	w.edit(&pb.PlanEdit{Unwire: []*pb.PlanPort{{Switch: uint32(w.id("b")), Port: "c"}}})
+	w.expectShut("a:b")
+}
+
+func TestANeighbourThatKeepsItsLinksAndTakesNoDecisionIsShutOutAfter3s(t *testing.T) {
+	w := laid(t, "a-b b-z a-z:50 b-thief thief-z b-c", "")
+	w.device("b").deaf, w.cut[w.link("b", "c")] = true, true
+	w.revoke("thief")
+	for tick := range 100 {
+		if w.step(paths.Tick); tick < 70 {
+			w.expect("a b z")
+		} else if len(w.device("a").table.Members) > 1 {
+			t.Fatal("z is shut out before it has had its own time")
+		}
+	}
+	w.expectShut("a:b c:b z:b z:thief")
+	w.expect("a z")
+	w.device("b").deaf = false
+	w.expectShut("b:thief z:thief")
+	w.expect("a b z")
+}
