@@ -38,7 +38,7 @@ var story = []struct {
 }
 
 func demoCommand() *cobra.Command {
-	d := Drill{Options: Options{Patience: defaultPatience, Every: 5 * time.Second}, calm: calm{quiet: 2 * time.Second}}
+	d := Drill{Options: Options{Patience: defaultPatience, Every: 5 * time.Second}, calm: calm{quiet: 5 * time.Second}}
 	d.Controllers, d.ReadRate = defaultControllers, runfolder.AutoReadRate
 	cmd := &cobra.Command{
 		Use:   "demo",

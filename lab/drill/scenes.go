@@ -11,10 +11,12 @@ import (
 
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/lab/check/history"
 	"github.com/cairn-sdn/cairn/lab/check/result"
 	"github.com/cairn-sdn/cairn/lab/drill/clock"
 	"github.com/cairn-sdn/cairn/lab/drill/runfolder"
 	"github.com/cairn-sdn/cairn/lab/drill/wan"
+	"github.com/cairn-sdn/cairn/lab/drill/writers"
 	"github.com/cairn-sdn/cairn/lab/workload"
 )
 
@@ -41,9 +43,14 @@ func showWrite(ctx context.Context, r *rig, w *workload.Workload, zero time.Time
 	}
 	service := &client.ServiceSpec{Name: "payments", Prefix: "203.0.113.0/24", From: &client.ServiceEnd{Switch: ends.Src}, To: &client.ServiceEnd{Switch: ends.Dst}}
 	r.say("An application writes the service %q with its own key: %s, from %s to %s.", service.Name, service.Prefix, ends.Src, ends.Dst)
-	began := time.Now()
-	saved, err := app.Write(ctx, &client.Operation{Put: service})
+	record, err := history.Create(r.crew.history, history.Writers, "demo")
 	if err != nil {
+		return err
+	}
+	began, put := time.Now(), &client.Operation{Put: service}
+	saved, err := app.Write(ctx, put)
+	record.Add(writers.Wrote(runfolder.LabApplication, began, put, saved, err))
+	if err := errors.Join(err, record.Close()); err != nil {
 		return err
 	}
 	r.say("Saved in version %d. Its receipt was verified after %d ms.", saved.Version, time.Since(began).Milliseconds())

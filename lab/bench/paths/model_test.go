@@ -73,7 +73,7 @@ func newModel(tb testing.TB, load *workload.Workload, rate int, d delays) *model
 	m := &model{Net: viewtest.Of(tb, cluster), delays: d, tb: tb, load: load, truth: workload.NewState(load.Network), due: map[time.Duration][]func(){}}
 	m.Commit()
 	m.founded, m.Unsigned, m.byID = m.View.Time(), true, make([]*device, len(m.S))
-	m.block = slices.Concat([]*evidence.Entry{m.Rules.Entry()}, m.Boots(), m.Ups())
+	m.block = append(m.Boots(), m.Ups()...)
 	for place, sw := range load.Network.Switches {
 		id, _ := m.Plan.Named(sw.Name)
 		m.byID[id] = &device{Switch: m.S[id], place: place}

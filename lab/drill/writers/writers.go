@@ -132,10 +132,11 @@ func (w *writer) invent() *client.ServiceSpec {
 	return &client.ServiceSpec{Name: fmt.Sprint("s", w.made), Prefix: netip.PrefixFrom(netip.AddrFrom16(address), 64).String(), From: end(), To: end()}
 }
 
-func (w *writer) note(due time.Time, operation *client.Operation, receipt client.Saved, err error) {
+// Wrote returns the record of a call that was due at a time, and of what it gave.
+func Wrote(application string, due time.Time, operation *client.Operation, receipt client.Saved, err error) *history.Record_Wrote {
 	wrote := &history.Wrote{
 		Asked: due.UnixMicro(), Version: receipt.Version, Root: receipt.Root[:],
-		Write: &pb.Write{Application: w.Applications[w.number], Number: receipt.Revision, Operations: []*pb.Operation{operation}},
+		Write: &pb.Write{Application: application, Number: receipt.Revision, Operations: []*pb.Operation{operation}},
 	}
 	switch refused, isRefusal := errors.AsType[*client.RefusedError](err); {
 	case isRefusal:
@@ -145,7 +146,11 @@ func (w *writer) note(due time.Time, operation *client.Operation, receipt client
 	default:
 		wrote.Result = pb.WriteResult_WRITE_RESULT_APPLIED
 	}
-	if w.record.Add(&history.Record_Wrote{Wrote: wrote}); err == nil && operation.Put != nil {
+	return &history.Record_Wrote{Wrote: wrote}
+}
+
+func (w *writer) note(due time.Time, operation *client.Operation, receipt client.Saved, err error) {
+	if w.record.Add(Wrote(w.Applications[w.number], due, operation, receipt, err)); err == nil && operation.Put != nil {
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		w.saved = append(w.saved, saved{operation.Put, receipt.Revision, time.Now()})
