@@ -127,6 +127,8 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [driver-reconciler](driver-reconciler.md): One pass writes the difference, and what outlives an agent, a daemon and a boot.
 - [driver-links](driver-links.md): Renewing tokens, an orderly stop that the bridge tells of, and proved adjacencies.
 - [driver-switch-over](driver-switch-over.md): Switching the agent to Cairn's own bridge, with the sizes before and after.
+- [tracing-across-bridges](tracing-across-bridges.md): How `trace` and `audit` see the filters and twins, and how they were held against real packets.
+- [drills-on-source-routes](drills-on-source-routes.md): The lab's switches, liars and judge, and the first drills through real controllers.
 - [census-index](census-index.md): How every service's status is kept without judging all again, and what "in force" means.
 
 ## Applications and tenants
