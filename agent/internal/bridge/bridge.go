@@ -196,7 +196,13 @@ func assemble(c Config) (*worker, *agent.Agent, error) {
 
 func (w *worker) serve(ctx context.Context, a sink) error {
 	defer w.file.close()
-	mend := func(ctx context.Context) (*layout.Layout, error) { return w.Switch.Mend(ctx, w.ports.wantedBFD()) }
+	mend := func(ctx context.Context) (*layout.Layout, error) {
+		found, err := w.Switch.Mend(ctx, w.ports.wantedBFD())
+		if last := uint16(w.lastZone.Load()); err == nil && last != 0 && last != found.LastZone {
+			err = w.Switch.KeepLastZone(ctx, last)
+		}
+		return found, err
+	}
 	return w.attend(ctx, a, duties{ports: w.ports, operator: w.operator, report: w.report, survey: mend, session: w.runSession, known: w.report.known})
 }
 

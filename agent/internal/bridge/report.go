@@ -48,6 +48,13 @@ func (r *report) flows() iter.Seq[*pb.Flow] {
 	}
 }
 
+func (r *report) has(key string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	_, has := r.entries[key]
+	return has
+}
+
 // dropAllBut makes a change remove every entry that it does not set, but for the links' conditions, which the ports keep.
 func (r *report) dropAllBut(u *update) {
 	r.mu.Lock()

@@ -14,6 +14,7 @@ import (
 	"github.com/cairn-sdn/cairn/agent/internal/wire"
 	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/process/wake"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 	"github.com/cairn-sdn/cairn/internal/switches/pipeline"
 )
@@ -41,6 +42,7 @@ type session struct {
 func (w *worker) runSession(ctx context.Context) error {
 	s := &session{filters: filters{}}
 	defer w.ports.lose()
+	defer w.darken(ctx)
 	defer s.close()
 	if err := w.connect(ctx, s); err != nil {
 		return err
@@ -61,6 +63,18 @@ func (w *worker) runSession(ctx context.Context) error {
 		_, err = s.cache.Flush(ctx, false)
 	}
 	return cmp.Or(err, w.ports.sendLast(s.conn))
+}
+
+// darken says that no customer's port passes packets while the bridge is away. Nothing else would show that of a service that crosses no link.
+// The next session's first report takes it back.
+func (w *worker) darken(ctx context.Context) {
+	dark := newUpdate()
+	for n := range w.program.needs {
+		if key := (segment.Condition{Kind: segment.PortDark, Port: n.port}).Entry().Key; ctx.Err() == nil && n.kind == needsPort && !w.report.has(key) {
+			dark.Set[key] = ""
+		}
+	}
+	w.report.publish(dark)
 }
 
 func (w *worker) connect(ctx context.Context, s *session) (err error) {

@@ -1,10 +1,12 @@
 package bridge
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -32,6 +34,8 @@ type worker struct {
 	unlaid, conditions map[string]bool
 	// waypointFails says that it has failed a rule, and has not been mended since.
 	waypointFails bool
+	// lastZone is for the database to keep, or 0.
+	lastZone atomic.Uint32
 	// contested is when another program's flows were last undone.
 	contested  time.Time
 	complaints struct{ foreign, refused, uncompiled, narrow rate.Sometimes }
@@ -102,7 +106,11 @@ func (w *worker) pass(ctx context.Context, s *session, first bool) (contested bo
 // prepare compiles, and does what must come before the flows.
 func (w *worker) prepare(s *session, news update, here *site, first bool) error {
 	p := w.program
+	p.sw.Tickets.LastWaypoint = cmp.Or(p.sw.Tickets.LastWaypoint, here.LastZone)
 	reissued, err := p.update(news, here.pipeline())
+	if here.Appliance {
+		w.reserveZones()
+	}
 	for err == nil && len(p.fresh) > 0 {
 		if err = s.control.FlushZone(p.fresh[0]); err == nil {
 			p.fresh = p.fresh[1:]
@@ -120,6 +128,15 @@ func (w *worker) prepare(s *session, news update, here *site, first bool) error 
 		w.file.write(change, whole, p.state)
 	}
 	return nil
+}
+
+// reserveZones keeps the database's count of zones ahead of the tickets'. A run with no state goes on from there, and so does not give
+// one tenant the VLAN that another has just had. The count moves in strides, since each write has ovs-vswitchd read its settings anew.
+func (w *worker) reserveZones() {
+	const stride = 16
+	if last := (uint32(w.program.sw.Tickets.LastWaypoint)/stride + 2) * stride; len(w.program.fresh) > 0 && w.lastZone.Swap(last) != last {
+		wake.Signal(w.ports.databaseDue)
+	}
 }
 
 // account returns what a pass changes in the report. A rule with no flows is still reported if a condition says why it drops.

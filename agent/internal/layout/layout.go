@@ -109,6 +109,8 @@ type Layout struct {
 	HandoverFiltered bool
 	// Appliance says that the waypoint has one, even if its ports have been released.
 	Appliance bool
+	// LastZone is what [Switch.KeepLastZone] was last given.
+	LastZone uint16
 }
 
 // Port is an adopted one.
@@ -125,8 +127,9 @@ const recordKey = "cairn-layout"
 
 type record struct {
 	Operator         string
-	HandoverFiltered bool `json:",omitempty"`
-	Appliance        bool `json:",omitempty"`
+	HandoverFiltered bool   `json:",omitempty"`
+	Appliance        bool   `json:",omitempty"`
+	LastZone         uint16 `json:",omitempty"`
 	// Last is the highest number that has ever been given.
 	Last  openflow.PortNumber
 	Ports map[string]adoption

@@ -82,7 +82,7 @@ func (s *survey) sealed(name string) (attached, bool) {
 
 func (s *survey) layout() Layout {
 	l := Layout{Userspace: s.userspace(), Ports: map[string]Port{}, HandoverFiltered: s.record.HandoverFiltered, Appliance: s.record.Appliance}
-	l.Operator, l.OperatorsPorts = s.record.Operator, map[openflow.PortNumber]string{}
+	l.LastZone, l.Operator, l.OperatorsPorts = s.record.LastZone, s.record.Operator, map[openflow.PortNumber]string{}
 	for name, i := range s.interfaces {
 		if i.bridge == l.Operator && i.Ofport > 0 {
 			l.OperatorsPorts[openflow.FromShort(uint16(i.Ofport))] = name

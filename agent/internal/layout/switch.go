@@ -141,5 +141,14 @@ func (sw Switch) FilterHandover(ctx context.Context, filtered bool) error {
 	})
 }
 
+// KeepLastZone records how far the waypoint's zones have been given out. They are VLANs at its appliance, whose memory outlasts the switch's boot.
+func (sw Switch) KeepLastZone(ctx context.Context, last uint16) error {
+	_, _, err := sw.change(ctx, func(s *survey, _ *edit) error {
+		s.record.LastZone = last
+		return nil
+	})
+	return err
+}
+
 // Layout returns what the switch has, and changes nothing.
 func (sw Switch) Layout(ctx context.Context) (*Layout, error) { return sw.Rehearse(ctx, nil) }
