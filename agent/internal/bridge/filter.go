@@ -2,7 +2,6 @@ package bridge
 
 import (
 	"context"
-	"slices"
 	"sync"
 
 	"github.com/cairn-sdn/cairn/agent/internal/vswitchd"
@@ -12,7 +11,7 @@ import (
 
 // filterState is what the pipeline must know of a filter's bridge.
 type filterState struct {
-	// usable says that the bridge is there, and that no ct of its flows leaves the tenant's zone.
+	// usable says that the bridge is there, and that its flows keep no state outside the tenant's zone.
 	usable, hasFlows, translates bool
 }
 
@@ -51,7 +50,7 @@ func (w *filterWatch) flowChanged(c openflow.Change) {
 	defer w.mu.Unlock()
 	key := c.Key()
 	note := func(keys map[string]bool, does func(openflow.Action) bool) {
-		if delete(keys, key); !c.Remove && slices.ContainsFunc(c.Actions, does) {
+		if delete(keys, key); !c.Remove && c.Does(does) {
 			keys[key] = true
 		}
 	}

@@ -25,10 +25,12 @@ const (
 	actionLoad       = 7
 	actionNote       = 8
 	actionResubmit   = 14
+	actionLearn      = 16
 	actionExit       = 17
 	actionController = 20
 	actionTrack      = 35
 	actionNAT        = 36
+	actionClone      = 42
 )
 
 var actionNames = map[uint16]string{

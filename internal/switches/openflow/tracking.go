@@ -1,6 +1,9 @@
 package openflow
 
-import "bytes"
+import (
+	"bytes"
+	"slices"
+)
 
 // Fragment says which part of its datagram an IP packet is.
 type Fragment uint8
@@ -37,8 +40,26 @@ func (c *Conn) FlushZone(zone uint16) error {
 	return c.tell(typeExperimenter, pack(uint32(nicira), uint32(flushZone), [6]byte{}, zone))
 }
 
-// TracksOutside reports whether the action is a ct that takes its zone from anywhere but those bits.
+// TracksOutside reports whether the action may keep state for more than the zone in those bits. That is a ct with another zone,
+// a learn, or a group, whose buckets no flow shows.
 func (a Action) TracksOutside(zone Bits) bool {
 	const sourceAt = 12
-	return a.extends(actionTrack) && !bytes.HasPrefix(a.item[sourceAt:], pack(zone.header, zone.offset<<6|(zone.count-1)))
+	return a.kind() == actionGroup || a.extends(actionLearn) ||
+		a.extends(actionTrack) && !bytes.HasPrefix(a.item[sourceAt:], pack(zone.header, zone.offset<<6|(zone.count-1)))
+}
+
+// Does reports whether any of the flow's actions is of some kind, be it in a clone or written to the action set.
+func (f Flow) Does(is func(Action) bool) bool {
+	const instructionWrite, writtenAt, clonedAt = 3, 8, 16
+	var has func(Action) bool
+	within := func(item []byte, at int) (found bool) {
+		_ = each(item[min(at, len(item)):], 2, 8, func(nested []byte) error { // The switch has checked its form.
+			found = found || has(Action{nested})
+			return nil
+		})
+		return found
+	}
+	has = func(a Action) bool { return is(a) || a.extends(actionClone) && within(a.item, clonedAt) }
+	return slices.ContainsFunc(f.Actions, has) ||
+		slices.ContainsFunc(f.Others, func(i Instruction) bool { return be.Uint16(i.item) == instructionWrite && within(i.item, writtenAt) })
 }

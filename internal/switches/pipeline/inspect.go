@@ -56,7 +56,7 @@ func (s stop) forIP(t Ticket, p segment.Payload, in *segment.Inspection) stop {
 
 func (f Filter) stop(t Ticket) (stop, error) {
 	if f.Shut {
-		return stop{}, errors.New("the filter tracks connections outside the tenants' zones")
+		return stop{}, errors.New("the filter has a group, a learn, or a ct outside the tenants' zones")
 	}
 	var fragments uint64
 	if f.Fragments {
