@@ -37,4 +37,5 @@ Each ran once unless it says otherwise, with every process on five threads of a 
 - The national network at 3,000 switches, with its grid failure, showed two faults of the lab's own. A switch that rebooted with almost nothing in the view did not repeat `Forwards`, so the judge took it for dead. It now says so before its first listing, as the real driver does.
   And the survey's removals repeat the entry's value, which the judge took for malformed. The comparison with `paths.csv` caught the first as well.
 - Of five bugs planted in the product, a drill caught four at once. The fifth lay in `fabric.Status`, which the exports no longer use for their paths, so it was moved to the census.
+- The comparison with `paths.csv` failed the demo, whose own write was in no record. No test ran the demo, and now one does.
 - The first upgrade left 182 applications' services out. Their grant was `anywhere`, which does not include the hand-over. `upgrade finalize` now objects to that.
