@@ -29,7 +29,7 @@ The facts about Cairn's bridge are published with its conditions, once the datap
 A bridge that is away used to keep its last flows and look sound. It now has the fact `cannot read`.
 
 **The price.** Under rules 3 the view keeps one empty flow in place of all of a switch's entries. `audit` names a switch that has that flow. But the removal of any fact also removes it.
-So a router whose agent was upgraded before the finalizing, against the manual, can look like a switch with no facts until that agent restarts.
+So a router whose agent was upgraded before the finalizing, against the manual, can look like a switch with no facts until that agent restarts. That was [fixed later](bugs/early-agent-loses-facts.md).
 
 ## One walk
 

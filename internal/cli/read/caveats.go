@@ -106,7 +106,7 @@ func (c caveats) print(p *printer) {
 	if c.NotFinalized {
 		p.line("the upgrade is not finalized, so the view lacks some of what switches report")
 	} else if len(c.Unrecorded) > 0 {
-		p.line("last reported in full before the upgrade was finalized, so not followed (restart their agents): %s", strings.Join(c.Unrecorded, " "))
+		p.line("last reported in full before the upgrade was finalized, so not followed (a running agent reports again within seconds): %s", strings.Join(c.Unrecorded, " "))
 	}
 	var old []string
 	for _, name := range slices.Sorted(maps.Keys(c.OldRules)) {

@@ -114,7 +114,7 @@ func TestAuditNamesWhatItCannotSee(t *testing.T) {
 	cluster.SetFlow("e", foreign.Fact{Trait: foreign.IsBridge}.Flow(), foreign.Fact{Trait: foreign.Mirrors, Bridge: foreign.WaypointFilter}.Flow())
 	cluster.SetFlow("far", &pb.Flow{Table: evidence.MaxTable})
 	for command, texts := range map[string][]string{
-		"audit":        {"3 could not be followed", "where they carry services): hub (2)", "cairn-waypoint has a mirror, so", "(restart their agents): far"},
+		"audit":        {"3 could not be followed", "where they carry services): hub (2)", "cairn-waypoint has a mirror, so", "reports again within seconds): far"},
 		"audit --json": {`"old_rules": { "hub": 2 }`, `"hidden": { "e": [`, `"unrecorded_switches": [ "far" ]`, `"missing_fences": 0`},
 	} {
 		out, err := run(t, cluster, strings.Fields(command)...)

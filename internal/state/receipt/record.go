@@ -53,6 +53,8 @@ type Facts struct {
 	Keys     []Key
 	// Convicted is in rising order.
 	Convicted []ident.Member
+	// Rules are those that the plan names. They come with the standings.
+	Rules evidence.Rules
 	// Wires gives the planned links by port.
 	Wires map[string]plan.Wire
 	// Adjacencies gives their numbers.
@@ -172,7 +174,7 @@ func query(sw ident.Switch, scope *pb.RecordScope) fact.Query[Facts] {
 			}
 		}
 		if scope.GetStandings() {
-			f.Convicted = convicted(r)
+			f.Convicted, f.Rules = standings(r)
 		}
 		if scope.GetFloors() {
 			f.Wires = map[string]plan.Wire{}
@@ -187,15 +189,15 @@ func query(sw ident.Switch, scope *pb.RecordScope) fact.Query[Facts] {
 	}
 }
 
-func convicted(r *fact.Reader) (members []ident.Member) {
+func standings(r *fact.Reader) (convicted []ident.Member, _ evidence.Rules) {
 	head := r.Head()
 	if head == nil {
-		return nil
+		return nil, 0
 	}
 	for _, m := range head.Roster.Members {
 		if r.Standing(head, m.ID).Convicted {
-			members = append(members, m.ID)
+			convicted = append(convicted, m.ID)
 		}
 	}
-	return members
+	return convicted, head.Rules()
 }

@@ -138,6 +138,7 @@ func (m *Machine) keepFlow(f Flow) bool {
 		e.listed = t.listing.number
 		return false
 	}
+	m.rules.hasEntries = m.rules.hasEntries || f.cairns && f.isEntry()
 	t.entries.Put(f.key, f.value, flowMarks{f.cairns, t.listing.number, m.survey.number})
 	return true
 }
@@ -168,6 +169,9 @@ func (m *Machine) queueFlow(f Flow, gone bool, tag Tag) {
 		if m.forgetFlowChanges(); m.stream.booted {
 			m.surveyFlows()
 		}
+	}
+	if gone {
+		m.keepPlaceholder(f)
 	}
 }
 

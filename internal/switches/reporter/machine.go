@@ -88,6 +88,7 @@ type Machine struct {
 	peers  peerSet
 	flows  flowTable
 	survey survey
+	rules  rulesWatch
 	wiring wiringWatch
 
 	courier  courier
@@ -125,6 +126,7 @@ func (m *Machine) Flush(now time.Time) Effects {
 	role, roleWake := m.relaying.role()
 	m.tickPorts()
 	peersWake := m.askAboutPeers()
+	rulesWake := m.tickRules()
 	m.tickSurvey()
 	listingWake := m.tickListing()
 	m.reviewHoldings()
@@ -141,7 +143,7 @@ func (m *Machine) Flush(now time.Time) Effects {
 		e.Message.Streamed = m.courier.streams(e.To)
 	}
 	out := m.out
-	out.Wake = earliest(m.courier.wake(), m.ports.wake, m.surveyWake(), m.streamWake(), peersWake, listingWake, wiringWake, roleWake, relayWake)
+	out.Wake = earliest(m.courier.wake(), m.ports.wake, m.surveyWake(), m.streamWake(), peersWake, listingWake, wiringWake, roleWake, relayWake, rulesWake)
 	m.out = Effects{Send: out.Send[:0], Frames: out.Frames[:0]}
 	return out
 }

@@ -115,7 +115,7 @@ func (m *Machine) startAfresh() {
 	m.stream.reboots = 0 // The growing pause is for thieves, who cannot bring about a recovery.
 	m.reboot(errRecovered)
 	m.stream.enrolled, m.stream.claim, m.stream.saved = false, claim{}, fact.Stream{}
-	m.peers = peerSet{keys: map[ident.Switch]peerKey{}}
+	m.peers, m.rules.proved = peerSet{keys: map[ident.Switch]peerKey{}}, 0
 }
 
 func (m *Machine) receiveRecord(from ident.Member, record *pb.SwitchRecord) error {
@@ -155,7 +155,7 @@ func (m *Machine) receiveRecord(from ident.Member, record *pb.SwitchRecord) erro
 		}, c.Header.Time)
 	}
 	if scope.GetStandings() {
-		m.standingsSeen(at, facts.Convicted)
+		m.standingsSeen(at, &facts)
 	}
 	if rewired, rekeyed := m.wiringSeen(at, &facts), m.peersSeen(&facts); rewired || rekeyed {
 		m.resumeHandshakes()
@@ -196,14 +196,15 @@ func (m *Machine) enrol(from ident.Member, sw ident.Switch, enrolments []receipt
 	return nil
 }
 
-func (m *Machine) standingsSeen(at stamp, convicted []ident.Member) {
+func (m *Machine) standingsSeen(at stamp, facts *receipt.Facts) {
 	h := &m.holdings
 	if at.before(h.standingsAt) {
 		return
 	}
 	h.standingsAt = at
-	if !slices.Equal(convicted, h.convicted) {
-		h.convicted = convicted
+	m.rulesSeen(facts.Rules)
+	if !slices.Equal(facts.Convicted, h.convicted) {
+		h.convicted = facts.Convicted
 		m.chooseHomes()
 	}
 }
