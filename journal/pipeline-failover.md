@@ -53,3 +53,23 @@ Part of that is the start of `ovs-appctl`, which an agent does not need. With no
 then took 340 to 460 ms to notice the freeze. The measurement now lists them last. Any false alarm opens the same gap.
 
 **Not measured:** the kernel's datapath, since times under emulation mean nothing, and a waypoint.
+
+## With the real agent
+
+`TestLossAtAFailure` is gone. `cairn-lab ovs failover --cuts 2` has real agents, 5,000 services, 20,000 packets a second and no quorum. These are from one run on each release, at f451cd49, on five cores of an AMD EPYC
+machine whose load average was 150 to 260. Each cell has four failures, in ms from the first lost packet to the last. A packet that took over 300 ms counts as lost.
+
+| Failure | In transit, 3.1.0 | 3.5.0 | Just after the ingress, 3.1.0 | 3.5.0 |
+|---|---|---|---|---|
+| A link goes dark | 2 to 3 | 0 to 5 | 1 to 38 | 30 to 42 |
+| A link fails one way | 35 to 50 | 39 to 49 | 37 to 45 | 43 to 49, and **257** |
+| A switch goes dark | 1 to 4 | 1 to 4 | 36 to 47 | 0 to 42, and **192** |
+| A switch freezes | 29 to 36 | 37 to 39, and **331** | 40 to 46, and **1,211** | 34 to 41 |
+
+So 60 of 64 were within 50 ms. The 331 lost only 38 ms worth of packets, with a few much later. In the 257 and the 1,211 other packets took the whole 300 ms, so a bridge was behind. I traced none of the four.
+
+The ingress's link has the same index at both ends, so Linux may tell of its carrier late. BFD probably found most of those dark failures.
+
+**Packets that arrive can be late.** The slowest often took 50 to 250 ms, which only the lab's deep queues survive. Some of that is the machine. Some may be the 200 ms between `del-flows` and the purge, in which no packet is cached.
+
+A frozen switch lost up to 16 ms at its return, and once 75. One other return in 48 lost packets, for 2 ms.

@@ -11,5 +11,6 @@
 
 **Cause.** Not traced. The first looks like `table-0-before-agent` with a slow agent, and the second like `unreported-turn-joins-pair`.
 
-**Open.** The [new pipeline](../pipeline-contract.md) replaces both mechanisms, and its trial must play these faults. A seed fixes the trial's faults but not their timing, so no test shows this reliably.
-CI plays the trial and reports what it finds, but does not fail on it.
+**Gone with its mechanisms.** No tenant's port is in the operator's bridge now, and a pair's paths are reserved before either turns. The old pipeline's cause was never traced.
+
+**Test.** `TestStormLeaksNothing` in lab/ovs/storm plays these faults, judges both symptoms, and fails CI. It showed neither in [over 1,000 rounds](../seeded-trial.md) on overloaded cores.
