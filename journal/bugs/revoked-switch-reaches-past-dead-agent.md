@@ -19,6 +19,8 @@ A neighbour that has none is shut out by its own neighbours in the same way, and
 | Shut only links that are down, as the old deriver did | Built first, and the test on real bridges still failed: an agent that stops in order keeps its links for 10 s. One that runs and takes no decision keeps them for ever. |
 | Shut all the links at once | Every revocation would cut off the live neighbours, for the one commit that their reports take. |
 
+**A wrong step.** At first any link that was shut counted as no wrong gate. A switch that had one then shut that link to a dead neighbour, was trusted, opened it, and so on for ever. Seed 2 of the property test with reverses found that.
+
 **Limits.** The view does not date a revocation, so where no other neighbour answers, only the fall of the links counts. A second dead agent on the way is shut out too. In a row of three whose links the view still has as up, the middle one is known only once it is silent, after 150 s.
 A live neighbour whose report is 3 s later than another's loses its traffic until that arrives.
 

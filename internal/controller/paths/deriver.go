@@ -87,7 +87,9 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 	}
 	w.serve(w.unmended(w.fairly(repairs)), bound)
 	w.serve(w.fairly(unlaid), layWork)
-	w.serve(w.fairly(slices.DeleteFunc(slices.Collect(maps.Keys(x.moving)), func(s *service) bool { return !x.TakesRules(s.From) })), moveWork)
+	for _, due := range [...]set[*service]{x.moving, x.parted} {
+		w.serve(w.fairly(slices.DeleteFunc(slices.Collect(maps.Keys(due)), func(s *service) bool { return !x.TakesRules(s.From) })), moveWork)
+	}
 	if !r.Resumed {
 		w.review()
 	}

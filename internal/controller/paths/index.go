@@ -25,14 +25,13 @@ type index struct {
 	terrain
 	turns
 	agenda
+	tenants
 
 	// services has each by the place of its ingress rule, and byPhase by its number.
 	services map[fabric.Place]*service
 	byPhase  [longPeriod]set[*service]
-	// strays has the rules that are no service's, by the ingress that they name. Malformed entries name none.
-	strays map[fabric.Place]set[fabric.Place]
-	// unwanted counts the reasons to remove each entry of a switch at once.
-	unwanted map[ident.Switch]map[string]int
+	// unwanted has the entries to remove at once, by switch and key.
+	unwanted map[ident.Switch]map[string]reasons
 	// unnested has the switches that lack a nested claim, and unbundled those with a bundle that loses packets for want of other members.
 	unnested, unbundled set[ident.Switch]
 	// reclaimed has those whose claims are to be looked at again.
@@ -63,8 +62,8 @@ type station struct {
 func newIndex(v *view.View) *index {
 	x := &index{
 		Fabric: fabric.New(v), plan: v.Plan(), weather: weather{}, services: make(map[fabric.Place]*service, v.NumServices()),
-		turns:  turns{byCrossing: map[fabric.Crossing]*turn{}},
-		strays: map[fabric.Place]set[fabric.Place]{}, unwanted: map[ident.Switch]map[string]int{},
+		turns: turns{byCrossing: map[fabric.Crossing]*turn{}}, tenants: tenants{byTenant: map[[16]byte][]*service{}},
+		unwanted: map[ident.Switch]map[string]reasons{},
 	}
 	x.Load(cores.Spread)
 	x.resurvey()
@@ -143,9 +142,13 @@ func (x *index) advance(v *view.View) {
 		x.removeService(was)
 		added = append(added, is)
 	}
+	var claimed set[uint32]
 	for _, s := range added {
-		x.addService(s)
+		if x.addService(s); s.ID != 0 {
+			claimed.put(strayOf(fabric.IngressOf(&s)), true)
+		}
 	}
+	x.adopt(claimed)
 	for _, both := range mapped(news.Entries, x.refiling) {
 		x.file(both[0], false)
 		x.file(both[1], false)
@@ -207,15 +210,8 @@ func (x *index) addService(planned plan.Service) {
 	x.services[at] = s
 	x.byPhase[s.ID%uint32(longPeriod)].put(s, true)
 	x.claim(s, true)
+	x.enrol(s, true)
 	x.touch(s)
-	strays := x.strays[at]
-	delete(x.strays, at)
-	for place := range strays {
-		x.condemn(place, -1)
-		if e, _, has := x.Entry(place); has {
-			x.file(x.filing(place.Switch, e), true)
-		}
-	}
 }
 
 func (x *index) removeService(planned plan.Service) {
@@ -228,6 +224,7 @@ func (x *index) removeService(planned plan.Service) {
 	delete(x.services, at)
 	x.byPhase[s.ID%uint32(longPeriod)].put(s, false)
 	x.claim(s, false)
+	x.enrol(s, false)
 	for _, place := range s.held {
 		x.file(filing{Place: place, filed: true, ingress: at}, true)
 	}
@@ -302,29 +299,9 @@ func (x *index) file(f filing, has bool) {
 	if has && f.genuine {
 		return
 	}
-	strays := x.strays[f.ingress]
-	switch {
-	case !strays.put(f.Place, has):
-	case has:
-		x.condemn(f.Place, +1)
-		x.strays[f.ingress] = strays
-	default:
-		if x.condemn(f.Place, -1); len(strays) == 0 {
-			delete(x.strays, f.ingress)
-		}
+	var stray uint32
+	if has {
+		stray = strayOf(f.ingress)
 	}
-}
-
-// condemn adds a reason to remove an entry at once, or with -1 takes one back.
-func (x *index) condemn(at fabric.Place, delta int) {
-	keys := x.unwanted[at.Switch]
-	if keys == nil {
-		keys = map[string]int{}
-		x.unwanted[at.Switch] = keys
-	}
-	if keys[at.Key] += delta; keys[at.Key] == 0 {
-		if delete(keys, at.Key); len(keys) == 0 {
-			delete(x.unwanted, at.Switch)
-		}
-	}
+	x.setStray(f.Place, stray)
 }

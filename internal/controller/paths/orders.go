@@ -116,12 +116,12 @@ func (w *work) enforce() {
 }
 
 // unwantedAt returns the removals of a switch whose turn it is.
-func (w *work) unwantedAt(sw ident.Switch, keys map[string]int) (steps []step) {
+func (w *work) unwantedAt(sw ident.Switch, keys map[string]reasons) (steps []step) {
 	parts := min(maxParts, (len(keys)+maxSteps-1)/maxSteps|1)
 	part, met := int(w.Tick%uint64(parts)), 0
 	size := min(maxSteps, (len(keys)+parts-1)/parts)
 	w.Entries(sw, 0, func(e segment.Entry, _ int64) bool {
-		if keys[e.Key] > 0 {
+		if keys[e.Key] != (reasons{}) {
 			if met++; met > part*size {
 				steps = append(steps, removal(sw, e))
 			}

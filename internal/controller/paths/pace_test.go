@@ -236,5 +236,7 @@ func TestFalseEntriesTakeLittleMemory(t *testing.T) {
 	if runtime.KeepAlive(fresh); !w.settle() || len(thief.decided) > 0 {
 		t.Errorf("%d are left", len(thief.decided))
 	}
-	known.Bug(t, "false-entries-take-memory", "the MiB that a deriver holds, past 8", grown-8, 50)
+	if t.Log(grown, "MiB"); grown > 8 {
+		t.Error("the deriver holds too much")
+	}
 }

@@ -42,7 +42,9 @@ type trial struct {
 	faulty bool
 	// keepsKeys gives no switch a new key, which a recovery could lose.
 	keepsKeys bool
-	tally     map[string]int
+	// twoWay also writes the reverses of services.
+	twoWay bool
+	tally  map[string]int
 	// seen has the decisions that the liars could keep.
 	seen    []*letter
 	checker decision.Cache
@@ -138,6 +140,10 @@ func (t *trial) constraints() *pb.ServiceConstraints {
 
 // write puts, changes or removes a service or a pair. Few first ends and prefixes make claims nest, and come back.
 func (t *trial) write() {
+	if t.twoWay && t.rng.IntN(2) == 0 {
+		t.reverse()
+		return
+	}
 	k := t.rng.IntN(len(t.apps))
 	spec := func(name string) *pb.ServiceSpec {
 		if s, has := t.View.Service(t.apps[k].ID, name); has && t.rng.IntN(2) == 0 {

@@ -44,18 +44,17 @@ func (r routers) between(search lawful.Searcher) (route.Route, bool) {
 	return search(r.open())
 }
 
-// find returns the cheapest route that keeps to a service's terms and to a ban. Every new path comes from here, or for an unconstrained leg
+// find returns the cheapest route of a search that keeps to a service's terms and to a ban. Every new path comes from here, or for an unconstrained leg
 // from between. So this is where a bandwidth is to be admitted: the links that lack room for it belong in the ban.
 //
 // A router that avoids more links costs as much as all that it avoids, and in a storm tens of thousands are shaky. So the route that
 // needs none is tried first, and then only the shaky links that are met are avoided.
-func (w *work) find(b *book, ban diverse.Ban) (route.Route, bool) {
-	s := b.service
-	r, ok := w.between(func(router *route.Router) (route.Route, bool) { return router.Route(uint32(s.From), uint32(s.To)) })
-	if !ok || b.Oversteps(r) == lawful.None && !meets(r.Switches, ban.Switches) && !meets(r.Links, ban.Links) {
+func (w *work) find(t *fabric.Terms, search lawful.Searcher, ban diverse.Ban) (route.Route, bool) {
+	r, ok := w.between(search)
+	if !ok || t.Oversteps(r) == lawful.None && !meets(r.Switches, ban.Switches) && !meets(r.Links, ban.Links) {
 		return r, ok
 	}
-	first, ok := b.Search(w.open().Avoiding(ban.Switches, ban.Links))
+	first, ok := t.Constrain(search, w.open().Avoiding(ban.Switches, ban.Links))
 	for r, found, tries := first, ok, 0; found && tries < maxRivals; tries++ {
 		known := len(ban.Links)
 		ban.Links = slices.Clip(ban.Links)
@@ -67,7 +66,7 @@ func (w *work) find(b *book, ban diverse.Ban) (route.Route, bool) {
 		if len(ban.Links) == known {
 			return r, true
 		}
-		r, found = b.Search(w.open().Avoiding(ban.Switches, ban.Links))
+		r, found = t.Constrain(search, w.open().Avoiding(ban.Switches, ban.Links))
 	}
 	return first, ok
 }
@@ -81,7 +80,7 @@ func (w *work) route(b *book, ban diverse.Ban) (route.Route, bool) {
 	if slices.Contains(ban.Switches, uint32(b.service.From)) {
 		return route.Route{}, false
 	}
-	first, ok := w.find(b, ban)
+	first, ok := w.following(b, ban)
 	for r, found, tries := first, ok, 0; found && tries < maxRivals; tries++ {
 		waypoints := r.Waypoints()
 		i := slices.IndexFunc(waypoints, func(i int) bool { return w.fails(b, ident.Switch(r.Switches[i])) })
@@ -89,7 +88,7 @@ func (w *work) route(b *book, ban diverse.Ban) (route.Route, bool) {
 			return r, true
 		}
 		ban.Switches = append(slices.Clip(ban.Switches), r.Switches[waypoints[i]])
-		r, found = w.find(b, ban)
+		r, found = w.following(b, ban)
 	}
 	return first, ok
 }

@@ -17,6 +17,8 @@ type service struct {
 	paired, removed bool
 	// held has the places of its rules, of whatever chain.
 	held []fabric.Place
+	// duplex is nil unless it has a reverse.
+	duplex *duplex
 
 	// touched says that its verdict and turns are to be worked out again, and shaken that what follows from their passages is.
 	touched, shaken bool
@@ -37,6 +39,8 @@ type idleness struct{ hasty, thorough uint64 }
 type verdict struct {
 	// condemned has the rules, and the backups of its class, that its terms forbid.
 	condemned []fabric.Place
+	// waypoints are those of its chain, if it has a reverse.
+	waypoints []ident.Switch
 	roles     roleSet
 	// class is that of its chain, if the chain is fresh, and cost what its legs cost.
 	class segment.Class
@@ -98,6 +102,7 @@ func (x *index) shake(s *service) {
 
 // settle works out again all that the news has put in doubt.
 func (x *index) settle() {
+	x.regroup()
 	switches := slices.Collect(maps.Keys(x.reclaimed))
 	for i, read := range mapped(switches, x.readClaims) {
 		x.reclaim(switches[i], read)
@@ -116,6 +121,7 @@ func (x *index) settle() {
 	for _, s := range x.toFile {
 		x.enlist(s)
 	}
+	x.lead()
 	x.reclaimed, x.toJudge, x.toFile = nil, nil, nil
 }
 
@@ -144,6 +150,9 @@ func (x *index) judge(s *service) (j judgement) {
 		ok := c.Rules[i] != nil
 		if ok && i < len(c.Stops)-1 {
 			j.crossings, ok = x.AppendLeg(j.crossings, c, i)
+		}
+		if stop.Filter && s.duplex != nil {
+			j.waypoints = append(j.waypoints, stop.Switch)
 		}
 		j.whole = j.whole && ok && (!stop.Filter || !x.stations[stop.Switch].unfiltering)
 	}
@@ -196,6 +205,9 @@ func (x *index) enlist(s *service) {
 	x.untidy.put(s, s.retired)
 	x.misclassed.put(s, s.misclassed)
 	x.unsure.put(s, s.unsure)
+	if s.duplex != nil {
+		x.unled.put(s.duplex, true)
+	}
 	if partner := x.partner(s); partner != nil {
 		partner.idle = idleness{}
 	}

@@ -86,7 +86,7 @@ func (t *trial) checkSettled() {
 			inUse[leg] = true
 		}
 		if steady && e.partner(s) == nil && least < unreachable {
-			if paid != least || trip.backups > 0 {
+			if follows := t.checkKin(p, s, &trip); paid != least && !follows || trip.backups > 0 {
 				t.violate("dear", "%+v goes by %v, which costs %d and not %d", s, trip.links, paid, least)
 			}
 			t.checkProtection(p, s, &trip, allowed(s))

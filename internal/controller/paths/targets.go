@@ -142,6 +142,9 @@ func (p *pair) improves(i int, r route.Route) bool {
 	if path == nil {
 		return true
 	}
+	if was, is := s.service.joins(s.service.waypoints), s.service.joins(waypointsOf(r)); was != is {
+		return is
+	}
 	isShaky := func(id uint32) bool { return p.going[id] == shaky }
 	if was, is := slices.ContainsFunc(path.Links, isShaky), slices.ContainsFunc(r.Links, isShaky); was != is || r.Cost != path.Cost {
 		return was && !is || was == is && r.Cost < path.Cost

@@ -142,7 +142,7 @@ func (x *index) grade(id uint32) {
 // touchRulesAt touches the services that have a rule at a switch, and may keep it.
 func (x *index) touchRulesAt(sw ident.Switch) {
 	x.Entries(sw, 0, func(e segment.Entry, _ int64) bool {
-		if segment.KindOf(e.Key) < segment.KindIngress || x.unwanted[sw][e.Key] > 0 {
+		if segment.KindOf(e.Key) < segment.KindIngress || x.unwanted[sw][e.Key] != (reasons{}) {
 			return true
 		}
 		if f := x.filing(sw, e); f.genuine {

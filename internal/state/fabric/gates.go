@@ -19,7 +19,7 @@ func (f *Fabric) WrongGates(sw ident.Switch) (ports []string) {
 		if !p.SaysUp() || f.Has(sw, segment.GateShut, p.Name) || f.Has(sw, segment.NoRoom, p.Name) {
 			continue
 		}
-		if id, planned := f.plan.LinkAt(sw, p.Name); !planned || !f.shuts(sw, id) && (f.plan.Across(id, sw) != p.Peer.Switch || f.plan.Switch(p.Peer.Switch).Revoked) {
+		if id, planned := f.plan.LinkAt(sw, p.Name); !planned || f.plan.Across(id, sw) != p.Peer.Switch || f.plan.Switch(p.Peer.Switch).Revoked && !f.shuts(sw, id) {
 			ports = append(ports, p.Name)
 		}
 	}

@@ -138,12 +138,12 @@ func (t *Terms) Rule(c *segment.Chain, stop int, hops segment.Hops) segment.Rule
 	s := t.Service
 	r := segment.Rule{Service: s.ID, Payload: segment.Payload{Prefix: s.Prefix}, Chain: *c}
 	if stop == 0 {
-		r.Ingress, r.Screen = new(circuit(s.In)), &segment.Inspection{Tenant: t.tenant()}
+		r.Ingress, r.Screen = new(circuit(s.In)), &segment.Inspection{Tenant: TenantOf(s)}
 	} else {
 		r.Arrival = new(t.Leg(s.ID, c, stop-1))
 	}
 	if c.Stops[stop].Filter {
-		r.Filter = &segment.Inspection{Tenant: t.tenant(), Translated: t.Translates(c, stop)}
+		r.Filter = &segment.Inspection{Tenant: TenantOf(s), Translated: t.Translates(c, stop)}
 	}
 	if stop == len(c.Stops)-1 {
 		r.Deliver = &segment.Delivery{Circuit: circuit(s.Out), MAC: s.ToMAC}
@@ -158,16 +158,16 @@ func (t *Terms) Translates(c *segment.Chain, stop int) bool {
 	return slices.ContainsFunc(c.Stops[:stop+1], func(at segment.Stop) bool { return at.Filter && t.Plan.Switch(at.Switch).Role == netfile.NAT })
 }
 
-// tenant tells owners apart too, since two may share the patch port.
-func (t *Terms) tenant() [16]byte {
+// TenantOf returns what an owner's services between two ends have in common, in either direction. It tells owners apart, since two may share the patch port.
+func TenantOf(s *plan.Service) [16]byte {
 	end := func(sw ident.Switch, at plan.Attachment) []byte {
 		b := binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint32(make([]byte, 0, 32), uint32(sw)), at.VLAN)
 		return append(append(b, byte(len(at.Port))), at.Port...)
 	}
-	a, b := end(t.Service.From, t.Service.In), end(t.Service.To, t.Service.Out)
+	a, b := end(s.From, s.In), end(s.To, s.Out)
 	if bytes.Compare(a, b) > 0 {
 		a, b = b, a
 	}
-	sum := sha256.Sum256(append(append(binary.BigEndian.AppendUint32(make([]byte, 0, 96), uint32(t.Service.Owner)), a...), b...))
+	sum := sha256.Sum256(append(append(binary.BigEndian.AppendUint32(make([]byte, 0, 96), uint32(s.Owner)), a...), b...))
 	return [16]byte(sum[:])
 }

@@ -20,10 +20,20 @@ type Fault func(from ident.Switch, link uint32) bool
 
 // Search is the Searcher of the cheapest route that keeps to the terms.
 func (t Terms) Search(router *route.Router) (route.Route, bool) {
+	return t.Constrain(t.Unconstrained, router)
+}
+
+// Unconstrained is the Searcher of the cheapest route that meets the policy.
+func (t Terms) Unconstrained(router *route.Router) (route.Route, bool) {
+	return router.Route(uint32(t.Service.From), uint32(t.Service.To))
+}
+
+// Constrain holds a search to the constraints.
+func (t Terms) Constrain(search Searcher, router *route.Router) (route.Route, bool) {
 	if t.Limits != nil {
 		router = router.Avoiding(t.Limits.Switches, t.Limits.AllLinks(t.Plan))
 	}
-	r, ok := router.Route(uint32(t.Service.From), uint32(t.Service.To))
+	r, ok := search(router)
 	return r, ok && t.Oversteps(r) == None && t.Ends() == None
 }
 

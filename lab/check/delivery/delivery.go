@@ -83,6 +83,8 @@ type service struct {
 	// path holds the turns that its own rules last gave a packet. The trail is kept only for one of a diverse pair.
 	path  []turn
 	trail trail
+	// waypoints are those that it has at the end.
+	waypoints []int
 
 	works, faulty, sharing, removed bool
 	outage                          *outage

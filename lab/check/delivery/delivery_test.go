@@ -472,3 +472,25 @@ func TestARemovalMayHaveAValue(t *testing.T) {
 		t.Errorf("%q; %q", got.Violations, got.Unprovoked)
 	}
 }
+
+// Each way round the ring has a firewall, and the way by s2 is the dearer.
+func TestAServiceIsOnItsRouteByTheFirewallThatItsReverseMustTake(t *testing.T) {
+	for avoided, want := range map[netfile.List]int{"s4": 1, "": 2} {
+		n := guarded(6, 1)
+		n.Switches[4].Role, n.Links[0].Cost = netfile.Firewall, n.Links[0].Cost+1
+		n.Services = append(n.Services, netfile.Service{Name: "replies", Prefix: prefix, From: "s3", To: "s0"})
+		n.Services[1].AvoidSwitches = avoided
+		back := func(sw int, r segment.Rule) reports {
+			r.Service = 2
+			if r.Arrival != nil {
+				r.Arrival.Service = 2
+			}
+			return reports{set(0, sw, r)}
+		}
+		// The count takes no notice of the reverse's own constraints.
+		got := measure(n, nil, append(append(back(0, egress()), back(2, waypoint(1, west, west))...), back(3, ingress(0, west))...))
+		if got.OffRoute != want || got.Out != 0 {
+			t.Errorf("with %q avoided: %+v", avoided, got.End)
+		}
+	}
+}

@@ -11,7 +11,7 @@ import (
 type End struct {
 	// Out counts those that do not work, and LeftOut those of them that have a route within their constraints.
 	Out, LeftOut int
-	// OffRoute counts those that work by a bypass, or by a path that costs more than their route.
+	// OffRoute counts those that work by a bypass, or by a path that costs more than their route. One may go by the waypoints of its reverse.
 	OffRoute int
 	// Protected counts those whose every link has a whole bypass that shares no risk with it. Unprotected
 	// counts those with a link that could have one, and has none.
@@ -89,6 +89,7 @@ func (r *replay) judgeEnd(calm time.Duration) {
 			continue
 		}
 		r.Paths = append(r.Paths, Path{s.Name, r.names(j.switches)})
+		s.waypoints = slices.Clone(j.filters)
 		r.judgePair(s, true)
 		bare, exposed := false, false
 		last = max(last, s.changed)

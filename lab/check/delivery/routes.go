@@ -12,14 +12,19 @@ import (
 
 // countOffRoute counts the services that work, and have a route that is cheaper than their way.
 func (r *replay) countOffRoute() int {
-	atlas := r.newAtlas()
+	atlas, byEnds := r.newAtlas(), map[[2]terminal][]*service{}
+	for _, s := range r.services {
+		if len(s.waypoints) > 0 {
+			byEnds[s.terminals()] = append(byEnds[s.terminals()], s)
+		}
+	}
 	var off atomic.Int64
 	var wg sync.WaitGroup
 	for share := range slices.Chunk(r.services, len(r.services)/runtime.GOMAXPROCS(0)+1) {
 		wg.Go(func() {
 			search := search{fibres: r.fibres, atlas: atlas}
 			for _, s := range share {
-				if cost, lit := r.costOf(s.path); s.works && r.hasRoute(s) && (!lit || search.beats(s.terms, cost)) {
+				if cost, lit := r.costOf(s.path); s.works && r.hasRoute(s) && (!lit || search.beats(s.terms, cost, nil) && !search.follows(s, cost, byEnds)) {
 					off.Add(1)
 				}
 			}
@@ -27,6 +32,29 @@ func (r *replay) countOffRoute() int {
 	}
 	wg.Wait()
 	return int(off.Load())
+}
+
+// terminal is where a service meets its customer.
+type terminal struct {
+	sw int
+	circuit
+}
+
+func (t *terms) terminals() [2]terminal { return [2]terminal{{t.from, t.in}, {t.to, t.out.circuit}} }
+
+// follows reports whether a service that has a reverse takes the cheapest way by the waypoints of another between its ends,
+// which has them for a reason: they are on its route, or it has constraints.
+func (s *search) follows(own *service, cost uint64, byEnds map[[2]terminal][]*service) bool {
+	ends := own.terminals()
+	back := byEnds[[2]terminal{ends[1], ends[0]}]
+	leads := func(o *service) bool {
+		if o == own || slices.ContainsFunc(own.waypoints, func(sw int) bool { return !slices.Contains(o.waypoints, sw) }) {
+			return false
+		}
+		paid, lit := s.costOf(o.path)
+		return o.DiverseFrom != "" || o.ducts != "" || len(o.avoided.switches)+len(o.avoided.links) > 0 || lit && !s.beats(o.terms, paid, nil)
+	}
+	return len(own.waypoints) > 0 && len(back) > 0 && !s.beats(own.terms, cost, own.waypoints) && (slices.ContainsFunc(back, leads) || slices.ContainsFunc(byEnds[ends], leads))
 }
 
 // costOf returns the most that a packet pays for a path. That is not lit if it needs a backup.
@@ -147,8 +175,8 @@ func (q *queue) Pop() any {
 	return nil
 }
 
-// beats reports whether some route between a service's ends, through its roles, costs less than a bound.
-func (s *search) beats(t *terms, bound uint64) (found bool) {
+// beats reports whether some route between a service's ends, through its roles, costs less than a bound. Its waypoints are among some, unless those are nil.
+func (s *search) beats(t *terms, bound uint64, among []int) (found bool) {
 	switches, roles := len(s.roads), t.via.List()
 	for i := range s.sides {
 		side := &s.sides[i]
@@ -177,7 +205,7 @@ func (s *search) beats(t *terms, bound uint64) (found bool) {
 			return
 		}
 		passed, sw := v.place/switches, v.place%switches
-		if next := passed - i; next >= 0 && next < len(roles) && s.network.Switches[sw].Role == roles[next] {
+		if next := passed - i; next >= 0 && next < len(roles) && s.network.Switches[sw].Role == roles[next] && (among == nil || slices.Contains(among, sw)) {
 			offer(i, passed+1-2*i, sw, v.cost)
 		}
 		for _, road := range s.roads[sw] {

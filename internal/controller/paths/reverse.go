@@ -1,0 +1,163 @@
+package paths
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/fabric"
+	"github.com/cairn-sdn/cairn/internal/state/lawful"
+	"github.com/cairn-sdn/cairn/internal/state/lawful/diverse"
+	"github.com/cairn-sdn/cairn/internal/state/route"
+)
+
+// duplex is an owner's services between two ends, if there are some each way. A stateful filter must see both directions,
+// so all take the waypoints of one of them wherever they can.
+type duplex struct {
+	members []*service
+	leader  *service
+}
+
+// tenants has the services by fabric.TenantOf.
+type tenants struct {
+	byTenant map[[16]byte][]*service
+	// regrouped has the tenants that have gained or lost a service, and unled the duplexes whose members have been judged since their leaders were chosen.
+	regrouped set[[16]byte]
+	unled     set[*duplex]
+	// parted has the services that deliver by other waypoints than their leaders'.
+	parted set[*service]
+}
+
+func (x *index) enrol(s *service, has bool) {
+	tenant := fabric.TenantOf(&s.Service)
+	if has {
+		x.byTenant[tenant] = append(x.byTenant[tenant], s)
+	} else {
+		x.parted.put(s, false)
+		s.duplex = nil
+	}
+	if !has || len(x.byTenant[tenant]) > 1 {
+		x.regrouped.put(tenant, true)
+	}
+}
+
+// regroup must come before the services are judged.
+func (x *index) regroup() {
+	for tenant := range x.regrouped {
+		members := slices.DeleteFunc(x.byTenant[tenant], func(s *service) bool { return s.removed })
+		if x.byTenant[tenant] = members; len(members) == 0 {
+			delete(x.byTenant, tenant)
+		}
+		var d *duplex
+		if slices.ContainsFunc(members, func(s *service) bool { return s.opposes(members[0]) }) {
+			d = &duplex{members: members}
+			x.unled.put(d, true)
+		}
+		for _, s := range members {
+			if (s.duplex == nil) != (d == nil) {
+				x.parted.put(s, false)
+				x.touch(s)
+			}
+			s.duplex = d
+		}
+	}
+	x.regrouped = nil
+}
+
+func (s *service) opposes(o *service) bool { return s.From != o.From || s.In != o.In }
+
+// lead chooses each leader that is in doubt: a service that has waypoints, and of those the one that is least free to follow.
+func (x *index) lead() {
+	rank := func(s *service) (rank int) {
+		for _, is := range [...]bool{!s.barred, len(s.waypoints) > 0} {
+			if rank *= 2; is {
+				rank++
+			}
+		}
+		return (rank<<8+bits.OnesCount8(uint8(s.roles)))*2 + min(1, len(s.Constraints))
+	}
+	for d := range x.unled {
+		d.leader = slices.MaxFunc(d.members, func(a, b *service) int {
+			return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(b.From, a.From), cmp.Compare(b.Name, a.Name))
+		})
+		for _, s := range d.members {
+			x.parted.put(s, s.works && !s.withheld && !s.joins(s.waypoints))
+			if s.idle = (idleness{}); s.paired && x.partner(s) != nil {
+				x.partner(s).idle = idleness{}
+			}
+		}
+	}
+	x.unled = nil
+}
+
+// leader returns the service whose waypoints another is to take, or nil.
+func (s *service) leader() *service {
+	if s.duplex == nil || s.duplex.leader == s {
+		return nil
+	}
+	return s.duplex.leader
+}
+
+// following returns the cheapest route within a ban that has the leader's waypoints: those that it has, or else those that it is about to get.
+// Failing both, it returns the service's own.
+func (w *work) following(b *book, ban diverse.Ban) (route.Route, bool) {
+	if leader := b.service.leader(); leader != nil && len(b.Roles) > 0 {
+		if r, ok := w.by(b, leader.waypoints, ban); ok {
+			return r, true
+		}
+		terms := w.Terms(&leader.Service)
+		if led, ok := w.find(terms, terms.Unconstrained, ban); ok {
+			if r, ok := w.by(b, waypointsOf(led), ban); ok {
+				return r, true
+			}
+		}
+	}
+	return w.find(b.Terms, b.Unconstrained, ban)
+}
+
+func waypointsOf(r route.Route) (switches []ident.Switch) {
+	for _, i := range r.Waypoints() {
+		switches = append(switches, ident.Switch(r.Switches[i]))
+	}
+	return switches
+}
+
+// by returns the cheapest route within a ban that takes its waypoints from some of the leader's, if those have all its roles.
+func (w *work) by(b *book, led []ident.Switch, ban diverse.Ban) (route.Route, bool) {
+	if led = slices.Clone(led); b.service.opposes(b.service.leader()) {
+		slices.Reverse(led)
+	}
+	var waypoints []ident.Switch
+	for _, role := range b.Roles {
+		i := slices.IndexFunc(led, func(sw ident.Switch) bool { return w.plan.Switch(sw).Role == role })
+		if i < 0 {
+			return route.Route{}, false
+		}
+		waypoints = append(waypoints, led[i])
+		led = slices.Delete(led, i, i+1)
+	}
+	return w.find(b.Terms, through(b.service.From, waypoints, b.service.To), ban)
+}
+
+// through returns the search for a route with some waypoints, of which there is at least one.
+func through(from ident.Switch, waypoints []ident.Switch, to ident.Switch) lawful.Searcher {
+	return func(router *route.Router) (route.Route, bool) {
+		r, ends := route.Route{Switches: []uint32{uint32(from)}}, []int(nil)
+		for _, target := range append(slices.Clip(waypoints), to) {
+			leg, ok := router.Segment(r.Switches[len(r.Links)], uint32(target))
+			if !ok {
+				return route.Route{}, false
+			}
+			r.Cost, r.Switches, r.Links = r.Cost+leg.Cost, append(r.Switches, leg.Switches[1:]...), append(r.Links, leg.Links...)
+			ends = append(ends, len(r.Links))
+		}
+		r.Waypoint, r.Further = ends[0], ends[1:len(waypoints)]
+		return r, true
+	}
+}
+
+// joins reports whether some waypoints are all the leader's. Any will do for a service with no leader.
+func (s *service) joins(waypoints []ident.Switch) bool {
+	return s.leader() == nil || !slices.ContainsFunc(waypoints, func(sw ident.Switch) bool { return !slices.Contains(s.leader().waypoints, sw) })
+}
