@@ -15,7 +15,9 @@ A tie between routes parts them for good. A change of cost parts them until each
 | One service leads, and the rest follow the waypoints of the chain that it uses | Chosen. It needs no new entry and no memory, since the leader is chosen from the view. |
 | Follow the leader's staged chain | It would save a commit, but a leader whose ingress is deaf never turns, and the two would stay apart. |
 
-While the leader has no chain, or its waypoint fails, a follower searches for the leader's route and takes those waypoints. So both are laid, or repaired, by the same ones in the same round.
+While none delivers, or the leader's waypoint fails, a follower searches for the leader's route and takes those waypoints. So both are laid, or repaired, by the same ones in the same round.
+
+**A wrong guess.** At first any service with a chain could lead. On 3 of 200 seeds one that did not deliver held its reverse on a detour, at up to seven times the cost. Now one that delivers comes first.
 
 ## Measured
 

@@ -67,10 +67,10 @@ func (x *index) regroup() {
 
 func (s *service) opposes(o *service) bool { return s.From != o.From || s.In != o.In }
 
-// lead chooses each leader that is in doubt: a service that has waypoints, and of those the one that is least free to follow.
+// lead chooses each leader that is in doubt: a service that delivers, and of those the one that is least free to follow.
 func (x *index) lead() {
 	rank := func(s *service) (rank int) {
-		for _, is := range [...]bool{!s.barred, len(s.waypoints) > 0} {
+		for _, is := range [...]bool{!s.barred, s.works} {
 			if rank *= 2; is {
 				rank++
 			}
@@ -99,12 +99,14 @@ func (s *service) leader() *service {
 	return s.duplex.leader
 }
 
-// following returns the cheapest route within a ban that has the leader's waypoints: those that it has, or else those that it is about to get.
+// following returns the cheapest route within a ban that has the leader's waypoints: those that it delivers by, or else those that it is about to get.
 // Failing both, it returns the service's own.
 func (w *work) following(b *book, ban diverse.Ban) (route.Route, bool) {
 	if leader := b.service.leader(); leader != nil && len(b.Roles) > 0 {
-		if r, ok := w.by(b, leader.waypoints, ban); ok {
-			return r, true
+		if leader.works {
+			if r, ok := w.by(b, leader.waypoints, ban); ok {
+				return r, true
+			}
 		}
 		terms := w.Terms(&leader.Service)
 		if led, ok := w.find(terms, terms.Unconstrained, ban); ok {
