@@ -6,11 +6,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 )
 
 // CheckDrain objects to an on-call change whose drain ends a longer one early, or at any time leaves a service or two
-// other switches with no route. It judges the planned links, and also those of the change's cabling.
+// other switches with no route, or that a service may not be able to leave. It judges the planned links, and also those of the change's cabling.
 func CheckDrain(p *Proposal, now time.Time) error {
 	edit, err := p.Change.Edit()
 	if err != nil {
@@ -60,8 +61,24 @@ func CheckDrain(p *Proposal, now time.Time) error {
 		more = Beyond(services, more)
 		objections = append(objections, objectTo("stopped", more,
 			"this would drop the traffic of %s: the paths that are left cross a link that is not usable or lets no service in, or a switch that takes no new rules or has lost its filter", some(more, ", ")))
+		held := immovable(plannedBefore(now), liveBefore(now), d, all)
+		objections = append(objections, objectTo("immovable", held,
+			"%s cannot be moved, and may go on crossing what is drained: every link of an end is down, as it also is while only its agent is dead", some(held, ", ")))
 	}
 	return Together(objections...)
+}
+
+// immovable names the services that have no link up at an end, and whose planned routes meet a drain. Their switches may still forward.
+func immovable(planned, live *world, d plan.Drain, all []plan.Service) (names []string) {
+	cutOff := func(sw ident.Switch) bool { return !slices.ContainsFunc(live.Plan.LinksOf(sw), live.usable) }
+	stuck := slices.DeleteFunc(slices.Clone(all), func(s plan.Service) bool { return !cutOff(s.From) && !cutOff(s.To) })
+	for i, way := range planned.ways(stuck) {
+		if way.Found && slices.ContainsFunc(way.Links, func(id uint32) bool { return d.Covers(planned.Plan.Link(id)) }) {
+			names = append(names, stuck[i].Name)
+		}
+	}
+	slices.Sort(names)
+	return names
 }
 
 // drainEnds returns in order the later moments at which a plan's drains end.

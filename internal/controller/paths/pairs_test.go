@@ -237,3 +237,14 @@ func TestOneOfAPairIsRenewedThoughItsPartnerInstallsNothing(t *testing.T) {
 		t.Error("it keeps the chain of its former terms")
 	}
 }
+
+func TestOneOfAPairGoesRoundAFirewallThatInstallsNothing(t *testing.T) {
+	n := network("a-f1:1 f1-z:1 a-f2:2 f2-z:2 a-f3:5 f3-z:5 a-f4:9 f4-z:9")
+	n.Policies = []netfile.Policy{{FromRegion: "north", ToRegion: "south", Via: "firewall"}}
+	w := paired(t, n, "a z a z")
+	w.settle()
+	w.await(0, "a f1 z", 0)
+	w.device("f3").deaf, w.device("f1").dead = true, true
+	w.await(0, "a f4 z", 2*time.Second)
+	w.await(1, "a f2 z", 0)
+}

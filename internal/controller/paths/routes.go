@@ -98,18 +98,22 @@ func (w *work) fails(b *book, sw ident.Switch) bool {
 	if sw == b.service.From || sw == b.service.To {
 		return false
 	}
-	stalls := func(c *fabric.Chain) bool {
+	tried := b.others
+	if b.service.works { // A dead switch may keep a retired chain for ever.
+		tried = b.staged()
+	}
+	return w.stations[sw].unfiltering || w.Absent(sw) || w.stalls(b, sw, b.current) || w.stalls(b, sw, tried...)
+}
+
+// stalls reports whether a switch between a service's ends has had its time to install its rule of one of some chains, which may be nil.
+func (w *work) stalls(b *book, sw ident.Switch, chains ...*fabric.Chain) bool {
+	return sw != b.service.From && sw != b.service.To && slices.ContainsFunc(chains, func(c *fabric.Chain) bool {
 		if c == nil {
 			return false
 		}
 		i := slices.IndexFunc(c.Stops, func(stop segment.Stop) bool { return stop.Switch == sw })
 		return i >= 0 && c.Rules[i] == nil && w.age(c.Date(), w.ForwardsSince(sw)) > patience
-	}
-	tried := b.others
-	if b.service.works { // A dead switch may keep a retired chain for ever.
-		tried = b.staged()
-	}
-	return w.stations[sw].unfiltering || w.Absent(sw) || stalls(b.current) || slices.ContainsFunc(tried, stalls)
+	})
 }
 
 // hops returns those of some links from a switch. Only packets that may go anywhere take bundles, since those can gain links.

@@ -3,6 +3,7 @@ package paths
 import (
 	"slices"
 
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fabric"
 	"github.com/cairn-sdn/cairn/internal/state/lawful"
 	"github.com/cairn-sdn/cairn/internal/state/lawful/diverse"
@@ -85,10 +86,14 @@ func (p *pair) restarts() (targets [2]*route.Route) {
 	return targets
 }
 
-// soundRoute returns a side's route within a ban, unless a waypoint would lose its packets. That would only keep the other from making room.
+// soundRoute returns a side's route within a ban, unless a waypoint would lose its packets, or has just failed to install a rule.
+// That would only keep the other from making room.
 func (p *pair) soundRoute(i int, ban diverse.Ban) (route.Route, bool) {
-	r, ok := p.route(p.sides[i].book, ban)
-	return r, ok && !slices.ContainsFunc(r.Waypoints(), func(at int) bool { return p.stations[r.Switches[at]].unfiltering })
+	b := p.sides[i].book
+	r, ok := p.route(b, ban)
+	return r, ok && !slices.ContainsFunc(waypointsOf(r), func(sw ident.Switch) bool {
+		return p.stations[sw].unfiltering || b.ingress != nil && p.age(b.ingress.Date) < grace && p.stalls(b, sw, b.others...)
+	})
 }
 
 // apart returns a side's route beside what the other uses, or nil.
