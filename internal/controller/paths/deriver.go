@@ -36,6 +36,9 @@ const (
 	riding = int64(10 * time.Second / time.Microsecond)
 )
 
+// maxLingering bounds the retired chains that stay, while the ingress rule keeps changing.
+const maxLingering = 3
+
 // many is the services, or the switches, past which each is looked at less often.
 const many = 20_000
 
@@ -227,13 +230,12 @@ func (w *work) sweep() {
 
 func (w *work) retiredRules(s *service) (steps []step) {
 	b := w.book(s)
-	if b.ingress == nil || w.age(b.ingress.Date) < lingering {
-		return nil
+	retired := b.others[len(b.staged()):]
+	if len(retired) > 0 && w.age(b.ingress.Date) < lingering {
+		retired = retired[min(len(retired), maxLingering):]
 	}
-	for _, c := range b.others {
-		if c.Serial <= b.ingress.Retired {
-			steps = append(steps, removals(c)...)
-		}
+	for _, c := range retired {
+		steps = append(steps, removals(c)...)
 	}
 	return slices.DeleteFunc(steps, func(s step) bool { return w.stations[s.sw].isolated })
 }
