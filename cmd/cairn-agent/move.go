@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -24,6 +25,10 @@ import (
 
 var errNotFinalized = errors.New("the controllers' upgrade is not finalized, so a switch that is moved would get no rules")
 
+func exposure(flows int, bridge string) string {
+	return fmt.Sprintf("table 250 of %s also filters what your own flows forward (%d of its flows), and will not after the move: put those checks in table 0, and then add --force", bridge, flows)
+}
+
 func moveCommand(path *string) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "move",
@@ -33,6 +38,7 @@ func moveCommand(path *string) *cobra.Command {
 	}
 	reader := cmd.Flags().String("reader", "", "a reader's configuration `FILE`, since a switch's key cannot read the services (default $CAIRN_CONFIG)")
 	dryRun := cmd.Flags().Bool("dry-run", false, "only say what would be done, and which services would not return unaided")
+	force := cmd.Flags().Bool("force", false, "move although table 250 stops filtering what your own flows forward")
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		conf, sw, err := loadBridge(*path)
@@ -62,6 +68,9 @@ func moveCommand(path *string) *cobra.Command {
 			return err
 		}
 		if !*dryRun {
+			if m.Exposed > 0 && !*force {
+				return fmt.Errorf("%s; nothing has changed", exposure(m.Exposed, m.Operator))
+			}
 			if err := m.Apply(cmd.Context()); err != nil {
 				return fmt.Errorf("%w; put that right, and run this command again", err)
 			}
@@ -130,6 +139,8 @@ type moveReport struct {
 	HandOvers []string          `json:"hand_over_commands"`
 	Screens   bool              `json:"ingress_filter"`
 	Filters   bool              `json:"waypoint_filter"`
+	Exposed   int               `json:"filter_flows_for_own_traffic"`
+	Parted    []string          `json:"ports_lost_to_own_flows"`
 	Stranded  []strandedService `json:"stranded"`
 }
 
@@ -143,6 +154,7 @@ func describeMove(m *ovs.Move, dryRun, finalized bool) moveReport {
 	r := moveReport{
 		DryRun: dryRun, Finalized: finalized, Done: m.Done, Bridge: m.Operator, Ports: []portJSON{}, Unplugged: append([]string{}, m.Unplugged...),
 		OldFlows: m.OldFlows, Holds: append([]netip.Prefix{}, m.Holds...), Screens: m.Screens, Filters: m.Filters, Stranded: []strandedService{}, HandOvers: []string{},
+		Exposed: m.Exposed, Parted: append([]string{}, m.Parted...),
 	}
 	for _, name := range slices.Sorted(maps.Keys(m.Ports)) {
 		r.Ports = append(r.Ports, describePort(name, m.Ports[name]))
@@ -177,6 +189,7 @@ func (r moveReport) print(w io.Writer) error {
 	for _, port := range r.Unplugged {
 		say(true, "The plan has a link at %s, which %s lacks. Adopt that port when it is there.", port, r.Bridge)
 	}
+	say(len(r.Parted) > 0, "Your flows can no longer use %s, even to answer ARP. Give the hosts there static neighbours, or share a VLAN that no service has.", strings.Join(r.Parted, ", "))
 	say(r.Screens, "The ingress filter drops all packets until you write it in the bridge %s.", ovs.IngressBridge)
 	say(r.Filters, "The waypoint drops all packets until you write its filter in the bridge %s.", ovs.WaypointBridge)
 	say(len(r.Stranded) == 0, "Its services return unaided, once the other switches of their paths are moved.")
@@ -184,6 +197,7 @@ func (r moveReport) print(w io.Writer) error {
 	for _, s := range r.Stranded {
 		say(true, "  %s (%s) needs %s", s.Service, s.Prefix, s.Needs)
 	}
+	say(r.DryRun && r.Exposed > 0, "\nIt will be refused, since %s.", exposure(r.Exposed, r.Bridge))
 	say(!r.Finalized, "\nIt cannot be made yet: %v.", errNotFinalized)
 	say(r.DryRun, "\nThis was a dry run. Nothing has changed.")
 	say(!r.DryRun, "\nThe switch is moved. Now start its agent.")

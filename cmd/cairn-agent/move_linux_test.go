@@ -118,6 +118,38 @@ func TestAMoveTakesTheApplicationsServicesTooAndWaitsForTheOldAgent(t *testing.T
 	}), stop()))
 }
 
+// unmoved gives the site an old agent's flow, and some of the operator's.
+func (s *site) unmoved(flows ...string) {
+	for _, flow := range append(flows, "cookie=0xca12000000000001,priority=60400,ip,actions=drop") {
+		must.Pass(s, s.bridge.AddFlow(s.Context(), "%s", flow))
+	}
+}
+
+func TestNoPortIsAdoptedBeforeTheMove(t *testing.T) {
+	s := newSite(t)
+	s.unmoved()
+	s.refuses("port adopt red --role tenant", "cairn-agent move")
+	if bridges := must.Get(s.bridge.Output(t.Context(), "ovs-vsctl list-br")); strings.TrimSpace(bridges) != "br0" {
+		t.Errorf("it leaves the bridges %s", bridges)
+	}
+}
+
+func TestAMoveDoesNotLiftTheFilterOfTheOperatorsTrafficUnasked(t *testing.T) {
+	s := newSite(t)
+	s.unmoved("priority=1,in_port=own,actions=output:eth1", "table=250,ip,nw_src=10.9.0.66,actions=drop")
+	move := "move --reader " + s.ClientConfig
+	if out := must.Get(s.run(move + " --dry-run")); !strings.Contains(out, "will be refused, since table 250") {
+		t.Errorf("the dry run says\n%s", out)
+	}
+	if s.refuses(move, "table 250"); len(s.ports()) > 0 {
+		t.Fatalf("it has adopted %v", s.ports())
+	}
+	must.Get(s.run(move + " --force"))
+	if must.Get(s.run(move)); len(s.ports()) == 0 {
+		t.Error("the switch is not moved")
+	}
+}
+
 func TestTheCommandsForPorts(t *testing.T) {
 	s := newSite(t)
 	for line, cause := range map[string]string{

@@ -79,6 +79,8 @@ func adoptCommand(path *string) *cobra.Command {
 		found, err := sw.Layout(cmd.Context())
 		if err != nil {
 			return err
+		} else if err := ovs.RefuseUnmoved(cmd.Context(), sw, found); err != nil {
+			return err
 		}
 		uses, given := map[string]ovs.Use{}, cmd.Flags().Changed
 		for _, name := range names {

@@ -13,6 +13,7 @@ import (
 	"github.com/cairn-sdn/cairn/agent/internal/layout"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 )
 
 // Switch is what the certified view and the old agent's settings say of one.
@@ -52,6 +53,10 @@ type Move struct {
 	Unplugged []string
 	// Screens says that the switch has an ingress filter, and Filters that it is a waypoint. Each filter drops all until it is written anew in its own bridge.
 	Screens, Filters bool
+	// Exposed counts the flows of the ingress filter that also guard what the operator's own flows forward. No packet of that comes to them after the move.
+	Exposed int
+	// Parted has the tenants' ports that the operator's flows may be using, as to answer ARP. They cannot after the move.
+	Parted []string
 	// OldFlows counts Cairn's flows in the operator's bridge, which are deleted.
 	OldFlows int
 	// Holds has the prefixes of the services that start here at no port. The operator's flows would forward their packets with
@@ -105,6 +110,9 @@ func Prepare(ctx context.Context, sw Switch) (*Move, error) {
 	}
 	if err := m.choose(sw, found); err != nil {
 		return nil, err
+	}
+	if old.Carried() && slices.ContainsFunc(old.operators, forwards) {
+		m.weighOwnTraffic(found)
 	}
 	maps.DeleteFunc(m.Ports, func(name string, use layout.Use) bool { return found.Ports[name].Role == use.Role })
 	if _, err := sw.Rehearse(ctx, m.Ports); err != nil {
@@ -160,6 +168,41 @@ func (m *Move) choose(sw Switch, found *layout.Layout) (err error) {
 	}
 	for _, s := range sw.Inspected {
 		m.Stranded = append(m.Stranded, Stranded{s, NeedsWaypoint})
+	}
+	return err
+}
+
+// forwards reports whether one of the operator's flows does anything with a packet that no service took.
+func forwards(f openflow.Flow) bool {
+	return f.Table == 0 && (f.Goto != 0 || len(f.Actions)+len(f.Others) > 0)
+}
+
+// weighOwnTraffic finds what the operator's own traffic loses.
+func (m *Move) weighOwnTraffic(found *layout.Layout) {
+	for _, name := range slices.Sorted(maps.Keys(m.Ports)) {
+		if m.Ports[name].Role == layout.Tenant {
+			m.Parted = append(m.Parted, name)
+		}
+	}
+	for _, f := range m.old.operators {
+		n, bound := f.Match.Number(openflow.InPort)
+		name, present := found.OperatorsPorts[openflow.PortNumber(n)]
+		use, leaves := m.Ports[name]
+		stays := !bound || present && (!leaves || use.Twin)
+		if f.Table == filterTable && stays && (f.Goto != passTable || len(f.Actions)+len(f.Others) > 0) {
+			m.Exposed++
+		}
+	}
+}
+
+// RefuseUnmoved fails until a move has begun. A port that is adopted sooner loses its services, and the move would leave it unfiltered.
+func RefuseUnmoved(ctx context.Context, sw layout.Switch, found *layout.Layout) error {
+	if len(found.Ports) > 0 {
+		return nil
+	}
+	old, err := Find(ctx, sw, found)
+	if err == nil && old.Carried() {
+		return errors.New("the switch has the rules of an earlier release, so move it first: see 'cairn-agent move --dry-run'")
 	}
 	return err
 }

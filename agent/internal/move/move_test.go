@@ -49,6 +49,19 @@ func TestADryRunChangesNothingAndSaysWhatTheMoveThenDoes(t *testing.T) {
 	if !slices.Equal(stranded, want) || m.OldFlows != 1 || len(m.Ports) != 2 || state() != before {
 		t.Fatalf("the dry run gives %+v, and leaves\n%s", m, state())
 	}
+	if !slices.Equal(m.Parted, []string{"red"}) {
+		t.Errorf("the operator's flows are said to lose %v", m.Parted)
+	}
+	for flow, exposed := range map[string]int{
+		"in_port=red,actions=drop": 0, "in_port=77,actions=drop": 0, "ip,actions=goto_table:251": 0,
+		"in_port=own,actions=drop": 1, "in_port=east,actions=drop": 1, "in_port=local,actions=drop": 1, "tcp,actions=drop": 1, "ip,actions=goto_table:252": 1,
+	} {
+		must.Pass(t, b.AddFlow(ctx, "table=250,%s", flow))
+		if got := must.Get(move.Prepare(ctx, sw)).Exposed; got != exposed {
+			t.Errorf("with the filter %s, %d flows are said to guard the operator's traffic", flow, got)
+		}
+		must.Pass(t, b.Exec(ctx, "ovs-ofctl del-flows br0 table=250"))
+	}
 	withAppliance := sw
 	withAppliance.Appliance = move.Appliance{ToAppliance: "own", FromAppliance: "unplugged"}
 	if _, err := move.Prepare(ctx, withAppliance); err == nil {
