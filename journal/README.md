@@ -129,6 +129,8 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [driver-switch-over](driver-switch-over.md): Switching the agent to Cairn's own bridge, with the sizes before and after.
 - [tracing-across-bridges](tracing-across-bridges.md): How `trace` and `audit` see the filters and twins, and how they were held against real packets.
 - [drills-on-source-routes](drills-on-source-routes.md): The lab's switches, liars and judge, and the first drills through real controllers.
+- [seeded-trial](seeded-trial.md): The trial of isolation with real agents, the leaks that it found, and its figures.
+- [first-use-of-the-bridge](first-use-of-the-bridge.md): A model sets up three bridges and moves a live network, from the manual alone.
 - [census-index](census-index.md): How every service's status is kept without judging all again, and what "in force" means.
 
 ## Applications and tenants
