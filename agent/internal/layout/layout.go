@@ -78,9 +78,9 @@ func (u Use) hasTwin() bool { return u.Twin || len(u.Shared) > 0 }
 func (u Use) check() error {
 	switch {
 	case u.Role != Link && u.Role != Tenant && !u.Role.Sends() && !u.Role.Receives():
-		return fmt.Errorf("%q is not a port's role", u.Role)
+		return fmt.Errorf("%q is not a port's role, which is %s, %s, %s, %s or %s", u.Role, Link, Tenant, Appliance, ToAppliance, FromAppliance)
 	case u.Twin && u.Role != Link:
-		return errors.New("only a link is shared whole")
+		return errors.New("only a link has --twin; a tenant's port has --shared")
 	case len(u.Shared) > 0 && u.Role != Tenant:
 		return errors.New("only a tenant's port shares VLANs")
 	case u.Filtered && u.Role != Tenant && !u.Role.Receives():
