@@ -26,7 +26,7 @@ The property test has a second history, in which half of the writes are reverses
 
 ## Not done
 
-- Two directions with different constraints can stay apart, though a third firewall would suit both. The leader takes no notice of its followers.
+- The leader heeds the constraints of one follower, for four searches. Services with three kinds of constraints can stay apart, though one firewall would suit all.
 - Two diverse pairs that hold each other's firewalls do not swap them, since one half would have to stop.
 - Status does not say that a service and its reverse are apart.
 - `off_route` in a drill now allows a way by the reverse's waypoints, but still ignores a service's own constraints.

@@ -33,7 +33,7 @@ Each ran once unless it says otherwise, with every process on five threads of a 
 
 - The two breaks are [a move after an outage](bugs/move-after-outage-meets-old-cut.md), since mended. Of the 14, the first ten were seven paths whose cost had passed their `max_cost`, and three halves of pairs.
 - The national drill's first run broke four paths by [a move through a switch that had just booted](bugs/move-meets-link-of-booted-switch.md).
-- The large drill was starved. No decision was installed from the first restart of all, at 15 s, until the backlog had drained, at 80 s.
+- The large drill was starved. No decision was installed from the first restart of all, at 15 s, until the backlog had drained, at 80 s. [That is the first round's cost](two-slow-spots.md).
 - The national network at 3,000 switches, with its grid failure, showed two faults of the lab's own. A switch that rebooted with almost nothing in the view did not repeat `Forwards`, so the judge took it for dead. It now says so before its first listing, as the real driver does.
   And the survey's removals repeat the entry's value, which the judge took for malformed. The comparison with `paths.csv` caught the first as well.
 - Of five bugs planted in the product, a drill caught four at once. The fifth lay in `fabric.Status`, which the exports no longer use for their paths, so it was moved to the census.

@@ -75,7 +75,7 @@ So one real fault showed in a thousand or two, after several thousand had passed
 
 `BenchmarkStorm` with `-paths.storm 41` gave what it gave before these changes: 0.089 reports of rules for each of the storm's own, and outages of 6, 15 and 21 ticks at the median, p99 and worst. It decides every round, so rare rounds that repair four times as many gained nothing there, and its worst round rose from 326 to 471 ms of CPU.
 
-Drills with real controllers showed two things that were not traced. With a quarter of the services under constraints, the changes of rules for each update rose from 2.4 to 4.0 when pairs were sped up, in one run each. And seven controllers on five cores, with 100,000 services, installed no decision until their backlog had drained, 23 s after commits resumed.
+Drills with real controllers showed two things that were [traced later](two-slow-spots.md). With a quarter of the services under constraints, the changes of rules for each update rose from 2.4 to 4.0 when pairs were sped up, in one run each. And seven controllers on five cores, with 100,000 services, installed no decision until their backlog had drained, 23 s after commits resumed.
 
 ## Not built
 

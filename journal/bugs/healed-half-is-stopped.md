@@ -15,5 +15,6 @@
 | Lay the new path first, and stop the old one last | The same step is on its way for as long, only later. |
 | Wait 1.2 s before the step | A sure loss of 1.2 s, against a rare one of three commits. |
 | Stop the path at the broken link, if that is still down | Exact, but a transit switch would need a rule for one service, and a flow that overlaps the one for all. |
+| Shut the broken link first, as is now done next to a revoked switch | That step can also come after the link's return, and it would then stop every service on the link. An agent that took it only while the link is down would be exact, but steps would need conditions, and all paths would wait for the link's release. |
 
 **Tests.** `TestOneOfAPairThatHealsWhileItMakesRoomKeepsItsPath`, which is expected to fail, and `TestNeitherOfABrokenPairIsStoppedWhileThereAreOtherWays`.

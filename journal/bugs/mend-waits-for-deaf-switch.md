@@ -27,3 +27,4 @@ Three deaf switches on three ways in turn still hold a path up.
 That was not built: the rules past it would name a firewall that their packets had not passed, and any one switch could no longer stop a path whose firewall has lost its role.
 
 **With source routes.** No transit switch needs a rule, so none can hold up a repair. Still open: a new firewall needs a new rule at both ends, since the tags bind it. `TestAPathGetsAnotherFirewallThoughItsLastSwitchHasNoAgent` in internal/controller/paths shows that.
+A second chain, laid in advance by another firewall, would let a path whose egress is deaf move by its ingress alone. It was not built: it costs two more rules for each service under a policy, and does nothing for a deaf ingress.

@@ -16,7 +16,8 @@ import (
 // so all take the waypoints of one of them wherever they can.
 type duplex struct {
 	members []*service
-	leader  *service
+	// second, unless nil, has other constraints than the leader, which takes only waypoints that suit both if there are any.
+	leader, second *service
 }
 
 // tenants has the services by fabric.TenantOf.
@@ -77,11 +78,15 @@ func (x *index) lead() {
 		}
 		return (rank<<8+bits.OnesCount8(uint8(s.roles)))*2 + min(1, len(s.Constraints))
 	}
+	compare := func(a, b *service) int {
+		return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(b.From, a.From), cmp.Compare(b.Name, a.Name))
+	}
 	for d := range x.unled {
-		d.leader = slices.MaxFunc(d.members, func(a, b *service) int {
-			return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(b.From, a.From), cmp.Compare(b.Name, a.Name))
-		})
+		d.leader, d.second = slices.MaxFunc(d.members, compare), nil
 		for _, s := range d.members {
+			if s.Constraints != "" && s.Constraints != d.leader.Constraints && s.roles != 0 && !s.paired && !s.barred && (d.second == nil || compare(s, d.second) > 0) {
+				d.second = s
+			}
 			x.parted.put(s, s.works && !s.withheld && !s.joins(s.waypoints))
 			if s.idle = (idleness{}); s.paired && x.partner(s) != nil {
 				x.partner(s).idle = idleness{}
@@ -102,20 +107,48 @@ func (s *service) leader() *service {
 // following returns the cheapest route within a ban that has the leader's waypoints: those that it delivers by, or else those that it is about to get.
 // Failing both, it returns the service's own.
 func (w *work) following(b *book, ban diverse.Ban) (route.Route, bool) {
-	if leader := b.service.leader(); leader != nil && len(b.Roles) > 0 {
-		if leader.works {
-			if r, ok := w.by(b, leader.waypoints, ban); ok {
+	s, d := b.service, b.service.duplex
+	if d != nil && d.leader == s {
+		return w.leading(d, b.Terms, ban)
+	}
+	if d != nil && len(b.Roles) > 0 {
+		if d.leader.works {
+			if r, ok := w.by(s, b.Terms, d.leader.waypoints, ban); ok {
 				return r, true
 			}
 		}
-		terms := w.Terms(&leader.Service)
-		if led, ok := w.find(terms, terms.Unconstrained, ban); ok {
-			if r, ok := w.by(b, waypointsOf(led), ban); ok {
+		if led, ok := w.leading(d, w.Terms(&d.leader.Service), ban); ok {
+			if r, ok := w.by(s, b.Terms, waypointsOf(led), ban); ok {
 				return r, true
 			}
 		}
 	}
 	return w.find(b.Terms, b.Unconstrained, ban)
+}
+
+// leading returns the route of a leader, which has those terms.
+func (w *work) leading(d *duplex, t *fabric.Terms, ban diverse.Ban) (route.Route, bool) {
+	first, ok := w.find(t, t.Unconstrained, ban)
+	if d.second == nil {
+		return first, ok
+	}
+	second := w.Terms(&d.second.Service)
+	for r, found, tries := first, ok, 0; found && tries < maxRivals; tries++ {
+		waypoints := waypointsOf(r)
+		if _, suits := w.by(d.second, second, waypoints, diverse.Ban{}); suits {
+			return r, true
+		}
+		i := slices.IndexFunc(waypoints, func(sw ident.Switch) bool {
+			_, reached := w.find(second, through(d.second.From, []ident.Switch{sw}, d.second.To), diverse.Ban{})
+			return !reached
+		})
+		if i < 0 {
+			break
+		}
+		ban.Switches = append(slices.Clip(ban.Switches), uint32(waypoints[i]))
+		r, found = w.find(t, t.Unconstrained, ban)
+	}
+	return first, ok
 }
 
 func waypointsOf(r route.Route) (switches []ident.Switch) {
@@ -126,12 +159,12 @@ func waypointsOf(r route.Route) (switches []ident.Switch) {
 }
 
 // by returns the cheapest route within a ban that takes its waypoints from some of the leader's, if those have all its roles.
-func (w *work) by(b *book, led []ident.Switch, ban diverse.Ban) (route.Route, bool) {
-	if led = slices.Clone(led); b.service.opposes(b.service.leader()) {
+func (w *work) by(s *service, t *fabric.Terms, led []ident.Switch, ban diverse.Ban) (route.Route, bool) {
+	if led = slices.Clone(led); s.opposes(s.duplex.leader) {
 		slices.Reverse(led)
 	}
 	var waypoints []ident.Switch
-	for _, role := range b.Roles {
+	for _, role := range t.Roles {
 		i := slices.IndexFunc(led, func(sw ident.Switch) bool { return w.plan.Switch(sw).Role == role })
 		if i < 0 {
 			return route.Route{}, false
@@ -139,7 +172,7 @@ func (w *work) by(b *book, led []ident.Switch, ban diverse.Ban) (route.Route, bo
 		waypoints = append(waypoints, led[i])
 		led = slices.Delete(led, i, i+1)
 	}
-	return w.find(b.Terms, through(b.service.From, waypoints, b.service.To), ban)
+	return w.find(t, through(s.From, waypoints, s.To), ban)
 }
 
 // through returns the search for a route with some waypoints, of which there is at least one.

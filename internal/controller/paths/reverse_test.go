@@ -48,6 +48,14 @@ func TestAServiceGoesOutOfItsWayToTheFirewallThatItsReverseMustTake(t *testing.T
 	w.expect("a f1 z")
 }
 
+func TestAServiceAndItsReverseFindAFirewallThatSuitsBothTheirConstraints(t *testing.T) {
+	w := twoWay(t, twoFirewalls+" a-f3:30 f3-z", &pb.ServiceConstraints{AvoidSwitches: []string{"f2"}})
+	w.putPay("z", &pb.ServiceConstraints{AvoidSwitches: []string{"f1"}})
+	w.settle()
+	w.expect("a f3 z")
+	w.expectBack("z f3 a")
+}
+
 // Each has its own turn to be compared with its route, and those are up to 2.5 s apart.
 func TestAServiceFollowsItsReverseToAnotherFirewallWithinThreeRounds(t *testing.T) {
 	w := twoWay(t, twoFirewalls, nil)
