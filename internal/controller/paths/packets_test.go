@@ -35,6 +35,8 @@ type trip struct {
 	// out is nil unless it was delivered.
 	out    *segment.Delivery
 	looped bool
+	// refused says that it was sent over a link that the far end has shut.
+	refused bool
 }
 
 func (t *trip) at() ident.Switch { return t.switches[len(t.switches)-1] }
@@ -88,7 +90,7 @@ func (p *plane) send(in probe) (t trip) {
 		if t.looped = slices.Contains(t.legs, leg) || p.defect == repeatsLegs && len(t.legs) > 0; t.looped {
 			return t
 		}
-		if t.legs = append(t.legs, leg); !p.travel(&t, rule.Send) {
+		if t.legs = append(t.legs, leg); !p.travel(&t, rule.Send) || t.refused {
 			return t
 		}
 		rule = nil
@@ -153,13 +155,21 @@ func (p *plane) hop(t *trip, a segment.Adjacency) bool {
 	var live []plan.Wire
 	for _, w := range p.numbers[t.at()].Wires {
 		left := slices.ContainsFunc(p.table(t.at()).Members, func(m segment.Members) bool { return m.Adjacency == a && !slices.Contains(m.Ports, w.Port) })
-		if (w.Own == a || w.Bundle == a) && (!left || p.defect == ignoresMembers) && p.live(w.Link(t.at())) {
+		if (w.Own == a || w.Bundle == a) && (!left || p.defect == ignoresMembers) && p.live(w.Link(t.at())) && !p.shuts(t.at(), w.Port) {
 			live = append(live, w.Wire)
 		}
 	}
 	if len(live) > 0 {
 		w := live[p.entropy%len(live)]
 		t.links, t.switches = append(t.links, w.Link(t.at())), append(t.switches, w.Peer)
+		t.refused = t.refused || p.shuts(w.Peer, w.PeerPort)
 	}
 	return len(live) > 0
+}
+
+// shuts reports whether a switch has left the link at a port no member.
+func (p *plane) shuts(sw ident.Switch, port string) bool {
+	return slices.ContainsFunc(p.table(sw).Members, func(m segment.Members) bool {
+		return len(m.Ports) == 0 && slices.Contains(p.numbers[sw].Ports(m.Adjacency), port)
+	})
 }
