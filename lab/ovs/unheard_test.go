@@ -14,7 +14,6 @@ import (
 	"github.com/cairn-sdn/cairn/agent/ovs"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/lab/drill/clock"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/ovs/netns"
 	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
@@ -54,6 +53,7 @@ func TestAGateForARevokedNeighbourIsShownUntilItsAgentIsBack(t *testing.T) {
 	w.awaitMetric("cairn_wrong_gates 1")
 	w.awaitAudit(false, "1 bypasses")
 	awaitShut(t, w.Bridges[firewall], "c")
+	awaitShut(t, w.Bridges[firewall], "b") // So what c sends to b goes no further.
 	must.Pass(t, w.StartAgent("b"))
 	w.forge("c")
 	w.awaitMetric("cairn_wrong_gates 0")
@@ -75,20 +75,25 @@ func TestWhatARevokedNeighbourSendsToADeadAgentsBridgeGoesNoFurther(t *testing.T
 	frame := from(*sent.Load(), w.token("c"))
 	frame[1], frame[len(frame)-8] = 1, 0xff // The cursor, and the highest byte of the probe's number.
 
-	w.applyUnheard("b", "--revoke", "c")
-	w.awaitMetric("cairn_wrong_gates 1")
-	awaitShut(t, fw, "c")
-	must.Pass(t, clock.Sleep(t.Context(), 2*w.KeepAlive))
 	var arrived atomic.Int32
 	stop = must.Get(w.Hosts["a"].Tap(false, func(s netns.Sighting) {
 		if bytes.HasSuffix(s.Head, frame[len(frame)-8:]) {
 			arrived.Add(1)
 		}
 	}))
-	ofctl(t, b, "packet-out %s in_port=c,packet=%x,actions=resubmit(,0)", ovs.Bridge, frame)
-	must.Pass(t, clock.Sleep(t.Context(), w.KeepAlive))
-	must.Get(stop())
-	known.Bug(t, "revoked-switch-reaches-past-dead-agent", "forged frames that reached a host two switches on", int(arrived.Load()), 1)
+	defer func() { must.Get(stop()) }()
+	send := func() { ofctl(t, b, "packet-out %s in_port=c,packet=%x,actions=resubmit(,0)", ovs.Bridge, frame) }
+	send()
+	must.Await(t, "the frame to arrive while c is trusted", func() bool { return arrived.Load() == 1 })
+
+	w.applyUnheard("b", "--revoke", "c")
+	w.awaitMetric("cairn_wrong_gates 1")
+	awaitShut(t, fw, "c")
+	must.Pass(t, clock.Sleep(t.Context(), 2*w.KeepAlive))
+	send()
+	if must.Pass(t, clock.Sleep(t.Context(), w.KeepAlive)); arrived.Load() != 1 {
+		t.Error("a forged frame reached a host two switches on")
+	}
 }
 
 func TestAPathWithNoAgentIsShownUntilAnyOneIsBack(t *testing.T) {
