@@ -201,6 +201,14 @@ func TestConditionsStopPackets(t *testing.T) {
 	}
 }
 
+func TestALinkWithNoMemberStopsPacketsBothWays(t *testing.T) {
+	for _, shut := range []segment.Members{{Adjacency: east}, {Adjacency: west}} {
+		if got := measure(guarded(5, 1), nil, reports{set(2, 1, shut), remove(5, 1, shut)}); len(got.Unprovoked) != 1 || got.Out != 0 {
+			t.Errorf("%+v: %+v", shut, got)
+		}
+	}
+}
+
 func TestPlantedFaultsAreCaught(t *testing.T) {
 	cut := events{event(10, workload.LinkDown, "s0", "e0"), event(11, workload.LinkUp, "s0", "e0")}
 	backup := func(h ...segment.Adjacency) reports {

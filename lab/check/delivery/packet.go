@@ -175,9 +175,9 @@ func (r *replay) cross(p *probe, j *journey, a *adjacency, cut func(link int) bo
 	for _, link := range a.members {
 		if !r.truth.Up(link) {
 			j.justBypassed = j.justBypassed || r.fell[link] == r.now
-		} else if cut == nil || !cut(link) {
+		} else if (cut == nil || !cut(link)) && !slices.Contains(near.barred, link) {
 			lit, j.links = true, append(j.links, link)
-			shut = shut || len(near.faults)+len(far.faults) > 0 && (near.isShut(r.portOf(a.from, link)) || far.isShut(r.portOf(a.peer, link)))
+			shut = shut || slices.Contains(far.barred, link) || len(near.faults)+len(far.faults) > 0 && (near.isShut(r.portOf(a.from, link)) || far.isShut(r.portOf(a.peer, link)))
 		}
 	}
 	if !lit {

@@ -23,6 +23,8 @@ type station struct {
 
 	forwards bool
 	faults   []condition
+	// barred has the links that an entry leaves no member. It sends nothing over them, and lets nothing in.
+	barred []int
 	// stopped is when a loss of power ended its forwarding, unless it has reported on that since.
 	stopped time.Duration
 	// unreadable says that a malformed entry of its has been told of.
@@ -87,7 +89,7 @@ func (r *replay) wipe(sw int) {
 	if st.forwards {
 		st.stopped = r.now
 	}
-	st.forwards, st.faults = false, nil
+	st.forwards, st.faults, st.barred = false, nil, nil
 	r.touchSwitch(sw)
 }
 
@@ -174,5 +176,11 @@ func (r *replay) setMembers(a *adjacency, value *fields, narrowed bool) {
 	if a != nil {
 		a.members = slices.DeleteFunc(slices.Clone(a.links), func(link int) bool { return narrowed && !slices.Contains(ports, r.portOf(a.from, link)) })
 		r.touch(&a.watchers)
+		if st := &r.stations[a.from]; len(a.links) == 1 {
+			if st.barred = slices.DeleteFunc(st.barred, func(link int) bool { return link == a.links[0] }); narrowed && ports == nil {
+				st.barred = append(st.barred, a.links[0])
+			}
+			r.touchLink(a.links[0])
+		}
 	}
 }
