@@ -58,7 +58,7 @@ func (x *index) ownBook(s *service) *book {
 	}
 	for _, c := range chains {
 		switch {
-		case b.Judge(c) != lawful.None || b.ingress == nil && !b.Fresh(c):
+		case b.Judge(c) != lawful.None || b.ingress == nil && !b.Fresh(c) && (b.outdated(c) || !x.Restored(s.From)): // A first switch that is not back may be using it.
 			b.condemn(c)
 		case c != b.entered:
 			b.others = append(b.others, c)

@@ -38,8 +38,8 @@ type trial struct {
 	settled, shocks int
 	// repriced and reducted say that a link's cost, or its ducts, have changed since then.
 	repriced, reducted bool
-	// faulty says that a switch has had a fault which the packet model does not know.
-	faulty bool
+	// faulty has the switches that have had a fault which the packet model does not know.
+	faulty []ident.Switch
 	// keepsKeys gives no switch a new key, which a recovery could lose.
 	keepsKeys bool
 	// twoWay also writes the reverses of services.
@@ -253,9 +253,9 @@ func (t *trial) fail() {
 		}
 	case 12:
 		fault := pick(t.rng, segment.Condition{Kind: segment.ApplianceCutOff, Port: "box"}, segment.Condition{Kind: segment.PortDark, Port: fmt.Sprint("out", t.rng.IntN(2))})
-		d.faults[fault], t.faulty = !d.faults[fault], true
+		d.faults[fault], t.faulty = !d.faults[fault], append(t.faulty, d.id)
 	case 13:
-		d.room, t.faulty = max(1, len(d.table.Rules)), true
+		d.room, t.faulty = max(1, len(d.table.Rules)), append(t.faulty, d.id)
 	}
 }
 
@@ -307,7 +307,7 @@ func (t *trial) turmoil(kind spell) {
 		}
 		informed := t.report(pick(t.rng, paths.Tick, longest), haste)
 		if t.rng.IntN(4) > 0 {
-			t.round(informed && kind != anything && !t.faulty)
+			t.round(informed && kind != anything)
 		}
 		for _, i := range t.rng.Perm(len(t.devices)) {
 			if d := t.devices[i]; len(d.inbox) > 0 && t.rng.Float64() < haste {
@@ -346,14 +346,15 @@ func (t *trial) round(informed bool) {
 	}
 }
 
-// mayBeStopped reports whether a path that works is drained, may be too dear, or has former constraints and so only 3 s.
+// mayBeStopped reports whether a path that works is drained, has a stop with a fault, may be too dear, or has former constraints and so only 3 s.
 func (t *trial) mayBeStopped(s plan.Service, shown *plane, trip *trip) bool {
 	var cost uint64
 	for _, l := range trip.links {
 		cost += uint64(l.Floor + t.dear[wireOf(l)])
 	}
 	most := s.Constraints.Wire().GetMaxCost()
-	return slices.ContainsFunc(trip.links, t.drained) || most > 0 && (t.repriced || cost > most) ||
+	faulty := slices.ContainsFunc(trip.stops, func(i int) bool { return slices.Contains(t.faulty, trip.switches[i]) })
+	return faulty || slices.ContainsFunc(trip.links, t.drained) || most > 0 && (t.repriced || cost > most) ||
 		s.Constraints != "" && shown.admit(probeOf(s)).Chain.Terms != fabric.New(t.View).Terms(&s).Digest
 }
 
@@ -450,7 +451,12 @@ func (t *trial) checkTrip(in probe, trip *trip) {
 	if !some(first, func(e *epoch, s plan.Service) bool { return *e.owner(in) == s && arrives(s) }) {
 		t.violate("tenant", "%v comes out at switch %d, %v", in, trip.at(), trip.out)
 	}
-	if !some(max(first, last), func(e *epoch, s plan.Service) bool { return arrives(s) && e.screened(s, trip) }) {
+	screened := func(e *epoch, s plan.Service) bool { // The policy for where it does arrive holds too.
+		actual := s
+		actual.To = trip.at()
+		return arrives(s) && e.screened(s, trip) && e.screened(actual, trip)
+	}
+	if !some(max(first, last), screened) {
 		t.violate("waypoint", "%v goes %v, and is filtered at %v; its ends have heard of %d and %d", in, trip.switches, trip.filtered, first, last)
 	}
 }

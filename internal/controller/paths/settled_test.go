@@ -13,7 +13,7 @@ import (
 
 // calm lets everything settle, with the failures that there are, and checks the result.
 func (t *trial) calm() {
-	t.faulty, t.seen = false, nil
+	t.faulty, t.seen = nil, nil
 	for _, d := range t.devices {
 		clear(d.faults)
 		d.room = 0
