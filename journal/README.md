@@ -131,6 +131,8 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [drills-on-source-routes](drills-on-source-routes.md): The lab's switches, liars and judge, and the first drills through real controllers.
 - [seeded-trial](seeded-trial.md): The trial of isolation with real agents, the leaks that it found, and its figures.
 - [first-use-of-the-bridge](first-use-of-the-bridge.md): A model sets up three bridges and moves a live network, from the manual alone.
+- [both-directions](both-directions.md): A service and its reverse take the same waypoints.
+- [successors-of-the-tests](successors-of-the-tests.md): Where each test of the old pipeline went, and a second model's judgement of those that were eased.
 - [census-index](census-index.md): How every service's status is kept without judging all again, and what "in force" means.
 
 ## Applications and tenants
