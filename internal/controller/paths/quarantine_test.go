@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/cairn-sdn/cairn/internal/controller/paths"
+	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -97,4 +98,24 @@ func TestANeighbourThatKeepsItsLinksAndTakesNoDecisionIsShutOutAfter3s(t *testin
 	w.device("b").deaf = false
 	w.expectShut("b:thief z:thief")
 	w.expect("a b z")
+}
+
+func TestAShutThatComesAfterTheAgentsReturnStopsNoPath(t *testing.T) {
+	w := laid(t, "a-b b-z b-thief", "")
+	z := w.device("z")
+	w.device("b").dead = true
+	w.revoke("thief")
+	w.report(paths.Tick, 1)
+	w.decide(nil)
+	late := z.inbox
+	z.deaf = true
+	w.device("b").restart(false)
+	w.expectShut("b:thief")
+	w.expect("a b z")
+	z.deaf, z.inbox = false, late
+	w.deliver()
+	stopped := w.down()
+	w.tick()
+	w.expect("a b z")
+	known.Bug(t, "late-shut-stops-healed-path", "working paths stopped", stopped, 1)
 }
