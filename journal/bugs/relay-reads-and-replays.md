@@ -10,6 +10,6 @@
 
 **Cost.** Two multiplications on the curve for each answer, charged as 100 µs, so a controller serves fewer polls a second.
 
-**Left.** A neighbour reads the reports in a poll. It chooses the controller, so they would have to be sealed to each, and the roster has no key for that. It also reads an older agent's present answers.
+**Left.** A neighbour reads an older agent's polls and present answers. The reports in other polls were [sealed later](relay-reads-tags.md).
 
 **Test.** `TestOnlyTheSwitchCanOpenTheAnswerToItsPoll` and `TestANeighbourReadsNoRecordByRepeatingAnOldPoll` in internal/controller/delivery.

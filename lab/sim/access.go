@@ -25,6 +25,8 @@ type Access struct {
 	Lines map[*Switch]*Line
 	// FrameJitter bounds an extra delay on the links between switches, by which frames overtake each other.
 	FrameJitter time.Duration
+	// Tap, unless nil, is shown each frame on those links.
+	Tap func(frame []byte)
 }
 
 // Traffic counts the agents' reports: how many were signed, how often they were sent, and how often controllers submitted any.

@@ -168,6 +168,9 @@ func (a *agent) transmit(f reporter.Frame) {
 	if i < 0 {
 		return
 	}
+	if tap := a.world.Network.Access.Tap; tap != nil {
+		tap(f.Data)
+	}
 	far := a.ports[i].peer
 	delay := fibreTime
 	if jitter := a.world.Network.Access.FrameJitter; jitter > 0 {

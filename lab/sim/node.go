@@ -128,7 +128,7 @@ func (n *Node) Start() {
 	r := replica.New(n.clock(), config, state)
 	r.LimitRules(cmp.Or(n.Rules, evidence.CurrentRules))
 	p := &process{machine: r, store: s}
-	p.core = delivery.New(delivery.Config{Self: n.Signer.ID, Shards: 2, Plan: state.Head.View.Plan(), Lineage: state.Lineage})
+	p.core = delivery.New(delivery.Config{Self: n.Signer.ID, Key: n.Signer.Key, Shards: 2, Plan: state.Head.View.Plan(), Lineage: state.Lineage})
 	if n.Wrap != nil {
 		p.machine = n.Wrap(p.machine, state)
 	}

@@ -32,7 +32,9 @@ type RuleChange struct {
 	Remove []*Flow `protobuf:"bytes,3,rep,name=remove,proto3" json:"remove,omitempty"`
 	// One for each of set, and then for each of remove. A step is skipped unless
 	// the entry that it replaces has this fingerprint, which is 0 for no entry.
-	Expect        []uint32 `protobuf:"varint,4,rep,packed,name=expect,proto3" json:"expect,omitempty"`
+	Expect []uint32 `protobuf:"varint,4,rep,packed,name=expect,proto3" json:"expect,omitempty"`
+	// Other switches' proofs show this change's hash. With no salt, they could try every tag against that.
+	Salt          []byte `protobuf:"bytes,6,opt,name=salt,proto3" json:"salt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -91,6 +93,13 @@ func (x *RuleChange) GetRemove() []*Flow {
 func (x *RuleChange) GetExpect() []uint32 {
 	if x != nil {
 		return x.Expect
+	}
+	return nil
+}
+
+func (x *RuleChange) GetSalt() []byte {
+	if x != nil {
+		return x.Salt
 	}
 	return nil
 }
@@ -295,13 +304,14 @@ var File_cairn_v1_decision_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_decision_proto_rawDesc = "" +
 	"\n" +
-	"\x17cairn/v1/decision.proto\x12\bcairn.v1\x1a\x17cairn/v1/evidence.proto\"\x88\x01\n" +
+	"\x17cairn/v1/decision.proto\x12\bcairn.v1\x1a\x17cairn/v1/evidence.proto\"\x9c\x01\n" +
 	"\n" +
 	"RuleChange\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x04R\x04boot\x12 \n" +
 	"\x03set\x18\x02 \x03(\v2\x0e.cairn.v1.FlowR\x03set\x12&\n" +
 	"\x06remove\x18\x03 \x03(\v2\x0e.cairn.v1.FlowR\x06remove\x12\x16\n" +
-	"\x06expect\x18\x04 \x03(\rR\x06expectJ\x04\b\x05\x10\x06\"\xa5\x01\n" +
+	"\x06expect\x18\x04 \x03(\rR\x06expect\x12\x12\n" +
+	"\x04salt\x18\x06 \x01(\fR\x04saltJ\x04\b\x05\x10\x06\"\xa5\x01\n" +
 	"\fDecisionSeal\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +

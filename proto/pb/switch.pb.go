@@ -172,7 +172,9 @@ type SwitchMessage struct {
 	// Datagrams do not serve the switch, so it is to be pushed to by its stream.
 	Streamed bool `protobuf:"varint,15,opt,name=streamed,proto3" json:"streamed,omitempty"`
 	// In a poll: an X25519 key. The answer is sealed to it, in a NaCl box, so that no neighbour reads it.
-	AnswerKey     []byte `protobuf:"bytes,16,opt,name=answer_key,json=answerKey,proto3" json:"answer_key,omitempty"`
+	AnswerKey []byte `protobuf:"bytes,16,opt,name=answer_key,json=answerKey,proto3" json:"answer_key,omitempty"`
+	// In a poll: its reports and queries, which may hold tags.
+	Sealed        *SealedPart `protobuf:"bytes,17,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -319,6 +321,123 @@ func (x *SwitchMessage) GetAnswerKey() []byte {
 	return nil
 }
 
+func (x *SwitchMessage) GetSealed() *SealedPart {
+	if x != nil {
+		return x.Sealed
+	}
+	return nil
+}
+
+// SealedPart is what only the controllers can read of a poll. The rest is open, so one
+// that the switch does not know yet can still tell it of the newer epoch.
+type SealedPart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Keys  []*SealedKey           `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	// A nonce, and a NaCl secret box with an encoded SwitchMessage.
+	Content       []byte `protobuf:"bytes,2,opt,name=content,proto3" json:"content,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SealedPart) Reset() {
+	*x = SealedPart{}
+	mi := &file_cairn_v1_switch_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealedPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealedPart) ProtoMessage() {}
+
+func (x *SealedPart) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_switch_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealedPart.ProtoReflect.Descriptor instead.
+func (*SealedPart) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SealedPart) GetKeys() []*SealedKey {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *SealedPart) GetContent() []byte {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
+// SealedKey is the key of a SealedPart's content, for one controller.
+type SealedKey struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Member uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
+	// A NaCl box from the poll's answer_key to the X25519 form of the controller's key.
+	// Its nonce is the start of the switch's public key.
+	Box           []byte `protobuf:"bytes,2,opt,name=box,proto3" json:"box,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SealedKey) Reset() {
+	*x = SealedKey{}
+	mi := &file_cairn_v1_switch_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealedKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealedKey) ProtoMessage() {}
+
+func (x *SealedKey) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_switch_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealedKey.ProtoReflect.Descriptor instead.
+func (*SealedKey) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SealedKey) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *SealedKey) GetBox() []byte {
+	if x != nil {
+		return x.Box
+	}
+	return nil
+}
+
 // SwitchProbe finds out whether a controller is in reach, how far it is, and what credit it gives.
 type SwitchProbe struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -337,7 +456,7 @@ type SwitchProbe struct {
 
 func (x *SwitchProbe) Reset() {
 	*x = SwitchProbe{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[1]
+	mi := &file_cairn_v1_switch_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +468,7 @@ func (x *SwitchProbe) String() string {
 func (*SwitchProbe) ProtoMessage() {}
 
 func (x *SwitchProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[1]
+	mi := &file_cairn_v1_switch_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,7 +481,7 @@ func (x *SwitchProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchProbe.ProtoReflect.Descriptor instead.
 func (*SwitchProbe) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{1}
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SwitchProbe) GetSent() uint64 {
@@ -412,7 +531,7 @@ type Holdings struct {
 
 func (x *Holdings) Reset() {
 	*x = Holdings{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[2]
+	mi := &file_cairn_v1_switch_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +543,7 @@ func (x *Holdings) String() string {
 func (*Holdings) ProtoMessage() {}
 
 func (x *Holdings) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[2]
+	mi := &file_cairn_v1_switch_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +556,7 @@ func (x *Holdings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
 func (*Holdings) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{2}
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Holdings) GetWiring() []byte {
@@ -482,7 +601,7 @@ type RecordQuery struct {
 
 func (x *RecordQuery) Reset() {
 	*x = RecordQuery{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[3]
+	mi := &file_cairn_v1_switch_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +613,7 @@ func (x *RecordQuery) String() string {
 func (*RecordQuery) ProtoMessage() {}
 
 func (x *RecordQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[3]
+	mi := &file_cairn_v1_switch_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +626,7 @@ func (x *RecordQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordQuery.ProtoReflect.Descriptor instead.
 func (*RecordQuery) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{3}
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RecordQuery) GetMinVersion() uint64 {
@@ -550,7 +669,7 @@ type RecordScope struct {
 
 func (x *RecordScope) Reset() {
 	*x = RecordScope{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[4]
+	mi := &file_cairn_v1_switch_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +681,7 @@ func (x *RecordScope) String() string {
 func (*RecordScope) ProtoMessage() {}
 
 func (x *RecordScope) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[4]
+	mi := &file_cairn_v1_switch_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +694,7 @@ func (x *RecordScope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordScope.ProtoReflect.Descriptor instead.
 func (*RecordScope) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{4}
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RecordScope) GetPorts() *PortSpan {
@@ -633,7 +752,7 @@ type FlowSpan struct {
 
 func (x *FlowSpan) Reset() {
 	*x = FlowSpan{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[5]
+	mi := &file_cairn_v1_switch_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -645,7 +764,7 @@ func (x *FlowSpan) String() string {
 func (*FlowSpan) ProtoMessage() {}
 
 func (x *FlowSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[5]
+	mi := &file_cairn_v1_switch_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -658,7 +777,7 @@ func (x *FlowSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowSpan.ProtoReflect.Descriptor instead.
 func (*FlowSpan) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{5}
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FlowSpan) GetFrom() []byte {
@@ -687,7 +806,7 @@ type PortSpan struct {
 
 func (x *PortSpan) Reset() {
 	*x = PortSpan{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[6]
+	mi := &file_cairn_v1_switch_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +818,7 @@ func (x *PortSpan) String() string {
 func (*PortSpan) ProtoMessage() {}
 
 func (x *PortSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[6]
+	mi := &file_cairn_v1_switch_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +831,7 @@ func (x *PortSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PortSpan.ProtoReflect.Descriptor instead.
 func (*PortSpan) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{6}
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PortSpan) GetFirst() string {
@@ -766,7 +885,7 @@ type HomeMessage struct {
 
 func (x *HomeMessage) Reset() {
 	*x = HomeMessage{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[7]
+	mi := &file_cairn_v1_switch_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +897,7 @@ func (x *HomeMessage) String() string {
 func (*HomeMessage) ProtoMessage() {}
 
 func (x *HomeMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[7]
+	mi := &file_cairn_v1_switch_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +910,7 @@ func (x *HomeMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HomeMessage.ProtoReflect.Descriptor instead.
 func (*HomeMessage) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{7}
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HomeMessage) GetEcho() uint64 {
@@ -904,7 +1023,7 @@ type StreamCall struct {
 
 func (x *StreamCall) Reset() {
 	*x = StreamCall{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[8]
+	mi := &file_cairn_v1_switch_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +1035,7 @@ func (x *StreamCall) String() string {
 func (*StreamCall) ProtoMessage() {}
 
 func (x *StreamCall) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[8]
+	mi := &file_cairn_v1_switch_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +1048,7 @@ func (x *StreamCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamCall.ProtoReflect.Descriptor instead.
 func (*StreamCall) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{8}
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StreamCall) GetQueries() []*RecordQuery {
@@ -959,7 +1078,7 @@ type SwitchRecord struct {
 
 func (x *SwitchRecord) Reset() {
 	*x = SwitchRecord{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[9]
+	mi := &file_cairn_v1_switch_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1090,7 @@ func (x *SwitchRecord) String() string {
 func (*SwitchRecord) ProtoMessage() {}
 
 func (x *SwitchRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[9]
+	mi := &file_cairn_v1_switch_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1103,7 @@ func (x *SwitchRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchRecord.ProtoReflect.Descriptor instead.
 func (*SwitchRecord) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{9}
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SwitchRecord) GetCertificate() []byte {
@@ -1028,7 +1147,7 @@ type ReportRefusal struct {
 
 func (x *ReportRefusal) Reset() {
 	*x = ReportRefusal{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[10]
+	mi := &file_cairn_v1_switch_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1159,7 @@ func (x *ReportRefusal) String() string {
 func (*ReportRefusal) ProtoMessage() {}
 
 func (x *ReportRefusal) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[10]
+	mi := &file_cairn_v1_switch_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1172,7 @@ func (x *ReportRefusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRefusal.ProtoReflect.Descriptor instead.
 func (*ReportRefusal) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{10}
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReportRefusal) GetReason() RefusalReason {
@@ -1101,7 +1220,7 @@ type LinkFrame struct {
 
 func (x *LinkFrame) Reset() {
 	*x = LinkFrame{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[11]
+	mi := &file_cairn_v1_switch_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1232,7 @@ func (x *LinkFrame) String() string {
 func (*LinkFrame) ProtoMessage() {}
 
 func (x *LinkFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[11]
+	mi := &file_cairn_v1_switch_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1126,7 +1245,7 @@ func (x *LinkFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkFrame.ProtoReflect.Descriptor instead.
 func (*LinkFrame) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{11}
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LinkFrame) GetKind() isLinkFrame_Kind {
@@ -1227,7 +1346,7 @@ type SignedLinkOffer struct {
 
 func (x *SignedLinkOffer) Reset() {
 	*x = SignedLinkOffer{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[12]
+	mi := &file_cairn_v1_switch_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1358,7 @@ func (x *SignedLinkOffer) String() string {
 func (*SignedLinkOffer) ProtoMessage() {}
 
 func (x *SignedLinkOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[12]
+	mi := &file_cairn_v1_switch_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1371,7 @@ func (x *SignedLinkOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedLinkOffer.ProtoReflect.Descriptor instead.
 func (*SignedLinkOffer) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{12}
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SignedLinkOffer) GetOffer() []byte {
@@ -1290,7 +1409,7 @@ type LinkOffer struct {
 
 func (x *LinkOffer) Reset() {
 	*x = LinkOffer{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[13]
+	mi := &file_cairn_v1_switch_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1421,7 @@ func (x *LinkOffer) String() string {
 func (*LinkOffer) ProtoMessage() {}
 
 func (x *LinkOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[13]
+	mi := &file_cairn_v1_switch_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1434,7 @@ func (x *LinkOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkOffer.ProtoReflect.Descriptor instead.
 func (*LinkOffer) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{13}
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LinkOffer) GetFrom() *End {
@@ -1373,7 +1492,7 @@ type LinkSaved struct {
 
 func (x *LinkSaved) Reset() {
 	*x = LinkSaved{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[14]
+	mi := &file_cairn_v1_switch_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1504,7 @@ func (x *LinkSaved) String() string {
 func (*LinkSaved) ProtoMessage() {}
 
 func (x *LinkSaved) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[14]
+	mi := &file_cairn_v1_switch_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1517,7 @@ func (x *LinkSaved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkSaved.ProtoReflect.Descriptor instead.
 func (*LinkSaved) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{14}
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LinkSaved) GetTo() *End {
@@ -1440,7 +1559,7 @@ type LinkKeepAlive struct {
 
 func (x *LinkKeepAlive) Reset() {
 	*x = LinkKeepAlive{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[15]
+	mi := &file_cairn_v1_switch_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1571,7 @@ func (x *LinkKeepAlive) String() string {
 func (*LinkKeepAlive) ProtoMessage() {}
 
 func (x *LinkKeepAlive) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[15]
+	mi := &file_cairn_v1_switch_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1584,7 @@ func (x *LinkKeepAlive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkKeepAlive.ProtoReflect.Descriptor instead.
 func (*LinkKeepAlive) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{15}
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LinkKeepAlive) GetNonce() uint64 {
@@ -1541,7 +1660,7 @@ type LinkGreeting struct {
 
 func (x *LinkGreeting) Reset() {
 	*x = LinkGreeting{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[16]
+	mi := &file_cairn_v1_switch_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1672,7 @@ func (x *LinkGreeting) String() string {
 func (*LinkGreeting) ProtoMessage() {}
 
 func (x *LinkGreeting) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[16]
+	mi := &file_cairn_v1_switch_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1685,7 @@ func (x *LinkGreeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkGreeting.ProtoReflect.Descriptor instead.
 func (*LinkGreeting) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{16}
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LinkGreeting) GetKey() []byte {
@@ -1627,7 +1746,7 @@ type RelayFrame struct {
 
 func (x *RelayFrame) Reset() {
 	*x = RelayFrame{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[17]
+	mi := &file_cairn_v1_switch_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1639,7 +1758,7 @@ func (x *RelayFrame) String() string {
 func (*RelayFrame) ProtoMessage() {}
 
 func (x *RelayFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[17]
+	mi := &file_cairn_v1_switch_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1652,7 +1771,7 @@ func (x *RelayFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayFrame.ProtoReflect.Descriptor instead.
 func (*RelayFrame) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{17}
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RelayFrame) GetWay() *RelayWay {
@@ -1717,7 +1836,7 @@ type RelayWay struct {
 
 func (x *RelayWay) Reset() {
 	*x = RelayWay{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[18]
+	mi := &file_cairn_v1_switch_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1729,7 +1848,7 @@ func (x *RelayWay) String() string {
 func (*RelayWay) ProtoMessage() {}
 
 func (x *RelayWay) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[18]
+	mi := &file_cairn_v1_switch_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1742,7 +1861,7 @@ func (x *RelayWay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayWay.ProtoReflect.Descriptor instead.
 func (*RelayWay) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{18}
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RelayWay) GetHops() uint32 {
@@ -1777,7 +1896,7 @@ type RelayParcel struct {
 
 func (x *RelayParcel) Reset() {
 	*x = RelayParcel{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[19]
+	mi := &file_cairn_v1_switch_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1789,7 +1908,7 @@ func (x *RelayParcel) String() string {
 func (*RelayParcel) ProtoMessage() {}
 
 func (x *RelayParcel) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[19]
+	mi := &file_cairn_v1_switch_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1802,7 +1921,7 @@ func (x *RelayParcel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayParcel.ProtoReflect.Descriptor instead.
 func (*RelayParcel) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{19}
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RelayParcel) GetPath() []uint32 {
@@ -1845,7 +1964,7 @@ type SignedPoll struct {
 
 func (x *SignedPoll) Reset() {
 	*x = SignedPoll{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[20]
+	mi := &file_cairn_v1_switch_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1857,7 +1976,7 @@ func (x *SignedPoll) String() string {
 func (*SignedPoll) ProtoMessage() {}
 
 func (x *SignedPoll) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[20]
+	mi := &file_cairn_v1_switch_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1870,7 +1989,7 @@ func (x *SignedPoll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedPoll.ProtoReflect.Descriptor instead.
 func (*SignedPoll) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{20}
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SignedPoll) GetKey() []byte {
@@ -1898,7 +2017,7 @@ var File_cairn_v1_switch_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\n" +
-	"\x15cairn/v1/switch.proto\x12\bcairn.v1\x1a\x13cairn/v1/cert.proto\x1a\x17cairn/v1/decision.proto\x1a\x17cairn/v1/evidence.proto\"\xa7\x04\n" +
+	"\x15cairn/v1/switch.proto\x12\bcairn.v1\x1a\x13cairn/v1/cert.proto\x1a\x17cairn/v1/decision.proto\x1a\x17cairn/v1/evidence.proto\"\xd5\x04\n" +
 	"\rSwitchMessage\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12(\n" +
 	"\x05holds\x18\x02 \x01(\v2\x12.cairn.v1.HoldingsR\x05holds\x12\x1e\n" +
@@ -1919,9 +2038,17 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\x04late\x18\x0e \x01(\bR\x04late\x12\x1a\n" +
 	"\bstreamed\x18\x0f \x01(\bR\bstreamed\x12\x1d\n" +
 	"\n" +
-	"answer_key\x18\x10 \x01(\fR\tanswerKeyB\n" +
+	"answer_key\x18\x10 \x01(\fR\tanswerKey\x12,\n" +
+	"\x06sealed\x18\x11 \x01(\v2\x14.cairn.v1.SealedPartR\x06sealedB\n" +
 	"\n" +
-	"\b_decided\"k\n" +
+	"\b_decided\"O\n" +
+	"\n" +
+	"SealedPart\x12'\n" +
+	"\x04keys\x18\x01 \x03(\v2\x13.cairn.v1.SealedKeyR\x04keys\x12\x18\n" +
+	"\acontent\x18\x02 \x01(\fR\acontent\"5\n" +
+	"\tSealedKey\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\rR\x06member\x12\x10\n" +
+	"\x03box\x18\x02 \x01(\fR\x03box\"k\n" +
 	"\vSwitchProbe\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x06R\x04sent\x12\x16\n" +
 	"\x06roster\x18\x02 \x01(\fR\x06roster\x12\x16\n" +
@@ -2069,70 +2196,74 @@ func file_cairn_v1_switch_proto_rawDescGZIP() []byte {
 }
 
 var file_cairn_v1_switch_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cairn_v1_switch_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_cairn_v1_switch_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_cairn_v1_switch_proto_goTypes = []any{
 	(RefusalReason)(0),      // 0: cairn.v1.RefusalReason
 	(FenceKind)(0),          // 1: cairn.v1.FenceKind
 	(*SwitchMessage)(nil),   // 2: cairn.v1.SwitchMessage
-	(*SwitchProbe)(nil),     // 3: cairn.v1.SwitchProbe
-	(*Holdings)(nil),        // 4: cairn.v1.Holdings
-	(*RecordQuery)(nil),     // 5: cairn.v1.RecordQuery
-	(*RecordScope)(nil),     // 6: cairn.v1.RecordScope
-	(*FlowSpan)(nil),        // 7: cairn.v1.FlowSpan
-	(*PortSpan)(nil),        // 8: cairn.v1.PortSpan
-	(*HomeMessage)(nil),     // 9: cairn.v1.HomeMessage
-	(*StreamCall)(nil),      // 10: cairn.v1.StreamCall
-	(*SwitchRecord)(nil),    // 11: cairn.v1.SwitchRecord
-	(*ReportRefusal)(nil),   // 12: cairn.v1.ReportRefusal
-	(*LinkFrame)(nil),       // 13: cairn.v1.LinkFrame
-	(*SignedLinkOffer)(nil), // 14: cairn.v1.SignedLinkOffer
-	(*LinkOffer)(nil),       // 15: cairn.v1.LinkOffer
-	(*LinkSaved)(nil),       // 16: cairn.v1.LinkSaved
-	(*LinkKeepAlive)(nil),   // 17: cairn.v1.LinkKeepAlive
-	(*LinkGreeting)(nil),    // 18: cairn.v1.LinkGreeting
-	(*RelayFrame)(nil),      // 19: cairn.v1.RelayFrame
-	(*RelayWay)(nil),        // 20: cairn.v1.RelayWay
-	(*RelayParcel)(nil),     // 21: cairn.v1.RelayParcel
-	(*SignedPoll)(nil),      // 22: cairn.v1.SignedPoll
-	(*Testimony)(nil),       // 23: cairn.v1.Testimony
-	(*EpochNews)(nil),       // 24: cairn.v1.EpochNews
-	(*Decision)(nil),        // 25: cairn.v1.Decision
-	(*LinkUp)(nil),          // 26: cairn.v1.LinkUp
-	(*End)(nil),             // 27: cairn.v1.End
+	(*SealedPart)(nil),      // 3: cairn.v1.SealedPart
+	(*SealedKey)(nil),       // 4: cairn.v1.SealedKey
+	(*SwitchProbe)(nil),     // 5: cairn.v1.SwitchProbe
+	(*Holdings)(nil),        // 6: cairn.v1.Holdings
+	(*RecordQuery)(nil),     // 7: cairn.v1.RecordQuery
+	(*RecordScope)(nil),     // 8: cairn.v1.RecordScope
+	(*FlowSpan)(nil),        // 9: cairn.v1.FlowSpan
+	(*PortSpan)(nil),        // 10: cairn.v1.PortSpan
+	(*HomeMessage)(nil),     // 11: cairn.v1.HomeMessage
+	(*StreamCall)(nil),      // 12: cairn.v1.StreamCall
+	(*SwitchRecord)(nil),    // 13: cairn.v1.SwitchRecord
+	(*ReportRefusal)(nil),   // 14: cairn.v1.ReportRefusal
+	(*LinkFrame)(nil),       // 15: cairn.v1.LinkFrame
+	(*SignedLinkOffer)(nil), // 16: cairn.v1.SignedLinkOffer
+	(*LinkOffer)(nil),       // 17: cairn.v1.LinkOffer
+	(*LinkSaved)(nil),       // 18: cairn.v1.LinkSaved
+	(*LinkKeepAlive)(nil),   // 19: cairn.v1.LinkKeepAlive
+	(*LinkGreeting)(nil),    // 20: cairn.v1.LinkGreeting
+	(*RelayFrame)(nil),      // 21: cairn.v1.RelayFrame
+	(*RelayWay)(nil),        // 22: cairn.v1.RelayWay
+	(*RelayParcel)(nil),     // 23: cairn.v1.RelayParcel
+	(*SignedPoll)(nil),      // 24: cairn.v1.SignedPoll
+	(*Testimony)(nil),       // 25: cairn.v1.Testimony
+	(*EpochNews)(nil),       // 26: cairn.v1.EpochNews
+	(*Decision)(nil),        // 27: cairn.v1.Decision
+	(*LinkUp)(nil),          // 28: cairn.v1.LinkUp
+	(*End)(nil),             // 29: cairn.v1.End
 }
 var file_cairn_v1_switch_proto_depIdxs = []int32{
-	4,  // 0: cairn.v1.SwitchMessage.holds:type_name -> cairn.v1.Holdings
-	5,  // 1: cairn.v1.SwitchMessage.queries:type_name -> cairn.v1.RecordQuery
-	3,  // 2: cairn.v1.SwitchMessage.probe:type_name -> cairn.v1.SwitchProbe
-	23, // 3: cairn.v1.SwitchMessage.testimony:type_name -> cairn.v1.Testimony
-	21, // 4: cairn.v1.SwitchMessage.relayed:type_name -> cairn.v1.RelayParcel
-	6,  // 5: cairn.v1.RecordQuery.scope:type_name -> cairn.v1.RecordScope
-	8,  // 6: cairn.v1.RecordScope.ports:type_name -> cairn.v1.PortSpan
-	7,  // 7: cairn.v1.RecordScope.flows:type_name -> cairn.v1.FlowSpan
-	24, // 8: cairn.v1.HomeMessage.epoch_news:type_name -> cairn.v1.EpochNews
-	11, // 9: cairn.v1.HomeMessage.records:type_name -> cairn.v1.SwitchRecord
-	12, // 10: cairn.v1.HomeMessage.refusal:type_name -> cairn.v1.ReportRefusal
-	25, // 11: cairn.v1.HomeMessage.decision:type_name -> cairn.v1.Decision
-	21, // 12: cairn.v1.HomeMessage.relayed:type_name -> cairn.v1.RelayParcel
-	10, // 13: cairn.v1.HomeMessage.fetch:type_name -> cairn.v1.StreamCall
-	5,  // 14: cairn.v1.StreamCall.queries:type_name -> cairn.v1.RecordQuery
-	6,  // 15: cairn.v1.SwitchRecord.scope:type_name -> cairn.v1.RecordScope
-	0,  // 16: cairn.v1.ReportRefusal.reason:type_name -> cairn.v1.RefusalReason
-	14, // 17: cairn.v1.LinkFrame.offer:type_name -> cairn.v1.SignedLinkOffer
-	26, // 18: cairn.v1.LinkFrame.accept:type_name -> cairn.v1.LinkUp
-	17, // 19: cairn.v1.LinkFrame.keep_alive:type_name -> cairn.v1.LinkKeepAlive
-	16, // 20: cairn.v1.LinkFrame.saved:type_name -> cairn.v1.LinkSaved
-	19, // 21: cairn.v1.LinkFrame.relay:type_name -> cairn.v1.RelayFrame
-	27, // 22: cairn.v1.LinkOffer.from:type_name -> cairn.v1.End
-	27, // 23: cairn.v1.LinkSaved.to:type_name -> cairn.v1.End
-	18, // 24: cairn.v1.LinkKeepAlive.greeting:type_name -> cairn.v1.LinkGreeting
-	1,  // 25: cairn.v1.LinkGreeting.fence:type_name -> cairn.v1.FenceKind
-	20, // 26: cairn.v1.RelayFrame.way:type_name -> cairn.v1.RelayWay
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	6,  // 0: cairn.v1.SwitchMessage.holds:type_name -> cairn.v1.Holdings
+	7,  // 1: cairn.v1.SwitchMessage.queries:type_name -> cairn.v1.RecordQuery
+	5,  // 2: cairn.v1.SwitchMessage.probe:type_name -> cairn.v1.SwitchProbe
+	25, // 3: cairn.v1.SwitchMessage.testimony:type_name -> cairn.v1.Testimony
+	23, // 4: cairn.v1.SwitchMessage.relayed:type_name -> cairn.v1.RelayParcel
+	3,  // 5: cairn.v1.SwitchMessage.sealed:type_name -> cairn.v1.SealedPart
+	4,  // 6: cairn.v1.SealedPart.keys:type_name -> cairn.v1.SealedKey
+	8,  // 7: cairn.v1.RecordQuery.scope:type_name -> cairn.v1.RecordScope
+	10, // 8: cairn.v1.RecordScope.ports:type_name -> cairn.v1.PortSpan
+	9,  // 9: cairn.v1.RecordScope.flows:type_name -> cairn.v1.FlowSpan
+	26, // 10: cairn.v1.HomeMessage.epoch_news:type_name -> cairn.v1.EpochNews
+	13, // 11: cairn.v1.HomeMessage.records:type_name -> cairn.v1.SwitchRecord
+	14, // 12: cairn.v1.HomeMessage.refusal:type_name -> cairn.v1.ReportRefusal
+	27, // 13: cairn.v1.HomeMessage.decision:type_name -> cairn.v1.Decision
+	23, // 14: cairn.v1.HomeMessage.relayed:type_name -> cairn.v1.RelayParcel
+	12, // 15: cairn.v1.HomeMessage.fetch:type_name -> cairn.v1.StreamCall
+	7,  // 16: cairn.v1.StreamCall.queries:type_name -> cairn.v1.RecordQuery
+	8,  // 17: cairn.v1.SwitchRecord.scope:type_name -> cairn.v1.RecordScope
+	0,  // 18: cairn.v1.ReportRefusal.reason:type_name -> cairn.v1.RefusalReason
+	16, // 19: cairn.v1.LinkFrame.offer:type_name -> cairn.v1.SignedLinkOffer
+	28, // 20: cairn.v1.LinkFrame.accept:type_name -> cairn.v1.LinkUp
+	19, // 21: cairn.v1.LinkFrame.keep_alive:type_name -> cairn.v1.LinkKeepAlive
+	18, // 22: cairn.v1.LinkFrame.saved:type_name -> cairn.v1.LinkSaved
+	21, // 23: cairn.v1.LinkFrame.relay:type_name -> cairn.v1.RelayFrame
+	29, // 24: cairn.v1.LinkOffer.from:type_name -> cairn.v1.End
+	29, // 25: cairn.v1.LinkSaved.to:type_name -> cairn.v1.End
+	20, // 26: cairn.v1.LinkKeepAlive.greeting:type_name -> cairn.v1.LinkGreeting
+	1,  // 27: cairn.v1.LinkGreeting.fence:type_name -> cairn.v1.FenceKind
+	22, // 28: cairn.v1.RelayFrame.way:type_name -> cairn.v1.RelayWay
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_switch_proto_init() }
@@ -2144,8 +2275,8 @@ func file_cairn_v1_switch_proto_init() {
 	file_cairn_v1_decision_proto_init()
 	file_cairn_v1_evidence_proto_init()
 	file_cairn_v1_switch_proto_msgTypes[0].OneofWrappers = []any{}
-	file_cairn_v1_switch_proto_msgTypes[7].OneofWrappers = []any{}
-	file_cairn_v1_switch_proto_msgTypes[11].OneofWrappers = []any{
+	file_cairn_v1_switch_proto_msgTypes[9].OneofWrappers = []any{}
+	file_cairn_v1_switch_proto_msgTypes[13].OneofWrappers = []any{
 		(*LinkFrame_Offer)(nil),
 		(*LinkFrame_Accept)(nil),
 		(*LinkFrame_KeepAlive)(nil),
@@ -2158,7 +2289,7 @@ func file_cairn_v1_switch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_switch_proto_rawDesc), len(file_cairn_v1_switch_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

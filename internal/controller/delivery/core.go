@@ -20,13 +20,16 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // Config is what a Core needs.
 type Config struct {
-	Self   ident.Member
+	Self ident.Member
+	// Key opens what switches have sealed in their polls.
+	Key    keys.Private[keys.Controller]
 	Shards int
 	// Plan and Lineage stand until the replica gives newer ones.
 	Plan    *plan.Plan
@@ -75,6 +78,7 @@ func (o *Output) Reset() {
 // Core is one controller's side of delivery. It is safe for concurrent use.
 type Core struct {
 	self   ident.Member
+	key    keys.Private[keys.Controller]
 	secret [32]byte
 	state  atomic.Pointer[state]
 	shards []shard
@@ -85,7 +89,7 @@ type Core struct {
 
 // New returns a Core that knows no switch.
 func New(config Config) *Core {
-	c := &Core{self: config.Self, secret: config.Secret, shards: make([]shard, max(config.Shards, 1))}
+	c := &Core{self: config.Self, key: config.Key, secret: config.Secret, shards: make([]shard, max(config.Shards, 1))}
 	c.earlier.Store(new(trail))
 	c.state.Store(&state{plan: config.Plan, lineage: config.Lineage})
 	for i := range c.shards {

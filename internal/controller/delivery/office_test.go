@@ -54,7 +54,7 @@ func newOffice(t testing.TB, switches int, links ...netfile.Link) *office {
 }
 
 func (o *office) restart() {
-	o.core = delivery.New(delivery.Config{Self: self, Shards: 2, Plan: o.Plan, Lineage: o.Lineage()})
+	o.core = delivery.New(delivery.Config{Self: self, Key: o.Signer(self).Key, Shards: 2, Plan: o.Plan, Lineage: o.Lineage()})
 	o.sent = map[delivery.Path][]*pb.HomeMessage{}
 }
 

@@ -28,7 +28,7 @@ const (
 	maxPrice = 64
 	// lately is how long a switch counts as relayed after a poll.
 	lately = time.Minute
-	// sealWork is that of two multiplications on the curve, and answerRoom what a sealed answer holds.
+	// sealWork is that of two multiplications on the curve, which open a poll or seal an answer. answerRoom is what a sealed answer holds.
 	sealWork, answerRoom = evidence.Work(100), receipt.MaxAnswer - box.AnonymousOverhead
 )
 
@@ -65,6 +65,10 @@ func (c *Core) answerPoll(now time.Time, neighbour ident.Switch, parcel *pb.Rela
 	if m == nil {
 		return nil
 	}
+	if m.Sealed != nil {
+		work += sealWork
+		receipt.Unseal(m, st.plan.SwitchKey(sw, st.plan.Switch(sw).Generation).Public(), c.self, c.key)
+	}
 	if work += evidence.Work(len(parcel.Content) / 16); check(m) != nil || len(m.Queries) > receipt.MaxPollQueries {
 		return nil
 	}
@@ -89,12 +93,13 @@ func (c *Core) answerPoll(now time.Time, neighbour ident.Switch, parcel *pb.Rela
 			r.scopes = append(r.scopes, scopesOf(st.plan, sw, q)...)
 		}
 	}
+	work += workOf(r.scopes)                    // As asked: proving may narrow them.
 	content, _ := trim(r.Message()).MarshalVT() // It never fails.
 	if sealed {
 		content, work = c.seal(content, [curve25519.PointSize]byte(m.AnswerKey)), work+sealWork
 	}
 	// At this price a neighbour's answers stay under the rate at which it reads, and so hold up none of its own receipts.
-	work += workOf(r.scopes) + evidence.Work(len(content)/128)
+	work += evidence.Work(len(content) / 128)
 	return &pb.RelayParcel{Path: parcel.Path, Content: content}
 }
 

@@ -165,6 +165,8 @@ func (d *Dispatcher) sign(r paths.Round, changes map[ident.Switch]*pb.RuleChange
 	if len(changes) == 0 || roster.Member(d.config.Signer.ID) == nil {
 		return
 	}
+	seed, _ := r.View.Seed() // Nothing is decided without one.
+	decision.Salt(changes, seed, r.View.Version())
 	set := decision.NewSet(changes)
 	own := decision.Sign(d.config.Signer, roster.Epoch, r.View.Version(), set.Root())
 	d.config.Share(own)

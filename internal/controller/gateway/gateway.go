@@ -91,7 +91,7 @@ func New(config Config) *Gateway {
 	g.Datagrams = datagram.NewServer(datagram.Host{Cluster: config.Lineage.Cluster(), Key: config.Key, Listed: g.listed}, datagram.NewCookieKey())
 	var secret [32]byte
 	_, _ = rand.Read(secret[:]) // It never fails.
-	g.core = delivery.New(delivery.Config{Self: config.Self, Shards: min(max(cores.Count()/2, 1), maxShards), Plan: config.Plan, Lineage: config.Lineage, Secret: secret})
+	g.core = delivery.New(delivery.Config{Self: config.Self, Key: config.Key, Shards: min(max(cores.Count()/2, 1), maxShards), Plan: config.Plan, Lineage: config.Lineage, Secret: secret})
 	return g
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	"github.com/oasisprotocol/curve25519-voi/primitives/x25519"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys/comb"
@@ -58,6 +59,11 @@ func (p Private[R]) String() string { return "private half of " + p.Public().Str
 
 // Signer returns the key in the form that crypto/tls needs.
 func (p Private[R]) Signer() crypto.Signer { return stded25519.PrivateKey(p.key) }
+
+// X25519 returns the same secret in the form that opens a NaCl box.
+func (p Private[R]) X25519() *[x25519.ScalarSize]byte {
+	return (*[x25519.ScalarSize]byte)(x25519.EdPrivateKeyToX25519(p.key))
+}
 
 // Sign signs the message whose hash is digest.
 func (p Private[R]) Sign(purpose Purpose[R], cluster ident.Cluster, digest ident.Hash) []byte {

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/primitives/x25519"
 )
 
 // Sizes in bytes.
@@ -56,6 +57,12 @@ func (p Public[R]) Bytes() []byte { return p.b[:] }
 
 // Array returns the key's 32 bytes, for use as a map key.
 func (p Public[R]) Array() [PublicSize]byte { return p.b }
+
+// X25519 returns the same key in the form that a NaCl box is sealed to. The key must be set.
+func (p Public[R]) X25519() *[x25519.PointSize]byte {
+	point, _ := x25519.EdPublicKeyToX25519(p.b[:]) // NewPublic has checked it.
+	return (*[x25519.PointSize]byte)(point)
+}
 
 // IsZero reports whether p is unset.
 func (p Public[R]) IsZero() bool { return p == Public[R]{} }

@@ -24,6 +24,15 @@ type Set struct {
 	tree    merkle.Tree
 }
 
+// Salt keeps the tags in a version's changes from the other switches, whose proofs show each change's hash. A tag is short enough to search for.
+func Salt(changes map[ident.Switch]*pb.RuleChange, seed ident.Hash, version uint64) {
+	const size = 16
+	for sw, change := range changes {
+		salt := ident.Sum(binary.BigEndian.AppendUint64(slices.Concat([]byte("cairn salt\x00"), seed[:], keyOf(sw)), version))
+		change.Salt = salt[:size]
+	}
+}
+
 // NewSet encodes the changes and builds their tree.
 func NewSet(changes map[ident.Switch]*pb.RuleChange) *Set {
 	s, tree := &Set{changes: make(map[ident.Switch][]byte, len(changes))}, merkle.Tree{}.Edit()

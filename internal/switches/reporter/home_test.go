@@ -183,6 +183,7 @@ func (c *conn) relayed(parcel *pb.RelayParcel) {
 	if !w.nodes[sw].key.Public().Verify(keys.Poll, w.Plan.Cluster(), ident.Sum(signed.Poll), signed.Signature) {
 		w.Fatalf("switch %d has not signed its poll", sw)
 	}
+	receipt.Unseal(poll, w.nodes[sw].key.Public(), c.home, w.Signer(c.home).Key)
 	passing := &conn{node: w.nodes[sw], home: c.home}
 	c.send(&pb.HomeMessage{Relayed: &pb.RelayParcel{Path: parcel.Path, Content: must.Get(passing.answer(poll).MarshalVT())}})
 	for _, raw := range poll.Reports {

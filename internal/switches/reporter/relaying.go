@@ -3,11 +3,9 @@ package reporter
 import (
 	"errors"
 	"iter"
-	"math/rand/v2"
 	"slices"
 	"time"
 
-	"golang.org/x/crypto/nacl/box"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
@@ -44,8 +42,8 @@ var ErrRelayed = errors.New("no controller serves this switch, so it polls one t
 type relaying struct {
 	m    *Machine
 	node *relay.Node
-	// answerKey and its secret are made at the first poll. Answers are sealed to it.
-	answerKey, answerSecret *[32]byte
+	// sealer is made at the first poll.
+	sealer *receipt.Sealer
 
 	cutOff bool
 	// known and saved are the machine's newest version and receipt at the last look. provedAt is when a home, and not a neighbour,
@@ -181,11 +179,10 @@ func (r *relaying) open(p *port) bool {
 // Poll implements relay.Switch.
 func (r *relaying) Poll() []byte {
 	m := r.m
-	if r.answerKey == nil {
-		entropy := rand.NewChaCha8(ident.Sum(append([]byte("cairn answers"), m.config.Seed[:]...)))
-		r.answerKey, r.answerSecret, _ = box.GenerateKey(entropy) // Only the entropy could fail.
+	if r.sealer == nil {
+		r.sealer = receipt.NewSealer(m.config.Key.Public(), m.config.Seed)
 	}
-	poll := &pb.SwitchMessage{Probe: m.newProbe(plainProbe), Queries: r.queries, Contest: m.contestEntry(), AnswerKey: r.answerKey[:]}
+	poll := &pb.SwitchMessage{Probe: m.newProbe(plainProbe), Queries: r.queries, Contest: m.contestEntry()}
 	m.complete(poll)
 	r.asked = len(r.queries)
 	room := evidence.MaxReportSize
@@ -195,6 +192,7 @@ func (r *relaying) Poll() []byte {
 		}
 		poll.Reports = append(poll.Reports, report.entry)
 	}
+	r.sealer.Seal(poll, m.lineage.Roster())
 	body, _ := poll.MarshalVT() // It never fails.
 	signed := &pb.SignedPoll{Key: m.config.Key.Public().Bytes(), Signature: m.config.Key.Sign(keys.Poll, m.lineage.Cluster(), ident.Sum(body)), Poll: body}
 	raw, _ := signed.MarshalVT() // It never fails.
@@ -214,10 +212,10 @@ func (r *relaying) Hand(p *pb.RelayParcel) {
 
 // Answered implements relay.Switch. Anybody can seal, so what is not sealed is worth as much: both need their proofs.
 func (r *relaying) Answered(content []byte) {
-	if r.answerKey == nil {
+	if r.sealer == nil {
 		return
 	}
-	if opened, ok := box.OpenAnonymous(nil, content, r.answerKey, r.answerSecret); ok {
+	if opened, ok := r.sealer.OpenAnswer(content); ok {
 		content = opened
 	}
 	r.m.out.Answers = append(r.m.out.Answers, content)
