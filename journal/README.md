@@ -133,6 +133,8 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [first-use-of-the-bridge](first-use-of-the-bridge.md): A model sets up three bridges and moves a live network, from the manual alone.
 - [both-directions](both-directions.md): A service and its reverse take the same waypoints.
 - [successors-of-the-tests](successors-of-the-tests.md): Where each test of the old pipeline went, and a second model's judgement of those that were eased.
+- [keeping-tags-secret](keeping-tags-secret.md): Sealing relayed reports, and the other ways in which a switch could learn a tag.
+- [two-slow-spots](two-slow-spots.md): Why a starved restart decided nothing for 23 s, and what constraints cost in changes of rules.
 - [census-index](census-index.md): How every service's status is kept without judging all again, and what "in force" means.
 
 ## Applications and tenants
