@@ -172,8 +172,11 @@ func (p *pair) steps(search, thorough bool) []step {
 			}
 		case p.yields(1-i) && other.sound && !other.busy: // Its last rule stays a while, and with it the report of its port.
 			p.out, other.busy = append(p.out, p.park(other)...), true
-		case !other.sound && !other.busy:
+		case !other.sound && (!other.busy || p.stations[other.service.From].isolated): // A turn to what it has reserved may never come.
 			p.evict(other)
+			for _, c := range other.staged() {
+				p.out = append(p.out, removals(c)...)
+			}
 			other.busy = true
 			fallthrough
 		case !other.sound:

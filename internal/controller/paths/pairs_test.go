@@ -248,3 +248,17 @@ func TestOneOfAPairGoesRoundAFirewallThatInstallsNothing(t *testing.T) {
 	w.await(0, "a f4 z", 2*time.Second)
 	w.await(1, "a f2 z", 0)
 }
+
+func TestOneOfAPairLeavesADrainedSwitchThoughItsPartnerDiesInMidMove(t *testing.T) {
+	w := paired(t, network("a-m m-z b-n n-y a-p:50 p-z:50 b-p:30 p-y:30"), "a z b y")
+	w.cut[w.link("a", "p")], w.cut[w.link("b", "p")] = true, true // So that neither reserves a backup.
+	w.settle()
+	clear(w.cut)
+	w.device("b").deaf, w.cut[w.link("n", "y")] = true, true
+	for range 4 {
+		w.tick()
+	}
+	w.device("b").dead = true
+	w.edit(&pb.PlanEdit{Drains: []*pb.PlanDrain{{Target: &pb.PlanPort{Switch: uint32(w.id("m"))}, Until: w.View.Time() + 1e9, Reason: "work"}}})
+	w.await(0, "a p z", time.Second)
+}

@@ -126,7 +126,8 @@ func (t *trial) checkKin(p *plane, s plan.Service, own *trip) (follows bool) {
 		}
 		backwards := slices.Clone(e.roles(o))
 		slices.Reverse(backwards)
-		follows = follows || shared && (!free || o.From != s.From && !slices.Equal(e.roles(s), backwards))
+		suits := o.Constraints != "" && len(other.filtered) > 0 && !slices.ContainsFunc(other.filtered, func(sw ident.Switch) bool { return !slices.Contains(own.filtered, sw) })
+		follows = follows || suits || shared && (!free || o.From != s.From && !slices.Equal(e.roles(s), backwards))
 	}
 	return follows
 }

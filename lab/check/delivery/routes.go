@@ -47,12 +47,15 @@ func (t *terms) terminals() [2]terminal { return [2]terminal{{t.from, t.in}, {t.
 func (s *search) follows(own *service, cost uint64, byEnds map[[2]terminal][]*service) bool {
 	ends := own.terminals()
 	back := byEnds[[2]terminal{ends[1], ends[0]}]
+	within := func(a, b *service) bool {
+		return !slices.ContainsFunc(a.waypoints, func(sw int) bool { return !slices.Contains(b.waypoints, sw) })
+	}
 	leads := func(o *service) bool {
-		if o == own || slices.ContainsFunc(own.waypoints, func(sw int) bool { return !slices.Contains(o.waypoints, sw) }) {
+		if o == own || !within(own, o) && !within(o, own) {
 			return false
 		}
 		paid, lit := s.costOf(o.path)
-		return o.DiverseFrom != "" || o.ducts != "" || len(o.avoided.switches)+len(o.avoided.links) > 0 || lit && !s.beats(o.terms, paid, nil)
+		return o.Constraints != netfile.Constraints{} || within(own, o) && lit && !s.beats(o.terms, paid, nil)
 	}
 	return len(own.waypoints) > 0 && len(back) > 0 && !s.beats(own.terms, cost, own.waypoints) && (slices.ContainsFunc(back, leads) || slices.ContainsFunc(byEnds[ends], leads))
 }
