@@ -102,6 +102,20 @@ func TestWhatIsChangedByHandIsPutRight(t *testing.T) {
 	}
 }
 
+// The operator's flows name it by its number.
+func TestAPatchPortOfTheOperatorsReturnsUnderItsNumber(t *testing.T) {
+	r := newRig(t, "east")
+	r.adopt("east", layout.Use{Role: layout.Link, Twin: true})
+	for _, name := range []string{layout.FarHandover, layout.TwinName("east")} {
+		was := r.vsctl("get Interface " + name + " ofport")
+		r.vsctl("del-port " + name)
+		must.Await(t, name, func() bool { l := r.look(); return l.Handover && l.Ports["east"].TwinNumber != 0 })
+		if is := r.vsctl("get Interface " + name + " ofport"); is != was {
+			t.Errorf("%s had the number %s, and has %s", name, was, is)
+		}
+	}
+}
+
 func TestAdoptionsAtOnceGetNumbersOfTheirOwn(t *testing.T) {
 	names := strings.Fields("p q r s t u")
 	r := newRig(t, names...)

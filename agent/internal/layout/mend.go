@@ -103,12 +103,9 @@ func (s *survey) mendPatches(e *edit) {
 			if _, exists := s.bridges[end.bridge]; taken || !exists {
 				continue
 			}
-			columns := ovsdb.Columns{"external_ids": ovsdb.Pair(patchKey, "true")}
+			columns := ovsdb.Columns{"external_ids": ovsdb.Pair(patchKey, "true"), "ofport_request": end.number}
 			if end.peer != "" {
 				columns["type"], columns["options"] = "patch", ovsdb.Pair("peer", end.peer)
-			}
-			if end.number != 0 {
-				columns["ofport_request"] = end.number
 			}
 			e.attach(end.bridge, e.newPort(end.name, end.bridge == Bridge, columns))
 		}

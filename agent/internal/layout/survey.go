@@ -1,6 +1,7 @@
 package layout
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -111,7 +112,7 @@ type patch struct{ near, far end }
 type end struct {
 	// peer is empty for the end of a veth pair.
 	bridge, name, peer string
-	// number is 0 if any will do.
+	// number stays when the port is made again, since flows name it by that.
 	number int
 }
 
@@ -130,13 +131,13 @@ func (s *survey) patches() []patch {
 		return p
 	}
 	all := []patch{
-		join(Handover, HandoverNumber, s.record.Operator, FarHandover, 0),
+		join(Handover, HandoverNumber, s.record.Operator, FarHandover, int(HandoverNumber)),
 		filter(FilterCables[0], IngressNumber, IngressBridge),
 		filter(FilterCables[1], WaypointNumber, WaypointBridge),
 	}
 	for name, a := range s.record.Ports {
 		if a.TwinNumber != 0 {
-			all = append(all, join("cairn-twin-"+a.TwinNumber.String(), a.TwinNumber, s.record.Operator, TwinName(name), a.Was))
+			all = append(all, join("cairn-twin-"+a.TwinNumber.String(), a.TwinNumber, s.record.Operator, TwinName(name), cmp.Or(a.Was, int(a.TwinNumber))))
 		}
 	}
 	return all
