@@ -25,14 +25,13 @@ func (f *Fabric) Outcome(x Crossing) Outcome {
 	wire := f.plan.Link(links[0]).From(x.Switch)
 	switch o.Way {
 	case Direct:
-		if f.Absent(x.Switch) && f.Absent(wire.Peer) {
-			o.stop(Unheard, x.Switch, wire.Port)
-		} else if f.Restored(wire.Peer) {
-			o.stop(NotBack, wire.Peer, "")
-		} else if why := f.exposure(x, wire.Peer); why != None {
+		f.blameSilence(&o.Finding, x.Switch, segment.Hops{x.Hop})
+		if why := f.exposure(x, wire.Peer); why != None {
 			o.add(Finding{Carrying, why, x.Switch, wire.Port})
 		}
 	case RoundLink, RoundSwitch:
+		_, backup := f.Backup(x)
+		f.blameSilence(&o.Finding, x.Switch, backup)
 		o.add(Finding{Carrying, OnBackup, x.Switch, wire.Port})
 	case Cut:
 		o.stop(LinkDown, x.Switch, wire.Port)
@@ -43,6 +42,19 @@ func (f *Fabric) Outcome(x Crossing) Outcome {
 		o.stop(LinkBarred, x.Switch, wire.Port)
 	}
 	return o
+}
+
+// blameSilence says where nobody vouches for some hops that seem to carry.
+func (f *Fabric) blameSilence(found *Finding, at ident.Switch, hops segment.Hops) {
+	for _, a := range hops {
+		peer, _, _ := f.Hop(at, a)
+		if f.Absent(at) && f.Absent(peer) {
+			found.stop(Unheard, at, f.plan.Link(f.Links(at, a)[0]).From(at).Port)
+		} else if f.Restored(peer) {
+			found.stop(NotBack, peer, "")
+		}
+		at = peer
+	}
 }
 
 // Witnesses appends the links of a crossing's hop, and then those of its backup.
@@ -123,9 +135,24 @@ func (f *Fabric) isSpur(a, b ident.Switch) bool {
 	if known, ok := f.spurs.Load(ends); ok {
 		return known.(bool)
 	}
-	spur := !f.joinedOtherwise(ends)
+	spur := !f.joinedTwice(a, b) && !f.joinedOtherwise(ends)
 	f.spurs.Store(ends, spur)
 	return spur
+}
+
+// joinedTwice reports whether two of the links between two neighbours share no risk.
+func (f *Fabric) joinedTwice(a, b ident.Switch) bool {
+	var risks []plan.Risk
+	for _, id := range f.plan.LinksOf(a) {
+		if f.plan.Across(id, a) == b {
+			risk := f.plan.Risk(id)
+			if slices.ContainsFunc(risks, func(other plan.Risk) bool { return !risk.Shares(&other) }) {
+				return true
+			}
+			risks = append(risks, risk)
+		}
+	}
+	return false
 }
 
 func (f *Fabric) joinedOtherwise(ends [2]ident.Switch) bool {

@@ -1,0 +1,80 @@
+package census_test
+
+import (
+	"cmp"
+	"net/netip"
+	"testing"
+
+	"github.com/cairn-sdn/cairn/internal/query/census"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/fabric"
+	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
+	vt "github.com/cairn-sdn/cairn/lab/kit/viewtest"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// oneHop has a service from s0 to s1, which is laid over port a, and a census that follows it.
+type oneHop struct {
+	*vt.Net
+	t      *testing.T
+	census *census.Census
+}
+
+func wire(a, b, port string, ducts netfile.Ducts) netfile.Link {
+	return netfile.Link{A: a, APort: port, B: b, BPort: port, Cost: 1, Ducts: ducts}
+}
+
+func newOneHop(t *testing.T, links ...netfile.Link) oneHop {
+	network := vt.Ring(4, 1)
+	network.Links, network.Services = links, []netfile.Service{{Name: "x", From: "s0", To: "s1", Prefix: netip.MustParsePrefix("10.0.0.0/8")}}
+	n := oneHop{forwarding(t, network), t, census.New()}
+	s, _ := n.View.Plan().Service("x")
+	terms, chain := fabric.New(n.View).Terms(&s), &segment.Chain{Stops: []segment.Stop{{Switch: 0}, {Switch: 1}}}
+	for sw := range chain.Stops {
+		n.Commit(n.S[sw].Report(vt.Set(terms.Rule(chain, sw, segment.Hops{n.hop(0, "a")}).Entry().Flow())))
+	}
+	return n
+}
+
+func (n oneHop) hop(sw ident.Switch, port string) segment.Adjacency {
+	id, _ := n.View.Plan().LinkAt(sw, port)
+	numbers := fabric.New(n.View).Numbers(sw, id)
+	return cmp.Or(numbers.Bundle, numbers.Own)
+}
+
+func (n oneHop) is(want string) {
+	n.t.Helper()
+	x := must.Get(n.census.Take(n.t.Context(), n.View, &pb.ServicesQuestion{Name: "x"})).Listed[0]
+	if got := x.State + " " + x.Reason + " " + x.Switch + ":" + x.Port; got != want {
+		n.t.Errorf("got %q, want %q", got, want)
+	}
+}
+
+func TestALinkWhoseParallelInAnotherDuctIsDownIsNoSpur(t *testing.T) {
+	n := newOneHop(t, wire("s0", "s1", "a", "d1"), wire("s0", "s1", "z", "d2"))
+	n.is("protected  :")
+	n.Commit(n.S[0].Report(n.S[0].Down("z")))
+	n.is("unprotected no_backup s0:a")
+}
+
+func TestABackupInUseNeedsAsMuchWitnessAsAPath(t *testing.T) {
+	for want, befall := range map[string]func(oneHop){
+		"down unheard s2:c": func(n oneHop) {
+			for range 100 {
+				n.Pass(fact.Heartbeat(0))
+				n.Commit(n.S[0].Report(), n.S[1].Report())
+			}
+		},
+		"down not_back s3:": func(n oneHop) { n.Rekey(n.S[3]) },
+	} {
+		n := newOneHop(t, wire("s0", "s1", "a", ""), wire("s0", "s2", "b", ""), wire("s2", "s3", "c", ""), wire("s3", "s1", "d", ""))
+		backup := segment.Backup{Failed: n.hop(0, "a"), Hops: segment.Hops{n.hop(0, "b"), n.hop(2, "c"), n.hop(3, "d")}}
+		n.Commit(n.S[0].Report(vt.Set(backup.Entry().Flow()), n.S[0].Down("a")))
+		n.is("unprotected on_backup s0:a")
+		befall(n)
+		n.is(want)
+	}
+}
