@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/query/lookup"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/internal/state/merkle"
@@ -20,6 +21,8 @@ type Conditions struct {
 	// Forwards says that it takes services. One that has not been moved to Cairn's bridges, or whose agent only reports, does not.
 	Forwards bool    `json:"forwards"`
 	Faults   []Fault `json:"faults"`
+	// NotFinalized says that the others are unknown, since the view records no condition until an upgrade is finalized.
+	NotFinalized bool `json:"not_finalized,omitempty"`
 }
 
 // Fault is something at a switch that may lose services' packets.
@@ -42,7 +45,7 @@ func (c Conditions) Fault(port string, kinds ...string) (Fault, bool) {
 
 func conditionsOf(records []merkle.Entry) Conditions {
 	forwards, faults := lookup.Conditions(records)
-	c := Conditions{forwards, []Fault{}}
+	c := Conditions{Forwards: forwards, Faults: []Fault{}}
 	for _, f := range faults {
 		c.Faults = append(c.Faults, Fault{f.Kind, f.Port, f.Why})
 	}
@@ -52,8 +55,11 @@ func conditionsOf(records []merkle.Entry) Conditions {
 // Conditions returns those of the switch with that name.
 func (c *Client) Conditions(ctx context.Context, sw string, options ...ReadOption) (found Conditions, asOf AsOf, err error) {
 	asOf, err = c.aboutSwitch(ctx, sw, options, func(ctx context.Context, h head, id ident.Switch) error {
-		records, _, err := c.scan(ctx, h, []merkle.Range{lookup.ConditionRange(id)})
-		found = conditionsOf(records)
+		records, _, err := c.scan(ctx, h, []merkle.Range{merkle.Prefix(fact.RulesKey()), lookup.ConditionRange(id)})
+		if err == nil { // Every view has that one record of its rules, which is one byte.
+			found = conditionsOf(records[1:])
+			found.NotFinalized = evidence.Rules(records[0].Value[0]) < evidence.Rules4
+		}
 		return err
 	})
 	return found, asOf, err

@@ -67,7 +67,9 @@ func (r switchReport) print(p *printer) {
 	if sw.Drained {
 		p.line("DRAINED: no route uses it")
 	}
-	if !r.Forwards {
+	if r.NotFinalized {
+		p.line("the upgrade is not finalized, so the view does not show its faults, or whether it has been moved")
+	} else if !r.Forwards {
 		p.line("no services: %v", fabric.NotForwarding)
 	}
 	for _, f := range r.Faults {
@@ -84,6 +86,9 @@ type obstacle struct {
 
 // obstaclesOf returns those at a link's ends.
 func obstaclesOf(l *client.Link, conditions map[string]client.Conditions) (found []obstacle) {
+	if conditions[l.A].NotFinalized {
+		return nil
+	}
 	for _, end := range [...][2]string{{l.A, l.APort}, {l.B, l.BPort}} {
 		if fault, has := conditions[end[0]].Fault(end[1], "no_room", "gate_shut"); l.Usable && !conditions[end[0]].Forwards {
 			found = append(found, obstacle{end[0], client.Fault{Kind: fabric.NotForwarding.Name(), Why: fabric.NotForwarding.String()}})
@@ -181,11 +186,16 @@ func (a app) links() *cobra.Command {
 	}
 	all := cmd.Flags().Bool("all", false, "list the usable links too")
 	return a.reading(cmd, func(c call) (report, error) {
+		asOf, err := c.Hold(c.ctx, c.options...)
+		if err != nil {
+			return nil, err
+		}
+		c.options = append(c.options, client.At(asOf.Version))
 		var conditions map[string]client.Conditions
 		var conditionsErr error
 		var asking sync.WaitGroup
 		asking.Go(func() { conditions, _, conditionsErr = c.AllConditions(c.ctx, c.options...) })
-		network, asOf, err := c.Network(c.ctx, c.options...)
+		network, _, err := c.Network(c.ctx, c.options...)
 		if asking.Wait(); cmp.Or(err, conditionsErr) != nil {
 			return nil, cmp.Or(err, conditionsErr)
 		}
@@ -201,8 +211,10 @@ func (a app) links() *cobra.Command {
 		}
 		r.Links = messages(slices.DeleteFunc(network.Links, func(l *client.Link) bool { return l.Usable && !l.Unvouched && l.UnsteadyUntil == nil && !*all }))
 		for _, sw := range network.Switches {
-			if fault, has := conditions[sw.Name].Fault("", "foreign_flows", "table_full"); has {
-				r.Faults = append(r.Faults, obstacle{sw.Name, fault})
+			for _, fault := range conditions[sw.Name].Faults {
+				if fault.Kind == "foreign_flows" || fault.Kind == "table_full" {
+					r.Faults = append(r.Faults, obstacle{sw.Name, fault})
+				}
 			}
 			if sw.Silent {
 				r.Silent = append(r.Silent, sw.Name)

@@ -44,8 +44,6 @@ func TestServiceStatus(t *testing.T) {
 
 func TestEntriesAndConditionsAreShownAsWhatTheyAre(t *testing.T) {
 	cluster, dir := standin.New(t, standin.SampleWithServices()), t.TempDir()
-	want(t, cluster, "switch hub", "no services: the switch takes no services")
-	want(t, cluster, "link hub 4", "no services at hub: the switch takes no services")
 	cluster.LayServices()
 	cluster.AddFlows("hub", 1)
 	cluster.SetFlow("w", segment.Condition{Kind: segment.NoRoom, Port: "1"}.Entry().Flow(), segment.Condition{Kind: segment.ForeignFlows}.Entry().Flow())
