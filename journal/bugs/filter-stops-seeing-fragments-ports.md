@@ -11,4 +11,4 @@ With a live agent, 4 of 400 first fragments at 100 a second passed, in one try. 
 
 **Why it is open.** The setting belongs to the filter's bridge, and Cairn's flows cannot match on it. Passing no fragment would close it, at the cost of all large datagrams. A filter that passes only what it names drops the first fragment, and is safe.
 
-**Test.** None yet.
+**Test.** `lab/cases/ovs/filter-stops-seeing-fragments-ports`.
