@@ -21,6 +21,8 @@ A neighbour that has none is shut out by its own neighbours in the same way, and
 
 **A wrong step.** At first any link that was shut counted as no wrong gate. A switch that had one then shut that link to a dead neighbour, was trusted, opened it, and so on for ever. Seed 2 of the property test with reverses found that.
 
+Opening a link again can also lose packets, by taking a path off a backup that works. So it waits while the far end has the link shut too, or has no way on for that path. Seeds 83169 and 83247 of the property test found those two.
+
 **Limits.** The view does not date a revocation, so where no other neighbour answers, only the fall of the links counts. A second dead agent on the way is shut out too. In a row of three whose links the view still has as up, the middle one is known only once it is silent, after 150 s.
 A live neighbour whose report is 3 s later than another's loses its traffic until that arrives.
 

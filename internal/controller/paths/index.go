@@ -53,7 +53,7 @@ type station struct {
 	turns     []*turn
 	unbundled []segment.Adjacency
 	// isolated says that no link carries packets, and unfiltering that its filter loses them.
-	isolated, unfiltering bool
+	isolated, unfiltering, restored bool
 	// protected is an era in which its backups needed nothing.
 	protected  uint64
 	wrongGates int

@@ -38,12 +38,26 @@ func (w *work) quarantine() (steps []step) {
 		}
 	}
 	for at := range w.shut {
-		if e, _, has := w.Entry(at); has && !wanted.has(at) {
+		if e, _, has := w.Entry(at); has && !wanted.has(at) && !w.sparesDeadEnd(at.Switch, e) {
 			steps = append(steps, removal(at.Switch, e))
 		}
 	}
 	slices.SortFunc(steps, func(a, b step) int { return cmp.Or(cmp.Compare(a.sw, b.sw), cmp.Compare(a.Key, b.Key)) })
 	return steps
+}
+
+// sparesDeadEnd reports whether an entry that shuts a link keeps a path on its backup, while the neighbour would lose its packets:
+// it has the link shut too, or no way on for them.
+func (x *index) sparesDeadEnd(sw ident.Switch, e segment.Entry) bool {
+	return slices.ContainsFunc(x.stations[sw].turns, func(t *turn) bool {
+		if !t.passage.Carries() || (segment.Members{Adjacency: t.Hop}).Entry() != e {
+			return false
+		}
+		peer, _, _ := x.Hop(sw, t.Hop)
+		_, onward, _ := x.Hop(peer, t.Next)
+		back := segment.Members{Adjacency: x.Numbers(peer, x.Links(sw, t.Hop)[0]).Own}
+		return x.shut.has(fabric.Place{Switch: peer, Key: back.Entry().Key}) || t.passage.Way == fabric.RoundSwitch && !onward.Carries()
+	})
 }
 
 // border returns the entries by which a switch's neighbours shut it out. Those that follow no headers need none.

@@ -34,9 +34,9 @@ func (w *world) expectShut(want string) {
 	}
 }
 
-func (w *world) revoke(name string) {
-	w.device(name).dead = true
-	w.Revoke(w.S[w.id(name)])
+func (w *world) revokeThief() {
+	w.device("thief").dead = true
+	w.Revoke(w.S[w.id("thief")])
 }
 
 func TestASwitchThatMayAdmitARevokedOneIsShutOutUntilItsAgentIsBack(t *testing.T) {
@@ -50,7 +50,7 @@ func TestASwitchThatMayAdmitARevokedOneIsShutOutUntilItsAgentIsBack(t *testing.T
 			before(w)
 			w.device("b").dead = true
 			w.expectShut("")
-			w.revoke("thief")
+			w.revokeThief()
 			w.expectShut("a:b z:b z:thief")
 			w.device("b").restart(false)
 			w.expectShut("b:thief z:thief")
@@ -70,7 +70,7 @@ func TestASecondDeadAgentOnTheWayIsShutOutToo(t *testing.T) {
 	w := laid(t, "a-z a-c c-b b-thief", "")
 	w.device("b").dead, w.device("c").dead = true, true
 	w.expectShut("")
-	w.revoke("thief")
+	w.revokeThief()
 	w.expectShut("a:c")
 	w.expect("a z")
 }
@@ -85,7 +85,7 @@ func TestASwitchWithAGateThatThePlanLacksIsShutOut(t *testing.T) {
 func TestANeighbourThatKeepsItsLinksAndTakesNoDecisionIsShutOutAfter3s(t *testing.T) {
 	w := laid(t, "a-b b-z a-z:50 b-thief thief-z b-c", "")
 	w.device("b").deaf, w.cut[w.link("b", "c")] = true, true
-	w.revoke("thief")
+	w.revokeThief()
 	for tick := range 100 {
 		if w.step(paths.Tick); tick < 70 {
 			w.expect("a b z")
@@ -104,7 +104,7 @@ func TestAShutThatComesAfterTheAgentsReturnStopsNoPath(t *testing.T) {
 	w := laid(t, "a-b b-z b-thief", "")
 	z := w.device("z")
 	w.device("b").dead = true
-	w.revoke("thief")
+	w.revokeThief()
 	w.report(paths.Tick, 1)
 	w.decide(nil)
 	late := z.inbox
@@ -118,4 +118,13 @@ func TestAShutThatComesAfterTheAgentsReturnStopsNoPath(t *testing.T) {
 	w.tick()
 	w.expect("a b z")
 	known.Bug(t, "late-shut-stops-healed-path", "working paths stopped", stopped, 1)
+}
+
+// Each of these once lost packets when a link was opened again, or had a running deriver miss that an ingress was back with no rule.
+func TestHistoriesThatOnceFailed(t *testing.T) {
+	for _, seed := range []uint64{83169, 83247, 83260} {
+		if found := newTrial(t, seed).play(); found != "" {
+			t.Errorf("-paths.seed %d: %s", seed, found)
+		}
+	}
 }

@@ -55,7 +55,7 @@ func (x *index) resurvey() {
 	x.watching, x.stirred, x.unbundled = map[ident.Switch][]ident.Switch{}, make([]uint64, switches), nil
 	for sw := range ident.Switch(switches) {
 		x.role[sw], x.stations[sw].unbundled = rolesOf(x.plan.Switch(sw).Role), nil
-		x.noteFilter(sw)
+		x.noteSwitch(sw)
 	}
 	for _, id := range x.View().Unsteady() {
 		x.unsteady.put(id, true)
@@ -87,7 +87,7 @@ func (x *index) survey(news fabric.News, wavering []uint32) {
 	}
 	x.era++
 	for _, sw := range slices.Compact(news.Switches) {
-		x.noteFilter(sw)
+		x.noteSwitch(sw)
 	}
 	for _, id := range wavering {
 		x.unsteady.put(id, x.View().IsUnsteady(id))
@@ -113,10 +113,17 @@ func (x *index) survey(news fabric.News, wavering []uint32) {
 	}
 }
 
-func (x *index) noteFilter(sw ident.Switch) {
+func (x *index) noteSwitch(sw ident.Switch) {
 	if is := x.Unfiltering(sw); is != x.stations[sw].unfiltering {
 		x.stations[sw].unfiltering = is
 		x.touchRulesAt(sw)
+	}
+	// That bears on a service's verdict even if the switch has no rule of it.
+	if st, is := &x.stations[sw], x.Restored(sw); is != st.restored {
+		st.restored = is
+		for _, s := range st.claims {
+			x.touch(s)
+		}
 	}
 }
 
