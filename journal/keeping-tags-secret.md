@@ -44,4 +44,4 @@ A controller's fifth of a core is unchanged, so it serves fewer polls that have 
 | Link-ups | By reading: the other end signs and sees only the statement, never the report that holds it. |
 | Refusals, contests and accusations | By reading: a refusal goes to its report's own switch, a contest has two numbers, and a switch is sent only who is convicted. |
 | News of an epoch, and the trust file | By reading: rosters and certificates, with neither the founding plan nor a signed change, from which the seed comes. |
-| `cairn-agent move` | It runs on the switch with a reader's key, which reads the seed. A switch that is captured while that key is on it, or still valid, learns every tag for good. Not fixed: the move should take a file of the switch's own links and services, written elsewhere. |
+| `cairn-agent move` | It ran on the switch with a reader's key, which reads the seed. [Fixed](bugs/move-puts-readers-key-on-switch.md): it takes a file of the switch's own links and services, written on a desk. |

@@ -8,7 +8,7 @@ import (
 )
 
 type (
-	// Unmoved is what the certified view and the old agent's settings say of a switch that ran an earlier release.
+	// Unmoved is what its file and the old agent's settings say of a switch that ran an earlier release.
 	Unmoved = move.Switch
 	// Move is what would be done to it. Its method Apply does that.
 	Move = move.Move

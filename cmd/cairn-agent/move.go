@@ -1,29 +1,21 @@
 package main
 
 import (
-	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"net/netip"
-	"os"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/cairn-sdn/cairn/agent/ovs"
-	"github.com/cairn-sdn/cairn/client"
-	"github.com/cairn-sdn/cairn/internal/cli/change"
-	"github.com/cairn-sdn/cairn/internal/setup/config"
-	"github.com/cairn-sdn/cairn/internal/signed/evidence"
-	"github.com/cairn-sdn/cairn/internal/state/adjacency"
+	"github.com/cairn-sdn/cairn/internal/setup/movefile"
 )
 
-var errNotFinalized = errors.New("the controllers' upgrade is not finalized, so a switch that is moved would get no rules")
+var errNotFinalized = errors.New("the file was written before the controllers' upgrade was finalized, and until then a moved switch gets no rules; finalize, and write a new one")
 
 func exposure(flows int, bridge string) string {
 	return fmt.Sprintf("table 250 of %s also filters what your own flows forward (%d of its flows), and will not after the move: put those checks in table 0, and then add --force", bridge, flows)
@@ -31,21 +23,40 @@ func exposure(flows int, bridge string) string {
 
 func moveCommand(path *string) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "move",
+		Use:     "move FILE",
 		Short:   "Move a switch of an earlier release to Cairn's own bridge, once its agent has stopped",
-		Example: "  cairn-agent move --reader client.toml --dry-run",
-		Args:    cobra.NoArgs,
+		Long:    "FILE has the switch's links and services. Write it on a desk, with 'cairnctl upgrade switches'.",
+		Example: "  cairn-agent move SWITCH.json --dry-run",
+		Args: func(_ *cobra.Command, args []string) error {
+			if len(args) != 1 {
+				return errors.New("name one file: this switch's, from 'cairnctl upgrade switches'")
+			}
+			return nil
+		},
 	}
-	reader := cmd.Flags().String("reader", "", "a reader's configuration `FILE`, since a switch's key cannot read the services (default $CAIRN_CONFIG)")
+	removed := cmd.Flags().StringSlice("removed", nil, "the `PREFIXES` of services that the old agent carried, and that FILE rightly lacks")
 	dryRun := cmd.Flags().Bool("dry-run", false, "only say what would be done, and which services would not return unaided")
 	force := cmd.Flags().Bool("force", false, "move although table 250 stops filtering what your own flows forward")
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		conf, sw, err := loadBridge(*path)
 		if err != nil {
 			return err
 		} else if conf.ReportOnly {
 			return fmt.Errorf("%s has report_only = true, and a switch that only reports needs no move", *path)
+		}
+		unmoved := ovs.Unmoved{Switch: sw, Appliance: ovs.Filter(conf.Filter)}
+		if unmoved.File, err = movefile.Read(args[0], conf.Name, conf.Key.Public()); err != nil {
+			return err
+		} else if !unmoved.File.Finalized && !*dryRun {
+			return errNotFinalized
+		}
+		for _, text := range *removed {
+			prefix, err := netip.ParsePrefix(text)
+			if err != nil {
+				return fmt.Errorf("--removed takes prefixes, and %q is not one", text)
+			}
+			unmoved.Removed = append(unmoved.Removed, prefix)
 		}
 		if !*dryRun {
 			unlock, err := lockKey(conf.KeyPath, conf.Key)
@@ -56,13 +67,6 @@ func moveCommand(path *string) *cobra.Command {
 			}
 			defer unlock()
 		}
-		unmoved, finalized, err := readSwitch(cmd.Context(), cmp.Or(*reader, os.Getenv("CAIRN_CONFIG")), conf)
-		if err != nil {
-			return err
-		} else if !finalized && !*dryRun {
-			return errNotFinalized
-		}
-		unmoved.Switch = sw
 		m, err := ovs.PrepareMove(cmd.Context(), unmoved)
 		if err != nil {
 			return err
@@ -75,55 +79,13 @@ func moveCommand(path *string) *cobra.Command {
 				return fmt.Errorf("%w; put that right, and run this command again", err)
 			}
 		}
-		report := describeMove(m, *dryRun, finalized)
+		report := describeMove(m, *dryRun, unmoved.File.Finalized)
 		if *asJSON {
 			return printJSON(cmd.OutOrStdout(), report)
 		}
 		return report.print(cmd.OutOrStdout())
 	}
 	return cmd
-}
-
-// readSwitch returns what one current version says of a switch, and whether the controllers decide for Cairn's own bridge.
-func readSwitch(ctx context.Context, reader string, conf *config.Agent) (sw ovs.Unmoved, finalized bool, _ error) {
-	if reader == "" {
-		return sw, false, errors.New("the move reads the switch's links and services; give a reader's configuration with --reader FILE")
-	}
-	c, err := client.Open(reader)
-	if err != nil {
-		return sw, false, err
-	}
-	defer c.Close()
-	ctx, cancel := context.WithTimeout(ctx, time.Minute)
-	defer cancel()
-	view := change.Reader{Client: c}
-	p, _, err := view.Plan(ctx, client.Linearizable())
-	if err != nil {
-		return sw, false, fmt.Errorf("reading the plan: %w", err)
-	}
-	services, err := view.Written(ctx, p)
-	if err != nil {
-		return sw, false, fmt.Errorf("reading the applications' services: %w", err)
-	}
-	services = slices.Concat(p.Services(), services)
-	id, named := p.Named(conf.Name)
-	if !named || p.Switch(id).Key(p.Switch(id).Generation).Public() != conf.Key.Public() {
-		return sw, false, fmt.Errorf("the plan that %s reads has no switch %q with the key in %s", reader, conf.Name, conf.KeyPath)
-	}
-	sw = ovs.Unmoved{ID: id, Services: services, Appliance: ovs.Filter(conf.Filter)}
-	for _, w := range adjacency.WiresOf(p, id) {
-		sw.Links = append(sw.Links, w.Port)
-	}
-	inspected := map[[2]string]bool{}
-	for _, policy := range p.Policies() {
-		inspected[[2]string{policy.FromRegion, policy.ToRegion}] = slices.Contains(policy.Via.List(), p.Switch(id).Role)
-	}
-	for _, s := range services {
-		if inspected[[2]string{p.Switch(s.From).Region, p.Switch(s.To).Region}] {
-			sw.Inspected = append(sw.Inspected, s)
-		}
-	}
-	return sw, p.Rules() >= evidence.Rules4, nil
 }
 
 type moveReport struct {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -55,6 +56,13 @@ func (s *site) refuses(line, cause string) {
 	}
 }
 
+// moveFiles returns the folder in which the desk has written them.
+func (s *site) moveFiles(switches ...string) string {
+	dir := filepath.Join(s.TempDir(), "moves")
+	must.Get(s.Cairnctl(s.Context(), append([]string{"upgrade", "switches", dir}, switches...)...))
+	return dir
+}
+
 func (s *site) ports() map[string]portJSON {
 	var list struct{ Ports []portJSON }
 	must.Pass(s, json.Unmarshal([]byte(must.Get(s.run("port list --json"))), &list))
@@ -74,10 +82,12 @@ func TestAMoveTakesTheApplicationsServicesTooAndWaitsForTheOldAgent(t *testing.T
 	must.Pass(t, os.WriteFile(file, []byte("name,prefix,from,from_port,to,to_port\nback,10.1.0.0/24,b,eth9,a,red\ngone,10.3.0.0/24,b,eth9,a,blue\n"), 0o600))
 	must.Get(s.Cairnctl(ctx, "service", "put", file, "--key", filepath.Join(dir, "application.key")))
 	must.Pass(t, s.bridge.AddFlow(ctx, "cookie=0xca12000000000001,priority=60400,ip,actions=drop"))
-	move := "move --reader " + s.ClientConfig
+	files := s.moveFiles()
+	move := "move " + filepath.Join(files, "a.json")
+	if text := string(must.Get(os.ReadFile(filepath.Join(files, "a.json")))); strings.Contains(text, "eth9") {
+		t.Errorf("a's file names b's port:\n%s", text)
+	}
 
-	t.Setenv("CAIRN_CONFIG", "")
-	s.refuses("move --dry-run", "--reader FILE")
 	conf := must.Get(config.LoadAgent(s.config))
 	stopOldAgent := must.Get(lockKey(conf.KeyPath, conf.Key))
 	s.refuses(move, "agent is running")
@@ -125,6 +135,39 @@ func (s *site) unmoved(flows ...string) {
 	}
 }
 
+func TestAMoveRefusesAFileThatIsWrongOrOutOfDate(t *testing.T) {
+	s := newSite(t)
+	s.unmoved()
+	dir := s.moveFiles()
+	file, early := filepath.Join(dir, "a.json"), filepath.Join(dir, "early.json")
+	for cause, args := range map[string][]string{"already exists": {dir}, `no switch "c"`: {dir + "2", "a", "c"}} {
+		if out, err := s.Cairnctl(t.Context(), append([]string{"upgrade", "switches"}, args...)...); !strings.Contains(fmt.Sprint(out, err), cause) || err == nil {
+			t.Errorf("%v gives %v, not %q", args, err, cause)
+		}
+	}
+	must.Pass(t, os.WriteFile(early, bytes.Replace(must.Get(os.ReadFile(file)), []byte("true"), []byte("false"), 1), 0o600))
+	if out := must.Get(s.run("move --dry-run " + early)); !strings.Contains(out, "cannot be made yet") {
+		t.Errorf("the dry run says\n%s", out)
+	}
+	// The old agent had the file's service, a later one, and an entry that only drops.
+	for _, entry := range []string{`10.2.0.0/24 1 \"\" 0 0`, `10.5.0.0/24 2 \"red\" 0 1`, `0.0.0.0/0 0 \"red\" 0 0`} {
+		must.Pass(t, s.bridge.Configure(t.Context(), `set Open_vSwitch . external_ids:"cairn-shuts-br0/%s"=""`, strings.ReplaceAll(entry, " ", `\u0020`)))
+	}
+	for args, cause := range map[string]string{
+		"": "upgrade switches", filepath.Join(dir, "b.json"): `for the switch "b"`, s.config: "is not as", early: "finalize",
+		file: "out of date", file + " --force": "out of date", file + " --dry-run": "--removed 10.5.0.0/24",
+		file + " --removed 10.6.0.0/24": "out of date", file + " --removed red": "takes prefixes",
+	} {
+		s.refuses("move "+args, cause)
+	}
+	if len(s.ports()) > 0 {
+		t.Fatalf("it has adopted %v", s.ports())
+	}
+	if must.Get(s.run("move --removed 10.5.0.0/24 " + file)); len(s.ports()) != 1 {
+		t.Errorf("the ports are %v", s.ports())
+	}
+}
+
 func TestNoPortIsAdoptedBeforeTheMove(t *testing.T) {
 	s := newSite(t)
 	s.unmoved()
@@ -137,7 +180,7 @@ func TestNoPortIsAdoptedBeforeTheMove(t *testing.T) {
 func TestAMoveDoesNotLiftTheFilterOfTheOperatorsTrafficUnasked(t *testing.T) {
 	s := newSite(t)
 	s.unmoved("priority=1,in_port=own,actions=output:eth1", "table=250,ip,nw_src=10.9.0.66,actions=drop")
-	move := "move --reader " + s.ClientConfig
+	move := "move " + filepath.Join(s.moveFiles("a"), "a.json")
 	if out := must.Get(s.run(move + " --dry-run")); !strings.Contains(out, "will be refused, since table 250") {
 		t.Errorf("the dry run says\n%s", out)
 	}

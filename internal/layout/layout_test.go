@@ -56,7 +56,7 @@ func TestOrderingAndTheViewKnowNothingOfEachOther(t *testing.T) {
 func TestSwitchesAndReadersHoldNoneOfAControllersLogic(t *testing.T) {
 	s := readSource(t)
 	s.forbid(t, []string{"agent", "client", "cmd/cairn-agent"}, internal("controller replica replica/consensus storage/store"))
-	s.forbid(t, []string{"agent", "agent/ovs", "agent/linux"}, internal("state/view")) // The command move is a reader.
+	s.forbid(t, []string{"agent", "agent/ovs", "agent/linux", "cmd/cairn-agent"}, internal("state/view"))
 }
 
 func TestOnlyTheLabImportsTheLab(t *testing.T) {

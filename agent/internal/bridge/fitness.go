@@ -83,7 +83,7 @@ func (c *Config) inspectOperator(ctx context.Context, found *layout.Layout) erro
 		c.Log.Warn("this agent only reports, so it removes an earlier release's rules, which nobody could change any more", "bridge", found.Operator)
 		return old.Remove(ctx, nil)
 	}
-	return errors.Join(unfit("the bridge %s has the rules of an earlier release; run 'cairn-agent move --dry-run', and then 'cairn-agent move'", found.Operator), old.Guard(ctx))
+	return errors.Join(unfit("the bridge %s has the rules of an earlier release; write its file with 'cairnctl upgrade switches', and run 'cairn-agent move FILE', first with --dry-run", found.Operator), old.Guard(ctx))
 }
 
 // checkFailMode gives ErrUnfit if the operator's bridge may stop heeding the trap. The agent does not change that itself: doing so can

@@ -22,9 +22,9 @@ import (
 	"github.com/cairn-sdn/cairn/agent/internal/wire"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/query/follow"
+	"github.com/cairn-sdn/cairn/internal/setup/movefile"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
-	"github.com/cairn-sdn/cairn/internal/state/adjacency"
 	"github.com/cairn-sdn/cairn/internal/state/fabric"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
@@ -147,10 +147,7 @@ func (n *network) moveOver() {
 	n.sending(time.Millisecond, func(bool) {}, func() {
 		for _, name := range []string{"fw", "a", "c", "b"} {
 			must.Pass(n, n.Bridges[name].CableFilters(n.Context(), layout.FilterCables[:]))
-			sw := move.Switch{Switch: n.at(name), ID: n.id(name), Services: n.Cluster.Plan.Services()}
-			for _, w := range adjacency.WiresOf(n.Cluster.Plan, sw.ID) {
-				sw.Links = append(sw.Links, w.Port)
-			}
+			sw := move.Switch{Switch: n.at(name), File: movefile.Of(n.Cluster.Plan, nil, 0)[n.id(name)]}
 			must.Pass(n, must.Get(move.Prepare(n.Context(), sw)).Apply(n.Context()))
 			n.start(name)
 		}

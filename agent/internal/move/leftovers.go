@@ -94,6 +94,27 @@ func (l *Leftovers) shutsStem() string { return shutsKey + l.layout.Operator + "
 // Carried reports whether the old agent carried services here, and the switch has not been moved since.
 func (l *Leftovers) Carried() bool { return len(l.flows)+len(l.shuts) > 0 }
 
+// entrance is where the old agent took a prefix's packets from the operator's flows. With no port, that was everywhere.
+type entrance struct {
+	prefix netip.Prefix
+	port   string
+}
+
+// entrances returns those in its record, and whether a service had each. The rest only dropped.
+func (l *Leftovers) entrances() map[entrance]bool {
+	all := map[entrance]bool{}
+	for _, key := range l.shuts {
+		var text, port string
+		var service uint32
+		_, _ = fmt.Sscanf(strings.TrimPrefix(key, l.shutsStem()), "%s %d %q", &text, &service, &port) // With no port, it covers more.
+		if prefix, err := netip.ParsePrefix(text); err == nil {
+			e := entrance{prefix.Masked(), port}
+			all[e] = all[e] || service != 0
+		}
+	}
+	return all
+}
+
 func drop(p netip.Prefix) openflow.Flow {
 	return openflow.Flow{Priority: uint16(ingressPriority + p.Bits()), Match: openflow.BoundFor(p)}
 }
@@ -109,17 +130,13 @@ func (l *Leftovers) Guard(ctx context.Context) error {
 		numbers[name] = n
 	}
 	var drops []openflow.Change
-	for _, key := range l.shuts {
-		var text, port string
-		_, _ = fmt.Sscanf(strings.TrimPrefix(key, l.shutsStem()), "%s %d %q", &text, new(uint32), &port) // With no port, it drops more.
-		if prefix, err := netip.ParsePrefix(text); err == nil {
-			f := drop(prefix.Masked())
-			if n, present := numbers[port]; present {
-				f.Match = append(f.Match, openflow.Exactly(openflow.InPort, n))
-			}
-			f.Cookie = oldCookie
-			drops = append(drops, openflow.Change{Flow: f})
+	for e := range l.entrances() {
+		f := drop(e.prefix)
+		if n, present := numbers[e.port]; present {
+			f.Match = append(f.Match, openflow.Exactly(openflow.InPort, n))
 		}
+		f.Cookie = oldCookie
+		drops = append(drops, openflow.Change{Flow: f})
 	}
 	return l.write(ctx, drops)
 }

@@ -9,22 +9,19 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
+	"strings"
 
 	"github.com/cairn-sdn/cairn/agent/internal/layout"
-	"github.com/cairn-sdn/cairn/internal/signed/ident"
-	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/setup/movefile"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 )
 
-// Switch is what the certified view and the old agent's settings say of one.
+// Switch is what its file and the old agent's settings say of one.
 type Switch struct {
 	layout.Switch
-	ID ident.Switch
-	// Links has the ports that the plan wires, and Services at least those with an end here, whoever owns them.
-	Links    []string
-	Services []plan.Service
-	// Inspected has the services whose policy asks for a waypoint with this switch's role.
-	Inspected []plan.Service
+	File movefile.File
+	// Removed has the prefixes of services that the old agent carried, and that have since been removed or changed.
+	Removed   []netip.Prefix
 	Appliance Appliance
 }
 
@@ -72,7 +69,7 @@ type Move struct {
 
 // Stranded is a service, and what it waits for.
 type Stranded struct {
-	Service plan.Service
+	Service movefile.Service
 	Needs   Need
 }
 
@@ -98,8 +95,11 @@ func Prepare(ctx context.Context, sw Switch) (*Move, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := refuseOutdated(sw, old); err != nil {
+		return nil, err
+	}
 	m := &Move{
-		Operator: found.Operator, Ports: map[string]layout.Use{}, Screens: old.hadIngress, Filters: len(sw.Inspected) > 0,
+		Operator: found.Operator, Ports: map[string]layout.Use{}, Screens: old.hadIngress, Filters: len(sw.File.Inspected) > 0,
 		OldFlows: len(old.flows), Done: !old.Carried() && len(found.Ports) > 0, old: old,
 	}
 	for _, f := range old.operators {
@@ -121,6 +121,26 @@ func Prepare(ctx context.Context, sw Switch) (*Move, error) {
 	return m, nil
 }
 
+// refuseOutdated fails if the old agent's record has a service that the file lacks. Its packets would be left to the operator's flows.
+func refuseOutdated(sw Switch, old *Leftovers) error {
+	listed := map[entrance]bool{}
+	for _, s := range sw.File.Ingress {
+		listed[entrance{s.Prefix, s.Port}] = true
+	}
+	var lacking []string
+	for e, admits := range old.entrances() {
+		if admits && !listed[e] && !slices.Contains(sw.Removed, e.prefix) {
+			lacking = append(lacking, e.prefix.String())
+		}
+	}
+	if len(lacking) == 0 {
+		return nil
+	}
+	slices.Sort(lacking)
+	return fmt.Errorf("the file, of version %d, is out of date: it lacks services that the old agent took in here. Write a new one with 'cairnctl upgrade switches'. "+
+		"If they have been removed or changed since the controllers' upgrade, add --removed %s", sw.File.Version, strings.Join(slices.Compact(lacking), ","))
+}
+
 // choose finds the ports to adopt, and what the services then need.
 func (m *Move) choose(sw Switch, found *layout.Layout) (err error) {
 	present := map[string]bool{}
@@ -135,7 +155,7 @@ func (m *Move) choose(sw Switch, found *layout.Layout) (err error) {
 		}
 		return present[name]
 	}
-	for _, name := range sw.Links {
+	for _, name := range sw.File.Links {
 		if !adopt(name, layout.Use{Role: layout.Link, Twin: true}) {
 			m.Unplugged = append(m.Unplugged, name)
 		}
@@ -146,27 +166,25 @@ func (m *Move) choose(sw Switch, found *layout.Layout) (err error) {
 			return fmt.Errorf("to_appliance and from_appliance must name two ports of %s, and are %q and %q", m.Operator, sw.Appliance.ToAppliance, sw.Appliance.FromAppliance)
 		}
 	}
-	for _, s := range sw.Services {
-		end := func(port string, withNone Need) {
-			if port == "" {
-				m.Stranded = append(m.Stranded, Stranded{s, withNone})
-			} else if !adopt(port, layout.Use{Role: layout.Tenant, Filtered: m.Screens}) {
-				m.Stranded = append(m.Stranded, Stranded{s, NeedsPort})
-			}
-		}
-		if s.From == sw.ID {
-			if end(s.In.Port, NeedsHandover); s.In.Port == "" && !m.Done {
-				m.Holds = append(m.Holds, s.Prefix)
-			}
-			if m.Screens {
-				m.Stranded = append(m.Stranded, Stranded{s, NeedsFilter})
-			}
-		}
-		if s.To == sw.ID {
-			end(s.Out.Port, NeedsDelivery)
+	end := func(s movefile.Service, withNone Need) {
+		if s.Port == "" {
+			m.Stranded = append(m.Stranded, Stranded{s, withNone})
+		} else if !adopt(s.Port, layout.Use{Role: layout.Tenant, Filtered: m.Screens}) {
+			m.Stranded = append(m.Stranded, Stranded{s, NeedsPort})
 		}
 	}
-	for _, s := range sw.Inspected {
+	for _, s := range sw.File.Ingress {
+		if end(s, NeedsHandover); s.Port == "" && !m.Done {
+			m.Holds = append(m.Holds, s.Prefix)
+		}
+		if m.Screens {
+			m.Stranded = append(m.Stranded, Stranded{s, NeedsFilter})
+		}
+	}
+	for _, s := range sw.File.Egress {
+		end(s, NeedsDelivery)
+	}
+	for _, s := range sw.File.Inspected {
 		m.Stranded = append(m.Stranded, Stranded{s, NeedsWaypoint})
 	}
 	return err
@@ -202,7 +220,7 @@ func RefuseUnmoved(ctx context.Context, sw layout.Switch, found *layout.Layout) 
 	}
 	old, err := Find(ctx, sw, found)
 	if err == nil && old.Carried() {
-		return errors.New("the switch has the rules of an earlier release, so move it first: see 'cairn-agent move --dry-run'")
+		return errors.New("the switch has the rules of an earlier release, so move it first: see 'cairn-agent move --help'")
 	}
 	return err
 }

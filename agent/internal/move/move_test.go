@@ -12,7 +12,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/agent/internal/layout"
 	"github.com/cairn-sdn/cairn/agent/internal/move"
-	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/setup/movefile"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
 )
@@ -31,11 +31,10 @@ func TestADryRunChangesNothingAndSaysWhatTheMoveThenDoes(t *testing.T) {
 	// The ingress filter has lost its flows, and only the old agent's record tells of it.
 	must.Pass(t, b.Configure(ctx, "set Bridge br0 external_ids:cairn-had-ingress-filter=true"))
 	prefix := netip.MustParsePrefix("10.0.0.0/8")
-	sw := move.Switch{Switch: layout.At(b.Folder(), "br0"), ID: 1, Links: []string{"east", "unplugged"}, Services: []plan.Service{
-		{Name: "in", Prefix: prefix, From: 1, In: plan.Attachment{Port: "red"}},
-		{Name: "out", Prefix: prefix, To: 1, Out: plan.Attachment{Port: "red"}},
-		{Name: "gone", Prefix: prefix, To: 1, Out: plan.Attachment{Port: "blue"}},
-		{Name: "bare", Prefix: prefix, From: 1},
+	sw := move.Switch{Switch: layout.At(b.Folder(), "br0"), File: movefile.File{
+		Links:   []string{"east", "unplugged"},
+		Ingress: []movefile.Service{{Name: "in", Prefix: prefix, Port: "red"}, {Name: "bare", Prefix: prefix}},
+		Egress:  []movefile.Service{{Name: "out", Prefix: prefix, Port: "red"}, {Name: "gone", Prefix: prefix, Port: "blue"}},
 	}}
 	flows := func() string { return must.Get(b.Output(ctx, "ovs-ofctl --no-stats --names --rsort dump-flows br0")) }
 	state := func() string { return must.Get(b.Output(ctx, "ovs-vsctl list Open_vSwitch -- show")) + flows() }
@@ -45,7 +44,7 @@ func TestADryRunChangesNothingAndSaysWhatTheMoveThenDoes(t *testing.T) {
 	for _, s := range m.Stranded {
 		stranded = append(stranded, s.Service.Name+": "+string(s.Needs))
 	}
-	want := []string{"in: " + string(move.NeedsFilter), "gone: " + string(move.NeedsPort), "bare: " + string(move.NeedsHandover), "bare: " + string(move.NeedsFilter)}
+	want := []string{"in: " + string(move.NeedsFilter), "bare: " + string(move.NeedsHandover), "bare: " + string(move.NeedsFilter), "gone: " + string(move.NeedsPort)}
 	if !slices.Equal(stranded, want) || m.OldFlows != 1 || len(m.Ports) != 2 || state() != before {
 		t.Fatalf("the dry run gives %+v, and leaves\n%s", m, state())
 	}

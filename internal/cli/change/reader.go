@@ -36,11 +36,11 @@ func (r Reader) PlanHead(ctx context.Context, options ...client.ReadOption) (*pl
 }
 
 // Written returns the services of the applications that a plan has, each named APPLICATION/NAME.
-func (r Reader) Written(ctx context.Context, p *plan.Plan) (services []plan.Service, _ error) {
+func (r Reader) Written(ctx context.Context, p *plan.Plan, options ...client.ReadOption) (services []plan.Service, _ error) {
 	if len(p.Grants()) == 0 {
 		return nil, nil
 	}
-	written, _, err := r.Client.Written(ctx)
+	written, _, err := r.Client.Written(ctx, options...)
 	if err != nil {
 		return nil, err
 	}

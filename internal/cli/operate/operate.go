@@ -31,7 +31,9 @@ type Cluster interface {
 	AllConditions(context.Context, ...client.ReadOption) (map[string]client.Conditions, client.AsOf, error)
 	Accusations(context.Context, ...client.ReadOption) ([]*client.Accusation, client.AsOf, error)
 	Controllers(context.Context) []client.Controller
-	Written(context.Context, *plan.Plan) ([]plan.Service, error)
+	Hold(context.Context, ...client.ReadOption) (client.AsOf, error)
+	Release(version uint64)
+	Written(context.Context, *plan.Plan, ...client.ReadOption) ([]plan.Service, error)
 	// Bypassing is read.Bypassing.
 	Bypassing(_ context.Context, _ *plan.Plan, services, written []plan.Service) (bypassing, doubtful []plan.Service, _ error)
 }

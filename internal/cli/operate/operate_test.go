@@ -95,7 +95,9 @@ func (c *cluster) HeadAt(context.Context, uint64) (*plan.Head, error) {
 	return nil, errors.New("the version has gone")
 }
 
-func (c *cluster) Written(context.Context, *plan.Plan) ([]plan.Service, error) { return c.written, nil }
+func (c *cluster) Written(context.Context, *plan.Plan, ...client.ReadOption) ([]plan.Service, error) {
+	return c.written, nil
+}
 
 func (c *cluster) AllConditions(context.Context, ...client.ReadOption) (map[string]client.Conditions, client.AsOf, error) {
 	all := map[string]client.Conditions{}
@@ -132,6 +134,13 @@ func (c *cluster) Network(ctx context.Context, _ ...client.ReadOption) (network 
 	network.Links, network.Switches = append(network.Links, c.cabled...), c.switches
 	return network, asOf, err
 }
+
+func (c *cluster) Hold(ctx context.Context, options ...client.ReadOption) (client.AsOf, error) {
+	_, asOf, err := c.Plan(ctx, options...)
+	return asOf, err
+}
+
+func (*cluster) Release(uint64) {}
 
 func (*cluster) IsSaved(context.Context, uint64) bool { return false }
 

@@ -20,11 +20,11 @@ import (
 func (connect Connect) upgrade() *cobra.Command {
 	group := &cobra.Command{
 		Use:   "upgrade",
-		Short: "See who runs which release, or draft the change that ends an upgrade",
+		Short: "See who runs which release, end an upgrade, or prepare the switches' moves",
 		Args:  cobra.NoArgs,
 		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	group.AddCommand(connect.upgradeStatus(), connect.finalize())
+	group.AddCommand(connect.upgradeStatus(), connect.finalize(), connect.upgradeSwitches())
 	return group
 }
 

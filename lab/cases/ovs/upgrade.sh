@@ -11,6 +11,6 @@ finalize() {
 move() {
 	EARLIER=; [ -z "${PID[agent-$1]}" ] || end TERM "agent-$1"
 	echo "state = \"$W/$1/state\"" >> "$1/agent.toml"
-	admin "$1" move --reader t/client.toml > "move-$1.log" 2>&1 || { cat "move-$1.log"; broken "$1 was not moved"; }
+	{ ctl upgrade switches "moves-$1" "$1" && admin "$1" move "moves-$1/$1.json"; } > "move-$1.log" 2>&1 || { cat "move-$1.log"; broken "$1 was not moved"; }
 	agent "$1"
 }
