@@ -7,8 +7,9 @@ In the last four the set-up also waited for the pair to settle, and none of thos
 
 **Class.** loss.
 
-**Cause.** Not confirmed. `fails` knows that a waypoint installs nothing only by a chain that is still in the view. `pair.goOn` retires such a chain before it searches, so the next search probably takes the same waypoint.
+**Cause.** The first guess was that the stalled chain is retired and forgotten. A trace in the deriver's harness showed it remembered: the half laid and retired a chain by the same firewall every two rounds.
+No other route was left beside what its partner had reserved, backups included. A search then falls back on the waypoint that stalls, and so the partner was never asked to make room.
 
-**Open.** Make room at the firewall, or drain it.
+**Fix.** For a pair, a route by a waypoint that has just failed to install its rule is no route. The partner then gives up backups, or moves.
 
-**Test.** The case of this name, which shows it only sometimes.
+**Tests.** `TestOneOfAPairGoesRoundAFirewallThatInstallsNothing` in internal/controller/paths, which failed before the fix. The case of this name passed 7 runs of 7 after it, which alone would prove little.
