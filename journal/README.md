@@ -133,6 +133,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [first-use-of-the-bridge](first-use-of-the-bridge.md): A model sets up three bridges and moves a live network, from the manual alone.
 - [both-directions](both-directions.md): A service and its reverse take the same waypoints.
 - [testing-source-routes](testing-source-routes.md): The promises of forwarding, what packets showed of each, and the leads.
+- [leads-after-source-routing](leads-after-source-routing.md): What was seen or suspected, and not followed up.
 - [successors-of-the-cases](successors-of-the-cases.md): A second model's reading of the ported cases, which verdicts are weaker, and the planted faults that they catch.
 - [successors-of-the-tests](successors-of-the-tests.md): Where each test of the old pipeline went, and a second model's judgement of those that were eased.
 - [keeping-tags-secret](keeping-tags-secret.md): Sealing relayed reports, and the other ways in which a switch could learn a tag.
