@@ -31,7 +31,7 @@ func CablingOf(p *plan.Plan, network client.Network, conditions map[string]clien
 	forwards := func(sw string) bool { return conditions == nil || conditions[sw].Forwards }
 	shuts := func(sw, port string, planned bool) bool {
 		fault, has := conditions[sw].Fault(port, "no_room", "gate_shut")
-		return !forwards(sw) || has && (planned || fault.Kind == "no_room") // A gate opens once its link is planned.
+		return has && (planned || fault.Kind == "no_room") // A gate opens once its link is planned.
 	}
 	contested := map[string]bool{}
 	for _, s := range network.Switches {
@@ -44,7 +44,8 @@ func CablingOf(p *plan.Plan, network client.Network, conditions map[string]clien
 			if wire.Up = append(wire.Up, up); l.PlanCost {
 				up.Floor = evidence.PlanCost
 			}
-			if shuts(l.A, l.APort, l.Floor != 0) || shuts(l.B, l.BPort, l.Floor != 0) {
+			// Among switches that take no services, a change is judged by the paths that those would have.
+			if forwards(l.A) != forwards(l.B) || shuts(l.A, l.APort, l.Floor != 0) || shuts(l.B, l.BPort, l.Floor != 0) {
 				wire.Shut = append(wire.Shut, up)
 			}
 		}

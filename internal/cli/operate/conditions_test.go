@@ -38,3 +38,13 @@ func TestApplyReadsTheConditionsForAFirstService(t *testing.T) {
 	s.cluster.conditions = map[string]client.Conditions{"w1": {}}
 	s.refuses("cairnctl plan apply "+file, "would stop web")
 }
+
+func TestAPreviewCountsALostServiceAmongSwitchesThatAllOnlyReport(t *testing.T) {
+	s := founded(t)
+	s.change("--service web,10.0.0.0/8,e1,w1 --unwire fw,1 --unwire fw,2")
+	s.cluster.conditions = map[string]client.Conditions{}
+	for _, sw := range s.cluster.plan.Network().Switches {
+		s.cluster.conditions[sw.Name] = client.Conditions{}
+	}
+	s.says("cairnctl plan draft x --unwire w2,3 --force", "services: 1; moved 0, lost 1")
+}
