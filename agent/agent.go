@@ -120,8 +120,6 @@ func (a *Agent) run(ctx context.Context) {
 	}
 	_, _ = rand.Read(config.Seed[:]) // It never fails.
 	r := newRunner(ctx, a, reporter.New(time.Now(), config))
-	defer r.aside.Wait()
-	defer a.stop()
 	defer context.AfterFunc(ctx, a.rouse)()
 	a.turn = func() {
 		a.scheduled.Store(false)
@@ -132,6 +130,8 @@ func (a *Agent) run(ctx context.Context) {
 		<-a.wake
 	}
 	r.sayFarewell()
+	a.stop()
+	r.aside.Wait() // Deferred, this would turn a driver's panic into a silent hang.
 }
 
 // SetPort tells of a change of light or cost. If the link is to be up, the tag is certified once a
