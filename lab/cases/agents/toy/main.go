@@ -20,7 +20,6 @@ import (
 	"fmt"
 	"iter"
 	"log"
-	"maps"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -35,6 +34,7 @@ import (
 	"unsafe"
 
 	"github.com/cairn-sdn/cairn/agent"
+	"github.com/cairn-sdn/cairn/agent/table"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -75,7 +75,7 @@ type toy struct {
 	mu           sync.Mutex
 	ports        map[string]*port
 	table        []uint32
-	rules        map[string]*pb.Flow
+	decided      table.Decided
 	churn, among int
 
 	tagsMu sync.Mutex
@@ -106,16 +106,20 @@ func (t *toy) Ports() (all []agent.Port) {
 
 func (t *toy) Flows() iter.Seq[*pb.Flow] {
 	t.mu.Lock()
-	table, rules := slices.Clone(t.table), slices.Collect(maps.Values(t.rules))
+	cookies, entries := slices.Clone(t.table), t.decided.Table()
 	t.mu.Unlock()
+	items := entries.Items()
+	if *installs {
+		items = append(items, table.Condition{Kind: table.Forwards})
+	}
 	time.Sleep(*listTakes)
 	return func(yield func(*pb.Flow) bool) {
-		for _, f := range rules {
-			if !yield(f) {
+		for _, item := range items {
+			if !yield(item.Entry().Flow()) {
 				return
 			}
 		}
-		for i, cookie := range table {
+		for i, cookie := range cookies {
 			if cookie != 0 && !yield(flow(i, cookie)) {
 				return
 			}
@@ -123,19 +127,28 @@ func (t *toy) Flows() iter.Seq[*pb.Flow] {
 	}
 }
 
+func (*toy) SetAdjacencies(map[agent.Adjacency][]string) {}
+
+func (t *toy) Choose(change *pb.RuleChange) (set, remove []*pb.Flow) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, s := range get(t.decided.Apply(change)) {
+		if s.Remove {
+			remove = append(remove, s.Flow())
+		} else {
+			set = append(set, s.Flow())
+		}
+	}
+	return set, remove
+}
+
 func (t *toy) Install(set, remove []*pb.Flow) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	key := func(f *pb.Flow) string { return fmt.Sprint(f.Table, f.Priority, f.Match) }
 	for _, f := range set {
-		if t.rules[key(f)] == nil || *verbose {
-			log.Printf("installed %s", key(f))
-		}
-		t.rules[key(f)] = f
 		check(t.agent.SetFlow(f, 0))
 	}
 	for _, f := range remove {
-		delete(t.rules, key(f))
 		check(t.agent.DeleteFlow(f, 0))
 	}
 }
@@ -282,7 +295,7 @@ func main() {
 	file := get(os.OpenFile(name+".table", os.O_RDWR|os.O_CREATE, 0o644))
 	check(file.Truncate(4 * room))
 	mapped := get(syscall.Mmap(int(file.Fd()), 0, 4*room, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED))
-	t := &toy{ports: map[string]*port{}, rules: map[string]*pb.Flow{}, tags: map[agent.Tag]change{}, table: unsafe.Slice((*uint32)(unsafe.Pointer(&mapped[0])), room)}
+	t := &toy{ports: map[string]*port{}, decided: table.Decided{}, tags: map[agent.Tag]change{}, table: unsafe.Slice((*uint32)(unsafe.Pointer(&mapped[0])), room)}
 	config := agent.Config{
 		Key: get(agent.ParseKey(string(get(os.ReadFile(keyPath))))), Trust: get(agent.ParseTrust(get(os.ReadFile(trustPath)))),
 		Driver: t, Observer: t, KeepAlive: *keepAlive,
