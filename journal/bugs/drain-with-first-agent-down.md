@@ -12,3 +12,5 @@
 
 **With source routes** it came back: only the ingress can change its hops, and a drain stops no path that the view has as down. So the drain is now refused, without `--force`, if a service has no link up at an end and its route on the planned links meets the drain.
 That route stands in for the path, which the desk does not read, so a path that had left it is missed. Status still calls such a service down. `TestADrainIsRefusedIfAServiceThatCrossesItHasAnEndWithNoLinkUp` in internal/cli/change shows the refusal.
+
+The refusal was at first too wide: it also fired in a cluster whose switches had never reported, which `admitted/sudo-refusal-bars-force` met in its set-up. A service whose ingress does not say that it forwards now counts as crossing nothing. A dead agent leaves that statement in the view.

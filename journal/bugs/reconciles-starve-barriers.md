@@ -12,4 +12,6 @@ It breaks the promise that unused rules go after 3 s and the switches' acknowled
 
 **Fix.** A barrier waits for the listings that were wanted when it came, and for no later one.
 
-**Test.** `TestABarrierWaitsOnlyForTheListingsThatWereWantedBeforeIt` in internal/switches/reporter, and `lab/cases/agents/reconciles-starve-barriers`.
+**With source routes** no barrier is left, since a rule goes once the view shows that the ingress has turned from it.
+
+**Test.** `lab/cases/agents/reconciles-starve-barriers`, whose service now moves between two firewalls.

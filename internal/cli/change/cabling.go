@@ -22,6 +22,8 @@ type Cabling struct {
 	shut map[fact.End]bool
 	// written has the applications' services.
 	written []plan.Service
+	// idle has the switches that take no services. A change's file does not keep them.
+	idle map[ident.Switch]bool
 }
 
 // CablingOf takes the network of some version with its switches' conditions and its applications' services, and a plan that numbers its
@@ -57,16 +59,20 @@ func CablingOf(p *plan.Plan, network client.Network, conditions map[string]clien
 		}
 		unheard[s.Name] = s.Absent || s.Restored
 	}
+	idle := map[ident.Switch]bool{}
 	unfiltering := func(f client.Fault) bool { return f.Kind == "filter_lost" || f.Kind == "appliance_cut_off" }
 	for id := range uint32(p.NumSwitches()) {
-		if name := p.Switch(ident.Switch(id)).Name; unheard[name] || !forwards(name) || slices.ContainsFunc(conditions[name].Faults, unfiltering) {
+		name := p.Switch(ident.Switch(id)).Name
+		if idle[ident.Switch(id)] = !forwards(name); unheard[name] || !forwards(name) || slices.ContainsFunc(conditions[name].Faults, unfiltering) {
 			wire.Deaf = append(wire.Deaf, id)
 		}
 	}
 	for _, s := range written {
 		wire.Written = append(wire.Written, s.Record())
 	}
-	return parseCabling(wire)
+	c := parseCabling(wire)
+	c.idle = idle
+	return c
 }
 
 func linkOf(l *pb.PlanLink) plan.Link {
@@ -77,7 +83,7 @@ func parseCabling(wire *pb.PlanCabling) *Cabling {
 	if wire == nil {
 		return nil
 	}
-	c := &Cabling{wire, make(map[plan.Link]uint32, len(wire.Up)), map[fact.End]bool{}, nil}
+	c := &Cabling{wire: wire, up: make(map[plan.Link]uint32, len(wire.Up)), shut: map[fact.End]bool{}}
 	for _, record := range wire.Written {
 		if s, err := plan.DecodeService(record); err == nil {
 			c.written = append(c.written, s)
@@ -134,6 +140,11 @@ func (c *Cabling) services(p *plan.Plan) []plan.Service {
 		return p.Services()
 	}
 	return slices.DeleteFunc(slices.Concat(p.Services(), c.written), func(s plan.Service) bool { return p.Switch(max(s.From, s.To)) == nil })
+}
+
+// sending leaves out the services whose ingress takes none. No packet of theirs is on any path.
+func (c *Cabling) sending(services []plan.Service) []plan.Service {
+	return slices.DeleteFunc(slices.Clone(services), func(s plan.Service) bool { return c.idle[s.From] })
 }
 
 func (c *Cabling) absent(sw ident.Switch) bool {

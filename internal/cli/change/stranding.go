@@ -61,8 +61,9 @@ func CheckDrain(p *Proposal, now time.Time) error {
 		more = Beyond(services, more)
 		objections = append(objections, objectTo("stopped", more,
 			"this would drop the traffic of %s: the paths that are left cross a link that is not usable or lets no service in, or a switch that takes no new rules or has lost its filter", some(more, ", ")))
-		held := immovable(plannedBefore(now), liveBefore(now), d, all)
-		unheard := Beyond(held, p.Cabling.unheeding(liveBefore(now), d, all))
+		sending := p.Cabling.sending(all)
+		held := immovable(plannedBefore(now), liveBefore(now), d, sending)
+		unheard := Beyond(held, p.Cabling.unheeding(liveBefore(now), d, sending))
 		objections = append(objections, objectTo("immovable", held,
 			"%s cannot be moved, and may go on crossing what is drained: every link of an end is down, as it also is while only its agent is dead", some(held, ", ")), objectTo("immovable", unheard,
 			"%s cannot be moved, and may go on crossing what is drained: the ingress or waypoint that sends it there is absent", some(unheard, ", ")))
