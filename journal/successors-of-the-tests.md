@@ -62,11 +62,17 @@ Its files were in `agent/ovs`. Tests that kept their names are in `agent/interna
 | The checker's new cases: numbers after a recovery, no tombstones, the hand-over's grant | They follow rules 4, and each is compared with the view. Rules 3 are still checked. |
 | `audit` finds no black hole where the operator's flows carry a service on | Sound. That such a packet is still judged had no direct test. **Now it has `WhatIsCarriedOnFromAHandOverIsStillJudged`.** |
 | The upgrade under load | Stricter: it has planned services, which must carry at the end. It does not judge how long they are out. |
+| The trial and the judge let a service cost more than its route, if it has its reverse's waypoints | Needed, since [both directions](both-directions.md) now share them. The judge still demands the cheapest way by those. The trial then checks no cost at all. |
+| Both packet models drop what crosses a link that an entry has shut | It is what the pipeline does, and has a test on each side. |
 | A client no longer mends a proof that lacks a link's ducts | The read goes to another controller, so liars still gain nothing. |
+
+The later changes were read too: those for the move's file, sealed queries and shut links, and the six cases of c51bc71e. Those cases only gained checks or a harder set-up. No other check was eased.
+So were two cases that were ported last. `reconciles-starve-barriers` moves its service between firewalls, with the same trigger and limits, and `watch-ended-by-flows` changed only a check of its set-up. No case was run for this page.
+Run on 144 more seeds, the trial found [one more bug](bugs/half-waits-for-dead-partners-move.md), and a fault of its own packet model.
 
 ## What was not read
 
-- `lab/cases`, `lab/ovs` and `lab/carrier`, which another model read.
-- The old deriver's benchmarks, the old driver's tests of its queue, swaps and retries, and the tests of `state/rule` and `check/convergence`.
-- The driver's successors. Each that is named exists, but few of their bodies were read, and none was run.
-- The changes to `lab/liar` and `lab/bench`, and most of the record check's.
+- The rest of `lab/cases`, and `lab/ovs` and `lab/carrier`, which another model read.
+- The old deriver's benchmarks, its tests of bypasses' properties and scale, and the tests of `state/rule` and `check/convergence`.
+- The driver's successors. Each that is named exists, but only those of the cache, full tables, links and fitness were read, and none was run.
+- The changes to `lab/bench`, and most test files that are wholly new.
