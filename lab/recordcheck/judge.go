@@ -81,6 +81,7 @@ func judge(r *Record) *verdict {
 	v.watches()
 	v.writes()
 	v.packets()
+	v.statuses()
 	v.keepAlives()
 	v.thefts()
 	v.disks()

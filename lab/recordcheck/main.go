@@ -195,6 +195,9 @@ func run() {
 		})
 	}
 	await("every service that has a route is carried", func() error { return carried(network, lists) })
+	await("each status is what the rules do, and no rule outlives its service", func() error {
+		return agreed([]*Read{last(&Read{Kind: "services", App: apps[0].name}), last(&Read{Kind: "services", App: apps[1].name})})
+	})
 	for _, s := range seats {
 		s.end(syscall.SIGQUIT)
 		s.inspect()

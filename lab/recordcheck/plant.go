@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -175,6 +176,16 @@ func plantAll(load func() *Record) (status int) {
 			c.Name, c.Limits.Partner, o.Name, o.Limits.Partner = "shop/a", "b", "shop/b", "a"
 			r.Carried = append(r.Carried, c, o)
 		}},
+		{"P118 a wait", func(r *Record) { r.Waits[0].Put.Out.VLAN += 7 }},
+		{"P118 a version", func(r *Record) {
+			a := *read(r, func(a *Read) bool { return len(a.Standings) > 0 })
+			a.Standings = maps.Clone(a.Standings)
+			for name := range a.Standings {
+				a.Standings[name] = Standing{}
+			}
+			r.Reads = append(r.Reads, &a)
+		}},
+		{"P118 a service", func(r *Record) { r.Walks = nil }},
 		{"P85", func(r *Record) {
 			for _, a := range r.Reads {
 				if l, has := a.Links[r.Mutes[0].Link]; has {

@@ -193,7 +193,9 @@ func (r *reader) answer(ctx context.Context, rng *rand.Rand, q *Read, options []
 		q.App = pick(rng, apps...).name
 	}
 	list, asOf, err := r.ListServices(ctx, q.App, options...)
+	q.Standings = map[string]Standing{}
 	for _, s := range list {
+		q.Standings[q.App+"/"+s.Name] = standingOf(s)
 		q.Services[q.App+"/"+s.Name] = Service{s.Prefix, s.From, s.To, s.Revision, Tenant{Port: s.FromPort, VLAN: s.FromVlan}, Tenant{Port: s.ToPort, VLAN: s.ToVlan}, limitsOf(s.Constraints)}
 	}
 	return asOf, err

@@ -61,6 +61,7 @@ type Record struct {
 	Remnants []Remnant
 	Amnesias []Amnesia
 	Drains   []Drain
+	Waits    []Wait
 }
 
 var (
@@ -174,6 +175,8 @@ type Read struct {
 	Overtaken                    bool
 	// Loot lists the switches that have a thief's flows.
 	Loot []int
+	// Standings has the status of each of Services.
+	Standings map[string]Standing
 }
 
 func (r *Read) String() string {

@@ -15,6 +15,9 @@ import (
 // Tenant is a customer's port and VLAN. The zero value is the hand-over.
 type Tenant = entries.Circuit
 
+// applications covers their services' prefixes, and none of the operators'.
+var applications = netip.MustParsePrefix("10.0.0.0/8")
+
 // Limits is a service's constraints. Its lists are sorted, and joined by ";".
 type Limits struct {
 	Switches, Links, Partner string
@@ -148,7 +151,7 @@ func (v *verdict) packets() {
 		}
 	}
 	for _, w := range v.Walks {
-		if !w.Delivered || !netip.MustParsePrefix("10.0.0.0/8").Overlaps(w.Start.Prefix) { // The operators' prefixes are outside it.
+		if !w.Delivered || !applications.Overlaps(w.Start.Prefix) {
 			continue
 		}
 		arrived, allowed := false, false

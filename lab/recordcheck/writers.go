@@ -86,6 +86,9 @@ func (a *app) write(ctx context.Context, r *reader, rng *rand.Rand) {
 			switch w.Ended = now(); {
 			case err == nil:
 				w.Outcome, w.Result = "saved", 1
+				if i == len(writes)-1 {
+					go waitInForce(writer, w)
+				}
 				for _, o := range w.Ops[:len(w.Ops)-1] {
 					if believed[o.Name] = w.Revision; o.Remove {
 						believed[o.Name] = 0
