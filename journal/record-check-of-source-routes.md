@@ -45,12 +45,13 @@ No put of the record check has a `to_mac`, so it never sees a service to a tenan
 
 ## The runs
 
-Each record check had `-lab -switches 24 -think 120ms -rate 60 -for 100s`.
+Each record check had `-switches 24 -think 120ms -rate 60`, and the first two `-lab -for 100s`.
 
 | Seed | Episodes | Recoveries | Walks of packets | Statuses; waits | Verdict |
 |--:|---|--:|--:|--:|---|
 | 7111 | `lie=bad-route+lie=bad-route,loss/crash/ghosts,lie=censor+lie=withhold,island,ashes,steal-churn` | 3 | 2,052 | 6,512; 37 | held, but for that false alarm |
 | 7112 | `lie=bad-route+lie=forge,steal,recover/epoch/rekey`, all seven killed, `loss/twice,strays,rewind`; chores | 5 | 1,980 | 6,985; 62 | held |
+| 1 | CI's run `faults`, for 90 s, to try the new rules on it | 2 | 2,800 | 5,678; 68 | held |
 
 Each drill had `gen demo --switches 300 --services 1000 --rate 200`, and `--writes 20 --reads 50 --rtt 10,20,25`. None had a violation, lost an update, or left out a service that had a route.
 
