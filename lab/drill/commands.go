@@ -80,8 +80,8 @@ func drillCommand() *cobra.Command {
 		Short: "Play a workload and its faults on real processes, and check the promises",
 		Long: "Drill starts a cluster and the switches of the folder DIR, loads the network, plays events.csv\n" +
 			"and faults.csv, and checks the record. It writes result.json, report.html, export/, history/ and\n" +
-			"logs/ in OUT. It exits 0 only if there was no violation and no update was lost. Latency and failed reads\n" +
-			"depend on the machine, so the line \"promise 4\" judges them, and the exit status does not.",
+			"logs/ in OUT. It exits with 1 if there was a violation or an update was lost. If it was safe and\n" +
+			"missed promise 4, it exits with 4, or with 3 on a starved machine.",
 		Example: "  cairn-lab gen small net\n  cairn-lab drill net --out out --rtt 10,20,25",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
