@@ -133,6 +133,8 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [first-use-of-the-bridge](first-use-of-the-bridge.md): A model sets up three bridges and moves a live network, from the manual alone.
 - [both-directions](both-directions.md): A service and its reverse take the same waypoints.
 - [testing-source-routes](testing-source-routes.md): The promises of forwarding, what packets showed of each, and the leads.
+- [first-figures-of-source-routes](first-figures-of-source-routes.md): Source routes in turn with the last release, and the bottlenecks ranked.
+- [record-check-of-source-routes](record-check-of-source-routes.md): What the record check and the drills judge of services, and their runs under liars.
 - [leads-after-source-routing](leads-after-source-routing.md): What was seen or suspected, and not followed up.
 - [successors-of-the-cases](successors-of-the-cases.md): A second model's reading of the ported cases, which verdicts are weaker, and the planted faults that they catch.
 - [successors-of-the-tests](successors-of-the-tests.md): Where each test of the old pipeline went, and a second model's judgement of those that were eased.
@@ -206,7 +208,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 ## Measurements
 
 - [cost-of-these-fixes](cost-of-these-fixes.md): The fixes after 13b75d06, timed in turn with it.
-- [final-figures](final-figures.md): Every run behind the current figures, and what is known of each miss.
+- [final-figures](final-figures.md): Every run behind the sixth release's figures, and what is known of each miss.
 - [national-marathon](national-marathon.md): A national storm with faults throughout, which pardons and a full machine ended after 14 of its 30 minutes.
 - [national-on-one-machine](national-on-one-machine.md): The whole hurricane on 32 cores, and what still costs time.
 - [national-on-separate-machines](national-on-separate-machines.md): The same drill on thirteen machines, where its worst 5 s have a p99 of 615 to 937 ms.
