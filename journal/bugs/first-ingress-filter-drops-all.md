@@ -9,3 +9,9 @@
 **Fix.** A filter with no record is a first one, and gets the flow for misses in the bundle that leads packets to it. See [filters-fail-shut](../filters-fail-shut.md).
 
 **Test.** `TestAFirstIngressFilterThatAnAgentFindsPassesItsMisses` in lab/ovs, and the case `ovs/first-ingress-filter-drops-all`.
+
+**Open again, with Cairn's own bridge.** The case, unchanged, lost 580 to 1,240 ms in 7 of 7 runs, against its limit of 500. The fix of [new-filter-skipped-without-agent](new-filter-skipped-without-agent.md) caused that:
+the command shuts the port, so that no packet passes the new filter unseen, and only an agent opens it. The command itself took 0.55 and 1.04 s, and the agent then 70 to 90 ms.
+Nearly all of the command's time is two waits for a pass of the revalidators, which comes every 500 ms when nothing changes.
+
+The leak is the worse harm, so its fix stays. One wait would do, but still takes up to 500 ms. Nobody has tried to start a pass early. With the agent running, one packet of 1,600 was lost.
