@@ -62,7 +62,7 @@ func run(ctx context.Context, args []string, out io.Writer) error {
 	flags.DurationVar(&m.Load, "load", 25*time.Second, "the time to allow for certifying the network; 0 starts as soon as it is certified")
 	flags.TimeVar(&m.Start, "start", time.Time{}, []string{time.RFC3339}, "the earliest time 0 of the first schedule")
 	flags.StringVar(&schedules, "schedules", schedules, "the `FOLDER` of the schedules that are named by their files, such as crashes.csv")
-	flags.BoolVar(&m.Profile, "profile", false, "keep CPU profiles on the first switch host")
+	flags.BoolVar(&m.Profile, "profile", false, "keep CPU profiles and the history on the first switch host")
 	if err := flags.Parse(args); err != nil {
 		return err
 	}

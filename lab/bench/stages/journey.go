@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
@@ -54,8 +55,11 @@ type pending struct {
 	*journey
 }
 
-// record is what a history says of the reports that were signed from time 0 on.
+// record is what a history says of the load, and of the reports that were signed from time 0 on.
 type record struct {
+	// started is when the first switches began to boot, and loaded when each had its last receipt of the load.
+	started     int64
+	loaded      map[ident.Switch]int64
 	zero        int64
 	journeys    map[ident.Hash]*journey
 	blocks      map[ident.Hash]*block
@@ -68,16 +72,22 @@ func read(dir string) (*record, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &record{journeys: map[ident.Hash]*journey{}, blocks: map[ident.Hash]*block{}, waiting: map[ident.Switch][]pending{}}
+	r := &record{started: math.MaxInt64, loaded: map[ident.Switch]int64{}, journeys: map[ident.Hash]*journey{}, blocks: map[ident.Hash]*block{}, waiting: map[ident.Switch][]pending{}}
 	for _, f := range files {
 		if f.Role == history.Switches {
-			began := false
+			loading, began := true, false
 			err = cmp.Or(err, f.Scan(func(h *history.Record) error {
-				if h.GetMilestone().GetStage() == history.Stage_STAGE_ZERO {
+				switch stage := h.GetMilestone().GetStage(); {
+				case stage == history.Stage_STAGE_STARTED:
+					r.started = min(r.started, h.Time)
+				case stage == history.Stage_STAGE_LOADED:
+					loading = false
+				case stage == history.Stage_STAGE_ZERO:
 					r.zero, began = h.Time, true
-				}
-				if began && h.Time >= r.zero {
+				case began && h.Time >= r.zero:
 					r.ofSwitch(h)
+				case loading && h.GetReceipt() != nil:
+					r.loaded[ident.Switch(h.GetReceipt().Switch)] = h.Time
 				}
 				return nil
 			}))

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"slices"
 	"text/tabwriter"
@@ -16,6 +17,9 @@ const (
 	// aftermath is how long after that the reports are not counted as calm. All times are in microseconds.
 	aftermath = 300_000
 )
+
+// shares are the percentages at which a phase is timed. From the second to the third is its long tail.
+var shares = []int{50, 90, 100}
 
 func main() {
 	if len(os.Args) != 2 {
@@ -29,8 +33,12 @@ func main() {
 	}
 	w := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', tabwriter.AlignRight)
 	defer w.Flush()
-	calm, bursts := split(r.whole())
-	printStages(w, r, calm)
+	all := r.whole()
+	calm, bursts := split(all)
+	printLoad(w, r)
+	printSeconds(w, r, all)
+	printStages(w, r, "ms until, all", all)
+	printStages(w, r, "ms until, calm", calm)
 	printBlocks(w, r)
 	printBursts(w, r, bursts)
 }
@@ -61,9 +69,34 @@ func printHead(w io.Writer, title string, names []string) {
 	fmt.Fprintln(w)
 }
 
+// printLoad says when half, nine tenths and all of the switches had their last receipt of the load.
+func printLoad(w io.Writer, r *record) {
+	printHead(w, "s into load", []string{"50%", "90%", "last"})
+	times := slices.Sorted(maps.Values(r.loaded))
+	fmt.Fprintf(w, "%d switches\t", len(times))
+	for _, p := range shares {
+		fmt.Fprint(w, ms(float64(percentile(times, p)-r.started)/1000))
+	}
+	fmt.Fprintln(w)
+}
+
+// printSeconds gives the wait of the reports that were signed in each second.
+func printSeconds(w io.Writer, r *record, all []*journey) {
+	printHead(w, "ms by second", []string{"p50", "p90", "p99", "last", "reports"})
+	seconds := map[int64][]int64{}
+	for _, j := range all {
+		s := (j.at[signed] - r.zero) / 1e6
+		seconds[s] = append(seconds[s], j.took())
+	}
+	for _, s := range slices.Sorted(maps.Keys(seconds)) {
+		times := slices.Sorted(slices.Values(seconds[s]))
+		fmt.Fprint(w, s, "\t", ms(percentile(times, 50)), ms(percentile(times, 90)), ms(percentile(times, 99)), ms(percentile(times, 100)), len(times), "\t\n")
+	}
+}
+
 // printStages gives the mean wait for each moment, of the typical reports, of the slowest, and of each home's.
-func printStages(w io.Writer, r *record, calm []*journey) {
-	printHead(w, "ms until", append(momentNames[batched:], "all", "reports"))
+func printStages(w io.Writer, r *record, title string, list []*journey) {
+	printHead(w, title, append(momentNames[batched:], "all", "reports"))
 	row := func(name string, list []*journey) {
 		fmt.Fprintf(w, "%s\t", name)
 		var all float64
@@ -77,12 +110,12 @@ func printStages(w io.Writer, r *record, calm []*journey) {
 		}
 		fmt.Fprintf(w, "%s%d\t\n", ms(all), len(list))
 	}
-	slices.SortFunc(calm, func(a, b *journey) int { return cmp.Compare(a.took(), b.took()) })
-	n := len(calm)
-	row("p45-55", calm[n*45/100:n*55/100])
-	row("p98.5-99.5", calm[n*985/1000:n*995/1000])
+	list = slices.SortedFunc(slices.Values(list), func(a, b *journey) int { return cmp.Compare(a.took(), b.took()) })
+	n := len(list)
+	row("p45-55", list[n*45/100:n*55/100])
+	row("p98.5-99.5", list[n*985/1000:n*995/1000])
 	for _, name := range r.controllers {
-		row("home "+name, slices.DeleteFunc(slices.Clone(calm), func(j *journey) bool { return j.home != name }))
+		row("home "+name, slices.DeleteFunc(slices.Clone(list), func(j *journey) bool { return j.home != name }))
 	}
 }
 
@@ -110,15 +143,15 @@ func percentile(sorted []int64, p int) int64 {
 	if len(sorted) == 0 {
 		return 0
 	}
-	return sorted[len(sorted)*p/100]
+	return sorted[min(len(sorted)*p/100, len(sorted)-1)]
 }
 
-// printBursts says when a tenth, half and nearly all of each burst's reports had reached each moment.
+// printBursts says when half, nine tenths and all of each burst's reports had reached each moment.
 func printBursts(w io.Writer, r *record, bursts [][]*journey) {
 	printHead(w, "ms into burst", momentNames[:])
 	for _, burst := range bursts {
 		began := burst[0].at[signed]
-		for _, p := range []int{10, 50, 95} {
+		for _, p := range shares {
 			fmt.Fprintf(w, "%d at %.1f s: %d%%\t", len(burst), float64(began-r.zero)/1e6, p)
 			for m := range moments {
 				times := make([]int64, len(burst))

@@ -51,7 +51,7 @@ func (r *run) conduct(ctx context.Context, judged func(Outcome)) error {
 	// A liar's export rightly fails. The merge says whether an honest one did.
 	if err := r.afterwards(ctx, "merge"); err != nil {
 		o.Err = errors.Join(err, exportErr)
-	} else {
+	} else if !r.Profile {
 		o.Err = errors.Join(os.RemoveAll(filepath.Join(o.Dir, "history")), os.RemoveAll(filepath.Join(o.Dir, "export")), os.RemoveAll(r.path("net")))
 	}
 	o.Spoiled = errors.Join(spoiled, refuseSkew(o.Skew))
