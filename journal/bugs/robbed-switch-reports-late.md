@@ -12,9 +12,20 @@
 
 A p99 of one switch is its slowest few updates, so it depends on where those fall in a pause. That would explain the spread of the three runs, whose records were not kept.
 
-**Open.** Nothing can mend the first while both hold the key: [stolen-key-silences-switch](stolen-key-silences-switch.md) has the rules that fail. A shorter pause would end the wait soon after a thief stops, but not within the promise while it goes on.
+**Why it stayed open.** Nothing can mend the first while both hold the key: [stolen-key-silences-switch](stolen-key-silences-switch.md) has the rules that fail. A shorter pause would end the wait soon after a thief stops, but not within the promise while it goes on.
 It would also have a cloned machine and its twin replace each other's whole table that much more often. It was left as it is.
 
 **Harm.** The switch is [contested](../contested-keys.md) from the first theft, so no route uses it and readers are told. A new key ends the wait. It takes a stolen key, which no lying controller has by itself.
 
-**Test.** `TestARobbedSwitchReportsWithinThePromise` in lab/sim is expected to fail.
+## Fixed
+
+The pause now starts at 4 ms, and ends and starts over whenever the driver has a change. So it grows only between idle twins, which is what it was for, and a switch with something to say boots at once.
+A fixed short pause was not built: twins would replace each other's tables at every commit.
+
+**A thief who boots at every commit** still keeps the agent from being heard. A running agent contests its key 44 ms after the first theft, or 85 across the national round trips (simulated).
+But an agent that *started* under such a thief never had a boot saved, and so never contested. It cannot simply count the boots that it loses: a liar can show it a crash loop's old boots one by one.
+It now waits until f+1 controllers have proved a version while they took writes, and for 500 ms more of the blocks' time, which is as far as an honest one of those can lag. Its earlier runs signed at most one boot past that version's. A second is another holder's.
+That takes 558 and 619 ms from its start. It rests on timing: a false contest needs a crash loop, and three controllers that all lag by more than 500 ms while they call themselves fresh.
+Two rules that need no timing were turned down. Boot numbers cannot leap, or a thief would use them up. An entry that puts the agent's nonce in the view outside its stream would change what a block does.
+
+**Tests.** `TestARobbedSwitchReportsWithinThePromise` and `TestAThiefWhoBootsAtEveryCommitHasTheKeyContested` in lab/sim.

@@ -103,6 +103,7 @@ func (m *Machine) claimPassed(before fact.Stream) {
 	stillOpen := len(s.window) > 0 && s.window[0].at.Seq == 0 && s.saved.Boot+1 == s.last.at.Boot
 	if s.claim.reports > 0 && !unmoved && !stillOpen {
 		s.claim = claim{}
+		m.claimLost()
 		m.dropWindow()
 		m.resetPorts()
 	}

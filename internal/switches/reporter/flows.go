@@ -120,6 +120,7 @@ func (m *Machine) SetFlow(now time.Time, f Flow, tag Tag) {
 	m.now = now
 	m.flows.listing.overtake(f)
 	if m.keepFlow(f) || tag != 0 {
+		m.stream.hurry()
 		m.queueFlow(f, false, tag)
 	}
 }
@@ -128,6 +129,7 @@ func (m *Machine) SetFlow(now time.Time, f Flow, tag Tag) {
 func (m *Machine) DeleteFlow(now time.Time, f Flow, tag Tag) {
 	m.now = now
 	m.flows.listing.overtake(f)
+	m.stream.hurry()
 	m.deleteFlow(f, tag)
 }
 

@@ -122,6 +122,7 @@ func CheckPort(p Port) error {
 // SetPort takes a change to a port that has passed CheckPort.
 func (m *Machine) SetPort(now time.Time, state Port, tag Tag) {
 	m.now = now
+	m.stream.hurry()
 	p := m.portAs(state)
 	m.update(p, state.Light, state.Cost != 0 && p.tell(now, state))
 	switch {

@@ -38,6 +38,9 @@ func (m *Machine) Receive(now time.Time, from ident.Member, message *pb.HomeMess
 		m.courier.giveUpOn(now, from)
 		return err
 	}
+	if s := &m.stream; !s.booted && len(s.window) > 0 && message.Credit > 0 && len(message.Receipt)+len(message.Records) > 0 {
+		m.contest.race.provedBy(from, m.courier.homes, s.header.Time)
+	}
 	stale := message.Refusal.GetReason() == pb.RefusalReason_REFUSAL_REASON_STALE
 	m.courier.granted(now, from, int(min(message.Credit, math.MaxInt32)), saved != m.stream.saved.Position, len(m.stream.window) > 0, stale)
 	if !m.stream.booted {
@@ -116,8 +119,9 @@ func (m *Machine) adopt(lineage *cert.Lineage) {
 
 // startAfresh forgets what was proved before a recovery, which may have taken back any key, and even this switch's number.
 func (m *Machine) startAfresh() {
-	m.stream.reboots = 0 // The growing pause is for thieves, who cannot bring about a recovery.
 	m.reboot(errRecovered)
+	m.stream.hurry() // The pause is for thieves, who cannot bring about a recovery.
+	m.contest.race = race{}
 	m.stream.enrolled, m.stream.claim, m.stream.saved = false, claim{}, fact.Stream{}
 	m.peers, m.rules.proved = peerSet{keys: map[ident.Switch]peerKey{}}, 0
 }

@@ -25,8 +25,9 @@ const (
 	stuckProofs, stuckGap, stuckAfter = 3, time.Second, 80 * time.Second
 	// checkEvery is how often a stream that stands still asks for such a certificate.
 	checkEvery = 16 * time.Second
-	// rebootAfter is the first pause before answering a thief's boot with another. It doubles.
-	rebootAfter, rebootLimit = 100 * time.Millisecond, time.Minute
+	// rebootAfter is the first pause before answering a thief's boot with another. It doubles until the switch has a change to report, so
+	// that two idle holders of a key do not replace each other's tables all day.
+	rebootAfter, rebootLimit = 4 * time.Millisecond, time.Minute
 )
 
 var (
@@ -304,6 +305,9 @@ func (m *Machine) reboot(why error) {
 	m.resetPorts()
 	m.forgetFlowChanges()
 }
+
+// hurry ends the pause before a boot, since the driver has a change.
+func (s *stream) hurry() { s.reboots, s.bootAt = 0, time.Time{} }
 
 func (m *Machine) dropWindow() {
 	s := &m.stream
