@@ -69,6 +69,8 @@ const (
 	// GateShut says that a link which is up takes no service's packet, and NoRoom that it takes no full-size one.
 	GateShut = segment.GateShut
 	NoRoom   = segment.NoRoom
+	// NoAgent says that a link carries services, though the agent at its far end is silent.
+	NoAgent = segment.NoAgent
 	// PortMissing and PortDark are of a port that a rule names.
 	PortMissing = segment.PortMissing
 	PortDark    = segment.PortDark

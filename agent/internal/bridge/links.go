@@ -38,10 +38,12 @@ func (ps *ports) alter(p *port, change func(*wire.Link)) {
 	ps.reportFault(p)
 }
 
-// reportFault tells at once of a link that has a carrier and carries no service. Only its recovery waits for the bridge.
+// reportFault tells at once of a link that has a carrier and carries no service, or that carries them with no agent at its far end. Only its recovery waits for the bridge.
 func (ps *ports) reportFault(p *port) {
 	var kind segment.ConditionKind
 	switch {
+	case p.Live && p.link.Unattended():
+		kind = segment.NoAgent
 	case !p.Live || p.link.Carries():
 	case p.link.Stance().NoRoom:
 		kind = segment.NoRoom

@@ -62,7 +62,7 @@ func (r *report) dropAllBut(u *update) {
 	for key, value := range r.entries {
 		if _, stays := u.Set[key]; !stays {
 			item, _ := segment.Entry{Key: key, Value: value}.Item()
-			if c, _ := item.(segment.Condition); c.Kind != segment.GateShut && c.Kind != segment.NoRoom {
+			if c, _ := item.(segment.Condition); c.Kind != segment.GateShut && c.Kind != segment.NoRoom && c.Kind != segment.NoAgent {
 				u.Removed[key] = true
 			}
 		}

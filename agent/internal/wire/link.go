@@ -12,6 +12,9 @@ import (
 // followed. The first may have been on their way before.
 const renewalFrames = 4
 
+// After loneEchoes with no frame of the far agent between them, that counts as gone. It is fewer than take the link down.
+const loneEchoes = 2
+
 // Link is this end of a link of Cairn's own bridge.
 type Link struct {
 	runsBFD bool
@@ -29,7 +32,9 @@ type Link struct {
 	quiet bool
 	// heard says that one has come since the port had a carrier, so that the far end's MTU is known.
 	heard bool
-	alarm alarm
+	// echoes counts those since the far agent's last frame.
+	echoes int
+	alarm  alarm
 }
 
 // Stance is all that a link asks of the bridge, and says of itself. Work is due whenever it changes.
@@ -113,7 +118,7 @@ func (l *Link) SetGate(g reporter.Gate) {
 
 // Darken shuts the gate at once. The agent will say so too, but by then a host may be on the cable.
 func (l *Link) Darken() {
-	l.width, l.far, l.heard, l.alarm = Width{Own: l.width.Own}, 0, false, alarm{}
+	l.width, l.far, l.heard, l.echoes, l.alarm = Width{Own: l.width.Own}, 0, false, 0, alarm{}
 	l.SetGate(reporter.Gate{Neighbour: l.stance.Neighbour})
 }
 
@@ -129,6 +134,9 @@ func (l *Link) Laid(s Stance) (news bool) {
 
 // Carries reports whether the bridge is known to admit and stamp by the gate that is wanted.
 func (l *Link) Carries() bool { return l.stance.Open && l.laid.Open && l.laid.In == l.stance.In }
+
+// Unattended reports whether the link carries, and only the far bridge answers.
+func (l *Link) Unattended() bool { return l.Carries() && l.echoes >= loneEchoes }
 
 func (l *Link) flags() (flags frame.Flags) {
 	if !l.runsBFD {
@@ -220,7 +228,7 @@ func (l *Link) Receive(f frame.Frame) News {
 		return l.receiveEcho(f)
 	}
 	if l.neighbour.Sent(f) {
-		l.far, l.quiet, l.heard = f.Flags, false, true
+		l.far, l.quiet, l.heard, l.echoes = f.Flags, false, true, 0
 		l.width.Receive(f)
 		l.review()
 		if r := &l.renewal; r.echoed && f.Flags&frame.StampLags == 0 {
@@ -245,6 +253,7 @@ func (l *Link) receiveEcho(f frame.Frame) News {
 	}
 	l.renewal.echoed = l.renewal.echoed || f.From == s.In
 	l.far &^= frame.AdmitsNone
+	l.echoes = min(l.echoes+1, loneEchoes)
 	return Echoed
 }
 

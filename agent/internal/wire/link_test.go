@@ -149,3 +149,14 @@ func TestEchoesStandInForASessionThatIsDown(t *testing.T) {
 	c.beats(1)
 	probe(0, pipeline.Down)
 }
+
+func TestALinkIsUnattendedWhileOnlyTheFarBridgeAnswers(t *testing.T) {
+	c := newCable(pipeline.LinkMTU)
+	c.beats(8)
+	for _, dead := range []bool{false, true, false} {
+		c.dead[1] = dead
+		if c.beats(1 + loneEchoes); c.ends[0].Unattended() != dead {
+			t.Errorf("with the far agent dead: %v, it says otherwise", dead)
+		}
+	}
+}

@@ -78,3 +78,12 @@ func TestABackupInUseNeedsAsMuchWitnessAsAPath(t *testing.T) {
 		n.is(want)
 	}
 }
+
+func TestAServiceCarriesWhileOnlyItsFirstSwitchsAgentIsDead(t *testing.T) {
+	n := newOneHop(t, wire("s0", "s1", "a", ""))
+	echoes := segment.Condition{Kind: segment.NoAgent, Port: "a"}.Entry()
+	n.Commit(n.S[1].Report(vt.Set(echoes.Flow()), n.S[1].Down("a")))
+	n.is("unprotected no_agent s1:a")
+	n.Commit(n.S[1].Report(vt.Delete(echoes.Flow())))
+	n.is("down link_down s0:a")
+}

@@ -46,6 +46,7 @@ func decodeCondition(e merkle.Entry) (_ ident.Switch, _ segment.Condition, ok bo
 var FaultNames = map[segment.ConditionKind]string{
 	segment.GateShut: "gate_shut", segment.NoRoom: "no_room", segment.PortMissing: "port_missing", segment.PortDark: "port_dark",
 	segment.ApplianceCutOff: "appliance_cut_off", segment.FilterLost: "filter_lost", segment.ForeignFlows: "foreign_flows", segment.TableFull: "table_full",
+	segment.NoAgent: "no_agent",
 }
 
 // DescribeCondition returns the name of its kind, and what it means.

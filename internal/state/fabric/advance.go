@@ -90,6 +90,7 @@ func (f *Fabric) Advance(v *view.View, spread Spread) (news News) {
 func (f *Fabric) reload(v *view.View, spread Spread) News {
 	old, news, first := *f, News{Reloaded: true}, fact.SwitchPrefix(0)
 	*f = *New(v)
+	f.cautious = old.cautious
 	f.Load(spread)
 	for change := range merkle.Diff(old.view.Tree(), v.Tree(), merkle.Range{From: first[:]}) {
 		sw, part, _ := fact.Owner(change.Key)

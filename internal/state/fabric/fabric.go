@@ -29,6 +29,8 @@ type Fabric struct {
 	policies *sync.Map
 	// spurs says, of each pair of neighbours that has been asked about, whether their links can have no backup.
 	spurs *sync.Map
+	// cautious says that no link is Unattended.
+	cautious bool
 }
 
 // New returns the fabric of a version.
@@ -36,6 +38,13 @@ func New(v *view.View) *Fabric {
 	seed, _ := v.Seed()
 	p := v.Plan()
 	return &Fabric{view: v, plan: p, seed: seed, nodes: make([]*node, p.NumSwitches()), links: make([]link, p.NumLinks()), spans: make([]span, p.NumSwitches()), policies: new(sync.Map), spurs: new(sync.Map)}
+}
+
+// Cautious is New for deciding. It takes an Unattended link for Down, so that paths leave a switch which can take no more rules.
+func Cautious(v *view.View) *Fabric {
+	f := New(v)
+	f.cautious = true
+	return f
 }
 
 // View returns the version.

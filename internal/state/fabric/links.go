@@ -4,6 +4,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/costs"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
 )
 
@@ -15,6 +16,8 @@ const (
 	unread LinkState = iota
 	// Down links are known to their switches to be so, and those take a backup.
 	Down
+	// Unattended links are reported down, and carry all the same, since only the agent at one end is gone.
+	Unattended
 	Open
 	// Unknown links are up, and have a restored end. A path that has one is left alone, and no path gets one.
 	Unknown
@@ -27,7 +30,7 @@ const (
 )
 
 // Carries reports whether packets cross.
-func (s LinkState) Carries() bool { return s == Open || s == Unknown || s == Drained }
+func (s LinkState) Carries() bool { return s >= Unattended && s <= Drained }
 
 // Withheld reports whether the plan wants no packet to.
 func (s LinkState) Withheld() bool { return s == Drained || s == Barred }
@@ -65,11 +68,14 @@ func (f *Fabric) LinkState(id uint32) LinkState {
 }
 
 func (f *Fabric) judge(id uint32) LinkState {
-	state := Open
+	state, down := Open, false
 	if f.view.Costs().At(id) == costs.Unusable {
 		switch l := f.view.Link(id); l.Status() {
 		case fact.Down:
-			return Down
+			if f.cautious || !f.echoes(f.plan.Link(id)) {
+				return Down
+			}
+			state, down = Unattended, true
 		case fact.Drained:
 			state = Drained
 		default:
@@ -85,7 +91,16 @@ func (f *Fabric) judge(id uint32) LinkState {
 			state = Shut
 		}
 	}
+	if state != Unattended && down { // An end has shut it, or is not back from a recovery.
+		return Down
+	}
 	return state
+}
+
+// echoes reports whether one end of a link says that the other forwards with no agent.
+func (f *Fabric) echoes(l plan.Link) bool {
+	vouches := func(sw ident.Switch, port string) bool { return f.Has(sw, segment.NoAgent, port) && !f.Absent(sw) }
+	return vouches(l.A, l.APort) || vouches(l.B, l.BPort)
 }
 
 // shuts reports whether a switch has an entry that leaves one of its links no member.

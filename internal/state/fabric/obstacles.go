@@ -38,7 +38,7 @@ func (f *Fabric) Obstacles() *Obstacles {
 	joins := 0
 	for rank := range 3 {
 		for id := range uint32(len(f.links)) {
-			if rank == [...]int{Open: 0, Unknown: 1, Shut: 1, Drained: 2, Barred: 2, Down: 2}[f.LinkState(id)] && o.join(id, joins) {
+			if rank == [...]int{Open: 0, Unknown: 1, Shut: 1, Drained: 2, Barred: 2, Down: 2, Unattended: 2}[f.LinkState(id)] && o.join(id, joins) {
 				joins++
 			}
 		}
@@ -132,7 +132,7 @@ func (o *Obstacles) blame(from, to ident.Switch) Finding {
 		return Finding{Why: NoRoute, Switch: from}
 	}
 	l := o.f.plan.Link(join.by)
-	if o.f.LinkState(join.by) == Down {
+	if o.f.LinkState(join.by) <= Unattended {
 		found.stop(LinkDown, l.A, l.APort)
 	}
 	o.f.blameLink(&found, l.A, join.by)

@@ -26,7 +26,11 @@ func (f *Fabric) Outcome(x Crossing) Outcome {
 	switch o.Way {
 	case Direct:
 		f.blameSilence(&o.Finding, x.Switch, segment.Hops{x.Hop})
-		if why := f.exposure(x, wire.Peer); why != None {
+		if _, state, _ := f.Hop(x.Switch, x.Hop); state == Unattended && f.Has(x.Switch, segment.NoAgent, wire.Port) {
+			o.add(Finding{Carrying, NoAgent, x.Switch, wire.Port})
+		} else if state == Unattended {
+			o.add(Finding{Carrying, NoAgent, wire.Peer, f.plan.Link(links[0]).From(wire.Peer).Port})
+		} else if why := f.exposure(x, wire.Peer); why != None {
 			o.add(Finding{Carrying, why, x.Switch, wire.Port})
 		}
 	case RoundLink, RoundSwitch:

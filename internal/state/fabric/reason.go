@@ -37,6 +37,7 @@ const (
 
 	// The rest are those of a service that carries, worst first.
 
+	NoAgent
 	OnBackup
 	NoBackup
 	NoLawfulBackup
@@ -71,6 +72,7 @@ var reasons = [...]struct{ name, text string }{
 	FilterLost:     {"filter_lost", "a filter is lost: the bridge cairn-waypoint or cairn-ingress needs its flows, with Cairn's zone in every ct"},
 	NoMAC:          {"no_mac", "it has no to_mac, so routers and TCP ignore its frames"},
 	Unheard:        {"unheard", "its switch, or each end of a link, is silent"},
+	NoAgent:        {"no_agent", "the switch at the link's far end forwards, but its agent is silent, so its rules cannot change: start that agent"},
 	OnBackup:       {"on_backup", "a link is down, and its backup is in use"},
 	NoBackup:       {"no_backup", "a link has no backup"},
 	NoLawfulBackup: {"no_lawful_backup", "a link has no backup that keeps to its constraints"},
@@ -90,6 +92,6 @@ func ReasonOf(c segment.Condition) Reason {
 	}
 	return map[segment.ConditionKind]Reason{
 		segment.GateShut: GateShut, segment.NoRoom: NoRoom, segment.PortMissing: NoPort, segment.PortDark: PortDown,
-		segment.ApplianceCutOff: ApplianceDown, segment.FilterLost: FilterLost, segment.TableFull: TableFull,
+		segment.ApplianceCutOff: ApplianceDown, segment.FilterLost: FilterLost, segment.TableFull: TableFull, segment.NoAgent: NoAgent,
 	}[c.Kind]
 }

@@ -32,6 +32,8 @@ const (
 	ForeignFlows
 	// TableFull says that a rule which the switch was told to install waits for room. It has no port.
 	TableFull
+	// NoAgent says that the far switch's agent is silent, while that switch still forwards over the port's link. The link will be reported down.
+	NoAgent
 
-	lastConditionKind = TableFull
+	lastConditionKind = NoAgent
 )
