@@ -233,11 +233,11 @@ func (x *Operation) GetIfRevision() uint64 {
 	return 0
 }
 
-// ServiceSpec is a service as its owner states it.
+// ServiceSpec is a service as its owner states it. It can gain no field, since every release must judge a write's form alike.
 type ServiceSpec struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// The destination, as in 10.2.0.0/24.
+	// The destination, as in 10.2.0.0/24. Or "e-line", for an Ethernet line: that names both ports, and carries all frames both ways.
 	Prefix      string              `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	From        *ServiceEnd         `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
 	To          *ServiceEnd         `protobuf:"bytes,4,opt,name=to,proto3" json:"to,omitempty"`
@@ -326,7 +326,7 @@ type ServiceEnd struct {
 	Switch string                 `protobuf:"bytes,1,opt,name=switch,proto3" json:"switch,omitempty"`
 	// Empty for the whole switch.
 	Port string `protobuf:"bytes,2,opt,name=port,proto3" json:"port,omitempty"`
-	// From 1 to 4094, or 0 for the port's untagged frames. It needs a port.
+	// From 1 to 4094, or 0 for the port's untagged frames. It needs a port. With 0, an Ethernet line has the whole port.
 	Vlan          uint32 `protobuf:"varint,3,opt,name=vlan,proto3" json:"vlan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

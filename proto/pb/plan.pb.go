@@ -1346,7 +1346,9 @@ type PlanService struct {
 	Owner    uint32 `protobuf:"varint,11,opt,name=owner,proto3" json:"owner,omitempty"`
 	Revision uint64 `protobuf:"varint,12,opt,name=revision,proto3" json:"revision,omitempty"`
 	// As in ServiceSpec, in 6 bytes.
-	ToMac         []byte `protobuf:"bytes,13,opt,name=to_mac,json=toMac,proto3" json:"to_mac,omitempty"`
+	ToMac []byte `protobuf:"bytes,13,opt,name=to_mac,json=toMac,proto3" json:"to_mac,omitempty"`
+	// An Ethernet line, which has no prefix.
+	Line          bool `protobuf:"varint,14,opt,name=line,proto3" json:"line,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1470,6 +1472,13 @@ func (x *PlanService) GetToMac() []byte {
 		return x.ToMac
 	}
 	return nil
+}
+
+func (x *PlanService) GetLine() bool {
+	if x != nil {
+		return x.Line
+	}
+	return false
 }
 
 // PlanGrant restates what an application may do. An unknown name takes the next number, from 1.
@@ -2223,7 +2232,7 @@ const file_cairn_v1_plan_proto_rawDesc = "" +
 	"\vfrom_region\x18\x01 \x01(\tR\n" +
 	"fromRegion\x12\x1b\n" +
 	"\tto_region\x18\x02 \x01(\tR\btoRegion\x12\x19\n" +
-	"\bvia_role\x18\x03 \x01(\tR\aviaRole\"\xe2\x02\n" +
+	"\bvia_role\x18\x03 \x01(\tR\aviaRole\"\xf6\x02\n" +
 	"\vPlanService\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12\x12\n" +
@@ -2238,7 +2247,8 @@ const file_cairn_v1_plan_proto_rawDesc = "" +
 	" \x01(\v2\x1c.cairn.v1.ServiceConstraintsR\vconstraints\x12\x14\n" +
 	"\x05owner\x18\v \x01(\rR\x05owner\x12\x1a\n" +
 	"\brevision\x18\f \x01(\x04R\brevision\x12\x15\n" +
-	"\x06to_mac\x18\r \x01(\fR\x05toMac\"\xf1\x01\n" +
+	"\x06to_mac\x18\r \x01(\fR\x05toMac\x12\x12\n" +
+	"\x04line\x18\x0e \x01(\bR\x04line\"\xf1\x01\n" +
 	"\tPlanGrant\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +

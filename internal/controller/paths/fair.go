@@ -22,7 +22,11 @@ func (w *work) fairly(services []*service) []*service {
 	}
 	start, byOwner := uint32(w.Tick)*golden, map[ident.Application][]placed{}
 	for _, s := range services {
-		byOwner[s.Owner] = append(byOwner[s.Owner], placed{uint64(scatter(uint32(s.From))-start)<<32 | uint64(scatter(s.ID)-start), s})
+		id := s.ID
+		if s.Back { // No service has this number.
+			id = ^id
+		}
+		byOwner[s.Owner] = append(byOwner[s.Owner], placed{uint64(scatter(uint32(s.From))-start)<<32 | uint64(scatter(id)-start), s})
 	}
 	owners := slices.SortedFunc(maps.Keys(byOwner), func(a, b ident.Application) int {
 		return cmp.Compare(scatter(uint32(a))-start, scatter(uint32(b))-start)

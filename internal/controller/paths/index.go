@@ -68,7 +68,9 @@ func newIndex(v *view.View) *index {
 	x.Load(cores.Spread)
 	x.resurvey()
 	for s := range v.Services() {
-		x.addService(s)
+		for _, way := range s.Directions() {
+			x.addService(way)
+		}
 	}
 	for some := range slices.Chunk(x.allSwitches(), 4096) {
 		for _, read := range mapped(some, x.readSwitch) {
@@ -139,8 +141,10 @@ func (x *index) advance(v *view.View) {
 	x.countGates(slices.Compact(stated))
 	var added []plan.Service
 	for was, is := range v.ServiceChanges(old.Tree()) {
-		x.removeService(was)
-		added = append(added, is)
+		for _, way := range was.Directions() {
+			x.removeService(way)
+		}
+		added = append(added, is.Directions()...)
 	}
 	var claimed set[uint32]
 	for _, s := range added {
@@ -237,6 +241,9 @@ func (x *index) partner(s *service) *service {
 		return nil
 	}
 	if other, ok := x.View().Partner(s.Service); ok && other.ID != 0 {
+		if s.Back {
+			other = other.Reversed()
+		}
 		return x.services[fabric.IngressOf(&other)]
 	}
 	return nil

@@ -18,7 +18,7 @@ type epoch struct {
 
 func takes(s plan.Service, in probe) bool {
 	own := probeOf(s)
-	return s.ID != 0 && own.sw == in.sw && own.circuit == in.circuit && s.Prefix.Contains(in.to)
+	return s.ID != 0 && own.sw == in.sw && own.circuit == in.circuit && (s.Line || s.Prefix.Contains(in.to))
 }
 
 // owner returns the service whose packet one is, or nil.
@@ -33,7 +33,7 @@ func (e *epoch) owner(in probe) (owner *plan.Service) {
 
 func (e *epoch) partner(s plan.Service) *plan.Service {
 	i := slices.IndexFunc(e.services, func(o plan.Service) bool {
-		return o.Owner == s.Owner && o.Name == s.Constraints.Wire().GetDiverseFrom()
+		return o.Owner == s.Owner && o.Back == s.Back && o.Name == s.Constraints.Wire().GetDiverseFrom()
 	})
 	if i < 0 {
 		return nil
@@ -41,7 +41,21 @@ func (e *epoch) partner(s plan.Service) *plan.Service {
 	return &e.services[i]
 }
 
+// roles returns those that a service must pass. A line has one path, which must meet the policy of either direction.
 func (e *epoch) roles(s plan.Service) []string {
+	own, back := e.policy(s), e.policy(s.Reversed())
+	if slices.Reverse(back); !s.Line {
+		return own
+	} else if len(back) > len(own) {
+		own, back = back, own
+	}
+	if len(back) > 1 && !slices.Equal(own, back) || len(back) == 1 && !slices.Contains(own, back[0]) {
+		return []string{"a role that no switch has"}
+	}
+	return own
+}
+
+func (e *epoch) policy(s plan.Service) []string {
 	for _, p := range e.plan.Policies() {
 		if p.FromRegion == e.plan.Switch(s.From).Region && p.ToRegion == e.plan.Switch(s.To).Region {
 			return strings.Split(string(p.Via), ";")

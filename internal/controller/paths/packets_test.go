@@ -107,7 +107,7 @@ func (p *plane) send(in probe) (t trip) {
 func (p *plane) admit(in probe) (rule *segment.Rule) {
 	table, bits := p.table(in.sw), -1
 	for i, r := range table.Rules {
-		if r.Ingress != nil && *r.Ingress == in.circuit && r.Payload.Prefix.Contains(in.to) && r.Payload.Prefix.Bits() > bits {
+		if r.Ingress != nil && *r.Ingress == in.circuit && (r.Payload == segment.Payload{} || r.Payload.Prefix.Contains(in.to) && r.Payload.Prefix.Bits() > bits) {
 			rule, bits = &table.Rules[i], r.Payload.Prefix.Bits()
 		}
 	}

@@ -49,6 +49,9 @@ func (w *work) pairOf(s, partner *service) *pair {
 			p.sides[i] = &side{book: b, held: w.holdings(b), sound: s.works && !s.withheld || w.awaits(b)}
 			p.sides[i].unplugged = w.losesAt(s.From, s.In.Port) || w.losesAt(s.To, s.Out.Port)
 			p.sides[i].held = join(p.sides[i].held, w.pinned(p.sides[i]))
+			if twin := w.twin(s); twin != nil {
+				p.sides[i].held = join(p.sides[i].held, w.holdings(w.book(twin)))
+			}
 		}
 	}
 	return p
@@ -157,7 +160,7 @@ func (p *pair) steps(search, thorough bool) []step {
 	for i, s := range p.sides {
 		switch target, other := targets[i], p.sides[1-i]; {
 		case s == nil || s.busy:
-		case target == nil && s.service.withheld:
+		case target == nil && s.service.withheld && !(s.service.Back && p.twin(s.service).withheld): // A twin that leaves a drain is followed.
 			p.evict(s)
 		case target == nil:
 		case !p.clashes(i, *target):
@@ -252,6 +255,7 @@ func (p *pair) reservation(i int, r, room route.Route) (l layout, ok bool) {
 		crossings, _, _ = p.AppendCrossings(crossings, l.stops[k].Switch, segment.Unprotected, leg)
 	}
 	ban, size := p.beside(join(p.heldByOther(i), room)), 0
+	ban.Links = append(slices.Clip(ban.Links), p.beyond(s.service)...)
 	for _, c := range crossings {
 		var within leeway
 		p.narrow(&within, s.Terms, r.Cost, ban, c)

@@ -44,7 +44,9 @@ type trial struct {
 	keepsKeys bool
 	// twoWay also writes the reverses of services.
 	twoWay bool
-	tally  map[string]int
+	// lines also writes Ethernet lines.
+	lines bool
+	tally map[string]int
 	// seen has the decisions that the liars could keep.
 	seen    []*letter
 	checker decision.Cache
@@ -113,7 +115,10 @@ func (t *trial) now() *epoch { return &t.epochs[len(t.epochs)-1] }
 
 // note begins an epoch.
 func (t *trial) note() {
-	t.epochs = append(t.epochs, epoch{t.View.Version(), t.View.Plan(), slices.Collect(t.View.Services())})
+	t.epochs = append(t.epochs, epoch{from: t.View.Version(), plan: t.View.Plan()})
+	for s := range t.View.Services() {
+		t.now().services = append(t.now().services, s.Directions()...)
+	}
 	for _, s := range t.now().services {
 		if !slices.Contains(t.probes, probeOf(s)) {
 			t.probes = append(t.probes, probeOf(s))
@@ -142,6 +147,10 @@ func (t *trial) constraints() *pb.ServiceConstraints {
 func (t *trial) write() {
 	if t.twoWay && t.rng.IntN(2) == 0 {
 		t.reverse()
+		return
+	}
+	if t.lines && t.rng.IntN(4) > 0 {
+		t.writeLine()
 		return
 	}
 	k := t.rng.IntN(len(t.apps))
@@ -354,7 +363,8 @@ func (t *trial) mayBeStopped(s plan.Service, shown *plane, trip *trip) bool {
 	}
 	most := s.Constraints.Wire().GetMaxCost()
 	faulty := slices.ContainsFunc(trip.stops, func(i int) bool { return slices.Contains(t.faulty, trip.switches[i]) })
-	return faulty || slices.ContainsFunc(trip.links, t.drained) || most > 0 && (t.repriced || cost > most) ||
+	alone := s.Back && s.DiverseFrom() != "" && shown.send(probeOf(s.Reversed())).out == nil // It holds its way only while its twin does.
+	return faulty || alone || slices.ContainsFunc(trip.links, t.drained) || most > 0 && (t.repriced || cost > most) ||
 		s.Constraints != "" && shown.admit(probeOf(s)).Chain.Terms != fabric.New(t.View).Terms(&s).Digest
 }
 
@@ -410,6 +420,9 @@ func (t *trial) checkProbes(p *plane) {
 	// A pair is judged once it has been as it is, with nothing within its claims, since all was settled.
 	for _, a := range t.now().services {
 		b := t.now().partner(a)
+		if b != nil && b.Line && t.rng.IntN(2) == 0 {
+			b = new(b.Reversed())
+		}
 		if b == nil || t.reducted || slices.ContainsFunc(t.since(0), func(e epoch) bool {
 			x, y := e.owner(probeOf(a)), e.owner(probeOf(*b))
 			return x == nil || y == nil || *x != a || *y != *b

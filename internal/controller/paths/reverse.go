@@ -31,6 +31,9 @@ type tenants struct {
 }
 
 func (x *index) enrol(s *service, has bool) {
+	if s.Line {
+		return
+	}
 	tenant := fabric.TenantOf(&s.Service)
 	if has {
 		x.byTenant[tenant] = append(x.byTenant[tenant], s)
@@ -108,6 +111,9 @@ func (s *service) leader() *service {
 // Failing both, it returns the service's own.
 func (w *work) following(b *book, ban diverse.Ban) (route.Route, bool) {
 	s, d := b.service, b.service.duplex
+	if r := w.mirrored(s, ban); r != nil {
+		return *r, true
+	}
 	if d != nil && d.leader == s {
 		return w.leading(d, b.Terms, ban)
 	}

@@ -55,6 +55,8 @@ type verdict struct {
 	costed bool
 	// begun says that one of a pair has a next step that takes no search.
 	begun bool
+	// astray says that the two directions of a line have different paths.
+	astray bool
 	// unsure says that the verdict depends on more than its rules and turns: the cost of a path that is not followed, or a partner's egress.
 	unsure bool
 }
@@ -107,8 +109,9 @@ func (x *index) settle() {
 	for i, read := range mapped(switches, x.readClaims) {
 		x.reclaim(switches[i], read)
 	}
-	for _, s := range x.toJudge {
-		if s.paired {
+	for i := 0; i < len(x.toJudge); i++ { // It grows.
+		s := x.toJudge[i]
+		if x.touch(x.twin(s)); s.paired {
 			other, _ := x.View().Service(s.Owner, s.DiverseFrom())
 			x.touch(x.services[fabric.IngressOf(&other)])
 		}
@@ -144,7 +147,7 @@ func (x *index) judge(s *service) (j judgement) {
 	if c == nil {
 		return j
 	}
-	j.misclassed = len(b.unprotecting()) > 0
+	j.misclassed, j.astray = len(b.unprotecting()) > 0, x.strays(s, c)
 	j.whole, j.unfinished, j.crossings = true, j.unfinished || !b.fits(c), make([]fabric.Crossing, 0, 24)
 	for i, stop := range c.Stops {
 		ok := c.Rules[i] != nil
@@ -198,10 +201,8 @@ func (x *index) enlist(s *service) {
 	}
 	// A drain stops no path that is down already. That may only seem so, as while the agent at an end is dead.
 	s.withheld = s.withheld || drained && s.works
-	broken := !s.barred && (!s.works || s.withheld)
-	x.setBroken(s, broken)
-	// A cost is kept to for one backup at a time, so such a path leaves one at once.
-	x.moving.put(s, !s.barred && !broken && (s.unfinished || s.onBackup && s.costed))
+	x.setBroken(s, !s.barred && (!s.works || s.withheld))
+	x.setMoving(s)
 	x.untidy.put(s, s.retired)
 	x.misclassed.put(s, s.misclassed)
 	x.unsure.put(s, s.unsure)
@@ -211,4 +212,13 @@ func (x *index) enlist(s *service) {
 	if partner := x.partner(s); partner != nil {
 		partner.idle = idleness{}
 	}
+	if twin := x.twin(s); twin != nil {
+		twin.idle = idleness{}
+		x.setMoving(twin)
+	}
+}
+
+func (x *index) setMoving(s *service) {
+	// A cost is kept to for one backup at a time, so such a path leaves one at once.
+	x.moving.put(s, !s.barred && s.slot == 0 && (s.unfinished || s.onBackup && s.costed || x.rejoins(s)))
 }

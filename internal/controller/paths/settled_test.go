@@ -58,7 +58,8 @@ func (t *trial) checkSettled() {
 		}
 		p.entropy++
 		trip, least := p.send(probeOf(s)), best(s)
-		if status := f.Status(&s); t.defect == sound && (trip.out != nil) != (status.Path != nil) || trip.out != nil && t.defect == sound && !slices.Equal(status.Path, trip.switches) {
+		delivered := trip.out != nil && (!s.Line || p.send(probeOf(s.Reversed())).out != nil)
+		if status := f.Status(&s); t.defect == sound && delivered != (status.Path != nil) || delivered && t.defect == sound && !slices.Equal(status.Path, trip.switches) {
 			t.violate("status", "%s goes %v, delivered by %v, and its status is %+v", s.Name, trip.switches, trip.out, status)
 		}
 		if partner := e.partner(s); partner != nil && trip.out == nil {
@@ -82,6 +83,9 @@ func (t *trial) checkSettled() {
 		if t.tally["settled paths"]++; renewable && (trip.out.MAC != s.ToMAC || len(trip.filtered) != len(e.roles(s))) || !endsAt(s, &trip) || !e.keeps(s, &trip) || !e.screened(s, &trip) {
 			t.violate("stale", "%+v goes %v, filtered at %v, to %v, by %d backups; it needs %v, and a route costs %d", s, trip.switches, trip.filtered, trip.out, trip.backups, e.roles(s), least)
 		}
+		if s.Line && trip.backups == 0 && least < unreachable {
+			t.checkTwin(p, s, &trip)
+		}
 		for _, leg := range trip.legs {
 			inUse[leg] = true
 		}
@@ -94,7 +98,9 @@ func (t *trial) checkSettled() {
 	}
 	for _, d := range t.devices {
 		for _, r := range d.table.Rules {
-			i := slices.IndexFunc(e.services, func(s plan.Service) bool { return s.ID == r.Service })
+			i := slices.IndexFunc(e.services, func(s plan.Service) bool {
+				return s.ID == r.Service && (!s.Line || s.From == r.Chain.Stops[0].Switch && s.In.Port == r.Chain.From.Port)
+			})
 			reached := slices.ContainsFunc(usable, func(l plan.Link) bool { return l.A == d.id || l.B == d.id })
 			if reached && r.Arrival != nil && !inUse[*r.Arrival] && i >= 0 && !t.devices[e.services[i].From].dead && p.send(probeOf(e.services[i])).out != nil {
 				t.violate("litter", "switch %d keeps a spare rule of %+v", d.id, e.services[i])

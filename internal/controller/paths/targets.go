@@ -12,6 +12,9 @@ import (
 
 // targets returns the route that each side is to move to, or nil.
 func (p *pair) targets() (targets [2]*route.Route) {
+	if p.sides[0].service.Back {
+		return p.mirrors()
+	}
 	needs := func(i int) bool { return p.sides[i] != nil && !p.sides[i].sound }
 	if needs(0) && needs(1) {
 		return p.restarts()
@@ -28,7 +31,7 @@ func (p *pair) targets() (targets [2]*route.Route) {
 			return targets
 		}
 		// The other makes room: by giving up backups if that will do, and else by moving.
-		if path := p.pathOf(p.sides[1-i]); path != nil {
+		if path := p.pathOf(p.sides[1-i].book); path != nil {
 			if targets[i], targets[1-i] = p.apart(i, *path), path; targets[i] != nil {
 				return targets
 			}
@@ -116,34 +119,10 @@ func (p *pair) jointly() (targets [2]*route.Route, ok bool) {
 	return [2]*route.Route{&routes[0], &routes[1]}, ok
 }
 
-// pathOf returns a side's present path as a route, if it could be laid again as it is.
-func (p *pair) pathOf(s *side) *route.Route {
-	c := s.current
-	if !s.service.works || s.service.onBackup || !s.fits(c) {
-		return nil
-	}
-	r, waypoints := route.Route{Switches: []uint32{uint32(s.service.From)}, Waypoint: route.NoWaypoint}, []int(nil)
-	for i, stop := range c.Stops {
-		if stop.Filter {
-			waypoints = append(waypoints, len(r.Links))
-		}
-		if send := c.Rules[i].Send; send != nil {
-			p.Extend(&r, stop.Switch, send.Hops)
-		}
-	}
-	if len(waypoints) > 0 {
-		r.Waypoint, r.Further = waypoints[0], waypoints[1:]
-	}
-	if len(r.Links) != len(r.Switches)-1 || slices.ContainsFunc(r.Links, func(id uint32) bool { return p.going[id] == never }) {
-		return nil
-	}
-	return &r
-}
-
 // improves reports whether a sound side would gain by a route. Each gain is strict, so the two cannot chase each other.
 func (p *pair) improves(i int, r route.Route) bool {
 	s := p.sides[i]
-	path := p.pathOf(s)
+	path := p.pathOf(s.book)
 	if path == nil {
 		return true
 	}

@@ -83,16 +83,16 @@ func (x *index) describe(s *service) *pb.ServiceInfo {
 	info := &pb.ServiceInfo{
 		Name: spec.Name, Prefix: spec.Prefix, State: gradeNames[s.grade], Revision: s.Revision, ToMac: spec.ToMac, Constraints: spec.Constraints,
 		From: spec.From.Switch, FromPort: spec.From.Port, FromVlan: spec.From.Vlan, To: spec.To.Switch, ToPort: spec.To.Port, ToVlan: spec.To.Vlan,
-		InForce: s.course.InForce,
+		InForce: s.course.InForce && (s.twin == nil || s.twin.course.InForce),
 	}
 	if g := p.Grant(s.Owner); g != nil {
 		info.Application = g.Name
 	}
 	if s.grade != protected {
-		found := x.explain(s)
+		found := x.explain(s.worse())
 		info.Reason = found.Why.Name()
 		if info.Why, info.Switch, info.Port = found.Why.String(), p.Switch(found.Switch).Name, found.Port; found.Why == fabric.Unlawful {
-			info.Why = s.course.Breach.String()
+			info.Why = s.worse().course.Breach.String()
 		}
 	}
 	if gone := p.Limits(s.Constraints).Gone; len(gone) > 0 {
@@ -116,7 +116,7 @@ func (x *index) worst(limit int) (kept []*service) {
 		}
 	}
 	for _, s := range x.services {
-		if s.grade != protected && (beaten == nil || compare(s, beaten) < 0) {
+		if s.grade != protected && !s.Back && (beaten == nil || compare(s, beaten) < 0) {
 			if kept = append(kept, s); len(kept) > 2*limit {
 				trim()
 			}

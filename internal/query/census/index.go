@@ -40,7 +40,9 @@ type service struct {
 	// roles and ends are what the plan asked of it when its rules were read.
 	roles []plan.Role
 	ends  lawful.Breach
-	grade grade
+	// own is the grade of its direction, and grade that of the worse of a line's two. Only the first of those twins is counted.
+	own, grade grade
+	twin       *service
 	// costed says that its constraints bound its cost.
 	costed, delivered, unread bool
 	// slot is its place among the index's services.
@@ -160,18 +162,32 @@ func (x *index) marks(switches []ident.Switch, all bool) marks {
 func (m marks) has(sw ident.Switch) bool { return int(sw) < len(m) && m[sw] } // A rule may name any switch.
 
 func (x *index) add(planned plan.Service) {
+	s := x.addDirection(planned)
+	if x.counts.add(s.grade, +1); s.Line && !s.Displaced() {
+		s.twin = x.addDirection(planned.Reversed())
+		s.twin.twin = s
+	}
+}
+
+func (x *index) addDirection(planned plan.Service) *service {
 	s := &service{Service: planned, slot: len(x.services)}
 	x.services, x.byKey[keyOf(&planned)] = append(x.services, s), s
-	x.counts.add(s.grade, +1)
 	x.doubt(s)
+	return s
 }
 
 func (x *index) remove(s *service) {
+	x.counts.add(s.grade, -1)
+	if x.removeDirection(s); s.twin != nil {
+		x.removeDirection(s.twin)
+	}
+}
+
+func (x *index) removeDirection(s *service) {
 	last := x.services[len(x.services)-1]
 	x.services[s.slot], last.slot = last, s.slot
 	x.services = slices.Delete(x.services, len(x.services)-1, len(x.services))
 	delete(x.byKey, keyOf(&s.Service))
-	x.counts.add(s.grade, -1)
 	x.release(s.turns)
 }
 
@@ -250,10 +266,21 @@ func (x *index) read() {
 }
 
 func (x *index) assess(s *service) {
-	x.counts.add(s.grade, -1)
 	s.finding, s.delivered = x.Assess(&s.Service, &s.course, func(i int) *fabric.Outcome { return &x.all[s.turns[i]].Outcome })
-	s.grade = gradeOf(s.finding, s.course.Breach != lawful.None && s.delivered)
+	if s.own = gradeOf(s.finding, s.course.Breach != lawful.None && s.delivered); s.Back {
+		s = s.twin
+	}
+	x.counts.add(s.grade, -1)
+	s.grade = s.worse().own
 	x.counts.add(s.grade, +1)
+}
+
+// worse returns the direction that speaks for a service.
+func (s *service) worse() *service {
+	if s.twin != nil && s.twin.own < s.own {
+		return s.twin
+	}
+	return s
 }
 
 // explain returns a service's finding as readers are told it.
@@ -269,7 +296,7 @@ func (x *index) explain(s *service) fabric.Finding {
 
 // path returns the switches that a service's packets cross, or nil.
 func (x *index) path(s *service) []ident.Switch {
-	if !s.delivered {
+	if !s.delivered || s.twin != nil && !s.twin.delivered {
 		return nil
 	}
 	crossings := make([]fabric.Crossing, len(s.turns))

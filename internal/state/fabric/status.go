@@ -110,8 +110,20 @@ func (f *Fabric) Course(s *plan.Service) (course Course, crossings []Crossing) {
 	return course, crossings
 }
 
-// Status follows a service's packets. Of several faults it names the first that they meet.
+// Status follows a service's packets. Of several faults it names the first that they meet. A line has that of its worse direction.
 func (f *Fabric) Status(s *plan.Service) Status {
+	status := f.oneWay(s)
+	if s.Line {
+		back := f.oneWay(new(s.Reversed()))
+		if status.add(back.Finding); back.Path == nil {
+			status.Path = nil
+		}
+		status.Breach = cmp.Or(status.Breach, back.Breach)
+	}
+	return status
+}
+
+func (f *Fabric) oneWay(s *plan.Service) Status {
 	course, crossings := f.Course(s)
 	finding, delivered := f.Assess(s, &course, func(i int) *Outcome { return new(f.Outcome(crossings[i])) })
 	status := Status{Finding: finding, Breach: course.Breach}
@@ -143,7 +155,7 @@ func (f *Fabric) Assess(s *plan.Service, c *Course, outcome func(crossing int) *
 		found.stop(FormerEnd, end, "")
 	}
 	f.blamePort(&found, s.To, s.Out.Port)
-	if s.Out.Port != "" && s.ToMAC == [6]byte{} {
+	if s.Out.Port != "" && !s.Line && s.ToMAC == [6]byte{} {
 		found.stop(NoMAC, s.To, s.Out.Port)
 	}
 	if len(c.Stops) == 1 && f.Absent(s.From) {

@@ -30,16 +30,19 @@ type Terms struct {
 // Terms returns those of a service.
 func (f *Fabric) Terms(s *plan.Service) *Terms {
 	t := &Terms{Terms: lawful.TermsOf(f.plan, *s), Identity: f.Identity(s), fabric: f}
-	t.Roles, t.Breach = f.roles(s.From, s.To), t.Ends()
+	t.Roles, t.Breach = f.roles(s), t.Ends()
 	if s.Constraints != "" {
 		t.Digest = max(1, first64(sha256.Sum256([]byte(s.Constraints))))
 	}
 	return t
 }
 
-// roles returns those that the policy between two switches asks for.
-func (f *Fabric) roles(from, to ident.Switch) []plan.Role {
-	regions := [2]string{f.plan.Switch(from).Region, f.plan.Switch(to).Region}
+// roles returns those that a service's policy asks for.
+func (f *Fabric) roles(s *plan.Service) []plan.Role {
+	if s.Line {
+		return lawful.Policy(f.plan, s).List()
+	}
+	regions := [2]string{f.plan.Switch(s.From).Region, f.plan.Switch(s.To).Region}
 	known, ok := f.policies.Load(regions)
 	if !ok {
 		known, _ = f.policies.LoadOrStore(regions, lawful.Via(f.plan, regions[0], regions[1]).List())

@@ -41,10 +41,18 @@ func TallyKey(app ident.Application, sw ident.Switch) []byte {
 	return binary.BigEndian.AppendUint32(applicationKey(app, partTallies), uint32(sw))
 }
 
+// ofLine is set in the VLAN of a CircuitKey that is an Ethernet line's.
+const ofLine = 1 << 15
+
 // CircuitKey returns the key of the Tally of an application's ends at a circuit, and the prefix of those of all applications.
 func CircuitKey(c plan.Circuit, app ident.Application) (key, prefix []byte) {
 	prefix = binary.BigEndian.AppendUint32(append(make([]byte, 0, 32), areaCircuit), uint32(c.Switch))
-	prefix = binary.BigEndian.AppendUint16(appendText(prefix, c.Port), c.VLAN)
+	if c.Line {
+		c.VLAN |= ofLine
+	}
+	if prefix = appendText(prefix, c.Port); !c.IsAny() {
+		prefix = binary.BigEndian.AppendUint16(prefix, c.VLAN)
+	}
 	return binary.BigEndian.AppendUint32(prefix, uint32(app)), slices.Clip(prefix)
 }
 

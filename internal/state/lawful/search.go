@@ -25,7 +25,29 @@ func (t Terms) Search(router *route.Router) (route.Route, bool) {
 
 // Unconstrained is the Searcher of the cheapest route that meets the policy.
 func (t Terms) Unconstrained(router *route.Router) (route.Route, bool) {
-	return router.Route(uint32(t.Service.From), uint32(t.Service.To))
+	s := t.Service
+	if s.Line {
+		if _, opposite, _ := linePolicy(t.Plan, s); opposite {
+			r, ok := router.Route(uint32(s.To), uint32(s.From))
+			return Reversed(r), ok
+		}
+	}
+	return router.Route(uint32(s.From), uint32(s.To))
+}
+
+// Reversed returns the switches, links and waypoints of a route from its other end.
+func Reversed(r route.Route) route.Route {
+	back, waypoints := route.Route{Cost: r.Cost, Switches: slices.Clone(r.Switches), Links: slices.Clone(r.Links), Waypoint: route.NoWaypoint}, r.Waypoints()
+	slices.Reverse(back.Switches)
+	slices.Reverse(back.Links)
+	slices.Reverse(waypoints)
+	for i := range waypoints {
+		waypoints[i] = len(r.Links) - waypoints[i]
+	}
+	if len(waypoints) > 0 {
+		back.Waypoint, back.Further = waypoints[0], waypoints[1:]
+	}
+	return back
 }
 
 // Constrain holds a search to the constraints.

@@ -19,6 +19,7 @@ const (
 	None Breach = iota
 	EndsAtLink
 	TakesTransit
+	PoliciesDiffer
 	EndsElsewhere
 	Evades
 	Avoided
@@ -29,9 +30,10 @@ const (
 func (b Breach) String() string {
 	return [...]string{
 		EndsAtLink: "its last port has a link to another switch", Evades: "its path evades its policy",
-		TakesTransit:  "it could take passing packets round a waypoint, and its grant does not name its first port, or `hand-over` if it has none",
-		EndsElsewhere: "its path still ends at its former last switch",
-		Avoided:       "its path crosses what it must avoid", TooDear: "its path costs more than it may", Drained: "its path crosses a drained link",
+		TakesTransit:   "it could take passing packets round a waypoint, and its grant does not name its first port, or `hand-over` if it has none",
+		PoliciesDiffer: "no one path meets the policies of both its directions: one must have all the other's roles, in reverse order",
+		EndsElsewhere:  "its path still ends at its former last switch",
+		Avoided:        "its path crosses what it must avoid", TooDear: "its path costs more than it may", Drained: "its path crosses a drained link",
 	}[b]
 }
 
@@ -75,9 +77,17 @@ func (t Terms) Oversteps(r route.Route) Breach {
 
 // Ends returns the breach that the service's ports make of any path. A last port that leads to another switch does so past every policy.
 func (t Terms) Ends() Breach {
-	if out := t.Service.Out.Port; out != "" {
-		if _, planned := t.Plan.LinkAt(t.Service.To, out); planned {
-			return EndsAtLink
+	s := t.Service
+	isLink := func(sw ident.Switch, port string) bool {
+		_, planned := t.Plan.LinkAt(sw, port)
+		return planned
+	}
+	if s.Out.Port != "" && isLink(s.To, s.Out.Port) || s.Line && isLink(s.From, s.In.Port) {
+		return EndsAtLink
+	}
+	if s.Line {
+		if _, _, agree := linePolicy(t.Plan, s); !agree {
+			return PoliciesDiffer
 		}
 	}
 	if t.TakesTransit() {
@@ -106,7 +116,7 @@ func (t Terms) evades(switches []uint32) bool {
 	for i, sw := range switches {
 		roles[i] = t.Plan.Switch(ident.Switch(sw)).Role
 	}
-	return !meets(roles, Via(t.Plan, t.Plan.Switch(t.Service.From).Region, t.Plan.Switch(t.Service.To).Region))
+	return !meets(roles, Policy(t.Plan, t.Service))
 }
 
 // Via returns the roles of the policy between two regions, if they have one.
@@ -117,6 +127,26 @@ func Via(p *plan.Plan, from, to string) plan.Role {
 		}
 	}
 	return ""
+}
+
+// Policy returns the roles that a service's packets must pass.
+func Policy(p *plan.Plan, s *plan.Service) plan.Role {
+	if s.Line {
+		via, _, _ := linePolicy(p, s)
+		return via
+	}
+	return Via(p, p.Switch(s.From).Region, p.Switch(s.To).Region)
+}
+
+// linePolicy returns the roles that one direction of a line passes. Both have one path, so the policy with more roles decides it, and
+// must agree with the other. It also says whether that is the policy of the opposite direction.
+func linePolicy(p *plan.Plan, s *plan.Service) (via plan.Role, opposite, agree bool) {
+	from, to := p.Switch(s.From).Region, p.Switch(s.To).Region
+	via, other := Via(p, from, to), Via(p, to, from).Reversed()
+	if opposite = other.Len() > via.Len() || other.Len() == via.Len() && s.Back; opposite {
+		via, other = other, via
+	}
+	return via, opposite, meets(via.List(), other)
 }
 
 // meets reports whether some roles include a policy's, in its order.

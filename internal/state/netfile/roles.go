@@ -35,6 +35,13 @@ func (r Role) List() []Role {
 	return roles
 }
 
+// Reversed returns them from the last to the first.
+func (r Role) Reversed() Role {
+	roles := strings.Split(string(r), roleSeparator)
+	slices.Reverse(roles)
+	return Role(strings.Join(roles, roleSeparator))
+}
+
 // Any reports whether one of them is in a set.
 func (r Role) Any(in map[Role]bool) bool {
 	return slices.ContainsFunc(r.List(), func(role Role) bool { return in[role] })

@@ -15,9 +15,12 @@ import (
 // MaxVLAN is the highest VLAN id.
 const MaxVLAN = 4094
 
+// Line is the type of an Ethernet line. It also stands in the place of a line's prefix, wherever one is stated or shown.
+const Line = "e-line"
+
 var servicesSchema = Schema{
 	Required: []string{"name", "prefix", "from", "to"},
-	Optional: []string{"from_port", "from_vlan", "to_port", "to_vlan", "to_mac", "avoid_switches", "avoid_links", "avoid_ducts", "max_cost", "diverse_from"},
+	Optional: []string{"from_port", "from_vlan", "to_port", "to_vlan", "to_mac", "avoid_switches", "avoid_links", "avoid_ducts", "max_cost", "diverse_from", "type"},
 	Aliases:  map[string]string{"avoidswitch": "avoid_switches", "avoidlink": "avoid_links", "avoidduct": "avoid_ducts"},
 }
 
@@ -26,6 +29,8 @@ type Service struct {
 	Name     string
 	Prefix   netip.Prefix
 	From, To string
+	// Line says that it is an Ethernet line. That has no Prefix, carries both ways, and with VLAN 0 has the whole port.
+	Line bool
 	// An end with no port is the whole switch. At a port, VLAN 0 is its untagged frames.
 	FromPort, ToPort string
 	FromVLAN, ToVLAN uint32
@@ -58,25 +63,37 @@ func (l List) Items() []string {
 // cells returns the service's row, with every column.
 func (s Service) cells() []string {
 	number := func(n uint64) string { return strings.TrimPrefix(strconv.FormatUint(n, 10), "0") }
+	prefix, kind := s.Prefix.String(), ""
+	if s.Line {
+		prefix, kind = "", Line
+	}
 	return []string{
-		s.Name, s.Prefix.String(), s.From, s.To, s.FromPort, number(uint64(s.FromVLAN)), s.ToPort, number(uint64(s.ToVLAN)), s.ToMAC,
-		string(s.AvoidSwitches), string(s.AvoidLinks), string(s.AvoidDucts), number(s.MaxCost), s.DiverseFrom,
+		s.Name, prefix, s.From, s.To, s.FromPort, number(uint64(s.FromVLAN)), s.ToPort, number(uint64(s.ToVLAN)), s.ToMAC,
+		string(s.AvoidSwitches), string(s.AvoidLinks), string(s.AvoidDucts), number(s.MaxCost), s.DiverseFrom, kind,
 	}
 }
 
-// Options returns the optional columns that the service fills, each as COLUMN=VALUE.
+// Options returns the optional columns that the service fills, each as COLUMN=VALUE. Its type is left to Carries.
 func (s Service) Options() (options []string) {
 	for i, cell := range s.cells()[len(servicesSchema.Required):] {
-		if cell != "" {
+		if cell != "" && servicesSchema.Optional[i] != "type" {
 			options = append(options, servicesSchema.Optional[i]+"="+cell)
 		}
 	}
 	return options
 }
 
+// Carries returns the service's prefix, or Line.
+func (s Service) Carries() string {
+	if s.Line {
+		return Line
+	}
+	return s.Prefix.String()
+}
+
 // Text describes all of a service but its name.
 func (s Service) Text() string {
-	return strings.Join(append([]string{fmt.Sprintf("%s from %s to %s", s.Prefix, s.From, s.To)}, s.Options()...), ", ")
+	return strings.Join(append([]string{fmt.Sprintf("%s from %s to %s", s.Carries(), s.From, s.To)}, s.Options()...), ", ")
 }
 
 // WriteServices writes a services.csv. It has the optional columns only if a service needs one.
@@ -144,10 +161,15 @@ func (n *Network) serviceReader(sw func(r *Row, column int) string) func(*Row) {
 }
 
 func (r *Row) service(sw func(r *Row, column int) string) Service {
-	const name, prefix, from, to, fromPort, toPort, toMAC, switches, links, ducts, maxCost, diverseFrom = 0, 1, 2, 3, 4, 6, 8, 9, 10, 11, 12, 13
-	s := Service{Name: r.Name(name), Prefix: r.Prefix(prefix), From: sw(r, from), To: sw(r, to), ToMAC: r.mac(toMAC)}
+	const name, prefix, from, to, fromPort, toPort, toMAC, switches, links, ducts, maxCost, diverseFrom, kind = 0, 1, 2, 3, 4, 6, 8, 9, 10, 11, 12, 13, 14
+	s := Service{Name: r.Name(name)}
+	s.Prefix, s.Line = r.traffic(prefix, kind)
+	s.From, s.To, s.ToMAC = sw(r, from), sw(r, to), r.mac(toMAC)
 	s.FromPort, s.FromVLAN = r.attachment(fromPort)
 	s.ToPort, s.ToVLAN = r.attachment(toPort)
+	if s.Line && (s.FromPort == "" || s.ToPort == "" || s.ToMAC != "") {
+		r.Failf("an %s needs a from_port and a to_port, and has no to_mac", Line)
+	}
 	s.AvoidSwitches, s.AvoidLinks, s.AvoidDucts = r.list(switches, CheckName), r.list(links, checkLinkEnd), r.list(ducts, CheckLabel)
 	if r.Text(maxCost) != "" {
 		s.MaxCost = uint64(r.Uint(maxCost, 1, math.MaxUint32))
@@ -156,6 +178,19 @@ func (r *Row) service(sw func(r *Row, column int) string) Service {
 		s.DiverseFrom = r.Name(diverseFrom)
 	}
 	return s
+}
+
+// traffic reads a service's prefix and its type.
+func (r *Row) traffic(prefix, kind int) (_ netip.Prefix, line bool) {
+	switch stated, named := strings.ToLower(r.Text(kind)), r.Text(prefix) == Line; {
+	case stated == "ip" || stated == "" && !named:
+		return r.Prefix(prefix), false
+	case stated != Line && stated != "":
+		r.reject(kind, "is neither ip nor "+Line)
+	case !named && r.Text(prefix) != "":
+		r.reject(prefix, "must be empty, since an "+Line+" carries every frame")
+	}
+	return netip.Prefix{}, true
 }
 
 // attachment reads a port, and the VLAN in the next column.

@@ -108,7 +108,7 @@ type claimIndex struct {
 	bySwitch map[ident.Switch]*switchClaims
 
 	listing  sync.Once
-	circuits map[Circuit]bool
+	circuits map[Circuit][2]*Service
 }
 
 type switchClaims struct {
@@ -133,6 +133,9 @@ func (p *Plan) claimsAt(sw ident.Switch) *switchClaims {
 		x.bySwitch = map[ident.Switch]*switchClaims{}
 		for i := range p.services {
 			s := &p.services[i]
+			if s.Line { // It has its circuits to itself.
+				continue
+			}
 			at := x.bySwitch[s.From]
 			if at == nil {
 				at = new(switchClaims)

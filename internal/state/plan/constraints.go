@@ -41,9 +41,9 @@ const MaxAvoided = 64
 // DiverseFrom returns the name of the service with which this one is to share no risk, if any.
 func (s Service) DiverseFrom() string { return s.Constraints.Wire().GetDiverseFrom() }
 
-// PairsWith reports whether two services of one owner name each other.
+// PairsWith reports whether two services of one owner and of one type name each other.
 func (s Service) PairsWith(other Service) bool {
-	return s.Name != other.Name && s.DiverseFrom() == other.Name && other.DiverseFrom() == s.Name
+	return s.Name != other.Name && s.Line == other.Line && s.DiverseFrom() == other.Name && other.DiverseFrom() == s.Name
 }
 
 func (p *Plan) checkPair(s Service) error {

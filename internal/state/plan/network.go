@@ -39,7 +39,7 @@ func (number Numbering) Service(s netfile.Service) (*pb.PlanService, error) {
 	ids, err := number.Pair(s.From, s.To)
 	mac, macErr := hex.DecodeString(strings.ReplaceAll(s.ToMAC, ":", ""))
 	return &pb.PlanService{
-		Name: s.Name, Prefix: evidence.PrefixBytes(s.Prefix), ToMac: mac, Constraints: wireConstraints(s.Constraints),
+		Name: s.Name, Prefix: evidence.PrefixBytes(s.Prefix), Line: s.Line, ToMac: mac, Constraints: wireConstraints(s.Constraints),
 		From: ids[0], FromPort: s.FromPort, FromVlan: s.FromVLAN, To: ids[1], ToPort: s.ToPort, ToVlan: s.ToVLAN,
 	}, cmp.Or(err, macErr)
 }
@@ -47,7 +47,7 @@ func (number Numbering) Service(s netfile.Service) (*pb.PlanService, error) {
 // WireSpec returns a row of a network folder as an application puts it.
 func WireSpec(s netfile.Service) *pb.ServiceSpec {
 	return &pb.ServiceSpec{
-		Name: s.Name, Prefix: s.Prefix.String(), ToMac: s.ToMAC, Constraints: wireConstraints(s.Constraints),
+		Name: s.Name, Prefix: s.Carries(), ToMac: s.ToMAC, Constraints: wireConstraints(s.Constraints),
 		From: &pb.ServiceEnd{Switch: s.From, Port: s.FromPort, Vlan: s.FromVLAN}, To: &pb.ServiceEnd{Switch: s.To, Port: s.ToPort, Vlan: s.ToVLAN},
 	}
 }
@@ -66,7 +66,7 @@ func SpecRow(s *pb.ServiceSpec) netfile.Service {
 	prefix, _ := netfile.ParsePrefix(s.GetPrefix()) // A bad one stays invalid.
 	from, to, c := s.GetFrom(), s.GetTo(), s.GetConstraints()
 	return netfile.Service{
-		Name: s.GetName(), Prefix: prefix, ToMAC: s.GetToMac(),
+		Name: s.GetName(), Prefix: prefix, Line: s.GetPrefix() == netfile.Line, ToMAC: s.GetToMac(),
 		From: from.GetSwitch(), FromPort: from.GetPort(), FromVLAN: from.GetVlan(), To: to.GetSwitch(), ToPort: to.GetPort(), ToVLAN: to.GetVlan(),
 		Constraints: netfile.Constraints{
 			AvoidSwitches: netfile.ListOf(c.GetAvoidSwitches()), AvoidLinks: netfile.ListOf(c.GetAvoidLinks()), AvoidDucts: netfile.ListOf(c.GetAvoidDucts()),

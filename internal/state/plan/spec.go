@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"strings"
 
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -19,10 +20,11 @@ func (p *Plan) FromSpec(g *Grant, spec *pb.ServiceSpec) (Service, Refusal) {
 	rawMAC, hexErr := hex.DecodeString(strings.ReplaceAll(spec.ToMac, ":", ""))
 	mac, macErr := parseMAC(rawMAC, out)
 	s := Service{Owner: g.ID, Name: spec.Name, Prefix: prefix, From: from, To: to, In: in, Out: out, ToMAC: mac, Constraints: ConstraintsOf(spec.Constraints)}
+	line := spec.Prefix == netfile.Line && p.Rules() >= evidence.Rules4
 	switch {
 	case netfile.CheckName(s.Name) != nil:
 		return s, BadName
-	case prefixErr != nil || prefix != prefix.Masked() || prefix.Addr().Is4In6():
+	case prefixErr != nil && !line || prefix != prefix.Masked() || prefix.Addr().Is4In6():
 		return s, BadPrefix
 	case !fromKnown || !toKnown:
 		return s, UnknownSwitch
@@ -30,9 +32,11 @@ func (p *Plan) FromSpec(g *Grant, spec *pb.ServiceSpec) (Service, Refusal) {
 		return s, BadAttachment
 	case hexErr != nil || macErr != nil:
 		return s, BadMAC
+	case line && !s.makeLine():
+		return s, BadLine
 	case p.checkConstraints(s) != nil:
 		return s, BadConstraint
-	case !p.Reaches(g, from, in) || !p.Reaches(g, to, out):
+	case !p.Reaches(g, from, s.In) || !p.Reaches(g, to, s.Out):
 		return s, EndOutOfScope
 	case !g.Covers(prefix):
 		return s, PrefixOutOfScope

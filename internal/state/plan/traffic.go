@@ -11,10 +11,11 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// Service carries the traffic for a prefix from one switch to another.
+// Service carries the traffic for a prefix from one switch to another or, as an Ethernet line, all frames between two circuits.
 type Service struct {
 	// ID stands for a name and two ends, so a service that moves takes another. Rules bear it, and so none that
 	// was laid for other ends can pass for one of this service. It is 0 only in a service that is Displaced.
@@ -27,14 +28,20 @@ type Service struct {
 	// In is where From takes the packets, and Out where To hands them over.
 	In, Out Attachment
 	// ToMAC is the Ethernet address to which frames leave by Out. Zero stands for none.
-	ToMAC       [6]byte
+	ToMAC [6]byte
+	// Line says that it is an Ethernet line, which has no Prefix. Back is set only in the second of a line's Directions.
+	Line, Back  bool
 	Constraints Constraints
 	// Revision is the number of the owner's write that last changed the service. The operators' have none.
 	Revision uint64
 }
 
-// MaxVLAN is the highest VLAN id.
-const MaxVLAN = 4094
+const (
+	// MaxVLAN is the highest VLAN id.
+	MaxVLAN = 4094
+	// WholePort is the VLAN of a line's end that has every frame of its port. It is stated and stored as 0.
+	WholePort = uint16(segment.WholePort)
+)
 
 // Attachment is a port of a switch, and a VLAN on it or 0 for its untagged frames. The zero Attachment is the whole switch.
 type Attachment struct {
@@ -54,14 +61,20 @@ func parseAttachment(port string, vlan uint32) (Attachment, error) {
 	return Attachment{}, nil
 }
 
+// StatedVLAN returns the VLAN as the service's owner states it.
+func (a Attachment) StatedVLAN() uint32 { return uint32(a.VLAN % WholePort) }
+
 // Displaced reports whether the operators have taken the traffic of an application's service. It then
 // has no rules, until its owner puts it again.
 func (s Service) Displaced() bool { return s.ID == 0 }
 
 // SameEnds reports whether two services of one name may have one number.
 func (s Service) SameEnds(other Service) bool {
-	return s.From == other.From && s.To == other.To && s.In == other.In && s.Out == other.Out && s.ToMAC == other.ToMAC
+	return s.From == other.From && s.To == other.To && s.In == other.In && s.Out == other.Out && s.ToMAC == other.ToMAC && s.Line == other.Line
 }
+
+// isRemoval reports whether an edit names the service only to remove it.
+func (s Service) isRemoval() bool { return !s.Prefix.IsValid() && !s.Line }
 
 func compareServices(a, b Service) int { return cmp.Compare(a.Name, b.Name) }
 
@@ -120,11 +133,14 @@ func (p *Plan) editServices(edit *pb.PlanEdit) error {
 		if err != nil {
 			return err
 		}
+		if s.Line && p.Rules() < evidence.Rules4 && edit.Rules < uint32(evidence.Rules4) {
+			return fmt.Errorf("service %s: %w", s.Name, errLineTooSoon)
+		}
 		old, known := p.Service(s.Name)
 		switch {
-		case known && (!edit.Renumber || !s.Prefix.IsValid() || s.SameEnds(old)):
+		case known && (!edit.Renumber || s.isRemoval() || s.SameEnds(old)):
 			s.ID = old.ID
-		case s.Prefix.IsValid():
+		case !s.isRemoval():
 			p.head.lastService++
 			s.ID = p.head.lastService
 		default:
@@ -132,10 +148,10 @@ func (p *Plan) editServices(edit *pb.PlanEdit) error {
 		}
 		edits = append(edits, s)
 	}
-	p.services = upsert(p.services, edits, compareServices, func(s Service) bool { return !s.Prefix.IsValid() })
+	p.services = upsert(p.services, edits, compareServices, Service.isRemoval)
 	p.claims = new(claimIndex)
 	for _, s := range edits {
-		if err := cmp.Or(p.checkConstraints(s), p.checkPair(s)); err != nil && s.Prefix.IsValid() {
+		if err := cmp.Or(p.checkConstraints(s), p.checkPair(s)); err != nil && !s.isRemoval() {
 			return fmt.Errorf("service %s: %w", s.Name, err)
 		}
 	}
@@ -147,12 +163,12 @@ func (p *Plan) editServices(edit *pb.PlanEdit) error {
 	claimed := make(map[traffic]string, len(p.services))
 	for _, s := range p.services {
 		t := traffic{s.From, s.In, s.Prefix}
-		if other, ok := claimed[t]; ok {
+		if other, ok := claimed[t]; ok && !s.Line {
 			return fmt.Errorf("the services %s and %s both take %s at %s", other, s.Name, s.Prefix, p.Switch(s.From).Name)
 		}
 		claimed[t] = s.Name
 	}
-	return nil
+	return p.checkLines()
 }
 
 func (p *Plan) parseService(wire *pb.PlanService) (Service, error) {
@@ -174,10 +190,14 @@ func parseService(wire *pb.PlanService) (Service, error) {
 	in, inErr := parseAttachment(wire.FromPort, wire.FromVlan)
 	out, outErr := parseAttachment(wire.ToPort, wire.ToVlan)
 	mac, macErr := parseMAC(wire.ToMac, out)
-	return Service{
+	s := Service{
 		ID: wire.Id, Owner: ident.Application(wire.Owner), Name: wire.Name, Prefix: prefix, From: ident.Switch(wire.From), To: ident.Switch(wire.To),
 		In: in, Out: out, ToMAC: mac, Constraints: ConstraintsOf(wire.Constraints), Revision: wire.Revision,
-	}, cmp.Or(err, inErr, outErr, macErr)
+	}
+	if err = cmp.Or(err, inErr, outErr, macErr); wire.Line && !s.makeLine() {
+		err = cmp.Or(err, error(BadLine))
+	}
+	return s, err
 }
 
 func parseMAC(raw []byte, out Attachment) (mac [6]byte, _ error) {
@@ -211,15 +231,15 @@ func DecodeService(value []byte) (Service, error) {
 func (s Service) Record() []byte {
 	return encode(&pb.PlanService{
 		Id: s.ID, Owner: uint32(s.Owner), Name: s.Name, Prefix: evidence.PrefixBytes(s.Prefix), Revision: s.Revision, Constraints: s.Constraints.Wire(),
-		From: uint32(s.From), FromPort: s.In.Port, FromVlan: uint32(s.In.VLAN), To: uint32(s.To), ToPort: s.Out.Port, ToVlan: uint32(s.Out.VLAN), ToMac: s.toMAC(),
+		From: uint32(s.From), FromPort: s.In.Port, FromVlan: s.In.StatedVLAN(), To: uint32(s.To), ToPort: s.Out.Port, ToVlan: s.Out.StatedVLAN(), ToMac: s.toMAC(), Line: s.Line,
 	})
 }
 
 // Spec returns a service as its owner would state it.
 func (p *Plan) Spec(s Service) *pb.ServiceSpec {
 	end := func(sw ident.Switch, at Attachment) *pb.ServiceEnd {
-		return &pb.ServiceEnd{Switch: p.Switch(sw).Name, Port: at.Port, Vlan: uint32(at.VLAN)}
+		return &pb.ServiceEnd{Switch: p.Switch(sw).Name, Port: at.Port, Vlan: at.StatedVLAN()}
 	}
 	mac := strings.ReplaceAll(fmt.Sprintf("% x", s.toMAC()), " ", ":")
-	return &pb.ServiceSpec{Name: s.Name, Prefix: s.Prefix.String(), From: end(s.From, s.In), To: end(s.To, s.Out), ToMac: mac, Constraints: s.Constraints.Wire()}
+	return &pb.ServiceSpec{Name: s.Name, Prefix: netfile.Service{Prefix: s.Prefix, Line: s.Line}.Carries(), From: end(s.From, s.In), To: end(s.To, s.Out), ToMac: mac, Constraints: s.Constraints.Wire()}
 }

@@ -3,6 +3,7 @@ package view
 import (
 	"slices"
 
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 )
@@ -45,4 +46,34 @@ func (t *transaction) markGuest(s plan.Service, c plan.Circuit, guest bool) {
 	if tally := fact.DecodeTally(record); tally.IsGuest() != guest {
 		t.set(key, record, tally.AsGuest(guest).Record())
 	}
+}
+
+// findLineOverlap is for a service that has not been tallied. No grant lets a line share a circuit, even with its owner's services.
+func (t *transaction) findLineOverlap(s plan.Service) plan.Refusal {
+	for _, c := range s.Circuits() {
+		if t.plan.Rules() >= evidence.Rules4 && (t.plan.Excluding(c, "") != "" || t.isExcluded(c)) {
+			t.detail = t.plan.Switch(c.Switch).Name + ":" + c.Port
+			return plan.LineOverlaps
+		}
+	}
+	return 0
+}
+
+// isExcluded reports whether an application has an end that another excludes.
+func (s *state) isExcluded(end plan.Circuit) bool {
+	return slices.ContainsFunc(end.Rivals(), func(rival plan.Circuit) bool {
+		_, owners := fact.CircuitKey(rival, 0)
+		return s.count(owners) > 0
+	})
+}
+
+// excluded returns the applications' services that the operators' exclude. It reads them all, as nothing lists those at a circuit.
+func (s *state) excluded() (services []plan.Service) {
+	for _, record := range s.tree.Scan(serviceRanges[1]) {
+		written := must(plan.DecodeService(record))
+		if !written.Displaced() && slices.ContainsFunc(written.Circuits(), func(c plan.Circuit) bool { return s.plan.Excluding(c, "") != "" }) {
+			services = append(services, written)
+		}
+	}
+	return services
 }

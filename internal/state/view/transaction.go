@@ -110,9 +110,15 @@ func (s *state) count(prefix []byte) int { return s.tree.Count(merkle.Prefix(pre
 
 // admit gives a service its traffic, and returns its number.
 func (t *transaction) admit(s plan.Service, owned []plan.Circuit) (uint32, plan.Refusal) {
+	if refusal := t.findLineOverlap(s); refusal != 0 {
+		return 0, refusal
+	}
 	first, most := t.tally(s, +1, +1)
 	if most > t.grant.Quota.PerSwitch {
 		return 0, plan.TooManyAtSwitch
+	}
+	if s.Line {
+		return t.takeNumber(s.From)
 	}
 	if refusal := t.findConflict(s, first.Starts-1); refusal != 0 {
 		return 0, refusal
@@ -146,8 +152,10 @@ func (t *transaction) withdraw(s plan.Service) {
 // disclaim takes away a service's traffic and its number, and changes the count of its ends by so much.
 func (t *transaction) disclaim(s plan.Service, ends int) {
 	t.tally(s, ends, -1)
-	t.set(fact.ClaimKey(s.Claim()), fact.ServiceKey(s.Owner, s.Name), nil)
-	t.setSpan(s, mark, nil)
+	if !s.Line {
+		t.set(fact.ClaimKey(s.Claim()), fact.ServiceKey(s.Owner, s.Name), nil)
+		t.setSpan(s, mark, nil)
+	}
 	t.bury(s)
 }
 
@@ -159,6 +167,9 @@ func (t *transaction) tally(s plan.Service, delta, claims int) (first fact.Tally
 		is := fact.Tally{Ends: was.Ends + delta, Starts: was.Starts + starts}
 		t.set(key, record, is.Record())
 		return is
+	}
+	if s.Line {
+		claims = 0
 	}
 	if first = add(fact.TallyKey(s.Owner, s.From), claims); s.To != s.From {
 		most = add(fact.TallyKey(s.Owner, s.To), 0).Ends
@@ -172,24 +183,35 @@ func (t *transaction) tally(s plan.Service, delta, claims int) (first fact.Tally
 
 // displace makes way for the services that the operators have added or changed since an earlier plan.
 func (ed *Editor) displace(old *plan.Plan, time int64) {
-	if old == ed.plan || ed.count(fact.ClaimKey(nil)) == 0 {
+	if old == ed.plan || ed.count(fact.ServicesPrefix()) == 0 {
 		return
 	}
+	evict := func(s plan.Service) {
+		if t := (&transaction{Editor: ed, now: time}); t.keepsDisplaced() {
+			t.disclaim(s, 0)
+		} else {
+			t.withdraw(s)
+		}
+		s.ID = 0
+		ed.store(fact.ServiceKey(s.Owner, s.Name), s.Record())
+	}
+	var overlaps bool
 	for key := range plan.Diff(old, ed.plan) {
 		name, isService := plan.ServiceOfKey(key)
 		taker, planned := ed.plan.Service(name)
 		if !isService || !planned {
 			continue
 		}
+		if overlaps = overlaps || slices.ContainsFunc(taker.Circuits(), ed.isExcluded); taker.Line {
+			continue
+		}
 		for holder := range claimsIn(&ed.tree).Overlapping(taker) {
-			s := must(plan.DecodeService(ed.record(holder)))
-			if t := (&transaction{Editor: ed, now: time}); t.keepsDisplaced() {
-				t.disclaim(s, 0)
-			} else {
-				t.withdraw(s)
-			}
-			s.ID = 0
-			ed.store(holder, s.Record())
+			evict(must(plan.DecodeService(ed.record(holder))))
+		}
+	}
+	if overlaps {
+		for _, s := range ed.excluded() {
+			evict(s)
 		}
 	}
 }
