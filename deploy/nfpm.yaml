@@ -31,10 +31,9 @@ contents:
   - { src: deploy/needrestart.conf, dst: /etc/needrestart/conf.d/cairn.conf, type: config }
   - { src: deploy/alerts.yml, dst: /usr/share/cairn/alerts.yml }
   - { src: deploy/dashboard.json, dst: /usr/share/cairn/dashboard.json }
-  - { src: docs, dst: /usr/share/doc/cairn/docs, type: tree }
-  - { src: examples/provision/provision.py, dst: /usr/share/doc/cairn/examples/provision/provision.py }
-  - { src: README.md, dst: /usr/share/doc/cairn/README.md }
-  - { src: CHANGELOG.md, dst: /usr/share/doc/cairn/CHANGELOG.md }
+  - { src: proto/cairn/v1/*.proto, dst: /usr/share/cairn/proto/cairn/v1/ }
+  - { src: ../../cairn/proto, dst: /usr/share/doc/cairn/proto, type: symlink }
+  - { src: "${STAGE}/doc", dst: /usr/share/doc/cairn, type: tree, expand: true }
 scripts:
   postinstall: deploy/debian/postinst
   preremove: deploy/debian/prerm

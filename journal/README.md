@@ -45,6 +45,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [plan](plan.md), [plan-changes](plan-changes.md): One set of rules for every plan, signed offline, and how a change reaches running switches.
 - [changes-that-expire](changes-that-expire.md): A signed change expires, and can be withdrawn.
 - [operator-slips](operator-slips.md), [reading-files](reading-files.md), [import-meaning](import-meaning.md): Refuse a harmful change or a doubtful file, and never guess.
+- [applying-a-file](applying-a-file.md): Write only what differs, in an order that frees traffic first.
 - [columns-left-behind](columns-left-behind.md): Which columns of an export are not read back, and why.
 
 ## Switches
@@ -211,6 +212,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [final-figures](final-figures.md): Every run behind the sixth release's figures, and what is known of each miss.
 - [national-marathon](national-marathon.md): A national storm with faults throughout, which pardons and a full machine ended after 14 of its 30 minutes.
 - [national-on-one-machine](national-on-one-machine.md): The whole hurricane on 32 cores, and what still costs time.
+- [where-the-time-goes](where-the-time-goes.md): The national storm phase by phase, beside its limits, before and after each large change.
 - [national-on-separate-machines](national-on-separate-machines.md): The same drill on thirteen machines, where its worst 5 s have a p99 of 615 to 937 ms.
 - [national-services](national-services.md): What 200,000 services cost in the national storm, and what each change gained.
 - [rounds-in-a-disaster](rounds-in-a-disaster.md): Why repairs took 47 s in the hurricane, and how a rebooted switch gets its rules back.

@@ -142,6 +142,11 @@ func TestApplicationsWriteToARealCluster(t *testing.T) {
 			b.Fatalf("%v\n%s", err, out)
 		}
 		b.ctl(0, "service status lab/py", "10.50.0.0/16")
+		example = exec.CommandContext(b.Context(), example.Path, append(example.Args[1:4:4], "py", "10.50.0.0/16", link[0]+":in@300", link[2]+":out", "02:00:00:00:00:03")...)
+		if out, err := example.CombinedOutput(); err != nil {
+			b.Fatalf("%v\n%s", err, out)
+		}
+		b.ctl(0, "service status lab/py --json", `"from_port": "in"`, `"from_vlan": 300`, `"to_port": "out"`)
 	})
 }
 

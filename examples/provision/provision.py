@@ -2,8 +2,9 @@
 """Add a service as an application, over plain HTTPS and JSON, and wait until it carries traffic.
 
     cairnctl credentials reader.pem --json > cluster.json
-    provision.py cluster.json application.key NAME PREFIX FROM TO
+    provision.py cluster.json application.key NAME PREFIX FROM TO [TO_MAC]
 
+FROM and TO are each SWITCH, SWITCH:PORT or SWITCH:PORT@VLAN. An IP service that ends at a port needs TO_MAC, the address of the host or router there.
 Run the first command again whenever the controllers change.
 It needs the package cryptography. It believes only what f+1 controllers say alike, so f liars cannot mislead it.
 """
@@ -15,6 +16,7 @@ import contextlib
 import hashlib
 import json
 import pathlib
+import re
 import secrets
 import ssl
 import sys
@@ -35,12 +37,12 @@ def varint(n):
 
 
 def encode(*fields):
-    """Encode a message of application.proto, given its fields from number 1 on."""
+    """Encode a message of application.proto, given its fields from number 1 on. None leaves one out."""
     out = b""
     for number, value in enumerate(fields, 1):
         if isinstance(value, int):
             out += varint(number << 3) + varint(value)
-        else:
+        elif value is not None:
             data = value.encode() if isinstance(value, str) else value
             out += varint(number << 3 | 2) + varint(len(data)) + data
     return out
@@ -155,11 +157,20 @@ def write(cluster, key, operation):
             sys.exit("refused: " + outcome["reason"])
 
 
-def main(credentials, key_path, name, prefix, first, last):
+def service_end(text: str) -> bytes:
+    """Encode SWITCH[:PORT[@VLAN]] as a ServiceEnd."""
+    end = re.fullmatch(r"([^:@]+)(?::([^@]+)(?:@([1-9][0-9]{0,3}))?)?", text)
+    if not end:
+        sys.exit(f"{text!r} is not SWITCH, SWITCH:PORT or SWITCH:PORT@VLAN")
+    switch, port, vlan = end.groups()
+    return encode(switch, port, vlan and int(vlan))
+
+
+def main(credentials, key_path, name, prefix, first, last, to_mac=None):
+    put = encode(encode(name, prefix, service_end(first), service_end(last), None, to_mac))
     cluster = Cluster(credentials)
     seed = pathlib.Path(key_path).read_text().strip().removeprefix("secret-application:")
     key = Ed25519PrivateKey.from_private_bytes(base64.urlsafe_b64decode(seed + "="))
-    put = encode(encode(name, prefix, encode(first), encode(last)))
     application, number = write(cluster, key, put)
     print(f"{name} is saved", flush=True)
 
@@ -171,7 +182,7 @@ def main(credentials, key_path, name, prefix, first, last):
     told, deadline = None, time.monotonic() + 60
     while time.monotonic() < deadline:
         service = read()
-        if service["state"] not in ("down", "breach"):
+        if service["state"] not in ("down", "breach", "unknown"):
             print(f"{name} is carrying traffic")
             return
         if told != service["why"]:
@@ -182,7 +193,7 @@ def main(credentials, key_path, name, prefix, first, last):
 
 
 if __name__ == "__main__":
-    if len(sys.argv) != 7:
+    if len(sys.argv) not in (7, 8):
         sys.exit(__doc__)
     try:
         main(*sys.argv[1:])

@@ -71,8 +71,19 @@ func TestBrokenLinksAreFound(t *testing.T) {
 }
 
 func TestEveryLinkResolves(t *testing.T) {
-	tree := os.DirFS("../..")
-	for _, root := range []string{"README.md", "CHANGELOG.md", "docs", "journal", "lab", "spec"} {
+	checkLinks(t, os.DirFS("../.."), "README.md", "CHANGELOG.md", "docs", "journal", "lab", "spec")
+}
+
+func TestEveryLinkOfThePackageResolves(t *testing.T) {
+	programs := os.Getenv("CAIRN_PROGRAMS")
+	if programs == "" {
+		t.Skip("CAIRN_PROGRAMS does not name the usr/bin of an unpacked package")
+	}
+	checkLinks(t, os.DirFS(path.Join(programs, "../share/doc/cairn")), "README.md", "CHANGELOG.md", "docs")
+}
+
+func checkLinks(t *testing.T, tree fs.FS, roots ...string) {
+	for _, root := range roots {
 		err := fs.WalkDir(tree, root, func(name string, _ fs.DirEntry, err error) error {
 			if err == nil && path.Ext(name) == ".md" {
 				for _, link := range brokenLinks(t, tree, name) {

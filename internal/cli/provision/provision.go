@@ -36,7 +36,7 @@ func (i Item) blame(err error) error {
 	return &netfile.Error{File: i.File, Line: i.Line, Err: err}
 }
 
-// Batch is either puts or removals, each of another service.
+// Batch is puts and removals, in order. A service has one of them, or a removal and then a put.
 type Batch []Item
 
 // Puts reads the text of a services.csv. Errors call it by name.
@@ -86,7 +86,24 @@ func (b Batch) names() (names []string) {
 
 // Save writes the batch. If that takes several writes it first checks them all against the plan, and begins no more once one fails even so.
 func (b Batch) Save(ctx context.Context, c *client.Client, key keys.Private[keys.Application]) (Tally, error) {
+	return b.saveChecked(ctx, c, key, func() error {
+		if b[0].Put == nil {
+			return nil
+		}
+		return b.check(ctx, c, key.Public())
+	})
+}
+
+func (b Batch) saveChecked(ctx context.Context, c *client.Client, key keys.Private[keys.Application], check func() error) (Tally, error) {
 	parts := b.parts(nil)
+	if len(parts) > 1 {
+		if b[0].IfRevision != nil {
+			return Tally{}, fmt.Errorf("a condition holds only within one write, which has room for %d of these %d services; nothing was sent", len(parts[0]), len(b))
+		}
+		if err := check(); err != nil {
+			return Tally{}, err
+		}
+	}
 	tally, err := b.save(ctx, c, key, parts)
 	if refused, is := errors.AsType[*client.RefusedError](err); !is || len(parts) == 1 || !strings.HasPrefix(refused.Reason, plan.Unpaired.Error()) {
 		return tally, err
@@ -110,12 +127,6 @@ func (b Batch) Save(ctx context.Context, c *client.Client, key keys.Private[keys
 
 func (b Batch) save(ctx context.Context, c *client.Client, key keys.Private[keys.Application], parts []Batch) (tally Tally, failure error) {
 	app, err := c.Application(key.Secret())
-	if len(parts) > 1 && b[0].IfRevision != nil {
-		return tally, fmt.Errorf("a condition holds only within one write, which has room for %d of these %d services; nothing was sent", len(parts[0]), len(b))
-	}
-	if err == nil && len(parts) > 1 && b[0].Put != nil {
-		err = b.check(ctx, c, key.Public())
-	}
 	if err != nil {
 		return tally, err
 	}
@@ -177,19 +188,24 @@ func (b Batch) explain(err error) error {
 // parts cuts the batch into writes. The two services of a diverse pair go in one, and so do those that are partners now.
 func (b Batch) parts(partners map[string]string) (parts []Batch) {
 	const framing = 4 // bytes round an operation
-	waiting := make(map[string]Item, len(b))
-	for _, item := range b {
-		waiting[item.name()] = item
+	last, taken := make(map[string]int, len(b)), make([]bool, len(b))
+	for i, item := range b {
+		last[item.name()] = i
 	}
 	room := 0
-	for _, item := range b {
+	for i := range b {
 		var together Batch
 		size := 0
-		for names := []string{item.name()}; len(names) > 0; names = names[1:] {
-			if next, ok := waiting[names[0]]; ok {
-				names = append(names, next.Put.GetConstraints().GetDiverseFrom(), partners[names[0]])
-				together, size = append(together, next), size+next.SizeVT()+framing
-				delete(waiting, names[0])
+		for queue := []int{i}; len(queue) > 0; queue = queue[1:] {
+			next := b[queue[0]]
+			if taken[queue[0]] {
+				continue
+			}
+			taken[queue[0]], together, size = true, append(together, next), size+next.SizeVT()+framing
+			for _, name := range []string{next.Put.GetConstraints().GetDiverseFrom(), partners[next.name()]} {
+				if j, listed := last[name]; listed {
+					queue = append(queue, j)
+				}
 			}
 		}
 		if size > room || len(parts[len(parts)-1])+len(together) > client.MaxOperations {

@@ -31,29 +31,23 @@ A row that changes nothing keeps its revision, so put can safely be run again.
 A service is saved before its switches have its rules. With --wait, put returns only once they have reported them.`, client.MaxOperations),
 		Args: cobra.ExactArgs(1),
 	}
-	var w waiting
-	cmd.Flags().BoolVar(&w.wanted, "wait", false, "wait until every service is in force, or fail and say why one is not")
-	cmd.Flags().DurationVar(&w.timeout, "timeout", 30*time.Second, "how long --wait waits")
-	cmd.PreRunE = func(*cobra.Command, []string) error {
-		if cmd.Flags().Changed("timeout") && (!w.wanted || w.timeout <= 0) {
-			return errors.New("--timeout needs --wait, and a time above 0")
-		}
-		return nil
+	return a.writing(cmd, "put", waitingFlags(cmd), readPuts)
+}
+
+// readPuts reads the services.csv that a command names.
+func readPuts(cmd *cobra.Command, args []string) (provision.Batch, error) {
+	name, read := args[0], os.ReadFile
+	if name == "-" {
+		name, read = "standard input", func(string) ([]byte, error) { return io.ReadAll(cmd.InOrStdin()) }
 	}
-	return a.writing(cmd, "put", &w, func(cmd *cobra.Command, args []string) (provision.Batch, error) {
-		name, read := args[0], os.ReadFile
-		if name == "-" {
-			name, read = "standard input", func(string) ([]byte, error) { return io.ReadAll(cmd.InOrStdin()) }
-		}
-		text, err := read(name)
-		if err != nil {
-			return nil, err
-		}
-		if bytes.HasPrefix(text, []byte("secret-")) { // An error about its header would quote it.
-			return nil, fmt.Errorf("%s holds a private key, and no services", name)
-		}
-		return provision.Puts(bytes.NewReader(text), name)
-	})
+	text, err := read(name)
+	if err != nil {
+		return nil, err
+	}
+	if bytes.HasPrefix(text, []byte("secret-")) { // An error about its header would quote it.
+		return nil, fmt.Errorf("%s holds a private key, and no services", name)
+	}
+	return provision.Puts(bytes.NewReader(text), name)
 }
 
 func (a app) serviceRemove() *cobra.Command {
@@ -79,16 +73,51 @@ type waiting struct {
 	timeout time.Duration
 }
 
-// writing makes cmd save a batch as an application.
-func (a app) writing(cmd *cobra.Command, done string, w *waiting, gather func(*cobra.Command, []string) (provision.Batch, error)) *cobra.Command {
+func waitingFlags(cmd *cobra.Command) *waiting {
+	w := new(waiting)
+	cmd.Flags().BoolVar(&w.wanted, "wait", false, "wait until every service is in force, or fail and say why one is not")
+	cmd.Flags().DurationVar(&w.timeout, "timeout", 30*time.Second, "how long --wait waits")
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		if cmd.Flags().Changed("timeout") && (!w.wanted || w.timeout <= 0) {
+			return errors.New("--timeout needs --wait, and a time above 0")
+		}
+		return nil
+	}
+	return w
+}
+
+// follow warns of saved services that will stay down. If it is to wait, it returns a version by which all were in force.
+func (w *waiting) follow(c call, batch provision.Batch, key keys.Private[keys.Application], tally provision.Tally) (uint64, error) {
+	c.warnOfHandOvers(batch, key.Public())
+	if !w.wanted || len(batch) == 0 {
+		return 0, nil
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, w.timeout)
+	defer cancel()
+	version, err := batch.Wait(ctx, c.Client, key, tally)
+	if err != nil {
+		return 0, fmt.Errorf("it is saved, but %w", err)
+	}
+	return version, nil
+}
+
+// asApplication gives cmd the flag for an application's key.
+func (a app) asApplication(cmd *cobra.Command, run func(call, keys.Private[keys.Application]) (report, error)) *cobra.Command {
 	keyPath := cmd.Flags().String("key", "", "the application's key `FILE`")
-	revision := cmd.Flags().Uint64("if-revision", 0, "change nothing unless each service has this revision; 0 means that it must not exist")
 	_ = cmd.MarkFlagRequired("key") // The flag exists.
 	return a.running(cmd, func(c call) (report, error) {
 		key, err := config.ReadKey[keys.Application](*keyPath)
 		if err != nil {
 			return nil, err
 		}
+		return run(c, key)
+	})
+}
+
+// writing makes cmd save a batch as an application.
+func (a app) writing(cmd *cobra.Command, done string, w *waiting, gather func(*cobra.Command, []string) (provision.Batch, error)) *cobra.Command {
+	revision := cmd.Flags().Uint64("if-revision", 0, "change nothing unless each service has this revision; 0 means that it must not exist")
+	return a.asApplication(cmd, func(c call, key keys.Private[keys.Application]) (report, error) {
 		batch, err := gather(cmd, c.args)
 		if err != nil {
 			return nil, err
@@ -109,13 +138,8 @@ func (a app) writing(cmd *cobra.Command, done string, w *waiting, gather func(*c
 			return nil, err
 		}
 		if err == nil {
-			c.warnOfHandOvers(batch, key.Public())
-		}
-		if err == nil && w.wanted && len(batch) > 0 {
-			ctx, cancel := context.WithTimeout(c.ctx, w.timeout)
-			defer cancel()
-			if r.InForceAt, err = batch.Wait(ctx, c.Client, key, tally); err != nil {
-				r.Reason, err = err.Error(), fmt.Errorf("it is saved, but %w", err)
+			if r.InForceAt, err = w.follow(c, batch, key, tally); err != nil {
+				r.Reason = errors.Unwrap(err).Error()
 			}
 		}
 		return r, err

@@ -1,0 +1,114 @@
+package provision_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/internal/cli/provision"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
+	"github.com/cairn-sdn/cairn/lab/kit/standin"
+)
+
+type applier func(file provision.Batch, prune bool) (*provision.Difference, error)
+
+func applying(t *testing.T, test func(*testing.T, applier)) {
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		cluster.Certify(evidence.CurrentRules.Entry().Raw)
+		key := cluster.Grant("shop")
+		cluster.SaveWrites()
+		c := must.Get(client.Open(cluster.Config, client.WithDial(cluster.Dial)))
+		defer c.Close()
+		test(t, func(file provision.Batch, prune bool) (*provision.Difference, error) {
+			d := must.Get(file.Compare(t.Context(), c, key.Public(), prune))
+			_, err := d.Save(t.Context(), c, key)
+			return d, err
+		})
+	})
+}
+
+func parse(text string) provision.Batch {
+	return must.Get(provision.Puts(strings.NewReader(text), "orders.csv"))
+}
+
+func TestApplyTellsWhatItChanged(t *testing.T) {
+	applying(t, func(t *testing.T, apply applier) {
+		changed := rows(2, 4)
+		changed[1].Put.To.Switch = "far"
+		for i, step := range []struct {
+			file  provision.Batch
+			prune bool
+			want  string
+		}{
+			{rows(1, 3), false, "[s1 s2 s3] [] [] [] []"},
+			{changed, false, "[s4] [s3] [] [s2] [s1]"},
+			{changed, true, "[] [] [s1] [s2 s3 s4] []"},
+			{rows(1, 0), true, "[] [] [s2 s3 s4] [] []"},
+			{rows(1, 0), true, "[] [] [] [] []"},
+		} {
+			d := must.Get(apply(step.file, step.prune))
+			if got := fmt.Sprint(d.Created, d.Changed, d.Removed, d.Unchanged, d.Kept); got != step.want {
+				t.Errorf("step %d: got %s, want %s", i+1, got, step.want)
+			}
+		}
+	})
+}
+
+// A column that the comparison overlooked would make a service that has lost it pass for unchanged.
+func TestApplyComparesEveryColumn(t *testing.T) {
+	file := parse("name,prefix,from,from_port,from_vlan,to,to_port,to_vlan,to_mac,avoid_switches,avoid_links,avoid_ducts,max_cost,diverse_from\n" +
+		"a,10.1.0.0/16,w,in,7,e,out,8,02:00:00:00:00:0A,far,w:2,north,900,b\nb,10.2.0.0/16,w,,,e,,,,,,,,a\n")
+	for _, field := range reflect.VisibleFields(reflect.TypeFor[netfile.Service]()) {
+		filled := false
+		for _, item := range file {
+			filled = filled || !reflect.ValueOf(plan.SpecRow(item.Put)).FieldByIndex(field.Index).IsZero()
+		}
+		if !filled {
+			t.Errorf("no row of this test has a %s", field.Name)
+		}
+	}
+	file[0].Put.Constraints.AvoidDucts = nil // The sample network has none.
+	applying(t, func(t *testing.T, apply applier) {
+		must.Get(apply(file, true))
+		if d := must.Get(apply(file, true)); len(d.Unchanged) != len(file) {
+			t.Errorf("%v differ from themselves", d.Changed)
+		}
+	})
+}
+
+func TestApplyLetsServicesExchangeTheirTraffic(t *testing.T) {
+	applying(t, func(t *testing.T, apply applier) {
+		random := rand.New(rand.NewPCG(1, 2))
+		for _, count := range []int{2, 2, 2, 5, 5, 600, 600, 590, 3} {
+			text, names := "name,prefix,from,to\n", random.Perm(count+count/10)
+			for i := range count {
+				text += fmt.Sprintf("s%d,10.%d.%d.0/24,w,e\n", names[i], i/256, i%256)
+			}
+			must.Get(apply(parse(text), true))
+			if d := must.Get(apply(parse(text), false)); len(d.Unchanged) != count || len(d.Kept) > 0 {
+				t.Fatalf("%d of %d services match the file, and %d are left over", len(d.Unchanged), count, len(d.Kept))
+			}
+		}
+	})
+}
+
+func TestApplyRemovesNothingIfARowIsBad(t *testing.T) {
+	applying(t, func(t *testing.T, apply applier) {
+		must.Get(apply(rows(1, 300), true))
+		for _, file := range []provision.Batch{rows(290, 301), rows(300, 900)} {
+			file[len(file)-1].Put.To.Switch = "nowhere"
+			if _, err := apply(file, true); err == nil || !strings.Contains(err.Error(), "orders.csv") {
+				t.Errorf("got %v", err)
+			}
+			if d := must.Get(apply(rows(1, 300), false)); len(d.Unchanged) != 300 || len(d.Kept) > 0 {
+				t.Errorf("%d services are as they were, and %d are new", len(d.Unchanged), len(d.Kept))
+			}
+		}
+	})
+}
