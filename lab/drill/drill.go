@@ -55,18 +55,23 @@ func (d Drill) Run(ctx context.Context, w *workload.Workload) (*result.Result, e
 		return nil, err
 	}
 	stopNarrating := r.narrate()
-	trouble, err := d.conduct(r, w, stopNarrating)
+	var measuring *result.Measuring
+	trouble, err := d.conduct(r, w, stopNarrating, func() error {
+		err := o.adopt(r.folder.Dir)
+		measuring = result.Begin(o.history(), w)
+		return err
+	})
 	stopNarrating()
 	if err := cmp.Or(err, r.stop()); err != nil {
 		return nil, err
 	}
 	r.say("checking the record")
-	return merge(o, r.folder.Dir, func() (*workload.Workload, error) { return w, nil }, trouble)
+	return merge(o, func() (*workload.Workload, error) { return w, nil }, measuring, trouble)
 }
 
 // conduct takes the rig from an empty cluster to the exports. Trouble is what fails the drill, but
-// leaves a record worth checking.
-func (d Drill) conduct(r *rig, w *workload.Workload, stopNarrating func()) (trouble []string, err error) {
+// leaves a record worth checking. It calls played once the switches have stopped.
+func (d Drill) conduct(r *rig, w *workload.Workload, stopNarrating func(), played func() error) (trouble []string, err error) {
 	note := func(err error) {
 		if err != nil {
 			trouble = append(trouble, strings.Split(err.Error(), "\n")...)
@@ -107,6 +112,9 @@ func (d Drill) conduct(r *rig, w *workload.Workload, stopNarrating func()) (trou
 	}
 
 	child.Hurry()
+	if err := played(); err != nil {
+		return nil, err
+	}
 	r.controllers.Relent()
 	note(r.awaitControllers())
 	var running []string

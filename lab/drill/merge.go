@@ -17,7 +17,6 @@ import (
 	"github.com/cairn-sdn/cairn/lab/check/report"
 	"github.com/cairn-sdn/cairn/lab/check/result"
 	"github.com/cairn-sdn/cairn/lab/drill/export"
-	"github.com/cairn-sdn/cairn/lab/drill/runfolder"
 	"github.com/cairn-sdn/cairn/lab/workload"
 )
 
@@ -28,17 +27,17 @@ const shownViolations = 20
 type reading func() (*workload.Workload, error)
 
 // merge measures and checks the records and exports in o, and writes the result and the report.
-func merge(o out, run runfolder.Dir, read reading, trouble []string) (*result.Result, error) {
-	if err := o.adopt(run); err != nil {
-		return nil, err
-	}
+// The history must have adopted the run's plan. Begun, unless nil, is a measuring of it that has yet to finish.
+func merge(o out, read reading, begun *result.Measuring, trouble []string) (*result.Result, error) {
 	var r *result.Result
 	var verdict *check.Report
 	var group errgroup.Group
 	read = sync.OnceValues(read)
 	group.Go(func() error {
 		w, err := read()
-		if err == nil {
+		if begun != nil {
+			r, err = begun.Finish()
+		} else if err == nil {
 			r, err = result.Measure(o.history(), w)
 		}
 		return err

@@ -277,7 +277,10 @@ func mergeCommand() *cobra.Command {
 			if _, err := os.Stat(o.exportedVersion()); err != nil {
 				trouble = append(trouble, fmt.Sprint("the export did not finish, so the controllers' final views are not all checked: ", err))
 			}
-			r, err := merge(o, folder.Dir, func() (*workload.Workload, error) { return workload.Read(dir) }, trouble)
+			if err := o.adopt(folder.Dir); err != nil {
+				return err
+			}
+			r, err := merge(o, func() (*workload.Workload, error) { return workload.Read(dir) }, nil, trouble)
 			if err != nil {
 				return err
 			}

@@ -81,13 +81,9 @@ func newRecords() *records {
 	}
 }
 
-// load reads a history, whose files stay in use until close.
-func (rec *records) load(dir string) error {
+// found reads the plan that a history begins with.
+func (rec *records) found(dir string) error {
 	genesis, err := os.ReadFile(filepath.Join(dir, history.PlanFile))
-	if err != nil {
-		return err
-	}
-	files, err := history.Files(dir)
 	if err != nil {
 		return err
 	}
@@ -96,7 +92,17 @@ func (rec *records) load(dir string) error {
 	}
 	rec.name(rec.plan.Roster())
 	rec.switches = make([][]*signedReport, rec.plan.NumSwitches())
+	return nil
+}
 
+// load reads those of a history's files whose roles are wanted. They stay in use until close.
+func (rec *records) load(dir string, wanted func(history.Role) bool) error {
+	files, err := history.Files(dir)
+	if err != nil {
+		return err
+	}
+	files = slices.DeleteFunc(files, func(f history.File) bool { return !wanted(f.Role) })
+	first := len(rec.lives)
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	// A process that takes over some switches adds to the reports of the one before it.
@@ -111,10 +117,10 @@ func (rec *records) load(dir string) error {
 	for _, turns := range inTurn {
 		group.Go(func() (err error) {
 			for _, i := range turns {
-				if rec.lives[i].Mapped, err = files[i].Map(); err != nil {
+				if rec.lives[first+i].Mapped, err = files[i].Map(); err != nil {
 					return err
 				}
-				if err := rec.scan(rec.lives[i]); err != nil {
+				if err := rec.scan(rec.lives[first+i]); err != nil {
 					return fmt.Errorf("%s: %w", files[i].Path, err)
 				}
 			}

@@ -9,6 +9,10 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cairn-sdn/cairn/lab/check/delivery"
+	"github.com/cairn-sdn/cairn/lab/check/history"
 	"github.com/cairn-sdn/cairn/lab/check/ledger"
 	"github.com/cairn-sdn/cairn/lab/workload"
 )
@@ -145,9 +149,50 @@ type Mark struct {
 // Measure computes the figures of the drill that played w and left the history folder dir. The only
 // violations that it finds are crashes, faults that missed their aim, and services' paths that loop or miss their waypoint. It does not need w's flows.
 func Measure(dir string, w *workload.Workload) (*Result, error) {
-	rec := newRecords()
+	return begin(dir, w, func(history.Role) bool { return true }).Finish()
+}
+
+// Measuring is a Measure that is under way.
+type Measuring struct {
+	dir   string
+	w     *workload.Workload
+	early func(history.Role) bool
+	rec   *records
+	r     *Result
+	// loaded waits for the early files, and judged for the judge of services, which is slow and needs no others.
+	loaded errgroup.Group
+	judged func() *delivery.Record
+}
+
+// Begin starts to Measure a drill whose switches and applications have stopped. The others may still be writing.
+func Begin(dir string, w *workload.Workload) *Measuring {
+	return begin(dir, w, func(role history.Role) bool { return role == history.Switches || role == history.Writers })
+}
+
+func begin(dir string, w *workload.Workload, early func(history.Role) bool) *Measuring {
+	m := &Measuring{dir: dir, w: w, early: early, rec: newRecords(), r: &Result{Format: 1, Violations: []string{}}, judged: noServices}
+	m.loaded.Go(func() error {
+		err := m.rec.found(dir)
+		if err == nil {
+			err = m.rec.load(dir, early)
+		}
+		if err == nil {
+			m.judged = m.r.judgeServices(m.rec, w)
+		}
+		return err
+	})
+	return m
+}
+
+// Finish returns what Measure would, once all parties have stopped. Call it once.
+func (m *Measuring) Finish() (*Result, error) {
+	rec, r, w, err := m.rec, m.r, m.w, m.loaded.Wait()
 	defer rec.close()
-	if err := rec.load(dir); err != nil {
+	defer m.judged() // It reads the files.
+	if err == nil {
+		err = rec.load(m.dir, func(role history.Role) bool { return !m.early(role) })
+	}
+	if err != nil {
 		return nil, err
 	}
 	log := rec.finalLog()
@@ -156,7 +201,7 @@ func Measure(dir string, w *workload.Workload) (*Result, error) {
 		return nil, err
 	}
 	span := w.Span()
-	r := &Result{Format: 1, DurationS: seconds(span), LoadS: seconds(rec.loadTime()), Violations: []string{}}
+	r.DurationS, r.LoadS = seconds(span), seconds(rec.loadTime())
 	r.countUpdates(books, w.Events, span)
 	r.timeUpdates(books.Updates, w.Events)
 	r.measureLog(log, rec)
@@ -165,7 +210,7 @@ func Measure(dir string, w *workload.Workload) (*Result, error) {
 	r.measureFaults(rec, log, books.Updates)
 	r.measureUsage(rec, log, span)
 	r.measureTimeline(rec, log, books.Updates, span)
-	r.measureServices(rec, w)
+	r.measureServices(m.judged(), w)
 	r.checkAim(rec, w.Faults)
 	r.judgePromise(rec, books.Updates, robbed(w), span)
 	return r, nil

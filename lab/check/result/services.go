@@ -2,6 +2,7 @@ package result
 
 import (
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
@@ -55,11 +56,14 @@ func (s *Services) headline() string {
 		s.Planned, s.Restored.P50, s.Restored.P99, s.Bypassed, s.Unbypassed, s.Rerouted.P99, s.ChangesPerUpdate, s.Unprovoked, end)
 }
 
-func (r *Result) measureServices(rec *records, w *workload.Workload) {
+func noServices() *delivery.Record { return nil }
+
+// judgeServices starts the judge, and returns a function that waits for its record.
+func (r *Result) judgeServices(rec *records, w *workload.Workload) func() *delivery.Record {
 	r.ending = ending{unsaved: ledger.Never, unknown: map[string]bool{}, unheard: map[string]bool{workload.Stolen(w.Faults): true}}
 	written := r.measureWrites(rec)
 	if len(w.Network.Services)+len(written) == 0 {
-		return
+		return noServices
 	}
 	for _, e := range w.Events {
 		if e.Kind == workload.SwitchDown || e.Kind == workload.SwitchUp {
@@ -84,7 +88,15 @@ func (r *Result) measureServices(rec *records, w *workload.Workload) {
 			}})
 		}
 	}
-	m := delivery.Measure(w, reports, written...)
+	judged := sync.OnceValue(func() *delivery.Record { return new(delivery.Measure(w, reports, written...)) })
+	go judged()
+	return judged
+}
+
+func (r *Result) measureServices(m *delivery.Record, w *workload.Workload) {
+	if m == nil {
+		return
+	}
 	if r.Writes != nil {
 		r.Writes.ToCarrying = spread(m.Laid)
 	}
