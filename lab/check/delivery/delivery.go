@@ -28,7 +28,7 @@ type Report struct {
 	At     time.Duration
 	Switch int
 	Boot   bool
-	// Observations is called once. All reports' together would not fit in memory.
+	// Observations is called at most once, on any goroutine. All reports' together would not fit in memory.
 	Observations func() []*pb.Observation
 }
 
@@ -122,6 +122,9 @@ type replay struct {
 	bypasses map[turn]*bypass
 	// pairs has the diverse services that a review has followed.
 	pairs []*service
+	// probes has all that there have been, and trips the number of each one's journey, side by side so that they stay in the cache.
+	probes []*probe
+	trips  []uint32
 	// touched holds the probes to send again, and byEvent says why.
 	touched []*probe
 	byEvent bool
@@ -142,7 +145,7 @@ type claim struct {
 	key string
 }
 
-// Measure sorts the reports by time, and plays them with the workload's events and any writes, which must be in order.
+// Measure plays the reports in order of time, with the workload's events and any writes, which must be in order.
 func Measure(w *workload.Workload, reports []Report, writes ...Written) Record {
 	n := w.Network
 	r := &replay{
@@ -155,7 +158,8 @@ func Measure(w *workload.Workload, reports []Report, writes ...Written) Record {
 		r.number(sw)
 	}
 	r.addServices()
-	slices.SortStableFunc(reports, func(a, b Report) int { return cmp.Compare(a.At, b.At) })
+	reports = slices.SortedStableFunc(slices.Values(reports), func(a, b Report) int { return cmp.Compare(a.At, b.At) })
+	defer decodeAhead(reports)()
 	var calm time.Duration
 	for i, e := range w.Events {
 		for ; len(reports) > 0 && reports[0].At < e.At; reports = reports[1:] {
@@ -199,10 +203,9 @@ func (r *replay) addService(row netfile.Service, planned bool) *service {
 	s.claim = claimKey(ofIngress, s.in, row.Prefix)
 	at := claim{s.from, string(s.claim)}
 	s.former, r.claims[at], r.named[s.Name] = r.claims[at], s.terms, s
-	s.send = func() { r.follow(s) }
 	r.services, r.byEnd[s.from] = append(r.services, s), append(r.byEnd[s.from], s)
 	r.byEnd[s.to] = append(r.byEnd[s.to], s)
-	s.send()
+	r.launch(&s.probe, func() { r.follow(s) })
 	return s
 }
 

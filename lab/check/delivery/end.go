@@ -41,15 +41,14 @@ func (r *replay) watchBypasses(path []turn) {
 			continue
 		}
 		b := new(bypass)
-		b.send = func() {
-			t.watchers.add(&b.probe)
+		r.bypasses[t] = b
+		r.launch(&b.probe, func() {
+			r.watch(&t.watchers, &b.probe)
 			whole := len(t.members) > 0 && !slices.ContainsFunc(t.members, func(link int) bool { return !r.survives(&b.probe, t, link) })
 			if whole != b.whole {
 				b.whole, b.changed = whole, r.now
 			}
-		}
-		r.bypasses[t] = b
-		b.send()
+		})
 	}
 }
 

@@ -16,10 +16,10 @@ type fibres struct {
 	truth   *workload.State
 	// stolen names a switch that routes may not use.
 	stolen string
-	// fell is when each link last went dark, and usable whether a route may take it.
-	fell   []time.Duration
-	usable []bool
-	island []*island
+	// fell is when each link last went dark, and usable whether a route may take it. Lit is truth.Up, in less memory.
+	fell        []time.Duration
+	usable, lit []bool
+	island      []*island
 
 	seen   []uint32
 	search uint32
@@ -31,7 +31,7 @@ type island struct{ roles map[netfile.Role]int }
 func newFibres(n *netfile.Network, stolen string) *fibres {
 	f := &fibres{
 		network: n, index: n.Index(), truth: workload.NewState(n), stolen: stolen,
-		fell: slices.Repeat([]time.Duration{never}, len(n.Links)), usable: make([]bool, len(n.Links)), seen: make([]uint32, len(n.Switches)),
+		fell: slices.Repeat([]time.Duration{never}, len(n.Links)), usable: make([]bool, len(n.Links)), lit: make([]bool, len(n.Links)), seen: make([]uint32, len(n.Switches)),
 	}
 	for _, sw := range n.Switches {
 		f.island = append(f.island, &island{map[netfile.Role]int{sw.Role: 1}})
@@ -83,7 +83,8 @@ func (f *fibres) apply(e workload.Event) (changed, moved []int) {
 
 func (f *fibres) reassess(link int) (moved []int) {
 	l, ends := f.network.Links[link], f.truth.Ends(link)
-	usable := f.truth.Up(link) && f.truth.Cost(link) >= l.Cost && l.A != f.stolen && l.B != f.stolen
+	f.lit[link] = f.truth.Up(link)
+	usable := f.lit[link] && f.truth.Cost(link) >= l.Cost && l.A != f.stolen && l.B != f.stolen
 	was := f.usable[link]
 	if f.usable[link] = usable; usable == was || usable && f.island[ends[0]] == f.island[ends[1]] {
 		return nil

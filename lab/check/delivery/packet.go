@@ -83,7 +83,7 @@ func (r *replay) send(s *service) *journey {
 // isTakenByWider reports whether the narrowest claim that has the packets of a service with no rule is another's rule.
 func (r *replay) isTakenByWider(s *service) bool {
 	st := &r.stations[s.from]
-	st.newLengths.add(&s.probe)
+	r.watch(&st.newLengths, &s.probe)
 	for _, length := range slices.Backward(st.lengths) {
 		if length > s.Prefix.Bits() {
 			continue
@@ -170,10 +170,10 @@ func (r *replay) takeLeg(s *service, j *journey, leg *action) bool {
 // cross sends the packet over each live member of an adjacency, but for those that are taken to be cut as well.
 // It has arrived only if it does by all of them.
 func (r *replay) cross(p *probe, j *journey, a *adjacency, cut func(link int) bool) (lit, arrived bool) {
-	a.watchers.add(p)
+	r.watch(&a.watchers, p)
 	near, far, shut := &r.stations[a.from], &r.stations[a.peer], false
 	for _, link := range a.members {
-		if !r.truth.Up(link) {
+		if !r.lit[link] {
 			j.justBypassed = j.justBypassed || r.fell[link] == r.now
 		} else if (cut == nil || !cut(link)) && !slices.Contains(near.barred, link) {
 			lit, j.links = true, append(j.links, link)

@@ -8,35 +8,41 @@ import (
 // probe is a packet that is sent again whenever something that it met has changed.
 type probe struct {
 	send func()
-	// trip numbers its journeys, and changed is when one last went otherwise than the one before.
-	trip    uint32
+	// number is its place in the replay's probes and trips.
+	number uint32
+	// changed is when a journey last went otherwise than the one before.
 	changed time.Duration
+}
+
+// launch numbers a probe, and sends it for the first time.
+func (r *replay) launch(p *probe, send func()) {
+	p.send, p.number = send, uint32(len(r.probes))
+	r.probes, r.trips = append(r.probes, p), append(r.trips, 0)
+	send()
 }
 
 // watchers lists the probes that met an adjacency or an entry. Those of earlier trips are dropped as room is needed.
 type watchers []watcher
 
-type watcher struct {
-	probe *probe
-	trip  uint32
-}
+// watcher is the number of a probe, and of one of its journeys.
+type watcher struct{ probe, trip uint32 }
 
-func (w watcher) stale() bool { return w.trip != w.probe.trip }
+func (r *replay) stale(w watcher) bool { return w.trip != r.trips[w.probe] }
 
-func (ws *watchers) add(p *probe) {
+func (r *replay) watch(ws *watchers, p *probe) {
 	if len(*ws) == cap(*ws) {
-		*ws = slices.DeleteFunc(*ws, watcher.stale)
+		*ws = slices.DeleteFunc(*ws, r.stale)
 		*ws = slices.Grow(*ws, len(*ws))
 	}
-	*ws = append(*ws, watcher{p, p.trip})
+	*ws = append(*ws, watcher{p.number, r.trips[p.number]})
 }
 
 // touch has the next review send the probes again, each once.
 func (r *replay) touch(ws *watchers) {
 	for _, w := range *ws {
-		if !w.stale() {
-			w.probe.trip++
-			r.touched = append(r.touched, w.probe)
+		if !r.stale(w) {
+			r.trips[w.probe]++
+			r.touched = append(r.touched, r.probes[w.probe])
 		}
 	}
 	*ws = (*ws)[:0]

@@ -71,7 +71,7 @@ func (st *station) entry(key []byte) *entry {
 
 func (r *replay) lookUp(p *probe, sw int, key []byte) *entry {
 	e := r.stations[sw].entry(key)
-	e.watchers.add(p)
+	r.watch(&e.watchers, p)
 	return e
 }
 
