@@ -176,7 +176,7 @@ func scopesOf(p *plan.Plan, sw ident.Switch, q *pb.RecordQuery) []*pb.RecordScop
 }
 
 // A usual switch's neighbours come in a few records that each fit in datagrams. More would overflow its socket, and go by a stream.
-const fittingKeys, fewRecords = 8, 6
+const fittingKeys, fewRecords = 7, 6
 
 func neighbours(p *plan.Plan, sw ident.Switch) (scopes []*pb.RecordScope) {
 	var peers []uint32
