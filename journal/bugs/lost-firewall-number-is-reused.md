@@ -9,11 +9,9 @@ The last switch is back, and keeps its rule. So packets go on through x, which f
 
 **Cause.** A chain names its waypoints by number. The old labels named them by a hash of the key.
 
-**Open.**
+**Fix.** Each tag also binds 64 bits of the first key of every stop. To the recovered plan such a rule is then no service's, and any stop removes it.
+A rule becomes genuine again if x is enrolled under its old number with its old key, so an enrolment has the deriver file its stray rules again, and the census read the services that are not in force.
 
-| Thought through | Why not yet |
-|---|---|
-| Hash the waypoints' names into the tags | A rule would then become genuine when x is enrolled again under its old number. The deriver and the census judge that once, as the entry arrives, so they would have to read rules again at each enrolment. |
-| Let switches' numbers leap at a recovery, as links' do | They are places in the plan's list. |
+The key is bound and not the name, since the operators may give the name to another machine. Letting switches' numbers leap at a recovery, as links' do, was not possible: they are places in the plan's list.
 
-**Tests.** `TestTheLastSwitchAloneStopsAPathThroughALostFirewall`, which is expected to fail, and `TestALostFirewallIsNotTakenForTheNextToBeEnrolled`.
+**Tests.** `TestTheLastSwitchAloneStopsAPathThroughALostFirewall`, and `TestALostFirewallIsNotTakenForTheNextToBeEnrolled`.

@@ -276,7 +276,7 @@ func (n *network) awaitBackup() {
 		v := n.view.Load()
 		f := fabric.New(v)
 		direct := v.Adjacencies(n.id("a")).Wires[1].Own
-		return len(n.status("to-b").Path) == 3 && f.Backups(n.id("a"))[fabric.KeyOf(segment.Backup{Failed: direct})] != nil
+		return len(n.status("to-b").Path) == 3 && f.OwnBackup(fabric.Crossing{Switch: n.id("a"), BackupKey: fabric.KeyOf(segment.Backup{Failed: direct})}) != nil
 	})
 }
 

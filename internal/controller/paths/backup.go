@@ -79,7 +79,8 @@ func (x *index) leewayOf(t *turn) (l leeway, ok bool) {
 		return l, true
 	}
 	var alike set[string] // Those that share a class mostly have the same constraints.
-	for _, s := range t.presentUsers() {
+	for _, id := range x.presentUsers(t) {
+		s := x.services.at(id)
 		if s.class != t.Class || t.Class == segment.Unprotected || alike.has(string(s.Constraints)) {
 			continue
 		}

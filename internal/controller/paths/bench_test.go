@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"runtime"
+	"runtime/pprof"
 	"slices"
 	"strings"
 	"testing"
@@ -402,16 +403,22 @@ func constrain(n *netfile.Network) {
 	}
 }
 
-// BenchmarkStorm lays a preset's services, plays its storm, and lets it settle. Run it with -benchtime 1x -v.
+// BenchmarkStorm lays a preset's services, plays its storm, and lets it settle. Run it with -benchtime 1x -v. A profile has the tag "phase".
 func BenchmarkStorm(b *testing.B) {
 	made := must(gen.Generate(*preset, *stormSeed, gen.Overrides{Services: numServices, Seconds: stormSeconds}))
 	network, events := made.Network, made.Events
 	constrain(network)
 	for b.Loop() {
 		s := newStorm(b, network, gen.Presets[slices.IndexFunc(gen.Presets, func(p gen.Preset) bool { return p.Name == *preset })].Rate)
+		phase := func(name string) {
+			pprof.SetGoroutineLabels(pprof.WithLabels(b.Context(), pprof.Labels("phase", name)))
+		}
+		phase("laying")
 		s.rest("laying", 2*time.Minute)
 		s.census()
+		phase("restart")
 		b.ReportMetric(s.restart().Seconds(), "s/cold-start")
+		phase("storm")
 		from, window := len(s.ticks), len(s.ticks)
 		for left, now := events, paths.Tick; len(left) > 0; now += paths.Tick {
 			for ; len(left) > 0 && left[0].At < now; left = left[1:] {
@@ -427,6 +434,7 @@ func BenchmarkStorm(b *testing.B) {
 		b.Logf("one service in %d had %d outages, of %v ticks at the median, p99 and worst; %d are still out", sampleEvery, len(s.outages), quantiles(s.outages), len(s.down))
 		b.ReportMetric(float64(sum.ruleReports)/float64(sum.ownReports), "reports/report")
 		b.ReportMetric(rounds[2].Seconds()*1000, "ms/worst-round")
+		phase("afterwards")
 		s.rest("afterwards", time.Duration(min(45, 2**stormSeconds))*time.Second)
 		s.census()
 		s.replan()

@@ -46,8 +46,10 @@ func (x *index) delivers(c *fabric.Chain) bool {
 func (x *index) ownBook(s *service) *book {
 	b := &book{Terms: x.Terms(&s.Service), service: s}
 	var chains []*fabric.Chain
-	for _, at := range s.held {
-		r, stop := b.Read(at)
+	for h := range s.held.all() {
+		e, stop := segment.Entry{Key: h.Key, Value: h.value}, h.stop
+		item, _ := e.Item() // It was checked when it was filed.
+		r := &fabric.Held{Rule: item.(segment.Rule), Entry: e, Date: h.date}
 		i := slices.IndexFunc(chains, func(c *fabric.Chain) bool { return c.Is(r.Service, &r.Chain) })
 		if i < 0 {
 			i, chains = len(chains), append(chains, fabric.NewChain(r.Service, r.Chain))

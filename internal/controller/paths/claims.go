@@ -23,14 +23,29 @@ func compareClaims(a *service, b segment.Claim) int {
 
 func (s *service) claim() segment.Claim { return fabric.ClaimOf(&s.Service) }
 
+// serviceAt returns the one with an origin, or nil.
+func (x *index) serviceAt(o fabric.Origin) *service {
+	if int(o.Switch) < len(x.stations) { // A rule may name any.
+		claims := x.stations[o.Switch].claims
+		if i, has := slices.BinarySearchFunc(claims, o.Claim, compareClaims); has {
+			return claims[i]
+		}
+	}
+	return nil
+}
+
 func (x *index) claim(s *service, has bool) {
 	st := &x.stations[s.From]
-	if i, _ := slices.BinarySearchFunc(st.claims, s.claim(), compareClaims); has {
-		st.claims = slices.Insert(st.claims, i, s)
+	i, _ := slices.BinarySearchFunc(st.claims, s.claim(), compareClaims)
+	// A new one changes nothing unless it lies within another, or another within it, or it may have its entry already.
+	if !has || len(st.former) > 0 || st.nested || i > 0 && st.claims[i-1].claim().Covers(s.claim()) || i < len(st.claims) && s.claim().Covers(st.claims[i].claim()) {
+		x.reclaimed.put(s.From, true)
+	}
+	if has {
+		st.claims, st.nested = slices.Insert(st.claims, i, s), x.reclaimed.has(s.From)
 	} else {
 		st.claims = slices.Delete(st.claims, i, i+1)
 	}
-	x.reclaimed.put(s.From, true)
 }
 
 // claimsRead is how a switch's nested entries differ from what its services need.

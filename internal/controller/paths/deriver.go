@@ -79,7 +79,7 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 	}
 	x := d.index
 	w := &work{
-		Round: r, index: x, pace: x.weather.pace(r.View, r.ticks()), routers: d.routers(router), now: r.View.Time(),
+		Round: r, index: x, pace: x.pace(r.ticks()), routers: d.routers(router), now: r.View.Time(),
 		out: orders{},
 	}
 	w.enforce()
@@ -162,14 +162,14 @@ func (w *work) take(services []*service, bound int) (taken []*service) {
 // follow, so only those move that have long been on a backup, and have no second one.
 func (w *work) review() {
 	p := shortPeriod
-	if len(w.services) > many {
+	if w.services.len() > many {
 		p = longPeriod
 	}
 	var due []*service
 	for _, phase := range w.phases(p) {
 		for ; phase < len(w.byPhase); phase += int(p) {
-			for s := range w.byPhase[phase] {
-				if s.works && !w.moving.has(s) && w.TakesRules(s.From) && (w.calm || s.onBackup) && !w.outOfSight(s) {
+			for _, id := range w.byPhase[phase] {
+				if s := w.services.at(id); s.works && (w.calm || s.onBackup) && !w.moving.has(s) && w.TakesRules(s.From) && !w.outOfSight(s) {
 					due = append(due, s)
 				}
 			}
@@ -200,7 +200,8 @@ func (w *work) allow(lists [][]step, left int) int {
 
 // outOfSight reports whether a path crosses a switch that is not back from a recovery.
 func (w *work) outOfSight(s *service) bool {
-	return len(w.closed) > 0 && slices.ContainsFunc(s.turns, func(t *turn) bool {
+	return len(w.closed) > 0 && slices.ContainsFunc(s.turns, func(id turnID) bool {
+		t := w.turns.at(id)
 		_, state, _ := w.Hop(t.Switch, t.Hop)
 		return state == fabric.Unknown
 	})
@@ -209,8 +210,8 @@ func (w *work) outOfSight(s *service) bool {
 // ridingSince returns when a path went onto the backup that it has been on for longest.
 func (w *work) ridingSince(s *service) int64 {
 	since := int64(math.MaxInt64)
-	for _, t := range s.turns {
-		if t.passage.Way != fabric.Direct {
+	for t, passage := range w.path(s) {
+		if passage.Way != fabric.Direct {
 			since = min(since, w.Since(w.Members(t.Switch, t.Hop)))
 		}
 	}
@@ -254,7 +255,7 @@ func (d *Deriver) Summary() Summary {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if x := d.index; x != nil {
-		return Summary{len(x.services), len(x.broken), len(x.moving), len(x.unwanted), x.wrongGates}
+		return Summary{x.services.len(), len(x.broken), len(x.moving), len(x.unwanted), x.wrongGates}
 	}
 	return Summary{}
 }

@@ -1,14 +1,13 @@
 package paths
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/process/cores"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fabric"
-	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/internal/state/lawful"
-	"github.com/cairn-sdn/cairn/internal/state/merkle"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/internal/state/view"
@@ -21,15 +20,14 @@ type index struct {
 	// era rises whenever a search may come to give another answer.
 	era      uint64
 	stations []station
-	weather  weather
 	terrain
-	turns
+	crossings
 	agenda
 	tenants
 
-	// services has each by the place of its ingress rule, and byPhase by its number.
-	services map[fabric.Place]*service
-	byPhase  [longPeriod]set[*service]
+	services slab[serviceID, service]
+	// byPhase has each service by its number.
+	byPhase [longPeriod][]serviceID
 	// unwanted has the entries to remove at once, by switch and key.
 	unwanted map[ident.Switch]map[string]reasons
 	// unnested has the switches that lack a nested claim, and unbundled those with a bundle that loses packets for want of other members.
@@ -50,10 +48,12 @@ type station struct {
 	// lacking has the nested claims that it has not reported, and former the keys of those that no service has any more.
 	lacking   []segment.Claim
 	former    []string
-	turns     []*turn
+	turns     []keyedTurn
 	unbundled []segment.Adjacency
 	// isolated says that no link carries packets, and unfiltering that its filter loses them.
 	isolated, unfiltering, restored bool
+	// nested is set if any of its claims has lain within another, and may be so otherwise.
+	nested bool
 	// protected is an era in which its backups needed nothing.
 	protected  uint64
 	wrongGates int
@@ -61,27 +61,16 @@ type station struct {
 
 func newIndex(v *view.View) *index {
 	x := &index{
-		Fabric: fabric.New(v), plan: v.Plan(), weather: weather{}, services: make(map[fabric.Place]*service, v.NumServices()),
-		turns: turns{byCrossing: map[fabric.Crossing]*turn{}}, tenants: tenants{byTenant: map[[16]byte][]*service{}},
-		unwanted: map[ident.Switch]map[string]reasons{},
+		Fabric: fabric.Cautious(v), plan: v.Plan(), stations: make([]station, v.Plan().NumSwitches()),
+		tenants: tenants{byTenant: make(map[[16]byte]serviceID, v.NumServices())}, unwanted: map[ident.Switch]map[string]reasons{},
 	}
-	x.Load(cores.Spread)
-	x.resurvey()
 	for s := range v.Services() {
 		for _, way := range s.Directions() {
 			x.addService(way)
 		}
 	}
-	for some := range slices.Chunk(x.allSwitches(), 4096) {
-		for _, read := range mapped(some, x.readSwitch) {
-			for _, second := range read.seconds {
-				x.weather.count(second, +1)
-			}
-			for _, f := range read.filings {
-				x.file(f, true)
-			}
-		}
-	}
+	x.Load(cores.Spread, x.refile)
+	x.resurvey()
 	x.countGates(x.allSwitches())
 	x.settle()
 	return x
@@ -99,27 +88,8 @@ func (x *index) countGates(switches []ident.Switch) {
 	for i, ports := range mapped(switches, x.WrongGates) {
 		st := &x.stations[switches[i]]
 		x.wrongGates, st.wrongGates = x.wrongGates+len(ports)-st.wrongGates, len(ports)
-		x.distrusted.put(switches[i], len(ports) > 0 || x.plan.Switch(switches[i]).Revoked)
+		x.distrusted.put(switches[i], len(ports) > 0 || x.Revoked(switches[i]))
 	}
-}
-
-type switchRead struct {
-	filings []filing
-	seconds []int64
-}
-
-func (x *index) readSwitch(sw ident.Switch) (read switchRead) {
-	for _, record := range x.View().Tree().Scan(merkle.Prefix(fact.AppendPortKey(nil, sw, ""))) {
-		p, _ := fact.DecodePortOf(sw, "", record) // The view wrote it.
-		read.seconds = append(read.seconds, second(p.Time))
-	}
-	x.Entries(sw, 0, func(e segment.Entry, _ int64) bool {
-		if f := x.filing(sw, e); f.filed || f.shuts || segment.KindOf(e.Key) == segment.KindNested {
-			read.filings = append(read.filings, f)
-		}
-		return true
-	})
-	return read
 }
 
 // advance moves to a version that the fabric reaches.
@@ -127,18 +97,12 @@ func (x *index) advance(v *view.View) {
 	old := x.View()
 	news := x.Advance(v, cores.Spread)
 	x.plan = v.Plan()
-	stated := slices.Clone(news.Switches)
-	for _, change := range news.Ports {
-		x.weather.note(change)
-		sw, _, _ := fact.Owner(change.Key)
-		stated = append(stated, sw)
-	}
 	if news.Reloaded {
 		x.resurvey()
 	} else {
 		x.survey(news, slices.Collect(v.UnsteadyChanges(old)))
 	}
-	x.countGates(slices.Compact(stated))
+	x.countGates(slices.Compact(append(news.Stated, news.Switches...)))
 	var added []plan.Service
 	for was, is := range v.ServiceChanges(old.Tree()) {
 		for _, way := range was.Directions() {
@@ -149,15 +113,13 @@ func (x *index) advance(v *view.View) {
 	var claimed set[uint32]
 	for _, s := range added {
 		if x.addService(s); s.ID != 0 {
-			claimed.put(strayOf(fabric.IngressOf(&s)), true)
+			claimed.put(strayOf(fabric.OriginOf(&s)), true)
 		}
 	}
-	x.adopt(claimed)
-	for _, both := range mapped(news.Entries, x.refiling) {
-		x.file(both[0], false)
-		x.file(both[1], false)
-		x.file(both[1], true)
+	if len(claimed) > 0 || news.Enrolled {
+		x.adopt(func(stray uint32) bool { return news.Enrolled || claimed.has(stray) })
 	}
+	x.refile(news.Entries)
 	x.noteBackups(news.Entries)
 	if old.Plan().Hash() != x.plan.Hash() || news.Reloaded {
 		x.replan(old.Plan(), news)
@@ -180,8 +142,8 @@ func (x *index) replan(old *plan.Plan, news fabric.News) {
 	}
 	for _, sw := range news.Rewired {
 		for _, t := range x.stations[sw].turns {
-			for _, s := range t.users {
-				x.touch(s)
+			for _, id := range x.turns.at(t.id).users {
+				x.touch(x.services.at(id))
 			}
 		}
 	}
@@ -197,7 +159,7 @@ func (x *index) replan(old *plan.Plan, news fabric.News) {
 	if !recast && len(regions) == 0 && slices.Equal(old.Grants(), x.plan.Grants()) {
 		return
 	}
-	for _, s := range x.services {
+	for s := range x.allServices() {
 		plain := s.whole && !s.unfinished && !s.retired && len(s.condemned) == 0
 		if !plain || regions.has(x.plan.Switch(s.To).Region) || old.Grant(s.Owner) != x.plan.Grant(s.Owner) ||
 			news.Reloaded && (s.Constraints != "" || (lawful.Terms{Plan: x.plan, Service: &s.Service}).Ends() != lawful.None) {
@@ -206,13 +168,23 @@ func (x *index) replan(old *plan.Plan, news fabric.News) {
 	}
 }
 
+func (x *index) allServices() iter.Seq[*service] {
+	return func(yield func(*service) bool) {
+		for id := range x.services.last {
+			if s := x.services.at(id + 1); s.id != 0 && !yield(s) {
+				return
+			}
+		}
+	}
+}
+
 func (x *index) addService(planned plan.Service) {
 	if planned.ID == 0 {
 		return
 	}
-	s, at := &service{Service: planned, paired: planned.DiverseFrom() != ""}, fabric.IngressOf(&planned)
-	x.services[at] = s
-	x.byPhase[s.ID%uint32(longPeriod)].put(s, true)
+	id := x.services.take()
+	s, phase := x.services.at(id), &x.byPhase[planned.ID%uint32(longPeriod)]
+	s.Service, s.id, s.paired, *phase = planned, id, planned.DiverseFrom() != "", append(*phase, id)
 	x.claim(s, true)
 	x.enrol(s, true)
 	x.touch(s)
@@ -222,17 +194,17 @@ func (x *index) removeService(planned plan.Service) {
 	if planned.ID == 0 {
 		return
 	}
-	at := fabric.IngressOf(&planned)
-	s := x.services[at]
+	origin := fabric.OriginOf(&planned)
+	s, phase := x.serviceAt(origin), &x.byPhase[planned.ID%uint32(longPeriod)]
 	x.touch(s)
-	delete(x.services, at)
-	x.byPhase[s.ID%uint32(longPeriod)].put(s, false)
+	i := slices.Index(*phase, s.id)
+	*phase = slices.Delete(*phase, i, i+1)
 	x.claim(s, false)
 	x.enrol(s, false)
-	for _, place := range s.held {
-		x.file(filing{Place: place, filed: true, ingress: at}, true)
+	for h := range s.held.all() {
+		x.setStray(h.Place, strayOf(origin))
 	}
-	s.held, s.removed = nil, true
+	s.held, s.removed = "", true
 }
 
 // partner returns the other of a pair, or nil.
@@ -244,71 +216,7 @@ func (x *index) partner(s *service) *service {
 		if s.Back {
 			other = other.Reversed()
 		}
-		return x.services[fabric.IngressOf(&other)]
+		return x.serviceAt(fabric.OriginOf(&other))
 	}
 	return nil
-}
-
-// filing says whose an entry is.
-type filing struct {
-	fabric.Place
-	// filed says that it is a rule, or malformed. One of a service is genuine, and any other a stray.
-	filed, genuine bool
-	ingress        fabric.Place
-	// shuts says that it leaves an adjacency no member.
-	shuts bool
-}
-
-func (x *index) filing(sw ident.Switch, e segment.Entry) filing {
-	f := filing{Place: fabric.Place{Switch: sw, Key: e.Key}}
-	item, err := e.Item()
-	if m, is := item.(segment.Members); is {
-		f.shuts = len(m.Ports) == 0
-	}
-	r, isRule := item.(segment.Rule)
-	if f.filed = isRule || err != nil && segment.KindOf(e.Key) != segment.KindCondition; isRule && len(r.Chain.Stops) > 0 {
-		f.ingress = fabric.Place{Switch: r.Chain.Stops[0].Switch, Key: segment.IngressKey(segment.Claim{Circuit: r.Chain.From, Payload: r.Payload})}
-		if s := x.services[f.ingress]; s != nil {
-			_, f.genuine = x.Identity(&s.Service).Stop(sw, &r)
-		}
-	}
-	return f
-}
-
-// refiling returns the filings of an entry before and after a change.
-func (x *index) refiling(change fabric.EntryChange) (both [2]filing) {
-	for i, value := range [...][]byte{change.Old, change.New} {
-		if both[i].Place = change.Place; value != nil {
-			both[i] = x.filing(change.Switch, segment.Entry{Key: change.Key, Value: string(value)})
-		}
-	}
-	return both
-}
-
-// file takes in that a switch has an entry, or no longer has it. Either may be said again.
-func (x *index) file(f filing, has bool) {
-	if segment.KindOf(f.Key) == segment.KindNested {
-		x.reclaimed.put(f.Switch, true)
-	}
-	if f.shuts {
-		x.shut.put(f.Place, has)
-	}
-	if !f.filed || has && x.Restored(f.Switch) {
-		return
-	}
-	if s := x.services[f.ingress]; s != nil && slices.Contains(s.held, f.Place) != has && (f.genuine || !has) {
-		if x.touch(s); has {
-			s.held = append(s.held, f.Place)
-		} else {
-			s.held = slices.DeleteFunc(s.held, func(p fabric.Place) bool { return p == f.Place })
-		}
-	}
-	if has && f.genuine {
-		return
-	}
-	var stray uint32
-	if has {
-		stray = strayOf(f.ingress)
-	}
-	x.setStray(f.Place, stray)
 }

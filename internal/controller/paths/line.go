@@ -21,7 +21,7 @@ func (x *index) twin(s *service) *service {
 	if !s.Line || s.removed {
 		return nil
 	}
-	return x.services[fabric.IngressOf(new(s.Reversed()))]
+	return x.serviceAt(fabric.OriginOf(new(s.Reversed())))
 }
 
 // strays reports whether the chain of a line's direction is not the reverse of its twin's.
@@ -86,7 +86,8 @@ func (x *index) pathOf(b *book) *route.Route {
 		return nil
 	}
 	r := x.routeOf(b.current)
-	for i, t := range b.service.turns {
+	for i, id := range b.service.turns {
+		t := x.turns.at(id)
 		links := x.Members(t.Switch, t.Hop)
 		open := slices.IndexFunc(links, func(id uint32) bool { return x.going[id] != never })
 		if open < 0 {

@@ -12,7 +12,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/internal/state/view"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -131,9 +130,11 @@ func TestALostFirewallIsNotTakenForTheNextToBeEnrolled(t *testing.T) {
 	}
 }
 
-// A chain names its waypoints by their numbers, so to the egress this one is lawful.
+// A chain names its waypoints by their numbers, and only its tags tell the egress that this one is another's.
 func TestTheLastSwitchAloneStopsAPathThroughALostFirewall(t *testing.T) {
-	known.Bug(t, "lost-firewall-number-is-reused", "rounds of 30 in which it filters", roundsThroughALostFirewall(t, "y z"), 30)
+	if rounds := roundsThroughALostFirewall(t, "y z"); rounds > 0 {
+		t.Errorf("x filters for %d rounds", rounds)
+	}
 }
 
 func roundsThroughALostFirewall(t *testing.T, back string) (rounds int) {

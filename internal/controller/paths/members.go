@@ -55,7 +55,7 @@ func (x *index) membership(sw ident.Switch, bundle segment.Adjacency) (_ step, c
 		return step{}, false
 	}
 	// Packets that go round the neighbour would come to it again, and it may have no way on for them.
-	if slices.ContainsFunc(x.stations[sw].turns, func(t *turn) bool { return t.Hop == bundle && t.passage.Way == fabric.RoundSwitch }) {
+	if slices.ContainsFunc(x.stations[sw].by(bundle), func(t keyedTurn) bool { return x.passages[t.id].Way == fabric.RoundSwitch }) {
 		return step{}, false
 	}
 	if len(wanted) == len(x.Links(sw, bundle)) {

@@ -72,8 +72,8 @@ func (p *pair) overdue(s *side) bool {
 		return false
 	}
 	var broken int64
-	for _, t := range s.service.turns {
-		if !t.passage.Carries() {
+	for t, passage := range p.path(s.service) {
+		if !passage.Carries() {
 			broken = max(broken, p.Since(p.Links(t.Switch, t.Hop)), p.brokenSince(t.Crossing))
 		}
 	}
@@ -125,6 +125,10 @@ func (x *index) holdings(b *book) (held route.Route) {
 }
 
 func (p *pair) clashes(i int, r route.Route) bool {
+	if s := p.sides[i].service; s.Back { // What its twin's path holds is apart already.
+		held := p.book(p.twin(s)).current
+		return !p.delivers(held) || !within(r.Links, p.footprint(held).Links)
+	}
 	other := p.sides[1-i]
 	return other != nil && lawful.Share(p.plan, p.sides[i].Service, other.Service, r, other.held)
 }

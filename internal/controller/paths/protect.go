@@ -2,7 +2,6 @@ package paths
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -20,7 +19,7 @@ const (
 // unmended mends the backups that would make some services whole again, and returns the others, in their order.
 // A service for which the round has no search left waits.
 func (w *work) unmended(services []*service) (left []*service) {
-	gaps, wanted, places := mapped(services, (*service).gaps), []*turn(nil), map[*turn]int{}
+	gaps, wanted, places := mapped(services, w.gaps), []*turn(nil), map[*turn]int{}
 	for i := 0; i < len(gaps) && len(wanted) < mendWork; i++ {
 		for _, t := range gaps[i] {
 			if _, known := places[t]; !known {
@@ -49,11 +48,11 @@ func (w *work) unmended(services []*service) (left []*service) {
 }
 
 // gaps returns the turns that would have to be mended for a path to deliver, or nil if no mending would do.
-func (s *service) gaps() (gaps []*turn) {
+func (x *index) gaps(s *service) (gaps []*turn) {
 	for i := 0; s.whole && !s.paired && (s.Constraints == "" || s.class != segment.Unprotected) && i < len(s.turns); {
-		t := s.turns[i]
-		p := t.passage
+		p := x.passages[s.turns[i]]
 		if !p.Carries() || p.Withheld {
+			t := x.turns.at(s.turns[i])
 			if gaps = append(gaps, t); p.Way == fabric.Cut && t.Next != 0 {
 				p.Way = fabric.RoundSwitch
 			}
@@ -119,10 +118,10 @@ func (w *work) protect() {
 	var due []loaded
 	for _, phase := range w.phases(p) {
 		for sw := ident.Switch(phase); int(sw) < len(w.stations); sw += ident.Switch(p) {
-			if st := &w.stations[sw]; st.protected != w.era && !st.isolated && w.TakesRules(sw) && !w.Absent(sw) && len(st.turns)+len(w.Backups(sw)) > 0 {
+			if st := &w.stations[sw]; st.protected != w.era && !st.isolated && w.TakesRules(sw) && !w.Absent(sw) && len(st.turns)+w.NumBackups(sw) > 0 {
 				due = append(due, loaded{sw: sw})
 				for _, t := range st.turns {
-					due[len(due)-1].paths += t.count
+					due[len(due)-1].paths += w.turns.at(t.id).count
 				}
 			}
 		}
@@ -137,47 +136,49 @@ func (w *work) protect() {
 
 // protection returns the steps that give a switch the backups and the members that it should have. In a storm, any backup that works will do.
 func (w *work) protection(sw ident.Switch, tidy bool) (steps []step) {
-	st, backups, used := &w.stations[sw], w.Backups(sw), 0
-	remove := func(key fabric.BackupKey) { steps = append(steps, removal(sw, key.Backup(backups[key]).Entry())) }
-	turns := slices.SortedFunc(slices.Values(st.turns), func(a, b *turn) int { return compareKeys(a.BackupKey, b.BackupKey) })
-	for i, t := range turns {
-		had := backups[t.BackupKey]
+	st, used := &w.stations[sw], 0
+	for i, keyed := range st.turns {
+		t := fabric.Crossing{Switch: sw, BackupKey: keyed.BackupKey}
+		had := w.OwnBackup(t)
 		if had != nil {
 			used++
 		}
 		if _, state, _ := w.Hop(sw, t.Hop); state != fabric.Open {
 			continue
 		}
-		if w.calm && (i == 0 || turns[i-1].Hop != t.Hop) {
+		if w.calm && (i == 0 || st.turns[i-1].Hop != t.Hop) {
 			if s, changes := w.membership(sw, t.Hop); changes {
 				steps = append(steps, s)
 			}
 		}
-		g := w.guard(t.Crossing)
+		g := w.guard(t)
 		flaw := g.flaw(had)
 		if flaw == flawless || flaw < useless && !w.calm {
 			continue
 		}
 		var better segment.Hops
-		if l, ok := w.leewayOf(t); ok {
+		if l, ok := w.leewayOf(w.turns.at(keyed.id)); ok {
 			better = w.backup(g, &l, flaw)
 		}
 		if better != nil && !slices.Equal(better, had) && g.flaw(better) < flaw {
 			s, _ := w.setting(sw, t.Backup(better).Entry())
 			steps = append(steps, s)
 		} else if had != nil && w.withholds(sw, had) {
-			remove(t.BackupKey)
+			steps = append(steps, removal(sw, t.Backup(had).Entry()))
 		}
 	}
-	if used < len(backups) && tidy && w.calm {
-		for _, key := range slices.SortedFunc(maps.Keys(backups), compareKeys) {
+	if used < w.NumBackups(sw) && tidy && w.calm {
+		w.Entries(sw, segment.KindBackup, func(e segment.Entry, _ int64) bool {
+			item, _ := e.Item()
+			b, sound := item.(segment.Backup)
 			// One round a link that is down may be taking the packets of a turn that has none of its own.
-			if _, state, _ := w.Hop(sw, key.Hop); state != fabric.Down && w.byCrossing[fabric.Crossing{Switch: sw, BackupKey: key}] == nil {
-				remove(key)
+			if _, state, _ := w.Hop(sw, b.Failed); sound && state != fabric.Down && w.turnOf(fabric.Crossing{Switch: sw, BackupKey: fabric.KeyOf(b)}) == 0 {
+				steps = append(steps, removal(sw, e))
 			}
-		}
+			return len(steps) < maxSteps/2
+		})
 	}
-	if len(steps) == 0 && used == len(backups) && w.calm {
+	if len(steps) == 0 && used == w.NumBackups(sw) && w.calm {
 		st.protected = w.era
 	}
 	return steps[:min(len(steps), maxSteps/2)]
@@ -193,8 +194,4 @@ func (x *index) withholds(from ident.Switch, hops segment.Hops) bool {
 		from = peer
 	}
 	return false
-}
-
-func compareKeys(a, b fabric.BackupKey) int {
-	return cmp.Or(cmp.Compare(a.Hop, b.Hop), cmp.Compare(a.Next, b.Next), cmp.Compare(a.Class, b.Class))
 }

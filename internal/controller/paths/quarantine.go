@@ -49,14 +49,14 @@ func (w *work) quarantine() (steps []step) {
 // sparesDeadEnd reports whether an entry that shuts a link keeps a path on its backup, while the neighbour would lose its packets:
 // it has the link shut too, or no way on for them.
 func (x *index) sparesDeadEnd(sw ident.Switch, e segment.Entry) bool {
-	return slices.ContainsFunc(x.stations[sw].turns, func(t *turn) bool {
-		if !t.passage.Carries() || (segment.Members{Adjacency: t.Hop}).Entry() != e {
+	return slices.ContainsFunc(x.stations[sw].turns, func(t keyedTurn) bool {
+		if !x.passages[t.id].Carries() || (segment.Members{Adjacency: t.Hop}).Entry() != e {
 			return false
 		}
 		peer, _, _ := x.Hop(sw, t.Hop)
 		_, onward, _ := x.Hop(peer, t.Next)
 		back := segment.Members{Adjacency: x.Numbers(peer, x.Links(sw, t.Hop)[0]).Own}
-		return x.shut.has(fabric.Place{Switch: peer, Key: back.Entry().Key}) || t.passage.Way == fabric.RoundSwitch && !onward.Carries()
+		return x.shut.has(fabric.Place{Switch: peer, Key: back.Entry().Key}) || x.passages[t.id].Way == fabric.RoundSwitch && !onward.Carries()
 	})
 }
 

@@ -22,7 +22,8 @@ type duplex struct {
 
 // tenants has the services by fabric.TenantOf.
 type tenants struct {
-	byTenant map[[16]byte][]*service
+	// byTenant has the first of each tenant's.
+	byTenant map[[16]byte]serviceID
 	// regrouped has the tenants that have gained or lost a service, and unled the duplexes whose members have been judged since their leaders were chosen.
 	regrouped set[[16]byte]
 	unled     set[*duplex]
@@ -36,12 +37,12 @@ func (x *index) enrol(s *service, has bool) {
 	}
 	tenant := fabric.TenantOf(&s.Service)
 	if has {
-		x.byTenant[tenant] = append(x.byTenant[tenant], s)
+		s.nextOfTenant, x.byTenant[tenant] = x.byTenant[tenant], s.id
 	} else {
 		x.parted.put(s, false)
 		s.duplex = nil
 	}
-	if !has || len(x.byTenant[tenant]) > 1 {
+	if !has || s.nextOfTenant != 0 {
 		x.regrouped.put(tenant, true)
 	}
 }
@@ -49,9 +50,15 @@ func (x *index) enrol(s *service, has bool) {
 // regroup must come before the services are judged.
 func (x *index) regroup() {
 	for tenant := range x.regrouped {
-		members := slices.DeleteFunc(x.byTenant[tenant], func(s *service) bool { return s.removed })
-		if x.byTenant[tenant] = members; len(members) == 0 {
-			delete(x.byTenant, tenant)
+		var members []*service
+		for id := x.byTenant[tenant]; id != 0; id = x.services.at(id).nextOfTenant {
+			if s := x.services.at(id); !s.removed {
+				members = append(members, s)
+			}
+		}
+		delete(x.byTenant, tenant)
+		for _, s := range members {
+			s.nextOfTenant, x.byTenant[tenant] = x.byTenant[tenant], s.id
 		}
 		var d *duplex
 		if slices.ContainsFunc(members, func(s *service) bool { return s.opposes(members[0]) }) {

@@ -44,8 +44,8 @@ func (r routers) between(search lawful.Searcher) (route.Route, bool) {
 	return search(r.open())
 }
 
-// find returns the cheapest route of a search that keeps to a service's terms and to a ban. Every new path comes from here, or for an unconstrained leg
-// from between. So this is where a bandwidth is to be admitted: the links that lack room for it belong in the ban.
+// find returns the cheapest route of a search that keeps to a service's terms and to a ban. Every new path and leg comes from here, but that a line's way back
+// reverses its twin's. So this is where a bandwidth is to be admitted: the links that lack room for it belong in the ban.
 //
 // A router that avoids more links costs as much as all that it avoids, and in a storm tens of thousands are shaky. So the route that
 // needs none is tried first, and then only the shaky links that are met are avoided.

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/cairn-sdn/cairn/internal/mem/prefetch"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fabric"
 	"github.com/cairn-sdn/cairn/internal/state/lawful"
@@ -13,38 +14,35 @@ import (
 
 // service is a planned one, and what the view's rules and links do for it.
 type service struct {
-	plan.Service
-	paired, removed bool
-	// held has the places of its rules, of whatever chain.
-	held []fabric.Place
-	// duplex is nil unless it has a reverse.
-	duplex *duplex
-
-	// touched says that its verdict and turns are to be worked out again, and shaken that what follows from their passages is.
-	touched, shaken bool
-	verdict
-	turns []*turn
+	// What a change of a link needs comes first, in one cache line.
+	turns []turnID
+	idle  idleness
+	id    serviceID
+	// slot is its place among the broken, from 1.
+	slot int32
 	// works says that the rules deliver its packets, and withheld that the plan wants them off a link.
 	works, withheld, onBackup bool
+	// touched says that its verdict and turns are to be worked out again, and judged that it has yet to be enlisted by the new ones.
+	touched, judged bool
+	paired, removed bool
+	// linked says that others depend on it: it has a partner, a twin or a reverse.
+	linked bool
+	verdict
 
-	// slot is its place among the broken, from 1.
-	slot int
-	idle idleness
+	plan.Service
+	held held
+	// duplex is nil unless it has a reverse, and nextOfTenant is another with the same tenant, or 0.
+	duplex       *duplex
+	nextOfTenant serviceID
 }
+
+type serviceID uint32
 
 // idleness has, for each kind of search, an era in which seeing to a service came to nothing.
 type idleness struct{ hasty, thorough uint64 }
 
 // verdict is what a service's rules come to, whatever the links' states.
 type verdict struct {
-	// condemned has the rules, and the backups of its class, that its terms forbid.
-	condemned []fabric.Place
-	// waypoints are those of its chain, if it has a reverse.
-	waypoints []ident.Switch
-	roles     roleSet
-	// class is that of its chain, if the chain is fresh, and cost what its legs cost.
-	class segment.Class
-	cost  uint64
 	// barred says that its ends allow it no path. whole says that it has a lawful chain with all its rules, and that no waypoint loses its packets.
 	barred, whole bool
 	// unfinished says that its chain is not as it would be made now, or that another is laid beside it. retired says that it has chains to remove.
@@ -59,6 +57,14 @@ type verdict struct {
 	astray bool
 	// unsure says that the verdict depends on more than its rules and turns: the cost of a path that is not followed, or a partner's egress.
 	unsure bool
+	roles  roleSet
+	// class is that of its chain, if the chain is fresh, and cost what its legs cost.
+	class segment.Class
+	cost  uint64
+	// condemned has the rules, and the backups of its class, that its terms forbid.
+	condemned []fabric.Place
+	// waypoints are those of its chain, if it has a reverse.
+	waypoints []ident.Switch
 }
 
 // agenda has the services by what they need.
@@ -66,7 +72,9 @@ type agenda struct {
 	// broken has those that do not deliver, or must leave a link.
 	broken                             []need
 	moving, untidy, unsure, misclassed set[*service]
-	toJudge, toFile                    []*service
+	toJudge                            []*service
+	// shaken has those for which what follows from their passages is to be worked out again.
+	shaken marks[serviceID]
 }
 
 // need is a broken service. It repeats all that each round asks of every one, since a disaster leaves a hundred thousand.
@@ -85,20 +93,14 @@ func (a *agenda) setBroken(s *service, is bool) {
 		a.broken[last], a.broken, s.slot = need{}, a.broken[:last], 0
 	}
 	if is {
-		a.broken = append(a.broken, need{s, s.Owner, s.From, s.To, s.roles, s.withheld, len(s.held) == 0 || s.paired && len(s.turns) == 0 && !s.begun})
-		s.slot = len(a.broken)
+		a.broken = append(a.broken, need{s, s.Owner, s.From, s.To, s.roles, s.withheld, s.held == "" || s.paired && len(s.turns) == 0 && !s.begun})
+		s.slot = int32(len(a.broken))
 	}
 }
 
 func (x *index) touch(s *service) {
-	if s != nil && !s.touched {
+	if s != nil && s.id != 0 && !s.touched {
 		s.touched, x.toJudge = true, append(x.toJudge, s)
-	}
-}
-
-func (x *index) shake(s *service) {
-	if !s.shaken {
-		s.shaken, x.toFile = true, append(x.toFile, s)
 	}
 }
 
@@ -113,24 +115,56 @@ func (x *index) settle() {
 		s := x.toJudge[i]
 		if x.touch(x.twin(s)); s.paired {
 			other, _ := x.View().Service(s.Owner, s.DiverseFrom())
-			x.touch(x.services[fabric.IngressOf(&other)])
+			x.touch(x.serviceAt(fabric.OriginOf(&other)))
 		}
 	}
-	for some := range slices.Chunk(x.toJudge, 8192) {
-		for i, j := range mapped(some, x.judge) {
+	for some := range slices.Chunk(x.toJudge, 4096) {
+		for i, j := range mapped(some, x.trace) {
 			x.record(some[i], j)
 		}
 	}
-	for _, s := range x.toFile {
-		x.enlist(s)
+	x.dropEmptied()
+	for some := range slices.Chunk(x.shaken.take(), 32) {
+		for _, id := range some {
+			prefetch.Value(&x.services.at(id).turns)
+		}
+		for _, id := range some {
+			prefetch.First(x.services.at(id).turns)
+		}
+		for _, id := range some {
+			x.enlist(x.services.at(id))
+		}
 	}
 	x.lead()
-	x.reclaimed, x.toJudge, x.toFile = nil, nil, nil
+	for _, s := range x.toJudge {
+		if s.removed {
+			x.services.release(s.id)
+		}
+	}
+	x.reclaimed, x.toJudge = nil, nil
 }
 
 type judgement struct {
 	verdict
 	crossings []fabric.Crossing
+	// turns has those of the crossings, or 0 where there is none yet.
+	turns []turnID
+}
+
+// trace is judge with the turns, since it is the looking up that takes the time, and many can do that at once.
+func (x *index) trace(s *service) judgement {
+	j := x.judge(s)
+	j.turns = make([]turnID, len(j.crossings))
+	for _, c := range j.crossings {
+		prefetch.Value(&x.stations[c.Switch].turns)
+	}
+	for _, c := range j.crossings {
+		prefetch.First(x.stations[c.Switch].turns)
+	}
+	for i, c := range j.crossings {
+		j.turns[i] = x.turnOf(c)
+	}
+	return j
 }
 
 func (x *index) judge(s *service) (j judgement) {
@@ -176,31 +210,39 @@ func (x *index) record(s *service, j judgement) {
 	for _, at := range j.condemned {
 		x.condemn(at, +1)
 	}
-	s.verdict, s.touched = j.verdict, false
+	s.verdict, s.touched, s.judged = j.verdict, false, true
 	x.unprotect(s)
-	x.retrace(s, j.crossings)
+	x.retrace(s, j.crossings, j.turns)
 	x.unprotect(s)
-	x.shake(s)
+	x.shaken.add(s.id)
 }
 
 // unprotect has the backups along a path looked at again, if they depend on its service.
 func (x *index) unprotect(s *service) {
 	for i := 0; s.Constraints != "" && i < len(s.turns); i++ {
-		x.stations[s.turns[i].Switch].protected = 0
+		x.stations[x.turns.at(s.turns[i]).Switch].protected = 0
 	}
 }
 
 // enlist follows a path's passages, and puts its service where it belongs.
 func (x *index) enlist(s *service) {
-	s.works, s.withheld, s.onBackup, s.shaken, s.idle = s.whole, false, false, false, idleness{}
+	if s.id == 0 { // A turn's users may have gone.
+		return
+	}
+	was := [...]bool{s.works, s.withheld, s.onBackup}
+	s.works, s.withheld, s.onBackup, s.idle = s.whole, false, false, idleness{}
 	drained := false
-	for i := 0; i < len(s.turns); i += s.turns[i].passage.Hops() {
-		p := s.turns[i].passage
+	for i := 0; i < len(s.turns); i += x.passages[s.turns[i]].Hops() {
+		p := x.passages[s.turns[i]]
 		s.works, s.onBackup = s.works && p.Carries(), s.onBackup || p.Way != fabric.Direct
 		drained, s.withheld = drained || p.Withheld, s.withheld || p.Withheld && !p.Carries()
 	}
 	// A drain stops no path that is down already. That may only seem so, as while the agent at an end is dead.
 	s.withheld = s.withheld || drained && s.works
+	if !s.judged && !s.linked && was == [...]bool{s.works, s.withheld, s.onBackup} {
+		return
+	}
+	s.judged, s.linked = false, s.paired || s.Line || s.duplex != nil
 	x.setBroken(s, !s.barred && (!s.works || s.withheld))
 	x.setMoving(s)
 	x.untidy.put(s, s.retired)

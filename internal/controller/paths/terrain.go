@@ -52,7 +52,7 @@ func (x *index) resurvey() {
 	links, switches := x.plan.NumLinks(), x.plan.NumSwitches()
 	x.terrain = terrain{ends: make([][2]ident.Switch, links), going: make([]going, links), role: make([]roleSet, switches)}
 	x.stations = append(x.stations, make([]station, switches-len(x.stations))...)
-	x.watching, x.stirred, x.unbundled = map[ident.Switch][]ident.Switch{}, make([]uint64, switches), nil
+	x.watchers, x.unbundled = map[outlet][]turnID{}, nil
 	for sw := range ident.Switch(switches) {
 		x.role[sw], x.stations[sw].unbundled = rolesOf(x.plan.Switch(sw).Role), nil
 		x.noteSwitch(sw)
@@ -71,7 +71,7 @@ func (x *index) resurvey() {
 			x.rebundle(sw, x.Numbers(sw, id).Bundle)
 		}
 		for _, t := range x.stations[sw].turns {
-			x.rejudge(t)
+			x.rejudge(x.turns.at(t.id))
 		}
 	}
 }
@@ -92,22 +92,16 @@ func (x *index) survey(news fabric.News, wavering []uint32) {
 	for _, id := range wavering {
 		x.unsteady.put(id, x.View().IsUnsteady(id))
 	}
-	var ends []ident.Switch
 	for _, id := range slices.Concat(news.Links, wavering) {
 		x.grade(id)
 		for _, sw := range x.ends[id] {
-			if x.stirred[sw] != x.era {
-				x.stirred[sw], ends = x.era, append(ends, sw)
-			}
 			numbers := x.Numbers(sw, id)
 			x.rebundle(sw, numbers.Bundle)
-			x.noteHop(sw, numbers)
+			x.noteHop(outlet{sw, numbers.Own})
+			x.noteHop(outlet{sw, numbers.Bundle})
+			x.noteIsolation(sw)
 		}
 	}
-	for _, sw := range ends {
-		x.noteIsolation(sw)
-	}
-	x.rejudgeDetoured(ends)
 	for s := range x.unsure {
 		x.touch(s)
 	}
@@ -152,9 +146,7 @@ func (x *index) touchRulesAt(sw ident.Switch) {
 		if segment.KindOf(e.Key) < segment.KindIngress || x.unwanted[sw][e.Key] != (reasons{}) {
 			return true
 		}
-		if f := x.filing(sw, e); f.genuine {
-			x.touch(x.services[f.ingress])
-		}
+		x.touch(x.filing(fabric.Place{Switch: sw, Key: e.Key}, fabric.Record{Value: e.Value, Has: true}, false).service)
 		return true
 	})
 }

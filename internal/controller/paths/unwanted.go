@@ -9,13 +9,13 @@ import (
 // reasons says why an entry is to be removed at once. It is small, since a stolen key can report a million.
 type reasons struct {
 	count int32
-	// stray, unless 0, says that it is malformed or no service's rule. It is a hash of the ingress that it names, whose service may come back.
+	// stray, unless 0, says that it is malformed or no service's rule. It is a hash of the origin that it names, whose service may come back.
 	stray uint32
 }
 
 var straySeed = maphash.MakeSeed()
 
-func strayOf(ingress fabric.Place) uint32 { return uint32(maphash.Comparable(straySeed, ingress)) | 1 }
+func strayOf(origin fabric.Origin) uint32 { return uint32(maphash.Comparable(straySeed, origin)) | 1 }
 
 // condemn adds a reason to remove an entry, or with -1 takes one back.
 func (x *index) condemn(at fabric.Place, delta int32) {
@@ -41,22 +41,16 @@ func (x *index) setReasons(at fabric.Place, r reasons) {
 }
 
 // adopt files again the strays with some hashes.
-func (x *index) adopt(hashes set[uint32]) {
-	if len(hashes) == 0 {
-		return
-	}
-	var places []fabric.Place
+func (x *index) adopt(chosen func(stray uint32) bool) {
+	var changes []fabric.EntryChange
 	for sw, keys := range x.unwanted {
 		for key, r := range keys {
-			if hashes.has(r.stray) {
-				places = append(places, fabric.Place{Switch: sw, Key: key})
+			if r.stray != 0 && chosen(r.stray) {
+				at := fabric.Place{Switch: sw, Key: key}
+				e, date, has := x.Entry(at)
+				changes = append(changes, fabric.EntryChange{Place: at, New: fabric.Record{Value: e.Value, Date: date, Has: has}})
 			}
 		}
 	}
-	for _, at := range places {
-		x.setStray(at, 0)
-		if e, _, has := x.Entry(at); has {
-			x.file(x.filing(at.Switch, e), true)
-		}
-	}
+	x.refile(changes)
 }

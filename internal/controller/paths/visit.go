@@ -40,7 +40,7 @@ func (w *work) visit(s *service) []step {
 
 // timeless reports whether a service has no rule that could come to be overdue.
 func (s *service) timeless() bool {
-	return !s.unfinished && !s.retired && (s.whole || len(s.held) <= 1)
+	return !s.unfinished && !s.retired && (s.whole || !s.held.several())
 }
 
 func (w *work) next(b *book) []step {
@@ -136,9 +136,9 @@ func (w *work) repaired(b *book, c *fabric.Chain) (l layout, ok bool) {
 		if !w.sameIsland(from, end.Switch) {
 			return l, false
 		}
-		r, found := w.between(func(router *route.Router) (route.Route, bool) {
+		r, found := w.find(b.Terms, func(router *route.Router) (route.Route, bool) {
 			return router.Segment(uint32(from), uint32(end.Switch))
-		})
+		}, diverse.Ban{})
 		if l.legs = append(l.legs, w.hops(from, r.Links, true)); !found || l.legs[i].Size() > segment.MaxLegSize {
 			return l, false
 		}
@@ -173,7 +173,9 @@ func (w *work) lay(b *book, c *fabric.Chain, l layout, turn bool) (steps []step)
 		if len(e.Value) > evidence.MaxEntryValue {
 			return nil
 		}
-		if c.Rules[i] == nil || c.Rules[i].Entry != e || again {
+		if had := c.Rules[i]; had != nil && had.Entry.Key == e.Key && (had.Entry != e || again) {
+			steps = append(steps, step{stop.Switch, segment.Step{Entry: e, Expect: had.Entry.Fingerprint()}})
+		} else if had == nil || had.Entry != e {
 			s, _ := w.setting(stop.Switch, e)
 			steps = append(steps, s)
 		}

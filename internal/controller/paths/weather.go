@@ -1,12 +1,6 @@
 package paths
 
-import (
-	"time"
-
-	"github.com/cairn-sdn/cairn/internal/state/fact"
-	"github.com/cairn-sdn/cairn/internal/state/merkle"
-	"github.com/cairn-sdn/cairn/internal/state/view"
-)
+import "time"
 
 const (
 	// The weather goes by the ports that have changed in this second of block time and the two before. Over stormPorts it is not calm.
@@ -14,26 +8,6 @@ const (
 	// stormPace is the allowance of a tick in a storm of the order that the plan provides for.
 	stormPace = 4
 )
-
-// weather counts the ports by the second of their newest statement.
-type weather map[int64]int
-
-func second(at int64) int64 { return at / time.Second.Microseconds() }
-
-func (w weather) count(second int64, delta int) {
-	if w[second] += delta; w[second] == 0 {
-		delete(w, second)
-	}
-}
-
-func (w weather) note(change merkle.Change) {
-	for i, record := range [...][]byte{change.Old, change.New} {
-		if record != nil {
-			p, _ := fact.DecodePortOf(0, "", record) // The view wrote it.
-			w.count(second(p.Time), 2*i-1)
-		}
-	}
-}
 
 // pace is how much a round may do that nobody waits for.
 type pace struct {
@@ -43,12 +17,9 @@ type pace struct {
 }
 
 // pace gives each kind of such work up to half the promised rate of reports, in a calm.
-func (w weather) pace(v *view.View, ticks int) pace {
-	ports := 0
-	for ago := range int64(weatherSeconds) {
-		ports += w[second(v.Time())-ago]
-	}
-	_, rate := v.Plan().Promise()
+func (x *index) pace(ticks int) pace {
+	ports := x.StatedPorts(weatherSeconds)
+	_, rate := x.plan.Promise()
 	full := max(stormPace, rate/2/int(time.Second/Tick))
 	switch {
 	case ports <= stormPorts:

@@ -2,7 +2,6 @@ package census
 
 import (
 	"github.com/cairn-sdn/cairn/internal/query/lookup"
-	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fabric"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -54,11 +53,9 @@ func (c Counts) ByState() map[string]int {
 
 func (x *index) countFaults(faults map[string]int) {
 	p := x.View().Plan()
-	for sw := range ident.Switch(p.NumSwitches()) {
-		for c := range x.Faults(sw) {
-			if name, is := lookup.FaultNames[c.Kind]; is && !p.Switch(sw).Revoked {
-				faults[name]++
-			}
+	for sw, c := range x.Faults() {
+		if name, is := lookup.FaultNames[c.Kind]; is && !p.Switch(sw).Revoked {
+			faults[name]++
 		}
 	}
 }

@@ -59,7 +59,7 @@ func keyOf(s *plan.Service) fabric.Place {
 
 func newIndex(v *view.View) *index {
 	x := &index{Fabric: fabric.New(v), byKey: make(map[fabric.Place]*service, v.NumServices()), turns: turns{ids: map[fabric.Crossing]turnID{}}}
-	x.Load(cores.Spread)
+	x.Load(cores.Spread, nil)
 	x.noteStates()
 	for s := range v.Services() {
 		x.add(s)
@@ -92,7 +92,7 @@ func (x *index) advance(v *view.View) {
 		}
 	}
 	if news.Reloaded || old.Plan().Hash() != v.Plan().Hash() {
-		x.replan(old.Plan())
+		x.replan(old.Plan(), news.Enrolled)
 		x.noteStates()
 		x.reassess(x.rejudge(x.Fabric, nil), x.marks(nil, true))
 	} else if stirs := x.stirs(news); stirs != nil {
@@ -114,9 +114,9 @@ func (x *index) noteStates() {
 func (x *index) stirs(news fabric.News) []stir {
 	own := slices.Clip(news.Links)
 	for _, change := range news.Entries {
-		for _, value := range [...][]byte{change.Old, change.New} {
-			if segment.KindOf(change.Key) == segment.KindBackup && value != nil {
-				if backup, is := itemOf(change.Key, value).(segment.Backup); is {
+		for _, record := range [...]fabric.Record{change.Old, change.New} {
+			if segment.KindOf(change.Key) == segment.KindBackup && record.Has {
+				if backup, is := itemOf(change.Key, record).(segment.Backup); is {
 					own = append(own, x.Links(change.Switch, backup.Failed)...)
 				}
 			}
@@ -143,8 +143,8 @@ func (x *index) stirs(news fabric.News) []stir {
 }
 
 // itemOf returns nil for a malformed entry, which counts for nothing.
-func itemOf(key string, value []byte) segment.Item {
-	item, _ := segment.Entry{Key: key, Value: string(value)}.Item()
+func itemOf(key string, r fabric.Record) segment.Item {
+	item, _ := segment.Entry{Key: key, Value: r.Value}.Item()
 	return item
 }
 
@@ -203,22 +203,23 @@ func (x *index) doubtOwners(change fabric.EntryChange) {
 		x.doubt(x.byKey[change.Place])
 		return
 	}
-	for _, value := range [...][]byte{change.Old, change.New} {
-		if r, is := itemOf(change.Key, value).(segment.Rule); is && len(r.Chain.Stops) > 0 {
-			x.doubt(x.byKey[fabric.Place{Switch: r.Chain.Stops[0].Switch, Key: segment.IngressKey(segment.Claim{Circuit: r.Chain.From, Payload: r.Payload})}])
+	for _, record := range [...]fabric.Record{change.Old, change.New} {
+		r, _ := itemOf(change.Key, record).(segment.Rule)
+		if origin, ok := fabric.OriginIn(&r); ok {
+			x.doubt(x.byKey[origin.Place()])
 		}
 	}
 }
 
 // replan doubts the services whose course a change of the plan may alter, other than by where a crossing leads.
-func (x *index) replan(old *plan.Plan) {
+func (x *index) replan(old *plan.Plan, enrolled bool) {
 	now := x.View().Plan()
 	altered := func(stop fabric.Stop) bool {
 		was, is := old.Switch(stop.Switch), now.Switch(stop.Switch)
 		return was.Role != is.Role || was.Revoked != is.Revoked
 	}
 	for _, s := range x.services {
-		if s.Constraints != "" || len(s.course.Stops) > 0 && !s.course.InForce || slices.ContainsFunc(s.course.Stops, altered) {
+		if s.Constraints != "" || (enrolled || len(s.course.Stops) > 0) && !s.course.InForce || slices.ContainsFunc(s.course.Stops, altered) {
 			x.doubt(s)
 		} else if t := x.Terms(&s.Service); t.Breach != s.ends || !slices.Equal(t.Roles, s.roles) {
 			x.doubt(s)

@@ -18,26 +18,82 @@ import (
 type News struct {
 	// Links have another state or cost, or a bundle of theirs has other members.
 	Links []uint32
-	// Switches have other conditions, or have fallen silent or come back.
-	Switches []ident.Switch
-	Entries  []EntryChange
-	Ports    []merkle.Change
-	// Reloaded says that the links have other ids, and that any link or switch may have changed. Links and Switches are then empty.
+	// Switches have other conditions, or have fallen silent or come back. Stated ones have said something new of a port.
+	Switches, Stated []ident.Switch
+	Entries          []EntryChange
+	// Reloaded says that the links have other ids, and that any link or switch may have changed. Only Entries is then filled.
 	// Rewired has the switches at which a number leads elsewhere, or no longer anywhere.
 	Reloaded bool
 	Rewired  []ident.Switch
+	// Enrolled says that there are more switches, so that a rule which names one may have become genuine.
+	Enrolled bool
 }
 
-// EntryChange is a place whose entry may have changed. A value is nil if there was, or is, none that is known.
+// EntryChange is a place whose entry may have changed.
 type EntryChange struct {
 	Place
-	Old, New []byte
+	Old, New Record
 }
 
-// Reaches reports whether Advance can move to a version: it has the same seed, and all the switches.
+// Record is what the view has at a place.
+type Record struct {
+	Value string
+	Date  int64
+	Has   bool
+}
+
+func recordOf(raw []byte) Record {
+	if raw == nil {
+		return Record{}
+	}
+	value, date, _ := fact.DecodeEntry(raw) // The view wrote it.
+	return Record{string(value), date, true}
+}
+
+// Reaches reports whether Advance can move a loaded fabric to a version: it has the same seed, and all the same switches.
 func (f *Fabric) Reaches(v *view.View) bool {
 	seed, _ := v.Seed()
-	return v.Plan().NumSwitches() >= len(f.nodes) && seed == f.seed
+	for sw := 0; sw < len(f.names) && v.Plan().Hash() != f.plan.Hash(); sw++ {
+		if nameOf(v.Plan().Switch(ident.Switch(sw))) != f.names[sw] {
+			return false
+		}
+	}
+	return seed == f.seed
+}
+
+// difference is how some switches differ between two versions.
+type difference struct {
+	News
+	ports portTally
+	// moved has those whose presence does.
+	moved []ident.Switch
+}
+
+// differences compares two versions, a few switches at a time: merkle.Diff can then fetch all their paths at once.
+// With ports, it takes in the changes of those.
+func (f *Fabric) differences(old *view.View, spread Spread, ports bool) []difference {
+	const together = 1024
+	all := make([]difference, len(f.nodes)/together+1)
+	spread(len(all), func(i int) {
+		from, to := fact.SwitchPrefix(ident.Switch(i*together)), fact.SwitchPrefix(ident.Switch((i+1)*together))
+		d, next := &all[i], ident.Switch(0)
+		for change := range merkle.Diff(old.Tree(), f.view.Tree(), merkle.Range{From: from[:], To: to[:]}) {
+			sw, part, _ := fact.Owner(change.Key)
+			if key, is := fact.EntryKey(change.Key); is {
+				d.Entries = append(d.Entries, EntryChange{Place{sw, string(key)}, recordOf(change.Old), recordOf(change.New)})
+			} else if part == fact.PartPort && ports {
+				if id, planned := f.notePort(change, &d.ports); planned {
+					d.Links = append(d.Links, id)
+				}
+				d.Stated = append(d.Stated, sw)
+			}
+			if sw+1 != next && f.presenceOf(sw, f.nodes[sw].revoked) != f.nodes[sw].presence {
+				d.moved = append(d.moved, sw)
+			}
+			next = sw + 1
+		}
+	})
+	return all
 }
 
 // Advance moves a loaded fabric to any version that it Reaches. The cost follows the differences, unless the wiring differs.
@@ -49,26 +105,22 @@ func (f *Fabric) Advance(v *view.View, spread Spread) (news News) {
 	f.view, f.plan = v, v.Plan()
 	replanned := old.Plan().Hash() != f.plan.Hash()
 	if replanned {
-		f.policies, f.spurs = new(sync.Map), new(sync.Map)
+		f.policies, f.spurs, f.ports.anyRevoked = new(sync.Map), new(sync.Map), anyRevoked(f.plan)
 	}
-	first, last := fact.SwitchPrefix(0), ident.Switch(0)
-	for change := range merkle.Diff(old.Tree(), v.Tree(), merkle.Range{From: first[:]}) {
-		sw, part, _ := fact.Owner(change.Key)
-		if key, is := fact.EntryKey(change.Key); is {
-			f.restate(Place{sw, string(key)}, change, &news)
-		} else if part == fact.PartPort {
-			news.Ports = append(news.Ports, change)
-			news.doubtPort(f.plan, sw, string(change.Key[len(first)+1:]))
+	for _, d := range f.differences(old, spread, true) {
+		news.Links, news.Stated = append(news.Links, d.Links...), append(news.Stated, d.Stated...)
+		f.ports.add(d.ports)
+		for _, change := range d.Entries {
+			f.restate(change, &news)
 		}
-		if sw+1 != last {
-			last = sw + 1
-			f.attend(sw, old, &news)
+		for _, sw := range d.moved {
+			f.attend(sw, false, &news)
 		}
 	}
 	was, _ := old.Tree().Get(fact.RollCallKey())
 	if is, _ := v.Tree().Get(fact.RollCallKey()); replanned || !bytes.Equal(was, is) {
 		for sw := range ident.Switch(len(f.nodes)) {
-			if f.attend(sw, old, &news); replanned && old.Plan().Switch(sw) != f.plan.Switch(sw) {
+			if f.attend(sw, replanned, &news); replanned && old.Plan().Switch(sw) != f.plan.Switch(sw) {
 				news.doubtSwitch(f.plan, sw)
 			}
 		}
@@ -88,18 +140,12 @@ func (f *Fabric) Advance(v *view.View, spread Spread) (news News) {
 }
 
 func (f *Fabric) reload(v *view.View, spread Spread) News {
-	old, news, first := *f, News{Reloaded: true}, fact.SwitchPrefix(0)
+	old, news := *f, News{Reloaded: true, Enrolled: v.Plan().NumSwitches() > len(f.nodes)}
 	*f = *New(v)
 	f.cautious = old.cautious
-	f.Load(spread)
-	for change := range merkle.Diff(old.view.Tree(), v.Tree(), merkle.Range{From: first[:]}) {
-		sw, part, _ := fact.Owner(change.Key)
-		if key, is := fact.EntryKey(change.Key); is {
-			values, _ := valuesOf(change)
-			news.Entries = append(news.Entries, EntryChange{Place{sw, string(key)}, values[0], values[1]})
-		} else if part == fact.PartPort {
-			news.Ports = append(news.Ports, change)
-		}
+	f.Load(spread, nil)
+	for _, d := range f.differences(old.view, spread, false) {
+		news.Entries = append(news.Entries, d.Entries...)
 	}
 	for sw := range ident.Switch(len(old.nodes)) {
 		if old.Restored(sw) != f.Restored(sw) {
@@ -115,20 +161,9 @@ func (f *Fabric) reload(v *view.View, spread Spread) News {
 	return news
 }
 
-// valuesOf returns an entry's before and after a change, and the date of the second.
-func valuesOf(change merkle.Change) (values [2][]byte, date int64) {
-	for i, record := range [...][]byte{change.Old, change.New} {
-		if record != nil {
-			values[i], date, _ = fact.DecodeEntry(record) // The view wrote it.
-		}
-	}
-	return values, date
-}
-
 func (f *Fabric) doubtEntries(sw ident.Switch, news *News) {
-	f.Entries(sw, 0, func(e segment.Entry, _ int64) bool {
-		value := append([]byte{}, e.Value...)
-		news.Entries = append(news.Entries, EntryChange{Place{sw, e.Key}, value, value})
+	f.Entries(sw, 0, func(e segment.Entry, date int64) bool {
+		news.Entries = append(news.Entries, EntryChange{Place{sw, e.Key}, Record{e.Value, date, true}, Record{e.Value, date, true}})
 		return true
 	})
 }
@@ -144,26 +179,26 @@ func (n *News) doubtSwitch(p *plan.Plan, sw ident.Switch) {
 }
 
 // restate takes in the change of an entry.
-func (f *Fabric) restate(at Place, change merkle.Change, news *News) {
-	values, date := valuesOf(change)
-	for i, value := range values {
-		if value != nil {
-			f.note(at.Switch, segment.Entry{Key: at.Key, Value: string(value)}, date, i == 1)
+func (f *Fabric) restate(change EntryChange, news *News) {
+	for i, r := range [...]Record{change.Old, change.New} {
+		if r.Has {
+			f.note(change.Switch, itemOf(segment.Entry{Key: change.Key, Value: r.Value}), r.Date, i == 1)
 		}
 	}
-	news.Entries = append(news.Entries, EntryChange{at, values[0], values[1]})
-	if kind := segment.KindOf(at.Key); kind == segment.KindCondition || kind == segment.KindMembers {
-		news.doubtSwitch(f.plan, at.Switch)
+	news.Entries = append(news.Entries, change)
+	if kind := segment.KindOf(change.Key); kind == segment.KindCondition || kind == segment.KindMembers {
+		news.doubtSwitch(f.plan, change.Switch)
 	}
 }
 
-// attend takes in a change of a switch's presence, or that its key is contested.
-func (f *Fabric) attend(sw ident.Switch, old *view.View, news *News) {
-	n, is := f.nodes[sw], f.presenceOf(sw)
+// attend takes in a change of a switch's presence.
+func (f *Fabric) attend(sw ident.Switch, replanned bool, news *News) {
+	n := &f.nodes[sw]
+	is := f.presenceOf(sw, !replanned && n.revoked || replanned && f.plan.Switch(sw).Revoked)
 	if is.restored != n.restored {
 		f.doubtEntries(sw, news)
 	}
-	if is != n.presence || old.IsContested(sw) != f.view.IsContested(sw) {
+	if is != n.presence {
 		n.presence = is
 		news.doubtSwitch(f.plan, sw)
 	}

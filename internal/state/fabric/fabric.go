@@ -14,17 +14,25 @@ import (
 )
 
 // Fabric is one version. It reads each switch and link when that is first needed, and so is for one goroutine,
-// until [Fabric.Load] has read them all.
+// until [Fabric.Load] has read them all. What grows with the network has no pointer, so the garbage collector never walks it.
 type Fabric struct {
 	view  *view.View
 	plan  *plan.Plan
 	seed  ident.Hash
-	nodes []*node
+	nodes []node
 	links []link
 	// hops has the adjacencies of the switches that have been read, and spans where each switch's are. They lie apart from the nodes,
 	// since following paths is most of the work, and that waits for memory.
 	hops  []hop
 	spans []span
+	// bundled has the links of one hop after another, and members those that are left of each narrowed hop, by its index.
+	bundled []uint32
+	members map[int][]uint32
+	faults  map[ident.Switch]map[segment.Condition]bool
+	backups backups
+	// ports and names are nil until it is loaded.
+	ports *ports
+	names []uint64
 	// policies has a policy for each pair of regions that has been asked about.
 	policies *sync.Map
 	// spurs says, of each pair of neighbours that has been asked about, whether their links can have no backup.
@@ -37,7 +45,11 @@ type Fabric struct {
 func New(v *view.View) *Fabric {
 	seed, _ := v.Seed()
 	p := v.Plan()
-	return &Fabric{view: v, plan: p, seed: seed, nodes: make([]*node, p.NumSwitches()), links: make([]link, p.NumLinks()), spans: make([]span, p.NumSwitches()), policies: new(sync.Map), spurs: new(sync.Map)}
+	return &Fabric{
+		view: v, plan: p, seed: seed, nodes: make([]node, p.NumSwitches()), links: make([]link, p.NumLinks()), spans: make([]span, p.NumSwitches()),
+		members: map[int][]uint32{}, faults: map[ident.Switch]map[segment.Condition]bool{}, backups: backups{at: map[Crossing]stretch{}},
+		policies: new(sync.Map), spurs: new(sync.Map),
+	}
 }
 
 // Cautious is New for deciding. It takes an Unattended link for Down, so that paths leave a switch which can take no more rules.
@@ -50,24 +62,19 @@ func Cautious(v *view.View) *Fabric {
 // View returns the version.
 func (f *Fabric) View() *view.View { return f.view }
 
-// Spread calls do for each number below n, on any goroutines, and waits.
-type Spread func(n int, do func(i int))
-
-// Load reads all switches and links of a new fabric. From then on any number of goroutines may read the fabric.
-func (f *Fabric) Load(spread Spread) {
-	hops := make([][]hop, len(f.nodes))
-	spread(len(f.nodes), func(sw int) { f.nodes[sw], hops[sw] = f.number(ident.Switch(sw)) })
-	f.hops = make([]hop, 0, 3*len(f.links))
-	for sw := range hops {
-		f.place(ident.Switch(sw), hops[sw])
+// name returns what tells a switch from any other that has had its number, as one may before a recovery. It is 0 if there is none.
+func (f *Fabric) name(sw ident.Switch) uint64 {
+	if int(sw) < len(f.names) {
+		return f.names[sw]
 	}
-	spread(len(f.nodes), func(sw int) { f.read(ident.Switch(sw)) })
-	spread(len(f.links), func(id int) { f.LinkState(uint32(id)) })
-	spread(len(f.nodes), func(sw int) {
-		for i := range f.spans[sw].count {
-			f.Hop(ident.Switch(sw), segment.Adjacency(i+1))
-		}
-	})
+	return nameOf(f.plan.Switch(sw))
+}
+
+func nameOf(sw *plan.Switch) uint64 {
+	if sw == nil {
+		return 0
+	}
+	return first64(sw.Key(1).Public().Array())
 }
 
 // Place is where an entry is.

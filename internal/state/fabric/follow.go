@@ -81,12 +81,11 @@ func (f *Fabric) Passage(c Crossing) Passage {
 
 // Backup returns the one that a crossing's packets take if its hop fails, or nil.
 func (f *Fabric) Backup(c Crossing) (BackupKey, segment.Hops) {
-	backups := f.node(c.Switch).backups
-	if hops, has := backups[c.BackupKey]; has || c.Next == 0 {
+	if hops := f.OwnBackup(c); hops != nil || c.Next == 0 {
 		return c.BackupKey, hops
 	}
 	c.Next = 0
-	return c.BackupKey, backups[c.BackupKey]
+	return c.BackupKey, f.OwnBackup(c)
 }
 
 // Standby returns what becomes of a crossing's packets if its hop fails.

@@ -1,6 +1,8 @@
 package fabric
 
 import (
+	"slices"
+
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/internal/state/merkle"
@@ -10,7 +12,7 @@ import (
 // WrongGates returns the ports at which a switch, by its own last word, takes headers from a revoked switch or over a link that the
 // plan lacks. Its agent shuts those as soon as it hears of the plan.
 func (f *Fabric) WrongGates(sw ident.Switch) (ports []string) {
-	if f.ForwardsSince(sw) == 0 || f.plan.Switch(sw).Revoked {
+	if f.ForwardsSince(sw) == 0 || f.node(sw).revoked || f.ports != nil && f.ports.miswired[sw] == 0 && !f.bordersRevoked(sw) {
 		return nil
 	}
 	prefix := fact.AppendPortKey(nil, sw, "")
@@ -24,4 +26,8 @@ func (f *Fabric) WrongGates(sw ident.Switch) (ports []string) {
 		}
 	}
 	return ports
+}
+
+func (f *Fabric) bordersRevoked(sw ident.Switch) bool {
+	return f.ports.anyRevoked && slices.ContainsFunc(f.plan.LinksOf(sw), func(id uint32) bool { return f.nodes[f.plan.Across(id, sw)].revoked })
 }

@@ -11,7 +11,7 @@ func (f *Fabric) Learn(sw ident.Switch, entries []segment.Entry) {
 	const someDate = 1
 	f.node(sw)
 	for _, e := range entries {
-		f.note(sw, e, someDate, true)
+		f.note(sw, itemOf(e), someDate, true)
 	}
 	f.rejudge(f.plan.LinksOf(sw))
 }

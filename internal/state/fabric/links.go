@@ -39,8 +39,10 @@ func (s LinkState) Withheld() bool { return s == Drained || s == Barred }
 type Numbers struct{ Own, Bundle segment.Adjacency }
 
 type link struct {
-	ends  [2]Numbers
-	state LinkState
+	ends [2]Numbers
+	// higher is the switch on side 1, once that has been read. It is never 0.
+	higher ident.Switch
+	state  LinkState
 }
 
 func side(sw, peer ident.Switch) int {
@@ -55,7 +57,10 @@ func (f *Fabric) Numbers(sw ident.Switch, id uint32) Numbers {
 	if !f.spans[sw].read {
 		f.node(sw)
 	}
-	return f.links[id].ends[side(sw, f.plan.Across(id, sw))]
+	if l := &f.links[id]; sw != 0 && sw == l.higher {
+		return l.ends[1]
+	}
+	return f.links[id].ends[0]
 }
 
 // LinkState returns that of a planned link.
@@ -70,7 +75,11 @@ func (f *Fabric) LinkState(id uint32) LinkState {
 func (f *Fabric) judge(id uint32) LinkState {
 	state, down := Open, false
 	if f.view.Costs().At(id) == costs.Unusable {
-		switch l := f.view.Link(id); l.Status() {
+		status := fact.Down
+		if !f.saidDown(id) {
+			status = new(f.view.Link(id)).Status()
+		}
+		switch status {
 		case fact.Down:
 			if f.cautious || !f.echoes(f.plan.Link(id)) {
 				return Down
@@ -105,8 +114,8 @@ func (f *Fabric) echoes(l plan.Link) bool {
 
 // shuts reports whether a switch has an entry that leaves one of its links no member.
 func (f *Fabric) shuts(sw ident.Switch, id uint32) bool {
-	members, narrowed := f.node(sw).members[f.Numbers(sw, id).Own]
-	return narrowed && len(members) == 0
+	i := f.hopAt(sw, f.Numbers(sw, id).Own)
+	return i >= 0 && f.hops[i].narrowed && len(f.members[i]) == 0
 }
 
 // Links returns those that a switch's number stands for, in the order of its ports. There are none if it is not in use.
@@ -116,13 +125,13 @@ func (f *Fabric) Links(sw ident.Switch, a segment.Adjacency) []uint32 {
 		return nil
 	}
 	h := f.hops[i]
-	return f.nodes[sw].links[h.first:][:h.count:h.count]
+	return f.bundled[h.first:][:h.count:h.count]
 }
 
 // Members returns those of them that the switch sends packets over.
 func (f *Fabric) Members(sw ident.Switch, a segment.Adjacency) []uint32 {
 	if i := f.hopAt(sw, a); i >= 0 && f.hops[i].narrowed {
-		return f.nodes[sw].members[a]
+		return f.members[i]
 	}
 	return f.Links(sw, a)
 }
@@ -150,13 +159,4 @@ func (f *Fabric) Cost(sw ident.Switch, a segment.Adjacency) uint64 {
 		cost = max(cost, f.view.Costs().At(id), f.plan.Link(id).Floor)
 	}
 	return uint64(cost)
-}
-
-// Since returns the time of the newest statement about any of some links.
-func (f *Fabric) Since(links []uint32) (at int64) {
-	for _, id := range links {
-		l := f.view.Link(id)
-		at = max(at, l.A.Time, l.B.Time)
-	}
-	return at
 }

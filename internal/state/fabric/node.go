@@ -2,28 +2,23 @@ package fabric
 
 import (
 	"iter"
-	"maps"
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
 )
 
-// node is a switch: its adjacencies, and all its entries but the rules, which are read from the view.
+// node is a switch, less its adjacencies.
 type node struct {
-	// links has the links of one hop after another.
-	links   []uint32
-	members map[segment.Adjacency][]uint32
-	backups map[BackupKey]segment.Hops
-	// filterFaults has those of the faults that stop a filter.
-	faults, filterFaults map[segment.Condition]bool
 	// forwardsSince is the date of segment.Forwards, or 0.
 	forwardsSince int64
+	// It has so many backups and faults, and of those filterFaults stop a filter.
+	backups, faults, filterFaults int32
 	presence
 }
 
 // presence is how far a switch's word can be relied on.
-type presence struct{ restored, absent, overdue bool }
+type presence struct{ restored, absent, overdue, revoked, contested bool }
 
 // span is a switch's part of the hops, which has the adjacency a at a-1.
 type span struct {
@@ -33,40 +28,19 @@ type span struct {
 }
 
 type hop struct {
-	peer         ident.Switch
-	first, count uint16
-	state        LinkState
-	narrowed     bool
-}
-
-// BackupKey says which packets a switch's backup takes.
-type BackupKey struct {
-	segment.Turn
-	Class segment.Class
-}
-
-// Backup returns the backup with that key, and some hops.
-func (k BackupKey) Backup(hops segment.Hops) segment.Backup {
-	return segment.Backup{Failed: k.Hop, Next: k.Next, Class: k.Class, Hops: hops}
-}
-
-// KeyOf returns a backup's.
-func KeyOf(b segment.Backup) BackupKey {
-	return BackupKey{segment.Turn{Hop: b.Failed, Next: b.Next}, b.Class}
+	peer ident.Switch
+	// Its links are so many of the bundled.
+	first    uint32
+	count    uint16
+	state    LinkState
+	narrowed bool
 }
 
 func (f *Fabric) node(sw ident.Switch) *node {
-	if f.nodes[sw] == nil {
-		var hops []hop
-		f.nodes[sw], hops = f.number(sw)
-		f.place(sw, hops)
-		f.read(sw)
+	if !f.spans[sw].read {
+		f.place(f.read(sw, sw+1, false))
 	}
-	return f.nodes[sw]
-}
-
-func (f *Fabric) place(sw ident.Switch, hops []hop) {
-	f.spans[sw], f.hops = span{uint32(len(f.hops)), uint16(len(hops)), true}, append(f.hops, hops...)
+	return &f.nodes[sw]
 }
 
 // hopAt returns the index of a switch's adjacency among the hops, or -1 if it is not in use.
@@ -84,85 +58,80 @@ func (f *Fabric) hopAt(sw ident.Switch, a segment.Adjacency) int {
 	return -1
 }
 
-func (f *Fabric) read(sw ident.Switch) {
-	f.Entries(sw, 0, func(e segment.Entry, date int64) bool {
-		f.note(sw, e, date, true)
-		return segment.KindOf(e.Key) < segment.KindIngress
-	})
-}
-
-func (f *Fabric) presenceOf(sw ident.Switch) presence {
+func (f *Fabric) presenceOf(sw ident.Switch, revoked bool) presence {
 	restored := f.view.Restored(sw)
-	return presence{restored, f.view.Absent(sw), restored && f.view.Overdue(sw)}
+	return presence{restored, f.view.Absent(sw), restored && f.view.Overdue(sw), revoked, f.view.IsContested(sw)}
 }
 
-// number returns a switch that has its adjacencies, and no entry yet.
-func (f *Fabric) number(sw ident.Switch) (*node, []hop) {
-	table, ids := f.view.Adjacencies(sw), f.plan.LinksOf(sw)
-	n, hops := &node{presence: f.presenceOf(sw)}, make([]hop, table.Last)
-	each := func(visit func(h *hop, i int)) {
-		for i, w := range table.Wires {
-			for _, a := range [...]segment.Adjacency{w.Own, w.Bundle} {
-				if a != 0 {
-					visit(&hops[a-1], i)
-				}
-			}
-		}
-	}
-	each(func(h *hop, i int) { h.peer, h.count = table.Wires[i].Peer, h.count+1 })
-	var total uint16
-	for i := range hops {
-		h := &hops[i]
-		h.first, h.count, total = total, 0, total+h.count
-	}
-	n.links = make([]uint32, total)
-	each(func(h *hop, i int) { n.links[h.first+h.count], h.count = ids[i], h.count+1 })
-	for i, w := range table.Wires {
-		f.links[ids[i]].ends[side(sw, w.Peer)] = Numbers{w.Own, w.Bundle}
-	}
-	return n, hops
-}
-
-// note takes in an entry that a switch has, or that it no longer has. A malformed one counts for nothing.
-func (f *Fabric) note(sw ident.Switch, e segment.Entry, date int64, has bool) {
+// itemOf returns what an entry holds, unless that is malformed or no concern of a node's.
+func itemOf(e segment.Entry) segment.Item {
 	if kind := segment.KindOf(e.Key); kind == segment.KindNested || kind >= segment.KindIngress {
-		return
+		return nil
 	}
-	n := f.nodes[sw]
-	switch item, _ := e.Item(); item := item.(type) {
+	item, _ := e.Item()
+	return item
+}
+
+// note takes in an item that a switch has, or that it no longer has.
+func (f *Fabric) note(sw ident.Switch, item segment.Item, date int64, has bool) {
+	n := &f.nodes[sw]
+	switch item := item.(type) {
 	case segment.Condition:
 		if item != (segment.Condition{Kind: segment.Forwards}) {
-			put(&n.faults, item, true, has)
-			put(&n.filterFaults, item, true, has && (item.Kind == segment.ApplianceCutOff || item.Kind == segment.FilterLost))
+			f.noteFault(sw, item, has)
 		} else if n.forwardsSince = 0; has {
 			n.forwardsSince = date
 		}
 	case segment.Backup:
-		put(&n.backups, KeyOf(item), item.Hops, has)
+		at := Crossing{sw, KeyOf(item)}
+		if f.backups.remove(at) {
+			n.backups--
+		}
+		if has {
+			f.backups.add(at, item.Hops)
+			n.backups++
+		}
 	case segment.Members:
 		if i := f.hopAt(sw, item.Adjacency); i >= 0 {
-			members := slices.DeleteFunc(slices.Clone(f.Links(sw, item.Adjacency)), func(id uint32) bool {
-				return !slices.Contains(item.Ports, f.plan.Link(id).From(sw).Port)
-			})
-			put(&n.members, item.Adjacency, members, has)
+			if delete(f.members, i); has {
+				f.members[i] = slices.DeleteFunc(slices.Clone(f.Links(sw, item.Adjacency)), func(id uint32) bool {
+					return !slices.Contains(item.Ports, f.plan.Link(id).From(sw).Port)
+				})
+			}
 			f.hops[i].narrowed = has
 		}
 	}
 }
 
-func put[K comparable, V any](m *map[K]V, key K, value V, has bool) {
+func stopsFilter(c segment.Condition) bool {
+	return c.Kind == segment.ApplianceCutOff || c.Kind == segment.FilterLost
+}
+
+func (f *Fabric) noteFault(sw ident.Switch, c segment.Condition, has bool) {
+	n, faults, delta := &f.nodes[sw], f.faults[sw], int32(1)
 	switch {
+	case faults[c] == has:
+		return
 	case !has:
-		delete(*m, key)
-	case *m == nil:
-		*m = map[K]V{key: value}
+		if delete(faults, c); len(faults) == 0 {
+			delete(f.faults, sw)
+		}
+		delta = -1
+	case faults == nil:
+		f.faults[sw] = map[segment.Condition]bool{c: true}
 	default:
-		(*m)[key] = value
+		faults[c] = true
+	}
+	if n.faults += delta; stopsFilter(c) {
+		n.filterFaults += delta
 	}
 }
 
 // Restored reports whether a switch's entries are unknown, as after a recovery.
 func (f *Fabric) Restored(sw ident.Switch) bool { return f.node(sw).restored }
+
+// Revoked reports whether the plan has revoked a switch.
+func (f *Fabric) Revoked(sw ident.Switch) bool { return f.node(sw).revoked }
 
 // Absent reports whether a switch has fallen silent.
 func (f *Fabric) Absent(sw ident.Switch) bool { return f.node(sw).absent }
@@ -173,22 +142,37 @@ func (f *Fabric) ForwardsSince(sw ident.Switch) int64 { return f.node(sw).forwar
 // TakesRules reports whether a switch may be sent decisions.
 func (f *Fabric) TakesRules(sw ident.Switch) bool {
 	n := f.node(sw)
-	return n.forwardsSince != 0 && !n.restored && !f.plan.Switch(sw).Revoked
+	return n.forwardsSince != 0 && !n.restored && !n.revoked
 }
 
 // Has reports whether a switch has reported a fault.
 func (f *Fabric) Has(sw ident.Switch, kind segment.ConditionKind, port string) bool {
-	faults := f.node(sw).faults
-	return len(faults) > 0 && faults[segment.Condition{Kind: kind, Port: port}]
+	return f.node(sw).faults > 0 && f.faults[sw][segment.Condition{Kind: kind, Port: port}]
 }
 
-// Faults yields those that a switch has reported, in no order.
-func (f *Fabric) Faults(sw ident.Switch) iter.Seq[segment.Condition] {
-	return maps.Keys(f.node(sw).faults)
+// Faults yields those that the switches of a loaded fabric have reported, in no order.
+func (f *Fabric) Faults() iter.Seq2[ident.Switch, segment.Condition] {
+	return func(yield func(ident.Switch, segment.Condition) bool) {
+		for sw, faults := range f.faults {
+			for c := range faults {
+				if !yield(sw, c) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // Unfiltering reports whether a switch loses all that it is to filter as a waypoint.
-func (f *Fabric) Unfiltering(sw ident.Switch) bool { return len(f.node(sw).filterFaults) > 0 }
+func (f *Fabric) Unfiltering(sw ident.Switch) bool { return f.node(sw).filterFaults > 0 }
 
-// Backups returns a switch's. The caller must not change them.
-func (f *Fabric) Backups(sw ident.Switch) map[BackupKey]segment.Hops { return f.node(sw).backups }
+// darkAppliance returns the first of the ports by which an Unfiltering switch has lost its appliance.
+func (f *Fabric) darkAppliance(sw ident.Switch) string {
+	var ports []string
+	for c := range f.faults[sw] {
+		if stopsFilter(c) {
+			ports = append(ports, c.Port)
+		}
+	}
+	return slices.Min(ports)
+}

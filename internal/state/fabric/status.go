@@ -2,8 +2,6 @@ package fabric
 
 import (
 	"cmp"
-	"maps"
-	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -228,8 +226,7 @@ func (f *Fabric) blameWaypoint(found *Finding, sw ident.Switch) {
 	if f.Has(sw, segment.FilterLost, "") {
 		found.stop(FilterLost, sw, "")
 	} else if f.Unfiltering(sw) {
-		fault := slices.MinFunc(slices.Collect(maps.Keys(f.node(sw).filterFaults)), func(a, b segment.Condition) int { return cmp.Compare(a.Port, b.Port) })
-		found.stop(ApplianceDown, sw, fault.Port)
+		found.stop(ApplianceDown, sw, f.darkAppliance(sw))
 	}
 }
 

@@ -62,19 +62,45 @@ func ClaimOf(s *plan.Service) segment.Claim {
 }
 
 // IngressOf returns where a service's first rule belongs.
-func IngressOf(s *plan.Service) Place { return Place{s.From, segment.IngressKey(ClaimOf(s))} }
+func IngressOf(s *plan.Service) Place { return OriginOf(s).Place() }
+
+// Origin is where a service takes its packets. No two have the same.
+type Origin struct {
+	Switch ident.Switch
+	segment.Claim
+}
+
+// OriginOf returns a service's.
+func OriginOf(s *plan.Service) Origin { return Origin{s.From, ClaimOf(s)} }
+
+// OriginIn returns that of the service which a rule says that it is of. It is not ok if it names none.
+func OriginIn(r *segment.Rule) (_ Origin, ok bool) {
+	if len(r.Chain.Stops) == 0 {
+		return Origin{}, false
+	}
+	return Origin{r.Chain.Stops[0].Switch, segment.Claim{Circuit: r.Chain.From, Payload: r.Payload}}, true
+}
+
+// Place returns where the service's first rule belongs.
+func (o Origin) Place() Place { return Place{o.Switch, segment.IngressKey(o.Claim)} }
 
 // Identity is what all tags of a service bind: the seed, its owner, its claim and its last port. Its name is not part of it. So when a service
 // is put in the place of one with the same ends, as for a new to_mac, the old chain carries until the new one does. With no last port that
 // holds for another last switch too, which only the chain then binds. A port may have passed to another customer, and a hand-over cannot.
 type Identity struct {
 	service *plan.Service
-	bytes   []byte
+	of      *Fabric
 }
 
 // Identity returns that of a service.
-func (f *Fabric) Identity(s *plan.Service) Identity {
-	b := append(make([]byte, 0, 128), f.seed[:]...)
+func (f *Fabric) Identity(s *plan.Service) Identity { return Identity{s, f} }
+
+// The last byte of what is hashed is a leg's index, or this.
+const forClass = 0xff
+
+// hash also binds who the chain's stops are, since a recovery can give a switch's number to another.
+func (id Identity) hash(number uint32, c *segment.Chain, last byte) uint64 {
+	s, b := id.service, append(make([]byte, 0, 256), id.of.seed[:]...)
 	var to ident.Switch
 	if s.Out.Port != "" {
 		to = s.To
@@ -82,15 +108,11 @@ func (f *Fabric) Identity(s *plan.Service) Identity {
 	for _, n := range [...]uint32{uint32(s.Owner), uint32(to), uint32(s.Out.VLAN), uint32(len(s.Out.Port)), uint32(s.From)} {
 		b = binary.AppendUvarint(b, uint64(n))
 	}
-	return Identity{s, append(append(b, s.Out.Port...), segment.IngressKey(ClaimOf(s))...)}
-}
-
-// The last byte of what is hashed is a leg's index, or this.
-const forClass = 0xff
-
-func (id Identity) hash(number uint32, c *segment.Chain, last byte) uint64 {
-	b := binary.BigEndian.AppendUint32(append(make([]byte, 0, 256), id.bytes...), number)
-	return first64(sha256.Sum256(append(c.Append(b), last)))
+	b = c.Append(binary.BigEndian.AppendUint32(append(append(b, s.Out.Port...), segment.IngressKey(ClaimOf(s))...), number))
+	for _, stop := range c.Stops {
+		b = binary.BigEndian.AppendUint64(b, id.of.name(stop.Switch))
+	}
+	return first64(sha256.Sum256(append(b, last)))
 }
 
 // Leg returns the one that starts at a stop of a chain, under the service's present or former number.

@@ -58,8 +58,11 @@ func (a *auditor) checkProtections(id ident.Switch) {
 		return
 	}
 	worst, astray := map[segment.Adjacency]Fate{}, []fabric.BackupKey(nil)
-	for key := range fab.Backups(id) {
-		if len(fab.Links(id, key.Hop)) == 0 {
+	for _, e := range a.Switch(name).entries {
+		item, _ := e.Item()
+		backup, is := item.(segment.Backup)
+		key := fabric.KeyOf(backup)
+		if !is || len(fab.Links(id, key.Hop)) == 0 {
 			continue // Its link has left the plan, and so no packet takes it.
 		}
 		fate := fateOnBackup(fab, fabric.Crossing{Switch: id, BackupKey: key})
