@@ -9,15 +9,11 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/process/elapsed"
-	"github.com/cairn-sdn/cairn/proto/pb"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
 )
 
-const (
-	// A wait for services rests for as long as its last look took, and at least for inForceEvery.
-	inForceEvery = 25 * time.Millisecond
-	// Up to fewAwaited services are asked for one by one, and more by listing all of their owner's.
-	fewAwaited = 4
-)
+// A wait for services rests for as long as its last look took, and at least for inForceEvery.
+const inForceEvery = 25 * time.Millisecond
 
 // ErrReplaced means that a later write has changed or removed a service before it was seen to be in force.
 var ErrReplaced = errors.New("a later write has replaced it")
@@ -51,17 +47,26 @@ func (e *NotInForceError) Unwrap() error { return e.Err }
 // of that definition, and they lead to its last switch. It returns a version by which each was so. Whether they then carry traffic
 // also depends on links and ports, which their status shows.
 //
-// It fails with ErrReplaced, or with a *NotInForceError once the context ends, so give that a deadline.
+// It fails if a recovery has lost the write, with ErrReplaced, or with a *NotInForceError once the context ends, so give that a deadline.
 func (a *Application) WaitInForce(ctx context.Context, saved Saved, names ...string) (AsOf, error) {
 	owner, last := a.key.Public().String(), &NotInForceError{}
-	for version := saved.Version; ; {
+	names = slices.Compact(slices.Sorted(slices.Values(names)))
+	for _, name := range names {
+		if err := netfile.CheckName(name); err != nil {
+			return AsOf{}, err
+		}
+	}
+	for {
 		began := time.Now()
-		statuses, asOf, err := a.client.statusesOf(ctx, owner, names, AtLeast(version))
+		statuses, asOf, err := a.client.statusesOf(ctx, owner, names, AtLeast(saved.Version))
+		if err == nil && asOf.Stale { // It may lie beyond a recovery that the client has yet to hear of.
+			err = notCurrent(asOf.Version)
+		}
 		if err == nil {
 			if last.Waiting, err = notInForce(statuses, names, saved); err != nil || len(last.Waiting) == 0 {
 				return asOf, err
 			}
-			names, version = nil, max(version, asOf.Version)
+			names = nil
 			for _, s := range last.Waiting {
 				names = append(names, s.Name)
 			}
@@ -86,24 +91,16 @@ func notInForce(statuses map[string]*ServiceStatus, names []string, saved Saved)
 	return waiting, nil
 }
 
-// statusesOf returns the status of those of some services that exist, and perhaps of others.
+// statusesOf returns the status of those of some services that exist, and perhaps of others. The names are sorted.
 func (c *Client) statusesOf(ctx context.Context, application string, names []string, option ReadOption) (map[string]*ServiceStatus, AsOf, error) {
-	statuses := map[string]*ServiceStatus{}
-	if len(names) > fewAwaited {
-		all, asOf, err := c.ListServices(ctx, application, option)
-		for _, s := range all {
-			statuses[s.Name] = s
-		}
-		return statuses, asOf, err
-	}
 	grant, asOf, err := c.Grant(ctx, application, option)
-	for i := 0; i < len(names) && err == nil; i++ {
-		var found *Services
-		if found, asOf, err = c.census(ctx, &pb.ServicesQuestion{Application: grant.Name, Name: names[i]}, []ReadOption{AtLeast(asOf.Version)}); err == nil {
-			statuses[names[i]] = found.Listed[0]
-		} else if errors.Is(err, ErrNotFound) {
-			err = nil
-		}
+	if err != nil || len(names) == 0 {
+		return nil, asOf, err
+	}
+	listed, asOf, err := c.listOf(ctx, []ReadOption{option}, pagesWith(grant.Name, names))
+	statuses := make(map[string]*ServiceStatus, len(listed))
+	for _, s := range listed {
+		statuses[s.Name] = s
 	}
 	return statuses, asOf, err
 }

@@ -29,20 +29,40 @@ func (c *Client) ListServices(ctx context.Context, application string, options .
 	if err != nil {
 		return nil, asOf, err
 	}
-	return c.listOf(ctx, grant.Name, options)
+	return c.listOf(ctx, options, everyPage(grant.Name))
 }
 
 // PlannedServices is ListServices for the operators' services.
 func (c *Client) PlannedServices(ctx context.Context, options ...ReadOption) ([]*ServiceStatus, AsOf, error) {
-	return c.listOf(ctx, "", options)
+	return c.listOf(ctx, options, everyPage(""))
 }
 
-func (c *Client) listOf(ctx context.Context, application string, options []ReadOption) (all []*ServiceStatus, asOf AsOf, err error) {
+// pager gives the question for the page that begins with a name, or for a later one. It gives nil if no more are wanted.
+type pager func(from string) *pb.ServicesQuestion
+
+func everyPage(application string) pager {
+	return func(from string) *pb.ServicesQuestion {
+		return &pb.ServicesQuestion{Application: application, All: application == "", Limit: lookup.MaxServices, Page: from}
+	}
+}
+
+// pagesWith covers some sorted names. Each page begins with one of them, and is no longer than the rest.
+func pagesWith(application string, names []string) pager {
+	return func(from string) *pb.ServicesQuestion {
+		i, _ := slices.BinarySearch(names, from)
+		if i == len(names) {
+			return nil
+		}
+		return &pb.ServicesQuestion{Application: application, Limit: uint32(min(len(names)-i, lookup.MaxServices)), Page: names[i]}
+	}
+}
+
+func (c *Client) listOf(ctx context.Context, options []ReadOption, pages pager) (all []*ServiceStatus, asOf AsOf, err error) {
 	asOf, err = c.derived(ctx, gatherOptions(options), wholeView,
 		func(ctx context.Context, h head) (of stamp, err error) {
 			defer c.keep(h)()
 			timeout := c.proofTimeout(h)
-			all, err = allPages(application, func(q *pb.ServicesQuestion) (page *Services, err error) {
+			all, err = pages.all(func(q *pb.ServicesQuestion) (page *Services, err error) {
 				page, of, err = c.agreeOnServices(ctx, h, q, timeout)
 				timeout = max(timeout, bulkTimeout) // To start again would lose the pages so far.
 				return page, err
@@ -50,7 +70,7 @@ func (c *Client) listOf(ctx context.Context, application string, options []ReadO
 			return of, err
 		},
 		func(ctx context.Context, n *provedNetwork) (err error) {
-			all, err = allPages(application, func(q *pb.ServicesQuestion) (*Services, error) { return n.census.Take(ctx, n.view, q) })
+			all, err = pages.all(func(q *pb.ServicesQuestion) (*Services, error) { return n.census.Take(ctx, n.view, q) })
 			return err
 		})
 	if err != nil {
@@ -59,20 +79,21 @@ func (c *Client) listOf(ctx context.Context, application string, options []ReadO
 	return all, asOf, nil
 }
 
-func allPages(application string, ask func(*pb.ServicesQuestion) (*Services, error)) (all []*ServiceStatus, _ error) {
-	for next := ""; ; {
-		page, err := ask(&pb.ServicesQuestion{Application: application, All: application == "", Limit: lookup.MaxServices, Page: next})
+func (pages pager) all(ask func(*pb.ServicesQuestion) (*Services, error)) (all []*ServiceStatus, _ error) {
+	for q := pages(""); q != nil; {
+		page, err := ask(q)
 		if err != nil {
 			return nil, err
 		}
 		if all = append(all, page.Listed...); page.NextPage == "" {
 			return all, nil
 		}
-		if page.NextPage <= next {
+		if page.NextPage <= q.Page {
 			return nil, errors.New("the pages of services do not go forward")
 		}
-		next = page.NextPage
+		q = pages(page.NextPage)
 	}
+	return all, nil
 }
 
 // ServicesUpdate is what differs from a watch's update before.

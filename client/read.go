@@ -122,6 +122,10 @@ func (c *Client) read(ctx context.Context, o readOptions, fetch fetcher) (AsOf, 
 		}
 		if err == nil || errors.Is(err, ErrNotFound) {
 			h.stale = h.stale || of.version < floor || !c.savedSoon(ctx, h, of.version, savedWithin+h.roundTrips())
+			// A controller may have answered from a later version than the head's, and so from beyond a recovery.
+			if c.members.Load().lineage.Skips(o.atLeast) {
+				return AsOf{}, givenUp(o.atLeast)
+			}
 			if asOf := h.asOf(of); !asOf.Stale || !o.barrier() {
 				if o.from == "" {
 					c.giving(asOf)
@@ -166,7 +170,7 @@ func (c *Client) choose(ctx context.Context, o readOptions, first bool) (h head,
 	case err != nil:
 		return h, err
 	case h.lineage.Skips(o.atLeast):
-		return h, fmt.Errorf("no version follows from version %d, as a recovery gave it up", o.atLeast)
+		return h, givenUp(o.atLeast)
 	case o.at != 0 && o.at < o.atLeast:
 		return h, fmt.Errorf("version %d is not at least %d", o.at, o.atLeast)
 	case o.at != 0:
@@ -192,4 +196,8 @@ func (c *Client) choose(ctx context.Context, o readOptions, first bool) (h head,
 	}
 	h.version = claims[len(claims)-1]
 	return h, nil
+}
+
+func givenUp(version uint64) error {
+	return fmt.Errorf("no version follows from version %d, as a recovery gave it up", version)
 }

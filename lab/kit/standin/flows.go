@@ -13,3 +13,10 @@ func (c *Cluster) SetFlow(sw string, flows ...*pb.Flow) {
 	}
 	c.report(c.named(sw), observations...)
 }
+
+// Reboot certifies a switch's next boot, and that it has compared its flows with the view's.
+func (c *Cluster) Reboot(sw string) {
+	s := c.named(sw)
+	s.At = c.Head.View.Position(s.ID)
+	c.Certify(s.Boot().Raw, s.Report(viewtest.Surveyed()).Raw)
+}
