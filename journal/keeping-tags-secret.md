@@ -37,7 +37,7 @@ A controller's fifth of a core is unchanged, so it serves fewer polls that have 
 | Way | Found |
 |---|---|
 | Pages of flows and ports | [Another switch's entries, and the seed](bugs/new-switch-reads-tags.md), for a switch that has never booted. Fixed. |
-| Receipts | A switch with entries has a stream that is alone in its page. A new switch still sees [two hashes](bugs/new-switch-sees-hashes.md). Open. |
+| Receipts | A switch with entries has a stream that is alone in its page. A new switch saw [two hashes](bugs/new-switch-sees-hashes.md). Fixed. |
 | A decision's proof | [Unsalted hashes of others' changes](bugs/decision-proof-confirms-tags.md). Fixed. |
 | Resynchronization through neighbours | [A tag in a query](bugs/relay-reads-tags.md). Fixed. |
 | Enrolments, standings, floors and numbers | Their pages can show other records of the plan, such as a service's name and ends. None has a tag. |

@@ -102,8 +102,8 @@ func CheckScope(scope *pb.RecordScope) error {
 // AppendProof appends the proof of a scope that has passed CheckScope. It first sets the size of the
 // scope's page of flows, and drops the enrolments that would not fit in a message.
 //
-// It drops the ports and flows of a switch with no stream. Their absence would be proved by the page that lies
-// before them, which has another switch's tags, or the seed.
+// It drops the ports and flows of a switch with no stream, which only a view before rules 4 has. Their absence would be proved
+// by the page that lies before them, which may have the seed.
 func AppendProof(dst []byte, tree merkle.Tree, sw ident.Switch, scope *pb.RecordScope) []byte {
 	if scope.GetPorts() != nil || scope.GetFlows() != nil {
 		if _, booted := tree.Get(fact.AppendStreamKey(nil, sw)); !booted {

@@ -8,8 +8,9 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/receipt"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 	vt "github.com/cairn-sdn/cairn/lab/kit/viewtest"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -60,12 +61,41 @@ func TestNoProofShowsAnotherSwitchsEntryOrTheSeed(t *testing.T) {
 	}
 }
 
-// The proof that a stream is absent is the page where it would lie. With that comes the hash of the same switch's ports and flows.
+// The proof that a stream is absent would be the page where it would lie. With that comes the hash of the same switch's ports and flows.
 func TestASwitchThatHasNeverBootedIsShownNoOthersStream(t *testing.T) {
 	n := vt.New(t, vt.Ring(3, 1))
 	n.Commit(n.S[0].Boot())
 	n.Commit(n.S[0].Report(vt.Set(evidence.EntryFlow("key", "value"))))
-	running := n.View.Stream(0).Hash
-	shown := bytes.Count(receipt.AppendProof(nil, n.View.Tree(), 1, nil), running[:])
-	known.Bug(t, "new-switch-sees-hashes", "running hashes of other switches in its proof", shown, 1)
+	late := &pb.PlanSwitchEdit{Name: "late", Region: "r", Role: "core", Key: keys.FromSeed[keys.Switch]([32]byte{7}).Public().Bytes()}
+	n.Commit(n.Change(&pb.PlanEdit{Switches: []*pb.PlanSwitchEdit{late}}))
+	for booted := range ident.Switch(3) {
+		if booted > 0 {
+			n.Commit(n.S[booted].Boot())
+		}
+		running := n.View.Stream(booted).Hash
+		for asker := booted + 1; asker <= 3; asker++ {
+			if bytes.Contains(provable(t, n, asker), running[:]) {
+				t.Errorf("switch %d is shown the running hash of switch %d", asker, booted)
+			}
+		}
+	}
+}
+
+// A proof has a hash of the next switch's stream and flows. If nothing else in those were secret, tags could be tried against it.
+func TestAfterARecoveryTheHashOfASwitchStillCoversItsNonce(t *testing.T) {
+	var proofs [2][]byte
+	for i := range proofs {
+		n := vt.New(t, vt.Ring(2, 1))
+		boot := &pb.Report{Generation: 1, Boot: 1, Nonce: bytes.Repeat([]byte{byte(i)}, evidence.NonceSize)}
+		n.Commit(n.Entry(evidence.SignReport(n.Plan.Cluster(), n.S[0].Key, boot)))
+		for range 2 {
+			next := n.View.Plan().NextRoster()
+			next.LastRecovery = next.Epoch
+			n.View = must.Get(n.View.Recover(must.Get(next.MarshalVT())))
+		}
+		proofs[i] = provable(t, n, 1)
+	}
+	if bytes.Equal(proofs[0], proofs[1]) {
+		t.Error("the other switch's proofs do not depend on the nonce")
+	}
 }

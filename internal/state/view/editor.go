@@ -66,6 +66,7 @@ func (ed *Editor) Apply(e *evidence.Entry, time int64) error {
 	default:
 		old := ed.plan
 		err := ed.applyChange(e.Body)
+		ed.openStreams(old.NumSwitches())
 		ed.fenceStreams(old.NumSwitches())
 		ed.displace(old, time)
 		return err

@@ -36,5 +36,6 @@ func (ed *Editor) applyRules(next evidence.Rules) error {
 	if ed.put(); ed.hasRules3() && !had {
 		ed.enterRules3()
 	}
+	ed.openStreams(0)
 	return nil
 }
