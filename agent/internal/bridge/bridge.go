@@ -6,7 +6,7 @@
 //
 // The agent's calls only change the book and the ports, and wake one worker. That compiles what has changed, writes the difference,
 // and reports it once the datapath's cache has followed. Package layout keeps the bridges and ports in the database.
-// The operator's bridge and the filters' are reported too, and never written.
+// The operator's bridge and the filters' are reported too. The first is never written, and a filter gets only [pipeline.FilterFlows].
 //
 // All but a session outlives a restart of Open vSwitch. The decided table and the tickets are in a file, and the links' tokens
 // in the bridge's flows, so a restart of the agent loses no packet. Neither outlasts the machine's boot.
@@ -171,10 +171,8 @@ func (c *Config) newAgent(d agent.Driver, i agent.Installer) (*agent.Agent, erro
 	return agent.New(config)
 }
 
+// assemble needs a complete Config.
 func assemble(c Config) (*worker, *agent.Agent, error) {
-	if err := c.complete(); err != nil {
-		return nil, nil, err
-	}
 	file, kept, err := openState(c.State, c.Log)
 	if err != nil {
 		return nil, nil, err

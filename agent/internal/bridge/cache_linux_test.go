@@ -117,7 +117,7 @@ func TestAChangeOfRulesHoldsUpNoFrame(t *testing.T) {
 			<-written
 		}
 	})
-	w, a, err := assemble(s.config)
+	w, a, err := completed(s.config)
 	must.Pass(t, err)
 	l := &listener{sink: a}
 	s.worker = w

@@ -1,8 +1,12 @@
 package bridge
 
 import (
+	"cmp"
 	"context"
 	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/cairn-sdn/cairn/agent/internal/vswitchd"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
@@ -15,18 +19,22 @@ type filterState struct {
 	usable, hasFlows, translates bool
 }
 
-// filterWatch follows the flows of a filter's bridge. It writes none.
+// filterWatch follows the flows of a filter's bridge. It writes only [pipeline.FilterFlows].
 type filterWatch struct {
-	conn    *openflow.Conn
-	monitor *openflow.Monitor
+	conn       *openflow.Conn
+	monitor    *openflow.Monitor
+	complaints rate.Sometimes
 
 	mu sync.Mutex
 	// These have the keys of the flows that do so.
 	tracksOutside, translates map[string]bool
+	// own has the keys of Cairn's.
+	own map[string]bool
 }
 
 func watchFilter(ctx context.Context, daemon vswitchd.Daemon, bridge string, changed func()) (w *filterWatch, err error) {
-	w = &filterWatch{tracksOutside: map[string]bool{}, translates: map[string]bool{}}
+	w = &filterWatch{tracksOutside: map[string]bool{}, translates: map[string]bool{}, own: map[string]bool{}}
+	w.complaints.Interval = time.Minute
 	if w.conn, err = daemon.Connect(ctx, bridge, func(openflow.Event) {}, (*openflow.Conn).ShowFragmentsPorts); err != nil {
 		return nil, err
 	}
@@ -56,6 +64,25 @@ func (w *filterWatch) flowChanged(c openflow.Change) {
 	}
 	note(w.tracksOutside, func(a openflow.Action) bool { return a.TracksOutside(pipeline.ZoneBits) })
 	note(w.translates, openflow.Action.Translates)
+	if delete(w.own, key); !c.Remove && pipeline.IsFilterFlow(c.Flow) {
+		w.own[key] = true
+	}
+}
+
+// look also returns those of Cairn's flows that the bridge lacks. One with none of the operator's passes nothing, and needs none.
+func (w *filterWatch) look() (s filterState, lacking []openflow.Change) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	s = filterState{len(w.tracksOutside) == 0, w.monitor.Len() > len(w.own), len(w.translates) > 0}
+	if !s.hasFlows || len(w.own) == len(pipeline.FilterFlows) {
+		return s, nil
+	}
+	for _, f := range pipeline.FilterFlows {
+		if !w.own[f.Key()] {
+			lacking = append(lacking, openflow.Change{Flow: f})
+		}
+	}
+	return s, lacking
 }
 
 func (w *filterWatch) close() {
@@ -66,7 +93,7 @@ func (w *filterWatch) close() {
 type filters map[string]*filterWatch
 
 // state looks for a bridge that is away, at each call.
-func (fs filters) state(ctx context.Context, daemon vswitchd.Daemon, bridge string, changed func()) filterState {
+func (fs filters) state(ctx context.Context, c *Config, bridge string, changed func()) filterState {
 	w := fs[bridge]
 	if w != nil {
 		select {
@@ -78,12 +105,19 @@ func (fs filters) state(ctx context.Context, daemon vswitchd.Daemon, bridge stri
 	}
 	if fs[bridge] == nil {
 		var err error
-		if w, err = watchFilter(ctx, daemon, bridge, changed); err != nil {
+		if w, err = watchFilter(ctx, c.Switch.Daemon, bridge, changed); err != nil {
 			return filterState{}
 		}
 		fs[bridge] = w
 	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return filterState{len(w.tracksOutside) == 0, w.monitor.Len() > 0, len(w.translates) > 0}
+	s, lacking := w.look()
+	if lacking != nil && !c.ReportOnly {
+		// The program that has deleted them may have reset the bridge too. What is refused is offered at the next call.
+		if err := cmp.Or(w.conn.ShowFragmentsPorts(), w.conn.Apply(lacking)); err != nil {
+			w.complaints.Do(func() {
+				c.Log.Error("a filter refuses Cairn's flows, so fragments are dropped", "bridge", bridge, "error", err)
+			})
+		}
+	}
+	return s
 }

@@ -78,7 +78,7 @@ func newLone(tb testing.TB) *lone {
 }
 
 func (s *lone) start() {
-	w, a, err := assemble(s.config)
+	w, a, err := completed(s.config)
 	must.Pass(s, err)
 	s.worker = w
 	s.serve(w.serve, a)
@@ -226,7 +226,15 @@ func TestAnIngressFilterDropsAllUntilItIsWrittenAndThenJudgesFragmentsToo(t *tes
 			return open.has(size)
 		})
 	}
-	if open.has(early) || barred.has(whole) || barred.has(fragmented) {
+	// A controller connects, resets the bridge's way with fragments, and replaces all flows.
+	must.Pass(t, s.bridge.Exec(t.Context(), "ovs-ofctl set-frags cairn-ingress normal"))
+	must.Pass(t, s.bridge.Reload(t.Context(), "cairn-ingress", "priority=9,udp,tp_dst=23,actions=drop", "priority=5,actions=in_port"))
+	s.until(func() bool {
+		from.send(barredPort, fragmented+1)
+		from.send(openPort, fragmented+1)
+		return open.has(fragmented + 1)
+	})
+	if open.has(early) || barred.has(whole) || barred.has(fragmented) || barred.has(fragmented+1) {
 		t.Error("a datagram has passed the filter")
 	}
 }
@@ -275,4 +283,12 @@ func TestAPortThatTakesAReleasedOnesPlaceGetsNoneOfItsPackets(t *testing.T) {
 			t.Errorf("%s has got a packet of %s", newcomer, old)
 		}
 	}
+}
+
+// completed is assemble for a Config that lacks its defaults.
+func completed(c Config) (*worker, *agent.Agent, error) {
+	if err := c.complete(); err != nil {
+		return nil, nil, err
+	}
+	return assemble(c)
 }

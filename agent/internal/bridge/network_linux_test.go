@@ -168,7 +168,7 @@ func (n *network) startWith(name string, bfd time.Duration) *running {
 		Agent:  agent.Config{Key: n.Cluster.Switches[n.id(name)], Trust: n.Cluster.Lineage(), KeepAlive: agent.MaxKeepAlive},
 		Switch: n.at(name), State: filepath.Join(n.Bridges[name].Folder(), "state"), BFD: bfd, Log: slog.New(slog.NewTextHandler(log, nil)),
 	}
-	w, _, err := assemble(c)
+	w, _, err := completed(c)
 	must.Pass(n, err)
 	d := driver{w.book, w.ports, w.report, w.operator}
 	a := must.Get(c.newAgent(d, muffled{d, &n.silent}))

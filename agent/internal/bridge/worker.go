@@ -51,7 +51,7 @@ func newWorker(c Config, d driver, file *stateFile, tickets *pipeline.Tickets, d
 // pass does all that is due, and reports whether it met another program's flows. A session's first reports every entry.
 func (w *worker) pass(ctx context.Context, s *session, first bool) (contested bool, _ error) {
 	filter := func(bridge string) filterState {
-		return s.filters.state(ctx, w.Switch.Daemon, bridge, func() {
+		return s.filters.state(ctx, &w.Config, bridge, func() {
 			s.cache.Age()
 			wake.Signal(w.due)
 		})

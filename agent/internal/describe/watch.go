@@ -16,6 +16,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/process/wake"
 	"github.com/cairn-sdn/cairn/internal/state/foreign"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
+	"github.com/cairn-sdn/cairn/internal/switches/pipeline"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -205,11 +206,16 @@ func (w *Watch) flowChanged(c openflow.Change) {
 	defer w.mu.Unlock()
 	switch {
 	case w.sink == nil || !w.following:
-	case c.Remove:
+	case c.Remove || w.omits(c.Flow): // It may have taken the place of one of the operator's.
 		_ = w.sink.DeleteFlow(w.names.Flow(w.Bridge, c.Flow), 0)
 	default:
 		_ = w.sink.SetFlow(w.names.Flow(w.Bridge, c.Flow), 0)
 	}
+}
+
+// omits reports whether a flow is one of Cairn's in a filter, which changes no verdict.
+func (w *Watch) omits(f openflow.Flow) bool {
+	return w.Bridge != foreign.Operators && pipeline.IsFilterFlow(f)
 }
 
 // Len counts the bridge's flows.
@@ -239,7 +245,7 @@ func (w *Watch) Flows() iter.Seq[*pb.Flow] {
 		}
 		_ = monitor.Check() // If the bridge is away, it is listed again when it comes back.
 		for _, f := range monitor.Flows() {
-			if !yield(names.Flow(w.Bridge, f)) {
+			if !w.omits(f) && !yield(names.Flow(w.Bridge, f)) {
 				return
 			}
 		}

@@ -18,6 +18,16 @@ const (
 // Field returns the condition that an IP packet be that part.
 func (f Fragment) Field() Field { return Exactly(ipFragment, f) }
 
+// The fields that a bridge may hide in a first fragment.
+const (
+	TCPDst     = basic | 14
+	UDPDst     = basic | 16
+	SCTPDst    = basic | 18
+	ICMPType   = basic | 19
+	ICMPCode   = basic | 20
+	ICMPv6Type = basic | 29
+)
+
 // fragmentsWithPorts is the setting that ovs-ofctl calls nx-match.
 const fragmentsWithPorts, fragmentsMask = 3, 3
 

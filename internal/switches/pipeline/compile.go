@@ -16,6 +16,9 @@ func Compile(sw Switch) (Program, error) {
 		return Program{}, err
 	}
 	p := c.Base()
+	for _, part := range c.Parts() {
+		p.Flows = append(p.Flows, part.Flows...)
+	}
 	for i := range sw.Table.Rules {
 		r := &sw.Table.Rules[i]
 		flows, err := c.RuleFlows(r)
@@ -41,7 +44,7 @@ func Compile(sw Switch) (Program, error) {
 
 // Compiler gives what [Compile] does in parts, so that a change costs only the parts that it touches:
 //
-//   - [Compiler.Base] depends on the ports, the adjacencies and their members.
+//   - [Compiler.Base] and [Compiler.Parts] depend on the ports, the adjacencies and their members.
 //   - [Compiler.RuleFlows] depends on the rule, its tickets, the ports of its circuits and filters, and the claims within its own.
 //     So the compiler still serves for a rule whose Send or Deliver has changed since it was made.
 //   - [BackupFlow] depends on the backup alone.
@@ -71,17 +74,14 @@ type Part struct {
 	Flows []openflow.Flow
 }
 
-// Parts returns the flows of [Compiler.Base].
+// Parts returns the flows of the switch with no rules and no backups.
 func (c *Compiler) Parts() []Part {
 	return slices.Concat([]Part{{Flows: slices.Concat(fixedFlows, c.patchFlows())}}, c.portParts(), c.adjacencyParts())
 }
 
-// Base returns the program of the switch with no rules and no backups.
+// Base returns the groups and the meters, with no flows.
 func (c *Compiler) Base() Program {
 	p := Program{Groups: []openflow.Group{hashing()}}
-	for _, part := range c.Parts() {
-		p.Flows = append(p.Flows, part.Flows...)
-	}
 	for _, name := range slices.Sorted(maps.Keys(c.sw.Links)) {
 		p.Meters = append(p.Meters, c.sw.Links[name].meter())
 	}
@@ -89,7 +89,7 @@ func (c *Compiler) Base() Program {
 }
 
 // fixedFlows are the same at every switch.
-var fixedFlows = slices.Concat(twinFlows(), inspectFlows(), untaggedFlows(), legibleFlows(), freshFlows(), readFlows(), codeFlows(), deadEndFlows())
+var fixedFlows = slices.Concat(twinFlows(), inspectFlows(), judgedFlows(), untaggedFlows(), legibleFlows(), freshFlows(), readFlows(), codeFlows(), deadEndFlows())
 
 // checkPorts makes sure that no frame can be taken in two roles.
 func (sw *Switch) checkPorts() (err error) {

@@ -88,37 +88,3 @@ func (w Waypoint) applianceStop(t Ticket, p segment.Payload) (stop, error) {
 		back:  match{from(w.FromAppliance), applianceTag.Is(uint64(priority)<<priorityShift | present | uint64(vlan))},
 	}, nil
 }
-
-// inspectFlows hand a filter only what its rules on ports can judge. A datagram's ports are in its first fragment, and no later
-// one can overwrite them, so the later ones are of no use without it. A first fragment that is cut short shows the port 0,
-// and a packet that is shorter than its IP headers say shows no protocol, and may not even show that it is a fragment.
-func inspectFlows() (flows []openflow.Flow) {
-	for _, other := range allBut(ethType, uint64(openflow.TypeIPv4), uint64(openflow.TypeIPv6)) {
-		flows = append(flows, Inspect.permit(match{other}, leaveByOutPort()...))
-	}
-	for _, notZero := range allBut(shown, 0) {
-		flows = append(flows, Visible.permit(match{notZero}, leaveByOutPort()...))
-	}
-	mustShow := func(b openflow.Bits) actions { return actions{shown.Load(0), b.MoveTo(shown), Visible.next()} }
-	for _, version := range []uint16{openflow.TypeIPv4, openflow.TypeIPv6} {
-		part := func(f openflow.Fragment) match { return match{ethType.Is(uint64(version)), ofType(version), f.Field()} }
-		first := func(protocol uint8) match {
-			return append(part(openflow.FirstFragment), takesFragments.Is(1), openflow.Exactly(openflow.IPProtocol, protocol))
-		}
-		flows = append(flows,
-			Inspect.permit(part(openflow.WholeDatagram), mustShow(openflow.IPProtocolBits)...),
-			Inspect.permit(part(openflow.LaterFragment).With(takesFragments.Is(1)), leaveByOutPort()...),
-			Inspect.permit(first(tcp), mustShow(openflow.TCPDstBits)...),
-			Inspect.permit(first(udp), mustShow(openflow.UDPDstBits)...),
-			Inspect.permit(first(sctp), mustShow(openflow.SCTPDstBits)...))
-		for _, protocol := range portless {
-			flows = append(flows, Inspect.permit(first(protocol), leaveByOutPort()...))
-		}
-	}
-	return flows
-}
-
-const tcp, udp, sctp = 6, 17, 132
-
-// portless are the protocols without ports whose fragments pass: ICMP, IPv4, IPv6, GRE, ESP, ICMPv6, OSPF, PIM and L2TP.
-var portless = []uint8{1, 4, 41, 47, 50, 58, 89, 103, 115}

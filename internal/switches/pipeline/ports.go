@@ -164,7 +164,7 @@ func (c *Compiler) patchFlows() (flows []openflow.Flow) {
 	}
 	for _, n := range slices.Compact(slices.Sorted(slices.Values(filters))) {
 		if n != 0 {
-			flows = append(flows, Admit.permit(match{from(n)}, markedEntropy.MoveTo(entropy), Claim.next()))
+			flows = append(flows, Admit.permit(match{from(n)}, markedEntropy.MoveTo(entropy), openflow.EthTypeBits.MoveTo(ethType), Judged.next()))
 		}
 	}
 	return flows

@@ -21,6 +21,7 @@ const (
 	Send
 	Fresh
 	Legible
+	Judged
 )
 
 // Stages has the name and the job of every table, by its number.
@@ -39,6 +40,7 @@ var Stages = [...]struct{ Name, Job string }{
 	Send:     {"Send", "Stamps a packet with the link's token, and sends it."},
 	Fresh:    {"Fresh", "Passes an IP packet on to Start, unless a service has delivered it and a LAN has flooded it back."},
 	Legible:  {"Legible", "Passes an IP packet from Claim to Fresh, unless it shows no protocol. The bridge may then have misread its destination too."},
+	Judged:   {"Judged", "Passes what a filter gave back on to Claim, unless it is a first fragment whose ports the filter did not see."},
 }
 
 func (s Stage) String() string { return Stages[s].Name }

@@ -392,6 +392,13 @@ func (n *network) operate(name, bridge string, flows ...string) {
 	cmd.Stdin = strings.NewReader(strings.Join(flows, "\n"))
 	_, err := s.Run(cmd)
 	n.check(err)
+	if bridge == "filter" {
+		var own []openflow.Change
+		for _, f := range pipeline.FilterFlows {
+			own = append(own, openflow.Change{Flow: f})
+		}
+		n.check(s.filters.Apply(own))
+	}
 	n.check(s.sweep(n.Context()))
 }
 

@@ -79,7 +79,7 @@ func keepsTenantsConnectionsApart(n *network) {
 
 func letsNoFragmentSlipPast(n *network) {
 	n.add(red, red6, line)
-	var passing, barred []probe
+	var passing, barred, firsts []probe
 	for _, try := range []struct {
 		service
 		outside.Packet
@@ -90,8 +90,17 @@ func letsNoFragmentSlipPast(n *network) {
 		}
 		first.More, later.Offset = true, 2000
 		passing = append(passing, try.carries(first.Frame()), try.carries(later.Frame()))
+		// One bit of the port is hidden on the way to the filter. The ports of an echo are its type and code.
+		even, echo, reply := first, first, first
+		even.ToPort = 22
+		echo.Protocol, echo.FromPort, reply.Protocol, reply.FromPort = 1, 8<<8, 1, 0
+		if try.To.Is6() {
+			echo.Protocol, echo.FromPort, reply.Protocol, reply.FromPort = 58, 128<<8, 58, 129<<8
+		}
+		passing = append(passing, try.carries(even.Frame()), try.carries(reply.Frame()))
+		firsts = append(firsts, try.drops(first.Frame()), try.drops(even.Frame()))
 		first.ToPort = 23
-		barred = append(barred, try.drops(first.Frame()))
+		barred = append(barred, try.drops(first.Frame()), try.drops(echo.Frame()))
 		// This one ends within TCP's header, after the ports.
 		first.Protocol, first.Size = outside.TCP, 20+16
 		if try.To.Is6() {
@@ -104,7 +113,7 @@ func letsNoFragmentSlipPast(n *network) {
 	hiding := web6.Sized(1008)
 	hiding.More, hiding.Protocol, hiding.FromPort = true, options, outside.UDP<<8|0xff
 	barred = append(barred, red6.drops(hiding.Frame()), line.drops(hiding.Frame()))
-	deny := []string{pass}
+	deny := []string{pass, "priority=9,icmp,icmp_type=8,actions=drop", "priority=9,icmp6,icmp_type=128,actions=drop"}
 	for _, protocol := range []string{"udp", "udp6", "tcp", "tcp6"} {
 		deny = append(deny, fmt.Sprintf("priority=9,%s,tp_dst=23,actions=drop", protocol))
 	}
@@ -112,7 +121,17 @@ func letsNoFragmentSlipPast(n *network) {
 	n.apply()
 	n.expect(slices.Concat(passing, barred)...)
 
+	// The filter's bridge is set to hide the ports, and then it loses Cairn's flows too.
 	fw := n.switches["fw"]
+	for _, command := range []string{"set-frags filter normal", "del-flows filter cookie=0xca12000000000000/-1"} {
+		n.check(fw.Exec(n.Context(), "ovs-ofctl %s", command))
+		n.check(fw.sweep(n.Context()))
+		n.expect(slices.Concat(barred, firsts, []probe{red.carries(web.Frame())})...)
+	}
+	n.check(fw.filters.ShowFragmentsPorts())
+	n.operate("fw", "filter", deny...)
+	n.expect(slices.Concat(passing, barred)...)
+
 	fw.Waypoint.Filter.Fragments = false
 	defer func() { fw.Waypoint.Filter.Fragments = true }()
 	n.apply()

@@ -6,7 +6,7 @@
 . "$(dirname "$0")/../lib.sh"; . "$LIB/probe.sh"
 network "$WEST $EAST" "w-e:1"; customer w a --filtered; customer e c
 flow w/cairn-ingress "priority=20,$(from_port w a),ip,nw_src=10.1.0.0/24,actions=in_port" "priority=10,$(from_port w a),actions=drop" priority=0,actions=in_port
-own() { ofctl w/cairn-ingress dump-flows --no-stats | sed "s/reset_counts //" | sort; }
+own() { ofctl w/cairn-ingress dump-flows --no-stats | sed "/cookie=0xca12000000000000,/d; s/reset_counts //" | sort; }
 own > saved
 agents; change --service "red,10.2.0.0/24,w,e,from_port=a,to_port=c,to_mac=$MAC"; carrying 1
 spoofs() { reaches h-a h-c src=10.66.0.1; }

@@ -1,0 +1,121 @@
+package pipeline
+
+import (
+	"math"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/switches/openflow"
+)
+
+// A datagram's ports are in its first fragment, and no later one can overwrite them, so the later ones are of no use without it.
+// But any program can have a filter's bridge show its flows the port 0 in every fragment, and only a flow there can tell.
+// So a first fragment goes to a filter with an odd port and the mark unseen. One of [FilterFlows] matches that port, puts the true
+// one back, and marks the fragment as seen. No other is taken back.
+var (
+	// These take the place of a first fragment's entropy.
+	seen, oddPort = markedEntropy.Run(2, 1), markedEntropy.Run(1, 1)
+	// ownZone is set in the mark of every packet that a filter is given.
+	ownZone = ZoneBits.Run(15, 1)
+)
+
+const icmp, tcp, udp, icmpv6, sctp = 1, 6, 17, 58, 132
+
+var (
+	versions = []uint16{openflow.TypeIPv4, openflow.TypeIPv6}
+	// ported are the protocols that have ports.
+	ported = []struct {
+		number uint8
+		port   openflow.Bits
+		id     openflow.FieldID
+	}{{tcp, openflow.TCPDstBits, openflow.TCPDst}, {udp, openflow.UDPDstBits, openflow.UDPDst}, {sctp, openflow.SCTPDstBits, openflow.SCTPDst}}
+	// portless are the others whose fragments pass: IPv4, IPv6, GRE, ESP, OSPF, PIM and L2TP.
+	portless = []uint8{4, 41, 47, 50, 89, 103, 115}
+	// icmpOf has each version's. A bridge hides its type and code as it does ports.
+	icmpOf = map[uint16]uint8{openflow.TypeIPv4: icmp, openflow.TypeIPv6: icmpv6}
+)
+
+func part(version uint16, f openflow.Fragment) match { return match{ofType(version), f.Field()} }
+
+func firstOf(version uint16, protocol uint8) match {
+	return part(version, openflow.FirstFragment).With(openflow.Exactly(openflow.IPProtocol, protocol))
+}
+
+// notIPFlows do something with every frame that has no IP packet.
+func notIPFlows(s Stage, do ...openflow.Action) (flows []openflow.Flow) {
+	for _, other := range allBut(ethType, uint64(openflow.TypeIPv4), uint64(openflow.TypeIPv6)) {
+		flows = append(flows, s.permit(match{other}, do...))
+	}
+	return flows
+}
+
+// inspectFlows hand a filter only what its rules on ports can judge. A first fragment that is cut short shows the port 0,
+// and a packet that is shorter than its IP headers say shows no protocol, and may not even show that it is a fragment.
+func inspectFlows() []openflow.Flow {
+	flows := notIPFlows(Inspect, leaveByOutPort()...)
+	for _, notZero := range allBut(shown, 0) {
+		flows = append(flows, Visible.permit(match{notZero}, leaveByOutPort()...))
+	}
+	mustShow := func(b openflow.Bits, first ...openflow.Action) actions {
+		return slices.Concat(actions{shown.Load(0), b.MoveTo(shown)}, first, actions{Visible.next()})
+	}
+	for _, version := range versions {
+		isIP := ethType.Is(uint64(version))
+		fragment := func(m match, do ...openflow.Action) {
+			flows = append(flows, Inspect.permit(append(m, isIP, takesFragments.Is(1)), do...))
+		}
+		marked := func(as uint64) actions { return append(actions{seen.Load(as)}, leaveByOutPort()...) }
+		flows = append(flows, Inspect.permit(part(version, openflow.WholeDatagram).With(isIP), mustShow(openflow.IPProtocolBits)...))
+		fragment(part(version, openflow.LaterFragment), marked(0)...)
+		fragment(firstOf(version, icmpOf[version]), marked(0)...)
+		for _, p := range ported {
+			fragment(firstOf(version, p.number), mustShow(p.port, seen.Load(0), p.port.Low(1).MoveTo(oddPort), p.port.Low(1).Load(1))...)
+		}
+		for _, protocol := range portless {
+			fragment(firstOf(version, protocol), marked(1)...)
+		}
+	}
+	return flows
+}
+
+// judgedFlows take back what a filter has passed, but for a first fragment whose ports it has not seen.
+func judgedFlows() []openflow.Flow {
+	flows := notIPFlows(Judged, Claim.next())
+	take := func(version uint16, m match) {
+		flows = append(flows, Judged.permit(m.With(ethType.Is(uint64(version))), Claim.next()))
+	}
+	for _, version := range versions {
+		take(version, part(version, openflow.WholeDatagram))
+		take(version, part(version, openflow.LaterFragment))
+		take(version, part(version, openflow.FirstFragment).With(seen.Is(1)))
+	}
+	// An echo reply has only zeros to hide.
+	take(openflow.TypeIPv4, append(firstOf(openflow.TypeIPv4, icmp), seen.Is(0), openflow.Exactly(openflow.ICMPType, uint8(0)), openflow.Exactly(openflow.ICMPCode, uint8(0))))
+	return flows
+}
+
+// FilterFlows are Cairn's in a filter's bridge. Each hands a first fragment on to the operator's, and losing one only loses those.
+var FilterFlows = filterFlows()
+
+// IsFilterFlow reports whether a flow is just one of those.
+func IsFilterFlow(f openflow.Flow) bool {
+	return f.Cookie == cookie && slices.ContainsFunc(FilterFlows, f.Equal)
+}
+
+func filterFlows() (flows []openflow.Flow) {
+	unseen := openflow.Masked(openflow.Mark, 4, ownZone.Mask(), ownZone.Mask()|seen.Mask())
+	see := func(m match, shown openflow.Field, first ...openflow.Action) {
+		flows = append(flows, openflow.Flow{
+			Priority: math.MaxUint16, Cookie: cookie, Match: append(m, unseen, shown), Actions: append(first, seen.Load(1), openflow.Resubmit(0)),
+		})
+	}
+	for _, version := range versions {
+		for _, p := range ported {
+			see(firstOf(version, p.number), openflow.Masked(p.id, 2, 1, 1), oddPort.MoveTo(p.port))
+		}
+	}
+	const echo, echoV6, replyV6 uint8 = 8, 128, 129
+	see(firstOf(openflow.TypeIPv4, icmp), openflow.Exactly(openflow.ICMPType, echo))
+	see(firstOf(openflow.TypeIPv6, icmpv6), openflow.Exactly(openflow.ICMPv6Type, echoV6))
+	see(firstOf(openflow.TypeIPv6, icmpv6), openflow.Exactly(openflow.ICMPv6Type, replyV6))
+	return flows
+}
