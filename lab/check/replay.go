@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -153,11 +154,21 @@ func (c *checker) playLinkUp(reporter uint32, wire *pb.LinkUp, blame func(Rule, 
 }
 
 // fence brings every switch's stream up to the boot that the newest recovery starts from, as docs/reference/view.md gives it.
+// Under the fourth rules a switch that has none first gets an empty one.
 func (m *model) fence() {
 	boot := m.plan.roster.GetLastRecovery() * 1e9
 	for sw := range uint32(len(m.plan.switches)) {
-		if was := m.streams[sw]; was.boot < boot {
-			m.streams[sw] = stream{generation: was.generation, boot: boot, nonce: make([]byte, 16), time: was.time, padded: was.padded, lapsed: was.lapsed}
+		was, has := m.streams[sw]
+		if !has && m.rules >= segmentRules {
+			was = stream{nonce: make([]byte, 16), padded: true}
+			m.streams[sw] = was
+		}
+		if was.boot < boot {
+			is := stream{generation: was.generation, boot: boot, nonce: make([]byte, 16), time: was.time, padded: was.padded, lapsed: was.lapsed}
+			if m.rules >= segmentRules && was.generation > 0 {
+				is.chain = sha256.Sum256(slices.Concat(was.nonce, was.chain[:]))
+			}
+			m.streams[sw] = is
 		}
 	}
 }

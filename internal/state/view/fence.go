@@ -44,7 +44,7 @@ func (ed *Editor) fenceStreams(from int) {
 		// The stream is the secret in the hashes that other switches are shown of this one's flows.
 		var salt ident.Hash
 		if ed.rules >= evidence.Rules4 && stream.Generation > 0 {
-			salt = ident.Sum(stream.Append(nil))
+			salt = ident.Sum(append(stream.Nonce[:], stream.Hash[:]...))
 		}
 		stream.Position, stream.Nonce, stream.Hash, stream.Surveyed = fence, [evidence.NonceSize]byte{}, salt, false
 		ed.putStream(sw, &stream)
