@@ -13,8 +13,6 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/client"
-	"github.com/cairn-sdn/cairn/internal/state/fabric"
-	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/lab/kit/entries"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/standin"
@@ -46,14 +44,7 @@ func (s shop) write(count int, constraints *client.ServiceConstraints) (_ client
 	return must.Get(s.app.Write(s.Context(), puts...)), names
 }
 
-func (s shop) lay(names ...string) {
-	for _, name := range names {
-		v := s.cluster.Head.View
-		service, _ := v.Service(v.Plan().GrantNamed("shop").ID, name)
-		terms := fabric.New(v).Terms(&service)
-		s.cluster.SetFlow("w", terms.Rule(&segment.Chain{Stops: []segment.Stop{{Switch: service.From}}, Terms: terms.Digest}, 0, nil).Entry().Flow())
-	}
-}
+func (s shop) lay(names ...string) { s.cluster.LayLocal("shop", names...) }
 
 func (s shop) wait(limit time.Duration, saved client.Saved, names ...string) (client.AsOf, error) {
 	ctx, cancel := context.WithTimeout(s.Context(), limit)

@@ -5,7 +5,6 @@ Models that ported or tested the new forwarding saw these, and did not follow th
 
 ## Read in the code, and not tried
 
-- `WaitInForce` could say yes if a lossy recovery drops the write, or if another holder of the key writes between the parts of a long batch.
 - `plan apply` can say "in force" beside a recent `foreign_flows` fault.
 - The plain API's `Switch` gives `forwards: false` until an upgrade is finalized.
 - A backup that is not in use counts as ready across silent switches.

@@ -16,3 +16,6 @@ A controller that has let a version go answers from a later one, and that may li
 **Cost.** Without a quorum a wait goes on until its deadline, even for a service that is in force.
 
 **Test.** `TestAWaitFailsIfItsWriteIsLostWhileItAsks` and `TestAWaitFailsOnlyIfARecoveryHasLostItsWrite` in `client`. Both fail without the fix.
+
+**A relative.** `put --wait` and `apply --wait` held every row against the batch's last write. So a rival's change of an earlier or an unchanged row passed for the file's, if it came before that write.
+They now also hold each row against its own write. `TestAWaitNoticesAWriteThatCameBeforeItsLast` in internal/cli/provision plays that.

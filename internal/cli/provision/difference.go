@@ -79,7 +79,7 @@ func (d *Difference) Check(ctx context.Context, c *client.Client, key keys.Publi
 // Save removes and puts only what differs. Its tally serves to wait for the whole file.
 func (d *Difference) Save(ctx context.Context, c *client.Client, key keys.Private[keys.Application]) (Tally, error) {
 	tally, err := d.steps.saveChecked(ctx, c, key, func() error { return d.Check(ctx, c, key.Public()) })
-	if tally.Items == 0 {
+	if tally.compared = d.read.Revision; tally.Items == 0 {
 		tally.Version, tally.last = d.read.Version, d.read
 	}
 	return tally, err

@@ -62,6 +62,9 @@ type Tally struct {
 
 	// last is the newest of its writes.
 	last client.Saved
+	// written has the number of the write that put each service. The others were compared, and had revisions up to compared.
+	written  map[string]uint64
+	compared uint64
 }
 
 // Wait waits until a batch of puts that has been saved is in force, and returns a version by which it was.
@@ -74,7 +77,23 @@ func (b Batch) Wait(ctx context.Context, c *client.Client, key keys.Private[keys
 	if err != nil {
 		return 0, err
 	}
-	return asOf.Version, nil
+	// Another holder of the key may have written before the batch's last write, which the wait would not notice.
+	own := map[string]uint64{}
+	for _, name := range b.names() {
+		if revision := cmp.Or(tally.written[name], tally.compared); revision < tally.last.Revision {
+			own[name] = revision
+		}
+	}
+	if len(own) == 0 {
+		return asOf.Version, nil
+	}
+	services, _, err := c.ListServices(ctx, key.Public().String(), client.AtLeast(asOf.Version))
+	for _, s := range services {
+		if revision, earlier := own[s.Name]; earlier && s.Revision > revision {
+			return 0, fmt.Errorf("service %s: %w", s.Name, client.ErrReplaced)
+		}
+	}
+	return asOf.Version, err
 }
 
 func (b Batch) names() (names []string) {
@@ -131,6 +150,7 @@ func (b Batch) save(ctx context.Context, c *client.Client, key keys.Private[keys
 		return tally, err
 	}
 	var waits []func() (client.Saved, error)
+	tally.written = make(map[string]uint64, len(b))
 	for i, part := range parts {
 		for failure == nil && len(waits) < min(i+ahead, len(parts)) {
 			waits = append(waits, app.Begin(ctx, parts[len(waits)].operations()...))
@@ -143,6 +163,9 @@ func (b Batch) save(ctx context.Context, c *client.Client, key keys.Private[keys
 			tally.Items, tally.Version = tally.Items+len(part), max(tally.Version, saved.Version)
 			if saved.Revision > tally.last.Revision {
 				tally.last = saved
+			}
+			for _, name := range part.names() {
+				tally.written[name] = max(tally.written[name], saved.Revision)
 			}
 		} else if failure = cmp.Or(failure, part.explain(err)); errors.Is(err, client.ErrUnconfirmed) {
 			tally.Unconfirmed += len(part)

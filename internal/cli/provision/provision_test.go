@@ -1,6 +1,7 @@
 package provision_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/cli/provision"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/lab/kit/entries"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/standin"
 )
@@ -109,4 +111,29 @@ func TestPutsThatLackTheirHandOverAreNamed(t *testing.T) {
 			t.Errorf("got %v, %v", names, err)
 		}
 	})
+}
+
+func TestAWaitNoticesAWriteThatCameBeforeItsLast(t *testing.T) {
+	for _, rival := range []bool{false, true} {
+		standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+			key := cluster.Grant("shop")
+			cluster.SetFlow("w", entries.Forwards())
+			stop := cluster.SaveWrites()
+			c := must.Get(client.Open(cluster.Config, client.WithDial(cluster.Dial)))
+			defer c.Close()
+			const head = "name,prefix,from,to\n"
+			must.Get(parse(head+"a,10.1.0.0/24,w,w\n").Save(t.Context(), c, key))
+			file := parse(head + "a,10.1.0.0/24,w,w\nb,10.2.0.0/24,w,w\n")
+			difference := must.Get(file.Compare(t.Context(), c, key.Public(), false))
+			if rival {
+				must.Get(parse(head+"a,10.9.0.0/24,w,w\n").Save(t.Context(), c, key))
+			}
+			tally := must.Get(difference.Save(t.Context(), c, key))
+			stop()
+			cluster.LayLocal("shop", "a", "b")
+			if _, err := file.Wait(t.Context(), c, key, tally); rival != errors.Is(err, client.ErrReplaced) || !rival && err != nil {
+				t.Errorf("with a rival %t: got %v", rival, err)
+			}
+		})
+	}
 }
