@@ -48,6 +48,9 @@ type (
 	Grant = pb.ApplicationInfo
 )
 
+// EthernetLine, as the Prefix of a ServiceSpec or a ServiceStatus, stands for a service that carries every frame between its two ends, both ways.
+const EthernetLine = netfile.Line
+
 // Saved is what a verified receipt says of a write.
 type Saved struct {
 	// Revision is the write's number. Each service that it changed now has that revision. One that it left as it was

@@ -25,7 +25,7 @@ type (
 // Plan is what the operators have signed. Its switches and wiring are in Network, beside their state.
 type Plan struct{ opaquePlan }
 
-// Service carries the traffic for a prefix from one switch to another.
+// Service carries the traffic for a prefix from one switch to another. An Ethernet line has the zero Prefix.
 type Service struct {
 	Name     string
 	Prefix   netip.Prefix

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/agent/ovs"
 	"github.com/cairn-sdn/cairn/internal/setup/movefile"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
 )
 
 var errNotFinalized = errors.New("the file was written before the controllers' upgrade was finalized, and until then a moved switch gets no rules; finalize, and write a new one")
@@ -157,7 +158,7 @@ func (r moveReport) print(w io.Writer) error {
 	say(len(r.Stranded) == 0, "Its services return unaided, once the other switches of their paths are moved.")
 	say(len(r.Stranded) > 0, "\nThese services do not return unaided:")
 	for _, s := range r.Stranded {
-		say(true, "  %s (%s) needs %s", s.Service, s.Prefix, s.Needs)
+		say(true, "  %s (%s) needs %s", s.Service, netfile.Service{Prefix: s.Prefix, Line: !s.Prefix.IsValid()}.Carries(), s.Needs)
 	}
 	say(r.DryRun && r.Exposed > 0, "\nIt will be refused, since %s.", exposure(r.Exposed, r.Bridge))
 	say(!r.Finalized, "\nIt cannot be made yet: %v.", errNotFinalized)

@@ -119,3 +119,36 @@ func TestCheckerCatchesFalseWrites(t *testing.T) {
 		}
 	}
 }
+
+func TestCheckerAndViewAgreeOnLines(t *testing.T) {
+	d, rng := smallDrill(t, 1, 1), rand.New(rand.NewPCG(2, 1))
+	d.grant(&pb.PlanGrant{Name: "a"})
+	d.grant(&pb.PlanGrant{Name: "b", Sites: []*pb.PlanSite{{FirstVlan: 0, LastVlan: 1}, {Switch: d.Plan.Switch(0).Name, Port: "p"}}})
+	seen, displaced := map[plan.Refusal]bool{}, false
+	for i := range 600 {
+		o := d.anyOperation(rng)
+		if o.Put != nil && rng.IntN(2) == 0 {
+			o.Put.Prefix = "e-line"
+			for _, end := range []*pb.ServiceEnd{o.Put.From, o.Put.To} {
+				if end != nil && rng.IntN(9) > 0 {
+					end.Port = string("pqr"[rng.IntN(3)])
+				}
+			}
+		}
+		_, refusal := d.call(string("ab"[i%2]), o)
+		if seen[refusal] = true; i%30 != 29 {
+			continue
+		}
+		own := &pb.PlanService{Name: "own", Line: true, From: rng.Uint32N(4), FromPort: "p", FromVlan: rng.Uint32N(2), To: rng.Uint32N(4), ToPort: "q"}
+		if rng.IntN(3) == 0 {
+			own.Line, own.Prefix = false, evidence.PrefixBytes(netip.MustParsePrefix("11.0.0.0/8"))
+		}
+		d.commit(d.change(&pb.PlanEdit{Services: []*pb.PlanService{own}}))
+		for s := range d.view.Services() {
+			displaced = displaced || s.Displaced() && s.Line
+		}
+	}
+	if d.expectClean(d.checkIn(d.write())); !seen[plan.BadLine] || !seen[plan.LineOverlaps] || !displaced {
+		t.Errorf("the writes showed too little: %v, displaced %v", seen, displaced)
+	}
+}

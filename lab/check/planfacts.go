@@ -103,14 +103,15 @@ func (f *planFacts) edit(e *pb.PlanEdit) {
 	for _, s := range e.Services {
 		was := new(pb.PlanService)
 		_ = was.UnmarshalVT(f.records["s"+s.Name]) // It was encoded below.
-		moved := len(s.Prefix) > 0 && endsOf(s) != endsOf(was)
+		stays := len(s.Prefix) > 0 || s.Line
+		moved := stays && endsOf(s) != endsOf(was)
 		if was.Id == 0 || moved {
 			f.head.LastService++
 			f.numbered++
 			f.services[s.Name] = f.head.LastService
 		}
-		f.set("s"+s.Name, len(s.Prefix) > 0, encoded(&pb.PlanService{
-			Id: f.services[s.Name], Name: s.Name, Prefix: s.Prefix, Constraints: tidy(s.Constraints),
+		f.set("s"+s.Name, stays, encoded(&pb.PlanService{
+			Id: f.services[s.Name], Name: s.Name, Prefix: s.Prefix, Line: s.Line, Constraints: tidy(s.Constraints),
 			From: s.From, FromPort: s.FromPort, FromVlan: s.FromVlan, To: s.To, ToPort: s.ToPort, ToVlan: s.ToVlan, ToMac: s.ToMac,
 		}))
 	}

@@ -170,7 +170,7 @@ func (m *model) applicationEntries() (entries []entry) {
 		}
 		starts, circuits := map[uint32]uint64{}, map[circuit]uint64{}
 		for name, s := range a.services {
-			if add(numberedKey(serviceArea, a.id, []byte(name)...), encoded(s)); s.Id != 0 {
+			if add(numberedKey(serviceArea, a.id, []byte(name)...), encoded(s)); s.Id != 0 && !s.Line {
 				add(append([]byte{claimArea}, s.claim()...), numberedKey(serviceArea, a.id, []byte(name)...))
 				if starts[s.From]++; m.newRules() && s.FromPort != "" {
 					add(append([]byte{spanArea}, s.spanKey()...), []byte{1})
@@ -186,6 +186,9 @@ func (m *model) applicationEntries() (entries []entry) {
 			guest := uint64(0)
 			if a.guest[c] {
 				guest = 1
+			}
+			if c.line {
+				c.vlan += 1 << 15
 			}
 			add(slices.Concat(numberedKey(circuitArea, c.sw), text(c.port), fourBytes(c.vlan)[2:], fourBytes(a.id)), numbers(ends, guest))
 		}

@@ -2,6 +2,7 @@ package check
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"fmt"
 	"maps"
@@ -35,17 +36,19 @@ const (
 	tooManyOverlaps
 	_
 	circuitTaken
+	badLine
+	lineOverlaps
 )
 
 func (r refusal) result() pb.WriteResult {
 	switch {
 	case r == 0:
 		return pb.WriteResult_WRITE_RESULT_APPLIED
-	case r <= unpaired:
+	case r <= unpaired || r == badLine:
 		return pb.WriteResult_WRITE_RESULT_INVALID
 	case r == wrongRevision:
 		return pb.WriteResult_WRITE_RESULT_CONDITION_FAILED
-	case r == trafficTaken || r == circuitTaken:
+	case r == trafficTaken || r == circuitTaken || r == lineOverlaps:
 		return pb.WriteResult_WRITE_RESULT_CONFLICT
 	case r <= prefixOutOfScope:
 		return pb.WriteResult_WRITE_RESULT_OUT_OF_SCOPE
@@ -91,13 +94,13 @@ func (m *model) transact(a *application, operations []*pb.Operation) (r refusal,
 	}
 	for i, o := range operations {
 		if s := a.services[o.Put.GetName()]; s != nil && s.Revision == a.position && o.Put.Constraints.GetDiverseFrom() != "" {
-			if partner := a.services[s.Constraints.GetDiverseFrom()]; partner == nil || partner == s || partner.Constraints.GetDiverseFrom() != s.Name {
+			if partner := a.services[s.Constraints.GetDiverseFrom()]; partner == nil || partner == s || partner.Line != s.Line || partner.Constraints.GetDiverseFrom() != s.Name {
 				return unpaired, i, ""
 			}
 		}
 		name := o.Put.GetName() + o.Remove
 		for _, former := range named[name] {
-			if left, s := a.services[former], a.services[name]; left != nil && left.Constraints.GetDiverseFrom() == name && (s == nil || s == left || s.Constraints.GetDiverseFrom() != former) {
+			if left, s := a.services[former], a.services[name]; left != nil && left.Constraints.GetDiverseFrom() == name && (s == nil || s == left || s.Line != left.Line || s.Constraints.GetDiverseFrom() != former) {
 				return unpaired, i, former
 			}
 		}
@@ -128,7 +131,7 @@ func (m *model) operate(a *application, o *pb.Operation) (_ refusal, detail stri
 	switch {
 	case r != 0:
 		return r, ""
-	case !m.mayEnd(a, s.From, s.FromPort, s.FromVlan) || !m.mayEnd(a, s.To, s.ToPort, s.ToVlan):
+	case !m.mayEnd(a, s.From, s.FromPort, s.vlan(s.FromVlan)) || !m.mayEnd(a, s.To, s.ToPort, s.vlan(s.ToVlan)):
 		return endOutOfScope, ""
 	case !a.covers(s.prefix):
 		return prefixOutOfScope, ""
@@ -140,10 +143,11 @@ func (m *model) operate(a *application, o *pb.Operation) (_ refusal, detail stri
 	if s.Revision = a.position; s.Id == 0 || s.traffic() != old.traffic() {
 		first := slices.DeleteFunc(s.circuits(), func(c circuit) bool { return !m.newRules() || a.guest[c] || !a.uses(c) })
 		m.withdraw(old)
+		assign(&m.book, a.services, name, nil, false)
 		r, detail = m.admit(s, first)
 	}
 	assign(&m.book, a.services, name, s, true)
-	assign(&m.book, m.plan.startingAt(s.From), s.title, s, true)
+	assign(&m.book, m.plan.startingAt(s.From), s.title, s, !s.Line)
 	return r, detail
 }
 
@@ -151,7 +155,7 @@ func (m *model) operate(a *application, o *pb.Operation) (_ refusal, detail stri
 func (s *service) traffic() string { return s.prefix.String() + " " + endsOf(s.PlanService) }
 
 func endsOf(s *pb.PlanService) string {
-	return fmt.Sprintf("%d %q %d %d %q %d %q", s.From, s.FromPort, s.FromVlan, s.To, s.ToPort, s.ToVlan, s.ToMac)
+	return fmt.Sprintf("%d %q %d %d %q %d %q %t", s.From, s.FromPort, s.FromVlan, s.To, s.ToPort, s.ToVlan, s.ToMac, s.Line)
 }
 
 func (a *application) uses(c circuit) bool {
@@ -160,9 +164,28 @@ func (a *application) uses(c circuit) bool {
 
 // admit is given the circuits at which the owner came first.
 func (m *model) admit(s *service, first []circuit) (_ refusal, detail string) {
+	for _, c := range s.circuits() {
+		if m.hasEnd(func(_ *service, at circuit) bool { return at.excludes(c) }) {
+			return lineOverlaps, m.plan.switches[c.sw].name + ":" + c.port
+		}
+	}
 	if m.countEnds(s, 1); max(s.owner.ends[s.From], s.owner.ends[s.To]) > s.owner.ServicesPerSwitch {
 		return tooManyAtSwitch, ""
 	}
+	if !s.Line {
+		if r, detail := m.claim(s, first); r != 0 {
+			return r, detail
+		}
+	}
+	if len(s.owner.tombstones) >= int(s.owner.Services)+128*int(s.owner.Rate) && (!m.newRules() || !m.roomAt(s.owner, s.From)) {
+		return tooManyRemoved, ""
+	}
+	s.Id = m.takeNumber()
+	return 0, ""
+}
+
+// claim gives an IP service its prefix and its circuits.
+func (m *model) claim(s *service, first []circuit) (_ refusal, detail string) {
 	seeks := meter{put: s, reached: map[*service]bool{}, bySpans: m.newRules() && s.FromPort == ""}
 	seeks.search(m.plan.startingAt(s.From))
 	rivals := map[string]string{} // A refusal names one of the operators' if it can, and next one with the same claim.
@@ -194,10 +217,6 @@ func (m *model) admit(s *service, first []circuit) (_ refusal, detail string) {
 			return circuitTaken, sw.name + ":" + c.port
 		}
 	}
-	if len(s.owner.tombstones) >= int(s.owner.Services)+128*int(s.owner.Rate) && (!m.newRules() || !m.roomAt(s.owner, s.From)) {
-		return tooManyRemoved, ""
-	}
-	s.Id = m.takeNumber()
 	return 0, ""
 }
 
@@ -205,23 +224,43 @@ func (m *model) admit(s *service, first []circuit) (_ refusal, detail string) {
 type circuit struct {
 	sw, vlan uint32
 	port     string
+	line     bool
+}
+
+const wholePort = 4095
+
+// vlan returns the one that an end has, given what was stated.
+func (s *service) vlan(stated uint32) uint32 {
+	if s.Line && stated == 0 {
+		return wholePort
+	}
+	return stated
+}
+
+func (c circuit) excludes(o circuit) bool {
+	return (c.line || o.line) && c.sw == o.sw && c.port == o.port && (c.vlan == o.vlan || max(c.vlan, o.vlan) == wholePort)
 }
 
 func (s *service) circuits() []circuit {
-	return slices.DeleteFunc([]circuit{{s.From, s.FromVlan, s.FromPort}, {s.To, s.ToVlan, s.ToPort}}, func(c circuit) bool { return c.port == "" })
+	return slices.DeleteFunc([]circuit{{s.From, s.vlan(s.FromVlan), s.FromPort, s.Line}, {s.To, s.vlan(s.ToVlan), s.ToPort, s.Line}}, func(c circuit) bool { return c.port == "" })
 }
 
 // holdsEnds reports whether an application's service counts at its switches and circuits. Under the new rules a displaced one does.
 func (m *model) holdsEnds(s *service) bool { return s.GetId() != 0 || s.owner != nil && m.newRules() }
 
 func (m *model) usedByOthers(c circuit, owner *application) bool {
-	all := slices.Collect(maps.Values(m.plan.starting))
+	return m.hasEnd(func(o *service, at circuit) bool { return o.owner != owner && at == c })
+}
+
+// hasEnd reports whether a test holds of an end of any service.
+func (m *model) hasEnd(test func(*service, circuit) bool) bool {
+	all := append(slices.Collect(maps.Values(m.plan.starting)), m.plan.lines)
 	for _, a := range m.plan.applications {
 		all = append(all, a.services)
 	}
 	for _, services := range all {
 		for _, o := range services {
-			if o.owner != owner && (o.owner == nil || m.holdsEnds(o)) && slices.Contains(o.circuits(), c) {
+			if (o.owner == nil || m.holdsEnds(o)) && slices.ContainsFunc(o.circuits(), func(at circuit) bool { return test(o, at) }) {
 				return true
 			}
 		}
@@ -255,17 +294,22 @@ func (p *plan) startingAt(sw uint32) map[string]*service {
 // serve follows an edit of one of the operators' services.
 func (p *plan) serve(e *pb.PlanService) {
 	delete(p.starting[p.firstSwitch[e.Name]], e.Name)
-	if s := (&service{PlanService: e, title: e.Name}); s.prefix.UnmarshalBinary(e.Prefix) == nil && s.prefix.IsValid() {
+	delete(p.lines, e.Name)
+	if s := (&service{PlanService: e, title: e.Name}); e.Line {
+		p.lines[e.Name] = s
+	} else if s.prefix.UnmarshalBinary(e.Prefix) == nil && s.prefix.IsValid() {
 		p.startingAt(e.From)[e.Name], p.firstSwitch[e.Name] = s, e.From
 	}
 }
 
 // displace takes the numbers of the applications' services that overlap those in a change.
 func (m *model) displace(changed []*pb.PlanService) {
-	for _, e := range changed {
-		taker := m.plan.starting[e.From][e.Name]
-		for _, s := range m.plan.starting[e.From] {
-			if taker != nil && s.owner != nil && s.overlaps(taker) {
+	for _, a := range m.plan.applications {
+		for _, s := range a.services {
+			if s.Id != 0 && slices.ContainsFunc(changed, func(e *pb.PlanService) bool {
+				taker := cmp.Or(m.plan.starting[e.From][e.Name], m.plan.lines[e.Name])
+				return taker != nil && (s.From == taker.From && s.overlaps(taker) || slices.ContainsFunc(s.circuits(), func(c circuit) bool { return slices.ContainsFunc(taker.circuits(), c.excludes) }))
+			}) {
 				m.withdraw(s)
 				if s.Id = 0; m.holdsEnds(s) {
 					m.countEnds(s, 1)
@@ -301,19 +345,22 @@ func (a *application) covers(prefix netip.Prefix) bool {
 
 func (p *plan) serviceOf(spec *pb.ServiceSpec) (*service, refusal) {
 	prefix, _ := netip.ParsePrefix(spec.Prefix) // A bad one is not valid.
-	raw, _ := prefix.MarshalBinary()
+	var raw []byte
+	if prefix.IsValid() {
+		raw, _ = prefix.MarshalBinary()
+	}
 	from, fromKnown := p.named[spec.From.GetSwitch()]
 	to, toKnown := p.named[spec.To.GetSwitch()]
 	mac, macErr := hex.DecodeString(strings.ReplaceAll(spec.ToMac, ":", ""))
 	s := &service{prefix: prefix, PlanService: &pb.PlanService{
-		Name: spec.Name, Prefix: raw, ToMac: mac, Constraints: tidy(spec.Constraints),
+		Name: spec.Name, Prefix: raw, Line: spec.Prefix == "e-line" && p.segments.seed != nil, ToMac: mac, Constraints: tidy(spec.Constraints),
 		From: from, FromPort: spec.From.GetPort(), FromVlan: spec.From.GetVlan(), To: to, ToPort: spec.To.GetPort(), ToVlan: spec.To.GetVlan(),
 	}}
 	attached := func(port string, vlan uint32) bool {
 		return port == "" && vlan == 0 || netfile.CheckLabel(port) == nil && vlan <= netfile.MaxVLAN
 	}
 	switch {
-	case !prefix.IsValid() || prefix != prefix.Masked() || prefix.Addr().Is4In6():
+	case !prefix.IsValid() && !s.Line || prefix != prefix.Masked() || prefix.Addr().Is4In6():
 		return s, badPrefix
 	case !fromKnown || !toKnown:
 		return s, unknownSwitch
@@ -321,6 +368,8 @@ func (p *plan) serviceOf(spec *pb.ServiceSpec) (*service, refusal) {
 		return s, badAttachment
 	case macErr != nil || len(mac) > 0 && (len(mac) != 6 || mac[0]%2 == 1 || slices.Max(mac) == 0 || s.ToPort == ""):
 		return s, badMAC
+	case s.Line && (len(s.circuits()) < 2 || s.circuits()[0].excludes(s.circuits()[1]) || len(mac) > 0):
+		return s, badLine
 	case s.Constraints != nil && !p.allows(s.Constraints, from, to):
 		return s, badConstraint
 	}

@@ -57,7 +57,7 @@ type rig struct {
 // assemble founds a cluster for w, and starts nothing. The caller must call stop.
 func assemble(ctx context.Context, w *workload.Workload, o Options, to folders) (*rig, error) {
 	var err error
-	r := &rig{Options: o, services: len(w.Network.Services), switches: len(w.Network.Switches)}
+	r := &rig{Options: o, services: w.Network.Directions(), switches: len(w.Network.Switches)}
 	if o.UpgradeFrom != "" {
 		o.Rules = evidence.CurrentRules - 1
 	}

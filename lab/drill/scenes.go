@@ -23,7 +23,7 @@ import (
 // writeAt is when the demo's application writes: in the storm, and after the first controller has begun to lie.
 const writeAt = 12 * time.Second
 
-// showWrite has an application add a service, and times it until the certified flows carry it.
+// showWrite has an application add an Ethernet line, and times it until the certified flows carry it.
 func showWrite(ctx context.Context, r *rig, w *workload.Workload, zero time.Time) error {
 	sites, err := r.folder.Dir.Sites(r.RoundTrips)
 	if err != nil {
@@ -41,8 +41,10 @@ func showWrite(ctx context.Context, r *rig, w *workload.Workload, zero time.Time
 	if err != nil {
 		return err
 	}
-	service := &client.ServiceSpec{Name: "payments", Prefix: "203.0.113.0/24", From: &client.ServiceEnd{Switch: ends.Src}, To: &client.ServiceEnd{Switch: ends.Dst}}
-	r.say("An application writes the service %q with its own key: %s, from %s to %s.", service.Name, service.Prefix, ends.Src, ends.Dst)
+	service := &client.ServiceSpec{
+		Name: "payments", Prefix: client.EthernetLine, From: &client.ServiceEnd{Switch: ends.Src, Port: "bank"}, To: &client.ServiceEnd{Switch: ends.Dst, Port: "bank", Vlan: 100},
+	}
+	r.say("An application writes the service %q with its own key: an Ethernet line between a port of %s and a VLAN at %s.", service.Name, ends.Src, ends.Dst)
 	record, err := history.Create(r.crew.history, history.Writers, "demo")
 	if err != nil {
 		return err
@@ -60,7 +62,7 @@ func showWrite(ctx context.Context, r *rig, w *workload.Workload, zero time.Time
 	}) {
 		return errors.New("the application's service never had a path")
 	}
-	r.say("After %d ms the switches have reported its whole path, through a %s.", time.Since(began).Milliseconds(), netfile.Firewall)
+	r.say("After %d ms the switches have reported its whole path, both ways, through a %s.", time.Since(began).Milliseconds(), netfile.Firewall)
 	return nil
 }
 

@@ -129,7 +129,7 @@ func (d *Draft) RemovePolicy(from, to string) {
 
 // SetService adds or replaces a service.
 func (d *Draft) SetService(s netfile.Service) {
-	if !s.Prefix.IsValid() {
+	if !s.Prefix.IsValid() && !s.Line {
 		d.failf("the service %.80q has no prefix", s.Name)
 	}
 	put(&d.target().Services, s, func(x netfile.Service) bool { return x.Name == s.Name })

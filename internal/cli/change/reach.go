@@ -81,7 +81,7 @@ func connectedParts(p *plan.Plan, usable func(link uint32) bool) (parts [][]iden
 // assures reports whether a service is sure to have a route, which spares a search for it.
 func (r reach) assures(s plan.Service) bool {
 	part, via := r.partOf[s.From], r.via[[2]string{r.plan.Switch(s.From).Region, r.plan.Switch(s.To).Region}]
-	return s.Constraints == "" && s.From != s.To && part != nil && part == r.partOf[s.To] && via.All(*part)
+	return s.Constraints == "" && !s.Line && s.From != s.To && part != nil && part == r.partOf[s.To] && via.All(*part)
 }
 
 func (r reach) routesLostTo(after reach) error {

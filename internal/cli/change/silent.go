@@ -19,8 +19,12 @@ func (c *Cabling) unheeding(live *world, d plan.Drain, all []plan.Service) (name
 			absentRoles[at.Role] = true
 		}
 	}
-	via := func(s plan.Service) plan.Role { return lawful.Via(p, p.Switch(s.From).Region, p.Switch(s.To).Region) }
-	doubtful := slices.DeleteFunc(slices.Clone(all), func(s plan.Service) bool { return !c.absent(s.From) && !via(s).Any(absentRoles) })
+	via := func(s plan.Service) plan.Role { return lawful.Policy(p, &s) }
+	var ways []plan.Service
+	for _, s := range all {
+		ways = append(ways, s.Directions()...)
+	}
+	doubtful := slices.DeleteFunc(ways, func(s plan.Service) bool { return !c.absent(s.From) && !via(s).Any(absentRoles) })
 	for i, way := range live.ways(doubtful) {
 		start, due := doubtful[i].From, via(doubtful[i]).List()
 		for hop, id := range way.Links {
@@ -34,5 +38,5 @@ func (c *Cabling) unheeding(live *world, d plan.Drain, all []plan.Service) (name
 		}
 	}
 	slices.Sort(names)
-	return names
+	return slices.Compact(names)
 }

@@ -69,7 +69,7 @@ var wishes = []wish{
 		d.SetPolicy(netfile.Policy{FromRegion: c[0], ToRegion: c[1], Via: role(c[2])})
 		return nil
 	}},
-	{"service", "NAME,PREFIX,FROM,TO[,COLUMN=VALUE]...", "add or replace a service, with any other columns of services.csv", func(d *change.Draft, c []string) error {
+	{"service", "NAME,PREFIX,FROM,TO[,COLUMN=VALUE]...", "add or replace a service, with any other columns of services.csv; PREFIX is e-line for an Ethernet line", func(d *change.Draft, c []string) error {
 		s, err := netfile.ParseService(c)
 		d.SetService(s)
 		return err

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/lawful"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 )
 
@@ -36,6 +37,8 @@ func newlyBound(base, next *plan.Plan, written []plan.Service) (bound []plan.Ser
 			from, to := p.Switch(s.From), p.Switch(s.To)
 			if from == nil || to == nil { // A later change enrolled it.
 				return ""
+			} else if s.Line {
+				return lawful.Policy(p, &s)
 			}
 			return via[[2]string{from.Region, to.Region}]
 		}

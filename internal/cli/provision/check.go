@@ -21,7 +21,7 @@ func (b Batch) check(ctx context.Context, c *client.Client, key keys.Public[keys
 	if err != nil {
 		return err
 	}
-	r := rehearsal{plan: opaque.Open(whole), partners: map[string]string{}, claims: map[string]string{}, ends: map[ident.Switch]int{}}
+	r := rehearsal{plan: opaque.Open(whole), partners: map[string]string{}, claims: map[string]string{}, ends: map[ident.Switch]int{}, circuits: map[plan.Circuit]string{}}
 	if r.grant = r.plan.GrantWithKey(key.Array()); r.grant == nil {
 		return fmt.Errorf("%w: the plan has no grant in force for %s", client.ErrNotGranted, key)
 	}
@@ -69,6 +69,7 @@ type rehearsal struct {
 	// partners has, for a name, a service that is to be diverse from it.
 	partners, claims map[string]string
 	ends             map[ident.Switch]int
+	circuits         map[plan.Circuit]string
 }
 
 func (r rehearsal) put(spec *client.ServiceSpec) (_ plan.Refusal, detail string) {
@@ -76,10 +77,23 @@ func (r rehearsal) put(spec *client.ServiceSpec) (_ plan.Refusal, detail string)
 	if refusal != 0 {
 		return refusal, ""
 	}
-	for rival := range r.plan.Claims(s.From).Overlapping(s) {
-		return plan.TrafficTaken, ": " + rival.Name
+	for _, c := range s.Circuits() {
+		if rival := r.plan.Excluding(c, ""); rival != "" {
+			return plan.LineOverlaps, ": " + rival
+		}
+		for _, other := range c.Rivals() {
+			if rival := r.circuits[other]; rival != "" {
+				return plan.LineOverlaps, ": " + rival
+			}
+		}
+	}
+	if !s.Line {
+		for rival := range r.plan.Claims(s.From).Overlapping(s) {
+			return plan.TrafficTaken, ": " + rival.Name
+		}
 	}
 	for _, c := range s.Circuits() {
+		r.circuits[c], r.circuits[c.Any()] = s.Name, s.Name
 		if r.plan.Uses(c) && !r.grant.Shares(r.plan.Switch(c.Switch), c.Attachment) {
 			return plan.CircuitTaken, ""
 		}

@@ -62,7 +62,7 @@ func TestApplyTellsWhatItChanged(t *testing.T) {
 
 // A column that the comparison overlooked would make a service that has lost it pass for unchanged.
 func TestApplyComparesEveryColumn(t *testing.T) {
-	file := parse("name,prefix,from,from_port,from_vlan,to,to_port,to_vlan,to_mac,avoid_switches,avoid_links,avoid_ducts,max_cost,diverse_from\n" +
+	file := parse("name,prefix,from,from_port,from_vlan,to,to_port,to_vlan,to_mac,avoid_switches,avoid_links,avoid_ducts,max_cost,diverse_from\nc,e-line,w,line,,e,line,5,,,,,,\n" +
 		"a,10.1.0.0/16,w,in,7,e,out,8,02:00:00:00:00:0A,far,w:2,north,900,b\nb,10.2.0.0/16,w,,,e,,,,,,,,a\n")
 	for _, field := range reflect.VisibleFields(reflect.TypeFor[netfile.Service]()) {
 		filled := false
@@ -73,7 +73,7 @@ func TestApplyComparesEveryColumn(t *testing.T) {
 			t.Errorf("no row of this test has a %s", field.Name)
 		}
 	}
-	file[0].Put.Constraints.AvoidDucts = nil // The sample network has none.
+	file[1].Put.Constraints.AvoidDucts = nil // The sample network has none.
 	applying(t, func(t *testing.T, apply applier) {
 		must.Get(apply(file, true))
 		if d := must.Get(apply(file, true)); len(d.Unchanged) != len(file) {

@@ -22,6 +22,12 @@ func Bypassing(ctx context.Context, c *client.Client, p *plan.Plan, services []p
 			continue
 		}
 		ways := trace.Follow(network.Snapshot, packet)
+		var back trace.Packet
+		var waysBack []trace.Way
+		if s.Line {
+			back, _ = judge.Packet(s.Reversed())
+			waysBack = trace.Follow(network.Snapshot, back)
+		}
 		if s.In.Port == "" { // The operator's flows may send its packets elsewhere.
 			ways = append(ways, trace.Follow(network.Snapshot, trace.Packet{End: trace.End{Switch: packet.Switch}, Dst: packet.Dst})...)
 		}
@@ -34,12 +40,18 @@ func Bypassing(ctx context.Context, c *client.Client, p *plan.Plan, services []p
 			c.note(network.asOf.Time, []*client.Switch{sw}, sw.Links)
 			doubted[sw.Name] = network.asOf.Stale || sw.Revoked || len(c.Full)+len(c.Unheard)+len(c.Contested) > 0
 		}
+		bypasses := func(p trace.Packet, ways []trace.Way) bool {
+			return slices.ContainsFunc(ways, func(w trace.Way) bool { return judge.Fault(p, w) == trace.Bypass })
+		}
+		mayMiss := func(s plan.Service, ways []trace.Way) bool {
+			return slices.ContainsFunc(ways, func(w trace.Way) bool {
+				return judge.MayMiss(s, w) || slices.ContainsFunc(w.Switches(), func(sw string) bool { return doubted[sw] })
+			})
+		}
 		switch {
-		case slices.ContainsFunc(ways, func(w trace.Way) bool { return judge.Fault(packet, w) == trace.Bypass }):
+		case bypasses(packet, ways) || bypasses(back, waysBack):
 			bypassing = append(bypassing, s)
-		case slices.ContainsFunc(ways, func(w trace.Way) bool {
-			return judge.MayMiss(s, w) || slices.ContainsFunc(w.Switches(), func(sw string) bool { return doubted[sw] })
-		}):
+		case mayMiss(s, ways) || mayMiss(s.Reversed(), waysBack):
 			doubtful = append(doubtful, s)
 		}
 	}

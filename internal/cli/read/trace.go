@@ -61,7 +61,8 @@ func (a app) trace() *cobra.Command {
 		Use:   "trace SWITCH ADDRESS | trace SERVICE",
 		Short: "Follow a packet through the certified flows",
 		Long: "Trace follows a packet for ADDRESS from SWITCH, or a packet of SERVICE, through the rules, filters and flows that\n" +
-			"the switches have reported, whoever installed them. Where a flow has further conditions, it shows both ways.",
+			"the switches have reported, whoever installed them. Where a flow has further conditions, it shows both ways.\n" +
+			"Of an Ethernet line it follows an ARP frame from each end.",
 		Example: "  cairnctl trace ams-e1 10.2.0.7\n  cairnctl trace payments",
 		Args:    cobra.RangeArgs(1, 2),
 	}
@@ -86,7 +87,8 @@ func (a app) trace() *cobra.Command {
 			}
 		}
 		packet.Tag.Known = cmd.Flags().Changed("vlan")
-		if packet, err = complete(packet, p, judge, c.args); err != nil {
+		packets, err := complete(packet, p, judge, c.args)
+		if err != nil {
 			return nil, lookup.Tagged(err, asOf.Version, asOf.Stale, asOf.Age)
 		}
 		network := newLazyNetwork(c)
@@ -97,13 +99,16 @@ func (a app) trace() *cobra.Command {
 			}
 			network.Cut(end)
 		}
-		ways := trace.Follow(network.Snapshot, packet)
-		service, _ := judge.ServiceOn(packet, ways[0])
-		r := traceReport{tag: tagOf(asOf), Service: service.Name}
-		for _, w := range ways {
-			r.Ways = append(r.Ways, describeWay(w, judge.FaultFrom(network.Snapshot, packet, w)))
-			if *protection {
-				r.addStandbys(trace.Standbys(network.Snapshot, w))
+		r := traceReport{tag: tagOf(asOf)}
+		for _, packet := range packets {
+			ways := trace.Follow(network.Snapshot, packet)
+			service, _ := judge.ServiceOn(packet, ways[0])
+			r.Service = cmp.Or(r.Service, service.Name)
+			for _, w := range ways {
+				r.Ways = append(r.Ways, describeWay(w, judge.FaultFrom(network.Snapshot, packet, w)))
+				if *protection {
+					r.addStandbys(trace.Standbys(network.Snapshot, w))
+				}
 			}
 		}
 		if network.err != nil {
@@ -165,36 +170,41 @@ func (c *call) written(p *plan.Plan) ([]plan.Service, error) {
 	return services, nil
 }
 
-// complete adds what the arguments say to what the flags have said of a packet.
-func complete(packet trace.Packet, p *plan.Plan, judge *trace.Judge, args []string) (_ trace.Packet, err error) {
+// complete adds what the arguments say to what the flags have said of a packet. A line has one for each direction.
+func complete(packet trace.Packet, p *plan.Plan, judge *trace.Judge, args []string) (packets []trace.Packet, err error) {
 	if packet.Tag.VLAN > plan.MaxVLAN {
-		return packet, fmt.Errorf("a VLAN is from 1 to %d, not %d", plan.MaxVLAN, packet.Tag.VLAN)
+		return nil, fmt.Errorf("a VLAN is from 1 to %d, not %d", plan.MaxVLAN, packet.Tag.VLAN)
 	}
 	if len(args) == 1 {
 		s, ok := judge.Named(args[0])
 		if !ok {
-			return packet, fmt.Errorf("there is no service %q; for a switch, give an address too", args[0])
+			return nil, fmt.Errorf("there is no service %q; for a switch, give an address too", args[0])
 		}
-		own, ok := judge.Packet(s)
-		if !ok {
-			return packet, fmt.Errorf("the service %q carries nothing, since others with longer prefixes take all its addresses", s.Name)
+		for _, way := range s.Directions() {
+			own, ok := judge.Packet(way)
+			if !ok {
+				return nil, fmt.Errorf("the service %q carries nothing, since others with longer prefixes take all its addresses", s.Name)
+			}
+			if !way.Back {
+				own.Port, own.Tag, own.Label = cmp.Or(packet.Port, own.Port), cmp.Or(packet.Tag, own.Tag), packet.Label
+			}
+			packets = append(packets, own)
 		}
-		own.Port, own.Tag, own.Label = cmp.Or(packet.Port, own.Port), cmp.Or(packet.Tag, own.Tag), packet.Label
-		return own, nil
+		return packets, nil
 	}
 	if _, ok := p.Named(args[0]); !ok {
-		return packet, fmt.Errorf("there is no switch %q", args[0])
+		return nil, fmt.Errorf("there is no switch %q", args[0])
 	}
 	if packet.Dst, err = netip.ParseAddr(args[1]); err != nil {
-		return packet, fmt.Errorf("%q is not an IPv4 or IPv6 address", args[1])
+		return nil, fmt.Errorf("%q is not an IPv4 or IPv6 address", args[1])
 	}
 	packet.Switch = args[0]
 	untagged := packet
 	untagged.Tag.Known = true
 	if s, _ := judge.Service(untagged); s.In.Port != "" {
-		return untagged, nil
+		packet = untagged
 	}
-	return packet, nil
+	return []trace.Packet{packet}, nil
 }
 
 // lazyNetwork reads a switch when a packet first comes to it. It keeps the first error.

@@ -71,7 +71,7 @@ func describeRule(info *pb.FlowInfo, r *segment.Rule) {
 
 func circuitText(c segment.Circuit) string {
 	port := cmp.Or(c.Port, segment.HandOver)
-	if c.VLAN != segment.Untagged {
+	if c.VLAN != segment.Untagged && c.VLAN != segment.WholePort {
 		return fmt.Sprintf("%s@%d", port, c.VLAN)
 	}
 	return port
@@ -80,9 +80,9 @@ func circuitText(c segment.Circuit) string {
 func claimText(c segment.Claim) string {
 	text := "from=" + circuitText(c.Circuit)
 	if c.Payload.Prefix.IsValid() {
-		text += ",prefix=" + c.Payload.Prefix.String()
+		return text + ",prefix=" + c.Payload.Prefix.String()
 	}
-	return text
+	return text + ",frames"
 }
 
 func hopsText(hops segment.Hops) string {

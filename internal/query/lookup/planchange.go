@@ -138,8 +138,8 @@ func (w *editWriter) traffic(edit *pb.PlanEdit) {
 		}
 	}
 	for _, s := range edit.Services {
-		if prefix, _ := evidence.ParsePrefix(s.Prefix); prefix.IsValid() {
-			w.add("carry %s as the service %s from %s to %s", prefix, s.Name, w.place(s.From, ""), strings.Join(append([]string{w.place(s.To, "")}, optionsOf(s)...), ", "))
+		if prefix, _ := evidence.ParsePrefix(s.Prefix); prefix.IsValid() || s.Line {
+			w.add("carry %s as the service %s from %s to %s", netfile.Service{Prefix: prefix, Line: s.Line}.Carries(), s.Name, w.place(s.From, ""), strings.Join(append([]string{w.place(s.To, "")}, optionsOf(s)...), ", "))
 		} else {
 			w.add("remove the service %s", s.Name)
 		}

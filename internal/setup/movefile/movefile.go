@@ -38,6 +38,8 @@ type File struct {
 type Service struct {
 	Name   string       `json:"name"`
 	Prefix netip.Prefix `json:"prefix"`
+	// Line says that it is an Ethernet line, which has no prefix.
+	Line bool `json:"line,omitempty"`
 	// Port is on this switch. It is empty if the service names none here.
 	Port string `json:"port,omitempty"`
 }
@@ -81,7 +83,7 @@ func parse(text []byte) (f File, _ error) {
 	}
 	ports := slices.Clone(f.Links)
 	for _, s := range slices.Concat(f.Ingress, f.Egress, f.Inspected) {
-		if s.Name == "" || strings.ContainsFunc(s.Name, unicode.IsControl) || !s.Prefix.IsValid() || s.Prefix != s.Prefix.Masked() {
+		if s.Name == "" || strings.ContainsFunc(s.Name, unicode.IsControl) || s.Prefix.IsValid() == s.Line || s.Prefix != s.Prefix.Masked() {
 			return f, fmt.Errorf("the service %.80q has a bad name or prefix", s.Name)
 		} else if s.Port != "" {
 			ports = append(ports, s.Port)

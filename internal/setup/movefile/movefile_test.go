@@ -16,7 +16,7 @@ import (
 func sample() File {
 	return File{
 		Switch: "a", Key: keys.Generate[keys.Switch]().Public(), Version: 7, Finalized: true, Links: []string{"eth1"},
-		Ingress: []Service{{"shop/pay", netip.MustParsePrefix("10.1.0.0/24"), "red"}}, Egress: []Service{}, Inspected: []Service{},
+		Ingress: []Service{{Name: "shop/pay", Prefix: netip.MustParsePrefix("10.1.0.0/24"), Port: "red"}, {Name: "line", Line: true, Port: "blue"}}, Egress: []Service{}, Inspected: []Service{},
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/adjacency"
+	"github.com/cairn-sdn/cairn/internal/state/lawful"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 )
 
@@ -28,11 +29,16 @@ func Of(p *plan.Plan, written []plan.Service, version uint64) []File {
 	}
 	for _, s := range slices.Concat(p.Services(), written) {
 		at := func(port string) Service {
-			return Service{Name: s.Name, Prefix: s.Prefix, Port: port}
+			return Service{Name: s.Name, Prefix: s.Prefix, Line: s.Line, Port: port}
 		}
 		files[s.From].Ingress = append(files[s.From].Ingress, at(s.In.Port))
 		files[s.To].Egress = append(files[s.To].Egress, at(s.Out.Port))
-		for _, role := range via[[2]string{p.Switch(s.From).Region, p.Switch(s.To).Region}] {
+		roles := via[[2]string{p.Switch(s.From).Region, p.Switch(s.To).Region}]
+		if s.Line {
+			files[s.To].Ingress = append(files[s.To].Ingress, at(s.Out.Port))
+			roles = lawful.Policy(p, &s).List()
+		}
+		for _, role := range roles {
 			inspected[role] = append(inspected[role], at(""))
 		}
 	}

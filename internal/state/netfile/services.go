@@ -96,6 +96,16 @@ func (s Service) Text() string {
 	return strings.Join(append([]string{fmt.Sprintf("%s from %s to %s", s.Carries(), s.From, s.To)}, s.Options()...), ", ")
 }
 
+// Directions counts the services, and each Ethernet line twice.
+func (n *Network) Directions() (count int) {
+	for _, s := range n.Services {
+		if count++; s.Line {
+			count++
+		}
+	}
+	return count
+}
+
 // WriteServices writes a services.csv. It has the optional columns only if a service needs one.
 func WriteServices(path string, services []Service) error {
 	columns := servicesSchema.Required

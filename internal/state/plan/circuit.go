@@ -47,7 +47,7 @@ func (p *Plan) users() map[Circuit][2]*Service {
 		for i := range p.services {
 			s := &p.services[i]
 			for _, c := range s.Circuits() {
-				for _, key := range [...]Circuit{c, c.wholePort()} {
+				for _, key := range [...]Circuit{c, c.Any()} {
 					x.circuits[key] = [2]*Service{cmp.Or(x.circuits[key][0], s), s}
 				}
 			}

@@ -32,13 +32,13 @@ func (s Service) Directions() []Service {
 
 // Excludes reports whether two ends would share frames that a line must have to itself.
 func (c Circuit) Excludes(other Circuit) bool {
-	return slices.ContainsFunc(c.Rivals(), func(rival Circuit) bool { return rival == other || rival == other.wholePort() })
+	return slices.ContainsFunc(c.Rivals(), func(rival Circuit) bool { return rival == other || rival == other.Any() })
 }
 
 // Rivals lists the circuits that an end excludes. In one that IsAny, only the switch and the port count.
 func (c Circuit) Rivals() []Circuit {
 	if c.VLAN == WholePort {
-		return []Circuit{c.wholePort()}
+		return []Circuit{c.Any()}
 	}
 	rivals := []Circuit{{c.Switch, Attachment{c.Port, WholePort}, true}, {c.Switch, c.Attachment, true}}
 	if c.Line {
@@ -47,11 +47,11 @@ func (c Circuit) Rivals() []Circuit {
 	return rivals
 }
 
-// wholePort returns the circuit that stands for any on c's port. No service has it, as only a line takes a whole port.
-func (c Circuit) wholePort() Circuit { return Circuit{c.Switch, Attachment{c.Port, WholePort}, false} }
+// Any returns the circuit that stands for any on c's port. No service has it, as only a line takes a whole port.
+func (c Circuit) Any() Circuit { return Circuit{c.Switch, Attachment{c.Port, WholePort}, false} }
 
 // IsAny reports whether one of some Rivals stands for every circuit on its port.
-func (c Circuit) IsAny() bool { return c == c.wholePort() }
+func (c Circuit) IsAny() bool { return c == c.Any() }
 
 func (p *Plan) checkLines() error {
 	for _, s := range p.services {

@@ -119,6 +119,9 @@ func (a *auditor) origins(id ident.Switch) []origin {
 	all := make([]origin, 0, len(entries)+2*len(a.services[id]))
 	for _, s := range a.services[id] {
 		all = append(all, a.originOf(s))
+		for i := 0; s.Line && i < len(everywhere); i++ {
+			all = append(all, a.originOf(plan.Service{From: id, In: s.In, Prefix: everywhere[i].prefix}))
+		}
 		if s.In.Port == "" && sw.isBridge { // The operator's flows may send its packets elsewhere.
 			all = append(all, origin{End{Switch: name}, kind{prefix: s.Prefix}})
 		}
@@ -214,7 +217,7 @@ func (a *auditor) try(o origin, p Packet) []Way {
 		service, served := a.ServiceOn(p, w)
 		s := sighting{fault, o.kind, w.Last(), service.ID}
 		if served {
-			s.prefix = service.Prefix
+			s.prefix, s.ethType = service.Prefix, ""
 		} else if first := w.Steps[0].entry; first != nil && first.prefix.Bits() > o.prefix.Bits() {
 			s.prefix = first.prefix
 		}

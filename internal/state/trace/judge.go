@@ -53,9 +53,11 @@ func NewJudge(p *plan.Plan, others ...plan.Service) *Judge {
 	}
 	longestFirst := func(a, b plan.Service) int { return b.Prefix.Bits() - a.Prefix.Bits() }
 	for _, s := range slices.SortedStableFunc(slices.Values(slices.Concat(p.Services(), others)), longestFirst) {
-		at := entrance{s.From, s.In}
-		j.entrances[at] = append(j.entrances[at], &s)
-		j.services[s.From] = append(j.services[s.From], s)
+		for _, s := range s.Directions() {
+			at := entrance{s.From, s.In}
+			j.entrances[at] = append(j.entrances[at], &s)
+			j.services[s.From] = append(j.services[s.From], s)
+		}
 	}
 	return j
 }
@@ -68,7 +70,7 @@ func (j *Judge) id(name string) ident.Switch {
 // Named returns the service that has a name.
 func (j *Judge) Named(name string) (plan.Service, bool) {
 	for _, services := range j.services {
-		if i := slices.IndexFunc(services, func(s plan.Service) bool { return s.Name == name }); i >= 0 {
+		if i := slices.IndexFunc(services, func(s plan.Service) bool { return s.Name == name && !s.Back }); i >= 0 {
 			return services[i], true
 		}
 	}
@@ -77,25 +79,29 @@ func (j *Judge) Named(name string) (plan.Service, bool) {
 
 // Service returns the service that should carry a packet, if any. One for its port and VLAN comes before one with no first port.
 func (j *Judge) Service(p Packet) (plan.Service, bool) {
-	if p.Tag.Known {
-		if s, served := j.serviceAt(p.Switch, plan.Attachment{Port: p.Port, VLAN: p.Tag.VLAN}, p.Dst); served {
-			return s, true
-		}
+	if s, served := j.serviceAt(p.Switch, plan.Attachment{Port: p.Port, VLAN: p.Tag.VLAN}, p.Dst); served && (p.Tag.Known || s.In.VLAN == plan.WholePort) {
+		return s, true
 	}
 	return j.serviceAt(p.Switch, plan.Attachment{}, p.Dst)
 }
 
 func (j *Judge) serviceAt(sw string, in plan.Attachment, dst netip.Addr) (plan.Service, bool) {
 	for _, s := range j.entrances[entrance{j.id(sw), in}] {
-		if s.Prefix.Contains(dst) {
+		if s.Line || s.Prefix.Contains(dst) {
 			return *s, true
 		}
+	}
+	if in.Port != "" && in.VLAN != plan.WholePort {
+		return j.serviceAt(sw, plan.Attachment{Port: in.Port, VLAN: plan.WholePort}, dst)
 	}
 	return plan.Service{}, false
 }
 
-// Packet returns one for a service's first address that no longer prefix takes, if there is one.
+// Packet returns one for a service's first address that no longer prefix takes, if there is one. A line's is an ARP frame.
 func (j *Judge) Packet(s plan.Service) (Packet, bool) {
+	if s.Line {
+		return j.originOf(s).first(), true
+	}
 	for p := j.originOf(s).first(); s.Prefix.Contains(p.Dst); {
 		taker, served := j.Service(p)
 		if taker.ID == s.ID || !served {
@@ -107,7 +113,7 @@ func (j *Judge) Packet(s plan.Service) (Packet, bool) {
 }
 
 func (j *Judge) originOf(s plan.Service) origin {
-	return origin{End{j.plan.Switch(s.From).Name, cmp.Or(s.In.Port, foreign.HandOver)}, kind{prefix: s.Prefix, tag: Tag{s.In.VLAN, s.In.Port != ""}}}
+	return origin{End{j.plan.Switch(s.From).Name, cmp.Or(s.In.Port, foreign.HandOver)}, kind{prefix: s.Prefix, tag: Tag{uint16(s.In.StatedVLAN()), s.In.Port != ""}}}
 }
 
 // claimant returns the service for which a step asks whose a packet is.
@@ -146,7 +152,7 @@ func (j *Judge) Fault(p Packet, w Way) Fault {
 		return Bypass
 	case w.Fate == Delivered && j.leaks(p, w):
 		return Leak
-	case p.EthType != "", w.Fate == Delivered, w.Fate == PassedOn: // Few networks mean to carry other frames than IP everywhere.
+	case p.EthType != "" && !j.owed(p, w), w.Fate == Delivered, w.Fate == PassedOn: // Few networks mean to carry other frames than IP everywhere.
 		return ""
 	case j.owed(p, w), w.Fate == LinkDown, w.Fate == PortDown, w.Fate == NoTwin && len(w.Steps) > 1,
 		slices.Contains([]Fate{Unmatched, NoRule, TurnedBack, NotTaken, NotForwarded}, w.Fate) && (Way{Steps: w.Steps[1:]}).has(func(s *Step) bool { return s.entered }):

@@ -43,8 +43,8 @@ type origin struct {
 }
 
 func (o origin) first() Packet {
-	if o.kind == (kind{}) {
-		return Packet{End: o.End, EthType: typeARP}
+	if o.kind == (kind{tag: o.tag}) {
+		return Packet{End: o.End, EthType: typeARP, Tag: o.tag}
 	}
 	return Packet{o.End, o.label, o.prefix.Addr(), o.ethType, o.tag}
 }
@@ -67,7 +67,7 @@ func (o origin) parts(t *table) iter.Seq[Packet] {
 		}
 		for i := range t.entries {
 			for _, f := range t.entries[i].frames() {
-				if (o.ethType == "" || o.ethType == f.ethType) && !yield(Packet{End: o.End, Label: f.label, EthType: f.ethType}) {
+				if (o.ethType == "" || o.ethType == f.ethType) && !yield(Packet{End: o.End, Label: f.label, EthType: f.ethType, Tag: o.tag}) {
 					return
 				}
 			}

@@ -83,6 +83,8 @@ type service struct {
 	// path holds the turns that its own rules last gave a packet. The trail is kept only for one of a diverse pair.
 	path  []turn
 	trail trail
+	// back is a line's way back, in its way there.
+	back *service
 	// waypoints are those that it has at the end.
 	waypoints []int
 
@@ -194,7 +196,7 @@ func (r *replay) addServices() {
 		r.policies[[2]string{p.FromRegion, p.ToRegion}] = p.Via
 	}
 	for _, planned := range r.network.Services {
-		r.addService(planned, true)
+		r.add(planned, true)
 	}
 }
 

@@ -78,16 +78,13 @@ func (r *replay) judgeEnd(calm time.Duration) {
 	last := calm
 	for _, s := range r.services {
 		j := r.send(s)
-		r.Followed = append(r.Followed, s.followed)
-		if !s.works {
+		if r.list(s, j.switches); !s.works {
 			if r.Out++; r.hasAllowedRoute(s) {
 				leftOut = append(leftOut, fmt.Sprintf("%s (%s)", s.Name, r.explain(j.loss)))
 			}
-			r.Paths = append(r.Paths, Path{Name: s.Name})
 			r.abandon(s)
 			continue
 		}
-		r.Paths = append(r.Paths, Path{s.Name, r.names(j.switches)})
 		s.waypoints = slices.Clone(j.filters)
 		r.judgePair(s, true)
 		bare, exposed := false, false

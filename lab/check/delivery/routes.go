@@ -10,7 +10,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 )
 
-// countOffRoute counts the services that work, and have a route that is cheaper than their way.
+// countOffRoute counts the services that work, and have a route that is cheaper than their way, or are lines with two paths.
 func (r *replay) countOffRoute() int {
 	atlas, byEnds := r.newAtlas(), map[[2]terminal][]*service{}
 	for _, s := range r.services {
@@ -24,7 +24,7 @@ func (r *replay) countOffRoute() int {
 		wg.Go(func() {
 			search := search{fibres: r.fibres, atlas: atlas}
 			for _, s := range share {
-				if cost, lit := r.costOf(s.path); s.works && r.hasRoute(s) && (!lit || search.beats(s.terms, cost, nil) && !search.follows(s, cost, byEnds)) {
+				if cost, lit := r.costOf(s.path); s.works && r.hasRoute(s) && (!lit || search.beats(s.terms, cost, nil) && !search.follows(s, cost, byEnds) || s.isParted()) {
 					off.Add(1)
 				}
 			}

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"cmp"
 	"encoding/hex"
 	"fmt"
 	"slices"
@@ -29,6 +30,10 @@ func (r *replay) termsOf(s netfile.Service) *terms {
 		ducts: netfile.Ducts(s.AvoidDucts), maxCost: s.MaxCost,
 	}
 	t.via = r.policies[[2]string{r.network.Switches[t.from].Region, r.network.Switches[t.to].Region}]
+	if s.Line {
+		t.in.vlan, t.out.vlan = cmp.Or(t.in.vlan, wholePort), cmp.Or(t.out.vlan, wholePort)
+		t.via = oneWayFor(t.via, r.policies[[2]string{r.network.Switches[t.to].Region, r.network.Switches[t.from].Region}])
+	}
 	mac, _ := hex.DecodeString(strings.ReplaceAll(s.ToMAC, ":", "")) // checked on loading
 	copy(t.out.mac[:], mac)
 	for _, name := range s.AvoidSwitches.Items() {
@@ -133,13 +138,14 @@ func (r *replay) partner(s *service) *service {
 // judgePair tells of a risk that a service shares with its partner while both work.
 // Before the end, it passes over a pair whose rules may be those of former terms.
 func (r *replay) judgePair(s *service, atEnd bool) {
-	other := r.partner(s)
-	if other == nil || s.removed || !s.works || !other.works || s.sharing || other.sharing || !atEnd && (s.former != nil || other.former != nil) {
-		return
-	}
-	if risk := r.sharedRisk(s, other); risk != "" {
-		s.sharing = true
-		r.Violations = append(r.Violations, fmt.Sprintf("the diverse services %s and %s shared %s", min(s.Name, other.Name), max(s.Name, other.Name), risk))
+	for _, other := range r.partner(s).directions() {
+		if s.removed || !s.works || !other.works || s.sharing || other.sharing || !atEnd && (s.former != nil || other.former != nil) {
+			continue
+		}
+		if risk := r.sharedRisk(s, other); risk != "" {
+			s.sharing = true
+			r.Violations = append(r.Violations, fmt.Sprintf("the diverse services %s and %s shared %s", min(s.Name, other.Name), max(s.Name, other.Name), risk))
+		}
 	}
 }
 

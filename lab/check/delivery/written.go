@@ -6,7 +6,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 )
 
-// Written is an application's put, at the time that it was due. A service with no prefix stands for its removal.
+// Written is an application's put, at the time that it was due. An IP service with no prefix stands for its removal.
 type Written struct {
 	At time.Duration
 	netfile.Service
@@ -17,15 +17,16 @@ func (r *replay) catchUp(until time.Duration) {
 	for ; len(r.writes) > 0 && r.writes[0].At <= until; r.writes = r.writes[1:] {
 		w := r.writes[0]
 		r.now = w.At
-		if old := r.named[w.Name]; old != nil {
+		for _, old := range r.named[w.Name].directions() {
 			r.abandon(old)
 			old.removed, old.send = true, func() {}
-			delete(r.named, w.Name)
 		}
-		if w.Prefix.IsValid() {
-			s := r.addService(w.Service, false)
-			if s.outage = (&outage{since: r.now, counted: r.now, routed: r.hasRoute(s), unlaid: true}); s.works {
-				r.abandon(s)
+		delete(r.named, w.Name)
+		if w.Prefix.IsValid() || w.Line {
+			for _, s := range r.add(w.Service, false).directions() {
+				if s.outage = (&outage{since: r.now, counted: r.now, routed: r.hasRoute(s), unlaid: true}); s.works {
+					r.abandon(s)
+				}
 			}
 		}
 	}

@@ -97,7 +97,7 @@ func (d Dir) Prepare(w *workload.Workload, o Options) (*Folder, error) {
 		return nil, err
 	}
 	f := &Folder{Dir: d, Format: format, Cores: o.Cores, RoundTrips: o.RoundTrips, Large: len(w.Network.Switches) > switchesPerProcess, Faults: w.Faults, Span: w.Span()}
-	f.Services = len(w.Network.Services)
+	f.Services = w.Network.Directions()
 	members, err := f.layOut(w, o)
 	if err != nil {
 		return nil, err

@@ -30,6 +30,7 @@ func Command() *cobra.Command {
 	rate := flags.Int("rate", 0, "updates a second, bursts included (default: the preset's)")
 	seconds := flags.Int("seconds", 0, "length of the storm (default: the preset's)")
 	services := flags.Int("services", 0, "number of services (default: the preset's)")
+	lines := flags.Int("lines", 0, "number of Ethernet lines, besides those services")
 	switches := flags.Int("switches", 0, "number of switches; links, flows and services change in proportion (default: the preset's)")
 	bursts := flags.Bool("bursts", false, "a burst every 10 s; --bursts=false turns them off (default: the preset's)")
 	spread := flags.Bool("spread", false, "deal updates evenly over the switches, about one per report (default: the preset's)")
@@ -38,6 +39,7 @@ func Command() *cobra.Command {
 			Rate:     ifGiven(cmd, "rate", rate),
 			Seconds:  ifGiven(cmd, "seconds", seconds),
 			Services: ifGiven(cmd, "services", services),
+			Lines:    lines,
 			Switches: ifGiven(cmd, "switches", switches),
 			Bursts:   ifGiven(cmd, "bursts", bursts),
 			Spread:   ifGiven(cmd, "spread", spread),

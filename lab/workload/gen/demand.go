@@ -40,6 +40,19 @@ func (t *topology) services(count int, rng *rand.Rand) []netfile.Service {
 	return services
 }
 
+// lines gives each Ethernet line ports of its own. Half of them take one VLAN there.
+func (t *topology) lines(count int, rng *rand.Rand) (lines []netfile.Service) {
+	for i := range count {
+		name := fmt.Sprintf("line%d", i+1)
+		s := netfile.Service{Name: name, Line: true, FromPort: name, ToPort: name}
+		if s.From, s.To = t.edgePair(rng); i%2 == 1 {
+			s.FromVLAN, s.ToVLAN = 1+rng.Uint32N(netfile.MaxVLAN), 1+rng.Uint32N(netfile.MaxVLAN)
+		}
+		lines = append(lines, s)
+	}
+	return lines
+}
+
 func (t *topology) queries(count int, rng *rand.Rand) []workload.Query {
 	queries := make([]workload.Query, count)
 	for i := range queries {

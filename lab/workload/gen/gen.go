@@ -17,6 +17,7 @@ const (
 	queryStream
 	flowStream
 	stormStream
+	lineStream
 )
 
 // Generate makes the workload of a preset. It has no faults.
@@ -33,7 +34,7 @@ func Generate(preset string, seed uint64, overrides Overrides) (*workload.Worklo
 	t := buildTopology(p, random(topologyStream))
 	p.Switches, p.Links = len(t.net.Switches), len(t.net.Links)
 	t.net.Policies = t.policies(random(policyStream))
-	t.net.Services = t.services(p.Services, random(serviceStream))
+	t.net.Services = append(t.services(p.Services, random(serviceStream)), t.lines(p.Lines, random(lineStream))...)
 	tables := fillFlowTables(p, t, random(flowStream))
 	w := &workload.Workload{Network: t.net, Queries: t.queries(p.Queries, random(queryStream)), Flows: tables.list()}
 	w.Events = playStorm(p, t, tables, random(stormStream))

@@ -27,7 +27,7 @@ type Preset struct {
 	Name, About string
 
 	Regions, Switches, Links, Flows int
-	Services, Queries               int
+	Services, Lines, Queries        int
 
 	Rate    int  // updates a second over the whole storm, bursts included
 	Seconds int  // the storm's length
@@ -92,8 +92,8 @@ func presetNames() []string {
 
 // Overrides changes a preset. A nil field keeps the preset's value.
 type Overrides struct {
-	Rate, Seconds, Services *int
-	Bursts, Spread          *bool
+	Rate, Seconds, Services, Lines *int
+	Bursts, Spread                 *bool
 	// Switches scales the network: its links, flows and services change in proportion.
 	Switches *int
 }
@@ -111,11 +111,14 @@ func (p Preset) with(o Overrides) (Preset, error) {
 		p.Switches, p.Links, p.Flows, p.Services = *n, p.Links**n/p.Switches, p.Flows**n/p.Switches, p.Services**n/p.Switches
 	}
 	override(&p.Services, o.Services)
+	override(&p.Lines, o.Lines)
 	switch {
 	case p.Seconds < 0 || p.Seconds > maxSeconds:
 		return p, fmt.Errorf("seconds must be from 0 to %d, not %d", maxSeconds, p.Seconds)
 	case p.Rate < 0 || p.Rate > maxUpdates/max(p.Seconds, 1):
 		return p, fmt.Errorf("rate must be from 0 to %d for a storm of %d s, not %d", maxUpdates/max(p.Seconds, 1), p.Seconds, p.Rate)
+	case p.Lines < 0 || p.Lines > maxServices:
+		return p, fmt.Errorf("lines must be from 0 to %d, not %d", maxServices, p.Lines)
 	case p.Services < 0 || p.Services > maxServices:
 		return p, fmt.Errorf("services must be from 0 to %d, not %d", maxServices, p.Services)
 	case 2*p.bursts()*p.burstUpdates() > p.Rate*p.Seconds:
