@@ -48,7 +48,7 @@ type (
 	Grant = pb.ApplicationInfo
 )
 
-// EthernetLine, as the Prefix of a ServiceSpec or a ServiceStatus, stands for a service that carries every frame between its two ends, both ways.
+// EthernetLine is the Prefix, in a ServiceSpec or a ServiceStatus, of a service that carries every frame between its two ends, both ways.
 const EthernetLine = netfile.Line
 
 // Saved is what a verified receipt says of a write.
