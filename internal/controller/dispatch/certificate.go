@@ -22,18 +22,18 @@ const (
 	kept = 32
 	// maxShareSize is a little over the largest honest encoding.
 	maxShareSize = 96 + ed25519.SignatureSize
-	// A switch has resendAfter and resendTrips round trips to report a change, before it is sent the same again.
-	resendAfter, resendTrips = 100 * time.Millisecond, 4
 )
 
 var errShare = errors.New("a decision's signature is malformed or false")
 
 // round is what this controller derived at a version. Only the certifying goroutine changes it.
 type round struct {
-	set    *decision.Set
-	roster *cert.Roster
-	trip   time.Duration
-	own    *pb.DecisionSeal
+	set *decision.Set
+	// digests tell each switch's change from those of other rounds, whose salts all differ.
+	digests map[ident.Switch]uint64
+	roster  *cert.Roster
+	trip    time.Duration
+	own     *pb.DecisionSeal
 	// signatures are good. Asked has the peers whose signature has been checked, as each gets one try.
 	signatures []*pb.DecisionSignature
 	asked      map[ident.Member]bool
@@ -81,7 +81,7 @@ func (d *Dispatcher) certify(ctx context.Context) {
 				d.mu.Lock()
 				d.open = slices.Clone(d.open[slices.Index(d.open, r)+1:])
 				d.mu.Unlock()
-				d.send(r, certificate, recent)
+				d.send(time.Now(), r, certificate, recent)
 			}
 		}
 	}
@@ -107,23 +107,4 @@ func (d *Dispatcher) gather(r *round, shares map[ident.Member][]*pb.DecisionSeal
 		}
 	}
 	return nil
-}
-
-// sent is what each switch was lately sent. Every round repeats a change until the view shows it made.
-type sent map[ident.Switch]sending
-
-type sending struct {
-	change []byte
-	at     time.Time
-}
-
-func (d *Dispatcher) send(r *round, certificate *pb.DecisionSeal, recent sent) {
-	now := time.Now()
-	maps.DeleteFunc(recent, func(_ ident.Switch, s sending) bool { return now.Sub(s.at) > resendAfter+resendTrips*r.trip })
-	for sw, change := range r.set.Changes() {
-		if !bytes.Equal(recent[sw].change, change) {
-			recent[sw] = sending{change, now}
-			d.config.Decide(sw, certificate.Version, func() *pb.Decision { return r.set.Prove(sw, certificate) })
-		}
-	}
 }

@@ -166,12 +166,13 @@ func (d *Dispatcher) sign(r paths.Round, changes map[ident.Switch]*pb.RuleChange
 		return
 	}
 	seed, _ := r.View.Seed() // Nothing is decided without one.
+	digests := digestsOf(changes)
 	decision.Salt(changes, seed, r.View.Version())
 	set := decision.NewSet(changes)
 	own := decision.Sign(d.config.Signer, roster.Epoch, r.View.Version(), set.Root())
 	d.config.Share(own)
 	d.mu.Lock()
-	d.open = keep(d.open, &round{set: set, roster: roster, trip: r.View.Plan().Head().RoundTrip(), own: own, signatures: own.Signatures, asked: map[ident.Member]bool{}})
+	d.open = keep(d.open, &round{set: set, digests: digests, roster: roster, trip: r.View.Plan().Head().RoundTrip(), own: own, signatures: own.Signatures, asked: map[ident.Member]bool{}})
 	d.mu.Unlock()
 	d.nudge()
 }

@@ -51,6 +51,7 @@ func (w *work) pairOf(s, partner *service) *pair {
 			p.sides[i].held = join(p.sides[i].held, w.pinned(p.sides[i]))
 			if twin := w.twin(s); twin != nil {
 				p.sides[i].held = join(p.sides[i].held, w.holdings(w.book(twin)))
+				p.sides[i].unplugged = p.sides[i].unplugged || s.onBackup && twin.slot != 0 // Half a line is of no use.
 			}
 		}
 	}
