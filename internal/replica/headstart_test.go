@@ -1,0 +1,166 @@
+package replica
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/replica/durable"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// opening is a member whose folder opens slowly.
+type opening struct {
+	*HeadStart
+	c  *cluster
+	id ident.Member
+	// lie, if set, changes what it receives.
+	lie func(from ident.Member, m *pb.PeerMessage) *pb.PeerMessage
+}
+
+// beginOpening gives a stopped member a head start from the end of its log.
+func (c *cluster) beginOpening(id ident.Member) *opening {
+	m := c.member(id)
+	o := &opening{HeadStart: NewHeadStart(id, c.Plan.Roster(), [2]uint64{7, 1 << 40}), c: c, id: id}
+	o.Logged(must.Get(durable.Fold(m.stored, m.log[:m.durable])).Head.Header)
+	c.intercept = func(from, to ident.Member, message *pb.PeerMessage) *pb.PeerMessage {
+		if to == id && m.Replica == nil {
+			if o.lie != nil {
+				message = o.lie(from, message)
+			}
+			o.Receive(c.clock(), from, message)
+		}
+		return message
+	}
+	return o
+}
+
+func (o *opening) run(d time.Duration) {
+	for end := o.c.now + d; o.c.now < end; o.c.run(2 * ms) {
+		for _, e := range o.Flush(o.c.clock()) {
+			o.c.send(o.id, e)
+		}
+	}
+}
+
+func (o *opening) end() *member {
+	c, m := o.c, o.c.member(o.id)
+	m.log = m.log[:m.durable]
+	m.Replica = New(c.clock(), Config{Signer: c.Signer(o.id), Workers: 4, Watermark: m.mark}, must.Get(durable.Fold(m.stored, m.log)))
+	m.Step(c.clock(), o.End())
+	c.flush(m)
+	return m
+}
+
+// reboot stops the last member's machine, and has the others commit so many reports, each in its own block.
+func (c *cluster) reboot(reports int) *member {
+	m := c.member(7)
+	m.Replica, m.mark = nil, durable.Watermark{}
+	c.commit(reports)
+	return m
+}
+
+func (c *cluster) commit(reports int) {
+	for range reports {
+		c.submit(1, c.S[0].Report())
+		c.await("a commit", c.saved)
+	}
+}
+
+func TestAStartVotesOnOldAnswersThoughTwoWhoGaveThemHaveCrashed(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 7, 2)
+	c.reboot(3)
+	o := c.beginOpening(7)
+	o.run(300 * ms)
+	c.member(5).Replica, c.member(6).Replica = nil, nil
+	o.run(3 * time.Second)
+	m := o.end()
+	c.await("its vote", func() bool { return m.last.Phase == Voting })
+	c.await("a quorum", func() bool { return c.clock().Before(c.member(1).last.WritableUntil) })
+	c.commit(1)
+}
+
+func TestOldAnswersStillShowAnOldDisk(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 7, 2)
+	copied := c.member(7).durable
+	c.commit(3)
+	c.reboot(0).durable = copied
+	o := c.beginOpening(7)
+	o.run(300 * ms)
+	for _, peer := range c.members[:6] {
+		peer.Replica = nil
+	}
+	o.run(3 * time.Second)
+	m := o.end()
+	if c.run(time.Second); !strings.Contains(m.restart.lost, "its disk is old") || m.last.Votes > 0 {
+		t.Errorf("it is %s after %d votes: %s", m.last.Phase, m.last.Votes, m.last.Why)
+	}
+}
+
+func TestAnswersToAnEarlierStartCountForNothing(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 7, 2)
+	c.reboot(1)
+	o := c.beginOpening(7)
+	o.lie = func(_ ident.Member, m *pb.PeerMessage) *pb.PeerMessage {
+		if reply := m.GetProbeReply(); reply != nil {
+			reply.Nonce++
+		}
+		return m
+	}
+	o.run(300 * ms)
+	if m := o.end(); len(m.restart.answered) > 0 {
+		t.Errorf("it counts the answers of %v", m.restart.answered)
+	}
+}
+
+func TestBlocksAreFetchedWhileTheFolderOpensThoughTwoPeersLie(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 7, 2)
+	c.reboot(100)
+	o, lies := c.beginOpening(7), 0
+	o.lie = func(from ident.Member, m *pb.PeerMessage) *pb.PeerMessage {
+		if run := m.GetCatchupReply().GetRun(); run != nil && from <= 2 {
+			run.Blocks[0].Entries, lies = [][]byte{{1}}, lies+1
+		}
+		return m
+	}
+	o.run(500 * ms)
+	reached := c.member(3).head.Header.Height
+	c.intercept = func(ident.Member, ident.Member, *pb.PeerMessage) *pb.PeerMessage { return nil }
+	m := o.end()
+	if c.run(hop); lies == 0 || m.head.Header.Height+10 < reached || len(m.offences) > 0 {
+		t.Errorf("after %d lies it is at %d of %d, with the offences %v", lies, m.head.Header.Height, reached, m.offences)
+	}
+}
+
+func TestFetchedBlocksThatDoNotFollowTheViewAreDropped(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 7, 2)
+	c.reboot(80)
+	o := c.beginOpening(7)
+	o.Logged(c.member(1).head.Header)
+	c.commit(5)
+	o.run(300 * ms)
+	m := o.end()
+	if c.await("its vote", func() bool { return m.last.Phase == Voting && c.saved() }); len(m.offences) > 0 {
+		t.Errorf("it blames %v", m.offences)
+	}
+}
+
+func TestAHeadStartAmongOtherMembersIsIgnored(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 7, 2)
+	c.reboot(1)
+	o := c.beginOpening(7)
+	o.run(300 * ms)
+	o.roster = &cert.Roster{Epoch: o.roster.Epoch}
+	if m := o.end(); len(m.restart.answered) > 0 {
+		t.Errorf("it counts the answers of %v", m.restart.answered)
+	}
+}
