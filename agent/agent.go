@@ -30,6 +30,8 @@ const (
 	maxQueuedFrames = 48
 	// flowEventsPerTurn bounds the changes of flows that a keep-alive may have to wait for.
 	flowEventsPerTurn = 2048
+	// keptEvents bounds the room that an empty queue keeps.
+	keptEvents = 256
 )
 
 // event is a call of the machine, made in a turn of the runner.
@@ -47,10 +49,12 @@ type Agent struct {
 	mu sync.Mutex
 	// flowEvents has a queue of its own, which the other events overtake.
 	events, flowEvents []event
-	frames             map[string]int
-	status             Status
-	changes            bool // whether a change waits that status does not know of
-	stopped            bool
+	// frames counts those among events by port, and framed says that there are some.
+	frames  map[string]int
+	framed  bool
+	status  Status
+	changes bool // whether a change waits that status does not know of
+	stopped bool
 }
 
 // New returns an agent that has yet to run.
@@ -193,6 +197,7 @@ func (a *Agent) admit(port string) bool {
 		return false
 	}
 	a.frames[port]++
+	a.framed = true
 	return true
 }
 
@@ -229,17 +234,24 @@ func (a *Agent) rouse() {
 // take returns the events for one turn, and keeps the memory of the last lot for the next. If some are
 // left, it asks for another turn.
 func (a *Agent) take(spent []event) []event {
-	if clear(spent); cap(spent) > 256 {
+	if clear(spent); cap(spent) > keptEvents {
 		spent = nil
 	}
 	a.mu.Lock()
 	n := min(len(a.flowEvents), flowEventsPerTurn)
 	events := append(a.events, a.flowEvents[:n]...) //nolint:gocritic // a.events is replaced below.
 	clear(a.flowEvents[:n])
-	a.events, a.flowEvents = spent[:0], a.flowEvents[n:]
-	more := len(a.flowEvents) > 0
+	more := n < len(a.flowEvents)
+	if a.events = spent[:0]; more || cap(a.flowEvents) > keptEvents {
+		a.flowEvents = a.flowEvents[n:]
+	} else {
+		a.flowEvents = a.flowEvents[:0]
+	}
 	a.changes = more
-	clear(a.frames)
+	if a.framed {
+		clear(a.frames)
+		a.framed = false
+	}
 	a.mu.Unlock()
 	if more {
 		a.poke()

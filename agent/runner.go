@@ -8,6 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/state/decision"
 	"github.com/cairn-sdn/cairn/internal/switches/reporter"
 )
@@ -21,9 +22,11 @@ type runner struct {
 	identity func() *transport.Identity
 
 	// mu is held through a turn.
-	mu        sync.Mutex
-	machine   *reporter.Machine
+	mu      sync.Mutex
+	machine *reporter.Machine
+	// uplinks has one for each of members.
 	uplinks   []*uplink
+	members   []cert.Member
 	decisions decision.ReplayGuard
 	events    []event
 	timer     *time.Timer

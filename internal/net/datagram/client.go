@@ -25,7 +25,7 @@ type Socket struct {
 type Receiver interface {
 	// Welcomed says that a link has its keys. The round trip leaves out how busy either end was, and proves nothing.
 	Welcomed(l *Link, roundTrip time.Duration)
-	// Message gives a message, which the receiver may keep.
+	// Message lends a message.
 	Message([]byte)
 	// Refused says that the server cannot open the cookie, as after the loss of its disk. Whoever sees the datagrams can forge that.
 	Refused()
@@ -85,8 +85,9 @@ func (s *Socket) read(conn transport.UDPConn, own *Port) error {
 		if !ok {
 			return
 		}
-		l := found.(*Link)
-		switch message, news := l.take(datagram, way{own, from.Remote}); {
+		l, room := found.(*Link), buffers.Get().(*[transport.MaxDatagram]byte)
+		defer buffers.Put(room)
+		switch message, news := l.take(room[:], datagram, way{own, from.Remote}); {
 		case news == welcomed:
 			l.receiver.Welcomed(l, time.Duration(from.Arrived-int64(binary.BigEndian.Uint64(datagram[welcomeStamp:]))))
 		case news == refused:
@@ -171,13 +172,13 @@ const (
 	refused
 )
 
-func (l *Link) take(datagram []byte, by way) (message []byte, _ news) {
+func (l *Link) take(room, datagram []byte, by way) (message []byte, _ news) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.greeting != nil {
 		return nil, l.takeWelcome(datagram, by)
 	}
-	switch content, ok := open(l.aead, datagram, len(l.name)); {
+	switch content, ok := open(l.aead, room, datagram, len(l.name)); {
 	case !ok && string(datagram[len(l.name):]) == string(l.nonce[:]) && l.next > 1:
 		return nil, refused
 	case !ok, content.count > 0 && !l.runs.admit(content.number):

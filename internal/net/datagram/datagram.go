@@ -86,12 +86,12 @@ func (p part) send(write func([]byte), aead cipher.AEAD, prefix []byte) [nonceSi
 	return [nonceSize]byte(nonce)
 }
 
-// open returns the part that follows a prefix of some length, in new memory.
-func open(aead cipher.AEAD, datagram []byte, prefix int) (part, bool) {
+// open returns the part that follows a prefix of some length, in room if that is large enough.
+func open(aead cipher.AEAD, room, datagram []byte, prefix int) (part, bool) {
 	if len(datagram) < prefix+sealSize {
 		return part{}, false
 	}
-	plain, err := aead.Open(nil, datagram[prefix:prefix+nonceSize], datagram[prefix+nonceSize:], datagram[:prefix])
+	plain, err := aead.Open(room[:0], datagram[prefix:prefix+nonceSize], datagram[prefix+nonceSize:], datagram[:prefix])
 	if err != nil {
 		return part{}, false
 	}
@@ -118,7 +118,7 @@ type partial struct {
 	parts [][]byte
 }
 
-// add returns the message that a part completes, or nil.
+// add returns the message that a part completes, or nil. That of a lone part is its own data, and other parts are copied.
 func (j *joiner) add(p part) []byte {
 	const maxPartial = 4
 	if p.index >= p.count || p.count > maxParts || len(p.data) == 0 {
@@ -136,7 +136,7 @@ func (j *joiner) add(p part) []byte {
 		i, *j = len(*j), append(*j, partial{first, make([][]byte, p.count)})
 	}
 	parts := (*j)[i].parts
-	if parts[p.index] = p.data; slices.ContainsFunc(parts, func(b []byte) bool { return b == nil }) {
+	if parts[p.index] = bytes.Clone(p.data); slices.ContainsFunc(parts, func(b []byte) bool { return b == nil }) {
 		return nil
 	}
 	*j = slices.Delete(*j, i, i+1)

@@ -72,7 +72,7 @@ func (p *pair) Welcomed(l *datagram.Link, roundTrip time.Duration) {
 	p.link, p.roundTrip = l, roundTrip
 }
 
-func (p *pair) Message(m []byte) { p.down = append(p.down, m) }
+func (p *pair) Message(m []byte) { p.down = append(p.down, bytes.Clone(m)) }
 
 func (p *pair) Refused() { p.refusals++ }
 

@@ -130,7 +130,7 @@ func (s *Server) admit(conn transport.UDPConn, datagram []byte, from transport.E
 		if until := p.mutedUntil.Load(); until != nil && time.Until(*until) > 0 {
 			return nil, content, true
 		}
-		content, opened = open(p.aead, datagram, cookieSize)
+		content, opened = open(p.aead, nil, datagram, cookieSize)
 		return p, content, opened
 	}
 	prefix := cookie[idSize:][:len(association{})]
@@ -142,7 +142,7 @@ func (s *Server) admit(conn transport.UDPConn, datagram []byte, from transport.E
 		return nil, content, false
 	}
 	aead := newCipher(g.key[:])
-	if content, opened = open(aead, datagram, cookieSize); !opened {
+	if content, opened = open(aead, nil, datagram, cookieSize); !opened {
 		return nil, content, false
 	}
 	if g.address == name.address {
