@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/mem/prefetch"
 	"github.com/cairn-sdn/cairn/internal/net/datagram"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/process/wake"
@@ -206,6 +207,7 @@ func (a *Agent) post(change bool, e event) { a.enqueue(&a.events, change, e) }
 func (a *Agent) postFlows(e event) { a.enqueue(&a.flowEvents, true, e) }
 
 func (a *Agent) enqueue(queue *[]event, change bool, e event) {
+	prefetch.Value(a)
 	a.mu.Lock()
 	if !a.stopped {
 		*queue = append(*queue, e)

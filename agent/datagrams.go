@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/mem/prefetch"
 	"github.com/cairn-sdn/cairn/internal/net/datagram"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/process/backoff"
@@ -94,7 +95,7 @@ func (u *uplink) release(size int) { u.waiting.Add(-int64(max(size, minMessage))
 
 // Message implements datagram.Receiver.
 func (u *uplink) Message(message []byte) {
-	if u.reserve(len(message)) {
+	if prefetch.Value(u); u.reserve(len(message)) {
 		u.runner.agent.post(false, newInbound(u, message).take)
 	}
 }

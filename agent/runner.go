@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/cairn-sdn/cairn/internal/mem/prefetch"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/state/decision"
@@ -56,12 +57,14 @@ func newRunner(ctx context.Context, a *Agent, m *reporter.Machine) *runner {
 // turn gives the machine the agent's waiting events and then own, which may be nil, and carries out the
 // effects. It returns false once the agent has ended.
 func (r *runner) turn(own event) bool {
+	prefetch.Value(r)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.ended {
 		return false
 	}
 	a, m := r.agent, r.machine
+	prefetch.Value(m)
 	for ; ; own = nil {
 		r.events = a.take(r.events)
 		now := time.Now()

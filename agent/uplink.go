@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/mem/prefetch"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
@@ -89,14 +90,31 @@ func (u *uplink) close() {
 	u.link.Close()
 }
 
+// send asks for the memory of all the uplinks, and then of their links, before it waits for any.
 func (r *runner) send(now time.Time, envelopes []reporter.Envelope) {
 	for _, e := range envelopes {
-		for i := range r.members {
-			if r.members[i].ID == e.To {
-				r.uplinks[i].send(now, e)
-			}
+		prefetch.Value(r.uplinkTo(e.To))
+	}
+	for _, e := range envelopes {
+		if u := r.uplinkTo(e.To); u != nil {
+			prefetch.Value(u.link)
 		}
 	}
+	for _, e := range envelopes {
+		if u := r.uplinkTo(e.To); u != nil {
+			u.send(now, e)
+		}
+	}
+}
+
+// uplinkTo returns nil for a controller that is not in the roster.
+func (r *runner) uplinkTo(id Controller) *uplink {
+	for i := range r.members {
+		if r.members[i].ID == id {
+			return r.uplinks[i]
+		}
+	}
+	return nil
 }
 
 func (u *uplink) send(now time.Time, e reporter.Envelope) {

@@ -1,7 +1,6 @@
 package datagram
 
 import (
-	"crypto/cipher"
 	"errors"
 	mathrand "math/rand/v2"
 	"net/netip"
@@ -12,6 +11,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/cairn-sdn/cairn/internal/mem/prefetch"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
@@ -60,7 +60,7 @@ type Path struct {
 	serial int64
 	cookie [cookieSize]byte
 	holder transport.Key
-	aead   cipher.AEAD
+	key    sessionKey
 	// mutedUntil is nil for a path that has never been muted.
 	mutedUntil atomic.Pointer[time.Time]
 
@@ -127,10 +127,11 @@ func (s *Server) admit(conn transport.UDPConn, datagram []byte, from transport.E
 	p, keys := s.paths[name], s.keys
 	s.mu.RUnlock()
 	if p != nil {
+		prefetch.Value(p)
 		if until := p.mutedUntil.Load(); until != nil && time.Until(*until) > 0 {
 			return nil, content, true
 		}
-		content, opened = open(p.aead, nil, datagram, cookieSize)
+		content, opened = open(&p.key, nil, datagram, cookieSize)
 		return p, content, opened
 	}
 	prefix := cookie[idSize:][:len(association{})]
@@ -141,8 +142,7 @@ func (s *Server) admit(conn transport.UDPConn, datagram []byte, from transport.E
 		}
 		return nil, content, false
 	}
-	aead := newCipher(g.key[:])
-	if content, opened = open(aead, nil, datagram, cookieSize); !opened {
+	if content, opened = open(&g.key, nil, datagram, cookieSize); !opened {
 		return nil, content, false
 	}
 	if g.address == name.address {
@@ -153,7 +153,7 @@ func (s *Server) admit(conn transport.UDPConn, datagram []byte, from transport.E
 	// The client gets a cookie for where it is now, unless that would take more bytes than it sent.
 	if len(content.data) > len(prefix) && s.rebinds.Allow() {
 		g.address, g.serial = name.address, nextSerial(s.newestSerial(g.holder))
-		part{number: content.number, data: key.seal(associationOf(cookie), g)}.send(func(b []byte) { conn.Send(b, from) }, aead, prefix)
+		part{number: content.number, data: key.seal(associationOf(cookie), g)}.send(func(b []byte) { conn.Send(b, from) }, &g.key, prefix)
 	}
 	return nil, content, true
 }
@@ -171,7 +171,7 @@ func (s *Server) newestSerial(holder transport.Key) int64 {
 func (s *Server) remember(conn transport.UDPConn, ends transport.Ends, cookie []byte, g grant) *Path {
 	p := &Path{
 		conn: conn, remote: ends.Remote, socket: ends.Socket, local: ends.Local,
-		serial: g.serial, cookie: [cookieSize]byte(cookie), holder: g.holder, aead: newCipher(g.key[:]),
+		serial: g.serial, cookie: [cookieSize]byte(cookie), holder: g.holder, key: g.key,
 		next: mathrand.Uint64() << runShift,
 	}
 	s.mu.Lock()
@@ -239,10 +239,11 @@ func (p *Path) Send(message []byte) bool {
 	if len(message) > MaxMessage {
 		return false
 	}
+	prefetch.Value(p)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	prefix := p.cookie[idSize:][:len(association{})]
-	split(message, len(prefix), &p.next, func(content part) { content.send(p.write, p.aead, prefix) })
+	split(message, len(prefix), &p.next, func(content part) { content.send(p.write, &p.key, prefix) })
 	return true
 }
 
