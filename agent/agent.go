@@ -125,15 +125,19 @@ func (a *Agent) run(ctx context.Context) {
 	}
 	_, _ = rand.Read(config.Seed[:]) // It never fails.
 	r := newRunner(ctx, a, reporter.New(time.Now(), config))
-	defer context.AfterFunc(ctx, a.rouse)()
 	a.turn = func() {
 		a.scheduled.Store(false)
 		r.turn(nil)
 	}
 	a.scheduled.Store(false)
-	for r.turn(nil) {
-		<-a.wake
+	for a.poke(); ctx.Err() == nil; {
+		select {
+		case <-a.wake:
+			r.turn(nil)
+		case <-ctx.Done():
+		}
 	}
+	r.turn(nil) // It sees the end.
 	r.sayFarewell()
 	a.stop()
 	r.aside.Wait() // Deferred, this would turn a driver's panic into a silent hang.
@@ -222,15 +226,10 @@ func (a *Agent) enqueue(queue *[]event, change bool, e event) {
 // poke has some goroutine take a turn.
 func (a *Agent) poke() {
 	if a.config.Schedule == nil {
-		a.rouse()
+		wake.Signal(a.wake)
 	} else if !a.scheduled.Swap(true) {
 		a.config.Schedule(a.turn)
 	}
-}
-
-// rouse has the goroutine of Run take a turn.
-func (a *Agent) rouse() {
-	wake.Signal(a.wake)
 }
 
 // take returns the events for one turn, and keeps the memory of the last lot for the next. If some are
