@@ -132,6 +132,9 @@ func (r *runner) carryOut(now time.Time, effects reporter.Effects) {
 		r.setHomes(effects.Homes)
 	}
 	r.send(now, effects.Send)
+	// The machine keeps the room of these, which would keep the messages of its busiest turn for ever.
+	clear(effects.Send)
+	clear(effects.Frames)
 	if effects.Lineage != nil && a.config.SaveTrust != nil {
 		r.save(effects.Lineage)
 	}
