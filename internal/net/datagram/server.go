@@ -1,6 +1,7 @@
 package datagram
 
 import (
+	"encoding/binary"
 	"errors"
 	mathrand "math/rand/v2"
 	"net/netip"
@@ -42,7 +43,7 @@ type Server struct {
 	mu   sync.RWMutex
 	keys []serverKey
 	// paths spare it the opening of cookies, and stop replays. Each identity has one, which is in held.
-	paths map[pathName]*Path
+	paths map[pathKey]*Path
 	held  map[transport.Key]*Path
 }
 
@@ -51,6 +52,11 @@ type pathName struct {
 	nonce   [nonceSize]byte
 	address [addressSize]byte
 }
+
+// pathKey is the part of that nonce which the server chose at random. It keeps the table small enough for the cache.
+type pathKey uint64
+
+func (n *pathName) key() pathKey { return pathKey(binary.LittleEndian.Uint64(n.nonce[len(association{}):])) }
 
 // Path is the way back to one client at one address.
 type Path struct {
@@ -76,7 +82,7 @@ type Path struct {
 func NewServer(host Host, keys ...CookieKey) *Server {
 	return &Server{
 		refusals: rate.NewLimiter(answersPerSecond, answersAtOnce), rebinds: rate.NewLimiter(answersPerSecond, answersAtOnce),
-		host: host, keys: serverKeys(keys), paths: map[pathName]*Path{}, held: map[transport.Key]*Path{},
+		host: host, keys: serverKeys(keys), paths: map[pathKey]*Path{}, held: map[transport.Key]*Path{},
 	}
 }
 
@@ -124,10 +130,9 @@ func (s *Server) admit(conn transport.UDPConn, datagram []byte, from transport.E
 	}
 	cookie, name := datagram[:cookieSize], pathName{[nonceSize]byte(datagram[idSize:]), addressBytes(from.Remote)}
 	s.mu.RLock()
-	p, keys := s.paths[name], s.keys
+	p, keys := s.paths[name.key()], s.keys
 	s.mu.RUnlock()
-	if p != nil {
-		prefetch.Value(p)
+	if prefetch.Value(p); p != nil && p.name() == name {
 		if until := p.mutedUntil.Load(); until != nil && time.Until(*until) > 0 {
 			return nil, content, true
 		}
@@ -176,8 +181,10 @@ func (s *Server) remember(conn transport.UDPConn, ends transport.Ends, cookie []
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if known := s.paths[p.name()]; known != nil {
+	if known := s.paths[p.tableKey()]; known != nil && known.name() == p.name() {
 		return known
+	} else if known != nil { // Two random numbers are the same. The client is given another cookie.
+		return nil
 	}
 	if held := s.held[p.holder]; held != nil {
 		if held.serial >= p.serial {
@@ -185,12 +192,12 @@ func (s *Server) remember(conn transport.UDPConn, ends transport.Ends, cookie []
 		}
 		s.forget(held)
 	}
-	s.paths[p.name()], s.held[p.holder] = p, p
+	s.paths[p.tableKey()], s.held[p.holder] = p, p
 	return p
 }
 
 func (s *Server) forget(p *Path) {
-	delete(s.paths, p.name())
+	delete(s.paths, p.tableKey())
 	delete(s.held, p.holder)
 }
 
@@ -218,6 +225,8 @@ func (s *Server) Restore(conn transport.UDPConn, raw []byte) (*Path, error) {
 func (p *Path) name() pathName {
 	return pathName{[nonceSize]byte(p.cookie[idSize:]), addressBytes(p.remote)}
 }
+
+func (p *Path) tableKey() pathKey { return new(p.name()).key() }
 
 // Holder returns the identity that the client proved when it fetched its keys.
 func (p *Path) Holder() transport.Key { return p.holder }
