@@ -76,6 +76,9 @@ type Path struct {
 	next   uint64
 	window window
 	joiner joiner
+	// holderIs is the holder's number in the plan of that hash, unless the hash is zero.
+	holderIs ident.Switch
+	listedIn ident.Hash
 }
 
 // NewServer returns a server with at least one key, the newest first.
@@ -230,6 +233,20 @@ func (p *Path) tableKey() pathKey { return new(p.name()).key() }
 
 // Holder returns the identity that the client proved when it fetched its keys.
 func (p *Path) Holder() transport.Key { return p.holder }
+
+// Switch returns what find says of the holder. It asks only once for as long as find goes by one plan.
+func (p *Path) Switch(plan ident.Hash, find func([keys.PublicSize]byte) (ident.Switch, bool)) (ident.Switch, bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.listedIn != plan || plan.IsZero() {
+		sw, listed := find(p.holder)
+		if !listed {
+			return 0, false
+		}
+		p.holderIs, p.listedIn = sw, plan
+	}
+	return p.holderIs, true
+}
 
 // Mute has the path's datagrams dropped unopened for a while.
 func (p *Path) Mute(d time.Duration) { p.mutedUntil.Store(new(time.Now().Add(d))) }
