@@ -174,7 +174,9 @@ type SwitchMessage struct {
 	// In a poll: an X25519 key. The answer is sealed to it, in a NaCl box, so that no neighbour reads it.
 	AnswerKey []byte `protobuf:"bytes,16,opt,name=answer_key,json=answerKey,proto3" json:"answer_key,omitempty"`
 	// In a poll: its reports and queries, which may hold tags.
-	Sealed        *SealedPart `protobuf:"bytes,17,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	Sealed *SealedPart `protobuf:"bytes,17,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	// The switch is far from its homes, and slow to say that these reports are late. The standbys see to them unasked.
+	Patient       bool `protobuf:"varint,18,opt,name=patient,proto3" json:"patient,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -326,6 +328,13 @@ func (x *SwitchMessage) GetSealed() *SealedPart {
 		return x.Sealed
 	}
 	return nil
+}
+
+func (x *SwitchMessage) GetPatient() bool {
+	if x != nil {
+		return x.Patient
+	}
+	return false
 }
 
 // SealedPart is what only the controllers can read of a poll. The rest is open, so one
@@ -874,8 +883,8 @@ type HomeMessage struct {
 	Fetch   *StreamCall  `protobuf:"bytes,11,opt,name=fetch,proto3" json:"fetch,omitempty"`
 	// With a standby's receipt: the carrier seemed well, and yet did not spread the report.
 	Dropped bool `protobuf:"varint,12,opt,name=dropped,proto3" json:"dropped,omitempty"`
-	// The controller is overloaded, and for so long wants no retry, no probe, and
-	// as a standby only link-downs.
+	// Many wait for the controller, and for so long it wants no retry and no probe. It
+	// does unasked all that a retry would have it do.
 	RetryAfterMs uint32 `protobuf:"varint,13,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// SwitchProbe.padding.
 	Padding       []byte `protobuf:"bytes,14,opt,name=padding,proto3" json:"padding,omitempty"`
@@ -2017,7 +2026,7 @@ var File_cairn_v1_switch_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\n" +
-	"\x15cairn/v1/switch.proto\x12\bcairn.v1\x1a\x13cairn/v1/cert.proto\x1a\x17cairn/v1/decision.proto\x1a\x17cairn/v1/evidence.proto\"\xd5\x04\n" +
+	"\x15cairn/v1/switch.proto\x12\bcairn.v1\x1a\x13cairn/v1/cert.proto\x1a\x17cairn/v1/decision.proto\x1a\x17cairn/v1/evidence.proto\"\xef\x04\n" +
 	"\rSwitchMessage\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12(\n" +
 	"\x05holds\x18\x02 \x01(\v2\x12.cairn.v1.HoldingsR\x05holds\x12\x1e\n" +
@@ -2039,7 +2048,8 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\bstreamed\x18\x0f \x01(\bR\bstreamed\x12\x1d\n" +
 	"\n" +
 	"answer_key\x18\x10 \x01(\fR\tanswerKey\x12,\n" +
-	"\x06sealed\x18\x11 \x01(\v2\x14.cairn.v1.SealedPartR\x06sealedB\n" +
+	"\x06sealed\x18\x11 \x01(\v2\x14.cairn.v1.SealedPartR\x06sealed\x12\x18\n" +
+	"\apatient\x18\x12 \x01(\bR\apatientB\n" +
 	"\n" +
 	"\b_decided\"O\n" +
 	"\n" +
