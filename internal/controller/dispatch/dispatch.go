@@ -23,10 +23,11 @@ import (
 // has to choose from, and the rarer a tick it takes. So all take the same few, until a round lasts half this many ticks.
 const backlog = 128
 
-// For slowFor after reports were slow, rounds get one part in slowShare of the time. A rare one is never spared.
+// Rounds get one part in timeShare of the time, as each repeats all that is still on its way. A paced one is spared only for slowFor
+// after reports were slow, and a rare one never.
 const (
+	timeShare = 2
 	slowFor   = 500 * time.Millisecond
-	slowShare = 2
 )
 
 // backlogTakes is how long the reports that waited through an outage need to commit.
@@ -142,9 +143,12 @@ func (d *Dispatcher) resumed(v *view.View) bool {
 
 // leastRarity returns that of the rounds to decide. It spares few, if they are cheap.
 func (d *Dispatcher) leastRarity(now time.Time) int {
-	ticks := uint(slowShare * d.took / paths.Tick)
-	if ticks == 0 || now.Sub(d.config.Slow()) >= slowFor {
+	ticks := uint(timeShare * d.took / paths.Tick)
+	switch {
+	case ticks == 0:
 		return 0
+	case now.Sub(d.config.Slow()) >= slowFor:
+		return min(bits.Len(ticks)+1, paths.Paced)
 	}
 	return min(bits.Len(ticks)+1, paths.Rare)
 }

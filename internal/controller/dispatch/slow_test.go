@@ -68,11 +68,11 @@ func TestRoundsKnowOfAnOutageForThreeSeconds(t *testing.T) {
 	}
 }
 
-func TestDearRoundsAreSparedWhileReportsAreSlow(t *testing.T) {
+func TestDearRoundsAreSparedAndMoreSoWhileReportsAreSlow(t *testing.T) {
 	for _, c := range []struct {
 		sinceSlow, took time.Duration
 		want            int
-	}{{slowFor, time.Second, 64}, {0, time.Millisecond, 64}, {0, 30 * time.Millisecond, 32}, {0, 70 * time.Millisecond, 16}, {0, time.Second, 8}} {
+	}{{slowFor, time.Second, 16}, {0, time.Millisecond, 64}, {0, 30 * time.Millisecond, 32}, {0, 70 * time.Millisecond, 16}, {0, time.Second, 8}} {
 		d, tick := ticking(t, evidence.Rules4)
 		decided, done := 0, uint64(0)
 		d.took = c.took

@@ -14,12 +14,15 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// A round's work is counted in searches for a route. What is over these bounds waits for a later round.
+// A round's work is counted in searches for a route. What is over these bounds waits for a later round. Services with no constraints
+// have them for each tick of the round's span, as their searches are cheap.
 const (
 	repairWork, layWork, moveWork, reviewWork = 1024, 1024, 1024, 1024
 	rareRepairWork                            = 4 * repairWork
 	// mendWork is in searches for a backup, and mendedServices is about how many are looked at for them.
 	mendWork, mendedServices = 512, 8192
+	// Only repairs gain by a span over this.
+	usualSpan = 4
 )
 
 // These are in microseconds, as block time is.
@@ -84,14 +87,14 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 	}
 	w.enforce()
 	repairs, unlaid := w.urgent()
-	bound := repairWork
-	if r.Rarity() >= Rare { // It stands for the rounds that busy controllers skip.
-		bound = rareRepairWork
+	dear := repairWork
+	if r.Rarity() >= Rare {
+		dear = rareRepairWork
 	}
-	w.serve(w.unmended(w.fairly(repairs)), bound)
-	w.serve(w.fairly(unlaid), layWork)
+	w.serve(w.unmended(w.fairly(repairs)), r.span()*repairWork, dear)
+	w.serve(w.fairly(unlaid), w.spanning(layWork), layWork)
 	for _, due := range [...]set[*service]{x.moving, x.parted} {
-		w.serve(w.fairly(slices.DeleteFunc(slices.Collect(maps.Keys(due)), func(s *service) bool { return !x.TakesRules(s.From) })), moveWork)
+		w.serve(w.fairly(slices.DeleteFunc(slices.Collect(maps.Keys(due)), func(s *service) bool { return !x.TakesRules(s.From) })), w.spanning(moveWork), moveWork)
 	}
 	if !r.Resumed {
 		w.review()
@@ -100,6 +103,8 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 	w.sweep()
 	return w.decide()
 }
+
+func (w *work) spanning(bound int) int { return min(w.span(), usualSpan) * bound }
 
 // age returns the time since the latest of some dates. Any that lie ahead are from before block time was set back, and count as long ago.
 func (w *work) age(dates ...int64) int64 {
@@ -128,31 +133,35 @@ func (w *work) urgent() (_, _ []*service) {
 			repairs = append(repairs, n)
 		}
 	}
-	return w.foremost(repairs, mendedServices), w.foremost(unlaid, layWork)
+	return w.foremost(repairs, mendedServices), w.foremost(unlaid, w.spanning(layWork))
 }
 
 // serve sees to the first services of a list, within a bound.
-func (w *work) serve(services []*service, bound int) {
-	for _, steps := range mapped(w.take(services, bound), w.visit) {
+func (w *work) serve(services []*service, bound, dear int) {
+	for _, steps := range mapped(w.take(services, bound, dear), w.visit) {
 		w.out.add(steps)
 	}
 }
 
-// take returns the first services of a list that the round has yet to see to, within a bound. One that searches stands for both of a pair.
-func (w *work) take(services []*service, bound int) (taken []*service) {
+// take returns the first services of a list that the round has yet to see to, within a bound, and another for those with constraints.
+// One that searches stands for both of a pair.
+func (w *work) take(services []*service, bound, dear int) (taken []*service) {
 	w.thorough = nil
 	for _, s := range services {
 		if bound <= 0 {
 			break
 		}
-		if w.visited.put(s, true) {
+		weight := w.weight(s)
+		if (weight == 1 || dear > 0) && w.visited.put(s, true) {
 			if !s.begun {
 				w.visited.put(w.partner(s), true)
 			}
 			if w.thorough == nil && s.searchesForPair() {
 				w.thorough = s
 			}
-			taken, bound = append(taken, s), bound-w.weight(s)
+			if taken, bound = append(taken, s), bound-weight; weight > 1 {
+				dear -= weight
+			}
 		}
 	}
 	return taken
@@ -184,7 +193,7 @@ func (w *work) review() {
 		}
 		due = ripe
 	}
-	w.allow(mapped(w.take(due, w.ticks()*reviewWork), w.visit), w.allowance)
+	w.allow(mapped(w.take(due, w.ticks()*reviewWork, w.ticks()*reviewWork), w.visit), w.allowance)
 }
 
 // allow adds the first lists of steps that are not empty, up to so many, and returns how many more it would.
@@ -220,6 +229,9 @@ func (w *work) ridingSince(s *service) int64 {
 
 // sweep removes the retired chains of the services whose turn it is.
 func (w *work) sweep() {
+	if w.allowance == 0 {
+		return
+	}
 	var due []*service
 	for s := range w.untidy {
 		if w.due(s.ID, shortPeriod) {

@@ -20,7 +20,7 @@ func (w *work) fairly(services []*service) []*service {
 		place uint64
 		*service
 	}
-	start, byOwner := uint32(w.Tick)*golden, map[ident.Application][]placed{}
+	start, byOwner := w.turn()*golden, map[ident.Application][]placed{}
 	for _, s := range services {
 		id := s.ID
 		if s.Back { // No service has this number.
@@ -62,7 +62,7 @@ func (r Round) foremost(needs []*need, wanted int) (services []*service) {
 		counts[needs[i].owner]++
 	}
 	for _, n := range needs {
-		if place := uint64(scatter(uint32(n.from)) - uint32(r.Tick)*golden); len(counts) == 0 || place*counts[n.owner]>>32 < 2*uint64(wanted) {
+		if place := uint64(scatter(uint32(n.from)) - r.turn()*golden); len(counts) == 0 || place*counts[n.owner]>>32 < 2*uint64(wanted) {
 			services = append(services, n.service)
 		}
 	}

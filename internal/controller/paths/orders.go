@@ -12,7 +12,9 @@ import (
 
 const (
 	// A switch is given no more work once its change has so many steps or bytes, since that has to fit in a message.
-	maxSteps, maxBytes = 4096, 256 << 10
+	fullSteps, fullBytes = 8192, 512 << 10
+	// maxSteps bounds those of any one kind that are added together.
+	maxSteps = 4096
 	// maxEnforced bounds the nested claims that a change sets or removes.
 	maxEnforced = 1024
 	// A switch with more to remove than fits in a change is sent up to so many parts in turn, without waiting for its reports. It is odd, as a period is.
@@ -67,7 +69,7 @@ func (o orders) of(sw ident.Switch) *order {
 func (o orders) add(steps []step) {
 	var full set[ident.Switch]
 	for _, s := range steps {
-		if to := o[s.sw]; to != nil && (len(to.steps) >= maxSteps || to.bytes >= maxBytes) {
+		if to := o[s.sw]; to != nil && (len(to.steps) >= fullSteps || to.bytes >= fullBytes) {
 			full.put(s.sw, true)
 		}
 	}
@@ -99,7 +101,7 @@ func (w *work) enforce() {
 			w.out.add(w.unwantedAt(sw, keys))
 		}
 		if len(keys) > maxSteps || !heeds(sw) { // A port may have passed to another customer, so no rule comes before the old ones have gone.
-			w.out.of(sw).bytes = maxBytes
+			w.out.of(sw).bytes = fullBytes
 		}
 	}
 	misclassed := w.fairly(slices.Collect(maps.Keys(w.misclassed)))

@@ -94,7 +94,9 @@ func TestTheServicesOfALostFirewallAreBackWithin400Milliseconds(t *testing.T) {
 	w.crowd(9300, nil)
 	w.untilWhole(w.tick)
 	w.device("f1").dead = true
-	known.Bug(t, "lost-firewall-slow", "the time past 400 ms", w.untilWhole(w.tick)-400*time.Millisecond, 200*time.Millisecond)
+	if took := w.untilWhole(w.tick); took > 400*time.Millisecond {
+		t.Errorf("they take %v", took)
+	}
 }
 
 func TestARareRoundRepairsForThoseThatWereSkipped(t *testing.T) {
@@ -106,7 +108,9 @@ func TestARareRoundRepairsForThoseThatWereSkipped(t *testing.T) {
 	w.device("z").faults[segment.Condition{Kind: segment.GateShut, Port: "m"}] = true // No backup helps.
 	w.rareStep()
 	w.rareStep()
-	known.Bug(t, "repairs-lag-in-disaster", "services that wait for a later round", w.deriver.Summary().Broken, 3904)
+	if left := w.deriver.Summary().Broken; left > 0 {
+		t.Errorf("%d wait for a later round", left)
+	}
 }
 
 func TestRemovalsGiveWayToReports(t *testing.T) {

@@ -336,7 +336,7 @@ func (t *trial) turmoil(kind spell) {
 
 func (t *trial) round(informed bool) {
 	var note *provocation
-	if informed {
+	if informed && !slices.ContainsFunc(t.devices, func(d *device) bool { return !d.dead && shutsMore(&d.table, &d.shown) }) {
 		note = &provocation{shocks: t.shocks}
 		shown := t.plane()
 		shown.table = func(sw ident.Switch) *segment.Table { return &t.devices[sw].shown }
@@ -375,8 +375,12 @@ func (t *trial) install(d *device, l *letter) {
 	if note, _ := l.note.(*provocation); note != nil && note.shocks == t.shocks {
 		working = slices.DeleteFunc(slices.Clone(note.working), func(in probe) bool { return p.send(in).out == nil })
 	}
+	had := d.table
 	if !t.admits(d, l) || !t.apply(d, l) {
 		return
+	}
+	if shutsMore(&d.table, &had) {
+		t.shocks++
 	}
 	t.trace("switch %d takes the decision of %d", d.id, l.version)
 	for _, in := range working {

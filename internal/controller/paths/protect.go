@@ -20,7 +20,7 @@ const (
 // A service for which the round has no search left waits.
 func (w *work) unmended(services []*service) (left []*service) {
 	gaps, wanted, places := mapped(services, w.gaps), []*turn(nil), map[*turn]int{}
-	for i := 0; i < len(gaps) && len(wanted) < mendWork; i++ {
+	for i := 0; i < len(gaps) && len(wanted) < w.spanning(mendWork); i++ {
 		for _, t := range gaps[i] {
 			if _, known := places[t]; !known {
 				places[t], wanted = len(wanted), append(wanted, t)

@@ -38,16 +38,35 @@ func RoundAt(v *view.View, before int64) (Round, bool) {
 	return r, tick > since || v.Version()%everyVersions == 0
 }
 
-// Rare is the Rarity of one round in eight. Controllers skip those only if they cannot keep up.
-const Rare = 4
+const (
+	// Paced is the Rarity of one round in four. Those do all the work that nobody waits for, so skipping the others delays none of it.
+	Paced = 3
+	// Rare is that of one round in eight. Controllers skip those only if they cannot keep up.
+	Rare = 4
+)
 
 // Rarity is k for about one round in 2^k. Controllers that cannot keep up take the rarer ones.
 func (r Round) Rarity() int { return bits.Len64(r.since ^ r.Tick) }
 
-func (r Round) ticks() int { return int(r.Tick - r.since) }
+// span is the ticks since the last round that was at least as rare, up to eight. A round may repair as much as all of them, which may have been skipped.
+func (r Round) span() int { return 1 << (min(max(r.Rarity(), 1), Rare) - 1) }
+
+// turn counts the rounds of its span.
+func (r Round) turn() uint32 { return uint32(r.Tick / uint64(r.span())) }
+
+// paced returns the ticks whose paced work falls to the round: those after one, up to another.
+func (r Round) paced() (after, last uint64) {
+	const between = 1<<(Paced-1) - 1
+	return r.since &^ between, r.Tick &^ between
+}
+
+func (r Round) ticks() int {
+	after, last := r.paced()
+	return int(last - after)
+}
 
 // A period is the ticks over which some work is spread. It is odd, since controllers that are behind decide only
-// every second, fourth or eighth round. Nothing is safe or unsafe by one.
+// every eighth round, or fewer. Nothing is safe or unsafe by one.
 type period uint64
 
 const (
@@ -56,9 +75,10 @@ const (
 	longPeriod          = 5 * shortPeriod
 )
 
-// phases returns the round's ticks, modulo a period.
+// phases returns the round's paced ticks, modulo a period.
 func (r Round) phases(p period) (phases []int) {
-	for tick := r.since + 1; tick <= r.Tick; tick++ {
+	after, last := r.paced()
+	for tick := after + 1; tick <= last; tick++ {
 		phases = append(phases, int(tick%uint64(p)))
 	}
 	return phases
@@ -66,5 +86,6 @@ func (r Round) phases(p period) (phases []int) {
 
 // due reports whether the turn of a number, which comes once in a period, falls in the round.
 func (r Round) due(number uint32, p period) bool {
-	return (r.Tick+uint64(p)-uint64(number)%uint64(p))%uint64(p) < r.Tick-r.since
+	after, last := r.paced()
+	return (last+uint64(p)-uint64(number)%uint64(p))%uint64(p) < last-after
 }

@@ -350,3 +350,10 @@ func (w *world) settle() bool {
 	}
 	return true
 }
+
+// shutsMore reports whether a table shuts a link that another does not. To any decision that does not know of it, that link has failed.
+func shutsMore(table, other *segment.Table) bool {
+	return slices.ContainsFunc(table.Members, func(m segment.Members) bool {
+		return len(m.Ports) == 0 && !slices.ContainsFunc(other.Members, func(o segment.Members) bool { return o.Adjacency == m.Adjacency && len(o.Ports) == 0 })
+	})
+}
