@@ -254,7 +254,7 @@ func (c *controller) serve(ctx context.Context, parts Parts, sockets *listeners,
 	group.Go(func() error { return c.meetOthers(running) })
 	group.Go(func() error { return c.keepTrust(running) })
 	group.Go(func() error { return c.rules.Run(running) })
-	group.Go(func() error { services.Watch(running, c.ring, c.metrics.countServices); return nil })
+	group.Go(func() error { c.metrics.watchServices(running, services, c.ring); return nil })
 	group.Go(func() error { return c.gateway.Serve(running, sockets.switches) })
 	group.Go(func() error { return c.serveAPI(running, sockets.api, files.readers, handler) })
 	go c.warm(running) // It holds nothing that a stop must wait for.

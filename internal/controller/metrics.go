@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"context"
 	"math"
 	"slices"
 
@@ -26,18 +27,36 @@ type metrics struct {
 	blocks, entries, late, terms, pauses  prometheus.Counter
 	outlived, takenUp                     prometheus.Counter
 	refusals, offences, doubts            *prometheus.CounterVec
-	services, faults                      *prometheus.GaugeVec
-	bypassing, wrongGates, counted        prometheus.Gauge
+	wrongGates                            prometheus.Gauge
 }
 
-func (m *metrics) countServices(counts census.Counts) {
-	m.bypassing.Set(float64(counts.Breaches))
-	m.counted.Set(float64(counts.Version))
+// watchServices has each scrape show the census's last count, and keep it counting, until ctx ends.
+func (m *metrics) watchServices(ctx context.Context, services *census.Census, ring census.Ring) {
+	m.registry.MustRegister(servicesCollector{services})
+	services.Watch(ctx, ring)
+}
+
+type servicesCollector struct{ *census.Census }
+
+// Describe names nothing in advance, since that would start the counting.
+func (servicesCollector) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector.
+func (c servicesCollector) Collect(out chan<- prometheus.Metric) {
+	counts := c.Watched()
+	if counts == nil {
+		return
+	}
+	gauge := func(labels prometheus.Labels, name, help string, value float64) {
+		out <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, labels), prometheus.GaugeValue, value)
+	}
+	gauge(nil, "cairn_bypassing_services", "Services whose reported rules still deliver packets round their waypoint.", float64(counts.Breaches))
+	gauge(nil, "cairn_services_version", "The version at which the services and faults were last counted.", float64(counts.Version))
 	for kind, count := range counts.Faults {
-		m.faults.WithLabelValues(kind).Set(float64(count))
+		gauge(prometheus.Labels{"kind": kind}, "cairn_switch_faults", "Faults that switches report of themselves, by kind.", float64(count))
 	}
 	for state, count := range counts.ByState() {
-		m.services.WithLabelValues(state).Set(float64(count))
+		gauge(prometheus.Labels{"state": state}, "cairn_services", "Services, by what their reported rules do: protected, spur, unprotected, down or unknown.", float64(count))
 	}
 }
 
@@ -66,11 +85,7 @@ func newMetrics() *metrics {
 		checkpoint: histogram("cairn_checkpoint_seconds", "Writing one snapshot.", prometheus.ExponentialBuckets(.05, 2, 11)...),
 		turn:       histogram("cairn_loop_turn_seconds", "One turn of the event loop.", prometheus.ExponentialBuckets(.00001, 4, 9)...),
 		round:      histogram("cairn_rule_round_seconds", "Deriving the services' rules at one version.", prometheus.ExponentialBuckets(.00025, 2, 13)...),
-		bypassing:  gauge("cairn_bypassing_services", "Services whose reported rules still deliver packets round their waypoint."),
 		wrongGates: gauge("cairn_wrong_gates", "Reported gates whose link has left the plan, or leads to a revoked switch."),
-		services:   auto.NewGaugeVec(prometheus.GaugeOpts{Name: "cairn_services", Help: "Services, by what their reported rules do: protected, spur, unprotected, down or unknown."}, []string{"state"}),
-		faults:     auto.NewGaugeVec(prometheus.GaugeOpts{Name: "cairn_switch_faults", Help: "Faults that switches report of themselves, by kind."}, []string{"kind"}),
-		counted:    gauge("cairn_services_version", "The version at which the services and faults were last counted."),
 		blocks:     counter("cairn_blocks_total", "Blocks that became final."),
 		entries:    counter("cairn_entries_total", "Reports and other entries that became final."),
 		late:       counter("cairn_late_commits_total", "Commits that took longer than the plan's promise."),

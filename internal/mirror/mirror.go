@@ -158,7 +158,7 @@ func (m *Mirror) run(ctx context.Context) error {
 	}
 	group, running := errgroup.WithContext(ctx)
 	go m.routers.KeepReady(running, m.ring) // These hold nothing that a stop must wait for.
-	go m.census.Watch(running, m.ring, nil)
+	go m.census.Watch(running, m.ring)
 	group.Go(func() error { return m.follower.Run(running) })
 	readers := transport.NewIdentity(m.config.Key).OptionalTLS(m.listener)
 	group.Go(func() error { return m.serve(running, readers, m.connections, m.handler()) })
