@@ -2,7 +2,7 @@
 // replica, a pure state machine, never touches.
 //
 // The loop takes one turn at a time: it passes in whatever is ready and carries out the effects. A
-// turn waits for nothing: syncs belong to the log writer, signature checks to the pool, sockets to
+// turn waits for nothing: syncs belong to the log writer, signature checks to jobs, sockets to
 // the mesh and the gateway, and readers work on immutable versions in the ring.
 package controller
 
@@ -26,7 +26,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/controller/mesh"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/net/web"
-	"github.com/cairn-sdn/cairn/internal/process/cores"
 	"github.com/cairn-sdn/cairn/internal/query/api"
 	"github.com/cairn-sdn/cairn/internal/query/census"
 	"github.com/cairn-sdn/cairn/internal/query/routers"
@@ -43,9 +42,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/storage/watermark"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
-
-// maxWorkers is more than a replica has jobs for.
-const maxWorkers = 16
 
 // Gateway serves the switches.
 type Gateway interface {
@@ -101,13 +97,12 @@ type controller struct {
 	pacing  pacing
 
 	strain    strain
-	loop      *loop
+	loop      loop
 	events    mailbox[replica.Event]
 	submitted chan replica.Submitted
 	disk      vfs.Timed
 	watched   *vfs.Watched
 	writer    *writer
-	pool      *pool
 	mesh      *mesh.Mesh
 	lineage   atomic.Pointer[cert.Lineage] // The mesh needs it before there is a ring.
 	newRoster chan struct{}
@@ -201,12 +196,11 @@ func newController(conf *config.Controller, parts Parts, log *slog.Logger, self 
 		newRound:  make(chan struct{}, 1),
 	}
 	c.status.Store(&status{at: time.Now()})
-	c.loop = newLoop(c.turn)
 	c.tally = newTally(func(who string) bool {
 		return slices.ContainsFunc(c.mesh.Links(), func(l mesh.Link) bool { return l.Name == who })
 	}, c.metrics, log)
 	c.mesh = mesh.New(mesh.Config{
-		Self: self, Identity: c.identity, Dial: parts.Network.Dial, Offence: c.offence, Arrived: c.loop.help, Log: log,
+		Self: self, Identity: c.identity, Dial: parts.Network.Dial, Offence: c.offence, Arrived: c.loop.wake, Log: log,
 		Lineage: c.lineage.Load, Introduced: func(change *pb.EpochChange) { c.post(replica.Introduced{Change: change}) },
 		Newest: func() *pb.Certificate { return c.status.Load().Newest }, FirstLost: c.firstLost, Testified: c.testified,
 	}, new(cert.Roster))
@@ -217,24 +211,22 @@ func (c *controller) assemble(parts Parts, disk *store.Store, mark *watermark.Fi
 	c.ring = versions.NewRing(state.Head.View.Plan(), state.Lineage)
 	c.showInterim(state)
 	c.feed = api.NewFeed(c.blocks.Answer)
-	c.writer = newWriter(disk, mark, c.blocks.Settle, c.post, c.bring, c.metrics, c.log)
+	c.writer = newWriter(disk, mark, c.blocks.Settle, c.post, c.events.post, c.metrics, c.log)
 	c.gateway = parts.Gateway(gateway.Config{
 		Self: c.signer.ID, Key: c.config.Key, Plan: state.Head.View.Plan(), Lineage: state.Lineage, Disk: parts.Disk, DataDir: c.config.DataDir,
 		Submit: c.submit, Post: c.postSoon, Offence: c.tally.record, Count: c.countDelivery, Log: c.log, Connections: files.switches,
 	})
 
-	settings := replica.Config{Signer: c.signer, Workers: min(cores.Count(), maxWorkers), Watermark: mark.Held(), Replayed: replayed, Held: c.held(), HeldUntil: c.sealedUntil}
+	settings := replica.Config{Signer: c.signer, Workers: workers(), Watermark: mark.Held(), Replayed: replayed, Held: c.held(), HeldUntil: c.sealedUntil}
 	settings.Host, settings.Meets = hostOf(parts.Place, c.config.DataDir, mark), true
 	_, _ = rand.Read(settings.Seed[:]) // It never fails.
 	c.machine = parts.Machine(time.Now(), settings, state)
-	c.pool = newPool(settings.Workers, c.post, c.bring)
 	c.rules = c.newDispatcher()
 	c.keeper, c.unsettled = c.newKeeper(), make(chan *pb.Certificate, maxUnsettled)
 	c.metrics.registry.MustRegister(collector{c}, c.keeper)
 }
 
 func (c *controller) serve(ctx context.Context, parts Parts, sockets *listeners, files fileBudget) error {
-	defer c.pool.close()
 	defer c.mesh.Close() // The peers hear of the end before the disk is closed.
 	services := census.New()
 	handler := parts.API(api.Config{
@@ -243,8 +235,7 @@ func (c *controller) serve(ctx context.Context, parts Parts, sockets *listeners,
 	})
 
 	group, running := errgroup.WithContext(ctx)
-	group.Go(func() error { return c.loop.run(running) })
-	group.Go(func() error { return c.writer.run(running, group) })
+	group.Go(func() error { return c.runLoop(running, group) })
 	group.Go(func() error { return c.blocks.Run(running) })
 	group.Go(func() error { return c.keeper.Run(running) })
 	group.Go(func() error { return c.recall(running) })

@@ -1,109 +1,207 @@
 package controller
 
 import (
+	"cmp"
 	"context"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/process/alarm"
+	"github.com/cairn-sdn/cairn/internal/process/bell"
+	"github.com/cairn-sdn/cairn/internal/replica"
 )
 
 const (
 	// submitWait is how long a report waits for a turn that something else brings about.
 	submitWait = 500 * time.Microsecond
-	// A goroutine with other duties begins no turn after helping for helpLimit, or after a turn of longTurn.
-	helpLimit = 200 * time.Microsecond
-	longTurn  = 2 * time.Millisecond
+	// maxWatching is one thread for the turns, and one for those that come while the first is syncing or has a job.
+	// Each keeps one of Go's processors while it sleeps in the kernel, so the other idle threads sleep in Go.
+	maxWatching = 2
+	// Go takes a goroutine that has not been rescheduled for 10 ms for a hog, and then looks for more of them every 20 µs.
+	yieldEvery = 5 * time.Millisecond
 )
 
-// loop decides who takes the next turn. Waking a thread costs more than most turns do, so whoever
-// brings a message or a finished sync takes it, if nobody else is taking one. The loop's own
-// goroutine takes the turns that are timed or left over, and all of them in a burst, when a socket
-// or the disk would be left waiting.
+// loop shares the turns, the log's syncs and the replica's jobs among a few threads. Waking a thread costs more than most
+// turns do, so whoever is woken takes the turn, then does the sync or the job that it asks for, and then takes the turn for the
+// result. Another thread watches for input meanwhile, and more are called only when there is more to do.
 type loop struct {
-	// turn returns when the next one is due.
-	turn  func() (time.Time, error)
-	alarm *alarm.Alarm
-	// wanted is set if input has come since the latest turn began.
-	wanted atomic.Bool
-	// patient is set instead if that input can wait for submitWait.
+	// patient is set if there is input that can wait for submitWait.
 	patient atomic.Bool
 
-	// turning is held through each turn, and whenever run is not running.
-	turning sync.Mutex
-	err     error
-	took    time.Duration // by the latest turn
+	mu sync.Mutex
+	// bell is nil unless the loop is running, and set is when it rings next.
+	bell       *bell.Bell
+	set        time.Time
+	turn, sync chair
+	jobs       jobs
+	// watching counts the threads that wait for the bell. The other idle ones wait for relief.
+	watching int
+	relief   sync.Cond
+	// called is set from when a watching thread is called until one wakes.
+	called bool
+	err    error
 }
 
-func newLoop(turn func() (time.Time, error)) *loop {
-	l := &loop{turn: turn, alarm: alarm.New()}
-	l.turning.Lock()
-	return l
+// chair is work that one thread at a time may do.
+type chair struct{ wanted, taken bool }
+
+func (c *chair) free() bool { return c.wanted && !c.taken }
+
+// duties is what a loop's threads do. A turn follows each sync and each job.
+type duties struct {
+	// turn returns when the next one is due.
+	turn func() (time.Time, error)
+	sync func() error
+	// done keeps a job's event for the next turn.
+	done func(replica.Event)
+	// width is how many jobs of one priority may run at once.
+	width int
 }
 
-// run lets turns be taken until ctx ends or one fails.
-func (l *loop) run(ctx context.Context) error {
-	defer context.AfterFunc(ctx, l.wake)()
-	for l.err == nil {
-		if l.wanted.Store(false); ctx.Err() != nil {
-			break
-		}
-		if !l.take() {
-			l.leave()
-			l.alarm.Wait()
-			l.turning.Lock()
+// run works until ctx ends or a duty fails. It waits for what has begun, and drops the other jobs. Input on the sockets brings a turn.
+func (l *loop) run(ctx context.Context, d duties, sockets ...int) error {
+	b, err := bell.New()
+	if err != nil {
+		return err
+	}
+	defer b.Close()
+	for _, socket := range sockets {
+		if err := b.Watch(socket); err != nil {
+			return err
 		}
 	}
+	defer context.AfterFunc(ctx, func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.err = cmp.Or(l.err, context.Canceled)
+		l.call()
+	})()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.bell, l.relief.L, l.jobs.width, l.turn.wanted, l.sync.wanted = b, &l.mu, d.width, true, true
+	var threads sync.WaitGroup
+	for range l.jobs.most() + 2 { // The turn and the sync never wait for a job.
+		threads.Go(func() { l.work(d) })
+	}
+	l.mu.Unlock()
+	threads.Wait()
+	l.mu.Lock()
+	l.bell = nil
 	return l.err
 }
 
-// help is for a goroutine that has queued input, holds no lock, and can spare the time for a turn.
-func (l *loop) help() {
-	l.wanted.Store(true)
-	if !l.turning.TryLock() {
-		return
-	}
-	for began := time.Now(); l.err == nil && l.took < longTurn && time.Since(began) < helpLimit && l.wanted.Swap(false); {
-		if l.take() {
-			l.wanted.Store(true)
+func (l *loop) work(d duties) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for yielded := time.Now(); l.err == nil; {
+		switch priority, ready := l.jobs.next(); {
+		case l.turn.free():
+			l.takeTurn(d.turn)
+		case l.sync.free():
+			l.sync = chair{taken: true}
+			l.aside(d.sync)
+			l.sync.taken, l.turn.wanted = false, true
+		case ready:
+			job := l.jobs.begin(priority)
+			l.aside(func() error { d.done(job()); return nil })
+			l.jobs.end(priority)
+			l.turn.wanted = true
+		case l.watching == maxWatching:
+			l.relief.Wait()
+		case time.Since(yielded) > yieldEvery:
+			l.mu.Unlock()
+			runtime.Gosched()
+			l.mu.Lock()
+			yielded = time.Now()
+		default:
+			l.watch()
 		}
 	}
-	l.leave()
+	l.relief.Broadcast()
+	l.bell.Call()
 }
 
-// wake is for any other goroutine that has queued input.
+func (l *loop) watch() {
+	l.watching++
+	l.mu.Unlock()
+	rang := l.bell.Wait()
+	l.mu.Lock()
+	l.watching--
+	l.called, l.turn.wanted = false, l.turn.wanted || rang
+}
+
+func (l *loop) takeTurn(turn func() (time.Time, error)) {
+	l.turn = chair{taken: true}
+	l.patient.Store(false)
+	var due time.Time
+	l.aside(func() (err error) {
+		due, err = turn()
+		return err
+	})
+	l.turn.taken = false
+	now := time.Now()
+	if soon := now.Add(submitWait); l.patient.Load() && soon.Before(due) {
+		due = soon
+	}
+	if l.turn.wanted = l.turn.wanted || !due.After(now); !l.turn.wanted && !due.Equal(l.set) {
+		l.ringAt(due)
+	}
+}
+
+func (l *loop) ringAt(t time.Time) {
+	l.set = t
+	l.bell.Set(t)
+}
+
+// aside does some work without the lock. It first calls another thread if other work is waiting, or if no one would take the next turn.
+func (l *loop) aside(work func() error) {
+	if _, ready := l.jobs.next(); ready || l.turn.free() || l.sync.free() || l.watching == 0 && !l.turn.taken {
+		l.call()
+	}
+	l.mu.Unlock()
+	err := work()
+	l.mu.Lock()
+	l.err = cmp.Or(l.err, err)
+}
+
+// call wakes a thread, which calls the next if need be.
+func (l *loop) call() {
+	switch {
+	case l.bell == nil || l.called:
+	case l.watching > 0:
+		l.called = true
+		l.bell.Call()
+	default:
+		l.relief.Signal()
+	}
+}
+
+// ask is for a turn, whose thread goes on to this work.
+func (l *loop) ask(sync bool, jobs []replica.Job) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.sync.wanted = l.sync.wanted || sync
+	l.jobs.add(jobs)
+}
+
+// wake is for any goroutine that has queued input.
 func (l *loop) wake() {
-	l.wanted.Store(true)
-	l.alarm.Ring()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.turn.wanted = true; !l.turn.taken {
+		l.call()
+	}
 }
 
 // soon is for input that can wait a little, in the hope of sharing a turn.
 func (l *loop) soon() {
-	if !l.patient.Swap(true) {
-		l.alarm.By(time.Now().Add(submitWait))
+	if l.patient.Swap(true) {
+		return
 	}
-}
-
-// take takes a turn, and reports whether another is due already. If not, it sets the alarm.
-func (l *loop) take() (again bool) {
-	l.patient.Store(false)
-	began := time.Now()
-	due, err := l.turn()
-	l.err, l.took = err, time.Since(began)
-	if err != nil || l.wanted.Load() || due.Sub(began) <= l.took {
-		return true
-	}
-	l.alarm.Set(due)
-	return false
-}
-
-// leave gives up the lock. Input that came meanwhile found it taken, or had its ring undone.
-func (l *loop) leave() {
-	l.turning.Unlock()
-	if l.wanted.Load() {
-		l.alarm.Ring()
-	} else if l.patient.Load() {
-		l.alarm.By(time.Now().Add(submitWait))
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if due := time.Now().Add(submitWait); l.bell != nil && !l.turn.taken && due.Before(l.set) {
+		l.ringAt(due)
 	}
 }

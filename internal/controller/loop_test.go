@@ -3,17 +3,23 @@ package controller
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/cairn-sdn/cairn/internal/replica"
 )
 
-func startLoop(t *testing.T, turn func() (time.Time, error)) (*loop, func() error) {
-	l := newLoop(turn)
+// startLoop runs a loop of width 3, and returns the way to stop it. The turn may call the loop.
+func startLoop(t *testing.T, turn func(*loop) error, sync func() error, done func(replica.Event)) (*loop, func() error) {
+	l := new(loop)
 	ctx, cancel := context.WithCancel(t.Context())
 	ended := make(chan error, 1)
-	go func() { ended <- l.run(ctx) }()
+	go func() {
+		ended <- l.run(ctx, duties{turn: func() (time.Time, error) { return time.Now().Add(time.Hour), turn(l) }, sync: sync, done: done, width: 3})
+	}()
 	return l, func() error {
 		cancel()
 		return <-ended
@@ -21,55 +27,125 @@ func startLoop(t *testing.T, turn func() (time.Time, error)) (*loop, func() erro
 }
 
 func TestEveryInputGetsATurnAndTurnsNeverOverlap(t *testing.T) {
-	var inputs mailbox[chan struct{}]
-	var turning atomic.Bool
-	l, stop := startLoop(t, func() (time.Time, error) {
+	var inputs, toSync, toWork mailbox[chan struct{}]
+	var turning, syncing atomic.Bool
+	errOverlap := errors.New("two turns or two syncs overlap")
+	var synced mailbox[chan struct{}]
+	l, stop := startLoop(t, func(l *loop) error {
 		if turning.Swap(true) {
-			return time.Time{}, errors.New("two turns overlap")
+			return errOverlap
 		}
 		defer turning.Store(false)
 		for _, taken := range inputs.take() {
 			close(taken)
 		}
-		return time.Now().Add(time.Hour), nil
-	})
+		for _, taken := range toSync.take() {
+			synced.post(taken)
+			l.ask(true, nil)
+		}
+		for _, taken := range toWork.take() {
+			l.ask(false, []replica.Job{{Run: func() replica.Event { inputs.post(taken); return nil }}})
+		}
+		return nil
+	}, func() error {
+		if syncing.Swap(true) {
+			return errOverlap
+		}
+		defer syncing.Store(false)
+		for _, taken := range synced.take() {
+			inputs.post(taken)
+		}
+		return nil
+	}, func(replica.Event) {})
 	// Each round ends in silence, so no later input can make up for a lost call.
-	for range 300 {
+	for i := range 1000 {
 		var round sync.WaitGroup
-		for _, call := range []func(){l.help, l.help, l.wake, l.soon} {
+		for j, box := range []*mailbox[chan struct{}]{&inputs, &inputs, &toSync, &toWork, &toWork}[i%5:] {
 			round.Go(func() {
 				taken := make(chan struct{})
-				inputs.post(taken)
-				call()
+				box.post(taken)
+				[]func(){l.wake, l.soon}[(i+j)%2]()
 				<-taken
 			})
 		}
 		round.Wait()
 	}
-	if err := stop(); err != nil {
+	if err := stop(); !errors.Is(err, context.Canceled) {
 		t.Fatal(err)
 	}
-	turning.Store(true)
-	if l.help(); l.err != nil {
-		t.Fatal("a turn was taken after the loop had ended")
+	l.wake()
+	l.soon()
+}
+
+func TestAFailedTurnOrSyncEndsTheLoop(t *testing.T) {
+	failure := errors.New("it failed")
+	for _, inTurn := range []bool{true, false} {
+		var failed atomic.Int32
+		fail := func(now bool) error {
+			if !now {
+				return nil
+			}
+			failed.Add(1)
+			return failure
+		}
+		l := new(loop)
+		err := l.run(t.Context(), duties{
+			turn: func() (time.Time, error) { l.ask(true, nil); return time.Now(), fail(inTurn) },
+			sync: func() error { return fail(!inTurn) },
+		})
+		if !errors.Is(err, failure) || failed.Load() != 1 {
+			t.Errorf("the loop ended with %v, after %d failures", err, failed.Load())
+		}
 	}
 }
 
-func TestAFailedTurnEndsTheLoopWhoeverTookIt(t *testing.T) {
-	failure := errors.New("the turn failed")
-	var fail atomic.Bool
-	var failed atomic.Int32
-	l, stop := startLoop(t, func() (time.Time, error) {
-		if fail.Load() {
-			failed.Add(1)
-			return time.Time{}, failure
+func TestNoKindOfJobWaitsForAnotherOrForTheDisk(t *testing.T) {
+	for _, c := range []struct {
+		slow    []replica.Priority
+		running int
+		quick   replica.Priority
+	}{
+		{[]replica.Priority{replica.Normal}, 3, replica.Urgent},
+		{[]replica.Priority{replica.Urgent}, 3, replica.Normal},
+		{[]replica.Priority{replica.Normal, replica.Urgent}, 4, replica.Serial},
+	} {
+		var asked mailbox[replica.Job]
+		begun, done, release := make(chan struct{}, 20), make(chan replica.Event, 21), make(chan struct{})
+		for _, priority := range c.slow {
+			for range 10 {
+				asked.post(replica.Job{Priority: priority, Run: func() replica.Event {
+					begun <- struct{}{}
+					<-release
+					return replica.CheckpointDue{}
+				}})
+			}
 		}
-		return time.Now().Add(time.Hour), nil
-	})
-	for fail.Store(true); failed.Load() == 0; time.Sleep(time.Millisecond) {
-		l.help()
+		l, stop := startLoop(t, func(l *loop) error { l.ask(false, asked.take()); return nil }, func() error { <-release; return nil }, func(e replica.Event) { done <- e })
+		for range c.running {
+			<-begun
+		}
+		asked.post(replica.Job{Priority: c.quick, Run: func() replica.Event { return replica.Synced{} }})
+		l.wake()
+		if got := <-done; got != (replica.Synced{}) || len(begun) > 0 {
+			t.Errorf("while %d slow jobs ran, it finished %v", c.running+len(begun), got)
+		}
+		close(release)
+		for range 10 * len(c.slow) {
+			<-done
+		}
+		_ = stop() // It is the cancellation.
 	}
-	if l.help(); !errors.Is(stop(), failure) || failed.Load() != 1 {
-		t.Fatalf("the loop ended with %v, after %d failed turns", l.err, failed.Load())
+}
+
+func TestAWidthOfJobsRunsAtOnceAndUrgentOnesFirst(t *testing.T) {
+	j := jobs{width: 3}
+	j.add(slices.Repeat([]replica.Job{{Priority: replica.Normal}, {Priority: replica.Urgent}}, 10))
+	var got []replica.Priority
+	for priority, ready := j.next(); ready; priority, ready = j.next() {
+		j.begin(priority)
+		got = append(got, priority)
+	}
+	if want := []replica.Priority{replica.Urgent, replica.Urgent, replica.Urgent, replica.Normal}; !slices.Equal(got, want) {
+		t.Errorf("it started jobs of the priorities %v, not %v", got, want)
 	}
 }

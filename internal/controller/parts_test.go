@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -15,63 +14,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
-
-func TestNoKindOfJobWaitsForAnother(t *testing.T) {
-	for name, c := range map[string]struct {
-		slow  []replica.Priority
-		quick replica.Priority
-	}{
-		"urgent": {[]replica.Priority{replica.Normal}, replica.Urgent},
-		"normal": {[]replica.Priority{replica.Urgent}, replica.Normal},
-		"serial": {[]replica.Priority{replica.Normal, replica.Urgent}, replica.Serial},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			done, release := new(mailbox[replica.Event]), make(chan struct{})
-			p := newPool(3, done.post, done.post)
-			defer p.close()
-			for _, priority := range c.slow {
-				p.add(slices.Repeat([]replica.Job{{Priority: priority, Run: func() replica.Event {
-					<-release
-					return replica.CheckpointDue{}
-				}}}, 10))
-			}
-			synctest.Wait()
-			p.add([]replica.Job{{Priority: c.quick, Run: func() replica.Event { return replica.Synced{} }}})
-			synctest.Wait()
-			if got := done.take(); len(got) != 1 {
-				t.Errorf("%s: while the slow jobs ran, it finished %v", name, got)
-			}
-			close(release)
-			synctest.Wait()
-			if got := done.take(); len(got) != 10*len(c.slow) {
-				t.Errorf("%s: %d of %d slow jobs ran", name, len(got), 10*len(c.slow))
-			}
-		})
-	}
-}
-
-func TestPoolRunsItsWidthAtOnceAndUrgentJobsFirst(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		started, release := new(mailbox[replica.Priority]), make(chan struct{})
-		p := newPool(3, func(replica.Event) {}, func(replica.Event) {})
-		defer p.close()
-		defer close(release)
-		jobs := func(priority replica.Priority) []replica.Job {
-			return slices.Repeat([]replica.Job{{Priority: priority, Run: func() replica.Event {
-				started.post(priority)
-				<-release
-				return nil
-			}}}, 10)
-		}
-		synctest.Wait()
-		p.add(slices.Concat(jobs(replica.Normal), jobs(replica.Urgent)))
-		synctest.Wait()
-		want := []replica.Priority{replica.Normal, replica.Urgent, replica.Urgent, replica.Urgent}
-		if got := slices.Sorted(slices.Values(started.take())); !slices.Equal(got, want) {
-			t.Errorf("it started jobs of the priorities %v, not %v", got, want)
-		}
-	})
-}
 
 func TestEveryVersionsProofLeadsToIt(t *testing.T) {
 	var commits []replica.Commit

@@ -1,11 +1,15 @@
 package controller
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/cairn-sdn/cairn/internal/controller/mesh"
+	"github.com/cairn-sdn/cairn/internal/process/cores"
 	"github.com/cairn-sdn/cairn/internal/process/wake"
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -33,6 +37,17 @@ type pacing struct {
 	due time.Time
 	// After a pause, settled is when the replica is flushed at the latest, and quiet when it is if no more input comes.
 	settled, quiet time.Time
+}
+
+// runLoop returns when ctx ends or the controller fails. The writer's slow work goes to background.
+func (c *controller) runLoop(ctx context.Context, background *errgroup.Group) error {
+	return c.loop.run(ctx, duties{turn: c.turn, sync: func() error { return c.writer.flush(background) }, done: c.events.post, width: workers()})
+}
+
+// workers returns how many jobs of one priority run at once.
+func workers() int {
+	const most = 16 // A replica has jobs for no more.
+	return min(cores.Count(), most)
 }
 
 // turn passes in what is ready, carries out the effects, and returns when the next turn is due.
@@ -124,12 +139,6 @@ func (c *controller) postSoon(e replica.Event) {
 	c.loop.soon()
 }
 
-// bring queues an event, and takes the turn for it if it can.
-func (c *controller) bring(e replica.Event) {
-	c.events.post(e)
-	c.loop.help()
-}
-
 // carryOut does first what others are waiting for.
 func (c *controller) carryOut(now time.Time, e *replica.Effects) error {
 	known, round := c.lineage.Load(), c.status.Load().Round
@@ -139,8 +148,7 @@ func (c *controller) carryOut(now time.Time, e *replica.Effects) error {
 	for _, commit := range e.Commits { // A checkpoint among these effects must find them queued.
 		c.blocks.Add(commit.Kept)
 	}
-	c.writer.add(e)
-	c.pool.add(e.Jobs)
+	c.loop.ask(c.writer.add(e), e.Jobs)
 	for _, envelope := range e.Send {
 		channel := mesh.Normal
 		if envelope.Bulk {

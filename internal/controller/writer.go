@@ -1,14 +1,12 @@
 package controller
 
 import (
-	"context"
 	"log/slog"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/cairn-sdn/cairn/internal/process/alarm"
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/storage/store"
@@ -42,59 +40,49 @@ type writer struct {
 	moved     atomic.Bool
 	// keepBlocks makes the copy of the final blocks durable, before a checkpoint trims them from the log.
 	keepBlocks func() error
-	// Both pass an event to the loop. Bring may take a turn, and post never does.
-	post, bring func(replica.Event)
+	// Both pass an event to the loop. Post wakes it, and leave is for when a turn follows anyway.
+	post, leave func(replica.Event)
 	metrics     *metrics
 	log         *slog.Logger
-	alarm       *alarm.Alarm
 	writes      mailbox[write]
-	// unwritten is the size of the writes that wait, and asked is set if any of them cannot be put off.
+	// unwritten is the size of the writes that wait.
 	unwritten atomic.Int64
-	asked     atomic.Bool
 
 	unsynced int64
 	reminded time.Time
 }
 
-func newWriter(s *store.Store, mark *watermark.File, keepBlocks func() error, post, bring func(replica.Event), m *metrics, log *slog.Logger) *writer {
-	return &writer{store: s, watermark: mark, keepBlocks: keepBlocks, post: post, bring: bring, metrics: m, log: log, alarm: alarm.New()}
+func newWriter(s *store.Store, mark *watermark.File, keepBlocks func() error, post, leave func(replica.Event), m *metrics, log *slog.Logger) *writer {
+	return &writer{store: s, watermark: mark, keepBlocks: keepBlocks, post: post, leave: leave, metrics: m, log: log}
 }
 
-// add queues a write. Records that nobody waits for go with the next sync.
-func (w *writer) add(e *replica.Effects) {
+// add queues a write, and reports whether a flush must follow. Records that nobody waits for go with the next.
+func (w *writer) add(e *replica.Effects) bool {
 	if len(e.Store) == 0 && e.Sync == 0 && e.Checkpoint == nil {
-		return
+		return false
 	}
 	next := write{records: e.Store, sync: e.Sync, watermark: e.Watermark, checkpoint: e.Checkpoint}
 	for _, r := range e.Store {
 		next.size += int64(r.SizeVT())
 	}
 	w.writes.post(next)
-	if w.unwritten.Add(next.size) >= maxUnsynced || e.Sync != 0 || e.Checkpoint != nil {
-		w.asked.Store(true)
-		w.alarm.Ring()
-	}
+	return w.unwritten.Add(next.size) >= maxUnsynced || e.Sync != 0 || e.Checkpoint != nil
 }
 
 // behind reports whether the loop must wait for the disk.
 func (w *writer) behind() bool { return w.unwritten.Load() >= maxUnwritten }
 
-// run returns when ctx ends, or with the disk's first error. Slow work goes to background.
-func (w *writer) run(ctx context.Context, background *errgroup.Group) error {
-	defer context.AfterFunc(ctx, w.alarm.Ring)()
-	for ctx.Err() == nil {
-		if upkeep := w.store.Upkeep(); upkeep != nil {
-			background.Go(upkeep)
-		}
-		w.alarm.Wait()
-		w.asked.Store(false)
-		if err := w.commit(w.writes.take(), background); err != nil {
-			return err
-		}
-		if w.store.Due() && time.Since(w.reminded) > remindEvery {
-			w.reminded = time.Now()
-			w.post(replica.CheckpointDue{})
-		}
+// flush carries out the queued writes. One goroutine at a time may call it. Slow work goes to background.
+func (w *writer) flush(background *errgroup.Group) error {
+	if err := w.commit(w.writes.take(), background); err != nil {
+		return err
+	}
+	if upkeep := w.store.Upkeep(); upkeep != nil {
+		background.Go(upkeep)
+	}
+	if w.store.Due() && time.Since(w.reminded) > remindEvery {
+		w.reminded = time.Now()
+		w.leave(replica.CheckpointDue{})
 	}
 	return nil
 }
@@ -136,12 +124,8 @@ func (w *writer) commit(group []write, background *errgroup.Group) error {
 	}
 	w.unsynced = 0
 	w.metrics.sync.Observe(time.Since(began).Seconds())
-	switch {
-	case wanted == 0:
-	case w.asked.Load():
-		w.post(replica.Synced{Sync: wanted})
-	default:
-		w.bring(replica.Synced{Sync: wanted})
+	if wanted != 0 {
+		w.leave(replica.Synced{Sync: wanted})
 	}
 	return nil
 }
