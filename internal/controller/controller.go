@@ -235,7 +235,7 @@ func (c *controller) serve(ctx context.Context, parts Parts, sockets *listeners,
 	})
 
 	group, running := errgroup.WithContext(ctx)
-	group.Go(func() error { return c.runLoop(running, group) })
+	group.Go(func() error { return c.runLoop(running, group, parts.Network, sockets.peers.Addr()) })
 	group.Go(func() error { return c.blocks.Run(running) })
 	group.Go(func() error { return c.keeper.Run(running) })
 	group.Go(func() error { return c.recall(running) })

@@ -184,6 +184,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	for _, l := range c.mesh.Links() {
 		peer := prometheus.Labels{"peer": l.Name}
 		emit(prometheus.GaugeValue, peer, "cairn_peer_connected", "1 if the connection to the peer works.", number(l.Connected))
+		emit(prometheus.GaugeValue, peer, "cairn_peer_datagrams", "1 if votes go to the peer by UDP, and 0 while they go by TCP.", number(l.Datagrams))
 		emit(prometheus.GaugeValue, peer, "cairn_peer_banned", "1 if the peer's connections are left unread, because it has sent too much bad input.", number(l.Banned))
 		emit(prometheus.CounterValue, peer, "cairn_peer_sent_bytes_total", "Bytes sent to the peer.", float64(l.Sent))
 		emit(prometheus.CounterValue, peer, "cairn_peer_received_bytes_total", "Bytes received from the peer.", float64(l.Received))

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cairn-sdn/cairn/internal/controller/mesh"
+	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/process/cores"
 	"github.com/cairn-sdn/cairn/internal/process/wake"
 	"github.com/cairn-sdn/cairn/internal/replica"
@@ -34,14 +36,24 @@ const (
 
 // pacing is what one turn must know of the last.
 type pacing struct {
-	due time.Time
+	// The replica is due for a turn at due, and the mesh at mesh, unless that is zero.
+	due, mesh time.Time
 	// After a pause, settled is when the replica is flushed at the latest, and quiet when it is if no more input comes.
 	settled, quiet time.Time
 }
 
 // runLoop returns when ctx ends or the controller fails. The writer's slow work goes to background.
-func (c *controller) runLoop(ctx context.Context, background *errgroup.Group) error {
-	return c.loop.run(ctx, duties{turn: c.turn, sync: func() error { return c.writer.flush(background) }, done: c.events.post, width: workers()})
+// Only the loop reads the peers' datagrams, so their socket at that address is open only while it runs.
+func (c *controller) runLoop(ctx context.Context, background *errgroup.Group, network transport.Network, peers net.Addr) error {
+	d := duties{turn: c.turn, sync: func() error { return c.writer.flush(background) }, done: c.events.post, width: workers()}
+	socket, err := network.PollUDP(peers.String())
+	if err != nil {
+		return fmt.Errorf("cannot listen for peers: %w", err)
+	}
+	defer socket.Close()
+	c.mesh.UseDatagrams(socket)
+	defer c.mesh.UseDatagrams(nil)
+	return c.loop.run(ctx, d, socket.Descriptor())
 }
 
 // workers returns how many jobs of one priority run at once.
@@ -65,6 +77,7 @@ func (c *controller) turn() (time.Time, error) {
 		if taken > 0 {
 			p.quiet = began.Add(settleQuiet)
 		}
+		c.pacing.mesh = c.mesh.Flush()
 		return c.nextTurn(began, min(p.quiet.Sub(began), p.settled.Sub(began))), nil
 	}
 
@@ -78,13 +91,16 @@ func (c *controller) turn() (time.Time, error) {
 	if !effects.Wake.IsZero() {
 		sleep = min(max(effects.Wake.Sub(now), 0), maxSleep)
 	}
-	*p = pacing{due: now.Add(sleep)}
+	*p = pacing{due: now.Add(sleep), mesh: p.mesh}
 	return c.nextTurn(now, sleep), nil
 }
 
 func (c *controller) nextTurn(now time.Time, sleep time.Duration) time.Time {
 	if c.mesh.Waiting() || len(c.submitted) > 0 {
 		return now
+	}
+	if due := c.pacing.mesh; !due.IsZero() && due.Sub(now) < sleep {
+		return due
 	}
 	return now.Add(sleep)
 }
@@ -156,9 +172,7 @@ func (c *controller) carryOut(now time.Time, e *replica.Effects) error {
 		}
 		c.mesh.Send(now, envelope.To, channel, envelope.Message)
 	}
-	if len(e.Send) > 0 {
-		c.mesh.Flush()
-	}
+	c.pacing.mesh = c.mesh.Flush()
 	c.publish(now, e)
 	c.ring.Confirm(e.Status.Confirmed)
 	for _, r := range e.Refusals {

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/net/express"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 )
 
@@ -30,7 +31,12 @@ type line struct {
 }
 
 // conversation is a connection's time on a line.
-type conversation struct{ stopWriting, stop context.CancelFunc }
+type conversation struct {
+	stopWriting, stop context.CancelFunc
+	ear               *ear
+	// link is nil on the Bulk channel.
+	link *express.Link
+}
 
 // attach makes a conversation the current one. The one before has a moment to deliver what it still holds.
 func (l *line) attach(c *conversation) {
@@ -49,31 +55,48 @@ func (l *line) attach(c *conversation) {
 func (l *line) detach(c *conversation) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.current == c {
+	switch c {
+	case l.current:
 		l.current = nil
+	case l.last:
+		l.last = nil
 	}
 }
 
-func (l *line) connected() bool {
+// open returns the last conversation and the current one. Each is nil once it has ended.
+func (l *line) open() [2]*conversation {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.current != nil && !l.failed.Load()
+	return [...]*conversation{l.last, l.current}
 }
+
+func (l *line) now() *conversation { return l.open()[1] }
+
+func (l *line) connected() bool { return l.now() != nil && !l.failed.Load() }
 
 // converse carries a channel on a connection, which it reads through from, until that ends or is replaced.
 func (m *Mesh) converse(conn *tls.Conn, from *ear, p *peer, channel Channel) {
 	ctx, stop := context.WithCancel(p.ctx)
 	defer stop()
 	writing, stopWriting := context.WithCancel(ctx)
-	l, c := &p.lines[channel], &conversation{stopWriting, stop}
-	l.attach(c)
-	defer l.detach(c)
 	defer closeWith(ctx, conn.NetConn())()
+	l, c := &p.lines[channel], &conversation{stopWriting: stopWriting, stop: stop, ear: from}
+	if channel == Normal {
+		state := conn.ConnectionState()
+		var err error
+		if c.link, err = express.New(time.Now(), state.ExportKeyingMaterial, m.calls(p, channel), func(at time.Time, position uint64, frame []byte) {
+			p.dropped.Add(p.out[Normal].push(queued{at, frame, position, conn}))
+		}); err != nil {
+			return
+		}
+	}
+	l.attach(c)
 	m.tasks.Go(func() { p.out[channel].serve(writing, conn) })
 	m.tasks.Go(func() {
 		beat(writing, p.out[channel], from, channel, !m.calls(p, channel), paddingTurn(m.config.Self, p.id))
 	})
-	switch err := m.read(ctx, from, p, channel); {
+	err := m.read(ctx, from, p, channel, c.link)
+	switch l.detach(c); {
 	case errors.Is(err, ErrMalformed) || errors.Is(err, transport.ErrFrameSize):
 		m.config.Offence(p.name, Abuse{p.id, err})
 	case channel == Normal && writing.Err() == nil && !errors.Is(err, errCutOff) && !errors.Is(err, errBacklog):
@@ -82,7 +105,7 @@ func (m *Mesh) converse(conn *tls.Conn, from *ear, p *peer, channel Channel) {
 	}
 }
 
-func (m *Mesh) read(ctx context.Context, from *ear, p *peer, channel Channel) error {
+func (m *Mesh) read(ctx context.Context, from *ear, p *peer, channel Channel, link *express.Link) error {
 	in := p.in[channel]
 	// A peer that is in debt cannot get round its token bucket by calling again.
 	if err := in.limiter.WaitN(ctx, leastCharge); err != nil {
@@ -91,6 +114,7 @@ func (m *Mesh) read(ctx context.Context, from *ear, p *peer, channel Channel) er
 	defer m.config.Arrived()
 	var header transport.FrameReader
 	var lag lag
+	var next place
 	for frames := bufio.NewReaderSize(from, readBuffer); ; {
 		if err := p.serveCutOff(ctx); err != nil {
 			return err
@@ -103,10 +127,14 @@ func (m *Mesh) read(ctx context.Context, from *ear, p *peer, channel Channel) er
 		if channel == Normal && lag.tooLong(time.Now(), in) { // Bulk is only slowed, as a catch-up may fill it.
 			return errBacklog
 		}
-		if len(from.hear(time.Now(), frame, channel)) == 0 {
+		at := next
+		if next = placeIn(frame, link); next.link != nil && at.link == nil {
+			continue // It is paid for with its message.
+		}
+		if next.link != nil || len(from.hear(time.Now(), frame, channel)) == 0 {
 			err = in.pass(ctx, len(frame))
 		} else {
-			err = in.put(ctx, frame, channel)
+			err = in.put(ctx, frame, channel, at)
 		}
 		if err != nil {
 			return err

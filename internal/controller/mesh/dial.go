@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
@@ -44,6 +45,9 @@ func (m *Mesh) maintain(p *peer, channel Channel) {
 		conn := m.connect(p, channel)
 		if conn == nil {
 			return
+		}
+		if at, ok := conn.RemoteAddr().(*net.TCPAddr); ok {
+			p.reached.Store(new(at.AddrPort()))
 		}
 		e, ended := newEar(conn), make(chan struct{})
 		m.tasks.Go(func() {

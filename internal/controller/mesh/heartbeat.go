@@ -47,7 +47,7 @@ func beat(ctx context.Context, out *outbox, e *ear, channel Channel, callee bool
 		} else if channel == Bulk && e.hasRoomFor(padding) && now.Sub(e.began) > padFrom && out.idle() {
 			frame, padding = append(frame, make([]byte, padding)...), 2*padding
 		}
-		out.push(now, transport.AppendFrame(nil, frame))
+		out.push(queued{at: now, frame: transport.AppendFrame(nil, frame)})
 		out.flush()
 		select {
 		case now = <-time.After(time.Until(now.Truncate(heartbeatEvery).Add(heartbeatEvery))):

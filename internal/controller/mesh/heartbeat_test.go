@@ -151,7 +151,7 @@ func TestPaddingStopsWhereItFillsTheLink(t *testing.T) {
 func TestPaddingThatIsLeftOverIsNoOffence(t *testing.T) {
 	nodes := steady(t, 2)
 	for range 3 {
-		nodes[0].withID(2).out[Bulk].push(time.Now().Add(time.Hour), transport.AppendFrame(nil, make([]byte, heartbeatSize+lastPadding)))
+		nodes[0].withID(2).out[Bulk].push(queued{at: ageless, frame: transport.AppendFrame(nil, make([]byte, heartbeatSize+lastPadding))})
 	}
 	nodes[0].Send(time.Now().Add(time.Hour), []ident.Member{2}, Bulk, ping(1))
 	nodes[0].Flush()

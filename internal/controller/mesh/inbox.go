@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -35,6 +36,9 @@ var errBacklog = errors.New("the connection holds more than can be read in time"
 type received struct {
 	message *pb.PeerMessage
 	weight  int
+	// place and size are those of its frame.
+	place
+	size int
 }
 
 // inbox holds the messages from one channel of one peer. When it is full the readers stop, and TCP
@@ -74,7 +78,7 @@ func (in *inbox) pass(ctx context.Context, size int) error {
 }
 
 // put decodes and queues a frame, waiting first until the peer's token bucket and queue have room.
-func (in *inbox) put(ctx context.Context, frame []byte, channel Channel) error {
+func (in *inbox) put(ctx context.Context, frame []byte, channel Channel, at place) error {
 	weight, err := weigh(frame)
 	if err != nil {
 		return err
@@ -88,7 +92,7 @@ func (in *inbox) put(ctx context.Context, frame []byte, channel Channel) error {
 	message, err := decode(frame, channel)
 	if err == nil {
 		select {
-		case in.queue <- received{message, weight}:
+		case in.queue <- received{message, weight, at, transport.FrameHeaderSize + len(frame)}:
 			return nil
 		case <-ctx.Done():
 			err = ctx.Err()
@@ -106,16 +110,16 @@ func (in *inbox) hangUp() {
 	}
 }
 
-// drain takes one turn's worth of messages, and returns how many.
-func (in *inbox) drain(receive func(*pb.PeerMessage)) (n int) {
+// drain takes one turn's worth of messages, and leaves out those that datagrams have brought.
+func (in *inbox) drain(now time.Time, receive func(*pb.PeerMessage)) {
 	weight := 0
-	for ; n < turnMessages && weight < turnWeight && len(in.queue) > 0; n++ {
+	for n := 0; n < turnMessages && weight < turnWeight && len(in.queue) > 0; n++ {
 		r := <-in.queue
-		weight += r.weight
-		receive(r.message)
+		if weight += r.weight; r.link == nil || r.link.Carried(now, r.position, r.size) {
+			receive(r.message)
+		}
 	}
-	if n > 0 {
+	if weight > 0 {
 		in.memory.Release(int64(weight))
 	}
-	return n
 }

@@ -13,7 +13,7 @@ func TestAnHonestHolderCanPassOnAllLyingLanes(t *testing.T) {
 	in, frame := newInbox(), transport.AppendMessage(nil, batchOf(4096))
 	allowance := float64(in.limiter.Limit())
 	in.limiter.SetLimit(0)
-	must.Pass(t, in.put(t.Context(), frame[transport.FrameHeaderSize:], Normal))
+	must.Pass(t, in.put(t.Context(), frame[transport.FrameHeaderSize:], Normal, place{}))
 	if taken := int(allowance / (burst - in.limiter.Tokens())); taken < batchesASecond+ownASecond {
 		t.Errorf("only %d messages a second are read", taken)
 	}

@@ -1,7 +1,8 @@
 // Package mesh connects a controller to its peers.
 //
 // Two controllers share one connection for each channel, and each dials one of the two. Both send on
-// both, so that TCP's acknowledgements travel with the data. Sending never blocks, and may lose
+// both, so that TCP's acknowledgements travel with the data. Where UDP passes, the Normal channel's messages go by
+// datagrams instead, in the same order, and its connection is the fallback; see package express. Sending never blocks, and may lose
 // messages. Each peer's input is bounded in size and rate and has its own queue, so a peer that
 // floods slows only itself, and loses its backlog. One that is cut off is not read at all.
 package mesh
@@ -10,6 +11,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -62,6 +64,8 @@ type Mesh struct {
 	stop   context.CancelFunc
 	tasks  sync.WaitGroup
 	peers  atomic.Pointer[[]*peer]
+	// datagrams is nil while there is no socket.
+	datagrams atomic.Pointer[datagrams]
 	// turns has a *rate.Limiter for each key that has testified.
 	turns sync.Map
 }
@@ -81,7 +85,11 @@ type peer struct {
 	// otherProtocol is the peer's protocol while that is not this program's, and else 0.
 	otherProtocol atomic.Int64
 
-	received, dropped atomic.Uint64
+	// reached is the address at which it last took a call. Its datagrams go there.
+	reached atomic.Pointer[netip.AddrPort]
+
+	// sent counts only the datagrams' bytes.
+	sent, received, dropped atomic.Uint64
 }
 
 // New starts dialling the members of a roster.
@@ -163,22 +171,33 @@ func (m *Mesh) withKey(key transport.Key) *peer {
 func (m *Mesh) Send(now time.Time, to []ident.Member, channel Channel, message *pb.PeerMessage) {
 	frame := transport.AppendMessage(nil, message)
 	for _, id := range to {
-		if p := m.withID(id); p != nil {
-			p.dropped.Add(p.out[channel].push(now, frame))
+		p := m.withID(id)
+		if p == nil {
+			continue
+		}
+		if c := p.lines[channel].now(); c != nil && c.link != nil {
+			c.link.Send(now, frame)
+		} else {
+			p.dropped.Add(p.out[channel].push(queued{at: now, frame: frame}))
 		}
 	}
 }
 
 // Flush starts writing what Send has queued, with one write for each connection. It never waits.
-func (m *Mesh) Flush() {
+// It returns when the datagrams next need Drain and Flush, or the zero time.
+func (m *Mesh) Flush() (due time.Time) {
+	if d := m.datagrams.Load(); d != nil {
+		due = m.sendDatagrams(d)
+	}
 	for _, p := range *m.peers.Load() {
 		for _, out := range p.out {
 			out.flush()
 		}
 	}
+	return due
 }
 
-// Waiting reports whether Drain has something to give.
+// Waiting reports whether the connections have brought something for Drain.
 func (m *Mesh) Waiting() bool {
 	return m.find(func(p *peer) bool { return len(p.in[Normal].queue)+len(p.in[Bulk].queue) > 0 }) != nil
 }
@@ -186,12 +205,28 @@ func (m *Mesh) Waiting() bool {
 // Drain passes on a bounded share of each peer's waiting messages, and returns how many it passed.
 // A nil message says that the peer has closed its connection. One goroutine at a time may call it.
 func (m *Mesh) Drain(receive func(from ident.Member, message *pb.PeerMessage)) int {
-	total := 0
-	for channel := range channels {
+	total, now, d := 0, time.Now(), m.datagrams.Load()
+	from := func(p *peer) func(*pb.PeerMessage) {
+		return func(message *pb.PeerMessage) { total++; receive(p.id, message) }
+	}
+	drain := func(channel Channel) {
 		for _, p := range *m.peers.Load() {
-			total += p.in[channel].drain(func(message *pb.PeerMessage) { receive(p.id, message) })
+			p.in[channel].drain(now, from(p))
 		}
 	}
+	drain(Normal)
+	if d != nil {
+		again := m.readDatagrams(d, now)
+		for p, c := range m.conversations {
+			if m.drainDatagrams(now, p, c, from(p)) {
+				again = now
+			}
+		}
+		d.mu.Lock()
+		d.again = again
+		d.mu.Unlock()
+	}
+	drain(Bulk)
 	return total
 }
 
@@ -200,6 +235,8 @@ type Link struct {
 	Name      string
 	Key       transport.Key
 	Connected bool
+	// Datagrams is set while the Normal channel's messages go to the peer by UDP.
+	Datagrams bool
 	// Banned is set while the peer is cut off.
 	Banned bool
 	// OtherProtocol is the peer's protocol while that is not this program's, and else 0.
@@ -212,8 +249,12 @@ type Link struct {
 func (m *Mesh) Links() []Link {
 	var links []Link
 	for _, p := range *m.peers.Load() {
-		sent := p.out[Normal].sent.Load() + p.out[Bulk].sent.Load()
-		links = append(links, Link{p.name, p.key, p.lines[Normal].connected() && p.lines[Bulk].connected(), p.cutOff.Load(), p.otherProtocol.Load(), sent, p.received.Load(), p.dropped.Load()})
+		c := p.lines[Normal].now()
+		links = append(links, Link{
+			Name: p.name, Key: p.key, Connected: p.lines[Normal].connected() && p.lines[Bulk].connected(), Datagrams: c != nil && !c.link.Resting(),
+			Banned: p.cutOff.Load(), OtherProtocol: p.otherProtocol.Load(),
+			Sent: p.sent.Load() + p.out[Normal].sent.Load() + p.out[Bulk].sent.Load(), Received: p.received.Load(), Dropped: p.dropped.Load(),
+		})
 	}
 	return links
 }

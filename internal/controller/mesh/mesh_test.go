@@ -117,12 +117,6 @@ func (c inTurn) Close() error {
 	return c.Conn.Close()
 }
 
-func (l *line) now() *conversation {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.current
-}
-
 func ping(nonce uint64) *pb.PeerMessage {
 	return &pb.PeerMessage{Kind: &pb.PeerMessage_Ping{Ping: &pb.Ping{Nonce: nonce}}}
 }
@@ -260,12 +254,12 @@ func TestADeadPeersQueueIsBounded(t *testing.T) {
 	out, now := newOutbox(), time.Now()
 	frame := make([]byte, 1<<20)
 	for range 100 {
-		out.push(now, frame)
+		out.push(queued{at: now, frame: frame})
 	}
 	if out.size > maxQueued {
 		t.Errorf("%d bytes are queued", out.size)
 	}
-	out.push(now.Add(2*maxWait), []byte("new"))
+	out.push(queued{at: now.Add(2 * maxWait), frame: []byte("new")})
 	if got := out.next(make([]byte, 0, maxWrite)); string(got) != "new" {
 		t.Errorf("an old frame of %d bytes was kept", len(got))
 	}
@@ -447,7 +441,7 @@ func TestAnHonestHolderCanPassOnTwoLyingLanes(t *testing.T) {
 	const lanes, batchesASecond, ownASecond = 2, 4096, 2000
 	in, frame := newInbox(), transport.AppendMessage(nil, batchOf(4096))
 	in.limiter.SetLimit(0)
-	must.Pass(t, in.put(t.Context(), frame[transport.FrameHeaderSize:], Normal))
+	must.Pass(t, in.put(t.Context(), frame[transport.FrameHeaderSize:], Normal, place{}))
 	if each := burst - in.limiter.Tokens(); each*(lanes*batchesASecond+ownASecond) > refillRate*3/4 {
 		t.Errorf("each batch takes %.0f tokens", each)
 	}

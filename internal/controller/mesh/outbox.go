@@ -25,6 +25,9 @@ const (
 type queued struct {
 	at    time.Time
 	frame []byte
+	// position, unless it is 0, is the frame's in the link of that connection.
+	position uint64
+	on       *tls.Conn
 }
 
 // outbox holds the frames for one channel of one peer, and drops the oldest when they pile up.
@@ -49,15 +52,15 @@ func newOutbox() *outbox {
 }
 
 // push queues a frame, and returns how many older ones it dropped.
-func (o *outbox) push(now time.Time, frame []byte) (dropped uint64) {
+func (o *outbox) push(q queued) (dropped uint64) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for len(o.frames) > 0 && (o.size+len(frame) > maxQueued || now.Sub(o.frames[0].at) > maxWait) {
+	for len(o.frames) > 0 && (o.size+len(q.frame) > maxQueued || q.at.Sub(o.frames[0].at) > maxWait) {
 		o.pop()
 		dropped++
 	}
-	o.frames = append(o.frames, queued{now, frame})
-	o.size += len(frame)
+	o.frames = append(o.frames, q)
+	o.size += len(q.frame)
 	return dropped
 }
 
@@ -150,11 +153,19 @@ func (o *outbox) serve(ctx context.Context, conn *tls.Conn) {
 func (o *outbox) next(buffer []byte) []byte {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if len(o.frames) > 0 && len(o.frames[0].frame) > cap(buffer) {
-		return o.pop()
-	}
-	for len(o.frames) > 0 && len(buffer)+len(o.frames[0].frame) <= cap(buffer) {
-		buffer = append(buffer, o.pop()...)
+	for len(o.frames) > 0 && len(buffer)+placeSize <= cap(buffer) {
+		first := &o.frames[0]
+		if first.position != 0 && first.on == o.conn {
+			buffer, first.position = appendPlace(buffer, first.position), 0
+		}
+		switch {
+		case len(buffer)+len(first.frame) <= cap(buffer):
+			buffer = append(buffer, o.pop()...)
+		case len(buffer) == 0:
+			return o.pop()
+		default:
+			return buffer
+		}
 	}
 	return buffer
 }

@@ -17,6 +17,7 @@ type Network interface {
 	Dial(ctx context.Context, addr string) (net.Conn, error)
 	Listen(addr string) (net.Listener, error)
 	ListenUDP(addr string) (UDPConn, error)
+	PollUDP(addr string) (PolledUDP, error)
 }
 
 // TCP is the real network.

@@ -3,3 +3,5 @@
 package wan
 
 func dropInput(int, bool) {}
+
+func steerByFirstByte(int) {}

@@ -68,8 +68,6 @@ type conn struct {
 	net.Conn
 	delay time.Duration
 	cut   func() bool
-	// courier, unless nil, takes the place of the timer.
-	courier *courier
 	// released, unless nil, is called when the socket is closed.
 	released func()
 
@@ -214,10 +212,6 @@ func (c *conn) send(p packet) {
 }
 
 func (c *conn) armSender() {
-	if c.courier != nil {
-		c.courier.expect(c, c.out.packets[0].due)
-		return
-	}
 	wait := time.Until(c.out.packets[0].due)
 	if c.sender == nil {
 		c.sender = time.AfterFunc(wait, c.transmit)

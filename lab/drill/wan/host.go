@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,7 +26,8 @@ type Host struct {
 	// peerListen is where this host listens for its peers.
 	peerListen string
 	group      atomic.Pointer[[]string]
-	courier    courier
+	// routes has the route to each netip.AddrPort that has been dialled.
+	routes sync.Map
 	// outside holds the sockets for switches and readers.
 	outside Blackhole
 }
@@ -47,10 +49,12 @@ func (h *Host) Heal() {
 }
 
 func (h *Host) cutFrom(addr string) func() bool {
-	return func() bool {
-		group := h.group.Load()
-		return group != nil && !slices.Contains(*group, addr)
-	}
+	return func() bool { return h.isCutFrom(addr) }
+}
+
+func (h *Host) isCutFrom(addr string) bool {
+	group := h.group.Load()
+	return group != nil && !slices.Contains(*group, addr)
 }
 
 // Dial connects to a peer.
@@ -68,9 +72,8 @@ func (h *Host) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	if _, err := raw.Write(transport.AppendFrame(nil, []byte(h.self))); err != nil {
 		return nil, errors.Join(err, raw.Close())
 	}
-	c := newConn(raw, delay, cut)
-	c.courier = &h.courier
-	return c, nil
+	h.routes.Store(raw.RemoteAddr().(*net.TCPAddr).AddrPort(), route{addr, delay})
+	return newConn(raw, delay, cut), nil
 }
 
 // Listen listens for peers, switches or readers.
