@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"runtime"
+	"runtime/trace"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -100,11 +101,11 @@ func (l *loop) work(d duties) {
 			l.takeTurn(d.turn)
 		case l.sync.free():
 			l.sync = chair{taken: true}
-			l.aside(d.sync)
+			l.aside("sync", d.sync)
 			l.sync.taken, l.turn.wanted = false, true
 		case ready:
 			job := l.jobs.begin(priority)
-			l.aside(func() error { d.done(job()); return nil })
+			l.aside("job", func() error { d.done(job()); return nil })
 			l.jobs.end(priority)
 			l.turn.wanted = true
 		case l.watching == maxWatching:
@@ -135,7 +136,7 @@ func (l *loop) takeTurn(turn func() (time.Time, error)) {
 	l.turn = chair{taken: true}
 	l.patient.Store(false)
 	var due time.Time
-	l.aside(func() (err error) {
+	l.aside("turn", func() (err error) {
 		due, err = turn()
 		return err
 	})
@@ -154,13 +155,16 @@ func (l *loop) ringAt(t time.Time) {
 	l.bell.Set(t)
 }
 
-// aside does some work without the lock. It first calls another thread if other work is waiting, or if no one would take the next turn.
-func (l *loop) aside(work func() error) {
+// aside does some work without the lock, under a name for the execution tracer.
+// It first calls another thread if other work is waiting, or if no one would take the next turn.
+func (l *loop) aside(name string, work func() error) {
 	if _, ready := l.jobs.next(); ready || l.turn.free() || l.sync.free() || l.watching == 0 && !l.turn.taken {
 		l.call()
 	}
 	l.mu.Unlock()
+	region := trace.StartRegion(context.Background(), name)
 	err := work()
+	region.End()
 	l.mu.Lock()
 	l.err = cmp.Or(l.err, err)
 }
