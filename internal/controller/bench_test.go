@@ -3,6 +3,7 @@ package controller_test
 import (
 	"context"
 	"fmt"
+	"iter"
 	"log/slog"
 	"path/filepath"
 	"runtime"
@@ -18,6 +19,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/setup/install"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
@@ -31,7 +33,7 @@ import (
 
 const benchSwitches = 30_000
 
-// BenchmarkOrdering times reports from their homes to a backed version, among real controllers at the plan's defaults.
+// BenchmarkOrdering times reports from their homes to their receipts, among real controllers at the plan's defaults.
 // It leaves out the switches and their datagrams. Run it with -benchtime 1x.
 func BenchmarkOrdering(b *testing.B) {
 	for _, l := range []load{
@@ -186,6 +188,8 @@ func (f *feeder) Serve(context.Context, gateway.Sockets) error { return nil }
 
 func (f *feeder) Decide(ident.Switch, uint64, func() *pb.Decision) {}
 
+func (f *feeder) Remember(iter.Seq[cert.Header]) {}
+
 func (f *feeder) feed(raw []byte, due time.Time) {
 	const credit = 8000
 	time.Sleep(time.Until(due))
@@ -212,9 +216,9 @@ func (f *feeder) Follow(e *replica.Effects) {
 	for _, r := range e.Refusals {
 		time.AfterFunc(100*time.Millisecond, func() { f.submit(r.Entry) })
 	}
-	if n := len(e.Backed); n > 0 {
+	if n := len(e.Saved); n > 0 {
 		f.open.Store(time.Now().Before(e.Status.WritableUntil))
-		f.saved(e.Backed[n-1].Head.View)
+		f.saved(e.Saved[n-1].Head.View)
 	}
 }
 

@@ -16,10 +16,13 @@ const startPatience = time.Second
 //
 // A certificate may be known to one controller alone, and fewer than a quorum cannot make it again. So each
 // controller syncs its head, and tells the others. A version is backed once this controller's disk has it, and
-// a quorum's do. Only then is it shown or receipted, and only a backed version makes the controller fresh.
+// a quorum's do. Only then is it shown, and only a backed version makes the controller fresh.
+//
+// A switch needs less. The signers synced the block and its lock before they voted, so every later quorum and every lossless
+// recovery keeps it (spec/receipt.pml), and the switch keeps the certificate. So a fresh controller gives receipts at once.
 //
 // The others' word may never come, and a stale reader is owed the best there is. So a stale controller shows
-// all that its own disk has, though it gives no receipt for it. It is fresh again only once all of that is backed.
+// all that its own disk has, though it gives receipts only for what is backed. It is fresh again only once all of that is backed.
 //
 // That disk may be an old copy. So a start shows nothing until it is fresh, or has stopped getting nearer to that.
 type display struct {
@@ -116,7 +119,8 @@ func (r *Replica) show() {
 	r.followDisk()
 	d, s, backed := &r.display, &r.status, r.backedPlace()
 	returning := r.returning()
-	if r.halted() || returning {
+	withholds := r.halted() || returning
+	if withholds {
 		backed = durable.Place{}
 	}
 	if !returning {
@@ -127,12 +131,17 @@ func (r *Replica) show() {
 		return
 	}
 	if r.core.Voting() && r.now.Before(d.confirmed.until) {
-		r.out.Shown = d.backlog.show(backed)
+		r.out.Shown = d.backlog.give(readers, backed)
 		r.wakeAt(d.confirmed.until)
-	} else if r.out.Shown = d.backlog.show(d.stored); r.out.Shown != nil {
+	} else if r.out.Shown = d.backlog.give(readers, d.stored); r.out.Shown != nil {
 		d.unbacked = r.out.Shown[len(r.out.Shown)-1].Head.Place()
 	}
-	r.out.Backed = d.backlog.take(backed)
+	saved := backed
+	if !withholds && r.now.Before(s.FreshUntil) {
+		saved = r.head.Place()
+	}
+	r.out.Saved = d.backlog.give(switches, saved)
+	d.backlog.drop(backed)
 }
 
 func (r *Replica) startHasStalled() bool {

@@ -123,11 +123,11 @@ type Effects struct {
 	Jobs       []Job
 	// Commits are the versions that became final, oldest first.
 	Commits []Commit
-	// Shown are the commits that readers may now be given, and Backed those that switches may, since a quorum has them on
-	// disk. Each list ends in a certificate. Where one leaves commits out, the next is CaughtUp and has no blocks.
-	Shown, Backed []Commit
-	Refusals      []Refusal
-	Offences      []Offence
+	// Shown are the commits that readers may now be given, and Saved those that switches may, which is most often sooner.
+	// Each list ends in a certificate. Where one leaves commits out, the next is CaughtUp and has no blocks.
+	Shown, Saved []Commit
+	Refusals     []Refusal
+	Offences     []Offence
 	// DroppedChange says that a change of the plan has been given up, and that the lane has started afresh without it.
 	DroppedChange bool
 	// Carried lists the reports that have been verified in peers' lanes.

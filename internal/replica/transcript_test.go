@@ -62,8 +62,11 @@ func (c *cluster) narrate(m *member, e *Effects) {
 			c.say("c%d commits block %d with %d entries", m.id, commit.Head.Header.Height, len(commit.Blocks[0].Entries))
 		}
 	}
-	if n := len(e.Backed); n > 0 {
-		c.say("c%d shows block %d", m.id, e.Backed[n-1].Head.Header.Height)
+	if n := len(e.Saved); n > 0 {
+		c.say("c%d gives receipts for block %d", m.id, e.Saved[n-1].Head.Header.Height)
+	}
+	if n := len(e.Shown); n > 0 {
+		c.say("c%d shows block %d", m.id, e.Shown[n-1].Head.Header.Height)
 	}
 	if s.Complaint != "" && s.Complaint != m.last.Complaint {
 		c.say("c%d doubts: %s", m.id, s.Complaint)

@@ -33,7 +33,7 @@ A switch is not greeted by a restarted controller until a quorum is up.
 certificate early. With that and four controllers away, there are more than two faults.
 
 **Tests.** `TestAnyThreeThatReturnFromACrashOfAllShowTheLastSavedVersion`, `TestAControllerThatReturnsAloneShowsWhatItHadShown`,
-`TestAVersionThatOneControllerHoldsIsShownStaleAndNotReceipted` and `TestABacklogBehindSlowDisks`. In every schedule the oracle now fails a controller that goes back behind
+`TestAVersionThatOneControllerHoldsIsShownStaleAndOutlivesIt` and `TestABacklogBehindSlowDisks`. In every schedule the oracle now fails a controller that goes back behind
 what it has shown, and judges freshness by what is shown. The first form of the test did not show the bug: it restarted four at once, and the simulator delivered the votes that were still
 on their way to the new processes.
 

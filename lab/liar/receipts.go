@@ -50,7 +50,7 @@ func (a *falseReceipts) speak(s *scene) {
 	head.View = editor.Finish(head.View.Version(), head.Header.Time)
 	head.Header.Root = head.View.Root()
 	head.Certificate = &pb.Certificate{Kind: head.Certificate.Kind, Header: head.Header.Bytes(), Votes: head.Certificate.Votes, Roster: head.Certificate.Roster}
-	s.out.Backed = append(slices.Clip(s.out.Backed), replica.Commit{
+	s.out.Saved = append(slices.Clip(s.out.Saved), replica.Commit{
 		Head: head, Blocks: []*pb.Block{{Header: head.Certificate.Header, Entries: [][]byte{e.Raw}}}, Switches: []ident.Switch{e.Report.Switch},
 	})
 	a.next = s.now.Add(falseEvery)

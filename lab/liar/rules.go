@@ -64,14 +64,14 @@ func (g *Gateway) Decide(sw ident.Switch, version uint64, prove func() *pb.Decis
 
 // Follow is also when a liar pushes its rules, and disowns its cookies.
 func (g *Gateway) Follow(e *replica.Effects) {
-	if g.Gateway.Follow(e); len(e.Backed) == 0 {
+	if g.Gateway.Follow(e); len(e.Saved) == 0 {
 		return
 	}
 	if time.Since(g.disowned) >= disownEvery && g.liar().acts(workload.Disown, "key") {
 		g.disowned = time.Now()
 		g.Datagrams.SetKeys(datagram.NewCookieKey())
 	}
-	v := e.Backed[len(e.Backed)-1].Head
+	v := e.Saved[len(e.Saved)-1].Head
 	kind, lying := g.lie()
 	if !lying || len(v.View.Plan().Services()) == 0 || time.Since(g.pushed) < pushEvery {
 		return

@@ -9,7 +9,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 )
 
-// hasty gives receipts as soon as it has a certificate, once its node is faulty.
+// hasty gives receipts and answers as soon as it has a certificate, fresh or not, once its node is faulty.
 type hasty struct {
 	replica.Machine
 	node *Node
@@ -18,7 +18,7 @@ type hasty struct {
 func (h hasty) Flush(now time.Time) replica.Effects {
 	e := h.Machine.Flush(now)
 	if h.node.Faulty {
-		e.Shown, e.Backed = e.Commits, e.Commits
+		e.Shown, e.Saved = e.Commits, e.Commits
 	}
 	return e
 }

@@ -28,8 +28,8 @@ type ledger struct {
 	batch *sentBatch
 	// shown is the newest version that the node has given readers from its present disk.
 	shown cert.Header
-	// backed is the newest version that the process has found a quorum to have on disk.
-	backed cert.Header
+	// claims has the highest place that each member, the node included, has told the process is on its disk.
+	claims map[ident.Member]durable.Place
 	// relapse is set if the process started from an old disk that does not show it.
 	relapse *relapse
 }
@@ -53,7 +53,7 @@ func (o *Oracle) ledger(n *Node) *ledger {
 func (o *Oracle) started(n *Node, state *durable.State) {
 	l, memory := o.ledger(n), state.Memory
 	l.written, l.synced, l.heard, l.relapse = memory.GetCounter(), memory.GetCounter(), map[ident.Member]*pb.Stamp{}, nil
-	if l.batch, l.backed = nil, (cert.Header{}); n.Faulty {
+	if l.batch, l.claims = nil, map[ident.Member]durable.Place{}; n.Faulty {
 		return
 	}
 	if n.Forgetful {
@@ -132,6 +132,7 @@ func (o *Oracle) synced(n *Node) { o.ledger(n).synced = o.ledger(n).written }
 
 func (o *Oracle) delivered(n *Node, event replica.Event) {
 	r, _ := event.(replica.Received)
+	o.ledger(n).claim(r.From, r.Message.GetStored())
 	stamp := stamped(r.Message).GetStamp()
 	if stamp == nil || n.Status.Lineage.Roster().Member(r.From) == nil {
 		return
@@ -139,6 +140,25 @@ func (o *Oracle) delivered(n *Node, event replica.Event) {
 	heard := o.ledger(n).heard
 	if old := heard[r.From]; old.GetIncarnation() != stamp.Incarnation || old.GetCounter() < stamp.Counter {
 		heard[r.From] = stamp
+	}
+}
+
+func (l *ledger) claim(from ident.Member, s *pb.Stored) {
+	if at := (durable.Place{Epoch: s.GetEpoch(), Height: s.GetHeight()}); s != nil && at.Compare(l.claims[from]) >= 0 {
+		l.claims[from] = at
+	}
+}
+
+// checkBacked checks that a node and enough others to make a quorum have said that its shown version is on their disks.
+func (o *Oracle) checkBacked(n *Node, lineage *cert.Lineage) {
+	l, at, disks := o.ledger(n), n.Shown.Place(), 0
+	for _, claim := range l.claims {
+		if claim.Compare(at) >= 0 {
+			disks++
+		}
+	}
+	if disks < min(quorumOf(lineage.Roster()), quorumOf(n.Shown.View.Plan().Roster())) || l.claims[n.Signer.ID].Compare(at) < 0 {
+		o.world.Fail("%v passes for fresh at version %d, and knows of only %d disks that have it", n, n.Shown.Header.Version(), disks)
 	}
 }
 
@@ -189,6 +209,7 @@ func (o *Oracle) relapsed(n *Node, incarnation uint64) bool {
 func (o *Oracle) hear(n *Node, e replica.Envelope, base *cert.Header) {
 	m := e.Message
 	l, v := o.ledger(n), stamped(m)
+	l.claim(n.Signer.ID, m.GetStored())
 	if lane := m.GetLane(); lane != nil {
 		o.hearLane(n, lane, len(e.To) > 1)
 	}

@@ -123,10 +123,10 @@ func (o *Oracle) observe(n *Node, effects *replica.Effects) {
 		head = c.Head
 	}
 	o.shows(n, effects)
-	o.checkFreshness(n, &effects.Status)
 	for _, e := range effects.Send {
 		o.hear(n, e, &head.Header)
 	}
+	o.checkFreshness(n, &effects.Status)
 	for b := o.ledger(n).batch; effects.DroppedChange && b != nil; b = b.before {
 		b.named = true // Its entries go again in new batches.
 	}
@@ -180,9 +180,8 @@ func (o *Oracle) shows(n *Node, effects *replica.Effects) {
 		}
 		l.shown = n.Shown.Header
 	}
-	if last := len(effects.Backed) - 1; last >= 0 {
-		head := effects.Backed[last].Head
-		l.backed = head.Header
+	if last := len(effects.Saved) - 1; last >= 0 {
+		head := effects.Saved[last].Head
 		for _, s := range o.world.Switches {
 			if s.agent == nil && s.Pending() > 0 && (head.Header.Epoch >= o.recovery) == (o.followed == o.recovery) {
 				s.receipt(n, head.View.Position(s.ID))
@@ -281,9 +280,7 @@ func (o *Oracle) checkFreshness(n *Node, s *replica.Status) {
 	if s.FreshUntil.After(n.clock()) {
 		promise, _ := n.Shown.View.Plan().Promise()
 		o.showsAllBefore(n, s.FreshUntil.Add(-promise), "passes for fresh")
-		if backed := &o.ledger(n).backed; durable.Compare(&n.Shown.Header, backed) > 0 {
-			o.world.Fail("%v passes for fresh at version %d, and knows only %d to be on a quorum's disks", n, n.Shown.Header.Version(), backed.Version())
-		}
+		o.checkBacked(n, s.Lineage)
 	}
 	if s.Confirmed.After(n.Status.Confirmed) {
 		o.showsAllBefore(n, s.Confirmed, "lets a barrier pass")

@@ -102,7 +102,7 @@ func New(config Config) *Core {
 
 // state is what the replica last said. It is immutable.
 type state struct {
-	// latest is the newest version that a quorum has on disk, or nil.
+	// latest is the newest version that switches may be given, or nil.
 	latest        *version
 	plan          *plan.Plan
 	lineage       *cert.Lineage
@@ -129,12 +129,12 @@ func (c *Core) Plan() *plan.Plan { return c.state.Load().plan }
 // Follow takes the effects of each of the replica's flushes, and reports whether the shards should be advanced now.
 func (c *Core) Follow(e *replica.Effects) (advance bool) {
 	was := c.state.Load()
-	advance = len(e.Backed) > 0 || !e.Status.WritableUntil.Equal(was.writableUntil) || !slices.Equal(e.Status.Unable, was.unable) ||
+	advance = len(e.Saved) > 0 || !e.Status.WritableUntil.Equal(was.writableUntil) || !slices.Equal(e.Status.Unable, was.unable) ||
 		e.Status.Lineage != was.lineage
 	if advance {
 		c.state.Store(was.after(e))
 	}
-	if len(e.Backed)+len(e.Carried)+len(e.Refusals) > 0 {
+	if len(e.Saved)+len(e.Carried)+len(e.Refusals) > 0 {
 		for i := range c.shards {
 			c.shards[i].inbox.add(e)
 		}
@@ -145,8 +145,8 @@ func (c *Core) Follow(e *replica.Effects) (advance bool) {
 func (st *state) after(e *replica.Effects) *state {
 	next := *st
 	next.lineage, next.writableUntil, next.unable, next.trip = e.Status.Lineage, e.Status.WritableUntil, e.Status.Unable, e.Status.QuorumTrip
-	next.trail = st.trail.with(e.Backed)
-	for _, commit := range slices.Backward(e.Backed) {
+	next.trail = st.trail.with(e.Saved)
+	for _, commit := range slices.Backward(e.Saved) {
 		if commit.Head.Certificate != nil {
 			next.latest, next.plan = newVersion(commit.Head), commit.Head.View.Plan()
 			break
@@ -175,7 +175,7 @@ type tidings struct {
 func (in *inbox) add(e *replica.Effects) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	for _, commit := range e.Backed {
+	for _, commit := range e.Saved {
 		in.saved, in.leapt = append(in.saved, commit.Switches), in.leapt || commit.CaughtUp
 	}
 	if in.carried = append(in.carried, e.Carried...); len(e.Refusals) > 0 {

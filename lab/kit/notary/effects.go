@@ -13,7 +13,7 @@ func (n *Notary) Effects(switches []ident.Switch, writableUntil time.Time) *repl
 	v := n.Ring.Latest()
 	head := durable.Head{View: v.View, Header: v.Header, Certificate: v.Proof.GetCertificate()}
 	return &replica.Effects{
-		Backed: []replica.Commit{{Head: head, Switches: switches, CaughtUp: switches == nil}},
+		Saved:  []replica.Commit{{Head: head, Switches: switches, CaughtUp: switches == nil}},
 		Status: replica.Status{Lineage: n.Ring.Lineage(), WritableUntil: writableUntil},
 	}
 }
