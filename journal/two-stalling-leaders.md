@@ -33,3 +33,33 @@ At three tenths of the storm, `forge` and `replay` gave 177 ms and `dark` 122, s
 
 One gap in the lanes' earnings was found by reading, and is not played. A report earns in the first lane that shows it. A lying standby that shows a dead carrier's reports to the honest standby alone leaves that lane one window for each commit.
 Showing them to three voters would get them committed. Letting an owner's copies always earn would close it, but would clog that lane after an honest crash.
+
+## The second attempt
+
+I first wrote the cleverest pair that I could think of. Both ack everything, and each leader leaves out one cut and sends all the others. Nobody can admit those, but they stop the short clock.
+That is the "useless cut" above, and `TestTwoLeadersInARowEachLeaveOutOneCutAtThePeak` plays it.
+
+| p99 of 5 s, ms (simulator, national, three seeds) | At the start | [Early receipts](early-receipts.md) | And both rules below |
+|---|--:|--:|--:|
+| Both ack, and send no cut (one seed) | 364 | 360 | 360 |
+| Both only answer pings | 439, 471, 465 | 456, 429, 465 | 311, 289, 320 |
+| Each leaves out one cut | not played | 485, 485, 491 | 452, 459, 452 |
+
+The last row is the first rule alone, since nobody shirks there. The middle row has both.
+
+**A voter times its own batch from its sending.** T's first two hops are for acks that liars kept from the leader, and for their echoes. An honest owner sent its batch to everyone, so no echo is needed, and the four hops began when it did.
+A long batch may be slow to go out, so this takes off at most one hop. Without liars that is exact: five acks here are five at the leader one hop later. It applies only beyond the default round trip, where the time is for distance and not for a stall.
+
+**A member that shirks is passed over.** Every honest member echoes a due batch within a round trip. One that has not done so when the leader's time is up is slow or lying, and would make a bad leader either way. It is only a preference, like distance, so it cannot stop the skipping of dead leaders.
+A clever fellow acks late and keeps its turn. The first rule is what bounds that.
+
+| Idea | Why not |
+|---|---|
+| Take the next leader from another site | Liars need not share one. Dead neighbours are skipped already. |
+| Remember who failed as leader | Turns go round, so a deposed liar leads again only after five honest leaders have fallen. |
+| Skip a number of leaders that is drawn from the last block | The leader can grind it, and one time in six nothing is gained. It would flatter the drills, which aim at the next in the order. |
+| The short clock once the missing acker is known to be faulty | A late ack defeats it. |
+| A short clock for a new leader's opening | It needs three hops and a sync, at the busiest moment. An honest leader that missed it would cost the crash of two another term. Not built. |
+
+**What stands in the way.** Two clever leaders cost 2 × (T + a hop) and a commit, which is 2 × 175 + 105 = 455 ms, and the simulator gives just that. Only a smaller T would lower it, and no voter can know the leader's distances from the others.
+Six liars among 19 still cost 655 ms at the default round trip, where T is all allowance for a stall: [worst-delay-over-promise](bugs/worst-delay-over-promise.md) stays open.

@@ -20,7 +20,8 @@ func (r *Replica) measure() {
 }
 
 // passes returns how many of the next terms to complain about along with this one, so that a row of dead leaders costs one
-// deadline. Those that call themselves far are passed over too, unless nobody else is left. No term ends for that reason.
+// deadline. Those that call themselves far are passed over too, unless nobody else is left, and so are those that
+// gave a late leader more time by withholding their acks. No term ends for either reason.
 func (r *Replica) passes() uint64 {
 	unfit := r.peersThat(r.unfit)
 	// If no quorum is left, the fault is more likely here. Liars could keep such complaints, and use them later.
@@ -33,7 +34,7 @@ func (r *Replica) passes() uint64 {
 		case next == r.core.Leader():
 			return fallback
 		case slices.Contains(unfit, next):
-		case !r.far(next):
+		case !r.far(next) && !r.lanes.Shirks(next):
 			return passed
 		case !found:
 			fallback, found = passed, true

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"flag"
 	"fmt"
 	"slices"
@@ -8,7 +9,6 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/replica"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/workload"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -167,7 +167,7 @@ func TestASiteOfNineDiesAtThePeak(t *testing.T) {
 	}
 }
 
-// Each talks on, and neither sends a cut. With no acks from the other, the first gets its whole deadline.
+// Each talks on, and neither sends a cut. With no acks from the other, the first gets its whole deadline, and the other is passed over.
 func TestTwoLeadersInARowStallAtThePeak(t *testing.T) {
 	t.Parallel()
 	const allButPings, ifTheyPing = AllKinds &^ (Pings | Stores), 450 * ms
@@ -185,8 +185,37 @@ func TestTwoLeadersInARowStallAtThePeak(t *testing.T) {
 	t.Run("they only ping, with other seeds", func(t *testing.T) {
 		t.Parallel()
 		worst := max(twoLeadersStall(t, 2, allButPings), twoLeadersStall(t, 3, allButPings))
-		known.Bug(t, "two-stalling-leaders-run-late", "the p99 beyond the limit", worst-ifTheyPing, promise-ifTheyPing)
+		if worst > ifTheyPing {
+			t.Errorf("the limit is %v", ifTheyPing)
+		}
 	})
+}
+
+// Each leaves out one cut and sends all others, and they ack. So they look as well as they can, and both get their whole deadline.
+func TestTwoLeadersInARowEachLeaveOutOneCutAtThePeak(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
+			t.Parallel()
+			s, _ := atSeededPeak(t, seed+1, National, 7, 0, 1)
+			leftOut := map[uint64][]byte{}
+			s.Network.Filter = func(from, _ *Node, m *pb.PeerMessage) *pb.PeerMessage {
+				term, cut := m.GetLane().GetTerm(), m.GetLane().GetCut().GetCut()
+				if from.Faulty && cut != nil && leftOut[term] == nil && from.Signer.ID == s.Oracle.Roster().Leader(term) {
+					leftOut[term] = cut
+				}
+				if from.Faulty && (cut != nil && bytes.Equal(cut, leftOut[term]) || KindOf(m)&(Complaints|Prepares|Commits) != 0) {
+					return &pb.PeerMessage{Kind: &pb.PeerMessage_Stored{Stored: &pb.Stored{}}}
+				}
+				return m
+			}
+			p99 := s.burstP99(time.Second)
+			if s.wantTerm(3); p99 > promise {
+				t.Errorf("the limit is %v", promise)
+			}
+			t.Log(p99)
+		})
+	}
 }
 
 func twoLeadersStall(t *testing.T, seed uint64, withheld Kinds) (p99 time.Duration) {

@@ -37,9 +37,9 @@ func (t *Term[P]) Spacing() time.Duration {
 // and a short batch may have to wait for the rest of the cadence. None does after an empty cut.
 func (t *Term[P]) timedFrom(b *batch[P]) time.Duration {
 	if last := t.cuts.newest; b.Length > shortLength || last == nil || len(last.Batches) == 0 {
-		return t.now
+		return t.ripened(b)
 	}
-	return t.now + t.cadence() - t.limits.Interval
+	return t.ripened(b) + t.cadence() - t.limits.Interval
 }
 
 // nextCut returns when to name what is ripe. A batch waits at most an interval after its time has begun.

@@ -2,6 +2,8 @@ package lanes
 
 import (
 	"time"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 )
 
 // confirm stops the clock for a cut's batches once a quorum has acked it.
@@ -33,6 +35,25 @@ func (l *lane[P]) pass(now time.Duration, from, to Position) {
 		}
 		l.since, from = max(l.since, b.dueAt), b.to
 	}
+}
+
+// ripened returns when a batch counts as having fallen due, given that it has its quorum of acks now. The deadline's first two hops are
+// for acks that liars kept from the leader, and for their echoes. The controller's own batch went to everyone, so they are the batch's way out
+// and the acks' way to the leader, and have begun already. It may have been slow to go, so that takes off one hop at most, and only a long one.
+func (t *Term[P]) ripened(b *batch[P]) time.Duration {
+	return min(t.now, max(b.spreadAt, t.now-min(t.limits.RoundTrip/2, t.limits.Flight)))
+}
+
+// Shirks reports whether a member has yet to ack a batch that the leader is late with. Any honest one has at least echoed it by then.
+func (t *Term[P]) Shirks(member ident.Member) bool {
+	place := indexOf(t.config.Roster, member)
+	for i := range t.lanes {
+		at := t.cuts.confirmed.position(i)
+		if b := t.lanes[i].next(&at); b != nil && t.now-b.dueAt >= t.limits.Deadline-t.limits.RoundTrip/2 && !b.ackers.has(place) {
+			return true
+		}
+	}
+	return false
 }
 
 // Owed returns the time from which the leader has owed a confirmed cut. That is when the oldest batch fell

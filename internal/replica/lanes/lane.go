@@ -27,6 +27,8 @@ type batch[P any] struct {
 	paid evidence.Work
 	// dueAt is Never until it has a quorum of acks, and then the time from which it is owed a cut. askAt is when to fetch it next, if it is missing.
 	dueAt, askAt time.Duration
+	// spreadAt is set for the controller's own: the time from which nothing but distance keeps the others' acks from the leader.
+	spreadAt time.Duration
 	// seen is the number of retries when it was first heard of.
 	seen int
 	// search is for the batch while it is missing, and served says when peers have fetched it.
@@ -92,7 +94,7 @@ func (l *lane[P]) passed(id *ID) bool {
 }
 
 func (t *Term[P]) add(l *lane[P], id ID) *batch[P] {
-	b := &batch[P]{ID: id, to: id.To(), dueAt: Never, seen: t.retries}
+	b := &batch[P]{ID: id, to: id.To(), dueAt: Never, spreadAt: Never, seen: t.retries}
 	l.batches = insert(l.batches, b)
 	return b
 }

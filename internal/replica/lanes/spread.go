@@ -55,11 +55,11 @@ func (t *Term[P]) Room(wanted evidence.Work) evidence.Work {
 // Offer adds a signed batch to the controller's lane, which has Room for it.
 func (t *Term[P]) Offer(now time.Duration, wire *pb.Batch, length evidence.Work, record P) {
 	t.now = now
-	t.place(&content[P]{wire: wire, length: length, record: record}, Digest(wire, length), 0)
+	t.place(&content[P]{wire: wire, length: length, record: record}, Digest(wire, length), 0, 0)
 }
 
 // place puts a batch at the tip. Those that held it before, or have it coming, are sent only its new id.
-func (t *Term[P]) place(c *content[P], digest ident.Hash, holders members) {
+func (t *Term[P]) place(c *content[P], digest ident.Hash, holders, awaiting members) {
 	l := &t.lanes[t.self]
 	id := ID{l.owner, t.tip(), c.length, digest}
 	b := l.find(id)
@@ -70,12 +70,15 @@ func (t *Term[P]) place(c *content[P], digest ident.Hash, holders members) {
 	if c.length <= shortLength {
 		b.seal = Seal(t.config.Signer, t.epoch(), t.config.Term, id)
 	}
+	if b.spreadAt = t.now; t.enclosable(b) { // It waits for an ack to travel with, and so do the acks of it.
+		b.spreadAt += 2 * t.limits.Interval
+	}
 	t.ack(l, b, true)
 	switch {
-	case holders != 0:
-		t.sendID(t.list(holders&^t.lagging()), b, false)
-		t.sendID(t.list(holders&t.lagging()), b, b.Length > shortLength) // It must not overtake the batch.
-		t.sendBatch(t.list(^holders), b)
+	case holders|awaiting != 0:
+		t.sendID(t.list(holders&^awaiting), b, false)
+		t.sendID(t.list(awaiting), b, b.Length > shortLength) // It must not overtake the batch.
+		t.sendBatch(t.list(^(holders | awaiting)), b)
 	case t.enclosable(b):
 		// Only the leader is waiting for it. The others get it in the same packet as its ack.
 		var leader members
@@ -134,7 +137,7 @@ func (t *Term[P]) followFinal(height uint64) {
 		lost := o.batches
 		o.batches = nil
 		for _, b := range lost {
-			t.place(b.content, b.Digest, 0)
+			t.place(b.content, b.Digest, 0, 0)
 		}
 	}
 }
@@ -156,8 +159,13 @@ func (t *Term[P]) inherit(before *Term[P]) {
 	for _, height := range slices.Sorted(maps.Keys(before.cuts.byHeight)) {
 		keep(before.cuts.byHeight[height].batches)
 	}
+	t.out.Send = before.own.withheld
 	for _, b := range before.own.batches {
-		t.place(b.content, b.Digest, b.holders|t.lagging())
+		awaiting := t.lagging()
+		if t.now-b.spreadAt < t.limits.RoundTrip { // It, or an ack of it, may be on its way.
+			awaiting |= ^b.holders
+		}
+		t.place(b.content, b.Digest, b.holders, awaiting)
 	}
 }
 

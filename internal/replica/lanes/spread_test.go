@@ -322,6 +322,7 @@ func TestANewTermMovesNoDataAndKeepsEachLanesOrder(t *testing.T) {
 	v.final(first.child(v.placed()[0], theirs[0]))
 	a, b := v.offer(100, "a"), v.offer(200, "b")
 	v.acked(v.placed(), c1, c2, c3, c4, c5)
+	v.wait(limits.RoundTrip + 2*limits.Interval)
 	v.sent, v.unpacked = nil, 0
 
 	v.enter(c7, 2)
@@ -342,6 +343,24 @@ func TestANewTermMovesNoDataAndKeepsEachLanesOrder(t *testing.T) {
 	}
 	if v.beats(heirloomLife); len(v.inherited) != 0 {
 		t.Error("it keeps the old term's batches for ever")
+	}
+}
+
+func TestANewTermSendsNoBatchTwiceWhileItsAcksMayBeOnTheirWay(t *testing.T) {
+	v, _ := opened(t)
+	b := makeBatch(c7, Position{}, 100, "a").wire
+	v.Offer(v.time, b, 100, b)
+	v.sent = v.Flush(v.time, false).Send // Only the leader has it so far.
+	v.enter(c7, 2)
+	v.flush()
+	var whole []ident.Member
+	for _, m := range v.take(isBatch) {
+		if m.Body.GetLane().GetBatch().Batch != nil {
+			whole = append(whole, m.To...)
+		}
+	}
+	if slices.Sort(whole); !slices.Equal(whole, []ident.Member{c1, c2, c3, c4, c5, c6}) {
+		t.Errorf("it went to %v", whole)
 	}
 }
 
