@@ -50,6 +50,8 @@ type peer struct {
 	// budget pays for all that it has the controller do in vain, and finedConvicted says that it was convicted at its last offence.
 	budget         *police.Budget
 	finedConvicted bool
+	// nextAmnesty is when its debt may next be written off.
+	nextAmnesty time.Duration
 	// ackedAt is when it last sent acks, and all since keptUpAt have said that it is behind.
 	ackedAt, keptUpAt time.Duration
 	// stored is the head that it last claimed to have on disk.

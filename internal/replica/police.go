@@ -95,11 +95,16 @@ func (r *Replica) doubt(member ident.Member, err error) {
 	r.out.Offences = append(r.out.Offences, Offence{Member: member, Err: err, Doubtful: true})
 }
 
-// reviewBudgets returns the peers that the driver need not read. Without a quorum none owes more than a fine, since the controller
-// may need one that has mended its ways, and no pardon can commit.
+// reviewBudgets returns the peers that the driver need not read. The controller may need one that has mended its ways, and no pardon can
+// commit without it. So if the others that talk are no quorum, each debtor starts afresh, once in the time of the longest debt. And without a quorum
+// none owes more than a fine.
 func (r *Replica) reviewBudgets() (cutOff []ident.Member) {
+	needed := 1+len(r.peersThat(func(p *peer) bool { return !r.banned(p) && !r.silent(p) })) < r.roster().Quorum()
 	for _, id := range r.core.Others() {
 		p, limit := r.peer(id), police.MostDebt
+		if needed && r.banned(p) && r.awake >= p.nextAmnesty {
+			p.budget, p.nextAmnesty = police.NewBudget(r.roster().F()), r.awake+police.MostDebt
+		}
 		if !r.now.Before(r.status.FreshUntil) {
 			limit = police.Fine
 		}

@@ -19,4 +19,8 @@ at_ms,action,target,arg
 
 **Cause.** By the logs, the others did not hear the two until 3.5 s after the flood. A peer in debt is not listened to, and a flood's debt lasts for up to 8 s. That is by design, and the promises leave it out.
 
-**Open,** with no test. Either the promise should say that a liar counts as faulty until its debt is paid, and `lies.csv` should wait that long, or a controller with no quorum should hear its debtors' votes.
+A controller with no quorum did cut the debt to a second, but only once it was stale. And with nothing saved up, the peer's pings and pongs went unread for a second more.
+
+**Fix.** When the peers that talk and owe nothing are no quorum, each debtor gets a full budget, at most once in 8 s. A peer that still floods gains 100 ms of work by that, and only while more than f are out.
+
+**Test.** `TestFormerFloodersAreHeardAsSoonAsTheyAreNeeded` in lab/sim. The longest wait is 296 ms, and 2,056 without the fix.

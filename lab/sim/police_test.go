@@ -38,6 +38,30 @@ func TestAStaleControllerHearsItsBannedPeersAgain(t *testing.T) {
 	s.await("it is read again", 1700*time.Millisecond, func() bool { return !holds() })
 }
 
+// Five honest controllers are connected, which is all that the promise asks for.
+func TestFormerFloodersAreHeardAsSoonAsTheyAreNeeded(t *testing.T) {
+	t.Parallel()
+	s := stage(t, Config{Seed: 1}).boot()
+	s.Load(200)
+	for _, flooder := range s.Nodes[3:5] {
+		flooder.Faulty = true
+		for range 20 {
+			each(where(s.Nodes, func(n *Node) bool { return !slices.Contains(s.Nodes[3:5], n) }), func(n *Node) { n.Deliver(replica.Abused{From: flooder.Signer.ID, Err: errors.New("junk")}) })
+		}
+	}
+	if s.run(time.Second); len(s.Nodes[0].Status.CutOff) != 2 {
+		t.Fatalf("only %v are cut off", s.Nodes[0].Status.CutOff)
+	}
+	for _, sw := range s.Switches {
+		sw.Slowest = 0
+	}
+	each(s.Nodes[5:], (*Node).CutPower)
+	if s.run(3 * time.Second); s.slowest() > promise || !every(s.Nodes[:5], (*Node).Fresh) {
+		t.Errorf("a report waited for %v:%s", s.slowest(), s.Summary())
+	}
+	t.Log(s.slowest())
+}
+
 // A liar's own word on its freshness is worth nothing, so it is the honest homes that send its switches away: at once by
 // calling it silent, and for good by the record of its conviction.
 func TestForgersSwitchesAreSentAwayAndItsVotesStillCount(t *testing.T) {
