@@ -71,3 +71,11 @@ The slow home then carries the report as well, so all check it twice. The last v
 
 **Found on the way.** At a change of leader an owner sent a batch again to each peer whose ack was still on its way, and dropped one that so far only the leader had been sent, which distant peers then had to fetch.
 One seed of `TestChangeOfLeaderLosesNoBatchAndMovesNoData` met that once the timing moved. A young batch now goes once, and is then named by its id.
+
+**On real processes.** `storm+crashes+seconds-20` with seed 8117, on 32 cores, in turn with the commit before. The host stole about 0.8 core in four of the six runs.
+
+| ms | Before | After |
+|---|---|---|
+| Median | 49.2, 50.9, 51.3 | 42.3, 44.3, 41.5 |
+| p99 | 184, 161, 168 | 144, 145, 143 |
+| From a cut to a verified route, p99 | 205, 199, 201 | 172, 179, 176 |

@@ -23,4 +23,4 @@ A controller with no quorum did cut the debt to a second, but only once it was s
 
 **Fix.** When the peers that talk and owe nothing are no quorum, each debtor gets a full budget, at most once in 8 s. A peer that still floods gains 100 ms of work by that, and only while more than f are out.
 
-**Test.** `TestFormerFloodersAreHeardAsSoonAsTheyAreNeeded` in lab/sim. The longest wait is 296 ms, and 2,056 without the fix.
+**Test.** `TestFormerFloodersAreHeardAsSoonAsTheyAreNeeded` in lab/sim. The longest wait is 296 ms, and 2,056 without the fix. In the drill above the longest gap was 161 and 146 ms, against 1,538 and 1,593.

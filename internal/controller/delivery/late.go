@@ -51,10 +51,10 @@ func (s *shard) lag() time.Duration {
 }
 
 // horizon returns the time before which a report must have come to count as overtaken. Lanes differ more as queues grow,
-// and copies cost more, so another may take twice as long by the time that the switches' timers run out.
+// and copies cost more, so another may take three times as long by the time that the switches' timers run out.
 func (s *shard) horizon() time.Time {
 	lag := s.lag() + min(s.trip, s.promise()/8)/2 // Another carrier may get its certificates a hop later than this one.
-	return s.now.Add(-lag - time.Duration(float64(lag)*min(2*lag.Seconds()/s.promise().Seconds(), 3)))
+	return s.now.Add(-lag - time.Duration(float64(lag)*min(4*lag.Seconds()/s.promise().Seconds(), 3)))
 }
 
 // retryAfter returns for how long a switch should leave this controller alone. That gives a lying carrier more time, so it is 0
