@@ -4451,6 +4451,7 @@ type ProveRequest struct {
 	//	*ProveRequest_Accusations
 	//	*ProveRequest_Scan
 	//	*ProveRequest_Application
+	//	*ProveRequest_Probe
 	Lookup        isProveRequest_Lookup `protobuf_oneof:"lookup"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4577,6 +4578,15 @@ func (x *ProveRequest) GetApplication() string {
 	return ""
 }
 
+func (x *ProveRequest) GetProbe() *ProbedPath {
+	if x != nil {
+		if x, ok := x.Lookup.(*ProveRequest_Probe); ok {
+			return x.Probe
+		}
+	}
+	return nil
+}
+
 type isProveRequest_Lookup interface {
 	isProveRequest_Lookup()
 }
@@ -4614,6 +4624,11 @@ type ProveRequest_Application struct {
 	Application string `protobuf:"bytes,11,opt,name=application,proto3,oneof"`
 }
 
+type ProveRequest_Probe struct {
+	// For the keys of a path's ends, and the hops of its reverse.
+	Probe *ProbedPath `protobuf:"bytes,13,opt,name=probe,proto3,oneof"`
+}
+
 func (*ProveRequest_Switch) isProveRequest_Lookup() {}
 
 func (*ProveRequest_Link) isProveRequest_Lookup() {}
@@ -4628,6 +4643,114 @@ func (*ProveRequest_Scan) isProveRequest_Lookup() {}
 
 func (*ProveRequest_Application) isProveRequest_Lookup() {}
 
+func (*ProveRequest_Probe) isProveRequest_Lookup() {}
+
+// ProbedPath names the switches that a probe crosses.
+type ProbedPath struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Switches      []string               `protobuf:"bytes,1,rep,name=switches,proto3" json:"switches,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbedPath) Reset() {
+	*x = ProbedPath{}
+	mi := &file_cairn_v1_api_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbedPath) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbedPath) ProtoMessage() {}
+
+func (x *ProbedPath) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_api_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbedPath.ProtoReflect.Descriptor instead.
+func (*ProbedPath) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{55}
+}
+
+func (x *ProbedPath) GetSwitches() []string {
+	if x != nil {
+		return x.Switches
+	}
+	return nil
+}
+
+// PingRequest names a service as a ServicesQuestion does, or else has the order for the switch.
+type PingRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Application   string                 `protobuf:"bytes,2,opt,name=application,proto3" json:"application,omitempty"`
+	Order         *PingOrder             `protobuf:"bytes,3,opt,name=order,proto3" json:"order,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PingRequest) Reset() {
+	*x = PingRequest{}
+	mi := &file_cairn_v1_api_proto_msgTypes[56]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PingRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PingRequest) ProtoMessage() {}
+
+func (x *PingRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_api_proto_msgTypes[56]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PingRequest.ProtoReflect.Descriptor instead.
+func (*PingRequest) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{56}
+}
+
+func (x *PingRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PingRequest) GetApplication() string {
+	if x != nil {
+		return x.Application
+	}
+	return ""
+}
+
+func (x *PingRequest) GetOrder() *PingOrder {
+	if x != nil {
+		return x.Order
+	}
+	return nil
+}
+
 // PortName names a port.
 type PortName struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4639,7 +4762,7 @@ type PortName struct {
 
 func (x *PortName) Reset() {
 	*x = PortName{}
-	mi := &file_cairn_v1_api_proto_msgTypes[55]
+	mi := &file_cairn_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4651,7 +4774,7 @@ func (x *PortName) String() string {
 func (*PortName) ProtoMessage() {}
 
 func (x *PortName) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[55]
+	mi := &file_cairn_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4664,7 +4787,7 @@ func (x *PortName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PortName.ProtoReflect.Descriptor instead.
 func (*PortName) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *PortName) GetSwitch() string {
@@ -4691,7 +4814,7 @@ type KeyRanges struct {
 
 func (x *KeyRanges) Reset() {
 	*x = KeyRanges{}
-	mi := &file_cairn_v1_api_proto_msgTypes[56]
+	mi := &file_cairn_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4703,7 +4826,7 @@ func (x *KeyRanges) String() string {
 func (*KeyRanges) ProtoMessage() {}
 
 func (x *KeyRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[56]
+	mi := &file_cairn_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4716,7 +4839,7 @@ func (x *KeyRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRanges.ProtoReflect.Descriptor instead.
 func (*KeyRanges) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *KeyRanges) GetRanges() []*KeyRange {
@@ -4737,7 +4860,7 @@ type KeyRange struct {
 
 func (x *KeyRange) Reset() {
 	*x = KeyRange{}
-	mi := &file_cairn_v1_api_proto_msgTypes[57]
+	mi := &file_cairn_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4749,7 +4872,7 @@ func (x *KeyRange) String() string {
 func (*KeyRange) ProtoMessage() {}
 
 func (x *KeyRange) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[57]
+	mi := &file_cairn_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4762,7 +4885,7 @@ func (x *KeyRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
 func (*KeyRange) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *KeyRange) GetFrom() []byte {
@@ -4789,7 +4912,7 @@ type ProveResponse struct {
 
 func (x *ProveResponse) Reset() {
 	*x = ProveResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[58]
+	mi := &file_cairn_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4801,7 +4924,7 @@ func (x *ProveResponse) String() string {
 func (*ProveResponse) ProtoMessage() {}
 
 func (x *ProveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[58]
+	mi := &file_cairn_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4814,7 +4937,7 @@ func (x *ProveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveResponse.ProtoReflect.Descriptor instead.
 func (*ProveResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ProveResponse) GetVersion() *VersionProof {
@@ -4847,7 +4970,7 @@ type Exhibit struct {
 
 func (x *Exhibit) Reset() {
 	*x = Exhibit{}
-	mi := &file_cairn_v1_api_proto_msgTypes[59]
+	mi := &file_cairn_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4859,7 +4982,7 @@ func (x *Exhibit) String() string {
 func (*Exhibit) ProtoMessage() {}
 
 func (x *Exhibit) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[59]
+	mi := &file_cairn_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4872,7 +4995,7 @@ func (x *Exhibit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exhibit.ProtoReflect.Descriptor instead.
 func (*Exhibit) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Exhibit) GetFormat() uint32 {
@@ -4936,7 +5059,7 @@ type ReceiptExhibit struct {
 
 func (x *ReceiptExhibit) Reset() {
 	*x = ReceiptExhibit{}
-	mi := &file_cairn_v1_api_proto_msgTypes[60]
+	mi := &file_cairn_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4948,7 +5071,7 @@ func (x *ReceiptExhibit) String() string {
 func (*ReceiptExhibit) ProtoMessage() {}
 
 func (x *ReceiptExhibit) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[60]
+	mi := &file_cairn_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4961,7 +5084,7 @@ func (x *ReceiptExhibit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptExhibit.ProtoReflect.Descriptor instead.
 func (*ReceiptExhibit) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ReceiptExhibit) GetVersion() *VersionProof {
@@ -4994,7 +5117,7 @@ type SubmitChangeRequest struct {
 
 func (x *SubmitChangeRequest) Reset() {
 	*x = SubmitChangeRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[61]
+	mi := &file_cairn_v1_api_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5006,7 +5129,7 @@ func (x *SubmitChangeRequest) String() string {
 func (*SubmitChangeRequest) ProtoMessage() {}
 
 func (x *SubmitChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[61]
+	mi := &file_cairn_v1_api_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5019,7 +5142,7 @@ func (x *SubmitChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitChangeRequest.ProtoReflect.Descriptor instead.
 func (*SubmitChangeRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{61}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *SubmitChangeRequest) GetChange() []byte {
@@ -5037,7 +5160,7 @@ type SubmitChangeResponse struct {
 
 func (x *SubmitChangeResponse) Reset() {
 	*x = SubmitChangeResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[62]
+	mi := &file_cairn_v1_api_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5049,7 +5172,7 @@ func (x *SubmitChangeResponse) String() string {
 func (*SubmitChangeResponse) ProtoMessage() {}
 
 func (x *SubmitChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[62]
+	mi := &file_cairn_v1_api_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5062,14 +5185,14 @@ func (x *SubmitChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitChangeResponse.ProtoReflect.Descriptor instead.
 func (*SubmitChangeResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{62}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{64}
 }
 
 var File_cairn_v1_api_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x12cairn/v1/api.proto\x12\bcairn.v1\x1a\x1acairn/v1/application.proto\x1a\x16cairn/v1/catchup.proto\x1a\x13cairn/v1/cert.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x0f\n" +
+	"\x12cairn/v1/api.proto\x12\bcairn.v1\x1a\x1acairn/v1/application.proto\x1a\x16cairn/v1/catchup.proto\x1a\x13cairn/v1/cert.proto\x1a\x13cairn/v1/ping.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x0f\n" +
 	"\rBackedRequest\"*\n" +
 	"\x0eBackedResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"\xa9\x01\n" +
@@ -5448,7 +5571,7 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\rSignedAnswers\x12\x18\n" +
 	"\aanswers\x18\x01 \x01(\fR\aanswers\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x14\n" +
-	"\x05stale\x18\x03 \x01(\bR\x05stale\"\xd8\x02\n" +
+	"\x05stale\x18\x03 \x01(\bR\x05stale\"\x86\x03\n" +
 	"\fProveRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x19\n" +
 	"\bor_later\x18\n" +
@@ -5460,9 +5583,17 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x06stream\x18\x05 \x01(\rH\x00R\x06stream\x12\"\n" +
 	"\vaccusations\x18\x06 \x01(\bH\x00R\vaccusations\x12)\n" +
 	"\x04scan\x18\a \x01(\v2\x13.cairn.v1.KeyRangesH\x00R\x04scan\x12\"\n" +
-	"\vapplication\x18\v \x01(\tH\x00R\vapplicationB\b\n" +
+	"\vapplication\x18\v \x01(\tH\x00R\vapplication\x12,\n" +
+	"\x05probe\x18\r \x01(\v2\x14.cairn.v1.ProbedPathH\x00R\x05probeB\b\n" +
 	"\x06lookupJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
-	"\"6\n" +
+	"\"(\n" +
+	"\n" +
+	"ProbedPath\x12\x1a\n" +
+	"\bswitches\x18\x01 \x03(\tR\bswitches\"n\n" +
+	"\vPingRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
+	"\vapplication\x18\x02 \x01(\tR\vapplication\x12)\n" +
+	"\x05order\x18\x03 \x01(\v2\x13.cairn.v1.PingOrderR\x05order\"6\n" +
 	"\bPortName\x12\x16\n" +
 	"\x06switch\x18\x01 \x01(\tR\x06switch\x12\x12\n" +
 	"\x04port\x18\x02 \x01(\tR\x04port\"7\n" +
@@ -5487,7 +5618,7 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x06stream\x18\x03 \x01(\fR\x06stream\"-\n" +
 	"\x13SubmitChangeRequest\x12\x16\n" +
 	"\x06change\x18\x01 \x01(\fR\x06change\"\x16\n" +
-	"\x14SubmitChangeResponse2\x82\n" +
+	"\x14SubmitChangeResponse2\xb7\n" +
 	"\n" +
 	"\vViewService\x12>\n" +
 	"\x06Status\x12\x17.cairn.v1.StatusRequest\x1a\x16.cairn.v1.ServerStatus\"\x03\x90\x02\x01\x12@\n" +
@@ -5501,7 +5632,8 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\fNextHopTable\x12\x1d.cairn.v1.NextHopTableRequest\x1a\x1e.cairn.v1.NextHopTableResponse\"\x03\x90\x02\x01\x12F\n" +
 	"\bServices\x12\x19.cairn.v1.ServicesRequest\x1a\x1a.cairn.v1.ServicesResponse\"\x03\x90\x02\x01\x12O\n" +
 	"\vApplication\x12\x1c.cairn.v1.ApplicationRequest\x1a\x1d.cairn.v1.ApplicationResponse\"\x03\x90\x02\x01\x12=\n" +
-	"\x05Write\x12\x16.cairn.v1.WriteRequest\x1a\x17.cairn.v1.WriteResponse\"\x03\x90\x02\x02\x125\n" +
+	"\x05Write\x12\x16.cairn.v1.WriteRequest\x1a\x17.cairn.v1.WriteResponse\"\x03\x90\x02\x02\x123\n" +
+	"\x04Ping\x12\x15.cairn.v1.PingRequest\x1a\x14.cairn.v1.PingResult\x125\n" +
 	"\x04Head\x12\x15.cairn.v1.HeadRequest\x1a\x16.cairn.v1.HeadResponse\x124\n" +
 	"\x03Ask\x12\x14.cairn.v1.AskRequest\x1a\x17.cairn.v1.SignedAnswers\x128\n" +
 	"\x05Prove\x12\x16.cairn.v1.ProveRequest\x1a\x17.cairn.v1.ProveResponse\x12M\n" +
@@ -5522,7 +5654,7 @@ func file_cairn_v1_api_proto_rawDescGZIP() []byte {
 	return file_cairn_v1_api_proto_rawDescData
 }
 
-var file_cairn_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
+var file_cairn_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
 var file_cairn_v1_api_proto_goTypes = []any{
 	(*BackedRequest)(nil),         // 0: cairn.v1.BackedRequest
 	(*BackedResponse)(nil),        // 1: cairn.v1.BackedResponse
@@ -5579,66 +5711,70 @@ var file_cairn_v1_api_proto_goTypes = []any{
 	(*RouteAnswers)(nil),          // 52: cairn.v1.RouteAnswers
 	(*SignedAnswers)(nil),         // 53: cairn.v1.SignedAnswers
 	(*ProveRequest)(nil),          // 54: cairn.v1.ProveRequest
-	(*PortName)(nil),              // 55: cairn.v1.PortName
-	(*KeyRanges)(nil),             // 56: cairn.v1.KeyRanges
-	(*KeyRange)(nil),              // 57: cairn.v1.KeyRange
-	(*ProveResponse)(nil),         // 58: cairn.v1.ProveResponse
-	(*Exhibit)(nil),               // 59: cairn.v1.Exhibit
-	(*ReceiptExhibit)(nil),        // 60: cairn.v1.ReceiptExhibit
-	(*SubmitChangeRequest)(nil),   // 61: cairn.v1.SubmitChangeRequest
-	(*SubmitChangeResponse)(nil),  // 62: cairn.v1.SubmitChangeResponse
-	(*durationpb.Duration)(nil),   // 63: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 64: google.protobuf.Timestamp
-	(*VersionProof)(nil),          // 65: cairn.v1.VersionProof
-	(*ServiceConstraints)(nil),    // 66: cairn.v1.ServiceConstraints
-	(WriteResult)(0),              // 67: cairn.v1.WriteResult
-	(*Certificate)(nil),           // 68: cairn.v1.Certificate
-	(*EpochChange)(nil),           // 69: cairn.v1.EpochChange
-	(*CatchupRequest)(nil),        // 70: cairn.v1.CatchupRequest
-	(*FollowRequest)(nil),         // 71: cairn.v1.FollowRequest
-	(*CatchupReply)(nil),          // 72: cairn.v1.CatchupReply
-	(*CertifiedRun)(nil),          // 73: cairn.v1.CertifiedRun
+	(*ProbedPath)(nil),            // 55: cairn.v1.ProbedPath
+	(*PingRequest)(nil),           // 56: cairn.v1.PingRequest
+	(*PortName)(nil),              // 57: cairn.v1.PortName
+	(*KeyRanges)(nil),             // 58: cairn.v1.KeyRanges
+	(*KeyRange)(nil),              // 59: cairn.v1.KeyRange
+	(*ProveResponse)(nil),         // 60: cairn.v1.ProveResponse
+	(*Exhibit)(nil),               // 61: cairn.v1.Exhibit
+	(*ReceiptExhibit)(nil),        // 62: cairn.v1.ReceiptExhibit
+	(*SubmitChangeRequest)(nil),   // 63: cairn.v1.SubmitChangeRequest
+	(*SubmitChangeResponse)(nil),  // 64: cairn.v1.SubmitChangeResponse
+	(*durationpb.Duration)(nil),   // 65: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 66: google.protobuf.Timestamp
+	(*VersionProof)(nil),          // 67: cairn.v1.VersionProof
+	(*ServiceConstraints)(nil),    // 68: cairn.v1.ServiceConstraints
+	(WriteResult)(0),              // 69: cairn.v1.WriteResult
+	(*Certificate)(nil),           // 70: cairn.v1.Certificate
+	(*EpochChange)(nil),           // 71: cairn.v1.EpochChange
+	(*PingOrder)(nil),             // 72: cairn.v1.PingOrder
+	(*CatchupRequest)(nil),        // 73: cairn.v1.CatchupRequest
+	(*FollowRequest)(nil),         // 74: cairn.v1.FollowRequest
+	(*PingResult)(nil),            // 75: cairn.v1.PingResult
+	(*CatchupReply)(nil),          // 76: cairn.v1.CatchupReply
+	(*CertifiedRun)(nil),          // 77: cairn.v1.CertifiedRun
 }
 var file_cairn_v1_api_proto_depIdxs = []int32{
-	63, // 0: cairn.v1.AsOf.age:type_name -> google.protobuf.Duration
-	64, // 1: cairn.v1.AsOf.time:type_name -> google.protobuf.Timestamp
-	63, // 2: cairn.v1.ServerStatus.age:type_name -> google.protobuf.Duration
-	65, // 3: cairn.v1.ServerStatus.proof:type_name -> cairn.v1.VersionProof
-	63, // 4: cairn.v1.ServerStatus.deadline:type_name -> google.protobuf.Duration
+	65, // 0: cairn.v1.AsOf.age:type_name -> google.protobuf.Duration
+	66, // 1: cairn.v1.AsOf.time:type_name -> google.protobuf.Timestamp
+	65, // 2: cairn.v1.ServerStatus.age:type_name -> google.protobuf.Duration
+	67, // 3: cairn.v1.ServerStatus.proof:type_name -> cairn.v1.VersionProof
+	65, // 4: cairn.v1.ServerStatus.deadline:type_name -> google.protobuf.Duration
 	7,  // 5: cairn.v1.ServerStatus.peers:type_name -> cairn.v1.PeerStatus
 	8,  // 6: cairn.v1.ServerStatus.offences:type_name -> cairn.v1.OffenceRecord
 	6,  // 7: cairn.v1.ServerStatus.commit_latency:type_name -> cairn.v1.LatencyBucket
 	5,  // 8: cairn.v1.ServerStatus.followers:type_name -> cairn.v1.FollowerStatus
-	63, // 9: cairn.v1.PeerStatus.silent_for:type_name -> google.protobuf.Duration
-	63, // 10: cairn.v1.PeerStatus.round_trip:type_name -> google.protobuf.Duration
-	64, // 11: cairn.v1.OffenceRecord.time:type_name -> google.protobuf.Timestamp
+	65, // 9: cairn.v1.PeerStatus.silent_for:type_name -> google.protobuf.Duration
+	65, // 10: cairn.v1.PeerStatus.round_trip:type_name -> google.protobuf.Duration
+	66, // 11: cairn.v1.OffenceRecord.time:type_name -> google.protobuf.Timestamp
 	2,  // 12: cairn.v1.SwitchResponse.as_of:type_name -> cairn.v1.AsOf
 	12, // 13: cairn.v1.SwitchResponse.switch:type_name -> cairn.v1.SwitchInfo
 	11, // 14: cairn.v1.SwitchResponse.faults:type_name -> cairn.v1.FaultInfo
-	64, // 15: cairn.v1.SwitchInfo.last_report:type_name -> google.protobuf.Timestamp
+	66, // 15: cairn.v1.SwitchInfo.last_report:type_name -> google.protobuf.Timestamp
 	15, // 16: cairn.v1.SwitchInfo.links:type_name -> cairn.v1.LinkInfo
 	2,  // 17: cairn.v1.LinkResponse.as_of:type_name -> cairn.v1.AsOf
 	15, // 18: cairn.v1.LinkResponse.link:type_name -> cairn.v1.LinkInfo
-	64, // 19: cairn.v1.LinkInfo.down_since:type_name -> google.protobuf.Timestamp
-	64, // 20: cairn.v1.LinkInfo.unsteady_until:type_name -> google.protobuf.Timestamp
+	66, // 19: cairn.v1.LinkInfo.down_since:type_name -> google.protobuf.Timestamp
+	66, // 20: cairn.v1.LinkInfo.unsteady_until:type_name -> google.protobuf.Timestamp
 	2,  // 21: cairn.v1.ServicesResponse.as_of:type_name -> cairn.v1.AsOf
 	19, // 22: cairn.v1.ServicesResponse.status:type_name -> cairn.v1.ServicesInfo
 	20, // 23: cairn.v1.ServicesInfo.listed:type_name -> cairn.v1.ServiceInfo
-	66, // 24: cairn.v1.ServiceInfo.constraints:type_name -> cairn.v1.ServiceConstraints
+	68, // 24: cairn.v1.ServiceInfo.constraints:type_name -> cairn.v1.ServiceConstraints
 	2,  // 25: cairn.v1.ApplicationResponse.as_of:type_name -> cairn.v1.AsOf
 	23, // 26: cairn.v1.ApplicationResponse.application:type_name -> cairn.v1.ApplicationInfo
 	25, // 27: cairn.v1.WriteRequest.following:type_name -> cairn.v1.SignedWrite
-	67, // 28: cairn.v1.WriteResponse.result:type_name -> cairn.v1.WriteResult
-	58, // 29: cairn.v1.WriteResponse.receipt:type_name -> cairn.v1.ProveResponse
+	69, // 28: cairn.v1.WriteResponse.result:type_name -> cairn.v1.WriteResult
+	60, // 29: cairn.v1.WriteResponse.receipt:type_name -> cairn.v1.ProveResponse
 	2,  // 30: cairn.v1.FlowsResponse.as_of:type_name -> cairn.v1.AsOf
 	29, // 31: cairn.v1.FlowsResponse.flows:type_name -> cairn.v1.FlowInfo
 	2,  // 32: cairn.v1.AccusationsResponse.as_of:type_name -> cairn.v1.AsOf
 	32, // 33: cairn.v1.AccusationsResponse.accusations:type_name -> cairn.v1.AccusationInfo
-	64, // 34: cairn.v1.AccusationInfo.time:type_name -> google.protobuf.Timestamp
+	66, // 34: cairn.v1.AccusationInfo.time:type_name -> google.protobuf.Timestamp
 	2,  // 35: cairn.v1.PoliciesResponse.as_of:type_name -> cairn.v1.AsOf
 	35, // 36: cairn.v1.PoliciesResponse.policies:type_name -> cairn.v1.PolicyInfo
 	37, // 37: cairn.v1.RouteRequest.avoid:type_name -> cairn.v1.Avoid
-	55, // 38: cairn.v1.Avoid.links:type_name -> cairn.v1.PortName
+	57, // 38: cairn.v1.Avoid.links:type_name -> cairn.v1.PortName
 	2,  // 39: cairn.v1.RouteResponse.as_of:type_name -> cairn.v1.AsOf
 	39, // 40: cairn.v1.RouteResponse.route:type_name -> cairn.v1.RouteInfo
 	37, // 41: cairn.v1.NextHopRequest.avoid:type_name -> cairn.v1.Avoid
@@ -5650,71 +5786,75 @@ var file_cairn_v1_api_proto_depIdxs = []int32{
 	46, // 47: cairn.v1.NextHopTableResponse.entries:type_name -> cairn.v1.TableEntry
 	42, // 48: cairn.v1.TableEntry.hop:type_name -> cairn.v1.HopInfo
 	43, // 49: cairn.v1.TableEntry.transit:type_name -> cairn.v1.Step
-	68, // 50: cairn.v1.HeadRequest.newest:type_name -> cairn.v1.Certificate
-	63, // 51: cairn.v1.HeadResponse.age:type_name -> google.protobuf.Duration
-	69, // 52: cairn.v1.HeadResponse.changes:type_name -> cairn.v1.EpochChange
-	63, // 53: cairn.v1.HeadResponse.fresh_for:type_name -> google.protobuf.Duration
-	68, // 54: cairn.v1.HeadResponse.certificate:type_name -> cairn.v1.Certificate
+	70, // 50: cairn.v1.HeadRequest.newest:type_name -> cairn.v1.Certificate
+	65, // 51: cairn.v1.HeadResponse.age:type_name -> google.protobuf.Duration
+	71, // 52: cairn.v1.HeadResponse.changes:type_name -> cairn.v1.EpochChange
+	65, // 53: cairn.v1.HeadResponse.fresh_for:type_name -> google.protobuf.Duration
+	70, // 54: cairn.v1.HeadResponse.certificate:type_name -> cairn.v1.Certificate
 	37, // 55: cairn.v1.RouteQuestion.avoid:type_name -> cairn.v1.Avoid
 	49, // 56: cairn.v1.RouteAnswer.question:type_name -> cairn.v1.RouteQuestion
 	39, // 57: cairn.v1.RouteAnswer.route:type_name -> cairn.v1.RouteInfo
 	42, // 58: cairn.v1.RouteAnswer.hop:type_name -> cairn.v1.HopInfo
-	55, // 59: cairn.v1.RouteAnswer.unknown_link:type_name -> cairn.v1.PortName
+	57, // 59: cairn.v1.RouteAnswer.unknown_link:type_name -> cairn.v1.PortName
 	46, // 60: cairn.v1.RouteAnswer.table:type_name -> cairn.v1.TableEntry
 	49, // 61: cairn.v1.AskRequest.questions:type_name -> cairn.v1.RouteQuestion
 	18, // 62: cairn.v1.AskRequest.services:type_name -> cairn.v1.ServicesQuestion
 	50, // 63: cairn.v1.RouteAnswers.answers:type_name -> cairn.v1.RouteAnswer
 	18, // 64: cairn.v1.RouteAnswers.services_question:type_name -> cairn.v1.ServicesQuestion
 	19, // 65: cairn.v1.RouteAnswers.services:type_name -> cairn.v1.ServicesInfo
-	55, // 66: cairn.v1.ProveRequest.link:type_name -> cairn.v1.PortName
-	56, // 67: cairn.v1.ProveRequest.scan:type_name -> cairn.v1.KeyRanges
-	57, // 68: cairn.v1.KeyRanges.ranges:type_name -> cairn.v1.KeyRange
-	65, // 69: cairn.v1.ProveResponse.version:type_name -> cairn.v1.VersionProof
-	60, // 70: cairn.v1.Exhibit.receipt:type_name -> cairn.v1.ReceiptExhibit
-	65, // 71: cairn.v1.ReceiptExhibit.version:type_name -> cairn.v1.VersionProof
-	3,  // 72: cairn.v1.ViewService.Status:input_type -> cairn.v1.StatusRequest
-	9,  // 73: cairn.v1.ViewService.Switch:input_type -> cairn.v1.SwitchRequest
-	13, // 74: cairn.v1.ViewService.Link:input_type -> cairn.v1.LinkRequest
-	27, // 75: cairn.v1.ViewService.Flows:input_type -> cairn.v1.FlowsRequest
-	30, // 76: cairn.v1.ViewService.Accusations:input_type -> cairn.v1.AccusationsRequest
-	33, // 77: cairn.v1.ViewService.Policies:input_type -> cairn.v1.PoliciesRequest
-	36, // 78: cairn.v1.ViewService.Route:input_type -> cairn.v1.RouteRequest
-	40, // 79: cairn.v1.ViewService.NextHop:input_type -> cairn.v1.NextHopRequest
-	44, // 80: cairn.v1.ViewService.NextHopTable:input_type -> cairn.v1.NextHopTableRequest
-	16, // 81: cairn.v1.ViewService.Services:input_type -> cairn.v1.ServicesRequest
-	21, // 82: cairn.v1.ViewService.Application:input_type -> cairn.v1.ApplicationRequest
-	24, // 83: cairn.v1.ViewService.Write:input_type -> cairn.v1.WriteRequest
-	47, // 84: cairn.v1.ViewService.Head:input_type -> cairn.v1.HeadRequest
-	51, // 85: cairn.v1.ViewService.Ask:input_type -> cairn.v1.AskRequest
-	54, // 86: cairn.v1.ViewService.Prove:input_type -> cairn.v1.ProveRequest
-	61, // 87: cairn.v1.ViewService.SubmitChange:input_type -> cairn.v1.SubmitChangeRequest
-	70, // 88: cairn.v1.ViewService.Catchup:input_type -> cairn.v1.CatchupRequest
-	71, // 89: cairn.v1.ViewService.Follow:input_type -> cairn.v1.FollowRequest
-	0,  // 90: cairn.v1.ViewService.Backed:input_type -> cairn.v1.BackedRequest
-	4,  // 91: cairn.v1.ViewService.Status:output_type -> cairn.v1.ServerStatus
-	10, // 92: cairn.v1.ViewService.Switch:output_type -> cairn.v1.SwitchResponse
-	14, // 93: cairn.v1.ViewService.Link:output_type -> cairn.v1.LinkResponse
-	28, // 94: cairn.v1.ViewService.Flows:output_type -> cairn.v1.FlowsResponse
-	31, // 95: cairn.v1.ViewService.Accusations:output_type -> cairn.v1.AccusationsResponse
-	34, // 96: cairn.v1.ViewService.Policies:output_type -> cairn.v1.PoliciesResponse
-	38, // 97: cairn.v1.ViewService.Route:output_type -> cairn.v1.RouteResponse
-	41, // 98: cairn.v1.ViewService.NextHop:output_type -> cairn.v1.NextHopResponse
-	45, // 99: cairn.v1.ViewService.NextHopTable:output_type -> cairn.v1.NextHopTableResponse
-	17, // 100: cairn.v1.ViewService.Services:output_type -> cairn.v1.ServicesResponse
-	22, // 101: cairn.v1.ViewService.Application:output_type -> cairn.v1.ApplicationResponse
-	26, // 102: cairn.v1.ViewService.Write:output_type -> cairn.v1.WriteResponse
-	48, // 103: cairn.v1.ViewService.Head:output_type -> cairn.v1.HeadResponse
-	53, // 104: cairn.v1.ViewService.Ask:output_type -> cairn.v1.SignedAnswers
-	58, // 105: cairn.v1.ViewService.Prove:output_type -> cairn.v1.ProveResponse
-	62, // 106: cairn.v1.ViewService.SubmitChange:output_type -> cairn.v1.SubmitChangeResponse
-	72, // 107: cairn.v1.ViewService.Catchup:output_type -> cairn.v1.CatchupReply
-	73, // 108: cairn.v1.ViewService.Follow:output_type -> cairn.v1.CertifiedRun
-	1,  // 109: cairn.v1.ViewService.Backed:output_type -> cairn.v1.BackedResponse
-	91, // [91:110] is the sub-list for method output_type
-	72, // [72:91] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	57, // 66: cairn.v1.ProveRequest.link:type_name -> cairn.v1.PortName
+	58, // 67: cairn.v1.ProveRequest.scan:type_name -> cairn.v1.KeyRanges
+	55, // 68: cairn.v1.ProveRequest.probe:type_name -> cairn.v1.ProbedPath
+	72, // 69: cairn.v1.PingRequest.order:type_name -> cairn.v1.PingOrder
+	59, // 70: cairn.v1.KeyRanges.ranges:type_name -> cairn.v1.KeyRange
+	67, // 71: cairn.v1.ProveResponse.version:type_name -> cairn.v1.VersionProof
+	62, // 72: cairn.v1.Exhibit.receipt:type_name -> cairn.v1.ReceiptExhibit
+	67, // 73: cairn.v1.ReceiptExhibit.version:type_name -> cairn.v1.VersionProof
+	3,  // 74: cairn.v1.ViewService.Status:input_type -> cairn.v1.StatusRequest
+	9,  // 75: cairn.v1.ViewService.Switch:input_type -> cairn.v1.SwitchRequest
+	13, // 76: cairn.v1.ViewService.Link:input_type -> cairn.v1.LinkRequest
+	27, // 77: cairn.v1.ViewService.Flows:input_type -> cairn.v1.FlowsRequest
+	30, // 78: cairn.v1.ViewService.Accusations:input_type -> cairn.v1.AccusationsRequest
+	33, // 79: cairn.v1.ViewService.Policies:input_type -> cairn.v1.PoliciesRequest
+	36, // 80: cairn.v1.ViewService.Route:input_type -> cairn.v1.RouteRequest
+	40, // 81: cairn.v1.ViewService.NextHop:input_type -> cairn.v1.NextHopRequest
+	44, // 82: cairn.v1.ViewService.NextHopTable:input_type -> cairn.v1.NextHopTableRequest
+	16, // 83: cairn.v1.ViewService.Services:input_type -> cairn.v1.ServicesRequest
+	21, // 84: cairn.v1.ViewService.Application:input_type -> cairn.v1.ApplicationRequest
+	24, // 85: cairn.v1.ViewService.Write:input_type -> cairn.v1.WriteRequest
+	56, // 86: cairn.v1.ViewService.Ping:input_type -> cairn.v1.PingRequest
+	47, // 87: cairn.v1.ViewService.Head:input_type -> cairn.v1.HeadRequest
+	51, // 88: cairn.v1.ViewService.Ask:input_type -> cairn.v1.AskRequest
+	54, // 89: cairn.v1.ViewService.Prove:input_type -> cairn.v1.ProveRequest
+	63, // 90: cairn.v1.ViewService.SubmitChange:input_type -> cairn.v1.SubmitChangeRequest
+	73, // 91: cairn.v1.ViewService.Catchup:input_type -> cairn.v1.CatchupRequest
+	74, // 92: cairn.v1.ViewService.Follow:input_type -> cairn.v1.FollowRequest
+	0,  // 93: cairn.v1.ViewService.Backed:input_type -> cairn.v1.BackedRequest
+	4,  // 94: cairn.v1.ViewService.Status:output_type -> cairn.v1.ServerStatus
+	10, // 95: cairn.v1.ViewService.Switch:output_type -> cairn.v1.SwitchResponse
+	14, // 96: cairn.v1.ViewService.Link:output_type -> cairn.v1.LinkResponse
+	28, // 97: cairn.v1.ViewService.Flows:output_type -> cairn.v1.FlowsResponse
+	31, // 98: cairn.v1.ViewService.Accusations:output_type -> cairn.v1.AccusationsResponse
+	34, // 99: cairn.v1.ViewService.Policies:output_type -> cairn.v1.PoliciesResponse
+	38, // 100: cairn.v1.ViewService.Route:output_type -> cairn.v1.RouteResponse
+	41, // 101: cairn.v1.ViewService.NextHop:output_type -> cairn.v1.NextHopResponse
+	45, // 102: cairn.v1.ViewService.NextHopTable:output_type -> cairn.v1.NextHopTableResponse
+	17, // 103: cairn.v1.ViewService.Services:output_type -> cairn.v1.ServicesResponse
+	22, // 104: cairn.v1.ViewService.Application:output_type -> cairn.v1.ApplicationResponse
+	26, // 105: cairn.v1.ViewService.Write:output_type -> cairn.v1.WriteResponse
+	75, // 106: cairn.v1.ViewService.Ping:output_type -> cairn.v1.PingResult
+	48, // 107: cairn.v1.ViewService.Head:output_type -> cairn.v1.HeadResponse
+	53, // 108: cairn.v1.ViewService.Ask:output_type -> cairn.v1.SignedAnswers
+	60, // 109: cairn.v1.ViewService.Prove:output_type -> cairn.v1.ProveResponse
+	64, // 110: cairn.v1.ViewService.SubmitChange:output_type -> cairn.v1.SubmitChangeResponse
+	76, // 111: cairn.v1.ViewService.Catchup:output_type -> cairn.v1.CatchupReply
+	77, // 112: cairn.v1.ViewService.Follow:output_type -> cairn.v1.CertifiedRun
+	1,  // 113: cairn.v1.ViewService.Backed:output_type -> cairn.v1.BackedResponse
+	94, // [94:114] is the sub-list for method output_type
+	74, // [74:94] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_api_proto_init() }
@@ -5725,6 +5865,7 @@ func file_cairn_v1_api_proto_init() {
 	file_cairn_v1_application_proto_init()
 	file_cairn_v1_catchup_proto_init()
 	file_cairn_v1_cert_proto_init()
+	file_cairn_v1_ping_proto_init()
 	file_cairn_v1_api_proto_msgTypes[12].OneofWrappers = []any{}
 	file_cairn_v1_api_proto_msgTypes[39].OneofWrappers = []any{}
 	file_cairn_v1_api_proto_msgTypes[50].OneofWrappers = []any{}
@@ -5736,8 +5877,9 @@ func file_cairn_v1_api_proto_init() {
 		(*ProveRequest_Accusations)(nil),
 		(*ProveRequest_Scan)(nil),
 		(*ProveRequest_Application)(nil),
+		(*ProveRequest_Probe)(nil),
 	}
-	file_cairn_v1_api_proto_msgTypes[59].OneofWrappers = []any{
+	file_cairn_v1_api_proto_msgTypes[61].OneofWrappers = []any{
 		(*Exhibit_Accusation)(nil),
 		(*Exhibit_Receipt)(nil),
 	}
@@ -5747,7 +5889,7 @@ func file_cairn_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_api_proto_rawDesc), len(file_cairn_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   63,
+			NumMessages:   65,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -176,7 +176,9 @@ type SwitchMessage struct {
 	// In a poll: its reports and queries, which may hold tags.
 	Sealed *SealedPart `protobuf:"bytes,17,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	// The switch is far from its homes, and slow to say that these reports are late. The standbys see to them unasked.
-	Patient       bool `protobuf:"varint,18,opt,name=patient,proto3" json:"patient,omitempty"`
+	Patient bool `protobuf:"varint,18,opt,name=patient,proto3" json:"patient,omitempty"`
+	// The answers to HomeMessage.ping.
+	Pinged        []*PingResult `protobuf:"bytes,19,rep,name=pinged,proto3" json:"pinged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -335,6 +337,13 @@ func (x *SwitchMessage) GetPatient() bool {
 		return x.Patient
 	}
 	return false
+}
+
+func (x *SwitchMessage) GetPinged() []*PingResult {
+	if x != nil {
+		return x.Pinged
+	}
+	return nil
 }
 
 // SealedPart is what only the controllers can read of a poll. The rest is open, so one
@@ -887,7 +896,8 @@ type HomeMessage struct {
 	// does unasked all that a retry would have it do.
 	RetryAfterMs uint32 `protobuf:"varint,13,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// SwitchProbe.padding.
-	Padding       []byte `protobuf:"bytes,14,opt,name=padding,proto3" json:"padding,omitempty"`
+	Padding       []byte     `protobuf:"bytes,14,opt,name=padding,proto3" json:"padding,omitempty"`
+	Ping          *PingOrder `protobuf:"bytes,15,opt,name=ping,proto3" json:"ping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1016,6 +1026,13 @@ func (x *HomeMessage) GetRetryAfterMs() uint32 {
 func (x *HomeMessage) GetPadding() []byte {
 	if x != nil {
 		return x.Padding
+	}
+	return nil
+}
+
+func (x *HomeMessage) GetPing() *PingOrder {
+	if x != nil {
+		return x.Ping
 	}
 	return nil
 }
@@ -2026,7 +2043,7 @@ var File_cairn_v1_switch_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\n" +
-	"\x15cairn/v1/switch.proto\x12\bcairn.v1\x1a\x13cairn/v1/cert.proto\x1a\x17cairn/v1/decision.proto\x1a\x17cairn/v1/evidence.proto\"\xef\x04\n" +
+	"\x15cairn/v1/switch.proto\x12\bcairn.v1\x1a\x13cairn/v1/cert.proto\x1a\x17cairn/v1/decision.proto\x1a\x17cairn/v1/evidence.proto\x1a\x13cairn/v1/ping.proto\"\x9d\x05\n" +
 	"\rSwitchMessage\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12(\n" +
 	"\x05holds\x18\x02 \x01(\v2\x12.cairn.v1.HoldingsR\x05holds\x12\x1e\n" +
@@ -2049,7 +2066,8 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\n" +
 	"answer_key\x18\x10 \x01(\fR\tanswerKey\x12,\n" +
 	"\x06sealed\x18\x11 \x01(\v2\x14.cairn.v1.SealedPartR\x06sealed\x12\x18\n" +
-	"\apatient\x18\x12 \x01(\bR\apatientB\n" +
+	"\apatient\x18\x12 \x01(\bR\apatient\x12,\n" +
+	"\x06pinged\x18\x13 \x03(\v2\x14.cairn.v1.PingResultR\x06pingedB\n" +
 	"\n" +
 	"\b_decided\"O\n" +
 	"\n" +
@@ -2090,7 +2108,7 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"4\n" +
 	"\bPortSpan\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\tR\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\tR\x04last\"\xb0\x04\n" +
+	"\x04last\x18\x02 \x01(\tR\x04last\"\xd9\x04\n" +
 	"\vHomeMessage\x12\x12\n" +
 	"\x04echo\x18\x01 \x01(\x06R\x04echo\x12\x16\n" +
 	"\x06credit\x18\x02 \x01(\rR\x06credit\x12\x1f\n" +
@@ -2108,7 +2126,8 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\x05fetch\x18\v \x01(\v2\x14.cairn.v1.StreamCallR\x05fetch\x12\x18\n" +
 	"\adropped\x18\f \x01(\bR\adropped\x12$\n" +
 	"\x0eretry_after_ms\x18\r \x01(\rR\fretryAfterMs\x12\x18\n" +
-	"\apadding\x18\x0e \x01(\fR\apaddingB\x10\n" +
+	"\apadding\x18\x0e \x01(\fR\apadding\x12'\n" +
+	"\x04ping\x18\x0f \x01(\v2\x13.cairn.v1.PingOrderR\x04pingB\x10\n" +
 	"\x0e_testify_since\"=\n" +
 	"\n" +
 	"StreamCall\x12/\n" +
@@ -2234,10 +2253,12 @@ var file_cairn_v1_switch_proto_goTypes = []any{
 	(*RelayParcel)(nil),     // 23: cairn.v1.RelayParcel
 	(*SignedPoll)(nil),      // 24: cairn.v1.SignedPoll
 	(*Testimony)(nil),       // 25: cairn.v1.Testimony
-	(*EpochNews)(nil),       // 26: cairn.v1.EpochNews
-	(*Decision)(nil),        // 27: cairn.v1.Decision
-	(*LinkUp)(nil),          // 28: cairn.v1.LinkUp
-	(*End)(nil),             // 29: cairn.v1.End
+	(*PingResult)(nil),      // 26: cairn.v1.PingResult
+	(*EpochNews)(nil),       // 27: cairn.v1.EpochNews
+	(*Decision)(nil),        // 28: cairn.v1.Decision
+	(*PingOrder)(nil),       // 29: cairn.v1.PingOrder
+	(*LinkUp)(nil),          // 30: cairn.v1.LinkUp
+	(*End)(nil),             // 31: cairn.v1.End
 }
 var file_cairn_v1_switch_proto_depIdxs = []int32{
 	6,  // 0: cairn.v1.SwitchMessage.holds:type_name -> cairn.v1.Holdings
@@ -2246,34 +2267,36 @@ var file_cairn_v1_switch_proto_depIdxs = []int32{
 	25, // 3: cairn.v1.SwitchMessage.testimony:type_name -> cairn.v1.Testimony
 	23, // 4: cairn.v1.SwitchMessage.relayed:type_name -> cairn.v1.RelayParcel
 	3,  // 5: cairn.v1.SwitchMessage.sealed:type_name -> cairn.v1.SealedPart
-	4,  // 6: cairn.v1.SealedPart.keys:type_name -> cairn.v1.SealedKey
-	8,  // 7: cairn.v1.RecordQuery.scope:type_name -> cairn.v1.RecordScope
-	10, // 8: cairn.v1.RecordScope.ports:type_name -> cairn.v1.PortSpan
-	9,  // 9: cairn.v1.RecordScope.flows:type_name -> cairn.v1.FlowSpan
-	26, // 10: cairn.v1.HomeMessage.epoch_news:type_name -> cairn.v1.EpochNews
-	13, // 11: cairn.v1.HomeMessage.records:type_name -> cairn.v1.SwitchRecord
-	14, // 12: cairn.v1.HomeMessage.refusal:type_name -> cairn.v1.ReportRefusal
-	27, // 13: cairn.v1.HomeMessage.decision:type_name -> cairn.v1.Decision
-	23, // 14: cairn.v1.HomeMessage.relayed:type_name -> cairn.v1.RelayParcel
-	12, // 15: cairn.v1.HomeMessage.fetch:type_name -> cairn.v1.StreamCall
-	7,  // 16: cairn.v1.StreamCall.queries:type_name -> cairn.v1.RecordQuery
-	8,  // 17: cairn.v1.SwitchRecord.scope:type_name -> cairn.v1.RecordScope
-	0,  // 18: cairn.v1.ReportRefusal.reason:type_name -> cairn.v1.RefusalReason
-	16, // 19: cairn.v1.LinkFrame.offer:type_name -> cairn.v1.SignedLinkOffer
-	28, // 20: cairn.v1.LinkFrame.accept:type_name -> cairn.v1.LinkUp
-	19, // 21: cairn.v1.LinkFrame.keep_alive:type_name -> cairn.v1.LinkKeepAlive
-	18, // 22: cairn.v1.LinkFrame.saved:type_name -> cairn.v1.LinkSaved
-	21, // 23: cairn.v1.LinkFrame.relay:type_name -> cairn.v1.RelayFrame
-	29, // 24: cairn.v1.LinkOffer.from:type_name -> cairn.v1.End
-	29, // 25: cairn.v1.LinkSaved.to:type_name -> cairn.v1.End
-	20, // 26: cairn.v1.LinkKeepAlive.greeting:type_name -> cairn.v1.LinkGreeting
-	1,  // 27: cairn.v1.LinkGreeting.fence:type_name -> cairn.v1.FenceKind
-	22, // 28: cairn.v1.RelayFrame.way:type_name -> cairn.v1.RelayWay
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	26, // 6: cairn.v1.SwitchMessage.pinged:type_name -> cairn.v1.PingResult
+	4,  // 7: cairn.v1.SealedPart.keys:type_name -> cairn.v1.SealedKey
+	8,  // 8: cairn.v1.RecordQuery.scope:type_name -> cairn.v1.RecordScope
+	10, // 9: cairn.v1.RecordScope.ports:type_name -> cairn.v1.PortSpan
+	9,  // 10: cairn.v1.RecordScope.flows:type_name -> cairn.v1.FlowSpan
+	27, // 11: cairn.v1.HomeMessage.epoch_news:type_name -> cairn.v1.EpochNews
+	13, // 12: cairn.v1.HomeMessage.records:type_name -> cairn.v1.SwitchRecord
+	14, // 13: cairn.v1.HomeMessage.refusal:type_name -> cairn.v1.ReportRefusal
+	28, // 14: cairn.v1.HomeMessage.decision:type_name -> cairn.v1.Decision
+	23, // 15: cairn.v1.HomeMessage.relayed:type_name -> cairn.v1.RelayParcel
+	12, // 16: cairn.v1.HomeMessage.fetch:type_name -> cairn.v1.StreamCall
+	29, // 17: cairn.v1.HomeMessage.ping:type_name -> cairn.v1.PingOrder
+	7,  // 18: cairn.v1.StreamCall.queries:type_name -> cairn.v1.RecordQuery
+	8,  // 19: cairn.v1.SwitchRecord.scope:type_name -> cairn.v1.RecordScope
+	0,  // 20: cairn.v1.ReportRefusal.reason:type_name -> cairn.v1.RefusalReason
+	16, // 21: cairn.v1.LinkFrame.offer:type_name -> cairn.v1.SignedLinkOffer
+	30, // 22: cairn.v1.LinkFrame.accept:type_name -> cairn.v1.LinkUp
+	19, // 23: cairn.v1.LinkFrame.keep_alive:type_name -> cairn.v1.LinkKeepAlive
+	18, // 24: cairn.v1.LinkFrame.saved:type_name -> cairn.v1.LinkSaved
+	21, // 25: cairn.v1.LinkFrame.relay:type_name -> cairn.v1.RelayFrame
+	31, // 26: cairn.v1.LinkOffer.from:type_name -> cairn.v1.End
+	31, // 27: cairn.v1.LinkSaved.to:type_name -> cairn.v1.End
+	20, // 28: cairn.v1.LinkKeepAlive.greeting:type_name -> cairn.v1.LinkGreeting
+	1,  // 29: cairn.v1.LinkGreeting.fence:type_name -> cairn.v1.FenceKind
+	22, // 30: cairn.v1.RelayFrame.way:type_name -> cairn.v1.RelayWay
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_switch_proto_init() }
@@ -2284,6 +2307,7 @@ func file_cairn_v1_switch_proto_init() {
 	file_cairn_v1_cert_proto_init()
 	file_cairn_v1_decision_proto_init()
 	file_cairn_v1_evidence_proto_init()
+	file_cairn_v1_ping_proto_init()
 	file_cairn_v1_switch_proto_msgTypes[0].OneofWrappers = []any{}
 	file_cairn_v1_switch_proto_msgTypes[9].OneofWrappers = []any{}
 	file_cairn_v1_switch_proto_msgTypes[13].OneofWrappers = []any{

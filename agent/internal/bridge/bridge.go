@@ -72,6 +72,7 @@ type sink interface {
 type driver struct {
 	*book
 	*ports
+	*probes
 	report   *report
 	operator *operator
 }
@@ -182,7 +183,7 @@ func assemble(c Config) (*worker, *agent.Agent, error) {
 	if c.ReportOnly {
 		kept.Update, faults = newUpdate(), nil
 	}
-	d := driver{newBook(kept, due), newPorts(c.BFD, due, faults), r, newOperator(foreign.IngressFilter, foreign.WaypointFilter)}
+	d := driver{newBook(kept, due), newPorts(c.BFD, due, faults), newProbes(&c, r), r, newOperator(foreign.IngressFilter, foreign.WaypointFilter)}
 	d.restored = c.ReportOnly // So no gate of an earlier run stays open.
 	a, err := c.newAgent(d, d)
 	if err != nil {

@@ -23,6 +23,7 @@ import (
 	"github.com/cairn-sdn/cairn/agent"
 	"github.com/cairn-sdn/cairn/agent/internal/layout"
 	"github.com/cairn-sdn/cairn/agent/internal/ovsdb"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
@@ -72,7 +73,7 @@ func newLone(tb testing.TB) *lone {
 	})
 	must.Pass(tb, b.CableFilters(tb.Context(), layout.FilterCables[:]))
 	s.config = Config{Switch: layout.At(b.Folder(), "br0"), State: filepath.Join(b.Folder(), "state")}
-	s.config.Agent.Key, s.config.Agent.Trust = keys.Generate[keys.Switch](), new(agent.Trust)
+	s.config.Agent.Key, s.config.Agent.Trust = keys.Generate[keys.Switch](), cert.NewLineage(new(cert.Roster))
 	s.start()
 	return s
 }

@@ -170,7 +170,7 @@ func (n *network) startWith(name string, bfd time.Duration) *running {
 	}
 	w, _, err := completed(c)
 	must.Pass(n, err)
-	d := driver{w.book, w.ports, w.report, w.operator}
+	d := driver{w.book, w.ports, w.probes, w.report, w.operator}
 	a := must.Get(c.newAgent(d, muffled{d, &n.silent}))
 	ctx, cancel := context.WithCancel(context.Background())
 	r, ended := &running{driver: d, Agent: a}, make(chan error)

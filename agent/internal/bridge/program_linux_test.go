@@ -12,9 +12,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cairn-sdn/cairn/agent"
 	"github.com/cairn-sdn/cairn/agent/internal/layout"
 	"github.com/cairn-sdn/cairn/agent/internal/reconcile"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
@@ -259,7 +259,7 @@ func TestAnEntryThatTheBridgeCannotHoldIsReplacedAsIfGoneAndInTheEndGivenUp(t *t
 
 func TestRunRefusesBadSettingsAndWaitsForASwitch(t *testing.T) {
 	c := Config{Switch: layout.At(t.TempDir(), "br0"), State: filepath.Join(t.TempDir(), "state")}
-	c.Agent.Key, c.Agent.Trust = keys.Generate[keys.Switch](), new(agent.Trust)
+	c.Agent.Key, c.Agent.Trust = keys.Generate[keys.Switch](), cert.NewLineage(new(cert.Roster))
 	for name, spoil := range map[string]func(*Config){
 		"no file":   func(c *Config) { c.State = "" },
 		"no folder": func(c *Config) { c.State = filepath.Join(os.DevNull, "state") },

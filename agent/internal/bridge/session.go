@@ -50,6 +50,7 @@ func (w *worker) runSession(ctx context.Context) error {
 	group, running := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.cache.Run(running) })
 	group.Go(func() error { return w.ports.carry(running, s.conn) })
+	group.Go(func() error { w.probes.carry(running, s.conn); return nil })
 	group.Go(func() error { return s.awaitEnd(running) })
 	group.Go(func() error { return w.work(running, s) })
 	group.Go(func() error { w.ports.standInForBFD(running); return nil })
@@ -117,7 +118,7 @@ func (w *worker) connect(ctx context.Context, s *session) (err error) {
 
 func (w *worker) handle(cache *vswitchd.Cache, event openflow.Event) {
 	// A sweep that outlasted BFD's patience would cause the next failover.
-	if w.ports.saw(event) && (w.BFD == wire.NoBFD || cache.Took() < wire.MissedBFD*w.BFD) {
+	if !w.probes.saw(event) && w.ports.saw(event) && (w.BFD == wire.NoBFD || cache.Took() < wire.MissedBFD*w.BFD) {
 		cache.Hasten()
 	}
 }

@@ -25,6 +25,7 @@ type worker struct {
 	Config
 	book     *book
 	ports    *ports
+	probes   *probes
 	report   *report
 	operator *operator
 	due      chan struct{}
@@ -42,7 +43,7 @@ type worker struct {
 }
 
 func newWorker(c Config, d driver, file *stateFile, tickets *pipeline.Tickets, due chan struct{}) *worker {
-	w := &worker{Config: c, book: d.book, ports: d.ports, report: d.report, operator: d.operator, due: due, file: file, program: newProgram(*tickets)}
+	w := &worker{Config: c, book: d.book, ports: d.ports, probes: d.probes, report: d.report, operator: d.operator, due: due, file: file, program: newProgram(*tickets)}
 	w.complaints.foreign.Interval, w.complaints.refused.Interval, w.complaints.uncompiled.Interval = time.Second, time.Minute, time.Minute
 	w.complaints.narrow.Interval = time.Minute
 	return w

@@ -83,6 +83,8 @@ type Gateway struct {
 	due     chan struct{}
 	greedy  chan *delivery.Reply
 	streams streams
+	// pings has, by pingKey, the channel on which a result is awaited.
+	pings sync.Map
 }
 
 // New returns a Gateway.
@@ -182,6 +184,7 @@ func (g *Gateway) receive(sw ident.Switch, path delivery.Path, raw []byte) bool 
 	if g.config.Filter != nil {
 		m = g.config.Filter.Hears(m)
 	}
+	g.pinged(sw, m.Pinged)
 	out := outputs.Get().(*delivery.Output)
 	g.core.Receive(time.Now(), sw, path, m, out)
 	defer g.carryOut(out)

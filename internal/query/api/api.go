@@ -62,6 +62,8 @@ type Config struct {
 	Submit func(change []byte) error
 	// Offer hands the home an application's write. It does not wait, and may be called again for the same one.
 	Offer func(*evidence.Entry) error
+	// Ping has a switch send a probe. A mirror has none.
+	Ping func(context.Context, ident.Switch, *pb.PingOrder) (*pb.PingResult, error)
 	// Witnessed, unless nil, is given each certificate that a reader shows, unverified.
 	Witnessed func(*pb.Certificate)
 	// Pressed, unless nil, reports whether commits need the cores. Reads then slow down.

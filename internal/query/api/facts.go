@@ -146,6 +146,8 @@ func proverOf(req *pb.ProveRequest) (prover, error) {
 		return proving(lookup.Accusations()), nil
 	case *pb.ProveRequest_Application:
 		return proving(lookup.Application(l.Application)), nil
+	case *pb.ProveRequest_Probe:
+		return proving(lookup.Probe(l.Probe.GetSwitches())), nil
 	case *pb.ProveRequest_Scan:
 		ranges, err := lookup.DecodeRanges(l.Scan)
 		return proving(lookup.Timeless(fact.Scan(ranges))), err

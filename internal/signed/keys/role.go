@@ -54,6 +54,8 @@ const (
 	Poll          Purpose[Switch]      = "cairn/1 poll"
 	Contest       Purpose[Switch]      = "cairn/1 contest"
 	Hello         Purpose[Switch]      = "cairn/1 hello"
+	ProbeArrived  Purpose[Switch]      = "cairn/1 probe arrived"
+	ProbeResult   Purpose[Switch]      = "cairn/1 result of a probe"
 	Welcome       Purpose[Controller]  = "cairn/1 welcome"
 	Proposal      Purpose[Controller]  = "cairn/1 proposal"
 	Prepare       Purpose[Controller]  = "cairn/1 prepare"

@@ -256,7 +256,12 @@ func (c *Conn) Apply(changes []Change, groups ...Group) error {
 
 // Send puts an Ethernet frame on a port's link. Nothing says whether it left.
 func (c *Conn) Send(port PortNumber, frame []byte) error {
-	output := Output(port).item
+	return c.Process(frame, []Action{Output(port)})
+}
+
+// Process has the switch do some actions with an Ethernet frame. Nothing says what came of them.
+func (c *Conn) Process(frame []byte, do []Action) error {
+	output := appendActions(nil, do)
 	body := slices.Concat(pack(uint32(none), portController, uint16(len(output)), [6]byte{}), output, frame)
 	if headerSize+len(body) > maxMessage {
 		return fmt.Errorf("a frame of %d bytes does not fit in a message", len(frame))

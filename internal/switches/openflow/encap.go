@@ -35,6 +35,7 @@ type NSHField struct{ number, size uint8 }
 
 // The fields, but for the context. NSHPath has 24 bits.
 var (
+	NSHFlags = NSHField{1, 1}
 	NSHForm  = NSHField{2, 1}
 	NSHNext  = NSHField{3, 1}
 	NSHPath  = NSHField{4, 4}

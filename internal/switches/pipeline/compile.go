@@ -81,7 +81,7 @@ func (c *Compiler) Parts() []Part {
 
 // Base returns the groups and the meters, with no flows.
 func (c *Compiler) Base() Program {
-	p := Program{Groups: []openflow.Group{hashing()}}
+	p := Program{Groups: []openflow.Group{hashing()}, Meters: []openflow.Meter{{ID: probeMeter, PacketsPerSecond: probeRate, Burst: probeRate}}}
 	for _, name := range slices.Sorted(maps.Keys(c.sw.Links)) {
 		p.Meters = append(p.Meters, c.sw.Links[name].meter())
 	}
@@ -89,7 +89,7 @@ func (c *Compiler) Base() Program {
 }
 
 // fixedFlows are the same at every switch.
-var fixedFlows = slices.Concat(twinFlows(), inspectFlows(), judgedFlows(), untaggedFlows(), legibleFlows(), freshFlows(), readFlows(), codeFlows(), deadEndFlows())
+var fixedFlows = slices.Concat(twinFlows(), inspectFlows(), judgedFlows(), untaggedFlows(), legibleFlows(), freshFlows(), readFlows(), codeFlows(), deadEndFlows(), []openflow.Flow{probeFlow()})
 
 // checkPorts makes sure that no frame can be taken in two roles.
 func (sw *Switch) checkPorts() (err error) {

@@ -140,13 +140,13 @@ func pushEthernet(p path, more uint64) actions {
 
 func nameOf(l segment.Leg) uint32 { return l.Service<<segment.IndexBits | uint32(l.Index) }
 
-// pushLeg puts a bare IP packet, or a frame, in a leg's headers.
-func pushLeg(s *segment.Send) actions {
+// pushLeg puts a bare IP packet, or a frame, in a leg's headers. It does more, if given any, while the leg's own is the first.
+func pushLeg(s *segment.Send, more ...openflow.Action) actions {
 	headers := pack(s.Hops, legRoom)
 	headers[0].words[2] |= uint32(s.Leg.Tag << 16)
 	headers[0].words[3] = uint32(s.Leg.Tag >> 16)
 	ofClass := class.Into(uint64(s.Class))
-	return slices.Concat(pushNSH(headers[0], nameOf(s.Leg)), pushEthernet(headers[0], ofClass), pushWrappers(headers, ofClass))
+	return slices.Concat(pushNSH(headers[0], nameOf(s.Leg)), more, pushEthernet(headers[0], ofClass), pushWrappers(headers, ofClass))
 }
 
 // bears returns the conditions that a packet be on a leg, with a payload of that kind.
@@ -158,7 +158,7 @@ func bears(l segment.Leg, p segment.Payload) match {
 		next = openflow.NextIsIPv6
 	}
 	return match{
-		ofType(openflow.TypeNSH), openflow.NSHForm.Is(openflow.FixedContext), openflow.NSHNext.Is(next),
+		ofType(openflow.TypeNSH), openflow.NSHFlags.Is(0), openflow.NSHForm.Is(openflow.FixedContext), openflow.NSHNext.Is(next),
 		openflow.NSHPath.Is(nameOf(l) >> 8), openflow.NSHIndex.Is(nameOf(l) & 0xff),
 		openflow.NSHContext(2).Has(uint32(l.Tag<<16), 0xffff0000), openflow.NSHContext(3).Is(uint32(l.Tag >> 16)),
 	}

@@ -30,7 +30,7 @@ var Stages = [...]struct{ Name, Job string }{
 	Sort:     {"Sort", "Sorts a link's frames: services' if they bear its token, link frames, echoes, and the operator's."},
 	Claim:    {"Claim", "Says whose a packet is: by its circuit and destination, or by its ticket if a filter or an appliance gave it back."},
 	Start:    {"Start", "Does what a service's ingress rule says, or a line's rule at the end of a leg."},
-	Arrive:   {"Arrive", "Takes a packet at the end of its leg, if it bears the leg's tag, and does what the rule there says."},
+	Arrive:   {"Arrive", "Takes a packet at the end of its leg, if it bears the leg's tag, and does what the rule there says. Hands a probe to the agent."},
 	Inspect:  {"Inspect", "Hands a packet to a filter, unless it is a fragment that the filter could not judge."},
 	Visible:  {"Visible", "Does the same for a packet that has to show a port or a protocol."},
 	Untagged: {"Untagged", "Delivers a line's frame to an untagged circuit, unless it has a tag."},

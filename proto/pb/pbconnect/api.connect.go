@@ -58,6 +58,8 @@ const (
 	ViewServiceApplicationProcedure = "/cairn.v1.ViewService/Application"
 	// ViewServiceWriteProcedure is the fully-qualified name of the ViewService's Write RPC.
 	ViewServiceWriteProcedure = "/cairn.v1.ViewService/Write"
+	// ViewServicePingProcedure is the fully-qualified name of the ViewService's Ping RPC.
+	ViewServicePingProcedure = "/cairn.v1.ViewService/Ping"
 	// ViewServiceHeadProcedure is the fully-qualified name of the ViewService's Head RPC.
 	ViewServiceHeadProcedure = "/cairn.v1.ViewService/Head"
 	// ViewServiceAskProcedure is the fully-qualified name of the ViewService's Ask RPC.
@@ -91,6 +93,8 @@ type ViewServiceClient interface {
 	// Write hands a controller an application's signed write, and answers once a write with its
 	// number is saved. It may be sent again, to any controller, and takes effect at most once.
 	Write(context.Context, *pb.WriteRequest) (*pb.WriteResponse, error)
+	// Ping has a service's first switch send one probe. Only the controllers that the switch reports to can do that.
+	Ping(context.Context, *pb.PingRequest) (*pb.PingResult, error)
 	// Head says which version the server has, and whether it is fresh.
 	Head(context.Context, *pb.HeadRequest) (*pb.HeadResponse, error)
 	// Ask answers many route questions under one signature.
@@ -202,6 +206,12 @@ func NewViewServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithIdempotency(connect.IdempotencyIdempotent),
 			connect.WithClientOptions(opts...),
 		),
+		ping: connect.NewClient[pb.PingRequest, pb.PingResult](
+			httpClient,
+			baseURL+ViewServicePingProcedure,
+			connect.WithSchema(viewServiceMethods.ByName("Ping")),
+			connect.WithClientOptions(opts...),
+		),
 		head: connect.NewClient[pb.HeadRequest, pb.HeadResponse](
 			httpClient,
 			baseURL+ViewServiceHeadProcedure,
@@ -261,6 +271,7 @@ type viewServiceClient struct {
 	services     *connect.Client[pb.ServicesRequest, pb.ServicesResponse]
 	application  *connect.Client[pb.ApplicationRequest, pb.ApplicationResponse]
 	write        *connect.Client[pb.WriteRequest, pb.WriteResponse]
+	ping         *connect.Client[pb.PingRequest, pb.PingResult]
 	head         *connect.Client[pb.HeadRequest, pb.HeadResponse]
 	ask          *connect.Client[pb.AskRequest, pb.SignedAnswers]
 	prove        *connect.Client[pb.ProveRequest, pb.ProveResponse]
@@ -378,6 +389,15 @@ func (c *viewServiceClient) Write(ctx context.Context, req *pb.WriteRequest) (*p
 	return nil, err
 }
 
+// Ping calls cairn.v1.ViewService.Ping.
+func (c *viewServiceClient) Ping(ctx context.Context, req *pb.PingRequest) (*pb.PingResult, error) {
+	response, err := c.ping.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Head calls cairn.v1.ViewService.Head.
 func (c *viewServiceClient) Head(ctx context.Context, req *pb.HeadRequest) (*pb.HeadResponse, error) {
 	response, err := c.head.CallUnary(ctx, connect.NewRequest(req))
@@ -449,6 +469,8 @@ type ViewServiceHandler interface {
 	// Write hands a controller an application's signed write, and answers once a write with its
 	// number is saved. It may be sent again, to any controller, and takes effect at most once.
 	Write(context.Context, *pb.WriteRequest) (*pb.WriteResponse, error)
+	// Ping has a service's first switch send one probe. Only the controllers that the switch reports to can do that.
+	Ping(context.Context, *pb.PingRequest) (*pb.PingResult, error)
 	// Head says which version the server has, and whether it is fresh.
 	Head(context.Context, *pb.HeadRequest) (*pb.HeadResponse, error)
 	// Ask answers many route questions under one signature.
@@ -556,6 +578,12 @@ func NewViewServiceHandler(svc ViewServiceHandler, opts ...connect.HandlerOption
 		connect.WithIdempotency(connect.IdempotencyIdempotent),
 		connect.WithHandlerOptions(opts...),
 	)
+	viewServicePingHandler := connect.NewUnaryHandlerSimple(
+		ViewServicePingProcedure,
+		svc.Ping,
+		connect.WithSchema(viewServiceMethods.ByName("Ping")),
+		connect.WithHandlerOptions(opts...),
+	)
 	viewServiceHeadHandler := connect.NewUnaryHandlerSimple(
 		ViewServiceHeadProcedure,
 		svc.Head,
@@ -624,6 +652,8 @@ func NewViewServiceHandler(svc ViewServiceHandler, opts ...connect.HandlerOption
 			viewServiceApplicationHandler.ServeHTTP(w, r)
 		case ViewServiceWriteProcedure:
 			viewServiceWriteHandler.ServeHTTP(w, r)
+		case ViewServicePingProcedure:
+			viewServicePingHandler.ServeHTTP(w, r)
 		case ViewServiceHeadProcedure:
 			viewServiceHeadHandler.ServeHTTP(w, r)
 		case ViewServiceAskProcedure:
@@ -693,6 +723,10 @@ func (UnimplementedViewServiceHandler) Application(context.Context, *pb.Applicat
 
 func (UnimplementedViewServiceHandler) Write(context.Context, *pb.WriteRequest) (*pb.WriteResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cairn.v1.ViewService.Write is not implemented"))
+}
+
+func (UnimplementedViewServiceHandler) Ping(context.Context, *pb.PingRequest) (*pb.PingResult, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cairn.v1.ViewService.Ping is not implemented"))
 }
 
 func (UnimplementedViewServiceHandler) Head(context.Context, *pb.HeadRequest) (*pb.HeadResponse, error) {

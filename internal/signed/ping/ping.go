@@ -1,0 +1,59 @@
+// Package ping has what the two end switches of a service sign about a probe.
+package ping
+
+import (
+	"errors"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+const (
+	// Patience is how long a switch waits for a probe's answer, and Timeout how long anyone waits for its result.
+	Patience, Timeout = time.Second, 3 * time.Second
+	// Memory is how long a switch knows an order again. It outlasts Timeout, so no controller can have a probe repeated and show the best.
+	Memory = 10 * time.Second
+)
+
+// Digest names an order.
+func Digest(o *pb.PingOrder) ident.Hash {
+	raw, _ := o.MarshalVT() // It never fails.
+	return ident.Sum(raw)
+}
+
+func digestOf(r *pb.PingResult) ident.Hash {
+	raw, _ := (&pb.PingResult{Order: r.Order, FarSignature: r.FarSignature, RoundTripUs: r.RoundTripUs, Refusal: r.Refusal}).MarshalVT() // It never fails.
+	return ident.Sum(raw)
+}
+
+// Signer is a switch.
+type Signer struct {
+	Cluster ident.Cluster
+	Key     keys.Private[keys.Switch]
+}
+
+// Arrived signs that a probe has come to the end that its order names.
+func (s Signer) Arrived(o *pb.PingOrder) []byte {
+	return s.Key.Sign(keys.ProbeArrived, s.Cluster, Digest(o))
+}
+
+// Sign completes a result.
+func (s Signer) Sign(r *pb.PingResult) *pb.PingResult {
+	r.Signature = s.Key.Sign(keys.ProbeResult, s.Cluster, digestOf(r))
+	return r
+}
+
+// Ends has the keys of a service's first and last switch.
+type Ends struct{ First, Last keys.Public[keys.Switch] }
+
+// Check reports whether a result shows that the probe of an order was answered. It fails unless the first switch has signed it.
+func (e Ends) Check(cluster ident.Cluster, o *pb.PingOrder, r *pb.PingResult) (answered bool, _ error) {
+	if !proto.Equal(r.GetOrder(), o) || !e.First.Verify(keys.ProbeResult, cluster, digestOf(r), r.Signature) {
+		return false, errors.New("the first switch did not sign this result for this probe")
+	}
+	return e.Last.Verify(keys.ProbeArrived, cluster, Digest(o), r.FarSignature), nil
+}

@@ -1,0 +1,32 @@
+# Pinging a service
+
+A status goes by what the switches report, and once said "carrying" of a black hole. A ping has to use the service's real headers, never reach a customer, and mean something while two controllers lie.
+
+## Telling a probe from a packet
+
+| Option | Verdict |
+|---|---|
+| A customer-like packet with a special address, trapped at the egress | No. A trap outranks a permit, so losing that flow would deliver probes. And a customer could send one. |
+| Another service number in the header | Not the real header. |
+| NSH's OAM bit, which every rule demands to be clear | Chosen. One fixed flow takes all probes to the agent. Losing it only loses probes. |
+
+At a waypoint the agent passes the probe on, by the rule that it has reported. Doing that in the bridge would take one more flow for each rule.
+Probes skip filters. A firewall that drops them would show as loss, and one that passes them says nothing of the customer's traffic.
+
+## The way back
+
+An IP service has none. A controller that chose the return path could choose a dead one, and so fake a loss. The client therefore reads the reverse of the path from proved adjacencies, and puts it in the order that the first switch signs.
+A line answers by its own rules.
+
+## What a liar can do
+
+- The last switch signs the order's digest, but only if the rule that the probe came to delivers at the port and VLAN of the order. That signature rides back in the answer, so only the first switch needs a controller.
+- My (a model's) first design had one order for each controller that was tried. A liar could then withhold "lost", and a new probe by the next controller would hide the loss. Now all controllers get the same order. The switch sends one probe for it, and remembers it for longer than a client waits.
+- A liar can waste its own 20 probes a second, and nobody else's.
+
+## Not built
+
+- The lab's simulated switches have no data plane, and refuse in so many words.
+- A switch that is served through its neighbours gets no order.
+- Probes of full size. The links' own keep-alives already test the MTU.
+- The OAM bit has not been tried on the kernel's datapath by a ping. The trial there covers the rules that demand it to be clear.
