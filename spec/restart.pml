@@ -9,6 +9,9 @@
  * WITNESSES is how many honest peers hold one of the forgotten votes; the model picks which. Besides, a
  * lock shows each vote in it. If the probe shows one, the member never votes again here: rejoin.pml takes over from there.
  *
+ * Each peer answers in a step of its own, and the others go on between the answers and after them. So an answer may be of any
+ * age when the member first votes, as those are that come while its folder opens. With WEAK_NONCE one may be older than the start.
+ *
  * With SAVED, only the blocks that were certified before the start are promised to stay on the chain.
  */
 
@@ -18,10 +21,10 @@
 #define WITNESSES 0
 #endif
 
-mtype = { running, copied, restarted, lost };
+mtype = { running, copied, probing, restarted, lost };
 mtype life = running;
 
-#define MAY_ENTER(v) ((v) != 0 || life != lost)
+#define MAY_ENTER(v) ((v) != 0 || life != lost && life != probing)
 #define MAY_VOTE(v, b) MAY_ENTER(v)
 
 /* Whether the member has sent a vote or handover that the copy does not know. */
@@ -32,7 +35,7 @@ bit counter_rose;
 byte forgotten, saved;
 #define ON_PREPARE(v, b) forgotten = forgotten | (((v) == 0 && life == copied) << (b))
 #ifdef SAVED
-#define PROMISED(b) (life != restarted || HAS(saved, b))
+#define PROMISED(b) (life != restarted && life != probing || HAS(saved, b))
 #endif
 
 /* In the term of the lock that it has adopted, it prepares no rival of that. */
@@ -74,28 +77,35 @@ inline pick_peers(set, size) {
 	set = (count == size -> set << 1 : 1)
 }
 
-inline restart(holders, answerers) {
+/* The machine starts. Its member is silent until its probe is over. */
+inline start() {
 	voter[0].now = disk_now;
 	voter[0].last = disk_last;
 	voter[0].lock = disk_lock;
-	life = (SHOWN_OLD -> lost : restarted);
-	/* It adopts the highest term and lock among the answers. */
-	EACH(i, 1, HONEST - 1)
-		if
-		:: HAS(answerers, i) ->
-			life = (HAS(forgotten, voter[i].lock) -> lost : life);
-			voter[0].lock = (MARK(voter[i].lock) > MARK(voter[0].lock) -> voter[i].lock : voter[0].lock);
-			voter[0].last = (voter[i].now > voter[0].now -> 0 : voter[0].last);
-			voter[0].now = (voter[i].now > voter[0].now -> voter[i].now : voter[0].now)
-		:: else
-		fi
-	END(i);
-	printf("> voter 0 starts from the copy, and probes; memory found lost: %d\n", life == lost);
-	adopted = voter[0].lock;
+	printf("> voter 0 starts from the copy\n");
 #ifdef SAVED
 	saved = certified;
 #endif
-	disk_now = 0; disk_last = 0; disk_lock = 0; counter_rose = 0; forgotten = 0
+	life = (SHOWN_OLD -> lost : probing);
+	EACH(i, 1, HONEST - 1) voter[i].awaited = life != lost && HAS(answerers, i) END(i);
+	forgotten = (life == lost -> 0 : forgotten);
+	disk_now = 0; disk_last = 0; disk_lock = 0; counter_rose = 0
+}
+
+/* A peer answers with what it holds now. The member adopts the highest term and lock among the answers. */
+inline answer(peer) {
+	printf("> voter %d answers the probe\n", peer);
+	voter[peer].awaited = 0;
+	count = 0;
+	EACH(i, 1, HONEST - 1) count = count + voter[i].awaited END(i);
+	life = (HAS(forgotten, voter[peer].lock) -> lost : (count == 0 -> restarted : probing));
+	voter[0].lock = (MARK(voter[peer].lock) > MARK(voter[0].lock) -> voter[peer].lock : voter[0].lock);
+	voter[0].last = (voter[peer].now > voter[0].now -> 0 : voter[0].last);
+	voter[0].now = (voter[peer].now > voter[0].now -> voter[peer].now : voter[0].now);
+	if
+	:: life != probing -> adopted = voter[0].lock; forgotten = 0; EACH(i, 1, HONEST - 1) voter[i].awaited = 0 END(i)
+	:: else
+	fi
 }
 
 active proctype cluster() {
@@ -113,10 +123,22 @@ active proctype cluster() {
 		pick_peers(holders, WITNESSES);
 		pick_peers(answerers, HONEST_ANSWERS);
 		if
-		:: holders != 1 && answerers != 1 -> d_step { restart(holders, answerers) }
+		:: holders != 1 && answerers != 1 -> d_step { start() }
 		:: else
 		fi;
 		holders = 0; answerers = 0
+	}
+	:: atomic {
+		life == probing ->
+		PICK(v, 1, HONEST - 1);
+		if
+		:: voter[v].awaited -> d_step { answer(v) }
+#ifdef WEAK_NONCE
+		:: printf("> voter %d's answer is to an earlier start\n", v); voter[v].awaited = 0
+#endif
+		:: else
+		fi;
+		settle(v, b)
 	}
 	od
 }

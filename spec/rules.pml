@@ -70,6 +70,7 @@ typedef Voter {
 	byte last;  /* The block last prepared in it, or 0. */
 	byte lock;  /* The least that it must hand over: the highest block that it voted to commit. */
 	byte prepared, committed;
+	bit awaited; /* A probe waits for its answer. */
 	byte handed[TERMS + 1] /* The lock in each term's handover, or NONE. */
 };
 Voter voter[VOTERS];
@@ -247,11 +248,11 @@ inline tally(commits, set) {
 
 inline copy(to, from) {
 	to.now = from.now; to.last = from.last; to.lock = from.lock;
-	to.prepared = from.prepared; to.committed = from.committed;
+	to.prepared = from.prepared; to.committed = from.committed; to.awaited = from.awaited;
 	EACH(k, 2, TERMS) to.handed[k] = from.handed[k] END(k)
 }
 
-#define RANK(x) (x.prepared << 22 | x.committed << 15 | x.now << 12 | x.last << 9 | x.lock << 6 | x.handed[TERMS] << 3 | x.handed[2])
+#define RANK(x) (x.awaited << 30 | x.prepared << 22 | x.committed << 15 | x.now << 12 | x.last << 9 | x.lock << 6 | x.handed[TERMS] << 3 | x.handed[2])
 
 /* Sorting interchangeable voters makes states that differ only in their order one. */
 inline sort_voters() {
