@@ -48,9 +48,8 @@ func newGenesis(signed *Signed, wire *pb.PlanGenesis) (*Genesis, error) {
 	if len(wire.Edit.GetRoster()) == 0 || len(wire.Edit.Switches) == 0 {
 		return nil, errors.New("a founding plan lists controllers and switches")
 	}
-	if wire.Founded < 0 || hasUnknown(signed.Body, wire) {
-		return nil, errors.New("not a founding plan that this release can read")
-	}
+	unknown := make(chan bool, 1)
+	go func() { unknown <- hasUnknown(signed.Body, wire) }() // It decodes the plan again.
 	founding := Revision{Hash: signed.Digest()}
 	p := &Plan{parts: parts{
 		head: Head{
@@ -63,7 +62,11 @@ func newGenesis(signed *Signed, wire *pb.PlanGenesis) (*Genesis, error) {
 	if wire.Edit.Renumber {
 		p.head.startRun(0)
 	}
-	if err := p.edit(wire.Edit); err != nil {
+	err := p.edit(wire.Edit)
+	if <-unknown || wire.Founded < 0 {
+		err = errors.New("not a founding plan that this release can read")
+	}
+	if err != nil {
 		return nil, err
 	}
 	return &Genesis{signed, p}, nil
