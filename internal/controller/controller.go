@@ -50,6 +50,7 @@ type Gateway interface {
 	Remember(iter.Seq[cert.Header])
 	Decide(sw ident.Switch, version uint64, prove func() *pb.Decision)
 	Census() gateway.Census
+	Ping(context.Context, ident.Switch, *pb.PingOrder) (*pb.PingResult, error)
 }
 
 // Parts is what a controller is put together from.
@@ -231,7 +232,7 @@ func (c *controller) serve(ctx context.Context, parts Parts, sockets *listeners,
 	services := census.New()
 	handler := parts.API(api.Config{
 		Ring: c.ring, Routers: &c.routers, Feed: c.feed, Signer: &c.signer, Status: c.serverStatus, Submit: c.submitChange, Offer: c.submitCall, Witnessed: c.witnessed, Pressed: c.strain.pressedUntil.ahead,
-		Late: c.strain.lateUntil.ahead, Census: services,
+		Late: c.strain.lateUntil.ahead, Census: services, Ping: c.gateway.Ping,
 	})
 
 	group, running := errgroup.WithContext(ctx)
