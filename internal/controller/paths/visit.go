@@ -52,6 +52,8 @@ func (w *work) next(b *book) []step {
 		chains := []*fabric.Chain{b.current}
 		if b.ingress == nil {
 			chains = b.others
+		} else if b.current != nil { // A better waypoint would take two more commits.
+			chains = append(chains, slices.DeleteFunc(slices.Clone(b.staged()), func(c *fabric.Chain) bool { return !w.ready(c) })...)
 		}
 		for _, c := range chains {
 			if l, ok := w.repaired(b, c); ok {
