@@ -36,6 +36,7 @@ var (
 	stormSeconds = flag.Int("paths.seconds", 30, "how much of its storm is played")
 	numServices  = flag.Int("paths.services", 200_000, "its services")
 	numAvoiding  = flag.Int("paths.avoiding", 0, "how many of them avoid a core switch")
+	everyTicks   = flag.Int("paths.every", 4, "the ticks between the rounds that it decides, as a controller spaces dear ones")
 	numPairs     = flag.Int("paths.pairs", 0, "how many diverse pairs are among them")
 )
 
@@ -52,6 +53,7 @@ type storm struct {
 	b       testing.TB
 	plan    *plan.Plan
 	deriver *paths.Deriver
+	every   int
 	routers routers.Cache
 	tables  []segment.Decided
 	numbers []adjacency.Table
@@ -77,11 +79,12 @@ type tick struct {
 	rules, backups, otherSteps int
 	// rebound counts the reports that are only of an egress's second rule for a service, which tags that bound no waypoint would spare.
 	rebound int
+	decided bool
 }
 
 func newStorm(b testing.TB, network *netfile.Network, rate int) *storm {
 	cluster := must(bootstrap.New(network, bootstrap.Options{Seed: 1, Rate: rate}))
-	s := &storm{Net: viewtest.Of(b, cluster), b: b, deriver: new(paths.Deriver), news: map[ident.Switch][]*pb.Observation{}, down: map[int]int{}}
+	s := &storm{Net: viewtest.Of(b, cluster), b: b, deriver: new(paths.Deriver), every: 1, news: map[ident.Switch][]*pb.Observation{}, down: map[int]int{}}
 	s.Unsigned, s.plan = true, s.View.Plan()
 	s.dead, s.cut = make([]bool, len(s.S)), make([]bool, s.plan.NumLinks())
 	for id := range uint32(s.plan.NumLinks()) {
@@ -199,9 +202,20 @@ func (s *storm) tick() {
 	s.blocks, s.boots, s.news = append(s.blocks[1:], s.boots), nil, map[ident.Switch][]*pb.Observation{}
 	r, _ := paths.RoundAt(s.View, before)
 	began := cputime.Used()
-	s.decisions = append(s.decisions[1:], s.deriver.Derive(r, s.routers.At(s.View)))
+	var changes map[ident.Switch]*pb.RuleChange
+	if t.decided = r.Tick%uint64(s.every) == 0; t.decided {
+		changes = s.deriver.Derive(r, s.routers.At(s.View))
+	}
+	s.decisions = append(s.decisions[1:], changes)
 	t.took = cputime.Used() - began
 	s.ticks = append(s.ticks, t)
+}
+
+// round goes on until one has been decided.
+func (s *storm) round() {
+	for s.tick(); !s.ticks[len(s.ticks)-1].decided; {
+		s.tick()
+	}
 }
 
 // hasTwin reports whether a switch has another rule that ends a leg of the same service.
@@ -307,12 +321,14 @@ func quantiles[T int | time.Duration](values []T) (q [3]T) {
 func (s *storm) account(name string, from int) (sum tick, rounds [3]time.Duration) {
 	var took []time.Duration
 	for _, t := range s.ticks[from:] {
-		took = append(took, t.took)
-		sum = tick{sum.took + t.took, sum.ownReports + t.ownReports, sum.ruleReports + t.ruleReports, sum.rules + t.rules, sum.backups + t.backups, sum.otherSteps + t.otherSteps, sum.rebound + t.rebound}
+		if t.decided {
+			took = append(took, t.took)
+		}
+		sum = tick{sum.took + t.took, sum.ownReports + t.ownReports, sum.ruleReports + t.ruleReports, sum.rules + t.rules, sum.backups + t.backups, sum.otherSteps + t.otherSteps, sum.rebound + t.rebound, false}
 	}
 	rounds = quantiles(took)
 	s.b.Logf("%s, %v: %d reports of its own, and %d (%d for new tags alone) of %d rules, %d backups and %d other entries; rounds take %v at the median, p99 and worst, and %v in all; %+v",
-		name, time.Duration(len(took))*paths.Tick, sum.ownReports, sum.ruleReports, sum.rebound, sum.rules, sum.backups, sum.otherSteps, rounds, sum.took, s.deriver.Summary())
+		name, time.Duration(len(s.ticks)-from)*paths.Tick, sum.ownReports, sum.ruleReports, sum.rebound, sum.rules, sum.backups, sum.otherSteps, rounds, sum.took, s.deriver.Summary())
 	return sum, rounds
 }
 
@@ -371,7 +387,7 @@ func liveHeap() int64 {
 func (s *storm) restart() time.Duration {
 	s.deriver = new(paths.Deriver)
 	before := liveHeap()
-	s.tick()
+	s.round()
 	took := s.ticks[len(s.ticks)-1].took
 	s.ticks[len(s.ticks)-1].took = 0
 	s.b.Logf("a new deriver's first round takes %v, and it holds %d MiB", took, (liveHeap()-before)>>20)
@@ -387,7 +403,7 @@ func (s *storm) replan() {
 	} {
 		s.commit([]*evidence.Entry{s.Change(edit)})
 		s.routers.Prepare(s.View)
-		s.tick()
+		s.round()
 		s.b.Logf("the round after %v takes %v", edit, s.ticks[len(s.ticks)-1].took)
 	}
 }
@@ -414,8 +430,8 @@ func BenchmarkStorm(b *testing.B) {
 			pprof.SetGoroutineLabels(pprof.WithLabels(b.Context(), pprof.Labels("phase", name)))
 		}
 		phase("laying")
+		s.every = *everyTicks
 		s.rest("laying", 2*time.Minute)
-		s.census()
 		phase("restart")
 		b.ReportMetric(s.restart().Seconds(), "s/cold-start")
 		phase("storm")

@@ -172,7 +172,9 @@ func (w *work) take(services []*service, bound, dear int) (taken []*service) {
 func (w *work) review() {
 	p := shortPeriod
 	if w.services.len() > many {
-		p = longPeriod
+		if p = longPeriod; w.calm && w.recovering {
+			p = mediumPeriod
+		}
 	}
 	var due []*service
 	for _, phase := range w.phases(p) {

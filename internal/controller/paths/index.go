@@ -27,7 +27,7 @@ type index struct {
 
 	services slab[serviceID, service]
 	// byPhase has each service by its number.
-	byPhase [longPeriod][]serviceID
+	byPhase [allPeriods][]serviceID
 	// unwanted has the entries to remove at once, by switch and key.
 	unwanted map[ident.Switch]map[string]reasons
 	// unnested has the switches that lack a nested claim, and unbundled those with a bundle that loses packets for want of other members.
@@ -68,6 +68,10 @@ func newIndex(v *view.View) *index {
 		for _, way := range s.Directions() {
 			x.addService(way)
 		}
+	}
+	x.toJudge = x.toJudge[:0]
+	for i := range x.stations { // Neighbours' paths share most of what is read for them.
+		x.toJudge = append(x.toJudge, x.stations[i].claims...)
 	}
 	x.Load(cores.Spread, x.refile)
 	x.resurvey()
@@ -183,7 +187,7 @@ func (x *index) addService(planned plan.Service) {
 		return
 	}
 	id := x.services.take()
-	s, phase := x.services.at(id), &x.byPhase[planned.ID%uint32(longPeriod)]
+	s, phase := x.services.at(id), &x.byPhase[planned.ID%uint32(allPeriods)]
 	s.Service, s.id, s.paired, *phase = planned, id, planned.DiverseFrom() != "", append(*phase, id)
 	x.claim(s, true)
 	x.enrol(s, true)
@@ -195,7 +199,7 @@ func (x *index) removeService(planned plan.Service) {
 		return
 	}
 	origin := fabric.OriginOf(&planned)
-	s, phase := x.serviceAt(origin), &x.byPhase[planned.ID%uint32(longPeriod)]
+	s, phase := x.serviceAt(origin), &x.byPhase[planned.ID%uint32(allPeriods)]
 	x.touch(s)
 	i := slices.Index(*phase, s.id)
 	*phase = slices.Delete(*phase, i, i+1)

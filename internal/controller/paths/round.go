@@ -73,6 +73,8 @@ const (
 	shortPeriod  period = 63
 	mediumPeriod        = 3 * shortPeriod
 	longPeriod          = 5 * shortPeriod
+	// allPeriods is a multiple of each.
+	allPeriods = 15 * shortPeriod
 )
 
 // phases returns the round's paced ticks, modulo a period.

@@ -50,6 +50,11 @@ type reader struct {
 func (r *reader) fail() { r.rest, r.bad = "", true }
 
 func (r *reader) number(bits int) uint64 {
+	if r.rest != "" && r.rest[0]>>min(bits, 7) == 0 { // Most have one byte.
+		n := r.rest[0]
+		r.rest = r.rest[1:]
+		return uint64(n)
+	}
 	n, size := binary.Uvarint([]byte(r.rest[:min(len(r.rest), binary.MaxVarintLen64)]))
 	if size <= 0 || size > 1 && r.rest[size-1] == 0 || n>>bits != 0 {
 		r.fail()
