@@ -146,7 +146,7 @@ func (r *Replica) deriveNext() bool {
 	}
 
 	next := height + 1 + uint64(len(c.drafts))
-	if next > through || len(c.drafts) == maxDrafts {
+	if next > through || c.full() {
 		return false
 	}
 	cut, _ := r.lanes.Ready(next)
@@ -158,7 +158,7 @@ func (r *Replica) deriveNext() bool {
 		c.live = true
 		return core.Add(parent, header.Term, cut.Encoded, made)
 	}
-	return r.build(&draft{parent: parent, header: header, derive: derive.Cut, take: take}, cut.Records)
+	return r.build(&draft{parent: parent, header: header, length: cut.Length, derive: derive.Cut, take: take}, cut.Records)
 }
 
 // follows reports whether a cut's block is the child of the block with that header and hash.

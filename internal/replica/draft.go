@@ -6,13 +6,15 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/replica/consensus"
 	"github.com/cairn-sdn/cairn/internal/replica/derive"
+	"github.com/cairn-sdn/cairn/internal/replica/lanes"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/state/view"
 )
 
-// maxDrafts keeps one block waiting behind the one that is being made. Making blocks is the one step that
-// cannot be spread over cores, so in a backlog it must not wait for the loop between two of them.
-const maxDrafts = 2
+// maxDrafts bounds the blocks that are being made. That is the one step that cannot be spread over cores, so in a backlog it must not wait
+// for the loop between two of them. Small blocks come 200 times a second, and this many cover a hand-over that takes 80 ms.
+const maxDrafts = 16
 
 type content = consensus.Content[applied]
 
@@ -28,11 +30,23 @@ type draft struct {
 	take func(parent *node, made content) *node
 
 	check *derive.Job
+	// length is that of its cut.
+	length evidence.Work
 	// result does the work, once, after that of the draft before.
 	result func() content
 }
 
 func (c *chain) busy() bool { return len(c.drafts) > 0 }
+
+// full reports whether no draft may be added. One may always wait behind the first, and more only while they come to less than a full block,
+// since a new term's first block has to wait for them all.
+func (c *chain) full() bool {
+	var length evidence.Work
+	for _, d := range c.drafts {
+		length += d.length
+	}
+	return len(c.drafts) == maxDrafts || len(c.drafts) > 1 && length >= lanes.BlockLength
+}
 
 // build adds a draft, unless its parcels' signatures are still being checked, and reports whether it did.
 // The work is done off the loop, unless there is none to speak of.

@@ -156,6 +156,19 @@ func TestTwoControllersFailAtThePeak(t *testing.T) {
 	}
 }
 
+// Every job waits 15 ms for a thread on average, while blocks come 5 ms apart. All five are needed.
+func TestVotersKeepUpWithTheBlocksThoughTheirJobsStartLate(t *testing.T) {
+	t.Parallel()
+	s, _ := atPeak(t, National, 7)
+	each(s.Nodes[:2], (*Node).CutPower)
+	s.run(time.Second)
+	each(s.Nodes, func(n *Node) { n.JobTime = 30 * ms })
+	s.run(2 * time.Second)
+	if p99 := s.burstP99(time.Second); p99 > 300*ms {
+		t.Errorf("the p99 is %v", p99)
+	}
+}
+
 func TestASiteOfNineDiesAtThePeak(t *testing.T) {
 	t.Parallel()
 	for site := range 3 {
