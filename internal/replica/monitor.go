@@ -18,6 +18,8 @@ const leaderless pace.ComplaintReason = "the epoch has no leader yet"
 type monitor struct {
 	judge *pace.Judge
 	dates blocktime.Monitor
+	// contacts are those of the epoch's other members.
+	contacts []*pace.Contact
 	// began is when the term began, and reviewed when the controller last looked.
 	began, reviewed time.Duration
 	// trip is the round trip to a quorum.
@@ -60,12 +62,12 @@ func (r *Replica) monitorTerm() {
 
 // quorumVotes reports whether a quorum has lately said that it votes. Those that do not vote can still end a term.
 func (r *Replica) quorumVotes() bool {
-	voters := 0
+	voters, h := 0, r.hearing()
 	if r.core.Voting() {
 		voters++
 	}
 	for _, id := range r.core.Others() {
-		if p := r.peer(id); p.voting && !r.deaf(p) {
+		if p := r.peer(id); p.voting && !h.Deaf(&p.Contact) {
 			voters++
 		}
 	}
@@ -95,7 +97,10 @@ func (r *Replica) review() {
 		}
 	}
 	w.repeat = false
-	r.awaitSilences()
+	h := r.hearing()
+	if at, ok := h.NextFall(); ok {
+		r.wakeWhen(at)
+	}
 	r.wakeAt(r.now.Add(r.limits.Heartbeat / 4))
 }
 
@@ -163,14 +168,14 @@ func (r *Replica) complaint() pace.ComplaintReason {
 	case w.dates.Wrong(r.limits.Promise):
 		return pace.Mistimed
 	}
-	owed := max(w.owed, w.excused+r.limits.Heartbeat)
-	if leader != r.self.ID && owed <= r.awake && r.fellTogether(r.peer(leader)) {
+	owed, h := max(w.owed, w.excused+r.limits.Heartbeat), r.hearing()
+	if leader != r.self.ID && owed <= r.awake && h.FellTogether(&r.peer(leader).Contact) {
 		return pace.Fallen
 	}
 	if leader != r.self.ID { // One that has also fallen silent is late sooner, and so is one that sends no cut with a batch in it.
-		at := max(owed, r.peer(leader).heardAwake) + r.patience()
+		at := max(owed, r.peer(leader).Spoke) + h.Patience
 		if ignored := r.lanes.Ignored(); ignored != lanes.Never {
-			at = min(at, max(owed, ignored)+max(r.patience(), w.judge.Deadline(w.least-r.limits.RoundTrip)))
+			at = min(at, max(owed, ignored)+max(h.Patience, w.judge.Deadline(w.least-r.limits.RoundTrip)))
 		}
 		owed = min(owed, at-r.deadline())
 	}
@@ -194,12 +199,12 @@ func (r *Replica) skips(leader ident.Member) pace.ComplaintReason {
 	if leader == r.self.ID || !r.monitor.judge.Heeds() {
 		return ""
 	}
-	switch p := r.peer(leader); {
+	switch p, h := r.peer(leader), r.hearing(); {
 	case r.lied(p) || r.lanes.Lied():
 		return pace.Lied
-	case p.gone:
+	case p.Gone:
 		return pace.Gone
-	case r.deaf(p) && r.monitor.began-p.answered > r.limits.Heartbeat+r.limits.RoundTrip:
+	case h.Deaf(&p.Contact) && r.monitor.began-p.Replied > r.limits.Heartbeat+r.limits.RoundTrip:
 		return pace.Silent
 	}
 	return ""

@@ -40,9 +40,10 @@ func (r *Replica) beginTerm() {
 		r.home.DropChanges()
 		r.home.Restart()
 	}
+	h := r.hearing()
 	config := lanes.Config[*derive.Parcel]{
 		Signer: r.self, Roster: r.roster(), Term: r.core.Term(), Limits: r.limits, Host: laneHost{r},
-		Drained: r.drained(), Abstained: r.monitor.fallen, Silent: r.peersThat(r.silent),
+		Drained: r.drained(), Abstained: r.monitor.fallen, Silent: r.peersThat(func(p *peer) bool { return h.Silent(&p.Contact) }),
 	}
 	r.lanes = lanes.NewTerm(r.awake, config, r.lanes)
 	r.order.certified = cert.Mark{}

@@ -37,16 +37,13 @@ type peers struct {
 // peer is all that is known of one member, for the judging of leaders, standbys and operators alike.
 type peer struct {
 	pace.Health
+	pace.Contact
 	id    ident.Member
 	heard time.Time
 	// missed has the members whose votes it says that it does not get.
 	missed []uint32
-	// heardAwake is the same by the awake clock, and answered is when it last answered a ping.
-	heardAwake, answered time.Duration
 	// voting and far are its own word.
 	voting, far bool
-	// gone is set from when it closes its connection until it is heard again.
-	gone bool
 	// budget pays for all that it has the controller do in vain, and finedConvicted says that it was convicted at its last offence.
 	budget         *police.Budget
 	finedConvicted bool
@@ -65,7 +62,7 @@ type peer struct {
 func (r *Replica) peer(id ident.Member) *peer {
 	p := r.peers.known[id]
 	if p == nil {
-		p = &peer{id: id, heardAwake: r.awake, answered: r.awake, budget: police.NewBudget(r.roster().F())}
+		p = &peer{id: id, Contact: pace.Contact{Spoke: r.awake, Replied: r.awake}, budget: police.NewBudget(r.roster().F())}
 		r.peers.known[id] = p
 	}
 	return p
@@ -97,13 +94,22 @@ func (r *Replica) hungUp(from ident.Member) {
 	if r.roster().Member(from) == nil {
 		return
 	}
-	r.peer(from).gone = true
+	r.peer(from).Gone = true
 }
 
 // dispatch passes on a message that has been admitted.
 func (r *Replica) dispatch(from ident.Member, p *peer, m *pb.PeerMessage) error {
-	// Those who take these three drop the padding of what they keep.
+	// Nothing of these is kept, or whoever takes them drops the padding of what is.
 	switch k := m.GetKind().(type) {
+	case *pb.PeerMessage_Ping:
+		r.onPing(from, k.Ping)
+		return nil
+	case *pb.PeerMessage_Pong:
+		r.onPong(from, p, k.Pong)
+		return nil
+	case *pb.PeerMessage_Stored:
+		p.stored = durable.Place{Epoch: k.Stored.GetEpoch(), Height: k.Stored.GetHeight()}
+		return nil
 	case *pb.PeerMessage_Lane:
 		if acks := k.Lane.GetAcks(); acks != nil {
 			if !acks.Behind || r.awake-p.ackedAt > r.limits.Promise/2 {
@@ -122,12 +128,6 @@ func (r *Replica) dispatch(from ident.Member, p *peer, m *pb.PeerMessage) error 
 	switch m = cert.Bare(m); k := m.GetKind().(type) {
 	case nil:
 		return errors.New("unknown kind of message")
-	case *pb.PeerMessage_Ping:
-		r.onPing(from, k.Ping)
-	case *pb.PeerMessage_Pong:
-		r.onPong(from, p, k.Pong)
-	case *pb.PeerMessage_Stored:
-		p.stored = durable.Place{Epoch: k.Stored.GetEpoch(), Height: k.Stored.GetHeight()}
 	case *pb.PeerMessage_Probe:
 		p.voting = false // It has just started, and its last pong was of an earlier life.
 		r.onProbe(from, p, k.Probe)
@@ -227,7 +227,7 @@ func (r *Replica) onPong(from ident.Member, p *peer, pong *pb.Pong) {
 	r.peers.meter.Pong(from, pong.GetNonce())
 	if trip, ok := r.peers.freshness.Answer(r.now, r.awake, from, pong.GetNonce(), markOf(pong.GetLock()), pong.GetVoting()); ok {
 		p.Answered(trip, time.Duration(pong.GetQuorumTrip())*time.Microsecond)
-		p.voting, p.far, p.answered = pong.GetVoting(), pong.GetFar(), r.awake
+		p.voting, p.far, p.Replied = pong.GetVoting(), pong.GetFar(), r.awake
 		p.missed = slices.Clone(pong.GetMissed()[:min(len(pong.GetMissed()), r.roster().N())])
 	}
 }

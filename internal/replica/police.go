@@ -99,7 +99,8 @@ func (r *Replica) doubt(member ident.Member, err error) {
 // commit without it. So if the others that talk are no quorum, each debtor starts afresh, once in the time of the longest debt. And without a quorum
 // none owes more than a fine.
 func (r *Replica) reviewBudgets() (cutOff []ident.Member) {
-	needed := 1+len(r.peersThat(func(p *peer) bool { return !r.banned(p) && !r.silent(p) })) < r.roster().Quorum()
+	h := r.hearing()
+	needed := 1+len(r.peersThat(func(p *peer) bool { return !r.banned(p) && !h.Silent(&p.Contact) })) < r.roster().Quorum()
 	for _, id := range r.core.Others() {
 		p, limit := r.peer(id), police.MostDebt
 		if needed && r.banned(p) && r.awake >= p.nextAmnesty {

@@ -87,9 +87,10 @@ func (r *Replica) phase() (Phase, string) {
 // unablePeers goes by a peer's own word that it is behind, with which a liar can only give its reports away. That must
 // have lasted for longer than a burst, and counts for nothing while this controller is behind too.
 func (r *Replica) unablePeers() (unable []ident.Member) {
+	h := r.hearing()
 	for _, id := range r.core.Others() {
 		p := r.peer(id)
-		if r.silent(p) || r.banned(p) || !p.voting || p.ackedAt-p.keptUpAt > r.limits.Promise/2 && !(laneHost{r}).Behind() {
+		if h.Silent(&p.Contact) || r.banned(p) || !p.voting || p.ackedAt-p.keptUpAt > r.limits.Promise/2 && !(laneHost{r}).Behind() {
 			unable = append(unable, id)
 		}
 	}

@@ -23,7 +23,9 @@ func (r *Replica) measure() {
 // deadline. Those that call themselves far are passed over too, unless nobody else is left, and so are those that
 // gave a late leader more time by withholding their acks. No term ends for either reason.
 func (r *Replica) passes() uint64 {
-	unfit := r.peersThat(r.unfit)
+	// These could not open a term. One that stopped with the leader may have spoken a little later.
+	h := r.hearing()
+	unfit := r.peersThat(func(p *peer) bool { return r.lied(p) || !p.voting || h.Missed(&p.Contact) || h.Deaf(&p.Contact) })
 	// If no quorum is left, the fault is more likely here. Liars could keep such complaints, and use them later.
 	if r.core.Leader() == 0 || !r.monitor.judge.Heeds() || r.roster().N()-len(unfit) < r.roster().Quorum() {
 		return 0
@@ -40,11 +42,6 @@ func (r *Replica) passes() uint64 {
 			fallback, found = passed, true
 		}
 	}
-}
-
-// unfit reports whether a peer could not open a term. One that stopped with the leader may have spoken a little later.
-func (r *Replica) unfit(p *peer) bool {
-	return r.lied(p) || !p.voting || r.missed(p) || r.deaf(p)
 }
 
 // far goes by a member's own word, so all agree on an honest one, and a liar can give up only its own turn.

@@ -5,11 +5,7 @@
 // controller's time, and all such work is charged to it. A peer whose budget is overdrawn is not listened to.
 package police
 
-import (
-	"time"
-
-	"golang.org/x/time/rate"
-)
+import "time"
 
 // A budget's amounts are measured by the time that it takes to earn them.
 const (
@@ -39,8 +35,8 @@ const (
 
 // Budget is what a controller will still do for one peer.
 type Budget struct {
-	// bucket holds the balance plus MostDebt, in nanoseconds.
-	bucket *rate.Limiter
+	// even is when the balance is, or was, zero.
+	even time.Duration
 	// worth is how many seconds it takes to earn one of work.
 	worth int
 	// limit is the most that the peer may owe.
@@ -50,24 +46,17 @@ type Budget struct {
 
 // NewBudget returns a full budget, in a cluster that tolerates f liars.
 func NewBudget(f int) *Budget {
-	return &Budget{
-		bucket: rate.NewLimiter(rate.Limit(time.Second), int(savings+MostDebt)),
-		worth:  max(share/max(f, 2), 1), limit: MostDebt,
-	}
+	return &Budget{even: -savings, worth: max(share/max(f, 2), 1), limit: MostDebt}
 }
 
-func instant(now time.Duration) time.Time { return time.Unix(0, int64(now)) }
-
-func (b *Budget) balance(now time.Duration) time.Duration {
-	return time.Duration(b.bucket.TokensAt(instant(now))) - MostDebt
-}
+func (b *Budget) balance(now time.Duration) time.Duration { return min(now-b.even, savings) }
 
 // take lowers the balance, or with a negative amount raises it.
 func (b *Budget) take(now, amount time.Duration) {
 	if room := b.balance(now) + b.limit; amount > room {
 		amount, b.cutOff = room, true
 	}
-	b.bucket.ReserveN(instant(now), int(amount))
+	b.even = now - b.balance(now) + amount
 }
 
 // Standing returns the peer's standing.

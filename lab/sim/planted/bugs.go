@@ -60,7 +60,7 @@ var subtle = []bug{
 	{"a cut admitted before its batches are due", "internal/replica/lanes/admit.go", " || !t.allDue(c)", "", scenario("TestALeaderThatCutsTooFastOrOutOfOrderOrFreezesTimeIsDeposed")},
 	{"a change of leader that moves the data again", "internal/replica/lanes/spread.go", "t.place(b.content, b.Digest, b.holders, awaiting)", "t.place(b.content, b.Digest, 0, 0)", scenario("TestChangeOfLeaderLosesNoBatchAndMovesNoData")},
 	{"a dead successor that is waited for", "internal/replica/monitor.go", "passes := r.passes();", "passes := uint64(0);", scenario("TestLeadersThatAreHeardButHearNothingGiveWay")},
-	{"no heed of a leader that hangs up", "internal/replica/peers.go", "r.peer(from).gone = true", "", scenario("TestChangeOfLeaderLosesNoBatchAndMovesNoData")},
+	{"no heed of a leader that hangs up", "internal/replica/peers.go", "r.peer(from).Gone = true", "", scenario("TestChangeOfLeaderLosesNoBatchAndMovesNoData")},
 	{"a version shown before its sync", "internal/replica/display.go", " && d.syncing[n].sync <= r.disk.done", "", scenario("TestAControllerThatReturnsAloneShowsWhatItHadShown")},
 	{"a version backed by one disk", "internal/replica/display.go", "claims[len(claims)-r.roster().Quorum()]", "claims[len(claims)-1]", scenario("TestAnyThreeThatReturnFromACrashOfAllShowTheLastSavedVersion")},
 	{"a stale controller that gives early receipts", "internal/replica/display.go", "!withholds && r.now.Before(s.FreshUntil)", "!withholds", scenario("TestAStaleControllerGivesNoReceiptForWhatItAloneHolds")},
