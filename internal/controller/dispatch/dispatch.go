@@ -24,10 +24,18 @@ import (
 const backlog = 128
 
 // Rounds get one part in timeShare of the time, as each repeats all that is still on its way. A paced one is spared only for slowFor
-// after reports were slow, and a rare one never.
+// after reports were slow, and a rare one only in an overload.
 const (
 	timeShare = 2
 	slowFor   = 500 * time.Millisecond
+)
+
+// Reports that have been slow for overloadAfter are in an overload, as when a network first boots. Those of rules then take seconds,
+// and rounds only repeat themselves. So they get one part in overloadShare of the time, down to one in 32 ticks.
+const (
+	overloadAfter  = 8 * time.Second
+	overloadShare  = 4
+	overloadRarity = 6
 )
 
 // backlogTakes is how long the reports that waited through an outage need to commit.
@@ -55,8 +63,9 @@ type Dispatcher struct {
 	config  Config
 	wake    chan struct{}
 	deriver paths.Deriver
-	// took is how long the last round did.
-	took time.Duration
+	// took is how long the last round did, and briskAt when reports were last seen not to be slow.
+	took    time.Duration
+	briskAt time.Time
 	// signing has one round signed while the next is derived.
 	signing sync.WaitGroup
 
@@ -143,12 +152,18 @@ func (d *Dispatcher) resumed(v *view.View) bool {
 
 // leastRarity returns that of the rounds to decide. It spares few, if they are cheap.
 func (d *Dispatcher) leastRarity(now time.Time) int {
-	ticks := uint(timeShare * d.took / paths.Tick)
+	slow := now.Sub(d.config.Slow()) < slowFor
+	if !slow || d.briskAt.IsZero() {
+		d.briskAt = now
+	}
+	ticks, overloaded := uint(timeShare*d.took/paths.Tick), bits.Len(uint(overloadShare*d.took/paths.Tick))
 	switch {
 	case ticks == 0:
 		return 0
-	case now.Sub(d.config.Slow()) >= slowFor:
+	case !slow:
 		return min(bits.Len(ticks)+1, paths.Paced)
+	case now.Sub(d.briskAt) > overloadAfter && overloaded > paths.Rare:
+		return min(overloaded, overloadRarity)
 	}
 	return min(bits.Len(ticks)+1, paths.Rare)
 }

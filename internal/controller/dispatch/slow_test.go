@@ -70,12 +70,15 @@ func TestRoundsKnowOfAnOutageForThreeSeconds(t *testing.T) {
 
 func TestDearRoundsAreSparedAndMoreSoWhileReportsAreSlow(t *testing.T) {
 	for _, c := range []struct {
-		sinceSlow, took time.Duration
-		want            int
-	}{{slowFor, time.Second, 16}, {0, time.Millisecond, 64}, {0, 30 * time.Millisecond, 32}, {0, 70 * time.Millisecond, 16}, {0, time.Second, 8}} {
+		sinceSlow, slowFor, took time.Duration
+		want                     int
+	}{
+		{slowFor, 0, time.Second, 16}, {0, 0, time.Millisecond, 64}, {0, 0, 30 * time.Millisecond, 32}, {0, 0, 70 * time.Millisecond, 16}, {0, 0, time.Second, 8},
+		{0, time.Minute, 70 * time.Millisecond, 16}, {0, time.Minute, 200 * time.Millisecond, 4}, {0, time.Minute, time.Second, 2},
+	} {
 		d, tick := ticking(t, evidence.Rules4)
 		decided, done := 0, uint64(0)
-		d.took = c.took
+		d.took, d.briskAt = c.took, slowAt.Add(-c.slowFor)
 		tick()
 		for range 64 {
 			tick()
