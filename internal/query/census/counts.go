@@ -12,13 +12,15 @@ type grade uint8
 const (
 	breach grade = iota
 	down
+	// dark is down for want of nothing but a customer's port.
+	dark
 	unknown
 	unprotected
 	spur
 	protected
 )
 
-var gradeNames = [...]string{"breach", "down", "unknown", "unprotected", "spur", "protected"}
+var gradeNames = [...]string{"breach", "down", "down", "unknown", "unprotected", "spur", "protected"}
 
 func gradeOf(f fabric.Finding, breaches bool) grade {
 	switch {
@@ -26,6 +28,8 @@ func gradeOf(f fabric.Finding, breaches bool) grade {
 		return breach
 	case f.Why == fabric.NotFinalized:
 		return unknown
+	case f.Why == fabric.PortDown && f.Port != "":
+		return dark
 	case f.State == fabric.Stopped:
 		return down
 	case f.State == fabric.Protected:
@@ -38,8 +42,8 @@ func gradeOf(f fabric.Finding, breaches bool) grade {
 
 // Counts says how many services are in each state.
 type Counts struct {
-	// Down includes Breaches.
-	Services, Breaches, Down, Unknown, Unprotected, Spurs, Protected int
+	// Down includes Breaches and Dark.
+	Services, Breaches, Dark, Down, Unknown, Unprotected, Spurs, Protected int
 	// Version is the one that was counted.
 	Version uint64
 	// Faults counts those that unrevoked switches report, by the name of their kind. It has every kind.
@@ -48,7 +52,7 @@ type Counts struct {
 
 // ByState counts each service once. One that is in breach is down, as it has no lawful path.
 func (c Counts) ByState() map[string]int {
-	return map[string]int{gradeNames[down]: c.Down, gradeNames[unknown]: c.Unknown, gradeNames[unprotected]: c.Unprotected, gradeNames[spur]: c.Spurs, gradeNames[protected]: c.Protected}
+	return map[string]int{gradeNames[down]: c.Down - c.Dark, fabric.PortDown.Name(): c.Dark, gradeNames[unknown]: c.Unknown, gradeNames[unprotected]: c.Unprotected, gradeNames[spur]: c.Spurs, gradeNames[protected]: c.Protected}
 }
 
 func (x *index) countFaults(faults map[string]int) {
@@ -62,8 +66,8 @@ func (x *index) countFaults(faults map[string]int) {
 
 func (c *Counts) add(g grade, n int) {
 	c.Services += n
-	*[...]*int{breach: &c.Breaches, down: &c.Down, unknown: &c.Unknown, unprotected: &c.Unprotected, spur: &c.Spurs, protected: &c.Protected}[g] += n
-	if g == breach {
+	*[...]*int{breach: &c.Breaches, down: &c.Down, dark: &c.Dark, unknown: &c.Unknown, unprotected: &c.Unprotected, spur: &c.Spurs, protected: &c.Protected}[g] += n
+	if g == breach || g == dark {
 		c.Down += n
 	}
 }

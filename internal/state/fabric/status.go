@@ -141,7 +141,7 @@ func (f *Fabric) Assess(s *plan.Service, c *Course, outcome func(crossing int) *
 	if c.Breach != lawful.None {
 		found.stop(Unlawful, s.From, "")
 	}
-	f.blamePort(&found, s.From, s.In.Port)
+	f.blamePort(&found, segment.PortMissing, s.From, s.In.Port)
 	if c.Unlaid != None {
 		f.blameStop(&found, s.From)
 		f.blameStop(&found, s.To)
@@ -152,12 +152,16 @@ func (f *Fabric) Assess(s *plan.Service, c *Course, outcome func(crossing int) *
 	if end := c.Stops[len(c.Stops)-1].Switch; delivered && end != s.To {
 		found.stop(FormerEnd, end, "")
 	}
-	f.blamePort(&found, s.To, s.Out.Port)
+	f.blamePort(&found, segment.PortMissing, s.To, s.Out.Port)
 	if s.Out.Port != "" && !s.Line && s.ToMAC == [6]byte{} {
 		found.stop(NoMAC, s.To, s.Out.Port)
 	}
 	if len(c.Stops) == 1 && f.Absent(s.From) {
 		found.stop(Unheard, s.From, "")
+	}
+	// A customer's dark port comes last, and so says that the network is sound. One with no name is the whole bridge.
+	for _, at := range [...]Place{{s.From, ""}, {s.To, ""}, {s.From, s.In.Port}, {s.To, s.Out.Port}} {
+		f.blamePort(&found, segment.PortDark, at.Switch, at.Key)
 	}
 	return found, delivered
 }
@@ -230,10 +234,8 @@ func (f *Fabric) blameWaypoint(found *Finding, sw ident.Switch) {
 	}
 }
 
-func (f *Fabric) blamePort(found *Finding, sw ident.Switch, port string) {
-	for _, kind := range [...]segment.ConditionKind{segment.PortMissing, segment.PortDark} {
-		if f.Has(sw, kind, port) {
-			found.stop(ReasonOf(segment.Condition{Kind: kind, Port: port}), sw, port)
-		}
+func (f *Fabric) blamePort(found *Finding, kind segment.ConditionKind, sw ident.Switch, port string) {
+	if f.Has(sw, kind, port) {
+		found.stop(ReasonOf(segment.Condition{Kind: kind, Port: port}), sw, port)
 	}
 }
