@@ -347,6 +347,15 @@ func (s *storm) rest(name string, most time.Duration) {
 		}
 	}
 	s.account(name, from)
+	var rules, backups []int
+	for second := range slices.Chunk(s.ticks[from:], int(time.Second/paths.Tick)) {
+		rules, backups = append(rules, 0), append(backups, 0)
+		for _, t := range second {
+			rules[len(rules)-1] += t.rules
+			backups[len(backups)-1] += t.backups
+		}
+	}
+	s.b.Logf("  by the second, it changes %v rules, and %v backups", rules, backups)
 	s.b.Logf("  all but %d deliver after %v; the last rule changes after %v, and the last tick with over 50 backups is after %v",
 		fewest, time.Duration(whole)*paths.Tick, time.Duration(last)*paths.Tick, time.Duration(laid)*paths.Tick)
 }

@@ -195,7 +195,7 @@ func (w *work) review() {
 		}
 		due = ripe
 	}
-	w.allow(mapped(w.take(due, w.ticks()*reviewWork, w.ticks()*reviewWork), w.visit), w.allowance)
+	w.allow(mapped(w.take(due, 2*w.ticks()*reviewWork, w.ticks()*reviewWork), w.visit), w.allowance)
 }
 
 // allow adds the first lists of steps that are not empty, up to so many, and returns how many more it would.

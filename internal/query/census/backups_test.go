@@ -87,3 +87,12 @@ func TestAServiceCarriesWhileOnlyItsFirstSwitchsAgentIsDead(t *testing.T) {
 	n.Commit(n.S[1].Report(vt.Delete(echoes.Flow())))
 	n.is("down link_down s0:a")
 }
+
+// A backup is laid within what the rest of the path leaves of a max_cost.
+func TestAShutHopIsNotFree(t *testing.T) {
+	n := newOneHop(t, wire("s0", "s1", "a", ""))
+	n.Commit(n.S[0].Report(vt.Set(segment.Members{Adjacency: n.hop(0, "a")}.Entry().Flow())))
+	if cost := fabric.New(n.View).Cost(0, n.hop(0, "a")); cost != 1 {
+		t.Errorf("it costs %d", cost)
+	}
+}

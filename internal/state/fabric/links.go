@@ -155,7 +155,11 @@ func (f *Fabric) Hop(sw ident.Switch, a segment.Adjacency) (peer ident.Switch, _
 // Cost returns the most that a packet pays for a hop. While no member is usable, that is the plan's cost.
 func (f *Fabric) Cost(sw ident.Switch, a segment.Adjacency) uint64 {
 	var cost uint32
-	for _, id := range f.Members(sw, a) {
+	links := f.Members(sw, a)
+	if len(links) == 0 { // It is shut for now, and will not be free afterwards.
+		links = f.Links(sw, a)
+	}
+	for _, id := range links {
 		cost = max(cost, f.view.Costs().At(id), f.plan.Link(id).Floor)
 	}
 	return uint64(cost)
