@@ -158,6 +158,22 @@ groups:
         annotations:
           summary: Links are up against the plan, and carry no routes.
           description: Run `cairnctl links` to see which. Mend the cabling, or add them to the plan.
+      - alert: CairnLinkDown
+        expr: >
+          count without (instance) (group by (cluster, instance, link) (cairn_link_down{job="cairn"}) * on (cluster, instance) group_left (cluster_id) cairn:member{job=""})
+          > on (cluster, cluster_id) group_left () cairn:may_lie{job=""}
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The link {{ $labels.link }} is down."
+          description: "`cairnctl link` says which end reported it. Drain a link that is being worked on, and it raises no alert."
+      - alert: CairnManyLinksDown
+        expr: quantile without (instance) (0.5, cairn:member{job=""} * on (cluster, instance) group_left () max by (cluster, instance) (cairn_down_links{job="cairn"})) > 100
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} links are down, which is more than the alerts name."
+          description: "`cairnctl links` lists them."
       - alert: CairnContestedSwitches
         expr: quantile without (instance) (0.5, cairn:member{job=""} * on (cluster, instance) group_left () max by (cluster, instance) (cairn_contested_switches{job="cairn"})) > 0
         labels: {severity: page}
@@ -179,7 +195,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $value }} services carry no traffic."
-          description: "`cairnctl service status` says which, and where each is broken."
+          description: "`cairnctl service status` says which, and where each is broken. One that lacks only its customer's port is not counted."
       - alert: CairnUpgradeNotFinalized
         expr: quantile without (instance) (0.5, cairn:member{job=""} * on (cluster, instance) group_left () max by (cluster, instance) (cairn_services{job="cairn", state="unknown"})) > 0
         for: 10m

@@ -208,6 +208,38 @@ tests:
         exp_samples:
           - {labels: 'ALERTS{alertname="CairnSwitchFaults", alertstate="firing", severity="ticket"}', value: 1}
 
+  - name: a link that is down is named, a liar can neither hide nor invent one, and a customer's dark port raises nothing
+    interval: 1m
+    input_series:
+      - {series: 'up{job="cairn", instance="c1"}', values: 1x20}
+      - {series: 'up{job="cairn", instance="c2"}', values: 1x20}
+      - {series: 'up{job="cairn", instance="c3"}', values: 1x20}
+      - {series: 'up{job="cairn", instance="c4"}', values: 1x20}
+      - {series: 'cairn_link_down{job="cairn", instance="c1", link="a:1 - b:2"}', values: 1x9 stale}
+      - {series: 'cairn_link_down{job="cairn", instance="c2", link="a:1 - b:2"}', values: 1x9 stale}
+      - {series: 'cairn_link_down{job="cairn", instance="c4", link="c:1 - d:2", copy="a"}', values: 1x20}
+      - {series: 'cairn_link_down{job="cairn", instance="c4", link="c:1 - d:2", copy="b"}', values: 1x20}
+      - {series: 'cairn_down_links{job="cairn", instance="c1"}', values: 1x14 101x5}
+      - {series: 'cairn_down_links{job="cairn", instance="c2"}', values: 1x14 101x5}
+      - {series: 'cairn_down_links{job="cairn", instance="c4"}', values: 999x14 0x5}
+      - {series: 'cairn_services{job="cairn", instance="c1", state="port_down"}', values: 3x20}
+      - {series: 'cairn_services{job="cairn", instance="c2", state="port_down"}', values: 3x20}
+      - {series: 'cairn_services{job="cairn", instance="c3", state="port_down"}', values: 3x20}
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: CairnLinkDown
+        exp_alerts:
+          - exp_labels: {severity: ticket, link: "a:1 - b:2"}
+            exp_annotations:
+              summary: The link a:1 - b:2 is down.
+              description: "`cairnctl link` says which end reported it. Drain a link that is being worked on, and it raises no alert."
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname=~"Cairn(Services.*|.*Links?Down)"}', eval_time: 12m}
+      - expr: ALERTS{alertname=~"Cairn(Services.*|.*Links?Down)"}
+        eval_time: 19m
+        exp_samples:
+          - {labels: 'ALERTS{alertname="CairnManyLinksDown", alertstate="firing", severity="page"}', value: 1}
+
   - name: a drain that is about to end raises an alert, which a liar can neither hide nor invent
     interval: 1m
     input_series:

@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"net"
 	"path/filepath"
 	"time"
 
@@ -50,6 +51,8 @@ type Config struct {
 	Filter Filter
 	// BFD is the time between the BFD packets on each link, 0 for DefaultBFD, or NoBFD.
 	BFD time.Duration
+	// Metrics, unless nil, is where Prometheus is served the counters of the adopted ports and of the services. The caller closes it.
+	Metrics net.Listener
 	// Log may be nil.
 	Log *slog.Logger
 }
@@ -58,7 +61,7 @@ type Config struct {
 // one that restarts. It gives ErrUnfit for one that it cannot use.
 func Run(ctx context.Context, c Config) error {
 	return bridge.Run(ctx, bridge.Config{
-		Agent: c.Agent, Switch: c.Switch(), ReportOnly: c.ReportOnly, Appliance: c.Filter, BFD: c.BFD, Log: c.Log,
+		Agent: c.Agent, Switch: c.Switch(), ReportOnly: c.ReportOnly, Appliance: c.Filter, BFD: c.BFD, Metrics: c.Metrics, Log: c.Log,
 		State: cmp.Or(c.State, filepath.Join(filepath.Dir(c.Socket), "cairn-agent.state")),
 	})
 }

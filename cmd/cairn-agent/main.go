@@ -3,6 +3,7 @@ package main
 
 import (
 	"fmt"
+	"net"
 
 	"github.com/spf13/cobra"
 
@@ -52,6 +53,12 @@ func command() *cobra.Command {
 		}
 		if conf.TCPOnly {
 			c.Agent.Dial = transport.TCP{}.DialNarrow
+		}
+		if conf.Metrics != "" {
+			if c.Metrics, err = new(net.ListenConfig).Listen(cmd.Context(), "tcp", conf.Metrics); err != nil {
+				return fmt.Errorf("metrics: %w", err)
+			}
+			defer c.Metrics.Close()
 		}
 		c.Log.Info("starting", "version", cmd.Version, "report_only", c.ReportOnly, "tcp_only", c.Agent.Dial != nil)
 		if conf.Router {

@@ -17,6 +17,9 @@ import (
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/internal/state/costs"
+	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -56,7 +59,7 @@ func (c servicesCollector) Collect(out chan<- prometheus.Metric) {
 		gauge(prometheus.Labels{"kind": kind}, "cairn_switch_faults", "Faults that switches report of themselves, by kind.", float64(count))
 	}
 	for state, count := range counts.ByState() {
-		gauge(prometheus.Labels{"state": state}, "cairn_services", "Services, by what their reported rules do: protected, spur, unprotected, down or unknown.", float64(count))
+		gauge(prometheus.Labels{"state": state}, "cairn_services", "Services, by what their reported rules do: protected, spur, unprotected, down, unknown, or port_down if only a customer's port is dark.", float64(count))
 	}
 }
 
@@ -163,6 +166,11 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		gauge("cairn_silent_switches", "Unrevoked switches that have not reported for 90 s, or ever.", float64(latest.View.NumSilent()))
 		gauge("cairn_unfiltered_waypoints", "Waypoints that have lost a filter, and so drop what is sent through them.", float64(len(lookup.Unfiltered(latest.View))))
 		p, now := latest.View.Plan(), latest.View.Time()
+		down := downLinks(latest.View)
+		gauge("cairn_down_links", "Planned links that are down, and not drained.", float64(len(down)))
+		for _, id := range down[:min(len(down), maxNamedLinks)] {
+			emit(prometheus.GaugeValue, prometheus.Labels{"link": p.LinkText(p.Link(id))}, "cairn_link_down", "1 for a planned link that is down, and not drained. At most 100 are named.", 1)
+		}
 		for _, d := range p.Drains() {
 			if d.Holds(now) {
 				emit(prometheus.GaugeValue, prometheus.Labels{"switch": p.Switch(d.Switch).Name, "port": d.Port}, "cairn_drain_remaining_seconds",
@@ -197,4 +205,20 @@ func number(b bool) float64 {
 		return 1
 	}
 	return 0
+}
+
+// maxNamedLinks bounds the series of a disaster. CairnManyLinksDown has the same number.
+const maxNamedLinks = 100
+
+// downLinks returns them in order, so that the controllers name the same ones.
+func downLinks(v *view.View) (down []uint32) {
+	for id := range uint32(v.Plan().NumLinks()) {
+		if v.Costs().At(id) != costs.Unusable {
+			continue
+		}
+		if l := v.Link(id); l.Status() == fact.Down && !l.Drained && !l.Revoked {
+			down = append(down, id)
+		}
+	}
+	return down
 }

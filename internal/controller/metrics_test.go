@@ -39,9 +39,11 @@ func TestTheManualAndTheAlertsNameTheMetricsThatAreServed(t *testing.T) {
 	}
 	// These appear with their first count, or the first archive.
 	served := matches(`# TYPE (cairn_\w+)`, page+"# TYPE cairn_refusals_total # TYPE cairn_offences_total # TYPE cairn_doubts_total"+
-		"# TYPE cairn_archive_backlog_bytes # TYPE cairn_archive_silent_seconds")
+		"# TYPE cairn_archive_backlog_bytes # TYPE cairn_archive_silent_seconds # TYPE cairn_link_down")
 	documented := matches("`(cairn_\\w+)", string(must.Get(os.ReadFile("../../docs/reference/metrics.md"))))
-	documented = slices.DeleteFunc(documented, func(name string) bool { return strings.HasPrefix(name, "cairn_mirror_") })
+	documented = slices.DeleteFunc(documented, func(name string) bool {
+		return strings.HasPrefix(name, "cairn_mirror_") || strings.HasPrefix(name, "cairn_agent_")
+	})
 	if !slices.Equal(served, documented) {
 		t.Errorf("served:\n%v\ndocumented:\n%v", served, documented)
 	}

@@ -17,7 +17,7 @@ import (
 // The metrics are read from the source, since a scrape shows many of them only after a fault.
 func TestReferenceOfMetrics(t *testing.T) {
 	all := map[string]string{}
-	for _, folder := range []string{"internal/controller", "internal/mirror", "internal/net/web"} {
+	for _, folder := range []string{"internal/controller", "internal/mirror", "internal/net/web", "agent/internal/counters"} {
 		found := map[string]string{}
 		for _, d := range declarations(t, folder) {
 			maps.Copy(found, metricRows(d))

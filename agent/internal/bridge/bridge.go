@@ -18,6 +18,7 @@ import (
 	"errors"
 	"iter"
 	"log/slog"
+	"net"
 	"sync"
 	"time"
 
@@ -51,6 +52,8 @@ type Config struct {
 	State string
 	// BFD is the time between the BFD packets on each link, 0 for wire.DefaultBFD, or wire.NoBFD.
 	BFD time.Duration
+	// Metrics, unless nil, is where the counters of Cairn's bridge are served.
+	Metrics net.Listener
 	// Log may be nil.
 	Log *slog.Logger
 }
@@ -142,7 +145,14 @@ func Run(ctx context.Context, c Config) error {
 		if err != nil {
 			return err
 		}
+		if c.Metrics != nil {
+			defer w.serveMetrics(ctx)()
+		}
 		return w.serve(ctx, a)
+	}
+	if c.Metrics != nil {
+		c.Log.Warn("no metrics are served, since Cairn's bridge has no port")
+		_ = c.Metrics.Close() // So a scrape fails at once.
 	}
 	o := newObserver(c)
 	a, err := c.newAgent(o, nil)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cairn-sdn/cairn/agent/internal/counters"
 	"github.com/cairn-sdn/cairn/agent/internal/reconcile"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
@@ -34,6 +35,8 @@ type program struct {
 	needs map[need]int
 	// fresh has the zones that are to be flushed before any flow is laid.
 	fresh []uint16
+	// counters is nil unless metrics are served.
+	counters *counters.Collector
 }
 
 type entry struct {
@@ -209,6 +212,7 @@ func (p *program) compile(key string) {
 		p.refused[key], flows = err, nil
 	}
 	p.wanted.Set(key, flows)
+	p.counters.Note(key, p.entries[key].item, flows)
 }
 
 // state returns all that a next run needs.

@@ -71,6 +71,8 @@ type Agent struct {
 	// Router says that the switch is a Linux router and no bridge. Interfaces then has the patterns of its ports' names, if any.
 	Router     bool
 	Interfaces []string
+	// Metrics is where to serve the counters, or empty for nowhere.
+	Metrics string
 }
 
 // Filter is the part of an agent's configuration that an earlier release had for a waypoint.
@@ -182,12 +184,14 @@ func LoadAgent(path string) (*Agent, error) {
 		TCPOnly bool `toml:"tcp_only"`
 		// The time between keep-alives, up to 2,500. Four missed take a link down. The slower end decides. Default: 100
 		KeepAliveMS uint16 `toml:"keep_alive_ms"`
-		// The time between BFD packets, up to 1,000, or 0 for none. Four missed move traffic to a backup path. Default: 10
+		// The time between BFD packets, up to 1,000, or 0 for none. Four missed move traffic to a backup path. Default: 8
 		BFDMS *uint16 `toml:"bfd_ms"`
 		// Either "ovs", or "linux" for a router, which only reports. Default: "ovs"
 		Driver string `toml:"driver"`
 		// On a router, patterns for the interfaces to look for neighbours on, such as ["swp*"], if not all.
 		Interfaces []string `toml:"interfaces"`
+		// An address at which to serve the counters of ports and services, over plain HTTP and to anyone.
+		Metrics string `toml:"metrics"`
 	}
 	party, err := load[keys.Switch](path, &f, &f.partyFile)
 	if err != nil {
@@ -202,8 +206,8 @@ func LoadAgent(path string) (*Agent, error) {
 		return nil, fmt.Errorf(`%s: the driver is "ovs" or "linux", not %.40q`, path, f.Driver)
 	case !router && f.Interfaces != nil:
 		return nil, fmt.Errorf(`%s lists interfaces, which needs driver = "linux"`, path)
-	case router && (f.Bridge+f.Socket+f.Database+f.State != "" || f.BFDMS != nil || f.Filter != Filter{}):
-		return nil, fmt.Errorf(`%s has driver = "linux", and settings of a bridge, its BFD or its filter; remove those`, path)
+	case router && (f.Bridge+f.Socket+f.Database+f.State+f.Metrics != "" || f.BFDMS != nil || f.Filter != Filter{}):
+		return nil, fmt.Errorf(`%s has driver = "linux", and settings of a bridge, its BFD, its metrics or its filter; remove those`, path)
 	case f.Bridge != "" && f.Socket != "":
 		return nil, fmt.Errorf("%s gives both a bridge and a socket; keep one", path)
 	}
@@ -223,7 +227,7 @@ func LoadAgent(path string) (*Agent, error) {
 		}
 		f.State = filepath.Join(agentStates, fmt.Sprintf("%s-%08x", filepath.Base(f.Name), crc32.ChecksumIEEE([]byte(whole))))
 	}
-	return &Agent{party, f.Name, socket, f.Database, beside(path, f.State, ""), f.ReportOnly, f.TCPOnly, time.Duration(f.KeepAliveMS) * time.Millisecond, bfd, f.Filter, router, f.Interfaces}, nil
+	return &Agent{party, f.Name, socket, f.Database, beside(path, f.State, ""), f.ReportOnly, f.TCPOnly, time.Duration(f.KeepAliveMS) * time.Millisecond, bfd, f.Filter, router, f.Interfaces, f.Metrics}, nil
 }
 
 // LoadController reads a controller's configuration.

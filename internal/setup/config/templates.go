@@ -64,6 +64,9 @@ func AgentText(name string) []byte {
 # driver = "linux"
 # interfaces = ["swp*"]
 
+# Serve the counters of ports and services over plain HTTP.
+# metrics = "127.0.0.1:7404"
+
 # Report ports and flows, and install no rules.
 # report_only = true
 

@@ -13,8 +13,10 @@ import (
 )
 
 const (
-	// Patience is how long a switch waits for a probe's answer, and Timeout how long anyone waits for its result.
-	Patience, Timeout = time.Second, 3 * time.Second
+	// Patience is how long a switch waits for a probe's answer.
+	Patience = time.Second
+	// Timeout is how long a controller waits for its result.
+	Timeout = 3 * time.Second
 	// Memory is how long a switch knows an order again. It outlasts Timeout, so no controller can have a probe repeated and show the best.
 	Memory = 10 * time.Second
 )

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"slices"
 	"sync"
@@ -40,6 +41,8 @@ type Conn struct {
 // answer is what a switch has said to the messages before a barrier.
 type answer struct {
 	entries  []Flow
+	counts   []Count
+	ports    portCounts
 	software software
 	refusal  error
 }
@@ -110,6 +113,12 @@ func (c *Conn) read(in *bufio.Reader) error {
 			switch e := e.(type) {
 			case listed:
 				next.entries = append(next.entries, e...)
+			case flowCounts:
+				next.counts = append(next.counts, e...)
+				continue
+			case portCounts:
+				maps.Copy(e, next.ports)
+				next.ports = e
 			case software:
 				next.software = e
 			}

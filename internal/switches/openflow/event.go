@@ -110,6 +110,8 @@ func decode(m message) ([]Event, error) {
 		return parseUpdates(b[8:])
 	case be.Uint16(b) == multipartFlows:
 		return parseListing(b[8:])
+	case be.Uint16(b) == multipartPortCounts:
+		return parsePortCounts(b[8:])
 	case be.Uint16(b) == multipartTables:
 		return parseSizes(b[8:])
 	}

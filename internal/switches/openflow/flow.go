@@ -110,8 +110,9 @@ func monitorRequest(matches ...Match) []byte {
 }
 
 // listRequest asks for a table's flows that have at least the conditions of a match.
-func listRequest(table uint8, within Match) []byte {
-	var cookieAndMask [2]uint64
+func listRequest(table uint8, within Match) []byte { return listRequestFor(table, [2]uint64{}, within) }
+
+func listRequestFor(table uint8, cookieAndMask [2]uint64, within Match) []byte {
 	return multipart(multipartFlows, pack(table, [3]byte{}, [2]uint32{none, none}, [4]byte{}, cookieAndMask, within.encode()))
 }
 
@@ -141,13 +142,14 @@ func parseUpdates(b []byte) (events []Event, err error) {
 func parseListing(b []byte) ([]Event, error) {
 	const fixedSize = 48
 	var flows listed
+	var counts flowCounts
 	err := each(b, 0, fixedSize, func(entry []byte) error {
 		f := Flow{Table: entry[2], Priority: be.Uint16(entry[12:]), HardTimeout: be.Uint16(entry[16:]), Cookie: be.Uint64(entry[24:])}
 		err := f.parse(entry[fixedSize:])
-		flows = append(flows, f)
+		flows, counts = append(flows, f), append(counts, Count{Packets: be.Uint64(entry[32:]), Bytes: be.Uint64(entry[40:])})
 		return err
 	})
-	return []Event{flows}, err
+	return []Event{flows, counts}, err
 }
 
 // parse reads a flow's match and instructions.

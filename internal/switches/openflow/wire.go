@@ -50,6 +50,7 @@ const (
 	multipartDescription = 0
 	multipartFlows       = 1
 	multipartTables      = 3
+	multipartPortCounts  = 4
 	multipartPorts       = 13
 	multipartMonitor     = 16
 

@@ -81,10 +81,11 @@ func (c *Compiler) Parts() []Part {
 
 // Base returns the groups and the meters, with no flows.
 func (c *Compiler) Base() Program {
-	p := Program{Groups: []openflow.Group{hashing()}, Meters: []openflow.Meter{{ID: probeMeter, PacketsPerSecond: probeRate, Burst: probeRate}}}
+	p := Program{Groups: []openflow.Group{hashing()}}
 	for _, name := range slices.Sorted(maps.Keys(c.sw.Links)) {
 		p.Meters = append(p.Meters, c.sw.Links[name].meter())
 	}
+	p.Meters = append(p.Meters, openflow.Meter{ID: probeMeter, PacketsPerSecond: probeRate, Burst: probeRate})
 	return p
 }
 

@@ -39,7 +39,7 @@ func (f *Fleet) StartAgent(sw string) error {
 		return f.startProgram(sw, log)
 	}
 	c := ovs.Config{
-		Agent: f.AgentConfig(sw), Socket: f.Bridges[sw].Socket(), State: f.statePath(sw), ReportOnly: f.reports(sw), BFD: f.options.BFD,
+		Agent: f.AgentConfig(sw), Socket: f.Bridges[sw].Socket(), State: f.statePath(sw), ReportOnly: f.reports(sw), BFD: f.options.BFD, Metrics: f.options.Metrics[sw],
 		Log: slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: slog.LevelDebug})),
 	}
 	f.agents[sw] = running{stop: testbed.Background(func(ctx context.Context) error { return ovs.Run(ctx, c) })}

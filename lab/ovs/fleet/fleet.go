@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"time"
 
@@ -25,6 +26,8 @@ type Options struct {
 	Reporting []string
 	// NoFilter leaves PassAll out.
 	NoFilter bool
+	// Metrics has, by switch, where its first agent in this process serves its counters.
+	Metrics map[string]net.Listener
 	// Program is the path of cairn-agent. Without it the agents run in this process.
 	Program string
 }

@@ -1,0 +1,58 @@
+package openflow
+
+import "math"
+
+// Count is how much a flow has matched, or a port has carried one way.
+type Count struct{ Packets, Bytes, Dropped, Errors uint64 }
+
+// PortCount is a port's, from the switch's side. What the switch does not count is 0.
+type PortCount struct{ Received, Sent Count }
+
+type (
+	// flowCounts goes with a listing, in its order.
+	flowCounts []Count
+	portCounts map[PortNumber]PortCount
+)
+
+func (flowCounts) event() {}
+func (portCounts) event() {}
+
+// FlowCounts returns those of the flows that have some cookies, by their keys. It asks for each cookie apart, so the switch forwards in between.
+func (c *Conn) FlowCounts(cookies []uint64) (map[string]Count, error) {
+	const allTables = 0xff
+	c.calling.Lock()
+	defer c.calling.Unlock()
+	a, err := c.ask(func(xid uint32) (b []byte) {
+		for _, cookie := range cookies {
+			b = appendMessage(b, typeMultipartRequest, xid, listRequestFor(allTables, [2]uint64{cookie, math.MaxUint64}, nil))
+		}
+		return b
+	})
+	counts := make(map[string]Count, len(a.entries))
+	for i, f := range a.entries {
+		counts[f.Key()] = a.counts[i]
+	}
+	return counts, err
+}
+
+// PortCounts returns those of all ports.
+func (c *Conn) PortCounts() (map[PortNumber]PortCount, error) {
+	a, err := c.query(multipart(multipartPortCounts, pack([2]uint32{none})))
+	return a.ports, err
+}
+
+func parsePortCounts(b []byte) ([]Event, error) {
+	const start, fixedSize = 16, 80
+	ports := portCounts{}
+	err := each(b, 0, fixedSize, func(entry []byte) error {
+		var n [8]uint64
+		for i := range n {
+			if value := be.Uint64(entry[start+8*i:]); value != math.MaxUint64 {
+				n[i] = value
+			}
+		}
+		ports[PortNumber(be.Uint32(entry[4:]))] = PortCount{Count{n[0], n[2], n[4], n[6]}, Count{n[1], n[3], n[5], n[7]}}
+		return nil
+	})
+	return []Event{ports}, err
+}
