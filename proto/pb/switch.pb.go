@@ -896,8 +896,10 @@ type HomeMessage struct {
 	// does unasked all that a retry would have it do.
 	RetryAfterMs uint32 `protobuf:"varint,13,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// SwitchProbe.padding.
-	Padding       []byte     `protobuf:"bytes,14,opt,name=padding,proto3" json:"padding,omitempty"`
-	Ping          *PingOrder `protobuf:"bytes,15,opt,name=ping,proto3" json:"ping,omitempty"`
+	Padding []byte     `protobuf:"bytes,14,opt,name=padding,proto3" json:"padding,omitempty"`
+	Ping    *PingOrder `protobuf:"bytes,15,opt,name=ping,proto3" json:"ping,omitempty"`
+	// With an echo: how many switches the plan has. The more, the less each sends in an outage.
+	Switches      uint32 `protobuf:"varint,16,opt,name=switches,proto3" json:"switches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1035,6 +1037,13 @@ func (x *HomeMessage) GetPing() *PingOrder {
 		return x.Ping
 	}
 	return nil
+}
+
+func (x *HomeMessage) GetSwitches() uint32 {
+	if x != nil {
+		return x.Switches
+	}
+	return 0
 }
 
 // StreamCall says that the controller has more for the switch than datagrams hold. The
@@ -2108,7 +2117,7 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"4\n" +
 	"\bPortSpan\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\tR\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\tR\x04last\"\xd9\x04\n" +
+	"\x04last\x18\x02 \x01(\tR\x04last\"\xf5\x04\n" +
 	"\vHomeMessage\x12\x12\n" +
 	"\x04echo\x18\x01 \x01(\x06R\x04echo\x12\x16\n" +
 	"\x06credit\x18\x02 \x01(\rR\x06credit\x12\x1f\n" +
@@ -2127,7 +2136,8 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\adropped\x18\f \x01(\bR\adropped\x12$\n" +
 	"\x0eretry_after_ms\x18\r \x01(\rR\fretryAfterMs\x12\x18\n" +
 	"\apadding\x18\x0e \x01(\fR\apadding\x12'\n" +
-	"\x04ping\x18\x0f \x01(\v2\x13.cairn.v1.PingOrderR\x04pingB\x10\n" +
+	"\x04ping\x18\x0f \x01(\v2\x13.cairn.v1.PingOrderR\x04ping\x12\x1a\n" +
+	"\bswitches\x18\x10 \x01(\rR\bswitchesB\x10\n" +
 	"\x0e_testify_since\"=\n" +
 	"\n" +
 	"StreamCall\x12/\n" +

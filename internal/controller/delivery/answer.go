@@ -122,6 +122,7 @@ func (s *shard) probed(a *account, answer *pb.HomeMessage, p *pb.SwitchProbe) {
 	if answer.Echo, answer.Padding = p.Sent, p.Padding[:min(len(p.Padding), maxPadding)]; answer.Refusal == nil && !s.writable(s.now) {
 		answer.Refusal = &pb.ReportRefusal{Reason: pb.RefusalReason_REFUSAL_REASON_STALE}
 	}
+	answer.Switches = uint32(s.plan.NumSwitches()) //nolint:gosec // Switches are numbered so.
 	h, err := cert.ParseHeader(p.Header)
 	answer.ShowNewest = err == nil && s.wantsCertificate(a, &h)
 	if len(p.Roster) > 0 && (answer.ShowNewest || s.lineage.BeforeOrder() != nil) && !s.lineage.Knows(p.Roster) {

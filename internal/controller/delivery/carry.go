@@ -38,6 +38,8 @@ type awaited struct {
 	class         class
 	// copied says that another controller had it first, so its time here says nothing of the queue.
 	copied bool
+	// asked says that the switch has called it late.
+	asked bool
 }
 
 // takeReports gives the receipt of those reports that are saved. It carries the others, or holds them if that is not its turn.
@@ -52,8 +54,9 @@ func (s *shard) takeReports(a *account, path Path, m *pb.SwitchMessage, before [
 		case sw != a.sw:
 			return fmt.Errorf("the report is of switch %d, not of its sender", sw)
 		case at.Compare(s.saved(sw)) <= 0:
-			s.reply(a, path).receipt = true
+			s.giveReceipt(a, path)
 		default:
+			a.patient = m.Patient
 			s.take(a, path, report{raw, at}, before, m.Late)
 		}
 	}
@@ -80,6 +83,7 @@ func (s *shard) take(a *account, path Path, r report, before []uint32, late bool
 		a.awaited = slices.DeleteFunc(a.awaited, func(w awaited) bool { return w.at == r.at && w.raw != nil })
 		s.hold(a, path, r, before)
 	case late:
+		s.await(a, path, r).asked = true
 		s.owe(a, path, r, before)
 	default:
 		s.hold(a, path, r, before)
@@ -147,25 +151,29 @@ func (s *shard) settle(a *account) {
 	if n == 0 {
 		return
 	}
-	saved, dropped := s.saved(a.sw), false
+	saved, carried, asked, dropped := s.saved(a.sw), false, false, false
 	a.awaited = slices.DeleteFunc(a.awaited, func(r awaited) bool {
 		if r.at.Compare(saved) > 0 {
 			return false
 		}
-		if r.raw == nil {
-			s.out.Took, dropped = append(s.out.Took, s.now.Sub(r.since)), dropped || r.class == spare
+		if asked = asked || r.asked; r.raw == nil {
+			s.out.Took, carried, dropped = append(s.out.Took, s.now.Sub(r.since)), true, dropped || r.class == spare
 		}
 		if !r.copied && !r.since.Before(s.progress.resumedAt) { // An outage is no queue.
-			if s.progress.saved(s.now, r.since); r.class == express {
+			if s.progress.saved(s.now, r.since, s.shows(a.sw, r.at)); r.class == express {
 				s.credit.window.took(s.now.Sub(r.since), r.size)
 			}
 		}
 		return true
 	})
-	if len(a.awaited) < n {
-		s.recount(a)
-		reply := s.reply(a, a.replyTo)
-		reply.receipt, reply.message.Dropped = true, dropped
+	if len(a.awaited) == n {
+		return
+	}
+	switch s.recount(a); {
+	case !carried && len(a.leftTo) > 0 && s.isQuiet(a):
+		s.remind(a)
+	case carried || asked || s.isQuiet(a):
+		s.giveReceipt(a, a.replyTo).message.Dropped = dropped
 	}
 }
 

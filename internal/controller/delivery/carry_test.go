@@ -12,7 +12,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/receipt"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -282,5 +281,7 @@ func TestInAnOverloadCopiesAreNotSubmittedAndDoNotHideTheQueue(t *testing.T) {
 		o.run(tick)
 	}
 	o.wantSubmitted(1)
-	known.Bug(t, "lapsed-report-waits-in-overload", "its wait to be taken up, beyond 500 ms", waited-500*time.Millisecond, 1600*time.Millisecond)
+	if waited > 500*time.Millisecond {
+		t.Errorf("it waited %v to be taken up", waited)
+	}
 }

@@ -2,7 +2,7 @@
 //
 // There are no sessions. Each message says all that its answer depends on, and all that is kept of a switch may be lost
 // at no cost but its timer. A report names its carrier, which submits it and gives the receipt (carry.go), and standbys,
-// which hold it in case the carrier fails (standby.go). Every answer grants credit (credit.go). Whatever a switch lacks is
+// which hold it in case the carrier fails (standby.go). Every answer grants credit (credit.go), and may ask for quiet (quiet.go). Whatever a switch lacks is
 // proved in an answer (answer.go), or pushed to where it last spoke from (push.go).
 //
 // The switches are divided among shards, each with its own lock. The controller's loop only calls Follow, which takes

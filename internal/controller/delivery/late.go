@@ -13,6 +13,9 @@ import (
 // crowd is how many switches must wait here for their reports to be a measure. With fewer, copies cost nothing.
 const crowd = 16
 
+// copyPrice is how many of a controller's own reports pay for one copy ahead of the horizon. So few cannot feed an overload.
+const copyPrice = 32
+
 // progress follows the reports that were carried here first.
 type progress struct {
 	// waiting counts the switches that have any under way. They have been a crowd, but for moments, between these times.
@@ -23,19 +26,25 @@ type progress struct {
 	took    time.Duration
 	// writableAt is when the controller was last seen to be so, and resumedAt when it was again after an outage.
 	writableAt, resumedAt time.Time
-	// quietedAt is when it last had cause to ask for quiet, or zero once it has taken that back.
-	quietedAt time.Time
+	// earned counts those that have been saved and have not yet paid for a copy.
+	earned int
 }
 
-func (p *progress) saved(now, since time.Time) {
-	if !since.Before(p.through) {
-		p.through, p.took = since, now.Sub(since)
+// saved takes one of them. If another lane had it too, it may have gone by that, so it lowers the measure only by degrees. A
+// controller that is the last to read its messages would otherwise seem the quickest, and copy the others' reports.
+func (p *progress) saved(now, since time.Time, shared bool) {
+	if p.earned = min(p.earned+1, copyPrice+p.waiting); since.Before(p.through) {
+		return
 	}
+	least := time.Duration(0)
+	if shared {
+		least = p.took - p.took/32
+	}
+	p.through, p.took = since, max(now.Sub(since), least)
 }
 
-// lag returns how long the reports that are now being saved have waited, or 0 if there is no telling. A crowd of which
-// nothing is saved may be waiting for the very reports that are held back.
-func (s *shard) lag() time.Duration {
+// behind returns how long the reports that are now being saved have waited, or 0 if there is no telling.
+func (s *shard) behind() time.Duration {
 	p := &s.progress
 	if s.now.Sub(p.crowdedTo) > s.promise() {
 		p.crowdedFrom, p.took = s.now, 0
@@ -44,7 +53,12 @@ func (s *shard) lag() time.Duration {
 		return p.took
 	}
 	p.crowdedTo = s.now
-	if lag := min(s.now.Sub(p.through), s.now.Sub(p.crowdedFrom)); lag-p.took < 4*s.promise() {
+	return max(p.took, min(s.now.Sub(p.through), s.now.Sub(p.crowdedFrom)))
+}
+
+// lag is behind, but 0 for a crowd of which nothing is saved. That may be waiting for the very reports that are held back.
+func (s *shard) lag() time.Duration {
+	if lag := s.behind(); lag-s.progress.took < 4*s.promise() {
 		return lag
 	}
 	return 0
@@ -57,37 +71,13 @@ func (s *shard) horizon() time.Time {
 	return s.now.Add(-lag - time.Duration(float64(lag)*min(4*lag.Seconds()/s.promise().Seconds(), 3)))
 }
 
-// retryAfter returns for how long a switch should leave this controller alone. That gives a lying carrier more time, so it is 0
-// unless there is a standing queue, or the promise is broken already.
-func (s *shard) retryAfter() time.Duration {
-	if lag := s.lag(); lag > s.promise() || s.credit.window.standing() {
-		return min(2*lag, 6*s.promise())
-	}
-	return 0
-}
-
-// watchLoad notes the end of an outage, and of an overload. Quiet standbys get no copies, so a carrier that fails could hold a
-// report for as long as the quiet lasts. That is taken back when the overload has passed.
+// watchLoad notes the end of an outage.
 func (s *shard) watchLoad() {
 	p := &s.progress
 	if s.inOutage() {
 		p.resumedAt, p.crowdedFrom, p.took = s.now, s.now, 0
 	}
-	if p.writableAt = s.now; p.quietedAt.IsZero() {
-		return
-	}
-	if s.lag() > s.promise()/4 && p.waiting > 0 {
-		p.quietedAt = s.now
-	}
-	if s.now.Sub(p.quietedAt) < s.promise()/2 { // A large commit makes any overload seem over for a moment.
-		return
-	}
-	p.quietedAt, p.crowdedFrom, p.took = time.Time{}, s.now, 0
-	for _, a := range s.accounts {
-		if s.reaches(a) && a.quietUntil.Sub(s.now) > s.promise()/4 {
-			s.newReply(a, a.path)
-		}
-	}
+	p.writableAt = s.now
 }
 
 // inOutage reports whether the controller has been stale for longer than a burst makes it.
@@ -103,8 +93,6 @@ type lateness struct {
 	// leftTo are the controllers before this one, while the account is listed as late.
 	leftTo []uint32
 	listed bool
-	// quietUntil is what the switch was last told by retryAfter.
-	quietUntil time.Time
 }
 
 type lateAccount struct {
@@ -135,11 +123,18 @@ func (s *shard) mayCopy(since, horizon time.Time) bool {
 // takeLate carries the late reports that have been overtaken, and after a failure those that nobody else can.
 func (s *shard) takeLate(failed bool) {
 	horizon := s.horizon()
+	if !failed && !s.mayCopy(time.Time{}, horizon) && s.progress.earned < copyPrice { // That spares a backlog's list.
+		return
+	}
 	s.late = slices.DeleteFunc(s.late, func(a lateAccount) bool {
 		switch {
 		case failed && s.ableAmong(a.leftTo) == 0:
 			s.carryOwed(a.account, express)
 		case s.mayCopy(a.since, horizon) && s.mayCopy(a.cameAt, horizon):
+			s.carryOwed(a.account, spare)
+		case len(a.awaited) == 0:
+		case s.progress.earned >= copyPrice && s.now.Sub(a.cameAt) > s.progress.took+s.turn():
+			s.progress.earned -= copyPrice
 			s.carryOwed(a.account, spare)
 		default:
 			return false

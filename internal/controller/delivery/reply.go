@@ -113,9 +113,7 @@ func (s *shard) reply(a *account, path Path) *Reply {
 
 func (s *shard) newReply(a *account, path Path) *Reply {
 	wait := s.retryAfter()
-	if a.quietUntil = s.now.Add(wait); wait > 0 && s.progress.quietedAt.IsZero() {
-		s.progress.quietedAt = s.now
-	}
+	a.quietUntil = s.now.Add(wait)
 	s.out.Replies = append(s.out.Replies, Reply{
 		To: a.sw, Path: path, state: s.state, epoch: a.epoch, greedy: a.work.Ahead(s.now) > greedyAhead,
 		message: &pb.HomeMessage{Credit: s.creditOf(a), RetryAfterMs: uint32(wait.Milliseconds())}, //nolint:gosec // It is a few seconds.

@@ -33,6 +33,7 @@ type shard struct {
 	standby   standby
 	progress  progress
 	late      []lateAccount
+	reminders reminders
 	credit    credit
 	round     round
 	decisions map[ident.Switch]*decision
@@ -53,6 +54,7 @@ type account struct {
 	awaited []awaited
 	replyTo Path
 	lateness
+	quietness
 	// savedAt is when its stream last moved, and sampledAt when its certificate was last sampled.
 	savedAt, sampledAt time.Time
 	share
@@ -154,9 +156,11 @@ func (s *shard) sweep() {
 	}
 	s.swept = s.now
 	s.busy = slices.DeleteFunc(s.busy, func(a *account) bool {
-		a.awaited = slices.DeleteFunc(a.awaited, func(r awaited) bool { return s.now.Sub(r.sentAt) > 8*s.promise() })
-		if s.now.Sub(a.grantedAt) > 2*s.promise() {
-			a.granted = 0
+		a.awaited = slices.DeleteFunc(a.awaited, func(r awaited) bool { return s.now.Sub(r.sentAt) > keptFor*s.promise() })
+		if a.granted > 0 && s.now.Sub(a.grantedAt) > 2*s.promise() {
+			if a.granted = 0; s.isQuiet(a) { // The grant may be lost.
+				s.newReply(a, a.askedBy)
+			}
 		}
 		s.recount(a)
 		a.busy = len(a.awaited) > 0 || a.granted > 0

@@ -27,6 +27,8 @@ type standby struct {
 	bytes int
 	// judged[k] counts the held reports that have been looked at after k+1 turns.
 	judged [cert.MaxMembers / 3]int
+	// retried counts those whose first retry is past.
+	retried int
 	// unable is the list that they were last compared with.
 	unable []ident.Member
 	// lagging lists the carriers whose last report to be looked at was in no lane. More than may lie are only slow, as they last were at slowAt.
@@ -90,10 +92,11 @@ func (s *shard) park(a *account, path Path, q *pb.RecordQuery) {
 func (s *shard) standBy() (wait time.Duration) {
 	b, life := &s.standby, 2*s.promise()
 	b.parked = slices.DeleteFunc(b.parked, func(p parked) bool { return s.query(p.from, p.path, p.query) || s.now.Sub(p.since) > life })
+	s.standIn()
 	b.expire(s.now.Add(-life))
-	if !s.writable(s.now) {
+	if wait = s.giveReminders(); !s.writable(s.now) {
 		b.freshSince = time.Time{}
-		return life
+		return wait
 	}
 	failed := slices.ContainsFunc(s.unable, func(m ident.Member) bool { return !slices.Contains(b.unable, m) })
 	s.watchLoad()
@@ -104,7 +107,6 @@ func (s *shard) standBy() (wait time.Duration) {
 		s.takeOrphans()
 	}
 	s.takeLate(failed)
-	wait = life
 	for k := range min(s.lineage.Roster().F(), len(b.judged)) {
 		wait = min(wait, s.takeUnshown(k+1))
 	}
@@ -116,7 +118,7 @@ func (b *standby) expire(before time.Time) {
 	for ; n < len(b.held) && b.held[n].since.Before(before); n++ {
 		b.release(&b.held[n])
 	}
-	b.held = b.held[n:]
+	b.held, b.retried = b.held[n:], max(b.retried-n, 0)
 	for k := range b.judged {
 		b.judged[k] = max(b.judged[k]-n, 0)
 	}
@@ -133,7 +135,7 @@ func (s *shard) takeOrphans() {
 		if h.at.Compare(s.saved(h.from.sw)) > 0 {
 			s.takeUp(h, classOf(len(h.raw)))
 		} else if s.now.Sub(h.from.savedAt) < 2*s.turn() {
-			s.reply(h.from, h.path).receipt = true
+			s.giveReceipt(h.from, h.path)
 		}
 		s.standby.release(h)
 	}

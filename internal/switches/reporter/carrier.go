@@ -45,14 +45,15 @@ func (c *courier) order(now time.Time) []uint32 {
 	}
 	homes, others := c.all[:c.homes], c.all[c.homes:]
 	switch {
-	case c.unheard == 2:
+	case c.thin():
+	case c.unheard == 2 && !c.thrifty():
 		fill(len(c.all), c.all, c.homes)
 	case c.tries < 2 || c.overloaded(now):
 	case c.tries > 2:
 		fill(c.homes-1, homes, c.tries)
 		fallthrough
 	default:
-		fill(c.homes, others, c.tries-2)
+		fill(c.homes, others, c.search())
 	}
 	fill(c.homes, homes, 0)
 	return order

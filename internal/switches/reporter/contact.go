@@ -26,12 +26,12 @@ type contact struct {
 	// working says that it has spoken since the timer last ran out, and not as stale.
 	working  bool
 	distance time.Duration
+	// switches is the size of the network by its word, or 0.
+	switches uint32
 	// probeAt is when a home is next probed. strainedAt is when it last gave no credit, and shownAt when it was last shown proof.
 	probeAt, strainedAt, shownAt time.Time
-	// quietUntil is when it may again be sent retries, probes and a standby's copies, by its own word.
+	// quietUntil is when it may again be sent retries and probes, by its own word.
 	quietUntil time.Time
-	// recalledAt is when it last took that word back, and was sent what it had missed.
-	recalledAt time.Time
 	// failedAt is when the timer last ran out while it was the carrier.
 	failedAt time.Time
 }

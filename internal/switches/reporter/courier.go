@@ -50,6 +50,9 @@ type courier struct {
 	sounding, trial cure
 	trials          int
 
+	// workingAt is when a controller last spoke, and not as stale.
+	workingAt time.Time
+
 	credit   int
 	creditAt time.Time
 	// creditor has given that credit. It may be a standby, while the carrier is dead.
@@ -63,9 +66,11 @@ type courier struct {
 	// bulkByDatagrams lasts until that fails too, or nothing waits.
 	bulkByDatagrams bool
 
-	// longest bounds the timer in an outage. Each home is probed at the times that are a multiple of idle from its share of phase.
-	longest, idle time.Duration
-	phase         time.Time
+	// number is the switch's own, once that is known.
+	number ident.Switch
+	// Each home is probed at the times that are a multiple of idle from its share of phase.
+	idle  time.Duration
+	phase time.Time
 }
 
 // errand is what the courier's timer runs for.
@@ -121,6 +126,11 @@ func (c *courier) believes(now time.Time, says func(*contact) bool) bool {
 
 func (c *courier) overloaded(now time.Time) bool {
 	return c.believes(now, func(k *contact) bool { return k.quiet(now) })
+}
+
+// allBehind reports whether an honest controller is among those that ask for quiet.
+func (c *courier) allBehind(now time.Time) bool {
+	return c.count(func(k *contact) bool { return k.quiet(now) }) >= c.homes
 }
 
 func (c *courier) count(holds func(*contact) bool) (n int) {

@@ -363,8 +363,8 @@ func TestALinkUpDoesNotWaitForCreditThatFlowsHaveUsed(t *testing.T) {
 	w.settle()
 }
 
-func TestOnlyTheWordOfAllHomesSparesThemRetriesAndCopies(t *testing.T) {
-	for overloaded, want := range map[int]int{0: 6, 2: 3, 3: 1} {
+func TestAHomesWordSparesOnlyItselfARetry(t *testing.T) {
+	for overloaded, want := range map[int]int{0: 6, 2: 5, 3: 4} {
 		w := started(t, 1, 1)
 		n := w.nodes[0]
 		nearestOf(n)

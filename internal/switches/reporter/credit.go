@@ -26,6 +26,9 @@ func (c *courier) granted(now time.Time, from ident.Member, credit int, withRece
 	if k.working = !stale; credit == 0 {
 		k.strainedAt = now
 	}
+	if !stale {
+		c.workingAt = now
+	}
 	switch {
 	case from == c.lender && credit > receipt.RestingCredit:
 		c.setCarrier(now, from)

@@ -14,7 +14,7 @@
 // There are no sessions: each message says all that its answer depends on, and any may be lost, repeated or overtaken. A
 // report goes at once to f+1 controllers, which are usually the switch's homes. The first is its carrier, and the others stand by.
 // One timer runs while the switch waits, for a receipt or for credit. When it runs out, all that waits is sent again with
-// the next controller as the carrier. The type courier holds these rules. Only proofs move the rest of the machine.
+// the next controller as the carrier. The type courier holds these rules, and thrift.go those of a large network. Only proofs move the rest of the machine.
 //
 // # Relaying
 //

@@ -39,7 +39,9 @@ func TestTwoLiarsThatAskForQuietCannotHoldASwitch(t *testing.T) {
 func TestACarrierThatDiesAfterAllAskedForQuietHoldsNoChange(t *testing.T) {
 	w, n := askedForQuiet(t, 3)
 	w.down[n.homes[0].ID] = true
-	known.Bug(t, "quiet-carrier-holds-changes", "the wait beyond the promise", w.timeTo(n.setFlow(1, "east"))-promise, 2700*time.Millisecond)
+	if took := w.timeTo(n.setFlow(1, "east")); took > promise {
+		t.Errorf("the change took %v", took)
+	}
 }
 
 func TestAStandbyThatTakesBackItsCallForQuietGetsWhatItMissed(t *testing.T) {

@@ -84,7 +84,7 @@ func (c *courier) mayBeSlow(now time.Time) bool {
 // controllers that answer, and come back.
 func (m *Machine) sound() {
 	c := &m.courier
-	if !c.sounding.due(m.now, c.random) || c.overloaded(m.now) || c.mayBeSlow(m.now) {
+	if !c.sounding.due(m.now, c.random) || c.overloaded(m.now) || c.mayBeSlow(m.now) || c.adrift() || c.strainedSince(m.now.Add(-patienceLimit)) {
 		return
 	}
 	for i := range c.all {

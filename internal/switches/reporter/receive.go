@@ -19,13 +19,9 @@ import (
 func (m *Machine) Receive(now time.Time, from ident.Member, message *pb.HomeMessage) error {
 	m.now = now
 	if k := m.courier.find(from); k != nil && message.Echo != 0 {
+		k.switches = message.Switches
 		m.judge(k, probeKind(message.Echo%probeKinds))
 		m.courier.echoed(now, from, now.Sub(time.UnixMicro(int64(message.Echo))))
-	}
-	// A message that answers nothing has been sent to take back a call for quiet.
-	if k := m.courier.find(from); k != nil && k.quiet(now) && message.RetryAfterMs == 0 && message.Echo == 0 && len(message.Receipt) == 0 &&
-		m.atMostEvery(RetryAfter, &k.recalledAt) {
-		m.repeatTo(from)
 	}
 	if retryAfter := time.Duration(message.RetryAfterMs) * time.Millisecond; isAnswer(message) {
 		m.courier.answered(now, from, retryAfter)

@@ -50,7 +50,8 @@ func (c *courier) tick(now time.Time, stoodBy bool) (retry bool) {
 	carrier := c.find(c.carrier())
 	outage := c.tries > c.homes && !slices.ContainsFunc(c.all, func(k contact) bool { return k.working })
 	if c.waits() && (!outage || c.tries%stayFor == 0) {
-		if carrier.failedAt = now; !stoodBy || c.tries > 1 && !carrier.quiet(now) {
+		inLine := carrier.quiet(now) && (stoodBy || c.tries == 1 || c.tries%stayFor != 0 && c.overloaded(now))
+		if carrier.failedAt = now; (!stoodBy || c.tries > 1) && !inLine {
 			c.setCarrier(now, c.after(carrier.id))
 		}
 	}
@@ -58,7 +59,7 @@ func (c *courier) tick(now time.Time, stoodBy bool) (retry bool) {
 	for c.waits() && outage && !c.find(c.carrier()).inReach() && c.inReach(len(c.all)) > 0 {
 		c.setCarrier(now, c.after(c.carrier()))
 	}
-	longest := max(c.pause/2, c.longest)
+	longest := max(c.pause/2, c.longest())
 	if c.believes(now, func(k *contact) bool { return k.working && k.inReach() }) {
 		longest = patienceLimit
 	}
@@ -99,6 +100,15 @@ func (c *courier) arm(now time.Time, waits bool, extra, spent time.Duration) {
 		wait = max(wait, c.idle/16)
 	}
 	c.retryAt = now.Add(wait)
+}
+
+// patience is how much longer than RetryAfter a first wait lasts. Between distant sites, a change of leader outlasts that.
+func (c *courier) patience() time.Duration {
+	const near, most = 30 * time.Millisecond, 100 * time.Millisecond
+	if far := c.all[c.homes-1].distance; far != unmeasured && far > near {
+		return min(8*(far-near), most)
+	}
+	return 0
 }
 
 func (c *courier) shortened(d time.Duration) time.Duration {

@@ -16,7 +16,7 @@ const (
 
 	// A switch's number is a measure of its network's size. So the first switches probe their homes every probeOften,
 	// and a controller that starts soon has witnesses, while a large network stays cheap both at rest and in an outage.
-	probeOften, probePerSwitch, retryPerSwitch = 1500 * time.Millisecond, 3 * time.Millisecond, 16 * time.Microsecond
+	probeOften, probePerSwitch = 1500 * time.Millisecond, 3 * time.Millisecond
 	// Past each witnesses of them, probePerSwitch counts once more.
 	witnesses = 256
 	// A switch that takes decisions keeps its way through a NAT open, which lasts for 30 s. Others have only news to miss.
@@ -53,7 +53,7 @@ func (m *Machine) pace() {
 	if m.config.Installs {
 		seldom = probeForRules
 	}
-	c.idle, c.longest = min(probeOften+time.Duration(number)*time.Duration(1+number/witnesses)*probePerSwitch, seldom), max(retryLimit, time.Duration(number)*retryPerSwitch)
+	c.number, c.idle = number, min(probeOften+time.Duration(number)*time.Duration(1+number/witnesses)*probePerSwitch, seldom)
 	if c.sounding.pause, c.trial.pause = unnumberedPause, unnumberedPause; m.stream.enrolled {
 		c.sounding, c.trial = cure{pause: min(soundEvery+time.Duration(number)*soundPerSwitch, cureLimit)}, cure{pause: min(time.Duration(number)*trialPerSwitch, cureLimit)}
 	}
@@ -152,7 +152,7 @@ func (m *Machine) send(retry bool) {
 	if o.backlog = 0; m.stream.booted && m.room() <= 0 {
 		o.backlog = m.backlog()
 	}
-	if retry && (!c.hushed || c.tries%stayFor == 0) { // The line may have failed only on the way back.
+	if retry && (!c.hushed || c.thrifty() || c.tries%stayFor == 0) { // The line may have failed only on the way back.
 		if o.late, o.sent = o.late || o.sent > 0, 0; slices.ContainsFunc(m.stream.window, (*report).isBulk) {
 			c.bulkIsLate(m.now)
 		}
@@ -167,7 +167,7 @@ func (m *Machine) send(retry bool) {
 	if m.sendReports(); c.tries == 0 && !m.late() {
 		o.late = false
 	}
-	if retry && c.tries > 1 {
+	if retry && c.tries > 1 && !c.thin() {
 		m.tryStreams()
 	}
 	if c.overdue() {
@@ -181,19 +181,19 @@ func (m *Machine) send(retry bool) {
 			}
 			// A report's first retry may be one of a whole slow burst's, and asks for nothing but the receipt.
 			switch k := c.find(ident.Member(id)); {
-			case c.tries <= 1 && m.stream.stoodBy() || k.quiet(m.now):
-			case !c.hushed || i == len(order)-1:
+			case c.tries <= 1 && m.stream.stoodBy() || c.spares(m.now, k):
+			case !c.hushed || c.thrifty() || i == len(order)-1:
 				m.probe(k.id)
 			}
 		}
-		if c.alone() || c.adrift() {
+		if !c.thrifty() && (c.alone() || c.adrift()) {
 			c.spreadProbes(m.now)
 		}
 	}
 	if former := c.lender; c.queue(m.now, o.backlog > MaxSmall) {
 		m.to(former, false, 0) // That frees its place there.
 		m.probe(c.asked())
-	} else if o.backlog > 0 && (!asked || retry && c.lender == 0) {
+	} else if o.backlog > 0 && (!asked || retry && c.lender == 0 && !c.find(c.asked()).quiet(m.now)) {
 		m.probe(c.asked())
 	}
 	for i := range c.all[:c.homes] {
@@ -228,6 +228,9 @@ func (m *Machine) spent() time.Duration {
 func (m *Machine) allowance() time.Duration {
 	const perByte, slowFactor, longest = time.Microsecond, 30, 1500 * time.Millisecond
 	window, least := m.stream.window, time.Duration(m.stream.unsaved)*perByte
+	if m.courier.tries == 0 && m.stream.stoodBy() && m.backlog() == 0 { // Changes that wait are signed at the retry.
+		return least + m.courier.patience()
+	}
 	if !slices.ContainsFunc(window, (*report).isBulk) || len(m.ports.queue) > 0 || m.now.Sub(m.decidedAt) < busyFor ||
 		slices.ContainsFunc(window, func(r *report) bool { return len(r.ports) > 0 }) {
 		return least
@@ -252,9 +255,10 @@ func (m *Machine) sendReports() {
 				order = nil
 			}
 		}
-		spared := !r.saysDown() && m.courier.find(m.courier.carrier()).quiet(m.now)
 		for i, id := range order {
-			if r.carrier == 0 && (i == 0 || !spared) || !m.courier.find(ident.Member(id)).quiet(m.now) {
+			// A quiet controller does all that a retry would ask for, if the report has reached it. So the carrier gets one more copy.
+			k := m.courier.find(ident.Member(id))
+			if r.carrier == 0 || r.isBulk() && !k.quiet(m.now) || !r.isBulk() && (i == 0 && m.courier.tries == 1 || !m.courier.spares(m.now, k)) {
 				m.sendReport(ident.Member(id), r, order)
 			}
 		}
@@ -267,7 +271,7 @@ func (m *Machine) sendReports() {
 
 func (m *Machine) sendReport(to ident.Member, r *report, order []uint32) {
 	message := m.to(to, r.isBulk() && !m.courier.bulkByDatagrams, len(r.entry))
-	message.Late = m.outbox.late
+	message.Late, message.Patient = m.outbox.late, m.courier.patience() > 0
 	message.Reports, message.Order = append(message.Reports, r.entry), order
 	m.observer.Sent(to, r.at)
 }
@@ -283,6 +287,12 @@ func (m *Machine) servedBy(id ident.Member) {
 		id = 0 // A table stays with its lender.
 	}
 	c.served(m.now, id)
+}
+
+func (m *Machine) probeHomes() {
+	for i := range m.courier.all[:m.courier.homes] {
+		m.probe(m.courier.all[i].id)
+	}
 }
 
 func (m *Machine) probe(id ident.Member) {

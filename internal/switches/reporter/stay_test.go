@@ -11,7 +11,7 @@ import (
 
 func TestCarriersChangeSeldomInAnOutage(t *testing.T) {
 	for credit, want := range map[int]int{0: 2 + 40/stayFor, receipt.RestingCredit: 39} {
-		now, c, changes := time.Unix(1e9, 0), courier{random: rand.New(rand.NewPCG(1, 1)), longest: retryLimit}, 0
+		now, c, changes := time.Unix(1e9, 0), courier{random: rand.New(rand.NewPCG(1, 1))}, 0
 		c.setControllers(now, []ident.Member{1, 2, 3, 4, 5, 6, 7}, 3)
 		for range 40 {
 			c.arm(now, true, 0, 0)
@@ -31,7 +31,7 @@ func TestCarriersChangeSeldomInAnOutage(t *testing.T) {
 }
 
 func TestAnOutageIsWaitedOutWithACarrierThatAnswers(t *testing.T) {
-	now, c := time.Unix(1e9, 0), courier{random: rand.New(rand.NewPCG(1, 1)), longest: retryLimit}
+	now, c := time.Unix(1e9, 0), courier{random: rand.New(rand.NewPCG(1, 1))}
 	c.setControllers(now, []ident.Member{1, 2, 3, 4, 5, 6, 7}, 3)
 	for try := range 20 {
 		c.arm(now, true, 0, 0)
