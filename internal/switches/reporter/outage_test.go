@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/switches/reporter"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // This shows only the timer's part. The rest is CPU time, and needs real processes.
@@ -64,5 +65,23 @@ func TestAChangeDuringABootDoesNotWaitForTheOldTableToBeRead(t *testing.T) {
 	w.timeTo(whole)
 	if change, survey := w.certified[tag].Sub(began), w.certified[whole].Sub(began); change >= survey {
 		t.Errorf("the change took %v, and the survey %v", change, survey)
+	}
+}
+
+func TestAnOutageDrawsNoHeartbeatFromASwitchThatIsAskedForAWay(t *testing.T) {
+	w := relayingWorld(t, 2, 1)
+	idle := w.nodes[1]
+	w.run(2 * time.Second)
+	w.timeTo(idle.setFlow(1, "a"))
+	w.stale, idle.signed = true, nil
+	for _, home := range idle.homes {
+		w.lies[home.ID] = func(_ *conn, honest *pb.HomeMessage) []*pb.HomeMessage {
+			return []*pb.HomeMessage{{Echo: honest.Echo, Refusal: &pb.ReportRefusal{Reason: pb.RefusalReason_REFUSAL_REASON_STALE}}}
+		}
+	}
+	setOffline(true, w.nodes[0])
+	w.nodes[0].setFlow(1, "a")
+	if w.run(5 * time.Second); len(idle.signed) > 0 {
+		t.Errorf("it adds %d reports to the backlog", len(idle.signed))
 	}
 }

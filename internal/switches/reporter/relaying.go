@@ -53,6 +53,8 @@ type relaying struct {
 	provedAt, steadySince time.Time
 	// askedSince is since when some neighbour has wanted a way, or zero.
 	askedSince time.Time
+	// probed says that the homes have been probed since then.
+	probed bool
 	// answeredAt is when a poll was last answered.
 	answeredAt time.Time
 	// signed is the newest report at the last look.
@@ -70,8 +72,9 @@ func (r *relaying) role() (relay.Role, time.Time) {
 		r.provedAt = m.now
 	}
 	r.known, r.saved = s.newest, s.saved.Position
-	if r.cutOff && r.answeredAt.IsZero() {
-		// No neighbour had a way either, so the controllers were out. A way offered before their backlog has gone floods the network.
+	if r.cutOff && r.answeredAt.IsZero() || m.courier.allBehind(m.now) {
+		// No neighbour had a way either, so the controllers were out, or they say that they are behind. A way offered before
+		// their backlog has gone floods the network.
 		r.steadySince = m.now.Add(drainWithin)
 	} else if r.cutOff || r.steadySince.IsZero() {
 		r.steadySince = m.now
@@ -87,10 +90,17 @@ func (r *relaying) role() (relay.Role, time.Time) {
 	// Only a later receipt shows that the asker is cut off, and not the controllers. If they have all died, a way that
 	// some switch offers on an older one goes round the network's loops until it has grown to relay.MaxHops.
 	if r.askedSince.IsZero() {
-		r.askedSince, r.provedAt = m.now, time.Time{}
+		r.askedSince, r.provedAt, r.probed = m.now, time.Time{}, false
 	}
 	if settled := r.steadySince.Add(min(time.Duration(s.id)*settlePerSwitch, settleLimit)); m.now.Before(settled) {
 		return relay.Bystander, earliest(cutAt, settled)
+	}
+	if m.courier.workingAt.Before(r.askedSince) { // In an outage, a heartbeat from every switch would add to the backlog.
+		if !r.probed {
+			m.probeHomes()
+		}
+		r.probed = true
+		return relay.Bystander, cutAt
 	}
 	s.heartbeatAt = earliest(s.heartbeatAt, latest(r.provedAt, s.signedAt).Add(proofRenewal))
 	if s.signedAt.Before(r.askedSince) && r.provedAt.IsZero() {
@@ -109,7 +119,7 @@ func (r *relaying) cutOffAt() time.Time {
 		return r.m.started.Add(unservedAfter)
 	case c.alone():
 		return r.m.now
-	case c.waits() && !c.reachesHonest():
+	case c.waits() && !c.reachesHonest() && (!c.thrifty() || c.tries > stayFor): // It has tried the other controllers.
 		return c.since.Add(unservedAfter)
 	}
 	return time.Time{}
