@@ -56,7 +56,9 @@ type pathName struct {
 // pathKey is the part of that nonce which the server chose at random. It keeps the table small enough for the cache.
 type pathKey uint64
 
-func (n *pathName) key() pathKey { return pathKey(binary.LittleEndian.Uint64(n.nonce[len(association{}):])) }
+func (n *pathName) key() pathKey {
+	return pathKey(binary.LittleEndian.Uint64(n.nonce[len(association{}):]))
+}
 
 // Path is the way back to one client at one address.
 type Path struct {
