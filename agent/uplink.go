@@ -199,6 +199,7 @@ func (u *uplink) receive(now time.Time, frame []byte, room *pb.HomeMessage) {
 			u.silence = silence{echoed: true}
 			u.link.Stay()
 		}
+		u.runner.agent.ping(u.member.ID, m.Ping)
 		return u.runner.machine.Receive(now, u.member.ID, m)
 	})
 	if err != nil {
