@@ -58,7 +58,9 @@ func keyOf(s *plan.Service) fabric.Place {
 }
 
 func newIndex(v *view.View) *index {
-	x := &index{Fabric: fabric.New(v), byKey: make(map[fabric.Place]*service, v.NumServices()), turns: turns{ids: map[fabric.Crossing]turnID{}}}
+	x := &index{Fabric: fabric.New(v), byKey: make(map[fabric.Place]*service, v.NumServices())}
+	likely := min(2*v.NumServices(), 2*v.Plan().NumLinks())
+	x.turns = turns{all: make([]turn, 0, likely), ids: make(map[fabric.Crossing]turnID, likely)}
 	x.Load(cores.Spread, nil)
 	x.noteStates()
 	for s := range v.Services() {
@@ -126,17 +128,23 @@ func (x *index) stirs(news fabric.News) []stir {
 		return nil
 	}
 	stirs := make([]stir, len(x.states))
+	mark := func(link uint32, with stir) {
+		for _, id := range x.StandIns(link) {
+			stirs[id] = max(stirs[id], with)
+		}
+	}
 	for _, id := range own {
-		stirs[id] = forOwn
+		mark(id, forOwn)
 	}
 	for _, id := range news.Links {
 		if state := x.LinkState(id); state != x.states[id] {
-			stirs[id], x.states[id], x.obstacles = forAll, state, nil
+			x.states[id], x.obstacles = state, nil
+			mark(id, forAll)
 		}
 	}
 	for _, sw := range news.Switches {
 		for _, id := range x.View().Plan().LinksOf(sw) {
-			stirs[id] = forAll
+			mark(id, forAll)
 		}
 	}
 	return stirs
@@ -229,6 +237,7 @@ func (x *index) replan(old *plan.Plan, enrolled bool) {
 
 // reassess follows a change of some turns, and of some switches' conditions.
 func (x *index) reassess(shifts []shift, changed marks) {
+	var due []*service
 	for _, s := range x.services {
 		var all shift
 		for i := 0; shifts != nil && i < len(s.turns); i++ {
@@ -240,40 +249,48 @@ func (x *index) reassess(shifts []shift, changed marks) {
 			x.doubt(s)
 		case all&rejudged != 0 || changed.has(s.From) || changed.has(s.To) ||
 			(len(s.course.Stops) > 2 || !s.course.InForce) && slices.ContainsFunc(s.course.Stops, func(stop fabric.Stop) bool { return changed.has(stop.Switch) }):
-			x.assess(s)
+			due = append(due, s)
 		}
 	}
+	x.assess(due)
 }
 
 // read reads the rules of the doubted services.
 func (x *index) read() {
 	const atOnce = 8192 // That bounds the crossings that wait to be filed.
 	for some := range slices.Chunk(x.unread, atOnce) {
-		crossings := make([][]fabric.Crossing, len(some))
+		crossings, former := make([][]fabric.Crossing, len(some)), make([][]turnID, len(some))
 		cores.Spread(len(some), func(i int) {
 			s := some[i]
 			t := x.Terms(&s.Service)
 			s.roles, s.ends, s.costed = t.Roles, t.Breach, t.Limits != nil && t.Limits.MaxCost > 0
 			s.course, crossings[i] = x.Course(&s.Service)
+			former[i], s.turns, s.unread = s.turns, x.find(crossings[i]), false
 		})
 		for i, s := range some {
-			former := s.turns
-			s.turns, s.unread = x.hold(x.Fabric, crossings[i]), false
-			x.release(former)
-			x.assess(s)
+			x.hold(crossings[i], s.turns)
 		}
+		x.release(slices.Concat(former...))
+		x.judgeFresh(x.Fabric)
+		x.assess(some)
 	}
 	x.unread = nil
 }
 
-func (x *index) assess(s *service) {
-	s.finding, s.delivered = x.Assess(&s.Service, &s.course, func(i int) *fabric.Outcome { return &x.all[s.turns[i]].Outcome })
-	if s.own = gradeOf(s.finding, s.course.Breach != lawful.None && s.delivered); s.Back {
-		s = s.twin
+func (x *index) assess(services []*service) {
+	cores.Spread(len(services), func(i int) {
+		s := services[i]
+		s.finding, s.delivered = x.Assess(&s.Service, &s.course, func(i int) *fabric.Outcome { return &x.all[s.turns[i]].Outcome })
+		s.own = gradeOf(s.finding, s.course.Breach != lawful.None && s.delivered)
+	})
+	for _, s := range services {
+		if s.Back {
+			s = s.twin
+		}
+		x.counts.add(s.grade, -1)
+		s.grade = s.worse().own
+		x.counts.add(s.grade, +1)
 	}
-	x.counts.add(s.grade, -1)
-	s.grade = s.worse().own
-	x.counts.add(s.grade, +1)
 }
 
 // worse returns the direction that speaks for a service.

@@ -1,8 +1,12 @@
 package census
 
 import (
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/process/cores"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fabric"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
 )
 
 // turns has each crossing that some services have, so that it is judged once for them all.
@@ -10,20 +14,23 @@ type turns struct {
 	all  []turn
 	ids  map[fabric.Crossing]turnID
 	free []turnID
+	// fresh has those that are yet to be judged.
+	fresh []turnID
 }
 
 type turnID int32
 
+const unknownTurn turnID = -1
+
 type turn struct {
 	fabric.Crossing
 	fabric.Outcome
-	// witnesses has the links on which the outcome depends. The first own are those of its hop.
+	// witnesses has the links on which the outcome depends. The first is of its own hop.
 	witnesses []uint32
-	own       int
 	// peer is where it leads, if it has any links.
-	peer ident.Switch
-	cost uint64
-	uses int
+	peer        ident.Switch
+	links, cost uint32
+	uses        int32
 }
 
 // shift says how a turn has changed.
@@ -37,9 +44,9 @@ const (
 
 func (t *turn) judge(f *fabric.Fabric) (s shift) {
 	was, at := *t, t.Crossing
-	t.Outcome, t.witnesses, t.cost = f.Outcome(at), f.Witnesses(t.witnesses[:0], at), f.Cost(at.Switch, at.Hop)
-	t.own = len(f.Links(at.Switch, at.Hop))
-	if t.peer, _, _ = f.Hop(at.Switch, at.Hop); t.peer != was.peer || t.own != was.own {
+	t.Outcome, t.witnesses, t.cost = f.Outcome(at), append(t.witnesses[:0], f.Witnesses(make([]uint32, 0, 1+segment.MaxBackupSize), at)...), uint32(f.Cost(at.Switch, at.Hop))
+	t.links = uint32(len(f.Links(at.Switch, at.Hop)))
+	if t.peer, _, _ = f.Hop(at.Switch, at.Hop); t.peer != was.peer || t.links != was.links {
 		s |= rewired
 	}
 	if t.cost != was.cost {
@@ -51,24 +58,45 @@ func (t *turn) judge(f *fabric.Fabric) (s shift) {
 	return s
 }
 
-// hold returns the turns of some crossings, which are kept until they are released.
-func (ts *turns) hold(f *fabric.Fabric, crossings []fabric.Crossing) []turnID {
-	held := make([]turnID, len(crossings))
+// find returns the turns of some crossings, with unknown for any that is not held.
+func (ts *turns) find(crossings []fabric.Crossing) []turnID {
+	ids := make([]turnID, len(crossings))
 	for i, c := range crossings {
 		id, known := ts.ids[c]
-		if !known {
-			if last := len(ts.free) - 1; last >= 0 {
-				id, ts.free = ts.free[last], ts.free[:last]
-			} else {
-				id, ts.all = turnID(len(ts.all)), append(ts.all, turn{})
-			}
-			ts.ids[c], ts.all[id].Crossing = id, c
-			ts.all[id].judge(f)
+		if ids[i] = id; !known {
+			ids[i] = unknownTurn
 		}
-		held[i] = id
-		ts.all[id].uses++
 	}
-	return held
+	return ids
+}
+
+// hold completes what find gave, and keeps the turns until they are released. None may have been since.
+func (ts *turns) hold(crossings []fabric.Crossing, ids []turnID) {
+	for i, c := range crossings {
+		if ids[i] == unknownTurn {
+			ids[i] = ts.add(c)
+		}
+		ts.all[ids[i]].uses++
+	}
+}
+
+func (ts *turns) add(c fabric.Crossing) turnID {
+	id, known := ts.ids[c]
+	if known {
+		return id
+	}
+	if last := len(ts.free) - 1; last >= 0 {
+		id, ts.free = ts.free[last], ts.free[:last]
+	} else {
+		id, ts.all = turnID(len(ts.all)), append(ts.all, turn{})
+	}
+	ts.ids[c], ts.all[id].Crossing, ts.fresh = id, c, append(ts.fresh, id)
+	return id
+}
+
+func (ts *turns) judgeFresh(f *fabric.Fabric) {
+	cores.Spread(len(ts.fresh), func(i int) { ts.all[ts.fresh[i]].judge(f) })
+	ts.fresh = ts.fresh[:0]
 }
 
 func (ts *turns) release(held []turnID) {
@@ -92,7 +120,7 @@ const (
 
 func (t *turn) stirred(links []stir) bool {
 	for i, id := range t.witnesses {
-		if links[id] == forAll || links[id] == forOwn && i < t.own {
+		if links[id] == forAll || links[id] == forOwn && i == 0 {
 			return true
 		}
 	}
@@ -100,16 +128,15 @@ func (t *turn) stirred(links []stir) bool {
 }
 
 // rejudge judges again the turns that some links stir, or with nil all. It returns how each turn has changed, or nil if none has.
-func (ts *turns) rejudge(f *fabric.Fabric, links []stir) (shifts []shift) {
-	for id := range ts.all {
+func (ts *turns) rejudge(f *fabric.Fabric, links []stir) []shift {
+	shifts := make([]shift, len(ts.all))
+	cores.Spread(len(ts.all), func(id int) {
 		if t := &ts.all[id]; t.uses > 0 && (links == nil || t.stirred(links)) {
-			if s := t.judge(f); s != 0 {
-				if shifts == nil {
-					shifts = make([]shift, len(ts.all))
-				}
-				shifts[id] = s
-			}
+			shifts[id] = t.judge(f)
 		}
+	})
+	if !slices.ContainsFunc(shifts, func(s shift) bool { return s != 0 }) {
+		return nil
 	}
 	return shifts
 }

@@ -61,15 +61,31 @@ func (f *Fabric) blameSilence(found *Finding, at ident.Switch, hops segment.Hops
 	}
 }
 
-// Witnesses appends the links of a crossing's hop, and then those of its backup.
+// Witnesses appends a link for a crossing's hop, and then one for each of its backup's. The first link of a bundle stands for all.
 func (f *Fabric) Witnesses(links []uint32, x Crossing) []uint32 {
-	links = append(links, f.Links(x.Switch, x.Hop)...)
+	add := func(sw ident.Switch, a segment.Adjacency) {
+		if all := f.Links(sw, a); len(all) > 0 {
+			links = append(links, all[0])
+		}
+	}
+	add(x.Switch, x.Hop)
 	_, backup := f.Backup(x)
 	for at, ok := x.Switch, true; ok && len(backup) > 0; backup = backup[1:] {
-		links = append(links, f.Links(at, backup[0])...)
+		add(at, backup[0])
 		at, _, ok = f.Hop(at, backup[0])
 	}
 	return links
+}
+
+// StandIns returns the links that may stand for one among some Witnesses.
+func (f *Fabric) StandIns(id uint32) [3]uint32 {
+	l, all := f.plan.Link(id), [3]uint32{id, id, id}
+	for i, sw := range [...]ident.Switch{l.A, l.B} {
+		if bundle := f.Links(sw, f.Numbers(sw, id).Bundle); len(bundle) > 0 {
+			all[i] = bundle[0]
+		}
+	}
+	return all
 }
 
 // blameLink says why a link that is up loses services' packets, if it does.
