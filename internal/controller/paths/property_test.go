@@ -363,7 +363,7 @@ func (t *trial) mayBeStopped(s plan.Service, shown *plane, trip *trip) bool {
 	}
 	most := s.Constraints.Wire().GetMaxCost()
 	faulty := slices.ContainsFunc(trip.stops, func(i int) bool { return slices.Contains(t.faulty, trip.switches[i]) })
-	alone := s.Back && s.DiverseFrom() != "" && shown.send(probeOf(s.Reversed())).out == nil // It holds its way only while its twin does.
+	alone := s.Line && s.DiverseFrom() != "" && shown.send(probeOf(s.Reversed())).out == nil // Half a line of a pair may give up its way.
 	return faulty || alone || slices.ContainsFunc(trip.links, t.drained) || most > 0 && (t.repriced || cost > most) ||
 		s.Constraints != "" && shown.admit(probeOf(s)).Chain.Terms != fabric.New(t.View).Terms(&s).Digest
 }
