@@ -1,0 +1,67 @@
+# A head start: restarts at the national size
+
+## The problem
+
+With two crashes every 10 s, a restart must be over in 7 s, or the next two crashes take the quorum. At 3de508a9 the six first votes of a national drill on one machine came after
+2.8, 3.6, 6.7, 7.7, 10.7 and 15.4 s. On separate machines with 8 cores each, the folder opened in 1.5 to 2.9 s, and catching up took 1.0 to 1.8 s more.
+
+The logs showed a third part, which no figure counts. **After "voting", each restarted controller fell back to "catching up" up to four times in the next three seconds.** Its votes came too late to count meanwhile.
+
+## The floor
+
+A view of 336 MB lies in a file of up to 600, and takes 570 MB of the arena. Hashing it in sixteen lanes takes 0.25 s of CPU, copying it twice 0.2, and zeroing the pages 0.1 to 0.4. That is 0.1 s on eight cores.
+A gap of 5 s is 100,000 reports: 0.6 s of CPU, and 20 MB. Then come a round trip for the probe and one for the blocks in flight. So about 0.5 s, if the files are cached.
+
+On these virtual machines a page that the host has taken back costs 13 µs. The same opening took 0.4 s of the kernel's time in one run, and 2.7 s in the next.
+
+## Opening the folder
+
+A profile of one national folder, of 785 samples:
+
+| Samples | For | Now |
+|--:|---|---|
+| 216 | decoding and hashing the layers | the same |
+| 174 | the plan. 136 were on one core, and half of those grew the slice of services. | Switches and services are decoded on all cores, into slices of the right size. |
+| 123 | fresh pages, and reading | the same |
+| 107 | finding each stub of a later layer in the tree below, one cache miss after another | a level at a time, with prefetching: about a fifth of that |
+| 28 | the switches' positions, on one core | on all, 64 paths at a time |
+
+## Probing and fetching meanwhile
+
+| Option | Verdict |
+|---|---|
+| Start the replica on a stand-in view | Its limits, its home and its checker all need a plan, and each would gain a state. Not built. |
+| Let the log's newest vote answer the probe early | The probe's rule would be written twice. Not built. |
+| A `HeadStart` that only collects, and hands over as one event | **Chosen.** It decides nothing. To the replica, the answers and runs are messages that were long on their way. |
+
+It probes every 100 ms, and keeps each peer's newest answer. So an answer is older than before only if that peer has since gone silent, where there used to be none.
+It fetches with an ordinary follower that has no view, and so checks certificates, chains and bodies. It blames nobody: a folder on the wrong side of a fork would blame every honest peer, and then not hear their proof.
+
+It also drops all other messages. Before, they filled the sockets, and the replica began by reading seconds of old votes and batches, with its catch-up replies behind them.
+
+**Old answers are safe.** `restart.pml` took all answers in the step of the start. Now each is a step of its own, and the peers go on between them and after them. Every case ends as before.
+An answer only has to be later than the start, and `WEAK_NONCE` shows that it must. My first model stopped sorting the peers while it waited for some, and ran out of memory at 23 million states. With the mark sorted along, that case has 11 million.
+
+## The relapses
+
+A head moves only when the newest known certificate's block has been made. A controller that ends its catch-up 30 blocks behind, and makes 300 a second against the others' 200, needs 0.3 s to meet that target.
+But catch-up began again once the target was 64 blocks above the *head*, which took 0.17 s, and threw the blocks away. The gap is now counted from the newest block made.
+
+In the simulator, with jobs of up to 8 ms, one seed went from two relapses to none, and its first vote that counted from 972 to 722 ms. In the other seed, which had no relapse, such a vote came after 202 ms before, and not within the second after.
+With jobs of up to 16 ms the controller is slower than the cluster, and falls back as it should.
+
+Each new certificate also had a lagging controller ask four peers for *all* blocks above its base. It now asks only down to a block that it holds or has asked for. I expected most of the fetched blocks to go.
+They did not (370 to 715 in those runs, against 528 to 676), since most are fetched one by one, as others vote for them, from four peers each. That is the next thing to cut.
+
+## An empty disk
+
+It starts from the founding view, which took 3.4 to 4.2 s on one busy core. The second decoding that looks for unknown fields now runs beside the first, and the records are encoded beside the building of the tree: 2.5 to 2.6 s, two runs each.
+
+## Tried and dropped
+
+| Idea | Result |
+|---|---|
+| Huge pages for Go's heap | Faults fell from 93,000 to 10,000, and a collection took about a fifth less. But the kernel's time rose from 0.5 s to 1.0 to 2.5 s in three runs: the host takes back whole huge pages, and seldom small ones. |
+| No collection while opening | A tenth less CPU, and 40 MiB more. Not worth a second setting. |
+| Build the keys' tables after the first vote | It was on main for some minutes. The blocks after a catch-up wait for signatures, and a cold key costs three times as much, so I moved it back, without a measurement. The bounds for routes still wait. |
+| Read the layers newest first, and skip what is replaced | By the profile it would save a further tenth. Damage in the skipped bytes would go unseen until the last release opened the folder. Not built. |
