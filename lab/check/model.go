@@ -13,6 +13,7 @@ type model struct {
 	rules byte
 	// streams holds each switch's newest report.
 	streams map[uint32]stream
+	fenced  fencing
 	// ports holds each port's newest statement.
 	ports map[port]statement
 	// aboutFlows holds each switch's reports that change flows.

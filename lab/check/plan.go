@@ -73,6 +73,8 @@ type plan struct {
 	applications map[string]*application
 	// starting holds the services of all owners by their first switch, and firstSwitch that of each of the operators'.
 	starting map[uint32]map[string]*service
+	// atPort holds the services of all owners by the ports of their ends.
+	atPort map[port]map[*service]bool
 	// lines has the operators' Ethernet lines, which are not among those.
 	lines       map[string]*service
 	firstSwitch map[string]uint32
@@ -94,7 +96,7 @@ func (c *checker) found(dir string) error {
 		policies: map[[2]string]string{}, onCall: map[string]bool{}, drains: map[port]*pb.PlanDrain{},
 		facts: newPlanFacts(digest, genesis.Founded),
 
-		applications: map[string]*application{}, starting: map[uint32]map[string]*service{}, firstSwitch: map[string]uint32{}, lines: map[string]*service{},
+		applications: map[string]*application{}, starting: map[uint32]map[string]*service{}, atPort: map[port]map[*service]bool{}, firstSwitch: map[string]uint32{}, lines: map[string]*service{},
 	}
 	if len(genesis.Edit.GetRoster()) == 0 {
 		return errors.New("it lists no controllers")

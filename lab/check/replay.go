@@ -153,10 +153,22 @@ func (c *checker) playLinkUp(reporter uint32, wire *pb.LinkUp, blame func(Rule, 
 	}
 }
 
+// fencing is all that fence goes by.
+type fencing struct {
+	boot     uint64
+	rules    byte
+	switches int
+}
+
 // fence brings every switch's stream up to the boot that the newest recovery starts from, as docs/reference/view.md gives it.
 // Under the fourth rules a switch that has none first gets an empty one.
 func (m *model) fence() {
 	boot := m.plan.roster.GetLastRecovery() * 1e9
+	now := fencing{boot, m.rules, len(m.plan.switches)}
+	if m.fenced == now { // Every write asks, and would go through all switches.
+		return
+	}
+	m.fenced = now
 	for sw := range uint32(len(m.plan.switches)) {
 		was, has := m.streams[sw]
 		if !has && m.rules >= segmentRules {

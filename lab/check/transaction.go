@@ -123,7 +123,7 @@ func (m *model) operate(a *application, o *pb.Operation) (_ refusal, detail stri
 		return wrongRevision, fmt.Sprint(old.GetRevision())
 	case o.Put == nil:
 		m.withdraw(old)
-		assign(&m.book, a.services, name, nil, false)
+		m.setService(a, name, nil)
 		return 0, ""
 	}
 	s, r := m.plan.serviceOf(o.Put)
@@ -141,12 +141,12 @@ func (m *model) operate(a *application, o *pb.Operation) (_ refusal, detail stri
 		return tooManyServices, ""
 	}
 	if s.Revision = a.position; s.Id == 0 || s.traffic() != old.traffic() {
-		first := slices.DeleteFunc(s.circuits(), func(c circuit) bool { return !m.newRules() || a.guest[c] || !a.uses(c) })
+		first := slices.DeleteFunc(s.circuits(), func(c circuit) bool { return !m.newRules() || a.guest[c] || !m.uses(a, c) })
 		m.withdraw(old)
-		assign(&m.book, a.services, name, nil, false)
+		m.setService(a, name, nil)
 		r, detail = m.admit(s, first)
 	}
-	assign(&m.book, a.services, name, s, true)
+	m.setService(a, name, s)
 	assign(&m.book, m.plan.startingAt(s.From), s.title, s, !s.Line)
 	return r, detail
 }
@@ -158,14 +158,44 @@ func endsOf(s *pb.PlanService) string {
 	return fmt.Sprintf("%d %q %d %d %q %d %q %t", s.From, s.FromPort, s.FromVlan, s.To, s.ToPort, s.ToVlan, s.ToMac, s.Line)
 }
 
-func (a *application) uses(c circuit) bool {
-	return slices.ContainsFunc(slices.Collect(maps.Values(a.services)), func(s *service) bool { return slices.Contains(s.circuits(), c) })
+// setService removes the one of that name if s is nil.
+func (m *model) setService(a *application, name string, s *service) {
+	for _, o := range []*service{a.services[name], s} {
+		for _, at := range m.plan.portsOf(o) {
+			assign(&m.book, at, o, true, o == s)
+		}
+	}
+	assign(&m.book, a.services, name, s, s != nil)
+}
+
+// portsOf returns the sets of atPort that a service belongs in. It may be nil.
+func (p *plan) portsOf(s *service) (sets []map[*service]bool) {
+	if s == nil {
+		return nil
+	}
+	for _, c := range s.circuits() {
+		at := port{c.sw, c.port}
+		if p.atPort[at] == nil {
+			p.atPort[at] = map[*service]bool{}
+		}
+		sets = append(sets, p.atPort[at])
+	}
+	return sets
+}
+
+func (m *model) uses(a *application, c circuit) bool {
+	for o := range m.plan.atPort[port{c.sw, c.port}] {
+		if o.owner == a && slices.Contains(o.circuits(), c) {
+			return true
+		}
+	}
+	return false
 }
 
 // admit is given the circuits at which the owner came first.
 func (m *model) admit(s *service, first []circuit) (_ refusal, detail string) {
 	for _, c := range s.circuits() {
-		if m.hasEnd(func(_ *service, at circuit) bool { return at.excludes(c) }) {
+		if m.hasEnd(c, func(_ *service, at circuit) bool { return at.excludes(c) }) {
 			return lineOverlaps, m.plan.switches[c.sw].name + ":" + c.port
 		}
 	}
@@ -249,20 +279,14 @@ func (s *service) circuits() []circuit {
 func (m *model) holdsEnds(s *service) bool { return s.GetId() != 0 || s.owner != nil && m.newRules() }
 
 func (m *model) usedByOthers(c circuit, owner *application) bool {
-	return m.hasEnd(func(o *service, at circuit) bool { return o.owner != owner && at == c })
+	return m.hasEnd(c, func(o *service, at circuit) bool { return o.owner != owner && at == c })
 }
 
-// hasEnd reports whether a test holds of an end of any service.
-func (m *model) hasEnd(test func(*service, circuit) bool) bool {
-	all := append(slices.Collect(maps.Values(m.plan.starting)), m.plan.lines)
-	for _, a := range m.plan.applications {
-		all = append(all, a.services)
-	}
-	for _, services := range all {
-		for _, o := range services {
-			if (o.owner == nil || m.holdsEnds(o)) && slices.ContainsFunc(o.circuits(), func(at circuit) bool { return test(o, at) }) {
-				return true
-			}
+// hasEnd reports whether a test holds of an end of any service that has one at a circuit's port.
+func (m *model) hasEnd(c circuit, test func(*service, circuit) bool) bool {
+	for o := range m.plan.atPort[port{c.sw, c.port}] {
+		if (o.owner == nil || m.holdsEnds(o)) && slices.ContainsFunc(o.circuits(), func(at circuit) bool { return test(o, at) }) {
+			return true
 		}
 	}
 	return false
@@ -293,12 +317,20 @@ func (p *plan) startingAt(sw uint32) map[string]*service {
 
 // serve follows an edit of one of the operators' services.
 func (p *plan) serve(e *pb.PlanService) {
+	old := cmp.Or(p.starting[p.firstSwitch[e.Name]][e.Name], p.lines[e.Name])
+	for _, at := range p.portsOf(old) {
+		delete(at, old)
+	}
 	delete(p.starting[p.firstSwitch[e.Name]], e.Name)
 	delete(p.lines, e.Name)
 	if s := (&service{PlanService: e, title: e.Name}); e.Line {
 		p.lines[e.Name] = s
 	} else if s.prefix.UnmarshalBinary(e.Prefix) == nil && s.prefix.IsValid() {
 		p.startingAt(e.From)[e.Name], p.firstSwitch[e.Name] = s, e.From
+	}
+	s := cmp.Or(p.starting[e.From][e.Name], p.lines[e.Name])
+	for _, at := range p.portsOf(s) {
+		at[s] = true
 	}
 }
 
