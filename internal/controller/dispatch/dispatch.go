@@ -23,11 +23,12 @@ import (
 // has to choose from, and the rarer a tick it takes. So all take the same few, until a round lasts half this many ticks.
 const backlog = 128
 
-// Rounds get one part in timeShare of the time, as each repeats all that is still on its way. A paced one is spared only for slowFor
-// after reports were slow, and a rare one only in an overload.
+// Rounds get one part in timeShare of the time, as each repeats all that is still on its way. Reports count as slow for slowFor after
+// they last were. A paced round is spared only once that has outlasted a burst, whose repairs should not wait, and a rare one only in an overload.
 const (
-	timeShare = 2
-	slowFor   = 500 * time.Millisecond
+	timeShare  = 2
+	slowFor    = 500 * time.Millisecond
+	burstTakes = 2 * time.Second
 )
 
 // Reports that have been slow for overloadAfter are in an overload, as when a network first boots. Those of rules then take seconds,
@@ -47,7 +48,7 @@ type Config struct {
 	Routers *routers.Cache
 	Signer  cert.Signer
 	// Share sends this controller's signature to the others, and Decide a decision to a switch.
-	// Neither may block.
+	// Neither may block, and Decide is called on several goroutines at once.
 	Share  func(*pb.DecisionSeal)
 	Decide func(sw ident.Switch, version uint64, prove func() *pb.Decision)
 	// Slow returns when reports were last slow to commit.
@@ -152,15 +153,14 @@ func (d *Dispatcher) resumed(v *view.View) bool {
 
 // leastRarity returns that of the rounds to decide. It spares few, if they are cheap.
 func (d *Dispatcher) leastRarity(now time.Time) int {
-	slow := now.Sub(d.config.Slow()) < slowFor
-	if !slow || d.briskAt.IsZero() {
+	if now.Sub(d.config.Slow()) >= slowFor || d.briskAt.IsZero() {
 		d.briskAt = now
 	}
 	ticks, overloaded := uint(timeShare*d.took/paths.Tick), bits.Len(uint(overloadShare*d.took/paths.Tick))
 	switch {
 	case ticks == 0:
 		return 0
-	case !slow:
+	case now.Sub(d.briskAt) <= burstTakes:
 		return min(bits.Len(ticks)+1, paths.Paced)
 	case now.Sub(d.briskAt) > overloadAfter && overloaded > paths.Rare:
 		return min(overloaded, overloadRarity)

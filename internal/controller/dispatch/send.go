@@ -5,6 +5,7 @@ import (
 	"maps"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/process/cores"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -39,6 +40,7 @@ func digestsOf(changes map[ident.Switch]*pb.RuleChange) map[ident.Switch]uint64 
 
 func (d *Dispatcher) send(now time.Time, r *round, certificate *pb.DecisionSeal, recent sent) {
 	maps.DeleteFunc(recent, func(_ ident.Switch, s sending) bool { return now.Sub(s.at) > 2*s.pause })
+	var due []ident.Switch
 	for sw, digest := range r.digests {
 		pause := resendAfter + resendTrips*r.trip
 		if last, has := recent[sw]; has && last.digest == digest {
@@ -47,7 +49,9 @@ func (d *Dispatcher) send(now time.Time, r *round, certificate *pb.DecisionSeal,
 			}
 			pause = max(pause, min(2*last.pause, longestPause))
 		}
-		recent[sw] = sending{digest, now, pause}
-		d.config.Decide(sw, certificate.Version, func() *pb.Decision { return r.set.Prove(sw, certificate) })
+		recent[sw], due = sending{digest, now, pause}, append(due, sw)
 	}
+	cores.Spread(len(due), func(i int) {
+		d.config.Decide(due[i], certificate.Version, func() *pb.Decision { return r.set.Prove(due[i], certificate) })
+	})
 }

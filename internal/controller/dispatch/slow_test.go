@@ -73,7 +73,7 @@ func TestDearRoundsAreSparedAndMoreSoWhileReportsAreSlow(t *testing.T) {
 		sinceSlow, slowFor, took time.Duration
 		want                     int
 	}{
-		{slowFor, 0, time.Second, 16}, {0, 0, time.Millisecond, 64}, {0, 0, 30 * time.Millisecond, 32}, {0, 0, 70 * time.Millisecond, 16}, {0, 0, time.Second, 8},
+		{slowFor, 0, time.Second, 16}, {0, 0, time.Millisecond, 64}, {0, 0, 30 * time.Millisecond, 32}, {0, 0, 70 * time.Millisecond, 16}, {0, burstTakes, time.Second, 16}, {0, 2 * burstTakes, time.Second, 8},
 		{0, time.Minute, 70 * time.Millisecond, 16}, {0, time.Minute, 200 * time.Millisecond, 4}, {0, time.Minute, time.Second, 2},
 	} {
 		d, tick := ticking(t, evidence.Rules4)
