@@ -12,8 +12,8 @@ import (
 const (
 	// stalledEvery is how often a service gets a path of its own, while the mending of its backup has stalled.
 	stalledEvery period = 21
-	// A switch loses its unused backups at one in so many of its turns, since paths often come back.
-	unusedEvery = 9
+	// A switch loses its unused backups only once in so many ticks, since paths often come back.
+	unusedEvery = 3 * mediumPeriod
 )
 
 // unmended mends the backups that would make some services whole again, and returns the others, in their order.
@@ -130,7 +130,7 @@ func (w *work) protect() {
 	for left := w.allowance; left > 0 && len(due) > 0; {
 		some := due[:min(len(due), max(left, 16))]
 		due = due[len(some):]
-		left = w.allow(mapped(some, func(l loaded) []step { return w.protection(l.sw, (w.Tick/uint64(p)+uint64(l.sw))%unusedEvery == 0) }), left)
+		left = w.allow(mapped(some, func(l loaded) []step { return w.protection(l.sw, (w.Tick/uint64(p)+uint64(l.sw))%uint64(unusedEvery/p) == 0) }), left)
 	}
 }
 
