@@ -34,6 +34,7 @@ func failoverCommand() *cobra.Command {
 	rate := cmd.Flags().Uint16("rate", 20_000, "packets a second, over all services")
 	cuts := cmd.Flags().Uint8("cuts", 3, "how many failures of each kind")
 	noAgents := cmd.Flags().Bool("no-agents", false, "stop the agents too, so that none sweeps a cache")
+	ingress := cmd.Flags().Bool("ingress", false, "leave out the failures in transit")
 	_ = cmd.MarkFlagRequired("out") // The flag exists.
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if *services == 0 || *rate == 0 {
@@ -42,7 +43,7 @@ func failoverCommand() *cobra.Command {
 		if err := testbed.Available(); err != nil {
 			return err
 		}
-		f := failover{out: cmd.OutOrStdout(), noAgents: *noAgents}
+		f := failover{out: cmd.OutOrStdout(), noAgents: *noAgents, ingress: *ingress}
 		o.Network, f.addresses = failoverNetwork(int(*services))
 		if f.Fleet, err = fleet.New(cmd.Context(), o); err != nil {
 			return err
@@ -69,10 +70,10 @@ func failoverNetwork(services int) (n *netfile.Network, addresses []netip.Addr) 
 
 type failover struct {
 	*fleet.Fleet
-	out       io.Writer
-	addresses []netip.Addr
-	spray     *spray
-	noAgents  bool
+	out               io.Writer
+	addresses         []netip.Addr
+	spray             *spray
+	noAgents, ingress bool
 }
 
 func (f *failover) run(ctx context.Context, rate, cuts int) (err error) {
@@ -96,6 +97,9 @@ func (f *failover) run(ctx context.Context, rate, cuts int) (err error) {
 	}
 	fmt.Fprintf(f.out, "%d services, %d packets a second, and no quorum:\n", len(f.addresses), rate)
 	for _, hop := range []struct{ place, from, to string }{{"In transit", "a", "b"}, {"Just after the ingress", "w", "a"}} {
+		if f.ingress && hop.from != "w" {
+			continue
+		}
 		fmt.Fprintf(f.out, "%s:\n", hop.place)
 		for _, kind := range f.failures(ctx, hop.from, hop.to) {
 			for n := range 2 * cuts {

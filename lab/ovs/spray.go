@@ -72,12 +72,13 @@ func (s *spray) sent() int {
 
 // damage is what became of some packets. The outage runs from the sending of the first that was lost to that of the last.
 type damage struct {
-	packets         int
+	// late counts those of the lost packets that did arrive.
+	packets, late   int
 	outage, slowest time.Duration
 }
 
 func (d damage) String() string {
-	return fmt.Sprintf("%4d lost in %5.1f ms, slowest %5.1f ms", d.packets, d.outage.Seconds()*1000, d.slowest.Seconds()*1000)
+	return fmt.Sprintf("%4d lost in %5.1f ms (%d late), slowest %5.1f ms", d.packets, d.outage.Seconds()*1000, d.late, d.slowest.Seconds()*1000)
 }
 
 // since judges the packets from a number on that have been sent, once they have had time to arrive.
@@ -91,6 +92,9 @@ func (s *spray) since(from int) (d damage) {
 		if took := time.Duration(p.arrived - p.sent); p.arrived != 0 && took < lateAfter {
 			d.slowest = max(d.slowest, took)
 			continue
+		}
+		if p.arrived != 0 {
+			d.late++
 		}
 		if d.packets++; first == 0 {
 			first = p.sent
