@@ -14,4 +14,5 @@
 the command shuts the port, so that no packet passes the new filter unseen, and only an agent opens it. The command itself took 0.55 and 1.04 s, and the agent then 70 to 90 ms.
 Nearly all of the command's time is two waits for a pass of the revalidators, which comes every 500 ms when nothing changes.
 
-The leak is the worse harm, so its fix stays. One wait would do, but still takes up to 500 ms. Nobody has tried to start a pass early. With the agent running, one packet of 1,600 was lost.
+**Fixed again.** The deletion of the flows starts a pass, but with a small cache that ends before the wait begins. While it waits, the command now sends a bundle each 5 ms that removes nothing, and each starts a pass.
+Both waits stay, and so does the leak's fix. The case, unchanged, then lost 100 and 120 ms in two runs.

@@ -4,7 +4,10 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
+	"time"
 
+	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 	"github.com/cairn-sdn/cairn/internal/switches/pipeline"
 )
@@ -60,6 +63,15 @@ func (sw Switch) revoke(ctx context.Context, userspace bool, ports []openflow.Po
 	if err != nil {
 		return fmt.Errorf("deleting the flows for the old settings: %w", err)
 	}
-	_ = conn.Close() // It says only that it was closed.
+	var prodding sync.WaitGroup
+	defer prodding.Wait()
+	defer conn.Close()
+	// Forget waits for a pass over the cache, and an idle bridge makes one only each 500 ms. Any bundle starts one, even if it removes nothing.
+	const prodEvery = 5 * time.Millisecond
+	nothing := []openflow.Change{{Flow: openflow.Flow{Table: uint8(len(pipeline.Stages))}, Remove: true}}
+	prodding.Go(func() {
+		for elapsed.Pause(ctx, prodEvery) && conn.Apply(nothing) == nil {
+		}
+	})
 	return sw.Daemon.Forget(ctx, userspace)
 }
