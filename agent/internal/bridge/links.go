@@ -33,6 +33,7 @@ func (ps *ports) alter(p *port, change func(*wire.Link)) {
 		wake.Signal(ps.databaseDue)
 	}
 	if p.link.Alarmed() {
+		ps.cutInAlarm = ps.cutInAlarm || was.Health == pipeline.Up && is.Health != pipeline.Up
 		wake.Signal(ps.alarmDue)
 	}
 	ps.reportFault(p)

@@ -39,6 +39,8 @@ type ports struct {
 	restored bool
 	// remembered has the neighbours of the gates that are shut.
 	remembered []agent.Gate
+	// cutInAlarm says that since the last look a link has stopped answering the echoes that stand in for its BFD.
+	cutInAlarm bool
 }
 
 type port struct {
@@ -101,7 +103,7 @@ func (ps *ports) setLayout(l *layout.Layout) {
 }
 
 // saw takes an event of the connection that watches the ports, and reports what portChanged does.
-func (ps *ports) saw(event openflow.Event) (turns bool) {
+func (ps *ports) saw(event openflow.Event) (lost bool) {
 	switch e := event.(type) {
 	case openflow.Frame:
 		ps.frameSeen(e)
@@ -111,8 +113,8 @@ func (ps *ports) saw(event openflow.Event) (turns bool) {
 	return false
 }
 
-// portChanged reports whether an open link has just been lost to the bridge, or has come back.
-func (ps *ports) portChanged(e openflow.PortChange) (turns bool) {
+// portChanged reports whether an open link has just been lost to the bridge.
+func (ps *ports) portChanged(e openflow.PortChange) (lost bool) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	if ps.shown[e.Number] = e.Port; e.Remove {
@@ -125,7 +127,7 @@ func (ps *ports) portChanged(e openflow.PortChange) (turns bool) {
 	p := ps.named[name]
 	chosen, open := p.Chosen, p.link != nil && p.link.Stance().Open
 	ps.settle(name)
-	return open && chosen != p.Chosen
+	return open && chosen && !p.Chosen
 }
 
 // lose says that the bridge is away, so that no port is known to work.
@@ -177,8 +179,9 @@ func (ps *ports) setState(name string, is openflow.Port) {
 type sight struct {
 	*layout.Layout
 	// present has those that the bridge has, and whether each is lit.
-	present map[string]bool
-	links   map[string]wire.Stance
+	present    map[string]bool
+	links      map[string]wire.Stance
+	cutInAlarm bool
 }
 
 // unreadable reports whether a port's device is in another namespace, such as a container's. Open vSwitch shows it as down, and still forwards by it.
@@ -187,7 +190,8 @@ func unreadable(p openflow.Port) bool { return p.Address == [6]byte{} && !p.NoFo
 func (ps *ports) look() sight {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	s := sight{ps.layout, make(map[string]bool, len(ps.named)), map[string]wire.Stance{}}
+	s := sight{ps.layout, make(map[string]bool, len(ps.named)), map[string]wire.Stance{}, ps.cutInAlarm}
+	ps.cutInAlarm = false
 	for name, p := range ps.named {
 		if p.Number == 0 {
 			continue

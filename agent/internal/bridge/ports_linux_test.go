@@ -88,6 +88,36 @@ func TestALinkIsReportedShutFromBeforeItsLightUntilItsGateIsLaid(t *testing.T) {
 	}
 }
 
+func TestOnlyTheLossOfALinkCallsForAnEmptyCache(t *testing.T) {
+	ps := newPorts(wire.DefaultBFD, make(chan struct{}, 1), newReport())
+	ps.setLayout(&layout.Layout{Ports: map[string]layout.Port{"east": {Use: layout.Use{Role: layout.Link}, Number: pipeline.FirstPort}}})
+	ps.tell(new(diary))
+	session := func(up bool) bool {
+		return ps.saw(openflow.PortChange{Port: openflow.Port{Number: pipeline.FirstPort, Name: "east", Live: true, Chosen: up}})
+	}
+	hear := func(flags frame.Flags, from [6]byte) {
+		ps.saw(openflow.Frame{In: pipeline.FirstPort, Data: frame.Frame{Flags: flags}.Wrap(frame.NearestBridge, from)})
+	}
+	token := agent.Token{2, 1}
+	session(true)
+	hear(0, [6]byte{2})
+	ps.SetGates([]agent.Gate{{Port: "east", In: token, Out: agent.Token{6}}})
+	for _, cut := range []bool{false, true} {
+		if !session(false) {
+			t.Fatal("the fall of the session is no loss")
+		}
+		if hear(frame.IsEcho|frame.IsProbe, token); ps.look().links["east"].Health != pipeline.Up {
+			t.Fatal("no echo stands in for the session")
+		}
+		for i := 0; cut && i <= wire.MissedBFD; i++ {
+			ps.eachLink(func(_ string, p *port) { p.link.Probe() })
+		}
+		if session(true) || ps.look().cutInAlarm != cut || ps.look().cutInAlarm {
+			t.Errorf("with a cut %t, the cache is not to be emptied just for that", cut)
+		}
+	}
+}
+
 // reporting gives the switch an agent that only reports, on the operator's bridge.
 func (s *lone) reporting() *observer {
 	s.stop()

@@ -11,7 +11,6 @@ import (
 	"github.com/cairn-sdn/cairn/agent/internal/layout"
 	"github.com/cairn-sdn/cairn/agent/internal/reconcile"
 	"github.com/cairn-sdn/cairn/agent/internal/vswitchd"
-	"github.com/cairn-sdn/cairn/agent/internal/wire"
 	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/process/wake"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
@@ -117,8 +116,7 @@ func (w *worker) connect(ctx context.Context, s *session) (err error) {
 }
 
 func (w *worker) handle(cache *vswitchd.Cache, event openflow.Event) {
-	// A sweep that outlasted BFD's patience would cause the next failover.
-	if !w.probes.saw(event) && w.ports.saw(event) && (w.BFD == wire.NoBFD || cache.Took() < wire.MissedBFD*w.BFD) {
+	if !w.probes.saw(event) && w.ports.saw(event) {
 		cache.Hasten()
 	}
 }

@@ -90,7 +90,9 @@ func (w *worker) pass(ctx context.Context, s *session, first bool) (contested bo
 	// What is said of a filter holds for packets too only once the cache has followed its flows.
 	refiltered := s.filtered != [2]filterState{here.ingress, here.waypoint}
 	s.filtered = [2]filterState{here.ingress, here.waypoint}
-	s.cache.After(first || refiltered || result.Written > 0, func() {
+	// The flows that lapse stand in for BFD, and only choose between ways that work. A flush for one would cause the next false alarm.
+	stale := result.Written > result.Lapsing || len(result.Foreign) > 0 || here.cutInAlarm
+	s.cache.After(first || refiltered || stale, func() {
 		if first {
 			w.report.dropAllBut(&change)
 		}

@@ -153,6 +153,9 @@ func (p *pass) apply(steps []step, groups ...openflow.Group) error {
 		p.groups = groups
 	}
 	for _, s := range steps {
+		if s.HardTimeout > 0 {
+			p.Lapsing++
+		}
 		if delete(p.refused, s.key); s.Remove {
 			delete(p.held, s.key)
 		} else {

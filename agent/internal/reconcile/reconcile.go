@@ -31,8 +31,8 @@ type Reconciler struct {
 
 // Result is what a pass did.
 type Result struct {
-	// Written counts the flows that it added, replaced or removed.
-	Written int
+	// Written counts the flows that it added, replaced or removed, and Lapsing those of them that have a timeout.
+	Written, Lapsing int
 	// Foreign has those that another program had added or altered since the last pass.
 	Foreign []openflow.Flow
 	// Refusal is the bridge's reason for the last thing that it would not take.

@@ -33,6 +33,8 @@ type Cache struct {
 	twice             bool
 	due, urgent, aged chan struct{}
 	took              atomic.Int64
+	// emptied is when the last flush ended.
+	emptied time.Time
 
 	mu      sync.Mutex
 	stale   bool
@@ -61,7 +63,7 @@ func (c *Cache) Age() {
 }
 
 // Hasten deletes the cache's entries at once, for a failover. That holds packets up where the bridge's own pass over its cache
-// would lose them. A purge would first wait for that pass, so it comes later, and only then are the packets cached again.
+// would lose them. A purge would first wait for that pass, so it comes after that, and only then are the packets cached again.
 func (c *Cache) Hasten() { wake.Signal(c.urgent) }
 
 func (c *Cache) datapath() string {
@@ -76,8 +78,7 @@ func (c *Cache) Took() time.Duration { return time.Duration(c.took.Load()) }
 
 // Run works until ctx ends, or the daemon fails it.
 func (c *Cache) Run(ctx context.Context) error {
-	const purgeAfter = 200 * time.Millisecond
-	var rest, again, purge <-chan time.Time
+	var rest, again <-chan time.Time
 	for {
 		due, aged, forced := c.due, c.aged, true
 		if again != nil {
@@ -97,16 +98,14 @@ func (c *Cache) Run(ctx context.Context) error {
 		case <-aged:
 			again = time.After(SweepAgain)
 			continue
-		case <-purge:
-			purge = nil
 		case <-c.urgent:
+			if time.Since(c.emptied) < stillEmpty {
+				continue
+			}
 			if err := c.daemon.run(context.WithoutCancel(ctx), command{"dpctl/del-flows", c.datapath()}); err != nil {
 				return err
 			}
-			if purge == nil {
-				purge = time.After(purgeAfter)
-			}
-			continue
+			c.awaitPass(ctx, longestPass)
 		case <-due:
 			forced = false
 		}
@@ -122,6 +121,21 @@ func (c *Cache) Run(ctx context.Context) error {
 	}
 }
 
+const (
+	// For stillEmpty after it was emptied, the bridge goes over its cache as quickly as that could be deleted. An alarm of BFD
+	// then is most likely for the stall that the emptying caused, and another would cause the next.
+	stillEmpty = 25 * time.Millisecond
+	// longestPass is as long as a purge is put off for a pass over the cache.
+	longestPass = 200 * time.Millisecond
+)
+
+// awaitPass returns when the bridge next ends a pass over its cache, or after a time. It may have ended one just now.
+func (c *Cache) awaitPass(ctx context.Context, limit time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	_ = c.daemon.run(ctx, command{"revalidator/wait"}) // The purge is right without it, and tells if the daemon has gone.
+}
+
 // Flush empties the cache if that is forced or the flows have changed, and calls the functions that wait. It is not for use beside Run.
 func (c *Cache) Flush(ctx context.Context, forced bool) (changed bool, _ error) {
 	c.mu.Lock()
@@ -133,7 +147,8 @@ func (c *Cache) Flush(ctx context.Context, forced bool) (changed bool, _ error) 
 		if err := c.daemon.empty(ctx, c.userspace); err != nil {
 			return changed, fmt.Errorf("emptying the bridge's cache: %w", err)
 		}
-		c.took.Store(int64(time.Since(began)))
+		c.emptied = time.Now()
+		c.took.Store(int64(c.emptied.Sub(began)))
 	}
 	for _, then := range waiting {
 		then()

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 )
@@ -67,6 +68,28 @@ func TestAChangeOfTheOperatorsFlowsIsSwept(t *testing.T) {
 	c, sweeps := running(t)
 	c.Age()
 	must.Await(t, "a sweep", func() bool { return sweeps.Load() > 0 })
+}
+
+func TestAFailoverEmptiesTheCacheAtOnceAndThenSweepsIt(t *testing.T) {
+	c, sweeps := running(t)
+	c.Hasten()
+	must.Await(t, "a deletion and a sweep", func() bool { return sweeps.Load() == 2 })
+}
+
+// The stall of a sweep may raise an alarm of BFD. If that led to another sweep, they would never end.
+func TestAnAlarmDuringASweepLeadsToNoOther(t *testing.T) {
+	daemon, sweeps := pretend(t)
+	c := daemon.NewCache("3.5.0", true)
+	c.emptied = time.Now().Add(time.Hour) // However late the cache runs, it has only just been emptied.
+	c.Hasten()
+	ctx, stop := context.WithCancel(t.Context())
+	var run sync.WaitGroup
+	run.Go(func() { must.Pass(t, c.Run(ctx)) })
+	must.Await(t, "the alarm is taken", func() bool { return len(c.urgent) == 0 })
+	stop()
+	if run.Wait(); sweeps.Load() != 0 {
+		t.Errorf("the cache was emptied %d times", sweeps.Load())
+	}
 }
 
 func TestAFailedSweepEndsTheCacheAndTellsNothing(t *testing.T) {
