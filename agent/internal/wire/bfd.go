@@ -11,7 +11,8 @@ import (
 
 const (
 	// DefaultBFD is the time between BFD packets unless another is set.
-	DefaultBFD = 10 * time.Millisecond
+	// Of a cut in one direction the sender learns up to five of them later, and the bridge needs the rest of 50 ms.
+	DefaultBFD = 8 * time.Millisecond
 	// NoBFD leaves a silent cut to the keep-alives.
 	NoBFD time.Duration = -1
 
