@@ -70,8 +70,10 @@ func (w *worker) runSession(ctx context.Context) error {
 func (w *worker) darken(ctx context.Context) {
 	dark := newUpdate()
 	for n := range w.program.needs {
-		if key := (segment.Condition{Kind: segment.PortDark, Port: n.port}).Entry().Key; ctx.Err() == nil && n.kind == needsPort && !w.report.has(key) {
-			dark.Set[key] = ""
+		for _, port := range [...]string{n.port, ""} { // The second tells it from a customer's fault.
+			if key := (segment.Condition{Kind: segment.PortDark, Port: port}).Entry().Key; ctx.Err() == nil && n.kind == needsPort && !w.report.has(key) {
+				dark.Set[key] = ""
+			}
 		}
 	}
 	w.report.publish(dark)
