@@ -67,6 +67,7 @@ func keepsTenantsConnectionsApart(n *network) {
 	for zone, mixes := range map[string]bool{inZone: false, "": true, "zone=7": true, "zone=NXM_NX_PKT_MARK[16..31]": true, "zone=NXM_NX_REG0[0..15]": true} {
 		n.operate("fw", "filter", fmt.Sprintf("ip,actions=ct(commit,%s),in_port", zone))
 		flows, err := fw.filters.List(0, nil)
+		flows = slices.DeleteFunc(flows, pipeline.IsFilterFlow)
 		if n.check(err); slices.ContainsFunc(flows[0].Actions, func(a openflow.Action) bool { return a.TracksOutside(pipeline.ZoneBits) }) != mixes {
 			n.Errorf("ct(%s) is misjudged", zone)
 		}
