@@ -73,3 +73,33 @@ The ingress's link has the same index at both ends, so Linux may tell of its car
 **Packets that arrive can be late.** The slowest often took 50 to 250 ms, which only the lab's deep queues survive. Some of that is the machine. Some may be the 200 ms between `del-flows` and the purge, in which no packet is cached.
 
 A frozen switch lost up to 16 ms at its return, and once 75. One other return in 48 lost packets, for 2 ms.
+
+## The misses after the ingress
+
+On an idle machine, `cairn-lab ovs failover --cuts 2` at 3de508a9 on 3.1.0 gave 27 of 32 within 50 ms. The misses were 50.5, 53.4, 54.7, 59.2 and 391.6, all just after the ingress. So load was not the whole cause.
+
+| Cause | How I knew | Change |
+|---|---|---|
+| BFD used up the 50 ms. A cut in one direction takes four intervals at the far end, and up to one more until that says so. The ingress then needs 3 to 10 ms to empty its cache. | The source, and eight such cuts at 35 to 52 ms | The interval is 8 ms. Six such cuts then lost 30 to 37. |
+| After one sweep of 40 ms or more, the agent no longer emptied the cache at a failover. Sweeps of 5,000 entries took 20 to 90. The packets then waited for the bridge's own pass, or for the gate to shut at about 400 ms. | Reading, and the sweeps' times. I did not trace the 391.6 itself. | It always does, unless the cache was emptied in the last 25 ms. |
+| Sweeps fed each other. One stalls the bridge, which raises a false alarm. That was swept for four times: at the fall, for the flow that stands in, at the return, and for that flow's removal. Each makes the ingress translate 5,000 packets anew, at about the rate at which they come. | A log of the flushes. The drill now counts the lost packets that were only late, and in the long outages most were. | Only the loss of a link is swept for. The purge follows the bridge's pass, and serves for any change that is waiting. |
+
+I compared the two once, side by side on seven cores each of a machine with a load of 60, whose idle bridges raised alarms too. Each cell has eight failures. The changes were not timed apart.
+
+| Losses over 50 ms | Before | After |
+|---|---|---|
+| 3.1.0, in transit | 52, 1,504, 1,509 | none |
+| 3.1.0, after the ingress | 146, 370, 1,488, 1,513 | 402, of which 33 ms worth of packets |
+| 3.5.0, in transit | 51, 1,429 | 117, 471, 497 |
+| 3.5.0, after the ingress | none, and at most 48 | none, and at most 31 |
+
+**The target is still missed.** In the run with 117, 471 and 497, five other failures in transit lost nothing, so the paths had probably moved while the drill was set up. The drill does not wait for BFD on those links.
+My guess is the slow session of [above](#what-is-missed): for up to a second after it comes up it still has its slow timers, and no echo stands in for it. The echoes could go on for that second. That is not built.
+A shorter interval makes false alarms, and so that second, more common. I did not count them.
+
+Returns still made packets late by over 300 ms in two of 32, once for 17 s. Before, it was four of 32. On three cores of that machine the drill did not get past its set-up in four of five tries, two with each version.
+
+| Not built | Why |
+|---|---|
+| Recirculate after the header, so that only eight entries name the link | The bridge's pass still takes the 5,000 in any order, and one entry can be deleted only by an id that takes a listing to find. |
+| Delete the entries before the purge, which makes that quick | The flows' counters would lose up to half a second at each change. |

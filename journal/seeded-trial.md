@@ -60,3 +60,7 @@ A round took 2.1 s in the first run, with three runs at once. The nine planted l
 On the kernel's datapath (Linux 6.1 under emulation) one seed ran eight rounds at a few frames a second, with no leak. In the ninth the controllers lost touch with each other, and the run failed.
 Other work had just started on its cores, but I did not show that this was the cause. Seven tests of `lab/ovs` passed there, in 59 to 107 s each.
 `TestWithNoControllerTrafficReturnsToALinkWithNoLoss` did not. Once its taps fell 170,000 frames behind, and once I stopped it after two minutes. So a link's return without loss is not shown on that datapath.
+
+## A thousand fresh rounds
+
+At 3de508a9, on the seeds 770100 + 10*i* (four seeds of 25 rounds in each of ten runs), the trial sent 8,131,908 frames, of which 3,106,647 were delivered. None leaked, and none went astray at 113 swaps by hand.
