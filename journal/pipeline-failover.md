@@ -81,8 +81,8 @@ On an idle machine, `cairn-lab ovs failover --cuts 2` at 3de508a9 on 3.1.0 gave 
 | Cause | How I knew | Change |
 |---|---|---|
 | BFD used up the 50 ms. A cut in one direction takes four intervals at the far end, and up to one more until that says so. The ingress then needs 3 to 10 ms to empty its cache. | The source, and eight such cuts at 35 to 52 ms | The interval is 8 ms. Six such cuts then lost 30 to 37. |
-| After one sweep of 40 ms or more, the agent no longer emptied the cache at a failover. Sweeps of 5,000 entries took 20 to 90. The packets then waited for the bridge's own pass, or for the gate to shut at about 400 ms. | Reading, and the sweeps' times. I did not trace the 391.6 itself. | It always does, unless the cache was emptied in the last 25 ms. |
-| Sweeps fed each other. One stalls the bridge, which raises a false alarm. That was swept for four times: at the fall, for the flow that stands in, at the return, and for that flow's removal. Each makes the ingress translate 5,000 packets anew, at about the rate at which they come. | A log of the flushes. The drill now counts the lost packets that were only late, and in the long outages most were. | Only the loss of a link is swept for. The purge follows the bridge's pass, and serves for any change that is waiting. |
+| After one sweep of 40 ms or more, the agent no longer emptied the cache at a failover. On busy cores, sweeps took 20 to 90. The packets then waited for the bridge's own pass, or for the gate to shut at about 400 ms. | Reading, and the sweeps' times. I did not trace the 391.6 itself. | It always does, unless the cache was emptied in the last 25 ms. |
+| Sweeps fed each other. One stalls the bridge, which raises a false alarm. That was swept for four times: at the fall, for the flow that stands in, at the return, and for that flow's removal. Each makes the ingress translate 5,000 packets anew, at about the rate at which they come. | A log of the flushes. The drill now counts the lost packets that were only late, and in the long outages that was often over half. | Only the loss of a link is swept for. The purge follows the bridge's pass, and serves for any change that is waiting. |
 
 I compared the two once, side by side on seven cores each of a machine with a load of 60, whose idle bridges raised alarms too. Each cell has eight failures. The changes were not timed apart.
 
@@ -97,7 +97,7 @@ I compared the two once, side by side on seven cores each of a machine with a lo
 My guess is the slow session of [above](#what-is-missed): for up to a second after it comes up it still has its slow timers, and no echo stands in for it. The echoes could go on for that second. That is not built.
 A shorter interval makes false alarms, and so that second, more common. I did not count them.
 
-Returns still made packets late by over 300 ms in two of 32, once for 17 s. Before, it was four of 32. On three cores of that machine the drill did not get past its set-up in four of five tries, two with each version.
+Returns still made packets late by over 300 ms in three of 32, once for 17 s. Before, it was four of 32. On three cores of that machine the drill did not get past its set-up in four of five tries, two with each version.
 
 | Not built | Why |
 |---|---|

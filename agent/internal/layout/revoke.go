@@ -70,7 +70,8 @@ func (sw Switch) revoke(ctx context.Context, userspace bool, ports []openflow.Po
 	const prodEvery = 5 * time.Millisecond
 	nothing := []openflow.Change{{Flow: openflow.Flow{Table: uint8(len(pipeline.Stages))}, Remove: true}}
 	prodding.Go(func() {
-		for elapsed.Pause(ctx, prodEvery) && conn.Apply(nothing) == nil {
+		for open := true; open && elapsed.Pause(ctx, prodEvery); {
+			open = conn.Apply(nothing) == nil
 		}
 	})
 	return sw.Daemon.Forget(ctx, userspace)
