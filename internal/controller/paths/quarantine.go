@@ -46,11 +46,12 @@ func (w *work) quarantine() (steps []step) {
 	return steps
 }
 
-// sparesDeadEnd reports whether an entry that shuts a link keeps a path on its backup, while the neighbour would lose its packets:
+// sparesDeadEnd reports whether an entry that shuts a link keeps a working path on its backup, while the neighbour would lose its packets:
 // it has the link shut too, or no way on for them.
 func (x *index) sparesDeadEnd(sw ident.Switch, e segment.Entry) bool {
 	return slices.ContainsFunc(x.stations[sw].turns, func(t keyedTurn) bool {
-		if !x.passages[t.id].Carries() || (segment.Members{Adjacency: t.Hop}).Entry() != e {
+		if !x.passages[t.id].Carries() || (segment.Members{Adjacency: t.Hop}).Entry() != e ||
+			!slices.ContainsFunc(x.presentUsers(x.turns.at(t.id)), func(id serviceID) bool { return x.services.at(id).works }) {
 			return false
 		}
 		peer, _, _ := x.Hop(sw, t.Hop)

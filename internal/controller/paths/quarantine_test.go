@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/cairn-sdn/cairn/internal/controller/paths"
+	"github.com/cairn-sdn/cairn/internal/state/fabric"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -127,4 +129,20 @@ func TestHistoriesThatOnceFailed(t *testing.T) {
 			t.Errorf("-paths.seed %d: %s", seed, found)
 		}
 	}
+}
+
+// Each end would wait for the other, so as to spare a path that delivers nothing anyway.
+func TestALinkThatBothEndsHaveShutOpensThoughBrokenPathsGoRoundIt(t *testing.T) {
+	w := laid(t, "a-b b-z z-c b-y:20 y-z:20", "")
+	w.edit(&pb.PlanEdit{Services: []*pb.PlanService{w.service("back", "12.0.0.0/8", "c", "b", nil)}})
+	w.settle()
+	w.cut[w.link("a", "b")], w.cut[w.link("z", "c")] = true, true
+	for _, ends := range [][2]string{{"b", "z"}, {"z", "b"}} {
+		d := w.device(ends[0])
+		id, _ := w.View.Plan().LinkAt(d.id, ends[1])
+		e := segment.Members{Adjacency: fabric.New(w.View).Numbers(d.id, id).Own}.Entry()
+		d.decided[e.Key] = e.Value
+		d.install()
+	}
+	w.expectShut("")
 }
