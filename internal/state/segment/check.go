@@ -16,8 +16,10 @@ func (r Rule) Check() error {
 		return fmt.Errorf("%d is no service's number", r.Service)
 	case (r.Ingress == nil) == (r.Arrival == nil) || (r.Send == nil) == (r.Deliver == nil):
 		return errors.New("a rule takes packets in one way, and passes them on in one")
-	case r.Ingress == nil && (r.Screen != nil || r.Retired != 0):
-		return errors.New("only an ingress screens packets, or retires chains")
+	case r.Ingress == nil && (r.Screen != nil || r.Retired != 0 || r.Rate != 0 || r.Refused != Refusal{}):
+		return errors.New("only an ingress screens or polices packets, or retires chains")
+	case (r.Rate|r.Refused.Rate)>>RateBits != 0:
+		return errors.New("a rate is out of range")
 	case r.Deliver == nil && len(r.Reserved) > 0:
 		return errors.New("only an egress reserves ways")
 	case len(r.Chain.Stops) > MaxStops:

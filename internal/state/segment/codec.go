@@ -90,6 +90,14 @@ func list[T any](r *reader, next func() T) []T {
 
 func (r *reader) text() string { return r.take(int(r.number(16))) }
 
+func (r *reader) rate() uint64 {
+	n := r.number(RateBits)
+	if n == 0 {
+		r.fail()
+	}
+	return n
+}
+
 func (r *reader) sw() ident.Switch { return ident.Switch(r.number(32)) }
 
 func (r *reader) adjacency() Adjacency { return Adjacency(r.number(16)) }

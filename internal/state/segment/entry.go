@@ -118,6 +118,8 @@ const (
 	hasFilter
 	hasSend
 	hasDeliver
+	hasRate
+	hasRefusal
 	partBits = iota
 )
 
@@ -130,7 +132,8 @@ func bit(is bool, value uint64) uint64 {
 
 // Entry implements Item.
 func (r Rule) Entry() (e Entry) {
-	v := make(writer, 0, 256).number(bit(r.Screen != nil, hasScreen) | bit(r.Filter != nil, hasFilter) | bit(r.Send != nil, hasSend) | bit(r.Deliver != nil, hasDeliver))
+	v := make(writer, 0, 256).number(bit(r.Screen != nil, hasScreen) | bit(r.Filter != nil, hasFilter) | bit(r.Send != nil, hasSend) | bit(r.Deliver != nil, hasDeliver) |
+		bit(r.Rate != 0, hasRate) | bit(r.Refused.Rate != 0, hasRefusal))
 	if r.Ingress != nil {
 		e.Key, v = IngressKey(Claim{*r.Ingress, r.Payload}), v.number(uint64(r.Service)).number(r.Retired)
 	} else {
@@ -140,6 +143,12 @@ func (r Rule) Entry() (e Entry) {
 		if in != nil {
 			v = append(v, in.Tenant[:]...).number(bit(in.Translated, 1))
 		}
+	}
+	if r.Rate != 0 {
+		v = v.number(r.Rate)
+	}
+	if r.Refused.Rate != 0 {
+		v = v.number(r.Refused.Rate).number(uint64(r.Refused.Switch)).number(uint64(r.Refused.Hop))
 	}
 	if s := r.Send; s != nil {
 		v = v.leg(s.Leg).number(uint64(s.Class)).hops(s.Hops)
@@ -168,6 +177,12 @@ func readRule(kind Kind, k, v *reader) (r Rule) {
 	}
 	if parts&hasFilter != 0 {
 		r.Filter = v.inspection()
+	}
+	if parts&hasRate != 0 {
+		r.Rate = v.rate()
+	}
+	if parts&hasRefusal != 0 {
+		r.Refused = Refusal{v.rate(), v.sw(), v.adjacency()}
 	}
 	if parts&hasSend != 0 {
 		r.Send = &Send{v.leg(r.Service), Class(v.number(32)), v.hops()}

@@ -81,13 +81,28 @@ type Rule struct {
 	Send    *Send
 	Deliver *Delivery
 
-	// Chain, Retired and Reserved are the controllers' memory. A switch only reports them back.
+	// Rate, unless 0, is set at an ingress, which drops what comes faster than so many bits a second.
+	Rate uint64
+
+	// Chain, Retired, Refused and Reserved are the controllers' memory. A switch only reports them back.
 	Chain Chain
 	// Retired is set at an ingress. It will never turn to another chain whose Serial is this or less.
 	Retired uint64
+	// Refused is set at an ingress whose service waits for a bandwidth.
+	Refused Refusal
 	// Reserved is set at the egress of one of a diverse pair. It has every way that the chain's packets may take.
 	Reserved []Way
 }
+
+// Refusal says that no path was found for a Rate. Unless Hop is 0, that is the link of a switch which lacked the room.
+type Refusal struct {
+	Rate   uint64
+	Switch ident.Switch
+	Hop    Adjacency
+}
+
+// RateBits is the width of a rate.
+const RateBits = 50
 
 // Chain names the rules that carry a service together, one at each stop. Each of them has all of it, and its tags bind it.
 // So any one rule shows which waypoints its packets pass. A repair changes a leg's hops, and a new waypoint takes a new chain.
