@@ -3,6 +3,7 @@ package paths
 import (
 	"iter"
 	"slices"
+	"sync"
 
 	"github.com/cairn-sdn/cairn/internal/process/cores"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -64,6 +65,23 @@ func newIndex(v *view.View) *index {
 		Fabric: fabric.Cautious(v), plan: v.Plan(), stations: make([]station, v.Plan().NumSwitches()),
 		tenants: tenants{byTenant: make(map[[16]byte]serviceID, v.NumServices())}, unwanted: map[ident.Switch]map[string]reasons{},
 	}
+	var adding sync.WaitGroup
+	var found [][]fabric.EntryChange
+	adding.Go(func() { x.addServices(v) })
+	x.Load(cores.Spread, func(some []fabric.EntryChange) { found = append(found, some) })
+	adding.Wait()
+	for i := range found {
+		x.refile(found[i])
+		found[i] = nil
+	}
+	x.resurvey()
+	x.countGates(x.allSwitches())
+	x.settle()
+	return x
+}
+
+// addServices does not use the fabric.
+func (x *index) addServices(v *view.View) {
 	for s := range v.Services() {
 		for _, way := range s.Directions() {
 			x.addService(way)
@@ -73,11 +91,6 @@ func newIndex(v *view.View) *index {
 	for i := range x.stations { // Neighbours' paths share most of what is read for them.
 		x.toJudge = append(x.toJudge, x.stations[i].claims...)
 	}
-	x.Load(cores.Spread, x.refile)
-	x.resurvey()
-	x.countGates(x.allSwitches())
-	x.settle()
-	return x
 }
 
 func (x *index) allSwitches() []ident.Switch {

@@ -13,7 +13,7 @@ type Spread func(n int, do func(i int))
 // Load reads all switches and links of a new fabric. From then on any number of goroutines may read the fabric.
 //
 // Unless it is nil, found is given the entries that the fabric has no use for, some at a time: all but sound conditions and backups.
-// It may ask only for identities, and about the switches of those entries.
+// It must not use the fabric.
 func (f *Fabric) Load(spread Spread, found func([]EntryChange)) {
 	const together, atOnce = 64, 128 // switches in a reading, and readings
 	switches := len(f.nodes)
