@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/state/receipt"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -163,7 +162,9 @@ func TestARestartedAgentSoonTriesAStream(t *testing.T) {
 	}
 	sw.startAgent()
 	took := s.darken(sw.ports[0], "small datagrams and a restart", time.Minute)
-	known.Bug(t, "restarted-agent-tries-streams-late", "the link-down took over 4 s by", took-4*time.Second, 8*time.Second)
+	if took > 4*time.Second {
+		t.Errorf("the link-down took %v", took)
+	}
 }
 
 // The carrier and another home stop while a table is on its way, and more of it follows.

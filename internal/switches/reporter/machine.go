@@ -137,9 +137,11 @@ func (m *Machine) Flush(now time.Time) Effects {
 	m.signReports(retry)
 	m.send(retry)
 	relayWake := m.relaying.flush(role)
+	joined := len(m.out.Send)
 	m.out.Send, m.outbox.apart = append(m.out.Send, m.outbox.apart...), nil
-	for _, e := range m.out.Send {
+	for i, e := range m.out.Send {
 		m.complete(e.Message)
+		e.Message.Unenrolled = e.Message.Unenrolled && i < joined // A probe that goes apart draws nothing but its echo.
 		e.Message.Streamed = m.courier.streams(e.To)
 	}
 	out := m.out

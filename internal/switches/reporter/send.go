@@ -173,6 +173,9 @@ func (m *Machine) send(retry bool) {
 	if c.overdue() {
 		m.sound()
 	}
+	if retry && !m.stream.enrolled && c.alone() && c.unheard%stayFor == 3 { // Each answer has its enrolment, which the line may not pass.
+		m.soundOne(&c.all[c.unheard/stayFor%c.homes])
+	}
 	if contest := m.contestDue(retry); retry || contest != nil {
 		order := c.order(m.now)
 		for i, id := range order {
