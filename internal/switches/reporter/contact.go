@@ -28,8 +28,8 @@ type contact struct {
 	distance time.Duration
 	// switches is the size of the network by its word, or 0.
 	switches uint32
-	// probeAt is when a home is next probed. strainedAt is when it last gave no credit, and shownAt when it was last shown proof.
-	probeAt, strainedAt, shownAt time.Time
+	// probeAt is when a home is next probed, and echoedAt when it last answered that. strainedAt is when it last gave no credit, and shownAt when it was last shown proof.
+	probeAt, echoedAt, strainedAt, shownAt time.Time
 	// quietUntil is when it may again be sent retries and probes, by its own word.
 	quietUntil time.Time
 	// failedAt is when the timer last ran out while it was the carrier.
@@ -100,7 +100,7 @@ func (c *courier) echoed(now time.Time, from ident.Member, roundTrip time.Durati
 	c.back = c.back || c.adrift() && roundTrip < RetryAfter/2
 	if c.measured(from, roundTrip); c.find(from) != nil {
 		share := c.idle * time.Duration(c.place(from)) / time.Duration(c.homes)
-		c.find(from).probeAt = now.Add(c.idle - (now.Sub(c.phase)+share)%c.idle)
+		c.find(from).probeAt, c.find(from).echoedAt = now.Add(c.idle-(now.Sub(c.phase)+share)%c.idle), now
 	}
 }
 

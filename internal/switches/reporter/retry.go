@@ -153,6 +153,7 @@ func (c *courier) served(now time.Time, by ident.Member) {
 	if c.place(by) >= c.homes && !c.overloaded(now) && c.count(func(k *contact) bool { return k.quiet(now) }) == c.homes-1 {
 		c.dupedAt = now
 	}
+	c.putOffProbes()
 	c.endWait()
 }
 

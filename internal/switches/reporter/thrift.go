@@ -46,3 +46,16 @@ func (c *courier) longest() time.Duration {
 	}
 	return min(max(time.Duration(max(size, uint32(c.number)))*retryPerSwitch, retryLimit/2), slowestPoll)
 }
+
+// putOffProbes takes a receipt in place of the next probe. It shows that the switch is not cut off, and its report has kept the
+// way to each home open. Each is still probed every probeSeldom, for its distance and as a witness.
+func (c *courier) putOffProbes() {
+	if !c.thrifty() || c.tries > 0 {
+		return
+	}
+	for i := range c.all[:c.homes] {
+		if k := &c.all[i]; k.unanswered == 0 {
+			k.probeAt = latest(k.probeAt, earliest(c.since.Add(c.idle*time.Duration(i+1)/time.Duration(c.homes)), k.echoedAt.Add(probeSeldom)))
+		}
+	}
+}

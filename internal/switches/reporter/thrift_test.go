@@ -12,6 +12,7 @@ import (
 func lastOfMany(t *testing.T) (*world, *node) {
 	w := newWorld(t, 1100, 1)
 	n := w.nodes[len(w.nodes)-1]
+	n.installs = true
 	n.start()
 	w.timeTo(n.setFlow(0, "east"))
 	w.run(5 * time.Second)
@@ -32,6 +33,18 @@ func TestASwitchOfANationalNetworkSendsLittleInAnOutageAndFindsItsEnd(t *testing
 	setOffline(false, n)
 	if took := w.timeTo(tag); took > 2*time.Second {
 		t.Errorf("the change then takes %v", took)
+	}
+}
+
+func TestABusySwitchOfALargeNetworkProbesEachHomeOnceAMinute(t *testing.T) {
+	w, n := lastOfMany(t)
+	n.envelopes, n.sent = 0, 0
+	for i := range 60 {
+		n.setFlow(1+i, "east")
+		w.run(2 * time.Second)
+	}
+	if probes := n.envelopes - n.sent; probes < len(n.homes) || probes > 3*len(n.homes) {
+		t.Errorf("it sent %d probes in two minutes", probes)
 	}
 }
 
