@@ -33,12 +33,30 @@ const (
 	redialAfter, queueLife = 100 * time.Millisecond, time.Second
 	// maxQueued bounds what waits to be written. It is two whole windows of reports.
 	maxQueued = 2 << 20
+	// A stream that was given up counts against the next ones until none has been for regretFor. They wait up to mostRegrets doublings longer.
+	regretFor, mostRegrets = 30 * time.Second, 4
 )
 
 var (
 	errIdle = errors.New("the stream is idle")
 	errMute = errors.New("it does not answer")
 )
+
+// regret counts the streams to one controller that were lately given up for one reason. A controller that is only slow
+// would otherwise be sent a handshake for each late answer, which slows it further.
+type regret struct {
+	count int
+	at    time.Time
+}
+
+func (r *regret) note(now time.Time) { r.count, r.at = min(r.doublings(now)+1, mostRegrets), now }
+
+func (r *regret) doublings(now time.Time) int {
+	if now.Sub(r.at) > regretFor {
+		return 0
+	}
+	return r.count
+}
 
 // stream is one TLS connection to a controller, from before it is dialled. Its methods never wait.
 type stream struct {
@@ -58,6 +76,8 @@ type stream struct {
 	timer  *time.Timer
 	state  streamState
 	linger time.Duration
+	// patience is how long a probe may go unanswered.
+	patience time.Duration
 }
 
 type streamState uint8
@@ -71,7 +91,7 @@ const (
 )
 
 func newStream(cancel context.CancelCauseFunc, arriving func()) *stream {
-	s := &stream{cancel: cancel, urged: make(chan struct{}, 1), arriving: arriving, told: rate.Sometimes{Interval: tellEvery}}
+	s := &stream{cancel: cancel, urged: make(chan struct{}, 1), arriving: arriving, patience: answerWithin, told: rate.Sometimes{Interval: tellEvery}}
 	s.timer = time.AfterFunc(connectWithin, func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -100,7 +120,7 @@ func (s *stream) send(now time.Time, m *pb.SwitchMessage) {
 	s.outbox.Add(m, maxQueued)
 	if s.conn != nil && s.state != asked && m.Probe != nil {
 		s.state = asked
-		s.timer.Reset(answerWithin)
+		s.timer.Reset(s.patience)
 	}
 }
 

@@ -41,6 +41,8 @@ type uplink struct {
 	ticket transport.Ticket
 	// stream is nil while none is open or being dialled.
 	stream *stream
+	// idled and muted are of the streams that were closed as idle, and for want of an answer.
+	idled, muted regret
 	// streamed says that the machine has given up on datagrams.
 	streamed bool
 	// closed says that the controller has left the roster. What it had sent may still wait for a turn, and must open nothing.
@@ -136,7 +138,7 @@ func (u *uplink) linger() time.Duration {
 	if u.streamed || u.home && u.runner.agent.config.Datagrams == nil {
 		return homeLinger
 	}
-	return passingLinger
+	return passingLinger << u.idled.doublings(u.dialledAt)
 }
 
 // dial begins a stream, unless there is one or the last has only just failed.
@@ -149,15 +151,20 @@ func (u *uplink) dial(now time.Time) {
 	s := newStream(cancel, func() {
 		r.agent.post(false, func(m *reporter.Machine, now time.Time) { m.Arriving(now, u.member.ID) })
 	})
-	u.stream, u.dialledAt = s, now
+	u.stream, u.dialledAt, s.patience = s, now, answerWithin<<u.muted.doublings(now)
 	r.aside.Go(func() {
 		err := u.serve(ctx, s)
 		s.end(err)
 		r.agent.post(false, func(m *reporter.Machine, now time.Time) {
-			if u.stream = nil; !errors.Is(err, errIdle) {
-				m.Lost(now, u.member.ID)
-				u.complain(now, &u.failedAt, err)
+			if u.stream = nil; errors.Is(err, errIdle) {
+				u.idled.note(now)
+				return
 			}
+			if errors.Is(err, errMute) && s.conn != nil { // One that never opened may have met a cut, and cost nothing.
+				u.muted.note(now)
+			}
+			m.Lost(now, u.member.ID)
+			u.complain(now, &u.failedAt, err)
 		})
 	})
 }
