@@ -52,7 +52,9 @@ that it keeps its core. It calls in others when it falls 0.4 ms behind.
 The host was starved at different moments in the two worst runs, so they show nothing. The median lag rose from 0.3 to 0.6 ms, since events are played every 0.5 ms and not every 0.25. Delayed datagrams are up to 0.5 ms late, where they were up to 1.
 
 **Memory.** `WarmHeap` took one large block, which got pages of its own, while the garbage went to holes that the kernel had taken back. Time under `asyncPreempt`, 11% of the national profile, is most likely those faults. It now takes small pieces, and
-the heap's goal is three times what is live, where it was four. Processes of 4,000 reference switches held 2.7, 2.9 and 3.1 GB before, and 1.3, 1.4 and 1.6 after.
+the heap's goal is three times what is live, where it was four. Processes of 4,000 reference switches held 2.7, 2.9 and 3.1 GB before, and 1.3, 1.4 and 1.6 after, in the collapsed runs of [the highest rate](#the-highest-rate).
+
+The storm was not timed again after the mends of the next section, nor were all changes timed together on a quiet machine.
 
 ## A regression, and its two causes
 
@@ -97,7 +99,7 @@ So batched sends were not built: the cost is the stack's, and not the call's. Se
 
 ## The highest rate
 
-It was not measured. The one try, at 60,000 a second, met a host that took most of the machine's cores, and both builds collapsed in all three runs. At 25,000 a second a report cost the switches 150 µs and each controller 48, so
+It was not measured. The one try, at 60,000 a second, met a host that took most of the machine's cores, and both builds collapsed in all three runs: the p99 was 4.4, 9.6 and 9.4 s before, and 10.3, 7.9 and 11.1 s with the first queues, of which two runs also had failed reads. At 25,000 a second a report cost the switches 150 µs and each controller 48, so
 100,000 a second would take 49 such cores. Datagrams in and out are about a sixth of a controller's share.
 
 ## A drill's wall time
