@@ -32,3 +32,14 @@ A checkpoint that slows one disk's syncs to 60 ms would explain the figure as we
 That would take the making of a block off a report's way for up to one hop. The first rows bound what it can hide: a wait of 5 ms in every job costs 9 ms at the median, and one of 15 costs 31.
 In a failover the backlog takes longer to apply, but the gain is still at most the hop, which is 30 ms. It hides no sync, and the syncs are what the table shows to be dear.
 Against that, a lock would no longer name a root. Headers, openings, recovery, catch-up and every model rest on that, and the earlier release must run beside this one. With free CPU two crashes now cost 197 ms, against a target of 300, so the protocol is not what misses it.
+
+## A lead: a prepare vote with no sync
+
+Only the vote to commit needs the block on disk. A prepare vote is synced so that a restart cannot prepare a rival in the same term. A controller could instead sync, well ahead, that it may prepare up to some height in this term,
+and after a crash prepare nothing below that. This would take one of the two syncs off every report. But the vote counter, by which old disks are found, would need the same treatment, a restart beside two dead controllers would cost a change of leader,
+and the earlier release would misread such a folder. Not built.
+
+## The replica's own CPU
+
+`BenchmarkLoop/1k` gives 0.33 to 0.36 ms for a block with warm caches, against 0.9 in a drill. Signing is 14% of it and verifying 11%, and nothing else is over 6%.
+No longer searching pings for padding, and plain arithmetic for the budgets, gave 316, 337 and 338 µs against 359, 354 and 331, in turn on busy cores. That is within the noise. Not listing the holders of blocks that are at hand took the allocations from 298 to 284 for each report, over all seven. What is left is flat, so only fewer blocks or fewer turns would cut it much.

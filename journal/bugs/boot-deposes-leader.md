@@ -11,4 +11,6 @@ So a leader falls if its host is the first to stall, or stalls for longer. In on
 
 **Why it stays.** More room would delay every real failover. Room during a surge alone would not do, as most of these terms ended outside one.
 
+No rule can make the test below pass beside `TestALongRoundTripGivesADeadLeaderNoMoreTime`. For 160 ms the voters see the same in both, and that one wants the leader gone by then. The cure is a host that does not stall.
+
 **Test.** `TestALeaderKeepsItsTermWhenItsHostIsTheFirstToStall` in lab/sim is marked as known.

@@ -101,7 +101,9 @@ func (c *Core[S]) trace() {
 		for n := c.tree.nodes[goal.hash]; n != nil; n = c.tree.nodes[n.Header.Parent] {
 			n.locked, n.certified = true, n.certified || goal == &c.target
 		}
-		c.need(goal.hash, want{height: goal.mark.Height, holders: signers(goal.cert)})
+		if n := c.tree.get(goal.hash); n == nil || !n.checked {
+			c.need(goal.hash, want{height: goal.mark.Height, holders: signers(goal.cert)})
+		}
 	}
 	for _, n := range c.tree.order {
 		if n.Header.Term == c.term || n.stored {
@@ -117,7 +119,7 @@ func (c *Core[S]) need(hash ident.Hash, w want) {
 		n := c.tree.nodes[hash]
 		if n == nil {
 			if c.fetcher.wants[hash] == nil && w.height > c.tree.base.Header.Height {
-				c.fetcher.wants[hash] = &w
+				c.fetcher.wants[hash] = new(w) // Only a copy goes to the heap, as most calls want nothing.
 			}
 			return
 		}
