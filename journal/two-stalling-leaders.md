@@ -63,3 +63,11 @@ A clever fellow acks late and keeps its turn. The first rule is what bounds that
 
 **What stands in the way.** Two clever leaders cost 2 × (T + a hop) and a commit, which is 2 × 175 + 105 = 455 ms, and the simulator gives just that. Only a smaller T would lower it, and no voter can know the leader's distances from the others.
 Six liars among 19 still cost 655 ms at the default round trip, where T is all allowance for a stall: [worst-delay-over-promise](bugs/worst-delay-over-promise.md) stays open.
+
+## Forgers that keep two in the dark
+
+The national drill of liars plays `forge`, `replay` and `dark`. With 8,000 switches its worst 5 s had a p99 of 427 ms, and nothing committed for 288. The logs showed why. Three voters saw the forgeries, stopped listening to both liars, and complained at once.
+The other two had been sent none, and gave each liar its whole deadline. The proof was in the three's lanes all that time, and counted only once committed.
+
+A verified proof that the log would take now makes its subject unfit to lead at once. On four seeds in the simulator the p99 went from 179, 346, 345 and 175 ms to 210, 160, 167 and 187.
+I did not let the two join the three's complaints instead: two of three complainers may be liars.

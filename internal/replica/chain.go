@@ -84,6 +84,8 @@ func (r *Replica) checked(job *derive.Job) {
 		for _, e := range p.Entries() {
 			if e.Report != nil {
 				carried = append(carried, Carried{e.Report.Switch, e.Report.Position})
+			} else if e.Kind == evidence.KindProof {
+				r.heedProof(e)
 			}
 		}
 	}

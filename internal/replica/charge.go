@@ -162,6 +162,14 @@ func (r *Replica) chargeLies(out *consensus.Output[applied]) {
 	}
 }
 
+// heedProof takes a verified proof from a peer's lane. It may not commit while the liar leads, and the controller may never have
+// been shown the lie itself. So it gives that leader no time, for as long as the proof should take.
+func (r *Replica) heedProof(proof *evidence.Entry) {
+	if liar, err := accuse.Accused(proof); err == nil && liar != r.self.ID && r.head.View.Screen(proof) == nil {
+		r.peer(liar).exposedUntil = r.awake + r.limits.Promise
+	}
+}
+
 // prove sends a proof to the log. The home refuses it if it shows no lie, or the liar is convicted already.
 func (r *Replica) prove(proof *evidence.Entry) {
 	_ = r.home.Submit(r.awake, proof)

@@ -210,7 +210,9 @@ func (r *Replica) skips(leader ident.Member) pace.ComplaintReason {
 	return ""
 }
 
-func (r *Replica) lied(p *peer) bool { return r.convicted(p.id) || r.banned(p) }
+func (r *Replica) lied(p *peer) bool {
+	return r.convicted(p.id) || r.banned(p) || r.awake < p.exposedUntil
+}
 
 // assembled reports whether to open an epoch's first term. Controllers that have just started give
 // the others a moment to, so that the first leader is not passed over for being the last up.

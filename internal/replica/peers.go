@@ -47,6 +47,8 @@ type peer struct {
 	// budget pays for all that it has the controller do in vain, and finedConvicted says that it was convicted at its last offence.
 	budget         *police.Budget
 	finedConvicted bool
+	// exposedUntil is when a proof against it that has not committed stops counting.
+	exposedUntil time.Duration
 	// nextAmnesty is when its debt may next be written off.
 	nextAmnesty time.Duration
 	// ackedAt is when it last sent acks, and all since keptUpAt have said that it is behind.

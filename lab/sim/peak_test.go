@@ -231,6 +231,22 @@ func TestTwoLeadersInARowEachLeaveOutOneCutAtThePeak(t *testing.T) {
 	}
 }
 
+// Two voters never get the forgeries, and the other three are too few to end a term. They learn of the lie from the proofs in those three's lanes.
+func TestForgersThatKeepTwoVotersInTheDarkGetNoDeadline(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		s, gang := atSeededPeak(t, seed+1, National, 7, 0, 1)
+		for _, n := range s.Nodes[:2] {
+			gang.Lie(n, lieOf(workload.Dark))
+			gang.Lie(n, lieOf(workload.Forge))
+		}
+		if p99 := s.burstP99(time.Second); p99 > 300*ms {
+			t.Errorf("seed %d: the p99 is %v", seed+1, p99)
+		}
+		s.wantConvicted(s.Nodes[:2]...)
+	}
+}
+
 func twoLeadersStall(t *testing.T, seed uint64, withheld Kinds) (p99 time.Duration) {
 	s, _ := atSeededPeak(t, seed, National, 7, 0, 1)
 	s.After(10*ms, func() {
