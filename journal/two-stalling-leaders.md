@@ -71,3 +71,12 @@ The other two had been sent none, and gave each liar its whole deadline. The pro
 
 A verified proof that the log would take now makes its subject unfit to lead at once. On four seeds in the simulator the p99 went from 179, 346, 345 and 175 ms to 210, 160, 167 and 187.
 I did not let the two join the three's complaints instead: two of three complainers may be liars.
+
+That drill, in turn on a busy machine, against a build of a few minutes earlier: the longest gap went from 380, 345 and 354 ms to 127, 82 and 96, and the worst 5 s from 470, 431 and 465 to 248, 335 and 336.
+The two rules of the second attempt were timed only in the simulator.
+
+## What is left
+
+With the first two leaders telling each of the lab's lies in the simulator, the slowest national p99s are `outrun` 361 ms, `starve` 348, `shuffle` 317, and `echo`, `rival` and `stuff` 300.
+On the reference, 150 ms is missed by `starve` (293), `withhold` (251), `outrun` (221), `echo` (189) and `censor` (162). In the first two the leader keeps its term, and the figures match the switch's timer of 240 ms.
+`outrun` costs two default deadlines, and a leader that stalls for 65 ms is meant to keep its term.
