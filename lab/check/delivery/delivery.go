@@ -40,6 +40,8 @@ type Record struct {
 	Harmless Failure
 	// Waits has, for each other time that a service was out, how long that was while a route existed.
 	Waits []time.Duration
+	// Slowest says what ended the longest hundredth of those, by the most common causes.
+	Slowest []string
 	// Relapses counts the times that a working path stopped because a link was lit to a switch that did not forward yet.
 	// Their waits are among the others.
 	Relapses int
@@ -130,6 +132,9 @@ type replay struct {
 	// touched holds the probes to send again, and byEvent says why.
 	touched []*probe
 	byEvent bool
+	// speaker is the switch of the last report, and endings has that of each of the Waits.
+	speaker int
+	endings []ending
 	// stopped counts the times that a working path has ceased to work.
 	stopped int
 	// powerCut marks the switches that have lost power since their agents last booted.
@@ -188,6 +193,7 @@ func Measure(w *workload.Workload, reports []Report, writes ...Written) Record {
 	r.catchUp(math.MaxInt64)
 	r.services = slices.DeleteFunc(r.services, func(s *service) bool { return s.removed })
 	r.judgeEnd(calm)
+	r.Slowest = r.slowest()
 	return r.Record
 }
 
@@ -240,6 +246,7 @@ func (r *replay) play(e workload.Event) {
 func (r *replay) hear(report Report) {
 	r.catchUp(report.At)
 	sw := report.Switch
+	r.speaker = sw
 	// An agent may sign a little after its switch has lost power. It also boots after a recovery, with its table whole.
 	if r.now = report.At; report.Boot && r.powerCut[sw] {
 		r.powerCut[sw] = false
@@ -333,7 +340,7 @@ func (r *replay) end(s *service) {
 	}
 	s.healed = r.now
 	if o.count(r.now, true); o.waited > 0 {
-		r.Waits = append(r.Waits, o.waited)
+		r.Waits, r.endings = append(r.Waits, o.waited), append(r.endings, r.endingOf(s))
 	}
 	switch s.outage = nil; {
 	case o.restarted:

@@ -87,6 +87,19 @@ func event(at int, kind workload.Kind, sw, port string) workload.Event {
 }
 
 func measure(n *netfile.Network, e events, later reports, writes ...delivery.Written) record {
+	r := measureAll(n, e, later, writes...)
+	r.Slowest = nil
+	return r
+}
+
+func TestTheSlowestWaitsAreExplained(t *testing.T) {
+	got := measureAll(guarded(4, 2), events{event(30, workload.SwitchDown, "s3", ""), event(31, workload.SwitchUp, "s3", "")}, reports{boot(32, 3), set(35, 3, egress())})
+	if want := []string{"1 waits of up to 4000 ms ended at 35s with a report of the egress s3"}; !slices.Equal(got.Slowest, want) {
+		t.Error(got.Slowest)
+	}
+}
+
+func measureAll(n *netfile.Network, e events, later reports, writes ...delivery.Written) record {
 	var laid reports
 	for sw := range n.Switches {
 		laid = append(laid, boot(-9, sw))

@@ -41,7 +41,7 @@ func (r *replay) abandon(s *service) {
 		r.Laid = append(r.Laid, o.waited)
 	default:
 		if o.count(r.now, false); o.waited > 0 {
-			r.Waits = append(r.Waits, o.waited)
+			r.Waits, r.endings = append(r.Waits, o.waited), append(r.endings, ending{"a write, or the end of the drill", -1, r.now.Truncate(time.Second)})
 		}
 	}
 	s.outage = nil

@@ -14,12 +14,13 @@ import (
 
 // Services says how the plan's services fared. lab/docs/forwarding-drills.md defines each figure.
 type Services struct {
-	Planned    int    `json:"planned"`
-	Restored   Spread `json:"restored_ms"`
-	Bypassed   int    `json:"bypassed"`
-	Rerouted   Spread `json:"unbypassed_ms"`
-	Unbypassed int    `json:"unbypassed"`
-	Relapses   int    `json:"relapses"`
+	Planned    int      `json:"planned"`
+	Restored   Spread   `json:"restored_ms"`
+	Bypassed   int      `json:"bypassed"`
+	Rerouted   Spread   `json:"unbypassed_ms"`
+	Unbypassed int      `json:"unbypassed"`
+	Relapses   int      `json:"relapses"`
+	Slowest    []string `json:"slowest,omitempty"`
 
 	HarmlessAtS      float64 `json:"harmless_at_s"`
 	HarmlessServices int     `json:"harmless_services"`
@@ -103,7 +104,7 @@ func (r *Result) measureServices(m *delivery.Record, w *workload.Workload) {
 	r.Violations, r.ending.paths, r.ending.followed = append(r.Violations, m.Violations...), m.Paths, m.Followed
 	r.Services = &Services{
 		Planned:  len(w.Network.Services),
-		Restored: spread(append(make([]time.Duration, m.Bypassed), m.Waits...)), Bypassed: m.Bypassed, Rerouted: spread(m.Waits), Unbypassed: len(m.Waits), Relapses: m.Relapses,
+		Restored: spread(append(make([]time.Duration, m.Bypassed), m.Waits...)), Bypassed: m.Bypassed, Rerouted: spread(m.Waits), Unbypassed: len(m.Waits), Relapses: m.Relapses, Slowest: m.Slowest,
 		HarmlessAtS: seconds(m.Harmless.At), HarmlessServices: m.Harmless.Services,
 		CutToPath: spread(m.Mended), Mended: len(m.Mended), Repaired: len(m.Repaired), RestartOut: spread(m.Restarted), Restarted: len(m.Restarted),
 		Unprovoked: len(m.Unprovoked), FirstUnprovoked: m.Unprovoked[:min(len(m.Unprovoked), 10)], Healed: m.Healed, Overtaken: m.Overtaken,
