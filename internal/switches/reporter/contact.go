@@ -66,7 +66,8 @@ func (c *courier) answered(now time.Time, from ident.Member, retryAfter time.Dur
 			k.reach = narrow
 		}
 	}
-	if k.unanswered, c.unheard = 0, 0; c.errand == probing {
+	c.heard()
+	if k.unanswered = 0; c.errand == probing {
 		c.errand = resting
 	}
 	if c.inReach(c.homes) == 0 && !c.find(c.carrier()).inReach() {
@@ -97,7 +98,9 @@ func (c *courier) probed(now time.Time, id ident.Member) {
 
 // echoed takes the answer to a probe. The homes' next ones are evenly spaced, so that a switch soon finds that it is cut off.
 func (c *courier) echoed(now time.Time, from ident.Member, roundTrip time.Duration) {
-	c.back = c.back || c.adrift() && roundTrip < RetryAfter/2
+	if c.adrift() && roundTrip < RetryAfter/2 { // Nothing is in a queue.
+		c.spell = returning
+	}
 	if c.measured(from, roundTrip); c.find(from) != nil {
 		share := c.idle * time.Duration(c.place(from)) / time.Duration(c.homes)
 		c.find(from).probeAt, c.find(from).echoedAt = now.Add(c.idle-(now.Sub(c.phase)+share)%c.idle), now

@@ -36,11 +36,7 @@ type courier struct {
 	since time.Time
 	// tries counts the times that the timer has run out in this wait, and unheard those since any controller answered.
 	tries, unheard int
-	// back says that a switch that was adrift has just had a prompt echo. So what it sent before is lost, and not in a queue.
-	back bool
-	// hushed says that most retries are only probes, as the switch has been alone for longer than a burst lasts.
-	// If an overload has lost the answers, reports would feed it.
-	hushed bool
+	spell          spell
 	// pause is the length of the timer after a retry.
 	pause time.Duration
 	// dupedAt is when a wait was last ended by a controller that is no home, while as many as may lie asked for quiet in vain.
@@ -53,18 +49,8 @@ type courier struct {
 	// workingAt is when a controller last spoke, and not as stale.
 	workingAt time.Time
 
-	credit   int
-	creditAt time.Time
-	// creditor has given that credit. It may be a standby, while the carrier is dead.
-	creditor ident.Member
-	// lender is the controller in whose line a table waits for credit, until leaveAt, or 0. left counts the lines that it has left.
-	lender  ident.Member
-	leaveAt time.Time
-	left    int
-	// excused says that the last delay of bulk was put down to chance. The next is not.
-	excused bool
-	// bulkByDatagrams lasts until that fails too, or nothing waits.
-	bulkByDatagrams bool
+	credit credit
+	table  table
 
 	// number is the switch's own, once that is known.
 	number ident.Switch
@@ -83,6 +69,31 @@ const (
 	// waiting ends when the switch is served: with a receipt, its enrolment or credit.
 	waiting
 )
+
+// spell is where a switch stands in an outage.
+type spell uint8
+
+const (
+	// A switch is heeded while it hears answers, or has not gone without for longer than a burst lasts.
+	heeded spell = iota
+	// A hushed one has. Most of its retries are only probes: if an overload has lost the answers, reports would feed it.
+	hushed
+	// A returning one has just been answered again, and takes what it sent before for lost. That lasts until the next Flush.
+	returning
+)
+
+// heard takes a sign that some controller hears the switch.
+func (c *courier) heard() {
+	if c.unheard = 0; c.spell == hushed {
+		c.spell = returning
+	}
+}
+
+func (c *courier) reviewSpell(now time.Time) {
+	if c.spell = heeded; c.alone() && (!c.waits() || now.Sub(c.since) > believeFor) {
+		c.spell = hushed
+	}
+}
 
 // setControllers takes all that may be used, with the homes first.
 func (c *courier) setControllers(now time.Time, ids []ident.Member, homes int) {

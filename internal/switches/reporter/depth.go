@@ -36,7 +36,7 @@ func (d *depth) allows(unconfirmed, load int) bool {
 // awaitsGrant reports whether a table must wait until it can go as bulk. Small reports go to the standbys too, and would overflow a slow line.
 func (m *Machine) awaitsGrant() bool {
 	carries := m.flows.depth.carries
-	return carries > 0 && carries < slowLine && m.courier.credit <= MaxSmall && len(m.flows.express) == 0 && m.backlog() > evidence.MaxReportSize
+	return carries > 0 && carries < slowLine && m.courier.credit.bytes <= MaxSmall && len(m.flows.express) == 0 && m.backlog() > evidence.MaxReportSize
 }
 
 // saved takes the time that a report took.

@@ -111,7 +111,8 @@ func New(now time.Time, config Config) *Machine {
 	m.random = rand.New(m.entropy)
 	m.ports.named, m.peers.keys = map[string]*port{}, map[ident.Switch]peerKey{}
 	m.flows.queued = map[string]*flowChange{}
-	m.courier = courier{random: m.random, credit: receipt.RestingCredit, phase: now.Add(-time.Duration(m.random.Int64N(int64(time.Hour))))}
+	m.courier = courier{random: m.random, credit: credit{bytes: receipt.RestingCredit}, phase: now.Add(-time.Duration(m.random.Int64N(int64(time.Hour))))}
+	m.outbox.courier = &m.courier
 	m.pace()
 	m.relaying = relaying{m: m, node: relay.New(&m.relaying, m.random)}
 	m.chooseHomes()
@@ -137,16 +138,10 @@ func (m *Machine) Flush(now time.Time) Effects {
 	m.signReports(retry)
 	m.send(retry)
 	relayWake := m.relaying.flush(role)
-	joined := len(m.out.Send)
-	m.out.Send, m.outbox.apart = append(m.out.Send, m.outbox.apart...), nil
-	for i, e := range m.out.Send {
-		m.complete(e.Message)
-		e.Message.Unenrolled = e.Message.Unenrolled && i < joined // A probe that goes apart draws nothing but its echo.
-		e.Message.Streamed = m.courier.streams(e.To)
-	}
+	m.out.Send = m.post()
 	out := m.out
 	out.Wake = earliest(m.courier.wake(), m.ports.wake, m.surveyWake(), m.streamWake(), peersWake, listingWake, wiringWake, roleWake, relayWake, rulesWake)
-	m.out = Effects{Send: out.Send[:0], Frames: out.Frames[:0]}
+	m.out = Effects{Frames: out.Frames[:0]}
 	return out
 }
 

@@ -66,7 +66,7 @@ func (m *Machine) askAboutNeighbours(id ident.Member) {
 	if q := (&pb.RecordQuery{Neighbours: true}); id == 0 {
 		m.relaying.ask(q)
 	} else if id != m.peers.asked {
-		m.query(id, q)
+		m.outbox.query(id, q)
 		m.peers.askAt = m.now.Add(gatherFor + min(m.courier.streamTrips(), lateAfter/2))
 	}
 	m.peers.asked = id

@@ -7,6 +7,6 @@ import (
 
 // Pinged sends a controller the result of a probe, once.
 func (m *Machine) Pinged(to ident.Member, r *pb.PingResult) {
-	message := m.to(to, false, r.SizeVT())
+	message := m.outbox.to(to, false, r.SizeVT())
 	message.Pinged = append(message.Pinged, r)
 }

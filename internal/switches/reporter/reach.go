@@ -80,30 +80,44 @@ func (c *courier) mayBeSlow(now time.Time) bool {
 	return c.waits() && !c.alone() && now.Sub(c.since) < believeFor
 }
 
+// mendWays tries the cures that are due.
+func (o *outbox) mendWays(now time.Time, retry, enrolled bool) {
+	c := o.courier
+	if retry && c.tries > 1 && !c.thin() {
+		o.tryStreams(now)
+	}
+	if c.overdue() {
+		o.sound(now)
+	}
+	if retry && !enrolled && c.unheard%stayFor == 3 { // Each answer has its enrolment, which the line may not pass.
+		o.soundOne(now, &c.all[c.unheard/stayFor%c.homes])
+	}
+}
+
 // sound is for a switch that goes without something which it has asked for. It finds out whether full datagrams reach the
 // controllers that answer, and come back.
-func (m *Machine) sound() {
-	c := &m.courier
-	if !c.sounding.due(m.now, c.random) || c.overloaded(m.now) || c.mayBeSlow(m.now) || c.adrift() || c.strainedSince(m.now.Add(-patienceLimit)) {
+func (o *outbox) sound(now time.Time) {
+	c := o.courier
+	if !c.sounding.due(now, c.random) || c.overloaded(now) || c.mayBeSlow(now) || c.adrift() || c.strainedSince(now.Add(-patienceLimit)) {
 		return
 	}
 	for i := range c.all {
-		if k := &c.all[i]; k.reach == answering && !k.quiet(m.now) && m.now.Sub(k.wideAt) > 2*c.sounding.pause {
-			m.soundOne(k)
+		if k := &c.all[i]; k.reach == answering && !k.quiet(now) && now.Sub(k.wideAt) > 2*c.sounding.pause {
+			o.soundOne(now, k)
 		}
 	}
 }
 
-func (m *Machine) soundOne(k *contact) {
+func (o *outbox) soundOne(now time.Time, k *contact) {
 	k.sounded = true
-	m.probeApart(k.id, fullProbe)
-	m.probeApart(k.id, plainProbe)
+	o.probeApart(now, k.id, fullProbe)
+	o.probeApart(now, k.id, plainProbe)
 }
 
 // tryStreams probes by a stream a home and another controller that datagrams fail to reach, unless they are likely just to be down.
 // Each has its turn.
-func (m *Machine) tryStreams() {
-	c := &m.courier
+func (o *outbox) tryStreams(now time.Time) {
+	c := o.courier
 	suspect := !c.reachesHonest() || c.needsStreams()
 	var chosen []ident.Member
 	for _, ring := range [][]contact{c.all[:c.homes], c.all[c.homes:]} {
@@ -114,44 +128,45 @@ func (m *Machine) tryStreams() {
 			}
 		}
 	}
-	if len(chosen) > 0 && c.trial.due(m.now, c.random) && !c.mayBeSlow(m.now) {
+	if len(chosen) > 0 && c.trial.due(now, c.random) && !c.mayBeSlow(now) {
 		c.trials++
 		for _, id := range chosen {
-			m.probeApart(id, streamProbe)
+			o.probeApart(now, id, streamProbe)
 		}
 	}
 }
 
-// judge takes the echo of a probe.
-func (m *Machine) judge(k *contact, kind probeKind) {
-	c, was := &m.courier, k.reach
+// judge takes the echo of a probe, and reports whether it shows a new way to the controller.
+func (o *outbox) judge(now time.Time, k *contact, kind probeKind) (reached bool) {
+	c, was := o.courier, k.reach
 	switch {
 	case kind == fullProbe:
-		if k.reach, k.sounded, k.lostFull, k.wideAt = answering, false, 0, m.now; was == streamed {
-			m.to(k.id, false, 0) // The controller is to push by datagrams again.
+		if k.reach, k.sounded, k.lostFull, k.wideAt = answering, false, 0, now; was == streamed {
+			o.to(k.id, false, 0) // The controller is to push by datagrams again.
 		}
 	case kind == streamProbe && !k.inReach():
 		if k.reach, k.unanswered = streamed, 0; c.overdue() {
-			c.setCarrier(m.now, k.id)
+			c.setCarrier(now, k.id)
 		}
-		m.Reached(m.now, k.id)
+		return true
 	case kind == plainProbe && k.sounded && was != streamed:
 		if k.sounded, k.lostFull = false, k.lostFull+1; k.lostFull < narrowAfter {
-			m.soundOne(k)
+			o.soundOne(now, k)
 		} else {
 			k.reach = narrow
-			m.probeApart(k.id, streamProbe)
+			o.probeApart(now, k.id, streamProbe)
 		}
 	}
+	return false
 }
 
 // probeApart sends a probe in a message of its own, so that it shares the fate of nothing else.
-func (m *Machine) probeApart(id ident.Member, kind probeKind) {
-	m.outbox.apart = append(m.outbox.apart, Envelope{id, &pb.SwitchMessage{Probe: m.newProbe(kind)}, kind == streamProbe})
+func (o *outbox) probeApart(now time.Time, id ident.Member, kind probeKind) {
+	o.apart = append(o.apart, Envelope{id, &pb.SwitchMessage{Probe: newProbe(now, kind)}, kind == streamProbe})
 }
 
-func (m *Machine) newProbe(kind probeKind) *pb.SwitchProbe {
-	p := &pb.SwitchProbe{Sent: uint64(m.now.UnixMicro())&^(probeKinds-1) | uint64(kind), Roster: m.lineage.Roster().Hash[:], Header: m.stream.witness.header()}
+func newProbe(now time.Time, kind probeKind) *pb.SwitchProbe {
+	p := &pb.SwitchProbe{Sent: uint64(now.UnixMicro())&^(probeKinds-1) | uint64(kind)}
 	if kind == fullProbe {
 		p.Padding = padding[:]
 	}

@@ -20,7 +20,9 @@ func (m *Machine) Receive(now time.Time, from ident.Member, message *pb.HomeMess
 	m.now = now
 	if k := m.courier.find(from); k != nil && message.Echo != 0 {
 		k.switches = message.Switches
-		m.judge(k, probeKind(message.Echo%probeKinds))
+		if m.outbox.judge(now, k, probeKind(message.Echo%probeKinds)) {
+			m.Reached(now, from)
+		}
 		m.courier.echoed(now, from, now.Sub(time.UnixMicro(int64(message.Echo))))
 	}
 	if retryAfter := time.Duration(message.RetryAfterMs) * time.Millisecond; isAnswer(message) {
@@ -52,7 +54,7 @@ func (m *Machine) Receive(now time.Time, from ident.Member, message *pb.HomeMess
 		m.relaying.node.HandBack(message.Relayed)
 	}
 	if message.Fetch != nil {
-		m.called(from, message.Fetch)
+		m.outbox.called(from, message.Fetch)
 	}
 	return nil
 }

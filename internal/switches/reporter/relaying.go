@@ -97,7 +97,7 @@ func (r *relaying) role() (relay.Role, time.Time) {
 	}
 	if m.courier.workingAt.Before(r.askedSince) { // In an outage, a heartbeat from every switch would add to the backlog.
 		if !r.probed {
-			m.probeHomes()
+			m.outbox.probeHomes(m.now)
 		}
 		r.probed = true
 		return relay.Bystander, cutAt
@@ -133,7 +133,7 @@ func (m *Machine) room() int {
 	if m.awaitsGrant() {
 		return 0
 	}
-	return m.courier.credit - m.stream.unsaved
+	return m.courier.credit.bytes - m.stream.unsaved
 }
 
 // flush has the node send what is due, and returns when to call it again.
@@ -192,7 +192,7 @@ func (r *relaying) Poll() []byte {
 	if r.sealer == nil {
 		r.sealer = receipt.NewSealer(m.config.Key.Public(), m.config.Seed)
 	}
-	poll := &pb.SwitchMessage{Probe: m.newProbe(plainProbe), Queries: r.queries, Contest: m.contestEntry()}
+	poll := &pb.SwitchMessage{Probe: newProbe(m.now, plainProbe), Queries: r.queries, Contest: m.contestEntry()}
 	m.complete(poll)
 	r.asked = len(r.queries)
 	room := evidence.MaxReportSize
@@ -217,7 +217,7 @@ func (r *relaying) Send(port string, frame *pb.RelayFrame) {
 // Hand implements relay.Switch. Successive polls go to each home in turn, as any may lie. They go by a stream, since any answer may be large.
 func (r *relaying) Hand(p *pb.RelayParcel) {
 	order := r.m.courier.order(r.m.now)
-	r.m.out.Send = append(r.m.out.Send, Envelope{ident.Member(order[p.Turn%uint32(len(order))]), &pb.SwitchMessage{Relayed: p}, true})
+	r.m.outbox.byStream(ident.Member(order[p.Turn%uint32(len(order))]), &pb.SwitchMessage{Relayed: p})
 }
 
 // Answered implements relay.Switch. Anybody can seal, so what is not sealed is worth as much: both need their proofs.

@@ -35,8 +35,8 @@ func (c *courier) endWait() {
 // tick reports whether the timer has run out. The next controller is then the carrier of a switch that waits, unless the
 // standbys have what it waits for. Reports that went by two lanes would wait for each other.
 func (c *courier) tick(now time.Time, stoodBy bool) (retry bool) {
-	if !c.waits() && now.Sub(c.creditAt) > creditLasts {
-		c.credit = receipt.RestingCredit
+	if !c.waits() && now.Sub(c.credit.at) > creditLasts {
+		c.credit.bytes = receipt.RestingCredit
 	}
 	if c.substitute != 0 && c.tries == 0 && c.inReach(c.homes) > 0 && now.After(c.returnAt) {
 		c.substitute = 0
@@ -70,7 +70,7 @@ func (c *courier) tick(now time.Time, stoodBy bool) (retry bool) {
 	for i := range c.all {
 		k := &c.all[i]
 		if k.working = k.quiet(now); k.working {
-			c.unheard = 0
+			c.heard()
 		}
 	}
 	return true
@@ -78,7 +78,7 @@ func (c *courier) tick(now time.Time, stoodBy bool) (retry bool) {
 
 // arm starts or stops the timer, once all that is due has been sent. A first wait is cut by what has been spent of it.
 func (c *courier) arm(now time.Time, waits bool, extra, spent time.Duration) {
-	c.bulkByDatagrams = c.bulkByDatagrams && waits
+	c.table.byDatagrams = c.table.byDatagrams && waits
 	if waits && !c.waits() {
 		c.errand, c.since, c.tries, c.retryAt = waiting, now, 0, time.Time{}
 	} else if !waits && c.errand != probing {
@@ -117,9 +117,6 @@ func (c *courier) shortened(d time.Duration) time.Duration {
 
 // adrift reports whether nobody has answered a retry that asked for an answer.
 func (c *courier) adrift() bool { return c.waits() && c.unheard > 1 }
-
-// resumes reports whether an outage has just ended.
-func (c *courier) resumes() bool { return c.back || c.hushed && !c.alone() }
 
 // resume begins its wait anew. Others may have a backlog too, so the pause stays long.
 func (c *courier) resume(now time.Time) {
@@ -165,8 +162,8 @@ func (c *courier) wake() time.Time {
 	if c.overdue() {
 		wake = earliest(wake, c.sounding.at)
 	}
-	if c.lender != 0 {
-		wake = earliest(wake, c.leaveAt)
+	if c.table.lender != 0 {
+		wake = earliest(wake, c.table.leaveAt)
 	}
 	for i := range c.all[:c.homes] {
 		wake = earliest(wake, latest(c.all[i].probeAt, c.all[i].quietUntil))

@@ -23,20 +23,6 @@ const (
 	probeForRules, probeSeldom = 21 * time.Second, time.Minute
 )
 
-// outbox is what is due to the controllers at the next Flush, beside the messages in Effects.Send.
-type outbox struct {
-	// sent counts the reports of the window that have gone out since the timer last ran out.
-	sent int
-	// backlog is about how many bytes of changes wait for credit.
-	backlog int
-	// news says that the homes have yet to be told what the switch holds.
-	news bool
-	// late is set from a report's retry until the changes that have waited for it are sent. Those must not wait out the timer again.
-	late bool
-	// apart has the probes that no other message may join.
-	apart []Envelope
-}
-
 func (m *Machine) chooseHomes() {
 	ranked := rank(m.lineage.Roster(), m.config.Key.Public(), m.holdings.convicted)
 	ids := make([]ident.Member, len(ranked))
@@ -70,7 +56,7 @@ func (m *Machine) Reached(now time.Time, id ident.Member) {
 		return
 	}
 	m.repeatTo(id)
-	if m.probe(id); !m.stream.enrolled && m.peers.asked == 0 {
+	if m.outbox.probe(m.now, id); !m.stream.enrolled && m.peers.asked == 0 {
 		m.askAboutNeighbours(id)
 	}
 }
@@ -128,23 +114,6 @@ func (s *stream) stoodBy() bool {
 	return len(s.window) > 0 && !slices.ContainsFunc(s.window, (*report).isBulk)
 }
 
-// to returns the message that a controller is to get, by a stream or else by datagrams, and that has room for a query and some bytes of reports.
-func (m *Machine) to(id ident.Member, stream bool, bytes int) *pb.SwitchMessage {
-	stream = stream || m.courier.streams(id)
-	for _, e := range slices.Backward(m.out.Send) {
-		if e.To != id || e.Stream != stream {
-			continue
-		}
-		if e.Message.Relayed == nil && len(e.Message.Queries) < receipt.MaxPollQueries && (bytes == 0 || e.Message.SizeVT()+bytes <= MaxSmall) {
-			return e.Message
-		}
-		break
-	}
-	message := new(pb.SwitchMessage)
-	m.out.Send = append(m.out.Send, Envelope{id, message, stream})
-	return message
-}
-
 // send decides what goes to whom, and completes the messages. After a retry that is all which the switch waits for.
 func (m *Machine) send(retry bool) {
 	c, o := &m.courier, &m.outbox
@@ -152,66 +121,33 @@ func (m *Machine) send(retry bool) {
 	if o.backlog = 0; m.stream.booted && m.room() <= 0 {
 		o.backlog = m.backlog()
 	}
-	if retry && (!c.hushed || c.thrifty() || c.tries%stayFor == 0) { // The line may have failed only on the way back.
+	if retry && (c.spell != hushed || c.thrifty() || c.tries%stayFor == 0) { // The line may have failed only on the way back.
 		if o.late, o.sent = o.late || o.sent > 0, 0; slices.ContainsFunc(m.stream.window, (*report).isBulk) {
 			c.bulkIsLate(m.now)
 		}
 	}
-	if c.resumes() {
+	if c.spell == returning {
 		c.resume(m.now)
 		m.stream.forgetCopies(func(ident.Member) bool { return true })
 		o.late, o.sent, asked = false, 0, false
 	}
-	c.back, c.hushed = false, c.alone() && (!c.waits() || m.now.Sub(c.since) > believeFor)
+	c.reviewSpell(m.now)
 	// While more receipts are late, those changes have yet to be signed.
 	if m.sendReports(); c.tries == 0 && !m.late() {
 		o.late = false
 	}
-	if retry && c.tries > 1 && !c.thin() {
-		m.tryStreams()
-	}
-	if c.overdue() {
-		m.sound()
-	}
-	if retry && !m.stream.enrolled && c.alone() && c.unheard%stayFor == 3 { // Each answer has its enrolment, which the line may not pass.
-		m.soundOne(&c.all[c.unheard/stayFor%c.homes])
-	}
-	if contest := m.contestDue(retry); retry || contest != nil {
-		order := c.order(m.now)
-		for i, id := range order {
-			if contest != nil {
-				m.to(ident.Member(id), false, 0).Contest = contest
-			}
-			// A report's first retry may be one of a whole slow burst's, and asks for nothing but the receipt.
-			switch k := c.find(ident.Member(id)); {
-			case c.tries <= 1 && m.stream.stoodBy() || c.spares(m.now, k):
-			case !c.hushed || c.thrifty() || i == len(order)-1:
-				m.probe(k.id)
-			}
-		}
-		if !c.thrifty() && (c.alone() || c.adrift()) {
-			c.spreadProbes(m.now)
+	o.mendWays(m.now, retry, m.stream.enrolled)
+	if contest := m.contestDue(retry); contest != nil {
+		for _, id := range c.order(m.now) {
+			o.to(ident.Member(id), false, 0).Contest = contest
 		}
 	}
-	if former := c.lender; c.queue(m.now, o.backlog > MaxSmall) {
-		m.to(former, false, 0) // That frees its place there.
-		m.probe(c.asked())
-	} else if o.backlog > 0 && (!asked || retry && c.lender == 0 && !c.find(c.asked()).quiet(m.now)) {
-		m.probe(c.asked())
+	// A report's first retry may be one of a whole slow burst's, and asks for nothing but the receipt.
+	if retry && (c.tries > 1 || !m.stream.stoodBy()) {
+		o.probeAtRetry(m.now)
 	}
-	for i := range c.all[:c.homes] {
-		if home := &c.all[i]; m.due(home.probeAt) && !home.quiet(m.now) {
-			m.probe(home.id)
-		} else if o.news {
-			m.to(home.id, false, 0)
-		}
-	}
-	o.news = false
-	for _, e := range m.out.Send {
-		if e.To == c.asked() {
-			e.Message.Backlog = uint32(o.backlog)
-		}
-	}
+	o.askForCredit(m.now, asked, retry)
+	o.keepInTouch(m.now)
 	c.arm(m.now, len(m.stream.window) > 0 || !m.stream.enrolled || o.backlog > 0 || m.contesting() || m.portsAreLate(), m.allowance(), m.spent())
 }
 
@@ -254,7 +190,7 @@ func (m *Machine) sendReports() {
 		}
 		order := all
 		if r.isBulk() {
-			if order = all[:1]; !m.courier.bulkByDatagrams && !r.mayCopy(m.now, ident.Member(all[0]), m.courier.homes) {
+			if order = all[:1]; !m.courier.table.byDatagrams && !r.mayCopy(m.now, ident.Member(all[0]), m.courier.homes) {
 				order = nil
 			}
 		}
@@ -273,7 +209,7 @@ func (m *Machine) sendReports() {
 }
 
 func (m *Machine) sendReport(to ident.Member, r *report, order []uint32) {
-	message := m.to(to, r.isBulk() && !m.courier.bulkByDatagrams, len(r.entry))
+	message := m.outbox.to(to, r.isBulk() && !m.courier.table.byDatagrams, len(r.entry))
 	message.Late, message.Patient = m.outbox.late, m.courier.patience() > 0
 	message.Reports, message.Order = append(message.Reports, r.entry), order
 	m.observer.Sent(to, r.at)
@@ -282,7 +218,7 @@ func (m *Machine) sendReport(to ident.Member, r *report, order []uint32) {
 // servedBy takes word of a receipt. If the first carrier was only slow, it still has the bulk that a retry has left out.
 func (m *Machine) servedBy(id ident.Member) {
 	c, o, bulk := &m.courier, &m.outbox, slices.ContainsFunc(m.stream.window, (*report).isBulk)
-	if c.tries > 0 && c.excused && slices.ContainsFunc(m.stream.window[o.sent:], func(r *report) bool { return r.carrier == id }) {
+	if c.tries > 0 && c.table.excused && slices.ContainsFunc(m.stream.window[o.sent:], func(r *report) bool { return r.carrier == id }) {
 		for o.sent < len(m.stream.window) && m.stream.window[o.sent].carrier == id {
 			o.sent++
 		}
@@ -292,29 +228,27 @@ func (m *Machine) servedBy(id ident.Member) {
 	c.served(m.now, id)
 }
 
-func (m *Machine) probeHomes() {
-	for i := range m.courier.all[:m.courier.homes] {
-		m.probe(m.courier.all[i].id)
-	}
-}
-
-func (m *Machine) probe(id ident.Member) {
-	if message := m.to(id, false, 0); message.Probe == nil {
-		reach := m.courier.find(id).reach
-		if message.Probe = m.newProbe(plainProbe); reach == streamed {
-			message.Probe = m.newProbe(streamProbe)
+// post returns the messages that have gathered, complete.
+func (m *Machine) post() []Envelope {
+	for _, e := range m.outbox.messages {
+		if e.Message.Probe != nil && m.stream.witness.lost { // It knows of a fork, and waits for no turn.
+			m.bearWitness(e.To, &pb.HomeMessage{ShowNewest: true})
 		}
-		if reach == streamed || reach == narrow {
-			m.probeApart(id, fullProbe)
-		}
-		m.courier.probed(m.now, id)
-		m.bearWitness(id, &pb.HomeMessage{ShowNewest: m.stream.witness.lost}) // It knows of a fork, and waits for no turn.
 	}
+	all, joined := m.outbox.take()
+	for i, e := range all {
+		m.complete(e.Message)
+		e.Message.Unenrolled = e.Message.Unenrolled && i < joined // A probe that goes apart draws nothing but its echo.
+	}
+	return all
 }
 
 // complete adds what every message says.
 func (m *Machine) complete(message *pb.SwitchMessage) {
 	message.Epoch, message.Holds, message.Unenrolled = m.lineage.Roster().Epoch, m.holdings.now, !m.stream.enrolled
+	if p := message.Probe; p != nil {
+		p.Roster, p.Header = m.lineage.Roster().Hash[:], m.stream.witness.header()
+	}
 	if m.TakesRules() {
 		if message.Decided = new(uint64); m.decided.epoch == message.Epoch {
 			*message.Decided = m.decided.version
@@ -327,23 +261,16 @@ func (m *Machine) Decided(now time.Time, seal *pb.DecisionSeal) {
 	m.decided, m.decidedAt = stamp{seal.Epoch, seal.Version}, now
 }
 
-// A query is sent once. Whatever waits for its answer asks again.
-
-func (m *Machine) query(id ident.Member, q *pb.RecordQuery) {
-	message := m.to(id, false, 0)
-	message.Queries = append(message.Queries, q)
-}
-
 // ask asks the carrier. If it has been asked before it may be silent, behind or lying, so the standbys are asked too.
 func (m *Machine) ask(q *pb.RecordQuery, again bool) {
 	if m.relaying.ask(q); !again {
-		m.query(m.courier.carrier(), q)
+		m.outbox.query(m.courier.carrier(), q)
 		return
 	}
 	for _, id := range m.courier.informants(m.now) {
-		m.query(id, q)
+		m.outbox.query(id, q)
 	}
-	m.sound()
+	m.outbox.sound(m.now)
 }
 
 // askAll is for small answers that something waits for: the first good one counts.
@@ -362,12 +289,5 @@ func (m *Machine) recheckPorts() {
 		if len(p.waiting) > 0 && p.tries > 0 {
 			m.demandProof(p, 0)
 		}
-	}
-}
-
-// called answers a controller that has more to say than datagrams hold.
-func (m *Machine) called(by ident.Member, call *pb.StreamCall) {
-	if len(call.Queries) <= receipt.MaxPollQueries && call.SizeVT() <= MaxSmall {
-		m.out.Send = append(m.out.Send, Envelope{by, &pb.SwitchMessage{Queries: call.Queries}, true})
 	}
 }

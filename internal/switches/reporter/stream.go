@@ -149,12 +149,12 @@ func (m *Machine) late() bool {
 // What has waited also goes along with the first retry, and with what is sent again after an outage, or two slow commits in a row would add up.
 func (m *Machine) signReports(retry bool) {
 	s := &m.stream
-	late := m.late() && !m.courier.resumes() && (!retry || m.courier.tries > 1 || s.downsUnderWay() >= lateDowns)
+	late := m.late() && m.courier.spell != returning && (!retry || m.courier.tries > 1 || s.downsUnderWay() >= lateDowns)
 	for s.booted && len(s.window) < evidence.Window {
 		room, full := m.room(), len(m.flows.queue) >= evidence.MaxObservations || m.backlog() >= evidence.MaxReportSize
 		d := draft{bulk: room > MaxSmall && full}
 		switch {
-		case !late && m.courier.credit >= receipt.RestingCredit && len(m.ports.queue) > 0 && (room <= 0 || d.bulk):
+		case !late && m.courier.credit.bytes >= receipt.RestingCredit && len(m.ports.queue) > 0 && (room <= 0 || d.bulk):
 			// Links neither wait for the credit that flows have used, nor go with a table by a stream.
 			d.bulk = false
 			if m.draftPorts(&d); len(d.observations) == 0 { // The queue had only ports with nothing left to say.

@@ -118,7 +118,7 @@ func (m *Machine) askSource(t *transfer, q *pb.RecordQuery) {
 		t.sources = map[ident.Member]source{}
 	}
 	t.sources[id] = source{askedAt: m.now}
-	message := m.to(id, true, 0)
+	message := m.outbox.to(id, true, 0)
 	message.Queries = append(message.Queries, q)
 }
 

@@ -74,7 +74,7 @@ func (m *Machine) bearWitness(to ident.Member, asks *pb.HomeMessage) {
 	}
 	shown := m.stream.witness.show()
 	if asks.ShowNewest {
-		m.to(to, false, len(shown)).Newest = shown
+		m.outbox.to(to, false, len(shown)).Newest = shown
 	}
 	if asks.TestifySince == nil || m.lineage.At(*asks.TestifySince) == nil {
 		return
@@ -85,6 +85,6 @@ func (m *Machine) bearWitness(to ident.Member, asks *pb.HomeMessage) {
 		_ = newest.UnmarshalVT(shown) // It was just encoded.
 	}
 	if t := m.lineage.Testify(*asks.TestifySince, newest, evidence.MaxReportSize); len(t.Changes) > 0 {
-		m.to(to, true, t.SizeVT()).Testimony = t
+		m.outbox.to(to, true, t.SizeVT()).Testimony = t
 	}
 }
