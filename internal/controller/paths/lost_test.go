@@ -216,3 +216,25 @@ func TestARecoveryKeepsWhatWorks(t *testing.T) {
 		t.Error("no service worked")
 	}
 }
+
+// Nothing shows where the first of the pair goes, while neither of its ends is back.
+func TestOneOfAPairTakesNoNewWayWhileTheOthersIsUnknown(t *testing.T) {
+	w := paired(t, network("a-p:1 p-z:1 a-m:5 m-z:5 c-q:1 q-y:1 c-m:20 m-y:20"), "a z c y")
+	w.settle()
+	backup := w.View
+	w.dear[w.link("a", "p")] = 100
+	w.await(0, "a m z", time.Minute)
+	w.restore(backup)
+	for name := range strings.FieldsSeq("c y m q p") {
+		w.comeBack(name)
+	}
+	w.cut[w.link("c", "q")] = true
+	for range 30 {
+		if w.step(longest); w.half(0) != "a m z" || w.half(1) != "" {
+			t.Fatalf("the halves go %q and %q", w.half(0), w.half(1))
+		}
+	}
+	w.comeBack("a")
+	w.comeBack("z")
+	w.await(1, "c m y", time.Minute)
+}

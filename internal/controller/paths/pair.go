@@ -205,6 +205,11 @@ func (p *pair) goOn(i int) (busy bool) {
 	case s.current == nil && (s.ingress == nil || !s.entered.Parked()):
 		p.out = append(p.out, p.park(s)...)
 		return true
+	case p.unseen(p.sides[1-i]):
+		if s.service.withheld {
+			p.evict(s)
+		}
+		return true
 	}
 	staged := s.staged()
 	if c := s.current; c != nil && !s.service.whole && len(staged) == 0 { // A waypoint may only have lost its rule.
@@ -223,6 +228,11 @@ func (p *pair) goOn(i int) (busy bool) {
 		p.out = append(p.out, p.retire(s.book)...)
 	}
 	return len(staged) > 0
+}
+
+// unseen reports whether a side, which may be nil, may be taking ways that the view does not show, as its egress is not back from a recovery.
+func (p *pair) unseen(s *side) bool {
+	return s != nil && p.Restored(s.service.To) && (p.Restored(s.service.From) || p.delivers(s.entered))
 }
 
 // usable returns the layout that a chain has reserved, if that is apart from the partner's, lawful, and would deliver.
