@@ -42,7 +42,7 @@ It then fixed four of its finds itself, so those fixes have had no independent t
 
 - **An old state file is believed.** A copy from the same boot, put back by hand, made a removed service within one switch carry again until the quorum returned. Nothing ties the file to the bridge. Changing `state` and back, or removing Cairn from a switch and setting it up again, should do the same.
 - A service in a VLAN that its port shares with the operator is down with only "a switch lacks its rule". The cause is in the agent's log.
-- While an agent is dead, its services show as `link_down`, and `audit` counts black holes, though the packets arrive. The manual says that its links count as down.
+- While an agent is dead, its services show as `link_down`, and `audit` counts black holes, though the packets arrive. That is [fixed](bugs/dead-agents-service-called-down.md) for the status.
 - A frame with a priority tag, in VLAN 0, is dropped, and does not count as untagged.
 - Once, at a load average of 300, one of a carrying service's four probes was lost at its ingress while a neighbour's daemon was dead. It was not looked into.
 - Not tried: the kernel's datapath, Open vSwitch 3.5.0, tunnels as links, liars, legs that need an extra stop, and frames sent into twins.
