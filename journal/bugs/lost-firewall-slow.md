@@ -12,3 +12,5 @@
 With [larger rare rounds](../rounds-in-a-disaster.md) the model takes 2.8 s at one round in eight. The drill has not been played since.
 
 **With source routes.** Still open, and shorter. A service needs three new rules, in two commits. With no delay in the log, 9,300 are back after 560 ms of block time: `TestTheServicesOfALostFirewallAreBackWithin400Milliseconds` in internal/controller/paths.
+
+**Fixed** for the rounds' part: [their bounds grow](../repairs-at-national-size.md) with the ticks that they stand for, and that test passes. The two commits remain, since [one would break paths](../chains-and-tags.md).
