@@ -10,3 +10,5 @@
 
 **What changed.** Only the test. It excuses a decision that did not know of a failure, and now counts a link's shutting as one. The decision that shuts is still held to breaking nothing.
 A cure would need steps that expire, and so clocks in the switches.
+
+**Test.** `TestARepairStopsNoHealedPathThoughALinkIsShutLate`, which is expected to fail. It plants the late step.

@@ -14,4 +14,4 @@
 
 **With source routes.** One backup mends any number of services, as `TestOneBackupMendsAnyNumberOfServices` shows. Still open where no backup helps: a rare round repairs 4,096, and the test is now in internal/controller/paths. The national drill has not been played for this entry.
 
-**Since.** A round's bound grows with the ticks that it stands for, and that test passes. [The national drills](../repairs-at-national-size.md) went from 8.5 s to 1.3 s at p99, and still miss the target.
+**Since.** A round's bound grows with the ticks that it stands for, up to 8,192, and that test passes. `TestOneRoundRepairsTenThousandServices` is expected to fail. [The national drills](../repairs-at-national-size.md) went from 8.5 s to 1.3 s at p99, and still miss the target.

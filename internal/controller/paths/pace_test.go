@@ -99,18 +99,27 @@ func TestTheServicesOfALostFirewallAreBackWithin400Milliseconds(t *testing.T) {
 	}
 }
 
-func TestARareRoundRepairsForThoseThatWereSkipped(t *testing.T) {
-	t.Parallel()
-	const services = 8000
+// leftByARareRound returns how many of some services that no backup helps wait for a later one.
+func leftByARareRound(t *testing.T, services int) int {
 	w := laid(t, "a-m m-z a-x:20 x-z:20", "")
 	w.crowd(services-1, nil)
 	w.untilWhole(w.tick)
-	w.device("z").faults[segment.Condition{Kind: segment.GateShut, Port: "m"}] = true // No backup helps.
+	w.device("z").faults[segment.Condition{Kind: segment.GateShut, Port: "m"}] = true
 	w.rareStep()
 	w.rareStep()
-	if left := w.deriver.Summary().Broken; left > 0 {
+	return w.deriver.Summary().Broken
+}
+
+func TestARareRoundRepairsForThoseThatWereSkipped(t *testing.T) {
+	t.Parallel()
+	if left := leftByARareRound(t, 8000); left > 0 {
 		t.Errorf("%d wait for a later round", left)
 	}
+}
+
+func TestOneRoundRepairsTenThousandServices(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "repairs-lag-in-disaster", "services that wait for a later round", leftByARareRound(t, 10_000), 1808)
 }
 
 func TestRemovalsGiveWayToReports(t *testing.T) {

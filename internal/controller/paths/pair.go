@@ -165,7 +165,7 @@ func (p *pair) steps(search, thorough bool) []step {
 	for i, s := range p.sides {
 		switch target, other := targets[i], p.sides[1-i]; {
 		case s == nil || s.busy:
-		case target == nil && s.service.withheld && !(s.service.Back && p.twin(s.service).withheld): // A twin that leaves a drain is followed.
+		case target == nil && s.service.withheld && (!s.service.Back || !p.twin(s.service).withheld): // A twin that leaves a drain is followed.
 			p.evict(s)
 		case target == nil:
 		case !p.clashes(i, *target):

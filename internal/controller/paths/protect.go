@@ -130,7 +130,9 @@ func (w *work) protect() {
 	for left := w.allowance; left > 0 && len(due) > 0; {
 		some := due[:min(len(due), max(left, 16))]
 		due = due[len(some):]
-		left = w.allow(mapped(some, func(l loaded) []step { return w.protection(l.sw, (w.Tick/uint64(p)+uint64(l.sw))%uint64(unusedEvery/p) == 0) }), left)
+		left = w.allow(mapped(some, func(l loaded) []step {
+			return w.protection(l.sw, (w.Tick/uint64(p)+uint64(l.sw))%uint64(unusedEvery/p) == 0)
+		}), left)
 	}
 }
 

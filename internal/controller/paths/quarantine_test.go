@@ -138,11 +138,28 @@ func TestALinkThatBothEndsHaveShutOpensThoughBrokenPathsGoRoundIt(t *testing.T) 
 	w.settle()
 	w.cut[w.link("a", "b")], w.cut[w.link("z", "c")] = true, true
 	for _, ends := range [][2]string{{"b", "z"}, {"z", "b"}} {
-		d := w.device(ends[0])
-		id, _ := w.View.Plan().LinkAt(d.id, ends[1])
-		e := segment.Members{Adjacency: fabric.New(w.View).Numbers(d.id, id).Own}.Entry()
-		d.decided[e.Key] = e.Value
-		d.install()
+		w.shutLate(ends[0], ends[1])
 	}
 	w.expectShut("")
+}
+
+// shutLate has a switch take the decision of a quarantine that has ended.
+func (w *world) shutLate(name, port string) {
+	d := w.device(name)
+	id, _ := w.View.Plan().LinkAt(d.id, port)
+	e := segment.Members{Adjacency: fabric.New(w.View).Numbers(d.id, id).Own}.Entry()
+	d.decided[e.Key] = e.Value
+	d.install()
+}
+
+func TestARepairStopsNoHealedPathThoughALinkIsShutLate(t *testing.T) {
+	w, fault := laid(t, "a-m m-z a-x:20 x-z:20", ""), segment.Condition{Kind: segment.GateShut, Port: "m"}
+	w.device("z").faults[fault] = true
+	w.report(paths.Tick, 1)
+	w.decide(nil)
+	w.device("z").faults[fault] = false
+	w.shutLate("x", "z")
+	w.expect("a m z")
+	w.deliver()
+	known.Bug(t, "late-shut-overtakes-repair", "services that are stopped", w.down(), 1)
 }
