@@ -70,7 +70,8 @@ func TestAgentsCountEachServicesPacketsAcrossARepair(t *testing.T) {
 	expect("f1", "waypoint", 13, 114, 3)
 	expect("z", "egress", 10, 114, 0)
 	n.awaitMetrics(agents["z"].Addr().String(), `^cairn_agent_port_up\{port="f1",role="link"\} 1`, `^cairn_agent_port_packets_total\{direction="out",port="trunk",role="tenant"\} 20`,
-		`^cairn_agent_port_bytes_total\{direction="out",port="trunk",role="tenant"\} 2360`, `^cairn_agent_port_drops_total\{direction="out",port="trunk",role="tenant"\} 0`)
+		`^cairn_agent_port_bytes_total\{direction="out",port="trunk",role="tenant"\} (2360|2280)`, // The kernel leaves out a veth's tags.
+		`^cairn_agent_port_drops_total\{direction="out",port="trunk",role="tenant"\} 0`)
 
 	must.Get(n.Darken(t.Context(), "f1"))
 	n.awaitPath("a f2 z", "shop/line", "shop/ip")
