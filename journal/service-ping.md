@@ -29,4 +29,3 @@ A line answers by its own rules.
 - The lab's simulated switches have no data plane, and refuse in so many words.
 - A switch that is served through its neighbours gets no order.
 - Probes of full size. The links' own keep-alives already test the MTU.
-- The OAM bit has not been tried on the kernel's datapath by a ping. The trial there covers the rules that demand it to be clear.
