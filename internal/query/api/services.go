@@ -15,6 +15,9 @@ import (
 // censusReach is how far back the newest version's index is moved for a reader. It has to undo all that happened since.
 const censusReach = 5 * time.Second
 
+// longList is about as many services as are listed in that time.
+const longList = 16 * lookup.MaxServices
+
 // inReach reports whether the index can be moved back to a version. Past an enrolment or a recovery it would be built afresh, while other readers wait.
 func inReach(v, latest *view.View) bool {
 	then, now := v.Plan(), latest.Plan()
@@ -49,7 +52,9 @@ func (s *service) servicesAt(ctx context.Context, v *versions.Version, q *pb.Ser
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	taker := s.Census
-	if latest := s.Ring.Latest(); latest != nil && !inReach(v.View, latest.View) {
+	// A whole list outlasts the reach. To begin it on the newest version's index would build two.
+	whole := q.All && q.Limit == lookup.MaxServices && v.View.NumServices() > longList
+	if latest := s.Ring.Latest(); whole || latest != nil && !inReach(v.View, latest.View) {
 		taker = s.past.Census()
 	}
 	status, err := taker.Take(ctx, v.View, q)
