@@ -16,7 +16,7 @@ import (
 const censusReach = 5 * time.Second
 
 // longList is about as many services as are listed in that time.
-const longList = 16 * lookup.MaxServices
+const longList = 5 * lookup.MaxServices
 
 // inReach reports whether the index can be moved back to a version. Past an enrolment or a recovery it would be built afresh, while other readers wait.
 func inReach(v, latest *view.View) bool {
