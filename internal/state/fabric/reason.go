@@ -67,7 +67,7 @@ var reasons = [...]struct{ name, text string }{
 	NoRoom:         {"no_room", "a link has no room for the header: give both ends, and all between them, an MTU of 1678"},
 	NoPort:         {"no_port", "its port is missing, or not adopted: run 'cairn-agent port adopt PORT --role tenant' on the switch"},
 	NoHandOver:     {"no_hand_over", "it names no port here, and the switch has no hand-over: run 'cairn-agent move' or 'cairn-agent hand-over' on it"},
-	PortDown:       {"port_down", "the network is sound, and its customer's port is dark or blocked; with no port named, Open vSwitch is not running there"},
+	PortDown:       {"port_down", "its customer's port is dark or blocked or, if no port is named, Open vSwitch is not running"},
 	ApplianceDown:  {"appliance_down", "a port of its appliance is dark or missing"},
 	FilterLost:     {"filter_lost", "a filter is lost: the bridge cairn-waypoint or cairn-ingress needs its flows, with Cairn's zone in every ct"},
 	NoMAC:          {"no_mac", "it has no to_mac, so routers and TCP ignore its frames"},
