@@ -21,3 +21,14 @@ That was not played on a real narrow link. A host that stalls just then also end
 
 **Test.** `TestAMembersConnectionsArePaddedOneAtATime` in internal/controller/mesh checks the turns. `TestPaddingStopsWhereItFillsTheLink` has a narrow link on a made-up clock.
 `TestPaddingHoldsNoVoteUpOnANarrowLink` shows what is left: one heartbeat holds a link of 10 Mbit/s for 105 ms.
+
+**Played since** on a TUN device with a rate, by the rig in 4fc7c28e. The cells are the longest queue that the padding made, in ms, under BBR and CUBIC, in one run each.
+
+| Round trip | 10 Mbit/s | 40 | 150 | 1,000 |
+|---|--:|--:|--:|--:|
+| 24 ms | 48; 45 | 45; 35 | 9; 21 | 0; 2 |
+| 60 ms | 92; 75 | 51; 60 | 0; 28 | 0; 3 |
+
+Stopping by the kernel's smoothed round trip does not work. Under BBR at 40 Mbit/s it was 1 ms over the least just before the padding that queued for 47, and up to 9 over it on an empty link.
+Any doubling can overshoot by a round trip. Growth by a half, with the votes' own delay as the signal, should hold the queue near 30 ms, by arithmetic. But the last connection would then be ready after 22 s, not 11,
+and until then its first burst is 300 ms late. That was judged the greater harm, and not built.
