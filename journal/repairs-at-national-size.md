@@ -66,3 +66,6 @@ One run each, with seven controllers on machines of their own. Other work on com
 - **The reports.** A repair is one commit, a wait for the round, the round, and a signature's and a decision's trips. In the hurricane's burst the commit alone was 941 of the 1,320 ms. A lost waypoint needs two.
 - **A first round** is still 8 s of CPU and 3.7 s of waiting on such a machine, of which 2.4 s ran on one core. Listing the services has since been moved beside the loading, which was not timed. Nearly all of it waits for memory.
 - **A switch that is an end of thousands of services** reports them through the credit for bulk, and the judge counts a rule from its report. With 5,000 services and nothing else going on, the first were back 410 ms after its boot, and the last after 897.
+- **Reviews.** Outside a storm every path is compared with its route every 7.6 or 12.6 s, if any link has changed. In the benchmark's 45 s after a storm, rounds took 41 to 44 s of CPU, over half of it for reviews and the moves that follow.
+  The hierarchy could tell which routes a change spares, but one change in the core touches them all.
+- **A backlog.** With all seven crashed, reports of cuts were over 2 s late, and ten changes of rules led into links that the view still had up. A round cannot see a report that has not committed.
