@@ -57,6 +57,38 @@ They did not (370 to 715 in those runs, against 528 to 676), since most are fetc
 
 It starts from the founding view, which took 3.4 to 4.2 s on one busy core. The second decoding that looks for unknown fields now runs beside the first, and the records are encoded beside the building of the tree: 2.5 to 2.6 s, two runs each.
 
+The head start now fetches the pieces of a view meanwhile, and hands over its whole follower. At first it also made the view from them. That decoded the plan a second time, and held up the opening: on a crowded machine the
+first vote came after 5.9, 8.9 and 9.2 s, against 6.4, 7.5 and 8.7. It now leaves that to the replica, whose founding view most often has the same plan.
+
+## What it gained
+
+The changes were timed together, and not one by one: the machine for benchmarks was free only once. All times are from the start of the process, in s, by the logs. "Voting" is the phase, which comes before the first vote.
+
+**Half of the national size, in the storm.** `gen national --switches 60000 --rate 15000 --seed 7731`, on one 32-core machine, with `--rtt 25,45,60`. Two crash at 5 and at 15 s, one is wiped at 22, and all crash at 30.
+The runs are in turn, of bad54a92, which has the script, and of bcf82568, which lacks all of this entry's changes and those of [rarer-chores](rarer-chores.md). The host's stealing fell from run to run, which favours the later one of each pair.
+
+| | Without | With |
+|---|---|---|
+| CPU that the host withheld | 682, 226, 9 | 421, 11, 1 |
+| Until voting, mean of four restarts | 2.57, 1.80, 1.53 | 2.10, 1.06, 0.91 |
+| The slowest of them | 3.54, 2.68, 1.90 | 2.58, 1.48, 1.06 |
+| From an empty disk | 4.92, 3.50, 3.61 | 4.76, 2.52, 2.06 |
+| After all crash, until five take writes | 2.53, 1.85, 1.65 | 2.55, 1.54, 1.38 |
+
+Neither side had a relapse at this size.
+
+**The national folders, with no switches.** All seven start on 14 cores, with four threads each, before the last change for empty disks. Five took writes after 2.88, 2.11 and 3.18 s without the changes, and 1.95, 1.70 and 1.67 with them.
+An empty disk voted after 6.3 and 5.9 s (the third was not read), and after 5.7, 8.0 and 5.3.
+
+**The national drill on separate machines**, one run each, with others' changes too. The six first votes came after 1.9, 2.4, 3.0, 3.0, 3.9 and 5.7 s, and nobody relapsed. **So the target of 3 s is missed.**
+In the slowest, the log was long because a checkpoint had been under way at the crash, and the next began during the catch-up. The log's limit has been halved since, and that checkpoint waits. Neither has been timed.
+
+## What stands in the way
+
+- **The replay.** On those machines a report takes about 15 µs of CPU to replay, of which a fifth is on one core. A log and a gap of 350,000 reports took over 2 s.
+- **Slow checkpoints lengthen the log.** A sync for each 256 KiB gives their disks 30 MB/s, so a whole view takes 12 s. Larger parts would be quicker if the syncs' fixed cost is the cause, and would hold up votes if it is not. I could not measure that there.
+- **A cold disk** was never timed. After a real reboot the file of up to 600 MB has to be read.
+
 ## Tried and dropped
 
 | Idea | Result |
