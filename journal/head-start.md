@@ -81,12 +81,14 @@ Neither side had a relapse at this size.
 An empty disk voted after 6.3 and 5.9 s (the third was not read), and after 5.7, 8.0 and 5.3.
 
 **The national drill on separate machines**, one run each, with others' changes too. The six first votes came after 1.9, 2.4, 3.0, 3.0, 3.9 and 5.7 s, and nobody relapsed. **So the target of 3 s is missed.**
-In the slowest, the log was long because a checkpoint had been under way at the crash, and the next began during the catch-up. The log's limit has been halved since, and that checkpoint waits. Neither has been timed.
+In the slowest, the log was long because a checkpoint had been under way at the crash, and the next began during the catch-up. The log's limit has been halved since, and that checkpoint waits. Neither has been timed by itself.
+A later run, in which all seven crashed, had first votes after 2.2 to 2.3 s and one after 3.9, and commits resumed after 2.4.
 
 ## What stands in the way
 
 - **The replay.** On those machines a report takes about 15 µs of CPU to replay, of which a fifth is on one core. A log and a gap of 350,000 reports took over 2 s.
 - **Slow checkpoints lengthen the log.** A sync for each 256 KiB gives their disks 30 MB/s, so a whole view takes 12 s. Larger parts would be quicker if the syncs' fixed cost is the cause, and would hold up votes if it is not. I could not measure that there.
+- **Reads fail while all seven start**, since nobody listens for readers until the folder is open. Listening early would hold them in the kernel, until the client's own timeout. It would also end the open port's meaning as a sign of a start, so I left it.
 - **A cold disk** was never timed. After a real reboot the file of up to 600 MB has to be read.
 
 ## Tried and dropped

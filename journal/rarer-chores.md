@@ -30,7 +30,7 @@ Readers' searches are 2.5% of a controller. They walk the same few hundred cache
 ## Memory
 
 **The target of 2.5 GiB is missed.** On separate machines the controllers had 2.4 to 2.7 GiB in the storm, and 2.9 to 3.3 at their peaks. The live heap is 1.0 GiB, and grows by half. Its largest parts are the keys' tables (184 MB), the deriver (about 300),
-the switches' accounts and keys (120) and the blocks kept for peers (65). The view takes 570 MB of the arena, and old versions and slack most of the rest. I did not find what makes the peak.
+the switches' accounts and keys (120) and the blocks kept for peers (65). The view takes 570 MB of the arena, and old versions and slack most of the rest. A later run ended its storm with 0.9 to 1.0 GiB of arena and 1.3 of heap, and still peaked at 3.1. I did not find what makes the peak.
 
 ## The load
 
