@@ -114,10 +114,10 @@ func (c *Census) at(ctx context.Context, v *view.View, use func(*index)) error {
 	began := time.Now()
 	defer func() { time.AfterFunc(min(restFactor*time.Since(began), maxRest), func() { <-c.turn }) }()
 	if c.index != nil && c.index.reaches(v) {
-		c.index.advance(v)
+		c.index.advance(v, v.ServiceChanges(c.index.View().Tree()))
 	} else {
 		c.index = nil // It is large.
-		c.index = newIndex(v)
+		c.index = newIndex(v, v.Services(), v.NumServices())
 	}
 	use(c.index)
 	return nil

@@ -2,6 +2,7 @@ package census
 
 import (
 	"encoding/binary"
+	"iter"
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/process/cores"
@@ -57,13 +58,14 @@ func keyOf(s *plan.Service) fabric.Place {
 	return fabric.IngressOf(s)
 }
 
-func newIndex(v *view.View) *index {
-	x := &index{Fabric: fabric.New(v), byKey: make(map[fabric.Place]*service, v.NumServices())}
-	likely := min(2*v.NumServices(), 2*v.Plan().NumLinks())
+// newIndex returns one of some of a version's services, of which there are so many.
+func newIndex(v *view.View, services iter.Seq[plan.Service], count int) *index {
+	x := &index{Fabric: fabric.New(v), byKey: make(map[fabric.Place]*service, count)}
+	likely := min(2*count, 2*v.Plan().NumLinks())
 	x.turns = turns{all: make([]turn, 0, likely), ids: make(map[fabric.Crossing]turnID, likely)}
 	x.Load(cores.Spread, nil)
 	x.noteStates()
-	for s := range v.Services() {
+	for s := range services {
 		x.add(s)
 	}
 	x.read()
@@ -72,12 +74,12 @@ func newIndex(v *view.View) *index {
 
 func (x *index) reaches(v *view.View) bool { return v.Rules() == x.View().Rules() && x.Reaches(v) }
 
-// advance moves to a version that the index reaches.
-func (x *index) advance(v *view.View) {
+// advance moves to a version that the index reaches, given the changes of its services.
+func (x *index) advance(v *view.View, changes iter.Seq2[plan.Service, plan.Service]) {
 	old := x.View()
 	news := x.Advance(v, cores.Spread)
 	var added []plan.Service
-	for was, is := range v.ServiceChanges(old.Tree()) {
+	for was, is := range changes {
 		if was.Name != "" {
 			x.remove(x.byKey[keyOf(&was)])
 		}
