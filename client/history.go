@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -22,6 +24,9 @@ type LinkEvent = pb.LinkEvent
 
 // RouteEvent is a route at a past version and, if it changed there, why.
 type RouteEvent = pb.RouteEvent
+
+// ServiceChange is how a service stood from one time until its next change, and why.
+type ServiceChange = pb.ServiceChange
 
 // PlanHistory is History for the changes of the plan. Its events have no link, and their evidence gives
 // each change's edits, signers and note.
@@ -43,20 +48,57 @@ func (c *Client) WriteHistory(ctx context.Context, application, service string, 
 // The signed reports and plan changes are proved to be in a certified block of their version. The routes, and
 // that no change is left out, are the mirror's word.
 func (c *Client) RouteHistory(ctx context.Context, src, dst string, since, until time.Time) iter.Seq2[*RouteEvent, error] {
-	return func(yield func(*RouteEvent, error) bool) {
-		request := &pb.RouteHistoryRequest{Src: src, Dst: dst, Since: timestamppb.New(since), Until: timestamppb.New(until)}
+	request := &pb.RouteHistoryRequest{Src: src, Dst: dst, Since: timestamppb.New(since), Until: timestamppb.New(until)}
+	return explained(ctx, c, func(ctx context.Context) (*connect.ServerStreamForClient[RouteEvent], error) {
+		return c.mirror.api.RouteHistory(ctx, request)
+	})
+}
+
+// ServiceHistory asks an archiving mirror how a service's state and path changed in a span of up to a day, and yields each change,
+// oldest first. An application's service is named APPLICATION/NAME. A time of which nothing is known has the state "unknown".
+// As in RouteHistory, the evidence is proved, and the rest is the mirror's word.
+func (c *Client) ServiceHistory(ctx context.Context, name string, since, until time.Time) iter.Seq2[*ServiceChange, error] {
+	request := &pb.ServiceHistoryRequest{Name: name, Since: timestamppb.New(since), Until: timestamppb.New(until)}
+	if application, own, qualified := strings.Cut(name, "/"); qualified {
+		request.Application, request.Name = application, own
+	}
+	return explained(ctx, c, func(ctx context.Context) (*connect.ServerStreamForClient[ServiceChange], error) {
+		return c.mirror.api.ServiceHistory(ctx, request)
+	})
+}
+
+// VersionAt asks an archiving mirror which version was the newest at some time. That is the mirror's word.
+func (c *Client) VersionAt(ctx context.Context, at time.Time) (version uint64, err error) {
+	err = c.search(ctx, func(ctx context.Context) error {
+		found, err := c.mirror.api.VersionAt(ctx, &pb.VersionAtRequest{Time: timestamppb.New(at)})
+		if version = found.GetVersion(); err == nil && version == 0 { // A read would take that for the newest.
+			return c.caught(c.mirror, errors.New("it names no version"))
+		}
+		return c.mirror.failed(err)
+	})
+	return version, err
+}
+
+// explained yields a mirror's stream of changes, each once its evidence is proved.
+func explained[M any, P interface {
+	*M
+	GetVersion() uint64
+	GetEvidence() []*LinkEvent
+}](ctx context.Context, c *Client, open func(context.Context) (*connect.ServerStreamForClient[M], error)) iter.Seq2[P, error] {
+	return func(yield func(P, error) bool) {
 		wanted := true
 		err := c.search(ctx, func(ctx context.Context) error {
-			stream, err := c.mirror.api.RouteHistory(ctx, request)
+			stream, err := open(ctx)
 			if err != nil {
 				return c.mirror.failed(err)
 			}
 			context.AfterFunc(ctx, func() { _ = stream.Close() })
 			for wanted && stream.Receive() {
-				if err := c.checkRouteEvent(stream.Msg()); err != nil {
+				change := P(stream.Msg())
+				if err := c.checkEvidence(change.GetVersion(), change.GetEvidence()); err != nil {
 					return err
 				}
-				wanted = yield(stream.Msg(), nil)
+				wanted = yield(change, nil)
 			}
 			return c.mirror.failed(stream.Err())
 		})
@@ -66,13 +108,13 @@ func (c *Client) RouteHistory(ctx context.Context, src, dst string, since, until
 	}
 }
 
-func (c *Client) checkRouteEvent(event *RouteEvent) error {
-	for _, e := range event.Evidence {
-		if e.Version != event.Version {
-			return c.caught(c.mirror, fmt.Errorf("it explains version %d by version %d", event.Version, e.Version))
+func (c *Client) checkEvidence(version uint64, events []*LinkEvent) error {
+	for _, e := range events {
+		if e.Version != version {
+			return c.caught(c.mirror, fmt.Errorf("it explains version %d by version %d", version, e.Version))
 		}
 	}
-	return c.checkEvents(event.Evidence)
+	return c.checkEvents(events)
 }
 
 func (c *Client) checkEvents(events []*LinkEvent) error {

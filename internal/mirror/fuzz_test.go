@@ -25,9 +25,10 @@ func FuzzRequests(f *testing.F) {
 	cluster.PortDown("w", "1")
 	m.await(2, false)
 	procedures := []string{pbconnect.MirrorServiceWatchProcedure, pbconnect.MirrorServiceDiffProcedure, pbconnect.MirrorServiceHistoryProcedure,
-		pbconnect.MirrorServiceNetworkProcedure, pbconnect.MirrorServiceRouteHistoryProcedure}
+		pbconnect.MirrorServiceNetworkProcedure, pbconnect.MirrorServiceRouteHistoryProcedure, pbconnect.MirrorServiceServiceHistoryProcedure, pbconnect.MirrorServiceVersionAtProcedure}
 	for i, seed := range []proto.Message{&pb.WatchRequest{After: 1}, &pb.DiffRequest{From: 2, To: 1}, &pb.HistoryRequest{Switch: "w", Port: "1"},
-		&pb.NetworkRequest{Version: 1}, &pb.RouteHistoryRequest{Src: "w", Dst: "e", Since: timestamppb.New(time.UnixMicro(cluster.Head.Header.Time)), Until: timestamppb.New(time.UnixMicro(cluster.Head.Header.Time + 1))}} {
+		&pb.NetworkRequest{Version: 1}, &pb.RouteHistoryRequest{Src: "w", Dst: "e", Since: timestamppb.New(time.UnixMicro(cluster.Head.Header.Time)), Until: timestamppb.New(time.UnixMicro(cluster.Head.Header.Time + 1))},
+		&pb.ServiceHistoryRequest{Name: "pay", Since: timestamppb.New(now(cluster)), Until: timestamppb.New(now(cluster).Add(time.Second))}, &pb.VersionAtRequest{Time: timestamppb.New(now(cluster))}} {
 		body, _ := proto.Marshal(seed)
 		f.Add(uint8(i), body)
 	}

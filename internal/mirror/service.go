@@ -172,3 +172,28 @@ func (s *service) History(ctx context.Context, req *pb.HistoryRequest) (*pb.Hist
 	page.AsOf = asOf
 	return page, nil
 }
+
+func (s *service) VersionAt(ctx context.Context, req *pb.VersionAtRequest) (*pb.VersionAtResponse, error) {
+	at := req.Time.AsTime()
+	if req.Time == nil || at.After(time.Now()) {
+		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("name a time that has come"))
+	}
+	asOf, err := s.enterArchive(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer s.searches.leave()
+	found := new(pb.VersionAtResponse)
+	complete, err := s.archive.Walk(ctx, s.ring.Lineage(), at, at.Add(time.Microsecond), func(v archive.Stop) error {
+		found.Version = v.Header.Version()
+		return nil
+	})
+	if err != nil && !errors.Is(err, archive.ErrMissing) {
+		return nil, err
+	}
+	if found.Version == 0 || !complete && (found.Version < asOf.Version || asOf.Stale) {
+		err = fmt.Errorf("the archive does not hold the version of %s", at.Format(time.RFC3339Nano))
+		return nil, connect.NewError(connect.CodeOutOfRange, lookup.Tagged(err, asOf.Version, asOf.Stale, asOf.Age.AsDuration()))
+	}
+	return found, nil
+}

@@ -1719,6 +1719,271 @@ func (x *RouteEvent) GetComplete() bool {
 	return false
 }
 
+type ServiceHistoryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for the operators.
+	Application string `protobuf:"bytes,1,opt,name=application,proto3" json:"application,omitempty"`
+	Name        string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// At most a day apart. Without until, or with one that has not come, the span ends now.
+	Since         *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=since,proto3" json:"since,omitempty"`
+	Until         *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServiceHistoryRequest) Reset() {
+	*x = ServiceHistoryRequest{}
+	mi := &file_cairn_v1_mirror_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServiceHistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServiceHistoryRequest) ProtoMessage() {}
+
+func (x *ServiceHistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_mirror_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServiceHistoryRequest.ProtoReflect.Descriptor instead.
+func (*ServiceHistoryRequest) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ServiceHistoryRequest) GetApplication() string {
+	if x != nil {
+		return x.Application
+	}
+	return ""
+}
+
+func (x *ServiceHistoryRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ServiceHistoryRequest) GetSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+func (x *ServiceHistoryRequest) GetUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Until
+	}
+	return nil
+}
+
+// ServiceChange is how a service stood from one time until its next change. The first may have begun before the span,
+// and the last may go on after it. Their times and lengths are cut to fit.
+type ServiceChange struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Time   *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=time,proto3" json:"time,omitempty"`
+	Length *durationpb.Duration   `protobuf:"bytes,2,opt,name=length,proto3" json:"length,omitempty"`
+	// 0 for a time of which the archive has no version.
+	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	// As in ServiceInfo, or "absent" while there is no such service. It is "unknown" too for a time with no version.
+	State string `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
+	// As in ServiceInfo.
+	Path   []string `protobuf:"bytes,5,rep,name=path,proto3" json:"path,omitempty"`
+	Reason string   `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
+	// In words: what this version changed, and why the service is then not protected.
+	Cause string `protobuf:"bytes,7,opt,name=cause,proto3" json:"cause,omitempty"`
+	// The signed reports on the links that the cause names, or the change of the plan.
+	Evidence      []*LinkEvent `protobuf:"bytes,8,rep,name=evidence,proto3" json:"evidence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServiceChange) Reset() {
+	*x = ServiceChange{}
+	mi := &file_cairn_v1_mirror_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServiceChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServiceChange) ProtoMessage() {}
+
+func (x *ServiceChange) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_mirror_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServiceChange.ProtoReflect.Descriptor instead.
+func (*ServiceChange) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ServiceChange) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+func (x *ServiceChange) GetLength() *durationpb.Duration {
+	if x != nil {
+		return x.Length
+	}
+	return nil
+}
+
+func (x *ServiceChange) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ServiceChange) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *ServiceChange) GetPath() []string {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *ServiceChange) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *ServiceChange) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *ServiceChange) GetEvidence() []*LinkEvent {
+	if x != nil {
+		return x.Evidence
+	}
+	return nil
+}
+
+type VersionAtRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Time          *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VersionAtRequest) Reset() {
+	*x = VersionAtRequest{}
+	mi := &file_cairn_v1_mirror_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionAtRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionAtRequest) ProtoMessage() {}
+
+func (x *VersionAtRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_mirror_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionAtRequest.ProtoReflect.Descriptor instead.
+func (*VersionAtRequest) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *VersionAtRequest) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+type VersionAtResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VersionAtResponse) Reset() {
+	*x = VersionAtResponse{}
+	mi := &file_cairn_v1_mirror_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionAtResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionAtResponse) ProtoMessage() {}
+
+func (x *VersionAtResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_mirror_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionAtResponse.ProtoReflect.Descriptor instead.
+func (*VersionAtResponse) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *VersionAtResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // ArchiveFrame is what a mirror writes to its archive at one time.
 type ArchiveFrame struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1731,7 +1996,7 @@ type ArchiveFrame struct {
 
 func (x *ArchiveFrame) Reset() {
 	*x = ArchiveFrame{}
-	mi := &file_cairn_v1_mirror_proto_msgTypes[21]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1743,7 +2008,7 @@ func (x *ArchiveFrame) String() string {
 func (*ArchiveFrame) ProtoMessage() {}
 
 func (x *ArchiveFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_mirror_proto_msgTypes[21]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1756,7 +2021,7 @@ func (x *ArchiveFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveFrame.ProtoReflect.Descriptor instead.
 func (*ArchiveFrame) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{21}
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ArchiveFrame) GetRuns() []*CertifiedRun {
@@ -1791,7 +2056,7 @@ type ArchivedLink struct {
 
 func (x *ArchivedLink) Reset() {
 	*x = ArchivedLink{}
-	mi := &file_cairn_v1_mirror_proto_msgTypes[22]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1803,7 +2068,7 @@ func (x *ArchivedLink) String() string {
 func (*ArchivedLink) ProtoMessage() {}
 
 func (x *ArchivedLink) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_mirror_proto_msgTypes[22]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1816,7 +2081,7 @@ func (x *ArchivedLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedLink.ProtoReflect.Descriptor instead.
 func (*ArchivedLink) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{22}
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ArchivedLink) GetVersion() uint64 {
@@ -1968,20 +2233,40 @@ const file_cairn_v1_mirror_proto_rawDesc = "" +
 	"\n" +
 	"KIND_FOUND\x10\x01\x12\x10\n" +
 	"\fKIND_CHANGED\x10\x02\x12\r\n" +
-	"\tKIND_LAST\x10\x03\"\x9c\x01\n" +
+	"\tKIND_LAST\x10\x03\"\xb1\x01\n" +
+	"\x15ServiceHistoryRequest\x12 \n" +
+	"\vapplication\x18\x01 \x01(\tR\vapplication\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x120\n" +
+	"\x05since\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x120\n" +
+	"\x05until\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"\x95\x02\n" +
+	"\rServiceChange\x12.\n" +
+	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x121\n" +
+	"\x06length\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x06length\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x14\n" +
+	"\x05state\x18\x04 \x01(\tR\x05state\x12\x12\n" +
+	"\x04path\x18\x05 \x03(\tR\x04path\x12\x16\n" +
+	"\x06reason\x18\x06 \x01(\tR\x06reason\x12\x14\n" +
+	"\x05cause\x18\a \x01(\tR\x05cause\x12/\n" +
+	"\bevidence\x18\b \x03(\v2\x13.cairn.v1.LinkEventR\bevidence\"B\n" +
+	"\x10VersionAtRequest\x12.\n" +
+	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"-\n" +
+	"\x11VersionAtResponse\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"\x9c\x01\n" +
 	"\fArchiveFrame\x12*\n" +
 	"\x04runs\x18\x01 \x03(\v2\x16.cairn.v1.CertifiedRunR\x04runs\x12,\n" +
 	"\x05links\x18\x02 \x03(\v2\x16.cairn.v1.ArchivedLinkR\x05links\x122\n" +
 	"\boutcomes\x18\x03 \x03(\v2\x16.cairn.v1.WriteOutcomeR\boutcomes\"P\n" +
 	"\fArchivedLink\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12&\n" +
-	"\x04link\x18\x02 \x01(\v2\x12.cairn.v1.LinkInfoR\x04link2\xd2\x02\n" +
+	"\x04link\x18\x02 \x01(\v2\x12.cairn.v1.LinkInfoR\x04link2\xeb\x03\n" +
 	"\rMirrorService\x12@\n" +
 	"\aNetwork\x12\x18.cairn.v1.NetworkRequest\x1a\x19.cairn.v1.NetworkResponse0\x01\x12:\n" +
 	"\x05Watch\x12\x16.cairn.v1.WatchRequest\x1a\x17.cairn.v1.WatchResponse0\x01\x127\n" +
 	"\x04Diff\x12\x15.cairn.v1.DiffRequest\x1a\x16.cairn.v1.DiffResponse0\x01\x12C\n" +
 	"\aHistory\x12\x18.cairn.v1.HistoryRequest\x1a\x19.cairn.v1.HistoryResponse\"\x03\x90\x02\x01\x12E\n" +
-	"\fRouteHistory\x12\x1d.cairn.v1.RouteHistoryRequest\x1a\x14.cairn.v1.RouteEvent0\x01B%Z#github.com/cairn-sdn/cairn/proto/pbb\x06proto3"
+	"\fRouteHistory\x12\x1d.cairn.v1.RouteHistoryRequest\x1a\x14.cairn.v1.RouteEvent0\x01\x12L\n" +
+	"\x0eServiceHistory\x12\x1f.cairn.v1.ServiceHistoryRequest\x1a\x17.cairn.v1.ServiceChange0\x01\x12I\n" +
+	"\tVersionAt\x12\x1a.cairn.v1.VersionAtRequest\x1a\x1b.cairn.v1.VersionAtResponse\"\x03\x90\x02\x01B%Z#github.com/cairn-sdn/cairn/proto/pbb\x06proto3"
 
 var (
 	file_cairn_v1_mirror_proto_rawDescOnce sync.Once
@@ -1996,7 +2281,7 @@ func file_cairn_v1_mirror_proto_rawDescGZIP() []byte {
 }
 
 var file_cairn_v1_mirror_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cairn_v1_mirror_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_cairn_v1_mirror_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_cairn_v1_mirror_proto_goTypes = []any{
 	(RouteEvent_Kind)(0),          // 0: cairn.v1.RouteEvent.Kind
 	(*NetworkRequest)(nil),        // 1: cairn.v1.NetworkRequest
@@ -2020,86 +2305,100 @@ var file_cairn_v1_mirror_proto_goTypes = []any{
 	(*PlanChangeInfo)(nil),        // 19: cairn.v1.PlanChangeInfo
 	(*RouteHistoryRequest)(nil),   // 20: cairn.v1.RouteHistoryRequest
 	(*RouteEvent)(nil),            // 21: cairn.v1.RouteEvent
-	(*ArchiveFrame)(nil),          // 22: cairn.v1.ArchiveFrame
-	(*ArchivedLink)(nil),          // 23: cairn.v1.ArchivedLink
-	(*AsOf)(nil),                  // 24: cairn.v1.AsOf
-	(*PolicyInfo)(nil),            // 25: cairn.v1.PolicyInfo
-	(*SwitchInfo)(nil),            // 26: cairn.v1.SwitchInfo
-	(*LinkInfo)(nil),              // 27: cairn.v1.LinkInfo
-	(*AccusationInfo)(nil),        // 28: cairn.v1.AccusationInfo
-	(*ServiceSpec)(nil),           // 29: cairn.v1.ServiceSpec
-	(*FlowInfo)(nil),              // 30: cairn.v1.FlowInfo
-	(*durationpb.Duration)(nil),   // 31: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 32: google.protobuf.Timestamp
-	(*VersionProof)(nil),          // 33: cairn.v1.VersionProof
-	(*Write)(nil),                 // 34: cairn.v1.Write
-	(WriteResult)(0),              // 35: cairn.v1.WriteResult
-	(*RouteInfo)(nil),             // 36: cairn.v1.RouteInfo
-	(*CertifiedRun)(nil),          // 37: cairn.v1.CertifiedRun
+	(*ServiceHistoryRequest)(nil), // 22: cairn.v1.ServiceHistoryRequest
+	(*ServiceChange)(nil),         // 23: cairn.v1.ServiceChange
+	(*VersionAtRequest)(nil),      // 24: cairn.v1.VersionAtRequest
+	(*VersionAtResponse)(nil),     // 25: cairn.v1.VersionAtResponse
+	(*ArchiveFrame)(nil),          // 26: cairn.v1.ArchiveFrame
+	(*ArchivedLink)(nil),          // 27: cairn.v1.ArchivedLink
+	(*AsOf)(nil),                  // 28: cairn.v1.AsOf
+	(*PolicyInfo)(nil),            // 29: cairn.v1.PolicyInfo
+	(*SwitchInfo)(nil),            // 30: cairn.v1.SwitchInfo
+	(*LinkInfo)(nil),              // 31: cairn.v1.LinkInfo
+	(*AccusationInfo)(nil),        // 32: cairn.v1.AccusationInfo
+	(*ServiceSpec)(nil),           // 33: cairn.v1.ServiceSpec
+	(*FlowInfo)(nil),              // 34: cairn.v1.FlowInfo
+	(*durationpb.Duration)(nil),   // 35: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 36: google.protobuf.Timestamp
+	(*VersionProof)(nil),          // 37: cairn.v1.VersionProof
+	(*Write)(nil),                 // 38: cairn.v1.Write
+	(WriteResult)(0),              // 39: cairn.v1.WriteResult
+	(*RouteInfo)(nil),             // 40: cairn.v1.RouteInfo
+	(*CertifiedRun)(nil),          // 41: cairn.v1.CertifiedRun
 }
 var file_cairn_v1_mirror_proto_depIdxs = []int32{
-	24, // 0: cairn.v1.NetworkResponse.as_of:type_name -> cairn.v1.AsOf
-	25, // 1: cairn.v1.NetworkResponse.policies:type_name -> cairn.v1.PolicyInfo
-	26, // 2: cairn.v1.NetworkResponse.switches:type_name -> cairn.v1.SwitchInfo
-	27, // 3: cairn.v1.NetworkResponse.links:type_name -> cairn.v1.LinkInfo
+	28, // 0: cairn.v1.NetworkResponse.as_of:type_name -> cairn.v1.AsOf
+	29, // 1: cairn.v1.NetworkResponse.policies:type_name -> cairn.v1.PolicyInfo
+	30, // 2: cairn.v1.NetworkResponse.switches:type_name -> cairn.v1.SwitchInfo
+	31, // 3: cairn.v1.NetworkResponse.links:type_name -> cairn.v1.LinkInfo
 	7,  // 4: cairn.v1.Difference.link:type_name -> cairn.v1.LinkDifference
 	8,  // 5: cairn.v1.Difference.flow:type_name -> cairn.v1.FlowDifference
-	28, // 6: cairn.v1.Difference.conviction:type_name -> cairn.v1.AccusationInfo
+	32, // 6: cairn.v1.Difference.conviction:type_name -> cairn.v1.AccusationInfo
 	5,  // 7: cairn.v1.Difference.policy:type_name -> cairn.v1.PolicyDifference
 	6,  // 8: cairn.v1.Difference.switch:type_name -> cairn.v1.SwitchDifference
 	4,  // 9: cairn.v1.Difference.service:type_name -> cairn.v1.ServiceDifference
-	29, // 10: cairn.v1.ServiceDifference.before:type_name -> cairn.v1.ServiceSpec
-	29, // 11: cairn.v1.ServiceDifference.after:type_name -> cairn.v1.ServiceSpec
-	25, // 12: cairn.v1.PolicyDifference.before:type_name -> cairn.v1.PolicyInfo
-	25, // 13: cairn.v1.PolicyDifference.after:type_name -> cairn.v1.PolicyInfo
-	26, // 14: cairn.v1.SwitchDifference.before:type_name -> cairn.v1.SwitchInfo
-	26, // 15: cairn.v1.SwitchDifference.after:type_name -> cairn.v1.SwitchInfo
-	27, // 16: cairn.v1.LinkDifference.before:type_name -> cairn.v1.LinkInfo
-	27, // 17: cairn.v1.LinkDifference.after:type_name -> cairn.v1.LinkInfo
-	30, // 18: cairn.v1.FlowDifference.before:type_name -> cairn.v1.FlowInfo
-	30, // 19: cairn.v1.FlowDifference.after:type_name -> cairn.v1.FlowInfo
-	24, // 20: cairn.v1.WatchResponse.as_of:type_name -> cairn.v1.AsOf
+	33, // 10: cairn.v1.ServiceDifference.before:type_name -> cairn.v1.ServiceSpec
+	33, // 11: cairn.v1.ServiceDifference.after:type_name -> cairn.v1.ServiceSpec
+	29, // 12: cairn.v1.PolicyDifference.before:type_name -> cairn.v1.PolicyInfo
+	29, // 13: cairn.v1.PolicyDifference.after:type_name -> cairn.v1.PolicyInfo
+	30, // 14: cairn.v1.SwitchDifference.before:type_name -> cairn.v1.SwitchInfo
+	30, // 15: cairn.v1.SwitchDifference.after:type_name -> cairn.v1.SwitchInfo
+	31, // 16: cairn.v1.LinkDifference.before:type_name -> cairn.v1.LinkInfo
+	31, // 17: cairn.v1.LinkDifference.after:type_name -> cairn.v1.LinkInfo
+	34, // 18: cairn.v1.FlowDifference.before:type_name -> cairn.v1.FlowInfo
+	34, // 19: cairn.v1.FlowDifference.after:type_name -> cairn.v1.FlowInfo
+	28, // 20: cairn.v1.WatchResponse.as_of:type_name -> cairn.v1.AsOf
 	3,  // 21: cairn.v1.WatchResponse.differences:type_name -> cairn.v1.Difference
-	31, // 22: cairn.v1.WatchResponse.fresh_until:type_name -> google.protobuf.Duration
+	35, // 22: cairn.v1.WatchResponse.fresh_until:type_name -> google.protobuf.Duration
 	3,  // 23: cairn.v1.DiffResponse.differences:type_name -> cairn.v1.Difference
-	24, // 24: cairn.v1.DiffResponse.as_of:type_name -> cairn.v1.AsOf
+	28, // 24: cairn.v1.DiffResponse.as_of:type_name -> cairn.v1.AsOf
 	16, // 25: cairn.v1.HistoryResponse.events:type_name -> cairn.v1.LinkEvent
 	15, // 26: cairn.v1.HistoryResponse.missing:type_name -> cairn.v1.VersionRange
-	24, // 27: cairn.v1.HistoryResponse.as_of:type_name -> cairn.v1.AsOf
-	32, // 28: cairn.v1.LinkEvent.time:type_name -> google.protobuf.Timestamp
-	27, // 29: cairn.v1.LinkEvent.link:type_name -> cairn.v1.LinkInfo
+	28, // 27: cairn.v1.HistoryResponse.as_of:type_name -> cairn.v1.AsOf
+	36, // 28: cairn.v1.LinkEvent.time:type_name -> google.protobuf.Timestamp
+	31, // 29: cairn.v1.LinkEvent.link:type_name -> cairn.v1.LinkInfo
 	17, // 30: cairn.v1.LinkEvent.evidence:type_name -> cairn.v1.LinkEvidence
-	33, // 31: cairn.v1.LinkEvent.proof:type_name -> cairn.v1.VersionProof
+	37, // 31: cairn.v1.LinkEvent.proof:type_name -> cairn.v1.VersionProof
 	19, // 32: cairn.v1.LinkEvidence.change:type_name -> cairn.v1.PlanChangeInfo
-	34, // 33: cairn.v1.LinkEvidence.write:type_name -> cairn.v1.Write
+	38, // 33: cairn.v1.LinkEvidence.write:type_name -> cairn.v1.Write
 	18, // 34: cairn.v1.LinkEvidence.outcome:type_name -> cairn.v1.WriteOutcome
-	35, // 35: cairn.v1.WriteOutcome.result:type_name -> cairn.v1.WriteResult
-	32, // 36: cairn.v1.RouteHistoryRequest.since:type_name -> google.protobuf.Timestamp
-	32, // 37: cairn.v1.RouteHistoryRequest.until:type_name -> google.protobuf.Timestamp
+	39, // 35: cairn.v1.WriteOutcome.result:type_name -> cairn.v1.WriteResult
+	36, // 36: cairn.v1.RouteHistoryRequest.since:type_name -> google.protobuf.Timestamp
+	36, // 37: cairn.v1.RouteHistoryRequest.until:type_name -> google.protobuf.Timestamp
 	0,  // 38: cairn.v1.RouteEvent.kind:type_name -> cairn.v1.RouteEvent.Kind
-	32, // 39: cairn.v1.RouteEvent.time:type_name -> google.protobuf.Timestamp
-	36, // 40: cairn.v1.RouteEvent.route:type_name -> cairn.v1.RouteInfo
+	36, // 39: cairn.v1.RouteEvent.time:type_name -> google.protobuf.Timestamp
+	40, // 40: cairn.v1.RouteEvent.route:type_name -> cairn.v1.RouteInfo
 	3,  // 41: cairn.v1.RouteEvent.causes:type_name -> cairn.v1.Difference
 	16, // 42: cairn.v1.RouteEvent.evidence:type_name -> cairn.v1.LinkEvent
-	37, // 43: cairn.v1.ArchiveFrame.runs:type_name -> cairn.v1.CertifiedRun
-	23, // 44: cairn.v1.ArchiveFrame.links:type_name -> cairn.v1.ArchivedLink
-	18, // 45: cairn.v1.ArchiveFrame.outcomes:type_name -> cairn.v1.WriteOutcome
-	27, // 46: cairn.v1.ArchivedLink.link:type_name -> cairn.v1.LinkInfo
-	1,  // 47: cairn.v1.MirrorService.Network:input_type -> cairn.v1.NetworkRequest
-	9,  // 48: cairn.v1.MirrorService.Watch:input_type -> cairn.v1.WatchRequest
-	11, // 49: cairn.v1.MirrorService.Diff:input_type -> cairn.v1.DiffRequest
-	13, // 50: cairn.v1.MirrorService.History:input_type -> cairn.v1.HistoryRequest
-	20, // 51: cairn.v1.MirrorService.RouteHistory:input_type -> cairn.v1.RouteHistoryRequest
-	2,  // 52: cairn.v1.MirrorService.Network:output_type -> cairn.v1.NetworkResponse
-	10, // 53: cairn.v1.MirrorService.Watch:output_type -> cairn.v1.WatchResponse
-	12, // 54: cairn.v1.MirrorService.Diff:output_type -> cairn.v1.DiffResponse
-	14, // 55: cairn.v1.MirrorService.History:output_type -> cairn.v1.HistoryResponse
-	21, // 56: cairn.v1.MirrorService.RouteHistory:output_type -> cairn.v1.RouteEvent
-	52, // [52:57] is the sub-list for method output_type
-	47, // [47:52] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	36, // 43: cairn.v1.ServiceHistoryRequest.since:type_name -> google.protobuf.Timestamp
+	36, // 44: cairn.v1.ServiceHistoryRequest.until:type_name -> google.protobuf.Timestamp
+	36, // 45: cairn.v1.ServiceChange.time:type_name -> google.protobuf.Timestamp
+	35, // 46: cairn.v1.ServiceChange.length:type_name -> google.protobuf.Duration
+	16, // 47: cairn.v1.ServiceChange.evidence:type_name -> cairn.v1.LinkEvent
+	36, // 48: cairn.v1.VersionAtRequest.time:type_name -> google.protobuf.Timestamp
+	41, // 49: cairn.v1.ArchiveFrame.runs:type_name -> cairn.v1.CertifiedRun
+	27, // 50: cairn.v1.ArchiveFrame.links:type_name -> cairn.v1.ArchivedLink
+	18, // 51: cairn.v1.ArchiveFrame.outcomes:type_name -> cairn.v1.WriteOutcome
+	31, // 52: cairn.v1.ArchivedLink.link:type_name -> cairn.v1.LinkInfo
+	1,  // 53: cairn.v1.MirrorService.Network:input_type -> cairn.v1.NetworkRequest
+	9,  // 54: cairn.v1.MirrorService.Watch:input_type -> cairn.v1.WatchRequest
+	11, // 55: cairn.v1.MirrorService.Diff:input_type -> cairn.v1.DiffRequest
+	13, // 56: cairn.v1.MirrorService.History:input_type -> cairn.v1.HistoryRequest
+	20, // 57: cairn.v1.MirrorService.RouteHistory:input_type -> cairn.v1.RouteHistoryRequest
+	22, // 58: cairn.v1.MirrorService.ServiceHistory:input_type -> cairn.v1.ServiceHistoryRequest
+	24, // 59: cairn.v1.MirrorService.VersionAt:input_type -> cairn.v1.VersionAtRequest
+	2,  // 60: cairn.v1.MirrorService.Network:output_type -> cairn.v1.NetworkResponse
+	10, // 61: cairn.v1.MirrorService.Watch:output_type -> cairn.v1.WatchResponse
+	12, // 62: cairn.v1.MirrorService.Diff:output_type -> cairn.v1.DiffResponse
+	14, // 63: cairn.v1.MirrorService.History:output_type -> cairn.v1.HistoryResponse
+	21, // 64: cairn.v1.MirrorService.RouteHistory:output_type -> cairn.v1.RouteEvent
+	23, // 65: cairn.v1.MirrorService.ServiceHistory:output_type -> cairn.v1.ServiceChange
+	25, // 66: cairn.v1.MirrorService.VersionAt:output_type -> cairn.v1.VersionAtResponse
+	60, // [60:67] is the sub-list for method output_type
+	53, // [53:60] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_mirror_proto_init() }
@@ -2126,7 +2425,7 @@ func file_cairn_v1_mirror_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_mirror_proto_rawDesc), len(file_cairn_v1_mirror_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

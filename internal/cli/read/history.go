@@ -37,9 +37,17 @@ a certified block of that version. With --json it gives them as they were signed
 	}
 	limit := cmd.Flags().Uint16("limit", 20, "how many changes to show")
 	before := cmd.Flags().Uint64("before", 0, "show only changes below this `VERSION`")
+	var at moment
+	cmd.Flags().Var(&at, atFlag, "show only changes up to this `TIME`, such as 03:12")
+	cmd.MarkFlagsMutuallyExclusive("before", atFlag)
 	return a.mirrored(cmd, func(c call) (report, error) {
 		var h client.History
-		var err error
+		err := c.resolve(at, before)
+		if err != nil {
+			return nil, err
+		} else if !at.IsZero() {
+			*before++
+		}
 		switch len(c.args) {
 		case 0:
 			h, err = c.PlanHistory(c.ctx, *before, int(*limit))

@@ -3,6 +3,7 @@ package read
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"path"
 	"strconv"
@@ -198,20 +199,32 @@ type diffReport struct {
 
 func (a app) diff() *cobra.Command {
 	var versions [2]uint64
+	var times [2]moment
 	cmd := &cobra.Command{
 		Use:   "diff VERSION [VERSION]",
 		Short: "Show what differs between two versions, or one and the newest, through a mirror",
-		Args: cobra.MatchAll(cobra.RangeArgs(1, 2), func(_ *cobra.Command, args []string) (err error) {
+		Long:  "With an archive, a TIME can stand for either VERSION.\n\n" + momentHelp,
+		Args: cobra.MatchAll(cobra.RangeArgs(1, 2), func(_ *cobra.Command, args []string) error {
 			for i, arg := range args {
-				if versions[i], err = strconv.ParseUint(arg, 10, 64); err != nil || versions[i] == 0 {
-					return fmt.Errorf("%q is not a version; they count from 1", arg)
+				if !times[i].IsZero() {
+					return errors.New("give the second VERSION or --at, and not both")
+				} else if versions[i], _ = strconv.ParseUint(arg, 10, 64); versions[i] > 0 {
+					continue
+				} else if err := times[i].Set(arg); err != nil {
+					return fmt.Errorf("%q is not a version; they count from 1, and %w", arg, err)
 				}
 			}
 			return nil
 		}),
 	}
 	flows := flowsFlag(cmd)
+	cmd.Flags().Var(&times[1], atFlag, "compare with the version of this `TIME`, instead of the newest")
 	return a.mirrored(cmd, func(c call) (report, error) {
+		for i, at := range times {
+			if err := c.resolve(at, &versions[i]); err != nil {
+				return nil, err
+			}
+		}
 		diff, err := c.Diff(c.ctx, versions[0], versions[1], *flows)
 		if err != nil {
 			return nil, err

@@ -18,6 +18,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/query/lookup"
+	"github.com/cairn-sdn/cairn/internal/setup/config"
 )
 
 // Commands returns the reading commands. They call configPath for the path of client.toml, and open it with the options.
@@ -72,9 +73,24 @@ func (a app) reading(cmd *cobra.Command, run func(call) (report, error)) *cobra.
 	from := cmd.Flags().String("from", "", "ask only this controller; routes and freshness are then its word alone")
 	cmd.Flags().String(mirrorFlag, "", "ask only the mirror at this `ADDRESS`; with an archive it has past versions too")
 	linearizable := cmd.Flags().Bool("linearizable", false, "see everything that was saved before the command began, or fail")
+	at, name := new(moment), atFlag
+	if cmd.Flags().Lookup(name) != nil { // That of next-hop names a switch.
+		name = "at-time"
+	}
+	cmd.Flags().Var(at, name, "read the version of this `TIME`, such as 03:12, from a mirror's archive")
 	cmd.MarkFlagsMutuallyExclusive("from", mirrorFlag)
-	cmd.MarkFlagsMutuallyExclusive("version", "linearizable")
+	cmd.MarkFlagsMutuallyExclusive("from", name)
+	cmd.MarkFlagsMutuallyExclusive("version", "linearizable", name)
+	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error {
+		if at.IsZero() || cmd.Flags().Changed(mirrorFlag) {
+			return nil
+		}
+		return cmd.Flags().Set(mirrorFlag, config.DefaultMirrorAddress)
+	}
 	return a.running(cmd, func(c call) (report, error) {
+		if err := c.resolve(*at, version); err != nil {
+			return nil, err
+		}
 		c.options = []client.ReadOption{client.At(*version), client.From(*from)}
 		if *linearizable {
 			c.options = append(c.options, client.Linearizable())

@@ -15,7 +15,7 @@ import (
 
 func (a app) service() *cobra.Command {
 	cmd := &cobra.Command{Use: "service", Short: "Show how the services stand, and write an application's", Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() }}
-	cmd.AddCommand(a.serviceStatus(), a.servicePing(), a.serviceList(), a.serviceWatch(), a.servicePut(), a.serviceApply(), a.serviceRemove())
+	cmd.AddCommand(a.serviceStatus(), a.serviceHistory(), a.servicePing(), a.serviceList(), a.serviceWatch(), a.servicePut(), a.serviceApply(), a.serviceRemove())
 	return cmd
 }
 

@@ -2,6 +2,7 @@ package read
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -24,25 +25,29 @@ type whyReport struct {
 }
 
 func (a app) why() *cobra.Command {
-	var since time.Time
-	var precision time.Duration
+	var at moment
 	cmd := &cobra.Command{
 		Use:   "why SRC DST TIME",
 		Short: "Show why a route changed at some time, from a mirror's archive",
 		Long: `Why lists each change of the route in the minute or second that TIME names, with the link reports
 or the plan change behind it. It checks that those were in a certified block of that version.
+A route is not the path of a service: for that, see 'service history'.
 
-TIME is 08:48 or 08:48:30, for the last such time, or has a date first, as in 2027-01-06T08:48. It is
-in this machine's time zone, unless it ends in Z or an offset such as +01:00.`,
+` + momentHelp,
 		Example: "  cairnctl why ams-e1 fra-e7 08:48\n  cairnctl why ams-e1 fra-e7 2027-01-06T08:45Z --for 10m",
-		Args: cobra.MatchAll(cobra.ExactArgs(3), func(_ *cobra.Command, args []string) (err error) {
-			since, precision, err = parseMoment(args[2], time.Now())
-			return err
+		Args: cobra.MatchAll(cobra.RangeArgs(2, 3), func(_ *cobra.Command, args []string) error {
+			if (len(args) == 3) != at.IsZero() {
+				return errors.New("give one TIME, after DST or with --at")
+			} else if len(args) == 3 {
+				return at.Set(args[2])
+			}
+			return nil
 		}),
 	}
+	cmd.Flags().Var(&at, atFlag, "the `TIME`, in place of the last argument")
 	span := cmd.Flags().Duration("for", 0, "search this long from TIME, up to 1h")
 	return a.mirrored(cmd, func(c call) (report, error) {
-		r := whyReport{Src: c.args[0], Dst: c.args[1], Since: since.UTC(), Until: since.Add(cmp.Or(*span, precision)).UTC()}
+		r := whyReport{Src: c.args[0], Dst: c.args[1], Since: at.UTC(), Until: at.Add(cmp.Or(*span, at.precision)).UTC()}
 		for event, err := range c.RouteHistory(c.ctx, r.Src, r.Dst, r.Since, r.Until) {
 			if err != nil {
 				return nil, err
@@ -52,37 +57,6 @@ in this machine's time zone, unless it ends in Z or an offset such as +01:00.`,
 		r.Complete = r.complete()
 		return r, nil
 	})
-}
-
-// parseMoment reads a time, and says whether it names a minute or a second.
-func parseMoment(text string, now time.Time) (_ time.Time, precision time.Duration, _ error) {
-	for _, date := range []string{"", time.DateOnly + "T", time.DateOnly + " "} {
-		for clock, precision := range map[string]time.Duration{"15:04": time.Minute, time.TimeOnly: time.Second} {
-			for _, zone := range []string{"", "Z07:00"} {
-				t, err := time.ParseInLocation(date+clock+zone, text, now.Location())
-				switch {
-				case err != nil:
-				case date != "":
-					return t, precision, nil
-				case zone != "":
-					_, offset := t.Zone()
-					return lastAt(t, now.In(time.FixedZone("", offset))), precision, nil
-				default:
-					return lastAt(t, now), precision, nil
-				}
-			}
-		}
-	}
-	return time.Time{}, 0, fmt.Errorf("%q is not a time such as 08:48, 08:48:30 or 2027-01-06T08:48Z", text)
-}
-
-// lastAt returns when clocks in now's zone last showed a time of day.
-func lastAt(clock, now time.Time) time.Time {
-	t := time.Date(now.Year(), now.Month(), now.Day(), clock.Hour(), clock.Minute(), clock.Second(), clock.Nanosecond(), now.Location())
-	if t.After(now) {
-		return t.AddDate(0, 0, -1)
-	}
-	return t
 }
 
 func routeText(r *pb.RouteInfo) string {
@@ -139,4 +113,5 @@ func (r whyReport) print(p *printer) {
 		p.line("NOT SEARCHED: the archive has no version between %s and the end of this time", searched.Format(preciseTime))
 	}
 	p.line("changes: %d", changes)
+	p.line("a service keeps its own path, and may be down while it has a route: see 'cairnctl service history NAME'")
 }

@@ -44,6 +44,11 @@ const (
 	// MirrorServiceRouteHistoryProcedure is the fully-qualified name of the MirrorService's
 	// RouteHistory RPC.
 	MirrorServiceRouteHistoryProcedure = "/cairn.v1.MirrorService/RouteHistory"
+	// MirrorServiceServiceHistoryProcedure is the fully-qualified name of the MirrorService's
+	// ServiceHistory RPC.
+	MirrorServiceServiceHistoryProcedure = "/cairn.v1.MirrorService/ServiceHistory"
+	// MirrorServiceVersionAtProcedure is the fully-qualified name of the MirrorService's VersionAt RPC.
+	MirrorServiceVersionAtProcedure = "/cairn.v1.MirrorService/VersionAt"
 )
 
 // MirrorServiceClient is a client for the cairn.v1.MirrorService service.
@@ -59,6 +64,10 @@ type MirrorServiceClient interface {
 	History(context.Context, *pb.HistoryRequest) (*pb.HistoryResponse, error)
 	// RouteHistory streams the changes of a route in a span of time, and their causes. It needs an archive.
 	RouteHistory(context.Context, *pb.RouteHistoryRequest) (*connect.ServerStreamForClient[pb.RouteEvent], error)
+	// ServiceHistory streams the changes of a service's state and path in a span of time, oldest first. It needs an archive.
+	ServiceHistory(context.Context, *pb.ServiceHistoryRequest) (*connect.ServerStreamForClient[pb.ServiceChange], error)
+	// VersionAt finds the version that was the newest at some time. It needs an archive.
+	VersionAt(context.Context, *pb.VersionAtRequest) (*pb.VersionAtResponse, error)
 }
 
 // NewMirrorServiceClient constructs a client for the cairn.v1.MirrorService service. By default, it
@@ -103,16 +112,31 @@ func NewMirrorServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(mirrorServiceMethods.ByName("RouteHistory")),
 			connect.WithClientOptions(opts...),
 		),
+		serviceHistory: connect.NewClient[pb.ServiceHistoryRequest, pb.ServiceChange](
+			httpClient,
+			baseURL+MirrorServiceServiceHistoryProcedure,
+			connect.WithSchema(mirrorServiceMethods.ByName("ServiceHistory")),
+			connect.WithClientOptions(opts...),
+		),
+		versionAt: connect.NewClient[pb.VersionAtRequest, pb.VersionAtResponse](
+			httpClient,
+			baseURL+MirrorServiceVersionAtProcedure,
+			connect.WithSchema(mirrorServiceMethods.ByName("VersionAt")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // mirrorServiceClient implements MirrorServiceClient.
 type mirrorServiceClient struct {
-	network      *connect.Client[pb.NetworkRequest, pb.NetworkResponse]
-	watch        *connect.Client[pb.WatchRequest, pb.WatchResponse]
-	diff         *connect.Client[pb.DiffRequest, pb.DiffResponse]
-	history      *connect.Client[pb.HistoryRequest, pb.HistoryResponse]
-	routeHistory *connect.Client[pb.RouteHistoryRequest, pb.RouteEvent]
+	network        *connect.Client[pb.NetworkRequest, pb.NetworkResponse]
+	watch          *connect.Client[pb.WatchRequest, pb.WatchResponse]
+	diff           *connect.Client[pb.DiffRequest, pb.DiffResponse]
+	history        *connect.Client[pb.HistoryRequest, pb.HistoryResponse]
+	routeHistory   *connect.Client[pb.RouteHistoryRequest, pb.RouteEvent]
+	serviceHistory *connect.Client[pb.ServiceHistoryRequest, pb.ServiceChange]
+	versionAt      *connect.Client[pb.VersionAtRequest, pb.VersionAtResponse]
 }
 
 // Network calls cairn.v1.MirrorService.Network.
@@ -144,6 +168,20 @@ func (c *mirrorServiceClient) RouteHistory(ctx context.Context, req *pb.RouteHis
 	return c.routeHistory.CallServerStream(ctx, connect.NewRequest(req))
 }
 
+// ServiceHistory calls cairn.v1.MirrorService.ServiceHistory.
+func (c *mirrorServiceClient) ServiceHistory(ctx context.Context, req *pb.ServiceHistoryRequest) (*connect.ServerStreamForClient[pb.ServiceChange], error) {
+	return c.serviceHistory.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// VersionAt calls cairn.v1.MirrorService.VersionAt.
+func (c *mirrorServiceClient) VersionAt(ctx context.Context, req *pb.VersionAtRequest) (*pb.VersionAtResponse, error) {
+	response, err := c.versionAt.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // MirrorServiceHandler is an implementation of the cairn.v1.MirrorService service.
 type MirrorServiceHandler interface {
 	// Network streams every policy, switch and link at one version, in pages.
@@ -157,6 +195,10 @@ type MirrorServiceHandler interface {
 	History(context.Context, *pb.HistoryRequest) (*pb.HistoryResponse, error)
 	// RouteHistory streams the changes of a route in a span of time, and their causes. It needs an archive.
 	RouteHistory(context.Context, *pb.RouteHistoryRequest, *connect.ServerStream[pb.RouteEvent]) error
+	// ServiceHistory streams the changes of a service's state and path in a span of time, oldest first. It needs an archive.
+	ServiceHistory(context.Context, *pb.ServiceHistoryRequest, *connect.ServerStream[pb.ServiceChange]) error
+	// VersionAt finds the version that was the newest at some time. It needs an archive.
+	VersionAt(context.Context, *pb.VersionAtRequest) (*pb.VersionAtResponse, error)
 }
 
 // NewMirrorServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -197,6 +239,19 @@ func NewMirrorServiceHandler(svc MirrorServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(mirrorServiceMethods.ByName("RouteHistory")),
 		connect.WithHandlerOptions(opts...),
 	)
+	mirrorServiceServiceHistoryHandler := connect.NewServerStreamHandlerSimple(
+		MirrorServiceServiceHistoryProcedure,
+		svc.ServiceHistory,
+		connect.WithSchema(mirrorServiceMethods.ByName("ServiceHistory")),
+		connect.WithHandlerOptions(opts...),
+	)
+	mirrorServiceVersionAtHandler := connect.NewUnaryHandlerSimple(
+		MirrorServiceVersionAtProcedure,
+		svc.VersionAt,
+		connect.WithSchema(mirrorServiceMethods.ByName("VersionAt")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/cairn.v1.MirrorService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case MirrorServiceNetworkProcedure:
@@ -209,6 +264,10 @@ func NewMirrorServiceHandler(svc MirrorServiceHandler, opts ...connect.HandlerOp
 			mirrorServiceHistoryHandler.ServeHTTP(w, r)
 		case MirrorServiceRouteHistoryProcedure:
 			mirrorServiceRouteHistoryHandler.ServeHTTP(w, r)
+		case MirrorServiceServiceHistoryProcedure:
+			mirrorServiceServiceHistoryHandler.ServeHTTP(w, r)
+		case MirrorServiceVersionAtProcedure:
+			mirrorServiceVersionAtHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -236,4 +295,12 @@ func (UnimplementedMirrorServiceHandler) History(context.Context, *pb.HistoryReq
 
 func (UnimplementedMirrorServiceHandler) RouteHistory(context.Context, *pb.RouteHistoryRequest, *connect.ServerStream[pb.RouteEvent]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("cairn.v1.MirrorService.RouteHistory is not implemented"))
+}
+
+func (UnimplementedMirrorServiceHandler) ServiceHistory(context.Context, *pb.ServiceHistoryRequest, *connect.ServerStream[pb.ServiceChange]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("cairn.v1.MirrorService.ServiceHistory is not implemented"))
+}
+
+func (UnimplementedMirrorServiceHandler) VersionAt(context.Context, *pb.VersionAtRequest) (*pb.VersionAtResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cairn.v1.MirrorService.VersionAt is not implemented"))
 }

@@ -1,0 +1,44 @@
+# A service's history
+
+**The problem.** Asked why a customer was down, `why` showed a successful reroute for one that was down for 7 s, and "changes: 0" for a dead port.
+It follows the cheapest route between two switches. A service has its own path, its own rules and its own ports.
+
+## Where the answer comes from
+
+| Option | Verdict |
+|---|---|
+| The mirror counts all services at every version, and stores each change under a tag, as it does for links | Not built. A day would be searched in seconds. But the census passes over all services whenever a link changes, which is most versions of a storm. Filled gaps would need the same, and no older archive would have it. |
+| Replay, and read a fresh fabric for the one service at each version | Not built. A new fabric has an entry for each of 180,000 links. |
+| Replay, and skip the versions that touch none of the service's switches | Not built. It needs a second list of all that a status depends on, with drains that run out and roll calls, and a miss is a wrong answer. |
+| Replay, and move the census's own index along, with one service in it | Built. State, path and reason come from the code that answers `service status`. A test compares the two at every version of 200 random changes. |
+
+## What it costs
+
+The archive is of a drill with 12,000 switches, 180,000 links, 2 million flows, 100,000 services and 100 lines, and a storm of 5,000 updates a second.
+The mirror had two cores of a machine whose load average was over 200, so these are CPU times, of one run each.
+
+| | Versions | CPU |
+|---|--:|--:|
+| 55 s of the storm, replayed and nothing more | 9,622 | 2.3 s |
+| the same, with one service followed | 9,622 | 4.4 s |
+| to reach the span's start: a view, and the log after it | | 2.2 s |
+| the whole archive of 182 s, with the first load | 16,983 | 17.5 s |
+| `service status --at`, in the storm | | 2.8 s |
+
+The whole archive raised the mirror's peak memory from 455 to 712 MiB. On 48 switches with 44 services, the command took 0.07 to 0.10 s for 700 versions.
+
+The cost follows the updates, so an hour of an ordinary day at that size should take a minute or more, and a day half an hour. Neither was measured.
+That is why `--at` covers ten minutes. Stretches between two stored views could be replayed side by side, at one view's memory each.
+
+## What counts as a change
+
+A new state, path or definition does. So does a new reason while it is down, since a dark port can follow a cut link. A new reason while it is unprotected does not:
+after a reroute the backups come one by one, and each would be a line.
+
+What is not known is a change too, to `unknown`, so the lengths add up to the span. The last state is not stretched over a time in which nothing was certified,
+as when the quorum was lost. An idle cluster commits its pacemakers' heartbeats, and the roll call expects one within 20 s, so that is the limit. A shorter loss of the quorum does not show.
+
+## Times
+
+`--at` was already a switch in `next-hop`, which is released, so there it is `--at-time`. A local time that the clocks showed twice or never is refused:
+customers are down at night, and so are clocks changed.
