@@ -205,7 +205,7 @@ func TestLateWritesNarrowTheWindowAndTimelyOnesWidenIt(t *testing.T) {
 		app := writer(t, cluster, cluster.Grant("shop"))
 		// With nothing saved, all that are begun end up late.
 		window := func() int {
-			ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+			ctx, cancel := context.WithTimeout(t.Context(), 600*time.Millisecond)
 			defer cancel()
 			begun := -1
 			for ; ctx.Err() == nil; begun++ {

@@ -21,8 +21,11 @@ import (
 const (
 	// A call costs both ends more than the small write in it. So calls leave convoyEvery apart, and take all that has begun meanwhile, up to convoySize bytes.
 	convoyEvery, convoySize = 10 * time.Millisecond, 6 << 10
-	// A carrier is allowed carrierPatience before others are sent the write too.
-	carrierPatience = 200 * time.Millisecond
+	// A carrier is allowed carrierPatience before others are sent the write too. Between distant sites most writes take about that long,
+	// so it gets half as much again as it usually takes, up to mostPatience.
+	carrierPatience, mostPatience = 200 * time.Millisecond, 350 * time.Millisecond
+	// A write is late once it has taken the usual promise.
+	lateAfter = 500 * time.Millisecond
 	// A controller answers within 5 s of taking a call up, so one that outlasts callTimeout is lost, and is made again.
 	callTimeout = 8 * time.Second
 )
@@ -76,6 +79,8 @@ type carriers struct {
 	// order is that in which the members are asked.
 	order   []*peer
 	members *members
+	// usual is how long the first of them has lately taken.
+	usual time.Duration
 }
 
 var errNoReceipt = errors.New("the controllers can give no receipt")
@@ -86,7 +91,7 @@ func (cs *carriers) carry(ctx context.Context, c *convoy) arrival {
 		m := cs.client.members.Load()
 		h := head{members: m, need: m.lineage.Roster().F() + 1, orLater: true}
 		receipt, err := cs.offer(ctx, h, c)
-		late := time.Since(began) >= carrierPatience
+		late := time.Since(began) >= lateAfter
 		if err == nil && !cs.client.awaitSaved(ctx, h, receipt.stamp.version) {
 			err = fmt.Errorf("version %d has its number, but is not known to be on a quorum's disks", receipt.stamp.version)
 		}
@@ -107,8 +112,10 @@ func (cs *carriers) offer(ctx context.Context, h head, c *convoy) (receipt prove
 		return connect.CodeOf(err) == connect.CodeOutOfRange || connect.CodeOf(err) == connect.CodeInvalidArgument
 	}
 	var finals atomic.Int64
+	order, patience := cs.inOrder(h)
+	began := time.Now()
 	err := race[proved[outcomes]]{
-		head: h, order: cs.inOrder(h), first: 1, patience: carrierPatience,
+		head: h, order: order, first: 1, patience: patience,
 		again: func(err error) bool { return ctx.Err() == nil && !final(err) },
 		ask: func(ctx context.Context, p *peer) (got proved[outcomes], _ error) {
 			ctx, end := context.WithTimeout(ctx, callTimeout)
@@ -126,7 +133,7 @@ func (cs *carriers) offer(ctx context.Context, h head, c *convoy) (receipt prove
 		},
 		take: func(p *peer, got proved[outcomes]) int {
 			receipt = got
-			cs.prefer(p)
+			cs.prefer(p, time.Since(began))
 			return 0
 		},
 	}.run(ctx)
@@ -136,22 +143,24 @@ func (cs *carriers) offer(ctx context.Context, h head, c *convoy) (receipt prove
 	return receipt, err
 }
 
-func (cs *carriers) inOrder(h head) []*peer {
+func (cs *carriers) inOrder(h head) (_ []*peer, patience time.Duration) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	if cs.members != h.members {
 		h.began = time.Now().Add(-numberKept)
-		cs.members, cs.order = h.members, h.inOrder(quickQueue, 0)
+		cs.members, cs.order, cs.usual = h.members, h.inOrder(quickQueue, 0), 0
 	}
-	return cs.order
+	return cs.order, min(max(cs.usual*3/2, carrierPatience), mostPatience)
 }
 
-// prefer has a controller carry the next writes.
-func (cs *carriers) prefer(p *peer) {
+// prefer has a controller carry the next writes, after one that took so long.
+func (cs *carriers) prefer(p *peer, took time.Duration) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	if i := slices.Index(cs.order, p); i > 0 {
-		cs.order = slices.Concat(cs.order[i:], cs.order[:i])
+		cs.order, cs.usual = slices.Concat(cs.order[i:], cs.order[:i]), 0
+	} else {
+		cs.usual += (min(took, mostPatience) - cs.usual) / 8
 	}
 }
 
