@@ -59,6 +59,7 @@ One run each, with seven controllers on machines of their own. Other work on com
 | Visit a service only in the first round after it broke, and in each rarer one | It would cut the repeats to about 2.5 with no added wait, but needs a date for every cause, and a write has none in the view. Spacing the rounds gave the same with no new state. |
 | A cold home passes on a warm peer's decisions | Each switch has a home in each site, so one was warm in these drills. It matters if three pairs restart within 20 s. |
 | Have the editor list each version's changes | Comparing two trees is 3.9 of the deriver's 15 s. But the list would be a second copy, made on the path of a commit. |
+| Let a later mend of a backup replace an earlier one that is not yet reported | A burst's reports commit over half a second, so a first mend may cross a link that is yet to be reported down, and the second must wait for the first's report. In a run with writes, most of the slowest waits ended with a core switch's report, which fits. It needs a step that expects anything, and the benchmark commits a burst in one block, so it could not judge that. |
 | Save the index with a checkpoint | A second copy that could disagree with the view. |
 
 ## What stands in the way
@@ -69,3 +70,8 @@ One run each, with seven controllers on machines of their own. Other work on com
 - **Reviews.** Outside a storm every path is compared with its route every 7.6 or 12.6 s, if any link has changed. In the benchmark's 45 s after a storm, rounds took 41 to 44 s of CPU, over half of it for reviews and the moves that follow.
   The hierarchy could tell which routes a change spares, but one change in the core touches them all.
 - **A backlog.** With all seven crashed, reports of cuts were over 2 s late, and ten changes of rules led into links that the view still had up. A round cannot see a report that has not committed.
+
+## Is it still right?
+
+At fe0e5165, 1,000 fresh seeds of the main property test and of that for reverses passed. Of 1,000 with recoveries, one found [a pair that met](bugs/pair-meets-partner-that-is-not-back.md), and one [a doubtful status](leads-after-source-routing.md).
+160 earlier seeds with lines had found [a backup over its cost](bugs/shut-hop-costs-nothing.md), and [a link that stayed shut](bugs/both-ends-wait-to-open.md).
