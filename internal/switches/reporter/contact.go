@@ -26,6 +26,8 @@ type contact struct {
 	// working says that it has spoken since the timer last ran out, and not as stale.
 	working  bool
 	distance time.Duration
+	// queue is how long its last echo took, if that was longer than any distance explains.
+	queue time.Duration
 	// switches is the size of the network by its word, or 0.
 	switches uint32
 	// probeAt is when a home is next probed, and echoedAt when it last answered that. strainedAt is when it last gave no credit, and shownAt when it was last shown proof.
@@ -93,6 +95,9 @@ func (c *courier) probed(now time.Time, id ident.Member) {
 	if k.unanswered > 0 {
 		k.reach = silent
 	}
+	if k.queue > 0 { // Its next word would come too late to stop the retries that lengthen its queue.
+		k.quietUntil, k.queue = now.Add(min(2*k.queue, patienceLimit)), 0
+	}
 	k.unanswered, c.errand = min(k.unanswered+1, 16), max(c.errand, probing)
 }
 
@@ -104,6 +109,9 @@ func (c *courier) echoed(now time.Time, from ident.Member, roundTrip time.Durati
 	if c.measured(from, roundTrip); c.find(from) != nil {
 		share := c.idle * time.Duration(c.place(from)) / time.Duration(c.homes)
 		c.find(from).probeAt, c.find(from).echoedAt = now.Add(c.idle-(now.Sub(c.phase)+share)%c.idle), now
+		if c.find(from).queue = 0; roundTrip > 2*RetryAfter {
+			c.find(from).queue = roundTrip
+		}
 	}
 }
 
