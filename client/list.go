@@ -37,6 +37,23 @@ func (c *Client) PlannedServices(ctx context.Context, options ...ReadOption) ([]
 	return c.listOf(ctx, options, everyPage(""))
 }
 
+// ServicesVia returns the services of every owner that start at, end at or cross a switch, or only one of its ports, by APPLICATION/NAME.
+// A path counts even while it is cut, and so does a backup in use. It fails with ErrNotFound for a port that has no link and no service.
+func (c *Client) ServicesVia(ctx context.Context, sw, port string, options ...ReadOption) ([]*ServiceStatus, AsOf, error) {
+	if known, asOf, err := c.Conditions(ctx, sw, options...); err != nil {
+		return nil, asOf, err
+	} else if known.NotFinalized { // A controller of the last release would pass over the filter, too.
+		return nil, asOf, errors.New("no service's path is known until the upgrade is finalized")
+	}
+	all, asOf, err := c.listOf(ctx, options, func(from string) *pb.ServicesQuestion {
+		return &pb.ServicesQuestion{Filter: &pb.ServiceFilter{Via: sw, ViaPort: port}, Limit: lookup.MaxServices, Page: from}
+	})
+	if err == nil && len(all) == 0 && port != "" {
+		_, _, err = c.Link(ctx, sw, port, options...)
+	}
+	return all, asOf, err
+}
+
 // pager gives the question for the page that begins with a name, or for a later one. It gives nil if no more are wanted.
 type pager func(from string) *pb.ServicesQuestion
 

@@ -42,3 +42,9 @@ as when the quorum was lost. An idle cluster commits its pacemakers' heartbeats,
 
 `--at` was already a switch in `next-hop`, which is released, so there it is `--at-time`. A local time that the clocks showed twice or never is refused:
 customers are down at night, and so are clocks changed.
+
+## Whom to warn
+
+`service list --via` is a filter in the census's question, so f+1 controllers sign it as they do any list. Filtering all paths in the client would move 100,000 rows, and paths have no ports.
+Each crossing is tested once, and the services then by their crossings. A laid path counts while it is cut or bypassed, since those customers are the ones that the work concerns.
+On the same archive, through the mirror, a core switch's 16,135 services took 1.2 s, and an edge switch's 24 took 0.09 s. For three switches the counts equalled those in the exported `paths.csv`.

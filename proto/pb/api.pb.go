@@ -1402,11 +1402,12 @@ type ServicesRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// As in ServicesQuestion.
-	Limit         uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
-	Name          string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	Application   string `protobuf:"bytes,4,opt,name=application,proto3" json:"application,omitempty"`
-	Page          string `protobuf:"bytes,5,opt,name=page,proto3" json:"page,omitempty"`
-	All           bool   `protobuf:"varint,6,opt,name=all,proto3" json:"all,omitempty"`
+	Limit         uint32         `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	Name          string         `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Application   string         `protobuf:"bytes,4,opt,name=application,proto3" json:"application,omitempty"`
+	Page          string         `protobuf:"bytes,5,opt,name=page,proto3" json:"page,omitempty"`
+	All           bool           `protobuf:"varint,6,opt,name=all,proto3" json:"all,omitempty"`
+	Filter        *ServiceFilter `protobuf:"bytes,8,opt,name=filter,proto3" json:"filter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1483,6 +1484,13 @@ func (x *ServicesRequest) GetAll() bool {
 	return false
 }
 
+func (x *ServicesRequest) GetFilter() *ServiceFilter {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
 type ServicesResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	AsOf   *AsOf                  `protobuf:"bytes,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
@@ -1555,7 +1563,10 @@ type ServicesQuestion struct {
 	// With application or all: the next_page of the page before.
 	Page string `protobuf:"bytes,4,opt,name=page,proto3" json:"page,omitempty"`
 	// Without application and name: list the operators' services by name, protected ones too.
-	All           bool `protobuf:"varint,5,opt,name=all,proto3" json:"all,omitempty"`
+	All bool `protobuf:"varint,5,opt,name=all,proto3" json:"all,omitempty"`
+	// Without name: list the services that pass it, of the application or else of every owner, protected ones too.
+	// They come in order of APPLICATION/NAME, and page is such a name.
+	Filter        *ServiceFilter `protobuf:"bytes,7,opt,name=filter,proto3" json:"filter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1625,6 +1636,78 @@ func (x *ServicesQuestion) GetAll() bool {
 	return false
 }
 
+func (x *ServicesQuestion) GetFilter() *ServiceFilter {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
+// ServiceFilter is passed by a service that meets all its fields that are set.
+type ServiceFilter struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A switch at which the service starts or ends, or that its path crosses, or a backup that it has in use.
+	// A path counts even while a fault stops the packets, or a backup takes them round that switch.
+	Via string `protobuf:"bytes,1,opt,name=via,proto3" json:"via,omitempty"`
+	// With via: the same for one port of that switch, in either direction. A path over parallel links crosses each.
+	ViaPort string `protobuf:"bytes,2,opt,name=via_port,json=viaPort,proto3" json:"via_port,omitempty"`
+	// A part of APPLICATION/NAME in any case, or of its prefix, or an address within that.
+	Text          string `protobuf:"bytes,3,opt,name=text,proto3" json:"text,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServiceFilter) Reset() {
+	*x = ServiceFilter{}
+	mi := &file_cairn_v1_api_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServiceFilter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServiceFilter) ProtoMessage() {}
+
+func (x *ServiceFilter) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_api_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServiceFilter.ProtoReflect.Descriptor instead.
+func (*ServiceFilter) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ServiceFilter) GetVia() string {
+	if x != nil {
+		return x.Via
+	}
+	return ""
+}
+
+func (x *ServiceFilter) GetViaPort() string {
+	if x != nil {
+		return x.ViaPort
+	}
+	return ""
+}
+
+func (x *ServiceFilter) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
 // ServicesInfo is how all services stand, by the flows and links that the switches have reported.
 type ServicesInfo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1654,7 +1737,7 @@ type ServicesInfo struct {
 
 func (x *ServicesInfo) Reset() {
 	*x = ServicesInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[19]
+	mi := &file_cairn_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1666,7 +1749,7 @@ func (x *ServicesInfo) String() string {
 func (*ServicesInfo) ProtoMessage() {}
 
 func (x *ServicesInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[19]
+	mi := &file_cairn_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1679,7 +1762,7 @@ func (x *ServicesInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServicesInfo.ProtoReflect.Descriptor instead.
 func (*ServicesInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ServicesInfo) GetServices() uint32 {
@@ -1794,7 +1877,7 @@ type ServiceInfo struct {
 
 func (x *ServiceInfo) Reset() {
 	*x = ServiceInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[20]
+	mi := &file_cairn_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1806,7 +1889,7 @@ func (x *ServiceInfo) String() string {
 func (*ServiceInfo) ProtoMessage() {}
 
 func (x *ServiceInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[20]
+	mi := &file_cairn_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1819,7 +1902,7 @@ func (x *ServiceInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceInfo.ProtoReflect.Descriptor instead.
 func (*ServiceInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ServiceInfo) GetName() string {
@@ -1966,7 +2049,7 @@ type ApplicationRequest struct {
 
 func (x *ApplicationRequest) Reset() {
 	*x = ApplicationRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[21]
+	mi := &file_cairn_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1978,7 +2061,7 @@ func (x *ApplicationRequest) String() string {
 func (*ApplicationRequest) ProtoMessage() {}
 
 func (x *ApplicationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[21]
+	mi := &file_cairn_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1991,7 +2074,7 @@ func (x *ApplicationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplicationRequest.ProtoReflect.Descriptor instead.
 func (*ApplicationRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ApplicationRequest) GetVersion() uint64 {
@@ -2018,7 +2101,7 @@ type ApplicationResponse struct {
 
 func (x *ApplicationResponse) Reset() {
 	*x = ApplicationResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[22]
+	mi := &file_cairn_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2030,7 +2113,7 @@ func (x *ApplicationResponse) String() string {
 func (*ApplicationResponse) ProtoMessage() {}
 
 func (x *ApplicationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[22]
+	mi := &file_cairn_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2043,7 +2126,7 @@ func (x *ApplicationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplicationResponse.ProtoReflect.Descriptor instead.
 func (*ApplicationResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ApplicationResponse) GetAsOf() *AsOf {
@@ -2079,7 +2162,7 @@ type ApplicationInfo struct {
 
 func (x *ApplicationInfo) Reset() {
 	*x = ApplicationInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[23]
+	mi := &file_cairn_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2091,7 +2174,7 @@ func (x *ApplicationInfo) String() string {
 func (*ApplicationInfo) ProtoMessage() {}
 
 func (x *ApplicationInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[23]
+	mi := &file_cairn_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2104,7 +2187,7 @@ func (x *ApplicationInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplicationInfo.ProtoReflect.Descriptor instead.
 func (*ApplicationInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ApplicationInfo) GetName() string {
@@ -2177,7 +2260,7 @@ type WriteRequest struct {
 
 func (x *WriteRequest) Reset() {
 	*x = WriteRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[24]
+	mi := &file_cairn_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2189,7 +2272,7 @@ func (x *WriteRequest) String() string {
 func (*WriteRequest) ProtoMessage() {}
 
 func (x *WriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[24]
+	mi := &file_cairn_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2202,7 +2285,7 @@ func (x *WriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRequest.ProtoReflect.Descriptor instead.
 func (*WriteRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *WriteRequest) GetWrite() []byte {
@@ -2237,7 +2320,7 @@ type SignedWrite struct {
 
 func (x *SignedWrite) Reset() {
 	*x = SignedWrite{}
-	mi := &file_cairn_v1_api_proto_msgTypes[25]
+	mi := &file_cairn_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2249,7 +2332,7 @@ func (x *SignedWrite) String() string {
 func (*SignedWrite) ProtoMessage() {}
 
 func (x *SignedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[25]
+	mi := &file_cairn_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2262,7 +2345,7 @@ func (x *SignedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedWrite.ProtoReflect.Descriptor instead.
 func (*SignedWrite) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SignedWrite) GetWrite() []byte {
@@ -2296,7 +2379,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[26]
+	mi := &file_cairn_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2308,7 +2391,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[26]
+	mi := &file_cairn_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2321,7 +2404,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *WriteResponse) GetSuperseded() bool {
@@ -2380,7 +2463,7 @@ type FlowsRequest struct {
 
 func (x *FlowsRequest) Reset() {
 	*x = FlowsRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[27]
+	mi := &file_cairn_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2392,7 +2475,7 @@ func (x *FlowsRequest) String() string {
 func (*FlowsRequest) ProtoMessage() {}
 
 func (x *FlowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[27]
+	mi := &file_cairn_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2405,7 +2488,7 @@ func (x *FlowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowsRequest.ProtoReflect.Descriptor instead.
 func (*FlowsRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *FlowsRequest) GetVersion() uint64 {
@@ -2450,7 +2533,7 @@ type FlowsResponse struct {
 
 func (x *FlowsResponse) Reset() {
 	*x = FlowsResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[28]
+	mi := &file_cairn_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2462,7 +2545,7 @@ func (x *FlowsResponse) String() string {
 func (*FlowsResponse) ProtoMessage() {}
 
 func (x *FlowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[28]
+	mi := &file_cairn_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2475,7 +2558,7 @@ func (x *FlowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowsResponse.ProtoReflect.Descriptor instead.
 func (*FlowsResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FlowsResponse) GetAsOf() *AsOf {
@@ -2533,7 +2616,7 @@ type FlowInfo struct {
 
 func (x *FlowInfo) Reset() {
 	*x = FlowInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[29]
+	mi := &file_cairn_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2545,7 +2628,7 @@ func (x *FlowInfo) String() string {
 func (*FlowInfo) ProtoMessage() {}
 
 func (x *FlowInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[29]
+	mi := &file_cairn_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2558,7 +2641,7 @@ func (x *FlowInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowInfo.ProtoReflect.Descriptor instead.
 func (*FlowInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *FlowInfo) GetTable() uint32 {
@@ -2647,7 +2730,7 @@ type AccusationsRequest struct {
 
 func (x *AccusationsRequest) Reset() {
 	*x = AccusationsRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[30]
+	mi := &file_cairn_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2659,7 +2742,7 @@ func (x *AccusationsRequest) String() string {
 func (*AccusationsRequest) ProtoMessage() {}
 
 func (x *AccusationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[30]
+	mi := &file_cairn_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2672,7 +2755,7 @@ func (x *AccusationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccusationsRequest.ProtoReflect.Descriptor instead.
 func (*AccusationsRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AccusationsRequest) GetVersion() uint64 {
@@ -2692,7 +2775,7 @@ type AccusationsResponse struct {
 
 func (x *AccusationsResponse) Reset() {
 	*x = AccusationsResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[31]
+	mi := &file_cairn_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2704,7 +2787,7 @@ func (x *AccusationsResponse) String() string {
 func (*AccusationsResponse) ProtoMessage() {}
 
 func (x *AccusationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[31]
+	mi := &file_cairn_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2717,7 +2800,7 @@ func (x *AccusationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccusationsResponse.ProtoReflect.Descriptor instead.
 func (*AccusationsResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AccusationsResponse) GetAsOf() *AsOf {
@@ -2752,7 +2835,7 @@ type AccusationInfo struct {
 
 func (x *AccusationInfo) Reset() {
 	*x = AccusationInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[32]
+	mi := &file_cairn_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2764,7 +2847,7 @@ func (x *AccusationInfo) String() string {
 func (*AccusationInfo) ProtoMessage() {}
 
 func (x *AccusationInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[32]
+	mi := &file_cairn_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2777,7 +2860,7 @@ func (x *AccusationInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccusationInfo.ProtoReflect.Descriptor instead.
 func (*AccusationInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AccusationInfo) GetController() string {
@@ -2831,7 +2914,7 @@ type PoliciesRequest struct {
 
 func (x *PoliciesRequest) Reset() {
 	*x = PoliciesRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[33]
+	mi := &file_cairn_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2843,7 +2926,7 @@ func (x *PoliciesRequest) String() string {
 func (*PoliciesRequest) ProtoMessage() {}
 
 func (x *PoliciesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[33]
+	mi := &file_cairn_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2856,7 +2939,7 @@ func (x *PoliciesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoliciesRequest.ProtoReflect.Descriptor instead.
 func (*PoliciesRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *PoliciesRequest) GetVersion() uint64 {
@@ -2877,7 +2960,7 @@ type PoliciesResponse struct {
 
 func (x *PoliciesResponse) Reset() {
 	*x = PoliciesResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[34]
+	mi := &file_cairn_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2889,7 +2972,7 @@ func (x *PoliciesResponse) String() string {
 func (*PoliciesResponse) ProtoMessage() {}
 
 func (x *PoliciesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[34]
+	mi := &file_cairn_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2902,7 +2985,7 @@ func (x *PoliciesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoliciesResponse.ProtoReflect.Descriptor instead.
 func (*PoliciesResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *PoliciesResponse) GetAsOf() *AsOf {
@@ -2933,7 +3016,7 @@ type PolicyInfo struct {
 
 func (x *PolicyInfo) Reset() {
 	*x = PolicyInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[35]
+	mi := &file_cairn_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2945,7 +3028,7 @@ func (x *PolicyInfo) String() string {
 func (*PolicyInfo) ProtoMessage() {}
 
 func (x *PolicyInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[35]
+	mi := &file_cairn_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2958,7 +3041,7 @@ func (x *PolicyInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyInfo.ProtoReflect.Descriptor instead.
 func (*PolicyInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PolicyInfo) GetFromRegion() string {
@@ -2994,7 +3077,7 @@ type RouteRequest struct {
 
 func (x *RouteRequest) Reset() {
 	*x = RouteRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[36]
+	mi := &file_cairn_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3006,7 +3089,7 @@ func (x *RouteRequest) String() string {
 func (*RouteRequest) ProtoMessage() {}
 
 func (x *RouteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[36]
+	mi := &file_cairn_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3019,7 +3102,7 @@ func (x *RouteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteRequest.ProtoReflect.Descriptor instead.
 func (*RouteRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RouteRequest) GetVersion() uint64 {
@@ -3062,7 +3145,7 @@ type Avoid struct {
 
 func (x *Avoid) Reset() {
 	*x = Avoid{}
-	mi := &file_cairn_v1_api_proto_msgTypes[37]
+	mi := &file_cairn_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3074,7 +3157,7 @@ func (x *Avoid) String() string {
 func (*Avoid) ProtoMessage() {}
 
 func (x *Avoid) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[37]
+	mi := &file_cairn_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3087,7 +3170,7 @@ func (x *Avoid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Avoid.ProtoReflect.Descriptor instead.
 func (*Avoid) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Avoid) GetSwitches() []string {
@@ -3115,7 +3198,7 @@ type RouteResponse struct {
 
 func (x *RouteResponse) Reset() {
 	*x = RouteResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[38]
+	mi := &file_cairn_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3127,7 +3210,7 @@ func (x *RouteResponse) String() string {
 func (*RouteResponse) ProtoMessage() {}
 
 func (x *RouteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[38]
+	mi := &file_cairn_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3140,7 +3223,7 @@ func (x *RouteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteResponse.ProtoReflect.Descriptor instead.
 func (*RouteResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RouteResponse) GetAsOf() *AsOf {
@@ -3177,7 +3260,7 @@ type RouteInfo struct {
 
 func (x *RouteInfo) Reset() {
 	*x = RouteInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[39]
+	mi := &file_cairn_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3189,7 +3272,7 @@ func (x *RouteInfo) String() string {
 func (*RouteInfo) ProtoMessage() {}
 
 func (x *RouteInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[39]
+	mi := &file_cairn_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3202,7 +3285,7 @@ func (x *RouteInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteInfo.ProtoReflect.Descriptor instead.
 func (*RouteInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RouteInfo) GetCost() uint64 {
@@ -3268,7 +3351,7 @@ type NextHopRequest struct {
 
 func (x *NextHopRequest) Reset() {
 	*x = NextHopRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[40]
+	mi := &file_cairn_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3280,7 +3363,7 @@ func (x *NextHopRequest) String() string {
 func (*NextHopRequest) ProtoMessage() {}
 
 func (x *NextHopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[40]
+	mi := &file_cairn_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3293,7 +3376,7 @@ func (x *NextHopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopRequest.ProtoReflect.Descriptor instead.
 func (*NextHopRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *NextHopRequest) GetVersion() uint64 {
@@ -3363,7 +3446,7 @@ type NextHopResponse struct {
 
 func (x *NextHopResponse) Reset() {
 	*x = NextHopResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[41]
+	mi := &file_cairn_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3375,7 +3458,7 @@ func (x *NextHopResponse) String() string {
 func (*NextHopResponse) ProtoMessage() {}
 
 func (x *NextHopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[41]
+	mi := &file_cairn_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3388,7 +3471,7 @@ func (x *NextHopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopResponse.ProtoReflect.Descriptor instead.
 func (*NextHopResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *NextHopResponse) GetAsOf() *AsOf {
@@ -3428,7 +3511,7 @@ type HopInfo struct {
 
 func (x *HopInfo) Reset() {
 	*x = HopInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[42]
+	mi := &file_cairn_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3440,7 +3523,7 @@ func (x *HopInfo) String() string {
 func (*HopInfo) ProtoMessage() {}
 
 func (x *HopInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[42]
+	mi := &file_cairn_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3453,7 +3536,7 @@ func (x *HopInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopInfo.ProtoReflect.Descriptor instead.
 func (*HopInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *HopInfo) GetPort() string {
@@ -3516,7 +3599,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_cairn_v1_api_proto_msgTypes[43]
+	mi := &file_cairn_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3528,7 +3611,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[43]
+	mi := &file_cairn_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3541,7 +3624,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Step) GetPort() string {
@@ -3573,7 +3656,7 @@ type NextHopTableRequest struct {
 
 func (x *NextHopTableRequest) Reset() {
 	*x = NextHopTableRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[44]
+	mi := &file_cairn_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3585,7 +3668,7 @@ func (x *NextHopTableRequest) String() string {
 func (*NextHopTableRequest) ProtoMessage() {}
 
 func (x *NextHopTableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[44]
+	mi := &file_cairn_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3598,7 +3681,7 @@ func (x *NextHopTableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopTableRequest.ProtoReflect.Descriptor instead.
 func (*NextHopTableRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *NextHopTableRequest) GetVersion() uint64 {
@@ -3649,7 +3732,7 @@ type NextHopTableResponse struct {
 
 func (x *NextHopTableResponse) Reset() {
 	*x = NextHopTableResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[45]
+	mi := &file_cairn_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3661,7 +3744,7 @@ func (x *NextHopTableResponse) String() string {
 func (*NextHopTableResponse) ProtoMessage() {}
 
 func (x *NextHopTableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[45]
+	mi := &file_cairn_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3674,7 +3757,7 @@ func (x *NextHopTableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopTableResponse.ProtoReflect.Descriptor instead.
 func (*NextHopTableResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *NextHopTableResponse) GetAsOf() *AsOf {
@@ -3716,7 +3799,7 @@ type TableEntry struct {
 
 func (x *TableEntry) Reset() {
 	*x = TableEntry{}
-	mi := &file_cairn_v1_api_proto_msgTypes[46]
+	mi := &file_cairn_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3728,7 +3811,7 @@ func (x *TableEntry) String() string {
 func (*TableEntry) ProtoMessage() {}
 
 func (x *TableEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[46]
+	mi := &file_cairn_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3741,7 +3824,7 @@ func (x *TableEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableEntry.ProtoReflect.Descriptor instead.
 func (*TableEntry) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *TableEntry) GetDst() string {
@@ -3811,7 +3894,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[47]
+	mi := &file_cairn_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3823,7 +3906,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[47]
+	mi := &file_cairn_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3836,7 +3919,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *HeadRequest) GetEpoch() uint64 {
@@ -3929,7 +4012,7 @@ type HeadResponse struct {
 
 func (x *HeadResponse) Reset() {
 	*x = HeadResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[48]
+	mi := &file_cairn_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3941,7 +4024,7 @@ func (x *HeadResponse) String() string {
 func (*HeadResponse) ProtoMessage() {}
 
 func (x *HeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[48]
+	mi := &file_cairn_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3954,7 +4037,7 @@ func (x *HeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadResponse.ProtoReflect.Descriptor instead.
 func (*HeadResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *HeadResponse) GetVersion() uint64 {
@@ -4032,7 +4115,7 @@ type RouteQuestion struct {
 
 func (x *RouteQuestion) Reset() {
 	*x = RouteQuestion{}
-	mi := &file_cairn_v1_api_proto_msgTypes[49]
+	mi := &file_cairn_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4044,7 +4127,7 @@ func (x *RouteQuestion) String() string {
 func (*RouteQuestion) ProtoMessage() {}
 
 func (x *RouteQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[49]
+	mi := &file_cairn_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4057,7 +4140,7 @@ func (x *RouteQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteQuestion.ProtoReflect.Descriptor instead.
 func (*RouteQuestion) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *RouteQuestion) GetSrc() string {
@@ -4133,7 +4216,7 @@ type RouteAnswer struct {
 
 func (x *RouteAnswer) Reset() {
 	*x = RouteAnswer{}
-	mi := &file_cairn_v1_api_proto_msgTypes[50]
+	mi := &file_cairn_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4145,7 +4228,7 @@ func (x *RouteAnswer) String() string {
 func (*RouteAnswer) ProtoMessage() {}
 
 func (x *RouteAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[50]
+	mi := &file_cairn_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4158,7 +4241,7 @@ func (x *RouteAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteAnswer.ProtoReflect.Descriptor instead.
 func (*RouteAnswer) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *RouteAnswer) GetQuestion() *RouteQuestion {
@@ -4218,7 +4301,7 @@ type AskRequest struct {
 
 func (x *AskRequest) Reset() {
 	*x = AskRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[51]
+	mi := &file_cairn_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4230,7 +4313,7 @@ func (x *AskRequest) String() string {
 func (*AskRequest) ProtoMessage() {}
 
 func (x *AskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[51]
+	mi := &file_cairn_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4243,7 +4326,7 @@ func (x *AskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskRequest.ProtoReflect.Descriptor instead.
 func (*AskRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *AskRequest) GetVersion() uint64 {
@@ -4293,7 +4376,7 @@ type RouteAnswers struct {
 
 func (x *RouteAnswers) Reset() {
 	*x = RouteAnswers{}
-	mi := &file_cairn_v1_api_proto_msgTypes[52]
+	mi := &file_cairn_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4305,7 +4388,7 @@ func (x *RouteAnswers) String() string {
 func (*RouteAnswers) ProtoMessage() {}
 
 func (x *RouteAnswers) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[52]
+	mi := &file_cairn_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4318,7 +4401,7 @@ func (x *RouteAnswers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteAnswers.ProtoReflect.Descriptor instead.
 func (*RouteAnswers) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *RouteAnswers) GetVersion() uint64 {
@@ -4384,7 +4467,7 @@ type SignedAnswers struct {
 
 func (x *SignedAnswers) Reset() {
 	*x = SignedAnswers{}
-	mi := &file_cairn_v1_api_proto_msgTypes[53]
+	mi := &file_cairn_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4396,7 +4479,7 @@ func (x *SignedAnswers) String() string {
 func (*SignedAnswers) ProtoMessage() {}
 
 func (x *SignedAnswers) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[53]
+	mi := &file_cairn_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4409,7 +4492,7 @@ func (x *SignedAnswers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedAnswers.ProtoReflect.Descriptor instead.
 func (*SignedAnswers) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *SignedAnswers) GetAnswers() []byte {
@@ -4459,7 +4542,7 @@ type ProveRequest struct {
 
 func (x *ProveRequest) Reset() {
 	*x = ProveRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[54]
+	mi := &file_cairn_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4471,7 +4554,7 @@ func (x *ProveRequest) String() string {
 func (*ProveRequest) ProtoMessage() {}
 
 func (x *ProveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[54]
+	mi := &file_cairn_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4484,7 +4567,7 @@ func (x *ProveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveRequest.ProtoReflect.Descriptor instead.
 func (*ProveRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ProveRequest) GetVersion() uint64 {
@@ -4655,7 +4738,7 @@ type ProbedPath struct {
 
 func (x *ProbedPath) Reset() {
 	*x = ProbedPath{}
-	mi := &file_cairn_v1_api_proto_msgTypes[55]
+	mi := &file_cairn_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4667,7 +4750,7 @@ func (x *ProbedPath) String() string {
 func (*ProbedPath) ProtoMessage() {}
 
 func (x *ProbedPath) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[55]
+	mi := &file_cairn_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4680,7 +4763,7 @@ func (x *ProbedPath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbedPath.ProtoReflect.Descriptor instead.
 func (*ProbedPath) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ProbedPath) GetSwitches() []string {
@@ -4702,7 +4785,7 @@ type PingRequest struct {
 
 func (x *PingRequest) Reset() {
 	*x = PingRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[56]
+	mi := &file_cairn_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4714,7 +4797,7 @@ func (x *PingRequest) String() string {
 func (*PingRequest) ProtoMessage() {}
 
 func (x *PingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[56]
+	mi := &file_cairn_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4727,7 +4810,7 @@ func (x *PingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PingRequest.ProtoReflect.Descriptor instead.
 func (*PingRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *PingRequest) GetName() string {
@@ -4762,7 +4845,7 @@ type PortName struct {
 
 func (x *PortName) Reset() {
 	*x = PortName{}
-	mi := &file_cairn_v1_api_proto_msgTypes[57]
+	mi := &file_cairn_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4774,7 +4857,7 @@ func (x *PortName) String() string {
 func (*PortName) ProtoMessage() {}
 
 func (x *PortName) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[57]
+	mi := &file_cairn_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4787,7 +4870,7 @@ func (x *PortName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PortName.ProtoReflect.Descriptor instead.
 func (*PortName) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *PortName) GetSwitch() string {
@@ -4814,7 +4897,7 @@ type KeyRanges struct {
 
 func (x *KeyRanges) Reset() {
 	*x = KeyRanges{}
-	mi := &file_cairn_v1_api_proto_msgTypes[58]
+	mi := &file_cairn_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4826,7 +4909,7 @@ func (x *KeyRanges) String() string {
 func (*KeyRanges) ProtoMessage() {}
 
 func (x *KeyRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[58]
+	mi := &file_cairn_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4839,7 +4922,7 @@ func (x *KeyRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRanges.ProtoReflect.Descriptor instead.
 func (*KeyRanges) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *KeyRanges) GetRanges() []*KeyRange {
@@ -4860,7 +4943,7 @@ type KeyRange struct {
 
 func (x *KeyRange) Reset() {
 	*x = KeyRange{}
-	mi := &file_cairn_v1_api_proto_msgTypes[59]
+	mi := &file_cairn_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4872,7 +4955,7 @@ func (x *KeyRange) String() string {
 func (*KeyRange) ProtoMessage() {}
 
 func (x *KeyRange) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[59]
+	mi := &file_cairn_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4885,7 +4968,7 @@ func (x *KeyRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
 func (*KeyRange) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *KeyRange) GetFrom() []byte {
@@ -4912,7 +4995,7 @@ type ProveResponse struct {
 
 func (x *ProveResponse) Reset() {
 	*x = ProveResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[60]
+	mi := &file_cairn_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4924,7 +5007,7 @@ func (x *ProveResponse) String() string {
 func (*ProveResponse) ProtoMessage() {}
 
 func (x *ProveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[60]
+	mi := &file_cairn_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4937,7 +5020,7 @@ func (x *ProveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveResponse.ProtoReflect.Descriptor instead.
 func (*ProveResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ProveResponse) GetVersion() *VersionProof {
@@ -4970,7 +5053,7 @@ type Exhibit struct {
 
 func (x *Exhibit) Reset() {
 	*x = Exhibit{}
-	mi := &file_cairn_v1_api_proto_msgTypes[61]
+	mi := &file_cairn_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4982,7 +5065,7 @@ func (x *Exhibit) String() string {
 func (*Exhibit) ProtoMessage() {}
 
 func (x *Exhibit) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[61]
+	mi := &file_cairn_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4995,7 +5078,7 @@ func (x *Exhibit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exhibit.ProtoReflect.Descriptor instead.
 func (*Exhibit) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{61}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Exhibit) GetFormat() uint32 {
@@ -5059,7 +5142,7 @@ type ReceiptExhibit struct {
 
 func (x *ReceiptExhibit) Reset() {
 	*x = ReceiptExhibit{}
-	mi := &file_cairn_v1_api_proto_msgTypes[62]
+	mi := &file_cairn_v1_api_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5071,7 +5154,7 @@ func (x *ReceiptExhibit) String() string {
 func (*ReceiptExhibit) ProtoMessage() {}
 
 func (x *ReceiptExhibit) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[62]
+	mi := &file_cairn_v1_api_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5084,7 +5167,7 @@ func (x *ReceiptExhibit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptExhibit.ProtoReflect.Descriptor instead.
 func (*ReceiptExhibit) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{62}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ReceiptExhibit) GetVersion() *VersionProof {
@@ -5117,7 +5200,7 @@ type SubmitChangeRequest struct {
 
 func (x *SubmitChangeRequest) Reset() {
 	*x = SubmitChangeRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[63]
+	mi := &file_cairn_v1_api_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5129,7 +5212,7 @@ func (x *SubmitChangeRequest) String() string {
 func (*SubmitChangeRequest) ProtoMessage() {}
 
 func (x *SubmitChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[63]
+	mi := &file_cairn_v1_api_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5142,7 +5225,7 @@ func (x *SubmitChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitChangeRequest.ProtoReflect.Descriptor instead.
 func (*SubmitChangeRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{63}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *SubmitChangeRequest) GetChange() []byte {
@@ -5160,7 +5243,7 @@ type SubmitChangeResponse struct {
 
 func (x *SubmitChangeResponse) Reset() {
 	*x = SubmitChangeResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[64]
+	mi := &file_cairn_v1_api_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5172,7 +5255,7 @@ func (x *SubmitChangeResponse) String() string {
 func (*SubmitChangeResponse) ProtoMessage() {}
 
 func (x *SubmitChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[64]
+	mi := &file_cairn_v1_api_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5185,7 +5268,7 @@ func (x *SubmitChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitChangeResponse.ProtoReflect.Descriptor instead.
 func (*SubmitChangeResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{64}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{65}
 }
 
 var File_cairn_v1_api_proto protoreflect.FileDescriptor
@@ -5316,24 +5399,30 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"down_since\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\tdownSince\x12A\n" +
 	"\x0eunsteady_until\x18\x18 \x01(\v2\x1a.google.protobuf.TimestampR\runsteadyUntil\x12\x14\n" +
-	"\x05ducts\x18\x19 \x01(\tR\x05ducts\"\x9d\x01\n" +
+	"\x05ducts\x18\x19 \x01(\tR\x05ducts\"\xce\x01\n" +
 	"\x0fServicesRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12 \n" +
 	"\vapplication\x18\x04 \x01(\tR\vapplication\x12\x12\n" +
 	"\x04page\x18\x05 \x01(\tR\x04page\x12\x10\n" +
-	"\x03all\x18\x06 \x01(\bR\x03all\"\x9a\x01\n" +
+	"\x03all\x18\x06 \x01(\bR\x03all\x12/\n" +
+	"\x06filter\x18\b \x01(\v2\x17.cairn.v1.ServiceFilterR\x06filter\"\x9a\x01\n" +
 	"\x10ServicesResponse\x12#\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x0e.cairn.v1.AsOfR\x04asOf\x12.\n" +
 	"\x06status\x18\x02 \x01(\v2\x16.cairn.v1.ServicesInfoR\x06status\x121\n" +
-	"\x14unfiltered_waypoints\x18\x03 \x03(\tR\x13unfilteredWaypoints\"\x84\x01\n" +
+	"\x14unfiltered_waypoints\x18\x03 \x03(\tR\x13unfilteredWaypoints\"\xb5\x01\n" +
 	"\x10ServicesQuestion\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\rR\x05limit\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
 	"\vapplication\x18\x03 \x01(\tR\vapplication\x12\x12\n" +
 	"\x04page\x18\x04 \x01(\tR\x04page\x12\x10\n" +
-	"\x03all\x18\x05 \x01(\bR\x03all\"\xce\x02\n" +
+	"\x03all\x18\x05 \x01(\bR\x03all\x12/\n" +
+	"\x06filter\x18\a \x01(\v2\x17.cairn.v1.ServiceFilterR\x06filter\"P\n" +
+	"\rServiceFilter\x12\x10\n" +
+	"\x03via\x18\x01 \x01(\tR\x03via\x12\x19\n" +
+	"\bvia_port\x18\x02 \x01(\tR\aviaPort\x12\x12\n" +
+	"\x04text\x18\x03 \x01(\tR\x04text\"\xce\x02\n" +
 	"\fServicesInfo\x12\x1a\n" +
 	"\bservices\x18\x01 \x01(\rR\bservices\x12\x1a\n" +
 	"\bcarrying\x18\x02 \x01(\rR\bcarrying\x12\x12\n" +
@@ -5654,7 +5743,7 @@ func file_cairn_v1_api_proto_rawDescGZIP() []byte {
 	return file_cairn_v1_api_proto_rawDescData
 }
 
-var file_cairn_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
+var file_cairn_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
 var file_cairn_v1_api_proto_goTypes = []any{
 	(*BackedRequest)(nil),         // 0: cairn.v1.BackedRequest
 	(*BackedResponse)(nil),        // 1: cairn.v1.BackedResponse
@@ -5675,186 +5764,189 @@ var file_cairn_v1_api_proto_goTypes = []any{
 	(*ServicesRequest)(nil),       // 16: cairn.v1.ServicesRequest
 	(*ServicesResponse)(nil),      // 17: cairn.v1.ServicesResponse
 	(*ServicesQuestion)(nil),      // 18: cairn.v1.ServicesQuestion
-	(*ServicesInfo)(nil),          // 19: cairn.v1.ServicesInfo
-	(*ServiceInfo)(nil),           // 20: cairn.v1.ServiceInfo
-	(*ApplicationRequest)(nil),    // 21: cairn.v1.ApplicationRequest
-	(*ApplicationResponse)(nil),   // 22: cairn.v1.ApplicationResponse
-	(*ApplicationInfo)(nil),       // 23: cairn.v1.ApplicationInfo
-	(*WriteRequest)(nil),          // 24: cairn.v1.WriteRequest
-	(*SignedWrite)(nil),           // 25: cairn.v1.SignedWrite
-	(*WriteResponse)(nil),         // 26: cairn.v1.WriteResponse
-	(*FlowsRequest)(nil),          // 27: cairn.v1.FlowsRequest
-	(*FlowsResponse)(nil),         // 28: cairn.v1.FlowsResponse
-	(*FlowInfo)(nil),              // 29: cairn.v1.FlowInfo
-	(*AccusationsRequest)(nil),    // 30: cairn.v1.AccusationsRequest
-	(*AccusationsResponse)(nil),   // 31: cairn.v1.AccusationsResponse
-	(*AccusationInfo)(nil),        // 32: cairn.v1.AccusationInfo
-	(*PoliciesRequest)(nil),       // 33: cairn.v1.PoliciesRequest
-	(*PoliciesResponse)(nil),      // 34: cairn.v1.PoliciesResponse
-	(*PolicyInfo)(nil),            // 35: cairn.v1.PolicyInfo
-	(*RouteRequest)(nil),          // 36: cairn.v1.RouteRequest
-	(*Avoid)(nil),                 // 37: cairn.v1.Avoid
-	(*RouteResponse)(nil),         // 38: cairn.v1.RouteResponse
-	(*RouteInfo)(nil),             // 39: cairn.v1.RouteInfo
-	(*NextHopRequest)(nil),        // 40: cairn.v1.NextHopRequest
-	(*NextHopResponse)(nil),       // 41: cairn.v1.NextHopResponse
-	(*HopInfo)(nil),               // 42: cairn.v1.HopInfo
-	(*Step)(nil),                  // 43: cairn.v1.Step
-	(*NextHopTableRequest)(nil),   // 44: cairn.v1.NextHopTableRequest
-	(*NextHopTableResponse)(nil),  // 45: cairn.v1.NextHopTableResponse
-	(*TableEntry)(nil),            // 46: cairn.v1.TableEntry
-	(*HeadRequest)(nil),           // 47: cairn.v1.HeadRequest
-	(*HeadResponse)(nil),          // 48: cairn.v1.HeadResponse
-	(*RouteQuestion)(nil),         // 49: cairn.v1.RouteQuestion
-	(*RouteAnswer)(nil),           // 50: cairn.v1.RouteAnswer
-	(*AskRequest)(nil),            // 51: cairn.v1.AskRequest
-	(*RouteAnswers)(nil),          // 52: cairn.v1.RouteAnswers
-	(*SignedAnswers)(nil),         // 53: cairn.v1.SignedAnswers
-	(*ProveRequest)(nil),          // 54: cairn.v1.ProveRequest
-	(*ProbedPath)(nil),            // 55: cairn.v1.ProbedPath
-	(*PingRequest)(nil),           // 56: cairn.v1.PingRequest
-	(*PortName)(nil),              // 57: cairn.v1.PortName
-	(*KeyRanges)(nil),             // 58: cairn.v1.KeyRanges
-	(*KeyRange)(nil),              // 59: cairn.v1.KeyRange
-	(*ProveResponse)(nil),         // 60: cairn.v1.ProveResponse
-	(*Exhibit)(nil),               // 61: cairn.v1.Exhibit
-	(*ReceiptExhibit)(nil),        // 62: cairn.v1.ReceiptExhibit
-	(*SubmitChangeRequest)(nil),   // 63: cairn.v1.SubmitChangeRequest
-	(*SubmitChangeResponse)(nil),  // 64: cairn.v1.SubmitChangeResponse
-	(*durationpb.Duration)(nil),   // 65: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 66: google.protobuf.Timestamp
-	(*VersionProof)(nil),          // 67: cairn.v1.VersionProof
-	(*ServiceConstraints)(nil),    // 68: cairn.v1.ServiceConstraints
-	(WriteResult)(0),              // 69: cairn.v1.WriteResult
-	(*Certificate)(nil),           // 70: cairn.v1.Certificate
-	(*EpochChange)(nil),           // 71: cairn.v1.EpochChange
-	(*PingOrder)(nil),             // 72: cairn.v1.PingOrder
-	(*CatchupRequest)(nil),        // 73: cairn.v1.CatchupRequest
-	(*FollowRequest)(nil),         // 74: cairn.v1.FollowRequest
-	(*PingResult)(nil),            // 75: cairn.v1.PingResult
-	(*CatchupReply)(nil),          // 76: cairn.v1.CatchupReply
-	(*CertifiedRun)(nil),          // 77: cairn.v1.CertifiedRun
+	(*ServiceFilter)(nil),         // 19: cairn.v1.ServiceFilter
+	(*ServicesInfo)(nil),          // 20: cairn.v1.ServicesInfo
+	(*ServiceInfo)(nil),           // 21: cairn.v1.ServiceInfo
+	(*ApplicationRequest)(nil),    // 22: cairn.v1.ApplicationRequest
+	(*ApplicationResponse)(nil),   // 23: cairn.v1.ApplicationResponse
+	(*ApplicationInfo)(nil),       // 24: cairn.v1.ApplicationInfo
+	(*WriteRequest)(nil),          // 25: cairn.v1.WriteRequest
+	(*SignedWrite)(nil),           // 26: cairn.v1.SignedWrite
+	(*WriteResponse)(nil),         // 27: cairn.v1.WriteResponse
+	(*FlowsRequest)(nil),          // 28: cairn.v1.FlowsRequest
+	(*FlowsResponse)(nil),         // 29: cairn.v1.FlowsResponse
+	(*FlowInfo)(nil),              // 30: cairn.v1.FlowInfo
+	(*AccusationsRequest)(nil),    // 31: cairn.v1.AccusationsRequest
+	(*AccusationsResponse)(nil),   // 32: cairn.v1.AccusationsResponse
+	(*AccusationInfo)(nil),        // 33: cairn.v1.AccusationInfo
+	(*PoliciesRequest)(nil),       // 34: cairn.v1.PoliciesRequest
+	(*PoliciesResponse)(nil),      // 35: cairn.v1.PoliciesResponse
+	(*PolicyInfo)(nil),            // 36: cairn.v1.PolicyInfo
+	(*RouteRequest)(nil),          // 37: cairn.v1.RouteRequest
+	(*Avoid)(nil),                 // 38: cairn.v1.Avoid
+	(*RouteResponse)(nil),         // 39: cairn.v1.RouteResponse
+	(*RouteInfo)(nil),             // 40: cairn.v1.RouteInfo
+	(*NextHopRequest)(nil),        // 41: cairn.v1.NextHopRequest
+	(*NextHopResponse)(nil),       // 42: cairn.v1.NextHopResponse
+	(*HopInfo)(nil),               // 43: cairn.v1.HopInfo
+	(*Step)(nil),                  // 44: cairn.v1.Step
+	(*NextHopTableRequest)(nil),   // 45: cairn.v1.NextHopTableRequest
+	(*NextHopTableResponse)(nil),  // 46: cairn.v1.NextHopTableResponse
+	(*TableEntry)(nil),            // 47: cairn.v1.TableEntry
+	(*HeadRequest)(nil),           // 48: cairn.v1.HeadRequest
+	(*HeadResponse)(nil),          // 49: cairn.v1.HeadResponse
+	(*RouteQuestion)(nil),         // 50: cairn.v1.RouteQuestion
+	(*RouteAnswer)(nil),           // 51: cairn.v1.RouteAnswer
+	(*AskRequest)(nil),            // 52: cairn.v1.AskRequest
+	(*RouteAnswers)(nil),          // 53: cairn.v1.RouteAnswers
+	(*SignedAnswers)(nil),         // 54: cairn.v1.SignedAnswers
+	(*ProveRequest)(nil),          // 55: cairn.v1.ProveRequest
+	(*ProbedPath)(nil),            // 56: cairn.v1.ProbedPath
+	(*PingRequest)(nil),           // 57: cairn.v1.PingRequest
+	(*PortName)(nil),              // 58: cairn.v1.PortName
+	(*KeyRanges)(nil),             // 59: cairn.v1.KeyRanges
+	(*KeyRange)(nil),              // 60: cairn.v1.KeyRange
+	(*ProveResponse)(nil),         // 61: cairn.v1.ProveResponse
+	(*Exhibit)(nil),               // 62: cairn.v1.Exhibit
+	(*ReceiptExhibit)(nil),        // 63: cairn.v1.ReceiptExhibit
+	(*SubmitChangeRequest)(nil),   // 64: cairn.v1.SubmitChangeRequest
+	(*SubmitChangeResponse)(nil),  // 65: cairn.v1.SubmitChangeResponse
+	(*durationpb.Duration)(nil),   // 66: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 67: google.protobuf.Timestamp
+	(*VersionProof)(nil),          // 68: cairn.v1.VersionProof
+	(*ServiceConstraints)(nil),    // 69: cairn.v1.ServiceConstraints
+	(WriteResult)(0),              // 70: cairn.v1.WriteResult
+	(*Certificate)(nil),           // 71: cairn.v1.Certificate
+	(*EpochChange)(nil),           // 72: cairn.v1.EpochChange
+	(*PingOrder)(nil),             // 73: cairn.v1.PingOrder
+	(*CatchupRequest)(nil),        // 74: cairn.v1.CatchupRequest
+	(*FollowRequest)(nil),         // 75: cairn.v1.FollowRequest
+	(*PingResult)(nil),            // 76: cairn.v1.PingResult
+	(*CatchupReply)(nil),          // 77: cairn.v1.CatchupReply
+	(*CertifiedRun)(nil),          // 78: cairn.v1.CertifiedRun
 }
 var file_cairn_v1_api_proto_depIdxs = []int32{
-	65, // 0: cairn.v1.AsOf.age:type_name -> google.protobuf.Duration
-	66, // 1: cairn.v1.AsOf.time:type_name -> google.protobuf.Timestamp
-	65, // 2: cairn.v1.ServerStatus.age:type_name -> google.protobuf.Duration
-	67, // 3: cairn.v1.ServerStatus.proof:type_name -> cairn.v1.VersionProof
-	65, // 4: cairn.v1.ServerStatus.deadline:type_name -> google.protobuf.Duration
+	66, // 0: cairn.v1.AsOf.age:type_name -> google.protobuf.Duration
+	67, // 1: cairn.v1.AsOf.time:type_name -> google.protobuf.Timestamp
+	66, // 2: cairn.v1.ServerStatus.age:type_name -> google.protobuf.Duration
+	68, // 3: cairn.v1.ServerStatus.proof:type_name -> cairn.v1.VersionProof
+	66, // 4: cairn.v1.ServerStatus.deadline:type_name -> google.protobuf.Duration
 	7,  // 5: cairn.v1.ServerStatus.peers:type_name -> cairn.v1.PeerStatus
 	8,  // 6: cairn.v1.ServerStatus.offences:type_name -> cairn.v1.OffenceRecord
 	6,  // 7: cairn.v1.ServerStatus.commit_latency:type_name -> cairn.v1.LatencyBucket
 	5,  // 8: cairn.v1.ServerStatus.followers:type_name -> cairn.v1.FollowerStatus
-	65, // 9: cairn.v1.PeerStatus.silent_for:type_name -> google.protobuf.Duration
-	65, // 10: cairn.v1.PeerStatus.round_trip:type_name -> google.protobuf.Duration
-	66, // 11: cairn.v1.OffenceRecord.time:type_name -> google.protobuf.Timestamp
+	66, // 9: cairn.v1.PeerStatus.silent_for:type_name -> google.protobuf.Duration
+	66, // 10: cairn.v1.PeerStatus.round_trip:type_name -> google.protobuf.Duration
+	67, // 11: cairn.v1.OffenceRecord.time:type_name -> google.protobuf.Timestamp
 	2,  // 12: cairn.v1.SwitchResponse.as_of:type_name -> cairn.v1.AsOf
 	12, // 13: cairn.v1.SwitchResponse.switch:type_name -> cairn.v1.SwitchInfo
 	11, // 14: cairn.v1.SwitchResponse.faults:type_name -> cairn.v1.FaultInfo
-	66, // 15: cairn.v1.SwitchInfo.last_report:type_name -> google.protobuf.Timestamp
+	67, // 15: cairn.v1.SwitchInfo.last_report:type_name -> google.protobuf.Timestamp
 	15, // 16: cairn.v1.SwitchInfo.links:type_name -> cairn.v1.LinkInfo
 	2,  // 17: cairn.v1.LinkResponse.as_of:type_name -> cairn.v1.AsOf
 	15, // 18: cairn.v1.LinkResponse.link:type_name -> cairn.v1.LinkInfo
-	66, // 19: cairn.v1.LinkInfo.down_since:type_name -> google.protobuf.Timestamp
-	66, // 20: cairn.v1.LinkInfo.unsteady_until:type_name -> google.protobuf.Timestamp
-	2,  // 21: cairn.v1.ServicesResponse.as_of:type_name -> cairn.v1.AsOf
-	19, // 22: cairn.v1.ServicesResponse.status:type_name -> cairn.v1.ServicesInfo
-	20, // 23: cairn.v1.ServicesInfo.listed:type_name -> cairn.v1.ServiceInfo
-	68, // 24: cairn.v1.ServiceInfo.constraints:type_name -> cairn.v1.ServiceConstraints
-	2,  // 25: cairn.v1.ApplicationResponse.as_of:type_name -> cairn.v1.AsOf
-	23, // 26: cairn.v1.ApplicationResponse.application:type_name -> cairn.v1.ApplicationInfo
-	25, // 27: cairn.v1.WriteRequest.following:type_name -> cairn.v1.SignedWrite
-	69, // 28: cairn.v1.WriteResponse.result:type_name -> cairn.v1.WriteResult
-	60, // 29: cairn.v1.WriteResponse.receipt:type_name -> cairn.v1.ProveResponse
-	2,  // 30: cairn.v1.FlowsResponse.as_of:type_name -> cairn.v1.AsOf
-	29, // 31: cairn.v1.FlowsResponse.flows:type_name -> cairn.v1.FlowInfo
-	2,  // 32: cairn.v1.AccusationsResponse.as_of:type_name -> cairn.v1.AsOf
-	32, // 33: cairn.v1.AccusationsResponse.accusations:type_name -> cairn.v1.AccusationInfo
-	66, // 34: cairn.v1.AccusationInfo.time:type_name -> google.protobuf.Timestamp
-	2,  // 35: cairn.v1.PoliciesResponse.as_of:type_name -> cairn.v1.AsOf
-	35, // 36: cairn.v1.PoliciesResponse.policies:type_name -> cairn.v1.PolicyInfo
-	37, // 37: cairn.v1.RouteRequest.avoid:type_name -> cairn.v1.Avoid
-	57, // 38: cairn.v1.Avoid.links:type_name -> cairn.v1.PortName
-	2,  // 39: cairn.v1.RouteResponse.as_of:type_name -> cairn.v1.AsOf
-	39, // 40: cairn.v1.RouteResponse.route:type_name -> cairn.v1.RouteInfo
-	37, // 41: cairn.v1.NextHopRequest.avoid:type_name -> cairn.v1.Avoid
-	2,  // 42: cairn.v1.NextHopResponse.as_of:type_name -> cairn.v1.AsOf
-	42, // 43: cairn.v1.NextHopResponse.hop:type_name -> cairn.v1.HopInfo
-	43, // 44: cairn.v1.HopInfo.equal_cost:type_name -> cairn.v1.Step
-	37, // 45: cairn.v1.NextHopTableRequest.avoid:type_name -> cairn.v1.Avoid
-	2,  // 46: cairn.v1.NextHopTableResponse.as_of:type_name -> cairn.v1.AsOf
-	46, // 47: cairn.v1.NextHopTableResponse.entries:type_name -> cairn.v1.TableEntry
-	42, // 48: cairn.v1.TableEntry.hop:type_name -> cairn.v1.HopInfo
-	43, // 49: cairn.v1.TableEntry.transit:type_name -> cairn.v1.Step
-	70, // 50: cairn.v1.HeadRequest.newest:type_name -> cairn.v1.Certificate
-	65, // 51: cairn.v1.HeadResponse.age:type_name -> google.protobuf.Duration
-	71, // 52: cairn.v1.HeadResponse.changes:type_name -> cairn.v1.EpochChange
-	65, // 53: cairn.v1.HeadResponse.fresh_for:type_name -> google.protobuf.Duration
-	70, // 54: cairn.v1.HeadResponse.certificate:type_name -> cairn.v1.Certificate
-	37, // 55: cairn.v1.RouteQuestion.avoid:type_name -> cairn.v1.Avoid
-	49, // 56: cairn.v1.RouteAnswer.question:type_name -> cairn.v1.RouteQuestion
-	39, // 57: cairn.v1.RouteAnswer.route:type_name -> cairn.v1.RouteInfo
-	42, // 58: cairn.v1.RouteAnswer.hop:type_name -> cairn.v1.HopInfo
-	57, // 59: cairn.v1.RouteAnswer.unknown_link:type_name -> cairn.v1.PortName
-	46, // 60: cairn.v1.RouteAnswer.table:type_name -> cairn.v1.TableEntry
-	49, // 61: cairn.v1.AskRequest.questions:type_name -> cairn.v1.RouteQuestion
-	18, // 62: cairn.v1.AskRequest.services:type_name -> cairn.v1.ServicesQuestion
-	50, // 63: cairn.v1.RouteAnswers.answers:type_name -> cairn.v1.RouteAnswer
-	18, // 64: cairn.v1.RouteAnswers.services_question:type_name -> cairn.v1.ServicesQuestion
-	19, // 65: cairn.v1.RouteAnswers.services:type_name -> cairn.v1.ServicesInfo
-	57, // 66: cairn.v1.ProveRequest.link:type_name -> cairn.v1.PortName
-	58, // 67: cairn.v1.ProveRequest.scan:type_name -> cairn.v1.KeyRanges
-	55, // 68: cairn.v1.ProveRequest.probe:type_name -> cairn.v1.ProbedPath
-	72, // 69: cairn.v1.PingRequest.order:type_name -> cairn.v1.PingOrder
-	59, // 70: cairn.v1.KeyRanges.ranges:type_name -> cairn.v1.KeyRange
-	67, // 71: cairn.v1.ProveResponse.version:type_name -> cairn.v1.VersionProof
-	62, // 72: cairn.v1.Exhibit.receipt:type_name -> cairn.v1.ReceiptExhibit
-	67, // 73: cairn.v1.ReceiptExhibit.version:type_name -> cairn.v1.VersionProof
-	3,  // 74: cairn.v1.ViewService.Status:input_type -> cairn.v1.StatusRequest
-	9,  // 75: cairn.v1.ViewService.Switch:input_type -> cairn.v1.SwitchRequest
-	13, // 76: cairn.v1.ViewService.Link:input_type -> cairn.v1.LinkRequest
-	27, // 77: cairn.v1.ViewService.Flows:input_type -> cairn.v1.FlowsRequest
-	30, // 78: cairn.v1.ViewService.Accusations:input_type -> cairn.v1.AccusationsRequest
-	33, // 79: cairn.v1.ViewService.Policies:input_type -> cairn.v1.PoliciesRequest
-	36, // 80: cairn.v1.ViewService.Route:input_type -> cairn.v1.RouteRequest
-	40, // 81: cairn.v1.ViewService.NextHop:input_type -> cairn.v1.NextHopRequest
-	44, // 82: cairn.v1.ViewService.NextHopTable:input_type -> cairn.v1.NextHopTableRequest
-	16, // 83: cairn.v1.ViewService.Services:input_type -> cairn.v1.ServicesRequest
-	21, // 84: cairn.v1.ViewService.Application:input_type -> cairn.v1.ApplicationRequest
-	24, // 85: cairn.v1.ViewService.Write:input_type -> cairn.v1.WriteRequest
-	56, // 86: cairn.v1.ViewService.Ping:input_type -> cairn.v1.PingRequest
-	47, // 87: cairn.v1.ViewService.Head:input_type -> cairn.v1.HeadRequest
-	51, // 88: cairn.v1.ViewService.Ask:input_type -> cairn.v1.AskRequest
-	54, // 89: cairn.v1.ViewService.Prove:input_type -> cairn.v1.ProveRequest
-	63, // 90: cairn.v1.ViewService.SubmitChange:input_type -> cairn.v1.SubmitChangeRequest
-	73, // 91: cairn.v1.ViewService.Catchup:input_type -> cairn.v1.CatchupRequest
-	74, // 92: cairn.v1.ViewService.Follow:input_type -> cairn.v1.FollowRequest
-	0,  // 93: cairn.v1.ViewService.Backed:input_type -> cairn.v1.BackedRequest
-	4,  // 94: cairn.v1.ViewService.Status:output_type -> cairn.v1.ServerStatus
-	10, // 95: cairn.v1.ViewService.Switch:output_type -> cairn.v1.SwitchResponse
-	14, // 96: cairn.v1.ViewService.Link:output_type -> cairn.v1.LinkResponse
-	28, // 97: cairn.v1.ViewService.Flows:output_type -> cairn.v1.FlowsResponse
-	31, // 98: cairn.v1.ViewService.Accusations:output_type -> cairn.v1.AccusationsResponse
-	34, // 99: cairn.v1.ViewService.Policies:output_type -> cairn.v1.PoliciesResponse
-	38, // 100: cairn.v1.ViewService.Route:output_type -> cairn.v1.RouteResponse
-	41, // 101: cairn.v1.ViewService.NextHop:output_type -> cairn.v1.NextHopResponse
-	45, // 102: cairn.v1.ViewService.NextHopTable:output_type -> cairn.v1.NextHopTableResponse
-	17, // 103: cairn.v1.ViewService.Services:output_type -> cairn.v1.ServicesResponse
-	22, // 104: cairn.v1.ViewService.Application:output_type -> cairn.v1.ApplicationResponse
-	26, // 105: cairn.v1.ViewService.Write:output_type -> cairn.v1.WriteResponse
-	75, // 106: cairn.v1.ViewService.Ping:output_type -> cairn.v1.PingResult
-	48, // 107: cairn.v1.ViewService.Head:output_type -> cairn.v1.HeadResponse
-	53, // 108: cairn.v1.ViewService.Ask:output_type -> cairn.v1.SignedAnswers
-	60, // 109: cairn.v1.ViewService.Prove:output_type -> cairn.v1.ProveResponse
-	64, // 110: cairn.v1.ViewService.SubmitChange:output_type -> cairn.v1.SubmitChangeResponse
-	76, // 111: cairn.v1.ViewService.Catchup:output_type -> cairn.v1.CatchupReply
-	77, // 112: cairn.v1.ViewService.Follow:output_type -> cairn.v1.CertifiedRun
-	1,  // 113: cairn.v1.ViewService.Backed:output_type -> cairn.v1.BackedResponse
-	94, // [94:114] is the sub-list for method output_type
-	74, // [74:94] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	67, // 19: cairn.v1.LinkInfo.down_since:type_name -> google.protobuf.Timestamp
+	67, // 20: cairn.v1.LinkInfo.unsteady_until:type_name -> google.protobuf.Timestamp
+	19, // 21: cairn.v1.ServicesRequest.filter:type_name -> cairn.v1.ServiceFilter
+	2,  // 22: cairn.v1.ServicesResponse.as_of:type_name -> cairn.v1.AsOf
+	20, // 23: cairn.v1.ServicesResponse.status:type_name -> cairn.v1.ServicesInfo
+	19, // 24: cairn.v1.ServicesQuestion.filter:type_name -> cairn.v1.ServiceFilter
+	21, // 25: cairn.v1.ServicesInfo.listed:type_name -> cairn.v1.ServiceInfo
+	69, // 26: cairn.v1.ServiceInfo.constraints:type_name -> cairn.v1.ServiceConstraints
+	2,  // 27: cairn.v1.ApplicationResponse.as_of:type_name -> cairn.v1.AsOf
+	24, // 28: cairn.v1.ApplicationResponse.application:type_name -> cairn.v1.ApplicationInfo
+	26, // 29: cairn.v1.WriteRequest.following:type_name -> cairn.v1.SignedWrite
+	70, // 30: cairn.v1.WriteResponse.result:type_name -> cairn.v1.WriteResult
+	61, // 31: cairn.v1.WriteResponse.receipt:type_name -> cairn.v1.ProveResponse
+	2,  // 32: cairn.v1.FlowsResponse.as_of:type_name -> cairn.v1.AsOf
+	30, // 33: cairn.v1.FlowsResponse.flows:type_name -> cairn.v1.FlowInfo
+	2,  // 34: cairn.v1.AccusationsResponse.as_of:type_name -> cairn.v1.AsOf
+	33, // 35: cairn.v1.AccusationsResponse.accusations:type_name -> cairn.v1.AccusationInfo
+	67, // 36: cairn.v1.AccusationInfo.time:type_name -> google.protobuf.Timestamp
+	2,  // 37: cairn.v1.PoliciesResponse.as_of:type_name -> cairn.v1.AsOf
+	36, // 38: cairn.v1.PoliciesResponse.policies:type_name -> cairn.v1.PolicyInfo
+	38, // 39: cairn.v1.RouteRequest.avoid:type_name -> cairn.v1.Avoid
+	58, // 40: cairn.v1.Avoid.links:type_name -> cairn.v1.PortName
+	2,  // 41: cairn.v1.RouteResponse.as_of:type_name -> cairn.v1.AsOf
+	40, // 42: cairn.v1.RouteResponse.route:type_name -> cairn.v1.RouteInfo
+	38, // 43: cairn.v1.NextHopRequest.avoid:type_name -> cairn.v1.Avoid
+	2,  // 44: cairn.v1.NextHopResponse.as_of:type_name -> cairn.v1.AsOf
+	43, // 45: cairn.v1.NextHopResponse.hop:type_name -> cairn.v1.HopInfo
+	44, // 46: cairn.v1.HopInfo.equal_cost:type_name -> cairn.v1.Step
+	38, // 47: cairn.v1.NextHopTableRequest.avoid:type_name -> cairn.v1.Avoid
+	2,  // 48: cairn.v1.NextHopTableResponse.as_of:type_name -> cairn.v1.AsOf
+	47, // 49: cairn.v1.NextHopTableResponse.entries:type_name -> cairn.v1.TableEntry
+	43, // 50: cairn.v1.TableEntry.hop:type_name -> cairn.v1.HopInfo
+	44, // 51: cairn.v1.TableEntry.transit:type_name -> cairn.v1.Step
+	71, // 52: cairn.v1.HeadRequest.newest:type_name -> cairn.v1.Certificate
+	66, // 53: cairn.v1.HeadResponse.age:type_name -> google.protobuf.Duration
+	72, // 54: cairn.v1.HeadResponse.changes:type_name -> cairn.v1.EpochChange
+	66, // 55: cairn.v1.HeadResponse.fresh_for:type_name -> google.protobuf.Duration
+	71, // 56: cairn.v1.HeadResponse.certificate:type_name -> cairn.v1.Certificate
+	38, // 57: cairn.v1.RouteQuestion.avoid:type_name -> cairn.v1.Avoid
+	50, // 58: cairn.v1.RouteAnswer.question:type_name -> cairn.v1.RouteQuestion
+	40, // 59: cairn.v1.RouteAnswer.route:type_name -> cairn.v1.RouteInfo
+	43, // 60: cairn.v1.RouteAnswer.hop:type_name -> cairn.v1.HopInfo
+	58, // 61: cairn.v1.RouteAnswer.unknown_link:type_name -> cairn.v1.PortName
+	47, // 62: cairn.v1.RouteAnswer.table:type_name -> cairn.v1.TableEntry
+	50, // 63: cairn.v1.AskRequest.questions:type_name -> cairn.v1.RouteQuestion
+	18, // 64: cairn.v1.AskRequest.services:type_name -> cairn.v1.ServicesQuestion
+	51, // 65: cairn.v1.RouteAnswers.answers:type_name -> cairn.v1.RouteAnswer
+	18, // 66: cairn.v1.RouteAnswers.services_question:type_name -> cairn.v1.ServicesQuestion
+	20, // 67: cairn.v1.RouteAnswers.services:type_name -> cairn.v1.ServicesInfo
+	58, // 68: cairn.v1.ProveRequest.link:type_name -> cairn.v1.PortName
+	59, // 69: cairn.v1.ProveRequest.scan:type_name -> cairn.v1.KeyRanges
+	56, // 70: cairn.v1.ProveRequest.probe:type_name -> cairn.v1.ProbedPath
+	73, // 71: cairn.v1.PingRequest.order:type_name -> cairn.v1.PingOrder
+	60, // 72: cairn.v1.KeyRanges.ranges:type_name -> cairn.v1.KeyRange
+	68, // 73: cairn.v1.ProveResponse.version:type_name -> cairn.v1.VersionProof
+	63, // 74: cairn.v1.Exhibit.receipt:type_name -> cairn.v1.ReceiptExhibit
+	68, // 75: cairn.v1.ReceiptExhibit.version:type_name -> cairn.v1.VersionProof
+	3,  // 76: cairn.v1.ViewService.Status:input_type -> cairn.v1.StatusRequest
+	9,  // 77: cairn.v1.ViewService.Switch:input_type -> cairn.v1.SwitchRequest
+	13, // 78: cairn.v1.ViewService.Link:input_type -> cairn.v1.LinkRequest
+	28, // 79: cairn.v1.ViewService.Flows:input_type -> cairn.v1.FlowsRequest
+	31, // 80: cairn.v1.ViewService.Accusations:input_type -> cairn.v1.AccusationsRequest
+	34, // 81: cairn.v1.ViewService.Policies:input_type -> cairn.v1.PoliciesRequest
+	37, // 82: cairn.v1.ViewService.Route:input_type -> cairn.v1.RouteRequest
+	41, // 83: cairn.v1.ViewService.NextHop:input_type -> cairn.v1.NextHopRequest
+	45, // 84: cairn.v1.ViewService.NextHopTable:input_type -> cairn.v1.NextHopTableRequest
+	16, // 85: cairn.v1.ViewService.Services:input_type -> cairn.v1.ServicesRequest
+	22, // 86: cairn.v1.ViewService.Application:input_type -> cairn.v1.ApplicationRequest
+	25, // 87: cairn.v1.ViewService.Write:input_type -> cairn.v1.WriteRequest
+	57, // 88: cairn.v1.ViewService.Ping:input_type -> cairn.v1.PingRequest
+	48, // 89: cairn.v1.ViewService.Head:input_type -> cairn.v1.HeadRequest
+	52, // 90: cairn.v1.ViewService.Ask:input_type -> cairn.v1.AskRequest
+	55, // 91: cairn.v1.ViewService.Prove:input_type -> cairn.v1.ProveRequest
+	64, // 92: cairn.v1.ViewService.SubmitChange:input_type -> cairn.v1.SubmitChangeRequest
+	74, // 93: cairn.v1.ViewService.Catchup:input_type -> cairn.v1.CatchupRequest
+	75, // 94: cairn.v1.ViewService.Follow:input_type -> cairn.v1.FollowRequest
+	0,  // 95: cairn.v1.ViewService.Backed:input_type -> cairn.v1.BackedRequest
+	4,  // 96: cairn.v1.ViewService.Status:output_type -> cairn.v1.ServerStatus
+	10, // 97: cairn.v1.ViewService.Switch:output_type -> cairn.v1.SwitchResponse
+	14, // 98: cairn.v1.ViewService.Link:output_type -> cairn.v1.LinkResponse
+	29, // 99: cairn.v1.ViewService.Flows:output_type -> cairn.v1.FlowsResponse
+	32, // 100: cairn.v1.ViewService.Accusations:output_type -> cairn.v1.AccusationsResponse
+	35, // 101: cairn.v1.ViewService.Policies:output_type -> cairn.v1.PoliciesResponse
+	39, // 102: cairn.v1.ViewService.Route:output_type -> cairn.v1.RouteResponse
+	42, // 103: cairn.v1.ViewService.NextHop:output_type -> cairn.v1.NextHopResponse
+	46, // 104: cairn.v1.ViewService.NextHopTable:output_type -> cairn.v1.NextHopTableResponse
+	17, // 105: cairn.v1.ViewService.Services:output_type -> cairn.v1.ServicesResponse
+	23, // 106: cairn.v1.ViewService.Application:output_type -> cairn.v1.ApplicationResponse
+	27, // 107: cairn.v1.ViewService.Write:output_type -> cairn.v1.WriteResponse
+	76, // 108: cairn.v1.ViewService.Ping:output_type -> cairn.v1.PingResult
+	49, // 109: cairn.v1.ViewService.Head:output_type -> cairn.v1.HeadResponse
+	54, // 110: cairn.v1.ViewService.Ask:output_type -> cairn.v1.SignedAnswers
+	61, // 111: cairn.v1.ViewService.Prove:output_type -> cairn.v1.ProveResponse
+	65, // 112: cairn.v1.ViewService.SubmitChange:output_type -> cairn.v1.SubmitChangeResponse
+	77, // 113: cairn.v1.ViewService.Catchup:output_type -> cairn.v1.CatchupReply
+	78, // 114: cairn.v1.ViewService.Follow:output_type -> cairn.v1.CertifiedRun
+	1,  // 115: cairn.v1.ViewService.Backed:output_type -> cairn.v1.BackedResponse
+	96, // [96:116] is the sub-list for method output_type
+	76, // [76:96] is the sub-list for method input_type
+	76, // [76:76] is the sub-list for extension type_name
+	76, // [76:76] is the sub-list for extension extendee
+	0,  // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_api_proto_init() }
@@ -5867,9 +5959,9 @@ func file_cairn_v1_api_proto_init() {
 	file_cairn_v1_cert_proto_init()
 	file_cairn_v1_ping_proto_init()
 	file_cairn_v1_api_proto_msgTypes[12].OneofWrappers = []any{}
-	file_cairn_v1_api_proto_msgTypes[39].OneofWrappers = []any{}
-	file_cairn_v1_api_proto_msgTypes[50].OneofWrappers = []any{}
-	file_cairn_v1_api_proto_msgTypes[54].OneofWrappers = []any{
+	file_cairn_v1_api_proto_msgTypes[40].OneofWrappers = []any{}
+	file_cairn_v1_api_proto_msgTypes[51].OneofWrappers = []any{}
+	file_cairn_v1_api_proto_msgTypes[55].OneofWrappers = []any{
 		(*ProveRequest_Switch)(nil),
 		(*ProveRequest_Link)(nil),
 		(*ProveRequest_Named)(nil),
@@ -5879,7 +5971,7 @@ func file_cairn_v1_api_proto_init() {
 		(*ProveRequest_Application)(nil),
 		(*ProveRequest_Probe)(nil),
 	}
-	file_cairn_v1_api_proto_msgTypes[61].OneofWrappers = []any{
+	file_cairn_v1_api_proto_msgTypes[62].OneofWrappers = []any{
 		(*Exhibit_Accusation)(nil),
 		(*Exhibit_Receipt)(nil),
 	}
@@ -5889,7 +5981,7 @@ func file_cairn_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_api_proto_rawDesc), len(file_cairn_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   65,
+			NumMessages:   66,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -3,6 +3,7 @@ package read
 import (
 	"encoding/json"
 	"errors"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -37,10 +38,13 @@ type listReport struct {
 	Services   []message[*client.ServiceStatus] `json:"services"`
 	Removed    []string                         `json:"removed,omitempty"`
 	Unfiltered []string                         `json:"unfiltered_waypoints,omitempty"`
+	via        string
 }
 
 func (r listReport) print(p *printer) {
-	r.tag.print(p)
+	if r.tag.print(p); r.via != "" {
+		p.line("services via %s: %d", r.via, len(r.Services))
+	}
 	printUnfiltered(p, r.Unfiltered, 8)
 	printServices(p, r.Services...)
 	for _, name := range r.Removed {
@@ -49,14 +53,37 @@ func (r listReport) print(p *printer) {
 }
 
 func (a app) serviceList() *cobra.Command {
-	cmd := &cobra.Command{Use: "list [APPLICATION]", Short: "List an application's saved services, and how each stands"}
+	cmd := &cobra.Command{
+		Use:     "list [APPLICATION]",
+		Short:   "List an application's saved services, or all that cross a switch or port, and how each stands",
+		Example: "  cairnctl service list shop\n  cairnctl service list --via ams-c1:xe-0/0/1",
+	}
 	application := owning(cmd)
-	return a.reading(cmd, func(c call) (report, error) {
+	via := cmd.Flags().String("via", "", "list every owner's services that start at, end at or cross this `SWITCH[:PORT]`")
+	oneOwner := cmd.Args
+	cmd.Args = func(cmd *cobra.Command, args []string) error {
+		switch {
+		case !cmd.Flags().Changed("via"):
+			return oneOwner(cmd, args)
+		case len(args) > 0 || cmd.Flags().Changed("key"):
+			return errors.New("--via lists the services of every owner, so name none")
+		case *via == "" || strings.HasSuffix(*via, ":"):
+			return errors.New("--via takes SWITCH or SWITCH:PORT")
+		}
+		return nil
+	}
+	find := func(c call) ([]*client.ServiceStatus, client.AsOf, error) {
+		if sw, port, _ := strings.Cut(*via, ":"); *via != "" {
+			return c.ServicesVia(c.ctx, sw, port, c.options...)
+		}
 		owner, err := application(c)
 		if err != nil {
-			return nil, err
+			return nil, client.AsOf{}, err
 		}
-		list, asOf, err := c.ListServices(c.ctx, owner, c.options...)
+		return c.ListServices(c.ctx, owner, c.options...)
+	}
+	return a.reading(cmd, func(c call) (report, error) {
+		list, asOf, err := find(c)
 		if err != nil {
 			return nil, err
 		}
@@ -64,7 +91,7 @@ func (a app) serviceList() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		return listReport{tag: tagOf(asOf), Services: messages(list), Unfiltered: unfiltered}, nil
+		return listReport{tag: tagOf(asOf), Services: messages(list), Unfiltered: unfiltered, via: *via}, nil
 	})
 }
 

@@ -79,3 +79,30 @@ func TestPutWaitsInVainForASwitchThatHasNotBeenMoved(t *testing.T) {
 		t.Error("--timeout passes without --wait")
 	}
 }
+
+func TestServicesAreListedByWhatTheyCross(t *testing.T) {
+	cluster := standin.New(t, standin.SampleWithServices())
+	refused := func(command, text string) {
+		t.Helper()
+		if _, err := run(t, cluster, strings.Fields(command)...); err == nil || !strings.Contains(err.Error(), text) {
+			t.Errorf("%s: %v", command, err)
+		}
+	}
+	refused("service list --via e", "until the upgrade is finalized")
+	cluster.LayServices()
+	key, rows := filepath.Join(t.TempDir(), "key"), filepath.Join(t.TempDir(), "services.csv")
+	must.Pass(t, os.WriteFile(key, []byte(cluster.Grant("shop").Secret()), 0o600))
+	must.Pass(t, os.WriteFile(rows, []byte("name,prefix,from,to,to_port\nweb,10.9.0.0/16,e,e,eth9\n"), 0o600))
+	stop := cluster.SaveWrites()
+	must.Get(run(t, cluster, "service", "put", rows, "--key", key))
+	stop()
+	want(t, cluster, "service list --via e", "services via e: 3", "REVISION leak", "shop/web", "tail")
+	want(t, cluster, "service list --via e:1", "services via e:1: 1", "leak")
+	want(t, cluster, "service list --via e:eth9 --json", `"application": "shop"`)
+	want(t, cluster, "service list --via hub:3 --json", `"services": []`)
+	refused("service list --via nosuch", "no switch named")
+	refused("service list --via e:eth8", "eth8")
+	refused("service list --via e:", "SWITCH:PORT")
+	refused("service list shop --via e", "name none")
+	refused("service list", "name one application")
+}

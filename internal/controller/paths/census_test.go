@@ -1,6 +1,7 @@
 package paths_test
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -25,6 +26,7 @@ func TestAMovingCensusAnswersAsANewOne(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+max(*numSeeds/4, 1); seed++ {
 		trial, moving, rng := newTrial(t, seed), census.New(), rand.New(rand.NewPCG(seed, 2))
 		var seen []*view.View
+		followers := map[[2]string]*census.Follower{}
 		trial.observe = func(v *view.View) {
 			if seen = append(seen, v); rng.IntN(8) == 0 {
 				v = pick(rng, seen...)
@@ -41,6 +43,13 @@ func TestAMovingCensusAnswersAsANewOne(t *testing.T) {
 					var owner ident.Application
 					if g := v.Plan().GrantNamed(listed.Application); g != nil {
 						owner = g.ID
+					}
+					if q.All || q.Application != "" {
+						name := [2]string{listed.Application, listed.Name}
+						followers[name] = cmp.Or(followers[name], &census.Follower{Application: name[0], Name: name[1]})
+						if alone := followers[name].At(v).Info; !proto.Equal(alone, listed) {
+							t.Fatalf("-paths.seed %d, version %d: the census says %v, and a follower %v", seed, v.Version(), listed, alone)
+						}
 					}
 					s, _ := v.Service(owner, listed.Name)
 					status := f.Status(&s)

@@ -29,9 +29,14 @@ func (s *service) Services(ctx context.Context, req *pb.ServicesRequest) (*pb.Se
 	if err != nil {
 		return nil, err
 	}
-	q := &pb.ServicesQuestion{Limit: req.Limit, Name: req.Name, Application: req.Application, Page: req.Page, All: req.All}
+	q := &pb.ServicesQuestion{Limit: req.Limit, Name: req.Name, Application: req.Application, Page: req.Page, All: req.All, Filter: req.Filter}
 	if q.Application != "" && v.View.Plan().GrantNamed(q.Application) == nil {
 		return nil, NotFound(lookup.UnknownApplication(q.Application), asOf)
+	}
+	if via := q.Filter.GetVia(); via != "" {
+		if _, known := v.View.Plan().Named(via); !known {
+			return nil, NotFound(lookup.UnknownSwitch(via), asOf)
+		}
 	}
 	status, err := s.servicesAt(ctx, v, q)
 	if err != nil {

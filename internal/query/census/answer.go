@@ -2,6 +2,7 @@ package census
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"strings"
 
@@ -26,7 +27,7 @@ func (x *index) answer(q *pb.ServicesQuestion) *pb.ServicesInfo {
 		info.Listed = append(info.Listed, s)
 		return true
 	}
-	if q.Application == "" && q.Name == "" && !q.All {
+	if q.Application == "" && q.Name == "" && !q.All && q.Filter == nil {
 		for _, s := range x.worst(limit) {
 			if !list(x.describe(s)) {
 				break
@@ -35,18 +36,31 @@ func (x *index) answer(q *pb.ServicesQuestion) *pb.ServicesInfo {
 		info.Unlisted = info.Services - info.Protected - uint32(len(info.Listed))
 		return info
 	}
-	for _, planned := range chosen(x.View(), q, limit+1) {
-		s := x.byKey[keyOf(&planned)]
+	for page, s := range x.byName(q, limit+1) {
 		described := x.describe(s)
 		for _, sw := range x.path(s) {
 			described.Path = append(described.Path, x.View().Plan().Switch(sw).Name)
 		}
 		if !list(described) {
-			info.NextPage = s.Name
+			info.NextPage = page
 			break
 		}
 	}
 	return info
+}
+
+// byName yields the services that a question asks for, until at least so many. Each comes with the name of the page that it would begin.
+func (x *index) byName(q *pb.ServicesQuestion, limit int) iter.Seq2[string, *service] {
+	if q.Filter != nil {
+		return x.filtered(q)
+	}
+	return func(yield func(string, *service) bool) {
+		for _, planned := range chosen(x.View(), q, limit) {
+			if !yield(planned.Name, x.byKey[keyOf(&planned)]) {
+				return
+			}
+		}
+	}
 }
 
 // chosen returns up to so many of the services that a question names or pages through.

@@ -2,6 +2,7 @@ package lookup
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
@@ -20,8 +21,11 @@ func CheckServicesQuestion(q *pb.ServicesQuestion) error {
 	if q.Limit > MaxServices {
 		return fmt.Errorf("a status lists at most %d services, not %d", MaxServices, q.Limit)
 	}
-	if max(len(q.Name), len(q.Page)) > netfile.MaxName {
-		return fmt.Errorf("a service's name has at most %d bytes", netfile.MaxName)
+	const qualified = 2*netfile.MaxName + 1
+	if f := q.Filter; max(len(q.Name), len(f.GetVia()), len(f.GetViaPort())) > netfile.MaxName || max(len(q.Page), len(f.GetText())) > qualified {
+		return fmt.Errorf("a name has at most %d bytes", netfile.MaxName)
+	} else if f != nil && (q.Name != "" || f.Via == "" && f.ViaPort != "") {
+		return errors.New("a filter goes with no service's name, and its port needs a switch")
 	}
 	return nil
 }
