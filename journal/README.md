@@ -31,6 +31,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [moved-folders](moved-folders.md): A folder on another machine votes as a new incarnation, and a clean reboot still waits.
 - [watching-the-folder](watching-the-folder.md): A running controller knows each file's inode, size and time, and stops at another's change.
 - [write-ahead-log](write-ahead-log.md), [checkpoints](checkpoints.md), [restart](restart.md): The log, checkpoints of only what changed, and a quick start.
+- [head-start](head-start.md): A start probes and fetches while its folder opens, and why restarted controllers fell behind again.
 - [catch-up](catch-up.md): How a wiped controller votes again while peers lie.
 - [old-disks](old-disks.md): A watermark, five peers or a witness shows an old disk.
 - [epochs](epochs.md): An epoch exists only with its first certificate, and no version's number is used twice.
@@ -145,6 +146,10 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 
 ## Applications and tenants
 
+- [ethernet-lines](ethernet-lines.md): How a write says "line" with no new field, and two directions on one path.
+- [service-ping](service-ping.md): Probes by NSH's OAM bit, and why a liar cannot hide a loss.
+- [counters-and-alarms](counters-and-alarms.md): Counters that do not stall the bridge, and a customer's dark port against a fault.
+- [service-history](service-history.md): A service's history by a replay through the census's own index, and the forms of a time.
 - [guards](guards.md), [filters-fail-shut](filters-fail-shut.md): Where a tenant's rule or a filter is absent, packets drop.
 - [settled-leads](settled-leads.md): What came of the leads on the core, and of two stuck record checks.
 - [second-reading-of-receipts](second-reading-of-receipts.md): Two tests that closed bugs with no change to the product, and why each stands.
@@ -180,6 +185,11 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [bursts-in-one-commit](bursts-in-one-commit.md): What held a burst to 20,000 reports a second.
 - [tcp-between-sites](tcp-between-sites.md): Slow start, the stalls of BBR, and why choosing Reno was a mistake.
 - [cadence](cadence.md): Fewer blocks under a light load, what that costs in noticing a failed leader, and why the stored certificate does not ride on a vote.
+- [votes-by-datagrams](votes-by-datagrams.md): One ordered stream over UDP, with TCP as its fallback.
+- [keeping-up-with-blocks](keeping-up-with-blocks.md): Why a voter fell behind with idle cores, and what slow syncs cost.
+- [rarer-chores](rarer-chores.md): Checkpoints, collections and the load at the national size.
+- [repairs-at-national-size](repairs-at-national-size.md): What the tail of the repairs was made of; flat indexes and spaced rounds.
+- [cost-of-a-switch](cost-of-a-switch.md): What a report costs an agent and the lab's fleet, and why batched sends gain nothing.
 - [runtime](runtime.md): Leave Go's runtime alone.
 - [healthy-latency](healthy-latency.md): Packets and hops, and not work, set a healthy cluster's latency.
 - [controller-cost](controller-cost.md), [rate-with-lanes](rate-with-lanes.md): What a controller spends its cores on, and what limits its rate.
