@@ -23,6 +23,8 @@ const (
 	scriptEvery = 3
 	// From this seed on, applications write too. The seeds below it are those that catch the planted bugs.
 	writesFrom = 4096
+	// In every second seed from this on, folders take up to openTime to open. The seeds below it include those that once failed.
+	opensFrom, openTime = 40_000_000, 600 * time.Millisecond
 	// recoveryTime is how long a bare quorum gets to save everything once it is connected. It allows
 	// for deadlines that the chaos has doubled, and for a pass through all the leaders.
 	recoveryTime = 30 * time.Second
@@ -70,6 +72,9 @@ func (c *chaos) play() {
 		}
 	}()
 	c.cast()
+	if c.config.Seed >= opensFrom && c.config.Seed%2 == 0 {
+		c.After(50*time.Millisecond, func() { c.openIn(openTime) }) // The founders have started.
+	}
 	stop := c.Load(10 + c.Rand.IntN(50))
 	if c.config.Seed >= writesFrom {
 		c.Operators.Grant(1000, 100)
@@ -103,7 +108,14 @@ func (c *chaos) play() {
 		c.loseVersions()
 	}
 	if c.err == nil && c.tally.Faults["recovery refused"] == 0 && c.config.Seed%relayEvery == 1 {
+		c.openIn(0) // It times reports, and takes a node that it has started for back.
 		c.relay()
+	}
+}
+
+func (c *chaos) openIn(d time.Duration) {
+	for _, n := range c.Nodes {
+		n.OpenTime = d
 	}
 }
 

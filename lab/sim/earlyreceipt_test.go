@@ -7,6 +7,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 )
 
 // hasty gives receipts and answers as soon as it has a certificate, fresh or not, once its node is faulty.
@@ -102,5 +103,34 @@ func TestAnEarlyReceiptBringsItsVersionBackToThreeControllers(t *testing.T) {
 		}
 		s.Network.Heal()
 		s.await("one shows the report", time.Minute, func() bool { return slices.ContainsFunc(three, s.shownBy) })
+	}
+}
+
+// One honest home has had the certificate, and is lost for good with three of the other four signers. Of the three that survive,
+// two know nothing of the block.
+func TestARecoveryFromThreeKeepsAReportWhoseCertificateIsOnNoDisk(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(10) {
+		s := stage(t, Config{Seed: seed}).boot()
+		sw := s.Switches[0]
+		home := sw.Homes()[0]
+		others := where(s.Nodes, func(n *Node) bool { return n != home })
+		s.Rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+		ignorant := where(others, func(n *Node) bool { return n != s.Leader() })[:2]
+		signer := where(others, func(n *Node) bool { return !slices.Contains(ignorant, n) })[0]
+		s.Network.Isolate(ignorant...)
+		s.Network.Impose(Rule{Kinds: Commits | Certificates | Transfers, To: others, For: time.Hour})
+		sw.Report()
+		s.await("the home gives the receipt", promise, func() bool { return sw.Pending() == 0 })
+		holds := func(n *Node) bool { return n.Head.View.Position(sw.ID).Compare(sw.signed) >= 0 }
+		if !holds(home) || sw.Saved != sw.signed || slices.ContainsFunc(others, holds) {
+			t.Fatalf("seed %d: the home is not alone with the certificate", seed)
+		}
+		each(s.Nodes, (*Node).CutPower)
+		s.run(promise)
+		s.Network.Heal()
+		survivors := []*Node{signer, ignorant[0], ignorant[1]}
+		must.Pass(t, s.Operators.Recover(survivors)) // The oracle fails an order that lacks a saved report.
+		s.await("the survivors are fresh", 10*time.Second, func() bool { return every(survivors, (*Node).Fresh) })
 	}
 }

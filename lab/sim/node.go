@@ -36,6 +36,8 @@ type Node struct {
 	Doorman Doorman
 	// SyncTime bounds how long a sync takes, and JobTime a job. Skew is added to the wall clock.
 	SyncTime, JobTime, Skew time.Duration
+	// OpenTime, if set, bounds how long its folder takes to open. A head start runs meanwhile.
+	OpenTime time.Duration
 	// EntryTime is added to a job for each entry of a peer that it checks.
 	EntryTime time.Duration
 	// CPU, if set, is one core that the jobs and the switches' messages share.
@@ -65,6 +67,8 @@ type Node struct {
 	watermark durable.Watermark
 	vouched   bool
 	process   *process
+	// opening is set from a start until there is a process, if that takes time.
+	opening *replica.HeadStart
 }
 
 // addNode adds a machine with a founding or joining data folder. It is not started.
@@ -114,7 +118,7 @@ func (n *Node) clock() time.Time { return n.world.start.Add(n.world.now + n.Skew
 // Start starts the process, unless it is running.
 func (n *Node) Start() {
 	w := n.world
-	if n.Running() {
+	if n.Running() || n.opening != nil {
 		return
 	}
 	s, state, err := store.Open(n.Disk, dataDir, n.owner(), n.genesis)
@@ -122,7 +126,16 @@ func (n *Node) Start() {
 		return
 	}
 	w.log("%v starts at version %d %s", n, state.Head.View.Version(), state.Memory.GetLost())
-	w.Oracle.started(n, &state)
+	if w.Oracle.started(n, &state); n.OpenTime > 0 {
+		n.headStart(&state, func(gathered replica.Event) { n.launch(s, state, gathered) })
+	} else {
+		n.launch(s, state)
+	}
+}
+
+// launch makes the process of an open folder.
+func (n *Node) launch(s *store.Store, state durable.State, first ...replica.Event) {
+	w := n.world
 	config := replica.Config{Signer: n.Signer, Workers: cmp.Or(w.config.Workers, 1+w.Rand.IntN(4)), Wall: n.Wall, Watermark: n.watermark, Replayed: s.Replayed()}
 	binary.LittleEndian.PutUint64(config.Seed[:], w.Rand.Uint64())
 	r := replica.New(n.clock(), config, state)
@@ -134,7 +147,10 @@ func (n *Node) Start() {
 	}
 	n.process, n.Head, n.Shown, n.Status = p, state.Head, durable.Head{}, replica.Status{}
 	if n.vouched {
-		p.machine.Step(n.clock(), replica.Vouched{})
+		first = append(first, replica.Vouched{})
+	}
+	for _, event := range first {
+		p.machine.Step(n.clock(), event)
 	}
 	n.flush(p)
 }
@@ -154,7 +170,7 @@ func (n *Node) loseMemory() {
 // Kill ends the process. What it had written stays with the operating system.
 func (n *Node) Kill() {
 	n.world.log("%v is killed", n)
-	n.process, n.failing = nil, false
+	n.process, n.opening, n.failing = nil, nil, false
 	n.Disk.Kill()
 }
 
@@ -200,7 +216,9 @@ func (n *Node) Resume() {
 
 // Deliver gives the process an event, if there is a process.
 func (n *Node) Deliver(event replica.Event) {
-	if p := n.process; p != nil && !p.overflows(event) {
+	if r, received := event.(replica.Received); received && n.opening != nil {
+		n.opening.Receive(n.clock(), r.From, r.Message)
+	} else if p := n.process; p != nil && !p.overflows(event) {
 		n.run(p, func() { n.step(p, event) })
 	}
 }
