@@ -3,7 +3,6 @@ package controller
 import (
 	"cmp"
 	"context"
-	"runtime"
 	"runtime/trace"
 	"sync"
 	"sync/atomic"
@@ -19,8 +18,6 @@ const (
 	// maxWatching is one thread for the turns, and one for those that come while the first is syncing or has a job.
 	// Each keeps one of Go's processors while it sleeps in the kernel, so the other idle threads sleep in Go.
 	maxWatching = 2
-	// Go takes a goroutine that has not been rescheduled for 10 ms for a hog, and then looks for more of them every 20 µs.
-	yieldEvery = 5 * time.Millisecond
 )
 
 // loop shares the turns, the log's syncs and the replica's jobs among a few threads. Waking a thread costs more than most
@@ -95,7 +92,7 @@ func (l *loop) run(ctx context.Context, d duties, sockets ...int) error {
 func (l *loop) work(d duties) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for yielded := time.Now(); l.err == nil; {
+	for l.err == nil {
 		switch priority, ready := l.jobs.next(); {
 		case l.turn.free():
 			l.takeTurn(d.turn)
@@ -110,11 +107,6 @@ func (l *loop) work(d duties) {
 			l.turn.wanted = true
 		case l.watching == maxWatching:
 			l.relief.Wait()
-		case time.Since(yielded) > yieldEvery:
-			l.mu.Unlock()
-			runtime.Gosched()
-			l.mu.Lock()
-			yielded = time.Now()
 		default:
 			l.watch()
 		}
