@@ -215,7 +215,7 @@ func (c *controller) assemble(parts Parts, disk *store.Store, mark *watermark.Fi
 	c.writer = newWriter(disk, mark, c.blocks.Settle, c.post, c.events.post, c.metrics, c.log)
 	c.gateway = parts.Gateway(gateway.Config{
 		Self: c.signer.ID, Key: c.config.Key, Plan: state.Head.View.Plan(), Lineage: state.Lineage, Disk: parts.Disk, DataDir: c.config.DataDir,
-		Submit: c.submit, Post: c.postSoon, Offence: c.tally.record, Count: c.countDelivery, Log: c.log, Connections: files.switches,
+		Submit: c.submit, Post: c.post, Offence: c.tally.record, Count: c.countDelivery, Log: c.log, Connections: files.switches,
 	})
 
 	settings := replica.Config{Signer: c.signer, Workers: workers(), Watermark: mark.Held(), Replayed: replayed, Held: c.held(), HeldUntil: c.sealedUntil}

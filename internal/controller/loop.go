@@ -12,20 +12,16 @@ import (
 	"github.com/cairn-sdn/cairn/internal/replica"
 )
 
-const (
-	// submitWait is how long a report waits for a turn that something else brings about.
-	submitWait = 500 * time.Microsecond
-	// maxWatching is one thread for the turns, and one for those that come while the first is syncing or has a job.
-	// Each keeps one of Go's processors while it sleeps in the kernel, so the other idle threads sleep in Go.
-	maxWatching = 2
-)
+// maxWatching is one thread for the turns, and one for those that come while the first is syncing or has a job.
+// Each keeps one of Go's processors while it sleeps in the kernel, so the other idle threads sleep in Go.
+const maxWatching = 2
 
 // loop shares the turns, the log's syncs and the replica's jobs among a few threads. Waking a thread costs more than most
 // turns do, so whoever is woken takes the turn, then does the sync or the job that it asks for, and then takes the turn for the
 // result. Another thread watches for input meanwhile, and more are called only when there is more to do.
 type loop struct {
-	// patient is set if there is input that can wait for submitWait.
-	patient atomic.Bool
+	// woken is set if wake has asked for a turn that has yet to begin. It keeps a burst of reports off the lock.
+	woken atomic.Bool
 
 	mu sync.Mutex
 	// bell is nil unless the loop is running, and set is when it rings next.
@@ -126,25 +122,17 @@ func (l *loop) watch() {
 
 func (l *loop) takeTurn(turn func() (time.Time, error)) {
 	l.turn = chair{taken: true}
-	l.patient.Store(false)
+	l.woken.Store(false)
 	var due time.Time
 	l.aside("turn", func() (err error) {
 		due, err = turn()
 		return err
 	})
 	l.turn.taken = false
-	now := time.Now()
-	if soon := now.Add(submitWait); l.patient.Load() && soon.Before(due) {
-		due = soon
+	if l.turn.wanted = l.turn.wanted || !due.After(time.Now()); !l.turn.wanted && !due.Equal(l.set) {
+		l.set = due
+		l.bell.Set(due)
 	}
-	if l.turn.wanted = l.turn.wanted || !due.After(now); !l.turn.wanted && !due.Equal(l.set) {
-		l.ringAt(due)
-	}
-}
-
-func (l *loop) ringAt(t time.Time) {
-	l.set = t
-	l.bell.Set(t)
 }
 
 // aside does some work without the lock, under a name for the execution tracer.
@@ -183,21 +171,12 @@ func (l *loop) ask(sync bool, jobs []replica.Job) {
 
 // wake is for any goroutine that has queued input.
 func (l *loop) wake() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.turn.wanted = true; !l.turn.taken {
-		l.call()
-	}
-}
-
-// soon is for input that can wait a little, in the hope of sharing a turn.
-func (l *loop) soon() {
-	if l.patient.Swap(true) {
+	if l.woken.Swap(true) {
 		return
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if due := time.Now().Add(submitWait); l.bell != nil && !l.turn.taken && due.Before(l.set) {
-		l.ringAt(due)
+	if l.turn.wanted = true; !l.turn.taken {
+		l.call()
 	}
 }

@@ -60,11 +60,11 @@ func TestEveryInputGetsATurnAndTurnsNeverOverlap(t *testing.T) {
 	// Each round ends in silence, so no later input can make up for a lost call.
 	for i := range 1000 {
 		var round sync.WaitGroup
-		for j, box := range []*mailbox[chan struct{}]{&inputs, &inputs, &toSync, &toWork, &toWork}[i%5:] {
+		for _, box := range []*mailbox[chan struct{}]{&inputs, &inputs, &toSync, &toWork, &toWork}[i%5:] {
 			round.Go(func() {
 				taken := make(chan struct{})
 				box.post(taken)
-				[]func(){l.wake, l.soon}[(i+j)%2]()
+				l.wake()
 				<-taken
 			})
 		}
@@ -74,7 +74,6 @@ func TestEveryInputGetsATurnAndTurnsNeverOverlap(t *testing.T) {
 		t.Fatal(err)
 	}
 	l.wake()
-	l.soon()
 }
 
 func TestAFailedTurnOrSyncEndsTheLoop(t *testing.T) {

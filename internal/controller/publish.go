@@ -118,7 +118,7 @@ func (c *controller) countDelivery(out *delivery.Output) {
 func (c *controller) submit(e *evidence.Entry) bool {
 	select {
 	case c.submitted <- replica.Submitted{Entry: e}:
-		c.loop.soon()
+		c.loop.wake()
 		return true
 	default:
 		c.metrics.refusals.WithLabelValues("busy").Inc()

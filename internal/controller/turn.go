@@ -149,12 +149,6 @@ func (c *controller) post(e replica.Event) {
 	c.loop.wake()
 }
 
-// postSoon queues an event that can wait for a turn which something else brings about.
-func (c *controller) postSoon(e replica.Event) {
-	c.events.post(e)
-	c.loop.soon()
-}
-
 // carryOut does first what others are waiting for.
 func (c *controller) carryOut(now time.Time, e *replica.Effects) error {
 	known, round := c.lineage.Load(), c.status.Load().Round

@@ -64,5 +64,5 @@ func (c *controller) watchFolder(ctx context.Context, disk vfs.FS) error {
 
 // witnessed takes the newest certificate of a switch or a reader.
 func (c *controller) witnessed(newest *pb.Certificate) {
-	c.postSoon(replica.Witnessed{Certificate: newest})
+	c.post(replica.Witnessed{Certificate: newest})
 }
