@@ -4,7 +4,8 @@
 // The side that dials delays both directions, so a listener needs no help. A cut is enforced by the
 // controller that is cut off, so switches and readers need not know of it. Its kernel drops their
 // packets, so their own TCP backs off and their dials hang. What the controller sends, and all that
-// passes between peers, is held until TCP would have retransmitted it.
+// passes between peers by TCP, is held until TCP would have retransmitted it. Peers' datagrams are
+// delayed by their receiver, and a cut loses them.
 package wan
 
 import (
