@@ -52,7 +52,7 @@ func Root() *cobra.Command {
 		}
 	}
 	mount("setup", "Setting up:", refuseSecondValues(append(operate.Setup(), importer.Command()))...)
-	mount("read", "Reading:", read.Commands(configPath)...)
+	mount("read", "Reading:", append(read.Commands(configPath), operate.Simulate(operate.Dial(configPath)))...)
 	mount("change", "Changing the plan:", refuseSecondValues(operate.Commands(operate.Dial(configPath)))...)
 	mount("repair", "Data folders:", refuseSecondValues(repair.Commands(configPath))...)
 	return root

@@ -75,6 +75,9 @@ func some(things []string, separator string) string {
 	return strings.Join(things, separator)
 }
 
+// Some lists the first few names, and counts the rest.
+func Some(names []string) string { return some(names, ", ") }
+
 // Beyond returns the things that are not among the known ones.
 func Beyond(known, things []string) []string {
 	known = slices.Sorted(slices.Values(known))

@@ -233,6 +233,7 @@ func (s *session) run(line string) (output string, err error) {
 	var out bytes.Buffer
 	root := &cobra.Command{Use: "cairnctl", SilenceErrors: true, SilenceUsage: true}
 	root.AddCommand(append(Setup(), Commands(s.cluster.connect)...)...)
+	root.AddCommand(Simulate(s.cluster.connect))
 	root.SetArgs(args[1:])
 	root.SetOut(&out)
 	root.SetErr(&out)

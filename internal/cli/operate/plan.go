@@ -118,26 +118,26 @@ func outsetIn(path string) (outset, error) {
 }
 
 // liveCabling reads the links, and the switches' conditions too if it is for services, which alone heed them.
-func liveCabling(ctx context.Context, cluster Cluster, p *plan.Plan, forServices bool) (*change.Cabling, error) {
-	network, asOf, err := cluster.Network(ctx)
+func liveCabling(ctx context.Context, cluster Cluster, p *plan.Plan, forServices bool, options ...client.ReadOption) (*change.Cabling, error) {
+	network, asOf, err := cluster.Network(ctx, options...)
 	if err != nil {
 		return nil, err
 	}
-	return cablingOf(ctx, cluster, p, network, asOf, forServices)
+	return cablingOf(ctx, cluster, p, network, asOf, forServices, options...)
 }
 
-func cablingOf(ctx context.Context, cluster Cluster, p *plan.Plan, network client.Network, asOf client.AsOf, forServices bool) (*change.Cabling, error) {
+func cablingOf(ctx context.Context, cluster Cluster, p *plan.Plan, network client.Network, asOf client.AsOf, forServices bool, options ...client.ReadOption) (*change.Cabling, error) {
 	if !forServices && len(p.Grants()) == 0 {
 		return change.CablingOf(p, network, nil, asOf), nil
 	}
 	var conditions map[string]client.Conditions
 	if p.Rules() >= evidence.Rules4 { // No switch reports any before.
 		var err error
-		if conditions, _, err = cluster.AllConditions(ctx); err != nil {
+		if conditions, _, err = cluster.AllConditions(ctx, options...); err != nil {
 			return nil, err
 		}
 	}
-	written, err := cluster.Written(ctx, p)
+	written, err := cluster.Written(ctx, p, options...)
 	return change.CablingOf(p, network, conditions, asOf, written...), err
 }
 

@@ -1,0 +1,260 @@
+package change
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/process/cores"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/lawful"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+)
+
+// Simulation is what each single failure would cost.
+type Simulation struct {
+	// Services counts the plan's and the applications', and Unrouted names those that have no route already.
+	Services int      `json:"services"`
+	Unrouted []string `json:"unrouted"`
+	// Deaf names the switches that take no new rules. Routes through them count, though the controllers may be unable to lay those.
+	Deaf []string `json:"taking_no_rules"`
+	// Tried counts the failures, and Failures has those that lose a service, worst first.
+	Tried    int       `json:"tried"`
+	Failures []Failure `json:"failures"`
+}
+
+// simulator finds the services that a failure disconnects from the pieces that it leaves, with no search. Only a service with
+// constraints can be lost otherwise, and only to a failure on its route. Package lawful is asked about those.
+type simulator struct {
+	*world
+	services []plan.Service
+	failures []Failure
+	// ends has those of each link. One that no service can take joins a switch to itself.
+	ends []pair
+	// routed says which services have a route now, and severing lists for each the failures that disconnect it, in order.
+	routed   []bool
+	severing [][]int
+
+	mu sync.Mutex // Guards what the failures lose.
+}
+
+// Simulate tries each failure of some kinds by itself, on a cabling and with the drains that hold at a block time.
+func Simulate(ctx context.Context, p *plan.Plan, cabling *Cabling, now time.Time, kinds []FailureKind) (*Simulation, error) {
+	at, err := timelineOf(p, cabling)
+	if err != nil {
+		return nil, err
+	}
+	s := simulator{world: at(now), services: cabling.services(p), failures: failuresOf(p, kinds), ends: make([]pair, p.NumLinks())}
+	for id := range uint32(p.NumLinks()) {
+		if l := p.Link(id); s.usable(id) && !s.Shut(l.A, id) && !s.Shut(l.B, id) {
+			s.ends[id] = pair{l.A, l.B}
+		}
+	}
+	s.sever()
+	if s.constrain(ctx); ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	return s.result(), nil
+}
+
+// sever fills in routed and severing, as if no service had constraints.
+func (s *simulator) sever() {
+	whole, left := newPieces(s.Plan), newPieces(s.Plan)
+	for _, ends := range s.ends {
+		whole.join(ends)
+	}
+	s.routed, s.severing = make([]bool, len(s.services)), make([][]int, len(s.services))
+	via, ending := make([]roleSet, len(s.services)), make([][]int, s.Plan.NumSwitches())
+	for i, service := range s.services {
+		via[i] = rolesOf(lawful.Policy(s.Plan, &service).List()...)
+		if whole.connects(pair{service.From, service.To}, via[i]) && !s.Plan.Switch(service.From).Revoked && lawful.TermsOf(s.Plan, service).Ends() == lawful.None {
+			s.routed[i], ending[service.From], ending[service.To] = true, append(ending[service.From], i), append(ending[service.To], i)
+		}
+	}
+	left.withoutEach(s.ends, s.failures, func(f int) {
+		dead := s.failures[f].dead
+		for _, root := range s.suspects(whole, left, &s.failures[f]) {
+			for sw, more := root, true; more; sw, more = left.of[sw].next, left.of[sw].next != root {
+				for _, i := range ending[sw] {
+					noted := len(s.severing[i]) > 0 && s.severing[i][len(s.severing[i])-1] == f
+					if !noted && (slices.Contains(dead, sw) || !left.connects(pair{s.services[i].From, s.services[i].To}, via[i])) {
+						s.severing[i] = append(s.severing[i], f)
+					}
+				}
+			}
+		}
+	})
+}
+
+// suspects returns the roots of the pieces that hold an end of every service which a failure disconnects. Of the pieces of
+// each part, that leaves out the largest, unless it has lost a role.
+func (s *simulator) suspects(whole, left *pieces, f *Failure) []ident.Switch {
+	var roots []ident.Switch
+	for _, link := range f.links {
+		roots = append(roots, left.root(s.ends[link][0]), left.root(s.ends[link][1]))
+	}
+	slices.SortFunc(roots, func(a, b ident.Switch) int {
+		return cmp.Or(cmp.Compare(whole.root(a), whole.root(b)), cmp.Compare(left.of[b].size, left.of[a].size), cmp.Compare(a, b))
+	})
+	roots = slices.Compact(roots)
+	suspects := slices.Clone(f.dead)
+	for i, root := range roots {
+		if part := whole.root(root); i > 0 && whole.root(roots[i-1]) == part || left.of[root].roles != whole.of[part].roles {
+			suspects = append(suspects, root)
+		}
+	}
+	return suspects
+}
+
+// constrain judges the services that have constraints, on all cores.
+func (s *simulator) constrain(ctx context.Context) {
+	var groups [][]int
+	halves := map[string]int{}
+	for i, service := range s.services {
+		if service.Constraints == "" || !s.routed[i] {
+			continue
+		}
+		if group, met := halves[partnerOf(service)]; met && partnerOf(s.services[groups[group][0]]) == service.Name {
+			groups[group] = append(groups[group], i)
+		} else {
+			halves[service.Name], groups = len(groups), append(groups, []int{i})
+		}
+	}
+	if len(groups) == 0 {
+		return
+	}
+	taking := make([][]int, len(s.ends))
+	for f := range s.failures {
+		for _, link := range s.failures[f].links {
+			taking[link] = append(taking[link], f)
+		}
+	}
+	var begun atomic.Int64
+	var wg sync.WaitGroup
+	for range cores.Count() {
+		wg.Go(func() {
+			for i := begun.Add(1) - 1; int(i) < len(groups) && ctx.Err() == nil; i = begun.Add(1) - 1 {
+				s.search(groups[i], taking)
+			}
+		})
+	}
+	wg.Wait()
+}
+
+// search judges one service or a diverse pair, given the failures that take each link.
+//
+// It tries many failures at once, and halves their number until there are routes. Those clear every failure that spares them.
+func (s *simulator) search(group []int, taking [][]int) {
+	var services []plan.Service
+	for _, i := range group {
+		services = append(services, s.services[i])
+		services[len(services)-1].Name = ownName(s.services[i])
+	}
+	were := s.Routes(services)
+	var open []int
+	for k, way := range were {
+		if s.routed[group[k]] = way.Found; way.Found {
+			open = append(open, s.severing[group[k]]...)
+			for _, link := range way.Links {
+				open = append(open, taking[link]...)
+			}
+		}
+	}
+	slices.Sort(open)
+	open = slices.DeleteFunc(slices.Compact(open), func(f int) bool {
+		return !slices.ContainsFunc(group, func(i int) bool { return !s.severs(f, i) })
+	})
+	for atOnce := len(open); len(open) > 0; {
+		atOnce = min(atOnce, len(open))
+		are, kept := s.routesWithout(open[:atOnce], group, services), true
+		for k, way := range are {
+			// A route over a link that nobody vouches for is a last resort. With fewer failures, a dearer one may come before it.
+			kept = kept && (!were[k].Found || way.Found && len(way.Unvouched) == 0)
+		}
+		switch {
+		case kept:
+			open = slices.DeleteFunc(open[atOnce:], func(f int) bool {
+				return !s.failures[f].touches(are) && !slices.ContainsFunc(group, func(i int) bool { return s.severs(f, i) })
+			})
+		case atOnce > 1:
+			atOnce /= 2
+		default:
+			s.note(open[0], group, were, are)
+			open = open[1:]
+		}
+	}
+}
+
+func (s *simulator) severs(failure, service int) bool {
+	_, found := slices.BinarySearch(s.severing[service], failure)
+	return found
+}
+
+// routesWithout returns the ways of a group's services after some failures.
+func (s *simulator) routesWithout(failures, group []int, services []plan.Service) []lawful.Way {
+	var links []uint32
+	for _, f := range failures {
+		links = append(links, s.failures[f].links...)
+	}
+	n := s.Network
+	n.Router = n.Router.Avoiding(nil, links)
+	for k, i := range group { // The router knows of no dead switch, and finds a route within one.
+		if slices.ContainsFunc(failures, func(f int) bool { return s.severs(f, i) }) {
+			ways := make([]lawful.Way, len(group))
+			if len(group) == 2 && !slices.ContainsFunc(failures, func(f int) bool { return s.severs(f, group[1-k]) }) {
+				ways[1-k] = n.Routes(services[1-k:][:1])[0]
+			}
+			return ways
+		}
+	}
+	return n.Routes(services)
+}
+
+// note records what one failure does to a group, but for the services that it disconnects.
+func (s *simulator) note(failure int, group []int, were, are []lawful.Way) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f := &s.failures[failure]
+	for k, i := range group {
+		if were[k].Found && !are[k].Found && !s.severs(failure, i) {
+			f.Lost = append(f.Lost, s.services[i].Name)
+		}
+		if are[k].Unpaired && were[0].Found && were[1].Found {
+			f.Unpaired = append(f.Unpaired, s.services[i].Name)
+		}
+	}
+}
+
+func (s *simulator) result() *Simulation {
+	r := &Simulation{Services: len(s.services), Unrouted: []string{}, Deaf: []string{}, Tried: len(s.failures), Failures: []Failure{}}
+	for i, service := range s.services {
+		if !s.routed[i] {
+			r.Unrouted = append(r.Unrouted, service.Name)
+			continue
+		}
+		for _, f := range s.severing[i] {
+			s.failures[f].Lost = append(s.failures[f].Lost, service.Name)
+		}
+	}
+	for sw := range s.deaf {
+		if !s.Plan.Switch(sw).Revoked {
+			r.Deaf = append(r.Deaf, s.Plan.Switch(sw).Name)
+		}
+	}
+	for _, f := range s.failures {
+		if len(f.Lost) > 0 {
+			slices.Sort(f.Lost)
+			slices.Sort(f.Unpaired)
+			r.Failures = append(r.Failures, Failure{Kind: f.Kind, Name: f.name(s.Plan), Lost: f.Lost, Unpaired: f.Unpaired})
+		}
+	}
+	slices.Sort(r.Unrouted)
+	slices.Sort(r.Deaf)
+	slices.SortFunc(r.Failures, func(a, b Failure) int {
+		return cmp.Or(cmp.Compare(len(b.Lost), len(a.Lost)), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Name, b.Name))
+	})
+	return r
+}

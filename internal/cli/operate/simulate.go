@@ -1,0 +1,96 @@
+package operate
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/internal/cli/change"
+	"github.com/cairn-sdn/cairn/internal/query/lookup"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+)
+
+type simulation struct {
+	Version uint64 `json:"version"`
+	Stale   bool   `json:"stale"`
+	AgeMS   int64  `json:"age_ms"`
+	*change.Simulation
+}
+
+func (r simulation) print(line printer) {
+	const most = 30
+	line("%s", lookup.Tag(r.Version, r.Stale, time.Duration(r.AgeMS)*time.Millisecond))
+	line("Services: %d. Failures tried: %d, of which %d would leave a service with no route.", r.Services, r.Tried, len(r.Failures))
+	if len(r.Unrouted) > 0 {
+		line("Left out, as they have NO ROUTE NOW: %s", change.Some(r.Unrouted))
+	}
+	if len(r.Deaf) > 0 {
+		line("More may be lost, as these switches take no new rules: %s", change.Some(r.Deaf))
+	}
+	for _, f := range r.Failures[:min(len(r.Failures), most)] {
+		line("%s %s loses %d: %s", f.Kind, f.Name, len(f.Lost), change.Some(f.Lost))
+		if len(f.Unpaired) > 0 {
+			line("  either half of a diverse pair may be the one: %s", change.Some(f.Unpaired))
+		}
+	}
+	if len(r.Failures) > most {
+		line("and %d more, which --json lists", len(r.Failures)-most)
+	}
+}
+
+// Simulate returns the command that says what each single failure would cost.
+func Simulate(connect Connect) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "simulate",
+		Short:   "List the services that the failure of each link, duct or switch would leave with no route",
+		Example: "  cairnctl simulate\n  cairnctl simulate --each link,duct --json",
+	}
+	each, show := cmd.Flags().StringSlice("each", []string{"link", "duct", "switch"}, "the `KINDS` of failure to try"), reporting(cmd)
+	var kinds []change.FailureKind
+	cmd.Args = cobra.MatchAll(cobra.NoArgs, func(*cobra.Command, []string) error {
+		if len(*each) == 0 {
+			*each = []string{""}
+		}
+		for _, kind := range *each {
+			if kinds = append(kinds, change.FailureKind(kind)); !slices.Contains(change.FailureKinds, change.FailureKind(kind)) {
+				return fmt.Errorf("--each takes link, duct and switch, with commas between, and not %.80q", kind)
+			}
+		}
+		return nil
+	})
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		cluster, err := connect()
+		if err != nil {
+			return err
+		}
+		defer cluster.Close()
+		asOf, err := cluster.Hold(cmd.Context())
+		if err != nil {
+			return err
+		}
+		p, cabling, err := viewAt(cmd.Context(), cluster, client.At(asOf.Version))
+		if cluster.Release(asOf.Version); err != nil {
+			return err
+		}
+		result, err := change.Simulate(cmd.Context(), p, cabling, asOf.Time, kinds)
+		if err != nil {
+			return err
+		}
+		return show(simulation{asOf.Version, asOf.Stale, asOf.Age.Milliseconds(), result})
+	}
+	return cmd
+}
+
+// viewAt reads the plan and the cabling of one version.
+func viewAt(ctx context.Context, cluster Cluster, version client.ReadOption) (*plan.Plan, *change.Cabling, error) {
+	p, _, err := cluster.Plan(ctx, version)
+	if err != nil {
+		return nil, nil, err
+	}
+	cabling, err := liveCabling(ctx, cluster, p, len(p.Services()) > 0, version)
+	return p, cabling, err
+}
