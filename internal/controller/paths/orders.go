@@ -50,6 +50,21 @@ func (x *index) setting(sw ident.Switch, e segment.Entry) (_ step, changes bool)
 	return s, !has || was != e
 }
 
+// settingRule is setting for a service's rule. It seldom needs the view, since what is in its place is the service's own, or a stray.
+func (x *index) settingRule(of *service, sw ident.Switch, e segment.Entry) step {
+	s := step{sw, segment.Step{Entry: e}}
+	for h := range of.held.all() {
+		if h.Switch == sw && h.Key == e.Key {
+			s.Expect = segment.Entry{Value: h.value}.Fingerprint()
+			return s
+		}
+	}
+	if x.unwanted[sw][e.Key] != (reasons{}) {
+		s, _ = x.setting(sw, e)
+	}
+	return s
+}
+
 // orders gathers a round's result.
 type orders map[ident.Switch]*order
 
@@ -96,10 +111,10 @@ func (w *work) enforce() {
 			w.out.add(w.nestings(sw))
 		}
 	}
+	for _, steps := range mapped(slices.DeleteFunc(slices.Collect(maps.Keys(w.unwanted)), func(sw ident.Switch) bool { return !heeds(sw) }), w.unwantedAt) {
+		w.out.add(steps)
+	}
 	for sw, keys := range w.unwanted {
-		if heeds(sw) {
-			w.out.add(w.unwantedAt(sw, keys))
-		}
 		if len(keys) > maxSteps || !heeds(sw) { // A port may have passed to another customer, so no rule comes before the old ones have gone.
 			w.out.of(sw).bytes = fullBytes
 		}
@@ -118,7 +133,17 @@ func (w *work) enforce() {
 }
 
 // unwantedAt returns the removals of a switch whose turn it is.
-func (w *work) unwantedAt(sw ident.Switch, keys map[string]reasons) (steps []step) {
+func (w *work) unwantedAt(sw ident.Switch) (steps []step) {
+	const few = 256 // Finding so many costs about as much as reading a busy switch's table.
+	keys := w.unwanted[sw]
+	if len(keys) <= few {
+		for _, key := range slices.Sorted(maps.Keys(keys)) {
+			if e, _, has := w.Entry(fabric.Place{Switch: sw, Key: key}); has {
+				steps = append(steps, removal(sw, e))
+			}
+		}
+		return steps
+	}
 	parts := min(maxParts, (len(keys)+maxSteps-1)/maxSteps|1)
 	part, met := int(w.Tick%uint64(parts)), 0
 	size := min(maxSteps, (len(keys)+parts-1)/parts)

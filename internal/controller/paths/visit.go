@@ -175,11 +175,8 @@ func (w *work) lay(b *book, c *fabric.Chain, l layout, turn bool) (steps []step)
 		if len(e.Value) > evidence.MaxEntryValue {
 			return nil
 		}
-		if had := c.Rules[i]; had != nil && had.Entry.Key == e.Key && (had.Entry != e || again) {
-			steps = append(steps, step{stop.Switch, segment.Step{Entry: e, Expect: had.Entry.Fingerprint()}})
-		} else if had == nil || had.Entry != e {
-			s, _ := w.setting(stop.Switch, e)
-			steps = append(steps, s)
+		if c.Rules[i] == nil || c.Rules[i].Entry != e || again {
+			steps = append(steps, w.settingRule(b.service, stop.Switch, e))
 		}
 		if i > 0 && c.Rules[i] == nil && !b.service.works && w.Has(stop.Switch, segment.TableFull, "") {
 			steps = append(steps, b.makingRoom(c, stop.Switch)...)
