@@ -45,6 +45,11 @@ One run each, with seven controllers on machines of their own. Other work on com
 | Settled after, s | 30 | **39** | **31** | 26 |
 | The deriver's CPU in the storm, of a controller's, s | | | about 15 of 70 | |
 
+A later hurricane with two slow liars and no crash met the targets: 862 ms at p99, no path broken, and settled after 26 s. Its slowest waits ended with a core switch's report of a mended backup, within 1.4 s of the burst.
+
+With 5,000 writes a second it had 1,415 ms, and settled after 37 s. [The writes queued in the clients](bugs/distant-writes-count-as-late.md). The rounds took half of the time, a fifth of that to scan busy switches' tables for a few removed rules.
+Both were mended after that run.
+
 ## Wrong guesses
 
 - **That the index's shape was the cost of a storm.** Flattening it gave a fifth. Most of the cost was that a round repeats all that is still on its way, six or seven times at these round trips. Deciding a quarter of the rounds halved it, for 80 ms.
