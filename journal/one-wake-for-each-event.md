@@ -32,6 +32,8 @@ The wait is from a report's arrival at its home to its receipt. Background work 
 | Half of both | 1.46 (1.40–1.55) | 28.7 (28.0–31.1) | 3,820 | Dropped. |
 | Twice both | 1.09 (0.93–1.22) | 32.8 (32.4–33.8) | 2,720 | Dropped. |
 
+The two changes that were kept have only this run behind them. They were not timed together, or in a storm with bursts.
+
 The simulator, with free CPU, had promised 2.9 ms for halving both. It gave 1.3, for 0.15 to 0.25 of a core. The wait for a block's worth of reports was halved with the interval.
 Voters also hold a leader to the interval and to its ratio to the tick: in a first try they blamed an honest one for enclosing too much. So any such change must wait for new rules.
 
