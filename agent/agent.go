@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cairn-sdn/cairn/agent/internal/probe"
 	"github.com/cairn-sdn/cairn/internal/mem/prefetch"
 	"github.com/cairn-sdn/cairn/internal/net/datagram"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
@@ -46,6 +47,8 @@ type Agent struct {
 	// scheduled says that Config.Schedule owes a call of turn, or that Run has yet to set that.
 	scheduled atomic.Bool
 	turn      func()
+	// probes is nil until the first probe, and belongs to the turns.
+	probes *probe.Prober
 
 	mu sync.Mutex
 	// flowEvents has a queue of its own, which the other events overtake.

@@ -18,9 +18,14 @@ type packet struct {
 	Text string
 	Leg  table.Leg
 	Hops table.Hops
+	// Probe is set only in a ping's packet.
+	Probe []byte
 }
 
-var _ agent.SegmentRouter = (*toy)(nil)
+var _ interface {
+	agent.SegmentRouter
+	agent.Prober
+} = (*toy)(nil)
 
 // conditions says that the toy carries services, and that it has no filter to be a waypoint with.
 func conditions() []*pb.Flow {
@@ -60,6 +65,22 @@ func (t *toy) Install(set, remove []*pb.Flow) {
 	}
 }
 
+func (t *toy) Rule(key string) *table.Rule {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if i := slices.IndexFunc(t.table.Rules, func(r table.Rule) bool { return r.Entry().Key == key }); i >= 0 {
+		return &t.table.Rules[i]
+	}
+	return nil
+}
+
+// SendProbe needs no hash, as the toy sends all by the first of parallel links.
+func (t *toy) SendProbe(leg *table.Send, _ uint64, content []byte) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.forward(packet{Leg: leg.Leg, Hops: leg.Hops, Probe: content})
+}
+
 // admit takes a customer's packet, if the narrowest claim on it has a rule. It needs the lock.
 func (t *toy) admit(from table.Circuit, p packet) {
 	for _, r := range t.table.Rules {
@@ -93,7 +114,9 @@ func (t *toy) shuts(port string) bool {
 // forward takes a packet's next hop, or ends its leg. It needs the lock.
 func (t *toy) forward(p packet) {
 	if len(p.Hops) == 0 {
-		if i := slices.IndexFunc(t.table.Rules, func(r table.Rule) bool { return r.Arrival != nil && *r.Arrival == p.Leg }); i >= 0 {
+		if p.Probe != nil {
+			t.agent.ProbeArrived(p.Leg, p.Probe)
+		} else if i := slices.IndexFunc(t.table.Rules, func(r table.Rule) bool { return r.Arrival != nil && *r.Arrival == p.Leg }); i >= 0 {
 			t.follow(t.table.Rules[i], p)
 		}
 		return

@@ -60,6 +60,10 @@ func TestThreeToysCarryAService(t *testing.T) {
 		}
 		return err
 	}))
+	must.Await(t, "a ping is answered", func() bool {
+		pinged, _ := bed.Client.Ping(t.Context(), "chat", 1)
+		return len(pinged.RoundTrips) == 1
+	})
 	must.Await(t, "a packet is delivered", func() bool {
 		for _, line := range []string{"send other 10.2.0.1 stranger", "send in 10.3.0.1 astray", "send in 10.2.0.1 hello"} {
 			must.Pass(t, toys["a"].obey(line, 0))

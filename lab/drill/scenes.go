@@ -23,6 +23,8 @@ import (
 // writeAt is when the demo's application writes: in the storm, and after the first controller has begun to lie.
 const writeAt = 12 * time.Second
 
+const demoProbes = 3
+
 // showWrite has an application add an Ethernet line, and times it until the certified flows carry it.
 func showWrite(ctx context.Context, r *rig, w *workload.Workload, zero time.Time) error {
 	sites, err := r.folder.Dir.Sites(r.RoundTrips)
@@ -63,6 +65,12 @@ func showWrite(ctx context.Context, r *rig, w *workload.Workload, zero time.Time
 		return errors.New("the application's service never had a path")
 	}
 	r.say("After %d ms the switches have reported its whole path, both ways, through a %s.", time.Since(began).Milliseconds(), netfile.Firewall)
+	// The storm may cut it, so a loss is told and fails nothing.
+	if pinged, err := c.Ping(ctx, runfolder.LabApplication+"/"+service.Name, demoProbes); err != nil {
+		r.say("A ping brought no result: %v", err)
+	} else {
+		r.say("A ping along its own headers: %d probes sent, %d answered. Its two end switches signed that.", pinged.Sent, len(pinged.RoundTrips))
+	}
 	return nil
 }
 

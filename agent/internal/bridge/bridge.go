@@ -33,6 +33,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/process/wake"
 	"github.com/cairn-sdn/cairn/internal/state/foreign"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -67,6 +68,7 @@ type sink interface {
 	Deliver(port string, frame []byte)
 	Echoed(port string)
 	Resting(port string)
+	ProbeArrived(leg segment.Leg, content []byte)
 	SetStall(time.Duration)
 	Run(context.Context) error
 }
@@ -75,7 +77,7 @@ type sink interface {
 type driver struct {
 	*book
 	*ports
-	*probes
+	probes
 	report   *report
 	operator *operator
 }
@@ -118,6 +120,7 @@ var _ interface {
 	agent.Driver
 	agent.SegmentRouter
 	agent.Rememberer
+	agent.Prober
 } = driver{}
 
 // Run speaks for a switch until ctx ends, and leaves its flows in place. It makes Cairn's bridges, and waits for an Open vSwitch
@@ -193,7 +196,7 @@ func assemble(c Config) (*worker, *agent.Agent, error) {
 	if c.ReportOnly {
 		kept.Update, faults = newUpdate(), nil
 	}
-	d := driver{newBook(kept, due), newPorts(c.BFD, due, faults), newProbes(&c, r), r, newOperator(foreign.IngressFilter, foreign.WaypointFilter)}
+	d := driver{newBook(kept, due), newPorts(c.BFD, due, faults), newProbes(), r, newOperator(foreign.IngressFilter, foreign.WaypointFilter)}
 	d.restored = c.ReportOnly // So no gate of an earlier run stays open.
 	a, err := c.newAgent(d, d)
 	if err != nil {

@@ -170,6 +170,10 @@ func (ps *ports) put(p *port, frames ...[]byte) {
 func (ps *ports) frameSeen(e openflow.Frame) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
+	if leg, content, is := pipeline.ReadProbe(e.Data); is && ps.sink != nil {
+		ps.sink.ProbeArrived(leg, content)
+		return
+	}
 	name := ps.names[e.In]
 	f, ok := frame.Unwrap(e.Data)
 	if p := ps.named[name]; ok && p != nil && p.Live && ps.sink != nil {

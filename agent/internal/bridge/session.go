@@ -118,7 +118,7 @@ func (w *worker) connect(ctx context.Context, s *session) (err error) {
 }
 
 func (w *worker) handle(cache *vswitchd.Cache, event openflow.Event) {
-	if !w.probes.saw(event) && w.ports.saw(event) {
+	if w.ports.saw(event) {
 		cache.Hasten()
 	}
 }

@@ -25,7 +25,7 @@ type worker struct {
 	Config
 	book     *book
 	ports    *ports
-	probes   *probes
+	probes   probes
 	report   *report
 	operator *operator
 	due      chan struct{}

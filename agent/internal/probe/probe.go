@@ -39,7 +39,7 @@ type probe struct {
 	result *pb.PingResult
 }
 
-// Ping implements agent.Pinger.
+// Ping carries out a controller's order. It may call answer on any goroutine.
 func (p *Prober) Ping(from ident.Member, order *pb.PingOrder, answer func(*pb.PingResult)) {
 	p.mu.Lock()
 	defer p.mu.Unlock()

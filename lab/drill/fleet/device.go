@@ -37,6 +37,7 @@ type device struct {
 	name  string
 	key   agent.Key
 	far   map[string]runfolder.End
+	wired []runfolder.Port
 	// saved counts its reports that have receipts.
 	saved atomic.Uint64
 
@@ -53,7 +54,7 @@ type device struct {
 }
 
 func newDevice(f *Fleet, sw runfolder.Switch, key agent.Key) *device {
-	d := &device{fleet: f, id: sw.ID, name: sw.Name, key: key, far: map[string]runfolder.End{}, flows: make(map[flowKey]int32, len(sw.Flows))}
+	d := &device{fleet: f, id: sw.ID, name: sw.Name, key: key, wired: sw.Ports, far: map[string]runfolder.End{}, flows: make(map[flowKey]int32, len(sw.Flows))}
 	for _, p := range sw.Ports {
 		d.ports, d.far[p.Name] = append(d.ports, agent.Port{Name: p.Name, Light: true, Cost: p.Cost}), p.Far
 	}
@@ -234,6 +235,6 @@ func (d driver) Flows() iter.Seq[*pb.Flow] {
 
 func (d driver) Send(port string, frame []byte) {
 	if far, wired := d.far[port]; wired && d.dead() == nil {
-		d.fleet.fibres.send(far, frame)
+		d.fleet.fibres.send(far, linkFrame, frame)
 	}
 }

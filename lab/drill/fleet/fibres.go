@@ -16,19 +16,28 @@ import (
 )
 
 const (
-	// A frame between processes is led by the places of its switch and port.
-	labelSize = 8
+	// A frame between processes is led by the places of its switch and port, and by its kind.
+	labelSize = 9
+	// maxFrame has room for a probe in JSON, with the most hops.
+	maxFrame = 4 * agent.MaxProbe
 	// maxBacklog bounds the bytes that wait for one neighbour. A link may lose frames.
 	maxBacklog = 16 << 20
 	// The pause between dials grows, as thousands of processes take a while to start.
 	redialFirst, redialLimit = 50 * time.Millisecond, 5 * time.Second
 )
 
-// fibres carries link frames: in memory within the share, and to each other share over one socket
+type frameKind byte
+
+const (
+	linkFrame frameKind = iota
+	probeFrame
+)
+
+// fibres carries frames: in memory within the share, and to each other share over one socket
 // that has the delay between their sites.
 type fibres struct {
 	share   *runfolder.Share
-	deliver func(to runfolder.End, frame []byte)
+	deliver func(to runfolder.End, kind frameKind, frame []byte)
 	cables  map[int]*cable
 }
 
@@ -39,7 +48,7 @@ type cable struct {
 	wake    chan struct{}
 }
 
-func listen(ctx context.Context, share *runfolder.Share, deliver func(runfolder.End, []byte)) (*fibres, error) {
+func listen(ctx context.Context, share *runfolder.Share, deliver func(runfolder.End, frameKind, []byte)) (*fibres, error) {
 	l, err := transport.TCP{}.Listen(share.Place.Address)
 	if err != nil {
 		return nil, err
@@ -54,15 +63,15 @@ func listen(ctx context.Context, share *runfolder.Share, deliver func(runfolder.
 	return f, nil
 }
 
-func (f *fibres) send(to runfolder.End, frame []byte) {
+func (f *fibres) send(to runfolder.End, kind frameKind, frame []byte) {
 	t := f.cables[to.Share]
 	if t == nil {
-		f.deliver(to, frame)
+		f.deliver(to, kind, frame)
 		return
 	}
 	labelled := make([]byte, 0, labelSize+len(frame))
 	labelled = binary.BigEndian.AppendUint32(labelled, uint32(to.Switch))
-	labelled = binary.BigEndian.AppendUint32(labelled, uint32(to.Port))
+	labelled = append(binary.BigEndian.AppendUint32(labelled, uint32(to.Port)), byte(kind))
 	t.mu.Lock()
 	if len(t.backlog) < maxBacklog {
 		t.backlog = transport.AppendFrame(t.backlog, append(labelled, frame...))
@@ -78,7 +87,7 @@ func (f *fibres) read(ctx context.Context, c net.Conn) {
 	defer c.Close()
 	defer context.AfterFunc(ctx, func() { _ = c.Close() })()
 	for in := bufio.NewReader(c); ; {
-		b, err := transport.ReadFrame(in, labelSize+agent.MaxFrame)
+		b, err := transport.ReadFrame(in, labelSize+maxFrame)
 		if err != nil || len(b) < labelSize {
 			return
 		}
@@ -86,7 +95,7 @@ func (f *fibres) read(ctx context.Context, c net.Conn) {
 		if all := f.share.Switches; sw >= uint32(len(all)) || port >= uint32(len(all[sw].Ports)) {
 			return
 		}
-		f.deliver(runfolder.End{Switch: int(sw), Port: int(port)}, b[labelSize:])
+		f.deliver(runfolder.End{Switch: int(sw), Port: int(port)}, frameKind(b[labelSize-1]), b[labelSize:])
 	}
 }
 

@@ -125,7 +125,14 @@ func (f *Fleet) Run(ctx context.Context, zero <-chan time.Time, tell func(Progre
 	if err := f.formGroups(ctx); err != nil {
 		return err
 	}
-	if f.fibres, err = listen(ctx, f.share, func(to runfolder.End, frame []byte) { f.devices[to.Switch].receive(ctx, to.Port, frame) }); err != nil {
+	deliver := func(to runfolder.End, kind frameKind, frame []byte) {
+		if d := f.devices[to.Switch]; kind == probeFrame {
+			d.receiveProbe(ctx, to.Port, frame)
+		} else {
+			d.receive(ctx, to.Port, frame)
+		}
+	}
+	if f.fibres, err = listen(ctx, f.share, deliver); err != nil {
 		return fmt.Errorf("share %d: %w", f.share.Number, err)
 	}
 	f.record.Reach(time.Now(), history.Stage_STAGE_STARTED)

@@ -1,4 +1,4 @@
-// Package entries is the table of a simulated switch that follows headers. No packet crosses one, so it only keeps what it is told.
+// Package entries is the table of a simulated switch that follows headers. No packet but a ping's probe crosses one.
 package entries
 
 import (
