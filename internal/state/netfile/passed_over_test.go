@@ -38,3 +38,21 @@ func TestARowWithALineBreakAboveTheHeaderIsNoTitle(t *testing.T) {
 		}
 	}
 }
+
+func TestALineNeedsNoPrefixToBeARow(t *testing.T) {
+	const short, long = "name,type,from,from_port,to,to_port,note\n", "name,type,from,from_port,to,to_port,note,prefix\n"
+	for text, want := range map[string]string{
+		short + "a,e-line,w,1,e,1,\n":                         "1 <nil>",
+		"Lines of 2026\n" + short + "a,e-line,w,1,e,1,\n":     "1 <nil>",
+		short + "a,ip,w,1,e,1,\n":                             "line 2: prefix",
+		"name,from,to\na,w,e\n":                               "lacks prefix",
+		"a,e-line,w,1,e,1,\n" + short:                         "line 1: this looks like a row",
+		"a,e-line,w,1,e,1,,\n" + long:                         "line 1: this looks like a row",
+		long + "a,e-line,w,1,e,1,\",\nb,e-line,w,2,e,2,\",\n": "quote",
+	} {
+		services, _, err := ScanServices(strings.NewReader(text), ServicesFile)
+		if got := fmt.Sprint(len(services), " ", err); !strings.Contains(got, want) {
+			t.Errorf("%q: got %s, want %s", text, got, want)
+		}
+	}
+}

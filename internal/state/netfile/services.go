@@ -22,6 +22,7 @@ var servicesSchema = Schema{
 	Required: []string{"name", "prefix", "from", "to"},
 	Optional: []string{"from_port", "from_vlan", "to_port", "to_vlan", "to_mac", "avoid_switches", "avoid_links", "avoid_ducts", "max_cost", "diverse_from", "type"},
 	Aliases:  map[string]string{"avoidswitch": "avoid_switches", "avoidlink": "avoid_links", "avoidduct": "avoid_ducts"},
+	StandIns: map[string]string{"prefix": "type"},
 }
 
 // Service is a row of services.csv: traffic for Prefix is carried from the switch From to the switch To.

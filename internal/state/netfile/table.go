@@ -38,6 +38,8 @@ type Schema struct {
 	Optional []string
 	// Aliases maps other spellings of a heading to a column's name.
 	Aliases map[string]string
+	// StandIns maps a required column to an optional one that a file or a row may have in its place.
+	StandIns map[string]string
 }
 
 // Columns returns the names of all columns, the required ones first.
@@ -87,7 +89,7 @@ func ScanTable(src io.Reader, name string, schema Schema, visit func(*Row)) erro
 	if err != nil {
 		return &Error{name, head.line, err}
 	}
-	if line := head.rowAbove(start, len(schema.Required)); line > 0 {
+	if line := head.rowAbove(start); line > 0 {
 		return &Error{name, line, fmt.Errorf("this looks like a row, but the header is below it, on line %d; move the header to the top, or if this is a title, delete it", head.line)}
 	}
 	if _, err := text.Discard(head.end); err != nil {
@@ -119,7 +121,7 @@ func ScanTable(src io.Reader, name string, schema Schema, visit func(*Row)) erro
 		}
 		line, _ := records.FieldPos(0)
 		row.line = head.line + line
-		if head.swallowsRow(row.cells, len(schema.Required)) {
+		if head.swallowsRow(row.cells) {
 			return &Error{name, row.line, errSwallowed}
 		}
 		if row.holdsData() {
@@ -149,7 +151,8 @@ type header struct {
 	bareCR    bool // lines end in a carriage return alone
 	separator rune
 	headings  []string
-	places    []int // for each column of the schema, its cell, or -1
+	places    []int    // for each column of the schema, its cell, or -1
+	required  [][2]int // for each required column, its cell and its stand-in's
 	missing   []string
 	repeated  string
 }
@@ -185,11 +188,11 @@ func findHeader(text []byte, schema Schema) (header, error) {
 // together with its header leaves such rows, and they must not pass for titles.
 //
 // It reads the text both by lines, since a title may leave a quote open, and by records, since a cell may hold a line break.
-func (h header) rowAbove(text []byte, required int) int {
+func (h header) rowAbove(text []byte) int {
 	var above []byte
 	for line := 1; line < h.line; line++ {
 		content, ending := cutLine(text)
-		if h.isRow(splitLine(content, h.separator), required) {
+		if h.isRow(splitLine(content, h.separator)) {
 			return line
 		}
 		text, above = text[len(content)+len(ending):], append(append(above, content...), '\n')
@@ -199,7 +202,7 @@ func (h header) rowAbove(text []byte, required int) int {
 		if err != nil {
 			return 0
 		}
-		if h.isRow(cells, required) {
+		if h.isRow(cells) {
 			line, _ := records.FieldPos(0)
 			return line
 		}
@@ -207,13 +210,14 @@ func (h header) rowAbove(text []byte, required int) int {
 }
 
 // isRow reports whether some cells fill every required column.
-func (h header) isRow(cells []string, required int) bool {
-	return !slices.ContainsFunc(h.places[:required], func(place int) bool { return place >= len(cells) || strings.TrimSpace(cells[place]) == "" })
+func (h header) isRow(cells []string) bool {
+	filled := func(place int) bool { return place >= 0 && place < len(cells) && strings.TrimSpace(cells[place]) != "" }
+	return !slices.ContainsFunc(h.required, func(either [2]int) bool { return !filled(either[0]) && !filled(either[1]) })
 }
 
 // swallowsRow reports whether a record would be several rows without the quotes of some cell. Two stray quotes, such as ditto
 // marks, make one cell of all between them.
-func (h header) swallowsRow(cells []string, required int) bool {
+func (h header) swallowsRow(cells []string) bool {
 	for place, cell := range cells {
 		if !strings.Contains(cell, "\n") {
 			continue
@@ -226,7 +230,7 @@ func (h header) swallowsRow(cells []string, required int) bool {
 			} else if i == len(lines)-1 && len(own) == place+1 {
 				own = append(own, cells[place+1:]...)
 			}
-			if len(own) > 1 && h.isRow(own, required) {
+			if len(own) > 1 && h.isRow(own) {
 				rows++
 			}
 		}
@@ -271,7 +275,7 @@ func parseHeader(line []byte, separator rune, schema Schema) header {
 		folded[i] = foldHeading(heading)
 	}
 	h.missing = nil
-	for i, column := range schema.Columns() {
+	for _, column := range schema.Columns() {
 		key := foldHeading(column)
 		place := slices.Index(folded, key)
 		if place >= 0 && slices.Contains(folded[place+1:], key) {
@@ -280,10 +284,16 @@ func parseHeader(line []byte, separator rune, schema Schema) header {
 		if place < 0 {
 			place = schema.aliasPlace(folded, column)
 		}
-		if place < 0 && i < len(schema.Required) {
+		h.places = append(h.places, place)
+	}
+	for i, column := range schema.Required {
+		either := [2]int{h.places[i], -1}
+		if other, has := schema.StandIns[column]; has {
+			either[1] = h.places[slices.Index(schema.Columns(), other)]
+		}
+		if h.required = append(h.required, either); either == [2]int{-1, -1} {
 			h.missing = append(h.missing, column)
 		}
-		h.places = append(h.places, place)
 	}
 	return h
 }
