@@ -15,8 +15,8 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/segment"
 )
 
-// check finds whatever would be refused on the strength of the batch and the plan alone.
-func (b Batch) check(ctx context.Context, c *client.Client, key keys.Public[keys.Application]) error {
+// check finds whatever would be refused on the strength of the batch, the plan and some services that stay.
+func (b Batch) check(ctx context.Context, c *client.Client, key keys.Public[keys.Application], standing ...*client.ServiceSpec) error {
 	whole, _, err := c.Plan(ctx)
 	if err != nil {
 		return err
@@ -24,6 +24,11 @@ func (b Batch) check(ctx context.Context, c *client.Client, key keys.Public[keys
 	r := rehearsal{plan: opaque.Open(whole), partners: map[string]string{}, claims: map[string]string{}, ends: map[ident.Switch]int{}, circuits: map[plan.Circuit]string{}}
 	if r.grant = r.plan.GrantWithKey(key.Array()); r.grant == nil {
 		return fmt.Errorf("%w: the plan has no grant in force for %s", client.ErrNotGranted, key)
+	}
+	for _, spec := range standing {
+		if s, refusal := r.plan.FromSpec(r.grant, spec); refusal == 0 {
+			r.take(s)
+		}
 	}
 	for _, item := range b {
 		if partner := item.Put.GetConstraints().GetDiverseFrom(); partner != "" {
@@ -70,9 +75,17 @@ type rehearsal struct {
 	partners, claims map[string]string
 	ends             map[ident.Switch]int
 	circuits         map[plan.Circuit]string
+	puts             int
 }
 
-func (r rehearsal) put(spec *client.ServiceSpec) (_ plan.Refusal, detail string) {
+func (r *rehearsal) take(s plan.Service) {
+	for _, c := range s.Circuits() {
+		r.circuits[c], r.circuits[c.Any()] = s.Name, s.Name
+	}
+	r.claims[string(s.Claim())] = s.Name
+}
+
+func (r *rehearsal) put(spec *client.ServiceSpec) (_ plan.Refusal, detail string) {
 	s, refusal := r.plan.FromSpec(r.grant, spec)
 	if refusal != 0 {
 		return refusal, ""
@@ -93,21 +106,20 @@ func (r rehearsal) put(spec *client.ServiceSpec) (_ plan.Refusal, detail string)
 		}
 	}
 	for _, c := range s.Circuits() {
-		r.circuits[c], r.circuits[c.Any()] = s.Name, s.Name
 		if r.plan.Uses(c) && !r.grant.Shares(r.plan.Switch(c.Switch), c.Attachment) {
 			return plan.CircuitTaken, ""
 		}
 	}
-	claim := string(s.Claim())
-	if rival, taken := r.claims[claim]; taken {
+	if rival, taken := r.claims[string(s.Claim())]; taken {
 		return plan.TrafficTaken, ": " + rival
 	}
-	r.claims[claim] = s.Name
+	r.take(s)
+	r.puts++
 	if r.ends[s.From]++; s.To != s.From {
 		r.ends[s.To]++
 	}
 	switch g, partner := r.grant, r.partners[s.Name]; {
-	case len(r.claims) > g.Quota.Services:
+	case r.puts > g.Quota.Services:
 		return plan.TooManyServices, ""
 	case max(r.ends[s.From], r.ends[s.To]) > g.Quota.PerSwitch:
 		return plan.TooManyAtSwitch, ""

@@ -1,7 +1,9 @@
 package provision
 
 import (
+	"cmp"
 	"context"
+	"net/netip"
 	"slices"
 
 	"github.com/cairn-sdn/cairn/client"
@@ -18,6 +20,8 @@ type Difference struct {
 	Kept []string
 
 	file, steps Batch
+	// standing has those that are kept, and that hold their traffic.
+	standing []*client.ServiceSpec
 	// read has the version that was compared, and the highest revision in it.
 	read client.Saved
 }
@@ -33,7 +37,7 @@ func (b Batch) Compare(ctx context.Context, c *client.Client, key keys.Public[ke
 	for _, item := range b {
 		rows[item.name()] = plan.SpecRow(item.Put)
 	}
-	same, holders := make(map[string]bool, len(saved)), map[traffic]string{}
+	same, holders := make(map[string]bool, len(saved)), map[traffic][]string{}
 	for _, s := range saved {
 		d.read.Revision = max(d.read.Revision, s.Revision)
 		spec := specOf(s)
@@ -44,13 +48,16 @@ func (b Batch) Compare(ctx context.Context, c *client.Client, key keys.Public[ke
 			d.Unchanged = append(d.Unchanged, s.Name)
 		case listed:
 			d.Changed = append(d.Changed, s.Name)
-			for _, t := range trafficOf(spec) {
-				holders[t] = s.Name
+			held, _ := trafficOf(spec)
+			for _, t := range held {
+				holders[t] = append(holders[t], s.Name)
 			}
 		case prune:
 			d.Removed, d.steps = append(d.Removed, s.Name), append(d.steps, removal(s.Name))
 		default:
-			d.Kept = append(d.Kept, s.Name)
+			if d.Kept = append(d.Kept, s.Name); s.Reason != fabric.Displaced.Name() {
+				d.standing = append(d.standing, spec)
+			}
 		}
 	}
 	var puts Batch
@@ -68,12 +75,12 @@ func (b Batch) Compare(ctx context.Context, c *client.Client, key keys.Public[ke
 	return d, nil
 }
 
-// Check finds whatever would be refused on the strength of the file and the plan alone.
+// Check finds whatever would be refused on the strength of the file, the kept services and the plan.
 func (d *Difference) Check(ctx context.Context, c *client.Client, key keys.Public[keys.Application]) error {
 	if len(d.Created)+len(d.Changed) == 0 {
 		return nil
 	}
-	return d.file.check(ctx, c, key)
+	return d.file.check(ctx, c, key, d.standing...)
 }
 
 // Save removes and puts only what differs. Its tally serves to wait for the whole file.
@@ -94,25 +101,34 @@ func specOf(s *client.ServiceStatus) *client.ServiceSpec {
 	}
 }
 
-// traffic is what only one service at a time can take.
+// traffic is an end of a service, or with a prefix what it takes there. The circuit has no switch, since only the plan numbers those.
 type traffic struct {
-	prefix, sw, port string
-	vlan             uint32
+	plan.Circuit
+	sw     string
+	prefix netip.Prefix
 }
 
-func trafficOf(s *client.ServiceSpec) (taken []traffic) {
-	ends := []*client.ServiceEnd{s.From}
-	if !plan.SpecRow(s).Prefix.IsValid() { // An Ethernet line takes frames at both.
-		ends = append(ends, s.To)
+// trafficOf returns what a service holds, and what no other may hold beside it.
+func trafficOf(s *client.ServiceSpec) (held, needed []traffic) {
+	row := plan.SpecRow(s)
+	for i, end := range []*client.ServiceEnd{s.From, s.To} {
+		c := plan.Circuit{Attachment: plan.Attachment{Port: end.Port, VLAN: uint16(end.Vlan)}, Line: row.Line} //nolint:gosec // A row's VLAN is at most 4094.
+		if row.Line {
+			c.VLAN = cmp.Or(c.VLAN, plan.WholePort)
+		} else if i == 0 {
+			claim := traffic{c, end.Switch, row.Prefix}
+			held, needed = append(held, claim), append(needed, claim)
+		}
+		held = append(held, traffic{Circuit: c, sw: end.Switch}, traffic{Circuit: c.Any(), sw: end.Switch})
+		for _, rival := range c.Rivals() {
+			needed = append(needed, traffic{Circuit: rival, sw: end.Switch})
+		}
 	}
-	for _, end := range ends {
-		taken = append(taken, traffic{s.Prefix, end.Switch, end.Port, end.Vlan})
-	}
-	return taken
+	return held, needed
 }
 
 // freeingFirst orders puts so that each follows the one which gives up its traffic. Where several exchange theirs, one is removed first.
-func (b Batch) freeingFirst(holders map[traffic]string) (ordered Batch) {
+func (b Batch) freeingFirst(holders map[traffic][]string) (ordered Batch) {
 	waiting, begun := make(map[string]Item, len(b)), map[string]bool{}
 	for _, item := range b {
 		waiting[item.name()] = item
@@ -125,12 +141,16 @@ func (b Batch) freeingFirst(holders map[traffic]string) (ordered Batch) {
 		}
 		if begun[name] {
 			ordered = append(ordered, removal(name))
+			delete(waiting, name)
 			return
 		}
 		begun[name] = true
-		for _, t := range trafficOf(item.Put) {
-			if holders[t] != name {
-				visit(holders[t])
+		_, needed := trafficOf(item.Put)
+		for _, t := range needed {
+			for _, holder := range holders[t] {
+				if holder != name {
+					visit(holder)
+				}
 			}
 		}
 		ordered = append(ordered, item)

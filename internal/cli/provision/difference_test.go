@@ -112,3 +112,36 @@ func TestApplyRemovesNothingIfARowIsBad(t *testing.T) {
 		}
 	})
 }
+
+const ends = "name,prefix,from,from_port,from_vlan,to,to_port,to_vlan\n"
+
+func TestApplyMovesAServiceOffAPortBeforeALineTakesIt(t *testing.T) {
+	applying(t, func(t *testing.T, apply applier) {
+		random := rand.New(rand.NewPCG(3, 4))
+		for range 60 {
+			text, from, to := ends, random.Perm(5), random.Perm(5)
+			for i := range 4 {
+				vlan := func() int { return random.IntN(2) * 7 }
+				text += fmt.Sprintf("s%d,%s,w,p%d,%d,e,p%d,%d\n", i, [...]string{"e-line", "e-line", "10.0.0.0/8"}[random.IntN(3)], from[i], vlan(), to[i], vlan())
+			}
+			if _, err := apply(parse(text), false); err != nil {
+				t.Fatalf("%s%v", text, err)
+			}
+		}
+	})
+}
+
+func TestApplySavesNothingOfALongFileWhoseLastRowMeetsAKeptService(t *testing.T) {
+	applying(t, func(t *testing.T, apply applier) {
+		kept := parse(ends + "line,e-line,w,p,,e,p,\nip,10.200.0.0/16,w,q,,e,q,\n")
+		must.Get(apply(kept, false))
+		for row, rival := range map[string]string{"e-line,w,p,7,e,r,": "line", "e-line,w,r,,e,q,": "ip", "10.200.0.0/16,w,q,,e,r,": "ip"} {
+			if _, err := apply(append(rows(1, 300), parse(ends+"last,"+row)...), false); err == nil || !strings.HasSuffix(err.Error(), ": "+rival) {
+				t.Errorf("%s: got %v", row, err)
+			}
+			if d := must.Get(apply(kept, true)); len(d.Removed) > 0 {
+				t.Errorf("%s: %d services were saved", row, len(d.Removed))
+			}
+		}
+	})
+}
