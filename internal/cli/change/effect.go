@@ -136,9 +136,8 @@ func EffectOf(p *Proposal, now time.Time) (*Effect, error) {
 	fates, names := stopped(before, after, were, services)
 	e.Services, e.Stopped, e.Loosened = c.services(fates), names, p.loosened(were, services)
 	for _, s := range services[len(p.Next.Services()):] {
-		for range p.Next.Claims(s.From).Overlapping(s) {
+		if displaces(p.Next, s) {
 			e.Displaced = append(e.Displaced, s.Name)
-			break
 		}
 		if slices.ContainsFunc(s.Circuits(), func(c plan.Circuit) bool { return p.Next.Uses(c) && !p.Base.Uses(c) }) {
 			e.Sharing = append(e.Sharing, s.Name)
@@ -299,4 +298,14 @@ func (t *Tally) count(c RouteChange) {
 	case !c.sameLinks:
 		t.Moved++
 	}
+}
+
+// displaces reports whether one of a plan's services takes an application's traffic, or shares frames with it that a line must have to itself.
+func displaces(p *plan.Plan, s plan.Service) bool {
+	if !s.Line {
+		for range p.Claims(s.From).Overlapping(s) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(s.Circuits(), func(c plan.Circuit) bool { return p.Excluding(c, "") != "" })
 }
