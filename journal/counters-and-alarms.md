@@ -25,4 +25,4 @@ The status already had the reason `port_down`, and two things kept it from meani
 - An agent whose Open vSwitch has died reports all its tenants' ports dark. For a service within one switch nothing else shows that. It now reports the port with no name dark too, and that counts as the network's fault.
 
 Such a service is still `down` in a status. In the metric it has a state of its own, so the alert's rule did not change.
-One case is left. A tenant's port whose own flows the bridge refuses is reported dark, and so pages nobody. The agent logs it.
+A tenant's port whose own flows the bridge refuses [was reported only as dark](bugs/refused-port-pages-nobody.md).

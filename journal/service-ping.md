@@ -24,8 +24,14 @@ A line answers by its own rules.
 - My (a model's) first design had one order for each controller that was tried. A liar could then withhold "lost", and a new probe by the next controller would hide the loss. Now all controllers get the same order. The switch sends one probe for it, and remembers it for longer than a client waits.
 - A liar can waste its own 20 probes a second, and nobody else's.
 
+## Other drivers, and the lab
+
+The prober first lay in the Open vSwitch driver. It is now the agent's, and a driver gives two calls: find a rule, and send along a leg. So no driver handles a key or an order.
+
+A simulated switch forwards a probe by its own table, backups and light, over the fibres that carry link frames. It takes its links' numbers from the founding plan, as the checker does.
+Reading them from the view would add to the boot of every drill, and so change the figures. The price: after a change of the plan that renumbers a simulated switch's links, probes by the new numbers are lost.
+
 ## Not built
 
-- The lab's simulated switches have no data plane, and refuse in so many words.
 - A switch that is served through its neighbours gets no order.
 - Probes of full size. The links' own keep-alives already test the MTU.

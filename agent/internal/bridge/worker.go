@@ -77,7 +77,7 @@ func (w *worker) pass(ctx context.Context, s *session, first bool) (contested bo
 	lacking := s.reconciler.Lacking()
 	for part := range lacking {
 		for _, name := range w.program.parts[part] {
-			// A link is then reported shut, and a tenant's port dark.
+			// A link is then reported shut, and a tenant's port dark for want of room.
 			delete(here.links, name)
 			here.present[name] = false
 		}
@@ -194,6 +194,13 @@ func (w *worker) conditionsOf(here *site, lacking map[string]bool) map[string]bo
 		if _, isRule := w.program.entries[part].item.(segment.Rule); isRule {
 			all = append(all, segment.Condition{Kind: segment.TableFull})
 			break
+		}
+	}
+	for part := range lacking {
+		for _, name := range w.program.parts[part] {
+			if w.program.needs[need{needsPort, name}] > 0 {
+				all = append(all, segment.Condition{Kind: segment.TableFull, Port: name})
+			}
 		}
 	}
 	if time.Since(w.contested) < time.Minute {

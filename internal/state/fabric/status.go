@@ -159,6 +159,11 @@ func (f *Fabric) Assess(s *plan.Service, c *Course, outcome func(crossing int) *
 	if len(c.Stops) == 1 && f.Absent(s.From) {
 		found.stop(Unheard, s.From, "")
 	}
+	for _, at := range [...]Place{{s.From, s.In.Port}, {s.To, s.Out.Port}} {
+		if at.Key != "" {
+			f.blamePort(&found, segment.TableFull, at.Switch, at.Key)
+		}
+	}
 	// A customer's dark port comes last, and so says that the network is sound. One with no name is the whole bridge.
 	for _, at := range [...]Place{{s.From, ""}, {s.To, ""}, {s.From, s.In.Port}, {s.To, s.Out.Port}} {
 		f.blamePort(&found, segment.PortDark, at.Switch, at.Key)

@@ -29,7 +29,7 @@ const (
 
 func (b Breach) String() string {
 	return [...]string{
-		EndsAtLink: "its last port has a link to another switch", Evades: "its path evades its policy",
+		EndsAtLink: "a port at which it delivers has a link to another switch", Evades: "its path evades its policy",
 		TakesTransit:   "it could take passing packets round a waypoint, and its grant does not name its first port, or `hand-over` if it has none",
 		PoliciesDiffer: "no one path meets the policies of both its directions: one must have all the other's roles, in reverse order",
 		EndsElsewhere:  "its path still ends at its former last switch",

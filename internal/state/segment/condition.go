@@ -30,7 +30,7 @@ const (
 	FilterLost
 	// ForeignFlows says that another program has written flows in Cairn's bridge within the last minute. The agent has undone them. It has no port.
 	ForeignFlows
-	// TableFull says that a rule which the switch was told to install waits for room. It has no port.
+	// TableFull says that a rule which the switch was told to install waits for room. With a port, that one is dark as its own flows wait.
 	TableFull
 	// NoAgent says that the far switch's agent is silent, while that switch still forwards over the port's link. The link will be reported down.
 	NoAgent

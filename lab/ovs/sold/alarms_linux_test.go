@@ -2,9 +2,12 @@ package sold
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
+	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/internal/switches/pipeline"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
 )
@@ -39,4 +42,21 @@ func TestACustomersDarkPortIsToldApartFromAFaultOfTheNetwork(t *testing.T) {
 	// Nor does a dead bridge pass for one, though near crosses no link.
 	n.Bridges["z"].Crash()
 	expect(2, 0)
+}
+
+func TestAPortWhoseFlowsTheBridgeRefusesIsAFaultOfTheNetwork(t *testing.T) {
+	n := newNetwork(t)
+	n.host("z", "red", 2)
+	flows := must.Get(n.Bridges["a"].Output(t.Context(), "ovs-ofctl -O OpenFlow14 --no-stats dump-flows cairn table=%d", pipeline.Admit))
+	must.Pass(t, n.Bridges["a"].Exec(t.Context(), "ovs-vsctl -- --id=@t create Flow_Table flow_limit=%d overflow_policy=refuse -- set Bridge cairn flow_tables:%d=@t",
+		strings.Count(flows, "\n"), pipeline.Admit))
+	n.host("a", "red", 1)
+	n.plan("--service", "red,e-line,a,z,from_port=red,to_port=red")
+	n.await("red", func(s *client.ServiceStatus) bool {
+		return s.Reason == "table_full" && s.Switch == "a" && s.Port == "red"
+	})
+	n.awaitMetrics(n.Metrics, `^cairn_services\{state="down"\} 1`, `^cairn_services\{state="port_down"\} 0`)
+
+	must.Pass(t, n.Bridges["a"].Exec(t.Context(), "ovs-vsctl clear Bridge cairn flow_tables"))
+	n.awaitPath("a f1 z", "red")
 }
