@@ -96,3 +96,9 @@ func TestAShutHopIsNotFree(t *testing.T) {
 		t.Errorf("it costs %d", cost)
 	}
 }
+
+func TestAServiceWhoseLastSwitchIsRevokedBlamesThat(t *testing.T) {
+	n := newOneHop(t, wire("s0", "s1", "a", ""))
+	n.Revoke(n.S[1])
+	n.is("down revoked s1:")
+}

@@ -2,6 +2,7 @@ package fabric
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -139,6 +140,9 @@ func (f *Fabric) Assess(s *plan.Service, c *Course, outcome func(crossing int) *
 	}
 	found := flawless
 	if c.Breach != lawful.None {
+		if i := slices.IndexFunc(c.Stops, func(at Stop) bool { return f.plan.Switch(at.Switch) != nil && f.Revoked(at.Switch) }); i >= 0 {
+			found.stop(Revoked, c.Stops[i].Switch, "")
+		}
 		found.stop(Unlawful, s.From, "")
 	}
 	f.blamePort(&found, segment.PortMissing, s.From, s.In.Port)
