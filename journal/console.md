@@ -79,3 +79,13 @@ These are the details and figures of the design as it stood at 47547c68.
 
 The page is plain HTML, CSS and JavaScript in `internal/mirror/console/page`. It is built into the program, and loads nothing from elsewhere. `.ci/run types`
 type-checks it, and `go test ./internal/mirror` drives it in Chromium. Without that it skips those tests, but `.ci/run` fails.
+
+## Services
+
+A search for a service gave "No switch matches", and people read the route between its ends as its path. The search now also asks the census, since the page cannot hold 100,000 names.
+With that many it took 0.03 to 0.05 s for a name or an address, and 0.13 s for a letter that all of them have (0.44 s the first time), on a busy machine. One search is under way at a time.
+A service's card takes the route's place on the map, so the two are never drawn together. Its history is a [replay](service-history.md), so it is fetched only by a button, and given up when the card closes.
+
+A list that was pointed at filled with repaired rows. Dropping them would move the row under the pointer, which was the first complaint. So after 5 s the list's last row takes a struck row's place, and no other moves.
+
+In a window under 1,000 pixels wide the cards lay over the whole map, and now come below it. In a low one the page scrolls, where the switch's card used to shrink to its title.

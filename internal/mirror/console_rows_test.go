@@ -77,8 +77,11 @@ func TestAClickOnAServiceMovesTheMap(t *testing.T) {
 	})`)
 	b.await("window.moves", "0")
 	b.await("document.querySelector('#services-list button').click()")
-	b.sees("switch", "1/1 link")
+	b.sees("service", "shop/pay", "down at far")
 	b.await("window.moves", "1")
+	b.await("history.back()")
+	b.sees("switch", "2/2 links")
+	b.await("window.moves", "2")
 }
 
 func TestTheConsoleNamesTheRoleThatIsOutOfReach(t *testing.T) {

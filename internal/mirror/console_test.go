@@ -177,7 +177,7 @@ func TestSearchingTheConsoleOpensASwitch(t *testing.T) {
 	search("e\r") // Every switch has an e in its region, and one is named so.
 	b.sees("switch-name", "[e]")
 	search("(.*")
-	b.sees("found", "No switch matches")
+	b.sees("found", "No switch or service matches")
 }
 
 func TestAClickInTheConsoleLandsThoughLinksChangeUnderIt(t *testing.T) {

@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -38,6 +39,8 @@ type state struct {
 	// Warnings are those of cairnctl status.
 	Warnings   []string `json:"warnings"`
 	Unfiltered []string `json:"unfiltered"`
+	// Drains has those in force, with the first to end first.
+	Drains []drain `json:"drains"`
 
 	// Chart is the id of the chart that Links goes with.
 	Chart string `json:"chart"`
@@ -54,6 +57,13 @@ type controller struct {
 	Stale     bool   `json:"stale"`
 	Version   uint64 `json:"version"`
 	Convicted bool   `json:"convicted"`
+}
+
+type drain struct {
+	Switch ident.Switch `json:"switch"`
+	Port   string       `json:"port"`
+	Until  int64        `json:"until"`
+	Reason string       `json:"reason"`
 }
 
 type accusation struct {
@@ -73,11 +83,17 @@ func (c *console) state(ctx context.Context) state {
 	s := state{
 		Cluster: roster.Cluster.String(), Epoch: roster.Epoch, Stale: !fresh, Age: age.Milliseconds(), Now: said.at.UnixMilli(),
 		Quorum: roster.Quorum(), Latency: latency,
-		Accusations: []accusation{}, Links: noLinks(),
+		Accusations: []accusation{}, Drains: []drain{}, Links: noLinks(),
 	}
 	if latest != nil {
 		s.Version, p = latest.View.Version(), latest.View.Plan()
 		s.Links.fill(latest.View)
+		for _, d := range p.Drains() {
+			if d.Holds(latest.View.Time()) {
+				s.Drains = append(s.Drains, drain{d.Switch, d.Port, d.Until / 1000, d.Reason})
+			}
+		}
+		slices.SortStableFunc(s.Drains, func(a, b drain) int { return cmp.Compare(a.Until, b.Until) })
 	}
 	promise, _ := p.Promise()
 	s.Chart, s.Promise = c.charts.of(p).ID, promise.Milliseconds()

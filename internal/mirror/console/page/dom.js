@@ -44,10 +44,12 @@ export const show = (id, ...children) => fill(byId(id), children);
 
 /** In a list that is pointed at, this many rows keep their places. The newest come after them all the same. */
 const maxHeld = 1000;
+/** A row is struck out for this many milliseconds before it gives up its place. */
+const struckFor = 5000;
 
 /**
  * Shows a list of rows, each under a key. While someone points at the list, its rows keep their places: those that
- * have ended are struck out, and new ones go last.
+ * have ended are struck out, and new ones go last. After a while the last row takes the place of a struck one, so that no other moves.
  * @param {string} id @param {[key: string, cells: Child[]][]} rows
  * @param {(key: string) => boolean} holds says whether a row that is no longer listed is still true
  */
@@ -55,12 +57,20 @@ export function showRows(id, rows, holds = () => false) {
   const list = byId(id), wanted = new Map(rows);
   const old = new Map([...list.querySelectorAll("li")].map((row) => [row.dataset.key ?? "", row]));
   const held = list.matches(":hover, :has(:focus-visible)") ? [...old.keys()].slice(0, maxHeld) : [];
-  const keys = new Set([...held, ...wanted.keys()]);
-  old.forEach((row, key) => keys.has(key) || row.remove());
-  [...keys].forEach((key, i) => {
+  const keys = [...new Set([...held, ...wanted.keys()])], now = performance.now();
+  /** @param {string} key */
+  const free = (key) => !old.get(key)?.matches(":hover, :focus-within");
+  /** @param {string} key */
+  const spent = (key) => !wanted.has(key) && now - Number(old.get(key)?.dataset.held) > struckFor && free(key);
+  for (let i = keys.length - 1; i >= 0 && free(keys[keys.length - 1]); i--) {
+    if (spent(keys[i])) keys.copyWithin(i, -1).pop();
+  }
+  const kept = new Set(keys);
+  old.forEach((row, key) => kept.has(key) || row.remove());
+  keys.forEach((key, i) => {
     const row = old.get(key) ?? element("li", ""), cells = wanted.get(key);
     row.dataset.key = key;
-    row.classList.toggle("over", !cells && !holds(key));
+    if (!row.classList.toggle("over", !cells && !holds(key))) row.dataset.held = `${now}`;
     if (cells) fill(row, cells);
     if (list.children[i] !== row) list.insertBefore(row, list.children[i]);
   });
@@ -97,14 +107,37 @@ const patience = 3000;
 /** The mirror does not take the page's token, or the name that it was called by. The message says why. */
 export class Refusal extends Error {}
 
+/** The mirror has no such thing. The message says what it lacks. */
+export class NotFound extends Error {}
+
 /** Gets JSON from the mirror. @param {string} path @param {number} timeout in milliseconds */
 export async function get(path, timeout = patience) {
   const response = await fetch(path, { signal: AbortSignal.timeout(timeout) });
   const body = await response.json();
-  if (!response.ok) throw new ([401, 403, 421].includes(response.status) ? Refusal : Error)(body.message);
+  if (!response.ok) throw new ([401, 403, 421].includes(response.status) ? Refusal : body.code === "not_found" ? NotFound : Error)(body.message);
   return body;
 }
 
 /** Calls the mirror's API. @param {string} method @param {object} request */
 export const call = (method, request) =>
   get(`cairn.v1.ViewService/${method}?${new URLSearchParams({ connect: "v1", encoding: "json", message: JSON.stringify(request) })}`);
+
+/**
+ * Calls a method of the mirror that streams, and returns all that it sent. Each message has a byte of flags and
+ * its length before it, and the last says whether the call failed.
+ * @param {string} method @param {object} request @param {AbortSignal} signal
+ */
+export async function gather(method, request, signal) {
+  const text = new TextEncoder().encode(JSON.stringify(request)), head = new DataView(new ArrayBuffer(5));
+  head.setUint32(1, text.length);
+  const response = await fetch(`cairn.v1.MirrorService/${method}`,
+    { method: "POST", headers: { "Content-Type": "application/connect+json" }, body: new Blob([head, text]), signal });
+  const bytes = await response.arrayBuffer(), messages = [];
+  for (let at = 0; response.ok && at < bytes.byteLength;) {
+    const head = new DataView(bytes, at), message = JSON.parse(new TextDecoder().decode(bytes.slice(at + 5, at += 5 + head.getUint32(1))));
+    if (!head.getUint8(0)) messages.push(message);
+    else if (message.error) throw new Error(message.error.message);
+    else return messages;
+  }
+  throw new Error("the mirror did not answer in full");
+}

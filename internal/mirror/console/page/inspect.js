@@ -1,7 +1,10 @@
-// The cards over the map: a route and a switch. The address bar holds both, so that they can be shared.
+// The cards over the map: a route or a service, and a switch. The address bar holds them, so that they can be shared.
 
-import { button, byId, call, count, element, several, show, showRows } from "./dom.js";
+import { NotFound, button, byId, call, count, element, several, show, showRows } from "./dom.js";
 import { matching } from "./search.js";
+import { asking, describeService, nameOf, showHistory } from "./services.js";
+
+/** @typedef {"route" | "service" | "switch"} Card */
 
 const maxSuggestions = 20;
 const noRoute = "There is no route";
@@ -46,9 +49,11 @@ export class Inspector {
   #asked = 0;
   /** Where the camera goes once the cards have their size: to some switches, or if true to what they show. @type {number[] | boolean} */
   #travel = true;
-  /** The question that each card has an answer to, if it has one. @type {{route?: string, switch?: string}} */
+  /** The address that the page gave itself last. Any other comes from Back, Forward or a person, and moves the camera. */
+  #own = "";
+  /** The question that each card has an answer to, if it has one. @type {Partial<Record<Card, string>>} */
   #answered = {};
-  /** Each card's timer for cardLife. @type {{route?: number, switch?: number}} */
+  /** Each card's timer for cardLife. @type {Partial<Record<Card, number>>} */
   #expiry = {};
   #boxes = ["src", "dst"].map((id) => /** @type {HTMLInputElement} */ (byId(id)));
   /** The newest state that goes with the map's chart. @type {State | undefined} */
@@ -67,14 +72,19 @@ export class Inspector {
     };
     read();
     addEventListener("hashchange", () => {
+      if (location.href !== this.#own) [this.#travel, this.#own] = [true, ""];
       read();
       this.refresh();
     });
+    byId("service-close").onclick = () => this.want({ service: "" });
+    for (const [id, minutes] of /** @type {const} */ ([["history-minutes", 10], ["history-hour", 60]])) {
+      byId(id).onclick = () => showHistory(this.#wanted.get("service") ?? "", minutes, this.state?.now);
+    }
     byId("switch-close").onclick = () => this.want({ switch: "" });
     for (const [id, box] of /** @type {const} */ ([["route-from", src], ["route-to", dst]])) {
       byId(id).onclick = () => {
         box.value = this.#wanted.get("switch") ?? "";
-        this.want(this.#typed);
+        this.want({ ...this.#typed, service: "" });
       };
       box.oninput = () => {
         this.#suggest(box.value);
@@ -85,7 +95,7 @@ export class Inspector {
       event.preventDefault();
       const { from, to } = this.#typed;
       this.#travel = true;
-      this.want({ from, to, switch: from && to ? "" : from || to });
+      this.want({ from, to, service: "", switch: from && to ? "" : from || to });
     };
   }
 
@@ -102,12 +112,20 @@ export class Inspector {
   want(changes) {
     const all = Object.entries({ ...Object.fromEntries(this.#wanted), ...changes });
     location.hash = new URLSearchParams(all.filter(([, name]) => name)).toString();
+    this.#own = location.href;
   }
 
   /** Opens a switch's card, and moves the camera to some switches. @param {number[]} ids */
   visit(...ids) {
     this.want({ switch: this.map.chart?.names[ids[0]] ?? "" });
     this.#travel = ids;
+    this.refresh();
+  }
+
+  /** Opens a service's card alone, and moves the camera to its path. @param {string} service */
+  visitService(service) {
+    this.want({ service, from: "", to: "", switch: "" });
+    this.#travel = true;
     this.refresh();
   }
 
@@ -119,13 +137,13 @@ export class Inspector {
 
   /** Asks again, at the newest version. A card shows an answer only to its present question, and marks one that it could not renew. */
   async refresh() {
-    const { map } = this, { from = "", to = "", switch: name } = Object.fromEntries(this.#wanted), asked = ++this.#asked;
+    const { map } = this, { from = "", to = "", service, switch: name } = Object.fromEntries(this.#wanted), asked = ++this.#asked;
     const { chart } = map, { state } = this, typed = this.#typed, edited = typed.from !== from.trim() || typed.to !== to.trim();
     if (!chart || !state) return;
-    const wanted = { route: from && to && !edited ? [from, to] : [], switch: name ? [name] : [] };
+    const wanted = { route: from && to && !edited && !service ? [from, to] : [], switch: name ? [name] : [] };
     /** @param {string[]} names */
     const question = (names) => JSON.stringify([state.cluster, chart.id, names]);
-    const questions = { route: question(wanted.route), switch: question(wanted.switch) };
+    const questions = { route: question(wanted.route), service: question([service]), switch: question(wanted.switch) };
     /** @param {string[]} names */
     const askable = (names) => names.length > 0 && names.every((name) => map.ids.has(name));
     /** @param {string[]} names */
@@ -138,6 +156,14 @@ export class Inspector {
       this.#date("route", undefined);
       show("route", wanted.route.length > 0 && element("p", "toned warn", trouble(wanted.route)));
     }
+    if (this.#answered.service !== questions.service) {
+      map.service = undefined;
+      this.#date("service", undefined);
+      byId("service").hidden = !service;
+      if (byId("service-name").textContent !== (service ?? "")) showHistory();
+      show("service-name", service ?? "");
+      show("service-facts", element("p", "dim", trouble([])));
+    }
     if (this.#answered.switch !== questions.switch) {
       this.#date("switch", undefined);
       this.#open(name, trouble(wanted.switch));
@@ -146,7 +172,7 @@ export class Inspector {
     map.redraw();
 
     const current = () => asked === this.#asked && chart === map.chart;
-    /** @param {"route" | "switch"} card @param {unknown} answer */
+    /** @param {Card} card @param {unknown} answer */
     const date = (card, answer) => this.#date(card, answer ? questions[card] : this.#answered[card], !answer);
     const renewRoute = async () => {
       const routed = askable(wanted.route) && await call("Route", { src: from, dst: to }).catch(() => false);
@@ -168,18 +194,29 @@ export class Inspector {
       if (found) this.#switch(found.switch, found.faults ?? []);
       date("switch", found);
     };
-    await Promise.all([renewRoute(), renewSwitch()]);
+    const renewService = async () => {
+      const found = service && await call("Services", asking(service)).catch((error) => error instanceof NotFound && {});
+      if (!current()) return;
+      /** @type {ServiceInfo | undefined} */
+      const s = found?.status?.listed?.find((/** @type {ServiceInfo} */ one) => nameOf(one) === service);
+      /** @param {(string | undefined)[]} names */
+      const ids = (names) => names.flatMap((name) => map.ids.get(name ?? "") ?? []);
+      map.service = s && { path: ids(s.path ?? []), marks: ids([s.from, s.to, s.switch]), sound: !["down", "breach"].includes(s.state) };
+      if (found) show("service-facts", ...s ? describeService(s, (name) => this.#link(name)) : [element("p", "toned warn", "No service has this name now.")]);
+      date("service", found);
+    };
+    await Promise.all([renewRoute(), renewService(), renewSwitch()]);
     if (!current()) return;
-    const shown = map.route?.path ?? (map.selected === undefined ? undefined : [map.selected]);
+    const shown = map.route?.path ?? (map.service && [...map.service.path, ...map.service.marks]) ?? (map.selected === undefined ? undefined : [map.selected]);
     if (Array.isArray(this.#travel)) map.fit(this.#travel);
-    else if (this.#travel && shown) map.fit(shown);
+    else if (this.#travel && (shown?.length || !location.hash)) map.fit(shown);
     this.#travel = false;
     map.redraw();
   }
 
   /**
    * Notes which question a card answers, and shows whether that answer is out of date.
-   * @param {"route" | "switch"} card @param {string | undefined} question
+   * @param {Card} card @param {string | undefined} question
    */
   #date(card, question, failed = false) {
     this.#answered[card] = question;

@@ -18,7 +18,7 @@ const pause = (ms) => new Promise((resume) => setTimeout(resume, ms));
 const map = new NetworkMap(/** @type {HTMLCanvasElement} */ (byId("canvas")),
   (id) => inspector.want({ switch: map.chart?.names[id ?? -1] ?? "" }));
 const inspector = new Inspector(map);
-startSearch(map, (id) => inspector.visit(id));
+startSearch(map, inspector);
 byId("zoom-in").onclick = () => map.zoom(2);
 byId("zoom-out").onclick = () => map.zoom(0.5);
 byId("zoom-all").onclick = () => map.fit();
@@ -67,13 +67,7 @@ async function repeat(step, failed = () => {}) {
   }
 }
 
-/** @param {string} name */
-function visitNamed(name) {
-  const id = map.ids.get(name);
-  if (id !== undefined) inspector.visit(id);
-}
-
 // None waits for another, so slow cards cannot put off the banner.
 repeat(poll, (error) => lose(error instanceof Refusal ? error : "mirror"));
 repeat(() => inspector.refresh());
-repeat(() => showServices(visitNamed, inspector.state), showServicesLost);
+repeat(() => showServices((name) => inspector.visitService(name), inspector.state), showServicesLost);

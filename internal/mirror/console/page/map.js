@@ -17,6 +17,8 @@ export class NetworkMap {
   camera = { scale: 1, dx: 0, dy: 0 };
   /** @type {{path: number[], waypoints: number[]} | undefined} */
   route;
+  /** A service's path, and its ends and the switch that its status blames. @type {{path: number[], marks: number[], sound: boolean} | undefined} */
+  service;
   /** @type {number | undefined} */
   selected;
   /** @type {number | undefined} */
@@ -61,7 +63,7 @@ export class NetworkMap {
     const first = !this.chart;
     this.chart = chart;
     this.ids = new Map(chart.names.map((name, id) => [name, id]));
-    this.route = this.selected = this.hovered = undefined;
+    this.route = this.service = this.selected = this.hovered = undefined;
     this.#news = { chart };
     if (first) this.fit();
   }
@@ -85,9 +87,9 @@ export class NetworkMap {
     };
     const x = extent(this.chart.x), y = extent(this.chart.y);
     const { clientWidth: width, clientHeight: height } = this.canvas;
-    // They go beside the cards or below them, whichever leaves more room.
+    // They go beside the cards or below them, whichever leaves more room. In a narrow window the cards are off the map.
     const { offsetLeft, offsetTop, offsetWidth, offsetHeight } = byId("cards");
-    const [{ left, top, scale }] = [[offsetLeft + offsetWidth, 0], [0, offsetTop + offsetHeight]]
+    const [{ left, top, scale }] = (offsetTop >= height ? [[0, 0]] : [[offsetLeft + offsetWidth, 0], [0, offsetTop + offsetHeight]])
       .map(([left, top]) => ({ left, top, scale: (ids ? 0.7 : 0.92) * Math.min((width - left) / x.size, (height - top) / y.size) }))
       .sort((a, b) => b.scale - a.scale);
     if (scale > 0) this.#move({ scale, dx: (left + width) / 2 - x.middle * scale, dy: (top + height) / 2 - y.middle * scale });

@@ -1,4 +1,4 @@
-// What is drawn over the painter's image in every frame: the route, and names.
+// What is drawn over the painter's image in every frame: the route or the service, and names.
 
 import { style } from "./dom.js";
 
@@ -50,13 +50,14 @@ export function drawOverlay(context, map, chart) {
   };
 
   const label = labeller(context, ground);
-  const { path = [], waypoints = [] } = map.route ?? {};
+  const path = (map.route ?? map.service)?.path ?? [], waypoints = map.route?.waypoints ?? [];
+  const colour = map.service?.sound === false ? style("cut") : good;
   context.beginPath();
   path.forEach((id) => context.lineTo(...at(id)));
-  stroke(good, 3);
+  stroke(colour, 3);
   rings(path, 1.5, text);
-  const ends = path.length ? [path[0], path[path.length - 1]] : [];
-  rings(ends, 7, good);
+  const ends = [...new Set(map.service?.marks ?? (path.length ? [path[0], path[path.length - 1]] : []))];
+  rings(ends, 7, colour);
   const marked = [map.hovered, map.selected].filter((id) => id !== undefined);
   rings(marked, 12, text);
   for (const waypoint of waypoints) {

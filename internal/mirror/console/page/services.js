@@ -1,8 +1,9 @@
-// The side panel of services.
+// The side panel of services, and the parts of one service's card.
 
-import { button, byId, call, count, element, several, show, showRows } from "./dom.js";
+import { button, byId, call, count, element, gather, several, show, showRows, utc } from "./dom.js";
 
-const maxListed = 6;
+const maxListed = 100;
+const maxChanges = 200;
 const worstFirst = ["breach", "down", "unknown", "unprotected", "spur"];
 
 /** The last word on each row's service. @type {Map<string, ServiceInfo>} */
@@ -11,7 +12,20 @@ const latest = new Map();
 /** Says whether the mirror would list one service after another. @param {ServiceInfo | undefined} a @param {ServiceInfo | undefined} b */
 const follows = (a, b) => !!a && !!b && (a.state === b.state ? a.name >= b.name : worstFirst.indexOf(a.state) > worstFirst.indexOf(b.state));
 
-/** @param {(name: string) => void} visit shows a switch @param {State | undefined} state */
+/** @param {ServiceInfo} s */
+export const nameOf = (s) => s.application ? `${s.application}/${s.name}` : s.name;
+
+/** Returns what a request names a service by. @param {string} name */
+export function asking(name) {
+  const slash = name.indexOf("/");
+  return { application: name.slice(0, Math.max(slash, 0)), name: name.slice(slash + 1) };
+}
+
+/** @param {string} state */
+export const stateOf = (state) =>
+  element("span", `toned ${{ protected: "good", spur: "", absent: "", unprotected: "warn", unknown: "warn" }[state] ?? "bad"}`, state);
+
+/** @param {(name: string) => void} visit shows a service @param {State | undefined} state */
 export async function showServices(visit, state) {
   /** @type {{ status: ServicesInfo, asOf: { stale?: boolean }, unfilteredWaypoints?: string[] }} */
   const { status, asOf, unfilteredWaypoints: unfiltered = [] } = await call("Services", { limit: maxListed });
@@ -26,18 +40,14 @@ export async function showServices(visit, state) {
     !unknown && element("p", "dim", `${count(status.protected ?? 0)} protected, ${count(spurs)} on spurs, ${count(unprotected)} unprotected, ${count(down)} down.`));
   /** @type {[string, Node[]][]} */
   const rows = listed.map((s) => {
-    const title = `${s.from} to ${s.to}: ${s.why}, at ${[s.switch, s.port].filter(Boolean).join(":")}`;
-    const name = s.application ? `${s.application}/${s.name}` : s.name;
+    const name = nameOf(s);
     latest.set(name, s);
-    return [name, [
-      Object.assign(button("link line", name, () => visit((latest.get(name) ?? s).switch)), { title }),
-      Object.assign(element("span", `toned ${{ spur: "", unprotected: "warn", unknown: "warn" }[s.state] ?? "bad"}`, s.state), { title }),
-    ]];
+    return [name, [button("link line", name, () => visit(name)), stateOf(s.state)]];
   });
   // The list has the worst. So a row that it lacks has changed, unless it would come after the last.
   const last = listed.at(-1);
   showRows("services-list", rows, (name) => unlisted > 0 && follows(latest.get(name), last));
-  show("services-more", unlisted > 0 && `and ${count(unlisted)} more; see cairnctl service status`);
+  show("services-more", unlisted > 0 && `and ${count(unlisted)} more; search for one by its name or prefix`);
   const shown = new Set([...byId("services-list").querySelectorAll("li")].map((row) => row.dataset.key));
   latest.forEach((_, name) => shown.has(name) || latest.delete(name));
 }
@@ -46,4 +56,37 @@ export function showServicesLost() {
   show("services-counts", element("p", "figure toned", "Not known"));
   show("services-list");
   show("services-more");
+}
+
+/** @param {ServiceInfo} s @param {(name: string) => Node} link leads to a switch */
+export function describeService(s, link) {
+  /** @param {string} sw @param {string | undefined} port @param {number} [vlan] */
+  const place = (sw, port, vlan) => element("span", "", link(sw), !!port && `:${port}`, !!vlan && `@${vlan}`);
+  return [
+    element("p", "dim", `${s.prefix} · owned by ${s.application ?? "the operators"}`),
+    element("p", "", "From ", place(s.from, s.fromPort, s.fromVlan), " to ", place(s.to, s.toPort, s.toVlan)),
+    s.path ? element("ol", "path dim", ...s.path.map((name) => element("li", "", link(name)))) : element("p", "dim", "No path is known to deliver its packets."),
+    element("p", "", element("b", "", stateOf(s.state)), !!s.switch && element("span", "", " at ", place(s.switch, s.port)), !!s.why && `: ${s.why}`),
+  ];
+}
+
+/** Ends the search for a history, since that keeps the mirror busy. */
+let searching = new AbortController();
+
+/** Shows a service's changes in the minutes up to now, newest first. With no name it shows none. @param {string} [name] */
+export async function showHistory(name, minutes = 0, now = 0) {
+  searching.abort();
+  const { signal } = searching = new AbortController();
+  show("history", !!name && element("li", "dim", "Searching the archive."));
+  if (!name) return;
+  try {
+    /** @type {ServiceChange[]} */
+    const changes = await gather("ServiceHistory", { ...asking(name), since: new Date(now - minutes * 60_000).toISOString() }, signal);
+    show("history", ...changes.slice(-maxChanges).reverse().map((c) => element("li", "item",
+      element("p", "spread", element("span", "", stateOf(c.state), ` for ${parseFloat(c.length).toFixed(3)} s`), element("span", "dim", utc(Date.parse(c.time)).slice(11))),
+      element("p", "", c.cause), !!c.path && element("p", "dim", c.path.join(" › ")))),
+    changes.length > maxChanges && element("li", "dim", `and ${count(changes.length - maxChanges)} earlier; see cairnctl service history`));
+  } catch (error) {
+    if (!signal.aborted) show("history", element("li", "toned warn", `No history: ${/** @type {Error} */ (error).message}.`));
+  }
 }

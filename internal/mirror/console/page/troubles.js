@@ -1,7 +1,7 @@
-// The lists under the map: links that are down or quarantined, and switches that are dead or silent.
+// The lists of links that are down or quarantined, of switches that are dead or silent, and of drains.
 
 import { bit } from "./bits.js";
-import { button, count, element, show, showRows, utc } from "./dom.js";
+import { button, byId, count, element, show, showRows, utc } from "./dom.js";
 
 const maxListed = 100;
 const day = 24 * 3600_000;
@@ -12,8 +12,8 @@ const day = 24 * 3600_000;
 let listed = "";
 
 /** @param {State} state @param {Chart} chart @param {(...ids: number[]) => void} visit */
-export function showTroubles({ links, version, now }, { id: chart, names }, visit) {
-  if (listed !== chart) ["down", "quarantine", "ailing"].forEach((id) => show(id));
+export function showTroubles({ links, drains, version, now }, { id: chart, names }, visit) {
+  if (listed !== chart) ["down", "quarantine", "ailing", "drains"].forEach((id) => show(id));
   listed = chart;
   /** @param {string} label @param {number[]} ids @param {string} tone @param {string} note */
   const cells = (label, ids, tone, note) => [
@@ -44,4 +44,9 @@ export function showTroubles({ links, version, now }, { id: chart, names }, visi
   const ailment = (id) => [dead.has(id) && "dead", silent.has(id) && "silent"].filter(Boolean).join(", ");
   list("ailing", [...ailing].slice(0, maxListed).map((id) => [`${id}`, cells(names[id], [id], dead.has(id) ? "bad" : "warn", ailment(id))]),
     ailing.size, "No switch is dead or silent.", (id) => ailing.has(Number(id)));
+
+  byId("drained").hidden = !drains.length;
+  show("drains", ...drains.map((d) => element("li", "item",
+    element("p", "spread", button("link", [names[d.switch], d.port].filter(Boolean).join(":"), () => visit(d.switch)), element("span", "dim", `until ${utc(d.until)}`)),
+    element("p", "dim", d.reason))));
 }

@@ -8,6 +8,7 @@ interface Chart {
 
 interface Controller { name: string; site: string; release: string; phase: string; why: string; stale: boolean; version: number; convicted: boolean }
 interface Accusation { id: string; controller: string; what: string; time: number; pardoned: boolean; size: number }
+interface Drain { switch: number; port: string; until: number; reason: string }
 interface Ends { a: number; b: number; aPort: string; bPort: string }
 interface Quarantined extends Ends { why: string; planned: boolean }
 interface Down extends Ends { id: number; since: number; drained: boolean }
@@ -22,7 +23,7 @@ interface State {
   cluster: string; epoch: number; version: number; stale: boolean; why: string; age: number; now: number;
   known: boolean; quorum: number; well: number; leader: string; term: number; fatalSites: string[]; controllers: Controller[];
   promise: number; latency: { points: { at: number; p50: number; p99: number; top: number }[]; window: number };
-  accusations: Accusation[]; warnings: string[]; unfiltered: string[]; chart: string; links: Links;
+  accusations: Accusation[]; warnings: string[]; unfiltered: string[]; drains: Drain[]; chart: string; links: Links;
 }
 
 interface RouteInfo { cost?: string; path: string[]; waypoint?: number; furtherWaypoints?: number[]; unvouched?: number[] }
@@ -31,12 +32,16 @@ interface LinkInfo {
   aPort: string; b: string; bPort: string; cost?: number; floor?: number;
   up?: boolean; usable?: boolean; unvouched?: boolean; quarantined?: boolean; why?: string; unsteadyUntil?: string;
 }
-interface ServiceInfo { application?: string; name: string; from: string; to: string; state: string; why: string; switch: string; port?: string }
+interface ServiceInfo {
+  application?: string; name: string; prefix: string; from: string; fromPort?: string; fromVlan?: number; to: string; toPort?: string; toVlan?: number;
+  state: string; why?: string; switch?: string; port?: string; path?: string[];
+}
+interface ServiceChange { time: string; length: string; state: string; path?: string[]; cause: string }
 interface FaultInfo { kind: string; port?: string; why: string }
 
 interface ServicesInfo {
   services?: number; down?: number; protected?: number; unprotected?: number; spurs?: number; breaches?: number; unknown?: number;
-  listed?: ServiceInfo[]; unlisted?: number;
+  listed?: ServiceInfo[]; unlisted?: number; nextPage?: string;
 }
 interface SwitchInfo {
   name: string; region: string; role: string; flowCount?: number; links?: LinkInfo[];
