@@ -84,5 +84,5 @@ func (c *Client) pingOnce(ctx context.Context, ends ping.Ends, order *pb.PingOrd
 			return nil
 		}
 	}
-	return fmt.Errorf("%w: no controller brought a result from %s:\n%w", ErrUnavailable, order.From.Switch, errors.Join(failures...))
+	return fmt.Errorf("%w: no controller brought a result from %s, whose agent must be running and reach one directly:\n%w", ErrUnavailable, order.From.Switch, errors.Join(failures...))
 }

@@ -11,6 +11,7 @@ A model that wrote none of them tried them from the manual: on six real bridges 
 | [`apply` half saved a long file that met a kept service, and refused sound moves of lines](bugs/apply-misses-lines-and-kept-services.md) | fixed |
 | [A port whose flows were refused paged nobody](bugs/refused-port-pages-nobody.md) | fixed |
 | The lab's switches [could not be pinged](service-ping.md#other-drivers-and-the-lab) | fixed |
+| A ping whose first switch had no agent listed each controller's excuse, and not the cure | reworded |
 | A line whose first port had a link was blamed for its "last port" | reworded |
 | A whole port's line cleared the drop-eligible bit of the outer tag, also within one switch. A tag further in kept it. | In the manual. I take it for Open vSwitch's reading of a Linux device, as no flow of that line touches a tag. |
 | [The kernel's datapath drops tagged frames](bugs/kernel-drops-tagged-frames.md) | open |
@@ -20,6 +21,7 @@ A model that wrote none of them tried them from the manual: on six real bridges 
 - 26 kinds of frame crossed lines between ports, between VLANs, from a VLAN to a port, and within one switch. They included LLDP, LACP, pause, BFD, four MPLS labels, three tags, Cairn's own types and addresses, and 1,500 bytes with two tags. None came out at the other ports that were watched.
 - Through a firewall that passes all, a lone first fragment and a broken IP header were dropped.
 - A second application was refused each port and VLAN of the first one's lines, also for an IP service. IP services shared a port with lines on other VLANs.
+- After a cut a line lost none of the 26, and a diverse pair found two new paths. An operator's line kept off the switch that it was to avoid.
 - With a switch dead, an IP service's ping was answered. The half of a diverse pair that crossed it was down, and its ping said so.
 - On simulated switches a ping followed a line past a dead switch, was lost while the last way was cut, and returned with it. `service history` told the same story.
 - Of 57 variants of a file, none was misread. 25 were refused, each with its line and cause.
@@ -38,5 +40,4 @@ A model that wrote none of them tried them from the manual: on six real bridges 
 - A file with only a header, and `--prune`, removes every service. That may be a file that was cut short.
 - A refusal for a switch that the plan lacks does not say which. One for a line's port names the port, and not the service that has it.
 - A line at a port with a planned link is saved, and is down.
-- A ping that brings no result lists every controller's excuse, and not "is that switch's agent running?".
-- Not tried: the alerts in Prometheus, and a cut link on real bridges, where the trial's own command failed.
+- Not tried: the alerts in Prometheus. The agent's counters were only read, and matched the frames that were sent.
