@@ -23,13 +23,14 @@ type fate struct {
 }
 
 // fatesOf returns one for each of the services that there are after a change.
-func fatesOf(before, after *world, were, are []plan.Service) []fate {
+func fatesOf(before, after atlas) []fate {
+	were, are := before.services, after.services
 	earlier := make(map[string]lawful.Way, len(were))
-	for i, way := range before.ways(were) {
+	for i, way := range before.found {
 		earlier[were[i].Name] = way
 	}
 	fates := make([]fate, len(are))
-	for i, way := range after.ways(are) {
+	for i, way := range after.found {
 		// A path within one switch has no link by which a drain could move it.
 		if s := are[i]; after.drained[s.From] && !before.drained[s.From] {
 			way = lawful.Way{}
@@ -88,14 +89,15 @@ func (f *fate) stops(before, after *world) bool {
 // stopped returns the fates of some services, and names in order those that may stop. So may one that is left
 // only ways through switches which take no new rules.
 func stopped(before, after *world, were, are []plan.Service) (fates []fate, names []string) {
-	fates = fatesOf(before, after, were, are)
+	was, is := atlases(before, after, were, are)
+	fates = fatesOf(was, is)
 	for _, f := range fates {
 		if f.stops(before, after) {
 			names = append(names, f.Name)
 		}
 	}
 	if len(after.deaf) > 0 {
-		for i, f := range fatesOf(before.hearing(), after.hearing(), were, are) {
+		for i, f := range fatesOf(was.heard(), is.heard()) {
 			fates[i].unheard = !f.is.Found || f.is.Unpaired
 			if !f.new && f.stops(before, after) {
 				names = append(names, f.Name)
