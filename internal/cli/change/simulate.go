@@ -12,6 +12,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/lawful"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/route"
 )
 
 // Simulation is what each single failure would cost.
@@ -145,8 +146,6 @@ func (s *simulator) constrain(ctx context.Context) {
 }
 
 // search judges one service or a diverse pair, given the failures that take each link.
-//
-// It tries many failures at once, and halves their number until there are routes. Those clear every failure that spares them.
 func (s *simulator) search(group []int, taking [][]int) {
 	var services []plan.Service
 	for _, i := range group {
@@ -167,25 +166,79 @@ func (s *simulator) search(group []int, taking [][]int) {
 	open = slices.DeleteFunc(slices.Compact(open), func(f int) bool {
 		return !slices.ContainsFunc(group, func(i int) bool { return !s.severs(f, i) })
 	})
-	for atOnce := len(open); len(open) > 0; {
-		atOnce = min(atOnce, len(open))
-		are, kept := s.routesWithout(open[:atOnce], group, services), true
-		for k, way := range are {
-			// A route over a link that nobody vouches for is a last resort. With fewer failures, a dearer one may come before it.
-			kept = kept && (!were[k].Found || way.Found && len(way.Unvouched) == 0)
+	atOnce := len(open)
+	if len(group) == 2 && were[0].Found && were[1].Found { // The search for a pair is dear, and one half can mostly stay.
+		for k := range group {
+			open = s.moveHalf(k, open, group, services, were)
 		}
-		switch {
-		case kept:
-			open = slices.DeleteFunc(open[atOnce:], func(f int) bool {
-				return !s.failures[f].touches(are) && !slices.ContainsFunc(group, func(i int) bool { return s.severs(f, i) })
-			})
+		atOnce = 1
+	}
+	s.sift(open, atOnce, group, func(failures []int) ([]lawful.Way, bool) {
+		are, kept := s.routesWithout(failures, group, services), true
+		for k, way := range are {
+			kept = kept && (!were[k].Found || sure(way))
+		}
+		if !kept && len(failures) == 1 {
+			s.note(failures[0], group, were, are)
+		}
+		return are, kept
+	})
+}
+
+// sure reports whether a way shows that there is one after fewer failures too. A link that nobody vouches for is
+// a last resort, so a way with none could then come first, and cost too much.
+func sure(way lawful.Way) bool { return way.Found && len(way.Unvouched) == 0 }
+
+// sift returns the failures for which try finds no ways. It tries many at once, and halves their number until there are ways.
+// Those clear every failure that spares them.
+func (s *simulator) sift(open []int, atOnce int, group []int, try func(failures []int) ([]lawful.Way, bool)) (left []int) {
+	for len(open) > 0 {
+		atOnce = min(atOnce, len(open))
+		switch ways, found := try(open[:atOnce]); {
+		case found:
+			spares := func(f int) bool { return !s.failures[f].touches(ways) && !s.seversAny(f, group) }
+			open, left = slices.DeleteFunc(open[atOnce:], spares), slices.DeleteFunc(left, spares)
 		case atOnce > 1:
 			atOnce /= 2
 		default:
-			s.note(open[0], group, were, are)
-			open = open[1:]
+			open, left = open[1:], append(left, open[0])
 		}
 	}
+	return left
+}
+
+// moveHalf returns the failures that are left once one half of a pair has sought other ways, while the other half stays.
+func (s *simulator) moveHalf(k int, open, group []int, services []plan.Service, were []lawful.Way) (left []int) {
+	var own []int
+	for _, f := range open {
+		if s.failures[f].touches(were[1-k:][:1]) || s.seversAny(f, group) {
+			left = append(left, f)
+		} else {
+			own = append(own, f)
+		}
+	}
+	both, terms, beside := lawful.PairOf(s.Plan, &services[0], &services[1], nil), lawful.TermsOf(s.Plan, services[k]), s.Network
+	ban := both.Beside(were[1-k].Route)
+	beside.Router = beside.Router.Avoiding(ban.Switches, ban.Links)
+	return append(left, s.sift(own, len(own), group, func(failures []int) ([]lawful.Way, bool) {
+		ways := slices.Clone(were)
+		ways[k].Route, ways[k].Found = s.without(beside, failures).Route(terms)
+		return ways, sure(ways[0]) && sure(ways[1]) && !both.Share([2]route.Route{ways[0].Route, ways[1].Route})
+	})...)
+}
+
+// without returns what some failures leave of a network.
+func (s *simulator) without(n lawful.Network, failures []int) lawful.Network {
+	var links []uint32
+	for _, f := range failures {
+		links = append(links, s.failures[f].links...)
+	}
+	n.Router = n.Router.Avoiding(nil, links)
+	return n
+}
+
+func (s *simulator) seversAny(failure int, group []int) bool {
+	return slices.ContainsFunc(group, func(i int) bool { return s.severs(failure, i) })
 }
 
 func (s *simulator) severs(failure, service int) bool {
@@ -195,12 +248,7 @@ func (s *simulator) severs(failure, service int) bool {
 
 // routesWithout returns the ways of a group's services after some failures.
 func (s *simulator) routesWithout(failures, group []int, services []plan.Service) []lawful.Way {
-	var links []uint32
-	for _, f := range failures {
-		links = append(links, s.failures[f].links...)
-	}
-	n := s.Network
-	n.Router = n.Router.Avoiding(nil, links)
+	n := s.without(s.Network, failures)
 	for k, i := range group { // The router knows of no dead switch, and finds a route within one.
 		if slices.ContainsFunc(failures, func(f int) bool { return s.severs(f, i) }) {
 			ways := make([]lawful.Way, len(group))
