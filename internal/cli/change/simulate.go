@@ -44,11 +44,11 @@ type simulator struct {
 
 // Simulate tries each failure of some kinds by itself, on a cabling and with the drains that hold at a block time.
 func Simulate(ctx context.Context, p *plan.Plan, cabling *Cabling, now time.Time, kinds []FailureKind) (*Simulation, error) {
-	at, err := timelineOf(p, cabling)
+	ground, err := groundOf(p, cabling)
 	if err != nil {
 		return nil, err
 	}
-	s := simulator{world: at(now), services: cabling.services(p), failures: failuresOf(p, kinds), ends: make([]pair, p.NumLinks())}
+	s := simulator{world: ground.timeline(p)(now), services: cabling.services(p), failures: failuresOf(p, kinds), ends: make([]pair, p.NumLinks())}
 	for id := range uint32(p.NumLinks()) {
 		if l := p.Link(id); s.usable(id) && !s.Shut(l.A, id) && !s.Shut(l.B, id) {
 			s.ends[id] = pair{l.A, l.B}

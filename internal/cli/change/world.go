@@ -1,7 +1,6 @@
 package change
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -25,10 +24,18 @@ type world struct {
 // timeline gives a plan's world at any time.
 type timeline func(time.Time) *world
 
-func timelineOf(p *plan.Plan, cabling *Cabling) (timeline, error) {
+// ground is what the worlds of a plan share with those of any plan that differs only in its drains.
+type ground struct {
+	graph     *route.Graph
+	undrained costs.Table
+	shut      lawful.Fault
+	deaf      map[ident.Switch]bool
+}
+
+func groundOf(p *plan.Plan, cabling *Cabling) (ground, error) {
 	graph, err := route.New(p.Topology())
 	if err != nil {
-		return nil, err
+		return ground{}, err
 	}
 	table, deaf := costs.New(p.NumLinks()).Edit(), map[ident.Switch]bool{}
 	for id := range uint32(p.NumLinks()) {
@@ -42,12 +49,18 @@ func timelineOf(p *plan.Plan, cabling *Cabling) (timeline, error) {
 		deaf[ident.Switch(sw)] = true
 	}
 	shut := func(from ident.Switch, link uint32) bool {
+		if cabling == nil || len(cabling.shut) == 0 {
+			return false
+		}
 		far := p.Link(link).From(from)
-		return cabling != nil && cabling.shut[fact.End{Switch: far.Peer, Name: far.PeerPort}]
+		return cabling.shut[fact.End{Switch: far.Peer, Name: far.PeerPort}]
 	}
-	undrained := table.Table()
+	return ground{graph, table.Table(), shut, deaf}, nil
+}
+
+func (g ground) timeline(p *plan.Plan) timeline {
 	return func(now time.Time) *world {
-		table, drained := undrained.Edit(), map[ident.Switch]bool{}
+		table, drained := g.undrained.Edit(), map[ident.Switch]bool{}
 		for _, d := range p.Drains() {
 			if !d.Holds(now.UnixMicro()) {
 				continue
@@ -60,15 +73,18 @@ func timelineOf(p *plan.Plan, cabling *Cabling) (timeline, error) {
 			}
 		}
 		left := table.Table()
-		return &world{lawful.Network{Plan: p, Router: graph.At(left), Shut: shut}, left, drained, deaf}
-	}, nil
+		return &world{lawful.Network{Plan: p, Router: g.graph.At(left), Shut: g.shut}, left, drained, g.deaf}
+	}
 }
 
 // timelines returns those before and after the change.
 func (p *Proposal) timelines(cabling *Cabling) (before, after timeline, _ error) {
-	before, beforeErr := timelineOf(p.Base, cabling)
-	after, afterErr := timelineOf(p.Next, cabling)
-	return before, after, cmp.Or(beforeErr, afterErr)
+	was, err := groundOf(p.Base, cabling)
+	is := was
+	if err == nil && !p.Change.OnCall {
+		is, err = groundOf(p.Next, cabling)
+	}
+	return was.timeline(p.Base), is.timeline(p.Next), err
 }
 
 // between returns the route between two switches, as a query gives it.
@@ -91,9 +107,10 @@ func (w *world) path(way lawful.Way) *Path {
 }
 
 // links returns those of a route in a form that two plans share. A route can move between parallel ones.
-func (w *world) links(r route.Route) (links []plan.Link) {
-	for _, id := range r.Links {
-		links = append(links, unpriced(w.Plan.Link(id)))
+func (w *world) links(r route.Route) []plan.Link {
+	links := make([]plan.Link, len(r.Links))
+	for i, id := range r.Links {
+		links[i] = unpriced(w.Plan.Link(id))
 	}
 	return links
 }
