@@ -3,6 +3,7 @@ package change
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
@@ -13,16 +14,33 @@ import (
 // Drain returns the on-call change that drains a link from now, which is a block time. A target with
 // no port name is a whole switch. With no reason, that of the target's present drain stays. See also CheckDrain.
 func Drain(base *plan.Plan, now time.Time, target netfile.Port, length time.Duration, reason string) (*Proposal, error) {
-	if length < time.Second || length > plan.MaxDrain {
-		return nil, fmt.Errorf("a drain lasts from 1s to %.0fh, not %v", plan.MaxDrain.Hours(), length)
-	}
 	d, err := Aim(base, target)
 	if err != nil {
 		return nil, err
 	}
-	old, _ := drainOf(base, d, now)
-	d.Until, d.Reason = now.Add(length).UnixMicro(), cmp.Or(reason, old.Reason)
-	return onCall(base, now, &pb.PlanEdit{Drains: []*pb.PlanDrain{d.Wire()}})
+	return drain(base, now, []plan.Drain{d}, length, reason)
+}
+
+// DrainDuct is Drain for every link in a duct. Each gets a drain of its own.
+func DrainDuct(base *plan.Plan, now time.Time, duct string, length time.Duration, reason string) (*Proposal, error) {
+	aimed, err := aimAtDuct(base, duct)
+	if err != nil {
+		return nil, err
+	}
+	return drain(base, now, aimed, length, reason)
+}
+
+func drain(base *plan.Plan, now time.Time, aimed []plan.Drain, length time.Duration, reason string) (*Proposal, error) {
+	if length < time.Second || length > plan.MaxDrain {
+		return nil, fmt.Errorf("a drain lasts from 1s to %.0fh, not %v", plan.MaxDrain.Hours(), length)
+	}
+	edit := new(pb.PlanEdit)
+	for _, d := range aimed {
+		old, _ := drainOf(base, d, now)
+		d.Until, d.Reason = now.Add(length).UnixMicro(), cmp.Or(reason, old.Reason)
+		edit.Drains = append(edit.Drains, d.Wire())
+	}
+	return onCall(base, now, edit)
 }
 
 // Undrain returns the on-call change that ends a drain. It gives ErrEmpty if there is none.
@@ -31,10 +49,56 @@ func Undrain(base *plan.Plan, now time.Time, target netfile.Port) (*Proposal, er
 	if err != nil {
 		return nil, err
 	}
-	if _, ok := drainOf(base, d, now); !ok {
+	return undrain(base, now, []plan.Drain{d})
+}
+
+// UndrainDuct is Undrain for every link in a duct.
+func UndrainDuct(base *plan.Plan, now time.Time, duct string) (*Proposal, error) {
+	aimed, err := aimAtDuct(base, duct)
+	if err != nil {
+		return nil, err
+	}
+	return undrain(base, now, aimed)
+}
+
+func undrain(base *plan.Plan, now time.Time, aimed []plan.Drain) (*Proposal, error) {
+	edit := new(pb.PlanEdit)
+	for _, d := range aimed {
+		if _, ok := drainOf(base, d, now); ok {
+			edit.Undrain = append(edit.Undrain, d.Wire().Target)
+		}
+	}
+	if len(edit.Undrain) == 0 {
 		return nil, ErrEmpty
 	}
-	return onCall(base, now, &pb.PlanEdit{Undrain: []*pb.PlanPort{d.Wire().Target}})
+	return onCall(base, now, edit)
+}
+
+func aimAtDuct(base *plan.Plan, duct string) (aimed []plan.Drain, _ error) {
+	for _, id := range base.LinksIn(duct) {
+		aimed = append(aimed, plan.Drain{Switch: base.Link(id).A, Port: base.Link(id).APort})
+	}
+	if len(aimed) == 0 {
+		return nil, fmt.Errorf("no link of the plan lies in a duct named %.80q", duct)
+	}
+	return aimed, nil
+}
+
+// Drains is those that one change begins or extends. They end together.
+type Drains []plan.Drain
+
+// Drains returns those of an on-call change.
+func (p *Proposal) Drains() (drains Drains, _ error) {
+	edit, err := p.Change.Edit()
+	for _, wire := range edit.GetDrains() {
+		drains = append(drains, plan.ParseDrain(wire))
+	}
+	return drains, err
+}
+
+// Covers reports whether one of them is about a link.
+func (ds Drains) Covers(l plan.Link) bool {
+	return slices.ContainsFunc(ds, func(d plan.Drain) bool { return d.Covers(l) })
 }
 
 // drainOf returns the drain that holds on the same target as d.

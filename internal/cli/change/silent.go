@@ -9,7 +9,7 @@ import (
 )
 
 // unheeding names the services whose routes meet a drain on a leg that starts at an absent switch. Only that one could change the leg's hops.
-func (c *Cabling) unheeding(live *world, d plan.Drain, all []plan.Service) (names []string) {
+func (c *Cabling) unheeding(live *world, d Drains, all []plan.Service) (names []string) {
 	if len(c.wire.Absent) == 0 {
 		return nil
 	}

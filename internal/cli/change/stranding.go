@@ -13,7 +13,7 @@ import (
 // CheckDrain objects to an on-call change whose drain ends a longer one early, or at any time leaves a service or two
 // other switches with no route, or that a service may not be able to leave. It judges the planned links, and also those of the change's cabling.
 func CheckDrain(p *Proposal, now time.Time) error {
-	edit, err := p.Change.Edit()
+	d, err := p.Drains()
 	if err != nil {
 		return err
 	}
@@ -24,55 +24,55 @@ func CheckDrain(p *Proposal, now time.Time) error {
 	}
 	all := p.Cabling.services(p.Base)
 	var objections []error
-	for _, d := range p.cutShort(now) {
-		objections = append(objections, objectf("this would cut short the drain of %s", p.Base.DrainText(d)))
+	for _, cut := range p.cutShort(now) {
+		objections = append(objections, objectf("this would cut short the drain of %s", p.Base.DrainText(cut)))
 	}
-	for _, wire := range edit.Drains {
-		d := plan.ParseDrain(wire)
-		judge := func(base, next timeline) (services []string, routes error) {
-			doubtful := slices.Clone(all) // Links only return as time passes, so one that has a way keeps it.
-			for _, moment := range append([]time.Time{now}, drainEnds(p.Base, now)...) {
-				if !d.Holds(moment.UnixMicro()) {
-					break
-				}
-				before, after := base(moment), next(moment)
-				if routes == nil {
-					routes = reachOf(p.Base, before.usable, d).routesLostTo(reachOf(p.Next, after.usable, d))
-				}
-				if len(doubtful) == 0 {
-					continue
-				}
-				doubtful = slices.DeleteFunc(doubtful, reachOf(p.Next, after.open, d).assures)
-				fates, names := stopped(before, after, doubtful, doubtful)
-				doubtful = inDoubt(fates)
-				services = append(services, Beyond(services, names)...)
+	if len(d) == 0 {
+		return Together(objections...)
+	}
+	judge := func(base, next timeline) (services []string, routes error) {
+		doubtful := slices.Clone(all) // Links only return as time passes, so one that has a way keeps it.
+		for _, moment := range append([]time.Time{now}, drainEnds(p.Base, now)...) {
+			if !d[0].Holds(moment.UnixMicro()) {
+				break
 			}
-			return services, routes
+			before, after := base(moment), next(moment)
+			if routes == nil {
+				routes = reachOf(p.Base, before.usable, d...).routesLostTo(reachOf(p.Next, after.usable, d...))
+			}
+			if len(doubtful) == 0 {
+				continue
+			}
+			doubtful = slices.DeleteFunc(doubtful, reachOf(p.Next, after.open, d...).assures)
+			fates, names := stopped(before, after, doubtful, doubtful)
+			doubtful = inDoubt(fates)
+			services = append(services, Beyond(services, names)...)
 		}
-		const strands = "the drain would strand these services, and so drop their traffic: %s"
-		services, routes := judge(plannedBefore, plannedAfter)
-		if objections = append(objections, routes, objectTo("stopped", services, strands, some(services, ", "))); p.Cabling == nil {
-			continue
-		}
-		more, liveRoutes := judge(liveBefore, liveAfter)
-		if liveRoutes != nil && (routes == nil || liveRoutes.Error() != routes.Error()) {
-			objections = append(objections, fmt.Errorf("on the links that are up now, %w", liveRoutes))
-		}
-		more = Beyond(services, more)
-		objections = append(objections, objectTo("stopped", more,
-			"this would drop the traffic of %s: the paths that are left cross a link that is not usable or lets no service in, or a switch that takes no new rules or has lost its filter", some(more, ", ")))
-		sending := p.Cabling.sending(all)
-		held := immovable(plannedBefore(now), liveBefore(now), d, sending)
-		unheard := Beyond(held, p.Cabling.unheeding(liveBefore(now), d, sending))
-		objections = append(objections, objectTo("immovable", held,
-			"%s cannot be moved, and may go on crossing what is drained: every link of an end is down, as it also is while only its agent is dead", some(held, ", ")), objectTo("immovable", unheard,
-			"%s cannot be moved, and may go on crossing what is drained: the ingress or waypoint that sends it there is absent", some(unheard, ", ")))
+		return services, routes
 	}
+	const strands = "the drain would strand these services, and so drop their traffic: %s"
+	services, routes := judge(plannedBefore, plannedAfter)
+	if objections = append(objections, routes, objectTo("stopped", services, strands, some(services, ", "))); p.Cabling == nil {
+		return Together(objections...)
+	}
+	more, liveRoutes := judge(liveBefore, liveAfter)
+	if liveRoutes != nil && (routes == nil || liveRoutes.Error() != routes.Error()) {
+		objections = append(objections, fmt.Errorf("on the links that are up now, %w", liveRoutes))
+	}
+	more = Beyond(services, more)
+	objections = append(objections, objectTo("stopped", more,
+		"this would drop the traffic of %s: the paths that are left cross a link that is not usable or lets no service in, or a switch that takes no new rules or has lost its filter", some(more, ", ")))
+	sending := p.Cabling.sending(all)
+	held := immovable(plannedBefore(now), liveBefore(now), d, sending)
+	unheard := Beyond(held, p.Cabling.unheeding(liveBefore(now), d, sending))
+	objections = append(objections, objectTo("immovable", held,
+		"%s cannot be moved, and may go on crossing what is drained: every link of an end is down, as it also is while only its agent is dead", some(held, ", ")), objectTo("immovable", unheard,
+		"%s cannot be moved, and may go on crossing what is drained: the ingress or waypoint that sends it there is absent", some(unheard, ", ")))
 	return Together(objections...)
 }
 
 // immovable names the services that have no link up at an end, and whose planned routes meet a drain. Their switches may still forward.
-func immovable(planned, live *world, d plan.Drain, all []plan.Service) (names []string) {
+func immovable(planned, live *world, d Drains, all []plan.Service) (names []string) {
 	cutOff := func(sw ident.Switch) bool { return !slices.ContainsFunc(live.Plan.LinksOf(sw), live.usable) }
 	stuck := slices.DeleteFunc(slices.Clone(all), func(s plan.Service) bool { return !cutOff(s.From) && !cutOff(s.To) })
 	for i, way := range planned.ways(stuck) {

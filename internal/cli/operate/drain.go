@@ -18,24 +18,42 @@ import (
 
 func (connect Connect) drain() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "drain SWITCH [PORT] --key KEY",
-		Short:   "Keep routes off a switch, or the link at one of its ports, for a time",
-		Example: "  cairnctl drain core1 7 --dry-run\n  cairnctl drain core1 7 --for 4h --reason 'new optics' --key oncall/key",
+		Use:     "drain {SWITCH [PORT] | --duct NAME} --key KEY",
+		Short:   "Keep routes off a switch, the link at one of its ports, or a duct, for a time",
+		Example: "  cairnctl drain core1 7 --dry-run\n  cairnctl drain core1 7 --for 4h --reason 'new optics' --key oncall/key\n  cairnctl drain --duct rhine-bridge --wait --key oncall/key",
 	}
 	length := cmd.Flags().Duration("for", 2*time.Hour, "how long the drain lasts, up to 720h; draining again extends it")
 	reason := cmd.Flags().String("reason", "", "a line of `TEXT` for those who wonder why")
 	leave := forcing(cmd, "drain even if services or other switches lose their routes, a longer drain is cut short, or the clocks disagree")
-	draft := func(base *plan.Plan, now time.Time, target netfile.Port) (*change.Proposal, error) {
-		return change.Drain(base, now, target, *length, *reason)
+	wait := cmd.Flags().Bool("wait", false, "wait until no service crosses it, for up to --timeout more, and fail if one still does")
+	draft := func(base *plan.Plan, now time.Time, at target) (*change.Proposal, error) {
+		if at.duct != "" {
+			return change.DrainDuct(base, now, at.duct, *length, *reason)
+		}
+		return change.Drain(base, now, at.Port, *length, *reason)
 	}
-	return connect.onCall(cmd, draft, leave, func(ctx context.Context, cluster Cluster, p *change.Proposal) error {
+	connect.onCall(cmd, draft, leave, wait, func(ctx context.Context, cluster Cluster, p *change.Proposal) error {
 		return leave.overrule(gather(ctx, leave.force, func(ctx context.Context) error { return judgeDrain(ctx, cluster, p) }))
 	})
+	cmd.MarkFlagsMutuallyExclusive("wait", "dry-run")
+	return cmd
 }
 
 func (connect Connect) undrain() *cobra.Command {
-	cmd := &cobra.Command{Use: "undrain SWITCH [PORT] --key KEY", Short: "End a drain before it expires"}
-	return connect.onCall(cmd, change.Undrain, new(consent), func(context.Context, Cluster, *change.Proposal) error { return nil })
+	cmd := &cobra.Command{Use: "undrain {SWITCH [PORT] | --duct NAME} --key KEY", Short: "End a drain before it expires"}
+	draft := func(base *plan.Plan, now time.Time, at target) (*change.Proposal, error) {
+		if at.duct != "" {
+			return change.UndrainDuct(base, now, at.duct)
+		}
+		return change.Undrain(base, now, at.Port)
+	}
+	return connect.onCall(cmd, draft, new(consent), new(false), func(context.Context, Cluster, *change.Proposal) error { return nil })
+}
+
+// target is a switch, a port or a duct.
+type target struct {
+	netfile.Port
+	duct string
 }
 
 // notDrained reports an undrain that had nothing to do.
@@ -48,19 +66,26 @@ func (notDrained) print(line printer) { line("It has no drain of its own to end.
 // vetter may object to an on-call change before it is sent.
 type vetter func(ctx context.Context, cluster Cluster, p *change.Proposal) error
 
-func (connect Connect) onCall(cmd *cobra.Command, draft func(*plan.Plan, time.Time, netfile.Port) (*change.Proposal, error), leave *consent, vet vetter) *cobra.Command {
+func (connect Connect) onCall(cmd *cobra.Command, draft func(*plan.Plan, time.Time, target) (*change.Proposal, error), leave *consent, wait *bool, vet vetter) *cobra.Command {
 	keyPath, write, show := keyFlag(cmd, "the on-call private `KEY` file"), connect.writing(cmd), reporting(cmd)
 	dryRun := cmd.Flags().Bool("dry-run", false, "show the effect on routes, and change nothing")
 	cmd.MarkFlagsOneRequired("key", "dry-run")
-	cmd.Args = cobra.MatchAll(cobra.RangeArgs(1, 2), func(_ *cobra.Command, args []string) error {
+	var target target
+	cmd.Flags().StringVar(&target.duct, "duct", "", "every link in the duct of this `NAME`, in place of a switch")
+	cmd.Args = cobra.MatchAll(cobra.MaximumNArgs(2), func(_ *cobra.Command, args []string) error {
+		if (len(args) > 0) == cmd.Flags().Changed("duct") || len(args) == 0 && target.duct == "" {
+			return errors.New("name either a switch, with or without a port, or a duct")
+		}
 		if len(args) == 2 && args[1] == "" {
 			return errors.New("the port is empty; leave it out to mean the whole switch")
 		}
 		return nil
 	})
-	var target netfile.Port
 	refusal := func(cluster *Connection, base *plan.Plan) desk.Objections {
-		d, _ := change.Aim(base, target) // The draft refuses a wrong one.
+		if target.duct != "" {
+			return cluster.Desk.Objections(cmd.Name(), "duct", target.duct)
+		}
+		d, _ := change.Aim(base, target.Port) // The draft refuses a wrong one.
 		return cluster.Desk.Objections(cmd.Name(), fmt.Sprint(d.Switch), d.Port)
 	}
 	preview := func(ctx context.Context, draft change.Drafter) error {
@@ -90,7 +115,7 @@ func (connect Connect) onCall(cmd *cobra.Command, draft func(*plan.Plan, time.Ti
 		}
 		return err
 	}
-	commit := func(_ context.Context, draft change.Drafter) error {
+	commit := func(whole context.Context, draft change.Drafter) error {
 		key, err := config.ReadKey[keys.OnCall](*keyPath)
 		if err != nil {
 			return err
@@ -106,13 +131,21 @@ func (connect Connect) onCall(cmd *cobra.Command, draft func(*plan.Plan, time.Ti
 					return err
 				}
 				cluster.certified(cmd, p)
-				return show(outcomeOf(p, asOf))
+				if !*wait {
+					return show(outcomeOf(p, asOf))
+				}
+				timeout, _ := cmd.Flags().GetDuration("timeout") // The flag exists.
+				left, err := awaitLeaving(whole, cluster, p, timeout)
+				return errors.Join(show(drained{outcomeOf(p, asOf), err == nil, left}), err)
 			})
 		})
 	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		run := commit
-		if target.Switch = args[0]; len(args) == 2 {
+		if len(args) > 0 {
+			target.Switch = args[0]
+		}
+		if len(args) == 2 {
 			target.Name = args[1]
 		}
 		if *dryRun {

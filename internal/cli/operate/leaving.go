@@ -1,0 +1,72 @@
+package operate
+
+import (
+	"context"
+	"fmt"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/internal/cli/change"
+	"github.com/cairn-sdn/cairn/internal/process/elapsed"
+)
+
+// drained is the outcome of a drain that was waited for.
+type drained struct {
+	outcome
+	// Clear says that a fresh version showed no service on what is drained. Crossing names those that were last seen there.
+	Clear    bool     `json:"clear"`
+	Crossing []string `json:"crossing,omitempty"`
+}
+
+func (d drained) print(line printer) {
+	if d.outcome.print(line); d.Clear {
+		line("The traffic has left: no service crosses what is drained.")
+	}
+}
+
+// awaitLeaving waits until no service crosses a certified change's drains. Otherwise it fails, and names those that it last saw.
+func awaitLeaving(ctx context.Context, cluster Cluster, p *change.Proposal, timeout time.Duration) (left []string, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for {
+		names, err := crossing(ctx, cluster, p)
+		if err == nil {
+			if left = names; len(left) == 0 {
+				return nil, nil
+			}
+		}
+		switch {
+		case elapsed.Pause(ctx, enforceEvery):
+		case len(left) > 0:
+			return left, fmt.Errorf("the drain holds, but the traffic has NOT LEFT: %s still crossed it; see 'cairnctl service list --via'", change.Some(left))
+		default:
+			return nil, fmt.Errorf("the drain holds, but it is not known whether the traffic has left: %w", err)
+		}
+	}
+}
+
+// crossing names the services on a change's drains, all at one fresh version. It passes over one that ends at a drained switch and has no path.
+func crossing(ctx context.Context, cluster Cluster, p *change.Proposal) (names []string, _ error) {
+	drains, err := p.Drains()
+	if err != nil {
+		return nil, err
+	}
+	version := client.Linearizable()
+	for _, d := range drains {
+		sw := p.Next.Switch(d.Switch).Name
+		services, asOf, err := cluster.ServicesVia(ctx, sw, d.Port, version)
+		if err != nil {
+			return nil, err
+		}
+		version = client.At(asOf.Version)
+		for _, s := range services {
+			if stopped := d.Port == "" && len(s.Path) == 0 && (s.From == sw || s.To == sw); !stopped {
+				names = append(names, path.Join(s.Application, s.Name))
+			}
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names), nil
+}
