@@ -5,3 +5,96 @@
 On 32 cores the national drill with its services fills the machine, so its tail is a wait for a core and hides what the design costs. With 8 cores for each controller,
 and the switches on six other machines: how much of each machine's time is computing, sending, disk and waiting, which step holds the slowest reports, and what breaks first when the rate rises?
 That takes 13 machines, since a host of 8 cores carries about 20,000 switches.
+
+## Set-up
+
+Seven controllers placed 3+2+2, and two hosts of 20,000 switches in each site, each an 8-core AMD EPYC virtual machine. Their network added round trips of 25, 45 and 60 ms, at an MTU of 60,000, through tunnels that use the machines' own cores.
+Every run had the 200,000 services and CPU profiles on. A crash is the lab's, and no machine lost power. Each drill ran **once**, each commit with another seed, so small differences mean nothing.
+
+```sh
+./figures --self HOST --controller-hosts ... --switch-hosts ... --load 0 --profile --gen "--seed N" ./cairn-lab hurricane+crashes+processes-of-20000
+./stages OUT/1/all/history
+```
+
+The machines' time is from `/proc/stat`, sampled twice a second. The work to be sped up had been chosen from [earlier profiles](first-figures-of-source-routes.md), and these runs redirected it as they came.
+
+Two things spoiled the first runs:
+
+- **Steal.** In the first, three controllers lost 2.4 to 4.3 of their 8 cores, and the p99 was 3,651 ms. Yet a steady load on the same machines lost nothing, so the host seems slow to wake an idle core.
+  From then on a loop of the lowest priority kept seven cores of each machine awake, and the usual steal fell to 0.2 to 0.9. Its time is counted as idle below, and it hides waits for the disk. In the run "before" it had all eight.
+- **Clocks** drifted 65 ms apart in twenty minutes, so the steps of the run "before" are rough. Its checker named nine reads of one version as given before that was final. The skew would explain that, but the history was deleted before anybody looked.
+  With chrony the skew was 0.6 to 3.4 ms, and no later run had a violation.
+
+## The table
+
+`hurricane+crashes`: before is 3de508a9 with seed 31002, and after is 749a70ef with seed 31005.
+
+| Phase | Limit | Before: 50%; 90%; last | After: 50%; 90%; last |
+|---|--:|---|---|
+| The switches are certified, s | 3 | 43.3; 52.0; 60.2 | 29.0; 32.7; 36.5 |
+| A burst that meets two crashes has its receipts, ms: the first | 200 | 592; 676; 839 | 347; 395; 402 |
+| The second | | 401; 452; 515 | 328; 350; 382 |
+| The third | | 831; 997; 1,091 | 431; 522; 533 |
+| Six restarted controllers have voted, s | 1 | 4.4; 5.6; 5.6 | 2.1; 3.9; 3.9 |
+
+| Single requests, ms | Limit | Before: median; p99 | After: median; p99 |
+|---|--:|---|---|
+| From a change to its receipt | 65 to 105; 200 | 412; 1,104 | 157; 472 |
+| From a failure with no backup to a working path | 720 | 699; 8,515 | 315; 878 |
+
+How the limits are counted:
+
+- **The load** is 344 MiB of signed reports. Each controller must receive them, which takes 2.9 s at 1 Gbit/s. [Applying and hashing](rarer-chores.md) take 12 s of CPU and signatures about 4, which is 2 s on 8 cores.
+- **A receipt** takes six message delays. With two controllers of the largest site down, that is 65, 85 or 105 ms on the wire, by the switch's site. The p99 is the simulator's, with free CPU: it adds the wait to notice a dead leader, and the change of term.
+- The limits of a restart and of a repair are estimates from before this work, and were not counted again.
+
+So the p99 is 2.4 times its limit, the repairs 1.2 times, a restart 2 to 4 times, and the load 12 times.
+
+| Mean share of a controller's machine | Load: before | After | Storm: before | After |
+|---|--:|--:|--:|--:|
+| Computing | 42% | 39% | 32% | 23% |
+| In the kernel: sending, the tunnel, writing files | 20% | 20% | 19% | 19% |
+| Stolen by the host | 7% | 5% | 7% | 5% |
+| Idle | 31% | 36% | 42% | 52% |
+| Meanwhile, its disk was busy for | 55% | 54% | 46% | 45% |
+
+The machines mostly wait, and these are the steps that a report waits for, as a mean in ms from its signing:
+
+| | Batched | Cut | Prepared | Locked | Final | Receipt | All |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Before: median | 13 | 43 | 40 | 40 | 33 | 65 | 234 |
+| Slowest 1% | 202 | 79 | 508 | 58 | 47 | 96 | 991 |
+| After: median | 10 | 32 | 28 | 28 | 24 | 9 | 133 |
+| Slowest 1% | 30 | 109 | 122 | 80 | 45 | 16 | 401 |
+
+Those are of all reports up to the drill's end. The latencies above also count the switches' lag before signing, which was 102 ms at p99.
+
+## Why the last were last
+
+- **Reports, before:** they waited for a fifth prepare. I blamed a serial step of applying, and checkpoints that hold up the log. Both guesses were wrong. Restarted voters [fell behind again and again](head-start.md), and [only two blocks could be in the making](keeping-up-with-blocks.md).
+- **Reports, after:** a fault. Nearly all of the slowest 1% are in the three bursts. A new leader's first cut comes after 146 to 190 ms, and the three rounds that follow each wait for the slowest of exactly five.
+- **The load:** it has no long tail, as the last switch is 4 s behind the ninth tenth. It waits for credit, whose window was [too small for the round trip](rarer-chores.md).
+- **Restarts:** more work. The slowest had the longest log to replay.
+- **Repairs, before:** [derivers that had just restarted](repairs-at-national-size.md). After: the reports of the cuts themselves, and those of core switches.
+
+## Pushing further
+
+| Drill | Commit | Median; p99; worst 5 s | Repairs' p99 | What broke first |
+|---|---|---|--:|---|
+| `hurricane+crashes` | 1c998acf | 205; 746; 996 | 1,320 | One controller lost 2 to 4 cores to its host, and was always among the five. |
+| `hurricane+slow`: two stalling leaders | 31858ffb | 143; 327; 418 | 862 | Nothing. |
+| `grid-failure` | 8412776a | 149; 527; 632 | 2,109 | Simulated switches that boot 5,000 at a time lag by 244 ms at p99. |
+| `hurricane+writes-5k` | 31858ffb | 180; 454; 487 | 1,415 | Only 2,635 writes a second, which then waited 29 s. The client took any write over 200 ms for late, and narrowed its window. |
+| `hurricane+all-crash` | 8412776a | 178; 7,972; 8,898 | 5,229 | The backlog took 9.8 s. Changes of rules broke 10 working paths, as the reports of cuts were seconds late. |
+| The same, with quieter switches | 749a70ef | 190; 9,067; 10,596 | 6,401 | 10.9 s, and 17 paths. Commits stayed under about 35,000 reports a second. |
+
+The drills with all seven down also failed 4,627 and 6,104 reads, while no controller had opened its folder.
+A run of 3de508a9 with 5,000 writes a second was stopped after nine minutes of checking: the checker went through every switch for every write.
+
+On one 32-core machine, which was also busy with other work, 3de508a9 had a p99 of 4,337 ms. Its slowest 1% waited 2.9 s to be batched.
+
+## What stands in the way
+
+1. **Noticing a dead leader** takes three quarters of the simulator's whole p99, before any work is done. Shorter deadlines [depose honest leaders](quicker-failover.md).
+2. **With two down there is no slack.** Each of three rounds waits for the slowest of five, so any pause of the collector or the disk on any of them is in the tail.
+3. **The highest rate** bounds every backlog and the load. A report costs a controller 175 µs, against a floor of 17.
