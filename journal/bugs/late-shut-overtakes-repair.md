@@ -12,3 +12,5 @@
 A cure would need steps that expire, and so clocks in the switches.
 
 **Test.** `TestARepairStopsNoHealedPathThoughALinkIsShutLate`, which is expected to fail. It plants the late step.
+
+A second model narrowed the excuse to one decision in a history.

@@ -46,6 +46,8 @@ type trial struct {
 	twoWay bool
 	// lines also writes Ethernet lines.
 	lines bool
+	// shuts counts the decisions that have shut a link.
+	shuts int
 	tally map[string]int
 	// seen has the decisions that the liars could keep.
 	seen    []*letter
@@ -270,6 +272,8 @@ func (t *trial) fail() {
 
 // provocation is noted on a decision: the events so far, and the probes that got through by the reported tables.
 type provocation struct {
+	// shuts is the trial's, or -1 if the view did not show them all.
+	shuts   int
 	shocks  int
 	working []probe
 }
@@ -336,8 +340,11 @@ func (t *trial) turmoil(kind spell) {
 
 func (t *trial) round(informed bool) {
 	var note *provocation
-	if informed && !slices.ContainsFunc(t.devices, func(d *device) bool { return !d.dead && shutsMore(&d.table, &d.shown) }) {
-		note = &provocation{shocks: t.shocks}
+	if informed {
+		note = &provocation{shocks: t.shocks, shuts: t.shuts}
+		if slices.ContainsFunc(t.devices, func(d *device) bool { return !d.dead && shutsMore(&d.table, &d.shown) }) {
+			note.shuts = -1
+		}
 		shown := t.plane()
 		shown.table = func(sw ident.Switch) *segment.Table { return &t.devices[sw].shown }
 		for _, s := range t.now().services {
@@ -368,11 +375,15 @@ func (t *trial) mayBeStopped(s plan.Service, shown *plane, trip *trip) bool {
 		s.Constraints != "" && shown.admit(probeOf(s)).Chain.Terms != fabric.New(t.View).Terms(&s).Digest
 }
 
+const undoneByAShut = "repairs undone by a late shut"
+
 // install checks that a decision which knew of every failure breaks no path that worked then, and works now.
+// In each history one may do so, if it did not know that a link was shut.
 func (t *trial) install(d *device, l *letter) {
 	var working []probe
-	p := t.plane()
+	p, excused := t.plane(), false
 	if note, _ := l.note.(*provocation); note != nil && note.shocks == t.shocks {
+		excused = note.shuts != t.shuts && t.tally[undoneByAShut] == 0
 		working = slices.DeleteFunc(slices.Clone(note.working), func(in probe) bool { return p.send(in).out == nil })
 	}
 	had := d.table
@@ -380,11 +391,16 @@ func (t *trial) install(d *device, l *letter) {
 		return
 	}
 	if shutsMore(&d.table, &had) {
-		t.shocks++
+		t.shuts++
 	}
 	t.trace("switch %d takes the decision of %d", d.id, l.version)
 	for _, in := range working {
-		if t.tally["working paths across a change"]++; p.send(in).out == nil {
+		if t.tally["working paths across a change"]++; p.send(in).out != nil {
+			continue
+		}
+		if excused {
+			t.tally[undoneByAShut] = 1
+		} else {
 			t.violate("broken", "the decision of %d for switch %d stops %v: %s", l.version, d.id, in, show(l.change))
 		}
 	}
