@@ -82,7 +82,7 @@ func (w *writer) flush(background *errgroup.Group) error {
 	}
 	if w.store.Due() && time.Since(w.reminded) > remindEvery {
 		w.reminded = time.Now()
-		w.leave(replica.CheckpointDue{})
+		w.leave(replica.CheckpointDue{Repeated: true})
 	}
 	return nil
 }

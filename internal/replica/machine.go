@@ -89,7 +89,10 @@ type Insisted struct{ Entry *evidence.Entry }
 type Synced struct{ Sync uint64 }
 
 // CheckpointDue asks for an Effects.Checkpoint, because the log has grown.
-type CheckpointDue struct{}
+type CheckpointDue struct {
+	// Repeated says that the driver will ask again, so a controller that has just started may first catch up.
+	Repeated bool
+}
 
 // Checkpointed says that the snapshot of this version is durable.
 type Checkpointed struct{ Version uint64 }

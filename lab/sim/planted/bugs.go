@@ -86,5 +86,5 @@ var subtle = []bug{
 	{"a standby that carries every report", "internal/controller/delivery/carry.go", "writable && s.ableAmong(before) == 0", "writable", scenario("TestDelivery")},
 	{"credit without bound", "internal/controller/delivery/credit.go", "return uint32(bytes)", "return uint32(bytes) | 1<<30", scenario("TestTablesHoldUpNoLinkDown")},
 	{"a switch that goes straight back to a lying carrier", "internal/switches/reporter/carrier.go", "now.Add(doubled(returnAfter, c.strikes, returnLimit))", "now", scenario("TestALyingCarrierCostsAWaitOnlyNowAndThen")},
-	{"a receipt whose votes are left unchecked", "internal/state/receipt/cache.go", "if err := verify(l, c); err != nil {", "if err := verify(l, c); false {", scenario("TestDelivery")},
+	{"a receipt whose votes are left unchecked", "internal/state/receipt/cache.go", "c, err := verify(l, c)\n", "err := c.encode(l)\n", scenario("TestDelivery")},
 }
