@@ -200,10 +200,13 @@ func (p *program) appendAffected(keys []string, all, ingresses bool) []string {
 
 func (p *program) compile(key string) {
 	var flows []openflow.Flow
+	var policer openflow.Meter
 	var err error
 	switch item := p.entries[key].item.(type) {
 	case segment.Rule:
-		flows, err = p.compiler.RuleFlows(&item)
+		if flows, err = p.compiler.RuleFlows(&item); err == nil {
+			policer, _ = p.compiler.Policer(&item)
+		}
 	case segment.Backup:
 		flows = make([]openflow.Flow, 1)
 		flows[0], err = pipeline.BackupFlow(&item)
@@ -212,7 +215,8 @@ func (p *program) compile(key string) {
 		p.refused[key], flows = err, nil
 	}
 	p.wanted.Set(key, flows)
-	p.counters.Note(key, p.entries[key].item, flows)
+	p.wanted.Police(key, policer)
+	p.counters.Note(key, p.entries[key].item, flows, policer.ID)
 }
 
 // state returns all that a next run needs.

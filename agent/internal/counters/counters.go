@@ -42,6 +42,7 @@ type Collector struct {
 	// A service's totals outlast its rules, which change with its path. Counted has each rule's counts at the last reading.
 	totals  map[series]openflow.Count
 	counted map[rule]count
+	policed map[series]uint64
 }
 
 // series is the labels of a service at this switch.
@@ -50,6 +51,8 @@ type series struct{ service, at, port, vlan, prefix string }
 type rule struct {
 	series
 	pipeline.Tally
+	// policer is 0 if it has none.
+	policer openflow.MeterID
 }
 
 type count struct{ taken, bytes, dropped uint64 }
@@ -59,15 +62,15 @@ func New(ports func() []Port, connect func() (*openflow.Conn, error)) *Collector
 	return &Collector{ports: ports, connect: connect, rules: map[string]rule{}}
 }
 
-// Note takes the flows of the entry with a key, whenever they change. It does nothing for a nil Collector.
-func (c *Collector) Note(key string, item segment.Item, flows []openflow.Flow) {
+// Note takes the flows and the policer of the entry with a key, whenever they change. It does nothing for a nil Collector.
+func (c *Collector) Note(key string, item segment.Item, flows []openflow.Flow, policer openflow.MeterID) {
 	if c == nil {
 		return
 	}
 	c.noting.Lock()
 	defer c.noting.Unlock()
 	if r, is := item.(segment.Rule); is && len(flows) > 0 {
-		c.rules[key] = rule{seriesOf(&r), pipeline.TallyOf(&r, flows)}
+		c.rules[key] = rule{seriesOf(&r), pipeline.TallyOf(&r, flows), policer}
 	} else {
 		delete(c.rules, key)
 	}
@@ -123,19 +126,23 @@ func (c *Collector) read() error {
 		cookies[r.Cookie] = true
 	}
 	flows, flowsErr := conn.FlowCounts(slices.Collect(maps.Keys(cookies)))
+	policed, metersErr := conn.MeterDrops()
 	ports, err := conn.PortCounts()
-	if err = cmp.Or(flowsErr, err); err == nil {
-		c.add(rules, flows)
+	if err = cmp.Or(flowsErr, metersErr, err); err == nil {
+		c.add(rules, flows, policed)
 		c.describe(ports)
 	}
 	return err
 }
 
 // add brings the totals up to a reading.
-func (c *Collector) add(rules []rule, flows map[string]openflow.Count) {
+func (c *Collector) add(rules []rule, flows map[string]openflow.Count, policed map[openflow.MeterID]uint64) {
+	c.policed = map[series]uint64{}
 	totals, counted := make(map[series]openflow.Count, len(rules)), make(map[rule]count, len(rules))
 	for _, r := range rules {
-		totals[r.series] = c.totals[r.series]
+		if totals[r.series] = c.totals[r.series]; r.policer != 0 {
+			c.policed[r.series] = policed[r.policer]
+		}
 	}
 	for _, r := range rules {
 		was, taken, passed := c.counted[r], flows[r.Taken], flows[r.Passed].Packets
@@ -179,5 +186,8 @@ func (c *Collector) describe(counts map[openflow.PortNumber]openflow.PortCount) 
 		emit(counter, of, "cairn_agent_service_packets_total", "Packets that the service's rules took here, at its ingress, a waypoint or its egress.", n.Packets)
 		emit(counter, of, "cairn_agent_service_bytes_total", "Their bytes, as Ethernet frames without Cairn's headers.", n.Bytes)
 		emit(counter, of, "cairn_agent_service_drops_total", "Those of them that a filter or an appliance here did not pass. It lags by one scrape.", n.Dropped)
+		if policed, has := c.policed[s]; has {
+			emit(counter, of, "cairn_agent_service_policed_total", "Those of them that the ingress dropped for exceeding the service's bandwidth, since that was last set.", policed)
+		}
 	}
 }

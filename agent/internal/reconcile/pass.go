@@ -27,6 +27,7 @@ type step struct {
 }
 
 func (p *pass) readNews() {
+	doubt := false
 	for _, event := range p.takeNews() {
 		switch e := event.(type) {
 		case openflow.GroupChange:
@@ -36,9 +37,8 @@ func (p *pass) readNews() {
 			switch held, has := p.held[key]; {
 			case e.Remove && has:
 				// A flow also goes with its meter, of which no word comes.
-				if delete(p.held, key); len(held.Others) > 0 {
-					p.meters = nil
-				}
+				delete(p.held, key)
+				doubt = doubt || len(held.Others) > 0
 			case !e.Remove && (!has || !held.Equal(e.Flow)):
 				if p.held[key] = e.Flow; !p.wanted.flows[key].Equal(e.Flow) {
 					p.Foreign = append(p.Foreign, e.Flow)
@@ -47,6 +47,11 @@ func (p *pass) readNews() {
 				continue
 			}
 			p.wanted.changed[key] = true
+		}
+	}
+	if doubt {
+		for id := range p.meters {
+			p.meters[id] = openflow.Meter{}
 		}
 	}
 }
@@ -70,8 +75,9 @@ func (p *pass) difference() (removals, replacements, additions []step) {
 }
 
 func (p *pass) run() {
+	meters := p.wanted.meters()
+	p.setMeters(meters)
 	removals, replacements, additions := p.difference()
-	before := p.setMeters()
 	var groups []openflow.Group
 	if !slices.Equal(p.groups, p.wanted.Groups) {
 		groups = p.wanted.Groups
@@ -80,25 +86,29 @@ func (p *pass) run() {
 	if p.apply(slices.Concat(removals, replacements, additions), groups...) != nil {
 		p.piecemeal(removals, replacements, additions, groups)
 	}
-	for _, m := range before {
-		if !slices.ContainsFunc(p.wanted.Meters, func(w openflow.Meter) bool { return w.ID == m.ID }) {
-			_ = p.note(p.bridge.DeleteMeter(m.ID))
+	for id := range p.meters {
+		if _, wanted := meters[id]; !wanted {
+			p.deleteMeter(id)
 		}
 	}
 }
 
-// setMeters returns those that were there before, if they have changed.
-func (p *pass) setMeters() (before []openflow.Meter) {
-	if slices.Equal(p.meters, p.wanted.Meters) {
-		return nil
-	}
-	before, p.meters = p.meters, nil
-	for _, m := range p.wanted.Meters {
-		if slices.Contains(before, m) || p.note(p.bridge.SetMeter(m)) == nil {
-			p.meters = append(p.meters, m)
+// setMeters deletes one that the bridge will not change, since its flows must not pass at a former rate.
+func (p *pass) setMeters(wanted map[openflow.MeterID]openflow.Meter) {
+	for id, m := range wanted {
+		switch {
+		case p.meters[id] == m || p.failure != nil:
+		case p.note(p.bridge.SetMeter(m)) == nil:
+			p.meters[id] = m
+		default:
+			p.deleteMeter(id)
 		}
 	}
-	return before
+}
+
+func (p *pass) deleteMeter(id openflow.MeterID) {
+	_ = p.note(p.bridge.DeleteMeter(id))
+	delete(p.meters, id)
 }
 
 // piecemeal follows a refused bundle. Nothing new comes until all that is not wanted has gone, which needs no room.

@@ -21,8 +21,8 @@ type Reconciler struct {
 	// held has the bridge's flows by key, and refused the keys of those that it would not take.
 	held    map[string]openflow.Flow
 	refused map[string]bool
-	// meters and groups are those that have been written, unless they are in doubt.
-	meters []openflow.Meter
+	// meters and groups are those that have been written, unless they are in doubt. A meter is then zero.
+	meters map[openflow.MeterID]openflow.Meter
 	groups []openflow.Group
 
 	mu   sync.Mutex
@@ -64,7 +64,7 @@ func (r *Reconciler) takeNews() []openflow.Event {
 // Reload forgets all that it knows of the bridge, and lists its flows. The next pass looks at every one.
 func (r *Reconciler) Reload(list func() []openflow.Flow) {
 	r.takeNews()
-	r.held, r.refused, r.meters, r.groups = map[string]openflow.Flow{}, map[string]bool{}, nil, nil
+	r.held, r.refused, r.meters, r.groups = map[string]openflow.Flow{}, map[string]bool{}, map[openflow.MeterID]openflow.Meter{}, nil
 	for _, f := range list() {
 		key := f.Key()
 		r.held[key], r.wanted.changed[key] = f, true

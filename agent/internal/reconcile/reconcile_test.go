@@ -20,8 +20,10 @@ type bridge struct {
 	*testing.T
 	flows  map[string]openflow.Flow
 	meters map[openflow.MeterID]bool
-	limits [tables]int
-	wanted map[string]openflow.Flow
+	// fastest, unless 0, is the highest rate that a meter may have.
+	fastest uint32
+	limits  [tables]int
+	wanted  map[string]openflow.Flow
 	// bundles counts those that were offered.
 	bundles int
 }
@@ -59,7 +61,14 @@ func (b *bridge) wantOnlyWanted() {
 	}
 }
 
-func (b *bridge) SetMeter(m openflow.Meter) error       { b.meters[m.ID] = true; return nil }
+func (b *bridge) SetMeter(m openflow.Meter) error {
+	if b.fastest != 0 && m.Rate > b.fastest {
+		return openflow.Error{Type: 12, Code: 6}
+	}
+	b.meters[m.ID] = true
+	return nil
+}
+
 func (b *bridge) DeleteMeter(id openflow.MeterID) error { delete(b.meters, id); return nil }
 
 func count(flows map[string]openflow.Flow, table uint8) (n int) {
@@ -171,5 +180,26 @@ func TestAMeterComesBackBeforeItsFlowAndGoesAfterIt(t *testing.T) {
 	w.Meters = nil
 	if w.Set("", nil); must.Get(r.Pass()).Written != 1 || len(b.meters) > 0 {
 		t.Error("the meter stays")
+	}
+}
+
+func TestAPolicerThatTheBridgeWillNotChangeGoes(t *testing.T) {
+	b, w, r := newBridge(t, 1)
+	f := flow(0, 1, 1)
+	f.Others = []openflow.Instruction{openflow.Metered(1)}
+	b.wanted[f.Key()], b.fastest = f, 10
+	w.Set("rule", []openflow.Flow{f})
+	w.Police("rule", openflow.Meter{ID: 1, Rate: 10})
+	if result := must.Get(r.Pass()); result.Written != 1 || !b.meters[1] {
+		t.Fatal(result)
+	}
+	w.Police("rule", openflow.Meter{ID: 1, Rate: 11})
+	if result := must.Get(r.Pass()); result.Refusal == nil || b.meters[1] {
+		t.Fatal("the meter keeps its former rate")
+	}
+	clear(b.flows)
+	r.Saw(openflow.Change{Flow: f, Remove: true})
+	if must.Get(r.Pass()); !r.Lacking()["rule"] || len(b.flows) > 0 {
+		t.Error("the rule does without its meter")
 	}
 }

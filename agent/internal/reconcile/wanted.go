@@ -9,8 +9,10 @@ type Wanted struct {
 	Meters []openflow.Meter
 	Groups []openflow.Group
 
-	parts map[string][]string
-	flows map[string]wish
+	// policers has the meter of each part that has one of its own.
+	policers map[string]openflow.Meter
+	parts    map[string][]string
+	flows    map[string]wish
 	// changed has the keys of the flows that a pass has yet to look at.
 	changed map[string]bool
 }
@@ -22,7 +24,7 @@ type wish struct {
 
 // NewWanted returns one with nothing in it.
 func NewWanted() *Wanted {
-	return &Wanted{parts: map[string][]string{}, flows: map[string]wish{}, changed: map[string]bool{}}
+	return &Wanted{policers: map[string]openflow.Meter{}, parts: map[string][]string{}, flows: map[string]wish{}, changed: map[string]bool{}}
 }
 
 // Set replaces a part's flows. When there is too little room, the parts get it in the order of their names.
@@ -44,4 +46,25 @@ func (w *Wanted) Set(part string, flows []openflow.Flow) {
 	if w.parts[part] = keys; len(keys) == 0 {
 		delete(w.parts, part)
 	}
+}
+
+// Police gives a part a meter of its own, or with the zero Meter none.
+func (w *Wanted) Police(part string, m openflow.Meter) {
+	if w.policers[part] = m; m.ID == 0 {
+		delete(w.policers, part)
+	}
+}
+
+// meters returns them all. Of two that have one ID it keeps the slower.
+func (w *Wanted) meters() map[openflow.MeterID]openflow.Meter {
+	all := make(map[openflow.MeterID]openflow.Meter, len(w.Meters)+len(w.policers))
+	for _, m := range w.Meters {
+		all[m.ID] = m
+	}
+	for _, m := range w.policers {
+		if other, has := all[m.ID]; !has || m.Rate < other.Rate {
+			all[m.ID] = m
+		}
+	}
+	return all
 }

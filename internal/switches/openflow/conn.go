@@ -43,6 +43,7 @@ type answer struct {
 	entries  []Flow
 	counts   []Count
 	ports    portCounts
+	meters   meterCounts
 	software software
 	refusal  error
 }
@@ -116,6 +117,9 @@ func (c *Conn) read(in *bufio.Reader) error {
 			case flowCounts:
 				next.counts = append(next.counts, e...)
 				continue
+			case meterCounts:
+				maps.Copy(e, next.meters)
+				next.meters = e
 			case portCounts:
 				maps.Copy(e, next.ports)
 				next.ports = e

@@ -10,12 +10,14 @@ type PortCount struct{ Received, Sent Count }
 
 type (
 	// flowCounts goes with a listing, in its order.
-	flowCounts []Count
-	portCounts map[PortNumber]PortCount
+	flowCounts  []Count
+	portCounts  map[PortNumber]PortCount
+	meterCounts map[MeterID]uint64
 )
 
-func (flowCounts) event() {}
-func (portCounts) event() {}
+func (flowCounts) event()  {}
+func (portCounts) event()  {}
+func (meterCounts) event() {}
 
 // FlowCounts returns those of the flows that have some cookies, by their keys. It asks for each cookie apart, so the switch forwards in between.
 func (c *Conn) FlowCounts(cookies []uint64) (map[string]Count, error) {
@@ -55,4 +57,22 @@ func parsePortCounts(b []byte) ([]Event, error) {
 		return nil
 	})
 	return []Event{ports}, err
+}
+
+// MeterDrops returns how many packets each meter has dropped since it was last set.
+func (c *Conn) MeterDrops() (map[MeterID]uint64, error) {
+	a, err := c.query(multipart(multipartMeterCounts, pack([2]uint32{none})))
+	return a.meters, err
+}
+
+func parseMeterCounts(b []byte) ([]Event, error) {
+	const lengthAt, fixedSize, bandSize = 4, 40, 16
+	meters := meterCounts{}
+	err := each(b, lengthAt, fixedSize, func(entry []byte) error {
+		if len(entry) >= fixedSize+bandSize {
+			meters[MeterID(be.Uint32(entry))] = be.Uint64(entry[fixedSize:])
+		}
+		return nil
+	})
+	return []Event{meters}, err
 }

@@ -112,6 +112,8 @@ func decode(m message) ([]Event, error) {
 		return parseListing(b[8:])
 	case be.Uint16(b) == multipartPortCounts:
 		return parsePortCounts(b[8:])
+	case be.Uint16(b) == multipartMeterCounts:
+		return parseMeterCounts(b[8:])
 	case be.Uint16(b) == multipartTables:
 		return parseSizes(b[8:])
 	}

@@ -7,8 +7,10 @@ type MeterID uint32
 
 // Meter drops the packets that exceed a rate.
 type Meter struct {
-	ID                      MeterID
-	PacketsPerSecond, Burst uint32
+	ID MeterID
+	// Rate is for each second. It and Burst are in packets, unless they are in Kilobits.
+	Rate, Burst uint32
+	Kilobits    bool
 }
 
 // Metered is the instruction that passes a flow's packets through a meter first. The flow is refused if there is no such meter.
@@ -19,11 +21,14 @@ func Metered(id MeterID) Instruction {
 
 // SetMeter adds a meter, or changes the one that has its ID. No bundle can hold that.
 func (c *Conn) SetMeter(m Meter) error {
-	const add, modify, inPacketsWithBurst, drop = 0, 1, 2 | 4, 1
-	band := item(drop, pack(m.PacketsPerSecond, m.Burst))
-	err := c.tell(typeMeterMod, pack([2]uint16{add, inPacketsWithBurst}, m.ID, band))
+	const add, modify, inKilobits, inPackets, withBurst, withCounts, drop = 0, 1, 1, 2, 4, 8, 1
+	band, flags := item(drop, pack(m.Rate, m.Burst)), uint16(inPackets|withBurst)
+	if m.Kilobits {
+		flags = inKilobits | withBurst | withCounts
+	}
+	err := c.tell(typeMeterMod, pack([2]uint16{add, flags}, m.ID, band))
 	if exists := (Error{Type: 12, Code: 1}); errors.Is(err, exists) {
-		return c.tell(typeMeterMod, pack([2]uint16{modify, inPacketsWithBurst}, m.ID, band))
+		return c.tell(typeMeterMod, pack([2]uint16{modify, flags}, m.ID, band))
 	}
 	return err
 }

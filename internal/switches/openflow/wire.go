@@ -51,6 +51,7 @@ const (
 	multipartFlows       = 1
 	multipartTables      = 3
 	multipartPortCounts  = 4
+	multipartMeterCounts = 9
 	multipartPorts       = 13
 	multipartMonitor     = 16
 

@@ -24,6 +24,8 @@ func Compile(sw Switch) (Program, error) {
 		flows, err := c.RuleFlows(r)
 		if p.Flows = append(p.Flows, flows...); err != nil {
 			p.Refused = append(p.Refused, Refusal{Rule: r, Cause: err})
+		} else if m, has := c.Policer(r); has {
+			p.Meters = append(p.Meters, m)
 		}
 	}
 	laid := map[string]bool{}
@@ -85,7 +87,7 @@ func (c *Compiler) Base() Program {
 	for _, name := range slices.Sorted(maps.Keys(c.sw.Links)) {
 		p.Meters = append(p.Meters, c.sw.Links[name].meter())
 	}
-	p.Meters = append(p.Meters, openflow.Meter{ID: probeMeter, PacketsPerSecond: probeRate, Burst: probeRate})
+	p.Meters = append(p.Meters, openflow.Meter{ID: probeMeter, Rate: probeRate, Burst: probeRate})
 	return p
 }
 

@@ -41,7 +41,7 @@ func hashing() openflow.Group {
 func (l Link) carries() bool { return l.Number != 0 && len(l.Admit) > 0 }
 
 func (l Link) meter() openflow.Meter {
-	return openflow.Meter{ID: openflow.MeterID(l.Number), PacketsPerSecond: linkFrameRate, Burst: linkFrameBurst}
+	return openflow.Meter{ID: openflow.MeterID(l.Number), Rate: linkFrameRate, Burst: linkFrameBurst}
 }
 
 // sortFor hands a frame to [Sort], which sends it to that port if it is the operator's.

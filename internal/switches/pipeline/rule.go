@@ -78,7 +78,7 @@ func (c *Compiler) portOf(at segment.Circuit) (Port, error) {
 }
 
 // enter takes a packet from its circuit, through the ingress filter, and takes off the circuit's tag.
-// The flow in [Start] is a rule's first, whatever its claim's pieces, so a meter or a counter belongs there.
+// The flow in [Start] is a rule's first, whatever its claim's pieces, so it has the meter, and counts.
 func (c *Compiler) enter(ch *chain, r *segment.Rule) error {
 	if r.Ingress == nil {
 		return nil
@@ -102,6 +102,9 @@ func (c *Compiler) enter(ch *chain, r *segment.Rule) error {
 	} else {
 		ch.open = Claim.permit(circuit)
 		ch.pass(Start, circuit, value{takenAs, asLine})
+	}
+	if m, has := c.Policer(r); has {
+		ch.open.Others = []openflow.Instruction{openflow.Metered(m.ID)}
 	}
 
 	if r.Screen != nil && port.Screen.Port != 0 {

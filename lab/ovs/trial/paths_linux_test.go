@@ -204,7 +204,7 @@ func tellsLinksFromTenants(n *network) {
 	meter := must.Get(e.compile()).Meters[0]
 	began, sent := time.Now(), 0
 	allowed := func() int {
-		return int(float64(meter.Burst) + time.Since(began).Seconds()*float64(meter.PacketsPerSecond))
+		return int(float64(meter.Burst) + time.Since(began).Seconds()*float64(meter.Rate))
 	}
 	for ; sent < 5*int(meter.Burst); sent++ {
 		n.check(n.outside.Put("e.stranger", hello[:len(hello)-1]))
