@@ -51,6 +51,11 @@ type (
 // EthernetLine is the Prefix, in a ServiceSpec or a ServiceStatus, of a service that carries every frame between its two ends, both ways.
 const EthernetLine = netfile.Line
 
+// WithBandwidth returns the Prefix of a ServiceSpec that reserves so many bits a second for a prefix, or each way for an EthernetLine.
+func WithBandwidth(prefix string, bitsPerSecond uint64) string {
+	return plan.WithBandwidth(prefix, plan.Rate(bitsPerSecond))
+}
+
 // Saved is what a verified receipt says of a write.
 type Saved struct {
 	// Revision is the write's number. Each service that it changed now has that revision. One that it left as it was

@@ -21,12 +21,20 @@ type (
 	Services = pb.ServicesInfo
 	// ServiceStatus is how one service stands, and why it is down or unprotected if it is.
 	ServiceStatus = pb.ServiceInfo
+	// LinkLoad is what services have reserved of one direction of a link.
+	LinkLoad = pb.LinkLoad
 )
 
 // Services returns the status of all services. It lists up to limit of those that are not protected, or 100 for 0.
 // Like a route, it is what f+1 controllers signed alike or, with fewer in reach, what the client finds from proved records.
 func (c *Client) Services(ctx context.Context, limit uint32, options ...ReadOption) (*Services, AsOf, error) {
 	return c.census(ctx, &pb.ServicesQuestion{Limit: limit}, options)
+}
+
+// FullestLinks returns up to limit of the links of whose capacity services have reserved the greatest share, each direction apart. The limit is at most 1,000.
+func (c *Client) FullestLinks(ctx context.Context, limit uint32, options ...ReadOption) ([]*LinkLoad, AsOf, error) {
+	status, asOf, err := c.census(ctx, &pb.ServicesQuestion{Limit: 1, Links: limit}, options)
+	return status.GetFullest(), asOf, err
 }
 
 // ServiceStatus returns the status of the service with that name. An application's is named APPLICATION/NAME.

@@ -230,6 +230,12 @@ groups:
         annotations:
           summary: "{{ $value }} services cross a link that has no backup ready, so a cut there would stop them until the controllers acted."
           description: "`cairnctl service status` names the links. Services on spurs, which can have no backup, are not counted."
+      - alert: CairnOverbooked
+        expr: quantile without (instance) (0.5, cairn:member{job=""} * on (cluster, instance) group_left () max by (cluster, instance) (cairn_overbooked_links{job="cairn"})) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} links carry more bandwidth than their capacity, after a failure."
+          description: "`cairnctl links` names them. Mend the failure or add capacity, or else the latest services there stop after 30 s."
       - alert: CairnRelayedSwitches
         expr: max by (cluster, job, instance) (cairn_relayed_switches{job="cairn"}) > 0 and on (cluster, instance) cairn:target{job=""}
         for: 5m

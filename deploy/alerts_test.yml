@@ -175,6 +175,19 @@ tests:
         exp_samples:
           - {labels: 'ALERTS{alertname="CairnServicesUnprotected", alertstate="firing", severity="ticket"}', value: 1}
 
+  - name: an overbooked link raises an alert, which a liar can neither hide nor invent
+    interval: 1m
+    input_series:
+      - {series: 'cairn_overbooked_links{job="cairn", instance="c1"}', values: 0x3 2 0x3}
+      - {series: 'cairn_overbooked_links{job="cairn", instance="c2"}', values: 0x3 2 0x3}
+      - {series: 'cairn_overbooked_links{job="cairn", instance="c3"}', values: 9x3 0x4}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="CairnOverbooked"}', eval_time: 3m}
+      - expr: ALERTS{alertname="CairnOverbooked"}
+        eval_time: 4m
+        exp_samples:
+          - {labels: 'ALERTS{alertname="CairnOverbooked", alertstate="firing", severity="ticket"}', value: 1}
+
   - name: an upgrade that is not finalized raises its own alert, which a liar cannot invent, and calls no service down
     interval: 1m
     input_series:

@@ -55,6 +55,7 @@ func (c servicesCollector) Collect(out chan<- prometheus.Metric) {
 	}
 	gauge(nil, "cairn_bypassing_services", "Services whose reported rules still deliver packets round their waypoint.", float64(counts.Breaches))
 	gauge(nil, "cairn_services_version", "The version at which the services and faults were last counted.", float64(counts.Version))
+	gauge(nil, "cairn_overbooked_links", "Links over which services send more bandwidth than the capacity, after a repair or on a backup.", float64(counts.Overbooked))
 	for kind, count := range counts.Faults {
 		gauge(prometheus.Labels{"kind": kind}, "cairn_switch_faults", "Faults that switches report of themselves, by kind.", float64(count))
 	}

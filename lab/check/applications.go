@@ -51,7 +51,7 @@ func (p *plan) grant(e *pb.PlanGrant) {
 	}
 	a.PlanGrant = &pb.PlanGrant{
 		Name: e.Name, Key: slices.Concat(a.GetKey(), e.Key), Revoked: e.Revoked || a.GetRevoked() && len(e.Key) == 0, Sites: e.Sites, Prefixes: e.Prefixes,
-		Services: cmp.Or(e.Services, 10_000), ServicesPerSwitch: cmp.Or(e.ServicesPerSwitch, 1000), Rate: cmp.Or(e.Rate, 1000),
+		Services: cmp.Or(e.Services, 10_000), ServicesPerSwitch: cmp.Or(e.ServicesPerSwitch, 1000), Rate: cmp.Or(e.Rate, 1000), Bandwidth: e.Bandwidth,
 	}
 	p.facts.set("g"+string(fourBytes(a.id)), true, encoded(a.PlanGrant))
 	p.facts.set("m"+e.Name, true, fourBytes(a.id))
@@ -144,4 +144,12 @@ func (c *checker) checkWrites() {
 			}
 		}
 	}
+}
+
+// bandwidth is the sum of its services'.
+func (a *application) bandwidth() (sum uint64) {
+	for _, s := range a.services {
+		sum += s.Bandwidth
+	}
+	return sum
 }

@@ -152,3 +152,29 @@ func TestCheckerAndViewAgreeOnLines(t *testing.T) {
 		t.Errorf("the writes showed too little: %v, displaced %v", seen, displaced)
 	}
 }
+
+func TestCheckerAndViewAgreeOnBandwidths(t *testing.T) {
+	d, rng := smallDrill(t, 1, 1), rand.New(rand.NewPCG(3, 1))
+	d.grant(&pb.PlanGrant{Name: "a"})
+	d.grant(&pb.PlanGrant{Name: "b", Bandwidth: 100e6})
+	l := d.Plan.Link(0)
+	d.commit(d.change(&pb.PlanEdit{
+		Unwire:   []*pb.PlanPort{{Switch: uint32(l.A), Port: l.APort}},
+		Wire:     []*pb.PlanLink{{A: uint32(l.B), APort: l.BPort, B: uint32(l.A), BPort: l.APort, Floor: l.Floor, Capacity: 1e9}},
+		Services: []*pb.PlanService{{Name: "own", Prefix: evidence.PrefixBytes(netip.MustParsePrefix("11.0.0.0/8")), To: 1, Bandwidth: 5e6}},
+	}))
+	seen := map[plan.Refusal]bool{}
+	for i := range 400 {
+		operations := []*pb.Operation{d.anyOperation(rng), d.anyOperation(rng)}[rng.IntN(2):]
+		for _, o := range operations {
+			if o.Put != nil {
+				o.Put.Prefix += []string{"", " 10M", " 30M", " 70 Mbit/s", " 7"}[rng.IntN(5)]
+			}
+		}
+		_, refusal := d.call(string("ab"[i%2]), operations...)
+		seen[refusal] = true
+	}
+	if d.expectClean(d.checkIn(d.write())); !seen[plan.BadBandwidth] || !seen[plan.NoBandwidth] || !seen[plan.TooMuchBandwidth] {
+		t.Errorf("the writes showed too little: %v", seen)
+	}
+}

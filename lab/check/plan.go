@@ -49,9 +49,10 @@ func (s *plannedSwitch) isContested() bool { return s.contested == s.generation(
 func (s *plannedSwitch) generation() uint32 { return uint32(len(s.keys)) }
 
 type plannedLink struct {
-	ends  [2]port
-	floor uint32
-	ducts string
+	ends     [2]port
+	floor    uint32
+	ducts    string
+	capacity uint64
 }
 
 // plan is what the operators have signed.
@@ -204,7 +205,7 @@ func (p *plan) rewire(unwire []*pb.PlanPort, wire []*pb.PlanLink) (err error) {
 			err = fmt.Errorf("a link names switch number %d, which is not enrolled", max(l.A, l.B))
 			continue
 		}
-		p.links = append(p.links, plannedLink{[2]port{{l.A, l.APort}, {l.B, l.BPort}}, l.Floor, l.Ducts})
+		p.links = append(p.links, plannedLink{[2]port{{l.A, l.APort}, {l.B, l.BPort}}, l.Floor, l.Ducts, l.Capacity})
 	}
 	p.linkAt = make(map[port]int, 2*len(p.links))
 	for i, l := range p.links {

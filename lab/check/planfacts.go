@@ -111,7 +111,7 @@ func (f *planFacts) edit(e *pb.PlanEdit) {
 			f.services[s.Name] = f.head.LastService
 		}
 		f.set("s"+s.Name, stays, encoded(&pb.PlanService{
-			Id: f.services[s.Name], Name: s.Name, Prefix: s.Prefix, Line: s.Line, Constraints: tidy(s.Constraints),
+			Id: f.services[s.Name], Name: s.Name, Prefix: s.Prefix, Line: s.Line, Bandwidth: s.Bandwidth, Constraints: tidy(s.Constraints),
 			From: s.From, FromPort: s.FromPort, FromVlan: s.FromVlan, To: s.To, ToPort: s.ToPort, ToVlan: s.ToVlan, ToMac: s.ToMac,
 		}))
 	}
@@ -141,6 +141,9 @@ func (p *plan) entries() (entries []entry) {
 			wiring[at.sw] = append(wiring[at.sw], wire{at.name, l.ends[1-i], l.floor})
 			if l.ducts != "" && at.sw < l.ends[1-i].sw {
 				add("x"+string(fourBytes(at.sw))+at.name, []byte(l.ducts))
+			}
+			if l.capacity != 0 && at.sw < l.ends[1-i].sw {
+				add("y"+string(fourBytes(at.sw))+at.name, binary.BigEndian.AppendUint64(nil, l.capacity))
 			}
 		}
 	}

@@ -13,7 +13,7 @@ import (
 const (
 	applicationArea, serviceArea, claimArea, ringArea, numberArea, awaitedArea, circuitArea = 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16
 	writerPart, outcomePart, tallyPart, tombstonePart                                       = 0, 1, 2, 3
-	spanArea, buriedAtPart                                                                  = 0x17, 4
+	spanArea, buriedAtPart, bandwidthPart                                                   = 0x17, 4, 6
 )
 
 // book keeps the numbers of applications' services, and how to take back the write in progress.
@@ -167,6 +167,9 @@ func (m *model) applicationEntries() (entries []entry) {
 	for _, a := range m.plan.applications {
 		if a.position > 0 {
 			add(numberedKey(applicationArea, a.id, writerPart), numbers(a.position, a.operations, a.second, a.searched, a.swept))
+		}
+		if sum := a.bandwidth(); sum > 0 {
+			add(numberedKey(applicationArea, a.id, bandwidthPart), binary.BigEndian.AppendUint64(nil, sum))
 		}
 		starts, circuits := map[uint32]uint64{}, map[circuit]uint64{}
 		for name, s := range a.services {

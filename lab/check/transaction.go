@@ -38,13 +38,16 @@ const (
 	circuitTaken
 	badLine
 	lineOverlaps
+	badBandwidth
+	noBandwidth
+	tooMuchBandwidth
 )
 
 func (r refusal) result() pb.WriteResult {
 	switch {
 	case r == 0:
 		return pb.WriteResult_WRITE_RESULT_APPLIED
-	case r <= unpaired || r == badLine:
+	case r <= unpaired || r == badLine || r == badBandwidth:
 		return pb.WriteResult_WRITE_RESULT_INVALID
 	case r == wrongRevision:
 		return pb.WriteResult_WRITE_RESULT_CONDITION_FAILED
@@ -135,6 +138,8 @@ func (m *model) operate(a *application, o *pb.Operation) (_ refusal, detail stri
 		return endOutOfScope, ""
 	case !a.covers(s.prefix):
 		return prefixOutOfScope, ""
+	case a.Bandwidth != 0 && s.Bandwidth == 0:
+		return noBandwidth, ""
 	case s.Id != 0 && bytes.Equal(encoded(s), encoded(old)):
 		return 0, ""
 	case !exists && len(a.services) >= int(a.Services):
@@ -148,6 +153,9 @@ func (m *model) operate(a *application, o *pb.Operation) (_ refusal, detail stri
 	}
 	m.setService(a, name, s)
 	assign(&m.book, m.plan.startingAt(s.From), s.title, s, !s.Line)
+	if r == 0 && a.Bandwidth != 0 && s.Bandwidth > old.GetBandwidth() && a.bandwidth() > a.Bandwidth {
+		return tooMuchBandwidth, ""
+	}
 	return r, detail
 }
 
@@ -376,7 +384,12 @@ func (a *application) covers(prefix netip.Prefix) bool {
 }
 
 func (p *plan) serviceOf(spec *pb.ServiceSpec) (*service, refusal) {
-	prefix, _ := netip.ParsePrefix(spec.Prefix) // A bad one is not valid.
+	carried, rate, rated := spec.Prefix, "", false
+	if p.segments.seed != nil {
+		carried, rate, rated = strings.Cut(spec.Prefix, " ")
+	}
+	bandwidth, _ := netfile.ParseRate(rate) // A bad one is 0.
+	prefix, _ := netip.ParsePrefix(carried) // A bad one is not valid.
 	var raw []byte
 	if prefix.IsValid() {
 		raw, _ = prefix.MarshalBinary()
@@ -385,7 +398,7 @@ func (p *plan) serviceOf(spec *pb.ServiceSpec) (*service, refusal) {
 	to, toKnown := p.named[spec.To.GetSwitch()]
 	mac, macErr := hex.DecodeString(strings.ReplaceAll(spec.ToMac, ":", ""))
 	s := &service{prefix: prefix, PlanService: &pb.PlanService{
-		Name: spec.Name, Prefix: raw, Line: spec.Prefix == "e-line" && p.segments.seed != nil, ToMac: mac, Constraints: tidy(spec.Constraints),
+		Name: spec.Name, Prefix: raw, Line: carried == "e-line" && p.segments.seed != nil, Bandwidth: uint64(bandwidth), ToMac: mac, Constraints: tidy(spec.Constraints),
 		From: from, FromPort: spec.From.GetPort(), FromVlan: spec.From.GetVlan(), To: to, ToPort: spec.To.GetPort(), ToVlan: spec.To.GetVlan(),
 	}}
 	attached := func(port string, vlan uint32) bool {
@@ -394,6 +407,8 @@ func (p *plan) serviceOf(spec *pb.ServiceSpec) (*service, refusal) {
 	switch {
 	case !prefix.IsValid() && !s.Line || prefix != prefix.Masked() || prefix.Addr().Is4In6():
 		return s, badPrefix
+	case rated && bandwidth == 0:
+		return s, badBandwidth
 	case !fromKnown || !toKnown:
 		return s, unknownSwitch
 	case !attached(s.FromPort, s.FromVlan) || !attached(s.ToPort, s.ToVlan):

@@ -1251,7 +1251,9 @@ type LinkInfo struct {
 	// keep off it if there is another way. Routes take no notice.
 	UnsteadyUntil *timestamppb.Timestamp `protobuf:"bytes,24,opt,name=unsteady_until,json=unsteadyUntil,proto3" json:"unsteady_until,omitempty"`
 	// Its shared risk groups, with semicolons between.
-	Ducts         string `protobuf:"bytes,25,opt,name=ducts,proto3" json:"ducts,omitempty"`
+	Ducts string `protobuf:"bytes,25,opt,name=ducts,proto3" json:"ducts,omitempty"`
+	// What services may reserve of it each way, in bits a second. 0 is no limit. Only a list of the whole network has it.
+	Capacity      uint64 `protobuf:"varint,26,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1398,6 +1400,13 @@ func (x *LinkInfo) GetDucts() string {
 	return ""
 }
 
+func (x *LinkInfo) GetCapacity() uint64 {
+	if x != nil {
+		return x.Capacity
+	}
+	return 0
+}
+
 type ServicesRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -1407,6 +1416,7 @@ type ServicesRequest struct {
 	Application   string         `protobuf:"bytes,4,opt,name=application,proto3" json:"application,omitempty"`
 	Page          string         `protobuf:"bytes,5,opt,name=page,proto3" json:"page,omitempty"`
 	All           bool           `protobuf:"varint,6,opt,name=all,proto3" json:"all,omitempty"`
+	Links         uint32         `protobuf:"varint,7,opt,name=links,proto3" json:"links,omitempty"`
 	Filter        *ServiceFilter `protobuf:"bytes,8,opt,name=filter,proto3" json:"filter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1482,6 +1492,13 @@ func (x *ServicesRequest) GetAll() bool {
 		return x.All
 	}
 	return false
+}
+
+func (x *ServicesRequest) GetLinks() uint32 {
+	if x != nil {
+		return x.Links
+	}
+	return 0
 }
 
 func (x *ServicesRequest) GetFilter() *ServiceFilter {
@@ -1564,6 +1581,8 @@ type ServicesQuestion struct {
 	Page string `protobuf:"bytes,4,opt,name=page,proto3" json:"page,omitempty"`
 	// Without application and name: list the operators' services by name, protected ones too.
 	All bool `protobuf:"varint,5,opt,name=all,proto3" json:"all,omitempty"`
+	// How many of the fullest links to list: at most 1,000.
+	Links uint32 `protobuf:"varint,6,opt,name=links,proto3" json:"links,omitempty"`
 	// Without name: list the services that pass it, of the application or else of every owner, protected ones too.
 	// They come in order of APPLICATION/NAME, and page is such a name.
 	Filter        *ServiceFilter `protobuf:"bytes,7,opt,name=filter,proto3" json:"filter,omitempty"`
@@ -1634,6 +1653,13 @@ func (x *ServicesQuestion) GetAll() bool {
 		return x.All
 	}
 	return false
+}
+
+func (x *ServicesQuestion) GetLinks() uint32 {
+	if x != nil {
+		return x.Links
+	}
+	return 0
 }
 
 func (x *ServicesQuestion) GetFilter() *ServiceFilter {
@@ -1730,7 +1756,9 @@ type ServicesInfo struct {
 	// In a list by name, the name at which the next page starts. Empty on the last.
 	NextPage string `protobuf:"bytes,10,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
 	// Until an upgrade is finalized, the view does not show what becomes of any service's packets.
-	Unknown       uint32 `protobuf:"varint,11,opt,name=unknown,proto3" json:"unknown,omitempty"`
+	Unknown uint32 `protobuf:"varint,11,opt,name=unknown,proto3" json:"unknown,omitempty"`
+	// Of the links with a capacity, those of which services have reserved the greatest share, fullest first.
+	Fullest       []*LinkLoad `protobuf:"bytes,12,rep,name=fullest,proto3" json:"fullest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1842,6 +1870,108 @@ func (x *ServicesInfo) GetUnknown() uint32 {
 	return 0
 }
 
+func (x *ServicesInfo) GetFullest() []*LinkLoad {
+	if x != nil {
+		return x.Fullest
+	}
+	return nil
+}
+
+// LinkLoad is one direction of a link. Rates are in bits a second.
+type LinkLoad struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	From     string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	FromPort string                 `protobuf:"bytes,2,opt,name=from_port,json=fromPort,proto3" json:"from_port,omitempty"`
+	To       string                 `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
+	ToPort   string                 `protobuf:"bytes,4,opt,name=to_port,json=toPort,proto3" json:"to_port,omitempty"`
+	Capacity uint64                 `protobuf:"varint,5,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	// The bandwidths of the services whose paths cross it, or whose backups in use do.
+	Reserved uint64 `protobuf:"varint,6,opt,name=reserved,proto3" json:"reserved,omitempty"`
+	// Those of them that carry traffic have more than its capacity.
+	Overbooked    bool `protobuf:"varint,7,opt,name=overbooked,proto3" json:"overbooked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LinkLoad) Reset() {
+	*x = LinkLoad{}
+	mi := &file_cairn_v1_api_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinkLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinkLoad) ProtoMessage() {}
+
+func (x *LinkLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_api_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinkLoad.ProtoReflect.Descriptor instead.
+func (*LinkLoad) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *LinkLoad) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *LinkLoad) GetFromPort() string {
+	if x != nil {
+		return x.FromPort
+	}
+	return ""
+}
+
+func (x *LinkLoad) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *LinkLoad) GetToPort() string {
+	if x != nil {
+		return x.ToPort
+	}
+	return ""
+}
+
+func (x *LinkLoad) GetCapacity() uint64 {
+	if x != nil {
+		return x.Capacity
+	}
+	return 0
+}
+
+func (x *LinkLoad) GetReserved() uint64 {
+	if x != nil {
+		return x.Reserved
+	}
+	return 0
+}
+
+func (x *LinkLoad) GetOverbooked() bool {
+	if x != nil {
+		return x.Overbooked
+	}
+	return false
+}
+
 type ServiceInfo struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1870,14 +2000,16 @@ type ServiceInfo struct {
 	// Only a list by name, or of one service, has it.
 	Path []string `protobuf:"bytes,18,rep,name=path,proto3" json:"path,omitempty"`
 	// A name for why, such as "link_down" or "no_room". The words may change from release to release, and this does not.
-	Reason        string `protobuf:"bytes,19,opt,name=reason,proto3" json:"reason,omitempty"`
+	Reason string `protobuf:"bytes,19,opt,name=reason,proto3" json:"reason,omitempty"`
+	// In bits a second, or 0.
+	Bandwidth     uint64 `protobuf:"varint,30,opt,name=bandwidth,proto3" json:"bandwidth,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServiceInfo) Reset() {
 	*x = ServiceInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[21]
+	mi := &file_cairn_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1889,7 +2021,7 @@ func (x *ServiceInfo) String() string {
 func (*ServiceInfo) ProtoMessage() {}
 
 func (x *ServiceInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[21]
+	mi := &file_cairn_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1902,7 +2034,7 @@ func (x *ServiceInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceInfo.ProtoReflect.Descriptor instead.
 func (*ServiceInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ServiceInfo) GetName() string {
@@ -2038,6 +2170,13 @@ func (x *ServiceInfo) GetReason() string {
 	return ""
 }
 
+func (x *ServiceInfo) GetBandwidth() uint64 {
+	if x != nil {
+		return x.Bandwidth
+	}
+	return 0
+}
+
 type ApplicationRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -2049,7 +2188,7 @@ type ApplicationRequest struct {
 
 func (x *ApplicationRequest) Reset() {
 	*x = ApplicationRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[22]
+	mi := &file_cairn_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2200,7 @@ func (x *ApplicationRequest) String() string {
 func (*ApplicationRequest) ProtoMessage() {}
 
 func (x *ApplicationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[22]
+	mi := &file_cairn_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2213,7 @@ func (x *ApplicationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplicationRequest.ProtoReflect.Descriptor instead.
 func (*ApplicationRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ApplicationRequest) GetVersion() uint64 {
@@ -2101,7 +2240,7 @@ type ApplicationResponse struct {
 
 func (x *ApplicationResponse) Reset() {
 	*x = ApplicationResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[23]
+	mi := &file_cairn_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2113,7 +2252,7 @@ func (x *ApplicationResponse) String() string {
 func (*ApplicationResponse) ProtoMessage() {}
 
 func (x *ApplicationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[23]
+	mi := &file_cairn_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2126,7 +2265,7 @@ func (x *ApplicationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplicationResponse.ProtoReflect.Descriptor instead.
 func (*ApplicationResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ApplicationResponse) GetAsOf() *AsOf {
@@ -2162,7 +2301,7 @@ type ApplicationInfo struct {
 
 func (x *ApplicationInfo) Reset() {
 	*x = ApplicationInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[24]
+	mi := &file_cairn_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2174,7 +2313,7 @@ func (x *ApplicationInfo) String() string {
 func (*ApplicationInfo) ProtoMessage() {}
 
 func (x *ApplicationInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[24]
+	mi := &file_cairn_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2187,7 +2326,7 @@ func (x *ApplicationInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplicationInfo.ProtoReflect.Descriptor instead.
 func (*ApplicationInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ApplicationInfo) GetName() string {
@@ -2260,7 +2399,7 @@ type WriteRequest struct {
 
 func (x *WriteRequest) Reset() {
 	*x = WriteRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[25]
+	mi := &file_cairn_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2272,7 +2411,7 @@ func (x *WriteRequest) String() string {
 func (*WriteRequest) ProtoMessage() {}
 
 func (x *WriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[25]
+	mi := &file_cairn_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2285,7 +2424,7 @@ func (x *WriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRequest.ProtoReflect.Descriptor instead.
 func (*WriteRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *WriteRequest) GetWrite() []byte {
@@ -2320,7 +2459,7 @@ type SignedWrite struct {
 
 func (x *SignedWrite) Reset() {
 	*x = SignedWrite{}
-	mi := &file_cairn_v1_api_proto_msgTypes[26]
+	mi := &file_cairn_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2332,7 +2471,7 @@ func (x *SignedWrite) String() string {
 func (*SignedWrite) ProtoMessage() {}
 
 func (x *SignedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[26]
+	mi := &file_cairn_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2345,7 +2484,7 @@ func (x *SignedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedWrite.ProtoReflect.Descriptor instead.
 func (*SignedWrite) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SignedWrite) GetWrite() []byte {
@@ -2379,7 +2518,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[27]
+	mi := &file_cairn_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2391,7 +2530,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[27]
+	mi := &file_cairn_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2404,7 +2543,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *WriteResponse) GetSuperseded() bool {
@@ -2463,7 +2602,7 @@ type FlowsRequest struct {
 
 func (x *FlowsRequest) Reset() {
 	*x = FlowsRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[28]
+	mi := &file_cairn_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2475,7 +2614,7 @@ func (x *FlowsRequest) String() string {
 func (*FlowsRequest) ProtoMessage() {}
 
 func (x *FlowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[28]
+	mi := &file_cairn_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2488,7 +2627,7 @@ func (x *FlowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowsRequest.ProtoReflect.Descriptor instead.
 func (*FlowsRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FlowsRequest) GetVersion() uint64 {
@@ -2533,7 +2672,7 @@ type FlowsResponse struct {
 
 func (x *FlowsResponse) Reset() {
 	*x = FlowsResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[29]
+	mi := &file_cairn_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2545,7 +2684,7 @@ func (x *FlowsResponse) String() string {
 func (*FlowsResponse) ProtoMessage() {}
 
 func (x *FlowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[29]
+	mi := &file_cairn_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2558,7 +2697,7 @@ func (x *FlowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowsResponse.ProtoReflect.Descriptor instead.
 func (*FlowsResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *FlowsResponse) GetAsOf() *AsOf {
@@ -2616,7 +2755,7 @@ type FlowInfo struct {
 
 func (x *FlowInfo) Reset() {
 	*x = FlowInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[30]
+	mi := &file_cairn_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2628,7 +2767,7 @@ func (x *FlowInfo) String() string {
 func (*FlowInfo) ProtoMessage() {}
 
 func (x *FlowInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[30]
+	mi := &file_cairn_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2641,7 +2780,7 @@ func (x *FlowInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowInfo.ProtoReflect.Descriptor instead.
 func (*FlowInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *FlowInfo) GetTable() uint32 {
@@ -2730,7 +2869,7 @@ type AccusationsRequest struct {
 
 func (x *AccusationsRequest) Reset() {
 	*x = AccusationsRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[31]
+	mi := &file_cairn_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2742,7 +2881,7 @@ func (x *AccusationsRequest) String() string {
 func (*AccusationsRequest) ProtoMessage() {}
 
 func (x *AccusationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[31]
+	mi := &file_cairn_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2755,7 +2894,7 @@ func (x *AccusationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccusationsRequest.ProtoReflect.Descriptor instead.
 func (*AccusationsRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AccusationsRequest) GetVersion() uint64 {
@@ -2775,7 +2914,7 @@ type AccusationsResponse struct {
 
 func (x *AccusationsResponse) Reset() {
 	*x = AccusationsResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[32]
+	mi := &file_cairn_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2787,7 +2926,7 @@ func (x *AccusationsResponse) String() string {
 func (*AccusationsResponse) ProtoMessage() {}
 
 func (x *AccusationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[32]
+	mi := &file_cairn_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2800,7 +2939,7 @@ func (x *AccusationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccusationsResponse.ProtoReflect.Descriptor instead.
 func (*AccusationsResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AccusationsResponse) GetAsOf() *AsOf {
@@ -2835,7 +2974,7 @@ type AccusationInfo struct {
 
 func (x *AccusationInfo) Reset() {
 	*x = AccusationInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[33]
+	mi := &file_cairn_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2847,7 +2986,7 @@ func (x *AccusationInfo) String() string {
 func (*AccusationInfo) ProtoMessage() {}
 
 func (x *AccusationInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[33]
+	mi := &file_cairn_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2860,7 +2999,7 @@ func (x *AccusationInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccusationInfo.ProtoReflect.Descriptor instead.
 func (*AccusationInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AccusationInfo) GetController() string {
@@ -2914,7 +3053,7 @@ type PoliciesRequest struct {
 
 func (x *PoliciesRequest) Reset() {
 	*x = PoliciesRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[34]
+	mi := &file_cairn_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2926,7 +3065,7 @@ func (x *PoliciesRequest) String() string {
 func (*PoliciesRequest) ProtoMessage() {}
 
 func (x *PoliciesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[34]
+	mi := &file_cairn_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2939,7 +3078,7 @@ func (x *PoliciesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoliciesRequest.ProtoReflect.Descriptor instead.
 func (*PoliciesRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *PoliciesRequest) GetVersion() uint64 {
@@ -2960,7 +3099,7 @@ type PoliciesResponse struct {
 
 func (x *PoliciesResponse) Reset() {
 	*x = PoliciesResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[35]
+	mi := &file_cairn_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2972,7 +3111,7 @@ func (x *PoliciesResponse) String() string {
 func (*PoliciesResponse) ProtoMessage() {}
 
 func (x *PoliciesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[35]
+	mi := &file_cairn_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2985,7 +3124,7 @@ func (x *PoliciesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoliciesResponse.ProtoReflect.Descriptor instead.
 func (*PoliciesResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PoliciesResponse) GetAsOf() *AsOf {
@@ -3016,7 +3155,7 @@ type PolicyInfo struct {
 
 func (x *PolicyInfo) Reset() {
 	*x = PolicyInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[36]
+	mi := &file_cairn_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3028,7 +3167,7 @@ func (x *PolicyInfo) String() string {
 func (*PolicyInfo) ProtoMessage() {}
 
 func (x *PolicyInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[36]
+	mi := &file_cairn_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3041,7 +3180,7 @@ func (x *PolicyInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyInfo.ProtoReflect.Descriptor instead.
 func (*PolicyInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PolicyInfo) GetFromRegion() string {
@@ -3077,7 +3216,7 @@ type RouteRequest struct {
 
 func (x *RouteRequest) Reset() {
 	*x = RouteRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[37]
+	mi := &file_cairn_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3089,7 +3228,7 @@ func (x *RouteRequest) String() string {
 func (*RouteRequest) ProtoMessage() {}
 
 func (x *RouteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[37]
+	mi := &file_cairn_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3102,7 +3241,7 @@ func (x *RouteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteRequest.ProtoReflect.Descriptor instead.
 func (*RouteRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RouteRequest) GetVersion() uint64 {
@@ -3145,7 +3284,7 @@ type Avoid struct {
 
 func (x *Avoid) Reset() {
 	*x = Avoid{}
-	mi := &file_cairn_v1_api_proto_msgTypes[38]
+	mi := &file_cairn_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3157,7 +3296,7 @@ func (x *Avoid) String() string {
 func (*Avoid) ProtoMessage() {}
 
 func (x *Avoid) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[38]
+	mi := &file_cairn_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3170,7 +3309,7 @@ func (x *Avoid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Avoid.ProtoReflect.Descriptor instead.
 func (*Avoid) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Avoid) GetSwitches() []string {
@@ -3198,7 +3337,7 @@ type RouteResponse struct {
 
 func (x *RouteResponse) Reset() {
 	*x = RouteResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[39]
+	mi := &file_cairn_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3210,7 +3349,7 @@ func (x *RouteResponse) String() string {
 func (*RouteResponse) ProtoMessage() {}
 
 func (x *RouteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[39]
+	mi := &file_cairn_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3223,7 +3362,7 @@ func (x *RouteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteResponse.ProtoReflect.Descriptor instead.
 func (*RouteResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RouteResponse) GetAsOf() *AsOf {
@@ -3260,7 +3399,7 @@ type RouteInfo struct {
 
 func (x *RouteInfo) Reset() {
 	*x = RouteInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[40]
+	mi := &file_cairn_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3272,7 +3411,7 @@ func (x *RouteInfo) String() string {
 func (*RouteInfo) ProtoMessage() {}
 
 func (x *RouteInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[40]
+	mi := &file_cairn_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3285,7 +3424,7 @@ func (x *RouteInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteInfo.ProtoReflect.Descriptor instead.
 func (*RouteInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RouteInfo) GetCost() uint64 {
@@ -3351,7 +3490,7 @@ type NextHopRequest struct {
 
 func (x *NextHopRequest) Reset() {
 	*x = NextHopRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[41]
+	mi := &file_cairn_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3363,7 +3502,7 @@ func (x *NextHopRequest) String() string {
 func (*NextHopRequest) ProtoMessage() {}
 
 func (x *NextHopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[41]
+	mi := &file_cairn_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3376,7 +3515,7 @@ func (x *NextHopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopRequest.ProtoReflect.Descriptor instead.
 func (*NextHopRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *NextHopRequest) GetVersion() uint64 {
@@ -3446,7 +3585,7 @@ type NextHopResponse struct {
 
 func (x *NextHopResponse) Reset() {
 	*x = NextHopResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[42]
+	mi := &file_cairn_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3458,7 +3597,7 @@ func (x *NextHopResponse) String() string {
 func (*NextHopResponse) ProtoMessage() {}
 
 func (x *NextHopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[42]
+	mi := &file_cairn_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3471,7 +3610,7 @@ func (x *NextHopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopResponse.ProtoReflect.Descriptor instead.
 func (*NextHopResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *NextHopResponse) GetAsOf() *AsOf {
@@ -3511,7 +3650,7 @@ type HopInfo struct {
 
 func (x *HopInfo) Reset() {
 	*x = HopInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[43]
+	mi := &file_cairn_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3523,7 +3662,7 @@ func (x *HopInfo) String() string {
 func (*HopInfo) ProtoMessage() {}
 
 func (x *HopInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[43]
+	mi := &file_cairn_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3536,7 +3675,7 @@ func (x *HopInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopInfo.ProtoReflect.Descriptor instead.
 func (*HopInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *HopInfo) GetPort() string {
@@ -3599,7 +3738,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_cairn_v1_api_proto_msgTypes[44]
+	mi := &file_cairn_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3611,7 +3750,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[44]
+	mi := &file_cairn_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3624,7 +3763,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Step) GetPort() string {
@@ -3656,7 +3795,7 @@ type NextHopTableRequest struct {
 
 func (x *NextHopTableRequest) Reset() {
 	*x = NextHopTableRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[45]
+	mi := &file_cairn_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3668,7 +3807,7 @@ func (x *NextHopTableRequest) String() string {
 func (*NextHopTableRequest) ProtoMessage() {}
 
 func (x *NextHopTableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[45]
+	mi := &file_cairn_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3681,7 +3820,7 @@ func (x *NextHopTableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopTableRequest.ProtoReflect.Descriptor instead.
 func (*NextHopTableRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *NextHopTableRequest) GetVersion() uint64 {
@@ -3732,7 +3871,7 @@ type NextHopTableResponse struct {
 
 func (x *NextHopTableResponse) Reset() {
 	*x = NextHopTableResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[46]
+	mi := &file_cairn_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3744,7 +3883,7 @@ func (x *NextHopTableResponse) String() string {
 func (*NextHopTableResponse) ProtoMessage() {}
 
 func (x *NextHopTableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[46]
+	mi := &file_cairn_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3757,7 +3896,7 @@ func (x *NextHopTableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopTableResponse.ProtoReflect.Descriptor instead.
 func (*NextHopTableResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *NextHopTableResponse) GetAsOf() *AsOf {
@@ -3799,7 +3938,7 @@ type TableEntry struct {
 
 func (x *TableEntry) Reset() {
 	*x = TableEntry{}
-	mi := &file_cairn_v1_api_proto_msgTypes[47]
+	mi := &file_cairn_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3811,7 +3950,7 @@ func (x *TableEntry) String() string {
 func (*TableEntry) ProtoMessage() {}
 
 func (x *TableEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[47]
+	mi := &file_cairn_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3824,7 +3963,7 @@ func (x *TableEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableEntry.ProtoReflect.Descriptor instead.
 func (*TableEntry) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *TableEntry) GetDst() string {
@@ -3894,7 +4033,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[48]
+	mi := &file_cairn_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3906,7 +4045,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[48]
+	mi := &file_cairn_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3919,7 +4058,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *HeadRequest) GetEpoch() uint64 {
@@ -4012,7 +4151,7 @@ type HeadResponse struct {
 
 func (x *HeadResponse) Reset() {
 	*x = HeadResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[49]
+	mi := &file_cairn_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4024,7 +4163,7 @@ func (x *HeadResponse) String() string {
 func (*HeadResponse) ProtoMessage() {}
 
 func (x *HeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[49]
+	mi := &file_cairn_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4037,7 +4176,7 @@ func (x *HeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadResponse.ProtoReflect.Descriptor instead.
 func (*HeadResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *HeadResponse) GetVersion() uint64 {
@@ -4115,7 +4254,7 @@ type RouteQuestion struct {
 
 func (x *RouteQuestion) Reset() {
 	*x = RouteQuestion{}
-	mi := &file_cairn_v1_api_proto_msgTypes[50]
+	mi := &file_cairn_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4127,7 +4266,7 @@ func (x *RouteQuestion) String() string {
 func (*RouteQuestion) ProtoMessage() {}
 
 func (x *RouteQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[50]
+	mi := &file_cairn_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4140,7 +4279,7 @@ func (x *RouteQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteQuestion.ProtoReflect.Descriptor instead.
 func (*RouteQuestion) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *RouteQuestion) GetSrc() string {
@@ -4216,7 +4355,7 @@ type RouteAnswer struct {
 
 func (x *RouteAnswer) Reset() {
 	*x = RouteAnswer{}
-	mi := &file_cairn_v1_api_proto_msgTypes[51]
+	mi := &file_cairn_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4228,7 +4367,7 @@ func (x *RouteAnswer) String() string {
 func (*RouteAnswer) ProtoMessage() {}
 
 func (x *RouteAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[51]
+	mi := &file_cairn_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4241,7 +4380,7 @@ func (x *RouteAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteAnswer.ProtoReflect.Descriptor instead.
 func (*RouteAnswer) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *RouteAnswer) GetQuestion() *RouteQuestion {
@@ -4301,7 +4440,7 @@ type AskRequest struct {
 
 func (x *AskRequest) Reset() {
 	*x = AskRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[52]
+	mi := &file_cairn_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4313,7 +4452,7 @@ func (x *AskRequest) String() string {
 func (*AskRequest) ProtoMessage() {}
 
 func (x *AskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[52]
+	mi := &file_cairn_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4326,7 +4465,7 @@ func (x *AskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskRequest.ProtoReflect.Descriptor instead.
 func (*AskRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *AskRequest) GetVersion() uint64 {
@@ -4376,7 +4515,7 @@ type RouteAnswers struct {
 
 func (x *RouteAnswers) Reset() {
 	*x = RouteAnswers{}
-	mi := &file_cairn_v1_api_proto_msgTypes[53]
+	mi := &file_cairn_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4388,7 +4527,7 @@ func (x *RouteAnswers) String() string {
 func (*RouteAnswers) ProtoMessage() {}
 
 func (x *RouteAnswers) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[53]
+	mi := &file_cairn_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4401,7 +4540,7 @@ func (x *RouteAnswers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteAnswers.ProtoReflect.Descriptor instead.
 func (*RouteAnswers) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *RouteAnswers) GetVersion() uint64 {
@@ -4467,7 +4606,7 @@ type SignedAnswers struct {
 
 func (x *SignedAnswers) Reset() {
 	*x = SignedAnswers{}
-	mi := &file_cairn_v1_api_proto_msgTypes[54]
+	mi := &file_cairn_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4479,7 +4618,7 @@ func (x *SignedAnswers) String() string {
 func (*SignedAnswers) ProtoMessage() {}
 
 func (x *SignedAnswers) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[54]
+	mi := &file_cairn_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4492,7 +4631,7 @@ func (x *SignedAnswers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedAnswers.ProtoReflect.Descriptor instead.
 func (*SignedAnswers) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *SignedAnswers) GetAnswers() []byte {
@@ -4542,7 +4681,7 @@ type ProveRequest struct {
 
 func (x *ProveRequest) Reset() {
 	*x = ProveRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[55]
+	mi := &file_cairn_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4554,7 +4693,7 @@ func (x *ProveRequest) String() string {
 func (*ProveRequest) ProtoMessage() {}
 
 func (x *ProveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[55]
+	mi := &file_cairn_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4567,7 +4706,7 @@ func (x *ProveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveRequest.ProtoReflect.Descriptor instead.
 func (*ProveRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ProveRequest) GetVersion() uint64 {
@@ -4738,7 +4877,7 @@ type ProbedPath struct {
 
 func (x *ProbedPath) Reset() {
 	*x = ProbedPath{}
-	mi := &file_cairn_v1_api_proto_msgTypes[56]
+	mi := &file_cairn_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4750,7 +4889,7 @@ func (x *ProbedPath) String() string {
 func (*ProbedPath) ProtoMessage() {}
 
 func (x *ProbedPath) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[56]
+	mi := &file_cairn_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4763,7 +4902,7 @@ func (x *ProbedPath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbedPath.ProtoReflect.Descriptor instead.
 func (*ProbedPath) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ProbedPath) GetSwitches() []string {
@@ -4785,7 +4924,7 @@ type PingRequest struct {
 
 func (x *PingRequest) Reset() {
 	*x = PingRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[57]
+	mi := &file_cairn_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4797,7 +4936,7 @@ func (x *PingRequest) String() string {
 func (*PingRequest) ProtoMessage() {}
 
 func (x *PingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[57]
+	mi := &file_cairn_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4810,7 +4949,7 @@ func (x *PingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PingRequest.ProtoReflect.Descriptor instead.
 func (*PingRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *PingRequest) GetName() string {
@@ -4845,7 +4984,7 @@ type PortName struct {
 
 func (x *PortName) Reset() {
 	*x = PortName{}
-	mi := &file_cairn_v1_api_proto_msgTypes[58]
+	mi := &file_cairn_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4857,7 +4996,7 @@ func (x *PortName) String() string {
 func (*PortName) ProtoMessage() {}
 
 func (x *PortName) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[58]
+	mi := &file_cairn_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4870,7 +5009,7 @@ func (x *PortName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PortName.ProtoReflect.Descriptor instead.
 func (*PortName) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *PortName) GetSwitch() string {
@@ -4897,7 +5036,7 @@ type KeyRanges struct {
 
 func (x *KeyRanges) Reset() {
 	*x = KeyRanges{}
-	mi := &file_cairn_v1_api_proto_msgTypes[59]
+	mi := &file_cairn_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4909,7 +5048,7 @@ func (x *KeyRanges) String() string {
 func (*KeyRanges) ProtoMessage() {}
 
 func (x *KeyRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[59]
+	mi := &file_cairn_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4922,7 +5061,7 @@ func (x *KeyRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRanges.ProtoReflect.Descriptor instead.
 func (*KeyRanges) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *KeyRanges) GetRanges() []*KeyRange {
@@ -4943,7 +5082,7 @@ type KeyRange struct {
 
 func (x *KeyRange) Reset() {
 	*x = KeyRange{}
-	mi := &file_cairn_v1_api_proto_msgTypes[60]
+	mi := &file_cairn_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4955,7 +5094,7 @@ func (x *KeyRange) String() string {
 func (*KeyRange) ProtoMessage() {}
 
 func (x *KeyRange) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[60]
+	mi := &file_cairn_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4968,7 +5107,7 @@ func (x *KeyRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
 func (*KeyRange) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *KeyRange) GetFrom() []byte {
@@ -4995,7 +5134,7 @@ type ProveResponse struct {
 
 func (x *ProveResponse) Reset() {
 	*x = ProveResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[61]
+	mi := &file_cairn_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5007,7 +5146,7 @@ func (x *ProveResponse) String() string {
 func (*ProveResponse) ProtoMessage() {}
 
 func (x *ProveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[61]
+	mi := &file_cairn_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5020,7 +5159,7 @@ func (x *ProveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveResponse.ProtoReflect.Descriptor instead.
 func (*ProveResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{61}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ProveResponse) GetVersion() *VersionProof {
@@ -5053,7 +5192,7 @@ type Exhibit struct {
 
 func (x *Exhibit) Reset() {
 	*x = Exhibit{}
-	mi := &file_cairn_v1_api_proto_msgTypes[62]
+	mi := &file_cairn_v1_api_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5065,7 +5204,7 @@ func (x *Exhibit) String() string {
 func (*Exhibit) ProtoMessage() {}
 
 func (x *Exhibit) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[62]
+	mi := &file_cairn_v1_api_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5078,7 +5217,7 @@ func (x *Exhibit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exhibit.ProtoReflect.Descriptor instead.
 func (*Exhibit) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{62}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Exhibit) GetFormat() uint32 {
@@ -5142,7 +5281,7 @@ type ReceiptExhibit struct {
 
 func (x *ReceiptExhibit) Reset() {
 	*x = ReceiptExhibit{}
-	mi := &file_cairn_v1_api_proto_msgTypes[63]
+	mi := &file_cairn_v1_api_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5154,7 +5293,7 @@ func (x *ReceiptExhibit) String() string {
 func (*ReceiptExhibit) ProtoMessage() {}
 
 func (x *ReceiptExhibit) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[63]
+	mi := &file_cairn_v1_api_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5167,7 +5306,7 @@ func (x *ReceiptExhibit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptExhibit.ProtoReflect.Descriptor instead.
 func (*ReceiptExhibit) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{63}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ReceiptExhibit) GetVersion() *VersionProof {
@@ -5200,7 +5339,7 @@ type SubmitChangeRequest struct {
 
 func (x *SubmitChangeRequest) Reset() {
 	*x = SubmitChangeRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[64]
+	mi := &file_cairn_v1_api_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5212,7 +5351,7 @@ func (x *SubmitChangeRequest) String() string {
 func (*SubmitChangeRequest) ProtoMessage() {}
 
 func (x *SubmitChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[64]
+	mi := &file_cairn_v1_api_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5225,7 +5364,7 @@ func (x *SubmitChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitChangeRequest.ProtoReflect.Descriptor instead.
 func (*SubmitChangeRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{64}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *SubmitChangeRequest) GetChange() []byte {
@@ -5243,7 +5382,7 @@ type SubmitChangeResponse struct {
 
 func (x *SubmitChangeResponse) Reset() {
 	*x = SubmitChangeResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[65]
+	mi := &file_cairn_v1_api_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5255,7 +5394,7 @@ func (x *SubmitChangeResponse) String() string {
 func (*SubmitChangeResponse) ProtoMessage() {}
 
 func (x *SubmitChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[65]
+	mi := &file_cairn_v1_api_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5268,7 +5407,7 @@ func (x *SubmitChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitChangeResponse.ProtoReflect.Descriptor instead.
 func (*SubmitChangeResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{65}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{66}
 }
 
 var File_cairn_v1_api_proto protoreflect.FileDescriptor
@@ -5380,7 +5519,7 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x04port\x18\x03 \x01(\tR\x04port\"[\n" +
 	"\fLinkResponse\x12#\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x0e.cairn.v1.AsOfR\x04asOf\x12&\n" +
-	"\x04link\x18\x02 \x01(\v2\x12.cairn.v1.LinkInfoR\x04link\"\xc9\x03\n" +
+	"\x04link\x18\x02 \x01(\v2\x12.cairn.v1.LinkInfoR\x04link\"\xe5\x03\n" +
 	"\bLinkInfo\x12\f\n" +
 	"\x01a\x18\x01 \x01(\tR\x01a\x12\x15\n" +
 	"\x06a_port\x18\x02 \x01(\tR\x05aPort\x12\f\n" +
@@ -5399,30 +5538,33 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"down_since\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\tdownSince\x12A\n" +
 	"\x0eunsteady_until\x18\x18 \x01(\v2\x1a.google.protobuf.TimestampR\runsteadyUntil\x12\x14\n" +
-	"\x05ducts\x18\x19 \x01(\tR\x05ducts\"\xce\x01\n" +
+	"\x05ducts\x18\x19 \x01(\tR\x05ducts\x12\x1a\n" +
+	"\bcapacity\x18\x1a \x01(\x04R\bcapacity\"\xe4\x01\n" +
 	"\x0fServicesRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12 \n" +
 	"\vapplication\x18\x04 \x01(\tR\vapplication\x12\x12\n" +
 	"\x04page\x18\x05 \x01(\tR\x04page\x12\x10\n" +
-	"\x03all\x18\x06 \x01(\bR\x03all\x12/\n" +
+	"\x03all\x18\x06 \x01(\bR\x03all\x12\x14\n" +
+	"\x05links\x18\a \x01(\rR\x05links\x12/\n" +
 	"\x06filter\x18\b \x01(\v2\x17.cairn.v1.ServiceFilterR\x06filter\"\x9a\x01\n" +
 	"\x10ServicesResponse\x12#\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x0e.cairn.v1.AsOfR\x04asOf\x12.\n" +
 	"\x06status\x18\x02 \x01(\v2\x16.cairn.v1.ServicesInfoR\x06status\x121\n" +
-	"\x14unfiltered_waypoints\x18\x03 \x03(\tR\x13unfilteredWaypoints\"\xb5\x01\n" +
+	"\x14unfiltered_waypoints\x18\x03 \x03(\tR\x13unfilteredWaypoints\"\xcb\x01\n" +
 	"\x10ServicesQuestion\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\rR\x05limit\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
 	"\vapplication\x18\x03 \x01(\tR\vapplication\x12\x12\n" +
 	"\x04page\x18\x04 \x01(\tR\x04page\x12\x10\n" +
-	"\x03all\x18\x05 \x01(\bR\x03all\x12/\n" +
+	"\x03all\x18\x05 \x01(\bR\x03all\x12\x14\n" +
+	"\x05links\x18\x06 \x01(\rR\x05links\x12/\n" +
 	"\x06filter\x18\a \x01(\v2\x17.cairn.v1.ServiceFilterR\x06filter\"P\n" +
 	"\rServiceFilter\x12\x10\n" +
 	"\x03via\x18\x01 \x01(\tR\x03via\x12\x19\n" +
 	"\bvia_port\x18\x02 \x01(\tR\aviaPort\x12\x12\n" +
-	"\x04text\x18\x03 \x01(\tR\x04text\"\xce\x02\n" +
+	"\x04text\x18\x03 \x01(\tR\x04text\"\xfc\x02\n" +
 	"\fServicesInfo\x12\x1a\n" +
 	"\bservices\x18\x01 \x01(\rR\bservices\x12\x1a\n" +
 	"\bcarrying\x18\x02 \x01(\rR\bcarrying\x12\x12\n" +
@@ -5435,7 +5577,18 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\bunlisted\x18\t \x01(\rR\bunlisted\x12\x1b\n" +
 	"\tnext_page\x18\n" +
 	" \x01(\tR\bnextPage\x12\x18\n" +
-	"\aunknown\x18\v \x01(\rR\aunknown\"\xf9\x03\n" +
+	"\aunknown\x18\v \x01(\rR\aunknown\x12,\n" +
+	"\afullest\x18\f \x03(\v2\x12.cairn.v1.LinkLoadR\afullest\"\xbc\x01\n" +
+	"\bLinkLoad\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\tR\x04from\x12\x1b\n" +
+	"\tfrom_port\x18\x02 \x01(\tR\bfromPort\x12\x0e\n" +
+	"\x02to\x18\x03 \x01(\tR\x02to\x12\x17\n" +
+	"\ato_port\x18\x04 \x01(\tR\x06toPort\x12\x1a\n" +
+	"\bcapacity\x18\x05 \x01(\x04R\bcapacity\x12\x1a\n" +
+	"\breserved\x18\x06 \x01(\x04R\breserved\x12\x1e\n" +
+	"\n" +
+	"overbooked\x18\a \x01(\bR\n" +
+	"overbooked\"\x97\x04\n" +
 	"\vServiceInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
@@ -5456,7 +5609,8 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\vconstraints\x18\x10 \x01(\v2\x1c.cairn.v1.ServiceConstraintsR\vconstraints\x12\x19\n" +
 	"\bin_force\x18\x11 \x01(\bR\ainForce\x12\x12\n" +
 	"\x04path\x18\x12 \x03(\tR\x04path\x12\x16\n" +
-	"\x06reason\x18\x13 \x01(\tR\x06reason\"B\n" +
+	"\x06reason\x18\x13 \x01(\tR\x06reason\x12\x1c\n" +
+	"\tbandwidth\x18\x1e \x01(\x04R\tbandwidth\"B\n" +
 	"\x12ApplicationRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"w\n" +
@@ -5743,7 +5897,7 @@ func file_cairn_v1_api_proto_rawDescGZIP() []byte {
 	return file_cairn_v1_api_proto_rawDescData
 }
 
-var file_cairn_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
+var file_cairn_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
 var file_cairn_v1_api_proto_goTypes = []any{
 	(*BackedRequest)(nil),         // 0: cairn.v1.BackedRequest
 	(*BackedResponse)(nil),        // 1: cairn.v1.BackedResponse
@@ -5766,187 +5920,189 @@ var file_cairn_v1_api_proto_goTypes = []any{
 	(*ServicesQuestion)(nil),      // 18: cairn.v1.ServicesQuestion
 	(*ServiceFilter)(nil),         // 19: cairn.v1.ServiceFilter
 	(*ServicesInfo)(nil),          // 20: cairn.v1.ServicesInfo
-	(*ServiceInfo)(nil),           // 21: cairn.v1.ServiceInfo
-	(*ApplicationRequest)(nil),    // 22: cairn.v1.ApplicationRequest
-	(*ApplicationResponse)(nil),   // 23: cairn.v1.ApplicationResponse
-	(*ApplicationInfo)(nil),       // 24: cairn.v1.ApplicationInfo
-	(*WriteRequest)(nil),          // 25: cairn.v1.WriteRequest
-	(*SignedWrite)(nil),           // 26: cairn.v1.SignedWrite
-	(*WriteResponse)(nil),         // 27: cairn.v1.WriteResponse
-	(*FlowsRequest)(nil),          // 28: cairn.v1.FlowsRequest
-	(*FlowsResponse)(nil),         // 29: cairn.v1.FlowsResponse
-	(*FlowInfo)(nil),              // 30: cairn.v1.FlowInfo
-	(*AccusationsRequest)(nil),    // 31: cairn.v1.AccusationsRequest
-	(*AccusationsResponse)(nil),   // 32: cairn.v1.AccusationsResponse
-	(*AccusationInfo)(nil),        // 33: cairn.v1.AccusationInfo
-	(*PoliciesRequest)(nil),       // 34: cairn.v1.PoliciesRequest
-	(*PoliciesResponse)(nil),      // 35: cairn.v1.PoliciesResponse
-	(*PolicyInfo)(nil),            // 36: cairn.v1.PolicyInfo
-	(*RouteRequest)(nil),          // 37: cairn.v1.RouteRequest
-	(*Avoid)(nil),                 // 38: cairn.v1.Avoid
-	(*RouteResponse)(nil),         // 39: cairn.v1.RouteResponse
-	(*RouteInfo)(nil),             // 40: cairn.v1.RouteInfo
-	(*NextHopRequest)(nil),        // 41: cairn.v1.NextHopRequest
-	(*NextHopResponse)(nil),       // 42: cairn.v1.NextHopResponse
-	(*HopInfo)(nil),               // 43: cairn.v1.HopInfo
-	(*Step)(nil),                  // 44: cairn.v1.Step
-	(*NextHopTableRequest)(nil),   // 45: cairn.v1.NextHopTableRequest
-	(*NextHopTableResponse)(nil),  // 46: cairn.v1.NextHopTableResponse
-	(*TableEntry)(nil),            // 47: cairn.v1.TableEntry
-	(*HeadRequest)(nil),           // 48: cairn.v1.HeadRequest
-	(*HeadResponse)(nil),          // 49: cairn.v1.HeadResponse
-	(*RouteQuestion)(nil),         // 50: cairn.v1.RouteQuestion
-	(*RouteAnswer)(nil),           // 51: cairn.v1.RouteAnswer
-	(*AskRequest)(nil),            // 52: cairn.v1.AskRequest
-	(*RouteAnswers)(nil),          // 53: cairn.v1.RouteAnswers
-	(*SignedAnswers)(nil),         // 54: cairn.v1.SignedAnswers
-	(*ProveRequest)(nil),          // 55: cairn.v1.ProveRequest
-	(*ProbedPath)(nil),            // 56: cairn.v1.ProbedPath
-	(*PingRequest)(nil),           // 57: cairn.v1.PingRequest
-	(*PortName)(nil),              // 58: cairn.v1.PortName
-	(*KeyRanges)(nil),             // 59: cairn.v1.KeyRanges
-	(*KeyRange)(nil),              // 60: cairn.v1.KeyRange
-	(*ProveResponse)(nil),         // 61: cairn.v1.ProveResponse
-	(*Exhibit)(nil),               // 62: cairn.v1.Exhibit
-	(*ReceiptExhibit)(nil),        // 63: cairn.v1.ReceiptExhibit
-	(*SubmitChangeRequest)(nil),   // 64: cairn.v1.SubmitChangeRequest
-	(*SubmitChangeResponse)(nil),  // 65: cairn.v1.SubmitChangeResponse
-	(*durationpb.Duration)(nil),   // 66: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 67: google.protobuf.Timestamp
-	(*VersionProof)(nil),          // 68: cairn.v1.VersionProof
-	(*ServiceConstraints)(nil),    // 69: cairn.v1.ServiceConstraints
-	(WriteResult)(0),              // 70: cairn.v1.WriteResult
-	(*Certificate)(nil),           // 71: cairn.v1.Certificate
-	(*EpochChange)(nil),           // 72: cairn.v1.EpochChange
-	(*PingOrder)(nil),             // 73: cairn.v1.PingOrder
-	(*CatchupRequest)(nil),        // 74: cairn.v1.CatchupRequest
-	(*FollowRequest)(nil),         // 75: cairn.v1.FollowRequest
-	(*PingResult)(nil),            // 76: cairn.v1.PingResult
-	(*CatchupReply)(nil),          // 77: cairn.v1.CatchupReply
-	(*CertifiedRun)(nil),          // 78: cairn.v1.CertifiedRun
+	(*LinkLoad)(nil),              // 21: cairn.v1.LinkLoad
+	(*ServiceInfo)(nil),           // 22: cairn.v1.ServiceInfo
+	(*ApplicationRequest)(nil),    // 23: cairn.v1.ApplicationRequest
+	(*ApplicationResponse)(nil),   // 24: cairn.v1.ApplicationResponse
+	(*ApplicationInfo)(nil),       // 25: cairn.v1.ApplicationInfo
+	(*WriteRequest)(nil),          // 26: cairn.v1.WriteRequest
+	(*SignedWrite)(nil),           // 27: cairn.v1.SignedWrite
+	(*WriteResponse)(nil),         // 28: cairn.v1.WriteResponse
+	(*FlowsRequest)(nil),          // 29: cairn.v1.FlowsRequest
+	(*FlowsResponse)(nil),         // 30: cairn.v1.FlowsResponse
+	(*FlowInfo)(nil),              // 31: cairn.v1.FlowInfo
+	(*AccusationsRequest)(nil),    // 32: cairn.v1.AccusationsRequest
+	(*AccusationsResponse)(nil),   // 33: cairn.v1.AccusationsResponse
+	(*AccusationInfo)(nil),        // 34: cairn.v1.AccusationInfo
+	(*PoliciesRequest)(nil),       // 35: cairn.v1.PoliciesRequest
+	(*PoliciesResponse)(nil),      // 36: cairn.v1.PoliciesResponse
+	(*PolicyInfo)(nil),            // 37: cairn.v1.PolicyInfo
+	(*RouteRequest)(nil),          // 38: cairn.v1.RouteRequest
+	(*Avoid)(nil),                 // 39: cairn.v1.Avoid
+	(*RouteResponse)(nil),         // 40: cairn.v1.RouteResponse
+	(*RouteInfo)(nil),             // 41: cairn.v1.RouteInfo
+	(*NextHopRequest)(nil),        // 42: cairn.v1.NextHopRequest
+	(*NextHopResponse)(nil),       // 43: cairn.v1.NextHopResponse
+	(*HopInfo)(nil),               // 44: cairn.v1.HopInfo
+	(*Step)(nil),                  // 45: cairn.v1.Step
+	(*NextHopTableRequest)(nil),   // 46: cairn.v1.NextHopTableRequest
+	(*NextHopTableResponse)(nil),  // 47: cairn.v1.NextHopTableResponse
+	(*TableEntry)(nil),            // 48: cairn.v1.TableEntry
+	(*HeadRequest)(nil),           // 49: cairn.v1.HeadRequest
+	(*HeadResponse)(nil),          // 50: cairn.v1.HeadResponse
+	(*RouteQuestion)(nil),         // 51: cairn.v1.RouteQuestion
+	(*RouteAnswer)(nil),           // 52: cairn.v1.RouteAnswer
+	(*AskRequest)(nil),            // 53: cairn.v1.AskRequest
+	(*RouteAnswers)(nil),          // 54: cairn.v1.RouteAnswers
+	(*SignedAnswers)(nil),         // 55: cairn.v1.SignedAnswers
+	(*ProveRequest)(nil),          // 56: cairn.v1.ProveRequest
+	(*ProbedPath)(nil),            // 57: cairn.v1.ProbedPath
+	(*PingRequest)(nil),           // 58: cairn.v1.PingRequest
+	(*PortName)(nil),              // 59: cairn.v1.PortName
+	(*KeyRanges)(nil),             // 60: cairn.v1.KeyRanges
+	(*KeyRange)(nil),              // 61: cairn.v1.KeyRange
+	(*ProveResponse)(nil),         // 62: cairn.v1.ProveResponse
+	(*Exhibit)(nil),               // 63: cairn.v1.Exhibit
+	(*ReceiptExhibit)(nil),        // 64: cairn.v1.ReceiptExhibit
+	(*SubmitChangeRequest)(nil),   // 65: cairn.v1.SubmitChangeRequest
+	(*SubmitChangeResponse)(nil),  // 66: cairn.v1.SubmitChangeResponse
+	(*durationpb.Duration)(nil),   // 67: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 68: google.protobuf.Timestamp
+	(*VersionProof)(nil),          // 69: cairn.v1.VersionProof
+	(*ServiceConstraints)(nil),    // 70: cairn.v1.ServiceConstraints
+	(WriteResult)(0),              // 71: cairn.v1.WriteResult
+	(*Certificate)(nil),           // 72: cairn.v1.Certificate
+	(*EpochChange)(nil),           // 73: cairn.v1.EpochChange
+	(*PingOrder)(nil),             // 74: cairn.v1.PingOrder
+	(*CatchupRequest)(nil),        // 75: cairn.v1.CatchupRequest
+	(*FollowRequest)(nil),         // 76: cairn.v1.FollowRequest
+	(*PingResult)(nil),            // 77: cairn.v1.PingResult
+	(*CatchupReply)(nil),          // 78: cairn.v1.CatchupReply
+	(*CertifiedRun)(nil),          // 79: cairn.v1.CertifiedRun
 }
 var file_cairn_v1_api_proto_depIdxs = []int32{
-	66, // 0: cairn.v1.AsOf.age:type_name -> google.protobuf.Duration
-	67, // 1: cairn.v1.AsOf.time:type_name -> google.protobuf.Timestamp
-	66, // 2: cairn.v1.ServerStatus.age:type_name -> google.protobuf.Duration
-	68, // 3: cairn.v1.ServerStatus.proof:type_name -> cairn.v1.VersionProof
-	66, // 4: cairn.v1.ServerStatus.deadline:type_name -> google.protobuf.Duration
+	67, // 0: cairn.v1.AsOf.age:type_name -> google.protobuf.Duration
+	68, // 1: cairn.v1.AsOf.time:type_name -> google.protobuf.Timestamp
+	67, // 2: cairn.v1.ServerStatus.age:type_name -> google.protobuf.Duration
+	69, // 3: cairn.v1.ServerStatus.proof:type_name -> cairn.v1.VersionProof
+	67, // 4: cairn.v1.ServerStatus.deadline:type_name -> google.protobuf.Duration
 	7,  // 5: cairn.v1.ServerStatus.peers:type_name -> cairn.v1.PeerStatus
 	8,  // 6: cairn.v1.ServerStatus.offences:type_name -> cairn.v1.OffenceRecord
 	6,  // 7: cairn.v1.ServerStatus.commit_latency:type_name -> cairn.v1.LatencyBucket
 	5,  // 8: cairn.v1.ServerStatus.followers:type_name -> cairn.v1.FollowerStatus
-	66, // 9: cairn.v1.PeerStatus.silent_for:type_name -> google.protobuf.Duration
-	66, // 10: cairn.v1.PeerStatus.round_trip:type_name -> google.protobuf.Duration
-	67, // 11: cairn.v1.OffenceRecord.time:type_name -> google.protobuf.Timestamp
+	67, // 9: cairn.v1.PeerStatus.silent_for:type_name -> google.protobuf.Duration
+	67, // 10: cairn.v1.PeerStatus.round_trip:type_name -> google.protobuf.Duration
+	68, // 11: cairn.v1.OffenceRecord.time:type_name -> google.protobuf.Timestamp
 	2,  // 12: cairn.v1.SwitchResponse.as_of:type_name -> cairn.v1.AsOf
 	12, // 13: cairn.v1.SwitchResponse.switch:type_name -> cairn.v1.SwitchInfo
 	11, // 14: cairn.v1.SwitchResponse.faults:type_name -> cairn.v1.FaultInfo
-	67, // 15: cairn.v1.SwitchInfo.last_report:type_name -> google.protobuf.Timestamp
+	68, // 15: cairn.v1.SwitchInfo.last_report:type_name -> google.protobuf.Timestamp
 	15, // 16: cairn.v1.SwitchInfo.links:type_name -> cairn.v1.LinkInfo
 	2,  // 17: cairn.v1.LinkResponse.as_of:type_name -> cairn.v1.AsOf
 	15, // 18: cairn.v1.LinkResponse.link:type_name -> cairn.v1.LinkInfo
-	67, // 19: cairn.v1.LinkInfo.down_since:type_name -> google.protobuf.Timestamp
-	67, // 20: cairn.v1.LinkInfo.unsteady_until:type_name -> google.protobuf.Timestamp
+	68, // 19: cairn.v1.LinkInfo.down_since:type_name -> google.protobuf.Timestamp
+	68, // 20: cairn.v1.LinkInfo.unsteady_until:type_name -> google.protobuf.Timestamp
 	19, // 21: cairn.v1.ServicesRequest.filter:type_name -> cairn.v1.ServiceFilter
 	2,  // 22: cairn.v1.ServicesResponse.as_of:type_name -> cairn.v1.AsOf
 	20, // 23: cairn.v1.ServicesResponse.status:type_name -> cairn.v1.ServicesInfo
 	19, // 24: cairn.v1.ServicesQuestion.filter:type_name -> cairn.v1.ServiceFilter
-	21, // 25: cairn.v1.ServicesInfo.listed:type_name -> cairn.v1.ServiceInfo
-	69, // 26: cairn.v1.ServiceInfo.constraints:type_name -> cairn.v1.ServiceConstraints
-	2,  // 27: cairn.v1.ApplicationResponse.as_of:type_name -> cairn.v1.AsOf
-	24, // 28: cairn.v1.ApplicationResponse.application:type_name -> cairn.v1.ApplicationInfo
-	26, // 29: cairn.v1.WriteRequest.following:type_name -> cairn.v1.SignedWrite
-	70, // 30: cairn.v1.WriteResponse.result:type_name -> cairn.v1.WriteResult
-	61, // 31: cairn.v1.WriteResponse.receipt:type_name -> cairn.v1.ProveResponse
-	2,  // 32: cairn.v1.FlowsResponse.as_of:type_name -> cairn.v1.AsOf
-	30, // 33: cairn.v1.FlowsResponse.flows:type_name -> cairn.v1.FlowInfo
-	2,  // 34: cairn.v1.AccusationsResponse.as_of:type_name -> cairn.v1.AsOf
-	33, // 35: cairn.v1.AccusationsResponse.accusations:type_name -> cairn.v1.AccusationInfo
-	67, // 36: cairn.v1.AccusationInfo.time:type_name -> google.protobuf.Timestamp
-	2,  // 37: cairn.v1.PoliciesResponse.as_of:type_name -> cairn.v1.AsOf
-	36, // 38: cairn.v1.PoliciesResponse.policies:type_name -> cairn.v1.PolicyInfo
-	38, // 39: cairn.v1.RouteRequest.avoid:type_name -> cairn.v1.Avoid
-	58, // 40: cairn.v1.Avoid.links:type_name -> cairn.v1.PortName
-	2,  // 41: cairn.v1.RouteResponse.as_of:type_name -> cairn.v1.AsOf
-	40, // 42: cairn.v1.RouteResponse.route:type_name -> cairn.v1.RouteInfo
-	38, // 43: cairn.v1.NextHopRequest.avoid:type_name -> cairn.v1.Avoid
-	2,  // 44: cairn.v1.NextHopResponse.as_of:type_name -> cairn.v1.AsOf
-	43, // 45: cairn.v1.NextHopResponse.hop:type_name -> cairn.v1.HopInfo
-	44, // 46: cairn.v1.HopInfo.equal_cost:type_name -> cairn.v1.Step
-	38, // 47: cairn.v1.NextHopTableRequest.avoid:type_name -> cairn.v1.Avoid
-	2,  // 48: cairn.v1.NextHopTableResponse.as_of:type_name -> cairn.v1.AsOf
-	47, // 49: cairn.v1.NextHopTableResponse.entries:type_name -> cairn.v1.TableEntry
-	43, // 50: cairn.v1.TableEntry.hop:type_name -> cairn.v1.HopInfo
-	44, // 51: cairn.v1.TableEntry.transit:type_name -> cairn.v1.Step
-	71, // 52: cairn.v1.HeadRequest.newest:type_name -> cairn.v1.Certificate
-	66, // 53: cairn.v1.HeadResponse.age:type_name -> google.protobuf.Duration
-	72, // 54: cairn.v1.HeadResponse.changes:type_name -> cairn.v1.EpochChange
-	66, // 55: cairn.v1.HeadResponse.fresh_for:type_name -> google.protobuf.Duration
-	71, // 56: cairn.v1.HeadResponse.certificate:type_name -> cairn.v1.Certificate
-	38, // 57: cairn.v1.RouteQuestion.avoid:type_name -> cairn.v1.Avoid
-	50, // 58: cairn.v1.RouteAnswer.question:type_name -> cairn.v1.RouteQuestion
-	40, // 59: cairn.v1.RouteAnswer.route:type_name -> cairn.v1.RouteInfo
-	43, // 60: cairn.v1.RouteAnswer.hop:type_name -> cairn.v1.HopInfo
-	58, // 61: cairn.v1.RouteAnswer.unknown_link:type_name -> cairn.v1.PortName
-	47, // 62: cairn.v1.RouteAnswer.table:type_name -> cairn.v1.TableEntry
-	50, // 63: cairn.v1.AskRequest.questions:type_name -> cairn.v1.RouteQuestion
-	18, // 64: cairn.v1.AskRequest.services:type_name -> cairn.v1.ServicesQuestion
-	51, // 65: cairn.v1.RouteAnswers.answers:type_name -> cairn.v1.RouteAnswer
-	18, // 66: cairn.v1.RouteAnswers.services_question:type_name -> cairn.v1.ServicesQuestion
-	20, // 67: cairn.v1.RouteAnswers.services:type_name -> cairn.v1.ServicesInfo
-	58, // 68: cairn.v1.ProveRequest.link:type_name -> cairn.v1.PortName
-	59, // 69: cairn.v1.ProveRequest.scan:type_name -> cairn.v1.KeyRanges
-	56, // 70: cairn.v1.ProveRequest.probe:type_name -> cairn.v1.ProbedPath
-	73, // 71: cairn.v1.PingRequest.order:type_name -> cairn.v1.PingOrder
-	60, // 72: cairn.v1.KeyRanges.ranges:type_name -> cairn.v1.KeyRange
-	68, // 73: cairn.v1.ProveResponse.version:type_name -> cairn.v1.VersionProof
-	63, // 74: cairn.v1.Exhibit.receipt:type_name -> cairn.v1.ReceiptExhibit
-	68, // 75: cairn.v1.ReceiptExhibit.version:type_name -> cairn.v1.VersionProof
-	3,  // 76: cairn.v1.ViewService.Status:input_type -> cairn.v1.StatusRequest
-	9,  // 77: cairn.v1.ViewService.Switch:input_type -> cairn.v1.SwitchRequest
-	13, // 78: cairn.v1.ViewService.Link:input_type -> cairn.v1.LinkRequest
-	28, // 79: cairn.v1.ViewService.Flows:input_type -> cairn.v1.FlowsRequest
-	31, // 80: cairn.v1.ViewService.Accusations:input_type -> cairn.v1.AccusationsRequest
-	34, // 81: cairn.v1.ViewService.Policies:input_type -> cairn.v1.PoliciesRequest
-	37, // 82: cairn.v1.ViewService.Route:input_type -> cairn.v1.RouteRequest
-	41, // 83: cairn.v1.ViewService.NextHop:input_type -> cairn.v1.NextHopRequest
-	45, // 84: cairn.v1.ViewService.NextHopTable:input_type -> cairn.v1.NextHopTableRequest
-	16, // 85: cairn.v1.ViewService.Services:input_type -> cairn.v1.ServicesRequest
-	22, // 86: cairn.v1.ViewService.Application:input_type -> cairn.v1.ApplicationRequest
-	25, // 87: cairn.v1.ViewService.Write:input_type -> cairn.v1.WriteRequest
-	57, // 88: cairn.v1.ViewService.Ping:input_type -> cairn.v1.PingRequest
-	48, // 89: cairn.v1.ViewService.Head:input_type -> cairn.v1.HeadRequest
-	52, // 90: cairn.v1.ViewService.Ask:input_type -> cairn.v1.AskRequest
-	55, // 91: cairn.v1.ViewService.Prove:input_type -> cairn.v1.ProveRequest
-	64, // 92: cairn.v1.ViewService.SubmitChange:input_type -> cairn.v1.SubmitChangeRequest
-	74, // 93: cairn.v1.ViewService.Catchup:input_type -> cairn.v1.CatchupRequest
-	75, // 94: cairn.v1.ViewService.Follow:input_type -> cairn.v1.FollowRequest
-	0,  // 95: cairn.v1.ViewService.Backed:input_type -> cairn.v1.BackedRequest
-	4,  // 96: cairn.v1.ViewService.Status:output_type -> cairn.v1.ServerStatus
-	10, // 97: cairn.v1.ViewService.Switch:output_type -> cairn.v1.SwitchResponse
-	14, // 98: cairn.v1.ViewService.Link:output_type -> cairn.v1.LinkResponse
-	29, // 99: cairn.v1.ViewService.Flows:output_type -> cairn.v1.FlowsResponse
-	32, // 100: cairn.v1.ViewService.Accusations:output_type -> cairn.v1.AccusationsResponse
-	35, // 101: cairn.v1.ViewService.Policies:output_type -> cairn.v1.PoliciesResponse
-	39, // 102: cairn.v1.ViewService.Route:output_type -> cairn.v1.RouteResponse
-	42, // 103: cairn.v1.ViewService.NextHop:output_type -> cairn.v1.NextHopResponse
-	46, // 104: cairn.v1.ViewService.NextHopTable:output_type -> cairn.v1.NextHopTableResponse
-	17, // 105: cairn.v1.ViewService.Services:output_type -> cairn.v1.ServicesResponse
-	23, // 106: cairn.v1.ViewService.Application:output_type -> cairn.v1.ApplicationResponse
-	27, // 107: cairn.v1.ViewService.Write:output_type -> cairn.v1.WriteResponse
-	76, // 108: cairn.v1.ViewService.Ping:output_type -> cairn.v1.PingResult
-	49, // 109: cairn.v1.ViewService.Head:output_type -> cairn.v1.HeadResponse
-	54, // 110: cairn.v1.ViewService.Ask:output_type -> cairn.v1.SignedAnswers
-	61, // 111: cairn.v1.ViewService.Prove:output_type -> cairn.v1.ProveResponse
-	65, // 112: cairn.v1.ViewService.SubmitChange:output_type -> cairn.v1.SubmitChangeResponse
-	77, // 113: cairn.v1.ViewService.Catchup:output_type -> cairn.v1.CatchupReply
-	78, // 114: cairn.v1.ViewService.Follow:output_type -> cairn.v1.CertifiedRun
-	1,  // 115: cairn.v1.ViewService.Backed:output_type -> cairn.v1.BackedResponse
-	96, // [96:116] is the sub-list for method output_type
-	76, // [76:96] is the sub-list for method input_type
-	76, // [76:76] is the sub-list for extension type_name
-	76, // [76:76] is the sub-list for extension extendee
-	0,  // [0:76] is the sub-list for field type_name
+	22, // 25: cairn.v1.ServicesInfo.listed:type_name -> cairn.v1.ServiceInfo
+	21, // 26: cairn.v1.ServicesInfo.fullest:type_name -> cairn.v1.LinkLoad
+	70, // 27: cairn.v1.ServiceInfo.constraints:type_name -> cairn.v1.ServiceConstraints
+	2,  // 28: cairn.v1.ApplicationResponse.as_of:type_name -> cairn.v1.AsOf
+	25, // 29: cairn.v1.ApplicationResponse.application:type_name -> cairn.v1.ApplicationInfo
+	27, // 30: cairn.v1.WriteRequest.following:type_name -> cairn.v1.SignedWrite
+	71, // 31: cairn.v1.WriteResponse.result:type_name -> cairn.v1.WriteResult
+	62, // 32: cairn.v1.WriteResponse.receipt:type_name -> cairn.v1.ProveResponse
+	2,  // 33: cairn.v1.FlowsResponse.as_of:type_name -> cairn.v1.AsOf
+	31, // 34: cairn.v1.FlowsResponse.flows:type_name -> cairn.v1.FlowInfo
+	2,  // 35: cairn.v1.AccusationsResponse.as_of:type_name -> cairn.v1.AsOf
+	34, // 36: cairn.v1.AccusationsResponse.accusations:type_name -> cairn.v1.AccusationInfo
+	68, // 37: cairn.v1.AccusationInfo.time:type_name -> google.protobuf.Timestamp
+	2,  // 38: cairn.v1.PoliciesResponse.as_of:type_name -> cairn.v1.AsOf
+	37, // 39: cairn.v1.PoliciesResponse.policies:type_name -> cairn.v1.PolicyInfo
+	39, // 40: cairn.v1.RouteRequest.avoid:type_name -> cairn.v1.Avoid
+	59, // 41: cairn.v1.Avoid.links:type_name -> cairn.v1.PortName
+	2,  // 42: cairn.v1.RouteResponse.as_of:type_name -> cairn.v1.AsOf
+	41, // 43: cairn.v1.RouteResponse.route:type_name -> cairn.v1.RouteInfo
+	39, // 44: cairn.v1.NextHopRequest.avoid:type_name -> cairn.v1.Avoid
+	2,  // 45: cairn.v1.NextHopResponse.as_of:type_name -> cairn.v1.AsOf
+	44, // 46: cairn.v1.NextHopResponse.hop:type_name -> cairn.v1.HopInfo
+	45, // 47: cairn.v1.HopInfo.equal_cost:type_name -> cairn.v1.Step
+	39, // 48: cairn.v1.NextHopTableRequest.avoid:type_name -> cairn.v1.Avoid
+	2,  // 49: cairn.v1.NextHopTableResponse.as_of:type_name -> cairn.v1.AsOf
+	48, // 50: cairn.v1.NextHopTableResponse.entries:type_name -> cairn.v1.TableEntry
+	44, // 51: cairn.v1.TableEntry.hop:type_name -> cairn.v1.HopInfo
+	45, // 52: cairn.v1.TableEntry.transit:type_name -> cairn.v1.Step
+	72, // 53: cairn.v1.HeadRequest.newest:type_name -> cairn.v1.Certificate
+	67, // 54: cairn.v1.HeadResponse.age:type_name -> google.protobuf.Duration
+	73, // 55: cairn.v1.HeadResponse.changes:type_name -> cairn.v1.EpochChange
+	67, // 56: cairn.v1.HeadResponse.fresh_for:type_name -> google.protobuf.Duration
+	72, // 57: cairn.v1.HeadResponse.certificate:type_name -> cairn.v1.Certificate
+	39, // 58: cairn.v1.RouteQuestion.avoid:type_name -> cairn.v1.Avoid
+	51, // 59: cairn.v1.RouteAnswer.question:type_name -> cairn.v1.RouteQuestion
+	41, // 60: cairn.v1.RouteAnswer.route:type_name -> cairn.v1.RouteInfo
+	44, // 61: cairn.v1.RouteAnswer.hop:type_name -> cairn.v1.HopInfo
+	59, // 62: cairn.v1.RouteAnswer.unknown_link:type_name -> cairn.v1.PortName
+	48, // 63: cairn.v1.RouteAnswer.table:type_name -> cairn.v1.TableEntry
+	51, // 64: cairn.v1.AskRequest.questions:type_name -> cairn.v1.RouteQuestion
+	18, // 65: cairn.v1.AskRequest.services:type_name -> cairn.v1.ServicesQuestion
+	52, // 66: cairn.v1.RouteAnswers.answers:type_name -> cairn.v1.RouteAnswer
+	18, // 67: cairn.v1.RouteAnswers.services_question:type_name -> cairn.v1.ServicesQuestion
+	20, // 68: cairn.v1.RouteAnswers.services:type_name -> cairn.v1.ServicesInfo
+	59, // 69: cairn.v1.ProveRequest.link:type_name -> cairn.v1.PortName
+	60, // 70: cairn.v1.ProveRequest.scan:type_name -> cairn.v1.KeyRanges
+	57, // 71: cairn.v1.ProveRequest.probe:type_name -> cairn.v1.ProbedPath
+	74, // 72: cairn.v1.PingRequest.order:type_name -> cairn.v1.PingOrder
+	61, // 73: cairn.v1.KeyRanges.ranges:type_name -> cairn.v1.KeyRange
+	69, // 74: cairn.v1.ProveResponse.version:type_name -> cairn.v1.VersionProof
+	64, // 75: cairn.v1.Exhibit.receipt:type_name -> cairn.v1.ReceiptExhibit
+	69, // 76: cairn.v1.ReceiptExhibit.version:type_name -> cairn.v1.VersionProof
+	3,  // 77: cairn.v1.ViewService.Status:input_type -> cairn.v1.StatusRequest
+	9,  // 78: cairn.v1.ViewService.Switch:input_type -> cairn.v1.SwitchRequest
+	13, // 79: cairn.v1.ViewService.Link:input_type -> cairn.v1.LinkRequest
+	29, // 80: cairn.v1.ViewService.Flows:input_type -> cairn.v1.FlowsRequest
+	32, // 81: cairn.v1.ViewService.Accusations:input_type -> cairn.v1.AccusationsRequest
+	35, // 82: cairn.v1.ViewService.Policies:input_type -> cairn.v1.PoliciesRequest
+	38, // 83: cairn.v1.ViewService.Route:input_type -> cairn.v1.RouteRequest
+	42, // 84: cairn.v1.ViewService.NextHop:input_type -> cairn.v1.NextHopRequest
+	46, // 85: cairn.v1.ViewService.NextHopTable:input_type -> cairn.v1.NextHopTableRequest
+	16, // 86: cairn.v1.ViewService.Services:input_type -> cairn.v1.ServicesRequest
+	23, // 87: cairn.v1.ViewService.Application:input_type -> cairn.v1.ApplicationRequest
+	26, // 88: cairn.v1.ViewService.Write:input_type -> cairn.v1.WriteRequest
+	58, // 89: cairn.v1.ViewService.Ping:input_type -> cairn.v1.PingRequest
+	49, // 90: cairn.v1.ViewService.Head:input_type -> cairn.v1.HeadRequest
+	53, // 91: cairn.v1.ViewService.Ask:input_type -> cairn.v1.AskRequest
+	56, // 92: cairn.v1.ViewService.Prove:input_type -> cairn.v1.ProveRequest
+	65, // 93: cairn.v1.ViewService.SubmitChange:input_type -> cairn.v1.SubmitChangeRequest
+	75, // 94: cairn.v1.ViewService.Catchup:input_type -> cairn.v1.CatchupRequest
+	76, // 95: cairn.v1.ViewService.Follow:input_type -> cairn.v1.FollowRequest
+	0,  // 96: cairn.v1.ViewService.Backed:input_type -> cairn.v1.BackedRequest
+	4,  // 97: cairn.v1.ViewService.Status:output_type -> cairn.v1.ServerStatus
+	10, // 98: cairn.v1.ViewService.Switch:output_type -> cairn.v1.SwitchResponse
+	14, // 99: cairn.v1.ViewService.Link:output_type -> cairn.v1.LinkResponse
+	30, // 100: cairn.v1.ViewService.Flows:output_type -> cairn.v1.FlowsResponse
+	33, // 101: cairn.v1.ViewService.Accusations:output_type -> cairn.v1.AccusationsResponse
+	36, // 102: cairn.v1.ViewService.Policies:output_type -> cairn.v1.PoliciesResponse
+	40, // 103: cairn.v1.ViewService.Route:output_type -> cairn.v1.RouteResponse
+	43, // 104: cairn.v1.ViewService.NextHop:output_type -> cairn.v1.NextHopResponse
+	47, // 105: cairn.v1.ViewService.NextHopTable:output_type -> cairn.v1.NextHopTableResponse
+	17, // 106: cairn.v1.ViewService.Services:output_type -> cairn.v1.ServicesResponse
+	24, // 107: cairn.v1.ViewService.Application:output_type -> cairn.v1.ApplicationResponse
+	28, // 108: cairn.v1.ViewService.Write:output_type -> cairn.v1.WriteResponse
+	77, // 109: cairn.v1.ViewService.Ping:output_type -> cairn.v1.PingResult
+	50, // 110: cairn.v1.ViewService.Head:output_type -> cairn.v1.HeadResponse
+	55, // 111: cairn.v1.ViewService.Ask:output_type -> cairn.v1.SignedAnswers
+	62, // 112: cairn.v1.ViewService.Prove:output_type -> cairn.v1.ProveResponse
+	66, // 113: cairn.v1.ViewService.SubmitChange:output_type -> cairn.v1.SubmitChangeResponse
+	78, // 114: cairn.v1.ViewService.Catchup:output_type -> cairn.v1.CatchupReply
+	79, // 115: cairn.v1.ViewService.Follow:output_type -> cairn.v1.CertifiedRun
+	1,  // 116: cairn.v1.ViewService.Backed:output_type -> cairn.v1.BackedResponse
+	97, // [97:117] is the sub-list for method output_type
+	77, // [77:97] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_api_proto_init() }
@@ -5959,9 +6115,9 @@ func file_cairn_v1_api_proto_init() {
 	file_cairn_v1_cert_proto_init()
 	file_cairn_v1_ping_proto_init()
 	file_cairn_v1_api_proto_msgTypes[12].OneofWrappers = []any{}
-	file_cairn_v1_api_proto_msgTypes[40].OneofWrappers = []any{}
-	file_cairn_v1_api_proto_msgTypes[51].OneofWrappers = []any{}
-	file_cairn_v1_api_proto_msgTypes[55].OneofWrappers = []any{
+	file_cairn_v1_api_proto_msgTypes[41].OneofWrappers = []any{}
+	file_cairn_v1_api_proto_msgTypes[52].OneofWrappers = []any{}
+	file_cairn_v1_api_proto_msgTypes[56].OneofWrappers = []any{
 		(*ProveRequest_Switch)(nil),
 		(*ProveRequest_Link)(nil),
 		(*ProveRequest_Named)(nil),
@@ -5971,7 +6127,7 @@ func file_cairn_v1_api_proto_init() {
 		(*ProveRequest_Application)(nil),
 		(*ProveRequest_Probe)(nil),
 	}
-	file_cairn_v1_api_proto_msgTypes[62].OneofWrappers = []any{
+	file_cairn_v1_api_proto_msgTypes[63].OneofWrappers = []any{
 		(*Exhibit_Accusation)(nil),
 		(*Exhibit_Receipt)(nil),
 	}
@@ -5981,7 +6137,7 @@ func file_cairn_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_api_proto_rawDesc), len(file_cairn_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   66,
+			NumMessages:   67,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -238,6 +238,7 @@ type ServiceSpec struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// The destination, as in 10.2.0.0/24. Or "e-line", for an Ethernet line: that names both ports, and carries all frames both ways.
+	// A space and a bandwidth may follow, as in "10.2.0.0/24 500M".
 	Prefix      string              `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	From        *ServiceEnd         `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
 	To          *ServiceEnd         `protobuf:"bytes,4,opt,name=to,proto3" json:"to,omitempty"`

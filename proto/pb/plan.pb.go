@@ -1188,7 +1188,9 @@ type PlanLink struct {
 	BPort string                 `protobuf:"bytes,4,opt,name=b_port,json=bPort,proto3" json:"b_port,omitempty"`
 	Floor uint32                 `protobuf:"varint,5,opt,name=floor,proto3" json:"floor,omitempty"`
 	// The names of its shared risk groups, with semicolons between.
-	Ducts         string `protobuf:"bytes,6,opt,name=ducts,proto3" json:"ducts,omitempty"`
+	Ducts string `protobuf:"bytes,6,opt,name=ducts,proto3" json:"ducts,omitempty"`
+	// What services may reserve of it each way, in bits a second. 0 is no limit.
+	Capacity      uint64 `protobuf:"varint,7,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1263,6 +1265,13 @@ func (x *PlanLink) GetDucts() string {
 		return x.Ducts
 	}
 	return ""
+}
+
+func (x *PlanLink) GetCapacity() uint64 {
+	if x != nil {
+		return x.Capacity
+	}
+	return 0
 }
 
 // PlanPolicy sends routes between two regions through a switch of some role.
@@ -1348,7 +1357,9 @@ type PlanService struct {
 	// As in ServiceSpec, in 6 bytes.
 	ToMac []byte `protobuf:"bytes,13,opt,name=to_mac,json=toMac,proto3" json:"to_mac,omitempty"`
 	// An Ethernet line, which has no prefix.
-	Line          bool `protobuf:"varint,14,opt,name=line,proto3" json:"line,omitempty"`
+	Line bool `protobuf:"varint,14,opt,name=line,proto3" json:"line,omitempty"`
+	// In bits a second. 0 reserves nothing.
+	Bandwidth     uint64 `protobuf:"varint,15,opt,name=bandwidth,proto3" json:"bandwidth,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1481,6 +1492,13 @@ func (x *PlanService) GetLine() bool {
 	return false
 }
 
+func (x *PlanService) GetBandwidth() uint64 {
+	if x != nil {
+		return x.Bandwidth
+	}
+	return 0
+}
+
 // PlanGrant restates what an application may do. An unknown name takes the next number, from 1.
 type PlanGrant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1499,8 +1517,10 @@ type PlanGrant struct {
 	Services          uint32 `protobuf:"varint,6,opt,name=services,proto3" json:"services,omitempty"`
 	ServicesPerSwitch uint32 `protobuf:"varint,7,opt,name=services_per_switch,json=servicesPerSwitch,proto3" json:"services_per_switch,omitempty"`
 	Rate              uint32 `protobuf:"varint,8,opt,name=rate,proto3" json:"rate,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Unless 0, each of its services must have a bandwidth, and this bounds their sum. In bits a second.
+	Bandwidth     uint64 `protobuf:"varint,9,opt,name=bandwidth,proto3" json:"bandwidth,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PlanGrant) Reset() {
@@ -1585,6 +1605,13 @@ func (x *PlanGrant) GetServicesPerSwitch() uint32 {
 func (x *PlanGrant) GetRate() uint32 {
 	if x != nil {
 		return x.Rate
+	}
+	return 0
+}
+
+func (x *PlanGrant) GetBandwidth() uint64 {
+	if x != nil {
+		return x.Bandwidth
 	}
 	return 0
 }
@@ -2219,20 +2246,21 @@ const file_cairn_v1_plan_proto_rawDesc = "" +
 	"\x03lon\x18\x02 \x01(\x01R\x03lon\"6\n" +
 	"\bPlanPort\x12\x16\n" +
 	"\x06switch\x18\x01 \x01(\rR\x06switch\x12\x12\n" +
-	"\x04port\x18\x02 \x01(\tR\x04port\"\x80\x01\n" +
+	"\x04port\x18\x02 \x01(\tR\x04port\"\x9c\x01\n" +
 	"\bPlanLink\x12\f\n" +
 	"\x01a\x18\x01 \x01(\rR\x01a\x12\x15\n" +
 	"\x06a_port\x18\x02 \x01(\tR\x05aPort\x12\f\n" +
 	"\x01b\x18\x03 \x01(\rR\x01b\x12\x15\n" +
 	"\x06b_port\x18\x04 \x01(\tR\x05bPort\x12\x14\n" +
 	"\x05floor\x18\x05 \x01(\rR\x05floor\x12\x14\n" +
-	"\x05ducts\x18\x06 \x01(\tR\x05ducts\"e\n" +
+	"\x05ducts\x18\x06 \x01(\tR\x05ducts\x12\x1a\n" +
+	"\bcapacity\x18\a \x01(\x04R\bcapacity\"e\n" +
 	"\n" +
 	"PlanPolicy\x12\x1f\n" +
 	"\vfrom_region\x18\x01 \x01(\tR\n" +
 	"fromRegion\x12\x1b\n" +
 	"\tto_region\x18\x02 \x01(\tR\btoRegion\x12\x19\n" +
-	"\bvia_role\x18\x03 \x01(\tR\aviaRole\"\xf6\x02\n" +
+	"\bvia_role\x18\x03 \x01(\tR\aviaRole\"\x94\x03\n" +
 	"\vPlanService\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12\x12\n" +
@@ -2248,7 +2276,8 @@ const file_cairn_v1_plan_proto_rawDesc = "" +
 	"\x05owner\x18\v \x01(\rR\x05owner\x12\x1a\n" +
 	"\brevision\x18\f \x01(\x04R\brevision\x12\x15\n" +
 	"\x06to_mac\x18\r \x01(\fR\x05toMac\x12\x12\n" +
-	"\x04line\x18\x0e \x01(\bR\x04line\"\xf1\x01\n" +
+	"\x04line\x18\x0e \x01(\bR\x04line\x12\x1c\n" +
+	"\tbandwidth\x18\x0f \x01(\x04R\tbandwidth\"\x8f\x02\n" +
 	"\tPlanGrant\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
@@ -2257,7 +2286,8 @@ const file_cairn_v1_plan_proto_rawDesc = "" +
 	"\bprefixes\x18\x05 \x03(\fR\bprefixes\x12\x1a\n" +
 	"\bservices\x18\x06 \x01(\rR\bservices\x12.\n" +
 	"\x13services_per_switch\x18\a \x01(\rR\x11servicesPerSwitch\x12\x12\n" +
-	"\x04rate\x18\b \x01(\rR\x04rate\"\x8a\x01\n" +
+	"\x04rate\x18\b \x01(\rR\x04rate\x12\x1c\n" +
+	"\tbandwidth\x18\t \x01(\x04R\tbandwidth\"\x8a\x01\n" +
 	"\bPlanSite\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x16\n" +
 	"\x06switch\x18\x02 \x01(\tR\x06switch\x12\x12\n" +

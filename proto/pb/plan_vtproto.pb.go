@@ -1103,6 +1103,11 @@ func (m *PlanLink) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Capacity != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Capacity))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.Ducts) > 0 {
 		i -= len(m.Ducts)
 		copy(dAtA[i:], m.Ducts)
@@ -1226,6 +1231,11 @@ func (m *PlanService) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Bandwidth != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Bandwidth))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.Line {
 		i--
 		if m.Line {
@@ -1348,6 +1358,11 @@ func (m *PlanGrant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Bandwidth != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Bandwidth))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.Rate != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Rate))
@@ -2344,6 +2359,9 @@ func (m *PlanLink) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Capacity != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Capacity))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2424,6 +2442,9 @@ func (m *PlanService) SizeVT() (n int) {
 	if m.Line {
 		n += 2
 	}
+	if m.Bandwidth != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Bandwidth))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2465,6 +2486,9 @@ func (m *PlanGrant) SizeVT() (n int) {
 	}
 	if m.Rate != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Rate))
+	}
+	if m.Bandwidth != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Bandwidth))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5693,6 +5717,25 @@ func (m *PlanLink) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Ducts = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Capacity", wireType)
+			}
+			m.Capacity = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Capacity |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6244,6 +6287,25 @@ func (m *PlanService) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Line = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Bandwidth", wireType)
+			}
+			m.Bandwidth = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Bandwidth |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6500,6 +6562,25 @@ func (m *PlanGrant) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Rate |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Bandwidth", wireType)
+			}
+			m.Bandwidth = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Bandwidth |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10827,6 +10908,25 @@ func (m *PlanLink) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Ducts = stringValue
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Capacity", wireType)
+			}
+			m.Capacity = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Capacity |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11396,6 +11496,25 @@ func (m *PlanService) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Line = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Bandwidth", wireType)
+			}
+			m.Bandwidth = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Bandwidth |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11652,6 +11771,25 @@ func (m *PlanGrant) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Rate |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Bandwidth", wireType)
+			}
+			m.Bandwidth = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Bandwidth |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

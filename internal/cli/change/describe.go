@@ -1,6 +1,7 @@
 package change
 
 import (
+	"cmp"
 	"fmt"
 	"reflect"
 	"slices"
@@ -209,17 +210,23 @@ func (d *describer) links() {
 			d.add(Removed, "link", "%s", d.old.LinkText(*was))
 		}
 		if is != nil {
-			d.add(Added, "link", "%s, floor %d%s", d.next.LinkText(*is), is.Floor, d.next.Ducts(*is).Phrase())
+			d.add(Added, "link", "%s, floor %d%s%s", d.next.LinkText(*is), is.Floor, d.next.Ducts(*is).Phrase(), d.next.CapacityOf(*is).Phrase())
 		}
 	}
 }
 
-// ducts describes the links that stay, in other ducts.
+// ducts describes the links that stay, in other ducts or with another capacity.
 func (d *describer) ducts(edit *pb.PlanEdit) {
 	for _, wire := range edit.Wire {
 		l := linkOf(wire)
 		id, planned := d.old.LinkAt(l.A, l.APort)
-		if was, is := d.old.Ducts(l), d.next.Ducts(l); was != is && planned && d.old.Link(id).B == l.B && d.old.Link(id).BPort == l.BPort {
+		if !planned || d.old.Link(id).B != l.B || d.old.Link(id).BPort != l.BPort {
+			continue
+		}
+		if was, is := d.old.CapacityOf(l), d.next.CapacityOf(l); was != is {
+			d.add(Altered, "link", "%s, capacity %s -> %s", d.next.LinkText(l), cmp.Or(was.String(), "unlimited"), cmp.Or(is.String(), "unlimited"))
+		}
+		if was, is := d.old.Ducts(l), d.next.Ducts(l); was != is {
 			d.add(Altered, "link", "%s, duct %q -> %q", d.next.LinkText(l), was, is)
 		}
 	}

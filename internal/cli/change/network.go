@@ -68,31 +68,40 @@ func (d *Draft) Revoke(name string) {
 	d.revoked[name] = true
 }
 
-// Wire adds a link between two free ports, or changes a link's floor. It keeps its ducts unless l has some.
+// Wire adds a link between two free ports, or changes a link's floor. It keeps its ducts and its capacity unless l has them.
 func (d *Draft) Wire(l netfile.Link) {
 	if l.A == l.B {
 		d.failf("a link cannot join %.80q to itself", l.A)
 	}
 	ends := l.Ends()
 	same := func(x netfile.Link) bool { return x.Ends() == ends || x.Ends() == [2]netfile.Port{ends[1], ends[0]} }
+	was := Planned(d.base, l)
 	if i := slices.IndexFunc(d.target().Links, same); i >= 0 {
-		l.Ducts = cmp.Or(l.Ducts, d.network.Links[i].Ducts)
-	} else {
-		l.Ducts = cmp.Or(l.Ducts, PlannedDucts(d.base, l))
+		was = d.network.Links[i]
 	}
+	l.Ducts, l.Capacity = cmp.Or(l.Ducts, was.Ducts), cmp.Or(l.Capacity, was.Capacity)
 	put(&d.network.Links, l, same)
 }
 
-// PlannedDucts returns the ducts of the plan's link between the same two ports as l, if it has one.
-func PlannedDucts(p *plan.Plan, l netfile.Link) netfile.Ducts {
+// SetCapacity changes that of the link at a port.
+func (d *Draft) SetCapacity(at netfile.Port, capacity netfile.Rate) {
+	if i := slices.IndexFunc(d.target().Links, func(l netfile.Link) bool { return l.Ends()[0] == at || l.Ends()[1] == at }); i >= 0 {
+		d.network.Links[i].Capacity = capacity
+	} else {
+		d.failf("the plan has no link at port %.80q of %.80q", at.Name, at.Switch)
+	}
+}
+
+// Planned returns the plan's link between the same two ports as l, or else the zero Link.
+func Planned(p *plan.Plan, l netfile.Link) netfile.Link {
 	if a, known := p.Named(l.A); known {
 		if id, wired := p.LinkAt(a, l.APort); wired {
 			if far := p.Link(id).From(a); p.Switch(far.Peer).Name == l.B && far.PeerPort == l.BPort {
-				return p.Ducts(p.Link(id))
+				return p.LinkRow(p.Link(id))
 			}
 		}
 	}
-	return ""
+	return netfile.Link{}
 }
 
 // Unwire removes the link at a port.
@@ -232,7 +241,7 @@ func (d *Draft) compareLinks(edit *pb.PlanEdit, number plan.Numbering) error {
 			continue
 		}
 		l := plan.Wire{Port: row.APort, Peer: ident.Switch(wire.B), PeerPort: row.BPort, Floor: row.Cost}.Link(ident.Switch(wire.A))
-		if id, ok := d.base.LinkAt(l.A, l.APort); ok && d.base.Link(id) == l && d.base.Ducts(l) == row.Ducts {
+		if id, ok := d.base.LinkAt(l.A, l.APort); ok && d.base.Link(id) == l && d.base.Ducts(l) == row.Ducts && d.base.Capacity(id) == row.Capacity {
 			kept[id] = true
 		} else {
 			edit.Wire = append(edit.Wire, wire)

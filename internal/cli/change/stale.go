@@ -51,6 +51,9 @@ func facts(n *netfile.Network) map[string]string {
 		if l.Ducts != "" {
 			all["the duct of "+linkName(l)] = string(l.Ducts)
 		}
+		if l.Capacity != 0 {
+			all["the capacity of "+linkName(l)] = l.Capacity.String()
+		}
 	}
 	for _, p := range n.Policies {
 		all[policyName(p)] = string(p.Via)

@@ -59,7 +59,7 @@ func build(g *graph, o Options) (*netfile.Network, error) {
 	n.Links = slices.Grow(n.Links, len(cables))
 	for i, c := range cables {
 		n.Links = append(n.Links, netfile.Link{
-			A: n.Switches[c.ends[0].node].Name, APort: c.ends[0].name, B: n.Switches[c.ends[1].node].Name, BPort: c.ends[1].name, Cost: costs[i], Ducts: c.ducts,
+			A: n.Switches[c.ends[0].node].Name, APort: c.ends[0].name, B: n.Switches[c.ends[1].node].Name, BPort: c.ends[1].name, Cost: costs[i], Capacity: c.capacity, Ducts: c.ducts,
 		})
 	}
 	if parts := countParts(neighbours); parts > 1 {

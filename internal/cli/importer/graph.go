@@ -61,6 +61,7 @@ type edge struct {
 	owners     *[2]string
 	metric, km float64 // NaN if not given
 	ducts      netfile.Ducts
+	capacity   netfile.Rate
 	line       int
 	metricKey  uint8 // the place in metricKeys of the metric's key
 	oneWay     bool  // its opposite, if the file has one, is the same link
@@ -78,8 +79,8 @@ var (
 		{"a_port", "source_port", "sourceport", "src_port"},
 		{"b_port", "target_port", "targetport", "dst_port"},
 	}
-	usedKeys = slices.Concat(metricKeys, lengthKeys, ductKeys, latKeys, lonKeys, portKeys[0], portKeys[1],
-		[]string{"id", "source", "target", "a", "b", "directed", "isgroup", "label", "name", "region", "site", "country", "role", "policies", "why", "floor", "revoked"})
+	usedKeys = slices.Concat(metricKeys, lengthKeys, ductKeys, capacityKeys, latKeys, lonKeys, portKeys[0], portKeys[1],
+		[]string{"id", "source", "target", "a", "b", "directed", "isgroup", "label", "name", "region", "site", "country", "role", "policies", "why", "floor", "revoked", "linkspeedunits"})
 )
 
 // attributes maps those of usedKeys that an item has to their values.
@@ -157,6 +158,9 @@ func (g *graph) addEdge(e edge, attrs attributes) error {
 	var err error
 	if e.ducts, err = attrs.ducts(); err != nil {
 		return g.errorf(e.line, "the duct %w", err)
+	}
+	if e.capacity, err = attrs.capacity(); err != nil {
+		return g.errorf(e.line, "%w", err)
 	}
 	e.metric, e.km = math.NaN(), math.NaN()
 	if i := slices.IndexFunc(metricKeys, func(key string) bool { return attrs[key] != "" }); i >= 0 {

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"math"
 	"strconv"
 
@@ -19,6 +20,7 @@ type cable struct {
 	// value is the metric or the length, or NaN.
 	value         float64
 	ducts         netfile.Ducts
+	capacity      netfile.Rate
 	line          int
 	oneWay, stale bool
 	// merged says that it has been taken for the other direction of an earlier cable.
@@ -39,7 +41,7 @@ func wire(g *graph, o Options, value func(edge) float64) ([]cable, error) {
 	w, cables := wirer{graph: g, Options: o}, make([]cable, 0, len(g.edges))
 	var loops leftOut
 	for _, e := range g.edges {
-		c := cable{value: value(e), ducts: e.ducts, line: e.line, oneWay: e.oneWay, stale: e.stale}
+		c := cable{value: value(e), ducts: e.ducts, capacity: e.capacity, line: e.line, oneWay: e.oneWay, stale: e.stale}
 		for side, end := range e.ends {
 			c.ends[side] = port{g.index[end.Switch], end.Name}
 		}
@@ -113,8 +115,9 @@ func (w *wirer) pairDirections(cables []cable, byValue bool) error {
 	return nil
 }
 
-// merge gives a link the cost and the ducts of a second edge that stands for it.
+// merge gives a link the cost and the ducts of a second edge that stands for it, and the lesser capacity.
 func (w *wirer) merge(link, again *cable) (err error) {
+	link.capacity = min(cmp.Or(link.capacity, again.capacity), cmp.Or(again.capacity, link.capacity))
 	if again.ducts != link.ducts {
 		if link.ducts, err = netfile.ParseDucts(string(link.ducts + ";" + again.ducts)); err != nil {
 			return w.errorf(again.line, "the duct %w", err)

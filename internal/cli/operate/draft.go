@@ -65,6 +65,14 @@ var wishes = []wish{
 		d.Wire(netfile.Link{A: c[0], APort: c[1], B: c[2], BPort: c[3], Cost: uint32(floor)})
 		return nil
 	}},
+	{"capacity", "SWITCH,PORT,RATE", "set what services may reserve of a link each way, as in 10G, or unlimited", func(d *change.Draft, c []string) error {
+		rate, err := netfile.ParseRate(c[2])
+		if err != nil && c[2] != "unlimited" {
+			return fmt.Errorf("%.80q %w", c[2], err)
+		}
+		d.SetCapacity(netfile.Port{Switch: c[0], Name: c[1]}, rate)
+		return nil
+	}},
 	{"policy", "FROM_REGION,TO_REGION,VIA_ROLE", "add or replace a policy", func(d *change.Draft, c []string) error {
 		d.SetPolicy(netfile.Policy{FromRegion: c[0], ToRegion: c[1], Via: role(c[2])})
 		return nil
@@ -96,6 +104,8 @@ func settles(flag string, c []string) (things []string, outcome string) {
 		return []string{fmt.Sprintf("the %s %s", kind, c[0])}, fmt.Sprintf("%q", c[1:])
 	case "grant", "revoke-application":
 		return []string{"the application " + c[0]}, fmt.Sprintf("%q", c[1:])
+	case "capacity":
+		return []string{fmt.Sprintf("the capacity at port %s of %s", c[1], c[0])}, c[2]
 	case "wire":
 		things = []string{fmt.Sprintf("port %s of %s", c[1], c[0]), fmt.Sprintf("port %s of %s", c[3], c[2])}
 		slices.Sort(things)

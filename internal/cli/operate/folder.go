@@ -57,7 +57,7 @@ func readNetwork(cmd *cobra.Command, dir string) (*netfile.Network, error) {
 // setNetwork drafts the network in dir. It returns a check, for when the draft is complete, that objects
 // if the folder is behind the plan, and otherwise counts it as an export of that plan from now on.
 //
-// It keeps the policies and services if the folder has no file for them, and the ducts if it has no such column.
+// It keeps the policies and services if the folder has no file for them, and the ducts and capacities if it has no such column.
 // A freshly imported folder has none, and must not take every firewall out of the routes.
 func setNetwork(cmd *cobra.Command, d *change.Draft, base *plan.Plan, dir string) (check func() error, err error) {
 	if dir == "" {
@@ -74,8 +74,14 @@ func setNetwork(cmd *cobra.Command, d *change.Draft, base *plan.Plan, dir string
 	if !exists(filepath.Join(dir, netfile.ServicesFile)) {
 		n.Services = present.Services
 	}
-	for i := 0; !n.HasDucts && i < len(n.Links); i++ {
-		n.Links[i].Ducts = change.PlannedDucts(base, n.Links[i])
+	for i := range n.Links {
+		l, was := &n.Links[i], change.Planned(base, n.Links[i])
+		if !n.HasDucts {
+			l.Ducts = was.Ducts
+		}
+		if !n.HasCapacities {
+			l.Capacity = was.Capacity
+		}
 	}
 	d.SetNetwork(n)
 	rows := change.Together(change.CheckFloors(present, n), change.CheckColumns(n))

@@ -76,13 +76,14 @@ type rehearsal struct {
 	ends             map[ident.Switch]int
 	circuits         map[plan.Circuit]string
 	puts             int
+	bandwidth        plan.Rate
 }
 
 func (r *rehearsal) take(s plan.Service) {
 	for _, c := range s.Circuits() {
 		r.circuits[c], r.circuits[c.Any()] = s.Name, s.Name
 	}
-	r.claims[string(s.Claim())] = s.Name
+	r.claims[string(s.Claim())], r.bandwidth = s.Name, r.bandwidth+s.Bandwidth
 }
 
 func (r *rehearsal) put(spec *client.ServiceSpec) (_ plan.Refusal, detail string) {
@@ -123,6 +124,8 @@ func (r *rehearsal) put(spec *client.ServiceSpec) (_ plan.Refusal, detail string
 		return plan.TooManyServices, ""
 	case max(r.ends[s.From], r.ends[s.To]) > g.Quota.PerSwitch:
 		return plan.TooManyAtSwitch, ""
+	case g.Quota.Bandwidth != 0 && r.bandwidth > g.Quota.Bandwidth:
+		return plan.TooMuchBandwidth, ""
 	case partner == s.Name || partner != "" && partner != s.DiverseFrom():
 		return plan.Unpaired, ""
 	}

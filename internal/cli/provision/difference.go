@@ -38,6 +38,7 @@ func (b Batch) Compare(ctx context.Context, c *client.Client, key keys.Public[ke
 		rows[item.name()] = plan.SpecRow(item.Put)
 	}
 	same, holders := make(map[string]bool, len(saved)), map[traffic][]string{}
+	lowered := map[string]bool{}
 	for _, s := range saved {
 		d.read.Revision = max(d.read.Revision, s.Revision)
 		spec := specOf(s)
@@ -47,7 +48,7 @@ func (b Batch) Compare(ctx context.Context, c *client.Client, key keys.Public[ke
 		case same[s.Name]:
 			d.Unchanged = append(d.Unchanged, s.Name)
 		case listed:
-			d.Changed = append(d.Changed, s.Name)
+			d.Changed, lowered[s.Name] = append(d.Changed, s.Name), uint64(row.Bandwidth) < s.Bandwidth
 			held, _ := trafficOf(spec)
 			for _, t := range held {
 				holders[t] = append(holders[t], s.Name)
@@ -60,18 +61,20 @@ func (b Batch) Compare(ctx context.Context, c *client.Client, key keys.Public[ke
 			}
 		}
 	}
-	var puts Batch
+	var lowering, puts Batch // What one gives up of the grant's bandwidth, another may need.
 	for _, item := range b {
 		unchanged, exists := same[item.name()]
 		if !exists {
 			d.Created = append(d.Created, item.name())
 		}
-		if !unchanged {
+		if lowered[item.name()] {
+			lowering = append(lowering, item)
+		} else if !unchanged {
 			puts = append(puts, item)
 		}
 	}
 	slices.Sort(d.Created)
-	d.steps = append(d.steps, puts.freeingFirst(holders)...)
+	d.steps = append(d.steps, append(lowering, puts...).freeingFirst(holders)...)
 	return d, nil
 }
 
@@ -96,7 +99,7 @@ func removal(name string) Item { return Item{Operation: &client.Operation{Remove
 
 func specOf(s *client.ServiceStatus) *client.ServiceSpec {
 	return &client.ServiceSpec{
-		Name: s.Name, Prefix: s.Prefix, ToMac: s.ToMac, Constraints: s.Constraints,
+		Name: s.Name, Prefix: client.WithBandwidth(s.Prefix, s.Bandwidth), ToMac: s.ToMac, Constraints: s.Constraints,
 		From: &client.ServiceEnd{Switch: s.From, Port: s.FromPort, Vlan: s.FromVlan}, To: &client.ServiceEnd{Switch: s.To, Port: s.ToPort, Vlan: s.ToVlan},
 	}
 }

@@ -62,7 +62,7 @@ func TestApplyTellsWhatItChanged(t *testing.T) {
 
 // A column that the comparison overlooked would make a service that has lost it pass for unchanged.
 func TestApplyComparesEveryColumn(t *testing.T) {
-	file := parse("name,prefix,from,from_port,from_vlan,to,to_port,to_vlan,to_mac,avoid_switches,avoid_links,avoid_ducts,max_cost,diverse_from\nc,e-line,w,line,,e,line,5,,,,,,\n" +
+	file := parse("name,prefix,from,from_port,from_vlan,to,to_port,to_vlan,to_mac,avoid_switches,avoid_links,avoid_ducts,max_cost,diverse_from,bandwidth\nc,e-line,w,line,,e,line,5,,,,,,,2.5G\n" +
 		"a,10.1.0.0/16,w,in,7,e,out,8,02:00:00:00:00:0A,far,w:2,north,900,b\nb,10.2.0.0/16,w,,,e,,,,,,,,a\n")
 	for _, field := range reflect.VisibleFields(reflect.TypeFor[netfile.Service]()) {
 		filled := false
@@ -78,6 +78,10 @@ func TestApplyComparesEveryColumn(t *testing.T) {
 		must.Get(apply(file, true))
 		if d := must.Get(apply(file, true)); len(d.Unchanged) != len(file) {
 			t.Errorf("%v differ from themselves", d.Changed)
+		}
+		file[0].Put.Prefix = client.WithBandwidth(client.EthernetLine, 3e9)
+		if d := must.Get(apply(file, true)); fmt.Sprint(d.Changed) != "[c]" {
+			t.Errorf("a new bandwidth changes %v", d.Changed)
 		}
 	})
 }

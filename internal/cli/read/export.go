@@ -163,10 +163,10 @@ func writeCSV(c call, dir string, network client.Network, services []*client.Ser
 	if err != nil {
 		return err
 	}
-	columns = []string{"a", "a_port", "b", "b_port", "cost", "state", "floor", "usable", "why", "unvouched", "duct"}
+	columns = []string{"a", "a_port", "b", "b_port", "cost", "state", "floor", "usable", "why", "unvouched", "duct", "capacity"}
 	return netfile.WriteTable(filepath.Join(dir, netfile.LinksFile), columns, func(t *netfile.TableWriter) {
 		for _, l := range network.Links {
-			t.Row(l.A, l.APort, l.B, l.BPort, exportedCost(l), exportedState(l), netfile.FormatUint(l.Floor), strconv.FormatBool(l.Usable), exportedWhy(l), strconv.FormatBool(l.Unvouched), l.Ducts)
+			t.Row(l.A, l.APort, l.B, l.BPort, exportedCost(l), exportedState(l), netfile.FormatUint(l.Floor), strconv.FormatBool(l.Usable), exportedWhy(l), strconv.FormatBool(l.Unvouched), l.Ducts, netfile.Rate(l.Capacity).String())
 		}
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/internal/query/lookup"
 	"github.com/cairn-sdn/cairn/internal/state/fabric"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 )
@@ -175,16 +176,18 @@ type linksReport struct {
 	// Obstacles leaves out the links between two switches that both take no services.
 	Obstacles []obstacle `json:"obstacles,omitempty"`
 	// Faults has those of whole switches that no service's status need show.
-	Faults []obstacle `json:"faults,omitempty"`
+	Faults  []obstacle                  `json:"faults,omitempty"`
+	Fullest []message[*client.LinkLoad] `json:"fullest,omitempty"`
 }
 
 func (a app) links() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "links",
-		Short: "List the links that are unvouched, unsteady, not in use or shut to services, the silent switches and the policies",
+		Short: "List the links that are fullest, unvouched, unsteady, not in use or shut to services, the silent switches and the policies",
 		Args:  cobra.NoArgs,
 	}
 	all := cmd.Flags().Bool("all", false, "list the usable links too")
+	fullest := cmd.Flags().Uint32("fullest", 10, "list this many of the links whose capacity is most reserved; up to 1000")
 	return a.reading(cmd, func(c call) (report, error) {
 		asOf, err := c.Hold(c.ctx, c.options...)
 		if err != nil {
@@ -200,7 +203,14 @@ func (a app) links() *cobra.Command {
 			return nil, cmp.Or(err, conditionsErr)
 		}
 		unusable := slices.DeleteFunc(slices.Clone(network.Links), (*client.Link).GetUsable)
-		r := linksReport{tagOf(asOf), len(network.Links), len(network.Links) - len(unusable), nil, []string{}, messages(network.Policies), nil, nil}
+		r := linksReport{tagOf(asOf), len(network.Links), len(network.Links) - len(unusable), nil, []string{}, messages(network.Policies), nil, nil, nil}
+		if *fullest > 0 && slices.ContainsFunc(network.Links, func(l *client.Link) bool { return l.Capacity != 0 }) {
+			loads, _, err := c.FullestLinks(c.ctx, *fullest, c.options...)
+			if err != nil {
+				return nil, err
+			}
+			r.Fullest = messages(loads)
+		}
 		listed := map[obstacle]bool{}
 		for _, l := range network.Links {
 			for _, o := range obstaclesOf(l, conditions) {
@@ -238,6 +248,14 @@ func (r linksReport) print(p *printer) {
 	}
 	printObstacles(p, r.Obstacles)
 	printLinks(p, r.Links)
+	if len(r.Fullest) > 0 {
+		p.row()
+		p.row("FROM", "PORT", "TO", "PORT", "CAPACITY", "RESERVED", "FULL")
+	}
+	for _, load := range r.Fullest {
+		l := load.of
+		p.row(l.From, l.FromPort, l.To, l.ToPort, netfile.Rate(l.Capacity), netfile.Rate(l.Reserved), lookup.Fullness(l))
+	}
 }
 
 type flowsReport struct {

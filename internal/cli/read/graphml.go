@@ -39,6 +39,7 @@ var edgeAttributes = []attribute[*client.Link]{
 	{"why", "string", exportedWhy},
 	{"unvouched", "boolean", func(l *client.Link) string { return strconv.FormatBool(l.Unvouched) }},
 	{"duct", "string", (*client.Link).GetDucts},
+	{"capacity", "string", func(l *client.Link) string { return netfile.Rate(l.Capacity).String() }},
 }
 
 // graphWriter writes the elements one by one, as the XML encoder takes several times as long.

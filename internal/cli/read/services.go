@@ -116,7 +116,7 @@ func printServices(p *printer, services ...message[*client.ServiceStatus]) {
 	for _, service := range services {
 		s := service.of
 		p.row([]any{
-			path.Join(s.Application, s.Name), s.Prefix, endText(s.From, s.FromPort, s.FromVlan), endText(s.To, s.ToPort, s.ToVlan),
+			path.Join(s.Application, s.Name), client.WithBandwidth(s.Prefix, s.Bandwidth), endText(s.From, s.FromPort, s.FromVlan), endText(s.To, s.ToPort, s.ToVlan),
 			s.State, orDash(s.Switch), orDash(s.Port), orDash(s.Why), orDash(s.Revision),
 		}[:columns]...)
 	}

@@ -150,6 +150,14 @@ func (b *book) unprotecting() (steps []step) {
 	return steps
 }
 
+// corrections returns the steps that bring a chain to its service's present terms, and need no search.
+func (x *index) corrections(b *book) []step {
+	if steps := b.unprotecting(); len(steps) > 0 {
+		return steps
+	}
+	return x.policing(b, x.rateOf(b))
+}
+
 // overstayed returns the removal of the outdated chains, once their successor has had its time. The view shows that they keep to the
 // new constraints, but a first switch that does not answer may have other hops by now. They go at once if a link is down, since
 // that switch may still send them onto a backup.

@@ -65,6 +65,11 @@ type work struct {
 	visited set[*service]
 	// thorough is the one of those being visited that may make the long search for a pair of routes.
 	thorough *service
+	// placed is what the round has given out of each lane, and searches is how many more it may make round full links.
+	placed   map[fabric.Lane]int64
+	searches int
+	// demands are set in the copy that sees to a service with a bandwidth, or to a pair.
+	demands [2]*demand
 }
 
 // Derive returns the change for each switch that needs one. The router must be the round's. Nothing is decided under earlier rules than 4.
@@ -74,7 +79,7 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.index != nil && d.index.Reaches(r.View) {
+	if d.index != nil && d.index.Reaches(r.View) && d.index.limited == r.View.Plan().HasCapacities() {
 		d.index.advance(r.View)
 	} else {
 		d.index = nil // It is large.
@@ -83,7 +88,7 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 	x := d.index
 	w := &work{
 		Round: r, index: x, pace: x.pace(r.ticks()), routers: d.routers(router), now: r.View.Time(),
-		out: orders{},
+		out: orders{}, placed: map[fabric.Lane]int64{},
 	}
 	w.enforce()
 	repairs, unlaid := w.urgent()
@@ -93,10 +98,12 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 	}
 	w.serve(w.unmended(w.fairly(repairs)), r.span()*repairWork, dear)
 	w.serve(w.fairly(unlaid), w.spanning(layWork), layWork)
+	w.admit()
 	for _, due := range [...]set[*service]{x.moving, x.parted} {
 		w.serve(w.fairly(slices.DeleteFunc(slices.Collect(maps.Keys(due)), func(s *service) bool { return !x.TakesRules(s.From) })), w.spanning(moveWork), moveWork)
 	}
 	if !r.Resumed {
+		w.shed()
 		w.review()
 	}
 	w.protect()
@@ -126,7 +133,7 @@ func (w *work) urgent() (_, _ []*service) {
 	}
 	for i := range w.broken {
 		switch n := &w.broken[i]; {
-		case !n.withheld && !w.mayConnect(n):
+		case n.asks || !n.withheld && !w.mayConnect(n):
 		case n.unlaid:
 			unlaid = append(unlaid, n)
 		default:
@@ -138,7 +145,7 @@ func (w *work) urgent() (_, _ []*service) {
 
 // serve sees to the first services of a list, within a bound.
 func (w *work) serve(services []*service, bound, dear int) {
-	for _, steps := range mapped(w.take(services, bound, dear), w.visit) {
+	for _, steps := range w.visits(w.take(services, bound, dear), false) {
 		w.out.add(steps)
 	}
 }
@@ -195,7 +202,7 @@ func (w *work) review() {
 		}
 		due = ripe
 	}
-	w.allow(mapped(w.take(due, 2*w.ticks()*reviewWork, w.ticks()*reviewWork), w.visit), w.allowance)
+	w.allow(w.visits(w.take(due, 2*w.ticks()*reviewWork, w.ticks()*reviewWork), false), w.allowance)
 }
 
 // allow adds the first lists of steps that are not empty, up to so many, and returns how many more it would.
@@ -262,6 +269,8 @@ type Summary struct {
 	Broken, Moving int
 	// Exposed counts the switches that still have an entry that the plan forbids, and WrongGates all fabric.Fabric.WrongGates.
 	Exposed, WrongGates int
+	// Waiting ones were refused their bandwidth, and Overbooked counts the directions of links whose paths exceed the capacity.
+	Waiting, Overbooked int
 }
 
 // Summary returns that of the last round.
@@ -269,7 +278,7 @@ func (d *Deriver) Summary() Summary {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if x := d.index; x != nil {
-		return Summary{x.services.len(), len(x.broken), len(x.moving), len(x.unwanted), x.wrongGates}
+		return Summary{x.services.len(), len(x.broken), len(x.moving), len(x.unwanted), x.wrongGates, len(x.waiting), len(x.over)}
 	}
 	return Summary{}
 }

@@ -25,6 +25,7 @@ type index struct {
 	crossings
 	agenda
 	tenants
+	ledger
 
 	services slab[serviceID, service]
 	// byPhase has each service by its number.

@@ -120,7 +120,7 @@ func (w *work) enforce() {
 		}
 	}
 	misclassed := w.fairly(slices.Collect(maps.Keys(w.misclassed)))
-	for _, steps := range mapped(misclassed[:min(len(misclassed), maxSteps)], func(s *service) []step { return w.book(s).unprotecting() }) {
+	for _, steps := range mapped(misclassed[:min(len(misclassed), maxSteps)], func(s *service) []step { return w.corrections(w.book(s)) }) {
 		w.out.add(steps)
 	}
 	for sw := range w.unbundled {

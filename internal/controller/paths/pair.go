@@ -252,7 +252,7 @@ func (p *pair) usable(i int, c *fabric.Chain) (l layout, ok bool) {
 		p.Extend(&path, from, hops)
 	}
 	// The shape shows that the egress has reported the ways that were decided.
-	return l, l.shape(p.salt(s)) == c.Shape && s.Oversteps(path) == lawful.None && (c != s.current || slices.Contains(c.Rules, nil))
+	return l, l.shape(p.salt(s)) == c.Shape && s.Oversteps(path) == lawful.None && p.admits(s.book, l) && (c != s.current || slices.Contains(c.Rules, nil))
 }
 
 // salt keeps a chain whose reservation was lost in a boot from ever being laid again.
@@ -302,14 +302,7 @@ func (p *pair) stage(i int, r, room route.Route) {
 	}
 }
 
-// park returns the steps that have a side's ingress send its packets nowhere, and retire all its chains.
-func (p *pair) park(s *side) []step {
-	c := segment.Chain{From: s.service.claim().Circuit, Stops: []segment.Stop{{Switch: s.service.From}, {Switch: s.service.To}}, Terms: s.Digest}
-	r := s.Rule(&c, 0, segment.Hops{segment.Nowhere})
-	r.Send.Class, r.Retired = segment.Unprotected, s.highest
-	first, _ := p.setting(s.service.From, r.Entry())
-	return p.entering(s.book, []step{first})
-}
+func (p *pair) park(s *side) []step { return p.parking(s.book, segment.Refusal{}) }
 
 // evict has a side give up a path that is of no use. Either end can do that.
 func (p *pair) evict(s *side) {

@@ -48,6 +48,8 @@ type trial struct {
 	lines bool
 	// shuts counts the decisions that have shut a link.
 	shuts int
+	// rated also changes bandwidths and capacities, and judges by those once all has settled.
+	rated bool
 	tally map[string]int
 	// seen has the decisions that the liars could keep.
 	seen    []*letter
@@ -104,7 +106,11 @@ func randomNetwork(rng *rand.Rand) *netfile.Network {
 }
 
 func newTrial(tb testing.TB, seed uint64) *trial {
-	t := &trial{world: newWorld(tb, randomNetwork(rand.New(rand.NewPCG(seed, 0))), seed), tally: map[string]int{}}
+	return trialOn(tb, randomNetwork(rand.New(rand.NewPCG(seed, 0))), seed)
+}
+
+func trialOn(tb testing.TB, network *netfile.Network, seed uint64) *trial {
+	t := &trial{world: newWorld(tb, network, seed), tally: map[string]int{}}
 	t.apps = []*viewtest.Application{t.Grant(&pb.PlanGrant{Name: "one"}), t.Grant(&pb.PlanGrant{Name: "two"})}
 	for range 10 {
 		t.write()
@@ -314,6 +320,9 @@ func (t *trial) turmoil(kind spell) {
 		case kind == failures || t.rng.IntN(2) == 0:
 			t.shocks++
 			t.fail()
+		case t.rated && t.rng.IntN(3) > 0:
+			pick(t.rng, t.rate, t.rate, t.limit)()
+			t.note()
 		default:
 			pick(t.rng, t.replan, t.write)()
 			t.note()

@@ -190,19 +190,22 @@ func (w *work) by(s *service, t *fabric.Terms, led []ident.Switch, ban diverse.B
 
 // through returns the search for a route with some waypoints, of which there is at least one.
 func through(from ident.Switch, waypoints []ident.Switch, to ident.Switch) lawful.Searcher {
-	return func(router *route.Router) (route.Route, bool) {
-		r, ends := route.Route{Switches: []uint32{uint32(from)}}, []int(nil)
-		for _, target := range append(slices.Clip(waypoints), to) {
-			leg, ok := router.Segment(r.Switches[len(r.Links)], uint32(target))
-			if !ok {
-				return route.Route{}, false
-			}
-			r.Cost, r.Switches, r.Links = r.Cost+leg.Cost, append(r.Switches, leg.Switches[1:]...), append(r.Links, leg.Links...)
-			ends = append(ends, len(r.Links))
+	return func(router *route.Router) (route.Route, bool) { return legs(from, waypoints, to, router.Segment) }
+}
+
+// legs joins those that a search finds from each of a route's stops to the next.
+func legs(from ident.Switch, waypoints []ident.Switch, to ident.Switch, search func(from, to uint32) (route.Route, bool)) (route.Route, bool) {
+	r, ends := route.Route{Switches: []uint32{uint32(from)}}, []int(nil)
+	for _, target := range append(slices.Clip(waypoints), to) {
+		leg, ok := search(r.Switches[len(r.Links)], uint32(target))
+		if !ok {
+			return route.Route{}, false
 		}
-		r.Waypoint, r.Further = ends[0], ends[1:len(waypoints)]
-		return r, true
+		r.Cost, r.Switches, r.Links = r.Cost+leg.Cost, append(r.Switches, leg.Switches[1:]...), append(r.Links, leg.Links...)
+		ends = append(ends, len(r.Links))
 	}
+	r.Waypoint, r.Further = ends[0], ends[1:len(waypoints)]
+	return r, true
 }
 
 // joins reports whether some waypoints are all the leader's. Any will do for a service with no leader.

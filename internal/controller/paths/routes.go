@@ -44,12 +44,11 @@ func (r routers) between(search lawful.Searcher) (route.Route, bool) {
 	return search(r.open())
 }
 
-// find returns the cheapest route of a search that keeps to a service's terms and to a ban. Every new path and leg comes from here, but that a line's way back
-// reverses its twin's. So this is where a bandwidth is to be admitted: the links that lack room for it belong in the ban.
+// cheapestRoute returns that of a search which keeps to a service's terms and to a ban.
 //
 // A router that avoids more links costs as much as all that it avoids, and in a storm tens of thousands are shaky. So the route that
 // needs none is tried first, and then only the shaky links that are met are avoided.
-func (w *work) find(t *fabric.Terms, search lawful.Searcher, ban diverse.Ban) (route.Route, bool) {
+func (w *work) cheapestRoute(t *fabric.Terms, search lawful.Searcher, ban diverse.Ban) (route.Route, bool) {
 	r, ok := w.between(search)
 	if !ok || t.Oversteps(r) == lawful.None && !meets(r.Switches, ban.Switches) && !meets(r.Links, ban.Links) {
 		return r, ok
@@ -131,6 +130,18 @@ func (x *index) hops(from ident.Switch, links []uint32, bundles bool) segment.Ho
 	return hops
 }
 
+// legHops is hops for a service. One with a bandwidth takes no bundle that has a capacity.
+func (x *index) legHops(b *book, from ident.Switch, links []uint32) segment.Hops {
+	hops := x.hops(from, links, b.Limits == nil)
+	for i := 0; x.limited && b.service.Bandwidth != 0 && i < len(links); i++ {
+		if x.spreads(from, hops[i]) {
+			hops[i] = x.Numbers(from, links[i]).Own
+		}
+		from = x.across(links[i], from)
+	}
+	return hops
+}
+
 // layout is a path as rules have it. The leg that starts at stops[i] is legs[i].
 type layout struct {
 	stops    []segment.Stop
@@ -140,7 +151,7 @@ type layout struct {
 
 // layout cuts a route into legs, at its waypoints and wherever a header is full. It is not ok if that takes too many.
 func (x *index) layout(b *book, r route.Route) (l layout, ok bool) {
-	hops, waypoints := x.hops(b.service.From, r.Links, b.Limits == nil), r.Waypoints()
+	hops, waypoints := x.legHops(b, b.service.From, r.Links), r.Waypoints()
 	start, size := 0, 0
 	for i, sw := range r.Switches {
 		filter := slices.Contains(waypoints, i)

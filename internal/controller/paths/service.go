@@ -47,7 +47,7 @@ type verdict struct {
 	barred, whole bool
 	// unfinished says that its chain is not as it would be made now, or that another is laid beside it. retired says that it has chains to remove.
 	unfinished, retired bool
-	// misclassed says that its chain still takes the backups of former constraints.
+	// misclassed says that its chain still takes the backups of former constraints, or is policed at a former rate.
 	misclassed bool
 	// costed says that its constraints bound its cost.
 	costed bool
@@ -58,6 +58,7 @@ type verdict struct {
 	// unsure says that the verdict depends on more than its rules and turns: the cost of a path that is not followed, or a partner's egress.
 	unsure bool
 	roles  roleSet
+	booking
 	// class is that of its chain, if the chain is fresh, and cost what its legs cost.
 	class segment.Class
 	cost  uint64
@@ -65,6 +66,15 @@ type verdict struct {
 	condemned []fabric.Place
 	// waypoints are those of its chain, if it has a reverse.
 	waypoints []ident.Switch
+}
+
+// booking is how a service stands with its bandwidth. It is zero unless the plan has capacities.
+type booking struct {
+	// asks says that it has yet to be admitted at its bandwidth, entered that it has a chain, and outdated that this has to be made again.
+	asks, entered, outdated bool
+	// rate is what it has reserved.
+	rate    int64
+	refused segment.Refusal
 }
 
 // agenda has the services by what they need.
@@ -84,6 +94,8 @@ type need struct {
 	from, to         ident.Switch
 	roles            roleSet
 	withheld, unlaid bool
+	// asks says that it needs no repair, but admission.
+	asks bool
 }
 
 func (a *agenda) setBroken(s *service, is bool) {
@@ -93,7 +105,7 @@ func (a *agenda) setBroken(s *service, is bool) {
 		a.broken[last], a.broken, s.slot = need{}, a.broken[:last], 0
 	}
 	if is {
-		a.broken = append(a.broken, need{s, s.Owner, s.From, s.To, s.roles, s.withheld, s.held == "" || s.paired && len(s.turns) == 0 && !s.begun})
+		a.broken = append(a.broken, need{s, s.Owner, s.From, s.To, s.roles, s.withheld, s.held == "" || s.paired && len(s.turns) == 0 && !s.begun, s.asks && !s.entered})
 		s.slot = int32(len(a.broken))
 	}
 }
@@ -177,11 +189,14 @@ func (x *index) judge(s *service) (j judgement) {
 	j.begun = s.paired && (len(b.staged()) > 0 || b.current == nil && (b.ingress == nil || !b.entered.Parked()))
 	j.costed = b.Limits != nil && b.Limits.MaxCost > 0
 	j.unsure = b.entered != nil && !b.entered.Parked() && (j.costed || s.paired)
+	if x.limited && s.Bandwidth != 0 {
+		x.judgeBooking(b, &j.verdict)
+	}
 	c := b.current
 	if c == nil {
 		return j
 	}
-	j.misclassed, j.astray = len(b.unprotecting()) > 0, x.strays(s, c)
+	j.misclassed, j.astray = len(x.corrections(b)) > 0, x.strays(s, c)
 	j.whole, j.unfinished, j.crossings = true, j.unfinished || !b.fits(c), make([]fabric.Crossing, 0, 24)
 	for i, stop := range c.Stops {
 		ok := c.Rules[i] != nil
@@ -193,6 +208,9 @@ func (x *index) judge(s *service) (j judgement) {
 		}
 		j.whole = j.whole && ok && (!stop.Filter || !x.stations[stop.Switch].unfiltering)
 	}
+	if x.limited && s.Bandwidth != 0 && slices.ContainsFunc(j.crossings, func(c fabric.Crossing) bool { return x.spreads(c.Switch, c.Hop) }) {
+		j.outdated, j.unfinished = true, true
+	}
 	if j.unsure = j.unsure && !j.whole; b.Fresh(c) {
 		j.class = b.Class(&c.Chain)
 	}
@@ -203,6 +221,27 @@ func (x *index) judge(s *service) (j judgement) {
 	return j
 }
 
+// judgeBooking has a line's way back follow its twin, which alone is admitted.
+func (x *index) judgeBooking(b *book, v *verdict) {
+	s := b.service
+	if s.Back {
+		there := x.book(x.twin(s))
+		if b.current != nil && there.current == nil && there.ingress != nil && there.ingress.Refused.Rate != 0 {
+			b.condemn(b.current)
+			b.current, v.condemned = nil, b.condemned
+		}
+		v.barred = v.barred || b.current == nil && there.current == nil
+		return
+	}
+	if b.ingress != nil && b.ingress.Refused.Rate == uint64(s.Bandwidth) {
+		v.refused = b.ingress.Refused
+	}
+	if v.entered = b.current != nil; v.entered {
+		v.rate, v.outdated = fabric.Reserved(&s.Service, b.ingress.Rate), !b.fits(b.current)
+	}
+	v.asks = !v.barred && v.rate < int64(s.Bandwidth)
+}
+
 func (x *index) record(s *service, j judgement) {
 	for _, at := range s.condemned {
 		x.condemn(at, -1)
@@ -210,9 +249,11 @@ func (x *index) record(s *service, j judgement) {
 	for _, at := range j.condemned {
 		x.condemn(at, +1)
 	}
+	x.charge(s, -1)
 	s.verdict, s.touched, s.judged = j.verdict, false, true
 	x.unprotect(s)
 	x.retrace(s, j.crossings, j.turns)
+	x.charge(s, +1)
 	x.unprotect(s)
 	x.shaken.add(s.id)
 }
@@ -248,6 +289,8 @@ func (x *index) enlist(s *service) {
 	x.untidy.put(s, s.retired)
 	x.misclassed.put(s, s.misclassed)
 	x.unsure.put(s, s.unsure)
+	x.queued.put(s, s.asks && (s.refused.Rate == 0 || s.begun))
+	x.waiting.put(s, s.asks && s.refused.Rate != 0 && !s.begun)
 	if s.duplex != nil {
 		x.unled.put(s.duplex, true)
 	}

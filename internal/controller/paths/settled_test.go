@@ -30,7 +30,16 @@ func (t *trial) calm() {
 	if !t.settle() {
 		t.violate("restless", "decisions go on")
 	}
-	if t.checkSettled(); !slices.ContainsFunc(t.devices, func(d *device) bool { return d.dead }) {
+	for i := 0; t.rated && t.deriver.Summary().Overbooked > 0 && i < 4; i++ { // Overbooking has its time.
+		if t.report(31*time.Second, 1); !t.settle() {
+			t.violate("restless", "decisions go on")
+		}
+	}
+	check := t.checkSettled
+	if t.rated {
+		check = t.checkRoom
+	}
+	if check(); !slices.ContainsFunc(t.devices, func(d *device) bool { return d.dead }) {
 		t.settled, t.reducted = len(t.epochs)-1, false
 	}
 	t.repriced = false

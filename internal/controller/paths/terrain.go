@@ -52,6 +52,7 @@ func (x *index) resurvey() {
 	links, switches := x.plan.NumLinks(), x.plan.NumSwitches()
 	x.terrain = terrain{ends: make([][2]ident.Switch, links), going: make([]going, links), role: make([]roleSet, switches)}
 	x.stations = append(x.stations, make([]station, switches-len(x.stations))...)
+	x.resetLedger()
 	x.watchers, x.unbundled = map[outlet][]turnID{}, nil
 	for sw := range ident.Switch(switches) {
 		x.role[sw], x.stations[sw].unbundled = rolesOf(x.plan.Switch(sw).Role), nil

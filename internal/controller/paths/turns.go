@@ -152,6 +152,7 @@ func (x *index) rejudge(t *turn) {
 	if p.Way != fabric.Direct {
 		x.watch(t)
 	}
+	x.reshare(t, p)
 	if p != x.passages[t.id] {
 		x.passages[t.id] = p
 		for _, id := range t.users {

@@ -56,7 +56,7 @@ func (w *work) next(b *book) []step {
 			chains = append(chains, slices.DeleteFunc(slices.Clone(b.staged()), func(c *fabric.Chain) bool { return !w.ready(c) })...)
 		}
 		for _, c := range chains {
-			if l, ok := w.repaired(b, c); ok {
+			if l, ok := w.repaired(b, c); ok && w.admits(b, l) {
 				return w.lay(b, c, l, true)
 			}
 		}
@@ -141,7 +141,7 @@ func (w *work) repaired(b *book, c *fabric.Chain) (l layout, ok bool) {
 		r, found := w.find(b.Terms, func(router *route.Router) (route.Route, bool) {
 			return router.Segment(uint32(from), uint32(end.Switch))
 		}, diverse.Ban{})
-		if l.legs = append(l.legs, w.hops(from, r.Links, true)); !found || l.legs[i].Size() > segment.MaxLegSize {
+		if l.legs = append(l.legs, w.legHops(b, from, r.Links)); !found || l.legs[i].Size() > segment.MaxLegSize {
 			return l, false
 		}
 	}
@@ -155,7 +155,10 @@ func (w *work) lay(b *book, c *fabric.Chain, l layout, turn bool) (steps []step)
 		turn = len(steps) == 0
 	}
 	// An ingress that has lost its rule no longer knows what it had retired. A decision to each switch voids any removal that is on its way.
-	again := b.ingress == nil && len(b.others) > 1
+	again, rate := b.ingress == nil && len(b.others) > 1, w.rateOf(b)
+	if d := w.demandFor(b.Terms); d != nil {
+		rate, d.laid, d.found = uint64(d.rate), w.claimsIn(d, l), true
+	}
 	for i, stop := range c.Stops {
 		if i == 0 && !turn {
 			continue
@@ -167,6 +170,7 @@ func (w *work) lay(b *book, c *fabric.Chain, l layout, turn bool) (steps []step)
 		r := b.Rule(&c.Chain, i, hops)
 		if i == 0 {
 			r.Retired = max(b.highest, c.Serial)
+			b.police(&r, rate)
 		}
 		if r.Deliver != nil {
 			r.Reserved = l.reserved
@@ -198,6 +202,16 @@ func (w *work) entering(b *book, steps []step) []step {
 		return nil
 	}
 	return append(nested, steps...)
+}
+
+// parking returns the steps that have an ingress send a service's packets nowhere, and retire all its chains.
+func (w *work) parking(b *book, refused segment.Refusal) []step {
+	s := b.service
+	c := segment.Chain{From: s.claim().Circuit, Stops: []segment.Stop{{Switch: s.From}, {Switch: s.To}}, Terms: b.Digest}
+	r := b.Rule(&c, 0, segment.Hops{segment.Nowhere})
+	r.Send.Class, r.Retired, r.Refused = segment.Unprotected, b.highest, refused
+	first, _ := w.setting(s.From, r.Entry())
+	return w.entering(b, []step{first})
 }
 
 // retire gives up the chains that are laid beside the ingress's own, and changes nothing else.

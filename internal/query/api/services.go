@@ -29,7 +29,7 @@ func (s *service) Services(ctx context.Context, req *pb.ServicesRequest) (*pb.Se
 	if err != nil {
 		return nil, err
 	}
-	q := &pb.ServicesQuestion{Limit: req.Limit, Name: req.Name, Application: req.Application, Page: req.Page, All: req.All, Filter: req.Filter}
+	q := &pb.ServicesQuestion{Limit: req.Limit, Name: req.Name, Application: req.Application, Page: req.Page, All: req.All, Links: req.Links, Filter: req.Filter}
 	if q.Application != "" && v.View.Plan().GrantNamed(q.Application) == nil {
 		return nil, NotFound(lookup.UnknownApplication(q.Application), asOf)
 	}

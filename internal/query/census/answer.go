@@ -10,6 +10,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fabric"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -20,6 +21,8 @@ const pageBytes, frameBytes = 4_000_000, 4
 
 func (x *index) answer(q *pb.ServicesQuestion) *pb.ServicesInfo {
 	info, limit, room := x.counts.info(), int(cmp.Or(q.Limit, lookup.UsualServices)), pageBytes
+	info.Fullest = x.fullest(int(q.Links))
+	room -= (&pb.ServicesInfo{Fullest: info.Fullest}).SizeVT()
 	list := func(s *pb.ServiceInfo) bool {
 		if room -= s.SizeVT() + frameBytes; room < 0 || len(info.Listed) == limit {
 			return false
@@ -95,7 +98,8 @@ func (x *index) describe(s *service) *pb.ServiceInfo {
 	p := x.View().Plan()
 	spec := p.Spec(s.Service)
 	info := &pb.ServiceInfo{
-		Name: spec.Name, Prefix: spec.Prefix, State: gradeNames[s.grade], Revision: s.Revision, ToMac: spec.ToMac, Constraints: spec.Constraints,
+		Name: spec.Name, Prefix: netfile.Service{Prefix: s.Prefix, Line: s.Line}.Carries(), Bandwidth: uint64(s.Bandwidth),
+		State: gradeNames[s.grade], Revision: s.Revision, ToMac: spec.ToMac, Constraints: spec.Constraints,
 		From: spec.From.Switch, FromPort: spec.From.Port, FromVlan: spec.From.Vlan, To: spec.To.Switch, ToPort: spec.To.Port, ToVlan: spec.To.Vlan,
 		InForce: s.course.InForce && (s.twin == nil || s.twin.course.InForce),
 	}

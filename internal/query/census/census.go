@@ -87,6 +87,7 @@ func (c *Census) Count(ctx context.Context, v *view.View) (counts Counts, err er
 	}
 	err = c.at(ctx, v, func(x *index) {
 		counts = x.counts
+		counts.Overbooked = x.countOverbooked()
 		x.countFaults(faults)
 	})
 	counts.Version, counts.Faults = v.Version(), faults

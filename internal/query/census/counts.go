@@ -44,6 +44,8 @@ func gradeOf(f fabric.Finding, breaches bool) grade {
 type Counts struct {
 	// Down includes Breaches and Dark.
 	Services, Breaches, Dark, Down, Unknown, Unprotected, Spurs, Protected int
+	// Overbooked counts the links over which services send more bandwidth than the capacity.
+	Overbooked int
 	// Version is the one that was counted.
 	Version uint64
 	// Faults counts those that unrevoked switches report, by the name of their kind. It has every kind.

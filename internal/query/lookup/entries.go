@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/cairn-sdn/cairn/internal/state/foreign"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -51,6 +52,9 @@ func describeRule(info *pb.FlowInfo, r *segment.Rule) {
 		info.Entry, info.OtherMatch = "ingress", claimText(segment.Claim{Circuit: *r.Ingress, Payload: r.Payload})
 	} else {
 		info.Entry, info.OtherMatch = "arrival", fmt.Sprintf("service=%d,leg=%d,tag=%#x", r.Service, r.Arrival.Index, r.Arrival.Tag)
+	}
+	if r.Rate != 0 {
+		info.Actions = append(info.Actions, "police:"+netfile.Rate(r.Rate).String())
 	}
 	if r.Filter != nil {
 		info.Actions = append(info.Actions, "waypoint")

@@ -155,7 +155,7 @@ func (w *editWriter) traffic(edit *pb.PlanEdit) {
 func optionsOf(s *pb.PlanService) []string {
 	return plan.SpecRow(&pb.ServiceSpec{
 		From: &pb.ServiceEnd{Port: s.FromPort, Vlan: s.FromVlan}, To: &pb.ServiceEnd{Port: s.ToPort, Vlan: s.ToVlan},
-		ToMac: net.HardwareAddr(s.ToMac).String(), Constraints: s.Constraints,
+		ToMac: net.HardwareAddr(s.ToMac).String(), Constraints: s.Constraints, Prefix: plan.WithBandwidth("", plan.Rate(s.Bandwidth)),
 	}).Options()
 }
 
@@ -174,6 +174,6 @@ func (w *editWriter) wiring(edit *pb.PlanEdit) {
 		w.add("unwire %s", w.place(end.Switch, end.Port))
 	}
 	for _, l := range edit.Wire {
-		w.add("wire %s to %s at cost %d%s", w.place(l.A, l.APort), w.place(l.B, l.BPort), l.Floor, netfile.Ducts(l.Ducts).Phrase())
+		w.add("wire %s to %s at cost %d%s%s", w.place(l.A, l.APort), w.place(l.B, l.BPort), l.Floor, netfile.Ducts(l.Ducts).Phrase(), plan.Rate(l.Capacity).Phrase())
 	}
 }

@@ -16,10 +16,16 @@ const (
 	MaxServices   = 10_000
 )
 
+// MaxLinks bounds the fullest links in a status.
+const MaxLinks = 1000
+
 // CheckServicesQuestion refuses one that asks for too much.
 func CheckServicesQuestion(q *pb.ServicesQuestion) error {
 	if q.Limit > MaxServices {
 		return fmt.Errorf("a status lists at most %d services, not %d", MaxServices, q.Limit)
+	}
+	if q.Links > MaxLinks {
+		return fmt.Errorf("a status lists at most %d links, not %d", MaxLinks, q.Links)
 	}
 	const qualified = 2*netfile.MaxName + 1
 	if f := q.Filter; max(len(q.Name), len(f.GetVia()), len(f.GetViaPort())) > netfile.MaxName || max(len(q.Page), len(f.GetText())) > qualified {
@@ -53,4 +59,13 @@ func serviceDifference(before, after *plan.Plan, was, is plan.Service) *pb.Servi
 		d.Application = g.Name
 	}
 	return d
+}
+
+// Fullness says what share of a link's capacity is reserved.
+func Fullness(l *pb.LinkLoad) string {
+	share := fmt.Sprintf("%.0f%%", 100*float64(l.Reserved)/float64(l.Capacity))
+	if l.Overbooked {
+		return share + ", OVERBOOKED"
+	}
+	return share
 }

@@ -19,6 +19,7 @@ const (
 	NoWaypoint
 	Unmet
 	Unpaired
+	NoCapacity
 	MissingRule
 	TableFull
 	Rewired
@@ -38,6 +39,7 @@ const (
 	// The rest are those of a service that carries, worst first.
 
 	NoAgent
+	NotRaised
 	OnBackup
 	NoBackup
 	NoLawfulBackup
@@ -57,6 +59,8 @@ var reasons = [...]struct{ name, text string }{
 	NoWaypoint:     {"no_waypoint", "no waypoint that its policy asks for is in reach"},
 	Unmet:          {"unmet", "no path that meets its constraints is laid"},
 	Unpaired:       {"unpaired", "no path that shares no risk with its partner's is laid"},
+	NoCapacity:     {"no_capacity", "this link is too full for its bandwidth, and no other path has room: it starts by itself when one has"},
+	NotRaised:      {"not_raised", "this link is too full for its new bandwidth, and no other path has room: it keeps its former one until then"},
 	MissingRule:    {"missing_rule", "a switch lacks its rule"},
 	TableFull:      {"table_full", "the switch has no room for a rule: raise its limit on flows, or remove services there"},
 	Rewired:        {"rewired", "a link of its path has left the plan"},

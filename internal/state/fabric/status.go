@@ -62,6 +62,9 @@ type Course struct {
 	Breach lawful.Breach
 	// InForce says that every stop has the rule that the service's present definition asks for, and that each leads to the next.
 	InForce bool
+	// Rate and Refused are those of its ingress rule.
+	Rate    uint64
+	Refused segment.Refusal
 }
 
 // Stop is a switch of a Course, and the leg that starts there.
@@ -82,6 +85,9 @@ func (f *Fabric) Course(s *plan.Service) (course Course, crossings []Crossing) {
 	}
 	t := f.Terms(s)
 	c := t.Current()
+	if c != nil {
+		course.Rate, course.Refused = c.Rules[0].Rate, c.Rules[0].Refused
+	}
 	if course.Breach = t.Breach; c == nil || c.Parked() {
 		if course.Unlaid = NotLaid; s.DiverseFrom() != "" {
 			course.Unlaid = Unpaired
@@ -91,7 +97,7 @@ func (f *Fabric) Course(s *plan.Service) (course Course, crossings []Crossing) {
 		return course, nil
 	}
 	course.Breach, course.Stops, crossings = t.Judge(c), make([]Stop, len(c.Stops)), make([]Crossing, 0, 32)
-	course.InForce = course.Breach == lawful.None && t.Fresh(c)
+	course.InForce = course.Breach == lawful.None && t.Fresh(c) && course.Rate == uint64(s.Bandwidth)
 	for i, at := range c.Stops {
 		stop, before := Stop{Stop: at}, len(crossings)
 		if r := c.Rules[i]; r == nil {
@@ -149,10 +155,12 @@ func (f *Fabric) Assess(s *plan.Service, c *Course, outcome func(crossing int) *
 	if c.Unlaid != None {
 		f.blameStop(&found, s.From)
 		f.blameStop(&found, s.To)
+		f.blameCapacity(&found, s, c, Finding{State: Stopped, Why: NoCapacity})
 		found.stop(c.Unlaid, s.From, "")
 		return found, false
 	}
 	delivered = f.follow(&found, c, outcome)
+	f.blameCapacity(&found, s, c, Finding{State: Carrying, Why: NotRaised})
 	if end := c.Stops[len(c.Stops)-1].Switch; delivered && end != s.To {
 		found.stop(FormerEnd, end, "")
 	}
@@ -215,6 +223,14 @@ func (f *Fabric) Path(from ident.Switch, crossings []Crossing) []ident.Switch {
 		path, crossings = append(path, f.Switches(x.Switch, hops)...), crossings[p.Hops():]
 	}
 	return path
+}
+
+// blameCapacity adds a finding, if a link lacks the room for a service.
+func (f *Fabric) blameCapacity(found *Finding, s *plan.Service, c *Course, as Finding) {
+	if lane, lacks := f.Lacking(s, c.Refused); lacks {
+		from, wire := f.Start(lane)
+		found.add(Finding{as.State, as.Why, from, wire.Port})
+	}
 }
 
 func (f *Fabric) blameSwitch(found *Finding, sw ident.Switch) {

@@ -41,6 +41,9 @@ func TallyKey(app ident.Application, sw ident.Switch) []byte {
 	return binary.BigEndian.AppendUint32(applicationKey(app, partTallies), uint32(sw))
 }
 
+// BandwidthKey returns the key of the sum of the bandwidths of an application's services, in 8 bytes. A sum of 0 has no record.
+func BandwidthKey(app ident.Application) []byte { return applicationKey(app, partBandwidth) }
+
 // ofLine is set in the VLAN of a CircuitKey that is an Ethernet line's.
 const ofLine = 1 << 15
 

@@ -34,6 +34,7 @@ const (
 	partTombstones = 0x03
 	partBuriedAt   = 0x04
 	partRun        = 0x05
+	partBandwidth  = 0x06
 
 	switchKeySize = SwitchPrefixSize + 1
 )

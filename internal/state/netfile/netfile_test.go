@@ -28,7 +28,7 @@ var clean = map[string]string{
 var (
 	cleanNetwork = &Network{
 		Switches: []Switch{{"a", "North East", Core, &Position{50.125, -3.5}}, {"-b", "Süd", Firewall, nil}},
-		Links:    []Link{{"a", "1", "-b", "xe-0/0/1", 10, ""}, {"a", "2", "-b", "007", MaxCost, ""}},
+		Links:    []Link{{"a", "1", "-b", "xe-0/0/1", 10, "", 0}, {"a", "2", "-b", "007", MaxCost, "", 0}},
 		Policies: []Policy{{"North East", "Süd", Firewall}},
 		Services: []Service{{Name: "web", Prefix: netip.MustParsePrefix("10.0.0.0/8"), From: "a", To: "-b"}},
 	}

@@ -68,6 +68,8 @@ type Network struct {
 	Exempt map[string]bool
 	// HasDucts says that links.csv has the column of ducts.
 	HasDucts bool
+	// HasCapacities says the same of capacities.
+	HasCapacities bool
 	// Unread has the columns that were passed over.
 	Unread []Column
 }
@@ -94,6 +96,8 @@ type Link struct {
 	B, BPort string
 	Cost     uint32
 	Ducts    Ducts
+	// Capacity is what services may reserve of it, each way.
+	Capacity Rate
 }
 
 // Port names one end of a link.

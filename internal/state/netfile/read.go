@@ -17,7 +17,7 @@ var (
 	}
 	linksSchema = Schema{
 		Required: []string{"a", "a_port", "b", "b_port", "cost"},
-		Optional: []string{"why", "floor", "duct"},
+		Optional: []string{"why", "floor", "duct", "capacity"},
 		Aliases:  map[string]string{"ducts": "duct"},
 	}
 	policiesSchema = Schema{Required: []string{"from_region", "to_region", "via_role"}}
@@ -80,17 +80,17 @@ func (n *Network) readSwitches(path string) error {
 func IsQuarantined(why string) bool { return strings.HasPrefix(why, "quarantined:") }
 
 func (n *Network) readLinks(path string) error {
-	const a, aPort, b, bPort, cost, why, floor, duct = 0, 1, 2, 3, 4, 5, 6, 7
+	const a, aPort, b, bPort, cost, why, floor, duct, capacity = 0, 1, 2, 3, 4, 5, 6, 7, 8
 	index, seen, spellings := n.Index(), firstLines[Port]{}, ductSpellings{}
 	return ReadTable(path, linksSchema, n.notingUnread(LinksFile, func(r *Row) {
 		if IsQuarantined(r.Text(why)) {
 			r.Failf("the export marks this link as %q, and this row would put it to use; delete the row, or to accept the link at this cost, empty its cell under why", r.Text(why))
 		}
-		n.HasDucts = r.Heading(duct) != ""
+		n.HasDucts, n.HasCapacities = r.Heading(duct) != "", r.Heading(capacity) != ""
 		ducts, err := ParseDucts(r.Text(duct))
 		r.Check(duct, err)
 		r.Check(duct, spellings.add(ducts))
-		l := Link{r.Switch(a, index), r.Label(aPort), r.Switch(b, index), r.Label(bPort), r.Uint(cost, 1, MaxCost), ducts}
+		l := Link{r.Switch(a, index), r.Label(aPort), r.Switch(b, index), r.Label(bPort), r.Uint(cost, 1, MaxCost), ducts, r.Rate(capacity)}
 		for _, end := range l.Ends() {
 			if line, taken := seen.claim(r, end); taken {
 				r.Failf("port %q of %s already has a link, on line %d", end.Name, end.Switch, line)

@@ -20,7 +20,7 @@ const Line = "e-line"
 
 var servicesSchema = Schema{
 	Required: []string{"name", "prefix", "from", "to"},
-	Optional: []string{"from_port", "from_vlan", "to_port", "to_vlan", "to_mac", "avoid_switches", "avoid_links", "avoid_ducts", "max_cost", "diverse_from", "type"},
+	Optional: []string{"from_port", "from_vlan", "to_port", "to_vlan", "to_mac", "avoid_switches", "avoid_links", "avoid_ducts", "max_cost", "diverse_from", "type", "bandwidth"},
 	Aliases:  map[string]string{"avoidswitch": "avoid_switches", "avoidlink": "avoid_links", "avoidduct": "avoid_ducts"},
 	StandIns: map[string]string{"prefix": "type"},
 }
@@ -37,6 +37,8 @@ type Service struct {
 	FromVLAN, ToVLAN uint32
 	// ToMAC is empty, or like 02:00:00:00:00:0a.
 	ToMAC string
+	// Bandwidth is reserved along its path, for a line each way.
+	Bandwidth Rate
 	Constraints
 }
 
@@ -70,7 +72,7 @@ func (s Service) cells() []string {
 	}
 	return []string{
 		s.Name, prefix, s.From, s.To, s.FromPort, number(uint64(s.FromVLAN)), s.ToPort, number(uint64(s.ToVLAN)), s.ToMAC,
-		string(s.AvoidSwitches), string(s.AvoidLinks), string(s.AvoidDucts), number(s.MaxCost), s.DiverseFrom, kind,
+		string(s.AvoidSwitches), string(s.AvoidLinks), string(s.AvoidDucts), number(s.MaxCost), s.DiverseFrom, kind, s.Bandwidth.String(),
 	}
 }
 
@@ -172,10 +174,10 @@ func (n *Network) serviceReader(sw func(r *Row, column int) string) func(*Row) {
 }
 
 func (r *Row) service(sw func(r *Row, column int) string) Service {
-	const name, prefix, from, to, fromPort, toPort, toMAC, switches, links, ducts, maxCost, diverseFrom, kind = 0, 1, 2, 3, 4, 6, 8, 9, 10, 11, 12, 13, 14
+	const name, prefix, from, to, fromPort, toPort, toMAC, switches, links, ducts, maxCost, diverseFrom, kind, bandwidth = 0, 1, 2, 3, 4, 6, 8, 9, 10, 11, 12, 13, 14, 15
 	s := Service{Name: r.Name(name)}
 	s.Prefix, s.Line = r.traffic(prefix, kind)
-	s.From, s.To, s.ToMAC = sw(r, from), sw(r, to), r.mac(toMAC)
+	s.From, s.To, s.ToMAC, s.Bandwidth = sw(r, from), sw(r, to), r.mac(toMAC), r.Rate(bandwidth)
 	s.FromPort, s.FromVLAN = r.attachment(fromPort)
 	s.ToPort, s.ToVLAN = r.attachment(toPort)
 	if s.Line && (s.FromPort == "" || s.ToPort == "" || s.ToMAC != "") {

@@ -64,7 +64,7 @@ func TestVisibleTextIsWhatUnicode15Prints(t *testing.T) {
 }
 
 func TestAFlowsPortThatASpreadsheetRewroteIsRefused(t *testing.T) {
-	n := &Network{Switches: []Switch{{Name: "a"}, {Name: "b"}}, Links: []Link{{"a", "12", "b", "12.0", 1, ""}}}
+	n := &Network{Switches: []Switch{{Name: "a"}, {Name: "b"}}, Links: []Link{{"a", "12", "b", "12.0", 1, "", 0}}}
 	for row, refused := range map[string]bool{"a,1,10.0.0.0/8,12.0": true, "a,1,10.0.0.0/8,3.0": true, "b,1,10.0.0.0/8,12.0": false, "a,1,10.0.0.0/8,1.1": false} {
 		dir := t.TempDir()
 		if err := os.WriteFile(filepath.Join(dir, FlowsFile), []byte("switch,priority,prefix,out_port\n"+row), 0o600); err != nil {

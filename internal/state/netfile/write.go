@@ -56,13 +56,21 @@ func WriteTopology(dir string, n *Network) error {
 	if err != nil {
 		return err
 	}
-	columns := linksSchema.Required
-	if slices.ContainsFunc(n.Links, func(l Link) bool { return l.Ducts != "" }) {
-		columns = append(slices.Clip(columns), "duct")
+	ducted := slices.ContainsFunc(n.Links, func(l Link) bool { return l.Ducts != "" })
+	limited := slices.ContainsFunc(n.Links, func(l Link) bool { return l.Capacity != 0 })
+	linkRow := func(required []string, duct, capacity string) []string {
+		cells := slices.Clip(required)
+		if ducted {
+			cells = append(cells, duct)
+		}
+		if limited {
+			cells = append(cells, capacity)
+		}
+		return cells
 	}
-	return WriteTable(filepath.Join(dir, LinksFile), columns, func(t *TableWriter) {
+	return WriteTable(filepath.Join(dir, LinksFile), linkRow(linksSchema.Required, "duct", "capacity"), func(t *TableWriter) {
 		for _, l := range n.Links {
-			t.Row([]string{l.A, l.APort, l.B, l.BPort, FormatUint(l.Cost), string(l.Ducts)}[:len(columns)]...)
+			t.Row(linkRow([]string{l.A, l.APort, l.B, l.BPort, FormatUint(l.Cost)}, string(l.Ducts), l.Capacity.String())...)
 		}
 	})
 }

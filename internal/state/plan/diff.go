@@ -61,6 +61,7 @@ func Diff(old, next *Plan) iter.Seq2[[]byte, []byte] {
 			put(WiringKey(id), next.wiring.appendRecord(nil, id))
 		}
 		diffSorted(old.ducts, next.ducts, compareDucted, ducted.record, put, ducted.key)
+		diffSorted(old.limited, next.limited, compareLimited, limited.record, put, limited.key)
 	}
 }
 

@@ -29,6 +29,8 @@ type Quota struct {
 	Services, PerSwitch int
 	// Rate is in operations a second. Writes past it wait.
 	Rate int
+	// Bandwidth, unless 0, bounds the sum of its services', and each must have one.
+	Bandwidth Rate
 }
 
 // DefaultQuota stands in for each figure that a grant leaves out.
@@ -94,7 +96,7 @@ func (p *Plan) GrantWithKey(key [keys.PublicSize]byte) *Grant {
 func (g *Grant) Wire() *pb.PlanGrant {
 	wire := &pb.PlanGrant{
 		Name: g.Name, Revoked: g.Revoked,
-		Services: WireCount(g.Quota.Services), ServicesPerSwitch: WireCount(g.Quota.PerSwitch), Rate: WireCount(g.Quota.Rate),
+		Services: WireCount(g.Quota.Services), ServicesPerSwitch: WireCount(g.Quota.PerSwitch), Rate: WireCount(g.Quota.Rate), Bandwidth: uint64(g.Quota.Bandwidth),
 	}
 	for _, s := range g.Sites {
 		wire.Sites = append(wire.Sites, &pb.PlanSite{Region: s.Region, Switch: s.Switch, Port: s.Port, FirstVlan: s.FirstVLAN, LastVlan: s.LastVLAN})
@@ -116,7 +118,7 @@ func (g *Grant) record() []byte {
 // parseGrant gives the grant the keys that it had, and then those in wire.
 func parseGrant(id ident.Application, had []*keys.Verifier[keys.Application], wire *pb.PlanGrant) (*Grant, error) {
 	g := &Grant{ID: id, Name: wire.Name, Revoked: wire.Revoked, keys: slices.Clone(had), Quota: Quota{
-		cmp.Or(int(wire.Services), DefaultQuota.Services), cmp.Or(int(wire.ServicesPerSwitch), DefaultQuota.PerSwitch), cmp.Or(int(wire.Rate), DefaultQuota.Rate),
+		cmp.Or(int(wire.Services), DefaultQuota.Services), cmp.Or(int(wire.ServicesPerSwitch), DefaultQuota.PerSwitch), cmp.Or(int(wire.Rate), DefaultQuota.Rate), Rate(wire.Bandwidth),
 	}}
 	for raw := range slices.Chunk(wire.Key, keys.PublicSize) {
 		key, err := keys.NewPublic[keys.Application](raw)
@@ -169,7 +171,7 @@ func (p *Plan) editGrants(edit *pb.PlanEdit) error {
 	}
 	p.grants, p.granted = slices.Clone(p.grants), maps.Collect(maps.All(p.granted))
 	for _, wire := range edit.Grants {
-		if err := p.editGrant(wire); err != nil {
+		if err := cmp.Or(p.checkRate(edit, wire.Bandwidth), p.editGrant(wire)); err != nil {
 			return fmt.Errorf("application %.80q: %w", wire.Name, err)
 		}
 	}

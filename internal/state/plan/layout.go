@@ -75,6 +75,10 @@ func (p *Plan) Content() ident.Hash {
 		put(ductsTag, d.key())
 		put(ductsTag, d.record())
 	}
+	for _, l := range p.limited {
+		put(capacityTag, l.key())
+		put(capacityTag, l.record())
+	}
 	return ident.Hash(h.Sum(nil))
 }
 

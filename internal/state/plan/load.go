@@ -148,6 +148,8 @@ func (l *loader) load(key, value []byte) error {
 		return l.loadWiring(key, value)
 	case ductsTag:
 		return l.loadDucts(key, value)
+	case capacityTag:
+		return l.loadCapacity(key, value)
 	default:
 		return errors.New("this release does not know its kind")
 	}

@@ -31,7 +31,7 @@ func (number Numbering) Pair(a, b string) (ids [2]uint32, err error) {
 // Link returns a row of a network folder as an edit lists it.
 func (number Numbering) Link(l netfile.Link) (*pb.PlanLink, error) {
 	ids, err := number.Pair(l.A, l.B)
-	return &pb.PlanLink{A: ids[0], APort: l.APort, B: ids[1], BPort: l.BPort, Floor: l.Cost, Ducts: string(l.Ducts)}, err
+	return &pb.PlanLink{A: ids[0], APort: l.APort, B: ids[1], BPort: l.BPort, Floor: l.Cost, Ducts: string(l.Ducts), Capacity: uint64(l.Capacity)}, err
 }
 
 // Service returns a row of a network folder as an edit lists it.
@@ -39,7 +39,7 @@ func (number Numbering) Service(s netfile.Service) (*pb.PlanService, error) {
 	ids, err := number.Pair(s.From, s.To)
 	mac, macErr := hex.DecodeString(strings.ReplaceAll(s.ToMAC, ":", ""))
 	return &pb.PlanService{
-		Name: s.Name, Prefix: evidence.PrefixBytes(s.Prefix), Line: s.Line, ToMac: mac, Constraints: wireConstraints(s.Constraints),
+		Name: s.Name, Prefix: evidence.PrefixBytes(s.Prefix), Line: s.Line, ToMac: mac, Constraints: wireConstraints(s.Constraints), Bandwidth: uint64(s.Bandwidth),
 		From: ids[0], FromPort: s.FromPort, FromVlan: s.FromVLAN, To: ids[1], ToPort: s.ToPort, ToVlan: s.ToVLAN,
 	}, cmp.Or(err, macErr)
 }
@@ -47,7 +47,7 @@ func (number Numbering) Service(s netfile.Service) (*pb.PlanService, error) {
 // WireSpec returns a row of a network folder as an application puts it.
 func WireSpec(s netfile.Service) *pb.ServiceSpec {
 	return &pb.ServiceSpec{
-		Name: s.Name, Prefix: s.Carries(), ToMac: s.ToMAC, Constraints: wireConstraints(s.Constraints),
+		Name: s.Name, Prefix: WithBandwidth(s.Carries(), s.Bandwidth), ToMac: s.ToMAC, Constraints: wireConstraints(s.Constraints),
 		From: &pb.ServiceEnd{Switch: s.From, Port: s.FromPort, Vlan: s.FromVLAN}, To: &pb.ServiceEnd{Switch: s.To, Port: s.ToPort, Vlan: s.ToVLAN},
 	}
 }
@@ -63,10 +63,11 @@ func wireConstraints(c netfile.Constraints) *pb.ServiceConstraints {
 
 // SpecRow is the inverse of WireSpec.
 func SpecRow(s *pb.ServiceSpec) netfile.Service {
-	prefix, _ := netfile.ParsePrefix(s.GetPrefix()) // A bad one stays invalid.
+	carried, bandwidth, _ := SplitBandwidth(s.GetPrefix())
+	prefix, _ := netfile.ParsePrefix(carried) // A bad one stays invalid.
 	from, to, c := s.GetFrom(), s.GetTo(), s.GetConstraints()
 	return netfile.Service{
-		Name: s.GetName(), Prefix: prefix, Line: s.GetPrefix() == netfile.Line, ToMAC: s.GetToMac(),
+		Name: s.GetName(), Prefix: prefix, Line: carried == netfile.Line, ToMAC: s.GetToMac(), Bandwidth: bandwidth,
 		From: from.GetSwitch(), FromPort: from.GetPort(), FromVLAN: from.GetVlan(), To: to.GetSwitch(), ToPort: to.GetPort(), ToVLAN: to.GetVlan(),
 		Constraints: netfile.Constraints{
 			AvoidSwitches: netfile.ListOf(c.GetAvoidSwitches()), AvoidLinks: netfile.ListOf(c.GetAvoidLinks()), AvoidDucts: netfile.ListOf(c.GetAvoidDucts()),
@@ -92,7 +93,7 @@ func (s *Switch) Row() netfile.Switch {
 
 // LinkRow returns a link as a network folder lists it.
 func (p *Plan) LinkRow(l Link) netfile.Link {
-	return netfile.Link{A: p.Switch(l.A).Name, APort: l.APort, B: p.Switch(l.B).Name, BPort: l.BPort, Cost: l.Floor, Ducts: p.Ducts(l)}
+	return netfile.Link{A: p.Switch(l.A).Name, APort: l.APort, B: p.Switch(l.B).Name, BPort: l.BPort, Cost: l.Floor, Ducts: p.Ducts(l), Capacity: p.CapacityOf(l)}
 }
 
 // LinkText names a link by its two ends.

@@ -56,7 +56,8 @@ type parts struct {
 	controllers []Controller // Member m is at m-1.
 	switches    *switchTable
 	wiring      *wiring
-	ducts       []ducted // They change only with the wiring.
+	ducts       []ducted  // They change only with the wiring.
+	limited     []limited // So do these.
 	policies    []Policy
 	services    []Service
 	claims      *claimIndex // It changes only with the services.

@@ -24,6 +24,7 @@ const (
 	serviceTag   = 's' // name: pb.PlanService
 	wiringTag    = 'w' // number: for each port in order, its name, the peer, its port, the floor
 	ductsTag     = 'x' // number and port of a link's lower end: its ducts
+	capacityTag  = 'y' // the same: its capacity, in 8 bytes
 )
 
 // wireOverhead is the bytes of one port in a wiring record, besides the two names.

@@ -33,6 +33,9 @@ const (
 	CircuitTaken
 	BadLine
 	LineOverlaps
+	BadBandwidth
+	NoBandwidth
+	TooMuchBandwidth
 )
 
 var refusals = map[Refusal]struct {
@@ -60,6 +63,9 @@ var refusals = map[Refusal]struct {
 	CircuitTaken:     {pb.WriteResult_WRITE_RESULT_CONFLICT, "another owner's service uses the port and VLAN of an end, and the grant does not name that port"},
 	BadLine:          {invalid, "an Ethernet line joins two different circuits, names both ports, and has no to_mac"},
 	LineOverlaps:     {pb.WriteResult_WRITE_RESULT_CONFLICT, "an Ethernet line has its port or VLAN to itself, and another service has an end there"},
+	BadBandwidth:     {invalid, fmt.Sprintf("a bandwidth is in bits a second, from %v to %v, and is written as in 500M or 2.5G", netfile.MinRate, netfile.MaxRate)},
+	NoBandwidth:      {overQuota, "the application's grant bounds its bandwidth, so each service must state one"},
+	TooMuchBandwidth: {overQuota, "the application's services would have more bandwidth than its grant allows"},
 }
 
 const invalid, overQuota = pb.WriteResult_WRITE_RESULT_INVALID, pb.WriteResult_WRITE_RESULT_OVER_QUOTA

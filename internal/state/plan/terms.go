@@ -15,7 +15,7 @@ import (
 )
 
 // TermsSyntax lists the terms of a grant.
-const TermsSyntax = "anywhere, region=REGION[@VLANS], switch=SWITCH[:PORT][@VLANS], hand-over, prefix=PREFIX, services=N, per_switch=N and rate=N"
+const TermsSyntax = "anywhere, region=REGION[@VLANS], switch=SWITCH[:PORT][@VLANS], hand-over, prefix=PREFIX, services=N, per_switch=N, rate=N and bandwidth=RATE"
 
 const anywhere = "anywhere"
 
@@ -43,6 +43,9 @@ func Terms(g *pb.PlanGrant) string {
 	for _, raw := range g.Prefixes {
 		prefix, _ := evidence.ParsePrefix(raw) // A bad one prints as such.
 		terms = append(terms, "prefix="+prefix.String())
+	}
+	if g.Bandwidth != 0 {
+		terms = append(terms, "bandwidth="+Rate(g.Bandwidth).String())
 	}
 	return fmt.Sprintf("%s,services=%d,per_switch=%d,rate=%d", strings.Join(terms, ","),
 		cmp.Or(int(g.Services), DefaultQuota.Services), cmp.Or(int(g.ServicesPerSwitch), DefaultQuota.PerSwitch), cmp.Or(int(g.Rate), DefaultQuota.Rate))
@@ -80,6 +83,12 @@ func addTerm(g *pb.PlanGrant, term string) error {
 		prefix, err := netfile.ParsePrefix(value)
 		g.Prefixes = append(g.Prefixes, evidence.PrefixBytes(prefix))
 		return err
+	case kind == "bandwidth" && value != "" && g.Bandwidth == 0:
+		rate, err := netfile.ParseRate(value)
+		g.Bandwidth = uint64(rate)
+		return err
+	case kind == "bandwidth":
+		return errors.New("needs one rate, such as 10G")
 	case quota == nil:
 		return errors.New("is not one of " + TermsSyntax)
 	case *quota != 0:

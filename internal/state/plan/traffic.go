@@ -32,6 +32,8 @@ type Service struct {
 	// Line says that it is an Ethernet line, which has no Prefix. Back is set only in the second of a line's Directions.
 	Line, Back  bool
 	Constraints Constraints
+	// Bandwidth, unless 0, is reserved along its path, and is all that its first switch lets in.
+	Bandwidth Rate
 	// Revision is the number of the owner's write that last changed the service. The operators' have none.
 	Revision uint64
 }
@@ -136,6 +138,9 @@ func (p *Plan) editServices(edit *pb.PlanEdit) error {
 		if s.Line && p.Rules() < evidence.Rules4 && edit.Rules < uint32(evidence.Rules4) {
 			return fmt.Errorf("service %s: %w", s.Name, errLineTooSoon)
 		}
+		if err := p.checkRate(edit, wire.Bandwidth); err != nil {
+			return fmt.Errorf("service %s: %w", s.Name, err)
+		}
 		old, known := p.Service(s.Name)
 		switch {
 		case known && (!edit.Renumber || s.isRemoval() || s.SameEnds(old)):
@@ -192,7 +197,7 @@ func parseService(wire *pb.PlanService) (Service, error) {
 	mac, macErr := parseMAC(wire.ToMac, out)
 	s := Service{
 		ID: wire.Id, Owner: ident.Application(wire.Owner), Name: wire.Name, Prefix: prefix, From: ident.Switch(wire.From), To: ident.Switch(wire.To),
-		In: in, Out: out, ToMAC: mac, Constraints: ConstraintsOf(wire.Constraints), Revision: wire.Revision,
+		In: in, Out: out, ToMAC: mac, Constraints: ConstraintsOf(wire.Constraints), Revision: wire.Revision, Bandwidth: Rate(wire.Bandwidth),
 	}
 	if err = cmp.Or(err, inErr, outErr, macErr); wire.Line && !s.makeLine() {
 		err = cmp.Or(err, error(BadLine))
@@ -232,6 +237,7 @@ func (s Service) Record() []byte {
 	return encode(&pb.PlanService{
 		Id: s.ID, Owner: uint32(s.Owner), Name: s.Name, Prefix: evidence.PrefixBytes(s.Prefix), Revision: s.Revision, Constraints: s.Constraints.Wire(),
 		From: uint32(s.From), FromPort: s.In.Port, FromVlan: s.In.StatedVLAN(), To: uint32(s.To), ToPort: s.Out.Port, ToVlan: s.Out.StatedVLAN(), ToMac: s.toMAC(), Line: s.Line,
+		Bandwidth: uint64(s.Bandwidth),
 	})
 }
 
@@ -241,5 +247,5 @@ func (p *Plan) Spec(s Service) *pb.ServiceSpec {
 		return &pb.ServiceEnd{Switch: p.Switch(sw).Name, Port: at.Port, Vlan: at.StatedVLAN()}
 	}
 	mac := strings.ReplaceAll(fmt.Sprintf("% x", s.toMAC()), " ", ":")
-	return &pb.ServiceSpec{Name: s.Name, Prefix: netfile.Service{Prefix: s.Prefix, Line: s.Line}.Carries(), From: end(s.From, s.In), To: end(s.To, s.Out), ToMac: mac, Constraints: s.Constraints.Wire()}
+	return &pb.ServiceSpec{Name: s.Name, Prefix: WithBandwidth(netfile.Service{Prefix: s.Prefix, Line: s.Line}.Carries(), s.Bandwidth), From: end(s.From, s.In), To: end(s.To, s.Out), ToMac: mac, Constraints: s.Constraints.Wire()}
 }

@@ -55,6 +55,9 @@ type wiring struct {
 	// ducted has the links of each duct, once that is asked for.
 	ducted  map[string][]uint32
 	ducting sync.Once
+	// capacities has that of each link, likewise.
+	capacities []Rate
+	limiting   sync.Once
 }
 
 // packedLink names ports by their place in a list.
@@ -80,7 +83,7 @@ func (p *Plan) Link(id uint32) Link { return p.wiring.link(id) }
 // LinksOf returns the ids of a switch's links, in the order of its ports' names.
 func (p *Plan) LinksOf(sw ident.Switch) []uint32 { return p.wiring.of(sw) }
 
-// SameWiring reports whether q shares p's wiring, so that link ids, floors and ducts mean the same in
+// SameWiring reports whether q shares p's wiring, so that link ids, floors, ducts and capacities mean the same in
 // both. It takes no time, and may say false of equal wirings that were loaded apart.
 func (p *Plan) SameWiring(q *Plan) bool { return p.wiring == q.wiring }
 
@@ -107,7 +110,7 @@ func (p *Plan) editWiring(edit *pb.PlanEdit) error {
 	if len(edit.Unwire)+len(edit.Wire) == 0 {
 		return nil
 	}
-	if err := p.editDucts(edit); err != nil {
+	if err := cmp.Or(p.editDucts(edit), p.editCapacities(edit)); err != nil {
 		return err
 	}
 	gone := make([]bool, p.NumLinks())

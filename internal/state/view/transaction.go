@@ -1,6 +1,7 @@
 package view
 
 import (
+	"encoding/binary"
 	"slices"
 	"strconv"
 
@@ -66,7 +67,7 @@ func (t *transaction) operate(op *pb.Operation) plan.Refusal {
 	if op.Put == nil {
 		t.withdraw(old)
 		t.set(key, record, nil)
-		return 0
+		return t.rebook(old.Bandwidth, 0)
 	}
 
 	s, refusal := t.plan.FromSpec(t.grant, op.Put)
@@ -83,8 +84,30 @@ func (t *transaction) operate(op *pb.Operation) plan.Refusal {
 		s.ID, refusal = t.admit(s, owned)
 	}
 	s.Revision = t.writer.Position
-	t.set(key, record, s.Record())
-	return refusal
+	if t.set(key, record, s.Record()); refusal != 0 {
+		return refusal
+	}
+	return t.rebook(old.Bandwidth, s.Bandwidth)
+}
+
+// rebook changes one of the bandwidths in the application's sum. One that is over a lowered quota may still give some up.
+func (t *transaction) rebook(was, is plan.Rate) plan.Refusal {
+	if was == is {
+		return 0
+	}
+	key, sum := fact.BandwidthKey(t.grant.ID), is-was
+	old, record := t.record(key), []byte(nil)
+	if old != nil {
+		sum += plan.Rate(binary.BigEndian.Uint64(old))
+	}
+	if quota := t.grant.Quota.Bandwidth; is > was && (sum < is || quota != 0 && sum > quota) {
+		return plan.TooMuchBandwidth
+	}
+	if sum != 0 {
+		record = binary.BigEndian.AppendUint64(nil, uint64(sum))
+	}
+	t.set(key, old, record)
+	return 0
 }
 
 // checkPair looks at a service, and at the partners that it had, once the whole write is applied.

@@ -4,6 +4,7 @@ import { button, byId, call, count, element, gather, several, show, showRows, ut
 
 const maxListed = 100;
 const maxChanges = 200;
+const maxLinks = 3;
 const worstFirst = ["breach", "down", "unknown", "unprotected", "spur"];
 
 /** The last word on each row's service. @type {Map<string, ServiceInfo>} */
@@ -28,8 +29,8 @@ export const stateOf = (state) =>
 /** @param {(name: string) => void} visit shows a service @param {State | undefined} state */
 export async function showServices(visit, state) {
   /** @type {{ status: ServicesInfo, asOf: { stale?: boolean }, unfilteredWaypoints?: string[] }} */
-  const { status, asOf, unfilteredWaypoints: unfiltered = [] } = await call("Services", { limit: maxListed });
-  const { services = 0, down = 0, unprotected = 0, spurs = 0, breaches = 0, unknown = 0, listed = [], unlisted = 0 } = status;
+  const { status, asOf, unfilteredWaypoints: unfiltered = [] } = await call("Services", { limit: maxListed, links: maxLinks });
+  const { services = 0, down = 0, unprotected = 0, spurs = 0, breaches = 0, unknown = 0, listed = [], unlisted = 0, fullest = [] } = status;
   byId("services").hidden = !services;
   const [tone, worst] = breaches ? ["bad", `${count(breaches)} in breach of the plan`] : down ? ["bad", `${count(down)} down`]
     : unknown ? ["warn", "Not known until the upgrade is finalized"]
@@ -37,7 +38,9 @@ export async function showServices(visit, state) {
     : asOf.stale || !state || state.links.silent.length ? ["", "All were carrying"] : ["good", "All are carrying"];
   show("services-total", count(services));
   show("services-counts", element("p", `figure toned ${tone}`, worst),
-    !unknown && element("p", "dim", `${count(status.protected ?? 0)} protected, ${count(spurs)} on spurs, ${count(unprotected)} unprotected, ${count(down)} down.`));
+    !unknown && element("p", "dim", `${count(status.protected ?? 0)} protected, ${count(spurs)} on spurs, ${count(unprotected)} unprotected, ${count(down)} down.`),
+    ...fullest.map((l) => element("p", l.overbooked ? "toned bad" : "dim",
+      `${l.from}:${l.fromPort} to ${l.to} is ${Math.round(100 * Number(l.reserved) / Number(l.capacity))}% reserved${l.overbooked ? ", and overbooked" : ""}.`)));
   /** @type {[string, Node[]][]} */
   const rows = listed.map((s) => {
     const name = nameOf(s);

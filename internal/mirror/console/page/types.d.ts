@@ -41,8 +41,9 @@ interface FaultInfo { kind: string; port?: string; why: string }
 
 interface ServicesInfo {
   services?: number; down?: number; protected?: number; unprotected?: number; spurs?: number; breaches?: number; unknown?: number;
-  listed?: ServiceInfo[]; unlisted?: number; nextPage?: string;
+  listed?: ServiceInfo[]; unlisted?: number; nextPage?: string; fullest?: LinkLoad[];
 }
+interface LinkLoad { from: string; fromPort: string; to: string; capacity: string; reserved: string; overbooked?: boolean }
 interface SwitchInfo {
   name: string; region: string; role: string; flowCount?: number; links?: LinkInfo[];
   silent?: boolean; contested?: boolean; revoked?: boolean; drained?: boolean; flowsFull?: boolean; restored?: boolean;
