@@ -3,6 +3,7 @@ package paths_test
 import (
 	"encoding/binary"
 	"flag"
+	"fmt"
 	"maps"
 	"math"
 	"runtime"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/controller/paths"
+	"github.com/cairn-sdn/cairn/internal/query/census"
 	"github.com/cairn-sdn/cairn/internal/query/routers"
 	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
@@ -37,6 +39,7 @@ var (
 	numServices  = flag.Int("paths.services", 200_000, "its services")
 	numAvoiding  = flag.Int("paths.avoiding", 0, "how many of them avoid a core switch")
 	everyTicks   = flag.Int("paths.every", 4, "the ticks between the rounds that it decides, as a controller spaces dear ones")
+	sold         = flag.Bool("paths.bandwidth", false, "give them bandwidths, and the links capacities")
 	numPairs     = flag.Int("paths.pairs", 0, "how many diverse pairs are among them")
 )
 
@@ -430,7 +433,7 @@ func constrain(n *netfile.Network) {
 
 // BenchmarkStorm lays a preset's services, plays its storm, and lets it settle. Run it with -benchtime 1x -v. A profile has the tag "phase".
 func BenchmarkStorm(b *testing.B) {
-	made := must(gen.Generate(*preset, *stormSeed, gen.Overrides{Services: numServices, Seconds: stormSeconds}))
+	made := must(gen.Generate(*preset, *stormSeed, gen.Overrides{Services: numServices, Seconds: stormSeconds, Bandwidth: *sold}))
 	network, events := made.Network, made.Events
 	constrain(network)
 	for b.Loop() {
@@ -461,6 +464,13 @@ func BenchmarkStorm(b *testing.B) {
 		b.ReportMetric(rounds[2].Seconds()*1000, "ms/worst-round")
 		phase("afterwards")
 		s.rest("afterwards", time.Duration(min(45, 2**stormSeconds))*time.Second)
+		for i := 0; *sold && i < 8; i++ { // Overbooking has its time.
+			from := len(s.ticks)
+			for range 10 * time.Second / paths.Tick {
+				s.tick()
+			}
+			s.account(fmt.Sprintf("  with %d links overbooked by services that carry, another", must(census.New().Count(b.Context(), s.View)).Overbooked), from)
+		}
 		s.census()
 		s.replan()
 	}

@@ -2,14 +2,14 @@ package delivery
 
 import "container/heap"
 
-// hasAllowedRoute is hasRoute, under a service's constraints. One of a diverse pair must also keep clear of its partner's packets,
+// hasAllowedRoute is hasRoute, under a service's constraints and bandwidth. One of a diverse pair must also keep clear of its partner's packets,
 // so this misses a route that there would be if the partner moved.
 func (r *replay) hasAllowedRoute(s *service) bool {
 	other := r.partner(s)
 	if other != nil && !other.works {
 		other = nil
 	}
-	if !r.hasRoute(s) || other == nil && s.maxCost == 0 && s.ducts == "" && len(s.avoided.switches)+len(s.avoided.links) == 0 {
+	if !r.hasRoute(s) || other == nil && s.Bandwidth == 0 && s.maxCost == 0 && s.ducts == "" && len(s.avoided.switches)+len(s.avoided.links) == 0 {
 		return r.hasRoute(s)
 	}
 	allowed := func(step trail) bool {
@@ -33,7 +33,7 @@ func (r *replay) hasAllowedRoute(s *service) bool {
 			heap.Push(&q, visit{v.place + switches, v.cost})
 		}
 		for _, link := range r.truth.LinksOf(sw) {
-			if peer := r.across(sw, link); r.usable[link] && allowed(trail{[]int{peer}, []int{link}}) {
+			if peer := r.across(sw, link); r.usable[link] && r.hasRoom(s, sw, link) && allowed(trail{[]int{peer}, []int{link}}) {
 				heap.Push(&q, visit{passed*switches + peer, v.cost + uint64(r.truth.Cost(link))})
 			}
 		}

@@ -143,6 +143,8 @@ type replay struct {
 	// writes are yet to be played, and named has the services that are there.
 	writes []Written
 	named  map[string]*service
+	// bookings is nil until the end.
+	bookings map[lane]booking
 	// claims has the newest terms of each claim that there has been.
 	claims map[claim]*terms
 }

@@ -127,8 +127,8 @@ func TestTheDeriversTablesAreJudgedAsTheProductFollowsThem(t *testing.T) {
 }
 
 // hurricane plays the national storm on a network of some size, until it has settled.
-func hurricane(tb testing.TB, switches, seconds int) *world {
-	made := must.Get(gen.Generate("national", 1, gen.Overrides{Switches: &switches, Services: new(switches * 5 / 3), Rate: new(switches / 6), Seconds: &seconds}))
+func hurricane(tb testing.TB, switches, seconds int, bandwidth bool) *world {
+	made := must.Get(gen.Generate("national", 1, gen.Overrides{Switches: &switches, Services: new(switches * 5 / 3), Rate: new(switches / 6), Seconds: &seconds, Bandwidth: bandwidth}))
 	w := newWorld(tb, made.Network, 1)
 	for _, e := range made.Events {
 		for w.now+paths.Tick < e.At {
@@ -146,14 +146,25 @@ func hurricane(tb testing.TB, switches, seconds int) *world {
 }
 
 func TestAHurricaneEndsWithNoServiceLeftOut(t *testing.T) {
-	got := hurricane(t, 600, 5).measure()
+	got := hurricane(t, 600, 5, false).measure()
 	if len(got.Violations)+len(got.Unprovoked) > 0 || got.Bypassed == 0 || got.Protected == 0 || got.Changes == 0 {
 		t.Errorf("%q; %q; %d bypassed, %d changes, %+v", got.Violations, got.Unprovoked, got.Bypassed, got.Changes, got.End)
 	}
 }
 
+func TestAHurricaneAmongFullLinksEndsWithNoneOverbooked(t *testing.T) {
+	w := hurricane(t, 600, 5, true)
+	for range 2 {
+		w.step(31 * time.Second)
+		w.settle()
+	}
+	if got := w.measure(); len(got.Violations) > 0 || got.Overbooked > 0 || got.Bypassed == 0 {
+		t.Errorf("%q; %d bypassed, %+v", got.Violations, got.Bypassed, got.End)
+	}
+}
+
 func BenchmarkHurricane(b *testing.B) {
-	w := hurricane(b, *switches, *seconds)
+	w := hurricane(b, *switches, *seconds, false)
 	w.Net, w.deriver, w.devices = nil, paths.Deriver{}, nil
 	runtime.GC()
 	b.ReportAllocs()

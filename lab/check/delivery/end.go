@@ -9,15 +9,18 @@ import (
 
 // End is how the services stand when the drill ends.
 type End struct {
-	// Out counts those that do not work, and LeftOut those of them that have a route within their constraints.
+	// Out counts those that do not work, and LeftOut those of them that have a route with room, within their constraints.
 	Out, LeftOut int
-	// OffRoute counts those that work by a bypass, or by a path that costs more than their route. One may go by the waypoints of its reverse.
+	// OffRoute counts those that work by a bypass, or by a path that costs more than their route. One may go by the waypoints of its reverse,
+	// and one with a bandwidth round full links.
 	OffRoute int
+	// Overbooked counts the directions of links whose working paths have more bandwidth than the capacity.
+	Overbooked int
 	// Protected counts those whose every link has a whole bypass that shares no risk with it. Unprotected
 	// counts those with a link that could have one, and has none.
 	Protected, Unprotected int
 	// Settled is the time from the last event until the last change to a path, or until its links were protected.
-	// It is nil if any service is left out, off its route or unprotected.
+	// It is nil if any service is left out, off its route or unprotected, or any link is overbooked.
 	Settled *time.Duration
 }
 
@@ -74,6 +77,7 @@ func (r *replay) judgeEnd(calm time.Duration) {
 		}
 		return spurs[link]
 	}
+	r.judgeRoom(calm)
 	var leftOut []string
 	last := calm
 	for _, s := range r.services {
@@ -105,7 +109,7 @@ func (r *replay) judgeEnd(calm time.Duration) {
 	if r.LeftOut = len(leftOut); r.LeftOut > 0 {
 		r.Violations = append(r.Violations, fmt.Sprintf("%d services that have a route are out at the end, such as %s", r.LeftOut, strings.Join(leftOut[:min(3, r.LeftOut)], ", ")))
 	}
-	if r.OffRoute = r.countOffRoute(); r.LeftOut+r.OffRoute+r.Unprotected == 0 {
+	if r.OffRoute = r.countOffRoute(); r.LeftOut+r.OffRoute+r.Unprotected+r.Overbooked == 0 {
 		r.Settled = new(last - calm)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"net/netip"
 
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -38,6 +39,8 @@ const (
 	filters
 	sends
 	delivers
+	polices
+	refuses
 )
 
 const (
@@ -159,6 +162,8 @@ type action struct {
 	// payload is what a rule takes.
 	payload netip.Prefix
 	filter  bool
+	// rate is what an ingress lets in, or 0 for all.
+	rate netfile.Rate
 	// hops are a leg's or a backup's. A leg also has a class, and the key of the rule that ends it.
 	hops    []uint16
 	class   uint64
@@ -191,7 +196,13 @@ func readRule(kind byte, key, value *fields) *action {
 		}
 	}
 	a.filter = parts&filters != 0
-	switch parts &^ (screens | filters) {
+	if parts&polices != 0 {
+		a.rate = netfile.Rate(value.number())
+	}
+	if parts&refuses != 0 {
+		value.skip(3) // the bandwidth that was refused, and the full link
+	}
+	switch parts &^ (screens | filters | polices | refuses) {
 	case sends:
 		a.arrival = numberedKey(nil, ofArrival, service, value.number(), value.number())
 		a.class, a.hops = value.number(), value.hops()

@@ -43,12 +43,16 @@ type Services struct {
 	OutAtEnd    int      `json:"out_at_end"`
 	LeftOut     int      `json:"left_out"`
 	OffRoute    int      `json:"off_route"`
+	Overbooked  int      `json:"overbooked"`
 	Protected   int      `json:"protected"`
 	Unprotected int      `json:"unprotected"`
 }
 
 func (s *Services) headline() string {
 	end := fmt.Sprintf("not settled: %d left out, %d off their routes, %d unprotected", s.LeftOut, s.OffRoute, s.Unprotected)
+	if s.Overbooked > 0 {
+		end += fmt.Sprintf(", %d links overbooked", s.Overbooked)
+	}
 	if s.SettledS != nil {
 		end = fmt.Sprintf("settled %.1f s after the storm", *s.SettledS)
 	}
@@ -109,7 +113,7 @@ func (r *Result) measureServices(m *delivery.Record, w *workload.Workload) {
 		CutToPath: spread(m.Mended), Mended: len(m.Mended), Repaired: len(m.Repaired), RestartOut: spread(m.Restarted), Restarted: len(m.Restarted),
 		Unprovoked: len(m.Unprovoked), FirstUnprovoked: m.Unprovoked[:min(len(m.Unprovoked), 10)], Healed: m.Healed, Overtaken: m.Overtaken,
 		RuleChanges: m.Changes, ChangesPerUpdate: float64(m.StormChanges) / float64(max(1, r.Updates.Offered)),
-		OutAtEnd: m.Out, LeftOut: m.LeftOut, OffRoute: m.OffRoute, Protected: m.Protected, Unprotected: m.Unprotected,
+		OutAtEnd: m.Out, LeftOut: m.LeftOut, OffRoute: m.OffRoute, Overbooked: m.Overbooked, Protected: m.Protected, Unprotected: m.Unprotected,
 	}
 	if m.Settled != nil {
 		r.Services.SettledS = new(seconds(*m.Settled))

@@ -31,18 +31,20 @@ func Command() *cobra.Command {
 	seconds := flags.Int("seconds", 0, "length of the storm (default: the preset's)")
 	services := flags.Int("services", 0, "number of services (default: the preset's)")
 	lines := flags.Int("lines", 0, "number of Ethernet lines, besides those services")
+	bandwidth := flags.Bool("bandwidth", false, "give each service an uneven bandwidth, and the links capacities that fill a tenth of those in use")
 	switches := flags.Int("switches", 0, "number of switches; links, flows and services change in proportion (default: the preset's)")
 	bursts := flags.Bool("bursts", false, "a burst every 10 s; --bursts=false turns them off (default: the preset's)")
 	spread := flags.Bool("spread", false, "deal updates evenly over the switches, about one per report (default: the preset's)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		w, err := Generate(args[0], *seed, Overrides{
-			Rate:     ifGiven(cmd, "rate", rate),
-			Seconds:  ifGiven(cmd, "seconds", seconds),
-			Services: ifGiven(cmd, "services", services),
-			Lines:    lines,
-			Switches: ifGiven(cmd, "switches", switches),
-			Bursts:   ifGiven(cmd, "bursts", bursts),
-			Spread:   ifGiven(cmd, "spread", spread),
+			Rate:      ifGiven(cmd, "rate", rate),
+			Seconds:   ifGiven(cmd, "seconds", seconds),
+			Services:  ifGiven(cmd, "services", services),
+			Lines:     lines,
+			Bandwidth: *bandwidth,
+			Switches:  ifGiven(cmd, "switches", switches),
+			Bursts:    ifGiven(cmd, "bursts", bursts),
+			Spread:    ifGiven(cmd, "spread", spread),
 		})
 		if err != nil {
 			return err

@@ -18,6 +18,7 @@ const (
 	flowStream
 	stormStream
 	lineStream
+	bandwidthStream
 )
 
 // Generate makes the workload of a preset. It has no faults.
@@ -35,6 +36,11 @@ func Generate(preset string, seed uint64, overrides Overrides) (*workload.Worklo
 	p.Switches, p.Links = len(t.net.Switches), len(t.net.Links)
 	t.net.Policies = t.policies(random(policyStream))
 	t.net.Services = append(t.services(p.Services, random(serviceStream)), t.lines(p.Lines, random(lineStream))...)
+	if overrides.Bandwidth {
+		if err := sell(t.net, random(bandwidthStream)); err != nil {
+			return nil, err
+		}
+	}
 	tables := fillFlowTables(p, t, random(flowStream))
 	w := &workload.Workload{Network: t.net, Queries: t.queries(p.Queries, random(queryStream)), Flows: tables.list()}
 	w.Events = playStorm(p, t, tables, random(stormStream))

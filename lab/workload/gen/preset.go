@@ -96,6 +96,8 @@ type Overrides struct {
 	Bursts, Spread                 *bool
 	// Switches scales the network: its links, flows and services change in proportion.
 	Switches *int
+	// Bandwidth gives the services bandwidths, and the links capacities.
+	Bandwidth bool
 }
 
 func (p Preset) with(o Overrides) (Preset, error) {
