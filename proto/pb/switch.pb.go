@@ -899,7 +899,10 @@ type HomeMessage struct {
 	Padding []byte     `protobuf:"bytes,14,opt,name=padding,proto3" json:"padding,omitempty"`
 	Ping    *PingOrder `protobuf:"bytes,15,opt,name=ping,proto3" json:"ping,omitempty"`
 	// With an echo: how many switches the plan has. The more, the less each sends in an outage.
-	Switches      uint32 `protobuf:"varint,16,opt,name=switches,proto3" json:"switches,omitempty"`
+	Switches uint32 `protobuf:"varint,16,opt,name=switches,proto3" json:"switches,omitempty"`
+	// With a proof, if the plan promises more than 500 ms: how far behind the newest version
+	// that may be while the controller gives credit.
+	LagMs         uint32 `protobuf:"varint,17,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1042,6 +1045,13 @@ func (x *HomeMessage) GetPing() *PingOrder {
 func (x *HomeMessage) GetSwitches() uint32 {
 	if x != nil {
 		return x.Switches
+	}
+	return 0
+}
+
+func (x *HomeMessage) GetLagMs() uint32 {
+	if x != nil {
+		return x.LagMs
 	}
 	return 0
 }
@@ -2117,7 +2127,7 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"4\n" +
 	"\bPortSpan\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\tR\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\tR\x04last\"\xf5\x04\n" +
+	"\x04last\x18\x02 \x01(\tR\x04last\"\x8c\x05\n" +
 	"\vHomeMessage\x12\x12\n" +
 	"\x04echo\x18\x01 \x01(\x06R\x04echo\x12\x16\n" +
 	"\x06credit\x18\x02 \x01(\rR\x06credit\x12\x1f\n" +
@@ -2137,7 +2147,8 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\x0eretry_after_ms\x18\r \x01(\rR\fretryAfterMs\x12\x18\n" +
 	"\apadding\x18\x0e \x01(\fR\apadding\x12'\n" +
 	"\x04ping\x18\x0f \x01(\v2\x13.cairn.v1.PingOrderR\x04ping\x12\x1a\n" +
-	"\bswitches\x18\x10 \x01(\rR\bswitchesB\x10\n" +
+	"\bswitches\x18\x10 \x01(\rR\bswitches\x12\x15\n" +
+	"\x06lag_ms\x18\x11 \x01(\rR\x05lagMsB\x10\n" +
 	"\x0e_testify_since\"=\n" +
 	"\n" +
 	"StreamCall\x12/\n" +

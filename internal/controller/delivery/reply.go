@@ -72,6 +72,10 @@ func (r *Reply) Message() *pb.HomeMessage {
 	if !r.state.knows(r.To) {
 		return m
 	}
+	// It takes writes for a promise after its head was confirmed, and while its proofs trail that head by up to two more.
+	if promise := r.state.promise(); promise > plan.DefaultLatency && (r.receipt || len(r.scopes) > 0) {
+		m.LagMs = uint32(3 * promise.Milliseconds()) //nolint:gosec // A promise is a minute at most.
+	}
 	if r.receipt {
 		m.Receipt = v.prover().Append(nil, r.To)
 	}

@@ -9,8 +9,9 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 )
 
-// freshWithin is how far the version of a controller that takes writes may be behind the newest.
-const freshWithin = 500 * time.Millisecond
+// freshWithin is how far the version of a controller that takes writes may be behind the newest, unless it says more.
+// No plan allows more than longestLag.
+const freshWithin, longestLag = 500 * time.Millisecond, 3 * time.Minute
 
 // contest is the word of an agent which has seen that its key has another holder. It stands for the rest of
 // the run, and is sent whenever the view lacks it, as after a recovery.
@@ -24,18 +25,20 @@ type contest struct {
 type race struct {
 	// fresh lists the controllers that have proved a version while they took writes.
 	fresh []ident.Member
+	// lag is the most that any of them has said it may be behind.
+	lag time.Duration
 	// Once one of those is honest, a version after the time since is later than the run's start. The first such showed boot.
 	since int64
 	boot  uint64
 }
 
 // provedBy takes a fresh controller's proof. The newest version known is then of that time.
-func (r *race) provedBy(id ident.Member, homes int, newest int64) {
+func (r *race) provedBy(id ident.Member, homes int, newest int64, lag time.Duration) {
 	if r.since != 0 || slices.Contains(r.fresh, id) {
 		return
 	}
-	if r.fresh = append(r.fresh, id); len(r.fresh) >= homes {
-		r.since = newest + freshWithin.Microseconds()
+	if r.fresh, r.lag = append(r.fresh, id), max(r.lag, lag); len(r.fresh) >= homes {
+		r.since = newest + min(max(r.lag, freshWithin), longestLag).Microseconds()
 	}
 }
 

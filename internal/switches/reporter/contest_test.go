@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
@@ -150,5 +152,40 @@ func TestReplaysOfEarlierRunsContestNoKey(t *testing.T) {
 		if w.settle(); count(n.problems, reporter.ErrStolenKey) > 0 {
 			t.Fatalf("seed %d: its problems are %v", seed, n.problems)
 		}
+	}
+}
+
+// The operators have promised 10 s, so the honest home is still fresh, though it was cut off from its peers three restarts ago.
+// The two liars show the boots of those runs one by one.
+func TestUnderALongPromiseOldBootsContestNoKey(t *testing.T) {
+	w := started(t, 1, 1)
+	n := w.nodes[0]
+	homes, prove := n.homes, func() *pb.HomeMessage {
+		return record(w.Ring.Latest(), n.id, &pb.RecordScope{Enrolments: []uint32{uint32(n.id)}})
+	}
+	lagging, boots := prove(), []*pb.HomeMessage(nil)
+	for range 3 {
+		n.stop()
+		w.run(2 * time.Second)
+		n.start()
+		w.settle()
+		boots = append(boots, prove())
+	}
+	n.stop()
+	setOffline(true, n)
+	n.start()
+	honest := proto.CloneOf(lagging)
+	honest.LagMs = 30_000
+	n.tell(homes[0].ID, lagging) // The agent claims a boot.
+	n.tell(homes[0].ID, lagging)
+	n.tell(homes[2].ID, honest)
+	n.tell(homes[1].ID, lagging)
+	for _, boot := range boots {
+		w.run(100 * time.Millisecond)
+		n.tell(homes[0].ID, boot)
+	}
+	setOffline(false, n)
+	if w.run(5 * time.Second); w.contested() {
+		t.Errorf("the key is contested, after %v", n.problems)
 	}
 }

@@ -37,7 +37,7 @@ func (m *Machine) Receive(now time.Time, from ident.Member, message *pb.HomeMess
 		return err
 	}
 	if s := &m.stream; !s.booted && len(s.window) > 0 && message.Credit > 0 && len(message.Receipt)+len(message.Records) > 0 {
-		m.contest.race.provedBy(from, m.courier.homes, s.header.Time)
+		m.contest.race.provedBy(from, m.courier.homes, s.header.Time, time.Duration(message.LagMs)*time.Millisecond)
 	}
 	stale := message.Refusal.GetReason() == pb.RefusalReason_REFUSAL_REASON_STALE
 	m.courier.granted(now, from, int(min(message.Credit, math.MaxInt32)), saved != m.stream.saved.Position, len(m.stream.window) > 0, stale)
