@@ -167,6 +167,9 @@ func (d *describer) stillRevoked() {
 
 func (d *describer) traffic() {
 	compare(d, d.old.Policies(), d.next.Policies(), itself, func(p plan.Policy) (string, string) { return "policy", PolicyText(p) })
+	if slices.Equal(d.old.Services(), d.next.Services()) {
+		return
+	}
 	compare(d, serviceRows(d.old), serviceRows(d.next), itself, func(s netfile.Service) (string, string) {
 		return "service", s.Name + ", " + s.Text()
 	})
