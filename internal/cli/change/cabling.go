@@ -173,7 +173,7 @@ func CheckPreview(p *Proposal, current *plan.Plan, cabling *Cabling, now time.Ti
 		return err
 	}
 	live.Cabling = cabling
-	is, err := EffectOf(live, now)
+	is, err := effectOf(live, now, true)
 	if err != nil {
 		return err
 	}
@@ -181,7 +181,7 @@ func CheckPreview(p *Proposal, current *plan.Plan, cabling *Cabling, now time.Ti
 	if !slices.ContainsFunc(harms, func(h harm) bool { return len(h.to) > 0 }) {
 		return nil
 	}
-	was, err := EffectOf(p, now)
+	was, err := effectOf(p, now, true)
 	if err != nil {
 		return err
 	}

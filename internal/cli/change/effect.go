@@ -113,7 +113,10 @@ func (p *Path) equal(other *Path) bool {
 // EffectOf compares routes before and after a change, on its cabling and with the drains that held then, so that
 // all signers see the same. If the cabling has no time, it takes the drains that hold at now. What the change stops
 // or cuts off is judged again as each drain ends, since a drain hides that.
-func EffectOf(p *Proposal, now time.Time) (*Effect, error) {
+func EffectOf(p *Proposal, now time.Time) (*Effect, error) { return effectOf(p, now, false) }
+
+// effectOf leaves out the routes and services that are sure to keep a way, if only the harms are wanted.
+func effectOf(p *Proposal, now time.Time, onlyHarms bool) (*Effect, error) {
 	if then := p.Cabling.encode().GetTime(); then != 0 {
 		now = time.UnixMicro(then)
 	}
@@ -130,10 +133,17 @@ func EffectOf(p *Proposal, now time.Time) (*Effect, error) {
 	e.noteIdleLinks(p)
 	var pairs []pair
 	pairs, e.Complete = sample(p.Next.NumSwitches())
-	e.Pairs = c.tally(pairs)
-	c.tally(c.nearby())
 	were, services := p.Cabling.services(p.Base), p.Cabling.services(p.Next)
-	fates, names := stopped(before, after, were, services)
+	nearby, judgedWere, judged := c.nearby(), were, services
+	if onlyHarms {
+		sure := reachOf(p.Next, after.open)
+		pairs, nearby = slices.DeleteFunc(pairs, sure.joins), slices.DeleteFunc(nearby, sure.joins)
+		judged = slices.DeleteFunc(slices.Clone(services), sure.assures)
+		judgedWere = formerly(were, judged)
+	}
+	e.Pairs = c.tally(pairs)
+	c.tally(nearby)
+	fates, names := stopped(before, after, judgedWere, judged)
 	e.Services, e.Stopped, e.Loosened = c.services(fates), names, p.loosened(were, services)
 	for _, s := range services[len(p.Next.Services()):] {
 		if displaces(p.Next, s) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/lawful"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 )
 
@@ -80,8 +81,13 @@ func connectedParts(p *plan.Plan, usable func(link uint32) bool) (parts [][]iden
 
 // assures reports whether a service is sure to have a route, which spares a search for it.
 func (r reach) assures(s plan.Service) bool {
-	part, via := r.partOf[s.From], r.via[[2]string{r.plan.Switch(s.From).Region, r.plan.Switch(s.To).Region}]
-	return s.Constraints == "" && !s.Line && s.From != s.To && part != nil && part == r.partOf[s.To] && via.All(*part)
+	return s.Constraints == "" && !s.Line && r.joins(pair{s.From, s.To}) && lawful.TermsOf(r.plan, s).Ends() == lawful.None
+}
+
+// joins reports whether two different switches have a route.
+func (r reach) joins(ends pair) bool {
+	part, via := r.partOf[ends[0]], r.via[[2]string{r.plan.Switch(ends[0]).Region, r.plan.Switch(ends[1]).Region}]
+	return ends[0] != ends[1] && part != nil && part == r.partOf[ends[1]] && via.All(*part)
 }
 
 func (r reach) routesLostTo(after reach) error {
