@@ -34,6 +34,14 @@ A model that wrote none of them tried them from the manual: on six real bridges 
 | Every VLAN changed | | 8 s |
 | All pruned | | 7 s |
 
+## Bandwidth
+
+Four lines on four simulated switches were placed, kept waiting, refused a raise and started by themselves as the manual says. The policer, grants and imports were not tried. These were found, and passed to its author:
+
+- A draft takes no notice of capacity. Lowering a link with 800M reserved to 100M shows "no route changes", and a service of 5G on links of 1G shows a path. `simulate` tells of no overbooking.
+- `1.000M` is read as 1M, though some spreadsheets mean 1G by it.
+- `--wait` for a bandwidth that cannot be raised says only that the service "still has its former rules".
+
 ## Leads
 
 - `--dry-run` sees no conflict with another application, and a long file that has one is saved up to there. The reader's key could list all services.
