@@ -46,14 +46,14 @@ func (c *courier) order(now time.Time) []uint32 {
 	homes, others := c.all[:c.homes], c.all[c.homes:]
 	switch {
 	case c.thin():
-	case c.unheard == 2 && !c.thrifty():
+	case c.unheard == 2 && !c.thrifty(), c.tries >= stayFor && c.thrifty() && !c.overloaded(now):
 		fill(len(c.all), c.all, c.homes)
 	case c.tries < 2 || c.overloaded(now):
 	case c.tries > 2:
 		fill(c.homes-1, homes, c.tries)
 		fallthrough
 	default:
-		fill(c.homes, others, c.search())
+		fill(c.homes, others, c.tries-2)
 	}
 	fill(c.homes, homes, 0)
 	return order

@@ -126,7 +126,7 @@ func (c *conn) answer(message *pb.SwitchMessage) *pb.HomeMessage {
 		}
 	}
 	answer := c.prove(scopes...)
-	answer.Echo = message.Probe.GetSent()
+	answer.Echo, answer.Switches = message.Probe.GetSent(), w.claimedSize
 	return answer
 }
 

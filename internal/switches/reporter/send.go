@@ -167,7 +167,7 @@ func (m *Machine) spent() time.Duration {
 func (m *Machine) allowance() time.Duration {
 	const perByte, slowFactor, longest = time.Microsecond, 30, 1500 * time.Millisecond
 	window, least := m.stream.window, time.Duration(m.stream.unsaved)*perByte
-	if m.courier.tries == 0 && m.stream.stoodBy() && m.backlog() == 0 { // Changes that wait are signed at the retry.
+	if m.courier.tries == 0 && m.stream.stoodBy() && !m.heldUp() {
 		return least + m.courier.patience()
 	}
 	if !slices.ContainsFunc(window, (*report).isBulk) || len(m.ports.queue) > 0 || m.now.Sub(m.decidedAt) < busyFor ||
@@ -175,6 +175,11 @@ func (m *Machine) allowance() time.Duration {
 		return least
 	}
 	return min(slowFactor*(least+time.Duration(m.backlog())*perByte), longest)
+}
+
+// heldUp reports whether more than the receipts waits for a retry: changes are signed at it, and ports ask for their records after it.
+func (m *Machine) heldUp() bool {
+	return m.backlog() > 0 || m.ports.unsettled > 0 && slices.ContainsFunc(m.ports.all, func(p *port) bool { return p.up && p.phase != settled })
 }
 
 // sendReports sends those that have not gone out. Of bulk, a retry has only the first report, unless a link-down waits behind it.

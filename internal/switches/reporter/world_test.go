@@ -66,6 +66,8 @@ type world struct {
 	polls        int
 	// slowness is how long a carrier takes to submit a report. Its lane shows the report at once, even if it is a liar's.
 	slowness time.Duration
+	// claimedSize is how many switches the homes say that there are.
+	claimedSize uint32
 	// onCommit sees every version.
 	onCommit  func(*view.View)
 	lastTag   reporter.Tag
