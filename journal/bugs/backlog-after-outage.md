@@ -81,3 +81,5 @@ So no saving of messages can meet the promise there, and cores four times as fas
 
 **Test.** `TestTheBacklogOfAnOutageIsSavedWithinThePromise` in lab/sim is expected to fail: 300 switches on slowed cores need about 1 s once five controllers are connected, where they needed 1.4.
 `TestNoChangeWaitsOutABackOffAfterAnOutage` there, and `TestABacklogIsSavedWithinASecondOfTheControllersRestart` in internal/switches/reporter, hold the timer's part.
+
+**Since [quiet-crowds](../quiet-crowds.md)** the simulator drains 12,000 switches in 1.1 s, from 2.1 and 3.8. The national network on real machines still takes about 10 s.

@@ -9,3 +9,6 @@
 **Open.**
 
 **Test.** `TestLateReportsDoNotFeedAnOverload`.
+
+**Traced, and halved,** in [quiet-crowds](../quiet-crowds.md): 600 to 690 ms on eleven seeds of twelve and 970 on one, and 880 to 1,130 with the crashes. With no copies at all, on an earlier build, eight seeds gave 506 to 620 ms, and 692 to 1,020.
+So the work of the burst on those cores is over the promise by itself.

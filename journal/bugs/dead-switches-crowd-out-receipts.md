@@ -9,3 +9,6 @@
 **Open.** No fix was tried. Switches that do not answer would need a socket of their own.
 
 **Test.** `TestDatagramsToDeadNeighboursLeaveRoomForALiveOnes` in internal/net/transport is expected to fail.
+
+**Weighed, and not built.** A spare socket on the same port fills as the first did, unless it is kept for switches that were heard lately, and a path does not pass that time to the socket.
+It would also get a share of what arrives, which the peers' polled socket would not read. To open a new one at each overflow needs the first one's network namespace.

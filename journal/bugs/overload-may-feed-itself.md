@@ -14,3 +14,5 @@ Probes cost no submission, copy or receipt. At the first answer it sends all to 
 The test's bound of 40 messages a minute leaves gaps of 1.5 s. A switch that is to be heard within a second of a long cut's end needs over 60, so the two cannot both hold.
 
 **Test.** `TestASwitchThatHearsNothingSendsEverLess` in internal/switches/reporter. It bounds the reports, is expected to fail for the probes, and does not show the collapse.
+
+**Since [quiet-crowds](../quiet-crowds.md)** a collapse has been reproduced in the simulator and fixed: `TestTwiceTheHighestRateLosesNothingAndKeepsNineTenthsOfIt`. The test of the probes is still expected to fail, and has to while `TestAReportIsSavedWithinASecondOfTheEndOfALongCut` holds.

@@ -11,3 +11,5 @@
 **Open.** While the overload lasts, and for 250 ms after, a failed carrier still holds a report. So it does if the one datagram is lost.
 
 **Test.** `TestCarriersThatFailAfterAnOverloadHoldNoChange` in lab/sim. In its first form, changes waited for 1.6 to 3.8 s without the fix. `TestACarrierThatDiesAfterAllAskedForQuietHoldsNoChange` in internal/switches/reporter is expected to fail: there no such word arrives.
+
+**Fixed.** Every new report goes to all homes, quiet or not, and a quiet standby does unasked what a retry would have it do. See [quiet-crowds](../quiet-crowds.md). The test is now an ordinary one.
