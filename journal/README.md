@@ -147,8 +147,10 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 ## Applications and tenants
 
 - [ethernet-lines](ethernet-lines.md): How a write says "line" with no new field, and two directions on one path.
+- [bandwidth](bandwidth.md): Admission with no memory: a refusal is a rule in the view.
 - [service-ping](service-ping.md): Probes by NSH's OAM bit, and why a liar cannot hide a loss.
 - [counters-and-alarms](counters-and-alarms.md): Counters that do not stall the bridge, and a customer's dark port against a fault.
+- [what-a-failure-costs](what-a-failure-costs.md): Simulating every failure with a union-find that is undone, and cheaper previews.
 - [service-history](service-history.md): A service's history by a replay through the census's own index, and the forms of a time.
 - [guards](guards.md), [filters-fail-shut](filters-fail-shut.md): Where a tenant's rule or a filter is absent, packets drop.
 - [settled-leads](settled-leads.md): What came of the leads on the core, and of two stuck record checks.
@@ -186,6 +188,8 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 - [tcp-between-sites](tcp-between-sites.md): Slow start, the stalls of BBR, and why choosing Reno was a mistake.
 - [cadence](cadence.md): Fewer blocks under a light load, what that costs in noticing a failed leader, and why the stored certificate does not ride on a vote.
 - [votes-by-datagrams](votes-by-datagrams.md): One ordered stream over UDP, with TCP as its fallback.
+- [one-wake-for-each-event](one-wake-for-each-event.md): The loop's threads, what a turn costs, and the stalls in a burst.
+- [quiet-crowds](quiet-crowds.md): Why overloads fed themselves, and what still holds up the national backlog.
 - [keeping-up-with-blocks](keeping-up-with-blocks.md): Why a voter fell behind with idle cores, and what slow syncs cost.
 - [rarer-chores](rarer-chores.md): Checkpoints, collections and the load at the national size.
 - [repairs-at-national-size](repairs-at-national-size.md): What the tail of the repairs was made of; flat indexes and spaced rounds.
@@ -235,6 +239,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 
 ## Trials and reviews
 
+- [trial-of-lines-and-ping](trial-of-lines-and-ping.md): Lines, ping and `service apply`, tried from the manual.
 - [leads-recovery](leads-recovery.md), [leads-late](leads-late.md), [leads-packets](leads-packets.md), [leads-clients](leads-clients.md): What held when the fixes were attacked, and what was not tried.
 - [leads-core](leads-core.md), [leads-edge](leads-edge.md), [leads-desk](leads-desk.md): What held at 13b75d06, and what the testers had no time for.
 - [audit](audit.md): The code, read against what it relies on, and run with real power cuts.

@@ -73,7 +73,7 @@ Those are of all reports up to the drill's end. The latencies above also count t
 
 - **Reports, before:** they waited for a fifth prepare. I blamed a serial step of applying, and checkpoints that hold up the log. Both guesses were wrong. Restarted voters [fell behind again and again](head-start.md), and [only two blocks could be in the making](keeping-up-with-blocks.md).
 - **Reports, after:** a fault. Nearly all of the slowest 1% are in the three bursts. A new leader's first cut comes after 146 to 190 ms, and the three rounds that follow each wait for the slowest of exactly five.
-- **The load:** it has no long tail, as the last switch is 4 s behind the ninth tenth. It waits for credit, whose window was [too small for the round trip](rarer-chores.md).
+- **The load:** it has no long tail, as the last switch is 4 s behind the ninth tenth. Before, it waited for credit, whose window was [too small for the round trip](rarer-chores.md). What it waits for now was not traced.
 - **Restarts:** more work. The slowest had the longest log to replay.
 - **Repairs, before:** [derivers that had just restarted](repairs-at-national-size.md). After: the reports of the cuts themselves, and those of core switches.
 
