@@ -18,7 +18,7 @@ import (
 const (
 	// maxUnsettled bounds the certificates that wait to be looked up. Each branch of a fork has many witnesses.
 	maxUnsettled = 64
-	// A look-up reads a whole file. The next comes after recallRest, and recallEase times as long as that took.
+	// A look-up may read a whole file. The next comes after recallRest, and recallEase times as long as that took.
 	recallRest, recallEase = 100 * time.Millisecond, 100
 	// A start reads the kept blocks once, with rememberRest after every rememberAtOnce bytes: half a minute for 512 MiB.
 	rememberRest, rememberAtOnce = 250 * time.Millisecond, 4 << 20

@@ -160,7 +160,7 @@ func (l *Log) Close() error {
 
 // After returns the run of blocks that follows a place and goes no further than last, or nil if the log lacks it.
 func (l *Log) After(at, last durable.Place) (run catchup.Run, err error) {
-	err = l.blocks.after(at, func(blocks iter.Seq[catchup.Kept]) {
+	err = l.blocks.after(at, last, func(blocks iter.Seq[catchup.Kept]) {
 		run = catchup.RunAfter(at, func(yield func(catchup.Kept) bool) {
 			blocks(func(k catchup.Kept) bool { return k.Compare(last) <= 0 && yield(k) })
 		})
@@ -170,7 +170,7 @@ func (l *Log) After(at, last durable.Place) (run catchup.Run, err error) {
 
 // Each gives use the blocks after a place, in order and with any gaps, until it returns false.
 func (l *Log) Each(after durable.Place, use func(catchup.Kept) bool) error {
-	return l.blocks.after(after, func(blocks iter.Seq[catchup.Kept]) { blocks(use) })
+	return l.blocks.after(after, endless, func(blocks iter.Seq[catchup.Kept]) { blocks(use) })
 }
 
 // Answer returns the reply to a request for a run up to last, or for a change, or nil if the log has nothing for it.
@@ -190,7 +190,7 @@ func (l *Log) Answer(request *pb.CatchupRequest, last durable.Place) (*pb.Catchu
 			}
 			return run.Reply(request.Id), nil
 		}
-		err = l.changes.after(at, func(changes iter.Seq[catchup.Kept]) {
+		err = l.changes.after(at, endless, func(changes iter.Seq[catchup.Kept]) {
 			for k := range changes {
 				if run := new(pb.CertifiedRun); run.UnmarshalVTUnsafe(k.Block) == nil {
 					reply = &pb.CatchupReply{Id: request.Id, Kind: &pb.CatchupReply_Run{Run: run}}

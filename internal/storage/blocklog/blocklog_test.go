@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -116,15 +117,43 @@ func TestGapsAndDamageCostOnlyTheBlocksThatTheyHit(t *testing.T) {
 
 func FuzzSegments(f *testing.F) {
 	ours := preface(ident.Cluster{1})
-	f.Add(appendFrame(nil, catchup.Kept{Place: at(1), Block: []byte("block"), Certificate: []byte("certificate")}))
+	frame := appendFrame(nil, catchup.Kept{Place: at(1), Block: []byte("block"), Certificate: []byte("certificate")})
+	f.Add(frame)
+	f.Add(slices.Concat(appendFrame(nil, catchup.Kept{Place: at(0)}), frame, frame[:len(frame)-1]))
+	f.Add(slices.Concat(frame[:len(frame)-4], make([]byte, 4), frame))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		segment, again := slices.Concat(ours, body), slices.Clone(ours)
+		var later []catchup.Kept
 		for k, end := range frames(segment, ours) {
 			if again = appendFrame(again, k); !bytes.Equal(again, segment[:end]) {
 				t.Fatal("a frame does not encode to what it was read from")
 			}
+			if k.Compare(at(0)) > 0 {
+				later = append(later, k)
+			}
+		}
+		disk := memfs.New()
+		must.Pass(t, disk.MkdirAll("data"))
+		must.Get(must.Get(disk.Create("data/segment")).WriteAt(segment, 0))
+		if read := must.Get(readFrames(disk, "data/segment", ours, at(0), endless)); !reflect.DeepEqual(read, later) {
+			t.Fatalf("the file has %d frames, and its bytes %d", len(read), len(later))
 		}
 	})
+}
+
+// BenchmarkLookUp reads one block, as for a witness's old certificate.
+func BenchmarkLookUp(b *testing.B) {
+	const blocks = segmentSize / blockSize
+	l := must.Get(Open(vfs.OS{}, b.TempDir(), ident.Cluster{1}, 1<<30))
+	add(l, 1, blocks)
+	must.Get(l.After(at(0), at(2))) // This writes them.
+	b.ReportAllocs()
+	for i := uint64(0); b.Loop(); i++ {
+		if height := i * 37 % (blocks - 2); len(must.Get(l.After(at(height), at(height+2)))) == 0 {
+			b.Fatal("no block follows", height)
+		}
+	}
+	must.Pass(b, l.Close())
 }
 
 func TestARunEndsAtTheLastCertificateThatItMayReach(t *testing.T) {

@@ -1,16 +1,20 @@
 package blocklog
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"iter"
 	"math"
+	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/replica/catchup"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/storage/vfs"
 )
 
 const (
@@ -61,6 +65,49 @@ func frames(segment, preface []byte) iter.Seq2[catchup.Kept, int] {
 			}
 		}
 	}
+}
+
+// endless is past every block.
+var endless = durable.Place{Epoch: math.MaxUint64, Height: math.MaxUint64}
+
+// readFrames returns those of a file's frames that are after a place, up to the first that is past last. Like frames, it stops
+// at any damage. It takes memory only for what it returns, since a witness's certificate has a block looked up every second or two.
+func readFrames(disk vfs.FS, path string, preface []byte, at, last durable.Place) (found []catchup.Kept, _ error) {
+	f, err := disk.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	left, err := f.Size()
+	if err != nil || left < int64(len(preface)) {
+		return nil, err
+	}
+	file, frame := bufio.NewReaderSize(io.NewSectionReader(f, 0, left), 64<<10), make([]byte, len(preface))
+	if _, err := io.ReadFull(file, frame); err != nil || !bytes.Equal(frame, preface) {
+		return nil, err
+	}
+	for left -= int64(len(frame)); left >= headerSize; left -= int64(len(frame)) {
+		header, err := file.Peek(headerSize)
+		size := frameSize(header)
+		if err != nil || size > left {
+			return found, err
+		}
+		frame = slices.Grow(frame[:0], int(size))[:size]
+		if _, err := io.ReadFull(file, frame); err != nil {
+			return found, err
+		}
+		k, sound := frameAt(frame)
+		if sound == 0 {
+			break
+		}
+		if k.Compare(at) > 0 {
+			k.Block, k.Certificate = bytes.Clone(k.Block), bytes.Clone(k.Certificate)
+			if found = append(found, k); k.Compare(last) > 0 {
+				break
+			}
+		}
+	}
+	return found, nil
 }
 
 // frameSize returns the size that the frame at the start of b claims, or the least that any frame has.

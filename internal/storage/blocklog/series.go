@@ -269,8 +269,8 @@ func (l *series) close() error {
 	return errors.Join(err, l.explain(l.closeFile()))
 }
 
-// after gives use the frames after a place, in order and with any gaps.
-func (l *series) after(at durable.Place, use func(iter.Seq[catchup.Kept])) (err error) {
+// after gives use the frames after a place, in order and with any gaps. Use must stop at the first that is past last.
+func (l *series) after(at, last durable.Place, use func(iter.Seq[catchup.Kept])) (err error) {
 	if _, _, newest := l.find(at, nil); newest { // The queue may hold them.
 		if err := l.flush(); err != nil {
 			return err
@@ -279,14 +279,14 @@ func (l *series) after(at durable.Place, use func(iter.Seq[catchup.Kept])) (err 
 	use(func(yield func(catchup.Kept) bool) {
 		var barren []*segment
 		for s, _, _ := l.find(at, barren); s != nil; s, _, _ = l.find(at, barren) {
-			var content []byte
-			if content, err = vfs.ReadFile(l.disk, l.path(s.first)); errors.Is(err, fs.ErrNotExist) {
+			var found []catchup.Kept
+			if found, err = readFrames(l.disk, l.path(s.first), l.preface, at, last); errors.Is(err, fs.ErrNotExist) {
 				err = nil
 			} else if err != nil {
 				return
 			}
 			from := at
-			for k := range frames(content, l.preface) {
+			for _, k := range found {
 				if k.Compare(at) <= 0 {
 					continue
 				} else if at != from && k.Height != at.Height+1 { // Another segment may fill this one's gap.
