@@ -77,7 +77,7 @@ func (f *Fabric) differences(old *view.View, spread Spread, ports bool) []differ
 	spread(len(all), func(i int) {
 		from, to := fact.SwitchPrefix(ident.Switch(i*together)), fact.SwitchPrefix(ident.Switch((i+1)*together))
 		d, next := &all[i], ident.Switch(0)
-		for change := range merkle.Diff(old.Tree(), f.view.Tree(), merkle.Range{From: from[:], To: to[:]}) {
+		for change := range merkle.BorrowDiff(old.Tree(), f.view.Tree(), merkle.Range{From: from[:], To: to[:]}) {
 			sw, part, _ := fact.Owner(change.Key)
 			if key, is := fact.EntryKey(change.Key); is {
 				d.Entries = append(d.Entries, EntryChange{Place{sw, string(key)}, recordOf(change.Old), recordOf(change.New)})

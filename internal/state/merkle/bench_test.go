@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"iter"
 	"math/rand/v2"
 	"runtime"
 	"sync"
@@ -126,5 +127,22 @@ func BenchmarkRead(b *testing.B) {
 		if _, err := Read(bytes.NewReader(data), fullTree().Root()); err != nil {
 			b.Fatal(err)
 		}
+	}
+}
+
+func BenchmarkDiff(b *testing.B) {
+	before := fullTree()
+	after := applyReports(rand.New(rand.NewPCG(1, 2)), before, fullSwitches, 2000)
+	for name, diff := range map[string]func(_, _ Tree, _ Range) iter.Seq[Change]{"copied": Diff, "borrowed": BorrowDiff} {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				changes := 0
+				for range diff(before, after, Range{}) {
+					changes++
+				}
+				b.ReportMetric(float64(changes), "changes")
+			}
+		})
 	}
 }

@@ -25,6 +25,13 @@ func (c Change) clone() Change {
 // equal subtrees, so its cost follows the number of changes.
 func Diff(before, after Tree, r Range) iter.Seq[Change] {
 	return func(yield func(Change) bool) {
+		BorrowDiff(before, after, r)(func(c Change) bool { return yield(c.clone()) })
+	}
+}
+
+// BorrowDiff is Diff without the copies. A change's bytes are the trees' own, and may be read only until the next is yielded or the loop ends.
+func BorrowDiff(before, after Tree, r Range) iter.Seq[Change] {
+	return func(yield func(Change) bool) {
 		defer before.pin.keep()
 		defer after.pin.keep()
 		warmDiff(before.root, after.root, r)
@@ -39,7 +46,7 @@ func Diff(before, after Tree, r Range) iter.Seq[Change] {
 				return
 			}
 			same := c.Old != nil && c.New != nil && bytes.Equal(c.Old, c.New)
-			if !same && bytes.Compare(c.Key, r.From) >= 0 && !yield(c.clone()) {
+			if !same && bytes.Compare(c.Key, r.From) >= 0 && !yield(c) {
 				return
 			}
 		}
