@@ -96,6 +96,8 @@ type controller struct {
 	// Only the loop touches these.
 	machine replica.Machine
 	pacing  pacing
+	// effects are the present turn's. As its own variable they would be allocated in each, since the gateway is an interface.
+	effects replica.Effects
 
 	strain    strain
 	loop      loop

@@ -82,14 +82,15 @@ func (c *controller) turn() (time.Time, error) {
 	}
 
 	now := time.Now()
-	effects := c.machine.Flush(now)
-	if err := c.carryOut(now, &effects); err != nil {
+	c.effects = c.machine.Flush(now)
+	defer func() { c.effects = replica.Effects{} }()
+	if err := c.carryOut(now, &c.effects); err != nil {
 		return now, err
 	}
 	c.metrics.turn.Observe(time.Since(began).Seconds())
 	sleep := maxSleep
-	if !effects.Wake.IsZero() {
-		sleep = min(max(effects.Wake.Sub(now), 0), maxSleep)
+	if !c.effects.Wake.IsZero() {
+		sleep = min(max(c.effects.Wake.Sub(now), 0), maxSleep)
 	}
 	*p = pacing{due: now.Add(sleep), mesh: p.mesh}
 	return c.nextTurn(now, sleep), nil
