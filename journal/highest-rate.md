@@ -1,5 +1,93 @@
 # What limits the rate
 
+The first section is the present state. The rest is from before lanes, and [rate-with-lanes.md](rate-with-lanes.md) came between.
+
+## With datagrams and source routes
+
+The target is 100,000 reports a second. After all seven controllers crash at the national size, the backlog drains at no more than 35,600 a second, and each uses about 4.3 of its 8 cores.
+
+### Where a report's CPU goes
+
+These are means of the seven controllers' profiles, each sample put under the first stage that its stack shows. The national columns are one run each, on separate machines, with 200,000 services.
+The storm had two slow liars, and 506,000 reports in 30 s. The restart is the 18.5 s from the processes' start, with 392,000 reports, so it covers more than the drain.
+
+| µs a report | Floor | National storm | National restart |
+|---|--:|--:|--:|
+| Switches' signatures | 6.4 | 6.6 | 5.9 |
+| Applying and hashing | 5.4 | 13.2 | 14.2 |
+| Parsing | 1.3 | 2.0 | 2.0 |
+| Switches' messages in: sockets, copies, standbys, polls | 1 | 10.2 | 19.1 |
+| Receipts | 1.3 | 5.3 | 8.8 |
+| Logs and checkpoints | 1.5 with the next | 6.4 | 5.9 |
+| Collecting garbage | | 9.6 | 14.8 |
+| **What grows with the reports** | **17** | **53** | **71** |
+| Peers' messages, the replica and the loop | | 25.0 | 14.9 |
+| Deriving the services' paths | | 32.9 | 28.8 |
+| 2,000 reads a second | | 6.8 | 6.0 |
+| Starting: the view, the keys' tables, the index of services | | | 22.2 |
+| Go's scheduler, the lab's recorder and the rest | | 6.1 | 8.3 |
+| **All** | | **124** | **151** |
+
+So dividing a controller's CPU by its reports overstates a report's cost by more than twice. Of the floor's parts, only the signatures are at it.
+
+### What bounds it
+
+**Nothing in the controllers' profiles bounds the drain.** Half of their cores were idle, and no serial stage was near a core over the whole profile: the turns took 0.29, making blocks 0.17 on its own thread,
+and the gateway's timer 0.11. A profile has no time axis, so a stage that was full for two seconds would not show.
+
+The wait came before the lanes. In the burst 1.2 s after commits resumed, half of the reports were batched after 1,093 ms, and had their receipts 550 ms later. Three things were seen in those seconds, and were not told apart:
+
+- The simulated switches were late themselves, by 819 ms at p99 and 3.4 s at most. They used up to 25 cores, against 5 in the storm.
+- They sent up to 152,000 reports a second, for 25,000 to 35,000 that were batched. Controllers refused 43,900 in the second in which they opened, and 2,000 to 12,000 in each of the next five.
+- The controllers were still starting, which cost each 8.7 core-seconds.
+
+No controller entered a surge during the drain, so it ran with the storm's short tick and small blocks.
+
+**On one machine it is CPU, and first the signatures.** This is `gen peak --seconds 10 --rate 60000 --seed 731` and a profiled drill, on a quiet 32-core machine, in turn with and without the three cuts of garbage below.
+Every update was certified, about two to a report. The drill judged none of the six runs for speed, since the machine was starved: the controllers took 18 cores and the switches 10.
+
+| | Reports a second | p99, ms | Of a controller's 25 core-seconds: signatures | Applying | Collecting |
+|---|---|---|---|---|---|
+| 22ec371a | 24,000; 31,300; 26,200 | 2,148; 1,638; 2,078 | 8.0; 9.1; 8.5 | 4.3; 4.7; 4.4 | 0.69; 0.67; 0.77 |
+| With the cuts | 27,700; 25,700; 27,700 | 2,111; 2,081; 1,926 | 8.4; 8.5; 8.8 | 4.3; 4.5; 4.5 | 0.81; 0.66; 0.63 |
+
+So the cuts gain nothing that shows there. Signatures cost about 30 µs a report, five times the national runs' figure. I take it that this machine [lacks AVX-512](signatures-without-avx512.md), but did not look.
+Next came the deriver, at 2.2 core-seconds **with no services at all**, the switches' messages at 2.1, and receipts at 1.6. The turns took a fifth of a core. The highest steady rate was not searched for, and needs separate machines.
+
+### What to try, best first
+
+The gains are computed from the tables. None was measured.
+
+| Change | What it should gain |
+|---|---|
+| 1. Log, five times a second, each home's room and queue, its refusals by reason, and the wall time of making blocks. Play the drain with more machines for the switches. | It tells a window from the instrument. Such a log found every cause in [rate-with-lanes.md](rate-with-lanes.md), where profiles found none. |
+| 2. Send fewer copies of a report while homes are refusing, and drop a copy before its message is decoded. | Messages in and receipts cost 28 µs after a restart, 15 in the storm, and 2.3 at the floor. The switches gain too. |
+| 3. Apply in fewer, larger blocks under load, and hash one block while the next is applied. | Up to 8 µs. Making blocks takes 8 to 11 µs a report on its own thread and also waits for its helpers, so as it is it cannot pass 90,000 to 125,000 a second. |
+| 4. Cut garbage, by the list below. | Up to 8 µs, and the [stalls](one-wake-for-each-event.md#the-stalls-in-a-burst). A collection costs what the live heap does, so fewer pointers in the index of services should help as much. |
+| 5. Let the deriver rest while the plan has no services. | 9% of a controller at the reference size under load. The first service would then wait for the fabric to load. |
+| 6. Build the index of services after the backlog, or keep it in the checkpoint. | 2.9 core-seconds and 540 MB of allocation after a start. Building it later delays repairs. |
+| 7. Seal fewer answers to polls. | 0.5 core-seconds of X25519 after a start. |
+
+### Garbage
+
+One controller allocated 2.9 GB in the storm's 30 s, or 5,700 bytes a report. Three sources needed no design:
+
+| Source | Share | Change | By itself |
+|---|--:|---|---|
+| A sample of the switches' old certificates is looked up in the kept blocks, and each look-up read a whole file into new memory | 10% | Only the blocks asked for are kept | `BenchmarkLookUp`, with blocks of 100 KiB: 4.1 MB to 0.5; 2.9, 2.1 and 2.7 ms to 0.8, 0.9 and 0.9 |
+| The fabric's comparison of two views copied each change | 3% | `merkle.BorrowDiff` | `BenchmarkDiff`: 3,849 allocations to 5 |
+| A turn's effects escaped to the heap | 2% | They are a field | `BenchmarkOrdering/normal`, with the other two, which it should hardly use: 15.7, 20.3 and 18.2 kB a report to 14.4, 15.2 and 14.3. CPU did not move. |
+
+These are left:
+
+| Source | Share | What it needs |
+|---|--:|---|
+| Decoding peers' messages | 14% | Half is the entries of short and enclosed batches, copied one by one. Skip a batch that is already held before decoding it. |
+| The deriver's `ownBook` | 5% | It decodes every entry of a switch. |
+| New versions of the routes' weights | 5% | A page is copied for one changed rank. |
+| Receipts and replies | 5% | A buffer for each sender. |
+| Opening and decoding switches' datagrams | 5% | Reports refer to their datagram, so only copies and probes could use a pool. |
+
 ## The problem
 
 Beside CometBFT, Cairn held 22,500 reports a second against 35,000, and fell behind with 2.2 of its 3 cores busy. Nobody knew
