@@ -59,7 +59,7 @@ var subtle = []bug{
 	{"cuts that cost no tokens", "internal/replica/lanes/admit.go", "s.tokens.spend(t.now, freeLength-c.Length, t.limits.savedCuts, t.limits.cutRate)", "", scenario("TestALeaderThatCutsTooFastOrOutOfOrderOrFreezesTimeIsDeposed")},
 	{"a cut admitted before its batches are due", "internal/replica/lanes/admit.go", " || !t.allDue(c)", "", scenario("TestALeaderThatCutsTooFastOrOutOfOrderOrFreezesTimeIsDeposed")},
 	{"a change of leader that moves the data again", "internal/replica/lanes/spread.go", "t.place(b.content, b.Digest, b.holders, awaiting)", "t.place(b.content, b.Digest, 0, 0)", scenario("TestChangeOfLeaderLosesNoBatchAndMovesNoData")},
-	{"a dead successor that is waited for", "internal/replica/monitor.go", "passes := r.passes();", "passes := uint64(0);", scenario("TestLeadersThatAreHeardButHearNothingGiveWay")},
+	{"a dead successor that is waited for", "internal/replica/monitor.go", "passes := r.passes();", "passes := uint64(0);", scenario("TestSlowAnswersDoNotPutOffTheEndOfLeadersThatFallTogether")},
 	{"no heed of a leader that hangs up", "internal/replica/peers.go", "r.peer(from).Gone = true", "", scenario("TestChangeOfLeaderLosesNoBatchAndMovesNoData")},
 	{"a version shown before its sync", "internal/replica/display.go", " && d.syncing[n].sync <= r.disk.done", "", scenario("TestAControllerThatReturnsAloneShowsWhatItHadShown")},
 	{"a version backed by one disk", "internal/replica/display.go", "claims[len(claims)-r.roster().Quorum()]", "claims[len(claims)-1]", scenario("TestAnyThreeThatReturnFromACrashOfAllShowTheLastSavedVersion")},
