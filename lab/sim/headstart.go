@@ -5,6 +5,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
 )
 
 // headStartTick is how often a head start is flushed.
@@ -14,7 +15,11 @@ const headStartTick = 5 * time.Millisecond
 func (n *Node) headStart(state *durable.State, opened func(gathered replica.Event)) {
 	w := n.world
 	h, until := replica.NewHeadStart(n.Signer.ID, state.Lineage.Roster(), [2]uint64{w.Rand.Uint64(), w.Rand.Uint64()}), w.now+w.Within(n.OpenTime)
-	h.Logged(state.Head.Header)
+	if state.Head.Certificate == nil && state.Memory.GetLost() != "" {
+		h.Logged(cert.Header{})
+	} else {
+		h.Logged(state.Head.Header)
+	}
 	n.opening = h
 	var tick func()
 	tick = func() {
