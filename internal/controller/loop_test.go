@@ -76,6 +76,22 @@ func TestEveryInputGetsATurnAndTurnsNeverOverlap(t *testing.T) {
 	l.wake()
 }
 
+// A loop this quick seldom meets that by chance.
+func TestInputThatComesDuringATurnGetsAnother(t *testing.T) {
+	const want = 100
+	turns, enough := 0, make(chan struct{})
+	_, stop := startLoop(t, func(l *loop) error {
+		if turns++; turns < want {
+			l.wake()
+		} else if turns == want {
+			close(enough)
+		}
+		return nil
+	}, func() error { return nil }, func(replica.Event) {})
+	<-enough
+	_ = stop() // It is the cancellation.
+}
+
 func TestAFailedTurnOrSyncEndsTheLoop(t *testing.T) {
 	failure := errors.New("it failed")
 	for _, inTurn := range []bool{true, false} {

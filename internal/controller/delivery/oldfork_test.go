@@ -49,3 +49,15 @@ func TestAControllerThatLeapsStillKnowsTheBlocksBefore(t *testing.T) {
 	o.run(time.Second)
 	wantOnlyWitnessAsked(o, witness, before, before, missed)
 }
+
+func TestAfterAChangeOfLeaderOnlyTheWitnessOfAForkIsAsked(t *testing.T) {
+	const witness = 19
+	o := newOffice(t, witness+1)
+	o.run(tick)
+	before := o.Ring.Latest().Header
+	o.NextTerm()
+	if o.run(time.Second); o.Ring.Latest().Header.Term == before.Term {
+		t.Fatal("the term has not changed")
+	}
+	wantOnlyWitnessAsked(o, witness, before, before)
+}

@@ -144,3 +144,10 @@ func (n *Notary) Fork(now time.Time, kept *view.View) {
 	defer n.mu.Unlock()
 	n.certify(now, kept.Edit().Finish(n.View().Version()+1, now.UnixMicro()))
 }
+
+// NextTerm has the next leader make the blocks from now on.
+func (n *Notary) NextTerm() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.chain.Term++
+}
