@@ -20,7 +20,7 @@ const (
 	// together is how many services search at once, each unaware of the others.
 	together = 64
 	// retried is about how many waiting services are tried whatever their links, for retryTicks on end.
-	retried, retryTicks = 64, 16
+	retried, retryTicks = together / 2, 16
 	// rebooting is how long a service keeps its room after its first switch has booted, while that has no links up.
 	rebooting = int64(10 * time.Second / time.Microsecond)
 )
@@ -208,7 +208,7 @@ func (w *work) admit() {
 	for s := range w.queued {
 		add(s)
 	}
-	groups, retries := uint64(1)<<bits.Len(uint(len(w.waiting)/retried)), w.calm && (len(w.queued) > 0 || w.Rarity() >= Rare)
+	groups, retries := uint64(1)<<bits.Len(uint(len(w.waiting)/retried)), w.calm && (len(w.queued) > 0 || w.Rarity() > Rare)
 	for s := range w.waiting {
 		if lane, named := w.Lacking(&s.Service, s.refused); named && !w.stillLacks(s, lane) || retries && uint64(scatter(s.ID)>>8)%groups == w.Tick/retryTicks%groups {
 			add(s)
