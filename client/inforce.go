@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/process/elapsed"
+	"github.com/cairn-sdn/cairn/internal/state/fabric"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 )
 
@@ -32,7 +33,7 @@ func (e *NotInForceError) Error() string {
 	}
 	s := e.Waiting[0]
 	why := "it still has its former rules"
-	if slices.Contains([]string{"down", "breach", "unknown"}, s.State) {
+	if slices.Contains([]string{"down", "breach", "unknown"}, s.State) || s.Reason == fabric.NotRaised.Name() {
 		why = fmt.Sprintf("at %s, %s", strings.TrimSuffix(s.Switch+":"+s.Port, ":"), s.Why)
 	}
 	if more := len(e.Waiting) - 1; more > 0 {

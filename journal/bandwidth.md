@@ -46,6 +46,10 @@ breaks ties as the plan does: before, it had filled another of two parallel link
 
 Laying stays slower than with no capacities, since each admission is derived again until the view shows it.
 
+With `-paths.storm 7` and 30 s of storm, outages were 7, 14 and 25 ticks. The storm left 497 directions of links overbooked. One link still was 45 s later, and 75 s later; none was after 85 s.
+That stopped about 320 services for want of room, on links that had been exactly full. I did not find out what kept the last link: any change of a path there starts its 30 s again.
+Those that waited then cost 58 ms a round, so they are now tried a quarter as often. That gain was not measured.
+
 ## Not built
 
 - Capacity for backups, priorities, and moving one service to make room for another.

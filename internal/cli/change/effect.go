@@ -49,6 +49,8 @@ type Effect struct {
 	Quarantined []string `json:"quarantined"`
 	// NotUp names the links that the change adds or alters, and that carry no route until they are cabled.
 	NotUp []string `json:"not_up"`
+	// CapacityUnjudged says that links have capacities. The effect takes no notice of those, so services may also move, wait or stop for want of room.
+	CapacityUnjudged bool `json:"capacity_unjudged,omitempty"`
 	// Changes lists the routes seen to differ, lost ones first and then by their rise in cost.
 	Changes []RouteChange `json:"changes"`
 }
@@ -126,7 +128,7 @@ func effectOf(p *Proposal, now time.Time, onlyHarms bool) (*Effect, error) {
 	}
 	before, after := base(now), next(now)
 	c := comparison{before: before, after: after, changes: map[pair]RouteChange{}, paths: map[pair]RouteChange{}}
-	e := &Effect{CutOff: []string{}, Quarantined: []string{}, NotUp: []string{}, Changes: []RouteChange{}}
+	e := &Effect{CutOff: []string{}, Quarantined: []string{}, NotUp: []string{}, Changes: []RouteChange{}, CapacityUnjudged: p.Next.HasCapacities()}
 	if p.Cabling != nil {
 		e.Version = new(p.Cabling.wire.Version)
 	}

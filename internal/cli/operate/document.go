@@ -199,6 +199,9 @@ func printEffect(line printer, e *change.Effect) {
 		list("ALREADY AT a port and VLAN that the change uses", ", ", e.Sharing)
 		list("QUARANTINED", "; ", e.Quarantined)
 		list("not up, so unused until it is", "; ", e.NotUp)
+		if e.CapacityUnjudged {
+			line("  CAPACITY IS NOT JUDGED: services may also move, wait or stop for want of room. 'cairnctl links' shows what is reserved.")
+		}
 	}
 	if len(e.Changes)+len(e.CutOff)+len(e.Stranded)+len(e.Stopped) == 0 && e.Complete {
 		line("%s, no route changes.", basis)

@@ -33,6 +33,9 @@ func ParseRate(text string) (Rate, error) {
 	if parts == nil {
 		return 0, errNoRate
 	}
+	if grouped.MatchString(parts[1]) && strings.HasSuffix(parts[1], "0") {
+		return 0, errors.New("may have a thousands separator; write it without one, or without the zeros at its end")
+	}
 	prefix, unit := strings.ToLower(parts[2]), strings.ToLower(parts[3])
 	switch unit {
 	case "", "bit", "bits", "bit/s", "bits/s":

@@ -19,7 +19,7 @@ func TestRatesAreReadOrRefusedWithTheCause(t *testing.T) {
 		}
 	}
 	for text, cause := range map[string]string{
-		"100": "no unit", "10 GB/s": "bytes", "5MBps": "bytes", "1GB": "bytes", "0": "no limit", "0G": "no limit", "1,5G": "not a rate", "1Gi": "not a rate",
+		"100": "no unit", "1.000M": "thousands", "2.500 Mbit/s": "thousands", "10 GB/s": "bytes", "5MBps": "bytes", "1GB": "bytes", "0": "no limit", "0G": "no limit", "1,5G": "not a rate", "1Gi": "not a rate",
 		"-1G": "not a rate", "10GE": "not a rate", "fast": "not a rate", "5T": "from 8k to 4T", "1k": "from 8k to 4T", "8.0001k": "whole number", "1e99": "from 8k to 4T",
 	} {
 		if got, err := netfile.ParseRate(text); err == nil || !strings.Contains(err.Error(), cause) {
