@@ -2,6 +2,7 @@ package paths
 
 import (
 	"cmp"
+	"net/netip"
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -98,15 +99,39 @@ func (x *index) nestings(sw ident.Switch) (steps []step) {
 	return steps
 }
 
-// within returns the steps that must go with a service's first ingress rule. It is not ok if the rule has to wait.
-func (x *index) within(s *service) (steps []step, ok bool) {
-	st, wide := &x.stations[s.From], s.claim()
-	i, _ := slices.BinarySearchFunc(st.claims, wide, compareClaims)
-	for _, other := range st.claims[i+1:] {
+// handingOver returns the removal of a former claim, with the entries of the claims that now have its packets, or nothing if it has to wait.
+// They go along even if the view shows them: it may show half of an earlier change, which removed the very claim that is wanted again.
+func (x *index) handingOver(remove step) []step {
+	item, err := remove.Item()
+	if err != nil {
+		return []step{remove}
+	}
+	former := item.(segment.Claim)
+	steps, ok := x.within(remove.sw, former)
+	if !ok {
+		return nil
+	}
+	for c := former; c.Payload.Prefix.Bits() > 0; {
+		c.Payload.Prefix = netip.PrefixFrom(c.Payload.Prefix.Addr(), c.Payload.Prefix.Bits()-1).Masked()
+		if x.serviceAt(fabric.Origin{Switch: remove.sw, Claim: c}) != nil {
+			return append(steps, nesting(remove.sw, c), remove)
+		}
+	}
+	return append(steps, remove)
+}
+
+// within returns the steps that must go with a claim's first ingress rule, or with the removal of its entry. It is not ok if that has to wait.
+func (x *index) within(sw ident.Switch, wide segment.Claim) (steps []step, ok bool) {
+	st := &x.stations[sw]
+	i, claimed := slices.BinarySearchFunc(st.claims, wide, compareClaims)
+	if claimed {
+		i++
+	}
+	for _, other := range st.claims[i:] {
 		if !wide.Covers(other.claim()) {
 			break
 		}
-		if steps = append(steps, nesting(s.From, other.claim())); len(steps) > maxNested {
+		if steps = append(steps, nesting(sw, other.claim())); len(steps) > maxNested {
 			return nil, !slices.ContainsFunc(st.lacking, wide.Covers)
 		}
 	}

@@ -112,7 +112,7 @@ func (w *work) enforce() {
 		}
 	}
 	for _, steps := range mapped(slices.DeleteFunc(slices.Collect(maps.Keys(w.unwanted)), func(sw ident.Switch) bool { return !heeds(sw) }), w.unwantedAt) {
-		w.out.add(steps)
+		w.remove(steps)
 	}
 	for sw, keys := range w.unwanted {
 		if len(keys) > maxSteps || !heeds(sw) { // A port may have passed to another customer, so no rule comes before the old ones have gone.
@@ -128,6 +128,17 @@ func (w *work) enforce() {
 			if s, changes := w.membership(sw, a); changes && heeds(sw) {
 				w.out.add([]step{s})
 			}
+		}
+	}
+}
+
+// remove orders the removals of a switch's unwanted entries. Those of nested claims come last, since they can wait for room.
+func (w *work) remove(steps []step) {
+	isClaim := func(s step) bool { return segment.KindOf(s.Key) == segment.KindNested }
+	w.out.add(slices.DeleteFunc(slices.Clone(steps), isClaim))
+	for _, s := range steps {
+		if isClaim(s) {
+			w.out.add(w.handingOver(s))
 		}
 	}
 }

@@ -197,7 +197,7 @@ func (w *work) entering(b *book, steps []step) []step {
 	if b.ingress != nil {
 		return steps
 	}
-	nested, ok := w.within(b.service)
+	nested, ok := w.within(b.service.From, b.service.claim())
 	if !ok {
 		return nil
 	}

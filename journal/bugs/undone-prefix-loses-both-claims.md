@@ -1,0 +1,22 @@
+# undone-prefix-loses-both-claims
+
+**Found by** CI, on an overloaded machine: `ovs/undone-prefix-loses-both-rules` delivered 39 of a tenant's 35,000 packets to another customer, in 193 changes of its prefix.
+
+**Promise.** A packet leaves by its own service's port and VLAN, or not at all, under any mixture of old and new rules (P129).
+
+**Class.** packet. It takes a service within a wider one, a change of its prefix that is undone, and a round that sees half of the switch's report.
+
+**Cause.** It is [the old race](undone-prefix-loses-both-rules.md) again, as source routes lost its fix: the test below fails at 3de508a9 too. The bridge of the failing run was not recorded.
+One decision swaps the nested claim of the /24 for that of the /25. The agent reports what it has set before what it has removed, so the view can have both. If the plan then returns to the /24, the view shows its entry, and the round only removes that of the /25.
+The switch is left with neither, and the wider service takes the packets until the next report and decision.
+
+The property test missed it because its switches report their whole table in one block, so no view there has half of a change.
+
+**Fix.** The removal of a nested claim carries the entries of the claims within it, and of the narrowest around it, whatever the view shows. A step that finds its entry there does nothing. So a wide service may now keep an entry that it does not need.
+
+**Left.** A former claim with over 512 claims within it is removed once the view has them all, as they do not fit in its decision. The race remains there, if those claims were removed and put back before the switch had reported all of it.
+
+**Test.** `TestAnUndoneChangeOfPrefixLeavesNoPacketToAWiderService` in internal/controller/paths, in both directions.
+
+Three plain plays of the case did not show the race. With an agent that was patched to wait 300 ms between reporting its settings and its removals, three of three leaked, 952 to 3,698 packets in 46 to 54 changes.
+With that agent and the fix, two plays leaked nothing, in 47 and 48 changes. A third ended early, since a change of the plan failed on the busy machine.
