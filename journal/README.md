@@ -239,6 +239,7 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [carriers-and-standbys](c
 
 ## Trials and reviews
 
+- [second-reading-of-the-speed-work](second-reading-of-the-speed-work.md): Which tests became weaker, and what an independent test of the new protocol found.
 - [trial-of-lines-and-ping](trial-of-lines-and-ping.md): Lines, ping and `service apply`, tried from the manual.
 - [leads-recovery](leads-recovery.md), [leads-late](leads-late.md), [leads-packets](leads-packets.md), [leads-clients](leads-clients.md): What held when the fixes were attacked, and what was not tried.
 - [leads-core](leads-core.md), [leads-edge](leads-edge.md), [leads-desk](leads-desk.md): What held at 13b75d06, and what the testers had no time for.
