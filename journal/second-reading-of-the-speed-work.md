@@ -54,7 +54,8 @@ One wrong answer was found: [an agent could contest its own key](bugs/long-promi
 |---|---|
 | The simulator, from seeds 910,000,000 and 50,000,000, the second with head starts | 2,016 and 2,847 schedules, and none failed |
 | The same from 60,000,001, with every switch thrifty, and from 70,000,000, with the head start of empty disks | 1,000 and 2,306, and none failed |
-| The record check, seeds 6201, 6202 and 6204 | 54 episodes of crashes, power cuts, lies, old and failing disks, thefts and recoveries. No rule broke. |
+| The record check, seeds 6201, 6202 and 6204 | 56 episodes of crashes, power cuts, lies, old and failing disks, thefts and recoveries. No rule broke. |
+| The record check again at 3d0c8afb, seed 6205 | Seven episodes, with a power cut of all, two liars, an old disk, a recovery and a theft. No rule broke. |
 | Eleven cases about receipts, old disks and removed quorums | all right |
 
 The record check had 24 switches and 60 updates a second, on two shared cores. So it says nothing of the brief's rate, of latency or of real packets.
@@ -65,4 +66,5 @@ The record check had 24 switches and 60 updates a second, on two shared cores. S
 - The seeds of `lab/sim/found_test.go` still pass, but any change of timing gives them other schedules. I did not put their bugs back.
 - The planted bugs were not played again after the last fixes, but for the one about an epoch's last blocks.
 - No fault was planted in the simulator's head start. A stuck disk was tried only by the loop's own test.
+- Edits to tests after e1877c0e.
 - Lines, ping, bandwidth, history and previews as features, and the rolling upgrade.
