@@ -85,6 +85,8 @@ Those are of all reports up to the drill's end. The latencies above also count t
 | `hurricane+slow`: two stalling leaders | 31858ffb | 143; 327; 418 | 862 | Nothing. |
 | `grid-failure` | 8412776a | 149; 527; 632 | 2,109 | Simulated switches that boot 5,000 at a time lag by 244 ms at p99. |
 | `hurricane+writes-5k` | 31858ffb | 180; 454; 487 | 1,415 | Only 2,635 writes a second, which then waited 29 s. The client took any write over 200 ms for late, and narrowed its window. |
+| The same, with that mended | 2056a0e2 | 261; 583; 693 | 3,331 | 4,121 writes a second, which carried after 12 s at p99. **The reports now paid for them**, and changes of rules broke 47 working paths. |
+| `grid-with-dc3` | 2056a0e2 | 172; 1,244; 1,852 | 2,457 | Not traced. After 27 s down, the two controllers took 7.5 and 9.7 s to vote. Three paths broke, and the load took 66 s. |
 | `hurricane+all-crash` | 8412776a | 178; 7,972; 8,898 | 5,229 | The backlog took 9.8 s. Changes of rules broke 10 working paths, as the reports of cuts were seconds late. |
 | The same, with quieter switches | 749a70ef | 190; 9,067; 10,596 | 6,401 | 10.9 s, and 17 paths. Commits stayed under about 35,000 reports a second. |
 
@@ -97,4 +99,4 @@ On one 32-core machine, which was also busy with other work, 3de508a9 had a p99 
 
 1. **Noticing a dead leader** takes three quarters of the simulator's whole p99, before any work is done. Shorter deadlines [depose honest leaders](quicker-failover.md).
 2. **With two down there is no slack.** Each of three rounds waits for the slowest of five, so any pause of the collector or the disk on any of them is in the tail.
-3. **The highest rate** bounds every backlog and the load. A report costs a controller 175 µs, against a floor of 17.
+3. **The highest rate** bounds every backlog and the load. A report costs a controller 175 µs, against a floor of 17. Yet half of the cores are idle in a backlog, and [what bounds it](highest-rate.md) is not established.
