@@ -27,4 +27,6 @@ On [separate machines](../national-on-separate-machines.md) it was 545 to 738 ms
 
 **Now**, [on one quiet machine](../national-on-one-machine.md), the worst 5 s have 433 and 526 ms with no services, and 741 with them. On a busier host and another seed they had 442 to 916 with no faults, and **7 to 8 s with two liars**.
 
+**With source routes, early receipts and the head start**, [on separate machines](../where-the-time-goes.md), the worst 5 s have 523 ms with services and crashes, and 418 with two stalling leaders.
+
 **Test.** `TestABurstThatFallsOnOneHomePaysForOneCommit` in lab/sim. Only a drill shows the rest.
