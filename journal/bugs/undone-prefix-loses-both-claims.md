@@ -19,4 +19,4 @@ The property test missed it because its switches report their whole table in one
 **Test.** `TestAnUndoneChangeOfPrefixLeavesNoPacketToAWiderService` in internal/controller/paths, in both directions.
 
 Three plain plays of the case did not show the race. With an agent that was patched to wait 300 ms between reporting its settings and its removals, three of three leaked, 952 to 3,698 packets in 46 to 54 changes.
-With that agent and the fix, two plays leaked nothing, in 47 and 48 changes. A third ended early, since a change of the plan failed on the busy machine.
+With that agent and the fix, four plays leaked nothing, in 333 changes. A fifth ended in its set-up, since a change of the plan failed on the busy machine.
