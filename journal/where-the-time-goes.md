@@ -95,6 +95,21 @@ A run of 3de508a9 with 5,000 writes a second was stopped after nine minutes of c
 
 On one 32-core machine, which was also busy with other work, 3de508a9 had a p99 of 4,337 ms. Its slowest 1% waited 2.9 s to be batched.
 
+## The reference storm
+
+The release 5be4ffd7 and e1877c0e ran in turn, on a 32-core machine that ran nothing else, with the seeds 41001 to 41003. Every run kept promise 4, and none failed a read.
+
+| | `storm`: 5be4ffd7 | e1877c0e | `storm+crashes`: 5be4ffd7 | e1877c0e |
+|---|---|---|---|---|
+| Median, ms | 40, 38, 41 | 35, 36, 35 | 49, 48, 52 | 41, 45, 43 |
+| p99 | 115, 95, 119 | 99, 98, 85 | 166, 167, 167 | 139, 149, 147 |
+| From a cut to a verified route, p99 | 136, 108, 133 | 123, 127, 110 | 192, 204, 183 | 186, 211, 183 |
+| Cores | 1.71, 1.54, 1.85 | 1.33, 1.41, 1.32 | 1.73, 1.74, 1.83 | 1.54, 1.72, 1.55 |
+| Peak MiB | 521, 563, 537 | 714, 786, 749 | 530, 570, 524 | 530, 786, 692 |
+| Load, s | 10.6, 9.5, 11.7 | 11.1, 11.4, 13.9 | 9.1, 6.4, 9.8 | 8.5, 13.0, 11.7 |
+
+The median, the cores and the p99 with crashes are better. The healthy p99 and the time to a route show no gain. **Memory is two fifths worse, and the load is slower in five pairs of six.** Neither was traced; [rarer collections](rarer-chores.md) may explain the memory.
+
 ## What stands in the way
 
 1. **Noticing a dead leader** takes three quarters of the simulator's whole p99, before any work is done. Shorter deadlines [depose honest leaders](quicker-failover.md).
