@@ -82,6 +82,7 @@ Those are of all reports up to the drill's end. The latencies above also count t
 | Drill | Commit | Median; p99; worst 5 s | Repairs' p99 | What broke first |
 |---|---|---|--:|---|
 | `hurricane+crashes` | 1c998acf | 205; 746; 996 | 1,320 | One controller lost 2 to 4 cores to its host, and was always among the five. |
+| The same, with `gen --bandwidth` | e1877c0e | 162; 385; 407 | 4,398 | Promise 4 held, and no link ended overbooked. But settling took 71 s, 1,192 services were out at the end, and 1,114 working paths were broken. Nine of the first ten look like services that were stopped for lack of room after the storm, some of which then count as slow repairs. That was not confirmed. |
 | `hurricane+slow`: two stalling leaders | 31858ffb | 143; 327; 418 | 862 | Nothing. |
 | `grid-failure` | 8412776a | 149; 527; 632 | 2,109 | Simulated switches that boot 5,000 at a time lag by 244 ms at p99. |
 | `hurricane+writes-5k` | 31858ffb | 180; 454; 487 | 1,415 | Only 2,635 writes a second, which then waited 29 s. The client took any write over 200 ms for late, and narrowed its window. |
@@ -89,6 +90,8 @@ Those are of all reports up to the drill's end. The latencies above also count t
 | `grid-with-dc3` | 2056a0e2 | 172; 1,244; 1,852 | 2,457 | Not traced. After 27 s down, the two controllers took 7.5 and 9.7 s to vote. Three paths broke, and the load took 66 s. |
 | `hurricane+all-crash` | 8412776a | 178; 7,972; 8,898 | 5,229 | The backlog took 9.8 s. Changes of rules broke 10 working paths, as the reports of cuts were seconds late. |
 | The same, with quieter switches | 749a70ef | 190; 9,067; 10,596 | 6,401 | 10.9 s, and 17 paths. Commits stayed under about 35,000 reports a second. |
+
+The machines were held for 112 minutes, which cost 194 core-hours.
 
 The drills with all seven down also failed 4,627 and 6,104 reads, while no controller had opened its folder.
 A run of 3de508a9 with 5,000 writes a second was stopped after nine minutes of checking: the checker went through every switch for every write.
