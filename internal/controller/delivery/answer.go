@@ -89,7 +89,7 @@ func (s *shard) update(a *account, path Path) bool {
 		return false
 	}
 	if len(scopes) == 1 && len(scopes[0].Enrolments) == 0 && scopes[0].Standings && a.epoch >= s.lineage.Roster().Epoch {
-		if s.round.verdicts.Ahead(s.now) > time.Second || s.lag() > s.promise()/2 {
+		if s.round.verdicts.Ahead(s.now) > time.Second || s.behind() > s.promise()/2 {
 			return false
 		}
 		s.round.verdicts.Spend(s.now, 1, s.part(verdictRate))
@@ -131,12 +131,12 @@ func (s *shard) probed(a *account, answer *pb.HomeMessage, p *pb.SwitchProbe) {
 }
 
 // wantsCertificate reports whether to ask a switch for the certificate that it names. The branches of a fork are soon in
-// different terms, so a fresh controller takes only a sample of its own term's, unless its trail contradicts one.
+// different terms, so a fresh controller takes only a sample of its own term's, unless its trail contradicts one, and of those that its trail holds.
 func (s *shard) wantsCertificate(a *account, h *cert.Header) bool {
 	rate := s.part(witnessRate)
 	if !s.writable(s.now) {
 		rate *= staleFactor
-	} else if own := &s.latest.Header; h.Epoch == own.Epoch && h.Term == own.Term && !s.trail.contradicts(h) && !s.core.earlier.Load().contradicts(h) {
+	} else if own := &s.latest.Header; s.trail.holds(h) || h.Epoch == own.Epoch && h.Term == own.Term && !s.trail.contradicts(h) && !s.core.earlier.Load().contradicts(h) {
 		return *h != *own && s.sample(a)
 	}
 	if s.witnesses.Ahead(s.now) > time.Second {

@@ -160,9 +160,8 @@ func (s *shard) settle(a *account) {
 			s.out.Took, carried, dropped = append(s.out.Took, s.now.Sub(r.since)), true, dropped || r.class == spare
 		}
 		if !r.copied && !r.since.Before(s.progress.resumedAt) { // An outage is no queue.
-			if s.progress.saved(s.now, r.since, s.shows(a.sw, r.at)); r.class == express {
-				s.credit.window.took(s.now.Sub(r.since), r.size)
-			}
+			s.progress.saved(s.now, r.since)
+			s.credit.window.took(s.now.Sub(r.since), r.size, r.class)
 		}
 		return true
 	})

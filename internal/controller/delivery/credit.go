@@ -17,7 +17,8 @@ const (
 	expressRoom, leastRoom = 1 << 20, 64 << 10
 	usualReport            = 150
 	// bulkRoom fits in the controller's lane with room to spare, so that tables wait at their switches, and links' reports pass.
-	bulkRoom = 256 << 10
+	// While all reports are quick it widens, up to widestBulk, which fills the lane.
+	bulkRoom, widestBulk = 256 << 10, 2 << 20
 	// spareRoom is about 900 reports: all that a carrier drops in a storm, and a small part of a burst.
 	spareRoom = 128 << 10
 )
@@ -69,7 +70,7 @@ func (s *share) classFor(size int) class {
 }
 
 func (s *shard) hasRoom(c class) bool {
-	room := [classes]int{express: expressRoom - s.credit.window.closed, bulk: bulkRoom, spare: spareRoom}
+	room := [classes]int{express: expressRoom - s.credit.window.closed, bulk: bulkRoom + s.credit.window.widened, spare: spareRoom}
 	return s.credit.used[c] < s.part(room[c])
 }
 
@@ -152,7 +153,7 @@ func (s *shard) grant() {
 	target := max(promise/4, promise/8+3*min(s.trip, promise/8), 5*head.RoundTrip())
 	// However slow the commits, one home has room for half of the promised rate.
 	least := min(max(leastRoom, int(float64(head.Rate)*target.Seconds())*usualReport/2), expressRoom/2)
-	s.credit.window.adjust(s.now, target, least, len(s.core.shards))
+	s.credit.window.adjust(s.now, target, least, len(s.core.shards), len(s.credit.lines[bulk]) > 0)
 	for c := range spare {
 		for line := &s.credit.lines[c]; len(*line) > 0 && s.hasRoom(c); {
 			a := (*line)[0]
@@ -173,10 +174,14 @@ func (s *shard) grant() {
 type window struct {
 	// closed is how much of expressRoom is withheld.
 	closed int
-	// quickest and done are of the reports that have been saved in the interval that began at since.
-	quickest time.Duration
-	done     int
-	since    time.Time
+	// widened is how much is added to bulkRoom.
+	widened int
+	// quickest and done are of the express reports that have been saved in the interval that began at since, and slowest of all.
+	quickest, slowest time.Duration
+	// tables says that some of those were bulk.
+	tables bool
+	done   int
+	since  time.Time
 	// slow counts the slow intervals in a row.
 	slow int
 }
@@ -184,7 +189,10 @@ type window struct {
 // standing reports whether there is a standing queue. One slow interval may be a change of leader.
 func (w *window) standing() bool { return w.slow >= 2 }
 
-func (w *window) took(d time.Duration, size int) {
+func (w *window) took(d time.Duration, size int, c class) {
+	if w.slowest, w.tables = max(w.slowest, d), w.tables || c == bulk; c != express {
+		return
+	}
 	if w.done == 0 || d < w.quickest {
 		w.quickest = d
 	}
@@ -192,11 +200,17 @@ func (w *window) took(d time.Duration, size int) {
 }
 
 // adjust ends the interval if it has lasted as long as the target. The window is that of one shard among several.
-func (w *window) adjust(now time.Time, target time.Duration, least, shards int) {
+func (w *window) adjust(now time.Time, target time.Duration, least, shards int, tablesWait bool) {
 	length := now.Sub(w.since)
 	if length < target {
 		return
 	}
+	if tables := bulkRoom + w.widened; tablesWait && w.tables && w.slowest <= target {
+		w.widened = min(tables*5/4, widestBulk) - bulkRoom
+	} else {
+		w.widened = max(tables*3/4, bulkRoom) - bulkRoom
+	}
+	w.slowest, w.tables = 0, false
 	size := expressRoom - w.closed
 	if w.slow++; w.done == 0 || w.quickest <= target {
 		w.slow, size = 0, size*5/4

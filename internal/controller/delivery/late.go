@@ -30,14 +30,14 @@ type progress struct {
 	earned int
 }
 
-// saved takes one of them. If another lane had it too, it may have gone by that, so it lowers the measure only by degrees. A
-// controller that is the last to read its messages would otherwise seem the quickest, and copy the others' reports.
-func (p *progress) saved(now, since time.Time, shared bool) {
+// saved takes one of them. It may have gone by another lane, so while others wait it lowers the measure only by degrees. A controller
+// that is the last to read its messages would otherwise seem the quickest, and copy the others' reports.
+func (p *progress) saved(now, since time.Time) {
 	if p.earned = min(p.earned+1, copyPrice+p.waiting); since.Before(p.through) {
 		return
 	}
 	least := time.Duration(0)
-	if shared {
+	if p.waiting > 1 {
 		least = p.took - p.took/32
 	}
 	p.through, p.took = since, max(now.Sub(since), least)
@@ -56,18 +56,14 @@ func (s *shard) behind() time.Duration {
 	return max(p.took, min(s.now.Sub(p.through), s.now.Sub(p.crowdedFrom)))
 }
 
-// lag is behind, but 0 for a crowd of which nothing is saved. That may be waiting for the very reports that are held back.
-func (s *shard) lag() time.Duration {
-	if lag := s.behind(); lag-s.progress.took < 4*s.promise() {
-		return lag
-	}
-	return 0
-}
-
 // horizon returns the time before which a report must have come to count as overtaken. Lanes differ more as queues grow,
 // and copies cost more, so another may take three times as long by the time that the switches' timers run out.
 func (s *shard) horizon() time.Time {
-	lag := s.lag() + min(s.trip, s.promise()/8)/2 // Another carrier may get its certificates a hop later than this one.
+	lag := s.behind()
+	if stall := 4 * s.promise(); lag-s.progress.took > stall { // A crowd of which nothing is saved may be waiting for the very reports that are held back.
+		return s.now.Add(-stall)
+	}
+	lag += min(s.trip, s.promise()/8) / 2 // Another carrier may get its certificates a hop later than this one.
 	return s.now.Add(-lag - time.Duration(float64(lag)*min(4*lag.Seconds()/s.promise().Seconds(), 3)))
 }
 

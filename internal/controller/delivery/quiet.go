@@ -44,7 +44,7 @@ func (s *shard) isQuiet(a *account) bool { return a.quietUntil.After(s.now) }
 func (s *shard) retryAfter() (wait time.Duration) {
 	crowd := len(s.credit.lines[express])
 	if !s.writable(s.now) || s.behind() > s.promise() || s.credit.window.standing() {
-		wait, crowd = min(6*s.lag(), 6*s.promise()), crowd+len(s.busy)
+		wait, crowd = min(6*s.behind(), longestQuiet*s.promise()), crowd+len(s.busy)
 	}
 	if crowd *= len(s.core.shards); crowd >= leastWaiters {
 		wait = max(wait, min(time.Duration(crowd)*quietPerWaiter, longestQuiet*s.promise()))

@@ -47,6 +47,12 @@ func (t *trail) add(h *cert.Header) {
 	}
 }
 
+// holds reports whether the trail has that header.
+func (t *trail) holds(h *cert.Header) bool {
+	i := h.Height - t.first
+	return h.Epoch == t.epoch && i < uint64(len(t.hashes)) && t.hashes[i] == shortHash(h)
+}
+
 // contradicts reports whether the trail has another header at that height.
 func (t *trail) contradicts(h *cert.Header) bool {
 	i := h.Height - t.first
