@@ -2,6 +2,7 @@ package transport
 
 import (
 	"errors"
+	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -18,11 +19,56 @@ const (
 // is over the limit. Two bytes on the wire can decode to a struct of 200, and no decoder bounds that.
 func Weigh(encoded []byte, schema protoreflect.MessageDescriptor, limit int) (int, error) {
 	weight := len(encoded)
-	err := addWeight(&weight, limit, encoded, schema, 0)
+	err := addWeight(&weight, limit, encoded, shapeOf(schema), 0)
 	return weight, err
 }
 
-func addWeight(weight *int, limit int, b []byte, schema protoreflect.MessageDescriptor, depth int) error {
+// shape has what matters of a message's fields, by number. To ask the descriptor takes longer than to decode.
+type shape []fieldShape
+
+type fieldShape struct {
+	known, packed bool
+	message       *shape
+}
+
+func (s shape) field(number protowire.Number) fieldShape {
+	if int(number) < len(s) {
+		return s[number]
+	}
+	return fieldShape{}
+}
+
+// shapes has the shape of each schema that has been weighed by.
+var shapes sync.Map
+
+func shapeOf(schema protoreflect.MessageDescriptor) shape {
+	s, ok := shapes.Load(schema)
+	if !ok {
+		s = buildShape(schema, map[protoreflect.FullName]*shape{})
+		shapes.Store(schema, s)
+	}
+	return *s.(*shape)
+}
+
+func buildShape(schema protoreflect.MessageDescriptor, begun map[protoreflect.FullName]*shape) *shape {
+	if s := begun[schema.FullName()]; s != nil {
+		return s
+	}
+	s := new(shape)
+	begun[schema.FullName()] = s
+	for i := range schema.Fields().Len() {
+		field := schema.Fields().Get(i)
+		f := fieldShape{known: true, packed: field.IsPacked()}
+		if field.Message() != nil {
+			f.message = buildShape(field.Message(), begun)
+		}
+		*s = append(*s, make(shape, max(int(field.Number())+1-len(*s), 0))...)
+		(*s)[field.Number()] = f
+	}
+	return s
+}
+
+func addWeight(weight *int, limit int, b []byte, s shape, depth int) error {
 	if depth > maxDepth {
 		return errors.New("it is nested too deeply")
 	}
@@ -41,15 +87,15 @@ func addWeight(weight *int, limit int, b []byte, schema protoreflect.MessageDesc
 		}
 		value := b[n : n+size]
 		b = b[n+size:]
-		switch field := schema.Fields().ByNumber(number); {
-		case field == nil || kind != protowire.BytesType:
+		switch field := s.field(number); {
+		case !field.known || kind != protowire.BytesType:
 			*weight += numberWeight
-		case field.Message() != nil:
+		case field.message != nil:
 			body, _ := protowire.ConsumeBytes(value)
-			if err := addWeight(weight, limit, body, field.Message(), depth+1); err != nil {
+			if err := addWeight(weight, limit, body, *field.message, depth+1); err != nil {
 				return err
 			}
-		case field.IsPacked():
+		case field.packed:
 			*weight += numberWeight * len(value)
 		default:
 			*weight += bytesWeight
