@@ -35,7 +35,7 @@ const (
 	// MaxDatagram fits every path that carries IPv6.
 	MaxDatagram = 1280 - 40 - 8
 	// MaxFrame is the largest frame that goes by datagrams, and window the most bytes that may be unacknowledged.
-	MaxFrame, window = 32 << 10, 256 << 10
+	MaxFrame, window = 64 << 10, 256 << 10
 
 	nameSize, clearSize, wordSize = 8, nameSize + 8, 4 * 8
 	maxPiece                      = MaxDatagram - clearSize - wordSize - chacha20poly1305.Overhead
@@ -210,7 +210,7 @@ func (l *Link) Carried(now time.Time, position uint64, size int) bool {
 func (l *Link) Deafen(now time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.out.rest(now, l.sent)
+	l.out.stop(now, l.sent)
 	l.deaf, l.due = true, now
 }
 

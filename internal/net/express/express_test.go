@@ -225,6 +225,20 @@ func TestALostPieceCostsOneRoundTrip(t *testing.T) {
 	}
 }
 
+// The connection has been idle, and may need some round trips to carry so much.
+func TestAFalseAlarmDoesNotWaitForTheConnection(t *testing.T) {
+	p, e := opened(t)
+	e.stalled, p.ends[1].fate = true, lost
+	p.vote(4*oneWay + 2*ackDelay + lateness)
+	if p.ends[1].fate = sound; !e.Resting() {
+		t.Fatal("it has not missed its acknowledgements")
+	}
+	p.vote(time.Second)
+	if longest := p.longest(e); longest > oneWay {
+		t.Errorf("a frame took %v", longest)
+	}
+}
+
 func TestAFirewallCostsOneDelayInEitherDirection(t *testing.T) {
 	for barred := range 2 {
 		p, e := opened(t)

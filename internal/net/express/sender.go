@@ -1,6 +1,7 @@
 package express
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -15,6 +16,8 @@ const (
 	lateness = 30 * time.Millisecond
 	// mostTrip bounds the round trip that is allowed for.
 	mostTrip = 300 * time.Millisecond
+	// An idle connection's window is small, and takes about so many round trips to open.
+	openingTrips = 4
 	// A rest is twice as long as the last, unless the datagrams have worked for provenAfter in between.
 	leastRest, mostRest, provenAfter = 50 * time.Millisecond, 5 * time.Second, 200 * time.Millisecond
 )
@@ -30,7 +33,7 @@ func (f frame) end() uint64 { return f.position + uint64(len(f.bytes)) }
 // sender chooses each frame's way. Its durations count from the link's beginning.
 type sender struct {
 	carry Carrier
-	// frames are those that go by datagrams, and are not acknowledged.
+	// frames are the newest ones, as far as they go by datagrams and are not acknowledged.
 	frames []frame
 	// The other end has taken all before taken, the connection has been given all before carried, and nothing before flushed is waiting.
 	taken, carried, flushed, end uint64
@@ -46,6 +49,8 @@ type sender struct {
 	// rested is the length of the last rest, and resumed is when it ended.
 	rested  time.Duration
 	resumed time.Time
+	// Until overlap, a rest's frames go by datagrams too.
+	overlap time.Time
 }
 
 // newSender begins with a rest, so that no datagram overtakes the frames that have no position.
@@ -57,43 +62,59 @@ func newSender(carry Carrier) sender {
 func (s *sender) send(now time.Time, sent time.Duration, bytes []byte) {
 	f := frame{now, s.end, bytes}
 	if len(bytes) > MaxFrame || f.end()-s.taken > window {
-		s.rest(now, sent)
+		s.stop(now, sent)
 	}
 	if s.end = f.end(); s.resting {
 		s.carry(now, f.position, bytes)
-		s.carried, s.flushed = s.end, s.end
+		s.carried = s.end
+	}
+	if s.resting && !now.Before(s.overlap) {
+		s.frames, s.flushed = nil, s.end
 	} else {
 		s.frames = append(s.frames, f)
 	}
 }
 
-// rest gives the connection all that is not acknowledged.
+// rest gives the connection all that is not acknowledged. If the datagrams have been working, they go on until the
+// connection is up to speed. If not, the path may be congested, and gets nothing twice.
 func (s *sender) rest(now time.Time, sent time.Duration) {
 	if s.resting {
 		return
 	}
-	for _, f := range s.frames {
+	for _, f := range s.uncarried() {
 		s.carry(f.at, f.position, f.bytes)
 	}
-	if now.Sub(s.resumed) > provenAfter {
-		s.rested = 0
+	if s.overlap = now; now.Sub(s.resumed) > provenAfter {
+		s.rested, s.overlap = 0, now.Add(openingTrips*s.trip+leastRest)
 	}
 	s.rested = min(max(2*s.rested, leastRest), mostRest)
-	s.frames, s.carried, s.flushed = nil, s.end, s.end
-	s.resting, s.wakes, s.owed = true, sent+s.rested, s.end
+	s.resting, s.wakes, s.owed, s.carried = true, sent+s.rested, s.end, s.end
 }
 
-// deadline returns when the oldest frame's acknowledgement is late, if any is awaited.
+// stop is a rest with no overlap.
+func (s *sender) stop(now time.Time, sent time.Duration) {
+	s.rest(now, sent)
+	s.overlap = time.Time{}
+}
+
+// uncarried returns the frames that only datagrams have been given.
+func (s *sender) uncarried() []frame {
+	i, _ := slices.BinarySearchFunc(s.frames, s.carried, func(f frame, carried uint64) int { return cmp.Compare(f.position, carried) })
+	return s.frames[i:]
+}
+
+// deadline returns when the acknowledgement of the oldest of those is late, if there is one.
 func (s *sender) deadline() (time.Time, bool) {
-	if len(s.frames) == 0 {
+	frames := s.uncarried()
+	if len(frames) == 0 {
 		return time.Time{}, false
 	}
-	return s.frames[0].at.Add(s.trip*3/2 + ackDelay + lateness), true
+	return frames[0].at.Add(s.trip*3/2 + ackDelay + lateness), true
 }
 
 // hear takes the other end's newest word, which came when the link was that old.
 func (s *sender) hear(now time.Time, age, sent time.Duration, w word) {
-	if w.heard <= 0 || w.heard > sent || w.taken > s.flushed {
+	if w.heard <= 0 || w.heard > sent || w.taken > s.end {
 		return
 	}
 	const rise = 64 // A longer path is believed by degrees.
@@ -103,7 +124,7 @@ func (s *sender) hear(now time.Time, age, sent time.Duration, w word) {
 	for n < len(s.frames) && s.frames[n].end() <= s.taken {
 		n++
 	}
-	s.frames = slices.Delete(s.frames, 0, n)
+	s.frames, s.flushed = slices.Delete(s.frames, 0, n), max(s.flushed, s.taken)
 	switch {
 	case w.missed > s.carried:
 		s.lost = now
