@@ -38,7 +38,11 @@ type part struct {
 func (w *part) hedgeAt() time.Time { return w.asked.Add(time.Duration(w.open) * hedgeAfter) }
 
 func newTransfer(target, have durable.Head) *transfer {
-	return &transfer{head: target, assembler: merkle.NewAssembler(target.Header.Root, have.View.Tree())}
+	var base merkle.Tree
+	if have.View != nil {
+		base = have.View.Tree()
+	}
+	return &transfer{head: target, assembler: merkle.NewAssembler(target.Header.Root, base)}
 }
 
 // take starts on one more piece, if any is known to be missing.
@@ -126,6 +130,10 @@ func (f *Follower) receivePiece(p *peer, r *request, piece []byte) {
 // build turns the finished tree into a view.
 func (f *Follower) build(now time.Time, have durable.Head) {
 	t := f.transfer
+	if have.View == nil { // The caller's own view will spare it decoding the plan.
+		f.gained = now
+		return
+	}
 	if t.building || now.Before(t.retry) {
 		f.wakeAt(now, t.retry)
 		return
