@@ -42,7 +42,7 @@ func NewHeadStart(self ident.Member, roster *cert.Roster, random [2]uint64) *Hea
 	return h
 }
 
-// Logged takes the header of the newest final block in the log, or the zero header if the folder has lost its view. Nothing is fetched before.
+// Logged takes the header of the newest final block in the log. Nothing is fetched before.
 func (h *HeadStart) Logged(newest cert.Header) { h.stock.Begin(newest) }
 
 // Receive takes a peer's message.

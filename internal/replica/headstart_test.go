@@ -187,28 +187,3 @@ func TestACheckpointWaitsForTheFirstCatchUpButNotForEver(t *testing.T) {
 		}
 	}
 }
-
-func TestAnEmptyDiskFetchesAViewWhileItsFolderOpens(t *testing.T) {
-	t.Parallel()
-	for _, opens := range []time.Duration{2 * ms, 12 * ms, 200 * ms} { // Nothing has come, a piece is on its way, and all is there.
-		c := newCluster(t, 7, 2)
-		m := c.reboot(20)
-		m.durable = 0
-		m.stored.Forget("the data folder was empty")
-		o := c.beginOpening()
-		o.Logged(cert.Header{})
-		o.Logged(c.member(1).head.Header) // A log that is read beside a damaged view counts for nothing.
-		o.lie = func(from ident.Member, m *pb.PeerMessage) *pb.PeerMessage {
-			if piece := m.GetCatchupReply().GetPiece(); piece != nil && from <= 2 {
-				piece[len(piece)-1]++
-			}
-			return m
-		}
-		o.run(opens)
-		o.end()
-		if fetched := m.head.View.Root() == c.member(1).head.View.Root(); fetched != (opens > 100*ms) || m.last.Phase == Voting {
-			t.Errorf("after %v it is %s, and has the view: %t", opens, m.last.Phase, fetched)
-		}
-		c.await("it has caught up", c.saved)
-	}
-}

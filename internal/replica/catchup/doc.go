@@ -1,5 +1,5 @@
 // Package catchup brings a lagging controller or mirror to a certified version
-// without trusting any peer. It reads no clock and leaves no goroutine running: slow work
+// without trusting any peer. It reads no clock and starts no goroutine: slow work
 // is returned as functions that touch neither the Server nor the Follower.
 //
 // A [Follower] is given a target that a certificate vouches for, so no peer can
@@ -18,7 +18,7 @@
 // and a slow network is not mistaken for a liar. Peers' word that something is
 // gone is acted on only when no more than f others are left to ask.
 //
-// A [Stock] fetches either while the data folder is still being read.
+// A [Stock] fetches runs while the view that they are for is still being read.
 //
 // A [Server] keeps recent blocks and views, pins a view while a peer fetches it,
 // and gives each peer a bounded share of its time.

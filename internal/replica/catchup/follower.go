@@ -192,7 +192,7 @@ func (f *Follower) blame(now time.Time, p *peer, err error) {
 }
 
 // Poll returns what to do next, given the newest final version that the caller
-// holds. The caller adopts any Advance before it polls again. One that has a header and no view gets only blocks.
+// holds. The caller adopts any Advance before it polls again. If the caller has no view, it gets only blocks.
 func (f *Follower) Poll(now time.Time, have durable.Head) Output {
 	if a := f.reached; a != nil && durable.Compare(&a.Head.Header, &have.Header) > 0 {
 		if a.Blocks != nil {
@@ -218,7 +218,7 @@ func (f *Follower) pursue(now time.Time, have durable.Head) {
 	for _, p := range f.peers {
 		p.expire(now)
 	}
-	if have.View != nil || have.Header.Epoch == 0 {
+	if have.View != nil {
 		f.chooseWay(now, have)
 	}
 	if f.transfer != nil {

@@ -38,11 +38,7 @@ type part struct {
 func (w *part) hedgeAt() time.Time { return w.asked.Add(time.Duration(w.open) * hedgeAfter) }
 
 func newTransfer(target, have durable.Head) *transfer {
-	var base merkle.Tree
-	if have.View != nil {
-		base = have.View.Tree()
-	}
-	return &transfer{head: target, assembler: merkle.NewAssembler(target.Header.Root, base)}
+	return &transfer{head: target, assembler: merkle.NewAssembler(target.Header.Root, have.View.Tree())}
 }
 
 // take starts on one more piece, if any is known to be missing.

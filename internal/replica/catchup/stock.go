@@ -2,7 +2,6 @@ package catchup
 
 import (
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
@@ -11,15 +10,15 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// Stock fetches runs for a controller that has no view yet to replay them on, up to as many as a Server holds. For one whose
-// disk has no view, it fetches that. A liar is passed over, but not reported, since the log has yet to be checked.
+// Stock fetches runs for a controller that has no view yet to replay them on. It holds as many as a Server does.
+// A liar is passed over, but not reported, since the log that the runs must follow has yet to be checked.
 type Stock struct {
 	follower *Follower
 	roster   *cert.Roster
-	// have is the end of the runs, without its view, or else the newest view that has been fetched.
-	have        durable.Head
-	begun, bare bool
-	runs        []*pb.CertifiedRun
+	// have is the end of the runs, without its view.
+	have  durable.Head
+	begun bool
+	runs  []*pb.CertifiedRun
 	// size is that of all the runs, and lastSize that of the last.
 	size, lastSize int
 }
@@ -29,14 +28,9 @@ func NewStock(self ident.Member, roster *cert.Roster, random uint64) *Stock {
 	return &Stock{follower: NewFollower(self, random), roster: roster}
 }
 
-// Begin says which final block the runs are to follow. The zero header says that the disk has no view, which is the last word.
+// Begin says which final block the runs are to follow.
 func (s *Stock) Begin(after cert.Header) {
-	if !s.bare {
-		bare := after == cert.Header{}
-		s.follower.restart(time.Time{})
-		s.follower.reached = nil
-		*s = Stock{follower: s.follower, roster: s.roster, have: durable.Head{Header: after}, begun: bare || after.Epoch == s.roster.Epoch, bare: bare}
-	}
+	s.have.Header, s.begun = after, after.Epoch == s.roster.Epoch
 }
 
 // Want raises the target to a commit certificate, if that is valid.
@@ -59,18 +53,11 @@ func (s *Stock) Poll(now time.Time) (requests []Request) {
 	for busy := s.begun; busy && s.size < keptBytes; {
 		out := s.follower.Poll(now, s.have)
 		if a := out.Advance; a != nil {
-			if s.have = a.Head; !s.bare {
-				s.add(&pb.CertifiedRun{Blocks: a.Blocks, Certificate: a.Head.Certificate})
-			}
+			s.have = a.Head
+			s.add(&pb.CertifiedRun{Blocks: a.Blocks, Certificate: a.Head.Certificate})
 		}
-		results := make([]Result, len(out.Jobs))
-		var working sync.WaitGroup
-		for i, job := range out.Jobs {
-			working.Go(func() { results[i] = job() })
-		}
-		working.Wait()
-		for _, r := range results {
-			s.follower.Done(now, r)
+		for _, job := range out.Jobs {
+			s.follower.Done(now, job())
 		}
 		requests, busy = append(requests, out.Requests...), len(out.Jobs) > 0
 	}
@@ -87,17 +74,12 @@ func (s *Stock) add(run *pb.CertifiedRun) {
 	s.runs, s.lastSize = append(s.runs, run), size
 }
 
-// Take has an idle follower go on from a Stock. It checks the runs again, as if a peer had just sent them.
+// Take has an idle follower go on with a Stock's runs, as if a peer had just sent them. It checks them again.
 func (f *Follower) Take(now time.Time, s *Stock) {
-	if s.bare {
-		*f = *s.follower
-	}
-	if s.have.Certificate == nil {
+	if len(s.runs) == 0 {
 		return
 	}
-	if f.Want(now, s.roster, s.have.Header, s.have.Certificate); s.bare {
-		f.reached = &Advance{Head: s.have}
-	}
+	f.Want(now, s.roster, s.have.Header, s.have.Certificate)
 	for _, run := range s.runs {
 		end, _ := cert.ParseHeader(run.Certificate.Header) // It has been verified.
 		f.runs.offers = append(f.runs.offers, &offer{from: newPeer(f.self), request: new(request), run: run, end: end})

@@ -20,8 +20,8 @@ import (
 // for a folder with no usable snapshot.
 type Genesis = func() (durable.Head, *cert.Lineage, error)
 
-// Logged is told of the newest commit in a log, from any goroutine, before the log is replayed. That is a hint, since the folder
-// may yet turn out to be damaged. If it has lost its view, Logged is told of the zero header. It may be nil.
+// Logged is told of the newest commit in a log, from any goroutine, before the log is replayed.
+// That is a hint: the folder may yet turn out to be damaged. It may be nil.
 type Logged func(cert.Header)
 
 // folder is a data folder on a disk.
@@ -61,7 +61,7 @@ func (f folder) read(genesis Genesis, logged Logged) (contents, error) {
 		log     logContents
 		began   wal.Segment
 	)
-	c, err := f.readBase(genesis, logged, func(from wal.Segment) {
+	c, err := f.readBase(genesis, func(from wal.Segment) {
 		began = from
 		reading.Go(func() {
 			log = f.readLog(from)
@@ -116,7 +116,7 @@ func (c *contents) state() (durable.State, error) {
 	return state, err
 }
 
-func (f folder) readBase(genesis Genesis, logged Logged, early func(wal.Segment)) (c contents, err error) {
+func (f folder) readBase(genesis Genesis, early func(wal.Segment)) (c contents, err error) {
 	if c.damage, err = f.checkOwner(); err != nil {
 		return c, err
 	}
@@ -139,9 +139,7 @@ func (f folder) readBase(genesis Genesis, logged Logged, early func(wal.Segment)
 	case !errors.Is(err, fs.ErrNotExist):
 		return c, err
 	}
-	if c.first = firstSegment; c.damage != "" && logged != nil {
-		logged(cert.Header{})
-	}
+	c.first = firstSegment
 	if c.base.Head, c.base.Lineage, err = genesis(); err != nil {
 		return c, err
 	}
