@@ -55,7 +55,7 @@ func (g *growth) add(r *pb.Record, size int) {
 const (
 	minEntryBytes = 16 << 20
 	minLogBytes   = 64 << 20
-	entryShare    = 16
+	entryShare    = 8
 	logShare      = 4
 	// Half of minEntryBytes is enough after calmBlocks, which take 5 s or more. So a start on a small view replays half as much,
 	// except when no CPU can be spared for a snapshot: at the highest rates, and just after a start.
