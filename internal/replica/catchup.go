@@ -32,10 +32,6 @@ type recovery struct {
 // behind reports whether the controller is too far back to follow the log block by block.
 func (r *Replica) behind() bool { return r.recovery.follower.Active() || !r.core.Base().Checked() }
 
-// hurrying reports whether a checkpoint had better wait, because the controller has just started and is catching up.
-// The driver asks again.
-func (r *Replica) hurrying() bool { return r.behind() && r.awake < 3*startPatience }
-
 // catchUp drives the follower. The core fetches a few missing blocks by itself; the follower takes
 // over when there are many, or the core gets nowhere.
 func (r *Replica) catchUp() {

@@ -168,22 +168,3 @@ func TestAHeadStartAmongOtherMembersIsIgnored(t *testing.T) {
 		t.Errorf("it counts the answers of %v", m.restart.answered)
 	}
 }
-
-func TestACheckpointWaitsForTheFirstCatchUpButNotForEver(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 7, 2)
-	m := c.reboot(80)
-	c.intercept = func(_, _ ident.Member, message *pb.PeerMessage) *pb.PeerMessage {
-		if message.GetCatchupReply() != nil {
-			return nil
-		}
-		return message
-	}
-	c.start(m.id)
-	for _, want := range []bool{false, true} {
-		c.run(2 * time.Second)
-		if m.Step(c.clock(), CheckpointDue{}); !m.behind() || m.disk.checkpointDue != want {
-			t.Errorf("after %v it is %s, and a checkpoint is due: %t", m.awake, m.last.Phase, !want)
-		}
-	}
-}

@@ -150,7 +150,7 @@ func (r *Replica) Step(now time.Time, event Event) {
 	case Synced:
 		r.synced(e.Sync)
 	case CheckpointDue:
-		r.disk.checkpointDue = r.disk.checkpointDue || !r.disk.checkpointing && !r.hurrying()
+		r.disk.checkpointDue = r.disk.checkpointDue || !r.disk.checkpointing
 	case Checkpointed:
 		r.checkpointed()
 	case finished:
