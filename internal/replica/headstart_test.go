@@ -21,9 +21,8 @@ type opening struct {
 	lie func(from ident.Member, m *pb.PeerMessage) *pb.PeerMessage
 }
 
-// beginOpening gives the last member, which is stopped, a head start from the end of its log.
-func (c *cluster) beginOpening() *opening {
-	const id = 7
+// beginOpening gives a stopped member a head start from the end of its log.
+func (c *cluster) beginOpening(id ident.Member) *opening {
 	m := c.member(id)
 	o := &opening{HeadStart: NewHeadStart(id, c.Plan.Roster(), [2]uint64{7, 1 << 40}), c: c, id: id}
 	o.Logged(must.Get(durable.Fold(m.stored, m.log[:m.durable])).Head.Header)
@@ -75,7 +74,7 @@ func TestAStartVotesOnOldAnswersThoughTwoWhoGaveThemHaveCrashed(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 7, 2)
 	c.reboot(3)
-	o := c.beginOpening()
+	o := c.beginOpening(7)
 	o.run(300 * ms)
 	c.member(5).Replica, c.member(6).Replica = nil, nil
 	o.run(3 * time.Second)
@@ -91,7 +90,7 @@ func TestOldAnswersStillShowAnOldDisk(t *testing.T) {
 	copied := c.member(7).durable
 	c.commit(3)
 	c.reboot(0).durable = copied
-	o := c.beginOpening()
+	o := c.beginOpening(7)
 	o.run(300 * ms)
 	for _, peer := range c.members[:6] {
 		peer.Replica = nil
@@ -107,7 +106,7 @@ func TestAnswersToAnEarlierStartCountForNothing(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 7, 2)
 	c.reboot(1)
-	o := c.beginOpening()
+	o := c.beginOpening(7)
 	o.lie = func(_ ident.Member, m *pb.PeerMessage) *pb.PeerMessage {
 		if reply := m.GetProbeReply(); reply != nil {
 			reply.Nonce++
@@ -124,7 +123,7 @@ func TestBlocksAreFetchedWhileTheFolderOpensThoughTwoPeersLie(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 7, 2)
 	c.reboot(100)
-	o, lies := c.beginOpening(), 0
+	o, lies := c.beginOpening(7), 0
 	o.lie = func(from ident.Member, m *pb.PeerMessage) *pb.PeerMessage {
 		if run := m.GetCatchupReply().GetRun(); run != nil && from <= 2 {
 			run.Blocks[0].Entries, lies = [][]byte{{1}}, lies+1
@@ -147,7 +146,7 @@ func TestFetchedBlocksThatDoNotFollowTheViewAreDropped(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 7, 2)
 	c.reboot(80)
-	o := c.beginOpening()
+	o := c.beginOpening(7)
 	o.Logged(c.member(1).head.Header)
 	c.commit(5)
 	o.run(300 * ms)
@@ -161,7 +160,7 @@ func TestAHeadStartAmongOtherMembersIsIgnored(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 7, 2)
 	c.reboot(1)
-	o := c.beginOpening()
+	o := c.beginOpening(7)
 	o.run(300 * ms)
 	o.roster = &cert.Roster{Epoch: o.roster.Epoch}
 	if m := o.end(); len(m.restart.answered) > 0 {

@@ -20,8 +20,8 @@ import (
 // for a folder with no usable snapshot.
 type Genesis = func() (durable.Head, *cert.Lineage, error)
 
-// Logged is told of the newest commit in a log, from any goroutine, before the log is replayed.
-// That is a hint: the folder may yet turn out to be damaged. It may be nil.
+// Logged, unless it is nil, is told of the newest commit in a log, from any goroutine, before the log is replayed.
+// That is a hint: the folder may yet turn out to be damaged.
 type Logged func(cert.Header)
 
 // folder is a data folder on a disk.
