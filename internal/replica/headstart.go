@@ -75,7 +75,6 @@ func (h *HeadStart) Flush(now time.Time) (send []Envelope) {
 // End returns the event that hands all over to the replica, before its first Flush.
 func (h *HeadStart) End() Event {
 	return finished(func(r *Replica) {
-		defer func() { *h = HeadStart{} }() // The driver may keep the event.
 		if r.roster().Hash != h.roster.Hash { // The numbers may be those of other members.
 			return
 		}

@@ -137,9 +137,6 @@ func TestBlocksAreFetchedWhileTheFolderOpensThoughTwoPeersLie(t *testing.T) {
 	if c.run(hop); lies == 0 || m.head.Header.Height+10 < reached || len(m.offences) > 0 {
 		t.Errorf("after %d lies it is at %d of %d, with the offences %v", lies, m.head.Header.Height, reached, m.offences)
 	}
-	if o.stock != nil {
-		t.Error("the head start still holds the blocks")
-	}
 }
 
 func TestFetchedBlocksThatDoNotFollowTheViewAreDropped(t *testing.T) {
