@@ -20,7 +20,7 @@ import (
 // for a folder with no usable snapshot.
 type Genesis = func() (durable.Head, *cert.Lineage, error)
 
-// Logged, unless it is nil, is told of the newest commit in a log, from any goroutine, before the log is replayed.
+// Logged, unless it is nil, is told of the newest commit in a log, from any goroutine, while the view is still being read.
 // That is a hint: the folder may yet turn out to be damaged.
 type Logged func(cert.Header)
 
@@ -74,7 +74,6 @@ func (f folder) read(genesis Genesis, logged Logged) (contents, error) {
 	}
 	if c.log = log; c.first != began || began == 0 {
 		c.log = f.readLog(c.first)
-		c.log.tell(logged)
 	}
 	if errors.Is(c.log.err, wal.ErrDamaged) {
 		c.damage = c.log.err.Error()
