@@ -48,8 +48,9 @@ func newGenesis(signed *Signed, wire *pb.PlanGenesis) (*Genesis, error) {
 	if len(wire.Edit.GetRoster()) == 0 || len(wire.Edit.Switches) == 0 {
 		return nil, errors.New("a founding plan lists controllers and switches")
 	}
-	unknown := make(chan bool, 1)
-	go func() { unknown <- hasUnknown(signed.Body, wire) }() // It decodes the plan again.
+	if wire.Founded < 0 || hasUnknown(signed.Body, wire) {
+		return nil, errors.New("not a founding plan that this release can read")
+	}
 	founding := Revision{Hash: signed.Digest()}
 	p := &Plan{parts: parts{
 		head: Head{
@@ -62,11 +63,7 @@ func newGenesis(signed *Signed, wire *pb.PlanGenesis) (*Genesis, error) {
 	if wire.Edit.Renumber {
 		p.head.startRun(0)
 	}
-	err := p.edit(wire.Edit)
-	if <-unknown || wire.Founded < 0 {
-		err = errors.New("not a founding plan that this release can read")
-	}
-	if err != nil {
+	if err := p.edit(wire.Edit); err != nil {
 		return nil, err
 	}
 	return &Genesis{signed, p}, nil

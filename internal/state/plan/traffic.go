@@ -127,7 +127,7 @@ func (p *Plan) editServices(edit *pb.PlanEdit) error {
 	if len(edit.Services) == 0 {
 		return nil
 	}
-	edits := make([]Service, 0, len(edit.Services))
+	var edits []Service
 	for _, wire := range edit.Services {
 		s, err := p.parseService(wire)
 		if err != nil {

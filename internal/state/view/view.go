@@ -62,7 +62,7 @@ type state struct {
 func Genesis(p *plan.Plan) *View {
 	b := merkle.Tree{}.Edit()
 	b.Put(fact.RulesKey(), []byte{byte(evidence.Rules1)})
-	mount(b, ahead(p.Records()))
+	mount(b, p.Records())
 	if p.Rules() >= evidence.Rules4 {
 		b.Put(fact.SeedKey(), fact.SeedRecord(p.FoundingSeed()))
 	}
@@ -70,30 +70,6 @@ func Genesis(p *plan.Plan) *View {
 	v.links.Store(&links{costs: costs.New(p.NumLinks())})
 	v.deriveStandings()
 	return v
-}
-
-// ahead has a long list of records made on another core. The caller must take them all.
-func ahead(records iter.Seq2[[]byte, []byte]) iter.Seq2[[]byte, []byte] {
-	const together = 1024
-	made := make(chan [][2][]byte, 8)
-	go func() {
-		defer close(made)
-		var some [][2][]byte
-		for key, value := range records {
-			if some = append(some, [2][]byte{key, value}); len(some) == together {
-				made <- some
-				some = make([][2][]byte, 0, together)
-			}
-		}
-		made <- some
-	}()
-	return func(yield func(key, value []byte) bool) {
-		for some := range made {
-			for _, r := range some {
-				yield(r[0], r[1])
-			}
-		}
-	}
 }
 
 // mount writes records of the plan. A nil value deletes one.
