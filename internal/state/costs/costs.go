@@ -27,13 +27,8 @@ const spacing = 8
 // Table maps each link id below Len to a cost. The zero Table has no links.
 type Table struct {
 	entries column.Array[uint32]
-	avoided *avoidance
-}
-
-// An avoidance holds links that count as unusable, whatever their entries say, beside those of another, which it shares.
-type avoidance struct {
-	links  map[uint32]bool
-	beside *avoidance
+	// avoided holds the links that count as unusable, whatever their entries say.
+	avoided map[uint32]bool
 }
 
 // New returns a table of n links, all unusable.
@@ -63,10 +58,8 @@ func (t Table) Weight(link uint32) uint64 {
 
 func (t *Table) entry(link uint32) uint32 {
 	entry := t.entries.At(link)
-	for a := t.avoided; a != nil; a = a.beside {
-		if a.links[link] {
-			return entry & unvouched
-		}
+	if t.avoided != nil && t.avoided[link] {
+		return entry & unvouched
 	}
 	return entry
 }
@@ -79,15 +72,12 @@ func (t *Table) PrefetchChange(link uint32) { t.entries.PrefetchChange(link) }
 
 // Avoiding returns a table in which some more links are unusable. Its cost follows their number.
 func (t Table) Avoiding(links []uint32) Table {
-	a := &avoidance{make(map[uint32]bool, len(links)), t.avoided}
+	avoided := make(map[uint32]bool, len(t.avoided)+len(links))
+	maps.Copy(avoided, t.avoided)
 	for _, link := range links {
-		a.links[link] = true
+		avoided[link] = true
 	}
-	// Each avoidance is over twice as large as the one that shares it, so a link is looked for in few.
-	for ; a.beside != nil && len(a.beside.links) <= 2*len(a.links); a.beside = a.beside.beside {
-		maps.Copy(a.links, a.beside.links)
-	}
-	return Table{t.entries, a}
+	return Table{t.entries, avoided}
 }
 
 // Diff yields the links whose cost or vouching differs between two tables of one length, in no set order.
@@ -104,10 +94,8 @@ func (t Table) plain() column.Array[uint32] {
 // reader uses Avoiding.
 func (t Table) Edit() *Editor {
 	e := &Editor{t.entries.Edit(spacing)}
-	for a := t.avoided; a != nil; a = a.beside {
-		for link := range a.links {
-			e.Set(link, Unusable)
-		}
+	for link := range t.avoided {
+		e.Set(link, Unusable)
 	}
 	return e
 }

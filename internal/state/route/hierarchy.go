@@ -15,7 +15,7 @@ type weights struct {
 	*contraction
 	// The table is whole, less the links avoided.
 	whole   costs.Table
-	avoided func() []uint32
+	avoided []uint32
 	version uint64
 	books   []*book
 }
@@ -48,7 +48,7 @@ func (s span) or(o span) span {
 
 // unlit returns the weights with no usable link.
 func unlit(c *contraction) *weights {
-	w := &weights{contraction: c, whole: costs.New(len(c.graph.arcsAlong)), avoided: func() []uint32 { return nil }}
+	w := &weights{contraction: c, whole: costs.New(len(c.graph.arcsAlong))}
 	var none []span
 	for page := uint32(0); page*ranksPerPage < c.graph.size(); page++ {
 		if page%pagesPerBook == 0 {
@@ -179,7 +179,7 @@ type Hierarchy struct{ last atomic.Pointer[weights] }
 
 // Follow returns a router that answers as r.Avoiding(nil, avoided) does.
 func (h *Hierarchy) Follow(r *Router, avoided []uint32) *Router {
-	f := r.without(slices.Clone(avoided))
+	f := r.without(avoided)
 	f.followed, f.weights = true, sync.OnceValue(func() *weights {
 		c, from := r.graph.contracted(), h.last.Load()
 		if c == nil || len(avoided) == 0 && r.weights() != nil {
@@ -191,7 +191,7 @@ func (h *Hierarchy) Follow(r *Router, avoided []uint32) *Router {
 				from = unlit(c)
 			}
 		}
-		w := from.derive(f, eitherNotBoth(from.avoided(), f.avoided()))
+		w := from.derive(f, eitherNotBoth(from.avoided, f.avoided))
 		h.last.Store(w)
 		return w
 	})

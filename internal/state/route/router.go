@@ -38,13 +38,12 @@ type Router struct {
 	graph   *Graph
 	costs   costs.Table
 	version uint64
-	// whole is the router that this one was made from by leaving out some links, or itself.
-	whole *Router
-	// avoided lists those in order, and doubts marks them for a search. Each copies all of them, and few routers need either.
-	avoided func() []uint32
-	doubts  func() doubts
+	// whole is the router that this one was made from by leaving out the links avoided, or itself. Those are in order.
+	whole   *Router
+	avoided []uint32
 	// weights returns nil if the router searches.
 	weights   func() *weights
+	doubts    doubts
 	admission atomic.Pointer[admission]
 	// followed says that it is from a Hierarchy.
 	followed bool
@@ -56,7 +55,7 @@ func (g *Graph) At(c costs.Table) *Router { return g.AtVersion(c, 0) }
 // AtVersion is At for a server that is asked about both the newest versions and old ones. The number
 // keeps the old from disturbing the bounds of the new, and has no effect on any answer.
 func (g *Graph) AtVersion(c costs.Table, version uint64) *Router {
-	r := &Router{graph: g, costs: c, version: version, avoided: func() []uint32 { return nil }, doubts: func() doubts { return nil }}
+	r := &Router{graph: g, costs: c, version: version}
 	r.whole, r.weights = r, sync.OnceValue(func() *weights { return g.recent.of(r) })
 	return r
 }
@@ -80,17 +79,13 @@ func (r *Router) Avoiding(switches, links []uint32) *Router {
 	return a
 }
 
-// without returns a router in which some more links are down, and which has yet to be given weights. It keeps the list.
+// without returns a router in which some more links are down, and which has yet to be given weights.
 func (r *Router) without(links []uint32) *Router {
 	a := &Router{graph: r.graph, costs: r.costs, whole: r.whole, avoided: r.avoided, doubts: r.doubts}
 	if len(links) > 0 {
-		a.costs = r.costs.Avoiding(links)
-		a.doubts = sync.OnceValue(func() doubts { return r.doubts().with(r.graph, links) })
-		a.avoided = sync.OnceValue(func() []uint32 {
-			all := slices.Concat(r.avoided(), links)
-			slices.Sort(all)
-			return slices.Compact(all)
-		})
+		all := slices.Concat(r.avoided, links)
+		slices.Sort(all)
+		a.costs, a.avoided, a.doubts = r.costs.Avoiding(links), slices.Compact(all), r.doubts.with(r.graph, links)
 	}
 	return a
 }
@@ -151,7 +146,7 @@ func (r *Router) lockMetric() *metric {
 // begin returns a search that holds a metric still until its end.
 func (r *Router) begin() *search {
 	s := r.graph.idle.take(r.graph)
-	s.metric, s.costs, s.doubts, s.usual = r.whole.lockMetric(), r.costs, r.doubts(), r == r.whole || r.followed
+	s.metric, s.costs, s.doubts, s.usual = r.whole.lockMetric(), r.costs, r.doubts, r == r.whole || r.followed
 	if m := s.metric; m.awaitsLandmarks() {
 		m.mu.RUnlock()
 		<-m.guided
