@@ -17,7 +17,7 @@ func Own[Owner, Cells any](owner *Owner, free func(Cells), cells Cells) {
 // nothing. So the arena starts one itself if this much has been taken since the last: a share of what is
 // in use, which keeps the cost for each cell the same at any size, but no less than minSlack lines.
 const (
-	slackShare = 3
+	slackShare = 6
 	minSlack   = 128 << 20 / Line
 )
 
