@@ -55,9 +55,9 @@ func (g *growth) add(r *pb.Record, size int) {
 const (
 	minEntryBytes = 16 << 20
 	minLogBytes   = 64 << 20
-	entryShare    = 8
+	entryShare    = 16
 	logShare      = 4
-	// Half of minEntryBytes is enough after calmBlocks, which take 5 s or more. So a start on a small view replays half as much,
+	// Half the entries are enough after calmBlocks, which take 5 s or more. So a start replays half as much,
 	// except when no CPU can be spared for a snapshot: at the highest rates, and just after a start.
 	calmBlocks = 1000
 )
@@ -90,11 +90,11 @@ func (s *Store) Sync() error { return s.explain(s.log.Sync()) }
 
 // Due reports whether the log has grown enough for a checkpoint to pay.
 func (s *Store) Due() bool {
-	entryLimit := int64(minEntryBytes)
+	entryLimit := max(minEntryBytes, s.viewSize/entryShare)
 	if s.warm && s.growth.blocks >= calmBlocks {
 		entryLimit /= 2
 	}
-	grown := s.growth.entryBytes >= max(entryLimit, s.viewSize/entryShare) || s.growth.bytes >= max(minLogBytes, s.viewSize/logShare)
+	grown := s.growth.entryBytes >= entryLimit || s.growth.bytes >= max(minLogBytes, s.viewSize/logShare)
 	return grown && !s.checkpointing.Load() && !s.preparing.Load()
 }
 
