@@ -7,9 +7,16 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 )
 
-// warm builds, on one core, what the first burst and the first readers would otherwise wait for. The keys' tables speed up
-// the first votes. The bounds for routes do not, so they wait until the start is over, and readers are shown a version.
+// warm builds, on one core, what the first burst and the first readers would otherwise wait for. A vote needs none of that,
+// so it begins when the start is over, and readers are shown a version.
 func (c *controller) warm(ctx context.Context) {
+	if shown := c.ring.Changed(); c.ring.Latest() == nil {
+		select {
+		case <-shown:
+		case <-ctx.Done():
+			return
+		}
+	}
 	p := c.ring.Plan()
 	var current []*keys.Verifier[keys.Switch]
 	for id := range ident.Switch(p.NumSwitches()) {
@@ -18,12 +25,5 @@ func (c *controller) warm(ctx context.Context) {
 		}
 	}
 	keys.Warm(current)
-	if shown := c.ring.Changed(); c.ring.Latest() == nil {
-		select {
-		case <-shown:
-		case <-ctx.Done():
-			return
-		}
-	}
 	c.routers.Prepare(c.ring.Latest().View)
 }
