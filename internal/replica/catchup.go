@@ -10,9 +10,6 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// maxUnfinal is how many blocks a controller may make on its way to a target before catching up would be quicker.
-const maxUnfinal = 3 * consensus.Reach
-
 // recovery is catch-up, in both directions, and the wait for an epoch's last blocks.
 type recovery struct {
 	server   *catchup.Server
@@ -47,12 +44,7 @@ func (r *Replica) catchUp() {
 	if c.follower.Active() {
 		patience = 2 * r.limits.Promise
 	}
-	// The head moves only when the target is reached, so the gap that matters is that above the blocks already made.
-	made := base.Header.Height
-	if newest := r.core.Newest(); newest != nil {
-		made = min(newest.Header.Height, made+maxUnfinal)
-	}
-	far := !base.Checked() || target.Height > made+consensus.Reach || r.awake-c.moved > patience
+	far := !base.Checked() || target.Height > base.Header.Height+consensus.Reach || r.awake-c.moved > patience
 	if end := r.missedEnd(); end != nil {
 		c.follower.WantFrom(r.now, r.roster(), r.lineage.At(end.header.Epoch), end.header, end.Certificate)
 	} else if far && (target != c.wanted || !c.follower.Active()) {
