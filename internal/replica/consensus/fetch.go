@@ -30,9 +30,8 @@ type want struct {
 
 // request is the search for a missing block.
 type request struct {
-	// height is the block's, and above the height that an answer will stop at.
-	height, above uint64
-	alone         bool
+	// above is the height that an answer will stop at.
+	above uint64
 	// next is the number of retries from which more members may be asked.
 	next   int
 	search *lag.Search
@@ -154,7 +153,6 @@ func (c *Core[S]) fetch() {
 		if w.height > f.making {
 			above = max(above, f.making)
 		}
-		above = max(above, c.highestBelow(w.height))
 		switch {
 		case w.alone:
 			above = w.height - 1
@@ -164,27 +162,11 @@ func (c *Core[S]) fetch() {
 		if !begun {
 			r.search = &lag.Search{Began: f.retries}
 		}
-		f.asked[hash] = request{w.height, above, w.alone, f.retries + 1, r.search}
+		f.asked[hash] = request{above, f.retries + 1, r.search}
 		if to := c.sources(w, r.search); to != nil {
 			c.send(to, &pb.PeerMessage{Kind: &pb.PeerMessage_Fetch{Fetch: &pb.Fetch{Block: hash[:], Above: above}}})
 		}
 	}
-}
-
-// highestBelow returns the highest height under a wanted block's at which a block is held, or has just been asked for.
-// An answer need go no further down. If that block is of another branch, what is still missing is wanted next.
-func (c *Core[S]) highestBelow(height uint64) (highest uint64) {
-	for _, n := range c.tree.order {
-		if n.Header.Height < height {
-			highest = n.Header.Height
-		}
-	}
-	for _, r := range c.fetcher.asked {
-		if r.height < height && r.next > c.fetcher.retries && !r.alone {
-			highest = max(highest, r.height)
-		}
-	}
-	return highest
 }
 
 // sources picks f+1 likely holders, so that one is honest, and one more member in rotation, so that retries reach everyone.
