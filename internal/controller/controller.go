@@ -145,9 +145,7 @@ func run(ctx context.Context, conf *config.Controller, parts Parts, chores *chor
 	// The peers and the switches connect while the folder is read. A failure here is met again below, after the folder's own.
 	_ = c.meetPeers(parts.Network, sockets, conf.Lineage, self)
 	_ = sockets.listenForSwitches(parts.Network, conf, self)
-	early := c.headStart()
-	defer early.end()
-	disk, state, err := c.open(early.logged)
+	disk, state, err := c.open()
 	if err != nil {
 		return err
 	}
@@ -165,8 +163,7 @@ func run(ctx context.Context, conf *config.Controller, parts Parts, chores *chor
 	}
 	replayed := disk.Replayed()
 	c.blocks.Add(catchup.Keep(replayed)) // A crash may have come between a block's commit and its copy.
-	go state.Head.View.DeriveLinks()
-	gathered := early.end()
+	go state.Head.View.DeriveLinks()     // Meanwhile the peers answer the probe.
 	self = cmp.Or(state.Lineage.Roster().Member(self.ID), self)
 	if err := c.meetPeers(parts.Network, sockets, state.Lineage, self); err != nil {
 		return c.unlessMoved(ctx, state.Lineage, err)
@@ -182,7 +179,6 @@ func run(ctx context.Context, conf *config.Controller, parts Parts, chores *chor
 		log.Warn("this controller must rejoin before it votes", "why", lost)
 	}
 	c.assemble(parts, disk, mark, state, replayed, files)
-	c.post(gathered)
 	return c.serve(ctx, parts, sockets, files)
 }
 
@@ -249,7 +245,6 @@ func (c *controller) serve(ctx context.Context, parts Parts, sockets *listeners,
 	group.Go(func() error { c.metrics.watchServices(running, services, c.ring); return nil })
 	group.Go(func() error { return c.gateway.Serve(running, sockets.switches) })
 	group.Go(func() error { return c.serveAPI(running, sockets.api, files.readers, handler) })
-	go c.warm(running) // It holds nothing that a stop must wait for.
 	if parts.Change != nil {
 		go c.offer(running, parts.Change) // It holds nothing that a stop must wait for.
 	}

@@ -33,14 +33,13 @@ func Identify(conf *config.Controller) (*cert.Member, error) {
 
 // open loads the data folder, and brings it and the trust file to the newer of their epochs.
 // A folder that was sealed by hand does not open. One that was sealed for a signed order does, and its controller casts no vote.
-func (c *controller) open(logged store.Logged) (*store.Store, durable.State, error) {
+func (c *controller) open() (*store.Store, durable.State, error) {
 	// On a bare mount point it would lose its memory for nothing, or find an old copy there.
 	note := volume.Note{Dir: c.config.DataDir, Trust: c.config.Trust}
 	if err := note.Check(); err != nil {
 		return nil, durable.State{}, err
 	}
 	f := c.folder()
-	f.Logged = logged
 	s, state, err := f.Open()
 	if err != nil {
 		return nil, state, err
@@ -59,6 +58,7 @@ func (c *controller) open(logged store.Logged) (*store.Store, durable.State, err
 		c.log.Warn("cannot note the data folder's volume, so the next start may not miss it", "error", err)
 	}
 	c.opened = durable.Place{Epoch: state.Head.Header.Epoch, Height: state.Head.Header.Height}
+	go c.warm(state.Head.View) // It holds nothing that a stop must wait for.
 	return s, state, nil
 }
 

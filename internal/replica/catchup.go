@@ -78,7 +78,7 @@ func (r *Replica) missedEnd() *certified {
 func (r *Replica) follow(out catchup.Output) {
 	for _, request := range out.Requests {
 		r.showHead(r.peer(request.To))
-		r.sendTo(request.To, catchupMessage(request.Request))
+		r.sendTo(request.To, &pb.PeerMessage{Kind: &pb.PeerMessage_CatchupRequest{CatchupRequest: request.Request}})
 	}
 	for _, job := range out.Jobs {
 		r.start(Normal, func() finished {
@@ -93,10 +93,6 @@ func (r *Replica) follow(out catchup.Output) {
 	if out.Advance != nil {
 		r.advance(out.Advance)
 	}
-}
-
-func catchupMessage(request *pb.CatchupRequest) *pb.PeerMessage {
-	return &pb.PeerMessage{Kind: &pb.PeerMessage_CatchupRequest{CatchupRequest: request}}
 }
 
 // advance adopts a version that the follower has checked against its certificate.

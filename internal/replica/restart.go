@@ -21,8 +21,6 @@ import (
 // A disk cannot show that it is current, and old disks would vouch for each other. So the watermark judges it, and if a reboot has
 // taken that, more peers must answer: so many that they include a sound signer of each certificate that holds this controller's vote.
 //
-// An answer may be seconds old, as one to a HeadStart is. It need only be later than the start, which its nonce shows.
-//
 // A lost vote may have reached only one peer, so the rest get two heartbeats more to answer. Waiting longer
 // while the others commit would gain nothing: when a lost vote can do harm, liars can stop them.
 type restart struct {
@@ -103,12 +101,8 @@ func (r *Replica) startProbe() {
 func (r *Replica) probe() {
 	if s := &r.restart; s.probing() {
 		silent := slices.DeleteFunc(slices.Clone(r.core.Others()), func(m ident.Member) bool { return slices.Contains(s.remembering, m) })
-		r.send(silent, probeMessage(s.nonce))
+		r.send(silent, &pb.PeerMessage{Kind: &pb.PeerMessage_Probe{Probe: &pb.Probe{Nonce: s.nonce}}})
 	}
-}
-
-func probeMessage(nonce uint64) *pb.PeerMessage {
-	return &pb.PeerMessage{Kind: &pb.PeerMessage_Probe{Probe: &pb.Probe{Nonce: nonce}}}
 }
 
 // onProbe answers even while this controller's own probe is open, or all could wait for each other.

@@ -113,7 +113,7 @@ func TestAWithdrawalLeavesTheSealOfAnotherRecovery(t *testing.T) {
 	_, err := f.Abandon("")
 	wantError(t, err, "--for")
 	for _, name := range []string{"A", "B"} {
-		if _, _, err := store.OpenPromised(f.Disk, f.Dir, f.Owner, f.Genesis, nil); !errors.Is(err, store.ErrSealed) {
+		if _, _, err := store.OpenPromised(f.Disk, f.Dir, f.Owner, f.Genesis); !errors.Is(err, store.ErrSealed) {
 			t.Fatalf("while it is sealed for %s: %v", name, err)
 		}
 		if free := must.Get(f.Abandon(name)); free != (name == "B") {

@@ -21,8 +21,6 @@ type Folder struct {
 	Dir     string
 	Owner   store.Owner
 	Genesis store.Genesis
-	// Logged is for Open.
-	Logged store.Logged
 }
 
 // Backup returns all that the folder holds. Its controller may be running.

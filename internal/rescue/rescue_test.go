@@ -46,7 +46,7 @@ func newSite(t testing.TB) *site { return siteOf(t, survivors...) }
 func siteOf(t testing.TB, survivors ...ident.Member) *site {
 	s := &site{chain.New(4, 1), t, map[ident.Member]Folder{}}
 	for _, id := range survivors {
-		f := Folder{Disk: memfs.New(), Dir: "data", Owner: store.Owner{Cluster: s.Plan.Cluster(), Member: id}, Genesis: s.Genesis}
+		f := Folder{memfs.New(), "data", store.Owner{Cluster: s.Plan.Cluster(), Member: id}, s.Genesis}
 		must.Pass(t, store.Create(f.Disk, f.Dir, f.Owner, s.Plan.Roster().Member(id).FirstIncarnation))
 		s.folders[id] = f
 	}

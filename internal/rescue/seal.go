@@ -33,7 +33,7 @@ func (f Folder) Seal(recovery string) (snapshot.Snapshot, error) {
 // Open opens the folder for its controller, unless it was sealed by hand. A damaged seal costs the folder its memory, as any other
 // damage does. That keeps whatever the seal had promised: the controller votes only once a quorum has gone on without it.
 func (f Folder) Open() (*store.Store, durable.State, error) {
-	s, state, err := store.OpenPromised(f.Disk, f.Dir, f.Owner, f.Genesis, f.Logged)
+	s, state, err := store.OpenPromised(f.Disk, f.Dir, f.Owner, f.Genesis)
 	if !errors.Is(err, store.ErrSealDamaged) {
 		return s, state, err
 	}

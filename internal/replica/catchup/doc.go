@@ -18,8 +18,6 @@
 // and a slow network is not mistaken for a liar. Peers' word that something is
 // gone is acted on only when no more than f others are left to ask.
 //
-// A [Stock] fetches runs while the view that they are for is still being read.
-//
 // A [Server] keeps recent blocks and views, pins a view while a peer fetches it,
 // and gives each peer a bounded share of its time.
 package catchup

@@ -184,15 +184,12 @@ func (f *Follower) Receive(now time.Time, from ident.Member, reply *pb.CatchupRe
 func (f *Follower) Done(now time.Time, r Result) { r.apply(f, now) }
 
 func (f *Follower) blame(now time.Time, p *peer, err error) {
-	if p.id == f.self { // Its own Stock does not follow its head.
-		return
-	}
 	p.shunned = now.Add(liarRest)
 	f.out.Offences = append(f.out.Offences, Offence{p.id, fmt.Errorf("a wrong answer in catch-up: %w", err)})
 }
 
 // Poll returns what to do next, given the newest final version that the caller
-// holds. The caller adopts any Advance before it polls again. If the caller has no view, it gets only blocks.
+// holds. The caller adopts any Advance before it polls again.
 func (f *Follower) Poll(now time.Time, have durable.Head) Output {
 	if a := f.reached; a != nil && durable.Compare(&a.Head.Header, &have.Header) > 0 {
 		if a.Blocks != nil {
@@ -218,9 +215,7 @@ func (f *Follower) pursue(now time.Time, have durable.Head) {
 	for _, p := range f.peers {
 		p.expire(now)
 	}
-	if have.View != nil {
-		f.chooseWay(now, have)
-	}
+	f.chooseWay(now, have)
 	if f.transfer != nil {
 		f.fetchPieces(now, have)
 	} else {

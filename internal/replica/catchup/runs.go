@@ -1,13 +1,11 @@
 package catchup
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/process/cores"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -74,11 +72,9 @@ func Replay(roster *cert.Roster, have durable.Head, run *pb.CertifiedRun, each b
 		return nil, lie, nil
 	}
 	a := &Advance{Blocks: blocks, Head: durable.Head{Header: end, Certificate: cert.Bare(run.Certificate)}}
-	switch {
-	case have.View == nil:
-	case each:
+	if each {
 		a.Head.View, a.Views, failure = replayEach(have.View, blocks)
-	default:
+	} else {
 		a.Head.View, failure = view.Replay(have.View, blocks)
 	}
 	return a, nil, failure
@@ -163,9 +159,7 @@ func (f *Follower) fetchRuns(now time.Time, have durable.Head) {
 func (f *Follower) askRun(now time.Time, p *peer, after uint64, have durable.Head) {
 	run, room := &pb.RunRequest{InParts: true}, MaxStretch
 	if !f.PreferBlocks {
-		if run.Limit = keptBytes; have.View != nil {
-			run.Limit = uint64(backlogLimit(have.View.Tree()))
-		}
+		run.Limit = uint64(backlogLimit(have.View.Tree()))
 		room = min(room, int(run.Limit))
 	}
 	p.stretch.after = after
@@ -234,7 +228,7 @@ func (f *Follower) acceptRun(now time.Time, o *offer, advance *Advance) {
 // checkBlocks checks that blocks lead from one header to another. It returns them without whatever else the
 // sender attached.
 func checkBlocks(from *cert.Header, blocks []*pb.Block, to *cert.Header) ([]*pb.Block, error) {
-	checked, headers, flaws := make([]*pb.Block, len(blocks)), make([]cert.Header, len(blocks)), make([]error, len(blocks))
+	checked := make([]*pb.Block, len(blocks))
 	parent := from.Hash()
 	for i, b := range blocks {
 		h, err := cert.ParseHeader(b.GetHeader())
@@ -244,15 +238,14 @@ func checkBlocks(from *cert.Header, blocks []*pb.Block, to *cert.Header) ([]*pb.
 		if h.Parent != parent {
 			return nil, fmt.Errorf("block %d does not follow the one before it", h.Height)
 		}
-		headers[i], parent = h, ident.Sum(b.Header)
+		if err := durable.CheckBody(b, &h); err != nil {
+			return nil, err
+		}
+		parent = ident.Sum(b.Header)
 		checked[i] = &pb.Block{Header: b.Header, Entries: b.Entries, Opening: b.Opening}
 	}
 	if parent != to.Hash() {
 		return nil, errors.New("the certificate is not for the last block")
-	}
-	cores.Fill(len(checked), func(i int) { flaws[i] = durable.CheckBody(checked[i], &headers[i]) })
-	if err := cmp.Or(flaws...); err != nil {
-		return nil, err
 	}
 	return checked, nil
 }

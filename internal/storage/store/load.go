@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
-	"slices"
 	"sync"
 
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
@@ -19,10 +18,6 @@ import (
 // Genesis gives the state that the cluster was founded with. It is called only
 // for a folder with no usable snapshot.
 type Genesis = func() (durable.Head, *cert.Lineage, error)
-
-// Logged, unless it is nil, is told of the newest commit in a log, from any goroutine, while the view is still being read.
-// That is a hint: the folder may yet turn out to be damaged.
-type Logged func(cert.Header)
 
 // folder is a data folder on a disk.
 type folder struct {
@@ -55,7 +50,7 @@ type logContents struct {
 }
 
 // read reads a folder, its snapshot and its log at once, and changes nothing.
-func (f folder) read(genesis Genesis, logged Logged) (contents, error) {
+func (f folder) read(genesis Genesis) (contents, error) {
 	var (
 		reading sync.WaitGroup
 		log     logContents
@@ -63,10 +58,7 @@ func (f folder) read(genesis Genesis, logged Logged) (contents, error) {
 	)
 	c, err := f.readBase(genesis, func(from wal.Segment) {
 		began = from
-		reading.Go(func() {
-			log = f.readLog(from)
-			log.tell(logged)
-		})
+		reading.Go(func() { log = f.readLog(from) })
 	})
 	reading.Wait()
 	if err != nil || c.damage != "" {
@@ -95,15 +87,6 @@ func (f folder) readLog(from wal.Segment) (log logContents) {
 		return err
 	})
 	return log
-}
-
-func (log *logContents) tell(logged Logged) {
-	for _, r := range slices.Backward(log.records) {
-		if h, err := cert.ParseHeader(r.GetCommit().GetHeader()); err == nil && logged != nil {
-			logged(h)
-			return
-		}
-	}
 }
 
 // state replays the log. It has lost its memory if anything is damaged.
@@ -182,7 +165,7 @@ func (f folder) inspect(genesis Genesis) (durable.State, error) {
 	const attempts = 5
 	var last string
 	for range attempts {
-		c, err := f.read(genesis, nil)
+		c, err := f.read(genesis)
 		if err != nil {
 			return durable.State{}, err
 		}

@@ -65,11 +65,11 @@ func Open(disk vfs.FS, dir string, owner Owner, genesis Genesis) (*Store, durabl
 }
 
 func (f folder) open(genesis Genesis, segmentSize int64) (*Store, durable.State, error) {
-	return f.openIf(f.refuseSealed, genesis, nil, segmentSize)
+	return f.openIf(f.refuseSealed, genesis, segmentSize)
 }
 
 // openIf opens the folder unless allowed, which runs under the lock, fails.
-func (f folder) openIf(allowed func() error, genesis Genesis, logged Logged, segmentSize int64) (*Store, durable.State, error) {
+func (f folder) openIf(allowed func() error, genesis Genesis, segmentSize int64) (*Store, durable.State, error) {
 	lock, err := f.lock()
 	if err != nil {
 		return nil, durable.State{}, f.explain(err)
@@ -77,7 +77,7 @@ func (f folder) openIf(allowed func() error, genesis Genesis, logged Logged, seg
 	s := &Store{folder: f, lock: lock}
 	var state durable.State
 	if err = allowed(); err == nil {
-		state, err = s.recover(genesis, logged, segmentSize)
+		state, err = s.recover(genesis, segmentSize)
 	}
 	if err != nil {
 		_ = s.Close() // err is the cause to report.
@@ -86,8 +86,8 @@ func (f folder) openIf(allowed func() error, genesis Genesis, logged Logged, seg
 	return s, state, nil
 }
 
-func (s *Store) recover(genesis Genesis, logged Logged, segmentSize int64) (state durable.State, err error) {
-	c, err := s.read(genesis, logged)
+func (s *Store) recover(genesis Genesis, segmentSize int64) (state durable.State, err error) {
+	c, err := s.read(genesis)
 	if err != nil {
 		return state, err
 	}

@@ -114,13 +114,13 @@ func SavePledges(disk vfs.FS, dir string, pledges []*pb.Pledge) error {
 
 // OpenSealed is [Open] for those who see to it that a sealed folder casts no vote.
 func OpenSealed(disk vfs.FS, dir string, owner Owner, genesis Genesis) (*Store, durable.State, error) {
-	return folder{disk, dir, owner}.openIf(func() error { return nil }, genesis, nil, wal.DefaultSegmentSize)
+	return folder{disk, dir, owner}.openIf(func() error { return nil }, genesis, wal.DefaultSegmentSize)
 }
 
 // OpenPromised is [OpenSealed], but refuses a folder that was sealed by hand.
-func OpenPromised(disk vfs.FS, dir string, owner Owner, genesis Genesis, logged Logged) (*Store, durable.State, error) {
+func OpenPromised(disk vfs.FS, dir string, owner Owner, genesis Genesis) (*Store, durable.State, error) {
 	f := folder{disk, dir, owner}
-	return f.openIf(func() error { return f.refuse(ByHand) }, genesis, logged, wal.DefaultSegmentSize)
+	return f.openIf(func() error { return f.refuse(ByHand) }, genesis, wal.DefaultSegmentSize)
 }
 
 func (f folder) refuseSealed() error { return f.refuse(Binding) }
