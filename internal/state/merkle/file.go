@@ -133,7 +133,7 @@ func readPieces(r io.Reader, base ref) (map[Hash]ref, error) {
 				return err
 			}
 			if base != 0 {
-				w.inherit(piece, base)
+				w.inherit(piece.node(), base)
 			}
 			mu.Lock()
 			defer mu.Unlock()
@@ -144,39 +144,21 @@ func readPieces(r io.Reader, base ref) (map[Hash]ref, error) {
 	}
 }
 
-// inherit fills each stub in a piece that base has at the same place. It goes a level at a time, so that the cache misses
-// in base overlap.
-func (w *workshop) inherit(piece, base ref) {
-	open := w.pairs[:0]
-	if piece.node().count == 0 {
-		open = append(open, counterparts{piece, base})
+// inherit fills each stub below n that base has at the same place.
+func (w *workshop) inherit(n *node, base ref) {
+	if n.count > 0 {
+		return
 	}
-	for start, end := 0, len(open); start < end; start, end = end, len(open) {
-		for _, c := range open[start:end] {
-			if n := c.before.node(); n.isBranch() {
-				w.fetching.Add(n.child[0].pointer())
-				w.fetching.Add(n.child[1].pointer())
-			}
-		}
-		w.fetching.Fetch()
-		for _, c := range open[start:end] {
-			for side := range 2 {
-				s := slot{c.now.node(), side}
-				switch child := s.counterparts(c.before); {
-				case child.now.node().count > 0:
-				case child.now.node().kind() != kindStub:
-					open = append(open, child)
-				case child.same():
-					w.free(child.now)
-					s.parent.child[side] = child.before.retain()
-				}
-			}
+	for side := range n.child {
+		s := slot{n, side}
+		switch child := s.counterparts(base); {
+		case child.now.node().kind() != kindStub:
+			w.inherit(child.now.node(), child.before)
+		case child.same():
+			w.fill(s, child.before.retain())
 		}
 	}
-	for _, c := range slices.Backward(open) {
-		c.now.node().total()
-	}
-	w.pairs = open
+	n.total()
 }
 
 func readPiece(r io.Reader, buf []byte) ([]byte, error) {

@@ -68,12 +68,7 @@ func (p page) find(key []byte) (start, end int, value []byte) {
 // it is safe to read. Its order is left to the hash to vouch for.
 func (p page) check() (count int, ok bool) {
 	for rest := p; len(rest) > 0; count++ {
-		size, n := uint64(0), 1
-		if len(rest) > 1 && rest[1] < 0x80 {
-			size = uint64(rest[1])
-		} else {
-			size, n = binary.Uvarint(rest[1:])
-		}
+		size, n := binary.Uvarint(rest[1:])
 		if rest[0] == 0 || n <= 0 || size > MaxValue {
 			return 0, false
 		}

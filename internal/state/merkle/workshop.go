@@ -17,7 +17,6 @@ type workshop struct {
 	// Scratch.
 	entry, overfull page
 	dying, orphans  []ref
-	pairs           []counterparts
 	fetching        prefetch.List
 	spot            spot
 	// For groups.
