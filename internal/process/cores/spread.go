@@ -7,12 +7,7 @@ import (
 
 // Spread calls do for each number below n, in runs. The caller works too, and waits only for runs that have begun, so it loses
 // nothing when the other cores are busy. Half of the cores are left to commits, since Go would make those wait their turn.
-func Spread(n int, do func(int)) { spread(n, (Count()+1)/2, do) }
-
-// Fill is Spread on all the cores, for work that commits wait for.
-func Fill(n int, do func(int)) { spread(n, Count(), do) }
-
-func spread(n, workers int, do func(int)) {
+func Spread(n int, do func(int)) {
 	var (
 		run  = n/256 + 8
 		runs = (n + run - 1) / run
@@ -28,7 +23,7 @@ func spread(n, workers int, do func(int)) {
 			left.Done()
 		}
 	}
-	for range min(workers, runs) - 1 {
+	for range min((Count()+1)/2, runs) - 1 {
 		go work()
 	}
 	work()

@@ -2,7 +2,6 @@ package view
 
 import (
 	"github.com/cairn-sdn/cairn/internal/mem/column"
-	"github.com/cairn-sdn/cairn/internal/process/cores"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
@@ -35,27 +34,13 @@ func (ed *Editor) setProgress(sw ident.Switch, p progress) {
 	ed.progress.Array = ed.progressing.Array
 }
 
-// deriveProgress works out the table from the tree alone, on all cores.
+// deriveProgress works out the table from the tree alone.
 func (s *state) deriveProgress() {
-	const together = 64
-	switches := s.plan.NumSwitches()
-	all := make([]progress, switches)
-	cores.Fill((switches+together-1)/together, func(i int) {
-		from, to := ident.Switch(i*together), ident.Switch(min((i+1)*together, switches))
-		s.WarmStreams(func(yield func(ident.Switch) bool) {
-			for sw := from; sw < to && yield(sw); {
-				sw++
-			}
-		})
-		for sw := from; sw < to; sw++ {
-			stream := s.Stream(sw)
-			all[sw] = progress{stream.Position, stream.Generation, s.tree.Has(fact.AbsentKey(sw)), stream.Contested, stream.Surveyed, stream.Inherited, stream.Time}
-		}
-	})
 	table := s.progress.edit()
-	table.Grow(switches)
-	for sw, p := range all {
-		table.Set(uint32(sw), p)
+	table.Grow(s.plan.NumSwitches())
+	for sw := range ident.Switch(s.plan.NumSwitches()) {
+		stream := s.Stream(sw)
+		table.Set(uint32(sw), progress{stream.Position, stream.Generation, s.tree.Has(fact.AbsentKey(sw)), stream.Contested, stream.Surveyed, stream.Inherited, stream.Time})
 	}
 	s.progress.Array = table.Finish()
 }

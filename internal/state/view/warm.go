@@ -114,8 +114,8 @@ func (v *View) WarmPositions(parsed []evidence.Parsed) {
 
 // WarmStreams makes proofs of these switches' streams faster, if they come soon and on this goroutine.
 // It heeds the first few hundred.
-func (s *state) WarmStreams(switches iter.Seq[ident.Switch]) {
-	s.tree.Warm(func(hints *merkle.Hints) {
+func (v *View) WarmStreams(switches iter.Seq[ident.Switch]) {
+	v.tree.Warm(func(hints *merkle.Hints) {
 		var key [keyRoom]byte
 		for sw := range switches {
 			if !hints.Add(fact.AppendStreamKey(key[:0], sw)) {
