@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/x"
 	"github.com/cairn-sdn/cairn/internal/process/bell"
 	"github.com/cairn-sdn/cairn/internal/replica"
 )
@@ -40,7 +41,7 @@ type loop struct {
 	watching int
 	relief   sync.Cond
 	// called is set from when a watching thread is called until one wakes.
-	called bool
+	called, parked bool
 	err    error
 }
 
@@ -81,9 +82,10 @@ func (l *loop) run(ctx context.Context, d duties, sockets ...int) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.bell, l.relief.L, l.jobs.width, l.turn.wanted, l.sync.wanted = b, &l.mu, d.width, true, true
+	go x.Run()
 	var threads sync.WaitGroup
-	for range l.jobs.most() + 2 { // The turn and the sync never wait for a job.
-		threads.Go(func() { l.work(d) })
+	for id := range l.jobs.most() + 2 { // The turn and the sync never wait for a job.
+		threads.Go(func() { l.work(d, id) })
 	}
 	l.mu.Unlock()
 	threads.Wait()
@@ -92,12 +94,34 @@ func (l *loop) run(ctx context.Context, d duties, sockets ...int) error {
 	return l.err
 }
 
-func (l *loop) work(d duties) {
+func (l *loop) work(d duties, id int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for yielded := time.Now(); l.err == nil; {
+		one := x.Is("one") || x.Is("onenoyield")
 		switch priority, ready := l.jobs.next(); {
-		case l.turn.free():
+		case one && id == 0:
+			if ready || l.sync.free() {
+				l.relief.Signal()
+			}
+			if l.turn.free() {
+				l.takeTurn(d.turn)
+			} else if time.Since(yielded) > yieldEvery && x.Is("one") {
+				l.mu.Unlock()
+				runtime.Gosched()
+				l.mu.Lock()
+				yielded = time.Now()
+			} else {
+				l.watch()
+			}
+		case one && !ready && !l.sync.free():
+			if l.parked {
+				l.relief.Broadcast()
+			} else if l.turn.free() && l.watching > 0 {
+				l.bell.Call()
+			}
+			l.relief.Wait()
+		case l.turn.free() && !one:
 			l.takeTurn(d.turn)
 		case l.sync.free():
 			l.sync = chair{taken: true}
@@ -109,8 +133,10 @@ func (l *loop) work(d duties) {
 			l.jobs.end(priority)
 			l.turn.wanted = true
 		case l.watching == maxWatching:
+			l.parked = l.parked || id == 0
 			l.relief.Wait()
-		case time.Since(yielded) > yieldEvery:
+			l.parked = l.parked && id != 0
+		case time.Since(yielded) > yieldEvery && !x.Is("noyield") && !x.Is("raw"):
 			l.mu.Unlock()
 			runtime.Gosched()
 			l.mu.Lock()
@@ -134,6 +160,7 @@ func (l *loop) watch() {
 
 func (l *loop) takeTurn(turn func() (time.Time, error)) {
 	l.turn = chair{taken: true}
+	x.Turn()
 	l.patient.Store(false)
 	var due time.Time
 	l.aside("turn", func() (err error) {
@@ -200,6 +227,10 @@ func (l *loop) wake() {
 
 // soon is for input that can wait a little, in the hope of sharing a turn.
 func (l *loop) soon() {
+	if x.Is("nowait") {
+		l.wake()
+		return
+	}
 	if l.patient.Swap(true) {
 		return
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/x"
 	"github.com/cairn-sdn/cairn/internal/controller/delivery"
 	"github.com/cairn-sdn/cairn/internal/process/wake"
 	"github.com/cairn-sdn/cairn/internal/query/versions"
@@ -99,6 +100,7 @@ func (c *controller) countRefusal(r replica.Refusal) {
 // countDelivery adds what the gateway has just done to the metrics.
 func (c *controller) countDelivery(out *delivery.Output) {
 	for _, took := range out.Took {
+		x.Took(took)
 		c.metrics.commit.Observe(took.Seconds())
 		if promise, _ := c.ring.Plan().Promise(); took > promise {
 			c.metrics.late.Inc()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -51,6 +52,9 @@ func (c *controller) runLoop(ctx context.Context, background *errgroup.Group, ne
 		return fmt.Errorf("cannot listen for peers: %w", err)
 	}
 	defer socket.Close()
+	if os.Getenv("X_NOUDP") != "" {
+		return c.loop.run(ctx, d)
+	}
 	c.mesh.UseDatagrams(socket)
 	defer c.mesh.UseDatagrams(nil)
 	return c.loop.run(ctx, d, socket.Descriptor())

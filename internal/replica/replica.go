@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/x"
 	"github.com/cairn-sdn/cairn/internal/replica/catchup"
 	"github.com/cairn-sdn/cairn/internal/replica/consensus"
 	"github.com/cairn-sdn/cairn/internal/replica/derive"
@@ -211,6 +212,16 @@ func (r *Replica) setLimits() {
 	if r.limits = lanes.NewLimits(plan.Latency, plan.Rate, r.roster().N()).Across(plan.RoundTrip()); r.status.Surge {
 		r.limits = r.limits.InSurge()
 	}
+	switch l := &r.limits; {
+	case x.Is("half"):
+		l.Tick, l.Interval = l.Tick/2, l.Interval/2
+	case x.Is("halftick"):
+		l.Tick /= 2
+	case x.Is("halfinterval"):
+		l.Interval /= 2
+	case x.Is("double"):
+		l.Tick, l.Interval = l.Tick*2, l.Interval*2
+	}
 	if r.lanes != nil {
 		r.lanes.SetLimits(r.limits)
 	}
@@ -228,6 +239,7 @@ func (r *Replica) beat() {
 		r.heartbeat = r.now
 	}
 	r.heartbeat = r.heartbeat.Add(r.limits.Pulse)
+	r.setLimits()
 	r.ping()
 	r.probe()
 	r.showFork()

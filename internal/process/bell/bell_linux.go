@@ -9,7 +9,9 @@ import (
 	"errors"
 	"time"
 
+	"unsafe"
 	"golang.org/x/sys/unix"
+	"github.com/cairn-sdn/cairn/internal/x"
 )
 
 // Bell is safe for concurrent use until it is closed.
@@ -47,6 +49,10 @@ func (b *Bell) Call() {
 // Wait sleeps until the bell rings or somebody calls, and reports whether it rang. It may return for neither reason.
 func (b *Bell) Wait() (rang bool) {
 	var events [4]unix.EpollEvent
+	if x.Is("raw") {
+		n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(b.events), uintptr(unsafe.Pointer(&events)), 4, 50, 0, 0)
+		return errno == 0 && (n > 1 || n == 1 && int(events[0].Fd) != b.calls)
+	}
 	n, _ := unix.EpollWait(b.events, events[:], -1) // Only a signal makes it fail.
 	return n > 1 || n == 1 && int(events[0].Fd) != b.calls
 }

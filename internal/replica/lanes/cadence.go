@@ -3,6 +3,7 @@ package lanes
 import (
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/x"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 )
 
@@ -20,6 +21,9 @@ func (t *Term[P]) cadence() time.Duration {
 		return t.limits.Interval
 	}
 	fill := time.Duration(worthBlock) * time.Second / time.Duration(max(t.acks.load, 1))
+	if x.Is("half") || x.Is("halfinterval") {
+		fill /= 2
+	}
 	return max(min(fill, longestWait), t.limits.Interval)
 }
 

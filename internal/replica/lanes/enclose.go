@@ -32,7 +32,7 @@ func (t *Term[P]) sealed(id *ID, seal []byte) bool {
 }
 
 // mostEnclosed is as many batches as honest lanes get in an interval. Each may cost a voter a signature check on its loop.
-func (t *Term[P]) mostEnclosed() int { return len(t.lanes) * int(t.limits.Interval/t.limits.Tick+1) }
+func (t *Term[P]) mostEnclosed() int { return len(t.lanes) * 5 }
 
 // enclose adds sealed batches to a cut while it stays short. The lanes take turns.
 func (t *Term[P]) enclose(d *draft) {

@@ -123,6 +123,6 @@ func NewLimits(promise time.Duration, rate, n int) Limits {
 	}
 	l.idle = 2 * l.Heartbeat
 	l.topRate = max(4*l.Rate, leastTopRate) * topLanes / evidence.Work(max((n-1)/3, topLanes))
-	l.cutRate = freeLength * evidence.Work(time.Second*5/4/l.Interval)
+	l.cutRate = freeLength * evidence.Work(time.Second*10/4/l.Interval)
 	return l.Across(l.RoundTrip)
 }

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/pprof"
+	"runtime/trace"
+	"strings"
 	"syscall"
 	"time"
 
@@ -34,6 +36,14 @@ func AwaitProfile(prefix string) (stop func()) {
 		for _, phase := range []string{"load", "schedule"} {
 			err := os.MkdirAll(filepath.Dir(prefix), 0o755)
 			file, createErr := os.Create(prefix + "-" + phase + ".pprof")
+			if os.Getenv("X_TRACE") != "" {
+				if phase == "schedule" && strings.Contains(prefix, "controller-") {
+					_ = trace.Start(file)
+				}
+				<-toggle
+				trace.Stop()
+				continue
+			}
 			if err := cmp.Or(err, createErr, pprof.StartCPUProfile(file)); err != nil {
 				slog.Error("no CPU profile", "err", err)
 			}
