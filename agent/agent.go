@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/mem/prefetch"
 	"github.com/cairn-sdn/cairn/internal/net/datagram"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/process/wake"
@@ -30,6 +31,8 @@ const (
 	maxQueuedFrames = 48
 	// flowEventsPerTurn bounds the changes of flows that a keep-alive may have to wait for.
 	flowEventsPerTurn = 2048
+	// keptEvents bounds the room that an empty queue keeps.
+	keptEvents = 256
 )
 
 // event is a call of the machine, made in a turn of the runner.
@@ -47,10 +50,12 @@ type Agent struct {
 	mu sync.Mutex
 	// flowEvents has a queue of its own, which the other events overtake.
 	events, flowEvents []event
-	frames             map[string]int
-	status             Status
-	changes            bool // whether a change waits that status does not know of
-	stopped            bool
+	// frames counts those among events by port, and framed says that there are some.
+	frames  map[string]int
+	framed  bool
+	status  Status
+	changes bool // whether a change waits that status does not know of
+	stopped bool
 }
 
 // New returns an agent that has yet to run.
@@ -120,15 +125,19 @@ func (a *Agent) run(ctx context.Context) {
 	}
 	_, _ = rand.Read(config.Seed[:]) // It never fails.
 	r := newRunner(ctx, a, reporter.New(time.Now(), config))
-	defer context.AfterFunc(ctx, a.rouse)()
 	a.turn = func() {
 		a.scheduled.Store(false)
 		r.turn(nil)
 	}
 	a.scheduled.Store(false)
-	for r.turn(nil) {
-		<-a.wake
+	for a.poke(); ctx.Err() == nil; {
+		select {
+		case <-a.wake:
+			r.turn(nil)
+		case <-ctx.Done():
+		}
 	}
+	r.turn(nil) // It sees the end.
 	r.sayFarewell()
 	a.stop()
 	r.aside.Wait() // Deferred, this would turn a driver's panic into a silent hang.
@@ -193,6 +202,7 @@ func (a *Agent) admit(port string) bool {
 		return false
 	}
 	a.frames[port]++
+	a.framed = true
 	return true
 }
 
@@ -201,6 +211,7 @@ func (a *Agent) post(change bool, e event) { a.enqueue(&a.events, change, e) }
 func (a *Agent) postFlows(e event) { a.enqueue(&a.flowEvents, true, e) }
 
 func (a *Agent) enqueue(queue *[]event, change bool, e event) {
+	prefetch.Value(a)
 	a.mu.Lock()
 	if !a.stopped {
 		*queue = append(*queue, e)
@@ -215,31 +226,33 @@ func (a *Agent) enqueue(queue *[]event, change bool, e event) {
 // poke has some goroutine take a turn.
 func (a *Agent) poke() {
 	if a.config.Schedule == nil {
-		a.rouse()
+		wake.Signal(a.wake)
 	} else if !a.scheduled.Swap(true) {
 		a.config.Schedule(a.turn)
 	}
 }
 
-// rouse has the goroutine of Run take a turn.
-func (a *Agent) rouse() {
-	wake.Signal(a.wake)
-}
-
 // take returns the events for one turn, and keeps the memory of the last lot for the next. If some are
 // left, it asks for another turn.
 func (a *Agent) take(spent []event) []event {
-	if clear(spent); cap(spent) > 256 {
+	if clear(spent); cap(spent) > keptEvents {
 		spent = nil
 	}
 	a.mu.Lock()
 	n := min(len(a.flowEvents), flowEventsPerTurn)
 	events := append(a.events, a.flowEvents[:n]...) //nolint:gocritic // a.events is replaced below.
 	clear(a.flowEvents[:n])
-	a.events, a.flowEvents = spent[:0], a.flowEvents[n:]
-	more := len(a.flowEvents) > 0
+	more := n < len(a.flowEvents)
+	if a.events = spent[:0]; more || cap(a.flowEvents) > keptEvents {
+		a.flowEvents = a.flowEvents[n:]
+	} else {
+		a.flowEvents = a.flowEvents[:0]
+	}
 	a.changes = more
-	clear(a.frames)
+	if a.framed {
+		clear(a.frames)
+		a.framed = false
+	}
 	a.mu.Unlock()
 	if more {
 		a.poke()

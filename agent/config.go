@@ -65,6 +65,9 @@ type Config struct {
 	// soon, on another goroutine, and must not block. An agent asks for one turn at a time. By default
 	// the turns are taken on the goroutine of Run.
 	Schedule func(turn func())
+	// Alarm stands in for the agent's timer. It must have ring called at that time or soon after, on any goroutine, unless it is
+	// called again first. Neither of the two may block.
+	Alarm func(at time.Time, ring func())
 	// Certificates lets the agents of one process check each certificate once between them.
 	Certificates *CertificateCache
 	// Seals does the same for the signatures on decisions: give all the agents one *SealCache.

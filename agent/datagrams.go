@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/mem/prefetch"
 	"github.com/cairn-sdn/cairn/internal/net/datagram"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/process/backoff"
@@ -81,34 +82,32 @@ func (u *uplink) sendDatagrams(now time.Time, e reporter.Envelope) bool {
 	return true
 }
 
-// await has a controller's word of some size wait for a turn, unless more of its words wait than a turn would read.
-func (u *uplink) await(size int, take func(now time.Time)) {
-	room := int64(max(size, minMessage))
-	if u.waiting.Add(room) > maxWaiting {
-		u.waiting.Add(-room)
-		return
+// reserve reports whether a controller's word of some size may wait for a turn. No more may than a turn would read.
+func (u *uplink) reserve(size int) bool {
+	if u.waiting.Add(int64(max(size, minMessage))) > maxWaiting {
+		u.release(size)
+		return false
 	}
-	u.runner.agent.post(false, func(_ *reporter.Machine, now time.Time) {
-		u.waiting.Add(-room)
-		take(now)
-	})
+	return true
 }
+
+func (u *uplink) release(size int) { u.waiting.Add(-int64(max(size, minMessage))) }
 
 // Message implements datagram.Receiver.
 func (u *uplink) Message(message []byte) {
-	u.await(len(message), func(now time.Time) {
-		u.refused = false
-		if u.ahead(now) <= 0 {
-			u.receive(now, message, false)
-		}
-	})
+	if prefetch.Value(u); u.reserve(len(message)) {
+		u.runner.agent.post(false, newInbound(u, message).take)
+	}
 }
 
 // Refused implements datagram.Receiver.
 func (u *uplink) Refused() {
-	u.await(0, func(now time.Time) {
+	if !u.reserve(0) {
+		return
+	}
+	u.runner.agent.post(false, func(_ *reporter.Machine, now time.Time) {
 		// New keys are not refused in good faith, so a liar cannot have each report cost a handshake.
-		if !u.refused && now.Sub(u.refusedAt) > complainEvery {
+		if u.release(0); !u.refused && now.Sub(u.refusedAt) > complainEvery {
 			u.refused, u.missed, u.refusedAt = true, true, now
 			u.greet(now)
 		}

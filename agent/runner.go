@@ -7,7 +7,9 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/cairn-sdn/cairn/internal/mem/prefetch"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/state/decision"
 	"github.com/cairn-sdn/cairn/internal/switches/reporter"
 )
@@ -21,14 +23,18 @@ type runner struct {
 	identity func() *transport.Identity
 
 	// mu is held through a turn.
-	mu        sync.Mutex
-	machine   *reporter.Machine
+	mu      sync.Mutex
+	machine *reporter.Machine
+	// uplinks has one for each of members.
 	uplinks   []*uplink
+	members   []cert.Member
 	decisions decision.ReplayGuard
 	events    []event
-	timer     *time.Timer
-	alarm     time.Time
-	ended     bool
+	// timer is nil if Config.Alarm stands in for it. Either calls ring, at alarm.
+	timer *time.Timer
+	ring  func()
+	alarm time.Time
+	ended bool
 	// farewells has the machine's last frames, once it has ended.
 	farewells []reporter.Frame
 	// leisureAt is when keys that nothing waits for may next be fetched, and strayAt those of a controller that is tried beside the homes.
@@ -46,19 +52,23 @@ type runner struct {
 func newRunner(ctx context.Context, a *Agent, m *reporter.Machine) *runner {
 	r := &runner{agent: a, ctx: ctx, started: time.Now(), machine: m, lies: rate.Sometimes{Interval: time.Minute}}
 	r.identity = sync.OnceValue(func() *transport.Identity { return transport.NewIdentity(a.config.Key) })
-	r.timer = time.AfterFunc(time.Hour, a.poke)
+	if r.ring = a.poke; a.config.Alarm == nil {
+		r.timer = time.AfterFunc(time.Hour, r.ring)
+	}
 	return r
 }
 
 // turn gives the machine the agent's waiting events and then own, which may be nil, and carries out the
-// effects. It returns false once the agent has ended.
-func (r *runner) turn(own event) bool {
+// effects. It does nothing once the agent has ended.
+func (r *runner) turn(own event) {
+	prefetch.Value(r)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.ended {
-		return false
+		return
 	}
 	a, m := r.agent, r.machine
+	prefetch.Value(m)
 	for ; ; own = nil {
 		r.events = a.take(r.events)
 		now := time.Now()
@@ -69,12 +79,14 @@ func (r *runner) turn(own event) bool {
 			own(m, now)
 		}
 		if r.ended = r.ctx.Err() != nil; r.ended {
-			r.timer.Stop()
+			if r.timer != nil {
+				r.timer.Stop()
+			}
 			for _, u := range r.uplinks {
 				u.close()
 			}
 			r.farewells = m.Leave(now)
-			return false
+			return
 		}
 		effects := m.Flush(now)
 		r.carryOut(now, effects)
@@ -94,10 +106,13 @@ func (r *runner) turn(own event) bool {
 		a.publish(status)
 		r.renewKeys(now, status)
 		if wake := effects.Wake; !wake.IsZero() && (!wake.Equal(r.alarm) || !now.Before(wake)) {
-			r.alarm = wake
-			r.timer.Reset(time.Until(wake))
+			if r.alarm = wake; r.timer != nil {
+				r.timer.Reset(time.Until(wake))
+			} else {
+				a.config.Alarm(wake, r.ring)
+			}
 		}
-		return true
+		return
 	}
 }
 
@@ -117,6 +132,9 @@ func (r *runner) carryOut(now time.Time, effects reporter.Effects) {
 		r.setHomes(effects.Homes)
 	}
 	r.send(now, effects.Send)
+	// The machine keeps the room of these, which would keep the messages of its busiest turn for ever.
+	clear(effects.Send)
+	clear(effects.Frames)
 	if effects.Lineage != nil && a.config.SaveTrust != nil {
 		r.save(effects.Lineage)
 	}

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/mem/prefetch"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
@@ -60,7 +61,7 @@ type uplink struct {
 // setHomes follows the machine's roster. A controller keeps its uplink for as long as it keeps its address and key.
 func (r *runner) setHomes(homes []*cert.Member) {
 	former, members := r.uplinks, r.machine.Roster().Members
-	r.uplinks = make([]*uplink, len(members))
+	r.uplinks, r.members = make([]*uplink, len(members)), members
 	for i := range members {
 		m := &members[i]
 		u := &uplink{runner: r, member: m}
@@ -89,12 +90,31 @@ func (u *uplink) close() {
 	u.link.Close()
 }
 
+// send asks for the memory of all the uplinks, and then of their links, before it waits for any.
 func (r *runner) send(now time.Time, envelopes []reporter.Envelope) {
 	for _, e := range envelopes {
-		if i := slices.IndexFunc(r.uplinks, func(u *uplink) bool { return u.member.ID == e.To }); i >= 0 {
-			r.uplinks[i].send(now, e)
+		prefetch.Value(r.uplinkTo(e.To))
+	}
+	for _, e := range envelopes {
+		if u := r.uplinkTo(e.To); u != nil {
+			prefetch.Value(u.link)
 		}
 	}
+	for _, e := range envelopes {
+		if u := r.uplinkTo(e.To); u != nil {
+			u.send(now, e)
+		}
+	}
+}
+
+// uplinkTo returns nil for a controller that is not in the roster.
+func (r *runner) uplinkTo(id Controller) *uplink {
+	for i := range r.members {
+		if r.members[i].ID == id {
+			return r.uplinks[i]
+		}
+	}
+	return nil
 }
 
 func (u *uplink) send(now time.Time, e reporter.Envelope) {
@@ -159,7 +179,7 @@ func (u *uplink) serve(ctx context.Context, s *stream) error {
 		// One message for each turn, so that a controller that floods cannot keep another's receipt waiting.
 		var wait time.Duration
 		r.turn(func(_ *reporter.Machine, now time.Time) {
-			u.receive(now, frame, true)
+			u.receive(now, frame, nil)
 			wait = u.ahead(now)
 		})
 		time.Sleep(wait)
@@ -171,10 +191,11 @@ func (u *uplink) ahead(now time.Time) time.Duration {
 	return u.reading.Ahead(now) - readBurst
 }
 
-func (u *uplink) receive(now time.Time, frame []byte, byStream bool) {
+// receive takes a datagram's message, which is lent and is decoded into room, or with no room a stream's.
+func (u *uplink) receive(now time.Time, frame []byte, room *pb.HomeMessage) {
 	u.reading.Spend(now, max(len(frame), minMessage), readRate)
-	err := u.runner.take(now, frame, func(m *pb.HomeMessage) error {
-		if m.Echo != 0 && !byStream && u.link != nil {
+	err := u.runner.take(now, frame, room, func(m *pb.HomeMessage) error {
+		if m.Echo != 0 && room != nil && u.link != nil {
 			u.silence = silence{echoed: true}
 			u.link.Stay()
 		}
@@ -192,15 +213,19 @@ func (u *uplink) complain(now time.Time, last *time.Time, err error) {
 	}
 }
 
-// take decodes a controller's message, has the machine receive it, and installs its decision.
-func (r *runner) take(now time.Time, frame []byte, receive func(*pb.HomeMessage) error) error {
-	message := new(pb.HomeMessage)
+// take decodes a controller's message, has the machine receive it, and installs its decision. The frame is copied into
+// message, or kept if that is nil.
+func (r *runner) take(now time.Time, frame []byte, message *pb.HomeMessage, receive func(*pb.HomeMessage) error) error {
+	decode := (*pb.HomeMessage).UnmarshalVT
+	if message == nil {
+		message, decode = new(pb.HomeMessage), (*pb.HomeMessage).UnmarshalVTUnsafe
+	}
 	if len(frame) > lightMessage {
 		if _, err := transport.Weigh(frame, message.ProtoReflect().Descriptor(), 2*receipt.MaxHomeMessage); err != nil {
 			return err
 		}
 	}
-	if err := message.UnmarshalVTUnsafe(frame); err != nil {
+	if err := decode(message, frame); err != nil {
 		return err
 	}
 	if err := receive(message); err != nil || message.Decision == nil {
@@ -211,7 +236,7 @@ func (r *runner) take(now time.Time, frame []byte, receive func(*pb.HomeMessage)
 
 // receiveAnswer takes what the neighbours have brought. Nobody can be blamed if it is false.
 func (r *runner) receiveAnswer(now time.Time, raw []byte) {
-	if err := r.take(now, raw, func(m *pb.HomeMessage) error { return r.machine.ReceiveAnswer(now, m) }); err != nil {
+	if err := r.take(now, raw, nil, func(m *pb.HomeMessage) error { return r.machine.ReceiveAnswer(now, m) }); err != nil {
 		r.lies.Do(func() {
 			r.agent.config.Observer.Problem(0, fmt.Errorf("a false answer has come through a neighbour: %w", err))
 		})

@@ -112,7 +112,7 @@ func (c *crew) startReaders(sites []string) error {
 
 func (c *crew) start(name string, args []string, threads int, env []string, hear func([]byte)) error {
 	p, err := child.Start(child.Spec{
-		Program: c.program, Args: append(args, "--history", c.history, "--profiles", c.profiles), Env: append(slices.Clip(env), "GOMAXPROCS="+strconv.Itoa(threads), "GOGC=300"),
+		Program: c.program, Args: append(args, "--history", c.history, "--profiles", c.profiles), Env: append(slices.Clip(env), "GOMAXPROCS="+strconv.Itoa(threads), "GOGC=200"),
 		Log: filepath.Join(c.logs, name+".log"), CPUs: c.cpus, Hear: hear,
 	})
 	if err != nil {

@@ -44,7 +44,8 @@ func (g *Gateway) listed(key transport.Key) *keys.Verifier[keys.Switch] {
 
 // takeDatagrams takes a message, unless its key has left the plan or its switch has had more than its share.
 func (g *Gateway) takeDatagrams(p *datagram.Path, message []byte) {
-	sw, listed := g.core.Plan().WithKey(p.Holder())
+	plan := g.core.Plan()
+	sw, listed := p.Switch(plan.Hash(), plan.WithKey)
 	if !listed {
 		return
 	}

@@ -1,7 +1,6 @@
 package datagram
 
 import (
-	"crypto/cipher"
 	"crypto/rand"
 	"encoding/binary"
 	"net/netip"
@@ -9,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/mem/prefetch"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
@@ -17,15 +17,16 @@ import (
 // Socket is the clients' end. Any number of them may share one. It is safe for concurrent use.
 type Socket struct {
 	conn transport.UDPConn
-	// links holds each *Link by its association. Under a lock, the readers would wait for each of a crowd that come or go.
-	links sync.Map
+
+	mu    sync.RWMutex
+	links map[association]*Link
 }
 
 // Receiver hears from one server. Its methods are called by the socket's readers, and must not block.
 type Receiver interface {
 	// Welcomed says that a link has its keys. The round trip leaves out how busy either end was, and proves nothing.
 	Welcomed(l *Link, roundTrip time.Duration)
-	// Message gives a message, which the receiver may keep.
+	// Message lends a message.
 	Message([]byte)
 	// Refused says that the server cannot open the cookie, as after the loss of its disk. Whoever sees the datagrams can forge that.
 	Refused()
@@ -43,15 +44,17 @@ type Link struct {
 	search *search
 	// greeting is nil once the link has been welcomed, and the rest is unset until then.
 	greeting *greeting
-	aead     cipher.AEAD
+	key      sessionKey
 	cookie   [cookieSize]byte
 	// next numbers the datagrams, and boundAt is the first that went with this cookie.
 	next, boundAt uint64
 	// last is the newest message, until the server is heard, and nonce that of the newest datagram.
-	last   []byte
-	nonce  [nonceSize]byte
-	runs   runs
-	joiner joiner
+	last  []byte
+	nonce [nonceSize]byte
+	// runs starts in firstRun.
+	runs     runs
+	firstRun [1]window
+	joiner   joiner
 }
 
 // greeting is a client's half of a handshake.
@@ -70,7 +73,7 @@ const welcomesPerHello = 4
 
 // NewSocket returns a socket that has yet to be run.
 func NewSocket(conn transport.UDPConn) *Socket {
-	return &Socket{conn: conn}
+	return &Socket{conn: conn, links: map[association]*Link{}}
 }
 
 // Run reads until the connection is closed.
@@ -81,12 +84,15 @@ func (s *Socket) read(conn transport.UDPConn, own *Port) error {
 		if len(datagram) < len(association{})+nonceSize {
 			return
 		}
-		found, ok := s.links.Load(association(datagram))
-		if !ok {
+		s.mu.RLock()
+		l := s.links[association(datagram)]
+		if s.mu.RUnlock(); l == nil {
 			return
 		}
-		l := found.(*Link)
-		switch message, news := l.take(datagram, way{own, from.Remote}); {
+		prefetch.Value(l)
+		room := buffers.Get().(*[transport.MaxDatagram]byte)
+		defer buffers.Put(room)
+		switch message, news := l.take(room[:], datagram, way{own, from.Remote}); {
 		case news == welcomed:
 			l.receiver.Welcomed(l, time.Duration(from.Arrived-int64(binary.BigEndian.Uint64(datagram[welcomeStamp:]))))
 		case news == refused:
@@ -105,7 +111,10 @@ func (s *Socket) Link(cluster ident.Cluster, key keys.Private[keys.Switch], serv
 	l := &Link{socket: s, receiver: r, name: association(random[shareSize:]), greeting: g, next: 1}
 	copy(g.hello[:], slices.Concat(binary.BigEndian.AppendUint32(nil, transport.Protocol), l.name[:], key.Public().Bytes(), g.share[:]))
 	copy(g.hello[helloSignature:], key.Sign(keys.Hello, cluster, g.digest(server.Public())))
-	s.links.Store(l.name, l)
+	l.runs = l.firstRun[:0]
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.links[l.name] = l
 	return l
 }
 
@@ -129,7 +138,9 @@ func (g *greeting) repeat() []byte {
 // Close ends the link, if there is one.
 func (l *Link) Close() {
 	if l != nil {
-		l.socket.links.Delete(l.name)
+		l.socket.mu.Lock()
+		delete(l.socket.links, l.name)
+		l.socket.mu.Unlock()
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		l.settle(way{to: l.to})
@@ -149,7 +160,7 @@ func (l *Link) Send(message []byte) bool {
 }
 
 func (l *Link) send(message []byte, write func([]byte)) {
-	split(message, cookieSize, &l.next, func(content part) { l.nonce = content.send(write, l.aead, l.cookie[:]) })
+	split(message, cookieSize, &l.next, func(content part) { l.nonce = content.send(write, &l.key, l.cookie[:]) })
 }
 
 func (l *Link) write(datagram []byte) { l.writeBy(l.way, datagram) }
@@ -171,13 +182,13 @@ const (
 	refused
 )
 
-func (l *Link) take(datagram []byte, by way) (message []byte, _ news) {
+func (l *Link) take(room, datagram []byte, by way) (message []byte, _ news) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.greeting != nil {
 		return nil, l.takeWelcome(datagram, by)
 	}
-	switch content, ok := open(l.aead, datagram, len(l.name)); {
+	switch content, ok := open(&l.key, room, datagram, len(l.name)); {
 	case !ok && string(datagram[len(l.name):]) == string(l.nonce[:]) && l.next > 1:
 		return nil, refused
 	case !ok, content.count > 0 && !l.runs.admit(content.number):
@@ -208,7 +219,7 @@ func (l *Link) takeWelcome(welcome []byte, by way) news {
 	if err != nil {
 		return nothing
 	}
-	if l.greeting, l.aead, l.cookie = nil, newCipher(key), [cookieSize]byte(welcome[welcomeCookie:]); slices.Contains(g.called, by.to) {
+	if l.greeting, l.key, l.cookie = nil, sessionKey(key), [cookieSize]byte(welcome[welcomeCookie:]); slices.Contains(g.called, by.to) {
 		l.to = by.to
 	}
 	l.found(by)

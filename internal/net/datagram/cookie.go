@@ -55,7 +55,7 @@ func NewCookieKey() CookieKey {
 
 // grant is what a cookie says.
 type grant struct {
-	key    [keySize]byte
+	key    sessionKey
 	holder transport.Key
 	// serial orders one holder's cookies.
 	serial  int64

@@ -63,6 +63,9 @@ func newCipher(key []byte) cipher.AEAD {
 	return aead
 }
 
+// sessionKey seals the datagrams of one client and server. A cipher is no more than a copy of it, so none is kept in memory of its own.
+type sessionKey [keySize]byte
+
 // part is the content of one datagram. Those of a message have consecutive numbers.
 type part struct {
 	number       uint64
@@ -74,24 +77,24 @@ var buffers = sync.Pool{New: func() any { return new([transport.MaxDatagram]byte
 
 // send seals the part behind a prefix, lends the datagram to write, and returns its nonce. The seal covers the prefix, whose
 // length tells the two directions apart.
-func (p part) send(write func([]byte), aead cipher.AEAD, prefix []byte) [nonceSize]byte {
+func (p part) send(write func([]byte), key *sessionKey, prefix []byte) [nonceSize]byte {
 	buffer := buffers.Get().(*[transport.MaxDatagram]byte)
 	defer buffers.Put(buffer)
 	head := buffer[:copy(buffer[:], prefix)+nonceSize]
 	nonce := head[len(prefix):]
 	_, _ = rand.Read(nonce) // It never fails.
 	plain := append(append(binary.BigEndian.AppendUint64(head[len(head):], p.number), p.index, p.count), p.data...)
-	sealed := aead.Seal(plain[:0], nonce, plain, prefix)
+	sealed := newCipher(key[:]).Seal(plain[:0], nonce, plain, prefix)
 	write(buffer[:len(head)+len(sealed)])
 	return [nonceSize]byte(nonce)
 }
 
-// open returns the part that follows a prefix of some length, in new memory.
-func open(aead cipher.AEAD, datagram []byte, prefix int) (part, bool) {
+// open returns the part that follows a prefix of some length, in room if that is large enough.
+func open(key *sessionKey, room, datagram []byte, prefix int) (part, bool) {
 	if len(datagram) < prefix+sealSize {
 		return part{}, false
 	}
-	plain, err := aead.Open(nil, datagram[prefix:prefix+nonceSize], datagram[prefix+nonceSize:], datagram[:prefix])
+	plain, err := newCipher(key[:]).Open(room[:0], datagram[prefix:prefix+nonceSize], datagram[prefix+nonceSize:], datagram[:prefix])
 	if err != nil {
 		return part{}, false
 	}
@@ -118,7 +121,7 @@ type partial struct {
 	parts [][]byte
 }
 
-// add returns the message that a part completes, or nil.
+// add returns the message that a part completes, or nil. That of a lone part is its own data, and other parts are copied.
 func (j *joiner) add(p part) []byte {
 	const maxPartial = 4
 	if p.index >= p.count || p.count > maxParts || len(p.data) == 0 {
@@ -136,7 +139,7 @@ func (j *joiner) add(p part) []byte {
 		i, *j = len(*j), append(*j, partial{first, make([][]byte, p.count)})
 	}
 	parts := (*j)[i].parts
-	if parts[p.index] = p.data; slices.ContainsFunc(parts, func(b []byte) bool { return b == nil }) {
+	if parts[p.index] = bytes.Clone(p.data); slices.ContainsFunc(parts, func(b []byte) bool { return b == nil }) {
 		return nil
 	}
 	*j = slices.Delete(*j, i, i+1)

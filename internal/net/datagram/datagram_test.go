@@ -11,6 +11,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/net/datagram"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 )
@@ -72,7 +73,7 @@ func (p *pair) Welcomed(l *datagram.Link, roundTrip time.Duration) {
 	p.link, p.roundTrip = l, roundTrip
 }
 
-func (p *pair) Message(m []byte) { p.down = append(p.down, m) }
+func (p *pair) Message(m []byte) { p.down = append(p.down, bytes.Clone(m)) }
 
 func (p *pair) Refused() { p.refusals++ }
 
@@ -262,4 +263,23 @@ func FuzzDatagram(f *testing.F) {
 			t.Fatal("a false datagram or path is taken, or draws more bytes than it has")
 		}
 	})
+}
+
+func TestAPathAsksEachPlanWhoItsHolderIs(t *testing.T) {
+	p, asked := newPair(t), 0
+	p.toServer(p.sent(report), here)
+	for _, step := range []struct {
+		plan   byte
+		sw     ident.Switch
+		listed bool
+		asked  int
+	}{{1, 7, true, 1}, {1, 7, true, 1}, {2, 0, false, 2}, {2, 0, false, 3}, {3, 9, true, 4}} {
+		sw, listed := p.path.Switch(ident.Hash{step.plan}, func(k [keys.PublicSize]byte) (ident.Switch, bool) {
+			asked++
+			return step.sw, step.listed && k == p.sw.Public().Array()
+		})
+		if sw != step.sw || listed != step.listed || asked != step.asked {
+			t.Errorf("%+v gives switch %d, %v, after %d questions", step, sw, listed, asked)
+		}
+	}
 }

@@ -17,15 +17,15 @@ func (s *Socket) Namesake(of *Link, key keys.Private[keys.Switch], server *keys.
 	l.name = of.name
 	copy(g.hello[idSize:], l.name[:])
 	copy(g.hello[helloSignature:], key.Sign(keys.Hello, g.cluster, g.digest(server.Public())))
-	s.links.Store(l.name, l)
+	s.links[l.name] = l
 	return l
 }
 
 // SealBothWays returns any part as the client would send it, and as the server would.
 func (l *Link) SealBothWays(number uint64, index, count uint8, data []byte) (up, down []byte) {
 	p := part{number, index, count, data}
-	p.send(func(b []byte) { up = bytes.Clone(b) }, l.aead, l.cookie[:])
-	p.send(func(b []byte) { down = bytes.Clone(b) }, l.aead, l.name[:])
+	p.send(func(b []byte) { up = bytes.Clone(b) }, &l.key, l.cookie[:])
+	p.send(func(b []byte) { down = bytes.Clone(b) }, &l.key, l.name[:])
 	return up, down
 }
 

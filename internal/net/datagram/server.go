@@ -1,7 +1,7 @@
 package datagram
 
 import (
-	"crypto/cipher"
+	"encoding/binary"
 	"errors"
 	mathrand "math/rand/v2"
 	"net/netip"
@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/cairn-sdn/cairn/internal/mem/prefetch"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
@@ -42,7 +43,7 @@ type Server struct {
 	mu   sync.RWMutex
 	keys []serverKey
 	// paths spare it the opening of cookies, and stop replays. Each identity has one, which is in held.
-	paths map[pathName]*Path
+	paths map[pathKey]*Path
 	held  map[transport.Key]*Path
 }
 
@@ -52,6 +53,11 @@ type pathName struct {
 	address [addressSize]byte
 }
 
+// pathKey is the part of that nonce which the server chose at random. It keeps the table small enough for the cache.
+type pathKey uint64
+
+func (n *pathName) key() pathKey { return pathKey(binary.LittleEndian.Uint64(n.nonce[len(association{}):])) }
+
 // Path is the way back to one client at one address.
 type Path struct {
 	conn   transport.UDPConn
@@ -60,7 +66,7 @@ type Path struct {
 	serial int64
 	cookie [cookieSize]byte
 	holder transport.Key
-	aead   cipher.AEAD
+	key    sessionKey
 	// mutedUntil is nil for a path that has never been muted.
 	mutedUntil atomic.Pointer[time.Time]
 
@@ -70,13 +76,16 @@ type Path struct {
 	next   uint64
 	window window
 	joiner joiner
+	// holderIs is the holder's number in the plan of that hash, unless the hash is zero.
+	holderIs ident.Switch
+	listedIn ident.Hash
 }
 
 // NewServer returns a server with at least one key, the newest first.
 func NewServer(host Host, keys ...CookieKey) *Server {
 	return &Server{
 		refusals: rate.NewLimiter(answersPerSecond, answersAtOnce), rebinds: rate.NewLimiter(answersPerSecond, answersAtOnce),
-		host: host, keys: serverKeys(keys), paths: map[pathName]*Path{}, held: map[transport.Key]*Path{},
+		host: host, keys: serverKeys(keys), paths: map[pathKey]*Path{}, held: map[transport.Key]*Path{},
 	}
 }
 
@@ -124,13 +133,13 @@ func (s *Server) admit(conn transport.UDPConn, datagram []byte, from transport.E
 	}
 	cookie, name := datagram[:cookieSize], pathName{[nonceSize]byte(datagram[idSize:]), addressBytes(from.Remote)}
 	s.mu.RLock()
-	p, keys := s.paths[name], s.keys
+	p, keys := s.paths[name.key()], s.keys
 	s.mu.RUnlock()
-	if p != nil {
+	if prefetch.Value(p); p != nil && p.name() == name {
 		if until := p.mutedUntil.Load(); until != nil && time.Until(*until) > 0 {
 			return nil, content, true
 		}
-		content, opened = open(p.aead, datagram, cookieSize)
+		content, opened = open(&p.key, nil, datagram, cookieSize)
 		return p, content, opened
 	}
 	prefix := cookie[idSize:][:len(association{})]
@@ -141,8 +150,7 @@ func (s *Server) admit(conn transport.UDPConn, datagram []byte, from transport.E
 		}
 		return nil, content, false
 	}
-	aead := newCipher(g.key[:])
-	if content, opened = open(aead, datagram, cookieSize); !opened {
+	if content, opened = open(&g.key, nil, datagram, cookieSize); !opened {
 		return nil, content, false
 	}
 	if g.address == name.address {
@@ -153,7 +161,7 @@ func (s *Server) admit(conn transport.UDPConn, datagram []byte, from transport.E
 	// The client gets a cookie for where it is now, unless that would take more bytes than it sent.
 	if len(content.data) > len(prefix) && s.rebinds.Allow() {
 		g.address, g.serial = name.address, nextSerial(s.newestSerial(g.holder))
-		part{number: content.number, data: key.seal(associationOf(cookie), g)}.send(func(b []byte) { conn.Send(b, from) }, aead, prefix)
+		part{number: content.number, data: key.seal(associationOf(cookie), g)}.send(func(b []byte) { conn.Send(b, from) }, &g.key, prefix)
 	}
 	return nil, content, true
 }
@@ -171,13 +179,15 @@ func (s *Server) newestSerial(holder transport.Key) int64 {
 func (s *Server) remember(conn transport.UDPConn, ends transport.Ends, cookie []byte, g grant) *Path {
 	p := &Path{
 		conn: conn, remote: ends.Remote, socket: ends.Socket, local: ends.Local,
-		serial: g.serial, cookie: [cookieSize]byte(cookie), holder: g.holder, aead: newCipher(g.key[:]),
+		serial: g.serial, cookie: [cookieSize]byte(cookie), holder: g.holder, key: g.key,
 		next: mathrand.Uint64() << runShift,
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if known := s.paths[p.name()]; known != nil {
+	if known := s.paths[p.tableKey()]; known != nil && known.name() == p.name() {
 		return known
+	} else if known != nil { // Two random numbers are the same. The client is given another cookie.
+		return nil
 	}
 	if held := s.held[p.holder]; held != nil {
 		if held.serial >= p.serial {
@@ -185,12 +195,12 @@ func (s *Server) remember(conn transport.UDPConn, ends transport.Ends, cookie []
 		}
 		s.forget(held)
 	}
-	s.paths[p.name()], s.held[p.holder] = p, p
+	s.paths[p.tableKey()], s.held[p.holder] = p, p
 	return p
 }
 
 func (s *Server) forget(p *Path) {
-	delete(s.paths, p.name())
+	delete(s.paths, p.tableKey())
 	delete(s.held, p.holder)
 }
 
@@ -219,8 +229,24 @@ func (p *Path) name() pathName {
 	return pathName{[nonceSize]byte(p.cookie[idSize:]), addressBytes(p.remote)}
 }
 
+func (p *Path) tableKey() pathKey { return new(p.name()).key() }
+
 // Holder returns the identity that the client proved when it fetched its keys.
 func (p *Path) Holder() transport.Key { return p.holder }
+
+// Switch returns what find says of the holder. It asks only once for as long as find goes by one plan.
+func (p *Path) Switch(plan ident.Hash, find func([keys.PublicSize]byte) (ident.Switch, bool)) (ident.Switch, bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.listedIn != plan || plan.IsZero() {
+		sw, listed := find(p.holder)
+		if !listed {
+			return 0, false
+		}
+		p.holderIs, p.listedIn = sw, plan
+	}
+	return p.holderIs, true
+}
 
 // Mute has the path's datagrams dropped unopened for a while.
 func (p *Path) Mute(d time.Duration) { p.mutedUntil.Store(new(time.Now().Add(d))) }
@@ -239,10 +265,11 @@ func (p *Path) Send(message []byte) bool {
 	if len(message) > MaxMessage {
 		return false
 	}
+	prefetch.Value(p)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	prefix := p.cookie[idSize:][:len(association{})]
-	split(message, len(prefix), &p.next, func(content part) { content.send(p.write, p.aead, prefix) })
+	split(message, len(prefix), &p.next, func(content part) { content.send(p.write, &p.key, prefix) })
 	return true
 }
 

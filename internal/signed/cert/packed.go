@@ -1,7 +1,6 @@
 package cert
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -64,49 +63,67 @@ func (h *Header) packedHashes(flags byte) []*ident.Hash {
 // Unpack restores a certificate for a view with that root. It checks no signature, and those fail if the root is
 // wrong. The result refers to packed.
 func (l *Lineage) Unpack(packed []byte, root ident.Hash) (*pb.Certificate, error) {
-	u := unpacker{Buffer: *bytes.NewBuffer(packed)}
-	u.flags = u.take(1)[0]
-	h := Header{
-		Epoch: u.number(), Term: u.number(), Height: u.number(), Time: int64(u.number()), Closing: uint32(u.number()),
-		Proposer: ident.Member(u.number()), Incarnation: u.incarnation(), Pardon: u.pardon(), Root: root,
-	}
-	for _, hash := range h.packedHashes(u.flags) {
-		*hash = ident.Hash(u.take(len(hash)))
-	}
+	u := unpacker{rest: packed}
+	h := u.header()
+	h.Root = root
 	c := &pb.Certificate{Kind: Commit, Header: h.Bytes()}
 	if roster := l.At(h.Epoch); roster != nil && u.flags&namesRoster != 0 {
 		c.Roster = roster.Hash[:]
 	}
-	for u.Len() > 0 && len(c.Votes) < MaxMembers {
+	for len(u.rest) > 0 && len(c.Votes) < MaxMembers {
 		c.Votes = append(c.Votes, &pb.Endorsement{
 			Member: uint32(u.number()), Stamp: &pb.Stamp{Counter: u.number(), Incarnation: u.incarnation(), Pardon: u.pardon()},
 			Signature: u.take(keys.SignatureSize),
 		})
 	}
-	if u.malformed || u.Len() > 0 {
-		return nil, errors.New("the packed certificate is malformed")
+	if u.malformed || len(u.rest) > 0 {
+		return nil, errPacked
 	}
 	return c, nil
 }
 
+// UnpackHeader returns a packed certificate's header, but for its Root. It does not read the votes.
+func UnpackHeader(packed []byte) (Header, error) {
+	u := unpacker{rest: packed}
+	if h := u.header(); !u.malformed && uint64(h.Closing) <= h.Height {
+		return h, nil
+	}
+	return Header{}, errPacked
+}
+
+var errPacked = errors.New("the packed certificate is malformed")
+
 type unpacker struct {
-	bytes.Buffer
+	rest      []byte
 	flags     byte
 	malformed bool
 }
 
+func (u *unpacker) header() Header {
+	u.flags = u.take(1)[0]
+	h := Header{
+		Epoch: u.number(), Term: u.number(), Height: u.number(), Time: int64(u.number()), Closing: uint32(u.number()),
+		Proposer: ident.Member(u.number()), Incarnation: u.incarnation(), Pardon: u.pardon(),
+	}
+	for _, hash := range h.packedHashes(u.flags) {
+		copy(hash[:], u.take(len(hash)))
+	}
+	return h
+}
+
 func (u *unpacker) number() uint64 {
-	n, err := binary.ReadUvarint(u)
-	u.malformed = u.malformed || err != nil
+	n, size := binary.Uvarint(u.rest)
+	u.rest, u.malformed = u.rest[max(size, 0):], u.malformed || size <= 0
 	return n
 }
 
-func (u *unpacker) take(n int) []byte {
-	if b := u.Next(n); len(b) == n {
-		return b
+func (u *unpacker) take(n int) (b []byte) {
+	if n > len(u.rest) {
+		u.rest, u.malformed = nil, true
+		return make([]byte, n)
 	}
-	u.malformed = true
-	return make([]byte, n)
+	b, u.rest = u.rest[:n], u.rest[n:]
+	return b
 }
 
 func (u *unpacker) incarnation() uint64 { return binary.BigEndian.Uint64(u.take(8)) }

@@ -1,6 +1,8 @@
 package fact
 
 import (
+	"encoding/binary"
+
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/merkle"
@@ -117,10 +119,21 @@ func (r *Reader) Stream(sw ident.Switch) Stream {
 // StreamOf asks for a switch's stream.
 func StreamOf(sw ident.Switch) Query[Stream] { return func(r *Reader) Stream { return r.Stream(sw) } }
 
-// UnpackStreamProof turns the packed proof of a stream's key into the proof for VerifyStream, and gives the root that it leads to.
-func UnpackStreamProof(sw ident.Switch, packed []byte) ([]byte, ident.Hash, error) {
-	proof, root, err := merkle.UnpackProof(AppendStreamKey(make([]byte, 0, switchKeySize), sw), packed)
-	return appendText(nil, proof), root, err
+// UnpackStreamProof turns the packed proof of a stream's key into the proof for VerifyStream. It gives the root that this leads
+// to, and the stream that it shows under that root.
+func UnpackStreamProof(sw ident.Switch, packed []byte) (proof []byte, root ident.Hash, s Stream, err error) {
+	const room = binary.MaxVarintLen32 // For the proof's length, which is known last.
+	proof, root, value, err := merkle.UnpackProof(make([]byte, room), AppendStreamKey(make([]byte, 0, switchKeySize), sw), packed)
+	if err != nil {
+		return nil, root, s, err
+	}
+	if value != nil {
+		s, err = DecodeStream(value)
+	}
+	length := binary.AppendUvarint(make([]byte, 0, room), uint64(len(proof)-room))
+	proof = proof[room-len(length):]
+	copy(proof, length)
+	return proof, root, s, err
 }
 
 // VerifyStream checks the proof in a receipt.

@@ -35,15 +35,19 @@ func (t Tree) AppendPackedProof(packed, key []byte) []byte {
 	return packed
 }
 
-// UnpackProof returns the proof for Verify, and the one root under which that holds.
-func UnpackProof(key, packed []byte) (proof []byte, root Hash, err error) {
+// UnpackProof appends the proof for Verify to dst. It returns the one root under which that holds, and what Verify would then
+// give: the key's value, or nil if it is absent.
+func UnpackProof(dst, key, packed []byte) (proof []byte, root Hash, value []byte, err error) {
 	r := reader{rest: packed}
 	positions, length := r.sized(MaxKey*bitsPerByte/8+1), r.number(2*maxPage+1)
-	leaf := make(page, length/2)
-	if copy(leaf, r.sized(length/2)); length%2 == 0 {
-		leaf = appendEntry(nil, key, leaf)
+	head := make(page, 0, 32)
+	if length%2 == 0 {
+		head = append(binary.AppendUvarint(append(head, byte(len(key))), uint64(length/2)), key...)
 	}
-	proof = appendSized(make([]byte, 0, len(leaf)+len(packed)), leaf)
+	leaf := r.sized(length / 2)
+	proof = slices.Grow(dst, len(head)+int(length/2)+len(r.rest)+len(r.rest)/len(root)*2+binary.MaxVarintLen32)
+	proof = append(binary.AppendUvarint(proof, uint64(len(head))+uint64(length/2)), head...)
+	proof = append(append(proof, leaf...), make([]byte, int(length/2)-len(leaf))...)
 	for pos := 8*len(positions) - 1; pos >= 0 && r.err == nil; pos-- {
 		if sibling := r.rest; positions[pos/8]>>(pos%8)&1 != 0 {
 			r.summary()
@@ -54,8 +58,12 @@ func UnpackProof(key, packed []byte) (proof []byte, root Hash, err error) {
 		r.fail("bytes follow its end")
 	}
 	if r.err != nil {
-		return nil, Hash{}, r.err
+		return nil, Hash{}, nil, r.err
 	}
-	_, root, err = climb(key, proof)
-	return proof, root, err
+	p, root, err := climb(key, proof[len(dst):])
+	if err != nil {
+		return nil, Hash{}, nil, err
+	}
+	_, _, value = p.find(key)
+	return proof, root, value, nil
 }

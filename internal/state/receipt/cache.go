@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -21,6 +22,20 @@ type Certificate struct {
 	Header cert.Header
 	// Raw is the encoded pb.Certificate.
 	Raw []byte
+	// packed stands in for Raw in a receipt. A Cache that knows the header never decodes it.
+	packed []byte
+}
+
+func (c *Certificate) encode(l *cert.Lineage) error {
+	if c.Raw != nil {
+		return nil
+	}
+	wire, err := l.Unpack(c.packed, c.Header.Root)
+	if err == nil {
+		c.Raw, err = wire.MarshalVT()
+	}
+	c.packed = nil
+	return err
 }
 
 // Cache remembers certificates that it has checked. It is safe for concurrent use, and its zero
@@ -32,7 +47,12 @@ type Cache struct {
 }
 
 type slot struct {
-	mu sync.Mutex
+	// mu is held while checking, since a certificate reaches many agents at the same moment.
+	mu   sync.Mutex
+	good atomic.Pointer[accepted]
+}
+
+type accepted struct {
 	// roster is the newest of the lineage that accepted the certificate. Another lineage may know
 	// that the epoch had ended sooner.
 	roster  ident.Hash
@@ -52,7 +72,7 @@ func Peek(raw []byte) (Certificate, error) {
 		if number == headerField {
 			header, _ := protowire.ConsumeBytes(rest[protowire.SizeTag(headerField):size])
 			h, err := cert.ParseHeader(header)
-			return Certificate{h, raw}, err
+			return Certificate{Header: h, Raw: raw}, err
 		}
 		rest = rest[size:]
 	}
@@ -62,19 +82,26 @@ func Peek(raw []byte) (Certificate, error) {
 // earlier one with other signers: each home gathers its own five votes, and one check serves all.
 func (cache *Cache) Verify(l *cert.Lineage, c Certificate) (Certificate, error) {
 	if cache == nil {
-		return c, verify(l, c)
+		return verify(l, c)
 	}
 	s := &cache.slots[c.Header.Height%cacheSize]
+	if good := s.good.Load(); good.covers(l, &c.Header) {
+		return good.Certificate, nil
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.Header == c.Header && s.roster == l.Roster().Hash && s.cluster == l.Cluster() {
-		return s.Certificate, nil
+	if good := s.good.Load(); good.covers(l, &c.Header) {
+		return good.Certificate, nil
 	}
-	if err := verify(l, c); err != nil {
-		return Certificate{}, err
+	c, err := verify(l, c)
+	if err == nil {
+		s.good.Store(&accepted{l.Roster().Hash, l.Cluster(), c})
 	}
-	s.roster, s.cluster, s.Certificate = l.Roster().Hash, l.Cluster(), c
-	return c, nil
+	return c, err
+}
+
+func (a *accepted) covers(l *cert.Lineage, h *cert.Header) bool {
+	return a != nil && a.Header == *h && a.roster == l.Roster().Hash && a.cluster == l.Cluster()
 }
 
 // Verifier returns the Verifier of a switch's key. The users of one Cache share it, and so its tables.
@@ -87,14 +114,20 @@ func (cache *Cache) Verifier(k Key) *keys.Verifier[keys.Switch] {
 	return shared.(*keys.Verifier[keys.Switch])
 }
 
-func verify(l *cert.Lineage, c Certificate) error {
+func verify(l *cert.Lineage, c Certificate) (Certificate, error) {
+	if err := c.encode(l); err != nil {
+		return Certificate{}, err
+	}
 	var wire pb.Certificate
 	if err := wire.UnmarshalVTUnsafe(c.Raw); err != nil {
-		return fmt.Errorf("malformed certificate: %w", err)
+		return Certificate{}, fmt.Errorf("malformed certificate: %w", err)
 	}
 	signed, err := l.VerifyCommit(&wire)
-	if err == nil && signed != c.Header {
-		return errors.New("the certificate has two headers")
+	if err != nil {
+		return Certificate{}, err
 	}
-	return err
+	if signed != c.Header {
+		return Certificate{}, errors.New("the certificate has two headers")
+	}
+	return c, nil
 }

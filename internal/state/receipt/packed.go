@@ -35,21 +35,64 @@ func (p *Prover) Append(dst []byte, sw ident.Switch) []byte {
 	return p.tree.AppendPackedProof(protowire.AppendVarint(dst, uint64(sw)), fact.AppendStreamKey(make([]byte, 0, 8), sw))
 }
 
-// Unpack returns the record that a receipt stands for, which has yet to be verified.
-func Unpack(l *cert.Lineage, receipt []byte) (*pb.SwitchRecord, error) {
+// ReadPacked returns the record that a receipt stands for. Its Proof, and its certificate's Raw and root, are set by Check.
+func ReadPacked(receipt []byte) (Record, error) {
 	packed, start := protowire.ConsumeBytes(receipt)
 	sw, size := protowire.ConsumeVarint(receipt[max(start, 0):])
 	if start < 0 || size < 0 || sw > math.MaxUint32 {
-		return nil, errors.New("the receipt is malformed")
+		return Record{}, errors.New("the receipt is malformed")
 	}
-	proof, root, err := fact.UnpackStreamProof(ident.Switch(sw), receipt[start+size:])
-	if err != nil {
-		return nil, err
+	header, err := cert.UnpackHeader(packed)
+	return Record{Certificate: Certificate{Header: header, packed: packed}, Switch: ident.Switch(sw), packed: receipt[start+size:]}, err
+}
+
+// unpack hashes a receipt's path. The stream is proved once the root that this leads to is certified.
+func (r *Record) unpack() (f Facts, err error) {
+	r.Proof, r.Header.Root, f.Stream, err = fact.UnpackStreamProof(r.Switch, r.packed)
+	return f, err
+}
+
+// Unpack returns the encoded form of the record that a receipt stands for, which has yet to be verified.
+func Unpack(l *cert.Lineage, receipt []byte) (*pb.SwitchRecord, error) {
+	r, err := ReadPacked(receipt)
+	if err == nil {
+		_, err = r.unpack()
 	}
-	c, err := l.Unpack(packed, root)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		err = r.encode(l)
 	}
-	certificate, err := c.MarshalVT()
-	return &pb.SwitchRecord{Certificate: certificate, Switch: uint32(sw), Proof: proof}, err
+	return &pb.SwitchRecord{Certificate: r.Raw, Switch: uint32(r.Switch), Proof: r.Proof}, err
+}
+
+// Record is what a home says that it proves.
+type Record struct {
+	Certificate
+	Switch ident.Switch
+	Scope  *pb.RecordScope
+	Proof  []byte
+	// packed is a receipt's proof.
+	packed []byte
+}
+
+// Read finds the header of a record, and checks nothing else.
+func Read(record *pb.SwitchRecord) (Record, error) {
+	c, err := Peek(record.GetCertificate())
+	return Record{Certificate: c, Switch: ident.Switch(record.GetSwitch()), Scope: record.GetScope(), Proof: record.GetProof()}, err
+}
+
+// Check verifies the record's proof and certificate, which it may replace as Cache.Verify does.
+func (r *Record) Check(cache *Cache, l *cert.Lineage) (f Facts, err error) {
+	packed := r.Raw == nil
+	if packed {
+		if f, err = r.unpack(); err != nil {
+			return Facts{}, err
+		}
+	}
+	if r.Certificate, err = cache.Verify(l, r.Certificate); err != nil {
+		return Facts{}, err
+	}
+	if packed {
+		return f, nil
+	}
+	return Verify(r.Header.Root, r.Switch, r.Scope, r.Proof)
 }

@@ -63,12 +63,12 @@ func aged(controllers int, root ident.Hash) (*chain.Chain, *pb.Certificate) {
 }
 
 func open(cache *receipt.Cache, l *cert.Lineage, raw []byte) (ident.Switch, fact.Stream, error) {
-	record, err := receipt.Unpack(l, raw)
+	record, err := receipt.ReadPacked(raw)
 	if err != nil {
 		return 0, fact.Stream{}, err
 	}
-	stream, err := streamIn(cache, l, record)
-	return ident.Switch(record.Switch), stream, err
+	facts, err := record.Check(cache, l)
+	return record.Switch, facts.Stream, err
 }
 
 func streamIn(cache *receipt.Cache, l *cert.Lineage, record *pb.SwitchRecord) (fact.Stream, error) {
@@ -124,6 +124,9 @@ func TestAReceiptUnpacksToItsRecord(t *testing.T) {
 				got, err := receipt.Unpack(l, receipt.NewProver(c, n.View.Tree()).Append([]byte{7}, sw)[1:])
 				if err != nil || !proto.Equal(got, plain(c, n.View.Tree(), sw)) {
 					t.Errorf("rules %d, step %d, switch %d: got %v, %v", rules, step, sw, got, err)
+				}
+				if _, stream, err := open(nil, l, receipt.NewProver(c, n.View.Tree()).Append(nil, sw)); step != 1 && rules != evidence.Rules1 && (err != nil || stream != n.View.Stream(sw)) {
+					t.Errorf("rules %d, step %d, switch %d: it proves %+v, %v", rules, step, sw, stream, err)
 				}
 			}
 		}

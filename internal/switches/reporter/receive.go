@@ -66,16 +66,20 @@ func (m *Machine) receiveProofs(from ident.Member, message *pb.HomeMessage) erro
 		}
 	}
 	if len(message.Receipt) > 0 && len(m.stream.window) > 0 { // A late report gets several.
-		record, err := receipt.Unpack(m.lineage, message.Receipt)
+		record, err := receipt.ReadPacked(message.Receipt)
 		if err == nil {
-			err = m.receiveRecord(from, record)
+			err = m.receiveRecord(from, &record)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	for _, record := range message.Records {
-		if err := m.receiveRecord(from, record); err != nil {
+	for _, encoded := range message.Records {
+		record, err := receipt.Read(encoded)
+		if err == nil {
+			err = m.receiveRecord(from, &record)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -118,27 +122,20 @@ func (m *Machine) startAfresh() {
 	m.peers, m.rules.proved = peerSet{keys: map[ident.Switch]peerKey{}}, 0
 }
 
-func (m *Machine) receiveRecord(from ident.Member, record *pb.SwitchRecord) error {
-	s := &m.stream
-	c, err := receipt.Peek(record.GetCertificate())
-	if err != nil {
-		return err
-	}
-	sw, scope, at := ident.Switch(record.Switch), record.Scope, stamp{c.Header.Epoch, c.Header.Version()}
+func (m *Machine) receiveRecord(from ident.Member, record *receipt.Record) error {
+	s, c := &m.stream, &record.Certificate
+	sw, scope, at := record.Switch, record.Scope, stamp{c.Header.Epoch, c.Header.Version()}
 	switch {
 	case at.epoch < m.lineage.Roster().LastRecovery: // The home has yet to fetch the recovered view.
 		return nil
 	case s.enrolled && sw != s.id:
 		return fmt.Errorf("the record is of switch %d, not %d", sw, s.id)
-	case !s.enrolled && !slices.Contains(scope.GetEnrolments(), record.Switch):
+	case !s.enrolled && !slices.Contains(scope.GetEnrolments(), uint32(sw)):
 		return nil
 	case s.enrolled && !m.wants(scope, at):
 		return nil
 	}
-	if c, err = m.config.Certificates.Verify(m.lineage, c); err != nil {
-		return err
-	}
-	facts, err := receipt.Verify(c.Header.Root, sw, scope, record.Proof)
+	facts, err := record.Check(m.config.Certificates, m.lineage)
 	if err != nil {
 		return err
 	}

@@ -1,9 +1,12 @@
 package child
 
 import (
+	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"slices"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -34,14 +37,28 @@ func ExpectHeap(size int) {
 // before the next collection. A virtual machine can take 10 ms over one, while any thread that wants it waits.
 func WarmHeap() {
 	runtime.GC()
+	runtime.GC() // What lies in pools outlasts one.
 	heap := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}, {Name: "/gc/heap/live:bytes"}}
 	metrics.Read(heap)
 	room := int64(heap[0].Value.Uint64()) - int64(heap[1].Value.Uint64())
 	if room = min(room, Memory()/4); room < leastHugeHeap {
 		return
 	}
-	pages := make([]byte, room*9/10) // All of it would start a collection.
-	_ = unix.Madvise(pages, unix.MADV_HUGEPAGE)
-	_ = unix.Madvise(pages, unix.MADV_POPULATE_WRITE)
+	// Small pieces go where the garbage will, among what is live. One large one would get pages of its own.
+	const piece = 64 << 10
+	pieces := make([][]byte, room*9/10/piece) // All of it would start a collection.
+	var touching sync.WaitGroup
+	for share := range slices.Chunk(pieces, len(pieces)/runtime.GOMAXPROCS(0)+1) {
+		touching.Go(func() {
+			for i := range share {
+				share[i] = make([]byte, piece)
+				for at := 0; at < piece; at += os.Getpagesize() {
+					share[i][at] = 1
+				}
+			}
+		})
+	}
+	touching.Wait()
+	clear(pieces)
 	runtime.GC()
 }

@@ -32,14 +32,13 @@ func keyOf(f runfolder.Flow) flowKey {
 // device is a simulated switch's hardware, which outlasts its agents.
 type device struct {
 	fleet *Fleet
+	group *group
 	id    uint32
 	name  string
 	key   agent.Key
 	far   map[string]runfolder.End
 	// saved counts its reports that have receipts.
 	saved atomic.Uint64
-	// claimed is set while a worker plays its steps.
-	claimed atomic.Pointer[func()]
 
 	mu    sync.Mutex
 	ports []agent.Port
@@ -73,7 +72,7 @@ func (d *device) playDue(ctx context.Context) {
 		if lag < 0 {
 			return
 		}
-		d.fleet.turns.lags.Put(lag)
+		d.group.lagged(lag)
 		d.play(ctx, d.steps[0], due)
 	}
 }
@@ -139,8 +138,8 @@ func (d *device) boot(fleetCtx context.Context) {
 	plugged, unplug := context.WithCancel(ctx)
 	a, err := agent.New(agent.Config{
 		Key: d.key, Trust: f.sites.Lineage(), SaveTrust: f.sites.Follow, Certificates: &f.certificates,
-		Dial: f.sites.Dialer(f.access.Site), Datagrams: f.datagrams,
-		Driver: driver{d, plugged.Err}, Installer: driver{d, plugged.Err}, Seals: &f.seals, Schedule: d.schedule, Observer: &observer{device: d},
+		Dial: f.sites.Dialer(f.access.Site), Datagrams: d.group.datagrams, Schedule: d.group.queue.Do, Alarm: d.group.queue.NewTimer().Set,
+		Driver: driver{d, plugged.Err}, Installer: driver{d, plugged.Err}, Seals: &f.seals, Observer: &observer{device: d},
 		KeepAlive: agent.LightOnly, // A simulated fibre fails only by going dark.
 	})
 	if err != nil {

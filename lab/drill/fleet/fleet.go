@@ -28,10 +28,6 @@ import (
 // asks less often, since it is one of thousands.
 const surveyEvery = 50 * time.Millisecond
 
-// playEvery is the least time between two wakings for events. Each wakes other threads in turn, which
-// costs more than a report. The wait counts as lag.
-const playEvery = 250 * time.Microsecond
-
 // Ending an agent is work that a dead switch never does, so the agents of many that die together end in turn.
 const burialsPerSecond, burialsAtOnce = 10_000, 20
 
@@ -66,7 +62,7 @@ type Fleet struct {
 
 	sites        *runfolder.Sites
 	access       wan.Access
-	datagrams    *agent.Datagrams
+	groups       []*group
 	certificates agent.CertificateCache
 	seals        agent.SealCache
 	carried      atomic.Int64
@@ -77,8 +73,6 @@ type Fleet struct {
 	problems rate.Sometimes
 	agents   sync.WaitGroup
 	burials  *rate.Limiter
-
-	turns turns
 
 	// zero is time 0, once that is known.
 	zero atomic.Pointer[time.Time]
@@ -128,18 +122,18 @@ func (f *Fleet) TakeOver(zero time.Time) {
 // Run boots the switches, plays the schedule from the time that zero gives, and then keeps the
 // switches running until ctx ends. It calls tell at each new stage, and about once a second.
 func (f *Fleet) Run(ctx context.Context, zero <-chan time.Time, tell func(Progress)) (err error) {
-	f.turns.start(ctx, len(f.devices))
+	if err := f.formGroups(ctx); err != nil {
+		return err
+	}
 	if f.fibres, err = listen(ctx, f.share, func(to runfolder.End, frame []byte) { f.devices[to.Switch].receive(ctx, to.Port, frame) }); err != nil {
 		return fmt.Errorf("share %d: %w", f.share.Number, err)
 	}
-	socket, err := f.access.Open(ctx, len(f.devices))
-	if err != nil {
-		return err
-	}
-	f.datagrams = agent.NewDatagrams(socket)
-	go func() { _ = f.datagrams.Run() }() // The lab's socket fails only by closing.
 	f.record.Reach(time.Now(), history.Stage_STAGE_STARTED)
-	go f.record.RecordUsage(ctx, f.turns.handOverLags)
+	go f.record.RecordUsage(ctx, func(u *history.Usage) {
+		for _, g := range f.groups {
+			g.handOverLags(u)
+		}
+	})
 	if !clock.Until(ctx, time.Now().Add(f.share.BootAfter)) {
 		return nil
 	}
@@ -160,7 +154,27 @@ func (f *Fleet) Run(ctx context.Context, zero <-chan time.Time, tell func(Progre
 	return nil
 }
 
-// play queues each switch as its steps fall due. It touches none of their memory, so one goroutine keeps up.
+func (f *Fleet) formGroups(ctx context.Context) error {
+	socket, err := f.access.Open(ctx, len(f.devices))
+	if err != nil {
+		return err
+	}
+	for _, line := range socket.Lines {
+		g := &group{queue: line.Queue, datagrams: agent.NewDatagrams(line)}
+		f.groups = append(f.groups, g)
+		go func() { _ = g.datagrams.Run() }() // The lab's socket fails only by closing.
+	}
+	for i, d := range f.devices {
+		d.group = f.groups[i%len(f.groups)]
+	}
+	for i, step := range f.share.Steps {
+		g := f.devices[step.Switch].group
+		g.steps = append(g.steps, &f.share.Steps[i])
+	}
+	return nil
+}
+
+// play returns once the whole schedule has been played, or ctx has ended.
 func (f *Fleet) play(ctx context.Context, told <-chan time.Time) {
 	var zero time.Time
 	select {
@@ -176,28 +190,15 @@ func (f *Fleet) play(ctx context.Context, told <-chan time.Time) {
 	case <-ctx.Done():
 		return
 	}
-	// A switch's turn plays all that was due when it was queued. A second worker would only wait for the first.
-	woken, queued := time.Since(zero), make([]time.Duration, len(f.devices))
-	for _, step := range f.share.Steps {
-		if step.At > woken {
-			next := zero.Add(max(step.At, woken+playEvery))
-			if clock.WakeIn(time.Until(next)); !clock.Until(ctx, next) {
-				return
-			}
-			woken = time.Since(zero)
-		}
-		if step.At < queued[step.Switch] {
-			continue
-		}
-		queued[step.Switch] = woken
-		select {
-		case f.turns.queue <- turn{device: f.devices[step.Switch]}:
-		case <-ctx.Done():
-			return
-		}
+	done := make(chan struct{}, len(f.groups))
+	for _, g := range f.groups {
+		g.play(ctx, f.devices, zero, func() { done <- struct{}{} })
 	}
-	for _, d := range f.devices {
-		d.locked(ctx, (*device).playDue)
+	for range f.groups {
+		select {
+		case <-done:
+		case <-ctx.Done():
+		}
 	}
 }
 

@@ -1,28 +1,21 @@
 package wan
 
 import (
-	"bytes"
 	"context"
-	"math/rand/v2"
+	"maps"
 	"net"
 	"net/netip"
-	"sync"
+	"runtime"
 	"sync/atomic"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
-	"github.com/cairn-sdn/cairn/lab/kit/tray"
+	"github.com/cairn-sdn/cairn/lab/kit/workers"
 )
 
-const (
-	// overtakenBy is how much longer a datagram takes that is reordered.
-	overtakenBy = 10 * time.Millisecond
-	// Delayed datagrams land together every landEvery, so they are up to that late. A crowd of them is shared among porters.
-	landEvery, crowd, porters = time.Millisecond, 64, 8
-	// ports is enough to spread the switches over each controller's sockets.
-	ports, switchesPerPort = 32, 125
-)
+// maxLines is enough to spread the switches over each controller's sockets, and a burst over the workers.
+const maxLines, switchesPerLine = 64, 60
 
 // ListenUDP opens sockets that neither take nor send anything while the host is cut off or has vanished.
 func (h *Host) ListenUDP(addr string) (transport.UDPConn, error) {
@@ -53,8 +46,8 @@ type Access struct {
 	// Loss is the chance that a datagram is lost. As many are repeated, and as many are overtaken.
 	Loss float64
 
-	// delays has the one-way delay to each address that has been used.
-	delays sync.Map
+	// delays has the one-way delay to each address that has been used. It is replaced, and never changed.
+	delays atomic.Pointer[map[netip.AddrPort]time.Duration]
 	// overheard is a datagram that a switch has sent since Flood last took one.
 	overheard atomic.Pointer[datagram]
 }
@@ -62,151 +55,76 @@ type Access struct {
 func unmapped(a netip.AddrPort) netip.AddrPort { return netip.AddrPortFrom(a.Addr().Unmap(), a.Port()) }
 
 func (a *Access) delayTo(peer netip.AddrPort) (delay time.Duration) {
-	if known, ok := a.delays.Load(peer); ok {
-		return known.(time.Duration)
+	var delays map[netip.AddrPort]time.Duration
+	if known := a.delays.Load(); known != nil {
+		delays = *known
+	}
+	if delay, ok := delays[peer]; ok {
+		return delay
 	}
 	for _, m := range a.Controllers() {
 		if at, err := net.ResolveUDPAddr("udp", m.SwitchAddress); err == nil && unmapped(at.AddrPort()) == peer {
 			delay = a.RoundTrips.Between(a.Site, m.Site) / 2
 		}
 	}
-	a.delays.Store(peer, delay)
+	more := map[netip.AddrPort]time.Duration{peer: delay}
+	maps.Copy(more, delays)
+	a.delays.Store(&more)
 	return delay
 }
 
-// Socket is the switches' transport.UDPConn, which delays both directions.
+// Socket is some lines, and also a transport.UDPConn that uses them all.
 type Socket struct {
-	transport.UDPConn
+	Lines  []*Line
 	access *Access
-	take   func([]byte, transport.Ends)
-	// launched has the datagrams, of either direction, that convey has yet to see. The first of them wakes it.
-	launched tray.Tray[*datagram]
-	wake     chan struct{}
-}
-
-type datagram struct {
-	data     []byte
-	ends     transport.Ends
-	outgoing bool
-	delay    time.Duration
-	due      time.Time
+	conn   transport.UDPConn
+	// err is why conn is no longer read, once closed is closed.
+	closed chan struct{}
+	err    error
 }
 
 // Open returns the socket of so many switches, which is closed when ctx ends.
 func (a *Access) Open(ctx context.Context, switches int) (*Socket, error) {
-	conn, err := transport.BusyUDP(":0", min(1+switches/switchesPerPort, ports), 0)
+	lines := min(1+switches/switchesPerLine, maxLines)
+	if runtime.GOOS != "linux" { // BusyUDP has one socket there.
+		lines = 1
+	}
+	conn, err := transport.BusyUDP(":0", lines, 0)
 	if err != nil {
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	s := &Socket{UDPConn: conn, access: a, wake: make(chan struct{}, 1)}
-	go s.convey(ctx)
+	s := a.over(ctx, conn, lines)
+	go func() {
+		defer close(s.closed)
+		s.err = conn.Serve(func(b []byte, from transport.Ends) { s.line(from).launch(b, from, false) })
+	}()
 	return s, nil
 }
 
-// Serve gives each datagram once it has come the whole way.
+func (a *Access) over(ctx context.Context, conn transport.UDPConn, lines int) *Socket {
+	s := &Socket{access: a, conn: conn, closed: make(chan struct{})}
+	for i, q := range workers.Start(ctx, lines).Queues {
+		l := &Line{Queue: q, socket: s, number: uint8(i), timer: q.NewTimer()}
+		l.ring = l.land
+		s.Lines = append(s.Lines, l)
+	}
+	return s
+}
+
+func (s *Socket) line(e transport.Ends) *Line { return s.Lines[int(e.Socket)%len(s.Lines)] }
+
+// Serve serves every line.
 func (s *Socket) Serve(take func([]byte, transport.Ends)) error {
-	s.take = take
-	return s.UDPConn.Serve(func(b []byte, from transport.Ends) { s.launch(datagram{data: b, ends: from}) })
+	for _, l := range s.Lines {
+		l.take.Store(&take)
+	}
+	<-s.closed
+	return s.err
 }
 
-// Send sends a datagram on its way, unless it would not fit the MTU.
-func (s *Socket) Send(b []byte, to transport.Ends) {
-	if len(b) > transport.MaxDatagram {
-		return
-	}
-	if s.access.overheard.Load() == nil {
-		s.access.overheard.Store(&datagram{data: bytes.Clone(b), ends: to})
-	}
-	s.launch(datagram{data: b, ends: to, outgoing: true})
-}
+// Send sends by the line that to names.
+func (s *Socket) Send(b []byte, to transport.Ends) { s.line(to).Send(b, to) }
 
-func (s *Socket) launch(d datagram) {
-	switch luck, loss, delay := rand.Float64(), s.access.Loss, s.access.delayTo(d.ends.Remote); {
-	case luck < loss:
-	case luck < 2*loss:
-		s.delay(d, delay+overtakenBy)
-	case luck < 3*loss:
-		s.delay(d, delay)
-		fallthrough
-	default:
-		s.delay(d, delay)
-	}
-}
-
-func (s *Socket) delay(d datagram, by time.Duration) {
-	if by == 0 {
-		s.land(&d)
-		return
-	}
-	d.data, d.delay, d.due, d.ends.Arrived = bytes.Clone(d.data), by, time.Now().Add(by), d.ends.Arrived+int64(by)
-	if s.launched.Put(&d) {
-		select {
-		case s.wake <- struct{}{}:
-		default:
-		}
-	}
-}
-
-func (s *Socket) convey(ctx context.Context) {
-	onTheirWay, due := lines{}, []*datagram(nil)
-	for {
-		select {
-		case <-s.wake:
-		case <-ctx.Done():
-			return
-		}
-		for more := true; more; more = len(onTheirWay) > 0 {
-			if len(due) < crowd { // Landing a crowd has taken long enough.
-				time.Sleep(landEvery)
-			}
-			for d := range s.launched.Take() {
-				onTheirWay[d.delay] = append(onTheirWay[d.delay], d)
-			}
-			due = onTheirWay.takeDue(due[:0])
-			s.landAll(due)
-		}
-	}
-}
-
-// lines holds datagrams in order, by their delay.
-type lines map[time.Duration][]*datagram
-
-func (l lines) takeDue(due []*datagram) []*datagram {
-	now := time.Now()
-	for delay, line := range l {
-		for ; len(line) > 0 && passed(line[0].due, now); line = line[1:] {
-			due = append(due, line[0])
-		}
-		if l[delay] = line; len(line) == 0 {
-			delete(l, delay)
-		}
-	}
-	return due
-}
-
-// landAll keeps the order within each port.
-func (s *Socket) landAll(due []*datagram) {
-	shares := min(1+len(due)/crowd, porters)
-	landShare := func(share int) {
-		for _, d := range due {
-			if int(d.ends.Socket)%ports%shares == share {
-				s.land(d)
-			}
-		}
-	}
-	var others sync.WaitGroup
-	for share := 1; share < shares; share++ {
-		others.Go(func() { landShare(share) })
-	}
-	landShare(0)
-	others.Wait()
-}
-
-func (s *Socket) land(d *datagram) {
-	if d.outgoing {
-		s.UDPConn.Send(d.data, d.ends)
-	} else {
-		s.take(d.data, d.ends)
-	}
-}
+// Close implements transport.UDPConn.
+func (s *Socket) Close() error { return s.conn.Close() }

@@ -50,11 +50,10 @@ func TestALossyAccessLosesRepeatsAndReorders(t *testing.T) {
 	for seen := map[[2]int]bool{}; !seen[[2]int{0, 0}] || !seen[[2]int{0, 1}] || !seen[[2]int{2, 0}]; {
 		var fate [2]int
 		synctest.Test(t, func(t *testing.T) {
-			s := &Socket{access: &Access{Loss: 1.0 / 3, Controllers: noControllers}, wake: make(chan struct{}, 1)}
-			go s.convey(t.Context())
+			l := (&Access{Loss: 1.0 / 3, Controllers: noControllers}).over(t.Context(), nil, 1).Lines[0]
 			began := time.Now()
-			s.take = func([]byte, transport.Ends) { fate[time.Since(began)/overtakenBy]++ }
-			s.launch(datagram{})
+			l.take.Store(new(func([]byte, transport.Ends) { fate[time.Since(began)/overtakenBy]++ }))
+			l.launch(nil, transport.Ends{Arrived: began.UnixNano()}, false)
 			time.Sleep(time.Second)
 			synctest.Wait()
 		})

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net/netip"
@@ -69,7 +70,7 @@ func (s *sealed) Welcomed(_ *datagram.Link, roundTrip time.Duration) { s.distanc
 
 // Message implements datagram.Receiver.
 func (s *sealed) Message(raw []byte) {
-	if err := s.fleet.hear(raw, s.home.ID); err != nil {
+	if err := s.fleet.hear(bytes.Clone(raw), s.home.ID); err != nil {
 		s.fleet.stop(fmt.Errorf("reading from %s: %w", s.home.Name, err))
 	}
 }
