@@ -130,7 +130,8 @@ func (a *Agent) run(ctx context.Context) {
 		r.turn(nil)
 	}
 	a.scheduled.Store(false)
-	for a.poke(); ctx.Err() == nil; {
+	// The first turn waits for no schedule, since the machine's timers have begun.
+	for r.turn(nil); ctx.Err() == nil; {
 		select {
 		case <-a.wake:
 			r.turn(nil)

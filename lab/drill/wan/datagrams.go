@@ -104,10 +104,9 @@ func (a *Access) Open(ctx context.Context, switches int) (*Socket, error) {
 
 func (a *Access) over(ctx context.Context, conn transport.UDPConn, lines int) *Socket {
 	s := &Socket{access: a, conn: conn, closed: make(chan struct{})}
-	for i, q := range workers.Start(ctx, lines).Queues {
-		l := &Line{Queue: q, socket: s, number: uint8(i), timer: q.NewTimer()}
-		l.ring = l.land
-		s.Lines = append(s.Lines, l)
+	pool := workers.Start(ctx, lines)
+	for i, q := range pool.Queues {
+		s.Lines = append(s.Lines, newLine(s, i, q, pool.Prompt[i%len(pool.Prompt)]))
 	}
 	return s
 }

@@ -23,8 +23,14 @@ type Line struct {
 	socket *Socket
 	number uint8
 	take   atomic.Pointer[func([]byte, transport.Ends)]
-	timer  *workers.Timer
-	// ring is the method land, bound once.
+	// out is on a prompt queue, since a network does not wait for its switches' cores.
+	in, out course
+}
+
+// course is the datagrams on their way in one direction.
+type course struct {
+	timer *workers.Timer
+	// ring calls land.
 	ring func()
 
 	mu sync.Mutex
@@ -33,9 +39,8 @@ type Line struct {
 	landAt  time.Time
 }
 
-// flight is the datagrams on their way that have one direction and delay, and so fall due in order.
+// flight is the datagrams that have one delay, and so fall due in order.
 type flight struct {
-	outgoing    bool
 	delay       time.Duration
 	first, last *datagram
 }
@@ -48,6 +53,20 @@ type datagram struct {
 }
 
 var datagrams = sync.Pool{New: func() any { return &datagram{data: make([]byte, 0, transport.MaxDatagram)} }}
+
+func newLine(s *Socket, number int, q, prompt *workers.Queue) *Line {
+	l := &Line{Queue: q, socket: s, number: uint8(number)}
+	l.in.timer, l.in.ring = q.NewTimer(), func() { l.in.land(l.give) }
+	l.out.timer, l.out.ring = prompt.NewTimer(), func() { l.out.land(s.conn.Send) }
+	return l
+}
+
+func (l *Line) give(b []byte, from transport.Ends) {
+	if take := l.take.Load(); take != nil {
+		(*take)(b, from)
+	}
+	l.Queue.Drain()
+}
 
 // Serve gives each datagram once it has come the whole way.
 func (l *Line) Serve(take func([]byte, transport.Ends)) error {
@@ -90,70 +109,65 @@ func (l *Line) delay(b []byte, ends transport.Ends, outgoing bool, by time.Durat
 		l.socket.conn.Send(b, ends)
 		return
 	}
-	now, left := time.Now(), by
+	c, now, left := &l.out, time.Now(), by
 	if !outgoing { // It has been on its way since the kernel took it.
-		left -= min(max(time.Duration(now.UnixNano()-ends.Arrived), 0), by)
+		c, left = &l.in, by-min(max(time.Duration(now.UnixNano()-ends.Arrived), 0), by)
 	}
 	d := datagrams.Get().(*datagram)
 	*d = datagram{due: now.Add(left), ends: ends, data: append(d.data[:0], b...)}
 	d.ends.Arrived += int64(by)
+	c.add(d, by)
+}
 
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	i := slices.IndexFunc(l.flights, func(f flight) bool { return f.outgoing == outgoing && f.delay == by })
+func (c *course) add(d *datagram, delay time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	i := slices.IndexFunc(c.flights, func(f flight) bool { return f.delay == delay })
 	if i < 0 {
-		i, l.flights = len(l.flights), append(l.flights, flight{outgoing: outgoing, delay: by})
+		i, c.flights = len(c.flights), append(c.flights, flight{delay: delay})
 	}
-	if f := &l.flights[i]; f.first != nil {
+	if f := &c.flights[i]; f.first != nil {
 		f.last.next, f.last = d, d
 	} else {
 		f.first, f.last = d, d
-		l.landBy(d.due)
+		c.landBy(d.due)
 	}
 }
 
-func (l *Line) landBy(due time.Time) {
-	if l.landAt.IsZero() || due.Before(l.landAt) {
-		l.landAt = due
-		l.timer.Set(due, l.ring)
+func (c *course) landBy(due time.Time) {
+	if c.landAt.IsZero() || due.Before(c.landAt) {
+		c.landAt = due
+		c.timer.Set(due, c.ring)
 	}
 }
 
-// land sends and gives the datagrams that are due.
-func (l *Line) land() {
-	for now := time.Now(); ; {
-		d, outgoing := l.takeDue(now)
-		if d == nil {
-			return
-		}
-		if outgoing {
-			l.socket.conn.Send(d.data, d.ends)
-		} else if take := l.take.Load(); take != nil {
-			(*take)(d.data, d.ends)
-		}
+// land lends each datagram that is due.
+func (c *course) land(to func([]byte, transport.Ends)) {
+	now := time.Now()
+	for d := c.takeDue(now); d != nil; d = c.takeDue(now) {
+		to(d.data, d.ends)
 		d.next = nil
 		datagrams.Put(d)
-		l.Queue.Drain()
 	}
 }
 
 // takeDue returns the datagram that has been due for longest. If there is none, it sets the timer.
-func (l *Line) takeDue(now time.Time) (_ *datagram, outgoing bool) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
+func (c *course) takeDue(now time.Time) *datagram {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	var soonest *flight
-	for i := range l.flights {
-		if f := &l.flights[i]; f.first != nil && (soonest == nil || f.first.due.Before(soonest.first.due)) {
+	for i := range c.flights {
+		if f := &c.flights[i]; f.first != nil && (soonest == nil || f.first.due.Before(soonest.first.due)) {
 			soonest = f
 		}
 	}
 	if soonest != nil && passed(soonest.first.due, now) {
 		d := soonest.first
 		soonest.first = d.next
-		return d, soonest.outgoing
+		return d
 	}
-	if l.landAt = (time.Time{}); soonest != nil {
-		l.landBy(soonest.first.due)
+	if c.landAt = (time.Time{}); soonest != nil {
+		c.landBy(soonest.first.due)
 	}
-	return nil, false
+	return nil
 }

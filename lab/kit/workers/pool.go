@@ -24,12 +24,16 @@ const (
 	// watchEvery bounds their wait for a worker that has lost its core, or is in a long call.
 	watchEvery = 4 * time.Millisecond
 
-	never = time.Duration(math.MaxInt64)
+	queuesPerPrompt = 8
+	never           = time.Duration(math.MaxInt64)
 )
 
 // Pool is some queues and their workers. It keeps times as durations since its start.
 type Pool struct {
 	Queues []*Queue
+	// Prompt has a few more, for timers with little to do. Those wait behind no other queue, but only for a call to end.
+	Prompt []*Queue
+	all    []*Queue
 	start  time.Time
 	// ready has the queues that wait for a worker.
 	ready chan *Queue
@@ -46,12 +50,14 @@ type Pool struct {
 
 // Start returns a pool of so many queues, which works until ctx ends.
 func Start(ctx context.Context, queues int) *Pool {
-	p := &Pool{start: time.Now(), ready: make(chan *Queue, queues), calls: make(chan struct{}), news: make(chan struct{}, 1)}
-	for range queues {
-		q := &Queue{pool: p}
+	all := queues + (queues+queuesPerPrompt-1)/queuesPerPrompt
+	p := &Pool{start: time.Now(), ready: make(chan *Queue, all), calls: make(chan struct{}), news: make(chan struct{}, 1)}
+	for i := range all {
+		q := &Queue{pool: p, prompt: i >= queues}
 		q.due.Store(int64(never))
-		p.Queues = append(p.Queues, q)
+		p.all = append(p.all, q)
 	}
+	p.Queues, p.Prompt = p.all[:queues], p.all[queues:]
 	p.watch = time.AfterFunc(never, func() { p.check(ctx) })
 	p.watch.Reset(watchEvery)
 	go p.lead(ctx)
@@ -121,7 +127,7 @@ func (p *Pool) callHelper() {
 
 func (p *Pool) firstDue() time.Duration {
 	first := never
-	for _, q := range p.Queues {
+	for _, q := range p.all {
 		first = min(first, time.Duration(q.due.Load()))
 	}
 	return first
@@ -153,15 +159,14 @@ func (s *shift) work(ctx context.Context) {
 	}
 }
 
-// look returns the time. If it is time for that, it makes the queues ready that are due, and calls for help with any that wait.
+// look returns the time. If it is time for that, it sees to the queues that are due, and calls for help with any that wait.
 func (s *shift) look() time.Duration {
 	p := s.pool
 	now := p.now()
 	if at := p.lookAt.Load(); int64(now) >= at && p.lookAt.CompareAndSwap(at, int64(now+tick)) {
-		for _, q := range p.Queues {
+		for _, q := range p.all {
 			if q.due.Load() <= int64(now) {
-				q.mu.Lock()
-				q.askAndUnlock()
+				q.fallDue(s, now)
 			}
 		}
 	}

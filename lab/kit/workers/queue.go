@@ -10,7 +10,8 @@ import (
 // Queue makes calls one at a time: first those that have been asked for, in order, and then those of timers that are due.
 // It is safe for concurrent use, and no method but Drain waits.
 type Queue struct {
-	pool *Pool
+	pool   *Pool
+	prompt bool
 	// due is the time of the first timer, or never while the queue is asked for or being served.
 	due atomic.Int64
 
@@ -32,17 +33,31 @@ func (q *Queue) Do(f func()) {
 	q.askAndUnlock()
 }
 
+func (q *Queue) fallDue(s *shift, now time.Duration) {
+	if q.mu.Lock(); !q.prompt {
+		q.askAndUnlock()
+	} else if q.claimAndUnlock() {
+		q.serve(s, now)
+	}
+}
+
 // askAndUnlock has the queue served.
 func (q *Queue) askAndUnlock() {
+	if q.claimAndUnlock() {
+		q.pool.ready <- q
+		q.pool.tell()
+	}
+}
+
+// claimAndUnlock reports whether it falls to the caller to have the queue served.
+func (q *Queue) claimAndUnlock() bool {
+	defer q.mu.Unlock()
 	if q.asked {
-		q.mu.Unlock()
-		return
+		return false
 	}
 	q.asked = true
 	q.due.Store(int64(never))
-	q.mu.Unlock()
-	q.pool.ready <- q
-	q.pool.tell()
+	return true
 }
 
 // Drain makes the calls that have been asked for. Only a timer's function may use it, so that one with much to do can have

@@ -68,3 +68,17 @@ func TestAStuckCallHoldsUpNoOtherQueue(t *testing.T) {
 	})
 	<-done
 }
+
+func TestAPromptTimerWaitsForNoBacklogOfCalls(t *testing.T) {
+	p, done := workers.Start(t.Context(), 1), make(chan struct{})
+	q, rung := p.Queues[0], false
+	q.NewTimer().Set(time.Now(), func() {
+		p.Prompt[0].NewTimer().Set(time.Now(), func() { rung = true })
+		for !rung { // The only worker stays in this queue.
+			q.Do(func() {})
+			q.Drain()
+		}
+		close(done)
+	})
+	<-done
+}
