@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	// A frame between processes is led by the places of its switch and port, and by its kind.
-	labelSize = 9
+	// A frame between processes is led by the places of its switch and port. The port's first byte, which no place needs, is the frame's kind.
+	// In an upgrade's drill, link frames pass between this release and the last.
+	labelSize, kindAt = 8, 4
 	// maxFrame has room for a probe in JSON, with the most hops.
 	maxFrame = 4 * agent.MaxProbe
 	// maxBacklog bounds the bytes that wait for one neighbour. A link may lose frames.
@@ -71,7 +72,8 @@ func (f *fibres) send(to runfolder.End, kind frameKind, frame []byte) {
 	}
 	labelled := make([]byte, 0, labelSize+len(frame))
 	labelled = binary.BigEndian.AppendUint32(labelled, uint32(to.Switch))
-	labelled = append(binary.BigEndian.AppendUint32(labelled, uint32(to.Port)), byte(kind))
+	labelled = binary.BigEndian.AppendUint32(labelled, uint32(to.Port))
+	labelled[kindAt] = byte(kind)
 	t.mu.Lock()
 	if len(t.backlog) < maxBacklog {
 		t.backlog = transport.AppendFrame(t.backlog, append(labelled, frame...))
@@ -91,11 +93,13 @@ func (f *fibres) read(ctx context.Context, c net.Conn) {
 		if err != nil || len(b) < labelSize {
 			return
 		}
+		kind := frameKind(b[kindAt])
+		b[kindAt] = 0
 		sw, port := binary.BigEndian.Uint32(b), binary.BigEndian.Uint32(b[4:])
 		if all := f.share.Switches; sw >= uint32(len(all)) || port >= uint32(len(all[sw].Ports)) {
 			return
 		}
-		f.deliver(runfolder.End{Switch: int(sw), Port: int(port)}, frameKind(b[labelSize-1]), b[labelSize:])
+		f.deliver(runfolder.End{Switch: int(sw), Port: int(port)}, kind, b[labelSize:])
 	}
 }
 
