@@ -26,7 +26,7 @@ func TestReferenceOfMetrics(t *testing.T) {
 		for _, name := range slices.Sorted(maps.Keys(found)) {
 			rows += found[name]
 		}
-		Check(t, "metrics.md", folder, table(rows, "Name", "Type", "Labels", "Meaning"))
+		Check(t, "metrics.md", folder, table(rows, "Name and labels", "Meaning"))
 		maps.Copy(all, found)
 	}
 	metric := regexp.MustCompile(`\b(cairn_\w+?)(?:_bucket|_count|_sum)?\b`)
@@ -81,13 +81,15 @@ func metricRows(function ast.Decl) map[string]string {
 			if len(given) < 2 || !metricName.MatchString(prefix+given[0]) {
 				continue
 			}
-			name, kind := prefix+given[0], "gauge"
-			if strings.HasSuffix(name, "_total") {
-				kind = "counter"
-			} else if strings.Contains(called, "histogram") {
-				kind = "histogram"
+			name, help := prefix+given[0], given[1]
+			if strings.Contains(called, "histogram") {
+				help = "Histogram. " + help
 			}
-			rows[name] = row(code(name), kind, code(strings.Join(append(labels(n, locals), given[2:]...), ", ")), given[1])
+			series := name
+			if all := append(labels(n, locals), given[2:]...); len(all) > 0 {
+				series += "{" + strings.Join(all, ", ") + "}"
+			}
+			rows[name] = row(code(series), help)
 		}
 	}
 	return rows

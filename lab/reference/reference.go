@@ -11,6 +11,7 @@ package reference
 import (
 	"flag"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -44,40 +45,94 @@ func Check(t *testing.T, page, part, want string) {
 	}
 }
 
-// Commands describes a command and all those under it.
-func Commands(cmd *cobra.Command) string {
-	text := fmt.Sprintf("%s %s\n\n%s.\n\n", strings.Repeat("#", 1+len(strings.Fields(cmd.CommandPath()))), cmd.CommandPath(), cmd.Short)
-	if cmd.Runnable() {
-		text += "```\n" + cmd.UseLine() + "\n```\n\n"
-	}
-	if cmd.Long != "" {
-		text += cmd.Long + "\n\n"
-	}
-	var flags, index, below string
-	cmd.LocalFlags().VisitAll(func(f *pflag.Flag) { flags += flagRow(f) })
-	for _, sub := range cmd.Commands() {
-		if sub.IsAvailableCommand() {
-			index += row(fmt.Sprintf("[`%s`](#%s)", sub.Name(), strings.ReplaceAll(sub.CommandPath(), " ", "-")), sub.Short)
-			below += Commands(sub)
+// Commands describes a program and all its commands. It leaves their long help and examples to --help.
+func Commands(root *cobra.Command) string {
+	all, text := commandsFrom(root), ""
+	shared := sharedFlags(all)
+	for _, cmd := range all {
+		text += command(cmd, shared)
+		if cmd != root {
+			continue
+		}
+		var index []string
+		for _, sub := range available(root) {
+			index = append(index, fmt.Sprintf("[`%s`](#%s-%[1]s)", sub.Name(), root.Name()))
+		}
+		text += "Commands: " + strings.Join(index, ", ") + ".\n\n"
+		if len(shared) > 0 {
+			text += "Several commands share these flags:\n\n" + strings.Join(shared, "") + "\n"
 		}
 	}
-	text += table(flags, "Flag", "Default", "Meaning")
-	if cmd.Example != "" {
-		text += strings.ReplaceAll("```sh\n"+cmd.Example, "\n  ", "\n") + "\n```\n\n"
-	}
-	return text + table(index, "Command", "Does") + below
+	return text
 }
 
-func flagRow(f *pflag.Flag) string {
-	if f.Hidden {
-		return ""
+func available(cmd *cobra.Command) []*cobra.Command {
+	return slices.DeleteFunc(slices.Clone(cmd.Commands()), func(sub *cobra.Command) bool { return !sub.IsAvailableCommand() })
+}
+
+func commandsFrom(cmd *cobra.Command) []*cobra.Command {
+	all := []*cobra.Command{cmd}
+	for _, sub := range available(cmd) {
+		all = append(all, commandsFrom(sub)...)
 	}
+	return all
+}
+
+// sharedFlags returns the items of the flags that several commands have. Of those with one name, only the commonest is shared.
+func sharedFlags(all []*cobra.Command) (items []string) {
+	const several = 3
+	uses, commonest := map[string]int{}, map[string]string{}
+	for _, cmd := range all {
+		for _, f := range flags(cmd) {
+			item := flagItem(f)
+			if uses[item]++; uses[item] >= several && uses[item] > uses[commonest[f.Name]] {
+				commonest[f.Name] = item
+			}
+		}
+	}
+	return slices.Sorted(maps.Values(commonest))
+}
+
+func command(cmd *cobra.Command, shared []string) string {
+	path := cmd.CommandPath()
+	text := fmt.Sprintf("%s %s\n\n", strings.Repeat("#", 1+len(strings.Fields(path))), path)
+	if arguments := strings.TrimSpace(strings.TrimPrefix(cmd.Use, cmd.Name())); arguments != "" {
+		text += code(cmd.Name()+" "+arguments) + ": "
+	}
+	text += cmd.Short + ".\n"
+	var names, items []string
+	for _, f := range flags(cmd) {
+		if item := flagItem(f); slices.Contains(shared, item) {
+			names = append(names, code("--"+f.Name))
+		} else {
+			items = append(items, item)
+		}
+	}
+	if len(names) > 0 {
+		text += "Takes " + strings.Join(names, ", ") + ".\n"
+	}
+	if len(items) > 0 {
+		text += "\n" + strings.Join(items, "")
+	}
+	return text + "\n"
+}
+
+func flags(cmd *cobra.Command) (shown []*pflag.Flag) {
+	cmd.LocalFlags().VisitAll(func(f *pflag.Flag) {
+		if !f.Hidden {
+			shown = append(shown, f)
+		}
+	})
+	return shown
+}
+
+func flagItem(f *pflag.Flag) string {
 	value, usage := pflag.UnquoteUsage(f)
-	preset := f.DefValue
-	if slices.Contains([]string{"false", "0", "0s", "[]"}, preset) {
-		preset = ""
+	usage = strings.TrimSuffix(usage, ": "+value)
+	if !slices.Contains([]string{"", "false", "0", "0s", "[]"}, f.DefValue) {
+		usage += " (default " + code(f.DefValue) + ")"
 	}
-	return row(code(strings.TrimSpace("--"+f.Name+" "+value)), code(preset), strings.TrimSuffix(usage, ": "+value))
+	return "- " + code(strings.TrimSpace("--"+f.Name+" "+value)) + ": " + usage + "\n"
 }
 
 func code(text string) string {
@@ -95,8 +150,5 @@ func row(cells ...string) (line string) {
 }
 
 func table(rows string, titles ...string) string {
-	if rows == "" {
-		return ""
-	}
 	return row(titles...) + strings.Repeat("|---", len(titles)) + "|\n" + rows + "\n"
 }

@@ -31,7 +31,7 @@ func TestReferenceOfAlerts(t *testing.T) {
 	must.Pass(t, yaml.Unmarshal(text, &file))
 	template := regexp.MustCompile(`{{ with .* end }}|{{ \$(?:labels\.)?(\w+) }}`)
 	placeholders := strings.NewReplacer("VALUE", "N", "FROM", "CONTROLLER")
-	var rows string
+	rows := map[string]string{}
 	for _, group := range file.Groups {
 		for _, r := range group.Rules {
 			if r.Alert == "" {
@@ -40,8 +40,10 @@ func TestReferenceOfAlerts(t *testing.T) {
 			summary := template.ReplaceAllStringFunc(r.Annotations.Summary, func(action string) string {
 				return placeholders.Replace(strings.ToUpper(template.ReplaceAllString(action, "$1")))
 			})
-			rows += row(code(r.Alert), r.Labels.Severity, r.For, summary, r.Annotations.Description)
+			rows[r.Labels.Severity] += row(code(r.Alert), r.For, summary+" "+r.Annotations.Description)
 		}
 	}
-	Check(t, "alerts.md", "alerts", table(rows, "Alert", "Severity", "After", "Meaning", "What to do"))
+	for severity, of := range rows {
+		Check(t, "alerts.md", severity, table(of, "Alert", "After", "Meaning, and what to do"))
+	}
 }

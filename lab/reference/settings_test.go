@@ -8,10 +8,10 @@ import (
 	"io/fs"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
-	"github.com/cairn-sdn/cairn/internal/cli"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 )
 
@@ -74,21 +74,17 @@ func (s schema) settings(name, table string) (all []setting) {
 
 func TestReferenceOfSettings(t *testing.T) {
 	schema := readSchema(t)
-	for _, loader := range []string{"LoadNewController", "LoadAgent", "LoadMirror", "partyFile"} {
+	common := schema.settings("partyFile", "")
+	for _, loader := range []string{"partyFile", "LoadNewController", "LoadAgent", "LoadMirror"} {
 		var rows string
 		for _, s := range schema.settings(loader, "") {
 			if s.meaning == "" {
 				t.Errorf("the field of the setting %s needs a comment", s.key)
 			}
-			rows += row(code(s.table)+" "+code(s.key), code(s.preset), s.meaning)
+			if loader == "partyFile" || !slices.Contains(common, s) {
+				rows += row(code(s.table)+" "+code(s.key), code(s.preset), s.meaning)
+			}
 		}
 		Check(t, "settings.md", loader, table(rows, "Setting", "Default", "Meaning"))
 	}
-	founding, _, err := cli.Root().Find([]string{"init"})
-	must.Pass(t, err)
-	var rows string
-	for _, name := range []string{"latency", "rate", "round-trip", "threshold"} {
-		rows += flagRow(founding.Flag(name))
-	}
-	Check(t, "settings.md", "plan", table(rows, "Flag", "Default", "Meaning"))
 }
