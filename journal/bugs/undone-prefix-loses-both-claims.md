@@ -14,9 +14,16 @@ The property test missed it because its switches report their whole table in one
 
 **Fix.** The removal of a nested claim carries the entries of the claims within it, and of the narrowest around it, whatever the view shows. A step that finds its entry there does nothing. So a wide service may now keep an entry that it does not need.
 
-**Left.** A former claim with over 512 claims within it is removed once the view has them all, as they do not fit in its decision. The race remains there, if those claims were removed and put back before the switch had reported all of it.
+**Over 512 claims.** Those do not fit in one decision, so the first fix waited until the view had them all. That trusted the view again, and the race remained if they were removed and put back. It also remained for the first rule of a new, wider service.
+Now no such step depends on what the view shows. It carries the blocks, 9 bits narrower than itself, in which the claims lie. No service has those, so each is removed in turn with what lies within it.
+The wider service's own packets in those blocks are dropped meanwhile: for at most 3 commits under IPv4, and 14 under IPv6.
 
-**Test.** `TestAnUndoneChangeOfPrefixLeavesNoPacketToAWiderService` in internal/controller/paths, in both directions.
+| Not chosen | Why |
+|---|---|
+| Never remove such a claim | The wider service would lose those packets for good, and a default route over 513 prefixes could never be laid. |
+| Wait for a marker that the switch reports | An agent reports settings before removals, so a marker proves nothing about an earlier removal. |
+
+**Test.** `TestAnUndoneChangeOfPrefixLeavesNoPacketToAWiderService` in internal/controller/paths, in both directions, and `TestManyPrefixesThatArePutBackLeaveNoPacketToAWiderService`.
 
 Three plain plays of the case did not show the race. With an agent that was patched to wait 300 ms between reporting its settings and its removals, three of three leaked, 952 to 3,698 packets in 46 to 54 changes.
 With that agent and the fix, four plays leaked nothing, in 333 changes. A fifth ended in its set-up, since a change of the plan failed on the busy machine.

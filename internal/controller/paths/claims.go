@@ -13,8 +13,8 @@ import (
 // A claim that lies within another has an entry of its own, so that the wider one leaves its packets alone even while it has no rule.
 // The entry stays for as long as a service has the claim, since a switch may still have a wider rule that the view does not show.
 
-// maxNested bounds the claims that go with an ingress rule. One with more within it waits until the view has them all.
-const maxNested = 512
+// nestedBits bounds the entries that go with one step to 2^nestedBits.
+const nestedBits = 9
 
 // compareClaims puts all that lies within a claim right after it.
 func compareClaims(a *service, b segment.Claim) int {
@@ -99,7 +99,7 @@ func (x *index) nestings(sw ident.Switch) (steps []step) {
 	return steps
 }
 
-// handingOver returns the removal of a former claim, with the entries of the claims that now have its packets, or nothing if it has to wait.
+// handingOver returns the removal of a former claim, with the entries of the claims that now have its packets.
 // They go along even if the view shows them: it may show half of an earlier change, which removed the very claim that is wanted again.
 func (x *index) handingOver(remove step) []step {
 	item, err := remove.Item()
@@ -107,12 +107,9 @@ func (x *index) handingOver(remove step) []step {
 		return []step{remove}
 	}
 	former := item.(segment.Claim)
-	steps, ok := x.within(remove.sw, former)
-	if !ok {
-		return nil
-	}
+	steps := x.within(remove.sw, former)
 	for c := former; c.Payload.Prefix.Bits() > 0; {
-		c.Payload.Prefix = netip.PrefixFrom(c.Payload.Prefix.Addr(), c.Payload.Prefix.Bits()-1).Masked()
+		c = widened(c, c.Payload.Prefix.Bits()-1)
 		if x.serviceAt(fabric.Origin{Switch: remove.sw, Claim: c}) != nil {
 			return append(steps, nesting(remove.sw, c), remove)
 		}
@@ -120,20 +117,35 @@ func (x *index) handingOver(remove step) []step {
 	return append(steps, remove)
 }
 
-// within returns the steps that must go with a claim's first ingress rule, or with the removal of its entry. It is not ok if that has to wait.
-func (x *index) within(sw ident.Switch, wide segment.Claim) (steps []step, ok bool) {
-	st := &x.stations[sw]
-	i, claimed := slices.BinarySearchFunc(st.claims, wide, compareClaims)
+// within returns the steps that must go with a claim's first ingress rule, or with the removal of its entry: the entries of the widest
+// claims within it. If those are too many, it gives the blocks that they lie in. No service has those, so they are handed over in turn.
+func (x *index) within(sw ident.Switch, wide segment.Claim) (steps []step) {
+	if !wide.Payload.Prefix.IsValid() { // A line shares its circuit with none.
+		return nil
+	}
+	claims := x.stations[sw].claims
+	i, claimed := slices.BinarySearchFunc(claims, wide, compareClaims)
 	if claimed {
 		i++
 	}
-	for _, other := range st.claims[i:] {
-		if !wide.Covers(other.claim()) {
-			break
-		}
-		if steps = append(steps, nesting(sw, other.claim())); len(steps) > maxNested {
-			return nil, !slices.ContainsFunc(st.lacking, wide.Covers)
+	var inner []segment.Claim
+	for ; i < len(claims) && wide.Covers(claims[i].claim()); i++ {
+		if c := claims[i].claim(); len(inner) == 0 || !inner[len(inner)-1].Covers(c) {
+			inner = append(inner, c)
 		}
 	}
-	return steps, true
+	if len(inner) > 1<<nestedBits {
+		for i, c := range inner {
+			inner[i] = widened(c, min(c.Payload.Prefix.Bits(), wide.Payload.Prefix.Bits()+nestedBits))
+		}
+	}
+	for _, c := range slices.Compact(inner) {
+		steps = append(steps, nesting(sw, c))
+	}
+	return steps
+}
+
+func widened(c segment.Claim, bits int) segment.Claim {
+	c.Payload.Prefix = netip.PrefixFrom(c.Payload.Prefix.Addr(), bits).Masked()
+	return c
 }

@@ -32,7 +32,7 @@ func (w *work) visit(s *service) []step {
 		b := w.book(s)
 		steps = append(w.next(b), w.overstayed(b)...)
 	}
-	if len(steps) == 0 && timeless && len(w.stations[s.From].lacking) == 0 {
+	if len(steps) == 0 && timeless {
 		*idle = w.era
 	}
 	return steps
@@ -197,11 +197,7 @@ func (w *work) entering(b *book, steps []step) []step {
 	if b.ingress != nil {
 		return steps
 	}
-	nested, ok := w.within(b.service.From, b.service.claim())
-	if !ok {
-		return nil
-	}
-	return append(nested, steps...)
+	return append(w.within(b.service.From, b.service.claim()), steps...)
 }
 
 // parking returns the steps that have an ingress send a service's packets nowhere, and retire all its chains.
