@@ -161,6 +161,67 @@ func TestARepairOverbooksSoonerThanDropAndThatIsUndone(t *testing.T) {
 	}
 }
 
+// overbook has a cut put the services of a-z on the link m-z, and lets the time for that run out.
+func (s shop) overbook() {
+	s.settle()
+	s.report(time.Minute, 1)
+	s.cut[s.link("a", "z")] = true
+	s.settle()
+	if s.overbooked() != 1 || s.down() != 0 {
+		s.tb.Fatalf("%d links are overbooked, and %d services down", s.overbooked(), s.down())
+	}
+	s.report(30*time.Second, 1)
+}
+
+func TestARepairThatIsUndoneStopsNoServiceThatWasThereBefore(t *testing.T) {
+	s := newShop(t, "a-z a-m m-z")
+	s.put("hit", "10.0.0.0/8 60M", "a")
+	s.put("stays", "10.0.0.0/8 60M", "m")
+	s.overbook()
+	s.settle()
+	s.stands("hit: no_capacity at m:z, stays: m z 60M")
+	clear(s.cut)
+	s.settle()
+	s.stands("hit: a z 60M, stays: m z 60M")
+}
+
+func TestARepairGoesBackThoughManyLaterServicesCannotMove(t *testing.T) {
+	s := newShop(t, "a-z a-m m-z")
+	s.put("hit", "10.0.0.0/8 60M", "a")
+	for i := range 10 {
+		later := s.spec(fmt.Sprint("later", i), "10.0.0.0/8 10M", "m")
+		later.Constraints = &pb.ServiceConstraints{AvoidSwitches: []string{"a"}}
+		s.commit(time.Millisecond, s.app.Sign(&pb.Operation{Put: later}))
+	}
+	s.overbook()
+	clear(s.cut)
+	s.loseNone()
+}
+
+// loseNone goes on until no link is overbooked, and checks that no service is ever down but those named.
+func (s shop) loseNone(but ...string) {
+	for range 100 {
+		s.step(longest)
+		for service := range s.View.Services() {
+			if s.way(service) == "" && !slices.Contains(but, service.Name) {
+				s.tb.Fatalf("%s is stopped", service.Name)
+			}
+		}
+	}
+	if s.overbooked() != 0 {
+		s.tb.Fatal("a link stays overbooked")
+	}
+}
+
+func TestNoServiceIsStoppedThatFitsOnceALargerOneHasGone(t *testing.T) {
+	s := newShop(t, "a-z a-m m-z")
+	s.put("large", "10.0.0.0/8 70M", "a")
+	s.put("small", "10.0.0.0/8 30M", "a")
+	s.put("stays", "10.0.0.0/8 60M", "m")
+	s.overbook()
+	s.loseNone("large")
+}
+
 func TestALineNeedsRoomBothWays(t *testing.T) {
 	s := newShop(t, "a-z")
 	back := s.spec("back", "10.0.0.0/8 60M", "z")

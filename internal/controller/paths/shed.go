@@ -1,6 +1,7 @@
 package paths
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -14,11 +15,13 @@ const (
 	shedEvery period = 21
 	// shedWork is in searches, and maxUnmoved bounds the services of one lane that find no other path before the round gives up on it.
 	shedWork, maxUnmoved = 2048, 8
-	// overbooking is how long a lane stays overbooked after a path on it has changed, sooner than stop a service. Most failures are over by then.
+	// overbooking is how long a path that does not fit goes on after it has changed. Most failures are over by then.
 	overbooking = int64(30 * time.Second / time.Microsecond)
+	// atOnce is how far apart two paths may have come to a lane, and count as having come together. It covers the boot of a first switch.
+	atOnce = rebooting
 )
 
-// shed undoes overbooking. The latest services of a lane move if they can, and in the end stop if they cannot.
+// shed undoes overbooking. The services of a lane move if they can. In the end those stop that cannot, and do not fit beside the earlier ones.
 func (w *work) shed() {
 	if len(w.over) == 0 || !w.calm || !w.due(0, shedEvery) {
 		return
@@ -32,48 +35,84 @@ func (w *work) shed() {
 	}
 }
 
+// user is a working service whose path has a part of a lane, and last changed at a date.
+type user struct {
+	*service
+	part, date int64
+}
+
 // relieve sees to one lane, and adds the services that leave it to those that are gone.
 func (w *work) relieve(lane fabric.Lane, gone *set[*service]) {
-	users, excess := w.usersOf(lane), -w.capacity(lane)
-	users = slices.DeleteFunc(users, gone.has)
-	part := func(s *service) int64 { return sumAt(w.holdingsAt(s, s.rate), lane).paths }
-	for _, s := range users {
-		excess += part(s)
+	var users []user
+	excess := -w.capacity(lane)
+	for _, s := range slices.DeleteFunc(w.usersOf(lane), gone.has) {
+		u := user{s, sumAt(w.holdingsAt(s, s.rate), lane).paths, w.now - w.age(w.book(s).current.Date())}
+		users, excess = append(users, u), excess+u.part
 	}
 	if excess <= 0 || !w.LinkState(lane.Link()).Carries() {
 		return
 	}
-	moved, unmoved := false, 0
-	for _, s := range users {
-		if excess <= 0 || unmoved == maxUnmoved {
-			break
-		} else if w.searches <= 0 {
-			return
-		}
-		w.searches--
-		p := w.place(s, true)
-		if len(p.steps) == 0 || !p.demands[0].found || sumAt(p.demands[0].laid, lane).paths > 0 {
-			w.count(p)
-			unmoved++
-			continue
-		}
-		w.out.add(w.commit(p))
-		w.visited.put(s, true)
-		moved, excess = gone.put(s, true), excess-part(s)
+	newcomersFirst(users)
+	leave := func(u user, steps []step) {
+		w.out.add(steps)
+		w.visited.put(u.service, true)
+		gone.put(u.service, true)
+		excess -= u.part
 	}
-	if moved || slices.ContainsFunc(users, func(s *service) bool { return w.age(w.book(s).current.Date()) < overbooking }) {
+	tried, unmoved := 0, 0
+	for ; tried < len(users) && excess > 0 && unmoved < maxUnmoved; tried++ {
+		if w.searches <= 0 {
+			return
+		} else if steps := w.movingOff(users[tried].service, lane); steps != nil {
+			leave(users[tried], steps)
+		} else {
+			unmoved++
+		}
+	}
+	if unmoved < tried {
 		return
 	}
-	for i := 0; excess > 0; i++ {
-		s := users[i]
-		w.out.add(w.parking(w.book(s), w.refusalAt(s, lane)))
-		w.visited.put(s, true)
-		gone.put(s, true)
-		excess -= part(s)
+	room := w.capacity(lane)
+	for i, u := range slices.Backward(users) {
+		if u.part <= room {
+			room -= u.part
+		} else if w.age(u.date) >= overbooking && (i < tried || w.searches > 0) {
+			var steps []step
+			if i >= tried {
+				steps = w.movingOff(u.service, lane)
+			}
+			if steps == nil {
+				steps = w.parking(w.book(u.service), w.refusalAt(u.service, lane))
+			}
+			leave(u, steps)
+		}
 	}
 }
 
-// usersOf returns the working services whose paths have a part of a lane, the latest first.
+// movingOff returns the next steps that take a service off a lane, or nil if no other path has room.
+func (w *work) movingOff(s *service, lane fabric.Lane) []step {
+	w.searches--
+	p := w.place(s, true)
+	if len(p.steps) == 0 || !p.demands[0].found || sumAt(p.demands[0].laid, lane).paths > 0 {
+		w.count(p)
+		return nil
+	}
+	return w.commit(p)
+}
+
+// newcomersFirst puts users in the order in which they give way, so that a repair takes no room from a path that was there before.
+// Those that came together get one date, and go by their numbers: a new service that raced a move must not win.
+func newcomersFirst(users []user) {
+	slices.SortFunc(users, func(a, b user) int { return cmp.Compare(b.date, a.date) })
+	for i := 1; i < len(users); i++ {
+		if users[i-1].date-users[i].date < atOnce {
+			users[i].date = users[i-1].date
+		}
+	}
+	slices.SortFunc(users, func(a, b user) int { return cmp.Or(cmp.Compare(b.date, a.date), byNumber(b.service, a.service)) })
+}
+
+// usersOf returns the working services whose paths have a part of a lane.
 func (x *index) usersOf(lane fabric.Lane) (users []*service) {
 	for _, way := range [...]fabric.Lane{lane, lane.Reverse()} {
 		from, _ := x.Start(way)
@@ -88,6 +127,6 @@ func (x *index) usersOf(lane fabric.Lane) (users []*service) {
 			}
 		}
 	}
-	slices.SortFunc(users, func(a, b *service) int { return byNumber(b, a) })
+	slices.SortFunc(users, byNumber)
 	return slices.Compact(users)
 }
