@@ -46,3 +46,15 @@ One schedule in twelve ends with a recovery from an old backup (`lab/sim/loss.go
 switches are not the agent, whose side is tested in `internal/switches/reporter/recovery_test.go`. No liar survives that recovery, and the replays reach controllers as submissions.
 
 The oracle's check that no saved report is lost compared positions, which moved streams would always pass. It is now also made on the salvaged view, before they move.
+
+## Details at 0dd39ee7
+
+### Paths
+
+A switch is *back* once it has booted again and resynchronized. Until then its rules count as unknown, and the API gives it as `restored`.
+
+- No path is moved onto a switch that is not back.
+- One of a diverse pair gets no new path while its partner's egress is not back.
+- A path that already crosses one is left alone, unless one of its links is down, or the switch has fallen silent.
+- Each rule names all its path's waypoints. So any one stop that is back stops a path that the recovered plan forbids.
+- A link that is wired later gets a number that the lost versions did not use, unless they gave out over 16 at that switch.

@@ -114,3 +114,18 @@ as it loses its own term, and after a window of forgeries it is [not listened to
 A lying leader can also show its last certificate to one home alone, so that the others guess that home's next ids wrongly. Its newest batches then wait for one more commit.
 With more than seven controllers, or an R above its default, f liars that lead one after another can also exceed the promise for that one stretch.
 `cairn-lab simulate --delays` [searches](../lab/docs/simulator.md) for anything worse than the bound.
+
+## Details at 0dd39ee7
+
+### The terms of the bound
+
+    f·(T + 2R)  +  4R + tick + 2·interval  +  W/(16·rate)  +  C  +  f·(3R + F)
+
+| Term | Cause | Default |
+|---|---|---|
+| f·(T + 2R) | Each liar leads in turn. It uses up the deadline, and then come the timeout votes, and the batch's ids and acks in the next term. | 250 ms |
+| 4R + tick + 2·interval | The batch, its acks and their echoes, the proposal, one fetch, and two rounds of votes. | 112 ms |
+| W/(16·rate) | The stolen key's share of the home's lane goes first, while a liar has the lanes held to the promised rate. | 31 ms |
+| C | Two syncs, and applying what is ahead of the report. Liars can add one window W each, and the stolen key W/16 in each lane. A lying leader can enclose about 23,000 reports a second besides. | about 10 to 40 ms |
+| f·3R | A lying leader ends its term on a block that holds its own rejoin. Its successor has not seen that block, and opens with the view-change message that the rejoin has voided, which costs one more change of leader. | 150 ms |
+| f·F | A liar fills its window with forgeries, which take 50 µs each to refuse. F is the time for a block of them, on one core of at least two. | 200 ms |

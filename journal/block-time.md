@@ -56,3 +56,10 @@ result for a version.
 So when the clocks have run ahead and are put right, block time stands still for half a second, the leader is replaced, and the
 next one sets it back. After more than f terms without a certificate a leader does not set time back. That keeps writes going,
 with frequent changes of leader, even if no two clocks agree.
+
+## Details at 0dd39ee7
+
+### Changes that expire
+
+After an outage a block may be dated as early as its parent, so no controller votes for one with a change of the plan that has run out. It goes by how long ago it saw the block that the change was dated by, or after a restart by its own clock.
+A change that fails under three leaders is dropped, and `plan apply` sends it again.

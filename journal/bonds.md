@@ -51,3 +51,17 @@ A link-down that waits for a home is dropped only if the same link has come up a
 A restart brings a new nonce, and so a new handshake. That needs a [boot](../docs/design/switches.md#restarts-and-stolen-keys), which needs a quorum. Until then the two ends
 keep the link with *greetings*: each signs the two nonces and its port. An end that knows its neighbour's
 key takes no other. So an orderly restart drops no link, even with no controller in reach. A greeting keeps a link, and cannot make one.
+
+## Details at 0dd39ee7
+
+### The timers
+
+| Event | The link is reported down, and its gate shuts |
+|---|---|
+| The carrier goes | at once |
+| Keep-alives stop, either way, as when an agent crashes | after four are missed |
+| Another switch answers | when four of the neighbour's are missed. On a LAN, the planned neighbour is heard before any other. |
+| The neighbour's agent stops in good order | after 10 s, unless it is back |
+| An agent starts, and its old neighbour does not answer | after 10 s |
+
+An agent that stops in good order says so for 300 ms, in case frames are lost. While Open vSwitch lists flows or commits a bundle, both ends wait at least 5 µs for each of its flows, plus four times the last flush, up to 2 s.

@@ -88,3 +88,22 @@ While a switch has no credit, or a receipt is over 100 ms late, its changes wait
 A link-down needs no credit. It is signed at once unless two are under way, along with the other changes to links and up to 16 of flows. Boots and heartbeats need none either. Outside an overload, no link waits for credit that flows have used.
 
 A liar gains nothing by granting too little, since the [timer](../docs/design/switches.md#where-a-report-goes) moves the switch on to the next carrier. A table that has waited for 1 s asks the next controller, and waits twice as long there.
+
+## Details at 0dd39ee7
+
+### When a standby acts
+
+A standby's *turn* is 62 to 125 ms. A report is *overtaken* once it has waited longer than the standby's own reports do: twice as long if those take 250 ms, and at most four times.
+
+| A standby sees that | It |
+|---|---|
+| every home before it is silent, banned, not voting, or has been behind for half a promise | takes up all their reports at once, and gives the receipts of those that were just saved |
+| no lane has shown the report after a turn for each working home before it | takes it up, but only about 900 such reports at a time, and only overtaken ones while more than f lanes lag or its own reports are late |
+| a lane has shown the report | leaves it alone, unless the switch has sent it again and it is overtaken |
+
+### Credit
+
+- A home grants 4 KiB to each switch while it carries under 1 MiB of small reports.
+- That room shrinks, to 64 KiB at least, while even the quickest report waits in a queue.
+- Tables share 256 KiB more.
+- Past either, switches get turns in the order that they asked.

@@ -146,3 +146,36 @@ claim one that is over R/5 shorter than its own. It is then passed over when a t
 
 A liar can give up only its own turn, because one of the three claims is honest. Liars could also answer late, to make a controller seem far. So it
 compares the claims with the round trip to its second nearest peer, although a quorum needs four. Load has no effect, because it goes by the shortest that it has seen in the epoch.
+
+## Details at 0dd39ee7
+
+### The leader's deadline
+
+    T = 2R + 2·tick + interval + 16 ms
+
+R is the plan's `--round-trip`, 25 ms by default. A tick, between batches, is 2 ms. An interval, between proposals, is 5 ms. A heartbeat is 50 ms.
+
+| A leader that owes a proposal, and | Gets | R of 25 ms | R of 60 ms |
+|---|---|--:|--:|
+| sends proposals | T | 75 | 145 |
+| has left out one of the voter's own batches | T from when that was sent, and at least T − R/2 or the default's T | 75 | 115 |
+| names no batch, though all others have acked one. For 250 ms the last leader's ack is not needed. | T − R, and at least the default's T | 75 | 85 |
+| says nothing at all | the default's T | 75 | 75 |
+| fell silent within a heartbeat of another controller, while a quorum talks on | half of that | 38 | 38 |
+
+| While | T is |
+|---|---|
+| peers answer slowly | at least twice the longest that a quorum took to answer one of the last ten pings, up to the promise. Two that fall silent together get this only in a surge. |
+| hosts stall by turns | three times the longest stall that four peers have each had in the last 3 s, up to 200 ms |
+| f+1 terms in a row have been short | doubled, until a leader has kept the plain T for 500 ms |
+| there is a *surge*: over twice the promised rate, with an excess of 1.5 s of it | 93 ms, since the tick and interval are tripled. No latency is promised then. |
+
+| A controller sends a timeout vote when | After |
+|---|---|
+| the leader owes a confirmed proposal | the time above |
+| no block is certified, leaving out the time that it spends making blocks itself | 10 T |
+| the leader has resigned, lied or closed its connection, a peer has shown proof of its lie, or it had stopped answering before its term began | at once |
+| the term's first block holds a view-change message from a controller that has since lost its memory | at once |
+| the leader's block time stands still, or is over 10 s from its own clock | the promised latency, or two of those in office |
+
+With its timeout vote a controller also votes to skip the next leaders that are silent, lying or not voting. So it does, if another is left, with those that are far from a quorum, or have not acked the batch that the leader is late with.

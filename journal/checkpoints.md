@@ -71,3 +71,15 @@ works them out if they are missing.
 
 Such a `snapshot` has format 2. A snapshot of format 1 holds its view itself. Backups and archives have that format, and so
 does a folder that was written by the third release, restored or emptied, until its next checkpoint.
+
+## Details at 0dd39ee7
+
+### When one is due
+
+| The log holds | Or, for a large view, this share of its size |
+|---|---|
+| 8 MiB of reports, in 1,000 blocks or more | 1/16 |
+| 16 MiB of reports in fewer blocks, or for the first time after a start | 1/16 |
+| 64 MiB in all | 1/4 |
+
+The other of `snapshot.a` and `snapshot.b`, `snapshot.tmp`, and segments older than the snapshot are spares that are written over, since deleting large files can hold up the log's syncs. A start or a clean stop deletes them.

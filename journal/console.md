@@ -89,3 +89,17 @@ A service's card takes the route's place on the map, so the two are never drawn 
 A list that was pointed at filled with repaired rows. Dropping them would move the row under the pointer, which was the first complaint. So after 5 s the list's last row takes a struck row's place, and no other moves.
 
 In a window under 1,000 pixels wide the cards lay over the whole map, and now come below it. In a low one the page scrolls, where the switch's card used to shrink to its title.
+
+## Details at 0dd39ee7
+
+### The panels
+
+| Part | Shows |
+|---|---|
+| Warnings | The lines in capitals of `cairnctl status`, if there are any. |
+| Controllers | How many more may fail, each one's own account, and the leader that f+1 of them agree on. A controller is *well* if it is fresh, is not convicted, and its peers get its votes. Point at its name to see its release. The margin is *not known* if the controllers that do not answer the mirror could make up a quorum with those that are well. |
+| Services | Their counts, and the worst 100. They only *were* carrying while the view is stale or a switch is silent. The part is hidden if the plan has none. |
+| Drains | Those in force, with their ends and reasons. |
+| Commit latency | The time from a report's arrival at a controller until it is final there, over the last 5 s, or since the console was opened. It is the median controller's figure, interpolated from its histogram. It is *not known* until f+1 controllers have answered twice. The plot fills while a console is open. |
+| Accusations | Each conviction, and its proof as a file for `cairnctl verify`. |
+| Lists under the map | Up to 100 links that are down or quarantined, and dead or silent switches. While you point at a list its rows keep their places, and one that has ceased to be true is struck out for 5 s. |

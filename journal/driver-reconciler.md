@@ -52,3 +52,9 @@ A rule that has no flows because a port or a filter is missing is still reported
 
 Notes in flows were the other choice for the table. They would change in the same bundle as the rules, but go with `del-flows` and with the daemon.
 With the file ignored on purpose, the trial of restarts loses datagrams, and the view has the service stopped in 40 versions. With it, neither happens.
+
+## Details at 0dd39ee7
+
+A driver may call `Reconcile` as often as it likes: the ports are listed at once, and a comparison with the view that is under way ends before the next begins.
+For a link that is to be up, a tag is certified by the port's own record, since a receipt alone does not show that the statement was applied. For a link that the neighbour reported with no tag waiting here, `Settled` may rest on the neighbour's word.
+A cost that comes during a handshake waits for the next one.

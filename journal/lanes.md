@@ -180,3 +180,40 @@ once three others have prepared it. It checks that block in full, unless it is a
 
 The safety argument is in [internal/replica/consensus](../internal/replica/consensus/doc.go), and rests on steps 5 and 6 and the handovers alone. The
 rules of the lanes are in [internal/replica/lanes](../internal/replica/lanes/doc.go). Both are checked by [models](../spec/README.md) and a [simulator](../lab/docs/simulator.md).
+
+## Details at 0dd39ee7
+
+### The limits
+
+Entries are measured by their *length*, in units of about a microsecond of work: 16 for a signature, 2 for an observation and 1 for 256 bytes.
+An entry counts as at least one unit for each 32 bytes, and a plan change as a whole block. A typical report has a length of 26.
+The limits are derived from each other in internal/replica/lanes/limits.go.
+
+| What | Limit |
+|---|---|
+| A block | a length of 32,768, which is about 1,260 reports or 1 MiB |
+| A lane's window W, past its last final batch | two blocks, in at most 256 batches. One switch may fill a sixteenth of it, or a quarter in a surge. Its link-ups, about 900, may fill a quarter once in 15 s. |
+| Pending at a home | 32 blocks, or about 40,000 reports. One switch may hold a block, and less once the room is half full. The rest is dropped, and a standby or the switch makes up for it. |
+| Work that one switch causes a controller | a tenth of a core, and 2.5 s of that at once |
+| Handshakes with switches | Hellos get a third of the cores, and 65,536 may wait. The more wait from one host, or in one switch's name, the later they are served. TLS gets 800 a second for each core. The newest goes first. |
+| Batches held from each peer | the reach and a window. A branch that has lost is forgotten at once. Past the reach, so is a batch that has not been fit for an ack for four heartbeats. |
+| Batches that wait to be checked before a proposal names them | two windows from each peer |
+| Proposals under half a block | a quarter more than one in each interval; those of one T can be saved up |
+| Tick and interval | 0.3 and 0.7 ms for each controller |
+| Proposals that wait to be admitted | 1 MB from each peer |
+| Blocks made past the highest prepare certificate | 64 |
+| Votes kept | 512 heights above the last commit, one term either side |
+| Batches that a peer may fetch | f quarters of the reach in a heartbeat, of those that the holder has acked |
+| All else that a peer sends or asks for | its budget |
+
+#### A lane's reach
+
+- Reports that have been verified and count as load take no room in W, since a liar cannot make more of them.
+- With them a lane may hold about 40,000 reports, so that a burst pays for one commit.
+
+#### A lane's rate
+
+- The rate is four times the promised rate, and at least 20,000 reports a second. From 13 controllers on it is 3/f of that.
+- While any controller says that it is over T behind with certified blocks, it is the promised rate, and at least 5,000, or a third of the counted load if that is more.
+- One window can be saved up, and a batch counts as a length of 128 at least.
+- What counts as load is paid back once it is verified.

@@ -84,3 +84,18 @@ Readers get a version once three controllers have called it fresh, which the thr
 
 It does not check the switches' signatures again, since the honest controllers among a certificate's signers have done so. A controller that is
 slow, silent or false is passed over, and a false one is logged and counted.
+
+## Details at 0dd39ee7
+
+### What a controller gives to mirrors
+
+| On each controller | Limit |
+|---|---|
+| Questions for the newest certificate | 640 a second, key by key in rotation. Past 32 mirrors each asks less often, and notices a late controller later. |
+| Bytes sent | 64 MiB a second, and 32 for one key. A message counts as 16 KiB at least, so past about 20 mirrors on one controller, each gets its blocks in larger batches. |
+| Mirrors that fetch blocks | 256, and 128 with one key |
+| Mirrors that fetch a whole view at once | 4, and 2 with one key |
+
+A mirror indexes the services' rules as a controller does, and needs as much memory for that. A search of a service's history holds one more view. A search fails if the mirror gives no sign of life for 10 s.
+A mirror refuses an archive that another is using, or that is another cluster's, and notices within a second if a log is deleted, replaced or put back.
+A controller that cannot know the archives, as after a restore, keeps as much of the log as fits their room for a week.

@@ -70,3 +70,29 @@ A peer's certificate is not searched for forgotten votes outside the probe. It a
 
 [docs/guarantees.md](../docs/guarantees.md#old-disks) lists what still goes unnoticed. A fork is also missed if all who could compare have since restarted and written a checkpoint, or if both branches
 are of one term and the witness comes after the 512 newest certificates. The switch that lost its receipt still says so in its log.
+
+## Details at 0dd39ee7
+
+### The evidence of an old disk, and of a fork
+
+| Evidence | When |
+|---|---|
+| Its *watermark*: the number of its newest vote, kept in memory outside the data folder | At every start, until the machine reboots. The file is in `$RUNTIME_DIRECTORY`, which the package's service sets, or else in `/dev/shm/cairn-UID`. In a container, mount the host's memory there. A file from an earlier boot is ignored. |
+| Its peers, who keep its newest vote | At every start. Four of the six must answer, or five if there is no watermark. Five always include a sound signer of whatever it helped to save. |
+| Whoever was told "saved": switches, mirrors, copies, clients and `cairnctl` | Whenever they connect, and readers once a second. Each shows its newest certificate. If that is of a later epoch, the votes of three members in it, or five after a recovery, stop all who are still in the old one. |
+
+A watermark knows only of the votes that were cast under it, so the folder names its machine and its watermark:
+
+| The folder is started | Then |
+|---|---|
+| with another path or `$RUNTIME_DIRECTORY` | It deletes its old watermark, and needs five answers. |
+| in another boot, and with another `/etc/machine-id` or as a copy of its files | It has moved, and must rejoin. A copy is known by the folder's time of birth, which ext4, XFS and Btrfs keep. Machines that share the id, with a clone of the whole volume, pass for one. |
+| in another boot, with no such id, as in most containers | It needs five answers, and `vouch` has no effect. After a recovery, each controller that the order removed counts as an answer, so keep those stopped. |
+
+A fork, which takes more than two faults, shows in these ways:
+
+- A switch that finds a saved report missing shows its certificate at once.
+- A switch that names another block than one of the last 524,288, which a controller has seen since its start or still keeps, is asked for its certificate at once. Each controller also samples one idle switch a second.
+- An old certificate of the same term shows a fork only while a controller still keeps that block.
+- Controllers compare their lists of controllers, and the certificates on both sides of each change, before a start's first vote and once a second while they are not connected.
+- A certificate of an epoch that has ended halts a controller whose view is of that epoch. It halts the others only if all its signers are still members, so retired keys cannot.

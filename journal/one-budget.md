@@ -110,3 +110,28 @@ A liar may always call itself fresh, so nothing relies on its turning stale. It 
 
 A convicted controller still votes. Until the operators pardon it, it is passed over as leader and as home, and its lane gets a
 thirty-second of the promised rate. Slowness cannot be proved, so it deposes and never convicts.
+
+## Details at 0dd39ee7
+
+### What each input costs its sender
+
+| Input | Result |
+|---|---|
+| A forged, malformed or replayed report in a batch, under the root that the batch names | It is dropped, a proof is committed, and the batch's owner is convicted. |
+| A malformed entry in a batch, under any root | The same, if the proof fits in 120 KiB. That has room for any report. A longer lie is an offence, as one in an unsigned batch is. |
+| A false signature on a report, a rejoin or a proof, under any root; any refused entry under a root that was never final | An offence. A root is known to be false if its version has another, or if a quorum shows that the version did not exist. |
+| Two proposals, or two votes of one kind and incarnation, at one term and height | A proof is committed, and the signer is convicted. Whoever sees two proposals shows both to everyone. |
+| Anything else that no honest controller sends | An offence: it is recorded against the sender's TLS identity. |
+| A report by a key that the named view has retired or revoked, or never had | An offence. |
+| Any other refused entry, under a root that is over a second old or has yet to come | It is recorded against its sender as doubtful, with no fine and no alert: an honest sender that is late sends the same bytes. |
+| Two rival batches in one lane | Nothing, as a restarted controller does that too. The proposals choose one. |
+
+Each peer earns a twentieth of a core for work done in vain, and can save up two seconds' earnings. A peer in debt is not listened to. If a quorum needs it, its debt is written off, at most once in 8 s.
+
+| What the peer does | What it pays |
+|---|---|
+| Sends acks, proposals, fetches or certificates | The time to read them: a second's earnings buy 16 MiB of ids. What it cannot pay for is dropped, and recorded as doubtful. |
+| Sends a request, such as a ping or a fetch of whole blocks | The time to answer it. Requests are dropped, with no offence, once half of the savings are gone, or a quarter for blocks. |
+| Sends votes, or batches that hold no invalid entry | Nothing. The lanes and the connections have their own limits. |
+| Sends a doubtful plan change that had to be verified | A third of a second's earnings. An honest peer sends at most two for each change of plan. |
+| Commits any offence but a doubtful one | Its savings, and a fine of one second's earnings. For a batch with an invalid entry it also pays for the check, which is four seconds' earnings for a whole window. |

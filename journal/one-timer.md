@@ -83,3 +83,53 @@ A controller that makes up for a late carrier keeps its place for 3 s. That doub
 A switch probes each home every 21 s, or every minute if it takes no rules. The plan's first switches do so more often, down to every 1.5 s. A probe measures the distance, keeps a NAT's mapping
 open for new rules, and lets the home prove whatever the switch lacks. It also names the switch's newest certificate, from which a controller learns that its disk is old.
 A home that misses two probes no longer counts in `Status().Connected`.
+
+## Details at 0dd39ee7
+
+### Transports and retries
+
+| Messages go by | When |
+|---|---|
+| Encrypted UDP datagrams | Normally. A link's report takes one, and so does its receipt. |
+| A TLS stream, closed after 1 s of idleness, or 2 s with no answer. Each such close in a row doubles that time, up to 16-fold. | For tables, long resyncs, the keys of over 42 neighbours, many rules and relayed polls |
+| A TLS stream that stays open to one controller | That answers by TLS, and not by full datagrams. The switch goes back to datagrams as soon as a full one is answered. |
+| TLS streams that stay open to the homes | The program sets `Config.Dial` and no `Config.Datagrams`. Use this for a proxy, or a network that bars UDP. A controller's restart then costs each of its switches a handshake. |
+| Neighbours | No controller answers |
+
+While it has no receipt or no credit:
+
+| After | The switch sends all that waits to |
+|---|---|
+| 240 ms, and 1 ms more for each KB under way. That is up to 340 ms if a home is over 30 ms away and no other change waits, and up to 1.5 s more for a table. | its homes, which then all owe the receipt |
+| about 500 ms | the next primary and two controllers that are not homes; then all, if none has answered |
+| each further 800 ms at most, or 6.4 s while f+1 answer that have a quorum | the next primary, one more home, and each other controller in turn |
+| 3 s, if none answers | the same, but only each eighth time. Otherwise it only probes, and at the first answer sends all to its homes. |
+
+In a network of 50,000 switches or more, only the first 1,024 do all that. The others try every controller at each eighth retry. Otherwise they keep to their homes, and after the second retry to one of those that have not answered.
+Their timer stops at 16 µs for each switch of the network, 3 s at most, and a receipt stands for their next probe.
+
+A table's report that has gone by f+1 streams goes by another only each 6.4 s. After 3 s, unless the controllers are overloaded, its retries take datagrams and streams in turn.
+
+A controller that is overloaded or has no quorum asks for quiet: no retry or probe for six times as long as its reports take, or 1 ms for each switch that waits, up to 6 s. New reports still go to it, and to a primary the first retry too.
+It does unasked what a retry would have had it do, but as a standby gives the receipts only once it has caught up.
+A switch also leaves a controller alone for twice as long as its last echo took, if that was over 480 ms.
+It keeps to its homes while f+1 controllers ask for quiet. It believes f of them for the first 3 s of a wait, and not for 30 s after another controller has served it instead.
+
+| A switch sees that | It |
+|---|---|
+| a controller has echoed no probe for 1 s | also sends a probe from a new socket, to every address of the controller's name, and moves to whichever is answered. It repeats that at least every 4 s while it probes. This costs no handshake. With `Config.Datagrams` it keeps the program's socket. |
+| no controller answers, or at most f for 3 s | probes one home and one other by TLS at a retry, each in turn. Between such tries it pauses for up to 4 ms times its number in the plan, and at most 30 s; or for 4 to 8 s until it knows its number. |
+| controllers answer, and yet it goes without a receipt for 3 s, or without a record for about 1 s. That grows by 1 s for each 4,000 of its number. | sends them a probe that fills a datagram, as its echo does. If three of those are lost while small ones pass, it tries TLS, and counts that controller as out of reach meanwhile. |
+
+A resync asks one controller at a time for a large page, and keeps to the quickest. It asks another only when no byte has come for 1 s, or the page has taken 4 s.
+
+### The window
+
+| Limit | Value |
+|---|---|
+| Signed reports without a receipt | 32, of which flows may take 24, with about 8,192 flows. A table takes as few as 2,048 if more would only wait, and hold up a link's report. It also begins with about 30 KiB, and then keeps to what is saved in 500 ms and four round trips. |
+| One report | 512 observations, 64 link-ups, 32 KiB |
+| What one switch may cost a home | about a tenth of a core, with a burst of 100,000 flows. Past that its datagrams are dropped unopened. |
+| Relaying | 500 polls and 1 MiB of answers a second on a link; 1,000 polls a second at a switch; 16 MiB that wait there, and 128 KiB for each link |
+| What polls may cost a controller | a fifth of a core, and an eighth of that for one relaying switch, or down to a 64th of that eighth as the whole runs out; more are dropped unread |
+| News of a plan change that alters their links | 2,000 switches a second from each home, up to four times until the switch confirms it. A switch that speaks meanwhile gets it at once. |

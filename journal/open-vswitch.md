@@ -94,3 +94,9 @@ if it has a VLAN priority.
 
 Open vSwitch passes no keep-alive while it lists flows, commits a bundle or is swept. So both ends of its links wait at least 5 µs for each of its flows, which is 2 s for 400,000, plus four times the last sweep, up to 2 s.
 Lost carrier and BFD are not slowed.
+
+## Details at 0dd39ee7
+
+A flush is `revalidator/purge`, and in user space `dpctl/del-flows` too. What does not fit in a full table is left out of the reports, and offered again for a minute, or until a newer decision leaves it out.
+`external_ids:cairn-layout` also records the name of the operator's bridge, and the last VLAN that an appliance got. At a waypoint a packet passes Admit, Sort, Read, Arrive, Inspect, the filter, Admit, Judged, Claim, Read, Choose and Send.
+The controllers can shut a link both ways, whatever its tokens. They do so round a switch that has not reported shutting out a revoked neighbour, since it would pass on any header: once its links are down, or 3 s after another has reported.

@@ -74,3 +74,17 @@ While a large network first boots, its services get their drops, and few are lai
 
 A decision is derived again in every round until the view shows it done, so none needs to be stored. It names the agent's
 [boot](../docs/design/switches.md#restarts-and-stolen-keys) as the version shows it. An agent commits a new boot before it takes any decision, which is how it refuses old ones with nothing on disk.
+
+## Details at 0dd39ee7
+
+### The pace of each kind of work
+
+| Work | Pace |
+|---|---|
+| Rounds | One every 40 ms. If they take over half the time, a controller decides every second or fourth, and fewer while reports stay slow. |
+| Repairs; new services | Up to 1,024 searches for each, for every 40 ms. A service with constraints counts as 8, and a diverse pair as 64. Owners take turns. |
+| Re-optimization | Every 2.5 s. Among over 20,000 services, every 12.6 s, or 7.6 s after a storm. In a storm, only the paths that have been on a backup for 10 s. None for 3 s after an outage of the controllers. |
+| Checking a switch's backups | Every 2.5 s, or 7.6 s among over 20,000 switches. Unused ones go every 23 s, outside a storm. |
+| Moves, switches that get backups, and removals of old paths | Each up to half the promised rate of reports. In a storm, an eighth of that, or 100 a second. |
+
+One decision has about 8,192 entries, or 512 KiB. A diverse pair gets 35 route searches, and one pair in each round 547. A backup keeps out of its link's ducts if it can, then off the next switch, and then off unsteady links. If the egress's table is full, the old rule makes room for a new waypoint's.

@@ -50,3 +50,32 @@ which follows the block rate, and not the reports. A longer block interval is th
 ## Later
 
 Each connection now carries both directions, and a pair of controllers has two in place of four. See [healthy-latency.md](healthy-latency.md#fewer-packets).
+
+## Details at 0dd39ee7
+
+### The limits of a controller's process
+
+| What | Limit |
+|---|---|
+| Connections to the metrics address | 32. Past that a new one displaces the one that has been idle longest. |
+| CPU and memory | Those of the machine or the container: see the requirements. |
+| A peer's message | 5 MiB, and 15 MiB once decoded. |
+| The peers' UDP port | 50,000 datagrams a second, from anybody. Past that it is left unread for 5 s, and votes go by TCP. |
+| Votes by UDP | Datagrams of at most 1,232 bytes, which count against the connection for votes. After a loss that no repeat mends, a late acknowledgement or a message over 32 KiB, that peer's votes go by TCP for 50 ms to 5 s. Its datagrams are ignored once that connection has been silent for 1.2 s. |
+| A peer's input | 20,000 messages or 96 MiB a second on each of its two connections. More is no offence, but the connection that carries votes is closed once it has been held to that for 250 ms. |
+| Output to a dead or slow peer | 20 MiB and one second on each connection; older messages are dropped. |
+| A slow disk | Once 128 MiB wait to be written, the controller stops taking input. |
+| Log lines that wait for their reader | 4,096 |
+| Threads | `GOMAXPROCS` or the container's CPU limit, at least two, and four more so that a vote never waits behind long work |
+| Heap growth between collections | Half. Collections come more often near nine tenths of a memory limit. The view's memory goes back to the system only when the process ends. |
+
+#### Open files
+
+- Each open stream takes one file. A switch that uses no datagrams keeps one to each of its homes.
+- 768 are kept for the disk, the peers and the datagrams, and a quarter of the rest, up to 4,096, for readers.
+- The log says when switches are turned away for want of files.
+
+#### A silent peer
+
+- A connection is replaced after 600 ms of silence in either direction, and the one for votes also when it is that far behind.
+- The controller that opened it dials every 150 ms, or waits 750 ms if the peer's machine accepted the last call.

@@ -124,3 +124,12 @@ it has usually committed. A turn is the promise (500 ms) for each MiB, in whole 
 
 A block drops a plan change that holds a drain of over 30 days, would end a drain that its signers did not see, or was judged on other drains than the plan now has.
 An honest home may have carried it, so that is no offence.
+
+## Details at 0dd39ee7
+
+- For `--force`, the same command is an `apply` of the same change, a `drain` of the same target, dry run or not, or a `draft` with the same folder or flags. The refusal is kept until the command succeeds.
+- After several changes since an export, `draft` refuses every edit, since one change may have made it and another rolled it back. The plan does not know the keys that an earlier release removed, which is why `--add` takes a new card only by itself.
+- The preview samples every pair among up to 45 switches, and counts a new service with no route as lost. A reader's signature on a sending is good for two minutes.
+- `apply` waits after lowering `--latency` because a server that is cut off goes by the longer one until then.
+- A drain is refused for a service whose ingress or egress has every link down, because its packets would go on crossing if only that agent were dead. A service whose ingress takes no services does not count.
+- The controllers refuse a change that would end a drain which its signers did not see, such as one that began or was extended after the drafting. A drain may last a minute over 30 days, for the controllers' clocks.

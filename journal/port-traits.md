@@ -34,3 +34,18 @@ Only the chosen options were built.
 Linux lists nftables only for `CAP_NET_ADMIN`, with which the agent could also change routes. To doubt every router for want of it would leave no audit sound. So an agent reads it only [if it is given that](bugs/nftables-unseen.md).
 
 The agents do not read IPsec, nor whether a bridge's own port is up. Whether a host answers on a lit port is not known.
+
+## Details at 0dd39ee7
+
+### The facts that an agent reports
+
+| About | Facts |
+|---|---|
+| A port of your bridge | It is dark or blocked by a spanning tree, has `no-forward` or `no-receive`, is protected, or is a patch port or a tunnel. |
+| An adopted port | It has a twin, shares a VLAN, is filtered, or leads to an appliance. |
+| A bridge | It has in-band control or a mirror, or fails open. A table passes its misses on, which the agent checks each second. A filter gets no packets. |
+| A router's port | It is dark, does not forward a family, or has `rp_filter`, proxy ARP or NDP, ARP off, IPv6 disabled, or a hook for tc, `tcx` or XDP. Its own addresses, its routes' gateways, and which of those do not answer. |
+| A router | It has rules for netfilter, or IPsec policies. |
+| Any switch | Its agent cannot read something. |
+
+A router's agent looks for its facts once a second, and less often with thousands of interfaces or neighbours. It cannot read `tcx` where it may not call `bpf`: in a container that forbids it, or before Linux 5.19 with `kernel.unprivileged_bpf_disabled` set.

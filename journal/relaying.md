@@ -84,3 +84,16 @@ turns among the links that offer a way and among the carrier's homes, and one in
 A flood through a hundred carriers or more also costs other switches some of their polls. A neighbour that repeats an old poll can make a switch count as relayed.
 
 The agent logs `ErrRelayed`, the controllers log the switch's name, and `CairnRelayedSwitches` opens a ticket after 5 minutes.
+
+## Details at 0dd39ee7
+
+### When a switch polls
+
+| A switch | When |
+|---|---|
+| starts to poll | no controller has answered for 1 s, or for 5 s at its start; or at most f answer, and it has waited 5 s for a receipt |
+| polls | at each report; every 100 ms while it waits, and for 2 s after new rules; otherwise every 500 ms, or every 4 s if it takes no rules. A link whose polls go unanswered gets them less often, down to one in 8 s. |
+| stops | a controller serves it again |
+| carries its neighbours' polls to a controller | it has had a receipt since it was first asked and in the last 12 s, for which it sends heartbeats, and has not been cut off for 1 s for each 2,000 of its number in the plan, up to a minute |
+
+A poll is signed by its switch. Its reports and queries are in a NaCl secret box, whose key is boxed for the X25519 form of each controller's key. The rest is open, so a controller that the switch does not know yet can still tell it of the new membership. The answer is a NaCl box for a key in the poll. See switch.proto.

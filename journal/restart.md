@@ -156,3 +156,17 @@ last snapshot.
 cairn-lab drill net --out out --keep
 lab/bench/timing/starts net out/run 4    # a founding start, and a restart of all, on 4 cores each
 ```
+
+## Details at 0dd39ee7
+
+### The phases of a start
+
+A controller probes its peers and fetches missed blocks while it reads its folder, so an answer still counts if that peer has failed since.
+
+| Phase | The controller | Until |
+|---|---|---|
+| probing | asks its peers for their term, prepare certificate and certificate, and for its own newest vote | four peers with their own memory have answered, five peers in all after a reboot, and the rest have too or have had 100 ms more |
+| catching up | fetches certified blocks, or pieces of a certified view | it is current, and a fetched view is on its disk |
+| rejoining | has lost its promises: its disk is empty, damaged, restored, or older than its watermark or a vote that somebody shows | it has caught up, and the others have committed its request for a new incarnation |
+| voting | takes part; it resigns if it leads the term that it woke in, and prepares no rival of the prepare certificate that it woke with | |
+| halted | has seen the log fork or its recovery order void, or is sealed for an order, and only answers reads, tagged stale | a recovery |

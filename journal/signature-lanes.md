@@ -188,3 +188,8 @@ go test -C internal/signed/keys/comb/gen -count=1 .
 The last command fails if the committed assembly is not what the generator writes. Run the tests on a processor with IFMA,
 where they run once with each instruction set. On any other they leave out what it lacks. Fuzzing uses the best that there is, so fuzz
 a second time with `GODEBUG=cpu.avx512f=off`.
+
+## Details at 0dd39ee7
+
+A signature (R, s) by the key A is good if s is below the group's order, R decodes to a point, and `[8]([s]B − [k]A − R)` is the identity. B is the base point, and k is the SHA-512 hash of R, A and the message.
+This is ZIP-215, which gives one verdict whether signatures are checked singly or together. Cairn refuses to enrol a key that is not canonically encoded, or is of small order. Fields of a message that no signature covers are dropped on arrival.

@@ -275,3 +275,10 @@ queue in batches of 64. `Routes` asks for any number of routes at one version, a
 late. A late controller goes to the back of its list for a second, and a liar for a minute. While fewer than three answer in time, it
 asks three at once, and waits up to a second longer before it asks more. A connection that dies silently is given up within about a second. When the operators replace a controller, the client follows, and
 rewrites its trust file.
+
+## Details at 0dd39ee7
+
+### What a request counts as
+
+A controller is *pressed* while it has a backlog of reports, and for 30 ms after. Small work then gets 0.7 of a core, or 1 once it has waited for 200 ms. Against a reader's rate, a plain fact counts once more for each 512 bytes, a proof for each 8 KiB, and a large request for each KiB.
+Among its requests in progress, a proof, switch or page of flows counts as 4, a plan change as 64, and each 8 KiB of a request as one more. Long reads may pin one version past the limit, and wait up to ten minutes for room.

@@ -31,3 +31,10 @@ halt on a returned site's version; it asks the new members too, and their certif
 order's parent halts nobody, by the rule against vetoes; `--supersede` lets its followers cross.
 
 **Cost.** 3 s, once for each recovery. A hello is 34 bytes longer.
+
+## Details at 0dd39ee7
+
+### Who is asked
+
+Before its first vote each new member waits 3 s, and asks all the old controllers what they know. It asks the removed ones again each second while the epoch lasts, and they show the first version that the order loses. Switches, mirrors and desks show their newest certificate when they connect, and a switch also shows a list of controllers that the order does not name.
+If any proves a version that the order neither keeps nor gives up, or such a list, the order is **void**. All its controllers then halt, tag reads stale and raise `CairnControllersHalted`. Such a proof takes the old quorum's keys or the operators', and halts only in the order's own epoch; afterwards it raises `CairnVersionsLost`. A rival order that the present operators have signed, and that has a block, halts in any epoch.

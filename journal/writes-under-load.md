@@ -62,3 +62,18 @@ Only the first pair had a quiet host. The waits are of all cores together, and t
 
 Laying takes whatever keeps the quickest report within four round trips, so it doubles the reports' median before it yields. A lower bound would stop it whenever two controllers are down.
 A bound that follows the recent least latency might serve both. To lay them all, a service needs fewer reports: its first drop is one of about four.
+
+## Details at 0dd39ee7
+
+### How applications are slowed
+
+The controllers slow applications down by how long their reports take to commit. A round trip is the plan's, 25 ms by default.
+
+| Reports | Applications |
+|---|---|
+| commit within 4 round trips | Up to 1,024 services are laid in a round. Applications take turns. |
+| take longer | Rounds that take over 20 ms are skipped: three in four, after 2 s seven in eight, and after 8 s up to 31 in 32. |
+| take over 5 round trips | Each controller also takes in only 200 writes a second. |
+| fill the log | Writes get a 32nd of it. |
+
+The Go client keeps up to 192 writes in flight, and as few as 32 while they take over 500 ms. It sends to one controller, and to two more after 200 to 350 ms without a receipt.

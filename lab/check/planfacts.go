@@ -72,7 +72,7 @@ func (f *planFacts) seat(r *roster) {
 	}
 }
 
-// renumber moves the services' numbers on to those of an epoch, as docs/reference/view.md gives them.
+// renumber moves the services' numbers on to those of an epoch, as spec/view.md gives them.
 func (f *planFacts) renumber(epoch uint64) {
 	const run = 1 << 20
 	name := uint64(binary.BigEndian.Uint32(f.head.Cluster))

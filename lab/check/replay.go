@@ -160,7 +160,7 @@ type fencing struct {
 	switches int
 }
 
-// fence brings every switch's stream up to the boot that the newest recovery starts from, as docs/reference/view.md gives it.
+// fence brings every switch's stream up to the boot that the newest recovery starts from, as spec/view.md gives it.
 // Under the fourth rules a switch that has none first gets an empty one.
 func (m *model) fence() {
 	boot := m.plan.roster.GetLastRecovery() * 1e9

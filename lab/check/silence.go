@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// Times of the roll call, in microseconds, as docs/reference/view.md gives them.
+// Times of the roll call, in microseconds, as spec/view.md gives them.
 const callEvery, shortBreak, longBreak, silentAfter, timeToReturn, lostAfter = 5e6, 20e6, 65e6, 90e6, 150e6, 280e6
 
 // pacemakers is how many switches report every 10 s.
