@@ -37,6 +37,8 @@ type pulse struct {
 	// heardUntil is when to stop echoing heard, and goodUntil when the link is broken if no echo comes.
 	heardUntil, goodUntil time.Time
 	sendAt                time.Time
+	// echoBy is when the sender of heard has had time to answer. If it then sends no echo it is deaf, and no restart excuses that.
+	echoBy time.Time
 	// asked says that the other end wants a greeting. said and checked are the last that went each way.
 	asked         bool
 	said, checked greeting
@@ -130,6 +132,11 @@ func (m *Machine) keepAliveSeen(p *port, alive *pb.LinkKeepAlive) (err error) {
 	if k.health == working && alive.Nonce == k.heard && alive.Seq > k.newest+1 && echo && !newPartner {
 		k.loss.noteGap(m.now)
 	}
+	if echo || alive.Nonce != k.heard {
+		k.echoBy = until
+	} else if m.due(k.echoBy) && k.health != broken {
+		m.breakPulse(p)
+	}
 	answer := newPartner && p.bond.formed || alive.Nonce != k.heard || alive.Doubts && !k.asked
 	k.heard, k.newest, k.heardUntil, k.asked = alive.Nonce, alive.Seq, until, alive.Doubts
 	if echo {
@@ -168,7 +175,7 @@ func (m *Machine) excuse(p *port) {
 	if p.pulse.sendAt.IsZero() || paused < m.config.KeepAlive {
 		return
 	}
-	for _, deadline := range []*time.Time{&p.gate.until, &p.gate.echoedUntil, &p.pulse.goodUntil} {
+	for _, deadline := range []*time.Time{&p.gate.until, &p.gate.echoedUntil, &p.pulse.goodUntil, &p.pulse.echoBy} {
 		if deadline.After(p.pulse.sendAt) {
 			*deadline = deadline.Add(paused)
 		}
@@ -187,9 +194,13 @@ func (m *Machine) tickPulse(p *port) {
 		m.tickLoss(p)
 	}
 	if m.due(p.pulse.goodUntil) {
-		p.pulse.goodUntil, p.pulse.health = time.Time{}, broken
-		m.restate(p)
+		m.breakPulse(p)
 	}
+}
+
+func (m *Machine) breakPulse(p *port) {
+	p.pulse.goodUntil, p.pulse.health = time.Time{}, broken
+	m.restate(p)
 }
 
 // Leave returns the frames that ask the neighbours to keep their links up while the agent restarts.

@@ -222,6 +222,26 @@ func TestOneWayFailureTakesTheLinkDown(t *testing.T) {
 	}
 }
 
+func TestARestartHidesNoOneWayFailure(t *testing.T) {
+	const keepAlive = 50 * time.Millisecond
+	for _, restarted := range [][]int{{0}, {1}, {0, 1}} {
+		for _, breaksAfter := range []time.Duration{0, 3 * keepAlive / 2, 5 * keepAlive / 2, 7 * keepAlive / 2} {
+			w := newWorld(t, 2, 1)
+			w.keepAlive = keepAlive
+			f := w.start().fibres[0]
+			w.after(breaksAfter, func() { f.deaf[0] = true })
+			w.run(2 * keepAlive)
+			for _, end := range restarted {
+				w.nodes[end].leave()
+				w.after(keepAlive, w.nodes[end].start)
+			}
+			if w.run(time.Second); f.costIn(w.View()) != 0 {
+				t.Errorf("the link is up though end 0 hears nothing from %v on, after a restart of %v", breaksAfter, restarted)
+			}
+		}
+	}
+}
+
 func TestRelayedHandshakeIsQuarantined(t *testing.T) {
 	w := newWorld(t, 3, 1)
 	w.fibres = []*fibre{{ends: [2]*node{w.nodes[0], w.nodes[2]}, port: [2]string{"east", "west"}, cost: floor}}
