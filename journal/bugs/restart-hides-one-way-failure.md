@@ -9,7 +9,8 @@
 **Cause.** An agent that stops asks its neighbours for 10 s, and one that starts gives its own links 10 s. Only an echo replaced those deadlines, and no echo crosses a link that fails one way.
 So both ends waited out the 10 s, though one of them heard the other all the while.
 
-The failing run's record was not kept, so that it was this is inferred. Its episode began as a theft ended. A theft holds up the operator's changes of keys, and each of those restarts an agent. So a restart was likely in the episode's first second.
+The failing run's record was not kept, so that it was this is inferred. The link was between s10 and s13, and its failure began at 52.1 s. The same seed's operator gives s13 a new key, which restarts its agent, at 57 s on an idle machine and at 129 s or later on a busy one.
+23 more episodes showed nothing, as only one had a restart in its first second. With the deaf end restarted on purpose after 400 ms, 54 of 61 answers were wrong before the fix. After it 6 of 59 were, and the three that were printed were of a link that had failed both ways.
 
 **Fix.** An end that is still heard after its own hold time, and does not echo, is deaf, and the link falls.
 
