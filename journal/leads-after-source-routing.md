@@ -14,7 +14,6 @@ Models that ported or tested the new forwarding saw these, and did not follow th
 
 ## Seen, and not traced
 
-- At fe0e5165, seed 9322 of `TestNoRecoveryThatLosesChangesMisleadsAPacket` ends with a service whose status is `rewired` while its packets arrive. The guess is a backup round a switch whose next link has left the plan.
 - Four of 64 failovers lost 192 to 1,211 ms, on an overloaded machine. See [seeded-trial](seeded-trial.md).
 - On the kernel's datapath, under emulation, the test of a link's return without loss failed once. The seeded trial ended there after 8 rounds, when its controllers lost touch.
 - `ovs/role-change-drops-all-paths` once lost 525 packets, at a load near 250. It passed five other runs.

@@ -78,5 +78,5 @@ Both were mended after that run.
 
 ## Is it still right?
 
-At fe0e5165, 1,000 fresh seeds of the main property test and of that for reverses passed. Of 1,000 with recoveries, one found [a pair that met](bugs/pair-meets-partner-that-is-not-back.md), and one [a doubtful status](leads-after-source-routing.md).
+At fe0e5165, 1,000 fresh seeds of the main property test and of that for reverses passed. Of 1,000 with recoveries, one found [a pair that met](bugs/pair-meets-partner-that-is-not-back.md), and one [a wrong status](bugs/backup-outlives-its-turn.md).
 160 earlier seeds with lines had found [a backup over its cost](bugs/shut-hop-costs-nothing.md), and [a link that stayed shut](bugs/both-ends-wait-to-open.md).

@@ -369,3 +369,17 @@ func TestJustAfterAnOutagePathsAreRepairedAndNoneIsMovedByChoice(t *testing.T) {
 	resumed(1)
 	w.expect("a c z")
 }
+
+// The status says that such a path is stopped, and nothing can hold its backup to the drain.
+func TestNoBackupGoesOnRoundALinkThatHasLeftThePlan(t *testing.T) {
+	w := laid(t, "a-m m-z a-x:20 x-z", "")
+	w.device("m").dead = true
+	w.edit(&pb.PlanEdit{
+		Unwire: []*pb.PlanPort{{Switch: uint32(w.id("m")), Port: "z"}},
+		Drains: []*pb.PlanDrain{{Target: &pb.PlanPort{Switch: uint32(w.id("x"))}, Until: w.View.Time() + 1e9, Reason: "work"}},
+	})
+	w.expect("a x z")
+	w.settle()
+	w.expect("")
+	w.expectStatus(fabric.Stopped, fabric.Rewired, "a", "")
+}

@@ -169,12 +169,11 @@ func (w *work) protection(sw ident.Switch, tidy bool) (steps []step) {
 			steps = append(steps, removal(sw, t.Backup(had).Entry()))
 		}
 	}
-	if used < w.NumBackups(sw) && tidy && w.calm {
+	isDown := func(link uint32) bool { return w.LinkState(link) == fabric.Down }
+	if used < w.NumBackups(sw) && w.calm && (tidy || slices.ContainsFunc(w.plan.LinksOf(sw), isDown)) {
 		w.Entries(sw, segment.KindBackup, func(e segment.Entry, _ int64) bool {
 			item, _ := e.Item()
-			b, sound := item.(segment.Backup)
-			// One round a link that is down may be taking the packets of a turn that has none of its own.
-			if _, state, _ := w.Hop(sw, b.Failed); sound && state != fabric.Down && w.turnOf(fabric.Crossing{Switch: sw, BackupKey: fabric.KeyOf(b)}) == 0 {
+			if b, sound := item.(segment.Backup); sound && w.isSpare(fabric.Crossing{Switch: sw, BackupKey: fabric.KeyOf(b)}, tidy) {
 				steps = append(steps, removal(sw, e))
 			}
 			return len(steps) < maxSteps/2
@@ -184,6 +183,14 @@ func (w *work) protection(sw ident.Switch, tidy bool) (steps []step) {
 		st.protected = w.era
 	}
 	return steps[:min(len(steps), maxSteps/2)]
+}
+
+// isSpare reports whether to remove a backup that no path may need. One round a link that is down may be taking the packets of a turn
+// that has none of its own. If its turn has left the plan, it takes those of a path that nobody can follow, or hold to a drain or a constraint.
+func (x *index) isSpare(c fabric.Crossing, tidy bool) bool {
+	_, planned := x.Target(c)
+	_, state, _ := x.Hop(c.Switch, c.Hop)
+	return (!planned || tidy && state != fabric.Down) && x.turnOf(c) == 0
 }
 
 // withholds reports whether the plan wants packets off one of some hops.
