@@ -11,6 +11,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fabric"
 	"github.com/cairn-sdn/cairn/internal/state/route"
+	"github.com/cairn-sdn/cairn/internal/state/segment"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -35,6 +36,8 @@ const (
 	lingering = int64(time.Second / time.Microsecond)
 	// grace is how long a chain of former constraints outlives the egress rule of its successor, and how long a revoked switch's neighbour has to shut it out.
 	grace = int64(3 * time.Second / time.Microsecond)
+	// surveying is how long a switch that has booted may take to report its dark ports.
+	surveying = int64(3 * time.Second / time.Microsecond)
 	// riding is how long a path stays on a backup in a storm, since most links soon return.
 	riding = int64(10 * time.Second / time.Microsecond)
 )
@@ -202,7 +205,29 @@ func (w *work) review() {
 		}
 		due = ripe
 	}
-	w.allow(w.visits(w.take(due, 2*w.ticks()*reviewWork, w.ticks()*reviewWork), false), w.allowance)
+	moves := w.visits(w.take(due, 2*w.ticks()*reviewWork, w.ticks()*reviewWork), false)
+	w.allow(slices.DeleteFunc(moves, func(steps []step) bool { return slices.ContainsFunc(steps, w.leadsIntoDoubt) }), w.allowance)
+}
+
+// leadsIntoDoubt reports whether a step sends packets over a link that one end has not spoken of since it booted just now.
+// Nobody reports a link down whose ends die together, and a switch that boots reports its dark ports after its live ones.
+func (w *work) leadsIntoDoubt(s step) bool {
+	item, _ := s.Item()
+	r, _ := item.(segment.Rule)
+	if r.Send == nil {
+		return false
+	}
+	crossings, _, _ := w.AppendCrossings(nil, s.sw, r.Send.Class, r.Send.Hops)
+	for _, c := range crossings {
+		for _, id := range w.Members(c.Switch, c.Hop) {
+			for _, sw := range w.ends[id] {
+				if w.age(w.ForwardsSince(sw)) < surveying && w.LinkState(id) == fabric.Open && w.View.Port(sw, w.plan.Link(id).From(sw).Port).Boot < w.View.Position(sw).Boot {
+					return true
+				}
+			}
+		}
+	}
+	return false
 }
 
 // allow adds the first lists of steps that are not empty, up to so many, and returns how many more it would.

@@ -36,6 +36,8 @@ type world struct {
 	// cut has the links whose fibre is, and dear what some cost above their floors.
 	cut  map[wire]bool
 	dear map[wire]uint32
+	// unspoken, unless zero, is a link whose reports are held back.
+	unspoken wire
 	// numbers are the adjacencies under the plan numbered.
 	numbers  []adjacency.Table
 	numbered *plan.Plan
@@ -191,7 +193,7 @@ func (w *world) report(after time.Duration, share float64) (informed bool) {
 		}
 		speaks := func(d *device) bool { return !d.dead && !d.mute && !d.booting }
 		switch {
-		case w.rng.Float64() >= share:
+		case w.rng.Float64() >= share || wireOf(l) == w.unspoken:
 			informed = informed && w.live(l) == fact.Joined(&is.A, &is.B)
 		case w.live(l) && speaks(a) && speaks(b):
 			up, _ := viewtest.Handshake(w.S[l.A], l.APort, w.S[l.B], l.BPort, cost)
