@@ -57,6 +57,8 @@ type Record struct {
 	Overtaken  int
 	// Healed counts, among the unprovoked, the halves of pairs that had been out less than newsTakes before, and may have been told to make room then.
 	Healed int
+	// NoRoom counts those among them that were stopped for lack of room, which is how overbooking ends when no other path has any.
+	NoRoom int
 	// Changes counts the rules set or removed, and StormChanges those up to the last event.
 	Changes, StormChanges int
 	End
@@ -329,6 +331,9 @@ func (r *replay) begin(s *service, l loss) {
 	default:
 		if s.outage.unprovoked = true; s.DiverseFrom != "" && s.healed > 0 && s.healed+newsTakes > r.now {
 			r.Healed++
+		}
+		if l.why == lacksRoom {
+			r.NoRoom++
 		}
 		r.Unprovoked = append(r.Unprovoked, fmt.Sprintf("%s at %.3f s: %s", s.Name, r.now.Seconds(), r.explain(l)))
 	}

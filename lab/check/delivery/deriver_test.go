@@ -158,8 +158,8 @@ func TestAHurricaneAmongFullLinksEndsWithNoneOverbooked(t *testing.T) {
 		w.step(31 * time.Second)
 		w.settle()
 	}
-	if got := w.measure(); len(got.Violations) > 0 || got.Overbooked > 0 || got.Bypassed == 0 {
-		t.Errorf("%q; %d bypassed, %+v", got.Violations, got.Bypassed, got.End)
+	if got := w.measure(); len(got.Violations) > 0 || got.Overbooked > 0 || got.Bypassed == 0 || len(got.Unprovoked) > got.NoRoom {
+		t.Errorf("%q; %q; %d bypassed, %+v", got.Violations, got.Unprovoked, got.Bypassed, got.End)
 	}
 }
 

@@ -164,6 +164,8 @@ type action struct {
 	filter  bool
 	// rate is what an ingress lets in, or 0 for all.
 	rate netfile.Rate
+	// refused says that it was not given its bandwidth.
+	refused bool
 	// hops are a leg's or a backup's. A leg also has a class, and the key of the rule that ends it.
 	hops    []uint16
 	class   uint64
@@ -199,7 +201,7 @@ func readRule(kind byte, key, value *fields) *action {
 	if parts&polices != 0 {
 		a.rate = netfile.Rate(value.number())
 	}
-	if parts&refuses != 0 {
+	if a.refused = parts&refuses != 0; a.refused {
 		value.skip(3) // the bandwidth that was refused, and the full link
 	}
 	switch parts &^ (screens | filters | polices | refuses) {

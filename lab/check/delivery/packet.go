@@ -21,7 +21,7 @@ type loss struct {
 	failed time.Duration
 }
 
-const notForwarding = "does not forward"
+const notForwarding, lacksRoom = "does not forward", "stops it for lack of room"
 
 func (r *replay) explain(l loss) string {
 	return fmt.Sprintf("%s %s", r.network.Switches[l.sw].Name, l.why)
@@ -144,7 +144,9 @@ func (r *replay) takeLeg(s *service, j *journey, leg *action) bool {
 	}
 	for i := 0; i < len(leg.hops); i++ {
 		t := note(j.at(), i)
-		if t.adjacency == nil {
+		if t.adjacency == nil && leg.refused && leg.hops[i] > lastAdjacency {
+			return j.lose(lacksRoom, never)
+		} else if t.adjacency == nil {
 			return j.lose("has no such link", never)
 		}
 		if lit, arrived := r.cross(&s.probe, j, t.adjacency, nil); arrived {

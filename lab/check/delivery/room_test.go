@@ -22,7 +22,7 @@ func TestBandwidthsAreJudgedAgainstTheCapacities(t *testing.T) {
 		"it overbooks":            {50e6, reports{policed, boot(30, 1)}, 3, nil},
 		"it overbooks for long":   {50e6, reports{policed, boot(40, 1)}, 3, []string{"3 links stay overbooked, such as s0:e0, which carries 60M of 50M"}},
 		"it waits":                {50e6, reports{refused}, 0, nil},
-		"it waits, and would fit": {60e6, reports{refused}, 0, []string{"1 services that have a route are out at the end, such as web (s0 has no such link)"}},
+		"it waits, and would fit": {60e6, reports{refused}, 0, []string{"1 services that have a route are out at the end, such as web (s0 stops it for lack of room)"}},
 	} {
 		n := guarded(4, 1)
 		n.Services[0].Bandwidth = 60e6
@@ -31,6 +31,15 @@ func TestBandwidthsAreJudgedAgainstTheCapacities(t *testing.T) {
 		}
 		if got := measure(n, nil, c.later); got.Overbooked != c.overbooked || !slices.Equal(got.Violations, c.violations) {
 			t.Errorf("%s: %d are overbooked; %q", name, got.Overbooked, got.Violations)
+		}
+	}
+}
+
+func TestAStopForLackOfRoomIsCountedAmongTheUnprovoked(t *testing.T) {
+	for refusal, want := range map[segment.Refusal]int{{}: 0, {Rate: 60e6, Hop: east}: 1} {
+		stop := set(5, 0, with(ingress(0, segment.Nowhere), func(r *segment.Rule) { r.Refused = refusal }))
+		if got := measure(guarded(4, 1), nil, reports{stop}); len(got.Unprovoked) != 1 || got.NoRoom != want {
+			t.Errorf("with %+v, %d of %q lacked room", refusal, got.NoRoom, got.Unprovoked)
 		}
 	}
 }

@@ -34,6 +34,7 @@ type Services struct {
 	Unprovoked      int      `json:"unprovoked"`
 	FirstUnprovoked []string `json:"first_unprovoked,omitempty"`
 	Healed          int      `json:"unprovoked_healed"`
+	NoRoom          int      `json:"unprovoked_no_room"`
 	Overtaken       int      `json:"overtaken"`
 
 	RuleChanges      int     `json:"rule_changes"`
@@ -111,7 +112,7 @@ func (r *Result) measureServices(m *delivery.Record, w *workload.Workload) {
 		Restored: spread(append(make([]time.Duration, m.Bypassed), m.Waits...)), Bypassed: m.Bypassed, Rerouted: spread(m.Waits), Unbypassed: len(m.Waits), Relapses: m.Relapses, Slowest: m.Slowest,
 		HarmlessAtS: seconds(m.Harmless.At), HarmlessServices: m.Harmless.Services,
 		CutToPath: spread(m.Mended), Mended: len(m.Mended), Repaired: len(m.Repaired), RestartOut: spread(m.Restarted), Restarted: len(m.Restarted),
-		Unprovoked: len(m.Unprovoked), FirstUnprovoked: m.Unprovoked[:min(len(m.Unprovoked), 10)], Healed: m.Healed, Overtaken: m.Overtaken,
+		Unprovoked: len(m.Unprovoked), FirstUnprovoked: m.Unprovoked[:min(len(m.Unprovoked), 10)], Healed: m.Healed, NoRoom: m.NoRoom, Overtaken: m.Overtaken,
 		RuleChanges: m.Changes, ChangesPerUpdate: float64(m.StormChanges) / float64(max(1, r.Updates.Offered)),
 		OutAtEnd: m.Out, LeftOut: m.LeftOut, OffRoute: m.OffRoute, Overbooked: m.Overbooked, Protected: m.Protected, Unprotected: m.Unprotected,
 	}
