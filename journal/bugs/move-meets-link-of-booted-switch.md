@@ -6,8 +6,16 @@
 
 **Class.** lost packets.
 
-**Cause.** Not traced. The timeline suggests that the link's two ends had died together, so that nobody reported it down, and that the booted switch's live links reached the view before its dark ones.
+**Cause.** The link's two ends had died together, so nobody reported it down. A switch that boots says that it forwards, with its live links, and leaves its dark ports to its survey, a round trip or more later.
+A review in between finds a cheap route over the dark link. That was read in the code and played in the deriver's tests. The drill itself was not played again.
 
-**Open.** No optional move through a switch in the first seconds after its `ForwardsSince` might close it. That has not been tried.
+**Fix.** A review drops a move over a link whose statement is from an earlier boot of one end, in the first 3 s after that end said that it forwards. A repair may still take the link, as its path has nothing to lose.
+So may a move that had begun earlier, or one off an overbooked link.
 
-**Test.** None. `cairn-lab gen national net --switches 3000 --services 5000 --rate 500`, and a drill with `--rtt 25,45,60`, may show it as `services.unprovoked`. The run that did also had a liar, and a restart of all controllers at 45 s.
+| Not chosen | Why |
+|---|---|
+| Grade such a link as shaky | Each restart of an agent would then move paths and backups off its links, and back. |
+| Go by the dates of the statements alone | A real bridge may say that it forwards after its links are up, so sound links would be shunned. |
+| State the dark ports in the boot's report | Exact, but it changes the boot's protocol, and adds a statement for each dark port of each boot. |
+
+**Test.** `TestNoWorkingPathMovesOntoALinkThatABootedSwitchHasYetToReport` in internal/controller/paths.
